@@ -1,0 +1,34 @@
+cmake_minimum_required(VERSION 3.25)
+project(relaymesh VERSION 0.1.0 LANGUAGES CXX)
+
+set(CMAKE_CXX_STANDARD 20)
+set(CMAKE_CXX_STANDARD_REQUIRED ON)
+set(CMAKE_CXX_EXTENSIONS OFF)
+set(CMAKE_EXPORT_COMPILE_COMMANDS ON)
+if(NOT CMAKE_BUILD_TYPE)
+  set(CMAKE_BUILD_TYPE Release)
+endif()
+set(CMAKE_CXX_FLAGS_RELEASE "-O2 -g1")
+set(CMAKE_RUNTIME_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR})
+
+option(RELAYMESH_TESTS "Build the tests" ON)
+option(RELAYMESH_BENCHMARKS "Build the benchmarks" OFF)
+option(RELAYMESH_SANITIZE "Build with ASan and UBSan" OFF)
+
+include(cmake/toolchain.cmake)
+include(cmake/dependencies.cmake)
+include(cmake/layers.cmake)
+
+# Each layer uses only layers before it.
+foreach(layer base field crypto coding network planner wire store protocol custody io node
+              gateway relay coordinator adversary lab cli)
+  relaymesh_layer(${layer})
+endforeach()
+
+add_executable(relaymesh src/main.cc)
+target_link_libraries(relaymesh PRIVATE relaymesh_cli)
+
+if(RELAYMESH_TESTS)
+  enable_testing()
+  add_subdirectory(tests)
+endif()

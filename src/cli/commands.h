@@ -1,0 +1,15 @@
+#pragma once
+
+#include <CLI/CLI.hpp>
+#include <functional>
+
+#include "base/result.h"
+
+namespace relaymesh::cli {
+
+/// Makes `action` the body of a subcommand. An error is printed, and the program exits with status 1.
+void on_run(CLI::App& command, std::function<Status()> action);
+
+// Each adds its subcommands to the program, from the file of the same name.
+
+}  // namespace relaymesh::cli

@@ -1,0 +1,24 @@
+#include "cli/run.h"
+
+#include "cli/commands.h"
+
+namespace relaymesh::cli {
+
+void on_run(CLI::App& command, std::function<Status()> action) {
+  command.callback([action = std::move(action)] {
+    if (const Status status = action(); !status) {
+      fmt::print(stderr, "relaymesh: {}\n", status.error().message);
+      throw CLI::RuntimeError(1);
+    }
+  });
+}
+
+int run(int argc, char** argv) {
+  CLI::App app("Carries settlement batches between banks through untrusted relays.", "relaymesh");
+  app.set_version_flag("--version", RELAYMESH_VERSION);
+  app.require_subcommand(1);
+  CLI11_PARSE(app, argc, argv);
+  return 0;
+}
+
+}  // namespace relaymesh::cli

@@ -1,0 +1,38 @@
+#pragma once
+
+#include <cstdint>
+#include <vector>
+
+#include "base/buffer.h"
+
+namespace relaymesh::coding {
+
+inline constexpr size_t kTagBytes = 8;
+inline constexpr size_t kMaxSourceSymbols = 128;
+inline constexpr size_t kMaxSymbolBytes = 256 * 1024;
+
+/// How a generation is cut. Symbols have any length from 1 to `kMaxSymbolBytes`.
+struct Geometry {
+  uint32_t source_symbols = 0;
+  uint32_t symbol_bytes = 0;
+
+  bool operator==(const Geometry&) const = default;
+};
+
+/// The symbols of one generation that cross one link. Each buffer holds `count` rows, back to back.
+struct Symbols {
+  Geometry geometry;
+  uint32_t count = 0;
+  uint32_t tags_per_symbol = 0;
+  Buffer coefficients;  ///< Rows of `source_symbols` bytes.
+  Buffer tags;          ///< Rows of `tags_per_symbol` tags. The first is for the node that receives them.
+  Buffer payload;       ///< Rows of `symbol_bytes` bytes.
+};
+
+/// What to send on one link: how many symbols, and which tags they carry, in this order.
+struct Output {
+  uint32_t count = 0;
+  std::vector<uint16_t> tags;
+};
+
+}  // namespace relaymesh::coding

@@ -1,0 +1,35 @@
+#pragma once
+
+#include <memory>
+
+#include "coding/symbols.h"
+#include "crypto/hash.h"
+
+namespace relaymesh::coding {
+
+/// One node's key to the homomorphic tags of one plan. Copies are cheap, and use is thread-safe. It is small
+/// and quick to make, since a relay keeps hundreds and a gateway thousands.
+class TagKey {
+ public:
+  explicit TagKey(const crypto::Key& key);
+
+  /// Whether every symbol has a non-zero coefficient vector and a first tag that is right for its
+  /// coefficients, payload and other tags. `header` names the generation, lengths included.
+  [[nodiscard]] bool verify(ByteView header, const Symbols& symbols) const;
+
+ private:
+  struct State;
+  std::shared_ptr<const State> state_;
+};
+
+/// A node that checks tags. `covers` lists, in ascending order, the checkers that it can reach. All of them
+/// come after it.
+struct Checker {
+  TagKey key;
+  std::vector<uint16_t> covers;
+};
+
+/// The same symbols without their first tag. Shares the coefficients and payload.
+Symbols strip_own_tag(const Symbols& symbols);
+
+}  // namespace relaymesh::coding

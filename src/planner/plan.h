@@ -1,0 +1,67 @@
+#pragma once
+
+#include <vector>
+
+#include "network/network.h"
+
+namespace relaymesh::planner {
+
+inline constexpr size_t kMaxSourceSymbols = 128;
+/// On one link, and over all the stripes of a plan.
+inline constexpr size_t kMaxSymbols = 255;
+/// A relay counts once for each stripe that crosses it.
+inline constexpr size_t kMaxPlanRelays = 250;
+inline constexpr size_t kMaxPlanLinks = 500;
+
+/// Nodes from the sender to the receiver, both included.
+using Route = std::vector<NodeId>;
+
+enum class PlanKind : uint8_t { kStripes, kRecoded };
+
+struct Stripe {
+  Route route;
+  uint32_t symbols = 0;
+
+  bool operator==(const Stripe&) const = default;
+};
+
+struct PlanLink {
+  NodeId from{};
+  NodeId to{};
+  uint32_t symbols = 0;
+
+  bool operator==(const PlanLink&) const = default;
+};
+
+/// How many symbols of each generation cross each link. It is acyclic. A recoded plan carries
+/// `source_symbols + 1` across every cut, since random codes need a spare.
+struct Plan {
+  PlanKind kind = PlanKind::kStripes;
+  uint32_t source_symbols = 0;
+  std::vector<PlanLink> links;  ///< Each link once. For stripes, their sum.
+  std::vector<Stripe> stripes;  ///< Empty for a recoded plan.
+
+  bool operator==(const Plan&) const = default;
+};
+
+Plan plan_of_stripes(uint32_t source_symbols, std::vector<Stripe> stripes);
+
+/// Dollars for each GB of payload, before overhead.
+double cost_per_gb(const network::Network& network, const Plan& plan);
+
+/// The highest payload rate that the plan's links and nodes carry on an idle network.
+double bottleneck_mbps(const network::Network& network, const Plan& plan);
+
+/// What the allocator advises for one session.
+struct Advice {
+  NodeId from{};
+  NodeId to{};
+  double reserved_mbps = 0;
+  double optimum_per_gb = 0;
+  double optimum_link_bytes = 0;
+  /// The plan for full-size generations, then any with fewer symbols, which suit smaller ones. The sender
+  /// picks among them by billed cost, and by nothing else.
+  std::vector<Plan> plans;
+};
+
+}  // namespace relaymesh::planner

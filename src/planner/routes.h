@@ -1,0 +1,22 @@
+#pragma once
+
+#include "planner/conditions.h"
+#include "planner/plan.h"
+
+namespace relaymesh::planner {
+
+struct RouteQuery {
+  NodeId from{};
+  NodeId to{};  ///< A site or a relay.
+  size_t most = 1;
+  network::FailureUnit unit = network::FailureUnit::kRelay;
+  /// Lets a route run against a link's direction, as control messages may.
+  bool either_direction = false;
+};
+
+/// As many routes as exist, up to `most`, that share no relay (or carrier) and no link, at the least total
+/// price. They cross no other site, and ignore capacity.
+std::vector<Route> disjoint_routes(const network::Network& network, const RouteQuery& query,
+                                   const Conditions& conditions = {});
+
+}  // namespace relaymesh::planner

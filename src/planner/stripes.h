@@ -1,0 +1,24 @@
+#pragma once
+
+#include <tl/expected.hpp>
+
+#include "planner/conditions.h"
+#include "planner/plan.h"
+
+namespace relaymesh::planner {
+
+enum class RefusalReason : uint8_t {
+  kCut,       ///< At most z relays or carriers separate the banks.
+  kCapacity,  ///< The declared rate does not fit, even alone.
+};
+
+struct Refusal {
+  RefusalReason reason = RefusalReason::kCut;
+  std::vector<NodeId> cut;  ///< The open relays that limit the session.
+};
+
+/// The cheapest stripes that carry the session's rate alone and survive its z. About a millisecond.
+tl::expected<Plan, Refusal> plan_stripes(const network::Network& network, const network::Session& session,
+                                         const Conditions& conditions = {});
+
+}  // namespace relaymesh::planner

@@ -1,0 +1,71 @@
+#pragma once
+
+#include <functional>
+
+#include "base/buffer.h"
+
+// What a session's transport offers to the custody of batches. A channel lasts from one confirmed handshake to
+// the next, between one incarnation of each gateway. All that crosses it is sealed, and is delivered exactly.
+// No call on a channel calls back before it returns.
+
+namespace relaymesh::protocol {
+
+inline constexpr size_t kMaxStatusBytes = 512;
+inline constexpr size_t kMaxQuestionBytes = 32 * 1024;
+inline constexpr size_t kMaxAnswerBytes = 32 * 1024;
+
+class SendChannel {
+ public:
+  virtual ~SendChannel() = default;
+
+  /// How much more the stream wants now. A write may overshoot it. `on_room` follows a zero.
+  [[nodiscard]] virtual size_t room() const = 0;
+  /// Appends to the ordered, reliable stream. `following` is how many more bytes are on their way from the
+  /// disk, so that generations are cut evenly. Nothing is sent while the session is infeasible.
+  virtual void write(Buffer bytes, uint64_t following) = 0;
+  /// Asks until the receiver answers, even while the session is infeasible. The receiver may hear a question
+  /// more than once, and questions in any order. Keep 16 or fewer open.
+  virtual void ask(Bytes question, std::function<void(ByteView answer)> answered) = 0;
+  /// While true, the sender polls in case a status was lost. Otherwise it stays silent.
+  virtual void await_status(bool waiting) = 0;
+};
+
+/// The sending side of one session, above the transport.
+class StreamSource {
+ public:
+  virtual ~StreamSource() = default;
+
+  /// A handshake is confirmed, and the stream starts afresh. The channel is valid until `on_close`.
+  virtual void on_open(SendChannel& channel) = 0;
+  /// What was written may or may not have arrived, and open questions are dropped.
+  virtual void on_close() = 0;
+  virtual void on_room() = 0;
+  /// The receiver's newest status on this channel. Some may be skipped, but none goes back.
+  virtual void on_status(ByteView status) = 0;
+};
+
+class ReceiveChannel {
+ public:
+  virtual ~ReceiveChannel() = default;
+
+  /// This many more bytes of the stream have left memory. The sender's window waits on it.
+  virtual void consumed(size_t bytes) = 0;
+  /// Replaces the status that acknowledgements carry, and sends one. If not `urgent`, it may wait a second.
+  virtual void set_status(Bytes status, bool urgent) = 0;
+};
+
+/// The receiving side of one session, above the transport.
+class StreamSink {
+ public:
+  virtual ~StreamSink() = default;
+
+  /// A handshake is confirmed, and nothing from an earlier one will follow. Valid until `on_close`.
+  virtual void on_open(ReceiveChannel& channel) = 0;
+  virtual void on_close() = 0;
+  /// The next bytes of the stream, cut anywhere.
+  virtual void on_data(Buffer bytes) = 0;
+  /// `answer` may be called later, or never. It does nothing once the channel has closed.
+  virtual void on_question(ByteView question, std::function<void(Bytes)> answer) = 0;
+};
+
+}  // namespace relaymesh::protocol
