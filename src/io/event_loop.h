@@ -1,0 +1,85 @@
+#pragma once
+
+#include <initializer_list>
+#include <memory>
+#include <thread>
+
+#include "base/runtime.h"
+
+namespace relaymesh::io {
+
+/// Real time, descriptors and worker threads for one thread's cores and sockets. Only `post` and `stop` may be
+/// called from another thread. Workers start when they are first needed.
+class EventLoop final : public Runtime {
+ public:
+  EventLoop();
+  EventLoop(const EventLoop&) = delete;
+  EventLoop& operator=(const EventLoop&) = delete;
+  ~EventLoop() override;
+
+  /// Returns after `stop()`, once the jobs that are running have ended. It may be run again.
+  void run();
+  void stop();
+
+  /// Runs the task on the loop's thread, in order, and never inside this call.
+  void post(Task task);
+  /// Runs the task when all else that is ready has run, just before the loop sleeps.
+  void at_end_of_turn(Task task);
+  /// Runs the task at each of these signals. One loop in a process may do this.
+  void on_signals(std::initializer_list<int> signals, Task task);
+  /// Makes SIGINT and SIGTERM stop the loop.
+  void stop_on_termination();
+
+  /// Whether the loop has lately had little time to sleep, so that handing work to a thread pays.
+  [[nodiscard]] bool busy() const;
+
+  [[nodiscard]] Instant now() const override;
+  [[nodiscard]] WallTime wall_time() const override;
+  Random& random() override;
+  TimerId schedule(Instant when, Task task) override;
+  void cancel(TimerId id) override;
+  void offload(Work kind, Task job, Task done) override;
+
+ private:
+  friend class Watch;
+  struct State;
+  std::unique_ptr<State> state_;
+};
+
+/// Reports, for as long as it holds, that a descriptor can be read or written. An error counts as both. It
+/// is destroyed before the descriptor is closed, and may be destroyed by its own callback.
+class Watch {
+ public:
+  using Callback = std::function<void(bool readable, bool writable)>;
+
+  Watch(EventLoop& loop, int descriptor, Callback callback);
+  Watch(const Watch&) = delete;
+  Watch& operator=(const Watch&) = delete;
+  ~Watch();
+
+  void want(bool reading, bool writing);
+
+ private:
+  friend class EventLoop;
+  EventLoop& loop_;
+  int descriptor_;
+  Callback callback_;
+  uint32_t events_ = 0;
+};
+
+/// A loop that runs on a thread of its own until this is destroyed.
+class LoopThread {
+ public:
+  LoopThread();
+  ~LoopThread();
+
+  EventLoop& loop() { return loop_; }
+  /// Runs the task there, and waits for it.
+  void call(const Task& task);
+
+ private:
+  EventLoop loop_;
+  std::thread thread_;
+};
+
+}  // namespace relaymesh::io

@@ -1,0 +1,76 @@
+#pragma once
+
+#include <map>
+#include <memory>
+
+#include "io/event_loop.h"
+#include "io/http.h"
+
+namespace relaymesh::io {
+
+struct HttpRequest {
+  std::string method;
+  /// Decoded: `/v1/a%2Fb` is `{"v1", "a/b"}`, and `/` has no segments.
+  std::vector<std::string> path;
+  std::map<std::string, std::string, std::less<>> query;  ///< Decoded.
+  HttpHeaders headers;
+  /// The length of the body. Nothing if it is chunked.
+  std::optional<uint64_t> content_length;
+
+  /// Whether it carries `Authorization: Bearer` with this token, which is not empty. Takes constant time.
+  [[nodiscard]] bool bears(std::string_view token) const;
+};
+
+/// One request and its answer, for as long as the handler cares to keep it. Calls and callbacks are on the
+/// server's loop, and no callback runs inside a call. Dropping it unanswered answers 500.
+class HttpExchange {
+ public:
+  virtual ~HttpExchange() = default;
+
+  [[nodiscard]] virtual const HttpRequest& request() const = 0;
+
+  /// Asks for the next piece of the body, one request at a time. Each piece has `piece_bytes`, except that
+  /// the last may be shorter. After the last comes an empty one. An error means that the upload was cut short.
+  /// The first call sends `100 Continue` to a client that waits for it.
+  virtual void read_body(size_t piece_bytes, PieceCallback callback) = 0;
+  /// For small bodies. Answers 413 or 400 itself, without the callback, if the body is too long or cut short.
+  virtual void read_whole_body(size_t most_bytes, std::function<void(Buffer)> callback) = 0;
+
+  /// Answers, whether or not the body was read. Only the first answer counts, and it drops waiting callbacks.
+  virtual void respond(HttpResponse response) = 0;
+  virtual void respond(HttpResponse head, StreamedBody body) = 0;
+
+  /// Runs the task if the client goes away before the answer is given.
+  virtual void on_gone(Task task) = 0;
+};
+
+using HttpExchangePtr = std::shared_ptr<HttpExchange>;
+using HttpHandler = std::function<void(HttpExchangePtr)>;
+
+struct HttpServerOptions {
+  /// `host:port`. With port 0 the kernel picks one.
+  std::string listen;
+  /// PEM files. With both, the server speaks only TLS.
+  std::string certificate_file;
+  std::string key_file;
+  /// Threads for sockets and parsing, started when connections need them. With none, the loop does it all.
+  size_t threads = 0;
+  size_t max_connections = 16384;
+  /// How long a client may take over a request's head, or stay silent in mid-body or between requests.
+  Duration patience = 60s;
+};
+
+/// An HTTP/1.1 server. Destroying it closes every connection.
+class HttpServer {
+ public:
+  static constexpr size_t kMaxHeadBytes = 16 * 1024;
+
+  static Result<std::unique_ptr<HttpServer>> listen(EventLoop& loop, const HttpServerOptions& options,
+                                                    HttpHandler handler);
+  virtual ~HttpServer() = default;
+
+  /// `host:port`, as bound.
+  [[nodiscard]] virtual std::string address() const = 0;
+};
+
+}  // namespace relaymesh::io

@@ -1,0 +1,27 @@
+#pragma once
+
+#include <initializer_list>
+#include <map>
+#include <string>
+
+namespace relaymesh::io {
+
+/// Builds a page of Prometheus text. Samples may be added in any order. Names get the prefix `relaymesh_`.
+class Metrics {
+ public:
+  using Labels = std::initializer_list<std::pair<std::string_view, std::string_view>>;
+  static constexpr std::string_view kContentType = "text/plain; version=0.0.4; charset=utf-8";
+
+  /// The name ends in `_total`.
+  void counter(std::string_view name, std::string_view help, double value, Labels labels = {});
+  void gauge(std::string_view name, std::string_view help, double value, Labels labels = {});
+
+  [[nodiscard]] std::string text() const;
+
+ private:
+  void add(std::string_view type, std::string_view name, std::string_view help, double value, Labels labels);
+
+  std::map<std::string, std::string, std::less<>> families_;
+};
+
+}  // namespace relaymesh::io

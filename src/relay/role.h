@@ -1,0 +1,23 @@
+#pragma once
+
+#include <filesystem>
+
+#include "base/result.h"
+#include "io/links.h"
+#include "protocol/relay.h"
+
+namespace relaymesh::relay {
+
+using CoreFactory =
+    std::function<std::unique_ptr<protocol::Relay>(Runtime&, wire::Links&, network::MapPtr, network::Credentials)>;
+
+/// The parts that a program which embeds a relay may wrap.
+struct Parts {
+  CoreFactory make_core = protocol::Relay::create;
+  io::StreamWrapper wrap_stream;
+};
+
+/// Runs a relay on the loop, from its settings file, until SIGINT or SIGTERM.
+Status run(io::EventLoop& loop, const std::filesystem::path& settings_file, const Parts& parts = {});
+
+}  // namespace relaymesh::relay
