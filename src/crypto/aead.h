@@ -4,6 +4,8 @@
 
 namespace relaymesh::crypto {
 
+class Gcm;
+
 /// AES-256-GCM. Copies are cheap, and calls are thread-safe. A nonce is used once for each key.
 class Aead {
  public:
@@ -17,9 +19,11 @@ class Aead {
   /// `out` is `kOverheadBytes` shorter than `sealed`, and may start at the same byte. On failure it is junk.
   [[nodiscard]] bool open(uint64_t nonce, ByteView associated, ByteView sealed, MutableBytes out) const;
 
+  /// GMAC: vouches for the pieces, joined, without hiding them. It uses up the nonce as `seal` does.
+  [[nodiscard]] std::array<uint8_t, kOverheadBytes> authenticate(uint64_t nonce, std::span<const ByteView> pieces) const;
+
  private:
-  struct State;
-  std::shared_ptr<const State> state_;
+  std::shared_ptr<const Gcm> gcm_;
 };
 
 }  // namespace relaymesh::crypto

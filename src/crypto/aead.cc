@@ -1,0 +1,41 @@
+#include "crypto/aead.h"
+
+#include <algorithm>
+
+#include "base/check.h"
+#include "crypto/gcm.h"
+
+namespace relaymesh::crypto {
+namespace {
+
+Gcm::Iv to_iv(uint64_t nonce) {
+  Gcm::Iv iv{};
+  for (size_t i = 0; i < sizeof nonce; ++i) iv[i] = static_cast<uint8_t>(nonce >> (8 * i));
+  return iv;
+}
+
+}  // namespace
+
+Aead::Aead(const Key& key) : gcm_(Gcm::from_ipsec_mb(key)) {
+  if (!gcm_) gcm_ = Gcm::from_openssl(key);
+}
+
+void Aead::seal(uint64_t nonce, ByteView associated, std::span<const ByteView> pieces, MutableBytes out) const {
+  size_t text_bytes = 0;
+  for (ByteView piece : pieces) text_bytes += piece.size();
+  RM_CHECK(out.size() == text_bytes + kOverheadBytes);
+  std::ranges::copy(gcm_->encrypt(to_iv(nonce), associated, pieces, out.data()), out.data() + text_bytes);
+}
+
+bool Aead::open(uint64_t nonce, ByteView associated, ByteView sealed, MutableBytes out) const {
+  if (sealed.size() != out.size() + kOverheadBytes) return false;
+  Gcm::Tag tag;
+  std::ranges::copy(sealed.last(kOverheadBytes), tag.begin());
+  return gcm_->decrypt(to_iv(nonce), associated, sealed.first(out.size()), tag, out.data());
+}
+
+Gcm::Tag Aead::authenticate(uint64_t nonce, std::span<const ByteView> pieces) const {
+  return gcm_->authenticate(to_iv(nonce), pieces);
+}
+
+}  // namespace relaymesh::crypto

@@ -1,0 +1,58 @@
+#include "crypto/hash.h"
+
+// The calls of OpenSSL 1.1.1 need no provider, no allocation and no lock.
+#define OPENSSL_API_COMPAT 10101
+#include <openssl/sha.h>
+#include <sodium.h>
+
+#include "base/check.h"
+#include "base/codec.h"
+
+namespace relaymesh::crypto {
+
+struct Sha256::State {
+  SHA256_CTX context;
+};
+
+Digest sha256(ByteView bytes) {
+  SHA256_CTX context;
+  Digest digest;
+  SHA256_Init(&context);
+  SHA256_Update(&context, bytes.data(), bytes.size());
+  SHA256_Final(digest.data(), &context);
+  return digest;
+}
+
+Sha256::Sha256() : state_(std::make_unique<State>()) { SHA256_Init(&state_->context); }
+Sha256::Sha256(Sha256&&) noexcept = default;
+Sha256& Sha256::operator=(Sha256&&) noexcept = default;
+Sha256::~Sha256() = default;
+
+void Sha256::update(ByteView bytes) { SHA256_Update(&state_->context, bytes.data(), bytes.size()); }
+
+Digest Sha256::finish() {
+  Digest digest;
+  SHA256_Final(digest.data(), &state_->context);
+  return digest;
+}
+
+Key derive_key(const Key& secret, std::string_view label, ByteView context) {
+  Writer input;
+  input.text(label).raw(context);
+  Key key;
+  RM_CHECK(crypto_generichash(key.data(), key.size(), input.view().data(), input.view().size(), secret.data(),
+                              secret.size()) == 0);
+  return key;
+}
+
+ShortMac short_mac(const Key& key, ByteView message) {
+  ShortMac mac;
+  crypto_shorthash_siphash24(mac.data(), message.data(), message.size(), key.data());
+  return mac;
+}
+
+bool equal_secrets(ByteView a, ByteView b) {
+  return a.size() == b.size() && sodium_memcmp(a.data(), b.data(), a.size()) == 0;
+}
+
+}  // namespace relaymesh::crypto
