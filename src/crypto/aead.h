@@ -20,7 +20,8 @@ class Aead {
   [[nodiscard]] bool open(uint64_t nonce, ByteView associated, ByteView sealed, MutableBytes out) const;
 
   /// GMAC: vouches for the pieces, joined, without hiding them. It uses up the nonce as `seal` does.
-  [[nodiscard]] std::array<uint8_t, kOverheadBytes> authenticate(uint64_t nonce, std::span<const ByteView> pieces) const;
+  [[nodiscard]] std::array<uint8_t, kOverheadBytes> authenticate(uint64_t nonce,
+                                                                 std::span<const ByteView> pieces) const;
 
  private:
   std::shared_ptr<const Gcm> gcm_;
