@@ -1,0 +1,20 @@
+#pragma once
+
+#include <filesystem>
+
+#include "base/bytes.h"
+#include "base/result.h"
+
+// Small files, read and written whole. These calls block.
+
+namespace relaymesh {
+
+enum class Readers { kAnyone, kOwnerOnly };
+
+/// Refuses a file longer than `most_bytes`.
+Result<Bytes> read_file(const std::filesystem::path& path, size_t most_bytes);
+
+/// Durably replaces the file, making its folder if need be. A reader or a crash sees the old bytes or the new.
+Status replace_file(const std::filesystem::path& path, ByteView bytes, Readers readers = Readers::kAnyone);
+
+}  // namespace relaymesh

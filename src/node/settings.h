@@ -1,0 +1,48 @@
+#pragma once
+
+#include "node/settings_file.h"
+
+// The settings that every role has. docs/settings.md lists them.
+
+namespace relaymesh::node {
+
+/// The `[api]` table: where a role serves HTTP.
+struct ApiSettings {
+  std::string listen;  ///< `host:port`. Loopback, unless there are TLS and a token.
+  std::string token;   ///< From `token` or `token_file`. Empty if there is none.
+  std::filesystem::path tls_certificate_file;
+  std::filesystem::path tls_key_file;
+};
+
+/// Where a role finds the map, and whose signature it takes.
+struct MapSettings {
+  std::filesystem::path data_dir;
+  std::filesystem::path operator_key_file;  ///< Public keys.
+  std::filesystem::path map_file;           ///< Used when it is newer than the map kept in `data_dir`. May be empty.
+};
+
+/// The `[coordinator]` table.
+struct CoordinatorAddress {
+  std::string url;  ///< Empty for a node that runs without one.
+  std::string token;
+  std::filesystem::path ca_file;
+};
+
+/// A relay's or a gateway's.
+struct NodeSettings : MapSettings {
+  std::string name;
+  std::filesystem::path key_file;
+  /// `host:port` for links. If empty, the node's address in the map.
+  std::string listen;
+  ApiSettings api;
+  CoordinatorAddress coordinator;
+};
+
+ApiSettings read_api_settings(SettingsFile& file, std::string_view default_listen);
+MapSettings read_map_settings(SettingsFile& file);
+NodeSettings read_node_settings(SettingsFile& file, std::string_view default_api_listen);
+
+/// Reads `KEY`, or the first line of the file that `KEY_file` names. Empty if there is neither.
+std::string read_token(SettingsFile& file, const std::string& key);
+
+}  // namespace relaymesh::node
