@@ -1,0 +1,102 @@
+#pragma once
+
+#include <filesystem>
+#include <initializer_list>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/result.h"
+
+namespace relaymesh::network {
+
+inline constexpr size_t kMaxTableBytes = 256'000'000;
+
+/// Header names, in lower case. A file may hold them in any order and case, among others that are ignored.
+struct Columns {
+  std::vector<std::string> required;
+  std::vector<std::string> optional;
+};
+
+class Table;
+
+/// One row of a table, valid while the table is neither moved nor destroyed. Asking for a column that was
+/// not declared is a bug. Every error names the file, the line and the column.
+class Row {
+ public:
+  /// Without surrounding spaces. Empty if an optional column is missing.
+  [[nodiscard]] std::string_view text(std::string_view column) const;
+  [[nodiscard]] Result<double> number(std::string_view column, double least, double most) const;
+  /// `most` is at most 2^53.
+  [[nodiscard]] Result<uint64_t> whole_number(std::string_view column, uint64_t most) const;
+  /// The place of the cell among the lower-case `words`, in any case. An empty optional cell is the first.
+  [[nodiscard]] Result<size_t> choice(std::string_view column, std::initializer_list<std::string_view> words) const;
+
+  [[nodiscard]] size_t line() const;
+
+  /// An error that starts with the file and the line.
+  template <typename... Args>
+  [[nodiscard]] tl::unexpected<Error> fault(fmt::format_string<Args...> format, Args&&... args) const {
+    return fault_here(fmt::format(format, std::forward<Args>(args)...));
+  }
+
+ private:
+  friend class Table;
+  Row(const Table& table, size_t place) : table_(&table), place_(place) {}
+  [[nodiscard]] tl::unexpected<Error> fault_here(std::string_view cause) const;
+
+  const Table* table_;
+  size_t place_;
+};
+
+/// A UTF-8 CSV file as spreadsheets save it: commas, semicolons or tabs, any line ends, a BOM, titles above
+/// the header, blank rows, and decimal points or commas.
+class Table {
+ public:
+  static Result<Table> read(const std::filesystem::path& path, const Columns& columns);
+  /// `name` stands for the file in errors.
+  static Result<Table> parse(std::string name, std::string_view text, const Columns& columns);
+
+  [[nodiscard]] size_t size() const { return lines_.size(); }
+  [[nodiscard]] std::vector<Row> rows() const&;
+  [[nodiscard]] std::vector<Row> rows() const&& = delete;
+
+ private:
+  friend class Row;
+  Table(std::string name, const Columns& columns);
+  void add_cell(std::string_view text);
+  [[nodiscard]] size_t column_of(std::string_view name) const;
+
+  std::string name_;
+  std::vector<std::string> columns_;  ///< The required ones first.
+  size_t required_columns_ = 0;
+  std::string cell_text_;
+  std::vector<uint32_t> cell_starts_{0};  ///< Row by row, and one past the last.
+  std::vector<uint32_t> lines_;
+  /// The marks that this file is known to use for decimals, which settles what "1.250" means.
+  std::string decimal_marks_;
+};
+
+/// Builds a CSV file in which text stays text: a cell that a spreadsheet would run as a formula gets a
+/// leading apostrophe, which Table removes again.
+class TableWriter {
+ public:
+  explicit TableWriter(std::initializer_list<std::string_view> header);
+
+  TableWriter& text(std::string_view value);
+  /// The shortest digits that read back as the same value.
+  TableWriter& number(double value);
+  TableWriter& number(double value, int decimals);
+  TableWriter& whole_number(uint64_t value);
+  void end_row();
+
+  [[nodiscard]] const std::string& csv() const { return csv_; }
+
+ private:
+  TableWriter& cell(std::string_view encoded);
+
+  std::string csv_;
+  bool row_started_ = false;
+};
+
+}  // namespace relaymesh::network

@@ -1,0 +1,160 @@
+#include "planner/advice_codec.h"
+
+#include <cmath>
+
+#include "base/codec.h"
+#include "network/network_files.h"
+
+namespace relaymesh::planner {
+namespace {
+
+constexpr uint8_t kVersion = 1;
+constexpr size_t kMaxPlansInAdvice = 16;
+
+enum class Content : uint8_t { kAdvice = 'A', kAllocation = 'L' };
+enum class VerdictTag : uint8_t { kAdvised, kSlowedByLink, kSlowedByNode, kRefused };
+
+template <typename Items, typename WriteItem>
+void write_list(Writer& out, const Items& items, WriteItem write_item) {
+  out.varint(items.size());
+  for (const auto& item : items) write_item(out, item);
+}
+
+template <typename ReadItem>
+auto read_list(Reader& in, size_t most, ReadItem read_item) {
+  std::vector<decltype(read_item(in))> items;
+  for (size_t left = in.count(most); left > 0 && in.ok(); --left) items.push_back(read_item(in));
+  return items;
+}
+
+template <typename Enum>
+void write_enum(Writer& out, Enum value) {
+  out.varint(static_cast<uint64_t>(value));
+}
+
+template <typename Enum>
+Enum read_enum(Reader& in, Enum last) {
+  return static_cast<Enum>(in.varint(static_cast<uint64_t>(last)));
+}
+
+NodeId read_node(Reader& in) { return read_enum(in, NodeId{UINT16_MAX}); }
+uint32_t read_symbols(Reader& in) { return in.varint(kMaxSymbols); }
+
+double read_amount(Reader& in) {
+  const double amount = in.real();
+  in.require(std::isfinite(amount) && amount >= 0);
+  return amount;
+}
+
+void write_plan(Writer& out, const Plan& plan) {
+  write_enum(out, plan.kind);
+  out.varint(plan.source_symbols);
+  write_list(out, plan.links, [](Writer& to, const PlanLink& link) {
+    to.varint(index(link.from)).varint(index(link.to)).varint(link.symbols);
+  });
+  write_list(out, plan.stripes, [](Writer& to, const Stripe& stripe) {
+    write_list(to, stripe.route, write_enum<NodeId>);
+    to.varint(stripe.symbols);
+  });
+}
+
+Plan read_plan(Reader& in) {
+  const auto read_link = [](Reader& from) { return PlanLink{read_node(from), read_node(from), read_symbols(from)}; };
+  const auto read_stripe = [](Reader& from) {
+    return Stripe{read_list(from, kMaxPlanRelays + 2, read_node), read_symbols(from)};
+  };
+  return {.kind = read_enum(in, PlanKind::kRecoded),
+          .source_symbols = read_symbols(in),
+          .links = read_list(in, kMaxPlanLinks, read_link),
+          .stripes = read_list(in, kMaxSymbols, read_stripe)};
+}
+
+void write_advice(Writer& out, const Advice& advice) {
+  out.varint(index(advice.from)).varint(index(advice.to));
+  out.real(advice.reserved_mbps).real(advice.optimum_per_gb).real(advice.optimum_link_bytes);
+  write_list(out, advice.plans, write_plan);
+}
+
+Advice read_advice(Reader& in) {
+  return {.from = read_node(in),
+          .to = read_node(in),
+          .reserved_mbps = read_amount(in),
+          .optimum_per_gb = read_amount(in),
+          .optimum_link_bytes = read_amount(in),
+          .plans = read_list(in, kMaxPlansInAdvice, read_plan)};
+}
+
+void write_verdict(Writer& out, const Verdict& verdict) {
+  if (!verdict.advice) {
+    write_enum(out, VerdictTag::kRefused);
+    write_enum(out, verdict.advice.error().reason);
+    write_list(out, verdict.advice.error().cut, write_enum<NodeId>);
+    return;
+  }
+  if (verdict.slowed_by) {
+    const bool by_link = std::holds_alternative<LinkId>(*verdict.slowed_by);
+    write_enum(out, by_link ? VerdictTag::kSlowedByLink : VerdictTag::kSlowedByNode);
+    std::visit([&](auto id) { write_enum(out, id); }, *verdict.slowed_by);
+  } else {
+    write_enum(out, VerdictTag::kAdvised);
+  }
+  write_advice(out, *verdict.advice);
+}
+
+Verdict read_verdict(Reader& in) {
+  const VerdictTag tag = read_enum(in, VerdictTag::kRefused);
+  if (tag == VerdictTag::kRefused) {
+    return {
+        tl::unexpected(Refusal{read_enum(in, RefusalReason::kCapacity), read_list(in, network::kMaxNodes, read_node)})};
+  }
+  Verdict verdict;
+  if (tag == VerdictTag::kSlowedByLink) verdict.slowed_by = read_enum(in, LinkId{network::kMaxLinks});
+  if (tag == VerdictTag::kSlowedByNode) verdict.slowed_by = read_node(in);
+  verdict.advice = read_advice(in);
+  return verdict;
+}
+
+Writer start(Content content) {
+  Writer out;
+  out.fixed(kVersion).fixed(static_cast<uint8_t>(content));
+  return out;
+}
+
+template <typename ReadBody>
+auto decode(ByteView bytes, Content content, ReadBody read_body) -> Result<std::invoke_result_t<ReadBody, Reader&>> {
+  Reader in(bytes);
+  if (const auto version = in.fixed<uint8_t>(); in.ok() && version != kVersion) {
+    return fail("the advice is in format {}, and this program reads format {}", version, kVersion);
+  }
+  in.require(in.fixed<uint8_t>() == static_cast<uint8_t>(content));
+  auto body = read_body(in);
+  if (!in.finished()) return fail("the advice is damaged or cut short");
+  return body;
+}
+
+}  // namespace
+
+Bytes encode_advice(std::span<const Advice> advice) {
+  Writer out = start(Content::kAdvice);
+  write_list(out, advice, write_advice);
+  return out.take();
+}
+
+Result<std::vector<Advice>> decode_advice(ByteView bytes) {
+  return decode(bytes, Content::kAdvice, [](Reader& in) { return read_list(in, network::kMaxSessions, read_advice); });
+}
+
+Bytes encode_allocation(const Allocation& allocation) {
+  Writer out = start(Content::kAllocation);
+  write_list(out, allocation.verdicts, write_verdict);
+  out.real(allocation.stripes_per_gb).real(allocation.stripes_bound_per_gb);
+  return out.take();
+}
+
+Result<Allocation> decode_allocation(ByteView bytes) {
+  return decode(bytes, Content::kAllocation, [](Reader& in) {
+    return Allocation{read_list(in, network::kMaxSessions, read_verdict), read_amount(in), read_amount(in)};
+  });
+}
+
+}  // namespace relaymesh::planner
