@@ -1,0 +1,25 @@
+#pragma once
+
+#include <filesystem>
+
+#include "base/result.h"
+#include "io/links.h"
+#include "protocol/endpoint.h"
+
+namespace relaymesh::gateway {
+
+using EndpointFactory =
+    std::function<std::unique_ptr<protocol::Endpoint>(Runtime&, wire::Links&, protocol::EndpointOwner&, network::MapPtr,
+                                                      network::Credentials, protocol::EndpointOptions)>;
+
+/// The parts that a program which embeds a gateway may wrap.
+struct Parts {
+  EndpointFactory make_endpoint = protocol::Endpoint::create;
+  io::StreamWrapper wrap_stream;
+};
+
+/// Runs a gateway on the loop, from its settings file, until SIGINT or SIGTERM. It ends with an error if a newer
+/// process takes its place.
+Status run(io::EventLoop& loop, const std::filesystem::path& settings_file, const Parts& parts = {});
+
+}  // namespace relaymesh::gateway
