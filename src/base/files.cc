@@ -6,42 +6,10 @@
 
 #include <cerrno>
 #include <cstdlib>
-#include <system_error>
+
+#include "base/descriptor.h"
 
 namespace relaymesh {
-namespace {
-
-class Descriptor {
- public:
-  explicit Descriptor(int number) : number_(number) {}
-  Descriptor(const Descriptor&) = delete;
-  Descriptor& operator=(const Descriptor&) = delete;
-  ~Descriptor() {
-    if (valid()) ::close(number_);
-  }
-
-  [[nodiscard]] bool valid() const { return number_ >= 0; }
-  [[nodiscard]] int get() const { return number_; }
-
- private:
-  int number_;
-};
-
-tl::unexpected<Error> cannot(std::string_view verb, const std::filesystem::path& path) {
-  const int code = errno;
-  return fail("cannot {} {}: {}", verb, path.string(), std::generic_category().message(code));
-}
-
-bool write_all(const Descriptor& file, ByteView bytes) {
-  while (!bytes.empty()) {
-    const ssize_t written = ::write(file.get(), bytes.data(), bytes.size());
-    if (written < 0 && errno != EINTR) return false;
-    if (written > 0) bytes = bytes.subspan(written);
-  }
-  return true;
-}
-
-}  // namespace
 
 Result<Bytes> read_file(const std::filesystem::path& path, size_t most_bytes) {
   const Descriptor file(::open(path.c_str(), O_RDONLY | O_CLOEXEC));
@@ -66,9 +34,7 @@ Result<Bytes> read_file(const std::filesystem::path& path, size_t most_bytes) {
 
 Status replace_file(const std::filesystem::path& path, ByteView bytes, Readers readers) {
   const std::filesystem::path folder = path.has_parent_path() ? path.parent_path() : ".";
-  std::error_code error;
-  std::filesystem::create_directories(folder, error);
-  if (error) return fail("cannot make the folder {}: {}", folder.string(), error.message());
+  RM_TRY(make_folder(folder));
 
   std::string draft = (folder / ("." + path.filename().string() + ".XXXXXX")).string();
   const Descriptor file(::mkostemp(draft.data(), O_CLOEXEC));
@@ -79,9 +45,7 @@ Status replace_file(const std::filesystem::path& path, ByteView bytes, Readers r
     ::unlink(draft.c_str());
     return failure;
   }
-  const Descriptor parent(::open(folder.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
-  if (!parent.valid() || ::fsync(parent.get()) != 0) return cannot("sync", folder);
-  return {};
+  return sync_folder(folder);
 }
 
 }  // namespace relaymesh
