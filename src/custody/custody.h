@@ -1,0 +1,77 @@
+#pragma once
+
+#include "base/runtime.h"
+#include "custody/receipt.h"
+#include "custody/types.h"
+#include "protocol/channel.h"
+#include "store/disk.h"
+
+namespace relaymesh::custody {
+
+/// A batch on its way in. Destroying it before `Custody::submit` leaves no trace.
+class Upload {
+ public:
+  virtual ~Upload() = default;
+
+  /// Write again, or submit, only after `ready`. The buffer is kept, not copied: hand over large ones (256 KiB
+  /// or so) for a large batch, and no small slice of a large allocation.
+  virtual void write(Buffer bytes, Reply<void> ready) = 0;
+};
+
+/// A stored batch on its way out. It stays readable even if it expires meanwhile.
+class Download {
+ public:
+  virtual ~Download() = default;
+
+  [[nodiscard]] virtual const BatchInfo& info() const = 0;
+  /// The next bytes, checked against their checksum, or an empty buffer at the end. One call at a time.
+  /// Destroying the download drops the reply.
+  virtual void next(Reply<Buffer> reply) = 0;
+};
+
+/// Nothing stands for a batch that is synced here and has no receipt yet.
+using ReceiptReply = Reply<std::optional<Receipt>>;
+
+/// All the batches of one gateway, in both directions. Everything runs on the runtime's thread. A reply comes
+/// once, perhaps before the call returns, and never after the custody is destroyed. Uploads, downloads and the
+/// transport must be destroyed first.
+class Custody {
+ public:
+  /// Reads the store, blocking. Refuses one that is damaged, incomplete, of another version or another bank's.
+  static Result<std::unique_ptr<Custody>> open(Runtime& runtime, store::DiskPtr disk, network::MapPtr map,
+                                               network::Credentials credentials, Options options = {});
+  virtual ~Custody() = default;
+
+  virtual void set_map(network::MapPtr map, network::Credentials credentials) = 0;
+  virtual protocol::StreamSource& source_for(NodeId to) = 0;
+  virtual protocol::StreamSink& sink_for(NodeId from) = 0;
+  /// Another process has taken this one's place: it accepts nothing more, and never says "nothing newer".
+  virtual void displace() = 0;
+
+  /// Whether the name is taken, so that submitting it again would add nothing to the spool.
+  [[nodiscard]] virtual bool knows(NodeId to, std::string_view id) const = 0;
+  virtual Outcome<std::unique_ptr<Upload>> begin_upload(NodeId to, Submission submission) = 0;
+  /// Numbers and syncs the batch, then waits up to `wait` for its receipt. If the batch named by `after` is
+  /// still being uploaded, it waits for that too.
+  virtual void submit(std::unique_ptr<Upload> upload, Duration wait, ReceiptReply reply) = 0;
+  virtual void receipt(NodeId to, std::string id, Duration wait, ReceiptReply reply) = 0;
+
+  /// A null download means that there is no such batch yet. `previous_chain` is the chain of `seq - 1`.
+  virtual void read(NodeId from, uint64_t seq, std::optional<crypto::Digest> previous_chain, Duration wait,
+                    Reply<std::unique_ptr<Download>> reply) = 0;
+  /// Up to kMaxPageBatches of the batches that can still be read.
+  virtual Outcome<std::vector<BatchInfo>> list(NodeId from, uint64_t after) = 0;
+  virtual void collect(NodeId from, uint64_t through, Reply<void> reply) = 0;
+
+  /// Nothing unless the session is stopped.
+  [[nodiscard]] virtual std::optional<Fork> fork(NodeId to) const = 0;
+  /// Takes the receiver's chain as the truth. The batches in doubt that `resend` names follow it in their old
+  /// order, and the others are dropped.
+  virtual void resolve(NodeId to, std::vector<std::string> resend, Reply<void> reply) = 0;
+
+  [[nodiscard]] virtual OutboxStats outbox_stats(NodeId to) const = 0;
+  [[nodiscard]] virtual InboxStats inbox_stats(NodeId from) const = 0;
+  [[nodiscard]] virtual DiskStats disk_stats() const = 0;
+};
+
+}  // namespace relaymesh::custody

@@ -1,0 +1,51 @@
+#pragma once
+
+#include <filesystem>
+#include <memory>
+
+#include "base/bytes.h"
+#include "base/result.h"
+
+namespace relaymesh::store {
+
+/// Thread-safe. Every call may block.
+class File {
+ public:
+  virtual ~File() = default;
+
+  /// Writes the parts one after another. They may be lost, in any pattern, until `sync` succeeds.
+  virtual Status write(uint64_t offset, std::span<const ByteView> parts) = 0;
+  /// Fills `out`, or fails.
+  virtual Status read(uint64_t offset, MutableBytes out) = 0;
+  virtual Status sync() = 0;
+  /// Gives the range's space back where the file system can. What it held is gone.
+  virtual void discard(uint64_t offset, uint64_t size) = 0;
+  virtual Result<uint64_t> size() = 0;
+};
+
+using FilePtr = std::shared_ptr<File>;
+
+/// One flat directory. Thread-safe. Every call may block.
+class Disk {
+ public:
+  virtual ~Disk() = default;
+
+  /// For messages.
+  [[nodiscard]] virtual std::string path_of(const std::string& name) const = 0;
+  virtual Result<std::vector<std::string>> list() = 0;
+  virtual Result<FilePtr> open(const std::string& name) = 0;
+  virtual Result<uint64_t> free_bytes() = 0;
+
+  /// These three may be undone by a power loss until `sync_names` succeeds. `create` empties an existing file.
+  virtual Result<FilePtr> create(const std::string& name) = 0;
+  virtual Status rename(const std::string& from, const std::string& to) = 0;
+  virtual Status remove(const std::string& name) = 0;
+  virtual Status sync_names() = 0;
+};
+
+using DiskPtr = std::shared_ptr<Disk>;
+
+/// Makes the directory if need be, for its owner's eyes only, and locks it for as long as the disk lives.
+Result<DiskPtr> open_directory(const std::filesystem::path& directory);
+
+}  // namespace relaymesh::store

@@ -1,0 +1,45 @@
+#pragma once
+
+#include <map>
+
+#include "base/random.h"
+#include "store/disk.h"
+
+namespace relaymesh::testing {
+
+/// A directory in memory that keeps only the promises of store::Disk. One thread only.
+class SimulatedDisk {
+ public:
+  /// Each file's bytes, by name. An empty image is a wiped disk.
+  using Image = std::map<std::string, Bytes>;
+
+  explicit SimulatedDisk(uint64_t seed = 1);
+
+  /// The directory as one process sees it. Mounting again is `kill -9`: every call through an earlier mount then
+  /// fails and changes nothing, and unsynced writes stay readable but unsynced.
+  store::DiskPtr mount();
+  /// Ends the mount. Each unsynced sector, change of length and change of name is kept or lost by chance.
+  void lose_power();
+
+  [[nodiscard]] Image snapshot() const;
+  /// Ends the mount, and makes the image the synced contents.
+  void restore(const Image& image);
+
+  /// One write, or one sync, fails after this many more have succeeded. A failed write leaves a part behind. A
+  /// failed sync leaves its bytes readable, and no later sync saves them, as on Linux.
+  void fail_write(uint64_t after = 0);
+  void fail_sync(uint64_t after = 0);
+  /// While set, a sync reports success and saves nothing: to plant the bug of acknowledging before the sync.
+  void ignore_syncs(bool ignore);
+  void set_capacity(uint64_t bytes);
+
+  [[nodiscard]] uint64_t used_bytes() const;
+  [[nodiscard]] uint64_t syncs() const;
+
+  struct State;
+
+ private:
+  std::shared_ptr<State> state_;
+};
+
+}  // namespace relaymesh::testing
