@@ -42,7 +42,10 @@ ApiSettings read_api_settings(SettingsFile& file, std::string_view default_liste
 MapSettings read_map_settings(SettingsFile& file);
 NodeSettings read_node_settings(SettingsFile& file, std::string_view default_api_listen);
 
-/// Reads `KEY`, or the first line of the file that `KEY_file` names. Empty if there is neither.
+/// Reads `KEY`, or the file that `KEY_file` names. Empty if there is neither.
 std::string read_token(SettingsFile& file, const std::string& key);
+Result<std::string> read_token_file(const std::filesystem::path& path);
+/// Rejects a missing or short token if the API can be reached from other machines.
+void require_public_token(SettingsFile& file, const ApiSettings& api, std::string_view key, std::string_view token);
 
 }  // namespace relaymesh::node

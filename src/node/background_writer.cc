@@ -1,0 +1,52 @@
+#include "node/background_writer.h"
+
+#include <map>
+#include <mutex>
+#include <utility>
+
+#include "base/files.h"
+#include "io/log.h"
+
+namespace relaymesh::node {
+
+struct BackgroundWriter::Queue {
+  using Files = std::map<std::filesystem::path, Buffer>;
+
+  /// Returns whether the queue was empty, so that no job is on its way to drain it.
+  bool add(const std::filesystem::path& path, Buffer bytes) {
+    const std::lock_guard lock(waiting_mutex);
+    const bool was_empty = waiting.empty();
+    waiting[path] = std::move(bytes);
+    return was_empty;
+  }
+
+  Files take() {
+    const std::lock_guard lock(waiting_mutex);
+    return std::exchange(waiting, {});
+  }
+
+  void drain() {
+    const std::lock_guard lock(disk_mutex);
+    for (const auto& [path, bytes] : take()) {
+      if (const Status written = replace_file(path, bytes.view()); !written) {
+        io::log_error("write_failed", {{"reason", written.error().message}});
+      }
+    }
+  }
+
+  std::mutex disk_mutex;
+  std::mutex waiting_mutex;
+  Files waiting;
+};
+
+BackgroundWriter::BackgroundWriter(Runtime& runtime) : runtime_(runtime), queue_(std::make_shared<Queue>()) {}
+
+BackgroundWriter::~BackgroundWriter() { queue_->drain(); }
+
+void BackgroundWriter::write(const std::filesystem::path& path, Buffer bytes) {
+  if (!queue_->add(path, std::move(bytes))) return;
+  runtime_.offload(
+      Work::kDisk, [queue = queue_] { queue->drain(); }, [] {});
+}
+
+}  // namespace relaymesh::node

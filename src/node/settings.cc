@@ -1,0 +1,87 @@
+#include "node/settings.h"
+
+#include <boost/algorithm/string/trim.hpp>
+
+#include "base/files.h"
+#include "io/address.h"
+
+namespace relaymesh::node {
+namespace {
+
+constexpr size_t kMaxTokenFileBytes = 4096;
+constexpr size_t kLeastPublicTokenBytes = 16;
+
+std::string read_address(SettingsFile& file, std::string_view key, std::string_view fallback) {
+  std::string address = file.text(key, std::string(fallback));
+  if (address == fallback || io::parse_host_port(address)) return address;
+  file.reject(key, "must be host:port");
+  return std::string(fallback);
+}
+
+CoordinatorAddress read_coordinator_address(SettingsFile& file) {
+  CoordinatorAddress address{.url = file.text("coordinator.url", ""),
+                             .token = read_token(file, "coordinator.token"),
+                             .ca_file = file.path("coordinator.ca_file", "")};
+  if (!address.url.empty() && !address.url.starts_with("http://") && !address.url.starts_with("https://")) {
+    file.reject("coordinator.url", "must start with https://, or with http:// on loopback");
+  }
+  return address;
+}
+
+}  // namespace
+
+Result<std::string> read_token_file(const std::filesystem::path& path) {
+  RM_ASSIGN(const Bytes bytes, read_file(path, kMaxTokenFileBytes));
+  std::string token = boost::algorithm::trim_copy(std::string(as_text(bytes)));
+  if (token.empty() || !std::ranges::all_of(token, [](char c) { return c > ' ' && c <= '~'; })) {
+    return fail("{} must hold one word of ASCII, with no byte order mark", path.string());
+  }
+  return token;
+}
+
+std::string read_token(SettingsFile& file, const std::string& key) {
+  std::string token = file.text(key, "");
+  const std::filesystem::path path = file.path(key + "_file", "");
+  if (path.empty()) return token;
+  if (!token.empty()) file.reject(key, fmt::format("cannot be given together with `{}_file`", key));
+  const Result<std::string> stored = read_token_file(path);
+  if (!stored) file.reject(key + "_file", "is no use: " + stored.error().message);
+  return stored.value_or("");
+}
+
+void require_public_token(SettingsFile& file, const ApiSettings& api, std::string_view key, std::string_view token) {
+  if (io::is_loopback(api.listen) || token.size() >= kLeastPublicTokenBytes) return;
+  file.reject("api.listen", fmt::format("is not loopback, so it needs `{0}` or `{0}_file`, of {1} characters or more",
+                                        key, kLeastPublicTokenBytes));
+}
+
+ApiSettings read_api_settings(SettingsFile& file, std::string_view default_listen) {
+  ApiSettings api{.listen = read_address(file, "api.listen", default_listen),
+                  .token = read_token(file, "api.token"),
+                  .tls_certificate_file = file.path("api.tls_certificate_file", ""),
+                  .tls_key_file = file.path("api.tls_key_file", "")};
+  if (api.tls_certificate_file.empty() != api.tls_key_file.empty()) {
+    file.reject("api", "needs both `tls_certificate_file` and `tls_key_file`, or neither");
+  } else if (api.tls_key_file.empty() && !io::is_loopback(api.listen)) {
+    file.reject("api.listen", "is not loopback, so it needs `api.tls_certificate_file` and `api.tls_key_file`");
+  }
+  require_public_token(file, api, "api.token", api.token);
+  return api;
+}
+
+MapSettings read_map_settings(SettingsFile& file) {
+  return {.data_dir = file.path("data_dir"),
+          .operator_key_file = file.path("operator_key_file"),
+          .map_file = file.path("map_file", "")};
+}
+
+NodeSettings read_node_settings(SettingsFile& file, std::string_view default_api_listen) {
+  return {read_map_settings(file),
+          file.text("name"),
+          file.path("key_file"),
+          read_address(file, "listen", ""),
+          read_api_settings(file, default_api_listen),
+          read_coordinator_address(file)};
+}
+
+}  // namespace relaymesh::node
