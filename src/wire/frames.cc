@@ -1,0 +1,234 @@
+#include "wire/frames.h"
+
+#include <bitset>
+
+#include "wire/fields.h"
+
+namespace relaymesh::wire {
+namespace {
+
+enum class Kind : uint8_t { kPlan = 1, kPlanWanted, kSymbols, kControl, kTrace, kTraceReply };
+
+constexpr uint8_t first_byte(Kind kind) { return kVersion << 4 | static_cast<uint8_t>(kind); }
+constexpr size_t kMarksOffset = 1;
+
+Writer start(Kind kind) {
+  Writer writer;
+  writer.fixed(first_byte(kind));
+  return writer;
+}
+
+void write_plan(Writer& writer, const Plan& plan) {
+  writer.raw(plan.nonce).raw(plan.epoch_tag).varint(plan.expires_unix_s).varint(plan.reserved_kbps);
+  writer.fixed(plan.source_symbols).varint(plan.recoded);
+  write_nodes(writer, plan.vertices);
+  writer.varint(plan.edges.size());
+  for (const Edge& edge : plan.edges) writer.fixed(edge.from).fixed(edge.to).fixed(edge.symbols).varint(edge.wait_ms);
+}
+
+Plan read_plan(Reader& reader) {
+  Plan plan;
+  plan.nonce = reader.array<16>();
+  plan.epoch_tag = reader.array<8>();
+  plan.expires_unix_s = reader.varint(1ULL << 40);
+  plan.reserved_kbps = reader.varint(UINT32_MAX);
+  plan.source_symbols = reader.fixed<uint8_t>();
+  plan.recoded = read_flag(reader);
+  reader.require(plan.source_symbols >= 1 && plan.source_symbols <= coding::kMaxSourceSymbols);
+  plan.vertices = read_nodes(reader, kMaxVertices);
+  plan.edges.resize(reader.count(kMaxEdges));
+  for (Edge& edge : plan.edges) {
+    edge = {reader.fixed<uint8_t>(), reader.fixed<uint8_t>(), reader.fixed<uint8_t>(),
+            static_cast<uint16_t>(reader.varint(kMaxWaitMs))};
+    reader.require(edge.from < edge.to && edge.to < plan.vertices.size() && edge.symbols > 0);
+  }
+  return plan;
+}
+
+void write_header(Writer& writer, const GenerationHeader& header) {
+  writer.varint(header.number).varint(header.geometry.source_symbols).varint(header.geometry.symbol_bytes);
+  writer.varint(header.patience * 2U + header.resent);
+}
+
+GenerationHeader read_header(Reader& reader) {
+  GenerationHeader header;
+  header.number = reader.varint(1ULL << 62);
+  header.geometry.source_symbols = reader.varint(coding::kMaxSourceSymbols);
+  header.geometry.symbol_bytes = reader.varint(coding::kMaxSymbolBytes);
+  const uint64_t timing = reader.varint(511);
+  header.patience = timing / 2;
+  header.resent = timing % 2 != 0;
+  reader.require(header.geometry.source_symbols > 0 && header.geometry.symbol_bytes > 0);
+  return header;
+}
+
+SymbolsSummary read_summary(Reader& reader) {
+  SymbolsSummary summary;
+  summary.plan = read_plan_id(reader);
+  summary.edge = reader.varint(kMaxEdges - 1);
+  summary.generation = read_header(reader);
+  summary.count = reader.fixed<uint8_t>();
+  reader.require(summary.count > 0);
+  return summary;
+}
+
+SymbolsFrame read_symbols(Reader& reader, const Buffer& frame) {
+  const auto marks = static_cast<uint8_t>(reader.varint(kMarkShort | kMarkCongested));
+  const SymbolsSummary summary = read_summary(reader);
+  coding::Symbols symbols{summary.generation.geometry, summary.count, reader.fixed<uint8_t>()};
+  const auto rows = [&](size_t row_bytes) {
+    const size_t offset = frame.size() - reader.remaining();
+    return frame.slice(offset, reader.raw(row_bytes * symbols.count).size());
+  };
+  symbols.coefficients = rows(symbols.geometry.source_symbols);
+  symbols.tags = rows(symbols.tags_per_symbol * coding::kTagBytes);
+  symbols.payload = rows(symbols.geometry.symbol_bytes);
+  return {marks, summary.plan, summary.edge, summary.generation, std::move(symbols)};
+}
+
+void write_stamp(Writer& writer, const Stamp& stamp) { writer.fixed(stamp.boot).varint(stamp.count); }
+Stamp read_stamp(Reader& reader) { return {reader.fixed<uint32_t>(), reader.varint(1ULL << 62)}; }
+
+Writer start_envelope(const Envelope& envelope) {
+  Writer writer = start(envelope.trace ? Kind::kTrace : Kind::kControl);
+  write_nodes(writer, envelope.route);
+  write_stamp(writer, envelope.stamp);
+  return writer;
+}
+
+Envelope read_envelope(Reader& reader, bool trace) {
+  Envelope envelope{trace, read_nodes(reader, kMaxRouteNodes), read_stamp(reader)};
+  envelope.macs.resize(reader.count(kMaxRouteNodes));
+  for (crypto::ShortMac& mac : envelope.macs) mac = reader.array<8>();
+  reader.require(!envelope.macs.empty() && envelope.macs.size() < envelope.route.size());
+  reader.require(reader.remaining() <= kMaxControlBytes);
+  envelope.body = to_bytes(reader.rest());
+  return envelope;
+}
+
+TraceReply read_trace_reply(Reader& reader) {
+  TraceReply reply{static_cast<NodeId>(reader.fixed<uint16_t>()), read_stamp(reader)};
+  reader.require(reader.remaining() <= kMaxTraceReplyBytes);
+  reply.layers = to_bytes(reader.rest());
+  return reply;
+}
+
+std::optional<ParsedFrame> read_frame(Reader& reader, const Buffer& frame) {
+  switch (reader.fixed<uint8_t>()) {
+    case first_byte(Kind::kPlan):
+      return SignedPlan{read_plan(reader), reader.array<64>()};
+    case first_byte(Kind::kPlanWanted):
+      return PlanWanted{read_plan_id(reader)};
+    case first_byte(Kind::kSymbols):
+      return read_symbols(reader, frame);
+    case first_byte(Kind::kControl):
+      return read_envelope(reader, false);
+    case first_byte(Kind::kTrace):
+      return read_envelope(reader, true);
+    case first_byte(Kind::kTraceReply):
+      return read_trace_reply(reader);
+    default:
+      return std::nullopt;
+  }
+}
+
+}  // namespace
+
+std::optional<ParsedFrame> parse_frame(const Buffer& frame) {
+  Reader reader(frame.view());
+  auto parsed = read_frame(reader, frame);
+  if (!reader.finished()) return std::nullopt;
+  return parsed;
+}
+
+Frame encode(const SignedPlan& plan) {
+  Writer writer = start(Kind::kPlan);
+  write_plan(writer, plan.plan);
+  return {writer.raw(plan.signature).take()};
+}
+
+Frame encode(const PlanWanted& wanted) {
+  Writer writer = start(Kind::kPlanWanted);
+  write_plan_id(writer, wanted.plan);
+  return {writer.take()};
+}
+
+Frame encode(const SymbolsFrame& frame) {
+  Writer writer = start(Kind::kSymbols);
+  writer.varint(frame.marks);
+  write_plan_id(writer, frame.plan);
+  writer.varint(frame.edge);
+  write_header(writer, frame.generation);
+  writer.fixed<uint8_t>(frame.symbols.count).fixed<uint8_t>(frame.symbols.tags_per_symbol);
+  writer.raw(frame.symbols.coefficients.view()).raw(frame.symbols.tags.view());
+  return {writer.take(), frame.symbols.payload};
+}
+
+Frame encode(const Envelope& envelope) {
+  Writer writer = start_envelope(envelope);
+  writer.varint(envelope.macs.size());
+  for (const crypto::ShortMac& mac : envelope.macs) writer.raw(mac);
+  return {writer.raw(envelope.body).take()};
+}
+
+Frame encode(const TraceReply& reply) {
+  Writer writer = start(Kind::kTraceReply);
+  writer.fixed(static_cast<uint16_t>(reply.origin));
+  write_stamp(writer, reply.stamp);
+  return {writer.raw(reply.layers).take()};
+}
+
+Buffer join(const Frame& frame) {
+  Buffer joined = Buffer::allocate(frame.size());
+  std::ranges::copy(frame.body.view(), std::ranges::copy(frame.head, joined.writable().begin()).out);
+  return joined;
+}
+
+std::optional<SymbolsSummary> summarise(ByteView head) {
+  Reader reader(head);
+  if (reader.fixed<uint8_t>() != first_byte(Kind::kSymbols)) return std::nullopt;
+  reader.varint();
+  const SymbolsSummary summary = read_summary(reader);
+  return reader.ok() ? std::optional(summary) : std::nullopt;
+}
+
+bool is_plan(ByteView head) { return !head.empty() && head[0] == first_byte(Kind::kPlan); }
+
+void add_mark(Frame& symbols, Mark mark) { symbols.head[kMarksOffset] |= mark; }
+
+Bytes signed_bytes(const Plan& plan) {
+  Writer writer;
+  write_plan(writer, plan);
+  return writer.take();
+}
+
+Bytes tagged_bytes(const GenerationHeader& header) {
+  Writer writer;
+  write_header(writer, header);
+  return writer.take();
+}
+
+Bytes authenticated_bytes(const Envelope& envelope) { return start_envelope(envelope).raw(envelope.body).take(); }
+
+crypto::Digest hash_of(const Plan& plan) { return crypto::sha256(signed_bytes(plan)); }
+
+PlanId id_of(const crypto::Digest& plan_hash) {
+  Reader reader(plan_hash);
+  return read_plan_id(reader);
+}
+
+std::vector<std::vector<uint16_t>> reachable_vertices(const Plan& plan) {
+  std::vector<Edge> edges = plan.edges;
+  std::ranges::sort(edges, std::greater(), &Edge::from);
+  std::vector<std::bitset<kMaxVertices>> reach(plan.vertices.size());
+  for (const Edge& edge : edges) reach[edge.from].set(edge.to) |= reach[edge.to];
+  std::vector<std::vector<uint16_t>> lists(reach.size());
+  for (size_t from = 0; from < reach.size(); ++from) {
+    for (size_t to = from + 1; to < reach.size(); ++to) {
+      if (reach[from][to]) lists[from].push_back(to);
+    }
+  }
+  return lists;
+}
+
+}  // namespace relaymesh::wire

@@ -1,0 +1,35 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+
+#include "base/time.h"
+
+// Every limit that both ends of a message must agree on. docs/protocol.md gives the layouts.
+
+namespace relaymesh::wire {
+
+/// In the first byte of every frame. It covers the messages inside frames too.
+inline constexpr uint8_t kVersion = 1;
+
+inline constexpr size_t kMaxVertices = 255;
+inline constexpr size_t kMaxEdges = 512;
+inline constexpr size_t kMaxRouteNodes = 128;
+inline constexpr size_t kMaxAckRoutes = 32;
+inline constexpr size_t kMaxAckRanges = 64;
+inline constexpr size_t kMaxTroubles = 8;
+inline constexpr size_t kMaxControlBytes = 33 * 1024;
+inline constexpr size_t kMaxTraceReplyBytes = 4096;
+
+/// The most that a mixer may be asked to wait, and a hop of a trace.
+inline constexpr Duration kMaxWait = 10s;
+/// A sender replaces a plan after an hour, so the rest is slack for clocks.
+inline constexpr Duration kPlanLifetime = 24h;
+/// A node forgets a plan that it has not seen used for this long. Its neighbour resends it after half of that.
+inline constexpr Duration kPlanIdleTime = 4min;
+/// How long a node can answer a trace about a generation.
+inline constexpr Duration kGenerationMemory = 6s;
+/// The most of a session's stream that is sent and not yet consumed.
+inline constexpr uint64_t kMaxWindowBytes = 96 * 1024 * 1024;
+
+}  // namespace relaymesh::wire

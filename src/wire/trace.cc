@@ -1,0 +1,70 @@
+#include "wire/trace.h"
+
+#include "wire/fields.h"
+
+namespace relaymesh::wire {
+namespace {
+
+void write_report(Writer& writer, const HopReport& report) {
+  writer.varint(static_cast<uint8_t>(report.input)).fixed(report.input_symbols).fixed(report.input_marks);
+  writer.varint(static_cast<uint8_t>(report.output)).fixed(report.output_symbols).fixed(report.output_marks);
+  writer.varint(report.output_waited).varint(report.next_is_down).varint(report.held_ms);
+}
+
+HopReport read_report(Reader& reader) {
+  return {read_enum(reader, Input::kCorrupt),
+          reader.fixed<uint8_t>(),
+          reader.fixed<uint8_t>(),
+          read_enum(reader, Output::kDown),
+          reader.fixed<uint8_t>(),
+          reader.fixed<uint8_t>(),
+          read_flag(reader),
+          read_flag(reader),
+          static_cast<uint32_t>(reader.varint(UINT32_MAX))};
+}
+
+}  // namespace
+
+Bytes encode(const TraceQuery& query) {
+  Writer writer;
+  for (uint16_t timeout_ms : query.timeouts_ms) writer.varint(timeout_ms);
+  if (query.edges.empty()) return writer.take();
+  for (uint16_t edge : query.edges) writer.varint(edge);
+  write_plan_id(writer, query.plan);
+  return writer.varint(query.generation).take();
+}
+
+std::optional<TraceQuery> parse_trace_query(ByteView bytes, size_t route_links) {
+  Reader reader(bytes);
+  TraceQuery query{std::vector<uint16_t>(route_links)};
+  for (uint16_t& timeout_ms : query.timeouts_ms) timeout_ms = reader.varint(kMaxWaitMs);
+  if (reader.remaining() > 0) {
+    query.edges.resize(route_links);
+    for (uint16_t& edge : query.edges) edge = reader.varint(kMaxEdges - 1);
+    query.plan = read_plan_id(reader);
+    query.generation = reader.varint();
+  }
+  return reader.finished() ? std::optional(std::move(query)) : std::nullopt;
+}
+
+Bytes encode(const Layer& layer) {
+  Writer writer;
+  write_report(writer, layer.report);
+  return writer.raw(layer.mac).raw(layer.inner).take();
+}
+
+Bytes authenticated_bytes(const Stamp& stamp, const Layer& layer) {
+  Writer writer;
+  // No envelope starts with a zero, so one key serves both.
+  writer.fixed<uint8_t>(0).fixed(stamp.boot).varint(stamp.count);
+  write_report(writer, layer.report);
+  return writer.raw(layer.inner).take();
+}
+
+std::optional<Layer> parse_layer(ByteView bytes) {
+  Reader reader(bytes);
+  Layer layer{read_report(reader), reader.array<8>(), to_bytes(reader.rest())};
+  return reader.ok() ? std::optional(std::move(layer)) : std::nullopt;
+}
+
+}  // namespace relaymesh::wire
