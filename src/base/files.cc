@@ -4,6 +4,7 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <cerrno>
 #include <cstdlib>
 
@@ -46,6 +47,20 @@ Status replace_file(const std::filesystem::path& path, ByteView bytes, Readers r
     return failure;
   }
   return sync_folder(folder);
+}
+
+Result<std::vector<std::filesystem::path>> list_files(const std::filesystem::path& folder, std::string_view extension) {
+  std::vector<std::filesystem::path> paths;
+  std::error_code error;
+  for (std::filesystem::directory_iterator entry(folder, error); !error && entry != end(entry);
+       entry.increment(error)) {
+    if (entry->path().extension() == extension) paths.push_back(entry->path());
+  }
+  if (error && error != std::errc::no_such_file_or_directory) {
+    return fail("cannot list {}: {}", folder.string(), error.message());
+  }
+  std::sort(paths.begin(), paths.end());
+  return paths;
 }
 
 }  // namespace relaymesh

@@ -1,9 +1,9 @@
 #include "network/signed_map.h"
 
-#include <cmath>
 #include <unordered_set>
 
-#include "base/codec.h"
+#include "base/codec_parts.h"
+#include "network/network_files.h"
 
 namespace relaymesh::network {
 namespace {
@@ -11,106 +11,96 @@ namespace {
 constexpr std::string_view kMagic = "RMMAP";
 constexpr uint8_t kFormatVersion = 1;
 constexpr std::string_view kPurpose = "relaymesh map";
-constexpr size_t kMaxTextBytes = 1024;
-constexpr size_t kMaxIds = std::numeric_limits<uint16_t>::max();
 
 void write_network(Writer& out, const Network& network) {
-  out.varint(network.nodes().size());
-  for (const Node& node : network.nodes()) {
-    out.text(node.name).varint(static_cast<uint8_t>(node.kind)).text(node.carrier).text(node.region);
-    out.real(node.capacity_mbps);
-  }
-  out.varint(network.links().size());
-  for (const Link& link : network.links()) {
-    out.varint(index(link.from)).varint(index(link.to));
-    out.real(link.price_per_gb).real(link.capacity_mbps).real(link.latency_ms);
-  }
-  out.varint(network.sessions().size());
-  for (const Session& session : network.sessions()) {
-    out.varint(index(session.from)).varint(index(session.to)).real(session.mbps).varint(session.z);
-    out.varint(static_cast<uint8_t>(session.unit)).varint(static_cast<uint8_t>(session.surplus));
-  }
+  write_list(out, network.nodes(), [](Writer& to, const Node& node) {
+    write_enum(to.text(node.name), node.kind);
+    to.text(node.carrier).text(node.region).real(node.capacity_mbps);
+  });
+  write_list(out, network.links(), [](Writer& to, const Link& link) {
+    to.varint(index(link.from)).varint(index(link.to));
+    to.real(link.price_per_gb).real(link.capacity_mbps).real(link.latency_ms);
+  });
+  write_list(out, network.sessions(), [](Writer& to, const Session& session) {
+    to.varint(index(session.from)).varint(index(session.to)).real(session.mbps).varint(session.z);
+    write_enum(to, session.unit);
+    write_enum(to, session.surplus);
+  });
 }
 
-void write_keys(Writer& out, const std::vector<crypto::PublicKey>& keys) {
-  out.varint(keys.size());
-  for (const crypto::PublicKey& key : keys) out.raw(key);
-}
+void write_key(Writer& out, const crypto::PublicKey& key) { out.raw(key); }
+crypto::PublicKey read_key(Reader& in) { return in.array<32>(); }
 
-std::vector<crypto::PublicKey> read_keys(Reader& in, size_t most) {
-  std::vector<crypto::PublicKey> keys(in.count(most));
-  for (crypto::PublicKey& key : keys) key = in.array<32>();
-  return keys;
-}
-
-double read_amount(Reader& in) {
-  const double amount = in.real();
-  in.require(std::isfinite(amount) && amount >= 0);
+double read_up_to(Reader& in, double most) {
+  const double amount = read_amount(in);
+  in.require(amount <= most);
   return amount;
 }
 
-std::vector<Node> read_nodes(Reader& in) {
-  std::vector<Node> nodes(in.count(kMaxIds));
-  std::unordered_set<std::string_view> names;
-  for (Node& node : nodes) {
-    node.name = in.text(kMaxTextBytes);
-    node.kind = static_cast<NodeKind>(in.varint(1));
-    node.carrier = in.text(kMaxTextBytes);
-    node.region = in.text(kMaxTextBytes);
-    node.capacity_mbps = read_amount(in);
-    in.require(!node.name.empty() && names.insert(node.name).second);
-  }
-  return nodes;
+Node read_node_row(Reader& in) {
+  return {.name = std::string(in.text(kMaxNameBytes)),
+          .kind = read_enum(in, NodeKind::kRelay),
+          .carrier = std::string(in.text(kMaxNameBytes)),
+          .region = std::string(in.text(kMaxNameBytes)),
+          .capacity_mbps = read_up_to(in, kMaxMbps)};
 }
 
-/// Reads a list of links or sessions, each between two different nodes and no pair twice.
-template <typename Item, typename ReadRest>
-std::vector<Item> read_pairs(Reader& in, size_t nodes, ReadRest read_rest) {
-  constexpr size_t kLeastItemBytes = 13;
-  std::vector<Item> items(in.count(in.remaining() / kLeastItemBytes));
+Link read_link(Reader& in) {
+  return {.from = read_node(in),
+          .to = read_node(in),
+          .price_per_gb = read_up_to(in, kMaxPricePerGb),
+          .capacity_mbps = read_up_to(in, kMaxMbps),
+          .latency_ms = read_up_to(in, kMaxLatencyMs)};
+}
+
+Session read_session(Reader& in) {
+  return {.from = read_node(in),
+          .to = read_node(in),
+          .mbps = read_up_to(in, kMaxMbps),
+          .z = static_cast<uint32_t>(in.varint(kMaxZ)),
+          .unit = read_enum(in, FailureUnit::kCarrier),
+          .surplus = read_enum(in, Surplus::kStandby)};
+}
+
+Enrolment read_enrolment(Reader& in) {
+  return {.address = std::string(in.text(kMaxAddressBytes)),
+          .keys = read_list(in, kMaxAcceptedKeys, read_key),
+          .former_keys = read_list(in, kMaxFormerKeys, read_key),
+          .draining = in.varint(1) == 1};
+}
+
+bool names_differ(const std::vector<Node>& nodes) {
+  std::unordered_set<std::string_view> names;
+  return std::ranges::all_of(nodes, [&](const Node& node) { return names.insert(node.name).second; });
+}
+
+/// Whether each link or session joins two different nodes that it may, and no pair is there twice.
+template <typename Item, typename MayJoin>
+bool pairs_are_valid(const std::vector<Item>& items, MayJoin may_join) {
   std::vector<uint32_t> pairs;
   pairs.reserve(items.size());
-  for (Item& item : items) {
-    const uint64_t from = in.varint();
-    const uint64_t to = in.varint();
-    if (!in.require(from < nodes && to < nodes && from != to)) return {};
-    item.from = static_cast<NodeId>(from);
-    item.to = static_cast<NodeId>(to);
-    pairs.push_back(from << 16 | to);
-    read_rest(item);
+  for (const Item& item : items) {
+    if (item.from == item.to || !may_join(item.from) || !may_join(item.to)) return false;
+    pairs.push_back(index(item.from) << 16 | index(item.to));
   }
   std::ranges::sort(pairs);
-  in.require(std::ranges::adjacent_find(pairs) == pairs.end());
-  return items;
+  return std::ranges::adjacent_find(pairs) == pairs.end();
 }
 
 Result<Map> read_body(ByteView body) {
   Reader in(body);
-  Map map;
-  map.version = in.varint();
-  std::vector<Node> nodes = read_nodes(in);
-  auto links = read_pairs<Link>(in, nodes.size(), [&](Link& link) {
-    link.price_per_gb = read_amount(in);
-    link.capacity_mbps = read_amount(in);
-    link.latency_ms = read_amount(in);
-  });
-  auto sessions = read_pairs<Session>(in, nodes.size(), [&](Session& session) {
-    session.mbps = read_amount(in);
-    session.z = in.varint(kMaxIds);
-    session.unit = static_cast<FailureUnit>(in.varint(1));
-    session.surplus = static_cast<Surplus>(in.varint(1));
-    in.require(nodes[index(session.from)].kind == NodeKind::kSite && nodes[index(session.to)].kind == NodeKind::kSite);
-  });
-  map.enrolments.resize(nodes.size());
-  for (Enrolment& enrolment : map.enrolments) {
-    enrolment.address = in.text(kMaxTextBytes);
-    enrolment.keys = read_keys(in, kMaxAcceptedKeys);
-    enrolment.former_keys = read_keys(in, kMaxFormerKeys);
-    enrolment.draining = in.varint(1) == 1;
+  const uint64_t version = in.varint();
+  std::vector<Node> nodes = read_list(in, kMaxNodes, read_node_row);
+  std::vector<Link> links = read_list(in, kMaxLinks, read_link);
+  std::vector<Session> sessions = read_list(in, kMaxSessions, read_session);
+  std::vector<Enrolment> enrolments = read_list(in, kMaxNodes, read_enrolment);
+  const auto is_node = [&](NodeId id) { return index(id) < nodes.size(); };
+  const auto is_site = [&](NodeId id) { return is_node(id) && nodes[index(id)].kind == NodeKind::kSite; };
+  if (!in.finished() || enrolments.size() != nodes.size() || !names_differ(nodes) || !pairs_are_valid(links, is_node) ||
+      !pairs_are_valid(sessions, is_site)) {
+    return fail("the map is malformed or past a limit; build it again with `relaymesh map build`");
   }
-  if (!in.finished()) return fail("the map is malformed; build it again with `relaymesh map build`");
-  map.network = Network(std::move(nodes), std::move(links), std::move(sessions));
-  return map;
+  return Map{version, Network(std::move(nodes), std::move(links), std::move(sessions)), std::move(enrolments)};
 }
 
 struct Envelope {
@@ -139,12 +129,11 @@ Bytes sign_map(const Map& map, const crypto::Identity& operator_key) {
   Writer body;
   body.varint(map.version);
   write_network(body, map.network);
-  for (const Enrolment& enrolment : map.enrolments) {
-    body.text(enrolment.address);
-    write_keys(body, enrolment.keys);
-    write_keys(body, enrolment.former_keys);
-    body.varint(enrolment.draining ? 1 : 0);
-  }
+  write_list(body, map.enrolments, [](Writer& to, const Enrolment& enrolment) {
+    write_list(to.text(enrolment.address), enrolment.keys, write_key);
+    write_list(to, enrolment.former_keys, write_key);
+    to.varint(enrolment.draining ? 1 : 0);
+  });
   Writer out;
   out.raw(as_bytes(kMagic)).fixed(kFormatVersion).raw(operator_key.public_key());
   return out.raw(operator_key.sign(kPurpose, crypto::sha256(body.view()))).raw(body.view()).take();
@@ -178,10 +167,19 @@ Status check_succession(const Map& current, const Map& next) {
   return {};
 }
 
+std::set<NodeId> closed_relays(const Map& map) {
+  std::set<NodeId> closed;
+  for (size_t place = 0; place < map.enrolments.size(); ++place) {
+    const auto id = static_cast<NodeId>(place);
+    if (map.network.is_relay(id) && (map.enrolment(id).draining || map.enrolment(id).keys.empty())) closed.insert(id);
+  }
+  return closed;
+}
+
 crypto::Digest planning_digest(const Map& map) {
   Writer out;
   write_network(out, map.network);
-  for (const Enrolment& enrolment : map.enrolments) out.varint(enrolment.draining || enrolment.keys.empty() ? 1 : 0);
+  write_list(out, closed_relays(map), write_enum<NodeId>);
   return crypto::sha256(out.view());
 }
 

@@ -1,18 +1,10 @@
 #pragma once
 
 #include "node/membership.h"
+#include "node/messages.h"
 #include "protocol/endpoint.h"
 
 namespace relaymesh::node {
-
-/// What the custody of batches knows of one outgoing session.
-struct Backlog {
-  NodeId to{};
-  uint64_t pending_batches = 0;  ///< Accepted, with no receipt yet.
-  uint64_t pending_bytes = 0;
-  uint64_t acknowledged_bytes = 0;  ///< Since the gateway started.
-  bool forked = false;
-};
 
 /// All that a gateway does with the coordinator, besides following the map. It hands advice to the endpoint, from
 /// disk at first, reports the gateway's status, and keeps and posts its ledger. It is the only caller of

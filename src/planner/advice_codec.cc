@@ -1,8 +1,6 @@
 #include "planner/advice_codec.h"
 
-#include <cmath>
-
-#include "base/codec.h"
+#include "base/codec_parts.h"
 #include "network/network_files.h"
 
 namespace relaymesh::planner {
@@ -14,60 +12,7 @@ constexpr size_t kMaxPlansInAdvice = 16;
 enum class Content : uint8_t { kAdvice = 'A', kAllocation = 'L' };
 enum class VerdictTag : uint8_t { kAdvised, kSlowedByLink, kSlowedByNode, kRefused };
 
-template <typename Items, typename WriteItem>
-void write_list(Writer& out, const Items& items, WriteItem write_item) {
-  out.varint(items.size());
-  for (const auto& item : items) write_item(out, item);
-}
-
-template <typename ReadItem>
-auto read_list(Reader& in, size_t most, ReadItem read_item) {
-  std::vector<decltype(read_item(in))> items;
-  for (size_t left = in.count(most); left > 0 && in.ok(); --left) items.push_back(read_item(in));
-  return items;
-}
-
-template <typename Enum>
-void write_enum(Writer& out, Enum value) {
-  out.varint(static_cast<uint64_t>(value));
-}
-
-template <typename Enum>
-Enum read_enum(Reader& in, Enum last) {
-  return static_cast<Enum>(in.varint(static_cast<uint64_t>(last)));
-}
-
-NodeId read_node(Reader& in) { return read_enum(in, NodeId{UINT16_MAX}); }
 uint32_t read_symbols(Reader& in) { return in.varint(kMaxSymbols); }
-
-double read_amount(Reader& in) {
-  const double amount = in.real();
-  in.require(std::isfinite(amount) && amount >= 0);
-  return amount;
-}
-
-void write_plan(Writer& out, const Plan& plan) {
-  write_enum(out, plan.kind);
-  out.varint(plan.source_symbols);
-  write_list(out, plan.links, [](Writer& to, const PlanLink& link) {
-    to.varint(index(link.from)).varint(index(link.to)).varint(link.symbols);
-  });
-  write_list(out, plan.stripes, [](Writer& to, const Stripe& stripe) {
-    write_list(to, stripe.route, write_enum<NodeId>);
-    to.varint(stripe.symbols);
-  });
-}
-
-Plan read_plan(Reader& in) {
-  const auto read_link = [](Reader& from) { return PlanLink{read_node(from), read_node(from), read_symbols(from)}; };
-  const auto read_stripe = [](Reader& from) {
-    return Stripe{read_list(from, kMaxPlanRelays + 2, read_node), read_symbols(from)};
-  };
-  return {.kind = read_enum(in, PlanKind::kRecoded),
-          .source_symbols = read_symbols(in),
-          .links = read_list(in, kMaxPlanLinks, read_link),
-          .stripes = read_list(in, kMaxSymbols, read_stripe)};
-}
 
 void write_advice(Writer& out, const Advice& advice) {
   out.varint(index(advice.from)).varint(index(advice.to));
@@ -133,6 +78,29 @@ auto decode(ByteView bytes, Content content, ReadBody read_body) -> Result<std::
 }
 
 }  // namespace
+
+void write_plan(Writer& out, const Plan& plan) {
+  write_enum(out, plan.kind);
+  out.varint(plan.source_symbols);
+  write_list(out, plan.links, [](Writer& to, const PlanLink& link) {
+    to.varint(index(link.from)).varint(index(link.to)).varint(link.symbols);
+  });
+  write_list(out, plan.stripes, [](Writer& to, const Stripe& stripe) {
+    write_list(to, stripe.route, write_enum<NodeId>);
+    to.varint(stripe.symbols);
+  });
+}
+
+Plan read_plan(Reader& in) {
+  const auto read_link = [](Reader& from) { return PlanLink{read_node(from), read_node(from), read_symbols(from)}; };
+  const auto read_stripe = [](Reader& from) {
+    return Stripe{read_list(from, kMaxPlanRelays + 2, read_node), read_symbols(from)};
+  };
+  return {.kind = read_enum(in, PlanKind::kRecoded),
+          .source_symbols = read_symbols(in),
+          .links = read_list(in, kMaxPlanLinks, read_link),
+          .stripes = read_list(in, kMaxSymbols, read_stripe)};
+}
 
 Bytes encode_advice(std::span<const Advice> advice) {
   Writer out = start(Content::kAdvice);
