@@ -10,6 +10,7 @@ namespace relaymesh::coding {
 inline constexpr size_t kTagBytes = 8;
 inline constexpr size_t kMaxSourceSymbols = 128;
 inline constexpr size_t kMaxSymbolBytes = 256 * 1024;
+inline constexpr size_t kMaxTagsPerSymbol = 1024;
 
 /// How a generation is cut. Symbols have any length from 1 to `kMaxSymbolBytes`.
 struct Geometry {
@@ -27,6 +28,9 @@ struct Symbols {
   Buffer coefficients;  ///< Rows of `source_symbols` bytes.
   Buffer tags;          ///< Rows of `tags_per_symbol` tags. The first is for the node that receives them.
   Buffer payload;       ///< Rows of `symbol_bytes` bytes.
+
+  /// Whether there is a symbol, the geometry is within its limits, and the buffers are as long as they should be.
+  [[nodiscard]] bool well_formed() const;
 };
 
 /// What to send on one link: how many symbols, and which tags they carry, in this order.

@@ -17,6 +17,12 @@ class TagKey {
   /// coefficients, payload and other tags. `header` names the generation, lengths included.
   [[nodiscard]] bool verify(ByteView header, const Symbols& symbols) const;
 
+  /// Writes the part of a tag that the coefficients decide, for each row of them.
+  void write_pads(ByteView header, Geometry geometry, size_t covered_tags, ByteView coefficients,
+                  MutableBytes pads) const;
+  /// Adds the part that the payload and the covered tags decide to `tag`.
+  void add_hash(ByteView payload, ByteView covered_tags, uint8_t* tag) const;
+
  private:
   struct State;
   std::shared_ptr<const State> state_;

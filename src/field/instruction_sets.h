@@ -1,0 +1,20 @@
+#pragma once
+
+#include "field/kernels.h"
+
+namespace relaymesh::field {
+
+extern const Kernels kPortableKernels;
+#if defined(__x86_64__)
+extern const Kernels kAvx2Kernels;
+extern const Kernels kGfniKernels;
+#endif
+
+/// The sum of a word's eight bytes.
+constexpr uint8_t sum_bytes(uint64_t word) {
+  word ^= word >> 32;
+  word ^= word >> 16;
+  return static_cast<uint8_t>(word ^ (word >> 8));
+}
+
+}  // namespace relaymesh::field

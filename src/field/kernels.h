@@ -1,0 +1,45 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <span>
+#include <string_view>
+#include <vector>
+
+namespace relaymesh::field {
+
+using InputRows = std::span<const uint8_t* const>;
+using OutputRows = std::span<uint8_t* const>;
+
+/// `eliminate` and `dot` take rows whose length is a multiple of this.
+inline constexpr size_t kRowUnitBytes = 64;
+
+/// Rows of weights, `stride` bytes apart.
+struct Weights {
+  const uint8_t* data;
+  size_t stride;
+
+  [[nodiscard]] const uint8_t* row(size_t index) const { return data + index * stride; }
+  [[nodiscard]] Weights from_row(size_t index) const { return {row(index), stride}; }
+};
+
+/// The loops over many bytes, for one instruction set. No pointer needs any alignment.
+struct Kernels {
+  std::string_view name;
+  /// out[r] = the sum over c of weights[r][c] * in[c], for rows of any length. No output overlaps an input.
+  void (*combine)(Weights weights, InputRows in, OutputRows out, size_t bytes);
+  /// Adds row[column] * pivot to each of `count` rows that lie back to back.
+  void (*eliminate)(uint8_t* rows, size_t count, const uint8_t* pivot, size_t column, size_t bytes);
+  /// The sum over i of a[i] * b[i].
+  uint8_t (*dot)(const uint8_t* a, const uint8_t* b, size_t bytes);
+};
+
+/// Those that this CPU runs, fastest first.
+std::vector<const Kernels*> supported_kernels();
+
+/// The fastest, unless others were chosen.
+const Kernels& kernels();
+/// For tests and benchmarks. No other thread may be using the field.
+void choose_kernels(const Kernels& chosen);
+
+}  // namespace relaymesh::field

@@ -1,0 +1,93 @@
+#include "field/matrix.h"
+
+#include <algorithm>
+
+#include "base/check.h"
+#include "field/scalar.h"
+
+namespace relaymesh::field {
+namespace {
+
+size_t leading_zeros(ByteView row) {
+  return static_cast<size_t>(std::ranges::find_if(row, [](uint8_t cell) { return cell != 0; }) - row.begin());
+}
+
+}  // namespace
+
+bool is_zero(ByteView row) { return leading_zeros(row) == row.size(); }
+
+std::optional<size_t> unit_column(ByteView row) {
+  const size_t column = leading_zeros(row);
+  if (column == row.size() || row[column] != 1 || !is_zero(row.subspan(column + 1))) return std::nullopt;
+  return column;
+}
+
+Matrix::Matrix(size_t rows, size_t columns)
+    : rows_(rows),
+      columns_(columns),
+      stride_((columns + kRowUnitBytes - 1) / kRowUnitBytes * kRowUnitBytes),
+      cells_((rows + 1) * stride_) {}
+
+Matrix::Matrix(InputRows rows, size_t columns) : Matrix(rows.size(), columns) {
+  for (size_t r = 0; r < rows_; ++r) std::copy_n(rows[r], columns, row(r).begin());
+}
+
+void Matrix::apply(InputRows in, OutputRows out, size_t bytes) const {
+  RM_CHECK(in.size() == columns_ && out.size() == rows_);
+  std::vector<const uint8_t*> dense_rows;
+  std::vector<uint8_t*> dense_out;
+  dense_rows.reserve(rows_);
+  dense_out.reserve(rows_);
+  for (size_t r = 0; r < rows_; ++r) {
+    if (const auto column = unit_column(row(r))) {
+      std::copy_n(in[*column], bytes, out[r]);
+    } else {
+      dense_rows.push_back(row(r).data());
+      dense_out.push_back(out[r]);
+    }
+  }
+  if (dense_out.size() == rows_) return kernels().combine(weights(), in, out, bytes);
+  if (!dense_out.empty()) kernels().combine(Matrix(dense_rows, columns_).weights(), in, dense_out, bytes);
+}
+
+std::optional<size_t> Matrix::pivot_on(size_t index, size_t width, size_t first_row) {
+  const size_t column = leading_zeros(row(index).first(width));
+  if (column == width) return std::nullopt;
+  const uint8_t scale = inverse(row(index)[column]);
+  const uint8_t* unscaled = row(index).data();
+  uint8_t* pivot = row(rows_).data();
+  kernels().combine({&scale, 1}, {&unscaled, 1}, {&pivot, 1}, stride_);
+  kernels().eliminate(row(first_row).data(), rows_ - first_row, pivot, column, stride_);
+  std::copy_n(pivot, stride_, row(index).data());
+  return column;
+}
+
+std::vector<size_t> Matrix::independent_rows() const {
+  Matrix work = *this;
+  std::vector<size_t> independent;
+  independent.reserve(std::min(rows_, columns_));
+  for (size_t r = 0; r < rows_ && independent.size() < columns_; ++r) {
+    if (work.pivot_on(r, columns_, r + 1)) independent.push_back(r);
+  }
+  return independent;
+}
+
+std::optional<Matrix> Matrix::inverted() const {
+  RM_CHECK(rows_ == columns_);
+  Matrix work(rows_, 2 * columns_);
+  for (size_t r = 0; r < rows_; ++r) {
+    std::ranges::copy(row(r), work.row(r).begin());
+    work.row(r)[columns_ + r] = 1;
+  }
+  std::vector<size_t> pivots(rows_);
+  for (size_t r = 0; r < rows_; ++r) {
+    const auto column = work.pivot_on(r, columns_, 0);
+    if (!column) return std::nullopt;
+    pivots[r] = *column;
+  }
+  Matrix result(rows_, columns_);
+  for (size_t r = 0; r < rows_; ++r) std::ranges::copy(work.row(r).subspan(columns_), result.row(pivots[r]).begin());
+  return result;
+}
+
+}  // namespace relaymesh::field

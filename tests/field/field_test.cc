@@ -1,0 +1,126 @@
+#include <gtest/gtest.h>
+
+#include "base/random.h"
+#include "field/matrix.h"
+#include "field/scalar.h"
+
+namespace relaymesh::field {
+namespace {
+
+/// Long multiplication and division, sharing nothing with the tables.
+uint8_t plain_multiply(unsigned a, unsigned b) {
+  unsigned product = 0;
+  for (int bit = 0; bit < 8; ++bit) product ^= (b >> bit & 1) * (a << bit);
+  for (int bit = 14; bit >= 8; --bit) product ^= (product >> bit & 1) * (0x11bU << (bit - 8));
+  return static_cast<uint8_t>(product);
+}
+
+TEST(Scalar, MatchesLongMultiplicationEverywhere) {
+  for (unsigned a = 0; a < 256; ++a) {
+    for (unsigned b = 0; b < 256; ++b) ASSERT_EQ(multiply(a, b), plain_multiply(a, b));
+    ASSERT_EQ(plain_multiply(a, inverse(a)), a == 0 ? 0 : 1);
+  }
+}
+
+class EachKernel : public testing::TestWithParam<const Kernels*> {
+ protected:
+  void SetUp() override { choose_kernels(*GetParam()); }
+  void TearDown() override { choose_kernels(*supported_kernels().front()); }
+
+  Bytes noise(size_t size) {
+    Bytes bytes(size);
+    random_.fill(bytes);
+    return bytes;
+  }
+
+  Matrix random_matrix(size_t rows, size_t columns) {
+    Matrix matrix(rows, columns);
+    for (size_t r = 0; r < rows; ++r) random_.fill(matrix.row(r));
+    return matrix;
+  }
+
+  static Matrix plain_product(const Matrix& a, const Matrix& b) {
+    Matrix product(a.rows(), b.columns());
+    for (size_t r = 0; r < a.rows(); ++r) {
+      for (size_t i = 0; i < a.columns(); ++i) {
+        for (size_t c = 0; c < b.columns(); ++c) product.row(r)[c] ^= multiply(a.row(r)[i], b.row(i)[c]);
+      }
+    }
+    return product;
+  }
+
+  /// Inputs end where their allocations do, and a guard byte lies on each side of an output.
+  void check_combine(size_t outputs, size_t inputs, size_t bytes) {
+    const Matrix weights = random_matrix(outputs, inputs);
+    const Matrix data = random_matrix(inputs, bytes);
+    std::vector<Bytes> sources;
+    std::vector<Bytes> targets(outputs, Bytes(bytes + 2, 0xa5));
+    std::vector<const uint8_t*> in(inputs);
+    std::vector<uint8_t*> out(outputs);
+    for (size_t c = 0; c < inputs; ++c) in[c] = sources.emplace_back(to_bytes(data.row(c))).data();
+    for (size_t r = 0; r < outputs; ++r) out[r] = targets[r].data() + 1;
+    kernels().combine(weights.weights(), in, out, bytes);
+    const Matrix right = plain_product(weights, data);
+    for (size_t r = 0; r < outputs; ++r) {
+      ASSERT_TRUE(std::ranges::equal(ByteView(out[r], bytes), right.row(r)))
+          << outputs << "x" << inputs << "x" << bytes;
+      ASSERT_TRUE(targets[r].front() == 0xa5 && targets[r].back() == 0xa5);
+    }
+  }
+
+  Random random_ = Random::from_seed(1);
+};
+
+TEST_P(EachKernel, CombinesAtEveryLength) {
+  for (size_t bytes = 0; bytes <= 4300; ++bytes) check_combine(1 + bytes % 9, 1 + bytes % 5, bytes);
+}
+
+TEST_P(EachKernel, CombinesInEveryShape) {
+  for (size_t outputs = 1; outputs <= 18; ++outputs) {
+    for (size_t inputs = 0; inputs <= 18; ++inputs) check_combine(outputs, inputs, 200 + random_.below(200));
+  }
+  check_combine(50, 128, 2100);
+}
+
+TEST_P(EachKernel, EliminatesAndTakesInnerProducts) {
+  for (size_t bytes = kRowUnitBytes; bytes <= 6 * kRowUnitBytes; bytes += kRowUnitBytes) {
+    for (size_t column = 0; column < bytes; ++column) {
+      const Bytes pivot = noise(bytes);
+      const Bytes before = noise(3 * bytes);
+      Bytes rows = before;
+      kernels().eliminate(rows.data(), 3, pivot.data(), column, bytes);
+      uint8_t sum = 0;
+      for (size_t i = 0; i < rows.size(); ++i) {
+        ASSERT_EQ(rows[i], before[i] ^ multiply(before[i - i % bytes + column], pivot[i % bytes]));
+        if (i < bytes) sum ^= multiply(before[i], pivot[i]);
+      }
+      ASSERT_EQ(kernels().dot(before.data(), pivot.data(), bytes), sum);
+    }
+  }
+}
+
+TEST_P(EachKernel, InvertsWhatHasFullRankAndNothingElse) {
+  for (size_t size = 1; size <= 128; size += 1 + size / 8) {
+    Matrix matrix = random_matrix(size, size);
+    matrix.row(0)[0] = 0;
+    const auto inverse = matrix.inverted();
+    ASSERT_EQ(inverse.has_value(), matrix.independent_rows().size() == size);
+    if (!inverse) continue;
+    const Matrix product = plain_product(*inverse, matrix);
+    for (size_t r = 0; r < size; ++r) ASSERT_EQ(unit_column(product.row(r)), r);
+    EXPECT_FALSE(plain_product(random_matrix(size, size - 1), random_matrix(size - 1, size)).inverted());
+  }
+}
+
+TEST_P(EachKernel, FindsTheRowsThatAddSomethingNew) {
+  Matrix mix(6, 3);
+  for (const auto& [row, column] : {std::pair{1, 0}, {2, 0}, {3, 1}, {4, 0}, {4, 1}, {5, 2}})
+    mix.row(row)[column] = row + 1;
+  EXPECT_EQ(plain_product(mix, random_matrix(3, 70)).independent_rows(), (std::vector<size_t>{1, 3, 5}));
+}
+
+INSTANTIATE_TEST_SUITE_P(Supported, EachKernel, testing::ValuesIn(supported_kernels()),
+                         [](const auto& each) { return std::string(each.param->name); });
+
+}  // namespace
+}  // namespace relaymesh::field
