@@ -5,14 +5,12 @@
 
 #include <algorithm>
 #include <boost/locale/utf.hpp>
-#include <cerrno>
 #include <charconv>
 #include <cmath>
-#include <cstring>
-#include <fstream>
 #include <optional>
 
 #include "base/check.h"
+#include "base/files.h"
 
 namespace relaymesh::network {
 namespace {
@@ -171,15 +169,8 @@ Table::Table(std::string name, const Columns& columns)
 }
 
 Result<Table> Table::read(const std::filesystem::path& path, const Columns& columns) {
-  std::error_code error;
-  const auto size = std::filesystem::file_size(path, error);
-  if (error) return fail("cannot read {}: {}", path.string(), error.message());
-  if (size > kMaxTableBytes) return fail("{} is over the limit of {} MB", path.string(), kMaxTableBytes / 1'000'000);
-  std::string text(size, '\0');
-  if (!std::ifstream(path, std::ios::binary).read(text.data(), static_cast<std::streamsize>(size))) {
-    return fail("cannot read {}: {}", path.string(), std::strerror(errno));
-  }
-  return parse(path.string(), text, columns);
+  RM_ASSIGN(const Bytes bytes, read_file(path, kMaxTableBytes));
+  return parse(path.string(), as_text(bytes), columns);
 }
 
 Result<Table> Table::parse(std::string name, std::string_view text, const Columns& columns) {

@@ -3,14 +3,10 @@
 #include <functional>
 #include <optional>
 #include <stop_token>
-#include <variant>
 
 #include "planner/stripes.h"
 
 namespace relaymesh::planner {
-
-/// A link, or all that a node sends.
-using Place = std::variant<LinkId, NodeId>;
 
 /// The allocator's answer for one session.
 struct Verdict {

@@ -1,7 +1,6 @@
 #pragma once
 
-#include "planner/conditions.h"
-#include "planner/plan.h"
+#include "planner/priced_graph.h"
 
 namespace relaymesh::planner {
 
@@ -16,5 +15,8 @@ struct Baselines {
 
 Baselines baselines(const network::Network& network, const network::Session& session,
                     const Conditions& conditions = {});
+
+/// The same, and quicker for many sessions.
+Baselines baselines(const PricedGraph& graph, const network::Session& session);
 
 }  // namespace relaymesh::planner

@@ -46,11 +46,20 @@ struct Plan {
 
 Plan plan_of_stripes(uint32_t source_symbols, std::vector<Stripe> stripes);
 
+/// The functions below take a plan whose links are all in the network, as a certified one's are.
+LinkId link_id(const network::Network& network, const PlanLink& link);
+
 /// Dollars for each GB of payload, before overhead.
 double cost_per_gb(const network::Network& network, const Plan& plan);
 
+/// Bytes on all links for each byte of payload, before overhead.
+double link_bytes(const Plan& plan);
+
 /// The highest payload rate that the plan's links and nodes carry on an idle network.
 double bottleneck_mbps(const network::Network& network, const Plan& plan);
+
+/// The cheapest stripe of a stripes plan: where a session on standby sends, and is reserved its whole rate.
+Route standby_route(const network::Network& network, const Plan& stripes);
 
 /// What the allocator advises for one session.
 struct Advice {

@@ -1,18 +1,40 @@
 #pragma once
 
+#include <map>
+#include <variant>
 #include <vector>
 
 #include "planner/plan.h"
 
 namespace relaymesh::planner {
 
+/// What has a capacity: a link, or all that a node sends.
+using Place = std::variant<LinkId, NodeId>;
+
+/// Mbit/s at each place that is used.
+using Load = std::map<Place, double>;
+
 /// The capacity that one session may use.
 struct Room {
   std::vector<double> link_mbps;  ///< By link.
   std::vector<double> node_mbps;  ///< By node: all that it sends.
+
+  double& operator[](Place place);
+  double operator[](Place place) const;
 };
+
+/// A load may pass its room by this factor, so that rounding in a sum does not turn away an exact fit.
+inline constexpr double kFitTolerance = 1 + 1e-9;
 
 /// The whole capacity of every link and node.
 Room idle_room(const network::Network& network);
+
+/// What a plan takes at the session's rate. On standby that includes the whole rate along the standby route.
+Load load_of(const network::Network& network, const network::Session& session, const Plan& plan);
+
+/// Raises `load` to cover `other` too, for a session that may use either.
+void cover(Load& load, const Load& other);
+
+bool fits(const Load& load, const Room& room);
 
 }  // namespace relaymesh::planner

@@ -2,6 +2,7 @@
 
 #include "planner/conditions.h"
 #include "planner/plan.h"
+#include "planner/priced_graph.h"
 
 namespace relaymesh::planner {
 
@@ -15,8 +16,11 @@ struct RouteQuery {
 };
 
 /// As many routes as exist, up to `most`, that share no relay (or carrier) and no link, at the least total
-/// price. They cross no other site, and ignore capacity.
+/// price. They cross no other site, ignore capacity, and come cheapest first.
 std::vector<Route> disjoint_routes(const network::Network& network, const RouteQuery& query,
                                    const Conditions& conditions = {});
+
+/// The same, and quicker for many queries. The graph was built with the query's `either_direction`.
+std::vector<Route> disjoint_routes(const PricedGraph& graph, const RouteQuery& query);
 
 }  // namespace relaymesh::planner

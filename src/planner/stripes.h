@@ -4,6 +4,7 @@
 
 #include "planner/conditions.h"
 #include "planner/plan.h"
+#include "planner/priced_graph.h"
 
 namespace relaymesh::planner {
 
@@ -17,8 +18,14 @@ struct Refusal {
   std::vector<NodeId> cut;  ///< The open relays that limit the session.
 };
 
-/// The cheapest stripes that carry the session's rate alone and survive its z. About a millisecond.
+/// The cheapest stripes that carry the session's rate alone and survive its z.
 tl::expected<Plan, Refusal> plan_stripes(const network::Network& network, const network::Session& session,
                                          const Conditions& conditions = {});
+
+/// The same, and quicker for many sessions. The graph runs along the links' directions only.
+tl::expected<Plan, Refusal> plan_stripes(const PricedGraph& graph, const network::Session& session);
+
+/// The same within `room`, in place of the whole capacity.
+tl::expected<Plan, Refusal> plan_stripes(const PricedGraph& graph, const network::Session& session, const Room& room);
 
 }  // namespace relaymesh::planner

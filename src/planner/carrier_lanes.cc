@@ -1,0 +1,164 @@
+#include "planner/carrier_lanes.h"
+
+#include <algorithm>
+
+#include "planner/failure_units.h"
+
+namespace relaymesh::planner {
+namespace {
+
+constexpr int64_t kStepsForEachSearch = 4'000;
+constexpr int64_t kStepsOfOneFlow = 10;
+constexpr int64_t kStepsForCover = 200'000;
+
+bool holds(const std::vector<NodeId>& carriers, NodeId carrier) { return std::ranges::count(carriers, carrier) > 0; }
+
+void append(CarrierLanes::Lanes& lanes, const CarrierLanes::Lanes& more) {
+  lanes.stripes.insert(lanes.stripes.end(), more.stripes.begin(), more.stripes.end());
+  lanes.cost += more.cost;
+}
+
+}  // namespace
+
+CarrierLanes::CarrierLanes(const PricedGraph& graph, NodeId from, NodeId to, FlowLimits limits)
+    : graph_(graph),
+      from_(from),
+      to_(to),
+      limits_(limits),
+      carrier_of_(failure_unit_of(graph.network(), network::FailureUnit::kCarrier)) {}
+
+size_t CarrierLanes::most_lanes() const {
+  Carriers first;
+  Carriers last;
+  for (const uint32_t place : graph_.arcs_from(from_)) first.insert(carrier_of_[index(graph_.arcs()[place].to)]);
+  for (const Arc& arc : graph_.arcs_into(to_)) last.insert(carrier_of_[index(arc.from)]);
+  return std::min(first.size(), last.size());
+}
+
+const CarrierLanes::Lane* CarrierLanes::lane_without(const Carriers& banned) {
+  const auto [entry, fresh] = known_.try_emplace(banned);
+  std::optional<Lane>& lane = entry->second;
+  if (fresh) {
+    steps_left_ -= kStepsOfOneFlow;
+    RouteFlow flow(graph_, from_, to_, limits_);
+    for (const NodeId relay : relays_of(banned)) flow.close(relay);
+    if (banned.contains(carrier_of_[index(to_)])) flow.close_direct_link();
+    if (flow.grow_to(limits_.per_relay)) {
+      const std::vector<Stripe> stripes = flow.stripes();
+      lane = Lane{{stripes, flow.cost()}, carriers_on(stripes)};
+    }
+  }
+  return lane ? &*lane : nullptr;
+}
+
+std::vector<NodeId> CarrierLanes::carriers_on(const std::vector<Stripe>& stripes) const {
+  std::vector<NodeId> carriers;
+  for (const auto& [route, symbols] : stripes) {
+    for (size_t near = 1, far = route.size() - 2; near <= far; ++near, --far) {
+      for (const NodeId relay : {route[near], route[far]}) {
+        if (!holds(carriers, carrier_of_[index(relay)])) carriers.push_back(carrier_of_[index(relay)]);
+      }
+    }
+    // A direct link to a relay crosses no carrier, and is contested as that relay's.
+    if (route.size() == 2) carriers.push_back(carrier_of_[index(to_)]);
+  }
+  return carriers;
+}
+
+std::vector<NodeId> CarrierLanes::relays_of(const Carriers& carriers) const {
+  std::vector<bool> listed(carrier_of_.size());
+  for (const NodeId carrier : carriers) listed[index(carrier)] = true;
+  std::vector<NodeId> relays;
+  for (size_t node = 0; node < carrier_of_.size(); ++node) {
+    if (listed[index(carrier_of_[node])]) relays.push_back(static_cast<NodeId>(node));
+  }
+  return relays;
+}
+
+std::optional<CarrierLanes::Lanes> CarrierLanes::cheapest(size_t count, double below) {
+  steps_left_ = kStepsForEachSearch;
+  below_ = below;
+  best_.reset();
+  if (const Lane* lane = lane_without({})) branch(Choices(count, {{}, lane}));
+  return std::move(best_);
+}
+
+void CarrierLanes::branch(const Choices& choices) {
+  const auto cost_of = [](const Choices& lanes) {
+    double cost = 0;
+    for (const Choice& choice : lanes) cost += choice.lane->flow.cost;
+    return cost;
+  };
+  if (--steps_left_ < 0 || cost_of(choices) >= below_) return;
+
+  std::optional<NodeId> contested;
+  size_t nearest = SIZE_MAX;
+  for (const Choice& choice : choices) {
+    for (size_t rank = 0; rank < std::min(nearest, choice.lane->carriers.size()); ++rank) {
+      const NodeId carrier = choice.lane->carriers[rank];
+      if (std::ranges::count_if(choices, [&](const Choice& any) { return holds(any.lane->carriers, carrier); }) > 1) {
+        contested = carrier;
+        nearest = rank;
+      }
+    }
+  }
+  if (!contested) {
+    Lanes lanes;
+    for (const Choice& choice : choices) append(lanes, choice.lane->flow);
+    below_ = lanes.cost;
+    best_ = std::move(lanes);
+    return;
+  }
+
+  std::vector<Choices> children;
+  std::set<Carriers> owners;  // Lanes with the same bans are interchangeable.
+  for (size_t owner = 0; owner < choices.size(); ++owner) {
+    if (!owners.insert(choices[owner].banned).second) continue;
+    if (auto child = give(choices, *contested, owner)) children.push_back(std::move(*child));
+  }
+  std::ranges::stable_sort(children, {}, cost_of);
+  for (const Choices& child : children) branch(child);
+}
+
+std::optional<CarrierLanes::Choices> CarrierLanes::give(Choices choices, NodeId carrier, size_t owner) {
+  for (size_t other = 0; other < choices.size(); ++other) {
+    if (other == owner) continue;
+    auto& [banned, lane] = choices[other];
+    if (!banned.insert(carrier).second) return std::nullopt;
+    if (holds(lane->carriers, carrier)) lane = lane_without(banned);
+    if (lane == nullptr) return std::nullopt;
+  }
+  return choices;
+}
+
+tl::expected<CarrierLanes::Lanes, Refusal> CarrierLanes::cover(uint32_t z) {
+  steps_left_ = kStepsForCover;
+  std::vector<const Lane*> lanes;
+  Lanes all;
+  for (Carriers failed; hit_all(lanes, z, failed); failed.clear()) {
+    const Lane* lane = lane_without(failed);
+    if (lane == nullptr) return tl::unexpected(Refusal{RefusalReason::kCut, relays_of(failed)});
+    lanes.push_back(lane);
+    append(all, lane->flow);
+  }
+  if (steps_left_ < 0) return tl::unexpected(Refusal{RefusalReason::kCapacity, {}});
+  return all;
+}
+
+/// Extends `failed` to at most z carriers that break every lane, if it can.
+bool CarrierLanes::hit_all(const std::vector<const Lane*>& lanes, uint32_t z, Carriers& failed) {
+  if (--steps_left_ < 0) return false;
+  const auto whole = std::ranges::find_if(lanes, [&](const Lane* lane) {
+    return std::ranges::none_of(lane->carriers, [&](NodeId carrier) { return failed.contains(carrier); });
+  });
+  if (whole == lanes.end()) return true;
+  if (failed.size() == z) return false;
+  for (const NodeId carrier : (*whole)->carriers) {
+    failed.insert(carrier);
+    if (hit_all(lanes, z, failed)) return true;
+    failed.erase(carrier);
+  }
+  return false;
+}
+
+}  // namespace relaymesh::planner

@@ -1,0 +1,65 @@
+#include "planner/plan.h"
+
+#include <algorithm>
+#include <limits>
+#include <map>
+
+#include "base/check.h"
+
+namespace relaymesh::planner {
+
+LinkId link_id(const network::Network& network, const PlanLink& link) {
+  const auto id = network.find_link(link.from, link.to);
+  if (!id) check_failed("the plan's link is in the network", __FILE__, __LINE__);
+  return *id;
+}
+
+Plan plan_of_stripes(uint32_t source_symbols, std::vector<Stripe> stripes) {
+  Plan plan{.kind = PlanKind::kStripes, .source_symbols = source_symbols, .stripes = std::move(stripes)};
+  for (const Stripe& stripe : plan.stripes) {
+    for (size_t hop = 1; hop < stripe.route.size(); ++hop) {
+      const PlanLink next{stripe.route[hop - 1], stripe.route[hop], stripe.symbols};
+      const auto same = std::ranges::find_if(
+          plan.links, [&](const PlanLink& link) { return link.from == next.from && link.to == next.to; });
+      if (same == plan.links.end()) {
+        plan.links.push_back(next);
+      } else {
+        same->symbols += next.symbols;
+      }
+    }
+  }
+  return plan;
+}
+
+double cost_per_gb(const network::Network& network, const Plan& plan) {
+  double dollars = 0;
+  for (const PlanLink& link : plan.links) dollars += link.symbols * network.link(link_id(network, link)).price_per_gb;
+  return dollars / plan.source_symbols;
+}
+
+double link_bytes(const Plan& plan) {
+  double symbols = 0;
+  for (const PlanLink& link : plan.links) symbols += link.symbols;
+  return symbols / plan.source_symbols;
+}
+
+double bottleneck_mbps(const network::Network& network, const Plan& plan) {
+  double symbol_mbps = std::numeric_limits<double>::infinity();
+  std::map<NodeId, uint32_t> sent;
+  for (const PlanLink& link : plan.links) {
+    symbol_mbps = std::min(symbol_mbps, network.link(link_id(network, link)).capacity_mbps / link.symbols);
+    sent[link.from] += link.symbols;
+  }
+  for (const auto& [node, symbols] : sent)
+    symbol_mbps = std::min(symbol_mbps, network.node(node).capacity_mbps / symbols);
+  return symbol_mbps * plan.source_symbols;
+}
+
+Route standby_route(const network::Network& network, const Plan& stripes) {
+  const auto price = [&](const Stripe& stripe) {
+    return cost_per_gb(network, plan_of_stripes(1, {{stripe.route, 1}}));
+  };
+  return std::ranges::min_element(stripes.stripes, {}, price)->route;
+}
+
+}  // namespace relaymesh::planner

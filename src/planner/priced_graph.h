@@ -1,0 +1,69 @@
+#pragma once
+
+#include <limits>
+#include <mutex>
+#include <span>
+
+#include "planner/conditions.h"
+#include "planner/room.h"
+
+namespace relaymesh::planner {
+
+/// A price as a whole number, so that flow algorithms compare exactly. Every arc costs at least 1, which keeps
+/// cheapest flows acyclic and their routes short where links are free.
+using Cost = int64_t;
+inline constexpr Cost kUnreachable = std::numeric_limits<Cost>::max() / 4;
+
+struct Arc {
+  NodeId from{};
+  NodeId to{};
+  LinkId link{};
+  Cost cost = 0;
+};
+
+/// The open links of a network with their surcharged prices, laid out for searching. Searches from one sender
+/// share their first and dearest step, so keep one graph for as long as the conditions hold. Thread-safe. The
+/// network outlives it.
+class PricedGraph {
+ public:
+  /// `either_direction` adds an arc against each link that has no opposite.
+  explicit PricedGraph(const network::Network& network, const Conditions& conditions = {},
+                       bool either_direction = false);
+
+  [[nodiscard]] const network::Network& network() const { return network_; }
+  [[nodiscard]] const Room& capacity() const { return capacity_; }
+  [[nodiscard]] const std::vector<Arc>& arcs() const { return arcs_; }
+  [[nodiscard]] std::span<const Arc> arcs_into(NodeId node) const {
+    return std::span(arcs_).subspan(into_[index(node)], into_[index(node) + 1] - into_[index(node)]);
+  }
+  /// Places in `arcs()`.
+  [[nodiscard]] std::span<const uint32_t> arcs_from(NodeId node) const {
+    return std::span(by_tail_).subspan(from_[index(node)], from_[index(node) + 1] - from_[index(node)]);
+  }
+
+  /// For a route along this graph's arcs.
+  [[nodiscard]] Cost cost_of(const Route& route) const;
+
+  /// The cost of the cheapest route to each relay. Other sites count as unreachable.
+  [[nodiscard]] const std::vector<Cost>& costs_from(NodeId sender) const;
+
+ private:
+  struct Tree {
+    std::once_flag grown;
+    std::vector<Cost> costs;
+  };
+
+  void add_arcs(const std::vector<Cost>& link_costs, const std::vector<Cost>& node_costs, bool either_direction);
+  void index_by_tail();
+  [[nodiscard]] std::vector<Cost> grow_tree(NodeId sender) const;
+
+  const network::Network& network_;
+  Room capacity_;
+  std::vector<Arc> arcs_;  ///< In order of the node that they enter.
+  std::vector<uint32_t> into_;
+  std::vector<uint32_t> by_tail_;
+  std::vector<uint32_t> from_;
+  mutable std::vector<Tree> trees_;
+};
+
+}  // namespace relaymesh::planner

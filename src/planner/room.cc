@@ -1,0 +1,53 @@
+#include "planner/room.h"
+
+#include <algorithm>
+
+namespace relaymesh::planner {
+namespace {
+
+auto& entry(auto& room, Place place) {
+  const auto* link = std::get_if<LinkId>(&place);
+  return link != nullptr ? room.link_mbps[index(*link)] : room.node_mbps[index(std::get<NodeId>(place))];
+}
+
+Load load_at(const network::Network& network, const Plan& plan, double payload_mbps) {
+  Load load;
+  for (const PlanLink& link : plan.links) {
+    const double mbps = payload_mbps * link.symbols / plan.source_symbols;
+    load[link_id(network, link)] += mbps;
+    load[link.from] += mbps;
+  }
+  return load;
+}
+
+}  // namespace
+
+double& Room::operator[](Place place) { return entry(*this, place); }
+double Room::operator[](Place place) const { return entry(*this, place); }
+
+Room idle_room(const network::Network& network) {
+  Room room{std::vector<double>(network.links().size()), std::vector<double>(network.nodes().size())};
+  std::ranges::transform(network.links(), room.link_mbps.begin(), &network::Link::capacity_mbps);
+  std::ranges::transform(network.nodes(), room.node_mbps.begin(), &network::Node::capacity_mbps);
+  return room;
+}
+
+Load load_of(const network::Network& network, const network::Session& session, const Plan& plan) {
+  Load load = load_at(network, plan, session.mbps);
+  if (session.surplus == network::Surplus::kStandby && plan.kind == PlanKind::kStripes) {
+    cover(load, load_at(network, plan_of_stripes(1, {{standby_route(network, plan), 1}}), session.mbps));
+  }
+  return load;
+}
+
+void cover(Load& load, const Load& other) {
+  for (const auto& [place, mbps] : other) load[place] = std::max(load[place], mbps);
+}
+
+bool fits(const Load& load, const Room& room) {
+  // A second tolerance, since the load was planned with the first and then summed.
+  return std::ranges::all_of(
+      load, [&](const auto& at) { return at.second <= room[at.first] * kFitTolerance * kFitTolerance; });
+}
+
+}  // namespace relaymesh::planner

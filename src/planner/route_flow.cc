@@ -1,0 +1,173 @@
+#include "planner/route_flow.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "base/check.h"
+
+namespace relaymesh::planner {
+namespace {
+
+uint32_t entry_of(NodeId node) { return 2 * index(node); }
+uint32_t exit_of(NodeId node) { return 2 * index(node) + 1; }
+bool is_exit(uint32_t vertex) { return vertex % 2 == 1; }
+
+}  // namespace
+
+RouteFlow::RouteFlow(const PricedGraph& graph, NodeId from, NodeId to, FlowLimits limits)
+    : graph_(graph),
+      from_(from),
+      to_(to),
+      limits_(limits),
+      on_direct_link_(limits.per_relay),
+      symbols_per_mbps_(kFitTolerance / std::max(limits.symbol_mbps, kTrickleMbps)),
+      labels_(2 * graph.network().nodes().size()),
+      on_arc_(graph.arcs().size()),
+      across_(graph.network().nodes().size()) {
+  RM_CHECK(from != to);
+  const std::vector<Cost>& costs = graph.costs_from(from);
+  for (Vertex vertex = 0; vertex < labels_.size(); ++vertex) labels_[vertex].from_sender = costs[vertex / 2];
+  close(to);
+}
+
+void RouteFlow::close(NodeId relay) { labels_[exit_of(relay)].from_sender = kUnreachable; }
+
+bool RouteFlow::grow_to(uint32_t symbols, Cost below) {
+  RM_CHECK(symbols <= kMaxSymbols);
+  const uint32_t most = limits_.room != nullptr ? symbols_in(limits_.room->node_mbps[index(from_)], symbols) : symbols;
+  while (symbols_ < most && search(below)) send(most - symbols_);
+  return symbols_ >= symbols;
+}
+
+bool RouteFlow::search(Cost below) {
+  for (const Vertex vertex : reached_) labels_[vertex] = {.from_sender = labels_[vertex].from_sender};
+  reached_ = {entry_of(to_)};
+  labels_[entry_of(to_)] = {.to_receiver = 0, .settled = true};
+  CostHeap frontier;
+  expand(entry_of(to_), frontier);
+  while (!frontier.empty()) {
+    const auto [cost, vertex] = frontier.pop();
+    if (cost >= below) return false;
+    if (std::exchange(labels_[vertex].settled, true)) continue;
+    if (vertex != exit_of(from_)) {
+      expand(vertex, frontier);
+      continue;
+    }
+    // Raising the bounds to what this search proved keeps them consistent once the route's arcs are reversed.
+    for (const Vertex seen : reached_) {
+      if (labels_[seen].settled) labels_[seen].from_sender = cost - labels_[seen].to_receiver;
+    }
+    return true;
+  }
+  return false;
+}
+
+void RouteFlow::expand(Vertex vertex, CostHeap& frontier) {
+  const auto node = static_cast<NodeId>(vertex / 2);
+  const Cost so_far = labels_[vertex].to_receiver;
+  const bool in_use = across_[index(node)] > 0;
+  if (is_exit(vertex)) {
+    if (spare_across(index(node)) > 0) reach(entry_of(node), so_far, kAcrossNode, frontier);
+    if (!in_use) return;
+    for (const uint32_t place : graph_.arcs_from(node)) {
+      const Arc& arc = graph_.arcs()[place];
+      if (on_arc_[place] > 0) reach(entry_of(arc.to), so_far - arc.cost, place, frontier);
+    }
+    return;
+  }
+  if (in_use) reach(exit_of(node), so_far, kAcrossNode, frontier);
+  for (const Arc& arc : graph_.arcs_into(node)) {
+    const auto place = static_cast<uint32_t>(&arc - graph_.arcs().data());
+    if (so_far + arc.cost < labels_[exit_of(arc.from)].to_receiver && spare_on_arc(place) > 0) {
+      reach(exit_of(arc.from), so_far + arc.cost, place, frontier);
+    }
+  }
+}
+
+void RouteFlow::reach(Vertex vertex, Cost to_receiver, uint32_t next_arc, CostHeap& frontier) {
+  Label& label = labels_[vertex];
+  if (label.settled || to_receiver >= label.to_receiver || label.from_sender == kUnreachable) return;
+  if (label.to_receiver == kUnreachable) reached_.push_back(vertex);
+  label.to_receiver = to_receiver;
+  label.next_arc = next_arc;
+  frontier.push(to_receiver + label.from_sender, vertex);
+}
+
+RouteFlow::Vertex RouteFlow::next_of(Vertex vertex) const {
+  const uint32_t place = labels_[vertex].next_arc;
+  if (place == kAcrossNode) return vertex ^ 1;
+  return is_exit(vertex) ? entry_of(graph_.arcs()[place].to) : exit_of(graph_.arcs()[place].from);
+}
+
+uint32_t RouteFlow::spare_after(Vertex vertex) const {
+  const uint32_t place = labels_[vertex].next_arc;
+  if (place == kAcrossNode) return is_exit(vertex) ? across_[vertex / 2] : spare_across(vertex / 2);
+  return is_exit(vertex) ? spare_on_arc(place) : on_arc_[place];
+}
+
+void RouteFlow::send(uint32_t most) {
+  for (Vertex at = exit_of(from_); at != entry_of(to_); at = next_of(at)) most = std::min(most, spare_after(at));
+  for (Vertex at = exit_of(from_); at != entry_of(to_); at = next_of(at)) {
+    const uint32_t place = labels_[at].next_arc;
+    uint8_t& flow = place == kAcrossNode ? across_[at / 2] : on_arc_[place];
+    const bool forward = is_exit(at) != (place == kAcrossNode);
+    flow = forward ? flow + most : flow - most;
+  }
+  symbols_ += most;
+  cost_ += static_cast<double>(labels_[exit_of(from_)].to_receiver) * most;
+}
+
+uint32_t RouteFlow::symbols_in(double mbps, uint32_t most) const {
+  return static_cast<uint32_t>(std::clamp<double>(mbps * symbols_per_mbps_, 0, most));
+}
+
+uint32_t RouteFlow::spare_on_arc(uint32_t place) const {
+  // Only relays limit a flow that ignores capacity, so that its cut holds nothing else.
+  const Arc& arc = graph_.arcs()[place];
+  const uint32_t most = arc.from == from_ && arc.to == to_ ? on_direct_link_ : kMaxSymbols;
+  return (limits_.room != nullptr ? symbols_in(limits_.room->link_mbps[index(arc.link)], most) : most) - on_arc_[place];
+}
+
+uint32_t RouteFlow::spare_across(size_t node) const {
+  const uint32_t most = limits_.per_relay;
+  return (limits_.room != nullptr ? symbols_in(limits_.room->node_mbps[node], most) : most) - across_[node];
+}
+
+std::vector<Stripe> RouteFlow::stripes() const {
+  std::vector<uint8_t> left = on_arc_;
+  std::vector<Stripe> stripes;
+  for (uint32_t placed = 0; placed < symbols_; placed += stripes.back().symbols) {
+    Stripe stripe{{from_}, symbols_};
+    std::vector<uint32_t> places;
+    // The widest arc at each step makes for few stripes.
+    while (stripe.route.back() != to_) {
+      places.push_back(
+          std::ranges::max(graph_.arcs_from(stripe.route.back()), {}, [&](uint32_t place) { return left[place]; }));
+      stripe.symbols = std::min<uint32_t>(stripe.symbols, left[places.back()]);
+      RM_CHECK(stripe.symbols > 0);
+      stripe.route.push_back(graph_.arcs()[places.back()].to);
+    }
+    for (const uint32_t place : places) left[place] -= stripe.symbols;
+    stripes.push_back(std::move(stripe));
+  }
+  return stripes;
+}
+
+std::vector<NodeId> RouteFlow::cut() const {
+  std::set<NodeId> relays;
+  for (const Vertex vertex : reached_) {
+    const auto node = static_cast<NodeId>(vertex / 2);
+    if (is_exit(vertex)) {
+      if (!labels_[entry_of(node)].settled) relays.insert(node);
+      continue;
+    }
+    for (const Arc& arc : graph_.arcs_into(node)) {
+      const Label& before = labels_[exit_of(arc.from)];
+      if (!before.settled && before.from_sender != kUnreachable) relays.insert(node == to_ ? arc.from : node);
+    }
+  }
+  relays.erase(from_);
+  return {relays.begin(), relays.end()};
+}
+
+}  // namespace relaymesh::planner
