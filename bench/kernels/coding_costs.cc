@@ -35,7 +35,9 @@ Plan chains(uint16_t links, uint16_t own, uint16_t shared, uint32_t symbols_per_
 void measure(const char* name, const Plan& plan, coding::Geometry geometry, Random& random) {
   const Buffer source = noise(size_t{geometry.source_symbols} * geometry.symbol_bytes, random);
   const Buffer header = noise(32, random);
-  const auto encode = [&] { return coding::encode(source, geometry, header.view(), plan.checkers, plan.outputs, random); };
+  const auto encode = [&] {
+    return coding::encode(source, geometry, header.view(), plan.checkers, plan.outputs, random);
+  };
   const std::vector<coding::Symbols> sent = encode();
   const auto seconds = median_seconds({encode, [&] { RM_CHECK(plan.checkers[0].key.verify(header.view(), sent[0])); },
                                        [&] { RM_CHECK(coding::decode(std::span(sent).subspan(1)).has_value()); }});
@@ -53,10 +55,10 @@ void measure_gcm(const char* name, const crypto::Gcm* gcm, Random& random) {
     const Buffer text = noise(size, random);
     const std::array pieces{text.view()};
     Bytes out(size);
-    const auto seconds = median_seconds({[&] { gcm->encrypt({}, {}, pieces, out.data()); },
-                                         [&] { std::ignore = gcm->authenticate({}, pieces); }});
-    fmt::print("{:9} {:6} B: GCM {:5.2f} GB/s, GMAC {:5.2f} GB/s\n", name, size, static_cast<double>(size) / seconds[0] / 1e9,
-               static_cast<double>(size) / seconds[1] / 1e9);
+    const auto seconds = median_seconds(
+        {[&] { gcm->encrypt({}, {}, pieces, out.data()); }, [&] { std::ignore = gcm->authenticate({}, pieces); }});
+    fmt::print("{:9} {:6} B: GCM {:5.2f} GB/s, GMAC {:5.2f} GB/s\n", name, size,
+               static_cast<double>(size) / seconds[0] / 1e9, static_cast<double>(size) / seconds[1] / 1e9);
   }
 }
 
@@ -68,7 +70,8 @@ int main() {
   Random random = Random::from_seed(1);
   fmt::print("{:21}{:>24}{:>24}{:>24}\n", "", "encode and tag", "verify one link", "decode, one link lost");
   for (const uint32_t k : {1, 3}) {
-    for (const uint32_t bytes : {500, 4000, 131072}) bench::measure("stripes", bench::chains(k + 1, 4, 1, 1, random), {k, bytes}, random);
+    for (const uint32_t bytes : {500, 4000, 131072})
+      bench::measure("stripes", bench::chains(k + 1, 4, 1, 1, random), {k, bytes}, random);
   }
   for (const coding::Geometry geometry : {coding::Geometry{12, 10923}, {48, 5462}, {48, 21846}, {96, 21846}}) {
     bench::measure("recoded", bench::chains(3, 2, 24, geometry.source_symbols / 2, random), geometry, random);

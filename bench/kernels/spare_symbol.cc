@@ -17,7 +17,8 @@ size_t short_in_gf256(uint32_t spare, Random& random) {
   while (coding::rank({&all, 1}) < kSymbols) all.coefficients = noise(size_t{kSymbols} * kSymbols, random);
   const std::vector<coding::Output> links{{kSymbols / 2}, {kSymbols / 2 + spare}};
   size_t failures = 0;
-  for (size_t trial = 0; trial < kTrials; ++trial) failures += coding::rank(coding::recode({&all, 1}, links, random)) < kSymbols;
+  for (size_t trial = 0; trial < kTrials; ++trial)
+    failures += coding::rank(coding::recode({&all, 1}, links, random)) < kSymbols;
   return failures;
 }
 

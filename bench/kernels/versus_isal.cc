@@ -27,7 +27,8 @@ class Isal {
   void decode(const Symbols& input) const {
     Bytes matrix = to_bytes(input.coefficients.view());
     Bytes inverse(matrix.size());
-    find<int(uint8_t*, uint8_t*, int)>("gf_invert_matrix")(matrix.data(), inverse.data(), static_cast<int>(input.count));
+    find<int(uint8_t*, uint8_t*, int)>("gf_invert_matrix")(matrix.data(), inverse.data(),
+                                                           static_cast<int>(input.count));
     apply(inverse, input.count, {input.payload.view()});
   }
 
@@ -49,7 +50,8 @@ class Isal {
       std::vector<uint8_t*> out;
       coding::append_rows(in, part, inputs);
       coding::append_rows(out, result.writable(), outputs);
-      encode_(static_cast<int>(bytes), static_cast<int>(inputs), static_cast<int>(outputs), tables.data(), in.data(), out.data());
+      encode_(static_cast<int>(bytes), static_cast<int>(inputs), static_cast<int>(outputs), tables.data(), in.data(),
+              out.data());
     }
   }
 
@@ -67,15 +69,16 @@ struct Shape {
   uint32_t symbol_bytes;
 };
 
-constexpr Shape kShapes[] = {{12, 7, 7, 10923},  {24, 14, 12, 21846}, {32, 32, 32, 16384}, {48, 25, 28, 5462},
+constexpr Shape kShapes[] = {{12, 7, 7, 10923},   {24, 14, 12, 21846}, {32, 32, 32, 16384}, {48, 25, 28, 5462},
                              {48, 25, 28, 21846}, {96, 49, 54, 21846}, {3, 3, 0, 43691},    {12, 12, 0, 10923},
-                             {32, 32, 0, 16384}, {48, 48, 0, 5462},   {48, 48, 0, 21846},  {96, 96, 0, 21846}};
+                             {32, 32, 0, 16384},  {48, 48, 0, 5462},   {48, 48, 0, 21846},  {96, 96, 0, 21846}};
 
 void compare(const Shape& shape, const std::vector<Isal>& libraries, Random& random) {
   Symbols input{.geometry = {shape.source_symbols, shape.symbol_bytes},
                 .count = shape.inputs,
                 .payload = noise(size_t{shape.inputs} * shape.symbol_bytes, random)};
-  while (coding::rank({&input, 1}) < shape.inputs) input.coefficients = noise(size_t{shape.inputs} * shape.source_symbols, random);
+  while (coding::rank({&input, 1}) < shape.inputs)
+    input.coefficients = noise(size_t{shape.inputs} * shape.source_symbols, random);
   const bool decoding = shape.outputs == 0;
   const std::vector<coding::Output> outputs{{shape.outputs / 2}, {shape.outputs - shape.outputs / 2}};
 
@@ -83,7 +86,8 @@ void compare(const Shape& shape, const std::vector<Isal>& libraries, Random& ran
   for (const field::Kernels* kernels : field::supported_kernels()) {
     jobs.emplace_back([&, kernels] {
       field::choose_kernels(*kernels);
-      RM_CHECK(decoding ? coding::decode({&input, 1}).has_value() : !coding::recode({&input, 1}, outputs, random).empty());
+      RM_CHECK(decoding ? coding::decode({&input, 1}).has_value()
+                        : !coding::recode({&input, 1}, outputs, random).empty());
     });
   }
   for (const Isal& isal : libraries) {

@@ -7,7 +7,8 @@
 
 namespace relaymesh::coding {
 
-inline constexpr size_t kTagBytes = 8;
+/// A forgery passes one check about once in 50 million tries, and each failed try names its link.
+inline constexpr size_t kTagBytes = 4;
 inline constexpr size_t kMaxSourceSymbols = 128;
 inline constexpr size_t kMaxSymbolBytes = 256 * 1024;
 inline constexpr size_t kMaxTagsPerSymbol = 1024;

@@ -14,7 +14,7 @@ namespace {
 // The hash reads a message as blocks of rows of lanes. For each byte of the tag, a message byte is weighted by the
 // product of its block's, its row's and its lane's key. That is a polynomial of degree 3 in the key, so a change
 // leaves the tag byte as it was with a chance of at most 3 in 256, and the key stays under 2 KB.
-constexpr size_t kLanes = 128;
+constexpr size_t kLanes = 256;
 constexpr size_t kBlockRows = 64;
 constexpr size_t kBlockBytes = kLanes * kBlockRows;
 constexpr size_t kMaxCoveredBytes = kMaxTagsPerSymbol * kTagBytes;

@@ -43,7 +43,7 @@ RM_AVX2 inline __m256i look_up(const Nibbles& products, const Nibbles& bytes) {
 }
 
 template <size_t kRows, size_t kVectors>
-RM_AVX2 inline void combine_tile(Weights weights, InputRows in, uint8_t* const* out, size_t at) {
+[[gnu::always_inline]] RM_AVX2 inline void combine_tile(Weights weights, InputRows in, uint8_t* const* out, size_t at) {
   __m256i sums[kRows * kVectors] = {};
   for (size_t c = 0; c < in.size(); ++c) {
     Nibbles bytes[kVectors];

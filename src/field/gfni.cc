@@ -15,8 +15,6 @@ namespace {
 constexpr size_t kVectorBytes = 64;
 /// A tile's sums fill half the registers, which leaves room for two inputs at a time.
 constexpr size_t kTileRows = 8;
-constexpr size_t kTileVectors = 2;
-constexpr size_t kTileBytes = kTileVectors * kVectorBytes;
 /// How much of each input serves every output before the next part is read.
 constexpr size_t kBandBytes = 2048;
 constexpr int kThreeWayXor = 0x96;
@@ -42,7 +40,8 @@ RM_GFNI inline __m512i load(const uint8_t* from, __mmask64 mask) {
 }
 
 template <size_t kRows, size_t kVectors, bool kWhole>
-RM_GFNI inline void combine_tile(Weights weights, InputRows in, uint8_t* const* out, size_t at, size_t end) {
+[[gnu::always_inline]] RM_GFNI inline void combine_tile(Weights weights, InputRows in, uint8_t* const* out, size_t at,
+                                                        size_t end) {
   __mmask64 masks[kVectors];
   __m512i sums[kRows][kVectors];
   __m512i first[kVectors];
@@ -84,7 +83,9 @@ RM_GFNI inline void combine_tile(Weights weights, InputRows in, uint8_t* const* 
 
 template <size_t kRows>
 RM_GFNI void combine_band(Weights weights, InputRows in, uint8_t* const* out, size_t at, size_t end) {
-  for (; at + kTileBytes <= end; at += kTileBytes) combine_tile<kRows, kTileVectors, true>(weights, in, out, at, end);
+  constexpr size_t kVectors = kRows <= kTileRows / 2 ? 4 : 2;
+  constexpr size_t kTileBytes = kVectors * kVectorBytes;
+  for (; at + kTileBytes <= end; at += kTileBytes) combine_tile<kRows, kVectors, true>(weights, in, out, at, end);
   for (; at < end; at += kVectorBytes) combine_tile<kRows, 1, false>(weights, in, out, at, end);
 }
 
