@@ -18,8 +18,9 @@ struct Parts {
   io::StreamWrapper wrap_stream;
 };
 
-/// Runs a gateway on the loop, from its settings file, until SIGINT or SIGTERM. It ends with an error if a newer
-/// process takes its place.
+/// Runs a gateway on the loop, from its settings file, until SIGINT or SIGTERM. If a newer process takes its place,
+/// it drops its links and refuses every request, but does not end: a supervisor would restart it, and so displace the
+/// other in turn.
 Status run(io::EventLoop& loop, const std::filesystem::path& settings_file, const Parts& parts = {});
 
 }  // namespace relaymesh::gateway

@@ -1,0 +1,100 @@
+#include "gateway/call.h"
+
+#include <boost/json/parse.hpp>
+#include <boost/json/serialize.hpp>
+#include <charconv>
+
+namespace relaymesh::gateway {
+namespace {
+
+namespace json = boost::json;
+using Code = custody::Refusal::Code;
+
+constexpr double kMaxWaitSeconds = 3600;
+constexpr size_t kMaxJsonBodyBytes = 16 * 1024 * 1024;
+
+template <typename Number>
+std::optional<Number> parse_number(std::string_view text) {
+  Number number{};
+  const char* end = text.data() + text.size();
+  const auto [rest, error] = std::from_chars(text.data(), end, number);
+  return error == std::errc() && rest == end ? std::optional(number) : std::nullopt;
+}
+
+std::pair<int, std::string_view> status_and_name(Code code) {
+  switch (code) {
+    case Code::kInvalid:
+      return {400, "bad_request"};
+    case Code::kUnknownPeer:
+      return {404, "unknown_peer"};
+    case Code::kUnknownBatch:
+      return {404, "unknown_batch"};
+    case Code::kIdConflict:
+      return {409, "id_conflict"};
+    case Code::kForked:
+      return {409, "forked"};
+    case Code::kExpired:
+      return {410, "expired"};
+    case Code::kPredecessorMissing:
+      return {412, "predecessor_missing"};
+    case Code::kTooLarge:
+      return {413, "too_large"};
+    case Code::kSpoolFull:
+      return {429, "spool_full"};
+    case Code::kCatchingUp:
+      return {503, "catching_up"};
+    case Code::kDiskFailed:
+      break;
+  }
+  return {507, "disk_failed"};
+}
+
+}  // namespace
+
+custody::Outcome<uint64_t> parse_seq(std::string_view text, std::string_view what) {
+  if (const auto seq = parse_number<uint64_t>(text)) return *seq;
+  return custody::refuse(Code::kInvalid, "{} must be a whole number", what);
+}
+
+custody::Outcome<Duration> Call::wait(Duration fallback) const {
+  const auto given = request().query.find("wait");
+  if (given == request().query.end()) return fallback;
+  const std::optional<double> seconds = parse_number<double>(given->second);
+  if (seconds && *seconds >= 0) return from_seconds(std::min(*seconds, kMaxWaitSeconds));
+  return custody::refuse(Code::kInvalid, "wait must be a number of seconds, 0 or more");
+}
+
+void Call::read_object(std::function<void(const Call&, const json::object&)> then) const {
+  exchange_->read_whole_body(kMaxJsonBodyBytes, [call = *this, then = std::move(then)](const Buffer& body) {
+    json::error_code error;
+    const json::value value = json::parse(as_text(body.view()), error);
+    if (!value.is_object()) return call.refuse_as_invalid("the body must be one JSON object");
+    then(call, value.get_object());
+  });
+}
+
+void Call::answer(int status, const json::value& body) const {
+  exchange_->respond(io::HttpResponse::json(status, json::serialize(body) + "\n"));
+}
+
+void Call::refuse(int status, std::string_view code, std::string_view message, json::object details) const {
+  ++api_->refusals[code];
+  json::object body{{"error", code}, {"message", message}};
+  body.insert(details.begin(), details.end());
+  io::HttpResponse response = io::HttpResponse::json(status, json::serialize(body) + "\n");
+  if (status == 429 || status == 503) response.headers.add("Retry-After", "1");
+  exchange_->respond(std::move(response));
+}
+
+void Call::refuse(const custody::Refusal& refusal) const {
+  const auto [status, name] = status_and_name(refusal.code);
+  refuse(status, name, refusal.message);
+}
+
+void Call::refuse_as_invalid(std::string message) const { refuse({Code::kInvalid, std::move(message)}); }
+
+void Call::refuse_as_displaced() const {
+  refuse(503, "displaced", "a newer process has taken this gateway's place: use that one, and stop this one");
+}
+
+}  // namespace relaymesh::gateway

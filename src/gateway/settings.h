@@ -1,0 +1,19 @@
+#pragma once
+
+#include "custody/types.h"
+#include "node/settings.h"
+#include "protocol/endpoint.h"
+
+namespace relaymesh::gateway {
+
+inline constexpr std::string_view kDefaultApiAddress = "127.0.0.1:7480";
+
+struct Settings {
+  node::NodeSettings node;
+  custody::Options batches;
+  protocol::EndpointOptions planning;
+};
+
+Result<Settings> load_settings(const std::filesystem::path& path);
+
+}  // namespace relaymesh::gateway
