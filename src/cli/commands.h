@@ -11,5 +11,11 @@ namespace relaymesh::cli {
 void on_run(CLI::App& command, std::function<Status()> action);
 
 // Each adds its subcommands to the program, from the file of the same name.
+void add_gateway(CLI::App& app);
+void add_send(CLI::App& app);
+void add_receive(CLI::App& app);
+void add_status(CLI::App& app);
+void add_folders(CLI::App& app);
+void add_fork(CLI::App& app);
 
 }  // namespace relaymesh::cli

@@ -1,0 +1,107 @@
+#include <boost/json/serialize.hpp>
+
+#include "bank/fields.h"
+#include "cli/gateway_access.h"
+#include "cli/progress.h"
+#include "cli/text_table.h"
+
+namespace relaymesh::cli {
+namespace {
+
+namespace json = boost::json;
+using bank::count_at;
+using bank::flag_at;
+using bank::list_at;
+using bank::text_at;
+
+struct ForkOptions {
+  GatewayAccess gateway;
+  std::string peer;
+  bool json = false;
+  std::vector<std::string> resend;
+  bool resend_all = false;
+  bool drop_all = false;
+};
+
+void print_fork(const std::string& peer, const json::value& fork) {
+  fmt::print("The session to {} is stopped: {}\nThe chains agree through batch {}, and {} has {}.\n\n", peer,
+             text_at(fork, "/reason"), count_at(fork, "/agreed_through"), peer, count_at(fork, "/receiver_through"));
+  std::vector<TextRow> rows{{"SEQ", "SIZE", "HAD RECEIPT", "CAN RESEND", "SHA-256", "ID"}};
+  for (const json::value& batch : list_at(fork, "/in_doubt")) {
+    rows.push_back({std::to_string(count_at(batch, "/seq")), format_bytes(bank::number_at(batch, "/bytes")),
+                    flag_at(batch, "/had_receipt") ? "yes" : "no", flag_at(batch, "/can_resend") ? "yes" : "no",
+                    text_at(batch, "/sha256").substr(0, 16), text_at(batch, "/id")});
+  }
+  print_table(rows);
+  fmt::print(
+      "\nAsk {0} which of these it has processed, then resend the others:\n"
+      "  relaymesh fork resolve {0} --resend ID...\n",
+      peer);
+}
+
+Status list(const ForkOptions& options) {
+  RM_ASSIGN(bank::Client client, options.gateway.client());
+  RM_ASSIGN(const json::value fork, client.get(bank::peer_path("forks", options.peer)));
+  if (options.json) {
+    fmt::print("{}\n", json::serialize(fork));
+  } else if (flag_at(fork, "/forked")) {
+    print_fork(options.peer, fork);
+  } else {
+    fmt::print("The session to {} is not forked.\n", options.peer);
+  }
+  return {};
+}
+
+Status resolve(const ForkOptions& options) {
+  RM_ASSIGN(bank::Client client, options.gateway.client());
+  const std::string path = bank::peer_path("forks", options.peer);
+  RM_ASSIGN(const json::value fork, client.get(path));
+  if (!flag_at(fork, "/forked")) return fail("the session to {} is not forked", options.peer);
+
+  std::set<std::string> resend(options.resend.begin(), options.resend.end());
+  for (const json::value& batch : list_at(fork, "/in_doubt")) {
+    if (options.resend_all && flag_at(batch, "/can_resend")) resend.insert(text_at(batch, "/id"));
+  }
+  RM_TRY(client.post(path + "/resolve", {{"resend", json::array(resend.begin(), resend.end())}}));
+  for (const json::value& batch : list_at(fork, "/in_doubt")) {
+    const std::string id = text_at(batch, "/id");
+    fmt::print("{}  {}\n", resend.contains(id) ? "resending" : "dropped  ", id);
+  }
+  fmt::print("The session goes on from the chain of {}.\n", options.peer);
+  return {};
+}
+
+CLI::App& add_action(CLI::App& parent, const std::string& name, const std::string& description, ForkOptions& options) {
+  CLI::App& command = *parent.add_subcommand(name, description);
+  command.add_option("PEER", options.peer, "The receiving bank")->required();
+  options.gateway.add_options(command);
+  return command;
+}
+
+}  // namespace
+
+void add_fork(CLI::App& app) {
+  CLI::App& fork = *app.add_subcommand("fork", "List the batches in doubt after a fork, and resolve it");
+  fork.require_subcommand(1);
+  fork.footer(
+      "Run it at the sending bank.\n\n"
+      "Examples:\n"
+      "  relaymesh fork list bank-02\n"
+      "  relaymesh fork resolve bank-02 --resend close-0105-7.xml close-0105-8.xml");
+  const auto options = std::make_shared<ForkOptions>();
+
+  CLI::App& listing = add_action(fork, "list", "Show why a session is stopped, and the batches in doubt", *options);
+  listing.add_flag("--json", options->json, "Print the answer of GET /v1/forks/PEER");
+  on_run(listing, [options] { return list(*options); });
+
+  CLI::App& resolving = add_action(fork, "resolve", "Take the receiver's chain as the truth, and go on", *options);
+  CLI::App& decision = *resolving.add_option_group("Decision");
+  decision.add_option("--resend", options->resend, "Send these again in their old order, and drop the others")
+      ->type_name("ID");
+  decision.add_flag("--resend-all", options->resend_all, "Send again all that can be");
+  decision.add_flag("--drop-all", options->drop_all, "Send none again");
+  decision.require_option(1);
+  on_run(resolving, [options] { return resolve(*options); });
+}
+
+}  // namespace relaymesh::cli

@@ -1,0 +1,23 @@
+#pragma once
+
+#include "bank/client.h"
+#include "cli/commands.h"
+
+namespace relaymesh::cli {
+
+/// The options with which a bank's commands find their gateway.
+class GatewayAccess {
+ public:
+  /// This object outlives the command.
+  void add_options(CLI::App& command);
+
+  [[nodiscard]] Result<io::HttpClientOptions> resolve() const;
+  [[nodiscard]] Result<bank::Client> client() const;
+
+ private:
+  std::string url_;
+  std::string token_file_;
+  std::string ca_file_;
+};
+
+}  // namespace relaymesh::cli
