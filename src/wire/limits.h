@@ -19,7 +19,8 @@ inline constexpr size_t kMaxAckRoutes = 32;
 inline constexpr size_t kMaxAckRanges = 64;
 inline constexpr size_t kMaxTroubles = 8;
 inline constexpr size_t kMaxControlBytes = 33 * 1024;
-inline constexpr size_t kMaxTraceReplyBytes = 4096;
+inline constexpr size_t kMaxLayerBytes = 24;
+inline constexpr size_t kMaxTraceReplyBytes = kMaxRouteNodes * kMaxLayerBytes;
 
 /// The most that a mixer may be asked to wait, and a hop of a trace.
 inline constexpr Duration kMaxWait = 10s;
