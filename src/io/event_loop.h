@@ -17,7 +17,7 @@ class EventLoop final : public Runtime {
   EventLoop& operator=(const EventLoop&) = delete;
   ~EventLoop() override;
 
-  /// Returns after `stop()`, once the jobs that are running have ended. It may be run again.
+  /// Returns after `stop()`, once every job but those in the background has ended. It may be run again.
   void run();
   void stop();
 

@@ -33,7 +33,7 @@ class HttpExchange {
   /// the last may be shorter. After the last comes an empty one. An error means that the upload was cut short.
   /// The first call sends `100 Continue` to a client that waits for it.
   virtual void read_body(size_t piece_bytes, PieceCallback callback) = 0;
-  /// For small bodies. Answers 413 or 400 itself, without the callback, if the body is too long or cut short.
+  /// For small bodies. The callback does not run if the body is cut short, or is too long, which answers 413.
   virtual void read_whole_body(size_t most_bytes, std::function<void(Buffer)> callback) = 0;
 
   /// Answers, whether or not the body was read. Only the first answer counts, and it drops waiting callbacks.

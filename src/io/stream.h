@@ -29,6 +29,7 @@ class Stream {
   /// Fills the pieces in order, and returns how many bytes it gave: zero if none are ready. An error is the
   /// end of the stream, whether clean or not, and says why.
   virtual Result<size_t> read(std::span<const MutableBytes> pieces) = 0;
+  Result<size_t> read_into(MutableBytes room) { return read({&room, 1}); }
 
   /// Always takes the bytes. All that is written in one turn of the loop leaves together.
   virtual void write(Buffer bytes) = 0;

@@ -1,0 +1,69 @@
+#include "io/acceptor.h"
+
+#include <sys/resource.h>
+
+#include "io/address.h"
+#include "io/log.h"
+
+namespace relaymesh::io {
+namespace {
+
+constexpr int kMostAcceptsInATurn = 32;
+
+/// The usual soft limit of 1,024 is there for `select`, and is far below what a server may hold.
+void raise_descriptor_limit() {
+  rlimit limit{};
+  if (getrlimit(RLIMIT_NOFILE, &limit) != 0) return;
+  limit.rlim_cur = limit.rlim_max;
+  setrlimit(RLIMIT_NOFILE, &limit);
+}
+
+}  // namespace
+
+Result<std::unique_ptr<Acceptor>> Acceptor::listen(EventLoop& loop, std::string_view address) {
+  RM_ASSIGN(const auto addresses, resolve(address, Lookup::kNames));
+  raise_descriptor_limit();
+  const SocketAddress& local = addresses.front();
+  Descriptor socket(::socket(local.storage.ss_family, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
+  const int on = 1;
+  if (!socket.valid() || setsockopt(socket.get(), SOL_SOCKET, SO_REUSEADDR, &on, sizeof on) != 0 ||
+      bind(socket.get(), local.get(), local.size) != 0 || ::listen(socket.get(), SOMAXCONN) != 0) {
+    return fail("cannot listen on {}: {}. Check that the address is this machine's, and that the port is free", address,
+                error_text());
+  }
+  return std::make_unique<Acceptor>(loop, std::move(socket));
+}
+
+Acceptor::Acceptor(EventLoop& loop, Descriptor socket)
+    : socket_(std::move(socket)),
+      watch_(loop, socket_.get(), [this](bool, bool) { accept_some(); }),
+      pause_(loop, [this] { watch_.want(true, false); }) {}
+
+void Acceptor::start(Callback on_connection) {
+  on_connection_ = std::move(on_connection);
+  watch_.want(true, false);
+}
+
+std::string Acceptor::address() const {
+  SocketAddress local;
+  getsockname(socket_.get(), local.get(), &local.size);
+  return local.text();
+}
+
+void Acceptor::accept_some() {
+  for (int i = 0; i < kMostAcceptsInATurn; ++i) {
+    Descriptor socket(accept4(socket_.get(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC));
+    if (socket.valid()) {
+      on_connection_(std::move(socket));
+      continue;
+    }
+    if (errno == EMFILE || errno == ENFILE || errno == ENOBUFS || errno == ENOMEM) {
+      log_error("accept_failed", {{"reason", error_text()}, {"address", address()}});
+      watch_.want(false, false);
+      pause_.set_after(100ms);
+    }
+    return;
+  }
+}
+
+}  // namespace relaymesh::io

@@ -1,0 +1,60 @@
+#include "io/address.h"
+
+#include <netdb.h>
+
+#include <array>
+#include <charconv>
+#include <cstring>
+
+namespace relaymesh::io {
+
+Result<HostPort> parse_host_port(std::string_view text) {
+  const size_t colon = text.rfind(':');
+  std::string_view host = text.substr(0, colon);
+  const bool bracketed = host.starts_with('[') && host.ends_with(']');
+  if (bracketed) host = host.substr(1, host.size() - 2);
+  const std::string_view digits = colon == std::string_view::npos ? "" : text.substr(colon + 1);
+  uint16_t port = 0;
+  const auto [end, error] = std::from_chars(digits.begin(), digits.end(), port);
+  if (host.empty() || error != std::errc() || end != digits.end() ||
+      (!bracketed && host.find(':') != std::string_view::npos)) {
+    return fail("\"{}\" is not an address: write host:port, such as 127.0.0.1:7400 or [::1]:7400", text);
+  }
+  return HostPort{std::string(host), port};
+}
+
+bool is_loopback(std::string_view address) {
+  if (address.starts_with("localhost:")) return true;
+  const auto resolved = resolve(address, Lookup::kNumericOnly);
+  if (!resolved) return false;
+  const std::string text = resolved->front().text();
+  return text.starts_with("127.") || text.starts_with("[::1]:");
+}
+
+std::string SocketAddress::text() const {
+  std::array<char, NI_MAXHOST> host{};
+  std::array<char, NI_MAXSERV> port{};
+  getnameinfo(get(), size, host.data(), host.size(), port.data(), port.size(), NI_NUMERICHOST | NI_NUMERICSERV);
+  if (storage.ss_family == AF_INET6) return fmt::format("[{}]:{}", host.data(), port.data());
+  return fmt::format("{}:{}", host.data(), port.data());
+}
+
+Result<std::vector<SocketAddress>> resolve(std::string_view address, Lookup lookup) {
+  RM_ASSIGN(const HostPort parts, parse_host_port(address));
+  const addrinfo hints{.ai_flags = AI_NUMERICSERV | (lookup == Lookup::kNumericOnly ? AI_NUMERICHOST : 0),
+                       .ai_socktype = SOCK_STREAM};
+  addrinfo* found = nullptr;
+  if (const int error = getaddrinfo(parts.host.c_str(), std::to_string(parts.port).c_str(), &hints, &found)) {
+    return fail("cannot find the host {}: {}", parts.host, gai_strerror(error));
+  }
+  std::vector<SocketAddress> addresses;
+  for (const addrinfo* entry = found; entry != nullptr; entry = entry->ai_next) {
+    SocketAddress& next = addresses.emplace_back();
+    next.size = entry->ai_addrlen;
+    std::memcpy(&next.storage, entry->ai_addr, next.size);
+  }
+  freeaddrinfo(found);
+  return addresses;
+}
+
+}  // namespace relaymesh::io

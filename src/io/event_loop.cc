@@ -1,0 +1,303 @@
+#include "io/event_loop.h"
+
+#include <fcntl.h>
+#include <sched.h>
+#include <sys/epoll.h>
+#include <sys/eventfd.h>
+
+#include <atomic>
+#include <csignal>
+#include <future>
+#include <map>
+#include <span>
+
+#include "base/check.h"
+#include "io/descriptor.h"
+#include "io/timer_queue.h"
+#include "io/worker_pool.h"
+
+namespace relaymesh::io {
+namespace {
+
+constexpr size_t kMostComputeThreads = 8;
+constexpr size_t kMostDiskThreads = 16;
+constexpr int kBackgroundNiceness = 19;
+/// Tasks beget tasks. Following them this far before polling again lets their writes leave together.
+constexpr int kRoundsInATurn = 8;
+/// Time awake adds to the load, and sleep takes off twice its length. So a loop is busy after this long
+/// without a break, or when it is awake for more than two thirds of the time.
+constexpr Duration kBusyLoad = 2ms;
+
+std::atomic<int> signal_pipe_input{-1};
+
+void forward_signal(int number) {
+  const int saved = errno;
+  const auto byte = static_cast<uint8_t>(number);
+  [[maybe_unused]] const ssize_t written = ::write(signal_pipe_input, &byte, 1);
+  errno = saved;
+}
+
+size_t usable_cores() {
+  cpu_set_t cores;
+  return sched_getaffinity(0, sizeof cores, &cores) == 0 ? CPU_COUNT(&cores) : 1;
+}
+
+int wait_for_events(int epoll, std::span<epoll_event> events, std::optional<Duration> timeout) {
+  // Kernels before 5.11, and some sandboxes, have only the call that counts in milliseconds.
+  static const bool precise = epoll_pwait2(-1, events.data(), 1, nullptr, nullptr) < 0 && errno == EBADF;
+  if (!timeout) return epoll_wait(epoll, events.data(), events.size(), -1);
+  if (!precise) {
+    const auto ms = std::chrono::ceil<std::chrono::milliseconds>(std::min<Duration>(*timeout, 1h));
+    return epoll_wait(epoll, events.data(), events.size(), ms.count());
+  }
+  const timespec span{.tv_sec = *timeout / 1s, .tv_nsec = *timeout % 1s / 1ns};
+  return epoll_pwait2(epoll, events.data(), events.size(), &span, nullptr);
+}
+
+}  // namespace
+
+struct EventLoop::State {
+  struct Job {
+    Task work;
+    Task done;
+  };
+
+  explicit State(EventLoop& owner) : loop(owner), woke_at(owner.now()) {
+    // Edge-triggered, so that it never needs to be read.
+    epoll_event event{.events = EPOLLIN | EPOLLET, .data = {.ptr = nullptr}};
+    RM_CHECK(epoll_ctl(epoll.get(), EPOLL_CTL_ADD, alarm.get(), &event) == 0);
+  }
+
+  void turn() {
+    poll();
+    for (int round = 0; round < kRoundsInATurn; ++round) {
+      const bool fired = timers.run_due(loop.now());
+      const bool ran = run_posted();
+      if (!run_compute_jobs() && !fired && !ran) break;
+    }
+    for (size_t i = 0; i < end_of_turn.size(); ++i) std::exchange(end_of_turn[i], nullptr)();
+    end_of_turn.clear();
+  }
+
+  void poll() {
+    const Instant slept_at = loop.now();
+    std::optional<Duration> timeout;
+    if (const auto next = timers.next()) timeout = std::max(*next - slept_at, Duration::zero());
+    {
+      const std::lock_guard lock(mutex);
+      if (stopping || !posted.empty() || !compute_jobs.empty() || !end_of_turn.empty()) timeout = Duration::zero();
+      sleeping = timeout != Duration::zero();
+    }
+    const int count = wait_for_events(epoll.get(), events, timeout);
+    sleeping = false;
+    load = std::min(load + (slept_at - woke_at), 2 * kBusyLoad);
+    woke_at = loop.now();
+    load = std::max(load - 2 * (woke_at - slept_at), Duration::zero());
+
+    ready = std::span(events).first(std::max(count, 0));
+    for (const epoll_event& event : ready) {
+      if (event.data.ptr == nullptr) continue;
+      const Watch& watch = *static_cast<Watch*>(event.data.ptr);
+      const uint32_t happened = (event.events & (EPOLLERR | EPOLLHUP)) != 0 ? EPOLLIN | EPOLLOUT : event.events;
+      const uint32_t wanted = happened & watch.events_;
+      const Watch::Callback callback = watch.callback_;
+      if (wanted != 0) callback((wanted & EPOLLIN) != 0, (wanted & EPOLLOUT) != 0);
+    }
+    ready = {};
+  }
+
+  bool run_posted() {
+    {
+      const std::lock_guard lock(mutex);
+      if (posted.empty()) return false;
+      running.swap(posted);
+    }
+    for (Task& task : running) std::exchange(task, nullptr)();
+    running.clear();
+    return true;
+  }
+
+  /// A loop with time to spare runs these itself, which saves two wake-ups and keeps the bytes in its cache.
+  bool run_compute_jobs() {
+    if (compute_jobs.empty()) return false;
+    for (Job& job : std::exchange(compute_jobs, {})) {
+      if (loop.busy()) {
+        submit(compute_pool, std::move(job));
+      } else {
+        std::exchange(job.work, nullptr)();
+        job.done();
+      }
+    }
+    return true;
+  }
+
+  void submit(WorkerPool& pool, Job job) {
+    pool.submit([this, job = std::move(job)]() mutable {
+      std::exchange(job.work, nullptr)();
+      loop.post(std::move(job.done));
+    });
+  }
+
+  /// What a task holds may cancel timers or post more tasks as it goes.
+  void drop_tasks() {
+    while (timers.next() || !posted.empty() || !end_of_turn.empty() || !compute_jobs.empty()) {
+      timers.cancel_all();
+      std::exchange(posted, {});
+      std::exchange(end_of_turn, {});
+      std::exchange(compute_jobs, {});
+    }
+  }
+
+  void wake() {
+    if (sleeping.exchange(false)) eventfd_write(alarm.get(), 1);
+  }
+
+  void run_signal_task() {
+    uint8_t number = 0;
+    if (::read(signal_output.get(), &number, 1) == 1) signal_tasks.at(number)();
+  }
+
+  EventLoop& loop;
+  Descriptor epoll{epoll_create1(EPOLL_CLOEXEC)};
+  Descriptor alarm{eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK)};
+  std::array<epoll_event, 64> events{};
+  std::span<epoll_event> ready;
+  Random random = Random::from_system();
+  Instant woke_at;
+  Duration load{};
+
+  Descriptor signal_input;
+  Descriptor signal_output;
+  std::optional<Watch> signal_watch;
+  std::map<int, Task> signal_tasks;
+
+  TimerQueue timers;
+  std::vector<Task> end_of_turn;
+  std::vector<Job> compute_jobs;
+  std::vector<Task> running;
+
+  std::mutex mutex;
+  std::vector<Task> posted;
+  std::atomic<bool> sleeping = false;
+  std::atomic<bool> stopping = false;
+
+  WorkerPool compute_pool{std::min(usable_cores(), kMostComputeThreads), 0};
+  WorkerPool disk_pool{kMostDiskThreads, 0};
+  WorkerPool background_pool{usable_cores(), kBackgroundNiceness};
+};
+
+EventLoop::EventLoop() : state_(std::make_unique<State>(*this)) {}
+
+EventLoop::~EventLoop() {
+  for (const auto& [number, task] : state_->signal_tasks) std::signal(number, SIG_DFL);
+  // Workers and waiting tasks reach the state through this object, so it stays until they are gone.
+  state_->background_pool.close();
+  state_->disk_pool.close();
+  state_->compute_pool.close();
+  state_->signal_watch.reset();
+  state_->drop_tasks();
+}
+
+void EventLoop::run() {
+  while (!state_->stopping) state_->turn();
+  state_->compute_pool.drain();
+  state_->disk_pool.drain();
+  state_->stopping = false;
+}
+
+void EventLoop::stop() {
+  const std::lock_guard lock(state_->mutex);
+  state_->stopping = true;
+  state_->wake();
+}
+
+void EventLoop::post(Task task) {
+  {
+    const std::lock_guard lock(state_->mutex);
+    state_->posted.push_back(std::move(task));
+  }
+  state_->wake();
+}
+
+void EventLoop::at_end_of_turn(Task task) { state_->end_of_turn.push_back(std::move(task)); }
+
+void EventLoop::on_signals(std::initializer_list<int> signals, Task task) {
+  State& state = *state_;
+  if (!state.signal_watch) {
+    std::array<int, 2> ends{};
+    RM_CHECK(pipe2(ends.data(), O_CLOEXEC | O_NONBLOCK) == 0);
+    state.signal_output = Descriptor(ends[0]);
+    state.signal_input = Descriptor(ends[1]);
+    signal_pipe_input = ends[1];
+    state.signal_watch.emplace(*this, ends[0], [&state](bool, bool) { state.run_signal_task(); }).want(true, false);
+  }
+  for (const int number : signals) {
+    state.signal_tasks[number] = task;
+    std::signal(number, forward_signal);
+  }
+}
+
+void EventLoop::stop_on_termination() {
+  on_signals({SIGINT, SIGTERM}, [this] { stop(); });
+}
+
+bool EventLoop::busy() const { return state_->load + (now() - state_->woke_at) > kBusyLoad; }
+
+Instant EventLoop::now() const { return std::chrono::time_point_cast<Duration>(std::chrono::steady_clock::now()); }
+
+WallTime EventLoop::wall_time() const {
+  return std::chrono::time_point_cast<Duration>(std::chrono::system_clock::now());
+}
+
+Random& EventLoop::random() { return state_->random; }
+
+Runtime::TimerId EventLoop::schedule(Instant when, Task task) { return state_->timers.add(when, std::move(task)); }
+
+void EventLoop::cancel(TimerId id) { state_->timers.cancel(id); }
+
+void EventLoop::offload(Work kind, Task job, Task done) {
+  State::Job both{std::move(job), std::move(done)};
+  if (kind == Work::kCompute) {
+    state_->compute_jobs.push_back(std::move(both));
+  } else {
+    state_->submit(kind == Work::kDisk ? state_->disk_pool : state_->background_pool, std::move(both));
+  }
+}
+
+Watch::Watch(EventLoop& loop, int descriptor, Callback callback)
+    : loop_(loop), descriptor_(descriptor), callback_(std::move(callback)) {}
+
+Watch::~Watch() {
+  want(false, false);
+  for (epoll_event& event : loop_.state_->ready) {
+    if (event.data.ptr == this) event.data.ptr = nullptr;
+  }
+}
+
+void Watch::want(bool reading, bool writing) {
+  const uint32_t events = (reading ? uint32_t{EPOLLIN} : 0) | (writing ? uint32_t{EPOLLOUT} : 0);
+  if (events == events_) return;
+  // With no interest it leaves the set, or a hang-up would be reported for ever.
+  const int change = events_ == 0 ? EPOLL_CTL_ADD : events == 0 ? EPOLL_CTL_DEL : EPOLL_CTL_MOD;
+  epoll_event event{.events = events, .data = {.ptr = this}};
+  RM_CHECK(epoll_ctl(loop_.state_->epoll.get(), change, descriptor_, &event) == 0);
+  events_ = events;
+}
+
+LoopThread::LoopThread() : thread_([this] { loop_.run(); }) {}
+
+LoopThread::~LoopThread() {
+  loop_.stop();
+  thread_.join();
+}
+
+void LoopThread::call(const Task& task) {
+  const auto done = std::make_shared<std::promise<void>>();
+  loop_.post([&task, done] {
+    task();
+    done->set_value();
+  });
+  done->get_future().wait();
+}
+
+}  // namespace relaymesh::io

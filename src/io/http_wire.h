@@ -1,0 +1,72 @@
+#pragma once
+
+#include <memory>
+
+#include "io/http.h"
+#include "io/stream.h"
+
+// HTTP/1.1 messages on a stream, for both the server and the client.
+
+namespace relaymesh::io {
+
+struct HttpHead {
+  std::string method;  ///< Of a request.
+  std::string target;  ///< Of a request.
+  int status = 0;      ///< Of a response.
+  HttpHeaders headers;
+  /// Nothing if the body is chunked, or ends with the connection.
+  std::optional<uint64_t> body_bytes;
+  bool keep_alive = false;
+
+  [[nodiscard]] bool expects_continue() const;
+};
+
+/// Reads one message after another. It holds no more than one head's worth of input.
+class HttpReader {
+ public:
+  enum class Kind : uint8_t { kRequest, kResponse, kResponseToHead };
+  class Parser;
+
+  HttpReader();
+  ~HttpReader();
+
+  /// Starts on the next message.
+  void expect(Kind kind);
+  /// Nothing until the head is complete.
+  Result<std::optional<HttpHead>> read_head(Stream& stream);
+  /// Gives what is ready of the body. A body of known length goes from the stream to `room` with no copy.
+  Result<size_t> read_body(Stream& stream, MutableBytes room);
+  /// Takes input that belongs to a later message. Returns whether there was room for any.
+  Result<bool> read_ahead(Stream& stream);
+
+  [[nodiscard]] bool body_done() const { return body_done_; }
+  [[nodiscard]] std::optional<uint64_t> body_left() const { return body_left_; }
+  /// Whether any of this message has come.
+  [[nodiscard]] bool started() const { return started_; }
+  [[nodiscard]] bool has_input() const { return !input_.empty(); }
+  /// The status that answers the last error, if it was a fault in the message and not the end of the stream.
+  [[nodiscard]] std::optional<int> fault_status() const { return fault_status_; }
+
+ private:
+  Result<size_t> fill(Stream& stream);
+  /// Returns whether the parser got any further.
+  Result<bool> parse(Stream& stream);
+  Result<size_t> read_chunks(Stream& stream, MutableBytes room);
+
+  std::unique_ptr<Parser> parser_;
+  std::string input_;
+  std::optional<uint64_t> body_left_;
+  std::optional<int> fault_status_;
+  bool body_done_ = false;
+  bool started_ = false;
+};
+
+/// Ends with the blank line.
+Buffer encode_head(std::string first_line, const HttpHeaders& headers);
+std::string status_line(int status);
+
+/// Writes from the front of `rest` for as long as the stream has room. Returns whether all is written and there
+/// is room for more. Otherwise `on_writable` follows.
+bool write_while_room(Stream& stream, Buffer& rest);
+
+}  // namespace relaymesh::io

@@ -1,0 +1,44 @@
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "base/runtime.h"
+
+namespace relaymesh::io {
+
+/// Tasks in order of time, then of arrival. Most are cancelled before they are due, so that costs no search.
+class TimerQueue {
+ public:
+  Runtime::TimerId add(Instant when, Task task);
+  void cancel(Runtime::TimerId id);
+  void cancel_all();
+
+  std::optional<Instant> next();
+  /// Runs the tasks that are due, but none that they add. Returns whether there were any.
+  bool run_due(Instant now);
+
+ private:
+  struct Entry {
+    Instant when;
+    uint64_t order = 0;
+    Runtime::TimerId id = 0;
+
+    auto operator<=>(const Entry&) const = default;
+  };
+  struct Slot {
+    Task task;
+    uint32_t uses = 1;
+  };
+
+  [[nodiscard]] bool waiting(Runtime::TimerId id) const;
+  Task take(Runtime::TimerId id);
+  void pop();
+
+  std::vector<Entry> heap_;
+  std::vector<Slot> slots_;
+  std::vector<uint32_t> free_slots_;
+  uint64_t next_order_ = 0;
+};
+
+}  // namespace relaymesh::io

@@ -1,0 +1,231 @@
+#include "io/tls.h"
+
+#include <openssl/err.h>
+#include <openssl/ssl.h>
+#include <openssl/x509v3.h>
+
+namespace relaymesh::io {
+namespace {
+
+constexpr size_t kReadAheadBytes = 64 * 1024;
+constexpr long kMaxNodeCertificateBytes = 1024;
+
+std::string openssl_error() {
+  const unsigned long code = ERR_get_error();
+  ERR_clear_error();
+  if (ERR_SYSTEM_ERROR(code)) return std::system_category().message(ERR_GET_REASON(code));
+  const char* reason = ERR_reason_error_string(code);
+  return reason != nullptr ? reason : "closed by the other side";
+}
+
+void read_ahead(SSL_CTX* context) {
+  SSL_CTX_set_read_ahead(context, 1);
+  SSL_CTX_set_default_read_buffer_len(context, kReadAheadBytes);
+}
+
+}  // namespace
+
+TlsContext::TlsContext() : context_(SSL_CTX_new(TLS_method()), SSL_CTX_free) {
+  RM_CHECK(context_ != nullptr);
+  SSL_CTX_set_min_proto_version(context_.get(), TLS1_2_VERSION);
+  SSL_CTX_set_mode(context_.get(), SSL_MODE_RELEASE_BUFFERS);
+  SSL_CTX_set_options(context_.get(), SSL_OP_NO_RENEGOTIATION | SSL_OP_NO_TICKET);
+  SSL_CTX_set_session_cache_mode(context_.get(), SSL_SESS_CACHE_OFF);
+  SSL_CTX_set_num_tickets(context_.get(), 0);
+}
+
+TlsContext TlsContext::for_node(const crypto::Identity& identity) {
+  TlsContext made;
+  SSL_CTX* context = made.context_.get();
+  SSL_CTX_set_min_proto_version(context, TLS1_3_VERSION);
+  SSL_CTX_set_ciphersuites(context, "TLS_AES_128_GCM_SHA256");
+  SSL_CTX_set1_groups_list(context, "X25519");
+  SSL_CTX_set1_sigalgs_list(context, "ed25519");
+  SSL_CTX_clear_options(context, SSL_OP_ENABLE_MIDDLEBOX_COMPAT);
+  SSL_CTX_set_mode(context, SSL_MODE_NO_AUTO_CHAIN);
+  SSL_CTX_set_max_cert_list(context, kMaxNodeCertificateBytes);
+  SSL_CTX_set_verify(context, SSL_VERIFY_PEER | SSL_VERIFY_FAIL_IF_NO_PEER_CERT, nullptr);
+  // The certificate only carries the key, so it has no chain, name or dates to check.
+  SSL_CTX_set_cert_verify_callback(
+      context, [](X509_STORE_CTX*, void*) { return 1; }, nullptr);
+
+  const crypto::Key& seed = identity.seed();
+  const std::unique_ptr<EVP_PKEY, decltype(&EVP_PKEY_free)> key(
+      EVP_PKEY_new_raw_private_key(EVP_PKEY_ED25519, nullptr, seed.data(), seed.size()), EVP_PKEY_free);
+  const std::unique_ptr<X509, decltype(&X509_free)> certificate(X509_new(), X509_free);
+  ASN1_TIME_set(X509_getm_notBefore(certificate.get()), 0);
+  ASN1_TIME_set(X509_getm_notAfter(certificate.get()), 0);
+  RM_CHECK(X509_set_pubkey(certificate.get(), key.get()) == 1 && X509_sign(certificate.get(), key.get(), nullptr) > 0);
+  RM_CHECK(SSL_CTX_use_cert_and_key(context, certificate.get(), key.get(), nullptr, 1) == 1);
+  return made;
+}
+
+Result<TlsContext> TlsContext::for_server(const std::string& certificate_file, const std::string& key_file) {
+  TlsContext made;
+  SSL_CTX* context = made.context_.get();
+  read_ahead(context);
+  if (SSL_CTX_use_certificate_chain_file(context, certificate_file.c_str()) != 1) {
+    return fail("cannot use {} as a PEM certificate: {}", certificate_file, openssl_error());
+  }
+  if (SSL_CTX_use_PrivateKey_file(context, key_file.c_str(), SSL_FILETYPE_PEM) != 1 ||
+      SSL_CTX_check_private_key(context) != 1) {
+    return fail("cannot use {} as the PEM key of {}: {}", key_file, certificate_file, openssl_error());
+  }
+  return made;
+}
+
+Result<TlsContext> TlsContext::for_client(const std::string& ca_file) {
+  TlsContext made;
+  SSL_CTX* context = made.context_.get();
+  read_ahead(context);
+  SSL_CTX_set_verify(context, SSL_VERIFY_PEER, nullptr);
+  if (ca_file.empty()) {
+    SSL_CTX_set_default_verify_paths(context);
+  } else if (SSL_CTX_load_verify_file(context, ca_file.c_str()) != 1) {
+    return fail("cannot use {} as PEM certificates to trust: {}", ca_file, openssl_error());
+  }
+  return made;
+}
+
+TlsStream::TlsStream(EventLoop& loop, const TlsContext& context, TlsSide side, std::unique_ptr<Stream> inner,
+                     const std::string& host)
+    : loop_(loop), inner_(std::move(inner)), ssl_(SSL_new(context.context_.get())) {
+  static const BIO_METHOD* const method = [] {
+    BIO_METHOD* made = BIO_meth_new(BIO_get_new_index() | BIO_TYPE_SOURCE_SINK, "stream");
+    BIO_meth_set_read_ex(made, pull);
+    BIO_meth_set_write_ex(made, push);
+    BIO_meth_set_ctrl(made, [](BIO*, int command, long, void*) { return command == BIO_CTRL_FLUSH ? 1L : 0L; });
+    return made;
+  }();
+  BIO* bio = BIO_new(method);
+  RM_CHECK(ssl_ != nullptr && bio != nullptr);
+  BIO_set_data(bio, this);
+  SSL_set_bio(ssl_, bio, bio);
+  if (!host.empty() && X509_VERIFY_PARAM_set1_ip_asc(SSL_get0_param(ssl_), host.c_str()) != 1) {
+    SSL_set1_host(ssl_, host.c_str());
+    SSL_set_tlsext_host_name(ssl_, host.c_str());
+  }
+  side == TlsSide::kClient ? SSL_set_connect_state(ssl_) : SSL_set_accept_state(ssl_);
+}
+
+TlsStream::~TlsStream() { SSL_free(ssl_); }
+
+int TlsStream::pull(BIO* bio, char* out, size_t size, size_t* given) {
+  TlsStream& stream = *static_cast<TlsStream*>(BIO_get_data(bio));
+  const Result<size_t> bytes = stream.inner_->read_into({reinterpret_cast<uint8_t*>(out), size});
+  BIO_clear_retry_flags(bio);
+  *given = bytes.value_or(0);
+  if (!bytes) {
+    stream.error_ = bytes.error();
+  } else if (*bytes == 0) {
+    BIO_set_retry_read(bio);
+  }
+  return *given > 0 ? 1 : 0;
+}
+
+int TlsStream::push(BIO* bio, const char* bytes, size_t size, size_t* taken) {
+  static_cast<TlsStream*>(BIO_get_data(bio))->inner_->write(Buffer::copy_of(as_bytes({bytes, size})));
+  *taken = size;
+  return 1;
+}
+
+void TlsStream::set_listener(StreamListener& listener) {
+  listener_ = &listener;
+  inner_->set_listener(*this);
+  // A client speaks first, and does so when it is read.
+  loop_.post(lifetime_.guard([this] { on_readable(); }));
+}
+
+void TlsStream::set_reading(bool on) {
+  inner_->set_reading(on);
+  if (!std::exchange(reading_, on)) announce_buffered();
+}
+
+void TlsStream::announce_buffered() {
+  if (SSL_has_pending(ssl_) != 1 && !error_) return;
+  loop_.post(lifetime_.guard([this] {
+    if (reading_) on_readable();
+  }));
+}
+
+void TlsStream::note_failure(int result) {
+  if (error_ || SSL_get_error(ssl_, result) == SSL_ERROR_WANT_READ) return;
+  const long verdict = SSL_get_verify_result(ssl_);
+  error_ = Error{"TLS: " + (verdict != X509_V_OK ? X509_verify_cert_error_string(verdict) : openssl_error())};
+}
+
+Result<bool> TlsStream::handshake() {
+  if (!established_ && !error_) {
+    ERR_clear_error();
+    const int result = SSL_do_handshake(ssl_);
+    established_ = result == 1;
+    if (!established_) note_failure(result);
+    if (established_ && !early_writes_.empty()) {
+      for (Buffer& bytes : std::exchange(early_writes_, {})) write(std::move(bytes));
+      loop_.post(lifetime_.guard([this] { on_writable(); }));
+    }
+  }
+  if (error_) return tl::unexpected(*error_);
+  return established_;
+}
+
+Result<size_t> TlsStream::read(std::span<const MutableBytes> pieces) {
+  RM_ASSIGN(const bool established, handshake());
+  if (!established) return 0;
+  ERR_clear_error();
+  size_t total = 0;
+  for (MutableBytes room : pieces) {
+    size_t bytes = 0;
+    while (!room.empty() && SSL_read_ex(ssl_, room.data(), room.size(), &bytes) == 1) {
+      room = room.subspan(bytes);
+      total += bytes;
+    }
+    if (room.empty()) continue;
+    note_failure(0);
+    if (!error_) return total;
+    if (total == 0) return tl::unexpected(*error_);
+    break;
+  }
+  announce_buffered();
+  return total;
+}
+
+void TlsStream::write(Buffer bytes) {
+  if (!established_) {
+    early_writes_.push_back(std::move(bytes));
+    return;
+  }
+  // It fails only on a broken connection, of which the reader hears.
+  size_t written = 0;
+  if (!bytes.empty()) SSL_write_ex(ssl_, bytes.data(), bytes.size(), &written);
+}
+
+bool TlsStream::writable() { return early_writes_.empty() && inner_->writable(); }
+
+void TlsStream::say_goodbye() {
+  if (established_ && !error_) SSL_shutdown(ssl_);
+}
+
+std::optional<crypto::PublicKey> TlsStream::peer_key() const {
+  const X509* certificate = SSL_get0_peer_certificate(ssl_);
+  const EVP_PKEY* key = certificate != nullptr ? X509_get0_pubkey(certificate) : nullptr;
+  crypto::PublicKey bytes{};
+  size_t size = bytes.size();
+  if (key == nullptr || EVP_PKEY_get_id(key) != EVP_PKEY_ED25519) return std::nullopt;
+  if (EVP_PKEY_get_raw_public_key(key, bytes.data(), &size) != 1) return std::nullopt;
+  return bytes;
+}
+
+crypto::Key TlsStream::export_key(std::string_view label, ByteView context) const {
+  crypto::Key key{};
+  RM_CHECK(SSL_export_keying_material(ssl_, key.data(), key.size(), label.data(), label.size(), context.data(),
+                                      context.size(), 1) == 1);
+  return key;
+}
+
+std::unique_ptr<Stream> TlsStream::release() {
+  lifetime_.renew();
+  return std::move(inner_);
+}
+
+}  // namespace relaymesh::io
