@@ -2,6 +2,8 @@
 
 #include <sys/resource.h>
 
+#include <cstring>
+
 #include "io/address.h"
 #include "io/log.h"
 
@@ -29,7 +31,7 @@ Result<std::unique_ptr<Acceptor>> Acceptor::listen(EventLoop& loop, std::string_
   if (!socket.valid() || setsockopt(socket.get(), SOL_SOCKET, SO_REUSEADDR, &on, sizeof on) != 0 ||
       bind(socket.get(), local.get(), local.size) != 0 || ::listen(socket.get(), SOMAXCONN) != 0) {
     return fail("cannot listen on {}: {}. Check that the address is this machine's, and that the port is free", address,
-                error_text());
+                std::strerror(errno));
   }
   return std::make_unique<Acceptor>(loop, std::move(socket));
 }
@@ -58,7 +60,7 @@ void Acceptor::accept_some() {
       continue;
     }
     if (errno == EMFILE || errno == ENFILE || errno == ENOBUFS || errno == ENOMEM) {
-      log_error("accept_failed", {{"reason", error_text()}, {"address", address()}});
+      log_error("accept_failed", {{"reason", std::strerror(errno)}, {"address", address()}});
       watch_.want(false, false);
       pause_.set_after(100ms);
     }

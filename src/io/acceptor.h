@@ -1,7 +1,7 @@
 #pragma once
 
+#include "base/descriptor.h"
 #include "base/result.h"
-#include "io/descriptor.h"
 #include "io/event_loop.h"
 
 namespace relaymesh::io {

@@ -4,6 +4,7 @@
 #include <sched.h>
 #include <sys/epoll.h>
 #include <sys/eventfd.h>
+#include <unistd.h>
 
 #include <atomic>
 #include <csignal>
@@ -12,7 +13,7 @@
 #include <span>
 
 #include "base/check.h"
-#include "io/descriptor.h"
+#include "base/descriptor.h"
 #include "io/timer_queue.h"
 #include "io/worker_pool.h"
 

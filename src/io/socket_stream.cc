@@ -4,6 +4,7 @@
 #include <netinet/tcp.h>
 
 #include <array>
+#include <cstring>
 
 namespace relaymesh::io {
 namespace {
@@ -60,7 +61,7 @@ void SocketStream::dial_next() {
       adopt(std::move(socket));
       return;
     }
-    dial_error_ = Error{error_text()};
+    dial_error_ = Error{std::strerror(errno)};
   }
   watch_.reset();
   report_dial_error();
@@ -71,7 +72,7 @@ void SocketStream::on_dial_ended() {
   socklen_t size = sizeof error;
   getsockopt(socket_.get(), SOL_SOCKET, SO_ERROR, &error, &size);
   if (error != 0) {
-    dial_error_ = Error{error_text(error)};
+    dial_error_ = Error{std::strerror(error)};
     dial_next();
     return;
   }
@@ -132,8 +133,8 @@ Result<size_t> SocketStream::read(std::span<const MutableBytes> pieces) {
   for (size_t i = 0; i < message.msg_iovlen; ++i) vectors[i] = {pieces[i].data(), pieces[i].size()};
   const ssize_t bytes = recvmsg(socket_.get(), &message, 0);
   if (bytes > 0) return bytes;
-  if (bytes < 0) return would_block() ? Result<size_t>(0) : fail("{}", error_text());
-  return fail("{}", send_error_ != 0 ? error_text(send_error_) : "closed by the other side");
+  if (bytes < 0) return would_block() ? Result<size_t>(0) : fail("{}", std::strerror(errno));
+  return fail("{}", send_error_ != 0 ? std::strerror(send_error_) : "closed by the other side");
 }
 
 void SocketStream::write(Buffer bytes) {

@@ -3,8 +3,8 @@
 #include <optional>
 #include <vector>
 
+#include "base/descriptor.h"
 #include "io/address.h"
-#include "io/descriptor.h"
 #include "io/event_loop.h"
 #include "io/stream.h"
 

@@ -37,6 +37,7 @@ TlsContext::TlsContext() : context_(SSL_CTX_new(TLS_method()), SSL_CTX_free) {
 TlsContext TlsContext::for_node(const crypto::Identity& identity) {
   TlsContext made;
   SSL_CTX* context = made.context_.get();
+  read_ahead(context);
   SSL_CTX_set_min_proto_version(context, TLS1_3_VERSION);
   SSL_CTX_set_ciphersuites(context, "TLS_AES_128_GCM_SHA256");
   SSL_CTX_set1_groups_list(context, "X25519");
@@ -150,6 +151,7 @@ void TlsStream::announce_buffered() {
 
 void TlsStream::note_failure(int result) {
   if (error_ || SSL_get_error(ssl_, result) == SSL_ERROR_WANT_READ) return;
+  broken_ = true;
   const long verdict = SSL_get_verify_result(ssl_);
   error_ = Error{"TLS: " + (verdict != X509_V_OK ? X509_verify_cert_error_string(verdict) : openssl_error())};
 }

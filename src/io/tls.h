@@ -49,6 +49,8 @@ class TlsStream final : public Stream, private StreamListener {
 
   /// Takes the handshake as far as it can go. Returns whether it is complete.
   Result<bool> handshake();
+  /// Whether the last error was TLS's own, and not the end of the inner stream.
+  [[nodiscard]] bool broken() const { return broken_; }
   /// Tells the other side that nothing follows.
   void say_goodbye();
 
@@ -75,6 +77,7 @@ class TlsStream final : public Stream, private StreamListener {
   StreamListener* listener_ = nullptr;
   bool reading_ = true;
   bool established_ = false;
+  bool broken_ = false;
   std::vector<Buffer> early_writes_;
   std::optional<Error> error_;
   Lifetime lifetime_;

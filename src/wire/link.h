@@ -17,7 +17,7 @@ struct Frame {
 };
 
 /// What a link adds to each frame, near enough to price a plan and keep the ledger.
-inline constexpr size_t kLinkOverheadBytes = 19;
+inline constexpr size_t kLinkOverheadBytes = 24;
 
 enum class LinkLoss : uint8_t {
   kClosed,
