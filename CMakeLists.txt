@@ -28,6 +28,8 @@ endforeach()
 add_executable(relaymesh src/main.cc)
 target_link_libraries(relaymesh PRIVATE relaymesh_cli)
 
+add_subdirectory(packaging)
+
 if(RELAYMESH_TESTS)
   enable_testing()
   add_subdirectory(tests)
