@@ -33,7 +33,7 @@ finds a basis of its inputs and makes sure that each link's outputs are independ
 
 - **`gf2p8mul` or `gf2p8affine`.** The field's polynomial is the one that `gf2p8mul` has built in, so weights need no
   tables and the same instruction multiplies two vectors for the tags. The affine form, with a table of bit
-  matrices, was 0.93 to 1.19 times as fast on eleven of the twelve shapes, which is about the noise, and 1.4 times on
+  matrices, was 0.95 to 1.19 times as fast on eleven of the twelve shapes, which is about the noise, and 1.4 times on
   three symbols. One table fewer won.
 - **Tile shape.** Eight outputs by two vectors against four by four: the latter was 0.87 to 0.99 of ISA-L 2.32.1 on the
   three smallest recodings where the former was 0.96 to 1.23, because it reads the inputs twice as often. Four
