@@ -1,0 +1,52 @@
+#include "planner/billing.h"
+
+#include <map>
+#include <set>
+
+namespace relaymesh::planner {
+namespace {
+
+constexpr double kTagBytes = 8;
+constexpr double kFrameBytes = 35;
+
+/// For each node of an acyclic plan, the nodes that it reaches, itself included.
+class Reach {
+ public:
+  explicit Reach(const Plan& plan) {
+    for (const PlanLink& link : plan.links) next_[link.from].push_back(link.to);
+  }
+
+  const std::set<NodeId>& from(NodeId node) {
+    const auto [place, added] = reached_.try_emplace(node, std::set{node});
+    if (!added) return place->second;
+    for (NodeId next : next_[node]) {
+      const std::set<NodeId>& further = from(next);
+      place->second.insert(further.begin(), further.end());
+    }
+    return place->second;
+  }
+
+ private:
+  std::map<NodeId, std::vector<NodeId>> next_;
+  std::map<NodeId, std::set<NodeId>> reached_;
+};
+
+}  // namespace
+
+Tariff::Tariff(const network::Network& network, const Plan& plan) : source_symbols_(plan.source_symbols) {
+  const double coefficient_bytes = plan.kind == PlanKind::kRecoded ? plan.source_symbols : 0;
+  Reach reach(plan);
+  for (const PlanLink& link : plan.links) {
+    const double per_byte = network.link(network.find_link(link.from, link.to).value()).price_per_gb / 1e9;
+    const double tag_bytes = kTagBytes * static_cast<double>(reach.from(link.to).size());
+    per_symbol_byte_ += per_byte * link.symbols;
+    per_generation_ += per_byte * (link.symbols * (coefficient_bytes + tag_bytes) + kFrameBytes);
+  }
+}
+
+double Tariff::dollars(size_t generation_bytes) const {
+  const size_t symbol_bytes = (generation_bytes + source_symbols_ - 1) / source_symbols_;
+  return per_symbol_byte_ * static_cast<double>(symbol_bytes) + per_generation_;
+}
+
+}  // namespace relaymesh::planner

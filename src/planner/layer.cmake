@@ -1,0 +1,5 @@
+find_path(CLP_HEADERS ClpSimplex.hpp PATH_SUFFIXES coin REQUIRED)
+find_library(CLP Clp REQUIRED)
+find_library(COIN_UTILS CoinUtils REQUIRED)
+target_include_directories(relaymesh_planner SYSTEM PRIVATE ${CLP_HEADERS})
+target_link_libraries(relaymesh_planner PRIVATE ${CLP} ${COIN_UTILS})
