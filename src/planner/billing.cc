@@ -37,7 +37,7 @@ Tariff::Tariff(const network::Network& network, const Plan& plan) : source_symbo
   const double coefficient_bytes = plan.kind == PlanKind::kRecoded ? plan.source_symbols : 0;
   Reach reach(plan);
   for (const PlanLink& link : plan.links) {
-    const double per_byte = network.link(network.find_link(link.from, link.to).value()).price_per_gb / 1e9;
+    const double per_byte = network.link(link_id(network, link)).price_per_gb / 1e9;
     const double tag_bytes = kTagBytes * static_cast<double>(reach.from(link.to).size());
     per_symbol_byte_ += per_byte * link.symbols;
     per_generation_ += per_byte * (link.symbols * (coefficient_bytes + tag_bytes) + kFrameBytes);

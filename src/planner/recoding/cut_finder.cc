@@ -20,6 +20,14 @@ double heaviest(std::span<const double> loads, size_t count) {
 
 }  // namespace
 
+std::vector<uint32_t> crossing_arcs(const Subgraph& graph, const Cut& cut) {
+  std::vector<uint32_t> crossing;
+  for (uint32_t arc = 0; arc < graph.arcs().size(); ++arc) {
+    if (cut.is_crossed(graph.arcs()[arc].tail, graph.arcs()[arc].head)) crossing.push_back(arc);
+  }
+  return crossing;
+}
+
 CutFinder::CutFinder(const Subgraph& graph, uint32_t z)
     : graph_(graph), z_(z), blank_(graph.nodes().size(), kUnseen), queue_(graph.nodes().size()), levels_(z) {}
 
@@ -52,7 +60,7 @@ void CutFinder::search(uint32_t first_unit, double value) {
     if (augment(value, needed_) < needed_) record_cuts();
     return;
   }
-  value = augment(value, kUnreachable);
+  value = augment(value, kInfinite);
   if (value < needed_) record_cuts();
   Level& level = levels_[failed_.size()];
   split_into_paths(level);
@@ -94,7 +102,7 @@ double CutFinder::augment(double value, double enough) {
     return edge % 2 == 0 ? arc.tail : arc.head;
   };
   while (value < enough && reach(Subgraph::kSource, Subgraph::kSink)) {
-    double step = kUnreachable;
+    double step = kInfinite;
     for (int32_t edge = came_by_[Subgraph::kSink]; edge >= 0; edge = came_by_[start_of(edge)]) {
       step = std::min(step, residual_[edge]);
     }
@@ -135,7 +143,7 @@ void CutFinder::split_into_paths(Level& level) {
   level.loads.assign(graph_.units().size(), 0);
   for (size_t edge = 0; edge < residual_.size(); edge += 2) residual_[edge] = std::exchange(residual_[edge + 1], 0);
   while (reach(Subgraph::kSource, Subgraph::kSink)) {
-    Path path{kUnreachable, static_cast<uint32_t>(level.arcs.size())};
+    Path path{kInfinite, static_cast<uint32_t>(level.arcs.size())};
     for (int32_t edge = came_by_[Subgraph::kSink]; edge >= 0; edge = came_by_[graph_.arcs()[edge / 2].tail]) {
       level.arcs.push_back(edge / 2);
       path.amount = std::min(path.amount, residual_[edge]);

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <span>
 #include <vector>
 
@@ -13,7 +14,14 @@ enum class Side : uint8_t { kSource, kSink, kFailed };
 struct Cut {
   std::vector<Unit> failed;
   std::vector<Side> sides;  ///< For each vertex.
+
+  [[nodiscard]] bool fails(Unit unit) const { return std::ranges::find(failed, unit) != failed.end(); }
+  [[nodiscard]] bool is_crossed(size_t tail, size_t head) const {
+    return sides[tail] == Side::kSource && sides[head] == Side::kSink;
+  }
 };
+
+std::vector<uint32_t> crossing_arcs(const Subgraph& graph, const Cut& cut);
 
 /// Searches the failure sets of a subgraph for cuts that are too thin.
 ///

@@ -1,15 +1,23 @@
 #include "planner/recoding/cut_lp.h"
 
 #include <ClpSimplex.hpp>
-#include <ClpDualRowDantzig.hpp>
-#include <ClpFactorization.hpp>
 #include <algorithm>
 #include <set>
 #include <utility>
-#include "planner/recoding/knob.h"
 
 namespace relaymesh::planner::recoding {
 namespace {
+
+/// The rest of the room is left for the spare symbol and for rounding.
+constexpr double kUsableRoom = 0.98;
+constexpr size_t kMostCutsAtOnce = 30;
+/// Capacity lent to every link while cuts are sought, so that among thin cuts those with few links are found.
+constexpr double kCreep = 0.002;
+constexpr double kUnused = 1e-3;
+constexpr int kSolvesBetweenRowDrops = 4;
+constexpr int kMostPivotsInOneSolve = 20'000;
+constexpr int kClpKeepWorkAreas = 1;
+constexpr int kClpNoPerturbation = 100;
 
 /// Ones in a sparse matrix, gathered line by line as Clp takes them.
 struct Lines {
@@ -24,7 +32,8 @@ struct Lines {
     most.push_back(upper);
   }
   [[nodiscard]] int count() const { return static_cast<int>(least.size()); }
-  [[nodiscard]] std::vector<double> ones() const { return std::vector<double>(places.size(), 1.0); }
+  /// Never empty, since Clp reads a null pointer as "no matrix".
+  [[nodiscard]] std::vector<double> ones() const { return std::vector<double>(places.size() + 1, 1.0); }
 };
 
 template <typename T>
@@ -34,23 +43,37 @@ void erase_places(std::vector<T>& list, const std::vector<int>& ascending) {
 
 }  // namespace
 
-CutLp::CutLp(const Terrain& terrain, std::span<const LinkId> links, std::span<const double> shares)
+Shares shares_of(const network::Network& network, const Plan& plan) {
+  Shares shares;
+  for (const PlanLink& link : plan.links) {
+    shares.links.push_back(link_id(network, link));
+    shares.amounts.push_back(static_cast<double>(link.symbols) / plan.source_symbols);
+  }
+  return shares;
+}
+
+Detour::const_iterator dearest_link(const Terrain& terrain, const Detour& detour) {
+  return std::ranges::max_element(detour, {}, [&](LinkId link) { return terrain.price(link); });
+}
+
+CutLp::CutLp(const Terrain& terrain, const Shares& start)
     : terrain_(terrain),
       model_(std::make_unique<ClpSimplex>()),
-      graph_(std::make_unique<Subgraph>(terrain, std::span<const LinkId>())) {
+      graph_(terrain, {}),
+      sent_at_start_(terrain.node_count()) {
   model_->setLogLevel(0);
   model_->scaling(0);
-  model_->setPerturbation(KNOB("PERT", 100));
-  model_->setSpecialOptions(KNOB("SPEC", 0));
-  if (KNOB("DANTZIG", 0)) { ClpDualRowDantzig d; model_->setDualRowPivotAlgorithm(d); }
-  if (KNOB("FACT", 0)) model_->factorization()->forceOtherFactorization(KNOB("FACT", 0));
-  if (KNOB("PERSIST", 0)) model_->setPersistenceFlag(KNOB("PERSIST", 0));
-  add_columns(links);
-  for (size_t arc = 0; arc < shares.size(); ++arc) columns_[arc].feasible_share = shares[arc];
-  Row first{{{}, std::vector(terrain.node_count(), Side::kSink)}};
-  first.cut.sides[index(terrain.source())] = Side::kSource;
-  add_rows({first});
-  new_columns_ = false;
+  model_->setPerturbation(kClpNoPerturbation);
+  model_->setMaximumIterations(kMostPivotsInOneSolve);
+  add_columns(start.links);
+  for (uint32_t arc = 0; arc < columns_.size(); ++arc) {
+    columns_[arc] = {std::max(columns_[arc].most, start.amounts[arc]), start.amounts[arc]};
+    sent_at_start_[index(terrain.tail(start.links[arc]))] += start.amounts[arc];
+    set_open(arc, true);
+  }
+  Row uplinks{{{}, std::vector(terrain.node_count(), Side::kSink)}};
+  uplinks.cut.sides[index(terrain.source())] = Side::kSource;
+  add_rows({uplinks});
 }
 
 CutLp::~CutLp() = default;
@@ -59,108 +82,90 @@ std::span<const double> CutLp::shares() const { return {model_->primalColumnSolu
 
 double CutLp::cost() const { return model_->objectiveValue(); }
 
-void CutLp::set_bounds(uint32_t arc, double least, double most) {
-  model_->setColumnBounds(static_cast<int>(arc), least, most);
+double CutLp::anchor_cost() const {
+  double cost = 0;
+  for (size_t arc = 0; arc < columns_.size(); ++arc) cost += columns_[arc].anchor * terrain_.price(graph_.links()[arc]);
+  return cost;
 }
 
-void CutLp::set_usable_room(double part) {
-  usable_room_ = part;
-  for (size_t row = 0; row < rows_.size(); ++row) {
-    if (rows_[row].cut.sides.empty()) model_->setRowUpper(static_cast<int>(row), part * terrain_.room(rows_[row].sender));
-  }
+double CutLp::usable_room(NodeId node) const {
+  return std::max(kUsableRoom * terrain_.room(node), sent_at_start_[index(node)]);
 }
 
-bool CutLp::solve(double slack, uint64_t work_limit) {
-  while (work_ < work_limit) {
+void CutLp::set_open(uint32_t arc, bool open) {
+  model_->setColumnUpper(static_cast<int>(arc), open ? columns_[arc].most : 0);
+}
+
+bool CutLp::solve(Accuracy accuracy, uint64_t work_limit) {
+  for (int solves = 1; work_ < work_limit; ++solves) {
     // New columns leave the basis feasible, and new rows or bounds leave it optimal.
-    std::exchange(new_columns_, false) && KNOB("PRIMAL", 1) ? model_->primal(0, KNOB("SF", 0)) : model_->dual(0, KNOB("SF", 0));
-    ++solves;
-    pivots += model_->numberIterations();
-    work_ += static_cast<uint64_t>(model_->numberIterations() + 20) * model_->getNumElements();
+    std::exchange(new_columns_, false) ? model_->primal(0, kClpKeepWorkAreas) : model_->dual(0, kClpKeepWorkAreas);
+    work_ += static_cast<uint64_t>(model_->numberIterations() + 20) * (model_->getNumElements() + 1000);
     if (!model_->isProvenOptimal()) return false;
-    if (slack > 1e-5 && KNOB("GAP", 1e-4) > 0) {
-      double feasible = 0;
-      for (size_t arc = 0; arc < columns_.size(); ++arc) feasible += columns_[arc].feasible_share * terrain_.price(graph_->links()[arc]);
-      if (cost() > feasible - KNOB("GAP", 1e-4)) return true;
-    }
-    std::vector<Row> violated = violated_rows(slack);
+    std::vector<Row> violated = full_nodes();
     if (violated.empty()) {
-      for (size_t arc = 0; arc < columns_.size(); ++arc) columns_[arc].feasible_share = shares()[arc];
-      return true;
+      if (cost() > anchor_cost() - accuracy.gap) return true;
+      violated = thin_cuts(accuracy.thinness);
     }
-    if (rows_.size() > KNOB("ROWS", 2) * columns_.size() && solves % 4 == 0) {
-      std::vector<int> slack_rows;
-      for (int row = 0; row < model_->numberRows(); ++row) {
-        if (model_->getRowStatus(row) == ClpSimplex::basic && model_->primalRowSolution()[row] > 1.001) slack_rows.push_back(row);
-      }
-      model_->deleteRows(static_cast<int>(slack_rows.size()), slack_rows.data());
-      erase_places(rows_, slack_rows);
-    }
+    if (violated.empty()) return true;
+    if (rows_.size() > columns_.size() && solves % kSolvesBetweenRowDrops == 0) drop_slack_rows();
     add_rows(std::move(violated));
   }
   return false;
 }
 
-/// Looks first at a point between the LP's solution and the last feasible one. Its thin cuts are thin for the solution
-/// too, and lie much nearer to those that matter in the end.
-std::vector<CutLp::Row> CutLp::violated_rows(double slack) {
-  CutFinder finder(*graph_, terrain_.z());
-  std::vector<double> point(columns_.size());
-  std::vector<Cut> cuts;
-  for (const double pull : {KNOB("PULL", 0.8), KNOB("PULL2", 0.4), 0.0}) {
-    for (size_t arc = 0; arc < point.size(); ++arc) {
-      point[arc] = (1 - pull) * std::max(shares()[arc], 0.0) + pull * (columns_[arc].feasible_share + KNOB("CREEP", 0.002));
-    }
-    cuts = finder.thin_cuts(point, 1 - slack, KNOB("MOST", 200));
-    std::erase_if(cuts, [&](const Cut& cut) {
-      double carried = 0;
-      for (uint32_t arc = 0; arc < columns_.size(); ++arc) {
-        const auto [tail, head] = graph_->arcs()[arc];
-        if (cut.sides[tail] == Side::kSource && cut.sides[head] == Side::kSink) carried += shares()[arc];
-      }
-      return carried > 1 - slack / 2;
-    });
-    if (!cuts.empty()) break;
-    if (KNOB("MOVE", 0) && pull > 0 && slack > 1e-5) for (size_t arc = 0; arc < point.size(); ++arc) columns_[arc].feasible_share = point[arc] - pull * KNOB("CREEP", 0.002);
+std::vector<CutLp::Row> CutLp::full_nodes() const {
+  std::vector<Row> rows;
+  for (uint32_t vertex = 0; vertex < graph_.nodes().size(); ++vertex) {
+    const NodeId node = graph_.nodes()[vertex];
+    if (total(shares(), graph_.arcs_from(vertex)) > usable_room(node) + 10 * kNothing) rows.push_back({{}, node});
   }
-  work_ += 4 * finder.work();
+  return rows;
+}
 
+/// Looks first at points between the anchor and the solution. Their thin cuts are thin for the solution too, and lie
+/// much nearer to those that matter in the end. A point with none becomes the anchor.
+std::vector<CutLp::Row> CutLp::thin_cuts(double thinness) {
+  std::vector<double> point(columns_.size());
+  for (const double pull : {0.6, 0.4, 0.0}) {
+    for (size_t arc = 0; arc < point.size(); ++arc) {
+      point[arc] = (1 - pull) * std::max(shares()[arc], 0.0) + pull * (columns_[arc].anchor + kCreep);
+    }
+    CutFinder finder(graph_, terrain_.z());
+    std::vector<Row> rows = rows_violated(finder.thin_cuts(point, 1 - thinness, kMostCutsAtOnce), thinness);
+    work_ += finder.work();
+    if (!rows.empty()) return rows;
+    for (size_t arc = 0; arc < point.size(); ++arc) columns_[arc].anchor = point[arc] - pull * kCreep;
+  }
+  return {};
+}
+
+std::vector<CutLp::Row> CutLp::rows_violated(std::vector<Cut> cuts, double thinness) const {
   std::vector<Row> rows;
   std::set<std::vector<uint32_t>> seen;
   for (Cut& cut : cuts) {
-    std::vector<uint32_t> crossing;
-    for (uint32_t arc = 0; arc < columns_.size(); ++arc) {
-      const auto [tail, head] = graph_->arcs()[arc];
-      if (cut.sides[tail] == Side::kSource && cut.sides[head] == Side::kSink) crossing.push_back(arc);
-    }
-    if (!seen.insert(std::move(crossing)).second) continue;
+    std::vector<uint32_t> crossing = crossing_arcs(graph_, cut);
+    if (total(shares(), crossing) > 1 - thinness / 2 || !seen.insert(std::move(crossing)).second) continue;
     Row& row = rows.emplace_back(Row{{std::move(cut.failed), std::vector<Side>(terrain_.node_count())}});
     for (size_t vertex = 0; vertex < cut.sides.size(); ++vertex) {
-      row.cut.sides[index(graph_->nodes()[vertex])] = cut.sides[vertex];
+      row.cut.sides[index(graph_.nodes()[vertex])] = cut.sides[vertex];
     }
-  }
-  for (uint32_t vertex = 0; vertex < graph_->nodes().size(); ++vertex) {
-    double sent = 0;
-    for (uint32_t arc : graph_->arcs_from(vertex)) sent += shares()[arc];
-    const NodeId node = graph_->nodes()[vertex];
-    if (sent > usable_room_ * terrain_.room(node) + 10 * kNothing) rows.push_back({{}, node});
   }
   return rows;
 }
 
 bool CutLp::holds(const Row& row, LinkId link) const {
-  const std::vector<Side>& sides = row.cut.sides;
-  if (sides.empty()) return terrain_.tail(link) == row.sender;
-  return sides[index(terrain_.tail(link))] == Side::kSource && sides[index(terrain_.head(link))] == Side::kSink;
+  if (row.cut.sides.empty()) return terrain_.tail(link) == row.sender;
+  return row.cut.is_crossed(index(terrain_.tail(link)), index(terrain_.head(link)));
 }
 
 void CutLp::add_rows(std::vector<Row> rows) {
   Lines lines;
   for (Row& row : rows) {
     for (size_t arc = 0; arc < columns_.size(); ++arc) {
-      if (holds(row, graph_->links()[arc])) lines.places.push_back(static_cast<int>(arc));
+      if (holds(row, graph_.links()[arc])) lines.places.push_back(static_cast<int>(arc));
     }
-    row.cut.sides.empty() ? lines.end_line(-COIN_DBL_MAX, usable_room_ * terrain_.room(row.sender)) : lines.end_line(1, COIN_DBL_MAX);
+    row.cut.sides.empty() ? lines.end_line(-COIN_DBL_MAX, usable_room(row.sender)) : lines.end_line(1, COIN_DBL_MAX);
     rows_.push_back(std::move(row));
   }
   model_->addRows(lines.count(), lines.least.data(), lines.most.data(), lines.starts.data(), lines.places.data(),
@@ -170,76 +175,83 @@ void CutLp::add_rows(std::vector<Row> rows) {
 void CutLp::add_columns(std::span<const LinkId> links) {
   Lines lines;
   std::vector<double> prices;
-  std::vector<LinkId> all = graph_->links();
+  std::vector<LinkId> all = graph_.links();
   for (LinkId link : links) {
     for (size_t row = 0; row < rows_.size(); ++row) {
       if (holds(rows_[row], link)) lines.places.push_back(static_cast<int>(row));
     }
-    lines.end_line(0, std::min(1.0, terrain_.room(link)));
+    columns_.push_back({std::min(1.0, kUsableRoom * terrain_.room(link))});
+    lines.end_line(0, columns_.back().most);
     prices.push_back(terrain_.price(link));
     all.push_back(link);
   }
   model_->addColumns(lines.count(), lines.least.data(), lines.most.data(), prices.data(), lines.starts.data(),
                      lines.places.data(), lines.ones().data());
-  columns_.resize(all.size());
-  graph_ = std::make_unique<Subgraph>(terrain_, all);
-  new_columns_ = true;
+  graph_ = Subgraph(terrain_, all);
 }
 
+/// Any side for a new node leaves a cut valid. With the sides of its ends, changing over at its dearest link, a detour
+/// crosses just the cuts that it was priced by.
 void CutLp::add(std::span<const Detour> detours) {
-  std::vector<bool> placed(terrain_.node_count());
-  for (NodeId node : graph_->nodes()) placed[index(node)] = true;
+  std::set<NodeId> placed(graph_.nodes().begin(), graph_.nodes().end());
   std::vector<LinkId> links;
   for (const Detour& detour : detours) {
-    const auto dearest = std::ranges::max_element(detour, {}, [&](LinkId link) { return terrain_.price(link); });
-    const size_t start = index(terrain_.tail(detour.front()));
-    const size_t end = index(terrain_.head(detour.back()));
+    const auto dearest = dearest_link(terrain_, detour);
+    const NodeId start = terrain_.tail(detour.front());
+    const NodeId end = terrain_.head(detour.back());
     for (auto link = detour.begin(); link != detour.end(); ++link) {
       if (std::ranges::find(links, *link) == links.end()) links.push_back(*link);
       const NodeId node = terrain_.head(*link);
-      if (placed[index(node)]) continue;
-      placed[index(node)] = true;
-      // Any side gives a valid cut. This one makes a detour cross only the cuts that its ends do, at its dearest link.
-      for (Row& row : rows_) {
-        std::vector<Side>& sides = row.cut.sides;
-        if (sides.empty()) continue;
-        const bool crosses = sides[start] == Side::kSource && sides[end] == Side::kSink;
-        const Side idle = sides[start] == Side::kSource ? Side::kSource : sides[end] == Side::kSink ? Side::kSink : sides[start] == Side::kSink && link < dearest ? Side::kSink : sides[end] == Side::kSource && link >= dearest ? Side::kSource : sides[start] == Side::kFailed ? Side::kSource : Side::kSink;
-        sides[index(node)] = std::ranges::count(row.cut.failed, terrain_.unit(node)) > 0 ? Side::kFailed
-                             : !crosses                                                   ? idle
-                             : link < dearest                                             ? Side::kSource
-                                                                                          : Side::kSink;
-      }
+      if (placed.insert(node).second) link < dearest ? place(node, start, end) : place(node, end, start);
     }
   }
   add_columns(links);
+  new_columns_ = true;
+}
+
+void CutLp::place(NodeId node, NodeId like, NodeId or_else_like) {
+  for (Row& row : rows_) {
+    std::vector<Side>& sides = row.cut.sides;
+    if (sides.empty()) continue;
+    Side side = sides[index(like)];
+    if (side == Side::kFailed) side = sides[index(or_else_like)];
+    if (side == Side::kFailed) side = Side::kSource;
+    sides[index(node)] = row.cut.fails(terrain_.unit(node)) ? Side::kFailed : side;
+  }
+}
+
+void CutLp::drop_slack_rows() {
+  std::vector<int> slack;
+  for (int row = 0; row < model_->numberRows(); ++row) {
+    const bool is_cut = !rows_[row].cut.sides.empty();
+    if (is_cut && model_->getRowStatus(row) == ClpSimplex::basic && model_->primalRowSolution()[row] > 1 + kUnused) {
+      slack.push_back(row);
+    }
+  }
+  model_->deleteRows(static_cast<int>(slack.size()), slack.data());
+  erase_places(rows_, slack);
 }
 
 void CutLp::prune(uint32_t idle_rounds) {
-  std::vector<int> slack_rows;
-  for (int row = 0; row < model_->numberRows(); ++row) {
-    if (model_->getRowStatus(row) == ClpSimplex::basic && model_->primalRowSolution()[row] > KNOB("SLACKROW", 1.001)) slack_rows.push_back(row);
-  }
-  std::vector<int> idle_columns;
+  drop_slack_rows();
+  std::vector<int> idle;
   for (int arc = 0; arc < model_->numberColumns(); ++arc) {
     Column& column = columns_[arc];
-    column.idle_rounds = shares()[arc] > kNothing || column.feasible_share > KNOB("KEEP", 1e-3) ? 0 : column.idle_rounds + 1;
-    if (column.idle_rounds > idle_rounds) idle_columns.push_back(arc);
+    column.idle_rounds = shares()[arc] > kNothing || column.anchor > kUnused ? 0 : column.idle_rounds + 1;
+    if (column.idle_rounds > idle_rounds) idle.push_back(arc);
   }
-  model_->deleteRows(static_cast<int>(slack_rows.size()), slack_rows.data());
-  erase_places(rows_, slack_rows);
-  model_->deleteColumns(static_cast<int>(idle_columns.size()), idle_columns.data());
-  erase_places(columns_, idle_columns);
-  std::vector<LinkId> links = graph_->links();
-  erase_places(links, idle_columns);
-  graph_ = std::make_unique<Subgraph>(terrain_, links);
+  model_->deleteColumns(static_cast<int>(idle.size()), idle.data());
+  erase_places(columns_, idle);
+  std::vector<LinkId> links = graph_.links();
+  erase_places(links, idle);
+  graph_ = Subgraph(terrain_, links);
 }
 
 std::vector<PricedCut> CutLp::priced_cuts() const {
   std::vector<PricedCut> priced;
   for (size_t row = 0; row < rows_.size(); ++row) {
     const double value = model_->dualRowSolution()[row];
-    if (value > kNothing && !rows_[row].cut.sides.empty()) priced.push_back({value, rows_[row].cut.sides});
+    if (value > kNothing && !rows_[row].cut.sides.empty()) priced.push_back({value, &rows_[row].cut});
   }
   return priced;
 }

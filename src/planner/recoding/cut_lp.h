@@ -10,64 +10,86 @@ class ClpSimplex;
 
 namespace relaymesh::planner::recoding {
 
+/// A fractional plan: each link's share of the session's rate.
+struct Shares {
+  std::vector<LinkId> links;
+  std::vector<double> amounts;
+};
+
+Shares shares_of(const network::Network& network, const Plan& plan);
+
 /// A path whose ends are in the subgraph, and whose links and inner nodes are not.
 using Detour = std::vector<LinkId>;
 
-/// A cut with a positive dual value. Sides are by node id, and mean something only for the subgraph's nodes.
+Detour::const_iterator dearest_link(const Terrain& terrain, const Detour& detour);
+
+/// A cut with a positive dual value. Its sides are by node id, and mean something only for the subgraph's nodes.
 struct PricedCut {
   double value = 0;
-  std::span<const Side> sides;
+  const Cut* cut = nullptr;
+};
+
+/// How near a solution must come.
+struct Accuracy {
+  /// No cut may be thinner than 1 less this,
+  double thinness = 1e-6;
+  /// unless the cost is already within this of a point that is known to meet them all.
+  double gap = -kInfinite;
 };
 
 /// The cut-set LP on a subgraph that grows and shrinks: one column for each link's share of the rate, and one row for
-/// each cut that has proved too thin. Every solve starts from the last basis.
+/// each cut that has proved too thin or node that has proved too full. Every solve starts from the last basis.
 class CutLp {
  public:
-  /// `links` must hold a feasible plan, and `shares` be that plan.
-  CutLp(const Terrain& terrain, std::span<const LinkId> links, std::span<const double> shares);
+  /// `start` meets every cut, and fits.
+  CutLp(const Terrain& terrain, const Shares& start);
   ~CutLp();
 
-  /// Adds cuts until none is thinner than `1 - slack`. False if the bounds allow no plan or `work()` passes the limit.
-  bool solve(double slack, uint64_t work_limit);
+  /// False if the open links allow no plan, or `work()` passes the limit.
+  bool solve(Accuracy accuracy, uint64_t work_limit);
 
   void add(std::span<const Detour> detours);
-  /// Drops links that have been idle for this many calls, and cuts that are slack.
+  /// Drops links that have been idle for more than this many calls.
   void prune(uint32_t idle_rounds);
-  void set_bounds(uint32_t arc, double least, double most);
-  /// Lets each node send only this part of its room.
-  void set_usable_room(double part);
+  void set_open(uint32_t arc, bool open);
 
-  [[nodiscard]] const Subgraph& graph() const { return *graph_; }
+  [[nodiscard]] const Subgraph& graph() const { return graph_; }
   [[nodiscard]] std::span<const double> shares() const;
   [[nodiscard]] double cost() const;
+  /// Valid until the next change.
   [[nodiscard]] std::vector<PricedCut> priced_cuts() const;
-  /// A measure of the time spent, which is the same on every run. About a nanosecond each.
+  /// A measure of the time spent that is the same on every run, in steps of a few nanoseconds.
   [[nodiscard]] uint64_t work() const { return work_; }
 
-  size_t solves = 0, pivots = 0;
  private:
-  /// A cut with sides by node id, or the capacity of `sender` if it has no sides.
+  /// A cut with sides by node id or, if it has no sides, the room of `sender`.
   struct Row {
     Cut cut;
     NodeId sender{};
   };
   struct Column {
+    double most = 0;
+    double anchor = 0;  ///< Its share at a point that meets every cut.
     uint32_t idle_rounds = 0;
-    double feasible_share = 0;  ///< In the last solution that met every cut.
   };
 
   [[nodiscard]] bool holds(const Row& row, LinkId link) const;
-  void place_inner_nodes(const Detour& detour, Cut& cut) const;
+  [[nodiscard]] double anchor_cost() const;
+  [[nodiscard]] double usable_room(NodeId node) const;
+  void place(NodeId node, NodeId like, NodeId or_else_like);
   void add_columns(std::span<const LinkId> links);
   void add_rows(std::vector<Row> rows);
-  std::vector<Row> violated_rows(double slack);
+  void drop_slack_rows();
+  [[nodiscard]] std::vector<Row> full_nodes() const;
+  std::vector<Row> thin_cuts(double thinness);
+  [[nodiscard]] std::vector<Row> rows_violated(std::vector<Cut> cuts, double thinness) const;
 
   const Terrain& terrain_;
   std::unique_ptr<ClpSimplex> model_;
-  std::unique_ptr<Subgraph> graph_;
+  Subgraph graph_;
+  std::vector<double> sent_at_start_;  ///< By node.
   std::vector<Row> rows_;
   std::vector<Column> columns_;
-  double usable_room_ = 1;
   bool new_columns_ = false;
   uint64_t work_ = 0;
 };

@@ -1,19 +1,17 @@
 #include "planner/recoding/detours.h"
 
 #include <algorithm>
-#include <map>
-#include <cmath>
+#include <functional>
 #include <queue>
-#include "planner/recoding/knob.h"
+#include <set>
 
 namespace relaymesh::planner::recoding {
 namespace {
 
 constexpr double kLeastProfit = 1e-4;
-constexpr uint32_t kOutside = std::numeric_limits<uint32_t>::max();
 
 struct Offer {
-  double profit = 0;
+  double return_on_price = 0;
   Detour detour;
 };
 
@@ -23,21 +21,42 @@ class DetourSearch {
   DetourSearch(const Terrain& terrain, const Subgraph& graph)
       : terrain_(terrain),
         graph_(graph),
-        vertex_of_(terrain.node_count(), kOutside),
+        roles_(terrain.node_count()),
         in_graph_(terrain.network().links().size()),
         came_by_(terrain.node_count()) {
-    for (uint32_t vertex = 0; vertex < graph.nodes().size(); ++vertex) vertex_of_[index(graph.nodes()[vertex])] = vertex;
     for (LinkId link : graph.links()) in_graph_[index(link)] = true;
   }
+
+  /// Offers the detours whose inner nodes' units are all `passable`, at the worth of these cuts.
+  void make_offers(const std::function<bool(Unit)>& passable, std::span<const PricedCut> cuts,
+                   std::vector<Offer>& offers) {
+    for (size_t node = 0; node < roles_.size(); ++node) {
+      roles_[node] = passable(terrain_.unit(static_cast<NodeId>(node))) ? Role::kInner : Role::kBarred;
+    }
+    for (NodeId node : graph_.nodes()) roles_[index(node)] = Role::kEnd;
+    std::vector<double> worth;
+    for (NodeId start : graph_.nodes()) {
+      worth.assign(graph_.nodes().size(), 0);
+      for (const auto& [value, cut] : cuts) {
+        if (cut->sides[index(start)] != Side::kSource) continue;
+        for (size_t end = 0; end < worth.size(); ++end) {
+          worth[end] += cut->sides[index(graph_.nodes()[end])] == Side::kSink ? value : 0;
+        }
+      }
+      offer_from(start, worth, offers);
+    }
+  }
+
+ private:
+  enum class Role : uint8_t { kBarred, kInner, kEnd };
 
   /// `worth` is what a detour to each vertex would earn.
   void offer_from(NodeId start, std::span<const double> worth, std::vector<Offer>& offers) {
     explore(start, limits_for(worth));
     for (uint32_t vertex = 0; vertex < worth.size(); ++vertex) {
       const NodeId end = graph_.nodes()[vertex];
-      const double profit = worth[vertex] - distance_[index(end)];
-      if (end == start || profit < kLeastProfit) continue;
-      Offer& offer = offers.emplace_back(Offer{KNOB("REL", 0) ? profit / std::pow(distance_[index(end)], KNOB("REL", 0)) : profit});
+      if (worth[vertex] - distance_[index(end)] < kLeastProfit) continue;
+      Offer& offer = offers.emplace_back(Offer{worth[vertex] / distance_[index(end)]});
       for (NodeId node = end; node != start; node = terrain_.tail(offer.detour.back())) {
         offer.detour.push_back(came_by_[index(node)]);
       }
@@ -45,12 +64,11 @@ class DetourSearch {
     }
   }
 
- private:
   /// By the triangle inequality, a path that passes any of these can end at no vertex with a profit.
   struct Limits {
     double price = 0;
     double with_way_to_sink = 0;
-    double less_way_from_source = -kUnreachable;
+    double less_way_from_source = -kInfinite;
   };
 
   [[nodiscard]] Limits limits_for(std::span<const double> worth) const {
@@ -66,7 +84,7 @@ class DetourSearch {
   }
 
   void explore(NodeId start, const Limits& limits) {
-    distance_.assign(terrain_.node_count(), kUnreachable);
+    distance_.assign(terrain_.node_count(), kInfinite);
     distance_[index(start)] = 0;
     queue_.emplace(0, start);
     while (!queue_.empty()) {
@@ -82,7 +100,7 @@ class DetourSearch {
         }
         distance_[index(step.to)] = price;
         came_by_[index(step.to)] = step.link;
-        if (vertex_of_[index(step.to)] == kOutside) queue_.emplace(price, step.to);
+        if (roles_[index(step.to)] == Role::kInner) queue_.emplace(price, step.to);
       }
     }
   }
@@ -91,43 +109,45 @@ class DetourSearch {
 
   const Terrain& terrain_;
   const Subgraph& graph_;
-  std::vector<uint32_t> vertex_of_;
+  std::vector<Role> roles_;
   std::vector<bool> in_graph_;
   std::vector<double> distance_;
   std::vector<LinkId> came_by_;
   std::priority_queue<Entry, std::vector<Entry>, std::greater<>> queue_;
 };
 
+/// A detour earns nothing from a cut whose failed carrier it passes, so each such carrier is searched apart.
+std::vector<Offer> all_offers(const Terrain& terrain, const Subgraph& graph, std::span<const PricedCut> cuts) {
+  std::set<Unit> failed;
+  if (terrain.carriers_fail()) {
+    for (const PricedCut& priced : cuts) failed.insert(priced.cut->failed.begin(), priced.cut->failed.end());
+  }
+  DetourSearch search(terrain, graph);
+  std::vector<Offer> offers;
+  search.make_offers([&](Unit unit) { return !failed.contains(unit); }, cuts, offers);
+  for (Unit carrier : failed) {
+    std::vector<PricedCut> survived(cuts.begin(), cuts.end());
+    std::erase_if(survived, [&](const PricedCut& priced) { return priced.cut->fails(carrier); });
+    search.make_offers([&](Unit unit) { return unit == carrier || !failed.contains(unit); }, survived, offers);
+  }
+  return offers;
+}
+
 }  // namespace
 
 std::vector<Detour> profitable_detours(const Terrain& terrain, const Subgraph& graph, std::span<const PricedCut> cuts,
                                        size_t most) {
-  DetourSearch search(terrain, graph);
-  std::vector<Offer> offers;
-  std::vector<double> worth;
-  for (NodeId start : graph.nodes()) {
-    worth.assign(graph.nodes().size(), 0);
-    for (const PricedCut& cut : cuts) {
-      if (cut.sides[index(start)] != Side::kSource) continue;
-      for (size_t end = 0; end < worth.size(); ++end) {
-        if (cut.sides[index(graph.nodes()[end])] == Side::kSink) worth[end] += cut.value;
-      }
-    }
-    search.offer_from(start, worth, offers);
-  }
-  std::ranges::stable_sort(offers, std::greater<>(), &Offer::profit);
-  // The best offers are mostly variants of a few, so each dearest link, start and end is taken only a few times.
+  std::vector<Offer> offers = all_offers(terrain, graph, cuts);
+  std::ranges::stable_sort(offers, std::greater<>(), &Offer::return_on_price);
   std::vector<Detour> detours;
-  std::map<LinkId, int> uses;
-  std::map<NodeId, int> starts, ends;
   for (Offer& offer : offers) {
+    const auto overlaps = [&](const Detour& taken) {
+      return terrain.tail(taken.front()) == terrain.tail(offer.detour.front()) ||
+             terrain.head(taken.back()) == terrain.head(offer.detour.back()) ||
+             *dearest_link(terrain, taken) == *dearest_link(terrain, offer.detour);
+    };
+    if (std::ranges::none_of(detours, overlaps)) detours.push_back(std::move(offer.detour));
     if (detours.size() == most) break;
-    const LinkId dearest = std::ranges::max(offer.detour, {}, [&](LinkId link) { return terrain.price(link); });
-    int& s = starts[terrain.tail(offer.detour.front())];
-    int& e = ends[terrain.head(offer.detour.back())];
-    if (uses[dearest] >= KNOB("USES", 1) || s >= KNOB("ENDS", 3) || e >= KNOB("ENDS", 3)) continue;
-    ++uses[dearest], ++s, ++e;
-    detours.push_back(std::move(offer.detour));
   }
   return detours;
 }

@@ -1,35 +1,74 @@
 #include "planner/recoding/optimum.h"
 
 #include <algorithm>
+#include <set>
 
 #include "planner/recoding/detours.h"
-#include "planner/recoding/knob.h"
 
 namespace relaymesh::planner::recoding {
 namespace {
 
-constexpr double kExact = 1e-6;
+constexpr size_t kDetoursEachRound = 10;
+constexpr uint32_t kIdleRounds = 4;
+/// Below what the certifier will try.
+constexpr double kMaxFailureSets = 20'000;
+/// Duals are worth pricing by long before the last cut is met.
+constexpr Accuracy kWhileGrowing{.thinness = 3e-3, .gap = 5e-3};
+/// What the exact solve and the breaking of cycles may take, beyond the effort once more.
+constexpr uint64_t kWorkToFinish = 100'000'000;
 
-Optimum used_part(const CutLp& lp) {
-  Optimum optimum;
-  for (size_t arc = 0; arc < lp.shares().size(); ++arc) {
-    if (lp.shares()[arc] <= kNothing) continue;
-    optimum.links.push_back(lp.graph().links()[arc]);
-    optimum.shares.push_back(lp.shares()[arc]);
+/// The most relays or carriers that a plan may have, for it to be certified against every z of them.
+size_t most_units(uint32_t z) {
+  size_t units = z;
+  double sets = 1;
+  while (units < kMaxPlanRelays) {
+    sets = sets * static_cast<double>(units + 1) / static_cast<double>(units + 1 - z);
+    if (sets > kMaxFailureSets) break;
+    ++units;
   }
-  return optimum;
+  return units;
 }
 
-/// Closes the lightest link of each cycle that the plan can do without.
-bool break_cycles(const Terrain& terrain, CutLp& lp, uint64_t work_limit) {
+void keep_within_units(const Terrain& terrain, const Subgraph& graph, std::vector<Detour>& detours) {
+  std::set<Unit> units(graph.units().begin(), graph.units().end());
+  std::vector<Detour> kept;
+  for (Detour& detour : detours) {
+    std::set<Unit> grown = units;
+    for (LinkId link : detour) grown.insert(terrain.unit(terrain.head(link)));
+    grown.erase(kNeverFails);
+    if (grown.size() > most_units(terrain.z())) continue;
+    units = std::move(grown);
+    kept.push_back(std::move(detour));
+  }
+  detours = std::move(kept);
+}
+
+void grow(const Terrain& terrain, CutLp& lp, const Effort& effort) {
+  std::vector<double> costs;
+  while (lp.solve(kWhileGrowing, effort.work)) {
+    costs.push_back(lp.cost());
+    if (costs.size() > effort.patience_rounds &&
+        costs[costs.size() - 1 - effort.patience_rounds] - costs.back() < effort.least_saving) {
+      return;
+    }
+    std::vector<Detour> detours = profitable_detours(terrain, lp.graph(), lp.priced_cuts(), kDetoursEachRound);
+    keep_within_units(terrain, lp.graph(), detours);
+    if (detours.empty()) return;
+    lp.add(detours);
+    lp.prune(kIdleRounds);
+  }
+}
+
+/// Closes, in each cycle, the lightest link that the plan can do without.
+bool break_cycles(CutLp& lp, uint64_t work_limit) {
   for (;;) {
     std::vector<uint32_t> cycle = lp.graph().find_cycle(lp.shares());
     if (cycle.empty()) return true;
     std::ranges::stable_sort(cycle, {}, [&](uint32_t arc) { return lp.shares()[arc]; });
     const bool broken = std::ranges::any_of(cycle, [&](uint32_t arc) {
-      lp.set_bounds(arc, 0, 0);
-      if (lp.solve(kExact, work_limit)) return true;
-      lp.set_bounds(arc, 0, std::min(1.0, terrain.room(lp.graph().links()[arc])));
+      lp.set_open(arc, false);
+      if (lp.solve({}, work_limit)) return true;
+      lp.set_open(arc, true);
       return false;
     });
     if (!broken) return false;
@@ -38,27 +77,19 @@ bool break_cycles(const Terrain& terrain, CutLp& lp, uint64_t work_limit) {
 
 }  // namespace
 
-Optimum find_optimum(const Terrain& terrain, const Plan& stripes, double tolerance) {
-  Optimum start;
-  for (const PlanLink& link : stripes.links) {
-    start.links.push_back(terrain.network().find_link(link.from, link.to).value());
-    start.shares.push_back(static_cast<double>(link.symbols) / stripes.source_symbols);
+std::optional<Shares> find_optimum(const Terrain& terrain, const Plan& stripes, const Effort& effort) {
+  CutLp lp(terrain, shares_of(terrain.network(), stripes));
+  if (lp.graph().units().size() > most_units(terrain.z())) return std::nullopt;
+  grow(terrain, lp, effort);
+  const uint64_t work_limit = lp.work() + effort.work + kWorkToFinish;
+  if (!lp.solve({}, work_limit) || !break_cycles(lp, work_limit)) return std::nullopt;
+  Shares used;
+  for (size_t arc = 0; arc < lp.shares().size(); ++arc) {
+    if (lp.shares()[arc] <= kNothing) continue;
+    used.links.push_back(lp.graph().links()[arc]);
+    used.amounts.push_back(lp.shares()[arc]);
   }
-  const uint64_t limit = 100e9;
-  CutLp lp(terrain, start.links, start.shares);
-  std::vector<double> costs;
-  for (;;) {
-    if (!lp.solve(KNOB("SLACK", 1e-3), limit)) return start;
-    costs.push_back(lp.cost());
-    if (KNOB("TRACE", 0)) printf("cost %.5f cols %zu nodes %zu solves %zu pivots %zu work %lu\n", lp.cost(), lp.graph().links().size(), lp.graph().nodes().size(), lp.solves, lp.pivots, lp.work()/1000000);
-    const size_t window = KNOB("WINDOW", 4);
-    if (costs.size() > window && costs[costs.size() - 1 - window] - costs.back() < tolerance) break;
-    const std::vector<Detour> detours = profitable_detours(terrain, lp.graph(), lp.priced_cuts(), KNOB("DETOURS", 15));
-    if (detours.empty()) break;
-    lp.add(detours);
-    lp.prune(KNOB("IDLE", 3));
-  }
-  return lp.solve(kExact, limit) && break_cycles(terrain, lp, limit) ? used_part(lp) : start;
+  return used;
 }
 
 }  // namespace relaymesh::planner::recoding

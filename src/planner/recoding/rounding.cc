@@ -3,97 +3,94 @@
 #include <algorithm>
 #include <cmath>
 #include <numeric>
-#include "planner/recoding/knob.h"
 
 namespace relaymesh::planner::recoding {
 namespace {
 
-constexpr double kWhole = 1e-3;
+/// Trimming wins back most of the distance to whole numbers. This part of it stays.
+constexpr double kLossLeft = 0.4;
+constexpr double kSolverNoiseSymbols = 1e-3;
 
 }  // namespace
 
-Rounding::Rounding(const Terrain& terrain, const Optimum& optimum)
+Rounding::Rounding(const Terrain& terrain, const Shares& shares)
     : terrain_(terrain),
-      optimum_(optimum),
-      lp_(terrain, optimum.links, optimum.shares),
-      dearest_first_(optimum.links.size()),
-      bounds_(optimum.links.size()) {
+      shares_(shares),
+      graph_(terrain, shares.links),
+      finder_(graph_, terrain.z()),
+      dearest_first_(shares.links.size()) {
   std::iota(dearest_first_.begin(), dearest_first_.end(), 0);
   std::ranges::stable_sort(dearest_first_, std::greater<>(),
-                           [&](uint32_t arc) { return terrain.price(optimum.links[arc]); });
+                           [&](uint32_t arc) { return terrain.price(shares.links[arc]); });
 }
 
 double Rounding::likely_loss(uint32_t source_symbols) const {
   const double across = source_symbols + 1;
-  double loss = 0;
-  for (size_t arc = 0; arc < optimum_.links.size(); ++arc) {
-    const double symbols = optimum_.shares[arc] * across;
-    loss += terrain_.price(optimum_.links[arc]) * std::abs(symbols - std::round(symbols));
+  double distance = 0;
+  for (size_t arc = 0; arc < shares_.links.size(); ++arc) {
+    const double symbols = shares_.amounts[arc] * across;
+    distance += terrain_.price(shares_.links[arc]) * std::abs(symbols - std::round(symbols));
   }
-  return KNOB("LOSS", 0.2) * loss / across;
+  return kLossLeft * distance / across;
 }
 
 std::optional<Plan> Rounding::plan(uint32_t source_symbols) {
-  across_ = source_symbols + 1;
-  lp_.set_usable_room(source_symbols / across_);
-  for (uint32_t arc = 0; arc < bounds_.size(); ++arc) {
-    bounds_[arc] = {0, std::min(across_, std::floor(terrain_.room(optimum_.links[arc]) * source_symbols))};
-    lp_.set_bounds(arc, 0, bounds_[arc].most / across_);
+  source_symbols_ = source_symbols;
+  symbols_.assign(shares_.links.size(), 0);
+  // Every link gets its whole symbols before any gets one for its fraction, in case a node's room runs out.
+  for (const double rounded_up : {0.0, 1 - 2 * kSolverNoiseSymbols}) {
+    for (uint32_t arc : dearest_first_) {
+      const double wanted = std::floor(shares_.amounts[arc] * (source_symbols + 1) + kSolverNoiseSymbols + rounded_up);
+      symbols_[arc] = std::min(wanted, symbols_[arc] + free_symbols(arc));
+    }
   }
-  if (!solve_within(0, bounds_[0])) return std::nullopt;
-  for (;;) {
-    const auto arc = std::ranges::find_if(
-        dearest_first_, [&](uint32_t arc) { return std::abs(symbols(arc) - std::round(symbols(arc))) > kWhole; });
-    if (arc == dearest_first_.end()) break;
-    if (!settle(*arc)) return std::nullopt;
-  }
+  if (!fill_thin_cuts()) return std::nullopt;
+  trim();
   Plan plan{PlanKind::kRecoded, source_symbols};
-  for (uint32_t arc = 0; arc < bounds_.size(); ++arc) {
-    const LinkId link = optimum_.links[arc];
-    const auto count = static_cast<uint32_t>(std::lround(symbols(arc)));
-    if (count > 0) plan.links.push_back({terrain_.tail(link), terrain_.head(link), count});
+  for (uint32_t arc = 0; arc < symbols_.size(); ++arc) {
+    const LinkId link = shares_.links[arc];
+    const auto symbols = static_cast<uint32_t>(symbols_[arc]);
+    if (symbols > 0) plan.links.push_back({terrain_.tail(link), terrain_.head(link), symbols});
   }
   return plan;
 }
 
-std::optional<Plan> Rounding::plan_by_ceiling(uint32_t source_symbols) {
-  across_ = source_symbols + 1;
-  std::vector<double> counts;
-  for (double share : optimum_.shares) counts.push_back(std::ceil(share * across_ - 1e-4));
-  CutFinder finder(lp_.graph(), terrain_.z());
+double Rounding::free_symbols(uint32_t arc) const {
+  const LinkId link = shares_.links[arc];
+  const double sent = total(symbols_, graph_.arcs_from(graph_.arcs()[arc].tail));
+  return std::min(std::floor(terrain_.room(link) * source_symbols_) - symbols_[arc],
+                  std::floor(terrain_.room(terrain_.tail(link)) * source_symbols_) - sent);
+}
+
+std::optional<std::vector<uint32_t>> Rounding::thin_cut() {
+  const double needed = source_symbols_ + 1;
+  for (const std::vector<uint32_t>& cut : known_cuts_) {
+    if (total(symbols_, cut) < needed) return cut;
+  }
+  const std::vector<Cut> found = finder_.thin_cuts(symbols_, needed, 1);
+  if (found.empty()) return std::nullopt;
+  return known_cuts_.emplace_back(crossing_arcs(graph_, found.front()));
+}
+
+/// Makes up, on the cheapest links with room, for symbols that did not fit where the shares put them.
+bool Rounding::fill_thin_cuts() {
+  while (std::optional<std::vector<uint32_t>> cut = thin_cut()) {
+    std::erase_if(*cut, [&](uint32_t arc) { return free_symbols(arc) < 1; });
+    if (cut->empty()) return false;
+    ++symbols_[std::ranges::min(*cut, {}, [&](uint32_t arc) { return terrain_.price(shares_.links[arc]); })];
+  }
+  return true;
+}
+
+void Rounding::trim() {
   for (uint32_t arc : dearest_first_) {
-    while (counts[arc] > 0) {
-      --counts[arc];
-      if (finder.thin_cuts(counts, across_, 1).empty()) continue;
-      ++counts[arc];
+    while (symbols_[arc] > 0) {
+      --symbols_[arc];
+      if (!thin_cut()) continue;
+      ++symbols_[arc];
       break;
     }
   }
-  Plan plan{PlanKind::kRecoded, source_symbols};
-  for (uint32_t arc = 0; arc < bounds_.size(); ++arc) {
-    const LinkId link = optimum_.links[arc];
-    const auto count = static_cast<uint32_t>(counts[arc]);
-    if (count > 0) plan.links.push_back({terrain_.tail(link), terrain_.head(link), count});
-  }
-  return plan;
-}
-
-bool Rounding::solve_within(uint32_t arc, Bounds bounds) {
-  bounds_[arc] = bounds;
-  lp_.set_bounds(arc, bounds.least / across_, bounds.most / across_);
-  return lp_.solve(1e-6, 100e9);
-}
-
-/// Bounds a link at the whole number below its amount or at the one above, whichever leaves the LP cheaper.
-bool Rounding::settle(uint32_t arc) {
-  const double amount = symbols(arc);
-  Bounds nearer{bounds_[arc].least, std::floor(amount)};
-  Bounds farther{std::ceil(amount), bounds_[arc].most};
-  if (KNOB("FIX", 0)) nearer.least = nearer.most, farther.most = farther.least;
-  if (amount - std::floor(amount) > KNOB("UP", 0.5)) std::swap(nearer, farther);
-  if (KNOB("BOTH", 1) == 0) return solve_within(arc, nearer) || solve_within(arc, farther);
-  const double other = solve_within(arc, farther) ? lp_.cost() : kUnreachable;
-  return (solve_within(arc, nearer) && lp_.cost() <= other + kNothing) || solve_within(arc, farther);
 }
 
 }  // namespace relaymesh::planner::recoding

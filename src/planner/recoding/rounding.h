@@ -3,39 +3,39 @@
 #include <optional>
 #include <vector>
 
-#include "planner/recoding/optimum.h"
+#include "planner/recoding/cut_lp.h"
 
 namespace relaymesh::planner::recoding {
 
-/// Turns a fractional plan into whole symbols on the same links, so what it gives is acyclic too.
+/// Turns an acyclic fractional plan into whole symbols on the same links: rounds up, then takes away the dearest
+/// symbols that no cut needs.
 class Rounding {
  public:
-  Rounding(const Terrain& terrain, const Optimum& optimum);
+  /// Both outlive it.
+  Rounding(const Terrain& terrain, const Shares& shares);
 
-  /// A quick guess at what rounding for this many source symbols adds to the scaled cost of 1, beyond the spare.
+  /// A quick guess at the part that rounding adds to the cost, beyond the spare symbol. Near zero when the symbols
+  /// across a cut are a multiple of the shares' denominator.
   [[nodiscard]] double likely_loss(uint32_t source_symbols) const;
 
   /// Carries `source_symbols + 1` across every cut, within the room. None if that was not found.
   std::optional<Plan> plan(uint32_t source_symbols);
-  std::optional<Plan> plan_by_ceiling(uint32_t source_symbols);
 
-  CutLp& lp() { return lp_; }
  private:
-  struct Bounds {
-    double least = 0;
-    double most = 0;
-  };
-
-  bool solve_within(uint32_t arc, Bounds bounds);
-  bool settle(uint32_t arc);
-  [[nodiscard]] double symbols(uint32_t arc) const { return lp_.shares()[arc] * across_; }
+  [[nodiscard]] double free_symbols(uint32_t arc) const;
+  std::optional<std::vector<uint32_t>> thin_cut();
+  bool fill_thin_cuts();
+  void trim();
 
   const Terrain& terrain_;
-  const Optimum& optimum_;
-  CutLp lp_;
+  const Shares& shares_;
+  Subgraph graph_;
+  CutFinder finder_;
   std::vector<uint32_t> dearest_first_;
-  std::vector<Bounds> bounds_;  ///< In symbols.
-  double across_ = 0;
+  /// The arcs of every cut that has been thin so far. Checking these spares most searches.
+  std::vector<std::vector<uint32_t>> known_cuts_;
+  uint32_t source_symbols_ = 0;
+  std::vector<double> symbols_;
 };
 
 }  // namespace relaymesh::planner::recoding

@@ -47,4 +47,10 @@ class Subgraph {
 /// Amounts below this are the solver's noise.
 inline constexpr double kNothing = 1e-7;
 
+inline double total(std::span<const double> amounts, std::span<const uint32_t> arcs) {
+  double sum = 0;
+  for (uint32_t arc : arcs) sum += amounts[arc];
+  return sum;
+}
+
 }  // namespace relaymesh::planner::recoding

@@ -1,8 +1,10 @@
 #include "planner/recoding/terrain.h"
 
 #include <algorithm>
-#include <map>
 #include <queue>
+
+#include "planner/failure_units.h"
+#include "planner/priced_graph.h"
 
 namespace relaymesh::planner::recoding {
 namespace {
@@ -33,49 +35,33 @@ std::span<const Terrain::Step> Terrain::steps_from(NodeId node) const {
 }
 
 void Terrain::assign_units() {
-  std::map<std::string_view, Unit> carriers;
-  for (const network::Node& node : network_.nodes()) {
-    const auto own = static_cast<Unit>(units_.size());
-    if (node.kind != network::NodeKind::kRelay) {
-      units_.push_back(kNeverFails);
-    } else if (session_.unit == network::FailureUnit::kCarrier) {
-      units_.push_back(carriers.try_emplace(node.carrier, own).first->second);
-    } else {
-      units_.push_back(own);
-    }
+  for (NodeId first : failure_unit_of(network_, session_.unit)) {
+    units_.push_back(network_.is_relay(first) ? static_cast<Unit>(first) : kNeverFails);
   }
 }
 
 void Terrain::assign_prices(const Conditions& conditions, const Plan& stripes) {
-  std::vector<double> tolls(node_count());
-  for (const auto& [relay, surcharge] : conditions.relay_surcharges) tolls[index(relay)] = surcharge;
-  for (NodeId relay : conditions.closed_relays) tolls[index(relay)] = kUnreachable;
-  for (const network::Link& link : network_.links()) {
-    const bool from_relay = network_.is_relay(link.from);
-    const bool to_relay = network_.is_relay(link.to);
-    const bool open = (from_relay || link.from == source()) && (to_relay || link.to == sink()) &&
-                      (from_relay || to_relay) && tolls[index(link.to)] < kUnreachable;
-    prices_.push_back(open ? link.price_per_gb + tolls[index(link.from)] : kUnreachable);
+  prices_.assign(network_.links().size(), kInfinite);
+  const PricedGraph open(network_, conditions);
+  for (const Arc& arc : open.arcs()) {
+    const bool from_relay = network_.is_relay(arc.from);
+    const bool to_relay = network_.is_relay(arc.to);
+    if ((from_relay || arc.from == source()) && (to_relay || arc.to == sink()) && (from_relay || to_relay)) {
+      prices_[index(arc.link)] = static_cast<double>(arc.cost);
+    }
   }
-  for (const auto& [link, surcharge] : conditions.link_surcharges) prices_[index(link)] += surcharge;
-  for (LinkId link : conditions.closed_links) prices_[index(link)] = kUnreachable;
-
   double cost = 0;
-  double bytes = 0;
-  for (const PlanLink& link : stripes.links) {
-    const double share = static_cast<double>(link.symbols) / stripes.source_symbols;
-    cost += share * price(network_.find_link(link.from, link.to).value());
-    bytes += share;
-  }
-  const double scale = cost > 0 ? 1 / cost : 1;
-  for (double& price : prices_) price = price * scale + kWeightOfBytes / bytes;
+  for (const PlanLink& link : stripes.links) cost += price(link_id(network_, link)) * link.symbols;
+  const double scale = stripes.source_symbols / cost;
+  const double for_bytes = kWeightOfBytes / link_bytes(stripes);
+  for (double& price : prices_) price = price * scale + for_bytes;
 }
 
 void Terrain::index_steps() {
   for (size_t node = 0; node < node_count(); ++node) {
     first_step_.push_back(steps_.size());
     for (LinkId link : network_.links_from(static_cast<NodeId>(node))) {
-      if (price(link) < kUnreachable && room(link) > 0) steps_.push_back({head(link), link, price(link)});
+      if (price(link) < kInfinite && room(link) > 0) steps_.push_back({head(link), link, price(link)});
     }
     std::ranges::sort(std::span(steps_).subspan(first_step_.back()), {}, &Step::price);
   }
@@ -84,7 +70,7 @@ void Terrain::index_steps() {
 
 std::vector<double> Terrain::distances(NodeId origin, bool forward) const {
   using Entry = std::pair<double, NodeId>;
-  std::vector<double> distance(node_count(), kUnreachable);
+  std::vector<double> distance(node_count(), kInfinite);
   std::priority_queue<Entry, std::vector<Entry>, std::greater<>> queue;
   distance[index(origin)] = 0;
   queue.emplace(0, origin);

@@ -8,7 +8,7 @@
 
 namespace relaymesh::planner::recoding {
 
-inline constexpr double kUnreachable = std::numeric_limits<double>::infinity();
+inline constexpr double kInfinite = std::numeric_limits<double>::infinity();
 
 /// A relay, or a carrier: what fails as one.
 using Unit = uint32_t;
@@ -31,11 +31,12 @@ class Terrain {
   [[nodiscard]] NodeId source() const { return session_.from; }
   [[nodiscard]] NodeId sink() const { return session_.to; }
   [[nodiscard]] uint32_t z() const { return session_.z; }
+  [[nodiscard]] bool carriers_fail() const { return session_.unit == network::FailureUnit::kCarrier; }
   [[nodiscard]] size_t node_count() const { return units_.size(); }
   [[nodiscard]] NodeId tail(LinkId link) const { return network_.link(link).from; }
   [[nodiscard]] NodeId head(LinkId link) const { return network_.link(link).to; }
   [[nodiscard]] Unit unit(NodeId node) const { return units_[index(node)]; }
-  /// `kUnreachable` for a link that the session may not use.
+  /// `kInfinite` for a link that the session may not use.
   [[nodiscard]] double price(LinkId link) const { return prices_[index(link)]; }
   [[nodiscard]] double room(LinkId link) const { return in_shares(room_.link_mbps[index(link)]); }
   [[nodiscard]] double room(NodeId node) const { return in_shares(room_.node_mbps[index(node)]); }

@@ -1,0 +1,2 @@
+add_executable(recoding_bench refine_bench.cc)
+target_link_libraries(recoding_bench PRIVATE relaymesh_planner)
