@@ -92,6 +92,8 @@ Result<Answer> Client::submit(const Submission& submission) {
   io::HttpCall put{.method = "PUT",
                    .target = outbox_target(submission.peer, submission.id, 0s),
                    .streamed_body = io::StreamedBody{upload.bytes(), next}};
+  // A refusal then comes before the bytes, at the price of a round trip.
+  if (upload.bytes() > kPieceBytes) put.headers.add("Expect", "100-continue");
   if (!submission.after.empty()) put.headers.add("After", io::percent_encode(submission.after));
   Result<Answer> answer = call(std::move(put));
   return file_fault ? tl::unexpected(*file_fault) : std::move(answer);

@@ -1,0 +1,58 @@
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "bank/client.h"
+#include "io/http_server.h"
+
+namespace relaymesh::bank {
+
+/// Serves as much of a gateway's API as the hot folders use, for one peer, with whatever faults a test sets. A test
+/// touches the members only between its client's calls.
+class FakeGateway {
+ public:
+  struct Batch {
+    std::string id;
+    std::string bytes;
+
+    bool operator==(const Batch&) const = default;
+  };
+  struct Refusal {
+    int status = 0;
+    std::string code;
+  };
+
+  FakeGateway();
+  FakeGateway(const FakeGateway&) = delete;
+  FakeGateway& operator=(const FakeGateway&) = delete;
+  ~FakeGateway();
+
+  [[nodiscard]] Client client() const;
+
+  std::vector<Batch> outbox;
+  size_t receipted = 0;
+  /// By id, for submissions.
+  std::map<std::string, Refusal> refusals;
+  /// If there are any, the session is forked.
+  std::set<std::string> in_doubt;
+
+  std::vector<Batch> inbox;
+  uint64_t collected = 0;
+  /// Part of every chain, so that changing it is a rollback.
+  std::string history = "first";
+  /// The connection breaks half way through this batch.
+  uint64_t broken_seq = 0;
+
+ private:
+  void handle(const io::HttpExchangePtr& exchange);
+  io::HttpResponse submit(const io::HttpRequest& request, std::string_view bytes);
+  [[nodiscard]] io::HttpResponse receipt(const std::string& id) const;
+  [[nodiscard]] io::HttpResponse fork() const;
+  void read(io::HttpExchange& exchange, uint64_t seq) const;
+
+  io::LoopThread thread_;
+  std::unique_ptr<io::HttpServer> server_;
+};
+
+}  // namespace relaymesh::bank
