@@ -24,6 +24,12 @@ Network::Network(std::vector<Node> nodes, std::vector<Link> links, std::vector<S
     session_by_pair_.emplace(pair_key(sessions_[i].from, sessions_[i].to), i);
 }
 
+std::vector<std::string> Network::names(std::span<const NodeId> ids) const {
+  std::vector<std::string> names(ids.size());
+  std::ranges::transform(ids, names.begin(), [&](NodeId id) { return node(id).name; });
+  return names;
+}
+
 std::optional<NodeId> Network::find_node(std::string_view name) const {
   const auto found = node_by_name_.find(std::string(name));
   return found == node_by_name_.end() ? std::nullopt : std::optional(found->second);

@@ -39,6 +39,11 @@ struct Session {
   Surplus surplus = Surplus::kFull;
 };
 
+inline Session at_rate(Session session, double mbps) {
+  session.mbps = mbps;
+  return session;
+}
+
 /// Nodes, directed links and sessions, indexed. Immutable, so thread-safe.
 class Network {
  public:
@@ -55,6 +60,8 @@ class Network {
   [[nodiscard]] bool is_relay(NodeId id) const { return node(id).kind == NodeKind::kRelay; }
   [[nodiscard]] std::span<const LinkId> links_from(NodeId id) const { return links_from_[index(id)]; }
   [[nodiscard]] std::span<const LinkId> links_to(NodeId id) const { return links_to_[index(id)]; }
+
+  [[nodiscard]] std::vector<std::string> names(std::span<const NodeId> ids) const;
 
   [[nodiscard]] std::optional<NodeId> find_node(std::string_view name) const;
   /// These three take any ids, in range or not.

@@ -29,6 +29,7 @@ struct AllocationOptions {
   bool recoding = true;
   /// Zero means one for each core.
   size_t threads = 0;
+  /// Only what they close counts: the allocator sets its own surcharges.
   Conditions conditions;
   /// Called on the calling thread with the complete, certified stripes, before the slow recoding tier starts.
   std::function<void(const Allocation&)> on_stripes;

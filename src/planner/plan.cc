@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <limits>
 #include <map>
+#include <utility>
 
 #include "base/check.h"
 
@@ -60,6 +61,35 @@ Route standby_route(const network::Network& network, const Plan& stripes) {
     return cost_per_gb(network, plan_of_stripes(1, {{stripe.route, 1}}));
   };
   return std::ranges::min_element(stripes.stripes, {}, price)->route;
+}
+
+std::vector<PlanNode> nodes_of(const Plan& plan) {
+  struct Ends {
+    size_t depth = 0;
+    std::vector<uint32_t> in;
+    std::vector<uint32_t> out;
+  };
+  std::map<NodeId, Ends> ends;
+  for (const PlanLink& link : plan.links) {
+    ends[link.from].out.push_back(link.symbols);
+    ends[link.to].in.push_back(link.symbols);
+  }
+  for (bool deepened = true; std::exchange(deepened, false);) {
+    for (const PlanLink& link : plan.links) {
+      if (ends[link.to].depth > ends[link.from].depth) continue;
+      ends[link.to].depth = ends[link.from].depth + 1;
+      RM_CHECK(ends[link.to].depth < ends.size());
+      deepened = true;
+    }
+  }
+  std::vector<PlanNode> nodes;
+  for (const auto& [id, node] : ends) {
+    const bool relay = !node.in.empty() && !node.out.empty();
+    const bool forwards = plan.kind == PlanKind::kStripes || (node.in.size() == 1 && node.in == node.out);
+    nodes.push_back({id, node.depth, relay && !forwards});
+  }
+  std::ranges::stable_sort(nodes, {}, &PlanNode::depth);
+  return nodes;
 }
 
 }  // namespace relaymesh::planner

@@ -18,6 +18,8 @@ using Route = std::vector<NodeId>;
 
 enum class PlanKind : uint8_t { kStripes, kRecoded };
 
+constexpr std::string_view name_of(PlanKind kind) { return kind == PlanKind::kRecoded ? "recoded" : "stripes"; }
+
 struct Stripe {
   Route route;
   uint32_t symbols = 0;
@@ -60,6 +62,16 @@ double bottleneck_mbps(const network::Network& network, const Plan& plan);
 
 /// The cheapest stripe of a stripes plan: where a session on standby sends, and is reserved its whole rate.
 Route standby_route(const network::Network& network, const Plan& stripes);
+
+/// A node of an acyclic plan.
+struct PlanNode {
+  NodeId id{};
+  size_t depth = 0;  ///< The links on the longest way here from the sender.
+  bool recodes = false;
+};
+
+/// By depth, so each comes after all that send to it.
+std::vector<PlanNode> nodes_of(const Plan& plan);
 
 /// What the allocator advises for one session.
 struct Advice {

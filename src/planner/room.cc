@@ -25,6 +25,12 @@ Load load_at(const network::Network& network, const Plan& plan, double payload_m
 double& Room::operator[](Place place) { return entry(*this, place); }
 double Room::operator[](Place place) const { return entry(*this, place); }
 
+std::string name_of(const network::Network& network, Place place) {
+  if (const auto* node = std::get_if<NodeId>(&place)) return network.node(*node).name;
+  const network::Link& link = network.link(std::get<LinkId>(place));
+  return network.node(link.from).name + ">" + network.node(link.to).name;
+}
+
 Room idle_room(const network::Network& network) {
   Room room{std::vector<double>(network.links().size()), std::vector<double>(network.nodes().size())};
   std::ranges::transform(network.links(), room.link_mbps.begin(), &network::Link::capacity_mbps);
@@ -44,10 +50,11 @@ void cover(Load& load, const Load& other) {
   for (const auto& [place, mbps] : other) load[place] = std::max(load[place], mbps);
 }
 
+// A second tolerance, since a load is planned with the first and then summed.
+bool fits(double mbps, double room_mbps) { return mbps <= room_mbps * kFitTolerance * kFitTolerance; }
+
 bool fits(const Load& load, const Room& room) {
-  // A second tolerance, since the load was planned with the first and then summed.
-  return std::ranges::all_of(
-      load, [&](const auto& at) { return at.second <= room[at.first] * kFitTolerance * kFitTolerance; });
+  return std::ranges::all_of(load, [&](const auto& at) { return fits(at.second, room[at.first]); });
 }
 
 }  // namespace relaymesh::planner

@@ -26,6 +26,9 @@ struct Room {
 /// A load may pass its room by this factor, so that rounding in a sum does not turn away an exact fit.
 inline constexpr double kFitTolerance = 1 + 1e-9;
 
+/// `a>b` for a link, or the node's name.
+std::string name_of(const network::Network& network, Place place);
+
 /// The whole capacity of every link and node.
 Room idle_room(const network::Network& network);
 
@@ -35,6 +38,7 @@ Load load_of(const network::Network& network, const network::Session& session, c
 /// Raises `load` to cover `other` too, for a session that may use either.
 void cover(Load& load, const Load& other);
 
+bool fits(double mbps, double room_mbps);
 bool fits(const Load& load, const Room& room);
 
 }  // namespace relaymesh::planner

@@ -151,8 +151,7 @@ void try_lanes(const PricedGraph& graph, const Session& session, const Room& roo
 }
 
 tl::expected<Plan, Refusal> stripes_by_carrier(const PricedGraph& graph, const Session& session, const Room& room) {
-  Session at_any_rate = session;
-  at_any_rate.mbps = 0;
+  const Session at_any_rate = at_rate(session, 0);
   Best unlimited(graph, at_any_rate, room);
   try_lanes(graph, at_any_rate, room, 1, unlimited);
   if (auto& plan = unlimited.plan(); plan && fits(load_of(graph.network(), session, *plan), room)) return *plan;

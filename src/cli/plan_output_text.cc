@@ -1,0 +1,165 @@
+#include <fmt/format.h>
+
+#include "cli/plan_output.h"
+#include "cli/text_table.h"
+#include "planner/thinnest_cut.h"
+
+namespace relaymesh::cli {
+namespace {
+
+using network::Network;
+using planner::Finding;
+using planner::Plan;
+
+std::string price(double per_gb) { return fmt::format("${:.5f}/GB", per_gb); }
+
+std::string ratio(double part, double whole) { return whole > 0 ? fmt::format("{:.2f}", part / whole) : "-"; }
+
+std::string change(double before_per_gb, double after_per_gb) {
+  return before_per_gb > 0 ? fmt::format("{:+.2f}%", 100 * (after_per_gb / before_per_gb - 1)) : "-";
+}
+
+std::string listed(const Network& network, const std::vector<NodeId>& nodes) {
+  constexpr size_t kMostNames = 8;
+  const auto names = network.names(std::span(nodes).first(std::min(nodes.size(), kMostNames)));
+  const std::string more = nodes.size() > kMostNames ? fmt::format(" and {} more", nodes.size() - kMostNames) : "";
+  return fmt::format("{}{}", fmt::join(names, ", "), more);
+}
+
+std::string pair_of(const Network& network, const network::Session& session) {
+  return network.node(session.from).name + " > " + network.node(session.to).name;
+}
+
+bool counts_carriers(const network::Session& session) { return session.unit == network::FailureUnit::kCarrier; }
+
+/// Empty if the session has all that it asked for.
+std::string trouble(const Network& network, const Finding& finding) {
+  const network::Session& session = finding.session;
+  if (const auto& place = finding.verdict.slowed_by) {
+    return fmt::format("slowed to {:g} of {:g} Mbit/s, because {} is full", finding.verdict.advice->reserved_mbps,
+                       session.mbps, name_of(network, *place));
+  }
+  if (finding.verdict.advice) return "";
+  const planner::Refusal& refusal = finding.verdict.advice.error();
+  const std::string cut = listed(network, refusal.cut);
+  const std::string_view start = finding.before_per_gb ? "would become infeasible" : "infeasible";
+  if (refusal.reason == planner::RefusalReason::kCapacity) {
+    return fmt::format("{}: no plan carries {:g} Mbit/s with z = {}, even alone{}. Add capacity, or lower the rate", start,
+                       session.mbps, session.z, cut.empty() ? "" : ". The limit is at " + cut);
+  }
+  if (cut.empty()) return fmt::format("{}: no route through relays joins the banks. Add links", start);
+  return fmt::format("{}: losing {} separates the banks, and z is {}. Add a route through another {}, or lower z", start,
+                     cut, session.z, counts_carriers(session) ? "carrier" : "relay");
+}
+
+void print_routes(const Network& network, const Plan& plan) {
+  fmt::print("  Routes        {}, in symbols for every {} of payload\n", name_of(plan.kind), plan.source_symbols);
+  for (const planner::Stripe& stripe : plan.stripes) {
+    fmt::print("    {:3}  {}\n", stripe.symbols, fmt::join(network.names(stripe.route), " > "));
+  }
+  if (plan.kind == planner::PlanKind::kStripes) return;
+  for (const planner::PlanNode& node : nodes_of(plan)) {
+    std::vector<std::string> sent;
+    for (const planner::PlanLink& link : plan.links) {
+      if (link.from == node.id) sent.push_back(fmt::format("{} to {}", link.symbols, network.node(link.to).name));
+    }
+    if (sent.empty()) continue;
+    fmt::print("    {} {} {}\n", network.node(node.id).name, node.recodes ? "recodes" : "sends", fmt::join(sent, ", "));
+  }
+}
+
+void print_costs(double planned_per_gb, double optimum_per_gb, const planner::Baselines& baselines) {
+  fmt::print("  Cost          {}, {} of three copies (optimum in fractions of a symbol: {})\n", price(planned_per_gb),
+             ratio(planned_per_gb, baselines.three_copies_per_gb), price(optimum_per_gb));
+  fmt::print("  Compare       three copies {}, z+1 copies {}, one path {}\n", price(baselines.three_copies_per_gb),
+             price(baselines.z_plus_1_copies_per_gb), price(baselines.one_path_per_gb));
+}
+
+void print_in_full(const Network& network, const Finding& finding) {
+  const network::Session& session = finding.session;
+  fmt::print("{}: {:g} Mbit/s, z = {}{}{}\n", pair_of(network, session), session.mbps, session.z,
+             counts_carriers(session) ? " in carriers" : "",
+             session.surplus == network::Surplus::kStandby ? ", standby" : "");
+  if (const std::string text = trouble(network, finding); !text.empty()) fmt::print("  Status        {}.\n", text);
+  if (finding.verdict.advice) {
+    const Plan& plan = finding.verdict.advice->plans.front();
+    print_routes(network, plan);
+    const planner::ThinnestCut cut = thinnest_cut(network, session, plan);
+    if (!cut.relays.empty()) {
+      fmt::print("  Thinnest cut  without {}, {} symbols arrive for every {}\n", listed(network, cut.relays),
+                 cut.symbols_left, plan.source_symbols);
+    }
+    const double cost = cost_per_gb(network, plan);
+    print_costs(cost, finding.verdict.advice->optimum_per_gb, finding.baselines);
+    if (const auto& before = finding.before_per_gb) {
+      fmt::print("  Change        {} from {}\n", change(*before, cost), price(*before));
+    }
+  }
+  if (finding.by_relay_per_gb) {
+    fmt::print("  Stripes alone {} with z in relays, {} with z in carriers\n", price(*finding.by_relay_per_gb),
+               finding.by_carrier_per_gb ? price(*finding.by_carrier_per_gb) : "infeasible");
+  }
+  fmt::print("\n");
+}
+
+TextRow row_of(const Network& network, const Finding& finding) {
+  const Plan& plan = finding.verdict.advice->plans.front();
+  const double cost = cost_per_gb(network, plan);
+  std::string notes = listed(network, thinnest_cut(network, finding.session, plan).relays);
+  if (finding.by_relay_per_gb) notes += fmt::format(" (carriers; by relay {})", price(*finding.by_relay_per_gb));
+  return {pair_of(network, finding.session),
+          std::to_string(finding.session.z),
+          fmt::format("{:.3f}", finding.verdict.advice->reserved_mbps),
+          fmt::format("{}, {} links", name_of(plan.kind), plan.links.size()),
+          fmt::format("{:.5f}{}", cost, finding.before_per_gb ? " " + change(*finding.before_per_gb, cost) : ""),
+          ratio(cost, finding.baselines.three_copies_per_gb),
+          notes};
+}
+
+void print_in_brief(const Network& network, const std::vector<Finding>& findings) {
+  std::vector<TextRow> rows{{"SESSION", "Z", "MBIT/S", "PLAN", "$/GB", "OF 3 COPIES", "THINNEST CUT"}};
+  std::string troubles;
+  for (const Finding& finding : findings) {
+    if (finding.verdict.advice) rows.push_back(row_of(network, finding));
+    if (const std::string text = trouble(network, finding); !text.empty()) {
+      troubles += fmt::format("{} {}.\n", pair_of(network, finding.session), text);
+    }
+  }
+  if (rows.size() > 1) print_table(rows);
+  fmt::print("\n{}Add --from and --to for a session's routes.\n\n", troubles);
+}
+
+void print_totals(const planner::Study& study) {
+  const planner::Totals& totals = study.totals;
+  fmt::print("In all: {} feasible ({} recoded, {} slowed), {} infeasible, {:.1f} Mbit/s reserved\n", totals.feasible,
+             totals.recoded, totals.slowed, study.findings.size() - totals.feasible, totals.mbps);
+  if (totals.feasible > 0) print_costs(totals.planned_per_gb, totals.optimum_per_gb, totals.baselines);
+  if (study.stripes_per_gb > 0) {
+    fmt::print("  Stripes only  {} for the {} planned, {} from the lower bound of {}\n", price(study.stripes_per_gb),
+               study.sessions_planned, change(study.stripes_bound_per_gb, study.stripes_per_gb),
+               price(study.stripes_bound_per_gb));
+    fmt::print("                The bound holds for stripes at these rates, in any fractions. Recoding can beat it.\n");
+  }
+  if (const auto& what_if = study.change) {
+    const auto lost = std::ranges::count_if(study.findings, [](const Finding& at) { return at.before_per_gb && !at.verdict.advice; });
+    fmt::print("  What if       {} would become infeasible", lost);
+    if (what_if->before_per_gb > 0) {
+      fmt::print(", and the rest would go from {} to {} ({})", price(what_if->before_per_gb), price(what_if->after_per_gb),
+                 change(what_if->before_per_gb, what_if->after_per_gb));
+    }
+    fmt::print("\n");
+  }
+}
+
+}  // namespace
+
+void print_study(const Network& network, const planner::Study& study) {
+  if (study.findings.size() <= planner::Study::kFewSessions) {
+    for (const Finding& finding : study.findings) print_in_full(network, finding);
+  } else {
+    print_in_brief(network, study.findings);
+  }
+  print_totals(study);
+}
+
+}  // namespace relaymesh::cli

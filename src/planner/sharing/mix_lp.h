@@ -1,0 +1,75 @@
+#pragma once
+
+#include <memory>
+
+#include "planner/room.h"
+
+class ClpSimplex;
+
+namespace relaymesh::planner {
+
+/// The share of each capacity that is left for overhead, where that costs next to nothing.
+inline constexpr double kHeadroom = 0.05;
+
+/// One way to carry a session.
+struct Option {
+  size_t session = 0;
+  Plan plan;
+  Load load_per_mbps;
+  double cost_per_gb = 0;
+};
+
+/// The linear programme that splits each session's rate among the options known so far, at the least cost within
+/// capacity. A place gets its row only once it is overfull, since few ever are.
+///
+/// Every session that is not frozen carries the same share of its declared rate: the level. It starts fixed at one,
+/// and capacity may be overrun at a penalty, so that there is always a solution and no price passes the penalty.
+class MixLp {
+ public:
+  MixLp(const Room& capacity, std::vector<double> declared_mbps, double headroom_price);
+  MixLp(const MixLp&) = delete;
+  MixLp& operator=(const MixLp&) = delete;
+  ~MixLp();
+
+  void add(std::vector<Option> options);
+  void set_overrun_penalty(double per_gb);
+  /// Forbids any overrun. The level may fall instead, and earns `reward` for each unit.
+  void free_level(double reward);
+  void freeze(size_t session, double mbps);
+
+  /// False if the solver gave up, which leaves the last solution in place.
+  bool solve();
+
+  [[nodiscard]] double objective() const { return objective_; }
+  [[nodiscard]] double level() const { return values_.front(); }
+  [[nodiscard]] bool overrun() const;
+  [[nodiscard]] const std::vector<Option>& options() const { return options_; }
+  [[nodiscard]] double mbps_on(size_t option) const;
+  /// What one more Mbit/s of the session would add to the objective.
+  [[nodiscard]] double marginal_cost(size_t session) const { return duals_[session]; }
+  /// The congestion price of each full place, in dollars for each GB.
+  [[nodiscard]] std::map<Place, double> prices() const;
+
+ private:
+  struct Limit {
+    int row = 0;
+    int overrun_column = 0;
+  };
+
+  bool limit_overfull_places();
+
+  const Room& capacity_;
+  std::vector<double> declared_mbps_;
+  double headroom_price_;
+  double overrun_penalty_ = 0;
+  bool level_is_free_ = false;
+  std::unique_ptr<ClpSimplex> simplex_;
+  std::vector<Option> options_;
+  std::vector<int> option_columns_;
+  std::map<Place, Limit> limits_;
+  double objective_ = 0;
+  std::vector<double> values_{0};
+  std::vector<double> duals_;
+};
+
+}  // namespace relaymesh::planner

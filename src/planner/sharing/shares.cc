@@ -1,0 +1,207 @@
+#include "planner/sharing/shares.h"
+
+#include <algorithm>
+#include <array>
+#include <cmath>
+#include <numeric>
+
+#include "planner/parallel.h"
+#include "planner/sharing/mix_lp.h"
+#include "planner/stripes.h"
+
+namespace relaymesh::planner {
+namespace {
+
+using network::Session;
+using Prices = std::map<Place, double>;
+
+/// Prices, as multiples of the mean cost of a GB on an idle network.
+constexpr double kHeadroomPrice = 0.02;
+constexpr std::array kOverrunPenalties{0.25, 2.0, 30.0};
+constexpr double kLevelReward = 1e4;
+
+/// The search for options stops when they could save no more than this share of the objective.
+constexpr double kGap = 5e-4;
+constexpr int kMaxPricingRounds = 200;
+/// After this many bottlenecks, the sessions that are left all keep the level reached.
+constexpr int kMaxLevels = 200;
+
+double congestion(const Load& load, const Prices& prices) {
+  double per_gb = 0;
+  for (const auto& [place, share] : load) {
+    if (const auto price = prices.find(place); price != prices.end()) per_gb += share * price->second;
+  }
+  return per_gb;
+}
+
+/// Column generation: the LP prices the full places, and each session answers with its cheapest stripes at those
+/// prices, until none has a better answer.
+class Market {
+ public:
+  Market(const network::Network& network, const Conditions& closed, std::span<const Demand> demands, size_t threads)
+      : network_(network), closed_(closed), demands_(demands), threads_(threads), capacity_(idle_room(network)) {
+    std::vector<double> declared_mbps;
+    double dollars = 0;
+    for (size_t session = 0; session < demands.size(); ++session) {
+      cheapest_.push_back(option_of(session, demands[session].session, demands[session].cheapest));
+      declared_mbps.push_back(demands[session].session.mbps);
+      total_mbps_ += declared_mbps.back();
+      dollars += declared_mbps.back() * cheapest_.back().cost_per_gb;
+    }
+    mean_per_gb_ = dollars > 0 ? dollars / total_mbps_ : 1e-3;
+    for (const double mbps : declared_mbps) shares_.of_sessions.push_back({.mbps = mbps});
+    lp_ = std::make_unique<MixLp>(capacity_, std::move(declared_mbps), kHeadroomPrice * mean_per_gb_);
+    lp_->add(cheapest_);
+  }
+
+  Shares clear() && {
+    for (const double penalty : kOverrunPenalties) {
+      lp_->set_overrun_penalty(penalty * mean_per_gb_);
+      settle();
+      if (!lp_->overrun()) break;
+    }
+    if (lp_->overrun()) slow_fairly();
+    collect_mixes();
+    collect_bound();
+    return std::move(shares_);
+  }
+
+ private:
+  [[nodiscard]] Option option_of(size_t place, const Session& session, Plan plan) const {
+    Load load = load_of(network_, at_rate(session, 1), plan);
+    const double cost = cost_per_gb(network_, plan);
+    return {place, std::move(plan), std::move(load), cost};
+  }
+
+  [[nodiscard]] PricedGraph graph_at(const Prices& prices) const {
+    Conditions conditions = closed_;
+    for (const auto& [place, price] : prices) {
+      if (const auto* link = std::get_if<LinkId>(&place)) conditions.link_surcharges[*link] = price;
+      if (const auto* node = std::get_if<NodeId>(&place)) conditions.relay_surcharges[*node] = price;
+    }
+    return PricedGraph(network_, conditions);
+  }
+
+  /// Nothing if the cheapest option on an idle network is still the cheapest.
+  [[nodiscard]] std::optional<Option> answer(size_t session, const PricedGraph& graph, const Prices& prices) const {
+    if (congestion(cheapest_[session].load_per_mbps, prices) == 0) return std::nullopt;
+    auto plan = plan_stripes(graph, at_rate(demands_[session].session, 0));
+    if (!plan) return std::nullopt;
+    return option_of(session, demands_[session].session, std::move(*plan));
+  }
+
+  void settle() {
+    for (int round = 0; lp_->solve() && round < kMaxPricingRounds; ++round) {
+      const Prices prices = lp_->prices();
+      const PricedGraph graph = graph_at(prices);
+      std::vector<std::optional<Option>> answers(demands_.size());
+      parallel_for(answers.size(), threads_, [&](size_t session) { answers[session] = answer(session, graph, prices); });
+      std::vector<Option> better;
+      double most_saved = 0;
+      for (std::optional<Option>& option : answers) {
+        if (!option) continue;
+        const double priced = option->cost_per_gb + congestion(option->load_per_mbps, prices);
+        const double saved = lp_->marginal_cost(option->session) - priced;
+        if (saved <= 1e-6 * priced) continue;
+        most_saved += saved * shares_.of_sessions[option->session].mbps;
+        better.push_back(std::move(*option));
+      }
+      if (most_saved <= kGap * std::abs(lp_->objective())) return;
+      lp_->add(std::move(better));
+    }
+  }
+
+  /// Progressive filling: raise every session's share together, and freeze those that meet a full place.
+  void slow_fairly() {
+    lp_->free_level(kLevelReward * mean_per_gb_ * total_mbps_);
+    std::vector<size_t> rising(demands_.size());
+    std::iota(rising.begin(), rising.end(), 0);
+    for (int levels = 1; !rising.empty(); ++levels) {
+      settle();
+      const bool last = levels == kMaxLevels || lp_->level() >= 1 - 1e-9;
+      double steepest = 0;
+      for (const size_t session : rising) steepest = std::max(steepest, lp_->marginal_cost(session));
+      const std::vector<std::optional<Place>> dearest = dearest_places();
+      std::erase_if(rising, [&](size_t session) {
+        if (!last && lp_->marginal_cost(session) < 0.01 * steepest) return false;
+        Share& share = shares_.of_sessions[session];
+        if (lp_->level() < 1 - 1e-9) {
+          share.mbps *= std::max(0.0, lp_->level());
+          share.slowed_by = dearest[session];
+        }
+        lp_->freeze(session, share.mbps);
+        return true;
+      });
+    }
+    lp_->free_level(0);
+    settle();
+  }
+
+  /// For each session, the place with the highest congestion price among those that it uses.
+  [[nodiscard]] std::vector<std::optional<Place>> dearest_places() const {
+    const Prices prices = lp_->prices();
+    std::vector<std::optional<Place>> places(demands_.size());
+    for (size_t at = 0; at < lp_->options().size(); ++at) {
+      const Option& option = lp_->options()[at];
+      if (lp_->mbps_on(at) == 0) continue;
+      std::optional<Place>& dearest = places[option.session];
+      for (const auto& [place, share] : option.load_per_mbps) {
+        if (prices.contains(place) && (!dearest || prices.at(place) > prices.at(*dearest))) dearest = place;
+      }
+    }
+    return places;
+  }
+
+  void collect_mixes() {
+    std::vector<double> on_main_plan(demands_.size(), -1);
+    for (size_t at = 0; at < lp_->options().size(); ++at) {
+      const Option& option = lp_->options()[at];
+      const double mbps = lp_->mbps_on(at);
+      Share& share = shares_.of_sessions[option.session];
+      if (mbps > on_main_plan[option.session]) {
+        on_main_plan[option.session] = mbps;
+        share.main_plan = option.plan;
+        share.main_plan_carries_all = mbps >= share.mbps * (1 - 1e-9);
+      }
+      if (mbps == 0 || share.mbps == 0) continue;
+      for (const auto& [place, per_mbps] : option.load_per_mbps) share.load[place] += per_mbps * mbps;
+      share.cost_per_gb += option.cost_per_gb * mbps / share.mbps;
+    }
+  }
+
+  /// Only plain sessions are priced exactly, so the others are relaxed to plain ones, which cost no more.
+  void collect_bound() {
+    const Prices prices = lp_->prices();
+    const PricedGraph graph = graph_at(prices);
+    for (const auto& [place, price] : prices) shares_.rent += price * capacity_[place];
+    parallel_for(demands_.size(), threads_, [&](size_t at) {
+      const Session& session = demands_[at].session;
+      const Session plain{.from = session.from, .to = session.to, .z = session.z};
+      if (auto plan = plan_stripes(graph, plain)) {
+        const Option option = option_of(at, plain, std::move(*plan));
+        shares_.of_sessions[at].least_priced_per_gb = option.cost_per_gb + congestion(option.load_per_mbps, prices);
+      }
+    });
+  }
+
+  const network::Network& network_;
+  const Conditions& closed_;
+  std::span<const Demand> demands_;
+  size_t threads_;
+  Room capacity_;
+  std::vector<Option> cheapest_;
+  double total_mbps_ = 0;
+  double mean_per_gb_ = 0;
+  std::unique_ptr<MixLp> lp_;
+  Shares shares_;
+};
+
+}  // namespace
+
+Shares share_capacity(const network::Network& network, const Conditions& closed, std::span<const Demand> demands,
+                      size_t threads) {
+  if (demands.empty()) return {};
+  return Market(network, closed, demands, threads).clear();
+}
+
+}  // namespace relaymesh::planner
