@@ -11,6 +11,7 @@ namespace relaymesh::cli {
 void on_run(CLI::App& command, std::function<Status()> action);
 
 // Each adds its subcommands to the program, from the file of the same name.
+void add_plan(CLI::App& app);
 void add_gateway(CLI::App& app);
 void add_send(CLI::App& app);
 void add_receive(CLI::App& app);

@@ -35,7 +35,8 @@ Status plan(PlanOptions options) {
 }  // namespace
 
 void add_plan(CLI::App& app) {
-  CLI::App& command = *app.add_subcommand("plan", "Allocate routes and surplus for a network's sessions, with no cluster");
+  CLI::App& command =
+      *app.add_subcommand("plan", "Allocate routes and surplus for a network's sessions, with no cluster");
   const auto options = std::make_shared<PlanOptions>();
   planner::Question& question = options->question;
   const CLI::Validator named([](const std::string& name) { return name.empty() ? "give a bank's id" : ""; }, "");
@@ -44,8 +45,11 @@ void add_plan(CLI::App& app) {
   auto* to = command.add_option("--to", question.to, "Show only this bank's incoming sessions")->check(named);
   command.add_option("--z", question.z, "What if the sessions shown had to survive this many failures?")
       ->check(CLI::Range(0U, network::kMaxZ));
-  command.add_option("--unit", options->unit, "What if their z counted this?")->check(CLI::IsMember({"relay", "carrier"}));
-  command.add_option("--without", question.without, "What if this node, link FROM>TO or carrier:NAME were lost? Repeatable")
+  command.add_option("--unit", options->unit, "What if their z counted this?")
+      ->check(CLI::IsMember({"relay", "carrier"}));
+  command
+      .add_option("--without", question.without,
+                  "What if this node, link FROM>TO or carrier:NAME were lost? Repeatable")
       ->allow_extra_args(false);
   command.add_flag("--alone", question.alone, "Ignore the other sessions' load");
   command.add_flag("--no-recoding{false}", question.recoding, "Use stripes only");

@@ -21,7 +21,7 @@ void add_advice(const network::Network& network, const planner::Finding& finding
   const planner::Plan& plan = advice.plans.front();
   out["status"] = "feasible";
   out["mbps"] = advice.reserved_mbps;
-  if (const auto& place = finding.verdict.slowed_by) out["slowed_by"] = name_of(network, *place);
+  if (const auto& place = finding.verdict.slowed_by) out["slowed_by"] = planner::name_of(network, *place);
   out["optimum_per_gb"] = advice.optimum_per_gb;
   out["optimum_link_bytes"] = advice.optimum_link_bytes;
   out["planned_per_gb"] = cost_per_gb(network, plan);

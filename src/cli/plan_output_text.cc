@@ -1,5 +1,7 @@
 #include <fmt/format.h>
 
+#include <algorithm>
+
 #include "cli/plan_output.h"
 #include "cli/text_table.h"
 #include "planner/thinnest_cut.h"
@@ -37,19 +39,19 @@ std::string trouble(const Network& network, const Finding& finding) {
   const network::Session& session = finding.session;
   if (const auto& place = finding.verdict.slowed_by) {
     return fmt::format("slowed to {:g} of {:g} Mbit/s, because {} is full", finding.verdict.advice->reserved_mbps,
-                       session.mbps, name_of(network, *place));
+                       session.mbps, planner::name_of(network, *place));
   }
   if (finding.verdict.advice) return "";
   const planner::Refusal& refusal = finding.verdict.advice.error();
   const std::string cut = listed(network, refusal.cut);
   const std::string_view start = finding.before_per_gb ? "would become infeasible" : "infeasible";
   if (refusal.reason == planner::RefusalReason::kCapacity) {
-    return fmt::format("{}: no plan carries {:g} Mbit/s with z = {}, even alone{}. Add capacity, or lower the rate", start,
-                       session.mbps, session.z, cut.empty() ? "" : ". The limit is at " + cut);
+    return fmt::format("{}: no plan carries {:g} Mbit/s with z = {}, even alone{}. Add capacity, or lower the rate",
+                       start, session.mbps, session.z, cut.empty() ? "" : ". The limit is at " + cut);
   }
   if (cut.empty()) return fmt::format("{}: no route through relays joins the banks. Add links", start);
-  return fmt::format("{}: losing {} separates the banks, and z is {}. Add a route through another {}, or lower z", start,
-                     cut, session.z, counts_carriers(session) ? "carrier" : "relay");
+  return fmt::format("{}: losing {} separates the banks, and z is {}. Add a route through another {}, or lower z",
+                     start, cut, session.z, counts_carriers(session) ? "carrier" : "relay");
 }
 
 void print_routes(const Network& network, const Plan& plan) {
@@ -141,11 +143,12 @@ void print_totals(const planner::Study& study) {
     fmt::print("                The bound holds for stripes at these rates, in any fractions. Recoding can beat it.\n");
   }
   if (const auto& what_if = study.change) {
-    const auto lost = std::ranges::count_if(study.findings, [](const Finding& at) { return at.before_per_gb && !at.verdict.advice; });
+    const auto lost =
+        std::ranges::count_if(study.findings, [](const Finding& at) { return at.before_per_gb && !at.verdict.advice; });
     fmt::print("  What if       {} would become infeasible", lost);
     if (what_if->before_per_gb > 0) {
-      fmt::print(", and the rest would go from {} to {} ({})", price(what_if->before_per_gb), price(what_if->after_per_gb),
-                 change(what_if->before_per_gb, what_if->after_per_gb));
+      fmt::print(", and the rest would go from {} to {} ({})", price(what_if->before_per_gb),
+                 price(what_if->after_per_gb), change(what_if->before_per_gb, what_if->after_per_gb));
     }
     fmt::print("\n");
   }

@@ -17,6 +17,7 @@ int run(int argc, char** argv) {
   CLI::App app("Carries settlement batches between banks through untrusted relays.", "relaymesh");
   app.set_version_flag("--version", RELAYMESH_VERSION);
   app.require_subcommand(1);
+  add_plan(app);
   CLI11_PARSE(app, argc, argv);
   return 0;
 }

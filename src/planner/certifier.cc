@@ -78,8 +78,8 @@ Status check_surplus(const Network& network, const Session& session, const Plan&
   const uint32_t needed = plan.source_symbols + (plan.kind == PlanKind::kRecoded ? 1 : 0);
   const ThinnestCut cut = thinnest_cut(network, session, plan, needed);
   if (cut.symbols_left < needed) {
-    return fail("the plan is thin: without [{}], {} of the {} symbols needed arrive", fmt::join(network.names(cut.relays), ", "),
-                cut.symbols_left, needed);
+    return fail("the plan is thin: without [{}], {} of the {} symbols needed arrive",
+                fmt::join(network.names(cut.relays), ", "), cut.symbols_left, needed);
   }
   if (!cut.proven) return fail("the plan has too many failure sets to prove; use stripes");
   return {};

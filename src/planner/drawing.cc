@@ -71,7 +71,9 @@ class Layout {
     }
   }
 
-  [[nodiscard]] double width() const { return std::max(kLeastWidth, 2 * kMargin + kColumnWidth * (columns_.size() - 1)); }
+  [[nodiscard]] double width() const {
+    return std::max(kLeastWidth, 2 * kMargin + kColumnWidth * (columns_.size() - 1));
+  }
   [[nodiscard]] double height() const { return kTitleHeight + kRowHeight * rows_ + kLegendHeight; }
   [[nodiscard]] const Point& at(NodeId node) const { return points_[of_node_.at(node)]; }
   [[nodiscard]] std::vector<const Point*> along(size_t link) const {
@@ -116,8 +118,8 @@ std::string text(double x, double y, std::string_view xml, std::string_view attr
 
 std::string dot(double x, double y, std::string_view fill, bool in_cut, std::string_view title) {
   return fmt::format(
-      R"(<circle cx="{:.0f}" cy="{:.0f}" r="7" fill="{}" stroke="{}" stroke-width="{}"><title>{}</title></circle>)", x, y,
-      fill, in_cut ? kCut : kInk, in_cut ? 4 : 1, escaped(title));
+      R"(<circle cx="{:.0f}" cy="{:.0f}" r="7" fill="{}" stroke="{}" stroke-width="{}"><title>{}</title></circle>)", x,
+      y, fill, in_cut ? kCut : kInk, in_cut ? 4 : 1, escaped(title));
 }
 
 std::string curve(const std::vector<const Layout::Point*>& path, double share, std::string_view title) {
@@ -156,8 +158,9 @@ std::string draw_links(const network::Network& network, const Plan& plan, double
 std::string draw_legend(double y) {
   std::string svg;
   double x = 24;
-  for (const auto& [fill, in_cut, meaning] : {std::tuple{kPaper, false, "forwards"}, std::tuple{kRecoding, false, "recodes"},
-                                              std::tuple{kPaper, true, "thinnest cut"}}) {
+  for (const auto& [fill, in_cut, meaning] :
+       {std::tuple{kPaper, false, "forwards"}, std::tuple{kRecoding, false, "recodes"},
+        std::tuple{kPaper, true, "thinnest cut"}}) {
     svg += dot(x, y, fill, in_cut, meaning) + text(x + 13, y + 4, meaning, R"(text-anchor="start")");
     x += 105;
   }

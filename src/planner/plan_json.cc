@@ -10,9 +10,7 @@ boost::json::object plan_json(const network::Network& network, const Plan& plan)
     links.push_back(boost::json::object{
         {"from", network.node(link.from).name}, {"to", network.node(link.to).name}, {"symbols", link.symbols}});
   }
-  return {{"kind", name_of(plan.kind)},
-          {"source_symbols", plan.source_symbols},
-          {"links", std::move(links)}};
+  return {{"kind", name_of(plan.kind)}, {"source_symbols", plan.source_symbols}, {"links", std::move(links)}};
 }
 
 }  // namespace relaymesh::planner

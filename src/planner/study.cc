@@ -11,7 +11,8 @@ using network::Session;
 Result<std::optional<NodeId>> bank_named(const Network& network, const std::string& name) {
   if (name.empty()) return std::nullopt;
   const auto bank = network.find_node(name);
-  if (!bank || network.is_relay(*bank)) return fail("'{}' is not a site in nodes.csv; --from and --to name banks", name);
+  if (!bank || network.is_relay(*bank))
+    return fail("'{}' is not a site in nodes.csv; --from and --to name banks", name);
   return bank;
 }
 
@@ -111,7 +112,9 @@ Totals totals_of(const Network& network, const std::vector<Finding>& findings) {
 }
 
 Change change_of(const Network& network, const std::vector<Finding>& findings) {
-  const auto after = [&](const Finding& at) { return at.before_per_gb ? planned_per_gb(network, at.verdict) : std::nullopt; };
+  const auto after = [&](const Finding& at) {
+    return at.before_per_gb ? planned_per_gb(network, at.verdict) : std::nullopt;
+  };
   return {mean_of(findings, [](const Finding& at) { return at.before_per_gb; }), mean_of(findings, after)};
 }
 
@@ -123,7 +126,8 @@ Result<Study> study(const Network& network, const Question& question) {
   AllocationOptions options = as_it_is;
   for (const std::string& name : question.without) {
     if (!close(network, name, options.conditions)) {
-      return fail("--without {}: the network has no such thing; give a node's id, a link as FROM>TO, or carrier:NAME", name);
+      return fail("--without {}: the network has no such thing; give a node's id, a link as FROM>TO, or carrier:NAME",
+                  name);
     }
   }
   std::vector<Session> sessions = selection.planned;
@@ -136,7 +140,8 @@ Result<Study> study(const Network& network, const Question& question) {
   Study study{.sessions_planned = sessions.size(),
               .stripes_per_gb = allocation.stripes_per_gb,
               .stripes_bound_per_gb = allocation.stripes_bound_per_gb};
-  for (const size_t at : selection.reported) study.findings.push_back({sessions[at], std::move(allocation.verdicts[at])});
+  for (const size_t at : selection.reported)
+    study.findings.push_back({sessions[at], std::move(allocation.verdicts[at])});
   const PricedGraph graph(network, options.conditions);
   parallel_for(study.findings.size(), question.threads, [&](size_t at) {
     add_comparisons(graph, study.findings.size() <= Study::kFewSessions, study.findings[at]);

@@ -118,7 +118,8 @@ bool MixLp::limit_overfull_places() {
   if (overfull.empty()) return false;
   for (size_t option = 0; option < options_.size(); ++option) {
     for (const auto& [place, share] : options_[option].load_per_mbps) {
-      if (const auto row = overfull.find(place); row != overfull.end()) row->second.emplace_back(option_columns_[option], share);
+      if (const auto row = overfull.find(place); row != overfull.end())
+        row->second.emplace_back(option_columns_[option], share);
     }
   }
 

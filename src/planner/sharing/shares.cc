@@ -95,7 +95,8 @@ class Market {
       const Prices prices = lp_->prices();
       const PricedGraph graph = graph_at(prices);
       std::vector<std::optional<Option>> answers(demands_.size());
-      parallel_for(answers.size(), threads_, [&](size_t session) { answers[session] = answer(session, graph, prices); });
+      parallel_for(answers.size(), threads_,
+                   [&](size_t session) { answers[session] = answer(session, graph, prices); });
       std::vector<Option> better;
       double most_saved = 0;
       for (std::optional<Option>& option : answers) {
