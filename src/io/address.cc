@@ -24,7 +24,7 @@ Result<HostPort> parse_host_port(std::string_view text) {
 }
 
 bool is_loopback(std::string_view address) {
-  if (address.starts_with("localhost:")) return true;
+  if (const auto parts = parse_host_port(address); parts && parts->host == "localhost") return true;
   const auto resolved = resolve(address, Lookup::kNumericOnly);
   if (!resolved) return false;
   const std::string text = resolved->front().text();

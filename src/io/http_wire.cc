@@ -3,86 +3,65 @@
 #include <boost/asio/buffer.hpp>
 #include <boost/beast/http/basic_parser.hpp>
 #include <boost/beast/http/status.hpp>
-#include <cstring>
+#include <charconv>
 
 #include "io/http_server.h"
 
 namespace relaymesh::io {
+namespace {
 
 namespace http = boost::beast::http;
 using boost::beast::error_code;
 using boost::beast::string_view;
 
-/// Beast's parsers of requests and of responses, as one type.
-class HttpReader::Parser {
- public:
-  virtual ~Parser() = default;
-
-  virtual size_t feed(std::string_view input, error_code& error) = 0;
-
-  HttpHead head;
-  bool head_done = false;
-  bool in_chunks = false;
-  bool chunks_done = false;
-  MutableBytes room;  ///< For the bytes of chunks.
-};
-
-namespace {
-
 constexpr size_t kWriteSliceBytes = 1024 * 1024;
+/// After this many parts of a body, a sender of tiny chunks lets others have their turn.
+constexpr int kMostPartsInARead = 256;
 
+/// Parses a head that has arrived whole. It is given no body, since Beast 1.81 asserts on a last chunk that
+/// arrives a byte at a time.
 template <bool kIsRequest>
-class BeastParser final : public HttpReader::Parser, private http::basic_parser<kIsRequest> {
+class HeadParser final : private http::basic_parser<kIsRequest> {
  public:
-  explicit BeastParser(bool has_no_body) {
+  Result<HttpHead> parse(std::string_view text, bool has_no_body) {
     this->header_limit(HttpServer::kMaxHeadBytes);
     this->body_limit(std::numeric_limits<uint64_t>::max());
     this->skip(has_no_body);
-  }
-
-  size_t feed(std::string_view input, error_code& error) override {
-    const size_t used = this->put(boost::asio::buffer(input.data(), input.size()), error);
-    if (!head_done && this->is_header_done()) {
-      head_done = true;
-      head.keep_alive = this->keep_alive() && version_ >= 11;
-      in_chunks = this->chunked();
-      if (this->is_done()) {
-        head.body_bytes = 0;
-      } else if (const auto length = this->content_length()) {
-        head.body_bytes = *length;
-      }
-      if (!in_chunks && head.headers.find("Transfer-Encoding")) error = http::error::bad_transfer_encoding;
+    error_code error;
+    this->put(boost::asio::buffer(text.data(), text.size()), error);
+    if (error) return fail("{}", error.message());
+    head_.keep_alive = this->keep_alive() && version_ >= 11;
+    head_.chunked = this->chunked() && !this->is_done();
+    if (!this->chunked() && head_.headers.find("Transfer-Encoding")) return fail("unknown Transfer-Encoding");
+    if (this->is_done()) {
+      head_.body_bytes = 0;
+    } else if (const auto length = this->content_length()) {
+      head_.body_bytes = *length;
     }
-    chunks_done = this->is_done();
-    return used;
+    return std::move(head_);
   }
 
  private:
   void on_request_impl(http::verb, string_view method, string_view target, int version, error_code&) override {
-    head.method = method;
-    head.target = target;
+    head_.method = method;
+    head_.target = target;
     version_ = version;
   }
   void on_response_impl(int status, string_view, int version, error_code&) override {
-    head.status = status;
+    head_.status = status;
     version_ = version;
   }
   void on_field_impl(http::field, string_view name, string_view value, error_code&) override {
-    if (!head_done) head.headers.add(name, value);
+    head_.headers.add(name, value);
   }
-  size_t on_chunk_body_impl(uint64_t, string_view bytes, error_code&) override {
-    const size_t taken = std::min(bytes.size(), room.size());
-    std::memcpy(room.data(), bytes.data(), taken);
-    room = room.subspan(taken);
-    return taken;
-  }
-  // Only chunked bodies pass through the parser.
-  size_t on_body_impl(string_view, error_code&) override { return 0; }
   void on_header_impl(error_code&) override {}
   void on_body_init_impl(const boost::optional<uint64_t>&, error_code&) override {}
+  size_t on_body_impl(string_view, error_code&) override { return 0; }
   void on_chunk_header_impl(uint64_t, string_view, error_code&) override {}
+  size_t on_chunk_body_impl(uint64_t, string_view, error_code&) override { return 0; }
   void on_finish_impl(error_code&) override {}
 
+  HttpHead head_;
   int version_ = 0;
 };
 
@@ -92,23 +71,15 @@ bool HttpHead::expects_continue() const {
   return boost::beast::iequals(headers.find("Expect").value_or(""), "100-continue");
 }
 
-HttpReader::HttpReader() = default;
-HttpReader::~HttpReader() = default;
-
 void HttpReader::expect(Kind kind) {
-  if (kind == Kind::kRequest) {
-    parser_ = std::make_unique<BeastParser<true>>(false);
-  } else {
-    parser_ = std::make_unique<BeastParser<false>>(kind == Kind::kResponseToHead);
-  }
-  body_done_ = false;
+  kind_ = kind;
   started_ = has_input();
   input_.shrink_to_fit();
 }
 
 Result<size_t> HttpReader::fill(Stream& stream) {
   std::array<uint8_t, HttpServer::kMaxHeadBytes> scratch;
-  RM_ASSIGN(const size_t bytes, stream.read_into(std::span(scratch).subspan(input_.size())));
+  RM_ASSIGN(const size_t bytes, stream.read_into(std::span(scratch).first(scratch.size() - input_.size())));
   input_ += as_text(std::span(scratch).first(bytes));
   started_ = started_ || bytes > 0;
   return bytes;
@@ -120,58 +91,89 @@ Result<bool> HttpReader::read_ahead(Stream& stream) {
   return true;
 }
 
-Result<bool> HttpReader::parse(Stream& stream) {
-  error_code error = http::error::need_more;
-  const size_t used = has_input() ? parser_->feed(input_, error) : 0;
-  input_.erase(0, used);
-  if (!error) return true;
-  if (error == http::error::header_limit || input_.size() == HttpServer::kMaxHeadBytes) {
-    fault_status_ = 431;
-    return fail("the headers are longer than {} bytes", HttpServer::kMaxHeadBytes);
+tl::unexpected<Error> HttpReader::fault(int status, std::string message) {
+  fault_status_ = status;
+  return tl::unexpected(Error{std::move(message)});
+}
+
+Result<size_t> HttpReader::await(Stream& stream, std::string_view ending) {
+  while (true) {
+    if (const size_t found = input_.find(ending, searched_); found != std::string::npos) {
+      searched_ = 0;
+      return found + ending.size();
+    }
+    searched_ = input_.size() - std::min(input_.size(), ending.size());
+    if (input_.size() == HttpServer::kMaxHeadBytes) {
+      return fault(431, fmt::format("the headers are longer than {} bytes", HttpServer::kMaxHeadBytes));
+    }
+    RM_ASSIGN(const size_t bytes, fill(stream));
+    if (bytes == 0) return 0;
   }
-  if (error != http::error::need_more) {
-    fault_status_ = 400;
-    return fail("not valid HTTP/1.1: {}", error.message());
-  }
-  RM_ASSIGN(const size_t bytes, fill(stream));
-  return bytes > 0;
 }
 
 Result<std::optional<HttpHead>> HttpReader::read_head(Stream& stream) {
-  while (!parser_->head_done) {
-    RM_ASSIGN(const bool moved, parse(stream));
-    if (!moved) return std::nullopt;
+  RM_ASSIGN(const size_t length, await(stream, "\r\n\r\n"));
+  if (length == 0) return std::optional<HttpHead>();
+  const std::string_view text(input_.data(), length);
+  Result<HttpHead> head = kind_ == Kind::kRequest ? HeadParser<true>().parse(text, false)
+                                                  : HeadParser<false>().parse(text, kind_ == Kind::kResponseToHead);
+  if (!head) return fault(400, "not valid HTTP/1.1: " + head.error().message);
+  input_.erase(0, length);
+  sized_ = head->body_bytes.has_value();
+  data_left_ = head->body_bytes.value_or(0);
+  if (sized_) {
+    next_ = data_left_ > 0 ? Part::kData : Part::kNothing;
+  } else {
+    next_ = head->chunked ? Part::kChunkSize : Part::kDataUntilClosed;
   }
-  body_left_ = parser_->head.body_bytes;
-  body_done_ = body_left_ == 0;
-  return std::move(parser_->head);
+  return std::optional(std::move(*head));
 }
 
-Result<size_t> HttpReader::read_chunks(Stream& stream, MutableBytes room) {
-  parser_->room = room;
-  // A sender of tiny chunks does not get to keep the loop.
-  for (int step = 0; !parser_->room.empty() && !parser_->chunks_done && (step < 256 || has_input()); ++step) {
-    RM_ASSIGN(const bool moved, parse(stream));
-    if (!moved) break;
+Result<bool> HttpReader::read_chunk_line(Stream& stream) {
+  RM_ASSIGN(const size_t length, await(stream, "\r\n"));
+  if (length == 0) return false;
+  const std::string_view line(input_.data(), length - 2);
+  if (next_ == Part::kChunkSize) {
+    const auto [end, error] = std::from_chars(line.begin(), line.end(), data_left_, 16);
+    if (error != std::errc() || (end != line.end() && *end != ';')) return fault(400, "a chunk has no valid size");
+    next_ = data_left_ > 0 ? Part::kData : Part::kTrailer;
+  } else if (line.empty()) {
+    next_ = next_ == Part::kChunkEnd ? Part::kChunkSize : Part::kNothing;
+  } else if (next_ == Part::kChunkEnd) {
+    return fault(400, "a chunk is longer than its size");
   }
-  body_done_ = parser_->chunks_done;
-  return room.size() - parser_->room.size();
+  input_.erase(0, length);
+  return true;
+}
+
+Result<size_t> HttpReader::read_data(Stream& stream, MutableBytes room) {
+  if (next_ == Part::kData) room = room.first(std::min<uint64_t>(room.size(), data_left_));
+  Result<size_t> bytes = input_.copy(reinterpret_cast<char*>(room.data()), room.size());
+  input_.erase(0, *bytes);
+  if (*bytes == 0) bytes = stream.read_into(room);
+  if (next_ == Part::kDataUntilClosed) {
+    if (!bytes) next_ = Part::kNothing;
+    return bytes.value_or(0);
+  }
+  data_left_ -= bytes.value_or(0);
+  if (data_left_ == 0) next_ = sized_ ? Part::kNothing : Part::kChunkEnd;
+  return bytes;
 }
 
 Result<size_t> HttpReader::read_body(Stream& stream, MutableBytes room) {
-  if (body_done_ || room.empty()) return 0;
-  if (parser_->in_chunks) return read_chunks(stream, room);
-  room = room.first(std::min<uint64_t>(room.size(), body_left_.value_or(room.size())));
-  size_t bytes = input_.copy(reinterpret_cast<char*>(room.data()), room.size());
-  input_.erase(0, bytes);
-  if (bytes < room.size()) {
-    const Result<size_t> more = stream.read_into(room.subspan(bytes));
-    if (!more && body_left_) return more;
-    body_done_ = !more;
-    bytes += more.value_or(0);
+  size_t total = 0;
+  for (int part = 0; total < room.size() && !body_done() && (part < kMostPartsInARead || has_input()); ++part) {
+    if (next_ == Part::kData || next_ == Part::kDataUntilClosed) {
+      const bool buffered = has_input();
+      RM_ASSIGN(const size_t bytes, read_data(stream, room.subspan(total)));
+      total += bytes;
+      if (!buffered && next_ != Part::kChunkEnd) break;
+    } else {
+      RM_ASSIGN(const bool had_come, read_chunk_line(stream));
+      if (!had_come) break;
+    }
   }
-  if (body_left_) body_done_ = (*body_left_ -= bytes) == 0;
-  return bytes;
+  return total;
 }
 
 Buffer encode_head(std::string first_line, const HttpHeaders& headers) {

@@ -1,7 +1,5 @@
 #pragma once
 
-#include <memory>
-
 #include "io/http.h"
 #include "io/stream.h"
 
@@ -16,6 +14,7 @@ struct HttpHead {
   HttpHeaders headers;
   /// Nothing if the body is chunked, or ends with the connection.
   std::optional<uint64_t> body_bytes;
+  bool chunked = false;
   bool keep_alive = false;
 
   [[nodiscard]] bool expects_continue() const;
@@ -25,10 +24,6 @@ struct HttpHead {
 class HttpReader {
  public:
   enum class Kind : uint8_t { kRequest, kResponse, kResponseToHead };
-  class Parser;
-
-  HttpReader();
-  ~HttpReader();
 
   /// Starts on the next message.
   void expect(Kind kind);
@@ -39,8 +34,8 @@ class HttpReader {
   /// Takes input that belongs to a later message. Returns whether there was room for any.
   Result<bool> read_ahead(Stream& stream);
 
-  [[nodiscard]] bool body_done() const { return body_done_; }
-  [[nodiscard]] std::optional<uint64_t> body_left() const { return body_left_; }
+  [[nodiscard]] bool body_done() const { return next_ == Part::kNothing; }
+  [[nodiscard]] std::optional<uint64_t> body_left() const { return sized_ ? std::optional(data_left_) : std::nullopt; }
   /// Whether any of this message has come.
   [[nodiscard]] bool started() const { return started_; }
   [[nodiscard]] bool has_input() const { return !input_.empty(); }
@@ -48,17 +43,24 @@ class HttpReader {
   [[nodiscard]] std::optional<int> fault_status() const { return fault_status_; }
 
  private:
-  Result<size_t> fill(Stream& stream);
-  /// Returns whether the parser got any further.
-  Result<bool> parse(Stream& stream);
-  Result<size_t> read_chunks(Stream& stream, MutableBytes room);
+  enum class Part : uint8_t { kData, kDataUntilClosed, kChunkSize, kChunkEnd, kTrailer, kNothing };
 
-  std::unique_ptr<Parser> parser_;
+  Result<size_t> fill(Stream& stream);
+  /// The length of the input up to and including `ending`. Zero if that has not come yet.
+  Result<size_t> await(Stream& stream, std::string_view ending);
+  /// Reads one of the lines around a chunk. Returns whether it had come.
+  Result<bool> read_chunk_line(Stream& stream);
+  Result<size_t> read_data(Stream& stream, MutableBytes room);
+  tl::unexpected<Error> fault(int status, std::string message);
+
+  Kind kind_ = Kind::kRequest;
   std::string input_;
-  std::optional<uint64_t> body_left_;
-  std::optional<int> fault_status_;
-  bool body_done_ = false;
+  size_t searched_ = 0;
+  Part next_ = Part::kNothing;
+  uint64_t data_left_ = 0;  ///< Of the body, or of a chunk.
+  bool sized_ = false;
   bool started_ = false;
+  std::optional<int> fault_status_;
 };
 
 /// Ends with the blank line.

@@ -1,0 +1,120 @@
+#include "io/event_loop.h"
+
+#include <gmock/gmock.h>
+#include <sys/eventfd.h>
+
+#include <csignal>
+
+#include "base/descriptor.h"
+#include "io/run_until.h"
+
+namespace relaymesh::io {
+namespace {
+
+using testing::ElementsAre;
+
+TEST(EventLoop, RunsTimersInOrderAndNeverEarly) {
+  EventLoop loop;
+  std::vector<int> order;
+  const Instant start = loop.now();
+  for (const int ms : {3, 1, 2}) {
+    loop.schedule(start + ms * 1ms, [&, ms] {
+      EXPECT_GE(loop.now(), start + ms * 1ms);
+      order.push_back(ms);
+    });
+  }
+  for (int i = 0; i < 1000; ++i) loop.cancel(loop.schedule(start + 2ms, [] { FAIL(); }));
+  ASSERT_TRUE(run_until(loop, [&] { return order.size() == 3; }));
+  EXPECT_THAT(order, ElementsAre(1, 2, 3));
+}
+
+TEST(EventLoop, AnOldIdCancelsNoLaterTimer) {
+  EventLoop loop;
+  const auto old = loop.schedule(loop.now(), [] {});
+  loop.cancel(old);
+  bool ran = false;
+  loop.schedule(loop.now(), [&] { ran = true; });
+  loop.cancel(old);
+  EXPECT_TRUE(run_until(loop, [&] { return ran; }));
+}
+
+TEST(EventLoop, TasksThatRenewThemselvesStarveNoDescriptor) {
+  EventLoop loop;
+  Task repost = [&] { loop.post(repost); };
+  Task reschedule = [&] { loop.schedule(Instant(), reschedule); };
+  repost();
+  reschedule();
+  const Descriptor event(eventfd(0, 0));
+  Watch watch(loop, event.get(), [&](bool, bool) { loop.stop(); });
+  watch.want(true, false);
+  bool raised = false;
+  loop.post([&] { raised = eventfd_write(event.get(), 1) == 0; });
+  loop.run();
+  EXPECT_TRUE(raised);
+}
+
+TEST(EventLoop, AWatchThatIsDestroyedGetsNoEventThatWasAlreadyReady) {
+  EventLoop loop;
+  const std::array<Descriptor, 2> events = {Descriptor(eventfd(1, 0)), Descriptor(eventfd(1, 0))};
+  std::vector<std::unique_ptr<Watch>> watches;
+  int calls = 0;
+  for (const Descriptor& event : events) {
+    watches.push_back(std::make_unique<Watch>(loop, event.get(), [&](bool, bool) {
+      watches.clear();
+      ++calls;
+    }));
+    watches.back()->want(true, false);
+  }
+  run_for(loop, 2ms);
+  EXPECT_EQ(calls, 1);
+}
+
+TEST(EventLoop, KeepsTheOrderOfPostsFromAnotherThread) {
+  EventLoop loop;
+  int next = 0;
+  std::jthread poster([&] {
+    for (int i = 0; i < 20000; ++i) loop.post([&, i] { EXPECT_EQ(next++, i); });
+    loop.post([&] { loop.stop(); });
+  });
+  loop.run();
+  EXPECT_EQ(next, 20000);
+}
+
+TEST(EventLoop, FinishesEveryKindOfJobOnItsOwnThread) {
+  EventLoop loop;
+  std::atomic<int> worked = 0;
+  int done = 0;
+  for (int i = 0; i < 300; ++i) {
+    loop.offload(
+        static_cast<Work>(i % 3), [&] { ++worked; },
+        [&, home = std::this_thread::get_id()] {
+          EXPECT_EQ(std::this_thread::get_id(), home);
+          EXPECT_GE(worked, ++done);
+        });
+  }
+  EXPECT_EQ(done, 0);
+  EXPECT_TRUE(run_until(loop, [&] { return done == 300; }));
+}
+
+TEST(EventLoop, HandsComputeToAWorkerOnceItIsBusy) {
+  EventLoop loop;
+  std::thread::id worker;
+  loop.post([&] {
+    while (!loop.busy()) std::this_thread::yield();
+    loop.offload(
+        Work::kCompute, [&] { worker = std::this_thread::get_id(); }, [&] { loop.stop(); });
+  });
+  loop.run();
+  EXPECT_NE(worker, std::this_thread::get_id());
+}
+
+TEST(EventLoop, RunsASignalsTask) {
+  EventLoop loop;
+  bool ran = false;
+  loop.on_signals({SIGUSR2}, [&] { ran = true; });
+  ASSERT_EQ(std::raise(SIGUSR2), 0);
+  EXPECT_TRUE(run_until(loop, [&] { return ran; }));
+}
+
+}  // namespace
+}  // namespace relaymesh::io

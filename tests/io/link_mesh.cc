@@ -1,0 +1,88 @@
+#include "io/link_mesh.h"
+
+#include <gtest/gtest.h>
+
+#include "io/address.h"
+
+namespace relaymesh::io {
+namespace {
+
+class UnderlayStream final : public Stream {
+ public:
+  UnderlayStream(Underlay& underlay, std::unique_ptr<Stream> inner) : underlay_(underlay), inner_(std::move(inner)) {
+    underlay_.sockets.push_back(inner_.get());
+  }
+  ~UnderlayStream() override { std::erase(underlay_.sockets, inner_.get()); }
+
+  void set_listener(StreamListener& listener) override { inner_->set_listener(listener); }
+  void set_reading(bool on) override { inner_->set_reading(on); }
+  Result<size_t> read(std::span<const MutableBytes> pieces) override { return inner_->read(pieces); }
+  bool writable() override { return inner_->writable(); }
+  [[nodiscard]] int descriptor() const override { return inner_->descriptor(); }
+
+  void write(Buffer bytes) override {
+    underlay_.written_bytes += bytes.size();
+    if (underlay_.rewrite) {
+      bytes = Buffer::copy_of(bytes.view());
+      underlay_.rewrite(bytes.writable());
+    }
+    if (!underlay_.dark) inner_->write(std::move(bytes));
+  }
+
+ private:
+  Underlay& underlay_;
+  std::unique_ptr<Stream> inner_;
+};
+
+}  // namespace
+
+TestNode::TestNode(EventLoop& loop, network::MapPtr map, network::Credentials credentials, const std::string& listen) {
+  const auto wrap = [this](EventLoop&, NodeId, std::unique_ptr<Stream> socket) {
+    return std::make_unique<UnderlayStream>(underlay, std::move(socket));
+  };
+  links = TcpLinks::listen(loop, {listen, wrap}, std::move(map), std::move(credentials)).value();
+  links->start(*this);
+}
+
+void TestNode::on_link_up(NodeId neighbour) { EXPECT_FALSE(std::exchange(up[neighbour], true)); }
+
+void TestNode::on_link_down(NodeId neighbour, wire::LinkLoss loss) {
+  EXPECT_TRUE(std::exchange(up[neighbour], false));
+  losses.push_back(loss);
+}
+
+void TestNode::on_frame(NodeId neighbour, Buffer frame) {
+  EXPECT_TRUE(up[neighbour]);
+  frames.push_back(std::move(frame));
+}
+
+LinkMesh::LinkMesh(size_t nodes) {
+  Random random = Random::from_seed(1);
+  std::vector<network::Node> relays;
+  std::vector<network::Link> links;
+  for (size_t i = 0; i < nodes; ++i) {
+    // Bound but not listening: a node can listen there, and no other program is given the port.
+    const int port = reserved_ports_.emplace_back(socket(AF_INET, SOCK_STREAM, 0)).get();
+    SocketAddress address = resolve("127.0.0.1:0", Lookup::kNumericOnly)->front();
+    const int on = 1;
+    setsockopt(port, SOL_SOCKET, SO_REUSEADDR, &on, sizeof on);
+    RM_CHECK(bind(port, address.get(), address.size) == 0 && getsockname(port, address.get(), &address.size) == 0);
+
+    keys.push_back(crypto::Identity::generate(random));
+    map.enrolments.push_back({.address = address.text(), .keys = {keys.back().public_key()}});
+    relays.push_back({.name = fmt::format("relay-{}", i)});
+    for (size_t j = 0; j < i; ++j) links.push_back({static_cast<NodeId>(j), static_cast<NodeId>(i)});
+  }
+  map.network = network::Network(relays, links, {});
+}
+
+std::unique_ptr<TestNode> LinkMesh::start(NodeId id, std::optional<crypto::Identity> key, const std::string& listen) {
+  const network::Credentials credentials{id, {key.value_or(keys[index(id)])}};
+  return std::make_unique<TestNode>(loop, std::make_shared<network::Map>(map), credentials, listen);
+}
+
+void LinkMesh::publish(TestNode& node, NodeId id) {
+  node.links->set_map(std::make_shared<network::Map>(map), {id, {keys[index(id)]}});
+}
+
+}  // namespace relaymesh::io
