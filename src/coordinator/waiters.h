@@ -1,0 +1,34 @@
+#pragma once
+
+#include "io/http_server.h"
+
+namespace relaymesh::coordinator {
+
+/// Long polls that wait for the map or the advice to change.
+class Waiters {
+ public:
+  /// Gives nothing while the request should wait. With `last_chance`, it must answer.
+  using Answer = std::function<std::optional<io::HttpResponse>(bool last_chance)>;
+
+  explicit Waiters(Runtime& runtime) : runtime_(runtime) {}
+
+  void add(io::HttpExchangePtr exchange, Duration wait, Answer answer);
+  /// Asks each waiter again.
+  void wake();
+
+ private:
+  struct Waiter {
+    io::HttpExchangePtr exchange;
+    Answer answer;
+    std::unique_ptr<Timer> timer;
+  };
+
+  void try_to_answer(uint64_t id, bool last_chance);
+
+  Runtime& runtime_;
+  uint64_t last_id_ = 0;
+  std::map<uint64_t, Waiter> waiters_;
+  Lifetime lifetime_;
+};
+
+}  // namespace relaymesh::coordinator
