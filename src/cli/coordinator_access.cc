@@ -1,0 +1,25 @@
+#include "cli/coordinator_access.h"
+
+#include "node/long_poll.h"
+
+namespace relaymesh::cli {
+
+void CoordinatorAccess::add_options(CLI::App& command) {
+  command.add_option("--coordinator", url_, "The coordinator's URL")->envname("RELAYMESH_COORDINATOR")->capture_default_str();
+  command.add_option("--token-file", token_file_, "A file that holds the operator's token")
+      ->envname("RELAYMESH_COORDINATOR_TOKEN_FILE");
+  command.add_option("--ca-file", ca_file_, "Certificates to trust, instead of the system's")->envname("RELAYMESH_CA_FILE");
+}
+
+Result<Buffer> CoordinatorAccess::call(io::HttpCall call) {
+  if (!client_) {
+    io::HttpClientOptions options{.url = url_, .ca_file = ca_file_};
+    if (!token_file_.empty()) {
+      RM_ASSIGN(options.token, node::read_token_file(token_file_));
+    }
+    RM_ASSIGN(client_, io::BlockingHttpClient::create(std::move(options)));
+  }
+  return node::successful_body(client_->call(std::move(call)));
+}
+
+}  // namespace relaymesh::cli

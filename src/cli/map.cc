@@ -1,0 +1,144 @@
+#include "admin/enrolment.h"
+#include "admin/map_changes.h"
+#include "base/files.h"
+#include "cli/coordinator_access.h"
+#include "network/signed_map.h"
+#include "node/key_file.h"
+
+namespace relaymesh::cli {
+namespace {
+
+constexpr size_t kShortListLines = 40;
+
+struct Options {
+  std::string folder;
+  std::string previous;
+  bool recoding = false;
+  bool all = false;
+  std::string key_file;
+  std::string map_file;
+  bool accept_infeasible = false;
+  CoordinatorAccess coordinator;
+};
+
+void print_list(std::string_view title, const std::vector<std::string>& lines, bool all) {
+  if (lines.empty()) return;
+  fmt::print("\n{}:\n", title);
+  const size_t shown = all ? lines.size() : std::min(lines.size(), kShortListLines);
+  for (size_t i = 0; i < shown; ++i) fmt::print("  {}\n", lines[i]);
+  if (shown < lines.size()) fmt::print("  and {} more, which --all lists\n", lines.size() - shown);
+}
+
+void print_effect(const admin::Effect& effect, const Options& options) {
+  const auto row = [&](std::string_view name, int decimals, auto member) {
+    fmt::print("  {:<20}{:>12.{}f}{:>12.{}f}\n", name, static_cast<double>(effect.before.*member), decimals,
+               static_cast<double>(effect.after.*member), decimals);
+  };
+  fmt::print("\n{:<22}{:>12}{:>12}\n", options.recoding ? "With recoding:" : "On stripes:", "before", "after");
+  row("sessions", 0, &admin::Forecast::sessions);
+  row("infeasible", 0, &admin::Forecast::infeasible);
+  row("slowed", 0, &admin::Forecast::slowed);
+  row("reserved Mbit/s", 1, &admin::Forecast::reserved_mbps);
+  row("dollars an hour", 4, &admin::Forecast::dollars_per_hour);
+  print_list("Newly infeasible", effect.newly_infeasible, options.all);
+  print_list("Newly slowed", effect.newly_slowed, options.all);
+}
+
+Result<network::Map> read_previous(const std::string& path) {
+  if (path.empty()) return network::Map();
+  RM_ASSIGN(const Bytes bytes, read_file(path, network::kMaxSignedMapBytes));
+  return network::inspect_map(bytes).map_error([&](const Error& error) { return Error{path + ": " + error.message}; });
+}
+
+struct Draft {
+  network::Map map;
+  admin::Effect effect;
+};
+
+Result<Draft> compare(const Options& options) {
+  RM_ASSIGN(const network::Map previous, read_previous(options.previous));
+  RM_ASSIGN(network::Map map, admin::build_map(options.folder, previous));
+  const std::vector<std::string> changes = admin::list_changes(previous, map);
+  fmt::print("Version {} of the map would make {} change{}.\n", map.version, changes.size(), changes.size() == 1 ? "" : "s");
+  print_list("Changes", changes, options.all);
+  admin::Effect effect = admin::forecast_effect(previous, map, options.recoding);
+  print_effect(effect, options);
+  return Draft{std::move(map), std::move(effect)};
+}
+
+Status sign(const Options& options) {
+  RM_ASSIGN(const auto keys, node::read_private_keys(options.key_file));
+  std::error_code error;
+  if (std::filesystem::exists(options.map_file, error) && !std::filesystem::equivalent(options.map_file, options.previous, error)) {
+    return fail("{0} exists; pass `--previous {0}` to follow it, or name another file", options.map_file);
+  }
+  RM_ASSIGN(const Draft draft, compare(options));
+  if (!draft.effect.newly_infeasible.empty() && !options.accept_infeasible) {
+    return fail("nothing is signed, since sessions would be refused; to sign all the same, add --accept-infeasible");
+  }
+  RM_TRY(replace_file(options.map_file, network::sign_map(draft.map, keys.back())));
+  fmt::print("\nSigned version {} as {}.\n", draft.map.version, options.map_file);
+  return {};
+}
+
+Status publish(Options& options) {
+  RM_ASSIGN(const network::Map map, read_previous(options.map_file));
+  RM_ASSIGN(const Bytes bytes, read_file(options.map_file, network::kMaxSignedMapBytes));
+  RM_TRY(options.coordinator.call({.method = "PUT", .target = "/v1/map", .body = Buffer::copy_of(bytes)}));
+  fmt::print("Published version {}.\n", map.version);
+  return {};
+}
+
+Status fetch(Options& options) {
+  RM_ASSIGN(const auto operator_keys, node::read_public_keys(options.key_file));
+  RM_ASSIGN(const Buffer bytes, options.coordinator.call({.target = "/v1/map"}));
+  RM_ASSIGN(const network::Map map, network::verify_map(bytes.view(), operator_keys));
+  RM_TRY(replace_file(options.map_file, bytes.view()));
+  fmt::print("Saved version {} as {}.\n", map.version, options.map_file);
+  return {};
+}
+
+CLI::App& add_draft_command(CLI::App& map, const char* name, const char* description, Options& options) {
+  CLI::App& command = *map.add_subcommand(name, description);
+  command.add_option("NETWORK", options.folder, "A folder with nodes.csv, links.csv, sessions.csv and enrolments.csv")
+      ->required();
+  command.add_option("--previous", options.previous, "The signed map in use. Only the first map has none");
+  command.add_flag("--recoding", options.recoding, "Forecast with recoded plans too, which takes longer");
+  command.add_flag("--all", options.all, "List every change");
+  return command;
+}
+
+}  // namespace
+
+void add_map(CLI::App& app) {
+  CLI::App& map = *app.add_subcommand("map", "Compare, sign and publish the map");
+  map.require_subcommand(1);
+  map.footer(
+      "Examples:\n"
+      "  relaymesh map compare network --previous mesh.map\n"
+      "  relaymesh map sign network --previous mesh.map --key operator.key --output mesh.map\n"
+      "  relaymesh map publish mesh.map --coordinator https://ops.example:7700 --token-file token");
+  const auto options = std::make_shared<Options>();
+
+  on_run(add_draft_command(map, "compare", "Show what a network's files would change, and cost", *options),
+         [options] { return compare(*options).map([](const Draft&) {}); });
+
+  CLI::App& signing = add_draft_command(map, "sign", "Compare, then sign the next version", *options);
+  signing.add_option("--key", options->key_file, "The operator's private key file. Its newest key signs")->required();
+  signing.add_option("-o,--output", options->map_file, "Where to write the signed map")->required();
+  signing.add_flag("--accept-infeasible", options->accept_infeasible, "Sign even if sessions become infeasible");
+  on_run(signing, [options] { return sign(*options); });
+
+  CLI::App& publishing = *map.add_subcommand("publish", "Give a signed map to the coordinator, and so to every node");
+  publishing.add_option("MAP", options->map_file, "The signed map")->required();
+  options->coordinator.add_options(publishing);
+  on_run(publishing, [options] { return publish(*options); });
+
+  CLI::App& fetching = *map.add_subcommand("fetch", "Save the coordinator's map, once its signature is checked");
+  fetching.add_option("--operator-key", options->key_file, "The file of the operator's public keys")->required();
+  fetching.add_option("-o,--output", options->map_file, "Where to write it")->required();
+  options->coordinator.add_options(fetching);
+  on_run(fetching, [options] { return fetch(*options); });
+}
+
+}  // namespace relaymesh::cli
