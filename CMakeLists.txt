@@ -21,7 +21,7 @@ include(cmake/layers.cmake)
 
 # Each layer uses only layers before it.
 foreach(layer base field crypto coding network planner wire store protocol custody io node
-              gateway bank relay coordinator adversary lab cli)
+              gateway bank relay coordinator admin adversary lab cli)
   relaymesh_layer(${layer})
 endforeach()
 

@@ -1,5 +1,6 @@
 #include "admin/enrolment.h"
 
+#include <algorithm>
 #include <map>
 #include <sstream>
 

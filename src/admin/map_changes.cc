@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
+
 #include "network/signed_map.h"
 #include "planner/allocation.h"
 

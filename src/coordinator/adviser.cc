@@ -91,7 +91,7 @@ void Adviser::start() {
     if (superseded) start();
   });
   worker_ = std::jthread([&loop = loop_, settings = settings_, map = map_, take, ended](const std::stop_token& stop) {
-    allocate(settings, *map, stop, [&](TierPtr tier) { loop.post([take, tier]() mutable { take(tier); }); });
+    allocate(settings, *map, stop, [&](TierPtr tier) { loop.post(std::bind_front(take, tier)); });
     loop.post(ended);
   });
 }

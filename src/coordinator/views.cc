@@ -2,6 +2,7 @@
 
 #include <boost/json.hpp>
 
+#include "node/report_names.h"
 #include "planner/certifier.h"
 #include "planner/drawing.h"
 #include "planner/thinnest_cut.h"
@@ -67,7 +68,7 @@ json::array standing_rows(const Overview& overview) {
     const size_t to = place_of(view.session->to);
     if (from < banks && to < banks) rows[from][to] = static_cast<char>('0' + static_cast<int>(view.standing));
   }
-  return {rows.begin(), rows.end()};
+  return json::array(rows.begin(), rows.end());
 }
 
 json::object sessions_part(const Overview& overview) {
@@ -100,7 +101,7 @@ json::array suspects_part(const Overview& overview) {
       const auto& [from, to, fault] = link;
       evidence.push_back({{"from", network.node(from).name},
                           {"to", network.node(to).name},
-                          {"fault", protocol::name_of(fault)},
+                          {"fault", node::name_of(fault)},
                           {"age_seconds", to_seconds(age)}});
     }
     suspects.push_back({{"relay", network.node(relay).name},

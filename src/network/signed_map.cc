@@ -98,7 +98,7 @@ Result<Map> read_body(ByteView body) {
   const auto is_site = [&](NodeId id) { return is_node(id) && nodes[index(id)].kind == NodeKind::kSite; };
   if (!in.finished() || enrolments.size() != nodes.size() || !names_differ(nodes) || !pairs_are_valid(links, is_node) ||
       !pairs_are_valid(sessions, is_site)) {
-    return fail("the map is malformed or past a limit; build it again with `relaymesh map build`");
+    return fail("the map is malformed or past a limit; make it again with `relaymesh map sign`");
   }
   return Map{version, Network(std::move(nodes), std::move(links), std::move(sessions)), std::move(enrolments)};
 }
@@ -160,7 +160,7 @@ Status check_succession(const Map& current, const Map& next) {
   const std::vector<Node>& after = next.network.nodes();
   for (size_t id = 0; id < before.size(); ++id) {
     if (id >= after.size() || after[id].name != before[id].name || after[id].kind != before[id].kind) {
-      return fail("map version {} does not keep {} in its place; build it with --previous set to version {}",
+      return fail("map version {} does not keep {} in its place; sign it with --previous set to version {}",
                   next.version, before[id].name, current.version);
     }
   }

@@ -274,7 +274,7 @@ tl::unexpected<Error> Row::fault_here(std::string_view cause) const {
   return fail("{}, line {}: {}", table_->name_, line(), cause);
 }
 
-TableWriter::TableWriter(std::initializer_list<std::string_view> header) {
+TableWriter::TableWriter(const std::vector<std::string_view>& header) {
   for (const std::string_view name : header) text(name);
   end_row();
 }

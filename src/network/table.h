@@ -81,7 +81,7 @@ class Table {
 /// leading apostrophe, which Table removes again.
 class TableWriter {
  public:
-  explicit TableWriter(std::initializer_list<std::string_view> header);
+  explicit TableWriter(const std::vector<std::string_view>& header);
 
   TableWriter& text(std::string_view value);
   /// The shortest digits that read back as the same value.
