@@ -32,7 +32,8 @@ Status Bill::add_page(node::Day day, ByteView signed_page, std::set<std::pair<No
     return fail("a page is signed by {}, which was never its bank's key", to_hex(report.signer));
   }
   RM_ASSIGN(const node::LedgerPage page, node::decode_ledger_page(report.body));
-  if (page.day != day || !seen.emplace(report.bank, page.id).second) return fail("a page is there twice, or is another day's");
+  if (page.day != day || !seen.emplace(report.bank, page.id).second)
+    return fail("a page is there twice, or is another day's");
 
   const BillKey of_page{.day = grouping_.day ? node::to_text(day) : "",
                         .bank = grouping_.bank ? network.node(report.bank).name : ""};
@@ -42,8 +43,11 @@ Status Bill::add_page(node::Day day, ByteView signed_page, std::set<std::pair<No
     BillKey key = of_page;
     if (grouping_.carrier) key.carrier = link.carrier;
     if (grouping_.link) std::tie(key.from, key.to) = std::tie(network.node(link.from).name, network.node(link.to).name);
-    const auto dollars = [price = link.price_per_gb](uint64_t bytes) { return static_cast<double>(bytes) / 1e9 * price; };
-    rows_[std::move(key)] += {counts.bytes, counts.rejected_bytes, dollars(counts.bytes), dollars(counts.rejected_bytes)};
+    const auto dollars = [price = link.price_per_gb](uint64_t bytes) {
+      return static_cast<double>(bytes) / 1e9 * price;
+    };
+    rows_[std::move(key)] +=
+        {counts.bytes, counts.rejected_bytes, dollars(counts.bytes), dollars(counts.rejected_bytes)};
   }
   return {};
 }

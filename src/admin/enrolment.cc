@@ -24,15 +24,17 @@ Result<std::vector<crypto::PublicKey>> keys_in(const Row& row, std::map<crypto::
   for (std::string word; words >> word;) {
     const std::optional<crypto::PublicKey> key = node::parse_public_key(word);
     if (!key) {
-      return row.fault("public_keys must hold what `relaymesh key show` prints: 64 hexadecimal digits for each key, "
-                       "with spaces between");
+      return row.fault(
+          "public_keys must hold what `relaymesh key show` prints: 64 hexadecimal digits for each key, "
+          "with spaces between");
     }
     if (const auto [first, fresh] = lines.emplace(*key, row.line()); !fresh) {
       return row.fault("the key {} is already on line {}; each node makes its own", word, first->second);
     }
     keys.push_back(*key);
   }
-  if (keys.size() > network::kMaxAcceptedKeys) return row.fault("a node may have {} keys at most", network::kMaxAcceptedKeys);
+  if (keys.size() > network::kMaxAcceptedKeys)
+    return row.fault("a node may have {} keys at most", network::kMaxAcceptedKeys);
   return keys;
 }
 
@@ -53,7 +55,8 @@ Result<Enrolment> enrolment_in(const Row& row, bool is_relay, std::map<crypto::P
 
 /// In the order of the network's nodes.
 Result<std::vector<Enrolment>> read_enrolments(const std::filesystem::path& path, const Network& network) {
-  RM_ASSIGN(const auto table, network::Table::read(path, {.required = {"id", "address", "public_keys"}, .optional = {"state"}}));
+  RM_ASSIGN(const auto table,
+            network::Table::read(path, {.required = {"id", "address", "public_keys"}, .optional = {"state"}}));
   std::vector<Enrolment> enrolments(network.nodes().size());
   std::map<crypto::PublicKey, size_t> key_lines;
   std::map<std::string, size_t> address_lines;
@@ -77,13 +80,15 @@ Result<std::vector<Enrolment>> read_enrolments(const std::filesystem::path& path
 }
 
 /// Gives each of the network's nodes its id in the map, and fills `nodes` in that order.
-Result<std::vector<NodeId>> place_nodes(const Network& network, const Network& previous, std::vector<network::Node>& nodes) {
+Result<std::vector<NodeId>> place_nodes(const Network& network, const Network& previous,
+                                        std::vector<network::Node>& nodes) {
   nodes = previous.nodes();
   std::vector<NodeId> ids;
   for (const network::Node& node : network.nodes()) {
     const NodeId id = previous.find_node(node.name).value_or(static_cast<NodeId>(nodes.size()));
     if (!previous.has(id)) nodes.push_back(node);
-    if (nodes[index(id)].kind != node.kind) return fail("'{}' cannot change its kind; enrol it under a new id", node.name);
+    if (nodes[index(id)].kind != node.kind)
+      return fail("'{}' cannot change its kind; enrol it under a new id", node.name);
     nodes[index(id)] = node;
     ids.push_back(id);
   }

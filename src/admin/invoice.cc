@@ -32,7 +32,8 @@ struct InvoiceRow {
 };
 
 Result<InvoiceRow> read_row(const Row& row, node::Day first, node::Day last) {
-  InvoiceRow read{{.day = std::string(row.text("day")), .from = std::string(row.text("from")), .to = std::string(row.text("to"))}};
+  InvoiceRow read{
+      {.day = std::string(row.text("day")), .from = std::string(row.text("from")), .to = std::string(row.text("to"))}};
   if (read.key.from.empty() || read.key.to.empty()) return row.fault("from and to must name the link's two ends");
   if (!read.key.day.empty()) {
     const std::optional<node::Day> day = node::parse_day(read.key.day);
@@ -67,10 +68,12 @@ std::optional<double> price_per_byte(const BillKey& key, const Charge& counted, 
   return link ? std::optional(network.link(*link).price_per_gb / 1e9) : std::nullopt;
 }
 
-std::string_view judge(const InvoiceLine& line, const Charge& counted, std::optional<double> price, Tolerance tolerance) {
+std::string_view judge(const InvoiceLine& line, const Charge& counted, std::optional<double> price,
+                       Tolerance tolerance) {
   constexpr double kPriceSlack = 1.001;
   if (!price) return "unknown_link";
-  const double honest_bytes = static_cast<double>(counted.bytes) * (1 + tolerance.percent / 100) + tolerance.allowance_bytes;
+  const double honest_bytes =
+      static_cast<double>(counted.bytes) * (1 + tolerance.percent / 100) + tolerance.allowance_bytes;
   if (line.bytes - line.rounding_bytes > honest_bytes) return "too_many_bytes";
   const double agreed_dollars = (line.bytes + line.rounding_bytes) * *price * kPriceSlack;
   return line.dollars && *line.dollars - line.rounding_dollars > agreed_dollars ? "price_too_high" : "ok";
@@ -90,7 +93,8 @@ Result<Invoice> read_invoice(const std::filesystem::path& path, node::Day first,
     RM_ASSIGN(rows.emplace_back(), read_row(row, first, last));
     const InvoiceRow& read = rows.back();
     if (read.key.day.empty() != rows.front().key.day.empty()) return row.fault("give a day on every row, or on none");
-    if (read.dollars.has_value() != rows.front().dollars.has_value()) return row.fault("give dollars on every row, or on none");
+    if (read.dollars.has_value() != rows.front().dollars.has_value())
+      return row.fault("give dollars on every row, or on none");
     rounding_gb = std::min(rounding_gb, row.text("bytes").empty() ? rounding_of(read.bytes / 1e9, 0) : 0);
     rounding_dollars = std::min(rounding_dollars, rounding_of(read.dollars.value_or(0), 2));
   }
@@ -120,7 +124,8 @@ Comparison compare(const Invoice& invoice, const Bill& ledger, const network::Ne
     const double over_billed = finding == "ok" ? 0 : std::max(invoiced_dollars - counted.dollars, 0.0);
 
     table.text(key.day).text(key.from).text(key.to).text(finding).number(line.bytes, 0).whole_number(counted.bytes);
-    for (const double dollars : {invoiced_dollars, counted.dollars, over_billed}) table.number(dollars, kDollarDecimals);
+    for (const double dollars : {invoiced_dollars, counted.dollars, over_billed})
+      table.number(dollars, kDollarDecimals);
     table.whole_number(counted.rejected_bytes).number(counted.rejected_dollars, kDollarDecimals).end_row();
     if (finding != "ok") ++result.disputed_lines;
     result.invoiced_dollars += invoiced_dollars;

@@ -41,7 +41,8 @@ bool has(const std::vector<crypto::PublicKey>& keys, const crypto::PublicKey& ke
 void compare_keys(ChangeList& changes, const std::string& subject, const Enrolment& before, const Enrolment& after) {
   for (const crypto::PublicKey& key : after.keys) {
     if (has(before.keys, key)) continue;
-    changes.add("{}: key {} {}", subject, to_hex(key), has(before.former_keys, key) ? "was withdrawn, and is BACK" : "is added");
+    changes.add("{}: key {} {}", subject, to_hex(key),
+                has(before.former_keys, key) ? "was withdrawn, and is BACK" : "is added");
   }
   for (const crypto::PublicKey& key : before.keys) {
     if (!has(after.keys, key)) changes.add("{}: key {} is withdrawn", subject, to_hex(key));
@@ -73,8 +74,12 @@ void compare_node(ChangeList& changes, NodeId id, const Map& before, const Map& 
 }
 
 void compare_sessions(ChangeList& changes, const Network& before, const Network& after) {
-  const auto unit = [](const network::Session& s) { return s.unit == network::FailureUnit::kCarrier ? "carrier" : "relay"; };
-  const auto surplus = [](const network::Session& s) { return s.surplus == network::Surplus::kFull ? "full" : "standby"; };
+  const auto unit = [](const network::Session& s) {
+    return s.unit == network::FailureUnit::kCarrier ? "carrier" : "relay";
+  };
+  const auto surplus = [](const network::Session& s) {
+    return s.surplus == network::Surplus::kFull ? "full" : "standby";
+  };
   for (const network::Session& session : after.sessions()) {
     const std::string subject = "session " + pair_name(after, session);
     const network::Session* old = before.find_session(session.from, session.to);
@@ -88,7 +93,8 @@ void compare_sessions(ChangeList& changes, const Network& before, const Network&
     changes.compare<std::string_view>(subject, "surplus", surplus(*old), surplus(session));
   }
   for (const network::Session& session : before.sessions()) {
-    if (after.find_session(session.from, session.to) == nullptr) changes.add("session {} is removed", pair_name(before, session));
+    if (after.find_session(session.from, session.to) == nullptr)
+      changes.add("session {} is removed", pair_name(before, session));
   }
 }
 
@@ -111,7 +117,8 @@ void compare_links(ChangeList& changes, const Network& before, const Network& af
 
 planner::Allocation allocate(const Map& map, bool recoding) {
   if (map.network.sessions().empty()) return {};
-  return planner::allocate(map.network, {.recoding = recoding, .conditions = {.closed_relays = network::closed_relays(map)}});
+  return planner::allocate(map.network,
+                           {.recoding = recoding, .conditions = {.closed_relays = network::closed_relays(map)}});
 }
 
 Forecast forecast(const planner::Allocation& allocation) {

@@ -33,10 +33,12 @@ Result<node::Day> day_in(std::string_view option, const std::string& text, node:
 }
 
 Result<Period> period_of(const Options& options) {
-  RM_ASSIGN(const node::Day last, day_in("--to", options.to, std::chrono::floor<std::chrono::days>(std::chrono::system_clock::now())));
+  RM_ASSIGN(const node::Day last,
+            day_in("--to", options.to, std::chrono::floor<std::chrono::days>(std::chrono::system_clock::now())));
   const std::chrono::year_month_day date(last);
   RM_ASSIGN(const node::Day first, day_in("--from", options.from, date.year() / date.month() / 1));
-  if (first > last) return fail("the period starts on {}, after it ends on {}", node::to_text(first), node::to_text(last));
+  if (first > last)
+    return fail("the period starts on {}, after it ends on {}", node::to_text(first), node::to_text(last));
   if (last - first >= kLongestPeriod) return fail("a period may have {} days at most", kLongestPeriod.count());
   return Period{first, last};
 }
@@ -61,8 +63,9 @@ Status check_invoice(Options& options, const network::Map& map, Period period) {
   RM_ASSIGN(const admin::Invoice invoice, admin::read_invoice(options.invoice, period.first, period.last));
   RM_ASSIGN(const admin::Bill ledger, fetch_bill(options, map, period, {.day = invoice.by_day, .link = true}));
   const auto days = invoice.by_day ? 1 : (period.last - period.first).count() + 1;
-  const admin::Comparison result = admin::compare(
-      invoice, ledger, map.network, {options.tolerance_percent, options.allowance_mb * 1e6 * static_cast<double>(days)});
+  const admin::Comparison result =
+      admin::compare(invoice, ledger, map.network,
+                     {options.tolerance_percent, options.allowance_mb * 1e6 * static_cast<double>(days)});
   RM_TRY(write_csv(options, result.csv));
   fmt::print(stderr,
              "From {} to {}: invoiced ${:.4f}, ledger ${:.4f}.\n"
@@ -81,10 +84,11 @@ Status bill(Options& options) {
   if (!options.invoice.empty()) return check_invoice(options, map, period);
 
   const auto by = [&](std::string_view name) { return std::ranges::count(options.by, name) > 0; };
-  RM_ASSIGN(const admin::Bill ledger, fetch_bill(options, map, period, {by("day"), by("carrier"), by("link"), by("bank")}));
+  RM_ASSIGN(const admin::Bill ledger,
+            fetch_bill(options, map, period, {by("day"), by("carrier"), by("link"), by("bank")}));
   if (ledger.rows().empty()) {
-    fmt::print(stderr, "The ledger has nothing from {} to {}{}.\n", node::to_text(period.first), node::to_text(period.last),
-               options.carrier ? " for a carrier spelt '" + *options.carrier + "'" : "");
+    fmt::print(stderr, "The ledger has nothing from {} to {}{}.\n", node::to_text(period.first),
+               node::to_text(period.last), options.carrier ? " for a carrier spelt '" + *options.carrier + "'" : "");
   }
   return write_csv(options, ledger.csv());
 }
@@ -101,9 +105,10 @@ void add_bill(CLI::App& app) {
                         ->check(CLI::IsMember({"day", "carrier", "link", "bank"}))
                         ->capture_default_str();
   command.add_option("--carrier", options->carrier, "Count only this carrier's links");
-  CLI::Option* invoice =
-      command.add_option("--invoice", options->invoice, "A CSV file with from, to, gb or bytes, and perhaps dollars and day")
-          ->excludes(by);
+  CLI::Option* invoice = command
+                             .add_option("--invoice", options->invoice,
+                                         "A CSV file with from, to, gb or bytes, and perhaps dollars and day")
+                             ->excludes(by);
   command.add_option("--tolerance-percent", options->tolerance_percent, "How far a line may run over the ledger")
       ->check(CLI::Range(0.0, 100.0))
       ->needs(invoice)

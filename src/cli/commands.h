@@ -18,5 +18,9 @@ void add_receive(CLI::App& app);
 void add_status(CLI::App& app);
 void add_folders(CLI::App& app);
 void add_fork(CLI::App& app);
+void add_coordinator(CLI::App& app);
+void add_key(CLI::App& app);
+void add_map(CLI::App& app);
+void add_bill(CLI::App& app);
 
 }  // namespace relaymesh::cli

@@ -5,10 +5,13 @@
 namespace relaymesh::cli {
 
 void CoordinatorAccess::add_options(CLI::App& command) {
-  command.add_option("--coordinator", url_, "The coordinator's URL")->envname("RELAYMESH_COORDINATOR")->capture_default_str();
+  command.add_option("--coordinator", url_, "The coordinator's URL")
+      ->envname("RELAYMESH_COORDINATOR")
+      ->capture_default_str();
   command.add_option("--token-file", token_file_, "A file that holds the operator's token")
       ->envname("RELAYMESH_COORDINATOR_TOKEN_FILE");
-  command.add_option("--ca-file", ca_file_, "Certificates to trust, instead of the system's")->envname("RELAYMESH_CA_FILE");
+  command.add_option("--ca-file", ca_file_, "Certificates to trust, instead of the system's")
+      ->envname("RELAYMESH_CA_FILE");
 }
 
 Result<Buffer> CoordinatorAccess::call(io::HttpCall call) {

@@ -59,7 +59,8 @@ Result<Draft> compare(const Options& options) {
   RM_ASSIGN(const network::Map previous, read_previous(options.previous));
   RM_ASSIGN(network::Map map, admin::build_map(options.folder, previous));
   const std::vector<std::string> changes = admin::list_changes(previous, map);
-  fmt::print("Version {} of the map would make {} change{}.\n", map.version, changes.size(), changes.size() == 1 ? "" : "s");
+  fmt::print("Version {} of the map would make {} change{}.\n", map.version, changes.size(),
+             changes.size() == 1 ? "" : "s");
   print_list("Changes", changes, options.all);
   admin::Effect effect = admin::forecast_effect(previous, map, options.recoding);
   print_effect(effect, options);
@@ -69,7 +70,8 @@ Result<Draft> compare(const Options& options) {
 Status sign(const Options& options) {
   RM_ASSIGN(const auto keys, node::read_private_keys(options.key_file));
   std::error_code error;
-  if (std::filesystem::exists(options.map_file, error) && !std::filesystem::equivalent(options.map_file, options.previous, error)) {
+  if (std::filesystem::exists(options.map_file, error) &&
+      !std::filesystem::equivalent(options.map_file, options.previous, error)) {
     return fail("{0} exists; pass `--previous {0}` to follow it, or name another file", options.map_file);
   }
   RM_ASSIGN(const Draft draft, compare(options));

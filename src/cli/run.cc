@@ -18,6 +18,8 @@ int run(int argc, char** argv) {
   app.set_version_flag("--version", RELAYMESH_VERSION);
   app.require_subcommand(1);
   add_plan(app);
+  add_key(app);
+  add_bill(app);
   CLI11_PARSE(app, argc, argv);
   return 0;
 }

@@ -45,12 +45,13 @@ void allocate(const PlanningSettings& settings, const network::Map& map, const s
   const planner::Conditions conditions{.closed_relays = network::closed_relays(map)};
   auto three_copies = std::async(std::launch::async, [&] { return price_three_copies(map.network, conditions, stop); });
   PricedAllocation priced{
-      planner::allocate(map.network,
-                        {.recoding = settings.recoding,
-                         .threads = settings.threads,
-                         .conditions = conditions,
-                         .on_stripes = [&](const planner::Allocation& stripes) { publish(make_tier(map, {stripes}, false)); },
-                         .stop = stop}),
+      planner::allocate(
+          map.network,
+          {.recoding = settings.recoding,
+           .threads = settings.threads,
+           .conditions = conditions,
+           .on_stripes = [&](const planner::Allocation& stripes) { publish(make_tier(map, {stripes}, false)); },
+           .stop = stop}),
       three_copies.get()};
   if (stop.stop_requested()) return;
   if (const Status cached = cache(settings, map, priced); !cached) {

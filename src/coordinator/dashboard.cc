@@ -10,13 +10,19 @@ struct File {
 };
 
 constexpr File kFiles[] = {
-    {"", "text/html; charset=utf-8",
+    {
+        "",
+        "text/html; charset=utf-8",
 #include "web/index.html.inc"
     },
-    {"dashboard.css", "text/css; charset=utf-8",
+    {
+        "dashboard.css",
+        "text/css; charset=utf-8",
 #include "web/dashboard.css.inc"
     },
-    {"dashboard.js", "text/javascript; charset=utf-8",
+    {
+        "dashboard.js",
+        "text/javascript; charset=utf-8",
 #include "web/dashboard.js.inc"
     },
 };

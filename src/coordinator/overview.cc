@@ -19,9 +19,11 @@ void watch(SessionView& view, const WatchedSession& watched, Instant heard) {
   const node::Backlog& backlog = watched.status.backlog;
   view.watched = &watched;
   view.standing = standing_of(watched, heard);
-  view.blocked = view.standing >= Standing::kStalled || (view.standing == Standing::kPeerDown && backlog.pending_batches > 0);
+  view.blocked =
+      view.standing >= Standing::kStalled || (view.standing == Standing::kPeerDown && backlog.pending_batches > 0);
   // A session that has just had a burst has no measured pace yet, but its reserved rate is a floor.
-  const double reserved_mbps = view.verdict != nullptr && view.verdict->advice ? view.verdict->advice->reserved_mbps : 0;
+  const double reserved_mbps =
+      view.verdict != nullptr && view.verdict->advice ? view.verdict->advice->reserved_mbps : 0;
   const double pace = std::max(watched.bytes_per_second, reserved_mbps * 1e6 / 8);
   if (!view.blocked && pace > 0) view.seconds_to_drain = static_cast<double>(backlog.pending_bytes) / pace;
 }

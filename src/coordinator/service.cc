@@ -80,7 +80,8 @@ void Service::handle(Exchange exchange) {
         request.path[1] != route.name) {
       continue;
     }
-    const bool as_node = route.caller == Caller::kNode && (settings_.api.token.empty() || !request.bears(settings_.api.token));
+    const bool as_node =
+        route.caller == Caller::kNode && (settings_.api.token.empty() || !request.bears(settings_.api.token));
     if (node::admit(*exchange, as_node ? settings_.node_token : settings_.api.token)) (this->*route.serve)(exchange);
     return;
   }
@@ -121,7 +122,8 @@ void Service::put_map(Exchange exchange) {
 HttpResponse Service::publish(Buffer signed_map) {
   if (std::ranges::equal(signed_map.view(), current_.bytes.view())) return {.status = 204};
   Result<node::SignedMap> next = node::accept_map(settings_, current_.map, std::move(signed_map));
-  const Status kept = next.and_then([&](const auto& map) { return replace_file(kept_map_path(settings_), map.bytes.view()); });
+  const Status kept =
+      next.and_then([&](const auto& map) { return replace_file(kept_map_path(settings_), map.bytes.view()); });
   if (!kept) {
     io::log_warning("map_refused", {{"reason", kept.error().message}});
     return HttpResponse::error(next ? 507 : 422, next ? "disk_failed" : "map_refused", kept.error().message);
@@ -175,12 +177,13 @@ void Service::read_report(Exchange exchange, node::ReportKind kind,
 }
 
 void Service::post_status(Exchange exchange) {
-  read_report(exchange, node::ReportKind::kStatus, [this, exchange](const node::Report& report, const Buffer&) -> Status {
-    RM_ASSIGN(node::GatewayStatus status, node::decode_status(report.body, current_.map->network));
-    board_.take(report.bank, std::move(status), loop_.now());
-    exchange->respond(HttpResponse::text(200, "text/plain", run_name_));
-    return {};
-  });
+  read_report(exchange, node::ReportKind::kStatus,
+              [this, exchange](const node::Report& report, const Buffer&) -> Status {
+                RM_ASSIGN(node::GatewayStatus status, node::decode_status(report.body, current_.map->network));
+                board_.take(report.bank, std::move(status), loop_.now());
+                exchange->respond(HttpResponse::text(200, "text/plain", run_name_));
+                return {};
+              });
 }
 
 void Service::post_ledger_page(Exchange exchange) {
@@ -188,7 +191,8 @@ void Service::post_ledger_page(Exchange exchange) {
     RM_ASSIGN(node::LedgerPage page, node::decode_ledger_page(report.body));
     const node::Day today = node::day_of(loop_.wall_time());
     if (page.day < today - kOldestPage || page.day > today + kNewestPage) {
-      return fail("the page is for {}, and today is {}; check the clocks", node::to_text(page.day), node::to_text(today));
+      return fail("the page is for {}, and today is {}; check the clocks", node::to_text(page.day),
+                  node::to_text(today));
     }
     for (const auto& [link, counts] : page.lines) {
       if (current_.map->network.has(std::max(link.from, link.to))) continue;
@@ -226,7 +230,8 @@ void Service::get_session(Exchange exchange) {
   const std::optional<NodeId> from = network.find_node(exchange->request().path[2]);
   const std::optional<NodeId> to = network.find_node(exchange->request().path[3]);
   const network::Session* session = from && to ? network.find_session(*from, *to) : nullptr;
-  if (session == nullptr) return exchange->respond(HttpResponse::error(404, "unknown_peer", "the map has no such session"));
+  if (session == nullptr)
+    return exchange->respond(HttpResponse::error(404, "unknown_peer", "the map has no such session"));
   const Overview now = overview();
   exchange->respond(HttpResponse::json(200, session_json(now, now.sessions[session - network.sessions().data()])));
 }

@@ -23,7 +23,8 @@ WatchedSession first_sight(node::SessionStatus status, Instant now) {
 WatchedSession follow(const WatchedSession& before, node::SessionStatus status, Instant now, double seconds) {
   const double sent = growth(before.status.stream_bytes, status.stream_bytes);
   // A large batch moves long before it is acknowledged, and a compressed one moves fewer bytes than it has.
-  const double moved = std::max(sent, growth(before.status.backlog.acknowledged_bytes, status.backlog.acknowledged_bytes));
+  const double moved =
+      std::max(sent, growth(before.status.backlog.acknowledged_bytes, status.backlog.acknowledged_bytes));
   const double rate_kept = std::exp(-seconds / kRateMemorySeconds);
   const double cost_kept = std::exp(-seconds / kCostMemorySeconds);
   const bool progressed = moved > 0 || before.status.backlog.pending_batches == 0 ||
