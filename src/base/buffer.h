@@ -48,4 +48,19 @@ class Buffer {
   size_t size_ = 0;
 };
 
+inline size_t size_of(std::span<const Buffer> pieces) {
+  size_t size = 0;
+  for (const Buffer& piece : pieces) size += piece.size();
+  return size;
+}
+
+/// The pieces end to end. A lone piece is not copied.
+inline Buffer flatten(std::span<const Buffer> pieces) {
+  if (pieces.size() == 1) return pieces.front();
+  Buffer whole = Buffer::allocate(size_of(pieces));
+  auto out = whole.writable().begin();
+  for (const Buffer& piece : pieces) out = std::ranges::copy(piece.view(), out).out;
+  return whole;
+}
+
 }  // namespace relaymesh

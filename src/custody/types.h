@@ -12,6 +12,7 @@ namespace relaymesh::custody {
 /// A batch's name is 1 to this many bytes of UTF-8, with no control characters.
 inline constexpr size_t kMaxIdBytes = 255;
 inline constexpr uint64_t kMaxBatchBytes = uint64_t{64} << 30;
+inline constexpr uint64_t kMaxSeq = uint64_t{1} << 62;
 inline constexpr size_t kMaxPageBatches = 1000;
 
 struct Options {
@@ -25,7 +26,7 @@ struct Options {
   uint64_t spool_bytes = uint64_t{256} << 30;
   uint64_t inbox_bytes = uint64_t{256} << 30;
   /// Names kept in memory, in each direction.
-  uint64_t max_names = 2'000'000;
+  uint64_t max_names = 1'000'000;
   bool compression = true;
 };
 

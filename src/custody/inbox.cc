@@ -1,0 +1,105 @@
+#include "custody/inbox.h"
+
+namespace relaymesh::custody {
+namespace {
+
+using Code = Refusal::Code;
+
+class StoredDownload : public Download {
+ public:
+  StoredDownload(Context& context, BatchInfo info, store::PayloadPtr payload)
+      : context_(context), info_(std::move(info)), payload_(std::move(payload)) {}
+
+  [[nodiscard]] const BatchInfo& info() const override { return info_; }
+
+  void next(Reply<Buffer> reply) override {
+    if (next_piece_ < chunk_.size()) return reply(std::move(chunk_[next_piece_++]));
+    if (next_chunk_ == payload_->extents().size()) return reply(Buffer());
+    const size_t index = next_chunk_++;
+    auto serve = [this, reply = std::move(reply)](store::Pieces chunk) {
+      if (chunk.empty()) return reply(context_.refuse_failed());
+      chunk_ = std::move(chunk);
+      next_piece_ = 0;
+      next(reply);
+    };
+    store::Pieces recent = context_.store->take_recent(payload_->extents()[index]);
+    if (!recent.empty()) return serve(std::move(recent));
+    context_.store->read(payload_, index, lifetime_.guard(std::move(serve)));
+  }
+
+ private:
+  Context& context_;
+  BatchInfo info_;
+  store::PayloadPtr payload_;
+  size_t next_chunk_ = 0;
+  store::Pieces chunk_;
+  size_t next_piece_ = 0;
+  Lifetime lifetime_;
+};
+
+}  // namespace
+
+Inbox::Inbox(Context& context, Book& book)
+    : context_(context), book_(book), readers_(context.runtime), receiver_(context, book, [this] { wake(); }) {}
+
+Outcome<void> Inbox::check_current() const {
+  if (context_.failed()) return context_.refuse_failed();
+  if (receiver_.forked()) {
+    return refuse(Code::kForked, "{} has stopped this session, because the two chains disagree. Its operator must "
+                  "resolve the fork", book_.peer());
+  }
+  if (!receiver_.caught_up()) return context_.refuse_catching_up(book_.peer());
+  return {};
+}
+
+Outcome<void> Inbox::check_previous(uint64_t seq, const crypto::Digest& chain) const {
+  const bool is_here = seq <= receiver_.durable();
+  if (is_here && (seq < book_.chain().base().seq || book_.chain().link(seq) == chain)) return {};
+  if (!is_here && !check_current()) return {};
+  return refuse(Code::kForked, "the chain from {} {} batch {}. Either Previous-Chain is wrong, or both gateways have "
+                "lost batches that were read before: compare receipts with the sending bank",
+                book_.peer(), is_here ? "differs from Previous-Chain at" : "ends before", seq);
+}
+
+void Inbox::read(uint64_t seq, std::optional<crypto::Digest> previous_chain, Instant deadline,
+                 Reply<std::unique_ptr<Download>> reply) {
+  if (seq == 0) return reply(refuse(Code::kInvalid, "sequence numbers start at 1"));
+  if (previous_chain && seq > 1) {
+    if (const auto same = check_previous(seq - 1, *previous_chain); !same) return reply(tl::unexpected(same.error()));
+  }
+  if (seq <= receiver_.durable()) {
+    if (!book_.chain().has(seq) || !book_.chain().at(seq).payload) {
+      return reply(refuse(Code::kExpired, "batch {} from {} was collected, and is past retention", seq, book_.peer()));
+    }
+    return reply(std::make_unique<StoredDownload>(context_, book_.chain().info(seq), book_.chain().at(seq).payload));
+  }
+  const Outcome<void> current = check_current();
+  if ((current || current.error().code == Code::kCatchingUp) && readers_.may_wait(deadline)) {
+    return readers_.add(seq, deadline, [=, this, reply = std::move(reply)] { read(seq, previous_chain, deadline, reply); });
+  }
+  if (!current) return reply(tl::unexpected(current.error()));
+  reply(nullptr);
+}
+
+Outcome<std::vector<BatchInfo>> Inbox::list(uint64_t after) const {
+  std::vector<BatchInfo> page;
+  for (uint64_t seq = std::max(after, book_.expired()); seq < receiver_.durable() && page.size() < kMaxPageBatches;) {
+    if (book_.chain().at(++seq).payload) page.push_back(book_.chain().info(seq));
+  }
+  if (page.empty()) RM_TRY(check_current());
+  return page;
+}
+
+void Inbox::collect(uint64_t through, Reply<void> reply) {
+  if (context_.failed()) return reply(context_.refuse_failed());
+  if (through > receiver_.durable()) {
+    if (const Outcome<void> current = check_current(); !current) return reply(current);
+    return reply(refuse(Code::kInvalid, "the last batch from {} is {}, so {} cannot have been collected", book_.peer(),
+                        receiver_.durable(), through));
+  }
+  book_.collect(through, context_.clock());
+  receiver_.commit();
+  context_.reply_when_durable(std::move(reply));
+}
+
+}  // namespace relaymesh::custody

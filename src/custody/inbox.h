@@ -1,0 +1,36 @@
+#pragma once
+
+#include "custody/custody.h"
+#include "custody/receiver.h"
+#include "custody/waiters.h"
+
+namespace relaymesh::custody {
+
+/// The receiving side of one session, towards the bank. It releases only what is synced.
+class Inbox {
+ public:
+  Inbox(Context& context, Book& book);
+
+  Receiver& receiver() { return receiver_; }
+  [[nodiscard]] const Receiver& receiver() const { return receiver_; }
+
+  void read(uint64_t seq, std::optional<crypto::Digest> previous_chain, Instant deadline,
+            Reply<std::unique_ptr<Download>> reply);
+  [[nodiscard]] Outcome<std::vector<BatchInfo>> list(uint64_t after) const;
+  void collect(uint64_t through, Reply<void> reply);
+
+  /// Makes every waiting reader look again.
+  void wake() { readers_.wake(); }
+
+ private:
+  /// Why this gateway cannot say that there is nothing newer, if it cannot.
+  [[nodiscard]] Outcome<void> check_current() const;
+  [[nodiscard]] Outcome<void> check_previous(uint64_t seq, const crypto::Digest& chain) const;
+
+  Context& context_;
+  Book& book_;
+  Waiters readers_;
+  Receiver receiver_;
+};
+
+}  // namespace relaymesh::custody

@@ -1,0 +1,106 @@
+#include "custody/intake.h"
+
+#include "custody/compression.h"
+#include "store/checksum.h"
+
+namespace relaymesh::custody {
+namespace {
+
+constexpr uint64_t kMostUnhashedBytes = 32 * 1024 * 1024;
+/// Few enough that writing overlaps with hashing.
+constexpr size_t kMostChunksInJob = 8;
+/// Smaller pieces are joined, so that a trickle of bytes does not cost many times its size in memory.
+constexpr size_t kLeastPieceBytes = 1024;
+
+}  // namespace
+
+void Intake::Hasher::run() {
+  for (Chunk& chunk : chunks) {
+    if (chunk.packed) {
+      std::optional<Buffer> expanded = unpack(chunk.pieces, chunk.size);
+      broken |= !expanded;
+      if (!expanded) return;
+      chunk.pieces = {std::move(*expanded)};
+    }
+    for (const Buffer& piece : chunk.pieces) sha256.update(piece.view());
+    chunk.checksum = store::checksum(chunk.pieces);
+  }
+}
+
+Intake::Intake(Context& context, bool keep, Task on_progress)
+    : context_(context), on_progress_(std::move(on_progress)), payload_(keep ? context.store->new_payload() : nullptr) {}
+
+void Intake::add(Buffer bytes) {
+  bytes_ += bytes.size();
+  while (!bytes.empty()) {
+    const size_t size = std::min(bytes.size(), store::kChunkBytes - filling_.size);
+    store::Pieces& pieces = filling_.pieces;
+    pieces.push_back(bytes.slice(0, size));
+    if (pieces.size() > 1 && size_of(std::span(pieces).last(2)) < kLeastPieceBytes) {
+      pieces.end()[-2] = flatten(std::span(pieces).last(2));
+      pieces.pop_back();
+    }
+    bytes = bytes.slice(size);
+    filling_.size += size;
+    if (filling_.size == store::kChunkBytes) enqueue(std::exchange(filling_, {}));
+  }
+  start();
+}
+
+void Intake::add_packed(store::Pieces frame, size_t size) {
+  RM_CHECK(filling_.size == 0);
+  bytes_ += size;
+  enqueue({.pieces = std::move(frame), .size = size, .packed = true});
+  start();
+}
+
+void Intake::end() {
+  ended_ = true;
+  if (filling_.size > 0) enqueue(std::exchange(filling_, {}));
+  start();
+}
+
+bool Intake::crowded() const { return unhashed_bytes_ > 0 && context_.unhashed_bytes > kMostUnhashedBytes; }
+
+std::optional<crypto::Digest> Intake::take_sha256() {
+  RM_CHECK(done());
+  if (hasher_->broken) return std::nullopt;
+  return hasher_->sha256.finish();
+}
+
+void Intake::enqueue(Chunk chunk) {
+  unhashed_bytes_ += chunk.size;
+  context_.unhashed_bytes += chunk.size;
+  queued_.push_back(std::move(chunk));
+}
+
+void Intake::start() {
+  if (hashing_ || queued_.empty()) return;
+  const auto taken = queued_.begin() + std::min(queued_.size(), kMostChunksInJob);
+  hasher_->chunks.assign(std::move_iterator(queued_.begin()), std::move_iterator(taken));
+  queued_.erase(queued_.begin(), taken);
+  if (unhashed_bytes_ <= kInlineBytes) {
+    hasher_->run();
+    return store_hashed();
+  }
+  hashing_ = true;
+  context_.runtime.offload(
+      Work::kCompute, [hasher = hasher_] { hasher->run(); }, lifetime_.guard([this] {
+        hashing_ = false;
+        store_hashed();
+        start();
+        const Task on_progress = on_progress_;
+        on_progress();
+      }));
+}
+
+void Intake::store_hashed() {
+  for (Chunk& chunk : hasher_->chunks) {
+    unhashed_bytes_ -= chunk.size;
+    context_.unhashed_bytes -= chunk.size;
+    if (payload_ && !hasher_->broken) context_.store->put(*payload_, std::move(chunk.pieces), chunk.checksum);
+  }
+  hasher_->chunks.clear();
+}
+
+}  // namespace relaymesh::custody

@@ -1,0 +1,70 @@
+#pragma once
+
+#include "custody/context.h"
+
+namespace relaymesh::custody {
+
+/// Work on so few bytes costs less than handing it to another thread.
+inline constexpr size_t kInlineBytes = 16 * 1024;
+
+/// Takes in one batch's bytes: cuts them into chunks, expands and hashes them off the runtime's thread, and puts
+/// them in the store. Intakes run side by side.
+class Intake {
+ public:
+  /// Unless `keep`, it only hashes. `on_progress` follows work that was not done inside a call, and may destroy
+  /// the intake.
+  Intake(Context& context, bool keep, Task on_progress);
+  Intake(const Intake&) = delete;
+  Intake& operator=(const Intake&) = delete;
+  ~Intake() { context_.unhashed_bytes -= unhashed_bytes_; }
+
+  void add(Buffer bytes);
+  /// One whole chunk of `size` bytes, compressed. What came before it is whole chunks.
+  void add_packed(store::Pieces frame, size_t size);
+  void end();
+
+  [[nodiscard]] uint64_t bytes() const { return bytes_; }
+  [[nodiscard]] uint64_t unhashed_bytes() const { return unhashed_bytes_; }
+  /// Whether so much waits to be hashed in this gateway that the owner should wait for `on_progress`.
+  [[nodiscard]] bool crowded() const;
+  [[nodiscard]] bool done() const { return ended_ && unhashed_bytes_ == 0; }
+
+  /// Once, when done. Nothing if a chunk would not expand.
+  std::optional<crypto::Digest> take_sha256();
+  /// Null unless it keeps the bytes.
+  [[nodiscard]] store::PayloadPtr payload() const { return payload_; }
+
+ private:
+  struct Chunk {
+    store::Pieces pieces;
+    size_t size = 0;
+    bool packed = false;
+    uint64_t checksum = 0;
+  };
+  /// Belongs to the job while there is one.
+  struct Hasher {
+    crypto::Sha256 sha256;
+    std::vector<Chunk> chunks;
+    bool broken = false;
+
+    void run();
+  };
+
+  void enqueue(Chunk chunk);
+  void start();
+  void store_hashed();
+
+  Context& context_;
+  Task on_progress_;
+  std::shared_ptr<store::Payload> payload_;
+  std::shared_ptr<Hasher> hasher_ = std::make_shared<Hasher>();
+  Chunk filling_;
+  std::vector<Chunk> queued_;
+  uint64_t bytes_ = 0;
+  uint64_t unhashed_bytes_ = 0;
+  bool hashing_ = false;
+  bool ended_ = false;
+  Lifetime lifetime_;
+};
+
+}  // namespace relaymesh::custody

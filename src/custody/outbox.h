@@ -1,0 +1,57 @@
+#pragma once
+
+#include <unordered_set>
+
+#include "custody/custody.h"
+#include "custody/sender.h"
+#include "custody/waiters.h"
+
+namespace relaymesh::custody {
+
+/// The sending side of one session, towards the bank: names, order, limits and receipts.
+class Outbox {
+ public:
+  Outbox(Context& context, Book& book, NodeId to);
+
+  Sender& sender() { return sender_; }
+  [[nodiscard]] const Sender& sender() const { return sender_; }
+  [[nodiscard]] bool knows(std::string_view id) const { return book_.find(id).has_value(); }
+
+  Outcome<std::unique_ptr<Upload>> begin_upload(Submission submission);
+  /// The upload is one that some outbox began.
+  static void submit(std::unique_ptr<Upload> upload, Instant deadline, ReceiptReply reply);
+  void receipt(const std::string& id, Instant deadline, ReceiptReply reply);
+
+  /// Makes every waiting request look again.
+  void wake() { awaiting_receipt_.wake(); }
+
+ private:
+  class Incoming;
+
+  /// Why no batch can be numbered now, if none can.
+  [[nodiscard]] Outcome<void> check_open() const;
+  [[nodiscard]] Outcome<void> check_size(uint64_t bytes) const;
+  [[nodiscard]] Outcome<void> reserve(Reservation& room, uint64_t bytes);
+  [[nodiscard]] bool lacks_bytes(uint64_t seq) const;
+  void note_arrival(std::string_view id);
+  void wake_successors();
+  void place(Incoming& incoming);
+  Outcome<void> number(Incoming& incoming);
+  [[nodiscard]] Receipt make_receipt(uint64_t seq) const;
+
+  Context& context_;
+  Book& book_;
+  /// By sequence number.
+  Waiters awaiting_receipt_;
+  /// By the hash of the predecessor's name.
+  Waiters awaiting_predecessor_;
+  /// Successors are woken from a timer, so that a long line of them does not recurse.
+  std::vector<uint64_t> arrived_keys_;
+  Timer arrival_timer_;
+  /// The names of the uploads under way, submitted or not.
+  std::unordered_multiset<std::string> arriving_;
+  std::unordered_map<const Incoming*, std::unique_ptr<Upload>> submitted_;
+  Sender sender_;
+};
+
+}  // namespace relaymesh::custody

@@ -1,0 +1,107 @@
+#include "store/journal.h"
+
+#include "base/codec.h"
+#include "store/checksum.h"
+#include "store/segments.h"
+
+namespace relaymesh::store {
+namespace {
+
+constexpr const char* kJournalName = "journal";
+constexpr const char* kDraftName = "journal.new";
+/// An empty file, made after the first journal, so that a lost journal is never taken for a fresh start.
+constexpr const char* kMarkerName = "in-use";
+
+constexpr std::string_view kMagic = "RMJOURNL";
+constexpr uint32_t kVersion = 1;
+constexpr size_t kFileHeaderBytes = kMagic.size() + sizeof(kVersion);
+constexpr size_t kFrameHeaderBytes = 24;
+
+/// The body of the sound frame at this offset, if there is one.
+std::optional<Buffer> frame_at(const Buffer& file, size_t offset) {
+  Reader reader(file.view().subspan(offset));
+  const auto size = reader.fixed<uint64_t>();
+  const auto body_checksum = reader.fixed<uint64_t>();
+  const auto header_checksum = reader.fixed<uint64_t>();
+  if (!reader.ok() || size > reader.remaining()) return std::nullopt;
+  if (header_checksum != checksum(file.view().subspan(offset, 16), offset)) return std::nullopt;
+  Buffer body = file.slice(offset + kFrameHeaderBytes, size);
+  if (body_checksum != checksum(body.view())) return std::nullopt;
+  return body;
+}
+
+/// A frame is written only after those before it are synced, so a later one shows that a bad one was not torn.
+bool has_frame_after(const Buffer& file, size_t offset) {
+  while (++offset < file.size()) {
+    if (frame_at(file, offset)) return true;
+  }
+  return false;
+}
+
+Result<JournalContents> parse(const Buffer& file, const std::string& path) {
+  Reader reader(file.view());
+  if (as_text(reader.raw(kMagic.size())) != kMagic) return fail("{} is not a journal. {}", path, kDamageAdvice);
+  if (const auto version = reader.fixed<uint32_t>(); version != kVersion) {
+    return fail("{} has format version {}, and this program reads only {}. Run the release that wrote it", path,
+                version, kVersion);
+  }
+  JournalContents contents;
+  size_t offset = kFileHeaderBytes;
+  while (auto body = frame_at(file, offset)) {
+    offset += kFrameHeaderBytes + body->size();
+    contents.groups.push_back(std::move(*body));
+  }
+  if (contents.groups.empty() || has_frame_after(file, offset)) {
+    return fail("{} is damaged at byte {}. {}", path, offset, kDamageAdvice);
+  }
+  contents.torn = std::ranges::any_of(file.view().subspan(offset), [](uint8_t byte) { return byte != 0; });
+  return contents;
+}
+
+}  // namespace
+
+Result<JournalContents> read_journal(Disk& disk) {
+  RM_ASSIGN(const auto names, disk.list());
+  if (std::ranges::find(names, kJournalName) == names.end()) {
+    const auto shows_use = [](const std::string& name) { return name == kMarkerName || segment_number(name); };
+    if (std::ranges::none_of(names, shows_use)) return JournalContents{};
+    return fail("{} is missing from a store that has been used. {}", disk.path_of(kJournalName), kDamageAdvice);
+  }
+  RM_ASSIGN(const FilePtr file, disk.open(kJournalName));
+  RM_ASSIGN(const uint64_t size, file->size());
+  Buffer bytes = Buffer::allocate(size);
+  RM_TRY(file->read(0, bytes.writable()));
+  return parse(bytes, disk.path_of(kJournalName));
+}
+
+Result<Journal> Journal::create(Disk& disk, ByteView snapshot) {
+  RM_ASSIGN(const FilePtr file, disk.create(kDraftName));
+  Writer header;
+  header.raw(as_bytes(kMagic)).fixed(kVersion);
+  RM_TRY(file->write(0, std::array{header.view()}));
+  Journal journal(file, kFileHeaderBytes);
+  RM_TRY(journal.append(snapshot));
+  RM_TRY(disk.rename(kDraftName, kJournalName));
+  RM_TRY(disk.sync_names());
+  RM_TRY(disk.create(kMarkerName));
+  RM_TRY(disk.sync_names());
+  RM_ASSIGN(journal.file_, disk.open(kJournalName));
+  return journal;
+}
+
+Status Journal::append(ByteView group) {
+  RM_TRY(write_frame(group));
+  RM_TRY(file_->sync());
+  end_ += kFrameHeaderBytes + group.size();
+  // An empty frame vouches for the group until the next group takes its place.
+  return write_frame({});
+}
+
+Status Journal::write_frame(ByteView body) {
+  Writer header;
+  header.fixed<uint64_t>(body.size()).fixed(checksum(body));
+  header.fixed(checksum(header.view(), end_));
+  return file_->write(end_, std::array{header.view(), body});
+}
+
+}  // namespace relaymesh::store

@@ -1,0 +1,131 @@
+#include "store/segments.h"
+
+#include <charconv>
+#include <set>
+
+#include "store/checksum.h"
+#include "store/journal.h"
+
+namespace relaymesh::store {
+namespace {
+
+constexpr std::string_view kSegmentPrefix = "data-";
+/// The unit in which holes are made.
+constexpr uint32_t kBlockBytes = 16 * 1024;
+constexpr uint16_t kDiscarded = 0xffff;
+/// An open segment with nothing in use is not worth replacing until it is this long.
+constexpr uint32_t kLeastClosedBytes = 1024 * 1024;
+
+std::span<uint16_t> blocks_of(std::vector<uint16_t>& holders, const Extent& extent) {
+  const size_t first = extent.offset / kBlockBytes;
+  const size_t end = (extent.offset + extent.size + kBlockBytes - 1) / kBlockBytes;
+  if (holders.size() < end) holders.resize(end);
+  return std::span(holders).subspan(first, end - first);
+}
+
+}  // namespace
+
+std::string segment_name(uint64_t number) { return fmt::format("{}{:010}", kSegmentPrefix, number); }
+
+std::optional<uint64_t> segment_number(std::string_view name) {
+  if (!name.starts_with(kSegmentPrefix)) return std::nullopt;
+  uint64_t number = 0;
+  std::from_chars(name.data() + kSegmentPrefix.size(), name.data() + name.size(), number);
+  if (name != segment_name(number)) return std::nullopt;
+  return number;
+}
+
+Result<Buffer> read_chunk(Disk& disk, const Extent& extent) {
+  const std::string name = segment_name(extent.segment);
+  RM_ASSIGN(const FilePtr file, disk.open(name));
+  Buffer bytes = Buffer::allocate(extent.size);
+  RM_TRY(file->read(extent.offset, bytes.writable()));
+  if (checksum(bytes.view()) != extent.checksum) {
+    return fail("{} is damaged in the {} bytes from byte {}. {}", disk.path_of(name), extent.size, extent.offset,
+                kDamageAdvice);
+  }
+  return bytes;
+}
+
+Status Garbage::remove_from(Disk& disk) const {
+  for (const uint64_t number : segments) RM_TRY(disk.remove(segment_name(number)));
+  for (const Hole& hole : holes) {
+    RM_ASSIGN(const FilePtr file, disk.open(segment_name(hole.segment)));
+    file->discard(hole.offset, hole.size);
+  }
+  return {};
+}
+
+Status Segments::survey(Disk& disk) {
+  std::erase_if(segments_, [](const auto& item) { return item.second.held_chunks == 0; });
+  std::set<uint64_t> present;
+  RM_ASSIGN(const auto names, disk.list());
+  for (const std::string& name : names) {
+    if (const auto number = segment_number(name)) present.insert(*number);
+  }
+  for (auto& [number, segment] : segments_) {
+    const std::string name = segment_name(number);
+    if (!present.contains(number)) return fail("{} is missing. {}", disk.path_of(name), kDamageAdvice);
+    RM_ASSIGN(const FilePtr file, disk.open(name));
+    RM_ASSIGN(const uint64_t size, file->size());
+    if (size < segment.end) return fail("{} is cut short at byte {}. {}", disk.path_of(name), size, kDamageAdvice);
+    segment.holders.resize((std::min<uint64_t>(size, kMaxSegmentBytes) + kBlockBytes - 1) / kBlockBytes);
+  }
+  for (const uint64_t number : present) segments_.try_emplace(number);
+  if (!present.empty()) open_segment_ = *present.rbegin() + 1;
+  return {};
+}
+
+Extent Segments::place(uint32_t size, uint64_t checksum) {
+  const uint32_t used = segments_[open_segment_].end;
+  if (used > 0 && used + size > segment_bytes_) ++open_segment_;
+  Segment& segment = segments_[open_segment_];
+  const Extent extent{.segment = open_segment_, .offset = segment.end, .size = size, .checksum = checksum};
+  segment.end += size;
+  return extent;
+}
+
+void Segments::hold(const Extent& extent) {
+  Segment& segment = segments_[extent.segment];
+  ++segment.held_chunks;
+  segment.end = std::max(segment.end, extent.offset + extent.size);
+  for (uint16_t& holders : blocks_of(segment.holders, extent)) ++holders;
+}
+
+void Segments::release(const Extent& extent) {
+  Segment& segment = segments_.at(extent.segment);
+  --segment.held_chunks;
+  segment.may_have_holes = true;
+  for (uint16_t& holders : blocks_of(segment.holders, extent)) --holders;
+}
+
+Garbage Segments::take_garbage(bool holes) {
+  Garbage garbage;
+  for (auto& [number, segment] : segments_) {
+    if (number == open_segment_ && segment.held_chunks == 0 && segment.end >= kLeastClosedBytes) ++open_segment_;
+    if (number != open_segment_ && segment.held_chunks == 0) {
+      garbage.segments.push_back(number);
+    } else if (holes && std::exchange(segment.may_have_holes, false)) {
+      find_holes(number, segment, garbage);
+    }
+  }
+  for (const uint64_t number : garbage.segments) segments_.erase(number);
+  return garbage;
+}
+
+void Segments::find_holes(uint64_t number, Segment& segment, Garbage& garbage) const {
+  // The last block of the open segment is still being filled.
+  const size_t blocks = number == open_segment_ ? segment.end / kBlockBytes : segment.holders.size();
+  bool in_hole = false;
+  for (uint32_t block = 0; block < std::min(blocks, segment.holders.size()); ++block) {
+    const bool unused = segment.holders[block] == 0;
+    if (unused) {
+      if (!in_hole) garbage.holes.push_back({.segment = number, .offset = block * kBlockBytes});
+      garbage.holes.back().size += kBlockBytes;
+      segment.holders[block] = kDiscarded;
+    }
+    in_hole = unused;
+  }
+}
+
+}  // namespace relaymesh::store

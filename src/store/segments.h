@@ -1,0 +1,100 @@
+#pragma once
+
+#include <map>
+
+#include "base/buffer.h"
+#include "store/disk.h"
+
+// Batches' bytes lie bare in numbered segment files, which all sessions share. The journal says where.
+
+namespace relaymesh::store {
+
+/// A batch is stored, checked and compressed in chunks of this size, the last one shorter.
+inline constexpr size_t kChunkBytes = 256 * 1024;
+inline constexpr uint32_t kMaxSegmentBytes = 64 * 1024 * 1024;
+
+/// Where one chunk lies.
+struct Extent {
+  uint64_t segment = 0;
+  uint32_t offset = 0;
+  uint32_t size = 0;
+  uint64_t checksum = 0;
+};
+
+std::string segment_name(uint64_t number);
+std::optional<uint64_t> segment_number(std::string_view name);
+
+/// Blocks. Refuses bytes that fail their checksum.
+Result<Buffer> read_chunk(Disk& disk, const Extent& extent);
+
+/// Space that nothing refers to any more.
+struct Garbage {
+  struct Hole {
+    uint64_t segment = 0;
+    uint32_t offset = 0;
+    uint32_t size = 0;
+  };
+  std::vector<uint64_t> segments;
+  std::vector<Hole> holes;
+
+  /// Blocks.
+  Status remove_from(Disk& disk) const;
+};
+
+/// Which parts of which segments are in use. One thread only.
+class Segments {
+ public:
+  explicit Segments(uint32_t segment_bytes = kMaxSegmentBytes) : segment_bytes_(segment_bytes) {}
+
+  /// Blocks. Checks that the disk has all that is held, and takes its other segments as garbage. Comes before
+  /// the first `place`.
+  Status survey(Disk& disk);
+
+  /// Room for a chunk, after every earlier one. It is garbage unless it is held at once.
+  Extent place(uint32_t size, uint64_t checksum);
+  void hold(const Extent& extent);
+  void release(const Extent& extent);
+
+  /// Forgets the unused segments, and with `holes` the unused parts of the others too.
+  Garbage take_garbage(bool holes);
+
+ private:
+  struct Segment {
+    uint64_t held_chunks = 0;
+    uint32_t end = 0;
+    /// For each block, how many held chunks touch it, or kDiscarded.
+    std::vector<uint16_t> holders;
+    bool may_have_holes = true;
+  };
+
+  void find_holes(uint64_t number, Segment& segment, Garbage& garbage) const;
+
+  uint32_t segment_bytes_;
+  std::map<uint64_t, Segment> segments_;
+  uint64_t open_segment_ = 1;
+};
+
+/// The stored bytes of one batch, which stay on the disk for as long as this lives.
+class Payload {
+ public:
+  explicit Payload(std::shared_ptr<Segments> segments) : segments_(std::move(segments)) {}
+  Payload(const Payload&) = delete;
+  Payload& operator=(const Payload&) = delete;
+  ~Payload() {
+    for (const Extent& extent : extents_) segments_->release(extent);
+  }
+
+  void add(const Extent& extent) {
+    segments_->hold(extent);
+    extents_.push_back(extent);
+  }
+  [[nodiscard]] const std::vector<Extent>& extents() const { return extents_; }
+
+ private:
+  std::shared_ptr<Segments> segments_;
+  std::vector<Extent> extents_;
+};
+
+using PayloadPtr = std::shared_ptr<const Payload>;
+
+}  // namespace relaymesh::store

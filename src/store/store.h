@@ -1,0 +1,126 @@
+#pragma once
+
+#include <list>
+
+#include "base/runtime.h"
+#include "store/journal.h"
+#include "store/segments.h"
+
+namespace relaymesh::store {
+
+/// One chunk's bytes, in order.
+using Pieces = std::vector<Buffer>;
+
+/// The state that the journal keeps. The store does not look inside its records.
+class Journaled {
+ public:
+  virtual ~Journaled() = default;
+
+  /// The records of all changes since the last call.
+  virtual Bytes take_changes() = 0;
+  /// Records that rebuild the present state.
+  [[nodiscard]] virtual Bytes snapshot() const = 0;
+  [[nodiscard]] virtual uint64_t rough_snapshot_bytes() const = 0;
+};
+
+/// Writes chunks and changes off the runtime's thread, and syncs them in groups: first the chunks, then the records
+/// that refer to them. The first failure is final. No call calls back before it returns.
+class Store {
+ public:
+  /// Blocks. `segments` already holds what `state` refers to.
+  static Result<std::unique_ptr<Store>> open(Runtime& runtime, DiskPtr disk, std::shared_ptr<Segments> segments,
+                                             Journaled& state, Task on_failure);
+
+  [[nodiscard]] std::shared_ptr<Payload> new_payload() const { return std::make_shared<Payload>(segments_); }
+  void put(Payload& payload, Pieces chunk, uint64_t checksum);
+  /// Runs once every chunk and change so far is synced, or the store has failed. Tasks run in order.
+  void when_durable(Task task);
+
+  /// Whoever puts chunks waits while too many are unwritten.
+  [[nodiscard]] bool crowded() const;
+  void when_uncrowded(Task task) { uncrowded_tasks_.push_back(std::move(task)); }
+  [[nodiscard]] bool has_room_for(uint64_t bytes) const;
+
+  /// A chunk that was put lately is still in memory for its first reader. Otherwise this is empty, and a job
+  /// reads the chunk from `disk()`.
+  Pieces take_recent(const Extent& extent);
+  [[nodiscard]] const DiskPtr& disk() const { return disk_; }
+  /// Reads a synced chunk from the disk. If it cannot, the store fails, and there are no pieces.
+  void read(PayloadPtr payload, size_t index, std::function<void(Pieces)> done);
+
+  /// Syncs changes that nobody waits for, and gives unused space back. To be called every second or so.
+  void tidy();
+
+  void fail(const Error& error);
+  [[nodiscard]] const std::optional<std::string>& failure() const { return failure_; }
+  [[nodiscard]] uint64_t journal_bytes() const { return journal_bytes_; }
+  [[nodiscard]] uint64_t free_bytes() const { return free_bytes_; }
+  [[nodiscard]] uint64_t commits() const { return commits_; }
+
+ private:
+  struct Chunk {
+    Extent extent;
+    Pieces pieces;
+  };
+  /// What one commit makes durable.
+  struct Group {
+    Bytes records;
+    bool is_snapshot = false;
+    uint64_t needs_written_bytes = 0;
+    std::vector<Task> tasks;
+    bool syncing = false;
+  };
+  class SegmentWriter;
+
+  Store(Runtime& runtime, DiskPtr disk, std::shared_ptr<Segments> segments, Journaled& state, Journal journal,
+        Task on_failure);
+
+  void step();
+  void close_group();
+  void write_chunks();
+  void sync_group();
+  void remember(const Chunk& chunk);
+  /// Offloads `job`. Then runs `done`, or fails the store.
+  void run(std::function<Status()> job, Task done);
+
+  Runtime& runtime_;
+  DiskPtr disk_;
+  std::shared_ptr<Segments> segments_;
+  Journaled& state_;
+  Task on_failure_;
+  std::optional<std::string> failure_;
+
+  // Each is used by one job at a time.
+  std::shared_ptr<SegmentWriter> writer_;
+  std::shared_ptr<Journal> journal_;
+
+  std::vector<Chunk> queued_;
+  bool writing_ = false;
+  std::vector<FilePtr> unsynced_files_;
+  // Since the start.
+  uint64_t put_bytes_ = 0;
+  uint64_t written_bytes_ = 0;
+  uint64_t synced_bytes_ = 0;
+
+  std::vector<Task> durable_tasks_;
+  std::vector<Task> uncrowded_tasks_;
+  std::optional<Group> group_;
+
+  /// By segment and offset, so the oldest comes first.
+  std::map<std::pair<uint64_t, uint32_t>, Chunk> recent_;
+  uint64_t recent_bytes_ = 0;
+  /// Kept here, since a payload must be let go of on this thread.
+  std::list<PayloadPtr> being_read_;
+
+  uint64_t journal_bytes_ = 0;
+  uint64_t snapshot_bytes_ = 0;
+  uint64_t free_bytes_ = 0;
+  uint64_t commits_ = 0;
+  bool tidying_ = false;
+  Instant holes_due_;
+
+  Timer step_timer_;
+  Lifetime lifetime_;
+};
+
+}  // namespace relaymesh::store

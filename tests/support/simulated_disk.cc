@@ -1,0 +1,238 @@
+#include "support/simulated_disk.h"
+
+#include <algorithm>
+#include <functional>
+#include <set>
+
+namespace relaymesh::testing {
+namespace {
+
+constexpr size_t kSectorBytes = 512;
+
+struct Inode {
+  Bytes seen;
+  Bytes saved;
+  std::set<size_t> dirty_sectors;
+
+  void change(size_t offset, ByteView bytes) {
+    if (bytes.empty()) return;
+    seen.resize(std::max(seen.size(), offset + bytes.size()));
+    std::ranges::copy(bytes, seen.begin() + offset);
+    for (size_t sector = offset / kSectorBytes; sector * kSectorBytes < offset + bytes.size(); ++sector) {
+      dirty_sectors.insert(dirty_sectors.end(), sector);
+    }
+  }
+
+  void save(size_t sector) {
+    const size_t begin = sector * kSectorBytes;
+    const size_t end = std::min({begin + kSectorBytes, seen.size(), saved.size()});
+    if (begin < end) std::copy(seen.begin() + begin, seen.begin() + end, saved.begin() + begin);
+  }
+};
+
+using InodePtr = std::shared_ptr<Inode>;
+using Names = std::map<std::string, InodePtr>;
+
+/// Counts down to one failure.
+bool strikes(std::optional<uint64_t>& countdown) {
+  if (!countdown || (*countdown)-- > 0) return false;
+  countdown.reset();
+  return true;
+}
+
+}  // namespace
+
+struct SimulatedDisk::State {
+  explicit State(uint64_t seed) : random(Random::from_seed(seed)) {}
+
+  [[nodiscard]] Status check(uint64_t by_mount) const {
+    if (by_mount != mount) return fail("the process has ended");
+    return {};
+  }
+  [[nodiscard]] uint64_t used_bytes() const {
+    uint64_t used = 0;
+    for (const auto& [name, inode] : names) used += inode->seen.size();
+    return used;
+  }
+
+  Random random;
+  uint64_t mount = 0;
+  Names names;
+  Names saved_names;
+  /// Each renames, creates or removes in one step.
+  std::vector<std::function<void(Names&)>> unsynced_name_changes;
+  std::optional<uint64_t> writes_before_failure;
+  std::optional<uint64_t> syncs_before_failure;
+  bool ignore_syncs = false;
+  uint64_t capacity = uint64_t{1} << 40;
+  uint64_t syncs = 0;
+};
+
+namespace {
+
+using StatePtr = std::shared_ptr<SimulatedDisk::State>;
+
+class SimulatedFile : public store::File {
+ public:
+  SimulatedFile(StatePtr state, InodePtr inode)
+      : state_(std::move(state)), mount_(state_->mount), inode_(std::move(inode)) {}
+
+  Status write(uint64_t offset, std::span<const ByteView> parts) override {
+    RM_TRY(state_->check(mount_));
+    const bool fails = strikes(state_->writes_before_failure);
+    for (const ByteView part : parts) {
+      inode_->change(offset, fails ? part.first(state_->random.below(part.size() + 1)) : part);
+      offset += part.size();
+    }
+    if (fails) return fail("cannot write: Input/output error");
+    if (state_->used_bytes() > state_->capacity) return fail("cannot write: No space left on device");
+    return {};
+  }
+
+  Status read(uint64_t offset, MutableBytes out) override {
+    RM_TRY(state_->check(mount_));
+    if (offset + out.size() > inode_->seen.size()) return fail("the file ends early");
+    std::copy_n(inode_->seen.begin() + offset, out.size(), out.begin());
+    return {};
+  }
+
+  Status sync() override {
+    RM_TRY(state_->check(mount_));
+    ++state_->syncs;
+    if (state_->ignore_syncs) return {};
+    const std::set<size_t> sectors = std::exchange(inode_->dirty_sectors, {});
+    if (strikes(state_->syncs_before_failure)) return fail("cannot sync: Input/output error");
+    inode_->saved.resize(inode_->seen.size());
+    for (const size_t sector : sectors) inode_->save(sector);
+    return {};
+  }
+
+  void discard(uint64_t offset, uint64_t size) override {
+    if (!state_->check(mount_) || offset >= inode_->seen.size()) return;
+    inode_->change(offset, Bytes(std::min(size, inode_->seen.size() - offset)));
+  }
+
+  Result<uint64_t> size() override { return inode_->seen.size(); }
+
+ private:
+  StatePtr state_;
+  uint64_t mount_;
+  InodePtr inode_;
+};
+
+class Mount : public store::Disk {
+ public:
+  explicit Mount(StatePtr state) : state_(std::move(state)), mount_(state_->mount) {}
+
+  [[nodiscard]] std::string path_of(const std::string& name) const override { return name; }
+
+  Result<std::vector<std::string>> list() override {
+    RM_TRY(state_->check(mount_));
+    std::vector<std::string> names;
+    for (const auto& [name, inode] : state_->names) names.push_back(name);
+    return names;
+  }
+
+  Result<store::FilePtr> open(const std::string& name) override {
+    RM_TRY(check_exists(name));
+    return std::make_shared<SimulatedFile>(state_, state_->names.at(name));
+  }
+
+  Result<uint64_t> free_bytes() override { return state_->capacity - std::min(state_->capacity, state_->used_bytes()); }
+
+  Result<store::FilePtr> create(const std::string& name) override {
+    RM_TRY(state_->check(mount_));
+    change_names([name, inode = std::make_shared<Inode>()](Names& names) { names[name] = inode; });
+    return open(name);
+  }
+
+  Status rename(const std::string& from, const std::string& to) override {
+    RM_TRY(check_exists(from));
+    change_names([from, to, inode = state_->names.at(from)](Names& names) {
+      names.erase(from);
+      names[to] = inode;
+    });
+    return {};
+  }
+
+  Status remove(const std::string& name) override {
+    RM_TRY(check_exists(name));
+    change_names([name](Names& names) { names.erase(name); });
+    return {};
+  }
+
+  Status sync_names() override {
+    RM_TRY(state_->check(mount_));
+    if (strikes(state_->syncs_before_failure)) return fail("cannot sync the directory: Input/output error");
+    state_->saved_names = state_->names;
+    state_->unsynced_name_changes.clear();
+    return {};
+  }
+
+ private:
+  Status check_exists(const std::string& name) {
+    RM_TRY(state_->check(mount_));
+    if (!state_->names.contains(name)) return fail("{}: No such file", name);
+    return {};
+  }
+
+  void change_names(std::function<void(Names&)> change) {
+    change(state_->names);
+    state_->unsynced_name_changes.push_back(std::move(change));
+  }
+
+  StatePtr state_;
+  uint64_t mount_;
+};
+
+}  // namespace
+
+SimulatedDisk::SimulatedDisk(uint64_t seed) : state_(std::make_shared<State>(seed)) {}
+
+store::DiskPtr SimulatedDisk::mount() {
+  ++state_->mount;
+  return std::make_shared<Mount>(state_);
+}
+
+void SimulatedDisk::lose_power() {
+  Random& random = state_->random;
+  // Losing all and keeping all are both common, and would be rare with one fixed chance.
+  const double kept = std::array{0.0, 0.5, 0.9, 1.0}[random.below(4)];
+  Names names = state_->saved_names;
+  for (const auto& change : state_->unsynced_name_changes) {
+    if (random.fraction() < kept) change(names);
+  }
+  Image image;
+  for (const auto& [name, inode] : names) {
+    const size_t growth = inode->seen.size() - inode->saved.size();
+    inode->saved.resize(inode->saved.size() + (random.fraction() < kept ? growth : random.below(growth + 1)));
+    for (const size_t sector : inode->dirty_sectors) {
+      if (random.fraction() < kept) inode->save(sector);
+    }
+    image[name] = inode->saved;
+  }
+  restore(image);
+}
+
+SimulatedDisk::Image SimulatedDisk::snapshot() const {
+  Image image;
+  for (const auto& [name, inode] : state_->names) image[name] = inode->seen;
+  return image;
+}
+
+void SimulatedDisk::restore(const Image& image) {
+  ++state_->mount;
+  state_->names.clear();
+  for (const auto& [name, bytes] : image) state_->names[name] = std::make_shared<Inode>(Inode{bytes, bytes});
+  state_->saved_names = state_->names;
+  state_->unsynced_name_changes.clear();
+}
+
+void SimulatedDisk::fail_write(uint64_t after) { state_->writes_before_failure = after; }
+void SimulatedDisk::fail_sync(uint64_t after) { state_->syncs_before_failure = after; }
+void SimulatedDisk::ignore_syncs(bool ignore) { state_->ignore_syncs = ignore; }
+void SimulatedDisk::set_capacity(uint64_t bytes) { state_->capacity = bytes; }
+uint64_t SimulatedDisk::used_bytes() const { return state_->used_bytes(); }
+uint64_t SimulatedDisk::syncs() const { return state_->syncs; }
+
+}  // namespace relaymesh::testing
