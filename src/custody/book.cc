@@ -58,7 +58,7 @@ const Book::SignedHead& Book::head_over(uint64_t seq) const {
 
 std::optional<uint64_t> Book::next_without_bytes(uint64_t seq) const {
   for (seq = std::max(seq, collected()) + 1; seq <= last(); ++seq) {
-    if (!chain_.at(seq).payload) return seq;
+    if (lacks_bytes(seq)) return seq;
   }
   return std::nullopt;
 }

@@ -45,7 +45,9 @@ class Book {
   [[nodiscard]] const std::string& peer() const { return peer_; }
   [[nodiscard]] const Chain& chain() const { return chain_; }
   [[nodiscard]] uint64_t last() const { return chain_.last(); }
-  [[nodiscard]] uint64_t collected() const { return collections_.empty() ? chain_.base().seq : collections_.back().seq; }
+  [[nodiscard]] uint64_t collected() const {
+    return collections_.empty() ? chain_.base().seq : collections_.back().seq;
+  }
   [[nodiscard]] Duration last_collected_at() const { return collections_.empty() ? 0us : collections_.back().at; }
   [[nodiscard]] uint64_t expired() const { return expired_; }
   [[nodiscard]] const Share& bytes() const { return bytes_; }
@@ -59,7 +61,9 @@ class Book {
   /// The first at or after `seq`, which has a receipt or is the base, and is not zero.
   [[nodiscard]] const SignedHead& head_over(uint64_t seq) const;
   [[nodiscard]] uint64_t pending_bytes() const { return pending_bytes_; }
-  /// The first batch after `seq` that is not collected and whose bytes are not here.
+  /// Whether the batch is not collected, and its bytes are not here.
+  [[nodiscard]] bool lacks_bytes(uint64_t seq) const { return seq > collected() && !chain_.at(seq).payload; }
+  /// The first such batch after `seq`.
   [[nodiscard]] std::optional<uint64_t> next_without_bytes(uint64_t seq) const;
 
   /// Drops every entry. An outbox then needs the head that signs the checkpoint.

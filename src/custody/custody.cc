@@ -10,10 +10,12 @@ constexpr Duration kTickInterval = 1s;
 
 class GatewayCustody : public Custody {
  public:
-  explicit GatewayCustody(Context context) : context_(std::move(context)), tick_timer_(context_.runtime, [this] { tick(); }) {}
+  explicit GatewayCustody(Context context)
+      : context_(std::move(context)), tick_timer_(context_.runtime, [this] { tick(); }) {}
 
   Status open(store::DiskPtr disk, std::shared_ptr<store::Segments> segments) {
-    RM_ASSIGN(context_.store, store::Store::open(context_.runtime, std::move(disk), std::move(segments), *context_.books, [this] { wake(); }));
+    RM_ASSIGN(context_.store, store::Store::open(context_.runtime, std::move(disk), std::move(segments),
+                                                 *context_.books, [this] { wake(); }));
     open_sessions();
     tick_timer_.set_after(kTickInterval);
     return {};
@@ -75,7 +77,8 @@ class GatewayCustody : public Custody {
 
   void resolve(NodeId to, std::vector<std::string> resend, Reply<void> reply) override {
     if (!outboxes_.contains(to)) return reply(refuse_unknown_peer());
-    if (const auto resolved = outbox(to).sender().resolve({resend.begin(), resend.end()}); !resolved) return reply(resolved);
+    if (const auto resolved = outbox(to).sender().resolve({resend.begin(), resend.end()}); !resolved)
+      return reply(resolved);
     context_.reply_when_durable(std::move(reply));
   }
 
@@ -89,7 +92,10 @@ class GatewayCustody : public Custody {
 
   [[nodiscard]] DiskStats disk_stats() const override {
     const store::Store& store = *context_.store;
-    return {.failure = store.failure(), .journal_bytes = store.journal_bytes(), .free_bytes = store.free_bytes(), .commits = store.commits()};
+    return {.failure = store.failure(),
+            .journal_bytes = store.journal_bytes(),
+            .free_bytes = store.free_bytes(),
+            .commits = store.commits()};
   }
 
  private:
@@ -153,12 +159,17 @@ Result<std::unique_ptr<Custody>> Custody::open(Runtime& runtime, store::DiskPtr 
   RM_ASSIGN(std::unique_ptr<Books> books, Books::load(*disk, segments));
   const std::string& name = map->network.node(credentials.self).name;
   if (!books->owner().empty() && books->owner() != name) {
-    return fail("{} belongs to {}, not to {}. Give each gateway a data directory of its own", disk->path_of("journal"), books->owner(), name);
+    return fail("{} belongs to {}, not to {}. Give each gateway a data directory of its own", disk->path_of("journal"),
+                books->owner(), name);
   }
   books->set_owner(name);
   const Instant epoch = runtime.now() - books->clock();
-  auto custody = std::make_unique<GatewayCustody>(Context{.runtime = runtime, .options = options, .map = std::move(map),
-      .credentials = std::move(credentials), .books = std::move(books), .epoch = epoch});
+  auto custody = std::make_unique<GatewayCustody>(Context{.runtime = runtime,
+                                                          .options = options,
+                                                          .map = std::move(map),
+                                                          .credentials = std::move(credentials),
+                                                          .books = std::move(books),
+                                                          .epoch = epoch});
   RM_TRY(custody->open(std::move(disk), std::move(segments)));
   return custody;
 }

@@ -7,8 +7,8 @@ constexpr size_t kMostOpenQuestions = 14;
 
 }  // namespace
 
-Fetcher::Fetcher(Context& context, Book& book, protocol::SendChannel& channel)
-    : context_(context), book_(book), channel_(channel) {
+Fetcher::Fetcher(Context& context, const Book& book, protocol::SendChannel& channel, Supply supply)
+    : context_(context), book_(book), channel_(channel), supply_(std::move(supply)) {
   for (auto seq = book.next_without_bytes(0); seq; seq = book.next_without_bytes(*seq)) ++batches_left_;
   advance();
 }
@@ -59,10 +59,8 @@ void Fetcher::store_answers() {
 
 void Fetcher::finish_batch() {
   RM_CHECK(intake_.has_value());
-  if (intake_seq_ > book_.collected()) {
-    const Entry& entry = book_.chain().at(intake_seq_);
-    const bool exact = intake_->bytes() == entry.label.bytes && intake_->take_sha256() == entry.label.sha256;
-    if (exact && !entry.payload) book_.attach(intake_seq_, intake_->payload());
+  if (book_.lacks_bytes(intake_seq_) && intake_->take_sha256() == book_.chain().at(intake_seq_).label.sha256) {
+    supply_(intake_seq_, intake_->payload());
   }
   --batches_left_;
   intake_.reset();

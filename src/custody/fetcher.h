@@ -10,7 +10,9 @@ namespace relaymesh::custody {
 /// again.
 class Fetcher {
  public:
-  Fetcher(Context& context, Book& book, protocol::SendChannel& channel);
+  using Supply = std::function<void(uint64_t seq, store::PayloadPtr payload)>;
+
+  Fetcher(Context& context, const Book& book, protocol::SendChannel& channel, Supply supply);
 
   /// Carries on, if the disk has room again.
   void advance();
@@ -29,8 +31,9 @@ class Fetcher {
   void finish_batch();
 
   Context& context_;
-  Book& book_;
+  const Book& book_;
   protocol::SendChannel& channel_;
+  Supply supply_;
 
   std::deque<Piece> asked_;
   /// The batch that is being asked for, or the last one looked at.

@@ -45,8 +45,10 @@ Inbox::Inbox(Context& context, Book& book)
 Outcome<void> Inbox::check_current() const {
   if (context_.failed()) return context_.refuse_failed();
   if (receiver_.forked()) {
-    return refuse(Code::kForked, "{} has stopped this session, because the two chains disagree. Its operator must "
-                  "resolve the fork", book_.peer());
+    return refuse(Code::kForked,
+                  "{} has stopped this session, because the two chains disagree. Its operator must "
+                  "resolve the fork",
+                  book_.peer());
   }
   if (!receiver_.caught_up()) return context_.refuse_catching_up(book_.peer());
   return {};
@@ -56,7 +58,8 @@ Outcome<void> Inbox::check_previous(uint64_t seq, const crypto::Digest& chain) c
   const bool is_here = seq <= receiver_.durable();
   if (is_here && (seq < book_.chain().base().seq || book_.chain().link(seq) == chain)) return {};
   if (!is_here && !check_current()) return {};
-  return refuse(Code::kForked, "the chain from {} {} batch {}. Either Previous-Chain is wrong, or both gateways have "
+  return refuse(Code::kForked,
+                "the chain from {} {} batch {}. Either Previous-Chain is wrong, or both gateways have "
                 "lost batches that were read before: compare receipts with the sending bank",
                 book_.peer(), is_here ? "differs from Previous-Chain at" : "ends before", seq);
 }
@@ -75,7 +78,8 @@ void Inbox::read(uint64_t seq, std::optional<crypto::Digest> previous_chain, Ins
   }
   const Outcome<void> current = check_current();
   if ((current || current.error().code == Code::kCatchingUp) && readers_.may_wait(deadline)) {
-    return readers_.add(seq, deadline, [=, this, reply = std::move(reply)] { read(seq, previous_chain, deadline, reply); });
+    return readers_.add(seq, deadline,
+                        [=, this, reply = std::move(reply)] { read(seq, previous_chain, deadline, reply); });
   }
   if (!current) return reply(tl::unexpected(current.error()));
   reply(nullptr);

@@ -28,7 +28,9 @@ void Intake::Hasher::run() {
 }
 
 Intake::Intake(Context& context, bool keep, Task on_progress)
-    : context_(context), on_progress_(std::move(on_progress)), payload_(keep ? context.store->new_payload() : nullptr) {}
+    : context_(context),
+      on_progress_(std::move(on_progress)),
+      payload_(keep ? context.store->new_payload() : nullptr) {}
 
 void Intake::add(Buffer bytes) {
   bytes_ += bytes.size();

@@ -29,7 +29,10 @@ class Outbox::Incoming : public Upload {
         intake(outbox.context_, keep, [this] { advance(); }) {
     outbox.arriving_.insert(this->submission.id);
   }
-  ~Incoming() override { outbox.arriving_.erase(outbox.arriving_.find(submission.id)); outbox.note_arrival(submission.id); }
+  ~Incoming() override {
+    outbox.arriving_.erase(outbox.arriving_.find(submission.id));
+    outbox.note_arrival(submission.id);
+  }
 
   void write(Buffer bytes, Reply<void> ready) override {
     if (const Outcome<void> fits = make_room(intake.bytes() + bytes.size()); !fits) return ready(fits);
@@ -83,9 +86,10 @@ Outbox::Outbox(Context& context, Book& book, NodeId to)
 
 Outcome<void> Outbox::check_open() const {
   if (context_.failed()) return context_.refuse_failed();
-  if (const std::optional<Fork>& fork = sender_.fork()) {
-    return refuse(Code::kForked, "the session to {} is stopped: {}. An operator must resolve it with `relaymesh fork`",
-                  book_.peer(), fork->reason);
+  if (sender_.forked()) {
+    return refuse(Code::kForked,
+                  "the session to {} is stopped, with batches in doubt. An operator must run `relaymesh fork`",
+                  book_.peer());
   }
   if (!sender_.caught_up()) return context_.refuse_catching_up(book_.peer());
   return {};
@@ -101,18 +105,19 @@ Outcome<void> Outbox::reserve(Reservation& room, uint64_t bytes) {
   const uint64_t more = bytes - room.amount();
   room.set(0);
   if (!book_.bytes().fits(bytes, context_.options.spool_bytes)) {
-    return refuse(Code::kSpoolFull, "the spool has no room for more bytes to {} until older batches are collected and past retention", book_.peer());
+    return refuse(Code::kSpoolFull,
+                  "the spool has no room for more bytes to {} until older batches are collected and past retention",
+                  book_.peer());
   }
   if (!context_.store->has_room_for(more)) return refuse_disk_full();
   room.set(bytes);
   return {};
 }
 
-bool Outbox::lacks_bytes(uint64_t seq) const { return seq > book_.collected() && !book_.chain().at(seq).payload; }
-
 Outcome<std::unique_ptr<Upload>> Outbox::begin_upload(Submission submission) {
   if (!is_valid_id(submission.id)) {
-    return refuse(Code::kInvalid, "a batch's name must be 1 to {} bytes of UTF-8, with no control characters", kMaxIdBytes);
+    return refuse(Code::kInvalid, "a batch's name must be 1 to {} bytes of UTF-8, with no control characters",
+                  kMaxIdBytes);
   }
   if (context_.failed()) return context_.refuse_failed();
   const uint64_t bytes = submission.bytes.value_or(0);
@@ -120,9 +125,10 @@ Outcome<std::unique_ptr<Upload>> Outbox::begin_upload(Submission submission) {
   const std::optional<uint64_t> known = book_.find(submission.id);
   if (!known) RM_TRY(check_open());
   if (!known && !book_.names().fits(arriving_.size() + 1, context_.options.max_names)) {
-    return refuse(Code::kSpoolFull, "the spool has no room for more batches to {} until older names are forgotten", book_.peer());
+    return refuse(Code::kSpoolFull, "the spool has no room for more batches to {} until older names are forgotten",
+                  book_.peer());
   }
-  const bool keep = !known || lacks_bytes(*known);
+  const bool keep = !known || book_.lacks_bytes(*known);
   auto incoming = std::make_unique<Incoming>(*this, std::move(submission), keep);
   if (keep) RM_TRY(reserve(incoming->room, bytes));
   return incoming;
@@ -146,7 +152,8 @@ void Outbox::place(Incoming& incoming) {
     return awaiting_predecessor_.add(key_of(*after), patience, [this, &incoming] { place(incoming); });
   }
   const auto owned = submitted_.extract(&incoming);
-  if (const Outcome<void> numbered = number(incoming); !numbered) return incoming.reply(tl::unexpected(numbered.error()));
+  if (const Outcome<void> numbered = number(incoming); !numbered)
+    return incoming.reply(tl::unexpected(numbered.error()));
   receipt(id, incoming.deadline, std::move(incoming.reply));
 }
 
@@ -155,14 +162,16 @@ Outcome<void> Outbox::number(Incoming& incoming) {
   const auto& [id, after, declared_bytes] = incoming.submission;
   Intake& intake = incoming.intake;
   if (declared_bytes.value_or(intake.bytes()) != intake.bytes()) {
-    return refuse(Code::kInvalid, "the batch has {} bytes, not the {} that were declared", intake.bytes(), declared_bytes.value_or(0));
+    return refuse(Code::kInvalid, "the batch has {} bytes, not the {} that were declared", intake.bytes(),
+                  declared_bytes.value_or(0));
   }
   Label label{.id = id, .bytes = intake.bytes(), .sha256 = intake.take_sha256().value_or(crypto::Digest{})};
   if (const std::optional<uint64_t> seq = book_.find(id)) {
     if (book_.chain().at(*seq).label != label) {
-      return refuse(Code::kIdConflict, "batch {} to {} has this name and other bytes. Give this one a new name", *seq, book_.peer());
+      return refuse(Code::kIdConflict, "batch {} to {} has this name and other bytes. Give this one a new name", *seq,
+                    book_.peer());
     }
-    if (intake.payload() && lacks_bytes(*seq)) sender_.supply(*seq, intake.payload());
+    if (intake.payload() && book_.lacks_bytes(*seq)) sender_.supply(*seq, intake.payload());
     return {};
   }
   RM_TRY(check_open());
@@ -189,7 +198,8 @@ void Outbox::wake_successors() {
 void Outbox::receipt(const std::string& id, Instant deadline, ReceiptReply reply) {
   const std::optional<uint64_t> seq = book_.find(id);
   if (seq && *seq <= book_.receipted()) return reply(make_receipt(*seq));
-  if (const Outcome<void> open = check_open(); !open && (!seq || open.error().code != Code::kCatchingUp || context_.displaced)) {
+  if (const Outcome<void> open = check_open();
+      !open && (!seq || open.error().code != Code::kCatchingUp || context_.displaced)) {
     return reply(tl::unexpected(open.error()));
   }
   if (!seq) return reply(refuse(Code::kUnknownBatch, "no batch to {} has this name", book_.peer()));

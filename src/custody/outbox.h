@@ -32,7 +32,6 @@ class Outbox {
   [[nodiscard]] Outcome<void> check_open() const;
   [[nodiscard]] Outcome<void> check_size(uint64_t bytes) const;
   [[nodiscard]] Outcome<void> reserve(Reservation& room, uint64_t bytes);
-  [[nodiscard]] bool lacks_bytes(uint64_t seq) const;
   void note_arrival(std::string_view id);
   void wake_successors();
   void place(Incoming& incoming);

@@ -11,7 +11,7 @@ Receiver::Receiver(Context& context, Book& book, Task on_change)
       durable_(book.last()),
       durable_collected_(book.collected()),
       commit_timer_(context.runtime, [this] { commit(); }),
- status_timer_(context.runtime, [this] { send_status(); }) {}
+      status_timer_(context.runtime, [this] { send_status(); }) {}
 
 void Receiver::on_open(protocol::ReceiveChannel& channel) {
   channel_ = &channel;
@@ -91,7 +91,9 @@ crypto::Signature Receiver::sign(uint64_t seq) const {
   return head.sign(context_.credentials.current(*context_.map));
 }
 
-Progress Receiver::progress() const { return {.seq = durable_, .collected = durable_collected_, .signature = sign(durable_)}; }
+Progress Receiver::progress() const {
+  return {.seq = durable_, .collected = durable_collected_, .signature = sign(durable_)};
+}
 
 void Receiver::on_question(ByteView bytes, std::function<void(Bytes)> answer) {
   const std::optional<Question> question = decode_question(bytes);

@@ -52,7 +52,8 @@ TheirChain NameSurvey::assemble() {
   for (auto& [seq, page] : pages_) {
     // The receiver forgot more while it was being asked.
     if (seq > theirs.chain.last()) theirs = {Chain(page.start), page.signature};
-    for (size_t i = theirs.chain.last() - seq; i < page.labels.size(); ++i) theirs.chain.append(std::move(page.labels[i]));
+    for (size_t i = theirs.chain.last() - seq; i < page.labels.size(); ++i)
+      theirs.chain.append(std::move(page.labels[i]));
   }
   return theirs;
 }

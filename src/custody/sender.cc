@@ -12,7 +12,12 @@ constexpr Duration kLongestPollInterval = 1h;
 }  // namespace
 
 Sender::Sender(Context& context, Book& book, NodeId to, std::function<void(uint64_t)> on_news)
-    : context_(context), book_(book), to_(to), on_news_(std::move(on_news)), durable_(book.last()), send_timer_(context.runtime, [this] { send(); }) {}
+    : context_(context),
+      book_(book),
+      to_(to),
+      on_news_(std::move(on_news)),
+      durable_(book.last()),
+      send_timer_(context.runtime, [this] { send(); }) {}
 
 void Sender::on_open(protocol::SendChannel& channel) {
   link_.reset(new Link{.channel = channel});
@@ -55,7 +60,8 @@ void Sender::take_progress() {
   const uint64_t pending_bytes = book_.pending_bytes();
   if (progress.seq > book_.receipted() && progress.seq <= book_.last()) {
     const Head head{context_.books->owner(), book_.peer(), progress.seq, book_.chain().link(progress.seq)};
-    if (head.signed_by(context_.map->enrolment(to_), progress.signature)) book_.add_head({progress.seq, progress.signature});
+    if (head.signed_by(context_.map->enrolment(to_), progress.signature))
+      book_.add_head({progress.seq, progress.signature});
   }
   stats_.receipted_bytes += pending_bytes - book_.pending_bytes();
   book_.collect(std::min(progress.collected, book_.receipted()), context_.clock());
@@ -80,13 +86,14 @@ void Sender::compare(const HeadAnswer& head) {
 void Sender::survey(uint64_t after) {
   link_->survey.emplace(link_->channel, after, link_->head.progress.seq, [this, after](TheirChain theirs) {
     link_->survey.reset();
-    const bool is_sound = theirs.chain.last() == link_->head.progress.seq &&
-                          theirs.chain.link(theirs.chain.last()) == link_->head.chain;
+    const bool is_sound =
+        theirs.chain.last() == link_->head.progress.seq && theirs.chain.link(theirs.chain.last()) == link_->head.chain;
     if (is_sound) reconcile(std::move(theirs), after == 0);
   });
 }
 
 void Sender::reconcile(TheirChain theirs, bool is_whole) {
+  if (can_stream()) return start_stream();
   const Reconciliation reconciliation(book_, theirs);
   if (reconciliation.diverged() && !is_whole) return survey(0);
   fork_ = reconciliation.fork();
@@ -127,7 +134,8 @@ void Sender::start_stream() {
   tell_position();
   link_->writer.emplace(context_, book_, link_->channel, link_->head.progress, stats_).allow(durable_);
   take_progress();
-  link_->fetcher.emplace(context_, book_, link_->channel);
+  link_->fetcher.emplace(context_, book_, link_->channel,
+                         [this](uint64_t seq, store::PayloadPtr payload) { supply(seq, std::move(payload)); });
   on_news_(kMaxSeq);
 }
 
@@ -144,10 +152,11 @@ void Sender::append(Label label, store::PayloadPtr payload) {
 }
 
 void Sender::supply(uint64_t seq, store::PayloadPtr payload) {
-  book_.attach(seq, std::move(payload));
-  if (!link_ || !link_->theirs) return;
-  if (can_stream()) return start_stream();
-  fork_ = Reconciliation(book_, *link_->theirs).fork();
+  context_.store->when_durable(numbering_.guard([this, seq, payload = std::move(payload)] {
+    if (context_.failed() || !book_.lacks_bytes(seq)) return;
+    book_.attach(seq, payload);
+    if (link_ && link_->theirs && can_stream()) start_stream();
+  }));
 }
 
 void Sender::commit() {
@@ -169,10 +178,15 @@ void Sender::await_status() { link_->channel.await_status(link_->progress.seq < 
 void Sender::tick() {
   if (!link_ || !link_->fetcher) return;
   link_->fetcher->advance();
-  if (book_.collected() >= book_.receipted() || context_.runtime.now() < link_->next_poll.value_or(Instant::max())) return;
+  if (book_.collected() >= book_.receipted() || context_.runtime.now() < link_->next_poll.value_or(Instant::max()))
+    return;
   link_->next_poll.reset();
   link_->poll_interval = std::min(2 * link_->poll_interval, kLongestPollInterval);
   ask_head([this](const HeadAnswer&) { link_->next_poll = context_.runtime.now() + link_->poll_interval; });
+}
+
+std::optional<Fork> Sender::fork() const {
+  return link_ && link_->theirs ? Reconciliation(book_, *link_->theirs).fork() : fork_;
 }
 
 OutboxStats Sender::stats() const {

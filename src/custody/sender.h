@@ -20,7 +20,8 @@ class Sender : public protocol::StreamSource {
 
   /// Whether the book is known to be as new as the receiver's, so that a batch may be numbered.
   [[nodiscard]] bool caught_up() const { return caught_up_ && !context_.displaced; }
-  [[nodiscard]] const std::optional<Fork>& fork() const { return fork_; }
+  [[nodiscard]] bool forked() const { return fork_.has_value(); }
+  [[nodiscard]] std::optional<Fork> fork() const;
   [[nodiscard]] uint64_t durable() const { return durable_; }
   [[nodiscard]] OutboxStats stats() const;
 

@@ -7,7 +7,9 @@ namespace {
 
 constexpr std::string_view kPurpose = "relaymesh head 1";
 
-Bytes statement(const Head& head) { return Writer().text(head.from).text(head.to).varint(head.seq).raw(head.chain).take(); }
+Bytes statement(const Head& head) {
+  return Writer().text(head.from).text(head.to).varint(head.seq).raw(head.chain).take();
+}
 
 }  // namespace
 
@@ -15,7 +17,9 @@ crypto::Signature Head::sign(const crypto::Identity& key) const { return key.sig
 
 bool Head::signed_by(const network::Enrolment& receiver, const crypto::Signature& signature) const {
   const Bytes message = statement(*this);
-  const auto signed_it = [&](const crypto::PublicKey& key) { return crypto::verify(key, kPurpose, message, signature); };
+  const auto signed_it = [&](const crypto::PublicKey& key) {
+    return crypto::verify(key, kPurpose, message, signature);
+  };
   return std::ranges::any_of(receiver.keys, signed_it) || std::ranges::any_of(receiver.former_keys, signed_it);
 }
 

@@ -80,9 +80,8 @@ void StreamWriter::start_slot() {
     if (compress && looks_compressible(part.chunk)) bytes_to_compress += part.extent->size;
   }
   slot_bytes_ += slot.bytes;
-  Task job = [load = slot.load, disk = context_.store->disk(), compress = compress && (reads || bytes_to_compress > 0)] {
-    load->prepare(*disk, compress);
-  };
+  Task job = [load = slot.load, disk = context_.store->disk(),
+              compress = compress && (reads || bytes_to_compress > 0)] { load->prepare(*disk, compress); };
   slot.ready = !reads && bytes_to_compress <= kInlineBytes;
   if (slot.ready) return job();
   context_.runtime.offload(reads ? Work::kDisk : Work::kCompute, std::move(job), lifetime_.guard([this, &slot] {

@@ -71,7 +71,8 @@ class PosixFile : public File {
     for (; !vectors.empty() && bytes >= vectors.front().iov_len; vectors = vectors.subspan(1)) {
       bytes -= vectors.front().iov_len;
     }
-    if (bytes > 0) vectors.front() = {static_cast<uint8_t*>(vectors.front().iov_base) + bytes, vectors.front().iov_len - bytes};
+    if (bytes > 0)
+      vectors.front() = {static_cast<uint8_t*>(vectors.front().iov_base) + bytes, vectors.front().iov_len - bytes};
     return vectors;
   }
 
@@ -88,7 +89,8 @@ class PosixDisk : public Disk {
   Result<std::vector<std::string>> list() override {
     std::vector<std::string> names;
     std::error_code error;
-    for (fs::directory_iterator entry(path_, error); !error && entry != fs::directory_iterator(); entry.increment(error)) {
+    for (fs::directory_iterator entry(path_, error); !error && entry != fs::directory_iterator();
+         entry.increment(error)) {
       names.push_back(entry->path().filename());
     }
     if (error) return fail("cannot list {}: {}", path_.string(), error.message());
@@ -105,7 +107,8 @@ class PosixDisk : public Disk {
   }
 
   Status rename(const std::string& from, const std::string& to) override {
-    if (::renameat(directory_.get(), from.c_str(), directory_.get(), to.c_str()) != 0) return cannot("rename", path_ / from);
+    if (::renameat(directory_.get(), from.c_str(), directory_.get(), to.c_str()) != 0)
+      return cannot("rename", path_ / from);
     return {};
   }
 
