@@ -1,0 +1,279 @@
+#include "support/virtual_mesh.h"
+
+#include <utility>
+
+#include "wire/frames.h"
+
+namespace relaymesh::testing {
+namespace {
+
+constexpr double kUnsentBytes = 128 * 1024;
+constexpr size_t kUnreadBytes = 512 * 1024;
+constexpr Duration kBlockedLimit = 10s;
+
+}  // namespace
+
+/// One end of a connection, and all that it has sent and the other end has not read.
+class VirtualNode::Socket : public std::enable_shared_from_this<Socket> {
+ public:
+  Socket(VirtualNode& owner, VirtualNode& peer) : peer(peer), owner_(owner), mesh_(owner.mesh_) {
+    const network::Link& link =
+        mesh_.network().link(mesh_.network().link_between(owner.id(), peer.id()).value_or(LinkId{}));
+    latency_ = from_ms(link.latency_ms);
+    bytes_per_second_ = link.capacity_mbps * 1e6 / 8;
+  }
+
+  /// An empty frame closes the connection.
+  void write(Buffer frame) {
+    const Instant now = mesh_.time.now();
+    const size_t bytes = frame.size() + wire::kLinkOverheadBytes;
+    busy_until_ = std::max(busy_until_, now) + from_seconds(static_cast<double>(bytes) / bytes_per_second_);
+    Instant arrival = busy_until_ + latency_;
+    if (const auto jitter = mesh_.jitter_.find({owner_.id(), peer.id()}); jitter != mesh_.jitter_.end()) {
+      arrival += Duration(mesh_.time.random().below(jitter->second.count() + 1));
+    }
+    unread_bytes_ += bytes;
+    frames_.emplace_back(arrival, std::move(frame));
+    if (frames_.size() == 1) wake_at(arrival);
+  }
+
+  bool writable() {
+    const bool room = has_room();
+    if (!room && !std::exchange(wants_room_, true)) wake_at(room_time());
+    return room;
+  }
+
+  void lose_frames() {
+    frames_.clear();
+    unread_bytes_ = 0;
+  }
+
+  void wake_at(Instant when) {
+    if (wake_id_ != 0 && wake_time_ <= when) return;
+    mesh_.time.cancel(wake_id_);
+    wake_time_ = when;
+    wake_id_ = mesh_.time.schedule(when, [self = shared_from_this()] { self->pump(); });
+  }
+
+  VirtualNode& peer;
+  std::weak_ptr<Socket> other_end;
+
+ private:
+  [[nodiscard]] bool is_open() const { return owner_.neighbours_[peer.id()].socket.get() == this; }
+  [[nodiscard]] Instant room_time() const { return busy_until_ - from_seconds(kUnsentBytes / bytes_per_second_); }
+  [[nodiscard]] bool has_room() const {
+    const double window_bytes = kUnreadBytes + 2 * to_seconds(latency_) * bytes_per_second_;
+    return room_time() <= mesh_.time.now() && static_cast<double>(unread_bytes_) < window_bytes;
+  }
+  [[nodiscard]] bool blocked() const {
+    return !peer.running() || mesh_.is_cut(owner_.id(), peer.id()) || peer.neighbours_[owner_.id()].reading_stalled ||
+           owner_.neighbours_[peer.id()].writing_stalled;
+  }
+
+  void pump() {
+    wake_id_ = 0;
+    const Instant now = mesh_.time.now();
+    while (!frames_.empty() && frames_.front().first <= now && !blocked()) {
+      const Buffer frame = std::move(frames_.front().second);
+      frames_.pop_front();
+      unread_bytes_ -= frame.size() + wire::kLinkOverheadBytes;
+      deliver(frame);
+    }
+    if (!frames_.empty()) {
+      const Instant arrival = frames_.front().first;
+      if (now < arrival + kBlockedLimit) {
+        wake_at(now < arrival ? arrival : arrival + kBlockedLimit);
+      } else if (is_open()) {
+        lose_frames();
+        return owner_.drop_socket(peer.id());
+      }
+    }
+    if (!wants_room_ || !is_open() || !owner_.running()) return;
+    if (now < room_time()) return wake_at(room_time());
+    if (!has_room()) return;
+    wants_room_ = false;
+    owner_.listener_->on_writable(peer.id());
+  }
+
+  void deliver(const Buffer& frame) {
+    const std::shared_ptr<Socket> reader = other_end.lock();
+    if (!reader || !reader->is_open()) {
+      if (is_open()) owner_.drop_socket(peer.id());
+    } else if (frame.empty()) {
+      peer.drop_socket(owner_.id());
+    } else {
+      peer.listener_->on_frame(owner_.id(), frame);
+    }
+  }
+
+  VirtualNode& owner_;
+  VirtualMesh& mesh_;
+  Duration latency_{};
+  double bytes_per_second_ = 0;
+  Instant busy_until_;
+  std::deque<std::pair<Instant, Buffer>> frames_;
+  size_t unread_bytes_ = 0;
+  bool wants_room_ = false;
+  TimerId wake_id_ = 0;
+  Instant wake_time_;
+};
+
+VirtualNode::VirtualNode(VirtualMesh& mesh, NodeId id, double clock_rate)
+    : VirtualProcess(mesh.time, clock_rate), mesh_(mesh), id_(id) {
+  for (const NodeId neighbour : mesh.network().neighbours(id)) neighbours_[neighbour];
+}
+
+void VirtualNode::start(wire::LinkListener& listener) {
+  listener_ = &listener;
+  for (const auto& [neighbour, state] : neighbours_) redial(neighbour);
+}
+
+void VirtualNode::kill(bool silently) {
+  die();
+  for (auto& [neighbour, state] : neighbours_) {
+    const std::shared_ptr<Socket> socket = std::exchange(state.socket, nullptr);
+    if (socket && (silently || random().below(2) == 0)) socket->lose_frames();
+    if (socket && !silently) socket->write({});
+  }
+}
+
+void VirtualNode::resume() {
+  VirtualProcess::resume();
+  for (const auto& [neighbour, state] : neighbours_) wake(neighbour);
+}
+
+bool VirtualNode::writable(NodeId neighbour) {
+  const auto found = neighbours_.find(neighbour);
+  return found != neighbours_.end() && found->second.socket && found->second.socket->writable();
+}
+
+void VirtualNode::send(NodeId neighbour, wire::Frame frame) {
+  RM_CHECK(frame.size() > 0 && frame.size() <= wire::kMaxFrameBytes);
+  const auto found = neighbours_.find(neighbour);
+  if (found == neighbours_.end() || !found->second.socket) return;
+  sent_bytes += frame.size() + wire::kLinkOverheadBytes;
+  if (mesh_.on_send) mesh_.on_send(*this, neighbour, frame);
+  found->second.socket->write(wire::join(frame));
+}
+
+void VirtualNode::close(NodeId neighbour, std::string_view /*reason*/) { drop_socket(neighbour); }
+
+void VirtualNode::stall_reading(NodeId neighbour, bool stalled) {
+  neighbours_.at(neighbour).reading_stalled = stalled;
+  wake(neighbour);
+}
+
+void VirtualNode::stall_writing(NodeId neighbour, bool stalled) {
+  neighbours_.at(neighbour).writing_stalled = stalled;
+  wake(neighbour);
+}
+
+void VirtualNode::wake(NodeId neighbour) {
+  const std::shared_ptr<Socket>& socket = neighbours_.at(neighbour).socket;
+  if (!socket) return;
+  socket->wake_at(mesh_.time.now());
+  if (const auto other = socket->other_end.lock()) other->wake_at(mesh_.time.now());
+}
+
+void VirtualNode::redial(NodeId neighbour) {
+  Neighbour& state = neighbours_.at(neighbour);
+  if (std::exchange(state.dialling, true)) return;
+  const Duration backoff = std::min<Duration>(25ms * (1 << std::min(state.failures++, 5U)), 800ms);
+  schedule(now() + backoff / 2 + Duration(random().below(backoff.count() / 2)), [this, neighbour, &state] {
+    state.dialling = false;
+    if (state.socket || state.superseded) return;
+    std::vector<VirtualNode*> answering;
+    for (const auto& peer : mesh_.processes_[index(neighbour)]) {
+      if (peer->running() && peer->listener_ != nullptr && !peer->neighbours_.at(id_).superseded)
+        answering.push_back(peer.get());
+    }
+    if (!answering.empty() && !mesh_.is_cut(id_, neighbour) && !mesh_.is_cut(neighbour, id_)) {
+      connect(*answering[random().below(answering.size())]);
+    }
+    if (!state.socket) redial(neighbour);
+  });
+}
+
+bool VirtualNode::admits(VirtualNode& peer) {
+  Neighbour& state = neighbours_.at(peer.id());
+  if (!state.socket || &state.socket->peer == &peer) return true;
+  VirtualNode& loser = state.retired.contains(&peer) ? peer : state.socket->peer;
+  state.retired.insert(&loser);
+  loser.post([&loser, id = id_] { loser.hear_superseded(id); });
+  return &loser != &peer;
+}
+
+void VirtualNode::connect(VirtualNode& peer) {
+  if (!admits(peer) || !peer.admits(*this)) return;
+  const std::array ends{std::pair{this, &peer}, std::pair{&peer, this}};
+  for (const auto& [node, other] : ends) {
+    node->drop_socket(other->id());
+    node->announce_loss(other->id(), wire::LinkLoss::kClosed);
+  }
+  const std::array sockets{std::make_shared<Socket>(*this, peer), std::make_shared<Socket>(peer, *this)};
+  for (size_t end = 0; end < 2; ++end) {
+    sockets[end]->other_end = sockets[1 - end];
+    Neighbour& state = ends[end].first->neighbours_.at(ends[end].second->id());
+    state.socket = sockets[end];
+    state.failures = 0;
+    state.announced_up = true;
+  }
+  for (const auto& [node, other] : ends) node->listener_->on_link_up(other->id());
+}
+
+void VirtualNode::drop_socket(NodeId neighbour) {
+  const std::shared_ptr<Socket> socket = std::exchange(neighbours_.at(neighbour).socket, nullptr);
+  if (!socket) return;
+  socket->write({});
+  post([this, neighbour] {
+    if (!neighbours_.at(neighbour).socket) announce_loss(neighbour, wire::LinkLoss::kClosed);
+  });
+  redial(neighbour);
+}
+
+void VirtualNode::announce_loss(NodeId neighbour, wire::LinkLoss loss) {
+  if (std::exchange(neighbours_.at(neighbour).announced_up, false)) listener_->on_link_down(neighbour, loss);
+}
+
+void VirtualNode::hear_superseded(NodeId neighbour) {
+  Neighbour& state = neighbours_.at(neighbour);
+  state.superseded = true;
+  drop_socket(neighbour);
+  if (!std::exchange(state.announced_up, true)) listener_->on_link_up(neighbour);
+  announce_loss(neighbour, wire::LinkLoss::kSuperseded);
+}
+
+VirtualMesh::VirtualMesh(network::Network network, uint64_t seed) : time(seed), processes_(network.nodes().size()) {
+  network::Map map{.version = 1, .network = std::move(network)};
+  for (size_t node = 0; node < processes_.size(); ++node) {
+    const crypto::Identity key = crypto::Identity::generate(time.random());
+    map.enrolments.push_back({.keys = {key.public_key()}});
+    credentials_.push_back({static_cast<NodeId>(node), {key}});
+  }
+  map_ = std::make_shared<const network::Map>(std::move(map));
+}
+
+VirtualMesh::~VirtualMesh() {
+  for (const auto& processes : processes_) {
+    for (const auto& process : processes) process->kill(true);
+  }
+}
+
+VirtualNode& VirtualMesh::spawn(NodeId id, double clock_rate) {
+  return *processes_[index(id)].emplace_back(std::make_unique<VirtualNode>(*this, id, clock_rate));
+}
+
+void VirtualMesh::cut(NodeId from, NodeId to, bool is_cut) {
+  if (is_cut) return void(cuts_.insert({from, to}));
+  cuts_.erase({from, to});
+  for (const auto& process : processes_[index(from)]) process->wake(to);
+}
+
+void VirtualMesh::reset(NodeId a, NodeId b) {
+  for (const auto& process : processes_[index(a)]) {
+    if (const auto& socket = process->neighbours_.at(b).socket) socket->lose_frames();
+    process->drop_socket(b);
+  }
+}
+
+}  // namespace relaymesh::testing

@@ -1,0 +1,100 @@
+#pragma once
+
+#include <set>
+
+#include "adversary/bad_relay.h"
+#include "support/virtual_process.h"
+
+namespace relaymesh::testing {
+
+class VirtualMesh;
+
+/// One start of one node: the runtime and the links for its core. The links keep the rules of io::TcpLinks on
+/// back-pressure, time-outs, redialling, and two processes under one key.
+class VirtualNode final : public VirtualProcess, public wire::Links, public adversary::Underlay {
+ public:
+  VirtualNode(VirtualMesh& mesh, NodeId id, double clock_rate);
+
+  [[nodiscard]] NodeId id() const { return id_; }
+  /// Begins to dial.
+  void start(wire::LinkListener& listener);
+  /// Its core is never called again, and may then be destroyed. A silent death closes no connection.
+  void kill(bool silently = false);
+  void resume();
+
+  bool writable(NodeId neighbour) override;
+  void send(NodeId neighbour, wire::Frame frame) override;
+  void close(NodeId neighbour, std::string_view reason) override;
+
+  void stall_reading(NodeId neighbour, bool stalled) override;
+  void stall_writing(NodeId neighbour, bool stalled) override;
+  void note_unplanned(NodeId /*neighbour*/, size_t bytes) override { unplanned_bytes += bytes; }
+
+  uint64_t sent_bytes = 0;
+  uint64_t unplanned_bytes = 0;
+
+ private:
+  friend class VirtualMesh;
+  class Socket;
+  struct Neighbour {
+    std::shared_ptr<Socket> socket;
+    std::set<const VirtualNode*> retired;
+    bool announced_up = false;
+    bool reading_stalled = false;
+    bool writing_stalled = false;
+    bool superseded = false;
+    bool dialling = false;
+    uint32_t failures = 0;
+  };
+
+  void redial(NodeId neighbour);
+  void connect(VirtualNode& peer);
+  bool admits(VirtualNode& peer);
+  void drop_socket(NodeId neighbour);
+  void announce_loss(NodeId neighbour, wire::LinkLoss loss);
+  void hear_superseded(NodeId neighbour);
+  void wake(NodeId neighbour);
+
+  VirtualMesh& mesh_;
+  NodeId id_;
+  wire::LinkListener* listener_ = nullptr;
+  std::map<NodeId, Neighbour> neighbours_;
+};
+
+/// A network in memory, with the map's latencies and link capacities.
+class VirtualMesh {
+ public:
+  /// Makes a key for every node.
+  explicit VirtualMesh(network::Network network, uint64_t seed = 1);
+  ~VirtualMesh();
+
+  [[nodiscard]] const network::MapPtr& map() const { return map_; }
+  [[nodiscard]] const network::Network& network() const { return map_->network; }
+  [[nodiscard]] const network::Credentials& credentials(NodeId id) const { return credentials_[index(id)]; }
+
+  /// A new process for the node. Any older one lives on as its clone. It lasts as long as the mesh.
+  VirtualNode& spawn(NodeId id, double clock_rate = 1);
+
+  /// Silent loss from `from` to `to`. What was sent arrives after all if the connection outlasts the cut.
+  void cut(NodeId from, NodeId to, bool is_cut = true);
+  /// Breaks the connection, as a corrupted byte does. What was in flight is lost.
+  void reset(NodeId a, NodeId b);
+  /// Each frame from `from` to `to` takes up to this much longer.
+  void set_jitter(NodeId from, NodeId to, Duration most) { jitter_[{from, to}] = most; }
+
+  VirtualTime time;
+  /// Sees every frame that a link takes.
+  std::function<void(const VirtualNode& from, NodeId to, const wire::Frame& frame)> on_send;
+
+ private:
+  friend class VirtualNode;
+  [[nodiscard]] bool is_cut(NodeId from, NodeId to) const { return cuts_.contains({from, to}); }
+
+  network::MapPtr map_;
+  std::vector<network::Credentials> credentials_;
+  std::vector<std::vector<std::unique_ptr<VirtualNode>>> processes_;  ///< By node, oldest first.
+  std::set<std::pair<NodeId, NodeId>> cuts_;
+  std::map<std::pair<NodeId, NodeId>, Duration> jitter_;
+};
+
+}  // namespace relaymesh::testing
