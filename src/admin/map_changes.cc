@@ -137,12 +137,10 @@ Forecast forecast(const planner::Allocation& allocation) {
 }
 
 std::string explain(const Network& network, const network::Session& session, const planner::Refusal& refusal) {
-  std::vector<std::string_view> cut;
-  cut.reserve(refusal.cut.size());
-  for (const NodeId relay : refusal.cut) cut.push_back(network.node(relay).name);
-  if (cut.empty()) return pair_name(network, session) + " has no route that carries it";
+  if (refusal.cut.empty()) return pair_name(network, session) + " has no route that carries it";
   return fmt::format("{} at z={} is limited by the {} {}", pair_name(network, session), session.z,
-                     refusal.reason == planner::RefusalReason::kCut ? "cut" : "capacity of", fmt::join(cut, ", "));
+                     refusal.reason == planner::RefusalReason::kCut ? "cut" : "capacity of",
+                     fmt::join(network.names(refusal.cut), ", "));
 }
 
 }  // namespace

@@ -18,7 +18,9 @@ int run(int argc, char** argv) {
   app.set_version_flag("--version", RELAYMESH_VERSION);
   app.require_subcommand(1);
   add_plan(app);
+  add_coordinator(app);
   add_key(app);
+  add_map(app);
   add_bill(app);
   CLI11_PARSE(app, argc, argv);
   return 0;

@@ -5,6 +5,7 @@
 #include "node/report_names.h"
 #include "planner/certifier.h"
 #include "planner/drawing.h"
+#include "planner/room.h"
 #include "planner/thinnest_cut.h"
 
 namespace relaymesh::coordinator {
@@ -20,12 +21,6 @@ json::array names(const Network& network, const auto& ids) {
   json::array list;
   for (const NodeId id : ids) list.emplace_back(network.node(id).name);
   return list;
-}
-
-std::string place_name(const Network& network, const planner::Place& place) {
-  if (const auto* node = std::get_if<NodeId>(&place)) return network.node(*node).name;
-  const network::Link& link = network.link(std::get<LinkId>(place));
-  return network.node(link.from).name + ">" + network.node(link.to).name;
 }
 
 json::object session_row(const Network& network, const SessionView& view) {
@@ -142,7 +137,7 @@ void describe_plan(json::object& page, const Network& network, network::Session 
     if (session.z-- == 0) return;
   }
   const planner::ThinnestCut cut = planner::thinnest_cut(network, session, plan);
-  page["plan"] = {{"kind", plan.kind == planner::PlanKind::kRecoded ? "recoded" : "stripes"},
+  page["plan"] = {{"kind", planner::name_of(plan.kind)},
                   {"survives", session.z},
                   {"source_symbols", plan.source_symbols},
                   {"links", plan.links.size()},
@@ -189,7 +184,7 @@ std::string session_json(const Overview& overview, const SessionView& view) {
   if (view.verdict != nullptr && view.verdict->advice) {
     page["reserved_mbps"] = view.verdict->advice->reserved_mbps;
     page["optimum_per_gb"] = view.verdict->advice->optimum_per_gb;
-    if (view.verdict->slowed_by) page["slowed_by"] = place_name(network, *view.verdict->slowed_by);
+    if (view.verdict->slowed_by) page["slowed_by"] = planner::name_of(network, *view.verdict->slowed_by);
     plan = &view.verdict->advice->plans.front();
   }
   if (const WatchedSession* watched = view.watched) {
