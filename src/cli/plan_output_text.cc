@@ -140,7 +140,9 @@ void print_totals(const planner::Study& study) {
     fmt::print("  Stripes only  {} for the {} planned, {} from the lower bound of {}\n", price(study.stripes_per_gb),
                study.sessions_planned, change(study.stripes_bound_per_gb, study.stripes_per_gb),
                price(study.stripes_bound_per_gb));
-    fmt::print("                The bound holds for stripes at these rates, in any fractions. Recoding can beat it.\n");
+    fmt::print(
+        "                It bounds all stripes at these rates, in any fractions, with z in relays. Recoding can beat "
+        "it.\n");
   }
   if (const auto& what_if = study.change) {
     const auto lost =

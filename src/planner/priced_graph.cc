@@ -36,8 +36,11 @@ void apply(const std::map<Id, double>& surcharges, const std::set<Id>& closed, d
 }  // namespace
 
 PricedGraph::PricedGraph(const network::Network& network, const Conditions& conditions, bool either_direction)
-    : network_(network), capacity_(idle_room(network)), trees_(network.nodes().size()) {
-  const double scale = costs_per_dollar(network, conditions);
+    : network_(network),
+      costs_per_dollar_(costs_per_dollar(network, conditions)),
+      capacity_(idle_room(network)),
+      trees_(network.nodes().size()) {
+  const double scale = costs_per_dollar_;
   std::vector<Cost> link_costs(network.links().size());
   std::ranges::transform(network.links(), link_costs.begin(),
                          [&](const network::Link& link) { return static_cast<Cost>(link.price_per_gb * scale + 1.5); });

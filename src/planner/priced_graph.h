@@ -41,6 +41,7 @@ class PricedGraph {
     return std::span(by_tail_).subspan(from_[index(node)], from_[index(node) + 1] - from_[index(node)]);
   }
 
+  [[nodiscard]] double dollars(double cost) const { return cost / costs_per_dollar_; }
   /// For a route along this graph's arcs.
   [[nodiscard]] Cost cost_of(const Route& route) const;
 
@@ -58,6 +59,7 @@ class PricedGraph {
   [[nodiscard]] std::vector<Cost> grow_tree(NodeId sender) const;
 
   const network::Network& network_;
+  double costs_per_dollar_;
   Room capacity_;
   std::vector<Arc> arcs_;  ///< In order of the node that they enter.
   std::vector<uint32_t> into_;

@@ -26,6 +26,9 @@ struct Room {
 /// A load may pass its room by this factor, so that rounding in a sum does not turn away an exact fit.
 inline constexpr double kFitTolerance = 1 + 1e-9;
 
+/// The share of each capacity that is left for overhead, where that costs next to nothing.
+inline constexpr double kHeadroom = 0.05;
+
 /// `a>b` for a link, or the node's name.
 std::string name_of(const network::Network& network, Place place);
 

@@ -187,4 +187,13 @@ tl::expected<Plan, Refusal> plan_stripes(const network::Network& network, const 
   return plan_stripes(PricedGraph(network, conditions), session);
 }
 
+double least_stripes_per_gb(const PricedGraph& graph, const Session& session) {
+  const RouteFlow flow = equal_stripes(graph, session, graph.capacity());
+  if (flow.symbols() <= session.z) return 0;
+  double hops = 0;
+  for (const Stripe& stripe : flow.stripes()) hops += static_cast<double>(stripe.route.size() - 1);
+  // Each arc costs up to one and a half more than its price.
+  return graph.dollars(std::max(0.0, flow.cost() - 1.5 * hops)) / (flow.symbols() - session.z);
+}
+
 }  // namespace relaymesh::planner

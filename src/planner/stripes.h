@@ -28,4 +28,8 @@ tl::expected<Plan, Refusal> plan_stripes(const PricedGraph& graph, const network
 /// The same within `room`, in place of the whole capacity.
 tl::expected<Plan, Refusal> plan_stripes(const PricedGraph& graph, const network::Session& session, const Room& room);
 
+/// What no stripes for a feasible session beat, at the graph's prices: their cost with z counted in relays, and no
+/// limit on capacity or the plan's size.
+double least_stripes_per_gb(const PricedGraph& graph, const network::Session& session);
+
 }  // namespace relaymesh::planner

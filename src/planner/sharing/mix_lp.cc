@@ -152,8 +152,8 @@ double MixLp::mbps_on(size_t option) const {
   return column < values_.size() ? std::max(0.0, values_[column]) : 0;
 }
 
-std::map<Place, double> MixLp::prices() const {
-  std::map<Place, double> prices;
+Prices MixLp::prices() const {
+  Prices prices;
   for (const auto& [place, limit] : limits_) {
     const auto row = static_cast<size_t>(limit.row);
     if (row < duals_.size() && duals_[row] < 0) prices[place] = -duals_[row];

@@ -8,8 +8,8 @@ class ClpSimplex;
 
 namespace relaymesh::planner {
 
-/// The share of each capacity that is left for overhead, where that costs next to nothing.
-inline constexpr double kHeadroom = 0.05;
+/// The congestion price of each full place, in dollars for each GB.
+using Prices = std::map<Place, double>;
 
 /// One way to carry a session.
 struct Option {
@@ -47,8 +47,7 @@ class MixLp {
   [[nodiscard]] double mbps_on(size_t option) const;
   /// What one more Mbit/s of the session would add to the objective.
   [[nodiscard]] double marginal_cost(size_t session) const { return duals_[session]; }
-  /// The congestion price of each full place, in dollars for each GB.
-  [[nodiscard]] std::map<Place, double> prices() const;
+  [[nodiscard]] Prices prices() const;
 
  private:
   struct Limit {

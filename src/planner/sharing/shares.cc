@@ -6,14 +6,12 @@
 #include <numeric>
 
 #include "planner/parallel.h"
-#include "planner/sharing/mix_lp.h"
 #include "planner/stripes.h"
 
 namespace relaymesh::planner {
 namespace {
 
 using network::Session;
-using Prices = std::map<Place, double>;
 
 /// Prices, as multiples of the mean cost of a GB on an idle network.
 constexpr double kHeadroomPrice = 0.02;
@@ -34,6 +32,20 @@ double congestion(const Load& load, const Prices& prices) {
   return per_gb;
 }
 
+Option option_of(const network::Network& network, size_t number, const Session& session, Plan plan) {
+  Load load = load_of(network, at_rate(session, 1), plan);
+  const double cost = cost_per_gb(network, plan);
+  return {number, std::move(plan), std::move(load), cost};
+}
+
+PricedGraph graph_at(const network::Network& network, Conditions conditions, const Prices& prices) {
+  for (const auto& [place, price] : prices) {
+    if (const auto* link = std::get_if<LinkId>(&place)) conditions.link_surcharges[*link] = price;
+    if (const auto* node = std::get_if<NodeId>(&place)) conditions.relay_surcharges[*node] = price;
+  }
+  return PricedGraph(network, conditions);
+}
+
 /// Column generation: the LP prices the full places, and each session answers with its cheapest stripes at those
 /// prices, until none has a better answer.
 class Market {
@@ -43,7 +55,7 @@ class Market {
     std::vector<double> declared_mbps;
     double dollars = 0;
     for (size_t session = 0; session < demands.size(); ++session) {
-      cheapest_.push_back(option_of(session, demands[session].session, demands[session].cheapest));
+      cheapest_.push_back(option_of(network_, session, demands[session].session, demands[session].cheapest));
       declared_mbps.push_back(demands[session].session.mbps);
       total_mbps_ += declared_mbps.back();
       dollars += declared_mbps.back() * cheapest_.back().cost_per_gb;
@@ -62,38 +74,23 @@ class Market {
     }
     if (lp_->overrun()) slow_fairly();
     collect_mixes();
-    collect_bound();
+    shares_.prices = lp_->prices();
     return std::move(shares_);
   }
 
  private:
-  [[nodiscard]] Option option_of(size_t place, const Session& session, Plan plan) const {
-    Load load = load_of(network_, at_rate(session, 1), plan);
-    const double cost = cost_per_gb(network_, plan);
-    return {place, std::move(plan), std::move(load), cost};
-  }
-
-  [[nodiscard]] PricedGraph graph_at(const Prices& prices) const {
-    Conditions conditions = closed_;
-    for (const auto& [place, price] : prices) {
-      if (const auto* link = std::get_if<LinkId>(&place)) conditions.link_surcharges[*link] = price;
-      if (const auto* node = std::get_if<NodeId>(&place)) conditions.relay_surcharges[*node] = price;
-    }
-    return PricedGraph(network_, conditions);
-  }
-
   /// Nothing if the cheapest option on an idle network is still the cheapest.
   [[nodiscard]] std::optional<Option> answer(size_t session, const PricedGraph& graph, const Prices& prices) const {
     if (congestion(cheapest_[session].load_per_mbps, prices) == 0) return std::nullopt;
     auto plan = plan_stripes(graph, at_rate(demands_[session].session, 0));
     if (!plan) return std::nullopt;
-    return option_of(session, demands_[session].session, std::move(*plan));
+    return option_of(network_, session, demands_[session].session, std::move(*plan));
   }
 
   void settle() {
     for (int round = 0; lp_->solve() && round < kMaxPricingRounds; ++round) {
       const Prices prices = lp_->prices();
-      const PricedGraph graph = graph_at(prices);
+      const PricedGraph graph = graph_at(network_, closed_, prices);
       std::vector<std::optional<Option>> answers(demands_.size());
       parallel_for(answers.size(), threads_,
                    [&](size_t session) { answers[session] = answer(session, graph, prices); });
@@ -170,21 +167,6 @@ class Market {
     }
   }
 
-  /// Only plain sessions are priced exactly, so the others are relaxed to plain ones, which cost no more.
-  void collect_bound() {
-    const Prices prices = lp_->prices();
-    const PricedGraph graph = graph_at(prices);
-    for (const auto& [place, price] : prices) shares_.rent += price * capacity_[place];
-    parallel_for(demands_.size(), threads_, [&](size_t at) {
-      const Session& session = demands_[at].session;
-      const Session plain{.from = session.from, .to = session.to, .z = session.z};
-      if (auto plan = plan_stripes(graph, plain)) {
-        const Option option = option_of(at, plain, std::move(*plan));
-        shares_.of_sessions[at].least_priced_per_gb = option.cost_per_gb + congestion(option.load_per_mbps, prices);
-      }
-    });
-  }
-
   const network::Network& network_;
   const Conditions& closed_;
   std::span<const Demand> demands_;
@@ -203,6 +185,17 @@ Shares share_capacity(const network::Network& network, const Conditions& closed,
                       size_t threads) {
   if (demands.empty()) return {};
   return Market(network, closed, demands, threads).clear();
+}
+
+double stripes_bound(const network::Network& network, const Conditions& closed, std::span<const Session> sessions,
+                     const Prices& prices, size_t threads) {
+  const PricedGraph graph = graph_at(network, closed, prices);
+  std::vector<double> least(sessions.size());
+  parallel_for(sessions.size(), threads,
+               [&](size_t at) { least[at] = sessions[at].mbps * least_stripes_per_gb(graph, sessions[at]); });
+  double bound = std::accumulate(least.begin(), least.end(), 0.0);
+  for (const auto& [place, price] : prices) bound -= price * graph.capacity()[place];
+  return bound;
 }
 
 }  // namespace relaymesh::planner

@@ -4,7 +4,7 @@
 #include <span>
 
 #include "planner/conditions.h"
-#include "planner/room.h"
+#include "planner/sharing/mix_lp.h"
 
 namespace relaymesh::planner {
 
@@ -17,15 +17,11 @@ struct Share {
   /// The plan that carries the most of it.
   Plan main_plan;
   bool main_plan_carries_all = false;
-  /// No stripes for this session cost less when full places charge their congestion prices.
-  double least_priced_per_gb = 0;
 };
 
 struct Shares {
   std::vector<Share> of_sessions;
-  /// Each congestion price times its capacity. The sum of `mbps * least_priced_per_gb`, less this, bounds the cost
-  /// of any stripes within capacity, at any rates.
-  double rent = 0;
+  Prices prices;
 };
 
 struct Demand {
@@ -38,5 +34,10 @@ struct Demand {
 /// their declared rates are max-min fair.
 Shares share_capacity(const network::Network& network, const Conditions& closed, std::span<const Demand> demands,
                       size_t threads);
+
+/// A bound on the sum of rate times cost for these sessions on any stripes within capacity: what each would pay at the
+/// least were it charged the prices, less what the prices make of all the capacity. Any prices give a true bound.
+double stripes_bound(const network::Network& network, const Conditions& closed,
+                     std::span<const network::Session> sessions, const Prices& prices, size_t threads);
 
 }  // namespace relaymesh::planner
