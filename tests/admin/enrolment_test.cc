@@ -1,0 +1,106 @@
+#include "admin/enrolment.h"
+
+#include <gmock/gmock.h>
+
+#include "admin/map_changes.h"
+#include "network/signed_map.h"
+#include "support/enrolled_network.h"
+
+namespace relaymesh::admin {
+namespace {
+
+using network::Map;
+using ::testing::AllOf;
+using ::testing::Contains;
+using ::testing::ElementsAre;
+using testing::fault_of;
+using ::testing::HasSubstr;
+using ::testing::IsEmpty;
+using ::testing::Not;
+
+struct EnrolmentTest : ::testing::Test, testing::EnrolledNetwork {
+  struct Member {
+    std::string name;
+    std::string keys;
+    std::string state;
+  };
+
+  /// East and west are the banks, and every other member is a relay between them.
+  [[nodiscard]] Result<Map> build(const Map& previous, double price_per_gb = 0.01) const {
+    std::string nodes = "id,kind,carrier,region,capacity_mbps\n";
+    std::string links = "from,to,price_per_gb,capacity_mbps,latency_ms\n";
+    std::string enrolments = "\xef\xbb\xbfID;Address;Public_Keys;State\r\n";
+    for (const Member& member : members) {
+      const bool bank = member.name == "east" || member.name == "west";
+      nodes += fmt::format("{},{},,,1000\n", member.name, bank ? "site" : "relay");
+      if (!bank) links += fmt::format("east,{0},{1},100,1\n{0},west,{1},100,1\n", member.name, price_per_gb);
+      enrolments += fmt::format("{0};{0}.example:7000;{1};{2}\r\n", member.name, member.keys, member.state);
+    }
+    std::ignore = std::tuple(write("nodes.csv", nodes), write("links.csv", links), write("enrolments.csv", enrolments),
+                             write("sessions.csv", "from,to,mbps,z\neast,west,80,1\n"));
+    return build_map(folder.path(), previous);
+  }
+  [[nodiscard]] std::string hex(NodeId id) const { return to_hex(key(id).public_key()); }
+
+  std::vector<Member> members = {
+      {"east", hex(kEast)}, {"west", hex(kWest)}, {"oak", hex(kOak)}, {"elm", hex(kElm)}, {"fir", hex(kFir)}};
+  Map first = build({}).value();
+  std::string fresh = to_hex(stranger.public_key());
+};
+
+TEST_F(EnrolmentTest, SortingTheFilesChangesNothing) {
+  std::ranges::reverse(members);
+  const Map second = build(first).value();
+  EXPECT_EQ(second.version, 2);
+  EXPECT_THAT(list_changes(first, second), IsEmpty());
+  EXPECT_EQ(network::planning_digest(second), network::planning_digest(first));
+}
+
+TEST_F(EnrolmentTest, ANodeThatLeavesKeepsItsIdAndItsKeyForReceipts) {
+  members[2] = {"yew", fresh};
+  const Map second = build(first).value();
+  EXPECT_TRUE(network::check_succession(first, network::inspect_map(sign(second).view()).value()));
+  EXPECT_EQ(second.network.find_node("yew"), NodeId{5});
+  EXPECT_THAT(second.network.neighbours(kOak), IsEmpty());
+  EXPECT_THAT(second.enrolment(kOak).keys, IsEmpty());
+  EXPECT_THAT(build(second)->enrolment(kOak).former_keys, ElementsAre(key(kOak).public_key()));
+  EXPECT_THAT(list_changes(first, second),
+              AllOf(Contains("relay oak leaves"), Contains("relay yew joins at yew.example:7000")));
+  EXPECT_THAT(list_changes(second, build(second).value()), IsEmpty());
+}
+
+TEST_F(EnrolmentTest, RotatesAndRevokesKeys) {
+  members[0].keys += " " + fresh;
+  const Map both = build(first).value();
+  EXPECT_THAT(both.enrolment(kEast).keys, ElementsAre(key(kEast).public_key(), stranger.public_key()));
+  members[0].keys = fresh;
+  members[2].state = "Revoked";
+  const Map rotated = build(both).value();
+  EXPECT_THAT(rotated.enrolment(kEast).former_keys, ElementsAre(key(kEast).public_key()));
+  EXPECT_THAT(network::closed_relays(rotated), ElementsAre(kOak));
+  members[2].state = "";
+  EXPECT_THAT(list_changes(rotated, build(rotated).value()), ElementsAre(HasSubstr("was withdrawn, and is BACK")));
+}
+
+TEST_F(EnrolmentTest, ForecastsCostAndFeasibility) {
+  const Effect dearer = forecast_effect(first, build(first, 0.02).value(), false);
+  EXPECT_NEAR(dearer.before.dollars_per_hour, 36 * 0.03, 1e-6);
+  EXPECT_NEAR(dearer.after.dollars_per_hour, 36 * 0.06, 1e-6);
+  members[2].state = "draining";
+  EXPECT_NEAR(forecast_effect(first, build(first).value(), false).after.dollars_per_hour, 36 * 0.04, 1e-6);
+  members[3].state = "draining";
+  EXPECT_THAT(forecast_effect(first, build(first).value(), false).newly_infeasible,
+              ElementsAre("east>west at z=1 is limited by the cut fir"));
+}
+
+TEST_F(EnrolmentTest, NamesBadRowsWithoutQuotingSecrets) {
+  members[2].keys = "relaymesh-private-key-1:" + fresh;
+  EXPECT_THAT(fault_of(build(first)), AllOf(HasSubstr("enrolments.csv"), HasSubstr("4"), Not(HasSubstr(fresh))));
+  members[2].keys = hex(kEast);
+  EXPECT_THAT(fault_of(build(first)), HasSubstr("already on line 2"));
+  members[2].keys = "";
+  EXPECT_THAT(fault_of(build(first)), HasSubstr("public_keys is empty"));
+}
+
+}  // namespace
+}  // namespace relaymesh::admin
