@@ -6,7 +6,7 @@
 #include "io/acceptor.h"
 #include "io/log.h"
 #include "io/neighbour.h"
-#include "io/rate_limit.h"
+#include "protocol/token_bucket.h"
 
 namespace relaymesh::io {
 namespace {
@@ -120,7 +120,7 @@ class NodeLinks final : public TcpLinks {
     if (claim.acceptor != commons_.self) return fail("the caller wants another node: check the map's addresses");
     Neighbour* neighbour = find(claim.dialler);
     if (neighbour == nullptr) return fail("the caller is no neighbour in map {}", commons_.map->version);
-    if (!handshakes_.allow(commons_.loop.now())) return fail("too many callers");
+    if (!handshakes_.take(commons_.loop.now())) return fail("too many callers");
     return neighbour;
   }
 
@@ -128,7 +128,7 @@ class NodeLinks final : public TcpLinks {
   std::unique_ptr<Acceptor> acceptor_;
   std::unordered_map<NodeId, Neighbour> neighbours_;
   std::list<Caller> callers_;
-  RateLimit handshakes_{kHandshakesPerSecond, kHandshakeBurst};
+  protocol::TokenBucket handshakes_{kHandshakesPerSecond, kHandshakeBurst};
 };
 
 }  // namespace

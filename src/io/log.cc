@@ -7,7 +7,7 @@
 #include <map>
 #include <mutex>
 
-#include "io/rate_limit.h"
+#include "protocol/token_bucket.h"
 
 namespace relaymesh::io {
 namespace {
@@ -30,7 +30,7 @@ class Log {
   void write(spdlog::level::level_enum level, std::string_view name, LogFields fields) {
     const std::lock_guard lock(mutex_);
     Event& event = events_[std::string(name)];
-    if (!event.limit.allow(std::chrono::time_point_cast<Duration>(std::chrono::steady_clock::now()))) {
+    if (!event.limit.take(std::chrono::time_point_cast<Duration>(std::chrono::steady_clock::now()))) {
       ++event.left_out;
       return;
     }
@@ -42,7 +42,7 @@ class Log {
 
  private:
   struct Event {
-    RateLimit limit{1, kBurstLines};
+    protocol::TokenBucket limit{1, kBurstLines};
     uint64_t left_out = 0;
   };
 

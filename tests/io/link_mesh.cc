@@ -2,8 +2,6 @@
 
 #include <gtest/gtest.h>
 
-#include "io/address.h"
-
 namespace relaymesh::io {
 namespace {
 
@@ -34,6 +32,16 @@ class UnderlayStream final : public Stream {
   std::unique_ptr<Stream> inner_;
 };
 
+network::Network complete_network(size_t nodes) {
+  std::vector<network::Node> relays;
+  std::vector<network::Link> links;
+  for (size_t i = 0; i < nodes; ++i) {
+    relays.push_back({.name = fmt::format("relay-{}", i)});
+    for (size_t j = 0; j < i; ++j) links.push_back({static_cast<NodeId>(j), static_cast<NodeId>(i)});
+  }
+  return {relays, links, {}};
+}
+
 }  // namespace
 
 TestNode::TestNode(EventLoop& loop, network::MapPtr map, network::Credentials credentials, const std::string& listen) {
@@ -56,33 +64,13 @@ void TestNode::on_frame(NodeId neighbour, Buffer frame) {
   frames.push_back(std::move(frame));
 }
 
-LinkMesh::LinkMesh(size_t nodes) {
-  Random random = Random::from_seed(1);
-  std::vector<network::Node> relays;
-  std::vector<network::Link> links;
-  for (size_t i = 0; i < nodes; ++i) {
-    // Bound but not listening: a node can listen there, and no other program is given the port.
-    const int port = reserved_ports_.emplace_back(socket(AF_INET, SOCK_STREAM, 0)).get();
-    SocketAddress address = resolve("127.0.0.1:0", Lookup::kNumericOnly)->front();
-    const int on = 1;
-    setsockopt(port, SOL_SOCKET, SO_REUSEADDR, &on, sizeof on);
-    RM_CHECK(bind(port, address.get(), address.size) == 0 && getsockname(port, address.get(), &address.size) == 0);
-
-    keys.push_back(crypto::Identity::generate(random));
-    map.enrolments.push_back({.address = address.text(), .keys = {keys.back().public_key()}});
-    relays.push_back({.name = fmt::format("relay-{}", i)});
-    for (size_t j = 0; j < i; ++j) links.push_back({static_cast<NodeId>(j), static_cast<NodeId>(i)});
-  }
-  map.network = network::Network(relays, links, {});
-}
+LinkMesh::LinkMesh(size_t nodes) : LoopbackMap(complete_network(nodes)) {}
 
 std::unique_ptr<TestNode> LinkMesh::start(NodeId id, std::optional<crypto::Identity> key, const std::string& listen) {
   const network::Credentials credentials{id, {key.value_or(keys[index(id)])}};
-  return std::make_unique<TestNode>(loop, std::make_shared<network::Map>(map), credentials, listen);
+  return std::make_unique<TestNode>(loop, snapshot(), credentials, listen);
 }
 
-void LinkMesh::publish(TestNode& node, NodeId id) {
-  node.links->set_map(std::make_shared<network::Map>(map), {id, {keys[index(id)]}});
-}
+void LinkMesh::publish(TestNode& node, NodeId id) { node.links->set_map(snapshot(), credentials(id)); }
 
 }  // namespace relaymesh::io

@@ -2,8 +2,8 @@
 
 #include <map>
 
-#include "base/descriptor.h"
 #include "io/links.h"
+#include "support/loopback_map.h"
 
 namespace relaymesh::io {
 
@@ -33,8 +33,8 @@ class TestNode final : public wire::LinkListener {
   std::unique_ptr<TcpLinks> links;
 };
 
-/// Relays on loopback ports that stay reserved, each a neighbour of all the others.
-class LinkMesh {
+/// Relays that are each a neighbour of all the others.
+class LinkMesh : public test::LoopbackMap {
  public:
   explicit LinkMesh(size_t nodes);
 
@@ -43,11 +43,6 @@ class LinkMesh {
   void publish(TestNode& node, NodeId id);
 
   EventLoop loop;
-  network::Map map;
-  std::vector<crypto::Identity> keys;
-
- private:
-  std::vector<Descriptor> reserved_ports_;
 };
 
 }  // namespace relaymesh::io
