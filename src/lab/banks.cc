@@ -1,0 +1,135 @@
+#include "lab/banks.h"
+
+#include <sys/resource.h>
+
+#include <algorithm>
+#include <map>
+
+#include "lab/collector.h"
+#include "lab/submitter.h"
+
+namespace relaymesh::lab {
+namespace {
+
+/// A request costs about as much CPU as this many bytes.
+constexpr double kRequestBytes = 60e3;
+/// What one thread handles in a second, with room for bursts.
+constexpr double kThreadBytes = 300e6;
+constexpr size_t kLeastConnections = 16;
+constexpr size_t kMostConnections = 12'000;
+
+/// A pending batch holds a connection. This leaves descriptors for the readers and the supervisor.
+size_t connections_to_share() {
+  rlimit limit{};
+  getrlimit(RLIMIT_NOFILE, &limit);
+  return std::min<size_t>(limit.rlim_cur * 3 / 5, kMostConnections);
+}
+
+}  // namespace
+
+/// The sending or the receiving side of one bank.
+struct Banks::Desk {
+  NodeId bank{};
+  bool sending = false;
+  std::vector<SessionIndex> sessions;
+  uint64_t batches = 0;
+  double work_bytes = 0;
+
+  io::LoopThread* thread = nullptr;
+  std::unique_ptr<io::HttpClient> client;
+  std::vector<std::unique_ptr<Submitter>> submitters;
+  std::vector<std::unique_ptr<Collector>> collectors;
+};
+
+Banks::Banks() = default;
+
+Result<std::unique_ptr<Banks>> Banks::start(const Workload& workload, const Layout& layout, const Board& board,
+                                            PayloadKind payload) {
+  std::unique_ptr<Banks> banks(new Banks);
+  std::map<std::pair<NodeId, bool>, Desk> desks;
+  double work_bytes = 0;
+  for (const Batch& batch : workload.batches) {
+    const network::Session& session = workload.network.sessions()[batch.session];
+    for (const auto& [bank, sending] : {std::pair{session.from, true}, std::pair{session.to, false}}) {
+      if (!layout.berth(bank).local) continue;
+      Desk& desk = desks.try_emplace({bank, sending}, Desk{bank, sending}).first->second;
+      if (&batch == &workload.batches[workload.by_session[batch.session].front()])
+        desk.sessions.push_back(batch.session);
+      ++desk.batches;
+      ++(sending ? banks->to_submit_ : banks->to_read_);
+      desk.work_bytes += static_cast<double>(batch.bytes) + kRequestBytes;
+      work_bytes += static_cast<double>(batch.bytes) + kRequestBytes;
+    }
+  }
+  for (auto& [key, desk] : desks) banks->desks_.push_back(std::move(desk));
+  std::ranges::sort(banks->desks_, std::greater(), &Desk::work_bytes);
+
+  const double wanted = 1 + work_bytes / kThreadBytes / std::max(1.0, workload.trace_ms() / 1e3);
+  std::vector<double> loads(std::min<size_t>(wanted, std::max(2U, std::thread::hardware_concurrency() / 2)));
+  while (banks->threads_.size() < loads.size()) banks->threads_.push_back(std::make_unique<io::LoopThread>());
+  for (Desk& desk : banks->desks_) {
+    const auto lightest = std::ranges::min_element(loads);
+    *lightest += desk.work_bytes;
+    desk.thread = banks->threads_[lightest - loads.begin()].get();
+    const size_t connections =
+        kLeastConnections +
+        (desk.sending ? connections_to_share() * desk.batches / banks->to_submit_ : desk.sessions.size());
+    Status opened;
+    desk.thread->call(
+        [&] { opened = banks->open(desk, layout.berth(desk.bank), connections, workload, board, payload); });
+    RM_TRY(opened);
+  }
+  return banks;
+}
+
+Status Banks::open(Desk& desk, const Berth& gateway, size_t connections, const Workload& workload, const Board& board,
+                   PayloadKind payload) {
+  io::EventLoop& loop = desk.thread->loop();
+  RM_ASSIGN(desk.client, io::HttpClient::create(loop, {gateway.api_url(), gateway.token, "", connections}));
+  const BankContext context{loop, *desk.client, workload, board, payload, progress_};
+  for (const SessionIndex session : desk.sessions) {
+    if (desk.sending) {
+      // One stalled session must leave connections for the bank's others.
+      desk.submitters.push_back(std::make_unique<Submitter>(context, session, connections / 2));
+    } else {
+      desk.collectors.push_back(std::make_unique<Collector>(context, session));
+    }
+  }
+  return {};
+}
+
+Banks::~Banks() {
+  Record unwanted;
+  close(true, unwanted);
+  close(false, unwanted);
+}
+
+void Banks::stop_submitting(Record& record) { close(true, record); }
+void Banks::stop_reading(Record& record) { close(false, record); }
+
+void Banks::close(bool sending, Record& record) {
+  for (Desk& desk : desks_) {
+    if (desk.sending != sending || desk.thread == nullptr) continue;
+    desk.thread->call([&] {
+      for (const auto& submitter : desk.submitters) submitter->write_to(record);
+      for (const auto& collector : desk.collectors) collector->write_to(record);
+      desk.client.reset();
+      desk.submitters.clear();
+      desk.collectors.clear();
+    });
+  }
+}
+
+void Banks::read_the_rest() {
+  for (Desk& desk : desks_) {
+    desk.thread->call([&] {
+      for (const auto& collector : desk.collectors) {
+        if (!collector->at_end_of_trace()) continue;
+        ++reading_the_rest_;
+        collector->read_the_rest([this] { --reading_the_rest_; });
+      }
+    });
+  }
+}
+
+}  // namespace relaymesh::lab

@@ -1,0 +1,214 @@
+#pragma once
+
+#include <limits>
+#include <string>
+#include <vector>
+
+#include "base/result.h"
+#include "lab/workload.h"
+#include "protocol/reports.h"
+#include "wire/frames.h"
+
+// What a run leaves to be judged. Times are in milliseconds from the start of the trace.
+
+namespace relaymesh::lab {
+
+inline constexpr double kNever = 1e18;
+
+/// A time in which one process or link had a fault.
+struct Spell {
+  bool on_link = false;
+  uint32_t place = 0;  ///< The process's slot, or the link.
+  std::string name;    ///< Of the action or the misbehaviour.
+  bool total = false;  ///< Nothing got through.
+  double from_ms = 0;
+  double until_ms = kNever;
+};
+
+/// A sender's account of a session, from now until its next.
+struct SessionView {
+  double at_ms = 0;
+  SessionIndex session = 0;
+  protocol::SessionState state = protocol::SessionState::kProtected;
+  planner::Plan plan;
+};
+
+/// What one gateway's sessions did since its last such note.
+struct Activity {
+  double from_ms = 0;
+  double until_ms = 0;
+  std::vector<SessionIndex> sending;    ///< Symbols of their data left.
+  std::vector<SessionIndex> advancing;  ///< More of their stream was acknowledged.
+};
+
+/// What one process's sessions count, since it started.
+struct GatewayTotals {
+  uint64_t process = 0;
+  bool before_trace = false;
+  uint64_t stream_bytes = 0;
+  uint64_t generations = 0;
+  uint64_t recoded_generations = 0;
+  uint64_t resent_generations = 0;
+  uint64_t undecodable = 0;
+  protocol::BillParts bytes;
+  protocol::BillParts dollars;
+
+  /// Adds the other's counts, `times` times.
+  void add(const GatewayTotals& other, int times = 1);
+};
+
+struct Replan {
+  double at_ms = 0;
+  double took_ms = 0;
+};
+
+struct Accusation {
+  double at_ms = 0;
+  NodeId relay{};
+};
+
+/// A sampled generation, as its sender launched it.
+struct Launch {
+  double at_ms = 0;
+  uint64_t sample = 0;
+  SessionIndex session = 0;
+  wire::Plan plan;
+};
+
+/// Symbols of a sampled generation that a node really sent.
+struct Crossing {
+  uint64_t sample = 0;
+  uint16_t edge = 0;
+  uint32_t symbols = 0;
+};
+
+/// What the lab sees from inside the nodes.
+struct Observations {
+  std::vector<SessionView> views;
+  std::vector<Activity> activity;
+  std::vector<GatewayTotals> totals;
+  std::vector<Replan> replans;
+  std::vector<Accusation> accusations;
+  std::vector<Launch> launches;
+  std::vector<Crossing> crossings;
+};
+
+/// A batch, as the sending bank saw it.
+struct Submission {
+  BatchIndex batch = 0;
+  uint32_t attempts = 0;
+  bool accepted = false;
+  double receipt_ms = kNever;
+  uint64_t receipt_seq = 0;
+  bool receipt_exact = false;  ///< It names this batch and its size.
+};
+
+/// An answer of 422.
+struct Refusal {
+  SessionIndex session = 0;
+  double asked_ms = 0;
+  double answered_ms = 0;
+};
+
+/// One entry of an inbox, as the receiving bank read it.
+struct Reading {
+  static constexpr BatchIndex kUnknown = std::numeric_limits<BatchIndex>::max();
+
+  SessionIndex session = 0;
+  uint64_t seq = 0;
+  BatchIndex batch = kUnknown;
+  bool exact = false;
+};
+
+struct LinkTotals {
+  uint64_t bytes = 0;  ///< Without the rejected ones.
+  uint64_t rejected_bytes = 0;
+  uint64_t recoded_bytes = 0;
+  uint64_t repair_bytes = 0;
+  uint64_t control_bytes = 0;
+  double dollars = 0;
+
+  void add(const LinkTotals& other);
+};
+
+/// Of all the nodes on one host.
+struct ResourceSample {
+  double at_ms = 0;
+  double relay_rss_mb = 0;
+  double gateway_rss_mb = 0;
+  uint64_t descriptors = 0;
+  double disk_mb = 0;
+};
+
+struct RoleUsage {
+  double cpu_seconds = 0;
+  double peak_rss_mb = 0;
+};
+
+/// One host's measures, from the first batch to the last receipt.
+struct HostTotals {
+  uint32_t host = 0;
+  uint32_t processes = 0;
+  double window_ms = 0;
+  double closed_ms = 0;
+  LinkTotals links;
+  uint64_t kernel_bytes = 0;
+  RoleUsage relays;
+  RoleUsage gateways;
+  double honest_relay_peak_rss_mb = 0;
+  double lab_cpu_seconds = 0;
+  double idle_ms = 0;
+  LinkTotals idle_links;
+  double idle_cpu_seconds = 0;
+  std::vector<ResourceSample> resources;
+  std::vector<std::string> crashes;
+
+  [[nodiscard]] double idle_dollars_per_day() const { return idle_links.dollars * to_ms(24h) / idle_ms; }
+};
+
+/// What the allocator says of a session.
+struct Optimum {
+  bool feasible = false;
+  double per_gb = 0;
+  double link_bytes = 0;
+};
+
+/// How a run was set up, which is the same on all its hosts.
+struct Setup {
+  std::string workload_digest;
+  uint32_t hosts = 1;
+  bool compressible = false;
+  uint32_t copies = 0;
+  std::vector<network::Surplus> surplus;  ///< For each session.
+};
+
+struct Record {
+  Setup setup;
+  std::vector<Optimum> optima;  ///< For each session.
+  std::vector<HostTotals> hosts;
+  std::vector<Spell> spells;
+  std::vector<Submission> submissions;
+  std::vector<Refusal> refusals;
+  std::vector<Reading> readings;  ///< In the order of each inbox.
+  Observations seen;
+};
+
+template <typename T>
+void append(std::vector<T>& to, std::vector<T> from) {
+  to.insert(to.end(), std::make_move_iterator(from.begin()), std::make_move_iterator(from.end()));
+}
+/// Keeps only the newest totals of each process from before the trace, and from after its start.
+void append(Observations& to, Observations from);
+
+/// Joins the records of a run's hosts. Refuses unless they are exactly those.
+Result<Record> merge(std::vector<Record> parts);
+
+/// Refuses a record of another workload, or one that names what the workload lacks.
+Status check_belongs(const Record& record, const Workload& workload);
+
+std::string encode(const Observations& observations);
+Result<Observations> decode_observations(std::string_view text);
+std::string encode(const Record& record);
+Result<Record> decode_record(std::string_view text);
+
+}  // namespace relaymesh::lab

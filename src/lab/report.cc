@@ -1,0 +1,68 @@
+#include "lab/report.h"
+
+namespace relaymesh::lab {
+namespace {
+
+constexpr double kMostOverOptimum = 1.15;
+constexpr uint64_t kLeastSteadyBytes = 50'000'000;
+
+std::vector<std::string> failures_in(const Report& report) {
+  std::vector<std::string> failures;
+  const Violations& found = report.verdict.violations;
+  const BatchCounts& batches = report.verdict.batches;
+  const auto check = [&](int promise, uint64_t count, std::string_view what) {
+    if (count > 0) failures.push_back(fmt::format("promise {} broke: {} {}", promise, count, what));
+  };
+  check(1, found.wrong_bytes, "with wrong bytes");
+  check(2, found.lost, "lost");
+  check(3, found.out_of_order, "out of order");
+  check(3, found.duplicates, "duplicated");
+  check(4, batches.unacknowledged, "accepted and never acknowledged");
+  check(4, batches.never_served, "never accepted on a feasible session");
+  check(4, found.wrongly_refused, "wrongly refused");
+  check(4, found.sent_while_infeasible, "sendings while infeasible");
+  check(4, found.thin_surplus, "generations with a thin surplus");
+
+  const double bytes = ratio(report.bill.metered.bytes, report.bill.optimum_bytes);
+  const double dollars = ratio(report.bill.metered.dollars, report.bill.optimum_dollars);
+  if (report.steady && std::max(bytes, dollars) > kMostOverOptimum) {
+    failures.push_back(
+        fmt::format("promise 5 broke: {:.3f} times the optimum in bytes, {:.3f} in dollars", bytes, dollars));
+  }
+  for (const HostTotals& host : report.hosts) append(failures, host.crashes);
+  return failures;
+}
+
+}  // namespace
+
+Report Report::of(const Workload& workload, const Record& record) {
+  Report report{record.setup, record.hosts, judge(workload, record), measure_timings(workload, record),
+                draw_up_bill(workload, record)};
+  report.steady = record.spells.empty() && record.setup.copies == 0 && report.bill.payload_bytes >= kLeastSteadyBytes;
+  const double first_ms = workload.batches.empty() ? 0 : workload.batches.front().due_ms;
+  const double busy_ms = std::max(0.0, report.timings.last_receipt_ms - first_ms);
+  report.goodput_mbps = ratio(static_cast<double>(report.bill.payload_bytes) * 8 / 1e3, busy_ms);
+  report.failures = failures_in(report);
+  return report;
+}
+
+HostTotals Report::all_hosts() const {
+  HostTotals all;
+  const auto raise = [](double& most, double value) { most = std::max(most, value); };
+  for (const HostTotals& host : hosts) {
+    all.processes += host.processes;
+    all.relays.cpu_seconds += host.relays.cpu_seconds;
+    all.gateways.cpu_seconds += host.gateways.cpu_seconds;
+    all.lab_cpu_seconds += host.lab_cpu_seconds;
+    all.idle_cpu_seconds += host.idle_cpu_seconds;
+    all.idle_links.add(host.idle_links);
+    raise(all.window_ms, host.window_ms);
+    raise(all.idle_ms, host.idle_ms);
+    raise(all.relays.peak_rss_mb, host.relays.peak_rss_mb);
+    raise(all.gateways.peak_rss_mb, host.gateways.peak_rss_mb);
+    raise(all.honest_relay_peak_rss_mb, host.honest_relay_peak_rss_mb);
+  }
+  return all;
+}
+
+}  // namespace relaymesh::lab

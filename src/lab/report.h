@@ -1,0 +1,33 @@
+#pragma once
+
+#include "lab/bill.h"
+#include "lab/checks.h"
+#include "lab/timings.h"
+
+namespace relaymesh::lab {
+
+/// All that is concluded from a run.
+struct Report {
+  Setup setup;
+  std::vector<HostTotals> hosts;
+  Verdict verdict;
+  Timings timings;
+  Bill bill;
+  /// Whether promise 5 applies: no faults, the mesh's own plans, and enough traffic to drown the fixed costs.
+  bool steady = false;
+  double goodput_mbps = 0;
+  /// The promises that broke, and the nodes that crashed. Empty if the run passes.
+  std::vector<std::string> failures;
+
+  /// The record is of this workload, and of all its hosts.
+  static Report of(const Workload& workload, const Record& record);
+
+  /// Sums over the hosts, but the longest window and the highest peaks.
+  [[nodiscard]] HostTotals all_hosts() const;
+};
+
+/// docs/lab.md lists the fields.
+std::string to_json(const Report& report);
+std::string summarise(const Report& report);
+
+}  // namespace relaymesh::lab

@@ -1,0 +1,152 @@
+#include "lab/run.h"
+
+#include "io/log.h"
+#include "lab/banks.h"
+#include "lab/gauge.h"
+#include "lab/readiness.h"
+
+namespace relaymesh::lab {
+namespace {
+
+constexpr double kRetentionSeconds = 2;
+/// For the banks' threads to get ready.
+constexpr Duration kLeadTime = 500ms;
+/// The window opens just ahead of the first batch, since reading the counters takes a moment.
+constexpr double kWindowLeadMs = 50;
+/// For the last surplus symbols to arrive, and the nodes' notes on them.
+constexpr Duration kSettleTime = 1s;
+constexpr Duration kSettleBeforeIdle = 5s;
+constexpr Duration kReadingPatience = 5s;
+constexpr uint64_t kWantedSamples = 2000;
+constexpr uint64_t kTypicalGenerationBytes = 1'000'000;
+
+Result<Instant> choose_start(const Runtime& runtime, const RunOptions& options, size_t hosts) {
+  if (options.start_at == 0 && hosts == 1) return runtime.now() + kLeadTime;
+  const Duration left = from_seconds(options.start_at) - runtime.wall_time().time_since_epoch();
+  if (left < kLeadTime) {
+    return fail("the mesh was ready {:.1f} s too late for --start-at: give every host a later time",
+                to_seconds(kLeadTime - left));
+  }
+  return runtime.now() + left;
+}
+
+/// One run on a mesh that is ready.
+class Replay {
+ public:
+  Replay(Mesh& mesh, const Workload& workload, const RunOptions& options, Record& record)
+      : mesh_(mesh), workload_(workload), options_(options), record_(record), fault_timer_(mesh.loop(), [this] {
+          apply_due_faults();
+        }) {}
+
+  Status run() {
+    const Board& board = mesh_.board();
+    const uint64_t generations = workload_.batches.size() + workload_.trace_bytes() / kTypicalGenerationBytes;
+    board.header().sample_one_in = 1 + generations / kWantedSamples;
+    RM_ASSIGN(const Instant start, choose_start(mesh_.loop(), options_, record_.setup.hosts));
+    board.set_trace_start(start);
+    RM_ASSIGN(banks_, Banks::start(workload_, mesh_.layout(), board, options_.payload));
+    apply_due_faults();
+
+    RM_ASSIGN(HostTotals totals, submit());
+    RM_TRY(finish_reading());
+    fault_timer_.cancel();
+    RM_TRY(mesh_.run_for(kSettleTime));
+    record_.seen = mesh_.take_observations();
+    record_.spells = mesh_.saboteur().spells();
+    if (options_.idle_seconds > 0) RM_TRY(meter_idleness(totals));
+    totals.crashes = mesh_.crashes();
+    record_.hosts = {std::move(totals)};
+    return {};
+  }
+
+ private:
+  void apply_due_faults() {
+    for (; next_fault_ != workload_.faults.end(); ++next_fault_) {
+      const auto& [at_ms, fault] = *next_fault_;
+      if (at_ms > mesh_.board().now_ms()) return fault_timer_.set(mesh_.board().instant(at_ms));
+      if (gauge_ && remedy(fault.action) == Action::kStart) gauge_->count_sockets();
+      if (const auto applied = mesh_.saboteur().apply(fault); !applied) {
+        mesh_.abort(applied.error());
+        return;
+      }
+    }
+  }
+
+  Result<HostTotals> submit() {
+    const Board& board = mesh_.board();
+    const double first_ms = workload_.batches.empty() ? 0 : workload_.batches.front().due_ms;
+    RM_TRY(mesh_.run_until([&] { return board.now_ms() >= first_ms - kWindowLeadMs; }));
+    gauge_ = std::make_unique<Gauge>(mesh_, std::max<Duration>(5s, from_ms(workload_.trace_ms() / 60)));
+    // A host cannot tell when the others are done with its relays, so it stays to the end.
+    const bool alone = record_.setup.hosts == 1;
+    const double deadline_ms = workload_.trace_ms() + options_.patience_seconds * 1e3;
+    RM_TRY(mesh_.run_until([&] { return (alone && banks_->all_acknowledged()) || board.now_ms() >= deadline_ms; }));
+    HostTotals totals = std::exchange(gauge_, {})->close();
+    banks_->stop_submitting(record_);
+    return totals;
+  }
+
+  /// A receiver that is down now may be back before the deadline, and what it holds is not lost.
+  Status finish_reading() {
+    const bool expect_all = banks_->all_acknowledged();
+    const double deadline_ms = expect_all ? workload_.trace_ms() + options_.patience_seconds * 1e3 : 0;
+    for (uint64_t read = UINT64_MAX; !banks_->all_read();) {
+      const bool stuck = std::exchange(read, banks_->read_count()) == banks_->read_count();
+      if (stuck && mesh_.board().now_ms() >= deadline_ms) break;
+      RM_TRY(wait_briefly([&] { return banks_->all_read(); }));
+    }
+    banks_->read_the_rest();
+    RM_TRY(wait_briefly([&] { return banks_->rest_read(); }));
+    banks_->stop_reading(record_);
+    return {};
+  }
+
+  Status wait_briefly(const std::function<bool()>& condition) {
+    const Instant end = mesh_.loop().now() + kReadingPatience;
+    return mesh_.run_until([&] { return condition() || mesh_.loop().now() >= end; });
+  }
+
+  Status meter_idleness(HostTotals& totals) {
+    RM_TRY(mesh_.run_for(kSettleBeforeIdle));
+    Gauge gauge(mesh_, 24h);
+    RM_TRY(mesh_.run_for(from_seconds(options_.idle_seconds)));
+    const HostTotals idle = gauge.close();
+    totals.idle_ms = idle.window_ms;
+    totals.idle_links = idle.links;
+    totals.idle_cpu_seconds = idle.relays.cpu_seconds + idle.gateways.cpu_seconds;
+    return {};
+  }
+
+  Mesh& mesh_;
+  const Workload& workload_;
+  const RunOptions& options_;
+  Record& record_;
+  std::unique_ptr<Banks> banks_;
+  std::unique_ptr<Gauge> gauge_;
+  Schedule::const_iterator next_fault_ = workload_.faults.begin();
+  Timer fault_timer_;
+};
+
+}  // namespace
+
+Result<Record> play(const Workload& workload, MeshOptions mesh_options, const RunOptions& options) {
+  if (mesh_options.hosts.size() > 1 && options.start_at == 0) {
+    return fail("hosts have no channel between them, so give each the same --start-at");
+  }
+  Record record{.setup = {.workload_digest = workload.digest(),
+                          .hosts = static_cast<uint32_t>(mesh_options.hosts.size()),
+                          .compressible = options.payload == PayloadKind::kXml,
+                          .copies = mesh_options.copies}};
+  for (const network::Session& session : workload.network.sessions()) record.setup.surplus.push_back(session.surplus);
+  if (!mesh_options.retention_seconds) mesh_options.retention_seconds = kRetentionSeconds;
+
+  RM_ASSIGN(const std::unique_ptr<Mesh> mesh, Mesh::start(workload.network, std::move(mesh_options)));
+  io::log_info("nodes_started", {{"processes", mesh->layout().local_slots().size()}});
+  mesh->start_recording();
+  RM_ASSIGN(record.optima, wait_until_ready(*mesh));
+  io::log_info("mesh_ready", {{"batches", workload.batches.size()}, {"faults", workload.faults.size()}});
+  RM_TRY(Replay(*mesh, workload, options, record).run());
+  return record;
+}
+
+}  // namespace relaymesh::lab

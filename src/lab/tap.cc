@@ -1,0 +1,96 @@
+#include "lab/tap.h"
+
+#include <algorithm>
+
+#include "lab/payload.h"
+
+namespace relaymesh::lab {
+namespace {
+
+constexpr size_t kPlansInTable = 2048;
+constexpr size_t kLargestProbeBytes = 2048;
+
+std::vector<bool> mixing_vertices(const wire::Plan& plan) {
+  std::vector<bool> mixes(plan.vertices.size());
+  for (size_t vertex = 1; plan.recoded && vertex < mixes.size(); ++vertex) {
+    std::vector<uint8_t> inputs;
+    std::vector<uint8_t> outputs;
+    for (const wire::Edge& edge : plan.edges) {
+      if (edge.to == vertex) inputs.push_back(edge.symbols);
+      if (edge.from == vertex) outputs.push_back(edge.symbols);
+    }
+    mixes[vertex] = inputs.size() > 1 || inputs != outputs;
+  }
+  return mixes;
+}
+
+/// A probe is made to look like data, so all that marks it is one small symbol on a single path.
+bool may_be_probe(const wire::Plan& plan, const wire::SymbolsSummary& symbols) {
+  return plan.source_symbols == 1 && plan.edges.size() + 1 == plan.vertices.size() &&
+         symbols.generation.geometry.symbol_bytes <= kLargestProbeBytes;
+}
+
+}  // namespace
+
+void Tap::send(NodeId neighbour, wire::Frame frame) {
+  // An unplanned frame is already down as rejected, and is part of no generation.
+  LinkSlot* meters = shaper_.take_unplanned() ? nullptr : shaper_.meters(neighbour);
+  if (meters != nullptr) {
+    if (wire::is_plan(frame.head)) learn(frame);
+    const auto symbols = wire::summarise(frame.head);
+    std::atomic<uint64_t>* meter = symbols ? account_for(*symbols, *meters) : &meters->control_bytes;
+    if (meter != nullptr) *meter += frame.size() + wire::kLinkOverheadBytes;
+  }
+  links_.send(neighbour, std::move(frame));
+}
+
+void Tap::learn(const wire::Frame& frame) {
+  auto parsed = wire::parse_frame(wire::join(frame));
+  auto* signed_plan = parsed ? std::get_if<wire::SignedPlan>(&*parsed) : nullptr;
+  if (signed_plan == nullptr) return;
+  const wire::Plan& plan = signed_plan->plan;
+  const wire::PlanId id = wire::id_of(wire::hash_of(plan));
+  if (find(id) != nullptr) return;
+  if (recent_plans_.size() >= kPlansInTable) older_plans_ = std::exchange(recent_plans_, {});
+  recent_plans_[id] = {plan, find_session(network_, plan.vertices.front(), plan.vertices.back()),
+                       mixing_vertices(plan)};
+}
+
+const Tap::KnownPlan* Tap::find(wire::PlanId id) {
+  if (auto older = older_plans_.extract(id)) recent_plans_.insert(std::move(older));
+  const auto found = recent_plans_.find(id);
+  return found == recent_plans_.end() ? nullptr : &found->second;
+}
+
+std::atomic<uint64_t>* Tap::account_for(const wire::SymbolsSummary& symbols, LinkSlot& meters) {
+  const KnownPlan* known = find(symbols.plan);
+  if (known == nullptr || symbols.edge >= known->plan.edges.size()) return nullptr;
+  if (!known->session) return &meters.control_bytes;
+  const SessionIndex index = *known->session;
+  const network::Session& session = network_.sessions()[index];
+  const bool full_surplus = session.z > 0 && session.surplus == network::Surplus::kFull;
+  if (may_be_probe(known->plan, symbols)) return full_surplus ? &meters.control_bytes : nullptr;
+
+  const uint8_t vertex = known->plan.edges[symbols.edge].from;
+  if (vertex == 0) sending_.insert(index);
+  if (full_surplus) sample(symbols, *known, index);
+  if (symbols.generation.resent) return &meters.repair_bytes;
+  return known->mixes[vertex] ? &meters.recoded_bytes : nullptr;
+}
+
+void Tap::sample(const wire::SymbolsSummary& symbols, const KnownPlan& known, SessionIndex session) {
+  const uint32_t one_in = witness_.board().header().sample_one_in;
+  const uint64_t id = noise(static_cast<uint64_t>(symbols.plan), symbols.generation.number);
+  if (one_in == 0 || id % one_in != 0) return;
+  if (known.plan.edges[symbols.edge].from == 0 && std::exchange(last_launch_, id) != id) {
+    witness_.notes().launches.push_back({witness_.board().now_ms(), id, session, known.plan});
+  }
+  witness_.notes().crossings.push_back({id, symbols.edge, symbols.count});
+}
+
+std::vector<SessionIndex> Tap::take_sending() {
+  const std::set<SessionIndex> sending = std::exchange(sending_, {});
+  return {sending.begin(), sending.end()};
+}
+
+}  // namespace relaymesh::lab

@@ -1,0 +1,48 @@
+#pragma once
+
+#include <set>
+#include <unordered_map>
+
+#include "lab/shaper.h"
+#include "lab/witness.h"
+
+namespace relaymesh::lab {
+
+/// Reads the head of each frame between a core and its links, to meter the frames by kind and to follow
+/// sampled generations.
+class Tap final : public wire::Links {
+ public:
+  Tap(wire::Links& links, Shaper& shaper, Witness& witness, const network::Network& network)
+      : links_(links), shaper_(shaper), witness_(witness), network_(network) {}
+
+  bool writable(NodeId neighbour) override { return links_.writable(neighbour); }
+  void send(NodeId neighbour, wire::Frame frame) override;
+  void close(NodeId neighbour, std::string_view reason) override { links_.close(neighbour, reason); }
+
+  /// The sessions whose data has left this sender since the last call.
+  std::vector<SessionIndex> take_sending();
+
+ private:
+  struct KnownPlan {
+    wire::Plan plan;
+    std::optional<SessionIndex> session;
+    std::vector<bool> mixes;  ///< For each vertex.
+  };
+
+  void learn(const wire::Frame& frame);
+  const KnownPlan* find(wire::PlanId id);
+  std::atomic<uint64_t>* account_for(const wire::SymbolsSummary& symbols, LinkSlot& meters);
+  void sample(const wire::SymbolsSummary& symbols, const KnownPlan& known, SessionIndex session);
+
+  wire::Links& links_;
+  Shaper& shaper_;
+  Witness& witness_;
+  const network::Network& network_;
+  /// A plan is forgotten once it has gone unused while a tableful of others were.
+  std::unordered_map<wire::PlanId, KnownPlan> recent_plans_;
+  std::unordered_map<wire::PlanId, KnownPlan> older_plans_;
+  std::set<SessionIndex> sending_;
+  uint64_t last_launch_ = 0;
+};
+
+}  // namespace relaymesh::lab

@@ -1,0 +1,183 @@
+#include "lab/timings.h"
+
+#include <algorithm>
+#include <cmath>
+
+namespace relaymesh::lab {
+namespace {
+
+/// One session's part of the record, each list in order of time.
+struct History {
+  std::vector<const Submission*> accepted;
+  std::vector<const SessionView*> views;
+  std::vector<double> progress_ms;
+
+  /// The first view after that time.
+  [[nodiscard]] auto view_after(double at_ms) const {
+    return std::ranges::upper_bound(views, at_ms, {}, &SessionView::at_ms);
+  }
+
+  [[nodiscard]] std::vector<const planner::Plan*> plans_during(double from_ms, double until_ms) const {
+    std::vector<const planner::Plan*> plans;
+    auto view = view_after(from_ms);
+    if (view != views.begin()) --view;
+    for (; view != views.end() && (*view)->at_ms <= until_ms; ++view) plans.push_back(&(*view)->plan);
+    return plans;
+  }
+
+  [[nodiscard]] double longest_gap(double from_ms, double until_ms) const {
+    double longest = 0;
+    for (auto at = std::ranges::upper_bound(progress_ms, from_ms); at != progress_ms.end() && *at < until_ms; ++at) {
+      longest = std::max(longest, *at - std::exchange(from_ms, *at));
+    }
+    return std::max(longest, until_ms - from_ms);
+  }
+};
+
+std::vector<History> histories_of(const Workload& workload, const Record& record) {
+  std::vector<History> histories(workload.by_session.size());
+  for (const Submission& submission : record.submissions) {
+    History& history = histories[workload.batches[submission.batch].session];
+    if (submission.accepted) history.accepted.push_back(&submission);
+    if (submission.receipt_ms != kNever) history.progress_ms.push_back(submission.receipt_ms);
+  }
+  for (const SessionView& view : record.seen.views) histories[view.session].views.push_back(&view);
+  for (const Activity& activity : record.seen.activity) {
+    for (const SessionIndex session : activity.advancing) histories[session].progress_ms.push_back(activity.until_ms);
+  }
+  for (History& history : histories) {
+    std::ranges::stable_sort(history.views, {}, &SessionView::at_ms);
+    std::ranges::sort(history.progress_ms);
+  }
+  return histories;
+}
+
+class WaitList {
+ public:
+  void add(uint64_t bytes, std::optional<double> wait_ms, double stall_ms) {
+    longest_stall_ms_ = std::max(longest_stall_ms_, stall_ms);
+    if (!wait_ms) return;
+    all_.push_back(*wait_ms);
+    (bytes < 64'000 ? small_ : bytes < 1'000'000 ? medium_ : large_).push_back(*wait_ms);
+  }
+  [[nodiscard]] Waits waits() const {
+    return {Spread::of(all_), Spread::of(small_), Spread::of(medium_), Spread::of(large_), longest_stall_ms_};
+  }
+
+ private:
+  std::vector<double> all_, small_, medium_, large_;
+  double longest_stall_ms_ = 0;
+};
+
+void measure_waits(const Workload& workload, const Record& record, const std::vector<History>& histories,
+                   Timings& timings) {
+  const Truth truth(workload.network, record);
+  WaitList all;
+  WaitList within_z;
+  for (const History& history : histories) {
+    for (const Submission* submission : history.accepted) {
+      const Batch& batch = workload.batches[submission->batch];
+      const bool acknowledged = submission->receipt_ms != kNever;
+      const double until_ms = acknowledged ? submission->receipt_ms : record.hosts.front().closed_ms;
+      const auto wait_ms = acknowledged ? std::optional(until_ms - batch.due_ms) : std::nullopt;
+      const double stall_ms = history.longest_gap(batch.due_ms, until_ms);
+      if (acknowledged) timings.last_receipt_ms = std::max(timings.last_receipt_ms, until_ms);
+      all.add(batch.bytes, wait_ms, stall_ms);
+      const size_t faults =
+          truth.faults_on(batch.session, history.plans_during(batch.due_ms, until_ms), batch.due_ms, until_ms);
+      if (faults <= workload.network.sessions()[batch.session].z) within_z.add(batch.bytes, wait_ms, stall_ms);
+    }
+  }
+  timings.waits = all.waits();
+  timings.waits_within_z = within_z.waits();
+}
+
+class ResponseList {
+ public:
+  ResponseList(const Workload& workload, const Record& record) : workload_(workload), record_(record) {}
+
+  void add(const Spell& spell, const std::vector<History>& histories) {
+    ++response_.faults;
+    const double until_ms = std::min(spell.until_ms, record_.hosts.front().closed_ms);
+    for (const History& history : histories) add_session(spell, until_ms, history);
+    double named_ms = kNever;
+    for (const auto& [at_ms, relay] : record_.seen.accusations) {
+      if (index(relay) == spell.place && at_ms >= spell.from_ms) named_ms = std::min(named_ms, at_ms);
+    }
+    if (named_ms <= until_ms + kGraceMs) named_ms_.push_back(named_ms - spell.from_ms);
+  }
+
+  Response response() {
+    response_.rerouted = Spread::of(rerouted_ms_);
+    response_.named = Spread::of(named_ms_);
+    return response_;
+  }
+
+ private:
+  void add_session(const Spell& spell, double until_ms, const History& history) {
+    const auto pending = std::ranges::upper_bound(history.accepted, spell.from_ms, {}, &Submission::receipt_ms);
+    if (pending == history.accepted.end()) return;
+    const double from_ms = std::max(spell.from_ms, workload_.batches[(*pending)->batch].due_ms);
+    const auto uses_relay = [&](const SessionView* view) { return touches(workload_.network, spell, view->plan); };
+    const auto later = history.view_after(from_ms);
+    if (from_ms >= until_ms || later == history.views.begin() || !uses_relay(*(later - 1))) return;
+
+    const auto moved = std::find_if_not(later, history.views.end(), uses_relay);
+    if (moved != history.views.end() && (*moved)->at_ms <= until_ms) {
+      rerouted_ms_.push_back((*moved)->at_ms - from_ms);
+      response_.rerouted_unprotected += (*moved)->state != protocol::SessionState::kProtected ? 1 : 0;
+    } else if (until_ms - from_ms >= kGraceMs) {
+      rerouted_ms_.push_back(until_ms - from_ms);
+      ++response_.never_rerouted;
+    }
+  }
+
+  const Workload& workload_;
+  const Record& record_;
+  Response response_;
+  std::vector<double> rerouted_ms_;
+  std::vector<double> named_ms_;
+};
+
+std::map<std::string, Response> measure_responses(const Workload& workload, const Record& record,
+                                                  const std::vector<History>& histories) {
+  std::map<std::string, ResponseList> lists;
+  std::map<std::pair<uint32_t, std::string>, double> counted_until_ms;
+  std::vector<Spell> spells = record.spells;
+  std::ranges::stable_sort(spells, {}, &Spell::from_ms);
+  for (const Spell& spell : spells) {
+    const auto node = static_cast<NodeId>(spell.place);
+    if (spell.on_link || !workload.network.has(node) || !workload.network.is_relay(node)) continue;
+    // Each host notes the same spell.
+    double& counted = counted_until_ms.try_emplace({spell.place, spell.name}, -kNever).first->second;
+    if (spell.from_ms < counted) continue;
+    counted = spell.until_ms;
+    lists.try_emplace(spell.name, workload, record).first->second.add(spell, histories);
+  }
+  std::map<std::string, Response> responses;
+  for (auto& [name, list] : lists) responses[name] = list.response();
+  return responses;
+}
+
+}  // namespace
+
+Spread Spread::of(std::vector<double> values) {
+  if (values.empty()) return {};
+  std::ranges::sort(values);
+  const auto at = [&](double share) { return values[std::ceil(share * static_cast<double>(values.size())) - 1]; };
+  return {values.size(), at(0.5), at(0.99), values.back()};
+}
+
+Timings measure_timings(const Workload& workload, const Record& record) {
+  const std::vector<History> histories = histories_of(workload, record);
+  Timings timings{.responses = measure_responses(workload, record, histories)};
+  measure_waits(workload, record, histories, timings);
+  std::vector<double> replans_ms;
+  for (const Replan& replan : record.seen.replans) {
+    if (replan.at_ms >= 0) replans_ms.push_back(replan.took_ms);
+  }
+  timings.replans = Spread::of(std::move(replans_ms));
+  return timings;
+}
+
+}  // namespace relaymesh::lab

@@ -1,0 +1,125 @@
+#include "lab/truth.h"
+
+#include <algorithm>
+
+#include "planner/routes.h"
+#include "planner/stripes.h"
+
+namespace relaymesh::lab {
+namespace {
+
+void close(const network::Network& network, const Spell& spell, planner::Conditions& conditions) {
+  if (spell.on_link) {
+    conditions.closed_links.insert(static_cast<LinkId>(spell.place));
+  } else if (const auto node = static_cast<NodeId>(spell.place); network.has(node) && network.is_relay(node)) {
+    conditions.closed_relays.insert(node);
+  }
+}
+
+/// Relays of one carrier are one unit to a session that counts carriers.
+size_t count_units(const network::Network& network, const network::Session& session,
+                   const planner::Conditions& failed) {
+  std::set<std::string_view> carriers;
+  size_t others = failed.closed_links.size();
+  for (const NodeId relay : failed.closed_relays) {
+    const std::string& carrier = network.node(relay).carrier;
+    if (session.unit == network::FailureUnit::kCarrier && !carrier.empty()) {
+      carriers.insert(carrier);
+    } else {
+      ++others;
+    }
+  }
+  return others + carriers.size();
+}
+
+bool on_a_gateway(const Spell& spell, const network::Session& session) {
+  return !spell.on_link && (spell.place == index(session.from) || spell.place == index(session.to));
+}
+
+bool crosses(const network::Network& network, const planner::Route& route, const planner::Conditions& failed) {
+  for (size_t i = 1; i < route.size(); ++i) {
+    const auto link = network.find_link(route[i - 1], route[i]);
+    if (failed.closed_relays.contains(route[i]) || (link && failed.closed_links.contains(*link))) return true;
+  }
+  return false;
+}
+
+planner::RouteQuery all_routes(const network::Session& session) {
+  return {session.from, session.to, planner::kMaxSymbols, session.unit};
+}
+
+}  // namespace
+
+bool touches(const network::Network& network, const Spell& spell, const planner::Plan& plan) {
+  return std::ranges::any_of(plan.links, [&](const planner::PlanLink& link) {
+    if (!spell.on_link) return spell.place == index(link.from) || spell.place == index(link.to);
+    // One connection serves both directions.
+    const network::Link& faulty = network.link(static_cast<LinkId>(spell.place));
+    return std::minmax(faulty.from, faulty.to) == std::minmax(link.from, link.to);
+  });
+}
+
+Truth::Truth(const network::Network& network, const Record& record) : network_(network), record_(record) {}
+
+std::vector<const Spell*> Truth::spells_during(double from_ms, double until_ms) const {
+  std::vector<const Spell*> spells;
+  for (const Spell& spell : record_.spells) {
+    if (spell.from_ms <= until_ms && spell.until_ms >= from_ms) spells.push_back(&spell);
+  }
+  return spells;
+}
+
+size_t Truth::faults_on(SessionIndex index, std::span<const planner::Plan* const> plans, double from_ms,
+                        double until_ms) const {
+  const network::Session& session = network_.sessions()[index];
+  planner::Conditions failed;
+  for (const Spell* spell : spells_during(from_ms, until_ms)) {
+    if (on_a_gateway(*spell, session)) return SIZE_MAX;
+    if (std::ranges::any_of(plans, [&](const planner::Plan* plan) { return touches(network_, *spell, *plan); })) {
+      close(network_, *spell, failed);
+    }
+  }
+  return count_units(network_, session, failed);
+}
+
+bool Truth::surely_feasible(SessionIndex index, double from_ms, double until_ms) {
+  if (!record_.optima[index].feasible) return false;
+  const network::Session& session = network_.sessions()[index];
+  // Faults that follow one another are taken as simultaneous, which errs toward doubt.
+  planner::Conditions failed;
+  for (const Spell* spell : spells_during(from_ms, until_ms)) {
+    // A sender that is cut off cannot tell that from the loss of all its relays.
+    if (!spell->on_link && spell->place == relaymesh::index(session.from)) return false;
+    close(network_, *spell, failed);
+  }
+  if (count_units(network_, session, failed) <= session.z) return true;
+  for (const LinkId id : std::set(failed.closed_links)) {
+    const network::Link& link = network_.link(id);
+    if (const auto back = network_.find_link(link.to, link.from)) failed.closed_links.insert(*back);
+  }
+  return planner::plan_stripes(network_, session, failed).has_value();
+}
+
+bool Truth::surely_infeasible(SessionIndex index, double from_ms, double until_ms) {
+  if (!record_.optima[index].feasible) return true;
+  const network::Session& session = network_.sessions()[index];
+  planner::Conditions failed;
+  for (const Spell* spell : spells_during(from_ms, until_ms)) {
+    if (spell->total && spell->from_ms <= from_ms && spell->until_ms >= until_ms) close(network_, *spell, failed);
+  }
+  if (count_units(network_, session, failed) <= session.z) return false;
+  // One failure takes at most one disjoint route away, so the loss of more than z needs more than z to explain it.
+  const std::vector<planner::Route>& routes = routes_on_map(index);
+  const size_t hit = std::ranges::count_if(routes, [&](const auto& route) { return crosses(network_, route, failed); });
+  if (hit <= session.z) return false;
+  const size_t left = planner::disjoint_routes(network_, all_routes(session), failed).size();
+  return left <= session.z && left + session.z < routes.size();
+}
+
+const std::vector<planner::Route>& Truth::routes_on_map(SessionIndex session) {
+  const auto [entry, fresh] = routes_on_map_.try_emplace(session);
+  if (fresh) entry->second = planner::disjoint_routes(network_, all_routes(network_.sessions()[session]));
+  return entry->second;
+}
+
+}  // namespace relaymesh::lab

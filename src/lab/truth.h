@@ -1,0 +1,41 @@
+#pragma once
+
+#include <map>
+
+#include "lab/record.h"
+#include "planner/conditions.h"
+
+namespace relaymesh::lab {
+
+/// How long the mesh may take to notice that a fault has begun or ended.
+inline constexpr double kGraceMs = 2000;
+
+/// What the lab itself knows of the faults, and what follows from them. Where DESIGN's states leave room for
+/// doubt, a session is neither surely feasible nor surely infeasible.
+class Truth {
+ public:
+  Truth(const network::Network& network, const Record& record);
+
+  /// Whether it was protected or degraded all through that time.
+  bool surely_feasible(SessionIndex session, double from_ms, double until_ms);
+  bool surely_infeasible(SessionIndex session, double from_ms, double until_ms);
+
+  /// The spells that overlap that time.
+  [[nodiscard]] std::vector<const Spell*> spells_during(double from_ms, double until_ms) const;
+  /// How many of the session's units of failure had a fault on any of these plans in that time. A faulty link is
+  /// one, and a faulty gateway is more than any z.
+  [[nodiscard]] size_t faults_on(SessionIndex session, std::span<const planner::Plan* const> plans, double from_ms,
+                                 double until_ms) const;
+
+ private:
+  const std::vector<planner::Route>& routes_on_map(SessionIndex session);
+
+  const network::Network& network_;
+  const Record& record_;
+  std::map<SessionIndex, std::vector<planner::Route>> routes_on_map_;
+};
+
+/// Whether the spell is on one of the plan's nodes or links.
+bool touches(const network::Network& network, const Spell& spell, const planner::Plan& plan);
+
+}  // namespace relaymesh::lab

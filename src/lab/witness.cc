@@ -1,0 +1,35 @@
+#include "lab/witness.h"
+
+#include <sys/socket.h>
+
+#include "io/log.h"
+
+namespace relaymesh::lab {
+namespace {
+
+constexpr Duration kGatherFor = 50ms;
+/// Keeps a message well within a socket's buffer.
+constexpr size_t kMostSampleNotes = 16;
+
+}  // namespace
+
+Witness::Witness(Runtime& runtime, const Board& board, Descriptor socket)
+    : board_(board), socket_(std::move(socket)), timer_(runtime, [this] { flush(); }) {}
+
+Observations& Witness::notes() {
+  if (notes_.launches.size() + notes_.crossings.size() >= kMostSampleNotes) flush();
+  timer_.set_within(kGatherFor);
+  return notes_;
+}
+
+void Witness::flush() {
+  timer_.cancel();
+  const std::string message = encode(std::exchange(notes_, {}));
+  while (send(socket_.get(), message.data(), message.size(), MSG_NOSIGNAL) < 0) {
+    if (errno == EINTR) continue;
+    io::log_error("lab_note_lost", {{"reason", cannot("write to", "the supervisor").value().message}});
+    return;
+  }
+}
+
+}  // namespace relaymesh::lab

@@ -1,0 +1,42 @@
+#pragma once
+
+#include <filesystem>
+#include <map>
+
+#include "lab/fault.h"
+
+namespace relaymesh::lab {
+
+/// A batch's place in the trace, once that is sorted by time.
+using BatchIndex = uint32_t;
+
+struct Batch {
+  double due_ms = 0;
+  SessionIndex session = 0;
+  uint64_t bytes = 0;
+};
+
+/// By time in milliseconds, then as the file has them.
+using Schedule = std::multimap<double, Fault>;
+
+struct Workload {
+  network::Network network;
+  std::vector<Batch> batches;                       ///< By time, then as the file has them.
+  std::vector<std::vector<BatchIndex>> by_session;  ///< Each in the order of submission.
+  Schedule faults;
+
+  Workload(network::Network network, std::vector<Batch> batches, Schedule faults);
+
+  [[nodiscard]] double trace_ms() const { return batches.empty() ? 0 : batches.back().due_ms; }
+  [[nodiscard]] uint64_t trace_bytes() const;
+  /// Tells one trace on one network from another.
+  [[nodiscard]] std::string digest() const;
+};
+
+/// Reads the three files of a network. A `surplus` replaces every session's own.
+Result<network::Network> load_lab_network(const std::filesystem::path& folder, std::optional<network::Surplus> surplus);
+
+/// Adds trace.csv, and faults.csv if there is one.
+Result<Workload> load_workload(const std::filesystem::path& folder, std::optional<network::Surplus> surplus);
+
+}  // namespace relaymesh::lab

@@ -1,0 +1,10 @@
+# Each *_test.py drives real processes through the lab.
+find_package(Python3 REQUIRED COMPONENTS Interpreter)
+file(GLOB scripts CONFIGURE_DEPENDS *_test.py)
+foreach(script ${scripts})
+  cmake_path(GET script STEM module)
+  string(REGEX REPLACE "_test$" "" name ${module})
+  add_test(NAME mesh_${name} COMMAND Python3::Interpreter -B -m unittest -v ${module}
+           WORKING_DIRECTORY ${CMAKE_CURRENT_SOURCE_DIR})
+  set_tests_properties(mesh_${name} PROPERTIES ENVIRONMENT RELAYMESH=$<TARGET_FILE:relaymesh> PROCESSORS 2 TIMEOUT 900)
+endforeach()
