@@ -179,7 +179,12 @@ tl::expected<Plan, Refusal> plan_stripes(const PricedGraph& graph, const Session
 }
 
 tl::expected<Plan, Refusal> plan_stripes(const PricedGraph& graph, const Session& session) {
-  return plan_stripes(graph, session, graph.capacity());
+  auto plan = plan_stripes(graph, session, graph.capacity());
+  if (plan || session.surplus == network::Surplus::kFull) return plan;
+  // A standby route that is too narrow slows a session, but the cut condition alone decides if it is feasible.
+  Session in_full = session;
+  in_full.surplus = network::Surplus::kFull;
+  return plan_stripes(graph, in_full, graph.capacity());
 }
 
 tl::expected<Plan, Refusal> plan_stripes(const network::Network& network, const Session& session,

@@ -25,7 +25,7 @@ tl::expected<Plan, Refusal> plan_stripes(const network::Network& network, const 
 /// The same, and quicker for many sessions. The graph runs along the links' directions only.
 tl::expected<Plan, Refusal> plan_stripes(const PricedGraph& graph, const network::Session& session);
 
-/// The same within `room`, in place of the whole capacity.
+/// The same within `room`, which must also hold the standby route of a session that has one.
 tl::expected<Plan, Refusal> plan_stripes(const PricedGraph& graph, const network::Session& session, const Room& room);
 
 /// What no stripes for a feasible session beat, at the graph's prices: their cost with z counted in relays, and no
