@@ -39,7 +39,8 @@ std::shared_ptr<InstalledPlan> PlanTable::install(const wire::SignedPlan& signed
   const wire::Plan& plan = signed_plan.plan;
   const wire::PlanId id = wire::id_of(hash);
   const Flow flow{plan.vertices.front(), plan.vertices.back(), plan.reserved_kbps};
-  const PlanFacts facts{id, hash, plan.epoch_tag, flow, plan.source_symbols, plan.recoded, wire::encode(signed_plan)};
+  const PlanFacts facts{
+      id, hash, plan.nonce, plan.epoch_tag, flow, plan.source_symbols, plan.recoded, wire::encode(signed_plan)};
   std::shared_ptr<InstalledPlan> installed(new InstalledPlan{facts, signer, expiry_of(plan)}, [this](auto* gone) {
     retire(*gone);
     delete gone;

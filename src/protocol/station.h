@@ -11,6 +11,7 @@ namespace relaymesh::protocol {
 struct PlanFacts {
   wire::PlanId id{};
   crypto::Digest hash{};
+  std::array<uint8_t, 16> nonce{};
   crypto::ShortMac epoch_tag{};
   Flow flow;
   uint32_t source_symbols = 0;

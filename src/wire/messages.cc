@@ -14,7 +14,7 @@ void write(Writer& writer, const Hello& hello) { write(writer, hello.sender).raw
 void write(Writer& writer, const Welcome& welcome) {
   write(writer, welcome.receiver).raw(welcome.share).raw(welcome.signature);
 }
-void write(Writer& writer, const Wake& wake) { write(writer, wake.receiver); }
+void write(Writer& writer, const Wake& wake) { write(writer, wake.receiver).fixed(wake.unknown_epoch); }
 void write(Writer& writer, const Displaced& displaced) { write(writer, displaced.retired); }
 void write(Writer& writer, const Sealed& sealed) {
   writer.fixed(sealed.epoch).varint(sealed.nonce * 2 + sealed.from_receiver).raw(sealed.bytes);
@@ -90,7 +90,7 @@ Message read_message(Reader& reader) {
     case 1:
       return Welcome{read_incarnation(reader), reader.array<32>(), reader.array<64>()};
     case 2:
-      return Wake{read_incarnation(reader)};
+      return Wake{read_incarnation(reader), reader.fixed<uint32_t>()};
     case 3:
       return Displaced{read_incarnation(reader)};
     default:

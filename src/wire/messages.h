@@ -28,6 +28,7 @@ struct Welcome {
 /// A receiver that has no handshake asks for one.
 struct Wake {
   Incarnation receiver{};
+  uint32_t unknown_epoch = 0;  ///< If it answers a sealed note that it could not open.
 };
 
 /// Tells an incarnation that a newer one has taken its place.

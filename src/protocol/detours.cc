@@ -1,0 +1,51 @@
+#include "protocol/detours.h"
+
+#include "wire/limits.h"
+
+namespace relaymesh::protocol {
+namespace {
+
+constexpr size_t kMostWideRoutes = 12;
+
+double dearest_price(const network::Network& network) {
+  double price = 1e-6;
+  for (const network::Link& link : network.links()) price = std::max(price, link.price_per_gb);
+  return price;
+}
+
+}  // namespace
+
+std::vector<planner::Route> wide_routes(const network::Network& network, NodeId from, NodeId to,
+                                        planner::Conditions conditions, Random* random) {
+  if (random != nullptr) {
+    const double price = dearest_price(network);
+    for (size_t node = 0; node < network.nodes().size(); ++node) {
+      const auto id = static_cast<NodeId>(node);
+      if (network.is_relay(id) && random->below(3) == 0) conditions.relay_surcharges[id] += price;
+    }
+  }
+  auto routes =
+      planner::disjoint_routes(network, {from, to, kMostWideRoutes, network::FailureUnit::kRelay, true}, conditions);
+  std::erase_if(routes, [](const planner::Route& route) { return route.size() > wire::kMaxRouteNodes; });
+  return routes;
+}
+
+planner::Conditions soften(const network::Network& network, planner::Conditions conditions) {
+  if (conditions.closed_relays.empty() && conditions.closed_links.empty()) return conditions;
+  const double price = 20 * dearest_price(network);
+  for (NodeId relay : conditions.closed_relays) conditions.relay_surcharges[relay] = price;
+  for (LinkId link : conditions.closed_links) conditions.link_surcharges[link] = price;
+  conditions.closed_relays.clear();
+  conditions.closed_links.clear();
+  return conditions;
+}
+
+Duration latency_of(const network::Network& network, std::span<const NodeId> route) {
+  double ms = 0;
+  for (size_t i = 1; i < route.size(); ++i) {
+    if (const auto link = network.link_between(route[i - 1], route[i])) ms += network.link(*link).latency_ms;
+  }
+  return from_ms(ms);
+}
+
+}  // namespace relaymesh::protocol

@@ -1,0 +1,25 @@
+#pragma once
+
+#include "protocol/auditor.h"
+#include "protocol/endpoint.h"
+#include "protocol/outlook.h"
+
+namespace relaymesh::protocol {
+
+/// What the sessions that one gateway sends share.
+struct Services {
+  Exchange& exchange;
+  Health& health;
+  Outlook& outlook;
+  Meter& meter;
+  Auditor& auditor;
+  EndpointOwner& owner;
+  EndpointOptions options;
+  wire::Incarnation incarnation{};
+  /// Sent and not yet consumed, over all sessions.
+  uint64_t in_flight_bytes = 0;
+  /// Called whenever a session is given bytes to send.
+  Task on_traffic = [] {};
+};
+
+}  // namespace relaymesh::protocol

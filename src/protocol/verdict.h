@@ -1,0 +1,32 @@
+#pragma once
+
+#include <optional>
+
+#include "protocol/reports.h"
+#include "wire/trace.h"
+
+namespace relaymesh::protocol {
+
+/// What is known of one link of a traced route before any hop speaks.
+struct TracedLink {
+  Duration latency{};
+  /// The independent symbols that the plan gives it. Zero if the trace names no generation.
+  uint32_t symbols = 0;
+};
+
+/// What the two ends of one link say, taken together.
+struct Verdict {
+  std::optional<LinkFault> fault;
+  /// The generation crossed whole. The link may still be slow.
+  bool carried = false;
+  /// The symbols waited in the sending end's queue, which is usual for a while in any burst.
+  bool congested = false;
+  /// The symbols missed the deadline at the far end.
+  bool late = false;
+};
+
+/// One verdict for each link, as far as the first that gave no answer. Each rests on the word of that link's own
+/// ends, so a hop that lies can only bring its own links into doubt.
+std::vector<Verdict> judge(std::span<const TracedLink> links, std::span<const wire::HopReport> hops);
+
+}  // namespace relaymesh::protocol
