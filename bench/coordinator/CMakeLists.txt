@@ -1,0 +1,2 @@
+add_executable(refinement_site_bench refinement_site.cc)
+target_link_libraries(refinement_site_bench PRIVATE relaymesh_planner)

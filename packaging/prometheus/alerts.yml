@@ -1,0 +1,138 @@
+# Alert rules for relaymesh. docs/operating.md says what to do about each.
+# Scrape every role with a job name that starts with "relaymesh". A bank or a carrier may load this same file:
+# the rules for roles that it does not scrape stay silent.
+groups:
+  - name: relaymesh-mesh
+    rules:
+      - alert: CloseAtRisk
+        expr: relaymesh_mesh_close_outlook{outlook=~"blocked|late"} == 1
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: "The close is {{ $labels.outlook }}. The dashboard lists the sessions that hold it up."
+      - alert: GatewaySilent
+        expr: relaymesh_mesh_gateway_silent == 1
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "The gateway of {{ $labels.bank }} has stopped reporting."
+      - alert: RelaySuspect
+        expr: max_over_time(relaymesh_mesh_suspect_accusers[5m]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} banks name {{ $labels.relay }}, of the carrier {{ $labels.carrier }}, as suspect."
+      - alert: SessionsDegraded
+        expr: relaymesh_mesh_sessions{state="degraded"} > 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} sessions would not survive z more failures."
+      - alert: SessionsSlowed
+        expr: relaymesh_mesh_slowed_sessions > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} sessions are reserved less than they declared."
+      # Under a gigabyte in ten minutes, fixed costs swamp the ratio and the money is small.
+      - alert: BillAboveOptimum
+        expr: |
+          relaymesh_mesh_recent_dollars{scheme="billed"}
+            / ignoring(scheme) (relaymesh_mesh_recent_dollars{scheme="optimum"} > 0) > 1.15
+            and relaymesh_mesh_recent_payload_bytes > 1e9
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: 'The bill is {{ $value | printf "%.2f" }} times the optimum.'
+      - alert: AdviceUnfinished
+        expr: relaymesh_mesh_advice_final == 0
+        for: 30m
+        labels: {severity: warning}
+        annotations:
+          summary: "The coordinator has not finished planning the current map."
+
+  - name: relaymesh-gateway
+    rules:
+      - alert: SessionStopped
+        expr: relaymesh_session_state{state=~"infeasible|forked"} == 1
+        for: 15s
+        labels: {severity: critical}
+        annotations:
+          summary: "The session to {{ $labels.to }} is {{ $labels.state }}, and refuses batches."
+      - alert: BatchesStuck
+        expr: |
+          relaymesh_outbox_pending_batches > 0
+            and increase(relaymesh_outbox_receipted_bytes_total[2m]) == 0
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value }} batches for {{ $labels.to }} have had no receipt for five minutes."
+      - alert: InboxFull
+        expr: relaymesh_inbox_full == 1
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "The inbox has no room for batches from {{ $labels.from }}."
+      - alert: UndecodableGenerations
+        expr: increase(relaymesh_inbox_undecodable_generations_total[5m]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "Generations from {{ $labels.from }} could not be decoded, and were refused."
+      - alert: DiskFailed
+        expr: relaymesh_disk_failed == 1
+        labels: {severity: critical}
+        annotations:
+          summary: "A write or sync failed on {{ $labels.instance }}, which now confirms nothing."
+      - alert: DiskFilling
+        expr: predict_linear(relaymesh_disk_free_bytes[1h], 4 * 3600) < 0
+        for: 30m
+        labels: {severity: warning}
+        annotations:
+          summary: "At this pace the disk of {{ $labels.instance }} is full within four hours."
+      - alert: GatewayDisplaced
+        expr: relaymesh_gateway_displaced == 1
+        labels: {severity: critical}
+        annotations:
+          summary: "Another process with the same key has taken the place of {{ $labels.instance }}."
+      - alert: LedgerUnposted
+        expr: relaymesh_unposted_ledger_pages > 1
+        for: 1h
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} ledger pages of {{ $labels.instance }} have not reached the coordinator."
+
+  - name: relaymesh-node
+    rules:
+      - alert: NodeDown
+        expr: up{job=~"relaymesh.*"} == 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} does not answer."
+      - alert: KeyNotEnrolled
+        expr: relaymesh_key_enrolled == 0
+        labels: {severity: critical}
+        annotations:
+          summary: "The map accepts none of the keys of {{ $labels.instance }}."
+      - alert: NeighboursDown
+        expr: relaymesh_neighbours_up < relaymesh_neighbours / 2
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} reaches under half of its neighbours."
+      - alert: CoordinatorUnreachable
+        expr: count(relaymesh_coordinator_reachable == 0) > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} nodes cannot reach the coordinator, so a new map would not reach them."
+      - alert: CoordinatorRefused
+        expr: increase(relaymesh_refused_maps_total[10m]) > 0 or increase(relaymesh_refused_advice_total[10m]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} refused a map or advice from the coordinator."
+      - alert: MapBehind
+        expr: relaymesh_map_version < scalar(max(relaymesh_map_version))
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} is still on version {{ $value }} of the map."
