@@ -70,7 +70,8 @@ void at_the_gateways(const network::Network& network) {
 }  // namespace relaymesh::planner
 
 int main(int argc, char** argv) {
-  const auto network = argc == 2 ? relaymesh::network::load_network(argv[1]) : relaymesh::fail("give a network's folder");
+  const auto network =
+      argc == 2 ? relaymesh::network::load_network(argv[1]) : relaymesh::fail("give a network's folder");
   if (!network) {
     fmt::print(stderr, "{}\n", network.error().message);
     return 1;
