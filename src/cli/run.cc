@@ -22,6 +22,13 @@ int run(int argc, char** argv) {
   add_key(app);
   add_map(app);
   add_bill(app);
+  add_gateway(app);
+  add_send(app);
+  add_receive(app);
+  add_status(app);
+  add_folders(app);
+  add_fork(app);
+  add_lab(app);
   CLI11_PARSE(app, argc, argv);
   return 0;
 }
