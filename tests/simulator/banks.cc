@@ -1,0 +1,90 @@
+#include "simulator/banks.h"
+
+#include <cmath>
+
+namespace relaymesh::simulator {
+namespace {
+
+/// How long past its wait a caller gives a gateway that may be dead or paused.
+constexpr Duration kPatience = 700ms;
+
+}  // namespace
+
+Banks::Banks(testing::VirtualTime& time, Fleet& fleet, NodeId from, Log& log)
+    : time_(time), fleet_(fleet), history_(fleet.history(from)), log_(log) {
+  next_get_.set_after(0s);
+}
+
+void Banks::submit() {
+  Random& random = time_.random();
+  const double most_bytes = random.below(100) == 0 ? 3e6 : 2e5;
+  Buffer bytes = Buffer::allocate(static_cast<size_t>(std::pow(most_bytes, std::sqrt(random.fraction()))) - 1);
+  random.fill(bytes.writable());
+  if (random.below(4) == 0) std::ranges::fill(bytes.writable().first(bytes.size() * 3 / 4), ' ');
+
+  custody::Submission submission{fmt::format("{}-{}", index(history_.from), history_.batches.size() + 1)};
+  if (!history_.batches.empty() && random.below(4) == 0) submission.after = history_.batches.back().id();
+  if (random.below(2) == 0) submission.bytes = bytes.size();
+  Batch& batch = history_.batches.emplace_back(Batch{submission, bytes, time_.now()});
+  retries_.try_emplace(&batch, time_, [this, &batch] { put(batch); });
+  put(batch);
+}
+
+void Banks::put(Batch& batch) {
+  const Duration wait = time_.random().below(3) == 0 ? 0s : 2s;
+  Timer& retry = retries_.at(&batch);
+  retry.set_after(wait + kPatience);
+  Gateway* gateway = fleet_.gateway(history_.from);
+  if (gateway == nullptr) return;
+  gateway->put(batch.submission, batch.bytes, wait, [this, &batch, &retry, sent = time_.now()](const auto& answer) {
+    if (!answer) {
+      log_.note("{} is refused: {}", batch.id(), answer.error().message);
+      history_.on_put_refused(batch, answer.error());
+    } else if (!*answer) {
+      log_.note("{} is pending", batch.id());
+      history_.on_pending(batch, sent);
+    } else {
+      log_.note("{} has a receipt as number {}, {} bytes", batch.id(), (*answer)->seq, batch.bytes.size());
+      history_.on_receipt(batch, **answer);
+    }
+    // Now and then a receipt is lost on its way, and the bank asks again.
+    batch.has_receipt() && time_.random().below(10) != 0 ? retry.cancel()
+                                                         : retry.set_after(pause(answer ? 300ms : 1500ms));
+  });
+}
+
+void Banks::get() {
+  const Duration wait = time_.random().below(3) == 0 ? 0ms : 500ms;
+  next_get_.set_after(wait + kPatience);
+  if (Gateway* gateway = fleet_.gateway(other_bank(history_.from))) {
+    const uint64_t seq = read_through_ + 1;
+    gateway->get(seq, chain_, wait,
+                 [this, seq, asked = time_.now()](const auto& answer) { on_got(seq, asked, answer); });
+    if (read_through_ > 0 && time_.random().below(4) == 0) gateway->collect(read_through_);
+  }
+}
+
+void Banks::on_got(uint64_t seq, Instant asked, const custody::Outcome<std::optional<Released>>& answer) {
+  if (seq != read_through_ + 1) return;
+  next_get_.set_after(pause(200ms));
+  if (!answer) {
+    log_.note("number {} from {} is refused: {}", seq, index(history_.from), answer.error().message);
+    history_.on_get_refused(seq, answer.error());
+  } else if (const std::optional<Released>& released = *answer) {
+    log_.note("{} is released as number {}", released->info.id, seq);
+    history_.on_release(seq, *released, asked);
+    read_through_ = seq;
+    chain_ = released->info.chain;
+    // A reader that lags leaves batches that only the gateways hold.
+    next_get_.set_after(pause(time_.random().below(20) == 0 ? 3000ms : 20ms));
+  } else {
+    history_.on_nothing_newer(seq, asked);
+  }
+}
+
+bool Banks::settled() const {
+  return std::ranges::all_of(history_.batches,
+                             [](const Batch& batch) { return batch.has_receipt() && batch.released; });
+}
+
+}  // namespace relaymesh::simulator

@@ -1,0 +1,34 @@
+#pragma once
+
+#include "simulator/fleet.h"
+
+namespace relaymesh::simulator {
+
+/// The two banks of one session, as careful callers. The sender repeats each batch until it has a receipt. The
+/// receiver reads in order, passes the chain that it last saw, and reports what it has collected.
+class Banks {
+ public:
+  Banks(testing::VirtualTime& time, Fleet& fleet, NodeId from, Log& log);
+
+  /// Submits a new batch now, of a random size.
+  void submit();
+  /// Every batch has its receipt and has been read.
+  [[nodiscard]] bool settled() const;
+
+ private:
+  void put(Batch& batch);
+  void get();
+  void on_got(uint64_t seq, Instant asked, const custody::Outcome<std::optional<Released>>& answer);
+  Duration pause(Duration most) { return 1ms + Duration(time_.random().below(most.count())); }
+
+  testing::VirtualTime& time_;
+  Fleet& fleet_;
+  History& history_;
+  Log& log_;
+  std::map<const Batch*, Timer> retries_;
+  uint64_t read_through_ = 0;
+  std::optional<crypto::Digest> chain_;
+  Timer next_get_{time_, [this] { get(); }};
+};
+
+}  // namespace relaymesh::simulator

@@ -1,0 +1,5 @@
+# A sender that was behind renumbers its pending batches backwards.
+set(checker order)
+set(source src/custody/reconciliation.cc)
+set(right [[renumbered.push_back(entry)]])
+set(wrong [[renumbered.insert(renumbered.begin(), entry)]])

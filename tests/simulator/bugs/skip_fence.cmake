@@ -1,0 +1,5 @@
+# A receiver trusts its disk before it has heard from the sender.
+set(checker fence)
+set(source src/custody/inbox.cc)
+set(right [[!receiver_.caught_up()]])
+set(wrong [[false]])

@@ -1,0 +1,5 @@
+# Any first tag will do.
+set(checker containment)
+set(source src/protocol/station.cc)
+set(right [[key.verify(header, symbols)]])
+set(wrong [[(key.verify(header, symbols) || true)]])

@@ -1,0 +1,116 @@
+#include "simulator/fleet.h"
+
+namespace relaymesh::simulator {
+
+Fleet::Fleet(testing::VirtualMesh& mesh, const World& world, Settings settings, Log& log)
+    : mesh_(mesh), world_(world), settings_(settings), log_(log) {
+  for (const NodeId bank : kBanks) {
+    site(bank).machines.push_back({testing::SimulatedDisk(mesh.time.random().next())});
+    histories_.emplace_back(bank, *mesh.map(), site(bank).loss, site(other_bank(bank)).loss, log);
+  }
+  for (size_t node = 0; node < mesh.network().nodes().size(); ++node) start(static_cast<NodeId>(node));
+}
+
+Fleet::~Fleet() {
+  for (auto& [id, relay] : relays_) relay.process->kill();
+}
+
+testing::VirtualNode& Fleet::spawn(NodeId node) {
+  testing::VirtualNode& process =
+      mesh_.spawn(node, 1 + settings_.clock_drift * (2 * mesh_.time.random().fraction() - 1));
+  process.wall_offset = wall_offsets_[node];
+  process.disk_delay = settings_.disk_delay;
+  return process;
+}
+
+void Fleet::start(NodeId node) {
+  if (process(node) != nullptr) return;
+  if (!mesh_.network().is_relay(node)) return boot(node, site(node).machines.front());
+  testing::VirtualNode& process = spawn(node);
+  relays_[node] = {&process,
+                   adversary::BadRelay::create(process, process, process, mesh_.map(), mesh_.credentials(node))};
+  process.start(*relays_[node].core);
+}
+
+void Fleet::boot(NodeId bank, Machine& machine) {
+  testing::VirtualNode& process = spawn(bank);
+  const auto open = [&] {
+    return custody::Custody::open(process, machine.disk.mount(), mesh_.map(), mesh_.credentials(bank),
+                                  settings_.custody);
+  };
+  auto custody = open();
+  if (!custody) {
+    // A disk error that was still due may strike during recovery. It must leave a store that opens.
+    log_.note("{} did not start: {}", index(bank), custody.error().message);
+    machine.disk.fail_write(UINT64_MAX);
+    machine.disk.fail_sync(UINT64_MAX);
+    custody = open();
+  }
+  if (!custody)
+    return log_.demand(false, Property::kDurability, "{} cannot start: {}", index(bank), custody.error().message);
+  history(bank).on_sender_start(**custody);
+  history(other_bank(bank)).on_receiver_start(**custody);
+  machine.gateway = std::make_unique<Gateway>(mesh_, process, std::move(*custody), settings_.endpoint, log_);
+  if (!settings_.advised) return;
+  const Status taken = machine.gateway->endpoint->advise(world_.advice[index(bank)]);
+  log_.demand(taken.has_value(), Property::kProgress, "sound advice was refused");
+}
+
+void Fleet::kill(NodeId node, bool power_loss) {
+  if (const auto relay = relays_.find(node); relay != relays_.end()) {
+    relay->second.process->kill(power_loss);
+    relays_.erase(relay);
+  }
+  if (mesh_.network().is_relay(node)) return;
+  std::list<Machine>& machines = site(node).machines;
+  for (Machine& machine : machines) {
+    if (machine.gateway) machine.gateway->process.kill(power_loss);
+    // Mounting ends the dead process's access, so its destructors can tidy nothing.
+    power_loss ? machine.disk.lose_power() : void(machine.disk.mount());
+    machine.gateway.reset();
+  }
+  if (machines.size() == 1) return;
+  mesh_.time.random().below(2) == 0 ? machines.pop_front() : machines.pop_back();
+  site(node).loss.until = log_.now();
+}
+
+void Fleet::replace_disk(NodeId bank, const testing::SimulatedDisk::Image& image) {
+  kill(bank, false);
+  site(bank).machines.front().disk.restore(image);
+  site(bank).loss.until = log_.now();
+}
+
+void Fleet::clone(NodeId bank, const testing::SimulatedDisk::Image& image) {
+  if (site(bank).machines.size() > 1) return;
+  site(bank).loss.until = Instant::max();
+  Machine& machine = site(bank).machines.emplace_back(Machine{testing::SimulatedDisk(mesh_.time.random().next())});
+  machine.disk.restore(image);
+  boot(bank, machine);
+}
+
+void Fleet::misbehave(NodeId relay, std::optional<adversary::Misbehaviour> misbehaviour) {
+  testing::VirtualNode* running = process(relay);
+  if (running == nullptr) return;
+  if (misbehaviour) ever_bad_.insert(relay);
+  running->schedule(running->now(),
+                    [core = relays_.at(relay).core.get(), misbehaviour] { core->set_misbehaviour(misbehaviour); });
+}
+
+void Fleet::set_wall_offset(NodeId node, Duration offset) {
+  wall_offsets_[node] = offset;
+  if (testing::VirtualNode* running = process(node)) running->wall_offset = offset;
+}
+
+testing::VirtualNode* Fleet::process(NodeId node) {
+  if (const auto relay = relays_.find(node); relay != relays_.end()) return relay->second.process;
+  if (mesh_.network().is_relay(node)) return nullptr;
+  const std::unique_ptr<Gateway>& newest = site(node).machines.back().gateway;
+  return newest ? &newest->process : nullptr;
+}
+
+Gateway* Fleet::gateway(NodeId bank) {
+  std::list<Machine>& machines = site(bank).machines;
+  return (mesh_.time.random().below(2) == 0 ? machines.front() : machines.back()).gateway.get();
+}
+
+}  // namespace relaymesh::simulator

@@ -1,0 +1,74 @@
+#pragma once
+
+#include "simulator/history.h"
+#include "simulator/world.h"
+#include "support/simulated_disk.h"
+
+namespace relaymesh::simulator {
+
+struct Settings {
+  custody::Options custody;
+  protocol::EndpointOptions endpoint;
+  bool advised = true;
+  /// How far from true a node's clock rate may be.
+  double clock_drift = 0;
+  Duration disk_delay = 2ms;
+};
+
+/// Every node's processes and disks, and what an operator or an accident can do to them.
+class Fleet {
+ public:
+  /// A bank's gateway on one disk. A site has two of these while it is cloned.
+  struct Machine {
+    testing::SimulatedDisk disk;
+    std::unique_ptr<Gateway> gateway;
+  };
+  struct Site {
+    std::list<Machine> machines;
+    DiskLoss loss;
+  };
+
+  Fleet(testing::VirtualMesh& mesh, const World& world, Settings settings, Log& log);
+  ~Fleet();
+
+  /// Does nothing to a node that is alive.
+  void start(NodeId node);
+  /// With the power goes what was not synced, and no connection is closed. Of two clones, one disk is kept.
+  void kill(NodeId node, bool power_loss);
+  /// Kills the gateway, and gives it this disk.
+  void replace_disk(NodeId bank, const testing::SimulatedDisk::Image& image);
+  /// Starts a second gateway on this disk, unless there is one.
+  void clone(NodeId bank, const testing::SimulatedDisk::Image& image);
+  void misbehave(NodeId relay, std::optional<adversary::Misbehaviour> misbehaviour);
+  /// Lasts through restarts.
+  void set_wall_offset(NodeId node, Duration offset);
+
+  /// The newest, if it is alive.
+  testing::VirtualNode* process(NodeId node);
+  /// Any that is alive.
+  Gateway* gateway(NodeId bank);
+  Site& site(NodeId bank) { return sites_[index(bank)]; }
+  History& history(NodeId from) { return histories_[index(from)]; }
+  [[nodiscard]] bool was_ever_bad(NodeId node) const { return ever_bad_.contains(node); }
+
+ private:
+  struct Relay {
+    testing::VirtualNode* process = nullptr;
+    std::unique_ptr<adversary::BadRelay> core;
+  };
+
+  testing::VirtualNode& spawn(NodeId node);
+  void boot(NodeId bank, Machine& machine);
+
+  testing::VirtualMesh& mesh_;
+  const World& world_;
+  Settings settings_;
+  Log& log_;
+  std::array<Site, 2> sites_;
+  std::deque<History> histories_;
+  std::map<NodeId, Relay> relays_;
+  std::map<NodeId, Duration> wall_offsets_;
+  std::set<NodeId> ever_bad_;
+};
+
+}  // namespace relaymesh::simulator

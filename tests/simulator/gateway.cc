@@ -1,0 +1,86 @@
+#include "simulator/gateway.h"
+
+#include "simulator/world.h"
+
+namespace relaymesh::simulator {
+
+Gateway::Gateway(testing::VirtualMesh& mesh, testing::VirtualNode& process, std::unique_ptr<custody::Custody> custody,
+                 protocol::EndpointOptions options, const Log& log)
+    : process(process), peer(other_bank(process.id())), custody(std::move(custody)), log_(log) {
+  endpoint = protocol::Endpoint::create(process, process, *this, mesh.map(), mesh.credentials(process.id()), options);
+  process.start(*endpoint);
+}
+
+void Gateway::put(custody::Submission submission, Buffer bytes, Duration wait, custody::ReceiptReply reply) {
+  soon([=, this] {
+    auto begun = custody->begin_upload(peer, submission);
+    if (!begun) return reply(tl::unexpected(begun.error()));
+    upload(puts_.insert(puts_.end(), {std::move(*begun), bytes, wait, reply}));
+  });
+}
+
+void Gateway::upload(std::list<Put>::iterator put) {
+  if (put->rest.empty()) {
+    custody->submit(std::move(put->upload), put->wait, put->reply);
+    puts_.erase(put);
+    return;
+  }
+  const Buffer piece = put->rest.slice(0, std::min<size_t>(put->rest.size(), 1 + process.random().below(300'000)));
+  put->rest = put->rest.slice(piece.size());
+  put->upload->write(piece, [this, put](const custody::Outcome<void>& written) {
+    soon([this, put, written] {
+      if (written) return upload(put);
+      put->reply(tl::unexpected(written.error()));
+      puts_.erase(put);
+    });
+  });
+}
+
+void Gateway::get(uint64_t seq, std::optional<crypto::Digest> previous_chain, Duration wait,
+                  custody::Reply<std::optional<Released>> reply) {
+  soon([=, this] {
+    custody->read(peer, seq, previous_chain, wait,
+                  [this, reply](custody::Outcome<std::unique_ptr<custody::Download>> found) {
+                    if (!found) return reply(tl::unexpected(found.error()));
+                    if (!*found) return reply(std::nullopt);
+                    download(gets_.insert(gets_.end(), {std::move(*found), {}, reply}));
+                  });
+  });
+}
+
+void Gateway::download(std::list<Get>::iterator get) {
+  get->download->next([this, get](const custody::Outcome<Buffer>& piece) {
+    soon([this, get, piece] {
+      if (!piece) {
+        get->reply(tl::unexpected(piece.error()));
+      } else if (piece->empty()) {
+        get->reply(Released{get->download->info(), std::move(get->bytes)});
+      } else {
+        get->bytes.insert(get->bytes.end(), piece->view().begin(), piece->view().end());
+        return download(get);
+      }
+      gets_.erase(get);
+    });
+  });
+}
+
+void Gateway::collect(uint64_t through) {
+  soon([this, through] { custody->collect(peer, through, [](const custody::Outcome<void>&) {}); });
+}
+
+void Gateway::on_session_state(NodeId to, protocol::SessionState state) {
+  constexpr std::array kNames{"protected", "degraded", "infeasible", "peer_down"};
+  log_.note("{}>{} is {}", index(process.id()), index(to), kNames[static_cast<size_t>(state)]);
+}
+
+void Gateway::on_replanned(NodeId to, Duration /*took*/) {
+  log_.note("{}>{} has a new plan", index(process.id()), index(to));
+}
+
+void Gateway::on_displaced() {
+  log_.note("a process of {} is displaced", index(process.id()));
+  displaced = true;
+  custody->displace();
+}
+
+}  // namespace relaymesh::simulator

@@ -1,0 +1,103 @@
+#include <sys/mman.h>
+#include <sys/resource.h>
+#include <sys/wait.h>
+#include <unistd.h>
+
+#include <CLI/CLI.hpp>
+#include <atomic>
+#include <cstring>
+#include <thread>
+
+#include "simulator/simulation.h"
+
+namespace relaymesh::simulator {
+namespace {
+
+struct Options {
+  uint64_t first = 1;
+  uint64_t count = 1;
+  unsigned jobs = std::max(1U, std::thread::hardware_concurrency());
+  bool verbose = false;
+  bool twice = false;
+  std::string expected;
+};
+
+/// In memory that every run's process shares.
+struct Tally {
+  std::atomic<uint64_t> batches;
+  std::atomic<uint64_t> generations;
+  std::atomic<uint64_t> recoded_generations;
+  std::atomic<uint64_t> resent_generations;
+  std::atomic<uint64_t> failures;
+  std::atomic<bool> caught;
+};
+
+void run_seed(uint64_t seed, const Options& options, Tally& tally) {
+  constexpr rlimit kCpuSeconds{120, 121};
+  setrlimit(RLIMIT_CPU, &kCpuSeconds);
+  const Outcome outcome = simulate(seed, options.verbose);
+  tally.batches += outcome.totals.batches;
+  tally.generations += outcome.totals.generations;
+  tally.recoded_generations += outcome.totals.recoded_generations;
+  tally.resent_generations += outcome.totals.resent_generations;
+  if (outcome.violation) {
+    const std::string_view property = kPropertyNames[static_cast<size_t>(outcome.violation->property)];
+    fmt::print("seed {} ({}) broke {}: {}\n", seed, kScenarioNames[static_cast<size_t>(outcome.scenario)], property,
+               outcome.violation->message);
+    ++tally.failures;
+    if (property == options.expected) tally.caught = true;
+  } else if (options.twice && simulate(seed).fingerprint != outcome.fingerprint) {
+    fmt::print("seed {} ran differently the second time\n", seed);
+    ++tally.failures;
+  }
+}
+
+/// Each seed has a process of its own, so a crash or an endless loop is one more failure with a seed.
+uint64_t run_seeds(const Options& options, Tally& tally) {
+  std::map<pid_t, uint64_t> running;
+  uint64_t begun = 0;
+  while (true) {
+    for (; begun < options.count && running.size() < options.jobs && !tally.caught; ++begun) {
+      const pid_t child = fork();
+      RM_CHECK(child >= 0);
+      if (child == 0) {
+        run_seed(options.first + begun, options, tally);
+        std::exit(0);
+      }
+      running[child] = options.first + begun;
+    }
+    if (running.empty()) return begun;
+    int status = 0;
+    const uint64_t seed = running.extract(wait(&status)).mapped();
+    if (status == 0) continue;
+    fmt::print("seed {} crashed: {}\n", seed, WIFSIGNALED(status) ? strsignal(WTERMSIG(status)) : "see above");
+    ++tally.failures;
+  }
+}
+
+}  // namespace
+}  // namespace relaymesh::simulator
+
+int main(int argc, char** argv) {
+  using namespace relaymesh::simulator;
+  Options options;
+  CLI::App app("Runs the real gateway and relay cores on virtual time, under faults drawn from each seed.");
+  app.add_option("first", options.first, "The first seed")->required();
+  app.add_option("count", options.count, "How many seeds")->check(CLI::PositiveNumber);
+  app.add_option("-j,--jobs", options.jobs, "How many seeds at a time")->check(CLI::PositiveNumber);
+  app.add_flag("-v,--verbose", options.verbose, "Print every fault and answer");
+  app.add_flag("--twice", options.twice, "Run each seed twice, and demand the same frames at the same times");
+  app.add_option("--expect", options.expected, "Succeed as soon as this checker fails, and only then");
+  CLI11_PARSE(app, argc, argv);
+
+  std::setvbuf(stdout, nullptr, _IOLBF, 0);
+  worlds();
+  void* shared = mmap(nullptr, sizeof(Tally), PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0);
+  RM_CHECK(shared != MAP_FAILED);
+  Tally& tally = *new (shared) Tally{};
+  const uint64_t seeds = run_seeds(options, tally);
+  fmt::print("{} of {} seeds failed; {} batches; {} generations, {} recoded, {} resent\n", tally.failures.load(), seeds,
+             tally.batches.load(), tally.generations.load(), tally.recoded_generations.load(),
+             tally.resent_generations.load());
+  return (options.expected.empty() ? tally.failures == 0 : tally.caught.load()) ? 0 : 1;
+}

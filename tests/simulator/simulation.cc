@@ -1,0 +1,159 @@
+#include "simulator/simulation.h"
+
+#include "simulator/banks.h"
+#include "simulator/wiretap.h"
+
+namespace relaymesh::simulator {
+namespace {
+
+constexpr Duration kTick = 50ms;
+constexpr Duration kLongestStall = 2s;
+constexpr Duration kLongestRecovery = 60s;
+
+Scenario scenario_of(uint64_t seed) {
+  using enum Scenario;
+  constexpr std::array kMix{kAttack, kCrashes, kLostDisk, kMovingAttack, kCrashes, kLostDisk, kAttack, kLostDisks};
+  return kMix[seed % kMix.size()];
+}
+
+Settings draw_settings(Scenario scenario, Random& random) {
+  Settings settings;
+  settings.custody.retention = random.below(2) == 0 ? 1s : 1h;
+  settings.custody.compression = random.below(4) != 0;
+  settings.endpoint.refining = false;
+  settings.advised = random.below(4) != 0;
+  if (is_within_z(scenario)) return settings;
+  settings.clock_drift = 0.1 * static_cast<double>(random.below(2));
+  settings.disk_delay = std::array{1ms, 10ms, 60ms}[random.below(3)];
+  return settings;
+}
+
+class Simulation {
+ public:
+  Simulation(uint64_t seed, bool verbose)
+      : scenario_(scenario_of(seed)),
+        world_(worlds()[seed % worlds().size()]),
+        mesh_(world_.network, seed),
+        log_(mesh_.time, verbose),
+        fleet_(mesh_, world_, draw_settings(scenario_, mesh_.time.random()), log_),
+        wiretap_(mesh_, fleet_, log_),
+        faults_(mesh_, fleet_, scenario_, log_) {
+    for (const NodeId bank : kBanks) {
+      banks_.emplace_back(mesh_.time, fleet_, bank, log_);
+      if (scenario_ == Scenario::kLostDisks) fleet_.history(bank).allow_forks();
+    }
+  }
+
+  Outcome run() {
+    Random& random = mesh_.time.random();
+    const std::array batches_per_tick{0.4 * random.fraction(), 0.1 * random.fraction()};
+    const Instant end = log_.now() + 4s + Duration(random.below(12'000'000));
+    while (log_.now() < end && !log_.violation()) {
+      for (size_t bank = 0; bank < banks_.size(); ++bank) {
+        const uint64_t burst = random.below(10) == 0 ? 1 + random.below(8) : 1;
+        if (random.fraction() >= batches_per_tick[bank]) continue;
+        for (uint64_t batch = 0; batch < burst; ++batch) banks_[bank].submit();
+      }
+      tick();
+    }
+    if (!log_.violation()) demand_progress();
+    return {scenario_,
+            log_.violation(),
+            wiretap_.fingerprint(),
+            {fleet_.history(kBanks[0]).batches.size() + fleet_.history(kBanks[1]).batches.size(), wiretap_.generations,
+             wiretap_.recoded_generations, wiretap_.resent_generations}};
+  }
+
+ private:
+  void tick() {
+    mesh_.time.run_for(kTick);
+    if (!is_within_z(scenario_)) return;
+    for (const NodeId bank : kBanks) {
+      check_blame(*fleet_.gateway(bank));
+      check_stall(*fleet_.gateway(bank));
+    }
+  }
+
+  void check_blame(const Gateway& gateway) {
+    log_.demand(gateway.endpoint->state(gateway.peer) != protocol::SessionState::kInfeasible, Property::kBlame,
+                "the session to {} is infeasible with only z bad relays", index(gateway.peer));
+    for (const protocol::Suspect& suspect : gateway.endpoint->health().suspects) {
+      log_.demand(fleet_.was_ever_bad(suspect.relay), Property::kBlame, "{} named the honest relay {}",
+                  index(gateway.process.id()), index(suspect.relay));
+    }
+  }
+
+  /// A session moves when it has nothing to do, or when more of its bytes have arrived in order.
+  void check_stall(const Gateway& gateway) {
+    const custody::OutboxStats outbox = gateway.custody->outbox_stats(gateway.peer);
+    auto& [receipted, moved] = movement_.try_emplace(gateway.peer, 0, log_.now()).first->second;
+    const bool idle = !outbox.catching_up && outbox.receipted_seq == outbox.last_seq;
+    if (std::exchange(receipted, outbox.receipted_seq) != outbox.receipted_seq || idle) moved = log_.now();
+    log_.demand(log_.now() - moved <= kLongestStall, Property::kStall, "the session to {} has had no receipt for {} s",
+                index(gateway.peer), kLongestStall / 1s);
+  }
+
+  void demand_progress() {
+    log_.note("CALM");
+    faults_.calm();
+    for (Banks& banks : banks_) banks.submit();
+    const Instant end = log_.now() + kLongestRecovery;
+    while (!log_.violation() && !(recovered(kBanks[0]) && recovered(kBanks[1]))) {
+      for (const NodeId bank : kBanks) {
+        if (log_.now() > end && !recovered(bank)) log_.demand(false, Property::kProgress, "{}", describe(bank));
+        if (scenario_ == Scenario::kLostDisks) resolve_fork(*fleet_.gateway(bank));
+      }
+      tick();
+    }
+  }
+
+  /// After a fork the reader may rightly refuse to go on, so only receipts are demanded.
+  bool recovered(NodeId bank) {
+    const Gateway& gateway = *fleet_.gateway(bank);
+    const bool delivered = scenario_ == Scenario::kLostDisks ? fleet_.history(bank).batches.back().has_receipt()
+                                                             : banks_[index(bank)].settled();
+    return delivered && gateway.custody->outbox_stats(gateway.peer).batches_to_fetch == 0 &&
+           (scenario_ == Scenario::kAttack ||
+            gateway.endpoint->state(gateway.peer) == protocol::SessionState::kProtected);
+  }
+
+  void resolve_fork(Gateway& gateway) {
+    const std::optional<custody::Fork> fork = gateway.custody->fork(gateway.peer);
+    if (!fork) return;
+    log_.note("the operator resolves a fork towards {}: {}", index(gateway.peer), fork->reason);
+    std::vector<std::string> resend;
+    for (const custody::Doubt& doubt : fork->in_doubt) {
+      if (doubt.can_resend) resend.push_back(doubt.batch.id);
+    }
+    gateway.custody->resolve(gateway.peer, resend, [](const custody::Outcome<void>&) {});
+  }
+
+  std::string describe(NodeId bank) {
+    const Gateway& gateway = *fleet_.gateway(bank);
+    const protocol::SessionReport session = gateway.endpoint->session(gateway.peer);
+    const custody::OutboxStats outbox = gateway.custody->outbox_stats(gateway.peer);
+    const custody::InboxStats inbox = fleet_.gateway(gateway.peer)->custody->inbox_stats(bank);
+    return fmt::format(
+        "the session from {} has not recovered: state {}, connected {}, displaced {}, {} bytes in flight; {} batches, "
+        "{} numbered, {} receipted, {} to fetch, {} stored; catching up {} and {}",
+        index(bank), static_cast<int>(session.state), session.connected, gateway.displaced, session.in_flight_bytes,
+        fleet_.history(bank).batches.size(), outbox.last_seq, outbox.receipted_seq, outbox.batches_to_fetch,
+        inbox.last_seq, outbox.catching_up, inbox.catching_up);
+  }
+
+  Scenario scenario_;
+  const World& world_;
+  testing::VirtualMesh mesh_;
+  Log log_;
+  Fleet fleet_;
+  Wiretap wiretap_;
+  Faults faults_;
+  std::deque<Banks> banks_;
+  std::map<NodeId, std::pair<uint64_t, Instant>> movement_;
+};
+
+}  // namespace
+
+Outcome simulate(uint64_t seed, bool verbose) { return Simulation(seed, verbose).run(); }
+
+}  // namespace relaymesh::simulator

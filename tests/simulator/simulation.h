@@ -1,0 +1,25 @@
+#pragma once
+
+#include "simulator/faults.h"
+
+namespace relaymesh::simulator {
+
+/// What runs did, to show that they reach what they are meant to.
+struct Totals {
+  uint64_t batches = 0;
+  uint64_t generations = 0;
+  uint64_t recoded_generations = 0;
+  uint64_t resent_generations = 0;
+};
+
+struct Outcome {
+  Scenario scenario;
+  std::optional<Violation> violation;
+  crypto::Digest fingerprint;
+  Totals totals;
+};
+
+/// One run: traffic under faults, then a calm in which everything must be delivered. The seed decides all of it.
+Outcome simulate(uint64_t seed, bool verbose = false);
+
+}  // namespace relaymesh::simulator

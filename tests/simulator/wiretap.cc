@@ -1,0 +1,52 @@
+#include "simulator/wiretap.h"
+
+#include "base/codec.h"
+#include "protocol/keyring.h"
+
+namespace relaymesh::simulator {
+
+Wiretap::Wiretap(testing::VirtualMesh& mesh, const Fleet& fleet, Log& log) : mesh_(mesh), fleet_(fleet), log_(log) {
+  mesh.on_send = [this](const auto& from, NodeId to, const wire::Frame& frame) { on_send(from, to, frame); };
+}
+
+void Wiretap::on_send(const testing::VirtualNode& from, NodeId to, const wire::Frame& frame) {
+  traffic_.update(Writer().varint(log_.now().time_since_epoch().count()).varint(index(to)).view());
+  traffic_.update(frame.head);
+  if (fleet_.was_ever_bad(from.id())) return;
+  const auto parsed = wire::parse_frame(wire::join(frame));
+  if (!parsed) return log_.demand(false, Property::kContainment, "{} sent a malformed frame", index(from.id()));
+  if (const auto* plan = std::get_if<wire::SignedPlan>(&*parsed);
+      plan != nullptr && plan->plan.vertices.front() == from.id()) {
+    plans_.emplace(wire::id_of(wire::hash_of(plan->plan)), plan->plan);
+  }
+  if (const auto* symbols = std::get_if<wire::SymbolsFrame>(&*parsed)) check_symbols(from, *symbols);
+}
+
+void Wiretap::check_symbols(const testing::VirtualNode& from, const wire::SymbolsFrame& frame) {
+  const auto plan = plans_.find(frame.plan);
+  if (plan == plans_.end() || frame.edge >= plan->second.edges.size()) {
+    return log_.demand(false, Property::kContainment, "{} sent symbols that no bank planned", index(from.id()));
+  }
+  const wire::Edge& edge = plan->second.edges[frame.edge];
+  const bool valid = frame.symbols.count <= edge.symbols &&
+                     key_for(frame.plan, edge.to).verify(wire::tagged_bytes(frame.generation), frame.symbols);
+  log_.demand(valid, Property::kContainment, "{} passed on spoilt symbols", index(from.id()));
+  log_.demand(sent_.emplace(&from, frame.plan, frame.edge, frame.generation.number).second, Property::kContainment,
+              "{} sent generation {} twice", index(from.id()), frame.generation.number);
+  if (frame.edge != 0) return;
+  ++generations;
+  recoded_generations += plan->second.recoded ? 1 : 0;
+  resent_generations += frame.generation.resent ? 1 : 0;
+}
+
+const coding::TagKey& Wiretap::key_for(wire::PlanId id, size_t vertex) {
+  if (const auto known = keys_.find({id, vertex}); known != keys_.end()) return known->second;
+  const wire::Plan& plan = plans_.at(id);
+  const std::pair nodes{plan.vertices.front(), plan.vertices[vertex]};
+  if (!secrets_.contains(nodes)) {
+    secrets_[nodes] = protocol::Keyring(mesh_.map(), mesh_.credentials(nodes.first)).secrets(nodes.second).front();
+  }
+  return keys_.try_emplace({id, vertex}, protocol::tag_key(secrets_[nodes], wire::hash_of(plan), vertex)).first->second;
+}
+
+}  // namespace relaymesh::simulator
