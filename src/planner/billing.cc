@@ -3,10 +3,11 @@
 #include <map>
 #include <set>
 
+#include "coding/symbols.h"
+
 namespace relaymesh::planner {
 namespace {
 
-constexpr double kTagBytes = 8;
 constexpr double kFrameBytes = 35;
 
 /// For each node of an acyclic plan, the nodes that it reaches, itself included.
@@ -38,7 +39,7 @@ Tariff::Tariff(const network::Network& network, const Plan& plan) : source_symbo
   Reach reach(plan);
   for (const PlanLink& link : plan.links) {
     const double per_byte = network.link(link_id(network, link)).price_per_gb / 1e9;
-    const double tag_bytes = kTagBytes * static_cast<double>(reach.from(link.to).size());
+    const double tag_bytes = coding::kTagBytes * static_cast<double>(reach.from(link.to).size());
     per_symbol_byte_ += per_byte * link.symbols;
     per_generation_ += per_byte * (link.symbols * (coefficient_bytes + tag_bytes) + kFrameBytes);
   }

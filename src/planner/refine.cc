@@ -4,6 +4,7 @@
 #include <array>
 #include <numeric>
 
+#include "coding/symbols.h"
 #include "planner/billing.h"
 #include "planner/certifier.h"
 #include "planner/recoding/optimum.h"
@@ -17,6 +18,8 @@ namespace {
 constexpr std::array<size_t, 6> kGenerationBytes{2'000'000, 1'000'000, 500'000, 250'000, 120'000, 60'000};
 constexpr uint32_t kFewestSourceSymbols = 5;
 constexpr size_t kRoundingsEachSize = 3;
+/// A symbol carries about this many tags for each link that its plan has.
+constexpr double kTagsForEachLink = 0.3;
 /// A plan with more symbols or links costs CPU, and one more plan costs its own bytes on every link.
 constexpr double kWorthAnotherPlan = 0.998;
 /// The LP's work for all of a network's sessions together, and the limits for one.
@@ -38,7 +41,7 @@ recoding::Effort effort_for(const network::Network& network, const network::Sess
 /// The spare symbol favours many symbols, coefficients and tags favour few, and some counts round far better than
 /// their neighbours. This takes the most promising for each size.
 std::set<uint32_t> promising_counts(const recoding::Rounding& rounding, size_t links) {
-  const double tag_bytes = 2.5 * static_cast<double>(links);
+  const double tag_bytes = kTagsForEachLink * coding::kTagBytes * static_cast<double>(links);
   std::vector<uint32_t> counts(kMaxSourceSymbols - kFewestSourceSymbols + 1);
   std::iota(counts.begin(), counts.end(), kFewestSourceSymbols);
   std::array<double, kMaxSourceSymbols + 1> loss{};

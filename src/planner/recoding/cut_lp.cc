@@ -10,6 +10,8 @@ namespace {
 
 /// The rest of the room is left for the spare symbol and for rounding.
 constexpr double kUsableRoom = 0.98;
+/// No link needs more than 1, but a bound that binds would take dual value from the cuts.
+constexpr double kAmpleShare = 2;
 constexpr size_t kMostCutsAtOnce = 30;
 /// Capacity lent to every link while cuts are sought, so that among thin cuts those with few links are found.
 constexpr double kCreep = 0.002;
@@ -60,6 +62,7 @@ CutLp::CutLp(const Terrain& terrain, const Shares& start)
     : terrain_(terrain),
       model_(std::make_unique<ClpSimplex>()),
       graph_(terrain, {}),
+      links_at_start_(start.links.size()),
       sent_at_start_(terrain.node_count()) {
   model_->setLogLevel(0);
   model_->scaling(0);
@@ -97,6 +100,7 @@ void CutLp::set_open(uint32_t arc, bool open) {
 }
 
 bool CutLp::solve(Accuracy accuracy, uint64_t work_limit) {
+  double cost_at_drop = 0;
   for (int solves = 1; work_ < work_limit; ++solves) {
     // New columns leave the basis feasible, and new rows or bounds leave it optimal.
     std::exchange(new_columns_, false) ? model_->primal(0, kClpKeepWorkAreas) : model_->dual(0, kClpKeepWorkAreas);
@@ -108,7 +112,11 @@ bool CutLp::solve(Accuracy accuracy, uint64_t work_limit) {
       violated = thin_cuts(accuracy.thinness);
     }
     if (violated.empty()) return true;
-    if (rows_.size() > columns_.size() && solves % kSolvesBetweenRowDrops == 0) drop_slack_rows();
+    // Only once the cost has risen, or the same rows could leave and return for ever.
+    if (rows_.size() > columns_.size() && solves % kSolvesBetweenRowDrops == 0 && cost() > cost_at_drop + kNothing) {
+      cost_at_drop = cost();
+      drop_slack_rows();
+    }
     add_rows(std::move(violated));
   }
   return false;
@@ -180,7 +188,7 @@ void CutLp::add_columns(std::span<const LinkId> links) {
     for (size_t row = 0; row < rows_.size(); ++row) {
       if (holds(rows_[row], link)) lines.places.push_back(static_cast<int>(row));
     }
-    columns_.push_back({std::min(1.0, kUsableRoom * terrain_.room(link))});
+    columns_.push_back({std::min(kAmpleShare, kUsableRoom * terrain_.room(link))});
     lines.end_line(0, columns_.back().most);
     prices.push_back(terrain_.price(link));
     all.push_back(link);
@@ -237,8 +245,11 @@ void CutLp::prune(uint32_t idle_rounds) {
   std::vector<int> idle;
   for (int arc = 0; arc < model_->numberColumns(); ++arc) {
     Column& column = columns_[arc];
-    column.idle_rounds = shares()[arc] > kNothing || column.anchor > kUnused ? 0 : column.idle_rounds + 1;
-    if (column.idle_rounds > idle_rounds) idle.push_back(arc);
+    // An unused link with no reduced cost may be what holds the duals in place: dropped, it would be offered again.
+    const bool matters = model_->dualColumnSolution()[arc] < kNothing || column.anchor > kUnused;
+    column.idle_rounds = matters ? 0 : column.idle_rounds + 1;
+    const bool is_open = model_->columnUpper()[arc] > 0;
+    if (column.idle_rounds > idle_rounds && is_open && static_cast<size_t>(arc) >= links_at_start_) idle.push_back(arc);
   }
   model_->deleteColumns(static_cast<int>(idle.size()), idle.data());
   erase_places(columns_, idle);

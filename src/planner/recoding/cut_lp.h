@@ -49,7 +49,8 @@ class CutLp {
   bool solve(Accuracy accuracy, uint64_t work_limit);
 
   void add(std::span<const Detour> detours);
-  /// Drops links that have been idle for more than this many calls.
+  /// Drops links that have been idle for more than this many calls. Those of the start stay, as a way out of any
+  /// cycle, and closed ones stay so that they are not offered again.
   void prune(uint32_t idle_rounds);
   void set_open(uint32_t arc, bool open);
 
@@ -87,6 +88,7 @@ class CutLp {
   const Terrain& terrain_;
   std::unique_ptr<ClpSimplex> model_;
   Subgraph graph_;
+  size_t links_at_start_;
   std::vector<double> sent_at_start_;  ///< By node.
   std::vector<Row> rows_;
   std::vector<Column> columns_;

@@ -9,6 +9,9 @@ namespace relaymesh::planner::recoding {
 namespace {
 
 constexpr double kLeastProfit = 1e-4;
+/// A new relay may pay only once it has several links, which no one detour shows. So a detour through one may cost this
+/// many times what it earns.
+constexpr double kBenefitOfDoubt = 1.5;
 
 struct Offer {
   double return_on_price = 0;
@@ -55,7 +58,9 @@ class DetourSearch {
     explore(start, limits_for(worth));
     for (uint32_t vertex = 0; vertex < worth.size(); ++vertex) {
       const NodeId end = graph_.nodes()[vertex];
-      if (worth[vertex] - distance_[index(end)] < kLeastProfit) continue;
+      if (end == start || distance_[index(end)] == kInfinite) continue;
+      const bool is_one_link = terrain_.tail(came_by_[index(end)]) == start;
+      if (worth[vertex] * (is_one_link ? 1 : kBenefitOfDoubt) - distance_[index(end)] < kLeastProfit) continue;
       Offer& offer = offers.emplace_back(Offer{worth[vertex] / distance_[index(end)]});
       for (NodeId node = end; node != start; node = terrain_.tail(offer.detour.back())) {
         offer.detour.push_back(came_by_[index(node)]);
@@ -76,9 +81,10 @@ class DetourSearch {
     for (uint32_t vertex = 0; vertex < worth.size(); ++vertex) {
       if (worth[vertex] < kLeastProfit) continue;
       const NodeId end = graph_.nodes()[vertex];
-      limits.price = std::max(limits.price, worth[vertex]);
-      limits.with_way_to_sink = std::max(limits.with_way_to_sink, worth[vertex] + terrain_.to_sink(end));
-      limits.less_way_from_source = std::max(limits.less_way_from_source, worth[vertex] - terrain_.from_source(end));
+      const double most = worth[vertex] * kBenefitOfDoubt;
+      limits.price = std::max(limits.price, most);
+      limits.with_way_to_sink = std::max(limits.with_way_to_sink, most + terrain_.to_sink(end));
+      limits.less_way_from_source = std::max(limits.less_way_from_source, most - terrain_.from_source(end));
     }
     return limits;
   }

@@ -10,12 +10,14 @@ namespace {
 
 constexpr size_t kDetoursEachRound = 10;
 constexpr uint32_t kIdleRounds = 4;
+constexpr int kMostPasses = 3;
+constexpr double kTrifle = 2e-3;
 /// Below what the certifier will try.
 constexpr double kMaxFailureSets = 20'000;
 /// Duals are worth pricing by long before the last cut is met.
 constexpr Accuracy kWhileGrowing{.thinness = 3e-3, .gap = 5e-3};
-/// What the exact solve and the breaking of cycles may take, beyond the effort once more.
-constexpr uint64_t kWorkToFinish = 100'000'000;
+/// Only a bound. To stop short of an exact and acyclic solution would waste the whole search.
+constexpr uint64_t kWorkToFinish = 2'000'000'000;
 
 /// The most relays or carriers that a plan may have, for it to be certified against every z of them.
 size_t most_units(uint32_t z) {
@@ -59,30 +61,31 @@ void grow(const Terrain& terrain, CutLp& lp, const Effort& effort) {
   }
 }
 
-/// Closes, in each cycle, the lightest link that the plan can do without.
-bool break_cycles(CutLp& lp, uint64_t work_limit) {
-  for (;;) {
-    std::vector<uint32_t> cycle = lp.graph().find_cycle(lp.shares());
-    if (cycle.empty()) return true;
-    std::ranges::stable_sort(cycle, {}, [&](uint32_t arc) { return lp.shares()[arc]; });
-    const bool broken = std::ranges::any_of(cycle, [&](uint32_t arc) {
-      lp.set_open(arc, false);
-      if (lp.solve({}, work_limit)) return true;
-      lp.set_open(arc, true);
-      return false;
-    });
-    if (!broken) return false;
+/// Closes the link that the plan misses least, or the first that it hardly misses, and solves again.
+bool break_cycle(CutLp& lp, std::vector<uint32_t> cycle, uint64_t work_limit) {
+  std::ranges::stable_sort(cycle, {}, [&](uint32_t arc) { return lp.shares()[arc]; });
+  const double with_cycle = lp.cost();
+  std::pair<double, uint32_t> best{kInfinite, 0};
+  for (uint32_t arc : cycle) {
+    lp.set_open(arc, false);
+    if (lp.solve({}, work_limit)) best = std::min(best, {lp.cost(), arc});
+    if (best.first < with_cycle + kTrifle) return true;
+    lp.set_open(arc, true);
   }
+  if (best.first == kInfinite) return false;
+  lp.set_open(best.second, false);
+  return lp.solve({}, work_limit);
 }
 
-}  // namespace
+bool solve_without_cycles(CutLp& lp, uint64_t work_limit) {
+  if (!lp.solve({}, work_limit)) return false;
+  for (std::vector<uint32_t> cycle; !(cycle = lp.graph().find_cycle(lp.shares())).empty();) {
+    if (!break_cycle(lp, cycle, work_limit)) return false;
+  }
+  return true;
+}
 
-std::optional<Shares> find_optimum(const Terrain& terrain, const Plan& stripes, const Effort& effort) {
-  CutLp lp(terrain, shares_of(terrain.network(), stripes));
-  if (lp.graph().units().size() > most_units(terrain.z())) return std::nullopt;
-  grow(terrain, lp, effort);
-  const uint64_t work_limit = lp.work() + effort.work + kWorkToFinish;
-  if (!lp.solve({}, work_limit) || !break_cycles(lp, work_limit)) return std::nullopt;
+Shares used_links(const CutLp& lp) {
   Shares used;
   for (size_t arc = 0; arc < lp.shares().size(); ++arc) {
     if (lp.shares()[arc] <= kNothing) continue;
@@ -90,6 +93,28 @@ std::optional<Shares> find_optimum(const Terrain& terrain, const Plan& stripes, 
     used.amounts.push_back(lp.shares()[arc]);
   }
   return used;
+}
+
+}  // namespace
+
+std::optional<Shares> find_optimum(const Terrain& terrain, const Plan& stripes, const Effort& effort) {
+  CutLp lp(terrain, shares_of(terrain.network(), stripes));
+  if (lp.graph().units().size() > most_units(terrain.z())) return std::nullopt;
+  std::optional<Shares> best;
+  double best_cost = kInfinite;
+  // Other detours may make up for the links that were closed, so a dear cycle is worth another pass.
+  for (int pass = 0; pass < kMostPasses && lp.work() < effort.work; ++pass) {
+    grow(terrain, lp, effort);
+    const double grown_cost = lp.cost();
+    if (lp.work() >= effort.work) lp.prune(1);
+    if (!solve_without_cycles(lp, lp.work() + kWorkToFinish)) break;
+    if (lp.cost() < best_cost) {
+      best_cost = lp.cost();
+      best = used_links(lp);
+    }
+    if (lp.cost() < grown_cost + kWhileGrowing.gap) break;
+  }
+  return best;
 }
 
 }  // namespace relaymesh::planner::recoding

@@ -1,0 +1,186 @@
+#include <gtest/gtest.h>
+
+#include <random>
+
+#include "planner/billing.h"
+#include "planner/certifier.h"
+#include "planner/recoding/cut_lp.h"
+#include "planner/stripes.h"
+#include "recoding/cities.h"
+#include "recoding/flow_lp.h"
+
+namespace relaymesh::planner::recoding {
+namespace {
+
+using network::FailureUnit;
+
+constexpr uint64_t kSeeds = 12;
+
+/// A network's one session, with every link that it may use.
+struct Case {
+  Case(uint64_t seed, const Cities& shape) : network(two_cities(seed, shape)) {}
+
+  network::Network network;
+  network::Session session = network.sessions().front();
+  Room room = idle_room(network);
+  Plan stripes = plan_stripes(network, session).value();
+  Terrain terrain{network, session, {}, stripes, room};
+  Subgraph whole{terrain, open_links(terrain)};
+};
+
+/// The least that crosses, over every failure set and every way to put the relays on two sides.
+double thinnest_by_brute_force(const Subgraph& graph, std::span<const double> amounts, uint32_t z) {
+  double thinnest = kInfinite;
+  for (const std::vector<bool>& failed : every_failure_set(graph, z)) {
+    const auto works = [&](uint32_t vertex) { return vertex <= Subgraph::kSink || !failed[graph.unit_of(vertex)]; };
+    for (uint32_t near = 1; near < 1U << graph.nodes().size(); near += 4) {
+      double crossing = 0;
+      for (size_t arc = 0; arc < amounts.size(); ++arc) {
+        const auto [tail, head] = graph.arcs()[arc];
+        if ((near >> tail & 1) == 1 && (near >> head & 1) == 0 && works(tail) && works(head)) crossing += amounts[arc];
+      }
+      thinnest = std::min(thinnest, crossing);
+    }
+  }
+  return thinnest;
+}
+
+void expect_sound(const Case& test, const Plan& plan) {
+  EXPECT_TRUE(certify(test.network, test.session, plan));
+  EXPECT_TRUE(fits(load_of(test.network, test.session, plan), test.room));
+  const Shares shares = shares_of(test.network, plan);
+  const Subgraph graph(test.terrain, shares.links);
+  EXPECT_TRUE(graph.find_cycle(shares.amounts).empty());
+  const uint32_t spare = plan.kind == PlanKind::kRecoded ? 1 : 0;
+  EXPECT_GT(thinnest_by_brute_force(graph, shares.amounts, test.session.z) * plan.source_symbols,
+            plan.source_symbols + spare - 1e-6);
+}
+
+class Shapes : public testing::TestWithParam<Cities> {};
+
+INSTANTIATE_TEST_SUITE_P(Recoding, Shapes,
+                         testing::Values(Cities{.uplinks = 2}, Cities{}, Cities{.z = 2}, Cities{.uplinks = 4, .z = 3},
+                                         Cities{.unit = FailureUnit::kCarrier},
+                                         Cities{.z = 2, .unit = FailureUnit::kCarrier}),
+                         [](const auto& shape) { return "Shape" + std::to_string(shape.index); });
+
+TEST_P(Shapes, CutFinderAgreesWithBruteForce) {
+  for (uint64_t seed = 0; seed < kSeeds; ++seed) {
+    const Case test(seed, GetParam());
+    std::mt19937_64 random(seed);
+    std::vector<double> amounts(test.whole.arcs().size());
+    for (double& amount : amounts) amount = static_cast<double>(random() % 9);
+    const double thinnest = thinnest_by_brute_force(test.whole, amounts, test.session.z);
+    CutFinder finder(test.whole, test.session.z);
+    EXPECT_TRUE(finder.thin_cuts(amounts, thinnest, 100).empty()) << seed;
+    const std::vector<Cut> cuts = finder.thin_cuts(amounts, thinnest + 1, 100);
+    EXPECT_FALSE(cuts.empty()) << seed;
+    for (const Cut& cut : cuts) {
+      EXPECT_LE(cut.failed.size(), test.session.z);
+      EXPECT_EQ(total(amounts, crossing_arcs(test.whole, cut)), thinnest) << seed;
+    }
+  }
+}
+
+TEST_P(Shapes, CutLpAgreesWithOneFlowForEachFailureSet) {
+  for (uint64_t seed = 0; seed < kSeeds / 3; ++seed) {
+    const Case test(seed, GetParam());
+    std::vector<double> prices;
+    for (LinkId link : test.whole.links()) prices.push_back(test.terrain.price(link));
+    CutLp lp(test.terrain, {test.whole.links(), std::vector(prices.size(), 1.0)});
+    ASSERT_TRUE(lp.solve({}, UINT64_MAX));
+    EXPECT_NEAR(lp.cost(), solve_flow_lp(test.whole, prices, test.session.z).value(), 1e-5) << seed;
+  }
+}
+
+double whole_lp_per_gb(const Case& test) {
+  std::vector<double> prices;
+  for (LinkId link : test.whole.links()) prices.push_back(test.network.link(link).price_per_gb);
+  return solve_flow_lp(test.whole, prices, test.session.z).value();
+}
+
+// The plain LP may use cycles and a plan may not, so only a network with none gives a cost that must be reached.
+TEST_P(Shapes, SearchFromTheStripesComesNearTheWholeLp) {
+  Cities shape = GetParam();
+  shape.cycles = false;
+  for (uint64_t seed = 0; seed < kSeeds; ++seed) {
+    const Case test(seed, shape);
+    EXPECT_NEAR(refine(test.network, test.session).optimum_per_gb / whole_lp_per_gb(test), 1, 0.005) << seed;
+  }
+}
+
+TEST_P(Shapes, PlansAreSoundAndNearTheirOptimum) {
+  for (uint64_t seed = 0; seed < kSeeds; ++seed) {
+    const Case test(seed, GetParam());
+    const Advice advice = refine(test.network, test.session);
+    EXPECT_GT(advice.optimum_per_gb, whole_lp_per_gb(test) * (1 - 1e-5)) << seed;
+    EXPECT_LT(cost_per_gb(test.network, advice.plans.front()), advice.optimum_per_gb * 1.03) << seed;
+    EXPECT_EQ(advice.plans.back(), test.stripes);
+    for (const Plan& plan : advice.plans) expect_sound(test, plan);
+  }
+}
+
+TEST(Recoding, PlansFitWhereRoomIsShort) {
+  size_t recoded = 0;
+  size_t held_back = 0;
+  for (uint64_t seed = 0; seed < kSeeds; ++seed) {
+    const Cities shape{.relays_each = 6, .least_room = 0.2};
+    if (const network::Network network = two_cities(seed, shape); !plan_stripes(network, network.sessions()[0]))
+      continue;
+    const Case test(seed, shape);
+    const Advice advice = refine(test.network, test.session);
+    for (const Plan& plan : advice.plans) expect_sound(test, plan);
+    const Case ample(seed, {.relays_each = 6});
+    recoded += advice.plans.size() > 1 ? 1 : 0;
+    held_back += advice.optimum_per_gb > refine(ample.network, ample.session).optimum_per_gb * 1.001 ? 1 : 0;
+  }
+  EXPECT_GE(recoded, kSeeds / 2);
+  EXPECT_GE(held_back, kSeeds / 2);
+}
+
+TEST(Recoding, EachPlanIsTheCheapestAtSomeSize) {
+  const Case test(1, {.relays_each = 10});
+  const std::vector<Plan> plans = refine(test.network, test.session).plans;
+  ASSERT_GE(plans.size(), 3);
+  std::vector<Plan> winners;
+  for (size_t bytes = 2'000'000; bytes > 1000; bytes -= bytes / 8) {
+    const Plan& best = *std::ranges::min_element(
+        plans, {}, [&](const Plan& plan) { return Tariff(test.network, plan).dollars(bytes); });
+    if (std::ranges::count(winners, best) == 0) winners.push_back(best);
+  }
+  EXPECT_EQ(winners, plans);
+  EXPECT_EQ(refine(test.network, test.session).plans, plans);
+}
+
+TEST(Recoding, AvoidsWhatIsClosedOrSurcharged) {
+  const Case test(2, {.relays_each = 10});
+  const Plan before = refine(test.network, test.session).plans.front();
+  const PlanLink far = *std::ranges::find_if(before.links, [&](const PlanLink& link) {
+    return test.network.link(link_id(test.network, link)).latency_ms > 1 && index(link.from) >= 2 + Cities{}.uplinks;
+  });
+  const LinkId id = link_id(test.network, far);
+  for (const Conditions& conditions :
+       {Conditions{.closed_relays = {far.from}}, Conditions{.closed_links = {id}},
+        Conditions{.relay_surcharges = {{far.from, 1}}}, Conditions{.link_surcharges = {{id, 1}}}}) {
+    const Advice advice = refine(test.network, test.session, conditions);
+    EXPECT_EQ(advice.plans.front().kind, PlanKind::kRecoded);
+    for (const Plan& plan : advice.plans) EXPECT_EQ(std::ranges::count(shares_of(test.network, plan).links, id), 0);
+  }
+}
+
+TEST(Recoding, GivesStripesAloneWhereTheLpHasNoPlace) {
+  for (const Cities& shape : {Cities{.z = 0}, Cities{.relays_each = 14, .uplinks = 12, .z = 9}}) {
+    const Case test(3, shape);
+    const Advice advice = refine(test.network, test.session);
+    EXPECT_EQ(advice.plans, std::vector{test.stripes});
+    EXPECT_EQ(advice.optimum_per_gb, cost_per_gb(test.network, test.stripes));
+  }
+}
+
+TEST(Recoding, GivesNoPlanToAnInfeasibleSession) {
+  const network::Network network = two_cities(4, {.uplinks = 2, .z = 2});
+  EXPECT_TRUE(refine(network, network.sessions().front()).plans.empty());
+}
+
+}  // namespace
+}  // namespace relaymesh::planner::recoding
