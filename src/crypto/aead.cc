@@ -16,22 +16,22 @@ Gcm::Iv to_iv(uint64_t nonce) {
 
 }  // namespace
 
-Aead::Aead(const Key& key) : gcm_(Gcm::from_ipsec_mb(key)) {
+Aead::Aead(const Key& key, size_t overhead_bytes) : gcm_(Gcm::from_ipsec_mb(key)), overhead_bytes_(overhead_bytes) {
+  RM_CHECK(overhead_bytes == kOverheadBytes || overhead_bytes == kShortOverheadBytes);
   if (!gcm_) gcm_ = Gcm::from_openssl(key);
 }
 
 void Aead::seal(uint64_t nonce, ByteView associated, std::span<const ByteView> pieces, MutableBytes out) const {
   size_t text_bytes = 0;
   for (ByteView piece : pieces) text_bytes += piece.size();
-  RM_CHECK(out.size() == text_bytes + kOverheadBytes);
-  std::ranges::copy(gcm_->encrypt(to_iv(nonce), associated, pieces, out.data()), out.data() + text_bytes);
+  RM_CHECK(out.size() == text_bytes + overhead_bytes_);
+  const Gcm::Tag tag = gcm_->encrypt(to_iv(nonce), associated, pieces, out.data());
+  std::copy_n(tag.begin(), overhead_bytes_, out.data() + text_bytes);
 }
 
 bool Aead::open(uint64_t nonce, ByteView associated, ByteView sealed, MutableBytes out) const {
-  if (sealed.size() != out.size() + kOverheadBytes) return false;
-  Gcm::Tag tag;
-  std::ranges::copy(sealed.last(kOverheadBytes), tag.begin());
-  return gcm_->decrypt(to_iv(nonce), associated, sealed.first(out.size()), tag, out.data());
+  if (sealed.size() != out.size() + overhead_bytes_) return false;
+  return gcm_->decrypt(to_iv(nonce), associated, sealed.first(out.size()), sealed.last(overhead_bytes_), out.data());
 }
 
 Gcm::Tag Aead::authenticate(uint64_t nonce, std::span<const ByteView> pieces) const {

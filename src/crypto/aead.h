@@ -10,13 +10,15 @@ class Gcm;
 class Aead {
  public:
   static constexpr size_t kOverheadBytes = 16;
+  /// Only for a key that is given up at its first forgery.
+  static constexpr size_t kShortOverheadBytes = 8;
 
-  explicit Aead(const Key& key);
+  explicit Aead(const Key& key, size_t overhead_bytes = kOverheadBytes);
 
-  /// Seals the pieces, joined. `out` is `kOverheadBytes` longer than they are, and overlaps none.
+  /// Seals the pieces, joined. `out` is `overhead_bytes` longer than they are, and overlaps none.
   void seal(uint64_t nonce, ByteView associated, std::span<const ByteView> pieces, MutableBytes out) const;
 
-  /// `out` is `kOverheadBytes` shorter than `sealed`, and may start at the same byte. On failure it is junk.
+  /// `out` is `overhead_bytes` shorter than `sealed`, and may start at the same byte. On failure it is junk.
   [[nodiscard]] bool open(uint64_t nonce, ByteView associated, ByteView sealed, MutableBytes out) const;
 
   /// GMAC: vouches for the pieces, joined, without hiding them. It uses up the nonce as `seal` does.
@@ -25,6 +27,7 @@ class Aead {
 
  private:
   std::shared_ptr<const Gcm> gcm_;
+  size_t overhead_bytes_;
 };
 
 }  // namespace relaymesh::crypto

@@ -42,12 +42,12 @@ class IpsecGcm final : public Gcm {
     return tag;
   }
 
-  bool decrypt(const Iv& iv, ByteView associated, ByteView text, const Tag& tag, uint8_t* out) const override {
+  bool decrypt(const Iv& iv, ByteView associated, ByteView text, ByteView tag, uint8_t* out) const override {
     gcm_context_data context;
     Tag right;
     IMB_AES256_GCM_DEC(manager_, &key_, &context, out, text.data(), text.size(), iv.data(), associated.data(),
                        associated.size(), right.data(), right.size());
-    return equal_secrets(tag, right);
+    return equal_secrets(tag, std::span(right).first(tag.size()));
   }
 
   [[nodiscard]] Tag authenticate(const Iv& iv, std::span<const ByteView> pieces) const override {

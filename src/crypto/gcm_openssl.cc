@@ -30,8 +30,8 @@ class Pass {
     return tag;
   }
 
-  bool check_tag(Gcm::Tag tag) {
-    RM_CHECK(EVP_CIPHER_CTX_ctrl(context_.get(), EVP_CTRL_AEAD_SET_TAG, tag.size(), tag.data()) == 1);
+  bool check_tag(ByteView tag) {
+    RM_CHECK(EVP_CIPHER_CTX_ctrl(context_.get(), EVP_CTRL_AEAD_SET_TAG, tag.size(), to_bytes(tag).data()) == 1);
     return finish();
   }
 
@@ -59,7 +59,7 @@ class OpensslGcm final : public Gcm {
     return pass.make_tag();
   }
 
-  bool decrypt(const Iv& iv, ByteView associated, ByteView text, const Tag& tag, uint8_t* out) const override {
+  bool decrypt(const Iv& iv, ByteView associated, ByteView text, ByteView tag, uint8_t* out) const override {
     Pass pass(key_, iv, false);
     pass.update(associated, nullptr);
     pass.update(text, out);

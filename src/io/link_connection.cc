@@ -20,6 +20,7 @@ LinkConnection::LinkConnection(EventLoop& loop, const TlsContext& context, TlsSi
                                std::unique_ptr<Stream> stream, Listener& listener)
     : listener_(&listener),
       side_(side),
+      preamble_(preamble),
       set_up_deadline_(loop, [this] { fail_with(Failure::kEnded, "the handshake took too long"); }),
       frame_deadline_(loop, [this] { fail_with(Failure::kEnded, "it stopped in the middle of a frame"); }),
       overflow_(loop, [this] { fail_with(Failure::kEnded, "it stopped reading"); }) {
@@ -39,7 +40,7 @@ void LinkConnection::silence() {
 void LinkConnection::send(wire::Frame frame) {
   bytes_past_room_ = stream_->writable() ? 0 : bytes_past_room_ + frame.size() + kQueuedFrameBytes;
   if (bytes_past_room_ > kMaxBytesPastRoom || overflow_.armed()) return overflow_.set_within(0s);
-  write_frame(*stream_, std::move(frame));
+  framing_->writer.write(*stream_, std::move(frame));
 }
 
 bool LinkConnection::writable() { return stream_->writable(); }
@@ -54,11 +55,19 @@ void LinkConnection::on_readable() {
 }
 
 void LinkConnection::shake_hands() {
-  const Result<bool> complete = stream_->handshake();
-  if (!complete) return fail_with(stream_->broken() ? Failure::kMalformed : Failure::kEnded, complete.error().message);
+  auto& tls = static_cast<TlsStream&>(*stream_);
+  const Result<bool> complete = tls.handshake();
+  if (!complete) return fail_with(tls.broken() ? Failure::kMalformed : Failure::kEnded, complete.error().message);
   if (!*complete) return;
-  peer_key_ = stream_->peer_key();
+  peer_key_ = tls.peer_key();
   if (!peer_key_) return fail_with(Failure::kMalformed, "its key is not Ed25519");
+
+  const crypto::Key from_dialler = tls.export_key("EXPORTER-relaymesh-dialler", preamble_.encode());
+  const crypto::Key from_acceptor = tls.export_key("EXPORTER-relaymesh-acceptor", preamble_.encode());
+  framing_ = std::make_unique<Framing>(Framing{FrameWriter(dialled() ? from_dialler : from_acceptor),
+                                               FrameReader(dialled() ? from_acceptor : from_dialler)});
+  stream_ = tls.release();
+  stream_->set_listener(*this);
   listener_->on_secured(*this);
 }
 
@@ -66,21 +75,22 @@ void LinkConnection::read_frames() {
   bool any_whole = false;
   Result<bool> more = true;
   for (int i = 0; i < kMostReadsInATurn && more.value_or(false) && listener_ != nullptr; ++i) {
-    more = reader_.read(*stream_, frames_);
+    more = framing_->reader.read(*stream_, frames_);
     any_whole = any_whole || !frames_.empty();
     for (Buffer& frame : frames_) {
       if (listener_ != nullptr) listener_->on_frame(*this, std::move(frame));
     }
     frames_.clear();
   }
-  if (!more) return fail_with(reader_.malformed() ? Failure::kMalformed : Failure::kEnded, more.error().message);
-  watch_partial_frame(any_whole || reader_.partial_bytes() >= partial_bytes_at_check_ + kFrameProgressBytes);
+  if (!more)
+    return fail_with(framing_->reader.malformed() ? Failure::kMalformed : Failure::kEnded, more.error().message);
+  watch_partial_frame(any_whole || framing_->reader.partial_bytes() >= partial_bytes_at_check_ + kFrameProgressBytes);
 }
 
 void LinkConnection::watch_partial_frame(bool progressed) {
-  if (reader_.partial_bytes() == 0) return frame_deadline_.cancel();
+  if (framing_->reader.partial_bytes() == 0) return frame_deadline_.cancel();
   if (frame_deadline_.armed() && !progressed) return;
-  partial_bytes_at_check_ = reader_.partial_bytes();
+  partial_bytes_at_check_ = framing_->reader.partial_bytes();
   frame_deadline_.set_after(kFrameProgressLimit);
 }
 

@@ -6,7 +6,8 @@
 
 namespace relaymesh::io {
 
-/// One connection with a neighbour: a handshake, then frames. It does not judge the key that the other end proves.
+/// One connection with a neighbour: a TLS handshake, then frames under its keys. It does not judge the key that the
+/// other end proves.
 class LinkConnection final : private StreamListener {
  public:
   /// How long a connection may take to become a link.
@@ -43,6 +44,11 @@ class LinkConnection final : private StreamListener {
   [[nodiscard]] bool writable();
 
  private:
+  struct Framing {
+    FrameWriter writer;
+    FrameReader reader;
+  };
+
   void on_readable() override;
   void on_writable() override;
   void shake_hands();
@@ -52,9 +58,10 @@ class LinkConnection final : private StreamListener {
 
   Listener* listener_;
   TlsSide side_;
-  std::unique_ptr<TlsStream> stream_;
+  LinkPreamble preamble_;
+  std::unique_ptr<Stream> stream_;  ///< TLS until the handshake ends, and then the stream that was beneath it.
   std::optional<crypto::PublicKey> peer_key_;
-  FrameReader reader_;
+  std::unique_ptr<Framing> framing_;
   std::vector<Buffer> frames_;
   size_t partial_bytes_at_check_ = 0;
   size_t bytes_past_room_ = 0;

@@ -1,32 +1,52 @@
 #pragma once
 
-#include <optional>
 #include <vector>
 
+#include "crypto/aead.h"
 #include "io/stream.h"
 #include "wire/link.h"
 
+// One direction of a link after its handshake. docs/links.md gives the layout.
+
 namespace relaymesh::io {
 
-void write_frame(Stream& stream, wire::Frame frame);
+class FrameWriter {
+ public:
+  explicit FrameWriter(const crypto::Key& key);
 
-/// Cuts a stream into frames, each in a buffer of its own size.
+  void write(Stream& stream, wire::Frame frame);
+
+ private:
+  crypto::Aead aead_;
+  uint64_t frames_ = 0;
+};
+
+/// Cuts a stream into frames, each in a buffer of its own size. It is of no use after an error.
 class FrameReader {
  public:
+  explicit FrameReader(const crypto::Key& key);
+
   /// Reads once, and adds the frames that are now whole. Returns whether more bytes may be waiting.
   Result<bool> read(Stream& stream, std::vector<Buffer>& frames);
 
-  /// Whether the last error was a fault in the bytes, and not the end of the stream.
+  /// Whether the error was a fault in the bytes, and not the end of the stream.
   [[nodiscard]] bool malformed() const { return malformed_; }
   /// How much has come of a frame that is not yet whole.
-  [[nodiscard]] size_t partial_bytes() const { return header_.size() + filled_; }
+  [[nodiscard]] size_t partial_bytes() const { return lengths_.size() + filled_; }
 
  private:
   Status cut(ByteView bytes, std::vector<Buffer>& frames);
+  Status add_length_byte(uint8_t byte);
+  Status open_head();
 
-  Bytes header_;
-  std::optional<Buffer> frame_;
+  crypto::Aead aead_;
+  uint64_t frames_ = 0;
+  Bytes lengths_;
+  /// The sealed head, its tag and the body. Empty until the lengths are whole.
+  Buffer record_;
+  size_t head_bytes_ = 0;
   size_t filled_ = 0;
+  bool head_open_ = false;
   bool malformed_ = false;
 };
 

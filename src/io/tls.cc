@@ -37,7 +37,6 @@ TlsContext::TlsContext() : context_(SSL_CTX_new(TLS_method()), SSL_CTX_free) {
 TlsContext TlsContext::for_node(const crypto::Identity& identity) {
   TlsContext made;
   SSL_CTX* context = made.context_.get();
-  read_ahead(context);
   SSL_CTX_set_min_proto_version(context, TLS1_3_VERSION);
   SSL_CTX_set_ciphersuites(context, "TLS_AES_128_GCM_SHA256");
   SSL_CTX_set1_groups_list(context, "X25519");

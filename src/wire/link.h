@@ -8,7 +8,7 @@ namespace relaymesh::wire {
 inline constexpr size_t kMaxFrameBytes = 4 * 1024 * 1024;
 
 /// One message to a neighbour: `head`, then `body`. It arrives as one buffer. The body is sealed and tagged
-/// payload, kept apart so that it is never copied.
+/// payload, so a link neither copies it nor protects it again: it may arrive changed, though never in length.
 struct Frame {
   Bytes head;
   Buffer body;
@@ -17,7 +17,7 @@ struct Frame {
 };
 
 /// What a link adds to each frame, near enough to price a plan and keep the ledger.
-inline constexpr size_t kLinkOverheadBytes = 24;
+inline constexpr size_t kLinkOverheadBytes = 11;
 
 enum class LinkLoss : uint8_t {
   kClosed,

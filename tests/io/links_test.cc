@@ -124,6 +124,16 @@ TEST_F(Links, ARewrittenHeadIsNeverDelivered) {
   EXPECT_THAT(c->losses, IsEmpty());
 }
 
+TEST_F(Links, HideTheHeadAndLeaveTheBodyToItsOwnSealAndTags) {
+  const Buffer bytes = noise(300, 1);
+  std::string seen;
+  a->underlay.rewrite = [&](MutableBytes written) { seen += as_text(written); };
+  a->links->send(kB, frame_of(bytes, 100));
+  a->underlay.rewrite = nullptr;
+  EXPECT_EQ(seen.find(as_text(bytes.view().first(8))), std::string::npos);
+  EXPECT_TRUE(seen.ends_with(as_text(bytes.view().subspan(100))));
+}
+
 TEST_F(Links, AReplayedFrameIsNeverDelivered) {
   Bytes first;
   a->underlay.rewrite = [&](MutableBytes bytes) {
