@@ -12,7 +12,8 @@ using EndpointFactory =
     std::function<std::unique_ptr<protocol::Endpoint>(Runtime&, wire::Links&, protocol::EndpointOwner&, network::MapPtr,
                                                       network::Credentials, protocol::EndpointOptions)>;
 
-/// The parts that a program which embeds a gateway may wrap.
+/// The parts that a program which embeds a gateway may wrap. The endpoint and the links are destroyed soon after
+/// `on_displaced`.
 struct Parts {
   EndpointFactory make_endpoint = protocol::Endpoint::create;
   io::StreamWrapper wrap_stream;

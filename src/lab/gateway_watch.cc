@@ -36,7 +36,13 @@ void GatewayWatch::on_replanned(NodeId to, Duration took) {
   owner_.on_replanned(to, took);
 }
 
+void GatewayWatch::on_displaced() {
+  endpoint_ = nullptr;
+  owner_.on_displaced();
+}
+
 void GatewayWatch::look() {
+  if (displaced()) return;
   timer_.set_after(kLookEvery);
   const double now_ms = witness_.board().now_ms();
   Activity activity{std::max(std::exchange(looked_ms_, now_ms), 0.0), now_ms, tap_.take_sending()};

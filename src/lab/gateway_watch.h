@@ -12,14 +12,15 @@ class GatewayWatch final : public protocol::EndpointOwner {
   GatewayWatch(Runtime& runtime, protocol::EndpointOwner& owner, Witness& witness, Tap& tap,
                const network::Network& network, NodeId self);
 
-  /// The endpoint lives as long as the loop runs.
+  /// The endpoint lives until it is displaced, or the loop ends.
   void start(const protocol::Endpoint& endpoint);
+  [[nodiscard]] bool displaced() const { return endpoint_ == nullptr; }
 
   protocol::StreamSource& source_for(NodeId to) override { return owner_.source_for(to); }
   protocol::StreamSink& sink_for(NodeId from) override { return owner_.sink_for(from); }
   void on_session_state(NodeId to, protocol::SessionState state) override;
   void on_replanned(NodeId to, Duration took) override;
-  void on_displaced() override { owner_.on_displaced(); }
+  void on_displaced() override;
 
  private:
   struct Known {

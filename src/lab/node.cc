@@ -103,6 +103,7 @@ class Harness {
   }
 
   void check_links() {
+    if (watch_ && watch_->displaced()) return;
     const size_t up = std::ranges::count(counters_().links, true, &protocol::LinkCounters::up);
     if (up >= neighbours_) {
       slot_->stage = Stage::kLinked;
