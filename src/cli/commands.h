@@ -22,6 +22,8 @@ void add_coordinator(CLI::App& app);
 void add_key(CLI::App& app);
 void add_map(CLI::App& app);
 void add_bill(CLI::App& app);
+void add_store(CLI::App& app);
+void add_receipt(CLI::App& app);
 void add_lab(CLI::App& app);
 
 }  // namespace relaymesh::cli

@@ -22,6 +22,8 @@ int run(int argc, char** argv) {
   add_key(app);
   add_map(app);
   add_bill(app);
+  add_store(app);
+  add_receipt(app);
   add_gateway(app);
   add_send(app);
   add_receive(app);

@@ -70,6 +70,7 @@ std::string to_json(const Receipt& receipt) {
 }
 
 Result<Receipt> parse_receipt(std::string_view text) {
+  if (text.starts_with("\xef\xbb\xbf")) text.remove_prefix(3);
   json::error_code error;
   const json::value value = json::parse(text, error);
   if (error) return fail("the receipt is not JSON: {}", error.message());

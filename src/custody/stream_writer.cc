@@ -54,7 +54,7 @@ void StreamWriter::pump() {
   for (;;) {
     if (!slots_.empty() && slots_.front().ready) {
       const Slot& slot = slots_.front();
-      if (!slot.load->status) return context_.store->fail(slot.load->status.error());
+      if (!slot.load->status) return context_.store->fail_to_read(slot.load->status.error());
       write_slot(slot);
       slots_.pop_front();
     } else if (has_more() && slots_.size() < kMostSlots && channel_.room() > slot_bytes_) {

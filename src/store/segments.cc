@@ -41,8 +41,7 @@ Result<Buffer> read_chunk(Disk& disk, const Extent& extent) {
   Buffer bytes = Buffer::allocate(extent.size);
   RM_TRY(file->read(extent.offset, bytes.writable()));
   if (checksum(bytes.view()) != extent.checksum) {
-    return fail("{} is damaged in the {} bytes from byte {}. {}", disk.path_of(name), extent.size, extent.offset,
-                kDamageAdvice);
+    return fail("{} is damaged in the {} bytes from byte {}", disk.path_of(name), extent.size, extent.offset);
   }
   return bytes;
 }

@@ -124,7 +124,7 @@ void Store::read(PayloadPtr payload, size_t index, std::function<void(Pieces)> d
       Work::kDisk, [chunk, extent, disk = disk_] { *chunk = read_chunk(*disk, extent); },
       lifetime_.guard([this, chunk, held, done = std::move(done)] {
         being_read_.erase(held);
-        if (!*chunk) fail(chunk->error());
+        if (!*chunk) fail_to_read(chunk->error());
         done(*chunk ? Pieces{**chunk} : Pieces{});
       }));
 }
@@ -234,6 +234,8 @@ void Store::run(std::function<Status()> job, Task done) {
         if (!failure_) done();
       }));
 }
+
+void Store::fail_to_read(const Error& error) { fail({fmt::format("{}. {}", error.message, kDamageAdvice)}); }
 
 void Store::fail(const Error& error) {
   if (failure_) return;

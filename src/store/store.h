@@ -51,7 +51,8 @@ class Store {
   /// Syncs changes that nobody waits for, and gives unused space back. To be called every second or so.
   void tidy();
 
-  void fail(const Error& error);
+  /// A disk that cannot give back what it synced has failed too.
+  void fail_to_read(const Error& error);
   [[nodiscard]] const std::optional<std::string>& failure() const { return failure_; }
   [[nodiscard]] uint64_t journal_bytes() const { return journal_bytes_; }
   [[nodiscard]] uint64_t free_bytes() const { return free_bytes_; }
@@ -75,6 +76,7 @@ class Store {
   Store(Runtime& runtime, DiskPtr disk, std::shared_ptr<Segments> segments, Journaled& state, Journal journal,
         Task on_failure);
 
+  void fail(const Error& error);
   void step();
   void close_group();
   void write_chunks();

@@ -13,6 +13,8 @@ struct Inode {
   Bytes seen;
   Bytes saved;
   std::set<size_t> dirty_sectors;
+  /// A failed sync may or may not have saved these.
+  std::set<size_t> abandoned_sectors;
 
   void change(size_t offset, ByteView bytes) {
     if (bytes.empty()) return;
@@ -101,7 +103,10 @@ class SimulatedFile : public store::File {
     ++state_->syncs;
     if (state_->ignore_syncs) return {};
     const std::set<size_t> sectors = std::exchange(inode_->dirty_sectors, {});
-    if (strikes(state_->syncs_before_failure)) return fail("cannot sync: Input/output error");
+    if (strikes(state_->syncs_before_failure)) {
+      inode_->abandoned_sectors.insert(sectors.begin(), sectors.end());
+      return fail("cannot sync: Input/output error");
+    }
     inode_->saved.resize(inode_->seen.size());
     for (const size_t sector : sectors) inode_->save(sector);
     return {};
@@ -206,6 +211,7 @@ void SimulatedDisk::lose_power() {
   for (const auto& [name, inode] : names) {
     const size_t growth = inode->seen.size() - inode->saved.size();
     inode->saved.resize(inode->saved.size() + (random.fraction() < kept ? growth : random.below(growth + 1)));
+    inode->dirty_sectors.merge(inode->abandoned_sectors);
     for (const size_t sector : inode->dirty_sectors) {
       if (random.fraction() < kept) inode->save(sector);
     }

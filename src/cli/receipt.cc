@@ -1,0 +1,71 @@
+#include "custody/receipt.h"
+
+#include <fstream>
+
+#include "base/descriptor.h"
+#include "base/files.h"
+#include "cli/commands.h"
+#include "network/signed_map.h"
+#include "node/key_file.h"
+
+namespace relaymesh::cli {
+namespace {
+
+constexpr size_t kMaxReceiptBytes = 1024 * 1024;
+
+struct Options {
+  std::string receipt_file;
+  std::string map_file;
+  std::string operator_key_file;
+  std::string batch_file;
+};
+
+Status check_batch(const std::string& path, const custody::Receipt& receipt) {
+  std::ifstream file(path, std::ios::binary);
+  crypto::Sha256 sha256;
+  for (std::string block(256 * 1024, '\0'); file;) {
+    file.read(block.data(), block.size());
+    sha256.update(as_bytes(block).first(file.gcount()));
+  }
+  if (!file.eof()) return cannot("read", path);
+  if (sha256.finish() != receipt.sha256) return fail("the receipt is genuine, but {} is not the batch it names", path);
+  return {};
+}
+
+Status verify_receipt(const Options& options) {
+  const auto about = [](const std::string& path) {
+    return [&path](const Error& error) { return Error{path + ": " + error.message}; };
+  };
+  RM_ASSIGN(const auto operator_keys, node::read_public_keys(options.operator_key_file));
+  RM_ASSIGN(const Bytes signed_map, read_file(options.map_file, network::kMaxSignedMapBytes));
+  RM_ASSIGN(const network::Map map, network::verify_map(signed_map, operator_keys).map_error(about(options.map_file)));
+  RM_ASSIGN(const Bytes text, read_file(options.receipt_file, kMaxReceiptBytes));
+  RM_ASSIGN(const custody::Receipt receipt,
+            custody::parse_receipt(as_text(text)).map_error(about(options.receipt_file)));
+  RM_TRY(custody::verify(receipt, map).map_error(about(options.receipt_file)));
+  if (!options.batch_file.empty()) RM_TRY(check_batch(options.batch_file, receipt));
+  fmt::print("Valid: {} has stored batch {} from {}, named {:?}: {} bytes with SHA-256 {}.\n", receipt.to, receipt.seq,
+             receipt.from, receipt.id, receipt.bytes, to_hex(receipt.sha256));
+  return {};
+}
+
+}  // namespace
+
+void add_receipt(CLI::App& app) {
+  CLI::App& receipt = *app.add_subcommand("receipt", "Work with receipts");
+  receipt.require_subcommand(1);
+  CLI::App& command = *receipt.add_subcommand("verify", "Check a receipt against a signed map, with no gateway");
+  command.footer(
+      "Any map since the receipt was made will do. It exits with status 1 unless the receipt is valid.\n\n"
+      "Example:\n"
+      "  relaymesh receipt verify receipt.json --map mesh.map --operator-key operator.pub --batch payments.xml");
+  const auto options = std::make_shared<Options>();
+  command.add_option("RECEIPT", options->receipt_file, "The receipt's JSON")->required();
+  command.add_option("--map", options->map_file, "The signed map")->required();
+  command.add_option("--operator-key", options->operator_key_file, "The file of the operator's public keys")
+      ->required();
+  command.add_option("--batch", options->batch_file, "Also check that this file is the batch");
+  on_run(command, [options] { return verify_receipt(*options); });
+}
+
+}  // namespace relaymesh::cli

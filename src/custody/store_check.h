@@ -1,0 +1,36 @@
+#pragma once
+
+#include "custody/book.h"
+#include "store/disk.h"
+
+namespace relaymesh::custody {
+
+struct StoreReport {
+  struct Session {
+    Side side = Side::kOutbox;
+    std::string peer;
+    uint64_t last_seq = 0;
+    uint64_t receipted_seq = 0;  ///< For an outbox.
+    uint64_t collected_seq = 0;
+    uint64_t stored_batches = 0;
+    uint64_t stored_bytes = 0;
+    crypto::Digest chain{};
+  };
+  struct Damage {
+    Side side = Side::kOutbox;
+    std::string peer;
+    BatchInfo batch;
+    std::string cause;
+  };
+
+  std::string owner;
+  /// A power loss cut off a group that had confirmed nothing.
+  bool torn = false;
+  std::vector<Session> sessions;
+  std::vector<Damage> damage;
+};
+
+/// Reads every record and every batch, and changes nothing. Fails if a gateway would refuse to open the store.
+Result<StoreReport> check_store(store::Disk& disk);
+
+}  // namespace relaymesh::custody

@@ -1,0 +1,175 @@
+#include "custody/two_banks.h"
+#include "store/segments.h"
+
+namespace relaymesh::testing {
+namespace {
+
+using ::testing::ElementsAre;
+using ::testing::IsEmpty;
+using Code = custody::Refusal::Code;
+
+class Delivery : public ::testing::Test, public TwoBanks {
+ protected:
+  std::unique_ptr<custody::Upload> half_upload(const std::string& id) {
+    auto upload = alpha->begin_upload(kBeta, {.id = id}).value();
+    EXPECT_TRUE(await<void>([&](auto ready) { upload->write(Buffer::copy_of(content(id, 2'000'000)), ready); }));
+    return upload;
+  }
+};
+
+TEST_F(Delivery, EverySizeArrivesExactWithAReceiptThatVerifies) {
+  constexpr size_t kChunk = store::kChunkBytes;
+  uint64_t seq = 0;
+  for (const size_t size :
+       std::vector<size_t>{0, 1, 255, 256, 16384, 16385, kChunk - 1, kChunk, kChunk + 1, 11 * kChunk}) {
+    const std::string id = fmt::format("size-{}", size);
+    const Bytes bytes = content(id, size);
+    const custody::Receipt receipt = value_of(put({.id = id}, bytes));
+    EXPECT_EQ(receipt.seq, ++seq);
+    EXPECT_EQ(receipt.sha256, crypto::sha256(bytes));
+    EXPECT_TRUE(custody::verify(receipt, *map));
+    EXPECT_EQ(value_of(get(seq)).info.chain, receipt.chain);
+    EXPECT_TRUE(value_of(get(seq)).bytes == bytes);
+    EXPECT_EQ(channel->last_following, 0);
+    EXPECT_FALSE(channel->awaits_status);
+  }
+  EXPECT_THAT(get(seq + 1), IsNotYet());
+}
+
+TEST_F(Delivery, ANameMeansOneBatchAcrossRestarts) {
+  EXPECT_THAT(put("a"), HasReceipt(1));
+  restart(alpha);
+  connect();
+  EXPECT_THAT(put("a"), HasReceipt(1));
+  EXPECT_THAT(put({.id = "a"}, content("other")), IsRefused(Code::kIdConflict));
+  EXPECT_THAT(put("b"), HasReceipt(2));
+  EXPECT_THAT(inbox(), ElementsAre("a", "b"));
+  EXPECT_THAT(receipt("c"), IsRefused(Code::kUnknownBatch));
+}
+
+TEST_F(Delivery, TwoUploadsOfOneNameAtOnceMakeOneBatch) {
+  auto first = half_upload("a");
+  EXPECT_THAT(put({.id = "a"}, content("a", 2'000'000)), HasReceipt(1));
+  EXPECT_THAT(await<std::optional<custody::Receipt>>([&](auto reply) { alpha->submit(std::move(first), 9s, reply); }),
+              HasReceipt(1));
+  EXPECT_EQ(alpha->outbox_stats(kBeta).stored_bytes, 2'000'000);
+}
+
+TEST_F(Delivery, BadRequestsAreRefusedAndTakeNoNumber) {
+  for (const std::string& id : std::vector<std::string>{"", "line\nbreak", "\xff", "\xc2\x85", std::string(256, 'x')}) {
+    EXPECT_THAT(put(id), IsRefused(Code::kInvalid));
+  }
+  EXPECT_THAT(put({.id = "huge", .bytes = uint64_t{1} << 40}, Bytes()), IsRefused(Code::kTooLarge));
+  EXPECT_THAT(put({.id = "short", .bytes = 200}, content("short")), IsRefused(Code::kInvalid));
+  EXPECT_THAT(alpha->begin_upload(kAlpha, {.id = "a"}), IsRefused(Code::kUnknownPeer));
+  EXPECT_THAT(get(0), IsRefused(Code::kInvalid));
+  EXPECT_THAT(collect(1), IsRefused(Code::kInvalid));
+  EXPECT_THAT(put("Zürich/" + std::string(247, 'x')), HasReceipt(1));
+}
+
+TEST_F(Delivery, AnUnfinishedUploadHoldsNoOneUpAndLeavesNoTrace) {
+  auto slow = half_upload("slow");
+  EXPECT_THAT(put("quick"), HasReceipt(1));
+  slow.reset();
+  EXPECT_THAT(receipt("slow"), IsRefused(Code::kUnknownBatch));
+  EXPECT_EQ(alpha->outbox_stats(kBeta).stored_bytes, 100);
+  EXPECT_THAT(inbox(), ElementsAre("quick"));
+}
+
+TEST_F(Delivery, AfterIsRefusedWithoutItsPredecessor) {
+  EXPECT_THAT(put({.id = "b", .after = "a"}, content("b")), IsRefused(Code::kPredecessorMissing));
+  EXPECT_THAT(put({.id = "b", .after = "b"}, content("b")), IsRefused(Code::kPredecessorMissing));
+  EXPECT_THAT(put("a"), HasReceipt(1));
+  EXPECT_THAT(put({.id = "b", .after = "a"}, content("b")), HasReceipt(2));
+}
+
+TEST_F(Delivery, AfterWaitsForAPredecessorThatIsStillArriving) {
+  auto slow = half_upload("a0");
+  const std::vector<std::string> ids = numbered("a", 3000);
+  size_t receipts = 0;
+  for (size_t i = 0; i < ids.size(); ++i) {
+    start_put({.id = ids[i], .after = fmt::format("a{}", i)}, content(ids[i]), 60s, [&, i](const Answer& answer) {
+      EXPECT_THAT(answer, HasReceipt(i + 2));
+      ++receipts;
+    });
+  }
+  time.run_for(5s);
+  EXPECT_THAT(inbox(), IsEmpty());
+  alpha->submit(std::move(slow), 0s, [](const Answer&) {});
+  EXPECT_TRUE(time.run_until([&] { return receipts == ids.size(); }, 60s));
+}
+
+TEST_F(Delivery, AfterIsRefusedWhenItsPredecessorIsCutShort) {
+  auto slow = half_upload("a");
+  time.schedule(time.now() + 2s, [&] { slow.reset(); });
+  const Instant before = time.now();
+  EXPECT_THAT(put({.id = "b", .after = "a"}, content("b")), IsRefused(Code::kPredecessorMissing));
+  EXPECT_EQ(time.now() - before, 2s);
+}
+
+TEST_F(Delivery, BatchesAreSpooledWhileThePeerIsAway) {
+  channel.reset();
+  EXPECT_THAT(put("a", 1s), IsNotYet());
+  EXPECT_THAT(put("b", 0s), IsNotYet());
+  EXPECT_EQ(alpha->outbox_stats(kBeta).pending_bytes, 200);
+  connect(0s);
+  EXPECT_EQ(value_of(get(2, 60s)).info.id, "b");
+  EXPECT_THAT(receipt("a"), HasReceipt(1));
+}
+
+TEST_F(Delivery, ManySmallBatchesShareSyncsAndCostFewBytesEach) {
+  const uint64_t syncs = alpha.disk.syncs();
+  const std::vector<std::string> ids = numbered("payments-2027-01-05-", 2500);
+  put_all(ids);
+  EXPECT_EQ(inbox(), ids);
+  EXPECT_LT(alpha.disk.syncs() - syncs, 10);
+  EXPECT_LE(channel->stream_bytes, ids.size() * (100 + 11));
+}
+
+TEST_F(Delivery, TextIsCompressedUnlessTheBankTurnsThatOff) {
+  std::string text;
+  for (int i = 0; i < 30'000; ++i) text += fmt::format("<Amt Ccy=\"EUR\">{}</Amt>\n", i);
+  Bytes mixed = to_bytes(as_bytes(text));
+  std::ranges::copy(content("noise", 400'000), std::back_inserter(mixed));
+  EXPECT_THAT(put({.id = "on"}, mixed), HasReceipt(1));
+  EXPECT_LT(channel->stream_bytes, 400'000 + text.size() / 5);
+  EXPECT_NEAR(alpha->outbox_stats(kBeta).compression_saved_bytes, mixed.size() - channel->stream_bytes, 32);
+  EXPECT_TRUE(value_of(get(1)).bytes == mixed);
+
+  alpha.options.compression = false;
+  restart(alpha);
+  connect();
+  EXPECT_THAT(put({.id = "off"}, mixed), HasReceipt(2));
+  EXPECT_GT(channel->stream_bytes, mixed.size());
+}
+
+TEST_F(Delivery, AStreamChangedAtAnyByteReleasesNothingWrong) {
+  const std::string text(300, 'x');
+  for (size_t target = 0; target < 60; ++target) {
+    const std::string id = fmt::format("batch-{}", target);
+    channel->corrupt = [target, seen = size_t{0}](const Buffer& bytes) mutable {
+      Buffer changed = Buffer::copy_of(bytes.view());
+      if (target >= seen && target < seen + bytes.size()) changed.writable()[target - seen] ^= 1 << (target % 8);
+      seen += bytes.size();
+      return changed;
+    };
+    const Bytes bytes = target % 2 == 0 ? content(id) : to_bytes(as_bytes(text));
+    EXPECT_TRUE(put({.id = id}, bytes, 1s));
+    connect();
+    EXPECT_TRUE(value_of(get(target + 1)).bytes == bytes);
+    EXPECT_THAT(receipt(id), HasReceipt(target + 1));
+  }
+  EXPECT_GT(beta->inbox_stats(kAlpha).refused_streams, 20);
+}
+
+TEST_F(Delivery, ADisplacedGatewayAcceptsNothingAndDeniesNothing) {
+  EXPECT_THAT(put("a"), HasReceipt(1));
+  alpha->displace();
+  beta->displace();
+  EXPECT_THAT(put("b"), IsRefused(Code::kCatchingUp));
+  EXPECT_THAT(receipt("b"), IsRefused(Code::kCatchingUp));
+  EXPECT_THAT(get(2), IsRefused(Code::kCatchingUp));
+}
+
+}  // namespace
+}  // namespace relaymesh::testing

@@ -1,0 +1,178 @@
+#include "custody/store_check.h"
+#include "custody/two_banks.h"
+#include "store/segments.h"
+
+namespace relaymesh::testing {
+namespace {
+
+using ::testing::ElementsAre;
+using ::testing::HasSubstr;
+using ::testing::IsEmpty;
+using Code = custody::Refusal::Code;
+
+class DiskFailure : public ::testing::Test, public TwoBanks {
+ protected:
+  std::string refusal_to_start(Bank& bank, const SimulatedDisk::Image& image) {
+    kill(bank);
+    bank.disk.restore(image);
+    const Status started = start(bank);
+    return started ? "it started" : started.error().message;
+  }
+
+  const std::string first_segment = store::segment_name(1);
+};
+
+/// Cuts the power at the very moment of each confirmation, and counts those that were not kept.
+int broken_confirmations(bool syncs_are_real) {
+  int broken = 0;
+  for (uint64_t seed = 0; seed < 30; ++seed) {
+    TwoBanks banks(seed);
+    const auto cut_power = [&](TwoBanks::Bank& bank) {
+      bank.disk.lose_power();
+      banks.kill(bank);
+      return banks.start(bank).has_value();
+    };
+    banks.alpha.disk.ignore_syncs(!syncs_are_real);
+    banks.beta.disk.ignore_syncs(!syncs_are_real);
+    const Bytes bytes = TwoBanks::content("a", seed * 20'000);
+    EXPECT_THAT(banks.put({.id = "a"}, bytes, 0s), IsNotYet());
+    bool kept = cut_power(banks.alpha) && banks.alpha->knows(TwoBanks::kBeta, "a");
+    if (kept) banks.connect(0s);
+    kept = kept && banks.time.run_until([&] { return banks.beta->inbox_stats(TwoBanks::kAlpha).last_seq == 1; }, 9s);
+    kept = kept && cut_power(banks.beta) && banks.get(1) && value_of(banks.get(1)).bytes == bytes;
+    kept = kept && banks.collect(1) && cut_power(banks.beta);
+    broken += kept && banks.beta->inbox_stats(TwoBanks::kAlpha).collected_seq == 1 ? 0 : 1;
+  }
+  return broken;
+}
+
+TEST(PowerLoss, NothingIsConfirmedBeforeItsSync) { EXPECT_EQ(broken_confirmations(true), 0); }
+TEST(PowerLoss, TheTestCatchesAConfirmationBeforeItsSync) { EXPECT_GT(broken_confirmations(false), 10); }
+
+TEST_F(DiskFailure, NoFlippedBitInTheJournalDropsARecordSilently) {
+  for (const char* id : {"a", "b", "c"}) put_all({id});
+  ASSERT_TRUE(collect(1));
+  const SimulatedDisk::Image sound = beta.disk.snapshot();
+  const Bytes& journal = sound.at("journal");
+  const size_t used = journal.rend() - std::find_if(journal.rbegin(), journal.rend(), std::identity());
+  size_t refusals = 0;
+  for (size_t bit = 0; bit < 8 * used; bit += 3) {
+    SimulatedDisk::Image image = sound;
+    image["journal"][bit / 8] ^= 1 << (bit % 8);
+    if (refusal_to_start(beta, image).starts_with("journal ")) {
+      ++refusals;
+      continue;
+    }
+    ASSERT_THAT(inbox(), ElementsAre("a", "b", "c")) << bit;
+    ASSERT_EQ(beta->inbox_stats(kAlpha).collected_seq, 1) << bit;
+  }
+  EXPECT_GT(refusals, 2 * used);
+}
+
+TEST_F(DiskFailure, AFlippedBitInTheInboxIsNeverReleased) {
+  put_all({"a", "b"});
+  SimulatedDisk::Image image = beta.disk.snapshot();
+  image[first_segment][150] ^= 4;
+  restart(beta, image);
+  EXPECT_EQ(value_of(get(1)).bytes, content("a"));
+  EXPECT_THAT(get(2), IsRefused(Code::kDiskFailed));
+
+  kill(beta);
+  const custody::StoreReport report = custody::check_store(*beta.disk.mount()).value();
+  ASSERT_EQ(report.damage.size(), 1);
+  EXPECT_EQ(report.damage[0].batch.id, "b");
+}
+
+TEST_F(DiskFailure, AFlippedBitInTheSpoolIsNeverSent) {
+  channel.reset();
+  EXPECT_THAT(put("a", 0s), IsNotYet());
+  SimulatedDisk::Image image = alpha.disk.snapshot();
+  image[first_segment][50] ^= 4;
+  restart(alpha, image);
+  connect();
+  EXPECT_THAT(receipt("a"), IsRefused(Code::kDiskFailed));
+  EXPECT_EQ(channel->stream_bytes, 0);
+}
+
+TEST_F(DiskFailure, AMissingJournalIsNotAFreshStart) {
+  SimulatedDisk::Image image = alpha.disk.snapshot();
+  image.erase("journal");
+  EXPECT_THAT(refusal_to_start(alpha, image), HasSubstr("journal is missing"));
+  EXPECT_THAT(refusal_to_start(alpha, {{first_segment, {}}}), HasSubstr("journal is missing"));
+  EXPECT_THAT(refusal_to_start(alpha, {{"journal", {}}}), HasSubstr("is not a journal"));
+}
+
+TEST_F(DiskFailure, AMissingOrShortSegmentIsRefused) {
+  put_all({"a"});
+  SimulatedDisk::Image image = beta.disk.snapshot();
+  image[first_segment].resize(99);
+  EXPECT_THAT(refusal_to_start(beta, image), HasSubstr("cut short"));
+  image.erase(first_segment);
+  EXPECT_THAT(refusal_to_start(beta, image), HasSubstr("is missing"));
+}
+
+TEST_F(DiskFailure, AnotherBanksStoreOrAnotherVersionIsRefused) {
+  SimulatedDisk::Image image = beta.disk.snapshot();
+  EXPECT_THAT(refusal_to_start(alpha, image), HasSubstr("belongs to beta"));
+  image["journal"][8] = 2;
+  EXPECT_THAT(refusal_to_start(beta, image), HasSubstr("format version 2"));
+}
+
+/// Fails the nth write or sync of one batch's way to the disk.
+class FailingStep : public DiskFailure, public ::testing::WithParamInterface<std::tuple<bool, int>> {
+ protected:
+  void break_disk(Bank& bank) {
+    put_all({"a"});
+    time.run_for(2s);
+    const auto [sync, after] = GetParam();
+    sync ? bank.disk.fail_sync(after) : bank.disk.fail_write(after);
+  }
+
+  /// A kill leaves unsaved bytes readable, and the power loss then shows whether they were trusted.
+  void repair(Bank& bank) {
+    restart(bank);
+    bank.disk.lose_power();
+    restart(bank);
+    connect();
+  }
+};
+
+TEST_P(FailingStep, ARetryAtTheSenderIsNotDroppedAsADuplicate) {
+  break_disk(alpha);
+  EXPECT_THAT(put("b", 0s), IsRefused(Code::kDiskFailed));
+  EXPECT_THAT(put("b", 0s), IsRefused(Code::kDiskFailed));
+  EXPECT_THAT(receipt("b"), IsRefused(Code::kDiskFailed));
+  EXPECT_THAT(receipt("a"), HasReceipt(1));
+  time.run_for(2s);
+  EXPECT_THAT(inbox(), ElementsAre("a"));
+  repair(alpha);
+  EXPECT_THAT(put("b"), HasReceipt(2));
+  EXPECT_THAT(inbox(), ElementsAre("a", "b"));
+}
+
+TEST_P(FailingStep, TheReceiverConfirmsNothingMore) {
+  break_disk(beta);
+  EXPECT_THAT(put("b", 5s), IsNotYet());
+  connect();
+  EXPECT_THAT(put("c", 5s), IsNotYet());
+  EXPECT_THAT(get(2), IsRefused(Code::kDiskFailed));
+  EXPECT_THAT(collect(1), IsRefused(Code::kDiskFailed));
+  repair(beta);
+  EXPECT_THAT(receipt("c"), HasReceipt(3));
+  EXPECT_THAT(inbox(), ElementsAre("a", "b", "c"));
+}
+
+INSTANTIATE_TEST_SUITE_P(DataThenJournal, FailingStep, ::testing::Combine(::testing::Bool(), ::testing::Values(0, 1)));
+
+TEST_F(DiskFailure, AFillingDiskRefusesBatchesBeforeAWriteFails) {
+  alpha.disk.set_capacity((128 << 20) + 1'000'000);
+  time.run_for(2s);
+  EXPECT_THAT(put({.id = "large"}, content("large", 3'000'000)), IsRefused(Code::kSpoolFull));
+  EXPECT_THAT(inbox(), IsEmpty());
+  alpha.disk.set_capacity(200 << 20);
+  time.run_for(2s);
+  EXPECT_THAT(put({.id = "large"}, content("large", 3'000'000)), HasReceipt(1));
+}
+
+}  // namespace
+}  // namespace relaymesh::testing

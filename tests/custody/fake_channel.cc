@@ -1,0 +1,66 @@
+#include "custody/fake_channel.h"
+
+#include <utility>
+
+namespace relaymesh::testing {
+
+FakeChannel::FakeChannel(Runtime& runtime, protocol::StreamSource& source, protocol::StreamSink& sink)
+    : runtime_(runtime), source_(source), sink_(sink), status_timer_(runtime, [this] {
+        if (!loses_statuses) source_.on_status(status_);
+      }) {
+  sink.on_open(*this);
+  source.on_open(*this);
+}
+
+FakeChannel::~FakeChannel() {
+  source_.on_close();
+  sink_.on_close();
+}
+
+void FakeChannel::later(Duration delay, Task task) {
+  runtime_.schedule(runtime_.now() + delay, lifetime_.guard(std::move(task)));
+}
+
+void FakeChannel::write(Buffer bytes, uint64_t following) {
+  if (corrupt) bytes = corrupt(bytes);
+  unconsumed_bytes_ += bytes.size();
+  stream_bytes += bytes.size();
+  last_following = following;
+  const size_t cut = runtime_.random().below(bytes.size() + 1);
+  later(kDelay, [this, bytes, cut] {
+    sink_.on_data(bytes.slice(0, cut));
+    sink_.on_data(bytes.slice(cut));
+  });
+}
+
+void FakeChannel::ask(Bytes question, std::function<void(ByteView)> answered) {
+  RM_CHECK(++open_questions_ <= 16 && question.size() <= protocol::kMaxQuestionBytes);
+  const auto answer = lifetime_.guard([this, answered, open = std::make_shared<bool>(true)](const Bytes& bytes) {
+    RM_CHECK(bytes.size() <= protocol::kMaxAnswerBytes);
+    if (!std::exchange(*open, false)) return;
+    later(some_delay(), [this, answered, bytes] {
+      --open_questions_;
+      answered(bytes);
+    });
+  });
+  for (const Duration delay : {some_delay(), 5 * some_delay()}) {
+    later(delay, [this, question, answer] { sink_.on_question(question, answer); });
+  }
+}
+
+void FakeChannel::consumed(size_t bytes) {
+  later(kDelay, [this, bytes] {
+    RM_CHECK(bytes <= unconsumed_bytes_);
+    const bool was_full = room() == 0;
+    unconsumed_bytes_ -= bytes;
+    if (was_full && room() > 0) source_.on_room();
+  });
+}
+
+void FakeChannel::set_status(Bytes status, bool urgent) {
+  RM_CHECK(status.size() <= protocol::kMaxStatusBytes);
+  status_ = std::move(status);
+  status_timer_.set_within(urgent ? kDelay : 1s);
+}
+
+}  // namespace relaymesh::testing

@@ -1,0 +1,134 @@
+#include "custody/quota.h"
+#include "custody/two_banks.h"
+
+namespace relaymesh::testing {
+namespace {
+
+using ::testing::ElementsAre;
+using Code = custody::Refusal::Code;
+
+class Retention : public ::testing::Test, public TwoBanks {
+ protected:
+  Retention() { use({.retention = 10s, .name_retention = 100s}); }
+
+  void use(const custody::Options& options) {
+    alpha.options = beta.options = options;
+    restart(alpha);
+    restart(beta);
+    connect();
+  }
+  Answer put_sized(const std::string& id, size_t bytes, Duration wait = 60s) {
+    return put({.id = id}, content(id, bytes), wait);
+  }
+};
+
+TEST_F(Retention, BytesGoOnlyAfterCollectionAndNamesLater) {
+  EXPECT_THAT(put_sized("a", 2'000'000), HasReceipt(1));
+  put_all({"b"});
+  time.run_for(1h);
+  ASSERT_TRUE(collect(2));
+  time.run_for(9s);
+  EXPECT_THAT(inbox(), ElementsAre("a", "b"));
+  time.run_for(5s);
+  EXPECT_THAT(get(1), IsRefused(Code::kExpired));
+  EXPECT_LT(alpha.disk.used_bytes() + beta.disk.used_bytes(), 10'000);
+  EXPECT_THAT(put_sized("a", 2'000'000), HasReceipt(1));
+  time.run_for(100s);
+  EXPECT_THAT(receipt("a"), IsRefused(Code::kUnknownBatch));
+  EXPECT_THAT(put({.id = "c", .after = "b"}, content("c")), HasReceipt(3));
+}
+
+TEST_F(Retention, ItCountsOnlyTimeThatTheGatewayRan) {
+  use({.retention = 10min});
+  put_all({"a"});
+  ASSERT_TRUE(collect(1));
+  time.run_for(6min);
+  kill(beta);
+  time.run_for(1h);
+  restart(beta);
+  time.run_for(3min);
+  EXPECT_THAT(inbox(), ElementsAre("a"));
+  time.run_for(3min);
+  EXPECT_THAT(get(1), IsRefused(Code::kExpired));
+}
+
+TEST_F(Retention, LostNewsOfACollectionIsAskedForAgain) {
+  put_all({"a"});
+  channel->loses_statuses = true;
+  time.run_for(45s);
+  ASSERT_TRUE(collect(1));
+  time.run_for(2min);
+  EXPECT_EQ(alpha->outbox_stats(kBeta).stored_bytes, 0);
+}
+
+TEST_F(Retention, ADownloadOutlastsItsBatch) {
+  EXPECT_THAT(put_sized("a", 2'000'000), HasReceipt(1));
+  restart(beta);
+  const auto download =
+      await<std::unique_ptr<custody::Download>>([&](auto reply) { beta->read(kAlpha, 1, {}, 0s, reply); }).value();
+  ASSERT_TRUE(collect(1));
+  time.run_for(5min);
+  const Buffer first = await<Buffer>([&](auto reply) { download->next(reply); }).value();
+  EXPECT_TRUE(to_bytes(first.view()) == content("a", first.size()));
+}
+
+TEST_F(Retention, TheDiskStopsGrowingUnderSteadyTraffic) {
+  use({.retention = 1s, .name_retention = 2s});
+  uint64_t peak_bytes = 0;
+  for (uint64_t round = 1; round <= 120; ++round) {
+    put_all(numbered(fmt::format("{:0200}-", round), 400));
+    ASSERT_TRUE(collect(400 * round));
+    time.run_for(1s);
+    peak_bytes = std::max({peak_bytes, alpha.disk.used_bytes(), beta.disk.used_bytes()});
+  }
+  // Without reclaiming there would be 17 MB.
+  EXPECT_LT(peak_bytes, 11'000'000);
+  restart(alpha);
+  restart(beta);
+  connect();
+  EXPECT_THAT(put("last"), HasReceipt(48'001));
+}
+
+TEST_F(Retention, AFullSpoolRefusesUntilThereIsRoom) {
+  use({.retention = 1s, .spool_bytes = 1'000'000});
+  EXPECT_THAT(put_sized("huge", 1'000'001), IsRefused(Code::kTooLarge));
+  EXPECT_THAT(put_sized("a", 600'000), HasReceipt(1));
+  EXPECT_THAT(put_sized("b", 600'000), IsRefused(Code::kSpoolFull));
+  EXPECT_THAT(put_sized("a", 600'000), HasReceipt(1));
+  ASSERT_TRUE(collect(1));
+  time.run_for(5s);
+  EXPECT_THAT(put_sized("b", 600'000), HasReceipt(2));
+}
+
+TEST_F(Retention, NamesAreBoundedToo) {
+  use({.retention = 1s, .name_retention = 1s, .max_names = 10});
+  for (const std::string& id : numbered("a", 8)) put_all({id});
+  EXPECT_THAT(put("b"), IsRefused(Code::kSpoolFull));
+  ASSERT_TRUE(collect(8));
+  time.run_for(5s);
+  EXPECT_THAT(put("b"), HasReceipt(9));
+}
+
+TEST_F(Retention, AFullInboxHoldsTheSenderBackAndLosesNothing) {
+  use({.retention = 1s, .inbox_bytes = 500'000});
+  EXPECT_THAT(put_sized("a", 600'000), HasReceipt(1));
+  EXPECT_THAT(put_sized("b", 2'000'000, 5s), IsNotYet());
+  EXPECT_TRUE(beta->inbox_stats(kAlpha).full);
+  EXPECT_LT(channel->stream_bytes, 1'000'000);
+  ASSERT_TRUE(collect(1));
+  EXPECT_THAT(receipt("b"), HasReceipt(2));
+  EXPECT_THAT(inbox(), ElementsAre("b"));
+}
+
+TEST(Share, OneSessionLeavesRoomForTheOthers) {
+  uint64_t total = 0;
+  custody::Share stuck(total);
+  custody::Share healthy(total);
+  while (stuck.fits(10, 1000)) stuck.add(10);
+  EXPECT_EQ(stuck.used(), 800);
+  EXPECT_TRUE(healthy.fits(200, 1000));
+  EXPECT_FALSE(healthy.fits(201, 1000));
+}
+
+}  // namespace
+}  // namespace relaymesh::testing

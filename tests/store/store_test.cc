@@ -1,0 +1,125 @@
+#include "store/store.h"
+
+#include <gmock/gmock.h>
+#include <sys/stat.h>
+
+#include "store/checksum.h"
+#include "support/scratch_folder.h"
+#include "support/simulated_disk.h"
+#include "support/virtual_time.h"
+
+namespace relaymesh::store {
+namespace {
+
+using ::testing::HasSubstr;
+
+std::vector<std::string> groups_on(Disk& disk) {
+  const JournalContents contents = read_journal(disk).value();
+  std::vector<std::string> groups;
+  for (const Buffer& group : contents.groups) {
+    if (!group.empty()) groups.emplace_back(as_text(group.view()));
+  }
+  return groups;
+}
+
+TEST(Journal, APowerLossKeepsEverySyncedGroupAndTheNextWholeOrNotAtAll) {
+  std::set<size_t> counts;
+  for (uint64_t seed = 0; seed < 300; ++seed) {
+    testing::SimulatedDisk disk(seed);
+    const std::vector<std::string> groups{"snapshot", std::string(400 + seed, 'a'), std::string(3000, 'b')};
+    Journal journal = Journal::create(*disk.mount(), as_bytes(groups[0])).value();
+    ASSERT_TRUE(journal.append(as_bytes(groups[1])));
+    disk.fail_sync();
+    ASSERT_FALSE(journal.append(as_bytes(groups[2])));
+    disk.lose_power();
+    const std::vector<std::string> kept = groups_on(*disk.mount());
+    ASSERT_GE(kept.size(), 2);
+    EXPECT_TRUE(std::equal(kept.begin(), kept.end(), groups.begin()));
+    counts.insert(kept.size());
+  }
+  EXPECT_EQ(counts.size(), 2);
+}
+
+TEST(Journal, AnInterruptedRewriteLeavesTheOldOneOrTheNew) {
+  for (uint64_t seed = 0; seed < 60; ++seed) {
+    testing::SimulatedDisk disk(seed);
+    ASSERT_TRUE(Journal::create(*disk.mount(), as_bytes("old")));
+    disk.fail_sync(seed % 3);
+    ASSERT_FALSE(Journal::create(*disk.mount(), as_bytes("new")));
+    disk.lose_power();
+    EXPECT_THAT(groups_on(*disk.mount()), ::testing::ElementsAre(::testing::AnyOf("old", "new")));
+  }
+}
+
+TEST(Checksum, DoesNotDependOnHowTheBytesAreCut) {
+  Buffer bytes = Buffer::allocate(3000);
+  Random::from_seed(1).fill(bytes.writable());
+  for (size_t size = 0; size < bytes.size(); size += 7) {
+    const std::array pieces{bytes.slice(0, size / 3), bytes.slice(size / 3, size - size / 3)};
+    ASSERT_EQ(checksum(pieces), checksum(bytes.view().first(size)));
+  }
+}
+
+class RealStore : public ::testing::Test, public Journaled {
+ protected:
+  Bytes take_changes() override { return {}; }
+  [[nodiscard]] Bytes snapshot() const override { return {}; }
+  [[nodiscard]] uint64_t rough_snapshot_bytes() const override { return 0; }
+
+  PayloadPtr put(const Buffer& bytes) {
+    const auto payload = store->new_payload();
+    store->put(*payload, {bytes}, checksum(bytes.view()));
+    return payload;
+  }
+
+  uint64_t tidy_and_measure() {
+    time.run_for(1min);
+    store->tidy();
+    time.run_for(1s);
+    uint64_t bytes = 0;
+    for (const auto& file : std::filesystem::directory_iterator(folder.path() / "store")) {
+      struct stat status {};
+      if (segment_number(file.path().filename().string()) && ::stat(file.path().c_str(), &status) == 0) {
+        bytes += status.st_blocks * 512;
+      }
+    }
+    return bytes;
+  }
+
+  ScratchFolder folder;
+  testing::VirtualTime time;
+  DiskPtr disk = open_directory(folder.path() / "store").value();
+  std::unique_ptr<Store> store =
+      Store::open(time, disk, std::make_shared<Segments>(1 << 20), *this, [] { ADD_FAILURE(); }).value();
+};
+
+TEST_F(RealStore, OneKeptChunkDoesNotKeepItsSegment) {
+  std::vector<std::pair<Buffer, PayloadPtr>> chunks;
+  for (size_t i = 0; i < 1000; ++i) {
+    Buffer bytes = Buffer::allocate(3000 + i);
+    time.random().fill(bytes.writable());
+    chunks.emplace_back(bytes, put(bytes));
+  }
+  EXPECT_GT(tidy_and_measure(), 3'000'000);
+  chunks = {chunks[5], chunks[400], chunks[401], chunks[999]};
+  EXPECT_LT(tidy_and_measure(), 150'000);
+
+  const Buffer later = Buffer::copy_of(as_bytes("written next to a hole"));
+  chunks.emplace_back(later, put(later));
+  tidy_and_measure();
+  for (const auto& [bytes, payload] : chunks) {
+    EXPECT_EQ(to_bytes(read_chunk(*disk, payload->extents()[0]).value().view()), to_bytes(bytes.view()));
+  }
+  EXPECT_FALSE(store->failure());
+}
+
+TEST_F(RealStore, ADirectoryIsPrivateAndHasOneUserAtATime) {
+  EXPECT_EQ(std::filesystem::status(folder.path() / "store").permissions(), std::filesystem::perms::owner_all);
+  EXPECT_THAT(open_directory(folder.path() / "store").error().message, HasSubstr("in use by another process"));
+  store.reset();
+  disk.reset();
+  EXPECT_TRUE(open_directory(folder.path() / "store"));
+}
+
+}  // namespace
+}  // namespace relaymesh::store
