@@ -8,7 +8,8 @@
 namespace relaymesh::planner {
 namespace {
 
-constexpr double kFrameBytes = 35;
+/// A frame's head, and what its link adds.
+constexpr double kFrameBytes = 38;
 
 /// For each node of an acyclic plan, the nodes that it reaches, itself included.
 class Reach {
@@ -35,13 +36,12 @@ class Reach {
 }  // namespace
 
 Tariff::Tariff(const network::Network& network, const Plan& plan) : source_symbols_(plan.source_symbols) {
-  const double coefficient_bytes = plan.kind == PlanKind::kRecoded ? plan.source_symbols : 0;
   Reach reach(plan);
   for (const PlanLink& link : plan.links) {
     const double per_byte = network.link(link_id(network, link)).price_per_gb / 1e9;
     const double tag_bytes = coding::kTagBytes * static_cast<double>(reach.from(link.to).size());
     per_symbol_byte_ += per_byte * link.symbols;
-    per_generation_ += per_byte * (link.symbols * (coefficient_bytes + tag_bytes) + kFrameBytes);
+    per_generation_ += per_byte * (link.symbols * (plan.source_symbols + tag_bytes) + kFrameBytes);
   }
 }
 
