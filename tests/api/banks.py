@@ -1,0 +1,128 @@
+"""Two banks on the example network, as their own programs see them: through curl and the commands."""
+
+import json
+import os
+import shutil
+import subprocess
+import tempfile
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Any
+from urllib.parse import quote
+
+import contract
+from fixture import PATIENCE_S, PROGRAM, ROOT, Lab, MeshTest, Workload, eventually
+
+
+@dataclass
+class Transfer:
+    status: int
+    headers: dict[str, str]
+    body: bytes
+    uploaded_bytes: int
+
+    @property
+    def json(self) -> Any:
+        return json.loads(self.body)
+
+    @property
+    def outcome(self) -> str:
+        """Such as `200` or `409 id_conflict`."""
+        return f"{self.status} {self.json['error']}" if self.status >= 400 else str(self.status)
+
+
+class Bank:
+    def __init__(self, lab: Lab, name: str, peer: str) -> None:
+        self._lab, self.name, self.peer = lab, name, peer
+        node = lab.nodes()[name]
+        self.api, self.token, self.data_dir = node["api"], node["token"], Path(node["data_dir"])
+        self.settings_file = Path(node["settings"])
+        self.environment = {**os.environ, "RELAYMESH_GATEWAY": self.api, "RELAYMESH_TOKEN": self.token}
+
+    def curl(self, method: str, target: str, *options: str, stdin: bytes = b"", token: str | None = None) -> Transfer:
+        """curl must end cleanly, and the answer must be as the OpenAPI file says."""
+        done = subprocess.run(
+            ["curl", "--disable", "--noproxy", "*", "--silent", "--show-error", "--globoff", "--path-as-is",
+             "--max-time", str(PATIENCE_S), "--request", method, *options, self.api + target,
+             "--header", f"Authorization: Bearer {self.token if token is None else token}",
+             "--write-out", "%{stderr}[%{response_code}, %{size_upload}, %{header_json}]"],
+            input=stdin, capture_output=True)
+        assert done.returncode == 0, done.stderr
+        status, uploaded_bytes, fields = json.loads(done.stderr)
+        headers = {name: values[-1] for name, values in fields.items()}
+        contract.check_answer(method, target, status, headers, done.stdout)
+        return Transfer(status, headers, done.stdout, uploaded_bytes)
+
+    def outbox(self, batch_id: str) -> str:
+        return f"/v1/outbox/{self.peer}/{quote(batch_id, safe='')}"
+
+    def put(self, batch_id: str, body: bytes, *options: str, wait: float = PATIENCE_S) -> Transfer:
+        with tempfile.NamedTemporaryFile() as file:
+            Path(file.name).write_bytes(body)
+            return self.curl("PUT", f"{self.outbox(batch_id)}?wait={wait}", "--upload-file", file.name, *options)
+
+    def read(self, seq: int, *options: str, wait: float = PATIENCE_S) -> Transfer:
+        return self.curl("GET", f"/v1/inbox/{self.peer}/{seq}?wait={wait}", *options)
+
+    def collect(self, through: object) -> Transfer:
+        return self.curl("POST", f"/v1/inbox/{self.peer}/collected", "--data", json.dumps({"through": through}))
+
+    def session(self) -> Any:
+        return self.curl("GET", f"/v1/sessions?peer={self.peer}").json["sessions"][0]
+
+    def command(self, *arguments: str | Path, status: int = 0) -> str:
+        """Its output if it is to succeed, and its errors otherwise."""
+        done = subprocess.run([PROGRAM, *arguments], env=self.environment, capture_output=True, text=True,
+                              timeout=PATIENCE_S)
+        assert done.returncode == status, done
+        return done.stdout if status == 0 else done.stderr
+
+    def is_up(self) -> bool:
+        return subprocess.run(["curl", "--disable", "--noproxy", "*", "--silent", "--fail", f"{self.api}/healthz"],
+                              stdout=subprocess.DEVNULL).returncode == 0
+
+    def kill(self) -> None:
+        self._lab.fault("kill", self.name)
+
+    def start(self) -> None:
+        self._lab.fault("start", self.name)
+        eventually(self.is_up, f"{self.name} answered")
+
+    def restart_with(self, **batch_settings: int) -> None:
+        self.kill()
+        lines = "".join(f"{key} = {value}\n" for key, value in batch_settings.items())
+        self.settings_file.write_text(self.settings_file.read_text().replace("[batches]\n", f"[batches]\n{lines}"))
+        self.start()
+
+    def back_up(self, label: str) -> None:
+        self.kill()
+        shutil.copytree(self.data_dir, self.data_dir.with_name(label))
+        self.start()
+
+    def restore(self, label: str) -> None:
+        """The gateway is down."""
+        shutil.rmtree(self.data_dir)
+        shutil.copytree(self.data_dir.with_name(label), self.data_dir)
+
+
+class TwoBanks(MeshTest):
+    """Each test has a mesh of its own, in which `a` sends to `b`."""
+
+    def setUp(self) -> None:
+        self.files = self.folder()
+        self.lab = self.start(Workload.network_in(ROOT / "packaging" / "examples" / "network"))
+        self.a = Bank(self.lab, "bank-a", "bank-b")
+        self.b = Bank(self.lab, "bank-b", "bank-a")
+
+    def await_session(self, state: str = "protected") -> None:
+        def reached() -> bool:
+            session = self.a.session()
+            return bool(session["state"] == state and (state != "protected" or not session["catching_up"]))
+
+        eventually(reached, f"the session was {state}")
+
+    def send(self, batch_id: str, body: bytes, *options: str) -> Any:
+        """Gives the receipt."""
+        answer = self.a.put(batch_id, body, *options)
+        self.assertEqual(answer.status, 200, answer.body)
+        return answer.json
