@@ -78,8 +78,12 @@ class Simulation {
     log_.demand(gateway.endpoint->state(gateway.peer) != protocol::SessionState::kInfeasible, Property::kBlame,
                 "the session to {} is infeasible with only z bad relays", index(gateway.peer));
     for (const protocol::Suspect& suspect : gateway.endpoint->health().suspects) {
-      log_.demand(fleet_.was_ever_bad(suspect.relay), Property::kBlame, "{} named the honest relay {}",
-                  index(gateway.process.id()), index(suspect.relay));
+      std::string evidence;
+      for (const protocol::LinkEvidence& link : suspect.evidence) {
+        evidence += fmt::format(" {}>{} (fault {})", index(link.from), index(link.to), static_cast<int>(link.fault));
+      }
+      log_.demand(fleet_.was_ever_bad(suspect.relay), Property::kBlame, "{} named the honest relay {} for{}",
+                  index(gateway.process.id()), index(suspect.relay), evidence);
     }
   }
 
