@@ -2,6 +2,7 @@
 
 #include "coding/rows.h"
 #include "coding/tags.h"
+#include "protocol/courier.h"
 #include "wire/messages.h"
 
 namespace relaymesh::adversary {
@@ -77,9 +78,7 @@ wire::Envelope forge(Attacker& attacker, wire::Envelope envelope) {
   if (attacker.chance(0.2)) envelope.stamp.boot = static_cast<uint32_t>(attacker.random.next());
   // Its MACs are then truly those of the origin, which is this relay.
   if (attacker.chance(0.3)) envelope.route.front() = attacker.keyring.self();
-  const Bytes covered = wire::authenticated_bytes(envelope);
-  const auto hops = std::span(envelope.route).last(envelope.macs.size());
-  for (size_t i = 0; i < hops.size(); ++i) envelope.macs[i] = attacker.keyring.mac(hops[i], covered);
+  protocol::write_macs(attacker.keyring, envelope);
   return envelope;
 }
 

@@ -43,7 +43,7 @@ class Flipper final : public Tactic {
     }
   }
 
-  /// A later hop's MAC makes honest relays carry the message for nothing.
+  /// A spoilt MAC of a later hop is meant to have an honest link blamed.
   void spoil(wire::Envelope& envelope) {
     attacker_.flip_a_bit(attacker_.chance(0.5) ? MutableBytes(envelope.body) : MutableBytes(envelope.macs.back()));
   }

@@ -10,14 +10,21 @@ constexpr double kMessageCostBytes = 400;
 
 }  // namespace
 
+void write_macs(Keyring& keyring, wire::Envelope& envelope) {
+  for (size_t hop = envelope.macs.size(); hop-- > 0;) {
+    envelope.macs[hop] =
+        keyring.mac(envelope.route[place_of(envelope) + hop], wire::authenticated_bytes(envelope, hop));
+  }
+}
+
 Courier::Courier(Context& context)
     : context_(context), last_stamp_{static_cast<uint32_t>(context.runtime.random().next())} {}
 
 wire::Envelope Courier::send(wire::Route route, Bytes body, bool trace) {
   ++last_stamp_.count;
   wire::Envelope envelope{trace, std::move(route), last_stamp_, {}, std::move(body)};
-  const Bytes covered = wire::authenticated_bytes(envelope);
-  for (NodeId hop : std::span(envelope.route).subspan(1)) envelope.macs.push_back(context_.keyring.mac(hop, covered));
+  envelope.macs.resize(envelope.route.size() - 1);
+  write_macs(context_.keyring, envelope);
   context_.queues.send_control(envelope.route[1], wire::encode(envelope));
   return envelope;
 }
@@ -30,7 +37,7 @@ std::optional<Drop> Courier::fault_in(NodeId neighbour, const wire::Envelope& en
       !context_.keyring.is_site(origin) || (passing && context_.keyring.is_site(context_.self()))) {
     return Drop::kMisrouted;
   }
-  if (!context_.keyring.has_mac(origin, wire::authenticated_bytes(envelope), envelope.macs.front())) {
+  if (!context_.keyring.has_mac(origin, wire::authenticated_bytes(envelope, 0), envelope.macs.front())) {
     return Drop::kBadMac;
   }
   if (!replays_.is_new(origin, envelope.stamp)) return Drop::kReplayed;

@@ -9,6 +9,9 @@ namespace relaymesh::protocol {
 /// Where an envelope stands on its route once it has reached a node.
 inline size_t place_of(const wire::Envelope& envelope) { return envelope.route.size() - envelope.macs.size(); }
 
+/// Fills in every MAC, as the envelope's origin.
+void write_macs(Keyring& keyring, wire::Envelope& envelope);
+
 /// Carries control messages along the routes that their origins choose. Each hop checks origin and freshness,
 /// and limits each origin apart.
 class Courier {

@@ -97,7 +97,9 @@ bool Sender::window_has_room(const LivePlan& plan, size_t bytes) const {
 }
 
 std::shared_ptr<LivePlan> Sender::live_plan(Candidate& candidate) {
-  if (!candidate.live || context_.now() - candidate.live->signed_at > kPlanRenewal) {
+  // The wall clock counts too: a plan that was signed while it was behind has expired for everyone else.
+  if (!candidate.live || context_.now() - candidate.live->signed_at > kPlanRenewal ||
+      candidate.live->installed->expires - context_.runtime.wall_time() < wire::kPlanLifetime - kPlanRenewal) {
     candidate.live = std::make_shared<LivePlan>(services_.exchange, book_->session(), candidate.plan, caller_.epoch());
   }
   if (recent_plans_.try_emplace(candidate.live->id(), candidate.live).second &&

@@ -208,7 +208,12 @@ Bytes tagged_bytes(const GenerationHeader& header) {
   return writer.take();
 }
 
-Bytes authenticated_bytes(const Envelope& envelope) { return start_envelope(envelope).raw(envelope.body).take(); }
+Bytes authenticated_bytes(const Envelope& envelope, size_t hop) {
+  Writer writer = start_envelope(envelope);
+  writer.varint(envelope.macs.size() - hop);
+  for (const crypto::ShortMac& later : std::span(envelope.macs).subspan(hop + 1)) writer.raw(later);
+  return writer.raw(envelope.body).take();
+}
 
 crypto::Digest hash_of(const Plan& plan) { return crypto::sha256(signed_bytes(plan)); }
 

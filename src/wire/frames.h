@@ -134,7 +134,8 @@ void add_mark(Frame& symbols, Mark mark);
 inline constexpr std::string_view kPlanPurpose = "relaymesh plan 1";
 Bytes signed_bytes(const Plan& plan);
 Bytes tagged_bytes(const GenerationHeader& header);
-Bytes authenticated_bytes(const Envelope& envelope);
+/// For `macs[hop]`. It covers the later MACs, or a relay could spoil one and have an honest link further on blamed.
+Bytes authenticated_bytes(const Envelope& envelope, size_t hop);
 
 crypto::Digest hash_of(const Plan& plan);
 PlanId id_of(const crypto::Digest& plan_hash);

@@ -15,7 +15,7 @@ Banks::Banks(testing::VirtualTime& time, Fleet& fleet, NodeId from, Log& log)
   next_get_.set_after(0s);
 }
 
-void Banks::submit() {
+void Banks::submit(bool follows) {
   Random& random = time_.random();
   const double most_bytes = random.below(100) == 0 ? 3e6 : 2e5;
   Buffer bytes = Buffer::allocate(static_cast<size_t>(std::pow(most_bytes, std::sqrt(random.fraction()))) - 1);
@@ -23,7 +23,7 @@ void Banks::submit() {
   if (random.below(4) == 0) std::ranges::fill(bytes.writable().first(bytes.size() * 3 / 4), ' ');
 
   custody::Submission submission{fmt::format("{}-{}", index(history_.from), history_.batches.size() + 1)};
-  if (!history_.batches.empty() && random.below(4) == 0) submission.after = history_.batches.back().id();
+  if (!history_.batches.empty() && follows) submission.after = history_.batches.back().id();
   if (random.below(2) == 0) submission.bytes = bytes.size();
   Batch& batch = history_.batches.emplace_back(Batch{submission, bytes, time_.now()});
   retries_.try_emplace(&batch, time_, [this, &batch] { put(batch); });

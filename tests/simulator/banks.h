@@ -10,8 +10,8 @@ class Banks {
  public:
   Banks(testing::VirtualTime& time, Fleet& fleet, NodeId from, Log& log);
 
-  /// Submits a new batch now, of a random size.
-  void submit();
+  /// Submits a new batch now, of a random size. If it `follows`, it is to be accepted only behind the last one.
+  void submit(bool follows);
   /// Every batch has its receipt and has been read.
   [[nodiscard]] bool settled() const;
 

@@ -52,7 +52,7 @@ class Simulation {
       for (size_t bank = 0; bank < banks_.size(); ++bank) {
         const uint64_t burst = random.below(10) == 0 ? 1 + random.below(8) : 1;
         if (random.fraction() >= batches_per_tick[bank]) continue;
-        for (uint64_t batch = 0; batch < burst; ++batch) banks_[bank].submit();
+        for (uint64_t batch = 0; batch < burst; ++batch) banks_[bank].submit(random.below(4) == 0);
       }
       tick();
     }
@@ -100,7 +100,7 @@ class Simulation {
   void demand_progress() {
     log_.note("CALM");
     faults_.calm();
-    for (Banks& banks : banks_) banks.submit();
+    for (Banks& banks : banks_) banks.submit(false);
     const Instant end = log_.now() + kLongestRecovery;
     while (!log_.violation() && !(recovered(kBanks[0]) && recovered(kBanks[1]))) {
       for (const NodeId bank : kBanks) {
