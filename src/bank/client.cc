@@ -78,7 +78,7 @@ std::string peer_path(std::string_view collection, std::string_view peer) {
 
 Result<Client> Client::create(const io::HttpClientOptions& options) {
   RM_ASSIGN(auto http, io::BlockingHttpClient::create(options));
-  return Client(options.url, std::move(http));
+  return Client(std::move(http));
 }
 
 Result<Answer> Client::submit(const Submission& submission) {
@@ -130,7 +130,7 @@ Result<json::value> Client::post(std::string target, const json::value& body) {
 
 Result<Answer> Client::call(io::HttpCall call) {
   Result<io::HttpResponse> response = http_.call(std::move(call));
-  if (!response) return fail("no answer from the gateway at {}: {}", url_, response.error().message);
+  if (!response) return fail("no answer from the gateway at {}", response.error().message);
   json::error_code not_json;
   return Answer{response->status, std::move(response->headers), json::parse(response->body_text(), not_json)};
 }

@@ -56,11 +56,10 @@ class Client {
   Result<boost::json::value> post(std::string target, const boost::json::value& body);
 
  private:
-  Client(std::string url, io::BlockingHttpClient http) : url_(std::move(url)), http_(std::move(http)) {}
+  explicit Client(io::BlockingHttpClient http) : http_(std::move(http)) {}
   Result<Answer> call(io::HttpCall call);
   Result<boost::json::value> call_for_success(io::HttpCall call);
 
-  std::string url_;
   io::BlockingHttpClient http_;
 };
 

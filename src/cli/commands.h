@@ -12,13 +12,12 @@ void on_run(CLI::App& command, std::function<Status()> action);
 
 // Each adds its subcommands to the program, from the file of the same name.
 void add_plan(CLI::App& app);
-void add_gateway(CLI::App& app);
 void add_send(CLI::App& app);
 void add_receive(CLI::App& app);
 void add_status(CLI::App& app);
 void add_folders(CLI::App& app);
 void add_fork(CLI::App& app);
-void add_coordinator(CLI::App& app);
+void add_roles(CLI::App& app);
 void add_key(CLI::App& app);
 void add_map(CLI::App& app);
 void add_bill(CLI::App& app);

@@ -18,13 +18,12 @@ int run(int argc, char** argv) {
   app.set_version_flag("--version", RELAYMESH_VERSION);
   app.require_subcommand(1);
   add_plan(app);
-  add_coordinator(app);
+  add_roles(app);
   add_key(app);
   add_map(app);
   add_bill(app);
   add_store(app);
   add_receipt(app);
-  add_gateway(app);
   add_send(app);
   add_receive(app);
   add_status(app);
