@@ -95,6 +95,7 @@ def main() -> None:
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--relays", type=int)
     parser.add_argument("--banks", type=int)
+    parser.add_argument("--z", type=int, help="for every session, with uplinks to match")
     parser.add_argument("--mbps", type=float, help="all sessions together")
     args = parser.parse_args()
     shape = SHAPES[args.shape]
@@ -104,6 +105,8 @@ def main() -> None:
         banks=args.banks or shape.banks,
         total_mbps=args.mbps or shape.total_mbps,
     )
+    if args.z is not None:
+        shape = replace(shape, z=(args.z,), uplinks=(args.z + 2, args.z + 3))
     write_network(shape, args.seed, args.folder)
 
 

@@ -1,6 +1,7 @@
 #include "network/network_files.h"
 
 #include <algorithm>
+#include <boost/algorithm/string/case_conv.hpp>
 #include <map>
 
 namespace relaymesh::network {
@@ -10,10 +11,8 @@ using Ends = std::pair<NodeId, NodeId>;
 
 /// Reads a table into one item for each row.
 template <typename Item, typename ReadRow>
-Result<std::vector<Item>> read_items(const std::filesystem::path& path, const Columns& columns, size_t most,
-                                     ReadRow read_row) {
+Result<std::vector<Item>> read_items(const std::filesystem::path& path, const Columns& columns, ReadRow read_row) {
   RM_ASSIGN(const Table table, Table::read(path, columns));
-  if (table.size() > most) return fail("{} has {} rows, over the limit of {}", path.string(), table.size(), most);
   std::vector<Item> items;
   for (const Row& row : table.rows()) {
     RM_ASSIGN(items.emplace_back(), read_row(row));
@@ -24,7 +23,7 @@ Result<std::vector<Item>> read_items(const std::filesystem::path& path, const Co
 Result<std::string> name_in(const Row& row, std::string_view column) {
   const std::string_view name = row.text(column);
   if (name.size() > kMaxNameBytes) return row.fault("{} is over {} bytes long; shorten it", column, kMaxNameBytes);
-  if (std::ranges::any_of(name, [](unsigned char c) { return c < ' ' || c == 0x7f; })) {
+  if (std::ranges::any_of(name, [](unsigned char c) { return std::iscntrl(c) != 0; })) {
     return row.fault("{} holds a line break or another control character; remove it", column);
   }
   return std::string(name);
@@ -32,8 +31,9 @@ Result<std::string> name_in(const Row& row, std::string_view column) {
 
 Result<std::vector<Node>> read_nodes(const std::filesystem::path& path) {
   std::map<std::string, size_t> lines;
-  const Columns columns{.required = {"id", "kind", "carrier", "region", "capacity_mbps"}};
-  return read_items<Node>(path, columns, kMaxNodes, [&](const Row& row) -> Result<Node> {
+  std::map<std::string, std::string> carriers;
+  const Columns columns{.required = {"id", "kind", "carrier", "region", "capacity_mbps"}, .most_rows = kMaxNodes};
+  return read_items<Node>(path, columns, [&](const Row& row) -> Result<Node> {
     Node node;
     RM_ASSIGN(node.name, name_in(row, "id"));
     if (node.name.empty()) return row.fault("id is empty; give the node a name");
@@ -43,6 +43,10 @@ Result<std::vector<Node>> read_nodes(const std::filesystem::path& path) {
     RM_ASSIGN(const size_t kind, row.choice("kind", {"site", "relay"}));
     node.kind = static_cast<NodeKind>(kind);
     RM_ASSIGN(node.carrier, name_in(row, "carrier"));
+    // Two spellings would count as two carriers, which fail apart.
+    const std::string& spelt = carriers.try_emplace(boost::to_lower_copy(node.carrier), node.carrier).first->second;
+    if (spelt != node.carrier)
+      return row.fault("carrier is '{}', but '{}' further up; spell it one way", node.carrier, spelt);
     RM_ASSIGN(node.region, name_in(row, "region"));
     RM_ASSIGN(node.capacity_mbps, row.number("capacity_mbps", 0, kMaxMbps));
     return node;
@@ -63,8 +67,9 @@ Result<Ends> new_ends(const Row& row, const Network& nodes, std::map<Ends, size_
 
 Result<std::vector<Link>> read_links(const std::filesystem::path& path, const Network& nodes) {
   std::map<Ends, size_t> lines;
-  const Columns columns{.required = {"from", "to", "price_per_gb", "capacity_mbps", "latency_ms"}};
-  return read_items<Link>(path, columns, kMaxLinks, [&](const Row& row) -> Result<Link> {
+  const Columns columns{.required = {"from", "to", "price_per_gb", "capacity_mbps", "latency_ms"},
+                        .most_rows = kMaxLinks};
+  return read_items<Link>(path, columns, [&](const Row& row) -> Result<Link> {
     Link link;
     RM_ASSIGN(std::tie(link.from, link.to), new_ends(row, nodes, lines));
     RM_ASSIGN(link.price_per_gb, row.number("price_per_gb", 0, kMaxPricePerGb));
@@ -76,8 +81,9 @@ Result<std::vector<Link>> read_links(const std::filesystem::path& path, const Ne
 
 Result<std::vector<Session>> read_sessions(const std::filesystem::path& path, const Network& nodes) {
   std::map<Ends, size_t> lines;
-  const Columns columns{.required = {"from", "to", "mbps", "z"}, .optional = {"unit", "surplus"}};
-  return read_items<Session>(path, columns, kMaxSessions, [&](const Row& row) -> Result<Session> {
+  const Columns columns{
+      .required = {"from", "to", "mbps", "z"}, .optional = {"unit", "surplus"}, .most_rows = kMaxSessions};
+  return read_items<Session>(path, columns, [&](const Row& row) -> Result<Session> {
     Session session;
     RM_ASSIGN(std::tie(session.from, session.to), new_ends(row, nodes, lines));
     for (const NodeId end : {session.from, session.to}) {

@@ -177,6 +177,9 @@ Result<Table> Table::parse(std::string name, std::string_view text, const Column
   if (text.starts_with("\xef\xbb\xbf")) text.remove_prefix(3);
   RM_TRY(check_utf8(name, text));
   const Header header = find_header(text, columns.required);
+  if (header.words.empty()) {
+    return fail("{} has no header; its first row must name the columns {}", name, fmt::join(columns.required, ","));
+  }
   if (!header.missing.empty()) {
     return fail("{}, line {}: the header has no column named {}; it needs {}", name, header.line,
                 fmt::join(header.missing, " or "), fmt::join(columns.required, ","));
@@ -199,6 +202,8 @@ Result<Table> Table::parse(std::string name, std::string_view text, const Column
       return fail("{}, line {}: {} cells under a header of {}; quote any cell that holds a '{}'", table.name_,
                   reader.line(), cells.size(), header.words.size(), header.delimiter);
     }
+    if (table.size() == columns.most_rows)
+      return fail("{} is over the limit of {} rows", table.name_, columns.most_rows);
     table.lines_.push_back(reader.line());
     for (const size_t place : places) table.add_cell(place < cells.size() ? cells[place] : std::string_view());
   }
@@ -270,7 +275,9 @@ Result<size_t> Row::choice(std::string_view column, std::initializer_list<std::s
 
 size_t Row::line() const { return table_->lines_[place_]; }
 
-tl::unexpected<Error> Row::fault_here(std::string_view cause) const {
+tl::unexpected<Error> Row::fault_here(std::string cause) const {
+  std::ranges::replace_if(
+      cause, [](unsigned char c) { return std::iscntrl(c) != 0; }, '?');
   return fail("{}, line {}: {}", table_->name_, line(), cause);
 }
 

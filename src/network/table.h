@@ -16,6 +16,7 @@ inline constexpr size_t kMaxTableBytes = 256'000'000;
 struct Columns {
   std::vector<std::string> required;
   std::vector<std::string> optional;
+  size_t most_rows = 10'000'000;
 };
 
 class Table;
@@ -43,7 +44,7 @@ class Row {
  private:
   friend class Table;
   Row(const Table& table, size_t place) : table_(&table), place_(place) {}
-  [[nodiscard]] tl::unexpected<Error> fault_here(std::string_view cause) const;
+  [[nodiscard]] tl::unexpected<Error> fault_here(std::string cause) const;
 
   const Table* table_;
   size_t place_;

@@ -76,7 +76,7 @@ class Allocator {
 
   /// Returns the congestion prices at the rates reserved.
   Prices share(std::vector<Demand> demands) {
-    const Shares shares = share_capacity(network_, closed_, demands, options_.threads);
+    const Shares shares = share_capacity(network_, closed_, demands, options_.threads, options_.stop);
     std::vector<WholeShare> whole = whole_shares(graph_, demands, shares.of_sessions, reservations_, options_.threads);
     bool slowed = false;
     for (size_t rank = 0; rank < whole.size(); ++rank) {
@@ -87,7 +87,7 @@ class Allocator {
       if (in_fractions > 0) advice(rank).optimum_per_gb = std::min(advice(rank).optimum_per_gb, in_fractions);
     }
     // At rates that fill a cut exactly, its price is arbitrary, and would make a poor bound for rates just below.
-    return slowed ? share_capacity(network_, closed_, demands, options_.threads).prices : shares.prices;
+    return slowed ? share_capacity(network_, closed_, demands, options_.threads, options_.stop).prices : shares.prices;
   }
 
   void add_totals(const Prices& prices) {

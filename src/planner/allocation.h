@@ -33,7 +33,7 @@ struct AllocationOptions {
   Conditions conditions;
   /// Called on the calling thread with the complete, certified stripes, before the slow recoding tier starts.
   std::function<void(const Allocation&)> on_stripes;
-  /// Cuts the recoding tier short. The result is still complete and certified.
+  /// Cuts the search short. The result is still certified and within capacity, but may be dearer or slower.
   std::stop_token stop;
 };
 

@@ -32,7 +32,8 @@ size_t CarrierLanes::most_lanes() const {
   Carriers last;
   for (const uint32_t place : graph_.arcs_from(from_)) first.insert(carrier_of_[index(graph_.arcs()[place].to)]);
   for (const Arc& arc : graph_.arcs_into(to_)) last.insert(carrier_of_[index(arc.from)]);
-  return std::min(first.size(), last.size());
+  const bool direct = last.contains(from_);
+  return std::min(first.size() + (direct ? 1 : 0), last.size());
 }
 
 const CarrierLanes::Lane* CarrierLanes::lane_without(const Carriers& banned) {
@@ -41,8 +42,7 @@ const CarrierLanes::Lane* CarrierLanes::lane_without(const Carriers& banned) {
   if (fresh) {
     steps_left_ -= kStepsOfOneFlow;
     RouteFlow flow(graph_, from_, to_, limits_);
-    for (const NodeId relay : relays_of(banned)) flow.close(relay);
-    if (banned.contains(carrier_of_[index(to_)])) flow.close_direct_link();
+    for (const NodeId node : relays_of(banned)) node == from_ ? flow.close_direct_link() : flow.close(node);
     if (flow.grow_to(limits_.per_relay)) {
       const std::vector<Stripe> stripes = flow.stripes();
       lane = Lane{{stripes, flow.cost()}, carriers_on(stripes)};
@@ -59,8 +59,7 @@ std::vector<NodeId> CarrierLanes::carriers_on(const std::vector<Stripe>& stripes
         if (!holds(carriers, carrier_of_[index(relay)])) carriers.push_back(carrier_of_[index(relay)]);
       }
     }
-    // A direct link to a relay crosses no carrier, and is contested as that relay's.
-    if (route.size() == 2) carriers.push_back(carrier_of_[index(to_)]);
+    if (route.size() == 2) carriers.push_back(from_);
   }
   return carriers;
 }

@@ -31,7 +31,7 @@ class CarrierLanes {
   tl::expected<Lanes, Refusal> cover(uint32_t z);
 
  private:
-  /// Each is named by its first relay.
+  /// Each is named by its first relay. The sender, a site, stands for its direct link to a relay that is the receiver.
   using Carriers = std::set<NodeId>;
 
   struct Lane {

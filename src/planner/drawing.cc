@@ -134,9 +134,29 @@ std::string curve(const std::vector<const Layout::Point*>& path, double share, s
 
 std::string mbps_text(double mbps) { return mbps >= 100 ? fmt::format("{:.0f}", mbps) : fmt::format("{:.3g}", mbps); }
 
+using Spot = std::pair<double, double>;
+
+/// A point on the curve between two points that is clear of other rates, if there is one.
+Spot spot_for_rate(const Layout::Point& from, const Layout::Point& to, const std::vector<Spot>& taken) {
+  // Off the middle, where links cross, and first towards the end that has fewer links.
+  const bool fans_out = from.after.size() > to.before.size();
+  Spot spot;
+  for (const double along : {0.3, 0.18, 0.5, 0.7, 0.82, 0.1}) {
+    const double t = fans_out ? 1 - along : along;
+    spot = {std::lerp(from.x, to.x, 1.5 * t - 1.5 * t * t + t * t * t),
+            std::lerp(from.y, to.y, 3 * t * t - 2 * t * t * t)};
+    const auto overlaps = [&](const Spot& other) {
+      return std::abs(other.first - spot.first) < 22 && std::abs(other.second - spot.second) < 11;
+    };
+    if (std::ranges::none_of(taken, overlaps)) break;
+  }
+  return spot;
+}
+
 std::string draw_links(const network::Network& network, const Plan& plan, double payload_mbps, const Layout& layout) {
   std::string curves;
   std::string rates;
+  std::vector<Spot> taken;
   for (size_t at = 0; at < plan.links.size(); ++at) {
     const PlanLink& link = plan.links[at];
     const double share = static_cast<double>(link.symbols) / plan.source_symbols;
@@ -145,12 +165,8 @@ std::string draw_links(const network::Network& network, const Plan& plan, double
     curves += curve(path, share,
                     fmt::format("{} > {}: {} symbols, {} Mbit/s", network.node(link.from).name,
                                 network.node(link.to).name, link.symbols, rate));
-    // Off the middle, where links cross, and towards the end that has fewer links.
-    const double t = path[0]->after.size() > path[1]->before.size() ? 0.68 : 0.32;
-    const double eased_x = 1.5 * t - 1.5 * t * t + t * t * t;
-    const double eased_y = 3 * t * t - 2 * t * t * t;
-    rates += text(std::lerp(path[0]->x, path[1]->x, eased_x), std::lerp(path[0]->y, path[1]->y, eased_y) + 3, rate,
-                  R"(font-size="9")");
+    const auto [x, y] = taken.emplace_back(spot_for_rate(*path[0], *path[1], taken));
+    rates += text(x, y + 3, rate, R"(font-size="9")");
   }
   return curves + rates;
 }

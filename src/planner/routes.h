@@ -7,8 +7,8 @@
 namespace relaymesh::planner {
 
 struct RouteQuery {
-  NodeId from{};
-  NodeId to{};  ///< A site or a relay.
+  NodeId from{};  ///< A site.
+  NodeId to{};    ///< A site or a relay.
   size_t most = 1;
   network::FailureUnit unit = network::FailureUnit::kRelay;
   /// Lets a route run against a link's direction, as control messages may.

@@ -2,7 +2,6 @@
 
 #include <ClpSimplex.hpp>
 #include <algorithm>
-#include <numeric>
 
 namespace relaymesh::planner {
 namespace {
@@ -97,7 +96,11 @@ void MixLp::freeze(size_t session, double mbps) {
 bool MixLp::solve() {
   simplex_->primal();
   while (simplex_->isProvenOptimal() && limit_overfull_places()) simplex_->dual();
-  if (!simplex_->isProvenOptimal()) return false;
+  if (!simplex_->isProvenOptimal()) {
+    std::ranges::fill(values_, 0);
+    std::ranges::fill(duals_, 0);
+    return false;
+  }
   objective_ = simplex_->objectiveValue();
   values_.assign(simplex_->primalColumnSolution(), simplex_->primalColumnSolution() + simplex_->numberColumns());
   duals_.assign(simplex_->dualRowSolution(), simplex_->dualRowSolution() + simplex_->numberRows());

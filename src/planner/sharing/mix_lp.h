@@ -37,7 +37,7 @@ class MixLp {
   void free_level(double reward);
   void freeze(size_t session, double mbps);
 
-  /// False if the solver gave up, which leaves the last solution in place.
+  /// False if the solver gave up, which leaves nothing carried and nothing priced.
   bool solve();
 
   [[nodiscard]] double objective() const { return objective_; }

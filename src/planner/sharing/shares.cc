@@ -38,20 +38,18 @@ Option option_of(const network::Network& network, size_t number, const Session& 
   return {number, std::move(plan), std::move(load), cost};
 }
 
-PricedGraph graph_at(const network::Network& network, Conditions conditions, const Prices& prices) {
-  for (const auto& [place, price] : prices) {
-    if (const auto* link = std::get_if<LinkId>(&place)) conditions.link_surcharges[*link] = price;
-    if (const auto* node = std::get_if<NodeId>(&place)) conditions.relay_surcharges[*node] = price;
-  }
-  return PricedGraph(network, conditions);
-}
-
 /// Column generation: the LP prices the full places, and each session answers with its cheapest stripes at those
 /// prices, until none has a better answer.
 class Market {
  public:
-  Market(const network::Network& network, const Conditions& closed, std::span<const Demand> demands, size_t threads)
-      : network_(network), closed_(closed), demands_(demands), threads_(threads), capacity_(idle_room(network)) {
+  Market(const network::Network& network, const Conditions& closed, std::span<const Demand> demands, size_t threads,
+         std::stop_token stop)
+      : network_(network),
+        closed_(closed),
+        demands_(demands),
+        threads_(threads),
+        stop_(std::move(stop)),
+        capacity_(idle_room(network)) {
     std::vector<double> declared_mbps;
     double dollars = 0;
     for (size_t session = 0; session < demands.size(); ++session) {
@@ -87,8 +85,10 @@ class Market {
     return option_of(network_, session, demands_[session].session, std::move(*plan));
   }
 
-  void settle() {
-    for (int round = 0; lp_->solve() && round < kMaxPricingRounds; ++round) {
+  /// False if the solver gave up.
+  bool settle() {
+    for (int round = 0; lp_->solve(); ++round) {
+      if (round == kMaxPricingRounds || stop_.stop_requested()) return true;
       const Prices prices = lp_->prices();
       const PricedGraph graph = graph_at(network_, closed_, prices);
       std::vector<std::optional<Option>> answers(demands_.size());
@@ -104,9 +104,10 @@ class Market {
         most_saved += saved * shares_.of_sessions[option->session].mbps;
         better.push_back(std::move(*option));
       }
-      if (most_saved <= kGap * std::abs(lp_->objective())) return;
+      if (most_saved <= kGap * std::abs(lp_->objective())) return true;
       lp_->add(std::move(better));
     }
+    return false;
   }
 
   /// Progressive filling: raise every session's share together, and freeze those that meet a full place.
@@ -115,7 +116,7 @@ class Market {
     std::vector<size_t> rising(demands_.size());
     std::iota(rising.begin(), rising.end(), 0);
     for (int levels = 1; !rising.empty(); ++levels) {
-      settle();
+      if (!settle()) return;
       const bool last = levels == kMaxLevels || lp_->level() >= 1 - 1e-9;
       double steepest = 0;
       for (const size_t session : rising) steepest = std::max(steepest, lp_->marginal_cost(session));
@@ -123,7 +124,7 @@ class Market {
       std::erase_if(rising, [&](size_t session) {
         if (!last && lp_->marginal_cost(session) < 0.01 * steepest) return false;
         Share& share = shares_.of_sessions[session];
-        if (lp_->level() < 1 - 1e-9) {
+        if (lp_->level() < 1 - 1e-9 && share.mbps > 0) {
           share.mbps *= std::max(0.0, lp_->level());
           share.slowed_by = dearest[session];
         }
@@ -171,6 +172,7 @@ class Market {
   const Conditions& closed_;
   std::span<const Demand> demands_;
   size_t threads_;
+  std::stop_token stop_;
   Room capacity_;
   std::vector<Option> cheapest_;
   double total_mbps_ = 0;
@@ -181,10 +183,18 @@ class Market {
 
 }  // namespace
 
+PricedGraph graph_at(const network::Network& network, Conditions conditions, const Prices& prices) {
+  for (const auto& [place, price] : prices) {
+    if (const auto* link = std::get_if<LinkId>(&place)) conditions.link_surcharges[*link] = price;
+    if (const auto* node = std::get_if<NodeId>(&place)) conditions.relay_surcharges[*node] = price;
+  }
+  return PricedGraph(network, conditions);
+}
+
 Shares share_capacity(const network::Network& network, const Conditions& closed, std::span<const Demand> demands,
-                      size_t threads) {
+                      size_t threads, std::stop_token stop) {
   if (demands.empty()) return {};
-  return Market(network, closed, demands, threads).clear();
+  return Market(network, closed, demands, threads, std::move(stop)).clear();
 }
 
 double stripes_bound(const network::Network& network, const Conditions& closed, std::span<const Session> sessions,

@@ -1,0 +1,174 @@
+#include "planner/allocation.h"
+
+#include <gmock/gmock.h>
+
+#include "planner/advice_codec.h"
+#include "planner/brute_force.h"
+#include "support/enrolled_network.h"
+
+namespace relaymesh::planner {
+namespace {
+
+using network::Network;
+using network::Session;
+using ::testing::HasSubstr;
+
+Network busy_network(uint64_t seed) {
+  Random random = Random::from_seed(seed);
+  const Network network =
+      random_network(random, {.sites = 4, .carriers = 6, .link_mbps = {20, 50, 200}, .node_mbps = {150, 900}});
+  const double busiest_mbps = seed % 2 == 0 ? 20 : 60;
+  std::vector<Session> sessions;
+  for (size_t pair = 0; pair < 16; ++pair) {
+    if (pair / 4 == pair % 4) continue;
+    sessions.push_back({static_cast<NodeId>(pair / 4), static_cast<NodeId>(pair % 4),
+                        random.below(8) == 0 ? 0 : busiest_mbps * random.fraction(),
+                        static_cast<uint32_t>(random.below(3)),
+                        random.below(8) == 0 ? network::FailureUnit::kCarrier : network::FailureUnit::kRelay,
+                        random.below(8) == 0 ? network::Surplus::kStandby : network::Surplus::kFull});
+  }
+  return with_sessions(network, std::move(sessions));
+}
+
+/// Nothing is thin, and nothing is overloaded even if every session uses its heaviest plan at each place.
+void expect_sound(const Network& network, const Allocation& allocation) {
+  Load total;
+  for (size_t at = 0; at < network.sessions().size(); ++at) {
+    const Session& session = network.sessions()[at];
+    const Verdict& verdict = allocation.verdicts[at];
+    ASSERT_EQ(verdict.advice.has_value(), plan_stripes(network, session).has_value());
+    if (!verdict.advice) continue;
+    EXPECT_EQ(verdict.advice->reserved_mbps < session.mbps, verdict.slowed_by.has_value());
+    EXPECT_LE(verdict.advice->optimum_per_gb, cost_per_gb(network, verdict.advice->plans.front()) + 1e-12);
+    Load heaviest;
+    for (const Plan& plan : verdict.advice->plans) {
+      EXPECT_GE(fewest_symbols(network, session, plan), plan.source_symbols);
+      cover(heaviest, load_of(network, at_rate(session, verdict.advice->reserved_mbps), plan));
+    }
+    for (const auto& [place, mbps] : heaviest) total[place] += mbps;
+  }
+  const Room capacity = idle_room(network);
+  for (const auto& [place, mbps] : total) EXPECT_LE(mbps, capacity[place] * (1 + 1e-7)) << name_of(network, place);
+  EXPECT_LE(allocation.stripes_bound_per_gb, allocation.stripes_per_gb + 1e-12);
+}
+
+TEST(Allocation, NeverOverloadsOrThinsOnRandomNetworks) {
+  size_t slowed = 0;
+  size_t recoded = 0;
+  for (uint64_t seed = 0; seed < 120; ++seed) {
+    SCOPED_TRACE(seed);
+    const Network network = busy_network(seed);
+    const auto on_stripes = [&](const Allocation& stripes) { expect_sound(network, stripes); };
+    const Allocation allocation = allocate(network, {.threads = 1, .on_stripes = on_stripes});
+    expect_sound(network, allocation);
+    for (const Verdict& verdict : allocation.verdicts) {
+      slowed += verdict.slowed_by ? 1 : 0;
+      recoded += verdict.advice && verdict.advice->plans.size() > 1 ? 1 : 0;
+    }
+  }
+  EXPECT_GT(slowed, 20);
+  EXPECT_GT(recoded, 20);
+}
+
+TEST(Allocation, IsTheSameOnAnyNumberOfThreads) {
+  for (uint64_t seed = 0; seed < 10; ++seed) {
+    const Network network = busy_network(seed);
+    EXPECT_EQ(encode_allocation(allocate(network, {.threads = 1})),
+              encode_allocation(allocate(network, {.threads = 4})));
+  }
+}
+
+TEST(Allocation, IsSoundWhenStoppedAtOnce) {
+  const std::stop_source stop;
+  stop.request_stop();
+  for (uint64_t seed = 0; seed < 20; ++seed) {
+    const Network network = busy_network(seed);
+    expect_sound(network, allocate(network, {.stop = stop.get_token()}));
+  }
+}
+
+Session session_of(const Network& network, std::string_view from, std::string_view to, double mbps, uint32_t z = 0) {
+  return {id_of(network, from), id_of(network, to), mbps, z};
+}
+
+double reserved_mbps(const Allocation& allocation, size_t session) {
+  return allocation.verdicts[session].advice.value().reserved_mbps;
+}
+
+TEST(Allocation, GivesAFullLinkToTheSessionThatGainsMostFromIt) {
+  // The larger session would take the cheap link first, but its own way round is hardly dearer.
+  const Network links = network_of({{"bank1>x", 0},
+                                    {"bank2>x", 0},
+                                    {"x>bank3", 1, 100},
+                                    {"bank1>near", 0},
+                                    {"near>bank3", 2},
+                                    {"bank2>far", 0},
+                                    {"far>bank3", 9}});
+  const Network network =
+      with_sessions(links, {session_of(links, "bank1", "bank3", 100), session_of(links, "bank2", "bank3", 60)});
+  const Allocation allocation = allocate(network);
+  const double optimum = (60 * 1 + 40 * 1 + 60 * 2) / 160.0;
+  expect_sound(network, allocation);
+  EXPECT_NEAR(allocation.stripes_per_gb, optimum, 0.01 * optimum);
+  EXPECT_NEAR(allocation.stripes_bound_per_gb, optimum, 1e-6);
+  EXPECT_DOUBLE_EQ(allocate(network, {.alone = true}).stripes_per_gb, 1);
+}
+
+TEST(Allocation, LeavesHeadroomOnlyWhereItCostsNextToNothing) {
+  for (const auto& [other_price, most_mbps] : {std::pair(1.001, 95.0), std::pair(1.5, 100.0)}) {
+    const Network links =
+        network_of({{"bank1>a", 0}, {"a>bank3", 1, 100}, {"bank2>a", 0}, {"bank2>b", 0}, {"b>bank3", other_price}});
+    const Network network =
+        with_sessions(links, {session_of(links, "bank1", "bank3", 95), session_of(links, "bank2", "bank3", 5)});
+    const Allocation allocation = allocate(network);
+    Load second = load_of(network, network.sessions()[1], allocation.verdicts[1].advice.value().plans.front());
+    EXPECT_NEAR(95 + second[LinkId{1}], most_mbps, 1e-6);
+  }
+}
+
+TEST(Allocation, SlowsSessionsMaxMinFairlyAndNamesTheLink) {
+  const Network links =
+      network_of({{"bank1>x"}, {"bank2>x"}, {"x>y", 1, 60}, {"y>w"}, {"bank3>w"}, {"w>bank4", 1, 150}, {"w>bank5"}});
+  const Network network =
+      with_sessions(links, {session_of(links, "bank1", "bank4", 50), session_of(links, "bank2", "bank4", 25),
+                            session_of(links, "bank3", "bank4", 100), session_of(links, "bank3", "bank5", 70)});
+  const Allocation allocation = allocate(network);
+  expect_sound(network, allocation);
+  const std::vector<std::pair<double, std::string>> expected{{40, "x>y"}, {20, "x>y"}, {90, "w>bank4"}, {70, ""}};
+  for (size_t at = 0; at < expected.size(); ++at) {
+    const auto& place = allocation.verdicts[at].slowed_by;
+    EXPECT_NEAR(reserved_mbps(allocation, at), expected[at].first, 1e-5);
+    EXPECT_EQ(place ? name_of(network, *place) : "", expected[at].second);
+  }
+}
+
+TEST(Allocation, ReservesTheWholeRateOnAStandbyRoute) {
+  const Network links =
+      network_of({{"bank1>a", 1, 60}, {"a>bank2"}, {"bank1>b", 2, 60}, {"b>bank2"}, {"bank1>c", 3, 60}, {"c>bank2"}});
+  Session session = session_of(links, "bank1", "bank2", 100, 1);
+  EXPECT_EQ(reserved_mbps(allocate(with_sessions(links, {session})), 0), 100);
+  session.surplus = network::Surplus::kStandby;
+  EXPECT_NEAR(reserved_mbps(allocate(with_sessions(links, {session})), 0), 60, 1e-5);
+}
+
+TEST(AdviceCodec, KeepsEverythingAndRefusesOtherBytes) {
+  const Network network = busy_network(1);
+  const Allocation allocation = allocate(network);
+  Bytes bytes = encode_allocation(allocation);
+  const Allocation decoded = decode_allocation(bytes).value();
+  EXPECT_EQ(encode_allocation(decoded), bytes);
+  EXPECT_EQ(decoded.stripes_bound_per_gb, allocation.stripes_bound_per_gb);
+  expect_sound(network, decoded);
+  for (const Verdict& verdict : allocation.verdicts) {
+    if (!verdict.advice) continue;
+    EXPECT_EQ(decode_advice(encode_advice({&*verdict.advice, 1})).value().at(0).plans, verdict.advice->plans);
+  }
+
+  for (size_t size = 0; size < bytes.size(); ++size) EXPECT_FALSE(decode_allocation(ByteView(bytes).first(size)));
+  EXPECT_FALSE(decode_advice(bytes));
+  bytes[0] = 2;
+  EXPECT_THAT(testing::fault_of(decode_allocation(bytes)), HasSubstr("format 2"));
+}
+
+}  // namespace
+}  // namespace relaymesh::planner
