@@ -51,8 +51,8 @@ class Custody {
   /// Whether the name is taken, so that submitting it again would add nothing to the spool.
   [[nodiscard]] virtual bool knows(NodeId to, std::string_view id) const = 0;
   virtual Outcome<std::unique_ptr<Upload>> begin_upload(NodeId to, Submission submission) = 0;
-  /// Numbers and syncs the batch, then waits up to `wait` for its receipt. If the batch named by `after` is
-  /// still being uploaded, it waits for that too.
+  /// Numbers and syncs the batch, then waits up to `wait` for its receipt. It waits a second for the batch
+  /// named by `after`, and up to `wait` while that one is being uploaded.
   virtual void submit(std::unique_ptr<Upload> upload, Duration wait, ReceiptReply reply) = 0;
   virtual void receipt(NodeId to, std::string id, Duration wait, ReceiptReply reply) = 0;
 

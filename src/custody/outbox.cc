@@ -8,7 +8,7 @@ using Code = Refusal::Code;
 /// Enough to keep one thread hashing.
 constexpr uint64_t kMostUnhashedUploadBytes = 2 * 1024 * 1024;
 
-/// A predecessor that was sent first may still be being hashed, whatever the caller's wait.
+/// A predecessor that was sent first, on another connection, may come a little later.
 constexpr Duration kLeastPredecessorWait = 1s;
 
 tl::unexpected<Refusal> refuse_disk_full() {
@@ -146,10 +146,12 @@ void Outbox::submit(std::unique_ptr<Upload> upload, Instant deadline, ReceiptRep
 
 void Outbox::place(Incoming& incoming) {
   const auto& [id, after, bytes] = incoming.submission;
-  const Instant patience = std::max(incoming.deadline, incoming.submitted_at + kLeastPredecessorWait);
-  if (after && !knows(id) && !knows(*after) && *after != id && arriving_.contains(*after) &&
-      awaiting_predecessor_.may_wait(patience)) {
-    return awaiting_predecessor_.add(key_of(*after), patience, [this, &incoming] { place(incoming); });
+  if (after && !knows(id) && !knows(*after) && *after != id) {
+    Instant patience = incoming.submitted_at + kLeastPredecessorWait;
+    if (arriving_.contains(*after)) patience = std::max(patience, incoming.deadline);
+    if (awaiting_predecessor_.may_wait(patience)) {
+      return awaiting_predecessor_.add(key_of(*after), patience, [this, &incoming] { place(incoming); });
+    }
   }
   const auto owned = submitted_.extract(&incoming);
   if (const Outcome<void> numbered = number(incoming); !numbered)

@@ -83,6 +83,11 @@ TEST_F(Delivery, AfterIsRefusedWithoutItsPredecessor) {
   EXPECT_THAT(put({.id = "b", .after = "a"}, content("b")), HasReceipt(2));
 }
 
+TEST_F(Delivery, AfterWaitsAMomentForAPredecessorThatWasOvertaken) {
+  time.schedule(time.now() + 200ms, [&] { start_put({.id = "a"}, content("a"), 0s, [](const Answer&) {}); });
+  EXPECT_THAT(put({.id = "b", .after = "a"}, content("b")), HasReceipt(2));
+}
+
 TEST_F(Delivery, AfterWaitsForAPredecessorThatIsStillArriving) {
   auto slow = half_upload("a0");
   const std::vector<std::string> ids = numbered("a", 3000);
