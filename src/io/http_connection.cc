@@ -1,7 +1,5 @@
 #include "io/http_connection.h"
 
-#include <ranges>
-
 namespace relaymesh::io {
 namespace {
 
@@ -10,7 +8,10 @@ constexpr Duration kLinger = 10s;
 
 template <typename F>
 void for_each_part(std::string_view text, char separator, F visit) {
-  for (const auto part : std::views::split(text, separator)) visit(std::string_view(part.begin(), part.end()));
+  for (size_t start = 0, end = 0; end < text.size(); start = end + 1) {
+    end = std::min(text.find(separator, start), text.size());
+    visit(text.substr(start, end - start));
+  }
 }
 
 Result<HttpRequest> decode_request(HttpHead head) {

@@ -24,7 +24,7 @@ class CarrierLanes {
   /// The carriers at the end that has fewer. No more lanes exist.
   [[nodiscard]] size_t most_lanes() const;
 
-  std::optional<Lanes> cheapest(size_t count, double below = kUnreachable);
+  std::optional<Lanes> cheapest(size_t count, double below = static_cast<double>(kUnreachable));
 
   /// Lanes that may share carriers, of which one survives any z carriers. They can exist where z + 1 disjoint
   /// ones do not. If none do, the refusal names the carriers' relays.

@@ -43,7 +43,7 @@ class Best {
   const Session& session_;
   const Room& room_;
   std::optional<Plan> plan_;
-  double to_beat_ = kUnreachable;
+  double to_beat_ = static_cast<double>(kUnreachable);
 };
 
 /// The n cheapest disjoint routes, for the n with the least cost / (n - z). Each route costs more than the last,
