@@ -74,12 +74,6 @@ void compare_node(ChangeList& changes, NodeId id, const Map& before, const Map& 
 }
 
 void compare_sessions(ChangeList& changes, const Network& before, const Network& after) {
-  const auto unit = [](const network::Session& s) {
-    return s.unit == network::FailureUnit::kCarrier ? "carrier" : "relay";
-  };
-  const auto surplus = [](const network::Session& s) {
-    return s.surplus == network::Surplus::kFull ? "full" : "standby";
-  };
   for (const network::Session& session : after.sessions()) {
     const std::string subject = "session " + pair_name(after, session);
     const network::Session* old = before.find_session(session.from, session.to);
@@ -89,8 +83,8 @@ void compare_sessions(ChangeList& changes, const Network& before, const Network&
     }
     changes.compare(subject, "mbps", old->mbps, session.mbps);
     changes.compare(subject, "z", old->z, session.z);
-    changes.compare<std::string_view>(subject, "unit", unit(*old), unit(session));
-    changes.compare<std::string_view>(subject, "surplus", surplus(*old), surplus(session));
+    changes.compare(subject, "unit", name_of(old->unit), name_of(session.unit));
+    changes.compare(subject, "surplus", name_of(old->surplus), name_of(session.surplus));
   }
   for (const network::Session& session : before.sessions()) {
     if (after.find_session(session.from, session.to) == nullptr)

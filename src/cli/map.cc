@@ -1,5 +1,6 @@
 #include "admin/enrolment.h"
 #include "admin/map_changes.h"
+#include "admin/map_export.h"
 #include "base/files.h"
 #include "cli/coordinator_access.h"
 #include "network/signed_map.h"
@@ -44,7 +45,7 @@ void print_effect(const admin::Effect& effect, const Options& options) {
   print_list("Newly slowed", effect.newly_slowed, options.all);
 }
 
-Result<network::Map> read_previous(const std::string& path) {
+Result<network::Map> read_map(const std::string& path) {
   if (path.empty()) return network::Map();
   RM_ASSIGN(const Bytes bytes, read_file(path, network::kMaxSignedMapBytes));
   return network::inspect_map(bytes).map_error([&](const Error& error) { return Error{path + ": " + error.message}; });
@@ -56,7 +57,7 @@ struct Draft {
 };
 
 Result<Draft> compare(const Options& options) {
-  RM_ASSIGN(const network::Map previous, read_previous(options.previous));
+  RM_ASSIGN(const network::Map previous, read_map(options.previous));
   RM_ASSIGN(network::Map map, admin::build_map(options.folder, previous));
   const std::vector<std::string> changes = admin::list_changes(previous, map);
   fmt::print("Version {} of the map would make {} change{}.\n", map.version, changes.size(),
@@ -84,7 +85,7 @@ Status sign(const Options& options) {
 }
 
 Status publish(Options& options) {
-  RM_ASSIGN(const network::Map map, read_previous(options.map_file));
+  RM_ASSIGN(const network::Map map, read_map(options.map_file));
   RM_ASSIGN(const Bytes bytes, read_file(options.map_file, network::kMaxSignedMapBytes));
   RM_TRY(options.coordinator.call({.method = "PUT", .target = "/v1/map", .body = Buffer::copy_of(bytes)}));
   fmt::print("Published version {}.\n", map.version);
@@ -141,6 +142,13 @@ void add_map(CLI::App& app) {
   fetching.add_option("-o,--output", options->map_file, "Where to write it")->required();
   options->coordinator.add_options(fetching);
   on_run(fetching, [options] { return fetch(*options); });
+
+  CLI::App& exporting = *map.add_subcommand("export", "Write a signed map out as the files that it was made from");
+  exporting.add_option("MAP", options->map_file, "The signed map")->required();
+  exporting.add_option("NETWORK", options->folder, "The folder to write to")->required();
+  on_run(exporting, [options] {
+    return read_map(options->map_file).and_then([&](const auto& read) { return admin::export_map(read, options->folder); });
+  });
 }
 
 }  // namespace relaymesh::cli

@@ -178,7 +178,7 @@ std::string session_json(const Overview& overview, const SessionView& view) {
   const Network& network = overview.map.network;
   json::object page = session_row(network, view);
   page["declared_mbps"] = view.session->mbps;
-  page["unit"] = view.session->unit == network::FailureUnit::kCarrier ? "carrier" : "relay";
+  page["unit"] = name_of(view.session->unit);
   page["three_copies_per_gb"] = view.three_copies_per_gb;
   const planner::Plan* plan = nullptr;
   if (view.verdict != nullptr && view.verdict->advice) {

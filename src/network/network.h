@@ -14,6 +14,9 @@ enum class NodeKind : uint8_t { kSite, kRelay };
 enum class FailureUnit : uint8_t { kRelay, kCarrier };
 enum class Surplus : uint8_t { kFull, kStandby };
 
+constexpr std::string_view name_of(FailureUnit unit) { return unit == FailureUnit::kRelay ? "relay" : "carrier"; }
+constexpr std::string_view name_of(Surplus surplus) { return surplus == Surplus::kFull ? "full" : "standby"; }
+
 struct Node {
   std::string name;
   NodeKind kind = NodeKind::kRelay;

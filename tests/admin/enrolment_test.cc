@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "admin/map_changes.h"
+#include "admin/map_export.h"
 #include "network/signed_map.h"
 #include "support/enrolled_network.h"
 
@@ -80,6 +81,15 @@ TEST_F(EnrolmentTest, RotatesAndRevokesKeys) {
   EXPECT_THAT(network::closed_relays(rotated), ElementsAre(kOak));
   members[2].state = "";
   EXPECT_THAT(list_changes(rotated, build(rotated).value()), ElementsAre(HasSubstr("was withdrawn, and is BACK")));
+}
+
+TEST_F(EnrolmentTest, AnExportedMapBuildsTheSameMap) {
+  members[2] = {"=yew", fresh + " " + hex(kOak), "draining"};
+  members[3].state = "revoked";
+  const Map second = build(first, 1.25).value();
+  ASSERT_TRUE(export_map(second, folder.path() / "copy"));
+  EXPECT_THAT(list_changes(second, build_map(folder.path() / "copy", second).value()), IsEmpty());
+  EXPECT_THAT(fault_of(export_map(second, folder.path())), HasSubstr("exists"));
 }
 
 TEST_F(EnrolmentTest, ForecastsCostAndFeasibility) {

@@ -1,0 +1,28 @@
+# For `promtool test rules`: the rules that combine series, or that need longer than a live test has.
+rule_files: [../../packaging/prometheus/alerts.yml]
+tests:
+  - input_series:
+      - {series: 'relaymesh_mesh_recent_dollars{instance="dear",scheme="billed"}', values: 3x20}
+      - {series: 'relaymesh_mesh_recent_dollars{instance="dear",scheme="optimum"}', values: 2x20}
+      - {series: 'relaymesh_mesh_recent_payload_bytes{instance="dear"}', values: 5e9x20}
+      - {series: 'relaymesh_mesh_recent_dollars{instance="quiet",scheme="billed"}', values: 3x20}
+      - {series: 'relaymesh_mesh_recent_dollars{instance="quiet",scheme="optimum"}', values: 2x20}
+      - {series: 'relaymesh_mesh_recent_payload_bytes{instance="quiet"}', values: 1000x20}
+      - {series: 'relaymesh_outbox_pending_batches{to="stuck"}', values: 2x20}
+      - {series: 'relaymesh_outbox_receipted_bytes_total{to="stuck"}', values: 7x20}
+      - {series: 'relaymesh_outbox_pending_batches{to="busy"}', values: 2x20}
+      - {series: 'relaymesh_outbox_receipted_bytes_total{to="busy"}', values: 7+1x20}
+      - {series: 'relaymesh_map_version{instance="behind"}', values: 4x20}
+      - {series: 'relaymesh_map_version{instance="current"}', values: 5x20}
+      - {series: 'relaymesh_mesh_suspect_accusers{relay="oak-1",carrier="oak"}', values: _x17 3 stale}
+      - {series: 'relaymesh_refused_advice_total{instance="lied-to"}', values: 0x15 1x4}
+    interval: 1m
+    promql_expr_test:
+      - expr: ALERTS{alertstate="firing"}
+        eval_time: 20m
+        exp_samples:
+          - {labels: 'ALERTS{alertname="BillAboveOptimum",alertstate="firing",severity="warning",instance="dear"}', value: 1}
+          - {labels: 'ALERTS{alertname="BatchesStuck",alertstate="firing",severity="critical",to="stuck"}', value: 1}
+          - {labels: 'ALERTS{alertname="MapBehind",alertstate="firing",severity="warning",instance="behind"}', value: 1}
+          - {labels: 'ALERTS{alertname="RelaySuspect",alertstate="firing",severity="warning",relay="oak-1",carrier="oak"}', value: 1}
+          - {labels: 'ALERTS{alertname="CoordinatorRefused",alertstate="firing",severity="warning",instance="lied-to"}', value: 1}

@@ -1,0 +1,91 @@
+"""A coordinator that sends thin plans, stale maps or unsigned maps changes nothing but a warning."""
+
+import struct
+import threading
+from collections.abc import Iterator
+from contextlib import contextmanager
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+from pathlib import Path
+from urllib.parse import urlsplit
+
+from fixture import MeshTest, eventually, parallel_paths, relaymesh
+from operator_tools import Operator, Traffic, metric
+
+SIGNATURE = slice(38, 102)
+
+
+@contextmanager
+def liar(url: str, answers: dict[str, bytes]) -> Iterator[None]:
+    """Stands in for the lab's dead coordinator, and answers each path with what `answers` holds at the time."""
+
+    class Handler(BaseHTTPRequestHandler):
+        def do_GET(self) -> None:
+            body = answers.get(urlsplit(self.path).path, b"")
+            self.send_response(200)
+            self.send_header("Content-Length", str(len(body)))
+            self.end_headers()
+            self.wfile.write(body)
+
+        def log_message(self, *_: object) -> None:
+            pass
+
+    with ThreadingHTTPServer(("127.0.0.1", urlsplit(url).port or 0), Handler) as server:
+        threading.Thread(target=server.serve_forever).start()
+        try:
+            yield
+        finally:
+            server.shutdown()
+
+
+def thin_advice(honest: bytes) -> bytes:
+    """Well-formed advice for the same map: one cheap stripe a > r1 > b, which does not survive r1."""
+    a, b, r1 = 0, 1, 2
+    heading = honest[:35]
+    plan = bytes([0, 1, 2, a, r1, 1, r1, b, 1, 1, 3, a, r1, b, 1])
+    return heading + bytes([1, a, b]) + struct.pack("<3d", 1, 0.02, 2) + bytes([1]) + plan
+
+
+class LyingCoordinatorTest(MeshTest):
+    def test_changes_nothing_but_a_warning(self) -> None:
+        lab = self.start(parallel_paths(3))
+        sender, coordinator = lab.gateway("a"), lab.gateway("coordinator")
+        operator = Operator(lab, self.folder())
+        stale = operator.map.read_bytes()
+        operator.publish()
+        eventually(lambda: coordinator.request("GET", "/v1/allocation").json()["gateways_advised"] == 2, "advice came")
+        honest = coordinator.request("GET", "/v1/advice/a?wait=60").body
+
+        operator.network.sessions = [("a", "b", 1, 0)]
+        relaymesh("key", "new", operator.folder / "liar.key")
+        operator.sign(operator.folder / "liar.key")
+        self_signed = operator.map.read_bytes()
+        unsigned = bytearray(stale[: SIGNATURE.stop] + self_signed[SIGNATURE.stop:])
+        unsigned[SIGNATURE] = bytes(64)
+
+        plan = sender.session("b")["plan"]
+        lab.fault("kill", "coordinator")
+        answers: dict[str, bytes] = {}
+        with liar(coordinator.url, answers), Traffic(lab, "a", "b") as traffic:
+            for path, lie, nodes, warning in (
+                ("/v1/advice/a", thin_advice(honest), ["a"], "advice_refused"),
+                ("/v1/map", stale, ["a", "r1"], "the map is stale"),
+                ("/v1/map", self_signed, ["a", "r1"], "not the operator's key"),
+                ("/v1/map", bytes(unsigned), ["a", "r1"], "unsigned"),
+            ):
+                answers[path] = lie
+                for node in nodes:
+                    log = Path(lab.nodes()[node]["log"])
+                    eventually(lambda: warning in log.read_text(), f"{node} warned: {warning}")
+                    self.assertEqual(metric(lab.gateway(node), "map_version"), 2)
+                traffic.await_more()
+                session = sender.session("b")
+                self.assertEqual((session["state"], session["z"], session["plan"]), ("protected", 1, plan))
+        self.assertGreater(metric(sender, "refused_advice_total"), 0)
+        self.assertGreater(metric(sender, "refused_maps_total"), 0)
+
+        lab.fault("kill", "a")
+        lab.fault("start", "a")
+        sender.send("b", "after a restart with no coordinator", b"hello")
+        self.assertEqual(metric(sender, "map_version"), 2)
+        eventually(lambda: sender.session("b")["advised"], "the honest advice came back from the disk")
+        self.assertEqual(sender.session("b")["plan"], plan)

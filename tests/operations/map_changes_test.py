@@ -1,0 +1,100 @@
+"""Each change that docs/operating.md lists, made under load with no restart."""
+
+import json
+import os
+from pathlib import Path
+
+from fixture import PROGRAM, Api, MeshTest, eventually, parallel_paths, relaymesh
+from operator_tools import Operator, Traffic, free_port, metric, serving
+
+
+class MapChangesTest(MeshTest):
+    def setUp(self) -> None:
+        self.lab = self.start(parallel_paths(4))
+        self.operator = Operator(self.lab, self.folder())
+        self.sender = self.lab.gateway("a")
+        pids = {name: node["pid"] for name, node in self.lab.nodes().items()}
+        self.addCleanup(lambda: self.assertEqual({name: node["pid"] for name, node in self.lab.nodes().items()}, pids))
+
+    def await_relays(self, *relays: str) -> None:
+        eventually(lambda: self.sender.plan_relays("b") == list(relays), f"the plan used {relays}")
+
+    def enrol(self, name: str, kind: str) -> tuple[Path, int]:
+        """Adds a node to the operator's files. Returns its settings and the port of its API."""
+        folder, port = self.folder(), free_port()
+        key = relaymesh("key", "new", folder / "key").stdout.strip()
+        self.operator.network.nodes.append((name, kind, name, "x", 1000))
+        self.operator.enrolments[name] = {"id": name, "address": f"127.0.0.1:{free_port()}", "public_keys": key}
+        (folder / "settings.toml").write_text(
+            f"name = '{name}'\ndata_dir = 'data'\nkey_file = 'key'\noperator_key_file = '{self.lab.dir}/operator.pub'\n"
+            f"[api]\nlisten = '127.0.0.1:{port}'\ntoken = 'secret'\n[coordinator]\nurl = '{self.operator.url}'\n"
+        )
+        return folder / "settings.toml", port
+
+    def test_prices_draining_and_revoking_move_the_plan(self) -> None:
+        network, enrolments = self.operator.network, self.operator.enrolments
+        with Traffic(self.lab, "a", "b") as traffic:
+            self.await_relays("r1", "r2", "r3", "r4")
+            network.links = [(a, b, 1 if (a, b) == ("r1", "b") else price, *rest) for a, b, price, *rest in network.links]
+            self.assertIn("link r1>b: price_per_gb 0.0101 -> 1", self.operator.publish())
+            self.await_relays("r2", "r3", "r4")
+
+            enrolments["r2"]["state"] = "draining"
+            self.operator.publish()
+            self.await_relays("r3", "r4")
+            traffic.await_more()
+
+            enrolments["r3"]["state"] = "revoked"
+            self.operator.publish()
+            self.await_relays("r1", "r4")
+            eventually(lambda: metric(self.lab.gateway("r3"), "neighbours_up") == 0, "the revoked relay was cut off")
+            traffic.await_more()
+
+        enrolments["r4"]["state"] = "draining"
+        refused = self.operator.sign(check=False)
+        self.assertEqual(refused.returncode, 1)
+        self.assertIn("a>b at z=1 is limited by the cut r1", refused.stdout)
+
+    def test_keys_rotate_and_old_receipts_still_verify(self) -> None:
+        with Traffic(self.lab, "a", "b") as traffic:
+            traffic.await_more()
+            key_files = {name: Path(self.lab.nodes()[name]["settings"]).with_name("key") for name in ("a", "b", "r1")}
+            old = {name: self.operator.enrolments[name]["public_keys"] for name in key_files}
+            new = {name: relaymesh("key", "new", path).stdout.strip() for name, path in key_files.items()}
+            for listing in ("{old} {new}", "{new}"):
+                for name in key_files:
+                    self.operator.enrolments[name]["public_keys"] = listing.format(old=old[name], new=new[name])
+                self.operator.publish()
+                traffic.await_more()
+            for name, path in key_files.items():
+                relaymesh("key", "forget", path, old[name])
+
+            operator_key = relaymesh("key", "new", self.lab.dir / "operator.key").stdout
+            with open(self.lab.dir / "operator.pub", "a") as file:
+                file.write(operator_key)
+            self.operator.publish()
+            traffic.await_more()
+            self.await_relays("r1", "r2", "r3", "r4")
+
+        for receipt in (traffic.receipts[0], traffic.receipts[-1]):
+            path = self.operator.folder / "receipt.json"
+            path.write_text(json.dumps(receipt))
+            relaymesh("receipt", "verify", path, "--map", self.operator.map, "--operator-key", self.lab.dir / "operator.pub")
+
+    def test_a_relay_and_a_bank_join(self) -> None:
+        network = self.operator.network
+        relay_settings, relay_port = self.enrol("r5", "relay")
+        bank_settings, bank_port = self.enrol("c", "site")
+        for ends in (("a", "r5"), ("b", "r5"), ("c", "r5"), ("c", "r1")):
+            network.connect(*ends)
+        network.sessions += [("a", "c", 1, 1), ("c", "a", 1, 1)]
+        with Traffic(self.lab, "a", "b") as traffic:
+            self.operator.publish()
+            self.enterContext(serving(PROGRAM, "relay", relay_settings, port=relay_port))
+            newcomer = Api(self.enterContext(serving(PROGRAM, "gateway", bank_settings, port=bank_port)).url, "secret")
+            self.await_relays("r1", "r2", "r3", "r4", "r5")
+            traffic.await_more()
+        batch = os.urandom(300_000)
+        eventually(lambda: self.sender.session("c")["state"] == "protected", "the new session was protected")
+        self.assertEqual(newcomer.read("a", self.sender.send("c", "welcome", batch)["seq"]), batch)
+        self.assertEqual(self.sender.read("c", newcomer.send("a", "thanks", batch)["seq"]), batch)

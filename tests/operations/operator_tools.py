@@ -1,0 +1,111 @@
+"""What the operator's tests share: steady traffic, metrics, and the next version of a lab's map."""
+
+import csv
+import os
+import re
+import socket
+import subprocess
+import threading
+from collections.abc import Iterator
+from contextlib import contextmanager
+from pathlib import Path
+from typing import Any
+
+from fixture import Api, Lab, Workload, eventually, relaymesh
+
+
+class Traffic:
+    """Sends batches of noise one after another, from entering until leaving, and fails if one gets no receipt."""
+
+    def __init__(self, lab: Lab, sender: str, receiver: str, batch_bytes: int = 200_000) -> None:
+        self.receipts: list[Any] = []
+        self._fault: BaseException | None = None
+        self._stop = threading.Event()
+        self._thread = threading.Thread(target=self._run, args=(lab.gateway(sender), receiver, batch_bytes))
+
+    def _run(self, gateway: Api, receiver: str, batch_bytes: int) -> None:
+        try:
+            while not self._stop.wait(0.02):
+                name = f"<img src=x onerror=alert(1)>{os.urandom(8).hex()}"
+                self.receipts.append(gateway.send(receiver, name, os.urandom(batch_bytes)))
+        except BaseException as fault:
+            self._fault = fault
+
+    def await_more(self, batches: int = 5) -> None:
+        wanted = len(self.receipts) + batches
+        eventually(lambda: self._fault or len(self.receipts) >= wanted, "more batches got receipts")
+
+    def __enter__(self) -> "Traffic":
+        self._thread.start()
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self._stop.set()
+        self._thread.join()
+        if self._fault:
+            raise self._fault
+
+
+def samples(api: Api, name: str) -> dict[str, float]:
+    """One metric's samples, by the text of their labels."""
+    page = api.request("GET", "/metrics").body.decode()
+    return {labels: float(value) for labels, value in re.findall(rf"^relaymesh_{name}(\{{.*\}})? (\S+)$", page, re.M)}
+
+
+def metric(api: Api, name: str) -> float:
+    return sum(samples(api, name).values())
+
+
+def free_port() -> int:
+    with socket.create_server(("127.0.0.1", 0)) as listener:
+        return int(listener.getsockname()[1])
+
+
+@contextmanager
+def serving(*words: object, port: int) -> Iterator[Api]:
+    """Runs a program that listens on the port."""
+
+    def listening() -> bool:
+        assert process.poll() is None, f"{words[0]} exited with {process.returncode}"
+        with socket.socket() as probe:
+            return probe.connect_ex(("127.0.0.1", port)) == 0
+
+    with subprocess.Popen([str(word) for word in words], stdout=subprocess.DEVNULL) as process:
+        try:
+            eventually(listening, f"{words[0]} listened")
+            yield Api(f"http://127.0.0.1:{port}", "")
+        finally:
+            process.terminate()
+
+
+class Operator:
+    """Holds the files of a lab's map, as `relaymesh map export` writes them, and publishes changes to them."""
+
+    def __init__(self, lab: Lab, folder: Path) -> None:
+        self.lab = lab
+        self.folder = folder
+        self.map = folder / "map.signed"
+        self.url = lab.gateway("coordinator").url
+        relaymesh("map", "fetch", "--coordinator", self.url, "--operator-key", lab.dir / "operator.pub", "-o", self.map)
+        relaymesh("map", "export", self.map, folder)
+        self.network = Workload.network_in(folder)
+        with open(folder / "enrolments.csv", newline="") as file:
+            self.enrolments = {row["id"]: row for row in csv.DictReader(file)}
+
+    def sign(self, key: Path | None = None, check: bool = True) -> subprocess.CompletedProcess[str]:
+        self.network.write(self.folder)
+        with open(self.folder / "enrolments.csv", "w", newline="") as file:
+            table = csv.DictWriter(file, ["id", "address", "public_keys", "state"])
+            table.writeheader()
+            table.writerows(self.enrolments.values())
+        words = ("map", "sign", self.folder, "--previous", self.map, "--key", key or self.lab.dir / "operator.key")
+        return relaymesh(*words, "-o", self.map, check=check)
+
+    def publish(self) -> str:
+        """Returns what signing printed, once every node has the map."""
+        comparison = self.sign().stdout
+        relaymesh("map", "publish", self.map, "--coordinator", self.url)
+        version = metric(self.lab.gateway("coordinator"), "map_version")
+        for name in self.lab.nodes():
+            eventually(lambda: metric(self.lab.gateway(name), "map_version") == version, f"{name} took the map")
+        return comparison
