@@ -31,10 +31,13 @@ Status export_map(const network::Map& map, const std::filesystem::path& folder) 
     sessions.whole_number(session.z).text(name_of(session.unit)).text(name_of(session.surplus)).end_row();
   }
 
-  const auto files = {std::pair{folder / "nodes.csv", &nodes}, {folder / "enrolments.csv", &enrolments},
-                      {folder / "links.csv", &links}, {folder / "sessions.csv", &sessions}};
+  const auto files = {std::pair{folder / "nodes.csv", &nodes},
+                      {folder / "enrolments.csv", &enrolments},
+                      {folder / "links.csv", &links},
+                      {folder / "sessions.csv", &sessions}};
   for (const auto& [path, table] : files) {
-    if (std::error_code error; std::filesystem::exists(path, error)) return fail("{} exists; name an empty folder", path.string());
+    if (std::error_code error; std::filesystem::exists(path, error))
+      return fail("{} exists; name an empty folder", path.string());
   }
   for (const auto& [path, table] : files) RM_TRY(replace_file(path, as_bytes(table->csv())));
   return {};

@@ -147,7 +147,9 @@ void add_map(CLI::App& app) {
   exporting.add_option("MAP", options->map_file, "The signed map")->required();
   exporting.add_option("NETWORK", options->folder, "The folder to write to")->required();
   on_run(exporting, [options] {
-    return read_map(options->map_file).and_then([&](const auto& read) { return admin::export_map(read, options->folder); });
+    return read_map(options->map_file).and_then([&](const auto& read) {
+      return admin::export_map(read, options->folder);
+    });
   });
 }
 

@@ -5,10 +5,10 @@ import datetime
 import json
 import os
 from collections import Counter
-from typing import Any
+from pathlib import Path
 
 from fixture import OCEAN, Lab, MeshTest, Workload, eventually, parallel_paths, relaymesh
-from operator_tools import Traffic, metric, samples
+from operator_tools import Traffic, restart, samples
 
 TOLERANCE = 0.02
 
@@ -19,51 +19,55 @@ def bill(lab: Lab, *options: object) -> list[dict[str, str]]:
     return list(csv.DictReader(done.stdout.splitlines()))
 
 
-def await_ledger(lab: Lab, banks: list[str]) -> None:
-    """Returns once the coordinator has all that the gateways have sent so far."""
-    for bank in banks:
-        sent = sum(session["bytes"]["total"] for session in lab.gateway(bank).status()["sessions"])
-        eventually(lambda: sum(int(row["bytes"]) for row in bill(lab, "--by", "bank") if row["bank"] == bank) >= sent,
-                   f"{bank} posted its counts")
+def await_saving(lab: Lab, bank: str, peer: str) -> None:
+    """Returns once the gateway's disk has all that it sent before. A crash loses the last second's counts."""
+    folder = Path(lab.nodes()[bank]["data_dir"]) / "ledger"
+
+    def pages() -> list[bytes]:
+        return sorted(page.read_bytes() for page in folder.glob("*.page"))
+
+    for _ in range(2):
+        before = pages()
+        lab.gateway(bank).send(peer, os.urandom(8).hex(), b"something more to count")
+        eventually(lambda: pages() != before, f"{bank} saved its page")
+
+
+def await_posting(lab: Lab, banks: list[str]) -> None:
+    def posted() -> bool:
+        kept = {page.read_bytes() for page in Path(lab.nodes()["coordinator"]["data_dir"]).glob("ledger/*/*.page")}
+        return all(page.read_bytes() in kept for page in lab.dir.glob("nodes/*/data/ledger/*.page"))
+
+    await_saving(lab, *banks)
+    await_saving(lab, *reversed(banks))
+    eventually(posted, "the coordinator had every page")
 
 
 class LedgerTest(MeshTest):
-    def exchange(self, lab: Lab, banks: list[str]) -> None:
-        """Batches of every size go both ways, and then the gateways get the second that they take to count."""
-        for sender, receiver in (banks, banks[::-1]):
-            for size in (0, 3_000, 70_000, 900_000, 6_000_000):
-                lab.gateway(sender).send(receiver, os.urandom(8).hex(), os.urandom(size))
-        for bank in banks:
-            ledger = lab.nodes()[bank]["data_dir"] + "/ledger"
-            before = os.stat(ledger).st_mtime_ns if os.path.exists(ledger) else 0
-            lab.gateway(bank).send(next(peer for peer in banks if peer != bank), os.urandom(8).hex(), b"last")
-            eventually(lambda: os.path.exists(ledger) and os.stat(ledger).st_mtime_ns > before, "a page was saved")
-
     def assert_near(self, counted: float, metered: float, what: object) -> None:
         self.assertAlmostEqual(counted / metered, 1, delta=TOLERANCE, msg=f"{what}: {counted} against {metered}")
 
     def test_agrees_with_the_meters_across_restarts(self) -> None:
         banks = ["london", "newyork"]
         lab = self.start(Workload.network_in(OCEAN))
-        for faults in (
-            [("kill", "coordinator")],
-            [("kill", "london"), ("start", "london")],
-            [("start", "coordinator"), ("kill", "newyork"), ("start", "newyork")],
-            [("wipe", "coordinator"), ("start", "coordinator")],
-            [],
-        ):
-            self.exchange(lab, banks)
-            for fault in faults:
-                lab.fault(*fault)
 
-        def totals() -> tuple[float, Any]:
-            return sum(float(row["bytes"]) for row in bill(lab)), lab.meters()["total"]
+        def exchange() -> None:
+            for sender, receiver in (banks, banks[::-1]):
+                for size in (0, 3_000, 70_000, 900_000, 6_000_000):
+                    lab.gateway(sender).send(receiver, os.urandom(8).hex(), os.urandom(size))
 
-        for bank in banks:
-            eventually(lambda: {row["bank"] for row in bill(lab, "--by", "bank")} == set(banks), "both banks posted")
-        eventually(lambda: totals()[0] >= (1 - TOLERANCE) * totals()[1]["bytes"], "the ledger caught up")
-        for bank in banks:
-            eventually(lambda: metric(lab.gateway(bank), "unposted_ledger_pages") == 0, f"{bank} posted every page")
+        exchange()
+        lab.fault("kill", "coordinator")
+        for bank, peer in (banks, banks[::-1]):
+            exchange()
+            await_saving(lab, bank, peer)
+            restart(lab, bank)
+        lab.fault("start", "coordinator")
+        exchange()
+        await_posting(lab, banks)
+        lab.fault("wipe", "coordinator")
+        lab.fault("start", "coordinator")
+        exchange()
+        await_posting(lab, banks)
 
         meters = lab.meters()
         rows = bill(lab, "--by", "link,bank")
@@ -84,7 +88,7 @@ class LedgerTest(MeshTest):
         lab.fault("misbehave", "r1", "lie")
         with Traffic(lab, "a", "b", 2_000_000) as traffic:
             traffic.await_more(15)
-        await_ledger(lab, ["a"])
+        await_posting(lab, ["a", "b"])
 
         invoice = self.folder() / "invoice.csv"
         with open(invoice, "w", newline="") as file:

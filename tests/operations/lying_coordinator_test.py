@@ -9,7 +9,7 @@ from pathlib import Path
 from urllib.parse import urlsplit
 
 from fixture import MeshTest, eventually, parallel_paths, relaymesh
-from operator_tools import Operator, Traffic, metric
+from operator_tools import Operator, Traffic, metric, restart
 
 SIGNATURE = slice(38, 102)
 
@@ -83,8 +83,7 @@ class LyingCoordinatorTest(MeshTest):
         self.assertGreater(metric(sender, "refused_advice_total"), 0)
         self.assertGreater(metric(sender, "refused_maps_total"), 0)
 
-        lab.fault("kill", "a")
-        lab.fault("start", "a")
+        restart(lab, "a")
         sender.send("b", "after a restart with no coordinator", b"hello")
         self.assertEqual(metric(sender, "map_version"), 2)
         eventually(lambda: sender.session("b")["advised"], "the honest advice came back from the disk")

@@ -56,6 +56,13 @@ def metric(api: Api, name: str) -> float:
     return sum(samples(api, name).values())
 
 
+def restart(lab: Lab, bank: str) -> None:
+    """Kills a gateway, and returns when its successor takes batches."""
+    lab.fault("kill", bank)
+    lab.fault("start", bank)
+    eventually(lambda: metric(lab.gateway(bank), "outbox_catching_up") == 0, f"{bank} caught up")
+
+
 def free_port() -> int:
     with socket.create_server(("127.0.0.1", 0)) as listener:
         return int(listener.getsockname()[1])
