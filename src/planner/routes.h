@@ -7,7 +7,7 @@
 namespace relaymesh::planner {
 
 struct RouteQuery {
-  NodeId from{};  ///< A site.
+  NodeId from{};  ///< A site, or a relay if the unit is too.
   NodeId to{};    ///< A site or a relay.
   size_t most = 1;
   network::FailureUnit unit = network::FailureUnit::kRelay;
