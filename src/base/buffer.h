@@ -59,7 +59,7 @@ inline Buffer flatten(std::span<const Buffer> pieces) {
   if (pieces.size() == 1) return pieces.front();
   Buffer whole = Buffer::allocate(size_of(pieces));
   auto out = whole.writable().begin();
-  for (const Buffer& piece : pieces) out = std::ranges::copy(piece.view(), out).out;
+  for (const Buffer& piece : pieces) out = std::copy_n(piece.data(), piece.size(), out);
   return whole;
 }
 

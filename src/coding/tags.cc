@@ -75,8 +75,8 @@ void TagKey::add_hash(ByteView payload, ByteView covered_tags, uint8_t* tag) con
   const size_t whole_rows = payload.size() / kLanes;
   const size_t all_rows = (payload.size() + covered_tags.size() + kLanes - 1) / kLanes;
   alignas(64) uint8_t ending[kMaxCoveredBytes + 2 * kLanes];
-  uint8_t* end = std::ranges::copy(payload.subspan(whole_rows * kLanes), ending).out;
-  std::memset(std::ranges::copy(covered_tags, end).out, 0, kLanes);
+  uint8_t* end = std::copy_n(payload.data() + whole_rows * kLanes, payload.size() % kLanes, ending);
+  std::memset(std::copy_n(covered_tags.data(), covered_tags.size(), end), 0, kLanes);
 
   std::array<const uint8_t*, kBlockRows> rows;
   for (size_t first = 0; first < all_rows; first += kBlockRows) {

@@ -76,7 +76,7 @@ std::optional<Matrix> Matrix::inverted() const {
   RM_CHECK(rows_ == columns_);
   Matrix work(rows_, 2 * columns_);
   for (size_t r = 0; r < rows_; ++r) {
-    std::ranges::copy(row(r), work.row(r).begin());
+    std::copy_n(row(r).data(), columns_, work.row(r).data());
     work.row(r)[columns_ + r] = 1;
   }
   std::vector<size_t> pivots(rows_);

@@ -180,7 +180,8 @@ Frame encode(const TraceReply& reply) {
 
 Buffer join(const Frame& frame) {
   Buffer joined = Buffer::allocate(frame.size());
-  std::ranges::copy(frame.body.view(), std::ranges::copy(frame.head, joined.writable().begin()).out);
+  uint8_t* body = std::copy(frame.head.begin(), frame.head.end(), joined.writable().data());
+  std::copy_n(frame.body.data(), frame.body.size(), body);
   return joined;
 }
 

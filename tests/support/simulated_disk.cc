@@ -19,7 +19,7 @@ struct Inode {
   void change(size_t offset, ByteView bytes) {
     if (bytes.empty()) return;
     seen.resize(std::max(seen.size(), offset + bytes.size()));
-    std::ranges::copy(bytes, seen.begin() + offset);
+    std::copy(bytes.begin(), bytes.end(), seen.begin() + offset);
     for (size_t sector = offset / kSectorBytes; sector * kSectorBytes < offset + bytes.size(); ++sector) {
       dirty_sectors.insert(dirty_sectors.end(), sector);
     }
