@@ -17,7 +17,7 @@ Banks::Banks(testing::VirtualTime& time, Fleet& fleet, NodeId from, Log& log)
 
 void Banks::submit(bool follows) {
   Random& random = time_.random();
-  const double most_bytes = random.below(100) == 0 ? 3e6 : 2e5;
+  const double most_bytes = std::min(fleet_.settings().most_batch_bytes, random.below(40) == 0 ? 3e6 : 2e5);
   Buffer bytes = Buffer::allocate(static_cast<size_t>(std::pow(most_bytes, std::sqrt(random.fraction()))) - 1);
   random.fill(bytes.writable());
   if (random.below(4) == 0) std::ranges::fill(bytes.writable().first(bytes.size() * 3 / 4), ' ');

@@ -10,6 +10,7 @@ struct Settings {
   custody::Options custody;
   protocol::EndpointOptions endpoint;
   bool advised = true;
+  double most_batch_bytes = 3e6;
   /// How far from true a node's clock rate may be.
   double clock_drift = 0;
   Duration disk_delay = 2ms;
@@ -47,6 +48,7 @@ class Fleet {
   testing::VirtualNode* process(NodeId node);
   /// Any that is alive.
   Gateway* gateway(NodeId bank);
+  [[nodiscard]] const Settings& settings() const { return settings_; }
   Site& site(NodeId bank) { return sites_[index(bank)]; }
   History& history(NodeId from) { return histories_[index(from)]; }
   [[nodiscard]] bool was_ever_bad(NodeId node) const { return ever_bad_.contains(node); }

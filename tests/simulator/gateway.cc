@@ -5,7 +5,7 @@
 namespace relaymesh::simulator {
 
 Gateway::Gateway(testing::VirtualMesh& mesh, testing::VirtualNode& process, std::unique_ptr<custody::Custody> custody,
-                 protocol::EndpointOptions options, const Log& log)
+                 protocol::EndpointOptions options, Log& log)
     : process(process), peer(other_bank(process.id())), custody(std::move(custody)), log_(log) {
   endpoint = protocol::Endpoint::create(process, process, *this, mesh.map(), mesh.credentials(process.id()), options);
   process.start(*endpoint);
@@ -71,6 +71,10 @@ void Gateway::collect(uint64_t through) {
 void Gateway::on_session_state(NodeId to, protocol::SessionState state) {
   constexpr std::array kNames{"protected", "degraded", "infeasible", "peer_down"};
   log_.note("{}>{} is {}", index(process.id()), index(to), kNames[static_cast<size_t>(state)]);
+  const uint64_t generations = endpoint->session(to).generations;
+  log_.demand(generations_when_infeasible_.value_or(generations) == generations, Property::kRestraint,
+              "{} sent data while the session was infeasible", index(process.id()));
+  generations_when_infeasible_ = state == protocol::SessionState::kInfeasible ? std::optional(generations) : std::nullopt;
 }
 
 void Gateway::on_replanned(NodeId to, Duration /*took*/) {

@@ -19,7 +19,7 @@ struct Released {
 class Gateway : private protocol::EndpointOwner {
  public:
   Gateway(testing::VirtualMesh& mesh, testing::VirtualNode& process, std::unique_ptr<custody::Custody> custody,
-          protocol::EndpointOptions options, const Log& log);
+          protocol::EndpointOptions options, Log& log);
   ~Gateway() override { process.kill(); }
 
   void put(custody::Submission submission, Buffer bytes, Duration wait, custody::ReceiptReply reply);
@@ -57,7 +57,8 @@ class Gateway : private protocol::EndpointOwner {
   void on_replanned(NodeId to, Duration took) override;
   void on_displaced() override;
 
-  const Log& log_;
+  Log& log_;
+  std::optional<uint64_t> generations_when_infeasible_;
   std::list<Put> puts_;
   std::list<Get> gets_;
 };

@@ -22,7 +22,13 @@ Settings draw_settings(Scenario scenario, Random& random) {
   settings.custody.compression = random.below(4) != 0;
   settings.endpoint.refining = false;
   settings.advised = random.below(4) != 0;
+  settings.endpoint.replanning = scenario != Scenario::kAttack || random.below(2) == 0;
   if (is_within_z(scenario)) return settings;
+  // Room for a few batches, which retention frees.
+  if (settings.custody.retention == 1s && random.below(2) == 0) {
+    (random.below(2) == 0 ? settings.custody.spool_bytes : settings.custody.inbox_bytes) = 400'000;
+    settings.most_batch_bytes = 100'000;
+  }
   settings.clock_drift = 0.1 * static_cast<double>(random.below(2));
   settings.disk_delay = std::array{1ms, 10ms, 60ms}[random.below(3)];
   return settings;
@@ -71,6 +77,7 @@ class Simulation {
     for (const NodeId bank : kBanks) {
       check_blame(*fleet_.gateway(bank));
       check_stall(*fleet_.gateway(bank));
+      check_surplus(*fleet_.gateway(bank));
     }
   }
 
@@ -87,7 +94,7 @@ class Simulation {
     }
   }
 
-  /// A session moves when it has nothing to do, or when more of its bytes have arrived in order.
+  /// A session moves when it has nothing to do, or gets a receipt.
   void check_stall(const Gateway& gateway) {
     const custody::OutboxStats outbox = gateway.custody->outbox_stats(gateway.peer);
     auto& [receipted, moved] = movement_.try_emplace(gateway.peer, 0, log_.now()).first->second;
@@ -95,6 +102,12 @@ class Simulation {
     if (std::exchange(receipted, outbox.receipted_seq) != outbox.receipted_seq || idle) moved = log_.now();
     log_.demand(log_.now() - moved <= kLongestStall, Property::kStall, "the session to {} has had no receipt for {} s",
                 index(gateway.peer), kLongestStall / 1s);
+  }
+
+  void check_surplus(const Gateway& gateway) {
+    if (fleet_.settings().endpoint.replanning || world_.network.sessions().front().surplus != network::Surplus::kFull) return;
+    log_.demand(gateway.endpoint->session(gateway.peer).resent_generations == 0, Property::kSurplus,
+                "the session to {} resent a generation, though its plan survives z bad relays", index(gateway.peer));
   }
 
   void demand_progress() {
