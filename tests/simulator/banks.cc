@@ -70,6 +70,7 @@ void Banks::on_got(uint64_t seq, Instant asked, const custody::Outcome<std::opti
   if (!answer) {
     log_.note("number {} from {} is refused: {}", seq, index(history_.from), answer.error().message);
     history_.on_get_refused(seq, answer.error());
+    if (history_.may_fork()) start_over(answer.error().code);
   } else if (const std::optional<Released>& released = *answer) {
     log_.note("{} is released as number {}", released->info.id, seq);
     history_.on_release(seq, *released, asked);
@@ -82,9 +83,17 @@ void Banks::on_got(uint64_t seq, Instant asked, const custody::Outcome<std::opti
   }
 }
 
+void Banks::start_over(custody::Refusal::Code code) {
+  const Gateway* gateway = fleet_.gateway(other_bank(history_.from));
+  if (gateway == nullptr || (code != custody::Refusal::Code::kForked && code != custody::Refusal::Code::kExpired))
+    return;
+  read_through_ = gateway->custody->inbox_stats(history_.from).collected_seq;
+  chain_.reset();
+}
+
 bool Banks::settled() const {
-  return std::ranges::all_of(history_.batches,
-                             [](const Batch& batch) { return batch.has_receipt() && batch.released; });
+  const auto is_through = [](const Batch& batch) { return batch.has_receipt() && batch.released; };
+  return history_.may_fork() ? is_through(history_.batches.back()) : std::ranges::all_of(history_.batches, is_through);
 }
 
 }  // namespace relaymesh::simulator

@@ -12,13 +12,15 @@ class Banks {
 
   /// Submits a new batch now, of a random size. If it `follows`, it is to be accepted only behind the last one.
   void submit(bool follows);
-  /// Every batch has its receipt and has been read.
+  /// Every batch has its receipt and has been read. Where a fork may have lost some, the last one has.
   [[nodiscard]] bool settled() const;
 
  private:
   void put(Batch& batch);
   void get();
   void on_got(uint64_t seq, Instant asked, const custody::Outcome<std::optional<Released>>& answer);
+  /// After a fork, the reader takes up the chain that its gateway now holds.
+  void start_over(custody::Refusal::Code code);
   Duration pause(Duration most) { return 1ms + Duration(time_.random().below(most.count())); }
 
   testing::VirtualTime& time_;

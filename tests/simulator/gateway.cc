@@ -74,7 +74,8 @@ void Gateway::on_session_state(NodeId to, protocol::SessionState state) {
   const uint64_t generations = endpoint->session(to).generations;
   log_.demand(generations_when_infeasible_.value_or(generations) == generations, Property::kRestraint,
               "{} sent data while the session was infeasible", index(process.id()));
-  generations_when_infeasible_ = state == protocol::SessionState::kInfeasible ? std::optional(generations) : std::nullopt;
+  generations_when_infeasible_ =
+      state == protocol::SessionState::kInfeasible ? std::optional(generations) : std::nullopt;
 }
 
 void Gateway::on_replanned(NodeId to, Duration /*took*/) {

@@ -8,7 +8,16 @@ namespace relaymesh::simulator {
 
 /// One for each checker.
 enum class Property : uint8_t {
-  kExactness, kDurability, kOrder, kFence, kContainment, kBlame, kStall, kSurplus, kRestraint, kProgress
+  kExactness,
+  kDurability,
+  kOrder,
+  kFence,
+  kContainment,
+  kBlame,
+  kStall,
+  kSurplus,
+  kRestraint,
+  kProgress
 };
 inline constexpr std::array<std::string_view, 10> kPropertyNames{
     "exactness", "durability", "order", "fence", "containment", "blame", "stall", "surplus", "restraint", "progress"};

@@ -105,7 +105,8 @@ class Simulation {
   }
 
   void check_surplus(const Gateway& gateway) {
-    if (fleet_.settings().endpoint.replanning || world_.network.sessions().front().surplus != network::Surplus::kFull) return;
+    if (fleet_.settings().endpoint.replanning || world_.network.sessions().front().surplus != network::Surplus::kFull)
+      return;
     log_.demand(gateway.endpoint->session(gateway.peer).resent_generations == 0, Property::kSurplus,
                 "the session to {} resent a generation, though its plan survives z bad relays", index(gateway.peer));
   }
@@ -124,12 +125,9 @@ class Simulation {
     }
   }
 
-  /// After a fork the reader may rightly refuse to go on, so only receipts are demanded.
   bool recovered(NodeId bank) {
     const Gateway& gateway = *fleet_.gateway(bank);
-    const bool delivered = scenario_ == Scenario::kLostDisks ? fleet_.history(bank).batches.back().has_receipt()
-                                                             : banks_[index(bank)].settled();
-    return delivered && gateway.custody->outbox_stats(gateway.peer).batches_to_fetch == 0 &&
+    return banks_[index(bank)].settled() && gateway.custody->outbox_stats(gateway.peer).batches_to_fetch == 0 &&
            (scenario_ == Scenario::kAttack ||
             gateway.endpoint->state(gateway.peer) == protocol::SessionState::kProtected);
   }
