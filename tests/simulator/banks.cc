@@ -49,7 +49,7 @@ void Banks::put(Batch& batch) {
     }
     // Now and then a receipt is lost on its way, and the bank asks again.
     batch.has_receipt() && time_.random().below(10) != 0 ? retry.cancel()
-                                                         : retry.set_after(pause(answer ? 300ms : 1500ms));
+                                                         : retry.set_after(pause(answer ? fleet_.settings().repeat_gap : 1500ms));
   });
 }
 

@@ -177,7 +177,10 @@ void Faults::back_up() {
 void Faults::lose_disk() {
   const NodeId bank = victim();
   log_.note("FAULT {} loses its disk", index(bank));
-  fleet_.replace_disk(bank, any_backup(bank));
+  const testing::SimulatedDisk::Image image = any_backup(bank);
+  // The disk that is put aside may come back, with a history that the others never had.
+  backups_[index(bank)].push_back(fleet_.site(bank).machines.front().disk.snapshot());
+  fleet_.replace_disk(bank, image);
   undo_later([this, bank] { fleet_.start(bank); }, 2s);
 }
 

@@ -11,8 +11,8 @@ enum class Scenario : uint8_t {
   kLostDisk,      ///< Crashes, and one bank's gateway is also wiped, rolled back and cloned.
   kLostDisks,     ///< The same for both banks.
 };
-inline constexpr std::array<std::string_view, 5> kScenarioNames{"attack", "moving attack", "crashes", "lost disk",
-                                                                "lost disks"};
+inline constexpr std::array<std::string_view, 5> kScenarioNames{"attack", "moving-attack", "crashes", "lost-disk",
+                                                                "lost-disks"};
 
 constexpr bool is_within_z(Scenario scenario) { return scenario <= Scenario::kMovingAttack; }
 

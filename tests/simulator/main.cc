@@ -19,6 +19,7 @@ struct Options {
   unsigned jobs = std::max(1U, std::thread::hardware_concurrency());
   bool verbose = false;
   bool twice = false;
+  std::string scenario;
   std::string expected;
 };
 
@@ -32,6 +33,8 @@ struct Tally {
   std::atomic<bool> caught;
 };
 
+std::string_view scenario_name(uint64_t seed) { return kScenarioNames[static_cast<size_t>(scenario_of(seed))]; }
+
 void run_seed(uint64_t seed, const Options& options, Tally& tally) {
   constexpr rlimit kCpuSeconds{120, 121};
   setrlimit(RLIMIT_CPU, &kCpuSeconds);
@@ -42,7 +45,7 @@ void run_seed(uint64_t seed, const Options& options, Tally& tally) {
   tally.resent_generations += outcome.totals.resent_generations;
   if (outcome.violation) {
     const std::string_view property = kPropertyNames[static_cast<size_t>(outcome.violation->property)];
-    fmt::print("seed {} ({}) broke {}: {}\n", seed, kScenarioNames[static_cast<size_t>(outcome.scenario)], property,
+    fmt::print("seed {} ({}) broke {}: {}\n", seed, scenario_name(seed), property,
                outcome.violation->message);
     ++tally.failures;
     if (property == options.expected) tally.caught = true;
@@ -56,15 +59,17 @@ void run_seed(uint64_t seed, const Options& options, Tally& tally) {
 uint64_t run_seeds(const Options& options, Tally& tally) {
   std::map<pid_t, uint64_t> running;
   uint64_t begun = 0;
-  while (true) {
-    for (; begun < options.count && running.size() < options.jobs && !tally.caught; ++begun) {
+  for (uint64_t next = options.first;;) {
+    for (; next - options.first < options.count && running.size() < options.jobs && !tally.caught; ++next) {
+      if (!options.scenario.empty() && options.scenario != scenario_name(next)) continue;
       const pid_t child = fork();
       RM_CHECK(child >= 0);
       if (child == 0) {
-        run_seed(options.first + begun, options, tally);
+        run_seed(next, options, tally);
         std::exit(0);
       }
-      running[child] = options.first + begun;
+      running[child] = next;
+      ++begun;
     }
     if (running.empty()) return begun;
     int status = 0;
@@ -87,6 +92,8 @@ int main(int argc, char** argv) {
   app.add_option("-j,--jobs", options.jobs, "How many seeds at a time")->check(CLI::PositiveNumber);
   app.add_flag("-v,--verbose", options.verbose, "Print every fault and answer");
   app.add_flag("--twice", options.twice, "Run each seed twice, and demand the same frames at the same times");
+  app.add_option("--scenario", options.scenario, "Skip the seeds of other scenarios")
+      ->check(CLI::IsMember(std::vector<std::string>(kScenarioNames.begin(), kScenarioNames.end())));
   app.add_option("--expect", options.expected, "Succeed as soon as this checker fails, and only then");
   CLI11_PARSE(app, argc, argv);
 

@@ -10,12 +10,6 @@ constexpr Duration kTick = 50ms;
 constexpr Duration kLongestStall = 2s;
 constexpr Duration kLongestRecovery = 60s;
 
-Scenario scenario_of(uint64_t seed) {
-  using enum Scenario;
-  constexpr std::array kMix{kAttack, kCrashes, kLostDisk, kMovingAttack, kCrashes, kLostDisk, kAttack, kLostDisks};
-  return kMix[seed % kMix.size()];
-}
-
 Settings draw_settings(Scenario scenario, Random& random) {
   Settings settings;
   settings.custody.retention = random.below(2) == 0 ? 1s : 1h;
@@ -29,6 +23,7 @@ Settings draw_settings(Scenario scenario, Random& random) {
     (random.below(2) == 0 ? settings.custody.spool_bytes : settings.custody.inbox_bytes) = 400'000;
     settings.most_batch_bytes = 100'000;
   }
+  settings.repeat_gap = random.below(2) == 0 ? 300ms : 10s;
   settings.clock_drift = 0.1 * static_cast<double>(random.below(2));
   settings.disk_delay = std::array{1ms, 10ms, 60ms}[random.below(3)];
   return settings;
@@ -53,18 +48,18 @@ class Simulation {
   Outcome run() {
     Random& random = mesh_.time.random();
     const std::array batches_per_tick{0.4 * random.fraction(), 0.1 * random.fraction()};
+    const double share_following = random.fraction();
     const Instant end = log_.now() + 4s + Duration(random.below(12'000'000));
     while (log_.now() < end && !log_.violation()) {
       for (size_t bank = 0; bank < banks_.size(); ++bank) {
         const uint64_t burst = random.below(10) == 0 ? 1 + random.below(8) : 1;
         if (random.fraction() >= batches_per_tick[bank]) continue;
-        for (uint64_t batch = 0; batch < burst; ++batch) banks_[bank].submit(random.below(4) == 0);
+        for (uint64_t batch = 0; batch < burst; ++batch) banks_[bank].submit(random.fraction() < share_following);
       }
       tick();
     }
     if (!log_.violation()) demand_progress();
-    return {scenario_,
-            log_.violation(),
+    return {log_.violation(),
             wiretap_.fingerprint(),
             {fleet_.history(kBanks[0]).batches.size() + fleet_.history(kBanks[1]).batches.size(), wiretap_.generations,
              wiretap_.recoded_generations, wiretap_.resent_generations}};
@@ -168,6 +163,12 @@ class Simulation {
 };
 
 }  // namespace
+
+Scenario scenario_of(uint64_t seed) {
+  using enum Scenario;
+  constexpr std::array kMix{kAttack, kCrashes, kLostDisk, kMovingAttack, kCrashes, kLostDisk, kAttack, kLostDisks};
+  return kMix[seed % kMix.size()];
+}
 
 Outcome simulate(uint64_t seed, bool verbose) { return Simulation(seed, verbose).run(); }
 

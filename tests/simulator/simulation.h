@@ -13,11 +13,12 @@ struct Totals {
 };
 
 struct Outcome {
-  Scenario scenario;
   std::optional<Violation> violation;
   crypto::Digest fingerprint;
   Totals totals;
 };
+
+Scenario scenario_of(uint64_t seed);
 
 /// One run: traffic under faults, then a calm in which everything must be delivered. The seed decides all of it.
 Outcome simulate(uint64_t seed, bool verbose = false);

@@ -1,5 +1,6 @@
 # Acknowledgements and their retries all take one route.
 set(checker stall)
+set(scenario attack)
 set(source src/protocol/caller.cc)
 set(right [[for (const wire::Route& route : routes)
     services_.meter]])
