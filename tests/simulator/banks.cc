@@ -48,8 +48,9 @@ void Banks::put(Batch& batch) {
       history_.on_receipt(batch, **answer);
     }
     // Now and then a receipt is lost on its way, and the bank asks again.
-    batch.has_receipt() && time_.random().below(10) != 0 ? retry.cancel()
-                                                         : retry.set_after(pause(answer ? fleet_.settings().repeat_gap : 1500ms));
+    batch.has_receipt() && time_.random().below(10) != 0
+        ? retry.cancel()
+        : retry.set_after(pause(answer ? fleet_.settings().repeat_gap : 1500ms));
   });
 }
 
@@ -58,18 +59,20 @@ void Banks::get() {
   next_get_.set_after(wait + kPatience);
   if (Gateway* gateway = fleet_.gateway(other_bank(history_.from))) {
     const uint64_t seq = read_through_ + 1;
-    gateway->get(seq, chain_, wait,
-                 [this, seq, asked = time_.now()](const auto& answer) { on_got(seq, asked, answer); });
-    if (read_through_ > 0 && time_.random().below(4) == 0) gateway->collect(read_through_);
+    gateway->get(seq, chain_, wait, [this, gateway, seq, asked = time_.now()](const auto& answer) {
+      if (seq != read_through_ + 1) return;
+      on_got(seq, asked, answer);
+      // A number means nothing on another chain, so it is told only to a process that has just confirmed this one.
+      if (answer && read_through_ > 0 && time_.random().below(3) == 0) gateway->collect(read_through_);
+    });
   }
 }
 
 void Banks::on_got(uint64_t seq, Instant asked, const custody::Outcome<std::optional<Released>>& answer) {
-  if (seq != read_through_ + 1) return;
   next_get_.set_after(pause(200ms));
   if (!answer) {
     log_.note("number {} from {} is refused: {}", seq, index(history_.from), answer.error().message);
-    history_.on_get_refused(seq, answer.error());
+    history_.on_get_refused(seq, answer.error(), asked);
     if (history_.may_fork()) start_over(answer.error().code);
   } else if (const std::optional<Released>& released = *answer) {
     log_.note("{} is released as number {}", released->info.id, seq);

@@ -45,8 +45,7 @@ void run_seed(uint64_t seed, const Options& options, Tally& tally) {
   tally.resent_generations += outcome.totals.resent_generations;
   if (outcome.violation) {
     const std::string_view property = kPropertyNames[static_cast<size_t>(outcome.violation->property)];
-    fmt::print("seed {} ({}) broke {}: {}\n", seed, scenario_name(seed), property,
-               outcome.violation->message);
+    fmt::print("seed {} ({}) broke {}: {}\n", seed, scenario_name(seed), property, outcome.violation->message);
     ++tally.failures;
     if (property == options.expected) tally.caught = true;
   } else if (options.twice && simulate(seed).fingerprint != outcome.fingerprint) {
