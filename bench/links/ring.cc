@@ -4,8 +4,8 @@
 
 #include <list>
 
-#include "child.h"
 #include "io/links.h"
+#include "support/child.h"
 #include "support/loopback_map.h"
 
 namespace relaymesh::bench {
@@ -22,7 +22,7 @@ network::Network ring_of(size_t nodes) {
 /// Node 0 counts what comes back. The others pass it on.
 class Hop final : public wire::LinkListener {
  public:
-  Hop(const test::LoopbackMap& ring, size_t place)
+  Hop(const LoopbackMap& ring, size_t place)
       : first_(place == 0),
         next_(static_cast<NodeId>((place + 1) % ring.keys.size())),
         links_(io::TcpLinks::listen(loop, {}, ring.snapshot(), ring.credentials(static_cast<NodeId>(place))).value()) {
@@ -56,7 +56,7 @@ class Hop final : public wire::LinkListener {
 };
 
 void measure(size_t hops, size_t frame_bytes, double frames_per_second, Duration length) {
-  const test::LoopbackMap ring(ring_of(hops + 1));
+  const LoopbackMap ring(ring_of(hops + 1));
   std::list<Child> children;
   for (size_t place = 1; place <= hops; ++place) children.emplace_back([&] { Hop(ring, place).loop.run(); });
   const auto cpu_seconds = [&] {

@@ -1,13 +1,10 @@
 #include <gmock/gmock.h>
-#include <openssl/pem.h>
-#include <openssl/x509.h>
-
-#include <filesystem>
 
 #include "io/http_client.h"
 #include "io/http_server.h"
 #include "io/raw_client.h"
 #include "io/run_until.h"
+#include "support/certificate_file.h"
 
 namespace relaymesh::io {
 namespace {
@@ -15,31 +12,6 @@ namespace {
 using testing::ElementsAre;
 using testing::HasSubstr;
 using testing::StartsWith;
-
-/// A key and its certificate for `localhost`, in one PEM file.
-class CertificateFile {
- public:
-  CertificateFile() {
-    EVP_PKEY* key = EVP_EC_gen("P-256");
-    X509* certificate = X509_new();
-    X509_gmtime_adj(X509_getm_notBefore(certificate), -3600);
-    X509_gmtime_adj(X509_getm_notAfter(certificate), 3600);
-    X509_NAME* name = X509_get_subject_name(certificate);
-    X509_NAME_add_entry_by_txt(name, "CN", MBSTRING_ASC, as_bytes("localhost").data(), -1, -1, 0);
-    X509_set_issuer_name(certificate, name);
-    X509_set_pubkey(certificate, key);
-    X509_sign(certificate, key, EVP_sha256());
-    BIO* file = BIO_new_fd(mkstemp(path.data()), BIO_CLOSE);
-    PEM_write_bio_X509(file, certificate);
-    PEM_write_bio_PrivateKey(file, key, nullptr, nullptr, 0, nullptr, nullptr);
-    BIO_free(file);
-    X509_free(certificate);
-    EVP_PKEY_free(key);
-  }
-  ~CertificateFile() { std::filesystem::remove(path); }
-
-  std::string path = testing::TempDir() + "certificate-XXXXXX";
-};
 
 StreamedBody stream_of(const Buffer& bytes, size_t piece_bytes, size_t* given) {
   return {bytes.size(), [=](const PieceCallback& give) {
@@ -236,12 +208,12 @@ TEST_P(Http, ACallOutlivesARestartOfTheServer) {
 TEST_P(Http, SpeaksTlsOnlyToATrustedCertificateOfTheRightName) {
   const CertificateFile ours;
   const CertificateFile other;
-  options.certificate_file = options.key_file = ours.path;
+  options.certificate_file = options.key_file = ours.path();
   serve_echo();
   const Buffer body = noise(5'000'000, 2);
   const auto put = [&](std::string_view host, const CertificateFile& trusted) {
     const auto url = fmt::format("https://{}:{}", host, parse_host_port(server->address())->port);
-    client = HttpClient::create(loop, {.url = url, .ca_file = trusted.path}).value();
+    client = HttpClient::create(loop, {.url = url, .ca_file = trusted.path()}).value();
     return call({.method = "PUT", .target = "/", .body = body});
   };
   EXPECT_FALSE(call({.target = "/"}));

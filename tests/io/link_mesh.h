@@ -34,7 +34,7 @@ class TestNode final : public wire::LinkListener {
 };
 
 /// Relays that are each a neighbour of all the others.
-class LinkMesh : public test::LoopbackMap {
+class LinkMesh : public LoopbackMap {
  public:
   explicit LinkMesh(size_t nodes);
 

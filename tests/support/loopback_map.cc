@@ -3,7 +3,7 @@
 #include "base/check.h"
 #include "io/address.h"
 
-namespace relaymesh::test {
+namespace relaymesh {
 
 ReservedPort::ReservedPort() : socket_(socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0)) {
   io::SocketAddress local = io::resolve("127.0.0.1:0", io::Lookup::kNumericOnly)->front();
@@ -23,4 +23,4 @@ LoopbackMap::LoopbackMap(network::Network network)
   }
 }
 
-}  // namespace relaymesh::test
+}  // namespace relaymesh

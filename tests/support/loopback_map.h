@@ -3,7 +3,7 @@
 #include "base/descriptor.h"
 #include "network/map.h"
 
-namespace relaymesh::test {
+namespace relaymesh {
 
 /// Holds a loopback port, bound but not listening: a server can listen there, and no other program is given it.
 class ReservedPort {
@@ -29,4 +29,4 @@ struct LoopbackMap {
   std::vector<ReservedPort> ports;
 };
 
-}  // namespace relaymesh::test
+}  // namespace relaymesh

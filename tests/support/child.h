@@ -10,7 +10,7 @@
 
 #include "base/check.h"
 
-namespace relaymesh::bench {
+namespace relaymesh {
 
 /// A process that ends with this object, or with its parent.
 class Child {
@@ -43,4 +43,4 @@ class Child {
   pid_t pid_;
 };
 
-}  // namespace relaymesh::bench
+}  // namespace relaymesh
