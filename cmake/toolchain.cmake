@@ -1,4 +1,4 @@
-add_compile_options(-Wall -Wextra -Wno-missing-field-initializers -Wno-restrict -ffunction-sections)
+add_compile_options(-Wall -Wextra -Wno-missing-field-initializers $<$<CXX_COMPILER_ID:GNU>:-Wno-restrict> -ffunction-sections)
 add_link_options(-Wl,--gc-sections -Wl,--as-needed)
 
 find_program(CCACHE ccache)
@@ -13,4 +13,8 @@ endif()
 if(RELAYMESH_SANITIZE)
   add_compile_options(-O1 -fsanitize=address,undefined -fno-sanitize-recover=all -fno-omit-frame-pointer)
   add_link_options(-fsanitize=address,undefined)
+  if(CMAKE_CXX_COMPILER_ID STREQUAL "Clang")
+    # The counters that guide libFuzzer, so that one build serves the tests and the fuzzers.
+    add_compile_options(-fsanitize-coverage=inline-8bit-counters,pc-table)
+  endif()
 endif()

@@ -125,7 +125,7 @@ Result<Envelope> open_envelope(ByteView signed_map) {
 
 }  // namespace
 
-Bytes sign_map(const Map& map, const crypto::Identity& operator_key) {
+Bytes map_body(const Map& map) {
   Writer body;
   body.varint(map.version);
   write_network(body, map.network);
@@ -134,9 +134,17 @@ Bytes sign_map(const Map& map, const crypto::Identity& operator_key) {
     write_list(to, enrolment.former_keys, write_key);
     to.varint(enrolment.draining ? 1 : 0);
   });
+  return body.take();
+}
+
+Bytes sign_map_body(ByteView body, const crypto::Identity& operator_key) {
   Writer out;
   out.raw(as_bytes(kMagic)).fixed(kFormatVersion).raw(operator_key.public_key());
-  return out.raw(operator_key.sign(kPurpose, crypto::sha256(body.view()))).raw(body.view()).take();
+  return out.raw(operator_key.sign(kPurpose, crypto::sha256(body))).raw(body).take();
+}
+
+Bytes sign_map(const Map& map, const crypto::Identity& operator_key) {
+  return sign_map_body(map_body(map), operator_key);
 }
 
 Result<Map> verify_map(ByteView signed_map, std::span<const crypto::PublicKey> operator_keys) {

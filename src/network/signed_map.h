@@ -16,6 +16,9 @@ inline constexpr size_t kMaxAcceptedKeys = 4;
 inline constexpr size_t kMaxFormerKeys = 1000;
 
 Bytes sign_map(const Map& map, const crypto::Identity& operator_key);
+/// Its two steps.
+Bytes map_body(const Map& map);
+Bytes sign_map_body(ByteView body, const crypto::Identity& operator_key);
 
 /// Refuses a map that none of these keys signed.
 Result<Map> verify_map(ByteView signed_map, std::span<const crypto::PublicKey> operator_keys);
