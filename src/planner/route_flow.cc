@@ -32,6 +32,11 @@ RouteFlow::RouteFlow(const PricedGraph& graph, NodeId from, NodeId to, FlowLimit
 
 void RouteFlow::close(NodeId relay) { labels_[exit_of(relay)].from_sender = kUnreachable; }
 
+void RouteFlow::close(LinkId link) {
+  closed_links_.resize(graph_.network().links().size());
+  closed_links_[index(link)] = true;
+}
+
 bool RouteFlow::grow_to(uint32_t symbols, Cost below) {
   RM_CHECK(symbols <= kMaxSymbols);
   const uint32_t most = limits_.room != nullptr ? symbols_in(limits_.room->node_mbps[index(from_)], symbols) : symbols;
@@ -124,6 +129,7 @@ uint32_t RouteFlow::symbols_in(double mbps, uint32_t most) const {
 uint32_t RouteFlow::spare_on_arc(uint32_t place) const {
   // Only relays limit a flow that ignores capacity, so that its cut holds nothing else.
   const Arc& arc = graph_.arcs()[place];
+  if (!closed_links_.empty() && closed_links_[index(arc.link)]) return 0;
   const uint32_t most = arc.from == from_ && arc.to == to_ ? on_direct_link_ : kMaxSymbols;
   return (limits_.room != nullptr ? symbols_in(limits_.room->link_mbps[index(arc.link)], most) : most) - on_arc_[place];
 }

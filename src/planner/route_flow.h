@@ -22,8 +22,9 @@ class RouteFlow {
  public:
   RouteFlow(const PricedGraph& graph, NodeId from, NodeId to, FlowLimits limits);
 
-  /// These two come before the first symbol is sent.
+  /// These come before the first symbol is sent.
   void close(NodeId relay);
+  void close(LinkId link);
   void close_direct_link() { on_direct_link_ = 0; }
 
   /// Grows the flow to `symbols`, at most kMaxSymbols, and stops early where one more would cost `below` or more.
@@ -66,6 +67,7 @@ class RouteFlow {
   double symbols_per_mbps_;
   std::vector<Label> labels_;
   std::vector<Vertex> reached_;
+  std::vector<bool> closed_links_;  ///< Empty if none is.
   std::vector<uint8_t> on_arc_;
   std::vector<uint8_t> across_;
   uint32_t symbols_ = 0;

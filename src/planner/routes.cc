@@ -9,6 +9,10 @@ namespace {
 
 std::vector<Stripe> apart_by_relay(const PricedGraph& graph, const RouteQuery& query) {
   RouteFlow flow(graph, query.from, query.to, {});
+  if (query.avoiding != nullptr) {
+    for (NodeId relay : query.avoiding->closed_relays) flow.close(relay);
+    for (LinkId link : query.avoiding->closed_links) flow.close(link);
+  }
   flow.grow_to(std::min({query.most, graph.arcs_from(query.from).size(), kMaxSymbols}));
   return flow.stripes();
 }

@@ -13,6 +13,8 @@ struct RouteQuery {
   network::FailureUnit unit = network::FailureUnit::kRelay;
   /// Lets a route run against a link's direction, as control messages may.
   bool either_direction = false;
+  /// Its closures apply too, at no cost in set-up. Only where the unit is the relay.
+  const Conditions* avoiding = nullptr;
 };
 
 /// As many routes as exist, up to `most`, that share no relay (or carrier) and no link, at the least total

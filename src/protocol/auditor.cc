@@ -5,23 +5,17 @@
 namespace relaymesh::protocol {
 namespace {
 
-/// What each hop of a trace is allowed beyond its link's round trip, and for a while after a reply came late.
+/// What each hop of a trace is allowed beyond its link's round trip and the lag.
 constexpr Duration kHopSlack = 40ms;
-constexpr Duration kPatientHopSlack = 120ms;
-constexpr Duration kPatientFor = 5s;
+constexpr Duration kLongestLag = 1s;
+constexpr double kRouteTraceCost = 4;
 
 }  // namespace
 
 Auditor::Auditor(Exchange& exchange, Health& health, Meter& meter, Alarm alarm)
-    : exchange_(exchange),
-      health_(health),
-      meter_(meter),
-      alarm_(std::move(alarm)),
-      answered_late_(exchange.context.now() - kPatientFor) {}
+    : exchange_(exchange), health_(health), meter_(meter), alarm_(std::move(alarm)) {}
 
-Duration Auditor::slack() const {
-  return exchange_.context.now() - answered_late_ < kPatientFor ? kPatientHopSlack : kHopSlack;
-}
+Duration Auditor::lag() const { return std::min(4 * lag_.typical(exchange_.context.now()), kLongestLag); }
 
 std::vector<std::vector<uint16_t>> Auditor::covering_paths(const wire::Plan& plan) const {
   std::vector<bool> covered(plan.edges.size());
@@ -55,7 +49,10 @@ bool Auditor::audit(NodeId peer, const LivePlan& plan, uint64_t generation, cons
   const auto sent = plan.sent_at(generation, exchange_.context.now());
   if (!sent) return false;
   const wire::Plan& laid = plan.layout.plan;
-  for (std::vector<uint16_t>& path : covering_paths(laid)) {
+  auto paths = covering_paths(laid);
+  // A probe has one path, and its own budget.
+  if (paths.size() > 1 && !budget_.take(exchange_.context.now(), std::min<double>(paths.size(), 100))) return false;
+  for (std::vector<uint16_t>& path : paths) {
     Inquiry inquiry{peer, {laid.vertices.front()}, {}, *sent, {}, listener};
     for (uint16_t number : path) {
       inquiry.route.push_back(laid.vertices[laid.edges[number].to]);
@@ -67,6 +64,7 @@ bool Auditor::audit(NodeId peer, const LivePlan& plan, uint64_t generation, cons
 }
 
 void Auditor::trace_route(NodeId peer, const wire::Route& route) {
+  if (!budget_.take(exchange_.context.now(), kRouteTraceCost)) return;
   launch({peer, route, std::vector<TracedLink>(route.size() - 1), exchange_.context.now()}, {});
 }
 
@@ -77,7 +75,7 @@ void Auditor::launch(Inquiry inquiry, wire::TraceQuery query) {
   Duration timeout{};
   for (size_t hop = inquiry.links.size(); hop-- > 0;) {
     inquiry.links[hop].latency = latency_of(exchange_.context.network(), std::span(inquiry.route).subspan(hop, 2));
-    timeout += 2 * inquiry.links[hop].latency + slack();
+    timeout += 2 * inquiry.links[hop].latency + kHopSlack + lag();
     query.timeouts_ms[hop] = std::min(timeout, wire::kMaxWait) / 1ms;
   }
   const wire::Envelope envelope = exchange_.tracer.start(
@@ -90,12 +88,15 @@ void Auditor::weigh(const Inquiry& inquiry, const TraceResult& result) {
   if (result.hops.size() == inquiry.route.size() && exchange_.context.keyring.is_site(inquiry.route.back())) {
     health_.heard_from(inquiry.route.back());
   }
+  for (size_t hop = 1; hop < result.hops.size(); ++hop) {
+    lag_.add({inquiry.route[hop - 1], inquiry.route[hop]},
+             lag_across(inquiry.links[hop - 1], result.hops[hop - 1], result.hops[hop]), exchange_.context.now());
+  }
   if (result.late) {
-    answered_late_ = exchange_.context.now();
     for (size_t hop = 1; hop < result.hops.size(); ++hop)
       health_.answered_late({inquiry.route[hop - 1], inquiry.route[hop]});
   }
-  const std::vector<Verdict> verdicts = judge(inquiry.links, result.hops);
+  const std::vector<Verdict> verdicts = judge(inquiry.links, result.hops, lag());
   for (size_t hop = 0; hop < verdicts.size(); ++hop) {
     const LinkEnds link{inquiry.route[hop], inquiry.route[hop + 1]};
     const Verdict& verdict = verdicts[hop];

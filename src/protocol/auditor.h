@@ -1,5 +1,6 @@
 #pragma once
 
+#include "protocol/lag_gauge.h"
 #include "protocol/meter.h"
 #include "protocol/verdict.h"
 
@@ -15,7 +16,11 @@ class Auditor {
 
   Auditor(Exchange& exchange, Health& health, Meter& meter, Alarm alarm);
 
-  /// Asks every node of the plan what became of one generation. Returns false if it is too old to ask about.
+  /// How much longer than by the map an answer may take on each hop just now.
+  [[nodiscard]] Duration lag() const;
+
+  /// Asks every node of the plan what became of one generation. Returns false if it is too old to ask about,
+  /// or too much has been asked lately.
   bool audit(NodeId peer, const LivePlan& plan, uint64_t generation, const Listener& listener = {});
   /// Asks only how far the route answers.
   void trace_route(NodeId peer, const wire::Route& route);
@@ -33,13 +38,13 @@ class Auditor {
   [[nodiscard]] std::vector<std::vector<uint16_t>> covering_paths(const wire::Plan& plan) const;
   void launch(Inquiry inquiry, wire::TraceQuery query);
   void weigh(const Inquiry& inquiry, const TraceResult& result);
-  [[nodiscard]] Duration slack() const;
 
   Exchange& exchange_;
   Health& health_;
   Meter& meter_;
   Alarm alarm_;
-  Instant answered_late_;
+  LagGauge lag_;
+  TokenBucket budget_{500, 300};  ///< Of traces that sessions ask for.
 };
 
 }  // namespace relaymesh::protocol

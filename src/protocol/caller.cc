@@ -13,7 +13,7 @@ constexpr Duration kLeastTryGap = 50ms;
 constexpr Duration kPeerDownAfter = 1200ms;
 constexpr uint32_t kPeerDownTries = 3;
 /// A first handshake often meets links that are still coming up, which is no evidence against them.
-constexpr Duration kTraceHandshakeAfter = 800ms;
+constexpr Duration kTraceHandshakeAfter = 1200ms;
 /// How long a receiver may go on using routes that were replaced.
 constexpr Duration kStaleRoutesFor = 500ms;
 
@@ -37,7 +37,7 @@ void Caller::send(std::span<const wire::Route> routes, const wire::Message& mess
 }
 
 Duration Caller::interval(uint32_t tries) const {
-  const Duration first = routes_.round_trip() * 5 / 4 + kAnswerSlack;
+  const Duration first = routes_.round_trip() * 5 / 4 + kAnswerSlack + 2 * services_.auditor.lag();
   const Duration longest = listener_.has_work() || !asking_.empty() ? kLongestBusyInterval : kLongestIdleInterval;
   return std::min(from_seconds(to_seconds(first) * std::pow(1.25, std::min(tries, 40U))), std::max(first, longest));
 }
@@ -48,7 +48,7 @@ void Caller::poll() {
 }
 
 void Caller::hurry() {
-  if (tries_ > 0) try_timer_.set_by(std::max(context_.now(), last_try_) + kLeastTryGap);
+  if (tries_ > 0) try_timer_.set_by(std::max(context_.now() + kLeastTryGap, last_try_ + interval(0)));
 }
 
 void Caller::send_try() {

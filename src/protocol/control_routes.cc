@@ -2,8 +2,6 @@
 
 #include <utility>
 
-#include "protocol/detours.h"
-
 namespace relaymesh::protocol {
 namespace {
 
@@ -38,8 +36,8 @@ bool ControlRoutes::review(const network::Session& session, double usual_cost) {
     if (std::ranges::none_of(routes_, is_doubted)) return false;
   }
   const size_t wanted = std::min<size_t>(session.z + (widen ? 2 : 1), wire::kMaxAckRoutes);
-  auto routes = planner::disjoint_routes(outlook.hopeful(usual_cost), {session.from, session.to, wanted, session.unit});
-  std::erase_if(routes, [](const wire::Route& route) { return route.size() > wire::kMaxRouteNodes; });
+  auto routes = control_routes(outlook.hopeful(usual_cost), {session.from, session.to, wanted, session.unit});
+  usual_cost_ = usual_cost;
   reviewed_version_ = outlook.version();
   widened_ = widen;
   chosen_ = context.now();
@@ -55,9 +53,9 @@ bool ControlRoutes::review(const network::Session& session, double usual_cost) {
 
 std::vector<wire::Route> ControlRoutes::for_try(uint32_t tries) const {
   if (tries == 0 && !routes_.empty()) return routes_;
-  Context& context = services_.exchange.context;
-  return wide_routes(context.network(), context.self(), peer_, soften(context.network(), services_.health.conditions()),
-                     tries > 1 ? &context.runtime.random() : nullptr);
+  if (tries % 2 == 0 || routes_.empty()) return services_.detours.to(peer_);
+  const NodeId self = services_.exchange.context.self();
+  return control_routes(services_.outlook.hopeful(usual_cost_), {self, peer_, wire::kMaxAckRoutes});
 }
 
 bool ControlRoutes::on_copy(const wire::Route& route, uint64_t nonce) {

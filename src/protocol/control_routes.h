@@ -12,7 +12,8 @@ class ControlRoutes {
 
   /// Routes from the sender. None if the map has none.
   [[nodiscard]] const std::vector<wire::Route>& usual() const { return routes_; }
-  /// For the given try, from zero. Later tries use every route there is, and different ones each time.
+  /// For the given try, from zero. Later tries use every disjoint route there is: the likeliest, then random ones, by
+  /// turns.
   [[nodiscard]] std::vector<wire::Route> for_try(uint32_t tries) const;
   [[nodiscard]] Duration round_trip() const { return round_trip_; }
 
@@ -29,6 +30,7 @@ class ControlRoutes {
   std::vector<wire::Route> routes_;
   /// For each route, since when another has brought an acknowledgement and it has brought none.
   std::vector<std::optional<Instant>> behind_since_;
+  double usual_cost_ = 1;
   Duration round_trip_{};
   uint64_t newest_nonce_ = 0;
   std::optional<uint64_t> reviewed_version_;

@@ -1,11 +1,13 @@
 #include "protocol/detours.h"
 
+#include "network/signed_map.h"
 #include "wire/limits.h"
 
 namespace relaymesh::protocol {
 namespace {
 
-constexpr size_t kMostWideRoutes = 12;
+constexpr size_t kMostDetours = 12;
+constexpr Duration kRedrawAfter = 200ms;
 
 double dearest_price(const network::Network& network) {
   double price = 1e-6;
@@ -15,17 +17,24 @@ double dearest_price(const network::Network& network) {
 
 }  // namespace
 
-std::vector<planner::Route> wide_routes(const network::Network& network, NodeId from, NodeId to,
-                                        planner::Conditions conditions, Random* random) {
-  if (random != nullptr) {
+std::vector<planner::Route> Detours::to(NodeId peer) {
+  if (map_ != keyring_.map() || runtime_.now() - drawn_ > kRedrawAfter) {
+    const network::Network& network = keyring_.network();
+    planner::Conditions conditions{network::closed_relays(*keyring_.map())};
     const double price = dearest_price(network);
     for (size_t node = 0; node < network.nodes().size(); ++node) {
       const auto id = static_cast<NodeId>(node);
-      if (network.is_relay(id) && random->below(3) == 0) conditions.relay_surcharges[id] += price;
+      if (network.is_relay(id) && runtime_.random().below(3) == 0) conditions.relay_surcharges[id] = price;
     }
+    graph_.emplace(network, conditions, true);
+    map_ = keyring_.map();
+    drawn_ = runtime_.now();
   }
-  auto routes =
-      planner::disjoint_routes(network, {from, to, kMostWideRoutes, network::FailureUnit::kRelay, true}, conditions);
+  return control_routes(*graph_, {keyring_.self(), peer, kMostDetours, network::FailureUnit::kRelay, true});
+}
+
+std::vector<planner::Route> control_routes(const planner::PricedGraph& graph, const planner::RouteQuery& query) {
+  auto routes = planner::disjoint_routes(graph, query);
   std::erase_if(routes, [](const planner::Route& route) { return route.size() > wire::kMaxRouteNodes; });
   return routes;
 }

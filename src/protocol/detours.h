@@ -1,16 +1,30 @@
 #pragma once
 
-#include "base/random.h"
-#include "base/time.h"
-#include "planner/conditions.h"
+#include "base/runtime.h"
 #include "planner/routes.h"
+#include "protocol/keyring.h"
 
 namespace relaymesh::protocol {
 
-/// Every disjoint route that control messages could take between two banks, up to a limit. With `random`, they
-/// differ each time, so that no fixed set of failures blocks every try while a working route remains.
-std::vector<planner::Route> wide_routes(const network::Network& network, NodeId from, NodeId to,
-                                        planner::Conditions conditions, Random* random);
+/// Routes for control messages when the usual ones bring no answer. They may run against a link's direction.
+class Detours {
+ public:
+  Detours(Runtime& runtime, const Keyring& keyring) : runtime_(runtime), keyring_(keyring) {}
+
+  /// Every disjoint route to the bank, up to a limit. They are drawn afresh a few times a second, so no fixed set
+  /// of failures blocks every try while a working route remains.
+  std::vector<planner::Route> to(NodeId peer);
+
+ private:
+  Runtime& runtime_;
+  const Keyring& keyring_;
+  network::MapPtr map_;  ///< The one that the graph refers to.
+  std::optional<planner::PricedGraph> graph_;
+  Instant drawn_;
+};
+
+/// Up to this many disjoint routes that are short enough for an envelope.
+std::vector<planner::Route> control_routes(const planner::PricedGraph& graph, const planner::RouteQuery& query);
 
 /// The same conditions, with each closure turned into a surcharge that only a lack of other routes outweighs.
 planner::Conditions soften(const network::Network& network, planner::Conditions conditions);

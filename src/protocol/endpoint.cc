@@ -10,6 +10,7 @@ namespace {
 
 /// An idle session's state may lag this far. Its plans never do, since it reviews them before it sends.
 constexpr Duration kIdleReviewDelay = 100ms;
+constexpr int kRestPerReview = 4;
 /// A link that has not come up by then is down.
 constexpr Duration kFirstConnectTime = 1s;
 
@@ -24,11 +25,13 @@ class EndpointCore final : public Endpoint, private Site {
         connect_timer_(runtime, [this] { note_missing_links(); }),
         health_(runtime, context_.keyring, [this] { on_health_changed(); }),
         outlook_(context_.keyring, health_, options.replanning),
+        detours_(runtime, context_.keyring),
         meter_(context_.keyring, health_),
         auditor_(exchange_, health_, meter_, [this](LinkEnds link, NodeId peer) { prober_.watch(link, peer); }),
         prober_(exchange_, outlook_, auditor_, meter_),
-        services_{exchange_, health_, outlook_, meter_,
-                  auditor_,  owner,   options,  static_cast<wire::Incarnation>(runtime.random().next())},
+        services_{exchange_, health_, outlook_,
+                  detours_,  meter_,  auditor_,
+                  owner,     options, static_cast<wire::Incarnation>(runtime.random().next())},
         refiner_(runtime, outlook_, senders_) {
     if (options.refining && options.recoding) services_.on_traffic = [this] { refiner_.wake(); };
     follow_map();
@@ -134,7 +137,7 @@ class EndpointCore final : public Endpoint, private Site {
     for (const auto& [peer, sender] : senders_) sender->attach();
     for (const network::Session& session : context_.network().sessions()) {
       if (session.to != context_.self() || receivers_.contains(session.from) || displaced_) continue;
-      receivers_[session.from] = std::make_unique<Receiver>(exchange_, session.from, services_.incarnation,
+      receivers_[session.from] = std::make_unique<Receiver>(exchange_, detours_, session.from, services_.incarnation,
                                                             services_.owner.sink_for(session.from));
     }
     review(false);
@@ -154,17 +157,20 @@ class EndpointCore final : public Endpoint, private Site {
 
   void on_health_changed() {
     if (!review_timer_.armed()) learned_ = context_.now();
-    review_timer_.set_within(0ms);
-    idle_review_timer_.set_within(kIdleReviewDelay);
+    review_timer_.set_by(std::max(context_.now(), rested_));
+    idle_review_timer_.set_by(std::max(context_.now() + kIdleReviewDelay, idle_rested_));
   }
 
   void review(bool only_busy) {
+    const Instant began = context_.now();
     bool urgent = false;
     for (const auto& [peer, sender] : senders_) {
       if (!only_busy || sender->is_busy()) sender->review(only_busy ? learned_ : context_.now());
       urgent = urgent || sender->book().falls_short();
     }
     prober_.set_urgent(urgent);
+    // However much fails, reviews leave most of the thread to the batches.
+    (only_busy ? rested_ : idle_rested_) = context_.now() + kRestPerReview * (context_.now() - began);
   }
 
   /// One bank or a few bad relays must not be able to stop a gateway, so it takes more witnesses than that.
@@ -229,12 +235,15 @@ class EndpointCore final : public Endpoint, private Site {
   Exchange exchange_;
   Context& context_;
   Instant learned_;
+  Instant rested_;
+  Instant idle_rested_;
   Timer review_timer_;
   Timer idle_review_timer_;
   Timer attach_timer_;
   Timer connect_timer_;
   Health health_;
   Outlook outlook_;
+  Detours detours_;
   Meter meter_;
   Auditor auditor_;
   Prober prober_;

@@ -1,5 +1,7 @@
 #include "protocol/health.h"
 
+#include <utility>
+
 namespace relaymesh::protocol {
 namespace {
 
@@ -33,7 +35,7 @@ size_t size_at(const Map& map, NodeId node) {
 }  // namespace
 
 Health::Health(Runtime& runtime, const Keyring& keyring, Task changed)
-    : runtime_(runtime), keyring_(keyring), changed_(std::move(changed)), expiry_timer_(runtime, [this] { update(); }) {
+    : runtime_(runtime), keyring_(keyring), changed_(std::move(changed)), expiry_timer_(runtime, [this] { expire(); }) {
   on_new_map();
 }
 
@@ -54,6 +56,7 @@ bool Health::fail(LinkEnds link, LinkFault fault, Instant as_of) {
   doubt.tested_before = news ? Instant() : doubt.tested;
   doubt.tested = as_of;
   doubt.fault = fault;
+  ++failed_tests_;
   if (news) {
     doubt.failing = true;
     doubt.since = runtime_.now();
@@ -76,6 +79,7 @@ void Health::pass(LinkEnds link, Instant as_of) {
 
 void Health::hold(Doubt& doubt, Duration first_time) {
   doubt.held_until = runtime_.now() + std::min(first_time * (1 << std::min(doubt.strikes - 1, 8U)), kLongestHold);
+  expiry_timer_.set_by(doubt.held_until);
 }
 
 void Health::slow(LinkEnds link) {
@@ -171,27 +175,42 @@ planner::Conditions Health::closures_older_than(Instant since) const {
 }
 
 void Health::update() {
+  digest_.stale = true;
+  expiry_timer_.set_within(kForgetAfter);
+  changed_();
+}
+
+void Health::expire() {
   const Instant now = runtime_.now();
   std::erase_if(doubts_, [&](const auto& entry) {
     const Doubt& doubt = entry.second;
     return !doubt.failing && now >= std::max({doubt.held_until, doubt.slowed, doubt.tested}) + kForgetAfter;
   });
-  const Filter weighs = [&](LinkEnds, const Doubt& doubt) { return doubt.closes() || doubt.held_until > now; };
+  for (const auto& [link, doubt] : doubts_)
+    expiry_timer_.set_by(doubt.held_until > now ? doubt.held_until : now + kForgetAfter);
+  digest_.stale = true;
+  changed_();
+}
+
+const Health::Digest& Health::digest() const {
+  if (!std::exchange(digest_.stale, false)) return digest_;
+  const Filter weighs = [now = runtime_.now()](LinkEnds, const Doubt& doubt) {
+    return doubt.closes() || doubt.held_until > now;
+  };
   const Neighbours doubted = accusers(weighs);
-  conditions_ = closures([](LinkEnds, const Doubt&) { return true; });
+  planner::Conditions conditions = closures([](LinkEnds, const Doubt&) { return true; });
   for (const auto& [link, doubt] : doubts_) {
-    if (!doubt.failing) expiry_timer_.set_by(doubt.held_until > now ? doubt.held_until : now + kForgetAfter);
     if (!weighs(link, doubt)) continue;
-    conditions_.link_surcharges[*keyring_.network().find_link(link.from, link.to)] =
+    conditions.link_surcharges[*keyring_.network().find_link(link.from, link.to)] =
         std::min(kLinkSurcharge * doubt.strikes, kMostLinkSurcharge);
     for (const auto& [end, other] : {std::pair(link.from, link.to), std::pair(link.to, link.from)}) {
       if (!doubted.contains(end) || size_at(doubted, end) < size_at(doubted, other)) continue;
-      double& surcharge = conditions_.relay_surcharges[end];
+      double& surcharge = conditions.relay_surcharges[end];
       surcharge = std::min(surcharge + kRelaySurcharge * doubt.strikes, kMostRelaySurcharge);
     }
   }
-  ++version_;
-  changed_();
+  if (conditions != digest_.conditions) digest_ = {std::move(conditions), digest_.version + 1, false};
+  return digest_;
 }
 
 bool Health::is_failing(LinkEnds link) const {
@@ -214,7 +233,7 @@ std::vector<NodeId> Health::ends_in_question(LinkEnds link) const {
   std::vector<NodeId> ends;
   for (const auto& [end, other] : {std::pair(link.from, link.to), std::pair(link.to, link.from)}) {
     if (failing.contains(end) && size_at(failing, end) >= size_at(failing, other) &&
-        !conditions_.closed_relays.contains(end)) {
+        !conditions().closed_relays.contains(end)) {
       ends.push_back(end);
     }
   }

@@ -39,9 +39,12 @@ class Health {
 
   void on_new_map();
 
-  [[nodiscard]] uint64_t version() const { return version_; }
+  /// Moves only when the conditions do.
+  [[nodiscard]] uint64_t version() const { return digest().version; }
+  /// Moves whenever a failing link fails another test.
+  [[nodiscard]] uint64_t failed_tests() const { return failed_tests_; }
   /// What to plan around. The surcharges are in units of the session's usual cost.
-  [[nodiscard]] const planner::Conditions& conditions() const { return conditions_; }
+  [[nodiscard]] const planner::Conditions& conditions() const { return digest().conditions; }
   /// Only the links that have failed two tests since then.
   [[nodiscard]] planner::Conditions closures_confirmed_since(Instant since) const;
   /// Only the links that have failed without a break since then.
@@ -71,12 +74,20 @@ class Health {
   };
   using Filter = std::function<bool(LinkEnds, const Doubt&)>;
   using Neighbours = std::map<NodeId, std::set<NodeId>>;
+  /// What follows from the doubts. Evidence comes in bursts, so it is worked out only when asked for.
+  struct Digest {
+    planner::Conditions conditions;
+    uint64_t version = 1;
+    bool stale = true;
+  };
 
   [[nodiscard]] Neighbours accusers(const Filter& counts) const;
   [[nodiscard]] std::set<NodeId> implicated(const Filter& counts) const;
   [[nodiscard]] planner::Conditions closures(const Filter& counts) const;
   void hold(Doubt& doubt, Duration first_time);
   void update();
+  void expire();
+  const Digest& digest() const;
 
   Runtime& runtime_;
   const Keyring& keyring_;
@@ -84,8 +95,8 @@ class Health {
   std::map<LinkEnds, Doubt> doubts_;
   std::unordered_map<NodeId, Instant> heard_;
   uint32_t most_bad_ = 1;
-  uint64_t version_ = 1;
-  planner::Conditions conditions_;
+  uint64_t failed_tests_ = 0;
+  mutable Digest digest_;
   Timer expiry_timer_;
 };
 

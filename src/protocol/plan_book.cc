@@ -83,8 +83,11 @@ bool PlanBook::would_gain_by_refining(const planner::Conditions& closures) const
 }
 
 bool PlanBook::is_stale(Instant now) const {
-  const bool may_improve = repair_ && repair_version_ != outlook_.version() && now >= repaired_ + kLeastRepairGap;
-  return map_is_feasible_ && (reviewed_version_ != outlook_.version() || may_improve);
+  const bool may_improve =
+      repair_ && !exceeded_since_ && repair_version_ != outlook_.version() && now >= repaired_ + kLeastRepairGap;
+  const bool may_confirm =
+      exceeded_since_ && state_ != SessionState::kInfeasible && failed_tests_ != outlook_.health().failed_tests();
+  return map_is_feasible_ && (reviewed_version_ != outlook_.version() || may_improve || may_confirm);
 }
 
 void PlanBook::add_open(const Candidates& candidates) {
@@ -98,6 +101,10 @@ void PlanBook::add_open(const Candidates& candidates) {
 
 bool PlanBook::review(Instant now) {
   if (!is_stale(now)) return false;
+  if (reviewed_version_ == outlook_.version() && exceeded_since_) {
+    confirm_excess();
+    return false;
+  }
   reviewed_version_ = outlook_.version();
   const Candidates before = std::exchange(usable_, {});
   const bool was_protected = state_ == SessionState::kProtected;
@@ -156,19 +163,21 @@ void PlanBook::fall_short(Instant now) {
   if (stripes) repair_ = own_candidate(std::move(*stripes));
   usable_ = {stripes ? repair_ : preferred_.front()};
 
-  const auto exceeds = [&](const planner::Conditions& failures) {
-    return exceeds_surplus(outlook_.network(), session_, failures, outlook_.with_map({}));
-  };
-  if (!exceeds(outlook_.health().conditions())) {
+  if (!exceeds_surplus(outlook_.whole(), session_, outlook_.health().conditions())) {
     exceeded_since_.reset();
     state_ = SessionState::kDegraded;
     return;
   }
-  // Old evidence may be of one attacker on the move, so only failures that fresh probes find together count.
   if (!exceeded_since_) exceeded_since_ = now;
+  confirm_excess();
+}
+
+void PlanBook::confirm_excess() {
   if (state_ == SessionState::kInfeasible) return;
-  const bool confirmed = exceeds(outlook_.health().closures_confirmed_since(*exceeded_since_));
-  state_ = confirmed ? SessionState::kInfeasible : SessionState::kDegraded;
+  // Old evidence may be of one attacker on the move, so only failures that fresh probes find together count.
+  failed_tests_ = outlook_.health().failed_tests();
+  const planner::Conditions confirmed = outlook_.health().closures_confirmed_since(*exceeded_since_);
+  state_ = exceeds_surplus(outlook_.whole(), session_, confirmed) ? SessionState::kInfeasible : SessionState::kDegraded;
 }
 
 Candidate& PlanBook::choose(size_t generation_bytes) const {

@@ -70,6 +70,7 @@ class PlanBook {
   void add_open(const Candidates& candidates);
   void repair(Instant now);
   void fall_short(Instant now);
+  void confirm_excess();
 
   Outlook& outlook_;
   network::Session session_;
@@ -91,6 +92,7 @@ class PlanBook {
   SessionState state_ = SessionState::kProtected;
   std::vector<NodeId> cut_;
   std::optional<Instant> exceeded_since_;
+  uint64_t failed_tests_ = 0;
 };
 
 }  // namespace relaymesh::protocol

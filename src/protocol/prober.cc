@@ -3,17 +3,19 @@
 #include <utility>
 
 #include "planner/routes.h"
-#include "protocol/detours.h"
 
 namespace relaymesh::protocol {
 namespace {
 
+constexpr Duration kLeastGap = 25ms;
 constexpr Duration kUrgentInterval = 200ms;
 constexpr Duration kFirstInterval = 400ms;
 constexpr Duration kLongestInterval = 8s;
 constexpr Duration kLeastExplorationGap = 150ms;
 /// Lets a probe through the queues before its trace, which does not wait in them.
 constexpr Duration kHeadStart = 15ms;
+/// Dollars a GB. It only scales how far probes go round doubtful links.
+constexpr double kTypicalCost = 0.05;
 constexpr size_t kLeastProbeBytes = 300;
 constexpr size_t kMostProbeBytes = 1500;
 
@@ -57,17 +59,24 @@ void Prober::on_timer() {
 
   const bool round = urgent_ && now >= next_round_;
   if (round) next_round_ = now + kUrgentInterval;
+  std::vector<std::pair<Instant, LinkEnds>> due;
+  for (auto& [link, watch] : watches_) {
+    // A relay that is back on one link is likely back on all.
+    const auto shares_an_end = [ends = link](LinkEnds back) { return back.to == ends.to || back.from == ends.from; };
+    if (round || std::ranges::any_of(recovered, shares_an_end)) watch.next = std::min(watch.next, now);
+    if (watch.next <= now) due.emplace_back(watch.next, link);
+  }
+  std::ranges::sort(due);
+  for (const auto& [since, link] : due) {
+    if (!budget_.take(now)) break;
+    Watch& watch = watches_.at(link);
+    probe(link, watch.peer);
+    if (!urgent_) watch.interval = std::min(watch.interval * 5 / 4, kLongestInterval);
+    watch.next = now + watch.interval;
+  }
   for (auto& [link, watch] : watches_) {
     if (!std::exchange(watch.explored, true)) explore(link, watch.peer);
-    // A relay that is back on one link is likely back on all.
-    const bool hopeful = std::ranges::any_of(
-        recovered, [ends = link](LinkEnds back) { return back.to == ends.to || back.from == ends.from; });
-    if (round || hopeful || now >= watch.next) {
-      probe(link, watch.peer);
-      if (!round) watch.interval = std::min(watch.interval * 5 / 4, kLongestInterval);
-      watch.next = now + watch.interval;
-    }
-    timer_.set_by(urgent_ ? std::min(next_round_, watch.next) : watch.next);
+    timer_.set_by(std::max(urgent_ ? std::min(next_round_, watch.next) : watch.next, now + kLeastGap));
   }
 }
 
@@ -84,7 +93,8 @@ void Prober::explore(LinkEnds link, NodeId peer) {
                            (network.is_relay(other.to) || other.to == peer);
       if (is_ours && !outlook_.health().is_failing(other)) others.push_back(other);
     }
-    for (uint32_t tries = 0; tries <= outlook_.health().most_bad() && !others.empty(); ++tries) {
+    for (uint32_t tries = 0; tries <= outlook_.health().most_bad() && !others.empty() && budget_.take(context_.now());
+         ++tries) {
       std::swap(others[context_.runtime.random().below(others.size())], others.back());
       probe(others.back(), peer);
       others.pop_back();
@@ -93,17 +103,22 @@ void Prober::explore(LinkEnds link, NodeId peer) {
 }
 
 std::optional<planner::Route> Prober::route_across(LinkEnds link, NodeId peer) const {
-  const auto cheapest = [&](NodeId from, NodeId to, std::span<const NodeId> avoided) {
-    // What fails is dear rather than closed, so that a link behind another that fails is still tried.
-    planner::Conditions conditions = outlook_.with_map(soften(context_.network(), outlook_.health().conditions()));
-    conditions.closed_relays.insert(avoided.begin(), avoided.end());
-    auto routes = planner::disjoint_routes(context_.network(), {from, to}, conditions);
+  planner::Conditions avoiding{outlook_.health().conditions().closed_relays};
+  const auto cheapest = [&](const planner::PricedGraph& graph, NodeId from, NodeId to) {
+    auto routes = planner::disjoint_routes(graph, {.from = from, .to = to, .avoiding = &avoiding});
     return routes.empty() ? planner::Route{} : std::move(routes.front());
   };
-  planner::Route route =
-      link.from == context_.self() ? planner::Route{link.from} : cheapest(context_.self(), link.from, {&link.to, 1});
+  avoiding.closed_relays.erase(link.from);
+  avoiding.closed_relays.insert(link.to);
+  // Failing links are dear rather than closed, so that a link behind another that fails is still tried.
+  planner::Route route = link.from == context_.self()
+                             ? planner::Route{link.from}
+                             : cheapest(outlook_.hopeful(kTypicalCost), context_.self(), link.from);
   if (route.empty()) return std::nullopt;
-  const planner::Route rest = context_.network().is_relay(link.to) ? cheapest(link.to, peer, route) : planner::Route{};
+  avoiding.closed_relays.erase(link.to);
+  avoiding.closed_relays.insert(route.begin() + 1, route.end());
+  const planner::Route rest =
+      context_.network().is_relay(link.to) ? cheapest(outlook_.whole(), link.to, peer) : planner::Route{};
   route.push_back(link.to);
   if (!rest.empty()) route.insert(route.end(), rest.begin() + 1, rest.end());
   return route.size() <= wire::kMaxRouteNodes ? std::optional(std::move(route)) : std::nullopt;

@@ -44,6 +44,8 @@ class Prober {
   std::map<LinkEnds, Watch> watches_;
   std::map<NodeId, Instant> explored_;
   std::vector<Sent> sent_;
+  /// Probes cost processor time at every hop, so without a bound an overloaded mesh would probe itself to a halt.
+  TokenBucket budget_{120, 80};
   bool urgent_ = false;
   Instant next_round_;
   Timer timer_;

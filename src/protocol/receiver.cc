@@ -1,7 +1,6 @@
 #include "protocol/receiver.h"
 
 #include "coding/decoder.h"
-#include "protocol/detours.h"
 #include "protocol/work.h"
 
 namespace relaymesh::protocol {
@@ -14,7 +13,9 @@ constexpr Duration kLeastAckGap = 5ms;
 constexpr Duration kLazyStatusDelay = 1s;
 constexpr Duration kLeastTroubleGap = 100ms;
 constexpr uint64_t kAckEveryBytes = 4 << 20;
-constexpr Duration kFirstWake = 300ms;
+/// Links come up together, and one round of wakes serves for them all.
+constexpr Duration kLinksSettle = 100ms;
+constexpr Duration kFirstWake = 500ms;
 constexpr Duration kSlowestWake = 30s;
 
 std::optional<wire::Segment> decode_and_open(std::span<const coding::Symbols> symbols, const crypto::Aead& cipher,
@@ -28,9 +29,10 @@ std::optional<wire::Segment> decode_and_open(std::span<const coding::Symbols> sy
 
 }  // namespace
 
-Receiver::Receiver(Exchange& exchange, NodeId peer, wire::Incarnation incarnation, StreamSink& sink)
+Receiver::Receiver(Exchange& exchange, Detours& detours, NodeId peer, wire::Incarnation incarnation, StreamSink& sink)
     : exchange_(exchange),
       context_(exchange.context),
+      detours_(detours),
       peer_(peer),
       incarnation_(incarnation),
       sink_(sink),
@@ -46,14 +48,11 @@ void Receiver::send(const wire::Route& route, const wire::Message& message) {
 void Receiver::on_link_up() {
   if (stream_) return;
   wake_interval_ = kFirstWake;
-  wake_timer_.set_within(20ms);
+  wake_timer_.set_within(kLinksSettle);
 }
 
 void Receiver::wake_sender() {
-  Random* random = wake_interval_ == kFirstWake ? nullptr : &context_.runtime.random();
-  for (const wire::Route& route : wide_routes(context_.network(), context_.self(), peer_, {}, random)) {
-    send(route, wire::Wake{incarnation_});
-  }
+  for (const wire::Route& route : detours_.to(peer_)) send(route, wire::Wake{incarnation_});
   wake_timer_.set_after(wake_interval_);
   wake_interval_ = std::min(wake_interval_ * 3 / 2, kSlowestWake);
 }

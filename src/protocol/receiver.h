@@ -1,6 +1,7 @@
 #pragma once
 
 #include "protocol/channel.h"
+#include "protocol/detours.h"
 #include "protocol/epoch.h"
 #include "protocol/exchange.h"
 #include "protocol/reassembly.h"
@@ -11,7 +12,7 @@ namespace relaymesh::protocol {
 /// The receiving end of one session: answers handshakes, fences earlier senders, decodes and acknowledges.
 class Receiver final : public ReceiveChannel {
  public:
-  Receiver(Exchange& exchange, NodeId peer, wire::Incarnation incarnation, StreamSink& sink);
+  Receiver(Exchange& exchange, Detours& detours, NodeId peer, wire::Incarnation incarnation, StreamSink& sink);
 
   /// `back` is the route that the message came by, reversed.
   void on_hello(const wire::Hello& hello, const wire::Route& back);
@@ -58,6 +59,7 @@ class Receiver final : public ReceiveChannel {
 
   Exchange& exchange_;
   Context& context_;
+  Detours& detours_;
   NodeId peer_;
   wire::Incarnation incarnation_;
   StreamSink& sink_;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "protocol/auditor.h"
+#include "protocol/detours.h"
 #include "protocol/endpoint.h"
 #include "protocol/outlook.h"
 
@@ -11,6 +12,7 @@ struct Services {
   Exchange& exchange;
   Health& health;
   Outlook& outlook;
+  Detours& detours;
   Meter& meter;
   Auditor& auditor;
   EndpointOwner& owner;

@@ -1,7 +1,7 @@
 #include "protocol/shortfall.h"
 
 #include <algorithm>
-#include <utility>
+#include <bit>
 
 #include "planner/failure_units.h"
 #include "planner/routes.h"
@@ -35,29 +35,36 @@ std::vector<planner::Conditions> by_culprit(const network::Network& network, net
 
 }  // namespace
 
-bool exceeds_surplus(const network::Network& network, const network::Session& session,
-                     const planner::Conditions& failures, const planner::Conditions& closed_by_map) {
-  const auto routes_despite = [&](const std::vector<planner::Conditions>& shares) {
-    planner::Conditions closed = closed_by_map;
+bool exceeds_surplus(const planner::PricedGraph& whole, const network::Session& session,
+                     const planner::Conditions& failures) {
+  using Shares = std::vector<planner::Conditions>;
+  const auto routes_despite = [&](const Shares& shares) {
+    planner::Conditions closed;
     for (const planner::Conditions& share : shares) {
       closed.closed_links.insert(share.closed_links.begin(), share.closed_links.end());
       closed.closed_relays.insert(share.closed_relays.begin(), share.closed_relays.end());
     }
-    return planner::disjoint_routes(network, {session.from, session.to, session.z + 1, session.unit}, closed).size();
+    const planner::RouteQuery query{session.from, session.to, session.z + 1, session.unit, false, &closed};
+    return (session.unit == network::FailureUnit::kRelay ? planner::disjoint_routes(whole, query)
+                                                         : planner::disjoint_routes(whole.network(), query, closed))
+        .size();
   };
-  std::vector<planner::Conditions> shares = by_culprit(network, session.unit, failures);
+  Shares shares = by_culprit(whole.network(), session.unit, failures);
   if (shares.size() <= session.z) return false;
   const size_t routes = routes_despite(shares);
   if (routes > session.z) return false;
   if (routes == 0) return true;
 
-  // Leave out each culprit that the shortfall does not need.
-  for (size_t i = shares.size(); i-- > 0 && shares.size() > session.z;) {
-    planner::Conditions share = std::exchange(shares[i], {});
-    if (routes_despite(shares) == routes) {
-      shares.erase(shares.begin() + static_cast<ptrdiff_t>(i));
-    } else {
-      shares[i] = std::move(share);
+  // Leave out each culprit that the shortfall does not need, many at a time at first.
+  for (size_t step = std::bit_floor(shares.size()); step > 0; step /= 2) {
+    for (size_t first = 0; first < shares.size();) {
+      Shares fewer = shares;
+      fewer.erase(fewer.begin() + first, fewer.begin() + std::min(first + step, shares.size()));
+      if (routes_despite(fewer) == routes) {
+        shares = std::move(fewer);
+      } else {
+        first += step;
+      }
     }
   }
   return shares.size() > session.z;

@@ -33,7 +33,7 @@ std::optional<LinkFault> fault_in_symbols(const TracedLink& link, const HopRepor
   return to.input_marks != from.output_marks ? std::optional(LinkFault::kSlow) : std::nullopt;
 }
 
-Verdict judge_link(const TracedLink& link, const HopReport& from, const HopReport& to) {
+Verdict judge_link(const TracedLink& link, const HopReport& from, const HopReport& to, Duration usual_lag) {
   Verdict verdict;
   if (link.symbols > 0) {
     verdict.fault = fault_in_symbols(link, from, to);
@@ -41,21 +41,25 @@ Verdict judge_link(const TracedLink& link, const HopReport& from, const HopRepor
     verdict.congested = from.output_waited;
     verdict.late = to.input == Input::kLate;
   }
-  const Duration crossing = from.held_ms * 1ms - to.held_ms * 1ms;
-  if (!verdict.fault && crossing > 2 * link.latency + kSlowAnswer) verdict.fault = LinkFault::kSlow;
+  if (!verdict.fault && lag_across(link, from, to) > kSlowAnswer + usual_lag) verdict.fault = LinkFault::kSlow;
   return verdict;
 }
 
 }  // namespace
 
-std::vector<Verdict> judge(std::span<const TracedLink> links, std::span<const wire::HopReport> hops) {
+Duration lag_across(const TracedLink& link, const wire::HopReport& from, const wire::HopReport& to) {
+  return from.held_ms * 1ms - to.held_ms * 1ms - 2 * link.latency;
+}
+
+std::vector<Verdict> judge(std::span<const TracedLink> links, std::span<const wire::HopReport> hops,
+                           Duration usual_lag) {
   std::vector<Verdict> verdicts;
   for (size_t i = 0; i < links.size(); ++i) {
     if (i + 1 == hops.size()) {
       verdicts.push_back({hops[i].next_is_down ? LinkFault::kDown : LinkFault::kSilent});
       break;
     }
-    verdicts.push_back(judge_link(links[i], hops[i], hops[i + 1]));
+    verdicts.push_back(judge_link(links[i], hops[i], hops[i + 1], usual_lag));
   }
   return verdicts;
 }

@@ -27,6 +27,10 @@ struct Verdict {
 
 /// One verdict for each link, as far as the first that gave no answer. Each rests on the word of that link's own
 /// ends, so a hop that lies can only bring its own links into doubt.
-std::vector<Verdict> judge(std::span<const TracedLink> links, std::span<const wire::HopReport> hops);
+std::vector<Verdict> judge(std::span<const TracedLink> links, std::span<const wire::HopReport> hops,
+                           Duration usual_lag);
+
+/// How much longer than its round trip the link took to bring an answer.
+Duration lag_across(const TracedLink& link, const wire::HopReport& from, const wire::HopReport& to);
 
 }  // namespace relaymesh::protocol
