@@ -8,7 +8,7 @@
 #include "io/links.h"
 #include "network/signed_map.h"
 #include "node/key_file.h"
-#include "protocol/keyring.h"
+#include "protocol/hop/keyring.h"
 #include "support/loopback_map.h"
 #include "support/scratch_folder.h"
 

@@ -5,7 +5,7 @@
 #include <utility>
 
 #include "adversary/bad_relay.h"
-#include "protocol/keyring.h"
+#include "protocol/hop/keyring.h"
 
 namespace relaymesh::adversary {
 

@@ -2,7 +2,7 @@
 
 #include "coding/rows.h"
 #include "coding/tags.h"
-#include "protocol/courier.h"
+#include "protocol/hop/courier.h"
 #include "wire/messages.h"
 
 namespace relaymesh::adversary {

@@ -6,7 +6,7 @@
 #include "io/acceptor.h"
 #include "io/log.h"
 #include "io/neighbour.h"
-#include "protocol/token_bucket.h"
+#include "protocol/hop/token_bucket.h"
 
 namespace relaymesh::io {
 namespace {

@@ -7,7 +7,7 @@
 #include <map>
 #include <mutex>
 
-#include "protocol/token_bucket.h"
+#include "protocol/hop/token_bucket.h"
 
 namespace relaymesh::io {
 namespace {

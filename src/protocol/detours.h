@@ -2,7 +2,7 @@
 
 #include "base/runtime.h"
 #include "planner/routes.h"
-#include "protocol/keyring.h"
+#include "protocol/hop/keyring.h"
 
 namespace relaymesh::protocol {
 

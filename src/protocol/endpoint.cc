@@ -1,9 +1,9 @@
 #include "protocol/endpoint.h"
 
 #include "base/overloaded.h"
-#include "protocol/prober.h"
-#include "protocol/receiver.h"
-#include "protocol/refiner.h"
+#include "protocol/blame/prober.h"
+#include "protocol/receiving/receiver.h"
+#include "protocol/sending/refiner.h"
 
 namespace relaymesh::protocol {
 namespace {

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "crypto/aead.h"
-#include "protocol/keyring.h"
+#include "protocol/hop/keyring.h"
 #include "wire/messages.h"
 
 // The end-to-end handshake is signed ephemeral Diffie-Hellman. Its keys are fresh each time, and are confirmed

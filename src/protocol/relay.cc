@@ -1,6 +1,6 @@
 #include "protocol/relay.h"
 
-#include "protocol/exchange.h"
+#include "protocol/hop/exchange.h"
 
 namespace relaymesh::protocol {
 namespace {

@@ -3,7 +3,7 @@
 
 #include "base/codec.h"
 #include "coding/encoder.h"
-#include "protocol/exchange.h"
+#include "protocol/hop/exchange.h"
 #include "support/virtual_mesh.h"
 
 namespace relaymesh::adversary {

@@ -9,7 +9,7 @@
 #include "planner/billing.h"
 #include "planner/certifier.h"
 #include "planner/stripes.h"
-#include "protocol/layout.h"
+#include "protocol/plans/layout.h"
 #include "wire/messages.h"
 #include "wire/trace.h"
 

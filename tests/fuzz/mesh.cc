@@ -4,7 +4,7 @@
 #include "fuzz/target.h"
 #include "planner/refine.h"
 #include "protocol/endpoint.h"
-#include "protocol/live_plan.h"
+#include "protocol/plans/live_plan.h"
 #include "recoding/cities.h"
 #include "support/virtual_mesh.h"
 

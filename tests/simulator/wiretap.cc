@@ -1,7 +1,7 @@
 #include "simulator/wiretap.h"
 
 #include "base/codec.h"
-#include "protocol/keyring.h"
+#include "protocol/hop/keyring.h"
 
 namespace relaymesh::simulator {
 

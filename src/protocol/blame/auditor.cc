@@ -1,0 +1,114 @@
+#include "protocol/blame/auditor.h"
+
+#include "protocol/detours.h"
+
+namespace relaymesh::protocol {
+namespace {
+
+/// What each hop of a trace is allowed beyond its link's round trip and the lag.
+constexpr Duration kHopSlack = 40ms;
+constexpr Duration kLongestLag = 1s;
+constexpr double kRouteTraceCost = 4;
+
+}  // namespace
+
+Auditor::Auditor(Exchange& exchange, Health& health, Meter& meter, Alarm alarm)
+    : exchange_(exchange), health_(health), meter_(meter), alarm_(std::move(alarm)) {}
+
+Duration Auditor::lag() const { return std::min(4 * lag_.typical(exchange_.context.now()), kLongestLag); }
+
+std::vector<std::vector<uint16_t>> Auditor::covering_paths(const wire::Plan& plan) const {
+  std::vector<bool> covered(plan.edges.size());
+  // The next edge at a vertex: one that works before one that fails, then one that no path has yet.
+  const auto next = [&](uint8_t vertex, uint8_t wire::Edge::*end) {
+    std::optional<std::tuple<bool, bool, uint16_t>> best;
+    for (size_t number = 0; number < plan.edges.size(); ++number) {
+      const wire::Edge& edge = plan.edges[number];
+      if (edge.*end != vertex) continue;
+      const std::tuple<bool, bool, uint16_t> rank(
+          health_.is_failing({plan.vertices[edge.from], plan.vertices[edge.to]}), covered[number], number);
+      best = std::min(best.value_or(rank), rank);
+    }
+    return std::get<2>(best.value());
+  };
+  std::vector<std::vector<uint16_t>> paths;
+  for (size_t number = 0; number < plan.edges.size(); ++number) {
+    if (covered[number]) continue;
+    std::vector<uint16_t> path{static_cast<uint16_t>(number)};
+    while (plan.edges[path.front()].from != 0)
+      path.insert(path.begin(), next(plan.edges[path.front()].from, &wire::Edge::to));
+    while (plan.edges[path.back()].to + 1U != plan.vertices.size())
+      path.push_back(next(plan.edges[path.back()].to, &wire::Edge::from));
+    for (uint16_t edge : path) covered[edge] = true;
+    paths.push_back(std::move(path));
+  }
+  return paths;
+}
+
+bool Auditor::audit(NodeId peer, const LivePlan& plan, uint64_t generation, const Listener& listener) {
+  const auto sent = plan.sent_at(generation, exchange_.context.now());
+  if (!sent) return false;
+  const wire::Plan& laid = plan.layout.plan;
+  auto paths = covering_paths(laid);
+  // A probe has one path, and its own budget.
+  if (paths.size() > 1 && !budget_.take(exchange_.context.now(), std::min<double>(paths.size(), 100))) return false;
+  for (std::vector<uint16_t>& path : paths) {
+    Inquiry inquiry{peer, {laid.vertices.front()}, {}, *sent, {}, listener};
+    for (uint16_t number : path) {
+      inquiry.route.push_back(laid.vertices[laid.edges[number].to]);
+      inquiry.links.push_back({{}, std::min(laid.edges[number].symbols, laid.source_symbols)});
+    }
+    launch(std::move(inquiry), {{}, std::move(path), plan.id(), generation});
+  }
+  return true;
+}
+
+void Auditor::trace_route(NodeId peer, const wire::Route& route) {
+  if (!budget_.take(exchange_.context.now(), kRouteTraceCost)) return;
+  launch({peer, route, std::vector<TracedLink>(route.size() - 1), exchange_.context.now()}, {});
+}
+
+void Auditor::launch(Inquiry inquiry, wire::TraceQuery query) {
+  if (inquiry.route.size() > wire::kMaxRouteNodes) return;
+  inquiry.traced = exchange_.context.now();
+  query.timeouts_ms.resize(inquiry.links.size());
+  Duration timeout{};
+  for (size_t hop = inquiry.links.size(); hop-- > 0;) {
+    inquiry.links[hop].latency = latency_of(exchange_.context.network(), std::span(inquiry.route).subspan(hop, 2));
+    timeout += 2 * inquiry.links[hop].latency + kHopSlack + lag();
+    query.timeouts_ms[hop] = std::min(timeout, wire::kMaxWait) / 1ms;
+  }
+  const wire::Envelope envelope = exchange_.tracer.start(
+      inquiry.route, query, [this, inquiry](const TraceResult& result) { weigh(inquiry, result); });
+  meter_.count_envelope(inquiry.peer, envelope);
+}
+
+void Auditor::weigh(const Inquiry& inquiry, const TraceResult& result) {
+  meter_.count_trace_reply(inquiry.peer, inquiry.route, result);
+  if (result.hops.size() == inquiry.route.size() && exchange_.context.keyring.is_site(inquiry.route.back())) {
+    health_.heard_from(inquiry.route.back());
+  }
+  for (size_t hop = 1; hop < result.hops.size(); ++hop) {
+    lag_.add({inquiry.route[hop - 1], inquiry.route[hop]},
+             lag_across(inquiry.links[hop - 1], result.hops[hop - 1], result.hops[hop]), exchange_.context.now());
+  }
+  if (result.late) {
+    for (size_t hop = 1; hop < result.hops.size(); ++hop)
+      health_.answered_late({inquiry.route[hop - 1], inquiry.route[hop]});
+  }
+  const std::vector<Verdict> verdicts = judge(inquiry.links, result.hops, lag());
+  for (size_t hop = 0; hop < verdicts.size(); ++hop) {
+    const LinkEnds link{inquiry.route[hop], inquiry.route[hop + 1]};
+    const Verdict& verdict = verdicts[hop];
+    const bool unanswered = hop + 1 == result.hops.size();
+    if (verdict.carried) health_.pass(link, inquiry.sent);
+    if (verdict.fault == LinkFault::kSlow) {
+      health_.slow(link);
+    } else if (verdict.fault && health_.fail(link, *verdict.fault, unanswered ? inquiry.traced : inquiry.sent)) {
+      alarm_(link, inquiry.peer);
+    }
+    if (inquiry.listener && !result.late) inquiry.listener(link, verdict);
+  }
+}
+
+}  // namespace relaymesh::protocol

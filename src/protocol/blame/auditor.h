@@ -1,0 +1,50 @@
+#pragma once
+
+#include "protocol/blame/lag_gauge.h"
+#include "protocol/blame/verdict.h"
+#include "protocol/plans/meter.h"
+
+namespace relaymesh::protocol {
+
+/// Traces routes and generations, and turns what the hops say into evidence.
+class Auditor {
+ public:
+  /// Hears each verdict on a link. Late replies give none.
+  using Listener = std::function<void(LinkEnds, const Verdict&)>;
+  /// Hears of each link that starts to fail, and of the bank that was being reached.
+  using Alarm = std::function<void(LinkEnds, NodeId peer)>;
+
+  Auditor(Exchange& exchange, Health& health, Meter& meter, Alarm alarm);
+
+  /// How much longer than by the map an answer may take on each hop just now.
+  [[nodiscard]] Duration lag() const;
+
+  /// Asks every node of the plan what became of one generation. Returns false if it is too old to ask about,
+  /// or too much has been asked lately.
+  bool audit(NodeId peer, const LivePlan& plan, uint64_t generation, const Listener& listener = {});
+  /// Asks only how far the route answers.
+  void trace_route(NodeId peer, const wire::Route& route);
+
+ private:
+  struct Inquiry {
+    NodeId peer{};
+    wire::Route route;
+    std::vector<TracedLink> links;
+    Instant sent;  ///< The generation, if there is one.
+    Instant traced;
+    Listener listener;
+  };
+
+  [[nodiscard]] std::vector<std::vector<uint16_t>> covering_paths(const wire::Plan& plan) const;
+  void launch(Inquiry inquiry, wire::TraceQuery query);
+  void weigh(const Inquiry& inquiry, const TraceResult& result);
+
+  Exchange& exchange_;
+  Health& health_;
+  Meter& meter_;
+  Alarm alarm_;
+  LagGauge lag_;
+  TokenBucket budget_{500, 300};  ///< Of traces that sessions ask for.
+};
+
+}  // namespace relaymesh::protocol

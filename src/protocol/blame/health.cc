@@ -1,0 +1,259 @@
+#include "protocol/blame/health.h"
+
+#include <utility>
+
+namespace relaymesh::protocol {
+namespace {
+
+constexpr Duration kHoldAfterOutage = 500ms;
+constexpr Duration kHoldAfterLoss = 2s;
+constexpr Duration kHoldAfterSlowness = 2s;
+constexpr Duration kLongestHold = 60s;
+constexpr Duration kForgetAfter = 30s;
+/// Slowness counts when it is seen twice, this far apart.
+constexpr Duration kSlowLeastGap = 100ms;
+constexpr Duration kSlowMostGap = 3s;
+/// Longer than any message that a bank sent before it went down is likely to be on its way.
+constexpr Duration kProofOfLife = 300ms;
+/// A stalled process answers within this, so only a failure that outlasts it can name a relay.
+constexpr Duration kNameAfter = 2500ms;
+
+// For each strike, and at most, in units of a session's usual cost.
+constexpr double kLinkSurcharge = 0.3;
+constexpr double kMostLinkSurcharge = 1.2;
+constexpr double kRelaySurcharge = 0.1;
+constexpr double kMostRelaySurcharge = 0.8;
+
+bool is_outage(LinkFault fault) { return fault == LinkFault::kDown || fault == LinkFault::kSilent; }
+
+template <typename Map>
+size_t size_at(const Map& map, NodeId node) {
+  const auto found = map.find(node);
+  return found == map.end() ? 0 : found->second.size();
+}
+
+}  // namespace
+
+Health::Health(Runtime& runtime, const Keyring& keyring, Task changed)
+    : runtime_(runtime), keyring_(keyring), changed_(std::move(changed)), expiry_timer_(runtime, [this] { expire(); }) {
+  on_new_map();
+}
+
+void Health::on_new_map() {
+  most_bad_ = 1;
+  for (const network::Session& session : keyring_.network().sessions()) most_bad_ = std::max(most_bad_, session.z);
+  std::erase_if(doubts_, [&](auto& entry) { return !keyring_.network().find_link(entry.first.from, entry.first.to); });
+  update();
+}
+
+bool Health::fail(LinkEnds link, LinkFault fault, Instant as_of) {
+  if (!keyring_.network().find_link(link.from, link.to)) return false;
+  Doubt& doubt = doubts_[link];
+  if (as_of <= doubt.tested) return false;
+  const bool news = !doubt.failing;
+  const bool site_may_be_down = keyring_.is_site(link.to) && is_outage(fault);
+  doubt.awaits_site = site_may_be_down && (news || doubt.awaits_site);
+  doubt.tested_before = news ? Instant() : doubt.tested;
+  doubt.tested = as_of;
+  doubt.fault = fault;
+  ++failed_tests_;
+  if (news) {
+    doubt.failing = true;
+    doubt.since = runtime_.now();
+    ++doubt.strikes;
+  }
+  update();
+  return news;
+}
+
+void Health::pass(LinkEnds link, Instant as_of) {
+  const auto found = doubts_.find(link);
+  if (found == doubts_.end() || as_of <= found->second.tested) return;
+  Doubt& doubt = found->second;
+  doubt.tested = as_of;
+  if (!doubt.failing) return;
+  if (doubt.closes()) hold(doubt, is_outage(doubt.fault) ? kHoldAfterOutage : kHoldAfterLoss);
+  doubt.failing = false;
+  update();
+}
+
+void Health::hold(Doubt& doubt, Duration first_time) {
+  doubt.held_until = runtime_.now() + std::min(first_time * (1 << std::min(doubt.strikes - 1, 8U)), kLongestHold);
+  expiry_timer_.set_by(doubt.held_until);
+}
+
+void Health::slow(LinkEnds link) {
+  if (!keyring_.network().find_link(link.from, link.to)) return;
+  Doubt& doubt = doubts_[link];
+  const Duration gap = runtime_.now() - doubt.slowed;
+  if (doubt.failing || gap < kSlowLeastGap) return;
+  doubt.slowed = runtime_.now();
+  expiry_timer_.set_within(kForgetAfter);
+  if (gap > kSlowMostGap) return;
+  ++doubt.strikes;
+  hold(doubt, kHoldAfterSlowness);
+  update();
+}
+
+void Health::answered_late(LinkEnds link) {
+  const auto found = doubts_.find(link);
+  if (found == doubts_.end() || !found->second.failing || found->second.fault != LinkFault::kSilent) return;
+  found->second.failing = false;
+  --found->second.strikes;
+  slow(link);
+  update();
+}
+
+void Health::heard_from(NodeId site) {
+  heard_[site] = runtime_.now();
+  bool proved = false;
+  for (auto& [link, doubt] : doubts_) {
+    if (link.to != site || !doubt.failing || !doubt.awaits_site || runtime_.now() < doubt.since + kProofOfLife)
+      continue;
+    doubt.awaits_site = false;
+    proved = true;
+  }
+  if (proved) update();
+}
+
+void Health::excuse_links_to(NodeId site) {
+  bool excused = false;
+  for (auto& [link, doubt] : doubts_) {
+    if (link.to != site || !is_outage(doubt.fault)) continue;
+    doubt = {.tested = runtime_.now()};
+    excused = true;
+  }
+  if (excused) update();
+}
+
+bool Health::wants_word_from(NodeId site) const {
+  return std::ranges::any_of(doubts_, [&](const auto& entry) {
+    return entry.first.to == site && entry.second.failing && entry.second.awaits_site;
+  });
+}
+
+Health::Neighbours Health::accusers(const Filter& counts) const {
+  Neighbours found;
+  for (const auto& [link, doubt] : doubts_) {
+    if (!counts(link, doubt)) continue;
+    if (keyring_.network().is_relay(link.from)) found[link.from].insert(link.to);
+    if (keyring_.network().is_relay(link.to)) found[link.to].insert(link.from);
+  }
+  return found;
+}
+
+std::set<NodeId> Health::implicated(const Filter& counts) const {
+  const Neighbours all = accusers([](LinkEnds, const Doubt& doubt) { return doubt.closes(); });
+  // A link to a relay that fails with many others is explained by that relay.
+  const auto is_credible = [&](NodeId accuser) { return size_at(all, accuser) <= most_bad_; };
+  std::set<NodeId> relays;
+  for (const auto& [relay, others] : accusers(counts)) {
+    if (std::ranges::count_if(others, is_credible) > most_bad_) relays.insert(relay);
+  }
+  return relays;
+}
+
+planner::Conditions Health::closures(const Filter& counts) const {
+  const Filter closes = [&](LinkEnds link, const Doubt& doubt) { return doubt.closes() && counts(link, doubt); };
+  planner::Conditions conditions{implicated(closes)};
+  for (const auto& [link, doubt] : doubts_) {
+    if (closes(link, doubt)) conditions.closed_links.insert(*keyring_.network().find_link(link.from, link.to));
+  }
+  return conditions;
+}
+
+planner::Conditions Health::closures_confirmed_since(Instant since) const {
+  return closures([&](LinkEnds link, const Doubt& doubt) {
+    const auto heard = heard_.find(link.to);
+    const bool site_lives = heard != heard_.end() && heard->second > since + kProofOfLife;
+    return doubt.tested_before >= since && (!keyring_.is_site(link.to) || !is_outage(doubt.fault) || site_lives);
+  });
+}
+
+planner::Conditions Health::closures_older_than(Instant since) const {
+  return closures([&](LinkEnds, const Doubt& doubt) { return doubt.since <= since; });
+}
+
+void Health::update() {
+  digest_.stale = true;
+  expiry_timer_.set_within(kForgetAfter);
+  changed_();
+}
+
+void Health::expire() {
+  const Instant now = runtime_.now();
+  std::erase_if(doubts_, [&](const auto& entry) {
+    const Doubt& doubt = entry.second;
+    return !doubt.failing && now >= std::max({doubt.held_until, doubt.slowed, doubt.tested}) + kForgetAfter;
+  });
+  for (const auto& [link, doubt] : doubts_)
+    expiry_timer_.set_by(doubt.held_until > now ? doubt.held_until : now + kForgetAfter);
+  digest_.stale = true;
+  changed_();
+}
+
+const Health::Digest& Health::digest() const {
+  if (!std::exchange(digest_.stale, false)) return digest_;
+  const Filter weighs = [now = runtime_.now()](LinkEnds, const Doubt& doubt) {
+    return doubt.closes() || doubt.held_until > now;
+  };
+  const Neighbours doubted = accusers(weighs);
+  planner::Conditions conditions = closures([](LinkEnds, const Doubt&) { return true; });
+  for (const auto& [link, doubt] : doubts_) {
+    if (!weighs(link, doubt)) continue;
+    conditions.link_surcharges[*keyring_.network().find_link(link.from, link.to)] =
+        std::min(kLinkSurcharge * doubt.strikes, kMostLinkSurcharge);
+    for (const auto& [end, other] : {std::pair(link.from, link.to), std::pair(link.to, link.from)}) {
+      if (!doubted.contains(end) || size_at(doubted, end) < size_at(doubted, other)) continue;
+      double& surcharge = conditions.relay_surcharges[end];
+      surcharge = std::min(surcharge + kRelaySurcharge * doubt.strikes, kMostRelaySurcharge);
+    }
+  }
+  if (conditions != digest_.conditions) digest_ = {std::move(conditions), digest_.version + 1, false};
+  return digest_;
+}
+
+bool Health::is_failing(LinkEnds link) const {
+  const auto found = doubts_.find(link);
+  return found != doubts_.end() && found->second.failing;
+}
+
+std::vector<LinkEnds> Health::failing_links() const {
+  std::vector<LinkEnds> links;
+  for (const auto& [link, doubt] : doubts_) {
+    if (doubt.failing) links.push_back(link);
+  }
+  return links;
+}
+
+std::vector<NodeId> Health::ends_in_question(LinkEnds link) const {
+  const auto found = doubts_.find(link);
+  if (found == doubts_.end() || !found->second.closes()) return {};
+  const Neighbours failing = accusers([](LinkEnds, const Doubt& doubt) { return doubt.closes(); });
+  std::vector<NodeId> ends;
+  for (const auto& [end, other] : {std::pair(link.from, link.to), std::pair(link.to, link.from)}) {
+    if (failing.contains(end) && size_at(failing, end) >= size_at(failing, other) &&
+        !conditions().closed_relays.contains(end)) {
+      ends.push_back(end);
+    }
+  }
+  return ends;
+}
+
+HealthReport Health::report() const {
+  HealthReport report;
+  for (const auto& [link, doubt] : doubts_) {
+    if (doubt.closes()) report.failing_links.push_back({link.from, link.to, doubt.fault, runtime_.now() - doubt.since});
+  }
+  const auto proven = [](LinkEnds, const Doubt& doubt) {
+    return doubt.closes() && doubt.tested >= doubt.since + kNameAfter;
+  };
+  for (NodeId relay : implicated(proven)) {
+    Suspect& suspect = report.suspects.emplace_back(Suspect{relay});
+    std::ranges::copy_if(report.failing_links, std::back_inserter(suspect.evidence),
+                         [&](const LinkEvidence& link) { return link.from == relay || link.to == relay; });
+  }
+  return report;
+}
+
+}  // namespace relaymesh::protocol

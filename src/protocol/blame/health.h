@@ -1,0 +1,103 @@
+#pragma once
+
+#include <map>
+
+#include "base/runtime.h"
+#include "planner/conditions.h"
+#include "protocol/hop/keyring.h"
+#include "protocol/reports.h"
+
+namespace relaymesh::protocol {
+
+/// A directed link by its ends, which outlasts a change of map.
+struct LinkEnds {
+  NodeId from{};
+  NodeId to{};
+
+  auto operator<=>(const LinkEnds&) const = default;
+};
+
+/// What one gateway believes of the mesh, shared by its sessions. Evidence is always against a link. A link that
+/// fails now is closed, and one that failed or was slow lately only costs more.
+class Health {
+ public:
+  /// `changed` is called after whatever may alter the conditions.
+  Health(Runtime& runtime, const Keyring& keyring, Task changed);
+
+  /// `as_of` is when the traffic that shows it was sent. Returns whether the link was not failing before.
+  bool fail(LinkEnds link, LinkFault fault, Instant as_of);
+  void pass(LinkEnds link, Instant as_of);
+  void slow(LinkEnds link);
+  /// A link that seemed silent did answer in the end.
+  void answered_late(LinkEnds link);
+
+  /// Silence on the last link to a bank is held against that link only once the bank is heard by another way.
+  void heard_from(NodeId site);
+  /// The bank itself was down, which explains that silence.
+  void excuse_links_to(NodeId site);
+  [[nodiscard]] bool wants_word_from(NodeId site) const;
+
+  void on_new_map();
+
+  /// Moves only when the conditions do.
+  [[nodiscard]] uint64_t version() const { return digest().version; }
+  /// Moves whenever a failing link fails another test.
+  [[nodiscard]] uint64_t failed_tests() const { return failed_tests_; }
+  /// What to plan around. The surcharges are in units of the session's usual cost.
+  [[nodiscard]] const planner::Conditions& conditions() const { return digest().conditions; }
+  /// Only the links that have failed two tests since then.
+  [[nodiscard]] planner::Conditions closures_confirmed_since(Instant since) const;
+  /// Only the links that have failed without a break since then.
+  [[nodiscard]] planner::Conditions closures_older_than(Instant since) const;
+
+  [[nodiscard]] bool is_failing(LinkEnds link) const;
+  [[nodiscard]] std::vector<LinkEnds> failing_links() const;
+  /// The relays at this link's ends that are as likely as the other end to be the cause, and not yet closed.
+  [[nodiscard]] std::vector<NodeId> ends_in_question(LinkEnds link) const;
+  /// The most bad relays that any session in the map allows for.
+  [[nodiscard]] uint32_t most_bad() const { return most_bad_; }
+  [[nodiscard]] HealthReport report() const;
+
+ private:
+  struct Doubt {
+    bool failing = false;
+    bool awaits_site = false;
+    LinkFault fault = LinkFault::kSlow;
+    Instant since;
+    Instant tested;  ///< The newest evidence, either way.
+    Instant tested_before;
+    Instant held_until;
+    Instant slowed;
+    uint32_t strikes = 0;
+
+    [[nodiscard]] bool closes() const { return failing && !awaits_site; }
+  };
+  using Filter = std::function<bool(LinkEnds, const Doubt&)>;
+  using Neighbours = std::map<NodeId, std::set<NodeId>>;
+  /// What follows from the doubts. Evidence comes in bursts, so it is worked out only when asked for.
+  struct Digest {
+    planner::Conditions conditions;
+    uint64_t version = 1;
+    bool stale = true;
+  };
+
+  [[nodiscard]] Neighbours accusers(const Filter& counts) const;
+  [[nodiscard]] std::set<NodeId> implicated(const Filter& counts) const;
+  [[nodiscard]] planner::Conditions closures(const Filter& counts) const;
+  void hold(Doubt& doubt, Duration first_time);
+  void update();
+  void expire();
+  const Digest& digest() const;
+
+  Runtime& runtime_;
+  const Keyring& keyring_;
+  Task changed_;
+  std::map<LinkEnds, Doubt> doubts_;
+  std::unordered_map<NodeId, Instant> heard_;
+  uint32_t most_bad_ = 1;
+  uint64_t failed_tests_ = 0;
+  mutable Digest digest_;
+  Timer expiry_timer_;
+};
+
+}  // namespace relaymesh::protocol

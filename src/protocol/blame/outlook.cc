@@ -1,0 +1,88 @@
+#include "protocol/blame/outlook.h"
+
+#include <cmath>
+#include <utility>
+
+#include "network/signed_map.h"
+#include "protocol/detours.h"
+
+namespace relaymesh::protocol {
+namespace {
+
+constexpr Duration kLastingFailure = 15s;
+
+template <typename Map, typename Key>
+double surcharge_at(const Map& surcharges, Key key) {
+  const auto found = surcharges.find(key);
+  return found == surcharges.end() ? 0 : found->second;
+}
+
+}  // namespace
+
+bool is_closed(const network::Network& network, const planner::Plan& plan, const planner::Conditions& conditions) {
+  return std::ranges::any_of(plan.links, [&](const planner::PlanLink& link) {
+    return conditions.closed_relays.contains(link.to) ||
+           (!conditions.closed_links.empty() &&
+            conditions.closed_links.contains(*network.find_link(link.from, link.to)));
+  });
+}
+
+Outlook::Outlook(const Keyring& keyring, const Health& health, bool replanning)
+    : keyring_(keyring), health_(health), replanning_(replanning) {
+  on_new_map();
+}
+
+void Outlook::on_new_map() {
+  closed_by_map_ = network::closed_relays(*map());
+  whole_.reset();
+  graphs_.clear();
+}
+
+planner::Conditions Outlook::with_map(planner::Conditions conditions) const {
+  conditions.closed_relays.insert(closed_by_map_.begin(), closed_by_map_.end());
+  return conditions;
+}
+
+planner::Conditions Outlook::lasting_closures(Instant now) const {
+  return with_map(replanning_ ? health_.closures_older_than(now - kLastingFailure) : planner::Conditions{});
+}
+
+const planner::PricedGraph& Outlook::whole() {
+  if (!whole_) whole_.emplace(network(), with_map({}));
+  return *whole_;
+}
+
+const planner::PricedGraph& Outlook::working(double usual_cost) { return graph(usual_cost, false); }
+const planner::PricedGraph& Outlook::hopeful(double usual_cost) { return graph(usual_cost, true); }
+
+const planner::PricedGraph& Outlook::graph(double usual_cost, bool hopeful) {
+  if (!replanning_ || health_.conditions() == planner::Conditions{}) return whole();
+  if (std::exchange(graphs_version_, version()) != version()) graphs_.clear();
+  const int power = static_cast<int>(std::lround(std::log2(usual_cost)));
+  if (const auto found = graphs_.find({power, hopeful}); found != graphs_.end()) return found->second;
+  planner::Conditions conditions = health_.conditions();
+  for (auto& [relay, surcharge] : conditions.relay_surcharges) surcharge = std::ldexp(surcharge, power);
+  for (auto& [link, surcharge] : conditions.link_surcharges) surcharge = std::ldexp(surcharge, power);
+  if (hopeful) conditions = soften(network(), std::move(conditions));
+  return graphs_.try_emplace({power, hopeful}, network(), with_map(std::move(conditions))).first->second;
+}
+
+std::optional<double> Outlook::exposure(const planner::Plan& plan) const {
+  const auto is_drained = [&](const planner::PlanLink& link) { return closed_by_map_.contains(link.to); };
+  if (std::ranges::any_of(plan.links, is_drained)) return std::nullopt;
+  const planner::Conditions& conditions = health_.conditions();
+  if (!replanning_ || conditions.link_surcharges.empty()) return 0;
+  if (is_closed(network(), plan, conditions)) return std::nullopt;
+  double sum = 0;
+  for (const planner::PlanLink& link : plan.links) {
+    sum += link.symbols * (surcharge_at(conditions.relay_surcharges, link.to) +
+                           surcharge_at(conditions.link_surcharges, *network().find_link(link.from, link.to)));
+  }
+  return sum / plan.source_symbols;
+}
+
+bool Outlook::is_doubted(const planner::Route& route) const {
+  return exposure(planner::plan_of_stripes(1, {{route, 1}})) != 0.0;
+}
+
+}  // namespace relaymesh::protocol

@@ -1,0 +1,53 @@
+#pragma once
+
+#include "planner/priced_graph.h"
+#include "protocol/blame/health.h"
+
+namespace relaymesh::protocol {
+
+/// The network as the planner should see it now: the map, less what is draining or failing. Sessions of like cost
+/// share one graph, which is what makes re-planning many of them quick.
+class Outlook {
+ public:
+  /// Without `replanning` it shows the map alone, whatever fails.
+  Outlook(const Keyring& keyring, const Health& health, bool replanning);
+
+  void on_new_map();
+
+  [[nodiscard]] const Health& health() const { return health_; }
+  [[nodiscard]] const network::MapPtr& map() const { return keyring_.map(); }
+  [[nodiscard]] const network::Network& network() const { return keyring_.network(); }
+  /// Changes whenever the graphs may have.
+  [[nodiscard]] uint64_t version() const { return replanning_ ? health_.version() : 0; }
+
+  /// Adds the map's own closures.
+  [[nodiscard]] planner::Conditions with_map(planner::Conditions conditions) const;
+  /// The failures that have lasted, for plans that take long to make.
+  [[nodiscard]] planner::Conditions lasting_closures(Instant now) const;
+
+  const planner::PricedGraph& whole();
+  /// For a session whose usual cost is this many dollars a GB.
+  const planner::PricedGraph& working(double usual_cost);
+  /// What fails is dear rather than closed.
+  const planner::PricedGraph& hopeful(double usual_cost);
+
+  /// What the plan's doubtful links and relays add, as a share of the usual cost. Nothing if it uses a closed one.
+  [[nodiscard]] std::optional<double> exposure(const planner::Plan& plan) const;
+  [[nodiscard]] bool is_doubted(const planner::Route& route) const;
+
+ private:
+  const planner::PricedGraph& graph(double usual_cost, bool hopeful);
+
+  const Keyring& keyring_;
+  const Health& health_;
+  bool replanning_;
+  std::set<NodeId> closed_by_map_;
+  std::optional<planner::PricedGraph> whole_;
+  uint64_t graphs_version_ = 0;
+  std::map<std::pair<int, bool>, planner::PricedGraph> graphs_;
+};
+
+/// Whether the plan uses a closed relay or link.
+bool is_closed(const network::Network& network, const planner::Plan& plan, const planner::Conditions& conditions);
+
+}  // namespace relaymesh::protocol

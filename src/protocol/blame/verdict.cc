@@ -1,0 +1,67 @@
+#include "protocol/blame/verdict.h"
+
+namespace relaymesh::protocol {
+namespace {
+
+using wire::HopReport;
+using wire::Input;
+using wire::Output;
+
+/// Beyond the link's round trip.
+constexpr Duration kSlowAnswer = 100ms;
+
+bool arrived(const HopReport& hop) { return hop.input == Input::kArrived || hop.input == Input::kLate; }
+
+std::optional<LinkFault> fault_in_symbols(const TracedLink& link, const HopReport& from, const HopReport& to) {
+  if (to.input == Input::kCorrupt) return LinkFault::kCorrupt;
+  // What the sending end owes, by its own account of what it got in time.
+  const uint32_t owed = from.input == Input::kArrived ? std::min<uint32_t>(from.input_symbols, link.symbols) : 0;
+  switch (from.output) {
+    case Output::kNone:
+      return owed > 0 ? std::optional(LinkFault::kLost) : std::nullopt;
+    case Output::kWaiting:
+    case Output::kQueued:
+    case Output::kShed:
+      return LinkFault::kSlow;
+    case Output::kDown:
+      return arrived(to) ? std::nullopt : std::optional(LinkFault::kDown);
+    case Output::kWritten:
+      break;
+  }
+  if (to.input == Input::kUnknown) return LinkFault::kSlow;
+  if (!arrived(to) || to.input_symbols < std::max<uint32_t>(from.output_symbols, owed)) return LinkFault::kLost;
+  return to.input_marks != from.output_marks ? std::optional(LinkFault::kSlow) : std::nullopt;
+}
+
+Verdict judge_link(const TracedLink& link, const HopReport& from, const HopReport& to, Duration usual_lag) {
+  Verdict verdict;
+  if (link.symbols > 0) {
+    verdict.fault = fault_in_symbols(link, from, to);
+    verdict.carried = arrived(to) && verdict.fault != LinkFault::kLost;
+    verdict.congested = from.output_waited;
+    verdict.late = to.input == Input::kLate;
+  }
+  if (!verdict.fault && lag_across(link, from, to) > kSlowAnswer + usual_lag) verdict.fault = LinkFault::kSlow;
+  return verdict;
+}
+
+}  // namespace
+
+Duration lag_across(const TracedLink& link, const wire::HopReport& from, const wire::HopReport& to) {
+  return from.held_ms * 1ms - to.held_ms * 1ms - 2 * link.latency;
+}
+
+std::vector<Verdict> judge(std::span<const TracedLink> links, std::span<const wire::HopReport> hops,
+                           Duration usual_lag) {
+  std::vector<Verdict> verdicts;
+  for (size_t i = 0; i < links.size(); ++i) {
+    if (i + 1 == hops.size()) {
+      verdicts.push_back({hops[i].next_is_down ? LinkFault::kDown : LinkFault::kSilent});
+      break;
+    }
+    verdicts.push_back(judge_link(links[i], hops[i], hops[i + 1], usual_lag));
+  }
+  return verdicts;
+}
+
+}  // namespace relaymesh::protocol

@@ -1,0 +1,25 @@
+#pragma once
+
+#include "protocol/hop/keyring.h"
+#include "protocol/hop/link_queues.h"
+
+namespace relaymesh::protocol {
+
+/// What all the parts of one node share.
+struct Context {
+  Context(Runtime& runtime, wire::Links& links, Keyring keyring)
+      : runtime(runtime), keyring(std::move(keyring)), queues(runtime, links, tally) {}
+
+  [[nodiscard]] Instant now() const { return runtime.now(); }
+  [[nodiscard]] NodeId self() const { return keyring.self(); }
+  [[nodiscard]] const network::Network& network() const { return keyring.network(); }
+
+  Runtime& runtime;
+  Keyring keyring;
+  Tally tally;
+  LinkQueues queues;
+  /// Verified symbols that wait for the rest of their generation, by the neighbour that sent them.
+  std::unordered_map<NodeId, size_t> held_bytes;
+};
+
+}  // namespace relaymesh::protocol

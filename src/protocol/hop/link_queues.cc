@@ -1,0 +1,139 @@
+#include "protocol/hop/link_queues.h"
+
+#include "base/check.h"
+
+namespace relaymesh::protocol {
+namespace {
+
+constexpr size_t kMaxControlQueueBytes = 2 << 20;
+constexpr size_t kMaxSymbolQueueBytes = 48 << 20;
+/// A frame that waited this long asks its sender to slow down.
+constexpr Duration kCongestedAfter = 40ms;
+constexpr Duration kShedAfter = 1500ms;
+/// Sessions that reserve next to nothing still burst at a useful rate.
+constexpr uint32_t kLeastWeightKbps = 20'000;
+
+}  // namespace
+
+LinkQueues::LinkQueues(Runtime& runtime, wire::Links& links, Tally& tally)
+    : runtime_(runtime), links_(links), tally_(tally), stale_timer_(runtime, [this] { shed_stale(); }) {}
+
+uint64_t LinkQueues::connection(NodeId neighbour) const {
+  const auto found = queues_.find(neighbour);
+  return found == queues_.end() ? 0 : found->second.connection;
+}
+
+void LinkQueues::write(NodeId neighbour, wire::Frame frame) {
+  tally_.link(neighbour).sent_bytes += frame.size();
+  links_.send(neighbour, std::move(frame));
+}
+
+void LinkQueues::send_control(NodeId neighbour, wire::Frame frame) {
+  const auto found = queues_.find(neighbour);
+  if (found == queues_.end()) return tally_.drop(Drop::kLinkDown);
+  Queue& queue = found->second;
+  if (queue.control.empty() && links_.writable(neighbour)) return write(neighbour, std::move(frame));
+  if (queue.control_bytes + frame.size() > kMaxControlQueueBytes) return tally_.drop(Drop::kShed);
+  queue.control_bytes += frame.size();
+  queue.control.push_back(std::move(frame));
+}
+
+std::shared_ptr<const Delivery> LinkQueues::send_symbols(NodeId neighbour, const Flow& flow, wire::Frame frame) {
+  auto delivery = std::make_shared<Delivery>();
+  const auto found = queues_.find(neighbour);
+  if (found == queues_.end()) {
+    tally_.drop(Drop::kLinkDown);
+    delivery->state = wire::Output::kDown;
+    return delivery;
+  }
+  Queue& queue = found->second;
+  delivery->connection = queue.connection;
+  if (queue.control.empty() && queue.flows.empty() && links_.writable(neighbour)) {
+    delivery->state = wire::Output::kWritten;
+    write(neighbour, std::move(frame));
+    return delivery;
+  }
+
+  // Start-time fair queueing.
+  FlowQueue& own = queue.flows[{flow.from, flow.to}];
+  const size_t bytes = frame.size();
+  const double start = std::max(queue.virtual_time, own.finish);
+  own.finish = start + static_cast<double>(bytes) / std::max(flow.reserved_kbps, kLeastWeightKbps);
+  own.frames.push_back({std::move(frame), runtime_.now(), start, delivery});
+  own.bytes += bytes;
+  queue.bytes += bytes;
+  tally_.link(neighbour).queued_bytes = queue.bytes;
+  while (queue.bytes > kMaxSymbolQueueBytes) {
+    shed(neighbour, queue, std::ranges::max_element(queue.flows, {}, [](auto& entry) { return entry.second.bytes; }));
+  }
+  stale_timer_.set_within(kShedAfter);
+  return delivery;
+}
+
+LinkQueues::Waiting LinkQueues::take(NodeId neighbour, Queue& queue, Flows::iterator flow) {
+  Waiting next = std::move(flow->second.frames.front());
+  flow->second.frames.pop_front();
+  flow->second.bytes -= next.frame.size();
+  queue.bytes -= next.frame.size();
+  tally_.link(neighbour).queued_bytes = queue.bytes;
+  if (flow->second.frames.empty()) queue.flows.erase(flow);
+  return next;
+}
+
+void LinkQueues::shed(NodeId neighbour, Queue& queue, Flows::iterator flow) {
+  take(neighbour, queue, flow).delivery->state = wire::Output::kShed;
+  tally_.drop(Drop::kShed);
+}
+
+void LinkQueues::shed_stale() {
+  const auto oldest = [](auto& entry) { return entry.second.frames.front().since; };
+  for (auto& [neighbour, queue] : queues_) {
+    while (!queue.flows.empty()) {
+      const auto flow = std::ranges::min_element(queue.flows, {}, oldest);
+      if (oldest(*flow) + kShedAfter > runtime_.now()) {
+        stale_timer_.set_by(oldest(*flow) + kShedAfter);
+        break;
+      }
+      shed(neighbour, queue, flow);
+    }
+  }
+}
+
+void LinkQueues::on_link_up(NodeId neighbour) {
+  queues_[neighbour].connection = ++connections_;
+  tally_.link(neighbour).up = true;
+}
+
+void LinkQueues::on_link_down(NodeId neighbour) {
+  auto entry = queues_.extract(neighbour);
+  tally_.link(neighbour).up = false;
+  if (!entry) return;
+  Queue& queue = entry.mapped();
+  while (!queue.flows.empty()) {
+    take(neighbour, queue, queue.flows.begin()).delivery->state = wire::Output::kDown;
+    tally_.drop(Drop::kLinkDown);
+  }
+}
+
+void LinkQueues::on_writable(NodeId neighbour) {
+  const auto found = queues_.find(neighbour);
+  if (found == queues_.end()) return;
+  Queue& queue = found->second;
+  while (!queue.control.empty()) {
+    if (!links_.writable(neighbour)) return;
+    queue.control_bytes -= queue.control.front().size();
+    write(neighbour, std::move(queue.control.front()));
+    queue.control.pop_front();
+  }
+  while (!queue.flows.empty() && links_.writable(neighbour)) {
+    const auto start = [](auto& entry) { return entry.second.frames.front().start; };
+    Waiting next = take(neighbour, queue, std::ranges::min_element(queue.flows, {}, start));
+    queue.virtual_time = next.start;
+    next.delivery->state = wire::Output::kWritten;
+    next.delivery->waited = runtime_.now() - next.since > kCongestedAfter;
+    if (next.delivery->waited) wire::add_mark(next.frame, wire::kMarkCongested);
+    write(neighbour, std::move(next.frame));
+  }
+}
+
+}  // namespace relaymesh::protocol

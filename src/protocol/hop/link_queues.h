@@ -1,0 +1,77 @@
+#pragma once
+
+#include <deque>
+#include <map>
+
+#include "base/runtime.h"
+#include "protocol/hop/tally.h"
+#include "wire/trace.h"
+
+namespace relaymesh::protocol {
+
+/// A session, as a queue sees it.
+struct Flow {
+  NodeId from{};
+  NodeId to{};
+  uint32_t reserved_kbps = 0;
+};
+
+/// What became of one symbols frame. The queue keeps it current.
+struct Delivery {
+  wire::Output state = wire::Output::kQueued;
+  uint64_t connection = 0;
+  bool waited = false;
+};
+
+/// The bounded queues in front of a node's links. Control frames go first. Sessions share the rest by reserved
+/// rate, and a neighbour that stops reading loses only its own queue.
+class LinkQueues {
+ public:
+  LinkQueues(Runtime& runtime, wire::Links& links, Tally& tally);
+
+  void send_control(NodeId neighbour, wire::Frame frame);
+  std::shared_ptr<const Delivery> send_symbols(NodeId neighbour, const Flow& flow, wire::Frame frame);
+
+  /// Differs for each connection, and is zero while the link is down.
+  [[nodiscard]] uint64_t connection(NodeId neighbour) const;
+
+  void on_link_up(NodeId neighbour);
+  void on_link_down(NodeId neighbour);
+  void on_writable(NodeId neighbour);
+
+ private:
+  struct Waiting {
+    wire::Frame frame;
+    Instant since;
+    double start = 0;  ///< In the link's virtual time.
+    std::shared_ptr<Delivery> delivery;
+  };
+  struct FlowQueue {
+    std::deque<Waiting> frames;
+    size_t bytes = 0;
+    double finish = 0;
+  };
+  using Flows = std::map<std::pair<NodeId, NodeId>, FlowQueue>;
+  struct Queue {
+    uint64_t connection = 0;
+    std::deque<wire::Frame> control;
+    size_t control_bytes = 0;
+    Flows flows;  ///< None is empty.
+    size_t bytes = 0;
+    double virtual_time = 0;
+  };
+
+  void write(NodeId neighbour, wire::Frame frame);
+  Waiting take(NodeId neighbour, Queue& queue, Flows::iterator flow);
+  void shed(NodeId neighbour, Queue& queue, Flows::iterator flow);
+  void shed_stale();
+
+  Runtime& runtime_;
+  wire::Links& links_;
+  Tally& tally_;
+  std::map<NodeId, Queue> queues_;  ///< Of the links that are up.
+  uint64_t connections_ = 0;
+  Timer stale_timer_;
+};
+
+}  // namespace relaymesh::protocol

@@ -1,0 +1,136 @@
+#include "protocol/hop/plan_table.h"
+
+#include <utility>
+
+namespace relaymesh::protocol {
+namespace {
+
+constexpr size_t kMaxPlansPerLink = 8192;
+constexpr size_t kMaxFloors = 16384;
+
+WallTime expiry_of(const wire::Plan& plan) { return WallTime(std::chrono::seconds(plan.expires_unix_s)); }
+
+}  // namespace
+
+Station* InstalledPlan::station_with_input(uint16_t edge, NodeId neighbour) {
+  const auto found = std::ranges::find_if(stations, [&](const Station& at) { return at.has_input(edge, neighbour); });
+  return found == stations.end() ? nullptr : &*found;
+}
+
+Station* InstalledPlan::station_with_output(uint16_t edge, NodeId neighbour) {
+  const auto found = std::ranges::find_if(stations, [&](const Station& at) { return at.has_output(edge, neighbour); });
+  return found == stations.end() ? nullptr : &*found;
+}
+
+PlanTable::PlanTable(Context& context, Terminus* terminus)
+    : context_(context), terminus_(terminus), sweep_timer_(context.runtime, [this] { sweep(); }) {}
+
+InstalledPlan* PlanTable::find(wire::PlanId id) const {
+  const auto found = plans_.find(id);
+  return found == plans_.end() ? nullptr : found->second.lock().get();
+}
+
+std::shared_ptr<InstalledPlan> PlanTable::install_own(const wire::SignedPlan& plan) {
+  return install(plan, wire::hash_of(plan.plan), context_.keyring.identity().public_key());
+}
+
+std::shared_ptr<InstalledPlan> PlanTable::install(const wire::SignedPlan& signed_plan, const crypto::Digest& hash,
+                                                  const crypto::PublicKey& signer) {
+  const wire::Plan& plan = signed_plan.plan;
+  const wire::PlanId id = wire::id_of(hash);
+  const Flow flow{plan.vertices.front(), plan.vertices.back(), plan.reserved_kbps};
+  const PlanFacts facts{
+      id, hash, plan.nonce, plan.epoch_tag, flow, plan.source_symbols, plan.recoded, wire::encode(signed_plan)};
+  std::shared_ptr<InstalledPlan> installed(new InstalledPlan{facts, signer, expiry_of(plan)}, [this](auto* gone) {
+    retire(*gone);
+    delete gone;
+  });
+  uint64_t floor = 0;
+  for (const auto& floors : floors_) {
+    if (const auto found = floors.find(id); found != floors.end()) floor = std::max(floor, found->second);
+  }
+  const auto reach = wire::reachable_vertices(plan);
+  for (size_t vertex = 0; vertex < plan.vertices.size(); ++vertex) {
+    if (plan.vertices[vertex] != context_.self()) continue;
+    installed->stations.emplace_back(context_, installed->facts, plan, reach, vertex, floor, terminus_);
+  }
+  plans_[id] = installed;
+  return installed;
+}
+
+void PlanTable::retire(const InstalledPlan& plan) {
+  plans_.erase(plan.facts.id);
+  if (plan.facts.flow.from == context_.self()) return;
+  if (floors_[0].size() >= kMaxFloors / 2) floors_[1] = std::exchange(floors_[0], {});
+  uint64_t& floor = floors_[0][plan.facts.id];
+  for (const Station& station : plan.stations) floor = std::max(floor, station.ceiling());
+}
+
+bool PlanTable::fits_this_node(const wire::Plan& plan, NodeId neighbour) const {
+  const NodeId self = context_.self();
+  const auto enters_from_neighbour = [&](const wire::Edge& edge) {
+    return plan.vertices[edge.from] == neighbour && plan.vertices[edge.to] == self;
+  };
+  const auto leaves = [&](const wire::Edge& edge) { return plan.vertices[edge.from] == self; };
+  // Sites carry no one else's traffic.
+  return context_.keyring.is_site(plan.vertices.front()) && std::ranges::any_of(plan.edges, enters_from_neighbour) &&
+         !(context_.keyring.is_site(self) && std::ranges::any_of(plan.edges, leaves));
+}
+
+void PlanTable::on_plan(NodeId neighbour, const wire::SignedPlan& signed_plan, size_t bytes) {
+  const wire::Plan& plan = signed_plan.plan;
+  const auto reject = [&](Drop reason) { context_.tally.reject(neighbour, bytes, reason); };
+  if (!fits_this_node(plan, neighbour) || expiry_of(plan) < context_.runtime.wall_time()) return reject(Drop::kBadPlan);
+  const crypto::Digest hash = wire::hash_of(plan);
+  const wire::PlanId id = wire::id_of(hash);
+  Sponsor& sponsor = sponsors_[neighbour];
+  std::shared_ptr<InstalledPlan> installed;
+  if (const auto known = plans_.find(id); known != plans_.end()) {
+    installed = known->second.lock();
+  } else {
+    if (!sponsor.signature_checks.take(context_.now())) return reject(Drop::kOverBudget);
+    const auto signer = context_.keyring.signing_key(plan.vertices.front(), wire::kPlanPurpose,
+                                                     wire::signed_bytes(plan), signed_plan.signature);
+    if (!signer) return reject(Drop::kBadPlan);
+    installed = install(signed_plan, hash, *signer);
+  }
+  sponsor.holds[id] = {std::move(installed), context_.now()};
+  if (sponsor.holds.size() > kMaxPlansPerLink) {
+    sponsor.holds.erase(std::ranges::min_element(sponsor.holds, {}, [](auto& hold) { return hold.second.used; }));
+  }
+  sweep_timer_.set_within(wire::kPlanIdleTime / 4);
+}
+
+void PlanTable::on_plan_wanted(NodeId neighbour, wire::PlanId id) {
+  InstalledPlan* plan = find(id);
+  if (plan == nullptr) return context_.tally.drop(Drop::kUnasked);
+  for (Station& station : plan->stations) station.resend_plan_to(neighbour);
+}
+
+void PlanTable::on_symbols(NodeId neighbour, const wire::SymbolsFrame& frame, size_t bytes) {
+  Sponsor& sponsor = sponsors_[neighbour];
+  const auto hold = sponsor.holds.find(frame.plan);
+  if (hold == sponsor.holds.end()) {
+    if (sponsor.requests.take(context_.now())) {
+      context_.queues.send_control(neighbour, wire::encode(wire::PlanWanted{frame.plan}));
+    }
+    return context_.tally.reject(neighbour, bytes, Drop::kUnknownPlan);
+  }
+  Station* station = hold->second.plan->station_with_input(frame.edge, neighbour);
+  if (station == nullptr) return context_.tally.reject(neighbour, bytes, Drop::kMisrouted);
+  hold->second.used = context_.now();
+  station->on_symbols(frame, bytes);
+}
+
+void PlanTable::sweep() {
+  for (auto& [neighbour, sponsor] : sponsors_) {
+    std::erase_if(sponsor.holds, [&](const auto& entry) {
+      const InstalledPlan& plan = *entry.second.plan;
+      return context_.now() - entry.second.used > wire::kPlanIdleTime || plan.expires < context_.runtime.wall_time() ||
+             !context_.keyring.accepts(plan.facts.flow.from, plan.signer);
+    });
+    if (!sponsor.holds.empty()) sweep_timer_.set_within(wire::kPlanIdleTime / 4);
+  }
+}
+
+}  // namespace relaymesh::protocol

@@ -1,0 +1,64 @@
+#pragma once
+
+#include <list>
+
+#include "protocol/hop/station.h"
+#include "protocol/hop/token_bucket.h"
+
+namespace relaymesh::protocol {
+
+/// One signed plan, with a station for each vertex that this node is.
+struct InstalledPlan {
+  PlanFacts facts;
+  crypto::PublicKey signer{};
+  WallTime expires;
+  std::list<Station> stations;
+
+  Station* station_with_input(uint16_t edge, NodeId neighbour);
+  Station* station_with_output(uint16_t edge, NodeId neighbour);
+};
+
+/// The plans that a node knows. Each neighbour holds those that it sent, within its own budget, so none can
+/// evict another's.
+class PlanTable {
+ public:
+  PlanTable(Context& context, Terminus* terminus);
+
+  /// Installs a plan that this node sends on. It lasts as long as the result, which must not outlive the table.
+  std::shared_ptr<InstalledPlan> install_own(const wire::SignedPlan& plan);
+
+  void on_plan(NodeId neighbour, const wire::SignedPlan& plan, size_t bytes);
+  void on_plan_wanted(NodeId neighbour, wire::PlanId id);
+  void on_symbols(NodeId neighbour, const wire::SymbolsFrame& frame, size_t bytes);
+  /// Drops the plans that are idle, expired, or signed by a key that the map no longer accepts.
+  void sweep();
+
+  [[nodiscard]] InstalledPlan* find(wire::PlanId id) const;
+  [[nodiscard]] size_t size() const { return plans_.size(); }
+
+ private:
+  struct Hold {
+    std::shared_ptr<InstalledPlan> plan;
+    Instant used;
+  };
+  struct Sponsor {
+    std::unordered_map<wire::PlanId, Hold> holds;
+    TokenBucket signature_checks{1000, 4000};
+    TokenBucket requests{100, 100};
+  };
+
+  std::shared_ptr<InstalledPlan> install(const wire::SignedPlan& plan, const crypto::Digest& hash,
+                                         const crypto::PublicKey& signer);
+  [[nodiscard]] bool fits_this_node(const wire::Plan& plan, NodeId neighbour) const;
+  void retire(const InstalledPlan& plan);
+
+  Context& context_;
+  Terminus* terminus_;
+  std::unordered_map<wire::PlanId, std::weak_ptr<InstalledPlan>> plans_;
+  /// Where forgotten plans had got to, so that replaying one forwards nothing twice. The newer half, and the older.
+  std::array<std::unordered_map<wire::PlanId, uint64_t>, 2> floors_;
+  std::unordered_map<NodeId, Sponsor> sponsors_;
+  Timer sweep_timer_;
+};
+
+}  // namespace relaymesh::protocol

@@ -1,0 +1,303 @@
+#include "protocol/hop/station.h"
+
+#include <utility>
+
+#include "coding/decoder.h"
+#include "coding/recoder.h"
+
+namespace relaymesh::protocol {
+namespace {
+
+constexpr size_t kMaxPassages = 16384;
+constexpr size_t kMaxHeldBytesPerLink = 64 << 20;
+/// How long after its deadline a receiver still waits for a generation that it cannot yet decode.
+constexpr Duration kGiveUpAfter = 1500ms;
+
+Duration stretch(Duration wait, uint8_t patience) { return std::min(wait + wait * patience / 4, wire::kMaxWait); }
+
+/// Where each tag that `next` needs stands among those that remain after this vertex's own.
+std::vector<uint16_t> tag_places(const std::vector<std::vector<uint16_t>>& reach, size_t vertex, uint16_t next) {
+  const auto place = [&](uint16_t tag) { return std::ranges::lower_bound(reach[vertex], tag) - reach[vertex].begin(); };
+  std::vector<uint16_t> places{static_cast<uint16_t>(place(next))};
+  for (uint16_t tag : reach[next]) places.push_back(place(tag));
+  return places;
+}
+
+}  // namespace
+
+Station::Station(Context& context, const PlanFacts& facts, const wire::Plan& plan,
+                 const std::vector<std::vector<uint16_t>>& reach, size_t vertex, uint64_t floor, Terminus* terminus)
+    : context_(context),
+      facts_(facts),
+      terminus_(terminus),
+      tags_per_symbol_(reach[vertex].size() + 1),
+      floor_(floor),
+      timer_(context.runtime, [this] { on_timer(); }) {
+  for (size_t number = 0; number < plan.edges.size(); ++number) {
+    const wire::Edge& edge = plan.edges[number];
+    const auto id = static_cast<uint16_t>(number);
+    if (edge.to == vertex) inlets_.push_back({id, plan.vertices[edge.from], edge.symbols, edge.wait_ms * 1ms});
+    if (edge.from != vertex) continue;
+    outlets_.push_back({id, plan.vertices[edge.to]});
+    outputs_.push_back({edge.symbols, tag_places(reach, vertex, edge.to)});
+  }
+  if (inlets_.empty()) return;
+  for (const crypto::Key& secret : context.keyring.secrets(facts.flow.from)) {
+    keys_.emplace_back(tag_key(secret, facts.hash, vertex));
+  }
+}
+
+Station::~Station() {
+  for (auto& [number, passage] : passages_) release(passage);
+}
+
+bool Station::has_input(uint16_t edge, NodeId neighbour) const {
+  return std::ranges::any_of(inlets_, [&](const Inlet& in) { return in.edge == edge && in.neighbour == neighbour; });
+}
+
+bool Station::has_output(uint16_t edge, NodeId neighbour) const {
+  return std::ranges::any_of(outlets_, [&](auto& out) { return out.edge == edge && out.neighbour == neighbour; });
+}
+
+void Station::on_symbols(const wire::SymbolsFrame& frame, size_t bytes) {
+  const auto inlet = std::ranges::find(inlets_, frame.edge, &Inlet::edge);
+  const size_t place = inlet - inlets_.begin();
+  const auto reject = [&](Drop reason) { context_.tally.reject(inlet->neighbour, bytes, reason); };
+  if (inlet->muted) return reject(Drop::kMuted);
+  const auto known = passages_.find(frame.generation.number);
+  if (frame.generation.number < floor_ ||
+      (known != passages_.end() && known->second.arrivals[place].state != wire::Input::kMissing)) {
+    return reject(Drop::kReplayed);
+  }
+  if ((known != passages_.end() && known->second.header != frame.generation) || !verify(*inlet, frame)) {
+    reject(Drop::kBadTag);
+    return mute(*inlet, frame.generation.number);
+  }
+  if (context_.held_bytes[inlet->neighbour] + bytes > kMaxHeldBytesPerLink) return reject(Drop::kOverBudget);
+  accept(place, known != passages_.end() ? known->second : open(frame.generation), frame);
+}
+
+bool Station::verify(const Inlet& inlet, const wire::SymbolsFrame& frame) {
+  const coding::Symbols& symbols = frame.symbols;
+  if (symbols.count > inlet.quota || symbols.tags_per_symbol != tags_per_symbol_ ||
+      symbols.geometry.source_symbols != facts_.source_symbols) {
+    return false;
+  }
+  const Bytes header = wire::tagged_bytes(frame.generation);
+  const auto key = std::ranges::find_if(keys_, [&](const coding::TagKey& key) { return key.verify(header, symbols); });
+  if (key == keys_.end()) return false;
+  if (keys_.size() > 1) keys_ = {*key};
+  return true;
+}
+
+void Station::mute(Inlet& inlet, uint64_t generation) {
+  inlet.muted = true;
+  for (uint64_t number : std::vector(waiting_)) advance(passages_.at(number));
+  // With every input muted no generation will ever open, so none would be reported.
+  if (terminus_ != nullptr && std::ranges::all_of(inlets_, &Inlet::muted)) {
+    terminus_->on_trouble(facts_, generation, true);
+  }
+}
+
+Station::Passage& Station::open(const wire::GenerationHeader& header) {
+  if (passages_.size() >= kMaxPassages && passages_.begin()->first < header.number) forget_oldest();
+  timer_.set_within(wire::kGenerationMemory + 1s);
+  Passage passage{header, context_.now(), std::vector<Arrival>(inlets_.size())};
+  return passages_.emplace(header.number, std::move(passage)).first->second;
+}
+
+void Station::accept(size_t inlet, Passage& passage, const wire::SymbolsFrame& frame) {
+  Arrival& arrival = passage.arrivals[inlet];
+  arrival.state = passage.overdue ? wire::Input::kLate : wire::Input::kArrived;
+  arrival.symbols = frame.symbols.count == 1 ? 1 : coding::rank({&frame.symbols, 1});
+  arrival.marks = frame.marks;
+  if (terminus_ != nullptr && (frame.marks & ~passage.marks & wire::kMarkCongested) != 0) {
+    terminus_->on_congestion(facts_);
+  }
+  if (passage.done && !outlets_.empty()) return context_.tally.drop(Drop::kLate);
+  passage.marks |= frame.marks;
+  if (!passage.done) {
+    arrival.held_bytes = frame.symbols.payload.size();
+    context_.held_bytes[inlets_[inlet].neighbour] += arrival.held_bytes;
+    passage.held.push_back(outlets_.empty() ? frame.symbols : coding::strip_own_tag(frame.symbols));
+  }
+  if (!passage.overdue && expects_more(passage)) {
+    const Instant deadline = context_.now() + stretch(inlets_[inlet].wait, passage.header.patience);
+    if (!passage.deadline) waiting_.push_back(passage.header.number);
+    passage.deadline = std::min(passage.deadline.value_or(deadline), deadline);
+    timer_.set_by(*passage.deadline);
+  }
+  advance(passage);
+}
+
+bool Station::expects_more(const Passage& passage) const {
+  for (size_t i = 0; i < inlets_.size(); ++i) {
+    if (passage.arrivals[i].state == wire::Input::kMissing && !inlets_[i].muted &&
+        context_.queues.connection(inlets_[i].neighbour) != 0) {
+      return true;
+    }
+  }
+  return false;
+}
+
+bool Station::is_short(const Passage& passage) const {
+  // Now and then a random mix lacks a rank by chance.
+  const uint32_t chance = facts_.recoded ? 1 : 0;
+  for (size_t i = 0; i < inlets_.size(); ++i) {
+    const uint32_t symbols = passage.arrivals[i].symbols;
+    if (symbols == 0 || symbols + chance < std::min(inlets_[i].quota, facts_.source_symbols)) return true;
+  }
+  return false;
+}
+
+void Station::advance(Passage& passage) {
+  if (outlets_.empty()) return conclude(passage);
+  if (!passage.overdue && expects_more(passage)) return;
+  if (is_short(passage)) passage.marks |= wire::kMarkShort;
+  std::erase(waiting_, passage.header.number);
+  passage.deadline.reset();
+  passage.done = true;
+  mix(passage);
+}
+
+void Station::mix(Passage& passage) {
+  std::vector<coding::Symbols> inputs = release(passage);
+  const bool forwards = inlets_.size() == 1 && outlets_.size() == 1 && inlets_[0].quota == outputs_[0].count;
+  std::vector<coding::Symbols> outputs =
+      forwards ? std::move(inputs) : coding::recode(inputs, outputs_, context_.runtime.random());
+  NodeCounters& totals = context_.tally.totals();
+  for (const coding::Symbols& output : outputs) {
+    (forwards ? totals.forwarded_bytes : totals.recoded_bytes) += output.payload.size();
+  }
+  const uint8_t independent = passage.arrivals[0].symbols;
+  send(passage, std::move(outputs));
+  if (forwards) passage.departures[0].symbols = independent;
+}
+
+void Station::conclude(Passage& passage) {
+  const uint64_t number = passage.header.number;
+  uint32_t symbols = 0;
+  for (const coding::Symbols& input : passage.held) symbols += input.count;
+  if (!passage.done && symbols >= facts_.source_symbols && coding::rank(passage.held) == facts_.source_symbols) {
+    passage.done = true;
+    std::vector<coding::Symbols> held = release(passage);
+    if (terminus_ != nullptr) terminus_->on_decodable(facts_, number, std::move(held));
+  }
+  const bool more = expects_more(passage);
+  const bool late = passage.deadline && *passage.deadline <= context_.now();
+  if (more && !late) return;
+
+  // Past the first deadline the sender hears of it. A generation that may yet decode gets a second one.
+  const bool hopeless = !passage.done && (!more || passage.overdue);
+  const bool troubled = !passage.overdue && (is_short(passage) || (passage.marks & wire::kMarkShort) != 0);
+  passage.overdue = passage.overdue || late || troubled;
+  if (hopeless) {
+    passage.done = true;
+    release(passage);
+  }
+  if (passage.done) {
+    std::erase(waiting_, number);
+    passage.deadline.reset();
+  } else {
+    passage.deadline = context_.now() + kGiveUpAfter;
+    timer_.set_by(*passage.deadline);
+  }
+  if (terminus_ != nullptr && (hopeless || troubled)) terminus_->on_trouble(facts_, number, hopeless);
+}
+
+void Station::emit(const wire::GenerationHeader& header, std::vector<coding::Symbols> outputs) {
+  Passage& passage = open(header);
+  passage.done = true;
+  send(passage, std::move(outputs));
+}
+
+void Station::send(Passage& passage, std::vector<coding::Symbols> outputs) {
+  const Instant now = context_.now();
+  passage.departures.reserve(outlets_.size());
+  for (size_t i = 0; i < outlets_.size(); ++i) {
+    Outlet& outlet = outlets_[i];
+    const uint64_t connection = context_.queues.connection(outlet.neighbour);
+    if (connection != 0 && (outlet.plan_connection != connection || now - outlet.used > wire::kPlanIdleTime / 2)) {
+      context_.queues.send_control(outlet.neighbour, facts_.frame);
+    }
+    outlet.plan_connection = connection;
+    outlet.used = now;
+    const auto symbols = static_cast<uint8_t>(std::min(outputs[i].count, facts_.source_symbols));
+    wire::Frame frame =
+        wire::encode(wire::SymbolsFrame{passage.marks, facts_.id, outlet.edge, passage.header, std::move(outputs[i])});
+    passage.departures.push_back(
+        {context_.queues.send_symbols(outlet.neighbour, facts_.flow, std::move(frame)), symbols});
+  }
+}
+
+std::vector<coding::Symbols> Station::release(Passage& passage) {
+  for (size_t i = 0; i < inlets_.size(); ++i) {
+    size_t& bytes = passage.arrivals[i].held_bytes;
+    if (bytes > 0) context_.held_bytes[inlets_[i].neighbour] -= std::exchange(bytes, 0);
+  }
+  return std::exchange(passage.held, {});
+}
+
+void Station::resend_plan_to(NodeId neighbour) {
+  for (Outlet& outlet : outlets_) {
+    if (outlet.neighbour == neighbour) outlet.plan_connection = 0;
+  }
+}
+
+void Station::forget_oldest() {
+  auto oldest = passages_.extract(passages_.begin());
+  release(oldest.mapped());
+  std::erase(waiting_, oldest.key());
+  floor_ = std::max(floor_, oldest.key() + 1);
+}
+
+void Station::on_timer() {
+  const Instant now = context_.now();
+  for (uint64_t number : std::vector(waiting_)) {
+    Passage& passage = passages_.at(number);
+    if (passage.deadline > now) {
+      timer_.set_by(*passage.deadline);
+      continue;
+    }
+    ++context_.tally.totals().missed_deadlines;
+    if (!outlets_.empty()) passage.overdue = true;
+    advance(passage);
+  }
+  while (!passages_.empty()) {
+    const Passage& oldest = passages_.begin()->second;
+    if (oldest.deadline || oldest.seen + wire::kGenerationMemory > now) return timer_.set_within(2s);
+    forget_oldest();
+  }
+}
+
+void Station::report_input(uint16_t edge, uint64_t generation, wire::HopReport& report) const {
+  const auto inlet = std::ranges::find(inlets_, edge, &Inlet::edge);
+  const auto passage = passages_.find(generation);
+  const Arrival arrival = passage == passages_.end() ? Arrival{} : passage->second.arrivals[inlet - inlets_.begin()];
+  report.input = arrival.state;
+  report.input_symbols = arrival.symbols;
+  report.input_marks = arrival.marks;
+  if (arrival.state != wire::Input::kMissing) return;
+  if (inlet->muted) {
+    report.input = wire::Input::kCorrupt;
+  } else if (generation < floor_) {
+    report.input = wire::Input::kUnknown;
+  }
+}
+
+void Station::report_output(uint16_t edge, uint64_t generation, wire::HopReport& report) const {
+  const auto passage = passages_.find(generation);
+  if (passage == passages_.end()) return;
+  report.output = wire::Output::kWaiting;
+  if (passage->second.departures.empty()) return;
+  const auto outlet = std::ranges::find(outlets_, edge, &Outlet::edge);
+  const Departure& departure = passage->second.departures[outlet - outlets_.begin()];
+  const Delivery& delivery = *departure.delivery;
+  const bool reconnected = delivery.connection != context_.queues.connection(outlet->neighbour);
+  report.output = reconnected ? wire::Output::kDown : delivery.state;
+  report.output_symbols = departure.symbols;
+  report.output_marks = passage->second.marks | (delivery.waited ? wire::kMarkCongested : 0);
+  report.output_waited = delivery.waited;
+}
+
+}  // namespace relaymesh::protocol

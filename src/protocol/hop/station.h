@@ -1,0 +1,125 @@
+#pragma once
+
+#include <map>
+
+#include "coding/tags.h"
+#include "protocol/hop/context.h"
+
+namespace relaymesh::protocol {
+
+/// What the stations of one plan at one node share.
+struct PlanFacts {
+  wire::PlanId id{};
+  crypto::Digest hash{};
+  std::array<uint8_t, 16> nonce{};
+  crypto::ShortMac epoch_tag{};
+  Flow flow;
+  uint32_t source_symbols = 0;
+  bool recoded = false;
+  wire::Frame frame;  ///< The signed plan, to send ahead of the symbols.
+};
+
+/// The receiving gateway, as the last station of a plan sees it.
+class Terminus {
+ public:
+  virtual ~Terminus() = default;
+
+  /// Enough of the verified symbols are independent. Called once for each generation.
+  virtual void on_decodable(const PlanFacts& plan, uint64_t generation, std::vector<coding::Symbols> symbols) = 0;
+  virtual void on_trouble(const PlanFacts& plan, uint64_t generation, bool undecodable) = 0;
+  virtual void on_congestion(const PlanFacts& plan) = 0;
+};
+
+/// One vertex of one plan. It verifies what arrives, then forwards it, mixes it or hands it to the terminus, once
+/// for each generation. For a few seconds it remembers what became of each, to answer traces.
+class Station {
+ public:
+  /// Generations below `floor` have been here before. A relay has no terminus.
+  Station(Context& context, const PlanFacts& facts, const wire::Plan& plan,
+          const std::vector<std::vector<uint16_t>>& reach, size_t vertex, uint64_t floor, Terminus* terminus);
+  Station(const Station&) = delete;
+  Station& operator=(const Station&) = delete;
+  ~Station();
+
+  [[nodiscard]] bool has_input(uint16_t edge, NodeId neighbour) const;
+  [[nodiscard]] bool has_output(uint16_t edge, NodeId neighbour) const;
+
+  /// The frame is on one of this station's inputs, and took `bytes` on the link.
+  void on_symbols(const wire::SymbolsFrame& frame, size_t bytes);
+  /// At the sender: one entry for each output, in the order of the plan's edges.
+  void emit(const wire::GenerationHeader& header, std::vector<coding::Symbols> outputs);
+  void resend_plan_to(NodeId neighbour);
+
+  void report_input(uint16_t edge, uint64_t generation, wire::HopReport& report) const;
+  void report_output(uint16_t edge, uint64_t generation, wire::HopReport& report) const;
+
+  /// Above every generation that has been here.
+  [[nodiscard]] uint64_t ceiling() const { return passages_.empty() ? floor_ : passages_.rbegin()->first + 1; }
+
+ private:
+  struct Inlet {
+    uint16_t edge = 0;
+    NodeId neighbour{};
+    uint32_t quota = 0;
+    Duration wait{};
+    bool muted = false;
+  };
+  struct Outlet {
+    uint16_t edge = 0;
+    NodeId neighbour{};
+    uint64_t plan_connection = 0;  ///< The one that has carried the plan.
+    Instant used;
+  };
+  struct Arrival {
+    wire::Input state = wire::Input::kMissing;
+    uint8_t symbols = 0;
+    uint8_t marks = 0;
+    size_t held_bytes = 0;
+  };
+  struct Departure {
+    std::shared_ptr<const Delivery> delivery;
+    uint8_t symbols = 0;
+  };
+  /// One generation's way through this station.
+  struct Passage {
+    wire::GenerationHeader header;
+    Instant seen;
+    std::vector<Arrival> arrivals;
+    std::vector<Departure> departures;
+    std::vector<coding::Symbols> held;
+    std::optional<Instant> deadline;
+    uint8_t marks = 0;
+    bool done = false;  ///< Sent on, decoded or given up.
+    bool overdue = false;
+  };
+
+  Passage& open(const wire::GenerationHeader& header);
+  bool verify(const Inlet& inlet, const wire::SymbolsFrame& frame);
+  void mute(Inlet& inlet, uint64_t generation);
+  void accept(size_t inlet, Passage& passage, const wire::SymbolsFrame& frame);
+  [[nodiscard]] bool expects_more(const Passage& passage) const;
+  [[nodiscard]] bool is_short(const Passage& passage) const;
+  void advance(Passage& passage);
+  void mix(Passage& passage);
+  void conclude(Passage& passage);
+  void send(Passage& passage, std::vector<coding::Symbols> outputs);
+  std::vector<coding::Symbols> release(Passage& passage);
+  void forget_oldest();
+  void on_timer();
+
+  Context& context_;
+  const PlanFacts& facts_;
+  Terminus* terminus_;
+  std::vector<Inlet> inlets_;
+  std::vector<Outlet> outlets_;
+  std::vector<coding::Output> outputs_;  ///< One for each outlet.
+  uint32_t tags_per_symbol_;
+  /// More than one only until a tag shows which key of a rotation the sender used.
+  std::vector<coding::TagKey> keys_;
+  std::map<uint64_t, Passage> passages_;
+  std::vector<uint64_t> waiting_;  ///< The generations that have a deadline.
+  uint64_t floor_;
+  Timer timer_;
+};
+
+}  // namespace relaymesh::protocol

@@ -1,0 +1,126 @@
+#include "protocol/hop/tracer.h"
+
+#include <utility>
+
+namespace relaymesh::protocol {
+namespace {
+
+constexpr size_t kMaxPendingPerOrigin = 4096;
+/// How long after a short answer a hop still passes on a fuller one.
+constexpr Duration kLateReplyTime = 5s;
+
+/// Whether the layers reach the end of a route that has this many nodes left.
+bool is_whole(Bytes layers, size_t nodes) {
+  for (; nodes > 0; --nodes) {
+    auto layer = wire::parse_layer(layers);
+    if (!layer) return false;
+    layers = std::move(layer->inner);
+  }
+  return true;
+}
+
+}  // namespace
+
+Tracer::Tracer(Context& context, Courier& courier, const PlanTable& plans)
+    : context_(context), courier_(courier), plans_(plans) {}
+
+wire::HopReport Tracer::observe(const wire::Route& route, size_t place, const wire::TraceQuery& query) const {
+  wire::HopReport report;
+  const bool last = place + 1 == route.size();
+  report.next_is_down = !last && context_.queues.connection(route[place + 1]) == 0;
+  InstalledPlan* plan = query.edges.empty() ? nullptr : plans_.find(query.plan);
+  if (plan == nullptr || plan->facts.flow.from != route.front()) return report;
+  if (place > 0) {
+    const Station* station = plan->station_with_input(query.edges[place - 1], route[place - 1]);
+    if (station != nullptr) station->report_input(query.edges[place - 1], query.generation, report);
+  }
+  if (!last) {
+    const Station* station = plan->station_with_output(query.edges[place], route[place + 1]);
+    if (station != nullptr) station->report_output(query.edges[place], query.generation, report);
+  }
+  return report;
+}
+
+wire::Envelope Tracer::start(wire::Route route, const wire::TraceQuery& query, Callback callback) {
+  Pending pending{route, 0, observe(route, 0, query), context_.now(), std::move(callback)};
+  wire::Envelope envelope = courier_.send(std::move(route), wire::encode(query), true);
+  await({context_.self(), envelope.stamp}, std::move(pending), query);
+  return envelope;
+}
+
+void Tracer::on_trace(wire::Envelope envelope) {
+  const auto query = wire::parse_trace_query(envelope.body, envelope.route.size() - 1);
+  if (!query) return context_.tally.drop(Drop::kMalformed);
+  const Key key{envelope.route.front(), envelope.stamp};
+  const size_t place = place_of(envelope);
+  Pending pending{envelope.route, place, observe(envelope.route, place, *query), context_.now()};
+  if (place + 1 == envelope.route.size()) return answer(key, pending, {});
+  if (pending_by_origin_[key.first] >= kMaxPendingPerOrigin) return context_.tally.drop(Drop::kOverBudget);
+  courier_.forward(std::move(envelope));
+  await(key, std::move(pending), *query);
+}
+
+void Tracer::await(const Key& key, Pending pending, const wire::TraceQuery& query) {
+  pending.replies_left = pending.route.size() - pending.place;
+  pending.timer = std::make_unique<Timer>(context_.runtime, [this, key] { on_timeout(key); });
+  pending.timer->set_after(pending.report.next_is_down ? 0ms : query.timeouts_ms[pending.place] * 1ms);
+  if (pending_.try_emplace(key, std::move(pending)).second) ++pending_by_origin_[key.first];
+}
+
+void Tracer::on_timeout(const Key& key) {
+  Pending& pending = pending_.at(key);
+  if (pending.answered) {
+    --pending_by_origin_[key.first];
+    pending_.erase(key);
+    return;
+  }
+  pending.timer->set_after(pending.report.next_is_down ? 0s : kLateReplyTime);
+  answer(key, pending, {});
+}
+
+void Tracer::on_link_down(NodeId neighbour) {
+  for (auto& [key, pending] : pending_) {
+    if (pending.route[pending.place + 1] != neighbour) continue;
+    pending.report.next_is_down = true;
+    pending.timer->set_after(0s);
+  }
+}
+
+void Tracer::on_reply(NodeId neighbour, const wire::TraceReply& reply, size_t bytes) {
+  const auto found = pending_.find({reply.origin, reply.stamp});
+  if (found == pending_.end() || found->second.replies_left == 0 ||
+      found->second.route[found->second.place + 1] != neighbour) {
+    return context_.tally.reject(neighbour, bytes, Drop::kUnasked);
+  }
+  Pending& pending = found->second;
+  const bool whole = is_whole(reply.layers, pending.route.size() - pending.place - 1);
+  pending.replies_left = whole ? 0 : pending.replies_left - 1;
+  pending.timer->set_after(whole ? 0s : kLateReplyTime);
+  answer(found->first, pending, reply.layers);
+}
+
+void Tracer::answer(const Key& key, Pending& pending, const Bytes& inner) {
+  const bool late = std::exchange(pending.answered, true);
+  pending.report.held_ms = (context_.now() - pending.since) / 1ms;
+  if (pending.place == 0) return deliver(key, pending, inner, late);
+
+  // Each hop allows for the layers that the hops before it will add, so no honest reply is ever too long.
+  const size_t most_inner = (pending.route.size() - pending.place - 1) * wire::kMaxLayerBytes;
+  wire::Layer layer{pending.report, {}, inner.size() <= most_inner ? inner : Bytes{}};
+  layer.mac = context_.keyring.mac(key.first, wire::authenticated_bytes(key.second, layer));
+  context_.queues.send_control(pending.route[pending.place - 1],
+                               wire::encode(wire::TraceReply{key.first, key.second, wire::encode(layer)}));
+}
+
+void Tracer::deliver(const Key& key, const Pending& pending, Bytes layers, bool late) {
+  TraceResult result{{pending.report}, late, layers.size()};
+  for (NodeId hop : std::span(pending.route).subspan(1)) {
+    auto layer = wire::parse_layer(layers);
+    if (!layer || !context_.keyring.has_mac(hop, wire::authenticated_bytes(key.second, *layer), layer->mac)) break;
+    result.hops.push_back(layer->report);
+    layers = std::move(layer->inner);
+  }
+  pending.callback(result);
+}
+
+}  // namespace relaymesh::protocol

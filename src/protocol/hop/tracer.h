@@ -1,0 +1,59 @@
+#pragma once
+
+#include "protocol/hop/courier.h"
+#include "protocol/hop/plan_table.h"
+
+namespace relaymesh::protocol {
+
+/// The authentic reports that came back from a trace, the origin's own first.
+struct TraceResult {
+  std::vector<wire::HopReport> hops;
+  /// An earlier result of this trace stopped short, at a hop that had not yet been answered.
+  bool late = false;
+  /// The size of the reply that arrived.
+  size_t reply_bytes = 0;
+};
+
+/// Starts traces, and answers those that pass through. Each hop waits a bounded time for the rest, so a reply
+/// always comes back from as far as the route works.
+class Tracer {
+ public:
+  using Callback = std::function<void(const TraceResult&)>;
+
+  Tracer(Context& context, Courier& courier, const PlanTable& plans);
+
+  /// Calls back once, later, and again for each late reply. Returns the envelope as it left.
+  wire::Envelope start(wire::Route route, const wire::TraceQuery& query, Callback callback);
+
+  /// The envelope has been admitted.
+  void on_trace(wire::Envelope envelope);
+  void on_reply(NodeId neighbour, const wire::TraceReply& reply, size_t bytes);
+  void on_link_down(NodeId neighbour);
+
+ private:
+  using Key = std::pair<NodeId, wire::Stamp>;
+  struct Pending {
+    wire::Route route;
+    size_t place = 0;
+    wire::HopReport report;
+    Instant since;
+    Callback callback;  ///< Only at the origin.
+    size_t replies_left = 0;
+    bool answered = false;
+    std::unique_ptr<Timer> timer;
+  };
+
+  [[nodiscard]] wire::HopReport observe(const wire::Route& route, size_t place, const wire::TraceQuery& query) const;
+  void await(const Key& key, Pending pending, const wire::TraceQuery& query);
+  void on_timeout(const Key& key);
+  void answer(const Key& key, Pending& pending, const Bytes& inner);
+  void deliver(const Key& key, const Pending& pending, Bytes layers, bool late);
+
+  Context& context_;
+  Courier& courier_;
+  const PlanTable& plans_;
+  std::map<Key, Pending> pending_;
+  std::unordered_map<NodeId, size_t> pending_by_origin_;
+};
+
+}  // namespace relaymesh::protocol

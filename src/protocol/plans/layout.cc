@@ -1,0 +1,177 @@
+#include "protocol/plans/layout.h"
+
+#include <functional>
+#include <map>
+
+#include "planner/failure_units.h"
+
+namespace relaymesh::protocol {
+namespace {
+
+/// What a mixer allows for queues and busy processors on the way to it.
+constexpr double kQueueingSlackMs = 90;
+/// What it allows beyond the deadline of a mixer before it.
+constexpr double kStaggerMs = 15;
+/// A mixer's timer has no upper bound that is safe against every failure set, but a late one only costs time.
+constexpr double kLongestWaitMs = 1000;
+constexpr double kNever = 1e18;
+
+void add_edge(wire::Plan& laid, size_t from, size_t to, uint32_t symbols) {
+  laid.edges.push_back({static_cast<uint8_t>(from), static_cast<uint8_t>(to), static_cast<uint8_t>(symbols)});
+}
+
+void lay_out_stripes(const planner::Plan& plan, wire::Plan& laid) {
+  size_t last = 1;
+  for (const planner::Stripe& stripe : plan.stripes) last += stripe.route.size() - 2;
+  laid.vertices = {plan.stripes.front().route.front()};
+  for (const planner::Stripe& stripe : plan.stripes) {
+    size_t before = 0;
+    for (NodeId relay : std::span(stripe.route).subspan(1, stripe.route.size() - 2)) {
+      add_edge(laid, before, laid.vertices.size(), stripe.symbols);
+      before = laid.vertices.size();
+      laid.vertices.push_back(relay);
+    }
+    add_edge(laid, before, last, stripe.symbols);
+  }
+  laid.vertices.push_back(plan.stripes.front().route.back());
+}
+
+/// Numbers the nodes so that every link runs forward. Links that the sender cannot reach, or that lead nowhere,
+/// would carry nothing and are left out.
+void lay_out_mixers(const network::Session& session, const planner::Plan& plan, wire::Plan& laid) {
+  std::map<NodeId, bool> leads_on{{session.to, true}};
+  laid.vertices = {session.to};
+  const std::function<bool(NodeId)> visit = [&](NodeId node) {
+    if (const auto known = leads_on.find(node); known != leads_on.end()) return known->second;
+    bool useful = false;
+    for (const planner::PlanLink& link : plan.links) {
+      if (link.from == node && link.symbols > 0 && visit(link.to)) useful = true;
+    }
+    if (useful) laid.vertices.push_back(node);
+    return leads_on[node] = useful;
+  };
+  visit(session.from);
+  std::ranges::reverse(laid.vertices);
+  const auto place = [&](NodeId node) -> size_t {
+    return std::ranges::find(laid.vertices, node) - laid.vertices.begin();
+  };
+  for (const planner::PlanLink& link : plan.links) {
+    if (link.symbols > 0 && std::max(place(link.from), place(link.to)) < laid.vertices.size()) {
+      add_edge(laid, place(link.from), place(link.to), link.symbols);
+    }
+  }
+}
+
+/// For each way that z units can fail, which vertices do. The first is no failure.
+std::vector<std::vector<bool>> failure_sets(const network::Network& network, const network::Session& session,
+                                            const wire::Plan& plan) {
+  std::vector<std::vector<bool>> sets{std::vector<bool>(plan.vertices.size())};
+  if (!plan.recoded) return sets;
+  const std::vector<NodeId> unit_of = planner::failure_unit_of(network, session.unit);
+  std::map<NodeId, std::vector<size_t>> units;
+  for (size_t vertex = 1; vertex + 1 < plan.vertices.size(); ++vertex) {
+    units[unit_of[index(plan.vertices[vertex])]].push_back(vertex);
+  }
+  std::vector<uint32_t> sizes{0};
+  for (const auto& [unit, vertices] : units) {
+    for (size_t smaller = 0, known = sets.size(); smaller < known; ++smaller) {
+      if (sizes[smaller] == session.z) continue;
+      sets.push_back(sets[smaller]);
+      sizes.push_back(sizes[smaller] + 1);
+      for (size_t vertex : vertices) sets.back()[vertex] = true;
+    }
+  }
+  return sets;
+}
+
+/// Works out deadlines in milliseconds from the sender's sending, one vertex after another. A mixer cannot know
+/// that moment. It takes each arrival as having come by the fastest way, which errs on the late side.
+class Stagger {
+ public:
+  Stagger(const network::Network& network, wire::Plan& plan, size_t generation_bytes,
+          std::vector<std::vector<bool>> failed)
+      : plan_(plan),
+        failed_(std::move(failed)),
+        inputs_(plan.vertices.size()),
+        earliest_(plan.vertices.size()),
+        sends_(failed_.size(), std::vector<double>(plan.vertices.size())) {
+    for (size_t number = 0; number < plan.edges.size(); ++number) {
+      const wire::Edge& edge = plan.edges[number];
+      const network::Link& link = network.link(*network.find_link(plan.vertices[edge.from], plan.vertices[edge.to]));
+      const double bits = 8.0 * static_cast<double>(generation_bytes) * edge.symbols / plan.source_symbols;
+      const double sending_ms = std::min(bits / (link.capacity_mbps * 1e3), kLongestWaitMs);
+      inputs_[edge.to].push_back({number, edge.from, link.latency_ms, link.latency_ms + sending_ms});
+    }
+    for (size_t vertex = 1; vertex < plan.vertices.size(); ++vertex) schedule(vertex);
+  }
+
+  [[nodiscard]] Duration delay() const { return from_ms(sends_.front().back()); }
+  [[nodiscard]] Duration worst_delay() const { return from_ms(deadline_); }
+
+ private:
+  struct Input {
+    size_t edge = 0;
+    size_t from = 0;
+    double latency_ms = 0;
+    double crossing_ms = 0;
+  };
+
+  [[nodiscard]] double soonest(const Input& input) const { return earliest_[input.from] + input.latency_ms; }
+
+  void schedule(size_t vertex) {
+    deadline_ = 0;
+    earliest_[vertex] = kNever;
+    for (const Input& input : inputs_[vertex]) {
+      earliest_[vertex] = std::min(earliest_[vertex], soonest(input));
+      deadline_ = std::max(deadline_, sends_.front()[input.from] + input.crossing_ms + kQueueingSlackMs);
+      for (const std::vector<double>& sends : sends_) {
+        if (sends[input.from] < kNever)
+          deadline_ = std::max(deadline_, sends[input.from] + input.crossing_ms + kStaggerMs);
+      }
+    }
+    for (const Input& input : inputs_[vertex]) {
+      plan_.edges[input.edge].wait_ms = static_cast<uint16_t>(std::min(deadline_ - soonest(input) + 1, kLongestWaitMs));
+    }
+    for (size_t set = 0; set < failed_.size(); ++set) {
+      sends_[set][vertex] = failed_[set][vertex] ? kNever : latest_sending(vertex, sends_[set]);
+    }
+  }
+
+  /// When the last input is in, or at the first deadline that a sure input sets.
+  [[nodiscard]] double latest_sending(size_t vertex, const std::vector<double>& sends) const {
+    double complete = 0;
+    double timeout = kNever;
+    for (const Input& input : inputs_[vertex]) {
+      const double arrival = sends[input.from] + input.crossing_ms;
+      complete = std::max(complete, arrival);
+      timeout = std::min(timeout, arrival + plan_.edges[input.edge].wait_ms);
+    }
+    return std::min(complete, timeout);
+  }
+
+  wire::Plan& plan_;
+  std::vector<std::vector<bool>> failed_;
+  std::vector<std::vector<Input>> inputs_;
+  std::vector<double> earliest_;
+  /// For each failure set, the latest that each vertex sends. `kNever` if nothing honest is sure to reach it.
+  std::vector<std::vector<double>> sends_;
+  double deadline_ = 0;
+};
+
+}  // namespace
+
+Layout lay_out(const network::Network& network, const network::Session& session, const planner::Plan& plan,
+               size_t generation_bytes) {
+  wire::Plan laid;
+  laid.source_symbols = plan.source_symbols;
+  laid.recoded = plan.kind == planner::PlanKind::kRecoded;
+  if (laid.recoded) {
+    lay_out_mixers(session, plan, laid);
+  } else {
+    lay_out_stripes(plan, laid);
+  }
+  const Stagger stagger(network, laid, generation_bytes, failure_sets(network, session, laid));
+  return {laid, stagger.delay(), stagger.worst_delay()};
+}
+
+}  // namespace relaymesh::protocol

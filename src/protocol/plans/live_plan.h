@@ -1,0 +1,61 @@
+#pragma once
+
+#include <deque>
+
+#include "protocol/epoch.h"
+#include "protocol/hop/exchange.h"
+#include "protocol/plans/layout.h"
+
+namespace relaymesh::protocol {
+
+/// Seals and codes the generations of one plan. Immutable, so any thread may use it.
+class GenerationCoder {
+ public:
+  GenerationCoder(Keyring& keyring, const wire::Plan& plan, const crypto::Digest& hash, crypto::Aead cipher);
+
+  /// The geometry that holds this much plain text.
+  [[nodiscard]] coding::Geometry geometry_for(size_t plain_bytes) const;
+  /// One entry for each edge that leaves the sender.
+  std::vector<coding::Symbols> code(const wire::GenerationHeader& header, std::vector<ByteView> plain,
+                                    Random& random) const;
+
+ private:
+  uint32_t source_symbols_;
+  crypto::Aead cipher_;
+  std::vector<coding::Checker> checkers_;
+  std::vector<coding::Output> outputs_;
+};
+
+/// A plan that is signed and installed at its sender. Its nonce is its own, so each generation number names one
+/// byte string for ever.
+struct LivePlan {
+  /// Without an epoch it is a probe, which the receiver counts and discards.
+  LivePlan(Exchange& exchange, const network::Session& session, const planner::Plan& plan, const Epoch* epoch);
+
+  [[nodiscard]] wire::PlanId id() const { return installed->facts.id; }
+  [[nodiscard]] Station& station() const { return installed->stations.front(); }
+
+  /// Numbers a generation that is sent now.
+  uint64_t take_number(Instant now);
+  /// Nothing once it is too old to trace.
+  [[nodiscard]] std::optional<Instant> sent_at(uint64_t generation, Instant now) const;
+
+  Instant signed_at;
+  double bottleneck_mbps;
+  Layout layout;
+  /// For each edge, the tags that each of its symbols carries.
+  std::vector<uint32_t> tags;
+  std::shared_ptr<InstalledPlan> installed;
+  std::shared_ptr<const GenerationCoder> coder;
+
+ private:
+  uint64_t numbered_ = 0;
+  std::deque<Instant> recent_;
+};
+
+/// The most of a stream that any generation holds.
+inline constexpr size_t kMaxGenerationBytes = 2 << 20;
+/// The most that one holds on this plan.
+size_t most_generation_bytes(const planner::Plan& plan, double bottleneck_mbps);
+
+}  // namespace relaymesh::protocol

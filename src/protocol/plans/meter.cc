@@ -1,0 +1,115 @@
+#include "protocol/plans/meter.h"
+
+namespace relaymesh::protocol {
+namespace {
+
+/// Sums over a plan's edges, each by some weight.
+struct Sums {
+  double symbols = 0;
+  double tag_bytes = 0;
+  double edges = 0;
+};
+
+struct Shape {
+  double stream_bytes = 0;
+  double symbol_bytes = 0;
+  double frame_bytes = 0;
+  double plan_bytes = 0;
+  double symbols_sent = 0;    ///< By the sender.
+  double symbols_needed = 0;  ///< Across each cut, the spare included.
+};
+
+void add(BillParts& parts, const Sums& sums, const Shape& shape, Meter::Use use) {
+  const double symbols = sums.symbols * shape.symbol_bytes;
+  const double framing = sums.edges * shape.frame_bytes;
+  parts.control += sums.edges * shape.plan_bytes;
+  if (use != Meter::Use::kData) {
+    (use == Meter::Use::kResend ? parts.resends : parts.control) += symbols + sums.tag_bytes + framing;
+    return;
+  }
+  const double needed = shape.stream_bytes * sums.symbols / shape.symbols_needed;
+  const double payload = std::min(needed, shape.stream_bytes * sums.symbols / shape.symbols_sent);
+  parts.payload += payload;
+  parts.surplus += needed - payload;
+  parts.rounding += symbols - needed;
+  parts.tags += sums.tag_bytes;
+  parts.framing += framing;
+}
+
+}  // namespace
+
+Meter::Meter(const Keyring& keyring, const Health& health) : keyring_(keyring), health_(health) {}
+
+double Meter::count_link(NodeId from, NodeId to, size_t bytes, bool rejected) {
+  LinkUsage& usage = usage_.try_emplace(index(from) << 16 | index(to), LinkUsage{from, to}).first->second;
+  usage.bytes += bytes;
+  if (rejected) usage.rejected_bytes += bytes;
+  const auto link = keyring_.network().link_between(from, to);
+  return link ? keyring_.network().link(*link).price_per_gb / 1e9 : 0;
+}
+
+void Meter::count_control(NodeId peer, NodeId from, NodeId to, size_t bytes) {
+  bytes += wire::kLinkOverheadBytes;
+  Account& account = accounts_[peer];
+  account.bytes.control += static_cast<double>(bytes);
+  account.dollars.control += static_cast<double>(bytes) * count_link(from, to, bytes);
+}
+
+void Meter::count_generation(NodeId peer, const LivePlan& plan, const wire::GenerationHeader& header,
+                             size_t stream_bytes, Use use) {
+  const wire::Plan& laid = plan.layout.plan;
+  const size_t frame_bytes = wire::encode(wire::SymbolsFrame{.generation = header}).size() + wire::kLinkOverheadBytes;
+  const size_t plan_bytes = header.number == 0 ? plan.installed->facts.frame.size() + wire::kLinkOverheadBytes : 0;
+  Shape shape{static_cast<double>(stream_bytes), static_cast<double>(header.geometry.symbol_bytes),
+              static_cast<double>(frame_bytes), static_cast<double>(plan_bytes)};
+  shape.symbols_needed = laid.source_symbols + (laid.recoded ? 1 : 0);
+  Sums bytes;
+  Sums dollars;
+  for (size_t number = 0; number < laid.edges.size(); ++number) {
+    const wire::Edge& edge = laid.edges[number];
+    const LinkEnds link{laid.vertices[edge.from], laid.vertices[edge.to]};
+    // A mixer never sends more symbols than can be independent.
+    const size_t symbols = laid.recoded && edge.from != 0 ? std::min(edge.symbols, laid.source_symbols) : edge.symbols;
+    const size_t tag_bytes = symbols * (laid.source_symbols + plan.tags[number] * coding::kTagBytes);
+    const size_t total = symbols * header.geometry.symbol_bytes + tag_bytes + frame_bytes + plan_bytes;
+    const double price = count_link(link.from, link.to, total, health_.is_failing(link));
+    for (auto [sums, weight] : {std::pair(&bytes, 1.0), std::pair(&dollars, price)}) {
+      sums->symbols += weight * static_cast<double>(symbols);
+      sums->tag_bytes += weight * static_cast<double>(tag_bytes);
+      sums->edges += weight;
+    }
+    if (edge.from == 0) shape.symbols_sent += edge.symbols;
+  }
+  add(accounts_[peer].bytes, bytes, shape, use);
+  add(accounts_[peer].dollars, dollars, shape, use);
+}
+
+void Meter::count_envelope(NodeId peer, const wire::Envelope& envelope) {
+  const size_t bare_bytes = wire::encode(envelope).size() - envelope.macs.size() * sizeof(crypto::ShortMac);
+  const wire::Route& route = envelope.route;
+  for (size_t hop = 1; hop < route.size(); ++hop) {
+    count_control(peer, route[hop - 1], route[hop], bare_bytes + (route.size() - hop) * sizeof(crypto::ShortMac));
+  }
+}
+
+void Meter::count_trace_reply(NodeId peer, const wire::Route& route, const TraceResult& result) {
+  const size_t layers = result.hops.size() - 1;
+  const size_t head_bytes = wire::encode(wire::TraceReply{}).size();
+  for (size_t hop = 1; hop <= layers; ++hop) {
+    count_control(peer, route[hop], route[hop - 1], head_bytes + result.reply_bytes * (layers - hop + 1) / layers);
+  }
+}
+
+Meter::Account Meter::account(NodeId peer) const {
+  const auto found = accounts_.find(peer);
+  return found == accounts_.end() ? Account{} : found->second;
+}
+
+std::vector<LinkUsage> Meter::take_usage() {
+  std::vector<LinkUsage> usage;
+  for (const auto& [key, link] : usage_) usage.push_back(link);
+  usage_.clear();
+  return usage;
+}
+
+}  // namespace relaymesh::protocol

@@ -1,0 +1,41 @@
+#pragma once
+
+#include "protocol/blame/health.h"
+#include "protocol/plans/live_plan.h"
+
+namespace relaymesh::protocol {
+
+/// Counts the bytes that a gateway's sessions put on each link, from its own plans and messages and never from a
+/// relay's word. The sender counts for both ends of a session.
+class Meter {
+ public:
+  struct Account {
+    BillParts bytes;
+    BillParts dollars;
+  };
+  enum class Use : uint8_t { kData, kResend, kControl };
+
+  Meter(const Keyring& keyring, const Health& health);
+
+  /// A plan's first generation takes the plan along.
+  void count_generation(NodeId peer, const LivePlan& plan, const wire::GenerationHeader& header, size_t stream_bytes,
+                        Use use);
+  /// The envelope is as it left here, or as it arrived.
+  void count_envelope(NodeId peer, const wire::Envelope& envelope);
+  void count_trace_reply(NodeId peer, const wire::Route& route, const TraceResult& result);
+
+  [[nodiscard]] Account account(NodeId peer) const;
+  std::vector<LinkUsage> take_usage();
+
+ private:
+  /// Returns the price of a byte there.
+  double count_link(NodeId from, NodeId to, size_t bytes, bool rejected = false);
+  void count_control(NodeId peer, NodeId from, NodeId to, size_t bytes);
+
+  const Keyring& keyring_;
+  const Health& health_;
+  std::unordered_map<NodeId, Account> accounts_;
+  std::unordered_map<uint32_t, LinkUsage> usage_;
+};
+
+}  // namespace relaymesh::protocol

@@ -1,0 +1,38 @@
+#include "protocol/receiving/reassembly.h"
+
+namespace relaymesh::protocol {
+
+std::vector<Buffer> Reassembly::add(wire::Segment segment) {
+  const uint64_t end = segment.offset + segment.bytes.size();
+  uint64_t at = std::max(segment.offset, received_);
+  auto next = waiting_.upper_bound(at);
+  if (next != waiting_.begin()) at = std::max(at, std::prev(next)->first + std::prev(next)->second.size());
+  while (at < end) {
+    const uint64_t gap_end = next == waiting_.end() ? end : std::min(end, next->first);
+    if (at < gap_end) waiting_.emplace(at, segment.bytes.slice(at - segment.offset, gap_end - at));
+    if (next == waiting_.end()) break;
+    at = next->first + next->second.size();
+    ++next;
+  }
+
+  std::vector<Buffer> ready;
+  while (!waiting_.empty() && waiting_.begin()->first == received_) {
+    ready.push_back(std::move(waiting_.extract(waiting_.begin()).mapped()));
+    received_ += ready.back().size();
+  }
+  return ready;
+}
+
+std::vector<wire::Range> Reassembly::beyond() const {
+  std::vector<wire::Range> ranges;
+  for (const auto& [offset, bytes] : waiting_) {
+    if (ranges.empty() || ranges.back().end != offset) {
+      if (ranges.size() == wire::kMaxAckRanges) break;
+      ranges.push_back({offset});
+    }
+    ranges.back().end = offset + bytes.size();
+  }
+  return ranges;
+}
+
+}  // namespace relaymesh::protocol

@@ -1,0 +1,80 @@
+#include "protocol/sending/control_routes.h"
+
+#include <utility>
+
+namespace relaymesh::protocol {
+namespace {
+
+/// A route that stays this far behind the others is losing acknowledgements.
+constexpr Duration kLagging = 400ms;
+constexpr Duration kWidenFor = 10s;
+constexpr Duration kReturnAfter = 10s;
+
+}  // namespace
+
+ControlRoutes::ControlRoutes(Services& services, NodeId peer) : services_(services), peer_(peer) {}
+
+void ControlRoutes::on_new_map() {
+  reviewed_version_.reset();
+  routes_.clear();
+  behind_since_.clear();
+}
+
+void ControlRoutes::on_new_epoch() {
+  newest_nonce_ = 0;
+  behind_since_.assign(routes_.size(), {});
+}
+
+bool ControlRoutes::review(const network::Session& session, double usual_cost) {
+  Outlook& outlook = services_.outlook;
+  const Context& context = services_.exchange.context;
+  const bool widen = context.now() < widened_until_;
+  const bool may_return = detoured_ && context.now() > chosen_ + kReturnAfter;
+  if (widen == widened_ && !may_return && reviewed_version_) {
+    if (std::exchange(*reviewed_version_, outlook.version()) == outlook.version()) return false;
+    const auto is_doubted = [&](const wire::Route& route) { return outlook.is_doubted(route); };
+    if (std::ranges::none_of(routes_, is_doubted)) return false;
+  }
+  const size_t wanted = std::min<size_t>(session.z + (widen ? 2 : 1), wire::kMaxAckRoutes);
+  auto routes = control_routes(outlook.hopeful(usual_cost), {session.from, session.to, wanted, session.unit});
+  usual_cost_ = usual_cost;
+  reviewed_version_ = outlook.version();
+  widened_ = widen;
+  chosen_ = context.now();
+  detoured_ = !outlook.health().conditions().link_surcharges.empty();
+  if (routes == routes_) return false;
+  routes_ = std::move(routes);
+  behind_since_.assign(routes_.size(), {});
+  round_trip_ = {};
+  for (const wire::Route& route : routes_)
+    round_trip_ = std::max(round_trip_, 2 * latency_of(context.network(), route));
+  return true;
+}
+
+std::vector<wire::Route> ControlRoutes::for_try(uint32_t tries) const {
+  if (tries == 0 && !routes_.empty()) return routes_;
+  if (tries % 2 == 0 || routes_.empty()) return services_.detours.to(peer_);
+  const NodeId self = services_.exchange.context.self();
+  return control_routes(services_.outlook.hopeful(usual_cost_), {self, peer_, wire::kMaxAckRoutes});
+}
+
+bool ControlRoutes::on_copy(const wire::Route& route, uint64_t nonce) {
+  const size_t place = std::ranges::find(routes_, route) - routes_.begin();
+  if (place == routes_.size()) return false;
+  const Instant now = services_.exchange.context.now();
+  behind_since_[place].reset();
+  if (nonce <= newest_nonce_) return true;
+  for (size_t other = 0; other < routes_.size(); ++other) {
+    if (other == place) continue;
+    std::optional<Instant>& behind_since = behind_since_[other];
+    if (!behind_since) behind_since = now;
+    if (now - *behind_since < kLagging + round_trip_) continue;
+    behind_since = now;
+    widened_until_ = now + kWidenFor;
+    services_.auditor.trace_route(peer_, routes_[other]);
+  }
+  newest_nonce_ = nonce;
+  return true;
+}
+
+}  // namespace relaymesh::protocol

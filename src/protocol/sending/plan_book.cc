@@ -1,0 +1,211 @@
+#include "protocol/sending/plan_book.h"
+
+#include <utility>
+
+#include "planner/certifier.h"
+#include "planner/stripes.h"
+#include "protocol/blame/shortfall.h"
+
+namespace relaymesh::protocol {
+namespace {
+
+/// Stripes that still work are not improved upon more often than this, so a flapping relay causes no storm.
+constexpr Duration kLeastRepairGap = 2s;
+constexpr size_t kMaxAdvisedPlans = 16;
+
+bool is_stripes(const std::shared_ptr<Candidate>& candidate) {
+  return candidate->plan.kind == planner::PlanKind::kStripes;
+}
+
+}  // namespace
+
+PlanBook::PlanBook(Outlook& outlook, const network::Session& session, bool recoding)
+    : outlook_(outlook), session_(session), recoding_(recoding) {
+  auto stripes = planner::plan_stripes(outlook.whole(), session);
+  if (!stripes) {
+    state_ = SessionState::kInfeasible;
+    cut_ = stripes.error().cut;
+    return;
+  }
+  map_is_feasible_ = true;
+  usual_cost_ = std::max(usual_cost_, planner::cost_per_gb(outlook.network(), *stripes));
+  usable_ = preferred_ = {own_candidate(std::move(*stripes))};
+}
+
+Result<std::shared_ptr<Candidate>> PlanBook::candidate_for(planner::Plan plan) const {
+  for (const auto& candidate : usable_) {
+    if (candidate->plan == plan) return candidate;
+  }
+  if (repair_ && repair_->plan == plan) return repair_;
+  RM_TRY(planner::certify(outlook_.network(), session_, plan));
+  return std::make_shared<Candidate>(outlook_.network(), std::move(plan));
+}
+
+std::shared_ptr<Candidate> PlanBook::own_candidate(planner::Plan stripes) const {
+  auto candidate = candidate_for(std::move(stripes));
+  RM_CHECK(candidate.has_value());
+  return *candidate;
+}
+
+Result<PlanBook::Candidates> PlanBook::certified(const planner::Advice& advice) const {
+  if (advice.plans.size() > kMaxAdvisedPlans) return fail("it has over {} plans for one session", kMaxAdvisedPlans);
+  Candidates candidates;
+  for (const planner::Plan& plan : advice.plans) {
+    RM_ASSIGN(auto candidate, candidate_for(plan));
+    if (recoding_ || is_stripes(candidate)) candidates.push_back(std::move(candidate));
+  }
+  return candidates;
+}
+
+Status PlanBook::advise(const planner::Advice& advice) {
+  RM_ASSIGN(Candidates candidates, certified(advice));
+  advice_ = advice;
+  if (candidates.empty()) return {};
+  // Where capacity binds, the allocator can fit what equal stripes alone cannot.
+  map_is_feasible_ = true;
+  preferred_ = std::move(candidates);
+  refined_.clear();
+  reviewed_version_.reset();
+  return {};
+}
+
+Status PlanBook::take_refined(const planner::Advice& refined) {
+  RM_ASSIGN(refined_, certified(refined));
+  reviewed_version_.reset();
+  return {};
+}
+
+bool PlanBook::would_gain_by_refining(const planner::Conditions& closures) const {
+  if (!recoding_ || state_ != SessionState::kProtected) return false;
+  const auto is_shut = [&](const auto& candidate) { return is_closed(outlook_.network(), candidate->plan, closures); };
+  if (!refined_.empty() && std::ranges::none_of(refined_, is_shut)) return false;
+  return !advice_ || (!is_stripes(preferred_.front()) && is_shut(preferred_.front()));
+}
+
+bool PlanBook::is_stale(Instant now) const {
+  const bool may_improve =
+      repair_ && !exceeded_since_ && repair_version_ != outlook_.version() && now >= repaired_ + kLeastRepairGap;
+  const bool may_confirm =
+      exceeded_since_ && state_ != SessionState::kInfeasible && failed_tests_ != outlook_.health().failed_tests();
+  return map_is_feasible_ && (reviewed_version_ != outlook_.version() || may_improve || may_confirm);
+}
+
+void PlanBook::add_open(const Candidates& candidates) {
+  for (const auto& candidate : candidates) {
+    const auto exposure = outlook_.exposure(candidate->plan);
+    if (!exposure) continue;
+    candidate->exposure = *exposure;
+    usable_.push_back(candidate);
+  }
+}
+
+bool PlanBook::review(Instant now) {
+  if (!is_stale(now)) return false;
+  if (reviewed_version_ == outlook_.version() && exceeded_since_) {
+    confirm_excess();
+    return false;
+  }
+  reviewed_version_ = outlook_.version();
+  const Candidates before = std::exchange(usable_, {});
+  const bool was_protected = state_ == SessionState::kProtected;
+  add_open(preferred_);
+  const bool has_clean_stripes = std::ranges::any_of(
+      usable_, [](const auto& candidate) { return is_stripes(candidate) && candidate->exposure == 0; });
+  if (!advice_ || usable_.size() < preferred_.size()) add_open(refined_);
+  if (has_clean_stripes) {
+    repair_.reset();
+  } else {
+    repair(now);
+  }
+
+  if (usable_.empty()) {
+    fall_short(now);
+  } else {
+    state_ = SessionState::kProtected;
+    cut_.clear();
+    exceeded_since_.reset();
+  }
+  bool lost_a_plan = false;
+  for (const auto& candidate : before) {
+    if (std::ranges::count(usable_, candidate) > 0) continue;
+    lost_a_plan = lost_a_plan || !outlook_.exposure(candidate->plan);
+    candidate->live.reset();
+  }
+  return lost_a_plan && was_protected && state_ == SessionState::kProtected;
+}
+
+void PlanBook::repair(Instant now) {
+  const auto exposure = repair_ ? outlook_.exposure(repair_->plan) : std::nullopt;
+  const bool may_improve = repair_version_ != outlook_.version() && now >= repaired_ + kLeastRepairGap;
+  if (!exposure || *exposure > repair_exposure_ || may_improve) {
+    auto stripes = planner::plan_stripes(outlook_.working(usual_cost_), session_);
+    if (!stripes && stripes.error().reason == planner::RefusalReason::kCapacity) {
+      // The session slows down rather than thin its surplus.
+      network::Session slowed = session_;
+      slowed.mbps = 0;
+      stripes = planner::plan_stripes(outlook_.working(usual_cost_), slowed);
+    }
+    repair_version_ = outlook_.version();
+    repaired_ = now;
+    if (!stripes) {
+      cut_ = stripes.error().cut;
+      return;
+    }
+    repair_ = own_candidate(std::move(*stripes));
+    repair_exposure_ = outlook_.exposure(repair_->plan).value_or(0);
+  }
+  if (std::ranges::count(usable_, repair_) == 0) add_open({repair_});
+}
+
+void PlanBook::fall_short(Instant now) {
+  // The plan keeps its whole surplus, and leans on the failing parts as little as it can.
+  auto stripes = planner::plan_stripes(outlook_.hopeful(usual_cost_), session_);
+  if (stripes) repair_ = own_candidate(std::move(*stripes));
+  usable_ = {stripes ? repair_ : preferred_.front()};
+
+  if (!exceeds_surplus(outlook_.whole(), session_, outlook_.health().conditions())) {
+    exceeded_since_.reset();
+    state_ = SessionState::kDegraded;
+    return;
+  }
+  if (!exceeded_since_) exceeded_since_ = now;
+  confirm_excess();
+}
+
+void PlanBook::confirm_excess() {
+  if (state_ == SessionState::kInfeasible) return;
+  // Old evidence may be of one attacker on the move, so only failures that fresh probes find together count.
+  failed_tests_ = outlook_.health().failed_tests();
+  const planner::Conditions confirmed = outlook_.health().closures_confirmed_since(*exceeded_since_);
+  state_ = exceeds_surplus(outlook_.whole(), session_, confirmed) ? SessionState::kInfeasible : SessionState::kDegraded;
+}
+
+Candidate& PlanBook::choose(size_t generation_bytes) const {
+  return **std::ranges::min_element(usable_, {}, [&](const auto& candidate) {
+    const double surcharge = candidate->exposure * usual_cost_ * static_cast<double>(generation_bytes) / 1e9;
+    return candidate->tariff.dollars(generation_bytes) + surcharge;
+  });
+}
+
+Candidate& PlanBook::standby() {
+  const auto stripes = std::ranges::min_element(
+      usable_, {}, [](const auto& candidate) { return std::pair(!is_stripes(candidate), candidate->exposure); });
+  if (!is_stripes(*stripes)) return **stripes;
+  planner::Plan plan = planner::plan_of_stripes(1, {{planner::standby_route(outlook_.network(), (*stripes)->plan), 1}});
+  if (!standby_ || standby_->plan != plan) standby_ = std::make_shared<Candidate>(outlook_.network(), std::move(plan));
+  return *standby_;
+}
+
+void PlanBook::renew_all() {
+  for (const auto& candidate : usable_) candidate->live.reset();
+  standby_.reset();
+}
+
+void PlanBook::renew(const LivePlan& live) {
+  for (const auto& candidate : usable_) {
+    if (candidate->live.get() == &live) candidate->live.reset();
+  }
+  if (standby_ && standby_->live.get() == &live) standby_.reset();
+}
+
+}  // namespace relaymesh::protocol

@@ -1,0 +1,98 @@
+#pragma once
+
+#include "base/result.h"
+#include "planner/billing.h"
+#include "protocol/blame/outlook.h"
+
+namespace relaymesh::protocol {
+
+struct LivePlan;
+
+/// A certified plan that a session may send on.
+struct Candidate {
+  Candidate(const network::Network& network, planner::Plan certified)
+      : plan(std::move(certified)), tariff(network, plan), bottleneck_mbps(planner::bottleneck_mbps(network, plan)) {}
+
+  planner::Plan plan;
+  planner::Tariff tariff;
+  double bottleneck_mbps;
+  /// As Outlook gives it.
+  double exposure = 0;
+  /// Its signed form, once it has been used.
+  std::shared_ptr<LivePlan> live;
+};
+
+/// The plans of one session, and which of them the present failures leave fit to use. Advice comes first. Stripes
+/// made here stand in while a failure touches it, and the session returns to it afterwards.
+class PlanBook {
+ public:
+  PlanBook(Outlook& outlook, const network::Session& session, bool recoding);
+
+  [[nodiscard]] const network::Session& session() const { return session_; }
+  /// Dollars for each GB on stripes, with nothing failing. Never zero.
+  [[nodiscard]] double usual_cost() const { return usual_cost_; }
+  [[nodiscard]] const std::optional<planner::Advice>& advice() const { return advice_; }
+
+  /// These certify what they take, and change nothing if that fails.
+  Status advise(const planner::Advice& advice);
+  Status take_refined(const planner::Advice& refined);
+  /// Whether the recoding LP, run for these closures, would give plans that the session now lacks.
+  [[nodiscard]] bool would_gain_by_refining(const planner::Conditions& closures) const;
+
+  /// Whether a review could change anything.
+  [[nodiscard]] bool is_stale(Instant now) const;
+  /// Returns whether a plan that was fit to use is now closed.
+  bool review(Instant now);
+
+  /// Never `kPeerDown`.
+  [[nodiscard]] SessionState state() const { return state_; }
+  [[nodiscard]] const std::vector<NodeId>& cut() const { return cut_; }
+  /// The failures leave no plan that meets the cut condition.
+  [[nodiscard]] bool falls_short() const { return state_ != SessionState::kProtected && map_is_feasible_; }
+  /// None if the map itself is infeasible.
+  [[nodiscard]] const std::vector<std::shared_ptr<Candidate>>& usable() const { return usable_; }
+
+  /// The plan that bills least for a generation of this size. There is one unless `usable()` is empty.
+  [[nodiscard]] Candidate& choose(size_t generation_bytes) const;
+  /// The cheapest single route of the best stripes.
+  Candidate& standby();
+  /// Forgets every signed form, so that the next generation gets a new nonce.
+  void renew_all();
+  void renew(const LivePlan& live);
+
+ private:
+  using Candidates = std::vector<std::shared_ptr<Candidate>>;
+
+  /// Certifies the plan, unless it is one that the book holds.
+  [[nodiscard]] Result<std::shared_ptr<Candidate>> candidate_for(planner::Plan plan) const;
+  [[nodiscard]] std::shared_ptr<Candidate> own_candidate(planner::Plan stripes) const;
+  [[nodiscard]] Result<Candidates> certified(const planner::Advice& advice) const;
+  void add_open(const Candidates& candidates);
+  void repair(Instant now);
+  void fall_short(Instant now);
+  void confirm_excess();
+
+  Outlook& outlook_;
+  network::Session session_;
+  bool recoding_;
+  bool map_is_feasible_ = false;
+  double usual_cost_ = 1e-6;
+  std::optional<planner::Advice> advice_;
+
+  Candidates preferred_;  ///< The advice, or else stripes on the whole map.
+  Candidates refined_;
+  std::shared_ptr<Candidate> repair_;
+  std::shared_ptr<Candidate> standby_;
+  Candidates usable_;
+
+  std::optional<uint64_t> reviewed_version_;
+  uint64_t repair_version_ = 0;
+  double repair_exposure_ = 0;
+  Instant repaired_;
+  SessionState state_ = SessionState::kProtected;
+  std::vector<NodeId> cut_;
+  std::optional<Instant> exceeded_since_;
+  uint64_t failed_tests_ = 0;
+};
+
+}  // namespace relaymesh::protocol

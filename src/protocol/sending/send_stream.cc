@@ -1,0 +1,69 @@
+#include "protocol/sending/send_stream.h"
+
+namespace relaymesh::protocol {
+
+void Rope::append(Buffer bytes) {
+  size_ += bytes.size();
+  if (!bytes.empty()) pieces_.push_back(std::move(bytes));
+}
+
+Rope Rope::take(size_t bytes) {
+  RM_CHECK(bytes <= size_);
+  Rope taken;
+  while (taken.size_ < bytes) {
+    Buffer& first = pieces_.front();
+    const size_t part = std::min(first.size(), bytes - taken.size_);
+    taken.append(first.slice(0, part));
+    first = first.slice(part);
+    if (first.empty()) pieces_.pop_front();
+  }
+  size_ -= bytes;
+  return taken;
+}
+
+void SendStream::write(Buffer bytes, uint64_t following, Instant now) {
+  if (unsent_.size() == 0) unsent_since_ = now;
+  unsent_.append(std::move(bytes));
+  following_ = following;
+}
+
+std::pair<const uint64_t, Flight>& SendStream::launch(size_t bytes) {
+  if (lost_.empty()) {
+    sent_ += bytes;
+    return *flights_.emplace(sent_ - bytes, Flight{unsent_.take(bytes), 1}).first;
+  }
+  auto lost = lost_.extract(lost_.begin());
+  auto& flight =
+      *flights_.emplace(lost.key(), Flight{lost.mapped().bytes.take(bytes), lost.mapped().sendings + 1}).first;
+  lost.key() += bytes;
+  if (lost.mapped().bytes.size() > 0) lost_.insert(std::move(lost));
+  return flight;
+}
+
+std::optional<Instant> SendStream::acknowledge(const wire::Ack& ack) {
+  consumed_ = std::clamp(ack.consumed, consumed_, sent_);
+  std::optional<Instant> newest;
+  const auto settle = [&](std::map<uint64_t, Flight>& parts, wire::Range range) {
+    auto part = parts.lower_bound(range.begin);
+    while (part != parts.end() && part->first + part->second.bytes.size() <= range.end) {
+      if (part->second.sendings == 1) newest = std::max(newest, std::optional(part->second.sent));
+      part = parts.erase(part);
+    }
+  };
+  for (auto* parts : {&flights_, &lost_}) {
+    settle(*parts, {0, ack.received});
+    for (wire::Range range : ack.beyond) settle(*parts, range);
+  }
+  return newest;
+}
+
+size_t SendStream::lose_if(const std::function<bool(const Flight&)>& is_lost) {
+  const size_t before = lost_.size();
+  for (auto flight = flights_.begin(); flight != flights_.end();) {
+    const auto current = flight++;
+    if (is_lost(current->second)) lost_.insert(flights_.extract(current));
+  }
+  return lost_.size() - before;
+}
+
+}  // namespace relaymesh::protocol

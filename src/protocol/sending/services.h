@@ -1,0 +1,27 @@
+#pragma once
+
+#include "protocol/blame/auditor.h"
+#include "protocol/blame/outlook.h"
+#include "protocol/detours.h"
+#include "protocol/endpoint.h"
+
+namespace relaymesh::protocol {
+
+/// What the sessions that one gateway sends share.
+struct Services {
+  Exchange& exchange;
+  Health& health;
+  Outlook& outlook;
+  Detours& detours;
+  Meter& meter;
+  Auditor& auditor;
+  EndpointOwner& owner;
+  EndpointOptions options;
+  wire::Incarnation incarnation{};
+  /// Sent and not yet consumed, over all sessions.
+  uint64_t in_flight_bytes = 0;
+  /// Called whenever a session is given bytes to send.
+  Task on_traffic = [] {};
+};
+
+}  // namespace relaymesh::protocol
