@@ -3,6 +3,7 @@
 #include <csignal>
 
 #include "io/log.h"
+#include "io/warm_heap.h"
 #include "node/api.h"
 #include "node/membership.h"
 
@@ -13,6 +14,7 @@ Status run(io::EventLoop& loop, const std::filesystem::path& settings_file, cons
   const node::NodeSettings settings = node::read_node_settings(file, "127.0.0.1:7412");
   RM_TRY(file.finish());
 
+  const io::WarmHeap heap(loop);
   RM_ASSIGN(const auto membership, node::Membership::open(loop, settings, network::NodeKind::kRelay));
   RM_ASSIGN(const auto links, io::TcpLinks::listen(loop, {settings.listen, parts.wrap_stream}, membership->map(),
                                                    membership->credentials()));

@@ -1,0 +1,30 @@
+#include "io/warm_heap.h"
+
+#include <malloc.h>
+
+#include <ctime>
+#include <utility>
+
+namespace relaymesh::io {
+namespace {
+
+constexpr int kLargestHeapBlockBytes = 8 << 20;
+constexpr int kMostKeptBytes = 64 << 20;
+constexpr Duration kCheckInterval = 5s;
+constexpr Duration kIdleCpuTime = kCheckInterval / 1000;
+
+}  // namespace
+
+WarmHeap::WarmHeap(Runtime& runtime) : timer_(runtime, [this] { trim_if_idle(); }) {
+  mallopt(M_MMAP_THRESHOLD, kLargestHeapBlockBytes);
+  mallopt(M_TRIM_THRESHOLD, kMostKeptBytes);
+  timer_.set_after(kCheckInterval);
+}
+
+void WarmHeap::trim_if_idle() {
+  const Duration now = from_seconds(static_cast<double>(std::clock()) / CLOCKS_PER_SEC);
+  if (now - std::exchange(cpu_time_, now) < kIdleCpuTime) malloc_trim(0);
+  timer_.set_after(kCheckInterval);
+}
+
+}  // namespace relaymesh::io
