@@ -48,7 +48,7 @@ def main() -> None:
         network = parallel_paths(3, mbps=options.link_mbps, latency_ms=options.latency_ms)
         relaymesh("lab", "up", network.write(folder), "--dir", lab.dir)
         try:
-            sending_s = timed_curl(lab.gateway("a"), "/v1/outbox/b/large?wait=3600", "-T", sent, "-o", folder / "receipt")
+            sending_s = timed_curl(lab.gateway("a"), "/v1/outbox/b/large?wait=3600", "-T", sent, "-o", received)
             reading_s = timed_curl(lab.gateway("b"), "/v1/inbox/a/1", "-o", received)
             sender_mb, receiver_mb = (peak_mb(lab.nodes()[bank]["pid"]) for bank in "ab")
         finally:

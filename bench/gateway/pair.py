@@ -41,7 +41,7 @@ def main() -> None:
     print(f"{report['goodput_mbps'] / 1000:.2f} Gbit/s, {report['batches']['acknowledged']} batches, "
           f"{report['batches']['retried']} retried; receipts p50 {waits['p50']:.0f} ms, p99 {waits['p99']:.0f} ms")
     print(f"both gateways: {cpu_seconds / (report['payload_bytes'] / 1e9):.2f} CPU-s/GB, "
-          f"{cpu_seconds / count * 1e6:.0f} CPU-us a batch; the larger peaked at {report['peak_rss_mb']['gateway']:.0f} MB")
+          f"{cpu_seconds / count * 1e6:.0f} CPU-us a batch, a peak of {report['peak_rss_mb']['gateway']:.0f} MB")
 
 
 if __name__ == "__main__":

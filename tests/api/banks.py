@@ -61,6 +61,10 @@ class Bank:
             Path(file.name).write_bytes(body)
             return self.curl("PUT", f"{self.outbox(batch_id)}?wait={wait}", "--upload-file", file.name, *options)
 
+    def pipe(self, batch_id: str, body: bytes) -> Transfer:
+        """With no length given."""
+        return self.curl("PUT", self.outbox(batch_id), "--upload-file", "-", stdin=body)
+
     def read(self, seq: int, *options: str, wait: float = PATIENCE_S) -> Transfer:
         return self.curl("GET", f"/v1/inbox/{self.peer}/{seq}?wait={wait}", *options)
 

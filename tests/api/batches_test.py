@@ -36,7 +36,7 @@ class BatchesTest(TwoBanks):
     def test_a_batch_of_unknown_length_or_one_that_compresses_arrives_exact(self) -> None:
         bodies = [b"", random.Random(1).randbytes(512 * KIB), b"<Amt Ccy='EUR'>12.50</Amt>" * 100_000]
         for seq, body in enumerate(bodies, 1):
-            self.assertEqual(self.a.curl("PUT", self.a.outbox(f"piped-{seq}"), "--upload-file", "-", stdin=body).status, 200)
+            self.assertEqual(self.a.pipe(f"piped-{seq}", body).status, 200)
             self.assertTrue(self.b.read(seq).body == body)
 
     def test_acknowledged_batches_outlive_kill_9_of_either_gateway(self) -> None:
@@ -55,7 +55,8 @@ class BatchesTest(TwoBanks):
     def test_a_pending_batch_outlives_kill_9_of_both(self) -> None:
         self.b.kill()
         self.assertEqual(self.a.put("held", b"bytes", wait=0).status, 202)
-        eventually(lambda: self.a.curl("GET", self.a.outbox("held")).json["state"] == "peer_down", "the peer counted as down")
+        self.await_session("peer_down")
+        self.assertEqual(self.a.curl("GET", self.a.outbox("held")).json["state"], "peer_down")
         self.a.kill()
         self.a.start()
         self.b.start()

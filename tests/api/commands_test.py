@@ -84,8 +84,10 @@ class CommandsTest(TwoBanks):
                 bank.kill()
                 bank.start()
 
-        eventually(lambda: contents_of(self.files / "bank-a/sent/bank-b") == sent and import_arrivals() >= len(sent), "all were sent and imported")
-        self.assertEqual(sorted(name for name, _ in imported), [f"{seq:012}-{name}" for seq, name in enumerate(sent, 1)])
+        eventually(lambda: contents_of(self.files / "bank-a/sent/bank-b") == sent, "all were sent")
+        eventually(lambda: import_arrivals() >= len(sent), "all arrived")
+        self.assertEqual(sorted(name for name, _ in imported),
+                         [f"{seq:012}-{name}" for seq, name in enumerate(sent, 1)])
         self.assertTrue(all(body == sent[name[13:]] for name, body in imported))
         self.assertEqual(len(contents_of(self.files / "bank-a/receipts/bank-b")), len(sent))
         self.assertEqual(contents_of(self.files / "bank-a/failed/bank-b"), {})

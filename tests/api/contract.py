@@ -57,8 +57,8 @@ def check_answer(method: str, target: str, status: int, headers: dict[str, str],
     assert str(status) in operation["responses"], f"{where}: is not described: {body!r}"
     response = follow(operation["responses"][str(status)])
     for name, header in response.get("headers", {}).items():
-        text = headers[name.lower()]
-        check_value(int(text) if header["schema"].get("type") == "integer" else text, header["schema"], f"{where} {name}")
+        text, form = headers[name.lower()], header["schema"]
+        check_value(int(text) if form.get("type") == "integer" else text, form, f"{where} {name}")
     if "content" not in response:
         assert not body, f"{where}: has a body"
     elif schema := response["content"][headers["content-type"].split(";")[0]].get("schema"):
@@ -74,5 +74,6 @@ def described() -> set[str]:
             names.add(operation["operationId"])
             for status, response in operation["responses"].items():
                 if int(status) >= 400:
-                    names |= set(follow(response)["content"]["application/json"]["schema"]["properties"]["error"]["enum"])
+                    schema = follow(response)["content"]["application/json"]["schema"]
+                    names |= set(schema["properties"]["error"]["enum"])
     return names

@@ -21,7 +21,8 @@ class ErrorsTest(TwoBanks):
             for method, target in [("GET", "/v1/sessions"), ("PUT", "/v1/outbox/nobody/x"), ("GET", "/v1/nothing")]:
                 self.assertEqual(self.a.curl(method, target, token=token).outcome, "401 unauthorized")
         self.assertEqual(self.a.curl("GET", "/healthz", token="").status, 200)
-        self.assertIn(b'relaymesh_api_refusals_total{code="unauthorized"} 12', self.a.curl("GET", "/metrics", token="").body)
+        self.assertIn(b'relaymesh_api_refusals_total{code="unauthorized"} 12',
+                      self.a.curl("GET", "/metrics", token="").body)
 
     def test_bad_requests_are_named_and_take_no_number(self) -> None:
         for method, target, outcome in [
@@ -34,7 +35,7 @@ class ErrorsTest(TwoBanks):
             ("PUT", "/v1/outbox/bank-b/a/b", "404 not_found"),
             ("DELETE", "/v1/outbox/bank-b/x", "405 method_not_allowed"),
             *(("PUT", f"/v1/outbox/bank-b/{bad}", "400 bad_request")
-              for bad in ("", "a%0d%0aX:%20y", "%00", "%ff", "%zz", "x" * 256, "x?wait=-1", "x?wait=nan", "x?wait=soon")),
+              for bad in ("", "a%0d%0aX:%20y", "%00", "%ff", "%zz", "x" * 256, "x?wait=-1", "x?wait=nan", "x?wait=y")),
             *(("GET", f"/v1/inbox/bank-b{bad}", "400 bad_request")
               for bad in ("/0", "/-1", "/1.5", "/" + "9" * 30, "?after=x")),
         ]:
@@ -50,7 +51,8 @@ class ErrorsTest(TwoBanks):
         self.assertEqual(self.send("y", b"two", "--header", "After: x")["seq"], 2)
         self.assertEqual(self.a.curl("GET", self.a.outbox("x")).json["seq"], 1)
         self.assertEqual(self.b.read(2, "--header", "Previous-Chain: " + "0" * 64).outcome, "409 forked")
-        self.assertEqual(self.a.curl("GET", "/v1/peers").json["peers"], [{"name": "bank-b", "outbound": True, "inbound": True}])
+        self.assertEqual(self.a.curl("GET", "/v1/peers").json["peers"],
+                         [{"name": "bank-b", "outbound": True, "inbound": True}])
 
     def test_limits_refuse_before_the_body_and_room_returns_after_retention(self) -> None:
         self.a.restart_with(max_batch_bytes=len(LARGE), max_spool_bytes=5_000_000, retention_seconds=0)
@@ -59,7 +61,7 @@ class ErrorsTest(TwoBanks):
         refused = self.a.put("huge", LARGE + b"!")
         self.assertEqual((refused.outcome, refused.uploaded_bytes), ("413 too_large", 0))
         self.assertEqual(self.a.put("huge", LARGE * 10, "--header", "Expect:").outcome, "413 too_large")
-        self.assertEqual(self.a.curl("PUT", self.a.outbox("huge"), "--upload-file", "-", stdin=LARGE * 10).outcome, "413 too_large")
+        self.assertEqual(self.a.pipe("huge", LARGE * 10).outcome, "413 too_large")
 
         self.send("first", LARGE)
         refused = self.a.put("second", LARGE)
@@ -107,7 +109,7 @@ class ErrorsTest(TwoBanks):
         self.b.start()
         self.assertEqual(self.b.read(1).outcome, "507 disk_failed")
 
-    def test_a_fork_lists_its_doubts_and_is_resolved_by_command(self) -> None:
+    def test_a_fork_lists_its_doubts_and_can_be_resolved(self) -> None:
         self.send("agreed", b"1")
         self.a.back_up("early")
         self.b.back_up("early")
@@ -129,11 +131,13 @@ class ErrorsTest(TwoBanks):
 
         self.await_session("forked")
         self.assertEqual(self.a.put("new", b"5").outcome, "409 forked")
-        self.assertEqual([batch["id"] for batch in self.a.curl("GET", "/v1/forks/bank-b").json["in_doubt"]], ["resent", "dropped"])
+        in_doubt = self.a.curl("GET", "/v1/forks/bank-b").json["in_doubt"]
+        self.assertEqual([batch["id"] for batch in in_doubt], ["resent", "dropped"])
         self.assertRegex(self.a.command("fork", "list", "bank-b"), r"2 +1 B +yes +yes +\w{16} +resent")
         self.assertIn("typo", self.a.command("fork", "resolve", "bank-b", "--resend", "typo", status=1))
         self.assertEqual(self.a.curl("POST", "/v1/forks/bank-b/resolve", "--data", "{}").outcome, "400 bad_request")
-        self.assertEqual(self.a.curl("POST", "/v1/forks/bank-b/resolve", "--data", '{"resend": ["resent"]}').status, 204)
+        decision = '{"resend": ["resent"]}'
+        self.assertEqual(self.a.curl("POST", "/v1/forks/bank-b/resolve", "--data", decision).status, 204)
 
         self.await_session()
         self.send("new", b"5")
@@ -146,7 +150,8 @@ class ErrorsTest(TwoBanks):
         with socket.create_server(("127.0.0.1", 0)) as links:
             address = f"127.0.0.1:{links.getsockname()[1]}"
         settings = clone / self.a.settings_file.name
-        settings.write_text(f'listen = "{address}"\n' + re.sub(r'listen = ".*"', 'listen = "127.0.0.1:0"', settings.read_text()))
+        with_own_api = re.sub(r'listen = ".*"', 'listen = "127.0.0.1:0"', settings.read_text())
+        settings.write_text(f'listen = "{address}"\n{with_own_api}')
         process = self.enterContext(subprocess.Popen([PROGRAM, "gateway", settings], stderr=subprocess.DEVNULL))
         self.addCleanup(process.terminate)
 

@@ -1,6 +1,7 @@
 #include "bank/drop_folder.h"
 
 #include <gmock/gmock.h>
+#include <unistd.h>
 
 #include <fstream>
 #include <thread>
@@ -86,6 +87,18 @@ TEST_F(DropFolderTest, LeavesTemporaryNamesLinksAndFolders) {
   fs::create_symlink(scratch_.path() / "secret", outbox_ / "link");
   fs::create_directory(outbox_ / "folder");
   EXPECT_THAT(taken(folder_), IsEmpty());
+}
+
+TEST_F(DropFolderTest, WaitsForAMarkerWhereTheKernelWillNotSayWhoWrites) {
+  if (::geteuid() != 0) GTEST_SKIP() << "only root can make a file that belongs to another user";
+  constexpr uid_t kNobody = 65534;
+  drop("foreign");
+  for (const fs::path& path : {scratch_.path(), outbox_, outbox_ / "foreign"}) fs::permissions(path, fs::perms::all);
+  ASSERT_EQ(::seteuid(kNobody), 0);
+  EXPECT_THAT(taken(folder_), IsEmpty());
+  drop("foreign.ready", "");
+  EXPECT_THAT(taken(folder_), ElementsAre("foreign"));
+  ASSERT_EQ(::seteuid(0), 0);
 }
 
 TEST_F(DropFolderTest, AMarkerVouchesForOneFileOnly) {

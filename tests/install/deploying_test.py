@@ -37,7 +37,8 @@ until [ -e /mnt/handover/stop ]; do
   count=$((count + 1))
   head -c 300000 /dev/urandom > load/curl-$count
   curl --fail-with-body -sS -T load/curl-$count -w '%{http_code}' \\
-    -H "Authorization: Bearer $(cat /etc/relaymesh/gateway.token)" http://127.0.0.1:7480/v1/outbox/bank-b/ | grep '^200$'
+    -H "Authorization: Bearer $(cat /etc/relaymesh/gateway.token)" http://127.0.0.1:7480/v1/outbox/bank-b/ |
+    grep '^200$'
   head -c 30000 /dev/urandom | tee load/file-$count > /srv/relaymesh/outbox/bank-b/file-$count
   sleep 0.05
 done
@@ -111,7 +112,8 @@ class DeployingTest(unittest.TestCase):
         keys = self.on("bank-b", "runuser -u relaymesh -- relaymesh key show /etc/relaymesh/keys/node.key")
         self.assertEqual(keys, (self.handover / "bank-b.new.pub").read_text())
         for name in BANKS + RELAYS:
-            self.assertEqual(self.on(name, "cat /var/log/relaymesh-*.log | grep -cE 'event=(gateway|relay)_started'"), "1\n")
+            starts = re.findall("event=(?:gateway|relay)_started", self.on(name, "cat /var/log/relaymesh-*.log"))
+            self.assertEqual(len(starts), 1)
 
     def check_secrets_stayed_home(self) -> None:
         logs = self.logs()

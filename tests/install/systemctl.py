@@ -17,7 +17,8 @@ def start(unit: str) -> None:
     if "StateDirectory" in service:
         subprocess.run(["install", "-d", "-o", user, "-g", user, "-m", service["StateDirectoryMode"],
                         f"/var/lib/{service['StateDirectory']}"], check=True)
-    granted = "".join(f",+{name.lower().removeprefix('cap_')}" for name in service.get("AmbientCapabilities", "").split())
+    capabilities = service.get("AmbientCapabilities", "").lower().split()
+    granted = "".join(f",+{name.removeprefix('cap_')}" for name in capabilities)
     command = (f"setpriv --reuid={user} --regid={user} --init-groups --no-new-privs --inh-caps=-all{granted} "
                f"--ambient-caps=-all{granted} {service['ExecStart']}")
     with open(f"/var/log/{unit}.log", "ab") as log:
