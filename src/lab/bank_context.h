@@ -15,13 +15,19 @@ struct Progress {
   std::atomic<uint64_t> read = 0;
 };
 
-/// What the sending or receiving end of a session works with, on one thread.
-struct BankContext {
-  Runtime& runtime;
-  io::HttpClient& gateway;
+/// What all the banks are to play.
+struct Script {
   const Workload& workload;
   const Board& board;
   PayloadKind payload;
+  /// When they give up.
+  double deadline_ms;
+};
+
+/// What the sending or receiving end of a session works with, on one thread.
+struct BankContext : Script {
+  Runtime& runtime;
+  io::HttpClient& gateway;
   Progress& progress;
 };
 

@@ -43,8 +43,8 @@ struct Banks::Desk {
 
 Banks::Banks() = default;
 
-Result<std::unique_ptr<Banks>> Banks::start(const Workload& workload, const Layout& layout, const Board& board,
-                                            PayloadKind payload) {
+Result<std::unique_ptr<Banks>> Banks::start(const Script& script, const Layout& layout) {
+  const Workload& workload = script.workload;
   std::unique_ptr<Banks> banks(new Banks);
   std::map<std::pair<NodeId, bool>, Desk> desks;
   double work_bytes = 0;
@@ -56,7 +56,7 @@ Result<std::unique_ptr<Banks>> Banks::start(const Workload& workload, const Layo
       if (&batch == &workload.batches[workload.by_session[batch.session].front()])
         desk.sessions.push_back(batch.session);
       ++desk.batches;
-      ++(sending ? banks->to_submit_ : banks->to_read_);
+      banks->to_submit_ += sending ? 1 : 0;
       desk.work_bytes += static_cast<double>(batch.bytes) + kRequestBytes;
       work_bytes += static_cast<double>(batch.bytes) + kRequestBytes;
     }
@@ -75,18 +75,16 @@ Result<std::unique_ptr<Banks>> Banks::start(const Workload& workload, const Layo
         kLeastConnections +
         (desk.sending ? connections_to_share() * desk.batches / banks->to_submit_ : desk.sessions.size());
     Status opened;
-    desk.thread->call(
-        [&] { opened = banks->open(desk, layout.berth(desk.bank), connections, workload, board, payload); });
+    desk.thread->call([&] { opened = banks->open(desk, layout.berth(desk.bank), connections, script); });
     RM_TRY(opened);
   }
   return banks;
 }
 
-Status Banks::open(Desk& desk, const Berth& gateway, size_t connections, const Workload& workload, const Board& board,
-                   PayloadKind payload) {
+Status Banks::open(Desk& desk, const Berth& gateway, size_t connections, const Script& script) {
   io::EventLoop& loop = desk.thread->loop();
   RM_ASSIGN(desk.client, io::HttpClient::create(loop, {gateway.api_url(), gateway.token, "", connections}));
-  const BankContext context{loop, *desk.client, workload, board, payload, progress_};
+  const BankContext context{script, loop, *desk.client, progress_};
   for (const SessionIndex session : desk.sessions) {
     if (desk.sending) {
       // One stalled session must leave connections for the bank's others.
@@ -120,13 +118,18 @@ void Banks::close(bool sending, Record& record) {
   }
 }
 
-void Banks::read_the_rest() {
+void Banks::finish_reading(const Workload& workload, const Record& record) {
+  std::map<SessionIndex, uint64_t> acknowledged_seq;
+  for (const Submission& submission : record.submissions) {
+    uint64_t& seq = acknowledged_seq[workload.batches[submission.batch].session];
+    seq = std::max(seq, submission.receipt_seq);
+  }
   for (Desk& desk : desks_) {
+    unfinished_inboxes_ += desk.collectors.size();
     desk.thread->call([&] {
-      for (const auto& collector : desk.collectors) {
-        if (!collector->at_end_of_trace()) continue;
-        ++reading_the_rest_;
-        collector->read_the_rest([this] { --reading_the_rest_; });
+      for (size_t i = 0; i < desk.collectors.size(); ++i) {
+        const uint64_t seq = acknowledged_seq.try_emplace(desk.sessions[i], UINT64_MAX).first->second;
+        desk.collectors[i]->finish(seq, [this] { --unfinished_inboxes_; });
       }
     });
   }

@@ -8,32 +8,28 @@ namespace relaymesh::lab {
 /// The clients of this host's gateways, on threads of their own. They play the trace by the board's clock.
 class Banks {
  public:
-  static Result<std::unique_ptr<Banks>> start(const Workload& workload, const Layout& layout, const Board& board,
-                                              PayloadKind payload);
+  static Result<std::unique_ptr<Banks>> start(const Script& script, const Layout& layout);
   ~Banks();
 
   [[nodiscard]] bool all_acknowledged() const { return progress_.acknowledged == to_submit_; }
-  [[nodiscard]] bool all_read() const { return progress_.read >= to_read_; }
   [[nodiscard]] uint64_t read_count() const { return progress_.read; }
 
   /// Gives up on what is pending, and adds what the senders saw.
   void stop_submitting(Record& record);
-  /// Looks for more in each inbox that has been read to the end of the trace.
-  void read_the_rest();
-  [[nodiscard]] bool rest_read() const { return reading_the_rest_ == 0; }
+  /// Has each inbox read as far as the record has receipts, or to the end if its sender is on another host.
+  void finish_reading(const Workload& workload, const Record& record);
+  [[nodiscard]] bool finished_reading() const { return unfinished_inboxes_ == 0; }
   void stop_reading(Record& record);
 
  private:
   struct Desk;
   Banks();
-  Status open(Desk& desk, const Berth& gateway, size_t connections, const Workload& workload, const Board& board,
-              PayloadKind payload);
+  Status open(Desk& desk, const Berth& gateway, size_t connections, const Script& script);
   void close(bool sending, Record& record);
 
   Progress progress_;
   uint64_t to_submit_ = 0;
-  uint64_t to_read_ = 0;
-  std::atomic<size_t> reading_the_rest_ = 0;
+  std::atomic<size_t> unfinished_inboxes_ = 0;
   std::vector<std::unique_ptr<io::LoopThread>> threads_;
   std::vector<Desk> desks_;
 };

@@ -20,23 +20,26 @@ Collector::Collector(const BankContext& context, SessionIndex session)
   read_next();
 }
 
-void Collector::read_the_rest(Task done) {
-  on_rest_read_ = std::move(done);
-  read_next();
+void Collector::finish(uint64_t through_seq, Task done) {
+  through_seq_ = through_seq;
+  on_finished_ = std::move(done);
+  if (at_end_of_trace() || next_seq_ > through_seq) read_next();
 }
 
 void Collector::read_next() {
-  // Asking only for a batch that is due saves a connection for each quiet session.
-  if (!on_rest_read_) {
-    const std::vector<BatchIndex>& batches = context_.workload.by_session[session_];
-    if (at_end_of_trace()) return;
-    const Instant due = context_.board.instant(context_.workload.batches[batches[next_seq_ - 1]].due_ms);
+  if (!at_end_of_trace()) {
+    if (on_finished_ && next_seq_ > through_seq_) return std::exchange(on_finished_, {})();
+    // Asking only for a batch that is due saves a connection for each quiet session.
+    const BatchIndex batch = context_.workload.by_session[session_][next_seq_ - 1];
+    const Instant due = context_.board.instant(context_.workload.batches[batch].due_ms);
     if (due > context_.runtime.now()) return read_timer_.set(due);
+  } else if (!on_finished_) {
+    return;
   }
   reading_ = {session_, next_seq_};
   expected_.reset();
   read_bytes_ = 0;
-  io::HttpCall request{.target = fmt::format("{}/{}?wait={}", inbox_, next_seq_, on_rest_read_ ? 0 : kWaitSeconds)};
+  io::HttpCall request{.target = fmt::format("{}/{}?wait={}", inbox_, next_seq_, at_end_of_trace() ? 0 : kWaitSeconds)};
   if (!chain_.empty()) request.headers.add("Previous-Chain", chain_);
   request.on_body = [this](const io::HttpResponse& head, ByteView piece) {
     compare(head, piece);
@@ -61,7 +64,7 @@ void Collector::compare(const io::HttpResponse& head, ByteView piece) {
 void Collector::on_answer(const Result<io::HttpResponse>& answer) {
   const int status = answer ? answer->status : 0;
   if (status != 200 && status != 410) {
-    if (on_rest_read_) return std::exchange(on_rest_read_, {})();
+    if (at_end_of_trace()) return std::exchange(on_finished_, {})();
     return read_timer_.set_after(kRetryAfter);
   }
   if (status == 200) {

@@ -9,13 +9,13 @@ class Collector {
  public:
   Collector(const BankContext& context, SessionIndex session);
 
-  [[nodiscard]] bool at_end_of_trace() const { return next_seq_ > context_.workload.by_session[session_].size(); }
-  /// From the end of the trace, reads on for as long as the inbox has more, which would be duplicates.
-  void read_the_rest(Task done);
+  /// Calls back once it has read this far. At the end of the trace it first looks for more, which would be duplicates.
+  void finish(uint64_t through_seq, Task done);
   /// Adds what it has seen so far.
   void write_to(Record& record) const { append(record.readings, readings_); }
 
  private:
+  [[nodiscard]] bool at_end_of_trace() const { return next_seq_ > context_.workload.by_session[session_].size(); }
   void read_next();
   void compare(const io::HttpResponse& head, ByteView piece);
   void on_answer(const Result<io::HttpResponse>& answer);
@@ -27,7 +27,8 @@ class Collector {
   std::vector<Reading> readings_;
   uint64_t next_seq_ = 1;
   std::string chain_;
-  Task on_rest_read_;
+  uint64_t through_seq_ = 0;
+  Task on_finished_;
 
   /// Of the answer that is coming in.
   Reading reading_;

@@ -3,6 +3,8 @@
 #include <charconv>
 #include <cstring>
 
+#include "lab/sample_xml.h"
+
 namespace relaymesh::lab {
 namespace {
 
@@ -13,7 +15,7 @@ constexpr std::string_view kIdPrefix = "batch-";
 
 Payload::Payload(PayloadKind kind, BatchIndex batch, uint64_t bytes)
     : seed_(noise(0x243f6a8885a308d3, batch)), bytes_(bytes) {
-  RM_CHECK(kind == PayloadKind::kRandom);
+  if (kind == PayloadKind::kXml) text_ = Buffer::copy_of(as_bytes(sample_xml(seed_, bytes)));
 }
 
 void Payload::fill(uint64_t offset, MutableBytes out) const {

@@ -16,7 +16,7 @@ constexpr double kWindowLeadMs = 50;
 /// For the last surplus symbols to arrive, and the nodes' notes on them.
 constexpr Duration kSettleTime = 1s;
 constexpr Duration kSettleBeforeIdle = 5s;
-constexpr Duration kReadingPatience = 5s;
+constexpr double kReadingPatienceMs = 5000;
 constexpr uint64_t kWantedSamples = 2000;
 constexpr uint64_t kTypicalGenerationBytes = 1'000'000;
 
@@ -44,7 +44,7 @@ class Replay {
     board.header().sample_one_in = 1 + generations / kWantedSamples;
     RM_ASSIGN(const Instant start, choose_start(mesh_.loop(), options_, record_.setup.hosts));
     board.set_trace_start(start);
-    RM_ASSIGN(banks_, Banks::start(workload_, mesh_.layout(), board, options_.payload));
+    RM_ASSIGN(banks_, Banks::start({workload_, board, options_.payload, deadline_ms_}, mesh_.layout()));
     apply_due_faults();
 
     RM_ASSIGN(HostTotals totals, submit());
@@ -79,8 +79,7 @@ class Replay {
     gauge_ = std::make_unique<Gauge>(mesh_, std::max<Duration>(5s, from_ms(workload_.trace_ms() / 60)));
     // A host cannot tell when the others are done with its relays, so it stays to the end.
     const bool alone = record_.setup.hosts == 1;
-    const double deadline_ms = workload_.trace_ms() + options_.patience_seconds * 1e3;
-    RM_TRY(mesh_.run_until([&] { return (alone && banks_->all_acknowledged()) || board.now_ms() >= deadline_ms; }));
+    RM_TRY(mesh_.run_until([&] { return (alone && banks_->all_acknowledged()) || board.now_ms() >= deadline_ms_; }));
     HostTotals totals = std::exchange(gauge_, {})->close();
     banks_->stop_submitting(record_);
     return totals;
@@ -88,22 +87,18 @@ class Replay {
 
   /// A receiver that is down now may be back before the deadline, and what it holds is not lost.
   Status finish_reading() {
-    const bool expect_all = banks_->all_acknowledged();
-    const double deadline_ms = expect_all ? workload_.trace_ms() + options_.patience_seconds * 1e3 : 0;
-    for (uint64_t read = UINT64_MAX; !banks_->all_read();) {
-      const bool stuck = std::exchange(read, banks_->read_count()) == banks_->read_count();
-      if (stuck && mesh_.board().now_ms() >= deadline_ms) break;
-      RM_TRY(wait_briefly([&] { return banks_->all_read(); }));
-    }
-    banks_->read_the_rest();
-    RM_TRY(wait_briefly([&] { return banks_->rest_read(); }));
+    banks_->finish_reading(workload_, record_);
+    uint64_t read = 0;
+    double give_up_ms = std::max(deadline_ms_, mesh_.board().now_ms() + kReadingPatienceMs);
+    RM_TRY(mesh_.run_until([&] {
+      const double now_ms = mesh_.board().now_ms();
+      if (const uint64_t count = banks_->read_count(); std::exchange(read, count) != count) {
+        give_up_ms = std::max(give_up_ms, now_ms + kReadingPatienceMs);
+      }
+      return banks_->finished_reading() || now_ms >= give_up_ms;
+    }));
     banks_->stop_reading(record_);
     return {};
-  }
-
-  Status wait_briefly(const std::function<bool()>& condition) {
-    const Instant end = mesh_.loop().now() + kReadingPatience;
-    return mesh_.run_until([&] { return condition() || mesh_.loop().now() >= end; });
   }
 
   Status meter_idleness(HostTotals& totals) {
@@ -121,6 +116,7 @@ class Replay {
   const Workload& workload_;
   const RunOptions& options_;
   Record& record_;
+  double deadline_ms_ = workload_.trace_ms() + options_.patience_seconds * 1e3;
   std::unique_ptr<Banks> banks_;
   std::unique_ptr<Gauge> gauge_;
   Schedule::const_iterator next_fault_ = workload_.faults.begin();

@@ -38,7 +38,10 @@ void Submitter::pump() {
     to_put_.insert(due_);
   }
   if (!failing_) {
-    while (!to_put_.empty() && calls_ < most_calls_) put(to_put_.extract(to_put_.begin()).value(), kReceiptWait);
+    // The answer must come before the bank gives up, or it would not know whether the batch was accepted.
+    const Duration wait =
+        std::clamp<Duration>(context_.board.instant(context_.deadline_ms) - now - 1s, 0s, kReceiptWait);
+    while (!to_put_.empty() && calls_ < most_calls_) put(to_put_.extract(to_put_.begin()).value(), wait);
   } else if (now < retry_at_) {
     timer_.set_by(retry_at_);
   } else if (!on_trial_ && !to_put_.empty()) {
@@ -48,7 +51,7 @@ void Submitter::pump() {
 }
 
 std::string Submitter::target(size_t place, Duration wait) const {
-  return fmt::format("{}/{}?wait={:.0f}", outbox_, batch_id(submissions_[place].batch), to_seconds(wait));
+  return fmt::format("{}/{}?wait={:.1f}", outbox_, batch_id(submissions_[place].batch), to_seconds(wait));
 }
 
 void Submitter::put(size_t place, Duration wait) {

@@ -74,7 +74,7 @@ class Workload:
 
     def write(self, folder: Path) -> Path:
         folder.mkdir(parents=True, exist_ok=True)
-        tables = {
+        tables: dict[str, tuple[str, Sequence[Row]]] = {
             "nodes": ("id,kind,carrier,region,capacity_mbps", self.nodes),
             "links": ("from,to,price_per_gb,capacity_mbps,latency_ms", self.links),
             "sessions": ("from,to,mbps,z,unit,surplus", [[*row, "", ""][:6] for row in self.sessions]),

@@ -1,0 +1,182 @@
+#include "lab/report.h"
+
+#include <gmock/gmock.h>
+
+#include "lab/small_world.h"
+
+namespace relaymesh::lab {
+namespace {
+
+using ::testing::ElementsAre;
+using ::testing::HasSubstr;
+using ::testing::IsEmpty;
+
+constexpr uint64_t kBatchBytes = 20'000'000;
+
+planner::Plan stripes_through(std::initializer_list<size_t> relays) {
+  std::vector<planner::Stripe> stripes;
+  for (const size_t number : relays) stripes.push_back({{kA, relay_id(number), kB}, 1});
+  return planner::plan_of_stripes(relays.size() - 1, std::move(stripes));
+}
+
+/// The record of a faultless run of three batches, for each test to spoil in one way.
+class ReportTest : public ::testing::Test {
+ protected:
+  ReportTest() {
+    record.setup = {.workload_digest = workload.digest(), .surplus = {network::Surplus::kFull}};
+    record.optima = {{true, 0.03, 3}};
+    record.hosts = {{.window_ms = 20'000, .closed_ms = 20'000, .links = {.bytes = 190'000'000, .dollars = 0.0019}}};
+    for (BatchIndex batch = 0; batch < 3; ++batch) {
+      record.submissions.push_back({batch, 1, true, workload.batches[batch].due_ms + 100, batch + 1U, true});
+      record.readings.push_back({0, batch + 1U, batch, true});
+    }
+    record.seen.views = {{-1000, 0, protocol::SessionState::kProtected, stripes_through({1, 2, 3})}};
+    record.seen.activity = {{9900, 10'000, {0}, {}}};
+    wire::Plan plan{.source_symbols = 2, .vertices = {kA, relay_id(1), relay_id(2), relay_id(3), kB}};
+    plan.edges = {{0, 1, 1}, {0, 2, 1}, {0, 3, 1}, {1, 4, 1}, {2, 4, 1}, {3, 4, 1}};
+    record.seen.launches = {{10'000, 7, 0, plan}};
+    for (uint16_t edge = 0; edge < 6; ++edge) record.seen.crossings.push_back({7, edge, 1});
+  }
+
+  void kill(size_t relay, double from_ms, double until_ms = kNever) {
+    record.spells.push_back({false, static_cast<uint32_t>(relay_id(relay)), "kill", true, from_ms, until_ms});
+  }
+  [[nodiscard]] Report report() const { return Report::of(workload, record); }
+  void expect_only(const Violations& expected) const {
+    EXPECT_EQ(report().verdict.violations, expected);
+    EXPECT_EQ(report().failures.empty(), expected == Violations{});
+  }
+
+  Workload workload{three_paths(), {{0, 0, kBatchBytes}, {5000, 0, kBatchBytes}, {10'000, 0, kBatchBytes}}, {}};
+  Record record;
+};
+
+TEST_F(ReportTest, PassesAFaultlessRun) {
+  expect_only({});
+  EXPECT_TRUE(report().steady);
+  EXPECT_EQ(report().verdict.generations_checked, 1);
+  EXPECT_DOUBLE_EQ(report().bill.optimum_dollars, 0.0018);
+  EXPECT_DOUBLE_EQ(report().bill.three_copies_dollars, 0.0036);
+  EXPECT_DOUBLE_EQ(report().timings.waits.larger.p99, 100);
+}
+
+TEST_F(ReportTest, CatchesWrongBytes) {
+  record.readings[1].exact = false;
+  expect_only({.wrong_bytes = 1});
+}
+
+TEST_F(ReportTest, CatchesALostBatch) {
+  record.readings.pop_back();
+  expect_only({.lost = 1});
+}
+
+TEST_F(ReportTest, CatchesADuplicate) {
+  record.readings.push_back({0, 4, 2, true});
+  expect_only({.duplicates = 1});
+}
+
+TEST_F(ReportTest, CatchesASwapThatTheReceiptsAgreeWith) {
+  std::swap(record.readings[1].batch, record.readings[2].batch);
+  std::swap(record.submissions[1].receipt_seq, record.submissions[2].receipt_seq);
+  expect_only({.out_of_order = 2});
+}
+
+TEST_F(ReportTest, CatchesAReceiptForAnotherPlace) {
+  record.submissions[2].receipt_seq = 9;
+  expect_only({.out_of_order = 1});
+}
+
+TEST_F(ReportTest, FailsABatchThatIsAcceptedAndNeverAcknowledged) {
+  record.submissions[2].receipt_ms = kNever;
+  EXPECT_EQ(report().verdict.batches.unacknowledged, 1);
+  EXPECT_THAT(report().failures, ::testing::Contains(HasSubstr("never acknowledged")));
+  EXPECT_DOUBLE_EQ(report().timings.waits.longest_stall_ms, 10'000);
+}
+
+TEST_F(ReportTest, ARefusalIsWrongWithinZ) {
+  kill(1, 0);
+  record.refusals = {{0, 5000, 5001}};
+  expect_only({.wrongly_refused = 1});
+}
+
+TEST_F(ReportTest, ARefusalIsRightBeyondZAndForTheGraceAfter) {
+  kill(1, 0);
+  kill(2, 0, 4000);
+  record.refusals = {{0, 3000, 3001}, {0, 5900, 5901}};
+  expect_only({});
+  record.refusals.push_back({0, 6100, 6101});
+  expect_only({.wrongly_refused = 1});
+}
+
+TEST_F(ReportTest, SendingIsWrongBeyondZOnceTheGraceIsOver) {
+  kill(1, 0);
+  kill(2, 8000);
+  expect_only({});
+  record.spells.back().from_ms = 7800;
+  expect_only({.sent_while_infeasible = 1});
+}
+
+TEST_F(ReportTest, CatchesAThinSurplusUnlessThePlanHadAFault) {
+  record.seen.crossings.pop_back();
+  expect_only({.thin_surplus = 1});
+  record.seen.launches[0].plan.recoded = true;
+  expect_only({.thin_surplus = 1});
+  kill(3, 9000);
+  expect_only({});
+}
+
+TEST_F(ReportTest, JudgesTheBillOnlyInSteadyState) {
+  record.hosts[0].links.dollars = 0.0021;
+  EXPECT_THAT(report().failures, ElementsAre(HasSubstr("promise 5")));
+  kill(1, 0);
+  EXPECT_THAT(report().failures, IsEmpty());
+}
+
+TEST_F(ReportTest, JudgesStandbyAgainstOnePath) {
+  record.setup.surplus = {network::Surplus::kStandby};
+  EXPECT_DOUBLE_EQ(report().bill.optimum_dollars, 0.0012);
+  EXPECT_DOUBLE_EQ(report().bill.optimum_bytes, 120e6);
+}
+
+TEST_F(ReportTest, CountsOnlyRelaysNamedBeforeAnyFaultOfTheirs) {
+  kill(1, 1000, 2000);
+  kill(2, 9000);
+  record.seen.accusations = {{3000, relay_id(1)}, {3000, relay_id(2)}, {4000, relay_id(2)}, {4000, relay_id(3)}};
+  EXPECT_EQ(report().verdict.honest_relays_named, 2);
+}
+
+TEST_F(ReportTest, TimesAReroutingFromTheFirstPendingBatch) {
+  kill(3, 4000);
+  record.seen.views.push_back({5040, 0, protocol::SessionState::kProtected, stripes_through({1, 2})});
+  EXPECT_DOUBLE_EQ(report().timings.responses["kill"].rerouted.max, 40);
+}
+
+TEST_F(ReportTest, LeavesBatchesBeyondZOutOfTheirOwnFigures) {
+  kill(1, 4000, 6000);
+  kill(2, 4000, 6000);
+  EXPECT_EQ(report().timings.waits.all.count, 3);
+  EXPECT_EQ(report().timings.waits_within_z.all.count, 2);
+}
+
+TEST_F(ReportTest, AHostsRecordSurvivesItsFileAndMergesOnce) {
+  record.setup.hosts = 2;
+  Record receiver{.setup = record.setup, .optima = record.optima, .hosts = {{.host = 1}}};
+  receiver.readings = std::exchange(record.readings, {});
+  const Result<Record> sender = decode_record(encode(record));
+  ASSERT_TRUE(sender);
+  EXPECT_TRUE(check_belongs(*sender, workload));
+  EXPECT_FALSE(merge({*sender}));
+  EXPECT_FALSE(merge({*sender, *sender}));
+  record = merge({receiver, *sender}).value();
+  expect_only({});
+  EXPECT_EQ(report().verdict.generations_checked, 1);
+}
+
+TEST_F(ReportTest, RefusesADamagedRecord) {
+  EXPECT_FALSE(decode_record(encode(record).substr(0, 200)));
+  record.readings[0].batch = 3;
+  EXPECT_FALSE(check_belongs(record, workload));
+}
+
+}  // namespace
+}  // namespace relaymesh::lab

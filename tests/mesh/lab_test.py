@@ -1,0 +1,165 @@
+"""The lab itself: its processes, its faults, its emulation, and that its verdict can be a failure."""
+
+import json
+import os
+import signal
+import socket
+import subprocess
+import time
+from pathlib import Path
+
+from fixture import PROGRAM, Lab, MeshTest, eventually, is_running, parallel_paths, relaymesh
+
+
+def pids_of(lab: Lab) -> list[int]:
+    return [node["pid"] for node in lab.nodes().values()]
+
+
+def free_ports(count: int, addresses: list[str]) -> int:
+    """The first of some consecutive ports, below those that the kernel hands out."""
+    for first in range(10_000 + os.getpid() % 500 * count, 30_000, count):
+        try:
+            for address in addresses:
+                for port in range(first, first + count):
+                    socket.create_server((address, port)).close()
+            return first
+        except OSError:
+            continue
+    raise AssertionError("no ports are free")
+
+
+class ProcessTest(MeshTest):
+    def begin(self, *words: object) -> "subprocess.Popen[str]":
+        command = [PROGRAM, "lab", *map(str, words)]
+        process = subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True)
+        self.enterContext(process)
+        self.addCleanup(process.kill)
+        return process
+
+    def test_lab_json_follows_each_process(self) -> None:
+        lab = self.start(parallel_paths(3))
+        first = lab.nodes()["a"]
+        lab.fault("wipe", "a")
+        self.assertFalse(is_running(first["pid"]) or lab.nodes()["a"]["running"] or Path(first["data_dir"]).exists())
+        lab.fault("start", "a")
+        self.assertEqual(lab.gateway("a").request("GET", "/healthz").status, 200)
+
+        os.kill(lab.nodes()["r1"]["pid"], signal.SIGKILL)
+        eventually(lambda: not lab.nodes()["r1"]["running"], "the lab saw the relay end")
+        lab.fault("start", "r1")
+        lab.fault("pause", "r2")
+        pids = pids_of(lab)
+        self.assertTrue(all(map(is_running, pids)))
+        lab.down()
+        self.assertFalse(any(map(is_running, pids)))
+        self.assertIn("is down", relaymesh("lab", "fault", "--dir", lab.dir, "kill", "r1", check=False).stderr)
+
+    def test_an_interrupted_run_leaves_no_process(self) -> None:
+        workload = parallel_paths(2)
+        workload.trace = [(3_600_000, "a", "b", 1)]
+        for number in (signal.SIGINT, signal.SIGKILL):
+            with self.subTest(number.name):
+                lab = Lab(self.folder())
+                run = self.begin("run", workload.write(self.folder()), "--dir", lab.dir)
+                eventually((lab.dir / "lab.json").exists, "the nodes started")
+                run.send_signal(number)
+                self.assertNotEqual(run.wait(), 0)
+                eventually(lambda: not any(map(is_running, pids_of(lab))), "every node ended")
+
+    def test_an_interrupted_start_leaves_no_process(self) -> None:
+        lab, hosts = Lab(self.folder()), ["127.0.0.1", "127.0.0.2"]
+        # It is never ready, since the other host never comes.
+        options = ("--hosts", ",".join(hosts), "--key-seed", "test", "--first-port", free_ports(4, hosts))
+        up = self.begin("up", parallel_paths(2).write(self.folder()), "--dir", lab.dir, *options)
+        eventually((lab.dir / "lab.json").exists, "the nodes started")
+        up.kill()
+        eventually(lambda: not any(map(is_running, pids_of(lab))), "every node ended")
+
+    def test_hosts_play_their_shares_and_their_records_merge(self) -> None:
+        workload, hosts, folder = parallel_paths(3), ["127.0.0.1", "127.0.0.2", "127.0.0.3"], self.folder()
+        workload.trace = [(at_ms, *pair, 300_000) for at_ms in range(0, 1000, 100) for pair in ("ab", "ba")]
+        workload.faults = [(500, "cut", "r1", "")]
+        files = workload.write(folder / "workload")
+        shared = ["--hosts", ",".join(hosts), "--key-seed", "test", "--first-port", free_ports(5, hosts)]
+        shared += ["--start-at", time.time() + 8, "--patience", 5]
+        records = [folder / f"record{host}" for host in range(3)]
+        runs = [
+            self.begin("run", files, "--dir", folder / f"run{host}", "--host", host, "--record", record, *shared)
+            for host, record in enumerate(records)
+        ]
+        for run in runs:
+            complaints = run.communicate()[1]
+            self.assertEqual(run.returncode, 0, complaints)
+        relaymesh("lab", "merge", files, *records, "--report", folder / "report.json")
+        report = json.loads((folder / "report.json").read_text())
+        self.assertEqual((report["batches"]["acknowledged"], report["processes"], len(report["hosts"])), (20, 5, 3))
+        self.assertAlmostEqual(report["kernel"]["meters_over_kernel"], 1, delta=0.02)
+        self.assertIn("host 2 has 0 records", relaymesh("lab", "merge", files, *records[:2], check=False).stderr)
+
+    def test_a_batch_from_nowhere_fails_the_run(self) -> None:
+        workload, lab = parallel_paths(3), Lab(self.folder())
+        workload.trace = [(0, "a", "b", 1000), (4000, "a", "b", 1000)]
+        options = ("--dir", lab.dir, "--report", lab.dir / "report.json", "--patience", 2)
+        run = self.begin("run", workload.write(self.folder()), *options)
+        assert run.stderr is not None
+        next(line for line in run.stderr if "mesh_ready" in line)
+        lab.gateway("a").send("b", "batch-1", b"not what the trace says")
+        self.assertNotEqual(run.wait(), 0)
+        self.assertEqual(json.loads((lab.dir / "report.json").read_text())["violations"]["wrong_bytes"], 1)
+
+
+class FaultTest(MeshTest):
+    def test_links_are_as_slow_as_the_map_says(self) -> None:
+        sender = self.start(parallel_paths(3, mbps=16, latency_ms=50)).gateway("a")
+        for name, size, least_s in (("short", 1, 0.2), ("long", 4_000_000, 1.2)):
+            began = time.monotonic()
+            sender.send("b", name, os.urandom(size))
+            self.assertGreater(time.monotonic() - began, least_s)
+
+    def test_a_cut_lets_nothing_through_until_it_heals(self) -> None:
+        lab = self.start(parallel_paths(1, z=0))
+        lab.fault("cut", "r1>b")
+        self.assertEqual(lab.gateway("a").put("b", "held", b"held", wait=0.3).status, 202)
+        self.assertEqual(lab.gateway("b").request("GET", "/v1/inbox/a/1?wait=0").status, 204)
+        lab.fault("heal", "r1>b")
+        self.assertEqual(lab.gateway("b").read("a", 1), b"held")
+
+    def test_the_thinnest_cut_follows_the_plan(self) -> None:
+        lab = self.start(parallel_paths(4))
+        sender = lab.gateway("a")
+        self.assertEqual(lab.fault("kill", "thinnest-cut:a>b"), ["r1"])
+
+        def dead() -> list[str]:
+            sender.send("b", os.urandom(8).hex(), os.urandom(100_000))
+            return [name for name, node in lab.nodes().items() if not node["running"]]
+
+        eventually(lambda: dead() == ["r2"], "the fault moved on")
+        lab.fault("start", "thinnest-cut:a>b")
+        self.assertEqual(dead(), [])
+
+
+class VerdictTest(MeshTest):
+    def test_a_batch_with_no_receipt_fails_the_run(self) -> None:
+        workload = parallel_paths(3)
+        workload.trace, workload.faults = [(500, "a", "b", 1000)], [(0, "kill", "b", "")]
+        report = self.replay(workload, "--patience", 3, passes=False)
+        self.assertEqual(report["batches"]["unacknowledged"], 1)
+
+    def test_refusing_an_infeasible_session_passes(self) -> None:
+        workload = parallel_paths(1)
+        workload.trace = [(0, "a", "b", 1000), (1, "a", "b", 1000)]
+        report = self.replay(workload, "--patience", 1)
+        self.assertEqual((report["batches"]["refused"], report["payload_bytes"]), (2, 0))
+
+    def test_bad_input_is_named_before_anything_starts(self) -> None:
+        workload, folder = parallel_paths(2), self.folder()
+        workload.faults = [(0, "kill", "r1", ""), (1, "kill", "r9", "")]
+        done = relaymesh("lab", "run", workload.write(folder), "--dir", folder / "run", check=False)
+        self.assertRegex(done.stderr, r'faults.csv.*3.*unknown target "r9"')
+        self.assertFalse((folder / "run").exists())
+
+    def test_a_folder_in_use_or_with_other_files_is_left_alone(self) -> None:
+        network, other = parallel_paths(2).write(self.folder()), self.folder()
+        (other / "nodes").mkdir()
+        for folder, cause in ((self.start(parallel_paths(2)).dir, "is running"), (other, "not made by a lab")):
+            self.assertIn(cause, relaymesh("lab", "up", network, "--dir", folder, check=False).stderr)
