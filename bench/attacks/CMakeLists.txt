@@ -1,0 +1,4 @@
+if(RELAYMESH_TESTS)
+  add_executable(attacks_bench attacks_bench.cc)
+  target_link_libraries(attacks_bench PRIVATE test_support)
+endif()

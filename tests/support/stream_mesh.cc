@@ -1,0 +1,151 @@
+#include "support/stream_mesh.h"
+
+#include <cmath>
+#include <cstring>
+#include <utility>
+
+#include "planner/refine.h"
+#include "planner/thinnest_cut.h"
+
+namespace relaymesh::testing {
+namespace {
+
+/// The stream repeats this many random bytes. It is prime, so a misplaced piece does not match.
+constexpr size_t kPatternBytes = 1'000'003;
+
+const Buffer& pattern() {
+  static const Buffer twice = [] {
+    Buffer bytes = Buffer::allocate(2 * kPatternBytes);
+    Random::from_seed(0).fill(bytes.writable().first(kPatternBytes));
+    std::memcpy(bytes.writable().data() + kPatternBytes, bytes.data(), kPatternBytes);
+    return bytes;
+  }();
+  return twice;
+}
+
+Buffer stream_at(uint64_t offset, uint64_t most) {
+  return pattern().slice(offset % kPatternBytes, std::min<uint64_t>(most, kPatternBytes));
+}
+
+}  // namespace
+
+StreamMesh::Bank::Bank(StreamMesh& owner, NodeId id) : node(owner.mesh.spawn(id)), source_(owner), sink_(owner) {
+  endpoint =
+      protocol::Endpoint::create(node, node, *this, owner.mesh.map(), owner.mesh.credentials(id), owner.options_);
+  node.start(*endpoint);
+}
+
+void StreamMesh::Bank::Source::on_open(protocol::SendChannel& opened) {
+  channel = &opened;
+  written = mesh.delivered_bytes;
+  on_room();
+}
+
+void StreamMesh::Bank::Source::on_room() {
+  while (channel != nullptr && written < mesh.offered_bytes && channel->room() > 0) {
+    const Buffer piece = stream_at(written, mesh.offered_bytes - written);
+    written += piece.size();
+    channel->write(piece, mesh.offered_bytes - written);
+  }
+}
+
+void StreamMesh::Bank::Sink::on_data(Buffer bytes) {
+  for (size_t done = 0; done < bytes.size();) {
+    const Buffer expected = stream_at(mesh.delivered_bytes + done, bytes.size() - done);
+    if (std::memcmp(expected.data(), bytes.data() + done, expected.size()) != 0) ++mesh.wrong_pieces;
+    done += expected.size();
+  }
+  mesh.delivered_bytes += bytes.size();
+  mesh.longest_stall = std::max(mesh.longest_stall, mesh.mesh.time.now() - mesh.progressed_);
+  mesh.progressed_ = mesh.mesh.time.now();
+  channel->consumed(bytes.size());
+}
+
+StreamMesh::StreamMesh(const network::Network& network, const network::Session& session,
+                       protocol::EndpointOptions options, uint64_t seed)
+    : session(session),
+      mesh({network.nodes(), network.links(), {session}}, seed),
+      options_(options),
+      advice_(planner::refine(mesh.network(), session)),
+      random_(Random::from_seed(seed)) {
+  mesh.on_send = [this](const VirtualNode& from, NodeId to, const wire::Frame& frame) { meter(from, to, frame); };
+  for (size_t node = 0; node < network.nodes().size(); ++node) {
+    if (network.is_relay(static_cast<NodeId>(node))) start(static_cast<NodeId>(node));
+  }
+  mesh.time.run_for(1s);
+  start(session.to);
+  start(session.from);
+  mesh.time.run_until([this] { return channel() != nullptr; }, 5s);
+}
+
+StreamMesh::~StreamMesh() {
+  for (auto& [id, relay] : relays_) relay.node->kill(true);
+  for (auto& [id, processes] : banks_) {
+    for (auto& bank : processes) bank->node.kill(true);
+  }
+}
+
+void StreamMesh::meter(const VirtualNode& from, NodeId to, const wire::Frame& frame) {
+  const auto relay = relays_.find(from.id());
+  if (relay != relays_.end() &&
+      std::exchange(relay->second.unplanned_bytes, from.unplanned_bytes) != from.unplanned_bytes)
+    return;
+  const network::Link& link = mesh.network().link(*mesh.network().link_between(from.id(), to));
+  dollars += link.price_per_gb * static_cast<double>(frame.size() + wire::kLinkOverheadBytes) / 1e9;
+}
+
+void StreamMesh::start(NodeId node) {
+  if (!mesh.network().is_relay(node)) {
+    banks_[node].push_back(std::make_unique<Bank>(*this, node));
+    if (node == session.from) RM_CHECK(sender().endpoint->advise(advice_).has_value());
+    return;
+  }
+  VirtualNode& process = mesh.spawn(node);
+  relays_[node] = {&process,
+                   adversary::BadRelay::create(process, process, process, mesh.map(), mesh.credentials(node))};
+  process.start(*relays_[node].core);
+}
+
+void StreamMesh::kill(NodeId node) {
+  (mesh.network().is_relay(node) ? process(node) : banks_.at(node).back()->node).kill();
+}
+
+void StreamMesh::misbehave(NodeId relay, std::optional<adversary::Misbehaviour> misbehaviour) {
+  relays_.at(relay).core->set_misbehaviour(misbehaviour);
+}
+
+void StreamMesh::offer(uint64_t bytes) {
+  if (delivered_bytes == offered_bytes) progressed_ = mesh.time.now();
+  offered_bytes += bytes;
+  if (sender().node.alive()) sender().source_.on_room();
+}
+
+void StreamMesh::run_traffic(Duration duration, double mbps, const Task& tick) {
+  constexpr Duration kTick = 10ms;
+  constexpr double kLeastBytes = 2e3;
+  constexpr double kMostBytes = 2e6;
+  const double mean_bytes = (kMostBytes - kLeastBytes) / std::log(kMostBytes / kLeastBytes);
+  const double batches_per_tick = mbps * 1e6 / 8 * to_seconds(kTick) / mean_bytes;
+  for (Duration done{}; done < duration; done += kTick) {
+    for (int batch = 0; batch < static_cast<int>(std::ceil(batches_per_tick)); ++batch) {
+      if (random_.fraction() >= batches_per_tick - batch) break;
+      offer(static_cast<uint64_t>(kLeastBytes * std::pow(kMostBytes / kLeastBytes, random_.fraction())));
+    }
+    mesh.time.run_for(kTick);
+    if (tick) tick();
+  }
+}
+
+bool StreamMesh::drain(Duration limit) {
+  return mesh.time.run_until([this] { return delivered_bytes == offered_bytes; }, limit) && wrong_pieces == 0;
+}
+
+bool StreamMesh::plan_uses(NodeId relay) {
+  return std::ranges::count(report().plan.links, relay, &planner::PlanLink::to) > 0;
+}
+
+std::vector<NodeId> StreamMesh::thinnest_cut() {
+  return planner::thinnest_cut(mesh.network(), session, report().plan).relays;
+}
+
+}  // namespace relaymesh::testing
