@@ -91,9 +91,11 @@ json::array suspects_part(const Overview& overview) {
   json::array suspects;
   for (const auto& [relay, accusation] : overview.suspects) {
     json::array evidence;
+    std::map<std::string_view, size_t> links_by_fault;
     for (const auto& [link, age] : accusation.evidence) {
-      if (evidence.size() == kMostListedEvidence) break;
       const auto& [from, to, fault] = link;
+      ++links_by_fault[node::name_of(fault)];
+      if (evidence.size() == kMostListedEvidence) continue;
       evidence.push_back({{"from", network.node(from).name},
                           {"to", network.node(to).name},
                           {"fault", node::name_of(fault)},
@@ -102,7 +104,7 @@ json::array suspects_part(const Overview& overview) {
     suspects.push_back({{"relay", network.node(relay).name},
                         {"carrier", network.node(relay).carrier},
                         {"banks", names(network, accusation.banks)},
-                        {"evidence_count", accusation.evidence.size()},
+                        {"links_by_fault", json::value_from(links_by_fault)},
                         {"evidence", std::move(evidence)}});
   }
   return suspects;
@@ -110,14 +112,20 @@ json::array suspects_part(const Overview& overview) {
 
 json::array relays_part(const Overview& overview) {
   const Network& network = overview.map.network;
-  std::vector<std::string_view> states(network.nodes().size(), "idle");
+  std::vector<bool> in_use(network.nodes().size());
   for (const SessionView& view : overview.sessions) {
     if (view.watched == nullptr) continue;
     for (const planner::PlanLink& link : view.watched->status.plan.links) {
-      if (network.has(link.to)) states[index(link.to)] = "in_use";
+      if (network.has(link.to)) in_use[index(link.to)] = true;
     }
   }
-  for (const auto& [from, to] : overview.failing_links) states[index(from)] = states[index(to)] = "failing_link";
+  std::vector<std::string_view> states(in_use.size());
+  for (size_t place = 0; place < states.size(); ++place) states[place] = in_use[place] ? "in_use" : "idle";
+  // A suspect explains its links, so its neighbours are not marked.
+  for (const auto& [from, to] : overview.failing_links) {
+    if (overview.suspects.contains(from) || overview.suspects.contains(to)) continue;
+    states[index(from)] = states[index(to)] = "failing_link";
+  }
   for (const auto& [relay, accusation] : overview.suspects) states[index(relay)] = "suspect";
 
   json::array relays;
@@ -125,8 +133,11 @@ json::array relays_part(const Overview& overview) {
     const network::Node& node = network.nodes()[place];
     const network::Enrolment& enrolment = overview.map.enrolments[place];
     if (node.kind != network::NodeKind::kRelay || enrolment.keys.empty()) continue;
-    relays.push_back(
-        {{"name", node.name}, {"carrier", node.carrier}, {"state", states[place]}, {"draining", enrolment.draining}});
+    relays.push_back({{"name", node.name},
+                      {"carrier", node.carrier},
+                      {"state", states[place]},
+                      {"in_use", static_cast<bool>(in_use[place])},
+                      {"draining", enrolment.draining}});
   }
   return relays;
 }

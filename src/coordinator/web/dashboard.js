@@ -5,9 +5,10 @@
 const REFRESH_MS = 2000;
 const PATIENCE_MS = 8000;
 const MOST_NAMES = 4;
+const MOST_LABELLED_BANKS = 8;
 const WORDS = {
   peer_down: 'peer down', in_use: 'in use', failing_link: 'on a failing link',
-  down: 'has no connection', silent: 'gave no answer', lost: 'lost symbols', corrupt: 'carried forged symbols',
+  down: 'had no connection', silent: 'gave no answer', lost: 'lost symbols', corrupt: 'carried forged symbols',
   slow: 'was slow',
 };
 const ADVICE = {none: 'planning', stripes: 'on stripes while plans are refined', final: 'plans final'};
@@ -111,7 +112,7 @@ function protectionAnswer({total, slowed, states}) {
 }
 
 function blameAnswer({suspects, failingLinks, relays}) {
-  const inUse = relays.filter((relay) => relay.state !== 'idle').length;
+  const inUse = relays.filter((relay) => relay.in_use).length;
   return [
     suspects > 0 ? make('p.headline.bad', count(suspects, 'suspect')) : make('p.headline.good', 'No suspects'),
     make(failingLinks > 0 ? 'p.warn' : 'p', count(failingLinks, 'failing link')),
@@ -144,19 +145,28 @@ function unprotectedList({sessions, all}) {
 }
 
 const busiestList = (sessions) =>
-  sessionTable(sessions, make('th.number', 'Rate'), (session) => make('td.number', rate(session.mbps)));
+  sessionTable(sessions, make('th.number', 'Mbit/s'), (session) => make('td.number', session.mbps.toFixed(1)));
+
+const openSuspects = new Set();
+
+function accusation(suspect) {
+  const charges = Object.entries(suspect.links_by_fault).map(([fault, links]) => `${count(links, 'link')} ${words(fault)}`);
+  const rest = Object.values(suspect.links_by_fault).reduce((sum, links) => sum + links, -suspect.evidence.length);
+  const details = make('details',
+      make('summary', make('strong.bad', suspect.relay), ` ${charges.join(', ')}`,
+          make('span.faint', ` · ${count(suspect.banks.length, 'bank')}`)),
+      make('p.faint', `Carrier ${suspect.carrier || 'unknown'}. Named by ${some(suspect.banks)}.`),
+      make('ul', suspect.evidence.map((link) => make('li', `${link.from} → ${link.to} ${words(link.fault)}`,
+          make('span.faint', `, ${duration(link.age_seconds)} ago`))),
+      rest > 0 && make('li.faint', `and ${whole(rest)} more`)));
+  details.open = openSuspects.has(suspect.relay);
+  details.ontoggle = () => (details.open ? openSuspects.add(suspect.relay) : openSuspects.delete(suspect.relay));
+  return details;
+}
 
 function suspectList(suspects) {
-  if (suspects.length === 0) return make('p.faint', 'None. A relay is named when more than z of its neighbours implicate it.');
-  return suspects.toSorted((a, b) => b.banks.length - a.banks.length).map((suspect) => {
-    const rest = suspect.evidence_count - suspect.evidence.length;
-    return make('div.accusation',
-        make('p', make('strong.bad', suspect.relay),
-            make('span.faint', ` carrier ${suspect.carrier || 'unknown'}, named by ${some(suspect.banks)}`)),
-        make('ul', suspect.evidence.map((link) => make('li', `${link.from} → ${link.to} ${words(link.fault)}`,
-            make('span.faint', `, ${duration(link.age_seconds)} ago`))),
-        rest > 0 && make('li.faint', `and ${whole(rest)} more`)));
-  });
+  if (suspects.length === 0) return make('p.faint', 'None. A relay is named when over z neighbours implicate it.');
+  return suspects.sort((a, b) => b.banks.length - a.banks.length).map(accusation);
 }
 
 function relayMap(relays) {
@@ -187,6 +197,10 @@ function drawGrid(banks, {grid, states}) {
     context.fillStyle = colours[digit];
     context.fillRect(to * cell, from * cell, cell - gap, cell - gap);
   }));
+  if (banks.length <= MOST_LABELLED_BANKS) {
+    Object.assign(context, {font: '24px system-ui', fillStyle: style.color, textAlign: 'center', textBaseline: 'middle'});
+    banks.forEach((bank, place) => context.fillText(bank, (place + 0.5) * cell, (place + 0.5) * cell, cell - 2 * gap));
+  }
 
   const sessionAt = (event) => {
     const from = Math.floor(banks.length * event.offsetY / canvas.clientHeight);
@@ -228,7 +242,7 @@ function sessionFacts(session) {
     ['Must survive', count(session.z, `bad ${session.unit}`)],
     ['Plan', plan ? `${plan.kind}, ${count(plan.links, 'link')}${session.standing_by ? ', standing by' : ''}` : 'none'],
     ['Thinnest cut', plan?.thinnest_cut.length > 0 &&
-        `without ${plan.thinnest_cut.join(', ')}, ${plan.symbols_left} symbols arrive of ${plan.source_symbols} needed`],
+        `without ${plan.thinnest_cut.join(', ')}, ${count(plan.symbols_left, 'symbol')} left of ${plan.source_symbols} needed`],
     ['Limited by', session.cut?.join(', ')],
     ['Reserved', 'reserved_mbps' in session && `${rate(session.reserved_mbps)} of ${rate(session.declared_mbps)}`],
     ['Slowed by', session.slowed_by],
