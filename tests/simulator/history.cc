@@ -20,7 +20,7 @@ void History::on_receipt(Batch& batch, const custody::Receipt& receipt) {
               "the receipt for {} does not verify", batch.id());
   check_exactness(batch, receipt.bytes, receipt.sha256);
   check_place(batch, receipt.seq, receipt.chain);
-  batch.receipted = std::min(batch.receipted, log_.now());
+  if (!batch.has_receipt()) batch.receipted = last_news_ = log_.now();
   note_stored(receipt.seq, batch.first_sent);
 }
 
@@ -41,7 +41,10 @@ void History::on_release(uint64_t seq, const Released& released, Instant asked) 
   log_.demand(released.info.seq == seq, Property::kOrder, "number {} was released as number {}", released.info.seq,
               seq);
   check_place(*batch, seq, released.info.chain);
-  if (!batch->released) check_order(*batch);
+  if (!batch->released) {
+    check_order(*batch);
+    last_news_ = log_.now();
+  }
   batch->released = true;
   note_stored(seq, asked);
 }

@@ -48,6 +48,9 @@ class History {
   void allow_forks() { may_fork_ = true; }
   [[nodiscard]] bool may_fork() const { return may_fork_; }
 
+  /// When a batch last got its first receipt, or was first released.
+  [[nodiscard]] Instant last_news() const { return last_news_; }
+
   const NodeId from;
   std::deque<Batch> batches;
 
@@ -62,6 +65,7 @@ class History {
   const DiskLoss& receiver_;
   Log& log_;
   bool may_fork_ = false;
+  Instant last_news_;
   std::map<uint64_t, std::pair<std::string, crypto::Digest>> places_;  ///< The name and chain at each number.
   std::map<uint64_t, Instant> stored_since_;  ///< Each number was on the receiver's disk at some time after this.
 };

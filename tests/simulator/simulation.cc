@@ -8,7 +8,8 @@ namespace {
 
 constexpr Duration kTick = 50ms;
 constexpr Duration kLongestStall = 2s;
-constexpr Duration kLongestRecovery = 60s;
+/// In the calm, between one batch getting through and the next, and from the last to full health.
+constexpr Duration kLongestWait = 30s;
 
 Settings draw_settings(Scenario scenario, Random& random) {
   Settings settings;
@@ -110,10 +111,11 @@ class Simulation {
     log_.note("CALM");
     faults_.calm();
     for (Banks& banks : banks_) banks.submit(false);
-    const Instant end = log_.now() + kLongestRecovery;
+    const Instant calm = log_.now();
     while (!log_.violation() && !(recovered(kBanks[0]) && recovered(kBanks[1]))) {
       for (const NodeId bank : kBanks) {
-        if (log_.now() > end && !recovered(bank)) log_.demand(false, Property::kProgress, "{}", describe(bank));
+        const bool overdue = log_.now() > std::max(calm, fleet_.history(bank).last_news()) + kLongestWait;
+        if (overdue && !recovered(bank)) log_.demand(false, Property::kProgress, "{}", describe(bank));
         if (scenario_ == Scenario::kLostDisks) resolve_fork(*fleet_.gateway(bank));
       }
       tick();
