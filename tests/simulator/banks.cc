@@ -62,7 +62,8 @@ void Banks::get() {
     gateway->get(seq, chain_, wait, [this, gateway, seq, asked = time_.now()](const auto& answer) {
       if (seq != read_through_ + 1) return;
       on_got(seq, asked, answer);
-      // A number means nothing on another chain, so it is told only to a process that has just found no fault in this one.
+      // A number means nothing on another chain, so it is told only to a process that has just found no fault in this
+      // one.
       const bool same_chain = answer || answer.error().code == custody::Refusal::Code::kCatchingUp;
       if (same_chain && read_through_ > 0 && time_.random().below(3) == 0) gateway->collect(read_through_);
     });

@@ -146,11 +146,13 @@ class Simulation {
     const custody::OutboxStats outbox = gateway.custody->outbox_stats(gateway.peer);
     const custody::InboxStats inbox = fleet_.gateway(gateway.peer)->custody->inbox_stats(bank);
     return fmt::format(
-        "the session from {} has not recovered: state {}, connected {}, displaced {}, {} bytes in flight; {} batches, "
-        "{} numbered, {} receipted, {} to fetch, {} stored; catching up {} and {}",
-        index(bank), static_cast<int>(session.state), session.connected, gateway.displaced, session.in_flight_bytes,
-        fleet_.history(bank).batches.size(), outbox.last_seq, outbox.receipted_seq, outbox.batches_to_fetch,
-        inbox.last_seq, outbox.catching_up, inbox.catching_up);
+        "the session from {} has stopped with {} batches: state {}, connected {}, displaced {}, {} bytes in flight. "
+        "Sender: {} numbered, {} receipted, {} collected, {} to fetch, {} bytes, catching up {}. "
+        "Receiver: {} stored, {} collected, full {}, catching up {}",
+        index(bank), fleet_.history(bank).batches.size(), static_cast<int>(session.state), session.connected,
+        gateway.displaced, session.in_flight_bytes, outbox.last_seq, outbox.receipted_seq, outbox.collected_seq,
+        outbox.batches_to_fetch, outbox.stored_bytes, outbox.catching_up, inbox.last_seq, inbox.collected_seq,
+        inbox.full, inbox.catching_up);
   }
 
   Scenario scenario_;
