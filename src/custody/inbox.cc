@@ -97,6 +97,11 @@ Outcome<std::vector<BatchInfo>> Inbox::list(uint64_t after) const {
 void Inbox::collect(uint64_t through, Reply<void> reply) {
   if (context_.failed()) return reply(context_.refuse_failed());
   if (through > receiver_.durable()) {
+    if (!receiver_.caught_up() && !receiver_.forked() && receiver_.stats().full) {
+      // The bank read further before the disk was rolled back, and the refill needs the room of what is here.
+      book_.collect(receiver_.durable(), context_.clock());
+      receiver_.commit();
+    }
     if (const Outcome<void> current = check_current(); !current) return reply(current);
     return reply(refuse(Code::kInvalid, "the last batch from {} is {}, so {} cannot have been collected", book_.peer(),
                         receiver_.durable(), through));

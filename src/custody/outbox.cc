@@ -15,6 +15,12 @@ tl::unexpected<Refusal> refuse_disk_full() {
   return refuse(Code::kSpoolFull, "the spool's disk is nearly full. Try again once older batches are past retention");
 }
 
+tl::unexpected<Refusal> refuse_spool_full(std::string_view peer) {
+  return refuse(Code::kSpoolFull,
+                "the spool has no room for more bytes to {} until older batches are collected and past retention",
+                peer);
+}
+
 uint64_t key_of(std::string_view id) { return std::hash<std::string_view>()(id); }
 
 }  // namespace
@@ -68,7 +74,7 @@ class Outbox::Incoming : public Upload {
     RM_TRY(outbox.check_size(bytes));
     if (!intake.payload()) return {};
     if (!outbox.context_.store->has_room_for(bytes - intake.bytes())) return refuse_disk_full();
-    return bytes > room.amount() ? outbox.reserve(room, bytes) : Outcome<void>();
+    return bytes > room.amount() ? outbox.reserve(*this, bytes) : Outcome<void>();
   }
 
   Reply<void> ready_;
@@ -101,14 +107,23 @@ Outcome<void> Outbox::check_size(uint64_t bytes) const {
   return {};
 }
 
-Outcome<void> Outbox::reserve(Reservation& room, uint64_t bytes) {
+bool Outbox::lacks_predecessor(const Submission& submission) const {
+  const auto& [id, after, bytes] = submission;
+  return after && !knows(id) && !knows(*after) && *after != id;
+}
+
+Outcome<void> Outbox::reserve(Incoming& incoming, uint64_t bytes) {
+  Reservation& room = incoming.room;
   const uint64_t more = bytes - room.amount();
   room.set(0);
-  if (!book_.bytes().fits(bytes, context_.options.spool_bytes)) {
-    return refuse(Code::kSpoolFull,
-                  "the spool has no room for more bytes to {} until older batches are collected and past retention",
-                  book_.peer());
+  const auto fits = [&] { return book_.bytes().fits(bytes, context_.options.spool_bytes); };
+  if (!fits() && !lacks_predecessor(incoming.submission)) {
+    // Batches that wait for this one could otherwise hold its room for ever, by being repeated.
+    turning_away_ = true;
+    awaiting_predecessor_.wake();
+    turning_away_ = false;
   }
+  if (!fits()) return refuse_spool_full(book_.peer());
   if (!context_.store->has_room_for(more)) return refuse_disk_full();
   room.set(bytes);
   return {};
@@ -130,7 +145,7 @@ Outcome<std::unique_ptr<Upload>> Outbox::begin_upload(Submission submission) {
   }
   const bool keep = !known || book_.lacks_bytes(*known);
   auto incoming = std::make_unique<Incoming>(*this, std::move(submission), keep);
-  if (keep) RM_TRY(reserve(incoming->room, bytes));
+  if (keep) RM_TRY(reserve(*incoming, bytes));
   return incoming;
 }
 
@@ -146,7 +161,8 @@ void Outbox::submit(std::unique_ptr<Upload> upload, Instant deadline, ReceiptRep
 
 void Outbox::place(Incoming& incoming) {
   const auto& [id, after, bytes] = incoming.submission;
-  if (after && !knows(id) && !knows(*after) && *after != id) {
+  const bool waits = lacks_predecessor(incoming.submission);
+  if (waits && after && !turning_away_) {
     Instant patience = incoming.submitted_at + kLeastPredecessorWait;
     if (arriving_.contains(*after)) patience = std::max(patience, incoming.deadline);
     if (awaiting_predecessor_.may_wait(patience)) {
@@ -154,6 +170,7 @@ void Outbox::place(Incoming& incoming) {
     }
   }
   const auto owned = submitted_.extract(&incoming);
+  if (waits && turning_away_) return incoming.reply(refuse_spool_full(book_.peer()));
   if (const Outcome<void> numbered = number(incoming); !numbered)
     return incoming.reply(tl::unexpected(numbered.error()));
   receipt(id, incoming.deadline, std::move(incoming.reply));

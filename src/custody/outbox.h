@@ -31,7 +31,8 @@ class Outbox {
   /// Why no batch can be numbered now, if none can.
   [[nodiscard]] Outcome<void> check_open() const;
   [[nodiscard]] Outcome<void> check_size(uint64_t bytes) const;
-  [[nodiscard]] Outcome<void> reserve(Reservation& room, uint64_t bytes);
+  [[nodiscard]] bool lacks_predecessor(const Submission& submission) const;
+  [[nodiscard]] Outcome<void> reserve(Incoming& incoming, uint64_t bytes);
   void note_arrival(std::string_view id);
   void wake_successors();
   void place(Incoming& incoming);
@@ -44,6 +45,7 @@ class Outbox {
   Waiters awaiting_receipt_;
   /// By the hash of the predecessor's name.
   Waiters awaiting_predecessor_;
+  bool turning_away_ = false;
   /// Successors are woken from a timer, so that a long line of them does not recurse.
   std::vector<uint64_t> arrived_keys_;
   Timer arrival_timer_;

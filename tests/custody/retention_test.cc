@@ -100,6 +100,26 @@ TEST_F(Retention, AFullSpoolRefusesUntilThereIsRoom) {
   EXPECT_THAT(put_sized("b", 600'000), HasReceipt(2));
 }
 
+TEST_F(Retention, BatchesThatWaitForAnotherGiveUpTheirRoomToIt) {
+  use({.spool_bytes = 1'000'000});
+  std::optional<Answer> waiting;
+  start_put({.id = "b", .after = "a"}, content("b", 600'000), 60s, [&](Answer answer) { waiting = std::move(answer); });
+  time.run_for(100ms);
+  EXPECT_THAT(put_sized("a", 600'000), HasReceipt(1));
+  EXPECT_THAT(waiting, ::testing::Optional(IsRefused(Code::kSpoolFull)));
+}
+
+TEST_F(Retention, ARefillThatFillsTheInboxIsFreedByABankThatHadReadFurther) {
+  use({.retention = 1s});
+  for (const std::string& id : numbered("a", 4)) EXPECT_TRUE(put_sized(id, 300'000));
+  beta.options.inbox_bytes = 500'000;
+  restart(beta, {});
+  connect();
+  ASSERT_TRUE(beta->inbox_stats(kAlpha).full);
+  for (int tries = 0; tries < 4 && !collect(4); ++tries) time.run_for(5s);
+  EXPECT_EQ(beta->inbox_stats(kAlpha).collected_seq, 4);
+}
+
 TEST_F(Retention, NamesAreBoundedToo) {
   use({.retention = 1s, .name_retention = 1s, .max_names = 10});
   for (const std::string& id : numbered("a", 8)) put_all({id});
