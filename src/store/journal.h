@@ -37,6 +37,7 @@ class Journal {
 
   FilePtr file_;
   uint64_t end_;
+  uint64_t length_ = 0;
 };
 
 }  // namespace relaymesh::store

@@ -1,14 +1,17 @@
 #include <fcntl.h>
 #include <sys/file.h>
+#include <sys/mman.h>
 #include <sys/stat.h>
 #include <sys/statvfs.h>
 #include <sys/uio.h>
 #include <unistd.h>
 
 #include <climits>
+#include <cstring>
 
 #include "base/descriptor.h"
 #include "store/disk.h"
+#include "store/trial.h"
 
 namespace relaymesh::store {
 namespace {
@@ -35,7 +38,8 @@ class PosixFile : public File {
       end += written;
       left = skip(left, written);
     }
-    if (end - offset >= kEagerWriteBytes) ::sync_file_range(file_.get(), offset, end - offset, SYNC_FILE_RANGE_WRITE);
+    static const bool eager = trial("RM_LAZY") == 0 && trial("RM_DIRECT") == 0;
+    if (eager && end - offset >= kEagerWriteBytes) ::sync_file_range(file_.get(), offset, end - offset, SYNC_FILE_RANGE_WRITE);
     return {};
   }
 
@@ -78,6 +82,43 @@ class PosixFile : public File {
 
   Descriptor file_;
   fs::path path_;
+};
+
+/// Bypasses the page cache. Writes start on a page, and are padded to one.
+class DirectFile : public PosixFile {
+ public:
+  using PosixFile::PosixFile;
+
+  Status write(uint64_t offset, std::span<const ByteView> parts) override {
+    static thread_local const std::unique_ptr<uint8_t, decltype(&std::free)> stage(make_stage(), std::free);
+    size_t filled = 0;
+    const auto flush = [&]() -> Status {
+      const size_t padded = (filled + 4095) / 4096 * 4096;
+      std::memset(stage.get() + filled, 0, padded - filled);
+      RM_TRY(PosixFile::write(offset, std::array{ByteView(stage.get(), padded)}));
+      offset += std::exchange(filled, 0);
+      return {};
+    };
+    for (ByteView part : parts) {
+      while (!part.empty()) {
+        const size_t size = std::min(part.size(), kStageBytes - filled);
+        std::memcpy(stage.get() + filled, part.data(), size);
+        part = part.subspan(size);
+        filled += size;
+        if (filled == kStageBytes) RM_TRY(flush());
+      }
+    }
+    return flush();
+  }
+
+ private:
+  static constexpr size_t kStageBytes = 2 * 1024 * 1024;
+
+  static uint8_t* make_stage() {
+    void* stage = std::aligned_alloc(kStageBytes, kStageBytes);
+    ::madvise(stage, kStageBytes, MADV_HUGEPAGE);
+    return static_cast<uint8_t*>(stage);
+  }
 };
 
 class PosixDisk : public Disk {
@@ -124,8 +165,13 @@ class PosixDisk : public Disk {
 
  private:
   Result<FilePtr> open_with(const std::string& name, int flags) {
+    const bool segment = flags != 0 && name.starts_with("data-");
+    const bool direct = segment && trial("RM_DIRECT") != 0;
+    if (direct) flags |= O_DIRECT;
     Descriptor file(::openat(directory_.get(), name.c_str(), O_RDWR | O_CLOEXEC | flags, 0600));
     if (!file.valid()) return cannot("open", path_ / name);
+    if (segment && trial("RM_FALLOCATE") != 0) ::fallocate(file.get(), 0, 0, 64 << 20);
+    if (direct) return std::make_shared<DirectFile>(std::move(file), path_ / name);
     return std::make_shared<PosixFile>(std::move(file), path_ / name);
   }
 

@@ -84,6 +84,11 @@ Extent Segments::place(uint32_t size, uint64_t checksum) {
   return extent;
 }
 
+void Segments::align() {
+  uint32_t& end = segments_[open_segment_].end;
+  end = (end + 4095) / 4096 * 4096;
+}
+
 void Segments::hold(const Extent& extent) {
   Segment& segment = segments_[extent.segment];
   ++segment.held_chunks;

@@ -1,11 +1,13 @@
 #include "store/store.h"
 
+#include "store/trial.h"
+
 namespace relaymesh::store {
 namespace {
 
 constexpr uint64_t kMiB = 1024 * 1024;
 /// Fewer bytes than this wait to be written with their group.
-constexpr uint64_t kLeastWriteBytes = kChunkBytes;
+const uint64_t kLeastWriteBytes = kChunkBytes * std::max(1, trial("RM_WRITE_CHUNKS"));
 constexpr uint64_t kMostUnwrittenBytes = 16 * kMiB;
 constexpr uint64_t kMostUnsyncedBytes = 128 * kMiB;
 constexpr uint64_t kMostRecentBytes = 32 * kMiB;
@@ -94,7 +96,7 @@ void Store::put(Payload& payload, Pieces chunk, uint64_t checksum) {
 
 void Store::when_durable(Task task) {
   durable_tasks_.push_back(std::move(task));
-  if (!group_ || failure_) step_timer_.set_within(0us);
+  if (!group_ || failure_) step_timer_.set_by(next_group_);
 }
 
 bool Store::crowded() const { return !failure_ && put_bytes_ - written_bytes_ > kMostUnwrittenBytes; }
@@ -137,7 +139,9 @@ void Store::step() {
     return;
   }
   const uint64_t unsynced_bytes = written_bytes_ - synced_bytes_;
-  if (!group_ && (!durable_tasks_.empty() || unsynced_bytes >= kMostUnsyncedBytes / 2)) close_group();
+  if (!group_ && (!durable_tasks_.empty() || unsynced_bytes >= kMostUnsyncedBytes / 2)) {
+    runtime_.now() >= next_group_ ? close_group() : step_timer_.set_by(next_group_);
+  }
   const bool group_waits = group_ && group_->needs_written_bytes > written_bytes_;
   const bool worth_writing = put_bytes_ - written_bytes_ >= kLeastWriteBytes && unsynced_bytes < kMostUnsyncedBytes;
   if (!writing_ && (group_waits || worth_writing)) write_chunks();
@@ -145,6 +149,8 @@ void Store::step() {
 }
 
 void Store::close_group() {
+  static const Duration interval = trial("RM_INTERVAL_MS") * 1ms;
+  next_group_ = runtime_.now() + interval;
   Group group{
       .records = state_.take_changes(), .needs_written_bytes = put_bytes_, .tasks = std::exchange(durable_tasks_, {})};
   if (journal_bytes_ > kLeastJournalWasteBytes + 2 * snapshot_bytes_ &&
@@ -162,6 +168,8 @@ void Store::write_chunks() {
     uint64_t free_bytes = 0;
   };
   writing_ = true;
+  static const bool aligned = trial("RM_DIRECT") != 0 || trial("RM_ALIGN") != 0;
+  if (aligned) segments_->align();
   auto job = std::make_shared<Job>(Job{.chunks = std::exchange(queued_, {})});
   run(
       [job, writer = writer_, disk = disk_]() -> Status {

@@ -107,6 +107,7 @@ class Store {
   std::vector<Task> durable_tasks_;
   std::vector<Task> uncrowded_tasks_;
   std::optional<Group> group_;
+  Instant next_group_;
 
   /// By segment and offset, so the oldest comes first.
   std::map<std::pair<uint64_t, uint32_t>, Chunk> recent_;
