@@ -3,7 +3,6 @@
 //
 //   bench_store FOLDER storm|close|pair [SECONDS [RATE_FACTOR]]
 
-#include <sys/resource.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -12,6 +11,7 @@
 
 #include "custody/custody.h"
 #include "io/event_loop.h"
+#include "usage.h"
 
 namespace relaymesh {
 namespace {
@@ -189,16 +189,7 @@ void measure(const std::filesystem::path& folder, const Load& load, Duration dur
     gigabytes += static_cast<double>(pair.bytes_read) / 1e9;
     commits += static_cast<double>(pair.commits());
   }
-  std::ranges::sort(waits);
-  rusage usage{};
-  getrusage(RUSAGE_SELF, &usage);
-  const auto cores = [&](timeval time) { return (time.tv_sec + time.tv_usec / 1e6) / seconds; };
-  fmt::print(
-      "{}: {:.0f} batches/s, {:.2f} Gbit/s, receipt p50 {:.1f} ms, p99 {:.1f} ms, {:.0f} commits/s, "
-      "{:.2f} user + {:.2f} system cores, peak {} MB\n",
-      load.name, waits.size() / seconds, 8 * gigabytes / seconds, waits[waits.size() / 2],
-      waits[waits.size() * 99 / 100], commits / seconds, cores(usage.ru_utime), cores(usage.ru_stime),
-      usage.ru_maxrss / 1000);
+  fmt::print("{}: {:.2f} Gbit/s, {:.0f} commits/s, {}\n", load.name, 8 * gigabytes / seconds, commits / seconds, describe_run(waits, seconds));
 }
 
 }  // namespace
