@@ -25,7 +25,8 @@ constexpr double kBatchesPerSecond = 20'000;
 constexpr size_t kBatchBytes = 5000;
 constexpr size_t kRecordBytes = 80;
 constexpr Duration kLength = 3s;
-constexpr std::array<std::string_view, 4> kLayouts{"file-per-batch", "log-per-session", "one-log", "segments-and-journal"};
+constexpr std::array<std::string_view, 4> kLayouts{"file-per-batch", "log-per-session", "one-log",
+                                                   "segments-and-journal"};
 
 class Layout {
  public:
@@ -104,7 +105,9 @@ int main(int argc, char** argv) {
     std::array<std::jthread, kStores> threads;
     for (size_t i = 0; i < kStores; ++i) {
       const double rate = kBatchesPerSecond * (i == 0 ? 1.0 / 3 : 2.0 / 3 / (kStores - 1));
-      threads[i] = std::jthread([&, i, rate] { waits_ms[i] = play({argv[2], folder / std::to_string(i)}, rate, i, start); });
+      threads[i] = std::jthread([&, i, rate] {
+        waits_ms[i] = play({argv[2], folder / std::to_string(i)}, rate, i, start);
+      });
     }
   }
   std::vector<double> all;

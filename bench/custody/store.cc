@@ -189,7 +189,8 @@ void measure(const std::filesystem::path& folder, const Load& load, Duration dur
     gigabytes += static_cast<double>(pair.bytes_read) / 1e9;
     commits += static_cast<double>(pair.commits());
   }
-  fmt::print("{}: {:.2f} Gbit/s, {:.0f} commits/s, {}\n", load.name, 8 * gigabytes / seconds, commits / seconds, describe_run(waits, seconds));
+  fmt::print("{}: {:.2f} Gbit/s, {:.0f} commits/s, {}\n", load.name, 8 * gigabytes / seconds, commits / seconds,
+             describe_run(waits, seconds));
 }
 
 }  // namespace

@@ -8,6 +8,8 @@
 
 namespace relaymesh::store {
 
+inline constexpr uint32_t kPageBytes = 4096;
+
 /// Thread-safe. Every call may block.
 class File {
  public:
@@ -41,6 +43,10 @@ class Disk {
   virtual Status rename(const std::string& from, const std::string& to) = 0;
   virtual Status remove(const std::string& name) = 0;
   virtual Status sync_names() = 0;
+
+  /// Like `create`, for a file that is not likely to be read soon. One thread at a time appends to it. Each write
+  /// starts on a page, and may fill the rest of its last page.
+  virtual Result<FilePtr> create_uncached(const std::string& name) { return create(name); }
 };
 
 using DiskPtr = std::shared_ptr<Disk>;

@@ -3,7 +3,6 @@
 #include "base/codec.h"
 #include "store/checksum.h"
 #include "store/segments.h"
-#include "store/trial.h"
 
 namespace relaymesh::store {
 namespace {
@@ -92,12 +91,6 @@ Result<Journal> Journal::create(Disk& disk, ByteView snapshot) {
 
 Status Journal::append(ByteView group) {
   RM_TRY(write_frame(group));
-  static const bool pads = trial("RM_PAD_JOURNAL") != 0;
-  if (const uint64_t end = end_ + kFrameHeaderBytes + group.size(); pads && end + kFrameHeaderBytes > length_) {
-    const Bytes zeros(64 * 1024);
-    RM_TRY(file_->write(end, std::array{ByteView(zeros)}));
-    length_ = end + zeros.size();
-  }
   RM_TRY(file_->sync());
   end_ += kFrameHeaderBytes + group.size();
   // An empty frame vouches for the group until the next group takes its place.

@@ -37,7 +37,6 @@ class Journal {
 
   FilePtr file_;
   uint64_t end_;
-  uint64_t length_ = 0;
 };
 
 }  // namespace relaymesh::store

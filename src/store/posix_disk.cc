@@ -9,9 +9,9 @@
 #include <climits>
 #include <cstring>
 
+#include "base/check.h"
 #include "base/descriptor.h"
 #include "store/disk.h"
-#include "store/trial.h"
 
 namespace relaymesh::store {
 namespace {
@@ -26,20 +26,10 @@ class PosixFile : public File {
   PosixFile(Descriptor file, fs::path path) : file_(std::move(file)), path_(std::move(path)) {}
 
   Status write(uint64_t offset, std::span<const ByteView> parts) override {
-    std::vector<iovec> vectors;
-    for (const ByteView part : parts) {
-      if (!part.empty()) vectors.push_back({const_cast<uint8_t*>(part.data()), part.size()});
-    }
-    uint64_t end = offset;
-    for (std::span<iovec> left = vectors; !left.empty();) {
-      const ssize_t written = ::pwritev(file_.get(), left.data(), std::min<size_t>(left.size(), IOV_MAX), end);
-      if (written < 0 && errno == EINTR) continue;
-      if (written < 0) return cannot("write", path_);
-      end += written;
-      left = skip(left, written);
-    }
-    static const bool eager = trial("RM_LAZY") == 0 && trial("RM_DIRECT") == 0;
-    if (eager && end - offset >= kEagerWriteBytes) ::sync_file_range(file_.get(), offset, end - offset, SYNC_FILE_RANGE_WRITE);
+    RM_TRY(write_all(offset, parts));
+    size_t size = 0;
+    for (const ByteView part : parts) size += part.size();
+    if (size >= kEagerWriteBytes) ::sync_file_range(file_.get(), offset, size, SYNC_FILE_RANGE_WRITE);
     return {};
   }
 
@@ -70,6 +60,22 @@ class PosixFile : public File {
     return status.st_size;
   }
 
+ protected:
+  Status write_all(uint64_t offset, std::span<const ByteView> parts) {
+    std::vector<iovec> vectors;
+    for (const ByteView part : parts) {
+      if (!part.empty()) vectors.push_back({const_cast<uint8_t*>(part.data()), part.size()});
+    }
+    for (std::span<iovec> left = vectors; !left.empty();) {
+      const ssize_t written = ::pwritev(file_.get(), left.data(), std::min<size_t>(left.size(), IOV_MAX), offset);
+      if (written < 0 && errno == EINTR) continue;
+      if (written < 0) return cannot("write", path_);
+      offset += written;
+      left = skip(left, written);
+    }
+    return {};
+  }
+
  private:
   static std::span<iovec> skip(std::span<iovec> vectors, size_t bytes) {
     for (; !vectors.empty() && bytes >= vectors.front().iov_len; vectors = vectors.subspan(1)) {
@@ -84,42 +90,52 @@ class PosixFile : public File {
   fs::path path_;
 };
 
-/// Bypasses the page cache. Writes start on a page, and are padded to one.
+/// Writes past the page cache. Copying through one warm huge page costs half of what filling, flushing and freeing
+/// the kernel's pages does.
 class DirectFile : public PosixFile {
  public:
-  using PosixFile::PosixFile;
+  DirectFile(Descriptor file, fs::path path) : PosixFile(std::move(file), std::move(path)) {
+    RM_CHECK(stage_ != nullptr);
+    ::madvise(stage_.get(), kStageBytes, MADV_HUGEPAGE);
+  }
 
   Status write(uint64_t offset, std::span<const ByteView> parts) override {
-    static thread_local const std::unique_ptr<uint8_t, decltype(&std::free)> stage(make_stage(), std::free);
-    size_t filled = 0;
-    const auto flush = [&]() -> Status {
-      const size_t padded = (filled + 4095) / 4096 * 4096;
-      std::memset(stage.get() + filled, 0, padded - filled);
-      RM_TRY(PosixFile::write(offset, std::array{ByteView(stage.get(), padded)}));
-      offset += std::exchange(filled, 0);
-      return {};
-    };
+    size_t staged = 0;
     for (ByteView part : parts) {
       while (!part.empty()) {
-        const size_t size = std::min(part.size(), kStageBytes - filled);
-        std::memcpy(stage.get() + filled, part.data(), size);
+        const size_t size = std::min(part.size(), kStageBytes - staged);
+        std::memcpy(stage_.get() + staged, part.data(), size);
         part = part.subspan(size);
-        filled += size;
-        if (filled == kStageBytes) RM_TRY(flush());
+        staged = (staged + size) % kStageBytes;
+        if (staged > 0) continue;
+        RM_TRY(write_stage(offset, kStageBytes));
+        offset += kStageBytes;
       }
     }
-    return flush();
+    return write_stage(offset, staged);
   }
 
  private:
   static constexpr size_t kStageBytes = 2 * 1024 * 1024;
 
-  static uint8_t* make_stage() {
-    void* stage = std::aligned_alloc(kStageBytes, kStageBytes);
-    ::madvise(stage, kStageBytes, MADV_HUGEPAGE);
-    return static_cast<uint8_t*>(stage);
+  Status write_stage(uint64_t offset, size_t size) {
+    const size_t padding = (kPageBytes - size % kPageBytes) % kPageBytes;
+    std::memset(stage_.get() + size, 0, padding);
+    return write_all(offset, std::array{ByteView(stage_.get(), size + padding)});
   }
+
+  std::unique_ptr<uint8_t, decltype(&std::free)> stage_{
+      static_cast<uint8_t*>(std::aligned_alloc(kStageBytes, kStageBytes)), std::free};
 };
+
+/// False if the file system does not take direct writes of a page.
+bool make_direct(const Descriptor& file) {
+  alignas(kPageBytes) static constexpr std::array<uint8_t, kPageBytes> kZeros{};
+  if (::fcntl(file.get(), F_SETFL, O_DIRECT) != 0) return false;
+  if (::pwrite(file.get(), kZeros.data(), kPageBytes, 0) == kPageBytes) return true;
+  ::fcntl(file.get(), F_SETFL, 0);
+  return false;
+}
 
 class PosixDisk : public Disk {
  public:
@@ -138,8 +154,21 @@ class PosixDisk : public Disk {
     return names;
   }
 
-  Result<FilePtr> open(const std::string& name) override { return open_with(name, 0); }
-  Result<FilePtr> create(const std::string& name) override { return open_with(name, O_CREAT | O_TRUNC); }
+  Result<FilePtr> open(const std::string& name) override {
+    RM_ASSIGN(Descriptor file, open_with(name, 0));
+    return std::make_shared<PosixFile>(std::move(file), path_ / name);
+  }
+
+  Result<FilePtr> create(const std::string& name) override {
+    RM_ASSIGN(Descriptor file, open_with(name, O_CREAT | O_TRUNC));
+    return std::make_shared<PosixFile>(std::move(file), path_ / name);
+  }
+
+  Result<FilePtr> create_uncached(const std::string& name) override {
+    RM_ASSIGN(Descriptor file, open_with(name, O_CREAT | O_TRUNC));
+    if (!make_direct(file)) return std::make_shared<PosixFile>(std::move(file), path_ / name);
+    return std::make_shared<DirectFile>(std::move(file), path_ / name);
+  }
 
   Result<uint64_t> free_bytes() override {
     struct statvfs status {};
@@ -164,15 +193,10 @@ class PosixDisk : public Disk {
   }
 
  private:
-  Result<FilePtr> open_with(const std::string& name, int flags) {
-    const bool segment = flags != 0 && name.starts_with("data-");
-    const bool direct = segment && trial("RM_DIRECT") != 0;
-    if (direct) flags |= O_DIRECT;
+  Result<Descriptor> open_with(const std::string& name, int flags) {
     Descriptor file(::openat(directory_.get(), name.c_str(), O_RDWR | O_CLOEXEC | flags, 0600));
     if (!file.valid()) return cannot("open", path_ / name);
-    if (segment && trial("RM_FALLOCATE") != 0) ::fallocate(file.get(), 0, 0, 64 << 20);
-    if (direct) return std::make_shared<DirectFile>(std::move(file), path_ / name);
-    return std::make_shared<PosixFile>(std::move(file), path_ / name);
+    return file;
   }
 
   Descriptor directory_;

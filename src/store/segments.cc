@@ -86,7 +86,7 @@ Extent Segments::place(uint32_t size, uint64_t checksum) {
 
 void Segments::align() {
   uint32_t& end = segments_[open_segment_].end;
-  end = (end + 4095) / 4096 * 4096;
+  end = (end + kPageBytes - 1) / kPageBytes * kPageBytes;
 }
 
 void Segments::hold(const Extent& extent) {

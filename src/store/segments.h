@@ -52,7 +52,7 @@ class Segments {
 
   /// Room for a chunk, after every earlier one. It is garbage unless it is held at once.
   Extent place(uint32_t size, uint64_t checksum);
-  /// The next chunk starts on a page.
+  /// The next chunk will start on a page.
   void align();
   void hold(const Extent& extent);
   void release(const Extent& extent);

@@ -1,19 +1,19 @@
 #include "store/store.h"
 
-#include "store/trial.h"
-
 namespace relaymesh::store {
 namespace {
 
 constexpr uint64_t kMiB = 1024 * 1024;
 /// Fewer bytes than this wait to be written with their group.
-const uint64_t kLeastWriteBytes = kChunkBytes * std::max(1, trial("RM_WRITE_CHUNKS"));
+constexpr uint64_t kLeastWriteBytes = 2 * kMiB;
 constexpr uint64_t kMostUnwrittenBytes = 16 * kMiB;
 constexpr uint64_t kMostUnsyncedBytes = 128 * kMiB;
 constexpr uint64_t kMostRecentBytes = 32 * kMiB;
 /// Left free, with the size of the journal, so that a filling disk refuses batches before a write fails.
 constexpr uint64_t kSpareDiskBytes = 128 * kMiB;
 constexpr uint64_t kLeastJournalWasteBytes = 4 * kMiB;
+/// A commit costs about as much CPU as hashing half a megabyte, so a busy store gathers more into each.
+constexpr Duration kLeastCommitInterval = 15ms;
 /// Most segments empty whole if they are given a little time.
 constexpr Duration kHoleInterval = 30s;
 
@@ -28,15 +28,15 @@ class Store::SegmentWriter {
  public:
   explicit SegmentWriter(DiskPtr disk) : disk_(std::move(disk)) {}
 
-  /// Adds the files that it wrote to `touched`.
-  Status write(std::span<const Chunk> chunks, std::vector<FilePtr>& touched) {
+  /// Adds the files that it wrote to `touched`. `cached` holds for the segments that it begins.
+  Status write(std::span<const Chunk> chunks, bool cached, std::vector<FilePtr>& touched) {
     for (auto next = chunks.begin(); next != chunks.end();) {
       const Extent& first = next->extent;
       std::vector<ByteView> parts;
       for (; next != chunks.end() && next->extent.segment == first.segment; ++next) {
         for (const Buffer& piece : next->pieces) parts.push_back(piece.view());
       }
-      RM_TRY(open(first.segment));
+      RM_TRY(open(first.segment, cached));
       RM_TRY(file_->write(first.offset, parts));
       touched.push_back(file_);
     }
@@ -44,10 +44,10 @@ class Store::SegmentWriter {
   }
 
  private:
-  Status open(uint64_t segment) {
+  Status open(uint64_t segment, bool cached) {
     if (segment == segment_) return {};
     segment_ = segment;
-    RM_ASSIGN(file_, disk_->create(segment_name(segment)));
+    RM_ASSIGN(file_, cached ? disk_->create(segment_name(segment)) : disk_->create_uncached(segment_name(segment)));
     return disk_->sync_names();
   }
 
@@ -108,6 +108,7 @@ bool Store::has_room_for(uint64_t bytes) const {
 void Store::remember(const Chunk& chunk) {
   recent_.emplace_hint(recent_.end(), std::pair(chunk.extent.segment, chunk.extent.offset), chunk);
   recent_bytes_ += chunk.extent.size;
+  if (recent_bytes_ > kMostRecentBytes) backlog_until_ = runtime_.now() + 1s;
   while (recent_bytes_ > kMostRecentBytes) take_recent(recent_.begin()->second.extent);
 }
 
@@ -149,14 +150,16 @@ void Store::step() {
 }
 
 void Store::close_group() {
-  static const Duration interval = trial("RM_INTERVAL_MS") * 1ms;
-  next_group_ = runtime_.now() + interval;
   Group group{
       .records = state_.take_changes(), .needs_written_bytes = put_bytes_, .tasks = std::exchange(durable_tasks_, {})};
   if (journal_bytes_ > kLeastJournalWasteBytes + 2 * snapshot_bytes_ &&
       journal_bytes_ > 3 * state_.rough_snapshot_bytes()) {
     group.records = state_.snapshot();
     group.is_snapshot = true;
+  }
+  if (!group.records.empty()) {
+    next_group_ = runtime_.now() + kLeastCommitInterval;
+    ++commits_;
   }
   group_ = std::move(group);
 }
@@ -168,12 +171,11 @@ void Store::write_chunks() {
     uint64_t free_bytes = 0;
   };
   writing_ = true;
-  static const bool aligned = trial("RM_DIRECT") != 0 || trial("RM_ALIGN") != 0;
-  if (aligned) segments_->align();
+  segments_->align();
   auto job = std::make_shared<Job>(Job{.chunks = std::exchange(queued_, {})});
   run(
-      [job, writer = writer_, disk = disk_]() -> Status {
-        RM_TRY(writer->write(job->chunks, job->touched));
+      [job, writer = writer_, disk = disk_, cached = runtime_.now() < backlog_until_]() -> Status {
+        RM_TRY(writer->write(job->chunks, cached, job->touched));
         RM_ASSIGN(job->free_bytes, disk->free_bytes());
         return {};
       },
@@ -192,7 +194,6 @@ void Store::write_chunks() {
 void Store::sync_group() {
   RM_CHECK(group_.has_value());
   group_->syncing = true;
-  if (!group_->records.empty()) ++commits_;
   run(
       [files = std::exchange(unsynced_files_, {}), records = std::move(group_->records),
        is_snapshot = group_->is_snapshot, journal = journal_, disk = disk_]() -> Status {

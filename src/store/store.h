@@ -112,6 +112,8 @@ class Store {
   /// By segment and offset, so the oldest comes first.
   std::map<std::pair<uint64_t, uint32_t>, Chunk> recent_;
   uint64_t recent_bytes_ = 0;
+  /// Until then, chunks are likely to leave this memory before they are read.
+  Instant backlog_until_;
   /// Kept here, since a payload must be let go of on this thread.
   std::list<PayloadPtr> being_read_;
 
