@@ -5,6 +5,8 @@
 namespace relaymesh::simulator {
 namespace {
 
+using Code = custody::Refusal::Code;
+
 /// How long past its wait a caller gives a gateway that may be dead or paused.
 constexpr Duration kPatience = 700ms;
 
@@ -26,6 +28,7 @@ void Banks::submit(bool follows) {
   if (!history_.batches.empty() && follows) submission.after = history_.batches.back().id();
   if (random.below(2) == 0) submission.bytes = bytes.size();
   Batch& batch = history_.batches.emplace_back(Batch{submission, bytes, time_.now()});
+  log_.note("{} is submitted, {} bytes", batch.id(), bytes.size());
   retries_.try_emplace(&batch, time_, [this, &batch] { put(batch); });
   put(batch);
 }
@@ -64,8 +67,8 @@ void Banks::get() {
       on_got(seq, asked, answer);
       // A number means nothing on another chain, so it is told only to a process that has just found no fault in this
       // one.
-      const bool same_chain = answer || answer.error().code == custody::Refusal::Code::kCatchingUp;
-      if (same_chain && read_through_ > 0 && time_.random().below(3) == 0) gateway->collect(read_through_);
+      const bool same_chain = answer || answer.error().code == Code::kCatchingUp;
+      if (same_chain && chain_ && time_.random().below(3) == 0) gateway->collect(read_through_);
     });
   }
 }
@@ -75,7 +78,7 @@ void Banks::on_got(uint64_t seq, Instant asked, const custody::Outcome<std::opti
   if (!answer) {
     log_.note("number {} from {} is refused: {}", seq, index(history_.from), answer.error().message);
     history_.on_get_refused(seq, answer.error(), asked);
-    if (history_.may_fork()) start_over(answer.error().code);
+    if (answer.error().code == Code::kForked || answer.error().code == Code::kExpired) start_over();
   } else if (const std::optional<Released>& released = *answer) {
     log_.note("{} is released as number {}", released->info.id, seq);
     history_.on_release(seq, *released, asked);
@@ -85,13 +88,13 @@ void Banks::on_got(uint64_t seq, Instant asked, const custody::Outcome<std::opti
     next_get_.set_after(pause(time_.random().below(20) == 0 ? 3000ms : 20ms));
   } else {
     history_.on_nothing_newer(seq, asked);
+    if (!chain_) start_over();
   }
 }
 
-void Banks::start_over(custody::Refusal::Code code) {
+void Banks::start_over() {
   const Gateway* gateway = fleet_.gateway(other_bank(history_.from));
-  if (gateway == nullptr || (code != custody::Refusal::Code::kForked && code != custody::Refusal::Code::kExpired))
-    return;
+  if (gateway == nullptr || !history_.may_fork()) return;
   read_through_ = gateway->custody->inbox_stats(history_.from).collected_seq;
   chain_.reset();
 }

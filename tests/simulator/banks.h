@@ -20,7 +20,7 @@ class Banks {
   void get();
   void on_got(uint64_t seq, Instant asked, const custody::Outcome<std::optional<Released>>& answer);
   /// After a fork, the reader takes up the chain that its gateway now holds.
-  void start_over(custody::Refusal::Code code);
+  void start_over();
   Duration pause(Duration most) { return 1ms + Duration(time_.random().below(most.count())); }
 
   testing::VirtualTime& time_;
