@@ -90,14 +90,20 @@ class Simulation {
     }
   }
 
-  /// A session moves when it has nothing to do, or gets a receipt.
+  /// A session moves when it has nothing to do, or gets a receipt. A batch is allowed its time at the reserved rate.
   void check_stall(const Gateway& gateway) {
     const custody::OutboxStats outbox = gateway.custody->outbox_stats(gateway.peer);
     auto& [receipted, moved] = movement_.try_emplace(gateway.peer, 0, log_.now()).first->second;
     const bool idle = !outbox.catching_up && outbox.receipted_seq == outbox.last_seq;
     if (std::exchange(receipted, outbox.receipted_seq) != outbox.receipted_seq || idle) moved = log_.now();
-    log_.demand(log_.now() - moved <= kLongestStall, Property::kStall, "the session to {} has had no receipt for {} s",
-                index(gateway.peer), kLongestStall / 1s);
+    size_t largest_bytes = 0;
+    for (const Batch& batch : fleet_.history(gateway.process.id()).batches) {
+      if (!batch.has_receipt()) largest_bytes = std::max(largest_bytes, batch.bytes.size());
+    }
+    const Duration sending =
+        from_seconds(static_cast<double>(largest_bytes) * 8e-6 / world_.network.sessions().front().mbps);
+    log_.demand(log_.now() - moved <= kLongestStall + sending, Property::kStall,
+                "the session to {} has had no receipt for {} s", index(gateway.peer), kLongestStall / 1s);
   }
 
   void check_surplus(const Gateway& gateway) {

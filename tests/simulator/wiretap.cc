@@ -34,9 +34,9 @@ void Wiretap::check_symbols(const testing::VirtualNode& from, const wire::Symbol
   log_.demand(sent_.emplace(&from, frame.plan, frame.edge, frame.generation.number).second, Property::kContainment,
               "{} sent generation {} twice", index(from.id()), frame.generation.number);
   if (frame.edge != 0) return;
-  log_.note("{} {} generation {} of plan {:04x}, {} x {} bytes", index(from.id()), frame.generation.resent ? "resends" : "sends",
-            frame.generation.number, static_cast<uint16_t>(frame.plan), frame.generation.geometry.source_symbols,
-            frame.generation.geometry.symbol_bytes);
+  log_.note("{} {} generation {} of plan {:04x}, {} x {} bytes", index(from.id()),
+            frame.generation.resent ? "resends" : "sends", frame.generation.number, static_cast<uint16_t>(frame.plan),
+            frame.generation.geometry.source_symbols, frame.generation.geometry.symbol_bytes);
   ++generations;
   recoded_generations += plan->second.recoded ? 1 : 0;
   resent_generations += frame.generation.resent ? 1 : 0;
