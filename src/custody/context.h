@@ -22,6 +22,10 @@ struct Context {
 
   [[nodiscard]] Duration clock() const { return runtime.now() - epoch; }
   [[nodiscard]] bool failed() const { return store->failure().has_value(); }
+  /// A disk that is smaller than the limit is shared out by the same rule.
+  [[nodiscard]] bool fits(const Share& share, uint64_t bytes, uint64_t limit) const {
+    return share.fits(bytes, std::min(limit, share.total() + store->room_bytes()));
+  }
 
   void reply_when_durable(Reply<void> reply) const {
     store->when_durable([this, reply = std::move(reply)] { reply(failed() ? refuse_failed() : Outcome<void>()); });

@@ -116,15 +116,15 @@ Outcome<void> Outbox::reserve(Incoming& incoming, uint64_t bytes) {
   Reservation& room = incoming.room;
   const uint64_t more = bytes - room.amount();
   room.set(0);
-  const auto fits = [&] { return book_.bytes().fits(bytes, context_.options.spool_bytes); };
+  const auto fits = [&] { return context_.fits(book_.bytes(), bytes, context_.options.spool_bytes); };
   if (!fits() && !lacks_predecessor(incoming.submission)) {
     // Batches that wait for this one could otherwise hold its room for ever, by being repeated.
     turning_away_ = true;
     awaiting_predecessor_.wake();
     turning_away_ = false;
   }
-  if (!fits()) return refuse_spool_full(book_.peer());
   if (!context_.store->has_room_for(more)) return refuse_disk_full();
+  if (!fits()) return refuse_spool_full(book_.peer());
   room.set(bytes);
   return {};
 }

@@ -12,6 +12,7 @@ class Share {
   Share& operator=(const Share&) = delete;
 
   [[nodiscard]] uint64_t used() const { return used_; }
+  [[nodiscard]] uint64_t total() const { return total_; }
   void add(uint64_t amount) {
     used_ += amount;
     total_ += amount;

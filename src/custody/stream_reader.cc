@@ -51,7 +51,7 @@ bool StreamReader::read_record() {
   const auto* batch = std::get_if<BatchRecord>(&pending.record);
   const uint64_t bytes = batch != nullptr ? batch->bytes : 0;
   // An empty inbox takes a batch of any size, or a large one would stop its session for good.
-  const bool bytes_fit = book_.bytes().used() == 0 || book_.bytes().fits(bytes, context_.options.inbox_bytes);
+  const bool bytes_fit = book_.bytes().used() == 0 || context_.fits(book_.bytes(), bytes, context_.options.inbox_bytes);
   stats_.full = !bytes_fit || !context_.store->has_room_for(bytes) ||
                 !book_.names().fits(pending_.size() + 1, context_.options.max_names);
   if (stats_.full) return false;

@@ -23,10 +23,10 @@ struct Options {
   /// For sending. At most kMaxBatchBytes.
   uint64_t max_batch_bytes = uint64_t{16} << 30;
   /// For all sessions together. One session may take four fifths of what the others leave.
-  uint64_t spool_bytes = uint64_t{256} << 30;
-  uint64_t inbox_bytes = uint64_t{256} << 30;
+  uint64_t spool_bytes = uint64_t{1} << 40;
+  uint64_t inbox_bytes = uint64_t{1} << 40;
   /// Names kept in memory, in each direction.
-  uint64_t max_names = 1'000'000;
+  uint64_t max_names = 16'000'000;
   bool compression = true;
 };
 

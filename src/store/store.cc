@@ -101,8 +101,8 @@ void Store::when_durable(Task task) {
 
 bool Store::crowded() const { return !failure_ && put_bytes_ - written_bytes_ > kMostUnwrittenBytes; }
 
-bool Store::has_room_for(uint64_t bytes) const {
-  return bytes + (put_bytes_ - written_bytes_) + journal_bytes_ + kSpareDiskBytes <= free_bytes_;
+uint64_t Store::room_bytes() const {
+  return free_bytes_ - std::min(free_bytes_, put_bytes_ - written_bytes_ + journal_bytes_ + kSpareDiskBytes);
 }
 
 void Store::remember(const Chunk& chunk) {
@@ -141,7 +141,8 @@ void Store::step() {
   }
   const uint64_t unsynced_bytes = written_bytes_ - synced_bytes_;
   if (!group_ && (!durable_tasks_.empty() || unsynced_bytes >= kMostUnsyncedBytes / 2)) {
-    runtime_.now() >= next_group_ ? close_group() : step_timer_.set_by(next_group_);
+    if (runtime_.now() >= next_group_) close_group();
+    if (!group_) step_timer_.set_by(next_group_);
   }
   const bool group_waits = group_ && group_->needs_written_bytes > written_bytes_;
   const bool worth_writing = put_bytes_ - written_bytes_ >= kLeastWriteBytes && unsynced_bytes < kMostUnsyncedBytes;

@@ -39,7 +39,9 @@ class Store {
   /// Whoever puts chunks waits while too many are unwritten.
   [[nodiscard]] bool crowded() const;
   void when_uncrowded(Task task) { uncrowded_tasks_.push_back(std::move(task)); }
-  [[nodiscard]] bool has_room_for(uint64_t bytes) const;
+  /// What may still be put before the disk is as full as it should get.
+  [[nodiscard]] uint64_t room_bytes() const;
+  [[nodiscard]] bool has_room_for(uint64_t bytes) const { return bytes < room_bytes(); }
 
   /// A chunk that was put lately is still in memory for its first reader. Otherwise this is empty, and a job
   /// reads the chunk from `disk()`.
