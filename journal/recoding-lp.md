@@ -56,13 +56,13 @@ Clp's persistent arrays crashed. A pricing round with a loose tolerance once loo
 ## Cycles
 
 The LP may send both ways between two relays, and a plan may not. On `close`, closing a link for each cycle cost more
-than 0.1% in 17 of 1,560 sessions. On ten-relay graphs with two or three uplinks it cost up to 10%, so there the choice
+than 0.1% in 17 of 1,560 sessions. On ten-relay graphs with two or three uplinks it cost up to 11%, so there the choice
 of link matters: each link of the cycle is tried, and a dear result earns another round of detours.
 
 ## Where it ends
 
 `close` comes to 1.0004 of the reference, and `small` to 1.0001. On the six sessions of `small` that were also solved on
-all links, the search found the exact optimum. Thirty detours a round reached 0.9998 at five times the CPU, so the
+all links, the search found the exact optimum. Thirty detours a round reached 0.9998 at three times the CPU, so the
 reference is itself close to the best, and single sessions beat it by at most 0.7%.
 
 Effort follows traffic. A session with 0.4 Mbit/s may end 6% above its reference, which is 0.002% of the bill.

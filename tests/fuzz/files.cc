@@ -20,7 +20,7 @@ constexpr char kNextFile = '\f';
 
 std::filesystem::path save(std::string_view name, std::string_view text) {
   static const ScratchFolder folder;
-  const std::filesystem::path path = folder.path() / name;
+  std::filesystem::path path = folder.path() / name;
   std::ofstream(path, std::ios::binary) << text;
   std::filesystem::permissions(path, std::filesystem::perms::owner_read | std::filesystem::perms::owner_write);
   return path;
