@@ -44,6 +44,8 @@ struct alignas(64) LinkSlot : Switches {
   std::atomic<uint64_t> recoded_bytes;
   std::atomic<uint64_t> repair_bytes;
   std::atomic<uint64_t> control_bytes;
+  /// When the bytes last written are meant to arrive, which may be just ahead.
+  std::atomic<Instant> arrival;
 };
 
 /// The memory that all processes of a lab on one host share: faults go in, and meters come out. It outlasts any

@@ -66,13 +66,14 @@ Status Mesh::set_up() {
   RM_ASSIGN(control_, serve_control(*this, token));
   supervisor_ = {getpid(), {"http://" + control_->address(), token}};
 
-  // The coordinator has the most to do, and gateways do best to find their relays listening.
-  for (const Role role : {Role::kCoordinator, Role::kRelay, Role::kGateway}) {
-    for (const NodeId slot : layout_.local_slots()) {
-      if (layout_.berth(slot).role == role) RM_TRY(processes_->start(slot));
-    }
-  }
   reap();
+  return launch(Role::kCoordinator);
+}
+
+Status Mesh::launch(Role role) {
+  for (const NodeId slot : layout_.local_slots()) {
+    if (layout_.berth(slot).role == role) RM_TRY(processes_->start(slot));
+  }
   return publish(options_.dir, supervisor_, layout_, *processes_);
 }
 

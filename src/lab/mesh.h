@@ -9,9 +9,12 @@ namespace relaymesh::lab {
 /// The supervisor of one host's nodes, on the main thread. They end with it, however it ends.
 class Mesh {
  public:
-  /// Starts every process. The network outlives the mesh.
+  /// Lays the mesh out and starts its coordinator. The network outlives the mesh.
   static Result<std::unique_ptr<Mesh>> start(const network::Network& network, MeshOptions options);
   ~Mesh();
+
+  /// Starts this host's processes of that role.
+  Status launch(Role role);
 
   /// Supervises until the condition holds, which is asked every few milliseconds. Fails at SIGINT or SIGTERM.
   Status run_until(const std::function<bool()>& condition);

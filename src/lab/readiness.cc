@@ -2,6 +2,8 @@
 
 #include <boost/json.hpp>
 
+#include "io/log.h"
+
 namespace relaymesh::lab {
 namespace {
 
@@ -76,7 +78,7 @@ Obstacle unready_session(const json::value& status) {
 
 }  // namespace
 
-Result<std::vector<Optimum>> wait_until_ready(Mesh& mesh) {
+Result<std::vector<Optimum>> make_ready(Mesh& mesh) {
   const NodeId coordinator = coordinator_slot(mesh.network());
   const std::vector<NodeId> slots = mesh.layout().local_slots();
   std::vector<Optimum> optima;
@@ -86,6 +88,10 @@ Result<std::vector<Optimum>> wait_until_ready(Mesh& mesh) {
       return Obstacle();
     });
   }));
+  // The allocation takes every core, which real nodes would not have to share.
+  RM_TRY(mesh.launch(Role::kRelay));
+  RM_TRY(mesh.launch(Role::kGateway));
+  io::log_info("nodes_started", {{"nodes", slots.size() - 1}});
   RM_TRY(wait_for(mesh, kPatience, [&] { return unlinked_node(mesh); }));
 
   const auto is_gateway = [&](NodeId slot) { return mesh.layout().berth(slot).role == Role::kGateway; };

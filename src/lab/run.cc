@@ -137,9 +137,8 @@ Result<Record> play(const Workload& workload, MeshOptions mesh_options, const Ru
   if (!mesh_options.retention_seconds) mesh_options.retention_seconds = kRetentionSeconds;
 
   RM_ASSIGN(const std::unique_ptr<Mesh> mesh, Mesh::start(workload.network, std::move(mesh_options)));
-  io::log_info("nodes_started", {{"processes", mesh->layout().local_slots().size()}});
   mesh->start_recording();
-  RM_ASSIGN(record.optima, wait_until_ready(*mesh));
+  RM_ASSIGN(record.optima, make_ready(*mesh));
   io::log_info("mesh_ready", {{"batches", workload.batches.size()}, {"faults", workload.faults.size()}});
   RM_TRY(Replay(*mesh, workload, options, record).run());
   return record;

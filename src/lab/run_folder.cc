@@ -49,6 +49,7 @@ Result<Descriptor> claim_folder(const fs::path& dir) {
 Status publish(const fs::path& dir, const Supervisor& supervisor, const Layout& layout, const Processes& processes) {
   json::object nodes;
   for (const NodeId slot : layout.local_slots()) {
+    if (processes.pid(slot) == 0) continue;
     const Berth& berth = layout.berth(slot);
     nodes[berth.name] = {{"pid", processes.pid(slot)},
                          {"running", processes.running(slot)},

@@ -3,8 +3,11 @@
 namespace relaymesh::lab {
 namespace {
 
-/// Release times are rounded up to this, so that one wake-up serves every link with something due.
+/// Release times are rounded to this, so that one wake-up serves every link with something due.
 using Tick = std::chrono::milliseconds;
+
+/// The most by which a relay gets bytes early.
+constexpr Duration kLead = 2ms;
 
 constexpr size_t kSendBufferBytes = 128 * 1024;
 /// Several ticks, or a fast link would run dry between wake-ups.
@@ -26,6 +29,7 @@ ShapedStream::ShapedStream(Runtime& runtime, Path& path, std::unique_ptr<io::Str
       path_(path),
       socket_(std::move(socket)),
       backlog_limit_(std::max(kLeastBacklog, from_ms(path.link_pacer.us_for(kSendBufferBytes) / 1e3))),
+      lead_(path.neighbour_is_site ? 0s : kLead),
       release_timer_(runtime, [this] { release(); }),
       listen_timer_(runtime, [this] { socket_->set_reading(reading_); }) {
   socket_->set_listener(*this);
@@ -42,6 +46,7 @@ void ShapedStream::on_readable() {
     socket_->set_reading(false);
     listen_timer_.set_after(kPollInterval);
   } else if (listener_ != nullptr) {
+    path_.node.caught_up_at = std::max(path_.node.caught_up_at, path_.incoming.arrival.load());
     listener_->on_readable();
   }
 }
@@ -73,8 +78,9 @@ void ShapedStream::enqueue(Buffer bytes, Duration extra_delay) {
   if (bytes.empty()) return;
   const Instant now = runtime_.now();
   const size_t size = bytes.size();
-  last_departure_ = std::max(path_.link_pacer.take(now, size), path_.node_pacer.take(now, size));
-  const Instant due = std::chrono::ceil<Tick>(last_departure_ + path_.latency + extra_delay);
+  const Instant start = std::max(now, path_.node.caught_up_at);
+  last_departure_ = std::max(path_.link_pacer.take(start, size), path_.node.pacer.take(start, size));
+  const Instant due = last_departure_ + path_.latency + extra_delay;
   // A frame is of no use until it is whole, so sending its head alone would only cost both ends a wake-up.
   const bool follows_head =
       !queue_.empty() && queue_.back().bytes.size() <= kLargestHeadBytes && now - last_write_ <= kSameFrame;
@@ -86,7 +92,8 @@ void ShapedStream::enqueue(Buffer bytes, Duration extra_delay) {
 }
 
 bool ShapedStream::has_room(Instant now) const {
-  return blocked_ ? queued_bytes_ < kSendBufferBytes : last_departure_ - now < backlog_limit_;
+  return blocked_ ? queued_bytes_ < kSendBufferBytes
+                  : last_departure_ - std::max(now, path_.node.caught_up_at) < backlog_limit_;
 }
 
 bool ShapedStream::writable() {
@@ -97,7 +104,11 @@ bool ShapedStream::writable() {
 
 void ShapedStream::schedule() {
   if (blocked_) return;
-  Instant when = queue_.empty() ? Instant::max() : queue_.front().due;
+  Instant when = Instant::max();
+  if (!queue_.empty()) {
+    const Instant earliest = queue_.front().due - lead_;
+    when = earliest <= runtime_.now() ? earliest : std::chrono::ceil<Tick>(earliest);
+  }
   if (owes_writable_) when = std::min<Instant>(when, std::chrono::ceil<Tick>(last_departure_ - backlog_limit_ / 2));
   if (when != Instant::max()) release_timer_.set(when);
 }
@@ -105,7 +116,7 @@ void ShapedStream::schedule() {
 void ShapedStream::release() {
   const Instant now = runtime_.now();
   blocked_ = false;
-  if (!queue_.empty() && queue_.front().due <= now) pass_due_pieces(now);
+  if (!queue_.empty() && queue_.front().due <= now + lead_) pass_due_pieces(now);
   const bool notify = owes_writable_ && has_room(now);
   if (notify) owes_writable_ = false;
   schedule();
@@ -130,7 +141,8 @@ void ShapedStream::pass_due_pieces(Instant now) {
   }
   frame_broken_ = false;
   blocked_ = !socket_->writable();
-  for (; !blocked_ && !queue_.empty() && queue_.front().due <= now; queue_.pop_front()) {
+  for (; !blocked_ && !queue_.empty() && queue_.front().due <= now + lead_; queue_.pop_front()) {
+    path_.outgoing.arrival = queue_.front().due;
     pass(std::move(queue_.front().bytes));
   }
 }

@@ -26,10 +26,17 @@ class Pacer {
   double free_at_us_ = 0;
 };
 
+/// What all of one node's links share.
+struct Uplinks {
+  Pacer pacer;
+  /// The node was handed some bytes ahead of their time, so what it sends starts no earlier than this.
+  Instant caught_up_at;
+};
+
 /// The emulated link from this node to one neighbour. It outlasts connections.
 struct Path {
   Pacer link_pacer;
-  Pacer& node_pacer;
+  Uplinks& node;
   Duration latency;
   const NodeSlot& self;
   const NodeSlot& neighbour;
@@ -37,12 +44,14 @@ struct Path {
   const LinkSlot& incoming;
   /// A relay misbehaves above the link's security. A site can do so only beneath it.
   bool self_is_site = false;
+  bool neighbour_is_site = false;
   bool reading_stalled = false;
   bool writing_stalled = false;
 };
 
 /// One connection over a Path. It holds each written buffer, uncopied, until its last byte would have arrived,
-/// then meters it and passes it to the socket.
+/// then meters it and passes it to the socket. To save a wake-up, a relay is handed bytes a little early and its
+/// own sending is put back to match. A site never is, so no route is quicker than the map says.
 class ShapedStream final : public io::Stream, private io::StreamListener {
  public:
   ShapedStream(Runtime& runtime, Path& path, std::unique_ptr<io::Stream> socket);
@@ -82,6 +91,7 @@ class ShapedStream final : public io::Stream, private io::StreamListener {
   BadLink bad_link_;
   /// How much sending may be queued up, as in a socket's buffer.
   Duration backlog_limit_;
+  Duration lead_;
 
   std::deque<Piece> queue_;
   size_t queued_bytes_ = 0;

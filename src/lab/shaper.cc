@@ -21,7 +21,7 @@ class Shaper::Handle final : public io::Stream {
 };
 
 Shaper::Shaper(Runtime& runtime, const Board& board, const network::Network& network, NodeId self)
-    : runtime_(runtime), node_pacer_(network.node(self).capacity_mbps), closing_timer_(runtime, [this] {
+    : runtime_(runtime), uplinks_{Pacer(network.node(self).capacity_mbps)}, closing_timer_(runtime, [this] {
         closing_.erase(closing_.begin(), closing_.upper_bound(runtime_.now()));
         if (!closing_.empty()) closing_timer_.set(closing_.begin()->first);
       }) {
@@ -31,13 +31,14 @@ Shaper::Shaper(Runtime& runtime, const Board& board, const network::Network& net
     if (!outgoing || !incoming) continue;
     const network::Link& link = network.link(*outgoing);
     paths_.emplace(neighbour, Path{.link_pacer = Pacer(link.capacity_mbps),
-                                   .node_pacer = node_pacer_,
+                                   .node = uplinks_,
                                    .latency = from_ms(link.latency_ms),
                                    .self = board.node(self),
                                    .neighbour = board.node(neighbour),
                                    .outgoing = board.link(*outgoing),
                                    .incoming = board.link(*incoming),
-                                   .self_is_site = !network.is_relay(self)});
+                                   .self_is_site = !network.is_relay(self),
+                                   .neighbour_is_site = !network.is_relay(neighbour)});
   }
 }
 

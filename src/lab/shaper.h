@@ -30,7 +30,7 @@ class Shaper final : public adversary::Underlay {
   void linger(std::unique_ptr<ShapedStream> stream);
 
   Runtime& runtime_;
-  Pacer node_pacer_;
+  Uplinks uplinks_;
   std::map<NodeId, Path> paths_;
   /// Closed connections, until the bytes that they had in flight arrive.
   std::multimap<Instant, std::unique_ptr<ShapedStream>> closing_;

@@ -27,7 +27,7 @@ void detach_output(const std::filesystem::path& log_file) {
 Status supervise(const network::Network& network, const MeshOptions& options, Descriptor& outcome) {
   RM_ASSIGN(const std::unique_ptr<Mesh> mesh, Mesh::start(network, options));
   detach_output(options.dir / "lab.log");
-  RM_TRY(wait_until_ready(*mesh));
+  RM_TRY(make_ready(*mesh));
   prctl(PR_SET_PDEATHSIG, 0);
   if (!write_all(outcome, as_bytes(kReady))) return cannot("answer", "`lab up`");
   outcome = Descriptor();

@@ -64,14 +64,20 @@ class ShaperTest : public ::testing::Test {
   Greedy sender{shaper.wrap(relay_id(1), std::make_unique<FakeSocket>(wire))};
 };
 
-TEST_F(ShaperTest, BytesArriveAfterTheirSendingTimeAndTheLatency) {
+TEST_F(ShaperTest, ARouteTakesEachLinksSendingTimeAndLatency) {
+  Shaper relay(time, *board, network, relay_id(1));
+  Wire relay_input;
+  const Greedy from_a(relay.wrap(kA, std::make_unique<FakeSocket>(relay_input)));
+  Greedy to_b(relay.wrap(kB, std::make_unique<FakeSocket>(other_wire)));
+  const Instant start = time.now();
   sender.write(50'000);
-  time.run_for(14900us);
-  EXPECT_EQ(wire.arrived.size(), 0);
-  time.run_for(1100us);
-  EXPECT_EQ(wire.arrived.size(), 50'000);
-  EXPECT_EQ(metered().bytes, 50'000);
-  EXPECT_DOUBLE_EQ(metered().dollars, 50e-6 * 0.01);
+  ASSERT_TRUE(time.run_until([&] { return wire.arrived.size() == 50'000; }, 1s));
+  relay_input.listener->on_readable();
+  to_b.write(50'000);
+  ASSERT_TRUE(time.run_until([&] { return other_wire.arrived.size() == 50'000; }, 1s));
+  EXPECT_EQ(time.now() - start, 2 * (5ms + 10ms));
+  EXPECT_EQ(metered().bytes, 100'000);
+  EXPECT_DOUBLE_EQ(metered().dollars, 100e-6 * 0.01);
 }
 
 TEST_F(ShaperTest, AGreedySenderGetsTheLinksCapacityWithABoundedQueue) {

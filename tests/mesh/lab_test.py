@@ -15,6 +15,10 @@ def pids_of(lab: Lab) -> list[int]:
     return [node["pid"] for node in lab.nodes().values()]
 
 
+def has_started(lab: Lab) -> bool:
+    return (lab.dir / "lab.json").exists() and len(lab.nodes()) > 1
+
+
 def free_ports(count: int, addresses: list[str]) -> int:
     """The first of some consecutive ports, below those that the kernel hands out."""
     for first in range(10_000 + os.getpid() % 500 * count, 30_000, count):
@@ -61,7 +65,7 @@ class ProcessTest(MeshTest):
             with self.subTest(number.name):
                 lab = Lab(self.folder())
                 run = self.begin("run", workload.write(self.folder()), "--dir", lab.dir)
-                eventually((lab.dir / "lab.json").exists, "the nodes started")
+                eventually(lambda: has_started(lab), "the nodes started")
                 run.send_signal(number)
                 self.assertNotEqual(run.wait(), 0)
                 eventually(lambda: not any(map(is_running, pids_of(lab))), "every node ended")
@@ -71,7 +75,7 @@ class ProcessTest(MeshTest):
         # It is never ready, since the other host never comes.
         options = ("--hosts", ",".join(hosts), "--key-seed", "test", "--first-port", free_ports(4, hosts))
         up = self.begin("up", parallel_paths(2).write(self.folder()), "--dir", lab.dir, *options)
-        eventually((lab.dir / "lab.json").exists, "the nodes started")
+        eventually(lambda: has_started(lab), "the nodes started")
         up.kill()
         eventually(lambda: not any(map(is_running, pids_of(lab))), "every node ended")
 
