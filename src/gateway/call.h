@@ -4,6 +4,7 @@
 #include <unordered_set>
 
 #include "gateway/gateway.h"
+#include "gateway/turnstile.h"
 #include "io/http_server.h"
 
 namespace relaymesh::gateway {
@@ -15,6 +16,8 @@ using RefusalCounts = std::map<std::string_view, uint64_t>;
 struct ApiState {
   Gateway& gateway;
   RefusalCounts refusals;
+  /// For the large uploads to each peer.
+  std::map<NodeId, Turnstile> turnstiles;
   /// Owns each transfer until its callbacks are done, so that none outlives the gateway's store.
   std::unordered_set<std::shared_ptr<void>> transfers;
 };

@@ -30,6 +30,7 @@ class Gateway final : private protocol::EndpointOwner {
  public:
   static Result<std::unique_ptr<Gateway>> start(io::EventLoop& loop, const Settings& settings, const Parts& parts);
 
+  [[nodiscard]] Runtime& runtime() const { return loop_; }
   [[nodiscard]] NodeId self() const { return membership_->credentials().self; }
   [[nodiscard]] const network::Map& map() const { return *membership_->map(); }
   [[nodiscard]] const std::string& name_of(NodeId node) const { return map().network.node(node).name; }

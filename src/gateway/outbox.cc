@@ -54,6 +54,13 @@ class Intake : public std::enable_shared_from_this<Intake> {
   Intake(Call call, NodeId to, std::string id, Duration wait, std::unique_ptr<custody::Upload> upload)
       : call_(std::move(call)), to_(to), id_(std::move(id)), wait_(wait), upload_(std::move(upload)) {}
 
+  void start() {
+    if (call_.request().content_length.value_or(kPieceBytes + 1) <= kPieceBytes || getenv("NOTURN")) return read();
+    Turnstile& turnstile = call_.api().turnstiles.try_emplace(to_, call_.gateway().runtime()).first->second;
+    ticket_.emplace(turnstile, [this] { read(); });
+  }
+
+ private:
   void read() {
     // Asking for the end of a body whose length is known would cost a small batch another trip between threads.
     if (call_.request().content_length == read_bytes_) return submit();
@@ -62,7 +69,6 @@ class Intake : public std::enable_shared_from_this<Intake> {
     });
   }
 
- private:
   void on_piece(Result<Buffer> piece) {
     if (!piece) return refuse({Code::kInvalid, "the upload was cut short, and nothing is delivered: send it again"});
     if (piece->empty()) return submit();
@@ -96,6 +102,7 @@ class Intake : public std::enable_shared_from_this<Intake> {
   std::string id_;
   Duration wait_;
   std::unique_ptr<custody::Upload> upload_;
+  std::optional<Turnstile::Ticket> ticket_;
   uint64_t read_bytes_ = 0;
 };
 
@@ -115,7 +122,7 @@ void put_batch(const Call& call, NodeId to, const std::string& id) {
   if (refuse_if_infeasible(call, to, id)) return;
   const auto intake = std::make_shared<Intake>(call, to, id, *wait, std::move(*upload));
   call.api().transfers.insert(intake);
-  intake->read();
+  intake->start();
 }
 
 void get_receipt(const Call& call, NodeId to, const std::string& id) {

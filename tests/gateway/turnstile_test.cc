@@ -1,0 +1,44 @@
+#include "gateway/turnstile.h"
+
+#include <gtest/gtest.h>
+
+#include <algorithm>
+#include <map>
+
+#include "support/virtual_time.h"
+
+namespace relaymesh::gateway {
+namespace {
+
+constexpr size_t kInside = Turnstile::kMostInside;
+
+class TurnstileTest : public ::testing::Test {
+ protected:
+  TurnstileTest() {
+    for (size_t i = 0; i < 3 * kInside; ++i) tickets_.try_emplace(i, turnstile_, [this, i] { admitted_.push_back(i); });
+    time_.run_for(1ms);
+  }
+
+  testing::VirtualTime time_{1};
+  Turnstile turnstile_{time_};
+  std::map<size_t, Turnstile::Ticket> tickets_;
+  std::vector<size_t> admitted_;
+};
+
+TEST_F(TurnstileTest, AdmitsTheOldestThatStillWaitsAsOneLeaves) {
+  EXPECT_EQ(admitted_.size(), kInside);
+  tickets_.erase(kInside);
+  tickets_.erase(0);
+  time_.run_for(1ms);
+  ASSERT_EQ(admitted_.size(), kInside + 1);
+  EXPECT_EQ(admitted_.back(), kInside + 1);
+}
+
+TEST_F(TurnstileTest, UploadsThatNeverEndHoldUpNoOther) {
+  time_.run_for(2 * Turnstile::kLongestTurn);
+  EXPECT_EQ(admitted_.size(), tickets_.size());
+  EXPECT_TRUE(std::ranges::is_sorted(admitted_));
+}
+
+}  // namespace
+}  // namespace relaymesh::gateway
