@@ -11,6 +11,8 @@ namespace {
 /// An idle session's state may lag this far. Its plans never do, since it reviews them before it sends.
 constexpr Duration kIdleReviewDelay = 100ms;
 constexpr int kRestPerReview = 4;
+/// Idle sessions take turns, so an idle gateway costs the same however many peers it has.
+constexpr Duration kIdleCheckGap = 500ms;
 /// A link that has not come up by then is down.
 constexpr Duration kFirstConnectTime = 1s;
 
@@ -23,6 +25,7 @@ class EndpointCore final : public Endpoint, private Site {
         idle_review_timer_(runtime, [this] { review(false); }),
         attach_timer_(runtime, [this] { attach(); }),
         connect_timer_(runtime, [this] { note_missing_links(); }),
+        idle_check_timer_(runtime, [this] { check_an_idle_session(); }),
         health_(runtime, context_.keyring, [this] { on_health_changed(); }),
         outlook_(context_.keyring, health_, options.replanning),
         detours_(runtime, context_.keyring),
@@ -116,6 +119,7 @@ class EndpointCore final : public Endpoint, private Site {
     for (const auto& [peer, receiver] : receivers_) receiver->on_new_map();
     attach_timer_.set_after(0ms);
     connect_timer_.set_after(kFirstConnectTime);
+    idle_check_timer_.set_within(kFirstConnectTime + kIdleCheckGap);
   }
 
   void end_sessions(const std::function<bool(NodeId from, NodeId to)>& ends) {
@@ -153,6 +157,16 @@ class EndpointCore final : public Endpoint, private Site {
     for (NodeId neighbour : context_.network().neighbours(context_.self())) {
       if (context_.queues.connection(neighbour) == 0) note_missing_link(neighbour);
     }
+  }
+
+  void check_an_idle_session() {
+    for (size_t tries = 0; tries < senders_.size(); ++tries) {
+      const auto after = senders_.upper_bound(checked_);
+      const auto& [peer, sender] = after != senders_.end() ? *after : *senders_.begin();
+      checked_ = peer;
+      if (sender->check_while_idle()) break;
+    }
+    if (!senders_.empty()) idle_check_timer_.set_after(kIdleCheckGap);
   }
 
   void on_health_changed() {
@@ -241,6 +255,8 @@ class EndpointCore final : public Endpoint, private Site {
   Timer idle_review_timer_;
   Timer attach_timer_;
   Timer connect_timer_;
+  Timer idle_check_timer_;
+  NodeId checked_{};
   Health health_;
   Outlook outlook_;
   Detours detours_;

@@ -61,6 +61,8 @@ struct GenerationHeader {
   bool operator==(const GenerationHeader&) const = default;
 };
 
+inline Duration stretch(Duration wait, uint8_t patience) { return std::min(wait + wait * patience / 4, kMaxWait); }
+
 /// Hints that any hop may raise, and that pass downstream. They only ever prompt a trace or a slower pace.
 enum Mark : uint8_t {
   kMarkShort = 1,      ///< A mixer lacked some of its input.

@@ -170,10 +170,6 @@ planner::Conditions Health::closures_confirmed_since(Instant since) const {
   });
 }
 
-planner::Conditions Health::closures_older_than(Instant since) const {
-  return closures([&](LinkEnds, const Doubt& doubt) { return doubt.since <= since; });
-}
-
 void Health::update() {
   digest_.stale = true;
   expiry_timer_.set_within(kForgetAfter);

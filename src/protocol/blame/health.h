@@ -47,8 +47,6 @@ class Health {
   [[nodiscard]] const planner::Conditions& conditions() const { return digest().conditions; }
   /// Only the links that have failed two tests since then.
   [[nodiscard]] planner::Conditions closures_confirmed_since(Instant since) const;
-  /// Only the links that have failed without a break since then.
-  [[nodiscard]] planner::Conditions closures_older_than(Instant since) const;
 
   [[nodiscard]] bool is_failing(LinkEnds link) const;
   [[nodiscard]] std::vector<LinkEnds> failing_links() const;

@@ -9,15 +9,11 @@
 namespace relaymesh::protocol {
 namespace {
 
-constexpr Duration kLastingFailure = 15s;
-
 template <typename Map, typename Key>
 double surcharge_at(const Map& surcharges, Key key) {
   const auto found = surcharges.find(key);
   return found == surcharges.end() ? 0 : found->second;
 }
-
-}  // namespace
 
 bool is_closed(const network::Network& network, const planner::Plan& plan, const planner::Conditions& conditions) {
   return std::ranges::any_of(plan.links, [&](const planner::PlanLink& link) {
@@ -26,6 +22,8 @@ bool is_closed(const network::Network& network, const planner::Plan& plan, const
             conditions.closed_links.contains(*network.find_link(link.from, link.to)));
   });
 }
+
+}  // namespace
 
 Outlook::Outlook(const Keyring& keyring, const Health& health, bool replanning)
     : keyring_(keyring), health_(health), replanning_(replanning) {
@@ -38,17 +36,16 @@ void Outlook::on_new_map() {
   graphs_.clear();
 }
 
-planner::Conditions Outlook::with_map(planner::Conditions conditions) const {
+planner::Conditions Outlook::conditions(double usual_cost) const {
+  planner::Conditions conditions = replanning_ ? health_.conditions() : planner::Conditions{};
+  for (auto& [relay, surcharge] : conditions.relay_surcharges) surcharge *= usual_cost;
+  for (auto& [link, surcharge] : conditions.link_surcharges) surcharge *= usual_cost;
   conditions.closed_relays.insert(closed_by_map_.begin(), closed_by_map_.end());
   return conditions;
 }
 
-planner::Conditions Outlook::lasting_closures(Instant now) const {
-  return with_map(replanning_ ? health_.closures_older_than(now - kLastingFailure) : planner::Conditions{});
-}
-
 const planner::PricedGraph& Outlook::whole() {
-  if (!whole_) whole_.emplace(network(), with_map({}));
+  if (!whole_) whole_.emplace(network(), planner::Conditions{closed_by_map_});
   return *whole_;
 }
 
@@ -60,11 +57,12 @@ const planner::PricedGraph& Outlook::graph(double usual_cost, bool hopeful) {
   if (std::exchange(graphs_version_, version()) != version()) graphs_.clear();
   const int power = static_cast<int>(std::lround(std::log2(usual_cost)));
   if (const auto found = graphs_.find({power, hopeful}); found != graphs_.end()) return found->second;
-  planner::Conditions conditions = health_.conditions();
-  for (auto& [relay, surcharge] : conditions.relay_surcharges) surcharge = std::ldexp(surcharge, power);
-  for (auto& [link, surcharge] : conditions.link_surcharges) surcharge = std::ldexp(surcharge, power);
-  if (hopeful) conditions = soften(network(), std::move(conditions));
-  return graphs_.try_emplace({power, hopeful}, network(), with_map(std::move(conditions))).first->second;
+  planner::Conditions priced = conditions(std::ldexp(1, power));
+  if (hopeful) {
+    priced = soften(network(), std::move(priced));
+    priced.closed_relays = closed_by_map_;
+  }
+  return graphs_.try_emplace({power, hopeful}, network(), priced).first->second;
 }
 
 std::optional<double> Outlook::exposure(const planner::Plan& plan) const {

@@ -20,13 +20,10 @@ class Outlook {
   /// Changes whenever the graphs may have.
   [[nodiscard]] uint64_t version() const { return replanning_ ? health_.version() : 0; }
 
-  /// Adds the map's own closures.
-  [[nodiscard]] planner::Conditions with_map(planner::Conditions conditions) const;
-  /// The failures that have lasted, for plans that take long to make.
-  [[nodiscard]] planner::Conditions lasting_closures(Instant now) const;
+  /// All that to plan around, for a session whose usual cost is this many dollars a GB.
+  [[nodiscard]] planner::Conditions conditions(double usual_cost) const;
 
   const planner::PricedGraph& whole();
-  /// For a session whose usual cost is this many dollars a GB.
   const planner::PricedGraph& working(double usual_cost);
   /// What fails is dear rather than closed.
   const planner::PricedGraph& hopeful(double usual_cost);
@@ -46,8 +43,5 @@ class Outlook {
   uint64_t graphs_version_ = 0;
   std::map<std::pair<int, bool>, planner::PricedGraph> graphs_;
 };
-
-/// Whether the plan uses a closed relay or link.
-bool is_closed(const network::Network& network, const planner::Plan& plan, const planner::Conditions& conditions);
 
 }  // namespace relaymesh::protocol

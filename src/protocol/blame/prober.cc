@@ -11,6 +11,7 @@ constexpr Duration kLeastGap = 25ms;
 constexpr Duration kUrgentInterval = 200ms;
 constexpr Duration kFirstInterval = 400ms;
 constexpr Duration kLongestInterval = 8s;
+constexpr int kAgePerInterval = 12;
 constexpr Duration kLeastExplorationGap = 150ms;
 /// Lets a probe through the queues before its trace, which does not wait in them.
 constexpr Duration kHeadStart = 15ms;
@@ -31,7 +32,7 @@ Prober::Prober(Exchange& exchange, Outlook& outlook, Auditor& auditor, Meter& me
       audit_timer_(context_.runtime, [this] { audit_sent(); }) {}
 
 void Prober::watch(LinkEnds link, NodeId peer) {
-  watches_[link] = {peer, context_.now() + kFirstInterval, kFirstInterval};
+  watches_[link] = {peer, context_.now(), context_.now() + kFirstInterval};
   // Re-planning comes first.
   timer_.set_within(2ms);
 }
@@ -39,8 +40,7 @@ void Prober::watch(LinkEnds link, NodeId peer) {
 void Prober::hurry(LinkEnds link) {
   const auto found = watches_.find(link);
   if (found == watches_.end()) return;
-  found->second.next = context_.now();
-  found->second.interval = kFirstInterval;
+  found->second.began = found->second.next = context_.now();
   timer_.set_within(2ms);
 }
 
@@ -71,11 +71,14 @@ void Prober::on_timer() {
     if (!budget_.take(now)) break;
     Watch& watch = watches_.at(link);
     probe(link, watch.peer);
-    if (!urgent_) watch.interval = std::min(watch.interval * 5 / 4, kLongestInterval);
-    watch.next = now + watch.interval;
+    watch.next = now + std::clamp((now - watch.began) / kAgePerInterval, kFirstInterval, kLongestInterval);
+    watch.explores_now = true;
   }
   for (auto& [link, watch] : watches_) {
-    if (!std::exchange(watch.explored, true)) explore(link, watch.peer);
+    if (std::exchange(watch.explores_now, false) && watch.explorations_left > 0) {
+      --watch.explorations_left;
+      explore(link, watch.peer);
+    }
     timer_.set_by(std::max(urgent_ ? std::min(next_round_, watch.next) : watch.next, now + kLeastGap));
   }
 }

@@ -21,9 +21,11 @@ class Prober {
  private:
   struct Watch {
     NodeId peer{};
+    Instant began;
     Instant next;
-    Duration interval{};
-    bool explored = false;
+    /// An erratic relay passes some probes, so one try does not settle it.
+    uint32_t explorations_left = 4;
+    bool explores_now = true;
   };
   struct Sent {
     NodeId peer{};

@@ -6,7 +6,7 @@ namespace relaymesh::protocol {
 namespace {
 
 constexpr size_t kMaxControlQueueBytes = 2 << 20;
-constexpr size_t kMaxSymbolQueueBytes = 48 << 20;
+constexpr size_t kMaxSymbolQueueBytes = 32 << 20;
 /// A frame that waited this long asks its sender to slow down.
 constexpr Duration kCongestedAfter = 40ms;
 constexpr Duration kShedAfter = 1500ms;

@@ -13,8 +13,6 @@ constexpr size_t kMaxHeldBytesPerLink = 64 << 20;
 /// How long after its deadline a receiver still waits for a generation that it cannot yet decode.
 constexpr Duration kGiveUpAfter = 1500ms;
 
-Duration stretch(Duration wait, uint8_t patience) { return std::min(wait + wait * patience / 4, wire::kMaxWait); }
-
 /// Where each tag that `next` needs stands among those that remain after this vertex's own.
 std::vector<uint16_t> tag_places(const std::vector<std::vector<uint16_t>>& reach, size_t vertex, uint16_t next) {
   const auto place = [&](uint16_t tag) { return std::ranges::lower_bound(reach[vertex], tag) - reach[vertex].begin(); };
@@ -122,7 +120,7 @@ void Station::accept(size_t inlet, Passage& passage, const wire::SymbolsFrame& f
     passage.held.push_back(outlets_.empty() ? frame.symbols : coding::strip_own_tag(frame.symbols));
   }
   if (!passage.overdue && expects_more(passage)) {
-    const Instant deadline = context_.now() + stretch(inlets_[inlet].wait, passage.header.patience);
+    const Instant deadline = context_.now() + wire::stretch(inlets_[inlet].wait, passage.header.patience);
     if (!passage.deadline) waiting_.push_back(passage.header.number);
     passage.deadline = std::min(passage.deadline.value_or(deadline), deadline);
     timer_.set_by(*passage.deadline);

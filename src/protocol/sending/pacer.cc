@@ -7,35 +7,43 @@ namespace relaymesh::protocol {
 namespace {
 
 constexpr double kBackOff = 0.65;
+constexpr double kBackOffBelowReserve = 0.85;
 constexpr double kRecovery = 1.12;
 constexpr double kLeastShare = 1.0 / 64;
+constexpr double kLeastMbps = 0.01;
 constexpr Duration kLeastStep = 50ms;
 /// Covers delayed acknowledgements and the receiver's disk.
 constexpr Duration kWindowSlack = 200ms;
 /// Timers run late, and this much of that is made up.
 constexpr Duration kCatchUp = 3ms;
 constexpr Duration kCalm = 1s;
-constexpr Duration kHeldDownAfter = 1500ms;
+constexpr Duration kBelowReserveFor = 400ms;
+constexpr Duration kCrawlingFor = 1500ms;
+constexpr double kCrawlingShare = 0.25;
+constexpr Duration kInsistFor = 10s;
 
 }  // namespace
 
-double Pacer::bytes_per_second(double bottleneck_mbps) const {
-  return std::max({std::min(reserved_mbps_, bottleneck_mbps), share_ * bottleneck_mbps, 0.01}) * 1e6 / 8;
+double Pacer::reserved_share() const {
+  return std::min(1.0, rates_.reserved_mbps / std::max(rates_.bottleneck_mbps, kLeastMbps));
 }
+
+double Pacer::bytes_per_second() const { return std::max(share_ * rates_.bottleneck_mbps, kLeastMbps) * 1e6 / 8; }
 
 Duration Pacer::step() const { return std::max(round_trip_, kLeastStep); }
 
-void Pacer::on_sent(size_t bytes, double bottleneck_mbps, Instant now) {
-  const double steps = std::min(to_seconds(now - adjusted_) / to_seconds(step()), 100.0);
-  share_ = std::min(1.0, share_ * std::pow(kRecovery, steps));
+void Pacer::on_sent(size_t bytes, Instant now) {
+  // It recovers only after a whole step without a complaint.
+  const Instant from = std::max(adjusted_, backed_off_ + step());
+  if (now > from)
+    share_ = std::min(1.0, share_ * std::pow(kRecovery, std::min(to_seconds(now - from) / to_seconds(step()), 100.0)));
   adjusted_ = now;
-  next_sending_ = std::max(next_sending_, now - kCatchUp) +
-                  from_seconds(static_cast<double>(bytes) / bytes_per_second(bottleneck_mbps));
+  next_sending_ =
+      std::max(next_sending_, now - kCatchUp) + from_seconds(static_cast<double>(bytes) / bytes_per_second());
 }
 
-uint64_t Pacer::window_bytes(double bottleneck_mbps, Duration idle_round_trip) const {
-  return static_cast<uint64_t>(
-      std::min(bytes_per_second(bottleneck_mbps) * to_seconds(idle_round_trip + kWindowSlack), 1e12));
+uint64_t Pacer::window_bytes(Duration idle_round_trip) const {
+  return static_cast<uint64_t>(std::min(bytes_per_second() * to_seconds(idle_round_trip + kWindowSlack), 1e12));
 }
 
 void Pacer::on_round_trip(Duration sample) {
@@ -50,12 +58,22 @@ void Pacer::on_round_trip(Duration sample) {
 void Pacer::on_congestion(Instant now) {
   if (now - backed_off_ < step()) return;
   if (now - backed_off_ > kCalm) congested_since_ = now;
-  share_ = std::max(kLeastShare, share_ * kBackOff);
-  adjusted_ = backed_off_ = now;
+  backed_off_ = now;
+  const double floor =
+      now < insists_until_ ? reserved_share() : std::min(share_, reserved_share()) * kBackOffBelowReserve;
+  share_ = std::max({share_ * kBackOff, floor, kLeastShare});
 }
 
 bool Pacer::is_held_down(Instant now) const {
-  return share_ < 0.25 && now - backed_off_ <= kCalm && now - congested_since_ > kHeldDownAfter;
+  if (now - backed_off_ > kCalm) return false;
+  const Duration congested = now - congested_since_;
+  return (share_ <= reserved_share() && congested > kBelowReserveFor) ||
+         (share_ < kCrawlingShare && congested > kCrawlingFor);
+}
+
+void Pacer::insist(Instant now) {
+  insists_until_ = now + kInsistFor;
+  share_ = std::max(share_, reserved_share());
 }
 
 }  // namespace relaymesh::protocol

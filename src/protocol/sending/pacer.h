@@ -4,36 +4,46 @@
 
 namespace relaymesh::protocol {
 
-/// How fast one session sends, and how long it expects answers to take. A burst starts at the plan's bottleneck,
-/// and backs off toward the reserved rate while queues grow.
+/// How fast one session sends, and how long it expects answers to take. A burst starts at the plan's bottleneck and
+/// backs off quickly to the reserved rate while queues grow. It goes below that slowly, for an overloaded mesh.
 class Pacer {
  public:
-  void set_reserved(double mbps) { reserved_mbps_ = mbps; }
+  struct Rates {
+    double reserved_mbps = 0;
+    double bottleneck_mbps = 1;
+  };
+
+  /// Of the plan that the next generation takes.
+  void set_rates(Rates rates) { rates_ = rates; }
 
   [[nodiscard]] Instant next_sending() const { return next_sending_; }
-  void on_sent(size_t bytes, double bottleneck_mbps, Instant now);
+  void on_sent(size_t bytes, Instant now);
   /// The most that should be sent and not yet consumed, given how long that takes with no queue.
-  [[nodiscard]] uint64_t window_bytes(double bottleneck_mbps, Duration idle_round_trip) const;
+  [[nodiscard]] uint64_t window_bytes(Duration idle_round_trip) const;
 
   void on_round_trip(Duration sample);
   void on_congestion(Instant now);
-  /// Whether congestion has kept it slow for long enough to look for the cause.
+  /// Whether congestion keeps it so slow that the cause is worth looking for.
   [[nodiscard]] bool is_held_down(Instant now) const;
+  /// For a while, no congestion takes it below the reserved rate.
+  void insist(Instant now);
 
   [[nodiscard]] Duration round_trip() const { return round_trip_; }
   /// Few answers take longer.
   [[nodiscard]] Duration longest_round_trip() const { return round_trip_ + 4 * deviation_; }
 
  private:
-  [[nodiscard]] double bytes_per_second(double bottleneck_mbps) const;
+  [[nodiscard]] double reserved_share() const;
+  [[nodiscard]] double bytes_per_second() const;
   [[nodiscard]] Duration step() const;
 
-  double reserved_mbps_ = 0;
+  Rates rates_;
   double share_ = 1;  ///< Of the bottleneck.
   Instant next_sending_;
   Instant adjusted_;
   Instant backed_off_;
   Instant congested_since_;
+  Instant insists_until_;
   Duration round_trip_{};
   Duration deviation_{};
 };

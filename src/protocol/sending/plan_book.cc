@@ -75,11 +75,13 @@ Status PlanBook::take_refined(const planner::Advice& refined) {
   return {};
 }
 
-bool PlanBook::would_gain_by_refining(const planner::Conditions& closures) const {
-  if (!recoding_ || state_ != SessionState::kProtected) return false;
-  const auto is_shut = [&](const auto& candidate) { return is_closed(outlook_.network(), candidate->plan, closures); };
-  if (!refined_.empty() && std::ranges::none_of(refined_, is_shut)) return false;
-  return !advice_ || (!is_stripes(preferred_.front()) && is_shut(preferred_.front()));
+std::optional<planner::Plan> PlanBook::stand_in() const {
+  if (!recoding_ || state_ != SessionState::kProtected || (advice_ && is_stripes(preferred_.front())))
+    return std::nullopt;
+  const planner::Plan& best = choose(kMaxGenerationBytes).plan;
+  return best.kind == planner::PlanKind::kStripes && (!advice_ || outlook_.exposure(preferred_.front()->plan) != 0.0)
+             ? std::optional(best)
+             : std::nullopt;
 }
 
 bool PlanBook::is_stale(Instant now) const {
@@ -111,7 +113,9 @@ bool PlanBook::review(Instant now) {
   add_open(preferred_);
   const bool has_clean_stripes = std::ranges::any_of(
       usable_, [](const auto& candidate) { return is_stripes(candidate) && candidate->exposure == 0; });
-  if (!advice_ || usable_.size() < preferred_.size()) add_open(refined_);
+  const bool is_touched = usable_.size() < preferred_.size() ||
+                          std::ranges::any_of(usable_, [](const auto& candidate) { return candidate->exposure > 0; });
+  if (!advice_ || is_touched) add_open(refined_);
   if (has_clean_stripes) {
     repair_.reset();
   } else {

@@ -3,10 +3,9 @@
 #include "base/result.h"
 #include "planner/billing.h"
 #include "protocol/blame/outlook.h"
+#include "protocol/plans/live_plan.h"
 
 namespace relaymesh::protocol {
-
-struct LivePlan;
 
 /// A certified plan that a session may send on.
 struct Candidate {
@@ -36,8 +35,8 @@ class PlanBook {
   /// These certify what they take, and change nothing if that fails.
   Status advise(const planner::Advice& advice);
   Status take_refined(const planner::Advice& refined);
-  /// Whether the recoding LP, run for these closures, would give plans that the session now lacks.
-  [[nodiscard]] bool would_gain_by_refining(const planner::Conditions& closures) const;
+  /// The stripes that carry full-size generations only for want of a recoded plan that is fit to use.
+  [[nodiscard]] std::optional<planner::Plan> stand_in() const;
 
   /// Whether a review could change anything.
   [[nodiscard]] bool is_stale(Instant now) const;

@@ -7,9 +7,13 @@
 namespace relaymesh::protocol {
 namespace {
 
-constexpr Duration kLookEvery = 3s;
+constexpr Duration kLookEvery = 2s;
 /// Between two looks. Below it a session has few generations that are large enough to recode.
-constexpr uint64_t kLeastStreamBytes = 2 << 20;
+constexpr uint64_t kLeastStreamBytes = 1 << 20;
+/// Between tries for one session, which recoding may not help at all.
+constexpr Duration kFirstWait = 5s;
+constexpr Duration kLongestWait = 10min;
+constexpr int kRestPerRun = 3;
 
 }  // namespace
 
@@ -19,32 +23,36 @@ Refiner::Refiner(Runtime& runtime, const Outlook& outlook, const Senders& sender
 void Refiner::wake() { timer_.set_within(kLookEvery); }
 
 void Refiner::on_timer() {
-  const planner::Conditions closures = outlook_.lasting_closures(runtime_.now());
+  const Instant now = runtime_.now();
   std::optional<std::pair<double, NodeId>> dearest;
   for (const auto& [peer, sender] : senders_) {
-    const uint64_t bytes = sender->stream_bytes() - std::exchange(stream_bytes_[peer], sender->stream_bytes());
+    Record& record = records_[peer];
+    const uint64_t bytes = sender->stream_bytes() -
+                           std::min(sender->stream_bytes(), std::exchange(record.stream_bytes, sender->stream_bytes()));
     if (bytes > 0) wake();
-    if (bytes < kLeastStreamBytes || !sender->book().would_gain_by_refining(closures) ||
-        tried_[peer] == std::pair(outlook_.map()->version + 1, closures)) {
-      continue;
-    }
+    const auto before = std::exchange(record.stand_in, sender->book().stand_in());
+    if (!before || before != record.stand_in || bytes < kLeastStreamBytes || now < record.next_try) continue;
     dearest =
         std::max(dearest, std::optional(std::pair(static_cast<double>(bytes) * sender->book().usual_cost(), peer)));
   }
-  if (dearest && !running_) refine(dearest->second, closures);
+  if (dearest && free_at_ && now >= *free_at_) refine(dearest->second);
 }
 
-void Refiner::refine(NodeId peer, planner::Conditions closures) {
-  running_ = true;
-  tried_[peer] = {outlook_.map()->version + 1, closures};
+void Refiner::refine(NodeId peer) {
+  const Instant began = runtime_.now();
+  Record& record = records_[peer];
+  record.wait = began > record.next_try + record.wait ? kFirstWait : std::min(2 * record.wait, kLongestWait);
+  record.next_try = began + record.wait;
+  free_at_.reset();
+  const PlanBook& book = senders_.at(peer)->book();
   auto refined = std::make_shared<planner::Advice>();
   runtime_.offload(
       Work::kBackground,
-      [refined, map = outlook_.map(), session = senders_.at(peer)->book().session(), closures = std::move(closures)] {
-        *refined = planner::refine(map->network, session, closures);
+      [refined, map = outlook_.map(), session = book.session(), conditions = outlook_.conditions(book.usual_cost())] {
+        *refined = planner::refine(map->network, session, conditions);
       },
-      lifetime_.guard([this, peer, refined] {
-        running_ = false;
+      lifetime_.guard([this, peer, refined, began] {
+        free_at_ = runtime_.now() + kRestPerRun * (runtime_.now() - began);
         if (const auto sender = senders_.find(peer); sender != senders_.end()) sender->second->take_refined(*refined);
       }));
 }

@@ -6,8 +6,8 @@ namespace relaymesh::protocol {
 
 using Senders = std::map<NodeId, std::unique_ptr<Sender>>;
 
-/// Runs the recoding LP in the background for busy sessions that have no advice, or whose advice a lasting failure
-/// has closed. One at a time, the session with most at stake first.
+/// Runs the recoding LP in the background for busy sessions that have no advice, or that a lasting failure keeps
+/// off their recoded plans. One at a time, the session with most at stake first.
 class Refiner {
  public:
   Refiner(Runtime& runtime, const Outlook& outlook, const Senders& senders);
@@ -16,16 +16,22 @@ class Refiner {
   void wake();
 
  private:
+  struct Record {
+    uint64_t stream_bytes = 0;
+    /// The stripes that stood in at the last look. A failure is lasting if they still do at the next.
+    std::optional<planner::Plan> stand_in;
+    Instant next_try;
+    Duration wait{};
+  };
+
   void on_timer();
-  void refine(NodeId peer, planner::Conditions closures);
+  void refine(NodeId peer);
 
   Runtime& runtime_;
   const Outlook& outlook_;
   const Senders& senders_;
-  std::map<NodeId, uint64_t> stream_bytes_;  ///< At the last look.
-  /// What each session was last refined for, so that one which recoding does not help is not tried for ever.
-  std::map<NodeId, std::pair<uint64_t, planner::Conditions>> tried_;
-  bool running_ = false;
+  std::map<NodeId, Record> records_;
+  std::optional<Instant> free_at_ = Instant();  ///< Nothing while the LP runs.
   Timer timer_;
   Lifetime lifetime_;
 };

@@ -47,6 +47,7 @@ std::optional<Instant> SendStream::acknowledge(const wire::Ack& ack) {
     auto part = parts.lower_bound(range.begin);
     while (part != parts.end() && part->first + part->second.bytes.size() <= range.end) {
       if (part->second.sendings == 1) newest = std::max(newest, std::optional(part->second.sent));
+      newest_arrived_ = {part->second.plan, part->second.generation};
       part = parts.erase(part);
     }
   };

@@ -48,6 +48,11 @@ class SendStream {
   [[nodiscard]] size_t lost_bytes() const { return lost_.empty() ? 0 : lost_.begin()->second.bytes.size(); }
   [[nodiscard]] const std::map<uint64_t, Flight>& flights() const { return flights_; }
 
+  /// The plan and number of the last generation that was acknowledged.
+  [[nodiscard]] const std::optional<std::pair<wire::PlanId, uint64_t>>& newest_arrived() const {
+    return newest_arrived_;
+  }
+
   /// Puts this many bytes in flight, from the first lost part if there is one. The caller fills in the rest.
   std::pair<const uint64_t, Flight>& launch(size_t bytes);
   /// Returns when the newest part that it covers was sent, unless that was sent twice.
@@ -63,6 +68,7 @@ class SendStream {
   uint64_t consumed_ = 0;
   std::map<uint64_t, Flight> flights_;  ///< By offset.
   std::map<uint64_t, Flight> lost_;
+  std::optional<std::pair<wire::PlanId, uint64_t>> newest_arrived_;
 };
 
 }  // namespace relaymesh::protocol

@@ -2,130 +2,141 @@
 
 #include <utility>
 
-// The sender's life cycle and reports. sender_data.cc sends generations, and sender_repair.cc reacts to answers.
-
 namespace relaymesh::protocol {
 namespace {
 
 constexpr Duration kBusyFor = 3s;
+/// For this long after an idle check, the session follows up on what it finds.
+constexpr Duration kFollowUpFor = 1500ms;
+constexpr Duration kWordInterval = 320ms;
 
 }  // namespace
 
 Sender::Sender(Services& services, const network::Session& session)
-    : services_(services),
-      context_(services.exchange.context),
-      peer_(session.to),
-      routes_(services, session.to),
-      caller_(services, session.to, routes_, *this),
-      written_(context_.now() - kBusyFor),
-      pump_timer_(context_.runtime, [this] { pump(); }),
-      quiet_timer_(context_.runtime, [this] { on_quiet(); }) {
+    : session_(services, session),
+      context_(session_.context),
+      caller_(services, session.to, session_.routes, *this),
+      word_timer_(context_.runtime, [this] { seek_word(); }) {
+  session_.written = checked_ = context_.now() - kBusyFor;
   on_new_map(session);
 }
 
 void Sender::attach() {
-  if (source_ == nullptr) source_ = &services_.owner.source_for(peer_);
+  if (source_ == nullptr) source_ = &session_.services.owner.source_for(session_.peer);
 }
 
 void Sender::on_new_map(const network::Session& session) {
-  const std::optional<planner::Advice> advice = book_ ? book_->advice() : std::nullopt;
-  book_.emplace(services_.outlook, session, services_.options.recoding);
-  pacer_.set_reserved(session.mbps);
+  const std::optional<planner::Advice> advice = session_.book ? book().advice() : std::nullopt;
+  session_.book.emplace(session_.services.outlook, session, session_.services.options.recoding);
   // Until new advice comes the old is better than none. If it no longer passes, it changes nothing.
-  if (advice) std::ignore = book_->advise(*advice);
-  totals_.advised = false;
-  recent_plans_.clear();
-  routes_.on_new_map();
-  routes_.review(session, book_->usual_cost());
+  if (advice) std::ignore = session_.book->advise(*advice);
+  session_.totals.advised = false;
+  session_.routes.on_new_map();
+  session_.routes.review(session, book().usual_cost());
   caller_.on_new_map();
-  if (caller_.epoch() != nullptr) caller_.poll();
+  if (!transmitter_) return;
+  transmitter_->on_new_map();
+  transmitter_->wake();
+  caller_.poll();
 }
 
 Status Sender::advise(const planner::Advice& advice) {
-  RM_TRY(book_->advise(advice));
-  totals_.advised = true;
-  if (advice.reserved_mbps > 0) pacer_.set_reserved(std::min(advice.reserved_mbps, book_->session().mbps));
+  RM_TRY(session_.book->advise(advice));
+  session_.totals.advised = true;
   review(context_.now());
   return {};
 }
 
 void Sender::take_refined(const planner::Advice& refined) {
-  if (book_->take_refined(refined)) review(context_.now());
+  if (session_.book->take_refined(refined)) review(context_.now());
 }
 
 void Sender::review(Instant learned) {
-  if (book_->is_stale(context_.now())) {
-    const Candidate* before = book_->usable().empty() ? nullptr : &book_->choose(kMaxGenerationBytes);
-    const auto keep_alive = book_->usable();
-    const bool replanned = book_->review(context_.now());
-    if (&book_->choose(kMaxGenerationBytes) != before) ++totals_.plan_changes;
-    if (replanned && is_busy() && caller_.epoch() != nullptr) {
-      live_plan(book_->choose(kMaxGenerationBytes));
-      services_.owner.on_replanned(peer_, context_.now() - learned);
-    }
-  }
-  // An idle session's routes wait for its next batch, unless it is trying to reach the peer.
-  if ((is_busy() || caller_.epoch() == nullptr) && routes_.review(book_->session(), book_->usual_cost()) &&
-      caller_.epoch() != nullptr) {
-    caller_.poll();
-  }
-  if (services_.health.wants_word_from(peer_) || book_->falls_short()) watch();
+  if (book().is_stale(context_.now())) review_plans(learned);
+  review_routes();
+  if (book().falls_short() || session_.services.health.wants_word_from(session_.peer))
+    word_timer_.set_within(kWordInterval);
   announce_state();
+}
+
+void Sender::review_plans(Instant learned) {
+  PlanBook& plans = *session_.book;
+  const planner::Plan before = plans.usable().empty() ? planner::Plan{} : plans.choose(kMaxGenerationBytes).plan;
+  const bool lost_a_plan = plans.review(context_.now());
+  Candidate& best = plans.choose(kMaxGenerationBytes);
+  if (best.plan != before) ++session_.totals.plan_changes;
+  if (!lost_a_plan || !transmitter_ || !is_busy()) return;
+  transmitter_->live_plan(best);
+  session_.services.owner.on_replanned(session_.peer, context_.now() - learned);
+}
+
+void Sender::review_routes() {
+  const bool in_use = is_busy() || !transmitter_;
+  if (!in_use && context_.now() - checked_ > kFollowUpFor) return;
+  if (!session_.routes.review(book().session(), book().usual_cost()) || !transmitter_) return;
+  caller_.poll();
+  if (!in_use) trace_routes();
+}
+
+bool Sender::check_while_idle() {
+  if (!transmitter_ || is_busy() || caller_.peer_is_down()) return false;
+  checked_ = context_.now();
+  if (session_.routes.review(book().session(), book().usual_cost())) caller_.poll();
+  trace_routes();
+  return true;
+}
+
+void Sender::trace_routes() {
+  for (const wire::Route& route : session_.routes.usual()) session_.services.auditor.trace_route(session_.peer, route);
+}
+
+void Sender::seek_word() {
+  // Whether the peer answers decides between blaming links and calling it down.
+  const bool unsure = book().falls_short() || session_.services.health.wants_word_from(session_.peer);
+  if (!unsure || caller_.peer_is_down()) return;
+  caller_.poll();
+  word_timer_.set_after(kWordInterval);
 }
 
 void Sender::announce_state() {
   const SessionState now = state();
   if (std::exchange(announced_, now) == now) return;
-  services_.owner.on_session_state(peer_, now);
-  pump_timer_.set_within(0ms);
+  session_.services.owner.on_session_state(session_.peer, now);
+  if (transmitter_) transmitter_->wake();
 }
 
 SessionState Sender::state() const {
-  return book_->state() != SessionState::kInfeasible && caller_.peer_is_down() ? SessionState::kPeerDown
-                                                                               : book_->state();
+  return book().state() != SessionState::kInfeasible && caller_.peer_is_down() ? SessionState::kPeerDown
+                                                                               : book().state();
 }
 
-bool Sender::is_busy() const { return has_work() || context_.now() - written_ < kBusyFor; }
+bool Sender::is_busy() const { return has_work() || context_.now() - session_.written < kBusyFor; }
 
-bool Sender::has_work() const { return awaits_status_ || stream_.unsent_bytes() > 0 || stream_.window_bytes() > 0; }
-
-void Sender::on_connected() { source_->on_open(*this); }
+void Sender::on_connected() {
+  transmitter_.emplace(session_, caller_, *source_, [this] { review(context_.now()); });
+  source_->on_open(*transmitter_);
+}
 
 void Sender::on_disconnected() {
   source_->on_close();
-  services_.in_flight_bytes -= stream_.window_bytes();
-  stream_ = {};
-  lifetime_.renew();
-  book_->renew_all();
-  recent_plans_.clear();
-  congestion_marks_ = 0;
-  awaits_status_ = false;
-}
-
-void Sender::ask(Bytes question, std::function<void(ByteView)> answered) {
-  RM_CHECK(question.size() <= kMaxQuestionBytes);
-  caller_.ask(std::move(question), std::move(answered));
-}
-
-void Sender::await_status(bool waiting) {
-  if (waiting && !awaits_status_) quiet_polls_ = 0;
-  awaits_status_ = waiting;
-  watch();
+  transmitter_.reset();
 }
 
 SessionReport Sender::report() const {
-  SessionReport report = totals_;
-  report.to = peer_;
+  SessionReport report = session_.totals;
+  report.to = session_.peer;
   report.state = state();
-  report.connected = caller_.epoch() != nullptr;
-  report.standing_by = stands_by();
-  report.cut = book_->cut();
-  if (book_->state() != SessionState::kInfeasible) report.plan = book_->choose(kMaxGenerationBytes).plan;
-  report.reserved_mbps = book_->advice() ? book_->advice()->reserved_mbps : book_->session().mbps;
-  report.optimum_per_gb = book_->advice() ? book_->advice()->optimum_per_gb : book_->usual_cost();
-  report.in_flight_bytes = stream_.window_bytes();
-  report.round_trip = pacer_.round_trip();
-  const Meter::Account account = services_.meter.account(peer_);
+  report.connected = transmitter_.has_value();
+  report.standing_by = session_.stands_by();
+  report.cut = book().cut();
+  if (book().state() != SessionState::kInfeasible) report.plan = book().choose(kMaxGenerationBytes).plan;
+  report.reserved_mbps = session_.reserved_mbps();
+  report.optimum_per_gb = book().advice() ? book().advice()->optimum_per_gb : book().usual_cost();
+  if (transmitter_) {
+    report.in_flight_bytes = transmitter_->in_flight_bytes();
+    report.round_trip = transmitter_->round_trip();
+  }
+  const Meter::Account account = session_.services.meter.account(session_.peer);
   report.bytes = account.bytes;
   report.dollars = account.dollars;
   return report;

@@ -1,0 +1,51 @@
+#pragma once
+
+#include <algorithm>
+#include <cstdint>
+
+#include "base/time.h"
+
+namespace relaymesh::protocol {
+
+/// How far a session stretches its mixers' deadlines. It rises on lateness and loss, and fades.
+class Patience {
+ public:
+  [[nodiscard]] uint8_t at(Instant now) const { return level_ - std::min<int64_t>(level_, (now - raised_) / kFade); }
+
+  /// A relay's word on lateness can only double the waits.
+  void on_hearsay(Instant now, Duration round_trip) { raise(4, now, round_trip); }
+  void on_loss(Instant now, Duration round_trip) { raise(16, now, round_trip); }
+
+ private:
+  static constexpr Duration kFade = 1s;
+
+  void raise(uint8_t most, Instant now, Duration round_trip) {
+    if (at(now) >= most || now - raised_ < round_trip) return;
+    level_ = std::min<int>(most, at(now) + 2);
+    raised_ = now;
+  }
+
+  uint8_t level_ = 0;
+  Instant raised_;
+};
+
+/// Keeps a standby session on its full plan for a while after any trouble. An attacker who waits for each alert
+/// to end makes the next one longer.
+class Alert {
+ public:
+  [[nodiscard]] bool is_on(Instant now) const { return now < until_; }
+
+  void raise(Instant now) {
+    if (!is_on(now)) length_ = now - until_ < kLongest ? std::clamp(2 * length_, kFirst, kLongest) : kFirst;
+    until_ = now + length_;
+  }
+
+ private:
+  static constexpr Duration kFirst = 10s;
+  static constexpr Duration kLongest = 10min;
+
+  Instant until_;
+  Duration length_{};
+};
+
+}  // namespace relaymesh::protocol

@@ -1,0 +1,58 @@
+#include "protocol/sending/inquest.h"
+
+namespace relaymesh::protocol {
+namespace {
+
+constexpr size_t kMostPlans = 16;
+constexpr Duration kFirstGap = 150ms;
+constexpr Duration kLongestGap = 800ms;
+/// After this long without an audit, the gap starts afresh.
+constexpr Duration kCalm = 2s;
+/// Above this the whole mesh is slow, and moving load would only add to it.
+constexpr Duration kGeneralLag = 60ms;
+
+}  // namespace
+
+void Inquest::remember(const std::shared_ptr<LivePlan>& plan) {
+  if (!plans_.try_emplace(plan->id(), plan).second || plans_.size() <= kMostPlans) return;
+  plans_.erase(std::ranges::min_element(plans_, {}, [](auto& entry) { return entry.second->signed_at; }));
+}
+
+void Inquest::renew(wire::PlanId id) {
+  if (const auto plan = plans_.find(id); plan != plans_.end()) session_.book->renew(*plan->second);
+}
+
+void Inquest::audit(wire::PlanId id, uint64_t generation) {
+  const Instant now = session_.context.now();
+  const auto plan = plans_.find(id);
+  if (now < next_audit_ || plan == plans_.end()) return;
+  const auto listener =
+      lifetime_.guard([this, id](LinkEnds link, const Verdict& verdict) { on_verdict(id, link, verdict); });
+  if (!session_.services.auditor.audit(session_.peer, *plan->second, generation, listener)) return;
+  const bool calm = now - next_audit_ > kCalm;
+  gap_ = calm ? kFirstGap : std::min(gap_ * 5 / 4, kLongestGap);
+  next_audit_ = now + gap_;
+  if (complaints_ && !calm) weigh_complaints();
+  complaints_.reset();
+  if (!pacer_.is_held_down(now)) return;
+  complaints_.emplace();
+  next_audit_ += pacer_.round_trip();
+}
+
+void Inquest::on_verdict(wire::PlanId id, LinkEnds link, const Verdict& verdict) {
+  // A relay stays deaf to a link for the life of the plan in which a tag failed there.
+  if (verdict.fault == LinkFault::kCorrupt) renew(id);
+  if (verdict.late) session_.patience.on_hearsay(session_.context.now(), pacer_.round_trip());
+  if (complaints_ && (verdict.congested || verdict.fault == LinkFault::kSlow)) complaints_->insert(link);
+}
+
+void Inquest::weigh_complaints() {
+  std::set<NodeId> complainers;
+  for (LinkEnds link : *complaints_) complainers.insert(link.from == session_.context.self() ? link.to : link.from);
+  if (complainers.size() > session_.book->session().z || session_.services.auditor.lag() > kGeneralLag) return;
+  // So few may all be lying. The session takes back its reserved rate, and moves off their links.
+  pacer_.insist(session_.context.now());
+  for (LinkEnds link : *complaints_) session_.services.health.slow(link);
+}
+
+}  // namespace relaymesh::protocol

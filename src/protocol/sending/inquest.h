@@ -1,0 +1,37 @@
+#pragma once
+
+#include "protocol/sending/outbound.h"
+#include "protocol/sending/pacer.h"
+
+namespace relaymesh::protocol {
+
+/// Decides when a session audits a generation, and acts on the verdicts that concern the session alone. It keeps
+/// the plans that were used lately, whether or not they still are.
+class Inquest {
+ public:
+  Inquest(Outbound& session, Pacer& pacer) : session_(session), pacer_(pacer) {}
+
+  void remember(const std::shared_ptr<LivePlan>& plan);
+  /// The map has changed under them.
+  void forget_plans() { plans_.clear(); }
+  /// Retires the plan's nonce.
+  void renew(wire::PlanId id);
+
+  /// Does nothing if the last audit was too recent.
+  void audit(wire::PlanId id, uint64_t generation);
+
+ private:
+  void on_verdict(wire::PlanId id, LinkEnds link, const Verdict& verdict);
+  void weigh_complaints();
+
+  Outbound& session_;
+  Pacer& pacer_;
+  std::map<wire::PlanId, std::shared_ptr<LivePlan>> plans_;
+  Instant next_audit_;
+  Duration gap_{};
+  /// The links that were congested or slow in the last audit, if the session was held down then.
+  std::optional<std::set<LinkEnds>> complaints_;
+  Lifetime lifetime_;
+};
+
+}  // namespace relaymesh::protocol

@@ -1,0 +1,36 @@
+#pragma once
+
+#include "protocol/sending/caution.h"
+#include "protocol/sending/control_routes.h"
+#include "protocol/sending/plan_book.h"
+
+namespace relaymesh::protocol {
+
+/// What a session's sending end keeps from one handshake to the next.
+struct Outbound {
+  Outbound(Services& services, const network::Session& session)
+      : services(services), context(services.exchange.context), peer(session.to), routes(services, session.to) {}
+
+  [[nodiscard]] bool stands_by() const {
+    return book->session().surplus == network::Surplus::kStandby && !alert.is_on(context.now()) &&
+           book->state() == SessionState::kProtected;
+  }
+  /// Never above the declared rate, whatever the advice says.
+  [[nodiscard]] double reserved_mbps() const {
+    const double declared = book->session().mbps;
+    return book->advice() && book->advice()->reserved_mbps > 0 ? std::min(declared, book->advice()->reserved_mbps)
+                                                               : declared;
+  }
+
+  Services& services;
+  Context& context;
+  NodeId peer;
+  std::optional<PlanBook> book;  ///< Made afresh for each map, and never empty in use.
+  ControlRoutes routes;
+  Patience patience;
+  Alert alert;
+  SessionReport totals;
+  Instant written;  ///< When the source last wrote.
+};
+
+}  // namespace relaymesh::protocol

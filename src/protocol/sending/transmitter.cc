@@ -1,0 +1,242 @@
+#include "protocol/sending/transmitter.h"
+
+#include <utility>
+
+#include "protocol/work.h"
+
+namespace relaymesh::protocol {
+namespace {
+
+constexpr size_t kMostUnsentBytes = 4 * kMaxGenerationBytes;
+constexpr uint64_t kLeastWindowBytes = 2 * kMaxGenerationBytes;
+/// Shared by a gateway's sessions. Each takes at most half of what the others leave.
+constexpr uint64_t kGatewayWindowBytes = 200 << 20;
+/// How long a generation waits for company, if batches come often enough that it is likely to get some.
+constexpr Duration kLinger = 20ms;
+/// How long a generation waits for bytes that the disk has promised.
+constexpr Duration kDiskLinger = 100ms;
+constexpr Duration kPlanRenewal = 1h;
+constexpr Duration kDueSlack = 120ms;
+constexpr Duration kQuietSlack = 130ms;
+constexpr uint32_t kMostDoublings = 3;
+/// What has failed this often waits for its timer, so a mesh that decodes nothing is not flooded.
+constexpr uint32_t kMostHurriedSendings = 2;
+
+/// The size of each of the fewest equal parts that are no larger than `most`.
+size_t even_part(uint64_t total, size_t most) {
+  const uint64_t parts = (total + most - 1) / most;
+  return (total + parts - 1) / parts;
+}
+
+Duration doubled(Duration duration, uint32_t times) { return duration * (1 << std::min(times, kMostDoublings)); }
+
+}  // namespace
+
+Transmitter::Transmitter(Outbound& session, Caller& caller, StreamSource& source, Task review)
+    : session_(session),
+      context_(session.context),
+      caller_(caller),
+      source_(source),
+      review_(std::move(review)),
+      inquest_(session, pacer_),
+      pump_timer_(context_.runtime, [this] { pump(); }),
+      quiet_timer_(context_.runtime, [this] { on_quiet(); }) {}
+
+Transmitter::~Transmitter() {
+  session_.services.in_flight_bytes -= stream_.window_bytes();
+  session_.book->renew_all();
+}
+
+bool Transmitter::has_work() const {
+  return awaits_status_ || stream_.unsent_bytes() > 0 || stream_.window_bytes() > 0;
+}
+
+size_t Transmitter::room() const { return kMostUnsentBytes - std::min(kMostUnsentBytes, stream_.unsent_bytes()); }
+
+void Transmitter::write(Buffer bytes, uint64_t following) {
+  const Instant now = context_.now();
+  const Duration gap = now - std::exchange(session_.written, now);
+  if (stream_.following_bytes() == 0) write_gap_ += (std::min<Duration>(gap, 1s) - write_gap_) / 4;
+  session_.totals.stream_bytes += bytes.size();
+  session_.services.on_traffic();
+  stream_.write(std::move(bytes), following, now);
+  wake();
+}
+
+void Transmitter::ask(Bytes question, std::function<void(ByteView)> answered) {
+  RM_CHECK(question.size() <= kMaxQuestionBytes);
+  caller_.ask(std::move(question), std::move(answered));
+}
+
+void Transmitter::await_status(bool waiting) {
+  if (waiting && !awaits_status_) quiet_polls_ = 0;
+  awaits_status_ = waiting;
+  watch();
+}
+
+void Transmitter::pump() {
+  review_();
+  const bool was_full = room() == 0;
+  while (session_.book->state() != SessionState::kInfeasible && send_next()) {
+  }
+  watch();
+  if (was_full && room() > 0) source_.on_room();
+}
+
+bool Transmitter::send_next() {
+  const size_t lost = stream_.lost_bytes();
+  if (lost == 0 && stream_.unsent_bytes() == 0) return false;
+  PlanBook& book = *session_.book;
+  const uint64_t total = lost > 0 ? lost : stream_.unsent_bytes() + stream_.following_bytes();
+  const bool single_route = lost == 0 && session_.stands_by();
+  Candidate& candidate = single_route ? book.standby() : book.choose(even_part(total, kMaxGenerationBytes));
+  const size_t most = most_generation_bytes(candidate.plan, candidate.bottleneck_mbps);
+  size_t bytes = even_part(total, most);
+  const Instant when = std::max(pacer_.next_sending(), lost > 0 ? Instant() : ripe_at(bytes, most));
+  if (when > context_.now()) {
+    pump_timer_.set_by(when);
+    return false;
+  }
+  const std::shared_ptr<LivePlan> plan = live_plan(candidate);
+  pacer_.set_rates({session_.reserved_mbps(), candidate.bottleneck_mbps});
+  if (lost == 0) {
+    bytes = std::min(bytes, stream_.unsent_bytes());
+    if (!window_has_room(*plan, bytes)) return false;
+  }
+  // An empty generation installs the full plan at every relay, ready for when it is needed.
+  if (single_route && !book.choose(0).live) transmit(live_plan(book.choose(0)), 0, {}, Meter::Use::kControl);
+  launch(plan, bytes);
+  return true;
+}
+
+Instant Transmitter::ripe_at(size_t generation_bytes, size_t most_bytes) const {
+  if (stream_.unsent_bytes() < generation_bytes) return stream_.unsent_since() + kDiskLinger;
+  const bool wants_company = generation_bytes < most_bytes / 2 && write_gap_ < 3 * kLinger;
+  return wants_company ? stream_.unsent_since() + kLinger : Instant();
+}
+
+bool Transmitter::window_has_room(const LivePlan& plan, size_t bytes) const {
+  const uint64_t used = stream_.window_bytes();
+  const uint64_t others = std::min(session_.services.in_flight_bytes - used, kGatewayWindowBytes);
+  const uint64_t share = std::max(kLeastWindowBytes, (kGatewayWindowBytes - others) / 2);
+  const uint64_t paced = pacer_.window_bytes(plan.layout.delay + session_.routes.round_trip() / 2);
+  return used == 0 || used + bytes <= std::min({share, paced, wire::kMaxWindowBytes});
+}
+
+std::shared_ptr<LivePlan> Transmitter::live_plan(Candidate& candidate) {
+  // The wall clock counts too: a plan that was signed while it was behind has expired for everyone else.
+  if (!candidate.live || context_.now() - candidate.live->signed_at > kPlanRenewal ||
+      candidate.live->installed->expires - context_.runtime.wall_time() < wire::kPlanLifetime - kPlanRenewal) {
+    candidate.live = std::make_shared<LivePlan>(session_.services.exchange, session_.book->session(), candidate.plan,
+                                                caller_.epoch());
+  }
+  inquest_.remember(candidate.live);
+  return candidate.live;
+}
+
+void Transmitter::launch(const std::shared_ptr<LivePlan>& plan, size_t bytes) {
+  const Instant now = context_.now();
+  auto& [offset, flight] = stream_.launch(bytes);
+  const bool resent = flight.sendings > 1;
+  if (!resent) session_.services.in_flight_bytes += bytes;
+  const Duration planned =
+      wire::stretch(plan->layout.worst_delay, session_.patience.at(now)) + session_.routes.round_trip() / 2;
+  flight.plan = plan->id();
+  flight.sent = now;
+  flight.due = now + std::max(planned, pacer_.longest_round_trip()) + doubled(kDueSlack, flight.sendings - 1) +
+               2 * session_.services.auditor.lag();
+  flight.generation = transmit(plan, offset, flight.bytes, resent ? Meter::Use::kResend : Meter::Use::kData);
+  pacer_.on_sent(bytes, now);
+  quiet_polls_ = 0;
+  ++session_.totals.generations;
+  session_.totals.recoded_generations += plan->layout.plan.recoded ? 1 : 0;
+  session_.totals.resent_generations += resent ? 1 : 0;
+}
+
+uint64_t Transmitter::transmit(const std::shared_ptr<LivePlan>& plan, uint64_t offset, const Rope& bytes,
+                               Meter::Use use) {
+  const Instant now = context_.now();
+  Bytes prefix = wire::encode_segment_header({offset, offset + bytes.size()});
+  const wire::GenerationHeader header{plan->take_number(now), plan->coder->geometry_for(prefix.size() + bytes.size()),
+                                      session_.patience.at(now), use == Meter::Use::kResend};
+  session_.services.meter.count_generation(session_.peer, *plan, header, bytes.size(), use);
+  auto random = std::make_shared<Random>(context_.runtime.random().fork());
+  run_coding(
+      context_.runtime, bytes.size(),
+      [coder = plan->coder, header, prefix = std::move(prefix), bytes, random] {
+        std::vector<ByteView> plain{prefix};
+        for (const Buffer& piece : bytes.pieces()) plain.push_back(piece.view());
+        return coder->code(header, std::move(plain), *random);
+      },
+      lifetime_.guard([header, weak = std::weak_ptr(plan)](std::vector<coding::Symbols> outputs) {
+        if (const auto live = weak.lock()) live->station().emit(header, std::move(outputs));
+      }));
+  return header.number;
+}
+
+void Transmitter::on_ack(const wire::Ack& ack) {
+  const Instant now = context_.now();
+  const uint64_t window = stream_.window_bytes();
+  if (const auto sent = stream_.acknowledge(ack)) pacer_.on_round_trip(now - *sent);
+  session_.services.in_flight_bytes -= window - stream_.window_bytes();
+  if (stream_.window_bytes() < window) quiet_polls_ = 0;
+
+  if (std::exchange(congestion_marks_, ack.congestion_marks) < ack.congestion_marks) on_congestion();
+  for (const wire::Trouble& trouble : ack.troubles) on_trouble(trouble);
+  lose_if([&](const Flight& flight) { return flight.due <= now; });
+  quiet_timer_.cancel();
+  pump();
+}
+
+void Transmitter::on_congestion() {
+  pacer_.on_congestion(context_.now());
+  // It has gone the whole way, so every hop can speak of it.
+  const auto& arrived = stream_.newest_arrived();
+  if (arrived && pacer_.is_held_down(context_.now())) inquest_.audit(arrived->first, arrived->second);
+}
+
+void Transmitter::on_trouble(const wire::Trouble& trouble) {
+  inquest_.audit(trouble.plan, trouble.generation);
+  session_.alert.raise(context_.now());
+  if (!trouble.undecodable) return;
+  // Links that were muted, or a sealing that failed, spoil only this nonce.
+  inquest_.renew(trouble.plan);
+  lose_if([&](const Flight& flight) {
+    return flight.plan == trouble.plan && flight.generation == trouble.generation &&
+           flight.sendings <= kMostHurriedSendings;
+  });
+}
+
+void Transmitter::lose_if(const std::function<bool(const Flight&)>& is_lost) {
+  const size_t lost = stream_.lose_if([&](const Flight& flight) {
+    if (!is_lost(flight)) return false;
+    inquest_.audit(flight.plan, flight.generation);
+    return true;
+  });
+  if (lost == 0) return;
+  pacer_.on_congestion(context_.now());
+  session_.patience.on_loss(context_.now(), pacer_.round_trip());
+  session_.alert.raise(context_.now());
+}
+
+void Transmitter::watch() {
+  if (!awaits_status_ && stream_.window_bytes() == 0) return quiet_timer_.cancel();
+  const Duration usual =
+      std::max(std::min<Duration>(pacer_.longest_round_trip(), 1s), session_.routes.round_trip()) + kQuietSlack;
+  // With nothing in flight it only waits on the receiver's disk, which may take long.
+  quiet_timer_.set_within(stream_.flights().empty() ? doubled(usual, quiet_polls_) : usual);
+}
+
+void Transmitter::on_quiet() {
+  ++quiet_polls_;
+  if (session_.stands_by()) {
+    lose_if([](const Flight&) { return true; });
+    wake();
+  } else if (!stream_.flights().empty()) {
+    const Flight& oldest = stream_.flights().begin()->second;
+    if (context_.now() >= oldest.due) inquest_.audit(oldest.plan, oldest.generation);
+  }
+  caller_.poll();
+}
+
+}  // namespace relaymesh::protocol
