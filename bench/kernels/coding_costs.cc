@@ -55,10 +55,8 @@ void measure_gcm(const char* name, const crypto::Gcm* gcm, Random& random) {
     const Buffer text = noise(size, random);
     const std::array pieces{text.view()};
     Bytes out(size);
-    const auto seconds = median_seconds(
-        {[&] { gcm->encrypt({}, {}, pieces, out.data()); }, [&] { std::ignore = gcm->authenticate({}, pieces); }});
-    fmt::print("{:9} {:6} B: GCM {:5.2f} GB/s, GMAC {:5.2f} GB/s\n", name, size,
-               static_cast<double>(size) / seconds[0] / 1e9, static_cast<double>(size) / seconds[1] / 1e9);
+    const auto seconds = median_seconds({[&] { gcm->encrypt({}, {}, pieces, out.data()); }});
+    fmt::print("{:9} {:6} B: GCM {:5.2f} GB/s\n", name, size, static_cast<double>(size) / seconds[0] / 1e9);
   }
 }
 

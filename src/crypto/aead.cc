@@ -34,8 +34,4 @@ bool Aead::open(uint64_t nonce, ByteView associated, ByteView sealed, MutableByt
   return gcm_->decrypt(to_iv(nonce), associated, sealed.first(out.size()), sealed.last(overhead_bytes_), out.data());
 }
 
-Gcm::Tag Aead::authenticate(uint64_t nonce, std::span<const ByteView> pieces) const {
-  return gcm_->authenticate(to_iv(nonce), pieces);
-}
-
 }  // namespace relaymesh::crypto

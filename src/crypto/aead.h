@@ -21,10 +21,6 @@ class Aead {
   /// `out` is `overhead_bytes` shorter than `sealed`, and may start at the same byte. On failure it is junk.
   [[nodiscard]] bool open(uint64_t nonce, ByteView associated, ByteView sealed, MutableBytes out) const;
 
-  /// GMAC: vouches for the pieces, joined, without hiding them. It uses up the nonce as `seal` does.
-  [[nodiscard]] std::array<uint8_t, kOverheadBytes> authenticate(uint64_t nonce,
-                                                                 std::span<const ByteView> pieces) const;
-
  private:
   std::shared_ptr<const Gcm> gcm_;
   size_t overhead_bytes_;

@@ -21,8 +21,6 @@ class Gcm {
   /// `tag` may be the front of a tag.
   [[nodiscard]] virtual bool decrypt(const Iv& iv, ByteView associated, ByteView text, ByteView tag,
                                      uint8_t* out) const = 0;
-  /// GMAC: the tag of an empty text whose associated data is the pieces, joined.
-  [[nodiscard]] virtual Tag authenticate(const Iv& iv, std::span<const ByteView> pieces) const = 0;
 };
 
 }  // namespace relaymesh::crypto

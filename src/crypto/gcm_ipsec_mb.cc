@@ -50,17 +50,6 @@ class IpsecGcm final : public Gcm {
     return equal_secrets(tag, std::span(right).first(tag.size()));
   }
 
-  [[nodiscard]] Tag authenticate(const Iv& iv, std::span<const ByteView> pieces) const override {
-    gcm_context_data context;
-    IMB_AES256_GMAC_INIT(manager_, &key_, &context, iv.data(), iv.size());
-    for (ByteView piece : pieces) {
-      if (!piece.empty()) IMB_AES256_GMAC_UPDATE(manager_, &key_, &context, piece.data(), piece.size());
-    }
-    Tag tag;
-    IMB_AES256_GMAC_FINALIZE(manager_, &key_, &context, tag.data(), tag.size());
-    return tag;
-  }
-
  private:
   IMB_MGR* manager_;
   gcm_key_data key_{};

@@ -66,12 +66,6 @@ class OpensslGcm final : public Gcm {
     return pass.check_tag(tag);
   }
 
-  [[nodiscard]] Tag authenticate(const Iv& iv, std::span<const ByteView> pieces) const override {
-    Pass pass(key_, iv, true);
-    for (ByteView piece : pieces) pass.update(piece, nullptr);
-    return pass.make_tag();
-  }
-
  private:
   Key key_;
 };

@@ -52,7 +52,6 @@ TEST_F(Crypto, BothGcmLibrariesAgreeAtEveryLengthAndSplit) {
     ASSERT_FALSE(plain->decrypt(iv, associated, a, Gcm::Tag{}, Bytes(size).data()));
     ASSERT_TRUE(fast->decrypt(iv, associated, a, tag, a.data()) && plain->decrypt(iv, associated, b, tag, b.data()));
     ASSERT_TRUE(a == text && b == text);
-    ASSERT_EQ(fast->authenticate(iv, pieces), plain->authenticate(iv, pieces)) << size << " cut at " << cut;
   }
 }
 
