@@ -44,8 +44,8 @@ class Disk {
   virtual Status remove(const std::string& name) = 0;
   virtual Status sync_names() = 0;
 
-  /// Like `create`, for a file that is not likely to be read soon. One thread at a time appends to it. Each write
-  /// starts on a page, and may fill the rest of its last page.
+  /// Like `create`, for a file whose bytes the caller caches itself. One thread at a time appends to it. Each
+  /// write starts on a page, and may fill the rest of its last page.
   virtual Result<FilePtr> create_uncached(const std::string& name) { return create(name); }
 };
 

@@ -1,7 +1,9 @@
 #include <fcntl.h>
+#include <linux/magic.h>
 #include <sys/file.h>
 #include <sys/mman.h>
 #include <sys/stat.h>
+#include <sys/statfs.h>
 #include <sys/statvfs.h>
 #include <sys/uio.h>
 #include <unistd.h>
@@ -18,18 +20,22 @@ namespace {
 
 namespace fs = std::filesystem;
 
-/// A write this long starts on its way to the device at once, so that the next sync finds little left to do.
-constexpr size_t kEagerWriteBytes = 256 * 1024;
-
 class PosixFile : public File {
  public:
   PosixFile(Descriptor file, fs::path path) : file_(std::move(file)), path_(std::move(path)) {}
 
   Status write(uint64_t offset, std::span<const ByteView> parts) override {
-    RM_TRY(write_all(offset, parts));
-    size_t size = 0;
-    for (const ByteView part : parts) size += part.size();
-    if (size >= kEagerWriteBytes) ::sync_file_range(file_.get(), offset, size, SYNC_FILE_RANGE_WRITE);
+    std::vector<iovec> vectors;
+    for (const ByteView part : parts) {
+      if (!part.empty()) vectors.push_back({const_cast<uint8_t*>(part.data()), part.size()});
+    }
+    for (std::span<iovec> left = vectors; !left.empty();) {
+      const ssize_t written = ::pwritev(file_.get(), left.data(), std::min<size_t>(left.size(), IOV_MAX), offset);
+      if (written < 0 && errno == EINTR) continue;
+      if (written < 0) return cannot("write", path_);
+      offset += written;
+      left = skip(left, written);
+    }
     return {};
   }
 
@@ -58,22 +64,6 @@ class PosixFile : public File {
     struct stat status {};
     if (::fstat(file_.get(), &status) != 0) return cannot("measure", path_);
     return status.st_size;
-  }
-
- protected:
-  Status write_all(uint64_t offset, std::span<const ByteView> parts) {
-    std::vector<iovec> vectors;
-    for (const ByteView part : parts) {
-      if (!part.empty()) vectors.push_back({const_cast<uint8_t*>(part.data()), part.size()});
-    }
-    for (std::span<iovec> left = vectors; !left.empty();) {
-      const ssize_t written = ::pwritev(file_.get(), left.data(), std::min<size_t>(left.size(), IOV_MAX), offset);
-      if (written < 0 && errno == EINTR) continue;
-      if (written < 0) return cannot("write", path_);
-      offset += written;
-      left = skip(left, written);
-    }
-    return {};
   }
 
  private:
@@ -121,16 +111,18 @@ class DirectFile : public PosixFile {
   Status write_stage(uint64_t offset, size_t size) {
     const size_t padding = (kPageBytes - size % kPageBytes) % kPageBytes;
     std::memset(stage_.get() + size, 0, padding);
-    return write_all(offset, std::array{ByteView(stage_.get(), size + padding)});
+    return PosixFile::write(offset, std::array{ByteView(stage_.get(), size + padding)});
   }
 
   std::unique_ptr<uint8_t, decltype(&std::free)> stage_{
       static_cast<uint8_t*>(std::aligned_alloc(kStageBytes, kStageBytes)), std::free};
 };
 
-/// False if the file system does not take direct writes of a page.
+/// False if the file system is memory, or does not take direct writes of a page.
 bool make_direct(const Descriptor& file) {
   alignas(kPageBytes) static constexpr std::array<uint8_t, kPageBytes> kZeros{};
+  struct statfs system {};
+  if (::fstatfs(file.get(), &system) != 0 || system.f_type == TMPFS_MAGIC) return false;
   if (::fcntl(file.get(), F_SETFL, O_DIRECT) != 0) return false;
   if (::pwrite(file.get(), kZeros.data(), kPageBytes, 0) == kPageBytes) return true;
   ::fcntl(file.get(), F_SETFL, 0);

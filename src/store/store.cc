@@ -6,9 +6,10 @@ namespace {
 constexpr uint64_t kMiB = 1024 * 1024;
 /// Fewer bytes than this wait to be written with their group.
 constexpr uint64_t kLeastWriteBytes = 2 * kMiB;
-constexpr uint64_t kMostUnwrittenBytes = 16 * kMiB;
+/// Beside those being written, so that the next write is ready when one ends.
+constexpr uint64_t kMostQueuedBytes = 8 * kMiB;
 constexpr uint64_t kMostUnsyncedBytes = 128 * kMiB;
-constexpr uint64_t kMostRecentBytes = 32 * kMiB;
+constexpr uint64_t kMostRecentBytes = 64 * kMiB;
 /// Left free, with the size of the journal, so that a filling disk refuses batches before a write fails.
 constexpr uint64_t kSpareDiskBytes = 128 * kMiB;
 constexpr uint64_t kLeastJournalWasteBytes = 4 * kMiB;
@@ -28,15 +29,15 @@ class Store::SegmentWriter {
  public:
   explicit SegmentWriter(DiskPtr disk) : disk_(std::move(disk)) {}
 
-  /// Adds the files that it wrote to `touched`. `cached` holds for the segments that it begins.
-  Status write(std::span<const Chunk> chunks, bool cached, std::vector<FilePtr>& touched) {
+  /// Adds the files that it wrote to `touched`.
+  Status write(std::span<const Chunk> chunks, std::vector<FilePtr>& touched) {
     for (auto next = chunks.begin(); next != chunks.end();) {
       const Extent& first = next->extent;
       std::vector<ByteView> parts;
       for (; next != chunks.end() && next->extent.segment == first.segment; ++next) {
         for (const Buffer& piece : next->pieces) parts.push_back(piece.view());
       }
-      RM_TRY(open(first.segment, cached));
+      RM_TRY(open(first.segment));
       RM_TRY(file_->write(first.offset, parts));
       touched.push_back(file_);
     }
@@ -44,10 +45,10 @@ class Store::SegmentWriter {
   }
 
  private:
-  Status open(uint64_t segment, bool cached) {
+  Status open(uint64_t segment) {
     if (segment == segment_) return {};
     segment_ = segment;
-    RM_ASSIGN(file_, cached ? disk_->create(segment_name(segment)) : disk_->create_uncached(segment_name(segment)));
+    RM_ASSIGN(file_, disk_->create_uncached(segment_name(segment)));
     return disk_->sync_names();
   }
 
@@ -90,8 +91,9 @@ void Store::put(Payload& payload, Pieces chunk, uint64_t checksum) {
   payload.add(extent);
   if (failure_) return;
   put_bytes_ += size;
+  queued_bytes_ += size;
   remember(queued_.emplace_back(Chunk{extent, std::move(chunk)}));
-  if (!writing_ && put_bytes_ - written_bytes_ >= kLeastWriteBytes) step_timer_.set_within(0us);
+  if (!writing_ && queued_bytes_ >= kLeastWriteBytes) step_timer_.set_within(0us);
 }
 
 void Store::when_durable(Task task) {
@@ -99,7 +101,7 @@ void Store::when_durable(Task task) {
   if (!group_ || failure_) step_timer_.set_by(next_group_);
 }
 
-bool Store::crowded() const { return !failure_ && put_bytes_ - written_bytes_ > kMostUnwrittenBytes; }
+bool Store::crowded() const { return !failure_ && queued_bytes_ > kMostQueuedBytes; }
 
 uint64_t Store::room_bytes() const {
   return free_bytes_ - std::min(free_bytes_, put_bytes_ - written_bytes_ + journal_bytes_ + kSpareDiskBytes);
@@ -108,7 +110,6 @@ uint64_t Store::room_bytes() const {
 void Store::remember(const Chunk& chunk) {
   recent_.emplace_hint(recent_.end(), std::pair(chunk.extent.segment, chunk.extent.offset), chunk);
   recent_bytes_ += chunk.extent.size;
-  if (recent_bytes_ > kMostRecentBytes) backlog_until_ = runtime_.now() + 1s;
   while (recent_bytes_ > kMostRecentBytes) take_recent(recent_.begin()->second.extent);
 }
 
@@ -145,9 +146,10 @@ void Store::step() {
     if (!group_) step_timer_.set_by(next_group_);
   }
   const bool group_waits = group_ && group_->needs_written_bytes > written_bytes_;
-  const bool worth_writing = put_bytes_ - written_bytes_ >= kLeastWriteBytes && unsynced_bytes < kMostUnsyncedBytes;
+  const bool worth_writing = queued_bytes_ >= kLeastWriteBytes && unsynced_bytes < kMostUnsyncedBytes;
   if (!writing_ && (group_waits || worth_writing)) write_chunks();
   if (group_ && !group_waits && !group_->syncing) sync_group();
+  if (!crowded()) run_all(uncrowded_tasks_);
 }
 
 void Store::close_group() {
@@ -172,11 +174,12 @@ void Store::write_chunks() {
     uint64_t free_bytes = 0;
   };
   writing_ = true;
+  queued_bytes_ = 0;
   segments_->align();
   auto job = std::make_shared<Job>(Job{.chunks = std::exchange(queued_, {})});
   run(
-      [job, writer = writer_, disk = disk_, cached = runtime_.now() < backlog_until_]() -> Status {
-        RM_TRY(writer->write(job->chunks, cached, job->touched));
+      [job, writer = writer_, disk = disk_]() -> Status {
+        RM_TRY(writer->write(job->chunks, job->touched));
         RM_ASSIGN(job->free_bytes, disk->free_bytes());
         return {};
       },
@@ -188,7 +191,6 @@ void Store::write_chunks() {
           if (unsynced_files_.empty() || unsynced_files_.back() != file) unsynced_files_.push_back(std::move(file));
         }
         step();
-        if (!crowded()) run_all(uncrowded_tasks_);
       });
 }
 

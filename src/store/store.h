@@ -99,6 +99,7 @@ class Store {
   std::shared_ptr<Journal> journal_;
 
   std::vector<Chunk> queued_;
+  uint64_t queued_bytes_ = 0;
   bool writing_ = false;
   std::vector<FilePtr> unsynced_files_;
   // Since the start.
@@ -114,8 +115,6 @@ class Store {
   /// By segment and offset, so the oldest comes first.
   std::map<std::pair<uint64_t, uint32_t>, Chunk> recent_;
   uint64_t recent_bytes_ = 0;
-  /// Until then, chunks are likely to leave this memory before they are read.
-  Instant backlog_until_;
   /// Kept here, since a payload must be let go of on this thread.
   std::list<PayloadPtr> being_read_;
 

@@ -113,6 +113,20 @@ TEST_F(RealStore, OneKeptChunkDoesNotKeepItsSegment) {
   EXPECT_FALSE(store->failure());
 }
 
+TEST_F(RealStore, AnUncachedFileKeepsWritesOfAnyLength) {
+  const FilePtr file = disk->create_uncached("file").value();
+  uint64_t offset = 0;
+  for (const size_t size : {1U, kPageBytes, kPageBytes + 1, 2U << 20, (5U << 20) + 7}) {
+    Bytes bytes(size);
+    time.random().fill(bytes);
+    ASSERT_TRUE(file->write(offset, std::array{ByteView(bytes).first(size / 3), ByteView(bytes).subspan(size / 3)}));
+    Bytes read(size);
+    ASSERT_TRUE(disk->open("file").value()->read(offset, read));
+    EXPECT_TRUE(read == bytes) << size;
+    offset += (size + kPageBytes - 1) / kPageBytes * kPageBytes;
+  }
+}
+
 TEST_F(RealStore, ADirectoryIsPrivateAndHasOneUserAtATime) {
   EXPECT_EQ(std::filesystem::status(folder.path() / "store").permissions(), std::filesystem::perms::owner_all);
   EXPECT_THAT(open_directory(folder.path() / "store").error().message, HasSubstr("in use by another process"));
