@@ -92,10 +92,13 @@ class Bank:
         self._lab.fault("start", self.name)
         eventually(self.is_up, f"{self.name} answered")
 
+    def add_settings(self, table: str, **settings: int | str) -> None:
+        lines = "".join(f"{key} = {json.dumps(value)}\n" for key, value in settings.items())
+        self.settings_file.write_text(self.settings_file.read_text().replace(f"[{table}]\n", f"[{table}]\n{lines}"))
+
     def restart_with(self, **batch_settings: int) -> None:
         self.kill()
-        lines = "".join(f"{key} = {value}\n" for key, value in batch_settings.items())
-        self.settings_file.write_text(self.settings_file.read_text().replace("[batches]\n", f"[batches]\n{lines}"))
+        self.add_settings("batches", **batch_settings)
         self.start()
 
     def back_up(self, label: str) -> None:

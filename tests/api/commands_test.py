@@ -54,6 +54,21 @@ class CommandsTest(TwoBanks):
         self.assertIn("keep your copy", self.a.command("send", "bank-b", file, "--id", "new", "--wait", "0", status=1))
         self.assertIn(f"no answer from the gateway at {self.b.api}", self.b.command("status", status=1))
 
+    def test_the_commands_reach_a_gateway_over_tls_only_if_they_trust_it(self) -> None:
+        certificate, key = self.files / "api.crt", self.files / "api.key"
+        subprocess.run(["openssl", "req", "-x509", "-newkey", "ed25519", "-noenc", "-subj", "/CN=bank-a", "-addext",
+                        "subjectAltName=IP:127.0.0.1", "-keyout", key, "-out", certificate],
+                       check=True, capture_output=True)
+        self.a.kill()
+        self.a.add_settings("api", tls_certificate_file=str(certificate), tls_key_file=str(key))
+        self.lab.fault("start", self.a.name)
+        self.a.environment["RELAYMESH_GATEWAY"] = self.a.api.replace("http:", "https:")
+        eventually(lambda: "certificate" in self.a.command("status", status=1), "the certificate was distrusted")
+
+        body = random.Random(2).randbytes(3_000_000)
+        self.a.command("send", "bank-b", self.write("large", body), "--ca-file", certificate)
+        self.assertTrue(self.b.read(1).body == body)
+
     def test_hot_folders_lose_and_double_nothing_while_everything_is_killed(self) -> None:
         chance = random.Random(7)
         servers = {bank: self.serve_folders(bank) for bank in (self.a, self.b)}

@@ -1,0 +1,58 @@
+#include "gateway/settings.h"
+
+#include <gmock/gmock.h>
+
+#include <regex>
+
+#include "base/files.h"
+#include "support/scratch_folder.h"
+
+namespace relaymesh::gateway {
+namespace {
+
+using ::testing::HasSubstr;
+
+class SettingsTest : public ::testing::Test {
+ protected:
+  /// The packaged example, with its tokens in line.
+  static std::string example() {
+    const Bytes text = read_file(RELAYMESH_SOURCE_DIR "/packaging/examples/gateway.toml", 1 << 20).value();
+    return edit(std::string(as_text(text)), "\ntoken_file", "\ntoken");
+  }
+  static std::string edit(const std::string& text, const char* pattern, const char* replacement) {
+    return std::regex_replace(text, std::regex(pattern), replacement);
+  }
+  Result<Settings> load(const std::string& text) {
+    RM_TRY(replace_file(folder_.path() / "gateway.toml", as_bytes(text)));
+    return load_settings(folder_.path() / "gateway.toml");
+  }
+
+  ScratchFolder folder_;
+};
+
+TEST_F(SettingsTest, TheExamplesCommentsGiveTheDefaults) {
+  const auto values = [](const Settings& settings) {
+    const custody::Options& batches = settings.batches;
+    return std::tuple(batches.retention, batches.name_retention, batches.max_batch_bytes, batches.spool_bytes,
+                      batches.inbox_bytes, batches.max_names, batches.compression, settings.planning.recoding,
+                      settings.planning.refining, settings.planning.replanning, settings.node.api.listen);
+  };
+  const std::string uncommented = edit(example(), "\n#(\\w+ = (\\d|true|false|\"127))", "\n$1");
+  ASSERT_THAT(uncommented, HasSubstr("\nmax_names"));
+  EXPECT_EQ(values(load(uncommented).value()), values(load(example()).value()));
+}
+
+TEST_F(SettingsTest, RefusesAnApiThatIsOpenOrInTheClear) {
+  EXPECT_THAT(load(edit(example(), "\ntoken = .*gateway.*", "")).error().message, HasSubstr("needs a token"));
+  EXPECT_THAT(load(edit(example(), "#listen = \"127.0.0.1", "listen = \"0.0.0.0")).error().message,
+              HasSubstr("tls_certificate_file"));
+}
+
+TEST_F(SettingsTest, NamesAreNeverForgottenBeforeTheirBytes) {
+  const std::string month = edit(example(), "#retention_seconds = \\d+", "retention_seconds = 2592000");
+  EXPECT_EQ(load(month).value().batches.name_retention, 30 * 24h);
+  EXPECT_THAT(load(edit(month, "#name_retention", "name_retention")).error().message, HasSubstr("must not be less"));
+}
+
+}  // namespace
+}  // namespace relaymesh::gateway
