@@ -33,6 +33,7 @@ network::Network make_network() {
     const auto kind = i < 6 ? network::NodeKind::kRelay : network::NodeKind::kSite;
     nodes.push_back({.name = fmt::format("node-{}", i), .kind = kind, .capacity_mbps = 100'000});
   }
+  links.reserve(kIn.size() + kOut.size());
   for (const NodeId in : kIn) links.push_back({in, kRelay, 0, 100'000, 0});
   for (const NodeId out : kOut) links.push_back({kRelay, out, 0, 100'000, 0});
   return {nodes, links, {}};

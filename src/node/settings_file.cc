@@ -54,7 +54,7 @@ struct SettingsFile::State {
     known_keys.emplace(key);
     const auto value = root.at_path(key);
     if (!value) return std::nullopt;
-    const std::optional<T> typed = std::is_floating_point_v<T> ? value.value<T>() : value.value_exact<T>();
+    std::optional<T> typed = std::is_floating_point_v<T> ? value.value<T>() : value.value_exact<T>();
     if (!typed) reject(key, fmt::format("must be {}", wanted));
     return typed;
   }

@@ -34,6 +34,7 @@ std::vector<Bytes> read_all(MemoryStream stream, const crypto::Key& key = kKey) 
   std::vector<Buffer> frames;
   while (reader.read(stream, frames)) continue;
   std::vector<Bytes> contents;
+  contents.reserve(frames.size());
   for (const Buffer& frame : frames) contents.push_back(to_bytes(frame.view()));
   return contents;
 }
