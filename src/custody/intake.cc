@@ -6,7 +6,7 @@
 namespace relaymesh::custody {
 namespace {
 
-constexpr uint64_t kMostUnhashedBytes = 32 * 1024 * 1024;
+constexpr uint64_t kMostUnhashedBytes = 24 * 1024 * 1024;
 /// Few enough that writing overlaps with hashing.
 constexpr size_t kMostChunksInJob = 8;
 /// Smaller pieces are joined, so that a trickle of bytes does not cost many times its size in memory.

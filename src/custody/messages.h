@@ -42,7 +42,7 @@ struct NamesAnswer {
   std::vector<Label> labels;
 };
 
-inline constexpr size_t kFetchBytes = 16 * 1024;
+inline constexpr size_t kFetchBytes = 32 * 1024;
 /// Answered with kFetchBytes of the batch, or its rest, or no bytes if they are gone.
 struct BytesQuestion {
   uint64_t seq = 0;

@@ -10,6 +10,8 @@ constexpr uint64_t kLeastWriteBytes = 2 * kMiB;
 constexpr uint64_t kMostQueuedBytes = 8 * kMiB;
 constexpr uint64_t kMostUnsyncedBytes = 128 * kMiB;
 constexpr uint64_t kMostRecentBytes = 64 * kMiB;
+/// The rest of a huge batch would only push out its own start, and every other batch.
+constexpr size_t kMostRecentChunksOfBatch = 16 * kMiB / kChunkBytes;
 /// Left free, with the size of the journal, so that a filling disk refuses batches before a write fails.
 constexpr uint64_t kSpareDiskBytes = 128 * kMiB;
 constexpr uint64_t kLeastJournalWasteBytes = 4 * kMiB;
@@ -92,7 +94,8 @@ void Store::put(Payload& payload, Pieces chunk, uint64_t checksum) {
   if (failure_) return;
   put_bytes_ += size;
   queued_bytes_ += size;
-  remember(queued_.emplace_back(Chunk{extent, std::move(chunk)}));
+  queued_.push_back({extent, std::move(chunk)});
+  if (payload.extents().size() <= kMostRecentChunksOfBatch) remember(queued_.back());
   if (!writing_ && queued_bytes_ >= kLeastWriteBytes) step_timer_.set_within(0us);
 }
 
