@@ -35,7 +35,7 @@ class MapChangesTest(MeshTest):
         network, enrolments = self.operator.network, self.operator.enrolments
         with Traffic(self.lab, "a", "b") as traffic:
             self.await_relays("r1", "r2", "r3", "r4")
-            network.links = [(a, b, 1 if (a, b) == ("r1", "b") else price, *rest) for a, b, price, *rest in network.links]
+            network.links = [link for link in network.links if link[:2] != ["r1", "b"]] + [("r1", "b", 1, 1000, 1)]
             self.assertIn("link r1>b: price_per_gb 0.0101 -> 1", self.operator.publish())
             self.await_relays("r2", "r3", "r4")
 
@@ -79,7 +79,8 @@ class MapChangesTest(MeshTest):
         for receipt in (traffic.receipts[0], traffic.receipts[-1]):
             path = self.operator.folder / "receipt.json"
             path.write_text(json.dumps(receipt))
-            relaymesh("receipt", "verify", path, "--map", self.operator.map, "--operator-key", self.lab.dir / "operator.pub")
+            trust = ("--map", self.operator.map, "--operator-key", self.lab.dir / "operator.pub")
+            relaymesh("receipt", "verify", path, *trust)
 
     def test_a_relay_and_a_bank_join(self) -> None:
         network = self.operator.network
