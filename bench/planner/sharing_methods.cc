@@ -1,13 +1,12 @@
 // bench_sharing_methods NETWORK: the allocator's way of sharing capacity beside simpler ones, on stripes alone.
 
 #include <algorithm>
-#include <chrono>
 #include <cmath>
+#include <ctime>
 
 #include "network/network_files.h"
 #include "planner/allocation.h"
-#include "planner/sharing/reservations.h"
-#include "planner/sharing/shares.h"
+#include "planner/sharing/filling.h"
 
 namespace relaymesh::planner {
 namespace {
@@ -18,8 +17,10 @@ using network::Session;
 struct Outcome {
   double dollars = 0;
   double mbps = 0;
+  double least_share = 1;  ///< Of its declared rate, among the sessions carried.
 
-  void add(const Network& network, const Plan& plan, double rate_mbps) {
+  void add(const Network& network, const Plan& plan, double rate_mbps, const Session& session) {
+    if (session.mbps > 0) least_share = std::min(least_share, rate_mbps / session.mbps);
     dollars += rate_mbps * cost_per_gb(network, plan);
     mbps += rate_mbps;
   }
@@ -34,7 +35,7 @@ Outcome greedy(const Network& network, const std::vector<Session>& sessions, con
     const auto plan = plan_stripes(graph, sessions[at], reservations.room_for(at, 0));
     if (!plan) continue;
     reservations.hold(at, load_of(network, sessions[at], *plan));
-    outcome.add(network, *plan, sessions[at].mbps);
+    outcome.add(network, *plan, sessions[at].mbps, sessions[at]);
   }
   return outcome;
 }
@@ -62,10 +63,11 @@ void compare(const Network& network) {
   std::vector<Session> sessions = network.sessions();
   std::ranges::stable_sort(sessions, std::greater(), &Session::mbps);
   const auto run = [&](std::string_view name, const auto& method) {
-    const auto start = std::chrono::steady_clock::now();
+    const std::clock_t start = std::clock();
     const Outcome outcome = method();
-    fmt::print("{:32} ${:.6f}/GB, {:.0f} Mbit/s carried, {:.2f} s on one core\n", name, outcome.dollars / outcome.mbps,
-               outcome.mbps, std::chrono::duration<double>(std::chrono::steady_clock::now() - start).count());
+    fmt::print("{:28} ${:.6f}/GB, {:.0f} Mbit/s, least share {:.3f}, {:.2f} s of CPU\n", name,
+               outcome.dollars / outcome.mbps, outcome.mbps, outcome.least_share,
+               static_cast<double>(std::clock() - start) / CLOCKS_PER_SEC);
   };
   run("greedy, largest first", [&] { return greedy(network, sessions, {}); });
   run("greedy, smallest first", [&] { return greedy(network, {sessions.rbegin(), sessions.rend()}, {}); });
@@ -76,11 +78,25 @@ void compare(const Network& network) {
       return greedy(network, sessions, prices);
     });
   }
-  run("column generation", [&] {
+  run("filling in steps", [&] {
+    std::vector<Demand> demands;
+    const PricedGraph graph(network);
+    for (const Session& session : sessions) {
+      if (plan_stripes(graph, session)) demands.push_back({session, plan_stripes(graph, at_rate(session, 0)).value()});
+    }
+    Reservations reservations(network, demands.size());
+    const std::vector<WholeShare> shares = fill_in_steps(network, {}, demands, reservations, 1);
+    Outcome outcome;
+    for (size_t at = 0; at < shares.size(); ++at)
+      outcome.add(network, shares[at].plan, shares[at].mbps, demands[at].session);
+    return outcome;
+  });
+  run("the allocator", [&] {
     const Allocation allocation = allocate(network, {.recoding = false, .threads = 1});
     Outcome outcome;
-    for (const Verdict& verdict : allocation.verdicts) {
-      if (verdict.advice) outcome.add(network, verdict.advice->plans.front(), verdict.advice->reserved_mbps);
+    for (size_t at = 0; at < allocation.verdicts.size(); ++at) {
+      const auto& advice = allocation.verdicts[at].advice;
+      if (advice) outcome.add(network, advice->plans.front(), advice->reserved_mbps, network.sessions()[at]);
     }
     fmt::print("  bound on the reserved rates: {:.2f}\n", allocation.stripes_bound_per_gb * outcome.mbps);
     return outcome;

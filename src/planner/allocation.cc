@@ -6,8 +6,8 @@
 #include "base/check.h"
 #include "planner/certifier.h"
 #include "planner/refine.h"
+#include "planner/sharing/filling.h"
 #include "planner/sharing/turns.h"
-#include "planner/sharing/whole_shares.h"
 
 namespace relaymesh::planner {
 namespace {
@@ -76,18 +76,22 @@ class Allocator {
 
   /// Returns the congestion prices at the rates reserved.
   Prices share(std::vector<Demand> demands) {
-    const Shares shares = share_capacity(network_, closed_, demands, options_.threads, options_.stop);
-    std::vector<WholeShare> whole = whole_shares(graph_, demands, shares.of_sessions, reservations_, options_.threads);
+    const auto solve = [&] { return share_capacity(network_, closed_, demands, options_.threads, options_.stop); };
+    const std::optional<Shares> shares = solve();
+    std::vector<WholeShare> whole =
+        shares ? whole_shares(graph_, demands, shares->of_sessions, reservations_, options_.threads)
+               : fill_in_steps(network_, closed_, demands, reservations_, options_.threads);
     bool slowed = false;
     for (size_t rank = 0; rank < whole.size(); ++rank) {
       slowed |= whole[rank].slowed_by.has_value();
       demands[rank].session.mbps = whole[rank].mbps;
       verdict(rank) = {advice_of(network_, demands[rank].session, std::move(whole[rank].plan)), whole[rank].slowed_by};
-      const double in_fractions = shares.of_sessions[rank].cost_per_gb;
+      const double in_fractions = shares ? shares->of_sessions[rank].cost_per_gb : 0;
       if (in_fractions > 0) advice(rank).optimum_per_gb = std::min(advice(rank).optimum_per_gb, in_fractions);
     }
+    if (!shares) return {};
     // At rates that fill a cut exactly, its price is arbitrary, and would make a poor bound for rates just below.
-    return slowed ? share_capacity(network_, closed_, demands, options_.threads, options_.stop).prices : shares.prices;
+    return slowed ? solve().value_or(Shares()).prices : shares->prices;
   }
 
   void add_totals(const Prices& prices) {

@@ -4,6 +4,7 @@
 
 #include "planner/advice_codec.h"
 #include "planner/brute_force.h"
+#include "planner/sharing/filling.h"
 #include "support/enrolled_network.h"
 
 namespace relaymesh::planner {
@@ -85,6 +86,41 @@ TEST(Allocation, IsSoundWhenStoppedAtOnce) {
     const Network network = busy_network(seed);
     expect_sound(network, allocate(network, {.stop = stop.get_token()}));
   }
+}
+
+TEST(FillingInSteps, IsSoundAndNearlyAsFairAsTheLp) {
+  double least_shares = 0;
+  double least_shares_of_lp = 0;
+  for (uint64_t seed = 1; seed < 80; seed += 2) {
+    SCOPED_TRACE(seed);
+    const Network network = busy_network(seed);
+    Allocation allocation = allocate(network, {.recoding = false, .threads = 1});
+    std::vector<Demand> demands;
+    std::vector<Verdict*> verdicts;
+    for (size_t at = 0; at < network.sessions().size(); ++at) {
+      if (!allocation.verdicts[at].advice) continue;
+      demands.push_back({network.sessions()[at], plan_stripes(network, at_rate(network.sessions()[at], 0)).value()});
+      verdicts.push_back(&allocation.verdicts[at]);
+    }
+    const auto least_share = [&] {
+      double least = 1;
+      for (size_t at = 0; at < demands.size(); ++at) {
+        if (verdicts[at]->slowed_by)
+          least = std::min(least, verdicts[at]->advice->reserved_mbps / demands[at].session.mbps);
+      }
+      return least;
+    };
+    least_shares_of_lp += least_share();
+    Reservations reservations(network, demands.size());
+    const std::vector<WholeShare> shares = fill_in_steps(network, {}, demands, reservations, 1);
+    for (size_t at = 0; at < shares.size(); ++at) {
+      *verdicts[at] = {Advice{.reserved_mbps = shares[at].mbps, .plans = {shares[at].plan}}, shares[at].slowed_by};
+    }
+    expect_sound(network, allocation);
+    least_shares += least_share();
+  }
+  EXPECT_LT(least_shares_of_lp, 35);
+  EXPECT_GT(least_shares, 0.9 * least_shares_of_lp);
 }
 
 Session session_of(const Network& network, std::string_view from, std::string_view to, double mbps, uint32_t z = 0) {

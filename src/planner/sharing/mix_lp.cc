@@ -8,6 +8,8 @@ namespace {
 
 constexpr int kLevelColumn = 0;
 constexpr double kNegligibleMbps = 1e-7;
+/// Pivots times entries of the matrix, which unlike the clock is the same on every run. Some seconds' worth.
+constexpr double kWork = 4e9;
 
 /// Rows or columns, to be added in one call.
 struct Batch {
@@ -43,6 +45,7 @@ MixLp::MixLp(const Room& capacity, std::vector<double> declared_mbps, double hea
     : capacity_(capacity),
       declared_mbps_(std::move(declared_mbps)),
       headroom_price_(headroom_price),
+      work_left_(kWork),
       simplex_(std::make_unique<ClpSimplex>()),
       duals_(declared_mbps_.size()) {
   simplex_->setLogLevel(0);
@@ -93,14 +96,20 @@ void MixLp::freeze(size_t session, double mbps) {
   simplex_->setRowBounds(row, mbps, mbps);
 }
 
+bool MixLp::pivot(const std::function<void()>& method) {
+  const double work_of_pivot = simplex_->getNumElements() + 1.0;
+  simplex_->setMaximumIterations(static_cast<int>(std::clamp(work_left_ / work_of_pivot, 0.0, 1e9)));
+  method();
+  work_left_ -= work_of_pivot * simplex_->numberIterations();
+  return simplex_->isProvenOptimal();
+}
+
 bool MixLp::solve() {
-  simplex_->primal();
-  while (simplex_->isProvenOptimal() && limit_overfull_places()) simplex_->dual();
-  if (!simplex_->isProvenOptimal()) {
-    std::ranges::fill(values_, 0);
-    std::ranges::fill(duals_, 0);
-    return false;
+  if (!pivot([&] { simplex_->primal(); })) return false;
+  while (limit_overfull_places()) {
+    if (!pivot([&] { simplex_->dual(); })) return false;
   }
+  solved_ = true;
   objective_ = simplex_->objectiveValue();
   values_.assign(simplex_->primalColumnSolution(), simplex_->primalColumnSolution() + simplex_->numberColumns());
   duals_.assign(simplex_->dualRowSolution(), simplex_->dualRowSolution() + simplex_->numberRows());
@@ -144,7 +153,7 @@ bool MixLp::limit_overfull_places() {
 }
 
 bool MixLp::overrun() const {
-  return std::ranges::any_of(limits_, [&](const auto& limit) {
+  return !solved_ || std::ranges::any_of(limits_, [&](const auto& limit) {
     const auto column = static_cast<size_t>(limit.second.overrun_column);
     return column < values_.size() && values_[column] > kNegligibleMbps;
   });

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <memory>
 
 #include "planner/room.h"
@@ -37,11 +38,12 @@ class MixLp {
   void free_level(double reward);
   void freeze(size_t session, double mbps);
 
-  /// False if the solver gave up, which leaves nothing carried and nothing priced.
+  /// False if the solver gave up or has used all its work, which leaves the last solution in place.
   bool solve();
 
   [[nodiscard]] double objective() const { return objective_; }
   [[nodiscard]] double level() const { return values_.front(); }
+  /// True until there is a solution within capacity.
   [[nodiscard]] bool overrun() const;
   [[nodiscard]] const std::vector<Option>& options() const { return options_; }
   [[nodiscard]] double mbps_on(size_t option) const;
@@ -55,6 +57,7 @@ class MixLp {
     int overrun_column = 0;
   };
 
+  bool pivot(const std::function<void()>& method);
   bool limit_overfull_places();
 
   const Room& capacity_;
@@ -62,6 +65,8 @@ class MixLp {
   double headroom_price_;
   double overrun_penalty_ = 0;
   bool level_is_free_ = false;
+  bool solved_ = false;
+  double work_left_;
   std::unique_ptr<ClpSimplex> simplex_;
   std::vector<Option> options_;
   std::vector<int> option_columns_;

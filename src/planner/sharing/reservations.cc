@@ -29,6 +29,18 @@ bool Reservations::has_room(size_t session, const Load& load, double headroom) c
   });
 }
 
+std::map<Place, double> Reservations::places_over(double least) const {
+  std::map<Place, double> places;
+  const auto note = [&](Place place) {
+    const double held = capacity_[place] - free_[place];
+    if (capacity_[place] > 0 && held > least * capacity_[place])
+      places.emplace_hint(places.end(), place, held / capacity_[place]);
+  };
+  for (size_t link = 0; link < capacity_.link_mbps.size(); ++link) note(static_cast<LinkId>(link));
+  for (size_t node = 0; node < capacity_.node_mbps.size(); ++node) note(static_cast<NodeId>(node));
+  return places;
+}
+
 void Reservations::hold(size_t session, Load load) {
   for (const auto& [place, mbps] : held_[session]) free_[place] += mbps;
   for (const auto& [place, mbps] : load) free_[place] -= mbps;

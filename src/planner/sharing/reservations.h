@@ -14,6 +14,9 @@ class Reservations {
   /// Whether the load fits that room.
   [[nodiscard]] bool has_room(size_t session, const Load& load, double headroom) const;
 
+  /// The share of its capacity that is held, for each place where that is over `least`.
+  [[nodiscard]] std::map<Place, double> places_over(double least) const;
+
   /// Replaces what the session holds.
   void hold(size_t session, Load load);
 

@@ -51,26 +51,25 @@ class Market {
         stop_(std::move(stop)),
         capacity_(idle_room(network)) {
     std::vector<double> declared_mbps;
-    double dollars = 0;
     for (size_t session = 0; session < demands.size(); ++session) {
       cheapest_.push_back(option_of(network_, session, demands[session].session, demands[session].cheapest));
       declared_mbps.push_back(demands[session].session.mbps);
       total_mbps_ += declared_mbps.back();
-      dollars += declared_mbps.back() * cheapest_.back().cost_per_gb;
     }
-    mean_per_gb_ = dollars > 0 ? dollars / total_mbps_ : 1e-3;
+    mean_per_gb_ = mean_cost_per_gb(network, demands);
     for (const double mbps : declared_mbps) shares_.of_sessions.push_back({.mbps = mbps});
     lp_ = std::make_unique<MixLp>(capacity_, std::move(declared_mbps), kHeadroomPrice * mean_per_gb_);
     lp_->add(cheapest_);
   }
 
-  Shares clear() && {
+  std::optional<Shares> clear() && {
     for (const double penalty : kOverrunPenalties) {
       lp_->set_overrun_penalty(penalty * mean_per_gb_);
-      settle();
+      const bool settled = settle();
       if (!lp_->overrun()) break;
+      if (!settled) return std::nullopt;
     }
-    if (lp_->overrun()) slow_fairly();
+    if (lp_->overrun() && !slow_fairly()) return std::nullopt;
     collect_mixes();
     shares_.prices = lp_->prices();
     return std::move(shares_);
@@ -111,12 +110,13 @@ class Market {
   }
 
   /// Progressive filling: raise every session's share together, and freeze those that meet a full place.
-  void slow_fairly() {
+  /// False if the solver gave up before every share was known.
+  bool slow_fairly() {
     lp_->free_level(kLevelReward * mean_per_gb_ * total_mbps_);
     std::vector<size_t> rising(demands_.size());
     std::iota(rising.begin(), rising.end(), 0);
     for (int levels = 1; !rising.empty(); ++levels) {
-      if (!settle()) return;
+      if (!settle()) return false;
       const bool last = levels == kMaxLevels || lp_->level() >= 1 - 1e-9;
       double steepest = 0;
       for (const size_t session : rising) steepest = std::max(steepest, lp_->marginal_cost(session));
@@ -134,6 +134,7 @@ class Market {
     }
     lp_->free_level(0);
     settle();
+    return true;
   }
 
   /// For each session, the place with the highest congestion price among those that it uses.
@@ -191,9 +192,19 @@ PricedGraph graph_at(const network::Network& network, Conditions conditions, con
   return PricedGraph(network, conditions);
 }
 
-Shares share_capacity(const network::Network& network, const Conditions& closed, std::span<const Demand> demands,
-                      size_t threads, std::stop_token stop) {
-  if (demands.empty()) return {};
+double mean_cost_per_gb(const network::Network& network, std::span<const Demand> demands) {
+  double dollars = 0;
+  double mbps = 0;
+  for (const auto& [session, cheapest] : demands) {
+    dollars += session.mbps * cost_per_gb(network, cheapest);
+    mbps += session.mbps;
+  }
+  return dollars > 0 ? dollars / mbps : 1e-3;
+}
+
+std::optional<Shares> share_capacity(const network::Network& network, const Conditions& closed,
+                                     std::span<const Demand> demands, size_t threads, std::stop_token stop) {
+  if (demands.empty()) return Shares();
   return Market(network, closed, demands, threads, std::move(stop)).clear();
 }
 

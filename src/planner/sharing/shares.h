@@ -31,14 +31,16 @@ struct Demand {
   Plan cheapest;
 };
 
+/// On an idle network, and never zero. It sets the scale of congestion prices.
+double mean_cost_per_gb(const network::Network& network, std::span<const Demand> demands);
+
 /// The graph in which every place charges its congestion price too.
 PricedGraph graph_at(const network::Network& network, Conditions conditions, const Prices& prices);
 
 /// The cheapest way to carry all the sessions on stripes within capacity. If they do not all fit, the shares of
-/// their declared rates are max-min fair. Should the solver give up, no share holds any load, and whole_shares
-/// then serves the sessions first come, first served.
-Shares share_capacity(const network::Network& network, const Conditions& closed, std::span<const Demand> demands,
-                      size_t threads, std::stop_token stop);
+/// their declared rates are max-min fair. Nothing if so many places are full that the LP gives up.
+std::optional<Shares> share_capacity(const network::Network& network, const Conditions& closed,
+                                     std::span<const Demand> demands, size_t threads, std::stop_token stop);
 
 /// A bound on the sum of rate times cost for these sessions on any stripes within capacity: what each would pay at the
 /// least were it charged the prices, less what the prices make of all the capacity. Any prices give a true bound.

@@ -15,16 +15,6 @@ struct Proposal {
   double headroom = 0;
 };
 
-WholeShare fastest_within(const network::Network& network, const Room& room, const Session& session, Plan plan) {
-  WholeShare share{std::move(plan), session.mbps};
-  for (const auto& [place, per_mbps] : load_of(network, at_rate(session, 1), share.plan)) {
-    if (fits(per_mbps * share.mbps, room[place])) continue;
-    share.mbps = room[place] / per_mbps;
-    share.slowed_by = place;
-  }
-  return share;
-}
-
 /// Whole symbols cannot fill a cut exactly, so a share that does must run a little slower.
 WholeShare slowed_to_fit(const PricedGraph& graph, const Room& room, const Session& session, const Plan& fallback) {
   WholeShare best = fastest_within(graph.network(), room, session, fallback);
@@ -41,6 +31,16 @@ WholeShare slowed_to_fit(const PricedGraph& graph, const Room& room, const Sessi
 }
 
 }  // namespace
+
+WholeShare fastest_within(const network::Network& network, const Room& room, const Session& session, Plan plan) {
+  WholeShare share{std::move(plan), session.mbps};
+  for (const auto& [place, per_mbps] : load_of(network, at_rate(session, 1), share.plan)) {
+    if (fits(per_mbps * share.mbps, room[place])) continue;
+    share.mbps = room[place] / per_mbps;
+    share.slowed_by = place;
+  }
+  return share;
+}
 
 std::vector<WholeShare> whole_shares(const PricedGraph& graph, std::span<const Demand> demands,
                                      std::span<const Share> shares, Reservations& reservations, size_t threads) {

@@ -13,6 +13,10 @@ struct WholeShare {
   std::optional<Place> slowed_by;
 };
 
+/// The plan at the session's rate, or as near to it as the room allows.
+WholeShare fastest_within(const network::Network& network, const Room& room, const network::Session& session,
+                          Plan plan);
+
 /// Plans each session that the LP split among several plans again, within its share and what is free, in the order
 /// given. Leaves each one's load in `reservations`, under its place in that order.
 std::vector<WholeShare> whole_shares(const PricedGraph& graph, std::span<const Demand> demands,

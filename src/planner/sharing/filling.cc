@@ -1,0 +1,121 @@
+#include "planner/sharing/filling.h"
+
+#include <algorithm>
+#include <cmath>
+#include <numeric>
+
+#include "planner/sharing/turns.h"
+#include "planner/stripes.h"
+
+namespace relaymesh::planner {
+namespace {
+
+constexpr double kStep = 1.1;
+/// Below this use of its fullest place, a session has no reason to move.
+constexpr double kCrowded = 0.7;
+/// A place charges this many times the mean cost of a GB when it is full, and steeply less below that.
+constexpr double kPriceWhenFull = 2;
+constexpr double kSteepness = 8;
+constexpr size_t kRepricingsEachStep = 16;
+constexpr int kCheapeningPasses = 3;
+
+class Filling {
+ public:
+  Filling(const network::Network& network, const Conditions& closed, std::span<const Demand> demands,
+          Reservations& reservations, size_t threads)
+      : network_(network), closed_(closed), demands_(demands), reservations_(reservations), threads_(threads) {}
+
+  std::vector<WholeShare> run() && {
+    std::vector<size_t> all(demands_.size());
+    std::iota(all.begin(), all.end(), 0);
+    // Every session can keep its cheapest plan up to the level at which the fullest place is just full.
+    for (const size_t at : all) shares_.push_back({demands_[at].cheapest, demands_[at].session.mbps});
+    for (const size_t at : all) reservations_.hold(at, load_at(at, shares_[at]));
+    double level = 1 / std::max(1.0, fullest());
+    for (const size_t at : all) {
+      shares_[at].mbps *= level;
+      reservations_.hold(at, load_at(at, shares_[at]));
+    }
+
+    for (std::vector<size_t> rising = all; level < 1 && !rising.empty();) {
+      level = std::min(1.0, level * std::max(kStep, kCrowded / fullest()));
+      const size_t batch = 1 + rising.size() / kRepricingsEachStep;
+      for (size_t first = 0; first < rising.size(); first += batch) {
+        const auto part = std::span(rising).subspan(first, std::min(batch, rising.size() - first));
+        raise({part.begin(), part.end()}, level);
+      }
+      std::erase_if(rising, [&](size_t at) { return shares_[at].slowed_by.has_value(); });
+    }
+    for (int pass = 0; pass < kCheapeningPasses; ++pass) cheapen(all);
+    return std::move(shares_);
+  }
+
+ private:
+  [[nodiscard]] Load load_at(size_t at, const WholeShare& share) const {
+    return load_of(network_, at_rate(demands_[at].session, share.mbps), share.plan);
+  }
+
+  [[nodiscard]] double fullest() const {
+    double most = 0;
+    for (const auto& [place, use] : reservations_.places_over(0)) most = std::max(most, use);
+    return most;
+  }
+
+  void raise(std::vector<size_t> sessions, double level) {
+    Prices prices = reservations_.places_over(kCrowded / 2);
+    for (auto& [place, use] : prices) use = kPriceWhenFull * mean_per_gb_ * std::pow(use, kSteepness);
+    const PricedGraph graph = graph_at(network_, closed_, prices);
+    settle(std::move(sessions), [&](size_t at) -> WholeShare {
+      const network::Session session = at_rate(demands_[at].session, level * demands_[at].session.mbps);
+      WholeShare unmoved{shares_[at].plan, session.mbps};
+      if (reservations_.has_room(at, load_at(at, unmoved), 1 - kCrowded)) return unmoved;
+      const Room room = reservations_.room_for(at, 0);
+      if (auto plan = plan_stripes(graph, session, room)) return {std::move(*plan), session.mbps};
+      return fastest_within(network_, room, session, std::move(unmoved.plan));
+    });
+  }
+
+  /// Undoes the detours that turned out not to be needed.
+  void cheapen(std::vector<size_t> sessions) {
+    const PricedGraph graph(network_, closed_);
+    settle(std::move(sessions), [&](size_t at) {
+      WholeShare share = shares_[at];
+      auto plan = plan_stripes(graph, at_rate(demands_[at].session, share.mbps), reservations_.room_for(at, 0));
+      if (plan && cost_per_gb(network_, *plan) < cost_per_gb(network_, share.plan)) share.plan = std::move(*plan);
+      return share;
+    });
+  }
+
+  template <typename Propose>
+  void settle(std::vector<size_t> sessions, Propose propose) {
+    // Small groups, since sessions that plan at once tend to want the same room.
+    constexpr size_t kGroup = 32;
+    for (size_t first = 0; first < sessions.size(); first += kGroup) {
+      const auto group = std::span(sessions).subspan(first, std::min(kGroup, sessions.size() - first));
+      take_turns({group.begin(), group.end()}, threads_, propose, [&](size_t at, WholeShare share, bool final) {
+        Load load = load_at(at, share);
+        if (!final && !reservations_.has_room(at, load, 0)) return false;
+        reservations_.hold(at, std::move(load));
+        shares_[at] = std::move(share);
+        return true;
+      });
+    }
+  }
+
+  const network::Network& network_;
+  const Conditions& closed_;
+  std::span<const Demand> demands_;
+  Reservations& reservations_;
+  size_t threads_;
+  double mean_per_gb_ = mean_cost_per_gb(network_, demands_);
+  std::vector<WholeShare> shares_;
+};
+
+}  // namespace
+
+std::vector<WholeShare> fill_in_steps(const network::Network& network, const Conditions& closed,
+                                      std::span<const Demand> demands, Reservations& reservations, size_t threads) {
+  return Filling(network, closed, demands, reservations, threads).run();
+}
+
+}  // namespace relaymesh::planner
