@@ -22,7 +22,7 @@ Faults::Faults(testing::VirtualMesh& mesh, Fleet& fleet, Scenario scenario, Log&
   } else {
     kinds_ = {&Faults::kill};
     for (const Fault fault : {&Faults::kill, &Faults::pause, &Faults::cut, &Faults::reset, &Faults::jitter,
-                              &Faults::step_clock, &Faults::fail_disk, &Faults::misbehave}) {
+                              &Faults::step_clock, &Faults::fail_disk, &Faults::misbehave, &Faults::drain}) {
       if (random_.below(2) == 0) kinds_.push_back(fault);
     }
   }
@@ -166,6 +166,22 @@ void Faults::fail_disk() {
   testing::SimulatedDisk& disk = fleet_.site(bank).machines.back().disk;
   sync ? disk.fail_sync(random_.below(4)) : disk.fail_write(random_.below(4));
   undo_later([this, bank] { restart(bank, random_.below(3) == 0); }, 4s);
+}
+
+void Faults::drain() {
+  publish_map(any_relay());
+  undo_later([this] { publish_map(std::nullopt); });
+}
+
+/// Each node gets it at its own time.
+void Faults::publish_map(std::optional<NodeId> draining) {
+  auto map = std::make_shared<network::Map>(*mesh_.map());
+  map->version = ++map_version_;
+  log_.note("FAULT map {} drains {}", map->version, draining ? std::to_string(index(*draining)) : "no relay");
+  if (draining) map->enrolments[index(*draining)].draining = true;
+  for (size_t node = 0; node < map->enrolments.size(); ++node) {
+    undo_later([this, node, map] { fleet_.give_map(static_cast<NodeId>(node), map); }, 2s);
+  }
 }
 
 void Faults::back_up() {

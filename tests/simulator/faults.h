@@ -37,11 +37,13 @@ class Faults {
   void step_clock();
   void fail_disk();
   void misbehave();
+  void drain();
   void back_up();
   void lose_disk();
   void clone();
 
   void set_misbehaviour(NodeId relay, std::optional<adversary::Misbehaviour> misbehaviour);
+  void publish_map(std::optional<NodeId> draining);
   void restart(NodeId node, bool power_loss);
   void undo_later(Task undo, Duration most = 12s);
   NodeId any_node();
@@ -64,6 +66,7 @@ class Faults {
   std::array<std::vector<testing::SimulatedDisk::Image>, 2> backups_;
   std::map<uint64_t, Task> undos_;
   uint64_t undo_count_ = 0;
+  uint64_t map_version_ = mesh_.map()->version;
   Timer timer_{mesh_.time, [this] { strike(); }};
 };
 

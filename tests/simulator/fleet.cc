@@ -3,7 +3,7 @@
 namespace relaymesh::simulator {
 
 Fleet::Fleet(testing::VirtualMesh& mesh, const World& world, Settings settings, Log& log)
-    : mesh_(mesh), world_(world), settings_(settings), log_(log) {
+    : mesh_(mesh), world_(world), settings_(settings), log_(log), maps_(mesh.network().nodes().size(), mesh.map()) {
   for (const NodeId bank : kBanks) {
     site(bank).machines.push_back({testing::SimulatedDisk(mesh.time.random().next())});
     histories_.emplace_back(bank, *mesh.map(), site(bank).loss, site(other_bank(bank)).loss, log);
@@ -28,14 +28,14 @@ void Fleet::start(NodeId node) {
   if (!mesh_.network().is_relay(node)) return boot(node, site(node).machines.front());
   testing::VirtualNode& process = spawn(node);
   relays_[node] = {&process,
-                   adversary::BadRelay::create(process, process, process, mesh_.map(), mesh_.credentials(node))};
+                   adversary::BadRelay::create(process, process, process, maps_[index(node)], mesh_.credentials(node))};
   process.start(*relays_[node].core);
 }
 
 void Fleet::boot(NodeId bank, Machine& machine) {
   testing::VirtualNode& process = spawn(bank);
   const auto open = [&] {
-    return custody::Custody::open(process, machine.disk.mount(), mesh_.map(), mesh_.credentials(bank),
+    return custody::Custody::open(process, machine.disk.mount(), maps_[index(bank)], mesh_.credentials(bank),
                                   settings_.custody);
   };
   auto custody = open();
@@ -50,9 +50,13 @@ void Fleet::boot(NodeId bank, Machine& machine) {
     return log_.demand(false, Property::kDurability, "{} cannot start: {}", index(bank), custody.error().message);
   history(bank).on_sender_start(**custody);
   history(other_bank(bank)).on_receiver_start(**custody);
-  machine.gateway = std::make_unique<Gateway>(mesh_, process, std::move(*custody), settings_.endpoint, log_);
+  machine.gateway = std::make_unique<Gateway>(maps_[index(bank)], mesh_.credentials(bank), process, std::move(*custody), settings_.endpoint, log_);
+  advise(*machine.gateway);
+}
+
+void Fleet::advise(Gateway& gateway) {
   if (!settings_.advised) return;
-  const Status taken = machine.gateway->endpoint->advise(world_.advice[index(bank)]);
+  const Status taken = gateway.endpoint->advise(world_.advice[index(gateway.process.id())]);
   log_.demand(taken.has_value(), Property::kProgress, "sound advice was refused");
 }
 
@@ -92,8 +96,26 @@ void Fleet::misbehave(NodeId relay, std::optional<adversary::Misbehaviour> misbe
   testing::VirtualNode* running = process(relay);
   if (running == nullptr) return;
   if (misbehaviour) ever_bad_.insert(relay);
-  running->schedule(running->now(),
+  running->post(
                     [core = relays_.at(relay).core.get(), misbehaviour] { core->set_misbehaviour(misbehaviour); });
+}
+
+void Fleet::give_map(NodeId node, const network::MapPtr& map) {
+  if (map->version <= maps_[index(node)]->version) return;
+  maps_[index(node)] = map;
+  const network::Credentials& credentials = mesh_.credentials(node);
+  if (const auto relay = relays_.find(node); relay != relays_.end()) {
+    relay->second.process->post([core = relay->second.core.get(), map, &credentials] { core->set_map(map, credentials); });
+  }
+  if (mesh_.network().is_relay(node)) return;
+  for (const Machine& machine : site(node).machines) {
+    if (!machine.gateway) continue;
+    machine.gateway->process.post([this, gateway = machine.gateway.get(), map, &credentials] {
+      gateway->custody->set_map(map, credentials);
+      gateway->endpoint->set_map(map, credentials);
+      if (!gateway->displaced) advise(*gateway);
+    });
+  }
 }
 
 void Fleet::set_wall_offset(NodeId node, Duration offset) {

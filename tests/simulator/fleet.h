@@ -43,6 +43,8 @@ class Fleet {
   /// Starts a second gateway on this disk, unless there is one.
   void clone(NodeId bank, const testing::SimulatedDisk::Image& image);
   void misbehave(NodeId relay, std::optional<adversary::Misbehaviour> misbehaviour);
+  /// Gives the node the map, unless it has a newer one. It keeps it through restarts.
+  void give_map(NodeId node, const network::MapPtr& map);
   /// Lasts through restarts.
   void set_wall_offset(NodeId node, Duration offset);
 
@@ -63,6 +65,7 @@ class Fleet {
 
   testing::VirtualNode& spawn(NodeId node);
   void boot(NodeId bank, Machine& machine);
+  void advise(Gateway& gateway);
 
   testing::VirtualMesh& mesh_;
   const World& world_;
@@ -71,6 +74,7 @@ class Fleet {
   std::array<Site, 2> sites_;
   std::deque<History> histories_;
   std::map<NodeId, Relay> relays_;
+  std::vector<network::MapPtr> maps_;
   std::map<NodeId, Duration> wall_offsets_;
   std::set<NodeId> ever_bad_;
 };

@@ -4,15 +4,15 @@
 
 namespace relaymesh::simulator {
 
-Gateway::Gateway(testing::VirtualMesh& mesh, testing::VirtualNode& process, std::unique_ptr<custody::Custody> custody,
+Gateway::Gateway(network::MapPtr map, const network::Credentials& credentials, testing::VirtualNode& process, std::unique_ptr<custody::Custody> custody,
                  protocol::EndpointOptions options, Log& log)
     : process(process), peer(other_bank(process.id())), custody(std::move(custody)), log_(log) {
-  endpoint = protocol::Endpoint::create(process, process, *this, mesh.map(), mesh.credentials(process.id()), options);
+  endpoint = protocol::Endpoint::create(process, process, *this, std::move(map), credentials, options);
   process.start(*endpoint);
 }
 
 void Gateway::put(custody::Submission submission, Buffer bytes, Duration wait, custody::ReceiptReply reply) {
-  soon([=, this] {
+  process.post([=, this] {
     auto begun = custody->begin_upload(peer, submission);
     if (!begun) return reply(tl::unexpected(begun.error()));
     upload(puts_.insert(puts_.end(), {std::move(*begun), bytes, wait, reply}));
@@ -28,7 +28,7 @@ void Gateway::upload(std::list<Put>::iterator put) {
   const Buffer piece = put->rest.slice(0, std::min<size_t>(put->rest.size(), 1 + process.random().below(300'000)));
   put->rest = put->rest.slice(piece.size());
   put->upload->write(piece, [this, put](const custody::Outcome<void>& written) {
-    soon([this, put, written] {
+    process.post([this, put, written] {
       if (written) return upload(put);
       put->reply(tl::unexpected(written.error()));
       puts_.erase(put);
@@ -38,7 +38,7 @@ void Gateway::upload(std::list<Put>::iterator put) {
 
 void Gateway::get(uint64_t seq, std::optional<crypto::Digest> previous_chain, Duration wait,
                   custody::Reply<std::optional<Released>> reply) {
-  soon([=, this] {
+  process.post([=, this] {
     custody->read(peer, seq, previous_chain, wait,
                   [this, reply](custody::Outcome<std::unique_ptr<custody::Download>> found) {
                     if (!found) return reply(tl::unexpected(found.error()));
@@ -50,7 +50,7 @@ void Gateway::get(uint64_t seq, std::optional<crypto::Digest> previous_chain, Du
 
 void Gateway::download(std::list<Get>::iterator get) {
   get->download->next([this, get](const custody::Outcome<Buffer>& piece) {
-    soon([this, get, piece] {
+    process.post([this, get, piece] {
       if (!piece) {
         get->reply(tl::unexpected(piece.error()));
       } else if (piece->empty()) {
@@ -65,7 +65,7 @@ void Gateway::download(std::list<Get>::iterator get) {
 }
 
 void Gateway::collect(uint64_t through) {
-  soon([this, through] { custody->collect(peer, through, [](const custody::Outcome<void>&) {}); });
+  process.post([this, through] { custody->collect(peer, through, [](const custody::Outcome<void>&) {}); });
 }
 
 void Gateway::on_session_state(NodeId to, protocol::SessionState state) {

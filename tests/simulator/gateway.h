@@ -18,7 +18,7 @@ struct Released {
 /// while the process is paused, and is never answered if it dies.
 class Gateway : private protocol::EndpointOwner {
  public:
-  Gateway(testing::VirtualMesh& mesh, testing::VirtualNode& process, std::unique_ptr<custody::Custody> custody,
+  Gateway(network::MapPtr map, const network::Credentials& credentials, testing::VirtualNode& process, std::unique_ptr<custody::Custody> custody,
           protocol::EndpointOptions options, Log& log);
   ~Gateway() override { process.kill(); }
 
@@ -47,7 +47,6 @@ class Gateway : private protocol::EndpointOwner {
     custody::Reply<std::optional<Released>> reply;
   };
 
-  void soon(Task task) { process.schedule(process.now(), std::move(task)); }
   void upload(std::list<Put>::iterator put);
   void download(std::list<Get>::iterator get);
 

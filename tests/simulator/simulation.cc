@@ -24,6 +24,8 @@ Settings draw_settings(Scenario scenario, Random& random) {
     (random.below(2) == 0 ? settings.custody.spool_bytes : settings.custody.inbox_bytes) = 400'000;
     settings.most_batch_bytes = 100'000;
   }
+  // Forgotten names may be sent twice, which only this scenario's checks allow.
+  if (scenario == Scenario::kLostDisks && random.below(2) == 0) settings.custody.name_retention = 2s;
   settings.repeat_gap = random.below(2) == 0 ? 300ms : 10s;
   settings.clock_drift = 0.1 * static_cast<double>(random.below(2));
   settings.disk_delay = std::array{1ms, 10ms, 60ms}[random.below(3)];

@@ -19,6 +19,8 @@ class VirtualProcess : public Runtime {
   void cancel(TimerId id) override;
   /// The job and its `done` run at two different moments, so a kill can fall between them.
   void offload(Work kind, Task job, Task done) override;
+  /// In order with other posted tasks.
+  void post(Task task) { schedule_at_true_time(time_.now(), std::move(task)); }
 
   [[nodiscard]] bool alive() const { return alive_; }
   [[nodiscard]] bool running() const { return alive_ && !paused_; }
@@ -32,8 +34,6 @@ class VirtualProcess : public Runtime {
  protected:
   /// Drops every task, and takes no more.
   void die();
-  /// In order with other posted tasks.
-  void post(Task task) { schedule_at_true_time(time_.now(), std::move(task)); }
 
  private:
   TimerId schedule_at_true_time(Instant when, Task task);
