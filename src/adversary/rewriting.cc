@@ -45,7 +45,7 @@ class Flipper final : public Tactic {
 
   /// A spoilt MAC of a later hop is meant to have an honest link blamed.
   void spoil(wire::Envelope& envelope) {
-    attacker_.flip_a_bit(attacker_.chance(0.5) ? MutableBytes(envelope.body) : MutableBytes(envelope.macs.back()));
+    attacker_.flip_a_bit(envelope.trace || attacker_.chance(0.5) ? MutableBytes(envelope.macs.back()) : MutableBytes(envelope.body));
   }
 };
 
@@ -115,7 +115,7 @@ class Liar final : public PhasedTactic {
   Duration next_phase() override {
     story_ = static_cast<Story>(attacker_.random.below(static_cast<uint64_t>(Story::kCount)));
     // A story is better if the symbols really are missing further on.
-    withholding_ = story_ != Story::kCongested && attacker_.chance(0.3);
+    withholding_ = attacker_.chance(0.3);
     return attacker_.between(200ms, 2s);
   }
 

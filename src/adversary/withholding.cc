@@ -19,13 +19,17 @@ class Dropper final : public Tactic {
   }
 };
 
-/// Always carries traces, so it looks healthy.
+/// Picks a new kind of victim every second or so. It always carries traces, so it looks healthy.
 class SelectiveDropper final : public PhasedTactic {
  public:
   using PhasedTactic::PhasedTactic;
 
   void on_send(Outgoing outgoing) override {
     const auto summary = wire::summarise(outgoing.frame.head);
+    // A connection that breaks is held against a link for less time than symbols that go missing.
+    if (summary && victim_ == Victim::kConnections && attacker_.chance(share_)) {
+      return attacker_.links.close(outgoing.to, "this relay misbehaves");
+    }
     if (summary && victim_ == Victim::kSymbols && summary->count > 1) return pass_some(outgoing);
     if (!(summary ? drops(outgoing, *summary) : drops(outgoing.parse()))) attacker_.pass(std::move(outgoing));
   }
@@ -36,7 +40,7 @@ class SelectiveDropper final : public PhasedTactic {
     kGenerations,
     kSessions,
     kNeighbours,
-    kAllButProbes,
+    kAllButProbes, kConnections,
     kPlans,
     kMessages,
     kNone

@@ -4,13 +4,14 @@ target_link_libraries(simulator_objects PUBLIC test_support)
 
 add_executable(simulator)
 target_link_libraries(simulator PRIVATE simulator_objects)
+if(RELAYMESH_SANITIZE)
+  add_test(NAME simulator COMMAND simulator 401 100)
+  return()
+endif()
 add_test(NAME simulator COMMAND simulator 1 300)
 add_test(NAME simulator_repeats COMMAND simulator 301 16 --twice)
 
 # Each planted bug is a copy of one source file, linked ahead of the library that holds the true one.
-if(RELAYMESH_SANITIZE)
-  return()
-endif()
 file(GLOB bugs CONFIGURE_DEPENDS bugs/*.cmake)
 foreach(bug ${bugs})
   include(${bug})
