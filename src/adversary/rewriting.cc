@@ -45,7 +45,8 @@ class Flipper final : public Tactic {
 
   /// A spoilt MAC of a later hop is meant to have an honest link blamed.
   void spoil(wire::Envelope& envelope) {
-    attacker_.flip_a_bit(envelope.trace || attacker_.chance(0.5) ? MutableBytes(envelope.macs.back()) : MutableBytes(envelope.body));
+    attacker_.flip_a_bit(envelope.trace || attacker_.chance(0.5) ? MutableBytes(envelope.macs.back())
+                                                                 : MutableBytes(envelope.body));
   }
 };
 

@@ -40,7 +40,8 @@ class SelectiveDropper final : public PhasedTactic {
     kGenerations,
     kSessions,
     kNeighbours,
-    kAllButProbes, kConnections,
+    kAllButProbes,
+    kConnections,
     kPlans,
     kMessages,
     kNone

@@ -50,7 +50,8 @@ void Fleet::boot(NodeId bank, Machine& machine) {
     return log_.demand(false, Property::kDurability, "{} cannot start: {}", index(bank), custody.error().message);
   history(bank).on_sender_start(**custody);
   history(other_bank(bank)).on_receiver_start(**custody);
-  machine.gateway = std::make_unique<Gateway>(maps_[index(bank)], mesh_.credentials(bank), process, std::move(*custody), settings_.endpoint, log_);
+  machine.gateway = std::make_unique<Gateway>(maps_[index(bank)], mesh_.credentials(bank), process, std::move(*custody),
+                                              settings_.endpoint, log_);
   advise(*machine.gateway);
 }
 
@@ -96,8 +97,7 @@ void Fleet::misbehave(NodeId relay, std::optional<adversary::Misbehaviour> misbe
   testing::VirtualNode* running = process(relay);
   if (running == nullptr) return;
   if (misbehaviour) ever_bad_.insert(relay);
-  running->post(
-                    [core = relays_.at(relay).core.get(), misbehaviour] { core->set_misbehaviour(misbehaviour); });
+  running->post([core = relays_.at(relay).core.get(), misbehaviour] { core->set_misbehaviour(misbehaviour); });
 }
 
 void Fleet::give_map(NodeId node, const network::MapPtr& map) {
@@ -105,7 +105,8 @@ void Fleet::give_map(NodeId node, const network::MapPtr& map) {
   maps_[index(node)] = map;
   const network::Credentials& credentials = mesh_.credentials(node);
   if (const auto relay = relays_.find(node); relay != relays_.end()) {
-    relay->second.process->post([core = relay->second.core.get(), map, &credentials] { core->set_map(map, credentials); });
+    relay->second.process->post(
+        [core = relay->second.core.get(), map, &credentials] { core->set_map(map, credentials); });
   }
   if (mesh_.network().is_relay(node)) return;
   for (const Machine& machine : site(node).machines) {

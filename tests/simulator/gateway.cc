@@ -4,8 +4,8 @@
 
 namespace relaymesh::simulator {
 
-Gateway::Gateway(network::MapPtr map, const network::Credentials& credentials, testing::VirtualNode& process, std::unique_ptr<custody::Custody> custody,
-                 protocol::EndpointOptions options, Log& log)
+Gateway::Gateway(network::MapPtr map, const network::Credentials& credentials, testing::VirtualNode& process,
+                 std::unique_ptr<custody::Custody> custody, protocol::EndpointOptions options, Log& log)
     : process(process), peer(other_bank(process.id())), custody(std::move(custody)), log_(log) {
   endpoint = protocol::Endpoint::create(process, process, *this, std::move(map), credentials, options);
   process.start(*endpoint);

@@ -18,8 +18,8 @@ struct Released {
 /// while the process is paused, and is never answered if it dies.
 class Gateway : private protocol::EndpointOwner {
  public:
-  Gateway(network::MapPtr map, const network::Credentials& credentials, testing::VirtualNode& process, std::unique_ptr<custody::Custody> custody,
-          protocol::EndpointOptions options, Log& log);
+  Gateway(network::MapPtr map, const network::Credentials& credentials, testing::VirtualNode& process,
+          std::unique_ptr<custody::Custody> custody, protocol::EndpointOptions options, Log& log);
   ~Gateway() override { process.kill(); }
 
   void put(custody::Submission submission, Buffer bytes, Duration wait, custody::ReceiptReply reply);
