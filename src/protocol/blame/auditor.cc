@@ -7,15 +7,14 @@ namespace {
 
 /// What each hop of a trace is allowed beyond its link's round trip and the lag.
 constexpr Duration kHopSlack = 40ms;
-constexpr Duration kLongestLag = 1s;
-constexpr double kRouteTraceCost = 4;
+
+constexpr size_t kRouteTraceCost = 4;
+constexpr size_t kMostCost = 100;
 
 }  // namespace
 
 Auditor::Auditor(Exchange& exchange, Health& health, Meter& meter, Alarm alarm)
     : exchange_(exchange), health_(health), meter_(meter), alarm_(std::move(alarm)) {}
-
-Duration Auditor::lag() const { return std::min(4 * lag_.typical(exchange_.context.now()), kLongestLag); }
 
 std::vector<std::vector<uint16_t>> Auditor::covering_paths(const wire::Plan& plan) const {
   std::vector<bool> covered(plan.edges.size());
@@ -45,13 +44,17 @@ std::vector<std::vector<uint16_t>> Auditor::covering_paths(const wire::Plan& pla
   return paths;
 }
 
+bool Auditor::affords(size_t traces) {
+  return budget_.take(exchange_.context.now(), static_cast<double>(std::min(traces * health_.dearness(), kMostCost)));
+}
+
 bool Auditor::audit(NodeId peer, const LivePlan& plan, uint64_t generation, const Listener& listener) {
   const auto sent = plan.sent_at(generation, exchange_.context.now());
   if (!sent) return false;
   const wire::Plan& laid = plan.layout.plan;
   auto paths = covering_paths(laid);
   // A probe has one path, and its own budget.
-  if (paths.size() > 1 && !budget_.take(exchange_.context.now(), std::min<double>(paths.size(), 100))) return false;
+  if (paths.size() > 1 && !affords(paths.size())) return false;
   for (std::vector<uint16_t>& path : paths) {
     Inquiry inquiry{peer, {laid.vertices.front()}, {}, *sent, {}, listener};
     for (uint16_t number : path) {
@@ -64,7 +67,7 @@ bool Auditor::audit(NodeId peer, const LivePlan& plan, uint64_t generation, cons
 }
 
 void Auditor::trace_route(NodeId peer, const wire::Route& route) {
-  if (!budget_.take(exchange_.context.now(), kRouteTraceCost)) return;
+  if (!affords(kRouteTraceCost)) return;
   launch({peer, route, std::vector<TracedLink>(route.size() - 1), exchange_.context.now()}, {});
 }
 
@@ -75,7 +78,7 @@ void Auditor::launch(Inquiry inquiry, wire::TraceQuery query) {
   Duration timeout{};
   for (size_t hop = inquiry.links.size(); hop-- > 0;) {
     inquiry.links[hop].latency = latency_of(exchange_.context.network(), std::span(inquiry.route).subspan(hop, 2));
-    timeout += 2 * inquiry.links[hop].latency + kHopSlack + lag();
+    timeout += 2 * inquiry.links[hop].latency + kHopSlack + health_.lag();
     query.timeouts_ms[hop] = std::min(timeout, wire::kMaxWait) / 1ms;
   }
   const wire::Envelope envelope = exchange_.tracer.start(
@@ -89,18 +92,20 @@ void Auditor::weigh(const Inquiry& inquiry, const TraceResult& result) {
     health_.heard_from(inquiry.route.back());
   }
   for (size_t hop = 1; hop < result.hops.size(); ++hop) {
-    lag_.add({inquiry.route[hop - 1], inquiry.route[hop]},
-             lag_across(inquiry.links[hop - 1], result.hops[hop - 1], result.hops[hop]), exchange_.context.now());
+    health_.lagged({inquiry.route[hop - 1], inquiry.route[hop]},
+                   lag_across(inquiry.links[hop - 1], result.hops[hop - 1], result.hops[hop]));
   }
   if (result.late) {
     for (size_t hop = 1; hop < result.hops.size(); ++hop)
       health_.answered_late({inquiry.route[hop - 1], inquiry.route[hop]});
   }
-  const std::vector<Verdict> verdicts = judge(inquiry.links, result.hops, lag());
+  const std::vector<Verdict> verdicts = judge(inquiry.links, result.hops, health_.lag());
   for (size_t hop = 0; hop < verdicts.size(); ++hop) {
     const LinkEnds link{inquiry.route[hop], inquiry.route[hop + 1]};
     const Verdict& verdict = verdicts[hop];
     const bool unanswered = hop + 1 == result.hops.size();
+    // A hop that held the trace long enough can make a later one refuse it as stale.
+    if (unanswered && result.late) break;
     if (verdict.carried) health_.pass(link, inquiry.sent);
     if (verdict.fault == LinkFault::kSlow) {
       health_.slow(link);

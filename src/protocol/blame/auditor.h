@@ -1,6 +1,5 @@
 #pragma once
 
-#include "protocol/blame/lag_gauge.h"
 #include "protocol/blame/verdict.h"
 #include "protocol/plans/meter.h"
 
@@ -15,9 +14,6 @@ class Auditor {
   using Alarm = std::function<void(LinkEnds, NodeId peer)>;
 
   Auditor(Exchange& exchange, Health& health, Meter& meter, Alarm alarm);
-
-  /// How much longer than by the map an answer may take on each hop just now.
-  [[nodiscard]] Duration lag() const;
 
   /// Asks every node of the plan what became of one generation. Returns false if it is too old to ask about,
   /// or too much has been asked lately.
@@ -36,6 +32,7 @@ class Auditor {
   };
 
   [[nodiscard]] std::vector<std::vector<uint16_t>> covering_paths(const wire::Plan& plan) const;
+  bool affords(size_t traces);
   void launch(Inquiry inquiry, wire::TraceQuery query);
   void weigh(const Inquiry& inquiry, const TraceResult& result);
 
@@ -43,7 +40,7 @@ class Auditor {
   Health& health_;
   Meter& meter_;
   Alarm alarm_;
-  LagGauge lag_;
+
   TokenBucket budget_{500, 300};  ///< Of traces that sessions ask for.
 };
 

@@ -17,12 +17,13 @@ constexpr Duration kSlowMostGap = 3s;
 constexpr Duration kProofOfLife = 300ms;
 /// A stalled process answers within this, so only a failure that outlasts it can name a relay.
 constexpr Duration kNameAfter = 2500ms;
+constexpr Duration kSilenceUnderLag = 20s;
 
 // For each strike, and at most, in units of a session's usual cost.
-constexpr double kLinkSurcharge = 0.3;
-constexpr double kMostLinkSurcharge = 1.2;
-constexpr double kRelaySurcharge = 0.1;
-constexpr double kMostRelaySurcharge = 0.8;
+constexpr double kLinkSurcharge = 0.1;
+constexpr double kMostLinkSurcharge = 0.3;
+constexpr double kRelaySurcharge = 0.03;
+constexpr double kMostRelaySurcharge = 0.5;
 
 bool is_outage(LinkFault fault) { return fault == LinkFault::kDown || fault == LinkFault::kSilent; }
 
@@ -83,7 +84,7 @@ void Health::hold(Doubt& doubt, Duration first_time) {
 }
 
 void Health::slow(LinkEnds link) {
-  if (!keyring_.network().find_link(link.from, link.to)) return;
+  if (is_lagging() || !keyring_.network().find_link(link.from, link.to)) return;
   Doubt& doubt = doubts_[link];
   const Duration gap = runtime_.now() - doubt.slowed;
   if (doubt.failing || gap < kSlowLeastGap) return;
@@ -102,6 +103,15 @@ void Health::answered_late(LinkEnds link) {
   --found->second.strikes;
   slow(link);
   update();
+}
+
+void Health::lagged(LinkEnds link, Duration lag) {
+  // Two to spare, for an attacker on the move and for chance.
+  lag_.add(keyring_.network(), link, lag, runtime_.now(), most_bad_ + 3);
+}
+
+bool Health::may_be_slow(const Doubt& doubt) const {
+  return is_outage(doubt.fault) && is_lagging() && doubt.tested < doubt.since + kSilenceUnderLag;
 }
 
 void Health::heard_from(NodeId site) {
@@ -166,7 +176,8 @@ planner::Conditions Health::closures_confirmed_since(Instant since) const {
   return closures([&](LinkEnds link, const Doubt& doubt) {
     const auto heard = heard_.find(link.to);
     const bool site_lives = heard != heard_.end() && heard->second > since + kProofOfLife;
-    return doubt.tested_before >= since && (!keyring_.is_site(link.to) || !is_outage(doubt.fault) || site_lives);
+    return doubt.tested_before >= since && !may_be_slow(doubt) &&
+           (!keyring_.is_site(link.to) || !is_outage(doubt.fault) || site_lives);
   });
 }
 
@@ -241,8 +252,8 @@ HealthReport Health::report() const {
   for (const auto& [link, doubt] : doubts_) {
     if (doubt.closes()) report.failing_links.push_back({link.from, link.to, doubt.fault, runtime_.now() - doubt.since});
   }
-  const auto proven = [](LinkEnds, const Doubt& doubt) {
-    return doubt.closes() && doubt.tested >= doubt.since + kNameAfter;
+  const auto proven = [this](LinkEnds, const Doubt& doubt) {
+    return doubt.closes() && !may_be_slow(doubt) && doubt.tested >= doubt.since + kNameAfter;
   };
   for (NodeId relay : implicated(proven)) {
     Suspect& suspect = report.suspects.emplace_back(Suspect{relay});

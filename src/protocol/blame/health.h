@@ -4,18 +4,11 @@
 
 #include "base/runtime.h"
 #include "planner/conditions.h"
+#include "protocol/blame/lag_gauge.h"
 #include "protocol/hop/keyring.h"
 #include "protocol/reports.h"
 
 namespace relaymesh::protocol {
-
-/// A directed link by its ends, which outlasts a change of map.
-struct LinkEnds {
-  NodeId from{};
-  NodeId to{};
-
-  auto operator<=>(const LinkEnds&) const = default;
-};
 
 /// What one gateway believes of the mesh, shared by its sessions. Evidence is always against a link. A link that
 /// fails now is closed, and one that failed or was slow lately only costs more.
@@ -30,6 +23,14 @@ class Health {
   void slow(LinkEnds link);
   /// A link that seemed silent did answer in the end.
   void answered_late(LinkEnds link);
+  /// A link took this much longer than its round trip to answer.
+  void lagged(LinkEnds link, Duration lag);
+  /// How much longer than by the map any hop may take just now, through no fault of its own.
+  [[nodiscard]] Duration lag() const { return lag_.at(runtime_.now()); }
+  /// Silence then proves little, and work beyond the batches only makes things worse.
+  [[nodiscard]] bool is_lagging() const { return lag() > 60ms; }
+  /// What a probe or a trace takes from its budget.
+  [[nodiscard]] size_t dearness() const { return is_lagging() ? 8 : 1; }
 
   /// Silence on the last link to a bank is held against that link only once the bank is heard by another way.
   void heard_from(NodeId site);
@@ -82,6 +83,7 @@ class Health {
   [[nodiscard]] Neighbours accusers(const Filter& counts) const;
   [[nodiscard]] std::set<NodeId> implicated(const Filter& counts) const;
   [[nodiscard]] planner::Conditions closures(const Filter& counts) const;
+  [[nodiscard]] bool may_be_slow(const Doubt& doubt) const;
   void hold(Doubt& doubt, Duration first_time);
   void update();
   void expire();
@@ -92,6 +94,7 @@ class Health {
   Task changed_;
   std::map<LinkEnds, Doubt> doubts_;
   std::unordered_map<NodeId, Instant> heard_;
+  LagGauge lag_;
   uint32_t most_bad_ = 1;
   uint64_t failed_tests_ = 0;
   mutable Digest digest_;

@@ -1,45 +1,31 @@
 #pragma once
 
-#include <algorithm>
-#include <deque>
 #include <vector>
 
-#include "protocol/blame/health.h"
+#include "base/time.h"
+#include "network/network.h"
+#include "protocol/blame/link_ends.h"
 
 namespace relaymesh::protocol {
 
-/// How much longer than the map says most links now take to answer. When processors are starved, this gateway's
-/// own included, all links lag together and none is to blame. A few slow relays cannot move it.
+/// How much longer than the map says links now take to answer, beyond what a few bad relays could explain. When
+/// processors are starved, this gateway's own included, unrelated links lag together and none is to blame.
 class LagGauge {
  public:
-  void add(LinkEnds link, Duration lag, Instant now) {
-    std::erase_if(samples_, [&](const Sample& old) { return old.link == link || now - old.taken > kMemory; });
-    if (samples_.size() == kMostSamples) samples_.pop_front();
-    samples_.push_back({link, lag, now});
-    std::vector<Duration> lags(std::max(samples_.size(), kLeastSamples));
-    std::ranges::transform(samples_, lags.begin(), &Sample::lag);
-    const auto typical = lags.begin() + static_cast<ptrdiff_t>(lags.size() * 2 / 3);
-    std::nth_element(lags.begin(), typical, lags.end());
-    typical_ = std::max(*typical, Duration{});
-  }
-
-  [[nodiscard]] Duration typical(Instant now) const {
-    return samples_.empty() || now - samples_.back().taken > kMemory ? Duration{} : typical_;
-  }
+  /// `witnesses` is how many links with no relay in common must lag for it to count.
+  void add(const network::Network& network, LinkEnds link, Duration lag, Instant now, size_t witnesses);
+  [[nodiscard]] Duration at(Instant now) const { return now < valid_until_ ? general_ : Duration{}; }
 
  private:
-  static constexpr size_t kMostSamples = 48;
-  static constexpr size_t kLeastSamples = 18;
-  static constexpr Duration kMemory = 10s;
-
   struct Sample {
     LinkEnds link;
     Duration lag{};
     Instant taken;
   };
 
-  std::deque<Sample> samples_;  ///< The newest of each link.
-  Duration typical_{};
+  std::vector<Sample> worst_;  ///< Of each link lately, the longest first.
+  Duration general_{};
+  Instant valid_until_;
 };
 
 }  // namespace relaymesh::protocol

@@ -68,7 +68,7 @@ void Prober::on_timer() {
   }
   std::ranges::sort(due);
   for (const auto& [since, link] : due) {
-    if (!budget_.take(now)) break;
+    if (!affords_a_probe()) break;
     Watch& watch = watches_.at(link);
     probe(link, watch.peer);
     watch.next = now + std::clamp((now - watch.began) / kAgePerInterval, kFirstInterval, kLongestInterval);
@@ -81,6 +81,10 @@ void Prober::on_timer() {
     }
     timer_.set_by(std::max(urgent_ ? std::min(next_round_, watch.next) : watch.next, now + kLeastGap));
   }
+}
+
+bool Prober::affords_a_probe() {
+  return budget_.take(context_.now(), static_cast<double>(outlook_.health().dearness()));
 }
 
 void Prober::explore(LinkEnds link, NodeId peer) {
@@ -96,8 +100,7 @@ void Prober::explore(LinkEnds link, NodeId peer) {
                            (network.is_relay(other.to) || other.to == peer);
       if (is_ours && !outlook_.health().is_failing(other)) others.push_back(other);
     }
-    for (uint32_t tries = 0; tries <= outlook_.health().most_bad() && !others.empty() && budget_.take(context_.now());
-         ++tries) {
+    for (uint32_t tries = 0; tries <= outlook_.health().most_bad() && !others.empty() && affords_a_probe(); ++tries) {
       std::swap(others[context_.runtime.random().below(others.size())], others.back());
       probe(others.back(), peer);
       others.pop_back();

@@ -33,6 +33,7 @@ class Prober {
   };
 
   void on_timer();
+  bool affords_a_probe();
   void explore(LinkEnds link, NodeId peer);
   void probe(LinkEnds link, NodeId peer);
   [[nodiscard]] std::optional<planner::Route> route_across(LinkEnds link, NodeId peer) const;

@@ -12,11 +12,15 @@ class Patience {
  public:
   [[nodiscard]] uint8_t at(Instant now) const { return level_ - std::min<int64_t>(level_, (now - raised_) / kFade); }
 
-  /// A relay's word on lateness can only double the waits.
-  void on_hearsay(Instant now, Duration round_trip) { raise(4, now, round_trip); }
+  /// Only losses take it this far.
+  [[nodiscard]] bool is_worn(Instant now) const { return at(now) > kMostOnHearsay; }
+
+  void on_hearsay(Instant now, Duration round_trip) { raise(kMostOnHearsay, now, round_trip); }
   void on_loss(Instant now, Duration round_trip) { raise(16, now, round_trip); }
 
  private:
+  /// A relay's word on lateness can only double the waits.
+  static constexpr uint8_t kMostOnHearsay = 4;
   static constexpr Duration kFade = 1s;
 
   void raise(uint8_t most, Instant now, Duration round_trip) {

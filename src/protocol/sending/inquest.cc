@@ -8,8 +8,7 @@ constexpr Duration kFirstGap = 150ms;
 constexpr Duration kLongestGap = 800ms;
 /// After this long without an audit, the gap starts afresh.
 constexpr Duration kCalm = 2s;
-/// Above this the whole mesh is slow, and moving load would only add to it.
-constexpr Duration kGeneralLag = 60ms;
+constexpr Duration kLeastRenewalGap = 1s;
 
 }  // namespace
 
@@ -18,8 +17,11 @@ void Inquest::remember(const std::shared_ptr<LivePlan>& plan) {
   plans_.erase(std::ranges::min_element(plans_, {}, [](auto& entry) { return entry.second->signed_at; }));
 }
 
-void Inquest::renew(wire::PlanId id) {
-  if (const auto plan = plans_.find(id); plan != plans_.end()) session_.book->renew(*plan->second);
+void Inquest::renew(wire::PlanId id, bool at_once) {
+  const auto plan = plans_.find(id);
+  // Each new nonce costs every relay a signature check.
+  if (plan != plans_.end() && (at_once || session_.context.now() - plan->second->signed_at > kLeastRenewalGap))
+    session_.book->renew(*plan->second);
 }
 
 void Inquest::audit(wire::PlanId id, uint64_t generation) {
@@ -36,22 +38,24 @@ void Inquest::audit(wire::PlanId id, uint64_t generation) {
   complaints_.reset();
   if (!pacer_.is_held_down(now)) return;
   complaints_.emplace();
+  saw_a_queue_ = false;
   next_audit_ += pacer_.round_trip();
 }
 
 void Inquest::on_verdict(wire::PlanId id, LinkEnds link, const Verdict& verdict) {
   // A relay stays deaf to a link for the life of the plan in which a tag failed there.
-  if (verdict.fault == LinkFault::kCorrupt) renew(id);
+  if (verdict.fault == LinkFault::kCorrupt) renew(id, true);
   if (verdict.late) session_.patience.on_hearsay(session_.context.now(), pacer_.round_trip());
+  saw_a_queue_ = saw_a_queue_ || verdict.congested;
   if (complaints_ && (verdict.congested || verdict.fault == LinkFault::kSlow)) complaints_->insert(link);
 }
 
 void Inquest::weigh_complaints() {
   std::set<NodeId> complainers;
   for (LinkEnds link : *complaints_) complainers.insert(link.from == session_.context.self() ? link.to : link.from);
-  if (complainers.size() > session_.book->session().z || session_.services.auditor.lag() > kGeneralLag) return;
+  if (complainers.size() > session_.book->session().z || session_.services.health.is_lagging()) return;
   // So few may all be lying. The session takes back its reserved rate, and moves off their links.
-  pacer_.insist(session_.context.now());
+  pacer_.insist(session_.context.now(), !complainers.empty() && !saw_a_queue_);
   for (LinkEnds link : *complaints_) session_.services.health.slow(link);
 }
 

@@ -14,8 +14,8 @@ class Inquest {
   void remember(const std::shared_ptr<LivePlan>& plan);
   /// The map has changed under them.
   void forget_plans() { plans_.clear(); }
-  /// Retires the plan's nonce.
-  void renew(wire::PlanId id);
+  /// Retires the plan's nonce. Unless `at_once`, not if it is still new.
+  void renew(wire::PlanId id, bool at_once);
 
   /// Does nothing if the last audit was too recent.
   void audit(wire::PlanId id, uint64_t generation);
@@ -31,6 +31,7 @@ class Inquest {
   Duration gap_{};
   /// The links that were congested or slow in the last audit, if the session was held down then.
   std::optional<std::set<LinkEnds>> complaints_;
+  bool saw_a_queue_ = false;
   Lifetime lifetime_;
 };
 

@@ -16,6 +16,8 @@ constexpr Duration kLeastStep = 50ms;
 constexpr Duration kWindowSlack = 200ms;
 /// Timers run late, and this much of that is made up.
 constexpr Duration kCatchUp = 3ms;
+constexpr Duration kLongestFirstSample = 600ms;
+constexpr Duration kLongestSample = 4s;
 constexpr Duration kCalm = 1s;
 constexpr Duration kBelowReserveFor = 400ms;
 constexpr Duration kCrawlingFor = 1500ms;
@@ -47,6 +49,9 @@ uint64_t Pacer::window_bytes(Duration idle_round_trip) const {
 }
 
 void Pacer::on_round_trip(Duration sample) {
+  // A sample may span a loss or an outage. Ignoring those would hide a mesh that has become slow, so they count, up
+  // to a bound.
+  sample = std::min({sample, 2 * std::max(longest_round_trip(), kLongestFirstSample / 2), kLongestSample});
   if (round_trip_ == Duration{}) {
     round_trip_ = sample;
     deviation_ = sample / 8;
@@ -56,7 +61,7 @@ void Pacer::on_round_trip(Duration sample) {
 }
 
 void Pacer::on_congestion(Instant now) {
-  if (now - backed_off_ < step()) return;
+  if (now - backed_off_ < step() || now < deaf_until_) return;
   if (now - backed_off_ > kCalm) congested_since_ = now;
   backed_off_ = now;
   const double floor =
@@ -71,9 +76,10 @@ bool Pacer::is_held_down(Instant now) const {
          (share_ < kCrawlingShare && congested > kCrawlingFor);
 }
 
-void Pacer::insist(Instant now) {
+void Pacer::insist(Instant now, bool complaints_are_false) {
   insists_until_ = now + kInsistFor;
-  share_ = std::max(share_, reserved_share());
+  if (complaints_are_false) deaf_until_ = insists_until_;
+  share_ = complaints_are_false ? 1 : std::max(share_, reserved_share());
 }
 
 }  // namespace relaymesh::protocol

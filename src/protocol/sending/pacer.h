@@ -25,8 +25,8 @@ class Pacer {
   void on_congestion(Instant now);
   /// Whether congestion keeps it so slow that the cause is worth looking for.
   [[nodiscard]] bool is_held_down(Instant now) const;
-  /// For a while, no congestion takes it below the reserved rate.
-  void insist(Instant now);
+  /// For a while, no complaint takes it below the reserved rate. If they are known to be false, none slows it at all.
+  void insist(Instant now, bool complaints_are_false);
 
   [[nodiscard]] Duration round_trip() const { return round_trip_; }
   /// Few answers take longer.
@@ -44,6 +44,7 @@ class Pacer {
   Instant backed_off_;
   Instant congested_since_;
   Instant insists_until_;
+  Instant deaf_until_;
   Duration round_trip_{};
   Duration deviation_{};
 };

@@ -184,18 +184,26 @@ void PlanBook::confirm_excess() {
   state_ = exceeds_surplus(outlook_.whole(), session_, confirmed) ? SessionState::kInfeasible : SessionState::kDegraded;
 }
 
+double PlanBook::price_of(const Candidate& candidate, size_t generation_bytes) const {
+  return candidate.tariff.dollars(generation_bytes) +
+         candidate.exposure * usual_cost_ * static_cast<double>(generation_bytes) / 1e9;
+}
+
 Candidate& PlanBook::choose(size_t generation_bytes) const {
+  return **std::ranges::min_element(usable_, {},
+                                    [&](const auto& candidate) { return price_of(*candidate, generation_bytes); });
+}
+
+Candidate& PlanBook::plainest() const {
   return **std::ranges::min_element(usable_, {}, [&](const auto& candidate) {
-    const double surcharge = candidate->exposure * usual_cost_ * static_cast<double>(generation_bytes) / 1e9;
-    return candidate->tariff.dollars(generation_bytes) + surcharge;
+    return std::pair(!is_stripes(candidate), price_of(*candidate, kMaxGenerationBytes));
   });
 }
 
 Candidate& PlanBook::standby() {
-  const auto stripes = std::ranges::min_element(
-      usable_, {}, [](const auto& candidate) { return std::pair(!is_stripes(candidate), candidate->exposure); });
-  if (!is_stripes(*stripes)) return **stripes;
-  planner::Plan plan = planner::plan_of_stripes(1, {{planner::standby_route(outlook_.network(), (*stripes)->plan), 1}});
+  Candidate& stripes = plainest();
+  if (stripes.plan.kind != planner::PlanKind::kStripes) return stripes;
+  planner::Plan plan = planner::plan_of_stripes(1, {{planner::standby_route(outlook_.network(), stripes.plan), 1}});
   if (!standby_ || standby_->plan != plan) standby_ = std::make_shared<Candidate>(outlook_.network(), std::move(plan));
   return *standby_;
 }

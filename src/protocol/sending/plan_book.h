@@ -53,6 +53,8 @@ class PlanBook {
 
   /// The plan that bills least for a generation of this size. There is one unless `usable()` is empty.
   [[nodiscard]] Candidate& choose(size_t generation_bytes) const;
+  /// The best stripes, which have no deadlines to miss. A recoded plan only if there are none.
+  [[nodiscard]] Candidate& plainest() const;
   /// The cheapest single route of the best stripes.
   Candidate& standby();
   /// Forgets every signed form, so that the next generation gets a new nonce.
@@ -66,6 +68,7 @@ class PlanBook {
   [[nodiscard]] Result<std::shared_ptr<Candidate>> candidate_for(planner::Plan plan) const;
   [[nodiscard]] std::shared_ptr<Candidate> own_candidate(planner::Plan stripes) const;
   [[nodiscard]] Result<Candidates> certified(const planner::Advice& advice) const;
+  [[nodiscard]] double price_of(const Candidate& candidate, size_t generation_bytes) const;
   void add_open(const Candidates& candidates);
   void repair(Instant now);
   void fall_short(Instant now);

@@ -33,8 +33,10 @@ std::pair<const uint64_t, Flight>& SendStream::launch(size_t bytes) {
     return *flights_.emplace(sent_ - bytes, Flight{unsent_.take(bytes), 1}).first;
   }
   auto lost = lost_.extract(lost_.begin());
-  auto& flight =
-      *flights_.emplace(lost.key(), Flight{lost.mapped().bytes.take(bytes), lost.mapped().sendings + 1}).first;
+  auto& flight = *flights_
+                      .emplace(lost.key(), Flight{lost.mapped().bytes.take(bytes), lost.mapped().sendings + 1,
+                                                  lost.mapped().first_sent})
+                      .first;
   lost.key() += bytes;
   if (lost.mapped().bytes.size() > 0) lost_.insert(std::move(lost));
   return flight;
@@ -46,7 +48,7 @@ std::optional<Instant> SendStream::acknowledge(const wire::Ack& ack) {
   const auto settle = [&](std::map<uint64_t, Flight>& parts, wire::Range range) {
     auto part = parts.lower_bound(range.begin);
     while (part != parts.end() && part->first + part->second.bytes.size() <= range.end) {
-      if (part->second.sendings == 1) newest = std::max(newest, std::optional(part->second.sent));
+      newest = std::max(newest, std::optional(part->second.first_sent));
       newest_arrived_ = {part->second.plan, part->second.generation};
       part = parts.erase(part);
     }

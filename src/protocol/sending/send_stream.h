@@ -27,9 +27,9 @@ class Rope {
 struct Flight {
   Rope bytes;
   uint32_t sendings = 0;
+  Instant first_sent;
   wire::PlanId plan{};
   uint64_t generation = 0;
-  Instant sent;
   /// An acknowledgement that arrives after this and lacks it shows that it is lost.
   Instant due;
 };
@@ -55,7 +55,7 @@ class SendStream {
 
   /// Puts this many bytes in flight, from the first lost part if there is one. The caller fills in the rest.
   std::pair<const uint64_t, Flight>& launch(size_t bytes);
-  /// Returns when the newest part that it covers was sent, unless that was sent twice.
+  /// Returns when the newest part that it covers was first sent.
   std::optional<Instant> acknowledge(const wire::Ack& ack);
   /// Marks the flights for which the test holds as lost, and returns how many.
   size_t lose_if(const std::function<bool(const Flight&)>& is_lost);

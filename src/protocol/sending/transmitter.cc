@@ -89,7 +89,11 @@ bool Transmitter::send_next() {
   PlanBook& book = *session_.book;
   const uint64_t total = lost > 0 ? lost : stream_.unsent_bytes() + stream_.following_bytes();
   const bool single_route = lost == 0 && session_.stands_by();
-  Candidate& candidate = single_route ? book.standby() : book.choose(even_part(total, kMaxGenerationBytes));
+  // Where timing is poor, mixers would miss their deadlines.
+  const bool plain = lost > 0 || session_.patience.is_worn(context_.now()) || session_.services.health.is_lagging();
+  Candidate& candidate = single_route ? book.standby()
+                         : plain      ? book.plainest()
+                                      : book.choose(even_part(total, kMaxGenerationBytes));
   const size_t most = most_generation_bytes(candidate.plan, candidate.bottleneck_mbps);
   size_t bytes = even_part(total, most);
   const Instant when = std::max(pacer_.next_sending(), lost > 0 ? Instant() : ripe_at(bytes, most));
@@ -104,7 +108,7 @@ bool Transmitter::send_next() {
     if (!window_has_room(*plan, bytes)) return false;
   }
   // An empty generation installs the full plan at every relay, ready for when it is needed.
-  if (single_route && !book.choose(0).live) transmit(live_plan(book.choose(0)), 0, {}, Meter::Use::kControl);
+  if (single_route && !book.plainest().live) transmit(live_plan(book.plainest()), 0, {}, Meter::Use::kControl);
   launch(plan, bytes);
   return true;
 }
@@ -142,9 +146,9 @@ void Transmitter::launch(const std::shared_ptr<LivePlan>& plan, size_t bytes) {
   const Duration planned =
       wire::stretch(plan->layout.worst_delay, session_.patience.at(now)) + session_.routes.round_trip() / 2;
   flight.plan = plan->id();
-  flight.sent = now;
+  if (!resent) flight.first_sent = now;
   flight.due = now + std::max(planned, pacer_.longest_round_trip()) + doubled(kDueSlack, flight.sendings - 1) +
-               2 * session_.services.auditor.lag();
+               4 * session_.services.health.lag();
   flight.generation = transmit(plan, offset, flight.bytes, resent ? Meter::Use::kResend : Meter::Use::kData);
   pacer_.on_sent(bytes, now);
   quiet_polls_ = 0;
@@ -200,7 +204,7 @@ void Transmitter::on_trouble(const wire::Trouble& trouble) {
   session_.alert.raise(context_.now());
   if (!trouble.undecodable) return;
   // Links that were muted, or a sealing that failed, spoil only this nonce.
-  inquest_.renew(trouble.plan);
+  inquest_.renew(trouble.plan, false);
   lose_if([&](const Flight& flight) {
     return flight.plan == trouble.plan && flight.generation == trouble.generation &&
            flight.sendings <= kMostHurriedSendings;
