@@ -19,8 +19,7 @@ void watch(SessionView& view, const WatchedSession& watched, Instant heard) {
   const node::Backlog& backlog = watched.status.backlog;
   view.watched = &watched;
   view.standing = standing_of(watched, heard);
-  view.blocked =
-      view.standing >= Standing::kStalled || (view.standing == Standing::kPeerDown && backlog.pending_batches > 0);
+  view.blocked = view.standing >= Standing::kInfeasible || heard - watched.last_progress >= kStalledAfter;
   // A session that has just had a burst has no measured pace yet, but its reserved rate is a floor.
   const double reserved_mbps =
       view.verdict != nullptr && view.verdict->advice ? view.verdict->advice->reserved_mbps : 0;

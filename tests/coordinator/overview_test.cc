@@ -58,6 +58,8 @@ TEST_F(OverviewTest, ABacklogThatCannotMoveBlocksTheClose) {
   EXPECT_EQ(look().outlook, Outlook::kOnCourse);
   session.backlog = {kWest, 1, 100};
   run(2s);
+  EXPECT_EQ(look().outlook, Outlook::kOnCourse);
+  run(10s);
   EXPECT_EQ(look().outlook, Outlook::kBlocked);
   session.state = SessionState::kDegraded;
   run(2s, 10);

@@ -69,14 +69,15 @@ function closeAnswer({close, silent, older}) {
     on_course: ['good', 'Yes, on course'],
     unknown: ['warn', 'Cannot tell'],
     late: ['bad', 'Not by the deadline'],
-    blocked: ['bad', `No: ${count(close.blocked_sessions, 'session')} blocked`],
+    blocked: ['bad', 'No, it is blocked'],
   }[close.outlook];
   const backlog = `${size(close.pending_bytes)} in ${count(close.pending_batches, 'batch', 'batches')} waiting`;
   return [
     make(`p.headline.${tone}`, headline),
+    close.blocked_sessions > 0 && make('p.bad', `${count(close.blocked_sessions, 'session')} cannot move`),
     make('p', close.pending_batches > 0 ? backlog : 'Nothing waiting'),
     make('p.faint', `Moving ${rate(close.mbps)}`,
-        close.seconds_to_drain > 0 && `, clear in ${duration(close.seconds_to_drain)}`),
+        close.seconds_to_drain > 0 && close.blocked_sessions === 0 && `, clear in ${duration(close.seconds_to_drain)}`),
     'seconds_to_deadline' in close && make('p.faint', `Deadline in ${duration(close.seconds_to_deadline)}`),
     silent.length > 0 && make('p.warn', `No report from ${some(silent)}`),
     older.length > 0 && make('p.warn', `Older map at ${some(older)}`),
