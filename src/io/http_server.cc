@@ -51,7 +51,7 @@ class Server final : public HttpServer {
         loop_(loop),
         handler_(std::move(handler)),
         acceptor_(std::move(acceptor)),
-        shards_(std::max<size_t>(this->options.threads, 1)) {
+        shards_(this->options.threads + 1) {
     acceptor_->start([this](Descriptor socket) { admit(std::move(socket)); });
   }
   ~Server() override;
@@ -82,7 +82,7 @@ class Server final : public HttpServer {
   template <typename F>
   void post_to_shard(ConnectionId id, F action) {
     Shard& shard = shards_[id % shards_.size()];
-    if (options.threads > 0 && !shard.thread) shard.thread = std::make_unique<LoopThread>();
+    if (&shard != &shards_.front() && !shard.thread) shard.thread = std::make_unique<LoopThread>();
     EventLoop& loop = shard.thread ? shard.thread->loop() : loop_;
     loop.post(lifetime_.guard([&shard, &loop, action = std::move(action)]() mutable { action(shard, loop); }));
   }
@@ -254,7 +254,10 @@ void Server::admit(Descriptor socket) {
     log_warning("http_connection_refused", {{"limit", options.max_connections}});
     return;
   }
-  const ConnectionId id = next_id_++;
+  // The number says which loop has the connection.
+  const bool here = options.threads == 0 || !loop_.busy();
+  const ConnectionId id = next_id_ * shards_.size() + (here ? 0 : 1 + next_id_ % options.threads);
+  ++next_id_;
   exchanges_[id] = {};
   post_to_shard(id, [this, id, owned = std::make_shared<Descriptor>(std::move(socket))](Shard& shard, EventLoop& loop) {
     shard.connections.try_emplace(id, *this, id, loop, std::move(*owned));

@@ -53,7 +53,8 @@ struct HttpServerOptions {
   /// PEM files. With both, the server speaks only TLS.
   std::string certificate_file;
   std::string key_file;
-  /// Threads for sockets and parsing, started when connections need them. With none, the loop does it all.
+  /// Threads for sockets and parsing. They start when needed, and take the connections that arrive while the loop
+  /// is busy.
   size_t threads = 0;
   size_t max_connections = 16384;
   /// How long a client may take over a request's head, or stay silent in mid-body or between requests.
