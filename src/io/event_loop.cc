@@ -89,7 +89,7 @@ struct EventLoop::State {
       if (stopping || !posted.empty() || !compute_jobs.empty() || !end_of_turn.empty()) timeout = Duration::zero();
       sleeping = timeout != Duration::zero();
     }
-    const int count = wait(slept_at, timeout);
+    const int count = wait_for_events(epoll.get(), events, timeout);
     sleeping = false;
     load = std::min(load + (slept_at - woke_at), 2 * kBusyLoad);
     woke_at = loop.now();
@@ -105,23 +105,6 @@ struct EventLoop::State {
       if (wanted != 0) callback((wanted & EPOLLIN) != 0, (wanted & EPOLLOUT) != 0);
     }
     ready = {};
-  }
-
-  int wait(Instant now, std::optional<Duration> timeout) {
-    // A writer that waits for room cannot afford a nap: its socket would run dry.
-    const bool worth_a_nap = timeout.value_or(tick) > 0s && waiting_writers == 0 &&
-                             (timeout.value_or(Duration::max()) <= tick || (dense && now - input_at < tick));
-    if (worth_a_nap) {
-      if (const int count = wait_for_events(epoll.get(), events, 0s); count != 0) return count;
-      const Duration to_tick = tick - now.time_since_epoch() % tick;
-      std::this_thread::sleep_for(timeout.value_or(Duration::max()) <= tick ? *timeout : to_tick);
-    }
-    const int count = wait_for_events(epoll.get(), events, worth_a_nap ? 0s : timeout);
-    if (count > 0 && tick > 0s) {
-      const Instant then = std::exchange(input_at, loop.now());
-      dense = input_at - then < tick + tick / 4;
-    }
-    return count;
   }
 
   bool run_posted() {
@@ -183,10 +166,6 @@ struct EventLoop::State {
   Random random = Random::from_system();
   Instant woke_at;
   Duration load{};
-  Duration tick{};
-  Instant input_at;
-  bool dense = false;
-  int waiting_writers = 0;
 
   Descriptor signal_input;
   Descriptor signal_output;
@@ -263,8 +242,6 @@ void EventLoop::stop_on_termination() {
   on_signals({SIGINT, SIGTERM}, [this] { stop(); });
 }
 
-void EventLoop::gather_input(Duration tick) { state_->tick = tick; }
-
 bool EventLoop::busy() const { return state_->load + (now() - state_->woke_at) > kBusyLoad; }
 
 Instant EventLoop::now() const { return std::chrono::time_point_cast<Duration>(std::chrono::steady_clock::now()); }
@@ -305,7 +282,6 @@ void Watch::want(bool reading, bool writing) {
   const int change = events_ == 0 ? EPOLL_CTL_ADD : events == 0 ? EPOLL_CTL_DEL : EPOLL_CTL_MOD;
   epoll_event event{.events = events, .data = {.ptr = this}};
   RM_CHECK(epoll_ctl(loop_.state_->epoll.get(), change, descriptor_, &event) == 0);
-  loop_.state_->waiting_writers += int{writing} - int{(events_ & EPOLLOUT) != 0};
   events_ = events;
 }
 

@@ -30,10 +30,6 @@ class EventLoop final : public Runtime {
   /// Makes SIGINT and SIGTERM stop the loop.
   void stop_on_termination();
 
-  /// While input comes more often than once a `tick`, the loop takes it only at multiples of that. Waking costs far
-  /// more than a frame does, so this trades a little delay for much CPU. It delays `post` from other threads too.
-  void gather_input(Duration tick);
-
   /// Whether the loop has lately had little time to sleep, so that handing work to a thread pays.
   [[nodiscard]] bool busy() const;
 

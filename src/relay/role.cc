@@ -30,7 +30,6 @@ Status run(io::EventLoop& loop, const std::filesystem::path& settings_file, cons
   };
   RM_ASSIGN(const auto api, node::serve_api(loop, settings.api, {.write_metrics = write_metrics}));
 
-  loop.gather_input(1ms);
   links->start(*core);
   loop.on_signals({SIGHUP}, [&] { membership->reload(); });
   loop.stop_on_termination();
