@@ -29,19 +29,28 @@ class SocketStream final : public Stream {
   Result<size_t> read(std::span<const MutableBytes> pieces) override;
   void write(Buffer bytes) override;
   bool writable() override;
-  [[nodiscard]] int descriptor() const override { return socket_.get(); }
+  [[nodiscard]] int descriptor() const override { return socket_ ? socket_->get() : -1; }
 
   /// Ends this direction, once all that was written has left.
   void finish();
 
  private:
+  struct Sent {
+    size_t bytes = 0;
+    bool blocked = false;
+    int error = 0;
+  };
+
+  static Sent send(const Descriptor& socket, std::span<const Buffer> pieces);
+
   void dial(Result<std::vector<SocketAddress>> addresses);
   void dial_next();
   void on_dial_ended();
   void adopt(Descriptor socket);
   void on_ready(bool readable, bool writable);
   void flush();
-  void forget_sent(size_t bytes);
+  void send_on_worker();
+  void account(const Sent& sent);
   void update_watch();
   void notify_if_writable();
   void report_dial_error();
@@ -49,7 +58,7 @@ class SocketStream final : public Stream {
   EventLoop& loop_;
   SocketOptions options_;
   StreamListener* listener_ = nullptr;
-  Descriptor socket_;
+  std::shared_ptr<const Descriptor> socket_;  ///< Shared with a worker that is sending.
   std::optional<Watch> watch_;
 
   std::vector<SocketAddress> untried_;
@@ -59,6 +68,7 @@ class SocketStream final : public Stream {
 
   std::vector<Buffer> unsent_;
   size_t unsent_bytes_ = 0;
+  size_t bytes_on_worker_ = 0;  ///< The front of `unsent_`.
   bool flush_due_ = false;
   bool blocked_ = false;  ///< The kernel took less than it was offered.
   bool finishing_ = false;
