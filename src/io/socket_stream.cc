@@ -70,7 +70,7 @@ void SocketStream::dial_next() {
 void SocketStream::on_dial_ended() {
   int error = 0;
   socklen_t size = sizeof error;
-  getsockopt(descriptor(), SOL_SOCKET, SO_ERROR, &error, &size);
+  getsockopt(socket_->get(), SOL_SOCKET, SO_ERROR, &error, &size);
   if (error != 0) {
     dial_error_ = Error{std::strerror(error)};
     dial_next();
@@ -131,7 +131,7 @@ Result<size_t> SocketStream::read(std::span<const MutableBytes> pieces) {
   std::array<iovec, kMostReadPieces> vectors{};
   msghdr message{.msg_iov = vectors.data(), .msg_iovlen = std::min(pieces.size(), vectors.size())};
   for (size_t i = 0; i < message.msg_iovlen; ++i) vectors[i] = {pieces[i].data(), pieces[i].size()};
-  const ssize_t bytes = recvmsg(descriptor(), &message, 0);
+  const ssize_t bytes = recvmsg(socket_->get(), &message, 0);
   if (bytes > 0) return bytes;
   if (bytes < 0) return would_block() ? Result<size_t>(0) : fail("{}", std::strerror(errno));
   return fail("{}", send_error_ != 0 ? std::strerror(send_error_) : "closed by the other side");
@@ -175,7 +175,7 @@ void SocketStream::flush() {
   } else {
     account(send(*socket_, unsent_));
   }
-  if (finishing_ && unsent_.empty()) shutdown(descriptor(), SHUT_WR);
+  if (finishing_ && unsent_.empty()) shutdown(socket_->get(), SHUT_WR);
   update_watch();
 }
 

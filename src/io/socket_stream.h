@@ -29,7 +29,6 @@ class SocketStream final : public Stream {
   Result<size_t> read(std::span<const MutableBytes> pieces) override;
   void write(Buffer bytes) override;
   bool writable() override;
-  [[nodiscard]] int descriptor() const override { return socket_ ? socket_->get() : -1; }
 
   /// Ends this direction, once all that was written has left.
   void finish();

@@ -35,9 +35,6 @@ class Stream {
   virtual void write(Buffer bytes) = 0;
   /// Whether bytes written now would leave soon.
   virtual bool writable() = 0;
-
-  /// The socket beneath, for its statistics.
-  [[nodiscard]] virtual int descriptor() const = 0;
 };
 
 }  // namespace relaymesh::io

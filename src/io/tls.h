@@ -45,7 +45,6 @@ class TlsStream final : public Stream, private StreamListener {
   Result<size_t> read(std::span<const MutableBytes> pieces) override;
   void write(Buffer bytes) override;
   bool writable() override;
-  [[nodiscard]] int descriptor() const override { return inner_->descriptor(); }
 
   /// Takes the handshake as far as it can go. Returns whether it is complete.
   Result<bool> handshake();

@@ -61,7 +61,6 @@ class ShapedStream final : public io::Stream, private io::StreamListener {
   Result<size_t> read(std::span<const MutableBytes> pieces) override;
   void write(Buffer bytes) override;
   bool writable() override;
-  [[nodiscard]] int descriptor() const override { return socket_->descriptor(); }
 
   /// Stops reading and calling the listener. Returns when the bytes that have left will have arrived.
   Instant abandon();

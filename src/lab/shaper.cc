@@ -13,7 +13,6 @@ class Shaper::Handle final : public io::Stream {
   Result<size_t> read(std::span<const MutableBytes> pieces) override { return stream_->read(pieces); }
   void write(Buffer bytes) override { stream_->write(std::move(bytes)); }
   bool writable() override { return stream_->writable(); }
-  [[nodiscard]] int descriptor() const override { return stream_->descriptor(); }
 
  private:
   Shaper& shaper_;

@@ -29,7 +29,6 @@ class MemoryStream final : public io::Stream {
   bool writable() override { return true; }
   void set_listener(io::StreamListener& /*listener*/) override {}
   void set_reading(bool /*on*/) override {}
-  [[nodiscard]] int descriptor() const override { return -1; }
 
   Bytes bytes;
 

@@ -20,7 +20,6 @@ struct MemoryStream final : Stream {
   }
   void write(Buffer more) override { bytes.insert(bytes.end(), more.view().begin(), more.view().end()); }
   bool writable() override { return true; }
-  [[nodiscard]] int descriptor() const override { return -1; }
 
   Bytes bytes;
   size_t position = 0;

@@ -16,7 +16,6 @@ class UnderlayStream final : public Stream {
   void set_reading(bool on) override { inner_->set_reading(on); }
   Result<size_t> read(std::span<const MutableBytes> pieces) override { return inner_->read(pieces); }
   bool writable() override { return inner_->writable(); }
-  [[nodiscard]] int descriptor() const override { return inner_->descriptor(); }
 
   void write(Buffer bytes) override {
     underlay_.written_bytes += bytes.size();

@@ -26,7 +26,6 @@ class FakeSocket final : public io::Stream {
     wire_.arrived.insert(wire_.arrived.end(), bytes.view().begin(), bytes.view().end());
   }
   bool writable() override { return wire_.writable; }
-  [[nodiscard]] int descriptor() const override { return -1; }
 
  private:
   Wire& wire_;
