@@ -30,10 +30,11 @@ TierPtr make_tier(const network::Map& map, PricedAllocation priced, bool is_fina
 
 std::vector<double> price_three_copies(const network::Network& network, const planner::Conditions& conditions,
                                        const std::stop_token& stop) {
+  const planner::PricedGraph graph(network, conditions);
   std::vector<double> prices;
   for (const network::Session& session : network.sessions()) {
     if (stop.stop_requested()) break;
-    prices.push_back(planner::baselines(network, session, conditions).three_copies_per_gb);
+    prices.push_back(planner::baselines(graph, session).three_copies_per_gb);
   }
   return prices;
 }

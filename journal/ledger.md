@@ -1,0 +1,45 @@
+# A ledger that needs no relay's word
+
+The carriers send the invoices and own the relays, so a relay's counters are the claim and cannot be the check. A
+gateway knows each plan, so it can count the bytes on every link that its generations and messages cross. The open
+questions were how to get those counts to the operator exactly once, and how near the truth they are.
+
+## Exactly once
+
+These were weighed on paper; only the last was built.
+
+| Form | What breaks it |
+|---|---|
+| Post increments, with sequence numbers | A gateway restored from a backup reuses numbers, and its new counts are dropped as duplicates. The coordinator needs a transaction around number and sum |
+| One running total for each bank and day, keeping the greater | A wiped gateway starts from zero, and counts nothing until it passes its old total |
+| A running total for each *run* of a gateway and day, under a random id, keeping the fuller | Nothing that we found: a restart, a rollback, a wipe and a clone all just open another page |
+
+With that, the coordinator needs no database. It keeps each page as the bank signed it, one file each, and
+`relaymesh bill` does the sums. Since posting again is harmless, gateways post everything to each new run of the
+coordinator, which repairs a lost disk with no code of its own. Each line carries its price and carrier, so a change of
+price in mid-day needs no history of maps.
+
+## How near
+
+`bench/coordinator/ledger_accuracy.py`: the 20-node `ocean` network, 30 s of traffic each way and 1.4 to 2 GB on the
+links for each case, with the fault in mid-traffic. The ledger against the lab's meters, one run each:
+
+| Case | Bytes | Dollars |
+|---|---|---|
+| No fault | -0.01% | -0.01% |
+| Coordinator wiped | -0.01% | -0.01% |
+| A gateway killed | -1.06% | -1.05% |
+| A gateway wiped | -0.74% | -0.73% |
+| A relay killed | +0.09% | +0.09% |
+| A relay drops, steadily | +0.12% | +0.12% |
+| The thinnest cut flips, following each new plan | +3.64% | +4.44% |
+| The thinnest cut drops, following each new plan | +8.17% | +8.60% |
+
+The 0.01% is what only the links see, their handshakes. A crash loses the counts since the last save, which is a second
+at most: a percent of a 30 s run, and nothing of a day. Saving more often would cost every busy gateway more syncs.
+
+The last two rows miss the 2% that we wanted, and we had not expected so wide a gap. The gateway counts what it planned,
+and the links beyond a bad relay carry less than that until it re-plans. A steady fault is routed round once. An attacker
+that moves every second, on a session with three uplinks, is inside the plan for a good part of every second. Only the
+relays downstream know what they did not get, and theirs is the word that the ledger must not take. So we left it an
+upper bound: under such an attack it can hide that much over-billing, but the error accuses no honest carrier.
