@@ -19,6 +19,21 @@ constexpr Duration kSettleBeforeIdle = 5s;
 constexpr double kReadingPatienceMs = 5000;
 constexpr uint64_t kWantedSamples = 2000;
 constexpr uint64_t kTypicalGenerationBytes = 1'000'000;
+/// Batches of a session that are due this close together share a generation.
+constexpr double kCompanyMs = 20;
+
+uint64_t estimate_generations(const Workload& workload) {
+  std::vector<double> opened_ms(workload.by_session.size(), -kNever);
+  uint64_t bytes = 0;
+  uint64_t opened = 0;
+  for (const Batch& batch : workload.batches) {
+    bytes += batch.bytes;
+    if (batch.due_ms - opened_ms[batch.session] < kCompanyMs) continue;
+    opened_ms[batch.session] = batch.due_ms;
+    ++opened;
+  }
+  return opened + bytes / kTypicalGenerationBytes;
+}
 
 Result<Instant> choose_start(const Runtime& runtime, const RunOptions& options, size_t hosts) {
   if (options.start_at == 0 && hosts == 1) return runtime.now() + kLeadTime;
@@ -40,8 +55,7 @@ class Replay {
 
   Status run() {
     const Board& board = mesh_.board();
-    const uint64_t generations = workload_.batches.size() + workload_.trace_bytes() / kTypicalGenerationBytes;
-    board.header().sample_one_in = 1 + generations / kWantedSamples;
+    board.header().sample_one_in = 1 + estimate_generations(workload_) / kWantedSamples;
     RM_ASSIGN(const Instant start, choose_start(mesh_.loop(), options_, record_.setup.hosts));
     board.set_trace_start(start);
     RM_ASSIGN(banks_, Banks::start({workload_, board, options_.payload, deadline_ms_}, mesh_.layout()));

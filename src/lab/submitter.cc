@@ -85,18 +85,16 @@ void Submitter::call(size_t place, io::HttpCall call) {
 
 void Submitter::on_answer(size_t place, double asked_ms, const Result<io::HttpResponse>& answer) {
   const int status = answer ? answer->status : 0;
-  const bool accepted = status == 200 || status == 202;
   if (on_trial_ == place) {
     on_trial_.reset();
-    failing_ = !accepted;
+    failing_ = false;
   }
-  submissions_[place].accepted |= accepted;
+  submissions_[place].accepted |= status == 200 || status == 202;
   if (status == 200) return on_receipt(place, answer->body_text());
   if (status == 202) return await_receipt(place);
   if (status == 422) refusals_.push_back({session_, asked_ms, context_.board.now_ms()});
   to_put_.insert(place);
-  failing_ = true;
-  retry_at_ = context_.runtime.now() + kRetryAfter;
+  if (!std::exchange(failing_, true)) retry_at_ = context_.runtime.now() + kRetryAfter;
 }
 
 void Submitter::on_receipt(size_t place, std::string_view body) {

@@ -51,12 +51,6 @@ Workload::Workload(network::Network network_, std::vector<Batch> batches_, Sched
   for (BatchIndex i = 0; i < batches.size(); ++i) by_session[batches[i].session].push_back(i);
 }
 
-uint64_t Workload::trace_bytes() const {
-  uint64_t bytes = 0;
-  for (const Batch& batch : batches) bytes += batch.bytes;
-  return bytes;
-}
-
 std::string Workload::digest() const {
   Writer writer;
   for (const network::Node& node : network.nodes()) writer.text(node.name);

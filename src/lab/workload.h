@@ -28,7 +28,6 @@ struct Workload {
   Workload(network::Network network, std::vector<Batch> batches, Schedule faults);
 
   [[nodiscard]] double trace_ms() const { return batches.empty() ? 0 : batches.back().due_ms; }
-  [[nodiscard]] uint64_t trace_bytes() const;
   /// Tells one trace on one network from another.
   [[nodiscard]] std::string digest() const;
 };

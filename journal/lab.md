@@ -1,0 +1,61 @@
+# The lab
+
+Unless said otherwise, figures are from a 32-core virtual machine that was also compiling, at load averages of 100 to
+300. Counts of wake-ups are steady there, and times are not.
+
+## Where to emulate a link
+
+The lab must run with no root, so `tc netem` is out, and a proxy for each link would double the sockets and copies that
+the CPU target is about. The sending node therefore holds its own buffers, uncopied, until they are due. The price is
+that a killed node loses its frames in flight, which is harsher than a real network. A cleanly closed connection keeps
+them, or a last "you are superseded" would never arrive.
+
+The shaper's own code is about 2% of a profile of `close`. Its real cost is the second wake-up on each hop: one to
+receive a frame, and one when the timer lets it go.
+
+| Shaper | Relay wake-ups in 6 s, `small` at 300 Mbit/s, two runs | `close` at 1 Gbit/s | Relay cores there |
+|---|---|---|---|
+| Every frame waits for the next whole millisecond after it is due | 28,312 and 28,528 | 271,525 | 3.18 |
+| A relay gets it up to 2 ms early, and owes the time to its next hop | 24,626 and 22,747 | 225,513 | 3.14 |
+
+The guess was that wake-ups would nearly halve, since most hops are inside a city. They fell by 13 to 20%, and CPU by
+no more than the noise. The second form stays because it is also more exact: rounding no longer adds half a millisecond
+on each hop, and since a gateway never gets a frame early, no route is quicker than the map.
+
+The machine's TCP default was BBR, and a second wrong guess was that its pacing split frames and caused wake-ups. With
+Reno as the default of a network namespace there were 25,130 and 25,150, against 25,000 and 25,097 with BBR. Switching
+each connected socket to Reno was worse, at 27,965 and 26,637 against 24,626 and 22,747. The lab leaves it alone.
+
+## What a cut does
+
+Dropping bytes would corrupt the stream, which no real outage does. TCP keeps them, backs off, and delivers them at
+its next retransmission after the heal. The shaper does the same, so a cut of 5 s is felt for 6.2 s. The receiving side
+stops reading as well, which hides the reset of a node that is killed while it is cut off.
+
+## How to judge order in an open loop
+
+"Answered before the next began" orders almost nothing when each answer takes a round trip and a busy session has
+hundreds of batches pending. Submitting one at a time would close the loop. So each batch names its predecessor in
+`After`, and its place in the trace must then be its sequence number, across retries and wiped disks alike. It asks one
+thing of the gateway: to wait a moment for a predecessor that another connection has overtaken. One session then took
+10,000 batches a second with no retry, for 0.8 cores in the client.
+
+The first version counted a batch as refused if its request was still waiting for a receipt when the bank gave up. A
+test that killed the receiver showed it. Requests now ask for an answer a second before that deadline.
+
+## A verdict from a record
+
+Checks are pure functions of a record, so each is tested by spoiling a good record in one way, and a run across hosts
+is the same code on joined records. The kernel's count is read through `sock_diag` from outside the nodes, not by
+`TCP_INFO` beside the meter, where one mistake could reach both. On quiet runs of `small` and `close` the meters were
+1.0000 of it.
+
+The check on the surplus found a real fault on its first use beyond the reference workloads. With one pair of banks at
+10 Gbit/s and too little CPU, the sender's window was larger than its own link queue, which shed 668 frames. Every batch
+that arrived was exact, but 12 to 17% of the sampled generations had left thin.
+
+## Starting
+
+Nodes used to start while the coordinator ran its LP on every core. On the loaded machine two starts of `close` were
+not ready after 80 s, with links timing out and sessions flapping. The lab now waits for the allocation first. With
+that cached, 640 nodes were linked and advised 2.6 s after they were spawned.
