@@ -88,7 +88,6 @@ void Banks::on_got(uint64_t seq, Instant asked, const custody::Outcome<std::opti
     next_get_.set_after(pause(time_.random().below(20) == 0 ? 3000ms : 20ms));
   } else {
     history_.on_nothing_newer(seq, asked);
-    if (!chain_) start_over();
   }
 }
 

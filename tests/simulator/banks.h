@@ -14,13 +14,13 @@ class Banks {
   void submit(bool follows);
   /// Every batch has its receipt and has been read. Where a fork may have lost some, the last one has.
   [[nodiscard]] bool settled() const;
+  /// Where there may have been a fork, the reader takes up the chain that its gateway now holds.
+  void start_over();
 
  private:
   void put(Batch& batch);
   void get();
   void on_got(uint64_t seq, Instant asked, const custody::Outcome<std::optional<Released>>& answer);
-  /// After a fork, the reader takes up the chain that its gateway now holds.
-  void start_over();
   Duration pause(Duration most) { return 1ms + Duration(time_.random().below(most.count())); }
 
   testing::VirtualTime& time_;

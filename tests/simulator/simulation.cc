@@ -118,7 +118,10 @@ class Simulation {
   void demand_progress() {
     log_.note("CALM");
     faults_.calm();
-    for (Banks& banks : banks_) banks.submit(false);
+    for (Banks& banks : banks_) {
+      banks.start_over();
+      banks.submit(false);
+    }
     const Instant calm = log_.now();
     while (!log_.violation() && !(recovered(kBanks[0]) && recovered(kBanks[1]))) {
       for (const NodeId bank : kBanks) {

@@ -2,5 +2,5 @@
 set(checker restraint)
 set(scenario crashes)
 set(source src/protocol/sending/transmitter.cc)
-set(right [[book_->state() != SessionState::kInfeasible && send_next()]])
-set(wrong [[send_next()]])
+set(right [[SessionState::kInfeasible && send_next()]])
+set(wrong [[SessionState{9} && send_next()]])

@@ -1,0 +1,6 @@
+# A sender does not notice that its receiver has forgotten the handshake.
+set(checker progress)
+set(scenario crashes)
+set(source src/protocol/sending/caller.cc)
+set(right [[wake.unknown_epoch == epoch_->id()]])
+set(wrong [[false]])
