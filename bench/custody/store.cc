@@ -23,7 +23,7 @@ constexpr size_t kWriteBytes = 256 * 1024;
 struct Load {
   std::string_view name;
   size_t pairs;
-  /// Zero keeps eight batches under way in each pair.
+  /// Zero keeps 24 batches under way in each pair.
   double batches_per_second;
   double median_bytes;
   double sigma;
@@ -90,7 +90,7 @@ class Pair {
   void run(Duration duration) {
     const Instant start = loop_.now() + 500ms;
     end_ = start + duration;
-    for (int i = 0; i < (load_.batches_per_second > 0 ? 1 : 8); ++i) submit_at(start);
+    for (int i = 0; i < (load_.batches_per_second > 0 ? 1 : 24); ++i) submit_at(start);
     read(1);
     loop_.schedule(end_, [this] { stop_when_idle(); });
     loop_.run();

@@ -44,9 +44,9 @@ class Disk {
   virtual Status remove(const std::string& name) = 0;
   virtual Status sync_names() = 0;
 
-  /// Like `create`, for a file whose bytes the caller caches itself. One thread at a time appends to it. Each
-  /// write starts on a page, and may fill the rest of its last page.
-  virtual Result<FilePtr> create_uncached(const std::string& name) { return create(name); }
+  /// Like `open`, for a file whose bytes the caller caches itself. One thread at a time writes it from its
+  /// start. Each write starts on a page, and may fill the rest of its last page.
+  virtual Result<FilePtr> open_uncached(const std::string& name) { return open(name); }
 };
 
 using DiskPtr = std::shared_ptr<Disk>;

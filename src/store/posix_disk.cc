@@ -156,8 +156,8 @@ class PosixDisk : public Disk {
     return std::make_shared<PosixFile>(std::move(file), path_ / name);
   }
 
-  Result<FilePtr> create_uncached(const std::string& name) override {
-    RM_ASSIGN(Descriptor file, open_with(name, O_CREAT | O_TRUNC));
+  Result<FilePtr> open_uncached(const std::string& name) override {
+    RM_ASSIGN(Descriptor file, open_with(name, 0));
     if (!make_direct(file)) return std::make_shared<PosixFile>(std::move(file), path_ / name);
     return std::make_shared<DirectFile>(std::move(file), path_ / name);
   }

@@ -108,12 +108,13 @@ Garbage Segments::take_garbage(bool holes) {
   for (auto& [number, segment] : segments_) {
     if (number == open_segment_ && segment.held_chunks == 0 && segment.end >= kLeastClosedBytes) ++open_segment_;
     if (number != open_segment_ && segment.held_chunks == 0) {
-      garbage.segments.push_back(number);
+      (segment.end > segment_bytes_ / 2 ? garbage.full_segments : garbage.segments).push_back(number);
     } else if (holes && std::exchange(segment.may_have_holes, false)) {
       find_holes(number, segment, garbage);
     }
   }
   for (const uint64_t number : garbage.segments) segments_.erase(number);
+  for (const uint64_t number : garbage.full_segments) segments_.erase(number);
   return garbage;
 }
 

@@ -35,6 +35,8 @@ struct Garbage {
     uint32_t size = 0;
   };
   std::vector<uint64_t> segments;
+  /// Those that were filled, and are worth using again. `remove_from` leaves them.
+  std::vector<uint64_t> full_segments;
   std::vector<Hole> holes;
 
   /// Blocks.

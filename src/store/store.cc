@@ -13,10 +13,13 @@ constexpr uint64_t kMostRecentBytes = 64 * kMiB;
 /// The rest of a huge batch would only push out its own start, and every other batch.
 constexpr size_t kMostRecentChunksOfBatch = 16 * kMiB / kChunkBytes;
 /// Left free, with the size of the journal, so that a filling disk refuses batches before a write fails.
-constexpr uint64_t kSpareDiskBytes = 128 * kMiB;
+constexpr uint64_t kReserveBytes = 128 * kMiB;
 constexpr uint64_t kLeastJournalWasteBytes = 4 * kMiB;
 /// A commit costs about as much CPU as hashing half a megabyte, so a busy store gathers more into each.
 constexpr Duration kLeastCommitInterval = 15ms;
+constexpr Duration kSpareLife = 10s;
+/// With less room than this, unused segments are removed at once.
+constexpr uint64_t kRoomForSparesBytes = 1024 * kMiB;
 /// Most segments empty whole if they are given a little time.
 constexpr Duration kHoleInterval = 30s;
 
@@ -35,11 +38,11 @@ class Store::SegmentWriter {
   Status write(std::span<const Chunk> chunks, std::vector<FilePtr>& touched) {
     for (auto next = chunks.begin(); next != chunks.end();) {
       const Extent& first = next->extent;
+      if (first.offset == 0) RM_TRY(begin_segment(*next));
       std::vector<ByteView> parts;
       for (; next != chunks.end() && next->extent.segment == first.segment; ++next) {
         for (const Buffer& piece : next->pieces) parts.push_back(piece.view());
       }
-      RM_TRY(open(first.segment));
       RM_TRY(file_->write(first.offset, parts));
       touched.push_back(file_);
     }
@@ -47,15 +50,18 @@ class Store::SegmentWriter {
   }
 
  private:
-  Status open(uint64_t segment) {
-    if (segment == segment_) return {};
-    segment_ = segment;
-    RM_ASSIGN(file_, disk_->create_uncached(segment_name(segment)));
+  Status begin_segment(const Chunk& first) {
+    const std::string name = segment_name(first.extent.segment);
+    if (first.spare) {
+      RM_TRY(disk_->rename(segment_name(*first.spare), name));
+    } else {
+      RM_TRY(disk_->create(name));
+    }
+    RM_ASSIGN(file_, disk_->open_uncached(name));
     return disk_->sync_names();
   }
 
   DiskPtr disk_;
-  uint64_t segment_ = 0;
   FilePtr file_;
 };
 
@@ -95,6 +101,10 @@ void Store::put(Payload& payload, Pieces chunk, uint64_t checksum) {
   put_bytes_ += size;
   queued_bytes_ += size;
   queued_.push_back({extent, std::move(chunk)});
+  if (extent.offset == 0 && !spares_.empty()) {
+    queued_.back().spare = spares_.front().segment;
+    spares_.pop_front();
+  }
   if (payload.extents().size() <= kMostRecentChunksOfBatch) remember(queued_.back());
   if (!writing_ && queued_bytes_ >= kLeastWriteBytes) step_timer_.set_within(0us);
 }
@@ -107,7 +117,7 @@ void Store::when_durable(Task task) {
 bool Store::crowded() const { return !failure_ && queued_bytes_ > kMostQueuedBytes; }
 
 uint64_t Store::room_bytes() const {
-  return free_bytes_ - std::min(free_bytes_, put_bytes_ - written_bytes_ + journal_bytes_ + kSpareDiskBytes);
+  return free_bytes_ - std::min(free_bytes_, put_bytes_ - written_bytes_ + journal_bytes_ + kReserveBytes);
 }
 
 void Store::remember(const Chunk& chunk) {
@@ -224,8 +234,9 @@ void Store::tidy() {
   const bool holes = runtime_.now() >= holes_due_;
   if (holes) holes_due_ = runtime_.now() + kHoleInterval;
   // The records that let go of this space are synced before it is removed.
-  when_durable([this, garbage = segments_->take_garbage(holes)] {
+  when_durable([this, garbage = segments_->take_garbage(holes)]() mutable {
     if (failure_) return;
+    sort_spares(garbage);
     auto free_bytes = std::make_shared<uint64_t>();
     run(
         [garbage, free_bytes, disk = disk_]() -> Status {
@@ -238,6 +249,17 @@ void Store::tidy() {
           free_bytes_ = *free_bytes;
         });
   });
+}
+
+void Store::sort_spares(Garbage& garbage) {
+  const Instant now = runtime_.now();
+  for (const uint64_t segment : garbage.full_segments) spares_.push_back({segment, now});
+  const bool idle = std::exchange(put_bytes_at_tidy_, put_bytes_) == put_bytes_;
+  const bool wanted = !idle && has_room_for(kRoomForSparesBytes);
+  while (!spares_.empty() && (!wanted || now >= spares_.front().since + kSpareLife)) {
+    garbage.segments.push_back(spares_.front().segment);
+    spares_.pop_front();
+  }
 }
 
 void Store::run(std::function<Status()> job, Task done) {

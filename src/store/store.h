@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <list>
 
 #include "base/runtime.h"
@@ -64,6 +65,8 @@ class Store {
   struct Chunk {
     Extent extent;
     Pieces pieces;
+    /// For a segment's first chunk: the unused segment whose file it takes over.
+    std::optional<uint64_t> spare;
   };
   /// What one commit makes durable.
   struct Group {
@@ -83,6 +86,8 @@ class Store {
   void close_group();
   void write_chunks();
   void sync_group();
+  /// Takes the full segments as spares, and adds the spares that are not needed.
+  void sort_spares(Garbage& garbage);
   void remember(const Chunk& chunk);
   /// Offloads `job`. Then runs `done`, or fails the store.
   void run(std::function<Status()> job, Task done);
@@ -124,6 +129,14 @@ class Store {
   uint64_t commits_ = 0;
   bool tidying_ = false;
   Instant holes_due_;
+
+  struct Spare {
+    uint64_t segment = 0;
+    Instant since;
+  };
+  /// Writing over a file is quicker than freeing one and growing another, and stalls the disk less.
+  std::deque<Spare> spares_;
+  uint64_t put_bytes_at_tidy_ = 0;
 
   Timer step_timer_;
   Lifetime lifetime_;

@@ -113,8 +113,24 @@ TEST_F(RealStore, OneKeptChunkDoesNotKeepItsSegment) {
   EXPECT_FALSE(store->failure());
 }
 
+TEST_F(RealStore, ABusyStoreWritesOverUnusedSegmentsAndAnIdleOneRemovesThem) {
+  for (int second = 0; second < 40; ++second) {
+    Buffer bytes = Buffer::allocate(kChunkBytes - second);
+    time.random().fill(bytes.writable());
+    const PayloadPtr payload = put(bytes);
+    store->tidy();
+    time.run_for(1s);
+    const Extent& extent = payload->extents()[0];
+    EXPECT_TRUE(to_bytes(read_chunk(*disk, extent).value().view()) == to_bytes(bytes.view()));
+    const bool was_full = disk->open(segment_name(extent.segment)).value()->size().value() > 1'000'000;
+    EXPECT_TRUE(second < 12 || was_full) << second;
+  }
+  EXPECT_EQ(tidy_and_measure(), 0);
+}
+
 TEST_F(RealStore, AnUncachedFileKeepsWritesOfAnyLength) {
-  const FilePtr file = disk->create_uncached("file").value();
+  ASSERT_TRUE(disk->create("file"));
+  const FilePtr file = disk->open_uncached("file").value();
   uint64_t offset = 0;
   for (const size_t size : {1U, kPageBytes, kPageBytes + 1, 2U << 20, (5U << 20) + 7}) {
     Bytes bytes(size);
