@@ -77,4 +77,4 @@ time levels off with relays and with z.
 | 4 | 0.04 | 2.0 |
 
 Stripes grow in line with the sessions, more slowly than the relays, and hardly with z. At z = 0 stripes are the optimum,
-and at z = 4 the LP is hardly run.
+and at z = 4 the limit on failure sets leaves the LP too few relays to work with.

@@ -119,8 +119,8 @@ TEST(FillingInSteps, IsSoundAndNearlyAsFairAsTheLp) {
     expect_sound(network, allocation);
     least_shares += least_share();
   }
-  EXPECT_LT(least_shares_of_lp, 35);
-  EXPECT_GT(least_shares, 0.9 * least_shares_of_lp);
+  EXPECT_LT(least_shares_of_lp, 39) << "too few of the 40 networks are overloaded";
+  EXPECT_GT(least_shares, 0.95 * least_shares_of_lp);
 }
 
 Session session_of(const Network& network, std::string_view from, std::string_view to, double mbps, uint32_t z = 0) {

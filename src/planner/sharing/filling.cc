@@ -17,6 +17,8 @@ constexpr double kCrowded = 0.7;
 constexpr double kPriceWhenFull = 2;
 constexpr double kSteepness = 8;
 constexpr size_t kRepricingsEachStep = 16;
+constexpr double kPriceOfBlock = 10;
+constexpr int kAppeals = 2;
 constexpr int kCheapeningPasses = 3;
 
 class Filling {
@@ -39,11 +41,8 @@ class Filling {
 
     for (std::vector<size_t> rising = all; level < 1 && !rising.empty();) {
       level = std::min(1.0, level * std::max(kStep, kCrowded / fullest()));
-      const size_t batch = 1 + rising.size() / kRepricingsEachStep;
-      for (size_t first = 0; first < rising.size(); first += batch) {
-        const auto part = std::span(rising).subspan(first, std::min(batch, rising.size() - first));
-        raise({part.begin(), part.end()}, level);
-      }
+      raise(rising, level);
+      for (int appeal = 0; appeal < kAppeals; ++appeal) appeal_against_blocks(rising, level);
       std::erase_if(rising, [&](size_t at) { return shares_[at].slowed_by.has_value(); });
     }
     for (int pass = 0; pass < kCheapeningPasses; ++pass) cheapen(all);
@@ -61,14 +60,43 @@ class Filling {
     return most;
   }
 
-  void raise(std::vector<size_t> sessions, double level) {
+  void raise(std::span<const size_t> sessions, double level) {
+    const size_t batch = 1 + sessions.size() / kRepricingsEachStep;
+    for (size_t first = 0; first < sessions.size(); first += batch) {
+      raise_at_one_price(sessions.subspan(first, std::min(batch, sessions.size() - first)), level);
+    }
+  }
+
+  /// Makes the places that block a session dear for good, so that those with a choice leave, and tries again.
+  void appeal_against_blocks(const std::vector<size_t>& rising, double level) {
+    std::vector<size_t> blocked;
+    std::set<Place> blocks;
+    for (const size_t at : rising) {
+      if (const auto& place = shares_[at].slowed_by) {
+        blocked.push_back(at);
+        blocks.insert(*place);
+      }
+    }
+    for (const Place place : blocks) block_prices_[place] += kPriceOfBlock * mean_per_gb_;
+    std::vector<size_t> in_the_way;
+    std::ranges::copy_if(rising, std::back_inserter(in_the_way), [&](size_t at) {
+      const auto is_block = [&](const auto& used) { return blocks.contains(used.first); };
+      return !shares_[at].slowed_by && std::ranges::any_of(load_at(at, shares_[at]), is_block);
+    });
+    raise(in_the_way, level);
+    raise(blocked, level);
+  }
+
+  void raise_at_one_price(std::span<const size_t> sessions, double level) {
     Prices prices = reservations_.places_over(kCrowded / 2);
     for (auto& [place, use] : prices) use = kPriceWhenFull * mean_per_gb_ * std::pow(use, kSteepness);
+    for (const auto& [place, price] : block_prices_) prices[place] += price;
     const PricedGraph graph = graph_at(network_, closed_, prices);
-    settle(std::move(sessions), [&](size_t at) -> WholeShare {
+    settle(sessions, [&](size_t at) -> WholeShare {
       const network::Session session = at_rate(demands_[at].session, level * demands_[at].session.mbps);
       WholeShare unmoved{shares_[at].plan, session.mbps};
-      if (reservations_.has_room(at, load_at(at, unmoved), 1 - kCrowded)) return unmoved;
+      if (unmoved.mbps > shares_[at].mbps && reservations_.has_room(at, load_at(at, unmoved), 1 - kCrowded))
+        return unmoved;
       const Room room = reservations_.room_for(at, 0);
       if (auto plan = plan_stripes(graph, session, room)) return {std::move(*plan), session.mbps};
       return fastest_within(network_, room, session, std::move(unmoved.plan));
@@ -76,9 +104,9 @@ class Filling {
   }
 
   /// Undoes the detours that turned out not to be needed.
-  void cheapen(std::vector<size_t> sessions) {
+  void cheapen(std::span<const size_t> sessions) {
     const PricedGraph graph(network_, closed_);
-    settle(std::move(sessions), [&](size_t at) {
+    settle(sessions, [&](size_t at) {
       WholeShare share = shares_[at];
       auto plan = plan_stripes(graph, at_rate(demands_[at].session, share.mbps), reservations_.room_for(at, 0));
       if (plan && cost_per_gb(network_, *plan) < cost_per_gb(network_, share.plan)) share.plan = std::move(*plan);
@@ -87,11 +115,11 @@ class Filling {
   }
 
   template <typename Propose>
-  void settle(std::vector<size_t> sessions, Propose propose) {
+  void settle(std::span<const size_t> sessions, Propose propose) {
     // Small groups, since sessions that plan at once tend to want the same room.
     constexpr size_t kGroup = 32;
     for (size_t first = 0; first < sessions.size(); first += kGroup) {
-      const auto group = std::span(sessions).subspan(first, std::min(kGroup, sessions.size() - first));
+      const auto group = sessions.subspan(first, std::min(kGroup, sessions.size() - first));
       take_turns({group.begin(), group.end()}, threads_, propose, [&](size_t at, WholeShare share, bool final) {
         Load load = load_at(at, share);
         if (!final && !reservations_.has_room(at, load, 0)) return false;
@@ -109,6 +137,7 @@ class Filling {
   size_t threads_;
   double mean_per_gb_ = mean_cost_per_gb(network_, demands_);
   std::vector<WholeShare> shares_;
+  Prices block_prices_;
 };
 
 }  // namespace
