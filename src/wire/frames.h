@@ -45,7 +45,7 @@ struct SignedPlan {
   crypto::Signature signature{};
 };
 
-/// Asks a neighbour to send a plan again, ahead of its next symbols.
+/// Asks a neighbour to send a plan again.
 struct PlanWanted {
   PlanId plan{};
 };

@@ -6,6 +6,8 @@ namespace relaymesh::protocol {
 namespace {
 
 constexpr size_t kMaxPlansPerLink = 8192;
+constexpr size_t kMaxEarlyBytes = wire::kMaxFrameBytes;
+constexpr Duration kEarlyFor = 1s;
 constexpr size_t kMaxFloors = 16384;
 
 WallTime expiry_of(const wire::Plan& plan) { return WallTime(std::chrono::seconds(plan.expires_unix_s)); }
@@ -99,6 +101,15 @@ void PlanTable::on_plan(NodeId neighbour, const wire::SignedPlan& signed_plan, s
     sponsor.holds.erase(std::ranges::min_element(sponsor.holds, {}, [](auto& hold) { return hold.second.used; }));
   }
   sweep_timer_.set_within(wire::kPlanIdleTime / 4);
+
+  for (Early& early : std::exchange(sponsor.early, {})) {
+    if (early.frame.plan != id) {
+      sponsor.early.push_back(std::move(early));
+      continue;
+    }
+    sponsor.early_bytes -= early.bytes;
+    on_symbols(neighbour, early.frame, early.bytes);
+  }
 }
 
 void PlanTable::on_plan_wanted(NodeId neighbour, wire::PlanId id) {
@@ -110,20 +121,35 @@ void PlanTable::on_plan_wanted(NodeId neighbour, wire::PlanId id) {
 void PlanTable::on_symbols(NodeId neighbour, const wire::SymbolsFrame& frame, size_t bytes) {
   Sponsor& sponsor = sponsors_[neighbour];
   const auto hold = sponsor.holds.find(frame.plan);
-  if (hold == sponsor.holds.end()) {
-    if (sponsor.requests.take(context_.now())) {
-      context_.queues.send_control(neighbour, wire::encode(wire::PlanWanted{frame.plan}));
-    }
-    return context_.tally.reject(neighbour, bytes, Drop::kUnknownPlan);
-  }
+  if (hold == sponsor.holds.end()) return hold_early(neighbour, frame, bytes);
   Station* station = hold->second.plan->station_with_input(frame.edge, neighbour);
   if (station == nullptr) return context_.tally.reject(neighbour, bytes, Drop::kMisrouted);
   hold->second.used = context_.now();
   station->on_symbols(frame, bytes);
 }
 
+void PlanTable::hold_early(NodeId neighbour, const wire::SymbolsFrame& frame, size_t bytes) {
+  Sponsor& sponsor = sponsors_[neighbour];
+  if (!sponsor.requests.take(context_.now())) return context_.tally.reject(neighbour, bytes, Drop::kUnknownPlan);
+  context_.queues.send_control(neighbour, wire::encode(wire::PlanWanted{frame.plan}));
+  sponsor.early.push_back({frame, bytes, context_.now()});
+  sponsor.early_bytes += bytes;
+  drop_early(neighbour, sponsor);
+  sweep_timer_.set_within(2 * kEarlyFor);
+}
+
+void PlanTable::drop_early(NodeId neighbour, Sponsor& sponsor) {
+  while (!sponsor.early.empty() && (sponsor.early_bytes > kMaxEarlyBytes || context_.now() - sponsor.early.front().since > kEarlyFor)) {
+    context_.tally.reject(neighbour, sponsor.early.front().bytes, Drop::kUnknownPlan);
+    sponsor.early_bytes -= sponsor.early.front().bytes;
+    sponsor.early.pop_front();
+  }
+}
+
 void PlanTable::sweep() {
   for (auto& [neighbour, sponsor] : sponsors_) {
+    drop_early(neighbour, sponsor);
+    if (!sponsor.early.empty()) sweep_timer_.set_within(2 * kEarlyFor);
     std::erase_if(sponsor.holds, [&](const auto& entry) {
       const InstalledPlan& plan = *entry.second.plan;
       return context_.now() - entry.second.used > wire::kPlanIdleTime || plan.expires < context_.runtime.wall_time() ||

@@ -41,15 +41,25 @@ class PlanTable {
     std::shared_ptr<InstalledPlan> plan;
     Instant used;
   };
+  struct Early {
+ wire::SymbolsFrame frame;
+ size_t bytes = 0;
+ Instant since;
+};
   struct Sponsor {
     std::unordered_map<wire::PlanId, Hold> holds;
     TokenBucket signature_checks{1000, 4000};
     TokenBucket requests{100, 100};
+    /// Symbols whose plan has been asked for, oldest first.
+    std::deque<Early> early;
+    size_t early_bytes = 0;
   };
 
   std::shared_ptr<InstalledPlan> install(const wire::SignedPlan& plan, const crypto::Digest& hash,
                                          const crypto::PublicKey& signer);
   [[nodiscard]] bool fits_this_node(const wire::Plan& plan, NodeId neighbour) const;
+  void hold_early(NodeId neighbour, const wire::SymbolsFrame& frame, size_t bytes);
+  void drop_early(NodeId neighbour, Sponsor& sponsor);
   void retire(const InstalledPlan& plan);
 
   Context& context_;

@@ -220,6 +220,7 @@ void Station::send(Passage& passage, std::vector<coding::Symbols> outputs) {
     }
     outlet.plan_connection = connection;
     outlet.used = now;
+    outlet.may_ask = true;
     const auto symbols = static_cast<uint8_t>(std::min(outputs[i].count, facts_.source_symbols));
     wire::Frame frame =
         wire::encode(wire::SymbolsFrame{passage.marks, facts_.id, outlet.edge, passage.header, std::move(outputs[i])});
@@ -238,7 +239,7 @@ std::vector<coding::Symbols> Station::release(Passage& passage) {
 
 void Station::resend_plan_to(NodeId neighbour) {
   for (Outlet& outlet : outlets_) {
-    if (outlet.neighbour == neighbour) outlet.plan_connection = 0;
+    if (outlet.neighbour == neighbour && std::exchange(outlet.may_ask, false)) context_.queues.send_control(neighbour, facts_.frame);
   }
 }
 

@@ -69,6 +69,7 @@ class Station {
     NodeId neighbour{};
     uint64_t plan_connection = 0;  ///< The one that has carried the plan.
     Instant used;
+    bool may_ask = false;  ///< For the plan again, which it may do once for each frame that it is sent.
   };
   struct Arrival {
     wire::Input state = wire::Input::kMissing;

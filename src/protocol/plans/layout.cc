@@ -9,7 +9,9 @@ namespace relaymesh::protocol {
 namespace {
 
 /// What a mixer allows for queues and busy processors on the way to it.
-constexpr double kQueueingSlackMs = 90;
+constexpr double kMixerSlackMs = 180;
+/// The receiver only reports what is late, so it can afford to be wrong.
+constexpr double kReceiverSlackMs = 80;
 /// What it allows beyond the deadline of a mixer before it.
 constexpr double kStaggerMs = 15;
 /// A mixer's timer has no upper bound that is safe against every failure set, but a late one only costs time.
@@ -119,11 +121,12 @@ class Stagger {
   [[nodiscard]] double soonest(const Input& input) const { return earliest_[input.from] + input.latency_ms; }
 
   void schedule(size_t vertex) {
+    const double slack_ms = vertex + 1 == plan_.vertices.size() ? kReceiverSlackMs : kMixerSlackMs;
     deadline_ = 0;
     earliest_[vertex] = kNever;
     for (const Input& input : inputs_[vertex]) {
       earliest_[vertex] = std::min(earliest_[vertex], soonest(input));
-      deadline_ = std::max(deadline_, sends_.front()[input.from] + input.crossing_ms + kQueueingSlackMs);
+      deadline_ = std::max(deadline_, sends_.front()[input.from] + input.crossing_ms + slack_ms);
       for (const std::vector<double>& sends : sends_) {
         if (sends[input.from] < kNever)
           deadline_ = std::max(deadline_, sends[input.from] + input.crossing_ms + kStaggerMs);

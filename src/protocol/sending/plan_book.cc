@@ -194,14 +194,14 @@ Candidate& PlanBook::choose(size_t generation_bytes) const {
                                     [&](const auto& candidate) { return price_of(*candidate, generation_bytes); });
 }
 
-Candidate& PlanBook::plainest() const {
+Candidate& PlanBook::plainest(size_t generation_bytes) const {
   return **std::ranges::min_element(usable_, {}, [&](const auto& candidate) {
-    return std::pair(!is_stripes(candidate), price_of(*candidate, kMaxGenerationBytes));
+    return std::pair(!is_stripes(candidate), price_of(*candidate, generation_bytes));
   });
 }
 
 Candidate& PlanBook::standby() {
-  Candidate& stripes = plainest();
+  Candidate& stripes = plainest(kMaxGenerationBytes);
   if (stripes.plan.kind != planner::PlanKind::kStripes) return stripes;
   planner::Plan plan = planner::plan_of_stripes(1, {{planner::standby_route(outlook_.network(), stripes.plan), 1}});
   if (!standby_ || standby_->plan != plan) standby_ = std::make_shared<Candidate>(outlook_.network(), std::move(plan));

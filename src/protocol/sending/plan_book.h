@@ -54,7 +54,7 @@ class PlanBook {
   /// The plan that bills least for a generation of this size. There is one unless `usable()` is empty.
   [[nodiscard]] Candidate& choose(size_t generation_bytes) const;
   /// The best stripes, which have no deadlines to miss. A recoded plan only if there are none.
-  [[nodiscard]] Candidate& plainest() const;
+  [[nodiscard]] Candidate& plainest(size_t generation_bytes) const;
   /// The cheapest single route of the best stripes.
   Candidate& standby();
   /// Forgets every signed form, so that the next generation gets a new nonce.
