@@ -119,7 +119,7 @@ class EndpointCore final : public Endpoint, private Site {
     for (const auto& [peer, receiver] : receivers_) receiver->on_new_map();
     attach_timer_.set_after(0ms);
     connect_timer_.set_after(kFirstConnectTime);
-    idle_check_timer_.set_within(kFirstConnectTime + kIdleCheckGap);
+    idle_check_timer_.set_within(kIdleCheckGap);
   }
 
   void end_sessions(const std::function<bool(NodeId from, NodeId to)>& ends) {

@@ -43,7 +43,8 @@ TEST_P(AttackOnThinnestCut, IsRoutedRoundAtABoundedPrice) {
 TEST_P(AttackOnThinnestCut, NeverStopsTheSessionByMoving) { play({.duration = 6s, .moving = true}); }
 
 INSTANTIATE_TEST_SUITE_P(, AttackOnThinnestCut,
-                         ::testing::Combine(::testing::Values(1U, 2U), ::testing::ValuesIn(adversary::kMisbehaviourNames)));
+                         ::testing::Combine(::testing::Values(1U, 2U),
+                                            ::testing::ValuesIn(adversary::kMisbehaviourNames)));
 
 TEST(Attack, EachRelayOfARecodedPlanInTurnCostsNoResend) {
   StreamMesh mesh(small_network(), small_session(1), {.replanning = false});

@@ -18,6 +18,9 @@ constexpr Duration kProofOfLife = 300ms;
 /// A stalled process answers within this, so only a failure that outlasts it can name a relay.
 constexpr Duration kNameAfter = 2500ms;
 constexpr Duration kSilenceUnderLag = 20s;
+/// Links fail together if each was tested within this.
+constexpr Duration kFresh = 700ms;
+constexpr Duration kLongestLull = 10s;
 
 // For each strike, and at most, in units of a session's usual cost.
 constexpr double kLinkSurcharge = 0.1;
@@ -57,12 +60,14 @@ bool Health::fail(LinkEnds link, LinkFault fault, Instant as_of) {
   doubt.tested_before = news ? Instant() : doubt.tested;
   doubt.tested = as_of;
   doubt.fault = fault;
+  doubt.proved_wrong = !is_outage(fault) || (!news && doubt.proved_wrong);
   ++failed_tests_;
   if (news) {
     doubt.failing = true;
     doubt.since = runtime_.now();
     ++doubt.strikes;
   }
+  if (!is_lagging()) note_spells();
   update();
   return news;
 }
@@ -152,9 +157,9 @@ Health::Neighbours Health::accusers(const Filter& counts) const {
   return found;
 }
 
-std::set<NodeId> Health::implicated(const Filter& counts) const {
-  const Neighbours all = accusers([](LinkEnds, const Doubt& doubt) { return doubt.closes(); });
-  // A link to a relay that fails with many others is explained by that relay.
+std::set<NodeId> Health::implicated(const Filter& counts, const Filter& discredits) const {
+  const Neighbours all = accusers(discredits);
+
   const auto is_credible = [&](NodeId accuser) { return size_at(all, accuser) <= most_bad_; };
   std::set<NodeId> relays;
   for (const auto& [relay, others] : accusers(counts)) {
@@ -164,10 +169,10 @@ std::set<NodeId> Health::implicated(const Filter& counts) const {
 }
 
 planner::Conditions Health::closures(const Filter& counts) const {
-  const Filter closes = [&](LinkEnds link, const Doubt& doubt) { return doubt.closes() && counts(link, doubt); };
-  planner::Conditions conditions{implicated(closes)};
+  const Filter counted = [&](LinkEnds link, const Doubt& doubt) { return doubt.closes() && counts(link, doubt); };
+  planner::Conditions conditions{implicated(counted, closes)};
   for (const auto& [link, doubt] : doubts_) {
-    if (closes(link, doubt)) conditions.closed_links.insert(*keyring_.network().find_link(link.from, link.to));
+    if (counted(link, doubt)) conditions.closed_links.insert(*keyring_.network().find_link(link.from, link.to));
   }
   return conditions;
 }
@@ -201,9 +206,7 @@ void Health::expire() {
 
 const Health::Digest& Health::digest() const {
   if (!std::exchange(digest_.stale, false)) return digest_;
-  const Filter weighs = [now = runtime_.now()](LinkEnds, const Doubt& doubt) {
-    return doubt.closes() || doubt.held_until > now;
-  };
+  const Filter weighs = [now = runtime_.now()](LinkEnds, const Doubt& doubt) { return doubt.weighs(now); };
   const Neighbours doubted = accusers(weighs);
   planner::Conditions conditions = closures([](LinkEnds, const Doubt&) { return true; });
   for (const auto& [link, doubt] : doubts_) {
@@ -236,7 +239,7 @@ std::vector<LinkEnds> Health::failing_links() const {
 std::vector<NodeId> Health::ends_in_question(LinkEnds link) const {
   const auto found = doubts_.find(link);
   if (found == doubts_.end() || !found->second.closes()) return {};
-  const Neighbours failing = accusers([](LinkEnds, const Doubt& doubt) { return doubt.closes(); });
+  const Neighbours failing = accusers(closes);
   std::vector<NodeId> ends;
   for (const auto& [end, other] : {std::pair(link.from, link.to), std::pair(link.to, link.from)}) {
     if (failing.contains(end) && size_at(failing, end) >= size_at(failing, other) &&
@@ -247,15 +250,35 @@ std::vector<NodeId> Health::ends_in_question(LinkEnds link) const {
   return ends;
 }
 
+void Health::note_spells() {
+  const Instant now = runtime_.now();
+  std::erase_if(spells_, [&](const auto& entry) { return now - entry.second.last > kLongestLull; });
+  const auto is_fresh = [&](LinkEnds, const Doubt& doubt) { return doubt.closes() && now - doubt.tested < kFresh; };
+  for (NodeId relay : implicated(is_fresh, [&](LinkEnds, const Doubt& doubt) { return doubt.weighs(now); })) {
+    spells_.try_emplace(relay, Spell{now}).first->second.last = now;
+  }
+}
+
+std::set<NodeId> Health::suspects() const {
+  const auto has_lasted = [this](LinkEnds, const Doubt& doubt) {
+    return doubt.closes() && !may_be_slow(doubt) && doubt.tested >= doubt.since + kNameAfter;
+  };
+  std::set<NodeId> relays = implicated(has_lasted, closes);
+  // An erratic relay lets each link pass now and then, so it is the spell that must last.
+  const Neighbours wronged =
+      accusers([](LinkEnds, const Doubt& doubt) { return doubt.closes() && doubt.proved_wrong; });
+  for (const auto& [relay, spell] : spells_) {
+    if (spell.last - spell.first >= kNameAfter && wronged.contains(relay)) relays.insert(relay);
+  }
+  return relays;
+}
+
 HealthReport Health::report() const {
   HealthReport report;
   for (const auto& [link, doubt] : doubts_) {
     if (doubt.closes()) report.failing_links.push_back({link.from, link.to, doubt.fault, runtime_.now() - doubt.since});
   }
-  const auto proven = [this](LinkEnds, const Doubt& doubt) {
-    return doubt.closes() && !may_be_slow(doubt) && doubt.tested >= doubt.since + kNameAfter;
-  };
-  for (NodeId relay : implicated(proven)) {
+  for (NodeId relay : suspects()) {
     Suspect& suspect = report.suspects.emplace_back(Suspect{relay});
     std::ranges::copy_if(report.failing_links, std::back_inserter(suspect.evidence),
                          [&](const LinkEvidence& link) { return link.from == relay || link.to == relay; });

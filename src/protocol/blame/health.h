@@ -61,6 +61,7 @@ class Health {
   struct Doubt {
     bool failing = false;
     bool awaits_site = false;
+    bool proved_wrong = false;  ///< Symbols were lost or corrupt since it began to fail, which no slowness explains.
     LinkFault fault = LinkFault::kSlow;
     Instant since;
     Instant tested;  ///< The newest evidence, either way.
@@ -70,8 +71,15 @@ class Health {
     uint32_t strikes = 0;
 
     [[nodiscard]] bool closes() const { return failing && !awaits_site; }
+    [[nodiscard]] bool weighs(Instant now) const { return closes() || held_until > now; }
+  };
+  /// From the first to the last moment at which more than z neighbours implicated a relay together.
+  struct Spell {
+    Instant first;
+    Instant last;
   };
   using Filter = std::function<bool(LinkEnds, const Doubt&)>;
+  static bool closes(LinkEnds /*link*/, const Doubt& doubt) { return doubt.closes(); }
   using Neighbours = std::map<NodeId, std::set<NodeId>>;
   /// What follows from the doubts. Evidence comes in bursts, so it is worked out only when asked for.
   struct Digest {
@@ -81,7 +89,10 @@ class Health {
   };
 
   [[nodiscard]] Neighbours accusers(const Filter& counts) const;
-  [[nodiscard]] std::set<NodeId> implicated(const Filter& counts) const;
+  /// A neighbour's word does not count if, by `discredits`, it has trouble with many others.
+  [[nodiscard]] std::set<NodeId> implicated(const Filter& counts, const Filter& discredits) const;
+  [[nodiscard]] std::set<NodeId> suspects() const;
+  void note_spells();
   [[nodiscard]] planner::Conditions closures(const Filter& counts) const;
   [[nodiscard]] bool may_be_slow(const Doubt& doubt) const;
   void hold(Doubt& doubt, Duration first_time);
@@ -94,6 +105,7 @@ class Health {
   Task changed_;
   std::map<LinkEnds, Doubt> doubts_;
   std::unordered_map<NodeId, Instant> heard_;
+  std::map<NodeId, Spell> spells_;
   LagGauge lag_;
   uint32_t most_bad_ = 1;
   uint64_t failed_tests_ = 0;

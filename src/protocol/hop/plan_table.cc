@@ -139,7 +139,8 @@ void PlanTable::hold_early(NodeId neighbour, const wire::SymbolsFrame& frame, si
 }
 
 void PlanTable::drop_early(NodeId neighbour, Sponsor& sponsor) {
-  while (!sponsor.early.empty() && (sponsor.early_bytes > kMaxEarlyBytes || context_.now() - sponsor.early.front().since > kEarlyFor)) {
+  while (!sponsor.early.empty() &&
+         (sponsor.early_bytes > kMaxEarlyBytes || context_.now() - sponsor.early.front().since > kEarlyFor)) {
     context_.tally.reject(neighbour, sponsor.early.front().bytes, Drop::kUnknownPlan);
     sponsor.early_bytes -= sponsor.early.front().bytes;
     sponsor.early.pop_front();

@@ -42,10 +42,10 @@ class PlanTable {
     Instant used;
   };
   struct Early {
- wire::SymbolsFrame frame;
- size_t bytes = 0;
- Instant since;
-};
+    wire::SymbolsFrame frame;
+    size_t bytes = 0;
+    Instant since;
+  };
   struct Sponsor {
     std::unordered_map<wire::PlanId, Hold> holds;
     TokenBucket signature_checks{1000, 4000};

@@ -239,7 +239,8 @@ std::vector<coding::Symbols> Station::release(Passage& passage) {
 
 void Station::resend_plan_to(NodeId neighbour) {
   for (Outlet& outlet : outlets_) {
-    if (outlet.neighbour == neighbour && std::exchange(outlet.may_ask, false)) context_.queues.send_control(neighbour, facts_.frame);
+    if (outlet.neighbour == neighbour && std::exchange(outlet.may_ask, false))
+      context_.queues.send_control(neighbour, facts_.frame);
   }
 }
 

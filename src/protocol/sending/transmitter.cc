@@ -92,9 +92,11 @@ bool Transmitter::send_next() {
   const uint64_t total = lost > 0 ? lost : stream_.unsent_bytes() + stream_.following_bytes();
   const bool single_route = lost == 0 && session_.stands_by();
   // Where timing is poor, mixers would miss their deadlines.
-  const bool plain = lost > 0 || total < kLeastRecodedBytes || session_.patience.is_worn(context_.now()) || session_.services.health.is_lagging();
+  const bool plain = lost > 0 || total < kLeastRecodedBytes || session_.patience.is_worn(context_.now()) ||
+                     session_.services.health.is_lagging();
   Candidate& candidate = single_route ? book.standby()
-                         : plain      ? book.plainest(total) : book.choose(even_part(total, kMaxGenerationBytes));
+                         : plain      ? book.plainest(total)
+                                      : book.choose(even_part(total, kMaxGenerationBytes));
   const size_t most = most_generation_bytes(candidate.plan, candidate.bottleneck_mbps);
   size_t bytes = even_part(total, most);
   const Instant when = std::max(pacer_.next_sending(), lost > 0 ? Instant() : ripe_at(bytes, most));
@@ -109,7 +111,8 @@ bool Transmitter::send_next() {
     if (!window_has_room(*plan, bytes)) return false;
   }
   // An empty generation installs the full plan at every relay, ready for when it is needed.
-  if (single_route && !book.plainest(total).live) transmit(live_plan(book.plainest(total)), 0, {}, Meter::Use::kControl);
+  if (single_route && !book.plainest(total).live)
+    transmit(live_plan(book.plainest(total)), 0, {}, Meter::Use::kControl);
   launch(plan, bytes);
   return true;
 }
