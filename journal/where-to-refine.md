@@ -1,8 +1,8 @@
 # Where the recoding LP runs
 
 The LP could run at the coordinator, for all sessions together, or at each gateway for its own. Gateways certify every
-plan either way, so trust does not decide it. We expected the gateways to win: the work spreads over the banks' machines
-and needs nobody else.
+plan either way, so trust does not decide it. At the gateways, the work would spread over the banks' machines and
+need nobody else.
 
 `refinement_site_bench NETWORK` does both, and adds up the load that the plans put on each link and node. One run each,
 on a shared 32-core machine:

@@ -33,15 +33,24 @@ Result<Bytes> read_file(const std::filesystem::path& path, size_t most_bytes) {
   return fail("{} is longer than the limit of {} bytes", path.string(), most_bytes);
 }
 
-Status replace_file(const std::filesystem::path& path, ByteView bytes, Readers readers) {
+Status replace_file(const std::filesystem::path& name, ByteView bytes, Readers readers) {
+  struct stat old {};
+  const bool exists = ::stat(name.c_str(), &old) == 0;
+  if (exists && !S_ISREG(old.st_mode)) return fail("cannot write {}: it is not an ordinary file", name.string());
+  std::error_code error;
+  const std::filesystem::path path = exists ? std::filesystem::canonical(name, error) : name;
+  if (error) return fail("cannot write {}: {}", name.string(), error.message());
   const std::filesystem::path folder = path.has_parent_path() ? path.parent_path() : ".";
   RM_TRY(make_folder(folder));
 
   std::string draft = (folder / ("." + path.filename().string() + ".XXXXXX")).string();
   const Descriptor file(::mkostemp(draft.data(), O_CLOEXEC));
   if (!file.valid()) return cannot("write", path);
-  if (::fchmod(file.get(), readers == Readers::kOwnerOnly ? 0600 : 0644) != 0 || !write_all(file, bytes) ||
-      ::fsync(file.get()) != 0 || ::rename(draft.c_str(), path.c_str()) != 0) {
+  const bool is_private = readers == Readers::kOwnerOnly;
+  const bool has_other_owner = exists && is_private && old.st_uid != ::geteuid();
+  if ((has_other_owner && ::fchown(file.get(), old.st_uid, old.st_gid) != 0) ||
+      ::fchmod(file.get(), is_private ? 0600 : 0644) != 0 || !write_all(file, bytes) || ::fsync(file.get()) != 0 ||
+      ::rename(draft.c_str(), path.c_str()) != 0) {
     const auto failure = cannot("write", path);
     ::unlink(draft.c_str());
     return failure;

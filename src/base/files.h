@@ -15,7 +15,8 @@ enum class Readers { kAnyone, kOwnerOnly };
 Result<Bytes> read_file(const std::filesystem::path& path, size_t most_bytes);
 
 /// Durably replaces the file, making its folder if need be. A reader or a crash sees the old bytes or the new.
-Status replace_file(const std::filesystem::path& path, ByteView bytes, Readers readers = Readers::kAnyone);
+/// A symbolic link is followed, and a private file keeps its owner, so that root can add to a service's keys.
+Status replace_file(const std::filesystem::path& name, ByteView bytes, Readers readers = Readers::kAnyone);
 
 /// The folder's entries that have this extension, sorted. A missing folder has none.
 Result<std::vector<std::filesystem::path>> list_files(const std::filesystem::path& folder, std::string_view extension);

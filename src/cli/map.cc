@@ -17,6 +17,7 @@ struct Options {
   bool recoding = false;
   bool all = false;
   std::string key_file;
+  std::string operator_key_file;
   std::string map_file;
   bool accept_infeasible = false;
   CoordinatorAccess coordinator;
@@ -56,8 +57,7 @@ struct Draft {
   admin::Effect effect;
 };
 
-Result<Draft> compare(const Options& options) {
-  RM_ASSIGN(const network::Map previous, read_map(options.previous));
+Result<Draft> compare(const Options& options, const network::Map& previous) {
   RM_ASSIGN(network::Map map, admin::build_map(options.folder, previous));
   const std::vector<std::string> changes = admin::list_changes(previous, map);
   fmt::print("Version {} of the map would make {} change{}.\n", map.version, changes.size(),
@@ -68,6 +68,21 @@ Result<Draft> compare(const Options& options) {
   return Draft{std::move(map), std::move(effect)};
 }
 
+/// The next version inherits ids and former keys from it, so it must be the operator's own.
+Result<network::Map> read_own_previous(const Options& options, const std::vector<crypto::Identity>& keys) {
+  if (options.previous.empty()) return network::Map();
+  std::vector<crypto::PublicKey> signers;
+  if (!options.operator_key_file.empty()) {
+    RM_ASSIGN(signers, node::read_public_keys(options.operator_key_file));
+  }
+  for (const crypto::Identity& key : keys) signers.push_back(key.public_key());
+  RM_ASSIGN(const Bytes bytes, read_file(options.previous, network::kMaxSignedMapBytes));
+  return network::verify_map(bytes, signers).map_error([&](const Error& error) {
+    return Error{
+        fmt::format("{}: {}. If an earlier key signed it, give --operator-key", options.previous, error.message)};
+  });
+}
+
 Status sign(const Options& options) {
   RM_ASSIGN(const auto keys, node::read_private_keys(options.key_file));
   std::error_code error;
@@ -75,7 +90,8 @@ Status sign(const Options& options) {
       !std::filesystem::equivalent(options.map_file, options.previous, error)) {
     return fail("{0} exists; pass `--previous {0}` to follow it, or name another file", options.map_file);
   }
-  RM_ASSIGN(const Draft draft, compare(options));
+  RM_ASSIGN(const network::Map previous, read_own_previous(options, keys));
+  RM_ASSIGN(const Draft draft, compare(options, previous));
   if (!draft.effect.newly_infeasible.empty() && !options.accept_infeasible) {
     return fail("nothing is signed, since sessions would be refused; to sign all the same, add --accept-infeasible");
   }
@@ -93,7 +109,7 @@ Status publish(Options& options) {
 }
 
 Status fetch(Options& options) {
-  RM_ASSIGN(const auto operator_keys, node::read_public_keys(options.key_file));
+  RM_ASSIGN(const auto operator_keys, node::read_public_keys(options.operator_key_file));
   RM_ASSIGN(const Buffer bytes, options.coordinator.call({.target = "/v1/map"}));
   RM_ASSIGN(const network::Map map, network::verify_map(bytes.view(), operator_keys));
   RM_TRY(replace_file(options.map_file, bytes.view()));
@@ -123,12 +139,17 @@ void add_map(CLI::App& app) {
       "  relaymesh map publish mesh.map --coordinator https://ops.example:7700 --token-file token");
   const auto options = std::make_shared<Options>();
 
-  on_run(add_draft_command(map, "compare", "Show what a network's files would change, and cost", *options),
-         [options] { return compare(*options).map([](const Draft&) {}); });
+  on_run(add_draft_command(map, "compare", "Show what a network's files would change, and cost", *options), [options] {
+    return read_map(options->previous)
+        .and_then([&](const network::Map& previous) { return compare(*options, previous); })
+        .map([](const Draft&) {});
+  });
 
   CLI::App& signing = add_draft_command(map, "sign", "Compare, then sign the next version", *options);
   signing.add_option("--key", options->key_file, "The operator's private key file. Its newest key signs")->required();
   signing.add_option("-o,--output", options->map_file, "Where to write the signed map")->required();
+  signing.add_option("--operator-key", options->operator_key_file,
+                     "Public keys, if a lost one signed the previous map");
   signing.add_flag("--accept-infeasible", options->accept_infeasible, "Sign even if sessions become infeasible");
   on_run(signing, [options] { return sign(*options); });
 
@@ -138,7 +159,8 @@ void add_map(CLI::App& app) {
   on_run(publishing, [options] { return publish(*options); });
 
   CLI::App& fetching = *map.add_subcommand("fetch", "Save the coordinator's map, once its signature is checked");
-  fetching.add_option("--operator-key", options->key_file, "The file of the operator's public keys")->required();
+  fetching.add_option("--operator-key", options->operator_key_file, "The file of the operator's public keys")
+      ->required();
   fetching.add_option("-o,--output", options->map_file, "Where to write it")->required();
   options->coordinator.add_options(fetching);
   on_run(fetching, [options] { return fetch(*options); });

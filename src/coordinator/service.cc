@@ -15,6 +15,8 @@ namespace {
 using io::HttpResponse;
 
 constexpr uint64_t kMostWaitSeconds = 600;
+constexpr size_t kOrdinaryReportBytes = 128 * 1024;
+constexpr long kMostLargeUploads = 16;
 constexpr std::chrono::days kOldestPage{1000};
 /// Clocks may differ by hours.
 constexpr std::chrono::days kNewestPage{2};
@@ -168,7 +170,15 @@ void Service::read_report(Exchange exchange, node::ReportKind kind,
     }
     return take(report, bytes);
   };
-  exchange->read_whole_body(node::kMaxMessageBytes, [this, exchange, open](const Buffer& bytes) {
+  // Anyone with the nodes' token can start uploads, and the signature comes to light only at the end.
+  std::shared_ptr<char> turn;
+  if (exchange->request().content_length.value_or(node::kMaxMessageBytes) > kOrdinaryReportBytes) {
+    if (large_uploads_.use_count() > kMostLargeUploads) {
+      return exchange->respond(HttpResponse::error(429, "busy", "too many large reports are arriving; try again"));
+    }
+    turn = large_uploads_;
+  }
+  exchange->read_whole_body(node::kMaxMessageBytes, [this, exchange, open, turn](const Buffer& bytes) {
     if (const Status taken = open(bytes); !taken) {
       ++refused_reports_;
       exchange->respond(HttpResponse::error(400, "report_refused", taken.error().message));

@@ -45,6 +45,8 @@ class Service {
   /// Tells gateways that this is a new run, to which they post every ledger page again.
   std::string run_name_;
   uint64_t refused_reports_ = 0;
+  /// Each large report holds a copy while it arrives.
+  std::shared_ptr<char> large_uploads_ = std::make_shared<char>();
   std::shared_ptr<LedgerStore> ledger_;
   StatusBoard board_;
   Waiters waiters_;

@@ -22,8 +22,12 @@ CoordinatorAddress read_coordinator_address(SettingsFile& file) {
   CoordinatorAddress address{.url = file.text("coordinator.url", ""),
                              .token = read_token(file, "coordinator.token"),
                              .ca_file = file.path("coordinator.ca_file", "")};
-  if (!address.url.empty() && !address.url.starts_with("http://") && !address.url.starts_with("https://")) {
-    file.reject("coordinator.url", "must start with https://, or with http:// on loopback");
+  constexpr std::string_view kPlain = "http://";
+  const bool is_local =
+      address.url.starts_with(kPlain) &&
+      io::is_loopback(address.url.substr(kPlain.size(), address.url.find('/', kPlain.size()) - kPlain.size()));
+  if (!address.url.empty() && !is_local && !address.url.starts_with("https://")) {
+    file.reject("coordinator.url", "must be https://host:port, or http://host:port on loopback");
   }
   return address;
 }

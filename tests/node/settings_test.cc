@@ -68,6 +68,12 @@ TEST_F(SettingsTest, AnApiBeyondLoopbackNeedsTlsAndAToken) {
   EXPECT_EQ(fault_with(open + tls + token), "no error");
 }
 
+TEST_F(SettingsTest, TheNodesTokenLeavesTheMachineOnlyOverTls) {
+  EXPECT_THAT(fault_with("[coordinator]\nurl = 'http://ops.example:7700'\n"), HasSubstr("must be https://"));
+  EXPECT_EQ(fault_with("[coordinator]\nurl = 'http://localhost:7700/'\n"), "no error");
+  EXPECT_EQ(fault_with("[coordinator]\nurl = 'https://ops.example:7700'\n"), "no error");
+}
+
 TEST_F(SettingsTest, PrivateKeysStayPrivate) {
   using std::filesystem::perms;
   const std::filesystem::path path = folder.path() / "node.key";

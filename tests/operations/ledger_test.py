@@ -5,7 +5,10 @@ import datetime
 import json
 import os
 from collections import Counter
+from contextlib import ExitStack, closing
+from http.client import HTTPConnection
 from pathlib import Path
+from urllib.parse import urlsplit
 
 from fixture import OCEAN, Lab, MeshTest, Workload, eventually, parallel_paths, relaymesh
 from operator_tools import Traffic, restart, samples
@@ -102,3 +105,14 @@ class LedgerTest(MeshTest):
         self.assertEqual(findings["r1", "b"]["finding"], "too_many_bytes")
         self.assertGreater(float(findings["r1", "b"]["over_billed_dollars"]), 0)
         self.assertIn("'=HYPERLINK(\"x\")", [row["carrier"] for row in bill(lab)])
+
+    def test_unfinished_large_uploads_hold_up_no_report(self) -> None:
+        lab = self.start(parallel_paths(2))
+        coordinator = lab.gateway("coordinator")
+        with ExitStack() as uploads:
+            for _ in range(20):
+                upload = uploads.enter_context(closing(HTTPConnection(urlsplit(coordinator.url).netloc)))
+                upload.request("POST", "/v1/ledger", b"unfinished", {"Content-Length": "16000000"})
+            eventually(lambda: coordinator.request("POST", "/v1/ledger", bytes(200_000)).status == 429, "it was busy")
+            await_posting(lab, ["a", "b"])
+        eventually(lambda: coordinator.request("POST", "/v1/ledger", bytes(200_000)).status == 400, "it was free")

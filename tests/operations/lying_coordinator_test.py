@@ -59,6 +59,7 @@ class LyingCoordinatorTest(MeshTest):
         relaymesh("key", "new", operator.folder / "liar.key")
         operator.sign(operator.folder / "liar.key")
         self_signed = operator.map.read_bytes()
+        self.assertIn("not the operator's key", operator.sign(check=False).stderr)
         unsigned = bytearray(stale[: SIGNATURE.stop] + self_signed[SIGNATURE.stop:])
         unsigned[SIGNATURE] = bytes(64)
 

@@ -106,7 +106,7 @@ class Operator:
             table.writeheader()
             table.writerows(self.enrolments.values())
         words = ("map", "sign", self.folder, "--previous", self.map, "--key", key or self.lab.dir / "operator.key")
-        return relaymesh(*words, "-o", self.map, check=check)
+        return relaymesh(*words, "--operator-key", self.lab.dir / "operator.pub", "-o", self.map, check=check)
 
     def publish(self) -> str:
         """Returns what signing printed, once every node has the map."""
