@@ -2,15 +2,10 @@
 //
 //   sender -> { in 1, in 2 } -> RELAY -> { out 1, out 2 } -> receiver
 
-#include "base/files.h"
 #include "coding/encoder.h"
 #include "hop.h"
-#include "io/links.h"
-#include "network/signed_map.h"
-#include "node/key_file.h"
 #include "protocol/hop/keyring.h"
-#include "support/loopback_map.h"
-#include "support/scratch_folder.h"
+#include "relay_process.h"
 
 namespace relaymesh::bench {
 namespace {
@@ -69,32 +64,20 @@ Session make_session(const LoopbackMap& mesh, size_t number, Runtime& runtime) {
   return session;
 }
 
-/// One of the relay's neighbours.
-struct Neighbour final : wire::LinkListener {
-  void on_link_up(NodeId) override {}
-  void on_link_down(NodeId, wire::LinkLoss) override {}
-  void on_frame(NodeId, Buffer frame) override { take(frame); }
-  void on_writable(NodeId) override {}
-
-  std::function<void(const Buffer&)> take = [](const Buffer&) {};
-  std::unique_ptr<io::TcpLinks> links;
-};
-
 class RelayHop final : public Hop {
  public:
   explicit RelayHop(size_t symbol_bytes)
       : geometry_{kSourceSymbols, static_cast<uint32_t>(symbol_bytes)},
         source_(Buffer::allocate(kSourceSymbols * symbol_bytes)),
-        process_(
-            [settings = write_files()] { execl(RELAYMESH_PROGRAM, "relaymesh", "relay", settings.c_str(), nullptr); }) {
+        process_(mesh_, kRelay) {
     source_thread_.call([&] {
       source_loop().random().fill(source_.writable());
       for (size_t i = 0; i < kSessions; ++i) sessions_.push_back(make_session(mesh_, i, source_loop()));
-      for (size_t i = 0; i < 2; ++i) connect(in_[i], kIn[i], source_loop());
+      for (size_t i = 0; i < 2; ++i) in_[i].connect(source_loop(), mesh_.snapshot(), mesh_.credentials(kIn[i]));
     });
     for (size_t i = 0; i < 2; ++i) {
       out_[i].take = [this, i](const Buffer& frame) { check(frame, i); };
-      sink_threads_[i].call([&] { connect(out_[i], kOut[i], sink_threads_[i].loop()); });
+      sink_threads_[i].call([&] { out_[i].connect(sink_threads_[i].loop(), mesh_.snapshot(), mesh_.credentials(kOut[i])); });
     }
   }
   ~RelayHop() override {
@@ -119,27 +102,9 @@ class RelayHop final : public Hop {
     return true;
   }
   io::EventLoop& source_loop() override { return source_thread_.loop(); }
-  [[nodiscard]] const Child& process() const override { return process_; }
+  [[nodiscard]] const Child& process() const override { return process_.child(); }
 
  private:
-  std::filesystem::path write_files() {
-    const std::filesystem::path& folder = folder_.path();
-    const crypto::Identity& operator_key = mesh_.keys.front();
-    const std::string settings =
-        "name = 'node-3'\nkey_file = 'key'\noperator_key_file = 'operator.pub'\nmap_file = 'map'\ndata_dir = 'data'\n"
-        "[api]\nlisten = '127.0.0.1:0'\n";
-    RM_CHECK(node::write_private_keys(folder / "key", mesh_.credentials(kRelay).keys) &&
-             node::write_public_keys(folder / "operator.pub", {&operator_key.public_key(), 1}) &&
-             replace_file(folder / "map", network::sign_map(mesh_.map, operator_key)) &&
-             replace_file(folder / "relay.toml", as_bytes(settings)));
-    return folder / "relay.toml";
-  }
-
-  void connect(Neighbour& neighbour, NodeId id, io::EventLoop& loop) {
-    neighbour.links = io::TcpLinks::listen(loop, {}, mesh_.snapshot(), mesh_.credentials(id)).value();
-    neighbour.links->start(neighbour);
-  }
-
   void check(const Buffer& bytes, size_t out) {
     const wire::ParsedFrame parsed = wire::parse_frame(bytes).value();
     const auto* frame = std::get_if<wire::SymbolsFrame>(&parsed);
@@ -150,10 +115,9 @@ class RelayHop final : public Hop {
   }
 
   LoopbackMap mesh_{make_network()};
-  ScratchFolder folder_;
   coding::Geometry geometry_;
   Buffer source_;
-  Child process_;
+  RelayProcess process_;
   std::vector<Session> sessions_;
   std::array<Neighbour, 2> in_;
   std::array<Neighbour, 2> out_;
