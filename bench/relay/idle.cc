@@ -55,7 +55,8 @@ void measure(const network::Network& network) {
 }  // namespace relaymesh::bench
 
 int main(int argc, char** argv) {
-  const auto network = argc == 2 ? relaymesh::network::load_network(argv[1]) : relaymesh::fail("give a network's folder");
+  const auto network =
+      argc == 2 ? relaymesh::network::load_network(argv[1]) : relaymesh::fail("give a network's folder");
   if (!network) {
     fmt::print(stderr, "{}\n", network.error().message);
     return 2;

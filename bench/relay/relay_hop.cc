@@ -77,7 +77,8 @@ class RelayHop final : public Hop {
     });
     for (size_t i = 0; i < 2; ++i) {
       out_[i].take = [this, i](const Buffer& frame) { check(frame, i); };
-      sink_threads_[i].call([&] { out_[i].connect(sink_threads_[i].loop(), mesh_.snapshot(), mesh_.credentials(kOut[i])); });
+      sink_threads_[i].call(
+          [&] { out_[i].connect(sink_threads_[i].loop(), mesh_.snapshot(), mesh_.credentials(kOut[i])); });
     }
   }
   ~RelayHop() override {

@@ -70,7 +70,7 @@ void SocketStream::dial_next() {
 void SocketStream::on_dial_ended() {
   int error = 0;
   socklen_t size = sizeof error;
-  getsockopt(socket_->get(), SOL_SOCKET, SO_ERROR, &error, &size);
+  getsockopt(socket_.get(), SOL_SOCKET, SO_ERROR, &error, &size);
   if (error != 0) {
     dial_error_ = Error{std::strerror(error)};
     dial_next();
@@ -89,11 +89,11 @@ void SocketStream::report_dial_error() {
 
 void SocketStream::adopt(Descriptor socket) {
   watch_.emplace(loop_, socket.get(), [this](bool readable, bool writable) { on_ready(readable, writable); });
-  socket_ = std::make_shared<Descriptor>(std::move(socket));
-  set_option(*socket_, IPPROTO_TCP, TCP_NODELAY, 1);
-  if (options_.unsent_bytes > 0) set_option(*socket_, IPPROTO_TCP, TCP_NOTSENT_LOWAT, options_.unsent_bytes);
+  socket_ = std::move(socket);
+  set_option(socket_, IPPROTO_TCP, TCP_NODELAY, 1);
+  if (options_.unsent_bytes > 0) set_option(socket_, IPPROTO_TCP, TCP_NOTSENT_LOWAT, options_.unsent_bytes);
   if (options_.unacknowledged_for > 0s) {
-    set_option(*socket_, IPPROTO_TCP, TCP_USER_TIMEOUT, options_.unacknowledged_for / 1ms);
+    set_option(socket_, IPPROTO_TCP, TCP_USER_TIMEOUT, options_.unacknowledged_for / 1ms);
   }
   update_watch();
 }
@@ -131,7 +131,7 @@ Result<size_t> SocketStream::read(std::span<const MutableBytes> pieces) {
   std::array<iovec, kMostReadPieces> vectors{};
   msghdr message{.msg_iov = vectors.data(), .msg_iovlen = std::min(pieces.size(), vectors.size())};
   for (size_t i = 0; i < message.msg_iovlen; ++i) vectors[i] = {pieces[i].data(), pieces[i].size()};
-  const ssize_t bytes = recvmsg(socket_->get(), &message, 0);
+  const ssize_t bytes = recvmsg(socket_.get(), &message, 0);
   if (bytes > 0) return bytes;
   if (bytes < 0) return would_block() ? Result<size_t>(0) : fail("{}", std::strerror(errno));
   return fail("{}", send_error_ != 0 ? std::strerror(send_error_) : "closed by the other side");
@@ -151,7 +151,7 @@ void SocketStream::write(Buffer bytes) {
 
 bool SocketStream::writable() {
   if (unsent_bytes_ >= kGatherBytes && !blocked_) flush();
-  const bool room = unsent_bytes_ - bytes_on_worker_ < kGatherBytes && !blocked_ && send_error_ == 0;
+  const bool room = unsent_bytes_ < kGatherBytes && !blocked_ && send_error_ == 0;
   owes_writable_ = owes_writable_ || !room;
   return room;
 }
@@ -168,54 +168,32 @@ void SocketStream::finish() {
 }
 
 void SocketStream::flush() {
-  if (!connected_ || bytes_on_worker_ > 0) return;
+  if (!connected_) return;
   blocked_ = false;
-  if (unsent_bytes_ >= kGatherBytes && loop_.busy()) {
-    send_on_worker();
-  } else {
-    account(send(*socket_, unsent_));
+  while (!unsent_.empty() && !blocked_) {
+    std::array<iovec, kMostSentPieces> vectors;
+    msghdr message{.msg_iov = vectors.data(), .msg_iovlen = std::min(unsent_.size(), vectors.size())};
+    size_t offered = 0;
+    for (size_t i = 0; i < message.msg_iovlen; ++i) {
+      vectors[i] = {const_cast<uint8_t*>(unsent_[i].data()), unsent_[i].size()};
+      offered += unsent_[i].size();
+    }
+    const ssize_t result = sendmsg(socket_.get(), &message, MSG_NOSIGNAL);
+    if (result < 0 && !would_block()) {
+      // The reader hears of it, after whatever the other side sent first.
+      send_error_ = errno;
+      forget_sent(unsent_bytes_);
+      break;
+    }
+    const size_t sent = std::max<ssize_t>(result, 0);
+    forget_sent(sent);
+    blocked_ = sent < offered;
   }
-  if (finishing_ && unsent_.empty()) shutdown(socket_->get(), SHUT_WR);
+  if (finishing_ && unsent_.empty()) shutdown(socket_.get(), SHUT_WR);
   update_watch();
 }
 
-void SocketStream::send_on_worker() {
-  bytes_on_worker_ = unsent_bytes_;
-  const auto sent = std::make_shared<Sent>();
-  loop_.offload(
-      Work::kCompute, [sent, socket = socket_, pieces = unsent_] { *sent = send(*socket, pieces); },
-      lifetime_.guard([this, sent] {
-        bytes_on_worker_ = 0;
-        account(*sent);
-        blocked_ ? update_watch() : flush();
-        notify_if_writable();
-      }));
-}
-
-SocketStream::Sent SocketStream::send(const Descriptor& socket, std::span<const Buffer> pieces) {
-  Sent sent;
-  while (!pieces.empty() && !sent.blocked) {
-    std::array<iovec, kMostSentPieces> vectors;
-    msghdr message{.msg_iov = vectors.data(), .msg_iovlen = std::min(pieces.size(), vectors.size())};
-    ssize_t offered = 0;
-    for (size_t i = 0; i < message.msg_iovlen; ++i) {
-      vectors[i] = {const_cast<uint8_t*>(pieces[i].data()), pieces[i].size()};
-      offered += pieces[i].size();
-    }
-    const ssize_t taken = sendmsg(socket.get(), &message, MSG_NOSIGNAL);
-    if (taken < 0 && !would_block()) return {.error = errno};
-    sent.bytes += std::max<ssize_t>(taken, 0);
-    sent.blocked = taken < offered;
-    pieces = pieces.subspan(message.msg_iovlen);
-  }
-  return sent;
-}
-
-void SocketStream::account(const Sent& sent) {
-  blocked_ = sent.blocked;
-  // The reader hears of an error, after whatever the other side sent first.
-  if (sent.error != 0) send_error_ = sent.error;
-  size_t bytes = sent.error != 0 ? unsent_bytes_ : sent.bytes;
+void SocketStream::forget_sent(size_t bytes) {
   unsent_bytes_ -= bytes;
   auto piece = unsent_.begin();
   for (; piece != unsent_.end() && bytes >= piece->size(); ++piece) bytes -= piece->size();

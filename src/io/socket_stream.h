@@ -34,22 +34,13 @@ class SocketStream final : public Stream {
   void finish();
 
  private:
-  struct Sent {
-    size_t bytes = 0;
-    bool blocked = false;
-    int error = 0;
-  };
-
-  static Sent send(const Descriptor& socket, std::span<const Buffer> pieces);
-
   void dial(Result<std::vector<SocketAddress>> addresses);
   void dial_next();
   void on_dial_ended();
   void adopt(Descriptor socket);
   void on_ready(bool readable, bool writable);
   void flush();
-  void send_on_worker();
-  void account(const Sent& sent);
+  void forget_sent(size_t bytes);
   void update_watch();
   void notify_if_writable();
   void report_dial_error();
@@ -57,7 +48,7 @@ class SocketStream final : public Stream {
   EventLoop& loop_;
   SocketOptions options_;
   StreamListener* listener_ = nullptr;
-  std::shared_ptr<const Descriptor> socket_;  ///< Shared with a worker that is sending.
+  Descriptor socket_;
   std::optional<Watch> watch_;
 
   std::vector<SocketAddress> untried_;
@@ -67,7 +58,6 @@ class SocketStream final : public Stream {
 
   std::vector<Buffer> unsent_;
   size_t unsent_bytes_ = 0;
-  size_t bytes_on_worker_ = 0;  ///< The front of `unsent_`.
   bool flush_due_ = false;
   bool blocked_ = false;  ///< The kernel took less than it was offered.
   bool finishing_ = false;
