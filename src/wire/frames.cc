@@ -47,7 +47,7 @@ Plan read_plan(Reader& reader) {
 
 void write_header(Writer& writer, const GenerationHeader& header) {
   writer.varint(header.number).varint(header.geometry.source_symbols).varint(header.geometry.symbol_bytes);
-  writer.varint(header.patience * 2U + header.resent);
+  writer.varint(header.patience * 2U + header.resent).varint(header.sent_ms);
 }
 
 GenerationHeader read_header(Reader& reader) {
@@ -58,6 +58,7 @@ GenerationHeader read_header(Reader& reader) {
   const uint64_t timing = reader.varint(511);
   header.patience = timing / 2;
   header.resent = timing % 2 != 0;
+  header.sent_ms = reader.varint(UINT32_MAX);
   reader.require(header.geometry.source_symbols > 0 && header.geometry.symbol_bytes > 0);
   return header;
 }

@@ -22,7 +22,7 @@ struct Edge {
   uint8_t from = 0;
   uint8_t to = 0;
   uint8_t symbols = 0;
-  /// Once this edge has delivered, its far end waits no longer than this for its other inputs.
+  /// From the soonest that a generation can cross this edge to the deadline at its far end.
   uint16_t wait_ms = 0;
 };
 
@@ -57,6 +57,8 @@ struct GenerationHeader {
   /// Lengthens the plan's waits, by a quarter for each unit.
   uint8_t patience = 0;
   bool resent = false;
+  /// When it was sent, counted from the plan's own sending. Zero on stripes, which have no deadlines to keep.
+  uint32_t sent_ms = 0;
 
   bool operator==(const GenerationHeader&) const = default;
 };

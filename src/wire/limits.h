@@ -24,6 +24,8 @@ inline constexpr size_t kMaxTraceReplyBytes = kMaxRouteNodes * kMaxLayerBytes;
 
 /// The most that a mixer may be asked to wait, and a hop of a trace.
 inline constexpr Duration kMaxWait = 10s;
+/// However late a generation's first symbols come, a mixer waits this long for the rest.
+inline constexpr Duration kLeastWait = 80ms;
 /// A sender replaces a plan after an hour, so the rest is slack for clocks.
 inline constexpr Duration kPlanLifetime = 24h;
 /// A node forgets a plan that it has not seen used for this long. Its neighbour resends it after half of that.

@@ -160,9 +160,11 @@ Health::Neighbours Health::accusers(const Filter& counts) const {
 std::set<NodeId> Health::implicated(const Filter& counts, const Filter& discredits) const {
   const Neighbours all = accusers(discredits);
 
-  const auto is_credible = [&](NodeId accuser) { return size_at(all, accuser) <= most_bad_; };
+  
   std::set<NodeId> relays;
   for (const auto& [relay, others] : accusers(counts)) {
+    const size_t many = std::max<size_t>(most_bad_, others.size() / 2);
+    const auto is_credible = [&](NodeId accuser) { return size_at(all, accuser) <= many; };
     if (std::ranges::count_if(others, is_credible) > most_bad_) relays.insert(relay);
   }
   return relays;

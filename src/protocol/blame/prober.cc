@@ -140,6 +140,7 @@ void Prober::probe(LinkEnds link, NodeId peer) {
   const Bytes nothing(kLeastProbeBytes + random.below(kMostProbeBytes - kLeastProbeBytes));
   const wire::GenerationHeader header{plan->take_number(context_.now()), plan->coder->geometry_for(nothing.size())};
   plan->station().emit(header, plan->coder->code(header, {nothing}, random));
+  meter_.count_plan(peer, *plan);
   meter_.count_generation(peer, *plan, header, 0, Meter::Use::kControl);
   sent_.push_back({peer, std::move(plan)});
   audit_timer_.set_within(kHeadStart);

@@ -48,8 +48,12 @@ std::shared_ptr<InstalledPlan> PlanTable::install(const wire::SignedPlan& signed
     delete gone;
   });
   uint64_t floor = 0;
+  bool was_known = false;
   for (const auto& floors : floors_) {
-    if (const auto found = floors.find(id); found != floors.end()) floor = std::max(floor, found->second);
+    const auto found = floors.find(id);
+    if (found == floors.end()) continue;
+    floor = std::max(floor, found->second);
+    was_known = true;
   }
   const auto reach = wire::reachable_vertices(plan);
   for (size_t vertex = 0; vertex < plan.vertices.size(); ++vertex) {
@@ -57,6 +61,10 @@ std::shared_ptr<InstalledPlan> PlanTable::install(const wire::SignedPlan& signed
     installed->stations.emplace_back(context_, installed->facts, plan, reach, vertex, floor, terminus_);
   }
   plans_[id] = installed;
+  // A plan that is only replayed goes no further.
+  if (!was_known) {
+ for (Station& station : installed->stations) station.announce();
+}
   return installed;
 }
 
@@ -95,7 +103,8 @@ void PlanTable::on_plan(NodeId neighbour, const wire::SignedPlan& signed_plan, s
                                                      wire::signed_bytes(plan), signed_plan.signature);
     if (!signer) return reject(Drop::kBadPlan);
     installed = install(signed_plan, hash, *signer);
-  }
+}
+  for (Station& station : installed->stations) station.on_plan(neighbour);
   sponsor.holds[id] = {std::move(installed), context_.now()};
   if (sponsor.holds.size() > kMaxPlansPerLink) {
     sponsor.holds.erase(std::ranges::min_element(sponsor.holds, {}, [](auto& hold) { return hold.second.used; }));

@@ -119,13 +119,20 @@ void Station::accept(size_t inlet, Passage& passage, const wire::SymbolsFrame& f
     context_.held_bytes[inlets_[inlet].neighbour] += arrival.held_bytes;
     passage.held.push_back(outlets_.empty() ? frame.symbols : coding::strip_own_tag(frame.symbols));
   }
-  if (!passage.overdue && expects_more(passage)) {
-    const Instant deadline = context_.now() + wire::stretch(inlets_[inlet].wait, passage.header.patience);
-    if (!passage.deadline) waiting_.push_back(passage.header.number);
-    passage.deadline = std::min(passage.deadline.value_or(deadline), deadline);
-    timer_.set_by(*passage.deadline);
-  }
+  set_deadline(inlets_[inlet], passage);
   advance(passage);
+}
+
+void Station::set_deadline(const Inlet& inlet, Passage& passage) {
+  const Duration sent = passage.header.sent_ms * 1ms;
+  if (facts_.recoded) clock_.observe(context_.now(), sent, inlet.wait);
+  if (passage.overdue || !expects_more(passage)) return;
+  const uint8_t patience = passage.header.patience;
+  const Instant deadline = facts_.recoded ? std::max(clock_.deadline(sent, patience), passage.seen + wire::stretch(wire::kLeastWait, patience))
+                                          : context_.now() + wire::stretch(inlet.wait, patience);
+  if (!passage.deadline) waiting_.push_back(passage.header.number);
+  passage.deadline = std::min(passage.deadline.value_or(deadline), deadline);
+  timer_.set_by(*passage.deadline);
 }
 
 bool Station::expects_more(const Passage& passage) const {
@@ -209,17 +216,27 @@ void Station::emit(const wire::GenerationHeader& header, std::vector<coding::Sym
   send(passage, std::move(outputs));
 }
 
+void Station::on_plan(NodeId neighbour) {
+  for (const Inlet& inlet : inlets_) {
+    if (inlet.neighbour == neighbour) clock_.observe(context_.now(), 0ms, inlet.wait);
+  }
+}
+
+void Station::announce() {
+  for (Outlet& outlet : outlets_) {
+    const uint64_t connection = context_.queues.connection(outlet.neighbour);
+    const bool forgotten = context_.now() - outlet.used > wire::kPlanIdleTime / 2;
+    if (connection != 0 && (outlet.plan_connection != connection || forgotten)) context_.queues.send_control(outlet.neighbour, facts_.frame);
+    outlet.plan_connection = connection;
+    outlet.used = context_.now();
+  }
+}
+
 void Station::send(Passage& passage, std::vector<coding::Symbols> outputs) {
-  const Instant now = context_.now();
+  announce();
   passage.departures.reserve(outlets_.size());
   for (size_t i = 0; i < outlets_.size(); ++i) {
     Outlet& outlet = outlets_[i];
-    const uint64_t connection = context_.queues.connection(outlet.neighbour);
-    if (connection != 0 && (outlet.plan_connection != connection || now - outlet.used > wire::kPlanIdleTime / 2)) {
-      context_.queues.send_control(outlet.neighbour, facts_.frame);
-    }
-    outlet.plan_connection = connection;
-    outlet.used = now;
     outlet.may_ask = true;
     const auto symbols = static_cast<uint8_t>(std::min(outputs[i].count, facts_.source_symbols));
     wire::Frame frame =

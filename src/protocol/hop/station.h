@@ -4,6 +4,7 @@
 
 #include "coding/tags.h"
 #include "protocol/hop/context.h"
+#include "protocol/hop/deadline_clock.h"
 
 namespace relaymesh::protocol {
 
@@ -48,6 +49,10 @@ class Station {
   void on_symbols(const wire::SymbolsFrame& frame, size_t bytes);
   /// At the sender: one entry for each output, in the order of the plan's edges.
   void emit(const wire::GenerationHeader& header, std::vector<coding::Symbols> outputs);
+  /// The plan has come from this neighbour, by the quickest way that works.
+  void on_plan(NodeId neighbour);
+  /// Passes the plan on at once, wherever it has not yet gone.
+  void announce();
   void resend_plan_to(NodeId neighbour);
 
   void report_input(uint16_t edge, uint64_t generation, wire::HopReport& report) const;
@@ -98,6 +103,7 @@ class Station {
   bool verify(const Inlet& inlet, const wire::SymbolsFrame& frame);
   void mute(Inlet& inlet, uint64_t generation);
   void accept(size_t inlet, Passage& passage, const wire::SymbolsFrame& frame);
+  void set_deadline(const Inlet& inlet, Passage& passage);
   [[nodiscard]] bool expects_more(const Passage& passage) const;
   [[nodiscard]] bool is_short(const Passage& passage) const;
   void advance(Passage& passage);
@@ -119,6 +125,7 @@ class Station {
   std::vector<coding::TagKey> keys_;
   std::map<uint64_t, Passage> passages_;
   std::vector<uint64_t> waiting_;  ///< The generations that have a deadline.
+  DeadlineClock clock_;
   uint64_t floor_;
   Timer timer_;
 };

@@ -9,13 +9,12 @@ namespace relaymesh::protocol {
 namespace {
 
 /// What a mixer allows for queues and busy processors on the way to it.
-constexpr double kMixerSlackMs = 180;
+constexpr double kMixerSlackMs = 160;
 /// The receiver only reports what is late, so it can afford to be wrong.
 constexpr double kReceiverSlackMs = 80;
 /// What it allows beyond the deadline of a mixer before it.
 constexpr double kStaggerMs = 15;
-/// A mixer's timer has no upper bound that is safe against every failure set, but a late one only costs time.
-constexpr double kLongestWaitMs = 1000;
+constexpr double kLongestWaitMs = to_ms(wire::kMaxWait);
 constexpr double kNever = 1e18;
 
 void add_edge(wire::Plan& laid, size_t from, size_t to, uint32_t symbols) {
@@ -86,8 +85,8 @@ std::vector<std::vector<bool>> failure_sets(const network::Network& network, con
   return sets;
 }
 
-/// Works out deadlines in milliseconds from the sender's sending, one vertex after another. A mixer cannot know
-/// that moment. It takes each arrival as having come by the fastest way, which errs on the late side.
+/// Works out deadlines in milliseconds from the sender's sending, one vertex after another. A mixer reckons that
+/// moment from when the plan reached it, which errs on the late side if a failure lies on the fastest way.
 class Stagger {
  public:
   Stagger(const network::Network& network, wire::Plan& plan, size_t generation_bytes,
@@ -96,7 +95,8 @@ class Stagger {
         failed_(std::move(failed)),
         inputs_(plan.vertices.size()),
         earliest_(plan.vertices.size()),
-        sends_(failed_.size(), std::vector<double>(plan.vertices.size())) {
+        plan_arrives_(failed_.size(), std::vector<double>(plan.vertices.size())),
+ sends_(plan_arrives_) {
     for (size_t number = 0; number < plan.edges.size(); ++number) {
       const wire::Edge& edge = plan.edges[number];
       const network::Link& link = network.link(*network.find_link(plan.vertices[edge.from], plan.vertices[edge.to]));
@@ -136,27 +136,36 @@ class Stagger {
       plan_.edges[input.edge].wait_ms = static_cast<uint16_t>(std::min(deadline_ - soonest(input) + 1, kLongestWaitMs));
     }
     for (size_t set = 0; set < failed_.size(); ++set) {
-      sends_[set][vertex] = failed_[set][vertex] ? kNever : latest_sending(vertex, sends_[set]);
+      if (failed_[set][vertex]) {
+        plan_arrives_[set][vertex] = sends_[set][vertex] = kNever;
+      } else {
+        follow(vertex, plan_arrives_[set], sends_[set]);
+      }
     }
   }
 
-  /// When the last input is in, or at the first deadline that a sure input sets.
-  [[nodiscard]] double latest_sending(size_t vertex, const std::vector<double>& sends) const {
-    double complete = 0;
-    double timeout = kNever;
+  /// It sends when the last input is in, or else at its deadline.
+  void follow(size_t vertex, std::vector<double>& plan_arrives, std::vector<double>& sends) const {
+    double first = kNever;
+    double last = 0;
+    double deadline = kNever;
+    plan_arrives[vertex] = kNever;
     for (const Input& input : inputs_[vertex]) {
-      const double arrival = sends[input.from] + input.crossing_ms;
-      complete = std::max(complete, arrival);
-      timeout = std::min(timeout, arrival + plan_.edges[input.edge].wait_ms);
+      first = std::min(first, sends[input.from] + input.crossing_ms);
+      last = std::max(last, sends[input.from] + input.crossing_ms);
+      plan_arrives[vertex] = std::min(plan_arrives[vertex], plan_arrives[input.from] + input.latency_ms);
+      deadline = std::min(deadline, plan_arrives[input.from] + input.latency_ms + plan_.edges[input.edge].wait_ms);
     }
-    return std::min(complete, timeout);
+    sends[vertex] = std::min(last, std::max(deadline, first + to_ms(wire::kLeastWait)));
   }
 
   wire::Plan& plan_;
   std::vector<std::vector<bool>> failed_;
   std::vector<std::vector<Input>> inputs_;
   std::vector<double> earliest_;
-  /// For each failure set, the latest that each vertex sends. `kNever` if nothing honest is sure to reach it.
+  /// For each failure set, the latest that each vertex gets the plan, and sends. `kNever` if nothing honest is sure
+  /// to reach it.
+  std::vector<std::vector<double>> plan_arrives_;
   std::vector<std::vector<double>> sends_;
   double deadline_ = 0;
 };

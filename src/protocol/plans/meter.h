@@ -17,7 +17,7 @@ class Meter {
 
   Meter(const Keyring& keyring, const Health& health);
 
-  /// A plan's first generation takes the plan along.
+  void count_plan(NodeId peer, const LivePlan& plan);
   void count_generation(NodeId peer, const LivePlan& plan, const wire::GenerationHeader& header, size_t stream_bytes,
                         Use use);
   /// The envelope is as it left here, or as it arrived.

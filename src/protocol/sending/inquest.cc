@@ -8,7 +8,7 @@ constexpr Duration kFirstGap = 150ms;
 constexpr Duration kLongestGap = 800ms;
 /// After this long without an audit, the gap starts afresh.
 constexpr Duration kCalm = 2s;
-constexpr Duration kLeastRenewalGap = 1s;
+
 
 }  // namespace
 
@@ -17,10 +17,10 @@ void Inquest::remember(const std::shared_ptr<LivePlan>& plan) {
   plans_.erase(std::ranges::min_element(plans_, {}, [](auto& entry) { return entry.second->signed_at; }));
 }
 
-void Inquest::renew(wire::PlanId id, bool at_once) {
+void Inquest::renew(wire::PlanId id, Duration least_age) {
   const auto plan = plans_.find(id);
-  // Each new nonce costs every relay a signature check.
-  if (plan != plans_.end() && (at_once || session_.context.now() - plan->second->signed_at > kLeastRenewalGap))
+  
+  if (plan != plans_.end() && session_.context.now() - plan->second->signed_at >= least_age)
     session_.book->renew(*plan->second);
 }
 
@@ -44,7 +44,7 @@ void Inquest::audit(wire::PlanId id, uint64_t generation) {
 
 void Inquest::on_verdict(wire::PlanId id, LinkEnds link, const Verdict& verdict) {
   // A relay stays deaf to a link for the life of the plan in which a tag failed there.
-  if (verdict.fault == LinkFault::kCorrupt) renew(id, true);
+  if (verdict.fault == LinkFault::kCorrupt) renew(id, 0s);
   if (verdict.late) session_.patience.on_hearsay(session_.context.now(), pacer_.round_trip());
   saw_a_queue_ = saw_a_queue_ || verdict.congested;
   if (complaints_ && (verdict.congested || verdict.fault == LinkFault::kSlow)) complaints_->insert(link);

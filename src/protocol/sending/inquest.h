@@ -14,8 +14,8 @@ class Inquest {
   void remember(const std::shared_ptr<LivePlan>& plan);
   /// The map has changed under them.
   void forget_plans() { plans_.clear(); }
-  /// Retires the plan's nonce. Unless `at_once`, not if it is still new.
-  void renew(wire::PlanId id, bool at_once);
+  /// Retires the plan's nonce. Not if it is younger than `least_age`.
+  void renew(wire::PlanId id, Duration least_age);
 
   /// Does nothing if the last audit was too recent.
   void audit(wire::PlanId id, uint64_t generation);

@@ -18,6 +18,9 @@ constexpr Duration kDiskLinger = 100ms;
 /// Recoding takes over twice the frames of stripes, and saves next to nothing of the bill below this.
 constexpr size_t kLeastRecodedBytes = 160 << 10;
 constexpr Duration kPlanRenewal = 1h;
+/// Each new nonce costs every relay a signature check, so a plan must be this old.
+constexpr Duration kRenewAfterLoss = 1s;
+constexpr Duration kRenewAfterTrouble = 30s;
 constexpr Duration kDueSlack = 120ms;
 constexpr Duration kQuietSlack = 130ms;
 constexpr uint32_t kMostDoublings = 3;
@@ -110,9 +113,8 @@ bool Transmitter::send_next() {
     bytes = std::min(bytes, stream_.unsent_bytes());
     if (!window_has_room(*plan, bytes)) return false;
   }
-  // An empty generation installs the full plan at every relay, ready for when it is needed.
-  if (single_route && !book.plainest(total).live)
-    transmit(live_plan(book.plainest(total)), 0, {}, Meter::Use::kControl);
+  // The full plan waits at every relay for when it is needed.
+  if (single_route) live_plan(book.plainest(total));
   launch(plan, bytes);
   return true;
 }
@@ -137,7 +139,8 @@ std::shared_ptr<LivePlan> Transmitter::live_plan(Candidate& candidate) {
       candidate.live->installed->expires - context_.runtime.wall_time() < wire::kPlanLifetime - kPlanRenewal) {
     candidate.live = std::make_shared<LivePlan>(session_.services.exchange, session_.book->session(), candidate.plan,
                                                 caller_.epoch());
-  }
+ session_.services.meter.count_plan(session_.peer, *candidate.live);
+}
   inquest_.remember(candidate.live);
   return candidate.live;
 }
@@ -166,7 +169,7 @@ uint64_t Transmitter::transmit(const std::shared_ptr<LivePlan>& plan, uint64_t o
   const Instant now = context_.now();
   Bytes prefix = wire::encode_segment_header({offset, offset + bytes.size()});
   const wire::GenerationHeader header{plan->take_number(now), plan->coder->geometry_for(prefix.size() + bytes.size()),
-                                      session_.patience.at(now), use == Meter::Use::kResend};
+                                      session_.patience.at(now), use == Meter::Use::kResend, static_cast<uint32_t>(plan->layout.plan.recoded ? (now - plan->signed_at) / 1ms : 0)};
   session_.services.meter.count_generation(session_.peer, *plan, header, bytes.size(), use);
   auto random = std::make_shared<Random>(context_.runtime.random().fork());
   run_coding(
@@ -206,9 +209,9 @@ void Transmitter::on_congestion() {
 void Transmitter::on_trouble(const wire::Trouble& trouble) {
   inquest_.audit(trouble.plan, trouble.generation);
   session_.alert.raise(context_.now());
+  // A new nonce unmutes links, outlives a sealing that failed, and sets the mixers' clocks afresh.
+  inquest_.renew(trouble.plan, trouble.undecodable ? kRenewAfterLoss : kRenewAfterTrouble);
   if (!trouble.undecodable) return;
-  // Links that were muted, or a sealing that failed, spoil only this nonce.
-  inquest_.renew(trouble.plan, false);
   lose_if([&](const Flight& flight) {
     return flight.plan == trouble.plan && flight.generation == trouble.generation &&
            flight.sendings <= kMostHurriedSendings;
