@@ -160,7 +160,6 @@ Health::Neighbours Health::accusers(const Filter& counts) const {
 std::set<NodeId> Health::implicated(const Filter& counts, const Filter& discredits) const {
   const Neighbours all = accusers(discredits);
 
-  
   std::set<NodeId> relays;
   for (const auto& [relay, others] : accusers(counts)) {
     const size_t many = std::max<size_t>(most_bad_, others.size() / 2);

@@ -7,6 +7,8 @@ namespace {
 
 constexpr size_t kMaxControlQueueBytes = 2 << 20;
 constexpr size_t kMaxSymbolQueueBytes = 32 << 20;
+constexpr size_t kDeepQueueBytes = 6 << 20;
+constexpr Duration kStillReading = 300ms;
 /// A frame that waited this long asks its sender to slow down.
 constexpr Duration kCongestedAfter = 40ms;
 constexpr Duration kShedAfter = 1500ms;
@@ -21,6 +23,12 @@ LinkQueues::LinkQueues(Runtime& runtime, wire::Links& links, Tally& tally)
 uint64_t LinkQueues::connection(NodeId neighbour) const {
   const auto found = queues_.find(neighbour);
   return found == queues_.end() ? 0 : found->second.connection;
+}
+
+bool LinkQueues::is_backed_up(NodeId neighbour) const {
+  const auto found = queues_.find(neighbour);
+  return found != queues_.end() && found->second.bytes > kDeepQueueBytes &&
+         runtime_.now() - found->second.served < kStillReading;
 }
 
 void LinkQueues::write(NodeId neighbour, wire::Frame frame) {
@@ -50,6 +58,7 @@ std::shared_ptr<const Delivery> LinkQueues::send_symbols(NodeId neighbour, const
   delivery->connection = queue.connection;
   if (queue.control.empty() && queue.flows.empty() && links_.writable(neighbour)) {
     delivery->state = wire::Output::kWritten;
+    queue.served = runtime_.now();
     write(neighbour, std::move(frame));
     return delivery;
   }
@@ -129,6 +138,7 @@ void LinkQueues::on_writable(NodeId neighbour) {
     const auto start = [](auto& entry) { return entry.second.frames.front().start; };
     Waiting next = take(neighbour, queue, std::ranges::min_element(queue.flows, {}, start));
     queue.virtual_time = next.start;
+    queue.served = runtime_.now();
     next.delivery->state = wire::Output::kWritten;
     next.delivery->waited = runtime_.now() - next.since > kCongestedAfter;
     if (next.delivery->waited) wire::add_mark(next.frame, wire::kMarkCongested);

@@ -32,6 +32,8 @@ class LinkQueues {
   void send_control(NodeId neighbour, wire::Frame frame);
   std::shared_ptr<const Delivery> send_symbols(NodeId neighbour, const Flow& flow, wire::Frame frame);
 
+  /// Whether a deep queue waits for this neighbour, which is still reading.
+  [[nodiscard]] bool is_backed_up(NodeId neighbour) const;
   /// Differs for each connection, and is zero while the link is down.
   [[nodiscard]] uint64_t connection(NodeId neighbour) const;
 
@@ -59,6 +61,7 @@ class LinkQueues {
     Flows flows;  ///< None is empty.
     size_t bytes = 0;
     double virtual_time = 0;
+    Instant served;
   };
 
   void write(NodeId neighbour, wire::Frame frame);

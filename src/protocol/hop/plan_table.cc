@@ -63,8 +63,8 @@ std::shared_ptr<InstalledPlan> PlanTable::install(const wire::SignedPlan& signed
   plans_[id] = installed;
   // A plan that is only replayed goes no further.
   if (!was_known) {
- for (Station& station : installed->stations) station.announce();
-}
+    for (Station& station : installed->stations) station.announce();
+  }
   return installed;
 }
 
@@ -103,7 +103,7 @@ void PlanTable::on_plan(NodeId neighbour, const wire::SignedPlan& signed_plan, s
                                                      wire::signed_bytes(plan), signed_plan.signature);
     if (!signer) return reject(Drop::kBadPlan);
     installed = install(signed_plan, hash, *signer);
-}
+  }
   for (Station& station : installed->stations) station.on_plan(neighbour);
   sponsor.holds[id] = {std::move(installed), context_.now()};
   if (sponsor.holds.size() > kMaxPlansPerLink) {

@@ -24,7 +24,8 @@ class PlanTable {
  public:
   PlanTable(Context& context, Terminus* terminus);
 
-  /// Installs a plan that this node sends on, and announces it. It lasts as long as the result, which must not outlive the table.
+  /// Installs a plan that this node sends on, and announces it. It lasts as long as the result, which must not outlive
+  /// the table.
   std::shared_ptr<InstalledPlan> install_own(const wire::SignedPlan& plan);
 
   void on_plan(NodeId neighbour, const wire::SignedPlan& plan, size_t bytes);

@@ -128,7 +128,8 @@ void Station::set_deadline(const Inlet& inlet, Passage& passage) {
   if (facts_.recoded) clock_.observe(context_.now(), sent, inlet.wait);
   if (passage.overdue || !expects_more(passage)) return;
   const uint8_t patience = passage.header.patience;
-  const Instant deadline = facts_.recoded ? std::max(clock_.deadline(sent, patience), passage.seen + wire::stretch(wire::kLeastWait, patience))
+  const Instant deadline = facts_.recoded ? std::max(clock_.deadline(sent, patience),
+                                                     passage.seen + wire::stretch(wire::kLeastWait, patience))
                                           : context_.now() + wire::stretch(inlet.wait, patience);
   if (!passage.deadline) waiting_.push_back(passage.header.number);
   passage.deadline = std::min(passage.deadline.value_or(deadline), deadline);
@@ -226,7 +227,8 @@ void Station::announce() {
   for (Outlet& outlet : outlets_) {
     const uint64_t connection = context_.queues.connection(outlet.neighbour);
     const bool forgotten = context_.now() - outlet.used > wire::kPlanIdleTime / 2;
-    if (connection != 0 && (outlet.plan_connection != connection || forgotten)) context_.queues.send_control(outlet.neighbour, facts_.frame);
+    if (connection != 0 && (outlet.plan_connection != connection || forgotten))
+      context_.queues.send_control(outlet.neighbour, facts_.frame);
     outlet.plan_connection = connection;
     outlet.used = context_.now();
   }

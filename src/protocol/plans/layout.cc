@@ -96,7 +96,7 @@ class Stagger {
         inputs_(plan.vertices.size()),
         earliest_(plan.vertices.size()),
         plan_arrives_(failed_.size(), std::vector<double>(plan.vertices.size())),
- sends_(plan_arrives_) {
+        sends_(plan_arrives_) {
     for (size_t number = 0; number < plan.edges.size(); ++number) {
       const wire::Edge& edge = plan.edges[number];
       const network::Link& link = network.link(*network.find_link(plan.vertices[edge.from], plan.vertices[edge.to]));

@@ -14,7 +14,7 @@ struct Shape {
   double stream_bytes = 0;
   double symbol_bytes = 0;
   double frame_bytes = 0;
-  
+
   double symbols_sent = 0;    ///< By the sender.
   double symbols_needed = 0;  ///< Across each cut, the spare included.
 };
@@ -22,7 +22,7 @@ struct Shape {
 void add(BillParts& parts, const Sums& sums, const Shape& shape, Meter::Use use) {
   const double symbols = sums.symbols * shape.symbol_bytes;
   const double framing = sums.edges * shape.frame_bytes;
-  
+
   if (use != Meter::Use::kData) {
     (use == Meter::Use::kResend ? parts.resends : parts.control) += symbols + sums.tag_bytes + framing;
     return;
@@ -57,7 +57,8 @@ void Meter::count_control(NodeId peer, NodeId from, NodeId to, size_t bytes) {
 
 void Meter::count_plan(NodeId peer, const LivePlan& plan) {
   const wire::Plan& laid = plan.layout.plan;
-  for (const wire::Edge& edge : laid.edges) count_control(peer, laid.vertices[edge.from], laid.vertices[edge.to], plan.installed->facts.frame.size());
+  for (const wire::Edge& edge : laid.edges)
+    count_control(peer, laid.vertices[edge.from], laid.vertices[edge.to], plan.installed->facts.frame.size());
 }
 
 void Meter::count_generation(NodeId peer, const LivePlan& plan, const wire::GenerationHeader& header,
@@ -75,7 +76,7 @@ void Meter::count_generation(NodeId peer, const LivePlan& plan, const wire::Gene
     // A mixer never sends more symbols than can be independent.
     const size_t symbols = laid.recoded && edge.from != 0 ? std::min(edge.symbols, laid.source_symbols) : edge.symbols;
     const size_t tag_bytes = symbols * (laid.source_symbols + plan.tags[number] * coding::kTagBytes);
-    const size_t total = symbols * header.geometry.symbol_bytes + tag_bytes + frame_bytes ;
+    const size_t total = symbols * header.geometry.symbol_bytes + tag_bytes + frame_bytes;
     const double price = count_link(link.from, link.to, total, health_.is_failing(link));
     for (auto [sums, weight] : {std::pair(&bytes, 1.0), std::pair(&dollars, price)}) {
       sums->symbols += weight * static_cast<double>(symbols);

@@ -9,7 +9,6 @@ constexpr Duration kLongestGap = 800ms;
 /// After this long without an audit, the gap starts afresh.
 constexpr Duration kCalm = 2s;
 
-
 }  // namespace
 
 void Inquest::remember(const std::shared_ptr<LivePlan>& plan) {
@@ -19,7 +18,7 @@ void Inquest::remember(const std::shared_ptr<LivePlan>& plan) {
 
 void Inquest::renew(wire::PlanId id, Duration least_age) {
   const auto plan = plans_.find(id);
-  
+
   if (plan != plans_.end() && session_.context.now() - plan->second->signed_at >= least_age)
     session_.book->renew(*plan->second);
 }

@@ -64,8 +64,7 @@ void Pacer::on_congestion(Instant now) {
   if (now - backed_off_ < step() || now < deaf_until_) return;
   if (now - backed_off_ > kCalm) congested_since_ = now;
   backed_off_ = now;
-  const double floor =
-      now < insists_until_ ? reserved_share() : std::min(share_, reserved_share()) * kBackOffBelowReserve;
+  const double floor = insists(now) ? reserved_share() : std::min(share_, reserved_share()) * kBackOffBelowReserve;
   share_ = std::max({share_ * kBackOff, floor, kLeastShare});
 }
 

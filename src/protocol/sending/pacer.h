@@ -28,6 +28,8 @@ class Pacer {
   /// For a while, no complaint takes it below the reserved rate. If they are known to be false, none slows it at all.
   void insist(Instant now, bool complaints_are_false);
 
+  [[nodiscard]] bool insists(Instant now) const { return now < insists_until_; }
+
   [[nodiscard]] Duration round_trip() const { return round_trip_; }
   /// Few answers take longer.
   [[nodiscard]] Duration longest_round_trip() const { return round_trip_ + 4 * deviation_; }

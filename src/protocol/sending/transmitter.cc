@@ -17,6 +17,9 @@ constexpr Duration kLinger = 20ms;
 constexpr Duration kDiskLinger = 100ms;
 /// Recoding takes over twice the frames of stripes, and saves next to nothing of the bill below this.
 constexpr size_t kLeastRecodedBytes = 160 << 10;
+constexpr Duration kBackedUpPause = 2ms;
+/// Generations that other threads are coding. More would burst onto the links together.
+constexpr size_t kMostCodingBytes = 4 * kMaxGenerationBytes;
 constexpr Duration kPlanRenewal = 1h;
 /// Each new nonce costs every relay a signature check, so a plan must be this old.
 constexpr Duration kRenewAfterLoss = 1s;
@@ -108,6 +111,10 @@ bool Transmitter::send_next() {
     return false;
   }
   const std::shared_ptr<LivePlan> plan = live_plan(candidate);
+  if (coding_bytes_ >= kMostCodingBytes || uplinks_are_backed_up(*plan)) {
+    pump_timer_.set_within(kBackedUpPause);
+    return false;
+  }
   pacer_.set_rates({session_.reserved_mbps(), candidate.bottleneck_mbps});
   if (lost == 0) {
     bytes = std::min(bytes, stream_.unsent_bytes());
@@ -133,14 +140,22 @@ bool Transmitter::window_has_room(const LivePlan& plan, size_t bytes) const {
   return used == 0 || used + bytes <= std::min({share, paced, wire::kMaxWindowBytes});
 }
 
+bool Transmitter::uplinks_are_backed_up(const LivePlan& plan) const {
+  const wire::Plan& laid = plan.layout.plan;
+  const auto backed_up = std::ranges::count_if(laid.edges, [&](const wire::Edge& edge) {
+    return edge.from == 0 && context_.queues.is_backed_up(laid.vertices[edge.to]);
+  });
+  return backed_up > (pacer_.insists(context_.now()) ? session_.book->session().z : 0);
+}
+
 std::shared_ptr<LivePlan> Transmitter::live_plan(Candidate& candidate) {
   // The wall clock counts too: a plan that was signed while it was behind has expired for everyone else.
   if (!candidate.live || context_.now() - candidate.live->signed_at > kPlanRenewal ||
       candidate.live->installed->expires - context_.runtime.wall_time() < wire::kPlanLifetime - kPlanRenewal) {
     candidate.live = std::make_shared<LivePlan>(session_.services.exchange, session_.book->session(), candidate.plan,
                                                 caller_.epoch());
- session_.services.meter.count_plan(session_.peer, *candidate.live);
-}
+    session_.services.meter.count_plan(session_.peer, *candidate.live);
+  }
   inquest_.remember(candidate.live);
   return candidate.live;
 }
@@ -168,10 +183,12 @@ uint64_t Transmitter::transmit(const std::shared_ptr<LivePlan>& plan, uint64_t o
                                Meter::Use use) {
   const Instant now = context_.now();
   Bytes prefix = wire::encode_segment_header({offset, offset + bytes.size()});
-  const wire::GenerationHeader header{plan->take_number(now), plan->coder->geometry_for(prefix.size() + bytes.size()),
-                                      session_.patience.at(now), use == Meter::Use::kResend, static_cast<uint32_t>(plan->layout.plan.recoded ? (now - plan->signed_at) / 1ms : 0)};
+  const wire::GenerationHeader header{
+      plan->take_number(now), plan->coder->geometry_for(prefix.size() + bytes.size()), session_.patience.at(now),
+      use == Meter::Use::kResend, static_cast<uint32_t>(plan->layout.plan.recoded ? (now - plan->signed_at) / 1ms : 0)};
   session_.services.meter.count_generation(session_.peer, *plan, header, bytes.size(), use);
   auto random = std::make_shared<Random>(context_.runtime.random().fork());
+  coding_bytes_ += bytes.size();
   run_coding(
       context_.runtime, bytes.size(),
       [coder = plan->coder, header, prefix = std::move(prefix), bytes, random] {
@@ -179,9 +196,11 @@ uint64_t Transmitter::transmit(const std::shared_ptr<LivePlan>& plan, uint64_t o
         for (const Buffer& piece : bytes.pieces()) plain.push_back(piece.view());
         return coder->code(header, std::move(plain), *random);
       },
-      lifetime_.guard([header, weak = std::weak_ptr(plan)](std::vector<coding::Symbols> outputs) {
-        if (const auto live = weak.lock()) live->station().emit(header, std::move(outputs));
-      }));
+      lifetime_.guard(
+          [this, header, size = bytes.size(), weak = std::weak_ptr(plan)](std::vector<coding::Symbols> outputs) {
+            coding_bytes_ -= size;
+            if (const auto live = weak.lock()) live->station().emit(header, std::move(outputs));
+          }));
   return header.number;
 }
 

@@ -36,6 +36,7 @@ class Transmitter final : public SendChannel {
   bool send_next();
   [[nodiscard]] Instant ripe_at(size_t generation_bytes, size_t most_bytes) const;
   [[nodiscard]] bool window_has_room(const LivePlan& plan, size_t bytes) const;
+  [[nodiscard]] bool uplinks_are_backed_up(const LivePlan& plan) const;
   void launch(const std::shared_ptr<LivePlan>& plan, size_t bytes);
   uint64_t transmit(const std::shared_ptr<LivePlan>& plan, uint64_t offset, const Rope& bytes, Meter::Use use);
 
@@ -54,6 +55,7 @@ class Transmitter final : public SendChannel {
   Pacer pacer_;
   Inquest inquest_;
   Duration write_gap_ = 1s;  ///< Smoothed, between batches.
+  size_t coding_bytes_ = 0;
   uint64_t congestion_marks_ = 0;
   uint32_t quiet_polls_ = 0;
   bool awaits_status_ = false;
