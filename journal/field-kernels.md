@@ -24,10 +24,12 @@ allocation, tables, rank checks and inversion included.
 Other tenants moved every figure by up to twofold from one second to the next, so a comparison of two separate
 runs says nothing. The benchmark therefore alternates the contenders every 8 ms, and its ratios repeat to about 10%.
 
-On the smallest shapes we only tie with the newest ISA-L, and at three symbols we are 1.6 times Debian's, not twice:
-so few products for each byte leave little but loads and stores. Our recoder also does work that ISA-L is spared: it
-finds a basis of its inputs and makes sure that each link's outputs are independent. The AVX2 column runs on
-32-byte vectors against ISA-L's 64, since ISA-L picks its own path.
+On the two smallest shapes we ran at 0.83 to 1.07 of the newest ISA-L over five runs, lowest when the core was least
+disturbed, and at three symbols we are 1.3 to 1.7 times Debian's, not twice. There, so few products for each byte
+leave little but loads and stores. Saving a matrix copy and some allocations made no difference that could be
+measured. Our recoder also does work that ISA-L is spared: it finds a basis of its inputs and makes sure that each
+link's outputs are independent. The AVX2 column runs on 32-byte vectors against ISA-L's 64, since ISA-L picks its own
+path.
 
 ## Options tried
 

@@ -22,7 +22,9 @@ Rows basis(std::span<const Symbols> inputs);
 /// Adds the start of each of the `count` equal rows that fill `bytes`.
 template <typename Byte>
 void append_rows(std::vector<Byte*>& rows, std::span<Byte> bytes, size_t count) {
-  for (size_t r = 0; r < count; ++r) rows.push_back(bytes.data() + r * (bytes.size() / count));
+  const size_t first = rows.size();
+  rows.resize(first + count);
+  for (size_t r = 0; r < count; ++r) rows[first + r] = bytes.data() + r * (bytes.size() / count);
 }
 
 /// Picks the tags at `places` from each of `count` rows of `row_tags` tags.

@@ -62,12 +62,11 @@ std::optional<size_t> Matrix::pivot_on(size_t index, size_t width, size_t first_
   return column;
 }
 
-std::vector<size_t> Matrix::independent_rows() const {
-  Matrix work = *this;
+std::vector<size_t> Matrix::independent_rows() && {
   std::vector<size_t> independent;
   independent.reserve(std::min(rows_, columns_));
   for (size_t r = 0; r < rows_ && independent.size() < columns_; ++r) {
-    if (work.pivot_on(r, columns_, r + 1)) independent.push_back(r);
+    if (pivot_on(r, columns_, r + 1)) independent.push_back(r);
   }
   return independent;
 }

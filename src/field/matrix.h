@@ -24,7 +24,7 @@ class Matrix {
   void apply(InputRows in, OutputRows out, size_t bytes) const;
 
   /// The rows that no earlier ones add up to, in order. Their number is the rank.
-  [[nodiscard]] std::vector<size_t> independent_rows() const;
+  [[nodiscard]] std::vector<size_t> independent_rows() &&;
   /// Of a square matrix. Nothing if it is singular.
   [[nodiscard]] std::optional<Matrix> inverted() const;
 

@@ -104,7 +104,7 @@ TEST_P(EachKernel, InvertsWhatHasFullRankAndNothingElse) {
     Matrix matrix = random_matrix(size, size);
     matrix.row(0)[0] = 0;
     const auto inverse = matrix.inverted();
-    ASSERT_EQ(inverse.has_value(), matrix.independent_rows().size() == size);
+    ASSERT_EQ(inverse.has_value(), Matrix(matrix).independent_rows().size() == size);
     if (!inverse) continue;
     const Matrix product = plain_product(*inverse, matrix);
     for (size_t r = 0; r < size; ++r) ASSERT_EQ(unit_column(product.row(r)), r);
