@@ -1,3 +1,5 @@
+# Debian's Python, whatever comes first on the PATH.
+set(Python3_ROOT_DIR /usr)
 find_package(GTest REQUIRED)
 find_library(RAPIDCHECK rapidcheck REQUIRED)
 
