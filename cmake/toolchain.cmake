@@ -18,4 +18,7 @@ if(RELAYMESH_SANITIZE)
     # The counters that guide libFuzzer, so that one build serves the tests and the fuzzers.
     add_compile_options(-fsanitize-coverage=inline-8bit-counters,pc-table)
   endif()
+else()
+  # A process then maps only the parts that it uses.
+  add_link_options(-static-libstdc++ -static-libgcc)
 endif()

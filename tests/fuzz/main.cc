@@ -2,7 +2,6 @@
 // With no target, it lists them, each with the inputs of its short run.
 
 #include <fmt/core.h>
-#include <spdlog/spdlog.h>
 
 #include <cstdlib>
 #include <filesystem>
@@ -36,7 +35,6 @@ void choose(std::span<char*> arguments) {
     fmt::print(stderr, "There is no target {}. Run with no options for the list.\n", name);
     std::exit(2);
   }
-  spdlog::set_level(spdlog::level::off);
   const std::filesystem::path folder = option(arguments, "--seed-into=");
   if (folder.empty()) return;
   size_t number = 0;
