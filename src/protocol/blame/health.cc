@@ -39,7 +39,9 @@ size_t size_at(const Map& map, NodeId node) {
 }  // namespace
 
 Health::Health(Runtime& runtime, const Keyring& keyring, Task changed)
-    : runtime_(runtime), keyring_(keyring), changed_(std::move(changed)), expiry_timer_(runtime, [this] { expire(); }) {
+    : runtime_(runtime), keyring_(keyring), changed_(std::move(changed)), lag_(runtime), expiry_timer_(runtime, [this] {
+        expire();
+      }) {
   on_new_map();
 }
 
@@ -62,6 +64,7 @@ bool Health::fail(LinkEnds link, LinkFault fault, Instant as_of) {
   doubt.fault = fault;
   doubt.proved_wrong = !is_outage(fault) || (!news && doubt.proved_wrong);
   ++failed_tests_;
+  if (news) lag_.wake();
   if (news) {
     doubt.failing = true;
     doubt.since = runtime_.now();
@@ -108,11 +111,6 @@ void Health::answered_late(LinkEnds link) {
   --found->second.strikes;
   slow(link);
   update();
-}
-
-void Health::lagged(LinkEnds link, Duration lag) {
-  // Two to spare, for an attacker on the move and for chance.
-  lag_.add(keyring_.network(), link, lag, runtime_.now(), most_bad_ + 3);
 }
 
 bool Health::may_be_slow(const Doubt& doubt) const {

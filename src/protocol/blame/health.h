@@ -24,9 +24,11 @@ class Health {
   /// A link that seemed silent did answer in the end.
   void answered_late(LinkEnds link);
   /// A link took this much longer than its round trip to answer.
-  void lagged(LinkEnds link, Duration lag);
+  void lagged(LinkEnds link, Duration lag) { lag_.add(link, lag); }
+  /// There is traffic, so lateness here matters.
+  void on_traffic() { lag_.wake(); }
   /// How much longer than by the map any hop may take just now, through no fault of its own.
-  [[nodiscard]] Duration lag() const { return lag_.at(runtime_.now()); }
+  [[nodiscard]] Duration lag() const { return lag_.lag(); }
   /// Silence then proves little, and work beyond the batches only makes things worse.
   [[nodiscard]] bool is_lagging() const { return lag() > 60ms; }
   /// What a probe or a trace takes from its budget.

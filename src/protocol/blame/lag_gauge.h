@@ -1,20 +1,22 @@
 #pragma once
 
-#include <vector>
+#include <deque>
 
-#include "base/time.h"
-#include "network/network.h"
+#include "base/runtime.h"
 #include "protocol/blame/link_ends.h"
 
 namespace relaymesh::protocol {
 
-/// How much longer than the map says links now take to answer, beyond what a few bad relays could explain. When
-/// processors are starved, this gateway's own included, unrelated links lag together and none is to blame.
+/// How much longer than the map says an answer may take just now, through no one's fault. It rises when most links
+/// lag together, or when this node's own timers run late, and a few slow relays can move neither.
 class LagGauge {
  public:
-  /// `witnesses` is how many links with no relay in common must lag for it to count.
-  void add(const network::Network& network, LinkEnds link, Duration lag, Instant now, size_t witnesses);
-  [[nodiscard]] Duration at(Instant now) const { return now < valid_until_ ? general_ : Duration{}; }
+  explicit LagGauge(Runtime& runtime);
+
+  void add(LinkEnds link, Duration lag);
+  /// Watches this node's own timers for a while.
+  void wake();
+  [[nodiscard]] Duration lag() const;
 
  private:
   struct Sample {
@@ -23,9 +25,16 @@ class LagGauge {
     Instant taken;
   };
 
-  std::vector<Sample> worst_;  ///< Of each link lately, the longest first.
-  Duration general_{};
-  Instant valid_until_;
+  void on_tick();
+
+  Runtime& runtime_;
+  std::deque<Sample> links_;  ///< The newest of each link, oldest first.
+  Duration of_most_links_{};
+  /// The longest and second longest lateness, fading. One pause alone says nothing of the next answer.
+  std::array<Duration, 2> own_{};
+  Instant tick_due_;
+  Instant awake_until_;
+  Timer timer_;
 };
 
 }  // namespace relaymesh::protocol

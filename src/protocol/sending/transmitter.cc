@@ -67,6 +67,7 @@ void Transmitter::write(Buffer bytes, uint64_t following) {
   if (stream_.following_bytes() == 0) write_gap_ += (std::min<Duration>(gap, 1s) - write_gap_) / 4;
   session_.totals.stream_bytes += bytes.size();
   session_.services.on_traffic();
+  session_.services.health.on_traffic();
   stream_.write(std::move(bytes), following, now);
   wake();
 }
