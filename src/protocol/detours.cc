@@ -6,6 +6,7 @@
 namespace relaymesh::protocol {
 namespace {
 
+constexpr Duration kTurn = 35ms;
 constexpr size_t kMostDetours = 12;
 constexpr Duration kRedrawAfter = 200ms;
 
@@ -31,6 +32,14 @@ std::vector<planner::Route> Detours::to(NodeId peer) {
     drawn_ = runtime_.now();
   }
   return control_routes(*graph_, {keyring_.self(), peer, kMostDetours, network::FailureUnit::kRelay, true});
+}
+
+Duration turn_of(const network::Network& network, NodeId self, NodeId peer, NodeId network::Session::*own_end) {
+  const network::Session& own =
+      *(own_end == &network::Session::from ? network.find_session(self, peer) : network.find_session(peer, self));
+  return kTurn * std::ranges::count_if(network.sessions(), [&](const network::Session& other) {
+           return other.*own_end == self && std::pair(other.mbps, &own) > std::pair(own.mbps, &other);
+         });
 }
 
 std::vector<planner::Route> control_routes(const planner::PricedGraph& graph, const planner::RouteQuery& query) {

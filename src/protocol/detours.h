@@ -23,6 +23,10 @@ class Detours {
   Instant drawn_;
 };
 
+/// How long after its start a gateway first speaks to this peer. Sessions take turns, the busiest first, so that a
+/// whole mesh can start at once. `own_end` is the end of the session that the gateway is.
+Duration turn_of(const network::Network& network, NodeId self, NodeId peer, NodeId network::Session::*own_end);
+
 /// Up to this many disjoint routes that are short enough for an envelope.
 std::vector<planner::Route> control_routes(const planner::PricedGraph& graph, const planner::RouteQuery& query);
 

@@ -160,7 +160,7 @@ class EndpointCore final : public Endpoint, private Site {
   }
 
   void check_an_idle_session() {
-    for (size_t tries = 0; tries < senders_.size(); ++tries) {
+    for (size_t tries = 0; tries < senders_.size() && !health_.is_lagging(); ++tries) {
       const auto after = senders_.upper_bound(checked_);
       const auto& [peer, sender] = after != senders_.end() ? *after : *senders_.begin();
       checked_ = peer;

@@ -41,7 +41,7 @@ class Auditor {
   Meter& meter_;
   Alarm alarm_;
 
-  TokenBucket budget_{500, 300};  ///< Of traces that sessions ask for.
+  TokenBucket budget_{250, 400};  ///< Of traces that sessions ask for.
 };
 
 }  // namespace relaymesh::protocol

@@ -48,7 +48,7 @@ class Prober {
   std::map<NodeId, Instant> explored_;
   std::vector<Sent> sent_;
   /// Probes cost processor time at every hop, so without a bound an overloaded mesh would probe itself to a halt.
-  TokenBucket budget_{120, 80};
+  TokenBucket budget_{60, 100};
   bool urgent_ = false;
   Instant next_round_;
   Timer timer_;

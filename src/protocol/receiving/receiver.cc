@@ -15,7 +15,7 @@ constexpr Duration kLeastTroubleGap = 100ms;
 constexpr uint64_t kAckEveryBytes = 4 << 20;
 /// Links come up together, and one round of wakes serves for them all.
 constexpr Duration kLinksSettle = 100ms;
-constexpr Duration kFirstWake = 500ms;
+constexpr Duration kFirstWake = 800ms;
 constexpr Duration kSlowestWake = 30s;
 
 std::optional<wire::Segment> decode_and_open(std::span<const coding::Symbols> symbols, const crypto::Aead& cipher,
@@ -36,6 +36,7 @@ Receiver::Receiver(Exchange& exchange, Detours& detours, NodeId peer, wire::Inca
       peer_(peer),
       incarnation_(incarnation),
       sink_(sink),
+      turn_(turn_of(context_.network(), context_.self(), peer, &network::Session::to)),
       ack_timer_(context_.runtime, [this] { acknowledge(); }),
       wake_timer_(context_.runtime, [this] { wake_sender(); }) {
   on_link_up();
@@ -48,13 +49,16 @@ void Receiver::send(const wire::Route& route, const wire::Message& message) {
 void Receiver::on_link_up() {
   if (stream_) return;
   wake_interval_ = kFirstWake;
-  wake_timer_.set_within(kLinksSettle);
+  wake_timer_.set_within(kLinksSettle + turn_);
 }
 
 void Receiver::wake_sender() {
-  for (const wire::Route& route : detours_.to(peer_)) send(route, wire::Wake{incarnation_});
+  // A sender that has said hello needs no waking, unless it stays silent.
+  if (half_open_.empty() || wake_interval_ > kFirstWake) {
+    for (const wire::Route& route : detours_.to(peer_)) send(route, wire::Wake{incarnation_});
+  }
   wake_timer_.set_after(wake_interval_);
-  wake_interval_ = std::min(wake_interval_ * 3 / 2, kSlowestWake);
+  wake_interval_ = std::min(wake_interval_ * 2, kSlowestWake);
 }
 
 void Receiver::on_hello(const wire::Hello& hello, const wire::Route& back) {

@@ -63,6 +63,7 @@ class Receiver final : public ReceiveChannel {
   NodeId peer_;
   wire::Incarnation incarnation_;
   StreamSink& sink_;
+  Duration turn_;
   std::vector<HalfOpen> half_open_;
   std::optional<Stream> stream_;
   std::optional<Epoch> last_epoch_;

@@ -27,7 +27,7 @@ Caller::Caller(Services& services, NodeId peer, ControlRoutes& routes, Listener&
       listener_(listener),
       try_timer_(context_.runtime, [this] { try_again(); }),
       question_timer_(context_.runtime, [this] { send_questions(); }) {
-  try_timer_.set_after(kLeastTryGap);
+  try_timer_.set_after(kLeastTryGap + turn_of(context_.network(), context_.self(), peer, &network::Session::from));
 }
 
 void Caller::send(std::span<const wire::Route> routes, const wire::Message& message) {
@@ -43,7 +43,7 @@ Duration Caller::interval(uint32_t tries) const {
 }
 
 void Caller::poll() {
-  if (tries_ == 0) return send_try();
+  if (tries_ == 0) return epoch_ ? send_try() : try_timer_.set_within(kLeastTryGap);
   try_timer_.set_by(last_try_ + interval(tries_));
 }
 
@@ -68,6 +68,10 @@ void Caller::send_try() {
 }
 
 void Caller::try_again() {
+  if (tries_ > 0 && !services_.retries.take(context_.now(), static_cast<double>(services_.health.dearness()))) {
+    return try_timer_.set_after(interval(0));
+  }
+  services_.health.on_traffic();
   const bool down = tries_ >= kPeerDownTries && context_.now() - first_try_ >= kPeerDownAfter;
   send_try();
   if (down && !std::exchange(peer_is_down_, true)) listener_.on_presence();

@@ -18,6 +18,8 @@ struct Services {
   EndpointOwner& owner;
   EndpointOptions options;
   wire::Incarnation incarnation{};
+  /// Repeats of unanswered messages, which would otherwise add to the overload that delays the answers.
+  TokenBucket retries{60, 120};
   /// Sent and not yet consumed, over all sessions.
   uint64_t in_flight_bytes = 0;
   /// Called whenever a session is given bytes to send.
