@@ -5,6 +5,9 @@ namespace {
 
 using Code = Refusal::Code;
 
+/// With one at a time, a large batch would wait on the disk and two wake-ups for every chunk.
+constexpr size_t kChunksAhead = 6;
+
 class StoredDownload : public Download {
  public:
   StoredDownload(Context& context, BatchInfo info, store::PayloadPtr payload)
@@ -13,27 +16,53 @@ class StoredDownload : public Download {
   [[nodiscard]] const BatchInfo& info() const override { return info_; }
 
   void next(Reply<Buffer> reply) override {
-    if (next_piece_ < chunk_.size()) return reply(std::move(chunk_[next_piece_++]));
-    if (next_chunk_ == payload_->extents().size()) return reply(Buffer());
-    const size_t index = next_chunk_++;
-    auto serve = [this, reply = std::move(reply)](store::Pieces chunk) {
-      if (chunk.empty()) return reply(context_.refuse_failed());
-      chunk_ = std::move(chunk);
-      next_piece_ = 0;
-      next(reply);
-    };
-    store::Pieces recent = context_.store->take_recent(payload_->extents()[index]);
-    if (!recent.empty()) return serve(std::move(recent));
-    context_.store->read(payload_, index, lifetime_.guard(std::move(serve)));
+    reply_ = std::move(reply);
+    serve();
   }
 
  private:
+  struct Chunk {
+    bool ready = false;
+    /// None if it could not be read.
+    store::Pieces pieces;
+  };
+
+  void serve() {
+    read_ahead();
+    if (!reply_ || (!chunks_.empty() && !chunks_.front().ready)) return;
+    const Reply<Buffer> reply = std::exchange(reply_, nullptr);
+    if (chunks_.empty()) return reply(Buffer());
+    store::Pieces& pieces = chunks_.front().pieces;
+    if (pieces.empty()) return reply(context_.refuse_failed());
+    Buffer piece = std::move(pieces[next_piece_++]);
+    if (next_piece_ == pieces.size()) {
+      chunks_.pop_front();
+      next_piece_ = 0;
+    }
+    reply(std::move(piece));
+  }
+
+  void read_ahead() {
+    for (; chunks_.size() < kChunksAhead; ++next_chunk_) {
+      if (next_chunk_ == payload_->extents().size()) return;
+      Chunk& chunk =
+          chunks_.emplace_back(Chunk{.pieces = context_.store->take_recent(payload_->extents()[next_chunk_])});
+      chunk.ready = !chunk.pieces.empty();
+      if (chunk.ready) continue;
+      context_.store->read(payload_, next_chunk_, lifetime_.guard([this, &chunk](store::Pieces pieces) {
+        chunk = {.ready = true, .pieces = std::move(pieces)};
+        serve();
+      }));
+    }
+  }
+
   Context& context_;
   BatchInfo info_;
   store::PayloadPtr payload_;
   size_t next_chunk_ = 0;
-  store::Pieces chunk_;
+  std::deque<Chunk> chunks_;
   size_t next_piece_ = 0;
+  Reply<Buffer> reply_;
   Lifetime lifetime_;
 };
 

@@ -8,6 +8,8 @@ namespace {
 
 constexpr size_t kMostSlots = 8;
 constexpr size_t kMostPartsInSlot = 128;
+/// Otherwise a slot is one chunk, so that the chunks of one batch are compressed side by side.
+constexpr uint64_t kMostReadBytesInSlot = 4 * store::kChunkBytes;
 /// The transport cuts generations no differently if more than this is to come.
 constexpr uint64_t kLookAheadBytes = 16 * 1024 * 1024;
 constexpr uint64_t kLookAheadBatches = 512;
@@ -70,7 +72,9 @@ void StreamWriter::start_slot() {
   const bool compress = context_.options.compression;
   bool reads = false;
   uint64_t bytes_to_compress = 0;
-  while (has_more() && slot.bytes < store::kChunkBytes && slot.load->parts.size() < kMostPartsInSlot) {
+  const uint64_t read_bytes = std::min(kMostReadBytesInSlot, channel_.room() - slot_bytes_);
+  while (has_more() && (slot.bytes < store::kChunkBytes || (reads && slot.bytes < read_bytes)) &&
+         slot.load->parts.size() < kMostPartsInSlot) {
     Part& part = slot.load->parts.emplace_back(next_part());
     if (!part.extent) continue;
     slot.bytes += part.extent->size;
