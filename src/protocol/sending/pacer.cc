@@ -14,6 +14,8 @@ constexpr double kLeastMbps = 0.01;
 constexpr Duration kLeastStep = 50ms;
 /// Covers delayed acknowledgements and the receiver's disk.
 constexpr Duration kWindowSlack = 200ms;
+/// On fast links more than this only stands in queues, until they shed it.
+constexpr double kMostSlackBytes = 24e6;
 /// Timers run late, and this much of that is made up.
 constexpr Duration kCatchUp = 3ms;
 constexpr Duration kLongestFirstSample = 600ms;
@@ -45,7 +47,8 @@ void Pacer::on_sent(size_t bytes, Instant now) {
 }
 
 uint64_t Pacer::window_bytes(Duration idle_round_trip) const {
-  return static_cast<uint64_t>(std::min(bytes_per_second() * to_seconds(idle_round_trip + kWindowSlack), 1e12));
+  const double slack_bytes = std::min(bytes_per_second() * to_seconds(kWindowSlack), kMostSlackBytes);
+  return static_cast<uint64_t>(std::min(bytes_per_second() * to_seconds(idle_round_trip) + slack_bytes, 1e12));
 }
 
 void Pacer::on_round_trip(Duration sample) {
