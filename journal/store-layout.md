@@ -1,0 +1,83 @@
+# The store: its layout, and how it writes and syncs
+
+## The problem
+
+Two loads pull in opposite directions. `storm` is 10,000 batches of a few kilobytes a second, a third of them at one
+gateway with 39 peers. `close` is 750 MB a second, written at both ends, and the lab puts all 40 gateways on one disk.
+Also, names outlive bytes, and one peer that never collects must not pin everyone's disk.
+
+Every number here is from a 32-core virtual machine with ext4 (no journal, mounted with `discard`), which other work
+kept at a load of 50 to 480. `dd` wrote 1.5 GB/s alone and 1.8 with six writers. CPU figures repeated to about 15%.
+Waits varied severalfold, so only runs made next to each other are compared.
+
+## Layout
+
+`bench_layouts` does only the writes and syncs of a storm, with a group at most every 10 ms. Two runs each:
+
+| Layout | p99 to durable, ms | Cores |
+|---|---|---|
+| A file for each batch | 3 s of load had not finished after 25 s | |
+| A log for each session | 378, 203 | 2.8, 2.1 |
+| One log for records and bytes | 12, 11 | 0.73, 0.80 |
+| **Shared segments, then a journal** | 13, 17 | 1.0, 1.2 |
+
+One log is the cheapest, with one sync for each group instead of two. We pay the third of a core all the same. With one
+log, a start must read every retained byte or keep a second index, and names must be copied forward before a segment
+can go. With two, a start reads 80 to 150 bytes for each batch, and a record never points at bytes that are not synced.
+
+Shared segments bring the pinning problem: one uncollected batch would keep 64 MiB. Moving live chunks needs records
+and a second copy. Counting holders for each 16 KiB and punching holes needs neither.
+
+## Writing
+
+`bench_store` runs the real custody at both ends over a channel that costs nothing. The first version committed as soon
+as it could and wrote through the page cache. It took 4.1 cores on `close`, where SHA-256 at both ends is 1.0, and 4.2
+on `storm`, with 8,900 commits a second for 20,000 stored batches. Commit b7cb4e7 has the variants behind switches.
+
+| `close`, 6 Gbit/s | User cores | System cores |
+|---|---|---|
+| Cached, commits 10 ms apart | 1.65 | 1.91 |
+| Cached, 20 ms, journal padded with zeros ahead | 1.62 | 2.11 |
+| The same, with no early write-back | 1.60 | 2.03 |
+| The same, direct | 1.75 | 1.02 |
+| The same, direct and preallocated | 1.64 | 1.12 |
+
+| `storm` | Commits a second | Cores | Median receipt, ms |
+|---|---|---|---|
+| At once | 8,239 | 3.0 | 13 |
+| 10 ms apart | 3,644 | 2.0 | 18 |
+| 20 ms apart | 1,898 | 1.6 | 29 |
+
+Direct writes halve the kernel's share, although they need a copy into an aligned buffer. We took 15 ms between
+commits. An idle gateway still commits at once.
+
+Three wrong guesses:
+
+- **Padding the journal** ahead, so that a sync need not write the inode, gained nothing measurable: 0.96 system cores
+  against 0.87 on `close`, and 0.90 against 1.02 on `storm`. Preallocating segments gained nothing either.
+- **A backlog should go through the page cache**, since it will be read back. Commit 7ece19d did that. For one pair
+  with a backlog it moved 2.0, 2.3 and 2.4 Gbit/s, and always writing direct moved 3.7, 5.0 and 3.4, in alternate runs.
+- **Removing a segment is free.** It costs little CPU, but freeing 1.5 GB a second stalls the disk. Renaming unused
+  segments and writing over them (88e0d6b) took p99 on `close` from 317 and 285 ms to 146 and 114, in alternate runs.
+
+What is left on `close` is about 2.9 cores for both ends. One pair is limited by its one writer at each end, which was
+busy 90% of the time: at 10.8 Gbit/s on tmpfs in the best run, and at 5.3 on the disk, which serves both ends.
+
+## Telling a torn write from a flipped bit
+
+A log that stops at its first bad record drops confirmed batches when one bit flips. One that refuses any bad record
+cannot start after a power loss. Groups are synced one at a time, so only the last can be torn, and a sound frame after
+a bad one proves damage. That leaves the last confirmed group undefended, so an empty frame is written after each sync,
+and the next group goes over it. Appending the next group after it would be wrong: both would be unsynced at once, and
+a power loss could keep only the later. The test flips every third bit of a journal in turn.
+
+After a failed sync Linux keeps the bytes readable and marks them clean, so a restarted gateway could trust records
+that no later sync will save. Every start therefore writes the journal afresh.
+
+## The index is in memory
+
+A name takes 312 bytes at a sender with a signed head of its own and 177 at a receiver, and 96 more while its bytes are
+kept. A million of the sender's kind take 0.39 s to snapshot, on the gateway's thread, and 1.9 s to load. The first
+default limit was a million names. But the busiest bank of `close` sends a fifth of all batches, over a million on an
+average day, so it would have been refused within a day. The limit is now 16 million, and such a bank needs some 4 GB
+for a week of names. An index on disk would remove that cost. It was not built.
