@@ -1,5 +1,7 @@
 #include "node/membership.h"
 
+#include <malloc.h>
+
 #include "base/files.h"
 #include "io/log.h"
 #include "network/signed_map.h"
@@ -10,6 +12,9 @@
 
 namespace relaymesh::node {
 namespace {
+
+/// Time for a new map to be written, and for the old one to be let go.
+constexpr Duration kMapSettlesAfter = 2s;
 
 Result<SignedMap> fetch_first_map(const NodeSettings& settings) {
   RM_ASSIGN(auto client, io::BlockingHttpClient::create(client_options(settings.coordinator)));
@@ -41,7 +46,9 @@ class Member final : public Membership {
         map_(std::move(map)),
         credentials_(std::move(credentials)),
         writer_(loop),
+        trim_timer_(loop, [] { ::malloc_trim(0); }),
         client_(std::move(client)) {
+    trim_timer_.set_after(0s);
     warn_if_not_enrolled();
     if (!client_) return;
     poll_.emplace(loop, *client_,
@@ -80,6 +87,7 @@ class Member final : public Membership {
     io::log_info("map_changed", {{"version", map_->version}});
     read_keys();
     announce();
+    trim_timer_.set_after(kMapSettlesAfter);
     return {};
   }
 
@@ -115,6 +123,8 @@ class Member final : public Membership {
   network::Credentials credentials_;
   std::vector<std::function<void()>> listeners_;
   BackgroundWriter writer_;
+  /// Reading a map takes several times its size, which would otherwise be most of an idle relay's heap.
+  Timer trim_timer_;
   std::unique_ptr<io::HttpClient> client_;
   std::optional<LongPoll> poll_;
 };
