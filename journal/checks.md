@@ -1,0 +1,27 @@
+# Fitting every check into 90 minutes on two cores
+
+That is 180 CPU-minutes. With 320 source files, no compiler cache, and a busy machine:
+
+| Step | CPU-minutes |
+|---|---|
+| clang-tidy, as first configured | 54 |
+| clang-tidy, with the analyzer shallow and two checks fewer (a few more files by then) | 30 |
+| Release build and tests | 21 |
+| Sanitizer build and tests | 28 |
+| Short fuzz run | 2 |
+
+The analyzer's deep mode took a quarter of the time on a source file and two thirds on a test. Its one report on the
+whole tree was a path that cannot happen. Unity builds were not tried, since names in anonymous namespaces would
+collide, and precompiled headers were not needed.
+
+A separate build for the fuzzers would compile most of the tree a third time. So Clang builds the sanitizer suite with
+libFuzzer's edge counters in it, and the fuzzers link against that. They go without comparison tracing, which would
+slow every test, and start instead from seeds that the real encoders make.
+
+## What fuzzing found
+
+Two faults, both in toml++ 3.3 and both within a minute: it aborts on a table name such as `[~a]`, and an unquoted `ü`
+reaches `__builtin_unreachable`. `node/settings_file.cc` works round them. Our own parsers and cores showed none, in 45 s
+for each target and 200 s for the six with most state. The slowest, `bad_relay`, managed only 9,500 inputs in that time.
+Sealed notes between gateways are fuzzed only as far as their parser, since reaching the sender with one takes the
+session's keys.
