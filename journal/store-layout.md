@@ -61,7 +61,8 @@ Three wrong guesses:
   segments and writing over them (88e0d6b) took p99 on `close` from 317 and 285 ms to 146 and 114, in alternate runs.
 
 What is left on `close` is about 2.9 cores for both ends. One pair is limited by its one writer at each end, which was
-busy 90% of the time: at 10.8 Gbit/s on tmpfs in the best run, and at 5.3 on the disk, which serves both ends.
+busy 90% of the time: at 10.8 Gbit/s on tmpfs, and at 5.3 on the disk, which serves both ends. On tmpfs, runs of that
+build gave anything from 2.5 to 13.2 Gbit/s as the load on the machine changed.
 
 ## Telling a torn write from a flipped bit
 
