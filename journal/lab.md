@@ -59,3 +59,11 @@ that arrived was exact, but 12 to 17% of the sampled generations had left thin.
 Nodes used to start while the coordinator ran its LP on every core. On the loaded machine two starts of `close` were
 not ready after 80 s, with links timing out and sessions flapping. The lab now waits for the allocation first. With
 that cached, 640 nodes were linked and advised 2.6 s after they were spawned.
+
+`stretch` took 62 s more, and once over 60 s without getting ready: 9,900 first handshakes met links that were still
+coming up, and the probes that followed starved the rest. Gateways now start once the relays have linked to each other,
+and 1,100 nodes were ready in 17 s in all. That is one run, at a load of 70 rather than up to 300 and with changes to
+the probing since, so the order's own share of the gain is not known.
+
+The meters were first read 50 ms ahead of the first batch. On two busy cores that reading came late, and the bill was
+5% under the kernel's count, which is how it was found. The banks now start only after the reading.

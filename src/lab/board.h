@@ -30,7 +30,7 @@ class Switches {
 };
 
 /// How far a node's current process has come.
-enum class Stage : uint8_t { kStarting, kServing, kLinked };
+enum class Stage : uint8_t { kStarting, kServing, kLinkedToRelays, kLinked };
 
 struct alignas(64) NodeSlot : Switches {
   std::atomic<Stage> stage;

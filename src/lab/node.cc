@@ -88,7 +88,7 @@ class Harness {
       first_map_ = std::make_shared<network::Map>(std::move(*first));
     }
     slot_ = &board_.node(self);
-    neighbours_ = map->network.neighbours(self).size();
+    unlinked_ = first_map_->network.neighbours(self);
     shaper_ = std::make_unique<Shaper>(loop_, board_, first_map_->network, self);
     tap_ = std::make_unique<Tap>(links, *shaper_, witness_, first_map_->network);
   }
@@ -104,12 +104,13 @@ class Harness {
 
   void check_links() {
     if (watch_ && watch_->displaced()) return;
-    const size_t up = std::ranges::count(counters_().links, true, &protocol::LinkCounters::up);
-    if (up >= neighbours_) {
-      slot_->stage = Stage::kLinked;
-    } else if (board_.now_ms() < 0) {
-      link_check_.set_after(kLinkCheckInterval);
+    for (const protocol::LinkCounters& link : counters_().links) {
+      if (link.up) std::erase(unlinked_, link.neighbour);
     }
+    const auto is_relay = [&](NodeId id) { return first_map_->network.is_relay(id); };
+    if (std::ranges::none_of(unlinked_, is_relay))
+      slot_->stage = unlinked_.empty() ? Stage::kLinked : Stage::kLinkedToRelays;
+    if (!unlinked_.empty() && board_.now_ms() < 0) link_check_.set_after(kLinkCheckInterval);
   }
 
   void send_copies(protocol::Endpoint& endpoint, NodeId self) const {
@@ -128,7 +129,7 @@ class Harness {
   Witness witness_;
   network::MapPtr first_map_;
   NodeSlot* slot_ = nullptr;
-  size_t neighbours_ = 0;
+  std::vector<NodeId> unlinked_;
   std::unique_ptr<Shaper> shaper_;
   std::unique_ptr<Tap> tap_;
   std::unique_ptr<GatewayWatch> watch_;

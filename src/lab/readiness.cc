@@ -43,9 +43,10 @@ Obstacle ask(Mesh& mesh, NodeId slot, const std::string& target,
   }
 }
 
-Obstacle unlinked_node(const Mesh& mesh) {
+Obstacle node_short_of(const Mesh& mesh, Stage stage) {
   for (const NodeId slot : mesh.layout().local_slots()) {
-    if (mesh.board().node(slot).stage != Stage::kLinked) return mesh.layout().berth(slot).name + " lacks some links";
+    if (mesh.processes().pid(slot) == 0 || mesh.board().node(slot).stage >= stage) continue;
+    return mesh.layout().berth(slot).name + " lacks some links";
   }
   return {};
 }
@@ -90,9 +91,11 @@ Result<std::vector<Optimum>> make_ready(Mesh& mesh) {
   }));
   // The allocation takes every core, which real nodes would not have to share.
   RM_TRY(mesh.launch(Role::kRelay));
+  // Otherwise every session's first handshake would meet links that are not up yet.
+  RM_TRY(wait_for(mesh, kPatience, [&] { return node_short_of(mesh, Stage::kLinkedToRelays); }));
   RM_TRY(mesh.launch(Role::kGateway));
   io::log_info("nodes_started", {{"nodes", slots.size() - 1}});
-  RM_TRY(wait_for(mesh, kPatience, [&] { return unlinked_node(mesh); }));
+  RM_TRY(wait_for(mesh, kPatience, [&] { return node_short_of(mesh, Stage::kLinked); }));
 
   const auto is_gateway = [&](NodeId slot) { return mesh.layout().berth(slot).role == Role::kGateway; };
   const int64_t advisees = mesh.options().copies == 0 ? std::ranges::count_if(slots, is_gateway) : 0;

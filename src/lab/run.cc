@@ -9,10 +9,8 @@ namespace relaymesh::lab {
 namespace {
 
 constexpr double kRetentionSeconds = 2;
-/// For the banks' threads to get ready.
+/// For the counters to be read and the banks' threads to get ready, ahead of the first batch.
 constexpr Duration kLeadTime = 500ms;
-/// The window opens just ahead of the first batch, since reading the counters takes a moment.
-constexpr double kWindowLeadMs = 50;
 /// For the last surplus symbols to arrive, and the nodes' notes on them.
 constexpr Duration kSettleTime = 1s;
 constexpr Duration kSettleBeforeIdle = 5s;
@@ -58,7 +56,6 @@ class Replay {
     board.header().sample_one_in = 1 + estimate_generations(workload_) / kWantedSamples;
     RM_ASSIGN(const Instant start, choose_start(mesh_.loop(), options_, record_.setup.hosts));
     board.set_trace_start(start);
-    RM_ASSIGN(banks_, Banks::start({workload_, board, options_.payload, deadline_ms_}, mesh_.layout()));
     apply_due_faults();
 
     RM_ASSIGN(HostTotals totals, submit());
@@ -89,12 +86,15 @@ class Replay {
   Result<HostTotals> submit() {
     const Board& board = mesh_.board();
     const double first_ms = workload_.batches.empty() ? 0 : workload_.batches.front().due_ms;
-    RM_TRY(mesh_.run_until([&] { return board.now_ms() >= first_ms - kWindowLeadMs; }));
+    RM_TRY(mesh_.run_until([&] { return board.now_ms() >= first_ms - to_ms(kLeadTime); }));
     gauge_ = std::make_unique<Gauge>(mesh_, std::max<Duration>(5s, from_ms(workload_.trace_ms() / 60)));
+    // Only now, so that no byte is sent before the meters are read, however slow the machine.
+    RM_ASSIGN(banks_, Banks::start({workload_, board, options_.payload, deadline_ms_}, mesh_.layout()));
     // A host cannot tell when the others are done with its relays, so it stays to the end.
     const bool alone = record_.setup.hosts == 1;
     RM_TRY(mesh_.run_until([&] { return (alone && banks_->all_acknowledged()) || board.now_ms() >= deadline_ms_; }));
     HostTotals totals = std::exchange(gauge_, {})->close();
+    totals.window_ms = std::max(0.0, totals.closed_ms - first_ms);
     banks_->stop_submitting(record_);
     return totals;
   }

@@ -67,6 +67,8 @@ class AttackTest(MeshTest):
                 session = sender.session("newyork")
                 self.assertGreater(session["recoded_generations"], 0)
                 self.assertEqual(session["resent_generations"], 0)
+        metrics = b"".join(lab.gateway(node).request("GET", "/metrics").body for node in lab.nodes())
+        self.assertRegex(metrics, rb'reason="bad_tag"} [1-9]', "no rewritten symbol was ever seen")
 
     def test_beyond_z_nothing_wrong_is_released_and_the_receiver_reports(self) -> None:
         lab = self.start(parallel_paths(4), "--no-replanning")
