@@ -25,7 +25,7 @@ class Hop {
 inline constexpr size_t kSymbolsInABurst = 16;
 
 /// `relaymesh relay`, which verifies and recodes for 50 sessions.
-std::unique_ptr<Hop> start_relay(size_t symbol_bytes);
+std::unique_ptr<Hop> start_relay(size_t symbol_bytes, size_t link_threads);
 /// HAProxy, with TLS on both sides.
 std::unique_ptr<Hop> start_proxy(size_t symbol_bytes);
 

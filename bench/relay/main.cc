@@ -1,6 +1,6 @@
 // One plain relay against one HAProxy hop with TLS on both sides, in turns, under the same offered load.
 //
-//   bench_relay [GBIT_PER_SECOND [SYMBOL_BYTES [ROUNDS]]] 2>/dev/null
+//   bench_relay [GBIT_PER_SECOND [SYMBOL_BYTES [ROUNDS [LINK_THREADS]]]] 2>/dev/null
 
 #include <fmt/core.h>
 
@@ -45,9 +45,9 @@ double cpu_seconds_per_gb(std::string_view name, Hop& hop, double bursts_per_sec
   return cpu / gb;
 }
 
-void compare(double gbit_per_second, size_t symbol_bytes, size_t rounds) {
+void compare(double gbit_per_second, size_t symbol_bytes, size_t rounds, size_t link_threads) {
   const double bursts_per_second = gbit_per_second * 1e9 / 8 / (2 * kSymbolsInABurst * symbol_bytes);
-  const auto relay = start_relay(symbol_bytes);
+  const auto relay = start_relay(symbol_bytes, link_threads);
   const auto proxy = start_proxy(symbol_bytes);
   std::vector<double> ratios;
   for (size_t round = 0; round < rounds; ++round) {
@@ -64,5 +64,5 @@ void compare(double gbit_per_second, size_t symbol_bytes, size_t rounds) {
 
 int main(int argc, char** argv) {
   relaymesh::bench::compare(argc > 1 ? std::stod(argv[1]) : 6, argc > 2 ? std::stoul(argv[2]) : 8192,
-                            argc > 3 ? std::max(std::stoul(argv[3]), 1UL) : 5);
+                            argc > 3 ? std::max(std::stoul(argv[3]), 1UL) : 5, argc > 4 ? std::stoul(argv[4]) : 0);
 }

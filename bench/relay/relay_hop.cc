@@ -66,14 +66,14 @@ Session make_session(const LoopbackMap& mesh, size_t number, Runtime& runtime) {
 
 class RelayHop final : public Hop {
  public:
-  explicit RelayHop(size_t symbol_bytes)
+  RelayHop(size_t symbol_bytes, size_t link_threads)
       : geometry_{kSourceSymbols, static_cast<uint32_t>(symbol_bytes)},
         source_(Buffer::allocate(kSourceSymbols * symbol_bytes)),
-        process_(mesh_, kRelay) {
+        process_(mesh_, kRelay, link_threads) {
     source_thread_.call([&] {
       source_loop().random().fill(source_.writable());
       for (size_t i = 0; i < kSessions; ++i) sessions_.push_back(make_session(mesh_, i, source_loop()));
-      for (size_t i = 0; i < 2; ++i) in_[i].connect(source_loop(), mesh_.snapshot(), mesh_.credentials(kIn[i]));
+      for (size_t i = 0; i < 2; ++i) in_[i].connect(source_loop(), mesh_.snapshot(), mesh_.credentials(kIn[i]), 1);
     });
     for (size_t i = 0; i < 2; ++i) {
       out_[i].take = [this, i](const Buffer& frame) { check(frame, i); };
@@ -128,6 +128,8 @@ class RelayHop final : public Hop {
 
 }  // namespace
 
-std::unique_ptr<Hop> start_relay(size_t symbol_bytes) { return std::make_unique<RelayHop>(symbol_bytes); }
+std::unique_ptr<Hop> start_relay(size_t symbol_bytes, size_t link_threads) {
+  return std::make_unique<RelayHop>(symbol_bytes, link_threads);
+}
 
 }  // namespace relaymesh::bench

@@ -10,7 +10,7 @@ namespace relaymesh::bench {
 /// A plain `relaymesh relay` as one node of the map.
 class RelayProcess {
  public:
-  RelayProcess(const LoopbackMap& mesh, NodeId id);
+  RelayProcess(const LoopbackMap& mesh, NodeId id, size_t link_threads = 0);
 
   [[nodiscard]] const Child& child() const { return child_; }
 
@@ -23,7 +23,7 @@ class RelayProcess {
 class Neighbour final : private wire::LinkListener {
  public:
   /// On the loop's thread.
-  void connect(io::EventLoop& loop, network::MapPtr map, network::Credentials credentials);
+  void connect(io::EventLoop& loop, network::MapPtr map, network::Credentials credentials, size_t threads = 0);
 
   std::function<void(const Buffer&)> take = [](const Buffer&) {};
   std::unique_ptr<io::TcpLinks> links;

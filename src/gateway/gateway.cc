@@ -23,8 +23,8 @@ Status Gateway::start_transport(const Settings& settings, const Parts& parts) {
   const network::Credentials& credentials = membership_->credentials();
   transport_ = std::make_unique<Transport>();
   auto& [links, endpoint, coordinator] = *transport_;
-  RM_ASSIGN(links, io::TcpLinks::listen(loop_, {.listen = settings.node.listen, .wrap_stream = parts.wrap_stream}, map,
-                                        credentials));
+  RM_ASSIGN(links, io::TcpLinks::listen(loop_, {settings.node.listen, parts.wrap_stream, settings.node.link_threads},
+                                        map, credentials));
   endpoint = parts.make_endpoint(loop_, *links, *this, map, credentials, settings.planning);
   coordinator = node::CoordinatorLink::create(loop_, *membership_, *endpoint, [this] { return backlogs(); });
   links->start(*endpoint);

@@ -6,6 +6,7 @@
 #include "io/acceptor.h"
 #include "io/log.h"
 #include "io/neighbour.h"
+#include "io/socket_stream.h"
 #include "protocol/hop/token_bucket.h"
 
 namespace relaymesh::io {
@@ -22,19 +23,18 @@ class Caller final : private StreamListener {
   using Callback = std::function<void(Result<LinkPreamble>)>;
 
   Caller(EventLoop& loop, Descriptor socket)
-      : stream(std::make_unique<SocketStream>(loop, std::move(socket), LinkCommons::kSocketOptions)),
-        deadline_(loop, [this] { end(fail("the caller said nothing")); }) {
-    stream->set_listener(*this);
+      : stream(loop, std::move(socket)), deadline_(loop, [this] { end(fail("the caller said nothing")); }) {
+    stream.set_listener(*this);
     deadline_.set_after(LinkConnection::kSetUpLimit);
   }
 
-  std::unique_ptr<Stream> stream;
+  SocketStream stream;
   /// Destroys this.
   Callback on_end;
 
  private:
   void on_readable() override {
-    const Result<size_t> bytes = stream->read_into(std::span(preamble_).subspan(filled_));
+    const Result<size_t> bytes = stream.read_into(std::span(preamble_).subspan(filled_));
     if (!bytes) return end(tl::unexpected(bytes.error()));
     filled_ += *bytes;
     if (filled_ == preamble_.size()) end(LinkPreamble::decode(preamble_));
@@ -107,7 +107,7 @@ class NodeLinks final : public TcpLinks {
     caller->on_end = [this, caller](Result<LinkPreamble> preamble) {
       const Result<Neighbour*> neighbour = preamble.and_then([this](LinkPreamble claim) { return admit(claim); });
       if (neighbour) {
-        (*neighbour)->accept(std::move(caller->stream));
+        (*neighbour)->accept(caller->stream.release());
       } else {
         ++commons_.statistics.failed_handshakes;
         log_warning("caller_refused", {{"reason", neighbour.error().message}});
@@ -142,7 +142,8 @@ Result<std::unique_ptr<TcpLinks>> TcpLinks::listen(EventLoop& loop, LinkOptions 
                       .map = map,
                       .self = credentials.self,
                       .tls = TlsContext::for_node(credentials.current(*map)),
-                      .incarnation = loop.random().next()};
+                      .incarnation = loop.random().next(),
+                      .threads = std::vector<LoopThread>(options.threads)};
   return std::make_unique<NodeLinks>(std::move(commons), std::move(acceptor));
 }
 

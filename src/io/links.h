@@ -19,6 +19,8 @@ struct LinkOptions {
   /// `host:port` to listen on. If empty, the node's address in the map.
   std::string listen;
   StreamWrapper wrap_stream;
+  /// Threads that share the sockets' system calls. With none the loop makes them, which takes least CPU.
+  size_t threads = 0;
 };
 
 /// Totals since the start.

@@ -2,10 +2,14 @@
 
 #include "base/codec.h"
 #include "io/log.h"
+#include "io/socket_stream.h"
 
 namespace relaymesh::io {
 namespace {
 
+/// The kernel queues little, so that the core's fair queues decide what goes next. And a path that has gone dark
+/// is redialled, which finds its return far sooner than TCP's own back-off would.
+constexpr SocketOptions kSocketOptions{.unsent_bytes = 128 * 1024, .unacknowledged_for = 10s};
 constexpr Duration kFirstBackoff = 25ms;
 constexpr Duration kUsualBackoff = 800ms;
 /// For a neighbour that has been gone for minutes. If it restarts, it dials.
@@ -44,17 +48,31 @@ Neighbour::Neighbour(LinkCommons& commons, NodeId id)
 void Neighbour::dial() {
   if (commons_.loop.now() < quiet_until_) return redial_.set(quiet_until_);
   const network::Network& network = commons_.map->network;
-  add_candidate(TlsSide::kClient, std::make_unique<SocketStream>(commons_.loop, commons_.map->enrolment(id_).address,
-                                                                 LinkCommons::kSocketOptions));
+  add_candidate(TlsSide::kClient, [address = commons_.map->enrolment(id_).address](EventLoop& loop) {
+    return std::make_unique<SocketStream>(loop, address, kSocketOptions);
+  });
   // If this one hangs on a dark path, the next finds the path's return.
   const std::optional<LinkId> link = network.link_between(commons_.self, id_);
   const Duration round_trip = from_ms(link ? 2 * network.link(*link).latency_ms : 0);
   redial_.set_after(std::max(backoff(failures_++), kUsualBackoff) + kSetUpRoundTrips * round_trip);
 }
 
-void Neighbour::accept(std::unique_ptr<Stream> socket) { add_candidate(TlsSide::kServer, std::move(socket)); }
+void Neighbour::accept(Descriptor socket) {
+  add_candidate(TlsSide::kServer, [owned = std::make_shared<Descriptor>(std::move(socket))](EventLoop& loop) {
+    return std::make_unique<SocketStream>(loop, std::move(*owned), kSocketOptions);
+  });
+}
 
-void Neighbour::add_candidate(TlsSide side, std::unique_ptr<Stream> socket) {
+std::unique_ptr<Stream> Neighbour::open_stream(ThreadedStream::Opener open) {
+  std::vector<LoopThread>& threads = commons_.threads;
+  std::unique_ptr<Stream> stream =
+      threads.empty()
+          ? open(commons_.loop)
+          : std::make_unique<ThreadedStream>(commons_.loop, threads[index(id_) % threads.size()].loop(), open);
+  return commons_.wrap_stream ? commons_.wrap_stream(commons_.loop, id_, std::move(stream)) : std::move(stream);
+}
+
+void Neighbour::add_candidate(TlsSide side, ThreadedStream::Opener open) {
   // The two kinds are counted apart, so that callers who only claim to be this neighbour cannot crowd out our own
   // dials. Of those the oldest stays, since it may be slow rather than lost.
   const bool dialled = side == TlsSide::kClient;
@@ -65,11 +83,10 @@ void Neighbour::add_candidate(TlsSide side, std::unique_ptr<Stream> socket) {
   if (dialled && alike.size() == kMostDialledCandidates) discard(*alike.back());
   if (!dialled && alike.size() == kMostAcceptedCandidates) discard(*alike.front());
 
-  if (commons_.wrap_stream) socket = commons_.wrap_stream(commons_.loop, id_, std::move(socket));
   const LinkPreamble preamble = dialled ? LinkPreamble{commons_.self, id_} : LinkPreamble{id_, commons_.self};
   LinkConnection::Listener& listener = *this;
   candidates_.push_back(
-      std::make_unique<LinkConnection>(commons_.loop, commons_.tls, side, preamble, std::move(socket), listener));
+      std::make_unique<LinkConnection>(commons_.loop, commons_.tls, side, preamble, open_stream(open), listener));
 }
 
 bool Neighbour::key_is_listed(const LinkConnection& connection) const {

@@ -2,18 +2,15 @@
 
 #include <deque>
 
+#include "base/descriptor.h"
 #include "io/link_connection.h"
 #include "io/links.h"
-#include "io/socket_stream.h"
+#include "io/threaded_stream.h"
 
 namespace relaymesh::io {
 
 /// What all of a node's links share.
 struct LinkCommons {
-  /// The kernel queues little, so that the core's fair queues decide what goes next. And a path that has gone dark
-  /// is redialled, which finds its return far sooner than TCP's own back-off would.
-  static constexpr SocketOptions kSocketOptions{.unsent_bytes = 128 * 1024, .unacknowledged_for = 10s};
-
   EventLoop& loop;
   StreamWrapper wrap_stream;
   network::MapPtr map;
@@ -23,6 +20,7 @@ struct LinkCommons {
   uint64_t incarnation;
   wire::LinkListener* listener = nullptr;
   LinkStatistics statistics;
+  std::vector<LoopThread> threads;
 };
 
 /// Keeps one connection to one neighbour as the link. docs/links.md says how the two ends agree on which.
@@ -32,7 +30,7 @@ class Neighbour final : private LinkConnection::Listener {
   Neighbour(LinkCommons& commons, NodeId id);
 
   /// Takes a connection whose preamble names this neighbour.
-  void accept(std::unique_ptr<Stream> socket);
+  void accept(Descriptor socket);
   /// Drops the link if its key is no longer listed.
   void on_new_map();
   /// Closes everything, and tells the core at once.
@@ -52,7 +50,8 @@ class Neighbour final : private LinkConnection::Listener {
   void on_failed(LinkConnection& connection, LinkConnection::Failure failure, std::string_view reason) override;
 
   void dial();
-  void add_candidate(TlsSide side, std::unique_ptr<Stream> socket);
+  void add_candidate(TlsSide side, ThreadedStream::Opener open);
+  std::unique_ptr<Stream> open_stream(ThreadedStream::Opener open);
   void refuse(LinkConnection& connection, std::string_view reason);
   void greet(LinkConnection& connection);
   void on_greeting(LinkConnection& connection, ByteView greeting);

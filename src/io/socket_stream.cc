@@ -167,6 +167,11 @@ void SocketStream::finish() {
   if (!blocked_) flush();
 }
 
+Descriptor SocketStream::release() {
+  watch_.reset();
+  return std::move(socket_);
+}
+
 void SocketStream::flush() {
   if (!connected_) return;
   blocked_ = false;

@@ -32,6 +32,8 @@ class SocketStream final : public Stream {
 
   /// Ends this direction, once all that was written has left.
   void finish();
+  /// Gives up the socket of a stream that has written nothing, and is of no more use.
+  Descriptor release();
 
  private:
   void dial(Result<std::vector<SocketAddress>> addresses);

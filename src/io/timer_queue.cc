@@ -25,7 +25,8 @@ Runtime::TimerId TimerQueue::add(Instant when, Task task) {
   free_slots_.pop_back();
   slots_[slot].task = std::move(task);
   const Runtime::TimerId id = uint64_t{slots_[slot].uses} << 32 | slot;
-  heap_.push_back({when, next_order_++, id});
+  // Or a task that kept setting itself for a time long past would always come first.
+  heap_.push_back({std::max(when, last_run_), next_order_++, id});
   std::ranges::push_heap(heap_, std::greater());
   return id;
 }
@@ -45,6 +46,7 @@ std::optional<Instant> TimerQueue::next() {
 }
 
 bool TimerQueue::run_due(Instant now) {
+  last_run_ = now;
   const uint64_t first_new = next_order_;
   bool ran = false;
   while (next().value_or(Instant::max()) <= now && heap_.front().order < first_new) {

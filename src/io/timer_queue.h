@@ -39,6 +39,7 @@ class TimerQueue {
   std::vector<Slot> slots_;
   std::vector<uint32_t> free_slots_;
   uint64_t next_order_ = 0;
+  Instant last_run_;
 };
 
 }  // namespace relaymesh::io

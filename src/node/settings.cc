@@ -84,6 +84,7 @@ NodeSettings read_node_settings(SettingsFile& file, std::string_view default_api
           file.text("name"),
           file.path("key_file"),
           read_address(file, "listen", ""),
+          static_cast<size_t>(file.integer("link_threads", 0, 0, 64)),
           read_api_settings(file, default_api_listen),
           read_coordinator_address(file)};
 }

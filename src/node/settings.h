@@ -34,6 +34,7 @@ struct NodeSettings : MapSettings {
   std::filesystem::path key_file;
   /// `host:port` for links. If empty, the node's address in the map.
   std::string listen;
+  size_t link_threads = 0;
   ApiSettings api;
   CoordinatorAddress coordinator;
 };

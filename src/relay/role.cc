@@ -16,8 +16,8 @@ Status run(io::EventLoop& loop, const std::filesystem::path& settings_file, cons
 
   const io::WarmHeap heap(loop);
   RM_ASSIGN(const auto membership, node::Membership::open(loop, settings, network::NodeKind::kRelay));
-  RM_ASSIGN(const auto links, io::TcpLinks::listen(loop, {settings.listen, parts.wrap_stream}, membership->map(),
-                                                   membership->credentials()));
+  RM_ASSIGN(const auto links, io::TcpLinks::listen(loop, {settings.listen, parts.wrap_stream, settings.link_threads},
+                                                   membership->map(), membership->credentials()));
   const auto core = parts.make_core(loop, *links, membership->map(), membership->credentials());
   membership->on_change([&] {
     core->set_map(membership->map(), membership->credentials());

@@ -38,7 +38,7 @@ TEST(EventLoop, AnOldIdCancelsNoLaterTimer) {
   EXPECT_TRUE(run_until(loop, [&] { return ran; }));
 }
 
-TEST(EventLoop, TasksThatRenewThemselvesStarveNoDescriptor) {
+TEST(EventLoop, TasksThatRenewThemselvesStarveNoTimerOrDescriptor) {
   EventLoop loop;
   Task repost = [&] { loop.post(repost); };
   Task reschedule = [&] { loop.schedule(Instant(), reschedule); };
@@ -48,7 +48,7 @@ TEST(EventLoop, TasksThatRenewThemselvesStarveNoDescriptor) {
   Watch watch(loop, event.get(), [&](bool, bool) { loop.stop(); });
   watch.want(true, false);
   bool raised = false;
-  loop.post([&] { raised = eventfd_write(event.get(), 1) == 0; });
+  loop.schedule(loop.now() + 1ms, [&] { raised = eventfd_write(event.get(), 1) == 0; });
   loop.run();
   EXPECT_TRUE(raised);
 }

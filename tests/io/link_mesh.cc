@@ -43,11 +43,11 @@ network::Network complete_network(size_t nodes) {
 
 }  // namespace
 
-TestNode::TestNode(EventLoop& loop, network::MapPtr map, network::Credentials credentials, const std::string& listen) {
-  const auto wrap = [this](EventLoop&, NodeId, std::unique_ptr<Stream> socket) {
+TestNode::TestNode(EventLoop& loop, network::MapPtr map, network::Credentials credentials, LinkOptions options) {
+  options.wrap_stream = [this](EventLoop&, NodeId, std::unique_ptr<Stream> socket) {
     return std::make_unique<UnderlayStream>(underlay, std::move(socket));
   };
-  links = TcpLinks::listen(loop, {listen, wrap}, std::move(map), std::move(credentials)).value();
+  links = TcpLinks::listen(loop, options, std::move(map), std::move(credentials)).value();
   links->start(*this);
 }
 
@@ -63,11 +63,11 @@ void TestNode::on_frame(NodeId neighbour, Buffer frame) {
   frames.push_back(std::move(frame));
 }
 
-LinkMesh::LinkMesh(size_t nodes) : LoopbackMap(complete_network(nodes)) {}
+LinkMesh::LinkMesh(size_t nodes, size_t threads) : LoopbackMap(complete_network(nodes)), threads(threads) {}
 
 std::unique_ptr<TestNode> LinkMesh::start(NodeId id, std::optional<crypto::Identity> key, const std::string& listen) {
   const network::Credentials credentials{id, {key.value_or(keys[index(id)])}};
-  return std::make_unique<TestNode>(loop, snapshot(), credentials, listen);
+  return std::make_unique<TestNode>(loop, snapshot(), credentials, LinkOptions{.listen = listen, .threads = threads});
 }
 
 void LinkMesh::publish(TestNode& node, NodeId id) { node.links->set_map(snapshot(), credentials(id)); }

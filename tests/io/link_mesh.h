@@ -18,7 +18,7 @@ struct Underlay {
 /// Real links, and a core that records what it hears.
 class TestNode final : public wire::LinkListener {
  public:
-  TestNode(EventLoop& loop, network::MapPtr map, network::Credentials credentials, const std::string& listen);
+  TestNode(EventLoop& loop, network::MapPtr map, network::Credentials credentials, LinkOptions options);
 
   void on_link_up(NodeId neighbour) override;
   void on_link_down(NodeId neighbour, wire::LinkLoss loss) override;
@@ -36,13 +36,14 @@ class TestNode final : public wire::LinkListener {
 /// Relays that are each a neighbour of all the others.
 class LinkMesh : public LoopbackMap {
  public:
-  explicit LinkMesh(size_t nodes);
+  LinkMesh(size_t nodes, size_t threads);
 
   /// With no key it takes the node's own, and with no address the map's.
   std::unique_ptr<TestNode> start(NodeId id, std::optional<crypto::Identity> key = {}, const std::string& listen = "");
   void publish(TestNode& node, NodeId id);
 
   EventLoop loop;
+  size_t threads;
 };
 
 }  // namespace relaymesh::io

@@ -22,7 +22,7 @@ wire::Frame frame_of(const Buffer& bytes, size_t head_bytes) {
   return {to_bytes(bytes.view().first(head_bytes)), bytes.slice(head_bytes)};
 }
 
-class Links : public testing::Test {
+class Links : public testing::TestWithParam<size_t> {
  protected:
   void SetUp() override { ASSERT_TRUE(all_up()); }
 
@@ -36,15 +36,17 @@ class Links : public testing::Test {
     return until([&] { return !to.frames.empty() && std::ranges::equal(to.frames.back().view(), bytes.view()); });
   }
 
-  LinkMesh mesh{3};
+  LinkMesh mesh{3, GetParam()};
   std::unique_ptr<TestNode> a = mesh.start(kA);
   std::unique_ptr<TestNode> b = mesh.start(kB);
   std::unique_ptr<TestNode> c = mesh.start(kC);
   uint64_t seed = 0;
 };
 
+INSTANTIATE_TEST_SUITE_P(Threads, Links, testing::Values(0, 2));
+
 TEST(LinksStartingTogether, EachPairSettlesOnOneConnectionAndFallsSilent) {
-  LinkMesh mesh(8);
+  LinkMesh mesh(8, 0);
   std::vector<std::unique_ptr<TestNode>> nodes;
   for (uint16_t i = 0; i < 8; ++i) nodes.push_back(mesh.start(NodeId{i}));
   ASSERT_TRUE(run_until(mesh.loop, [&] {
@@ -61,7 +63,7 @@ TEST(LinksStartingTogether, EachPairSettlesOnOneConnectionAndFallsSilent) {
   }
 }
 
-TEST_F(Links, CarryFramesOfEveryShapeInOrder) {
+TEST_P(Links, CarryFramesOfEveryShapeInOrder) {
   std::vector<Buffer> sent;
   for (const size_t size : {1UL, 2UL, 127UL, 128UL, 16'383UL, 16'384UL, 65'530UL, 130'000UL, wire::kMaxFrameBytes}) {
     for (const size_t head : {0UL, 1UL, size / 2, size}) {
@@ -73,13 +75,13 @@ TEST_F(Links, CarryFramesOfEveryShapeInOrder) {
   for (size_t i = 0; i < sent.size(); ++i) EXPECT_TRUE(std::ranges::equal(b->frames[i].view(), sent[i].view())) << i;
 }
 
-TEST_F(Links, AddNoMoreToAFrameThanPlansArePricedFor) {
+TEST_P(Links, AddNoMoreToAFrameThanPlansArePricedFor) {
   a->underlay.written_bytes = 0;
   ASSERT_TRUE(carries(*a, kB, *b));
   EXPECT_EQ(a->underlay.written_bytes, 3000 + wire::kLinkOverheadBytes);
 }
 
-TEST_F(Links, AStalledNeighbourHoldsBackOnlyItsOwnLink) {
+TEST_P(Links, AStalledNeighbourHoldsBackOnlyItsOwnLink) {
   for (Stream* socket : b->underlay.sockets) socket->set_reading(false);
   const Buffer bytes = noise(50'000, 1);
   size_t sent = 0;
@@ -87,7 +89,7 @@ TEST_F(Links, AStalledNeighbourHoldsBackOnlyItsOwnLink) {
     for (; a->links->writable(kB); ++sent) a->links->send(kB, frame_of(bytes, 40));
     run_for(mesh.loop, 2ms);
   }
-  EXPECT_LT(sent * bytes.size(), 2'000'000);
+  EXPECT_LT(sent * bytes.size(), GetParam() == 0 ? 2'000'000 : 8'000'000);
   EXPECT_TRUE(carries(*a, kC, *c));
 
   for (; a->links->writable(kB); ++sent) a->links->send(kB, frame_of(bytes, 40));
@@ -96,7 +98,7 @@ TEST_F(Links, AStalledNeighbourHoldsBackOnlyItsOwnLink) {
   EXPECT_TRUE(until([&] { return a->writable_calls > 0 && b->frames.size() == sent; }));
 }
 
-TEST_F(Links, GiveUpANeighbourRatherThanQueueWithoutBound) {
+TEST_P(Links, GiveUpANeighbourRatherThanQueueWithoutBound) {
   for (Stream* socket : b->underlay.sockets) socket->set_reading(false);
   const Buffer bytes = noise(1'000'000, 1);
   for (int i = 0; i < 100; ++i) a->links->send(kB, frame_of(bytes, 40));
@@ -104,7 +106,7 @@ TEST_F(Links, GiveUpANeighbourRatherThanQueueWithoutBound) {
   EXPECT_LT(a->underlay.written_bytes, 20'000'000);
 }
 
-TEST_F(Links, CloseEndsOneLinkLaterAndItComesBack) {
+TEST_P(Links, CloseEndsOneLinkLaterAndItComesBack) {
   b->links->send(kA, frame_of(noise(10, 1), 10));
   a->links->close(kB, "malformed");
   EXPECT_TRUE(a->up[kB]);
@@ -115,7 +117,7 @@ TEST_F(Links, CloseEndsOneLinkLaterAndItComesBack) {
   EXPECT_TRUE(carries(*b, kA, *a));
 }
 
-TEST_F(Links, ARewrittenHeadIsNeverDelivered) {
+TEST_P(Links, ARewrittenHeadIsNeverDelivered) {
   a->underlay.rewrite = [](MutableBytes bytes) { bytes[bytes.size() / 2] ^= 1; };
   a->links->send(kB, frame_of(noise(100, 1), 100));
   a->underlay.rewrite = nullptr;
@@ -124,7 +126,7 @@ TEST_F(Links, ARewrittenHeadIsNeverDelivered) {
   EXPECT_THAT(c->losses, IsEmpty());
 }
 
-TEST_F(Links, HideTheHeadAndLeaveTheBodyToItsOwnSealAndTags) {
+TEST_P(Links, HideTheHeadAndLeaveTheBodyToItsOwnSealAndTags) {
   const Buffer bytes = noise(300, 1);
   std::string seen;
   a->underlay.rewrite = [&](MutableBytes written) { seen += as_text(written); };
@@ -134,7 +136,7 @@ TEST_F(Links, HideTheHeadAndLeaveTheBodyToItsOwnSealAndTags) {
   EXPECT_TRUE(seen.ends_with(as_text(bytes.view().subspan(100))));
 }
 
-TEST_F(Links, AReplayedFrameIsNeverDelivered) {
+TEST_P(Links, AReplayedFrameIsNeverDelivered) {
   Bytes first;
   a->underlay.rewrite = [&](MutableBytes bytes) {
     if (first.empty()) first = to_bytes(bytes);
@@ -146,7 +148,7 @@ TEST_F(Links, AReplayedFrameIsNeverDelivered) {
   EXPECT_EQ(b->frames.size(), 1);
 }
 
-TEST_F(Links, ComeBackAfterARestartAndAfterADarkPath) {
+TEST_P(Links, ComeBackAfterARestartAndAfterADarkPath) {
   b.reset();
   ASSERT_TRUE(until([&] { return !a->up[kB] && !c->up[kB]; }));
   b = mesh.start(kB);
@@ -158,7 +160,7 @@ TEST_F(Links, ComeBackAfterARestartAndAfterADarkPath) {
   EXPECT_TRUE(carries(*a, kB, *b));
 }
 
-TEST_F(Links, ACloneSupersedesTheOldProcess) {
+TEST_P(Links, ACloneSupersedesTheOldProcess) {
   const auto clone = mesh.start(kB, {}, "127.0.0.1:0");
   ASSERT_TRUE(until([&] { return clone->up[kA] && clone->up[kC] && b->losses.size() == 2; }));
   run_for(mesh.loop, 200ms);
@@ -167,7 +169,7 @@ TEST_F(Links, ACloneSupersedesTheOldProcess) {
   EXPECT_TRUE(carries(*a, kB, *clone));
 }
 
-TEST_F(Links, AnOldProcessThatMissedItsNoticeIsToldWhenItDials) {
+TEST_P(Links, AnOldProcessThatMissedItsNoticeIsToldWhenItDials) {
   const auto clone = mesh.start(kB, {}, "127.0.0.1:0");
   for (Stream* socket : b->underlay.sockets) socket->set_reading(false);
   ASSERT_TRUE(until([&] { return clone->up[kA] && clone->up[kC]; }));
@@ -176,7 +178,7 @@ TEST_F(Links, AnOldProcessThatMissedItsNoticeIsToldWhenItDials) {
   EXPECT_THAT(clone->losses, IsEmpty());
 }
 
-TEST_F(Links, AnotherKeyCannotPassForANeighbour) {
+TEST_P(Links, AnotherKeyCannotPassForANeighbour) {
   const auto impostor = mesh.start(kB, mesh.keys[index(kC)], "127.0.0.1:0");
   ASSERT_TRUE(until([&] { return a->links->statistics().failed_handshakes > 0; }));
   EXPECT_FALSE(impostor->up[kA]);
@@ -184,7 +186,7 @@ TEST_F(Links, AnotherKeyCannotPassForANeighbour) {
   EXPECT_TRUE(carries(*a, kB, *b));
 }
 
-TEST_F(Links, CallersThatSayNothingOrNonsenseAreBoundedAndDisturbNoLink) {
+TEST_P(Links, CallersThatSayNothingOrNonsenseAreBoundedAndDisturbNoLink) {
   const std::string claim(as_text(LinkPreamble{kB, kA}.encode()));
   std::string other_version = claim;
   other_version[4] = 2;
@@ -201,7 +203,7 @@ TEST_F(Links, CallersThatSayNothingOrNonsenseAreBoundedAndDisturbNoLink) {
   EXPECT_TRUE(carries(*a, kB, *b));
 }
 
-TEST_F(Links, ANewMapRevokesAndRestoresOneNodeAndTouchesNoOtherLink) {
+TEST_P(Links, ANewMapRevokesAndRestoresOneNodeAndTouchesNoOtherLink) {
   mesh.map.enrolments[index(kB)].keys.clear();
   mesh.publish(*a, kA);
   ASSERT_TRUE(until([&] { return !b->up[kA] && a->links->statistics().failed_handshakes > 0; }));
