@@ -60,6 +60,9 @@ Status write_csv(const Options& options, std::string_view csv) {
 }
 
 Status check_invoice(Options& options, const network::Map& map, Period period) {
+  if (std::error_code error; std::filesystem::equivalent(options.invoice, options.output, error)) {
+    return fail("--output would replace the invoice; name another file");
+  }
   RM_ASSIGN(const admin::Invoice invoice, admin::read_invoice(options.invoice, period.first, period.last));
   RM_ASSIGN(const admin::Bill ledger, fetch_bill(options, map, period, {.day = invoice.by_day, .link = true}));
   const auto days = invoice.by_day ? 1 : (period.last - period.first).count() + 1;

@@ -112,6 +112,13 @@ Status fetch(Options& options) {
   RM_ASSIGN(const auto operator_keys, node::read_public_keys(options.operator_key_file));
   RM_ASSIGN(const Buffer bytes, options.coordinator.call({.target = "/v1/map"}));
   RM_ASSIGN(const network::Map map, network::verify_map(bytes.view(), operator_keys));
+  if (std::error_code error; std::filesystem::exists(options.map_file, error)) {
+    RM_ASSIGN(const network::Map held, read_map(options.map_file));
+    if (held.version > map.version) {
+      return fail("{} is version {}, and the coordinator has only {}; publish yours", options.map_file, held.version,
+                  map.version);
+    }
+  }
   RM_TRY(replace_file(options.map_file, bytes.view()));
   fmt::print("Saved version {} as {}.\n", map.version, options.map_file);
   return {};

@@ -82,6 +82,14 @@ class MapChangesTest(MeshTest):
             trust = ("--map", self.operator.map, "--operator-key", self.lab.dir / "operator.pub")
             relaymesh("receipt", "verify", path, *trust)
 
+    def test_fetching_replaces_neither_a_newer_map_nor_another_file(self) -> None:
+        self.operator.sign()
+        fetch = ("map", "fetch", "--coordinator", self.operator.url, "--operator-key", self.lab.dir / "operator.pub")
+        for path in (self.operator.map, self.lab.dir / "operator.key"):
+            before = path.read_bytes()
+            self.assertEqual(relaymesh(*fetch, "-o", path, check=False).returncode, 1)
+            self.assertEqual(path.read_bytes(), before)
+
     def test_a_relay_and_a_bank_join(self) -> None:
         network = self.operator.network
         relay_settings, relay_port = self.enrol("r5", "relay")
