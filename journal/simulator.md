@@ -22,6 +22,7 @@ no clock and own no socket, so the same code runs on virtual time, at about 0.2 
 | `progress` | 3 of 1,500 | A plan signed while the sender's clock was days behind had expired for every relay. It was renewed by the steady clock, so the session stood for an hour after the clock was put right | Renew by the wall clock too |
 | `progress` | 2 of 4,000 | In a nearly full spool, batches that waited for their `After` predecessor held the room that it needed. It was refused, they timed out, all were repeated, and so on for ever | A batch that can be numbered turns the waiting ones away |
 | `progress` | 1 of 4,000 | A rolled-back receiver's refill filled its inbox short of where the bank had read. Collecting was refused until the refill ended, which needed a collection | That request now collects what is there |
+| `progress` | 1 of 20,000 | A forger had the last link muted for a plan, and a reset lost the receiver's one report of it. A pause had stretched the round trip past the time for which a generation can be traced, so the sender resent on that plan for ever | A second loss renews the plan |
 | `stall` | 1 of 4,000 | A liar's congestion marks held a session with two uplinks at its reserved rate, so 3 MB took over 2 s | None: the checker was wrong to call it a stall, though a liar can still slow a burst |
 | A profile | | 8% of a run was one copy. With libstdc++ 12, `std::ranges::copy` from constant bytes is a byte loop, and joining buffers used it too | `std::copy` |
 
