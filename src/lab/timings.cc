@@ -69,9 +69,17 @@ class WaitList {
   double longest_stall_ms_ = 0;
 };
 
+bool is_within_z(const Workload& workload, Truth& truth, const History& history, const Batch& batch, double until_ms) {
+  const std::vector<const planner::Plan*> plans = history.plans_during(batch.due_ms, until_ms);
+  // A session with no plan has no faults on it, so the map must say whether it could have had one.
+  const bool had_no_plan = std::ranges::any_of(plans, [](const planner::Plan* plan) { return plan->links.empty(); });
+  if (had_no_plan && !truth.surely_feasible(batch.session, batch.due_ms - kGraceMs, batch.due_ms)) return false;
+  return truth.faults_on(batch.session, plans, batch.due_ms, until_ms) <= workload.network.sessions()[batch.session].z;
+}
+
 void measure_waits(const Workload& workload, const Record& record, const std::vector<History>& histories,
                    Timings& timings) {
-  const Truth truth(workload.network, record);
+  Truth truth(workload.network, record);
   WaitList all;
   WaitList within_z;
   for (const History& history : histories) {
@@ -83,9 +91,7 @@ void measure_waits(const Workload& workload, const Record& record, const std::ve
       const double stall_ms = history.longest_gap(batch.due_ms, until_ms);
       if (acknowledged) timings.last_receipt_ms = std::max(timings.last_receipt_ms, until_ms);
       all.add(batch.bytes, wait_ms, stall_ms);
-      const size_t faults =
-          truth.faults_on(batch.session, history.plans_during(batch.due_ms, until_ms), batch.due_ms, until_ms);
-      if (faults <= workload.network.sessions()[batch.session].z) within_z.add(batch.bytes, wait_ms, stall_ms);
+      if (is_within_z(workload, truth, history, batch, until_ms)) within_z.add(batch.bytes, wait_ms, stall_ms);
     }
   }
   timings.waits = all.waits();

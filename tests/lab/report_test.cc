@@ -158,6 +158,14 @@ TEST_F(ReportTest, LeavesBatchesBeyondZOutOfTheirOwnFigures) {
   EXPECT_EQ(report().timings.waits_within_z.all.count, 2);
 }
 
+TEST_F(ReportTest, ASessionWithNoPlanIsBeyondZOnlyIfTheFaultsExplainIt) {
+  record.seen.views.push_back({4500, 0, protocol::SessionState::kInfeasible, {}});
+  kill(1, 4000, 6000);
+  EXPECT_EQ(report().timings.waits_within_z.all.count, 3);
+  kill(2, 4000, 6000);
+  EXPECT_EQ(report().timings.waits_within_z.all.count, 2);
+}
+
 TEST_F(ReportTest, AHostsRecordSurvivesItsFileAndMergesOnce) {
   record.setup.hosts = 2;
   Record receiver{.setup = record.setup, .optima = record.optima, .hosts = {{.host = 1}}};
