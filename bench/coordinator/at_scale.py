@@ -15,7 +15,7 @@ from browser import chromium
 from fixture import Lab, relaymesh
 from operator_tools import Operator
 
-IDLE_SECONDS = 10
+IDLE_SECONDS = 5
 REDRAW = """
     shown.clear();
     const start = performance.now();
