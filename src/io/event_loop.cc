@@ -25,8 +25,8 @@ constexpr size_t kMostDiskThreads = 16;
 constexpr int kBackgroundNiceness = 19;
 /// Tasks beget tasks. Following them this far before polling again lets their writes leave together.
 constexpr int kRoundsInATurn = 8;
-/// Time awake adds to the load, and sleep takes off twice its length. So a loop is busy after this long
-/// without a break, or when it is awake for more than two thirds of the time.
+/// Time awake adds to the load, and sleep takes off half its length. So a loop is busy after this long
+/// without a break, or when it is awake for more than a third of the time.
 constexpr Duration kBusyLoad = 2ms;
 
 std::atomic<int> signal_pipe_input{-1};
@@ -93,7 +93,7 @@ struct EventLoop::State {
     sleeping = false;
     load = std::min(load + (slept_at - woke_at), 2 * kBusyLoad);
     woke_at = loop.now();
-    load = std::max(load - 2 * (woke_at - slept_at), Duration::zero());
+    load = std::max(load - (woke_at - slept_at) / 2, Duration::zero());
 
     ready = std::span(events).first(std::max(count, 0));
     for (const epoll_event& event : ready) {

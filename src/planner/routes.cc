@@ -13,7 +13,8 @@ std::vector<Stripe> apart_by_relay(const PricedGraph& graph, const RouteQuery& q
     for (NodeId relay : query.avoiding->closed_relays) flow.close(relay);
     for (LinkId link : query.avoiding->closed_links) flow.close(link);
   }
-  flow.grow_to(std::min({query.most, graph.arcs_from(query.from).size(), kMaxSymbols}));
+  flow.grow_to(
+      std::min({query.most, graph.arcs_from(query.from).size(), graph.arcs_into(query.to).size(), kMaxSymbols}));
   return flow.stripes();
 }
 

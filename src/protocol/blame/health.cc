@@ -17,6 +17,8 @@ constexpr Duration kSlowMostGap = 3s;
 constexpr Duration kProofOfLife = 300ms;
 /// A stalled process answers within this, so only a failure that outlasts it can name a relay.
 constexpr Duration kNameAfter = 2500ms;
+/// After a bank has answered late, silence on its links is put down to the bank.
+constexpr Duration kSluggishFor = 5s;
 constexpr Duration kSilenceUnderLag = 20s;
 /// Links fail together if each was tested within this.
 constexpr Duration kFresh = 700ms;
@@ -54,6 +56,9 @@ void Health::on_new_map() {
 
 bool Health::fail(LinkEnds link, LinkFault fault, Instant as_of) {
   if (!keyring_.network().find_link(link.from, link.to)) return false;
+  const auto sluggish = sluggish_until_.find(link.to);
+  if (fault == LinkFault::kSilent && sluggish != sluggish_until_.end() && runtime_.now() < sluggish->second)
+    return false;
   Doubt& doubt = doubts_[link];
   if (as_of <= doubt.tested) return false;
   const bool news = !doubt.failing;
@@ -105,6 +110,7 @@ void Health::slow(LinkEnds link) {
 }
 
 void Health::answered_late(LinkEnds link) {
+  if (keyring_.is_site(link.to)) sluggish_until_[link.to] = runtime_.now() + kSluggishFor;
   const auto found = doubts_.find(link);
   if (found == doubts_.end() || !found->second.failing || found->second.fault != LinkFault::kSilent) return;
   found->second.failing = false;

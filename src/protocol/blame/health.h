@@ -107,6 +107,7 @@ class Health {
   Task changed_;
   std::map<LinkEnds, Doubt> doubts_;
   std::unordered_map<NodeId, Instant> heard_;
+  std::unordered_map<NodeId, Instant> sluggish_until_;
   std::map<NodeId, Spell> spells_;
   LagGauge lag_;
   uint32_t most_bad_ = 1;

@@ -12,12 +12,23 @@ namespace {
 /// Stripes that still work are not improved upon more often than this, so a flapping relay causes no storm.
 constexpr Duration kLeastRepairGap = 2s;
 constexpr size_t kMaxAdvisedPlans = 16;
+constexpr size_t kPlanBytes = 130;
+constexpr size_t kPlanBytesPerLink = 6;
+/// A session that falls short is dear to assess, and its plan already has every route there is.
+constexpr Duration kLeastShortfallGap = 100ms;
 
 bool is_stripes(const std::shared_ptr<Candidate>& candidate) {
   return candidate->plan.kind == planner::PlanKind::kStripes;
 }
 
 }  // namespace
+
+Candidate::Candidate(const network::Network& network, planner::Plan certified)
+    : plan(std::move(certified)), tariff(network, plan), bottleneck_mbps(planner::bottleneck_mbps(network, plan)) {
+  const auto bytes = static_cast<double>(kPlanBytes + kPlanBytesPerLink * plan.links.size());
+  for (const planner::PlanLink& link : plan.links)
+    install_dollars += network.link(planner::link_id(network, link)).price_per_gb * bytes / 1e9;
+}
 
 PlanBook::PlanBook(Outlook& outlook, const network::Session& session, bool recoding)
     : outlook_(outlook), session_(session), recoding_(recoding) {
@@ -85,6 +96,7 @@ std::optional<planner::Plan> PlanBook::stand_in() const {
 }
 
 bool PlanBook::is_stale(Instant now) const {
+  if (falls_short() && reviewed_version_ && now < reviewed_ + kLeastShortfallGap) return false;
   const bool may_improve =
       repair_ && !exceeded_since_ && repair_version_ != outlook_.version() && now >= repaired_ + kLeastRepairGap;
   const bool may_confirm =
@@ -103,6 +115,7 @@ void PlanBook::add_open(const Candidates& candidates) {
 
 bool PlanBook::review(Instant now) {
   if (!is_stale(now)) return false;
+  reviewed_ = now;
   if (reviewed_version_ == outlook_.version() && exceeded_since_) {
     confirm_excess();
     return false;
@@ -192,6 +205,12 @@ double PlanBook::price_of(const Candidate& candidate, size_t generation_bytes) c
 Candidate& PlanBook::choose(size_t generation_bytes) const {
   return **std::ranges::min_element(usable_, {},
                                     [&](const auto& candidate) { return price_of(*candidate, generation_bytes); });
+}
+
+Candidate& PlanBook::choose(size_t generation_bytes, double generations) const {
+  return **std::ranges::min_element(usable_, {}, [&](const auto& candidate) {
+    return price_of(*candidate, generation_bytes) + (candidate->live ? 0 : candidate->install_dollars / generations);
+  });
 }
 
 Candidate& PlanBook::plainest(size_t generation_bytes) const {

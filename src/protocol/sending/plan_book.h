@@ -9,12 +9,13 @@ namespace relaymesh::protocol {
 
 /// A certified plan that a session may send on.
 struct Candidate {
-  Candidate(const network::Network& network, planner::Plan certified)
-      : plan(std::move(certified)), tariff(network, plan), bottleneck_mbps(planner::bottleneck_mbps(network, plan)) {}
+  Candidate(const network::Network& network, planner::Plan certified);
 
   planner::Plan plan;
   planner::Tariff tariff;
   double bottleneck_mbps;
+  /// What sending the plan over each of its links costs, near enough.
+  double install_dollars = 0;
   /// As Outlook gives it.
   double exposure = 0;
   /// Its signed form, once it has been used.
@@ -53,6 +54,8 @@ class PlanBook {
 
   /// The plan that bills least for a generation of this size. There is one unless `usable()` is empty.
   [[nodiscard]] Candidate& choose(size_t generation_bytes) const;
+  /// The same, but a plan that is not yet installed must repay that within this many generations.
+  [[nodiscard]] Candidate& choose(size_t generation_bytes, double generations) const;
   /// The best stripes, which have no deadlines to miss. A recoded plan only if there are none.
   [[nodiscard]] Candidate& plainest(size_t generation_bytes) const;
   /// The cheapest single route of the best stripes.
@@ -90,6 +93,7 @@ class PlanBook {
   std::optional<uint64_t> reviewed_version_;
   uint64_t repair_version_ = 0;
   double repair_exposure_ = 0;
+  Instant reviewed_;
   Instant repaired_;
   SessionState state_ = SessionState::kProtected;
   std::vector<NodeId> cut_;

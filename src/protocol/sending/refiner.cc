@@ -7,7 +7,8 @@
 namespace relaymesh::protocol {
 namespace {
 
-constexpr Duration kLookEvery = 2s;
+constexpr Duration kLookEvery = 1500ms;
+constexpr uint32_t kLooksWhileChanging = 3;
 /// Between two looks. Below it a session has few generations that are large enough to recode.
 constexpr uint64_t kLeastStreamBytes = 1 << 20;
 /// Between tries for one session, which recoding may not help at all.
@@ -31,7 +32,9 @@ void Refiner::on_timer() {
                            std::min(sender->stream_bytes(), std::exchange(record.stream_bytes, sender->stream_bytes()));
     if (bytes > 0) wake();
     const auto before = std::exchange(record.stand_in, sender->book().stand_in());
-    if (!before || before != record.stand_in || bytes < kLeastStreamBytes || now < record.next_try) continue;
+    record.looks = record.stand_in ? record.looks + 1 : 0;
+    const bool lasting = record.looks >= (before == record.stand_in ? 2 : kLooksWhileChanging);
+    if (!lasting || bytes < kLeastStreamBytes || now < record.next_try) continue;
     dearest =
         std::max(dearest, std::optional(std::pair(static_cast<double>(bytes) * sender->book().usual_cost(), peer)));
   }

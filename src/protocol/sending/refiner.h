@@ -18,8 +18,10 @@ class Refiner {
  private:
   struct Record {
     uint64_t stream_bytes = 0;
-    /// The stripes that stood in at the last look. A failure is lasting if they still do at the next.
+    /// The stripes that stood in at the last look. A failure is lasting if they still do at the next, or if
+    /// stripes of any kind go on doing so.
     std::optional<planner::Plan> stand_in;
+    uint32_t looks = 0;  ///< In a row, at which any stripes stood in.
     Instant next_try;
     Duration wait{};
   };

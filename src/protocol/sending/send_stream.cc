@@ -42,7 +42,7 @@ std::pair<const uint64_t, Flight>& SendStream::launch(size_t bytes) {
   return flight;
 }
 
-std::optional<Instant> SendStream::acknowledge(const wire::Ack& ack) {
+std::optional<Instant> SendStream::acknowledge(const wire::Ack& ack, Instant now, Duration least_round_trip) {
   consumed_ = std::clamp(ack.consumed, consumed_, sent_);
   std::optional<Instant> newest;
   const auto settle = [&](std::map<uint64_t, Flight>& parts, wire::Range range) {
@@ -50,6 +50,10 @@ std::optional<Instant> SendStream::acknowledge(const wire::Ack& ack) {
     while (part != parts.end() && part->first + part->second.bytes.size() <= range.end) {
       newest = std::max(newest, std::optional(part->second.first_sent));
       newest_arrived_ = {part->second.plan, part->second.generation};
+      // A part that was resent may have arrived by its first sending, if the answer came too soon for the last.
+      const Flight& flight = part->second;
+      if (flight.sendings == 1 || now - flight.sent >= least_round_trip)
+        newest_arrival_sent_ = std::max(newest_arrival_sent_, flight.sent);
       part = parts.erase(part);
     }
   };

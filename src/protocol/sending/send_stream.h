@@ -28,6 +28,7 @@ struct Flight {
   Rope bytes;
   uint32_t sendings = 0;
   Instant first_sent;
+  Instant sent;
   wire::PlanId plan{};
   uint64_t generation = 0;
   /// An acknowledgement that arrives after this and lacks it shows that it is lost.
@@ -53,10 +54,13 @@ class SendStream {
     return newest_arrived_;
   }
 
+  /// Whether something that was sent after this flight has arrived.
+  [[nodiscard]] bool is_overtaken(const Flight& flight) const { return flight.sent < newest_arrival_sent_; }
+
   /// Puts this many bytes in flight, from the first lost part if there is one. The caller fills in the rest.
   std::pair<const uint64_t, Flight>& launch(size_t bytes);
   /// Returns when the newest part that it covers was first sent.
-  std::optional<Instant> acknowledge(const wire::Ack& ack);
+  std::optional<Instant> acknowledge(const wire::Ack& ack, Instant now, Duration least_round_trip);
   /// Marks the flights for which the test holds as lost, and returns how many.
   size_t lose_if(const std::function<bool(const Flight&)>& is_lost);
 
@@ -68,6 +72,7 @@ class SendStream {
   uint64_t consumed_ = 0;
   std::map<uint64_t, Flight> flights_;  ///< By offset.
   std::map<uint64_t, Flight> lost_;
+  Instant newest_arrival_sent_;
   std::optional<std::pair<wire::PlanId, uint64_t>> newest_arrived_;
 };
 

@@ -91,6 +91,7 @@ void Sender::trace_routes() {
 }
 
 void Sender::seek_word() {
+  review(context_.now());
   // Whether the peer answers decides between blaming links and calling it down.
   const bool unsure = book().falls_short() || session_.services.health.wants_word_from(session_.peer);
   if (!unsure || caller_.peer_is_down()) return;

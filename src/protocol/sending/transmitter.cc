@@ -20,6 +20,8 @@ constexpr size_t kLeastRecodedBytes = 160 << 10;
 constexpr Duration kBackedUpPause = 2ms;
 /// Generations that other threads are coding. More would burst onto the links together.
 constexpr size_t kMostCodingBytes = 4 * kMaxGenerationBytes;
+/// A session is expected to use a new plan once for this many generations that it has sent so far.
+constexpr double kGenerationsPerUse = 16;
 constexpr Duration kPlanRenewal = 1h;
 /// Each new nonce costs every relay a signature check, so a plan must be this old.
 constexpr Duration kRenewAfterLoss = 1s;
@@ -98,12 +100,14 @@ bool Transmitter::send_next() {
   PlanBook& book = *session_.book;
   const uint64_t total = lost > 0 ? lost : stream_.unsent_bytes() + stream_.following_bytes();
   const bool single_route = lost == 0 && session_.stands_by();
+  const double expected_uses = static_cast<double>(total) / kMaxGenerationBytes + 0.5 +
+                               static_cast<double>(session_.totals.generations) / kGenerationsPerUse;
   // Where timing is poor, mixers would miss their deadlines.
   const bool plain = lost > 0 || total < kLeastRecodedBytes || session_.patience.is_worn(context_.now()) ||
                      session_.services.health.is_lagging();
   Candidate& candidate = single_route ? book.standby()
                          : plain      ? book.plainest(total)
-                                      : book.choose(even_part(total, kMaxGenerationBytes));
+                                      : book.choose(even_part(total, kMaxGenerationBytes), expected_uses);
   const size_t most = most_generation_bytes(candidate.plan, candidate.bottleneck_mbps);
   size_t bytes = even_part(total, most);
   const Instant when = std::max(pacer_.next_sending(), lost > 0 ? Instant() : ripe_at(bytes, most));
@@ -169,6 +173,7 @@ void Transmitter::launch(const std::shared_ptr<LivePlan>& plan, size_t bytes) {
   const Duration planned =
       wire::stretch(plan->layout.worst_delay, session_.patience.at(now)) + session_.routes.round_trip() / 2;
   flight.plan = plan->id();
+  flight.sent = now;
   if (!resent) flight.first_sent = now;
   flight.due = now + std::max(planned, pacer_.longest_round_trip()) + doubled(kDueSlack, flight.sendings - 1) +
                4 * session_.services.health.lag();
@@ -208,13 +213,18 @@ uint64_t Transmitter::transmit(const std::shared_ptr<LivePlan>& plan, uint64_t o
 void Transmitter::on_ack(const wire::Ack& ack) {
   const Instant now = context_.now();
   const uint64_t window = stream_.window_bytes();
-  if (const auto sent = stream_.acknowledge(ack)) pacer_.on_round_trip(now - *sent);
+  if (const auto sent = stream_.acknowledge(ack, now, session_.routes.round_trip() / 2))
+    pacer_.on_round_trip(now - *sent);
   session_.services.in_flight_bytes -= window - stream_.window_bytes();
   if (stream_.window_bytes() < window) quiet_polls_ = 0;
 
   if (std::exchange(congestion_marks_, ack.congestion_marks) < ack.congestion_marks) on_congestion();
   for (const wire::Trouble& trouble : ack.troubles) on_trouble(trouble);
-  lose_if([&](const Flight& flight) { return flight.due <= now; });
+  // If all is overdue the mesh may only be slow, so the first part alone goes again, to find out.
+  const Flight* first =
+      stream_.flights().empty() || stream_.lost_bytes() > 0 ? nullptr : &stream_.flights().begin()->second;
+  lose_if(
+      [&](const Flight& flight) { return flight.due <= now && (&flight == first || stream_.is_overtaken(flight)); });
   quiet_timer_.cancel();
   pump();
 }
