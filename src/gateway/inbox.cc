@@ -9,8 +9,6 @@ namespace {
 namespace json = boost::json;
 using Code = custody::Refusal::Code;
 
-constexpr size_t kMostPiecesAhead = 4;
-
 /// Leaves visible ASCII as it is, so that an ordinary id reads the same in a header as in JSON.
 std::string id_as_header(std::string_view id) {
   std::string text;
@@ -31,52 +29,9 @@ custody::Outcome<std::optional<crypto::Digest>> previous_chain(const io::HttpReq
   return custody::refuse(Code::kInvalid, "Previous-Chain must be the 64 hexadecimal digits of a Chain header");
 }
 
-/// Moves one batch from the inbox to an answer. It reads ahead, so that the disk and the socket work at the same time.
-class Outflow : public std::enable_shared_from_this<Outflow> {
- public:
-  explicit Outflow(std::unique_ptr<custody::Download> download)
-      : download_(std::move(download)), unread_bytes_(download_->info().bytes) {}
-
-  [[nodiscard]] const custody::BatchInfo& batch() const { return download_->info(); }
-
-  /// One call at a time. Whoever calls holds this until the call returns.
-  void next(custody::Reply<Buffer> reply) {
-    reply_ = std::move(reply);
-    advance();
-  }
-
- private:
-  void advance() {
-    if (reply_ && (!pieces_.empty() || unread_bytes_ == 0)) {
-      custody::Outcome<Buffer> piece = Buffer();
-      if (!pieces_.empty()) {
-        piece = std::move(pieces_.front());
-        pieces_.pop_front();
-      }
-      std::exchange(reply_, nullptr)(std::move(piece));
-    }
-    if (reading_ || unread_bytes_ == 0 || pieces_.size() >= kMostPiecesAhead) return;
-    if (!reply_ && getenv("NOAHEAD")) return;
-    reading_ = true;
-    download_->next([this](custody::Outcome<Buffer> piece) {
-      const auto self = shared_from_this();
-      reading_ = false;
-      unread_bytes_ -= piece ? piece->size() : unread_bytes_;
-      pieces_.push_back(std::move(piece));
-      advance();
-    });
-  }
-
-  std::unique_ptr<custody::Download> download_;
-  uint64_t unread_bytes_;
-  bool reading_ = false;
-  std::deque<custody::Outcome<Buffer>> pieces_;
-  custody::Reply<Buffer> reply_;
-};
-
 /// Sends the head and the first piece, and has the server fetch the rest.
-void stream(const Call& call, const std::shared_ptr<Outflow>& download, Buffer first) {
-  const custody::BatchInfo& batch = download->batch();
+void stream(const Call& call, const std::shared_ptr<custody::Download>& download, Buffer first) {
+  const custody::BatchInfo& batch = download->info();
   io::HttpResponse head;
   head.headers.add("Content-Type", "application/octet-stream")
       .add("X-Content-Type-Options", "nosniff")
@@ -99,7 +54,7 @@ void stream(const Call& call, const std::shared_ptr<Outflow>& download, Buffer f
 }
 
 /// Reads the first piece before it answers, so that damage there is still an error and not a broken connection.
-void send_batch(const Call& call, const std::shared_ptr<Outflow>& download) {
+void send_batch(const Call& call, const std::shared_ptr<custody::Download>& download) {
   call.api().transfers.insert(download);
   download->next([call, weak = std::weak_ptr(download)](custody::Outcome<Buffer> first) {
     const auto download = weak.lock();
@@ -120,7 +75,7 @@ void get_batch(const Call& call, NodeId from, const std::string& seq_text) {
 
   call.gateway().custody().read(from, *seq, *chain, *wait, [call](auto download) {
     if (!download) return call.refuse(download.error());
-    *download ? send_batch(call, std::make_shared<Outflow>(std::move(*download))) : call.answer_no_content();
+    *download ? send_batch(call, std::move(*download)) : call.answer_no_content();
   });
 }
 

@@ -55,7 +55,7 @@ class Intake : public std::enable_shared_from_this<Intake> {
       : call_(std::move(call)), to_(to), id_(std::move(id)), wait_(wait), upload_(std::move(upload)) {}
 
   void start() {
-    if (call_.request().content_length.value_or(kPieceBytes + 1) <= kPieceBytes || getenv("NOTURN")) return read();
+    if (call_.request().content_length.value_or(kPieceBytes + 1) <= kPieceBytes) return read();
     Turnstile& turnstile = call_.api().turnstiles.try_emplace(to_, call_.gateway().runtime()).first->second;
     ticket_.emplace(turnstile, [this] { read(); });
   }
