@@ -36,6 +36,8 @@ void add_mesh_options(CLI::App& command, lab::MeshOptions& options) {
           "--copies", [&options](const std::string& word) { options.copies = word == "3" ? 3 : 1; },
           "Send full copies on disjoint paths instead of a code, as a baseline")
       ->check(CLI::IsMember({"z+1", "3"}));
+  command.add_option("--link-threads", options.link_threads, "Threads for each gateway's links")
+      ->check(CLI::Range(0, 64));
   command.add_option("--retention", options.retention_seconds, "Seconds that gateways keep a collected batch")
       ->check(CLI::Range(0.0, kLongestSeconds));
   command.add_option("--allocation-cache", options.allocation_cache, "A folder in which runs share their allocation");

@@ -19,6 +19,8 @@ struct MeshOptions {
   std::optional<network::Surplus> surplus;
   /// If not zero, gateways send this many full copies, or z+1 where that is more.
   uint32_t copies = 0;
+  /// For the gateways.
+  uint32_t link_threads = 0;
   std::optional<double> retention_seconds;
   /// A folder in which runs on the same network share their allocation.
   std::filesystem::path allocation_cache;
