@@ -48,10 +48,16 @@ void Refiner::refine(NodeId peer) {
   record.next_try = began + record.wait;
   free_at_.reset();
   const PlanBook& book = senders_.at(peer)->book();
+  planner::Conditions conditions = outlook_.conditions(book.usual_cost());
+  // The LP would spread over every doubtful relay that saves a little, and the next failure would undo its work.
+  for (const auto& [relay, surcharge] : conditions.relay_surcharges) {
+    if (std::ranges::count(record.stand_in->links, relay, &planner::PlanLink::to) == 0)
+      conditions.closed_relays.insert(relay);
+  }
   auto refined = std::make_shared<planner::Advice>();
   runtime_.offload(
       Work::kBackground,
-      [refined, map = outlook_.map(), session = book.session(), conditions = outlook_.conditions(book.usual_cost())] {
+      [refined, map = outlook_.map(), session = book.session(), conditions] {
         *refined = planner::refine(map->network, session, conditions);
       },
       lifetime_.guard([this, peer, refined, began] {
