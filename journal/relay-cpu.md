@@ -1,0 +1,89 @@
+# A relay's CPU and memory
+
+All figures are from a 32-core virtual machine that other work kept busy, where the same run varied twofold from one
+minute to the next. So variants ran at the same time and were compared with each other. Two copies of one variant
+then agreed within about 4%.
+
+## Where the time goes
+
+I expected copies and encryption. For one hot relay that is right: at 3 Gbit/s, `perf` gave `sendmsg` 29%, the field
+kernels 27% and `recvmsg` 14%.
+
+For 600 relays it is wrong. On `close` at 2 Gbit/s they took 5.6 cores and woke 51,000 times a second: 110 us a wake-up.
+The kernel's two copies were 6% of that, and the field kernels 6%. System calls were 42% in all. The rest was
+spread over hundreds of small functions, with even `clock_gettime` at 1.3%. That is the mark of cold caches: half the
+relays wake less than 90 times a second, and hundreds of other processes run in between.
+
+A chain of processes that only call `epoll`, `recv` and `send` shows the floor. A frame cost each hop 56 to 63 us at 2 KB,
+and 58 to 60 us at 32 KB. Confined to 4 cores it was 38 us, and to one core 17 us. So what counts is the number of frames,
+far more than their size.
+
+## epoll, Asio or io_uring
+
+`bench_waits` (commit f591c17, since removed) is that chain. Its io_uring hop is the best case: one system call
+sends, waits and receives, with deferred task work.
+
+| us a frame | epoll | Asio | io_uring |
+|---|---|---|---|
+| 40 hops on any core, 2 KB, two runs | 56, 63 | 55, 62 | 58, 57 |
+| the same, 32 KB | 60, 58 | 59, 58 | 65, 60 |
+| 10 hops on one core, 2 KB, median of three | 25.1 | 26.9 | 26.5 |
+| the same, 32 KB | 32.1 | 34.0 | 32.5 |
+
+Entering the kernel is not the cost, so io_uring saves nothing, and containers often forbid it. Asio is within 7%. I had
+expected more, and speed alone would not justify a loop of our own. It stays because one small readiness interface,
+`io::Stream`, then carries links, TLS, HTTP and the lab's shaping alike, and Asio stays out of the build's time.
+Beast still parses HTTP heads. Its 1.81 chunk parser failed an assertion on a last chunk that arrived a byte at a time,
+so chunks are read by our own code.
+
+## What was tried on a mesh
+
+`small` at 400 Mbit/s, which loads each relay about as the close does. Cores are for all 40 relays.
+
+| Change | Result | Kept |
+|---|---|---|
+| glibc keeps freed memory (`WarmHeap`) | page faults 18,800 to 1,900 a second; 0.63 to 0.57 cores | yes |
+| HTTP connections stay on a gateway's loop unless it is busy | gateways' wake-ups 4,100 to 3,000 a second; 0.52 to 0.48 cores | yes |
+| Input taken only on a 1 or 2 ms tick while it is dense (commit dca443b) | *more* wake-ups, since many naps ended with nothing to do; 0.52 to 0.53 and 0.55 cores | no |
+| A timer due within 5 ms also serves input | 9% fewer wake-ups, 2% less CPU | no |
+| Timers held to a 4 ms tick as well, at 1 Gbit/s | 24% fewer wake-ups, 9% less CPU, p99 211 to 239 ms. On `close` at 2 Gbit/s, no gain | no |
+| Reno in place of BBR | no gain | no |
+| Code on huge pages, in a program with no PIE | 8% less CPU, but no address randomisation, and 30 MB resident | no |
+| Heap on huge pages | no gain | no |
+| `close` confined to 14 cores | 5.6 to 5.4 cores, in separate runs | no |
+
+Reading 4, 64 or 256 KiB past the end of a frame made no difference either (74, 74 and 76 us a frame in `bench_links`).
+
+Gathering wake-ups was my best guess, and it failed twice. A wake-up that is saved leaves its frames, and their cold
+paths, to be paid for in the next. What remains is to send fewer frames.
+
+## More than one core
+
+`bench_relay` offered more than the relay can take, two runs each. Rows 1 and 2 were measured together, and so were 3 and 4.
+
+| | Gbit/s | CPU-s/GB |
+|---|---|---|
+| One thread | 8.8, 5.4 | 0.89, 0.83 |
+| A busy loop hands each large send to a worker (commit 4cd88bd) | 8.5, 7.8 | 1.46, 1.15 |
+| One thread | 13.0, 11.3 | 0.61, 0.70 |
+| Sockets live on 4 threads (`link_threads`) | 20.4, 17.2 | 0.86, 1.08 |
+
+Handing over single sends is stop-and-wait: each takes two wake-ups, which cost as much as the send. Threads that own
+their sockets, with 2 MiB in flight each way, do raise the top rate. They cost 40 to 50% more CPU for each byte, and one
+thread carries twice the close, so they are off unless asked for.
+
+For the same reason, the loop runs a compute job itself unless it is busy.
+
+## Memory
+
+A lab relay on `small` held 17.5 MB when idle, of which only 2.2 MB was its own. The rest was the program's code, which
+the kernel maps in large runs around each page that is touched.
+
+| Step | Resident |
+|---|---|
+| At first | 17.5 MB |
+| Link only the GCM functions of intel-ipsec-mb: the program's code goes from 25 to 13 MB | 15.8 MB |
+| Keep start-up code together, which mold does not do unasked | 13.2 MB |
+
+That left a plain relay of `stretch` at 15.7 MB, since its map is larger. Linking libstdc++, {fmt} and spdlog
+statically brought it to 13.4 MB (`bench_idle_relay`).
