@@ -37,6 +37,7 @@ links for each case, with the fault in mid-traffic. The ledger against the lab's
 
 The 0.01% is what only the links see, their handshakes. A crash loses the counts since the last save, which is a second
 at most: a percent of a 30 s run, and nothing of a day. Saving more often would cost every busy gateway more syncs.
+An idle one was syncing each second too, for the 2.7 kB of its probes, so under 64 KiB now waits for up to 30 s.
 
 The last two rows miss the 2% that we wanted, and we had not expected so wide a gap. The gateway counts what it planned,
 and the links beyond a bad relay carry less than that until it re-plans. A steady fault is routed round once. An attacker

@@ -1,11 +1,17 @@
 #include "node/gateway_ledger.h"
 
+#include <utility>
+
 #include "base/files.h"
 #include "io/log.h"
 #include "node/long_poll.h"
 
 namespace relaymesh::node {
 namespace {
+
+/// An idle gateway's probes are a trickle, and not worth a sync each second.
+constexpr uint64_t kTrickleBytes = 64 * 1024;
+constexpr Duration kSaveTrickleWithin = 30s;
 
 /// A link is billed by the carrier of the relay that sends on it, or else of the relay that a bank sends to.
 BilledLink billed_link(const network::Network& network, const protocol::LinkUsage& usage) {
@@ -28,12 +34,16 @@ GatewayLedger::GatewayLedger(Runtime& runtime, const Membership& membership, io:
       membership_(membership),
       client_(client),
       folder_(membership.settings().data_dir / "ledger"),
-      writer_(runtime) {}
+      writer_(runtime),
+      save_timer_(runtime, [this] { save(); }) {}
+
+GatewayLedger::~GatewayLedger() { save(); }
 
 void GatewayLedger::record(const network::Network& network, const std::vector<protocol::LinkUsage>& usage) {
   if (usage.empty()) return;
   const Day today = day_of(runtime_.wall_time());
   if (!page_ || page_->day != today) {
+    save();
     page_ = LedgerPage{.day = today, .id = runtime_.random().next()};
     forget_what_was_posted();
   }
@@ -41,8 +51,16 @@ void GatewayLedger::record(const network::Network& network, const std::vector<pr
     ByteCounts& counts = page_->lines[billed_link(network, used)];
     counts.bytes += used.bytes;
     counts.rejected_bytes += used.rejected_bytes;
+    unsaved_bytes_ += used.bytes;
   }
-  const Path path = folder_ / fmt::format("{}-{:016x}.page", to_text(today), page_->id);
+  if (unsaved_bytes_ >= kTrickleBytes) return save();
+  save_timer_.set_within(kSaveTrickleWithin);
+}
+
+void GatewayLedger::save() {
+  save_timer_.cancel();
+  if (!page_ || std::exchange(unsaved_bytes_, 0) == 0) return;
+  const Path path = folder_ / fmt::format("{}-{:016x}.page", to_text(page_->day), page_->id);
   const Buffer body = Buffer::copy_of(encode(*page_));
   writer_.write(path, sign(body.view()));
   if (client_ != nullptr) unposted_[path] = body;

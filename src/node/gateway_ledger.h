@@ -15,8 +15,10 @@ class GatewayLedger {
 
   /// With no client, pages are only kept.
   GatewayLedger(Runtime& runtime, const Membership& membership, io::HttpClient* client);
+  ~GatewayLedger();
 
-  /// Adds the bytes to today's page at the prices of the map that they were sent under, and saves it.
+  /// Adds the bytes to today's page at the prices of the map that they were sent under, and saves it unless
+  /// they are few.
   void record(const network::Network& network, const std::vector<protocol::LinkUsage>& usage);
   /// Posts the pages that have changed, unless that is under way.
   void post();
@@ -28,6 +30,7 @@ class GatewayLedger {
  private:
   using Path = std::filesystem::path;
 
+  void save();
   void post_after(const Path& previous);
   void send(const Path& path, const Buffer& body);
   void remove_if_old(const Path& path);
@@ -38,10 +41,12 @@ class GatewayLedger {
   io::HttpClient* client_;
   Path folder_;
   std::optional<LedgerPage> page_;
+  uint64_t unsaved_bytes_ = 0;
   /// The encoded page, or nothing where the file is the only copy.
   std::map<Path, Buffer> unposted_;
   bool posting_ = false;
   BackgroundWriter writer_;
+  Timer save_timer_;
   Lifetime lifetime_;
 };
 

@@ -193,6 +193,14 @@ TEST_F(CoordinatorTest, TheLedgerOutlastsOutagesRestartsAndALostDisk) {
   EXPECT_EQ(ledger_total().rejected_bytes, 5);
 }
 
+TEST_F(CoordinatorTest, AGatewayThatStopsSavesEvenATrickle) {
+  std::optional<Gateway> gateway(std::in_place, loop, east);
+  gateway->endpoint.usage = {{kEast, kOak, 7, 0}};
+  gateway.emplace(loop, east);
+  start();
+  EXPECT_TRUE(ledger_reaches(7));
+}
+
 TEST_F(CoordinatorTest, ALiarReplacesNeitherTheMapNorTheKeptAdvice) {
   start();
   const Buffer honest = call({.target = "/v1/advice/east?wait=60"}).value();

@@ -31,7 +31,7 @@ def await_saving(lab: Lab, bank: str, peer: str) -> None:
 
     for _ in range(2):
         before = pages()
-        lab.gateway(bank).send(peer, os.urandom(8).hex(), b"something more to count")
+        lab.gateway(bank).send(peer, os.urandom(8).hex(), os.urandom(20_000))
         eventually(lambda: pages() != before, f"{bank} saved its page")
 
 
