@@ -17,10 +17,19 @@ Banks::Banks(testing::VirtualTime& time, Fleet& fleet, NodeId from, Log& log)
   next_get_.set_after(0s);
 }
 
+size_t Banks::draw_size() {
+  Random& random = time_.random();
+  const Settings& settings = fleet_.settings();
+  const double most_bytes = random.below(40) == 0 ? 3e6 : 2e5;
+  const double bytes = random.fraction() < settings.share_worth_recoding
+                           ? 1.7e5 + 2e5 * random.fraction()
+                           : std::pow(most_bytes, std::sqrt(random.fraction())) - 1;
+  return static_cast<size_t>(std::min(bytes, settings.most_batch_bytes));
+}
+
 void Banks::submit(bool follows) {
   Random& random = time_.random();
-  const double most_bytes = std::min(fleet_.settings().most_batch_bytes, random.below(40) == 0 ? 3e6 : 2e5);
-  Buffer bytes = Buffer::allocate(static_cast<size_t>(std::pow(most_bytes, std::sqrt(random.fraction()))) - 1);
+  Buffer bytes = Buffer::allocate(draw_size());
   random.fill(bytes.writable());
   if (random.below(4) == 0) std::ranges::fill(bytes.writable().first(bytes.size() * 3 / 4), ' ');
 

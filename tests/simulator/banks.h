@@ -18,6 +18,7 @@ class Banks {
   void start_over();
 
  private:
+  size_t draw_size();
   void put(Batch& batch);
   void get();
   void on_got(uint64_t seq, Instant asked, const custody::Outcome<std::optional<Released>>& answer);

@@ -11,6 +11,8 @@ struct Settings {
   protocol::EndpointOptions endpoint;
   bool advised = true;
   double most_batch_bytes = 3e6;
+  /// Only large generations are recoded.
+  double share_worth_recoding = 0;
   /// The longest that a bank waits to repeat a batch that is pending. Until then only the gateway looks after it.
   Duration repeat_gap = 300ms;
   /// How far from true a node's clock rate may be.

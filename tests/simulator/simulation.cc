@@ -11,12 +11,15 @@ constexpr Duration kLongestStall = 2s;
 /// In the calm, between one batch getting through and the next, and from the last to full health.
 constexpr Duration kLongestWait = 30s;
 
-Settings draw_settings(Scenario scenario, Random& random) {
+Settings draw_settings(Scenario scenario, const World& world, Random& random) {
   Settings settings;
   settings.custody.retention = random.below(2) == 0 ? 1s : 1h;
   settings.custody.compression = random.below(4) != 0;
   settings.endpoint.refining = false;
   settings.advised = random.below(4) != 0;
+  if (settings.advised && world.advice.front().plans.front().kind == planner::PlanKind::kRecoded) {
+    settings.share_worth_recoding = 0.5;
+  }
   settings.endpoint.replanning = scenario != Scenario::kAttack || random.below(2) == 0;
   if (is_within_z(scenario)) return settings;
   // Room for a few batches, which retention frees.
@@ -39,7 +42,7 @@ class Simulation {
         world_(worlds()[seed % worlds().size()]),
         mesh_(world_.network, seed),
         log_(mesh_.time, verbose),
-        fleet_(mesh_, world_, draw_settings(scenario_, mesh_.time.random()), log_),
+        fleet_(mesh_, world_, draw_settings(scenario_, world_, mesh_.time.random()), log_),
         wiretap_(mesh_, fleet_, log_),
         faults_(mesh_, fleet_, scenario_, log_) {
     for (const NodeId bank : kBanks) {
