@@ -1,0 +1,92 @@
+"""One session's part of a record, indexed for the judge."""
+
+import bisect
+import math
+from collections import defaultdict
+from collections.abc import Iterable, Iterator
+from dataclasses import dataclass
+from itertools import accumulate
+
+from record import Exchange, Fault, Kind, Label, Record, Session
+
+
+@dataclass
+class Sighting:
+    """An answer's word that the receiver has stored this batch under this number."""
+
+    seq: int
+    label: Label
+    source: Exchange
+
+
+class Watermark:
+    """The highest number reached before a given time."""
+
+    def __init__(self, reached: Iterable[tuple[float, int]]) -> None:
+        ordered = sorted(reached)
+        self._times = [time for time, _ in ordered]
+        self._highest = [0, *accumulate((number for _, number in ordered), max)]
+
+    def before(self, time: float) -> int:
+        return self._highest[bisect.bisect_left(self._times, time)]
+
+
+def sightings_in(exchange: Exchange) -> list[Sighting]:
+    answer = exchange.answer
+    if exchange.status != 200:
+        return []
+    if exchange.kind == "list":
+        return [Sighting(entry["seq"], Label.of(entry), exchange) for entry in answer["batches"]]
+    return [Sighting(exchange.seq if exchange.kind == "read" else answer["seq"], Label.of(answer), exchange)]
+
+
+class History:
+    def __init__(self, record: Record, session: Session) -> None:
+        self.session = session
+        self.exchanges = sorted((e for e in record.exchanges if e.session == session), key=lambda e: e.end)
+        self._losses = [fault for fault in record.faults if fault.loses_disk]
+
+        self.sightings = [sighting for exchange in self.exchanges for sighting in sightings_in(exchange)]
+        self.first_at_seq = {s.seq: s for s in reversed(self.sightings)}
+        self.first_of_id = {s.label.id: s for s in reversed(self.sightings)}
+        self.stored = Watermark((s.source.end, s.seq) for s in self.first_at_seq.values())
+        self.collect_begun = Watermark((e.start, e.seq) for e in self.of("collect"))
+
+        self.puts: defaultdict[str, list[Exchange]] = defaultdict(list)
+        self.acceptances: defaultdict[str, list[Exchange]] = defaultdict(list)
+        for exchange, label in self.about_batches():
+            if exchange.kind == "put":
+                self.puts[label.id].append(exchange)
+            if exchange.status in (200, 202):
+                self.acceptances[label.id].append(exchange)
+
+    def of(self, kind: Kind, status: int | None = None) -> list[Exchange]:
+        return [e for e in self.exchanges if e.kind == kind and status in (None, e.status)]
+
+    def about_batches(self) -> Iterator[tuple[Exchange, Label]]:
+        """Every request to the sender."""
+        return ((exchange, exchange.label) for exchange in self.exchanges if exchange.label)
+
+    def submissions(self, label: Label) -> list[Exchange]:
+        """The requests that could have put this batch in the session."""
+        return [put for put in self.puts[label.id] if put.label == label and not put.refused]
+
+    def stored_at(self, batch_id: str) -> float:
+        first = self.first_of_id.get(batch_id)
+        return first.source.end if first else math.inf
+
+    def losses(self, bank: str, start: float, end: float) -> list[Fault]:
+        return [fault for fault in self._losses if fault.target == bank and fault.start < end and start < fault.end]
+
+    def clones(self, exchange: Exchange) -> list[Fault]:
+        return [fault for fault in self.losses(exchange.bank, exchange.start, exchange.end) if fault.action == "clone"]
+
+    def horizon(self, exchange: Exchange) -> float:
+        """The answer must reflect all that was confirmed before this. Neither of two clones knows the other's work."""
+        return min([exchange.start, *(clone.start for clone in self.clones(exchange))])
+
+    def must_know(self, exchange: Exchange, batch_id: str) -> bool:
+        """Whether the batch was stored, or was pending on a disk that the sender still has."""
+        return self.stored_at(batch_id) < self.horizon(exchange) or any(
+            accepted.end < exchange.start and not self.losses(self.session.sender, accepted.start, exchange.end)
+            for accepted in self.acceptances[batch_id])

@@ -1,0 +1,196 @@
+"""Judges a record against docs/promises.md. It knows nothing of the product but that page and the ones it links to."""
+
+import math
+from collections.abc import Callable, Iterator
+from dataclasses import dataclass
+from itertools import count, takewhile
+
+import chain
+from history import History, Watermark
+from record import NO_ANSWER, Exchange, Label, Record
+
+Findings = Iterator[tuple[str, Exchange]]
+LAWFUL_ERRORS = {
+    "put": {(409, "id_conflict"), (412, "predecessor_missing"), (422, "infeasible"), (429, "spool_full")},
+    "ask": {(404, "unknown_batch")},
+    "read": {(410, "expired")},
+}
+UNAVAILABLE = {(503, "catching_up"), (503, "displaced")}
+SUCCESSES = {"put": (200, 202), "ask": (200, 202), "read": (200, 204), "list": (200,), "collect": (204,)}
+
+
+@dataclass
+class Violation:
+    check: str
+    what: str
+    witness: Exchange
+
+
+def exact_bytes(history: History) -> Findings:
+    for sighting in history.sightings:
+        label, source = sighting.label, sighting.source
+        if not any(put.label == label and put.start < source.end for put in history.puts[label.id]):
+            yield f"batch {sighting.seq} is {label}, which nobody had submitted", source
+        if source.answer.get("stated_sha256", label.sha256) != label.sha256:
+            yield f"batch {sighting.seq} came with the hash of other bytes", source
+
+
+def one_history(history: History) -> Findings:
+    for sighting in history.sightings:
+        earlier = history.first_at_seq[sighting.seq].label
+        if earlier != sighting.label:
+            yield f"batch {sighting.seq} was {earlier}, and is now {sighting.label}", sighting.source
+
+
+def no_duplicates(history: History) -> Findings:
+    for seq, sighting in history.first_at_seq.items():
+        earlier = history.first_of_id[sighting.label.id].seq
+        if earlier != seq:
+            yield f"{sighting.label.id} is both batch {earlier} and batch {seq}", sighting.source
+
+
+def no_gaps(history: History) -> Findings:
+    for seq, sighting in history.first_at_seq.items():
+        if seq != 1 and seq - 1 not in history.first_at_seq:
+            yield f"batch {seq} follows no batch", sighting.source
+    for page in history.of("list", 200):
+        listed = [entry["seq"] for entry in page.answer["batches"]]
+        first = listed[0] if listed else max(page.seq, page.answer["stored_through"]) + 1
+        may_skip = max(page.seq, history.collect_begun.before(page.end))
+        if listed != list(range(first, first + len(listed))) or not page.seq < first <= may_skip + 1:
+            yield f"the list after {page.seq} is {listed}", page
+
+
+def sound_receipts(history: History) -> Findings:
+    unbroken = takewhile(lambda seq: seq in history.first_at_seq, count(1))
+    links = dict(enumerate(chain.links(history.session, (history.first_at_seq[seq].label for seq in unbroken))))
+    for sighting in history.sightings:
+        seq, source, answer = sighting.seq, sighting.source, sighting.source.answer
+        if source.kind != "list" and seq in links and answer["chain"] != links[seq]:
+            yield f"the chain at batch {seq} is not that of the batches up to it", source
+        if not source.label:
+            continue
+        session = history.session
+        if (answer["from"], answer["to"], sighting.label) != (session.sender, session.receiver, source.label):
+            yield "the receipt is for another batch", source
+        if chain.proven_head(seq, sighting.label, answer["proof"]) != links.get(answer["head_seq"]):
+            yield "the receipt's proof does not lead to the chain's head", source
+
+
+def submission_order(history: History) -> Findings:
+    latest_begun, latest_id = -math.inf, ""
+    for seq, sighting in sorted(history.first_at_seq.items()):
+        batch_id = sighting.label.id
+        stored_at = history.stored_at(batch_id)
+        placed_at = min([stored_at, *(accepted.end for accepted in history.acceptances[batch_id]
+                                      if not history.losses(history.session.sender, accepted.start, stored_at))])
+        if placed_at < latest_begun:
+            yield f"batch {seq}, {batch_id}, was answered before {latest_id} began, and is behind it", sighting.source
+        begun = min((put.start for put in history.submissions(sighting.label)), default=-math.inf)
+        latest_begun, latest_id = max((latest_begun, latest_id), (begun, batch_id))
+
+
+def after_order(history: History) -> Findings:
+    for sighting in history.first_at_seq.values():
+        for after in {put.after for put in history.submissions(sighting.label) if put.after}:
+            if after not in history.first_of_id or history.first_of_id[after].seq >= sighting.seq:
+                yield f"{sighting.label.id} is not behind {after}", sighting.source
+
+
+def never_lost(history: History) -> Findings:
+    for read in history.of("read", 410):
+        if read.seq > history.collect_begun.before(read.end):
+            yield f"batch {read.seq} is gone, and was never collected", read
+    for ask, label in history.about_batches():
+        if ask.error == "unknown_batch" and history.must_know(ask, label.id):
+            yield f"the sender has forgotten {label.id}", ask
+
+
+def never_stale(history: History) -> Findings:
+    for exchange in history.of("read", 204) + history.of("list", 200):
+        claimed = exchange.answer.get("stored_through", exchange.seq - 1)
+        if claimed < (stored := history.stored.before(history.horizon(exchange))):
+            yield f"nothing newer than {claimed}, when {stored} was stored", exchange
+    for pending, label in history.about_batches():
+        if pending.status == 202 and any(
+                receipt.status == 200 and receipt.end < history.horizon(pending)
+                and not history.losses(history.session.receiver, receipt.start, pending.end)
+                for receipt in history.acceptances[label.id]):
+            yield f"{label.id} is pending, after its receipt", pending
+
+
+def collection_stands(history: History) -> Findings:
+    confirmed = history.of("collect", 204)
+    for page in history.of("list", 200):
+        since = max((loss.end for loss in history.losses(page.bank, -math.inf, page.end)), default=-math.inf)
+        least = max((e.seq for e in confirmed if since < e.start and e.end < page.start), default=0)
+        most = history.collect_begun.before(page.end)
+        if not least <= page.answer["collected_through"] <= most:
+            yield f"collected through {page.answer['collected_through']}, and not {least} to {most}", page
+
+
+def refusals_take_no_number(history: History) -> Findings:
+    for seq, sighting in history.first_at_seq.items():
+        tries = [put for put in history.puts[sighting.label.id] if put.label == sighting.label]
+        if tries and all(put.refused or put.start > sighting.source.end for put in tries):
+            yield f"{sighting.label.id} was only ever refused, and is batch {seq}", tries[0]
+
+
+def ids_name_one_batch(history: History) -> Findings:
+    for put, label in history.about_batches():
+        first = history.first_of_id.get(label.id)
+        if put.status in (200, 202) and first and first.label != label and first.source.end < history.horizon(put):
+            yield f"{label.id} was accepted again with other bytes", put
+
+
+def lawful_answers(history: History) -> Findings:
+    for exchange in history.exchanges:
+        lawful = UNAVAILABLE | LAWFUL_ERRORS.get(exchange.kind, set())
+        if exchange.status not in (NO_ANSWER, *SUCCESSES[exchange.kind]):
+            if (exchange.status, exchange.error) not in lawful:
+                yield f"the answer was {exchange.status} {exchange.error}", exchange
+    for put, label in history.about_batches():
+        if put.error == "id_conflict" and all(other.label == label for other in history.puts[label.id]):
+            yield f"{label.id} conflicts with itself", put
+        if put.error == "predecessor_missing" and (not put.after or history.must_know(put, put.after)):
+            yield f"{put.after} is called missing, and was accepted", put
+
+
+def fencing(history: History) -> Findings:
+    displaced_at: dict[tuple[str, float], float] = {}
+    for exchange in history.exchanges:
+        clones = history.clones(exchange)
+        if exchange.error == "displaced" and not clones:
+            yield "a gateway with no clone was displaced", exchange
+        for clone in clones:
+            process = (exchange.process, clone.start)
+            if exchange.error == "displaced":
+                displaced_at.setdefault(process, exchange.end)
+            elif 200 <= exchange.status < 300 and displaced_at.get(process, math.inf) < exchange.start:
+                yield "a displaced gateway went on answering", exchange
+
+
+def delivered_in_the_end(history: History) -> Findings:
+    read = {Label.of(exchange.answer) for exchange in history.of("read", 200)}
+    collected = Watermark((e.end, e.seq) for e in history.of("collect", 204)).before(math.inf)
+    for batch_id, acceptances in history.acceptances.items():
+        receipt = next((accepted for accepted in acceptances if accepted.status == 200), None)
+        if acceptances and not receipt:
+            yield f"{batch_id} was accepted, and never got a receipt", acceptances[-1]
+        elif receipt and (receipt.label not in read or receipt.answer["seq"] > collected):
+            yield f"{batch_id} has a receipt, and could not be read and collected", receipt
+    if not read:
+        yield "the session delivered nothing", history.exchanges[-1]
+
+
+CHECKS: list[Callable[[History], Findings]] = [
+    exact_bytes, one_history, no_duplicates, no_gaps, sound_receipts, submission_order, after_order, never_lost,
+    never_stale, collection_stands, refusals_take_no_number, ids_name_one_batch, lawful_answers, fencing,
+    delivered_in_the_end,
+]
+
+
+def judge(record: Record) -> list[Violation]:
+    sessions = dict.fromkeys(exchange.session for exchange in record.exchanges)
+    histories = [History(record, session) for session in sessions]
+    return [Violation(check.__name__, *found) for history in histories for check in CHECKS for found in check(history)]
