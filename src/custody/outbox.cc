@@ -171,9 +171,10 @@ void Outbox::place(Incoming& incoming) {
   }
   const auto owned = submitted_.extract(&incoming);
   if (waits && turning_away_) return incoming.reply(refuse_spool_full(book_.peer()));
+  const bool is_new = !knows(id);
   if (const Outcome<void> numbered = number(incoming); !numbered)
     return incoming.reply(tl::unexpected(numbered.error()));
-  receipt(id, incoming.deadline, std::move(incoming.reply));
+  receipt(id, incoming.deadline, std::move(incoming.reply), is_new);
 }
 
 Outcome<void> Outbox::number(Incoming& incoming) {
@@ -214,17 +215,18 @@ void Outbox::wake_successors() {
   }
 }
 
-void Outbox::receipt(const std::string& id, Instant deadline, ReceiptReply reply) {
+void Outbox::receipt(const std::string& id, Instant deadline, ReceiptReply reply, bool gave_number) {
   const std::optional<uint64_t> seq = book_.find(id);
   if (seq && *seq <= book_.receipted()) return reply(make_receipt(*seq));
-  if (const Outcome<void> open = check_open();
-      !open && (!seq || open.error().code != Code::kCatchingUp || context_.displaced)) {
-    return reply(tl::unexpected(open.error()));
-  }
-  if (!seq) return reply(refuse(Code::kUnknownBatch, "no batch to {} has this name", book_.peer()));
-  const bool waits = awaiting_receipt_.may_wait(deadline);
+  const Outcome<void> open = check_open();
+  if (!seq && open) return reply(refuse(Code::kUnknownBatch, "no batch to {} has this name", book_.peer()));
+  const bool may_come = seq && (open || (open.error().code == Code::kCatchingUp && !context_.displaced));
+  const bool waits = may_come && awaiting_receipt_.may_wait(deadline);
+  // Until it has caught up, the disk may lack a receipt that was already given.
+  const bool is_pending = open || (seq && gave_number && !context_.failed());
+  if (!waits && !is_pending) return reply(tl::unexpected(open.error()));
   if (!waits && *seq <= sender_.durable()) return reply(std::nullopt);
-  Task again = [this, id, deadline, reply = std::move(reply)] { receipt(id, deadline, reply); };
+  Task again = [=, this, reply = std::move(reply)] { receipt(id, deadline, reply, gave_number); };
   if (waits) return awaiting_receipt_.add(*seq, deadline, std::move(again));
   context_.store->when_durable(std::move(again));
 }

@@ -20,7 +20,8 @@ class Outbox {
   Outcome<std::unique_ptr<Upload>> begin_upload(Submission submission);
   /// The upload is one that some outbox began.
   static void submit(std::unique_ptr<Upload> upload, Instant deadline, ReceiptReply reply);
-  void receipt(const std::string& id, Instant deadline, ReceiptReply reply);
+  /// The request that gave the batch its number is refused only if the disk fails, since the batch may yet arrive.
+  void receipt(const std::string& id, Instant deadline, ReceiptReply reply, bool gave_number = false);
 
   /// Makes every waiting request look again.
   void wake() { awaiting_receipt_.wake(); }

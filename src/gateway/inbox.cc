@@ -91,9 +91,10 @@ void list_batches(const Call& call, NodeId from) {
   json::array batches;
   for (const custody::BatchInfo& batch : *page) batches.push_back(batch_view(batch));
   const custody::InboxStats inbox = custody.inbox_stats(from);
-  call.answer(200, {{"batches", std::move(batches)},
-                    {"stored_through", inbox.last_seq},
-                    {"collected_through", inbox.collected_seq}});
+  json::object answer{{"batches", std::move(batches)}, {"collected_through", inbox.collected_seq}};
+  // It says "nothing newer", which an old disk cannot know. The page is still served, so that a full inbox can drain.
+  if (!inbox.catching_up) answer["stored_through"] = inbox.last_seq;
+  call.answer(200, std::move(answer));
 }
 
 void mark_collected(const Call& request, NodeId from) {

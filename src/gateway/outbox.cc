@@ -42,9 +42,9 @@ void answer_with_receipt(const Call& call, NodeId to, const std::string& id,
                          const std::optional<custody::Receipt>& receipt) {
   if (receipt) return call.exchange().respond(io::HttpResponse::json(200, custody::to_json(*receipt) + "\n"));
   const Gateway& gateway = call.gateway();
-  if (gateway.transport() == nullptr) return call.refuse_as_displaced();
+  std::string_view state = "displaced";
   // A session that has left the map holds its batches as an infeasible one does.
-  const std::string_view state = gateway.sends_to(to) ? gateway.state_name(to) : "infeasible";
+  if (gateway.transport() != nullptr) state = gateway.sends_to(to) ? gateway.state_name(to) : "infeasible";
   call.answer(202, {{"to", gateway.name_of(to)}, {"id", id}, {"state", state}});
 }
 

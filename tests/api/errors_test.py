@@ -100,6 +100,25 @@ class ErrorsTest(TwoBanks):
         self.await_session()
         self.assertEqual(self.send("x", b"")["seq"], 1)
 
+    def test_an_old_disk_says_neither_nothing_newer_nor_still_pending(self) -> None:
+        self.send("first", b"1")
+        self.b.back_up("old")
+        self.b.kill()
+        self.assertEqual(self.a.put("second", b"2", wait=0).status, 202)
+        self.a.back_up("old")
+        self.b.start()
+        self.send("second", b"2")
+        for bank in (self.a, self.b):
+            bank.kill()
+            bank.restore("old")
+        self.a.start()
+        self.assertEqual(self.a.curl("GET", self.a.outbox("second")).outcome, "503 catching_up")
+        self.a.kill()
+        self.b.start()
+        page = self.b.curl("GET", f"/v1/inbox/{self.b.peer}").json
+        self.assertEqual([batch["id"] for batch in page["batches"]], ["first"])
+        self.assertNotIn("stored_through", page)
+
     def test_a_damaged_batch_is_an_error_and_never_wrong_bytes(self) -> None:
         body = random.Random(1).randbytes(50_000)
         self.send("x", body)

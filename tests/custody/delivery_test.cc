@@ -176,5 +176,16 @@ TEST_F(Delivery, ADisplacedGatewayAcceptsNothingAndDeniesNothing) {
   EXPECT_THAT(get(2), IsRefused(Code::kCatchingUp));
 }
 
+TEST_F(Delivery, ABatchThatTookANumberIsNotRefusedWhenItsGatewayIsDisplaced) {
+  kill(beta);
+  const Answer answer = await<std::optional<custody::Receipt>>([&](auto reply) {
+    start_put({.id = "a"}, content("a"), 60s, reply);
+    RM_CHECK(time.run_until([&] { return alpha->knows(kBeta, "a"); }, 1s));
+    alpha->displace();
+  });
+  EXPECT_THAT(answer, IsNotYet());
+  EXPECT_THAT(receipt("a"), IsRefused(Code::kCatchingUp));
+}
+
 }  // namespace
 }  // namespace relaymesh::testing

@@ -143,7 +143,8 @@ TEST_F(Recovery, ARestoredSenderRenumbersWhatHasNoReceipt) {
   connect();
   put_all({"x", "q"});
   restart(alpha, with_pending);
-  EXPECT_THAT(receipt("p", 0s), IsNotYet());
+  EXPECT_TRUE(alpha->knows(kBeta, "p"));
+  EXPECT_THAT(receipt("q", 0s), IsRefused(Code::kCatchingUp)) << "the old disk has it as pending, after its receipt";
   connect(0s);
   EXPECT_THAT(receipt("r"), HasReceipt(5));
   EXPECT_THAT(inbox(), ElementsAre("a", "x", "q", "p", "r"));

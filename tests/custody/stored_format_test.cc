@@ -34,7 +34,8 @@ TEST_F(Version1, OpensWithEveryBatchInItsPlace) {
   EXPECT_THAT(get(10), IsRefused(Code::kExpired));
   EXPECT_EQ(beta->inbox_stats(kAlpha).collected_seq, 11);
   EXPECT_THAT(put("expired"), HasReceipt(10));
-  EXPECT_THAT(receipt("pending", 0s), IsNotYet());
+  EXPECT_TRUE(alpha->knows(kBeta, "pending"));
+  EXPECT_EQ(alpha->outbox_stats(kBeta).receipted_seq, 12);
   connect();
   EXPECT_THAT(put("new"), HasReceipt(14));
   restart(beta, {});
