@@ -63,7 +63,7 @@ def report(path: Path) -> bool:
     for violation in violations:
         shown[violation.check] += 1
         if shown[violation.check] <= EXAMPLES_OF_EACH:
-            print(f"{violation.check}: {violation.what}\n    {violation.witness}")
+            print(f"{violation.check}: {violation.what}\n    {violation.witness!s:.600}")
     banks = {exchange.bank for exchange in record.exchanges}
     receipts = {(e.session, e.label) for e in record.exchanges if e.label and e.status == 200}
     print(json.dumps({

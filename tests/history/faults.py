@@ -18,7 +18,7 @@ from fixture import PROGRAM, Lab, eventually, is_running
 from gateways import Gateways, Process
 from record import Fault, Recorder, Session
 
-UNDO = {"kill": "start", "pause": "resume", "cut": "heal", "misbehave": "behave"}
+UNDO = {"kill": "start", "pause": "resume", "cut": "heal"}
 MISBEHAVIOURS = ("flip", "forge", "replay", "drop", "selective-drop", "delay", "stall", "flood", "lie")
 OUTAGES = ("kill", "pause", "cut")
 DISK_LOSSES = ("wipe", "rollback", "clone")
@@ -29,7 +29,8 @@ BACKUPS_KEPT = 4
 def free_addresses(count: int) -> list[str]:
     with ExitStack() as stack:
         sockets = [stack.enter_context(socket.create_server(("127.0.0.1", 0))) for _ in range(count)]
-        return [f"127.0.0.1:{each.getsockname()[1]}" for each in sockets]
+        addresses = [f"127.0.0.1:{each.getsockname()[1]}" for each in sockets]
+    return addresses
 
 
 def replace_folder(folder: Path, source: Path | None) -> None:
@@ -69,32 +70,41 @@ class Faults:
 
     @contextmanager
     def _recorded(self, action: str, target: str) -> Iterator[None]:
-        with self._in_use[target]:
-            start = time.monotonic()
-            yield
-            self._recorder.add(Fault(action, target, start, time.monotonic()))
+        start = time.monotonic()
+        yield
+        self._recorder.add(Fault(action, target, start, time.monotonic()))
         if target in self._banks:
             self._not_yet_seen.discard(action)
 
     @contextmanager
-    def _under(self, action: str, target: str, *argument: str) -> Iterator[None]:
-        self._lab.fault(action, target, *argument)
-        yield
-        self._lab.fault(UNDO[action], target)
+    def _under(self, action: str, target: str) -> Iterator[None]:
+        with self._recorded(action, target):
+            if action in OUTAGES:
+                self._lab.fault(action, target)
+            else:
+                self._lab.fault("misbehave", target, action)
+            yield
+            self._lab.fault(UNDO.get(action, "behave"), target)
+
+    def _kill(self, bank: str) -> None:
+        self._lab.fault("kill", bank)
+        self._await_death(bank)
+
+    def _await_death(self, bank: str) -> None:
+        eventually(lambda: not is_running(self._lab.nodes()[bank]["pid"]), f"{bank} died")
 
     def _trouble_relays(self, number: int) -> None:
         chance = random.Random(f"{self._seed} relays {number}")
         for action in self._deal(OUTAGES + OUTAGES + MISBEHAVIOURS, chance, 0.5):
             relay = chance.choice(self._relays)
-            how = (action, relay) if action in OUTAGES else ("misbehave", relay, action)
-            with self._recorded(action, relay), self._under(*how):
+            with self._in_use[relay], self._under(action, relay):
                 self._phases.closing.wait(chance.uniform(0.2, 3))
 
     def _stop_gateways(self) -> None:
         chance = random.Random(f"{self._seed} outages")
         for action in self._deal(("kill", *OUTAGES), chance, 2):
             bank = chance.choice(self._banks)
-            with self._recorded(action, bank), self._under(action, bank):
+            with self._in_use[bank], self._under(action, bank):
                 if action == "kill":
                     self._back_up(bank)
                 time.sleep(chance.choice((0, 0.3, 1.5)))
@@ -109,33 +119,34 @@ class Faults:
                 eventually(self._two_copies_exist(), f"the disk of {last} was made good")
             last = bank
             if not self._backups[bank]:
-                with self._recorded("kill", bank), self._under("kill", bank):
+                with self._in_use[bank], self._under("kill", bank):
                     self._back_up(bank)
                 time.sleep(2)
-            with self._recorded(action, bank):
+            with self._in_use[bank]:
                 backup = self._backups[bank][int(chance.random() * len(self._backups[bank]))]
-                if action == "clone":
-                    self._clone(bank, backup if chance.random() < 0.7 else None, chance)
-                else:
-                    with self._under("kill", bank):
+                with self._recorded(action, bank):
+                    if action == "clone":
+                        self._clone(bank, backup if chance.random() < 0.7 else None, chance)
+                    else:
+                        self._kill(bank)
                         replace_folder(self._data_dir(bank), backup if action == "rollback" else None)
+                self._lab.fault("start", bank)
 
     def _data_dir(self, bank: str) -> Path:
         return Path(self._nodes[bank]["data_dir"])
 
     def _back_up(self, bank: str) -> None:
         """The oldest backup stays, with the newest few."""
-        eventually(lambda: not is_running(self._lab.nodes()[bank]["pid"]), f"{bank} died")
+        self._await_death(bank)
+        self._data_dir(bank).mkdir(exist_ok=True)
         backups = self._backups[bank]
-        if not self._data_dir(bank).exists():
-            return
         backups.append(self._data_dir(bank).with_name(f"backup-{time.monotonic_ns()}"))
         replace_folder(backups[-1], self._data_dir(bank))
         if len(backups) > BACKUPS_KEPT:
             shutil.rmtree(backups.pop(1))
 
     def _clone(self, bank: str, backup: Path | None, chance: random.Random) -> None:
-        """Runs a second process with the same key, then stops both and starts one on the disk of either."""
+        """Runs a second process with the same key, then kills both and keeps the disk of either."""
         node = self._nodes[bank]
         data_dir = self._data_dir(bank).with_name("clone-data")
         replace_folder(data_dir, backup)
@@ -157,10 +168,10 @@ class Faults:
         finally:
             clone.kill()
             clone.wait()
-        with self._under("kill", bank):
-            del self._gateways.clones[bank]
-            if chance.random() < 0.5:
-                replace_folder(self._data_dir(bank), data_dir)
+        self._kill(bank)
+        del self._gateways.clones[bank]
+        if chance.random() < 0.5:
+            replace_folder(self._data_dir(bank), data_dir)
 
     def _two_copies_exist(self) -> Callable[[], bool]:
         """Whether each sender has fetched back its batches, and its receiver holds all that the sender then had."""

@@ -25,7 +25,7 @@ class Watermark:
     def __init__(self, reached: Iterable[tuple[float, int]]) -> None:
         ordered = sorted(reached)
         self._times = [time for time, _ in ordered]
-        self._highest = [0, *accumulate((number for _, number in ordered), max)]
+        self._highest: list[int] = list(accumulate((number for _, number in ordered), max, initial=0))
 
     def before(self, time: float) -> int:
         return self._highest[bisect.bisect_left(self._times, time)]

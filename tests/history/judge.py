@@ -3,7 +3,7 @@
 import math
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass
-from itertools import count, takewhile
+from itertools import count, pairwise, takewhile
 
 import chain
 from history import History, Watermark
@@ -55,10 +55,11 @@ def no_gaps(history: History) -> Findings:
             yield f"batch {seq} follows no batch", sighting.source
     for page in history.of("list", 200):
         listed = [entry["seq"] for entry in page.answer["batches"]]
-        first = listed[0] if listed else max(page.seq, page.answer["stored_through"]) + 1
-        may_skip = max(page.seq, history.collect_begun.before(page.end))
-        if listed != list(range(first, first + len(listed))) or not page.seq < first <= may_skip + 1:
-            yield f"the list after {page.seq} is {listed}", page
+        may_have_expired = history.collect_begun.before(page.end)
+        ends = listed or [max(page.seq, page.answer.get("stored_through", 0)) + 1]
+        for before, seq in pairwise([page.seq, *ends]):
+            if not before < seq <= max(before, may_have_expired) + 1:
+                yield f"a list goes from {before} to {seq}", page
 
 
 def sound_receipts(history: History) -> Findings:
@@ -107,8 +108,12 @@ def never_lost(history: History) -> Findings:
 
 
 def never_stale(history: History) -> Findings:
-    for exchange in history.of("read", 204) + history.of("list", 200):
-        claimed = exchange.answer.get("stored_through", exchange.seq - 1)
+    pages = history.of("list", 200)
+    claims = [(read, read.seq - 1) for read in history.of("read", 204)]
+    claims += [(page, page.answer["stored_through"]) for page in pages if "stored_through" in page.answer]
+    claims += [(page, max(page.seq, history.collect_begun.before(page.end)))
+               for page in pages if not page.answer["batches"]]
+    for exchange, claimed in claims:
         if claimed < (stored := history.stored.before(history.horizon(exchange))):
             yield f"nothing newer than {claimed}, when {stored} was stored", exchange
     for pending, label in history.about_batches():
@@ -166,8 +171,9 @@ def fencing(history: History) -> Findings:
             process = (exchange.process, clone.start)
             if exchange.error == "displaced":
                 displaced_at.setdefault(process, exchange.end)
-            elif 200 <= exchange.status < 300 and displaced_at.get(process, math.inf) < exchange.start:
-                yield "a displaced gateway went on answering", exchange
+            elif displaced_at.get(process, math.inf) < exchange.start and exchange.end < clone.end:
+                if exchange.status in SUCCESSES[exchange.kind]:
+                    yield "a displaced gateway went on answering", exchange
 
 
 def delivered_in_the_end(history: History) -> Findings:

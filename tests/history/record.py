@@ -4,7 +4,7 @@ import json
 import threading
 from dataclasses import asdict, dataclass, field
 from pathlib import Path
-from typing import Any, Literal, TextIO
+from typing import IO, Any, Literal
 
 VERSION = 1
 NO_ANSWER = 0
@@ -60,7 +60,7 @@ class Exchange:
 
 @dataclass
 class Fault:
-    """From before it was applied until after it was undone."""
+    """From before it was applied until after it was undone. A loss of a disk ends before the next start."""
 
     action: str
     target: str
@@ -96,7 +96,7 @@ class Record:
 class Recorder:
     """Thread-safe."""
 
-    def __init__(self, file: TextIO) -> None:
+    def __init__(self, file: IO[str]) -> None:
         self._file = file
         self._lock = threading.Lock()
         print(json.dumps({"version": VERSION}), file=file)
