@@ -59,7 +59,8 @@ GenerationHeader read_header(Reader& reader) {
   header.patience = timing / 2;
   header.resent = timing % 2 != 0;
   header.sent_ms = reader.varint(UINT32_MAX);
-  reader.require(header.geometry.source_symbols > 0 && header.geometry.symbol_bytes > 0);
+  const size_t source_bytes = size_t{header.geometry.source_symbols} * header.geometry.symbol_bytes;
+  reader.require(source_bytes > 0 && source_bytes <= kMaxSourceBytes);
   return header;
 }
 

@@ -14,6 +14,8 @@ inline constexpr uint8_t kVersion = 1;
 
 inline constexpr size_t kMaxVertices = 255;
 inline constexpr size_t kMaxEdges = 512;
+/// A generation's source symbols together. So whatever a mixer makes of them fits a frame.
+inline constexpr size_t kMaxSourceBytes = 3 << 20;
 inline constexpr size_t kMaxRouteNodes = 128;
 inline constexpr size_t kMaxAckRoutes = 32;
 inline constexpr size_t kMaxAckRanges = 64;
