@@ -41,11 +41,13 @@ void add(BillParts& parts, const Sums& sums, const Shape& shape, Meter::Use use)
 Meter::Meter(const Keyring& keyring, const Health& health) : keyring_(keyring), health_(health) {}
 
 double Meter::count_link(NodeId from, NodeId to, size_t bytes, bool rejected) {
+  // Only the last hops of a peer's route are checked, so the rest may name any nodes at all.
+  const auto link = keyring_.network().link_between(from, to);
+  if (!link) return 0;
   LinkUsage& usage = usage_.try_emplace(index(from) << 16 | index(to), LinkUsage{from, to}).first->second;
   usage.bytes += bytes;
   if (rejected) usage.rejected_bytes += bytes;
-  const auto link = keyring_.network().link_between(from, to);
-  return link ? keyring_.network().link(*link).price_per_gb / 1e9 : 0;
+  return keyring_.network().link(*link).price_per_gb / 1e9;
 }
 
 void Meter::count_control(NodeId peer, NodeId from, NodeId to, size_t bytes) {
