@@ -106,13 +106,15 @@ Station::Passage& Station::open(const wire::GenerationHeader& header) {
 
 void Station::accept(size_t inlet, Passage& passage, const wire::SymbolsFrame& frame) {
   Arrival& arrival = passage.arrivals[inlet];
-  arrival.state = passage.overdue ? wire::Input::kLate : wire::Input::kArrived;
+  // A mix may leave before its deadline, without a link that was down. It owes nothing for what comes after.
+  const bool has_left = passage.done && !outlets_.empty();
+  arrival.state = passage.overdue || has_left ? wire::Input::kLate : wire::Input::kArrived;
   arrival.symbols = frame.symbols.count == 1 ? 1 : coding::rank({&frame.symbols, 1});
   arrival.marks = frame.marks;
   if (terminus_ != nullptr && (frame.marks & ~passage.marks & wire::kMarkCongested) != 0) {
     terminus_->on_congestion(facts_);
   }
-  if (passage.done && !outlets_.empty()) return context_.tally.drop(Drop::kLate);
+  if (has_left) return context_.tally.drop(Drop::kLate);
   passage.marks |= frame.marks;
   if (!passage.done) {
     arrival.held_bytes = frame.symbols.payload.size();
