@@ -1,5 +1,6 @@
 #pragma once
 
+#include "protocol/hop/holdings.h"
 #include "protocol/hop/keyring.h"
 #include "protocol/hop/link_queues.h"
 
@@ -18,8 +19,7 @@ struct Context {
   Keyring keyring;
   Tally tally;
   LinkQueues queues;
-  /// Verified symbols that wait for the rest of their generation, by the neighbour that sent them.
-  std::unordered_map<NodeId, size_t> held_bytes;
+  Holdings holdings;
 };
 
 }  // namespace relaymesh::protocol

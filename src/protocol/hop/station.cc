@@ -9,7 +9,6 @@ namespace relaymesh::protocol {
 namespace {
 
 constexpr size_t kMaxPassages = 16384;
-constexpr size_t kMaxHeldBytesPerLink = 64 << 20;
 /// How long after its deadline a receiver still waits for a generation that it cannot yet decode.
 constexpr Duration kGiveUpAfter = 1500ms;
 
@@ -71,8 +70,8 @@ void Station::on_symbols(const wire::SymbolsFrame& frame, size_t bytes) {
     reject(Drop::kBadTag);
     return mute(*inlet, frame.generation.number);
   }
-  if (context_.held_bytes[inlet->neighbour] + bytes > kMaxHeldBytesPerLink) return reject(Drop::kOverBudget);
-  accept(place, known != passages_.end() ? known->second : open(frame.generation), frame);
+  if (!context_.holdings.has_room(inlet->neighbour, facts_.flow.from, bytes)) return reject(Drop::kOverBudget);
+  accept(place, known != passages_.end() ? known->second : open(frame.generation), frame, bytes);
 }
 
 bool Station::verify(const Inlet& inlet, const wire::SymbolsFrame& frame) {
@@ -104,7 +103,7 @@ Station::Passage& Station::open(const wire::GenerationHeader& header) {
   return passages_.emplace(header.number, std::move(passage)).first->second;
 }
 
-void Station::accept(size_t inlet, Passage& passage, const wire::SymbolsFrame& frame) {
+void Station::accept(size_t inlet, Passage& passage, const wire::SymbolsFrame& frame, size_t bytes) {
   Arrival& arrival = passage.arrivals[inlet];
   // A mix may leave before its deadline, without a link that was down. It owes nothing for what comes after.
   const bool has_left = passage.done && !outlets_.empty();
@@ -117,8 +116,8 @@ void Station::accept(size_t inlet, Passage& passage, const wire::SymbolsFrame& f
   if (has_left) return context_.tally.drop(Drop::kLate);
   passage.marks |= frame.marks;
   if (!passage.done) {
-    arrival.held_bytes = frame.symbols.payload.size();
-    context_.held_bytes[inlets_[inlet].neighbour] += arrival.held_bytes;
+    arrival.held_bytes = bytes;
+    context_.holdings.add(inlets_[inlet].neighbour, facts_.flow.from, bytes);
     passage.held.push_back(outlets_.empty() ? frame.symbols : coding::strip_own_tag(frame.symbols));
   }
   set_deadline(inlets_[inlet], passage);
@@ -253,7 +252,7 @@ void Station::send(Passage& passage, std::vector<coding::Symbols> outputs) {
 std::vector<coding::Symbols> Station::release(Passage& passage) {
   for (size_t i = 0; i < inlets_.size(); ++i) {
     size_t& bytes = passage.arrivals[i].held_bytes;
-    if (bytes > 0) context_.held_bytes[inlets_[i].neighbour] -= std::exchange(bytes, 0);
+    if (bytes > 0) context_.holdings.remove(inlets_[i].neighbour, facts_.flow.from, std::exchange(bytes, 0));
   }
   return std::exchange(passage.held, {});
 }

@@ -102,7 +102,7 @@ class Station {
   Passage& open(const wire::GenerationHeader& header);
   bool verify(const Inlet& inlet, const wire::SymbolsFrame& frame);
   void mute(Inlet& inlet, uint64_t generation);
-  void accept(size_t inlet, Passage& passage, const wire::SymbolsFrame& frame);
+  void accept(size_t inlet, Passage& passage, const wire::SymbolsFrame& frame, size_t bytes);
   void set_deadline(const Inlet& inlet, Passage& passage);
   [[nodiscard]] bool expects_more(const Passage& passage) const;
   [[nodiscard]] bool is_short(const Passage& passage) const;
