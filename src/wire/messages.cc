@@ -134,7 +134,9 @@ std::optional<Segment> parse_segment(const Buffer& plain) {
   Reader reader(plain.view());
   const uint64_t offset = reader.varint(kMaxOffset);
   const size_t size = reader.varint();
-  if (!reader.require(size <= reader.remaining())) return std::nullopt;
+  // The bytes keep their padding in memory.
+  if (!reader.require(size <= reader.remaining() && reader.remaining() - size < coding::kMaxSourceSymbols))
+    return std::nullopt;
   return Segment{offset, plain.slice(plain.size() - reader.remaining(), size)};
 }
 

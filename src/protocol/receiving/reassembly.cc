@@ -1,15 +1,26 @@
 #include "protocol/receiving/reassembly.h"
 
 namespace relaymesh::protocol {
+namespace {
+
+constexpr size_t kMaxWaitingPieces = 65536;
+
+/// A small part is copied, or it would keep far more than the window in memory.
+Buffer part_of(const Buffer& whole, size_t offset, size_t size) {
+  return size < whole.size() / 2 ? Buffer::copy_of(whole.view().subspan(offset, size)) : whole.slice(offset, size);
+}
+
+}  // namespace
 
 std::vector<Buffer> Reassembly::add(wire::Segment segment) {
+  if (waiting_.size() >= kMaxWaitingPieces && segment.offset > received_) return {};
   const uint64_t end = segment.offset + segment.bytes.size();
   uint64_t at = std::max(segment.offset, received_);
   auto next = waiting_.upper_bound(at);
   if (next != waiting_.begin()) at = std::max(at, std::prev(next)->first + std::prev(next)->second.size());
   while (at < end) {
     const uint64_t gap_end = next == waiting_.end() ? end : std::min(end, next->first);
-    if (at < gap_end) waiting_.emplace(at, segment.bytes.slice(at - segment.offset, gap_end - at));
+    if (at < gap_end) waiting_.emplace(at, part_of(segment.bytes, at - segment.offset, gap_end - at));
     if (next == waiting_.end()) break;
     at = next->first + next->second.size();
     ++next;
