@@ -22,7 +22,9 @@ LagGauge::LagGauge(Runtime& runtime) : runtime_(runtime), timer_(runtime, [this]
 
 void LagGauge::add(LinkEnds link, Duration lag) {
   const Instant now = runtime_.now();
-  std::erase_if(links_, [&](const Sample& old) { return old.link == link || now - old.taken > kMemory; });
+  std::erase_if(links_, [&](const Sample& old) {
+    return old.link.from == link.from || old.link.to == link.to || now - old.taken > kMemory;
+  });
   if (links_.size() == kMostSamples) links_.pop_front();
   links_.push_back({link, lag, now});
   std::vector<Duration> lags(std::max(links_.size(), kLeastSamples));

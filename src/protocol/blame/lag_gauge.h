@@ -28,7 +28,8 @@ class LagGauge {
   void on_tick();
 
   Runtime& runtime_;
-  std::deque<Sample> links_;  ///< The newest of each link, oldest first.
+  /// Oldest first. A node has one link in and one out here at most, however many it has in the map.
+  std::deque<Sample> links_;
   Duration of_most_links_{};
   /// The longest and second longest lateness, fading. One pause alone says nothing of the next answer.
   std::array<Duration, 2> own_{};
