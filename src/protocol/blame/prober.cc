@@ -131,11 +131,12 @@ std::optional<planner::Route> Prober::route_across(LinkEnds link, NodeId peer) c
 }
 
 void Prober::probe(LinkEnds link, NodeId peer) {
-  const network::Session* session = context_.network().find_session(context_.self(), peer);
-  auto route = session != nullptr ? route_across(link, peer) : std::nullopt;
+  auto route = route_across(link, peer);
   if (!route) return;
-  auto plan =
-      std::make_unique<LivePlan>(exchange_, *session, planner::plan_of_stripes(1, {{std::move(*route), 1}}), nullptr);
+  // The session that found the failure may have left the map, and others still need the link.
+  const network::Session* session = context_.network().find_session(context_.self(), peer);
+  auto plan = std::make_unique<LivePlan>(exchange_, session != nullptr ? *session : network::Session{},
+                                         planner::plan_of_stripes(1, {{std::move(*route), 1}}), nullptr);
   Random& random = context_.runtime.random();
   const Bytes nothing(kLeastProbeBytes + random.below(kMostProbeBytes - kLeastProbeBytes));
   const wire::GenerationHeader header{plan->take_number(context_.now()), plan->coder->geometry_for(nothing.size())};
