@@ -130,7 +130,8 @@ void Caller::on_sealed(const wire::Sealed& sealed, const wire::Route& route) {
     if (const auto retired = retirements_.owner_of(sealed.epoch)) send({&route, 1}, wire::Displaced{*retired});
     return;
   }
-  heard();
+  // Anything else may have been held back by a relay, and does not answer a poll.
+  if (std::holds_alternative<wire::Ack>(*note) && sealed.nonce > ack_nonce_) heard();
   if (!std::exchange(confirmed_, true)) {
     if (last_confirmed_) retirements_.add(*last_confirmed_, *epoch_);
     last_confirmed_ = epoch_;
