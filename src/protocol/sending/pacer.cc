@@ -42,6 +42,8 @@ void Pacer::on_sent(size_t bytes, Instant now) {
   if (now > from)
     share_ = std::min(1.0, share_ * std::pow(kRecovery, std::min(to_seconds(now - from) / to_seconds(step()), 100.0)));
   adjusted_ = now;
+  reserve_used_until_ = std::clamp(reserve_used_until_, now - kCatchUp, now) +
+                        from_seconds(static_cast<double>(bytes) * 8 / 1e6 / std::max(rates_.reserved_mbps, kLeastMbps));
   next_sending_ =
       std::max(next_sending_, now - kCatchUp) + from_seconds(static_cast<double>(bytes) / bytes_per_second());
 }

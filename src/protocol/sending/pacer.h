@@ -29,6 +29,8 @@ class Pacer {
   void insist(Instant now, bool complaints_are_false);
 
   [[nodiscard]] bool insists(Instant now) const { return now < insists_until_; }
+  /// Whether sending now would keep it within its reserved rate.
+  [[nodiscard]] bool is_within_reserve(Instant now) const { return now >= reserve_used_until_; }
 
   [[nodiscard]] Duration round_trip() const { return round_trip_; }
   /// Few answers take longer.
@@ -42,6 +44,7 @@ class Pacer {
   Rates rates_;
   double share_ = 1;  ///< Of the bottleneck.
   Instant next_sending_;
+  Instant reserve_used_until_;
   Instant adjusted_;
   Instant backed_off_;
   Instant congested_since_;

@@ -150,7 +150,8 @@ bool Transmitter::uplinks_are_backed_up(const LivePlan& plan) const {
   const auto backed_up = std::ranges::count_if(laid.edges, [&](const wire::Edge& edge) {
     return edge.from == 0 && context_.queues.is_backed_up(laid.vertices[edge.to]);
   });
-  return backed_up > (pacer_.insists(context_.now()) ? session_.book->session().z : 0);
+  const Instant now = context_.now();
+  return backed_up > (pacer_.insists(now) || pacer_.is_within_reserve(now) ? session_.book->session().z : 0);
 }
 
 std::shared_ptr<LivePlan> Transmitter::live_plan(Candidate& candidate) {
