@@ -8,8 +8,17 @@ namespace {
 /// What each hop of a trace is allowed beyond its link's round trip and the lag.
 constexpr Duration kHopSlack = 40ms;
 
+/// A trace passes a link's queues, but not the bytes that its connection has already taken.
+constexpr double kBytesAhead = 256 << 10;
+
 constexpr size_t kRouteTraceCost = 4;
 constexpr size_t kMostCost = 100;
+
+Duration slack_across(const network::Network& network, NodeId from, NodeId to) {
+  const auto link = network.link_between(from, to);
+  const double seconds = link ? kBytesAhead * 8 / 1e6 / network.link(*link).capacity_mbps : 0;
+  return std::max(kHopSlack, from_seconds(std::min(seconds, to_seconds(wire::kMaxWait))));
+}
 
 }  // namespace
 
@@ -78,7 +87,8 @@ void Auditor::launch(Inquiry inquiry, wire::TraceQuery query) {
   Duration timeout{};
   for (size_t hop = inquiry.links.size(); hop-- > 0;) {
     inquiry.links[hop].latency = latency_of(exchange_.context.network(), std::span(inquiry.route).subspan(hop, 2));
-    timeout += 2 * inquiry.links[hop].latency + kHopSlack + health_.lag();
+    timeout += 2 * inquiry.links[hop].latency + health_.lag() +
+               slack_across(exchange_.context.network(), inquiry.route[hop], inquiry.route[hop + 1]);
     query.timeouts_ms[hop] = std::min(timeout, wire::kMaxWait) / 1ms;
   }
   const wire::Envelope envelope = exchange_.tracer.start(
