@@ -65,9 +65,12 @@ const planner::PricedGraph& Outlook::graph(double usual_cost, bool hopeful) {
   return graphs_.try_emplace({power, hopeful}, network(), priced).first->second;
 }
 
+bool Outlook::map_allows(const planner::Plan& plan) const {
+  return std::ranges::none_of(plan.links, [&](const auto& link) { return closed_by_map_.contains(link.to); });
+}
+
 std::optional<double> Outlook::exposure(const planner::Plan& plan) const {
-  const auto is_drained = [&](const planner::PlanLink& link) { return closed_by_map_.contains(link.to); };
-  if (std::ranges::any_of(plan.links, is_drained)) return std::nullopt;
+  if (!map_allows(plan)) return std::nullopt;
   const planner::Conditions& conditions = health_.conditions();
   if (!replanning_ || conditions.link_surcharges.empty()) return 0;
   if (is_closed(network(), plan, conditions)) return std::nullopt;

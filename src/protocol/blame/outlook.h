@@ -28,6 +28,8 @@ class Outlook {
   /// What fails is dear rather than closed.
   const planner::PricedGraph& hopeful(double usual_cost);
 
+  /// Whether none of its relays is draining or revoked.
+  [[nodiscard]] bool map_allows(const planner::Plan& plan) const;
   /// What the plan's doubtful links and relays add, as a share of the usual cost. Nothing if it uses a closed one.
   [[nodiscard]] std::optional<double> exposure(const planner::Plan& plan) const;
   [[nodiscard]] bool is_doubted(const planner::Route& route) const;

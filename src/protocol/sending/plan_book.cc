@@ -71,8 +71,11 @@ Result<PlanBook::Candidates> PlanBook::certified(const planner::Advice& advice) 
 Status PlanBook::advise(const planner::Advice& advice) {
   RM_ASSIGN(Candidates candidates, certified(advice));
   advice_ = advice;
-  if (candidates.empty()) return {};
-  // Where capacity binds, the allocator can fit what equal stripes alone cannot.
+  // Where capacity binds, the allocator can fit what stripes alone cannot. Advice for another map may not.
+  const auto meets_the_cut_condition = [&](const auto& candidate) {
+    return outlook_.map_allows(candidate->plan) && planner::fits(session_.mbps, candidate->bottleneck_mbps);
+  };
+  if (candidates.empty() || (!map_is_feasible_ && std::ranges::none_of(candidates, meets_the_cut_condition))) return {};
   map_is_feasible_ = true;
   preferred_ = std::move(candidates);
   refined_.clear();
