@@ -74,9 +74,15 @@ TEST(Frames, PlansPastALimitAreRefused) {
            [](Plan& plan) { plan.source_symbols = 0; },
            [](Plan& plan) { plan.source_symbols = coding::kMaxSourceSymbols + 1; },
            [](Plan& plan) { plan.vertices.resize(kMaxVertices + 1); },
-           [](Plan& plan) { plan.edges.resize(kMaxEdges + 1, {0, 1, 1}); },
-           [](Plan& plan) { plan.edges[0] = {1, 1, 1}; },
-           [](Plan& plan) { plan.edges[0] = {1, 3, 1}; },
+           [](Plan& plan) {
+             plan.edges.resize(kMaxEdges + 1, {0, 1, 1});
+           },
+           [](Plan& plan) {
+             plan.edges[0] = {1, 1, 1};
+           },
+           [](Plan& plan) {
+             plan.edges[0] = {1, 3, 1};
+           },
            [](Plan& plan) { plan.edges[0].symbols = 0; },
            [](Plan& plan) { plan.edges[0].wait_ms = kMaxWait / 1ms + 1; },
        }) {

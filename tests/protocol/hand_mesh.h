@@ -1,0 +1,88 @@
+#pragma once
+
+#include "protocol/plans/live_plan.h"
+#include "support/virtual_mesh.h"
+
+namespace relaymesh::testing {
+
+/// One node's exchange, whose frames go nowhere until a test carries them.
+class HandNode final : private wire::Links, private protocol::Site {
+ public:
+  HandNode(VirtualMesh& mesh, NodeId id)
+      : id(id),
+        exchange(mesh.time, *this, {mesh.map(), mesh.credentials(id)}, mesh.network().is_relay(id) ? nullptr : site()) {
+    for (NodeId neighbour : mesh.network().neighbours(id)) exchange.on_link_up(neighbour);
+  }
+
+  void hear(NodeId from, const wire::Frame& frame) { exchange.on_frame(from, wire::join(frame)); }
+  /// Removes and returns what it has sent to that neighbour.
+  std::vector<wire::Frame> take(NodeId to) { return std::exchange(sent_[to], {}); }
+  void pass_to(HandNode& next) {
+    for (const wire::Frame& frame : take(next.id)) next.hear(id, frame);
+  }
+  [[nodiscard]] uint64_t dropped(const std::string& reason) const {
+    return exchange.counters().dropped_frames.at(reason);
+  }
+
+  const NodeId id;
+  protocol::Exchange exchange;
+  std::vector<wire::Envelope> messages;
+  std::vector<uint64_t> decodable;
+  std::vector<NodeId> hung_up_on;
+
+ private:
+  protocol::Site* site() { return this; }
+
+  bool writable(NodeId /*neighbour*/) override { return true; }
+  void send(NodeId neighbour, wire::Frame frame) override { sent_[neighbour].push_back(std::move(frame)); }
+  void close(NodeId neighbour, std::string_view /*reason*/) override { hung_up_on.push_back(neighbour); }
+
+  void on_message(const wire::Envelope& envelope) override { messages.push_back(envelope); }
+  void on_decodable(const protocol::PlanFacts& /*plan*/, uint64_t generation,
+                    std::vector<coding::Symbols> /*symbols*/) override {
+    decodable.push_back(generation);
+  }
+  void on_trouble(const protocol::PlanFacts& /*plan*/, uint64_t /*generation*/, bool /*undecodable*/) override {}
+  void on_congestion(const protocol::PlanFacts& /*plan*/) override {}
+
+  std::map<NodeId, std::vector<wire::Frame>> sent_;
+};
+
+/// Any plan at all, signed and installed by its first vertex.
+class HandPlan {
+ public:
+  HandPlan(HandNode& sender, wire::Plan plan)
+      : context_(sender.exchange.context),
+        installed_(sender.exchange.plans.install_own(sign(plan))),
+        coder_(context_.keyring, plan, installed_->facts.hash, crypto::Aead(crypto::Key{})) {}
+
+  [[nodiscard]] wire::PlanId id() const { return installed_->facts.id; }
+
+  void send(uint64_t generation, size_t bytes = 1000) {
+    const wire::GenerationHeader header{generation, coder_.geometry_for(bytes)};
+    const Bytes plain(bytes);
+    installed_->stations.front().emit(header, coder_.code(header, {plain}, context_.runtime.random()));
+  }
+
+ private:
+  wire::SignedPlan sign(wire::Plan& plan) {
+    plan.nonce = context_.runtime.random().array<16>();
+    plan.expires_unix_s = (context_.runtime.wall_time() + wire::kPlanLifetime).time_since_epoch() / 1s;
+    return {plan, context_.keyring.identity().sign(wire::kPlanPurpose, wire::signed_bytes(plan))};
+  }
+
+  protocol::Context& context_;
+  std::shared_ptr<protocol::InstalledPlan> installed_;
+  protocol::GenerationCoder coder_;
+};
+
+inline std::vector<wire::SymbolsFrame> symbols_in(const std::vector<wire::Frame>& frames) {
+  std::vector<wire::SymbolsFrame> found;
+  for (const wire::Frame& frame : frames) {
+    const wire::ParsedFrame parsed = wire::parse_frame(wire::join(frame)).value();
+    if (const auto* symbols = std::get_if<wire::SymbolsFrame>(&parsed)) found.push_back(*symbols);
+  }
+  return found;
+}
+
+}  // namespace relaymesh::testing

@@ -1,0 +1,303 @@
+// What one honest node does with a neighbour's frames, carried by hand.
+
+#include <gmock/gmock.h>
+
+#include "coding/decoder.h"
+#include "protocol/blame/lag_gauge.h"
+#include "protocol/blame/verdict.h"
+#include "protocol/hand_mesh.h"
+#include "protocol/plans/meter.h"
+#include "protocol/receiving/reassembly.h"
+
+namespace relaymesh::testing {
+namespace {
+
+using ::testing::ElementsAre;
+using ::testing::IsEmpty;
+using ::testing::SizeIs;
+
+constexpr NodeId kSender{0};
+constexpr NodeId kLiar{1};
+constexpr NodeId kHonest{2};
+constexpr NodeId kMixer{3};
+constexpr NodeId kReceiver{4};
+constexpr NodeId kOtherBank{5};
+
+network::Network diamond() {
+  std::vector<network::Node> nodes;
+  for (const std::string name : {"sender", "liar", "honest", "mixer", "receiver", "other"}) {
+    const bool is_site = nodes.empty() || nodes.size() >= index(kReceiver);
+    nodes.push_back({name, is_site ? network::NodeKind::kSite : network::NodeKind::kRelay, name, "", 1000});
+  }
+  std::vector<network::Link> links;
+  for (const auto& [from, to] : {std::pair(kSender, kLiar),
+                                 {kSender, kHonest},
+                                 {kLiar, kMixer},
+                                 {kHonest, kMixer},
+                                 {kMixer, kReceiver},
+                                 {kOtherBank, kHonest}}) {
+    links.push_back({from, to, 0.01, 1000, 1});
+  }
+  return {nodes, links, {{kSender, kReceiver, 1}}};
+}
+
+/// Each input of the mixer carries `share` of the `k` symbols.
+wire::Plan mixing(uint8_t k = 4, uint8_t share = 2, uint16_t wait_ms = 200) {
+  return {.source_symbols = k,
+          .recoded = true,
+          .vertices = {kSender, kLiar, kHonest, kMixer, kReceiver},
+          .edges = {{0, 1, share}, {0, 2, share}, {1, 3, share, wait_ms}, {2, 3, share, wait_ms}, {3, 4, k}}};
+}
+
+wire::Plan stripe(NodeId from, NodeId through) {
+  return {
+      .source_symbols = 1, .vertices = {from, through, kMixer, kReceiver}, .edges = {{0, 1, 1}, {1, 2, 1}, {2, 3, 1}}};
+}
+
+class Hop : public ::testing::Test {
+ protected:
+  /// Sends a generation as far as the mixer's two neighbours. Returns what the liar ought to pass on.
+  wire::SymbolsFrame send_to_both(HandPlan& plan, uint64_t generation, size_t bytes = 1000) {
+    plan.send(generation, bytes);
+    sender.pass_to(honest);
+    sender.pass_to(liar);
+    const std::vector<wire::Frame> frames = liar.take(kMixer);
+    if (wire::is_plan(frames.front().head)) mixer.hear(kLiar, frames.front());
+    return symbols_in(frames).at(0);
+  }
+
+  VirtualMesh mesh{diamond()};
+  HandNode sender{mesh, kSender};
+  HandNode liar{mesh, kLiar};
+  HandNode honest{mesh, kHonest};
+  HandNode mixer{mesh, kMixer};
+  HandNode receiver{mesh, kReceiver};
+  HandNode other_bank{mesh, kOtherBank};
+};
+
+TEST_F(Hop, ASymbolFromAnEarlierPlanWithTheSameGenerationNumberSpoilsNoMix) {
+  HandPlan earlier(sender, mixing());
+  wire::SymbolsFrame old = send_to_both(earlier, 0);
+  honest.take(kMixer);
+  HandPlan later(sender, mixing());
+  send_to_both(later, 0);
+  old.plan = later.id();
+  mixer.hear(kLiar, wire::encode(old));
+  honest.pass_to(mixer);
+  EXPECT_EQ(mixer.dropped("bad_tag"), 1U);
+  mixer.pass_to(receiver);
+  EXPECT_EQ(receiver.dropped("bad_tag"), 0U);
+}
+
+TEST_F(Hop, AMixersCoefficientsCannotBeForeseen) {
+  HandPlan plan(sender, mixing());
+  std::set<Bytes> seen;
+  for (uint64_t generation = 0; generation < 20; ++generation) {
+    mixer.hear(kLiar, wire::encode(send_to_both(plan, generation)));
+    honest.pass_to(mixer);
+    seen.insert(to_bytes(symbols_in(mixer.take(kReceiver)).at(0).symbols.coefficients.view()));
+  }
+  EXPECT_THAT(seen, SizeIs(20)) << "though the inputs' coefficients are the same each time";
+}
+
+TEST_F(Hop, AFastLiarCannotUseUpAnotherLinksQuota) {
+  HandPlan plan(sender, mixing());
+  wire::SymbolsFrame frame = send_to_both(plan, 0);
+  for (int copy = 0; copy < 10; ++copy) mixer.hear(kLiar, wire::encode(frame));
+  frame.edge = 3;
+  mixer.hear(kLiar, wire::encode(frame));
+  EXPECT_THAT(symbols_in(mixer.take(kReceiver)), IsEmpty());
+  EXPECT_EQ(mixer.dropped("replayed"), 9U);
+  EXPECT_EQ(mixer.dropped("misrouted"), 1U);
+
+  honest.pass_to(mixer);
+  const coding::Symbols mixed = symbols_in(mixer.take(kReceiver)).at(0).symbols;
+  EXPECT_EQ(coding::rank({&mixed, 1}), 4U);
+}
+
+TEST_F(Hop, AWrongLengthOrZeroSymbolCostsOnlyItsOwnLink) {
+  const auto zeros = [](size_t size) { return Buffer::copy_of(Bytes(size)); };
+  for (const bool shorten : {true, false}) {
+    HandPlan plan(sender, mixing(2));
+    wire::SymbolsFrame frame = send_to_both(plan, shorten ? 0 : 1);
+    coding::Symbols& symbols = frame.symbols;
+    if (shorten) {
+      symbols.payload = symbols.payload.slice(0, size_t{--frame.generation.geometry.symbol_bytes} * symbols.count);
+    } else {
+      for (Buffer* part : {&symbols.coefficients, &symbols.tags, &symbols.payload}) *part = zeros(part->size());
+    }
+    mixer.hear(kLiar, wire::encode(frame));
+    honest.pass_to(mixer);
+    mixer.pass_to(receiver);
+  }
+  EXPECT_EQ(mixer.dropped("bad_tag"), 2U);
+  EXPECT_THAT(receiver.decodable, ElementsAre(0, 1));
+}
+
+TEST_F(Hop, AReplayGoesNoFurtherEvenOnceItsPlanIsForgotten) {
+  HandPlan plan(sender, stripe(kSender, kLiar));
+  plan.send(0);
+  sender.pass_to(liar);
+  const std::vector<wire::Frame> recorded = liar.take(kMixer);
+  for (const wire::Frame& frame : recorded) mixer.hear(kLiar, frame);
+  ASSERT_THAT(mixer.take(kReceiver), SizeIs(2));
+  for (const Duration wait : {Duration(0), Duration(1min), 2 * wire::kPlanIdleTime, wire::kPlanLifetime}) {
+    mesh.time.run_for(wait);
+    for (const wire::Frame& frame : recorded) mixer.hear(kLiar, frame);
+    EXPECT_THAT(mixer.take(kReceiver), IsEmpty());
+  }
+  EXPECT_EQ(mixer.dropped("bad_plan"), 1U) << "it has expired";
+}
+
+TEST_F(Hop, ANeighbourThatFillsItsPlanBudgetEvictsOnlyItsOwn) {
+  HandPlan kept(sender, stripe(kSender, kHonest));
+  sender.pass_to(honest);
+  honest.pass_to(mixer);
+  constexpr size_t kPlans = 8300;
+  for (size_t sent = 0; sent < kPlans; ++sent) {
+    const HandPlan filler(sender, stripe(kSender, kLiar));
+    mixer.hear(kLiar, sender.take(kLiar).at(0));
+    mesh.time.run_for(1ms);
+  }
+  EXPECT_EQ(mixer.dropped("over_budget"), 0U);
+  EXPECT_LT(mixer.exchange.counters().plans, kPlans);
+  mixer.take(kReceiver);
+  kept.send(0);
+  sender.pass_to(honest);
+  honest.pass_to(mixer);
+  EXPECT_THAT(symbols_in(mixer.take(kReceiver)), SizeIs(1));
+}
+
+TEST_F(Hop, JunkUnderAnOriginsNameTakesNeitherItsStampsNorItsBudget) {
+  wire::Envelope junk = sender.exchange.courier.send({kSender, kLiar, kMixer, kReceiver}, Bytes(30'000));
+  sender.pass_to(liar);
+  const wire::Frame genuine = liar.take(kMixer).at(0);
+  junk.macs.erase(junk.macs.begin());
+  for (int copy = 0; copy < 200; ++copy) {
+    ++junk.stamp.count;
+    mixer.hear(kLiar, wire::encode(junk));
+    mixer.hear(kLiar, genuine);
+  }
+  sender.exchange.courier.send({kSender, kHonest, kMixer, kReceiver}, Bytes(30'000));
+  sender.pass_to(honest);
+  honest.pass_to(mixer);
+  mixer.pass_to(receiver);
+  EXPECT_THAT(receiver.messages, SizeIs(2));
+}
+
+TEST_F(Hop, ABankThatFloodsIsLimitedApartFromTheOthers) {
+  for (int copy = 0; copy < 200; ++copy)
+    other_bank.exchange.courier.send({kOtherBank, kHonest, kMixer, kReceiver}, Bytes(30'000));
+  other_bank.pass_to(honest);
+  EXPECT_GT(honest.dropped("over_budget"), 0U);
+  honest.take(kMixer);
+  sender.exchange.courier.send({kSender, kHonest, kMixer, kReceiver}, Bytes(30'000));
+  sender.pass_to(honest);
+  EXPECT_THAT(honest.take(kMixer), SizeIs(1));
+}
+
+TEST_F(Hop, SymbolsThatComeAfterAMixCannotFrameTheNextLink) {
+  // The mixer does not wait for a link that is down. Here the honest input is the smaller.
+  wire::Plan uneven = mixing(4, 3);
+  uneven.edges[1].symbols = uneven.edges[3].symbols = 1;
+  HandPlan sent(sender, uneven);
+  sent.send(0);
+  sender.pass_to(honest);
+  sender.pass_to(liar);
+  mixer.exchange.on_link_down(kLiar, wire::LinkLoss::kClosed);
+  honest.pass_to(mixer);
+  mixer.pass_to(receiver);
+  mixer.exchange.on_link_up(kLiar);
+  liar.pass_to(mixer);
+
+  std::vector<protocol::Verdict> verdicts;
+  const std::vector<protocol::TracedLink> links{{{}, 3}, {{}, 3}, {{}, 4}};
+  sender.exchange.tracer.start({kSender, kLiar, kMixer, kReceiver}, {{300, 200, 100}, {0, 2, 4}, sent.id(), 0},
+                               [&](const protocol::TraceResult& result) { verdicts = judge(links, result.hops, {}); });
+  const std::array path{&sender, &liar, &mixer, &receiver, &mixer, &liar, &sender};
+  for (size_t hop = 1; hop < path.size(); ++hop) path[hop - 1]->pass_to(*path[hop]);
+  ASSERT_THAT(verdicts, SizeIs(3));
+  EXPECT_TRUE(verdicts[1].late);
+  EXPECT_EQ(verdicts[2].fault, std::nullopt);
+}
+
+TEST_F(Hop, NoBankCanMakeAMixerBuildAFrameThatNoLinkCarries) {
+  HandPlan plan(sender, mixing(24, 12));
+  plan.send(0, 6'000'000);
+  sender.pass_to(liar);
+  sender.pass_to(honest);
+  liar.pass_to(mixer);
+  honest.pass_to(mixer);
+  for (const wire::Frame& frame : mixer.take(kReceiver)) EXPECT_LE(frame.size(), wire::kMaxFrameBytes);
+  EXPECT_THAT(honest.hung_up_on, ElementsAre(kSender));
+}
+
+TEST_F(Hop, ABankThatKeepsAMixerWaitingLeavesRoomForTheOthers) {
+  HandPlan hoarding(sender, mixing(2, 2, 10'000));
+  for (uint64_t generation = 0; generation < 140; ++generation) {
+    hoarding.send(generation, 500'000);
+    sender.take(kLiar);
+    sender.pass_to(honest);
+    honest.pass_to(mixer);
+  }
+  EXPECT_GT(mixer.dropped("over_budget"), 0U);
+  HandPlan modest(other_bank, {.source_symbols = 2,
+                               .vertices = {kOtherBank, kHonest, kMixer, kReceiver},
+                               .edges = {{0, 1, 2}, {1, 2, 2}, {2, 3, 2}}});
+  modest.send(0, 500'000);
+  other_bank.pass_to(honest);
+  honest.pass_to(mixer);
+  EXPECT_THAT(symbols_in(mixer.take(kReceiver)), SizeIs(1));
+}
+
+TEST_F(Hop, ABankCannotInventHopsBeforeItsFirstRelay) {
+  wire::Envelope envelope{false, {kOtherBank, NodeId{60'000}, kOtherBank, kHonest, kMixer, kReceiver}, {1, 1}};
+  envelope.macs.resize(3);
+  protocol::write_macs(other_bank.exchange.context.keyring, envelope);
+  honest.hear(kOtherBank, wire::encode(envelope));
+  honest.pass_to(mixer);
+  mixer.pass_to(receiver);
+  const protocol::Keyring& keyring = receiver.exchange.context.keyring;
+  const protocol::Health health(mesh.time, keyring, [] {});
+  protocol::Meter meter(keyring, health);
+  meter.count_envelope(kOtherBank, receiver.messages.at(0));
+  for (const protocol::LinkUsage& usage : meter.take_usage())
+    EXPECT_TRUE(mesh.network().link_between(usage.from, usage.to)) << "the ledger looks up both ends";
+}
+
+TEST(LagGauge, AFewRelaysCannotMoveItHoweverManyLinksTheyHave) {
+  VirtualTime time;
+  protocol::LagGauge gauge(time);
+  for (uint16_t other = 10; other < 30; ++other) {
+    for (const NodeId slow : {NodeId{1}, NodeId{2}, NodeId{3}}) {
+      gauge.add({slow, NodeId{other}}, 1s);
+      gauge.add({NodeId{other}, slow}, 1s);
+    }
+    EXPECT_EQ(gauge.lag(), 0s);
+  }
+  for (uint16_t relay = 30; relay < 50; relay += 2) gauge.add({NodeId{relay}, static_cast<NodeId>(relay + 1)}, 50ms);
+  EXPECT_GE(gauge.lag(), 50ms);
+}
+
+TEST(Reassembly, AFewBytesKeepNoWholeGenerationInMemory) {
+  protocol::Reassembly reassembly;
+  const Buffer generation = Buffer::copy_of(Bytes(100'000));
+  reassembly.add({2, generation});
+  reassembly.add({3, generation});
+  const std::vector<Buffer> pieces = reassembly.add({0, generation.slice(0, 2)});
+  ASSERT_THAT(pieces, SizeIs(3));
+  EXPECT_EQ(pieces[1].data(), generation.data());
+  EXPECT_NE(pieces[2].data(), generation.data() + generation.size() - 1);
+}
+
+TEST(Reassembly, HoldsABoundedNumberOfPiecesAndStillMovesOn) {
+  protocol::Reassembly reassembly;
+  const Buffer byte = Buffer::copy_of(Bytes(1));
+  for (uint64_t offset = 1; offset < 100'000; ++offset) reassembly.add({offset, byte});
+  const size_t pieces = reassembly.add({0, byte}).size();
+  EXPECT_GT(pieces, 1U);
+  EXPECT_LT(pieces, 100'000U);
+}
+
+}  // namespace
+}  // namespace relaymesh::testing

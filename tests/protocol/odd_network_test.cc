@@ -1,0 +1,219 @@
+// Sessions on networks unlike the examples, and through changes of map. All times are virtual.
+
+#include <gmock/gmock.h>
+
+#include "protocol/small_mesh.h"
+#include "wire/messages.h"
+
+namespace relaymesh::testing {
+namespace {
+
+using network::FailureUnit;
+using protocol::SessionState;
+using ::testing::IsEmpty;
+
+constexpr NodeId kFrom{0};
+constexpr NodeId kTo{1};
+
+/// Separate chains of relays on one-way links between two banks. Each chain is one carrier's.
+struct Chains {
+  const char* name = "";
+  uint32_t count = 2;
+  uint32_t length = 2;
+  uint32_t z = 1;
+  FailureUnit unit = FailureUnit::kRelay;
+  double price_per_gb = 0.01;
+  double capacity_mbps = 1000;
+  double latency_ms = 2;
+  double mbps = 1;
+
+  [[nodiscard]] NodeId relay(uint32_t chain, uint32_t place) const {
+    return static_cast<NodeId>(2 + chain * length + place);
+  }
+  [[nodiscard]] network::Session session() const { return {kFrom, kTo, mbps, z, unit}; }
+  [[nodiscard]] network::Network network() const {
+    std::vector<network::Node> nodes{{"from", network::NodeKind::kSite, "", "", 1e4},
+                                     {"to", network::NodeKind::kSite, "", "", 1e4}};
+    std::vector<network::Link> links;
+    for (uint32_t chain = 0; chain < count; ++chain) {
+      for (uint32_t place = 0; place <= length; ++place) {
+        links.push_back({place == 0 ? kFrom : relay(chain, place - 1), place == length ? kTo : relay(chain, place),
+                         price_per_gb, capacity_mbps, latency_ms});
+        if (place < length)
+          nodes.push_back({std::to_string(nodes.size()), network::NodeKind::kRelay, std::to_string(chain), "", 1e4});
+      }
+    }
+    return {nodes, links, {session()}};
+  }
+};
+
+void PrintTo(const Chains& chains, std::ostream* out) { *out << chains.name; }
+
+class OddNetwork : public ::testing::TestWithParam<Chains> {};
+
+TEST_P(OddNetwork, DeliversWithZRelaysDropping) {
+  const Chains& chains = GetParam();
+  StreamMesh mesh(chains.network(), chains.session());
+  const auto bytes = static_cast<uint64_t>(std::min(chains.capacity_mbps * 1e6, 3e6));
+  mesh.offer(bytes);
+  ASSERT_TRUE(mesh.drain(30s));
+  for (uint32_t chain = 0; chain < chains.z; ++chain)
+    mesh.misbehave(chains.relay(chain, chains.length - 1), adversary::Misbehaviour::kDrop);
+  for (int batch = 0; batch < 3; ++batch) {
+    mesh.offer(bytes);
+    ASSERT_TRUE(mesh.drain(30s));
+    mesh.mesh.time.run_for(2s);
+  }
+  EXPECT_EQ(mesh.report().resent_generations, 0U);
+  EXPECT_EQ(std::ranges::count(mesh.sender().states, SessionState::kInfeasible), 0);
+}
+
+INSTANTIATE_TEST_SUITE_P(, OddNetwork,
+                         ::testing::Values(Chains{.name = "one_relay", .count = 1, .length = 1, .z = 0},
+                                           Chains{.name = "z_3", .count = 5, .z = 3},
+                                           Chains{.name = "free", .count = 3, .price_per_gb = 0, .latency_ms = 0},
+                                           Chains{.name = "long", .length = 120},
+                                           Chains{.name = "wide", .count = 60, .length = 1},
+                                           Chains{.name = "carriers", .count = 3, .unit = FailureUnit::kCarrier},
+                                           Chains{.name = "far", .latency_ms = 300},
+                                           Chains{.name = "very_narrow", .capacity_mbps = 0.25, .mbps = 0.1},
+                                           Chains{.name = "narrow", .capacity_mbps = 2, .mbps = 0.1},
+                                           Chains{.name = "nothing_reserved", .mbps = 0}),
+                         ::testing::PrintToStringParamName());
+
+/// Gives the sender the mesh's map with some change.
+void change_map(StreamMesh& mesh, const std::function<void(network::Map&)>& change) {
+  auto map = std::make_shared<network::Map>(*mesh.mesh.map());
+  change(*map);
+  mesh.sender().endpoint->set_map(map, mesh.mesh.credentials(mesh.session.from));
+  mesh.mesh.time.run_for(10ms);
+}
+
+TEST(NewMap, ThatFailsTheCutConditionIsInfeasibleWhateverTheOldAdvice) {
+  const Chains chains{.mbps = 100};
+  StreamMesh mesh(chains.network(), chains.session());
+  const std::array<std::function<void(network::Map&)>, 3> changes{
+      [&](network::Map& map) { map.enrolments[index(chains.relay(0, 1))].keys.clear(); },
+      [&](network::Map& map) { map.enrolments[index(chains.relay(0, 1))].draining = true; },
+      [&](network::Map& map) { map.network = Chains{.capacity_mbps = 50, .mbps = 100}.network(); }};
+  for (const auto& change : changes) {
+    change_map(mesh, change);
+    const uint64_t generations = mesh.report().generations;
+    mesh.offer(100'000);
+    mesh.mesh.time.run_for(1s);
+    EXPECT_EQ(mesh.report().state, SessionState::kInfeasible);
+    EXPECT_EQ(mesh.report().generations, generations);
+    change_map(mesh, [](network::Map&) {});
+    EXPECT_TRUE(mesh.drain());
+  }
+}
+
+TEST(NewMap, ALinkStillRecoversWhenTheSessionThatFoundItFailingHasGone) {
+  StreamMesh mesh(small_network(), small_session(1));
+  change_map(mesh, [&](network::Map& map) {
+    map.network = {map.network.nodes(), map.network.links(), {small_session(2), mesh.session}};
+  });
+  const NodeId uplink = mesh.mesh.network().neighbours(mesh.session.from).front();
+  mesh.kill(uplink);
+  mesh.mesh.time.run_for(1s);
+  change_map(mesh, [](network::Map&) {});
+  mesh.start(uplink);
+  mesh.run_traffic(10s, 1);
+  EXPECT_THAT(mesh.sender().endpoint->health().failing_links, IsEmpty());
+}
+
+TEST(NewMap, ASessionMayLeaveAndReturnInTheMiddleOfABurst) {
+  StreamMesh mesh(small_network(), small_session(1));
+  for (const Duration after : {1ms, 30ms, 200ms}) {
+    mesh.offer(8'000'000);
+    mesh.mesh.time.run_for(after);
+    change_map(mesh, [](network::Map&) {});
+    change_map(mesh, [](network::Map& map) { map.network = {map.network.nodes(), map.network.links(), {}}; });
+    EXPECT_EQ(mesh.channel(), nullptr);
+    mesh.mesh.time.run_for(1s);
+    change_map(mesh, [](network::Map&) {});
+    EXPECT_TRUE(mesh.drain());
+  }
+}
+
+/// The first relay of one chain is bad, and only does what a test makes it.
+class BadUplink : public ::testing::Test {
+ protected:
+  /// Records all that the bad relay sends to one side.
+  void record(NodeId to) {
+    mesh.mesh.on_send = [this, to](const VirtualNode& from, NodeId next, const wire::Frame& frame) {
+      if (from.id() == bad && next == to) recorded.push_back(frame);
+    };
+  }
+
+  const Chains chains{.length = 1, .mbps = 400};
+  StreamMesh mesh{chains.network(), chains.session()};
+  const NodeId bad = chains.relay(0, 0);
+  const NodeId good = chains.relay(1, 0);
+  std::vector<wire::Frame> recorded;
+};
+
+TEST_F(BadUplink, ThatReadsSlowlyCannotHoldASessionBelowItsReservedRate) {
+  constexpr uint64_t kBytes = 200'000'000;
+  // It passes on no marks that would give it away.
+  mesh.misbehave(bad, adversary::Misbehaviour::kDrop);
+  mesh.offer(kBytes);
+  const Instant start = mesh.mesh.time.now();
+  while (mesh.delivered_bytes < kBytes && mesh.mesh.time.now() < start + 20s) {
+    for (const bool stalled : {true, false}) {
+      mesh.process(bad).stall_reading(kFrom, stalled);
+      mesh.mesh.time.run_for(stalled ? 250ms : 1ms);
+    }
+  }
+  EXPECT_LE(to_seconds(mesh.mesh.time.now() - start), 1.5 * kBytes * 8 / (chains.mbps * 1e6));
+}
+
+TEST_F(BadUplink, AnOldAcknowledgementDoesNotEndThePolling) {
+  // The bad relay keeps back its copy of an acknowledgement.
+  mesh.mesh.cut(bad, kFrom);
+  mesh.offer(1000);
+  ASSERT_TRUE(mesh.drain());
+  mesh.mesh.time.run_for(200ms);
+  // A broken connection loses the next generation and the first poll for it. Then the old copy comes.
+  for (const NodeId relay : {bad, good}) mesh.mesh.cut(relay, kTo);
+  mesh.offer(1000);
+  mesh.mesh.time.run_for(50ms);
+  record(kTo);
+  ASSERT_TRUE(mesh.mesh.time.run_until([&] { return !recorded.empty(); }, 1s));
+  mesh.mesh.time.run_for(5ms);
+  for (const NodeId relay : {bad, good}) {
+    mesh.mesh.reset(relay, kTo);
+    mesh.mesh.cut(relay, kTo, false);
+  }
+  mesh.mesh.cut(bad, kFrom, false);
+  EXPECT_TRUE(mesh.drain(5s));
+}
+
+TEST_F(BadUplink, AReplayedOrHeldBackHandshakeRevivesNoEarlierSender) {
+  record(kTo);
+  mesh.kill(kFrom);
+  mesh.mesh.cut(bad, kTo);
+  mesh.start(kFrom);
+  mesh.offer(1000);
+  ASSERT_TRUE(mesh.drain());
+  mesh.kill(kFrom);
+  mesh.start(kFrom);
+  mesh.offer(1000);
+  ASSERT_TRUE(mesh.drain());
+
+  // The receiver now hears the whole of the dead sender's handshake and data, and then all of it again.
+  const protocol::SendChannel* channel = mesh.channel();
+  mesh.mesh.cut(bad, kTo, false);
+  const std::vector<wire::Frame> held = std::exchange(recorded, {});
+  ASSERT_GE(held.size(), 4U);
+  for (const wire::Frame& frame : held) mesh.process(bad).send(kTo, frame);
+  mesh.mesh.time.run_for(1s);
+  mesh.offer(1000);
+  EXPECT_TRUE(mesh.drain(100ms));
+  EXPECT_EQ(mesh.channel(), channel);
+  EXPECT_EQ(mesh.report().stream_bytes, 2000U) << "a new handshake would have sent some again";
+  EXPECT_FALSE(mesh.sender().displaced);
+}
+
+}  // namespace
+}  // namespace relaymesh::testing
