@@ -22,7 +22,7 @@ median of three runs. *Cold* is 20 hops at 300 frames of 32 KiB a second, the me
 
 The middle two were patches of a few lines to the last, and the GMAC one only computed the tag at both ends.
 
-A wrong figure on the way: TLS first measured 3.1 CPU-s/GB. Half of that was `std::ranges::copy`, which GCC 12 compiles
+A wrong figure on the way: TLS first measured 3.1 CPU-s/GB. About half of that was `std::ranges::copy`, which GCC 12 compiles
 to a byte loop when the source is const. The table has it with `std::copy_n`.
 
 ## Why not GMAC

@@ -11,7 +11,7 @@ kernels 27% and `recvmsg` 14%.
 
 For 600 relays it is wrong. On `close` at 2 Gbit/s they took 5.6 cores and woke 51,000 times a second: 110 us a wake-up.
 The kernel's two copies were 6% of that, and the field kernels 6%. System calls were 42% in all. The rest was
-spread over hundreds of small functions, with even `clock_gettime` at 1.3%. That is the mark of cold caches: half the
+spread over hundreds of small functions, with even `clock_gettime` at 1.3%. That is the mark of cold caches: two thirds of the
 relays wake less than 90 times a second, and hundreds of other processes run in between.
 
 A chain of processes that only call `epoll`, `recv` and `send` shows the floor. A frame cost each hop 56 to 63 us at 2 KB,
@@ -47,7 +47,7 @@ so chunks are read by our own code.
 | Input taken only on a 1 or 2 ms tick while it is dense (commit dca443b) | *more* wake-ups, since many naps ended with nothing to do; 0.52 to 0.53 and 0.55 cores | no |
 | A timer due within 5 ms also serves input | 9% fewer wake-ups, 2% less CPU | no |
 | Timers held to a 4 ms tick as well, at 1 Gbit/s | 24% fewer wake-ups, 9% less CPU, p99 211 to 239 ms. On `close` at 2 Gbit/s, no gain | no |
-| Reno in place of BBR | no gain | no |
+| Reno in place of BBR | no gain, though 4 to 17% on the bare ring of `bench_links` | no |
 | Code on huge pages, in a program with no PIE | 8% less CPU, but no address randomisation, and 30 MB resident | no |
 | Heap on huge pages | no gain | no |
 | `close` confined to 14 cores | 5.6 to 5.4 cores, in separate runs | no |
@@ -57,9 +57,28 @@ Reading 4, 64 or 256 KiB past the end of a frame made no difference either (74, 
 Gathering wake-ups was my best guess, and it failed twice. A wake-up that is saved leaves its frames, and their cold
 paths, to be paid for in the next. What remains is to send fewer frames.
 
+## Against HAProxy
+
+`bench_relay` offers 6 Gbit/s, in turns, to a relay that verifies and recodes for 50 sessions and to HAProxy with TLS on
+both sides. The aim was half of HAProxy's CPU for each GB. It is met in some runs and missed in others.
+
+| Frames | Machine | Relay, CPU-s/GB | HAProxy | Ratio |
+|---|---|---|---|---|
+| 128 KiB | every core busy | 0.68 | 1.56 to 1.64 | 0.44 |
+| 128 KiB | mostly busy | 0.81 to 0.89 | 1.63 to 1.88 | 0.47 |
+| 128 KiB | some cores idle | 1.05 to 1.13 | 1.49 to 1.75 | 0.65 |
+| 32 KiB | some cores idle | 1.33 to 1.38 | 1.61 to 1.87 | 0.75 |
+
+The relay costs more when the machine has idle cores. In such a run, 16% of its time was at the lock release that follows
+waking a neighbour, 60% was in `sendmsg` and `recvmsg` in all, and 22% in the field kernels. HAProxy never reached
+6 Gbit/s on its one thread, so it never slept. With 32 KiB frames the relay's core was full at 5.7 to 6 Gbit/s.
+
+Reading 256 KiB at a time, letting 1 MiB queue in the process and in the kernel, and serving both of the relay's outputs
+from one thread of the benchmark each changed nothing beyond the noise.
+
 ## More than one core
 
-`bench_relay` offered more than the relay can take, two runs each. Rows 1 and 2 were measured together, and so were 3 and 4.
+`bench_relay` offered more than the relay can take, two runs each. Rows 1 and 2 took turns, and so did 3 and 4.
 
 | | Gbit/s | CPU-s/GB |
 |---|---|---|
@@ -70,7 +89,7 @@ paths, to be paid for in the next. What remains is to send fewer frames.
 
 Handing over single sends is stop-and-wait: each takes two wake-ups, which cost as much as the send. Threads that own
 their sockets, with 2 MiB in flight each way, do raise the top rate. They cost 40 to 50% more CPU for each byte, and one
-thread carries twice the close, so they are off unless asked for.
+thread already carries the whole close's rate, so they are off unless asked for.
 
 For the same reason, the loop runs a compute job itself unless it is busy.
 
