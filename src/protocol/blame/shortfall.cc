@@ -9,10 +9,26 @@
 namespace relaymesh::protocol {
 namespace {
 
+/// The search for culprits takes up to two to this power steps.
+constexpr uint32_t kMostSearchedCulprits = 8;
+
+/// Whether some `culprits` units between them have an end of every link.
+bool can_explain(const network::Network& network, const std::vector<NodeId>& unit_of, const std::set<LinkId>& links,
+                 uint32_t culprits) {
+  if (links.empty() || culprits == 0) return links.empty();
+  const network::Link& first = network.link(*links.begin());
+  return std::ranges::any_of(std::array{first.from, first.to}, [&](NodeId end) {
+    if (!network.is_relay(end)) return false;
+    const auto is_its = [&](NodeId node) { return network.is_relay(node) && unit_of[index(node)] == unit_of[index(end)]; };
+    std::set<LinkId> rest = links;
+    std::erase_if(rest, [&](LinkId id) { return is_its(network.link(id).from) || is_its(network.link(id).to); });
+    return can_explain(network, unit_of, rest, culprits - 1);
+  });
+}
+
 /// Splits the failures among few culprits, by giving the one that explains most its share first.
-std::vector<planner::Conditions> by_culprit(const network::Network& network, network::FailureUnit unit,
+std::vector<planner::Conditions> by_culprit(const network::Network& network, const std::vector<NodeId>& unit_of,
                                             planner::Conditions failures) {
-  const std::vector<NodeId> unit_of = planner::failure_unit_of(network, unit);
   std::vector<planner::Conditions> shares;
   while (!failures.closed_links.empty()) {
     std::map<NodeId, planner::Conditions> explained;
@@ -49,7 +65,10 @@ bool exceeds_surplus(const planner::PricedGraph& whole, const network::Session& 
                                                          : planner::disjoint_routes(whole.network(), query, closed))
         .size();
   };
-  Shares shares = by_culprit(whole.network(), session.unit, failures);
+  const std::vector<NodeId> unit_of = planner::failure_unit_of(whole.network(), session.unit);
+  // The split below is greedy, and attackers could choose links that mislead it.
+  if (can_explain(whole.network(), unit_of, failures.closed_links, std::min(session.z, kMostSearchedCulprits))) return false;
+  Shares shares = by_culprit(whole.network(), unit_of, failures);
   if (shares.size() <= session.z) return false;
   const size_t routes = routes_despite(shares);
   if (routes > session.z) return false;
