@@ -250,7 +250,7 @@ TEST_F(Hop, ABankThatKeepsAMixerWaitingLeavesRoomForTheOthers) {
   EXPECT_THAT(symbols_in(mixer.take(kReceiver)), SizeIs(1));
 }
 
-TEST_F(Hop, ABankCannotInventHopsBeforeItsFirstRelay) {
+TEST_F(Hop, HopsThatABankInventsReachNoLedger) {
   wire::Envelope envelope{false, {kOtherBank, NodeId{60'000}, kOtherBank, kHonest, kMixer, kReceiver}, {1, 1}};
   envelope.macs.resize(3);
   protocol::write_macs(other_bank.exchange.context.keyring, envelope);
@@ -263,6 +263,29 @@ TEST_F(Hop, ABankCannotInventHopsBeforeItsFirstRelay) {
   meter.count_envelope(kOtherBank, receiver.messages.at(0));
   for (const protocol::LinkUsage& usage : meter.take_usage())
     EXPECT_TRUE(mesh.network().link_between(usage.from, usage.to)) << "the ledger looks up both ends";
+}
+
+TEST_F(Hop, ARotatedKeyWorksBeforeTheSenderHearsOfItAndARevokedOneDoesNot) {
+  const auto carries = [&](HandPlan& plan, uint64_t generation) {
+    plan.send(generation);
+    sender.pass_to(honest);
+    return !symbols_in(honest.take(kMixer)).empty();
+  };
+  network::Map map = *mesh.map();
+  network::Credentials credentials = mesh.credentials(kHonest);
+  credentials.keys.push_back(crypto::Identity::generate(mesh.time.random()));
+  std::vector<crypto::PublicKey>& keys = map.enrolments[index(kHonest)].keys;
+  keys.insert(keys.begin(), credentials.keys.back().public_key());
+  honest.exchange.set_keyring({std::make_shared<network::Map>(map), credentials});
+  HandPlan plan(sender, stripe(kSender, kHonest));
+  EXPECT_TRUE(carries(plan, 0));
+
+  map.enrolments[index(kSender)].keys.clear();
+  honest.exchange.set_keyring({std::make_shared<network::Map>(map), credentials});
+  EXPECT_FALSE(carries(plan, 1));
+  honest.pass_to(sender);
+  EXPECT_FALSE(carries(plan, 2)) << "nor once the plan has been sent again";
+  EXPECT_EQ(honest.dropped("bad_plan"), 1U);
 }
 
 TEST(LagGauge, AFewRelaysCannotMoveItHoweverManyLinksTheyHave) {

@@ -19,7 +19,9 @@ bool can_explain(const network::Network& network, const std::vector<NodeId>& uni
   const network::Link& first = network.link(*links.begin());
   return std::ranges::any_of(std::array{first.from, first.to}, [&](NodeId end) {
     if (!network.is_relay(end)) return false;
-    const auto is_its = [&](NodeId node) { return network.is_relay(node) && unit_of[index(node)] == unit_of[index(end)]; };
+    const auto is_its = [&](NodeId node) {
+      return network.is_relay(node) && unit_of[index(node)] == unit_of[index(end)];
+    };
     std::set<LinkId> rest = links;
     std::erase_if(rest, [&](LinkId id) { return is_its(network.link(id).from) || is_its(network.link(id).to); });
     return can_explain(network, unit_of, rest, culprits - 1);
@@ -67,7 +69,8 @@ bool exceeds_surplus(const planner::PricedGraph& whole, const network::Session& 
   };
   const std::vector<NodeId> unit_of = planner::failure_unit_of(whole.network(), session.unit);
   // The split below is greedy, and attackers could choose links that mislead it.
-  if (can_explain(whole.network(), unit_of, failures.closed_links, std::min(session.z, kMostSearchedCulprits))) return false;
+  if (can_explain(whole.network(), unit_of, failures.closed_links, std::min(session.z, kMostSearchedCulprits)))
+    return false;
   Shares shares = by_culprit(whole.network(), unit_of, failures);
   if (shares.size() <= session.z) return false;
   const size_t routes = routes_despite(shares);
