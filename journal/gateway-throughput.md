@@ -51,10 +51,11 @@ At 7 Gbit/s the sender's loop used 1.06 s for each GB, three fifths of it in `se
 | A worker, for each large flush while the loop is busy (as in commit 4cd88bd) | 8.0 | 7.9 |
 | A thread for each link (`link_threads = 3`) | 8.6, 9.9 | 7.8, 8.0 |
 
-With workers, waking them was 22% of the sender's loop, and the receiver's loop became the limit. With link
-threads, 15 s at 10 Gbit/s held once in three tries (9.97, p99 298 ms). The other two reached 8.1 and 8.2, and one
-of them had 8 thin generations. Offered 14 Gbit/s, it moved 9.8, so there is little to spare. With both gateways on one
-disk it moved 4.5. SHA-256, once at each end, is the largest single cost, at 15 to 22% of a gateway.
+With workers, 22% of the sender's loop was in the kernel's locks, most likely to wake them, and the receiver's loop
+became the limit. With link threads, 15 s at 10 Gbit/s held once in three tries (9.97, p99 298 ms). The other two
+reached 8.1 and 8.2, and one of them had 8 thin generations. Offered 14 Gbit/s, it moved 9.8, so there is little to
+spare. With both gateways on one disk it moved 4.5. SHA-256, once at each end, is the largest single cost, at 15 to 22%
+of a gateway.
 
 ## Small batches pay for wake-ups
 
