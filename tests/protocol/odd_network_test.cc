@@ -136,6 +136,46 @@ TEST(NewMap, ASessionMayLeaveAndReturnInTheMiddleOfABurst) {
   }
 }
 
+/// Takes out, drains and revokes parts at random, and changes what the session asks for.
+void scramble(network::Map& map, Random& random) {
+  std::vector<network::Link> links = map.network.links();
+  const uint64_t one_in = 3 + random.below(30);
+  std::erase_if(links, [&](const network::Link&) { return random.below(one_in) == 0; });
+  for (size_t node = 0; node < map.enrolments.size(); ++node) {
+    map.enrolments[node].draining = map.network.is_relay(static_cast<NodeId>(node)) && random.below(30) == 0;
+    if (random.below(60) == 0) map.enrolments[node].keys.clear();
+  }
+  network::Session session = map.network.sessions().front();
+  session.z = random.below(4);
+  session.unit = random.below(3) == 0 ? FailureUnit::kCarrier : FailureUnit::kRelay;
+  session.surplus = random.below(3) == 0 ? network::Surplus::kStandby : network::Surplus::kFull;
+  map.network = {map.network.nodes(), links, {session}};
+}
+
+class ChangingMap : public ::testing::TestWithParam<uint64_t> {};
+
+TEST_P(ChangingMap, LeavesNothingBehindOnceTheMapAndTheRelaysAreAsTheyWere) {
+  StreamMesh mesh(small_network(), small_session(1), {}, GetParam());
+  Random random = Random::from_seed(GetParam());
+  for (int change = 0; change < 8; ++change) {
+    const std::vector<planner::PlanLink> links = mesh.report().plan.links;
+    const NodeId bad = links.empty() ? mesh.session.to : links[random.below(links.size())].to;
+    if (bad != mesh.session.to)
+      mesh.misbehave(bad, static_cast<adversary::Misbehaviour>(random.below(adversary::kMisbehaviourNames.size())));
+    mesh.run_traffic(random.below(100) * 10ms, 20);
+    change_map(mesh, [&](network::Map& map) { scramble(map, random); });
+    mesh.run_traffic(random.below(50) * 10ms, 20);
+    if (bad != mesh.session.to) mesh.misbehave(bad, std::nullopt);
+  }
+  change_map(mesh, [](network::Map&) {});
+  EXPECT_TRUE(mesh.drain());
+  mesh.mesh.time.run_for(20s);
+  EXPECT_EQ(mesh.report().state, SessionState::kProtected);
+  EXPECT_THAT(mesh.sender().endpoint->health().failing_links, IsEmpty());
+}
+
+INSTANTIATE_TEST_SUITE_P(, ChangingMap, ::testing::Range<uint64_t>(1, 7));
+
 /// The first relay of one chain is bad, and only does what a test makes it.
 class BadUplink : public ::testing::Test {
  protected:
