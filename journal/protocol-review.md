@@ -1,0 +1,23 @@
+# Reading the protocol as an attacker would
+
+The simulator and the nine misbehaviours all passed, so the question was what they never try. Each fault below was
+found by reading, shown by a failing test, and then fixed, apart from the narrow links, which a test found.
+
+| Fault | Why nothing had met it | Fix |
+|---|---|---|
+| An old copy of an acknowledgement ended the polling and woke nothing, so a lost generation waited for the next write | It needs the poll lost too, somewhere that the sender cannot see. With the break at its own uplink, the first test passed | Only a new acknowledgement answers a poll |
+| An uplink that read for 1 ms in every 251, and dropped it all, kept 200 MB from arriving in 20 s at a reserved 400 Mbit/s | Without the dropping, its marks gave it away, and the first test passed | Within its reserved rate a session waits for no z uplinks |
+| Two relays that failed toward one neighbour made a z = 2 session infeasible | Culprits were counted greedily, and the neighbour tied with them | An exact search first, up to 8 culprits |
+| Old advice kept a session sending after the map had failed the cut condition | Certifying knows nothing of revoked relays or capacity | Advice must itself meet the condition |
+| A link stayed closed for ever once the session that found it failing left the map | Probes needed that session | They need none |
+| A burst on links of 2 Mbit/s or less made its own session infeasible. 5 Mbit/s was fine | A trace waits behind what the socket has taken | Its timeout allows for 256 KiB at the link's capacity |
+| A relay that reconnected and then delivered got the link after the next mixer called `lost` | The mixer owed for symbols that came after its mix | They are `late` |
+| A few relays with many links could declare the mesh overloaded | Each link had a vote | Each node has two |
+| A bank could stop a relay with an oversized mix, fill a link's budget at a mixer, name a node outside the map to a peer's ledger, or pin a generation for each byte of a window | The attackers are all relays | A bound for each |
+
+Guesses that were wrong: z = 0, z = 3, free links, 60 uplinks, chains of 120 relays and 300 ms links all worked at once.
+So did 120 seeds of random maps under attack, and 300 seeds of z relays that moved and mixed their misbehaviours,
+with no stall over 2 s.
+
+Left as they are, and stated in `docs/threats.md`: a bank can still use up a link's budget of signature checks. A budget
+for each bank would multiply what a bad relay can make its neighbour check, and relays are the ones not trusted.
