@@ -9,7 +9,6 @@ constexpr size_t kMostOpenQuestions = 14;
 
 Fetcher::Fetcher(Context& context, const Book& book, protocol::SendChannel& channel, Supply supply)
     : context_(context), book_(book), channel_(channel), supply_(std::move(supply)) {
-  for (auto seq = book.next_without_bytes(0); seq; seq = book.next_without_bytes(*seq)) ++batches_left_;
   advance();
 }
 
@@ -18,7 +17,6 @@ void Fetcher::advance() {
   if (context_.failed() || context_.store->crowded() || !context_.store->has_room_for(0)) return;
   while (asked_.size() < kMostOpenQuestions) {
     const std::optional<Piece> next = next_piece();
-    if (!next && asked_.empty() && !intake_) batches_left_ = 0;
     if (!next) return;
     Piece& piece = asked_.emplace_back(*next);
     channel_.ask(encode(piece.question), lifetime_.guard([this, &piece](ByteView answer) {
@@ -62,7 +60,6 @@ void Fetcher::finish_batch() {
   if (book_.lacks_bytes(intake_seq_) && intake_->take_sha256() == book_.chain().at(intake_seq_).label.sha256) {
     supply_(intake_seq_, intake_->payload());
   }
-  --batches_left_;
   intake_.reset();
   intake_ended_ = false;
 }

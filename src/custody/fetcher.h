@@ -16,7 +16,6 @@ class Fetcher {
 
   /// Carries on, if the disk has room again.
   void advance();
-  [[nodiscard]] uint64_t batches_left() const { return batches_left_; }
 
  private:
   struct Piece {
@@ -40,7 +39,6 @@ class Fetcher {
   BytesQuestion cursor_;
   uint64_t pieces_left_ = 0;
   bool asked_all_ = false;
-  uint64_t batches_left_ = 0;
 
   std::optional<Intake> intake_;
   uint64_t intake_seq_ = 0;

@@ -65,6 +65,7 @@ void Sender::take_progress() {
   }
   stats_.receipted_bytes += pending_bytes - book_.pending_bytes();
   book_.collect(std::min(progress.collected, book_.receipted()), context_.clock());
+  cross_off(0, book_.collected());
   await_status();
   on_news_(book_.receipted());
 }
@@ -131,6 +132,7 @@ void Sender::start_stream() {
   caught_up_ = true;
   fork_.reset();
   link_->theirs.reset();
+  list_missing();
   tell_position();
   link_->writer.emplace(context_, book_, link_->channel, link_->head.progress, stats_).allow(durable_);
   take_progress();
@@ -155,8 +157,31 @@ void Sender::supply(uint64_t seq, store::PayloadPtr payload) {
   context_.store->when_durable(numbering_.guard([this, seq, payload = std::move(payload)] {
     if (context_.failed() || !book_.lacks_bytes(seq)) return;
     book_.attach(seq, payload);
+    cross_off(seq, seq);
     if (link_ && link_->theirs && can_stream()) start_stream();
   }));
+}
+
+void Sender::list_missing() {
+  missing_.clear();
+  for (auto seq = book_.next_without_bytes(0); seq; seq = book_.next_without_bytes(*seq)) missing_.insert(*seq);
+  report_missing();
+}
+
+void Sender::cross_off(uint64_t first, uint64_t last) {
+  const size_t before = missing_.size();
+  missing_.erase(missing_.lower_bound(first), missing_.upper_bound(last));
+  if (missing_.size() < before) report_missing();
+}
+
+void Sender::report_missing() {
+  if (missing_.size() >= stats_.batches_to_fetch) {
+    stats_.batches_to_fetch = missing_.size();
+    return;
+  }
+  context_.store->when_durable([this, count = missing_.size()] {
+    if (!context_.failed()) stats_.batches_to_fetch = std::max(count, missing_.size());
+  });
 }
 
 void Sender::commit() {
@@ -198,7 +223,6 @@ OutboxStats Sender::stats() const {
   stats.collected_seq = book_.collected();
   stats.pending_bytes = book_.pending_bytes();
   stats.stored_bytes = book_.bytes().used();
-  if (link_ && link_->fetcher) stats.batches_to_fetch = link_->fetcher->batches_left();
   return stats;
 }
 

@@ -46,6 +46,10 @@ class Sender : public protocol::StreamSource {
   void adopt(const Reconciliation& reconciliation, const std::set<std::string>& resend);
   void start_stream();
   void tell_position();
+  void list_missing();
+  void cross_off(uint64_t first, uint64_t last);
+  /// A count of zero tells the operator that two copies exist again, so it falls only once its cause is synced.
+  void report_missing();
   void commit();
   void send();
   void await_status();
@@ -57,6 +61,8 @@ class Sender : public protocol::StreamSource {
   OutboxStats stats_;
 
   bool caught_up_ = false;
+  /// The uncollected batches that only the receiver holds.
+  std::set<uint64_t> missing_;
   std::optional<Fork> fork_;
   uint64_t durable_;
   /// Renewed when batches are renumbered.

@@ -136,6 +136,24 @@ TEST_F(Recovery, AWipedSenderFetchesBackWhatIsUncollected) {
   EXPECT_THAT(inbox(), ElementsAre("small", "empty", "large"));
 }
 
+TEST_F(Recovery, BatchesAreLeftToFetchUntilTheyAreSyncedWhateverBecomesOfTheChannel) {
+  ASSERT_THAT(put({.id = "large"}, content("large", 3'000'000)), HasReceipt(1));
+  const auto left = [&] { return alpha->outbox_stats(kBeta).batches_to_fetch; };
+  restart(alpha, {});
+  connect(0s);
+  ASSERT_TRUE(time.run_until([&] { return left() == 1; }, 1s));
+  restart(beta);
+  time.run_for(10s);
+  EXPECT_EQ(left(), 1);
+
+  connect(0s);
+  ASSERT_TRUE(time.run_until([&] { return left() == 0; }, 60s));
+  restart(alpha);
+  restart(beta, {});
+  connect(10s);
+  EXPECT_THAT(inbox(), ElementsAre("large"));
+}
+
 TEST_F(Recovery, ARestoredSenderRenumbersWhatHasNoReceipt) {
   put_all({"a"});
   const auto with_pending = backup_with_pending({"p", "q", "r"});
