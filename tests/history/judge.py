@@ -151,6 +151,10 @@ def ids_name_one_batch(history: History) -> Findings:
 def lawful_answers(history: History) -> Findings:
     for exchange in history.exchanges:
         lawful = UNAVAILABLE | LAWFUL_ERRORS.get(exchange.kind, set())
+        # A process that has not heard of its clone cannot know a `Previous-Chain` that was read from that clone.
+        if exchange.kind == "read" and history.clones(exchange):
+            if exchange.seq - 1 > history.stored.before(history.horizon(exchange)):
+                lawful.add((409, "forked"))
         if exchange.status not in (NO_ANSWER, *SUCCESSES[exchange.kind]):
             if (exchange.status, exchange.error) not in lawful:
                 yield f"the answer was {exchange.status} {exchange.error}", exchange

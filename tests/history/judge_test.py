@@ -161,6 +161,9 @@ class JudgeTest(unittest.TestCase):
         self.expect_of(self.add(45, "read", 204, seq=3))
         self.expect_of(self.add(45, "read", 204, seq=2), "never_stale")
         self.expect_of(self.add(49, "read", 204, seq=3), "never_stale")
+        self.expect_of(self.add(45, "read", 409, "forked", seq=4))
+        self.expect_of(self.add(45, "read", 409, "forked", seq=3), "lawful_answers")
+        self.expect_of(self.add(49, "read", 409, "forked", seq=4), "lawful_answers")
 
     def test_a_collection_is_forgotten_or_invented(self) -> None:
         self.expect_of(self.add(60, "list", 200, page(1, 2, 3, collected=1)), "collection_stands")
