@@ -151,10 +151,13 @@ def ids_name_one_batch(history: History) -> Findings:
 def lawful_answers(history: History) -> Findings:
     for exchange in history.exchanges:
         lawful = UNAVAILABLE | LAWFUL_ERRORS.get(exchange.kind, set())
-        # A process that has not heard of its clone cannot know a `Previous-Chain` that was read from that clone.
-        if exchange.kind == "read" and history.clones(exchange):
-            if exchange.seq - 1 > history.stored.before(history.horizon(exchange)):
+        if history.clones(exchange):
+            # The request may name a batch that only the other process has.
+            known = history.stored.before(history.horizon(exchange))
+            if exchange.kind == "read" and exchange.seq - 1 > known:
                 lawful.add((409, "forked"))
+            if exchange.kind == "collect" and exchange.seq > known:
+                lawful.add((400, "bad_request"))
         if exchange.status not in (NO_ANSWER, *SUCCESSES[exchange.kind]):
             if (exchange.status, exchange.error) not in lawful:
                 yield f"the answer was {exchange.status} {exchange.error}", exchange

@@ -161,6 +161,8 @@ class JudgeTest(unittest.TestCase):
         self.expect_of(self.add(45, "read", 204, seq=3))
         self.expect_of(self.add(45, "read", 204, seq=2), "never_stale")
         self.expect_of(self.add(49, "read", 204, seq=3), "never_stale")
+        self.expect_of(self.add(45, "collect", 400, "bad_request", seq=3))
+        self.expect_of(self.add(45, "collect", 400, "bad_request", seq=2), "lawful_answers")
         self.expect_of(self.add(45, "read", 409, "forked", seq=4))
         self.expect_of(self.add(45, "read", 409, "forked", seq=3), "lawful_answers")
         self.expect_of(self.add(49, "read", 409, "forked", seq=4), "lawful_answers")
