@@ -50,7 +50,7 @@ class ReceiveChannel {
 
   /// This many more bytes of the stream have left memory. The sender's window waits on it.
   virtual void consumed(size_t bytes) = 0;
-  /// Replaces the status that acknowledgements carry, and sends one. If not `urgent`, it may wait a second.
+  /// Replaces the status that acknowledgements carry, and sends one. If not `urgent`, it may wait some seconds.
   virtual void set_status(Bytes status, bool urgent) = 0;
 };
 

@@ -10,7 +10,7 @@ namespace {
 
 /// An idle session's state may lag this far. Its plans never do, since it reviews them before it sends.
 constexpr Duration kIdleReviewDelay = 100ms;
-constexpr int kRestPerReview = 4;
+
 /// Idle sessions take turns, so an idle gateway costs the same however many peers it has.
 constexpr Duration kIdleCheckGap = 500ms;
 /// A link that has not come up by then is down.
@@ -171,20 +171,21 @@ class EndpointCore final : public Endpoint, private Site {
 
   void on_health_changed() {
     if (!review_timer_.armed()) learned_ = context_.now();
-    review_timer_.set_by(std::max(context_.now(), rested_));
-    idle_review_timer_.set_by(std::max(context_.now() + kIdleReviewDelay, idle_rested_));
+    review_timer_.set_within(0ms);
   }
 
   void review(bool only_busy) {
-    const Instant began = context_.now();
+    if (only_busy) {
+      if (context_.now() < services_.planning.free_at()) return review_timer_.set(services_.planning.free_at());
+      outlook_.refresh();
+      idle_review_timer_.set_within(kIdleReviewDelay);
+    }
     bool urgent = false;
     for (const auto& [peer, sender] : senders_) {
       if (!only_busy || sender->is_busy()) sender->review(only_busy ? learned_ : context_.now());
       urgent = urgent || sender->book().falls_short();
     }
     prober_.set_urgent(urgent);
-    // However much fails, reviews leave most of the thread to the batches.
-    (only_busy ? rested_ : idle_rested_) = context_.now() + kRestPerReview * (context_.now() - began);
   }
 
   /// One bank or a few bad relays must not be able to stop a gateway, so it takes more witnesses than that.
@@ -249,8 +250,7 @@ class EndpointCore final : public Endpoint, private Site {
   Exchange exchange_;
   Context& context_;
   Instant learned_;
-  Instant rested_;
-  Instant idle_rested_;
+
   Timer review_timer_;
   Timer idle_review_timer_;
   Timer attach_timer_;

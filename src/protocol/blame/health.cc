@@ -56,6 +56,8 @@ void Health::on_new_map() {
 
 bool Health::fail(LinkEnds link, LinkFault fault, Instant as_of) {
   if (!keyring_.network().find_link(link.from, link.to)) return false;
+  // A node that is itself stalled has not read the answers yet.
+  if (fault == LinkFault::kSilent && lag_.own() > kLagging && !is_failing(link)) return false;
   const auto sluggish = sluggish_until_.find(link.to);
   if (fault == LinkFault::kSilent && sluggish != sluggish_until_.end() && runtime_.now() < sluggish->second)
     return false;

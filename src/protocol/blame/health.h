@@ -30,7 +30,7 @@ class Health {
   /// How much longer than by the map any hop may take just now, through no fault of its own.
   [[nodiscard]] Duration lag() const { return lag_.lag(); }
   /// Silence then proves little, and work beyond the batches only makes things worse.
-  [[nodiscard]] bool is_lagging() const { return lag() > 60ms; }
+  [[nodiscard]] bool is_lagging() const { return lag() > kLagging; }
   /// What a probe or a trace takes from its budget.
   [[nodiscard]] size_t dearness() const { return is_lagging() ? 8 : 1; }
 
@@ -60,6 +60,8 @@ class Health {
   [[nodiscard]] HealthReport report() const;
 
  private:
+  static constexpr Duration kLagging = 60ms;
+
   struct Doubt {
     bool failing = false;
     bool awaits_site = false;

@@ -17,6 +17,7 @@ class LagGauge {
   /// Watches this node's own timers for a while.
   void wake();
   [[nodiscard]] Duration lag() const;
+  [[nodiscard]] Duration own() const { return own_[1]; }
 
  private:
   struct Sample {

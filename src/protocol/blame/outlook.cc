@@ -1,7 +1,6 @@
 #include "protocol/blame/outlook.h"
 
 #include <cmath>
-#include <utility>
 
 #include "network/signed_map.h"
 #include "protocol/detours.h"
@@ -34,10 +33,21 @@ void Outlook::on_new_map() {
   closed_by_map_ = network::closed_relays(*map());
   whole_.reset();
   graphs_.clear();
+  version_ = 0;
+  refresh();
+}
+
+void Outlook::refresh() {
+  if (!replanning_) return;
+  failed_tests_ = health_.failed_tests();
+  if (version_ == health_.version()) return;
+  version_ = health_.version();
+  doubts_ = health_.conditions();
+  graphs_.clear();
 }
 
 planner::Conditions Outlook::conditions(double usual_cost) const {
-  planner::Conditions conditions = replanning_ ? health_.conditions() : planner::Conditions{};
+  planner::Conditions conditions = doubts_;
   for (auto& [relay, surcharge] : conditions.relay_surcharges) surcharge *= usual_cost;
   for (auto& [link, surcharge] : conditions.link_surcharges) surcharge *= usual_cost;
   conditions.closed_relays.insert(closed_by_map_.begin(), closed_by_map_.end());
@@ -53,8 +63,7 @@ const planner::PricedGraph& Outlook::working(double usual_cost) { return graph(u
 const planner::PricedGraph& Outlook::hopeful(double usual_cost) { return graph(usual_cost, true); }
 
 const planner::PricedGraph& Outlook::graph(double usual_cost, bool hopeful) {
-  if (!replanning_ || health_.conditions() == planner::Conditions{}) return whole();
-  if (std::exchange(graphs_version_, version()) != version()) graphs_.clear();
+  if (doubts_.link_surcharges.empty()) return whole();
   const int power = static_cast<int>(std::lround(std::log2(usual_cost)));
   if (const auto found = graphs_.find({power, hopeful}); found != graphs_.end()) return found->second;
   planner::Conditions priced = conditions(std::ldexp(1, power));
@@ -71,8 +80,8 @@ bool Outlook::map_allows(const planner::Plan& plan) const {
 
 std::optional<double> Outlook::exposure(const planner::Plan& plan) const {
   if (!map_allows(plan)) return std::nullopt;
-  const planner::Conditions& conditions = health_.conditions();
-  if (!replanning_ || conditions.link_surcharges.empty()) return 0;
+  const planner::Conditions& conditions = doubts_;
+  if (conditions.link_surcharges.empty()) return 0;
   if (is_closed(network(), plan, conditions)) return std::nullopt;
   double sum = 0;
   for (const planner::PlanLink& link : plan.links) {

@@ -12,13 +12,18 @@ class Outlook {
   /// Without `replanning` it shows the map alone, whatever fails.
   Outlook(const Keyring& keyring, const Health& health, bool replanning);
 
+  /// These two take in what has been learned since. In between the outlook stands still, so no session re-plans.
   void on_new_map();
+  void refresh();
 
   [[nodiscard]] const Health& health() const { return health_; }
   [[nodiscard]] const network::MapPtr& map() const { return keyring_.map(); }
   [[nodiscard]] const network::Network& network() const { return keyring_.network(); }
   /// Changes whenever the graphs may have.
-  [[nodiscard]] uint64_t version() const { return replanning_ ? health_.version() : 0; }
+  [[nodiscard]] uint64_t version() const { return version_; }
+  /// In the units that Health gives.
+  [[nodiscard]] const planner::Conditions& doubts() const { return doubts_; }
+  [[nodiscard]] uint64_t failed_tests() const { return failed_tests_; }
 
   /// All that to plan around, for a session whose usual cost is this many dollars a GB.
   [[nodiscard]] planner::Conditions conditions(double usual_cost) const;
@@ -42,7 +47,9 @@ class Outlook {
   bool replanning_;
   std::set<NodeId> closed_by_map_;
   std::optional<planner::PricedGraph> whole_;
-  uint64_t graphs_version_ = 0;
+  planner::Conditions doubts_;
+  uint64_t version_ = 0;
+  uint64_t failed_tests_ = 0;
   std::map<std::pair<int, bool>, planner::PricedGraph> graphs_;
 };
 

@@ -9,7 +9,7 @@ namespace relaymesh::protocol {
 namespace {
 
 /// What a mixer allows for queues and busy processors on the way to it.
-constexpr double kMixerSlackMs = 160;
+constexpr double kMixerSlackMs = 300;
 /// The receiver only reports what is late, so it can afford to be wrong.
 constexpr double kReceiverSlackMs = 80;
 /// What it allows beyond the deadline of a mixer before it.

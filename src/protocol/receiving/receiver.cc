@@ -8,9 +8,9 @@ namespace {
 
 constexpr size_t kMaxHalfOpen = 16;
 /// Long enough for a batch's sync, so that one acknowledgement usually carries its receipt too.
-constexpr Duration kAckDelay = 50ms;
-constexpr Duration kLeastAckGap = 5ms;
-constexpr Duration kLazyStatusDelay = 1s;
+constexpr Duration kAckDelay = 70ms;
+constexpr Duration kLeastAckGap = 15ms;
+constexpr Duration kLazyStatusDelay = 4s;
 constexpr Duration kLeastTroubleGap = 100ms;
 constexpr uint64_t kAckEveryBytes = 4 << 20;
 /// Links come up together, and one round of wakes serves for them all.

@@ -43,7 +43,7 @@ bool ControlRoutes::review(const network::Session& session, double usual_cost) {
   reviewed_version_ = outlook.version();
   widened_ = widen;
   chosen_ = context.now();
-  detoured_ = !outlook.health().conditions().link_surcharges.empty();
+  detoured_ = !outlook.doubts().link_surcharges.empty();
   if (routes == routes_) return false;
   routes_ = std::move(routes);
   behind_since_.assign(routes_.size(), {});

@@ -103,7 +103,7 @@ bool PlanBook::is_stale(Instant now) const {
   const bool may_improve =
       repair_ && !exceeded_since_ && repair_version_ != outlook_.version() && now >= repaired_ + kLeastRepairGap;
   const bool may_confirm =
-      exceeded_since_ && state_ != SessionState::kInfeasible && failed_tests_ != outlook_.health().failed_tests();
+      exceeded_since_ && state_ != SessionState::kInfeasible && failed_tests_ != outlook_.failed_tests();
   return map_is_feasible_ && (reviewed_version_ != outlook_.version() || may_improve || may_confirm);
 }
 
@@ -183,7 +183,7 @@ void PlanBook::fall_short(Instant now) {
   if (stripes) repair_ = own_candidate(std::move(*stripes));
   usable_ = {stripes ? repair_ : preferred_.front()};
 
-  if (!exceeds_surplus(outlook_.whole(), session_, outlook_.health().conditions())) {
+  if (!exceeds_surplus(outlook_.whole(), session_, outlook_.doubts())) {
     exceeded_since_.reset();
     state_ = SessionState::kDegraded;
     return;
@@ -195,7 +195,7 @@ void PlanBook::fall_short(Instant now) {
 void PlanBook::confirm_excess() {
   if (state_ == SessionState::kInfeasible) return;
   // Old evidence may be of one attacker on the move, so only failures that fresh probes find together count.
-  failed_tests_ = outlook_.health().failed_tests();
+  failed_tests_ = outlook_.failed_tests();
   const planner::Conditions confirmed = outlook_.health().closures_confirmed_since(*exceeded_since_);
   state_ = exceeds_surplus(outlook_.whole(), session_, confirmed) ? SessionState::kInfeasible : SessionState::kDegraded;
 }

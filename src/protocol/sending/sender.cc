@@ -52,8 +52,10 @@ void Sender::take_refined(const planner::Advice& refined) {
 }
 
 void Sender::review(Instant learned) {
-  if (book().is_stale(context_.now())) review_plans(learned);
+  const Instant began = context_.now();
+  if (book().is_stale(began)) review_plans(learned);
   review_routes();
+  session_.services.planning.spend(began, context_.now());
   if (book().falls_short() || session_.services.health.wants_word_from(session_.peer))
     word_timer_.set_within(kWordInterval);
   announce_state();

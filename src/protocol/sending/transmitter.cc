@@ -15,8 +15,8 @@ constexpr uint64_t kGatewayWindowBytes = 200 << 20;
 constexpr Duration kLinger = 20ms;
 /// How long a generation waits for bytes that the disk has promised.
 constexpr Duration kDiskLinger = 100ms;
-/// Recoding takes over twice the frames of stripes, and saves next to nothing of the bill below this.
-constexpr size_t kLeastRecodedBytes = 160 << 10;
+/// Recoding takes over twice the frames of stripes, and saves only 1% of the bill below this.
+constexpr size_t kLeastRecodedBytes = 400 << 10;
 constexpr Duration kBackedUpPause = 2ms;
 /// Generations that other threads are coding. More would burst onto the links together.
 constexpr size_t kMostCodingBytes = 4 * kMaxGenerationBytes;
