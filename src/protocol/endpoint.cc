@@ -9,7 +9,7 @@ namespace relaymesh::protocol {
 namespace {
 
 /// An idle session's state may lag this far. Its plans never do, since it reviews them before it sends.
-constexpr Duration kIdleReviewDelay = 100ms;
+constexpr Duration kIdleReviewDelay = 150ms;
 
 /// Idle sessions take turns, so an idle gateway costs the same however many peers it has.
 constexpr Duration kIdleCheckGap = 500ms;

@@ -14,14 +14,6 @@ double surcharge_at(const Map& surcharges, Key key) {
   return found == surcharges.end() ? 0 : found->second;
 }
 
-bool is_closed(const network::Network& network, const planner::Plan& plan, const planner::Conditions& conditions) {
-  return std::ranges::any_of(plan.links, [&](const planner::PlanLink& link) {
-    return conditions.closed_relays.contains(link.to) ||
-           (!conditions.closed_links.empty() &&
-            conditions.closed_links.contains(*network.find_link(link.from, link.to)));
-  });
-}
-
 }  // namespace
 
 Outlook::Outlook(const Keyring& keyring, const Health& health, bool replanning)
@@ -43,6 +35,10 @@ void Outlook::refresh() {
   if (version_ == health_.version()) return;
   version_ = health_.version();
   doubts_ = health_.conditions();
+  in_doubt_.assign(network().nodes().size(), false);
+  for (const auto& [link, surcharge] : doubts_.link_surcharges) {
+    in_doubt_[index(network().link(link).from)] = in_doubt_[index(network().link(link).to)] = true;
+  }
   graphs_.clear();
 }
 
@@ -64,7 +60,7 @@ const planner::PricedGraph& Outlook::hopeful(double usual_cost) { return graph(u
 
 const planner::PricedGraph& Outlook::graph(double usual_cost, bool hopeful) {
   if (doubts_.link_surcharges.empty()) return whole();
-  const int power = static_cast<int>(std::lround(std::log2(usual_cost)));
+  const int power = 2 * static_cast<int>(std::lround(std::log2(usual_cost) / 2));
   if (const auto found = graphs_.find({power, hopeful}); found != graphs_.end()) return found->second;
   planner::Conditions priced = conditions(std::ldexp(1, power));
   if (hopeful) {
@@ -82,11 +78,13 @@ std::optional<double> Outlook::exposure(const planner::Plan& plan) const {
   if (!map_allows(plan)) return std::nullopt;
   const planner::Conditions& conditions = doubts_;
   if (conditions.link_surcharges.empty()) return 0;
-  if (is_closed(network(), plan, conditions)) return std::nullopt;
   double sum = 0;
   for (const planner::PlanLink& link : plan.links) {
-    sum += link.symbols * (surcharge_at(conditions.relay_surcharges, link.to) +
-                           surcharge_at(conditions.link_surcharges, *network().find_link(link.from, link.to)));
+    if (!in_doubt_[index(link.to)]) continue;
+    const LinkId id = planner::link_id(network(), link);
+    if (conditions.closed_relays.contains(link.to) || conditions.closed_links.contains(id)) return std::nullopt;
+    sum += link.symbols *
+           (surcharge_at(conditions.relay_surcharges, link.to) + surcharge_at(conditions.link_surcharges, id));
   }
   return sum / plan.source_symbols;
 }

@@ -48,6 +48,7 @@ class Outlook {
   std::set<NodeId> closed_by_map_;
   std::optional<planner::PricedGraph> whole_;
   planner::Conditions doubts_;
+  std::vector<bool> in_doubt_;  ///< By node: whether it is an end of a doubtful link.
   uint64_t version_ = 0;
   uint64_t failed_tests_ = 0;
   std::map<std::pair<int, bool>, planner::PricedGraph> graphs_;

@@ -11,6 +11,7 @@ constexpr Duration kLeastGap = 25ms;
 constexpr Duration kUrgentInterval = 200ms;
 constexpr Duration kFirstInterval = 400ms;
 constexpr Duration kLongestInterval = 8s;
+constexpr int kTurnsWhenClosed = 3;
 constexpr int kAgePerInterval = 12;
 constexpr Duration kLeastExplorationGap = 150ms;
 /// Lets a probe through the queues before its trace, which does not wait in them.
@@ -67,11 +68,14 @@ void Prober::on_timer() {
     if (watch.next <= now) due.emplace_back(watch.next, link);
   }
   std::ranges::sort(due);
+  const std::set<NodeId> closed = outlook_.health().conditions().closed_relays;
   for (const auto& [since, link] : due) {
     if (!affords_a_probe()) break;
     Watch& watch = watches_.at(link);
     probe(link, watch.peer);
-    watch.next = now + std::clamp((now - watch.began) / kAgePerInterval, kFirstInterval, kLongestInterval);
+    // A closed relay has several links under test, and one that passes hurries the rest.
+    const int turns = closed.contains(link.from) || closed.contains(link.to) ? kTurnsWhenClosed : 1;
+    watch.next = now + std::clamp((now - watch.began) / kAgePerInterval, turns * kFirstInterval, kLongestInterval);
     watch.explores_now = true;
   }
   for (auto& [link, watch] : watches_) {

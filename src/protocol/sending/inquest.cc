@@ -23,10 +23,18 @@ void Inquest::renew(wire::PlanId id, Duration least_age) {
     session_.book->renew(*plan->second);
 }
 
+bool Inquest::is_explained(const LivePlan& plan) const {
+  const wire::Plan& laid = plan.layout.plan;
+  const auto is_failing = [&](const wire::Edge& edge) {
+    return session_.services.health.is_failing({laid.vertices[edge.from], laid.vertices[edge.to]});
+  };
+  return !session_.book->uses(plan) && std::ranges::any_of(laid.edges, is_failing);
+}
+
 void Inquest::audit(wire::PlanId id, uint64_t generation) {
   const Instant now = session_.context.now();
   const auto plan = plans_.find(id);
-  if (now < next_audit_ || plan == plans_.end()) return;
+  if (now < next_audit_ || plan == plans_.end() || is_explained(*plan->second)) return;
   const auto listener =
       lifetime_.guard([this, id](LinkEnds link, const Verdict& verdict) { on_verdict(id, link, verdict); });
   if (!session_.services.auditor.audit(session_.peer, *plan->second, generation, listener)) return;

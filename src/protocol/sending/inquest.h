@@ -21,6 +21,8 @@ class Inquest {
   void audit(wire::PlanId id, uint64_t generation);
 
  private:
+  /// The session has left the plan, which crosses a link that is known to fail.
+  [[nodiscard]] bool is_explained(const LivePlan& plan) const;
   void on_verdict(wire::PlanId id, LinkEnds link, const Verdict& verdict);
   void weigh_complaints();
 

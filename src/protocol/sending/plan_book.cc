@@ -230,6 +230,11 @@ Candidate& PlanBook::standby() {
   return *standby_;
 }
 
+bool PlanBook::uses(const LivePlan& live) const {
+  const auto has_it = [&](const auto& candidate) { return candidate && candidate->live.get() == &live; };
+  return has_it(standby_) || std::ranges::any_of(usable_, has_it);
+}
+
 void PlanBook::renew_all() {
   for (const auto& candidate : usable_) candidate->live.reset();
   standby_.reset();

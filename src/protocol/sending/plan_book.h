@@ -60,6 +60,7 @@ class PlanBook {
   [[nodiscard]] Candidate& plainest(size_t generation_bytes) const;
   /// The cheapest single route of the best stripes.
   Candidate& standby();
+  [[nodiscard]] bool uses(const LivePlan& live) const;
   /// Forgets every signed form, so that the next generation gets a new nonce.
   void renew_all();
   void renew(const LivePlan& live);

@@ -10,11 +10,11 @@ namespace {
 constexpr Duration kLookEvery = 1500ms;
 constexpr uint32_t kLooksWhileChanging = 3;
 /// Between two looks. Below it a session has few generations that are large enough to recode.
-constexpr uint64_t kLeastStreamBytes = 1 << 20;
+constexpr uint64_t kLeastStreamBytes = 2 << 20;
 /// Between tries for one session, which recoding may not help at all.
-constexpr Duration kFirstWait = 5s;
+constexpr Duration kFirstWait = 10s;
 constexpr Duration kLongestWait = 10min;
-constexpr int kRestPerRun = 3;
+constexpr int kRestPerRun = 8;
 
 }  // namespace
 
