@@ -1,5 +1,7 @@
 #include "lab/node.h"
 
+#include <sys/resource.h>
+
 #include <sys/prctl.h>
 #include <unistd.h>
 
@@ -17,6 +19,8 @@
 
 namespace relaymesh::lab {
 namespace {
+
+constexpr int kRelayNiceness = 6;
 
 constexpr Duration kLinkCheckInterval = 100ms;
 
@@ -150,6 +154,9 @@ Status run_node(const NodeOptions& options) {
     return coordinator::run(loop, options.settings_file);
   }
   Harness harness(loop, *board, options);
+  // On machines of their own they would not compete. Here a busy gateway's thread would get no more of a crowded
+  // processor than each of hundreds of relays.
+  if (options.role == Role::kRelay) setpriority(PRIO_PROCESS, 0, getpriority(PRIO_PROCESS, 0) + kRelayNiceness);
   return options.role == Role::kRelay ? harness.run_relay() : harness.run_gateway();
 }
 

@@ -24,7 +24,10 @@ bool is_stripes(const std::shared_ptr<Candidate>& candidate) {
 }  // namespace
 
 Candidate::Candidate(const network::Network& network, planner::Plan certified)
-    : plan(std::move(certified)), tariff(network, plan), bottleneck_mbps(planner::bottleneck_mbps(network, plan)) {
+    : plan(std::move(certified)),
+      tariff(network, plan),
+      bottleneck_mbps(planner::bottleneck_mbps(network, plan)),
+      most_bytes(most_generation_bytes(plan, bottleneck_mbps)) {
   const auto bytes = static_cast<double>(kPlanBytes + kPlanBytesPerLink * plan.links.size());
   for (const planner::PlanLink& link : plan.links)
     install_dollars += network.link(planner::link_id(network, link)).price_per_gb * bytes / 1e9;

@@ -14,6 +14,7 @@ struct Candidate {
   planner::Plan plan;
   planner::Tariff tariff;
   double bottleneck_mbps;
+  size_t most_bytes;  ///< In one generation.
   /// What sending the plan over each of its links costs, near enough.
   double install_dollars = 0;
   /// As Outlook gives it.

@@ -17,7 +17,7 @@ constexpr Duration kLinger = 20ms;
 constexpr Duration kDiskLinger = 100ms;
 /// Recoding takes over twice the frames of stripes, and saves only 1% of the bill below this.
 constexpr size_t kLeastRecodedBytes = 400 << 10;
-constexpr Duration kBackedUpPause = 2ms;
+constexpr Duration kBackedUpPause = 4ms;
 /// Generations that other threads are coding. More would burst onto the links together.
 constexpr size_t kMostCodingBytes = 4 * kMaxGenerationBytes;
 /// A session is expected to use a new plan once for this many generations that it has sent so far.
@@ -108,7 +108,7 @@ bool Transmitter::send_next() {
   Candidate& candidate = single_route ? book.standby()
                          : plain      ? book.plainest(total)
                                       : book.choose(even_part(total, kMaxGenerationBytes), expected_uses);
-  const size_t most = most_generation_bytes(candidate.plan, candidate.bottleneck_mbps);
+  const size_t most = candidate.most_bytes;
   size_t bytes = even_part(total, most);
   const Instant when = std::max(pacer_.next_sending(), lost > 0 ? Instant() : ripe_at(bytes, most));
   if (when > context_.now()) {
