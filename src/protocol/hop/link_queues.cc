@@ -11,7 +11,9 @@ constexpr size_t kDeepQueueBytes = 6 << 20;
 constexpr Duration kStillReading = 300ms;
 /// A frame that waited this long asks its sender to slow down.
 constexpr Duration kCongestedAfter = 40ms;
+/// For a neighbour that has stopped reading, and for any. Senders back off long before the second.
 constexpr Duration kShedAfter = 1500ms;
+constexpr Duration kLongestWait = 5s;
 /// Sessions that reserve next to nothing still burst at a useful rate.
 constexpr uint32_t kLeastWeightKbps = 20'000;
 
@@ -99,8 +101,10 @@ void LinkQueues::shed_stale() {
   for (auto& [neighbour, queue] : queues_) {
     while (!queue.flows.empty()) {
       const auto flow = std::ranges::min_element(queue.flows, {}, oldest);
-      if (oldest(*flow) + kShedAfter > runtime_.now()) {
-        stale_timer_.set_by(oldest(*flow) + kShedAfter);
+      const Instant stalled = std::max(oldest(*flow), queue.served) + kShedAfter;
+      const Instant limit = std::min(stalled, oldest(*flow) + kLongestWait);
+      if (limit > runtime_.now()) {
+        stale_timer_.set_by(limit);
         break;
       }
       shed(neighbour, queue, flow);

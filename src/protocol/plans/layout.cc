@@ -9,7 +9,10 @@ namespace relaymesh::protocol {
 namespace {
 
 /// What a mixer allows for queues and busy processors on the way to it.
-constexpr double kMixerSlackMs = 300;
+constexpr double kLeastMixerSlackMs = 300;
+/// On slow links, the bursts that other sessions may have queued take longer than that to drain.
+constexpr double kQueuedBits = 48e6;
+constexpr double kMostMixerSlackMs = 1200;
 /// The receiver only reports what is late, so it can afford to be wrong.
 constexpr double kReceiverSlackMs = 80;
 /// What it allows beyond the deadline of a mixer before it.
@@ -102,6 +105,7 @@ class Stagger {
       const network::Link& link = network.link(*network.find_link(plan.vertices[edge.from], plan.vertices[edge.to]));
       const double bits = 8.0 * static_cast<double>(generation_bytes) * edge.symbols / plan.source_symbols;
       const double sending_ms = std::min(bits / (link.capacity_mbps * 1e3), kLongestWaitMs);
+      mixer_slack_ms_ = std::clamp(kQueuedBits / (link.capacity_mbps * 1e3), mixer_slack_ms_, kMostMixerSlackMs);
       inputs_[edge.to].push_back({number, edge.from, link.latency_ms, link.latency_ms + sending_ms});
     }
     for (size_t vertex = 1; vertex < plan.vertices.size(); ++vertex) schedule(vertex);
@@ -121,7 +125,7 @@ class Stagger {
   [[nodiscard]] double soonest(const Input& input) const { return earliest_[input.from] + input.latency_ms; }
 
   void schedule(size_t vertex) {
-    const double slack_ms = vertex + 1 == plan_.vertices.size() ? kReceiverSlackMs : kMixerSlackMs;
+    const double slack_ms = vertex + 1 == plan_.vertices.size() ? kReceiverSlackMs : mixer_slack_ms_;
     deadline_ = 0;
     earliest_[vertex] = kNever;
     for (const Input& input : inputs_[vertex]) {
@@ -167,6 +171,7 @@ class Stagger {
   /// to reach it.
   std::vector<std::vector<double>> plan_arrives_;
   std::vector<std::vector<double>> sends_;
+  double mixer_slack_ms_ = kLeastMixerSlackMs;
   double deadline_ = 0;
 };
 

@@ -232,6 +232,7 @@ void Transmitter::on_ack(const wire::Ack& ack) {
 
 void Transmitter::on_congestion() {
   pacer_.on_congestion(context_.now());
+  session_.patience.on_hearsay(context_.now(), pacer_.round_trip());
   // It has gone the whole way, so every hop can speak of it.
   const auto& arrived = stream_.newest_arrived();
   if (arrived && pacer_.is_held_down(context_.now())) inquest_.audit(arrived->first, arrived->second);
