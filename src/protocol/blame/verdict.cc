@@ -38,7 +38,7 @@ Verdict judge_link(const TracedLink& link, const HopReport& from, const HopRepor
   if (link.symbols > 0) {
     verdict.fault = fault_in_symbols(link, from, to);
     verdict.carried = arrived(to) && verdict.fault != LinkFault::kLost;
-    verdict.congested = from.output_waited;
+    verdict.congested = from.output_waited || from.output == Output::kQueued || from.output == Output::kShed;
     verdict.late = to.input == Input::kLate;
   }
   if (!verdict.fault && lag_across(link, from, to) > kSlowAnswer + usual_lag) verdict.fault = LinkFault::kSlow;

@@ -19,7 +19,7 @@ struct Verdict {
   std::optional<LinkFault> fault;
   /// The generation crossed whole. The link may still be slow.
   bool carried = false;
-  /// The symbols waited in the sending end's queue, which is usual for a while in any burst.
+  /// The symbols wait or waited in the sending end's queue, which is usual for a while in any burst.
   bool congested = false;
   /// The symbols missed the deadline at the far end.
   bool late = false;

@@ -53,6 +53,8 @@ void Inquest::on_verdict(wire::PlanId id, LinkEnds link, const Verdict& verdict)
   // A relay stays deaf to a link for the life of the plan in which a tag failed there.
   if (verdict.fault == LinkFault::kCorrupt) renew(id, 0s);
   if (verdict.late) session_.patience.on_hearsay(session_.context.now(), pacer_.round_trip());
+  // Marks tell of a deep queue only once their symbols are through it.
+  if (verdict.congested && !verdict.carried) pacer_.on_congestion(session_.context.now());
   saw_a_queue_ = saw_a_queue_ || verdict.congested;
   if (complaints_ && (verdict.congested || verdict.fault == LinkFault::kSlow)) complaints_->insert(link);
 }
