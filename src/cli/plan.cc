@@ -35,8 +35,7 @@ Status plan(PlanOptions options) {
 }  // namespace
 
 void add_plan(CLI::App& app) {
-  CLI::App& command =
-      *app.add_subcommand("plan", "Allocate routes and surplus for a network's sessions, with no cluster");
+  CLI::App& command = *app.add_subcommand("plan", "Allocate routes and surplus for a network's sessions, offline");
   const auto options = std::make_shared<PlanOptions>();
   planner::Question& question = options->question;
   const CLI::Validator named([](const std::string& name) { return name.empty() ? "give a bank's id" : ""; }, "");
@@ -52,7 +51,7 @@ void add_plan(CLI::App& app) {
                   "What if this node, link FROM>TO or carrier:NAME were lost? Repeatable")
       ->allow_extra_args(false);
   command.add_flag("--alone", question.alone, "Ignore the other sessions' load");
-  command.add_flag("--no-recoding{false}", question.recoding, "Use stripes only");
+  command.add_flag("!--no-recoding", question.recoding, "Use stripes only");
   command.add_option("--threads", question.threads, "Default: one for each core")->check(CLI::Range(1, 1024));
   command.add_flag("--json", options->json, "Print JSON");
   command.add_option("--svg", options->svg_file, "Draw the session's routes in this file")->needs(from)->needs(to);
