@@ -17,6 +17,8 @@ using boost::beast::string_view;
 constexpr size_t kWriteSliceBytes = 1024 * 1024;
 /// After this many parts of a body, a sender of tiny chunks lets others have their turn.
 constexpr int kMostPartsInARead = 256;
+/// The first byte of a TLS handshake record.
+constexpr char kTlsHandshake = 0x16;
 
 /// Parses a head that has arrived whole. It is given no body, since Beast 1.81 asserts on a last chunk that
 /// arrives a byte at a time.
@@ -112,7 +114,10 @@ Result<size_t> HttpReader::await(Stream& stream, std::string_view ending) {
 }
 
 Result<std::optional<HttpHead>> HttpReader::read_head(Stream& stream) {
-  RM_ASSIGN(const size_t length, await(stream, "\r\n\r\n"));
+  Result<size_t> ended = await(stream, "\r\n\r\n");
+  // No blank line would follow, so both sides would wait out their patience.
+  if (input_.starts_with(kTlsHandshake)) return fault(400, "this is TLS, where plain HTTP was expected");
+  RM_ASSIGN(const size_t length, std::move(ended));
   if (length == 0) return std::optional<HttpHead>();
   const std::string_view text(input_.data(), length);
   Result<HttpHead> head = kind_ == Kind::kRequest ? HeadParser<true>().parse(text, false)

@@ -115,7 +115,7 @@ TEST_P(Http, ReadsChunksHoweverTheyAreSplitAndThenThePipelinedRequest) {
 
 TEST_P(Http, RefusesMalformedRequestsWithoutTheHandler) {
   serve([](HttpExchangePtr) { FAIL(); });
-  for (const char* text : {"nonsense\r\n\r\n", "GET /%zz HTTP/1.1\r\nConnection: close\r\n\r\n",
+  for (const char* text : {"nonsense\r\n\r\n", "\x16\x03\x01", "GET /%zz HTTP/1.1\r\nConnection: close\r\n\r\n",
                            "PUT / HTTP/1.1\r\nContent-Length: 1\r\nTransfer-Encoding: chunked\r\n\r\n",
                            "PUT / HTTP/1.1\r\nContent-Length: 1\r\nContent-Length: 2\r\n\r\n",
                            "PUT / HTTP/1.1\r\nTransfer-Encoding: gzip\r\n\r\n"}) {
