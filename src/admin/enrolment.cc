@@ -55,6 +55,10 @@ Result<Enrolment> enrolment_in(const Row& row, bool is_relay, std::map<crypto::P
 
 /// In the order of the network's nodes.
 Result<std::vector<Enrolment>> read_enrolments(const std::filesystem::path& path, const Network& network) {
+  if (std::error_code error; !std::filesystem::exists(path, error) && !error) {
+    return fail("there is no {}. A map needs it, with the columns id,address,public_keys and a row for each node",
+                path.string());
+  }
   RM_ASSIGN(const auto table,
             network::Table::read(path, {.required = {"id", "address", "public_keys"}, .optional = {"state"}}));
   std::vector<Enrolment> enrolments(network.nodes().size());

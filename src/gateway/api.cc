@@ -15,7 +15,10 @@ std::optional<NodeId> find_peer(const Call& call, std::string_view name, Directi
   const std::string& self = gateway.name_of(gateway.self());
   const std::optional<NodeId> peer = gateway.map().network.find_node(name);
   if (!peer) {
-    call.refuse(404, "unknown_peer", fmt::format("the map has no such bank: GET /v1/peers lists those of {}", self));
+    call.refuse(404, "unknown_peer",
+                fmt::format("the map has no such bank, and letter case counts: `relaymesh status` or GET /v1/peers "
+                            "lists the peers of {}",
+                            self));
     return std::nullopt;
   }
   // What a peer has sent can still be read after its session has left the map.

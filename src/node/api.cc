@@ -14,9 +14,10 @@ bool names_loopback(const io::HttpRequest& request) {
 
 bool admit(io::HttpExchange& exchange, std::string_view token) {
   if (token.empty() ? names_loopback(exchange.request()) : exchange.request().bears(token)) return true;
-  auto refusal = io::HttpResponse::error(401, "unauthorized",
-                                         token.empty() ? "this server has no token, so address it as localhost"
-                                                       : "send the token in the header `Authorization: Bearer TOKEN`");
+  auto refusal = io::HttpResponse::error(
+      401, "unauthorized",
+      token.empty() ? "this server has no token, so address it as localhost"
+                    : "the token is wrong or missing: send this server's own, as `Authorization: Bearer TOKEN`");
   refusal.headers.add("WWW-Authenticate", "Bearer");
   exchange.respond(std::move(refusal));
   return false;
