@@ -59,6 +59,10 @@ The LP may send both ways between two relays, and a plan may not. On `close`, cl
 than 0.1% in 17 of 1,560 sessions. On ten-relay graphs with two or three uplinks it cost up to 11%, so there the choice
 of link matters: each link of the cycle is tried, and a dear result earns another round of detours.
 
+That is still greedy. Against the exact acyclic optimum, by branching on every cycle, 69 of 72 such graphs are within
+0.5%, and the others miss by 0.6%, 0.9% and 4.7%. Reopening each closed link afterwards mended only the second, so it
+was not kept. The test holds each graph to 5%, and the mean of each shape to 0.5%.
+
 ## Where it ends
 
 `close` comes to 1.0004 of the reference, and `small` to 1.0001. On the six sessions of `small` that were also solved on

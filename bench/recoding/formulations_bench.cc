@@ -41,7 +41,9 @@ void compare(const network::Network& network, const network::Session& session, b
     CutLp lp(terrain, {graph.links(), std::vector(prices.size(), 0.5)});
     return lp.solve({}, UINT64_MAX) ? lp.cost() : kInfinite;
   });
-  time_solve("flows", [&] { return solve_flow_lp(graph, prices, session.z).value_or(kInfinite); });
+  time_solve("flows", [&] {
+    return solve_flow_lp(graph, prices, session.z).value_or(FlowOptimum{kInfinite, {}}).cost;
+  });
   fmt::print("  on {} links\n", prices.size());
 }
 

@@ -17,7 +17,7 @@ std::vector<std::vector<bool>> every_failure_set(const Subgraph& graph, uint32_t
   return sets;
 }
 
-std::optional<double> solve_flow_lp(const Subgraph& graph, std::span<const double> prices, uint32_t z) {
+std::optional<FlowOptimum> solve_flow_lp(const Subgraph& graph, std::span<const double> prices, uint32_t z) {
   const std::vector<std::vector<bool>> sets = every_failure_set(graph, z);
   const auto arcs = static_cast<int>(graph.arcs().size());
   CoinModel lp;
@@ -44,7 +44,8 @@ std::optional<double> solve_flow_lp(const Subgraph& graph, std::span<const doubl
   model.setLogLevel(0);
   model.loadProblem(lp);
   model.initialSolve();
-  return model.isProvenOptimal() ? std::optional(model.objectiveValue()) : std::nullopt;
+  if (!model.isProvenOptimal()) return std::nullopt;
+  return FlowOptimum{model.objectiveValue(), {model.getColSolution(), model.getColSolution() + arcs}};
 }
 
 std::vector<LinkId> open_links(const Terrain& terrain) {

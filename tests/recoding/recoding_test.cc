@@ -89,17 +89,36 @@ TEST_P(Shapes, CutLpAgreesWithOneFlowForEachFailureSet) {
     for (LinkId link : test.whole.links()) prices.push_back(test.terrain.price(link));
     CutLp lp(test.terrain, {test.whole.links(), std::vector(prices.size(), 1.0)});
     ASSERT_TRUE(lp.solve({}, UINT64_MAX));
-    EXPECT_NEAR(lp.cost(), solve_flow_lp(test.whole, prices, test.session.z).value(), 1e-5) << seed;
+    EXPECT_NEAR(lp.cost(), solve_flow_lp(test.whole, prices, test.session.z).value().cost, 1e-5) << seed;
   }
 }
 
-double whole_lp_per_gb(const Case& test) {
+std::vector<double> map_prices(const Case& test) {
   std::vector<double> prices;
   for (LinkId link : test.whole.links()) prices.push_back(test.network.link(link).price_per_gb);
-  return solve_flow_lp(test.whole, prices, test.session.z).value();
+  return prices;
 }
 
-// The plain LP may use cycles and a plan may not, so only a network with none gives a cost that must be reached.
+double whole_lp_per_gb(const Case& test) {
+  return solve_flow_lp(test.whole, map_prices(test), test.session.z).value().cost;
+}
+
+/// The least cost with no cycle, or `to_beat` if that is lower. It tries closing each link of each cycle.
+double cheapest_acyclic(const Case& test, std::vector<double> prices, double to_beat) {
+  constexpr double kClosed = 1000;
+  const FlowOptimum optimum = solve_flow_lp(test.whole, prices, test.session.z).value();
+  if (optimum.cost >= to_beat) return to_beat;
+  const std::vector<uint32_t> cycle = test.whole.find_cycle(optimum.amounts);
+  if (cycle.empty()) return optimum.cost;
+  for (const uint32_t arc : cycle) {
+    const double price = std::exchange(prices[arc], kClosed);
+    to_beat = cheapest_acyclic(test, prices, to_beat);
+    prices[arc] = price;
+  }
+  return to_beat;
+}
+
+// The plain LP may use cycles and a plan may not, so its cost can be reached only on a network with none.
 TEST_P(Shapes, SearchFromTheStripesComesNearTheWholeLp) {
   Cities shape = GetParam();
   shape.cycles = false;
@@ -107,6 +126,19 @@ TEST_P(Shapes, SearchFromTheStripesComesNearTheWholeLp) {
     const Case test(seed, shape);
     EXPECT_NEAR(refine(test.network, test.session).optimum_per_gb / whole_lp_per_gb(test), 1, 0.005) << seed;
   }
+}
+
+// Cycles are broken greedily, so one network may miss by more than the mean.
+TEST_P(Shapes, SearchAmongCyclesComesNearTheBestAcyclicPlan) {
+  double mean = 0;
+  for (uint64_t seed = 0; seed < kSeeds; ++seed) {
+    const Case test(seed, GetParam());
+    const double found = refine(test.network, test.session).optimum_per_gb;
+    const double ratio = found / cheapest_acyclic(test, map_prices(test), found);
+    EXPECT_LT(ratio, 1.05) << seed;
+    mean += ratio / kSeeds;
+  }
+  EXPECT_LT(mean, 1.005);
 }
 
 TEST_P(Shapes, PlansAreSoundAndNearTheirOptimum) {
