@@ -49,8 +49,14 @@ class BatchesTest(TwoBanks):
             self.await_session()
             again = self.send(f"batch-{seq}", body)
             self.assertEqual((again["seq"], again["chain"]), (seq, receipt["chain"]))
-        eventually(lambda: self.b.read(len(bodies) + 1, wait=0).status != 503, "the receiver caught up")
-        self.assertEqual(self.b.read(len(bodies) + 1, wait=0).status, 204)
+
+        def has_nothing_newer() -> bool:
+            answer = self.b.read(len(bodies) + 1, wait=0)
+            if answer.status != 204:
+                self.assertEqual(answer.outcome, "503 catching_up")
+            return answer.status == 204
+
+        eventually(has_nothing_newer, "the receiver caught up")
 
     def test_a_pending_batch_outlives_kill_9_of_both(self) -> None:
         self.b.kill()
