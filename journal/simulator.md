@@ -34,7 +34,9 @@ No run released a wrong byte, lost an acknowledged batch, or broke the order.
   receiver has gone on without them, and backups from one timeline almost never do. Once a disk that was put aside could come
   back later, it was caught within 26 runs. Without the planted bug we would have believed that path tested.
 - **Three checkers asked for more than is promised.** A process that has not yet heard of its clone may refuse a chain read from
-  the clone. A 400 KB spool can take over a minute to drain, so `progress` now allows 30 s between batches in place of 60 s in all. And
+  the clone. A 400 KB spool can take over a minute to drain, so there `progress` allows 30 s between batches in place of 60 s in all. And
   `stall` allows a batch its time at the reserved rate, since the liar above slowed the session and never stopped it.
+  Each excuse at first covered every run. Each now holds only where its cause does: the process lacks the batch whose chain it
+  refused, the spool or inbox is small, or a relay has lied and the stream still moves.
 - **The model bank was careless.** After both disks were lost it reported its old place as collected, on a chain where that number
   meant batches it had not read. A real bank can do the same: it should collect only after a read that passed `Previous-Chain`.

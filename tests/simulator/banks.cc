@@ -73,20 +73,21 @@ void Banks::get() {
     const uint64_t seq = read_through_ + 1;
     gateway->get(seq, chain_, wait, [this, gateway, seq, asked = time_.now()](const auto& answer) {
       if (seq != read_through_ + 1) return;
-      on_got(seq, asked, answer);
-      // A number means nothing on another chain, so it is told only to a process that has just found no fault in this
-      // one.
-      const bool same_chain = answer || answer.error().code == Code::kCatchingUp;
+      on_got(*gateway, seq, asked, answer);
+      // A number means nothing on another chain. Where there may be one, it is told only to a process that has just
+      // found no fault in this one.
+      const bool same_chain = !history_.may_fork() || answer || answer.error().code == Code::kCatchingUp;
       if (same_chain && chain_ && time_.random().below(3) == 0) gateway->collect(read_through_);
     });
   }
 }
 
-void Banks::on_got(uint64_t seq, Instant asked, const custody::Outcome<std::optional<Released>>& answer) {
+void Banks::on_got(const Gateway& gateway, uint64_t seq, Instant asked,
+                   const custody::Outcome<std::optional<Released>>& answer) {
   next_get_.set_after(pause(200ms));
   if (!answer) {
     log_.note("number {} from {} is refused: {}", seq, index(history_.from), answer.error().message);
-    history_.on_get_refused(seq, answer.error(), asked);
+    history_.on_get_refused(seq, answer.error(), asked, gateway.custody->inbox_stats(history_.from).last_seq);
     if (answer.error().code == Code::kForked || answer.error().code == Code::kExpired) start_over();
   } else if (const std::optional<Released>& released = *answer) {
     log_.note("{} is released as number {}", released->info.id, seq);

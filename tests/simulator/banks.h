@@ -21,7 +21,8 @@ class Banks {
   size_t draw_size();
   void put(Batch& batch);
   void get();
-  void on_got(uint64_t seq, Instant asked, const custody::Outcome<std::optional<Released>>& answer);
+  void on_got(const Gateway& gateway, uint64_t seq, Instant asked,
+              const custody::Outcome<std::optional<Released>>& answer);
   Duration pause(Duration most) { return 1ms + Duration(time_.random().below(most.count())); }
 
   testing::VirtualTime& time_;

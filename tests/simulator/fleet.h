@@ -58,6 +58,7 @@ class Fleet {
   Site& site(NodeId bank) { return sites_[index(bank)]; }
   History& history(NodeId from) { return histories_[index(from)]; }
   [[nodiscard]] bool was_ever_bad(NodeId node) const { return ever_bad_.contains(node); }
+  [[nodiscard]] bool has_had_a_liar() const { return had_a_liar_; }
 
  private:
   struct Relay {
@@ -79,6 +80,7 @@ class Fleet {
   std::vector<network::MapPtr> maps_;
   std::map<NodeId, Duration> wall_offsets_;
   std::set<NodeId> ever_bad_;
+  bool had_a_liar_ = false;
 };
 
 }  // namespace relaymesh::simulator

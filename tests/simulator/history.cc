@@ -59,10 +59,10 @@ void History::on_nothing_newer(uint64_t seq, Instant asked) {
   }
 }
 
-void History::on_get_refused(uint64_t seq, const custody::Refusal& refusal, Instant asked) {
+void History::on_get_refused(uint64_t seq, const custody::Refusal& refusal, Instant asked, uint64_t stored) {
   // A process that has not yet heard of its clone is right to refuse a chain that was read from that clone.
   const bool passing = refusal.code == Code::kCatchingUp || refusal.code == Code::kDiskFailed ||
-                       (refusal.code == Code::kForked && !receiver_.none_since(asked));
+                       (refusal.code == Code::kForked && !receiver_.none_since(asked) && stored < seq - 1);
   log_.demand(passing || may_fork_, refusal.code == Code::kForked ? Property::kFence : Property::kDurability,
               "number {} from {} was refused: {}", seq, index(from), refusal.message);
 }

@@ -39,7 +39,8 @@ class History {
   void on_put_refused(const Batch& batch, const custody::Refusal& refusal);
   void on_release(uint64_t seq, const Released& released, Instant asked);
   void on_nothing_newer(uint64_t seq, Instant asked);
-  void on_get_refused(uint64_t seq, const custody::Refusal& refusal, Instant asked);
+  /// `stored` is the last number that the refusing process holds.
+  void on_get_refused(uint64_t seq, const custody::Refusal& refusal, Instant asked, uint64_t stored);
   /// A gateway has just read its disk, and has spoken to no one.
   void on_sender_start(const custody::Custody& custody);
   void on_receiver_start(const custody::Custody& custody);

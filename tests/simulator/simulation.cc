@@ -10,6 +10,9 @@ constexpr Duration kTick = 50ms;
 constexpr Duration kLongestStall = 2s;
 /// In the calm, between one batch getting through and the next, and from the last to full health.
 constexpr Duration kLongestWait = 30s;
+/// From the calm to full health, unless a small spool or inbox lets only a few batches through at a time.
+constexpr Duration kLongestRecovery = 60s;
+constexpr uint64_t kSmallRoomBytes = 400'000;
 
 Settings draw_settings(Scenario scenario, const World& world, Random& random) {
   Settings settings;
@@ -24,7 +27,7 @@ Settings draw_settings(Scenario scenario, const World& world, Random& random) {
   if (is_within_z(scenario)) return settings;
   // Room for a few batches, which retention frees.
   if (settings.custody.retention == 1s && random.below(2) == 0) {
-    (random.below(2) == 0 ? settings.custody.spool_bytes : settings.custody.inbox_bytes) = 400'000;
+    (random.below(2) == 0 ? settings.custody.spool_bytes : settings.custody.inbox_bytes) = kSmallRoomBytes;
     settings.most_batch_bytes = 100'000;
   }
   // Forgotten names may be sent twice, which only this scenario's checks allow.
@@ -34,6 +37,19 @@ Settings draw_settings(Scenario scenario, const World& world, Random& random) {
   settings.disk_delay = std::array{1ms, 10ms, 60ms}[random.below(3)];
   return settings;
 }
+
+/// Watches a count that should keep changing.
+class Movement {
+ public:
+  Duration still_for(uint64_t count, bool idle, Instant now) {
+    if (std::exchange(count_, count) != count || idle) moved_ = now;
+    return now - moved_;
+  }
+
+ private:
+  std::optional<uint64_t> count_;
+  Instant moved_;
+};
 
 class Simulation {
  public:
@@ -95,20 +111,27 @@ class Simulation {
     }
   }
 
-  /// A session moves when it has nothing to do, or gets a receipt. A batch is allowed its time at the reserved rate.
+  /// A session that has something to do must get receipts. A liar may slow it to its reserved rate, but not stop it.
   void check_stall(const Gateway& gateway) {
     const custody::OutboxStats outbox = gateway.custody->outbox_stats(gateway.peer);
-    auto& [receipted, moved] = movement_.try_emplace(gateway.peer, 0, log_.now()).first->second;
+    const protocol::SessionReport session = gateway.endpoint->session(gateway.peer);
     const bool idle = !outbox.catching_up && outbox.receipted_seq == outbox.last_seq;
-    if (std::exchange(receipted, outbox.receipted_seq) != outbox.receipted_seq || idle) moved = log_.now();
+    const Duration no_receipt = receipts_[gateway.peer].still_for(outbox.receipted_seq, idle, log_.now());
+    const Duration no_bytes =
+        acknowledged_[gateway.peer].still_for(session.stream_bytes - session.in_flight_bytes, idle, log_.now());
+    const bool only_slowed = fleet_.has_had_a_liar() && no_bytes <= kLongestStall &&
+                             no_receipt <= kLongestStall + longest_sending(gateway.process.id());
+    log_.demand(no_receipt <= kLongestStall || only_slowed, Property::kStall,
+                "the session to {} has had no receipt for {} s", index(gateway.peer), kLongestStall / 1s);
+  }
+
+  /// Of the largest batch that has no receipt, at the reserved rate.
+  Duration longest_sending(NodeId bank) {
     size_t largest_bytes = 0;
-    for (const Batch& batch : fleet_.history(gateway.process.id()).batches) {
+    for (const Batch& batch : fleet_.history(bank).batches) {
       if (!batch.has_receipt()) largest_bytes = std::max(largest_bytes, batch.bytes.size());
     }
-    const Duration sending =
-        from_seconds(static_cast<double>(largest_bytes) * 8e-6 / world_.network.sessions().front().mbps);
-    log_.demand(log_.now() - moved <= kLongestStall + sending, Property::kStall,
-                "the session to {} has had no receipt for {} s", index(gateway.peer), kLongestStall / 1s);
+    return from_seconds(static_cast<double>(largest_bytes) * 8e-6 / world_.network.sessions().front().mbps);
   }
 
   void check_surplus(const Gateway& gateway) {
@@ -126,9 +149,12 @@ class Simulation {
       banks.submit(false);
     }
     const Instant calm = log_.now();
+    const custody::Options& room = fleet_.settings().custody;
+    const bool cramped = std::min(room.spool_bytes, room.inbox_bytes) == kSmallRoomBytes;
     while (!log_.violation() && !(recovered(kBanks[0]) && recovered(kBanks[1]))) {
       for (const NodeId bank : kBanks) {
-        const bool overdue = log_.now() > std::max(calm, fleet_.history(bank).last_news()) + kLongestWait;
+        const bool overdue = log_.now() > std::max(calm, fleet_.history(bank).last_news()) + kLongestWait ||
+                             (!cramped && log_.now() > calm + kLongestRecovery);
         if (overdue && !recovered(bank)) log_.demand(false, Property::kProgress, "{}", describe(bank));
         if (scenario_ == Scenario::kLostDisks) resolve_fork(*fleet_.gateway(bank));
       }
@@ -177,7 +203,8 @@ class Simulation {
   Wiretap wiretap_;
   Faults faults_;
   std::deque<Banks> banks_;
-  std::map<NodeId, std::pair<uint64_t, Instant>> movement_;
+  std::map<NodeId, Movement> receipts_;
+  std::map<NodeId, Movement> acknowledged_;
 };
 
 }  // namespace
