@@ -18,7 +18,7 @@ travels the same connections as the symbols, so "I wrote them" followed by "I ha
 delays. Only silence depends on a timeout, and a late answer withdraws it.
 
 The same source routing carries handshakes and acknowledgements, so plans hold no control routes and a restarted receiver needs
-no plan of its own. That departs from the starting design, and costs two bytes a hop.
+no plan of its own. That costs two bytes a hop.
 
 Links to all neighbours are opened at the start, not on demand. A TLS handshake across an ocean is longer than a mixer's
 deadline, so a repair plan's first generations would have been lost.

@@ -7,7 +7,7 @@ an honest one upstream has finished its own waiting, one failure becomes two, an
 
 ## First version: a timer from the generation's first symbols
 
-This is the starting design. The sender worked out, for every set of z failures, the latest that each mixer could send,
+This was the first design. The sender worked out, for every set of z failures, the latest that each mixer could send,
 and gave each edge a wait to cover it. A mixer cannot tell whether its first symbols came promptly or from a mixer that had
 waited, so when one silent relay feeds both, the second waits all over again. The waits then double along a chain. I knew
 that on paper, guessed that chains would be short, and capped waits at one second with the comment that a late timer "only
