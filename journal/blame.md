@@ -49,11 +49,17 @@ as a share of the optimum without the first attackers (`attacks_bench --moving`,
 |---|---|---|---|---|
 | 0.3, 1.2 | 0.1, 0.8 | 1.17 to 1.47 | 1.14 to 1.61 | 5 |
 | 0.1, 0.4 | 0.05, 0.8 | 1.12 to 1.55 | 1.01 to 1.55 | 4 |
-| **0.1, 0.3** | **0.03, 0.5** | 1.02 to 1.41 | 0.96 to 1.54 | 3 |
+| 0.1, 0.3 | 0.03, 0.5 | 1.02 to 1.41 | 0.96 to 1.54 | 3 |
 | none | none | 0.96 to 1.06 | 0.95 to 1.17 | 24 |
 
 None is cheapest, but it returns at once to relays that have just failed, resends eight times as much, and can never move off
-a link that is merely slow.
+a link that is merely slow. I took the third row, and later went lower still, to 0.03 and 0.15 for a link and 0.01 and 0.5 for a
+relay. On `close-hostile` at 2 Gbit/s that moved the bill from 0.506 to 0.503 of three copies (one run each), with no more resends.
+
+That is still over half. The attack sits on the uplinks of the two largest banks, which carry or receive over half of all traffic,
+and restoring the surplus means using three of their five. Recoding smaller generations and refining more often gave 0.504 and a
+worse p99, so I dropped both. Staying on the attacked plan for longer would bill less, since garbage is not forwarded, but only by
+leaving the surplus spent.
 
 Stripes alone were not enough against a fixed attacker either. With one of three uplinks gone they are two full copies, 1.24 to
 1.33 times the recoded optimum without it. Running the LP once the same stripes have stood in for a few seconds, instead of after 15 s,

@@ -43,5 +43,6 @@ past the deadline. Hence the least wait of 80 ms, which adds up linearly and is 
 | From the first symbols (commit 397045a) | 1,309 ms | 26 of 383 | 1,286 ms |
 | From the plan | 521 ms | 0 of 367 | 473 ms |
 
-The slack went from 90 to 160 ms after a run on an overloaded machine showed two generations going out thin with no fault.
-It costs nothing while all inputs arrive.
+Those figures are with a slack of 160 ms. It went from 90 to 160 and then to 300 ms, each time after a run on a crowded machine
+showed generations going out thin with no fault. It costs nothing while all inputs arrive. Topping up a mix when a late input
+comes would be the real cure, and is not built.

@@ -29,7 +29,29 @@ above what the processors could carry, the sender then shed its own frames: 12 t
 rate is a promise about links, and the mesh can fail it in other ways. Now marks can go below it, slowly, until an audit shows
 that z relays or fewer are behind them. The sender also stops while one of its own uplinks is backed up and still reading.
 
+## The close at 6 Gbit/s
+
+On a quiet machine with 32 cores, commit c57c053 still collapsed at the full rate: p99 was 9.6 to 12.1 s, a fifth or more of the
+generations were resent, and some sessions were wrongly refused, with no fault at all. I first guessed at link capacity, since each
+repair is planned alone. A run at a third of the rate on links of a third of the capacity passed, so it was not that.
+
+The busiest gateway's main thread was 50% in the planner and 12% in `malloc`. I had rationed the review of all sessions, but each
+session also reviewed itself before every sending, against conditions that changed with every trace. Now sessions see a snapshot,
+which is renewed only while re-planning has had under a sixth of the thread, and a gateway whose own timers are late takes no new
+silence as evidence. The same run then held 5.98 Gbit/s with 9 resends in 22,260 generations.
+
+Under attack, diagnosis sent about five times as many frames as the data did. Not auditing plans that a known failure explains, and
+probing a closed relay's links a third as often, cut control bytes from 240 to 178 MB in 15 s, and the nodes from 13.9 to 12.6 cores.
+
+## Full links
+
+`crowded` failed with 51 thin generations. Its 40 Mbit/s links are 95% reserved, so a few bursts queue for longer than the 1.5 s
+after which frames were shed. Shedding only from a link that has stopped, and giving mixers more slack on slow links, left 13. The
+rest were a bug: an audit that found symbols still queued saw no congestion mark, took the complaint for a lie, and sent at full
+speed for 10 s. With that fixed there were none.
+
 ## Small generations
 
-Relays' CPU goes on wake-ups, not bytes, and a recoded plan has about 45 links to the 17 of stripes. On `close`, batches under
-120 KB are 56% of generations and 7% of bytes, and recoding them saves 0.25% of the bill. Generations under 160 KiB use stripes.
+Relays' CPU goes on frames, not bytes, and a recoded plan has about 45 links to the 17 of stripes. On `close` at 2 Gbit/s, recoding
+every generation that gains billed 0.468 of three copies, and recoding from 160 KiB billed 0.469 with 43% fewer recoded generations.
+The threshold is 400 KiB, which spends some of the margin under 0.485 on the rate that one machine holds.
