@@ -1,0 +1,61 @@
+# The history checker
+
+The simulator shares the product's idea of what an answer means. So the checker was written from the documents alone,
+before reading the custody or protocol code, and sees only HTTP. [docs/promises.md](../docs/promises.md) has its checks.
+
+## Choices
+
+- **A check for each promise, and no search for a linearisation.** Sequence numbers give the order outright, so each
+  check is one pass, and a failure names a request.
+- **Clients must not heal what they test.** A bank that resends until it has a receipt hides a lost batch. These resend
+  only after a `404`, which is judged. They give up half of the refused batches for good, which must then never arrive.
+  The collector lags by up to 4 s, so that a lost disk holds uncollected batches.
+- **The driver trusts the status page about when a lost disk is made good**, as an operator would, and then destroys
+  the other bank's. Waiting until all was collected would never have tested the fetching back. This found the worst bug.
+- **One clock.** Across machines all clients run on one host, over TLS.
+
+## What it found in the product
+
+Each is fixed, and has a test in `tests/custody` or `tests/api`.
+
+| Seen | Cause | Fix |
+|---|---|---|
+| Batches with receipts were lost for good in 2 of 30 runs, and 2 more forked for a while | `batches_to_fetch` belonged to the channel, so it read 0 whenever the receiver restarted during a fetch. The driver then destroyed the only copy. The count also fell before its records were synced | The sender keeps the set, and the count falls only after a sync |
+| A batch that was only ever answered `503` arrived, ahead of later ones | The request had numbered it and was waiting for the receipt when a clone displaced the gateway. A fork took the same path | That request gets `202`. Only a failed disk is still in doubt, and the guide says so |
+| A list said `stored_through` 138 after batch 143 had been read | Only an empty page waited for the catching up | The field is absent until then. Refusing the page would deadlock a bank that must list to drain a full inbox |
+| `202` for a batch that had had its receipt | A killed or restored sender lacks the last signed head, and answered from its disk | `503` until it has caught up. Two custody tests had expected the `202` |
+
+## Where the checker was wrong
+
+| It demanded | Why that was wrong | It now demands |
+|---|---|---|
+| A list with no hole | A refill brings expired batches as names alone, behind older ones that the restored disk still holds. The API lists only what can be read | Every number left out was collected |
+| Silence from a displaced process until the fault's end | The recorded fault took in the restart, so the new process was blamed | The fault ends when both are dead, which also shortens every excuse |
+| No `409 forked` or `400` at all | A process that has not heard of its clone cannot know a batch that was read from that clone | Those answers only while both run, and only for a batch stored since then |
+
+## Runs
+
+All on one shared 32-core machine, after the fixes, with no violation.
+
+| Run | Requests | Batches | Faults |
+|---|---|---|---|
+| `examples/ocean`, seeds 9 to 32, 60 s each | 434,522 | 48,897 | Gateways: 267 kills, 185 pauses, 121 cuts, 126 wipes, 126 rollbacks, 132 clones. Relays: 1,315 |
+| The same, seeds 41 to 64, 40 s each | 304,581 | 34,411 | 198, 124, 88, 85, 86, 87. Relays: 895 |
+| Two banks and two relays, seeds 101 to 112, 60 s each | 235,134 | 29,876 | 133, 94, 62, 65, 66, 67. Relays: 530 |
+| `check.py clients` for 125 s: the deployed roles of `examples/ocean` in five network namespaces, over TLS | 34,192 | 6,077 | 12 silent partitions of up to 12 s, 15 gateway kills (10 behind a partition), 8 kills of a third of the relays |
+
+`lab run small-hostile --hosts` on three loopback addresses, then `lab merge`: 1,087 of 1,087 batches acknowledged, no
+violation, and no honest relay named.
+
+Three of the simulator's planted bugs were built into the real program:
+
+| Bug | Caught in | By |
+|---|---|---|
+| `skip_fence` | 2 of 2 runs | `never_stale`, `lawful_answers` |
+| `acknowledge_before_sync` | 3 of 3 | `lawful_answers`, and twice `never_stale`. No lost write is needed for those, so this says nothing of syncs |
+| `release_out_of_order` | 0 of 2 | It needs a restored disk with two pending batches that never arrived, and these clients resend too soon for that |
+
+## Not yet run
+
+Separate machines, and real power loss. A kill keeps the page cache, so only the simulator's disk has tested the syncs.
+`check.py clients` is ready for that run.
