@@ -54,7 +54,7 @@ as a share of the optimum without the first attackers (`attacks_bench --moving`,
 
 None is cheapest, but it returns at once to relays that have just failed, resends eight times as much, and can never move off
 a link that is merely slow. I took the third row, and later went lower still, to 0.03 and 0.15 for a link and 0.01 and 0.5 for a
-relay. On `close-hostile` at 2 Gbit/s that moved the bill from 0.506 to 0.503 of three copies (one run each), with no more resends.
+relay. On `close-hostile` at 2 Gbit/s the bill was 0.506 of three copies before, and 0.503 and 0.509 in two runs after, so any gain is within the noise.
 
 That is still over half. The attack sits on the uplinks of the two largest banks, which carry or receive over half of all traffic,
 and restoring the surplus means using three of their five. Recoding smaller generations and refining more often gave 0.504 and a
