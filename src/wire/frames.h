@@ -54,7 +54,7 @@ struct PlanWanted {
 struct GenerationHeader {
   uint64_t number = 0;
   coding::Geometry geometry;
-  /// Lengthens the plan's waits, by a quarter for each unit.
+  /// Lengthens the plan's waits, by a quarter for each unit, or 80 ms if that is less.
   uint8_t patience = 0;
   bool resent = false;
   /// When it was sent, counted from the plan's own sending. Zero on stripes, which have no deadlines to keep.
@@ -63,7 +63,7 @@ struct GenerationHeader {
   bool operator==(const GenerationHeader&) const = default;
 };
 
-inline Duration stretch(Duration wait, uint8_t patience) { return std::min(wait + wait * patience / 4, kMaxWait); }
+inline Duration stretch(Duration wait, uint8_t patience) { return std::min(wait + std::min<Duration>(wait / 4, 80ms) * patience, kMaxWait); }
 
 /// Hints that any hop may raise, and that pass downstream. They only ever prompt a trace or a slower pace.
 enum Mark : uint8_t {

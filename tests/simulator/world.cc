@@ -62,7 +62,10 @@ std::vector<World> make_worlds() {
     World& world = made.emplace_back(World{make_network(shape, random)});
     for (const network::Session& session : world.network.sessions()) {
       world.advice.push_back(planner::refine(world.network, session));
-      RM_CHECK(!world.advice.back().plans.empty());
+      std::vector<planner::Plan>& plans = world.advice.back().plans;
+      RM_CHECK(!plans.empty());
+      // Without the stripes, which come last, even small generations are recoded.
+      if (plans.size() > 1 && session.from == kBanks.front()) plans.pop_back();
     }
   }
   return made;

@@ -12,7 +12,8 @@ namespace {
 constexpr double kLeastMixerSlackMs = 300;
 /// On slow links, the bursts that other sessions may have queued take longer than that to drain.
 constexpr double kQueuedBits = 48e6;
-constexpr double kMostMixerSlackMs = 1200;
+/// With the stagger and the most patience that hearsay adds, a silent relay still costs under two seconds.
+constexpr double kMostMixerSlackMs = 800;
 /// The receiver only reports what is late, so it can afford to be wrong.
 constexpr double kReceiverSlackMs = 80;
 /// What it allows beyond the deadline of a mixer before it.

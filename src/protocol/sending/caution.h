@@ -19,7 +19,7 @@ class Patience {
   void on_loss(Instant now, Duration round_trip) { raise(16, now, round_trip); }
 
  private:
-  /// A relay's word on lateness can only double the waits.
+  /// A relay's word on lateness can lengthen the waits only this far.
   static constexpr uint8_t kMostOnHearsay = 4;
   static constexpr Duration kFade = 1s;
 

@@ -11,6 +11,7 @@ namespace {
 
 /// Stripes that still work are not improved upon more often than this, so a flapping relay causes no storm.
 constexpr Duration kLeastRepairGap = 2s;
+constexpr Duration kOverloadMemory = 10s;
 constexpr size_t kMaxAdvisedPlans = 16;
 constexpr size_t kPlanBytes = 130;
 constexpr size_t kPlanBytesPerLink = 6;
@@ -135,7 +136,7 @@ bool PlanBook::review(Instant now) {
   const bool is_touched = usable_.size() < preferred_.size() ||
                           std::ranges::any_of(usable_, [](const auto& candidate) { return candidate->exposure > 0; });
   if (!advice_ || is_touched) add_open(refined_);
-  if (has_clean_stripes) {
+  if (has_clean_stripes || (!is_touched && !usable_.empty())) {
     repair_.reset();
   } else {
     repair(now);
@@ -199,6 +200,10 @@ void PlanBook::confirm_excess() {
   if (state_ == SessionState::kInfeasible) return;
   // Old evidence may be of one attacker on the move, so only failures that fresh probes find together count.
   failed_tests_ = outlook_.failed_tests();
+  if (overloaded_ && reviewed_ < *overloaded_ + kOverloadMemory) {
+ state_ = SessionState::kDegraded;
+ return;
+}
   const planner::Conditions confirmed = outlook_.health().closures_confirmed_since(*exceeded_since_);
   state_ = exceeds_surplus(outlook_.whole(), session_, confirmed) ? SessionState::kInfeasible : SessionState::kDegraded;
 }

@@ -40,6 +40,10 @@ class PlanBook {
   /// The stripes that carry full-size generations only for want of a recoded plan that is fit to use.
   [[nodiscard]] std::optional<planner::Plan> stand_in() const;
 
+  /// Answers are taking far longer than z relays could make them. Links then fall silent by being overloaded, so it
+  /// takes much longer to call the session infeasible.
+  void note_overload(Instant now) { overloaded_ = now; }
+
   /// Whether a review could change anything.
   [[nodiscard]] bool is_stale(Instant now) const;
   /// Returns whether a plan that was fit to use is now closed.
@@ -100,6 +104,7 @@ class PlanBook {
   SessionState state_ = SessionState::kProtected;
   std::vector<NodeId> cut_;
   std::optional<Instant> exceeded_since_;
+  std::optional<Instant> overloaded_;
   uint64_t failed_tests_ = 0;
 };
 

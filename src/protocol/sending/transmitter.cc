@@ -27,6 +27,8 @@ constexpr Duration kPlanRenewal = 1h;
 constexpr Duration kRenewAfterLoss = 1s;
 constexpr Duration kRenewAfterTrouble = 30s;
 constexpr Duration kDueSlack = 120ms;
+/// In the smoothed round trip, which a few generations that wait out their deadlines do not move this far.
+constexpr Duration kOverloadedBy = 900ms;
 constexpr Duration kQuietSlack = 130ms;
 constexpr uint32_t kMostDoublings = 3;
 /// What has failed this often waits for its timer, so a mesh that decodes nothing is not flooded.
@@ -215,7 +217,10 @@ void Transmitter::on_ack(const wire::Ack& ack) {
   const Instant now = context_.now();
   const uint64_t window = stream_.window_bytes();
   if (const auto sent = stream_.acknowledge(ack, now, session_.routes.round_trip() / 2))
-    pacer_.on_round_trip(now - *sent);
+    {
+ pacer_.on_round_trip(now - *sent);
+ if (pacer_.round_trip() > session_.routes.round_trip() + kOverloadedBy) session_.book->note_overload(now);
+}
   session_.services.in_flight_bytes -= window - stream_.window_bytes();
   if (stream_.window_bytes() < window) quiet_polls_ = 0;
 
