@@ -63,7 +63,9 @@ struct GenerationHeader {
   bool operator==(const GenerationHeader&) const = default;
 };
 
-inline Duration stretch(Duration wait, uint8_t patience) { return std::min(wait + std::min<Duration>(wait / 4, 80ms) * patience, kMaxWait); }
+inline Duration stretch(Duration wait, uint8_t patience) {
+  return std::min(wait + std::min<Duration>(wait / 4, 80ms) * patience, kMaxWait);
+}
 
 /// Hints that any hop may raise, and that pass downstream. They only ever prompt a trace or a slower pace.
 enum Mark : uint8_t {

@@ -201,9 +201,9 @@ void PlanBook::confirm_excess() {
   // Old evidence may be of one attacker on the move, so only failures that fresh probes find together count.
   failed_tests_ = outlook_.failed_tests();
   if (overloaded_ && reviewed_ < *overloaded_ + kOverloadMemory) {
- state_ = SessionState::kDegraded;
- return;
-}
+    state_ = SessionState::kDegraded;
+    return;
+  }
   const planner::Conditions confirmed = outlook_.health().closures_confirmed_since(*exceeded_since_);
   state_ = exceeds_surplus(outlook_.whole(), session_, confirmed) ? SessionState::kInfeasible : SessionState::kDegraded;
 }

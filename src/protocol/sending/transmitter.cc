@@ -26,7 +26,9 @@ constexpr Duration kPlanRenewal = 1h;
 /// Each new nonce costs every relay a signature check, so a plan must be this old.
 constexpr Duration kRenewAfterLoss = 1s;
 constexpr Duration kRenewAfterTrouble = 30s;
-constexpr Duration kDueSlack = 120ms;
+/// Generous, since the receiver reports most real losses sooner, and a crowded processor delays by this much.
+constexpr Duration kDueSlack = 250ms;
+constexpr Duration kResendBackOff = 100ms;
 /// In the smoothed round trip, which a few generations that wait out their deadlines do not move this far.
 constexpr Duration kOverloadedBy = 900ms;
 constexpr Duration kQuietSlack = 130ms;
@@ -178,8 +180,8 @@ void Transmitter::launch(const std::shared_ptr<LivePlan>& plan, size_t bytes) {
   flight.plan = plan->id();
   flight.sent = now;
   if (!resent) flight.first_sent = now;
-  flight.due = now + std::max(planned, pacer_.longest_round_trip()) + doubled(kDueSlack, flight.sendings - 1) +
-               4 * session_.services.health.lag();
+  flight.due = now + std::max(planned, pacer_.longest_round_trip()) + kDueSlack +
+               doubled(kResendBackOff, flight.sendings - 1) + 4 * session_.services.health.lag();
   flight.generation = transmit(plan, offset, flight.bytes, resent ? Meter::Use::kResend : Meter::Use::kData);
   pacer_.on_sent(bytes, now);
   quiet_polls_ = 0;
@@ -216,11 +218,10 @@ uint64_t Transmitter::transmit(const std::shared_ptr<LivePlan>& plan, uint64_t o
 void Transmitter::on_ack(const wire::Ack& ack) {
   const Instant now = context_.now();
   const uint64_t window = stream_.window_bytes();
-  if (const auto sent = stream_.acknowledge(ack, now, session_.routes.round_trip() / 2))
-    {
- pacer_.on_round_trip(now - *sent);
- if (pacer_.round_trip() > session_.routes.round_trip() + kOverloadedBy) session_.book->note_overload(now);
-}
+  if (const auto sent = stream_.acknowledge(ack, now, session_.routes.round_trip() / 2)) {
+    pacer_.on_round_trip(now - *sent);
+    if (pacer_.round_trip() > session_.routes.round_trip() + kOverloadedBy) session_.book->note_overload(now);
+  }
   session_.services.in_flight_bytes -= window - stream_.window_bytes();
   if (stream_.window_bytes() < window) quiet_polls_ = 0;
 
