@@ -13,11 +13,12 @@ constexpr double kLeastMixerSlackMs = 300;
 /// On slow links, the bursts that other sessions may have queued take longer than that to drain.
 constexpr double kQueuedBits = 48e6;
 /// With the stagger and the most patience that hearsay adds, a silent relay still costs under two seconds.
-constexpr double kMostMixerSlackMs = 800;
+constexpr double kMostMixerSlackMs = 700;
 /// The receiver only reports what is late, so it can afford to be wrong.
 constexpr double kReceiverSlackMs = 80;
-/// What it allows beyond the deadline of a mixer before it.
-constexpr double kStaggerMs = 15;
+/// Shared among the stages of the longest path: what each allows beyond the deadline of a mixer before it.
+constexpr double kAllStaggersMs = 450;
+constexpr double kLeastStaggerMs = 20;
 constexpr double kLongestWaitMs = to_ms(wire::kMaxWait);
 constexpr double kNever = 1e18;
 
@@ -109,6 +110,7 @@ class Stagger {
       mixer_slack_ms_ = std::clamp(kQueuedBits / (link.capacity_mbps * 1e3), mixer_slack_ms_, kMostMixerSlackMs);
       inputs_[edge.to].push_back({number, edge.from, link.latency_ms, link.latency_ms + sending_ms});
     }
+    stagger_ms_ = std::max(kLeastStaggerMs, kAllStaggersMs / stages());
     for (size_t vertex = 1; vertex < plan.vertices.size(); ++vertex) schedule(vertex);
   }
 
@@ -125,6 +127,14 @@ class Stagger {
 
   [[nodiscard]] double soonest(const Input& input) const { return earliest_[input.from] + input.latency_ms; }
 
+  [[nodiscard]] double stages() const {
+    std::vector<double> depth(inputs_.size());
+    for (size_t vertex = 0; vertex < depth.size(); ++vertex) {
+      for (const Input& input : inputs_[vertex]) depth[vertex] = std::max(depth[vertex], depth[input.from] + 1);
+    }
+    return depth.back();
+  }
+
   void schedule(size_t vertex) {
     const double slack_ms = vertex + 1 == plan_.vertices.size() ? kReceiverSlackMs : mixer_slack_ms_;
     deadline_ = 0;
@@ -134,7 +144,7 @@ class Stagger {
       deadline_ = std::max(deadline_, sends_.front()[input.from] + input.crossing_ms + slack_ms);
       for (const std::vector<double>& sends : sends_) {
         if (sends[input.from] < kNever)
-          deadline_ = std::max(deadline_, sends[input.from] + input.crossing_ms + kStaggerMs);
+          deadline_ = std::max(deadline_, sends[input.from] + input.crossing_ms + stagger_ms_);
       }
     }
     for (const Input& input : inputs_[vertex]) {
@@ -173,6 +183,7 @@ class Stagger {
   std::vector<std::vector<double>> plan_arrives_;
   std::vector<std::vector<double>> sends_;
   double mixer_slack_ms_ = kLeastMixerSlackMs;
+  double stagger_ms_ = 0;
   double deadline_ = 0;
 };
 
