@@ -261,7 +261,7 @@ void Transmitter::lose_if(const std::function<bool(const Flight&)>& is_lost) {
     if (!is_lost(flight)) return false;
     inquest_.audit(flight.plan, flight.generation);
     // A link may be muted for this plan, with the one report of it lost and the generation too old to trace.
-    if (flight.sendings > 1) inquest_.renew(flight.plan, kRenewAfterLoss);
+    inquest_.renew(flight.plan, kRenewAfterLoss);
     return true;
   });
   if (lost == 0) return;
