@@ -10,7 +10,7 @@ import tempfile
 from dataclasses import dataclass
 from pathlib import Path
 
-SCHEMES = {
+SCHEMES: dict[str, tuple[list[str], str]] = {
     "three copies": (["--copies", "3", "--no-replanning"], "#6b7280"),
     "z+1 copies": (["--copies", "z+1", "--no-replanning"], "#b45309"),
     "stripes": (["--no-recoding"], "#047857"),
