@@ -2,10 +2,15 @@
 
 import json
 import os
+from functools import partial
 from pathlib import Path
 
 from fixture import PROGRAM, Api, MeshTest, eventually, parallel_paths, relaymesh
 from operator_tools import Operator, Traffic, free_port, metric, serving
+
+
+def has_caught_up(gateway: Api, peer: str) -> bool:
+    return not gateway.session(peer)["catching_up"]
 
 
 class MapChangesTest(MeshTest):
@@ -105,5 +110,8 @@ class MapChangesTest(MeshTest):
             traffic.await_more()
         batch = os.urandom(300_000)
         eventually(lambda: self.sender.session("c")["state"] == "protected", "the new session was protected")
+        # Until then the API's answer is 503.
+        for gateway, peer in ((self.sender, "c"), (newcomer, "a")):
+            eventually(partial(has_caught_up, gateway, peer), "the banks compared their chains")
         self.assertEqual(newcomer.read("a", self.sender.send("c", "welcome", batch)["seq"]), batch)
         self.assertEqual(self.sender.read("c", newcomer.send("a", "thanks", batch)["seq"]), batch)
