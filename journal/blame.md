@@ -53,8 +53,9 @@ as a share of the optimum without the first attackers (`attacks_bench --moving`,
 | none | none | 0.96 to 1.06 | 0.95 to 1.17 | 24 |
 
 None is cheapest, but it returns at once to relays that have just failed, resends eight times as much, and can never move off
-a link that is merely slow. I took the third row, and later went lower still, to 0.03 and 0.15 for a link and 0.01 and 0.5 for a
-relay. On `close-hostile` at 2 Gbit/s the bill was 0.506 of three copies before, and 0.503 and 0.509 in two runs after, so any gain is within the noise.
+a link that is merely slow. I took the third row. I later tried 0.03 and 0.15 for a link and 0.01 for a relay, and went back. On
+`close-hostile` at 2 Gbit/s the bill was 0.506 of three copies before and 0.503 and 0.509 after, which is noise, and two fixed liars
+held a z = 2 session at 1.43 times its optimum instead of 1.10.
 
 That is still over half. The attack sits on the uplinks of the two largest banks, which carry or receive over half of all traffic,
 and restoring the surplus means using three of their five. Recoding smaller generations and refining more often gave 0.504 and a

@@ -52,3 +52,7 @@ word on lateness, so the slack is at most 700 ms and each step of patience adds 
 that rewrote cost resends in about one run in six. I took that for the resend timer and lengthened it, which changed nothing. The
 generations were undecodable: the 15 ms between one mixer's deadline and the next was less than a busy processor's delay. The stages
 of a plan now share 450 ms.
+
+The last was on the deep plan again: 183 resends in 1,685 behind one dropper. Patience stretched the least wait, which the sender's
+calculation took as fixed, so one loss raised the patience and that broke the stagger for good. With the least wait fixed, and
+room for one other generation on each link, the same run has 2 in 1,142. I have not found the cause of those two.

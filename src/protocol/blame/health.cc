@@ -25,9 +25,9 @@ constexpr Duration kFresh = 700ms;
 constexpr Duration kLongestLull = 10s;
 
 // For each strike, and at most, in units of a session's usual cost.
-constexpr double kLinkSurcharge = 0.03;
-constexpr double kMostLinkSurcharge = 0.15;
-constexpr double kRelaySurcharge = 0.01;
+constexpr double kLinkSurcharge = 0.1;
+constexpr double kMostLinkSurcharge = 0.3;
+constexpr double kRelaySurcharge = 0.03;
 constexpr double kMostRelaySurcharge = 0.5;
 
 bool is_outage(LinkFault fault) { return fault == LinkFault::kDown || fault == LinkFault::kSilent; }

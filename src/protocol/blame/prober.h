@@ -24,7 +24,7 @@ class Prober {
     Instant began;
     Instant next;
     /// An erratic relay passes some probes, so one try does not settle it.
-    uint32_t explorations_left = 2;
+    uint32_t explorations_left = 4;
     bool explores_now = true;
   };
   struct Sent {

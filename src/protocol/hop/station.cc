@@ -129,8 +129,7 @@ void Station::set_deadline(const Inlet& inlet, Passage& passage) {
   if (facts_.recoded) clock_.observe(context_.now(), sent, inlet.wait);
   if (passage.overdue || !expects_more(passage)) return;
   const uint8_t patience = passage.header.patience;
-  const Instant deadline = facts_.recoded ? std::max(clock_.deadline(sent, patience),
-                                                     passage.seen + wire::stretch(wire::kLeastWait, patience))
+  const Instant deadline = facts_.recoded ? std::max(clock_.deadline(sent, patience), passage.seen + wire::kLeastWait)
                                           : context_.now() + wire::stretch(inlet.wait, patience);
   if (!passage.deadline) waiting_.push_back(passage.header.number);
   passage.deadline = std::min(passage.deadline.value_or(deadline), deadline);

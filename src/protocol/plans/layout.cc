@@ -142,9 +142,11 @@ class Stagger {
     for (const Input& input : inputs_[vertex]) {
       earliest_[vertex] = std::min(earliest_[vertex], soonest(input));
       deadline_ = std::max(deadline_, sends_.front()[input.from] + input.crossing_ms + slack_ms);
+      // Another plan's generation may be ahead of it on the link.
+      const double queued_ms = input.crossing_ms - input.latency_ms;
       for (const std::vector<double>& sends : sends_) {
         if (sends[input.from] < kNever)
-          deadline_ = std::max(deadline_, sends[input.from] + input.crossing_ms + stagger_ms_);
+          deadline_ = std::max(deadline_, sends[input.from] + input.crossing_ms + queued_ms + stagger_ms_);
       }
     }
     for (const Input& input : inputs_[vertex]) {
