@@ -36,6 +36,7 @@ TEST_F(Version1, OpensWithEveryBatchInItsPlace) {
   EXPECT_THAT(put("expired"), HasReceipt(10));
   EXPECT_TRUE(alpha->knows(kBeta, "pending"));
   EXPECT_EQ(alpha->outbox_stats(kBeta).receipted_seq, 12);
+  EXPECT_THAT(receipt("pending", 0s), IsRefused(Code::kCatchingUp));
   connect();
   EXPECT_THAT(put("new"), HasReceipt(14));
   restart(beta, {});
