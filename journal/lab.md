@@ -67,3 +67,9 @@ the probing since, so the order's own share of the gain is not known.
 
 The meters were first read 50 ms ahead of the first batch. On two busy cores that reading came late, and the bill was
 5% under the kernel's count, which is how it was found. The banks now start only after the reading.
+
+## A healed cut that was still cut
+
+One seed of `close-hostile` twice reported one thin generation at 27.7 s, 2.3 s after a relay's 5 s cut had healed. The lab holds
+a cut link's bytes until their next retransmission, up to 3.2 s after such a heal, but its judge took the fault as over after the
+2 s of grace. The judge now counts a cut until the longer of the two has passed. Nothing changes for a cut of under 3 s.

@@ -13,9 +13,7 @@ constexpr size_t kSendBufferBytes = 128 * 1024;
 /// Several ticks, or a fast link would run dry between wake-ups.
 constexpr Duration kLeastBacklog = 4ms;
 constexpr Duration kPollInterval = 20ms;
-/// Linux's bounds on the retransmission timeout, which doubles at each loss.
-constexpr Duration kFirstRetransmit = 200ms;
-constexpr Duration kLongestRetransmit = 120s;
+
 /// A bad link lets the handshake through, so that its attack reaches the data.
 constexpr uint64_t kHandshakeBytes = 512;
 /// A piece this small, followed this soon by another, is the head of that one's frame.

@@ -9,6 +9,10 @@
 
 namespace relaymesh::lab {
 
+/// Linux's bounds on the retransmission timeout, which doubles at each loss.
+inline constexpr Duration kFirstRetransmit = 200ms;
+inline constexpr Duration kLongestRetransmit = 120s;
+
 /// Something that sends at a fixed rate, one byte after another.
 class Pacer {
  public:

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "lab/shaped_stream.h"
 #include "planner/routes.h"
 #include "planner/stripes.h"
 
@@ -44,6 +45,15 @@ bool crosses(const network::Network& network, const planner::Route& route, const
   return false;
 }
 
+/// A healed link holds its bytes until their next retransmission, which after a long cut is later than the grace.
+double lingering_ms(const Spell& spell) {
+  if (spell.name != "cut" || spell.until_ms == kNever) return 0;
+  const double first_ms = to_ms(kFirstRetransmit);
+  double gap_ms = first_ms;
+  while (2 * gap_ms - first_ms <= spell.until_ms - spell.from_ms) gap_ms *= 2;
+  return std::max(0.0, gap_ms - kGraceMs);
+}
+
 planner::RouteQuery all_routes(const network::Session& session) {
   return {session.from, session.to, planner::kMaxSymbols, session.unit};
 }
@@ -64,7 +74,7 @@ Truth::Truth(const network::Network& network, const Record& record) : network_(n
 std::vector<const Spell*> Truth::spells_during(double from_ms, double until_ms) const {
   std::vector<const Spell*> spells;
   for (const Spell& spell : record_.spells) {
-    if (spell.from_ms <= until_ms && spell.until_ms >= from_ms) spells.push_back(&spell);
+    if (spell.from_ms <= until_ms && spell.until_ms + lingering_ms(spell) >= from_ms) spells.push_back(&spell);
   }
   return spells;
 }
