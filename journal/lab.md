@@ -72,4 +72,6 @@ The meters were first read 50 ms ahead of the first batch. On two busy cores tha
 
 One seed of `close-hostile` twice reported one thin generation at 27.7 s, 2.3 s after a relay's 5 s cut had healed. The lab holds
 a cut link's bytes until their next retransmission, up to 3.2 s after such a heal, but its judge took the fault as over after the
-2 s of grace. The judge now counts a cut until the longer of the two has passed. Nothing changes for a cut of under 3 s.
+2 s of grace. That is the likely cause: in the second run the relay was on the thin plan, but I did not log when its bytes moved. For
+`thin_surplus` alone, the judge now counts a cut until the longer of the two has passed. My first version also loosened the check of
+refusals and the figures within z, which a review caught.

@@ -140,6 +140,7 @@ class Judge {
       const planner::Plan sent = as_sent(launch.plan, symbols);
       const planner::Plan* plans = &sent;
       if (truth_.faults_on(launch.session, {&plans, 1}, launch.at_ms - kGraceMs, launch.at_ms + kGraceMs) > 0) continue;
+      if (truth_.may_still_be_cut(sent, launch.at_ms)) continue;
       ++verdict_.generations_checked;
       const uint32_t left = planner::thinnest_cut(network_, network_.sessions()[launch.session], sent).symbols_left;
       if (left >= sent.source_symbols) continue;

@@ -45,13 +45,12 @@ bool crosses(const network::Network& network, const planner::Route& route, const
   return false;
 }
 
-/// A healed link holds its bytes until their next retransmission, which after a long cut is later than the grace.
-double lingering_ms(const Spell& spell) {
-  if (spell.name != "cut" || spell.until_ms == kNever) return 0;
+/// The longest that a link may go on holding bytes after this cut heals: until their next retransmission.
+double longest_hold_ms(const Spell& cut) {
   const double first_ms = to_ms(kFirstRetransmit);
   double gap_ms = first_ms;
-  while (2 * gap_ms - first_ms <= spell.until_ms - spell.from_ms) gap_ms *= 2;
-  return std::max(0.0, gap_ms - kGraceMs);
+  while (2 * gap_ms - first_ms <= cut.until_ms - cut.from_ms) gap_ms *= 2;
+  return std::min(gap_ms, to_ms(kLongestRetransmit));
 }
 
 planner::RouteQuery all_routes(const network::Session& session) {
@@ -74,7 +73,7 @@ Truth::Truth(const network::Network& network, const Record& record) : network_(n
 std::vector<const Spell*> Truth::spells_during(double from_ms, double until_ms) const {
   std::vector<const Spell*> spells;
   for (const Spell& spell : record_.spells) {
-    if (spell.from_ms <= until_ms && spell.until_ms + lingering_ms(spell) >= from_ms) spells.push_back(&spell);
+    if (spell.from_ms <= until_ms && spell.until_ms >= from_ms) spells.push_back(&spell);
   }
   return spells;
 }
@@ -90,6 +89,13 @@ size_t Truth::faults_on(SessionIndex index, std::span<const planner::Plan* const
     }
   }
   return count_units(network_, session, failed);
+}
+
+bool Truth::may_still_be_cut(const planner::Plan& plan, double at_ms) const {
+  return std::ranges::any_of(record_.spells, [&](const Spell& spell) {
+    return spell.name == "cut" && spell.until_ms <= at_ms && at_ms <= spell.until_ms + longest_hold_ms(spell) &&
+           touches(network_, spell, plan);
+  });
 }
 
 bool Truth::surely_feasible(SessionIndex index, double from_ms, double until_ms) {

@@ -27,6 +27,9 @@ class Truth {
   [[nodiscard]] size_t faults_on(SessionIndex session, std::span<const planner::Plan* const> plans, double from_ms,
                                  double until_ms) const;
 
+  /// A cut on the plan has healed, but its links may not have retransmitted yet.
+  [[nodiscard]] bool may_still_be_cut(const planner::Plan& plan, double at_ms) const;
+
  private:
   const std::vector<planner::Route>& routes_on_map(SessionIndex session);
 

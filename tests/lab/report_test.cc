@@ -125,6 +125,17 @@ TEST_F(ReportTest, CatchesAThinSurplusUnlessThePlanHadAFault) {
   expect_only({});
 }
 
+TEST_F(ReportTest, AHealedCutExcusesAThinSurplusOnlyUntilItsNextRetransmission) {
+  record.seen.crossings.pop_back();
+  const double at_ms = record.seen.launches[0].at_ms;
+  kill(3, at_ms - 8000, at_ms - 3000);
+  expect_only({.thin_surplus = 1});
+  record.spells.back().name = "cut";
+  expect_only({});
+  record.spells.back().until_ms = at_ms - 3300;
+  expect_only({.thin_surplus = 1});
+}
+
 TEST_F(ReportTest, JudgesTheBillOnlyInSteadyState) {
   record.hosts[0].links.dollars = 0.0021;
   EXPECT_THAT(report().failures, ElementsAre(HasSubstr("promise 5")));
