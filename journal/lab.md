@@ -75,3 +75,6 @@ a cut link's bytes until their next retransmission, up to 3.2 s after such a hea
 2 s of grace. That is the likely cause: in the second run the relay was on the thin plan, but I did not log when its bytes moved. For
 `thin_surplus` alone, the judge now counts a cut until the longer of the two has passed. My first version also loosened the check of
 refusals and the figures within z, which a review caught.
+
+It was not the whole cause. With that change the same seed failed once more, with two thin generations on a session whose stripes
+crossed no faulty relay, and then passed once while I was recording it to find out why. That is open.

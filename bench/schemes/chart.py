@@ -73,7 +73,7 @@ def marks(scheme: str, quiet: Point, hostile: Point) -> list[str]:
     return [f'<path d="M{quiet.x:.0f} {quiet.y:.0f}L{hostile.x:.0f} {hostile.y:.0f}" stroke="{colour}"/>',
             f'<circle cx="{quiet.x:.0f}" cy="{quiet.y:.0f}" r="4.5" fill="{colour}"/>',
             f'<circle cx="{hostile.x:.0f}" cy="{hostile.y:.0f}" r="4.5" fill="white" stroke="{colour}"/>',
-            text(max(quiet.x, hostile.x) + 9, hostile.y + 4, scheme, f'fill="{colour}"')]
+            text(hostile.x + 7, hostile.y + 15, scheme, f'fill="{colour}"')]
 
 
 def main() -> None:
