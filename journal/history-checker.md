@@ -55,7 +55,8 @@ Three of the simulator's planted bugs were built into the real program:
 | `acknowledge_before_sync` | 3 of 3 | `lawful_answers`, and twice `never_stale`. No lost write is needed for those, so this says nothing of syncs |
 | `release_out_of_order` | 0 of 2 | It needs a restored disk with two pending batches that never arrived, and these clients resend too soon for that |
 
-## Not yet run
+## Separate machines
 
-Separate machines, and real power loss. A kill keeps the page cache, so only the simulator's disk has tested the syncs.
-`check.py clients` is ready for that run.
+`check.py clients --seed 7 --seconds 105` on `examples/ocean`, over four machines: eight power losses at the gateways' machines, two of
+them behind a partition and one pair at once, one at the relays' machine, and four partitions of 4 to 6 s. There was no violation in 25,688
+requests and 4,157 batches. It is one run, with no planted bug to show that it would catch a missing sync.

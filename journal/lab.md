@@ -76,5 +76,7 @@ a cut link's bytes until their next retransmission, up to 3.2 s after such a hea
 `thin_surplus` alone, the judge now counts a cut until the longer of the two has passed. My first version also loosened the check of
 refusals and the figures within z, which a review caught.
 
-It was not the whole cause. With that change the same seed failed once more, with two thin generations on a session whose stripes
-crossed no faulty relay, and then passed once while I was recording it to find out why. That is open.
+It was not the whole cause, and may not have been one at all. With that change the same seed failed again, on a session whose stripes
+crossed no faulty relay. The tap on each node remembered 2,048 to 4,096 plans, and near an attacked bank probes push more than that
+through a relay in 20 s. It then forgot a quiet session's plan and did not count its symbols. A debug run showed such misses at the very
+relays on the failing routes. The tap now forgets by age, which only makes it count more.

@@ -7,7 +7,6 @@
 namespace relaymesh::lab {
 namespace {
 
-constexpr size_t kPlansInTable = 2048;
 constexpr size_t kLargestProbeBytes = 2048;
 
 std::vector<bool> mixing_vertices(const wire::Plan& plan) {
@@ -51,7 +50,10 @@ void Tap::learn(const wire::Frame& frame) {
   const wire::Plan& plan = signed_plan->plan;
   const wire::PlanId id = wire::id_of(wire::hash_of(plan));
   if (find(id) != nullptr) return;
-  if (recent_plans_.size() >= kPlansInTable) older_plans_ = std::exchange(recent_plans_, {});
+  if (const double now_ms = witness_.board().now_ms(); now_ms >= turn_over_ms_) {
+    older_plans_ = std::exchange(recent_plans_, {});
+    turn_over_ms_ = now_ms + to_ms(wire::kPlanIdleTime / 2);
+  }
   recent_plans_[id] = {plan, find_session(network_, plan.vertices.front(), plan.vertices.back()),
                        mixing_vertices(plan)};
 }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <limits>
 #include <set>
 #include <unordered_map>
 
@@ -38,9 +39,10 @@ class Tap final : public wire::Links {
   Shaper& shaper_;
   Witness& witness_;
   const network::Network& network_;
-  /// A plan is forgotten once it has gone unused while a tableful of others were.
+  /// A plan is forgotten only once it has gone unused for so long that the node would send it again.
   std::unordered_map<wire::PlanId, KnownPlan> recent_plans_;
   std::unordered_map<wire::PlanId, KnownPlan> older_plans_;
+  double turn_over_ms_ = -std::numeric_limits<double>::infinity();
   std::set<SessionIndex> sending_;
   uint64_t last_launch_ = 0;
 };
