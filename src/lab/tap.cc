@@ -52,7 +52,7 @@ void Tap::learn(const wire::Frame& frame) {
   if (find(id) != nullptr) return;
   if (const double now_ms = witness_.board().now_ms(); now_ms >= turn_over_ms_) {
     older_plans_ = std::exchange(recent_plans_, {});
-    turn_over_ms_ = now_ms + to_ms(wire::kPlanIdleTime / 2);
+    turn_over_ms_ = now_ms + to_ms(wire::kPlanIdleTime);
   }
   recent_plans_[id] = {plan, find_session(network_, plan.vertices.front(), plan.vertices.back()),
                        mixing_vertices(plan)};
