@@ -40,3 +40,13 @@ No run released a wrong byte, lost an acknowledged batch, or broke the order.
   refused, the spool or inbox is small, or a relay has lied and the stream still moves.
 - **The model bank was careless.** After both disks were lost it reported its old place as collected, on a chain where that number
   meant batches it had not read. A real bank can do the same: it should collect only after a read that passed `Previous-Chain`.
+
+## The first whole sweep
+
+Seeds 1 to 100,000 at commit 9927619: 14 fail, and these are open.
+
+| Checker | Seeds | What is known |
+|---|---|---|
+| `stall` | 5531, 11275, 35659, 57675, 63699, 65283, 69243, 89064, 91619, 92939 | All but 89064 have an attacker on the move. Not traced. An earlier one like them was a resend on a plan with a muted link |
+| `surplus` | 11854, 14936, 16672 | In the last two the receiver was short by one rank with every input in, which looks like the chance that a random code has. The checker allows none |
+| `containment` | 34626 | Symbols left before their plan, after a lost disk. Perhaps a full control queue dropped the plan. Not traced |
