@@ -25,3 +25,9 @@ reaches `__builtin_unreachable`. `node/settings_file.cc` works round them. Our o
 for each target and 200 s for the six with most state. The slowest, `bad_relay`, managed only 9,500 inputs in that time.
 Sealed notes between gateways are fuzzed only as far as their parser, since reaching the sender with one takes the
 session's keys.
+
+## Two tests run alone
+
+Under the sanitizers, the test that a whole carrier's rewriting costs no resend kept failing in its first case, which starts together with
+every other test, and passed six times of six on its own. With a carrier out there is no surplus, so an honest relay that is starved past a
+deadline is a second failure. The ledger's test failed once in the same way under outside load. Both now run alone, with the same workloads and assertions.

@@ -8,3 +8,5 @@ foreach(script ${scripts})
            WORKING_DIRECTORY ${CMAKE_CURRENT_SOURCE_DIR})
   set_tests_properties(mesh_${name} PROPERTIES ENVIRONMENT RELAYMESH=$<TARGET_FILE:relaymesh> PROCESSORS 2 TIMEOUT 900)
 endforeach()
+# It demands no resend with the whole surplus spent, so a relay that other tests starve would be one failure too many.
+set_tests_properties(mesh_promises PROPERTIES RUN_SERIAL TRUE)
