@@ -1,5 +1,7 @@
 #include "lab/checks.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 
 #include "planner/thinnest_cut.h"
@@ -25,6 +27,29 @@ planner::Plan as_sent(const wire::Plan& plan, const std::vector<uint32_t>& symbo
     sent.stripes.push_back(std::move(stripe));
   }
   return sent;
+}
+
+/// Names the cut, and the links that fell short from the sender onward, so that a cause comes ahead of its effects.
+std::string describe_thin(const network::Network& network, const Launch& launch, const std::vector<uint32_t>& symbols,
+                          const planner::ThinnestCut& cut) {
+  const wire::Plan& plan = launch.plan;
+  const auto name_of = [&](NodeId node) -> std::string_view { return network.node(node).name; };
+  std::vector<std::string_view> relays;
+  std::ranges::transform(cut.relays, std::back_inserter(relays), name_of);
+  std::vector<std::string> short_links;
+  for (size_t vertex = 0; vertex < plan.vertices.size(); ++vertex) {
+    for (size_t i = 0; i < plan.edges.size(); ++i) {
+      const wire::Edge& edge = plan.edges[i];
+      if (edge.from != vertex || symbols[i] >= edge.symbols) continue;
+      short_links.push_back(fmt::format("{}>{} {} of {}", name_of(plan.vertices[edge.from]),
+                                        name_of(plan.vertices[edge.to]), symbols[i], edge.symbols));
+    }
+  }
+  const std::string cause = short_links.empty() ? "Every link carried what was planned"
+                                                : fmt::format("Short links: {}", fmt::join(short_links, ", "));
+  return fmt::format("a {} generation at {:.0f} ms had {} of {} symbols without [{}]. {}",
+                     plan.recoded ? "recoded" : "striped", launch.at_ms, cut.symbols_left, plan.source_symbols,
+                     fmt::join(relays, ", "), cause);
 }
 
 class Judge {
@@ -139,23 +164,29 @@ class Judge {
       }
       const planner::Plan sent = as_sent(launch.plan, symbols);
       const planner::Plan* plans = &sent;
-      if (truth_.faults_on(launch.session, {&plans, 1}, launch.at_ms - kGraceMs, launch.at_ms + kGraceMs) > 0) continue;
+      if (truth_.more_faults_than(0, launch.session, {&plans, 1}, launch.at_ms - kGraceMs, launch.at_ms + kGraceMs)) {
+        continue;
+      }
       if (truth_.may_still_be_cut(sent, launch.at_ms)) continue;
       ++verdict_.generations_checked;
-      const uint32_t left = planner::thinnest_cut(network_, network_.sessions()[launch.session], sent).symbols_left;
-      if (left >= sent.source_symbols) continue;
-      note(verdict_.violations.thin_surplus, launch.session,
-           fmt::format("a {} generation at {:.0f} ms had {} of {} symbols across its thinnest cut",
-                       launch.plan.recoded ? "recoded" : "striped", launch.at_ms, left, sent.source_symbols));
+      const planner::ThinnestCut cut =
+          planner::thinnest_cut(network_, network_.sessions()[launch.session], sent, sent.source_symbols);
+      if (cut.symbols_left >= sent.source_symbols) continue;
+      note(verdict_.violations.thin_surplus, launch.session, describe_thin(network_, launch, symbols, cut));
     }
   }
 
   void check_accusations() {
+    std::map<uint32_t, double> first_fault_ms;
+    for (const Spell& spell : record_.spells) {
+      if (spell.on_link) continue;
+      double& first_ms = first_fault_ms.try_emplace(spell.place, kNever).first->second;
+      first_ms = std::min(first_ms, spell.from_ms);
+    }
     std::set<NodeId> named;
     for (const Accusation& accusation : record_.seen.accusations) {
-      const bool had_fault = std::ranges::any_of(record_.spells, [&](const Spell& spell) {
-        return !spell.on_link && spell.place == index(accusation.relay) && spell.from_ms <= accusation.at_ms;
-      });
+      const auto first = first_fault_ms.find(index(accusation.relay));
+      const bool had_fault = first != first_fault_ms.end() && first->second <= accusation.at_ms;
       if (had_fault || !named.insert(accusation.relay).second || named.size() > kExamplesOfEachKind) continue;
       verdict_.examples.push_back(fmt::format("{} had no fault, and was named at {:.0f} ms",
                                               network_.node(accusation.relay).name, accusation.at_ms));

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <set>
 
 namespace relaymesh::lab {
 namespace {
@@ -11,6 +12,7 @@ struct History {
   std::vector<const Submission*> accepted;
   std::vector<const SessionView*> views;
   std::vector<double> progress_ms;
+  Peaks gaps_ms;  ///< From each moment of progress to the next.
 
   /// The first view after that time.
   [[nodiscard]] auto view_after(double at_ms) const {
@@ -26,11 +28,10 @@ struct History {
   }
 
   [[nodiscard]] double longest_gap(double from_ms, double until_ms) const {
-    double longest = 0;
-    for (auto at = std::ranges::upper_bound(progress_ms, from_ms); at != progress_ms.end() && *at < until_ms; ++at) {
-      longest = std::max(longest, *at - std::exchange(from_ms, *at));
-    }
-    return std::max(longest, until_ms - from_ms);
+    const size_t first = std::ranges::upper_bound(progress_ms, from_ms) - progress_ms.begin();
+    const size_t end = std::ranges::lower_bound(progress_ms, until_ms) - progress_ms.begin();
+    if (first >= end) return std::max(0.0, until_ms - from_ms);
+    return std::max({progress_ms[first] - from_ms, gaps_ms.highest(first, end - 1), until_ms - progress_ms[end - 1]});
   }
 };
 
@@ -48,6 +49,11 @@ std::vector<History> histories_of(const Workload& workload, const Record& record
   for (History& history : histories) {
     std::ranges::stable_sort(history.views, {}, &SessionView::at_ms);
     std::ranges::sort(history.progress_ms);
+    std::vector<double> gaps_ms;
+    for (size_t i = 1; i < history.progress_ms.size(); ++i) {
+      gaps_ms.push_back(history.progress_ms[i] - history.progress_ms[i - 1]);
+    }
+    history.gaps_ms = Peaks(gaps_ms);
   }
   return histories;
 }
@@ -74,7 +80,8 @@ bool is_within_z(const Workload& workload, Truth& truth, const History& history,
   // A session with no plan has no faults on it, so the map must say whether it could have had one.
   const bool had_no_plan = std::ranges::any_of(plans, [](const planner::Plan* plan) { return plan->links.empty(); });
   if (had_no_plan && !truth.surely_feasible(batch.session, batch.due_ms - kGraceMs, batch.due_ms)) return false;
-  return truth.faults_on(batch.session, plans, batch.due_ms, until_ms) <= workload.network.sessions()[batch.session].z;
+  const uint32_t z = workload.network.sessions()[batch.session].z;
+  return !truth.more_faults_than(z, batch.session, plans, batch.due_ms, until_ms);
 }
 
 void measure_waits(const Workload& workload, const Record& record, const std::vector<History>& histories,
@@ -98,19 +105,21 @@ void measure_waits(const Workload& workload, const Record& record, const std::ve
   timings.waits_within_z = within_z.waits();
 }
 
+/// Each relay that was named and when, in that order.
+using Namings = std::set<std::pair<uint32_t, double>>;
+
 class ResponseList {
  public:
   ResponseList(const Workload& workload, const Record& record) : workload_(workload), record_(record) {}
 
-  void add(const Spell& spell, const std::vector<History>& histories) {
+  void add(const Spell& spell, const std::vector<History>& histories, const Namings& namings) {
     ++response_.faults;
     const double until_ms = std::min(spell.until_ms, record_.hosts.front().closed_ms);
     for (const History& history : histories) add_session(spell, until_ms, history);
-    double named_ms = kNever;
-    for (const auto& [at_ms, relay] : record_.seen.accusations) {
-      if (index(relay) == spell.place && at_ms >= spell.from_ms) named_ms = std::min(named_ms, at_ms);
+    const auto named = namings.lower_bound({spell.place, spell.from_ms});
+    if (named != namings.end() && named->first == spell.place && named->second <= until_ms + kGraceMs) {
+      named_ms_.push_back(named->second - spell.from_ms);
     }
-    if (named_ms <= until_ms + kGraceMs) named_ms_.push_back(named_ms - spell.from_ms);
   }
 
   Response response() {
@@ -128,8 +137,8 @@ class ResponseList {
     const auto later = history.view_after(from_ms);
     if (from_ms >= until_ms || later == history.views.begin() || !uses_relay(*(later - 1))) return;
 
-    const auto moved = std::find_if_not(later, history.views.end(), uses_relay);
-    if (moved != history.views.end() && (*moved)->at_ms <= until_ms) {
+    const auto too_late = history.view_after(until_ms);
+    if (const auto moved = std::find_if_not(later, too_late, uses_relay); moved != too_late) {
       rerouted_ms_.push_back((*moved)->at_ms - from_ms);
       response_.rerouted_unprotected += (*moved)->state != protocol::SessionState::kProtected ? 1 : 0;
     } else if (until_ms - from_ms >= kGraceMs) {
@@ -149,16 +158,17 @@ std::map<std::string, Response> measure_responses(const Workload& workload, cons
                                                   const std::vector<History>& histories) {
   std::map<std::string, ResponseList> lists;
   std::map<std::pair<uint32_t, std::string>, double> counted_until_ms;
-  std::vector<Spell> spells = record.spells;
-  std::ranges::stable_sort(spells, {}, &Spell::from_ms);
-  for (const Spell& spell : spells) {
+  Namings namings;
+  for (const auto& [at_ms, relay] : record.seen.accusations) namings.emplace(index(relay), at_ms);
+  const Spells spells(record.spells);
+  for (const Spell& spell : spells.in_order()) {
     const auto node = static_cast<NodeId>(spell.place);
     if (spell.on_link || !workload.network.has(node) || !workload.network.is_relay(node)) continue;
     // Each host notes the same spell.
     double& counted = counted_until_ms.try_emplace({spell.place, spell.name}, -kNever).first->second;
     if (spell.from_ms < counted) continue;
     counted = spell.until_ms;
-    lists.try_emplace(spell.name, workload, record).first->second.add(spell, histories);
+    lists.try_emplace(spell.name, workload, record).first->second.add(spell, histories, namings);
   }
   std::map<std::string, Response> responses;
   for (auto& [name, list] : lists) responses[name] = list.response();

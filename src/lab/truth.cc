@@ -68,34 +68,35 @@ bool touches(const network::Network& network, const Spell& spell, const planner:
   });
 }
 
-Truth::Truth(const network::Network& network, const Record& record) : network_(network), record_(record) {}
+Truth::Truth(const network::Network& network, const Record& record)
+    : network_(network), record_(record), spells_(record.spells) {}
 
-std::vector<const Spell*> Truth::spells_during(double from_ms, double until_ms) const {
-  std::vector<const Spell*> spells;
-  for (const Spell& spell : record_.spells) {
-    if (spell.from_ms <= until_ms && spell.until_ms >= from_ms) spells.push_back(&spell);
-  }
-  return spells;
-}
-
-size_t Truth::faults_on(SessionIndex index, std::span<const planner::Plan* const> plans, double from_ms,
-                        double until_ms) const {
+bool Truth::more_faults_than(size_t most, SessionIndex index, std::span<const planner::Plan* const> plans,
+                             double from_ms, double until_ms) const {
   const network::Session& session = network_.sessions()[index];
   planner::Conditions failed;
-  for (const Spell* spell : spells_during(from_ms, until_ms)) {
-    if (on_a_gateway(*spell, session)) return SIZE_MAX;
-    if (std::ranges::any_of(plans, [&](const planner::Plan* plan) { return touches(network_, *spell, *plan); })) {
-      close(network_, *spell, failed);
+  return spells_.any_during(from_ms, until_ms, [&](const Spell& spell) {
+    if (on_a_gateway(spell, session)) return true;
+    if (std::ranges::none_of(plans, [&](const planner::Plan* plan) { return touches(network_, spell, *plan); })) {
+      return false;
     }
-  }
-  return count_units(network_, session, failed);
+    close(network_, spell, failed);
+    return count_units(network_, session, failed) > most;
+  });
 }
 
 bool Truth::may_still_be_cut(const planner::Plan& plan, double at_ms) const {
-  return std::ranges::any_of(record_.spells, [&](const Spell& spell) {
+  return spells_.any_during(at_ms - to_ms(kLongestRetransmit), at_ms, [&](const Spell& spell) {
     return spell.name == "cut" && spell.until_ms <= at_ms && at_ms <= spell.until_ms + longest_hold_ms(spell) &&
            touches(network_, spell, plan);
   });
+}
+
+bool Truth::recall(LastSearches& last, SessionIndex session, const planner::Conditions& failed,
+                   const std::function<bool()>& search) {
+  const auto [entry, fresh] = last.try_emplace(session);
+  if (fresh || entry->second.failed != failed) entry->second = {failed, search()};
+  return entry->second.answer;
 }
 
 bool Truth::surely_feasible(SessionIndex index, double from_ms, double until_ms) {
@@ -103,33 +104,38 @@ bool Truth::surely_feasible(SessionIndex index, double from_ms, double until_ms)
   const network::Session& session = network_.sessions()[index];
   // Faults that follow one another are taken as simultaneous, which errs toward doubt.
   planner::Conditions failed;
-  for (const Spell* spell : spells_during(from_ms, until_ms)) {
-    // A sender that is cut off cannot tell that from the loss of all its relays.
-    if (!spell->on_link && spell->place == relaymesh::index(session.from)) return false;
-    close(network_, *spell, failed);
-  }
+  const bool sender_had_fault = spells_.any_during(from_ms, until_ms, [&](const Spell& spell) {
+    close(network_, spell, failed);
+    return !spell.on_link && spell.place == relaymesh::index(session.from);
+  });
+  // A sender that is cut off cannot tell that from the loss of all its relays.
+  if (sender_had_fault) return false;
   if (count_units(network_, session, failed) <= session.z) return true;
   for (const LinkId id : std::set(failed.closed_links)) {
     const network::Link& link = network_.link(id);
     if (const auto back = network_.find_link(link.to, link.from)) failed.closed_links.insert(*back);
   }
-  return planner::plan_stripes(network_, session, failed).has_value();
+  return recall(has_stripes_, index, failed,
+                [&] { return planner::plan_stripes(network_, session, failed).has_value(); });
 }
 
 bool Truth::surely_infeasible(SessionIndex index, double from_ms, double until_ms) {
   if (!record_.optima[index].feasible) return true;
   const network::Session& session = network_.sessions()[index];
   planner::Conditions failed;
-  for (const Spell* spell : spells_during(from_ms, until_ms)) {
-    if (spell->total && spell->from_ms <= from_ms && spell->until_ms >= until_ms) close(network_, *spell, failed);
-  }
+  spells_.any_during(from_ms, from_ms, [&](const Spell& spell) {
+    if (spell.total && spell.until_ms >= until_ms) close(network_, spell, failed);
+    return false;
+  });
   if (count_units(network_, session, failed) <= session.z) return false;
   // One failure takes at most one disjoint route away, so the loss of more than z needs more than z to explain it.
   const std::vector<planner::Route>& routes = routes_on_map(index);
   const size_t hit = std::ranges::count_if(routes, [&](const auto& route) { return crosses(network_, route, failed); });
   if (hit <= session.z) return false;
-  const size_t left = planner::disjoint_routes(network_, all_routes(session), failed).size();
-  return left <= session.z && left + session.z < routes.size();
+  return recall(lacks_routes_, index, failed, [&] {
+    const size_t left = planner::disjoint_routes(network_, all_routes(session), failed).size();
+    return left <= session.z && left + session.z < routes.size();
+  });
 }
 
 const std::vector<planner::Route>& Truth::routes_on_map(SessionIndex session) {

@@ -2,7 +2,7 @@
 
 #include <map>
 
-#include "lab/record.h"
+#include "lab/spells.h"
 #include "planner/conditions.h"
 
 namespace relaymesh::lab {
@@ -20,22 +20,32 @@ class Truth {
   bool surely_feasible(SessionIndex session, double from_ms, double until_ms);
   bool surely_infeasible(SessionIndex session, double from_ms, double until_ms);
 
-  /// The spells that overlap that time.
-  [[nodiscard]] std::vector<const Spell*> spells_during(double from_ms, double until_ms) const;
-  /// How many of the session's units of failure had a fault on any of these plans in that time. A faulty link is
-  /// one, and a faulty gateway is more than any z.
-  [[nodiscard]] size_t faults_on(SessionIndex session, std::span<const planner::Plan* const> plans, double from_ms,
-                                 double until_ms) const;
+  /// Whether more than `most` of the session's units of failure had a fault on any of these plans in that time. A
+  /// faulty link is one, and a faulty gateway is more than any number.
+  [[nodiscard]] bool more_faults_than(size_t most, SessionIndex session, std::span<const planner::Plan* const> plans,
+                                      double from_ms, double until_ms) const;
 
   /// A cut on the plan has healed, but its links may not have retransmitted yet.
   [[nodiscard]] bool may_still_be_cut(const planner::Plan& plan, double at_ms) const;
 
  private:
+  /// A search's answer for one session. Questions come in order of time, so most find the faults unchanged.
+  struct LastSearch {
+    planner::Conditions failed;
+    bool answer = false;
+  };
+  using LastSearches = std::map<SessionIndex, LastSearch>;
+
+  static bool recall(LastSearches& last, SessionIndex session, const planner::Conditions& failed,
+                     const std::function<bool()>& search);
   const std::vector<planner::Route>& routes_on_map(SessionIndex session);
 
   const network::Network& network_;
   const Record& record_;
+  Spells spells_;
   std::map<SessionIndex, std::vector<planner::Route>> routes_on_map_;
+  LastSearches has_stripes_;
+  LastSearches lacks_routes_;
 };
 
 /// Whether the spell is on one of the plan's nodes or links.

@@ -125,6 +125,16 @@ TEST_F(ReportTest, CatchesAThinSurplusUnlessThePlanHadAFault) {
   expect_only({});
 }
 
+TEST_F(ReportTest, AThinSurplusNamesItsCutAndTheLinksThatFellShort) {
+  std::erase_if(record.seen.crossings, [](const Crossing& crossing) { return crossing.edge % 3 == 2; });
+  EXPECT_THAT(report().verdict.examples,
+              ElementsAre("a to b: a striped generation at 10000 ms had 1 of 2 symbols without [r1]. "
+                          "Short links: a>r3 0 of 1, r3>b 0 of 1"));
+  record.seen.launches[0].plan.source_symbols = 3;
+  record.seen.crossings.insert(record.seen.crossings.end(), {{7, 2, 1}, {7, 5, 1}});
+  EXPECT_THAT(report().verdict.examples, ElementsAre(HasSubstr("Every link carried what was planned")));
+}
+
 TEST_F(ReportTest, AHealedCutExcusesAThinSurplusOnlyUntilItsNextRetransmission) {
   record.seen.crossings.pop_back();
   const double at_ms = record.seen.launches[0].at_ms;
@@ -175,6 +185,51 @@ TEST_F(ReportTest, ASessionWithNoPlanIsBeyondZOnlyIfTheFaultsExplainIt) {
   EXPECT_EQ(report().timings.waits_within_z.all.count, 3);
   kill(2, 4000, 6000);
   EXPECT_EQ(report().timings.waits_within_z.all.count, 2);
+}
+
+TEST_F(ReportTest, AStallIsTheLongestTimeWithoutProgressWhileABatchIsPending) {
+  record.submissions[1].receipt_ms = 9000;
+  for (const double at_ms : {4000, 5500, 6000, 7700, 8000})
+    record.seen.activity.push_back({at_ms - 100, at_ms, {}, {0}});
+  EXPECT_DOUBLE_EQ(report().timings.waits.longest_stall_ms, 1700);
+}
+
+/// It is large enough that a check which went through all the faults for each batch would be felt.
+TEST(Report, JudgesADayOfChurn) {
+  constexpr uint32_t kRounds = 10'000;
+  constexpr uint32_t kBatchesInRound = 10;
+  constexpr double kRoundMs = 10'000;
+  std::vector<Batch> batches;
+  Record record{.setup = {.surplus = {network::Surplus::kFull}}, .optima = {{true, 0.03, 3}}};
+  record.hosts = {{.closed_ms = kRounds * kRoundMs}};
+  record.seen.views = {{-1000, 0, protocol::SessionState::kProtected, stripes_through({1, 2, 3})}};
+  for (BatchIndex batch = 0; batch < kRounds * kBatchesInRound; ++batch) {
+    const double due_ms = batch * kRoundMs / kBatchesInRound;
+    batches.push_back({due_ms, 0, 1000});
+    record.submissions.push_back({batch, 1, true, due_ms + 100, batch + 1U, true});
+    record.readings.push_back({0, batch + 1U, batch, true});
+    record.refusals.push_back({0, due_ms, due_ms + 1});
+    record.seen.activity.push_back({due_ms, due_ms + 100, {0}, {0}});
+  }
+  // In each round r1 is down from 0.5 to 6.5 s, and r2 from 1.5 to 5.5 s. One spell lasts the whole day.
+  record.spells.push_back({false, static_cast<uint32_t>(coordinator_slot(three_paths())), "kill", true, 0});
+  for (uint32_t round = 0; round < kRounds; ++round) {
+    for (const size_t relay : {1, 2}) {
+      const double from_ms = round * kRoundMs + static_cast<double>(relay) * 1000 - 500;
+      const double until_ms = round * kRoundMs + 7500 - static_cast<double>(relay) * 1000;
+      record.spells.push_back({false, static_cast<uint32_t>(relay_id(relay)), "kill", true, from_ms, until_ms});
+      record.seen.accusations.push_back({from_ms + 300, relay_id(relay)});
+    }
+  }
+
+  Report report = Report::of({three_paths(), std::move(batches), {}}, record);
+  // Refusals are right from 2 to 7 s, sending is wrong at 4 and 5 s, and batches are beyond z from 2 to 5 s.
+  EXPECT_EQ(report.verdict.violations,
+            (Violations{.wrongly_refused = 4 * kRounds, .sent_while_infeasible = 2 * kRounds}));
+  EXPECT_EQ(report.timings.waits_within_z.all.count, 6 * kRounds);
+  EXPECT_EQ(report.timings.responses["kill"].never_rerouted, 2 * kRounds);
+  EXPECT_DOUBLE_EQ(report.timings.responses["kill"].named.max, 300);
+  EXPECT_EQ(report.verdict.honest_relays_named, 0);
 }
 
 TEST_F(ReportTest, AHostsRecordSurvivesItsFileAndMergesOnce) {
