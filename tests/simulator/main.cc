@@ -7,11 +7,14 @@
 #include <atomic>
 #include <cstring>
 #include <thread>
+#include <utility>
 
 #include "simulator/simulation.h"
 
 namespace relaymesh::simulator {
 namespace {
+
+constexpr Duration kStallStep = 250ms;
 
 struct Options {
   uint64_t first = 1;
@@ -21,6 +24,7 @@ struct Options {
   bool twice = false;
   std::string scenario;
   std::string expected;
+  double noted_stall_s = 2;
 };
 
 /// In memory that every run's process shares.
@@ -29,6 +33,8 @@ struct Tally {
   std::atomic<uint64_t> generations;
   std::atomic<uint64_t> recoded_generations;
   std::atomic<uint64_t> resent_generations;
+  /// How many runs stalled for longer than one step, than two, and so on.
+  std::array<std::atomic<uint64_t>, 8> stalled;
   std::atomic<uint64_t> failures;
   std::atomic<bool> caught;
 };
@@ -43,6 +49,12 @@ void run_seed(uint64_t seed, const Options& options, Tally& tally) {
   tally.generations += outcome.totals.generations;
   tally.recoded_generations += outcome.totals.recoded_generations;
   tally.resent_generations += outcome.totals.resent_generations;
+  for (int step = 0; std::cmp_less(step, tally.stalled.size()); ++step) {
+    if (outcome.longest_stall > kStallStep * (step + 1)) ++tally.stalled[step];
+  }
+  if (to_seconds(outcome.longest_stall) > options.noted_stall_s) {
+    fmt::print("seed {} ({}) stalled for {} ms\n", seed, scenario_name(seed), outcome.longest_stall / 1ms);
+  }
   if (outcome.violation) {
     const std::string_view property = kPropertyNames[static_cast<size_t>(outcome.violation->property)];
     fmt::print("seed {} ({}) broke {}: {}\n", seed, scenario_name(seed), property, outcome.violation->message);
@@ -79,6 +91,13 @@ uint64_t run_seeds(const Options& options, Tally& tally) {
   }
 }
 
+void print_stalls(const Tally& tally) {
+  Duration stall{};
+  fmt::print("seeds with a stall within z of over");
+  for (const auto& count : tally.stalled) fmt::print(" {} ms: {};", (stall += kStallStep) / 1ms, count.load());
+  fmt::print("\n");
+}
+
 }  // namespace
 }  // namespace relaymesh::simulator
 
@@ -94,6 +113,7 @@ int main(int argc, char** argv) {
   app.add_option("--scenario", options.scenario, "Skip the seeds of other scenarios")
       ->check(CLI::IsMember(std::vector<std::string>(kScenarioNames.begin(), kScenarioNames.end())));
   app.add_option("--expect", options.expected, "Succeed as soon as this checker fails, and only then");
+  app.add_option("--note-stalls", options.noted_stall_s, "Name the seeds that stall for more seconds than this");
   CLI11_PARSE(app, argc, argv);
 
   std::setvbuf(stdout, nullptr, _IOLBF, 0);
@@ -102,6 +122,7 @@ int main(int argc, char** argv) {
   RM_CHECK(shared != MAP_FAILED);
   Tally& tally = *new (shared) Tally{};
   const uint64_t seeds = run_seeds(options, tally);
+  print_stalls(tally);
   fmt::print("{} of {} seeds failed; {} batches; {} generations, {} recoded, {} resent\n", tally.failures.load(), seeds,
              tally.batches.load(), tally.generations.load(), tally.recoded_generations.load(),
              tally.resent_generations.load());

@@ -84,7 +84,8 @@ class Simulation {
     return {log_.violation(),
             wiretap_.fingerprint(),
             {fleet_.history(kBanks[0]).batches.size() + fleet_.history(kBanks[1]).batches.size(), wiretap_.generations,
-             wiretap_.recoded_generations, wiretap_.resent_generations}};
+             wiretap_.recoded_generations, wiretap_.resent_generations},
+            longest_stall_};
   }
 
  private:
@@ -119,10 +120,11 @@ class Simulation {
     const Duration no_receipt = receipts_[gateway.peer].still_for(outbox.receipted_seq, idle, log_.now());
     const Duration no_bytes =
         acknowledged_[gateway.peer].still_for(session.stream_bytes - session.in_flight_bytes, idle, log_.now());
-    const bool only_slowed = fleet_.has_had_a_liar() && no_bytes <= kLongestStall &&
-                             no_receipt <= kLongestStall + longest_sending(gateway.process.id());
-    log_.demand(no_receipt <= kLongestStall || only_slowed, Property::kStall,
-                "the session to {} has had no receipt for {} s", index(gateway.peer), kLongestStall / 1s);
+    const Duration if_slowed = std::max(no_bytes, no_receipt - longest_sending(gateway.process.id()));
+    const Duration stall = fleet_.has_had_a_liar() ? std::min(no_receipt, if_slowed) : no_receipt;
+    longest_stall_ = std::max(longest_stall_, stall);
+    log_.demand(stall <= kLongestStall, Property::kStall, "the session to {} has had no receipt for {} s",
+                index(gateway.peer), kLongestStall / 1s);
   }
 
   /// Of the largest batch that has no receipt, at the reserved rate.
@@ -205,6 +207,7 @@ class Simulation {
   std::deque<Banks> banks_;
   std::map<NodeId, Movement> receipts_;
   std::map<NodeId, Movement> acknowledged_;
+  Duration longest_stall_{};
 };
 
 }  // namespace

@@ -16,6 +16,8 @@ struct Outcome {
   std::optional<Violation> violation;
   crypto::Digest fingerprint;
   Totals totals;
+  /// As the checker counts it. Zero where the faults go beyond z.
+  Duration longest_stall{};
 };
 
 Scenario scenario_of(uint64_t seed);
