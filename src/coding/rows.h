@@ -6,6 +6,8 @@
 /// How the encoder, recoder and decoder see symbols: as rows to combine.
 namespace relaymesh::coding {
 
+static_assert(kMaxSourceSymbols <= field::kMaxInputRows);
+
 /// Where the parts of some symbols begin.
 struct Rows {
   std::vector<const uint8_t*> coefficients;

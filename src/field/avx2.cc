@@ -57,7 +57,11 @@ template <size_t kRows, size_t kVectors>
     }
   }
 #pragma GCC unroll 8
-  for (size_t i = 0; i < kRows * kVectors; ++i) store(out[i / kVectors] + at + i % kVectors * kVectorBytes, sums[i]);
+  for (size_t i = 0; i < kRows * kVectors; ++i) {
+    const size_t r = i / kVectors;
+    const size_t place = at + i % kVectors * kVectorBytes;
+    store(out[r] + place, weights.addends == nullptr ? sums[i] : sums[i] ^ load(weights.addends[r] + place));
+  }
 }
 
 template <size_t kRows>

@@ -3,106 +3,167 @@
 #include <immintrin.h>
 
 #include <algorithm>
+#include <utility>
 
+#include "base/check.h"
 #include "field/instruction_sets.h"
 #include "field/scalar.h"
 
-#define RM_GFNI __attribute__((target("avx512f,avx512bw,gfni")))
+#define RM_GFNI __attribute__((target("avx512f,avx512bw,avx512vl,gfni")))
+#define RM_GFNI_INLINE __attribute__((always_inline)) RM_GFNI
+#define RM_UNROLL _Pragma("GCC unroll 16")
 
 namespace relaymesh::field {
 namespace {
 
 constexpr size_t kVectorBytes = 64;
-/// A tile's sums fill half the registers, which leaves room for two inputs at a time.
-constexpr size_t kTileRows = 8;
+/// A tile's sums leave just enough registers for two inputs at a time.
+constexpr size_t kTileRows = 12;
+/// With this few inputs and outputs, every weight stays in a register.
+constexpr size_t kFewRows = 4;
+constexpr size_t kAnyInputs = 0;
 /// How much of each input serves every output before the next part is read.
-constexpr size_t kBandBytes = 2048;
+constexpr size_t kBandBytes = 4096;
 constexpr int kThreeWayXor = 0x96;
-
-/// Each element four times over: a 32-bit broadcast from memory costs no shuffle, and an 8-bit one does.
-constexpr std::array<uint32_t, 256> kRepeated = [] {
-  std::array<uint32_t, 256> table{};
-  for (uint32_t a = 0; a < table.size(); ++a) table[a] = a * 0x01010101;
-  return table;
-}();
-
-RM_GFNI inline __m512i broadcast(uint8_t a) { return _mm512_set1_epi32(static_cast<int>(kRepeated[a])); }
+constexpr uint32_t kFourTimes = 0x01010101;
 
 /// Selects as many bytes of a vector at `from` as come before `end`.
 constexpr __mmask64 mask_until(size_t from, size_t end) {
-  if (end <= from) return 0;
   return end - from >= kVectorBytes ? ~__mmask64{0} : (__mmask64{1} << (end - from)) - 1;
 }
 
-template <bool kWhole>
-RM_GFNI inline __m512i load(const uint8_t* from, __mmask64 mask) {
-  return kWhole ? _mm512_loadu_si512(from) : _mm512_maskz_loadu_epi8(mask, from);
+/// Or GCC repeats the load in every product that uses it.
+RM_GFNI_INLINE inline __m512i in_register(__m512i value) {
+  asm("" : "+v"(value));
+  return value;
 }
 
-template <size_t kRows, size_t kVectors, bool kWhole>
-[[gnu::always_inline]] RM_GFNI inline void combine_tile(Weights weights, InputRows in, uint8_t* const* out, size_t at,
-                                                        size_t end) {
-  __mmask64 masks[kVectors];
-  __m512i sums[kRows][kVectors];
-  __m512i first[kVectors];
-  __m512i second[kVectors];
-  size_t c = in.size() % 2;
-#pragma GCC unroll 8
-  for (size_t v = 0; v < kVectors; ++v) {
-    masks[v] = kWhole ? ~__mmask64{0} : mask_until(at + v * kVectorBytes, end);
-    first[v] = c == 1 ? load<kWhole>(in[0] + at + v * kVectorBytes, masks[v]) : _mm512_setzero_si512();
-#pragma GCC unroll 8
-    for (size_t r = 0; r < kRows; ++r) {
-      sums[r][v] = c == 1 ? _mm512_gf2p8mul_epi8(first[v], broadcast(weights.row(r)[0])) : first[v];
+struct WholeVectors {
+  RM_GFNI static __m512i load(const uint8_t* from) { return _mm512_loadu_si512(from); }
+  RM_GFNI static void store(uint8_t* to, __m512i value) { _mm512_storeu_si512(to, value); }
+};
+
+struct PartOfAVector {
+  RM_GFNI __m512i load(const uint8_t* from) const { return _mm512_maskz_loadu_epi8(mask, from); }
+  RM_GFNI void store(uint8_t* to, __m512i value) const { _mm512_mask_storeu_epi8(to, mask, value); }
+
+  __mmask64 mask;
+};
+
+/// Makes `kRows` outputs. It copies what it needs, or each store would oblige the compiler to read it all again.
+template <size_t kRows, size_t kInputs>
+class Combiner {
+ public:
+  RM_GFNI_INLINE Combiner(Weights weights, InputRows in, uint8_t* const* out) : in_(in), addends_(weights.addends) {
+    RM_UNROLL for (size_t c = 0; c < kInputs; ++c) few_in_[c] = in[c];
+    RM_UNROLL for (size_t r = 0; r < kRows; ++r) {
+      out_[r] = out[r];
+      RM_UNROLL for (size_t c = 0; c < kInputs; ++c) weights_[r][c] = weights.row(r)[c] * kFourTimes;
+      if constexpr (kInputs == kAnyInputs) spread(weights.row(r), in.size(), weights_[r]);
     }
   }
-  for (; c < in.size(); c += 2) {
-#pragma GCC unroll 8
-    for (size_t v = 0; v < kVectors; ++v) {
-      first[v] = load<kWhole>(in[c] + at + v * kVectorBytes, masks[v]);
-      second[v] = load<kWhole>(in[c + 1] + at + v * kVectorBytes, masks[v]);
+
+  template <size_t kVectors, typename Access>
+  RM_GFNI_INLINE void make_tile(size_t at, Access access) const {
+    __m512i sums[kRows][kVectors];
+    RM_UNROLL for (size_t r = 0; r < kRows; ++r) {
+      RM_UNROLL for (size_t v = 0; v < kVectors; ++v) sums[r][v] = _mm512_setzero_si512();
     }
-#pragma GCC unroll 8
-    for (size_t r = 0; r < kRows; ++r) {
-      const __m512i a = broadcast(weights.row(r)[c]);
-      const __m512i b = broadcast(weights.row(r)[c + 1]);
-#pragma GCC unroll 8
-      for (size_t v = 0; v < kVectors; ++v) {
-        sums[r][v] = _mm512_ternarylogic_epi64(sums[r][v], _mm512_gf2p8mul_epi8(first[v], a),
-                                               _mm512_gf2p8mul_epi8(second[v], b), kThreeWayXor);
+    if constexpr (kInputs == kAnyInputs) {
+      if (in_.size() % 2 == 1) add<1>(sums, in_.data(), 0, at, access);
+      for (size_t c = in_.size() % 2; c < in_.size(); c += 2) add<2>(sums, &in_[c], c, at, access);
+    } else {
+      if (kInputs % 2 == 1) add<1>(sums, few_in_.data(), 0, at, access);
+      RM_UNROLL for (size_t c = kInputs % 2; c < kInputs; c += 2) add<2>(sums, &few_in_[c], c, at, access);
+    }
+    if (addends_ != nullptr) {
+      RM_UNROLL for (size_t r = 0; r < kRows; ++r) {
+        RM_UNROLL for (size_t v = 0; v < kVectors; ++v) sums[r][v] ^= access.load(addends_[r] + at + v * kVectorBytes);
+      }
+    }
+    RM_UNROLL for (size_t r = 0; r < kRows; ++r) {
+      RM_UNROLL for (size_t v = 0; v < kVectors; ++v) access.store(out_[r] + at + v * kVectorBytes, sums[r][v]);
+    }
+  }
+
+ private:
+  RM_GFNI_INLINE static void spread(const uint8_t* weights, size_t count, uint32_t* to) {
+    const __m512i places = _mm512_set4_epi32(0x0c0c0c0c, 0x08080808, 0x04040404, 0);
+    for (size_t c = 0; c < count; c += sizeof(__m128i)) {
+      const __m128i some = _mm_maskz_loadu_epi8(static_cast<__mmask16>(mask_until(c, count)), weights + c);
+      _mm512_storeu_si512(to + c, _mm512_shuffle_epi8(_mm512_maskz_cvtepu8_epi32(0xffff, some), places));
+    }
+  }
+
+  /// Adds the products of one input or two, whose weights begin at `column`.
+  template <size_t kCount, size_t kVectors, typename Access>
+  RM_GFNI_INLINE void add(__m512i (&sums)[kRows][kVectors], const uint8_t* const* in, size_t column, size_t at,
+                          Access access) const {
+    __m512i bytes[kCount][kVectors];
+    RM_UNROLL for (size_t c = 0; c < kCount; ++c) {
+      RM_UNROLL for (size_t v = 0; v < kVectors; ++v) {
+        bytes[c][v] = in_register(access.load(in[c] + at + v * kVectorBytes));
+      }
+    }
+    RM_UNROLL for (size_t r = 0; r < kRows; ++r) {
+      const __m512i a = _mm512_set1_epi32(static_cast<int>(weights_[r][column]));
+      const __m512i b = _mm512_set1_epi32(static_cast<int>(weights_[r][column + kCount - 1]));
+      RM_UNROLL for (size_t v = 0; v < kVectors; ++v) {
+        const __m512i first = _mm512_gf2p8mul_epi8(bytes[0][v], a);
+        const __m512i last = _mm512_gf2p8mul_epi8(bytes[kCount - 1][v], b);
+        sums[r][v] =
+            kCount == 1 ? sums[r][v] ^ first : _mm512_ternarylogic_epi64(sums[r][v], first, last, kThreeWayXor);
       }
     }
   }
-#pragma GCC unroll 16
-  for (size_t i = 0; i < kRows * kVectors; ++i) {
-    const size_t r = i / kVectors;
-    const size_t v = i % kVectors;
-    _mm512_mask_storeu_epi8(out[r] + at + v * kVectorBytes, masks[v], sums[r][v]);
-  }
+
+  InputRows in_;
+  const uint8_t* const* addends_;
+  std::array<const uint8_t*, kInputs> few_in_;
+  std::array<uint8_t*, kRows> out_;
+  /// Each four times over: a 32-bit broadcast from memory costs no shuffle, and an 8-bit one does.
+  uint32_t weights_[kRows][kInputs == kAnyInputs ? kMaxInputRows : kInputs];
+};
+
+template <size_t kRows, size_t kInputs>
+RM_GFNI void combine_band(Weights weights, InputRows in, uint8_t* const* out, size_t at, size_t end) {
+  constexpr size_t kVectors = kRows <= kFewRows && kInputs == kAnyInputs ? 4 : 2;
+  constexpr size_t kTileBytes = kVectors * kVectorBytes;
+  const Combiner<kRows, kInputs> combiner(weights, in, out);
+  for (; at + kTileBytes <= end; at += kTileBytes) combiner.template make_tile<kVectors>(at, WholeVectors{});
+  for (; at < end; at += kVectorBytes) combiner.template make_tile<1>(at, PartOfAVector{mask_until(at, end)});
 }
 
-template <size_t kRows>
-RM_GFNI void combine_band(Weights weights, InputRows in, uint8_t* const* out, size_t at, size_t end) {
-  constexpr size_t kVectors = kRows <= kTileRows / 2 ? 4 : 2;
-  constexpr size_t kTileBytes = kVectors * kVectorBytes;
-  for (; at + kTileBytes <= end; at += kTileBytes) combine_tile<kRows, kVectors, true>(weights, in, out, at, end);
-  for (; at < end; at += kVectorBytes) combine_tile<kRows, 1, false>(weights, in, out, at, end);
+/// One function for each number of outputs, from one up.
+template <size_t kInputs, size_t kMostRows>
+constexpr auto kBands = []<size_t... kIndex>(std::index_sequence<kIndex...>) {
+  return std::array{combine_band<kIndex + 1, kInputs>...};
 }
+(std::make_index_sequence<kMostRows>());
 
 void combine(Weights weights, InputRows in, OutputRows out, size_t bytes) {
-  static constexpr std::array kBands{combine_band<1>, combine_band<2>, combine_band<3>, combine_band<4>,
-                                     combine_band<5>, combine_band<6>, combine_band<7>, combine_band<kTileRows>};
-  for (size_t at = 0; at < bytes; at += kBandBytes) {
-    for (size_t r = 0; r < out.size(); r += kTileRows) {
-      kBands[std::min(kTileRows, out.size() - r) - 1](weights.from_row(r), in, &out[r], at,
-                                                      std::min(bytes, at + kBandBytes));
+  static constexpr std::array kSmall{kBands<1, kFewRows>, kBands<2, kFewRows>, kBands<3, kFewRows>,
+                                     kBands<kFewRows, kFewRows>};
+  RM_CHECK(in.size() <= kMaxInputRows);
+  if (out.empty()) return;
+  if (!in.empty() && in.size() <= kFewRows && out.size() <= kFewRows) {
+    return kSmall[in.size() - 1][out.size() - 1](weights, in, out.data(), 0, bytes);
+  }
+  // Tiles of about one height, since a short one loads as much for less work.
+  const size_t tiles = (out.size() + kTileRows - 1) / kTileRows;
+  const size_t height = (out.size() + tiles - 1) / tiles;
+  const size_t band_bytes = tiles == 1 ? bytes : kBandBytes;
+  for (size_t at = 0; at < bytes; at += band_bytes) {
+    for (size_t r = 0; r < out.size(); r += height) {
+      kBands<kAnyInputs, kTileRows>[std::min(height, out.size() - r) - 1](weights.from_row(r), in, &out[r], at,
+                                                                          std::min(bytes, at + band_bytes));
     }
   }
 }
 
 RM_GFNI void eliminate(uint8_t* rows, size_t count, const uint8_t* pivot, size_t column, size_t bytes) {
   for (size_t r = 0; r < count; ++r, rows += bytes) {
-    const __m512i weight = broadcast(rows[column]);
+    const __m512i weight = _mm512_set1_epi8(static_cast<char>(rows[column]));
     for (size_t at = 0; at < bytes; at += kVectorBytes) {
       const __m512i product = _mm512_gf2p8mul_epi8(_mm512_loadu_si512(pivot + at), weight);
       _mm512_storeu_si512(rows + at, _mm512_loadu_si512(rows + at) ^ product);

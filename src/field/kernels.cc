@@ -13,7 +13,9 @@ const Kernels*& current() {
 std::vector<const Kernels*> supported_kernels() {
   std::vector<const Kernels*> supported;
 #if defined(__x86_64__)
-  if (__builtin_cpu_supports("gfni") && __builtin_cpu_supports("avx512bw")) supported.push_back(&kGfniKernels);
+  if (__builtin_cpu_supports("gfni") && __builtin_cpu_supports("avx512bw") && __builtin_cpu_supports("avx512vl")) {
+    supported.push_back(&kGfniKernels);
+  }
   if (__builtin_cpu_supports("avx2")) supported.push_back(&kAvx2Kernels);
 #endif
   supported.push_back(&kPortableKernels);

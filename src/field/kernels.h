@@ -13,20 +13,27 @@ using OutputRows = std::span<uint8_t* const>;
 
 /// `eliminate` and `dot` take rows whose length is a multiple of this.
 inline constexpr size_t kRowUnitBytes = 64;
+/// The most that `combine` takes.
+inline constexpr size_t kMaxInputRows = 128;
 
 /// Rows of weights, `stride` bytes apart.
 struct Weights {
   const uint8_t* data;
   size_t stride;
+  /// If not null, one further input for each output, whose weight is 1 there and 0 in the others.
+  const uint8_t* const* addends = nullptr;
 
   [[nodiscard]] const uint8_t* row(size_t index) const { return data + index * stride; }
-  [[nodiscard]] Weights from_row(size_t index) const { return {row(index), stride}; }
+  [[nodiscard]] Weights from_row(size_t index) const {
+    return {row(index), stride, addends == nullptr ? nullptr : addends + index};
+  }
 };
 
 /// The loops over many bytes, for one instruction set. No pointer needs any alignment.
 struct Kernels {
   std::string_view name;
-  /// out[r] = the sum over c of weights[r][c] * in[c], for rows of any length. No output overlaps an input.
+  /// out[r] = addends[r] + the sum over c of weights[r][c] * in[c], for rows of any length. No output overlaps an
+  /// input.
   void (*combine)(Weights weights, InputRows in, OutputRows out, size_t bytes);
   /// Adds row[column] * pivot to each of `count` rows that lie back to back.
   void (*eliminate)(uint8_t* rows, size_t count, const uint8_t* pivot, size_t column, size_t bytes);

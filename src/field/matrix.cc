@@ -1,6 +1,7 @@
 #include "field/matrix.h"
 
 #include <algorithm>
+#include <cstring>
 
 #include "base/check.h"
 #include "field/scalar.h"
@@ -9,7 +10,13 @@ namespace relaymesh::field {
 namespace {
 
 size_t leading_zeros(ByteView row) {
-  return static_cast<size_t>(std::ranges::find_if(row, [](uint8_t cell) { return cell != 0; }) - row.begin());
+  size_t count = 0;
+  for (uint64_t word = 0; count + sizeof word <= row.size(); count += sizeof word) {
+    std::memcpy(&word, &row[count], sizeof word);
+    if (word != 0) break;
+  }
+  while (count < row.size() && row[count] == 0) ++count;
+  return count;
 }
 
 }  // namespace

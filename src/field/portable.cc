@@ -13,7 +13,7 @@ void add_multiple(uint8_t* sum, uint8_t weight, const uint8_t* row, size_t bytes
 
 void combine(Weights weights, InputRows in, OutputRows out, size_t bytes) {
   for (size_t r = 0; r < out.size(); ++r) {
-    std::fill_n(out[r], bytes, 0);
+    weights.addends == nullptr ? std::fill_n(out[r], bytes, 0) : std::copy_n(weights.addends[r], bytes, out[r]);
     for (size_t c = 0; c < in.size(); ++c) add_multiple(out[r], weights.row(r)[c], in[c], bytes);
   }
 }

@@ -50,8 +50,13 @@ class EachKernel : public testing::TestWithParam<const Kernels*> {
   }
 
   /// Inputs end where their allocations do, and a guard byte lies on each side of an output.
-  void check_combine(size_t outputs, size_t inputs, size_t bytes) {
-    const Matrix weights = random_matrix(outputs, inputs);
+  void check_combine(size_t outputs, size_t weighted, size_t bytes, bool with_addends = false) {
+    const size_t inputs = weighted + (with_addends ? outputs : 0);
+    Matrix weights(outputs, inputs);
+    for (size_t r = 0; r < outputs; ++r) {
+      random_.fill(weights.row(r).first(weighted));
+      if (with_addends) weights.row(r)[weighted + r] = 1;
+    }
     const Matrix data = random_matrix(inputs, bytes);
     std::vector<Bytes> sources;
     std::vector<Bytes> targets(outputs, Bytes(bytes + 2, 0xa5));
@@ -59,7 +64,9 @@ class EachKernel : public testing::TestWithParam<const Kernels*> {
     std::vector<uint8_t*> out(outputs);
     for (size_t c = 0; c < inputs; ++c) in[c] = sources.emplace_back(to_bytes(data.row(c))).data();
     for (size_t r = 0; r < outputs; ++r) out[r] = targets[r].data() + 1;
-    kernels().combine(weights.weights(), in, out, bytes);
+    Weights given = weights.weights();
+    if (with_addends) given.addends = &in[weighted];
+    kernels().combine(given, InputRows(in).first(weighted), out, bytes);
     const Matrix right = plain_product(weights, data);
     for (size_t r = 0; r < outputs; ++r) {
       ASSERT_TRUE(std::ranges::equal(ByteView(out[r], bytes), right.row(r)))
@@ -72,14 +79,18 @@ class EachKernel : public testing::TestWithParam<const Kernels*> {
 };
 
 TEST_P(EachKernel, CombinesAtEveryLength) {
-  for (size_t bytes = 0; bytes <= 4300; ++bytes) check_combine(1 + bytes % 9, 1 + bytes % 5, bytes);
+  for (size_t bytes = 0; bytes <= 4300; ++bytes) check_combine(1 + bytes % 9, 1 + bytes % 5, bytes, bytes % 7 < 3);
 }
 
 TEST_P(EachKernel, CombinesInEveryShape) {
-  for (size_t outputs = 1; outputs <= 18; ++outputs) {
-    for (size_t inputs = 0; inputs <= 18; ++inputs) check_combine(outputs, inputs, 200 + random_.below(200));
+  for (size_t outputs = 1; outputs <= 26; ++outputs) {
+    for (size_t inputs = 0; inputs <= 18; ++inputs) {
+      for (const bool with_addends : {false, true})
+        check_combine(outputs, inputs, 200 + random_.below(200), with_addends);
+    }
   }
-  check_combine(50, 128, 2100);
+  check_combine(50, kMaxInputRows, 2100);
+  check_combine(25, 6, 8300, true);
 }
 
 TEST_P(EachKernel, EliminatesAndTakesInnerProducts) {
