@@ -16,8 +16,7 @@ using RefusalCounts = std::map<std::string_view, uint64_t>;
 struct ApiState {
   Gateway& gateway;
   RefusalCounts refusals;
-  /// For the large uploads to each peer.
-  std::map<NodeId, Turnstile> turnstiles;
+  Turnstile turnstile{gateway.runtime()};
   /// Owns each transfer until its callbacks are done, so that none outlives the gateway's store.
   std::unordered_set<std::shared_ptr<void>> transfers;
 };

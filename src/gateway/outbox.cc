@@ -9,7 +9,11 @@ namespace {
 using Code = custody::Refusal::Code;
 
 constexpr Duration kDefaultPutWait = 60s;
-constexpr size_t kPieceBytes = 512 * 1024;
+constexpr size_t kPieceBytes = 1024 * 1024;
+/// One piece being read, and those before it being hashed.
+constexpr uint64_t kMostHeldBytes = 3 * kPieceBytes;
+/// A huge upload gives up its turn after this many, so that it holds up no other.
+constexpr uint64_t kMostBytesInTurn = 64 * 1024 * 1024;
 
 /// Refuses a new batch while its session is infeasible. One that was accepted before is held, and may be repeated.
 bool refuse_if_infeasible(const Call& call, NodeId to, std::string_view id) {
@@ -55,21 +59,24 @@ class Intake : public std::enable_shared_from_this<Intake> {
       : call_(std::move(call)), to_(to), id_(std::move(id)), wait_(wait), upload_(std::move(upload)) {}
 
   void start() {
-    if (call_.request().content_length.value_or(kPieceBytes + 1) <= kPieceBytes) return read();
-    Turnstile& turnstile = call_.api().turnstiles.try_emplace(to_, call_.gateway().runtime()).first->second;
-    ticket_.emplace(turnstile, [this] { read(); });
+    const uint64_t bytes = std::min(call_.request().content_length.value_or(kMostHeldBytes), kMostHeldBytes);
+    if (bytes <= io::HttpServer::kMostEarlyBodyBytes) return read();
+    ticket_.emplace(call_.api().turnstile, bytes, [this] { read(); });
   }
 
  private:
   void read() {
     // Asking for the end of a body whose length is known would cost a small batch another trip between threads.
     if (call_.request().content_length == read_bytes_) return submit();
+    if (read_bytes_ >= kMostBytesInTurn) ticket_.reset();
+    if (ticket_) ticket_->begin_client_wait();
     call_.exchange().read_body(kPieceBytes, [weak = weak_from_this()](Result<Buffer> piece) {
       if (const auto self = weak.lock()) self->on_piece(std::move(piece));
     });
   }
 
   void on_piece(Result<Buffer> piece) {
+    if (ticket_) ticket_->end_client_wait();
     if (!piece) return refuse({Code::kInvalid, "the upload was cut short, and nothing is delivered: send it again"});
     if (piece->empty()) return submit();
     read_bytes_ += piece->size();

@@ -92,9 +92,12 @@ void HttpConnection::read_head() {
   head_only_ = head->method == "HEAD";
   Result<HttpRequest> request = decode_request(std::move(*head));
   if (!request) return refuse(400, request.error());
+  // The handler may be on another thread, and asking for the body would take a trip there and back.
+  Result<std::optional<Buffer>> body = owes_continue_ ? std::optional<Buffer>() : reader_.read_small_body(*stream_);
+  if (!body) return close(body.error());
   phase_ = Phase::kHandling;
   deadline_.cancel();
-  listener_.on_request(std::move(*request));
+  listener_.on_request(std::move(*request), std::move(*body).value_or(Buffer()));
 }
 
 void HttpConnection::watch_for_departure() {
@@ -130,24 +133,24 @@ void HttpConnection::respond(HttpResponse response, uint64_t body_bytes) {
   if (phase_ != Phase::kHandling) return;
   phase_ = Phase::kAnswering;
   piece_.reset();
-  keep_alive_ = keep_alive_ && reader_.body_done();
+  keep_alive_ = keep_alive_ && reader_.body_done() && !retiring_;
   if (response.status != 204 && response.status != 304) {
     response.headers.add("Content-Length", std::to_string(body_bytes));
   }
   if (!keep_alive_) response.headers.add("Connection", "close");
   stream_->write(encode_head(status_line(response.status), response.headers));
   stream_->set_reading(true);
-  unwritten_ = head_only_ ? Buffer() : response.body;
+  unwritten_.push_back(head_only_ ? Buffer() : response.body);
   unfetched_bytes_ = head_only_ ? 0 : body_bytes - response.body.size();
   continue_answer();
 }
 
-void HttpConnection::write_body(Buffer piece) {
+void HttpConnection::write_body(std::vector<Buffer> pieces) {
   if (phase_ != Phase::kAnswering) return;
-  RM_CHECK(piece.size() <= unfetched_bytes_);
+  RM_CHECK(size_of(pieces) <= unfetched_bytes_);
   fetching_ = false;
-  unfetched_bytes_ -= piece.size();
-  unwritten_ = std::move(piece);
+  unfetched_bytes_ -= size_of(pieces);
+  unwritten_ = std::move(pieces);
   continue_answer();
 }
 
@@ -156,7 +159,10 @@ void HttpConnection::on_writable() {
 }
 
 void HttpConnection::continue_answer() {
-  if (!write_while_room(*stream_, unwritten_)) return deadline_.set_after(patience_);
+  for (Buffer& piece : unwritten_) {
+    if (!write_while_room(*stream_, piece)) return deadline_.set_after(patience_);
+  }
+  unwritten_.clear();
   if (unfetched_bytes_ == 0) return keep_alive_ ? await_request() : linger();
   deadline_.cancel();
   fetching_ = true;

@@ -15,9 +15,10 @@ class HttpConnection final : private StreamListener {
    public:
     virtual ~Listener() = default;
 
-    virtual void on_request(HttpRequest request) = 0;
+    /// `body` is the whole body if it is small and came with the head, and is otherwise empty.
+    virtual void on_request(HttpRequest request, Buffer body) = 0;
     virtual void on_body(Buffer piece) = 0;
-    /// A streamed answer has room for its next piece.
+    /// A streamed answer has room for more.
     virtual void on_room() = 0;
     /// The last of these calls.
     virtual void on_closed(const Error& reason) = 0;
@@ -29,7 +30,9 @@ class HttpConnection final : private StreamListener {
   void read_body(size_t piece_bytes);
   /// What `response.body` lacks of `body_bytes` is asked for with `on_room`.
   void respond(HttpResponse response, uint64_t body_bytes);
-  void write_body(Buffer piece);
+  void write_body(std::vector<Buffer> pieces);
+  /// Makes the next answer the last.
+  void retire() { retiring_ = true; }
   void close(const Error& reason);
 
  private:
@@ -54,11 +57,12 @@ class HttpConnection final : private StreamListener {
   Phase phase_ = Phase::kHead;
 
   bool keep_alive_ = false;
+  bool retiring_ = false;
   bool owes_continue_ = false;
   bool head_only_ = false;
   std::optional<Buffer> piece_;  ///< Of the request's body, while one is wanted.
   size_t piece_filled_ = 0;
-  Buffer unwritten_;
+  std::vector<Buffer> unwritten_;
   uint64_t unfetched_bytes_ = 0;
   bool fetching_ = false;
 };

@@ -14,6 +14,11 @@
 namespace relaymesh::io {
 namespace {
 
+/// Of a streamed answer, passed to its connection at a time if the source has it ready.
+constexpr size_t kGatheredBytes = 1024 * 1024;
+/// A connection leaves the server's loop once it has found it busy this many times more often than not.
+constexpr int kMostStrain = 8;
+
 using ConnectionId = uint64_t;
 class Server;
 class Exchange;
@@ -26,7 +31,7 @@ class Served final : private HttpConnection::Listener {
   HttpConnection& connection() { return connection_; }
 
  private:
-  void on_request(HttpRequest request) override;
+  void on_request(HttpRequest request, Buffer body) override;
   void on_body(Buffer piece) override;
   void on_room() override;
   void on_closed(const Error& reason) override;
@@ -40,6 +45,13 @@ class Served final : private HttpConnection::Listener {
 struct Shard {
   std::unique_ptr<LoopThread> thread;
   std::unordered_map<ConnectionId, Served> connections;
+  /// Used on the server's loop only.
+  std::vector<Task> held_back;
+
+  template <typename F>
+  void tell(ConnectionId id, F& action) {
+    if (const auto served = connections.find(id); served != connections.end()) action(served->second.connection());
+  }
 };
 
 class Server final : public HttpServer {
@@ -65,23 +77,37 @@ class Server final : public HttpServer {
   }
   template <typename F>
   void tell_connection(ConnectionId id, F action) {
-    post_to_shard(id, [id, action = std::move(action)](Shard& shard, EventLoop&) mutable {
-      const auto served = shard.connections.find(id);
-      if (served != shard.connections.end()) action(served->second.connection());
-    });
+    post_to_shard(id, [id, action = std::move(action)](Shard& shard, EventLoop&) mutable { shard.tell(id, action); });
+  }
+  /// Waking a thread costs more than a small answer, so those of one turn of the loop go together.
+  template <typename F>
+  void tell_connection_soon(ConnectionId id, F action) {
+    Shard& shard = shard_of(id);
+    if (!shard.thread) return tell_connection(id, std::move(action));
+    if (shard.held_back.empty()) loop_.at_end_of_turn(lifetime_.guard([&shard] { hand_over(shard); }));
+    shard.held_back.emplace_back([&shard, id, action = std::move(action)]() mutable { shard.tell(id, action); });
   }
 
-  void begin_exchange(ConnectionId id, HttpRequest request);
-  std::shared_ptr<Exchange> exchange_on(ConnectionId id) { return exchanges_.at(id).lock(); }
+  void begin_exchange(ConnectionId id, HttpRequest request, Buffer body);
+  /// For an event on the connection.
+  std::shared_ptr<Exchange> exchange_on(ConnectionId id) { return note_event(id).latest.lock(); }
   void forget(ConnectionId id, const Error& reason);
 
   const HttpServerOptions options;
   const std::optional<TlsContext> tls;
 
  private:
+  struct Client {
+    std::weak_ptr<Exchange> latest;
+    int strain = 0;
+  };
+
+  Shard& shard_of(ConnectionId id) { return shards_[id % shards_.size()]; }
+  static void hand_over(Shard& shard);
+  Client& note_event(ConnectionId id);
   template <typename F>
   void post_to_shard(ConnectionId id, F action) {
-    Shard& shard = shards_[id % shards_.size()];
+    Shard& shard = shard_of(id);
     if (&shard != &shards_.front() && !shard.thread) shard.thread = std::make_unique<LoopThread>();
     EventLoop& loop = shard.thread ? shard.thread->loop() : loop_;
     loop.post(lifetime_.guard([&shard, &loop, action = std::move(action)]() mutable { action(shard, loop); }));
@@ -92,16 +118,15 @@ class Server final : public HttpServer {
   HttpHandler handler_;
   std::unique_ptr<Acceptor> acceptor_;
   std::vector<Shard> shards_;
-  /// The latest of each open connection.
-  std::unordered_map<ConnectionId, std::weak_ptr<Exchange>> exchanges_;
+  std::unordered_map<ConnectionId, Client> clients_;
   ConnectionId next_id_ = 0;
   Lifetime lifetime_;
 };
 
 class Exchange final : public HttpExchange, public std::enable_shared_from_this<Exchange> {
  public:
-  Exchange(EventLoop& loop, Server& server, ConnectionId id, HttpRequest request)
-      : loop_(loop), server_(&server), id_(id), request_(std::move(request)) {}
+  Exchange(EventLoop& loop, Server& server, ConnectionId id, HttpRequest request, Buffer body)
+      : loop_(loop), server_(&server), id_(id), request_(std::move(request)), early_body_(std::move(body)) {}
   ~Exchange() override {
     if (!answered_) Exchange::respond(HttpResponse::error(500, "internal", "the request was dropped; try again"));
   }
@@ -113,7 +138,13 @@ class Exchange final : public HttpExchange, public std::enable_shared_from_this<
     if (answered_) return;
     on_piece_ = std::move(callback);
     if (server_ == nullptr) return report_loss_soon();
-    tell([piece_bytes](HttpConnection& connection) { connection.read_body(piece_bytes); });
+    if (early_body_.empty())
+      return tell([piece_bytes](HttpConnection& connection) { connection.read_body(piece_bytes); });
+    Buffer piece = early_body_.slice(0, std::min(piece_bytes, early_body_.size()));
+    early_body_ = piece.size() < early_body_.size() ? early_body_.slice(piece.size()) : Buffer();
+    loop_.post([weak = weak_from_this(), piece = std::move(piece)]() mutable {
+      if (const auto self = weak.lock()) self->deliver(std::move(piece));
+    });
   }
 
   void read_whole_body(size_t most_bytes, std::function<void(Buffer)> callback) override {
@@ -146,11 +177,9 @@ class Exchange final : public HttpExchange, public std::enable_shared_from_this<
     if (on_piece_) std::exchange(on_piece_, nullptr)(std::move(piece));
   }
 
-  void fetch_piece() {
-    if (!streaming_self_) return;
-    body_.next([weak = weak_from_this()](Result<Buffer> piece) {
-      if (const auto exchange = weak.lock()) exchange->send_piece(std::move(piece));
-    });
+  void on_room() {
+    has_room_ = true;
+    stream();
   }
 
   void lose(const Error& reason) {
@@ -177,20 +206,47 @@ class Exchange final : public HttpExchange, public std::enable_shared_from_this<
 
   void answer(uint64_t body_bytes, HttpResponse&& response) {
     if (std::exchange(answered_, true)) return;
-    tell([response = std::move(response), body_bytes](HttpConnection& connection) mutable {
-      connection.respond(std::move(response), body_bytes);
-    });
+    if (server_ != nullptr) {
+      server_->tell_connection_soon(id_,
+                                    [response = std::move(response), body_bytes](HttpConnection& connection) mutable {
+                                      connection.respond(std::move(response), body_bytes);
+                                    });
+    }
     // These may hold the last reference to this exchange, on which the caller may still rely.
     if (on_piece_ || on_gone_) loop_.post([a = std::exchange(on_piece_, {}), b = std::exchange(on_gone_, {})] {});
   }
 
-  void send_piece(Result<Buffer> piece) {
-    if (!piece || piece->empty() || piece->size() > body_.bytes) {
-      return tell([](HttpConnection& connection) { connection.close({"the answer's body failed"}); });
+  /// Sends what the source has ready, once the connection has room.
+  void stream() {
+    if (!streaming_self_ || !has_room_ || std::exchange(gathering_, true)) return;
+    while (!fetching_ && body_.bytes > 0 && gathered_bytes_ < kGatheredBytes) {
+      fetching_ = true;
+      body_.next([weak = weak_from_this()](Result<Buffer> piece) {
+        if (const auto exchange = weak.lock()) exchange->gather(std::move(piece));
+      });
     }
-    tell([bytes = *piece](HttpConnection& connection) { connection.write_body(bytes); });
-    body_.bytes -= piece->size();
+    gathering_ = false;
+    if (gathered_.empty()) {
+      if (source_failed_) tell([](HttpConnection& connection) { connection.close({"the answer's body failed"}); });
+      return;
+    }
+    has_room_ = false;
+    gathered_bytes_ = 0;
+    tell([pieces = std::exchange(gathered_, {})](HttpConnection& connection) mutable {
+      connection.write_body(std::move(pieces));
+    });
     if (body_.bytes == 0) end_stream();
+  }
+
+  void gather(Result<Buffer> piece) {
+    source_failed_ = !piece || piece->empty() || piece->size() > body_.bytes;
+    if (!source_failed_) {
+      fetching_ = false;
+      body_.bytes -= piece->size();
+      gathered_bytes_ += piece->size();
+      gathered_.push_back(std::move(*piece));
+    }
+    stream();
   }
 
   /// The source may hold this exchange, and may be running now.
@@ -206,20 +262,27 @@ class Exchange final : public HttpExchange, public std::enable_shared_from_this<
   Server* server_;  ///< Null once the connection is gone.
   ConnectionId id_;
   HttpRequest request_;
+  Buffer early_body_;
   bool answered_ = false;
   Error loss_;
   PieceCallback on_piece_;
   Task on_gone_;
   StreamedBody body_;
   std::shared_ptr<Exchange> streaming_self_;
+  std::vector<Buffer> gathered_;
+  size_t gathered_bytes_ = 0;
+  bool has_room_ = false;
+  bool gathering_ = false;
+  bool fetching_ = false;
+  bool source_failed_ = false;
 };
 
 Served::Served(Server& server, ConnectionId id, EventLoop& loop, Descriptor socket)
     : server_(server), id_(id), connection_(loop, std::move(socket), server.tls, server.options.patience, *this) {}
 
-void Served::on_request(HttpRequest request) {
-  server_.post([&server = server_, id = id_, request = std::move(request)]() mutable {
-    server.begin_exchange(id, std::move(request));
+void Served::on_request(HttpRequest request, Buffer body) {
+  server_.post([&server = server_, id = id_, request = std::move(request), body = std::move(body)]() mutable {
+    server.begin_exchange(id, std::move(request), std::move(body));
   });
 }
 
@@ -231,7 +294,7 @@ void Served::on_body(Buffer piece) {
 
 void Served::on_room() {
   server_.post([&server = server_, id = id_] {
-    if (const auto exchange = server.exchange_on(id)) exchange->fetch_piece();
+    if (const auto exchange = server.exchange_on(id)) exchange->on_room();
   });
 }
 
@@ -240,8 +303,8 @@ void Served::on_closed(const Error& reason) {
 }
 
 Server::~Server() {
-  for (const auto& [id, latest] : exchanges_) {
-    if (const auto exchange = latest.lock()) exchange->abandon();
+  for (const auto& [id, client] : clients_) {
+    if (const auto exchange = client.latest.lock()) exchange->abandon();
   }
   for (Shard& shard : shards_) {
     if (shard.thread) shard.thread->call([&shard] { shard.connections.clear(); });
@@ -250,7 +313,7 @@ Server::~Server() {
 }
 
 void Server::admit(Descriptor socket) {
-  if (exchanges_.size() >= options.max_connections) {
+  if (clients_.size() >= options.max_connections) {
     log_warning("http_connection_refused", {{"limit", options.max_connections}});
     return;
   }
@@ -258,21 +321,35 @@ void Server::admit(Descriptor socket) {
   const bool here = options.threads == 0 || !loop_.busy();
   const ConnectionId id = next_id_ * shards_.size() + (here ? 0 : 1 + next_id_ % options.threads);
   ++next_id_;
-  exchanges_[id] = {};
+  clients_[id] = {};
   post_to_shard(id, [this, id, owned = std::make_shared<Descriptor>(std::move(socket))](Shard& shard, EventLoop& loop) {
     shard.connections.try_emplace(id, *this, id, loop, std::move(*owned));
   });
 }
 
-void Server::begin_exchange(ConnectionId id, HttpRequest request) {
-  const auto exchange = std::make_shared<Exchange>(loop_, *this, id, std::move(request));
-  exchanges_.at(id) = exchange;
+void Server::hand_over(Shard& shard) {
+  shard.thread->loop().post([tasks = std::exchange(shard.held_back, {})] {
+    for (const Task& task : tasks) task();
+  });
+}
+
+Server::Client& Server::note_event(ConnectionId id) {
+  Client& client = clients_.at(id);
+  if (options.threads == 0 || &shard_of(id) != &shards_.front() || client.strain == kMostStrain) return client;
+  client.strain = std::max(0, client.strain + (loop_.busy() ? 1 : -1));
+  if (client.strain == kMostStrain) tell_connection(id, [](HttpConnection& connection) { connection.retire(); });
+  return client;
+}
+
+void Server::begin_exchange(ConnectionId id, HttpRequest request, Buffer body) {
+  const auto exchange = std::make_shared<Exchange>(loop_, *this, id, std::move(request), std::move(body));
+  note_event(id).latest = exchange;
   handler_(exchange);
 }
 
 void Server::forget(ConnectionId id, const Error& reason) {
   const auto exchange = exchange_on(id);
-  exchanges_.erase(id);
+  clients_.erase(id);
   post_to_shard(id, [id](Shard& shard, EventLoop&) { shard.connections.erase(id); });
   if (exchange) exchange->lose(reason);
 }

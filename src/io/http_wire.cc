@@ -15,6 +15,8 @@ using boost::beast::error_code;
 using boost::beast::string_view;
 
 constexpr size_t kWriteSliceBytes = 1024 * 1024;
+/// Read at a time in search of a line's end. What follows it stays in memory for as long as the request waits.
+constexpr size_t kTextReadBytes = 4096;
 /// After this many parts of a body, a sender of tiny chunks lets others have their turn.
 constexpr int kMostPartsInARead = 256;
 /// The first byte of a TLS handshake record.
@@ -79,9 +81,10 @@ void HttpReader::expect(Kind kind) {
   input_.shrink_to_fit();
 }
 
-Result<size_t> HttpReader::fill(Stream& stream) {
+Result<size_t> HttpReader::fill(Stream& stream, size_t most_bytes) {
   std::array<uint8_t, HttpServer::kMaxHeadBytes> scratch;
-  RM_ASSIGN(const size_t bytes, stream.read_into(std::span(scratch).first(scratch.size() - input_.size())));
+  const size_t room = std::min(most_bytes, scratch.size() - input_.size());
+  RM_ASSIGN(const size_t bytes, stream.read_into(std::span(scratch).first(room)));
   input_ += as_text(std::span(scratch).first(bytes));
   started_ = started_ || bytes > 0;
   return bytes;
@@ -89,7 +92,7 @@ Result<size_t> HttpReader::fill(Stream& stream) {
 
 Result<bool> HttpReader::read_ahead(Stream& stream) {
   if (input_.size() == HttpServer::kMaxHeadBytes) return false;
-  RM_TRY(fill(stream));
+  RM_TRY(fill(stream, kTextReadBytes));
   return true;
 }
 
@@ -108,7 +111,7 @@ Result<size_t> HttpReader::await(Stream& stream, std::string_view ending) {
     if (input_.size() == HttpServer::kMaxHeadBytes) {
       return fault(431, fmt::format("the headers are longer than {} bytes", HttpServer::kMaxHeadBytes));
     }
-    RM_ASSIGN(const size_t bytes, fill(stream));
+    RM_ASSIGN(const size_t bytes, fill(stream, kTextReadBytes));
     if (bytes == 0) return 0;
   }
 }
@@ -162,7 +165,17 @@ Result<size_t> HttpReader::read_data(Stream& stream, MutableBytes room) {
   }
   data_left_ -= bytes.value_or(0);
   if (data_left_ == 0) next_ = sized_ ? Part::kNothing : Part::kChunkEnd;
+  if (body_done()) input_.shrink_to_fit();
   return bytes;
+}
+
+Result<std::optional<Buffer>> HttpReader::read_small_body(Stream& stream) {
+  if (!sized_ || data_left_ == 0 || data_left_ > HttpServer::kMostEarlyBodyBytes) return std::nullopt;
+  if (input_.size() < data_left_) RM_TRY(fill(stream, data_left_ - input_.size()));
+  if (input_.size() < data_left_) return std::nullopt;
+  Buffer body = Buffer::allocate(data_left_);
+  RM_TRY(read_data(stream, body.writable()));
+  return body;
 }
 
 Result<size_t> HttpReader::read_body(Stream& stream, MutableBytes room) {

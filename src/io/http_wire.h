@@ -31,6 +31,8 @@ class HttpReader {
   Result<std::optional<HttpHead>> read_head(Stream& stream);
   /// Gives what is ready of the body. A body of known length goes from the stream to `room` with no copy.
   Result<size_t> read_body(Stream& stream, MutableBytes room);
+  /// The whole body, if its length is known, it is no longer than a head may be, and all of it has come.
+  Result<std::optional<Buffer>> read_small_body(Stream& stream);
   /// Takes input that belongs to a later message. Returns whether there was room for any.
   Result<bool> read_ahead(Stream& stream);
 
@@ -45,7 +47,7 @@ class HttpReader {
  private:
   enum class Part : uint8_t { kData, kDataUntilClosed, kChunkSize, kChunkEnd, kTrailer, kNothing };
 
-  Result<size_t> fill(Stream& stream);
+  Result<size_t> fill(Stream& stream, size_t most_bytes);
   /// The length of the input up to and including `ending`. Zero if that has not come yet.
   Result<size_t> await(Stream& stream, std::string_view ending);
   /// Reads one of the lines around a chunk. Returns whether it had come.
