@@ -1,5 +1,6 @@
 #include "protocol/sending/plan_book.h"
 
+#include <cmath>
 #include <utility>
 
 #include "planner/certifier.h"
@@ -44,6 +45,7 @@ PlanBook::PlanBook(Outlook& outlook, const network::Session& session, bool recod
   }
   map_is_feasible_ = true;
   usual_cost_ = std::max(usual_cost_, planner::cost_per_gb(outlook.network(), *stripes));
+  doubt_cost_ = usual_cost_;
   usable_ = preferred_ = {own_candidate(std::move(*stripes))};
 }
 
@@ -111,6 +113,31 @@ bool PlanBook::is_stale(Instant now) const {
   return map_is_feasible_ && (reviewed_version_ != outlook_.version() || may_improve || may_confirm);
 }
 
+double PlanBook::credence() const {
+  if (outlook_.doubts().link_surcharges.empty()) return 1;
+  const network::Network& network = outlook_.network();
+  std::vector<bool> in_a_plan(network.nodes().size());
+  for (const Candidates& candidates : {preferred_, repair_ ? Candidates{repair_} : Candidates{}}) {
+    for (const auto& candidate : candidates) {
+      for (const planner::PlanLink& link : candidate->plan.links) in_a_plan[index(link.to)] = link.to != session_.to;
+    }
+  }
+  // Links that share no relay need a culprit each, so z bad relays alone can never make this more than z.
+  std::vector<bool> counted(in_a_plan.size());
+  double culprits = 0;
+  for (const auto& [id, surcharge] : outlook_.doubts().link_surcharges) {
+    const network::Link& link = network.link(id);
+    const size_t from = index(link.from);
+    const size_t to = index(link.to);
+    if (!(in_a_plan[from] || in_a_plan[to]) || counted[from] || counted[to]) continue;
+    counted[from] = network.is_relay(link.from);
+    counted[to] = network.is_relay(link.to);
+    ++culprits;
+  }
+  const double most_bad = std::max(session_.z, 1U);
+  return std::pow(most_bad / std::max(culprits, most_bad), 2);
+}
+
 void PlanBook::add_open(const Candidates& candidates) {
   for (const auto& candidate : candidates) {
     const auto exposure = outlook_.exposure(candidate->plan);
@@ -130,6 +157,7 @@ bool PlanBook::review(Instant now) {
   reviewed_version_ = outlook_.version();
   const Candidates before = std::exchange(usable_, {});
   const bool was_protected = state_ == SessionState::kProtected;
+  doubt_cost_ = usual_cost_ * credence();
   add_open(preferred_);
   const bool has_clean_stripes = std::ranges::any_of(
       usable_, [](const auto& candidate) { return is_stripes(candidate) && candidate->exposure == 0; });
@@ -162,12 +190,12 @@ void PlanBook::repair(Instant now) {
   const auto exposure = repair_ ? outlook_.exposure(repair_->plan) : std::nullopt;
   const bool may_improve = repair_version_ != outlook_.version() && now >= repaired_ + kLeastRepairGap;
   if (!exposure || *exposure > repair_exposure_ || may_improve) {
-    auto stripes = planner::plan_stripes(outlook_.working(usual_cost_), session_);
+    auto stripes = planner::plan_stripes(outlook_.working(doubt_cost_), session_);
     if (!stripes && stripes.error().reason == planner::RefusalReason::kCapacity) {
       // The session slows down rather than thin its surplus.
       network::Session slowed = session_;
       slowed.mbps = 0;
-      stripes = planner::plan_stripes(outlook_.working(usual_cost_), slowed);
+      stripes = planner::plan_stripes(outlook_.working(doubt_cost_), slowed);
     }
     repair_version_ = outlook_.version();
     repaired_ = now;
@@ -210,7 +238,7 @@ void PlanBook::confirm_excess() {
 
 double PlanBook::price_of(const Candidate& candidate, size_t generation_bytes) const {
   return candidate.tariff.dollars(generation_bytes) +
-         candidate.exposure * usual_cost_ * static_cast<double>(generation_bytes) / 1e9;
+         candidate.exposure * doubt_cost_ * static_cast<double>(generation_bytes) / 1e9;
 }
 
 Candidate& PlanBook::choose(size_t generation_bytes) const {

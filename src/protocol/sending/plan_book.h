@@ -78,6 +78,9 @@ class PlanBook {
   [[nodiscard]] std::shared_ptr<Candidate> own_candidate(planner::Plan stripes) const;
   [[nodiscard]] Result<Candidates> certified(const planner::Advice& advice) const;
   [[nodiscard]] double price_of(const Candidate& candidate, size_t generation_bytes) const;
+  /// How much of the surcharges to heed, from 0 to 1. When more than z of the session's relays are in doubt, an
+  /// attacker is on the move, and most of them are honest again.
+  [[nodiscard]] double credence() const;
   void add_open(const Candidates& candidates);
   void repair(Instant now);
   void fall_short(Instant now);
@@ -88,6 +91,7 @@ class PlanBook {
   bool recoding_;
   bool map_is_feasible_ = false;
   double usual_cost_ = 1e-6;
+  double doubt_cost_ = usual_cost_;  ///< Dollars a GB for each unit of surcharge.
   std::optional<planner::Advice> advice_;
 
   Candidates preferred_;  ///< The advice, or else stripes on the whole map.
