@@ -93,11 +93,10 @@ void HttpConnection::read_head() {
   Result<HttpRequest> request = decode_request(std::move(*head));
   if (!request) return refuse(400, request.error());
   // The handler may be on another thread, and asking for the body would take a trip there and back.
-  Result<std::optional<Buffer>> body = owes_continue_ ? std::optional<Buffer>() : reader_.read_small_body(*stream_);
-  if (!body) return close(body.error());
+  Buffer body = owes_continue_ ? Buffer() : reader_.read_small_body(*stream_);
   phase_ = Phase::kHandling;
   deadline_.cancel();
-  listener_.on_request(std::move(*request), std::move(*body).value_or(Buffer()));
+  listener_.on_request(std::move(*request), std::move(body));
 }
 
 void HttpConnection::watch_for_departure() {
@@ -133,7 +132,7 @@ void HttpConnection::respond(HttpResponse response, uint64_t body_bytes) {
   if (phase_ != Phase::kHandling) return;
   phase_ = Phase::kAnswering;
   piece_.reset();
-  keep_alive_ = keep_alive_ && reader_.body_done() && !retiring_;
+  keep_alive_ = keep_alive_ && reader_.body_done() && (!retiring_ || reader_.has_input());
   if (response.status != 204 && response.status != 304) {
     response.headers.add("Content-Length", std::to_string(body_bytes));
   }

@@ -31,7 +31,7 @@ class HttpConnection final : private StreamListener {
   /// What `response.body` lacks of `body_bytes` is asked for with `on_room`.
   void respond(HttpResponse response, uint64_t body_bytes);
   void write_body(std::vector<Buffer> pieces);
-  /// Makes the next answer the last.
+  /// Makes the next answer the last, unless another request has already come.
   void retire() { retiring_ = true; }
   void close(const Error& reason);
 

@@ -336,6 +336,8 @@ void Server::hand_over(Shard& shard) {
 Server::Client& Server::note_event(ConnectionId id) {
   Client& client = clients_.at(id);
   if (options.threads == 0 || &shard_of(id) != &shards_.front() || client.strain == kMostStrain) return client;
+  // A retired connection lingers, and must not take the place that its successor needs.
+  if (clients_.size() >= options.max_connections / 2) return client;
   client.strain = std::max(0, client.strain + (loop_.busy() ? 1 : -1));
   if (client.strain == kMostStrain) tell_connection(id, [](HttpConnection& connection) { connection.retire(); });
   return client;

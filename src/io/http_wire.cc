@@ -169,12 +169,12 @@ Result<size_t> HttpReader::read_data(Stream& stream, MutableBytes room) {
   return bytes;
 }
 
-Result<std::optional<Buffer>> HttpReader::read_small_body(Stream& stream) {
-  if (!sized_ || data_left_ == 0 || data_left_ > HttpServer::kMostEarlyBodyBytes) return std::nullopt;
-  if (input_.size() < data_left_) RM_TRY(fill(stream, data_left_ - input_.size()));
-  if (input_.size() < data_left_) return std::nullopt;
+Buffer HttpReader::read_small_body(Stream& stream) {
+  if (!sized_ || data_left_ == 0 || data_left_ > HttpServer::kMostEarlyBodyBytes) return {};
+  if (input_.size() < data_left_ && !fill(stream, data_left_ - input_.size())) return {};
+  if (input_.size() < data_left_) return {};
   Buffer body = Buffer::allocate(data_left_);
-  RM_TRY(read_data(stream, body.writable()));
+  RM_CHECK(read_data(stream, body.writable()) == body.size());
   return body;
 }
 

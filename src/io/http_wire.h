@@ -31,8 +31,9 @@ class HttpReader {
   Result<std::optional<HttpHead>> read_head(Stream& stream);
   /// Gives what is ready of the body. A body of known length goes from the stream to `room` with no copy.
   Result<size_t> read_body(Stream& stream, MutableBytes room);
-  /// The whole body, if its length is known, it is no longer than a head may be, and all of it has come.
-  Result<std::optional<Buffer>> read_small_body(Stream& stream);
+  /// The whole body, if its length is known, it is no longer than a head may be, and all of it has come. Otherwise
+  /// it is empty, and `read_body` reports any error.
+  Buffer read_small_body(Stream& stream);
   /// Takes input that belongs to a later message. Returns whether there was room for any.
   Result<bool> read_ahead(Stream& stream);
 
