@@ -46,8 +46,8 @@ class Isal {
     for (ByteView part : parts) {
       const size_t bytes = part.size() / inputs;
       Buffer result = Buffer::allocate(outputs * bytes);
-      std::vector<const uint8_t*> in;
-      std::vector<uint8_t*> out;
+      coding::RowList<const uint8_t> in;
+      coding::RowList<uint8_t> out;
       coding::append_rows(in, part, inputs);
       coding::append_rows(out, result.writable(), outputs);
       encode_(static_cast<int>(bytes), static_cast<int>(inputs), static_cast<int>(outputs), tables.data(), in.data(),

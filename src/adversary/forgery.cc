@@ -103,7 +103,7 @@ wire::SymbolsFrame make_useless(Attacker& attacker, wire::SymbolsFrame frame) {
   for (uint8_t& factor : factors) factor = 1 + attacker.random.below(UINT8_MAX);
   for (Buffer* part : {&frame.symbols.coefficients, &frame.symbols.tags, &frame.symbols.payload}) {
     Buffer multiples = Buffer::allocate(part->size());
-    std::vector<uint8_t*> out;
+    coding::RowList<uint8_t> out;
     coding::append_rows(out, multiples.writable(), count);
     field::kernels().combine({factors.data(), 1}, std::array{part->data()}, out, part->size() / count);
     *part = std::move(multiples);

@@ -4,25 +4,9 @@
 #include <numeric>
 
 #include "coding/rows.h"
-#include "field/scalar.h"
 
 namespace relaymesh::coding {
 namespace {
-
-constexpr size_t kFieldElements = 256;
-
-/// Cauchy rows are scaled to start with 1, so that the code of a single symbol is plain copies.
-void write_code_row(size_t index, MutableBytes row, Random& random) {
-  std::ranges::fill(row, 0);
-  if (index < row.size()) {
-    row[index] = 1;
-  } else if (index < kFieldElements) {
-    const auto x = static_cast<uint8_t>(index);
-    for (size_t y = 0; y < row.size(); ++y) row[y] = field::multiply(x, field::inverse(static_cast<uint8_t>(x ^ y)));
-  } else {
-    while (field::is_zero(row)) random.fill(row);
-  }
-}
 
 /// `count` rows of the code from `first` on, with no payload or tags yet.
 Symbols code_rows(Geometry geometry, size_t first, uint32_t count, Random& random) {
@@ -47,8 +31,8 @@ std::optional<Buffer> as_source_slice(const Symbols& symbols, const Buffer& sour
 
 /// Makes every payload in one pass over the source.
 void write_payloads(const Buffer& source, Geometry geometry, std::span<Symbols> results) {
-  std::vector<const uint8_t*> coefficients;
-  std::vector<uint8_t*> out;
+  RowList<const uint8_t> coefficients;
+  RowList<uint8_t> out;
   for (Symbols& symbols : results) {
     if (auto slice = as_source_slice(symbols, source)) {
       symbols.payload = std::move(*slice);
@@ -59,7 +43,7 @@ void write_payloads(const Buffer& source, Geometry geometry, std::span<Symbols> 
     append_rows(out, symbols.payload.writable(), symbols.count);
   }
   if (out.empty()) return;
-  std::vector<const uint8_t*> in;
+  RowList<const uint8_t> in;
   append_rows(in, source.view(), geometry.source_symbols);
   field::Matrix(coefficients, geometry.source_symbols).apply(in, out, geometry.symbol_bytes);
 }
@@ -100,8 +84,8 @@ Bytes combine_tables(const Symbols& symbols, ByteView source_table) {
   const size_t width = symbols.geometry.source_symbols;
   const size_t row_bytes = source_table.size() / width;
   Bytes table(symbols.count * row_bytes);
-  std::vector<const uint8_t*> in;
-  std::vector<uint8_t*> out;
+  RowList<const uint8_t> in;
+  RowList<uint8_t> out;
   append_rows(in, source_table, width);
   append_rows(out, MutableBytes(table), symbols.count);
   field::kernels().combine({symbols.coefficients.data(), width}, in, out, row_bytes);

@@ -82,8 +82,11 @@ void combine(Weights weights, InputRows in, OutputRows out, size_t bytes) {
   }
 }
 
-RM_AVX2 void eliminate(uint8_t* rows, size_t count, const uint8_t* pivot, size_t column, size_t bytes) {
+RM_AVX2 void eliminate(uint8_t* rows, size_t count, uint8_t* pivot, size_t column, size_t bytes) {
+  const Nibbles scale = products_of(inverse(pivot[column]));
+  for (size_t at = 0; at < bytes; at += kVectorBytes) store(pivot + at, look_up(scale, split(load(pivot + at))));
   for (size_t r = 0; r < count; ++r, rows += bytes) {
+    if (rows == pivot) continue;
     const Nibbles products = products_of(rows[column]);
     for (size_t at = 0; at < bytes; at += kVectorBytes) {
       store(rows + at, load(rows + at) ^ look_up(products, split(load(pivot + at))));

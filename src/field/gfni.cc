@@ -161,8 +161,13 @@ void combine(Weights weights, InputRows in, OutputRows out, size_t bytes) {
   }
 }
 
-RM_GFNI void eliminate(uint8_t* rows, size_t count, const uint8_t* pivot, size_t column, size_t bytes) {
+RM_GFNI void eliminate(uint8_t* rows, size_t count, uint8_t* pivot, size_t column, size_t bytes) {
+  const __m512i scale = _mm512_set1_epi8(static_cast<char>(inverse(pivot[column])));
+  for (size_t at = 0; at < bytes; at += kVectorBytes) {
+    _mm512_storeu_si512(pivot + at, _mm512_gf2p8mul_epi8(_mm512_loadu_si512(pivot + at), scale));
+  }
   for (size_t r = 0; r < count; ++r, rows += bytes) {
+    if (rows == pivot) continue;
     const __m512i weight = _mm512_set1_epi8(static_cast<char>(rows[column]));
     for (size_t at = 0; at < bytes; at += kVectorBytes) {
       const __m512i product = _mm512_gf2p8mul_epi8(_mm512_loadu_si512(pivot + at), weight);

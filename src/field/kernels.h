@@ -35,8 +35,9 @@ struct Kernels {
   /// out[r] = addends[r] + the sum over c of weights[r][c] * in[c], for rows of any length. No output overlaps an
   /// input.
   void (*combine)(Weights weights, InputRows in, OutputRows out, size_t bytes);
-  /// Adds row[column] * pivot to each of `count` rows that lie back to back.
-  void (*eliminate)(uint8_t* rows, size_t count, const uint8_t* pivot, size_t column, size_t bytes);
+  /// Scales `pivot` to make pivot[column] 1, which must not be 0. Then adds row[column] * pivot to each of `count`
+  /// rows that lie back to back, except to the pivot if it is among them.
+  void (*eliminate)(uint8_t* rows, size_t count, uint8_t* pivot, size_t column, size_t bytes);
   /// The sum over i of a[i] * b[i].
   uint8_t (*dot)(const uint8_t* a, const uint8_t* b, size_t bytes);
 };

@@ -33,7 +33,7 @@ Matrix::Matrix(size_t rows, size_t columns)
     : rows_(rows),
       columns_(columns),
       stride_((columns + kRowUnitBytes - 1) / kRowUnitBytes * kRowUnitBytes),
-      cells_((rows + 1) * stride_) {}
+      cells_(rows * stride_) {}
 
 Matrix::Matrix(InputRows rows, size_t columns) : Matrix(rows.size(), columns) {
   for (size_t r = 0; r < rows_; ++r) std::copy_n(rows[r], columns, row(r).begin());
@@ -41,10 +41,8 @@ Matrix::Matrix(InputRows rows, size_t columns) : Matrix(rows.size(), columns) {
 
 void Matrix::apply(InputRows in, OutputRows out, size_t bytes) const {
   RM_CHECK(in.size() == columns_ && out.size() == rows_);
-  std::vector<const uint8_t*> dense_rows;
-  std::vector<uint8_t*> dense_out;
-  dense_rows.reserve(rows_);
-  dense_out.reserve(rows_);
+  ShortList<const uint8_t*> dense_rows;
+  ShortList<uint8_t*> dense_out;
   for (size_t r = 0; r < rows_; ++r) {
     if (const auto column = unit_column(row(r))) {
       std::copy_n(in[*column], bytes, out[r]);
@@ -60,22 +58,29 @@ void Matrix::apply(InputRows in, OutputRows out, size_t bytes) const {
 std::optional<size_t> Matrix::pivot_on(size_t index, size_t width, size_t first_row) {
   const size_t column = leading_zeros(row(index).first(width));
   if (column == width) return std::nullopt;
-  const uint8_t scale = inverse(row(index)[column]);
-  const uint8_t* unscaled = row(index).data();
-  uint8_t* pivot = row(rows_).data();
-  kernels().combine({&scale, 1}, {&unscaled, 1}, {&pivot, 1}, stride_);
-  kernels().eliminate(row(first_row).data(), rows_ - first_row, pivot, column, stride_);
-  std::copy_n(pivot, stride_, row(index).data());
+  kernels().eliminate(row(first_row).data(), rows_ - first_row, row(index).data(), column, stride_);
   return column;
 }
 
-std::vector<size_t> Matrix::independent_rows() && {
-  std::vector<size_t> independent;
-  independent.reserve(std::min(rows_, columns_));
+ShortList<size_t> Matrix::independent_rows() && {
+  ShortList<size_t> independent;
   for (size_t r = 0; r < rows_ && independent.size() < columns_; ++r) {
     if (pivot_on(r, columns_, r + 1)) independent.push_back(r);
   }
   return independent;
+}
+
+bool Matrix::reduce(size_t width, ShortList<size_t>& order) {
+  order.clear();
+  for (size_t c = 0; c < width; ++c) order.push_back(c);
+  for (size_t r = 0; r < rows_; ++r) {
+    const auto column = pivot_on(r, width, 0);
+    if (!column) return false;
+    if (*column == r) continue;
+    std::swap(order[r], order[*column]);
+    for (size_t other = 0; other < rows_; ++other) std::swap(row(other)[r], row(other)[*column]);
+  }
+  return true;
 }
 
 std::optional<Matrix> Matrix::inverted() const {
@@ -85,14 +90,10 @@ std::optional<Matrix> Matrix::inverted() const {
     std::copy_n(row(r).data(), columns_, work.row(r).data());
     work.row(r)[columns_ + r] = 1;
   }
-  std::vector<size_t> pivots(rows_);
-  for (size_t r = 0; r < rows_; ++r) {
-    const auto column = work.pivot_on(r, columns_, 0);
-    if (!column) return std::nullopt;
-    pivots[r] = *column;
-  }
-  Matrix result(rows_, columns_);
-  for (size_t r = 0; r < rows_; ++r) std::ranges::copy(work.row(r).subspan(columns_), result.row(pivots[r]).begin());
+  ShortList<size_t> order;
+  if (!work.reduce(columns_, order)) return std::nullopt;
+  std::optional<Matrix> result(std::in_place, rows_, columns_);
+  for (size_t r = 0; r < rows_; ++r) std::copy_n(&work.row(r)[columns_], columns_, result->row(order[r]).data());
   return result;
 }
 

@@ -1,11 +1,22 @@
 #pragma once
 
+#include <boost/container/small_vector.hpp>
 #include <optional>
 
 #include "base/bytes.h"
 #include "field/kernels.h"
 
 namespace relaymesh::field {
+
+/// One item for each row. For few rows, allocating would take longer than the arithmetic.
+template <typename Item>
+class ShortList : public boost::container::small_vector<Item, 32> {
+ public:
+  /// Boost's own iterators do not declare themselves contiguous.
+  operator std::span<const Item>() const {
+    return {this->data(), this->size()};
+  }  // NOLINT(google-explicit-constructor)
+};
 
 /// A small dense matrix. It starts as zeros.
 class Matrix {
@@ -24,7 +35,10 @@ class Matrix {
   void apply(InputRows in, OutputRows out, size_t bytes) const;
 
   /// The rows that no earlier ones add up to, in order. Their number is the rank.
-  [[nodiscard]] std::vector<size_t> independent_rows() &&;
+  [[nodiscard]] ShortList<size_t> independent_rows() &&;
+  /// Makes the first columns a unit matrix, by adding and scaling rows and by swapping among the first `width`
+  /// columns. `order` gets where each of those came from. Fails if the rows are dependent in those columns.
+  [[nodiscard]] bool reduce(size_t width, ShortList<size_t>& order);
   /// Of a square matrix. Nothing if it is singular.
   [[nodiscard]] std::optional<Matrix> inverted() const;
 
@@ -36,7 +50,8 @@ class Matrix {
   size_t rows_;
   size_t columns_;
   size_t stride_;
-  Bytes cells_;  ///< Has one more row than the matrix, as scratch. The padding of each row is zero.
+  /// The padding of each row is zero.
+  boost::container::small_vector<uint8_t, 8 * kRowUnitBytes> cells_;
 };
 
 /// Where the 1 is, if all other cells are zero.

@@ -18,8 +18,12 @@ void combine(Weights weights, InputRows in, OutputRows out, size_t bytes) {
   }
 }
 
-void eliminate(uint8_t* rows, size_t count, const uint8_t* pivot, size_t column, size_t bytes) {
-  for (size_t r = 0; r < count; ++r, rows += bytes) add_multiple(rows, rows[column], pivot, bytes);
+void eliminate(uint8_t* rows, size_t count, uint8_t* pivot, size_t column, size_t bytes) {
+  const uint8_t scale = inverse(pivot[column]);
+  for (size_t i = 0; i < bytes; ++i) pivot[i] = multiply(scale, pivot[i]);
+  for (size_t r = 0; r < count; ++r, rows += bytes) {
+    if (rows != pivot) add_multiple(rows, rows[column], pivot, bytes);
+  }
 }
 
 uint8_t dot(const uint8_t* a, const uint8_t* b, size_t bytes) {

@@ -112,14 +112,26 @@ TEST_F(Coding, UncodedSymbolsShareTheSourceAndDecodedOnesDoNot) {
   EXPECT_NE(decode(copies).value_or(source_).data(), source_.data());
 }
 
-TEST_F(Coding, RecodingAddsNoRankAndNeverRepeatsItself) {
+TEST_F(Coding, RecodingAddsNoRank) {
   const std::vector<Symbols> sent = send({12, 50}, {5, 0});
   const std::vector<Symbols> mixed =
       recode(std::vector{sent[0], sent[0]}, std::vector<Output>{{9, {1}}, {9, {1}}, {0, {}}}, random_);
   EXPECT_EQ(mixed[0].count, 5U);
-  EXPECT_FALSE(std::ranges::equal(mixed[0].coefficients.view(), mixed[1].coefficients.view()));
   EXPECT_EQ(rank(std::span(mixed).first(2)), 5U);
   EXPECT_FALSE(decode(std::span(mixed).first(2)));
+}
+
+TEST_F(Coding, NeitherAnEarlierMixNorAnInputForetellsAMixsSpan) {
+  const std::vector<Symbols> sent = send({12, 50}, {6, 6});
+  const std::vector<Output> half{{6, {1}}};
+  const Symbols earlier = recode(sent, half, random_)[0];
+  for (const Symbols& guess : {earlier, sent[0], sent[1]}) {
+    int overlaps = 0;
+    for (int trial = 0; trial < 1000; ++trial)
+      overlaps += rank(std::vector{guess, recode(sent, half, random_)[0]}) < 12;
+    // Two uniformly random halves overlap one time in 255.
+    EXPECT_LE(overlaps, 12);
+  }
 }
 
 TEST_F(Coding, AnyChangedByteIsCaughtAtTheNextHopEvenInALaterNodesTag) {

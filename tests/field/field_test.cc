@@ -96,10 +96,13 @@ TEST_P(EachKernel, CombinesInEveryShape) {
 TEST_P(EachKernel, EliminatesAndTakesInnerProducts) {
   for (size_t bytes = kRowUnitBytes; bytes <= 6 * kRowUnitBytes; bytes += kRowUnitBytes) {
     for (size_t column = 0; column < bytes; ++column) {
-      const Bytes pivot = noise(bytes);
+      Bytes unscaled = noise(bytes);
+      unscaled[column] |= 1;
+      Bytes pivot = unscaled;
       const Bytes before = noise(3 * bytes);
       Bytes rows = before;
       kernels().eliminate(rows.data(), 3, pivot.data(), column, bytes);
+      for (size_t i = 0; i < bytes; ++i) ASSERT_EQ(multiply(pivot[i], unscaled[column]), unscaled[i]);
       uint8_t sum = 0;
       for (size_t i = 0; i < rows.size(); ++i) {
         ASSERT_EQ(rows[i], before[i] ^ multiply(before[i - i % bytes + column], pivot[i % bytes]));
@@ -127,7 +130,7 @@ TEST_P(EachKernel, FindsTheRowsThatAddSomethingNew) {
   Matrix mix(6, 3);
   for (const auto& [row, column] : {std::pair{1, 0}, {2, 0}, {3, 1}, {4, 0}, {4, 1}, {5, 2}})
     mix.row(row)[column] = row + 1;
-  EXPECT_EQ(plain_product(mix, random_matrix(3, 70)).independent_rows(), (std::vector<size_t>{1, 3, 5}));
+  EXPECT_TRUE(std::ranges::equal(plain_product(mix, random_matrix(3, 70)).independent_rows(), std::array{1U, 3U, 5U}));
 }
 
 INSTANTIATE_TEST_SUITE_P(Supported, EachKernel, testing::ValuesIn(supported_kernels()),

@@ -90,7 +90,10 @@ TEST_F(Hop, ASymbolFromAnEarlierPlanWithTheSameGenerationNumberSpoilsNoMix) {
 }
 
 TEST_F(Hop, AMixersCoefficientsCannotBeForeseen) {
-  HandPlan plan(sender, mixing());
+  // A link that takes all that the mixer has gets the same span whatever is drawn.
+  wire::Plan narrowing = mixing();
+  narrowing.edges.back().symbols = 2;
+  HandPlan plan(sender, narrowing);
   std::set<Bytes> seen;
   for (uint64_t generation = 0; generation < 20; ++generation) {
     mixer.hear(kLiar, wire::encode(send_to_both(plan, generation)));
