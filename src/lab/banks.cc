@@ -14,7 +14,7 @@ namespace {
 /// A request costs about as much CPU as this many bytes.
 constexpr double kRequestBytes = 60e3;
 /// What one thread handles in a second, with room for bursts.
-constexpr double kThreadBytes = 300e6;
+constexpr double kThreadBytes = 600e6;
 constexpr size_t kLeastConnections = 16;
 constexpr size_t kMostConnections = 12'000;
 

@@ -4,6 +4,8 @@ namespace relaymesh::lab {
 namespace {
 
 constexpr int kWaitSeconds = 30;
+/// A request this far ahead of its batch saves a wake-up, and still leaves a quiet session with no connection.
+constexpr Duration kAskAhead = 2s;
 constexpr Duration kRetryAfter = 100ms;
 /// Each collection costs the gateway a sync, and the mesh a message to the sender.
 constexpr Duration kCollectWithin = 2s;
@@ -29,10 +31,9 @@ void Collector::finish(uint64_t through_seq, Task done) {
 void Collector::read_next() {
   if (!at_end_of_trace()) {
     if (on_finished_ && next_seq_ > through_seq_) return std::exchange(on_finished_, {})();
-    // Asking only for a batch that is due saves a connection for each quiet session.
     const BatchIndex batch = context_.workload.by_session[session_][next_seq_ - 1];
     const Instant due = context_.board.instant(context_.workload.batches[batch].due_ms);
-    if (due > context_.runtime.now()) return read_timer_.set(due);
+    if (due > context_.runtime.now() + kAskAhead) return read_timer_.set(due);
   } else if (!on_finished_) {
     return;
   }

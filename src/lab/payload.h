@@ -25,7 +25,9 @@ class Payload {
   [[nodiscard]] bool matches(uint64_t offset, ByteView bytes) const;
 
  private:
-  void fill(uint64_t offset, MutableBytes out) const;
+  /// Gives `take` each part of that range with its place in the range, for as long as it returns true.
+  template <typename Take>
+  bool all_parts(uint64_t offset, size_t bytes, Take take) const;
 
   uint64_t seed_;
   uint64_t bytes_;
