@@ -45,6 +45,7 @@ void ShapedStream::on_readable() {
     listen_timer_.set_after(kPollInterval);
   } else if (listener_ != nullptr) {
     path_.node.caught_up_at = std::max(path_.node.caught_up_at, path_.incoming.arrival.load());
+    take_up_offers();
     listener_->on_readable();
   }
 }
@@ -105,13 +106,35 @@ void ShapedStream::schedule() {
   Instant when = Instant::max();
   if (!queue_.empty()) {
     const Instant earliest = queue_.front().due - lead_;
-    when = earliest <= runtime_.now() ? earliest : std::chrono::ceil<Tick>(earliest);
+    when = earliest;
+    if (earliest > runtime_.now()) {
+      when = std::max(std::chrono::ceil<Tick>(earliest), std::chrono::floor<Tick>(queue_.front().due));
+      offer_from(earliest);
+    }
   }
   if (owes_writable_) when = std::min<Instant>(when, std::chrono::ceil<Tick>(last_departure_ - backlog_limit_ / 2));
   if (when != Instant::max()) release_timer_.set(when);
 }
 
+void ShapedStream::offer_from(std::optional<Instant> earliest) {
+  if (offered_from_) path_.node.on_offer.erase({*offered_from_, this});
+  offered_from_ = earliest;
+  if (earliest) path_.node.on_offer.emplace(*earliest, this);
+}
+
+void ShapedStream::take_up_offers() {
+  const auto& offers = path_.node.on_offer;
+  const Instant now = runtime_.now();
+  while (!offers.empty() && offers.begin()->first <= now) {
+    ShapedStream& stream = *offers.begin()->second;
+    stream.offer_from({});
+    stream.release_timer_.set(now);
+  }
+}
+
 void ShapedStream::release() {
+  offer_from({});
+  take_up_offers();
   const Instant now = runtime_.now();
   blocked_ = false;
   if (!queue_.empty() && queue_.front().due <= now + lead_) pass_due_pieces(now);

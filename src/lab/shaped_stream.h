@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <set>
 
 #include "base/runtime.h"
 #include "io/stream.h"
@@ -30,11 +31,15 @@ class Pacer {
   double free_at_us_ = 0;
 };
 
+class ShapedStream;
+
 /// What all of one node's links share.
 struct Uplinks {
   Pacer pacer;
   /// The node was handed some bytes ahead of their time, so what it sends starts no earlier than this.
   Instant caught_up_at;
+  /// Streams whose next piece may leave from this time on, if the node wakes for something else before it must.
+  std::set<std::pair<Instant, ShapedStream*>> on_offer;
 };
 
 /// The emulated link from this node to one neighbour. It outlasts connections.
@@ -54,11 +59,13 @@ struct Path {
 };
 
 /// One connection over a Path. It holds each written buffer, uncopied, until its last byte would have arrived,
-/// then meters it and passes it to the socket. To save a wake-up, a relay is handed bytes a little early and its
-/// own sending is put back to match. A site never is, so no route is quicker than the map says.
+/// then meters it and passes it to the socket. A node that is awake anyway hands a relay its bytes a little
+/// early, and that relay's own sending is put back to match. A site never gets them early, so no route is quicker
+/// than the map says.
 class ShapedStream final : public io::Stream, private io::StreamListener {
  public:
   ShapedStream(Runtime& runtime, Path& path, std::unique_ptr<io::Stream> socket);
+  ~ShapedStream() override { offer_from({}); }
 
   void set_listener(io::StreamListener& listener) override { listener_ = &listener; }
   void set_reading(bool on) override;
@@ -84,6 +91,8 @@ class ShapedStream final : public io::Stream, private io::StreamListener {
   void pass(Buffer bytes);
   void hold(Instant until);
   void schedule();
+  void offer_from(std::optional<Instant> earliest);
+  void take_up_offers();
   [[nodiscard]] bool has_room(Instant now) const;
   [[nodiscard]] std::optional<adversary::Misbehaviour> tampering() const;
 
@@ -101,6 +110,7 @@ class ShapedStream final : public io::Stream, private io::StreamListener {
   uint64_t taken_bytes_ = 0;
   Instant last_write_;
   Instant last_departure_;
+  std::optional<Instant> offered_from_;
   bool blocked_ = false;  ///< A piece is due and cannot go.
   bool frame_broken_ = false;
   bool owes_writable_ = false;

@@ -79,6 +79,30 @@ TEST_F(ShaperTest, ARouteTakesEachLinksSendingTimeAndLatency) {
   EXPECT_DOUBLE_EQ(metered().dollars, 100e-6 * 0.01);
 }
 
+TEST_F(ShaperTest, BytesThatLeaveEarlyWithAnotherWakeUpMakeTheRouteNoQuicker) {
+  Shaper relay(time, *board, network, relay_id(1));
+  Wire relay_input;
+  const Greedy from_a(relay.wrap(kA, std::make_unique<FakeSocket>(relay_input)));
+  Greedy to_b(relay.wrap(kB, std::make_unique<FakeSocket>(other_wire)));
+  const Instant start = time.now();
+  const auto wake_at = [&](Duration since_start, Wire& input) {
+    time.run_for(start + since_start - time.now());
+    input.listener->on_readable();
+    time.run_for(1us);
+  };
+  sender.write(50'000);
+  wake_at(12'900us, wire);
+  EXPECT_EQ(wire.arrived.size(), 0);
+  wake_at(13'100us, wire);
+  ASSERT_EQ(wire.arrived.size(), 50'000);
+  relay_input.listener->on_readable();
+  to_b.write(50'000);
+  wake_at(29'900us, relay_input);
+  EXPECT_EQ(other_wire.arrived.size(), 0);
+  time.run_for(100us);
+  EXPECT_EQ(other_wire.arrived.size(), 50'000);
+}
+
 TEST_F(ShaperTest, AGreedySenderGetsTheLinksCapacityWithABoundedQueue) {
   sender.on_writable();
   time.run_for(1010ms);
