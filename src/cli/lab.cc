@@ -40,6 +40,8 @@ void add_mesh_options(CLI::App& command, lab::MeshOptions& options) {
       ->check(CLI::Range(0, 64));
   command.add_option("--retention", options.retention_seconds, "Seconds that gateways keep a collected batch")
       ->check(CLI::Range(0.0, kLongestSeconds));
+  command.add_option("--name-retention", options.name_retention_seconds, "Seconds that gateways keep its name")
+      ->check(CLI::Range(0.0, kLongestSeconds));
   command.add_option("--allocation-cache", options.allocation_cache, "A folder in which runs share their allocation");
   command.add_option("--first-port", options.first_port, "Links listen on consecutive ports from this one");
   command.add_option("--hosts", options.hosts, "Every host's IPv4 address, separated by commas")

@@ -51,7 +51,7 @@ Service::Service(io::EventLoop& loop, Settings settings, node::SignedMap map)
       settings_(std::move(settings)),
       current_(std::move(map)),
       run_name_(to_hex(loop.random().array<16>())),
-      ledger_(std::make_shared<LedgerStore>(settings_.data_dir / "ledger")),
+      ledger_(std::make_shared<LedgerStore>(settings_.data_dir / node::kLedgerFolder)),
       waiters_(loop),
       adviser_(loop, settings_.planning, [this] { waiters_.wake(); }) {
   adviser_.set_map(current_.map);

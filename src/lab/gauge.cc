@@ -1,8 +1,10 @@
 #include "lab/gauge.h"
 
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include "io/log.h"
+#include "node/settings.h"
 
 namespace relaymesh::lab {
 namespace {
@@ -20,19 +22,28 @@ uint64_t sum_over(const fs::path& folder, Measure measure) {
   return sum;
 }
 
-uint64_t size_of(const fs::directory_entry& entry) {
-  std::error_code error;
-  const uint64_t size = entry.file_size(error);
-  return error ? 0 : size;
+/// Not the file's length, since a store punches holes.
+uint64_t disk_bytes_of(const fs::directory_entry& entry) {
+  struct stat status {};
+  return stat(entry.path().c_str(), &status) == 0 ? status.st_blocks * S_BLKSIZE : 0;
+}
+
+double disk_mb_in(const fs::path& folder) {
+  return static_cast<double>(sum_over<fs::recursive_directory_iterator>(folder, disk_bytes_of)) / 1e6;
 }
 
 ResourceSample sample_resources(double at_ms, const std::vector<std::pair<pid_t, Berth>>& nodes) {
   ResourceSample sample{at_ms};
   for (const auto& [pid, berth] : nodes) {
-    if (berth.role == Role::kRelay) sample.relay_rss_mb += status_mb(pid, "VmRSS");
-    if (berth.role == Role::kGateway) sample.gateway_rss_mb += status_mb(pid, "VmRSS");
-    sample.descriptors += sum_over<fs::directory_iterator>(fmt::format("/proc/{}/fd", pid), [](auto&) { return 1; });
-    sample.disk_mb += static_cast<double>(sum_over<fs::recursive_directory_iterator>(berth.data_dir(), size_of)) / 1e6;
+    Holdings& held = berth.role == Role::kRelay     ? sample.relays
+                     : berth.role == Role::kGateway ? sample.gateways
+                                                    : sample.coordinator;
+    ++held.processes;
+    held.rss_mb += status_mb(pid, "VmRSS");
+    held.descriptors += sum_over<fs::directory_iterator>(fmt::format("/proc/{}/fd", pid), [](auto&) { return 1; });
+    const double ledger_mb = disk_mb_in(berth.data_dir() / node::kLedgerFolder);
+    held.ledger_mb += ledger_mb;
+    held.disk_mb += std::max(0.0, disk_mb_in(berth.data_dir()) - ledger_mb);
   }
   return sample;
 }

@@ -67,6 +67,9 @@ std::string gateway_tables(const MeshOptions& options) {
   if (options.copies != 0) text += "refining = false\n";
   text += fmt::format("\n[batches]\ncompression = {}\n", options.compression);
   if (options.retention_seconds) text += fmt::format("retention_seconds = {}\n", *options.retention_seconds);
+  if (options.name_retention_seconds) {
+    text += fmt::format("name_retention_seconds = {}\n", *options.name_retention_seconds);
+  }
   return text;
 }
 

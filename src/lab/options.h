@@ -22,6 +22,7 @@ struct MeshOptions {
   /// For the gateways.
   uint32_t link_threads = 0;
   std::optional<double> retention_seconds;
+  std::optional<double> name_retention_seconds;
   /// A folder in which runs on the same network share their allocation.
   std::filesystem::path allocation_cache;
 

@@ -14,7 +14,8 @@ constexpr size_t kPageBytes = kPageWords * kWord;
 using Page = std::array<uint64_t, kPageWords>;
 constexpr std::string_view kIdPrefix = "batch-";
 
-/// Every page is this one under a key of its own, which costs one XOR for each word where `noise` costs a multiplication.
+/// Every page is this one under a key of its own, which costs one XOR for each word where `noise` costs a
+/// multiplication.
 const Page kPattern = [] {
   Page page;
   for (size_t i = 0; i < page.size(); ++i) page[i] = noise(0x13198a2e03707344, i);

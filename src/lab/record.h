@@ -131,13 +131,21 @@ struct LinkTotals {
   void add(const LinkTotals& other);
 };
 
-/// Of all the nodes on one host.
+/// What some processes hold between them.
+struct Holdings {
+  uint32_t processes = 0;
+  double rss_mb = 0;
+  uint64_t descriptors = 0;
+  double disk_mb = 0;  ///< Without the ledger, which is kept for months.
+  double ledger_mb = 0;
+};
+
+/// Of the running nodes on one host.
 struct ResourceSample {
   double at_ms = 0;
-  double relay_rss_mb = 0;
-  double gateway_rss_mb = 0;
-  uint64_t descriptors = 0;
-  double disk_mb = 0;
+  Holdings relays;
+  Holdings gateways;
+  Holdings coordinator;
 };
 
 struct RoleUsage {

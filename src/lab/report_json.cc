@@ -91,14 +91,21 @@ void add_timings(json::object& out, const Timings& timings) {
   out["responses"] = std::move(responses);
 }
 
+json::object object_of(const Holdings& held) {
+  return {{"processes", held.processes},
+          {"rss_mb", held.rss_mb},
+          {"descriptors", held.descriptors},
+          {"disk_mb", held.disk_mb},
+          {"ledger_mb", held.ledger_mb}};
+}
+
 json::object object_of(const HostTotals& host) {
   json::array resources;
   for (const ResourceSample& sample : host.resources) {
     resources.push_back({{"at_ms", sample.at_ms},
-                         {"relay_rss_mb", sample.relay_rss_mb},
-                         {"gateway_rss_mb", sample.gateway_rss_mb},
-                         {"descriptors", sample.descriptors},
-                         {"disk_mb", sample.disk_mb}});
+                         {"relays", object_of(sample.relays)},
+                         {"gateways", object_of(sample.gateways)},
+                         {"coordinator", object_of(sample.coordinator)}});
   }
   return {{"processes", host.processes},
           {"cpu_seconds", host.relays.cpu_seconds + host.gateways.cpu_seconds},

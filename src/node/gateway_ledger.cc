@@ -33,7 +33,7 @@ GatewayLedger::GatewayLedger(Runtime& runtime, const Membership& membership, io:
     : runtime_(runtime),
       membership_(membership),
       client_(client),
-      folder_(membership.settings().data_dir / "ledger"),
+      folder_(membership.settings().data_dir / kLedgerFolder),
       writer_(runtime),
       save_timer_(runtime, [this] { save(); }) {}
 

@@ -6,6 +6,9 @@
 
 namespace relaymesh::node {
 
+/// In the `data_dir` of a gateway or the coordinator.
+inline constexpr std::string_view kLedgerFolder = "ledger";
+
 /// The `[api]` table: where a role serves HTTP.
 struct ApiSettings {
   std::string listen;  ///< `host:port`. Loopback, unless there are TLS and a token.
