@@ -71,21 +71,23 @@ Status Segments::survey(Disk& disk) {
     segment.holders.resize((std::min<uint64_t>(size, kMaxSegmentBytes) + kBlockBytes - 1) / kBlockBytes);
   }
   for (const uint64_t number : present) segments_.try_emplace(number);
-  if (!present.empty()) open_segment_ = *present.rbegin() + 1;
+  if (!present.empty()) next_segment_ = *present.rbegin() + 1;
   return {};
 }
 
-Extent Segments::place(uint32_t size, uint64_t checksum) {
-  const uint32_t used = segments_[open_segment_].end;
-  if (used > 0 && used + size > segment_bytes_) ++open_segment_;
-  Segment& segment = segments_[open_segment_];
-  const Extent extent{.segment = open_segment_, .offset = segment.end, .size = size, .checksum = checksum};
+Extent Segments::place(size_t lane, uint32_t size, uint64_t checksum) {
+  std::optional<uint64_t>& open = open_.at(lane);
+  if (!open || segments_.at(*open).end + size > segment_bytes_) open = next_segment_++;
+  Segment& segment = segments_[*open];
+  const Extent extent{.segment = *open, .offset = segment.end, .size = size, .checksum = checksum};
   segment.end += size;
   return extent;
 }
 
-void Segments::align() {
-  uint32_t& end = segments_[open_segment_].end;
+void Segments::align(size_t lane) {
+  const std::optional<uint64_t>& open = open_.at(lane);
+  if (!open) return;
+  uint32_t& end = segments_.at(*open).end;
   end = (end + kPageBytes - 1) / kPageBytes * kPageBytes;
 }
 
@@ -106,11 +108,13 @@ void Segments::release(const Extent& extent) {
 Garbage Segments::take_garbage(bool holes) {
   Garbage garbage;
   for (auto& [number, segment] : segments_) {
-    if (number == open_segment_ && segment.held_chunks == 0 && segment.end >= kLeastClosedBytes) ++open_segment_;
-    if (number != open_segment_ && segment.held_chunks == 0) {
+    auto* const lane = std::ranges::find(open_, number);
+    const bool is_open = lane != open_.end();
+    if (segment.held_chunks == 0 && (!is_open || segment.end >= kLeastClosedBytes)) {
+      if (is_open) lane->reset();
       (segment.end > segment_bytes_ / 2 ? garbage.full_segments : garbage.segments).push_back(number);
     } else if (holes && std::exchange(segment.may_have_holes, false)) {
-      find_holes(number, segment, garbage);
+      find_holes(number, segment, is_open, garbage);
     }
   }
   for (const uint64_t number : garbage.segments) segments_.erase(number);
@@ -118,9 +122,9 @@ Garbage Segments::take_garbage(bool holes) {
   return garbage;
 }
 
-void Segments::find_holes(uint64_t number, Segment& segment, Garbage& garbage) const {
-  // The last block of the open segment is still being filled.
-  const size_t blocks = number == open_segment_ ? segment.end / kBlockBytes : segment.holders.size();
+void Segments::find_holes(uint64_t number, Segment& segment, bool is_open, Garbage& garbage) {
+  // The last block of an open segment is still being filled.
+  const size_t blocks = is_open ? segment.end / kBlockBytes : segment.holders.size();
   bool in_hole = false;
   for (uint32_t block = 0; block < std::min(blocks, segment.holders.size()); ++block) {
     const bool unused = segment.holders[block] == 0;

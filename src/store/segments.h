@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <map>
 
 #include "base/buffer.h"
@@ -12,6 +13,11 @@ namespace relaymesh::store {
 /// A batch is stored, checked and compressed in chunks of this size, the last one shorter.
 inline constexpr size_t kChunkBytes = 256 * 1024;
 inline constexpr uint32_t kMaxSegmentBytes = 64 * 1024 * 1024;
+/// How many segments may be filled side by side.
+inline constexpr size_t kLanes = 3;
+
+/// One chunk's bytes, in order.
+using Pieces = std::vector<Buffer>;
 
 /// Where one chunk lies.
 struct Extent {
@@ -52,10 +58,11 @@ class Segments {
   /// the first `place`.
   Status survey(Disk& disk);
 
-  /// Room for a chunk, after every earlier one. It is garbage unless it is held at once.
-  Extent place(uint32_t size, uint64_t checksum);
-  /// The next chunk will start on a page.
-  void align();
+  /// Room for a chunk, after every earlier one of its lane. It is garbage unless it is held at once.
+  Extent place(size_t lane, uint32_t size, uint64_t checksum);
+  /// The lane's next chunk will start on a page.
+  void align(size_t lane);
+  [[nodiscard]] bool has_open_segment(size_t lane) const { return open_.at(lane).has_value(); }
   void hold(const Extent& extent);
   void release(const Extent& extent);
 
@@ -71,11 +78,12 @@ class Segments {
     bool may_have_holes = true;
   };
 
-  void find_holes(uint64_t number, Segment& segment, Garbage& garbage) const;
+  static void find_holes(uint64_t number, Segment& segment, bool is_open, Garbage& garbage);
 
   uint32_t segment_bytes_;
   std::map<uint64_t, Segment> segments_;
-  uint64_t open_segment_ = 1;
+  std::array<std::optional<uint64_t>, kLanes> open_;
+  uint64_t next_segment_ = 1;
 };
 
 /// The stored bytes of one batch, which stay on the disk for as long as this lives.

@@ -7,7 +7,7 @@ constexpr uint64_t kMiB = 1024 * 1024;
 /// Fewer bytes than this wait to be written with their group.
 constexpr uint64_t kLeastWriteBytes = 2 * kMiB;
 /// Beside those being written, so that the next write is ready when one ends.
-constexpr uint64_t kMostQueuedBytes = 8 * kMiB;
+constexpr uint64_t kFullLaneBytes = 4 * kMiB;
 constexpr uint64_t kMostUnsyncedBytes = 128 * kMiB;
 constexpr uint64_t kMostRecentBytes = 64 * kMiB;
 /// The rest of a huge batch would only push out its own start, and every other batch.
@@ -27,43 +27,13 @@ void run_all(std::vector<Task>& tasks) {
   for (const Task& task : std::exchange(tasks, {})) task();
 }
 
+void add_once(std::vector<FilePtr>& files, const std::vector<FilePtr>& more) {
+  for (const FilePtr& file : more) {
+    if (std::ranges::find(files, file) == files.end()) files.push_back(file);
+  }
+}
+
 }  // namespace
-
-/// Chunks come in the order of their places, so only the newest segment is open.
-class Store::SegmentWriter {
- public:
-  explicit SegmentWriter(DiskPtr disk) : disk_(std::move(disk)) {}
-
-  /// Adds the files that it wrote to `touched`.
-  Status write(std::span<const Chunk> chunks, std::vector<FilePtr>& touched) {
-    for (auto next = chunks.begin(); next != chunks.end();) {
-      const Extent& first = next->extent;
-      if (first.offset == 0) RM_TRY(begin_segment(*next));
-      std::vector<ByteView> parts;
-      for (; next != chunks.end() && next->extent.segment == first.segment; ++next) {
-        for (const Buffer& piece : next->pieces) parts.push_back(piece.view());
-      }
-      RM_TRY(file_->write(first.offset, parts));
-      touched.push_back(file_);
-    }
-    return {};
-  }
-
- private:
-  Status begin_segment(const Chunk& first) {
-    const std::string name = segment_name(first.extent.segment);
-    if (first.spare) {
-      RM_TRY(disk_->rename(segment_name(*first.spare), name));
-    } else {
-      RM_TRY(disk_->create(name));
-    }
-    RM_ASSIGN(file_, disk_->open_uncached(name));
-    return disk_->sync_names();
-  }
-
-  DiskPtr disk_;
-  FilePtr file_;
-};
 
 Result<std::unique_ptr<Store>> Store::open(Runtime& runtime, DiskPtr disk, std::shared_ptr<Segments> segments,
                                            Journaled& state, Task on_failure) {
@@ -86,27 +56,34 @@ Store::Store(Runtime& runtime, DiskPtr disk, std::shared_ptr<Segments> segments,
       segments_(std::move(segments)),
       state_(state),
       on_failure_(std::move(on_failure)),
-      writer_(std::make_shared<SegmentWriter>(disk_)),
       journal_(std::make_shared<Journal>(std::move(journal))),
+      recent_(kMostRecentBytes),
       journal_bytes_(journal_->bytes()),
       snapshot_bytes_(journal_bytes_),
       holes_due_(runtime.now() + kHoleInterval),
       step_timer_(runtime, [this] { step(); }) {}
 
 void Store::put(Payload& payload, Pieces chunk, uint64_t checksum) {
-  const size_t size = size_of(chunk);
-  const Extent extent = segments_->place(size, checksum);
+  const size_t index = lane_for_chunk();
+  const Extent extent = segments_->place(index, size_of(chunk), checksum);
   payload.add(extent);
   if (failure_) return;
-  put_bytes_ += size;
-  queued_bytes_ += size;
-  queued_.push_back({extent, std::move(chunk)});
+  put_bytes_ += extent.size;
+  if (payload.extents().size() <= kMostRecentChunksOfBatch) recent_.add(extent, chunk);
+  std::optional<uint64_t> spare;
   if (extent.offset == 0 && !spares_.empty()) {
-    queued_.back().spare = spares_.front().segment;
+    spare = spares_.front().segment;
     spares_.pop_front();
   }
-  if (payload.extents().size() <= kMostRecentChunksOfBatch) remember(queued_.back());
-  if (!writing_ && queued_bytes_ >= kLeastWriteBytes) step_timer_.set_within(0us);
+  Lane& lane = lanes_.at(index);
+  lane.add({extent, std::move(chunk), spare});
+  if (!lane.writing() && lane.queued_bytes() >= kLeastWriteBytes) step_timer_.set_within(0us);
+}
+
+/// Each lane in use costs a commit another sync, so a later one takes only what the earlier cannot keep up with.
+size_t Store::lane_for_chunk() const {
+  const auto* lane = std::ranges::find_if(lanes_, [](const Lane& one) { return one.queued_bytes() < kFullLaneBytes; });
+  return (lane != lanes_.end() ? lane : std::ranges::min_element(lanes_, {}, &Lane::queued_bytes)) - lanes_.begin();
 }
 
 void Store::when_durable(Task task) {
@@ -114,23 +91,10 @@ void Store::when_durable(Task task) {
   if (!group_ || failure_) step_timer_.set_by(next_group_);
 }
 
-bool Store::crowded() const { return !failure_ && queued_bytes_ > kMostQueuedBytes; }
+bool Store::crowded() const { return !failure_ && lanes_.at(lane_for_chunk()).queued_bytes() >= kFullLaneBytes; }
 
 uint64_t Store::room_bytes() const {
   return free_bytes_ - std::min(free_bytes_, put_bytes_ - written_bytes_ + journal_bytes_ + kReserveBytes);
-}
-
-void Store::remember(const Chunk& chunk) {
-  recent_.emplace_hint(recent_.end(), std::pair(chunk.extent.segment, chunk.extent.offset), chunk);
-  recent_bytes_ += chunk.extent.size;
-  while (recent_bytes_ > kMostRecentBytes) take_recent(recent_.begin()->second.extent);
-}
-
-Pieces Store::take_recent(const Extent& extent) {
-  auto found = recent_.extract({extent.segment, extent.offset});
-  if (!found) return {};
-  recent_bytes_ -= found.mapped().extent.size;
-  return std::move(found.mapped().pieces);
 }
 
 void Store::read(PayloadPtr payload, size_t index, std::function<void(Pieces)> done) {
@@ -158,16 +122,17 @@ void Store::step() {
     if (runtime_.now() >= next_group_) close_group();
     if (!group_) step_timer_.set_by(next_group_);
   }
-  const bool group_waits = group_ && group_->needs_written_bytes > written_bytes_;
-  const bool worth_writing = queued_bytes_ >= kLeastWriteBytes && unsynced_bytes < kMostUnsyncedBytes;
-  if (!writing_ && (group_waits || worth_writing)) write_chunks();
-  if (group_ && !group_waits && !group_->syncing) sync_group();
+  if (group_ && !group_->syncing) sync_group();
+  for (size_t lane = 0; lane < kLanes; ++lane) {
+    const bool worth_writing = lanes_.at(lane).queued_bytes() >= kLeastWriteBytes && unsynced_bytes < kMostUnsyncedBytes;
+    if (!lanes_.at(lane).writing() && (group_awaits(lane) || worth_writing)) write_chunks(lane);
+  }
   if (!crowded()) run_all(uncrowded_tasks_);
 }
 
 void Store::close_group() {
-  Group group{
-      .records = state_.take_changes(), .needs_written_bytes = put_bytes_, .tasks = std::exchange(durable_tasks_, {})};
+  Group group{.records = state_.take_changes(), .tasks = std::exchange(durable_tasks_, {})};
+  std::ranges::transform(lanes_, group.needs_written_bytes.begin(), &Lane::added_bytes);
   if (journal_bytes_ > kLeastJournalWasteBytes + 2 * snapshot_bytes_ &&
       journal_bytes_ > 3 * state_.rough_snapshot_bytes()) {
     group.records = state_.snapshot();
@@ -180,45 +145,60 @@ void Store::close_group() {
   group_ = std::move(group);
 }
 
-void Store::write_chunks() {
-  struct Job {
-    std::vector<Chunk> chunks;
-    std::vector<FilePtr> touched;
-    uint64_t free_bytes = 0;
-  };
-  writing_ = true;
-  queued_bytes_ = 0;
-  segments_->align();
-  auto job = std::make_shared<Job>(Job{.chunks = std::exchange(queued_, {})});
-  run(
-      [job, writer = writer_, disk = disk_]() -> Status {
-        RM_TRY(writer->write(job->chunks, job->touched));
-        RM_ASSIGN(job->free_bytes, disk->free_bytes());
-        return {};
-      },
-      [this, job, through = put_bytes_] {
-        writing_ = false;
-        written_bytes_ = through;
-        free_bytes_ = job->free_bytes;
-        for (FilePtr& file : job->touched) {
-          if (unsynced_files_.empty() || unsynced_files_.back() != file) unsynced_files_.push_back(std::move(file));
-        }
+bool Store::group_awaits(size_t lane) const {
+  return group_ && group_->needs_written_bytes.at(lane) > lanes_.at(lane).written_bytes();
+}
+
+std::shared_ptr<Lane::Write> Store::begin_write(size_t lane) {
+  segments_->align(lane);
+  return lanes_.at(lane).begin_write();
+}
+
+void Store::end_write(size_t lane, Lane::Write& write) {
+  const uint64_t before = lanes_.at(lane).written_bytes();
+  lanes_.at(lane).end_write(write);
+  written_bytes_ += lanes_.at(lane).written_bytes() - before;
+  free_bytes_ = write.free_bytes();
+}
+
+void Store::write_chunks(size_t lane) {
+  const auto write = begin_write(lane);
+  run([write, disk = disk_] { return write->run(*disk); },
+      [this, lane, write] {
+        end_write(lane, *write);
+        add_once(unsynced_files_, write->touched());
         step();
       });
 }
 
 void Store::sync_group() {
   RM_CHECK(group_.has_value());
+  for (size_t lane = 1; lane < kLanes; ++lane) {
+    if (group_awaits(lane)) return;
+  }
+  // A short write is done by the job that syncs it, which saves a trip between threads.
+  std::shared_ptr<Lane::Write> write;
+  uint64_t through = written_bytes_;
+  if (group_awaits(0)) {
+    if (lanes_[0].writing() || lanes_[0].queued_bytes() >= kLeastWriteBytes) return;
+    through += lanes_[0].queued_bytes();
+    write = begin_write(0);
+  }
   group_->syncing = true;
   run(
-      [files = std::exchange(unsynced_files_, {}), records = std::move(group_->records),
-       is_snapshot = group_->is_snapshot, journal = journal_, disk = disk_]() -> Status {
+      [write, files = std::exchange(unsynced_files_, {}), records = std::move(group_->records),
+       is_snapshot = group_->is_snapshot, journal = journal_, disk = disk_]() mutable -> Status {
+        if (write) {
+          RM_TRY(write->run(*disk));
+          add_once(files, write->touched());
+        }
         for (const FilePtr& file : files) RM_TRY(file->sync());
         if (!is_snapshot) return records.empty() ? Status() : journal->append(records);
         RM_ASSIGN(*journal, Journal::create(*disk, records));
         return {};
       },
-      [this, through = written_bytes_] {
+      [this, write, through] {
+        if (write) end_write(0, *write);
         Group group = *std::exchange(group_, std::nullopt);
         synced_bytes_ = through;
         journal_bytes_ = journal_->bytes();
@@ -236,6 +216,9 @@ void Store::tidy() {
   // The records that let go of this space are synced before it is removed.
   when_durable([this, garbage = segments_->take_garbage(holes)]() mutable {
     if (failure_) return;
+    for (size_t lane = 0; lane < kLanes; ++lane) {
+      if (!segments_->has_open_segment(lane)) lanes_.at(lane).close_if_idle();
+    }
     sort_spares(garbage);
     auto free_bytes = std::make_shared<uint64_t>();
     run(
@@ -277,7 +260,7 @@ void Store::fail_to_read(const Error& error) { fail({fmt::format("{}. {}", error
 void Store::fail(const Error& error) {
   if (failure_) return;
   failure_ = error.message;
-  queued_.clear();
+  for (Lane& lane : lanes_) lane.drop_queued();
   when_durable(on_failure_);
 }
 

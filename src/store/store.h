@@ -5,12 +5,10 @@
 
 #include "base/runtime.h"
 #include "store/journal.h"
-#include "store/segments.h"
+#include "store/lane.h"
+#include "store/recent_chunks.h"
 
 namespace relaymesh::store {
-
-/// One chunk's bytes, in order.
-using Pieces = std::vector<Buffer>;
 
 /// The state that the journal keeps. The store does not look inside its records.
 class Journaled {
@@ -46,7 +44,7 @@ class Store {
 
   /// A chunk that was put lately is still in memory for its first reader. Otherwise this is empty, and a job
   /// reads the chunk from `disk()`.
-  Pieces take_recent(const Extent& extent);
+  Pieces take_recent(const Extent& extent) { return recent_.take(extent); }
   [[nodiscard]] const DiskPtr& disk() const { return disk_; }
   /// Reads a synced chunk from the disk. If it cannot, the store fails, and there are no pieces.
   void read(PayloadPtr payload, size_t index, std::function<void(Pieces)> done);
@@ -62,21 +60,14 @@ class Store {
   [[nodiscard]] uint64_t commits() const { return commits_; }
 
  private:
-  struct Chunk {
-    Extent extent;
-    Pieces pieces;
-    /// For a segment's first chunk: the unused segment whose file it takes over.
-    std::optional<uint64_t> spare;
-  };
   /// What one commit makes durable.
   struct Group {
     Bytes records;
     bool is_snapshot = false;
-    uint64_t needs_written_bytes = 0;
+    std::array<uint64_t, kLanes> needs_written_bytes{};
     std::vector<Task> tasks;
     bool syncing = false;
   };
-  class SegmentWriter;
 
   Store(Runtime& runtime, DiskPtr disk, std::shared_ptr<Segments> segments, Journaled& state, Journal journal,
         Task on_failure);
@@ -84,11 +75,15 @@ class Store {
   void fail(const Error& error);
   void step();
   void close_group();
-  void write_chunks();
+  [[nodiscard]] size_t lane_for_chunk() const;
+  [[nodiscard]] bool group_awaits(size_t lane) const;
+  std::shared_ptr<Lane::Write> begin_write(size_t lane);
+  void end_write(size_t lane, Lane::Write& write);
+  void write_chunks(size_t lane);
+  /// Starts the group's sync, unless it must wait for writes.
   void sync_group();
   /// Takes the full segments as spares, and adds the spares that are not needed.
   void sort_spares(Garbage& garbage);
-  void remember(const Chunk& chunk);
   /// Offloads `job`. Then runs `done`, or fails the store.
   void run(std::function<Status()> job, Task done);
 
@@ -99,13 +94,10 @@ class Store {
   Task on_failure_;
   std::optional<std::string> failure_;
 
-  // Each is used by one job at a time.
-  std::shared_ptr<SegmentWriter> writer_;
+  /// Used by one job at a time.
   std::shared_ptr<Journal> journal_;
 
-  std::vector<Chunk> queued_;
-  uint64_t queued_bytes_ = 0;
-  bool writing_ = false;
+  std::array<Lane, kLanes> lanes_;
   std::vector<FilePtr> unsynced_files_;
   // Since the start.
   uint64_t put_bytes_ = 0;
@@ -117,9 +109,7 @@ class Store {
   std::optional<Group> group_;
   Instant next_group_;
 
-  /// By segment and offset, so the oldest comes first.
-  std::map<std::pair<uint64_t, uint32_t>, Chunk> recent_;
-  uint64_t recent_bytes_ = 0;
+  RecentChunks recent_;
   /// Kept here, since a payload must be let go of on this thread.
   std::list<PayloadPtr> being_read_;
 

@@ -1,0 +1,25 @@
+#include "store/recent_chunks.h"
+
+namespace relaymesh::store {
+namespace {
+
+uint64_t place_of(const Extent& extent) { return extent.segment * kMaxSegmentBytes + extent.offset; }
+
+}  // namespace
+
+void RecentChunks::add(const Extent& extent, Pieces pieces) {
+  by_place_.emplace(place_of(extent), oldest_first_.insert(oldest_first_.end(), {extent, std::move(pieces)}));
+  bytes_ += extent.size;
+  while (bytes_ > most_bytes_) take(oldest_first_.front().extent);
+}
+
+Pieces RecentChunks::take(const Extent& extent) {
+  const auto found = by_place_.extract(place_of(extent));
+  if (!found) return {};
+  Pieces pieces = std::move(found.mapped()->pieces);
+  bytes_ -= found.mapped()->extent.size;
+  oldest_first_.erase(found.mapped());
+  return pieces;
+}
+
+}  // namespace relaymesh::store
