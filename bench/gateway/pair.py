@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """One bank sends to another over three wide routes, through `lab run`, which checks every byte.
 
-    bench/gateway/pair.py --gbps 10 --link-threads 3 --dir /dev/shm
+    bench/gateway/pair.py --gbps 10 --dir /dev/shm
     bench/gateway/pair.py --batches-per-second 10000 --batch-bytes 3000
 """
 
@@ -24,7 +24,7 @@ def main() -> None:
     load.add_argument("--batches-per-second", type=float)
     parser.add_argument("--batch-bytes", type=int, default=16_000_000)
     parser.add_argument("--seconds", type=float, default=10)
-    parser.add_argument("--link-threads", type=int, default=0)
+    parser.add_argument("--link-threads", type=int, help="instead of the gateways' default")
     parser.add_argument("--dir", help="where the gateways store batches")
     options = parser.parse_args()
 
@@ -36,7 +36,7 @@ def main() -> None:
     with tempfile.TemporaryDirectory(dir=options.dir) as name:
         folder = Path(name)
         relaymesh("lab", "run", workload.write(folder), "--dir", folder / "run", "--report", folder / "report.json",
-                  "--link-threads", options.link_threads)
+                  *([] if options.link_threads is None else ["--link-threads", options.link_threads]))
         report = json.loads((folder / "report.json").read_text())
 
     cpu_seconds, waits = report["cpu_seconds"]["gateways"], report["ack_ms"]["all"]

@@ -5,6 +5,7 @@
 #include "gateway/api.h"
 #include "gateway/metrics.h"
 #include "io/log.h"
+#include "io/warm_heap.h"
 #include "node/api.h"
 
 namespace relaymesh::gateway {
@@ -16,6 +17,7 @@ constexpr size_t kApiThreads = 4;
 
 Status run(io::EventLoop& loop, const std::filesystem::path& settings_file, const Parts& parts) {
   RM_ASSIGN(const Settings settings, load_settings(settings_file));
+  const io::WarmHeap heap(loop);
   RM_ASSIGN(const auto gateway, Gateway::start(loop, settings, parts));
 
   Api api(*gateway, settings.node.api.token);

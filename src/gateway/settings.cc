@@ -6,6 +6,7 @@ namespace {
 constexpr double kMaxRetentionSeconds = 10 * 366 * 86400.0;
 constexpr int64_t kMinStoreBytes = 1024;
 constexpr int64_t kMaxStoreBytes = int64_t{1} << 50;
+constexpr size_t kDefaultLinkThreads = 3;
 constexpr int64_t kMaxNames = 1'000'000'000;
 
 custody::Options read_batch_options(node::SettingsFile& file) {
@@ -42,7 +43,7 @@ protocol::EndpointOptions read_planning_options(node::SettingsFile& file) {
 
 Result<Settings> load_settings(const std::filesystem::path& path) {
   RM_ASSIGN(auto file, node::SettingsFile::load(path));
-  Settings settings{node::read_node_settings(file, kDefaultApiAddress), read_batch_options(file),
+  Settings settings{node::read_node_settings(file, kDefaultApiAddress, kDefaultLinkThreads), read_batch_options(file),
                     read_planning_options(file)};
   if (settings.node.api.token.empty()) {
     file.reject("api.token_file", "is missing: a gateway's API needs a token, even on loopback");

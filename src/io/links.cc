@@ -143,7 +143,7 @@ Result<std::unique_ptr<TcpLinks>> TcpLinks::listen(EventLoop& loop, LinkOptions 
                       .self = credentials.self,
                       .tls = TlsContext::for_node(credentials.current(*map)),
                       .incarnation = loop.random().next(),
-                      .threads = std::vector<LoopThread>(options.threads)};
+                      .threads = std::vector<std::unique_ptr<LoopThread>>(options.threads)};
   return std::make_unique<NodeLinks>(std::move(commons), std::move(acceptor));
 }
 

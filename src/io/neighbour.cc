@@ -48,9 +48,8 @@ Neighbour::Neighbour(LinkCommons& commons, NodeId id)
 void Neighbour::dial() {
   if (commons_.loop.now() < quiet_until_) return redial_.set(quiet_until_);
   const network::Network& network = commons_.map->network;
-  add_candidate(TlsSide::kClient, [address = commons_.map->enrolment(id_).address](EventLoop& loop) {
-    return std::make_unique<SocketStream>(loop, address, kSocketOptions);
-  });
+  const std::string& address = commons_.map->enrolment(id_).address;
+  add_candidate(TlsSide::kClient, std::make_unique<SocketStream>(commons_.loop, address, kSocketOptions));
   // If this one hangs on a dark path, the next finds the path's return.
   const std::optional<LinkId> link = network.link_between(commons_.self, id_);
   const Duration round_trip = from_ms(link ? 2 * network.link(*link).latency_ms : 0);
@@ -58,21 +57,25 @@ void Neighbour::dial() {
 }
 
 void Neighbour::accept(Descriptor socket) {
-  add_candidate(TlsSide::kServer, [owned = std::make_shared<Descriptor>(std::move(socket))](EventLoop& loop) {
-    return std::make_unique<SocketStream>(loop, std::move(*owned), kSocketOptions);
-  });
+  add_candidate(TlsSide::kServer, std::make_unique<SocketStream>(commons_.loop, std::move(socket), kSocketOptions));
 }
 
-std::unique_ptr<Stream> Neighbour::open_stream(ThreadedStream::Opener open) {
-  std::vector<LoopThread>& threads = commons_.threads;
-  std::unique_ptr<Stream> stream =
-      threads.empty()
-          ? open(commons_.loop)
-          : std::make_unique<ThreadedStream>(commons_.loop, threads[index(id_) % threads.size()].loop(), open);
+std::unique_ptr<Stream> Neighbour::wrap(std::unique_ptr<SocketStream> socket) {
+  const auto far_loop = [&commons = commons_]() -> EventLoop& {
+    std::unique_ptr<LoopThread>& thread = commons.threads[commons.next_thread++ % commons.threads.size()];
+    if (!thread) thread = std::make_unique<LoopThread>();
+    return thread->loop();
+  };
+  std::unique_ptr<Stream> stream;
+  if (commons_.threads.empty()) {
+    stream = std::move(socket);
+  } else {
+    stream = std::make_unique<ThreadedStream>(commons_.loop, std::move(socket), far_loop);
+  }
   return commons_.wrap_stream ? commons_.wrap_stream(commons_.loop, id_, std::move(stream)) : std::move(stream);
 }
 
-void Neighbour::add_candidate(TlsSide side, ThreadedStream::Opener open) {
+void Neighbour::add_candidate(TlsSide side, std::unique_ptr<SocketStream> socket) {
   // The two kinds are counted apart, so that callers who only claim to be this neighbour cannot crowd out our own
   // dials. Of those the oldest stays, since it may be slow rather than lost.
   const bool dialled = side == TlsSide::kClient;
@@ -86,7 +89,7 @@ void Neighbour::add_candidate(TlsSide side, ThreadedStream::Opener open) {
   const LinkPreamble preamble = dialled ? LinkPreamble{commons_.self, id_} : LinkPreamble{id_, commons_.self};
   LinkConnection::Listener& listener = *this;
   candidates_.push_back(
-      std::make_unique<LinkConnection>(commons_.loop, commons_.tls, side, preamble, open_stream(open), listener));
+      std::make_unique<LinkConnection>(commons_.loop, commons_.tls, side, preamble, wrap(std::move(socket)), listener));
 }
 
 bool Neighbour::key_is_listed(const LinkConnection& connection) const {

@@ -20,7 +20,9 @@ struct LinkCommons {
   uint64_t incarnation;
   wire::LinkListener* listener = nullptr;
   LinkStatistics statistics;
-  std::vector<LoopThread> threads;
+  /// For sending on fast links, which take them in turn. Each starts when it is first needed.
+  std::vector<std::unique_ptr<LoopThread>> threads;
+  size_t next_thread = 0;
 };
 
 /// Keeps one connection to one neighbour as the link. docs/links.md says how the two ends agree on which.
@@ -50,8 +52,8 @@ class Neighbour final : private LinkConnection::Listener {
   void on_failed(LinkConnection& connection, LinkConnection::Failure failure, std::string_view reason) override;
 
   void dial();
-  void add_candidate(TlsSide side, ThreadedStream::Opener open);
-  std::unique_ptr<Stream> open_stream(ThreadedStream::Opener open);
+  void add_candidate(TlsSide side, std::unique_ptr<SocketStream> socket);
+  std::unique_ptr<Stream> wrap(std::unique_ptr<SocketStream> socket);
   void refuse(LinkConnection& connection, std::string_view reason);
   void greet(LinkConnection& connection);
   void on_greeting(LinkConnection& connection, ByteView greeting);

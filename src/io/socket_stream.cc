@@ -1,5 +1,6 @@
 #include "io/socket_stream.h"
 
+#include <fcntl.h>
 #include <netinet/in.h>
 #include <netinet/tcp.h>
 
@@ -165,6 +166,10 @@ void SocketStream::notify_if_writable() {
 void SocketStream::finish() {
   finishing_ = true;
   if (!blocked_) flush();
+}
+
+Descriptor SocketStream::duplicate() const {
+  return Descriptor(connected_ ? fcntl(socket_.get(), F_DUPFD_CLOEXEC, 0) : -1);
 }
 
 Descriptor SocketStream::release() {

@@ -30,6 +30,10 @@ class SocketStream final : public Stream {
   void write(Buffer bytes) override;
   bool writable() override;
 
+  /// Written, and not yet with the kernel.
+  [[nodiscard]] size_t unsent_bytes() const { return unsent_bytes_; }
+  /// Another descriptor of the socket. Not valid until it is connected, or if the process has none left.
+  [[nodiscard]] Descriptor duplicate() const;
   /// Ends this direction, once all that was written has left.
   void finish();
   /// Gives up the socket of a stream that has written nothing, and is of no more use.

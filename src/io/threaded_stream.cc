@@ -1,144 +1,128 @@
 #include "io/threaded_stream.h"
 
+#include <atomic>
+#include <deque>
 #include <utility>
 
 namespace relaymesh::io {
 namespace {
 
-constexpr size_t kChunkBytes = 256 * 1024;
-/// Each way, enough that neither loop waits for the other to wake.
-constexpr size_t kMostChunks = 8;
+/// Enough that neither loop waits for the other to wake.
+constexpr size_t kMostFarBytes = 4 * 1024 * 1024;
+/// A burst that would take this long at the fast rate does not count as fast.
+constexpr Duration kLongestBurst = 100ms;
+constexpr Duration kStaysFast = 200ms;
 
 }  // namespace
 
+/// Writes through a second descriptor of the socket. Errors reach the owner when it reads.
 class ThreadedStream::FarEnd final : private StreamListener {
  public:
-  std::function<void(Result<Buffer>)> deliver;
-  std::function<void(size_t)> report_sent;
+  FarEnd(EventLoop& loop, Task on_room) : loop(loop), on_room_(std::move(on_room)) {}
 
-  void open(std::unique_ptr<Stream> stream) {
-    stream_ = std::move(stream);
-    stream_->set_listener(*this);
+  EventLoop& loop;
+  /// Written by the owner, and not yet with the kernel.
+  std::atomic<size_t> unsent_bytes = 0;
+  /// The owner wants `on_room` once `unsent_bytes` is below this.
+  std::atomic<size_t> wanted_below_bytes = 0;
+
+  // These run on `loop`.
+  void open(Descriptor socket) {
+    socket_.emplace(loop, std::move(socket)).set_listener(*this);
+    socket_->set_reading(false);
   }
-  void close() { stream_.reset(); }
-
-  void write(const std::vector<Buffer>& pieces) {
-    for (const Buffer& piece : pieces) {
-      unreported_bytes_ += piece.size();
-      stream_->write(piece);
-    }
+  void close() {
+    socket_.reset();
+    lifetime_.renew();
+  }
+  void write(std::vector<Buffer> pieces) {
+    std::ranges::move(pieces, std::back_inserter(waiting_));
     on_writable();
   }
 
-  void allow_chunk() {
-    if (chunks_out_-- == kMostChunks && !ended_) stream_->set_reading(true);
-  }
-
  private:
-  void on_readable() override {
-    Buffer chunk = Buffer::allocate(kChunkBytes);
-    const Result<size_t> bytes = stream_->read_into(chunk.writable());
-    if (bytes == size_t{0}) return;
-    ended_ = !bytes;
-    if (++chunks_out_ == kMostChunks || ended_) stream_->set_reading(false);
-    deliver(bytes.map([&](size_t size) { return chunk.slice(0, size); }));
-  }
+  void on_readable() override {}
 
   void on_writable() override {
-    if (unreported_bytes_ > 0 && stream_->writable()) report_sent(std::exchange(unreported_bytes_, 0));
+    if (!socket_) return;
+    for (; !waiting_.empty() && socket_->writable(); waiting_.pop_front()) {
+      given_bytes_ += waiting_.front().size();
+      socket_->write(std::move(waiting_.front()));
+    }
+    // After the socket's own flush.
+    loop.at_end_of_turn(lifetime_.guard([this] { report(); }));
   }
 
-  std::unique_ptr<Stream> stream_;
-  size_t chunks_out_ = 0;
-  size_t unreported_bytes_ = 0;
-  bool ended_ = false;
+  void report() {
+    if (!socket_) return;
+    // If the kernel is full, this asks for `on_writable`. Otherwise the flush has left nothing.
+    socket_->writable();
+    unsent_bytes -= std::exchange(given_bytes_, socket_->unsent_bytes()) - socket_->unsent_bytes();
+    if (unsent_bytes < wanted_below_bytes && wanted_below_bytes.exchange(0) > 0) on_room_();
+  }
+
+  Task on_room_;
+  std::optional<SocketStream> socket_;
+  std::deque<Buffer> waiting_;
+  size_t given_bytes_ = 0;
+  Lifetime lifetime_;
 };
 
-ThreadedStream::ThreadedStream(EventLoop& loop, EventLoop& far_loop, Opener open)
+ThreadedStream::ThreadedStream(EventLoop& loop, std::unique_ptr<SocketStream> socket, FarLoop far_loop,
+                               double fast_bytes_per_second)
     : loop_(loop),
-      far_loop_(far_loop),
-      far_(std::make_shared<FarEnd>()),
-      announce_(loop, [this] { announce_input(); }) {
-  const auto on_this_loop = [&](auto callback) {
-    return [&loop, guarded = lifetime_.guard(callback)](auto value) {
-      loop.post([task = guarded, value]() mutable { task(std::move(value)); });
-    };
-  };
-  far_->deliver = on_this_loop([this](Result<Buffer> chunk) { on_chunk(std::move(chunk)); });
-  far_->report_sent = on_this_loop([this](size_t bytes) { on_sent(bytes); });
-  far_loop.post([far = far_, &far_loop, open = std::move(open)] { far->open(open(far_loop)); });
-}
+      socket_(std::move(socket)),
+      far_loop_(std::move(far_loop)),
+      usual_rate_(fast_bytes_per_second, fast_bytes_per_second * to_seconds(kLongestBurst)) {}
 
 ThreadedStream::~ThreadedStream() {
-  far_loop_.post([far = std::move(far_)] { far->close(); });
+  if (!far_) return;
+  EventLoop& far_loop = far_->loop;
+  far_loop.post([far = std::move(far_)] { far->close(); });
 }
 
 void ThreadedStream::set_listener(StreamListener& listener) {
   listener_ = &listener;
-  set_reading(true);
-}
-
-void ThreadedStream::set_reading(bool on) {
-  reading_ = on;
-  announce_.set_within(0s);
-}
-
-void ThreadedStream::on_chunk(Result<Buffer> chunk) {
-  if (chunk) {
-    chunks_.push_back(std::move(*chunk));
-  } else {
-    end_ = chunk.error();
-  }
-  announce_.set_within(0s);
-}
-
-void ThreadedStream::announce_input() {
-  if (!reading_ || (chunks_.empty() && !end_)) return;
-  announce_.set_after(0s);
-  listener_->on_readable();
-}
-
-Result<size_t> ThreadedStream::read(std::span<const MutableBytes> pieces) {
-  if (chunks_.empty() && end_) return tl::unexpected(*end_);
-  size_t total = 0;
-  for (MutableBytes room : pieces) {
-    while (!room.empty() && !chunks_.empty()) {
-      Buffer& chunk = chunks_.front();
-      const size_t bytes = std::min(room.size(), chunk.size());
-      std::copy_n(chunk.data(), bytes, room.data());
-      room = room.subspan(bytes);
-      total += bytes;
-      chunk = chunk.slice(bytes);
-      if (!chunk.empty()) continue;
-      chunks_.pop_front();
-      far_loop_.post([far = far_] { far->allow_chunk(); });
-    }
-  }
-  return total;
+  socket_->set_listener(*this);
 }
 
 void ThreadedStream::write(Buffer bytes) {
+  const Instant now = loop_.now();
+  if (!usual_rate_.take(now, bytes.size())) fast_until_ = now + kStaysFast;
+  choose_side();
+  if (!sends_far_) return socket_->write(std::move(bytes));
   if (gathered_.empty()) loop_.at_end_of_turn(lifetime_.guard([this] { hand_over(); }));
-  gathered_bytes_ += bytes.size();
+  far_->unsent_bytes += bytes.size();
   gathered_.push_back(std::move(bytes));
-  if (gathered_bytes_ >= kChunkBytes) hand_over();
+}
+
+void ThreadedStream::choose_side() {
+  if (sends_far_ == is_fast()) return;
+  sends_far_ = sends_far_ ? far_->unsent_bytes > 0 : socket_->unsent_bytes() == 0 && (far_ || open_far_end());
+}
+
+bool ThreadedStream::open_far_end() {
+  const auto socket = std::make_shared<Descriptor>(socket_->duplicate());
+  if (!socket->valid()) return false;
+  far_ = std::make_shared<FarEnd>(
+      far_loop_(), [&loop = loop_, notify = lifetime_.guard([this] { on_writable(); })] { loop.post(notify); });
+  far_->loop.post([far = far_, socket] { far->open(std::move(*socket)); });
+  return true;
 }
 
 void ThreadedStream::hand_over() {
-  if (gathered_.empty()) return;
-  far_bytes_ += std::exchange(gathered_bytes_, 0);
-  far_loop_.post([far = far_, pieces = std::exchange(gathered_, {})] { far->write(pieces); });
+  far_->loop.post([far = far_, pieces = std::exchange(gathered_, {})]() mutable { far->write(std::move(pieces)); });
 }
 
 bool ThreadedStream::writable() {
-  const bool room = far_bytes_ < kMostChunks * kChunkBytes;
-  owes_writable_ = owes_writable_ || !room;
-  return room;
-}
-
-void ThreadedStream::on_sent(size_t bytes) {
-  far_bytes_ -= bytes;
-  if (std::exchange(owes_writable_, false) && writable()) listener_->on_writable();
+  choose_side();
+  if (!sends_far_) return socket_->writable();
+  // A link that has slowed drains, and so comes back.
+  const size_t limit = is_fast() ? kMostFarBytes : 1;
+  if (far_->unsent_bytes < limit) return true;
+  far_->wanted_below_bytes = (limit + 1) / 2;
+  // The other loop may have sent it all, and gone to sleep, before it could see that.
+  return far_->unsent_bytes < limit;
 }
 
 }  // namespace relaymesh::io

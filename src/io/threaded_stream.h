@@ -1,50 +1,54 @@
 #pragma once
 
-#include <deque>
-#include <optional>
 #include <vector>
 
-#include "io/event_loop.h"
-#include "io/stream.h"
+#include "io/socket_stream.h"
+#include "protocol/hop/token_bucket.h"
 
 namespace relaymesh::io {
 
-/// A stream whose system calls are made on another loop. That costs a copy of what is read and more wake-ups,
-/// so it pays only when the owner's loop is short of time.
-class ThreadedStream final : public Stream {
+/// A socket whose sending moves to another loop for as long as it is fast. Sending costs several times what
+/// reading does, and reading elsewhere would only trade the kernel's copy for one of our own.
+class ThreadedStream final : public Stream, private StreamListener {
  public:
-  using Opener = std::function<std::unique_ptr<Stream>(EventLoop&)>;
+  /// Gives the other loop, which outlives this and is stopped before `loop` is destroyed.
+  using FarLoop = std::function<EventLoop&()>;
 
-  /// `open` runs on `far_loop`, which outlives this and is stopped before `loop` is destroyed.
-  ThreadedStream(EventLoop& loop, EventLoop& far_loop, Opener open);
+  /// Below this rate the wake-ups cost more than they save, and the bytes that wait on the other loop, outside
+  /// the core's fair queues, would take long to leave.
+  static constexpr double kFastBytesPerSecond = 125e6;
+
+  ThreadedStream(EventLoop& loop, std::unique_ptr<SocketStream> socket, FarLoop far_loop,
+                 double fast_bytes_per_second = kFastBytesPerSecond);
   ~ThreadedStream() override;
 
   void set_listener(StreamListener& listener) override;
-  void set_reading(bool on) override;
-  Result<size_t> read(std::span<const MutableBytes> pieces) override;
+  void set_reading(bool on) override { socket_->set_reading(on); }
+  Result<size_t> read(std::span<const MutableBytes> pieces) override { return socket_->read(pieces); }
   void write(Buffer bytes) override;
   bool writable() override;
 
  private:
   class FarEnd;
 
+  void on_readable() override { listener_->on_readable(); }
+  void on_writable() override { listener_->on_writable(); }
+  /// The side changes only when all that was written is with the kernel, which keeps the bytes in order.
+  void choose_side();
+  bool open_far_end();
   void hand_over();
-  void on_chunk(Result<Buffer> chunk);
-  void on_sent(size_t bytes);
-  void announce_input();
+  [[nodiscard]] bool is_fast() const { return loop_.now() < fast_until_; }
 
   EventLoop& loop_;
-  EventLoop& far_loop_;
-  std::shared_ptr<FarEnd> far_;  ///< Touched, and destroyed, only on its own loop.
+  std::unique_ptr<SocketStream> socket_;
+  FarLoop far_loop_;
   StreamListener* listener_ = nullptr;
-  bool reading_ = false;
-  std::deque<Buffer> chunks_;
-  std::optional<Error> end_;
+  protocol::TokenBucket usual_rate_;
+  Instant fast_until_;
+
+  std::shared_ptr<FarEnd> far_;  ///< Made when it is first needed.
+  bool sends_far_ = false;
   std::vector<Buffer> gathered_;
-  size_t gathered_bytes_ = 0;
-  size_t far_bytes_ = 0;
-  bool owes_writable_ = false;
-  Timer announce_;
   Lifetime lifetime_;
 };
 

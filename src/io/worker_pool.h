@@ -2,6 +2,7 @@
 
 #include <condition_variable>
 #include <deque>
+#include <list>
 #include <mutex>
 #include <thread>
 #include <vector>
@@ -10,7 +11,9 @@
 
 namespace relaymesh::io {
 
-/// Threads that are started one at a time, when a job finds none free.
+/// Threads that are started one at a time, when a job finds none free. Waking one costs as much as a short job, so
+/// only one is on its way at a time, and it calls the next if jobs are left. The last to rest is called first,
+/// since its cache is the warmest.
 class WorkerPool {
  public:
   WorkerPool(size_t most_threads, int niceness) : most_threads_(most_threads), niceness_(niceness) {}
@@ -23,17 +26,26 @@ class WorkerPool {
   void close();
 
  private:
-  void work();
+  struct Worker {
+    std::condition_variable bell;
+    bool called = false;
+    std::thread thread;
+  };
+
+  /// Releases the lock.
+  void call_worker(std::unique_lock<std::mutex>& lock);
+  void work(Worker& worker);
 
   const size_t most_threads_;
   const int niceness_;
   std::mutex mutex_;
-  std::condition_variable submitted_;
   std::condition_variable drained_;
   std::deque<Task> jobs_;
   size_t unfinished_ = 0;
   bool closing_ = false;
-  std::vector<std::thread> threads_;
+  bool calling_ = false;
+  std::list<Worker> workers_;
+  std::vector<Worker*> resting_;
 };
 
 }  // namespace relaymesh::io

@@ -82,7 +82,9 @@ std::string settings_of(const Berth& berth, const Berth& coordinator, const Mesh
     }
   } else {
     text += fmt::format("name = {}\nkey_file = \"key\"\n", quoted(berth.name));
-    if (berth.role == Role::kGateway) text += fmt::format("link_threads = {}\n", options.link_threads);
+    if (berth.role == Role::kGateway && options.link_threads) {
+      text += fmt::format("link_threads = {}\n", *options.link_threads);
+    }
   }
   text += fmt::format("\n[api]\nlisten = {}\n", quoted(berth.api_address));
   if (!berth.token.empty()) text += fmt::format("token = {}\n", quoted(berth.token));

@@ -20,7 +20,7 @@ struct MeshOptions {
   /// If not zero, gateways send this many full copies, or z+1 where that is more.
   uint32_t copies = 0;
   /// For the gateways.
-  uint32_t link_threads = 0;
+  std::optional<uint32_t> link_threads;
   std::optional<double> retention_seconds;
   std::optional<double> name_retention_seconds;
   /// A folder in which runs on the same network share their allocation.

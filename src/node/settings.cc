@@ -79,12 +79,12 @@ MapSettings read_map_settings(SettingsFile& file) {
           .map_file = file.path("map_file", "")};
 }
 
-NodeSettings read_node_settings(SettingsFile& file, std::string_view default_api_listen) {
+NodeSettings read_node_settings(SettingsFile& file, std::string_view default_api_listen, size_t default_link_threads) {
   return {read_map_settings(file),
           file.text("name"),
           file.path("key_file"),
           read_address(file, "listen", ""),
-          static_cast<size_t>(file.integer("link_threads", 0, 0, 64)),
+          static_cast<size_t>(file.integer("link_threads", static_cast<int64_t>(default_link_threads), 0, 64)),
           read_api_settings(file, default_api_listen),
           read_coordinator_address(file)};
 }
