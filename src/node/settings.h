@@ -44,7 +44,8 @@ struct NodeSettings : MapSettings {
 
 ApiSettings read_api_settings(SettingsFile& file, std::string_view default_listen);
 MapSettings read_map_settings(SettingsFile& file);
-NodeSettings read_node_settings(SettingsFile& file, std::string_view default_api_listen, size_t default_link_threads = 0);
+NodeSettings read_node_settings(SettingsFile& file, std::string_view default_api_listen,
+                                size_t default_link_threads = 0);
 
 /// Reads `KEY`, or the file that `KEY_file` names. Empty if there is neither.
 std::string read_token(SettingsFile& file, const std::string& key);

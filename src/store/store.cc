@@ -124,7 +124,8 @@ void Store::step() {
   }
   if (group_ && !group_->syncing) sync_group();
   for (size_t lane = 0; lane < kLanes; ++lane) {
-    const bool worth_writing = lanes_.at(lane).queued_bytes() >= kLeastWriteBytes && unsynced_bytes < kMostUnsyncedBytes;
+    const bool worth_writing =
+        lanes_.at(lane).queued_bytes() >= kLeastWriteBytes && unsynced_bytes < kMostUnsyncedBytes;
     if (!lanes_.at(lane).writing() && (group_awaits(lane) || worth_writing)) write_chunks(lane);
   }
   if (!crowded()) run_all(uncrowded_tasks_);

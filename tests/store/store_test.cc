@@ -60,12 +60,14 @@ TEST(Checksum, DoesNotDependOnHowTheBytesAreCut) {
   }
 }
 
-class RealStore : public ::testing::Test, public Journaled {
- protected:
+struct NoRecords : Journaled {
   Bytes take_changes() override { return {}; }
   [[nodiscard]] Bytes snapshot() const override { return {}; }
   [[nodiscard]] uint64_t rough_snapshot_bytes() const override { return 0; }
+};
 
+class RealStore : public ::testing::Test, public NoRecords {
+ protected:
   PayloadPtr put(const Buffer& bytes) {
     const auto payload = store->new_payload();
     store->put(*payload, {bytes}, checksum(bytes.view()));
@@ -125,6 +127,54 @@ TEST_F(RealStore, ABusyStoreWritesOverUnusedSegmentsAndAnIdleOneRemovesThem) {
     const bool was_full = disk->open(segment_name(extent.segment)).value()->size().value() > 1'000'000;
     EXPECT_TRUE(second < 12 || was_full) << second;
   }
+  EXPECT_EQ(tidy_and_measure(), 0);
+}
+
+TEST(Lanes, EveryChunkThatWasCalledDurableSurvivesAPowerLoss) {
+  for (uint64_t seed = 0; seed < 12; ++seed) {
+    testing::VirtualTime time(seed);
+    testing::SimulatedDisk disk(seed);
+    NoRecords state;
+    auto store = Store::open(time, disk.mount(), std::make_shared<Segments>(8 << 20), state, [] {}).value();
+    Buffer bytes = Buffer::allocate(2 * kChunkBytes);
+    time.random().fill(bytes.writable());
+    std::vector<Extent> durable;
+    const auto payload = store->new_payload();
+    for (int burst = 0; burst < 4; ++burst) {
+      // A short one is written by the job that syncs it, and a long one fills every lane.
+      const uint64_t chunks = time.random().below(2) == 0 ? 3 : 70;
+      for (uint64_t i = 0; i < chunks; ++i) {
+        const Buffer chunk = bytes.slice(time.random().below(kChunkBytes), kChunkBytes - time.random().below(9000));
+        store->put(*payload, {chunk}, checksum(chunk.view()));
+      }
+      EXPECT_TRUE(chunks == 3 || store->crowded());
+      store->when_durable([&, extents = payload->extents()] { durable = extents; });
+      if (burst < 3) time.run_for(Duration(time.random().below(20'000)));
+    }
+    while (durable.empty()) time.run_for(10us);
+    disk.lose_power();
+    const DiskPtr after = disk.mount();
+    for (const Extent& extent : durable) ASSERT_TRUE(read_chunk(*after, extent)) << seed;
+  }
+}
+
+TEST(RecentChunks, TheOldestGivesWayWhateverItsSegment) {
+  RecentChunks recent(20);
+  const std::array<Extent, 3> extents{
+      {{.segment = 2, .size = 10}, {.segment = 1, .size = 10}, {.segment = 1, .offset = 10, .size = 10}}};
+  for (const Extent& extent : extents) recent.add(extent, {Buffer::allocate(extent.size)});
+  EXPECT_TRUE(recent.take(extents[0]).empty());
+  EXPECT_EQ(size_of(recent.take(extents[1])), 10);
+  EXPECT_TRUE(recent.take(extents[1]).empty());
+  EXPECT_EQ(size_of(recent.take(extents[2])), 10);
+}
+
+TEST_F(RealStore, TheSpaceOfEveryLaneComesBack) {
+  std::vector<PayloadPtr> payloads(60);
+  std::ranges::generate(payloads, [&] { return put(Buffer::copy_of(Bytes(kChunkBytes, 7))); });
+  EXPECT_GE(tidy_and_measure(), 60 * kChunkBytes);
+  payloads.clear();
+  tidy_and_measure();
   EXPECT_EQ(tidy_and_measure(), 0);
 }
 
