@@ -53,7 +53,16 @@ Three of the simulator's planted bugs were built into the real program:
 |---|---|---|
 | `skip_fence` | 2 of 2 runs | `never_stale`, `lawful_answers` |
 | `acknowledge_before_sync` | 3 of 3 | `lawful_answers`, and twice `never_stale`. No lost write is needed for those, so this says nothing of syncs |
-| `release_out_of_order` | 0 of 2 | It needs a restored disk with two pending batches that never arrived, and these clients resend too soon for that |
+| `release_out_of_order` | 0 of 2 at first, then 3 of 3 | `after_order` |
+
+That last bug renumbers a restored sender's pending batches backwards, so it needs a disk with two that never arrived. The
+faults could hardly make one. A backup was taken at a kill, and the gateway then started again on that same disk and
+delivered all that was pending. Where a wipe came between, the clients resent within moments, long before the rollback.
+And `submission_order` rightly excuses a `202` from a lost disk, so only a chain of `After` can show the fault.
+
+The fault `strand` now arranges it. With the receiver down, a client submits a chain of three and then leaves it alone.
+The sender's disk is put aside, the sender delivers another batch from an empty one, and the first disk comes back. Every
+run has it at least once. The sound program passed seeds 1 to 13 with it, 40 s each.
 
 ## Separate machines
 

@@ -6,10 +6,9 @@ import json
 import shutil
 import sys
 import tempfile
-import threading
 import time
 from collections import Counter
-from collections.abc import Callable
+from collections.abc import Iterable
 from concurrent.futures import FIRST_EXCEPTION, ThreadPoolExecutor, wait
 from pathlib import Path
 from typing import Any
@@ -35,11 +34,11 @@ def processes_in(nodes: Any, sessions: list[Session]) -> dict[str, Process]:
     return {bank: Process(bank, nodes[bank]["api"], nodes[bank]["token"]) for bank in banks}
 
 
-def drive(gateways: Gateways, sessions: list[Session], phases: Phases, options: argparse.Namespace,
+def drive(clients: Iterable[Clients], phases: Phases, options: argparse.Namespace,
           faults: Faults | None = None) -> None:
     """Runs until every kind of fault has struck and the time is up, then gives the mesh a calm in which to finish."""
-    tasks: list[Callable[[], None]] = faults.tasks() if faults else []
-    tasks += [task for session in sessions for task in Clients(gateways, session, options.seed, phases).tasks()]
+    troubles = faults.tasks() if faults else []
+    tasks = troubles + [task for banks in clients for task in banks.tasks()]
     deadline = time.monotonic() + options.seconds
     with ThreadPoolExecutor(len(tasks)) as pool:
         running = [pool.submit(task) for task in tasks]
@@ -48,6 +47,8 @@ def drive(gateways: Gateways, sessions: list[Session], phases: Phases, options: 
                 if wait(running, 0.1, FIRST_EXCEPTION).done:
                     break
             phases.closing.set()
+            wait(running[:len(troubles)], PATIENCE_S, FIRST_EXCEPTION)
+            phases.calm.set()
             wait(running, PATIENCE_S, FIRST_EXCEPTION)
         finally:
             phases.closing.set()
@@ -78,13 +79,14 @@ def in_lab(options: argparse.Namespace) -> bool:
     folder = Path(tempfile.mkdtemp(prefix=f"relaymesh-history-{options.seed}-"))
     print(f"The record and the nodes' logs are in {folder}, which stays unless the run passes.", flush=True)
     lab, sessions, path = Lab(folder / "run"), sessions_in(options.network), folder / "record.jsonl"
-    phases = Phases(threading.Event(), threading.Event())
+    phases = Phases()
     relaymesh("lab", "up", options.network, "--dir", lab.dir, "--retention", 1 if options.seed % 2 else 3600)
     try:
         with open(path, "w") as file:
             recorder = Recorder(file)
             gateways = Gateways(processes_in(lab.nodes(), sessions), recorder)
-            drive(gateways, sessions, phases, options, Faults(lab, sessions, gateways, recorder, options.seed, phases))
+            clients = {session: Clients(gateways, session, options.seed, phases) for session in sessions}
+            drive(clients.values(), phases, options, Faults(lab, clients, gateways, recorder, options.seed, phases))
     finally:
         lab.down()
         passed = report(path)
@@ -101,7 +103,8 @@ def on_running_mesh(options: argparse.Namespace) -> bool:
     with open(options.record, "w") as file:
         processes = processes_in(json.loads(options.gateways.read_text())["nodes"], sessions)
         gateways = Gateways(processes, Recorder(file), options.ca_file)
-        drive(gateways, sessions, Phases(threading.Event(), threading.Event()), options)
+        phases = Phases()
+        drive([Clients(gateways, session, options.seed, phases) for session in sessions], phases, options)
     return report(options.record)
 
 

@@ -3,9 +3,10 @@
 import random
 import threading
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
-from dataclasses import dataclass
+from contextlib import contextmanager
+from dataclasses import dataclass, field
 from functools import partial
 from itertools import count
 
@@ -13,6 +14,7 @@ from gateways import Batch, Gateways
 from record import Session
 
 WRITERS = 3
+UNATTENDED_BATCHES = 3
 RETRY_S = 0.05
 # The largest span several stored chunks and several generations.
 SIZE_LIMITS, SIZE_WEIGHTS = (1, 2_000, 60_000, 600_000, 3_000_000), (3, 55, 30, 10, 2)
@@ -20,10 +22,12 @@ SIZE_LIMITS, SIZE_WEIGHTS = (1, 2_000, 60_000, 600_000, 3_000_000), (3, 55, 30, 
 
 @dataclass
 class Phases:
-    """After `closing` no batch is begun. After `over` no request is."""
+    """After `closing` no fault or group of batches is begun. By `calm` all faults are undone. After `over` no request
+    is begun."""
 
-    closing: threading.Event
-    over: threading.Event
+    closing: threading.Event = field(default_factory=threading.Event)
+    calm: threading.Event = field(default_factory=threading.Event)
+    over: threading.Event = field(default_factory=threading.Event)
 
 
 @dataclass
@@ -48,6 +52,7 @@ class Clients:
         self._prefix = f"{seed}/{session.sender}>{session.receiver} é%"
         self._receipted: list[tuple[int, str, str | None]] = []
         self._writing = set(range(WRITERS))
+        self._extra_ids = (f"{self._prefix}extra-{number}" for number in count())
         self._collected = 0
 
     def tasks(self) -> list[Callable[[], None]]:
@@ -61,7 +66,8 @@ class Clients:
         return max((seq for seq, _, _ in self._receipted[-100:]), default=0)
 
     def _busy(self) -> bool:
-        return not self._phases.over.is_set() and bool(self._writing or self._collected < self._highest_receipt())
+        more_may_come = bool(self._writing) or not self._phases.calm.is_set()
+        return not self._phases.over.is_set() and (more_may_come or self._collected < self._highest_receipt())
 
     def _write(self, writer: int) -> None:
         """Submits groups of batches: one by one or all at once, with `After` or without."""
@@ -80,6 +86,29 @@ class Clients:
                         time.sleep(RETRY_S)
                     group = [submission for submission in group if not submission.done]
         self._writing.remove(writer)
+
+    def deliver_one(self) -> None:
+        """Returns once a new batch has its receipt."""
+        self._see_through(self._chain(1))
+
+    @contextmanager
+    def unattended(self) -> Iterator[None]:
+        """Submits a chain of batches, and leaves them to the gateways until the block ends."""
+        chain = self._chain(UNATTENDED_BATCHES)
+        for submission in chain:
+            self._advance(submission, wait=0)
+        yield
+        self._see_through(chain)
+
+    def _chain(self, length: int) -> list[Submission]:
+        names = [next(self._extra_ids) for _ in range(length)]
+        return [Submission(make_batch(name, before), may_give_up=False) for before, name in zip([None, *names], names)]
+
+    def _see_through(self, chain: list[Submission]) -> None:
+        for submission in chain:
+            while not submission.done and not self._phases.over.is_set():
+                if not self._advance(submission, wait=0):
+                    time.sleep(RETRY_S)
 
     def _advance(self, submission: Submission, wait: float) -> bool:
         """An accepted batch is sent again only if the gateway denies it, so that retries cannot hide a loss."""

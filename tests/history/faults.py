@@ -13,7 +13,7 @@ from functools import partial
 from pathlib import Path
 from typing import Any
 
-from clients import Phases
+from clients import Clients, Phases
 from fixture import PROGRAM, Lab, eventually, is_running
 from gateways import Gateways, Process
 from record import Fault, Recorder, Session
@@ -21,7 +21,7 @@ from record import Fault, Recorder, Session
 UNDO = {"kill": "start", "pause": "resume", "cut": "heal"}
 MISBEHAVIOURS = ("flip", "forge", "replay", "drop", "selective-drop", "delay", "stall", "flood", "lie")
 OUTAGES = ("kill", "pause", "cut")
-DISK_LOSSES = ("wipe", "rollback", "clone")
+DISK_LOSSES = ("wipe", "rollback", "clone", "strand")
 RELAY_FAULTS_AT_ONCE = 2
 BACKUPS_KEPT = 4
 
@@ -42,12 +42,13 @@ def replace_folder(folder: Path, source: Path | None) -> None:
 class Faults:
     """Outages of gateways, losses of their disks and faults of relays all go on at once."""
 
-    def __init__(self, lab: Lab, sessions: list[Session], gateways: Gateways, recorder: Recorder, seed: int,
+    def __init__(self, lab: Lab, clients: dict[Session, Clients], gateways: Gateways, recorder: Recorder, seed: int,
                  phases: Phases) -> None:
-        self._lab, self._sessions, self._gateways, self._recorder = lab, sessions, gateways, recorder
+        self._lab, self._clients, self._gateways, self._recorder = lab, clients, gateways, recorder
         self._seed, self._phases = seed, phases
         self._nodes = lab.nodes()
         self._banks = sorted(gateways.originals)
+        self._senders = sorted({session.sender for session in clients})
         self._relays = sorted(name for name, node in self._nodes.items() if node["role"] == "relay")
         self._in_use = {name: threading.Lock() for name in self._nodes}
         self._backups: dict[str, list[Path]] = {bank: [] for bank in self._banks}
@@ -114,10 +115,13 @@ class Faults:
         chance = random.Random(f"{self._seed} disks")
         last = None
         for action in self._deal(DISK_LOSSES, chance, 2):
-            bank = chance.choice(self._banks)
+            bank = chance.choice(self._senders if action == "strand" else self._banks)
             if last not in (None, bank):
                 eventually(self._two_copies_exist(), f"the disk of {last} was made good")
             last = bank
+            if action == "strand":
+                self._strand(chance.choice([session for session in self._clients if session.sender == bank]))
+                continue
             if not self._backups[bank]:
                 with self._in_use[bank], self._under("kill", bank):
                     self._back_up(bank)
@@ -131,6 +135,30 @@ class Faults:
                         self._kill(bank)
                         replace_folder(self._data_dir(bank), backup if action == "rollback" else None)
                 self._lab.fault("start", bank)
+
+    def _strand(self, session: Session) -> None:
+        """Brings back a disk with pending batches that never left, once the receiver has given their numbers to others.
+
+        A backup taken by chance seldom has any, since the gateway starts again on that same disk and sends them."""
+        sender, receiver = session.sender, session.receiver
+        data_dir, stranded = self._data_dir(sender), self._data_dir(sender).with_name("stranded")
+        clients = self._clients[session]
+        with self._in_use[sender], self._in_use[receiver], ExitStack() as until_the_end:
+            clients.deliver_one()
+            with self._under("kill", receiver):
+                self._await_death(receiver)
+                until_the_end.enter_context(clients.unattended())
+                with self._recorded("wipe", sender):
+                    self._kill(sender)
+                    data_dir.rename(stranded)
+            self._lab.fault("start", sender)
+            clients.deliver_one()
+            with self._recorded("rollback", sender):
+                self._kill(sender)
+                replace_folder(data_dir, None)
+                stranded.rename(data_dir)
+            self._lab.fault("start", sender)
+        self._not_yet_seen.discard("strand")
 
     def _data_dir(self, bank: str) -> Path:
         return Path(self._nodes[bank]["data_dir"])
@@ -190,7 +218,7 @@ class Faults:
 
         def all_repaired() -> bool:
             try:
-                return all([repaired(session) for session in self._sessions])
+                return all([repaired(session) for session in self._clients])
             except OSError:
                 return False
 
