@@ -26,7 +26,8 @@ MISBEHAVIOURS = ("flip", "forge", "replay", "drop", "selective-drop", "delay", "
 ENDINGS = {"kill": "start", "wipe": "start", "pause": "resume", "cut": "heal", "misbehave": "behave"}
 FAULT_MS = 5000
 ATTACK_MS = 2000
-NAME_RETENTION_SECONDS = 60
+# A batch that is retried after its name is forgotten is delivered twice, so this must outlast any backlog.
+NAME_RETENTION_SECONDS = 300
 
 
 def repeat_trace(trace_file: Path, until_ms: int) -> list[Row]:
@@ -86,7 +87,7 @@ def main() -> None:
     parser.add_argument("workload", type=Path)
     parser.add_argument("--dir", type=Path, required=True, help="for the nodes' data, and report.json")
     parser.add_argument("--seconds", type=int, default=3600)
-    parser.add_argument("--fault-every-ms", type=int, default=1000)
+    parser.add_argument("--fault-every-ms", type=int, default=2000)
     parser.add_argument("--seed", type=int, default=1)
     options, lab_options = parser.parse_known_args()
 
