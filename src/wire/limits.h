@@ -28,6 +28,8 @@ inline constexpr size_t kMaxTraceReplyBytes = kMaxRouteNodes * kMaxLayerBytes;
 inline constexpr Duration kMaxWait = 10s;
 /// However late a generation's first symbols come, a mixer waits this long for the rest.
 inline constexpr Duration kLeastWait = 80ms;
+/// How long a receiver may hold an acknowledgement. That covers a batch's sync, so it usually carries the receipt too.
+inline constexpr Duration kAckDelay = 70ms;
 /// A sender replaces a plan after an hour, so the rest is slack for clocks.
 inline constexpr Duration kPlanLifetime = 24h;
 /// A node forgets a plan that it has not seen used for this long. Its neighbour resends it after half of that.

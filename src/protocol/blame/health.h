@@ -25,6 +25,8 @@ class Health {
   void answered_late(LinkEnds link);
   /// A link took this much longer than its round trip to answer.
   void lagged(LinkEnds link, Duration lag) { lag_.add(link, lag); }
+  /// Most sessions found their generations queued for this long.
+  void on_queueing(Duration queued) { lag_.add_queueing(queued); }
   /// There is traffic, so lateness here matters.
   void on_traffic() { lag_.wake(); }
   /// How much longer than by the map any hop may take just now, through no fault of its own.

@@ -34,6 +34,12 @@ void LagGauge::add(LinkEnds link, Duration lag) {
   of_most_links_ = *typical;
 }
 
+void LagGauge::add_queueing(Duration queued) {
+  if (queued <= queued_) return;
+  queued_ = queued;
+  wake();
+}
+
 void LagGauge::wake() {
   awake_until_ = runtime_.now() + kMemory;
   if (timer_.armed()) return;
@@ -44,10 +50,12 @@ void LagGauge::wake() {
 void LagGauge::on_tick() {
   const Instant now = runtime_.now();
   for (Duration& late : own_) late -= late / kFadeTicks;
+  queued_ -= queued_ / kFadeTicks;
   own_[1] = std::max(own_[1], std::min<Duration>(now - tick_due_, kLongest));
   if (own_[1] > own_[0]) std::swap(own_[0], own_[1]);
   if (now > awake_until_) {
     own_ = {};
+    queued_ = {};
     return;
   }
   tick_due_ = now + kTick;
@@ -56,7 +64,7 @@ void LagGauge::on_tick() {
 
 Duration LagGauge::lag() const {
   const bool is_fresh = !links_.empty() && runtime_.now() - links_.back().taken <= kMemory;
-  return std::min(std::max(is_fresh ? kTailFactor * of_most_links_ : Duration{}, own_[1]), kLongest);
+  return std::min(std::max({is_fresh ? kTailFactor * of_most_links_ : Duration{}, own_[1], queued_}), kLongest);
 }
 
 }  // namespace relaymesh::protocol

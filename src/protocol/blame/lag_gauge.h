@@ -8,12 +8,13 @@
 namespace relaymesh::protocol {
 
 /// How much longer than the map says an answer may take just now, through no one's fault. It rises when most links
-/// lag together, or when this node's own timers run late, and a few slow relays can move neither.
+/// lag together, when most sessions queue, or when this node's own timers run late. A few slow relays can move none.
 class LagGauge {
  public:
   explicit LagGauge(Runtime& runtime);
 
   void add(LinkEnds link, Duration lag);
+  void add_queueing(Duration queued);
   /// Watches this node's own timers for a while.
   void wake();
   [[nodiscard]] Duration lag() const;
@@ -34,6 +35,7 @@ class LagGauge {
   Duration of_most_links_{};
   /// The longest and second longest lateness, fading. One pause alone says nothing of the next answer.
   std::array<Duration, 2> own_{};
+  Duration queued_{};  ///< The longest, fading.
   Instant tick_due_;
   Instant awake_until_;
   Timer timer_;

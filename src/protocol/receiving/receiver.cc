@@ -7,8 +7,6 @@ namespace relaymesh::protocol {
 namespace {
 
 constexpr size_t kMaxHalfOpen = 16;
-/// Long enough for a batch's sync, so that one acknowledgement usually carries its receipt too.
-constexpr Duration kAckDelay = 70ms;
 constexpr Duration kLeastAckGap = 15ms;
 constexpr Duration kLazyStatusDelay = 4s;
 constexpr Duration kLeastTroubleGap = 100ms;
@@ -148,7 +146,7 @@ void Receiver::on_decodable(const PlanFacts& plan, uint64_t generation, std::vec
 void Receiver::on_opened(wire::PlanId plan, uint64_t generation, const std::optional<wire::Segment>& segment) {
   if (!segment) return note_trouble({plan, generation, true});
   ++generations_;
-  acknowledge_within(kAckDelay);
+  acknowledge_within(wire::kAckDelay);
   if (segment->offset + segment->bytes.size() > stream_->consumed + wire::kMaxWindowBytes) {
     return context_.tally.drop(Drop::kOverBudget);
   }
@@ -170,13 +168,13 @@ void Receiver::note_trouble(wire::Trouble trouble) {
 void Receiver::on_congestion() {
   if (!stream_) return;
   ++stream_->congestion_marks;
-  acknowledge_within(kAckDelay);
+  acknowledge_within(wire::kAckDelay);
 }
 
 void Receiver::consumed(size_t bytes) {
   stream_->consumed += bytes;
   RM_CHECK(stream_->consumed <= stream_->reassembly.received());
-  acknowledge_within(stream_->consumed - stream_->consumed_told >= kAckEveryBytes ? 0ms : kAckDelay);
+  acknowledge_within(stream_->consumed - stream_->consumed_told >= kAckEveryBytes ? 0ms : wire::kAckDelay);
 }
 
 void Receiver::set_status(Bytes status, bool urgent) {

@@ -28,6 +28,7 @@ void SendStream::write(Buffer bytes, uint64_t following, Instant now) {
 }
 
 std::pair<const uint64_t, Flight>& SendStream::launch(size_t bytes) {
+  flight_bytes_ += bytes;
   if (lost_.empty()) {
     sent_ += bytes;
     return *flights_.emplace(sent_ - bytes, Flight{unsent_.take(bytes), 1}).first;
@@ -42,16 +43,18 @@ std::pair<const uint64_t, Flight>& SendStream::launch(size_t bytes) {
   return flight;
 }
 
-std::optional<Instant> SendStream::acknowledge(const wire::Ack& ack, Instant now, Duration least_round_trip) {
+std::optional<Landing> SendStream::acknowledge(const wire::Ack& ack, Instant now, Duration least_round_trip) {
   consumed_ = std::clamp(ack.consumed, consumed_, sent_);
-  std::optional<Instant> newest;
+  std::optional<Landing> newest;
   const auto settle = [&](std::map<uint64_t, Flight>& parts, wire::Range range) {
     auto part = parts.lower_bound(range.begin);
     while (part != parts.end() && part->first + part->second.bytes.size() <= range.end) {
-      newest = std::max(newest, std::optional(part->second.first_sent));
-      newest_arrived_ = {part->second.plan, part->second.generation};
-      // A part that was resent may have arrived by its first sending, if the answer came too soon for the last.
       const Flight& flight = part->second;
+      if (!newest || newest->first_sent < flight.first_sent)
+        newest = {flight.first_sent, flight.sendings == 1 ? std::optional(flight.expected) : std::nullopt};
+      newest_arrived_ = {flight.plan, flight.generation};
+      if (&parts == &flights_) flight_bytes_ -= flight.bytes.size();
+      // A part that was resent may have arrived by its first sending, if the answer came too soon for the last.
       if (flight.sendings == 1 || now - flight.sent >= least_round_trip)
         newest_arrival_sent_ = std::max(newest_arrival_sent_, flight.sent);
       part = parts.erase(part);
@@ -68,7 +71,9 @@ size_t SendStream::lose_if(const std::function<bool(const Flight&)>& is_lost) {
   const size_t before = lost_.size();
   for (auto flight = flights_.begin(); flight != flights_.end();) {
     const auto current = flight++;
-    if (is_lost(current->second)) lost_.insert(flights_.extract(current));
+    if (!is_lost(current->second)) continue;
+    flight_bytes_ -= current->second.bytes.size();
+    lost_.insert(flights_.extract(current));
   }
   return lost_.size() - before;
 }

@@ -33,6 +33,14 @@ struct Flight {
   uint64_t generation = 0;
   /// An acknowledgement that arrives after this and lacks it shows that it is lost.
   Instant due;
+  /// The same, if nothing queues on the way.
+  Instant expected;
+};
+
+/// The times of a flight that has arrived.
+struct Landing {
+  Instant first_sent;
+  std::optional<Instant> expected;  ///< Only if it was sent once.
 };
 
 /// What a sender holds of one handshake's stream: not yet sent, in flight, and lost.
@@ -45,6 +53,8 @@ class SendStream {
   [[nodiscard]] Instant unsent_since() const { return unsent_since_; }
   /// Sent, and not yet consumed.
   [[nodiscard]] uint64_t window_bytes() const { return sent_ - consumed_; }
+  /// Sent, and neither heard of nor taken for lost.
+  [[nodiscard]] uint64_t flight_bytes() const { return flight_bytes_; }
   /// The size of the first part to resend, or zero.
   [[nodiscard]] size_t lost_bytes() const { return lost_.empty() ? 0 : lost_.begin()->second.bytes.size(); }
   [[nodiscard]] const std::map<uint64_t, Flight>& flights() const { return flights_; }
@@ -59,8 +69,8 @@ class SendStream {
 
   /// Puts this many bytes in flight, from the first lost part if there is one. The caller fills in the rest.
   std::pair<const uint64_t, Flight>& launch(size_t bytes);
-  /// Returns when the newest part that it covers was first sent.
-  std::optional<Instant> acknowledge(const wire::Ack& ack, Instant now, Duration least_round_trip);
+  /// Returns the newest part that it covers.
+  std::optional<Landing> acknowledge(const wire::Ack& ack, Instant now, Duration least_round_trip);
   /// Marks the flights for which the test holds as lost, and returns how many.
   size_t lose_if(const std::function<bool(const Flight&)>& is_lost);
 
@@ -70,6 +80,7 @@ class SendStream {
   Instant unsent_since_;
   uint64_t sent_ = 0;
   uint64_t consumed_ = 0;
+  uint64_t flight_bytes_ = 0;
   std::map<uint64_t, Flight> flights_;  ///< By offset.
   std::map<uint64_t, Flight> lost_;
   Instant newest_arrival_sent_;

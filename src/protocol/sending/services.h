@@ -4,6 +4,7 @@
 #include "protocol/blame/outlook.h"
 #include "protocol/detours.h"
 #include "protocol/endpoint.h"
+#include "protocol/sending/admission.h"
 #include "protocol/sending/duty_limit.h"
 
 namespace relaymesh::protocol {
@@ -23,6 +24,7 @@ struct Services {
   TokenBucket retries{60, 120};
   /// However much fails, re-planning leaves most of the thread to the batches.
   DutyLimit planning{6, 40ms};
+  Admission admission;
   /// Sent and not yet consumed, over all sessions.
   uint64_t in_flight_bytes = 0;
   /// Called whenever a session is given bytes to send.

@@ -17,6 +17,8 @@ constexpr Duration kLinger = 20ms;
 constexpr Duration kDiskLinger = 100ms;
 /// Recoding takes over twice the frames of stripes, and saves only 1% of the bill below this.
 constexpr size_t kLeastRecodedBytes = 400 << 10;
+/// The frames of a generation cost the mesh as much processor time as this many bytes do.
+constexpr uint64_t kGenerationLoadBytes = 128 << 10;
 constexpr Duration kBackedUpPause = 4ms;
 /// Generations that other threads are coding. More would burst onto the links together.
 constexpr size_t kMostCodingBytes = 4 * kMaxGenerationBytes;
@@ -52,6 +54,7 @@ Transmitter::Transmitter(Outbound& session, Caller& caller, StreamSource& source
       caller_(caller),
       source_(source),
       review_(std::move(review)),
+      seat_(session.services.admission, [this] { wake(); }),
       inquest_(session, pacer_),
       pump_timer_(context_.runtime, [this] { pump(); }),
       quiet_timer_(context_.runtime, [this] { on_quiet(); }) {}
@@ -92,8 +95,10 @@ void Transmitter::await_status(bool waiting) {
 void Transmitter::pump() {
   review_();
   const bool was_full = room() == 0;
+  awaits_turn_ = false;
   while (session_.book->state() != SessionState::kInfeasible && send_next()) {
   }
+  if (!awaits_turn_) seat_.leave_queue();
   watch();
   if (was_full && room() > 0) source_.on_room();
 }
@@ -129,6 +134,8 @@ bool Transmitter::send_next() {
     bytes = std::min(bytes, stream_.unsent_bytes());
     if (!window_has_room(*plan, bytes)) return false;
   }
+  awaits_turn_ = !seat_.take_turn();
+  if (awaits_turn_) return false;
   // The full plan waits at every relay for when it is needed.
   if (single_route) live_plan(book.plainest(total));
   launch(plan, bytes);
@@ -146,7 +153,14 @@ bool Transmitter::window_has_room(const LivePlan& plan, size_t bytes) const {
   const uint64_t others = std::min(session_.services.in_flight_bytes - used, kGatewayWindowBytes);
   const uint64_t share = std::max(kLeastWindowBytes, (kGatewayWindowBytes - others) / 2);
   const uint64_t paced = pacer_.window_bytes(plan.layout.delay + session_.routes.round_trip() / 2);
-  return used == 0 || used + bytes <= std::min({share, paced, wire::kMaxWindowBytes});
+  if (used == 0) return true;
+  if (is_stalled_ && session_.services.admission.has_limit()) return false;
+  return used + bytes <= std::min({share, paced, wire::kMaxWindowBytes}) &&
+         static_cast<double>(load_bytes()) <= window_.bytes();
+}
+
+uint64_t Transmitter::load_bytes() const {
+  return stream_.flight_bytes() + stream_.flights().size() * kGenerationLoadBytes;
 }
 
 bool Transmitter::uplinks_are_backed_up(const LivePlan& plan) const {
@@ -182,8 +196,12 @@ void Transmitter::launch(const std::shared_ptr<LivePlan>& plan, size_t bytes) {
   if (!resent) flight.first_sent = now;
   flight.due = now + std::max(planned, pacer_.longest_round_trip()) + kDueSlack +
                doubled(kResendBackOff, flight.sendings - 1) + 4 * session_.services.health.lag();
+  flight.expected = now +
+                    (plan->layout.plan.recoded ? planned : plan->layout.delay + session_.routes.round_trip() / 2) +
+                    wire::kAckDelay;
   flight.generation = transmit(plan, offset, flight.bytes, resent ? Meter::Use::kResend : Meter::Use::kData);
   pacer_.on_sent(bytes, now);
+  if (!is_stalled_) seat_.set_load(load_bytes());
   quiet_polls_ = 0;
   ++session_.totals.generations;
   session_.totals.recoded_generations += plan->layout.plan.recoded ? 1 : 0;
@@ -218,10 +236,8 @@ uint64_t Transmitter::transmit(const std::shared_ptr<LivePlan>& plan, uint64_t o
 void Transmitter::on_ack(const wire::Ack& ack) {
   const Instant now = context_.now();
   const uint64_t window = stream_.window_bytes();
-  if (const auto sent = stream_.acknowledge(ack, now, session_.routes.round_trip() / 2)) {
-    pacer_.on_round_trip(now - *sent);
-    if (pacer_.round_trip() > session_.routes.round_trip() + kOverloadedBy) session_.book->note_overload(now);
-  }
+  const uint64_t load = load_bytes();
+  if (const auto landing = stream_.acknowledge(ack, now, session_.routes.round_trip() / 2)) on_landing(*landing, load);
   session_.services.in_flight_bytes -= window - stream_.window_bytes();
   if (stream_.window_bytes() < window) quiet_polls_ = 0;
 
@@ -234,6 +250,18 @@ void Transmitter::on_ack(const wire::Ack& ack) {
       [&](const Flight& flight) { return flight.due <= now && (&flight == first || stream_.is_overtaken(flight)); });
   quiet_timer_.cancel();
   pump();
+}
+
+void Transmitter::on_landing(const Landing& landing, uint64_t load_bytes) {
+  const Instant now = context_.now();
+  is_stalled_ = false;
+  pacer_.on_round_trip(now - landing.first_sent);
+  if (pacer_.round_trip() > session_.routes.round_trip() + kOverloadedBy) session_.book->note_overload(now);
+  if (!landing.expected) return;
+  const Delay delay{landing.first_sent, now - *landing.expected};
+  window_.on_delay(delay, load_bytes, now);
+  if (const auto queued = session_.services.admission.on_delay(session_.peer, delay, now))
+    session_.services.health.on_queueing(*queued);
 }
 
 void Transmitter::on_congestion() {
@@ -271,9 +299,11 @@ void Transmitter::lose_if(const std::function<bool(const Flight&)>& is_lost) {
 }
 
 void Transmitter::watch() {
-  if (!awaits_status_ && stream_.window_bytes() == 0) return quiet_timer_.cancel();
-  const Duration usual =
-      std::max(std::min<Duration>(pacer_.longest_round_trip(), 1s), session_.routes.round_trip()) + kQuietSlack;
+  // A peer that has stopped answering must not keep the others out.
+  seat_.set_load(is_stalled_ ? 0 : load_bytes());
+  if (stream_.window_bytes() == 0 && (!awaits_status_ || awaits_turn_)) return quiet_timer_.cancel();
+  const Duration usual = std::max(std::min<Duration>(pacer_.longest_round_trip(), 1s), session_.routes.round_trip()) +
+                         kQuietSlack + 2 * session_.services.health.lag();
   // With nothing in flight it only waits on the receiver's disk, which may take long.
   quiet_timer_.set_within(stream_.flights().empty() ? doubled(usual, quiet_polls_) : usual);
 }
@@ -285,7 +315,9 @@ void Transmitter::on_quiet() {
     wake();
   } else if (!stream_.flights().empty()) {
     const Flight& oldest = stream_.flights().begin()->second;
-    if (context_.now() >= oldest.due) inquest_.audit(oldest.plan, oldest.generation);
+    is_stalled_ = context_.now() >= oldest.due;
+    if (is_stalled_) inquest_.audit(oldest.plan, oldest.generation);
+    watch();
   }
   caller_.poll();
 }

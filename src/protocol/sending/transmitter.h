@@ -40,6 +40,8 @@ class Transmitter final : public SendChannel {
   void launch(const std::shared_ptr<LivePlan>& plan, size_t bytes);
   uint64_t transmit(const std::shared_ptr<LivePlan>& plan, uint64_t offset, const Rope& bytes, Meter::Use use);
 
+  void on_landing(const Landing& landing, uint64_t load_bytes);
+  [[nodiscard]] uint64_t load_bytes() const;
   void on_congestion();
   void on_trouble(const wire::Trouble& trouble);
   void lose_if(const std::function<bool(const Flight&)>& is_lost);
@@ -53,12 +55,16 @@ class Transmitter final : public SendChannel {
   Task review_;
   SendStream stream_;
   Pacer pacer_;
+  DelayWindow window_{0};
+  Admission::Seat seat_;
   Inquest inquest_;
   Duration write_gap_ = 1s;  ///< Smoothed, between batches.
   size_t coding_bytes_ = 0;
   uint64_t congestion_marks_ = 0;
   uint32_t quiet_polls_ = 0;
   bool awaits_status_ = false;
+  bool awaits_turn_ = false;
+  bool is_stalled_ = false;  ///< A flight is overdue, and nothing has arrived since.
   Timer pump_timer_;
   Timer quiet_timer_;
   Lifetime lifetime_;

@@ -1,0 +1,60 @@
+#include "protocol/sending/admission.h"
+
+#include <algorithm>
+#include <utility>
+#include <vector>
+
+namespace relaymesh::protocol {
+namespace {
+
+/// With fewer, one slow peer could hold back the rest. Each session has a window of its own for that.
+constexpr size_t kLeastPeers = 3;
+constexpr size_t kMostPeers = 9;
+constexpr Duration kMemory = 4s;
+
+}  // namespace
+
+bool Admission::Seat::take_turn() {
+  std::list<Seat*>& queue = admission_.queue_;
+  if (admission_.has_room() && (queue.empty() || queue.front() == this)) {
+    leave_queue();
+    return true;
+  }
+  if (std::ranges::count(queue, this) == 0) queue.push_back(this);
+  return false;
+}
+
+void Admission::Seat::leave_queue() {
+  if (admission_.queue_.remove(this) > 0) admission_.call_next();
+}
+
+void Admission::Seat::set_load(uint64_t bytes) {
+  admission_.load_bytes_ += bytes - std::exchange(load_bytes_, bytes);
+  admission_.call_next();
+}
+
+void Admission::call_next() {
+  if (!queue_.empty() && has_room()) queue_.front()->on_turn_();
+}
+
+std::optional<Duration> Admission::on_delay(NodeId peer, Delay delay, Instant now) {
+  std::erase_if(samples_, [&](const Sample& old) { return old.peer == peer || now - old.taken > kMemory; });
+  if (samples_.size() == kMostPeers) samples_.pop_front();
+  samples_.push_back({peer, delay, now});
+
+  std::vector<Sample> current;
+  std::ranges::copy_if(samples_, std::back_inserter(current),
+                       [&](const Sample& sample) { return sample.delay.sent >= window_.narrowed_at(); });
+  const bool is_enough = current.size() >= kLeastPeers;
+  // A prompt answer needs no other to bear it out, or a gateway that has few peers left would keep its limit.
+  if (!is_enough && delay.queued > DelayWindow::kTarget) return std::nullopt;
+  if (!is_enough) current = {samples_.back()};
+  if (current.front().delay.sent < window_.narrowed_at()) return std::nullopt;
+  const auto typical = current.begin() + static_cast<ptrdiff_t>((current.size() - 1) / 2);
+  std::ranges::nth_element(current, typical, {}, [](const Sample& sample) { return sample.delay.queued; });
+  window_.on_delay({typical->delay.sent + (now - typical->taken), typical->delay.queued}, load_bytes_, now);
+  call_next();
+  return is_enough ? std::optional(typical->delay.queued) : std::nullopt;
+}
+
+}  // namespace relaymesh::protocol
