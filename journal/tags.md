@@ -36,7 +36,7 @@ the untouched steps ran equally fast.
 | Chance that one forgery passes (bound) | 3.6e-16 | 1.9e-8 |
 
 Four bytes won, because of what a try costs and what a success buys. A forger cannot test a guess without sending it;
-a wrong one closes that link for the plan and is evidence against it; and a new plan has new keys. A success spoils
+a wrong one closes that link to the plan for 250 ms (at first for good: see [simulator.md](simulator.md)) and is evidence against it; and a new plan has new keys. A success spoils
 one generation: the next relay's check or the AEAD refuses it, the sender resends, and one honest link may be avoided for a
 while. No wrong byte is released, since that rests on the AEAD alone.
 

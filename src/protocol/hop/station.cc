@@ -11,6 +11,8 @@ namespace {
 constexpr size_t kMaxPassages = 16384;
 /// How long after its deadline a receiver still waits for a generation that it cannot yet decode.
 constexpr Duration kGiveUpAfter = 1500ms;
+/// After a bad tag. It limits a forger's tries, and is short so that the link serves again once the forger has left.
+constexpr Duration kDeafFor = 250ms;
 
 /// Where each tag that `next` needs stands among those that remain after this vertex's own.
 std::vector<uint16_t> tag_places(const std::vector<std::vector<uint16_t>>& reach, size_t vertex, uint16_t next) {
@@ -60,7 +62,7 @@ void Station::on_symbols(const wire::SymbolsFrame& frame, size_t bytes) {
   const auto inlet = std::ranges::find(inlets_, frame.edge, &Inlet::edge);
   const size_t place = inlet - inlets_.begin();
   const auto reject = [&](Drop reason) { context_.tally.reject(inlet->neighbour, bytes, reason); };
-  if (inlet->muted) return reject(Drop::kMuted);
+  if (context_.now() < inlet->deaf_until) return reject(Drop::kMuted);
   const auto known = passages_.find(frame.generation.number);
   if (frame.generation.number < floor_ ||
       (known != passages_.end() && known->second.arrivals[place].state != wire::Input::kMissing)) {
@@ -70,6 +72,7 @@ void Station::on_symbols(const wire::SymbolsFrame& frame, size_t bytes) {
     reject(Drop::kBadTag);
     return mute(*inlet, frame.generation.number);
   }
+  inlet->muted = false;
   if (!context_.holdings.has_room(inlet->neighbour, facts_.flow.from, bytes)) return reject(Drop::kOverBudget);
   accept(place, known != passages_.end() ? known->second : open(frame.generation), frame, bytes);
 }
@@ -89,6 +92,7 @@ bool Station::verify(const Inlet& inlet, const wire::SymbolsFrame& frame) {
 
 void Station::mute(Inlet& inlet, uint64_t generation) {
   inlet.muted = true;
+  inlet.deaf_until = context_.now() + kDeafFor;
   for (uint64_t number : std::vector(waiting_)) advance(passages_.at(number));
   // With every input muted no generation will ever open, so none would be reported.
   if (terminus_ != nullptr && std::ranges::all_of(inlets_, &Inlet::muted)) {

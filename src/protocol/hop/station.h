@@ -67,7 +67,8 @@ class Station {
     NodeId neighbour{};
     uint32_t quota = 0;
     Duration wait{};
-    bool muted = false;
+    bool muted = false;  ///< Its last tag was bad, so nothing waits for it.
+    Instant deaf_until;
   };
   struct Outlet {
     uint16_t edge = 0;

@@ -50,7 +50,7 @@ void Inquest::audit(wire::PlanId id, uint64_t generation) {
 }
 
 void Inquest::on_verdict(wire::PlanId id, LinkEnds link, const Verdict& verdict) {
-  // A relay stays deaf to a link for the life of the plan in which a tag failed there.
+  // A forger that has passed one check can pass it again, until the keys change.
   if (verdict.fault == LinkFault::kCorrupt) renew(id, 0s);
   if (verdict.late) session_.patience.on_hearsay(session_.context.now(), pacer_.round_trip());
   // Marks tell of a deep queue only once their symbols are through it.

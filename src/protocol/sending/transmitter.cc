@@ -275,7 +275,7 @@ void Transmitter::on_congestion() {
 void Transmitter::on_trouble(const wire::Trouble& trouble) {
   inquest_.audit(trouble.plan, trouble.generation);
   session_.alert.raise(context_.now());
-  // A new nonce unmutes links, outlives a sealing that failed, and sets the mixers' clocks afresh.
+  // A new nonce outlives a sealing that failed, and sets the mixers' clocks afresh.
   inquest_.renew(trouble.plan, trouble.undecodable ? kRenewAfterLoss : kRenewAfterTrouble);
   if (!trouble.undecodable) return;
   lose_if([&](const Flight& flight) {
@@ -288,7 +288,7 @@ void Transmitter::lose_if(const std::function<bool(const Flight&)>& is_lost) {
   const size_t lost = stream_.lose_if([&](const Flight& flight) {
     if (!is_lost(flight)) return false;
     inquest_.audit(flight.plan, flight.generation);
-    // A link may be muted for this plan, with the one report of it lost and the generation too old to trace.
+    // The plan may be spoilt, with the one report of it lost and the generation too old to trace.
     inquest_.renew(flight.plan, kRenewAfterLoss);
     return true;
   });
