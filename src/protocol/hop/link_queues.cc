@@ -1,11 +1,14 @@
 #include "protocol/hop/link_queues.h"
 
 #include "base/check.h"
+#include "wire/frames.h"
 
 namespace relaymesh::protocol {
 namespace {
 
 constexpr size_t kMaxControlQueueBytes = 2 << 20;
+/// Beyond that, for plans alone: the symbols behind a plan are of no use without it.
+constexpr size_t kPlanReserveBytes = 1 << 20;
 constexpr size_t kMaxSymbolQueueBytes = 32 << 20;
 constexpr size_t kDeepQueueBytes = 6 << 20;
 constexpr Duration kStillReading = 300ms;
@@ -43,7 +46,8 @@ void LinkQueues::send_control(NodeId neighbour, wire::Frame frame) {
   if (found == queues_.end()) return tally_.drop(Drop::kLinkDown);
   Queue& queue = found->second;
   if (queue.control.empty() && links_.writable(neighbour)) return write(neighbour, std::move(frame));
-  if (queue.control_bytes + frame.size() > kMaxControlQueueBytes) return tally_.drop(Drop::kShed);
+  const size_t most_bytes = kMaxControlQueueBytes + (wire::is_plan(frame.head) ? kPlanReserveBytes : 0);
+  if (queue.control_bytes + frame.size() > most_bytes) return tally_.drop(Drop::kShed);
   queue.control_bytes += frame.size();
   queue.control.push_back(std::move(frame));
 }
