@@ -36,7 +36,7 @@ std::pair<const uint64_t, Flight>& SendStream::launch(size_t bytes) {
   auto lost = lost_.extract(lost_.begin());
   auto& flight = *flights_
                       .emplace(lost.key(), Flight{lost.mapped().bytes.take(bytes), lost.mapped().sendings + 1,
-                                                  lost.mapped().first_sent})
+                                                  lost.mapped().first_sent, lost.mapped().first_planned})
                       .first;
   lost.key() += bytes;
   if (lost.mapped().bytes.size() > 0) lost_.insert(std::move(lost));
@@ -57,6 +57,9 @@ std::optional<Landing> SendStream::acknowledge(const wire::Ack& ack, Instant now
       // A part that was resent may have arrived by its first sending, if the answer came too soon for the last.
       if (flight.sendings == 1 || now - flight.sent >= least_round_trip)
         newest_arrival_sent_ = std::max(newest_arrival_sent_, flight.sent);
+      const Duration late_by = now - flight.first_sent - flight.first_planned;
+      flight.sendings == 1 ? tardiness_.on_arrival(flight.sent, late_by)
+                           : tardiness_.on_repair(flight.first_sent, late_by);
       part = parts.erase(part);
     }
   };

@@ -4,6 +4,7 @@
 #include <functional>
 #include <map>
 
+#include "protocol/sending/tardiness.h"
 #include "wire/messages.h"
 
 namespace relaymesh::protocol {
@@ -28,6 +29,8 @@ struct Flight {
   Rope bytes;
   uint32_t sendings = 0;
   Instant first_sent;
+  /// The longest that z bad relays can make the answer to its first sending take.
+  Duration first_planned{};
   Instant sent;
   wire::PlanId plan{};
   uint64_t generation = 0;
@@ -64,6 +67,8 @@ class SendStream {
     return newest_arrived_;
   }
 
+  [[nodiscard]] const Tardiness& tardiness() const { return tardiness_; }
+
   /// Whether something that was sent after this flight has arrived.
   [[nodiscard]] bool is_overtaken(const Flight& flight) const { return flight.sent < newest_arrival_sent_; }
 
@@ -84,6 +89,7 @@ class SendStream {
   std::map<uint64_t, Flight> flights_;  ///< By offset.
   std::map<uint64_t, Flight> lost_;
   Instant newest_arrival_sent_;
+  Tardiness tardiness_;
   std::optional<std::pair<wire::PlanId, uint64_t>> newest_arrived_;
 };
 

@@ -191,14 +191,13 @@ void Transmitter::launch(const std::shared_ptr<LivePlan>& plan, size_t bytes) {
   if (!resent) session_.services.in_flight_bytes += bytes;
   const Duration planned =
       wire::stretch(plan->layout.worst_delay, session_.patience.at(now)) + session_.routes.round_trip() / 2;
+  const Duration queued = plan->layout.delay + session_.routes.round_trip() / 2 + stream_.tardiness().allowance();
+  if (!resent) flight.first_planned = planned;
   flight.plan = plan->id();
   flight.sent = now;
   if (!resent) flight.first_sent = now;
-  flight.due = now + std::max(planned, pacer_.longest_round_trip()) + kDueSlack +
-               doubled(kResendBackOff, flight.sendings - 1) + 4 * session_.services.health.lag();
-  flight.expected = now +
-                    (plan->layout.plan.recoded ? planned : plan->layout.delay + session_.routes.round_trip() / 2) +
-                    wire::kAckDelay;
+  flight.due = now + std::max(planned, queued) + kDueSlack + doubled(kResendBackOff, flight.sendings - 1) +
+               4 * session_.services.health.lag();
   flight.generation = transmit(plan, offset, flight.bytes, resent ? Meter::Use::kResend : Meter::Use::kData);
   pacer_.on_sent(bytes, now);
   if (!is_stalled_) seat_.set_load(load_bytes());
@@ -306,6 +305,10 @@ void Transmitter::watch() {
                          kQuietSlack + 2 * session_.services.health.lag();
   // With nothing in flight it only waits on the receiver's disk, which may take long.
   quiet_timer_.set_within(stream_.flights().empty() ? doubled(usual, quiet_polls_) : usual);
+  if (stream_.flights().empty()) return;
+  // Only an acknowledgement can show a loss, so one is asked for as soon as it would.
+  const Instant due = stream_.flights().begin()->second.due;
+  if (due > context_.now()) quiet_timer_.set_by(due);
 }
 
 void Transmitter::on_quiet() {
