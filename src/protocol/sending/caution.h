@@ -4,6 +4,7 @@
 #include <cstdint>
 
 #include "base/time.h"
+#include "wire/frames.h"
 
 namespace relaymesh::protocol {
 
@@ -11,6 +12,13 @@ namespace relaymesh::protocol {
 class Patience {
  public:
   [[nodiscard]] uint8_t at(Instant now) const { return level_ - std::min<int64_t>(level_, (now - raised_) / kFade); }
+
+  /// For a plan that a silent relay can already hold up this long.
+  [[nodiscard]] uint8_t at(Instant now, Duration worst_delay) const {
+    uint8_t level = at(now);
+    while (!is_worn(now) && level > 0 && wire::stretch(worst_delay, level) > kLongestOnHearsay) --level;
+    return level;
+  }
 
   /// Only losses take it this far.
   [[nodiscard]] bool is_worn(Instant now) const { return at(now) > kMostOnHearsay; }
@@ -21,6 +29,8 @@ class Patience {
  private:
   /// A relay's word on lateness can lengthen the waits only this far.
   static constexpr uint8_t kMostOnHearsay = 4;
+  /// It leaves time for one resend within two seconds.
+  static constexpr Duration kLongestOnHearsay = 1200ms;
   static constexpr Duration kFade = 1s;
 
   void raise(uint8_t most, Instant now, Duration round_trip) {

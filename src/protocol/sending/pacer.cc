@@ -48,8 +48,8 @@ void Pacer::on_sent(size_t bytes, Instant now) {
       std::max(next_sending_, now - kCatchUp) + from_seconds(static_cast<double>(bytes) / bytes_per_second());
 }
 
-uint64_t Pacer::window_bytes(Duration idle_round_trip) const {
-  const double slack_bytes = std::min(bytes_per_second() * to_seconds(kWindowSlack), kMostSlackBytes);
+uint64_t Pacer::window_bytes(Duration idle_round_trip, Duration held) const {
+  const double slack_bytes = std::min(bytes_per_second() * to_seconds(kWindowSlack + held), kMostSlackBytes);
   return static_cast<uint64_t>(std::min(bytes_per_second() * to_seconds(idle_round_trip) + slack_bytes, 1e12));
 }
 

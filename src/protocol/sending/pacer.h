@@ -18,8 +18,9 @@ class Pacer {
 
   [[nodiscard]] Instant next_sending() const { return next_sending_; }
   void on_sent(size_t bytes, Instant now);
-  /// The most that should be sent and not yet consumed, given how long that takes with no queue.
-  [[nodiscard]] uint64_t window_bytes(Duration idle_round_trip) const;
+  /// The most that should be sent and not yet consumed, given how long that takes with no queue, and how long
+  /// mixers may hold it besides.
+  [[nodiscard]] uint64_t window_bytes(Duration idle_round_trip, Duration held = {}) const;
 
   void on_round_trip(Duration sample);
   void on_congestion(Instant now);

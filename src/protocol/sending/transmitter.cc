@@ -152,7 +152,10 @@ bool Transmitter::window_has_room(const LivePlan& plan, size_t bytes) const {
   const uint64_t used = stream_.window_bytes();
   const uint64_t others = std::min(session_.services.in_flight_bytes - used, kGatewayWindowBytes);
   const uint64_t share = std::max(kLeastWindowBytes, (kGatewayWindowBytes - others) / 2);
-  const uint64_t paced = pacer_.window_bytes(plan.layout.delay + session_.routes.round_trip() / 2);
+  // Behind a silent relay generations wait in mixers, where they take no room on a link.
+  const bool may_wait = plan.layout.plan.recoded && session_.alert.is_on(context_.now());
+  const uint64_t paced = pacer_.window_bytes(plan.layout.delay + session_.routes.round_trip() / 2,
+                                             may_wait ? plan.layout.worst_delay - plan.layout.delay : Duration{});
   if (used == 0) return true;
   if (is_stalled_ && session_.services.admission.has_limit()) return false;
   return used + bytes <= std::min({share, paced, wire::kMaxWindowBytes}) &&
@@ -189,8 +192,9 @@ void Transmitter::launch(const std::shared_ptr<LivePlan>& plan, size_t bytes) {
   auto& [offset, flight] = stream_.launch(bytes);
   const bool resent = flight.sendings > 1;
   if (!resent) session_.services.in_flight_bytes += bytes;
+  const Duration worst_delay = plan->layout.worst_delay;
   const Duration planned =
-      wire::stretch(plan->layout.worst_delay, session_.patience.at(now)) + session_.routes.round_trip() / 2;
+      wire::stretch(worst_delay, session_.patience.at(now, worst_delay)) + session_.routes.round_trip() / 2;
   const Duration queued = plan->layout.delay + session_.routes.round_trip() / 2 + stream_.tardiness().allowance();
   if (!resent) flight.first_planned = planned;
   flight.plan = plan->id();
@@ -212,8 +216,9 @@ uint64_t Transmitter::transmit(const std::shared_ptr<LivePlan>& plan, uint64_t o
   const Instant now = context_.now();
   Bytes prefix = wire::encode_segment_header({offset, offset + bytes.size()});
   const wire::GenerationHeader header{
-      plan->take_number(now), plan->coder->geometry_for(prefix.size() + bytes.size()), session_.patience.at(now),
-      use == Meter::Use::kResend, static_cast<uint32_t>(plan->layout.plan.recoded ? (now - plan->signed_at) / 1ms : 0)};
+      plan->take_number(now), plan->coder->geometry_for(prefix.size() + bytes.size()),
+      session_.patience.at(now, plan->layout.worst_delay), use == Meter::Use::kResend,
+      static_cast<uint32_t>(plan->layout.plan.recoded ? (now - plan->signed_at) / 1ms : 0)};
   session_.services.meter.count_generation(session_.peer, *plan, header, bytes.size(), use);
   auto random = std::make_shared<Random>(context_.runtime.random().fork());
   coding_bytes_ += bytes.size();
