@@ -15,6 +15,8 @@ namespace relaymesh::simulator {
 namespace {
 
 constexpr Duration kStallStep = 250ms;
+/// A sweep may excuse one shortfall by chance, and one more for this many recoded generations.
+constexpr uint64_t kGenerationsPerShortfall = 20'000;
 
 struct Options {
   uint64_t first = 1;
@@ -35,6 +37,7 @@ struct Tally {
   std::atomic<uint64_t> resent_generations;
   /// How many runs stalled for longer than one step, than two, and so on.
   std::array<std::atomic<uint64_t>, 8> stalled;
+  std::atomic<uint64_t> unlucky;
   std::atomic<uint64_t> failures;
   std::atomic<bool> caught;
 };
@@ -54,6 +57,10 @@ void run_seed(uint64_t seed, const Options& options, Tally& tally) {
   }
   if (to_seconds(outcome.longest_stall) > options.noted_stall_s) {
     fmt::print("seed {} ({}) stalled for {} ms\n", seed, scenario_name(seed), outcome.longest_stall / 1ms);
+  }
+  if (outcome.was_unlucky) {
+    fmt::print("seed {} ({}) resent a generation that fell short by chance\n", seed, scenario_name(seed));
+    ++tally.unlucky;
   }
   if (outcome.violation) {
     const std::string_view property = kPropertyNames[static_cast<size_t>(outcome.violation->property)];
@@ -122,6 +129,10 @@ int main(int argc, char** argv) {
   RM_CHECK(shared != MAP_FAILED);
   Tally& tally = *new (shared) Tally{};
   const uint64_t seeds = run_seeds(options, tally);
+  if (tally.unlucky > 1 + tally.recoded_generations / kGenerationsPerShortfall) {
+    fmt::print("{} shortfalls are too many to be chance\n", tally.unlucky.load());
+    tally.failures += tally.unlucky;
+  }
   print_stalls(tally);
   fmt::print("{} of {} seeds failed; {} batches; {} generations, {} recoded, {} resent\n", tally.failures.load(), seeds,
              tally.batches.load(), tally.generations.load(), tally.recoded_generations.load(),

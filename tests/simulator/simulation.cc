@@ -85,7 +85,8 @@ class Simulation {
             wiretap_.fingerprint(),
             {fleet_.history(kBanks[0]).batches.size() + fleet_.history(kBanks[1]).batches.size(), wiretap_.generations,
              wiretap_.recoded_generations, wiretap_.resent_generations},
-            longest_stall_};
+            longest_stall_,
+            was_unlucky_};
   }
 
  private:
@@ -139,7 +140,10 @@ class Simulation {
   void check_surplus(const Gateway& gateway) {
     if (fleet_.settings().endpoint.replanning || world_.network.sessions().front().surplus != network::Surplus::kFull)
       return;
-    log_.demand(gateway.endpoint->session(gateway.peer).resent_generations == 0, Property::kSurplus,
+    if (gateway.endpoint->session(gateway.peer).resent_generations == 0) return;
+    was_unlucky_ = wiretap_.bad_luck.explains_resends(gateway.process.id(),
+                                                      [&](NodeId node) { return fleet_.was_ever_bad(node); });
+    log_.demand(was_unlucky_, Property::kSurplus,
                 "the session to {} resent a generation, though its plan survives z bad relays", index(gateway.peer));
   }
 
@@ -208,6 +212,7 @@ class Simulation {
   std::map<NodeId, Movement> receipts_;
   std::map<NodeId, Movement> acknowledged_;
   Duration longest_stall_{};
+  bool was_unlucky_ = false;
 };
 
 }  // namespace

@@ -18,6 +18,8 @@ struct Outcome {
   Totals totals;
   /// As the checker counts it. Zero where the faults go beyond z.
   Duration longest_stall{};
+  /// A resend was excused, as a random code's shortfall by chance.
+  bool was_unlucky = false;
 };
 
 Scenario scenario_of(uint64_t seed);

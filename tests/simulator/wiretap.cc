@@ -7,6 +7,20 @@ namespace relaymesh::simulator {
 
 Wiretap::Wiretap(testing::VirtualMesh& mesh, const Fleet& fleet, Log& log) : mesh_(mesh), fleet_(fleet), log_(log) {
   mesh.on_send = [this](const auto& from, NodeId to, const wire::Frame& frame) { on_send(from, to, frame); };
+  if (fleet.settings().endpoint.replanning) return;
+  mesh.on_arrival = [this](NodeId from, const Buffer& frame) { on_arrival(from, frame); };
+}
+
+Wiretap::~Wiretap() {
+  mesh_.on_send = nullptr;
+  mesh_.on_arrival = nullptr;
+}
+
+void Wiretap::on_arrival(NodeId from, const Buffer& frame) {
+  if (fleet_.was_ever_bad(from) || log_.violation()) return;
+  const wire::ParsedFrame parsed = wire::parse_frame(frame).value();
+  const auto* symbols = std::get_if<wire::SymbolsFrame>(&parsed);
+  if (symbols != nullptr) bad_luck.on_arrived(plans_.at(symbols->plan), *symbols);
 }
 
 void Wiretap::on_send(const testing::VirtualNode& from, NodeId to, const wire::Frame& frame) {
@@ -31,8 +45,13 @@ void Wiretap::check_symbols(const testing::VirtualNode& from, const wire::Symbol
   const bool valid = frame.symbols.count <= edge.symbols &&
                      key_for(frame.plan, edge.to).verify(wire::tagged_bytes(frame.generation), frame.symbols);
   log_.demand(valid, Property::kContainment, "{} passed on spoilt symbols", index(from.id()));
-  log_.demand(sent_.emplace(&from, frame.plan, frame.edge, frame.generation.number).second, Property::kContainment,
+  // A mixer that said it might may send one top-up, and nothing else goes twice.
+  const bool promises_more = (frame.marks & wire::kMarkMore) != 0;
+  const auto [sent, is_first] = may_top_up_.try_emplace({&from, frame.plan, frame.edge, frame.generation.number}, promises_more);
+  const bool is_mixed = plan->second.recoded && plan->second.edges[frame.edge].from != 0;
+  log_.demand(is_first || (is_mixed && !promises_more && std::exchange(sent->second, false)), Property::kContainment,
               "{} sent generation {} twice", index(from.id()), frame.generation.number);
+  if (mesh_.on_arrival) bad_luck.on_sent(plan->second, frame);
   if (frame.edge != 0) return;
   log_.note("{} {} generation {} of plan {:04x}, {} x {} bytes", index(from.id()),
             frame.generation.resent ? "resends" : "sends", frame.generation.number, static_cast<uint16_t>(frame.plan),

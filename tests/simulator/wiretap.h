@@ -1,6 +1,7 @@
 #pragma once
 
 #include "coding/tags.h"
+#include "simulator/bad_luck.h"
 #include "simulator/fleet.h"
 #include "wire/frames.h"
 
@@ -10,17 +11,20 @@ namespace relaymesh::simulator {
 class Wiretap {
  public:
   Wiretap(testing::VirtualMesh& mesh, const Fleet& fleet, Log& log);
-  ~Wiretap() { mesh_.on_send = nullptr; }
+  ~Wiretap();
 
   /// Of every frame and its time. Two runs that agree on it were the same run.
   crypto::Digest fingerprint() { return traffic_.finish(); }
 
+  /// Only in runs without re-planning.
+  BadLuck bad_luck;
   uint64_t generations = 0;
   uint64_t recoded_generations = 0;
   uint64_t resent_generations = 0;
 
  private:
   void on_send(const testing::VirtualNode& from, NodeId to, const wire::Frame& frame);
+  void on_arrival(NodeId from, const Buffer& frame);
   void check_symbols(const testing::VirtualNode& from, const wire::SymbolsFrame& frame);
   const coding::TagKey& key_for(wire::PlanId id, size_t vertex);
 
@@ -31,7 +35,7 @@ class Wiretap {
   std::map<wire::PlanId, wire::Plan> plans_;
   std::map<std::pair<NodeId, NodeId>, crypto::Key> secrets_;
   std::map<std::pair<wire::PlanId, size_t>, coding::TagKey> keys_;
-  std::set<std::tuple<const testing::VirtualNode*, wire::PlanId, uint16_t, uint64_t>> sent_;
+  std::map<std::tuple<const testing::VirtualNode*, wire::PlanId, uint16_t, uint64_t>, bool> may_top_up_;
 };
 
 }  // namespace relaymesh::simulator

@@ -102,6 +102,7 @@ class VirtualNode::Socket : public std::enable_shared_from_this<Socket> {
     } else if (frame.empty()) {
       peer.drop_socket(owner_.id());
     } else {
+      if (mesh_.on_arrival) mesh_.on_arrival(owner_.id(), frame);
       peer.listener_->on_frame(owner_.id(), frame);
     }
   }

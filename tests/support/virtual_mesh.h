@@ -85,6 +85,8 @@ class VirtualMesh {
   VirtualTime time;
   /// Sees every frame that a link takes.
   std::function<void(const VirtualNode& from, NodeId to, const wire::Frame& frame)> on_send;
+  /// Sees every frame just before the node at the other end does.
+  std::function<void(NodeId from, const Buffer& frame)> on_arrival;
 
  private:
   friend class VirtualNode;
