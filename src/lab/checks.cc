@@ -160,7 +160,10 @@ class Judge {
       if (!judged.insert(launch.sample).second || launch.at_ms > end_ms()) continue;
       std::vector<uint32_t> symbols(launch.plan.edges.size());
       for (auto [at, end] = crossings.equal_range(launch.sample); at != end; ++at) {
-        if (at->second->edge < symbols.size()) symbols[at->second->edge] = at->second->symbols;
+        const size_t edge = at->second->edge;
+        if (edge >= symbols.size()) continue;
+        // A top-up completes a link's share, and cannot make up for another's.
+        symbols[edge] = std::min<uint32_t>(symbols[edge] + at->second->symbols, launch.plan.edges[edge].symbols);
       }
       const planner::Plan sent = as_sent(launch.plan, symbols);
       const planner::Plan* plans = &sent;

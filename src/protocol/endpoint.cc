@@ -141,8 +141,8 @@ class EndpointCore final : public Endpoint, private Site {
     for (const auto& [peer, sender] : senders_) sender->attach();
     for (const network::Session& session : context_.network().sessions()) {
       if (session.to != context_.self() || receivers_.contains(session.from) || displaced_) continue;
-      receivers_[session.from] = std::make_unique<Receiver>(exchange_, detours_, session.from, services_.incarnation,
-                                                            services_.owner.sink_for(session.from));
+      receivers_[session.from] = std::make_unique<Receiver>(
+          exchange_, detours_, decoded_, session.from, services_.incarnation, services_.owner.sink_for(session.from));
     }
     review(false);
   }
@@ -246,6 +246,9 @@ class EndpointCore final : public Endpoint, private Site {
   void on_congestion(const PlanFacts& plan) override {
     if (Receiver* receiver = find(receivers_, plan.flow.from)) receiver->on_congestion();
   }
+  void on_top_up(const PlanFacts& plan) override {
+    if (Receiver* receiver = find(receivers_, plan.flow.from)) receiver->on_top_up();
+  }
 
   Exchange exchange_;
   Context& context_;
@@ -265,6 +268,7 @@ class EndpointCore final : public Endpoint, private Site {
   Prober prober_;
   Services services_;
   Senders senders_;
+  SharedBudget decoded_{160 << 20, kMaxGenerationBytes};  ///< And not yet stored.
   std::map<NodeId, std::unique_ptr<Receiver>> receivers_;
   Refiner refiner_;
   std::set<NodeId> witnesses_;

@@ -75,7 +75,7 @@ SymbolsSummary read_summary(Reader& reader) {
 }
 
 SymbolsFrame read_symbols(Reader& reader, const Buffer& frame) {
-  const auto marks = static_cast<uint8_t>(reader.varint(kMarkShort | kMarkCongested));
+  const auto marks = static_cast<uint8_t>(reader.varint(kMarkShort | kMarkCongested | kMarkMore));
   const SymbolsSummary summary = read_summary(reader);
   coding::Symbols symbols{summary.generation.geometry, summary.count, reader.fixed<uint8_t>()};
   const auto rows = [&](size_t row_bytes) {

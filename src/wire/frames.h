@@ -67,13 +67,14 @@ inline Duration stretch(Duration wait, uint8_t patience) {
   return std::min(wait + std::min<Duration>(wait / 4, 80ms) * patience, kMaxWait);
 }
 
-/// Hints that any hop may raise, and that pass downstream. They only ever prompt a trace or a slower pace.
+/// Hints that any hop may raise, and that pass downstream. They prompt a trace, a slower pace or stripes, and no more.
 enum Mark : uint8_t {
   kMarkShort = 1,      ///< A mixer lacked some of its input.
   kMarkCongested = 2,  ///< The symbols waited in a queue.
+  kMarkMore = 4,       ///< They left before all their inputs were in, so one top-up may follow on this edge.
 };
 
-/// All that one edge carries of one generation.
+/// What one edge carries of one generation, or the top-up to that.
 struct SymbolsFrame {
   uint8_t marks = 0;
   PlanId plan{};

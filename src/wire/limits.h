@@ -10,7 +10,7 @@
 namespace relaymesh::wire {
 
 /// In the first byte of every frame. It covers the messages inside frames too.
-inline constexpr uint8_t kVersion = 1;
+inline constexpr uint8_t kVersion = 2;
 
 inline constexpr size_t kMaxVertices = 255;
 inline constexpr size_t kMaxEdges = 512;
@@ -28,8 +28,6 @@ inline constexpr size_t kMaxTraceReplyBytes = kMaxRouteNodes * kMaxLayerBytes;
 inline constexpr Duration kMaxWait = 10s;
 /// However late a generation's first symbols come, a mixer waits this long for the rest.
 inline constexpr Duration kLeastWait = 80ms;
-/// How long a receiver may hold an acknowledgement. That covers a batch's sync, so it usually carries the receipt too.
-inline constexpr Duration kAckDelay = 70ms;
 /// A sender replaces a plan after an hour, so the rest is slack for clocks.
 inline constexpr Duration kPlanLifetime = 24h;
 /// A node forgets a plan that it has not seen used for this long. Its neighbour resends it after half of that.

@@ -38,7 +38,11 @@ Poll read_poll(Reader& reader) {
 }
 
 void write(Writer& writer, const Ack& ack) {
-  writer.varint(ack.consumed).varint(ack.received - ack.consumed).varint(ack.congestion_marks);
+  writer.varint(ack.consumed)
+      .varint(ack.received - ack.consumed)
+      .varint(ack.credit)
+      .varint(ack.congestion_marks)
+      .varint(ack.top_ups);
   writer.varint(ack.beyond.size());
   uint64_t at = ack.received;
   for (const Range& range : ack.beyond) {
@@ -58,7 +62,9 @@ Ack read_ack(Reader& reader) {
   Ack ack;
   ack.consumed = reader.varint(kMaxOffset);
   ack.received = ack.consumed + reader.varint(kMaxOffset);
+  ack.credit = reader.varint(kMaxWindowBytes);
   ack.congestion_marks = reader.varint();
+  ack.top_ups = reader.varint();
   ack.beyond.resize(reader.count(kMaxAckRanges));
   uint64_t at = ack.received;
   for (Range& range : ack.beyond) {

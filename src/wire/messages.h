@@ -72,6 +72,8 @@ struct Ack {
   std::vector<Range> beyond;  ///< Received after a gap, in order.
   std::vector<Trouble> troubles;
   std::optional<Bytes> status;
+  uint64_t credit = kMaxWindowBytes;  ///< How far beyond `consumed` the sender may go. One generation always may.
+  uint64_t top_ups = 0;
 };
 
 struct Question {

@@ -96,6 +96,7 @@ class Adversary : public ::testing::Test, private protocol::Site {
   }
   void on_trouble(const protocol::PlanFacts&, uint64_t, bool) override {}
   void on_congestion(const protocol::PlanFacts&) override {}
+  void on_top_up(const protocol::PlanFacts&) override {}
   void on_message(const wire::Envelope& envelope) override {
     ++seen_.messages;
     seen_.late_messages += mesh_.time.now() - Instant(Duration(Reader(envelope.body).fixed<uint64_t>())) > 15ms;

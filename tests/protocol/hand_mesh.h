@@ -29,6 +29,7 @@ class HandNode final : private wire::Links, private protocol::Site {
   std::vector<wire::Envelope> messages;
   std::vector<uint64_t> decodable;
   std::vector<NodeId> hung_up_on;
+  int top_ups = 0;
 
  private:
   protocol::Site* site() { return this; }
@@ -44,6 +45,7 @@ class HandNode final : private wire::Links, private protocol::Site {
   }
   void on_trouble(const protocol::PlanFacts& /*plan*/, uint64_t /*generation*/, bool /*undecodable*/) override {}
   void on_congestion(const protocol::PlanFacts& /*plan*/) override {}
+  void on_top_up(const protocol::PlanFacts& /*plan*/) override { ++top_ups; }
 
   std::map<NodeId, std::vector<wire::Frame>> sent_;
 };

@@ -47,7 +47,8 @@ void Wiretap::check_symbols(const testing::VirtualNode& from, const wire::Symbol
   log_.demand(valid, Property::kContainment, "{} passed on spoilt symbols", index(from.id()));
   // A mixer that said it might may send one top-up, and nothing else goes twice.
   const bool promises_more = (frame.marks & wire::kMarkMore) != 0;
-  const auto [sent, is_first] = may_top_up_.try_emplace({&from, frame.plan, frame.edge, frame.generation.number}, promises_more);
+  const auto [sent, is_first] =
+      may_top_up_.try_emplace({&from, frame.plan, frame.edge, frame.generation.number}, promises_more);
   const bool is_mixed = plan->second.recoded && plan->second.edges[frame.edge].from != 0;
   log_.demand(is_first || (is_mixed && !promises_more && std::exchange(sent->second, false)), Property::kContainment,
               "{} sent generation {} twice", index(from.id()), frame.generation.number);

@@ -58,12 +58,12 @@ TEST(Frames, ComeBackAsTheyWereAndAreRefusedWhenCutShort) {
 
 TEST(Frames, HaveTheDocumentedLayout) {
   EXPECT_THAT(bytes_of(encode(Envelope{false, {NodeId{1}, NodeId{258}}, {5, 300}, {{9}}, {42}})),
-              ::testing::ElementsAre(0x14, 2, 1, 0, 2, 1, 5, 0, 0, 0, 0xac, 2, 1, 9, 0, 0, 0, 0, 0, 0, 0, 42));
+              ::testing::ElementsAre(0x24, 2, 1, 0, 2, 1, 5, 0, 0, 0, 0xac, 2, 1, 9, 0, 0, 0, 0, 0, 0, 0, 42));
 }
 
 TEST(Frames, OfAnotherVersionOrKindAreRefused) {
   Bytes bytes = bytes_of(encode(PlanWanted{}));
-  for (const uint8_t first : {0x02, 0x22, 0x10, 0x17}) {
+  for (const uint8_t first : {0x12, 0x32, 0x20, 0x27}) {
     bytes[0] = first;
     EXPECT_FALSE(frame_again(bytes));
   }
@@ -125,7 +125,7 @@ TEST(Messages, ComeBackAsTheyWereAndAreRefusedWhenCutShort) {
 
 TEST(Notes, ComeBackAsTheyWereAndAreRefusedWhenCutShort) {
   expect_exact(again(parse_note), encode(Note(Poll{{kRoute, kRoute}})));
-  Ack ack{1000, 5000, 3, {{6000, 7000}, {9000, 9001}}, {{PlanId{4}, 200, true}}};
+  Ack ack{1000, 5000, 3, {{6000, 7000}, {9000, 9001}}, {{PlanId{4}, 200, true}}, {}, 70'000, 2};
   expect_exact(again(parse_note), encode(Note(ack)));
   ack.status = Bytes(4, 9);
   expect_exact(again(parse_note), encode(Note(ack)), 4);

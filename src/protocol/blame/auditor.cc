@@ -11,6 +11,8 @@ constexpr Duration kHopSlack = 40ms;
 /// A trace passes a link's queues, but not the bytes that its connection has already taken.
 constexpr double kBytesAhead = 256 << 10;
 
+constexpr int kLagReserve = 4;
+
 constexpr size_t kRouteTraceCost = 4;
 constexpr size_t kMostCost = 100;
 
@@ -84,7 +86,9 @@ void Auditor::launch(Inquiry inquiry, wire::TraceQuery query) {
   if (inquiry.route.size() > wire::kMaxRouteNodes) return;
   inquiry.traced = exchange_.context.now();
   query.timeouts_ms.resize(inquiry.links.size());
-  Duration timeout{};
+  inquiry.lag = health_.lag();
+  // Lag gathers at a few busy nodes, and any one hop may take all of this.
+  Duration timeout = kLagReserve * inquiry.lag;
   for (size_t hop = inquiry.links.size(); hop-- > 0;) {
     inquiry.links[hop].latency = latency_of(exchange_.context.network(), std::span(inquiry.route).subspan(hop, 2));
     timeout += 2 * inquiry.links[hop].latency + health_.lag() +
@@ -116,6 +120,8 @@ void Auditor::weigh(const Inquiry& inquiry, const TraceResult& result) {
     const bool unanswered = hop + 1 == result.hops.size();
     // A hop that held the trace long enough can make a later one refuse it as stale.
     if (unanswered && result.late) break;
+    // The mesh has slowed since the timeouts were set.
+    if (verdict.fault == LinkFault::kSilent && health_.is_lagging() && health_.lag() > 2 * inquiry.lag) break;
     if (verdict.carried) health_.pass(link, inquiry.sent);
     if (verdict.fault == LinkFault::kSlow) {
       health_.slow(link);

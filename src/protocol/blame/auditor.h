@@ -29,6 +29,7 @@ class Auditor {
     Instant sent;  ///< The generation, if there is one.
     Instant traced;
     Listener listener;
+    Duration lag{};  ///< What its timeouts allowed for.
   };
 
   [[nodiscard]] std::vector<std::vector<uint16_t>> covering_paths(const wire::Plan& plan) const;

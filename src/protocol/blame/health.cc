@@ -235,6 +235,11 @@ bool Health::is_failing(LinkEnds link) const {
   return found != doubts_.end() && found->second.failing;
 }
 
+bool Health::was_only_silent(LinkEnds link) const {
+  const auto found = doubts_.find(link);
+  return found != doubts_.end() && found->second.fault == LinkFault::kSilent && !found->second.proved_wrong;
+}
+
 std::vector<LinkEnds> Health::failing_links() const {
   std::vector<LinkEnds> links;
   for (const auto& [link, doubt] : doubts_) {

@@ -34,7 +34,7 @@ class Health {
   /// Silence then proves little, and work beyond the batches only makes things worse.
   [[nodiscard]] bool is_lagging() const { return lag() > kLagging; }
   /// What a probe or a trace takes from its budget.
-  [[nodiscard]] size_t dearness() const { return is_lagging() ? 8 : 1; }
+  [[nodiscard]] size_t dearness() const { return is_lagging() ? 8 * (lag() / kLagging) : 1; }
 
   /// Silence on the last link to a bank is held against that link only once the bank is heard by another way.
   void heard_from(NodeId site);
@@ -54,6 +54,7 @@ class Health {
   [[nodiscard]] planner::Conditions closures_confirmed_since(Instant since) const;
 
   [[nodiscard]] bool is_failing(LinkEnds link) const;
+  [[nodiscard]] bool was_only_silent(LinkEnds link) const;
   [[nodiscard]] std::vector<LinkEnds> failing_links() const;
   /// The relays at this link's ends that are as likely as the other end to be the cause, and not yet closed.
   [[nodiscard]] std::vector<NodeId> ends_in_question(LinkEnds link) const;

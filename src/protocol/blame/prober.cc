@@ -18,6 +18,7 @@ constexpr Duration kLeastExplorationGap = 150ms;
 constexpr Duration kHeadStart = 15ms;
 /// Dollars a GB. It only scales how far probes go round doubtful links.
 constexpr double kTypicalCost = 0.05;
+constexpr double kDearestProbe = 20;
 constexpr size_t kLeastProbeBytes = 300;
 constexpr size_t kMostProbeBytes = 1500;
 
@@ -34,6 +35,8 @@ Prober::Prober(Exchange& exchange, Outlook& outlook, Auditor& auditor, Meter& me
 
 void Prober::watch(LinkEnds link, NodeId peer) {
   watches_[link] = {peer, context_.now(), context_.now() + kFirstInterval};
+  // A busy relay is silent now and then. Exploring at once would find more such silences than it began with.
+  watches_[link].explores_now = !outlook_.health().was_only_silent(link);
   // Re-planning comes first.
   timer_.set_within(2ms);
 }
@@ -88,7 +91,7 @@ void Prober::on_timer() {
 }
 
 bool Prober::affords_a_probe() {
-  return budget_.take(context_.now(), static_cast<double>(outlook_.health().dearness()));
+  return budget_.take(context_.now(), std::min(static_cast<double>(outlook_.health().dearness()), kDearestProbe));
 }
 
 void Prober::explore(LinkEnds link, NodeId peer) {

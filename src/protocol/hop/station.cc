@@ -10,7 +10,9 @@ namespace {
 
 constexpr size_t kMaxPassages = 16384;
 /// How long after its deadline a receiver still waits for a generation that it cannot yet decode.
-constexpr Duration kGiveUpAfter = 1500ms;
+constexpr Duration kGiveUpAfter = 3s;
+/// What comes later than this has been resent, or was not needed.
+constexpr Duration kTopUpWithin = 4s;
 /// After a bad tag. It limits a forger's tries, and is short so that the link serves again once the forger has left.
 constexpr Duration kDeafFor = 250ms;
 
@@ -64,8 +66,8 @@ void Station::on_symbols(const wire::SymbolsFrame& frame, size_t bytes) {
   const auto reject = [&](Drop reason) { context_.tally.reject(inlet->neighbour, bytes, reason); };
   if (context_.now() < inlet->deaf_until) return reject(Drop::kMuted);
   const auto known = passages_.find(frame.generation.number);
-  if (frame.generation.number < floor_ ||
-      (known != passages_.end() && known->second.arrivals[place].state != wire::Input::kMissing)) {
+  const Arrival before = known != passages_.end() ? known->second.arrivals[place] : Arrival{};
+  if (frame.generation.number < floor_ || (before.state != wire::Input::kMissing && !before.owes_more)) {
     return reject(Drop::kReplayed);
   }
   if ((known != passages_.end() && known->second.header != frame.generation) || !verify(*inlet, frame)) {
@@ -109,23 +111,34 @@ Station::Passage& Station::open(const wire::GenerationHeader& header) {
 
 void Station::accept(size_t inlet, Passage& passage, const wire::SymbolsFrame& frame, size_t bytes) {
   Arrival& arrival = passage.arrivals[inlet];
-  // A mix may leave before its deadline, without a link that was down. It owes nothing for what comes after.
+  // A mix may leave before its deadline too, without a link that was down.
   const bool has_left = passage.done && !outlets_.empty();
-  arrival.state = passage.overdue || has_left ? wire::Input::kLate : wire::Input::kArrived;
-  arrival.symbols = frame.symbols.count == 1 ? 1 : coding::rank({&frame.symbols, 1});
-  arrival.marks = frame.marks;
+  const bool is_top_up = arrival.state != wire::Input::kMissing;
+  arrival.owes_more = facts_.recoded && !is_top_up && (frame.marks & wire::kMarkMore) != 0;
+  if (!is_top_up) {
+    arrival.state = passage.overdue || has_left ? wire::Input::kLate : wire::Input::kArrived;
+    arrival.symbols = frame.symbols.count == 1 ? 1 : coding::rank({&frame.symbols, 1});
+    arrival.marks = frame.marks;
+  }
+  if (terminus_ != nullptr && is_top_up) terminus_->on_top_up(facts_);
   if (terminus_ != nullptr && (frame.marks & ~passage.marks & wire::kMarkCongested) != 0) {
     terminus_->on_congestion(facts_);
   }
-  if (has_left) return context_.tally.drop(Drop::kLate);
-  passage.marks |= frame.marks;
-  if (!passage.done) {
-    arrival.held_bytes = bytes;
-    context_.holdings.add(inlets_[inlet].neighbour, facts_.flow.from, bytes);
-    passage.held.push_back(outlets_.empty() ? frame.symbols : coding::strip_own_tag(frame.symbols));
+  if (has_left) {
+    if (!passage.owes_more || context_.now() - passage.seen > kTopUpWithin) return context_.tally.drop(Drop::kLate);
+    hold(inlet, passage, frame.symbols, bytes);
+    return top_up(passage);
   }
+  passage.marks |= frame.marks & ~wire::kMarkMore;
+  if (!passage.done) hold(inlet, passage, frame.symbols, bytes);
   set_deadline(inlets_[inlet], passage);
   advance(passage);
+}
+
+void Station::hold(size_t inlet, Passage& passage, const coding::Symbols& symbols, size_t bytes) {
+  passage.arrivals[inlet].held_bytes += bytes;
+  context_.holdings.add(inlets_[inlet].neighbour, facts_.flow.from, bytes);
+  passage.held.push_back(outlets_.empty() ? symbols : coding::strip_own_tag(symbols));
 }
 
 void Station::set_deadline(const Inlet& inlet, Passage& passage) {
@@ -140,10 +153,11 @@ void Station::set_deadline(const Inlet& inlet, Passage& passage) {
   timer_.set_by(*passage.deadline);
 }
 
-bool Station::expects_more(const Passage& passage) const {
+bool Station::expects(const Passage& passage, bool top_ups) const {
   for (size_t i = 0; i < inlets_.size(); ++i) {
-    if (passage.arrivals[i].state == wire::Input::kMissing && !inlets_[i].muted &&
-        context_.queues.connection(inlets_[i].neighbour) != 0) {
+    const Arrival& arrival = passage.arrivals[i];
+    const bool is_owed = arrival.state == wire::Input::kMissing || (top_ups && arrival.owes_more);
+    if (is_owed && !inlets_[i].muted && context_.queues.connection(inlets_[i].neighbour) != 0) {
       return true;
     }
   }
@@ -167,6 +181,14 @@ void Station::advance(Passage& passage) {
   std::erase(waiting_, passage.header.number);
   passage.deadline.reset();
   passage.done = true;
+  passage.owes_more = facts_.recoded && expects(passage, true);
+  if (passage.owes_more) passage.marks |= wire::kMarkMore;
+  mix(passage);
+}
+
+void Station::top_up(Passage& passage) {
+  if (expects(passage, true)) return;
+  passage.owes_more = false;
   mix(passage);
 }
 
@@ -240,15 +262,17 @@ void Station::announce() {
 
 void Station::send(Passage& passage, std::vector<coding::Symbols> outputs) {
   announce();
+  const bool is_top_up = !passage.departures.empty();
+  const uint8_t marks = is_top_up ? passage.marks & ~wire::kMarkMore : passage.marks;
   passage.departures.reserve(outlets_.size());
   for (size_t i = 0; i < outlets_.size(); ++i) {
     Outlet& outlet = outlets_[i];
     outlet.may_ask = true;
     const auto symbols = static_cast<uint8_t>(std::min(outputs[i].count, facts_.source_symbols));
     wire::Frame frame =
-        wire::encode(wire::SymbolsFrame{passage.marks, facts_.id, outlet.edge, passage.header, std::move(outputs[i])});
-    passage.departures.push_back(
-        {context_.queues.send_symbols(outlet.neighbour, facts_.flow, std::move(frame)), symbols});
+        wire::encode(wire::SymbolsFrame{marks, facts_.id, outlet.edge, passage.header, std::move(outputs[i])});
+    auto delivery = context_.queues.send_symbols(outlet.neighbour, facts_.flow, std::move(frame));
+    if (!is_top_up) passage.departures.push_back({std::move(delivery), symbols});
   }
 }
 

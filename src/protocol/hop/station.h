@@ -29,10 +29,14 @@ class Terminus {
   virtual void on_decodable(const PlanFacts& plan, uint64_t generation, std::vector<coding::Symbols> symbols) = 0;
   virtual void on_trouble(const PlanFacts& plan, uint64_t generation, bool undecodable) = 0;
   virtual void on_congestion(const PlanFacts& plan) = 0;
+  virtual void on_top_up(const PlanFacts& plan) = 0;
 };
 
 /// One vertex of one plan. It verifies what arrives, then forwards it, mixes it or hands it to the terminus, once
 /// for each generation. For a few seconds it remembers what became of each, to answer traces.
+///
+/// A mix that leaves before all its inputs are in is topped up once they are, with mixes of the late ones alone. The
+/// two span all that one complete mix would have, so lateness costs bytes and never thins a cut.
 class Station {
  public:
   /// Generations below `floor` have been here before. A relay has no terminus.
@@ -81,6 +85,7 @@ class Station {
     wire::Input state = wire::Input::kMissing;
     uint8_t symbols = 0;
     uint8_t marks = 0;
+    bool owes_more = false;
     size_t held_bytes = 0;
   };
   struct Departure {
@@ -98,16 +103,23 @@ class Station {
     uint8_t marks = 0;
     bool done = false;  ///< Sent on, decoded or given up.
     bool overdue = false;
+    bool owes_more = false;
   };
 
   Passage& open(const wire::GenerationHeader& header);
   bool verify(const Inlet& inlet, const wire::SymbolsFrame& frame);
   void mute(Inlet& inlet, uint64_t generation);
   void accept(size_t inlet, Passage& passage, const wire::SymbolsFrame& frame, size_t bytes);
+  void hold(size_t inlet, Passage& passage, const coding::Symbols& symbols, size_t bytes);
   void set_deadline(const Inlet& inlet, Passage& passage);
-  [[nodiscard]] bool expects_more(const Passage& passage) const;
+  [[nodiscard]] bool expects(const Passage& passage, bool top_ups) const;
+  /// A mixer waits only for first frames, since its deadline is staggered for those.
+  [[nodiscard]] bool expects_more(const Passage& passage) const {
+    return expects(passage, outlets_.empty() && !passage.done);
+  }
   [[nodiscard]] bool is_short(const Passage& passage) const;
   void advance(Passage& passage);
+  void top_up(Passage& passage);
   void mix(Passage& passage);
   void conclude(Passage& passage);
   void send(Passage& passage, std::vector<coding::Symbols> outputs);

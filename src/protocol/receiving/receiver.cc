@@ -7,6 +7,8 @@ namespace relaymesh::protocol {
 namespace {
 
 constexpr size_t kMaxHalfOpen = 16;
+/// Long enough for a batch's sync, so that one acknowledgement usually carries its receipt too.
+constexpr Duration kAckDelay = 70ms;
 constexpr Duration kLeastAckGap = 15ms;
 constexpr Duration kLazyStatusDelay = 4s;
 constexpr Duration kLeastTroubleGap = 100ms;
@@ -27,10 +29,12 @@ std::optional<wire::Segment> decode_and_open(std::span<const coding::Symbols> sy
 
 }  // namespace
 
-Receiver::Receiver(Exchange& exchange, Detours& detours, NodeId peer, wire::Incarnation incarnation, StreamSink& sink)
+Receiver::Receiver(Exchange& exchange, Detours& detours, SharedBudget& budget, NodeId peer,
+                   wire::Incarnation incarnation, StreamSink& sink)
     : exchange_(exchange),
       context_(exchange.context),
       detours_(detours),
+      unconsumed_(budget),
       peer_(peer),
       incarnation_(incarnation),
       sink_(sink),
@@ -86,6 +90,7 @@ void Receiver::close() {
   if (!stream_) return;
   sink_.on_close();
   stream_.reset();
+  unconsumed_.hold(0);
   ack_timer_.cancel();
   on_link_up();
 }
@@ -146,11 +151,12 @@ void Receiver::on_decodable(const PlanFacts& plan, uint64_t generation, std::vec
 void Receiver::on_opened(wire::PlanId plan, uint64_t generation, const std::optional<wire::Segment>& segment) {
   if (!segment) return note_trouble({plan, generation, true});
   ++generations_;
-  acknowledge_within(wire::kAckDelay);
+  acknowledge_within(kAckDelay);
   if (segment->offset + segment->bytes.size() > stream_->consumed + wire::kMaxWindowBytes) {
     return context_.tally.drop(Drop::kOverBudget);
   }
   for (Buffer& bytes : stream_->reassembly.add(*segment)) sink_.on_data(std::move(bytes));
+  if (stream_) unconsumed_.hold(stream_->reassembly.received() - stream_->consumed);
 }
 
 void Receiver::on_trouble(const PlanFacts& plan, uint64_t generation, bool undecodable) {
@@ -168,13 +174,20 @@ void Receiver::note_trouble(wire::Trouble trouble) {
 void Receiver::on_congestion() {
   if (!stream_) return;
   ++stream_->congestion_marks;
-  acknowledge_within(wire::kAckDelay);
+  acknowledge_within(kAckDelay);
+}
+
+void Receiver::on_top_up() {
+  if (!stream_) return;
+  ++stream_->top_ups;
+  acknowledge_within(kAckDelay);
 }
 
 void Receiver::consumed(size_t bytes) {
   stream_->consumed += bytes;
   RM_CHECK(stream_->consumed <= stream_->reassembly.received());
-  acknowledge_within(stream_->consumed - stream_->consumed_told >= kAckEveryBytes ? 0ms : wire::kAckDelay);
+  unconsumed_.hold(stream_->reassembly.received() - stream_->consumed);
+  acknowledge_within(stream_->consumed - stream_->consumed_told >= kAckEveryBytes ? 0ms : kAckDelay);
 }
 
 void Receiver::set_status(Bytes status, bool urgent) {
@@ -189,9 +202,14 @@ void Receiver::acknowledge_within(Duration delay) {
 }
 
 wire::Ack Receiver::make_ack(bool with_status) const {
-  return {stream_->consumed,         stream_->reassembly.received(),
-          stream_->congestion_marks, stream_->reassembly.beyond(),
-          stream_->troubles,         with_status ? stream_->status : std::nullopt};
+  return {stream_->consumed,
+          stream_->reassembly.received(),
+          stream_->congestion_marks,
+          stream_->reassembly.beyond(),
+          stream_->troubles,
+          with_status ? stream_->status : std::nullopt,
+          std::min(unconsumed_.most_bytes(), wire::kMaxWindowBytes),
+          stream_->top_ups};
 }
 
 void Receiver::acknowledge() {

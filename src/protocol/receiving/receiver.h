@@ -6,13 +6,15 @@
 #include "protocol/hop/exchange.h"
 #include "protocol/receiving/reassembly.h"
 #include "protocol/reports.h"
+#include "protocol/shared_budget.h"
 
 namespace relaymesh::protocol {
 
 /// The receiving end of one session: answers handshakes, fences earlier senders, decodes and acknowledges.
 class Receiver final : public ReceiveChannel {
  public:
-  Receiver(Exchange& exchange, Detours& detours, NodeId peer, wire::Incarnation incarnation, StreamSink& sink);
+  Receiver(Exchange& exchange, Detours& detours, SharedBudget& budget, NodeId peer, wire::Incarnation incarnation,
+           StreamSink& sink);
 
   /// `back` is the route that the message came by, reversed.
   void on_hello(const wire::Hello& hello, const wire::Route& back);
@@ -20,6 +22,7 @@ class Receiver final : public ReceiveChannel {
   void on_decodable(const PlanFacts& plan, uint64_t generation, std::vector<coding::Symbols> symbols);
   void on_trouble(const PlanFacts& plan, uint64_t generation, bool undecodable);
   void on_congestion();
+  void on_top_up();
   void on_link_up();
   void on_new_map();
   /// Ends the channel, and waits for a new handshake.
@@ -38,6 +41,7 @@ class Receiver final : public ReceiveChannel {
     uint64_t consumed = 0;
     uint64_t consumed_told = 0;
     uint64_t congestion_marks = 0;
+    uint64_t top_ups = 0;
     std::vector<wire::Trouble> troubles;
     std::optional<Bytes> status;
     bool status_is_news = false;
@@ -60,6 +64,7 @@ class Receiver final : public ReceiveChannel {
   Exchange& exchange_;
   Context& context_;
   Detours& detours_;
+  SharedBudget::Share unconsumed_;
   NodeId peer_;
   wire::Incarnation incarnation_;
   StreamSink& sink_;

@@ -21,8 +21,8 @@ class Admission {
     Seat(const Seat&) = delete;
     Seat& operator=(const Seat&) = delete;
     ~Seat() {
-      set_load(0);
       leave_queue();
+      set_load(0);
     }
 
     /// Whether it may send one generation now. If not, it joins the queue.

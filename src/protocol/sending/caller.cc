@@ -10,6 +10,7 @@ constexpr Duration kAnswerSlack = 120ms;
 constexpr Duration kLongestBusyInterval = 800ms;
 constexpr Duration kLongestIdleInterval = 30s;
 constexpr Duration kLeastTryGap = 50ms;
+constexpr double kDearestRetry = 8;
 constexpr Duration kPeerDownAfter = 1200ms;
 constexpr uint32_t kPeerDownTries = 3;
 /// A first handshake often meets links that are still coming up, which is no evidence against them.
@@ -68,7 +69,8 @@ void Caller::send_try() {
 }
 
 void Caller::try_again() {
-  if (tries_ > 0 && !services_.retries.take(context_.now(), static_cast<double>(services_.health.dearness()))) {
+  if (tries_ > 0 && !services_.retries.take(
+                        context_.now(), std::min(static_cast<double>(services_.health.dearness()), kDearestRetry))) {
     return try_timer_.set_after(interval(0));
   }
   services_.health.on_traffic();

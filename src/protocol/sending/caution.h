@@ -43,8 +43,7 @@ class Patience {
   Instant raised_;
 };
 
-/// Keeps a standby session on its full plan for a while after any trouble. An attacker who waits for each alert
-/// to end makes the next one longer.
+/// Stays on for a while after any trouble. An attacker who waits for each alert to end makes the next one longer.
 class Alert {
  public:
   [[nodiscard]] bool is_on(Instant now) const { return now < until_; }

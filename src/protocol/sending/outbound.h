@@ -28,7 +28,8 @@ struct Outbound {
   std::optional<PlanBook> book;  ///< Made afresh for each map, and never empty in use.
   ControlRoutes routes;
   Patience patience;
-  Alert alert;
+  Alert alert;      ///< Keeps a standby session on its full plan.
+  Alert topped_up;  ///< Keeps it on stripes.
   SessionReport totals;
   Instant written;  ///< When the source last wrote.
 };

@@ -50,14 +50,15 @@ std::optional<Landing> SendStream::acknowledge(const wire::Ack& ack, Instant now
     auto part = parts.lower_bound(range.begin);
     while (part != parts.end() && part->first + part->second.bytes.size() <= range.end) {
       const Flight& flight = part->second;
+      const Duration late_by = now - flight.first_sent - flight.first_planned;
       if (!newest || newest->first_sent < flight.first_sent)
-        newest = {flight.first_sent, flight.sendings == 1 ? std::optional(flight.expected) : std::nullopt};
+        newest = {flight.first_sent, flight.sendings == 1 ? std::optional(late_by) : std::nullopt};
       newest_arrived_ = {flight.plan, flight.generation};
       if (&parts == &flights_) flight_bytes_ -= flight.bytes.size();
       // A part that was resent may have arrived by its first sending, if the answer came too soon for the last.
       if (flight.sendings == 1 || now - flight.sent >= least_round_trip)
         newest_arrival_sent_ = std::max(newest_arrival_sent_, flight.sent);
-      const Duration late_by = now - flight.first_sent - flight.first_planned;
+
       flight.sendings == 1 ? tardiness_.on_arrival(flight.sent, late_by)
                            : tardiness_.on_repair(flight.first_sent, late_by);
       part = parts.erase(part);

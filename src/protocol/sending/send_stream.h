@@ -36,14 +36,12 @@ struct Flight {
   uint64_t generation = 0;
   /// An acknowledgement that arrives after this and lacks it shows that it is lost.
   Instant due;
-  /// The same, if nothing queues on the way.
-  Instant expected;
 };
 
 /// The times of a flight that has arrived.
 struct Landing {
   Instant first_sent;
-  std::optional<Instant> expected;  ///< Only if it was sent once.
+  std::optional<Duration> late_by;  ///< Beyond what was planned. Only if it was sent once.
 };
 
 /// What a sender holds of one handshake's stream: not yet sent, in flight, and lost.

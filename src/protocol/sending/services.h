@@ -6,6 +6,7 @@
 #include "protocol/endpoint.h"
 #include "protocol/sending/admission.h"
 #include "protocol/sending/duty_limit.h"
+#include "protocol/shared_budget.h"
 
 namespace relaymesh::protocol {
 
@@ -25,8 +26,8 @@ struct Services {
   /// However much fails, re-planning leaves most of the thread to the batches.
   DutyLimit planning{6, 40ms};
   Admission admission;
-  /// Sent and not yet consumed, over all sessions.
-  uint64_t in_flight_bytes = 0;
+  SharedBudget unsent{32 << 20, kMaxGenerationBytes};
+  SharedBudget unconsumed{200 << 20, 2 * kMaxGenerationBytes};
   /// Called whenever a session is given bytes to send.
   Task on_traffic = [] {};
 };

@@ -7,18 +7,14 @@
 namespace relaymesh::protocol {
 namespace {
 
-constexpr size_t kMostUnsentBytes = 4 * kMaxGenerationBytes;
-constexpr uint64_t kLeastWindowBytes = 2 * kMaxGenerationBytes;
-/// Shared by a gateway's sessions. Each takes at most half of what the others leave.
-constexpr uint64_t kGatewayWindowBytes = 200 << 20;
 /// How long a generation waits for company, if batches come often enough that it is likely to get some.
 constexpr Duration kLinger = 20ms;
 /// How long a generation waits for bytes that the disk has promised.
 constexpr Duration kDiskLinger = 100ms;
 /// Recoding takes over twice the frames of stripes, and saves only 1% of the bill below this.
 constexpr size_t kLeastRecodedBytes = 400 << 10;
-/// The frames of a generation cost the mesh as much processor time as this many bytes do.
-constexpr uint64_t kGenerationLoadBytes = 128 << 10;
+/// About what one step of patience adds to a receiver's wait for stripes.
+constexpr Duration kPatienceStep = 20ms;
 constexpr Duration kBackedUpPause = 4ms;
 /// Generations that other threads are coding. More would burst onto the links together.
 constexpr size_t kMostCodingBytes = 4 * kMaxGenerationBytes;
@@ -54,21 +50,22 @@ Transmitter::Transmitter(Outbound& session, Caller& caller, StreamSource& source
       caller_(caller),
       source_(source),
       review_(std::move(review)),
-      seat_(session.services.admission, [this] { wake(); }),
+      flow_(session, stream_, pacer_, [this] { wake(); }),
       inquest_(session, pacer_),
       pump_timer_(context_.runtime, [this] { pump(); }),
       quiet_timer_(context_.runtime, [this] { on_quiet(); }) {}
 
-Transmitter::~Transmitter() {
-  session_.services.in_flight_bytes -= stream_.window_bytes();
-  session_.book->renew_all();
-}
+Transmitter::~Transmitter() { session_.book->renew_all(); }
 
 bool Transmitter::has_work() const {
   return awaits_status_ || stream_.unsent_bytes() > 0 || stream_.window_bytes() > 0;
 }
 
-size_t Transmitter::room() const { return kMostUnsentBytes - std::min(kMostUnsentBytes, stream_.unsent_bytes()); }
+size_t Transmitter::room() const {
+  const size_t bytes = flow_.room();
+  source_waits_ = source_waits_ || bytes == 0;
+  return bytes;
+}
 
 void Transmitter::write(Buffer bytes, uint64_t following) {
   const Instant now = context_.now();
@@ -78,6 +75,8 @@ void Transmitter::write(Buffer bytes, uint64_t following) {
   session_.services.on_traffic();
   session_.services.health.on_traffic();
   stream_.write(std::move(bytes), following, now);
+  flow_.update();
+  source_waits_ = source_waits_ || flow_.room() == 0;
   wake();
 }
 
@@ -94,13 +93,13 @@ void Transmitter::await_status(bool waiting) {
 
 void Transmitter::pump() {
   review_();
-  const bool was_full = room() == 0;
+
   awaits_turn_ = false;
   while (session_.book->state() != SessionState::kInfeasible && send_next()) {
   }
-  if (!awaits_turn_) seat_.leave_queue();
+  if (!awaits_turn_) flow_.seat().leave_queue();
   watch();
-  if (was_full && room() > 0) source_.on_room();
+  if (flow_.room() > 0 && std::exchange(source_waits_, false)) source_.on_room();
 }
 
 bool Transmitter::send_next() {
@@ -111,13 +110,11 @@ bool Transmitter::send_next() {
   const bool single_route = lost == 0 && session_.stands_by();
   const double expected_uses = static_cast<double>(total) / kMaxGenerationBytes + 0.5 +
                                static_cast<double>(session_.totals.generations) / kGenerationsPerUse;
-  // Where timing is poor, mixers would miss their deadlines.
-  const bool plain = lost > 0 || total < kLeastRecodedBytes || session_.patience.is_worn(context_.now()) ||
-                     session_.services.health.is_lagging();
+  const bool plain = lost > 0 || total < kLeastRecodedBytes || avoids_mixers();
   Candidate& candidate = single_route ? book.standby()
                          : plain      ? book.plainest(total)
                                       : book.choose(even_part(total, kMaxGenerationBytes), expected_uses);
-  const size_t most = candidate.most_bytes;
+  const size_t most = std::min(candidate.most_bytes, flow_.most_generation_bytes());
   size_t bytes = even_part(total, most);
   const Instant when = std::max(pacer_.next_sending(), lost > 0 ? Instant() : ripe_at(bytes, most));
   if (when > context_.now()) {
@@ -125,16 +122,16 @@ bool Transmitter::send_next() {
     return false;
   }
   const std::shared_ptr<LivePlan> plan = live_plan(candidate);
-  if (coding_bytes_ >= kMostCodingBytes || uplinks_are_backed_up(*plan)) {
+  if (coding_bytes_ >= kMostCodingBytes || flow_.uplinks_are_backed_up(*plan)) {
     pump_timer_.set_within(kBackedUpPause);
     return false;
   }
   pacer_.set_rates({session_.reserved_mbps(), candidate.bottleneck_mbps});
   if (lost == 0) {
     bytes = std::min(bytes, stream_.unsent_bytes());
-    if (!window_has_room(*plan, bytes)) return false;
+    if (!flow_.window_has_room(*plan, bytes)) return false;
   }
-  awaits_turn_ = !seat_.take_turn();
+  awaits_turn_ = !flow_.seat().take_turn();
   if (awaits_turn_) return false;
   // The full plan waits at every relay for when it is needed.
   if (single_route) live_plan(book.plainest(total));
@@ -148,31 +145,16 @@ Instant Transmitter::ripe_at(size_t generation_bytes, size_t most_bytes) const {
   return wants_company ? stream_.unsent_since() + kLinger : Instant();
 }
 
-bool Transmitter::window_has_room(const LivePlan& plan, size_t bytes) const {
-  const uint64_t used = stream_.window_bytes();
-  const uint64_t others = std::min(session_.services.in_flight_bytes - used, kGatewayWindowBytes);
-  const uint64_t share = std::max(kLeastWindowBytes, (kGatewayWindowBytes - others) / 2);
-  // Behind a silent relay generations wait in mixers, where they take no room on a link.
-  const bool may_wait = plan.layout.plan.recoded && session_.alert.is_on(context_.now());
-  const uint64_t paced = pacer_.window_bytes(plan.layout.delay + session_.routes.round_trip() / 2,
-                                             may_wait ? plan.layout.worst_delay - plan.layout.delay : Duration{});
-  if (used == 0) return true;
-  if (is_stalled_ && session_.services.admission.has_limit()) return false;
-  return used + bytes <= std::min({share, paced, wire::kMaxWindowBytes}) &&
-         static_cast<double>(load_bytes()) <= window_.bytes();
+bool Transmitter::avoids_mixers() const {
+  // Where timing is poor they miss their deadlines, and each top-up is billed.
+  return session_.patience.is_worn(context_.now()) || session_.topped_up.is_on(context_.now()) ||
+         session_.services.health.is_lagging();
 }
 
-uint64_t Transmitter::load_bytes() const {
-  return stream_.flight_bytes() + stream_.flights().size() * kGenerationLoadBytes;
-}
-
-bool Transmitter::uplinks_are_backed_up(const LivePlan& plan) const {
-  const wire::Plan& laid = plan.layout.plan;
-  const auto backed_up = std::ranges::count_if(laid.edges, [&](const wire::Edge& edge) {
-    return edge.from == 0 && context_.queues.is_backed_up(laid.vertices[edge.to]);
-  });
-  const Instant now = context_.now();
-  return backed_up > (pacer_.insists(now) || pacer_.is_within_reserve(now) ? session_.book->session().z : 0);
+uint8_t Transmitter::patience_on(const LivePlan& plan) const {
+  const uint8_t own = session_.patience.at(context_.now(), plan.layout.worst_delay);
+  // Stripes wait for nothing. It only keeps the receiver from reporting each one that the lag holds up.
+  return plan.layout.plan.recoded ? own : std::max<int64_t>(own, session_.services.health.lag() / kPatienceStep);
 }
 
 std::shared_ptr<LivePlan> Transmitter::live_plan(Candidate& candidate) {
@@ -191,10 +173,8 @@ void Transmitter::launch(const std::shared_ptr<LivePlan>& plan, size_t bytes) {
   const Instant now = context_.now();
   auto& [offset, flight] = stream_.launch(bytes);
   const bool resent = flight.sendings > 1;
-  if (!resent) session_.services.in_flight_bytes += bytes;
-  const Duration worst_delay = plan->layout.worst_delay;
-  const Duration planned =
-      wire::stretch(worst_delay, session_.patience.at(now, worst_delay)) + session_.routes.round_trip() / 2;
+  const uint8_t patience = plan->layout.plan.recoded ? patience_on(*plan) : 0;
+  const Duration planned = wire::stretch(plan->layout.worst_delay, patience) + session_.routes.round_trip() / 2;
   const Duration queued = plan->layout.delay + session_.routes.round_trip() / 2 + stream_.tardiness().allowance();
   if (!resent) flight.first_planned = planned;
   flight.plan = plan->id();
@@ -204,7 +184,7 @@ void Transmitter::launch(const std::shared_ptr<LivePlan>& plan, size_t bytes) {
                4 * session_.services.health.lag();
   flight.generation = transmit(plan, offset, flight.bytes, resent ? Meter::Use::kResend : Meter::Use::kData);
   pacer_.on_sent(bytes, now);
-  if (!is_stalled_) seat_.set_load(load_bytes());
+  flow_.update();
   quiet_polls_ = 0;
   ++session_.totals.generations;
   session_.totals.recoded_generations += plan->layout.plan.recoded ? 1 : 0;
@@ -216,9 +196,8 @@ uint64_t Transmitter::transmit(const std::shared_ptr<LivePlan>& plan, uint64_t o
   const Instant now = context_.now();
   Bytes prefix = wire::encode_segment_header({offset, offset + bytes.size()});
   const wire::GenerationHeader header{
-      plan->take_number(now), plan->coder->geometry_for(prefix.size() + bytes.size()),
-      session_.patience.at(now, plan->layout.worst_delay), use == Meter::Use::kResend,
-      static_cast<uint32_t>(plan->layout.plan.recoded ? (now - plan->signed_at) / 1ms : 0)};
+      plan->take_number(now), plan->coder->geometry_for(prefix.size() + bytes.size()), patience_on(*plan),
+      use == Meter::Use::kResend, static_cast<uint32_t>(plan->layout.plan.recoded ? (now - plan->signed_at) / 1ms : 0)};
   session_.services.meter.count_generation(session_.peer, *plan, header, bytes.size(), use);
   auto random = std::make_shared<Random>(context_.runtime.random().fork());
   coding_bytes_ += bytes.size();
@@ -240,12 +219,14 @@ uint64_t Transmitter::transmit(const std::shared_ptr<LivePlan>& plan, uint64_t o
 void Transmitter::on_ack(const wire::Ack& ack) {
   const Instant now = context_.now();
   const uint64_t window = stream_.window_bytes();
-  const uint64_t load = load_bytes();
-  if (const auto landing = stream_.acknowledge(ack, now, session_.routes.round_trip() / 2)) on_landing(*landing, load);
-  session_.services.in_flight_bytes -= window - stream_.window_bytes();
+  if (const auto landing = stream_.acknowledge(ack, now, session_.routes.round_trip() / 2)) on_landing(*landing);
+  flow_.on_credit(ack.credit);
+  flow_.update();
   if (stream_.window_bytes() < window) quiet_polls_ = 0;
 
   if (std::exchange(congestion_marks_, ack.congestion_marks) < ack.congestion_marks) on_congestion();
+  if (std::exchange(top_ups_, ack.top_ups) < ack.top_ups && session_.services.options.replanning)
+    session_.topped_up.raise(now);
   for (const wire::Trouble& trouble : ack.troubles) on_trouble(trouble);
   // If all is overdue the mesh may only be slow, so the first part alone goes again, to find out.
   const Flight* first =
@@ -256,16 +237,11 @@ void Transmitter::on_ack(const wire::Ack& ack) {
   pump();
 }
 
-void Transmitter::on_landing(const Landing& landing, uint64_t load_bytes) {
+void Transmitter::on_landing(const Landing& landing) {
   const Instant now = context_.now();
-  is_stalled_ = false;
   pacer_.on_round_trip(now - landing.first_sent);
   if (pacer_.round_trip() > session_.routes.round_trip() + kOverloadedBy) session_.book->note_overload(now);
-  if (!landing.expected) return;
-  const Delay delay{landing.first_sent, now - *landing.expected};
-  window_.on_delay(delay, load_bytes, now);
-  if (const auto queued = session_.services.admission.on_delay(session_.peer, delay, now))
-    session_.services.health.on_queueing(*queued);
+  flow_.on_landing(landing);
 }
 
 void Transmitter::on_congestion() {
@@ -277,7 +253,8 @@ void Transmitter::on_congestion() {
 }
 
 void Transmitter::on_trouble(const wire::Trouble& trouble) {
-  inquest_.audit(trouble.plan, trouble.generation);
+  // Under lag most generations are late on some route, and tracing them would add to it.
+  if (trouble.undecodable || !session_.services.health.is_lagging()) inquest_.audit(trouble.plan, trouble.generation);
   session_.alert.raise(context_.now());
   // A new nonce outlives a sealing that failed, and sets the mixers' clocks afresh.
   inquest_.renew(trouble.plan, trouble.undecodable ? kRenewAfterLoss : kRenewAfterTrouble);
@@ -303,8 +280,7 @@ void Transmitter::lose_if(const std::function<bool(const Flight&)>& is_lost) {
 }
 
 void Transmitter::watch() {
-  // A peer that has stopped answering must not keep the others out.
-  seat_.set_load(is_stalled_ ? 0 : load_bytes());
+  flow_.update();
   if (stream_.window_bytes() == 0 && (!awaits_status_ || awaits_turn_)) return quiet_timer_.cancel();
   const Duration usual = std::max(std::min<Duration>(pacer_.longest_round_trip(), 1s), session_.routes.round_trip()) +
                          kQuietSlack + 2 * session_.services.health.lag();
@@ -323,8 +299,10 @@ void Transmitter::on_quiet() {
     wake();
   } else if (!stream_.flights().empty()) {
     const Flight& oldest = stream_.flights().begin()->second;
-    is_stalled_ = context_.now() >= oldest.due;
-    if (is_stalled_) inquest_.audit(oldest.plan, oldest.generation);
+    if (context_.now() >= oldest.due) {
+      inquest_.audit(oldest.plan, oldest.generation);
+      flow_.on_stall();
+    }
     watch();
   }
   caller_.poll();

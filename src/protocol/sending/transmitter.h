@@ -1,8 +1,8 @@
 #pragma once
 
 #include "protocol/sending/caller.h"
+#include "protocol/sending/flow_control.h"
 #include "protocol/sending/inquest.h"
-#include "protocol/sending/send_stream.h"
 
 namespace relaymesh::protocol {
 
@@ -35,13 +35,12 @@ class Transmitter final : public SendChannel {
   /// Returns false if the next generation must wait.
   bool send_next();
   [[nodiscard]] Instant ripe_at(size_t generation_bytes, size_t most_bytes) const;
-  [[nodiscard]] bool window_has_room(const LivePlan& plan, size_t bytes) const;
-  [[nodiscard]] bool uplinks_are_backed_up(const LivePlan& plan) const;
+  [[nodiscard]] bool avoids_mixers() const;
+  [[nodiscard]] uint8_t patience_on(const LivePlan& plan) const;
   void launch(const std::shared_ptr<LivePlan>& plan, size_t bytes);
   uint64_t transmit(const std::shared_ptr<LivePlan>& plan, uint64_t offset, const Rope& bytes, Meter::Use use);
 
-  void on_landing(const Landing& landing, uint64_t load_bytes);
-  [[nodiscard]] uint64_t load_bytes() const;
+  void on_landing(const Landing& landing);
   void on_congestion();
   void on_trouble(const wire::Trouble& trouble);
   void lose_if(const std::function<bool(const Flight&)>& is_lost);
@@ -55,16 +54,16 @@ class Transmitter final : public SendChannel {
   Task review_;
   SendStream stream_;
   Pacer pacer_;
-  DelayWindow window_{0};
-  Admission::Seat seat_;
+  FlowControl flow_;
   Inquest inquest_;
   Duration write_gap_ = 1s;  ///< Smoothed, between batches.
   size_t coding_bytes_ = 0;
   uint64_t congestion_marks_ = 0;
+  uint64_t top_ups_ = 0;
   uint32_t quiet_polls_ = 0;
   bool awaits_status_ = false;
   bool awaits_turn_ = false;
-  bool is_stalled_ = false;  ///< A flight is overdue, and nothing has arrived since.
+  mutable bool source_waits_ = false;  ///< It was told that there is no room.
   Timer pump_timer_;
   Timer quiet_timer_;
   Lifetime lifetime_;

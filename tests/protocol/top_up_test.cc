@@ -1,0 +1,104 @@
+#include <gmock/gmock.h>
+
+#include "protocol/hand_mesh.h"
+
+namespace relaymesh::testing {
+namespace {
+
+using ::testing::ElementsAre;
+using ::testing::IsEmpty;
+
+constexpr NodeId kSender{0};
+constexpr NodeId kPrompt{1};
+constexpr NodeId kLate{2};
+constexpr NodeId kMixer{3};
+constexpr NodeId kNext{4};
+constexpr NodeId kReceiver{5};
+
+network::Network kite() {
+  std::vector<network::Node> nodes;
+  for (const std::string name : {"sender", "prompt", "late", "mixer", "next", "receiver"}) {
+    const bool is_site = nodes.empty() || nodes.size() == index(kReceiver);
+    nodes.push_back({name, is_site ? network::NodeKind::kSite : network::NodeKind::kRelay, name, "", 1000});
+  }
+  std::vector<network::Link> links;
+  for (const auto& [from, to] : {std::pair(kSender, kPrompt),
+                                 {kSender, kLate},
+                                 {kPrompt, kMixer},
+                                 {kLate, kMixer},
+                                 {kMixer, kNext},
+                                 {kNext, kReceiver}}) {
+    links.push_back({from, to, 0.01, 1000, 1});
+  }
+  return {nodes, links, {{kSender, kReceiver, 1}}};
+}
+
+/// The receiver needs both of the mixer's inputs, and one of them has missed the deadline.
+class TopUp : public ::testing::Test {
+ protected:
+  void SetUp() override {
+    plan.send(0);
+    sender.pass_to(prompt);
+    sender.pass_to(late);
+    prompt.pass_to(mixer);
+    held = late.take(kMixer);
+    mesh.time.run_for(300ms);
+    first = mixer.take(kNext);
+    for (const wire::Frame& frame : first) next.hear(kMixer, frame);
+    next.pass_to(receiver);
+    ASSERT_EQ(symbols_in(first).at(0).symbols.count, 2U);
+    ASSERT_THAT(receiver.decodable, IsEmpty());
+  }
+
+  void deliver_late_input() {
+    for (const wire::Frame& frame : held) mixer.hear(kLate, frame);
+  }
+
+  VirtualMesh mesh{kite()};
+  HandNode sender{mesh, kSender};
+  HandNode prompt{mesh, kPrompt};
+  HandNode late{mesh, kLate};
+  HandNode mixer{mesh, kMixer};
+  HandNode next{mesh, kNext};
+  HandNode receiver{mesh, kReceiver};
+  HandPlan plan{sender,
+                {.source_symbols = 4,
+                 .recoded = true,
+                 .vertices = {kSender, kPrompt, kLate, kMixer, kNext, kReceiver},
+                 .edges = {{0, 1, 2}, {0, 2, 2}, {1, 3, 2, 200}, {2, 3, 2, 200}, {3, 4, 4}, {4, 5, 4, 400}}}};
+  std::vector<wire::Frame> held;
+  std::vector<wire::Frame> first;
+};
+
+TEST_F(TopUp, CarriesALateInputAllTheWay) {
+  mesh.time.run_for(2s);
+  deliver_late_input();
+  mixer.pass_to(next);
+  next.pass_to(receiver);
+  EXPECT_THAT(receiver.decodable, ElementsAre(0));
+  EXPECT_EQ(receiver.top_ups, 1);
+}
+
+TEST_F(TopUp, HoldsOnlyTheLateSymbolsAndGoesOnce) {
+  deliver_late_input();
+  deliver_late_input();
+  const std::vector<wire::SymbolsFrame> sent = symbols_in(mixer.take(kNext));
+  ASSERT_EQ(sent.size(), 1U);
+  EXPECT_EQ(sent[0].symbols.count, 2U);
+  EXPECT_EQ(sent[0].marks & wire::kMarkMore, 0);
+}
+
+TEST_F(TopUp, IsNotSentForWhatIsLongPast) {
+  mesh.time.run_for(4s);
+  deliver_late_input();
+  EXPECT_THAT(symbols_in(mixer.take(kNext)), IsEmpty());
+}
+
+TEST_F(TopUp, LetsABadRelayRepeatItselfOnlyOnce) {
+  for (int copy = 0; copy < 5; ++copy) next.hear(kMixer, first.back());
+  EXPECT_EQ(symbols_in(next.take(kReceiver)).size(), 1U);
+  EXPECT_EQ(next.dropped("replayed"), 4U);
+}
+
+}  // namespace
+}  // namespace relaymesh::testing
