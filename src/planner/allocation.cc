@@ -4,6 +4,7 @@
 #include <numeric>
 
 #include "base/check.h"
+#include "planner/billing.h"
 #include "planner/certifier.h"
 #include "planner/refine.h"
 #include "planner/sharing/filling.h"
@@ -15,6 +16,8 @@ namespace {
 using network::Session;
 
 constexpr int kMaxRecodingPasses = 3;
+/// Typical of the generations that are too small to recode.
+constexpr double kStripeFrameBytes = 50'000;
 
 Advice advice_of(const network::Network& network, const Session& session, Plan stripes) {
   Advice advice{session.from, session.to, session.mbps, cost_per_gb(network, stripes), link_bytes(stripes)};
@@ -39,7 +42,10 @@ class Allocator {
     });
     add_totals(prices);
     if (options_.on_stripes) options_.on_stripes(allocation_);
-    if (options_.recoding) recode();
+    if (options_.recoding) {
+      recode();
+      shorten_stripes();
+    }
     return std::move(allocation_);
   }
 
@@ -117,8 +123,7 @@ class Allocator {
     std::iota(ranks.begin(), ranks.end(), 0);
     const auto propose = [&](size_t rank) {
       if (options_.stop.stop_requested()) return advice(rank);
-      return refine_within(network_, as_reserved(rank), advice(rank).plans.front(), closed_,
-                           options_.alone ? graph_.capacity() : reservations_.room_for(rank, kHeadroom));
+      return refine_within(network_, as_reserved(rank), advice(rank).plans.front(), closed_, room_for(rank));
     };
     const auto take = [&](size_t rank, Advice refined, bool final) {
       if (!options_.alone && !reserve(rank, refined.plans, final)) return false;
@@ -131,6 +136,39 @@ class Allocator {
       return true;
     };
     take_turns(std::move(ranks), options_.threads, propose, take, kMaxRecodingPasses);
+  }
+
+  /// Beside a recoded plan, stripes carry many frames and few bytes. This comes last, so that it takes no room from
+  /// plans that save money.
+  void shorten_stripes() {
+    std::vector<size_t> ranks;
+    for (size_t rank = 0; rank < ranked_.size(); ++rank) {
+      if (advice(rank).plans.size() > 1) ranks.push_back(rank);
+    }
+    const auto propose = [&](size_t rank) -> std::optional<Plan> {
+      const Plan& stripes = advice(rank).plans.back();
+      auto shorter = short_stripes(graph_, as_reserved(rank), room_for(rank),
+                                   {stripes.source_symbols, kStripeFrameBytes, mean_link_price(network_, stripes)});
+      const auto weight = [&](const Plan& plan) {
+        return cost_per_gb(network_, plan) * kStripeFrameBytes * stripes.source_symbols +
+               mean_link_price(network_, stripes) * kFrameWorthBytes * static_cast<double>(plan.links.size());
+      };
+      if (!shorter || shorter->links.size() >= stripes.links.size() || weight(*shorter) > weight(stripes)) return {};
+      RM_CHECK(certify(network_, as_reserved(rank), *shorter).has_value());
+      return shorter;
+    };
+    const auto take = [&](size_t rank, std::optional<Plan> shorter, bool) {
+      if (!shorter) return true;
+      if (!options_.alone && !reservations_.has_room(rank, load_of(network_, as_reserved(rank), *shorter), kHeadroom))
+        return true;
+      advice(rank).plans.back() = std::move(*shorter);
+      return options_.alone || reserve(rank, advice(rank).plans, true);
+    };
+    take_turns(std::move(ranks), options_.threads, propose, take);
+  }
+
+  [[nodiscard]] Room room_for(size_t rank) const {
+    return options_.alone ? graph_.capacity() : reservations_.room_for(rank, kHeadroom);
   }
 
   /// A session may use any of its plans at any time, so it holds the most that any of them takes at each place.

@@ -35,6 +35,10 @@ class Reach {
 
 }  // namespace
 
+double mean_link_price(const network::Network& network, const Plan& plan) {
+  return cost_per_gb(network, plan) / link_bytes(plan);
+}
+
 Tariff::Tariff(const network::Network& network, const Plan& plan) : source_symbols_(plan.source_symbols) {
   Reach reach(plan);
   for (const PlanLink& link : plan.links) {

@@ -42,6 +42,7 @@ class PricedGraph {
   }
 
   [[nodiscard]] double dollars(double cost) const { return cost / costs_per_dollar_; }
+  [[nodiscard]] Cost cost_of(double dollars) const { return static_cast<Cost>(dollars * costs_per_dollar_); }
   /// For a route along this graph's arcs.
   [[nodiscard]] Cost cost_of(const Route& route) const;
 

@@ -76,15 +76,16 @@ void RouteFlow::expand(Vertex vertex, CostHeap& frontier) {
     if (!in_use) return;
     for (const uint32_t place : graph_.arcs_from(node)) {
       const Arc& arc = graph_.arcs()[place];
-      if (on_arc_[place] > 0) reach(entry_of(arc.to), so_far - arc.cost, place, frontier);
+      if (on_arc_[place] > 0) reach(entry_of(arc.to), so_far - limits_.hop_cost - arc.cost, place, frontier);
     }
     return;
   }
   if (in_use) reach(exit_of(node), so_far, kAcrossNode, frontier);
   for (const Arc& arc : graph_.arcs_into(node)) {
     const auto place = static_cast<uint32_t>(&arc - graph_.arcs().data());
-    if (so_far + arc.cost < labels_[exit_of(arc.from)].to_receiver && spare_on_arc(place) > 0) {
-      reach(exit_of(arc.from), so_far + arc.cost, place, frontier);
+    const Cost cost = so_far + limits_.hop_cost + arc.cost;
+    if (cost < labels_[exit_of(arc.from)].to_receiver && spare_on_arc(place) > 0) {
+      reach(exit_of(arc.from), cost, place, frontier);
     }
   }
 }

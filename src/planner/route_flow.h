@@ -14,6 +14,8 @@ struct FlowLimits {
   /// Null ignores capacity.
   const Room* room = nullptr;
   double symbol_mbps = kTrickleMbps;
+  /// Added to every arc, which makes for shorter routes.
+  Cost hop_cost = 0;
 };
 
 /// A min-cost flow of whole symbols, grown by successive cheapest routes, so it is the cheapest at every size.

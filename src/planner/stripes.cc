@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 
+#include "planner/billing.h"
 #include "planner/carrier_lanes.h"
 #include "planner/certifier.h"
 
@@ -190,6 +191,17 @@ tl::expected<Plan, Refusal> plan_stripes(const PricedGraph& graph, const Session
 tl::expected<Plan, Refusal> plan_stripes(const network::Network& network, const Session& session,
                                          const Conditions& conditions) {
   return plan_stripes(PricedGraph(network, conditions), session);
+}
+
+std::optional<Plan> short_stripes(const PricedGraph& graph, const Session& session, const Room& room,
+                                  const Brevity& brevity) {
+  const uint32_t routes = brevity.source_symbols + session.z;
+  if (session.unit == network::FailureUnit::kCarrier || routes > kMaxSymbols) return std::nullopt;
+  const Cost hop_cost = graph.cost_of(brevity.link_price_per_gb * kFrameWorthBytes / brevity.frame_bytes);
+  RouteFlow flow(graph, session.from, session.to, {1, &room, session.mbps / brevity.source_symbols, hop_cost});
+  Best best(graph, session, room);
+  if (flow.grow_to(routes)) best.offer(brevity.source_symbols, flow.stripes(), flow.cost());
+  return std::move(best.plan());
 }
 
 double least_stripes_per_gb(const PricedGraph& graph, const Session& session) {

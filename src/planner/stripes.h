@@ -1,5 +1,6 @@
 #pragma once
 
+#include <optional>
 #include <tl/expected.hpp>
 
 #include "planner/conditions.h"
@@ -18,6 +19,12 @@ struct Refusal {
   std::vector<NodeId> cut;  ///< The open relays that limit the session.
 };
 
+struct Brevity {
+  uint32_t source_symbols = 1;
+  double frame_bytes = 0;
+  double link_price_per_gb = 0;  ///< The session's mean.
+};
+
 /// The cheapest stripes that carry the session's rate alone and survive its z.
 tl::expected<Plan, Refusal> plan_stripes(const network::Network& network, const network::Session& session,
                                          const Conditions& conditions = {});
@@ -27,6 +34,11 @@ tl::expected<Plan, Refusal> plan_stripes(const PricedGraph& graph, const network
 
 /// The same within `room`, which must also hold the standby route of a session that has one.
 tl::expected<Plan, Refusal> plan_stripes(const PricedGraph& graph, const network::Session& session, const Room& room);
+
+/// Equal stripes for small generations, with each link priced for its frame too. None if they do not fit, or if z
+/// counts carriers.
+std::optional<Plan> short_stripes(const PricedGraph& graph, const network::Session& session, const Room& room,
+                                  const Brevity& brevity);
 
 /// What no stripes for a feasible session beat, at the graph's prices: their cost with z counted in relays, and no
 /// limit on capacity or the plan's size.

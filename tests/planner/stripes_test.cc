@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "planner/billing.h"
 #include "planner/brute_force.h"
 #include "planner/certifier.h"
 
@@ -33,6 +34,30 @@ void expect_sound(const Network& network, const Session& session, const Plan& pl
   EXPECT_TRUE(certify(network, session, plan));
   EXPECT_GE(fewest_symbols(network, session, plan), plan.source_symbols);
   EXPECT_GE(bottleneck_mbps(network, plan), session.mbps * (1 - 1e-8));
+}
+
+TEST(ShortStripes, MatchBruteForceWithEachLinkPricedForItsFrame) {
+  constexpr double kFrameDollarsPerGb = 0.02;
+  size_t planned = 0;
+  for (uint64_t seed = 0; seed < 200; ++seed) {
+    SCOPED_TRACE(seed);
+    Random random = Random::from_seed(seed);
+    const Network network = random_network(random, {});
+    const Session session{kSender, kReceiver, 1, static_cast<uint32_t>(random.below(3))};
+    std::vector<network::Link> links = network.links();
+    for (network::Link& link : links) link.price_per_gb += kFrameDollarsPerGb;
+    const Network dearer(network.nodes(), links, {});
+    const std::vector<double> least = least_prices(dearer, all_routes(dearer, kSender, kReceiver), session.unit);
+
+    const PricedGraph graph(network);
+    const auto plan = short_stripes(graph, session, graph.capacity(), {2, kFrameWorthBytes, kFrameDollarsPerGb});
+    ASSERT_EQ(plan.has_value(), least.size() > 2 + session.z);
+    if (!plan) continue;
+    expect_sound(network, session, *plan);
+    EXPECT_NEAR(cost_per_gb(dearer, *plan), least[2 + session.z] / 2, 1e-7);
+    ++planned;
+  }
+  EXPECT_GT(planned, 20);
 }
 
 class StripesByUnit : public ::testing::TestWithParam<FailureUnit> {};

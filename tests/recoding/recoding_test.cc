@@ -5,6 +5,8 @@
 #include "planner/billing.h"
 #include "planner/certifier.h"
 #include "planner/recoding/cut_lp.h"
+#include "planner/recoding/fewer_links.h"
+#include "planner/recoding/optimum.h"
 #include "planner/stripes.h"
 #include "recoding/cities.h"
 #include "recoding/flow_lp.h"
@@ -150,6 +152,57 @@ TEST_P(Shapes, PlansAreSoundAndNearTheirOptimum) {
     EXPECT_EQ(advice.plans.back(), test.stripes);
     for (const Plan& plan : advice.plans) expect_sound(test, plan);
   }
+}
+
+TEST_P(Shapes, AMendedPlanAvoidsTheFailedRelayAndBeatsTheStripes) {
+  for (uint64_t seed = 0; seed < kSeeds / 3; ++seed) {
+    const Case test(seed, GetParam());
+    const Plan broken = refine(test.network, test.session).plans.front();
+    for (const PlanNode& node : nodes_of(broken)) {
+      if (!test.network.is_relay(node.id)) continue;
+      const Conditions conditions{.closed_relays = {node.id}};
+      for (const Plan& plan : mend(test.network, test.session, broken, conditions)) {
+        expect_sound(test, plan);
+        EXPECT_EQ(std::ranges::count(plan.links, node.id, &PlanLink::to), 0);
+        EXPECT_LT(cost_per_gb(test.network, plan),
+                  cost_per_gb(test.network, plan_stripes(test.network, test.session, conditions).value()));
+      }
+    }
+  }
+}
+
+TEST(Recoding, MendingWinsBackMostOfWhatStripesLoseWithAnUplink) {
+  for (uint64_t seed = 0; seed < kSeeds; ++seed) {
+    const Case test(seed, {.relays_each = 10});
+    const Conditions conditions{.closed_relays = {test.stripes.stripes.front().route[1]}};
+    const Advice afresh = refine(test.network, test.session, conditions);
+    const auto mended = mend(test.network, test.session, refine(test.network, test.session).plans.front(), conditions);
+    ASSERT_FALSE(mended.empty()) << seed;
+    const auto cost = [&](const Plan& plan) { return cost_per_gb(test.network, plan); };
+    EXPECT_LT(cost(mended.front()), (cost(afresh.plans.front()) + cost(afresh.plans.back())) / 2) << seed;
+  }
+}
+
+TEST(Recoding, AFeeForEachLinkDropsThoseThatSaveLess) {
+  constexpr double kFee = 0.01;
+  size_t dropped = 0;
+  for (uint64_t seed = 0; seed < kSeeds; ++seed) {
+    const Case test(seed, {.relays_each = 10});
+    const Shares optimum = find_optimum(test.terrain, test.stripes, {}).value();
+    const Shares fewer = on_fewer_links(test.terrain, optimum, kFee);
+    const auto with_fees = [&](const Shares& shares) {
+      double cost = 0;
+      for (size_t arc = 0; arc < shares.links.size(); ++arc)
+        cost += shares.amounts[arc] * test.terrain.price(shares.links[arc]) + kFee;
+      return cost;
+    };
+    EXPECT_LE(with_fees(fewer), with_fees(optimum)) << seed;
+    const Subgraph graph(test.terrain, fewer.links);
+    EXPECT_TRUE(graph.find_cycle(fewer.amounts).empty()) << seed;
+    EXPECT_TRUE(CutFinder(graph, test.session.z).thin_cuts(fewer.amounts, 1 - 1e-5, 1).empty()) << seed;
+    dropped += fewer.links.size() < optimum.links.size() ? 1 : 0;
+  }
+  EXPECT_GE(dropped, kSeeds / 2);
 }
 
 TEST(Recoding, PlansFitWhereRoomIsShort) {

@@ -58,7 +58,7 @@ Detour::const_iterator dearest_link(const Terrain& terrain, const Detour& detour
   return std::ranges::max_element(detour, {}, [&](LinkId link) { return terrain.price(link); });
 }
 
-CutLp::CutLp(const Terrain& terrain, const Shares& start)
+CutLp::CutLp(const Terrain& terrain, const Shares& start, std::span<const LinkId> hints)
     : terrain_(terrain),
       model_(std::make_unique<ClpSimplex>()),
       graph_(terrain, {}),
@@ -74,6 +74,7 @@ CutLp::CutLp(const Terrain& terrain, const Shares& start)
     sent_at_start_[index(terrain.tail(start.links[arc]))] += start.amounts[arc];
     set_open(arc, true);
   }
+  if (!hints.empty()) add_columns(hints);
   Row uplinks{{{}, std::vector(terrain.node_count(), Side::kSink)}};
   uplinks.cut.sides[index(terrain.source())] = Side::kSource;
   add_rows({uplinks});
@@ -82,6 +83,16 @@ CutLp::CutLp(const Terrain& terrain, const Shares& start)
 CutLp::~CutLp() = default;
 
 std::span<const double> CutLp::shares() const { return {model_->primalColumnSolution(), columns_.size()}; }
+
+Shares CutLp::used_links() const {
+  Shares used;
+  for (size_t arc = 0; arc < shares().size(); ++arc) {
+    if (shares()[arc] <= kNothing) continue;
+    used.links.push_back(graph_.links()[arc]);
+    used.amounts.push_back(shares()[arc]);
+  }
+  return used;
+}
 
 double CutLp::cost() const { return model_->objectiveValue(); }
 
@@ -97,6 +108,11 @@ double CutLp::usable_room(NodeId node) const {
 
 void CutLp::set_open(uint32_t arc, bool open) {
   model_->setColumnUpper(static_cast<int>(arc), open ? columns_[arc].most : 0);
+}
+
+void CutLp::set_surcharge(uint32_t arc, double surcharge) {
+  model_->setObjectiveCoefficient(static_cast<int>(arc), terrain_.price(graph_.links()[arc]) + surcharge);
+  new_columns_ = true;
 }
 
 bool CutLp::solve(Accuracy accuracy, uint64_t work_limit) {

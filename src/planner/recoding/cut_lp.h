@@ -41,8 +41,8 @@ struct Accuracy {
 /// each cut that has proved too thin or node that has proved too full. Every solve starts from the last basis.
 class CutLp {
  public:
-  /// `start` meets every cut, and fits.
-  CutLp(const Terrain& terrain, const Shares& start);
+  /// `start` meets every cut, and fits. `hints` are other links that are likely to be of use.
+  CutLp(const Terrain& terrain, const Shares& start, std::span<const LinkId> hints = {});
   ~CutLp();
 
   /// False if the open links allow no plan, or `work()` passes the limit.
@@ -53,9 +53,12 @@ class CutLp {
   /// cycle, and closed ones stay so that they are not offered again.
   void prune(uint32_t idle_rounds);
   void set_open(uint32_t arc, bool open);
+  /// Adds this to the terrain's price of the arc. Only a solve with no `gap` heeds it.
+  void set_surcharge(uint32_t arc, double surcharge);
 
   [[nodiscard]] const Subgraph& graph() const { return graph_; }
   [[nodiscard]] std::span<const double> shares() const;
+  [[nodiscard]] Shares used_links() const;
   [[nodiscard]] double cost() const;
   /// Valid until the next change.
   [[nodiscard]] std::vector<PricedCut> priced_cuts() const;

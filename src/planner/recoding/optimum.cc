@@ -47,7 +47,7 @@ void keep_within_units(const Terrain& terrain, const Subgraph& graph, std::vecto
 
 void grow(const Terrain& terrain, CutLp& lp, const Effort& effort) {
   std::vector<double> costs;
-  while (lp.solve(kWhileGrowing, effort.work)) {
+  while (costs.size() < effort.rounds && lp.solve(kWhileGrowing, effort.work)) {
     costs.push_back(lp.cost());
     if (costs.size() > effort.patience_rounds &&
         costs[costs.size() - 1 - effort.patience_rounds] - costs.back() < effort.least_saving) {
@@ -85,20 +85,11 @@ bool solve_without_cycles(CutLp& lp, uint64_t work_limit) {
   return true;
 }
 
-Shares used_links(const CutLp& lp) {
-  Shares used;
-  for (size_t arc = 0; arc < lp.shares().size(); ++arc) {
-    if (lp.shares()[arc] <= kNothing) continue;
-    used.links.push_back(lp.graph().links()[arc]);
-    used.amounts.push_back(lp.shares()[arc]);
-  }
-  return used;
-}
-
 }  // namespace
 
-std::optional<Shares> find_optimum(const Terrain& terrain, const Plan& stripes, const Effort& effort) {
-  CutLp lp(terrain, shares_of(terrain.network(), stripes));
+std::optional<Shares> find_optimum(const Terrain& terrain, const Plan& stripes, const Effort& effort,
+                                   std::span<const LinkId> hints) {
+  CutLp lp(terrain, shares_of(terrain.network(), stripes), hints);
   if (lp.graph().units().size() > most_units(terrain.z())) return std::nullopt;
   std::optional<Shares> best;
   double best_cost = kInfinite;
@@ -110,7 +101,7 @@ std::optional<Shares> find_optimum(const Terrain& terrain, const Plan& stripes, 
     if (!solve_without_cycles(lp, lp.work() + kWorkToFinish)) break;
     if (lp.cost() < best_cost) {
       best_cost = lp.cost();
-      best = used_links(lp);
+      best = lp.used_links();
     }
     if (lp.cost() < grown_cost + kWhileGrowing.gap) break;
   }
