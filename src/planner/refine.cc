@@ -63,7 +63,8 @@ std::set<uint32_t> promising_counts(const recoding::Rounding& rounding, size_t l
 
 /// `candidates` starts with the stripes, and goes on by rising count of symbols. Gives the winner at each size, from
 /// the largest down, and the stripes.
-std::vector<Plan> winners(const network::Network& network, const std::vector<Plan>& candidates, std::span<const size_t> sizes) {
+std::vector<Plan> winners(const network::Network& network, const std::vector<Plan>& candidates,
+                          std::span<const size_t> sizes) {
   std::vector<Tariff> tariffs;
   tariffs.reserve(candidates.size());
   for (const Plan& plan : candidates) tariffs.emplace_back(network, plan);

@@ -25,7 +25,8 @@ Shares shortcuts(const Terrain& terrain, const Shares& shares) {
   std::map<LinkId, double> found;
   for (uint32_t first = 0; first < shares.links.size(); ++first) {
     for (const uint32_t second : graph.arcs_from(graph.arcs()[first].head)) {
-      const auto link = terrain.network().find_link(terrain.tail(shares.links[first]), terrain.head(shares.links[second]));
+      const auto link =
+          terrain.network().find_link(terrain.tail(shares.links[first]), terrain.head(shares.links[second]));
       if (!link || terrain.price(*link) == kInfinite || std::ranges::count(shares.links, *link) > 0) continue;
       found[*link] += std::min(shares.amounts[first], shares.amounts[second]);
     }

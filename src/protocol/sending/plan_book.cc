@@ -14,26 +14,18 @@ namespace {
 constexpr Duration kLeastRepairGap = 2s;
 constexpr Duration kOverloadMemory = 10s;
 constexpr size_t kMaxAdvisedPlans = 16;
-constexpr size_t kPlanBytes = 130;
-constexpr size_t kPlanBytesPerLink = 6;
 /// A session that falls short is dear to assess, and its plan already has every route there is.
 constexpr Duration kLeastShortfallGap = 100ms;
+/// An attacker on the move comes back, so plans made for earlier failures are kept.
+constexpr size_t kMostRefinedPlans = 12;
+/// What checking a new plan costs a relay, in frames.
+constexpr double kInstallFrames = 0.5;
 
 bool is_stripes(const std::shared_ptr<Candidate>& candidate) {
   return candidate->plan.kind == planner::PlanKind::kStripes;
 }
 
 }  // namespace
-
-Candidate::Candidate(const network::Network& network, planner::Plan certified)
-    : plan(std::move(certified)),
-      tariff(network, plan),
-      bottleneck_mbps(planner::bottleneck_mbps(network, plan)),
-      most_bytes(most_generation_bytes(plan, bottleneck_mbps)) {
-  const auto bytes = static_cast<double>(kPlanBytes + kPlanBytesPerLink * plan.links.size());
-  for (const planner::PlanLink& link : plan.links)
-    install_dollars += network.link(planner::link_id(network, link)).price_per_gb * bytes / 1e9;
-}
 
 PlanBook::PlanBook(Outlook& outlook, const network::Session& session, bool recoding)
     : outlook_(outlook), session_(session), recoding_(recoding) {
@@ -46,6 +38,8 @@ PlanBook::PlanBook(Outlook& outlook, const network::Session& session, bool recod
   map_is_feasible_ = true;
   usual_cost_ = std::max(usual_cost_, planner::cost_per_gb(outlook.network(), *stripes));
   doubt_cost_ = usual_cost_;
+  link_price_per_gb_ = usual_cost_ / planner::link_bytes(*stripes);
+  copies_.emplace(outlook, session, link_price_per_gb_);
   usable_ = preferred_ = {own_candidate(std::move(*stripes))};
 }
 
@@ -90,18 +84,25 @@ Status PlanBook::advise(const planner::Advice& advice) {
 }
 
 Status PlanBook::take_refined(const planner::Advice& refined) {
-  RM_ASSIGN(refined_, certified(refined));
+  RM_ASSIGN(const Candidates newest, certified(refined));
+  std::erase_if(refined_, [&](const auto& candidate) { return std::ranges::count(newest, candidate) > 0; });
+  refined_.insert(refined_.begin(), newest.begin(), newest.end());
+  refined_.resize(std::min(refined_.size(), kMostRefinedPlans));
   reviewed_version_.reset();
   return {};
 }
 
-std::optional<planner::Plan> PlanBook::stand_in() const {
-  if (!recoding_ || state_ != SessionState::kProtected || (advice_ && is_stripes(preferred_.front())))
-    return std::nullopt;
-  const planner::Plan& best = choose(kMaxGenerationBytes).plan;
-  return best.kind == planner::PlanKind::kStripes && (!advice_ || outlook_.exposure(preferred_.front()->plan) != 0.0)
-             ? std::optional(best)
-             : std::nullopt;
+const planner::Plan* PlanBook::stand_in() const {
+  if (!recoding_ || state_ != SessionState::kProtected || (advice_ && is_stripes(preferred_.front()))) return nullptr;
+  const Candidate& best = choose(kMaxGenerationBytes);
+  const bool stands_in = advice_ ? &best != preferred_.front().get() && outlook_.exposure(advised_plan()) != 0.0
+                                 : best.plan.kind == planner::PlanKind::kStripes;
+  return stands_in ? &best.plan : nullptr;
+}
+
+bool PlanBook::wants_mending() const {
+  const planner::Plan* plan = advice_ ? stand_in() : nullptr;
+  return plan != nullptr && plan->kind == planner::PlanKind::kStripes;
 }
 
 bool PlanBook::is_stale(Instant now) const {
@@ -177,6 +178,7 @@ bool PlanBook::review(Instant now) {
     cut_.clear();
     exceeded_since_.reset();
   }
+  if (copies_) copies_->review(now);
   bool lost_a_plan = false;
   for (const auto& candidate : before) {
     if (std::ranges::count(usable_, candidate) > 0) continue;
@@ -252,6 +254,28 @@ Candidate& PlanBook::choose(size_t generation_bytes, double generations) const {
   });
 }
 
+double PlanBook::price_with_frames(const Candidate& candidate, uint64_t bytes, double uses) const {
+  const uint64_t generations = std::max<uint64_t>(1, (bytes + candidate.most_bytes - 1) / candidate.most_bytes);
+  const double frames =
+      link_price_per_gb_ * planner::kFrameWorthBytes / 1e9 * static_cast<double>(candidate.plan.links.size());
+  const double install = candidate.live ? 0 : candidate.install_dollars + kInstallFrames * frames;
+  return static_cast<double>(generations) * (price_of(candidate, bytes / generations) + frames) + install / uses;
+}
+
+Candidate& PlanBook::pick(uint64_t bytes, double uses, bool may_recode) {
+  Candidate& best = **std::ranges::min_element(usable_, {}, [&](const auto& candidate) {
+    return std::pair(!may_recode && !is_stripes(candidate), price_with_frames(*candidate, bytes, uses));
+  });
+  const bool may_copy = copies_ && state_ == SessionState::kProtected;
+  Candidate* copies = may_copy ? copies_->instead_of(best, bytes, doubt_cost_) : nullptr;
+  const bool pays = copies != nullptr && price_with_frames(*copies, bytes, uses) < price_with_frames(best, bytes, uses);
+  return pays ? *copies : best;
+}
+
+void PlanBook::note_sent(const Candidate& candidate, size_t generation_bytes) {
+  if (copies_) copies_->note_sent(candidate, plainest(generation_bytes), generation_bytes);
+}
+
 Candidate& PlanBook::plainest(size_t generation_bytes) const {
   return **std::ranges::min_element(usable_, {}, [&](const auto& candidate) {
     return std::pair(!is_stripes(candidate), price_of(*candidate, generation_bytes));
@@ -266,18 +290,24 @@ Candidate& PlanBook::standby() {
   return *standby_;
 }
 
+PlanBook::Candidates PlanBook::all() const {
+  Candidates candidates = usable_;
+  if (copies_ && copies_->candidate()) candidates.push_back(copies_->candidate());
+  return candidates;
+}
+
 bool PlanBook::uses(const LivePlan& live) const {
   const auto has_it = [&](const auto& candidate) { return candidate && candidate->live.get() == &live; };
-  return has_it(standby_) || std::ranges::any_of(usable_, has_it);
+  return has_it(standby_) || std::ranges::any_of(all(), has_it);
 }
 
 void PlanBook::renew_all() {
-  for (const auto& candidate : usable_) candidate->live.reset();
+  for (const auto& candidate : all()) candidate->live.reset();
   standby_.reset();
 }
 
 void PlanBook::renew(const LivePlan& live) {
-  for (const auto& candidate : usable_) {
+  for (const auto& candidate : all()) {
     if (candidate->live.get() == &live) candidate->live.reset();
   }
   if (standby_ && standby_->live.get() == &live) standby_.reset();

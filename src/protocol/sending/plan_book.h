@@ -1,27 +1,9 @@
 #pragma once
 
 #include "base/result.h"
-#include "planner/billing.h"
-#include "protocol/blame/outlook.h"
-#include "protocol/plans/live_plan.h"
+#include "protocol/sending/short_copies.h"
 
 namespace relaymesh::protocol {
-
-/// A certified plan that a session may send on.
-struct Candidate {
-  Candidate(const network::Network& network, planner::Plan certified);
-
-  planner::Plan plan;
-  planner::Tariff tariff;
-  double bottleneck_mbps;
-  size_t most_bytes;  ///< In one generation.
-  /// What sending the plan over each of its links costs, near enough.
-  double install_dollars = 0;
-  /// As Outlook gives it.
-  double exposure = 0;
-  /// Its signed form, once it has been used.
-  std::shared_ptr<LivePlan> live;
-};
 
 /// The plans of one session, and which of them the present failures leave fit to use. Advice comes first. Stripes
 /// made here stand in while a failure touches it, and the session returns to it afterwards.
@@ -37,8 +19,16 @@ class PlanBook {
   /// These certify what they take, and change nothing if that fails.
   Status advise(const planner::Advice& advice);
   Status take_refined(const planner::Advice& refined);
-  /// The stripes that carry full-size generations only for want of a recoded plan that is fit to use.
-  [[nodiscard]] std::optional<planner::Plan> stand_in() const;
+  /// What carries full-size generations while a failure or a doubt keeps the session off its recoded advice, or the
+  /// stripes that do for want of any advice. Null otherwise.
+  [[nodiscard]] const planner::Plan* stand_in() const;
+  /// Whether stripes stand in for advice.
+  [[nodiscard]] bool wants_mending() const;
+  /// For full-size generations. The session has advice.
+  [[nodiscard]] const planner::Plan& advised_plan() const { return preferred_.front()->plan; }
+  /// What to plan around, as far as this session heeds it.
+  [[nodiscard]] planner::Conditions conditions() const { return outlook_.conditions(doubt_cost_); }
+  [[nodiscard]] bool heeds_every_doubt() const { return doubt_cost_ == usual_cost_; }
 
   /// Answers are taking far longer than z relays could make them. Links then fall silent by being overloaded, so it
   /// takes much longer to call the session infeasible.
@@ -61,6 +51,10 @@ class PlanBook {
   [[nodiscard]] Candidate& choose(size_t generation_bytes) const;
   /// The same, but a plan that is not yet installed must repay that within this many generations.
   [[nodiscard]] Candidate& choose(size_t generation_bytes, double generations) const;
+  /// The plan for the bytes that wait, with its frames priced too. One that is not yet installed must repay that
+  /// within `uses` such sendings.
+  Candidate& pick(uint64_t bytes, double uses, bool may_recode);
+  void note_sent(const Candidate& candidate, size_t generation_bytes);
   /// The best stripes, which have no deadlines to miss. A recoded plan only if there are none.
   [[nodiscard]] Candidate& plainest(size_t generation_bytes) const;
   /// The cheapest single route of the best stripes.
@@ -78,6 +72,8 @@ class PlanBook {
   [[nodiscard]] std::shared_ptr<Candidate> own_candidate(planner::Plan stripes) const;
   [[nodiscard]] Result<Candidates> certified(const planner::Advice& advice) const;
   [[nodiscard]] double price_of(const Candidate& candidate, size_t generation_bytes) const;
+  [[nodiscard]] double price_with_frames(const Candidate& candidate, uint64_t bytes, double uses) const;
+  [[nodiscard]] Candidates all() const;
   /// How much of the surcharges to heed, from 0 to 1. When more than z of the session's relays are in doubt, an
   /// attacker is on the move, and most of them are honest again.
   [[nodiscard]] double credence() const;
@@ -92,12 +88,14 @@ class PlanBook {
   bool map_is_feasible_ = false;
   double usual_cost_ = 1e-6;
   double doubt_cost_ = usual_cost_;  ///< Dollars a GB for each unit of surcharge.
+  double link_price_per_gb_ = 0;     ///< The mean over the usual stripes.
   std::optional<planner::Advice> advice_;
 
   Candidates preferred_;  ///< The advice, or else stripes on the whole map.
   Candidates refined_;
   std::shared_ptr<Candidate> repair_;
   std::shared_ptr<Candidate> standby_;
+  std::optional<ShortCopies> copies_;  ///< None if the map is infeasible.
   Candidates usable_;
 
   std::optional<uint64_t> reviewed_version_;

@@ -1,0 +1,24 @@
+#pragma once
+
+#include "planner/billing.h"
+#include "protocol/plans/live_plan.h"
+
+namespace relaymesh::protocol {
+
+/// A certified plan that a session may send on.
+struct Candidate {
+  Candidate(const network::Network& network, planner::Plan certified);
+
+  planner::Plan plan;
+  planner::Tariff tariff;
+  double bottleneck_mbps;
+  size_t most_bytes;  ///< In one generation.
+  /// What sending the plan over each of its links costs, near enough.
+  double install_dollars = 0;
+  /// As Outlook gives it.
+  double exposure = 0;
+  /// Its signed form, once it has been used.
+  std::shared_ptr<LivePlan> live;
+};
+
+}  // namespace relaymesh::protocol
