@@ -14,7 +14,7 @@ class Book : public ::testing::Test {
   Book() { book.review(node.now()); }
 
   Candidate& send(size_t bytes) {
-    Candidate& candidate = book.pick(bytes, 100, true);
+    Candidate& candidate = book.pick({.bytes = bytes, .uses = 100});
     book.note_sent(candidate, bytes);
     return candidate;
   }

@@ -248,27 +248,23 @@ Candidate& PlanBook::choose(size_t generation_bytes) const {
                                     [&](const auto& candidate) { return price_of(*candidate, generation_bytes); });
 }
 
-Candidate& PlanBook::choose(size_t generation_bytes, double generations) const {
-  return **std::ranges::min_element(usable_, {}, [&](const auto& candidate) {
-    return price_of(*candidate, generation_bytes) + (candidate->live ? 0 : candidate->install_dollars / generations);
-  });
-}
-
-double PlanBook::price_with_frames(const Candidate& candidate, uint64_t bytes, double uses) const {
-  const uint64_t generations = std::max<uint64_t>(1, (bytes + candidate.most_bytes - 1) / candidate.most_bytes);
+double PlanBook::price_with_frames(const Candidate& candidate, const Backlog& backlog) const {
+  const size_t most = std::min(candidate.most_bytes, backlog.most_generation_bytes);
+  const uint64_t generations = std::max<uint64_t>(1, (backlog.bytes + most - 1) / most);
   const double frames =
       link_price_per_gb_ * planner::kFrameWorthBytes / 1e9 * static_cast<double>(candidate.plan.links.size());
   const double install = candidate.live ? 0 : candidate.install_dollars + kInstallFrames * frames;
-  return static_cast<double>(generations) * (price_of(candidate, bytes / generations) + frames) + install / uses;
+  return static_cast<double>(generations) * (price_of(candidate, backlog.bytes / generations) + frames) +
+         install / backlog.uses;
 }
 
-Candidate& PlanBook::pick(uint64_t bytes, double uses, bool may_recode) {
+Candidate& PlanBook::pick(const Backlog& backlog) {
   Candidate& best = **std::ranges::min_element(usable_, {}, [&](const auto& candidate) {
-    return std::pair(!may_recode && !is_stripes(candidate), price_with_frames(*candidate, bytes, uses));
+    return std::pair(!backlog.may_recode && !is_stripes(candidate), price_with_frames(*candidate, backlog));
   });
   const bool may_copy = copies_ && state_ == SessionState::kProtected;
-  Candidate* copies = may_copy ? copies_->instead_of(best, bytes, doubt_cost_) : nullptr;
-  const bool pays = copies != nullptr && price_with_frames(*copies, bytes, uses) < price_with_frames(best, bytes, uses);
+  Candidate* copies = may_copy ? copies_->instead_of(best, backlog.bytes, doubt_cost_) : nullptr;
+  const bool pays = copies != nullptr && price_with_frames(*copies, backlog) < price_with_frames(best, backlog);
   return pays ? *copies : best;
 }
 

@@ -5,6 +5,15 @@
 
 namespace relaymesh::protocol {
 
+/// What a session is about to send.
+struct Backlog {
+  uint64_t bytes = 0;
+  size_t most_generation_bytes = kMaxGenerationBytes;
+  /// How many such backlogs a plan that is not yet installed may expect to carry.
+  double uses = 1;
+  bool may_recode = true;
+};
+
 /// The plans of one session, and which of them the present failures leave fit to use. Advice comes first. Stripes
 /// made here stand in while a failure touches it, and the session returns to it afterwards.
 class PlanBook {
@@ -49,11 +58,8 @@ class PlanBook {
 
   /// The plan that bills least for a generation of this size. There is one unless `usable()` is empty.
   [[nodiscard]] Candidate& choose(size_t generation_bytes) const;
-  /// The same, but a plan that is not yet installed must repay that within this many generations.
-  [[nodiscard]] Candidate& choose(size_t generation_bytes, double generations) const;
-  /// The plan for the bytes that wait, with its frames priced too. One that is not yet installed must repay that
-  /// within `uses` such sendings.
-  Candidate& pick(uint64_t bytes, double uses, bool may_recode);
+  /// The same with its frames priced too, which may be short copies.
+  Candidate& pick(const Backlog& backlog);
   void note_sent(const Candidate& candidate, size_t generation_bytes);
   /// The best stripes, which have no deadlines to miss. A recoded plan only if there are none.
   [[nodiscard]] Candidate& plainest(size_t generation_bytes) const;
@@ -72,7 +78,7 @@ class PlanBook {
   [[nodiscard]] std::shared_ptr<Candidate> own_candidate(planner::Plan stripes) const;
   [[nodiscard]] Result<Candidates> certified(const planner::Advice& advice) const;
   [[nodiscard]] double price_of(const Candidate& candidate, size_t generation_bytes) const;
-  [[nodiscard]] double price_with_frames(const Candidate& candidate, uint64_t bytes, double uses) const;
+  [[nodiscard]] double price_with_frames(const Candidate& candidate, const Backlog& backlog) const;
   [[nodiscard]] Candidates all() const;
   /// How much of the surcharges to heed, from 0 to 1. When more than z of the session's relays are in doubt, an
   /// attacker is on the move, and most of them are honest again.

@@ -11,8 +11,6 @@ namespace {
 constexpr Duration kLinger = 20ms;
 /// How long a generation waits for bytes that the disk has promised.
 constexpr Duration kDiskLinger = 100ms;
-/// Recoding takes over twice the frames of stripes, and saves only 1% of the bill below this.
-constexpr size_t kLeastRecodedBytes = 400 << 10;
 /// About what one step of patience adds to a receiver's wait for stripes.
 constexpr Duration kPatienceStep = 20ms;
 constexpr Duration kBackedUpPause = 4ms;
@@ -108,13 +106,10 @@ bool Transmitter::send_next() {
   PlanBook& book = *session_.book;
   const uint64_t total = lost > 0 ? lost : stream_.unsent_bytes() + stream_.following_bytes();
   const bool single_route = lost == 0 && session_.stands_by();
-  const double expected_uses = static_cast<double>(total) / kMaxGenerationBytes + 0.5 +
-                               static_cast<double>(session_.totals.generations) / kGenerationsPerUse;
-  const bool plain = lost > 0 || total < kLeastRecodedBytes || avoids_mixers();
-  Candidate& candidate = single_route ? book.standby()
-                         : plain      ? book.plainest(total)
-                                      : book.choose(even_part(total, kMaxGenerationBytes), expected_uses);
-  const size_t most = std::min(candidate.most_bytes, flow_.most_generation_bytes());
+  const Backlog backlog{total, flow_.most_generation_bytes(),
+                        1 + static_cast<double>(session_.totals.generations) / kGenerationsPerUse, !avoids_mixers()};
+  Candidate& candidate = single_route ? book.standby() : lost > 0 ? book.plainest(total) : book.pick(backlog);
+  const size_t most = std::min(candidate.most_bytes, backlog.most_generation_bytes);
   size_t bytes = even_part(total, most);
   const Instant when = std::max(pacer_.next_sending(), lost > 0 ? Instant() : ripe_at(bytes, most));
   if (when > context_.now()) {
@@ -136,6 +131,7 @@ bool Transmitter::send_next() {
   // The full plan waits at every relay for when it is needed.
   if (single_route) live_plan(book.plainest(total));
   launch(plan, bytes);
+  book.note_sent(candidate, bytes);
   return true;
 }
 
