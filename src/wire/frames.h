@@ -71,10 +71,10 @@ inline Duration stretch(Duration wait, uint8_t patience) {
 enum Mark : uint8_t {
   kMarkShort = 1,      ///< A mixer lacked some of its input.
   kMarkCongested = 2,  ///< The symbols waited in a queue.
-  kMarkMore = 4,       ///< They left before all their inputs were in, so one top-up may follow on this edge.
+  kMarkMore = 4,       ///< They left before all their inputs were in, so a top-up may follow on this edge.
 };
 
-/// What one edge carries of one generation, or the top-up to that.
+/// What one edge carries of one generation, or a top-up to that.
 struct SymbolsFrame {
   uint8_t marks = 0;
   PlanId plan{};

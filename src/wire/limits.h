@@ -20,6 +20,8 @@ inline constexpr size_t kMaxRouteNodes = 128;
 inline constexpr size_t kMaxAckRoutes = 32;
 inline constexpr size_t kMaxAckRanges = 64;
 inline constexpr size_t kMaxTroubles = 8;
+/// Of one generation on one edge.
+inline constexpr uint8_t kMaxTopUps = 2;
 inline constexpr size_t kMaxControlBytes = 33 * 1024;
 inline constexpr size_t kMaxLayerBytes = 24;
 inline constexpr size_t kMaxTraceReplyBytes = kMaxRouteNodes * kMaxLayerBytes;
@@ -27,7 +29,7 @@ inline constexpr size_t kMaxTraceReplyBytes = kMaxRouteNodes * kMaxLayerBytes;
 /// The most that a mixer may be asked to wait, and a hop of a trace.
 inline constexpr Duration kMaxWait = 10s;
 /// However late a generation's first symbols come, a mixer waits this long for the rest.
-inline constexpr Duration kLeastWait = 80ms;
+inline constexpr Duration kLeastWait = 40ms;
 /// A sender replaces a plan after an hour, so the rest is slack for clocks.
 inline constexpr Duration kPlanLifetime = 24h;
 /// A node forgets a plan that it has not seen used for this long. Its neighbour resends it after half of that.

@@ -94,10 +94,19 @@ TEST_F(TopUp, IsNotSentForWhatIsLongPast) {
   EXPECT_THAT(symbols_in(mixer.take(kNext)), IsEmpty());
 }
 
-TEST_F(TopUp, LetsABadRelayRepeatItselfOnlyOnce) {
+TEST_F(TopUp, LetsABadRelayRepeatItselfOnlyTwice) {
   for (int copy = 0; copy < 5; ++copy) next.hear(kMixer, first.back());
-  EXPECT_EQ(symbols_in(next.take(kReceiver)).size(), 1U);
-  EXPECT_EQ(next.dropped("replayed"), 4U);
+  EXPECT_EQ(symbols_in(next.take(kReceiver)).size(), 2U);
+  EXPECT_EQ(next.dropped("replayed"), 3U);
+}
+
+TEST_F(TopUp, DoesNotWaitForAnInputThatNeverCompletes) {
+  wire::add_mark(held.back(), wire::kMarkMore);
+  deliver_late_input();
+  mesh.time.run_for(40ms);
+  mixer.pass_to(next);
+  next.pass_to(receiver);
+  EXPECT_THAT(receiver.decodable, ElementsAre(0));
 }
 
 }  // namespace

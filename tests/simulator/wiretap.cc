@@ -45,13 +45,13 @@ void Wiretap::check_symbols(const testing::VirtualNode& from, const wire::Symbol
   const bool valid = frame.symbols.count <= edge.symbols &&
                      key_for(frame.plan, edge.to).verify(wire::tagged_bytes(frame.generation), frame.symbols);
   log_.demand(valid, Property::kContainment, "{} passed on spoilt symbols", index(from.id()));
-  // A mixer that said it might may send one top-up, and nothing else goes twice.
-  const bool promises_more = (frame.marks & wire::kMarkMore) != 0;
-  const auto [sent, is_first] =
-      may_top_up_.try_emplace({&from, frame.plan, frame.edge, frame.generation.number}, promises_more);
+  // A mixer that said it might may top up, twice at most, and nothing else goes again.
   const bool is_mixed = plan->second.recoded && plan->second.edges[frame.edge].from != 0;
-  log_.demand(is_first || (is_mixed && !promises_more && std::exchange(sent->second, false)), Property::kContainment,
-              "{} sent generation {} twice", index(from.id()), frame.generation.number);
+  int& left = frames_left_.try_emplace({&from, frame.plan, frame.edge, frame.generation.number}, 3).first->second;
+  const bool may_send = left > 0;
+  left = is_mixed && (frame.marks & wire::kMarkMore) != 0 ? left - 1 : 0;
+  log_.demand(may_send, Property::kContainment, "{} sent generation {} twice", index(from.id()),
+              frame.generation.number);
   if (mesh_.on_arrival) bad_luck.on_sent(plan->second, frame);
   if (frame.edge != 0) return;
   log_.note("{} {} generation {} of plan {:04x}, {} x {} bytes", index(from.id()),

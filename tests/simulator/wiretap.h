@@ -35,7 +35,7 @@ class Wiretap {
   std::map<wire::PlanId, wire::Plan> plans_;
   std::map<std::pair<NodeId, NodeId>, crypto::Key> secrets_;
   std::map<std::pair<wire::PlanId, size_t>, coding::TagKey> keys_;
-  std::map<std::tuple<const testing::VirtualNode*, wire::PlanId, uint16_t, uint64_t>, bool> may_top_up_;
+  std::map<std::tuple<const testing::VirtualNode*, wire::PlanId, uint16_t, uint64_t>, int> frames_left_;
 };
 
 }  // namespace relaymesh::simulator

@@ -13,6 +13,7 @@ constexpr size_t kMaxPassages = 16384;
 constexpr Duration kGiveUpAfter = 3s;
 /// What comes later than this has been resent, or was not needed.
 constexpr Duration kTopUpWithin = 4s;
+constexpr Duration kGatherTopUpFor = 40ms;
 /// After a bad tag. It limits a forger's tries, and is short so that the link serves again once the forger has left.
 constexpr Duration kDeafFor = 250ms;
 
@@ -114,7 +115,8 @@ void Station::accept(size_t inlet, Passage& passage, const wire::SymbolsFrame& f
   // A mix may leave before its deadline too, without a link that was down.
   const bool has_left = passage.done && !outlets_.empty();
   const bool is_top_up = arrival.state != wire::Input::kMissing;
-  arrival.owes_more = facts_.recoded && !is_top_up && (frame.marks & wire::kMarkMore) != 0;
+  arrival.top_ups += is_top_up ? 1 : 0;
+  arrival.owes_more = facts_.recoded && arrival.top_ups < wire::kMaxTopUps && (frame.marks & wire::kMarkMore) != 0;
   if (!is_top_up) {
     arrival.state = passage.overdue || has_left ? wire::Input::kLate : wire::Input::kArrived;
     arrival.symbols = frame.symbols.count == 1 ? 1 : coding::rank({&frame.symbols, 1});
@@ -176,10 +178,10 @@ bool Station::is_short(const Passage& passage) const {
 
 void Station::advance(Passage& passage) {
   if (outlets_.empty()) return conclude(passage);
+  if (passage.done) return top_up(passage);
   if (!passage.overdue && expects_more(passage)) return;
   if (is_short(passage)) passage.marks |= wire::kMarkShort;
-  std::erase(waiting_, passage.header.number);
-  passage.deadline.reset();
+  stop_waiting(passage);
   passage.done = true;
   passage.owes_more = facts_.recoded && expects(passage, true);
   if (passage.owes_more) passage.marks |= wire::kMarkMore;
@@ -187,9 +189,23 @@ void Station::advance(Passage& passage) {
 }
 
 void Station::top_up(Passage& passage) {
-  if (expects(passage, true)) return;
-  passage.owes_more = false;
+  const bool is_last = !expects(passage, true);
+  if (!is_last && passage.top_ups + 1 == wire::kMaxTopUps) return;
+  if (!is_last && inlets_.size() > 1 && !passage.deadline) {
+    passage.deadline = context_.now() + kGatherTopUpFor;
+    waiting_.push_back(passage.header.number);
+    timer_.set_by(*passage.deadline);
+  }
+  if (!is_last && passage.deadline > context_.now()) return;
+  stop_waiting(passage);
+  ++passage.top_ups;
+  passage.owes_more = !is_last;
   mix(passage);
+}
+
+void Station::stop_waiting(Passage& passage) {
+  std::erase(waiting_, passage.header.number);
+  passage.deadline.reset();
 }
 
 void Station::mix(Passage& passage) {
@@ -228,8 +244,7 @@ void Station::conclude(Passage& passage) {
     release(passage);
   }
   if (passage.done) {
-    std::erase(waiting_, number);
-    passage.deadline.reset();
+    stop_waiting(passage);
   } else {
     passage.deadline = context_.now() + kGiveUpAfter;
     timer_.set_by(*passage.deadline);
@@ -263,7 +278,7 @@ void Station::announce() {
 void Station::send(Passage& passage, std::vector<coding::Symbols> outputs) {
   announce();
   const bool is_top_up = !passage.departures.empty();
-  const uint8_t marks = is_top_up ? passage.marks & ~wire::kMarkMore : passage.marks;
+  const uint8_t marks = passage.owes_more ? passage.marks : passage.marks & ~wire::kMarkMore;
   passage.departures.reserve(outlets_.size());
   for (size_t i = 0; i < outlets_.size(); ++i) {
     Outlet& outlet = outlets_[i];

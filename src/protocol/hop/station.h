@@ -35,8 +35,9 @@ class Terminus {
 /// One vertex of one plan. It verifies what arrives, then forwards it, mixes it or hands it to the terminus, once
 /// for each generation. For a few seconds it remembers what became of each, to answer traces.
 ///
-/// A mix that leaves before all its inputs are in is topped up once they are, with mixes of the late ones alone. The
-/// two span all that one complete mix would have, so lateness costs bytes and never thins a cut.
+/// A mix that leaves before all its inputs are in is topped up with mixes of the late ones alone. Together they span
+/// all that one complete mix would have, so lateness costs bytes and never thins a cut. The first top-up goes soon, in
+/// case an input never comes, and the last once all are in.
 class Station {
  public:
   /// Generations below `floor` have been here before. A relay has no terminus.
@@ -85,6 +86,7 @@ class Station {
     wire::Input state = wire::Input::kMissing;
     uint8_t symbols = 0;
     uint8_t marks = 0;
+    uint8_t top_ups = 0;
     bool owes_more = false;
     size_t held_bytes = 0;
   };
@@ -103,6 +105,7 @@ class Station {
     uint8_t marks = 0;
     bool done = false;  ///< Sent on, decoded or given up.
     bool overdue = false;
+    uint8_t top_ups = 0;
     bool owes_more = false;
   };
 
@@ -120,6 +123,7 @@ class Station {
   [[nodiscard]] bool is_short(const Passage& passage) const;
   void advance(Passage& passage);
   void top_up(Passage& passage);
+  void stop_waiting(Passage& passage);
   void mix(Passage& passage);
   void conclude(Passage& passage);
   void send(Passage& passage, std::vector<coding::Symbols> outputs);

@@ -8,8 +8,8 @@
 namespace relaymesh::protocol {
 namespace {
 
-/// What a mixer allows for queues and busy processors on the way to it.
-constexpr double kLeastMixerSlackMs = 300;
+/// What a mixer allows for queues and busy processors on the way to it. What comes later costs a top-up.
+constexpr double kLeastMixerSlackMs = 70;
 /// On slow links, the bursts that other sessions may have queued take longer than that to drain.
 constexpr double kQueuedBits = 48e6;
 /// With the stagger and the most patience that hearsay adds, a silent relay still costs under two seconds.
@@ -17,8 +17,8 @@ constexpr double kMostMixerSlackMs = 700;
 /// The receiver only reports what is late, so it can afford to be wrong.
 constexpr double kReceiverSlackMs = 80;
 /// Shared among the stages of the longest path: what each allows beyond the deadline of a mixer before it.
-constexpr double kAllStaggersMs = 450;
-constexpr double kLeastStaggerMs = 20;
+constexpr double kAllStaggersMs = 160;
+constexpr double kLeastStaggerMs = 10;
 constexpr double kLongestWaitMs = to_ms(wire::kMaxWait);
 constexpr double kNever = 1e18;
 
