@@ -55,4 +55,5 @@ of a plan now share 450 ms.
 
 The last was on the deep plan again: 183 resends in 1,685 behind one dropper. Patience stretched the least wait, which the sender's
 calculation took as fixed, so one loss raised the patience and that broke the stagger for good. With the least wait fixed, and
-room for one other generation on each link, the same run has 2 in 1,142. I have not found the cause of those two.
+room for one other generation on each link, the same run has 2 in 1,142. The one that I traced fell short by chance:
+see [simulator.md](simulator.md).

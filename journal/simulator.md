@@ -43,10 +43,54 @@ No run released a wrong byte, lost an acknowledged batch, or broke the order.
 
 ## The first whole sweep
 
-Seeds 1 to 100,000 at commit 9927619: 14 fail, and these are open.
+Seeds 1 to 100,000 at commit 9927619: 14 failed.
 
-| Checker | Seeds | What is known |
+| Seeds | Cause | Fix |
 |---|---|---|
-| `stall` | 5531, 11275, 35659, 57675, 63699, 65283, 69243, 89064, 91619, 92939 | All but 89064 have an attacker on the move. Not traced. An earlier one like them was a resend on a plan with a muted link |
-| `surplus` | 11854, 14936, 16672 | In the last two the receiver was short by one rank with every input in, which looks like the chance that a random code has. The checker allows none |
-| `containment` | 34626 | Symbols left before their plan, after a lost disk. Perhaps a full control queue dropped the plan. Not traced |
+| `stall`: 5531, 35659, 63699, 69243 | An attacker that moves while a generation is on its way can spoil every route of it, and then the receiver has nothing to report. The resend waited for the round trip and four deviations, whose samples took in earlier repairs and mixers' deadlines: 1.7 to 2.2 s on a plan of 250 ms. No poll was sent at the due time either, which added up to 1.1 s | Only lateness beyond what z relays can cause delays a resend, and the sender polls when one is due |
+| `stall`: 11275, 57675, 65283, 91619, 92939 | The same slow timer, after a loss that need not have been. A bad tag closed a link for the life of the plan, so a forger that had moved on counted as two failures, for resends too | The link is closed for 250 ms |
+| `stall`: 89064 | Behind a silent relay each recoded generation waited 1.3 s, with congestion marks stretching the deadlines. The window took no account of that, so a large batch waited once for each window | On alert the window covers the wait, and hearsay stretches no plan past 1.2 s |
+| `containment`: 34626 | Batches being fetched back filled a slow link's control queue. A plan was dropped there and counted as sent | Plans have room of their own |
+| `surplus`: 11854, 14936, 16672 | Every honest link delivered in time, and the receiver lacked one rank by chance | Made rarer, and the checker was wrong: see below |
+
+### The margin
+
+Any change reshuffles the seeds, so a seed that passes again shows nothing. The simulator now counts how long each run stalled.
+These are runs with a stall over each length, from `simulator 200001 32000 --scenario moving-attack` (4,000 runs):
+
+| | 1 s | 1.25 s | 1.5 s | 1.75 s | 2 s | Resends |
+|---|---|---|---|---|---|---|
+| Before (118d1b4) | 56 | 15 | 7 | 5 | 1 | 992 |
+| With these fixes alone | 28 | 6 | 4 | 1 | 0 | 628 |
+| With the first admission control too (36ccd0d) | 438 | 283 | 211 | 149 | 108 | 425 |
+| With top-ups and credit (55ba69d) | 30 | 10 | 7 | 1 | 0 | 691 |
+
+With the fixes alone, the 12,500 runs of that scenario among the first 100,000 seeds all pass, and none is over 1.75 s. Five
+losses in a row, 4 s apart, took up to 8.5 s to repair and now each takes under 1 s (`RepairTime`).
+
+The long stalls that I traced in what remains are a recoded generation lost on links of 50 to 150 Mbit/s, whose plan allows 1.15 s for
+its deadlines, or a burst of large batches resent at a pace that the losses have lowered. A second loss of the same bytes would take
+either past 2 s. The receiver could call the first lost at its own deadline, some 450 ms sooner, but that is the margin which a crowded
+processor needs, so it is not built.
+
+My first timer measured a repair against the plan of the resend, which is stripes. After one lost recoded generation that put the
+next due time at 2.2 s. It is measured against the first sending's plan.
+
+### Shortfalls by chance
+
+[spare-symbol.md](spare-symbol.md) measured one tight cut, at about one generation in 100,000. Yet bank-09 to bank-02 on `close` resent
+2 of 1,142 behind a dropper. A mixer drew each link's weights apart, so wherever a plan split a mix and joined it again, a rank was
+lost one time in 256. A plan of 59 relays has dozens of such places and one spare symbol. A mixer's weights are now one Cauchy code of a
+random basis, so that any of its symbols are as independent as they can be.
+
+| `shortfall_bench examples/close bank-09 bank-02`, of 10,000 generations | Mean over the silent relay | Worst relay |
+|---|---|---|
+| Drawn apart (118d1b4) | 2.0 | 13 |
+| One code (5510705) | 0.1 | 2 |
+
+`attacks_bench` then resent none of 3,425 on seeds 5 to 7. What is left is two mixers that cannot see each other's weights, as in
+seed 14936. Only a second spare symbol, at 1/k of the bill, would make that rarer, and it is already far inside one in 1,000.
+
+So a checker that allows no resend must fail a few of any 100,000 seeds. It now excuses one generation in a run if the wiretap
+proves it chance. My first proof asked only that every honest link had delivered in time, and a planted bug that sent two symbols too
+few passed for chance in three runs of four. Each link must also have carried all that its mixer had for it, and all four now fail.
