@@ -1,6 +1,7 @@
 #include "io/http_server.h"
 
 #include <boost/beast/core/string.hpp>
+#include <deque>
 #include <unordered_map>
 
 #include "crypto/hash.h"
@@ -18,6 +19,10 @@ namespace {
 constexpr size_t kGatheredBytes = 1024 * 1024;
 /// A connection leaves the server's loop once it has found it busy this many times more often than not.
 constexpr int kMostStrain = 8;
+
+/// New requests get this much of each turn of the loop. With thousands waiting, they would otherwise keep it from
+/// its other work for so long that the requests already taken could not be finished.
+constexpr Duration kRequestTimeInTurn = 1ms;
 
 using ConnectionId = uint64_t;
 class Server;
@@ -39,6 +44,12 @@ class Served final : private HttpConnection::Listener {
   Server& server_;
   ConnectionId id_;
   HttpConnection connection_;
+};
+
+struct Arrival {
+  ConnectionId id = 0;
+  HttpRequest request;
+  Buffer body;
 };
 
 /// The connections of one loop.
@@ -88,7 +99,7 @@ class Server final : public HttpServer {
     shard.held_back.emplace_back([&shard, id, action = std::move(action)]() mutable { shard.tell(id, action); });
   }
 
-  void begin_exchange(ConnectionId id, HttpRequest request, Buffer body);
+  void queue_request(Arrival arrival);
   /// For an event on the connection.
   std::shared_ptr<Exchange> exchange_on(ConnectionId id) { return note_event(id).latest.lock(); }
   void forget(ConnectionId id, const Error& reason);
@@ -103,6 +114,7 @@ class Server final : public HttpServer {
   };
 
   Shard& shard_of(ConnectionId id) { return shards_[id % shards_.size()]; }
+  void begin_exchanges();
   static void hand_over(Shard& shard);
   Client& note_event(ConnectionId id);
   template <typename F>
@@ -119,6 +131,9 @@ class Server final : public HttpServer {
   std::unique_ptr<Acceptor> acceptor_;
   std::vector<Shard> shards_;
   std::unordered_map<ConnectionId, Client> clients_;
+  std::deque<Arrival> arrivals_;
+  /// When this turn's time for requests is over. Nothing before its first request.
+  std::optional<Instant> turn_ends_;
   ConnectionId next_id_ = 0;
   Lifetime lifetime_;
 };
@@ -281,8 +296,8 @@ Served::Served(Server& server, ConnectionId id, EventLoop& loop, Descriptor sock
     : server_(server), id_(id), connection_(loop, std::move(socket), server.tls, server.options.patience, *this) {}
 
 void Served::on_request(HttpRequest request, Buffer body) {
-  server_.post([&server = server_, id = id_, request = std::move(request), body = std::move(body)]() mutable {
-    server.begin_exchange(id, std::move(request), std::move(body));
+  server_.post([&server = server_, arrival = Arrival{id_, std::move(request), std::move(body)}]() mutable {
+    server.queue_request(std::move(arrival));
   });
 }
 
@@ -343,10 +358,27 @@ Server::Client& Server::note_event(ConnectionId id) {
   return client;
 }
 
-void Server::begin_exchange(ConnectionId id, HttpRequest request, Buffer body) {
-  const auto exchange = std::make_shared<Exchange>(loop_, *this, id, std::move(request), std::move(body));
-  note_event(id).latest = exchange;
-  handler_(exchange);
+void Server::queue_request(Arrival arrival) {
+  arrivals_.push_back(std::move(arrival));
+  begin_exchanges();
+}
+
+void Server::begin_exchanges() {
+  if (!turn_ends_) {
+    turn_ends_ = loop_.now() + kRequestTimeInTurn;
+    loop_.at_end_of_turn(lifetime_.guard([this] {
+      turn_ends_.reset();
+      if (!arrivals_.empty()) post([this] { begin_exchanges(); });
+    }));
+  }
+  while (!arrivals_.empty() && loop_.now() < *turn_ends_) {
+    auto [id, request, body] = std::move(arrivals_.front());
+    arrivals_.pop_front();
+    if (!clients_.contains(id)) continue;
+    const auto exchange = std::make_shared<Exchange>(loop_, *this, id, std::move(request), std::move(body));
+    note_event(id).latest = exchange;
+    handler_(exchange);
+  }
 }
 
 void Server::forget(ConnectionId id, const Error& reason) {
