@@ -1,2 +1,5 @@
 find_library(XXHASH libxxhash.a REQUIRED)
 target_link_libraries(relaymesh_store PRIVATE ${XXHASH})
+if(CMAKE_SYSTEM_PROCESSOR MATCHES "x86_64")
+  set_source_files_properties(${CMAKE_CURRENT_LIST_DIR}/checksum_avx2.cc PROPERTIES COMPILE_OPTIONS -mavx2)
+endif()
