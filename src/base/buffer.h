@@ -15,11 +15,7 @@ class Buffer {
   Buffer() = default;
 
   /// The bytes are not initialised.
-  static Buffer allocate(size_t size) {
-    auto owner = std::make_shared_for_overwrite<uint8_t[]>(size);
-    uint8_t* data = owner.get();
-    return {std::move(owner), data, size};
-  }
+  static Buffer allocate(size_t size);
 
   static Buffer copy_of(ByteView bytes) {
     Buffer buffer = allocate(bytes.size());

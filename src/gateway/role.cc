@@ -2,6 +2,7 @@
 
 #include <csignal>
 
+#include "base/block_heap.h"
 #include "gateway/api.h"
 #include "gateway/metrics.h"
 #include "io/log.h"
@@ -17,6 +18,7 @@ constexpr size_t kApiThreads = 4;
 
 Status run(io::EventLoop& loop, const std::filesystem::path& settings_file, const Parts& parts) {
   RM_ASSIGN(const Settings settings, load_settings(settings_file));
+  BlockHeap::use_for_buffers();
   const io::WarmHeap heap(loop);
   RM_ASSIGN(const auto gateway, Gateway::start(loop, settings, parts));
 

@@ -5,6 +5,8 @@
 #include <ctime>
 #include <utility>
 
+#include "base/block_heap.h"
+
 namespace relaymesh::io {
 namespace {
 
@@ -23,7 +25,10 @@ WarmHeap::WarmHeap(Runtime& runtime) : timer_(runtime, [this] { trim_if_idle(); 
 
 void WarmHeap::trim_if_idle() {
   const Duration now = from_seconds(static_cast<double>(std::clock()) / CLOCKS_PER_SEC);
-  if (now - std::exchange(cpu_time_, now) < kIdleCpuTime) malloc_trim(0);
+  if (now - std::exchange(cpu_time_, now) < kIdleCpuTime) {
+    malloc_trim(0);
+    if (BlockHeap* blocks = BlockHeap::for_buffers()) blocks->trim();
+  }
   timer_.set_after(kCheckInterval);
 }
 
