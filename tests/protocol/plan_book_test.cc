@@ -1,5 +1,6 @@
 #include <gtest/gtest.h>
 
+#include "planner/stripes.h"
 #include "protocol/sending/plan_book.h"
 #include "protocol/small_mesh.h"
 
@@ -97,6 +98,17 @@ TEST(Mending, ABusySessionRecodesAgainSoonAfterLosingAnUplink) {
   EXPECT_EQ(mesh.report().plan.kind, planner::PlanKind::kRecoded);
   EXPECT_TRUE(mesh.drain());
   EXPECT_EQ(mesh.report().resent_generations, 0U);
+}
+
+TEST(Mending, NeverRecodesWhereTheOperatorAdvisesStripesAlone) {
+  StreamMesh mesh(small_network(), small_session(1));
+  planner::Advice advice{mesh.session.from, mesh.session.to, mesh.session.mbps};
+  advice.plans = {planner::plan_stripes(mesh.mesh.network(), mesh.session).value()};
+  ASSERT_TRUE(mesh.sender().endpoint->advise(advice));
+  mesh.kill(mesh.mesh.network().neighbours(mesh.session.to).front());
+  mesh.run_traffic(10s, 30);
+  EXPECT_TRUE(mesh.drain());
+  EXPECT_EQ(mesh.report().recoded_generations, 0U);
 }
 
 }  // namespace
