@@ -19,8 +19,6 @@ namespace {
 constexpr std::array<size_t, 6> kGenerationBytes{2'000'000, 1'000'000, 500'000, 250'000, 120'000, 60'000};
 /// A mended plan stands in for seconds, so it comes in few sizes.
 constexpr std::array<size_t, 2> kMendedBytes{800'000, 200'000};
-/// Stripes leave too few links to mend with, so others are sought for this many rounds.
-constexpr size_t kRoundsFromStripes = 3;
 /// Typical of the generations that are recoded.
 constexpr double kRecodedBytes = 600'000;
 constexpr uint32_t kFewestSourceSymbols = 5;
@@ -157,8 +155,7 @@ std::vector<Plan> mend(const network::Network& network, const network::Session& 
   std::erase_if(hints, [&](LinkId link) {
     return terrain.price(link) == recoding::kInfinite || std::ranges::count(known, link) > 0;
   });
-  const recoding::Effort effort{.rounds = broken.kind == PlanKind::kRecoded ? 0 : kRoundsFromStripes};
-  const std::optional<recoding::Shares> optimum = find_optimum(terrain, *stripes, effort, hints);
+  const std::optional<recoding::Shares> optimum = find_optimum(terrain, *stripes, {.rounds = 0}, hints);
   if (!optimum) return {};
   std::vector<Plan> plans = whole_plans(terrain, *optimum, *stripes, kMendedBytes);
   plans.pop_back();

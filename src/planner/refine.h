@@ -15,8 +15,8 @@ Advice refine(const network::Network& network, const network::Session& session, 
 Advice refine_within(const network::Network& network, const network::Session& session, const Plan& stripes,
                      const Conditions& conditions, const Room& room);
 
-/// Solves the LP on what the conditions leave of a plan, and on the stripes that stand in for it, with little or
-/// no search for other links. Gives certified recoded plans that beat those stripes, or none.
+/// Solves the LP on what the conditions leave of a recoded plan, and on the stripes that stand in for it, with no
+/// search for other links. Gives certified recoded plans that beat those stripes, or none.
 std::vector<Plan> mend(const network::Network& network, const network::Session& session, const Plan& broken,
                        const Conditions& conditions);
 

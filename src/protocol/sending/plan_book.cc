@@ -18,8 +18,6 @@ constexpr size_t kMaxAdvisedPlans = 16;
 constexpr Duration kLeastShortfallGap = 100ms;
 /// An attacker on the move comes back, so plans made for earlier failures are kept.
 constexpr size_t kMostRefinedPlans = 12;
-/// Where recoding did not pay on the whole map, it does once a failure has made stripes this many times dearer.
-constexpr double kDearStandIn = 1.1;
 /// What checking a new plan costs a relay, in frames.
 constexpr double kInstallFrames = 0.5;
 
@@ -95,12 +93,8 @@ Status PlanBook::take_refined(const planner::Advice& refined) {
 }
 
 const planner::Plan* PlanBook::stand_in() const {
-  if (!recoding_ || state_ != SessionState::kProtected) return nullptr;
+  if (!recoding_ || state_ != SessionState::kProtected || (advice_ && is_stripes(preferred_.front()))) return nullptr;
   const Candidate& best = choose(kMaxGenerationBytes);
-  if (advice_ && !advises_recoding()) {
-    const double advised = preferred_.front()->tariff.dollars(kMaxGenerationBytes);
-    return best.tariff.dollars(kMaxGenerationBytes) > kDearStandIn * advised ? &best.plan : nullptr;
-  }
   const bool stands_in = advice_ ? &best != preferred_.front().get() && outlook_.exposure(advised_plan()) != 0.0
                                  : best.plan.kind == planner::PlanKind::kStripes;
   return stands_in ? &best.plan : nullptr;

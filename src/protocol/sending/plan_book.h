@@ -28,15 +28,12 @@ class PlanBook {
   /// These certify what they take, and change nothing if that fails.
   Status advise(const planner::Advice& advice);
   Status take_refined(const planner::Advice& refined);
-  /// What carries full-size generations while a failure or a doubt keeps the session off its advice at some cost, or the
+  /// What carries full-size generations while a failure or a doubt keeps the session off its recoded advice, or the
   /// stripes that do for want of any advice. Null otherwise.
   [[nodiscard]] const planner::Plan* stand_in() const;
   /// Whether stripes stand in for advice.
   [[nodiscard]] bool wants_mending() const;
-  [[nodiscard]] bool advises_recoding() const {
-    return !preferred_.empty() && advised_plan().kind == planner::PlanKind::kRecoded;
-  }
-  /// For full-size generations. The map is feasible.
+  /// For full-size generations. The session has advice.
   [[nodiscard]] const planner::Plan& advised_plan() const { return preferred_.front()->plan; }
   /// What to plan around, as far as this session heeds it.
   [[nodiscard]] planner::Conditions conditions() const { return outlook_.conditions(doubt_cost_); }

@@ -29,13 +29,11 @@ Refiner::Refiner(Runtime& runtime, const Outlook& outlook, const Senders& sender
 
 void Refiner::wake() {
   timer_.set_within(kLookEvery);
-  if (operator_recodes_ && !solving_ && runtime_.now() >= std::max(next_glance_, duty_.free_at())) mend_the_dearest();
+  if (runtime_.now() >= next_glance_ && !solving_ && runtime_.now() >= duty_.free_at()) mend_the_dearest();
 }
 
 void Refiner::on_timer() {
   const Instant now = runtime_.now();
-  operator_recodes_ =
-      std::ranges::any_of(senders_, [](const auto& entry) { return entry.second->book().advises_recoding(); });
   std::optional<std::pair<double, NodeId>> dearest;
   for (const auto& [peer, sender] : senders_) {
     Record& record = records_[peer];
@@ -48,7 +46,7 @@ void Refiner::on_timer() {
     const bool is_advised = sender->book().advice().has_value();
     record.looks = stand_in == nullptr ? 0 : is_advised && before != record.stand_in ? 1 : record.looks + 1;
     const bool lasting = record.looks >= (is_advised ? kLooksUntilLasting : kLooksWithoutAdvice);
-    if (!lasting || (is_advised && !operator_recodes_) || bytes < kLeastStreamBytes || now < record.next_try) continue;
+    if (!lasting || bytes < kLeastStreamBytes || now < record.next_try) continue;
     dearest =
         std::max(dearest, std::optional(std::pair(static_cast<double>(bytes) * sender->book().usual_cost(), peer)));
   }

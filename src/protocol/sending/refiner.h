@@ -45,8 +45,6 @@ class Refiner {
   Instant next_glance_;
   DutyLimit duty_{8, 100ms};
   bool solving_ = false;
-  /// Advice that holds nothing but stripes may be the operator's choice, and then no failure overrides it.
-  bool operator_recodes_ = false;
   Timer timer_;
   Lifetime lifetime_;
 };
