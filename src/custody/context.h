@@ -19,6 +19,8 @@ struct Context {
   bool displaced = false;
   /// In every intake together.
   uint64_t unhashed_bytes = 0;
+  /// In every download together.
+  uint64_t chunks_ahead = 0;
 
   [[nodiscard]] Duration clock() const { return runtime.now() - epoch; }
   [[nodiscard]] bool failed() const { return store->failure().has_value(); }

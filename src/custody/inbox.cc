@@ -7,11 +7,14 @@ using Code = Refusal::Code;
 
 /// With one at a time, a large batch would wait on the disk and two wake-ups for every chunk.
 constexpr size_t kChunksAhead = 6;
+/// Past this many in the whole gateway, a download has only its next chunk.
+constexpr size_t kChunksAheadOfAll = 64;
 
 class StoredDownload : public Download {
  public:
   StoredDownload(Context& context, BatchInfo info, store::PayloadPtr payload)
       : context_(context), info_(std::move(info)), payload_(std::move(payload)) {}
+  ~StoredDownload() override { context_.chunks_ahead -= chunks_.size(); }
 
   [[nodiscard]] const BatchInfo& info() const override { return info_; }
 
@@ -37,14 +40,16 @@ class StoredDownload : public Download {
     Buffer piece = std::move(pieces[next_piece_++]);
     if (next_piece_ == pieces.size()) {
       chunks_.pop_front();
+      --context_.chunks_ahead;
       next_piece_ = 0;
     }
     reply(std::move(piece));
   }
 
   void read_ahead() {
-    for (; chunks_.size() < kChunksAhead; ++next_chunk_) {
+    for (; chunks_.size() < (context_.chunks_ahead < kChunksAheadOfAll ? kChunksAhead : 1); ++next_chunk_) {
       if (next_chunk_ == payload_->extents().size()) return;
+      ++context_.chunks_ahead;
       Chunk& chunk =
           chunks_.emplace_back(Chunk{.pieces = context_.store->take_recent(payload_->extents()[next_chunk_])});
       chunk.ready = !chunk.pieces.empty();

@@ -1,7 +1,6 @@
 #include <fcntl.h>
 #include <linux/magic.h>
 #include <sys/file.h>
-#include <sys/mman.h>
 #include <sys/stat.h>
 #include <sys/statfs.h>
 #include <sys/statvfs.h>
@@ -11,7 +10,7 @@
 #include <climits>
 #include <cstring>
 
-#include "base/check.h"
+#include "base/buffer.h"
 #include "base/descriptor.h"
 #include "store/disk.h"
 
@@ -80,42 +79,42 @@ class PosixFile : public File {
   fs::path path_;
 };
 
-/// Writes past the page cache. Copying through one warm huge page costs half of what filling, flushing and freeing
+/// Room that starts on a page, in whole pages.
+Buffer allocate_pages(size_t least_bytes) {
+  const size_t bytes = (least_bytes + kPageBytes - 1) / kPageBytes * kPageBytes;
+  const Buffer room = Buffer::allocate(bytes + kPageBytes);
+  return room.slice(-reinterpret_cast<uintptr_t>(room.data()) % kPageBytes, bytes);
+}
+
+/// Writes past the page cache. Copying through one warm buffer costs half of what filling, flushing and freeing
 /// the kernel's pages does.
 class DirectFile : public PosixFile {
  public:
-  DirectFile(Descriptor file, fs::path path) : PosixFile(std::move(file), std::move(path)) {
-    RM_CHECK(stage_ != nullptr);
-    ::madvise(stage_.get(), kStageBytes, MADV_HUGEPAGE);
-  }
+  using PosixFile::PosixFile;
 
   Status write(uint64_t offset, std::span<const ByteView> parts) override {
+    size_t bytes = 0;
+    for (const ByteView part : parts) bytes += part.size();
+    Buffer stage = allocate_pages(std::min(bytes, kMostStagedBytes));
     size_t staged = 0;
     for (ByteView part : parts) {
       while (!part.empty()) {
-        const size_t size = std::min(part.size(), kStageBytes - staged);
-        std::memcpy(stage_.get() + staged, part.data(), size);
+        const size_t size = std::min(part.size(), stage.size() - staged);
+        std::memcpy(stage.writable().data() + staged, part.data(), size);
         part = part.subspan(size);
-        staged = (staged + size) % kStageBytes;
+        staged = (staged + size) % stage.size();
         if (staged > 0) continue;
-        RM_TRY(write_stage(offset, kStageBytes));
-        offset += kStageBytes;
+        RM_TRY(PosixFile::write(offset, std::array{stage.view()}));
+        offset += stage.size();
       }
     }
-    return write_stage(offset, staged);
+    const size_t padding = (kPageBytes - staged % kPageBytes) % kPageBytes;
+    std::ranges::fill(stage.writable().subspan(staged, padding), 0);
+    return PosixFile::write(offset, std::array{stage.view().first(staged + padding)});
   }
 
  private:
-  static constexpr size_t kStageBytes = 2 * 1024 * 1024;
-
-  Status write_stage(uint64_t offset, size_t size) {
-    const size_t padding = (kPageBytes - size % kPageBytes) % kPageBytes;
-    std::memset(stage_.get() + size, 0, padding);
-    return PosixFile::write(offset, std::array{ByteView(stage_.get(), size + padding)});
-  }
-
-  std::unique_ptr<uint8_t, decltype(&std::free)> stage_{
-      static_cast<uint8_t*>(std::aligned_alloc(kStageBytes, kStageBytes)), std::free};
+  static constexpr size_t kMostStagedBytes = 2 * 1024 * 1024;
 };
 
 /// False if the file system is memory, or does not take direct writes of a page.
