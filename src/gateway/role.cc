@@ -2,7 +2,6 @@
 
 #include <csignal>
 
-#include "base/block_heap.h"
 #include "gateway/api.h"
 #include "gateway/metrics.h"
 #include "io/log.h"
@@ -12,14 +11,13 @@
 namespace relaymesh::gateway {
 namespace {
 
-constexpr size_t kApiThreads = 4;
+constexpr size_t kApiThreads = 2;
 
 }  // namespace
 
 Status run(io::EventLoop& loop, const std::filesystem::path& settings_file, const Parts& parts) {
   RM_ASSIGN(const Settings settings, load_settings(settings_file));
-  BlockHeap::use_for_buffers();
-  const io::WarmHeap heap(loop);
+  const io::WarmHeap heap(loop, io::WarmHeap::Threads::kMany);
   RM_ASSIGN(const auto gateway, Gateway::start(loop, settings, parts));
 
   Api api(*gateway, settings.node.api.token);

@@ -17,9 +17,13 @@ constexpr Duration kIdleCpuTime = kCheckInterval / 1000;
 
 }  // namespace
 
-WarmHeap::WarmHeap(Runtime& runtime) : timer_(runtime, [this] { trim_if_idle(); }) {
-  mallopt(M_MMAP_THRESHOLD, kLargestHeapBlockBytes);
-  mallopt(M_TRIM_THRESHOLD, kMostKeptBytes);
+WarmHeap::WarmHeap(Runtime& runtime, Threads threads) : timer_(runtime, [this] { trim_if_idle(); }) {
+  if (threads == Threads::kMany) {
+    BlockHeap::use_for_buffers();
+  } else {
+    mallopt(M_MMAP_THRESHOLD, kLargestHeapBlockBytes);
+    mallopt(M_TRIM_THRESHOLD, kMostKeptBytes);
+  }
   timer_.set_after(kCheckInterval);
 }
 

@@ -8,7 +8,10 @@ namespace relaymesh::io {
 /// idle. Left alone, glibc returns each large buffer to the kernel, and the next one faults in page by page.
 class WarmHeap {
  public:
-  explicit WarmHeap(Runtime& runtime);
+  /// Where many threads take large buffers, they share a BlockHeap, or each would keep its own peak.
+  enum class Threads : uint8_t { kFew, kMany };
+
+  explicit WarmHeap(Runtime& runtime, Threads threads = Threads::kFew);
 
  private:
   void trim_if_idle();
