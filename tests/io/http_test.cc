@@ -113,6 +113,42 @@ TEST_P(Http, ReadsChunksHoweverTheyAreSplitAndThenThePipelinedRequest) {
   EXPECT_THAT(raw.received, testing::MatchesRegex("HTTP.*\none twoHTTP.*\none twoHTTP.*\nthree"));
 }
 
+TEST_P(Http, SlowHandlersLeaveTheLoopToOthersBetweenRequests) {
+  int in_turn = 0;
+  serve([&](HttpExchangePtr exchange) {
+    EXPECT_EQ(++in_turn, 1);
+    loop.at_end_of_turn([&] { in_turn = 0; });
+    std::this_thread::sleep_for(2ms);
+    exchange->respond({});
+  });
+  int answered = 0;
+  for (int i = 0; i < 50; ++i) client->call({.target = "/"}, [&](auto answer) { answered += answer.has_value(); });
+  EXPECT_TRUE(run_until(loop, [&] { return answered == 50; }));
+}
+
+TEST_P(Http, AConnectionThatKeepsTheLoopBusyIsClosedOnlyIfThereAreThreads) {
+  serve([](HttpExchangePtr exchange) {
+    std::this_thread::sleep_for(5ms);
+    exchange->respond({});
+  });
+  const auto is_closed_in_time = [&] {
+    // A connection that arrives while the loop is busy goes to a thread at once, and stays.
+    run_for(loop, 20ms);
+    client = HttpClient::create(loop, {.url = "http://" + server->address()}).value();
+    for (int i = 0; i < 20; ++i) {
+      if (call({.target = "/"}).value().headers.find("Connection") == "close") return true;
+    }
+    return false;
+  };
+  if (GetParam() == 0) {
+    EXPECT_FALSE(is_closed_in_time());
+  } else {
+    const Instant deadline = loop.now() + 60s;
+    while (!is_closed_in_time()) ASSERT_LT(loop.now(), deadline);
+    EXPECT_TRUE(call({.target = "/"}));
+  }
+}
+
 TEST_P(Http, RefusesMalformedRequestsWithoutTheHandler) {
   serve([](HttpExchangePtr) { FAIL(); });
   for (const char* text : {"nonsense\r\n\r\n", "\x16\x03\x01", "GET /%zz HTTP/1.1\r\nConnection: close\r\n\r\n",
