@@ -1,5 +1,7 @@
 #include "custody/receipt.h"
 
+#include <fmt/format.h>
+
 #include <boost/json.hpp>
 
 #include "custody/chain.h"
@@ -50,23 +52,21 @@ Result<std::vector<ProofStep>> proof_in(const json::object& object) {
 }  // namespace
 
 std::string to_json(const Receipt& receipt) {
-  json::monotonic_resource memory(4096);
-  json::object object({{"from", receipt.from},
-                       {"to", receipt.to},
-                       {"id", receipt.id},
-                       {"seq", receipt.seq},
-                       {"bytes", receipt.bytes},
-                       {"sha256", to_hex(receipt.sha256)},
-                       {"chain", to_hex(receipt.chain)},
-                       {"head_seq", receipt.head_seq},
-                       {"signature", to_hex(receipt.signature)},
-                       {"version", kReceiptVersion}},
-                      &memory);
-  json::array& proof = object["proof"].emplace_array();
+  // Building a json::object first was a twentieth of the loop's work at a gateway with many small batches.
+  const auto quoted = [](std::string_view text) { return json::serialize(json::string_view(text)); };
+  fmt::basic_memory_buffer<char, 2048> text;
+  fmt::format_to(fmt::appender(text),
+                 R"({{"from":{},"to":{},"id":{},"seq":{},"bytes":{},"sha256":"{}","chain":"{}","head_seq":{},)"
+                 R"("signature":"{}","version":{},"proof":[)",
+                 quoted(receipt.from), quoted(receipt.to), quoted(receipt.id), receipt.seq, receipt.bytes,
+                 to_hex(receipt.sha256), to_hex(receipt.chain), receipt.head_seq, to_hex(receipt.signature),
+                 kReceiptVersion);
   for (const ProofStep& step : receipt.proof) {
-    proof.emplace_back(json::object_kind).get_object()[step.on_left ? "left" : "right"] = to_hex(step.hash);
+    fmt::format_to(fmt::appender(text), R"({}{{"{}":"{}"}})", &step == receipt.proof.data() ? "" : ",",
+                   step.on_left ? "left" : "right", to_hex(step.hash));
   }
-  return json::serialize(object);
+  text.append(std::string_view("]}"));
+  return fmt::to_string(text);
 }
 
 Result<Receipt> parse_receipt(std::string_view text) {
