@@ -63,12 +63,17 @@ class ShaperTest : public ::testing::Test {
   Greedy sender{shaper.wrap(relay_id(1), std::make_unique<FakeSocket>(wire))};
 };
 
-TEST_F(ShaperTest, ARouteTakesEachLinksSendingTimeAndLatency) {
-  Shaper relay(time, *board, network, relay_id(1));
+/// With relay r1, which passes bytes on to bank b.
+class RouteTest : public ShaperTest {
+ protected:
+  Shaper relay{time, *board, network, relay_id(1)};
   Wire relay_input;
-  const Greedy from_a(relay.wrap(kA, std::make_unique<FakeSocket>(relay_input)));
-  Greedy to_b(relay.wrap(kB, std::make_unique<FakeSocket>(other_wire)));
-  const Instant start = time.now();
+  Greedy from_a{relay.wrap(kA, std::make_unique<FakeSocket>(relay_input))};
+  Greedy to_b{relay.wrap(kB, std::make_unique<FakeSocket>(other_wire))};
+  Instant start = time.now();
+};
+
+TEST_F(RouteTest, TakesEachLinksSendingTimeAndLatency) {
   sender.write(50'000);
   ASSERT_TRUE(time.run_until([&] { return wire.arrived.size() == 50'000; }, 1s));
   relay_input.listener->on_readable();
@@ -79,12 +84,7 @@ TEST_F(ShaperTest, ARouteTakesEachLinksSendingTimeAndLatency) {
   EXPECT_DOUBLE_EQ(metered().dollars, 100e-6 * 0.01);
 }
 
-TEST_F(ShaperTest, BytesThatLeaveEarlyWithAnotherWakeUpMakeTheRouteNoQuicker) {
-  Shaper relay(time, *board, network, relay_id(1));
-  Wire relay_input;
-  const Greedy from_a(relay.wrap(kA, std::make_unique<FakeSocket>(relay_input)));
-  Greedy to_b(relay.wrap(kB, std::make_unique<FakeSocket>(other_wire)));
-  const Instant start = time.now();
+TEST_F(RouteTest, IsNoQuickerWhenBytesLeaveEarlyWithAnotherWakeUp) {
   const auto wake_at = [&](Duration since_start, Wire& input) {
     time.run_for(start + since_start - time.now());
     input.listener->on_readable();
