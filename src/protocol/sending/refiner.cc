@@ -37,8 +37,8 @@ void Refiner::on_timer() {
   std::optional<std::pair<double, NodeId>> dearest;
   for (const auto& [peer, sender] : senders_) {
     Record& record = records_[peer];
-    const uint64_t bytes = sender->stream_bytes() -
-                           std::min(sender->stream_bytes(), std::exchange(record.stream_bytes, sender->stream_bytes()));
+    const uint64_t bytes = record.bytes_since(*sender);
+    record.stream_bytes = sender->stream_bytes();
     if (bytes > 0) timer_.set_within(kLookEvery);
     record.bytes_per_look += (static_cast<double>(bytes) - record.bytes_per_look) / 3;
     const planner::Plan* stand_in = sender->book().stand_in();
@@ -74,12 +74,12 @@ void Refiner::mend_the_dearest() {
   const Instant now = runtime_.now();
   next_glance_ = now + kGlanceEvery;
   std::optional<std::pair<double, NodeId>> dearest;
-  for (auto& [peer, record] : records_) {
-    if (record.bytes_per_look < kLeastMendedBytesPerLook || now < record.next_mending) continue;
-    const auto sender = senders_.find(peer);
-    if (sender == senders_.end() || !sender->second->book().wants_mending()) continue;
-    dearest =
-        std::max(dearest, std::optional(std::pair(record.bytes_per_look * sender->second->book().usual_cost(), peer)));
+  for (const auto& [peer, sender] : senders_) {
+    const Record& record = records_[peer];
+    // A session that has only just become busy has no history to show it.
+    const double bytes = std::max(record.bytes_per_look, static_cast<double>(record.bytes_since(*sender)) / 2);
+    if (bytes < kLeastMendedBytesPerLook || now < record.next_mending || !sender->book().wants_mending()) continue;
+    dearest = std::max(dearest, std::optional(std::pair(bytes * sender->book().usual_cost(), peer)));
   }
   if (dearest) mend(dearest->second);
 }

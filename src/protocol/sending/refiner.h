@@ -29,6 +29,10 @@ class Refiner {
     Instant next_mending;
     /// Doubles while mending does not get the session off its stripes.
     Duration mending_wait{};
+
+    [[nodiscard]] uint64_t bytes_since(const Sender& sender) const {
+      return sender.stream_bytes() - std::min(sender.stream_bytes(), stream_bytes);
+    }
   };
 
   void on_timer();
