@@ -28,6 +28,8 @@ constexpr int kRoundsInATurn = 8;
 /// Time awake adds to the load, and sleep takes off half its length. So a loop is busy after this long
 /// without a break, or when it is awake for more than a third of the time.
 constexpr Duration kBusyLoad = 2ms;
+/// How long a busy loop that gathers its input sleeps, unless a timer is due.
+constexpr Duration kGatherTime = 1ms;
 
 std::atomic<int> signal_pipe_input{-1};
 
@@ -89,7 +91,7 @@ struct EventLoop::State {
       if (stopping || !posted.empty() || !compute_jobs.empty() || !end_of_turn.empty()) timeout = Duration::zero();
       sleeping = timeout != Duration::zero();
     }
-    const int count = wait_for_events(epoll.get(), events, timeout);
+    const int count = should_gather(timeout) ? gather(timeout) : wait_for_events(epoll.get(), events, timeout);
     sleeping = false;
     load = std::min(load + (slept_at - woke_at), 2 * kBusyLoad);
     woke_at = loop.now();
@@ -105,6 +107,18 @@ struct EventLoop::State {
       if (wanted != 0) callback((wanted & EPOLLIN) != 0, (wanted & EPOLLOUT) != 0);
     }
     ready = {};
+  }
+
+  /// Not while a writer waits: its socket would run dry.
+  [[nodiscard]] bool should_gather(std::optional<Duration> timeout) const {
+    return gathers_input && waiting_writers == 0 && timeout != Duration::zero() && loop.busy();
+  }
+
+  int gather(std::optional<Duration> timeout) {
+    const int count = wait_for_events(epoll.get(), events, Duration::zero());
+    if (count != 0) return count;
+    std::this_thread::sleep_for(std::min(timeout.value_or(kGatherTime), kGatherTime));
+    return wait_for_events(epoll.get(), events, Duration::zero());
   }
 
   bool run_posted() {
@@ -166,6 +180,8 @@ struct EventLoop::State {
   Random random = Random::from_system();
   Instant woke_at;
   Duration load{};
+  bool gathers_input = false;
+  int waiting_writers = 0;
 
   Descriptor signal_input;
   Descriptor signal_output;
@@ -242,6 +258,8 @@ void EventLoop::stop_on_termination() {
   on_signals({SIGINT, SIGTERM}, [this] { stop(); });
 }
 
+void EventLoop::gather_input_when_busy() { state_->gathers_input = true; }
+
 bool EventLoop::busy() const { return state_->load + (now() - state_->woke_at) > kBusyLoad; }
 
 Instant EventLoop::now() const { return std::chrono::time_point_cast<Duration>(std::chrono::steady_clock::now()); }
@@ -282,6 +300,7 @@ void Watch::want(bool reading, bool writing) {
   const int change = events_ == 0 ? EPOLL_CTL_ADD : events == 0 ? EPOLL_CTL_DEL : EPOLL_CTL_MOD;
   epoll_event event{.events = events, .data = {.ptr = this}};
   RM_CHECK(epoll_ctl(loop_.state_->epoll.get(), change, descriptor_, &event) == 0);
+  loop_.state_->waiting_writers += int{writing} - int{(events_ & EPOLLOUT) != 0};
   events_ = events;
 }
 

@@ -29,6 +29,9 @@ class EventLoop final : public Runtime {
   void on_signals(std::initializer_list<int> signals, Task task);
   /// Makes SIGINT and SIGTERM stop the loop.
   void stop_on_termination();
+  /// Makes a busy loop that runs out of work sleep for a moment, whatever comes, so that one wake-up serves several
+  /// frames and their writes leave together. Timers are not delayed.
+  void gather_input_when_busy();
 
   /// Whether the loop has lately had little time to sleep, so that handing work to a thread pays.
   [[nodiscard]] bool busy() const;

@@ -11,6 +11,8 @@ constexpr size_t kTagBytes = crypto::Aead::kShortOverheadBytes;
 constexpr size_t kMaxLengthsBytes = 8;
 /// What is read past the end of the current frame, and so has to be copied.
 constexpr size_t kScratchBytes = 64 * 1024;
+/// A frame that is larger takes a second read in any case. If the last was, the first read need only find a head.
+constexpr size_t kScratchBytesAfterLargeFrame = 4 * 1024;
 
 }  // namespace
 
@@ -29,13 +31,14 @@ void FrameWriter::write(Stream& stream, wire::Frame frame) {
 FrameReader::FrameReader(const crypto::Key& key) : aead_(key, kTagBytes) {}
 
 Result<bool> FrameReader::read(Stream& stream, std::vector<Buffer>& frames) {
-  std::array<uint8_t, kScratchBytes> scratch;
+  std::array<uint8_t, kScratchBytes> room;
+  const MutableBytes scratch = std::span(room).first(last_was_large_ ? kScratchBytesAfterLargeFrame : room.size());
   const MutableBytes rest = record_.writable().subspan(filled_);
   const std::array<MutableBytes, 2> pieces = {rest, scratch};
   RM_ASSIGN(const size_t bytes, stream.read(std::span(pieces).subspan(rest.empty() ? 1 : 0)));
   const size_t direct = std::min(bytes, rest.size());
   filled_ += direct;
-  const Status status = cut(std::span(scratch).first(bytes - direct), frames);
+  const Status status = cut(scratch.first(bytes - direct), frames);
   malformed_ = !status;
   RM_TRY(status);
   return bytes == rest.size() + scratch.size();
@@ -71,6 +74,7 @@ Status FrameReader::add_length_byte(uint8_t byte) {
   const size_t body_bytes = reader.varint(wire::kMaxFrameBytes - head_bytes_);
   if (!reader.finished()) return fail("a frame is too long");
   record_ = Buffer::allocate(head_bytes_ + kTagBytes + body_bytes);
+  last_was_large_ = record_.size() > kScratchBytes;
   return {};
 }
 

@@ -47,6 +47,7 @@ class FrameReader {
   size_t head_bytes_ = 0;
   size_t filled_ = 0;
   bool head_open_ = false;
+  bool last_was_large_ = false;
   bool malformed_ = false;
 };
 

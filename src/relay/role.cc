@@ -32,6 +32,7 @@ Status run(io::EventLoop& loop, const std::filesystem::path& settings_file, cons
 
   links->start(*core);
   loop.on_signals({SIGHUP}, [&] { membership->reload(); });
+  if (settings.link_threads == 0) loop.gather_input_when_busy();
   loop.stop_on_termination();
   io::log_info("relay_started",
                {{"name", settings.name}, {"api", api->address()}, {"map", membership->map()->version}});

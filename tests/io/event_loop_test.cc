@@ -108,6 +108,29 @@ TEST(EventLoop, HandsComputeToAWorkerOnceItIsBusy) {
   EXPECT_NE(worker, std::this_thread::get_id());
 }
 
+TEST(EventLoop, MissesNoInputAndNoTaskThatComesWhileItGathers) {
+  EventLoop loop;
+  loop.gather_input_when_busy();
+  LoopThread other;
+  const Descriptor input(eventfd(0, EFD_NONBLOCK));
+  int rounds = 0;
+  const Task ask = [&] {
+    while (!loop.busy()) std::this_thread::yield();
+    other.loop().post([&] { eventfd_write(input.get(), 1); });
+  };
+  Watch watch(loop, input.get(), [&](bool, bool) {
+    eventfd_t count = 0;
+    ASSERT_EQ(eventfd_read(input.get(), &count), 0);
+    if (++rounds == 20) return loop.stop();
+    other.loop().post([&] { loop.post(ask); });
+  });
+  watch.want(true, false);
+  loop.post(ask);
+  loop.run();
+  other.call([] {});
+  EXPECT_EQ(rounds, 20);
+}
+
 TEST(EventLoop, RunsASignalsTask) {
   EventLoop loop;
   bool ran = false;
