@@ -40,6 +40,10 @@ struct Plan {
   std::vector<Edge> edges;
 };
 
+inline Duration idle_time_of(const Plan& plan) {
+  return plan.edges.size() + 1 == plan.vertices.size() ? kSingleRouteIdleTime : kPlanIdleTime;
+}
+
 struct SignedPlan {
   Plan plan;
   crypto::Signature signature{};

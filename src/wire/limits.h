@@ -34,6 +34,8 @@ inline constexpr Duration kLeastWait = 40ms;
 inline constexpr Duration kPlanLifetime = 24h;
 /// A node forgets a plan that it has not seen used for this long. Its neighbour resends it after half of that.
 inline constexpr Duration kPlanIdleTime = 4min;
+/// The same for a plan of one route. Most of those are probes, which are used once.
+inline constexpr Duration kSingleRouteIdleTime = 15s;
 /// How long a node can answer a trace about a generation.
 inline constexpr Duration kGenerationMemory = 6s;
 /// The most of a session's stream that is sent and not yet consumed.

@@ -16,9 +16,7 @@ constexpr Duration kStillReading = 300ms;
 constexpr Duration kCongestedAfter = 40ms;
 /// For a neighbour that has stopped reading, and for any. Senders back off long before the second.
 constexpr Duration kShedAfter = 1500ms;
-constexpr Duration kLongestWait = 5s;
-/// Sessions that reserve next to nothing still burst at a useful rate.
-constexpr uint32_t kLeastWeightKbps = 20'000;
+constexpr Duration kLongestWait = 10s;
 
 }  // namespace
 
@@ -73,7 +71,7 @@ std::shared_ptr<const Delivery> LinkQueues::send_symbols(NodeId neighbour, const
   FlowQueue& own = queue.flows[{flow.from, flow.to}];
   const size_t bytes = frame.size();
   const double start = std::max(queue.virtual_time, own.finish);
-  own.finish = start + static_cast<double>(bytes) / std::max(flow.reserved_kbps, kLeastWeightKbps);
+  own.finish = start + static_cast<double>(bytes) / flow.weight;
   own.frames.push_back({std::move(frame), runtime_.now(), start, delivery});
   own.bytes += bytes;
   queue.bytes += bytes;

@@ -13,7 +13,7 @@ namespace relaymesh::protocol {
 struct Flow {
   NodeId from{};
   NodeId to{};
-  uint32_t reserved_kbps = 0;
+  double weight = 1;  ///< Its share of a busy link is in proportion to this.
 };
 
 /// What became of one symbols frame. The queue keeps it current.

@@ -8,6 +8,7 @@ namespace {
 constexpr size_t kMaxPlansPerLink = 8192;
 constexpr size_t kMaxEarlyBytes = wire::kMaxFrameBytes;
 constexpr Duration kEarlyFor = 1s;
+constexpr Duration kLongestSweepGap = wire::kPlanIdleTime / 4;
 constexpr size_t kMaxFloors = 16384;
 
 WallTime expiry_of(const wire::Plan& plan) { return WallTime(std::chrono::seconds(plan.expires_unix_s)); }
@@ -40,9 +41,16 @@ std::shared_ptr<InstalledPlan> PlanTable::install(const wire::SignedPlan& signed
                                                   const crypto::PublicKey& signer) {
   const wire::Plan& plan = signed_plan.plan;
   const wire::PlanId id = wire::id_of(hash);
-  const Flow flow{plan.vertices.front(), plan.vertices.back(), plan.reserved_kbps};
-  const PlanFacts facts{
-      id, hash, plan.nonce, plan.epoch_tag, flow, plan.source_symbols, plan.recoded, wire::encode(signed_plan)};
+  const Flow flow{plan.vertices.front(), plan.vertices.back()};
+  const PlanFacts facts{id,
+                        hash,
+                        plan.nonce,
+                        plan.epoch_tag,
+                        flow,
+                        plan.source_symbols,
+                        plan.recoded,
+                        wire::idle_time_of(plan),
+                        wire::encode(signed_plan)};
   std::shared_ptr<InstalledPlan> installed(new InstalledPlan{facts, signer, expiry_of(plan)}, [this](auto* gone) {
     retire(*gone);
     delete gone;
@@ -109,7 +117,7 @@ void PlanTable::on_plan(NodeId neighbour, const wire::SignedPlan& signed_plan, s
   if (sponsor.holds.size() > kMaxPlansPerLink) {
     sponsor.holds.erase(std::ranges::min_element(sponsor.holds, {}, [](auto& hold) { return hold.second.used; }));
   }
-  sweep_timer_.set_within(wire::kPlanIdleTime / 4);
+  sweep_timer_.set_within(std::min(wire::idle_time_of(plan), kLongestSweepGap));
 
   for (Early& early : std::exchange(sponsor.early, {})) {
     if (early.frame.plan != id) {
@@ -162,10 +170,10 @@ void PlanTable::sweep() {
     if (!sponsor.early.empty()) sweep_timer_.set_within(2 * kEarlyFor);
     std::erase_if(sponsor.holds, [&](const auto& entry) {
       const InstalledPlan& plan = *entry.second.plan;
-      return context_.now() - entry.second.used > wire::kPlanIdleTime || plan.expires < context_.runtime.wall_time() ||
+      sweep_timer_.set_within(std::min(plan.facts.idle_time, kLongestSweepGap));
+      return context_.now() - entry.second.used > plan.facts.idle_time || plan.expires < context_.runtime.wall_time() ||
              !context_.keyring.accepts(plan.facts.flow.from, plan.signer);
     });
-    if (!sponsor.holds.empty()) sweep_timer_.set_within(wire::kPlanIdleTime / 4);
   }
 }
 

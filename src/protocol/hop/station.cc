@@ -17,6 +17,17 @@ constexpr Duration kGatherTopUpFor = 40ms;
 /// After a bad tag. It limits a forger's tries, and is short so that the link serves again once the forger has left.
 constexpr Duration kDeafFor = 250ms;
 
+/// Sessions that reserve next to nothing still burst at a useful rate.
+constexpr double kLeastShareOfLink = 0.04;
+
+/// Weighted by the Mbit/s that the session's reserved rate puts on this edge.
+Flow flow_on(const network::Network& network, const wire::Plan& plan, const wire::Edge& edge) {
+  const auto link = network.link_between(plan.vertices[edge.from], plan.vertices[edge.to]);
+  const double least = kLeastShareOfLink * std::max(link ? network.link(*link).capacity_mbps : 0, 1.0);
+  return {plan.vertices.front(), plan.vertices.back(),
+          std::max(plan.reserved_kbps / 1e3 * edge.symbols / plan.source_symbols, least)};
+}
+
 /// Where each tag that `next` needs stands among those that remain after this vertex's own.
 std::vector<uint16_t> tag_places(const std::vector<std::vector<uint16_t>>& reach, size_t vertex, uint16_t next) {
   const auto place = [&](uint16_t tag) { return std::ranges::lower_bound(reach[vertex], tag) - reach[vertex].begin(); };
@@ -40,7 +51,7 @@ Station::Station(Context& context, const PlanFacts& facts, const wire::Plan& pla
     const auto id = static_cast<uint16_t>(number);
     if (edge.to == vertex) inlets_.push_back({id, plan.vertices[edge.from], edge.symbols, edge.wait_ms * 1ms});
     if (edge.from != vertex) continue;
-    outlets_.push_back({id, plan.vertices[edge.to]});
+    outlets_.push_back({id, plan.vertices[edge.to], flow_on(context.network(), plan, edge)});
     outputs_.push_back({edge.symbols, tag_places(reach, vertex, edge.to)});
   }
   if (inlets_.empty()) return;
@@ -267,7 +278,7 @@ void Station::on_plan(NodeId neighbour) {
 void Station::announce() {
   for (Outlet& outlet : outlets_) {
     const uint64_t connection = context_.queues.connection(outlet.neighbour);
-    const bool forgotten = context_.now() - outlet.used > wire::kPlanIdleTime / 2;
+    const bool forgotten = context_.now() - outlet.used > facts_.idle_time / 2;
     if (connection != 0 && (outlet.plan_connection != connection || forgotten))
       context_.queues.send_control(outlet.neighbour, facts_.frame);
     outlet.plan_connection = connection;
@@ -286,7 +297,7 @@ void Station::send(Passage& passage, std::vector<coding::Symbols> outputs) {
     const auto symbols = static_cast<uint8_t>(std::min(outputs[i].count, facts_.source_symbols));
     wire::Frame frame =
         wire::encode(wire::SymbolsFrame{marks, facts_.id, outlet.edge, passage.header, std::move(outputs[i])});
-    auto delivery = context_.queues.send_symbols(outlet.neighbour, facts_.flow, std::move(frame));
+    auto delivery = context_.queues.send_symbols(outlet.neighbour, outlet.flow, std::move(frame));
     if (!is_top_up) passage.departures.push_back({std::move(delivery), symbols});
   }
 }

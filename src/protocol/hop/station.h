@@ -17,6 +17,7 @@ struct PlanFacts {
   Flow flow;
   uint32_t source_symbols = 0;
   bool recoded = false;
+  Duration idle_time{};
   wire::Frame frame;  ///< The signed plan, to send ahead of the symbols.
 };
 
@@ -78,6 +79,7 @@ class Station {
   struct Outlet {
     uint16_t edge = 0;
     NodeId neighbour{};
+    Flow flow;
     uint64_t plan_connection = 0;  ///< The one that has carried the plan.
     Instant used;
     bool may_ask = false;  ///< For the plan again, which it may do once for each frame that it is sent.

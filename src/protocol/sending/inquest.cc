@@ -54,7 +54,7 @@ void Inquest::on_verdict(wire::PlanId id, LinkEnds link, const Verdict& verdict)
   if (verdict.fault == LinkFault::kCorrupt) renew(id, 0s);
   if (verdict.late) session_.patience.on_hearsay(session_.context.now(), pacer_.round_trip());
   // Marks tell of a deep queue only once their symbols are through it.
-  if (verdict.congested && !verdict.carried) pacer_.on_congestion(session_.context.now());
+  if (verdict.congested && !verdict.carried) pacer_.on_jam(session_.context.now());
   saw_a_queue_ = saw_a_queue_ || verdict.congested;
   if (complaints_ && (verdict.congested || verdict.fault == LinkFault::kSlow)) complaints_->insert(link);
 }

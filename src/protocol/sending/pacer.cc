@@ -38,7 +38,7 @@ Duration Pacer::step() const { return std::max(round_trip_, kLeastStep); }
 
 void Pacer::on_sent(size_t bytes, Instant now) {
   // It recovers only after a whole step without a complaint.
-  const Instant from = std::max(adjusted_, backed_off_ + step());
+  const Instant from = std::max({adjusted_, backed_off_ + step(), jammed_until_});
   if (now > from)
     share_ = std::min(1.0, share_ * std::pow(kRecovery, std::min(to_seconds(now - from) / to_seconds(step()), 100.0)));
   adjusted_ = now;
@@ -73,6 +73,11 @@ void Pacer::on_congestion(Instant now) {
   share_ = std::max({share_ * kBackOff, floor, kLeastShare});
 }
 
+void Pacer::on_jam(Instant now) {
+  on_congestion(now);
+  jammed_until_ = now + kCalm;
+}
+
 bool Pacer::is_held_down(Instant now) const {
   if (now - backed_off_ > kCalm) return false;
   const Duration congested = now - congested_since_;
@@ -83,7 +88,7 @@ bool Pacer::is_held_down(Instant now) const {
 void Pacer::insist(Instant now, bool complaints_are_false) {
   insists_until_ = now + kInsistFor;
   if (complaints_are_false) deaf_until_ = insists_until_;
-  share_ = complaints_are_false ? 1 : std::max(share_, reserved_share());
+  if (complaints_are_false || rates_.has_room) share_ = complaints_are_false ? 1 : std::max(share_, reserved_share());
 }
 
 }  // namespace relaymesh::protocol

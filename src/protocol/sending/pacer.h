@@ -11,6 +11,8 @@ class Pacer {
   struct Rates {
     double reserved_mbps = 0;
     double bottleneck_mbps = 1;
+    /// Whether the reserved rate was reserved on this plan's links. If not, there may be no room for it.
+    bool has_room = true;
   };
 
   /// Of the plan that the next generation takes.
@@ -24,12 +26,15 @@ class Pacer {
 
   void on_round_trip(Duration sample);
   void on_congestion(Instant now);
+  /// Symbols are still in a queue. Nothing more will be heard of it until the next audit, so the rate stays down.
+  void on_jam(Instant now);
   /// Whether congestion keeps it so slow that the cause is worth looking for.
   [[nodiscard]] bool is_held_down(Instant now) const;
   /// For a while, no complaint takes it below the reserved rate. If they are known to be false, none slows it at all.
   void insist(Instant now, bool complaints_are_false);
 
-  [[nodiscard]] bool insists(Instant now) const { return now < insists_until_; }
+  [[nodiscard]] bool insists(Instant now) const { return rates_.has_room && now < insists_until_; }
+  [[nodiscard]] bool has_room() const { return rates_.has_room; }
   /// Whether sending now would keep it within its reserved rate.
   [[nodiscard]] bool is_within_reserve(Instant now) const { return now >= reserve_used_until_; }
 
@@ -48,6 +53,7 @@ class Pacer {
   Instant reserve_used_until_;
   Instant adjusted_;
   Instant backed_off_;
+  Instant jammed_until_;
   Instant congested_since_;
   Instant insists_until_;
   Instant deaf_until_;

@@ -105,6 +105,15 @@ bool PlanBook::wants_mending() const {
   return plan != nullptr && plan->kind == planner::PlanKind::kStripes;
 }
 
+bool PlanBook::is_reserved(const Candidate& candidate) const {
+  return std::ranges::any_of(preferred_, [&](const auto& advised) { return advised.get() == &candidate; });
+}
+
+void PlanBook::note_crowded_out(Instant now) {
+  if (!crowded_out_.is_on(now)) reviewed_version_.reset();
+  crowded_out_.raise(now);
+}
+
 bool PlanBook::is_stale(Instant now) const {
   if (falls_short() && reviewed_version_ && now < reviewed_ + kLeastShortfallGap) return false;
   const bool may_improve =
@@ -160,6 +169,9 @@ bool PlanBook::review(Instant now) {
   const bool was_protected = state_ == SessionState::kProtected;
   doubt_cost_ = usual_cost_ * credence();
   add_open(preferred_);
+  if (crowded_out_.is_on(now)) {
+    for (const auto& candidate : usable_) candidate->exposure = 0;
+  }
   const bool has_clean_stripes = std::ranges::any_of(
       usable_, [](const auto& candidate) { return is_stripes(candidate) && candidate->exposure == 0; });
   const bool is_touched = usable_.size() < preferred_.size() ||

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "base/result.h"
+#include "protocol/sending/caution.h"
 #include "protocol/sending/short_copies.h"
 
 namespace relaymesh::protocol {
@@ -42,6 +43,11 @@ class PlanBook {
   /// Answers are taking far longer than z relays could make them. Links then fall silent by being overloaded, so it
   /// takes much longer to call the session infeasible.
   void note_overload(Instant now) { overloaded_ = now; }
+
+  /// Whether the allocator has kept room for it. Any other plan runs on what other sessions leave.
+  [[nodiscard]] bool is_reserved(const Candidate& candidate) const;
+  /// A plan with no reservation found no room. For a while only a failure takes the session off its advice.
+  void note_crowded_out(Instant now);
 
   /// Whether a review could change anything.
   [[nodiscard]] bool is_stale(Instant now) const;
@@ -113,6 +119,7 @@ class PlanBook {
   std::vector<NodeId> cut_;
   std::optional<Instant> exceeded_since_;
   std::optional<Instant> overloaded_;
+  Alert crowded_out_;
   uint64_t failed_tests_ = 0;
 };
 

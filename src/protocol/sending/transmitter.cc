@@ -121,7 +121,7 @@ bool Transmitter::send_next() {
     pump_timer_.set_within(kBackedUpPause);
     return false;
   }
-  pacer_.set_rates({session_.reserved_mbps(), candidate.bottleneck_mbps});
+  pacer_.set_rates({session_.reserved_mbps(), candidate.bottleneck_mbps, book.is_reserved(candidate)});
   if (lost == 0) {
     bytes = std::min(bytes, stream_.unsent_bytes());
     if (!flow_.window_has_room(*plan, bytes)) return false;
@@ -243,9 +243,11 @@ void Transmitter::on_landing(const Landing& landing) {
 void Transmitter::on_congestion() {
   pacer_.on_congestion(context_.now());
   session_.patience.on_hearsay(context_.now(), pacer_.round_trip());
+  if (!pacer_.is_held_down(context_.now())) return;
+  if (!pacer_.has_room()) session_.book->note_crowded_out(context_.now());
   // It has gone the whole way, so every hop can speak of it.
   const auto& arrived = stream_.newest_arrived();
-  if (arrived && pacer_.is_held_down(context_.now())) inquest_.audit(arrived->first, arrived->second);
+  if (arrived) inquest_.audit(arrived->first, arrived->second);
 }
 
 void Transmitter::on_trouble(const wire::Trouble& trouble) {
