@@ -46,17 +46,18 @@ class Patience {
 /// Stays on for a while after any trouble. An attacker who waits for each alert to end makes the next one longer.
 class Alert {
  public:
+  Alert(Duration first, Duration longest) : first_(first), longest_(longest) {}
+
   [[nodiscard]] bool is_on(Instant now) const { return now < until_; }
 
   void raise(Instant now) {
-    if (!is_on(now)) length_ = now - until_ < kLongest ? std::clamp(2 * length_, kFirst, kLongest) : kFirst;
+    if (!is_on(now)) length_ = now - until_ < longest_ ? std::clamp(2 * length_, first_, longest_) : first_;
     until_ = now + length_;
   }
 
  private:
-  static constexpr Duration kFirst = 10s;
-  static constexpr Duration kLongest = 10min;
-
+  Duration first_;
+  Duration longest_;
   Instant until_;
   Duration length_{};
 };

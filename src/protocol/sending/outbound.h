@@ -28,8 +28,9 @@ struct Outbound {
   std::optional<PlanBook> book;  ///< Made afresh for each map, and never empty in use.
   ControlRoutes routes;
   Patience patience;
-  Alert alert;      ///< Keeps a standby session on its full plan.
-  Alert topped_up;  ///< Keeps it on stripes.
+  Alert alert{10s, 10min};  ///< Keeps a standby session on its full plan.
+  /// Keeps it on stripes. They cost a tenth more, and a late relay is usually out of the plan within a second.
+  Alert topped_up{500ms, 1min};
   SessionReport totals;
   Instant written;  ///< When the source last wrote.
 };
