@@ -119,7 +119,7 @@ class PlanBook {
   std::vector<NodeId> cut_;
   std::optional<Instant> exceeded_since_;
   std::optional<Instant> overloaded_;
-  Alert crowded_out_;
+  Alert crowded_out_{10s, 10min};
   uint64_t failed_tests_ = 0;
 };
 
