@@ -8,6 +8,7 @@ namespace relaymesh::lab {
 namespace {
 
 constexpr size_t kLargestProbeBytes = 2048;
+constexpr Duration kSweepEvery = 10s;
 
 std::vector<bool> mixing_vertices(const wire::Plan& plan) {
   std::vector<bool> mixes(plan.vertices.size());
@@ -50,18 +51,22 @@ void Tap::learn(const wire::Frame& frame) {
   const wire::Plan& plan = signed_plan->plan;
   const wire::PlanId id = wire::id_of(wire::hash_of(plan));
   if (find(id) != nullptr) return;
-  if (const double now_ms = witness_.board().now_ms(); now_ms >= turn_over_ms_) {
-    older_plans_ = std::exchange(recent_plans_, {});
-    turn_over_ms_ = now_ms + to_ms(wire::kPlanIdleTime);
+  const double now_ms = witness_.board().now_ms();
+  if (now_ms >= sweep_at_ms_) {
+    sweep_at_ms_ = now_ms + to_ms(kSweepEvery);
+    std::erase_if(plans_, [&](const auto& entry) {
+      return now_ms - entry.second.used_ms > to_ms(wire::idle_time_of(entry.second.plan));
+    });
   }
-  recent_plans_[id] = {plan, find_session(network_, plan.vertices.front(), plan.vertices.back()),
-                       mixing_vertices(plan)};
+  plans_[id] = {plan, find_session(network_, plan.vertices.front(), plan.vertices.back()), mixing_vertices(plan),
+                now_ms};
 }
 
 const Tap::KnownPlan* Tap::find(wire::PlanId id) {
-  if (auto older = older_plans_.extract(id)) recent_plans_.insert(std::move(older));
-  const auto found = recent_plans_.find(id);
-  return found == recent_plans_.end() ? nullptr : &found->second;
+  const auto found = plans_.find(id);
+  if (found == plans_.end()) return nullptr;
+  found->second.used_ms = witness_.board().now_ms();
+  return &found->second;
 }
 
 std::atomic<uint64_t>* Tap::account_for(const wire::SymbolsSummary& symbols, LinkSlot& meters) {

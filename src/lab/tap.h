@@ -28,6 +28,7 @@ class Tap final : public wire::Links {
     wire::Plan plan;
     std::optional<SessionIndex> session;
     std::vector<bool> mixes;  ///< For each vertex.
+    double used_ms = 0;
   };
 
   void learn(const wire::Frame& frame);
@@ -40,9 +41,8 @@ class Tap final : public wire::Links {
   Witness& witness_;
   const network::Network& network_;
   /// A plan is forgotten only once it has gone unused for so long that the node would send it again.
-  std::unordered_map<wire::PlanId, KnownPlan> recent_plans_;
-  std::unordered_map<wire::PlanId, KnownPlan> older_plans_;
-  double turn_over_ms_ = -std::numeric_limits<double>::infinity();
+  std::unordered_map<wire::PlanId, KnownPlan> plans_;
+  double sweep_at_ms_ = -std::numeric_limits<double>::infinity();
   std::set<SessionIndex> sending_;
   uint64_t last_launch_ = 0;
 };

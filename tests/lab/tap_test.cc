@@ -69,7 +69,7 @@ TEST_F(TapTest, KeepsAPlanForAsLongAsTheNodeMayUseItWithoutSendingItAgain) {
 TEST_F(TapTest, ForgetsAPlanThatIsNoLongerUsed) {
   const wire::PlanId plan = send_new_plan();
   ASSERT_TRUE(counts_symbols_of(plan));
-  let_pass(2 * wire::kPlanIdleTime + 2s);
+  let_pass(wire::kPlanIdleTime + 12s);
   EXPECT_FALSE(counts_symbols_of(plan));
 }
 
