@@ -15,7 +15,7 @@ constexpr Duration kStillReading = 300ms;
 /// A frame that waited this long asks its sender to slow down.
 constexpr Duration kCongestedAfter = 40ms;
 /// For a neighbour that has stopped reading, and for any. Senders back off long before the second.
-constexpr Duration kShedAfter = 1500ms;
+constexpr Duration kShedAfter = 4s;
 constexpr Duration kLongestWait = 10s;
 
 }  // namespace
