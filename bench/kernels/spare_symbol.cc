@@ -15,10 +15,13 @@ constexpr size_t kTrials = 1'000'000;
 size_t short_in_gf256(uint32_t spare, Random& random) {
   coding::Symbols all{.geometry = {kSymbols, 1}, .count = kSymbols, .payload = noise(kSymbols, random)};
   while (coding::rank({&all, 1}) < kSymbols) all.coefficients = noise(size_t{kSymbols} * kSymbols, random);
-  const std::vector<coding::Output> links{{kSymbols / 2}, {kSymbols / 2 + spare}};
+  const auto relay_sends = [&](uint32_t count) {
+    return coding::recode({&all, 1}, std::vector<coding::Output>{{count}}, random).front();
+  };
   size_t failures = 0;
-  for (size_t trial = 0; trial < kTrials; ++trial)
-    failures += coding::rank(coding::recode({&all, 1}, links, random)) < kSymbols;
+  for (size_t trial = 0; trial < kTrials; ++trial) {
+    failures += coding::rank(std::array{relay_sends(kSymbols / 2), relay_sends(kSymbols / 2 + spare)}) < kSymbols;
+  }
   return failures;
 }
 

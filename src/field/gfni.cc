@@ -134,12 +134,14 @@ RM_GFNI void combine_band(Weights weights, InputRows in, uint8_t* const* out, si
   for (; at < end; at += kVectorBytes) combiner.template make_tile<1>(at, PartOfAVector{mask_until(at, end)});
 }
 
-/// One function for each number of outputs, from one up.
-template <size_t kInputs, size_t kMostRows>
-constexpr auto kBands = []<size_t... kIndex>(std::index_sequence<kIndex...>) {
+template <size_t kInputs, size_t... kIndex>
+constexpr auto list_bands(std::index_sequence<kIndex...>) {
   return std::array{combine_band<kIndex + 1, kInputs>...};
 }
-(std::make_index_sequence<kMostRows>());
+
+/// One function for each number of outputs, from one up.
+template <size_t kInputs, size_t kMostRows>
+constexpr auto kBands = list_bands<kInputs>(std::make_index_sequence<kMostRows>());
 
 void combine(Weights weights, InputRows in, OutputRows out, size_t bytes) {
   static constexpr std::array kSmall{kBands<1, kFewRows>, kBands<2, kFewRows>, kBands<3, kFewRows>,

@@ -43,7 +43,10 @@ class EachKernel : public testing::TestWithParam<const Kernels*> {
     Matrix product(a.rows(), b.columns());
     for (size_t r = 0; r < a.rows(); ++r) {
       for (size_t i = 0; i < a.columns(); ++i) {
-        for (size_t c = 0; c < b.columns(); ++c) product.row(r)[c] ^= multiply(a.row(r)[i], b.row(i)[c]);
+        const uint8_t weight = a.row(r)[i];
+        const ByteView term = b.row(i);
+        const MutableBytes sum = product.row(r);
+        for (size_t c = 0; weight != 0 && c < sum.size(); ++c) sum[c] ^= multiply(weight, term[c]);
       }
     }
     return product;
