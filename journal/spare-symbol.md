@@ -18,4 +18,4 @@ times as much by count (not built, so not timed). The tags would have to be line
 doubles their cost for the same length. We kept GF(2^8) and the spare.
 
 Two things make the spare needed less often. The sender's rows are systematic Cauchy rows, so its own cut never falls
-short. And a relay redraws until the symbols for each link are independent of each other, so a cut of one link never does.
+short. And a relay draws all its links' symbols from one such code, so a cut of one relay's links never does.
