@@ -76,8 +76,9 @@ class Queues : public ::testing::Test, private wire::Links {
     queues.on_link_up(kFast);
     queues.on_link_up(kStalled);
   }
-  std::shared_ptr<const Delivery> put(NodeId neighbour, uint8_t session, uint32_t kbps, size_t bytes = 1000) {
-    return queues.send_symbols(neighbour, {NodeId{session}, NodeId{0}, kbps}, {{session, 0}, Buffer::allocate(bytes)});
+  std::shared_ptr<const Delivery> put(NodeId neighbour, uint8_t session, double weight, size_t bytes = 1000) {
+    return queues.send_symbols(neighbour, {NodeId{session}, NodeId{0}, weight},
+                               {{session, 0}, Buffer::allocate(bytes)});
   }
 
   testing::VirtualTime time;
@@ -103,6 +104,14 @@ TEST_F(Queues, ShareALinkByReservedRateAfterControl) {
   queues.on_writable(kFast);
   EXPECT_EQ(sent.front(), 9);
   EXPECT_NEAR(std::ranges::count(sent, 1), 60, 1);
+}
+
+TEST_F(Queues, KeepWhatIsForAReceiverThatPausesForLonger) {
+  const auto last_hop = queues.send_symbols(kStalled, {NodeId{9}, kStalled}, {{9, 0}, Buffer::allocate(1000)});
+  time.run_for(9s);
+  EXPECT_EQ(last_hop->state, Output::kQueued);
+  time.run_for(2s);
+  EXPECT_EQ(last_hop->state, Output::kShed);
 }
 
 TEST_F(Queues, AStalledNeighbourLosesOnlyItsOwnAndWithinBounds) {

@@ -14,8 +14,8 @@ constexpr size_t kDeepQueueBytes = 6 << 20;
 constexpr Duration kStillReading = 300ms;
 /// A frame that waited this long asks its sender to slow down.
 constexpr Duration kCongestedAfter = 40ms;
-/// For a neighbour that has stopped reading, and for any. Senders back off long before the second.
-constexpr Duration kShedAfter = 4s;
+/// For a relay that has stopped reading, and for any. Senders back off long before the second.
+constexpr Duration kShedAfter = 1500ms;
 constexpr Duration kLongestWait = 10s;
 
 }  // namespace
@@ -104,7 +104,9 @@ void LinkQueues::shed_stale() {
     while (!queue.flows.empty()) {
       const auto flow = std::ranges::min_element(queue.flows, {}, oldest);
       const Instant stalled = std::max(oldest(*flow), queue.served) + kShedAfter;
-      const Instant limit = std::min(stalled, oldest(*flow) + kLongestWait);
+      // No surplus makes up for a receiver that pauses: every route would lose the same generations.
+      const bool ends_here = flow->first.second == neighbour;
+      const Instant limit = std::min(ends_here ? Instant::max() : stalled, oldest(*flow) + kLongestWait);
       if (limit > runtime_.now()) {
         stale_timer_.set_by(limit);
         break;

@@ -1,0 +1,23 @@
+"""More traffic than the processors can carry, and no attacker."""
+
+import os
+import random
+
+from fixture import ROOT, MeshTest, Workload
+
+
+class StarvedTest(MeshTest):
+    def test_on_one_core_all_arrives_with_its_surplus_and_no_relay_is_named(self) -> None:
+        cores = os.sched_getaffinity(0)
+        self.addCleanup(os.sched_setaffinity, 0, cores)
+        os.sched_setaffinity(0, {max(cores)})
+        workload = Workload.network_in(ROOT / "examples" / "small")
+        chance = random.Random(1)
+        pairs = [row[:2] for row in workload.sessions]
+        workload.trace = [(at_ms, *chance.choice(pairs), chance.choice([3_000, 90_000, 1_500_000]))
+                          for at_ms in range(1000)]
+        report = self.replay(workload, "--patience", 400)
+        self.assertEqual(report["batches"]["acknowledged"], len(workload.trace))
+        self.assertGreater(report["generations"]["checked_for_surplus"], 0)
+        self.assertEqual(report["violations"]["thin_surplus"], 0)
+        self.assertEqual(report["honest_relays_named"], 0)
