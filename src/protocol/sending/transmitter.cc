@@ -24,6 +24,8 @@ constexpr Duration kRenewAfterLoss = 1s;
 constexpr Duration kRenewAfterTrouble = 30s;
 /// Generous, since the receiver reports most real losses sooner, and a crowded processor delays by this much.
 constexpr Duration kDueSlack = 250ms;
+/// When a later generation has arrived, the mesh is not merely slow.
+constexpr Duration kSlackSparedIfOvertaken = 200ms;
 constexpr Duration kResendBackOff = 100ms;
 /// In the smoothed round trip, which a few generations that wait out their deadlines do not move this far.
 constexpr Duration kOverloadedBy = 900ms;
@@ -227,8 +229,9 @@ void Transmitter::on_ack(const wire::Ack& ack) {
   // If all is overdue the mesh may only be slow, so the first part alone goes again, to find out.
   const Flight* first =
       stream_.flights().empty() || stream_.lost_bytes() > 0 ? nullptr : &stream_.flights().begin()->second;
-  lose_if(
-      [&](const Flight& flight) { return flight.due <= now && (&flight == first || stream_.is_overtaken(flight)); });
+  lose_if([&](const Flight& flight) {
+    return due_time(flight) <= now && (&flight == first || stream_.is_overtaken(flight));
+  });
   quiet_timer_.cancel();
   pump();
 }
@@ -263,6 +266,10 @@ void Transmitter::on_trouble(const wire::Trouble& trouble) {
   });
 }
 
+Instant Transmitter::due_time(const Flight& flight) const {
+  return stream_.is_overtaken(flight) ? flight.due - kSlackSparedIfOvertaken : flight.due;
+}
+
 void Transmitter::lose_if(const std::function<bool(const Flight&)>& is_lost) {
   const size_t lost = stream_.lose_if([&](const Flight& flight) {
     if (!is_lost(flight)) return false;
@@ -286,7 +293,7 @@ void Transmitter::watch() {
   quiet_timer_.set_within(stream_.flights().empty() ? doubled(usual, quiet_polls_) : usual);
   if (stream_.flights().empty()) return;
   // Only an acknowledgement can show a loss, so one is asked for as soon as it would.
-  const Instant due = stream_.flights().begin()->second.due;
+  const Instant due = due_time(stream_.flights().begin()->second);
   if (due > context_.now()) quiet_timer_.set_by(due);
 }
 

@@ -43,6 +43,7 @@ class Transmitter final : public SendChannel {
   void on_landing(const Landing& landing);
   void on_congestion();
   void on_trouble(const wire::Trouble& trouble);
+  [[nodiscard]] Instant due_time(const Flight& flight) const;
   void lose_if(const std::function<bool(const Flight&)>& is_lost);
   void watch();
   void on_quiet();
