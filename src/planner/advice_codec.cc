@@ -6,7 +6,7 @@
 namespace relaymesh::planner {
 namespace {
 
-constexpr uint8_t kVersion = 1;
+constexpr uint8_t kVersion = 2;
 constexpr size_t kMaxPlansInAdvice = 16;
 
 enum class Content : uint8_t { kAdvice = 'A', kAllocation = 'L' };
@@ -27,6 +27,26 @@ Advice read_advice(Reader& in) {
           .optimum_per_gb = read_amount(in),
           .optimum_link_bytes = read_amount(in),
           .plans = read_list(in, kMaxPlansInAdvice, read_plan)};
+}
+
+using Unreserved = std::shared_ptr<const Load>;
+
+void write_unreserved(Writer& out, const Unreserved& unreserved) {
+  out.varint(unreserved ? unreserved->size() : 0);
+  if (!unreserved) return;
+  for (const auto& [place, mbps] : *unreserved) {
+    out.varint(place.index());
+    std::visit([&](auto id) { write_enum(out, id); }, place);
+    out.real(mbps);
+  }
+}
+
+Unreserved read_unreserved(Reader& in) {
+  const auto entries = read_list(in, kMaxBusyPlaces, [](Reader& from) {
+    const Place place = from.varint(1) == 0 ? Place(read_enum(from, LinkId{network::kMaxLinks})) : read_node(from);
+    return std::pair(place, read_amount(from));
+  });
+  return entries.empty() ? nullptr : std::make_shared<const Load>(entries.begin(), entries.end());
 }
 
 void write_verdict(Writer& out, const Verdict& verdict) {
@@ -105,23 +125,36 @@ Plan read_plan(Reader& in) {
 Bytes encode_advice(std::span<const Advice> advice) {
   Writer out = start(Content::kAdvice);
   write_list(out, advice, write_advice);
+  write_unreserved(out, advice.empty() ? nullptr : advice.front().unreserved);
   return out.take();
 }
 
 Result<std::vector<Advice>> decode_advice(ByteView bytes) {
-  return decode(bytes, Content::kAdvice, [](Reader& in) { return read_list(in, network::kMaxSessions, read_advice); });
+  return decode(bytes, Content::kAdvice, [](Reader& in) {
+    std::vector<Advice> all = read_list(in, network::kMaxSessions, read_advice);
+    const Unreserved unreserved = read_unreserved(in);
+    for (Advice& advice : all) advice.unreserved = unreserved;
+    return all;
+  });
 }
 
 Bytes encode_allocation(const Allocation& allocation) {
   Writer out = start(Content::kAllocation);
   write_list(out, allocation.verdicts, write_verdict);
   out.real(allocation.stripes_per_gb).real(allocation.stripes_bound_per_gb);
+  const auto advised = std::ranges::find_if(allocation.verdicts, [](auto& verdict) { return verdict.advice.has_value(); });
+  write_unreserved(out, advised == allocation.verdicts.end() ? nullptr : advised->advice->unreserved);
   return out.take();
 }
 
 Result<Allocation> decode_allocation(ByteView bytes) {
   return decode(bytes, Content::kAllocation, [](Reader& in) {
-    return Allocation{read_list(in, network::kMaxSessions, read_verdict), read_amount(in), read_amount(in)};
+    Allocation allocation{read_list(in, network::kMaxSessions, read_verdict), read_amount(in), read_amount(in)};
+    const Unreserved unreserved = read_unreserved(in);
+    for (Verdict& verdict : allocation.verdicts) {
+      if (verdict.advice) verdict.advice->unreserved = unreserved;
+    }
+    return allocation;
   });
 }
 

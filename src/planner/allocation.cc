@@ -16,6 +16,8 @@ namespace {
 using network::Session;
 
 constexpr int kMaxRecodingPasses = 3;
+/// Gateways are told of the places where more than this is reserved.
+constexpr double kBusyShare = 0.5;
 /// Typical of the generations that are too small to recode.
 constexpr double kStripeFrameBytes = 50'000;
 
@@ -41,10 +43,12 @@ class Allocator {
       RM_CHECK(certify(network_, as_reserved(rank), advice(rank).plans.front()).has_value());
     });
     add_totals(prices);
+    tell_what_is_unreserved();
     if (options_.on_stripes) options_.on_stripes(allocation_);
     if (options_.recoding) {
       recode();
       shorten_stripes();
+      tell_what_is_unreserved();
     }
     return std::move(allocation_);
   }
@@ -165,6 +169,16 @@ class Allocator {
       return options_.alone || reserve(rank, advice(rank).plans, true);
     };
     take_turns(std::move(ranks), options_.threads, propose, take);
+  }
+
+  void tell_what_is_unreserved() {
+    const std::map<Place, double> busy = reservations_.places_over(kBusyShare);
+    std::vector<std::pair<Place, double>> fullest(busy.begin(), busy.end());
+    std::ranges::stable_sort(fullest, std::greater(), &std::pair<Place, double>::second);
+    fullest.resize(std::min(fullest.size(), kMaxBusyPlaces));
+    auto unreserved = std::make_shared<Load>();
+    for (const auto& [place, held] : fullest) (*unreserved)[place] = std::max(0.0, 1 - held) * graph_.capacity()[place];
+    for (size_t rank = 0; rank < ranked_.size(); ++rank) advice(rank).unreserved = busy.empty() ? nullptr : unreserved;
   }
 
   [[nodiscard]] Room room_for(size_t rank) const {

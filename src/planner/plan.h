@@ -1,5 +1,8 @@
 #pragma once
 
+#include <map>
+#include <memory>
+#include <variant>
 #include <vector>
 
 #include "network/network.h"
@@ -73,6 +76,14 @@ struct PlanNode {
 /// By depth, so each comes after all that send to it.
 std::vector<PlanNode> nodes_of(const Plan& plan);
 
+/// What has a capacity: a link, or all that a node sends.
+using Place = std::variant<LinkId, NodeId>;
+
+/// Mbit/s at each place that is used.
+using Load = std::map<Place, double>;
+
+inline constexpr size_t kMaxBusyPlaces = 4096;
+
 /// What the allocator advises for one session.
 struct Advice {
   NodeId from{};
@@ -81,8 +92,10 @@ struct Advice {
   double optimum_per_gb = 0;
   double optimum_link_bytes = 0;
   /// The plan for full-size generations, then any with fewer symbols, which suit smaller ones. The sender
-  /// picks among them by billed cost, and by nothing else.
+  /// picks among them by their bills and their frames.
   std::vector<Plan> plans;
+  /// What no session has reserved at the fullest places. One list serves all sessions, and is null if it is empty.
+  std::shared_ptr<const Load> unreserved;
 };
 
 }  // namespace relaymesh::planner

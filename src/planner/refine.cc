@@ -145,10 +145,9 @@ Advice refine_within(const network::Network& network, const network::Session& se
 }
 
 std::vector<Plan> mend(const network::Network& network, const network::Session& session, const Plan& broken,
-                       const Conditions& conditions) {
-  const auto stripes = plan_stripes(network, session, conditions);
+                       const Conditions& conditions, const Room& room) {
+  const auto stripes = plan_stripes(PricedGraph(network, conditions), session, room);
   if (!stripes) return {};
-  const Room room = idle_room(network);
   const recoding::Terrain terrain(network, session, conditions, *stripes, room);
   const std::vector<LinkId> known = recoding::shares_of(network, *stripes).links;
   std::vector<LinkId> hints = recoding::shares_of(network, broken).links;

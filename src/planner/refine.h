@@ -18,6 +18,6 @@ Advice refine_within(const network::Network& network, const network::Session& se
 /// Solves the LP on what the conditions leave of a recoded plan, and on the stripes that stand in for it, with no
 /// search for other links. Gives certified recoded plans that beat those stripes, or none.
 std::vector<Plan> mend(const network::Network& network, const network::Session& session, const Plan& broken,
-                       const Conditions& conditions);
+                       const Conditions& conditions, const Room& room);
 
 }  // namespace relaymesh::planner

@@ -200,10 +200,14 @@ TEST(AdviceCodec, KeepsEverythingAndRefusesOtherBytes) {
     EXPECT_EQ(decode_advice(encode_advice({&*verdict.advice, 1})).value().at(0).plans, verdict.advice->plans);
   }
 
+  const Advice& first = *std::ranges::find_if(allocation.verdicts, [](auto& any) { return any.advice.has_value(); })->advice;
+  ASSERT_TRUE(first.unreserved);
+  EXPECT_EQ(*decode_advice(encode_advice({&first, 1})).value().at(0).unreserved, *first.unreserved);
+
   for (size_t size = 0; size < bytes.size(); ++size) EXPECT_FALSE(decode_allocation(ByteView(bytes).first(size)));
   EXPECT_FALSE(decode_advice(bytes));
-  bytes[0] = 2;
-  EXPECT_THAT(testing::fault_of(decode_allocation(bytes)), HasSubstr("format 2"));
+  bytes[0] = 3;
+  EXPECT_THAT(testing::fault_of(decode_allocation(bytes)), HasSubstr("format 3"));
 }
 
 }  // namespace

@@ -58,18 +58,43 @@ TEST_F(Book, SendsASmallGenerationAmongLargeOnesOnFewerLinks) {
 }
 
 TEST_F(Book, SpendsAtMostAHundredthOfItsBillOnSavingFrames) {
-  constexpr size_t kBytes = 3'000;
-  constexpr int kGenerations = 2'000;
   double dollars = 0;
-  int copied = 0;
-  for (int generation = 0; generation < kGenerations; ++generation) {
-    const Candidate& used = send(kBytes);
-    dollars += used.tariff.dollars(kBytes);
-    copied += used.plan == stripes ? 0 : 1;
+  double on_stripes = 0;
+  double all_bytes = 0;
+  double copied_bytes = 0;
+  for (int generation = 0; generation < 2'000; ++generation) {
+    const size_t bytes = generation % 20 == 0 ? 60'000 : 3'000;
+    const Candidate& used = send(bytes);
+    dollars += used.tariff.dollars(bytes);
+    on_stripes += book.plainest(bytes).tariff.dollars(bytes);
+    all_bytes += static_cast<double>(bytes);
+    copied_bytes += used.plan == stripes ? 0 : static_cast<double>(bytes);
   }
-  EXPECT_LE(dollars, 1.01 * kGenerations * book.plainest(kBytes).tariff.dollars(kBytes));
-  EXPECT_GT(copied, 0);
-  EXPECT_LE(copied, planner::kHeadroom * kGenerations);
+  EXPECT_LE(dollars, 1.01 * on_stripes);
+  EXPECT_GT(copied_bytes, 0);
+  EXPECT_LE(copied_bytes, planner::kHeadroom * all_bytes);
+}
+
+TEST_F(Book, KeepsItsOwnPlansOffLinksThatOthersHaveFilled) {
+  const planner::PlanLink broken = stripes.links[1];
+  const planner::Plan cheapest =
+      planner::plan_stripes(mesh.network(), session, {.closed_links = {planner::link_id(mesh.network(), broken)}}).value();
+  const auto is_new = [&](const planner::PlanLink& link) {
+    return std::ranges::none_of(stripes.links, [&](auto& old) { return old.from == link.from && old.to == link.to; });
+  };
+  const planner::PlanLink filled = *std::ranges::find_if(cheapest.links, is_new);
+  // Another session's link, one of its own, and one from a larger map.
+  const planner::Load unreserved{{planner::link_id(mesh.network(), filled), 0},
+                                 {planner::link_id(mesh.network(), stripes.links.back()), 0},
+                                 {LinkId{network::kMaxLinks - 1}, 0}};
+  ASSERT_TRUE(book.advise({session.from, session.to, session.mbps, 0, 0, {stripes}, std::make_shared<planner::Load>(unreserved)}));
+  EXPECT_EQ(book.room()[planner::link_id(mesh.network(), filled)], 0);
+  EXPECT_TRUE(planner::fits(planner::load_of(mesh.network(), session, stripes), book.room()));
+
+  fail(broken);
+  for (const size_t bytes : {1'000'000, 5'000}) {
+    EXPECT_TRUE(planner::fits(planner::load_of(mesh.network(), session, send(bytes).plan), book.room())) << bytes;
+  }
 }
 
 TEST_F(Book, AvoidsOneDoubtfulRelayButNotEveryRelayThatAnAttackerHasLeft) {

@@ -161,7 +161,7 @@ TEST_P(Shapes, AMendedPlanAvoidsTheFailedRelayAndBeatsTheStripes) {
     for (const PlanNode& node : nodes_of(broken)) {
       if (!test.network.is_relay(node.id)) continue;
       const Conditions conditions{.closed_relays = {node.id}};
-      for (const Plan& plan : mend(test.network, test.session, broken, conditions)) {
+      for (const Plan& plan : mend(test.network, test.session, broken, conditions, test.room)) {
         expect_sound(test, plan);
         EXPECT_EQ(std::ranges::count(plan.links, node.id, &PlanLink::to), 0);
         EXPECT_LT(cost_per_gb(test.network, plan),
@@ -176,7 +176,7 @@ TEST(Recoding, MendingWinsBackMostOfWhatStripesLoseWithAnUplink) {
     const Case test(seed, {.relays_each = 10});
     const Conditions conditions{.closed_relays = {test.stripes.stripes.front().route[1]}};
     const Advice afresh = refine(test.network, test.session, conditions);
-    const auto mended = mend(test.network, test.session, refine(test.network, test.session).plans.front(), conditions);
+    const auto mended = mend(test.network, test.session, refine(test.network, test.session).plans.front(), conditions, test.room);
     ASSERT_FALSE(mended.empty()) << seed;
     const auto cost = [&](const Plan& plan) { return cost_per_gb(test.network, plan); };
     EXPECT_LT(cost(mended.front()), (cost(afresh.plans.front()) + cost(afresh.plans.back())) / 2) << seed;

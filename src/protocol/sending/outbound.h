@@ -15,12 +15,7 @@ struct Outbound {
     return book->session().surplus == network::Surplus::kStandby && !alert.is_on(context.now()) &&
            book->state() == SessionState::kProtected;
   }
-  /// Never above the declared rate, whatever the advice says.
-  [[nodiscard]] double reserved_mbps() const {
-    const double declared = book->session().mbps;
-    return book->advice() && book->advice()->reserved_mbps > 0 ? std::min(declared, book->advice()->reserved_mbps)
-                                                               : declared;
-  }
+  [[nodiscard]] double reserved_mbps() const { return book->as_reserved().mbps; }
 
   Services& services;
   Context& context;

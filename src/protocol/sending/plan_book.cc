@@ -4,7 +4,6 @@
 #include <utility>
 
 #include "planner/certifier.h"
-#include "planner/stripes.h"
 #include "protocol/blame/shortfall.h"
 
 namespace relaymesh::protocol {
@@ -39,7 +38,7 @@ PlanBook::PlanBook(Outlook& outlook, const network::Session& session, bool recod
   usual_cost_ = std::max(usual_cost_, planner::cost_per_gb(outlook.network(), *stripes));
   doubt_cost_ = usual_cost_;
   link_price_per_gb_ = usual_cost_ / planner::link_bytes(*stripes);
-  copies_.emplace(outlook, session, link_price_per_gb_);
+  copies_.emplace(outlook, session, link_price_per_gb_, [this] { return room(); });
   usable_ = preferred_ = {own_candidate(std::move(*stripes))};
 }
 
@@ -103,6 +102,16 @@ const planner::Plan* PlanBook::stand_in() const {
 bool PlanBook::wants_mending() const {
   const planner::Plan* plan = advice_ ? stand_in() : nullptr;
   return plan != nullptr && plan->kind == planner::PlanKind::kStripes;
+}
+
+network::Session PlanBook::as_reserved() const {
+  // Never above the declared rate, whatever the advice says.
+  const bool is_slowed = advice_ && advice_->reserved_mbps > 0 && advice_->reserved_mbps < session_.mbps;
+  return at_rate(session_, is_slowed ? advice_->reserved_mbps : session_.mbps);
+}
+
+planner::Room PlanBook::room() const {
+  return advice_ ? planner::room_left(outlook_.network(), as_reserved(), *advice_) : outlook_.whole().capacity();
 }
 
 bool PlanBook::is_reserved(const Candidate& candidate) const {
@@ -200,17 +209,22 @@ bool PlanBook::review(Instant now) {
   return lost_a_plan && was_protected && state_ == SessionState::kProtected;
 }
 
+tl::expected<planner::Plan, planner::Refusal> PlanBook::working_stripes() const {
+  const planner::PricedGraph& graph = outlook_.working(doubt_cost_);
+  if (advice_ && advice_->unreserved) {
+    if (auto stripes = planner::plan_stripes(graph, as_reserved(), room())) return stripes;
+  }
+  auto stripes = planner::plan_stripes(graph, session_);
+  if (stripes || stripes.error().reason != planner::RefusalReason::kCapacity) return stripes;
+  // The session slows down rather than thin its surplus.
+  return planner::plan_stripes(graph, at_rate(session_, 0));
+}
+
 void PlanBook::repair(Instant now) {
   const auto exposure = repair_ ? outlook_.exposure(repair_->plan) : std::nullopt;
   const bool may_improve = repair_version_ != outlook_.version() && now >= repaired_ + kLeastRepairGap;
   if (!exposure || *exposure > repair_exposure_ || may_improve) {
-    auto stripes = planner::plan_stripes(outlook_.working(doubt_cost_), session_);
-    if (!stripes && stripes.error().reason == planner::RefusalReason::kCapacity) {
-      // The session slows down rather than thin its surplus.
-      network::Session slowed = session_;
-      slowed.mbps = 0;
-      stripes = planner::plan_stripes(outlook_.working(doubt_cost_), slowed);
-    }
+    auto stripes = working_stripes();
     repair_version_ = outlook_.version();
     repaired_ = now;
     if (!stripes) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "base/result.h"
+#include "planner/stripes.h"
 #include "protocol/sending/caution.h"
 #include "protocol/sending/short_copies.h"
 
@@ -20,6 +21,8 @@ struct Backlog {
 class PlanBook {
  public:
   PlanBook(Outlook& outlook, const network::Session& session, bool recoding);
+  PlanBook(const PlanBook&) = delete;
+  PlanBook& operator=(const PlanBook&) = delete;
 
   [[nodiscard]] const network::Session& session() const { return session_; }
   /// Dollars for each GB on stripes, with nothing failing. Never zero.
@@ -38,6 +41,9 @@ class PlanBook {
   [[nodiscard]] const planner::Plan& advised_plan() const { return preferred_.front()->plan; }
   /// What to plan around, as far as this session heeds it.
   [[nodiscard]] planner::Conditions conditions() const { return outlook_.conditions(doubt_cost_); }
+  /// The session at the rate that is reserved for it, and where that fits beside the others.
+  [[nodiscard]] network::Session as_reserved() const;
+  [[nodiscard]] planner::Room room() const;
   [[nodiscard]] bool heeds_every_doubt() const { return doubt_cost_ == usual_cost_; }
 
   /// Answers are taking far longer than z relays could make them. Links then fall silent by being overloaded, so it
@@ -90,6 +96,7 @@ class PlanBook {
   /// attacker is on the move, and most of them are honest again.
   [[nodiscard]] double credence() const;
   void add_open(const Candidates& candidates);
+  [[nodiscard]] tl::expected<planner::Plan, planner::Refusal> working_stripes() const;
   void repair(Instant now);
   void fall_short(Instant now);
   void confirm_excess();

@@ -65,8 +65,10 @@ void Refiner::refine(NodeId peer) {
     if (book.heeds_every_doubt() && std::ranges::count(record.stand_in->links, relay, &planner::PlanLink::to) == 0)
       conditions.closed_relays.insert(relay);
   }
-  solve(peer, [map = outlook_.map(), session = book.session(), conditions] {
-    return planner::refine(map->network, session, conditions).plans;
+  solve(peer, [map = outlook_.map(), session = book.as_reserved(), conditions, room = book.room()] {
+    const auto stripes = planner::plan_stripes(planner::PricedGraph(map->network, conditions), session, room);
+    if (!stripes) return std::vector<planner::Plan>();
+    return planner::refine_within(map->network, session, *stripes, conditions, room).plans;
   });
 }
 
@@ -89,8 +91,8 @@ void Refiner::mend(NodeId peer) {
   record.mending_wait = std::clamp(2 * record.mending_wait, kFirstMendingWait, kLongestMendingWait);
   record.next_mending = runtime_.now() + record.mending_wait;
   const PlanBook& book = senders_.at(peer)->book();
-  solve(peer, [map = outlook_.map(), session = book.session(), broken = book.advised_plan(),
-               conditions = book.conditions()] { return planner::mend(map->network, session, broken, conditions); });
+  solve(peer, [map = outlook_.map(), session = book.as_reserved(), broken = book.advised_plan(),
+               conditions = book.conditions(), room = book.room()] { return planner::mend(map->network, session, broken, conditions, room); });
 }
 
 void Refiner::solve(NodeId peer, std::function<std::vector<planner::Plan>()> lp) {

@@ -34,14 +34,15 @@ double ShortCopies::premium(const Candidate& stripes, size_t generation_bytes) c
 }
 
 void ShortCopies::note_sent(const Candidate& used, const Candidate& stripes, size_t generation_bytes) {
-  allowance_dollars_ += &used == candidate_.get() ? -premium(stripes, generation_bytes)
-                                                  : kAllowance * used.tariff.dollars(generation_bytes);
+  if (&used == candidate_.get()) allowance_dollars_ -= premium(stripes, generation_bytes);
+  // Traffic that is all small is furthest above its optimum already, and has nothing to spare.
+  if (generation_bytes > kMostBytes) allowance_dollars_ += kAllowance * used.tariff.dollars(generation_bytes);
   allowance_dollars_ = std::min(allowance_dollars_, kMostSavedGb * link_price_per_gb_);
 }
 
 void ShortCopies::make(double doubt_cost) {
   const planner::PricedGraph& graph = outlook_.working(doubt_cost);
-  auto plan = planner::short_stripes(graph, session_, graph.capacity(), {1, kTypicalBytes, link_price_per_gb_});
+  auto plan = planner::short_stripes(graph, session_, room_(), {1, kTypicalBytes, link_price_per_gb_});
   if (!plan) return;
   if (!candidate_ || candidate_->plan != *plan) {
     RM_CHECK(planner::certify(outlook_.network(), session_, *plan).has_value());

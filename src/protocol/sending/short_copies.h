@@ -6,12 +6,12 @@
 namespace relaymesh::protocol {
 
 /// Full copies on z + 1 short routes, for a session's smallest generations. They take half the frames of stripes and
-/// cost a third more, which comes out of an allowance of one part in a hundred of the session's bill.
+/// cost a third more, which comes out of an allowance of one part in a hundred of what the larger ones bill.
 class ShortCopies {
  public:
-  /// `link_price_per_gb` is the session's mean.
-  ShortCopies(Outlook& outlook, const network::Session& session, double link_price_per_gb)
-      : outlook_(outlook), session_(session), link_price_per_gb_(link_price_per_gb) {}
+  /// `link_price_per_gb` is the session's mean. `room` gives the capacity that it may use.
+  ShortCopies(Outlook& outlook, const network::Session& session, double link_price_per_gb, std::function<planner::Room()> room)
+      : outlook_(outlook), session_(session), link_price_per_gb_(link_price_per_gb), room_(std::move(room)) {}
 
   /// The copies, if there are any and the allowance covers them in place of `stripes`. `doubt_cost` is what a unit of
   /// surcharge is worth, in dollars a GB.
@@ -31,6 +31,7 @@ class ShortCopies {
   Outlook& outlook_;
   network::Session session_;
   double link_price_per_gb_;
+  std::function<planner::Room()> room_;
   double allowance_dollars_ = 0;
   std::shared_ptr<Candidate> candidate_;
   bool is_current_ = false;
