@@ -57,7 +57,7 @@ a link that is merely slow. I took the third row. I later tried 0.03 and 0.15 fo
 `close-hostile` at 2 Gbit/s the bill was 0.506 of three copies before and 0.503 and 0.509 after, which is noise, and two fixed liars
 held a z = 2 session at 1.43 times its optimum instead of 1.10.
 
-That is still over half. The attack sits on the uplinks of the two largest banks, which carry or receive over half of all traffic,
+That was still over half, until [doubts were weighed by their number](bill-under-attack.md). The attack sits on the uplinks of the two largest banks, which carry or receive over half of all traffic,
 and restoring the surplus means using three of their five. Recoding smaller generations and refining more often gave 0.504 and a
 worse p99, so I dropped both. Staying on the attacked plan for longer would bill less, since garbage is not forwarded, but only by
 leaving the surplus spent.

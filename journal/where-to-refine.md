@@ -22,7 +22,8 @@ The CPU points the same way. Relays and gateways together have 10 cores for the 
 take 130 of those 300 CPU-seconds, on machines that are carrying batches.
 
 So the coordinator refines, and gateways keep its advice on disk. A gateway runs the LP only for a busy session that has
-no usable advice, so losing the coordinator does not lose the gain of recoding.
+no usable advice, so losing the coordinator does not lose the gain of recoding. It also
+[mends](bill-under-attack.md#mending) a busy session's plan after a failure.
 
 Two things keep the LP off the path to the first batch. The stripes are served as soon as they exist. And the final
 allocation is cached under a digest of only what planning depends on, so a restart or a key rotation runs no LP.

@@ -1,0 +1,67 @@
+# A price for each frame
+
+The mesh's processor time follows frames, at about 110 µs for each wake-up, and plans were chosen by dollars alone. On `close` with
+no faults a generation crossed 23.3 links. Those under 400 KB were 27% of the bytes and 57% of the frames.
+
+At a cloud's price for a core, a frame costs as much as some 160 bytes on a link, which would change nothing. The price here buys
+throughput with a little of the bill, so I measured the curve and took a point on it.
+
+## The curve
+
+Generations under 400 KB of one hostile run, each given the best of many stripes, with routes found under several prices for a hop.
+Bills are shares of three copies of all the traffic.
+
+| A frame is worth, in bytes on a mean link, about | Frames | Bill |
+|---|---|---|
+| 0 | 171,900 | 0.1483 |
+| 2,500 | 157,400 | 0.1486 |
+| 5,000 | 149,300 | 0.1491 |
+| 10,000 | 138,400 | 0.1504 |
+| 20,000 | 124,900 | 0.1538 |
+| 40,000 | 110,200 | 0.1611 |
+
+I had guessed that shorter routes would do most. They do little: with each hop priced at nine mean links, stripes still had 14.8 links
+against 18.0, for 13% more money. The gain is in sending two copies on 9 links where stripes take 17. Two plans for each session, shorter
+stripes and copies, reached 141,600 frames at the fourth row's price, so there are no more than those. Every further plan costs a signature check at each
+of its relays.
+
+The bill under attack must stay below 0.5, which leaves about 0.003 to spend. That gave 8,000 bytes.
+
+## Recoded plans
+
+The fee is spread over what each link carried in the last solve, and the LP is solved again, with links that skip a relay on offer. On
+every ninth session of `close`:
+
+| The fee is that of a generation of | Links | Bill for 1 MB |
+|---|---|---|
+| No fee | 34 | 0.4779 |
+| 1 MB | 32 | 0.4782 |
+| 500 KB | 31 | 0.4785 |
+| 300 KB | 29 | 0.4799 |
+
+The busiest sessions had the most links, and lose the most.
+
+## Before and after
+
+`close` at 1 Gbit/s for 15 s with no faults, seed 41. Counts are of symbol frames.
+
+| | Before | After |
+|---|---|---|
+| Frames | 143,540 | 124,017 |
+| For each generation | 23.3 | 20.1 |
+| For each recoded one | 51.5 | 39.7 |
+| For each under 400 KB | 17.8 | 15.9 |
+| Frames that install plans | 37,874 | 31,592 |
+| Bill | 0.475 | 0.477 |
+
+## Why copies have an allowance
+
+`storm` has a median batch of 3 kB and billed 1.13 of its optimum, with 1.15 promised. By the price of frames alone most of it would
+go as copies, at a third more. An allowance of 1% of every generation's bill still took it to 1.142, so only generations too large for
+copies now earn any.
+
+## Full links
+
+Plans that a gateway makes itself knew nothing of other sessions' reservations. On `crowded`, where slow links raise doubts all the time,
+they carried over 30% of the bytes. Advice now says what is unreserved at the busiest places, and they carry 6%. I hoped for a shorter wait
+too, and p99 stayed at 5 to 6 s.
