@@ -142,7 +142,8 @@ Bytes encode_allocation(const Allocation& allocation) {
   Writer out = start(Content::kAllocation);
   write_list(out, allocation.verdicts, write_verdict);
   out.real(allocation.stripes_per_gb).real(allocation.stripes_bound_per_gb);
-  const auto advised = std::ranges::find_if(allocation.verdicts, [](auto& verdict) { return verdict.advice.has_value(); });
+  const auto advised =
+      std::ranges::find_if(allocation.verdicts, [](auto& verdict) { return verdict.advice.has_value(); });
   write_unreserved(out, advised == allocation.verdicts.end() ? nullptr : advised->advice->unreserved);
   return out.take();
 }

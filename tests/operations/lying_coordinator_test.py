@@ -42,7 +42,8 @@ def thin_advice(honest: bytes) -> bytes:
     a, b, r1 = 0, 1, 2
     heading = honest[:35]
     plan = bytes([0, 1, 2, a, r1, 1, r1, b, 1, 1, 3, a, r1, b, 1])
-    return heading + bytes([1, a, b]) + struct.pack("<3d", 1, 0.02, 2) + bytes([1]) + plan
+    no_busy_places = bytes([0])
+    return heading + bytes([1, a, b]) + struct.pack("<3d", 1, 0.02, 2) + bytes([1]) + plan + no_busy_places
 
 
 class LyingCoordinatorTest(MeshTest):

@@ -200,7 +200,8 @@ TEST(AdviceCodec, KeepsEverythingAndRefusesOtherBytes) {
     EXPECT_EQ(decode_advice(encode_advice({&*verdict.advice, 1})).value().at(0).plans, verdict.advice->plans);
   }
 
-  const Advice& first = *std::ranges::find_if(allocation.verdicts, [](auto& any) { return any.advice.has_value(); })->advice;
+  const Advice& first =
+      *std::ranges::find_if(allocation.verdicts, [](auto& any) { return any.advice.has_value(); })->advice;
   ASSERT_TRUE(first.unreserved);
   EXPECT_EQ(*decode_advice(encode_advice({&first, 1})).value().at(0).unreserved, *first.unreserved);
 

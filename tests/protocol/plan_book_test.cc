@@ -78,7 +78,8 @@ TEST_F(Book, SpendsAtMostAHundredthOfItsBillOnSavingFrames) {
 TEST_F(Book, KeepsItsOwnPlansOffLinksThatOthersHaveFilled) {
   const planner::PlanLink broken = stripes.links[1];
   const planner::Plan cheapest =
-      planner::plan_stripes(mesh.network(), session, {.closed_links = {planner::link_id(mesh.network(), broken)}}).value();
+      planner::plan_stripes(mesh.network(), session, {.closed_links = {planner::link_id(mesh.network(), broken)}})
+          .value();
   const auto is_new = [&](const planner::PlanLink& link) {
     return std::ranges::none_of(stripes.links, [&](auto& old) { return old.from == link.from && old.to == link.to; });
   };
@@ -87,7 +88,8 @@ TEST_F(Book, KeepsItsOwnPlansOffLinksThatOthersHaveFilled) {
   const planner::Load unreserved{{planner::link_id(mesh.network(), filled), 0},
                                  {planner::link_id(mesh.network(), stripes.links.back()), 0},
                                  {LinkId{network::kMaxLinks - 1}, 0}};
-  ASSERT_TRUE(book.advise({session.from, session.to, session.mbps, 0, 0, {stripes}, std::make_shared<planner::Load>(unreserved)}));
+  ASSERT_TRUE(book.advise(
+      {session.from, session.to, session.mbps, 0, 0, {stripes}, std::make_shared<planner::Load>(unreserved)}));
   EXPECT_EQ(book.room()[planner::link_id(mesh.network(), filled)], 0);
   EXPECT_TRUE(planner::fits(planner::load_of(mesh.network(), session, stripes), book.room()));
 

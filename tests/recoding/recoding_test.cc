@@ -176,7 +176,8 @@ TEST(Recoding, MendingWinsBackMostOfWhatStripesLoseWithAnUplink) {
     const Case test(seed, {.relays_each = 10});
     const Conditions conditions{.closed_relays = {test.stripes.stripes.front().route[1]}};
     const Advice afresh = refine(test.network, test.session, conditions);
-    const auto mended = mend(test.network, test.session, refine(test.network, test.session).plans.front(), conditions, test.room);
+    const auto mended =
+        mend(test.network, test.session, refine(test.network, test.session).plans.front(), conditions, test.room);
     ASSERT_FALSE(mended.empty()) << seed;
     const auto cost = [&](const Plan& plan) { return cost_per_gb(test.network, plan); };
     EXPECT_LT(cost(mended.front()), (cost(afresh.plans.front()) + cost(afresh.plans.back())) / 2) << seed;

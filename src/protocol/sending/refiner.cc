@@ -92,7 +92,8 @@ void Refiner::mend(NodeId peer) {
   record.next_mending = runtime_.now() + record.mending_wait;
   const PlanBook& book = senders_.at(peer)->book();
   solve(peer, [map = outlook_.map(), session = book.as_reserved(), broken = book.advised_plan(),
-               conditions = book.conditions(), room = book.room()] { return planner::mend(map->network, session, broken, conditions, room); });
+               conditions = book.conditions(),
+               room = book.room()] { return planner::mend(map->network, session, broken, conditions, room); });
 }
 
 void Refiner::solve(NodeId peer, std::function<std::vector<planner::Plan>()> lp) {

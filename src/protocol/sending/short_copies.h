@@ -10,7 +10,8 @@ namespace relaymesh::protocol {
 class ShortCopies {
  public:
   /// `link_price_per_gb` is the session's mean. `room` gives the capacity that it may use.
-  ShortCopies(Outlook& outlook, const network::Session& session, double link_price_per_gb, std::function<planner::Room()> room)
+  ShortCopies(Outlook& outlook, const network::Session& session, double link_price_per_gb,
+              std::function<planner::Room()> room)
       : outlook_(outlook), session_(session), link_price_per_gb_(link_price_per_gb), room_(std::move(room)) {}
 
   /// The copies, if there are any and the allowance covers them in place of `stripes`. `doubt_cost` is what a unit of
