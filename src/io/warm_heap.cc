@@ -13,11 +13,13 @@ namespace {
 constexpr int kLargestHeapBlockBytes = 8 << 20;
 constexpr int kMostKeptBytes = 64 << 20;
 constexpr Duration kCheckInterval = 5s;
+/// Or a process that is never idle would keep the memory of its worst moment for ever.
+constexpr int kChecksBetweenTrims = 12;
 constexpr Duration kIdleCpuTime = kCheckInterval / 1000;
 
 }  // namespace
 
-WarmHeap::WarmHeap(Runtime& runtime, Threads threads) : timer_(runtime, [this] { trim_if_idle(); }) {
+WarmHeap::WarmHeap(Runtime& runtime, Threads threads) : timer_(runtime, [this] { trim_if_due(); }) {
   if (threads == Threads::kMany) {
     BlockHeap::use_for_buffers();
   } else {
@@ -27,9 +29,10 @@ WarmHeap::WarmHeap(Runtime& runtime, Threads threads) : timer_(runtime, [this] {
   timer_.set_after(kCheckInterval);
 }
 
-void WarmHeap::trim_if_idle() {
+void WarmHeap::trim_if_due() {
   const Duration now = from_seconds(static_cast<double>(std::clock()) / CLOCKS_PER_SEC);
-  if (now - std::exchange(cpu_time_, now) < kIdleCpuTime) {
+  if (now - std::exchange(cpu_time_, now) < kIdleCpuTime || ++checks_since_trim_ == kChecksBetweenTrims) {
+    checks_since_trim_ = 0;
     malloc_trim(0);
     if (BlockHeap* blocks = BlockHeap::for_buffers()) blocks->trim();
   }

@@ -4,8 +4,8 @@
 
 namespace relaymesh::io {
 
-/// Makes the process keep the memory that it frees for as long as it is at work, and give it back when it is
-/// idle. Left alone, glibc returns each large buffer to the kernel, and the next one faults in page by page.
+/// Makes the process keep the memory that it frees, and give it back when it is idle or else once a minute. Left
+/// alone, glibc returns each large buffer to the kernel, and the next one faults in page by page.
 class WarmHeap {
  public:
   /// Where many threads take large buffers, they share a BlockHeap, or each would keep its own peak.
@@ -14,10 +14,11 @@ class WarmHeap {
   explicit WarmHeap(Runtime& runtime, Threads threads = Threads::kFew);
 
  private:
-  void trim_if_idle();
+  void trim_if_due();
 
   Timer timer_;
   Duration cpu_time_{};
+  int checks_since_trim_ = 0;
 };
 
 }  // namespace relaymesh::io
