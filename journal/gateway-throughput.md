@@ -70,3 +70,84 @@ With the API's sockets on other threads, switching between threads was 19% of th
 Large uploads need the threads, so a connection now stays on the loop unless the loop is busy when it arrives. These
 runs were on a saturated machine, where no core has to be woken. On a calmer one, that rule cost 230 us at this rate,
 and 170 at 10,000 a second.
+
+## Then 10 Gbit/s by default
+
+The sections above are of the first release. With its defaults, a profile showed two threads at their limit: the
+sender's loop, 57% of it in `sendmsg` and 22% in waking other threads, and the store's one writer. Runs here are single,
+on the shared machine, with 20 Gbit/s offered for 3 s unless stated.
+
+| Step | Gbit/s |
+|---|---|
+| The first release, 10 offered | 5.0, 8.4 |
+| Three write lanes ([store-layout.md](store-layout.md)), and `link_threads = 3` as it was (in 4b0477f) | 8.5 |
+| Only sending on the link threads, and the changes to workers below | 18.0 |
+
+- **Reading on a link thread gained nothing.** The loop's copy out of the thread's chunks took 1,049 samples, and
+  `recvmsg` straight into the frames had taken 967 at a lower rate. So only sending moves, through a second descriptor.
+  It can then move at any moment when nothing is unsent, and a link under 1 Gbit/s never pays for it. That is what made
+  link threads fit to be the default.
+- **Workers** are woken one at a time, each by the one before, and the last to rest goes first. The loop used to pay for
+  every wake-up.
+- **A download stayed on the loop for good**, because its connection had arrived while the loop was idle. It was a third
+  of the receiver's loop. Moving a connection with its TLS state between threads was not needed: a connection that keeps
+  finding the loop busy is closed after an answer, and its successor lands on a thread.
+
+The limit is now the receiver's loop, half of it in `recvmsg` for all three stripes. Taking that off the loop needs the
+frames to be cut on the other thread. It was not built.
+
+### A faster sender thinned the surplus
+
+Once the receiver was the slower end, half of the runs broke promise 4 with no fault present. The relays' queues towards
+the receiver peaked at 14, 12 and 33 MB: it made four reads of each link in a turn, and the links did not give the
+same. Two stripes were acknowledged, and the third was shed at 32 MB. With at most about 256 KiB from each link in a turn,
+four runs had no thin generation and no queue over 15 MB, where two of four had failed. 128 KiB did as well, but would
+halve what a long turn takes from a link with small frames.
+
+## Memory under overload
+
+`close` at 12 Gbit/s on one disk took the busiest gateway to 1.2 GB. A heap profile of 893 MB in use showed:
+
+| Holder | MB | Bound now |
+|---|---|---|
+| Decoded generations that wait for the disk | 633 | The receiver's credit ([overload.md](overload.md)) |
+| Uploads, and the store's recent chunks | 130 | One turnstile of 24 MiB for all peers, and 64 MiB |
+| Chunks read ahead for 39 sessions | 65 | One budget for all |
+| 16 KiB read with each waiting request's head | 41 | 4 KiB |
+
+The old turnstile was no bound. It was for each peer, let uploads under 512 KiB pass, and ended each turn after 250 ms, so
+a slow disk let everyone in. Now only the wait for the client counts against a turn.
+
+The rest was memory that had been freed. Large buffers are taken by whichever of some thirty threads has the job, and
+each thread's heap grows to its own peak.
+
+| One pair, 20 Gbit/s offered | Peak, MB | CPU-s, both gateways |
+|---|---|---|
+| glibc, keeping up to 64 MB free in each heap (00ace38) | 547 to 602 | 41 to 42 |
+| Keeping 8 MB | 410 | 48 |
+| Keeping 1 MB | 308 | 54 |
+| Two heaps | 306 | 40 |
+| **One `BlockHeap` for buffers of 32 KiB and more** | 235 to 247 | 36 to 51 |
+
+Two heaps would have been one line. But the loop would then share a lock with the planner's threads, which run at the
+lowest priority, and in one pair of runs of `storm` the busiest gateway took 22% more CPU.
+
+With that done, the bytes in use stayed between 310 and 405 MB throughout the overload, while glibc's heaps still
+grew to 144 MB around 25 MB in use. The likely cause was each segment's aligned 2 MB write buffer, which now comes from
+the `BlockHeap` for one write at a time.
+
+## A storm starved the links
+
+At three times its rate, `storm` fills the busiest gateway's loop, at 40 to 50 µs for each batch in or out. The profile is flat:
+`malloc` and `free` 16%, signatures 9%, SHA-256 8%, waking threads 8%. Past that point it collapsed, because a turn of the
+loop took every waiting request, thousands of them, and only four reads of each link. Generations were shed and resent.
+New requests now get a millisecond of each turn.
+
+| `storm` at six times its rate, shared machine | Batches a second | Resent | Re-plans |
+|---|---|---|---|
+| Every waiting request in each turn | 25,000 | 302 | 1,616 |
+| A millisecond of them | 36,000 | 0 | 39 |
+
+A wrong guess: that hand-offs to the API's threads were the loop's main cost. Small bodies now come with their heads, and
+a turn's answers go to a thread together, but the loop's time at three times the rate went only from 4.7 to 4.5 s, which is
+within the noise.

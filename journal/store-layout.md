@@ -64,6 +64,23 @@ What is left on `close` is about 2.9 cores for both ends. One pair is limited by
 busy 90% of the time: at 10.8 Gbit/s on tmpfs, and at 5.3 on the disk, which serves both ends. On tmpfs, runs of that
 build gave anything from 2.5 to 13.2 Gbit/s as the load on the machine changed.
 
+## Three lanes
+
+At 10 Gbit/s on tmpfs the sender's one writer was busy 95% of the time, mostly in giving the file new pages. More
+threads on one file would take turns at its lock, so the store fills up to three segments side by side. A chunk goes to
+the first lane with under 4 MiB queued, so a store that keeps up still has one file to sync. The journal already says
+where each chunk lies, and the format did not change. A write of under 2 MiB is done by the job that syncs it, which saves two wake-ups
+for each commit.
+
+There was little else to cut. With `close` at 12 Gbit/s the disk took 18.25 GB for 9.03 GB of batches stored at both
+ends, 1% more than the bytes themselves. At 6 Gbit/s, writing and syncing are 8% of the gateways' CPU, and SHA-256 is 15%.
+The receiver cannot skip that hash, since it signs for the bytes. The checksum was 2 to 4% with the SSE2 code in Debian's static
+xxHash, and is 0.6% compiled for AVX2.
+
+Past the rate that the disk holds, nearly every byte misses the 64 MiB in memory and is read back: 8.3 GB of reads beside
+those writes. Holding uploads back until their session can send them would save about half of that, but a spool exists to
+take batches that cannot be sent yet. It was not tried.
+
 ## Telling a torn write from a flipped bit
 
 A log that stops at its first bad record drops confirmed batches when one bit flips. One that refuses any bad record

@@ -19,7 +19,7 @@ struct LinkOptions {
   /// `host:port` to listen on. If empty, the node's address in the map.
   std::string listen;
   StreamWrapper wrap_stream;
-  /// Threads that share the sockets' system calls. With none the loop makes them, which takes least CPU.
+  /// Threads that take over the sending on fast links. With none the loop does it all, which takes least CPU.
   size_t threads = 0;
 };
 
