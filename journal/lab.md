@@ -26,6 +26,36 @@ The machine's TCP default was BBR, and a second wrong guess was that its pacing 
 Reno as the default of a network namespace there were 25,130 and 25,150, against 25,000 and 25,097 with BBR. Switching
 each connected socket to Reno was worse, at 27,965 and 26,637 against 24,626 and 22,747. The lab leaves it alone.
 
+A later round counted the relays' wake-ups a second on `close` at 2 Gbit/s. The machine was shared, and the cores of one
+build varied from 4.0 to 6.2 between runs. The gateways barely depend on the shaper, so the relays' CPU over theirs is the
+steadier figure. One run each, and two of the first row:
+
+| Shaper | Wake-ups | Relays' CPU over gateways' |
+|---|---|---|
+| The timer is set for 2 ms before the frame is due | 40,982 and 40,996 | 1.50 and 1.52 |
+| 6 ms before | 39,451 | 1.48 |
+| The timer is set for when it is due, and any wake-up in the 2 ms before takes the frame along (kept) | 37,895 | 1.48 |
+| No latency at all, as a bound | 34,587 | 1.42 |
+| 300 ms before | 150,226, with 1,468 resends and wrong refusals | |
+
+At 6 Gbit/s offered the kept form had 68,677 against 73,908. So it saves 7% of the wake-ups and about 2% of the CPU, and
+all of the emulated latency costs only about 6%: I had expected a third. A longer lead gains little, and since the debt is
+the node's and not the frame's, it delays unrelated frames until the protocol takes that for faults. Letting the sender arm
+a timer of the receiver's would leave one wake-up on each hop. I did not build it, since it could not work across hosts and
+the bound is so near.
+
+## The banks' own CPU
+
+At 2 Gbit/s the lab's process took 0.42 cores beside the nodes' 7.25. The banks' threads were 79% of that, the supervisor
+12% and the reading of the kernel's socket counters 9%. The banks hash nothing. Making and comparing payloads was the only
+large part outside the kernel, at 13%.
+
+A page of payload is now a fixed page XORed with a key, which is 7% of the profile. A reader asks up to 2 s ahead instead of
+waking for each batch, and a thread takes twice the load. In two alternated pairs of runs the process woke 3,030 times a
+second against 3,694, and took 4.9% of the nodes' CPU against 5.3%. In cores that is within the noise: 0.37 and 0.34 against
+0.36 and 0.34. Two thirds of what is left is the kernel's work on sockets, which any client would need. At 6 Gbit/s offered
+it took 0.9 to 1.0 cores.
+
 ## What a cut does
 
 Dropping bytes would corrupt the stream, which no real outage does. TCP keeps them, backs off, and delivers them at
@@ -54,6 +84,12 @@ The check on the surplus found a real fault on its first use beyond the referenc
 10 Gbit/s and too little CPU, the sender's window was larger than its own link queue, which shed 668 frames. Every batch
 that arrived was exact, but 12 to 17% of the sampled generations had left thin.
 
+After an hour with 1.3 million batches and 3,600 faults, no report came. Each batch and each note of activity went through
+every fault. Spells are now sorted by their start, under a tree of their latest ends, and the same tree finds a batch's
+longest stall. A search of the map is repeated only when a session's faults have changed. A made-up record of 100,000 batches
+and 20,000 faults took 4.2 s and now takes 0.15 s. The real record of three minutes of churn gave the same report before and
+after, field for field, but for the new words on a thin surplus.
+
 ## Starting
 
 Nodes used to start while the coordinator ran its LP on every core. On the loaded machine two starts of `close` were
@@ -80,3 +116,6 @@ It was not the whole cause, and may not have been one at all. With that change t
 crossed no faulty relay. The tap on each node remembered 2,048 to 4,096 plans, and near an attacked bank probes push more than that
 through a relay in 20 s. It then forgot a quiet session's plan and did not count its symbols. A debug run showed such misses at the very
 relays on the failing routes. The tap now forgets by age, which only makes it count more.
+
+That hunt needed a debug build, so an example of `thin_surplus` now names the cut and the links that fell short. The first
+three, in runs starved of CPU, each showed two relays' last links into the busiest bank carrying nothing.

@@ -44,3 +44,14 @@ and the links beyond a bad relay carry less than that until it re-plans. A stead
 that moves every second, on a session with three uplinks, is inside the plan for a good part of every second. Only the
 relays downstream know what they did not get, and theirs is the word that the ledger must not take. So we left it an
 upper bound: under such an attack it can hide that much over-billing, but the error accuses no honest carrier.
+
+Measured again after later work on diagnosis and plans, one run each: the flips case was +1.28% in bytes and +2.41% in dollars,
+and the drops case +6.95% and +4.62%. The others were within 0.51%. Nothing in the ledger had changed.
+
+The ledger itself cannot close that gap, since it only adds up what the transport's meter gives it. Two ways were weighed on
+paper, and neither was built:
+
+- The receiver could say which stripes never came, and the sender take them off. But neither knows how far such a stripe got,
+  so the honest links ahead of the dropper would be counted short, and their invoices would look too high.
+- A relay's admission that it sent nothing is safe to take, since it lowers only its own carrier's bill. Traces carry such
+  admissions, but for the few generations that are traced. It would take a count for each plan in every trace reply.
