@@ -15,7 +15,7 @@ All figures are shares of three copies. The attack follows the plans, so a repea
 | Resends, nearly all by z = 1 sessions that cross both attackers | 0.005 | 0.003 |
 | Small generations on stripes or copies, with nothing wrong | 0.003 | 0.003 |
 | Control | 0.005 | 0.002 |
-| Billed, less what attackers did not forward | 0.515 | 0.492 |
+| The whole bill, which omits what attackers did not forward | 0.515 | 0.492 |
 
 Planning the logged cases again showed that the first row was partly doubt too. Where a closure had broken the recoded plan, stripes
 cost 1.26 of the quiet optimum with the surcharges and 1.18 without, and the LP 1.15 and 1.05. Two relays were bad at any time, but the
@@ -32,7 +32,7 @@ attacked bank held about ten in doubt, several of them at the cap.
 
 The third row would never move a session off a fixed relay that is slow, or lies. The fourth changes nothing against fixed attackers:
 n counts doubtful links that share no relay, which z relays alone cannot push past z. `attacks_bench` on `small` gave the same bills
-to three digits for all nine. The power is now 3, which took the second row of the first table from 0.0044 to 0.0034 on seed 44, in a run that
+to three digits for all nine. The power is now 3, which took the second row of the first table from 0.0044 to 0.0033 on seed 44, in a run that
 changed the wait after a top-up too.
 
 ## Mending
@@ -66,6 +66,7 @@ share of time, and kept mending out. It now waits 7.5 s.
 
 ## What is left
 
-I aimed at 0.48 and reached 0.49. The advised plans bill 0.472 with nothing failing, of which about 0.013 is above the fractional optimum:
+I aimed at 0.48. Three seeds that I had not used, at 3 Gbit/s for 20 s, billed 0.491, 0.496 and 0.496.
+The advised plans bill 0.472 with nothing failing, of which about 0.013 is above the fractional optimum:
 the spare symbol, coefficients and tags. Of the 0.013 for closures, two thirds is on stripes: small generations, sessions too quiet to
 mend, and near banks. Part of that no plan avoids, since the optimum itself rises 2 to 5% without the attacked relays.

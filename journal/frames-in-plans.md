@@ -58,7 +58,7 @@ The busiest sessions had the most links, and lose the most.
 
 `storm` has a median batch of 3 kB and billed 1.13 of its optimum, with 1.15 promised. By the price of frames alone most of it would
 go as copies, at a third more. An allowance of 1% of every generation's bill still took it to 1.142, so only generations too large for
-copies now earn any.
+copies now earn any. That gives 1.136.
 
 ## Full links
 
