@@ -5,7 +5,7 @@ namespace {
 
 /// In the order of Misbehaviour.
 constexpr std::array kTactics{make_flipper, make_forger,  make_replayer, make_dropper, make_selective_dropper,
-                              make_delayer, make_staller, make_flooder,  make_liar};
+                              make_delayer, make_staller, make_flooder,  make_liar,    make_false_topper};
 static_assert(kTactics.size() == kMisbehaviourNames.size());
 
 class Wrapper final : public BadRelay, private wire::Links {

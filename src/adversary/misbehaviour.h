@@ -7,11 +7,22 @@
 
 namespace relaymesh::adversary {
 
-enum class Misbehaviour : uint8_t { kFlip, kForge, kReplay, kDrop, kSelectiveDrop, kDelay, kStall, kFlood, kLie };
+enum class Misbehaviour : uint8_t {
+  kFlip,
+  kForge,
+  kReplay,
+  kDrop,
+  kSelectiveDrop,
+  kDelay,
+  kStall,
+  kFlood,
+  kLie,
+  kTopUp
+};
 
 /// As a fault file spells them, in the order above.
-inline constexpr std::array<std::string_view, 9> kMisbehaviourNames{
-    "flip", "forge", "replay", "drop", "selective-drop", "delay", "stall", "flood", "lie"};
+inline constexpr std::array<std::string_view, 10> kMisbehaviourNames{
+    "flip", "forge", "replay", "drop", "selective-drop", "delay", "stall", "flood", "lie", "top-up"};
 
 constexpr std::string_view name(Misbehaviour misbehaviour) {
   return kMisbehaviourNames[static_cast<size_t>(misbehaviour)];

@@ -40,5 +40,6 @@ std::unique_ptr<Tactic> make_delayer(Attacker& attacker);
 std::unique_ptr<Tactic> make_staller(Attacker& attacker);
 std::unique_ptr<Tactic> make_flooder(Attacker& attacker);
 std::unique_ptr<Tactic> make_liar(Attacker& attacker);
+std::unique_ptr<Tactic> make_false_topper(Attacker& attacker);
 
 }  // namespace relaymesh::adversary

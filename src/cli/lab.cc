@@ -93,7 +93,8 @@ void add_controls(CLI::App& lab) {
       ->required();
   fault.add_option("TARGET", given->target, "A node, coordinator, A>B, carrier:NAME or thinnest-cut:FROM>TO")
       ->required();
-  fault.add_option("ARG", given->argument, "flip, forge, replay, drop, selective-drop, delay, stall, flood or lie");
+  fault.add_option("ARG", given->argument,
+                   "flip, forge, replay, drop, selective-drop, delay, stall, flood, lie or top-up");
   on_run(fault,
          [given] { return print(lab::request_fault(given->dir, given->action, given->target, given->argument)); });
 

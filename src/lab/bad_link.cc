@@ -35,6 +35,7 @@ BadLink::Outcome BadLink::tamper(Misbehaviour misbehaviour, Buffer piece, Random
     case Misbehaviour::kLie:
       return {strike ? junk(piece.size(), random) : piece};
     case Misbehaviour::kReplay:
+    case Misbehaviour::kTopUp:
       return {piece, strike ? std::exchange(recorded_, piece) : Buffer()};
     case Misbehaviour::kDrop:
       return {};

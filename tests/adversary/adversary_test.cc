@@ -28,6 +28,7 @@ struct Seen {
   int messages = 0;
   int late_messages = 0;
   int clean_traces = 0;
+  int top_ups = 0;
 };
 
 class Adversary : public ::testing::Test, private protocol::Site {
@@ -56,6 +57,7 @@ class Adversary : public ::testing::Test, private protocol::Site {
 
   uint64_t rejected_bytes() { return receiver_.context.tally.link(kBad).rejected_bytes; }
 
+  bool recoded_ = false;
   testing::VirtualMesh mesh_{line()};
   testing::VirtualNode& sender_node_ = mesh_.spawn(kSender);
   testing::VirtualNode& bad_node_ = mesh_.spawn(kBad);
@@ -70,6 +72,7 @@ class Adversary : public ::testing::Test, private protocol::Site {
     const wire::Plan plan{.nonce = random.array<16>(),
                           .expires_unix_s = UINT32_MAX,
                           .source_symbols = kSymbols,
+                          .recoded = recoded_,
                           .vertices = {kSender, kBad, kReceiver},
                           .edges = {{0, 1, kSymbols, 30}, {1, 2, kSymbols, 30}}};
     const crypto::Digest hash = wire::hash_of(plan);
@@ -96,7 +99,7 @@ class Adversary : public ::testing::Test, private protocol::Site {
   }
   void on_trouble(const protocol::PlanFacts&, uint64_t, bool) override {}
   void on_congestion(const protocol::PlanFacts&) override {}
-  void on_top_up(const protocol::PlanFacts&) override {}
+  void on_top_up(const protocol::PlanFacts&) override { ++seen_.top_ups; }
   void on_message(const wire::Envelope& envelope) override {
     ++seen_.messages;
     seen_.late_messages += mesh_.time.now() - Instant(Duration(Reader(envelope.body).fixed<uint64_t>())) > 15ms;
@@ -162,6 +165,17 @@ TEST_F(Adversary, LieFalsifiesTracesAndCounters) {
   const uint64_t true_bytes = bad_->counters().forwarded_bytes;
   bad_->set_misbehaviour(Misbehaviour::kLie);
   EXPECT_GT(bad_->counters().forwarded_bytes, true_bytes);
+}
+
+TEST_F(Adversary, TopUpLosesNothingAndHasItsRepeatsTakenForTopUps) {
+  recoded_ = true;
+  int top_ups = 0;
+  for (int spell = 0; spell < 4; ++spell) {
+    const Seen seen = run(Misbehaviour::kTopUp);
+    EXPECT_EQ(seen.generations, kRounds);
+    top_ups += seen.top_ups;
+  }
+  EXPECT_GT(top_ups, kRounds / 4);
 }
 
 TEST_F(Adversary, IsHonestOnceItBehaves) {
