@@ -19,6 +19,7 @@ class BadLuck {
 
   /// Whether all that the bank has resent fits in one generation that fell short by chance.
   [[nodiscard]] bool explains_resends(NodeId bank, const std::function<bool(NodeId)>& is_bad) const;
+  [[nodiscard]] uint64_t recoded_generations() const { return recoded_.size(); }
 
  private:
   struct Generation {

@@ -15,7 +15,8 @@ namespace relaymesh::simulator {
 namespace {
 
 constexpr Duration kStallStep = 250ms;
-/// A sweep may excuse one shortfall by chance, and one more for this many recoded generations.
+/// A sweep may excuse one shortfall by chance, and one more for this many recoded generations in runs without
+/// re-planning.
 constexpr uint64_t kGenerationsPerShortfall = 20'000;
 
 struct Options {
@@ -38,6 +39,7 @@ struct Tally {
   /// How many runs stalled for longer than one step, than two, and so on.
   std::array<std::atomic<uint64_t>, 8> stalled;
   std::atomic<uint64_t> unlucky;
+  std::atomic<uint64_t> chances;
   std::atomic<uint64_t> failures;
   std::atomic<bool> caught;
 };
@@ -58,6 +60,7 @@ void run_seed(uint64_t seed, const Options& options, Tally& tally) {
   if (to_seconds(outcome.longest_stall) > options.noted_stall_s) {
     fmt::print("seed {} ({}) stalled for {} ms\n", seed, scenario_name(seed), outcome.longest_stall / 1ms);
   }
+  tally.chances += outcome.chances;
   if (outcome.was_unlucky) {
     fmt::print("seed {} ({}) resent a generation that fell short by chance\n", seed, scenario_name(seed));
     ++tally.unlucky;
@@ -129,8 +132,9 @@ int main(int argc, char** argv) {
   RM_CHECK(shared != MAP_FAILED);
   Tally& tally = *new (shared) Tally{};
   const uint64_t seeds = run_seeds(options, tally);
-  if (tally.unlucky > 1 + tally.recoded_generations / kGenerationsPerShortfall) {
-    fmt::print("{} shortfalls are too many to be chance\n", tally.unlucky.load());
+  if (tally.unlucky > 1 + tally.chances / kGenerationsPerShortfall) {
+    fmt::print("{} shortfalls in {} generations are too many to be chance\n", tally.unlucky.load(),
+               tally.chances.load());
     tally.failures += tally.unlucky;
   }
   print_stalls(tally);

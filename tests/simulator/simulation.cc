@@ -86,7 +86,8 @@ class Simulation {
             {fleet_.history(kBanks[0]).batches.size() + fleet_.history(kBanks[1]).batches.size(), wiretap_.generations,
              wiretap_.recoded_generations, wiretap_.resent_generations},
             longest_stall_,
-            was_unlucky_};
+            was_unlucky_,
+            wiretap_.bad_luck.recoded_generations()};
   }
 
  private:

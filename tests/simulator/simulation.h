@@ -20,6 +20,8 @@ struct Outcome {
   Duration longest_stall{};
   /// A resend was excused, as a random code's shortfall by chance.
   bool was_unlucky = false;
+  /// The recoded generations among which one could have been.
+  uint64_t chances = 0;
 };
 
 Scenario scenario_of(uint64_t seed);
