@@ -6,30 +6,45 @@ has no GFNI code and inverts matrices a byte at a time. So the field is our own:
 
 ## Result
 
-`bench_versus_isal libisal.so.2 CONDA/lib/libisal.so.2`, one core of a shared AMD EPYC. GB/s of output, with
-allocation, tables, rank checks and inversion included.
+`bench_versus_isal libisal.so.2 CONDA/lib/libisal.so.2` alternates the contenders every 8 ms, since other tenants moved
+every figure by up to twofold from one second to the next. Its ratios repeat to about 10%. Allocation, tables, rank checks
+and inversion are included. These are ratios of our GFNI path to Debian's ISA-L 2.30, and to conda-forge's 2.32.
 
-| Work | GFNI | AVX2 | ISA-L 2.30 | ISA-L 2.32.1 |
-|---|---|---|---|---|
-| Recode 7 to 7, 11 KB | 15.1 | 5.9 | 7.1 | 15.4 |
-| Recode 14 to 12, 22 KB | 11.3 | 3.2 | 4.1 | 10.2 |
-| Recode 32 to 32, 16 KiB | 4.8 | 1.4 | 1.4 | 3.1 |
-| Recode 25 to 28, 5 KB | 6.1 | 1.7 | 0.8 | 5.4 |
-| Recode 49 to 54, 22 KB | 5.5 | 1.5 | 1.8 | 3.4 |
-| Decode 3, 44 KB | 25.7 | 10.9 | 15.9 | 25.7 |
-| Decode 12, 11 KB | 10.4 | 3.1 | 3.4 | 5.9 |
-| Decode 48, 22 KB | 3.4 | 0.8 | 0.6 | 1.0 |
-| Decode 96, 22 KB | 1.5 | 0.4 | 0.2 | 0.3 |
+| Work | First kernel | Operands in registers (commit 4ac2cac) | Echelon form, and no allocation (commit 5510705) |
+|---|---|---|---|
+| Recode 7 to 7, 11 KB | 2.1, 0.95 | 2.5, 1.08 | 3.3, 1.47 |
+| Recode 14 to 12, 22 KB | 3.1, 1.09 | 3.9, 1.37 | 4.1, 1.64 |
+| Recode 49 to 54, 22 KB | 2.9, 1.48 | 3.7, 1.88 | 5.5, 2.85 |
+| Decode 3, 44 KB | 1.2, 0.79 | 1.7, 1.09 | 2.6, 1.53 |
+| Decode 12, 11 KB | 3.2, 1.74 | 4.0, 2.21 | 4.6, 2.47 |
 
-Other tenants moved every figure by up to twofold from one second to the next, so a comparison of two separate
-runs says nothing. The benchmark therefore alternates the contenders every 8 ms, and its ratios repeat to about 10%.
+Each column is one run. In the middle one both sides do the same products. In the last our recoder does fewer, and ISA-L
+is still given a dense matrix, as its interface expects. The AVX2 path runs on 32-byte vectors against ISA-L's 64, since
+ISA-L picks its own path.
 
-On the two smallest shapes we ran at 0.83 to 1.07 of the newest ISA-L over five runs, lowest when the core was least
-disturbed, and at three symbols we are 1.3 to 1.7 times Debian's, not twice. There, so few products for each byte
-leave little but loads and stores. Saving a matrix copy and some allocations made no difference that could be
-measured. Our recoder also does work that ISA-L is spared: it finds a basis of its inputs and makes sure that each
-link's outputs are independent. The AVX2 column runs on 32-byte vectors against ISA-L's 64, since ISA-L picks its own
-path.
+## The small shapes
+
+I first put the two misses down to loads and stores, with nothing to be done. That was wrong. A copy of the same bytes ran at
+82 GB/s where the kernel made 34, and the disassembly showed why.
+
+- A store of bytes may alias anything, so GCC read every row's address and every weight again for each tile. With
+  local copies, 3 to 3 went from 34 to 45 GB/s, and with all nine weights in registers to 69.
+- GCC also folded each unaligned load into all three products that use it. An empty `asm` stops that.
+- At 2 us a call, set-up then mattered. Small matrices and lists of rows now live on the stack, and with no symbol to
+  spare the decoder inverts at once instead of picking a basis first.
+
+## Half the products
+
+A link's symbols travel in one frame and pass or fail together, and all that a later node does with them depends on their span.
+So the recoder draws its weights as before, and then brings each link's to echelon form: m symbols from n inputs take
+m(n - m) products instead of mn. The spans are the same ones, so neither the chance of falling short nor what a neighbour can
+foresee changes. `bench_spare_symbol` counted the same 3,862 shortfalls in a million from the same seed.
+
+Two tests had asked that a link's coefficients differ each time, on a link that takes the mixer's whole span. That span is
+the same whatever is drawn, and it is now sent as copies. They now use a link that takes a part, and one checks the span itself.
+
+Forcing the first m inputs to be the pivots, and redrawing otherwise, was shorter. But a plan with 256 links of one
+symbol from two inputs would succeed once in 257 draws, so the columns are swapped instead.
 
 ## Options tried
 
@@ -37,7 +52,12 @@ path.
   tables and the same instruction multiplies two vectors for the tags. The affine form, with a table of bit
   matrices, was 0.95 to 1.19 times as fast on eleven of the twelve shapes, which is about the noise, and 1.4 times on
   three symbols. One table fewer won.
-- **Tile shape.** Eight outputs by two vectors against four by four: the latter was 0.87 to 0.99 of ISA-L 2.32.1 on the
+- **Winograd's inner product,** which trades half the products for additions: 0.261 ns a pair against 0.259.
+- **Aligned loads or stores,** by shifting bytes between registers: within 10% either way.
+- **Copying the inputs first,** when they lie a multiple of 4 KiB apart and so evict each other. Alone it took 16 to 16 from 10.6
+  to 16.1 GB/s. In a relay, whose buffers are colder, it saved nothing: 15% of its time against 14%.
+- **Prefetching** the inputs gave from -3 to 8%, and the outputs a loss.
+- **Tile shape.** Twelve outputs by two vectors is 10% faster than eight at twelve outputs. Eight outputs by two vectors against four by four: the latter was 0.87 to 0.99 of ISA-L 2.32.1 on the
   three smallest recodings where the former was 0.96 to 1.23, because it reads the inputs twice as often. Four
   vectors are kept for four outputs or fewer, which is the tag hash's shape.
 - **A wrong guess.** The loss at three symbols (0.81 to 0.90 of the newest ISA-L) looked like the cost of set-up. It was a

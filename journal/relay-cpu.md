@@ -57,6 +57,28 @@ Reading 4, 64 or 256 KiB past the end of a frame made no difference either (74, 
 Gathering wake-ups was my best guess, and it failed twice. A wake-up that is saved leaves its frames, and their cold
 paths, to be paid for in the next. What remains is to send fewer frames.
 
+## A second look at the cold relay
+
+Separate runs differ too much, so each variant ran on a share of the 600 relays in one run of `close` at 2 Gbit/s. Each
+share's CPU was divided by that of the same relays in a run with no variants. Two shares with the same code differed by 4%.
+
+| Variant | CPU | Note |
+|---|---|---|
+| Link-time optimisation | 1.00 | |
+| glibc linked statically | 1.01 | 2 MB less resident |
+| The 684 hottest functions placed together | 0.98 | |
+| No address randomisation | 0.97 | |
+| Heap on huge pages, or a larger thread cache | 0.99 | |
+| mimalloc | 1.14 | 1.2 MB more |
+| jemalloc | 1.06 | 2.4 MB more |
+| Reno, or delayed TCP acknowledgements | 1.02, 1.01 | |
+| `SO_RCVLOWAT` set to the rest of the frame | 1.00 | No fewer wake-ups |
+| `SCHED_BATCH` | 0.91 to 0.93 | But 0.99 for a whole mesh on a quiet machine |
+
+None was kept. I had expected a gain from the code's layout, since the first function after each system call costs a microsecond or two.
+No system call is wasted either: in a second the whole mesh made 88,000 waits, 63,000 reads and 45,000 writes, and under
+1,100 `epoll_ctl`. In a relay, 45% of the time is the kernel's, and waking the next process is the largest item at 11%.
+
 ## Against HAProxy
 
 `bench_relay` offers 6 Gbit/s, in turns, to a relay that verifies and recodes for 50 sessions and to HAProxy with TLS on
