@@ -56,6 +56,9 @@ symbol from two inputs would succeed once in 257 draws, so the columns are swapp
 - **Aligned loads or stores,** by shifting bytes between registers: within 10% either way.
 - **Copying the inputs first,** when they lie a multiple of 4 KiB apart and so evict each other. Alone it took 16 to 16 from 10.6
   to 16.1 GB/s. In a relay, whose buffers are colder, it saved nothing: 15% of its time against 14%.
+- **AVX2 tiles of five or six outputs,** taking low and high nibbles in turn. GCC 12 spilled the sums, and nine variants ran at 0.55 to 1.06
+  of the present tile. That needs 4.75 instructions a product where 4 is the floor, so on a CPU without GFNI decoding three symbols is
+  only 1.1 to 1.3 times Debian's ISA-L.
 - **Prefetching** the inputs gave from -3 to 8%, and the outputs a loss.
 - **Tile shape.** Twelve outputs by two vectors is 10% faster than eight at twelve outputs. Eight outputs by two vectors against four by four: the latter was 0.87 to 0.99 of ISA-L 2.32.1 on the
   three smallest recodings where the former was 0.96 to 1.23, because it reads the inputs twice as often. Four

@@ -98,6 +98,31 @@ waking a neighbour, 60% was in `sendmsg` and `recvmsg` in all, and 22% in the fi
 Reading 256 KiB at a time, letting 1 MiB queue in the process and in the kernel, and serving both of the relay's outputs
 from one thread of the benchmark each changed nothing beyond the noise.
 
+### Gathering, for a busy relay only
+
+On a quiet machine the ratio was 0.86 to 0.93, and the core was full at 2.6 to 5.4 Gbit/s. That machine has no GFNI, which I noticed
+only at the end. The [echelon recoder](field-kernels.md) halves the products of this benchmark. Then, in CPU-s/GB on a quiet
+machine, with six rounds each:
+
+| Variant | Median | Kept |
+|---|---|---|
+| Echelon recoder alone | 1.19 | yes |
+| Reno in place of BBR | 1.24 | no |
+| Reno, and `SO_RCVLOWAT` set to the rest of the frame | 1.23 | no |
+| Input taken once a millisecond, with larger writes and a short first read | 1.13 | in part |
+| The same with Reno | 1.04 | no |
+
+On a busy machine Reno saved 18%, since BBR arms a timer between the segments of a frame. On the quiet one it saved nothing
+alone, and with `SO_RCVLOWAT` it cost the whole mesh's relays 8 to 13%. The choice stays the host's.
+
+With variants side by side on a busy machine, gathering saved from nothing to 11% in four trials. It failed on cold relays because
+their naps ended empty, and a loop that is awake a third of the time has no empty naps. The first version napped with input
+waiting, and at 2 ms it carried only 4 Gbit/s, so the loop now looks first. Writes of up to 1 MiB gained 1 to 3% more, but would let a
+slow link take that much past the fair queues.
+
+In all, four runs against four on the quiet machine gave 0.48 to 0.64 of HAProxy, with a median of 0.60 against 0.89. With GFNI, on a busy
+machine, it is 0.51 at half a core. Over 60% of what remains there is `sendmsg` and `recvmsg`, which HAProxy pays too.
+
 ## More than one core
 
 `bench_relay` offered more than the relay can take, two runs each. Rows 1 and 2 took turns, and so did 3 and 4.
