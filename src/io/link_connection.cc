@@ -5,6 +5,9 @@ namespace {
 
 /// After this many reads, other links get their turn.
 constexpr int kMostReadsInATurn = 4;
+/// Or after this much, which any socket's buffer holds. A full loop would otherwise read more from the links with
+/// larger buffers, and the stripes on the others would fall behind until their relays shed them.
+constexpr size_t kMostBytesInATurn = 256 * 1024;
 /// A frame that has begun must end, or grow by this much, in this time. A stream that has lost bytes would
 /// otherwise swallow what follows for as long as a frame can be.
 constexpr size_t kFrameProgressBytes = 32 * 1024;
@@ -73,10 +76,13 @@ void LinkConnection::shake_hands() {
 
 void LinkConnection::read_frames() {
   bool any_whole = false;
+  size_t bytes = 0;
   Result<bool> more = true;
-  for (int i = 0; i < kMostReadsInATurn && more.value_or(false) && listener_ != nullptr; ++i) {
+  for (int i = 0; i < kMostReadsInATurn && bytes < kMostBytesInATurn && more.value_or(false) && listener_ != nullptr;
+       ++i) {
     more = framing_->reader.read(*stream_, frames_);
     any_whole = any_whole || !frames_.empty();
+    bytes += size_of(frames_);
     for (Buffer& frame : frames_) {
       if (listener_ != nullptr) listener_->on_frame(*this, std::move(frame));
     }
