@@ -107,8 +107,10 @@ class EndpointCore final : public Endpoint, private Site {
   void follow_map() {
     const network::Network& network = context_.network();
     end_sessions([&](NodeId from, NodeId to) { return network.find_session(from, to) == nullptr; });
+    double declared_mbps = 0;
     for (const network::Session& session : network.sessions()) {
       if (session.from != context_.self()) continue;
+      declared_mbps += session.mbps;
       std::unique_ptr<Sender>& sender = senders_[session.to];
       if (sender) {
         sender->on_new_map(session);
@@ -116,7 +118,8 @@ class EndpointCore final : public Endpoint, private Site {
         sender = std::make_unique<Sender>(services_, session);
       }
     }
-    for (const auto& [peer, receiver] : receivers_) receiver->on_new_map();
+    services_.admission.set_declared_mbps(declared_mbps);
+for (const auto& [peer, receiver] : receivers_) receiver->on_new_map();
     attach_timer_.set_after(0ms);
     connect_timer_.set_after(kFirstConnectTime);
     idle_check_timer_.set_within(kIdleCheckGap);

@@ -25,7 +25,7 @@ Duration settle(DelayWindow& window, double bytes_per_second, Instant& now) {
 }
 
 TEST(DelayWindow, KeepsASlowPathFullAndItsQueueShortThenLifts) {
-  DelayWindow window(0);
+  DelayWindow window;
   Instant now{1h};
   const Duration queued = settle(window, 5e6, now);
   EXPECT_GT(queued, 0ms);
@@ -35,7 +35,7 @@ TEST(DelayWindow, KeepsASlowPathFullAndItsQueueShortThenLifts) {
 }
 
 TEST(DelayWindow, NarrowsOnceForAllThatWasAlreadyOnItsWay) {
-  DelayWindow window(0);
+  DelayWindow window;
   const Instant sent{1h};
   window.on_delay({sent, 2s}, kLoadBytes, sent + 2s);
   const double once = window.bytes();
@@ -79,6 +79,15 @@ TEST_F(Admitting, SessionsTakeTurnsOnceMostAreSlow) {
   EXPECT_TRUE(b.take_turn());
   EXPECT_TRUE(a.take_turn());
   EXPECT_THAT(called, ElementsAre('b', 'a'));
+}
+
+TEST_F(Admitting, AGatewayKeepsWhatItsDeclaredRateSendsInATenthOfASecond) {
+  admission.set_declared_mbps(800);
+  a.set_load(9'000'000);
+  for (const uint16_t peer : {1, 2, 3}) answer(peer, 3s);
+  EXPECT_TRUE(b.take_turn());
+  a.set_load(11'000'000);
+  EXPECT_FALSE(b.take_turn());
 }
 
 TEST_F(Admitting, ASessionThatEndsGivesUpItsLoadAndItsPlace) {

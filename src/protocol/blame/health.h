@@ -34,7 +34,7 @@ class Health {
   /// Silence then proves little, and work beyond the batches only makes things worse.
   [[nodiscard]] bool is_lagging() const { return lag() > kLagging; }
   /// What a probe or a trace takes from its budget.
-  [[nodiscard]] size_t dearness() const { return is_lagging() ? 8 * (lag() / kLagging) : 1; }
+  [[nodiscard]] size_t dearness() const { return is_lagging() ? 16 * (lag() / kLagging) : 1; }
 
   /// Silence on the last link to a bank is held against that link only once the bank is heard by another way.
   void heard_from(NodeId site);

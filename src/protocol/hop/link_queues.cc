@@ -10,6 +10,8 @@ constexpr size_t kMaxControlQueueBytes = 2 << 20;
 /// Beyond that, for plans alone: the symbols behind a plan are of no use without it.
 constexpr size_t kPlanReserveBytes = 1 << 20;
 constexpr size_t kMaxSymbolQueueBytes = 32 << 20;
+/// All of a bank's senders can be sending when it slows, and they stop only when their answers are overdue.
+constexpr size_t kMaxLastHopQueueBytes = 96 << 20;
 constexpr size_t kDeepQueueBytes = 6 << 20;
 constexpr Duration kStillReading = 300ms;
 /// A frame that waited this long asks its sender to slow down.
@@ -76,7 +78,7 @@ std::shared_ptr<const Delivery> LinkQueues::send_symbols(NodeId neighbour, const
   own.bytes += bytes;
   queue.bytes += bytes;
   tally_.link(neighbour).queued_bytes = queue.bytes;
-  while (queue.bytes > kMaxSymbolQueueBytes) {
+  while (queue.bytes > (flow.to == neighbour ? kMaxLastHopQueueBytes : kMaxSymbolQueueBytes)) {
     shed(neighbour, queue, std::ranges::max_element(queue.flows, {}, [](auto& entry) { return entry.second.bytes; }));
   }
   stale_timer_.set_within(kShedAfter);

@@ -11,6 +11,9 @@ namespace {
 constexpr size_t kLeastPeers = 3;
 constexpr size_t kMostPeers = 9;
 constexpr Duration kMemory = 4s;
+/// The window always holds what the declared rate sends in this time, and one generation.
+constexpr Duration kLeastWindow = 100ms;
+constexpr double kLeastWindowBytes = 512 << 10;
 
 }  // namespace
 
@@ -31,6 +34,10 @@ void Admission::Seat::leave_queue() {
 void Admission::Seat::set_load(uint64_t bytes) {
   admission_.load_bytes_ += bytes - std::exchange(load_bytes_, bytes);
   admission_.call_next();
+}
+
+void Admission::set_declared_mbps(double mbps) {
+ window_.set_least_bytes(std::max(kLeastWindowBytes, mbps * 1e6 / 8 * to_seconds(kLeastWindow)));
 }
 
 void Admission::call_next() {

@@ -20,7 +20,7 @@ class DelayWindow {
  public:
   static constexpr Duration kTarget = 100ms;
 
-  explicit DelayWindow(double least_bytes) : least_bytes_(least_bytes) {}
+  void set_least_bytes(double bytes) { least_bytes_ = bytes; }
 
   /// `load_bytes` is what is in the mesh now.
   void on_delay(Delay delay, uint64_t load_bytes, Instant now);
@@ -33,7 +33,7 @@ class DelayWindow {
  private:
   static constexpr double kNoLimit = std::numeric_limits<double>::infinity();
 
-  double least_bytes_;
+  double least_bytes_ = 0;
   double bytes_ = kNoLimit;
   Instant narrowed_;
   Instant adjusted_;

@@ -32,7 +32,7 @@ size_t FlowControl::most_generation_bytes() const {
 bool FlowControl::window_has_room(const LivePlan& plan, size_t bytes) const {
   const uint64_t used = stream_.window_bytes();
   if (used == 0) return true;
-  if (is_stalled_ && session_.services.admission.has_limit()) return false;
+  if (is_stalled_) return false;
   // Behind a silent relay generations wait in mixers, where they take no room on a link.
   const bool may_wait = plan.layout.plan.recoded && session_.alert.is_on(session_.context.now());
   const uint64_t paced = pacer_.window_bytes(plan.layout.delay + session_.routes.round_trip() / 2,

@@ -24,7 +24,7 @@ class FlowControl {
   /// What the receiver can hold beyond what it has consumed.
   void on_credit(uint64_t bytes) { credit_bytes_ = bytes; }
   void on_landing(const Landing& landing);
-  /// A flight is overdue. Until something arrives, the session does not keep the others out.
+  /// A flight is overdue. Until something arrives, the session sends nothing new, and does not keep the others out.
   void on_stall() { is_stalled_ = true; }
   /// Called whenever the stream has changed.
   void update();
@@ -35,7 +35,7 @@ class FlowControl {
   const Pacer& pacer_;
   SharedBudget::Share unsent_;
   SharedBudget::Share unconsumed_;
-  DelayWindow window_{0};
+  DelayWindow window_;
   Admission::Seat seat_;
   uint64_t load_bytes_ = 0;
   uint64_t credit_bytes_ = wire::kMaxWindowBytes;
