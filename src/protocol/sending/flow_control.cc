@@ -29,10 +29,16 @@ size_t FlowControl::most_generation_bytes() const {
   return static_cast<size_t>(std::clamp<double>(window_.bytes(), kLeastFullGenerationBytes, kMaxGenerationBytes));
 }
 
+bool FlowControl::is_blind() const {
+  if (stream_.flights().empty()) return false;
+  const Flight& oldest = stream_.flights().begin()->second;
+  return !stream_.is_overtaken(oldest) && session_.context.now() > oldest.sent + oldest.first_planned + 2 * DelayWindow::kTarget;
+}
+
 bool FlowControl::window_has_room(const LivePlan& plan, size_t bytes) const {
   const uint64_t used = stream_.window_bytes();
   if (used == 0) return true;
-  if (is_stalled_) return false;
+  if (is_blind()) return false;
   // Behind a silent relay generations wait in mixers, where they take no room on a link.
   const bool may_wait = plan.layout.plan.recoded && session_.alert.is_on(session_.context.now());
   const uint64_t paced = pacer_.window_bytes(plan.layout.delay + session_.routes.round_trip() / 2,

@@ -19,17 +19,21 @@ class FlowControl {
   /// For bytes that are sent for the first time.
   [[nodiscard]] bool window_has_room(const LivePlan& plan, size_t bytes) const;
   [[nodiscard]] bool uplinks_are_backed_up(const LivePlan& plan) const;
-  Admission::Seat& seat() { return seat_; }
+  [[nodiscard]] bool is_delayed() const { return window_.has_limit(); }
+Admission::Seat& seat() { return seat_; }
 
   /// What the receiver can hold beyond what it has consumed.
   void on_credit(uint64_t bytes) { credit_bytes_ = bytes; }
   void on_landing(const Landing& landing);
-  /// A flight is overdue. Until something arrives, the session sends nothing new, and does not keep the others out.
+  /// A flight is overdue. Until something arrives, the session does not keep the others out.
   void on_stall() { is_stalled_ = true; }
   /// Called whenever the stream has changed.
   void update();
 
  private:
+ /// An answer is well behind its time. The window cannot narrow until it comes, so nothing new goes meanwhile.
+ [[nodiscard]] bool is_blind() const;
+
   Outbound& session_;
   const SendStream& stream_;
   const Pacer& pacer_;

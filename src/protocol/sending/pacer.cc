@@ -9,7 +9,7 @@ namespace {
 constexpr double kBackOff = 0.65;
 constexpr double kBackOffBelowReserve = 0.85;
 constexpr double kRecovery = 1.12;
-constexpr double kLeastShare = 1.0 / 64;
+constexpr double kLeastShare = 1.0 / 256;
 constexpr double kLeastMbps = 0.01;
 constexpr Duration kLeastStep = 50ms;
 /// Covers delayed acknowledgements and the receiver's disk.
@@ -88,7 +88,7 @@ bool Pacer::is_held_down(Instant now) const {
 void Pacer::insist(Instant now, bool complaints_are_false) {
   insists_until_ = now + kInsistFor;
   if (complaints_are_false) deaf_until_ = insists_until_;
-  if (complaints_are_false || rates_.has_room) share_ = complaints_are_false ? 1 : std::max(share_, reserved_share());
+  if (complaints_are_false || insists(now)) share_ = complaints_are_false ? 1 : std::max(share_, reserved_share());
 }
 
 }  // namespace relaymesh::protocol
