@@ -167,7 +167,7 @@ TEST_F(Adversary, LieFalsifiesTracesAndCounters) {
   EXPECT_GT(bad_->counters().forwarded_bytes, true_bytes);
 }
 
-TEST_F(Adversary, TopUpLosesNothingAndHasItsRepeatsTakenForTopUps) {
+TEST_F(Adversary, TopUpLosesNothingAndHasItsPromisesBelieved) {
   recoded_ = true;
   int top_ups = 0;
   for (int spell = 0; spell < 4; ++spell) {

@@ -79,6 +79,8 @@ TEST_F(TopUp, CarriesALateInputAllTheWay) {
   EXPECT_EQ(receiver.top_ups, 1);
 }
 
+TEST_F(TopUp, IsReportedAsSoonAsItIsPromised) { EXPECT_EQ(receiver.top_ups, 1); }
+
 TEST_F(TopUp, HoldsOnlyTheLateSymbolsAndGoesOnce) {
   deliver_late_input();
   deliver_late_input();

@@ -133,7 +133,8 @@ void Station::accept(size_t inlet, Passage& passage, const wire::SymbolsFrame& f
     arrival.symbols = frame.symbols.count == 1 ? 1 : coding::rank({&frame.symbols, 1});
     arrival.marks = frame.marks;
   }
-  if (terminus_ != nullptr && is_top_up) terminus_->on_top_up(facts_);
+  // A bad relay can hold its top-ups back for seconds, and every generation until then would be billed for them.
+  if (terminus_ != nullptr && arrival.owes_more && !is_top_up) terminus_->on_top_up(facts_);
   if (terminus_ != nullptr && (frame.marks & ~passage.marks & wire::kMarkCongested) != 0) {
     terminus_->on_congestion(facts_);
   }

@@ -30,6 +30,7 @@ class Terminus {
   virtual void on_decodable(const PlanFacts& plan, uint64_t generation, std::vector<coding::Symbols> symbols) = 0;
   virtual void on_trouble(const PlanFacts& plan, uint64_t generation, bool undecodable) = 0;
   virtual void on_congestion(const PlanFacts& plan) = 0;
+  /// One has been promised.
   virtual void on_top_up(const PlanFacts& plan) = 0;
 };
 
