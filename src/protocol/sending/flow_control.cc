@@ -18,6 +18,8 @@ FlowControl::FlowControl(Outbound& session, const SendStream& stream, const Pace
       pacer_(pacer),
       unsent_(session.services.unsent),
       unconsumed_(session.services.unconsumed),
+      // Any less would allow the same one generation, and take longer to widen again.
+      window_(kGenerationLoadBytes),
       seat_(session.services.admission, std::move(on_turn)) {}
 
 size_t FlowControl::room() const {
