@@ -119,7 +119,7 @@ class EndpointCore final : public Endpoint, private Site {
       }
     }
     services_.admission.set_declared_mbps(declared_mbps);
-for (const auto& [peer, receiver] : receivers_) receiver->on_new_map();
+    for (const auto& [peer, receiver] : receivers_) receiver->on_new_map();
     attach_timer_.set_after(0ms);
     connect_timer_.set_after(kFirstConnectTime);
     idle_check_timer_.set_within(kIdleCheckGap);

@@ -38,7 +38,7 @@ class Terminus {
 /// for each generation. For a few seconds it remembers what became of each, to answer traces.
 ///
 /// A mix that leaves before all its inputs are in is topped up with mixes of the late ones alone. Together they span
-/// all that one complete mix would have, so lateness costs bytes and never thins a cut. The first top-up goes soon, in
+/// all that one complete mix would have, so lateness alone costs bytes and thins no cut. The first top-up goes soon, in
 /// case an input never comes, and the last once all are in.
 class Station {
  public:

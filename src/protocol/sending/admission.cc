@@ -37,7 +37,7 @@ void Admission::Seat::set_load(uint64_t bytes) {
 }
 
 void Admission::set_declared_mbps(double mbps) {
- window_.set_least_bytes(std::max(kLeastWindowBytes, mbps * 1e6 / 8 * to_seconds(kLeastWindow)));
+  window_.set_least_bytes(std::max(kLeastWindowBytes, mbps * 1e6 / 8 * to_seconds(kLeastWindow)));
 }
 
 void Admission::call_next() {

@@ -38,8 +38,8 @@ class Admission {
   };
 
   /// Of all its sessions together. A gateway that declares more keeps more of an overloaded mesh.
- void set_declared_mbps(double mbps);
-/// Returns how long most sessions queue, if enough of them have been heard from.
+  void set_declared_mbps(double mbps);
+  /// Returns how long most sessions queue, if enough of them have been heard from.
   std::optional<Duration> on_delay(NodeId peer, Delay delay, Instant now);
   [[nodiscard]] bool has_limit() const { return window_.has_limit(); }
 

@@ -34,7 +34,8 @@ bool ControlRoutes::review(const network::Session& session, double usual_cost) {
   const bool may_return = detoured_ && context.now() > chosen_ + kReturnAfter;
   if (widen == widened_ && !may_return && reviewed_version_) {
     // Each change is told to the receiver by every route.
- if (context.now() < chosen_ + std::min<Duration>(kLeastGap * services_.health.dearness(), kLongestGap)) return false;
+    if (context.now() < chosen_ + std::min<Duration>(kLeastGap * services_.health.dearness(), kLongestGap))
+      return false;
     if (std::exchange(*reviewed_version_, outlook.version()) == outlook.version()) return false;
     const auto is_doubted = [&](const wire::Route& route) { return outlook.is_doubted(route); };
     if (std::ranges::none_of(routes_, is_doubted)) return false;

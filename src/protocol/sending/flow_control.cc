@@ -18,9 +18,10 @@ FlowControl::FlowControl(Outbound& session, const SendStream& stream, const Pace
       pacer_(pacer),
       unsent_(session.services.unsent),
       unconsumed_(session.services.unconsumed),
-      // Any less would allow the same one generation, and take longer to widen again.
-      window_(kGenerationLoadBytes),
-      seat_(session.services.admission, std::move(on_turn)) {}
+      seat_(session.services.admission, std::move(on_turn)) {
+  // Any less would allow the same one generation, and take longer to widen again.
+  window_.set_least_bytes(kGenerationLoadBytes);
+}
 
 size_t FlowControl::room() const {
   const uint64_t most = std::min(kMostUnsentBytes, unsent_.most_bytes());
@@ -34,7 +35,8 @@ size_t FlowControl::most_generation_bytes() const {
 bool FlowControl::is_blind() const {
   if (stream_.flights().empty()) return false;
   const Flight& oldest = stream_.flights().begin()->second;
-  return !stream_.is_overtaken(oldest) && session_.context.now() > oldest.sent + oldest.first_planned + 2 * DelayWindow::kTarget;
+  return !stream_.is_overtaken(oldest) &&
+         session_.context.now() > oldest.sent + oldest.first_planned + 2 * DelayWindow::kTarget;
 }
 
 bool FlowControl::window_has_room(const LivePlan& plan, size_t bytes) const {

@@ -20,7 +20,7 @@ class FlowControl {
   [[nodiscard]] bool window_has_room(const LivePlan& plan, size_t bytes) const;
   [[nodiscard]] bool uplinks_are_backed_up(const LivePlan& plan) const;
   [[nodiscard]] bool is_delayed() const { return window_.has_limit(); }
-Admission::Seat& seat() { return seat_; }
+  Admission::Seat& seat() { return seat_; }
 
   /// What the receiver can hold beyond what it has consumed.
   void on_credit(uint64_t bytes) { credit_bytes_ = bytes; }
@@ -31,8 +31,8 @@ Admission::Seat& seat() { return seat_; }
   void update();
 
  private:
- /// An answer is well behind its time. The window cannot narrow until it comes, so nothing new goes meanwhile.
- [[nodiscard]] bool is_blind() const;
+  /// An answer is well behind its time. The window cannot narrow until it comes, so nothing new goes meanwhile.
+  [[nodiscard]] bool is_blind() const;
 
   Outbound& session_;
   const SendStream& stream_;

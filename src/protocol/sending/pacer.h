@@ -13,8 +13,8 @@ class Pacer {
     double bottleneck_mbps = 1;
     /// Whether the reserved rate was reserved on this plan's links. If not, there may be no room for it.
     bool has_room = true;
- /// Its own generations have queued lately, which bears out whatever the relays say.
- bool is_delayed = false;
+    /// Its own generations have queued lately, which bears out whatever the relays say.
+    bool is_delayed = false;
   };
 
   /// Of the plan that the next generation takes.
@@ -35,7 +35,9 @@ class Pacer {
   /// For a while, no complaint takes it below the reserved rate. If they are known to be false, none slows it at all.
   void insist(Instant now, bool complaints_are_false);
 
-  [[nodiscard]] bool insists(Instant now) const { return rates_.has_room && !rates_.is_delayed && now < insists_until_; }
+  [[nodiscard]] bool insists(Instant now) const {
+    return rates_.has_room && !rates_.is_delayed && now < insists_until_;
+  }
   [[nodiscard]] bool has_room() const { return rates_.has_room; }
   /// Whether sending now would keep it within its reserved rate.
   [[nodiscard]] bool is_within_reserve(Instant now) const { return now >= reserve_used_until_; }

@@ -123,7 +123,8 @@ bool Transmitter::send_next() {
     pump_timer_.set_within(kBackedUpPause);
     return false;
   }
-  pacer_.set_rates({session_.reserved_mbps(), candidate.bottleneck_mbps, book.is_reserved(candidate), flow_.is_delayed()});
+  pacer_.set_rates(
+      {session_.reserved_mbps(), candidate.bottleneck_mbps, book.is_reserved(candidate), flow_.is_delayed()});
   if (lost == 0) {
     bytes = std::min(bytes, stream_.unsent_bytes());
     if (!flow_.window_has_room(*plan, bytes)) return false;
