@@ -45,7 +45,7 @@ past the deadline. Hence the least wait of 80 ms, which adds up linearly and is 
 
 Those figures are with a slack of 160 ms. It went from 90 to 160 and then to 300 ms, each time after a run on a crowded machine
 showed generations going out thin with no fault. It costs nothing while all inputs arrive. Topping up a mix when a late input
-comes would be the real cure, and is not built.
+comes would be the real cure, and [was built later](top-ups.md).
 
 Two more came from tests. The simulator found stalls just over 2 s on slow links, where a slack of 1.2 s was doubled by a liar's
 word on lateness, so the slack is at most 700 ms and each step of patience adds at most 80 ms. And on a starved machine, a carrier

@@ -56,10 +56,12 @@ Relays' CPU goes on frames, not bytes, and a recoded plan has about 45 links to 
 every generation that gains billed 0.468 of three copies, and recoding from 160 KiB billed 0.469 with 43% fewer recoded generations.
 The threshold is 400 KiB, which spends some of the margin under 0.485 on the rate that one machine holds.
 
-## Where it stands
+## Where that left it
 
 The run that held 5.98 Gbit/s was on tmpfs, with no faults, and its machine 85% busy. Another like it had one thin generation. On a quiet
 machine with a real disk the same rate fails every time, and under attack so does 4 Gbit/s. The CPU for the close at 2 Gbit/s fell from 13.1
 cores at the baseline to 9.3, mostly by sending fewer frames, and would have to fall threefold again. Profiles are flat: 40% is the kernel's
 wake-ups and copies, and the rest runs from cold caches. What I would try next is fewer links in each plan, priced as a fixed cost in the LP,
-and admission control at the gateway so that overload queues in the spool and not in the mesh.
+and admission control at the gateway so that overload queues in the spool and not in the mesh. Both were then built: see
+[frames-in-plans.md](frames-in-plans.md) and [admission.md](admission.md). The same commit later held 6 Gbit/s on disk, hostile too, on the same
+virtual machine. Its host must have been quieter, so rates from different hours cannot be compared.
