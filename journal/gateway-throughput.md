@@ -104,6 +104,21 @@ same. Two stripes were acknowledged, and the third was shed at 32 MB. With at mo
 four runs had no thin generation and no queue over 15 MB, where two of four had failed. 128 KiB did as well, but would
 halve what a long turn takes from a link with small frames.
 
+That did not cure it everywhere. On another machine, two of nine runs still had thin generations (6 and 14), both while
+its host kept its processors waiting. At these rates 32 MB is some 60 ms of one stripe, so a pause of one relay or link thread is
+the likely cause. A link's queue would have to be bounded by time, or the window would have to feel the slowest stripe.
+
+### On a machine that ran nothing else
+
+It had 32 cores without GFNI or AVX-512. The two builds ran in turn, three times each.
+
+| | First release | Now |
+|---|---|---|
+| One pair on tmpfs, 10 Gbit/s offered | 4.2, 5.8, 5.7 Gbit/s | Thin, 8.1, 8.3 |
+| One pair on one disk | 5.4, 4.8, 5.5 Gbit/s | 6.2, 6.1, 4.9 |
+| `storm` at three times its rate, batches a second | 19,200, 15,600, 18,700 | 18,000, 26,800, 24,400 |
+| Its generations resent | 504, 759, 800 | 2, 0, 2 |
+
 ## Memory under overload
 
 `close` at 12 Gbit/s on one disk took the busiest gateway to 1.2 GB. A heap profile of 893 MB in use showed:
