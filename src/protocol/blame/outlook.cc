@@ -24,6 +24,7 @@ Outlook::Outlook(const Keyring& keyring, const Health& health, bool replanning)
 void Outlook::on_new_map() {
   closed_by_map_ = network::closed_relays(*map());
   whole_.reset();
+  brief_.reset();
   graphs_.clear();
   version_ = 0;
   refresh();
@@ -53,6 +54,16 @@ planner::Conditions Outlook::conditions(double usual_cost) const {
 const planner::PricedGraph& Outlook::whole() {
   if (!whole_) whole_.emplace(network(), planner::Conditions{closed_by_map_});
   return *whole_;
+}
+
+const planner::PricedGraph& Outlook::brief() {
+  if (brief_) return *brief_;
+  const auto links = network().links();
+  double toll = 0;
+  for (const network::Link& link : links) toll += link.price_per_gb / static_cast<double>(links.size());
+  planner::Conditions tolled{closed_by_map_};
+  for (size_t link = 0; link < links.size(); ++link) tolled.link_surcharges[static_cast<LinkId>(link)] = toll;
+  return brief_.emplace(network(), tolled);
 }
 
 const planner::PricedGraph& Outlook::working(double usual_cost) { return graph(usual_cost, false); }

@@ -29,6 +29,8 @@ class Outlook {
   [[nodiscard]] planner::Conditions conditions(double usual_cost) const;
 
   const planner::PricedGraph& whole();
+  /// The whole map with the mean price added to each link, for messages whose frames cost more than their bytes.
+  const planner::PricedGraph& brief();
   const planner::PricedGraph& working(double usual_cost);
   /// What fails is dear rather than closed.
   const planner::PricedGraph& hopeful(double usual_cost);
@@ -47,6 +49,7 @@ class Outlook {
   bool replanning_;
   std::set<NodeId> closed_by_map_;
   std::optional<planner::PricedGraph> whole_;
+  std::optional<planner::PricedGraph> brief_;
   planner::Conditions doubts_;
   std::vector<bool> in_doubt_;  ///< By node: whether it is an end of a doubtful link.
   uint64_t version_ = 0;

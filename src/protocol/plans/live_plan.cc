@@ -7,7 +7,7 @@ namespace {
 
 constexpr Duration kTraceableFor = wire::kGenerationMemory / 2;
 /// Each hop waits for a whole frame, so smaller ones get through sooner. Stripes lose next to nothing by it.
-constexpr size_t kMostStripeFrameBytes = 192 << 10;
+constexpr size_t kMostStripeFrameBytes = 320 << 10;
 /// On slow links a generation is cut to what the plan carries in this time.
 constexpr Duration kLongestGeneration = 60ms;
 constexpr size_t kLeastGenerationBytes = 64 << 10;

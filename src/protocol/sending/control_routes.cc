@@ -30,6 +30,7 @@ void ControlRoutes::on_new_epoch() {
 bool ControlRoutes::review(const network::Session& session, double usual_cost) {
   Outlook& outlook = services_.outlook;
   const Context& context = services_.exchange.context;
+  const auto is_doubted = [&](const wire::Route& route) { return outlook.is_doubted(route); };
   const bool widen = context.now() < widened_until_;
   const bool may_return = detoured_ && context.now() > chosen_ + kReturnAfter;
   if (widen == widened_ && !may_return && reviewed_version_) {
@@ -37,11 +38,13 @@ bool ControlRoutes::review(const network::Session& session, double usual_cost) {
     if (context.now() < chosen_ + std::min<Duration>(kLeastGap * services_.health.dearness(), kLongestGap))
       return false;
     if (std::exchange(*reviewed_version_, outlook.version()) == outlook.version()) return false;
-    const auto is_doubted = [&](const wire::Route& route) { return outlook.is_doubted(route); };
+
     if (std::ranges::none_of(routes_, is_doubted)) return false;
   }
   const size_t wanted = std::min<size_t>(session.z + (widen ? 2 : 1), wire::kMaxAckRoutes);
-  auto routes = control_routes(outlook.hopeful(usual_cost), {session.from, session.to, wanted, session.unit});
+  const planner::RouteQuery query{session.from, session.to, wanted, session.unit};
+  auto routes = control_routes(outlook.brief(), query);
+  if (std::ranges::any_of(routes, is_doubted)) routes = control_routes(outlook.hopeful(usual_cost), query);
   usual_cost_ = usual_cost;
   reviewed_version_ = outlook.version();
   widened_ = widen;

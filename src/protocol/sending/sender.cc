@@ -68,7 +68,7 @@ void Sender::review_plans(Instant learned) {
   Candidate& best = plans.choose(kMaxGenerationBytes);
   if (best.plan != before) ++session_.totals.plan_changes;
   if (!lost_a_plan || !transmitter_ || !is_busy()) return;
-  if (has_work()) transmitter_->live_plan(best);
+  if (has_work()) transmitter_->live_plan(plans.plainest(kMaxGenerationBytes));
   session_.services.owner.on_replanned(session_.peer, context_.now() - learned);
 }
 
