@@ -9,9 +9,14 @@ namespace {
 constexpr size_t kMaxControlQueueBytes = 2 << 20;
 /// Beyond that, for plans alone: the symbols behind a plan are of no use without it.
 constexpr size_t kPlanReserveBytes = 1 << 20;
-constexpr size_t kMaxSymbolQueueBytes = 32 << 20;
+constexpr double kSymbolQueueBytes = 32 << 20;
 /// All of a bank's senders can be sending when it slows, and they stop only when their answers are overdue.
-constexpr size_t kMaxLastHopQueueBytes = 96 << 20;
+constexpr double kLastHopQueueBytes = 96 << 20;
+/// A faster link's queue holds what it carries in this time, which a busy neighbour can be away for.
+constexpr Duration kLeastQueueTime = 125ms;
+constexpr double kMostQueueBytes = 192 << 20;
+/// A timer this late means that this node was not running either, and has yet to see what its neighbours took.
+constexpr Duration kOwnPause = 100ms;
 constexpr size_t kDeepQueueBytes = 6 << 20;
 constexpr Duration kStillReading = 300ms;
 /// A frame that waited this long asks its sender to slow down.
@@ -19,6 +24,12 @@ constexpr Duration kCongestedAfter = 40ms;
 /// For a relay that has stopped reading, and for any. Senders back off long before the second.
 constexpr Duration kShedAfter = 1500ms;
 constexpr Duration kLongestWait = 10s;
+
+size_t most_queue_bytes(NodeId neighbour, const Flow& flow) {
+  const double least = flow.to == neighbour ? kLastHopQueueBytes : kSymbolQueueBytes;
+  return static_cast<size_t>(
+      std::clamp(flow.link_mbps * 1e6 / 8 * to_seconds(kLeastQueueTime), least, kMostQueueBytes));
+}
 
 }  // namespace
 
@@ -78,10 +89,10 @@ std::shared_ptr<const Delivery> LinkQueues::send_symbols(NodeId neighbour, const
   own.bytes += bytes;
   queue.bytes += bytes;
   tally_.link(neighbour).queued_bytes = queue.bytes;
-  while (queue.bytes > (flow.to == neighbour ? kMaxLastHopQueueBytes : kMaxSymbolQueueBytes)) {
+  while (queue.bytes > most_queue_bytes(neighbour, flow)) {
     shed(neighbour, queue, std::ranges::max_element(queue.flows, {}, [](auto& entry) { return entry.second.bytes; }));
   }
-  stale_timer_.set_within(kShedAfter);
+  check_stale_by(runtime_.now() + kShedAfter);
   return delivery;
 }
 
@@ -100,9 +111,17 @@ void LinkQueues::shed(NodeId neighbour, Queue& queue, Flows::iterator flow) {
   tally_.drop(Drop::kShed);
 }
 
+void LinkQueues::check_stale_by(Instant when) {
+  if (stale_timer_.armed() && stale_check_due_ <= when) return;
+  stale_check_due_ = when;
+  stale_timer_.set(when);
+}
+
 void LinkQueues::shed_stale() {
+  const bool was_paused = runtime_.now() - stale_check_due_ > kOwnPause;
   const auto oldest = [](auto& entry) { return entry.second.frames.front().since; };
   for (auto& [neighbour, queue] : queues_) {
+    if (was_paused) queue.served = runtime_.now();
     while (!queue.flows.empty()) {
       const auto flow = std::ranges::min_element(queue.flows, {}, oldest);
       const Instant stalled = std::max(oldest(*flow), queue.served) + kShedAfter;
@@ -110,7 +129,7 @@ void LinkQueues::shed_stale() {
       const bool ends_here = flow->first.second == neighbour;
       const Instant limit = std::min(ends_here ? Instant::max() : stalled, oldest(*flow) + kLongestWait);
       if (limit > runtime_.now()) {
-        stale_timer_.set_by(limit);
+        check_stale_by(limit);
         break;
       }
       shed(neighbour, queue, flow);

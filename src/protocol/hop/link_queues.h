@@ -14,6 +14,7 @@ struct Flow {
   NodeId from{};
   NodeId to{};
   double weight = 1;  ///< Its share of a busy link is in proportion to this.
+  double link_mbps = 0;
 };
 
 /// What became of one symbols frame. The queue keeps it current.
@@ -67,6 +68,7 @@ class LinkQueues {
   void write(NodeId neighbour, wire::Frame frame);
   Waiting take(NodeId neighbour, Queue& queue, Flows::iterator flow);
   void shed(NodeId neighbour, Queue& queue, Flows::iterator flow);
+  void check_stale_by(Instant when);
   void shed_stale();
 
   Runtime& runtime_;
@@ -74,6 +76,7 @@ class LinkQueues {
   Tally& tally_;
   std::map<NodeId, Queue> queues_;  ///< Of the links that are up.
   uint64_t connections_ = 0;
+  Instant stale_check_due_;
   Timer stale_timer_;
 };
 

@@ -23,9 +23,10 @@ constexpr double kLeastShareOfLink = 0.04;
 /// Weighted by the Mbit/s that the session's reserved rate puts on this edge.
 Flow flow_on(const network::Network& network, const wire::Plan& plan, const wire::Edge& edge) {
   const auto link = network.link_between(plan.vertices[edge.from], plan.vertices[edge.to]);
-  const double least = kLeastShareOfLink * std::max(link ? network.link(*link).capacity_mbps : 0, 1.0);
-  return {plan.vertices.front(), plan.vertices.back(),
-          std::max(plan.reserved_kbps / 1e3 * edge.symbols / plan.source_symbols, least)};
+  const double link_mbps = std::max(link ? network.link(*link).capacity_mbps : 0, 1.0);
+  const double reserved_mbps = plan.reserved_kbps / 1e3 * edge.symbols / plan.source_symbols;
+  return {plan.vertices.front(), plan.vertices.back(), std::max(reserved_mbps, kLeastShareOfLink * link_mbps),
+          link_mbps};
 }
 
 /// Where each tag that `next` needs stands among those that remain after this vertex's own.
