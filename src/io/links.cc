@@ -142,8 +142,8 @@ Result<std::unique_ptr<TcpLinks>> TcpLinks::listen(EventLoop& loop, LinkOptions 
                       .map = map,
                       .self = credentials.self,
                       .tls = TlsContext::for_node(credentials.current(*map)),
-                      .incarnation = loop.random().next(),
-                      .threads = std::vector<std::unique_ptr<LoopThread>>(options.threads)};
+                      .incarnation = loop.random().next()};
+  commons.link_threads->threads.resize(options.threads);
   return std::make_unique<NodeLinks>(std::move(commons), std::move(acceptor));
 }
 

@@ -11,7 +11,8 @@
 namespace relaymesh::io {
 
 /// Puts something between a link's security and its socket. Every byte that the node writes to the neighbour
-/// passes through the result, and every byte that it reads but for an accepted connection's preamble.
+/// passes through the result, and every byte that it reads but for an accepted connection's preamble. It may keep
+/// the socket after the links are destroyed.
 using StreamWrapper =
     std::function<std::unique_ptr<Stream>(EventLoop& loop, NodeId neighbour, std::unique_ptr<Stream> socket)>;
 

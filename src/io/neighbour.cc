@@ -61,13 +61,13 @@ void Neighbour::accept(Descriptor socket) {
 }
 
 std::unique_ptr<Stream> Neighbour::wrap(std::unique_ptr<SocketStream> socket) {
-  const auto far_loop = [&commons = commons_]() -> EventLoop& {
-    std::unique_ptr<LoopThread>& thread = commons.threads[commons.next_thread++ % commons.threads.size()];
+  const auto far_loop = [shared = commons_.link_threads]() -> EventLoop& {
+    std::unique_ptr<LoopThread>& thread = shared->threads[shared->next++ % shared->threads.size()];
     if (!thread) thread = std::make_unique<LoopThread>();
     return thread->loop();
   };
   std::unique_ptr<Stream> stream;
-  if (commons_.threads.empty()) {
+  if (commons_.link_threads->threads.empty()) {
     stream = std::move(socket);
   } else {
     stream = std::make_unique<ThreadedStream>(commons_.loop, std::move(socket), far_loop);

@@ -9,6 +9,12 @@
 
 namespace relaymesh::io {
 
+/// For sending on fast links, which take them in turn. Each starts when it is first needed.
+struct LinkThreads {
+  std::vector<std::unique_ptr<LoopThread>> threads;
+  size_t next = 0;
+};
+
 /// What all of a node's links share.
 struct LinkCommons {
   EventLoop& loop;
@@ -20,9 +26,8 @@ struct LinkCommons {
   uint64_t incarnation;
   wire::LinkListener* listener = nullptr;
   LinkStatistics statistics;
-  /// For sending on fast links, which take them in turn. Each starts when it is first needed.
-  std::vector<std::unique_ptr<LoopThread>> threads;
-  size_t next_thread = 0;
+  /// Each stream holds them too, since its wrapper may keep it after the links are gone.
+  std::shared_ptr<LinkThreads> link_threads = std::make_shared<LinkThreads>();
 };
 
 /// Keeps one connection to one neighbour as the link. docs/links.md says how the two ends agree on which.

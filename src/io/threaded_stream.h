@@ -11,7 +11,7 @@ namespace relaymesh::io {
 /// reading does, and reading elsewhere would only trade the kernel's copy for one of our own.
 class ThreadedStream final : public Stream, private StreamListener {
  public:
-  /// Gives the other loop, which outlives this and is stopped before `loop` is destroyed.
+  /// Gives the other loop, which lasts as long as this function does, and is stopped before `loop` is destroyed.
   using FarLoop = std::function<EventLoop&()>;
 
   /// Below this rate the wake-ups cost more than they save, and the bytes that wait on the other loop, outside

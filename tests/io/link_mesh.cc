@@ -10,7 +10,10 @@ class UnderlayStream final : public Stream {
   UnderlayStream(Underlay& underlay, std::unique_ptr<Stream> inner) : underlay_(underlay), inner_(std::move(inner)) {
     underlay_.sockets.push_back(inner_.get());
   }
-  ~UnderlayStream() override { std::erase(underlay_.sockets, inner_.get()); }
+  ~UnderlayStream() override {
+    std::erase(underlay_.sockets, inner_.get());
+    if (underlay_.keep) underlay_.keep(std::move(inner_));
+  }
 
   void set_listener(StreamListener& listener) override { inner_->set_listener(listener); }
   void set_reading(bool on) override { inner_->set_reading(on); }

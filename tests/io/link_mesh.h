@@ -13,6 +13,8 @@ struct Underlay {
   std::function<void(MutableBytes)> rewrite;
   std::vector<Stream*> sockets;
   uint64_t written_bytes = 0;
+  /// Takes each socket that the links let go of.
+  std::function<void(std::unique_ptr<Stream>)> keep;
 };
 
 /// Real links, and a core that records what it hears.

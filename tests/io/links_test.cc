@@ -106,6 +106,18 @@ TEST_P(Links, GiveUpANeighbourRatherThanQueueWithoutBound) {
   EXPECT_LT(a->underlay.written_bytes, 20'000'000);
 }
 
+TEST_P(Links, AWrapperMayUseItsSocketsAfterTheLinksAreGone) {
+  std::vector<std::unique_ptr<Stream>> kept;
+  a->underlay.keep = [&](std::unique_ptr<Stream> socket) { kept.push_back(std::move(socket)); };
+  a->links.reset();
+  ASSERT_GE(kept.size(), 2);
+  // Enough at once to count as fast.
+  const Buffer burst = noise(20'000'000, 1);
+  for (const auto& socket : kept) socket->write(burst);
+  kept.clear();
+  EXPECT_TRUE(until([&] { return !b->up[kA] && !c->up[kA]; }));
+}
+
 TEST_P(Links, CloseEndsOneLinkLaterAndItComesBack) {
   b->links->send(kA, frame_of(noise(10, 1), 10));
   a->links->close(kB, "malformed");
