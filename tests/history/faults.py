@@ -19,7 +19,7 @@ from gateways import Gateways, Process
 from record import Fault, Recorder, Session
 
 UNDO = {"kill": "start", "pause": "resume", "cut": "heal"}
-MISBEHAVIOURS = ("flip", "forge", "replay", "drop", "selective-drop", "delay", "stall", "flood", "lie")
+MISBEHAVIOURS = ("flip", "forge", "replay", "drop", "selective-drop", "delay", "stall", "flood", "lie", "top-up")
 OUTAGES = ("kill", "pause", "cut")
 DISK_LOSSES = ("wipe", "rollback", "clone", "strand")
 RELAY_FAULTS_AT_ONCE = 2
