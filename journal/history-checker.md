@@ -42,6 +42,8 @@ All on one shared 32-core machine, after the fixes, with no violation.
 | `examples/ocean`, seeds 9 to 32, 60 s each | 434,522 | 48,897 | Gateways: 267 kills, 185 pauses, 121 cuts, 126 wipes, 126 rollbacks, 132 clones. Relays: 1,315 |
 | The same, seeds 41 to 64, 40 s each | 304,581 | 34,411 | 198, 124, 88, 85, 86, 87. Relays: 895 |
 | Two banks and two relays, seeds 101 to 112, 60 s each | 235,134 | 29,876 | 133, 94, 62, 65, 66, 67. Relays: 530 |
+| `e815fdb`, with admission control, credit and top-ups: seeds 9001 to 9014, 9053 and 9054, 60 s each. Seven on `examples/small`, and seven confined to one core | 454,086 | 61,442 | 218, 108, 74, 103, 99, 54. Relays: 808 |
+| `2033fa9`, which also deals `top-up`: seeds 9201 to 9208, 60 s each. Three on `examples/small`, and three on one core | 214,545 | 27,917 | 112, 55, 38, 55, 54, 26. Relays: 403 |
 | `check.py clients` for 125 s: the deployed roles of `examples/ocean` in five network namespaces, over TLS | 34,192 | 6,077 | 12 silent partitions of up to 12 s, 15 gateway kills (10 behind a partition), 8 kills of a third of the relays |
 
 `lab run small-hostile --hosts` on three loopback addresses, then `lab merge`: 1,087 of 1,087 batches acknowledged, no
@@ -63,6 +65,32 @@ And `submission_order` rightly excuses a `202` from a lost disk, so only a chain
 The fault `strand` now arranges it. With the receiver down, a client submits a chain of three and then leaves it alone.
 The sender's disk is put aside, the sender delivers another batch from an empty one, and the first disk comes back. Every
 run has it at least once. The sound program passed seeds 1 to 13 with it, 40 s each.
+
+## Under bulk load
+
+The checker's batches stop at 3 MB, and its runs missed a crash that needs a fast link. A script, which is not kept,
+added twelve writers to each session, with batches of up to 79 MB and about 300 MB uncollected. Their requests went into
+the same record, before the same judge. Some runs dealt more `top-up`, or no loss of a disk but clones.
+
+| Build | Runs of 60 s | Requests | Batches | Bulk bytes | Gateways' faults, as above | Violations | Runs with a crash |
+|---|---|---|---|---|---|---|---|
+| `e815fdb` | 15 | 248,114 | 18,795 | 45 GB | 169, 79, 62, 64, 66, 40 | 0 | 7, none of them among the three on one core |
+| `8958db0`, the fix | 7 | 123,347 | 12,319 | 27 GB | 73, 42, 28, 14, 14, 30 | 0 | 0 |
+| `2033fa9` | 4 | 57,904 | 5,231 | 12 GB | 38, 21, 16, 10, 11, 11 | 0 | 0 |
+
+Each crash was a corrupt heap, just after the gateway was displaced. It then destroys its links, and their threads went
+with them. But the lab keeps a closed stream until its bytes in flight have arrived, and one that had been fast posted to
+its thread's freed loop. Streams now share the threads. Two bulk runs under ASan did not show it, so the cause was
+found by reading. A test in `tests/io` shows the use after free without the fix.
+
+One batch of 4.4 GB arrived exact across a kill of both gateways. No test sends one over 4 GiB.
+
+## The upgrade
+
+The clients ran on a lab of `4b0477f`, until its stores held collected, uncollected and pending batches, with one of
+70 MB among each of the last two. Every node was then stopped or killed, and the new build's roles were started on the
+same folders while the clients went on. `store check` printed the same under both builds, and every pending batch got its
+receipt. Two runs each to `e815fdb` and `2033fa9` had no violation in 36,396 requests and 6,077 batches.
 
 ## Separate machines
 
