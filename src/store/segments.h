@@ -66,7 +66,8 @@ class Segments {
   void hold(const Extent& extent);
   void release(const Extent& extent);
 
-  /// Forgets the unused segments, and with `holes` the unused parts of the others too.
+  /// Forgets the unused segments, and with `holes` the unused parts of the others too, unless they are new
+  /// since the last such call: those are about to empty whole, and discarding their blocks would hold up syncs.
   Garbage take_garbage(bool holes);
 
  private:
@@ -76,6 +77,7 @@ class Segments {
     /// For each block, how many held chunks touch it, or kDiscarded.
     std::vector<uint16_t> holders;
     bool may_have_holes = true;
+ bool has_seen_a_punching = false;
   };
 
   static void find_holes(uint64_t number, Segment& segment, bool is_open, Garbage& garbage);

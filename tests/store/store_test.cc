@@ -115,6 +115,14 @@ TEST_F(RealStore, OneKeptChunkDoesNotKeepItsSegment) {
   EXPECT_FALSE(store->failure());
 }
 
+TEST_F(RealStore, ANewSegmentGetsTimeToEmptyBeforeHolesArePunched) {
+  std::vector<PayloadPtr> chunks;
+  for (size_t i = 0; i < 100; ++i) chunks.push_back(put(Buffer::copy_of(Bytes(5000, 1))));
+  chunks.resize(1);
+  EXPECT_GT(tidy_and_measure(), 400'000);
+  EXPECT_LT(tidy_and_measure(), 100'000);
+}
+
 TEST_F(RealStore, ABusyStoreWritesOverUnusedSegmentsAndAnIdleOneRemovesThem) {
   for (int second = 0; second < 40; ++second) {
     Buffer bytes = Buffer::allocate(kChunkBytes - second);
