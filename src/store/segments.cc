@@ -113,7 +113,8 @@ Garbage Segments::take_garbage(bool holes) {
     if (segment.held_chunks == 0 && (!is_open || segment.end >= kLeastClosedBytes)) {
       if (is_open) lane->reset();
       (segment.end > segment_bytes_ / 2 ? garbage.full_segments : garbage.segments).push_back(number);
-    } else if (holes && std::exchange(segment.has_seen_a_punching, true) && std::exchange(segment.may_have_holes, false)) {
+    } else if (holes && std::exchange(segment.has_seen_a_punching, true) &&
+               std::exchange(segment.may_have_holes, false)) {
       find_holes(number, segment, is_open, garbage);
     }
   }

@@ -77,7 +77,7 @@ class Segments {
     /// For each block, how many held chunks touch it, or kDiscarded.
     std::vector<uint16_t> holders;
     bool may_have_holes = true;
- bool has_seen_a_punching = false;
+    bool has_seen_a_punching = false;
   };
 
   static void find_holes(uint64_t number, Segment& segment, bool is_open, Garbage& garbage);
