@@ -99,3 +99,10 @@ kept. A million of the sender's kind take 0.39 s to snapshot, on the gateway's t
 default limit was a million names. But the busiest bank of `close` sends a fifth of all batches, over a million on an
 average day, so it would have been refused within a day. The limit is now 16 million, and such a bank needs some 4 GB
 for a week of names. An index on disk would remove that cost. It was not built.
+
+## A stall every 30 s
+
+Hostile `close` at 6 Gbit/s on disk had a p99 of 2.1 to 3.3 s on five seeds, and I put it down to the disk being full. But 4.5 Gbit/s was little
+better, and runs of 20 s were fine. Nearly all the slow batches fell in the same two seconds, when the device showed 4 GB of discards. Every
+gateway was punching holes in segments that would have emptied, and been written over, a moment later. A segment now sits out its first
+round. The same five seeds then had a p99 of 0.48 to 0.73 s.
