@@ -97,3 +97,23 @@ receipt. Two runs each to `e815fdb` and `2033fa9` had no violation in 36,396 req
 `check.py clients --seed 7 --seconds 105` on `examples/ocean`, over four machines: eight power losses at the gateways' machines, two of
 them behind a partition and one pair at once, one at the relays' machine, and four partitions of 4 to 6 s. There was no violation in 25,688
 requests and 4,157 batches. It is one run, with no planted bug to show that it would catch a missing sync.
+
+The store's write path was then rewritten, so this was done again at `2033fa9`, once, with `--seed 23107 --seconds 115`. There were
+eleven power losses at the gateways' machines, one behind a partition and two pairs within half a second. The relays' machine had one, and
+there were three partitions of 4 to 5 s, one of them one-way. Each gateway both sends and receives. A sync there takes under a
+millisecond, so for the last six losses the disks were capped at 100 operations a second, to leave more unsynced.
+
+Two faulty builds ran at the same time under the same faults, with their gateways on machines of their own.
+
+| Build | Requests | Batches | Violations |
+|---|---|---|---|
+| Sound | 17,151 | 2,165 | None |
+| `acknowledge_before_sync` | 45,199 | 1,727 | 19,464 `lawful_answers`, 22 `delivered_in_the_end`, 4 `never_stale`, 2 `refusals_take_no_number` |
+| The store's `fdatasync` left out | 109,602 | 396 | 141 `delivered_in_the_end` |
+
+The first violations of `acknowledge_before_sync` again seem to need no lost write: a read found its file too short, and the
+gateway declared its disk failed. The build with no sync shows that these power losses do drop writes, since neither gateway could open its journal again.
+That is a coarse control. The simulated power loss also keeps direct writes, so the run says nothing of a sync missing after one.
+
+The two `refusals_take_no_number` were batches answered `507`, which that promise excludes. The judge counts any answer from 400 up as a
+refusal, so it is stricter there than the promise.
