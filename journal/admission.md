@@ -81,3 +81,10 @@ session that met a full link moved to the cheapest other routes, which were full
 | The weight back, and no speeding up while an audit finds symbols queued | 3, and 0 on a new seed | 5.3, 4.6 |
 
 Taking the weight away looked fairer, but a burst then starved for longer than any mark could report.
+
+## What is left
+
+All of the above starved one machine evenly. On eight 4-core machines, hostile `stretch` collapsed in two runs of four, with honest relays named
+and about four times the control bytes. The examples were all near the busiest bank. My guess is that one starved machine looks like a few dead
+relays to gateways that are not lagging themselves, so none of them holds back its diagnosis. It is untested. Confining only the hub relays to a
+busy core should show it on one machine.

@@ -117,3 +117,6 @@ That is a coarse control. The simulated power loss also keeps direct writes, so 
 
 The two `refusals_take_no_number` were batches answered `507`, which that promise excludes. The judge counts any answer from 400 up as a
 refusal, so it is stricter there than the promise.
+
+Commit 3244022 changed only when holes are punched. Seeds 9301 to 9308 passed on it, 75 s each, with 195,831 requests and 1,014 faults. They restart
+gateways too often to punch any, so a run of 125 s without faults covered that. A crash after punching was not run.
