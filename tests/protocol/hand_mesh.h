@@ -5,6 +5,20 @@
 
 namespace relaymesh::testing {
 
+/// Like links, and one session from node 0. The nodes between it and the receiver are relays, and the rest are banks.
+inline network::Network hand_network(const std::vector<std::string>& names, NodeId receiver,
+                                     const std::vector<std::pair<NodeId, NodeId>>& ends) {
+  std::vector<network::Node> nodes;
+  for (const std::string& name : names) {
+    const bool is_site = nodes.empty() || nodes.size() >= index(receiver);
+    nodes.push_back({name, is_site ? network::NodeKind::kSite : network::NodeKind::kRelay, name, "", 1000});
+  }
+  std::vector<network::Link> links;
+  links.reserve(ends.size());
+  for (const auto& [from, to] : ends) links.push_back({from, to, 0.01, 1000, 1});
+  return {nodes, links, {{NodeId{0}, receiver, 1}}};
+}
+
 /// One node's exchange, whose frames go nowhere until a test carries them.
 class HandNode final : private wire::Links, private protocol::Site {
  public:

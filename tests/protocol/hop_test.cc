@@ -24,21 +24,13 @@ constexpr NodeId kReceiver{4};
 constexpr NodeId kOtherBank{5};
 
 network::Network diamond() {
-  std::vector<network::Node> nodes;
-  for (const std::string name : {"sender", "liar", "honest", "mixer", "receiver", "other"}) {
-    const bool is_site = nodes.empty() || nodes.size() >= index(kReceiver);
-    nodes.push_back({name, is_site ? network::NodeKind::kSite : network::NodeKind::kRelay, name, "", 1000});
-  }
-  std::vector<network::Link> links;
-  for (const auto& [from, to] : {std::pair(kSender, kLiar),
-                                 {kSender, kHonest},
-                                 {kLiar, kMixer},
-                                 {kHonest, kMixer},
-                                 {kMixer, kReceiver},
-                                 {kOtherBank, kHonest}}) {
-    links.push_back({from, to, 0.01, 1000, 1});
-  }
-  return {nodes, links, {{kSender, kReceiver, 1}}};
+  return hand_network({"sender", "liar", "honest", "mixer", "receiver", "other"}, kReceiver,
+                      {{kSender, kLiar},
+                       {kSender, kHonest},
+                       {kLiar, kMixer},
+                       {kHonest, kMixer},
+                       {kMixer, kReceiver},
+                       {kOtherBank, kHonest}});
 }
 
 /// Each input of the mixer carries `share` of the `k` symbols.

@@ -16,21 +16,9 @@ constexpr NodeId kNext{4};
 constexpr NodeId kReceiver{5};
 
 network::Network kite() {
-  std::vector<network::Node> nodes;
-  for (const std::string name : {"sender", "prompt", "late", "mixer", "next", "receiver"}) {
-    const bool is_site = nodes.empty() || nodes.size() == index(kReceiver);
-    nodes.push_back({name, is_site ? network::NodeKind::kSite : network::NodeKind::kRelay, name, "", 1000});
-  }
-  std::vector<network::Link> links;
-  for (const auto& [from, to] : {std::pair(kSender, kPrompt),
-                                 {kSender, kLate},
-                                 {kPrompt, kMixer},
-                                 {kLate, kMixer},
-                                 {kMixer, kNext},
-                                 {kNext, kReceiver}}) {
-    links.push_back({from, to, 0.01, 1000, 1});
-  }
-  return {nodes, links, {{kSender, kReceiver, 1}}};
+  return hand_network(
+      {"sender", "prompt", "late", "mixer", "next", "receiver"}, kReceiver,
+      {{kSender, kPrompt}, {kSender, kLate}, {kPrompt, kMixer}, {kLate, kMixer}, {kMixer, kNext}, {kNext, kReceiver}});
 }
 
 /// The receiver needs both of the mixer's inputs, and one of them has missed the deadline.
