@@ -65,3 +65,17 @@ copies now earn any. That gives 1.136.
 Plans that a gateway makes itself knew nothing of other sessions' reservations. On `crowded`, where slow links raise doubts all the time,
 they carried over 30% of the bytes. Advice now says what is unreserved at the busiest places, and they carry 6%. I hoped for a shorter wait
 too, and p99 stayed at 5 to 6 s.
+
+## Acknowledgements' routes
+
+Acknowledgements took the cheapest routes, though their bytes cost next to nothing and their frames were a third of all. A toll on each link,
+in multiples of the mean price, shortens them. `storm` for 6 s, one run each:
+
+| Toll | Control frames | Dollars / optimum |
+|---|---|---|
+| 0 | 296,847 | 1.136 |
+| 0.5 | 248,633 | 1.136 |
+| 2 | 235,757 | 1.137 |
+
+The toll is 1, since `storm` is already near the limit of 1.15. With stripes' frames raised from 192 to 320 KiB, and only stripes signed ahead
+after a failure, hostile `close` at 6 Gbit/s sent about 5% fewer frames in two runs each. Its cores and bill did not change beyond the noise.
