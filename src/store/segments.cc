@@ -13,7 +13,8 @@ constexpr std::string_view kSegmentPrefix = "data-";
 /// The unit in which holes are made.
 constexpr uint32_t kBlockBytes = 16 * 1024;
 constexpr uint16_t kDiscarded = 0xffff;
-/// An open segment with nothing in use is not worth replacing until it is this long.
+/// An open segment with nothing in use is not worth replacing until it is this long, or else old: it may have
+/// taken over a full file, and its lane may not be needed again.
 constexpr uint32_t kLeastClosedBytes = 1024 * 1024;
 
 std::span<uint16_t> blocks_of(std::vector<uint16_t>& holders, const Extent& extent) {
@@ -110,7 +111,8 @@ Garbage Segments::take_garbage(bool holes) {
   for (auto& [number, segment] : segments_) {
     auto* const lane = std::ranges::find(open_, number);
     const bool is_open = lane != open_.end();
-    if (segment.held_chunks == 0 && (!is_open || segment.end >= kLeastClosedBytes)) {
+    const bool is_old = holes && segment.has_seen_a_punching;
+    if (segment.held_chunks == 0 && (!is_open || is_old || segment.end >= kLeastClosedBytes)) {
       if (is_open) lane->reset();
       (segment.end > segment_bytes_ / 2 ? garbage.full_segments : garbage.segments).push_back(number);
     } else if (holes && std::exchange(segment.has_seen_a_punching, true) &&

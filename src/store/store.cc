@@ -72,8 +72,9 @@ void Store::put(Payload& payload, Pieces chunk, uint64_t checksum) {
   if (payload.extents().size() <= kMostRecentChunksOfBatch) recent_.add(extent, chunk);
   std::optional<uint64_t> spare;
   if (extent.offset == 0 && !spares_.empty()) {
-    spare = spares_.front().segment;
-    spares_.pop_front();
+    // The newest, or all that a backlog left would take turns, and none would grow old.
+    spare = spares_.back().segment;
+    spares_.pop_back();
   }
   Lane& lane = lanes_.at(index);
   lane.add({extent, std::move(chunk), spare});

@@ -138,6 +138,33 @@ TEST_F(RealStore, ABusyStoreWritesOverUnusedSegmentsAndAnIdleOneRemovesThem) {
   EXPECT_EQ(tidy_and_measure(), 0);
 }
 
+TEST_F(RealStore, TheSparesThatABacklogLeftGoWhileTheStoreStaysBusy) {
+  const Buffer chunk = Buffer::copy_of(Bytes(kChunkBytes, 7));
+  const auto files_after = [&](int seconds) {
+    for (int second = 0; second < seconds; ++second) {
+      for (int i = 0; i < 4; ++i) put(chunk);
+      store->tidy();
+      time.run_for(1s);
+    }
+    return disk->list().value().size();
+  };
+  const size_t usual = files_after(20);
+  std::vector<PayloadPtr> backlog(28);
+  std::ranges::generate(backlog, [&] { return put(chunk); });
+  EXPECT_GT(files_after(1), usual + 4);
+  backlog.clear();
+  EXPECT_LE(files_after(20), usual);
+}
+
+TEST_F(RealStore, ASpareThatALaneHardlyUsedGoesToo) {
+  for (int i = 0; i < 4; ++i) put(Buffer::copy_of(Bytes(kChunkBytes, 7)));
+  store->tidy();
+  time.run_for(1s);
+  put(Buffer::copy_of(as_bytes("all that the lane gets")));
+  EXPECT_GT(tidy_and_measure(), 1'000'000);
+  EXPECT_EQ(tidy_and_measure(), 0);
+}
+
 TEST(Lanes, EveryChunkThatWasCalledDurableSurvivesAPowerLoss) {
   for (uint64_t seed = 0; seed < 12; ++seed) {
     testing::VirtualTime time(seed);
