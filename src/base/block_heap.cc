@@ -3,8 +3,6 @@
 #include <sanitizer/asan_interface.h>
 #include <sys/mman.h>
 
-#include <atomic>
-
 namespace relaymesh {
 namespace {
 
@@ -46,6 +44,7 @@ std::shared_ptr<uint8_t[]> BlockHeap::take(size_t bytes) {
   const auto [free_bytes, block] = *best;
   remove_free(by_place_.find(block));
   if (free_bytes > rounded) add_free(block + rounded, free_bytes - rounded);
+  taken_bytes_ += rounded;
   lock.unlock();
   ASAN_POISON_MEMORY_REGION(block, rounded);
   ASAN_UNPOISON_MEMORY_REGION(block, bytes);
@@ -55,6 +54,7 @@ std::shared_ptr<uint8_t[]> BlockHeap::take(size_t bytes) {
 void BlockHeap::give_back(uint8_t* block, size_t bytes) {
   ASAN_POISON_MEMORY_REGION(block, bytes);
   const std::lock_guard lock(mutex_);
+  taken_bytes_ -= bytes;
   if (const auto after = by_place_.find(block + bytes); after != by_place_.end()) {
     bytes += after->second;
     remove_free(after);

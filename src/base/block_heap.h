@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <cstdint>
 #include <map>
 #include <memory>
@@ -31,6 +32,7 @@ class BlockHeap {
   std::shared_ptr<uint8_t[]> take(size_t bytes);
   /// Gives the memory of the free blocks back to the kernel.
   void trim();
+  [[nodiscard]] size_t taken_bytes() const { return taken_bytes_; }
 
  private:
   using ByPlace = std::map<uint8_t*, size_t>;
@@ -41,6 +43,7 @@ class BlockHeap {
 
   uint8_t* region_ = nullptr;
   size_t region_bytes_ = 0;
+  std::atomic<size_t> taken_bytes_ = 0;
   std::mutex mutex_;
   // The free blocks, of which no two touch.
   ByPlace by_place_;

@@ -39,4 +39,10 @@ void WarmHeap::trim_if_due() {
   timer_.set_after(kCheckInterval);
 }
 
+size_t heap_bytes_in_use() {
+  const struct mallinfo2 heap = mallinfo2();
+  const BlockHeap* blocks = BlockHeap::for_buffers();
+  return heap.uordblks + heap.hblkhd + (blocks != nullptr ? blocks->taken_bytes() : 0);
+}
+
 }  // namespace relaymesh::io

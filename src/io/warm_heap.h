@@ -21,4 +21,7 @@ class WarmHeap {
   int checks_since_trim_ = 0;
 };
 
+/// Allocated and not yet freed. Beside the resident size, it tells a leak from fragmentation.
+size_t heap_bytes_in_use();
+
 }  // namespace relaymesh::io

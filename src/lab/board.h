@@ -34,6 +34,7 @@ enum class Stage : uint8_t { kStarting, kServing, kLinkedToRelays, kLinked };
 
 struct alignas(64) NodeSlot : Switches {
   std::atomic<Stage> stage;
+  std::atomic<uint64_t> heap_bytes;  ///< In use, a few seconds ago. The coordinator does not say.
 };
 
 /// All that the link's price applies to, which includes what runs against a one-way link's direction.

@@ -32,14 +32,21 @@ double disk_mb_in(const fs::path& folder) {
   return static_cast<double>(sum_over<fs::recursive_directory_iterator>(folder, disk_bytes_of)) / 1e6;
 }
 
-ResourceSample sample_resources(double at_ms, const std::vector<std::pair<pid_t, Berth>>& nodes) {
+struct RunningNode {
+  pid_t pid;
+  Berth berth;
+  uint64_t heap_bytes;
+};
+
+ResourceSample sample_resources(double at_ms, const std::vector<RunningNode>& nodes) {
   ResourceSample sample{at_ms};
-  for (const auto& [pid, berth] : nodes) {
+  for (const auto& [pid, berth, heap_bytes] : nodes) {
     Holdings& held = berth.role == Role::kRelay     ? sample.relays
                      : berth.role == Role::kGateway ? sample.gateways
                                                     : sample.coordinator;
     ++held.processes;
     held.rss_mb += status_mb(pid, "VmRSS");
+    held.heap_mb += static_cast<double>(heap_bytes) / 1e6;
     held.descriptors += sum_over<fs::directory_iterator>(fmt::format("/proc/{}/fd", pid), [](auto&) { return 1; });
     const double ledger_mb = disk_mb_in(berth.data_dir() / node::kLedgerFolder);
     held.ledger_mb += ledger_mb;
@@ -80,11 +87,12 @@ double Gauge::cpu_seconds(Role role) const {
 void Gauge::count_sockets() { std::ignore = sockets_->read(); }
 
 void Gauge::tick() {
-  std::vector<std::pair<pid_t, Berth>> nodes;
+  std::vector<RunningNode> nodes;
   if (const Instant now = mesh_.loop().now(); now >= next_sample_) {
     next_sample_ = now + sample_every_;
     for (const NodeId slot : mesh_.layout().local_slots()) {
-      if (mesh_.processes().running(slot)) nodes.emplace_back(mesh_.processes().pid(slot), mesh_.layout().berth(slot));
+      if (!mesh_.processes().running(slot)) continue;
+      nodes.push_back({mesh_.processes().pid(slot), mesh_.layout().berth(slot), mesh_.board().node(slot).heap_bytes});
     }
   }
   auto sample = std::make_shared<std::optional<ResourceSample>>();

@@ -11,6 +11,7 @@
 #include "coordinator/role.h"
 #include "gateway/role.h"
 #include "io/log.h"
+#include "io/warm_heap.h"
 #include "lab/gateway_watch.h"
 #include "lab/layout.h"
 #include "network/signed_map.h"
@@ -23,6 +24,7 @@ namespace {
 constexpr int kRelayNiceness = 6;
 
 constexpr Duration kLinkCheckInterval = 100ms;
+constexpr Duration kWeighHeapEvery = 10s;
 
 /// Full copies are stripes of one source symbol.
 planner::Advice advise_copies(const network::Network& network, const network::Session& session, uint32_t copies) {
@@ -45,7 +47,8 @@ class Harness {
         board_(board),
         options_(options),
         witness_(loop, board, Descriptor(Board::kInheritedSocket)),
-        link_check_(loop, [this] { check_links(); }) {}
+        link_check_(loop, [this] { check_links(); }),
+        heap_check_(loop, [this] { weigh_heap(); }) {}
 
   Status run_relay() {
     const auto make_core = [this](Runtime& runtime, wire::Links& links, network::MapPtr map,
@@ -103,7 +106,13 @@ class Harness {
     loop_.post([this] {
       slot_->stage = Stage::kServing;
       check_links();
+      weigh_heap();
     });
+  }
+
+  void weigh_heap() {
+    slot_->heap_bytes = io::heap_bytes_in_use();
+    heap_check_.set_after(kWeighHeapEvery);
   }
 
   void check_links() {
@@ -139,6 +148,7 @@ class Harness {
   std::unique_ptr<GatewayWatch> watch_;
   std::function<protocol::NodeCounters()> counters_;
   Timer link_check_;
+  Timer heap_check_;
 };
 
 }  // namespace

@@ -36,7 +36,7 @@ BOOST_DESCRIBE_STRUCT(Submission, (), (batch, attempts, accepted, receipt_ms, re
 BOOST_DESCRIBE_STRUCT(Refusal, (), (session, asked_ms, answered_ms))
 BOOST_DESCRIBE_STRUCT(Reading, (), (session, seq, batch, exact))
 BOOST_DESCRIBE_STRUCT(LinkTotals, (), (bytes, rejected_bytes, recoded_bytes, repair_bytes, control_bytes, dollars))
-BOOST_DESCRIBE_STRUCT(Holdings, (), (processes, rss_mb, descriptors, disk_mb, ledger_mb))
+BOOST_DESCRIBE_STRUCT(Holdings, (), (processes, rss_mb, heap_mb, descriptors, disk_mb, ledger_mb))
 BOOST_DESCRIBE_STRUCT(ResourceSample, (), (at_ms, relays, gateways, coordinator))
 BOOST_DESCRIBE_STRUCT(RoleUsage, (), (cpu_seconds, peak_rss_mb))
 BOOST_DESCRIBE_STRUCT(HostTotals, (),

@@ -135,6 +135,7 @@ struct LinkTotals {
 struct Holdings {
   uint32_t processes = 0;
   double rss_mb = 0;
+  double heap_mb = 0;  ///< In use.
   uint64_t descriptors = 0;
   double disk_mb = 0;  ///< Without the ledger, which is kept for months.
   double ledger_mb = 0;

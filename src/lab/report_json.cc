@@ -92,11 +92,8 @@ void add_timings(json::object& out, const Timings& timings) {
 }
 
 json::object object_of(const Holdings& held) {
-  return {{"processes", held.processes},
-          {"rss_mb", held.rss_mb},
-          {"descriptors", held.descriptors},
-          {"disk_mb", held.disk_mb},
-          {"ledger_mb", held.ledger_mb}};
+  return {{"processes", held.processes},     {"rss_mb", held.rss_mb},   {"heap_mb", held.heap_mb},
+          {"descriptors", held.descriptors}, {"disk_mb", held.disk_mb}, {"ledger_mb", held.ledger_mb}};
 }
 
 json::object object_of(const HostTotals& host) {

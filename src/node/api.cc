@@ -1,6 +1,7 @@
 #include "node/api.h"
 
 #include "io/address.h"
+#include "io/warm_heap.h"
 
 namespace relaymesh::node {
 namespace {
@@ -39,6 +40,7 @@ Result<std::unique_ptr<io::HttpServer>> serve_api(io::EventLoop& loop, const Api
         } else if (page == "metrics") {
           if (!admit(*exchange, metrics_token)) return;
           io::Metrics metrics;
+          metrics.gauge("heap_bytes", "Memory allocated and not yet freed.", io::heap_bytes_in_use());
           routes.write_metrics(metrics);
           exchange->respond(io::HttpResponse::text(200, io::Metrics::kContentType, metrics.text()));
         } else if (routes.handler) {

@@ -37,6 +37,7 @@ TEST(BlockHeap, BlocksNeverOverlapAndJoinAgainWhenFreed) {
   std::thread other([&] { churn(heap, 1); });
   churn(heap, 2);
   other.join();
+  EXPECT_EQ(heap.taken_bytes(), 0);
   EXPECT_TRUE(heap.take(kHeapBytes));
 }
 
@@ -44,6 +45,7 @@ TEST(BlockHeap, AFullOneGivesNothingUntilABlockIsFreed) {
   BlockHeap heap(kHeapBytes);
   auto most = heap.take(kHeapBytes - 1);
   EXPECT_FALSE(heap.take(1));
+  EXPECT_EQ(heap.taken_bytes(), kHeapBytes);
   most.reset();
   EXPECT_TRUE(heap.take(1));
 }
