@@ -39,6 +39,10 @@ struct LivePlan {
   uint64_t take_number(Instant now);
   /// Nothing once it is too old to trace.
   [[nodiscard]] std::optional<Instant> sent_at(uint64_t generation, Instant now) const;
+  /// Whether relays may still know of its last generation.
+  [[nodiscard]] bool is_remembered(Instant now) const {
+    return !recent_.empty() && now - recent_.back() <= wire::kGenerationMemory;
+  }
 
   Instant signed_at;
   double bottleneck_mbps;

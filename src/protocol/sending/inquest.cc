@@ -12,6 +12,10 @@ constexpr Duration kCalm = 2s;
 }  // namespace
 
 void Inquest::remember(const std::shared_ptr<LivePlan>& plan) {
+  // A plan that only this holds is of no use once it cannot be audited, and it has a key for each of its relays.
+  std::erase_if(plans_, [now = session_.context.now()](const auto& entry) {
+    return entry.second.use_count() == 1 && !entry.second->is_remembered(now);
+  });
   if (!plans_.try_emplace(plan->id(), plan).second || plans_.size() <= kMostPlans) return;
   plans_.erase(std::ranges::min_element(plans_, {}, [](auto& entry) { return entry.second->signed_at; }));
 }
