@@ -15,6 +15,9 @@ constexpr Duration kLeadTime = 500ms;
 constexpr Duration kSettleTime = 1s;
 constexpr Duration kSettleBeforeIdle = 5s;
 constexpr double kReadingPatienceMs = 5000;
+/// With one a minute, an hour's samples would drift slowly through the heaps' trims, and show a trend that is not
+/// there.
+constexpr double kMostResourceSamples = 600;
 constexpr uint64_t kWantedSamples = 2000;
 constexpr uint64_t kTypicalGenerationBytes = 1'000'000;
 /// Batches of a session that are due this close together share a generation.
@@ -87,7 +90,8 @@ class Replay {
     const Board& board = mesh_.board();
     const double first_ms = workload_.batches.empty() ? 0 : workload_.batches.front().due_ms;
     RM_TRY(mesh_.run_until([&] { return board.now_ms() >= first_ms - to_ms(kLeadTime); }));
-    gauge_ = std::make_unique<Gauge>(mesh_, std::max<Duration>(5s, from_ms(workload_.trace_ms() / 60)));
+    gauge_ =
+        std::make_unique<Gauge>(mesh_, std::max<Duration>(5s, from_ms(workload_.trace_ms() / kMostResourceSamples)));
     // Only now, so that no byte is sent before the meters are read, however slow the machine.
     RM_ASSIGN(banks_, Banks::start({workload_, board, options_.payload, deadline_ms_}, mesh_.layout()));
     // A host cannot tell when the others are done with its relays, so it stays to the end.
