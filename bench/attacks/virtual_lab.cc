@@ -1,0 +1,253 @@
+#include "virtual_lab.h"
+
+#include <utility>
+
+#include "base/codec.h"
+#include "planner/thinnest_cut.h"
+
+namespace relaymesh::testing {
+namespace {
+
+constexpr Duration kSettle = 4s;
+constexpr Duration kPatience = 20s;
+constexpr Duration kSync = 2ms;
+// As in the lab.
+constexpr Duration kLookEvery = 100ms;
+constexpr Duration kLookSoon = 5ms;
+constexpr Duration kLeastTimeOnVictims = 1s;
+
+Buffer zeros(uint64_t most) {
+  static const Buffer all = Buffer::copy_of(Bytes(1 << 20));
+  return all.slice(0, std::min<uint64_t>(most, all.size()));
+}
+
+}  // namespace
+
+/// Both ends of one session. A status counts the batches that have arrived whole, and stands for their receipts.
+class VirtualLab::Stream : public protocol::StreamSource, public protocol::StreamSink {
+ public:
+  explicit Stream(VirtualLab& lab) : lab_(lab) {}
+
+  void submit(lab::BatchIndex batch) {
+    offered_ += lab_.workload_.batches[batch].bytes;
+    batches_.emplace_back(batch, offered_);
+    on_room();
+    if (sending_ != nullptr) sending_->await_status(true);
+  }
+  [[nodiscard]] bool is_done() const { return receipts_ == batches_.size(); }
+
+  void on_open(protocol::SendChannel& channel) override {
+    sending_ = &channel;
+    written_ = delivered_;
+    on_room();
+  }
+  void on_open(protocol::ReceiveChannel& channel) override { receiving_ = &channel; }
+  void on_close() override {
+    sending_ = nullptr;
+    receiving_ = nullptr;
+  }
+
+  void on_room() override {
+    while (sending_ != nullptr && written_ < offered_ && sending_->room() > 0) {
+      const Buffer piece = zeros(offered_ - written_);
+      written_ += piece.size();
+      sending_->write(piece, offered_ - written_);
+    }
+  }
+
+  void on_data(Buffer bytes) override {
+    delivered_ += bytes.size();
+    receiving_->consumed(bytes.size());
+    const size_t before = arrived_;
+    while (arrived_ < batches_.size() && batches_[arrived_].second <= delivered_) ++arrived_;
+    if (arrived_ == before) return;
+    lab_.mesh_.time.schedule(lab_.mesh_.time.now() + kSync, [this, count = arrived_] {
+      if (receiving_ != nullptr) receiving_->set_status(to_bytes(Writer().varint(count).view()), true);
+    });
+  }
+
+  void on_status(ByteView status) override {
+    for (const uint64_t count = Reader(status).varint(); receipts_ < count; ++receipts_) {
+      lab_.record_.submissions[batches_[receipts_].first].receipt_ms = lab_.now_ms();
+    }
+    sending_->await_status(!is_done());
+  }
+
+  void on_question(ByteView /*question*/, std::function<void(Bytes)> /*answer*/) override {}
+
+  std::optional<lab::SessionView> view;
+  uint64_t acknowledged_bytes = 0;
+
+ private:
+  VirtualLab& lab_;
+  protocol::SendChannel* sending_ = nullptr;
+  protocol::ReceiveChannel* receiving_ = nullptr;
+  std::vector<std::pair<lab::BatchIndex, uint64_t>> batches_;  ///< With where each ends.
+  uint64_t offered_ = 0;
+  uint64_t written_ = 0;
+  uint64_t delivered_ = 0;
+  size_t arrived_ = 0;
+  size_t receipts_ = 0;
+};
+
+class VirtualLab::Bank : public protocol::EndpointOwner {
+ public:
+  Bank(VirtualLab& lab, NodeId id)
+      : node(lab.mesh_.spawn(id)),
+        endpoint(protocol::Endpoint::create(node, node, *this, lab.mesh_.map(), lab.mesh_.credentials(id), {})),
+        lab_(lab),
+        look_timer_(node, [&lab, id] { lab.look(id); }) {
+    node.start(*endpoint);
+  }
+
+  protocol::StreamSource& source_for(NodeId to) override { return stream(node.id(), to); }
+  protocol::StreamSink& sink_for(NodeId from) override { return stream(from, node.id()); }
+  void on_session_state(NodeId /*to*/, protocol::SessionState /*state*/) override { look_timer_.set_within(kLookSoon); }
+  void on_replanned(NodeId /*to*/, Duration /*took*/) override { look_timer_.set_within(kLookSoon); }
+  void on_displaced() override {}
+
+  VirtualNode& node;
+  std::unique_ptr<protocol::Endpoint> endpoint;
+
+ private:
+  Stream& stream(NodeId from, NodeId to) {
+    return lab_.streams_[lab::find_session(lab_.workload_.network, from, to).value()];
+  }
+
+  VirtualLab& lab_;
+  Timer look_timer_;
+};
+
+VirtualLab::VirtualLab(const lab::Workload& workload, const planner::Allocation& allocation, uint64_t seed)
+    : workload_(workload), mesh_(workload.network, seed), start_(mesh_.time.now() + 2 * kSettle) {
+  for (const planner::Verdict& verdict : allocation.verdicts) {
+    streams_.emplace_back(*this);
+    record_.optima.push_back({.feasible = verdict.advice.has_value()});
+  }
+  const size_t nodes = workload.network.nodes().size();
+  for (size_t node = 0; node < nodes; ++node) {
+    if (workload.network.is_relay(static_cast<NodeId>(node))) start(static_cast<NodeId>(node));
+  }
+  mesh_.time.run_for(kSettle);
+  for (size_t node = 0; node < nodes; ++node) {
+    const auto id = static_cast<NodeId>(node);
+    if (!workload.network.is_relay(id)) banks_[id] = std::make_unique<Bank>(*this, id);
+  }
+  for (const planner::Verdict& verdict : allocation.verdicts) {
+    if (verdict.advice) RM_CHECK(banks_.at(verdict.advice->from)->endpoint->advise(*verdict.advice).has_value());
+  }
+  mesh_.time.run_for(kSettle);
+  mesh_.on_send = [this](const VirtualNode& from, NodeId to, const wire::Frame& frame) { meter(from, to, frame); };
+}
+
+VirtualLab::~VirtualLab() {
+  for (auto& [id, relay] : relays_) relay.node->kill(true);
+  for (auto& [id, bank] : banks_) bank->node.kill(true);
+}
+
+void VirtualLab::start(NodeId relay) {
+  VirtualNode& node = mesh_.spawn(relay);
+  relays_[relay] = {&node, adversary::BadRelay::create(node, node, node, mesh_.map(), mesh_.credentials(relay))};
+  node.start(*relays_[relay].core);
+}
+
+void VirtualLab::meter(const VirtualNode& from, NodeId to, const wire::Frame& frame) {
+  const auto relay = relays_.find(from.id());
+  if (relay != relays_.end() &&
+      std::exchange(relay->second.unplanned_bytes, from.unplanned_bytes) != from.unplanned_bytes)
+    return;
+  const network::Link& link = mesh_.network().link(*mesh_.network().link_between(from.id(), to));
+  dollars += link.price_per_gb * static_cast<double>(frame.size() + wire::kLinkOverheadBytes) / 1e9;
+  ++frames;
+}
+
+lab::Record VirtualLab::run() {
+  look_at_all();
+  for (const auto& [at_ms, fault] : workload_.faults)
+    mesh_.time.schedule(start_ + from_ms(at_ms), [this, &fault = fault] { play(fault); });
+  for (lab::BatchIndex batch = 0; batch < workload_.batches.size(); ++batch) {
+    mesh_.time.run_for(start_ + from_ms(workload_.batches[batch].due_ms) - mesh_.time.now());
+    record_.submissions.push_back({.batch = batch, .accepted = true});
+    streams_[workload_.batches[batch].session].submit(batch);
+  }
+  const Instant end = mesh_.time.now() + kPatience;
+  while (mesh_.time.now() < end && !std::ranges::all_of(streams_, &Stream::is_done)) mesh_.time.run_for(kLookEvery);
+  record_.hosts.push_back({.closed_ms = now_ms()});
+  return record_;
+}
+
+std::vector<protocol::SessionReport> VirtualLab::reports() const {
+  std::vector<protocol::SessionReport> reports;
+  for (const auto& [id, bank] : banks_) lab::append(reports, bank->endpoint->sessions());
+  return reports;
+}
+
+void VirtualLab::play(const lab::Fault& fault) {
+  if (const auto* cut = std::get_if<lab::ThinnestCutOf>(&fault.target)) {
+    pursuits_[cut->session].fault = fault;
+    pursue(cut->session, pursuits_[cut->session]);
+  } else if (const auto* nodes = std::get_if<std::vector<NodeId>>(&fault.target)) {
+    for (const NodeId node : *nodes) {
+      if (relays_.contains(node)) act(fault, node);
+    }
+  }
+}
+
+void VirtualLab::act(const lab::Fault& fault, NodeId relay) {
+  using lab::Action;
+  for (lab::Spell& spell : record_.spells) {
+    if (spell.place == index(relay)) spell.until_ms = std::min(spell.until_ms, now_ms());
+  }
+  if (lab::remedy(fault.action))
+    record_.spells.push_back({false, static_cast<uint32_t>(index(relay)), std::string(fault.name()), false, now_ms()});
+
+  VirtualNode& node = *relays_.at(relay).node;
+  if (fault.action == Action::kKill || fault.action == Action::kWipe) node.kill();
+  if (fault.action == Action::kStart && !node.alive()) start(relay);
+  if (fault.action == Action::kPause) node.pause();
+  if (fault.action == Action::kResume) node.resume();
+  if ((fault.action == Action::kMisbehave || fault.action == Action::kBehave) && node.alive())
+    relays_.at(relay).core->set_misbehaviour(fault.misbehaviour);
+  if (fault.action != Action::kCut && fault.action != Action::kHeal) return;
+  for (const NodeId neighbour : mesh_.network().neighbours(relay)) {
+    mesh_.cut(relay, neighbour, fault.action == Action::kCut);
+    mesh_.cut(neighbour, relay, fault.action == Action::kCut);
+  }
+}
+
+void VirtualLab::pursue(lab::SessionIndex session, Pursuit& pursuit) {
+  const auto ending = lab::remedy(pursuit.fault.action);
+  for (const NodeId relay : std::exchange(pursuit.victims, {})) act({ending.value_or(pursuit.fault.action)}, relay);
+  pursuit.picked = mesh_.time.now();
+  pursuit.stale = false;
+  const planner::Plan& plan = streams_[session].view->plan;
+  if (!ending || plan.links.empty()) return;
+  pursuit.victims = planner::thinnest_cut(mesh_.network(), mesh_.network().sessions()[session], plan).relays;
+  for (const NodeId relay : pursuit.victims) act(pursuit.fault, relay);
+}
+
+void VirtualLab::look(NodeId bank) {
+  lab::Activity activity{.until_ms = now_ms()};
+  for (const protocol::SessionReport& report : banks_.at(bank)->endpoint->sessions()) {
+    const lab::SessionIndex session = lab::find_session(workload_.network, bank, report.to).value();
+    Stream& stream = streams_[session];
+    const uint64_t acknowledged = report.stream_bytes - report.in_flight_bytes;
+    if (acknowledged > stream.acknowledged_bytes) activity.advancing.push_back(session);
+    stream.acknowledged_bytes = std::max(stream.acknowledged_bytes, acknowledged);
+    if (stream.view && stream.view->plan == report.plan) continue;
+    stream.view = {now_ms(), session, report.state, report.plan};
+    record_.seen.views.push_back(*stream.view);
+    if (pursuits_.contains(session)) pursuits_[session].stale = true;
+  }
+  record_.seen.activity.push_back(std::move(activity));
+  for (auto& [session, pursuit] : pursuits_) {
+    if (pursuit.stale && mesh_.time.now() >= pursuit.picked + kLeastTimeOnVictims) pursue(session, pursuit);
+  }
+}
+
+void VirtualLab::look_at_all() {
+  for (const auto& [id, bank] : banks_) look(id);
+  mesh_.time.schedule(mesh_.time.now() + kLookEvery, [this] { look_at_all(); });
+}
+
+}  // namespace relaymesh::testing

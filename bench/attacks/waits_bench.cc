@@ -1,0 +1,72 @@
+// Plays a whole workload on virtual time, and prints the waits that the lab would report if no processor were busy.
+
+#include <CLI/CLI.hpp>
+
+#include "base/files.h"
+#include "coordinator/allocation_cache.h"
+#include "lab/timings.h"
+#include "planner/baselines.h"
+#include "virtual_lab.h"
+
+namespace relaymesh {
+namespace {
+
+planner::Allocation allocation_for(const network::Network& network, const coordinator::PlanningSettings& settings) {
+  const network::Map map{.version = 1, .network = network, .enrolments{network.nodes().size(), {.keys = {{}}}}};
+  auto cached = coordinator::find_cached(settings, map);
+  return cached ? std::move(cached->allocation) : planner::allocate(network);
+}
+
+double three_copies_dollars(const lab::Workload& workload) {
+  const planner::PricedGraph graph(workload.network, {});
+  double dollars = 0;
+  for (lab::SessionIndex session = 0; session < workload.by_session.size(); ++session) {
+    const double per_gb = planner::baselines(graph, workload.network.sessions()[session]).three_copies_per_gb;
+    for (const lab::BatchIndex batch : workload.by_session[session])
+      dollars += per_gb * static_cast<double>(workload.batches[batch].bytes) / 1e9;
+  }
+  return dollars;
+}
+
+void print_waits(std::string_view name, const lab::Waits& waits) {
+  fmt::print("{}: p99 {:.0f} {:.0f} {:.0f} ms, stall {:.0f} ms; ", name, waits.under_64kb.p99, waits.under_1mb.p99,
+             waits.larger.p99, waits.longest_stall_ms);
+}
+
+int run(int argc, char** argv) {
+  CLI::App app("Plays a whole workload on virtual time.");
+  std::string folder;
+  std::string record_path;
+  coordinator::PlanningSettings settings;
+  uint64_t seed = 1;
+  app.add_option("WORKLOAD", folder)->required();
+  app.add_option("--allocation-cache", settings.cache_dir, "One that a lab run has filled");
+  app.add_option("--record", record_path, "Write each batch's times to this file");
+  app.add_option("--seed", seed);
+  CLI11_PARSE(app, argc, argv);
+
+  const auto workload = lab::load_workload(folder, std::nullopt);
+  if (!workload) {
+    fmt::print(stderr, "{}\n", workload.error().message);
+    return 1;
+  }
+  testing::VirtualLab lab(*workload, allocation_for(workload->network, settings), seed);
+  const lab::Record record = lab.run();
+  const lab::Timings timings = lab::measure_timings(*workload, record);
+  uint64_t generations = 0;
+  uint64_t resent = 0;
+  for (const protocol::SessionReport& report : lab.reports()) {
+    generations += report.generations;
+    resent += report.resent_generations;
+  }
+  print_waits("within z", timings.waits_within_z);
+  print_waits("all", timings.waits);
+  fmt::print("resent {} of {}; {} frames; bill {:.4f}\n", resent, generations, lab.frames,
+             lab.dollars / three_copies_dollars(*workload));
+  return record_path.empty() || replace_file(record_path, as_bytes(lab::encode(record))) ? 0 : 1;
+}
+
+}  // namespace
+}  // namespace relaymesh
+
+int main(int argc, char** argv) { return relaymesh::run(argc, argv); }
