@@ -14,8 +14,6 @@ constexpr Duration kGiveUpAfter = 3s;
 /// What comes later than this has been resent, or was not needed.
 constexpr Duration kTopUpWithin = 4s;
 constexpr Duration kGatherTopUpFor = 40ms;
-/// Long enough for the sender to plan round a silent relay.
-constexpr Duration kAbsentFor = 2s;
 /// After a bad tag. It limits a forger's tries, and is short so that the link serves again once the forger has left.
 constexpr Duration kDeafFor = 250ms;
 
@@ -90,8 +88,6 @@ void Station::on_symbols(const wire::SymbolsFrame& frame, size_t bytes) {
     return mute(*inlet, frame.generation.number);
   }
   inlet->muted = false;
-  inlet->heard = context_.now();
-  inlet->absent_until = {};
   if (!context_.holdings.has_room(inlet->neighbour, facts_.flow.from, bytes)) return reject(Drop::kOverBudget);
   accept(place, known != passages_.end() ? known->second : open(frame.generation), frame, bytes);
 }
@@ -173,11 +169,9 @@ void Station::set_deadline(const Inlet& inlet, Passage& passage) {
 }
 
 bool Station::expects(const Passage& passage, bool top_ups) const {
-  const Instant now = context_.now();
   for (size_t i = 0; i < inlets_.size(); ++i) {
     const Arrival& arrival = passage.arrivals[i];
-    const bool is_missing = arrival.state == wire::Input::kMissing;
-    const bool is_owed = top_ups ? is_missing || arrival.owes_more : is_missing && now >= inlets_[i].absent_until;
+    const bool is_owed = arrival.state == wire::Input::kMissing || (top_ups && arrival.owes_more);
     if (is_owed && !inlets_[i].muted && context_.queues.connection(inlets_[i].neighbour) != 0) {
       return true;
     }
@@ -205,13 +199,6 @@ void Station::advance(Passage& passage) {
   passage.owes_more = facts_.recoded && expects(passage, true);
   if (passage.owes_more) passage.marks |= wire::kMarkMore;
   mix(passage);
-}
-
-void Station::note_absences(const Passage& passage) {
-  for (size_t i = 0; i < inlets_.size(); ++i) {
-    if (passage.arrivals[i].state == wire::Input::kMissing && inlets_[i].heard < passage.seen)
-      inlets_[i].absent_until = context_.now() + kAbsentFor;
-  }
 }
 
 void Station::top_up(Passage& passage) {
@@ -349,11 +336,7 @@ void Station::on_timer() {
     }
     ++context_.tally.totals().missed_deadlines;
     if (!outlets_.empty()) passage.overdue = true;
-    if (!outlets_.empty() && !passage.done) note_absences(passage);
     advance(passage);
-  }
-  for (uint64_t number : std::vector(waiting_)) {
-    if (Passage& passage = passages_.at(number); !outlets_.empty() && !passage.done) advance(passage);
   }
   while (!passages_.empty()) {
     const Passage& oldest = passages_.begin()->second;

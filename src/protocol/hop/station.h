@@ -76,9 +76,6 @@ class Station {
     Duration wait{};
     bool muted = false;  ///< Its last tag was bad, so nothing waits for it.
     Instant deaf_until;
-    Instant heard;
-    /// It has been silent through a whole wait. Until it is heard again, or this time, it is left to the top-ups.
-    Instant absent_until;
   };
   struct Outlet {
     uint16_t edge = 0;
@@ -128,7 +125,6 @@ class Station {
   }
   [[nodiscard]] bool is_short(const Passage& passage) const;
   void advance(Passage& passage);
-  void note_absences(const Passage& passage);
   void top_up(Passage& passage);
   void stop_waiting(Passage& passage);
   void mix(Passage& passage);
