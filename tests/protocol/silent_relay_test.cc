@@ -8,10 +8,10 @@
 namespace relaymesh::testing {
 namespace {
 
-network::Network slow_network() {
+network::Network slow_network(double mbps = 100) {
   const network::Network& fast = small_network();
   std::vector<network::Link> links(fast.links().begin(), fast.links().end());
-  for (network::Link& link : links) link.capacity_mbps = 100;
+  for (network::Link& link : links) link.capacity_mbps = mbps;
   return {{fast.nodes().begin(), fast.nodes().end()}, std::move(links), {}};
 }
 
@@ -33,6 +33,39 @@ TEST(SilentRelay, DelaysABurstOnceAndNotForEachWindow) {
   mesh.mesh.time.run_for(1s);
   const Duration disturbed = time_to_carry(mesh, kBurstBytes);
   EXPECT_LT(disturbed, undisturbed + one_wait * 3 / 2);
+}
+
+TEST(SilentRelay, HoldsAGenerationForUnderAFifthOfASecondOnLinksOf200Mbps) {
+  StreamMesh mesh(slow_network(200), small_session(1), {.replanning = false});
+  time_to_carry(mesh, 30'000'000);
+  const Duration undisturbed = time_to_carry(mesh, 2'000'000);
+  Duration longest{};
+  for (const planner::PlanLink& link : mesh.report().plan.links) {
+    if (link.from != mesh.session.from) continue;
+    mesh.mesh.time.run_for(5s);
+    mesh.misbehave(link.to, adversary::Misbehaviour::kDrop);
+    longest = std::max(longest, time_to_carry(mesh, 2'000'000));
+    mesh.misbehave(link.to, std::nullopt);
+  }
+  EXPECT_GT(longest, undisturbed + 30ms) << "no mixer waited, so this shows nothing";
+  EXPECT_LT(longest, undisturbed + 200ms);
+}
+
+TEST(SilentRelay, CannotLengthenItsHoldByClaimingCongestionFirst) {
+  StreamMesh mesh(small_network(), small_session(1), {.replanning = false});
+  const NodeId liar = mesh.thinnest_cut().front();
+  int marked = 0;
+  uint8_t most_patience = 0;
+  mesh.mesh.on_arrival = [&](NodeId from, Buffer frame) {
+    const auto summary = wire::summarise(frame.view());
+    if (!summary || from != liar) return;
+    most_patience = std::max(most_patience, summary->generation.patience);
+    frame.writable()[1] |= wire::kMarkCongested;
+    ++marked;
+  };
+  mesh.run_traffic(2s, 50);
+  EXPECT_GT(marked, 10);
+  EXPECT_EQ(most_patience, 0);
 }
 
 TEST(SilentRelay, HearsayStretchesOnlyThePlansThatHaveTimeToSpare) {

@@ -10,8 +10,8 @@ namespace {
 
 /// What a mixer allows for queues and busy processors on the way to it. What comes later costs a top-up.
 constexpr double kLeastMixerSlackMs = 70;
-/// On slow links, the bursts that other sessions may have queued take longer than that to drain.
-constexpr double kQueuedBits = 48e6;
+/// On slow links, a burst of another session takes longer than that to drain. This covers most of one generation.
+constexpr double kQueuedBits = 12e6;
 /// With the stagger and the most patience that hearsay adds, a silent relay still costs under two seconds.
 constexpr double kMostMixerSlackMs = 700;
 /// The receiver only reports what is late, so it can afford to be wrong.

@@ -246,7 +246,6 @@ void Transmitter::on_landing(const Landing& landing) {
 
 void Transmitter::on_congestion() {
   pacer_.on_congestion(context_.now());
-  session_.patience.on_hearsay(context_.now(), pacer_.round_trip());
   if (!pacer_.is_held_down(context_.now())) return;
   if (!pacer_.has_room()) session_.book->note_crowded_out(context_.now());
   // It has gone the whole way, so every hop can speak of it.
