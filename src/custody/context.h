@@ -29,8 +29,9 @@ struct Context {
     return share.fits(bytes, std::min(limit, share.total() + store->room_bytes()));
   }
 
-  void reply_when_durable(Reply<void> reply) const {
-    store->when_durable([this, reply = std::move(reply)] { reply(failed() ? refuse_failed() : Outcome<void>()); });
+  void reply_when_durable(Reply<void> reply, Duration patience = {}) const {
+    store->when_durable([this, reply = std::move(reply)] { reply(failed() ? refuse_failed() : Outcome<void>()); },
+                        patience);
   }
 
   [[nodiscard]] tl::unexpected<Refusal> refuse_failed() const {

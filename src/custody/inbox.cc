@@ -9,6 +9,10 @@ using Code = Refusal::Code;
 constexpr size_t kChunksAhead = 6;
 /// Past this many in the whole gateway, a download has only its next chunk.
 constexpr size_t kChunksAheadOfAll = 64;
+/// No receipt waits for a collection, so it may wait to share a commit. It does so for only this part of the time since
+/// the session's last, so that a bank that collects after every batch is hardly slowed.
+constexpr int kPartOfGapToWait = 16;
+constexpr Duration kMostCollectionPatience = 100ms;
 
 class StoredDownload : public Download {
  public:
@@ -74,7 +78,11 @@ class StoredDownload : public Download {
 }  // namespace
 
 Inbox::Inbox(Context& context, Book& book)
-    : context_(context), book_(book), readers_(context.runtime), receiver_(context, book, [this] { wake(); }) {}
+    : context_(context),
+      book_(book),
+      readers_(context.runtime),
+      receiver_(context, book, [this] { wake(); }),
+      collected_at_(context.runtime.now()) {}
 
 Outcome<void> Inbox::check_current() const {
   if (context_.failed()) return context_.refuse_failed();
@@ -141,8 +149,11 @@ void Inbox::collect(uint64_t through, Reply<void> reply) {
                         receiver_.durable(), through));
   }
   book_.collect(through, context_.clock());
-  receiver_.commit();
-  context_.reply_when_durable(std::move(reply));
+  const Instant now = context_.runtime.now();
+  const Duration gap = now - std::exchange(collected_at_, now);
+  const Duration patience = std::min(gap / kPartOfGapToWait, kMostCollectionPatience);
+  receiver_.commit(patience);
+  context_.reply_when_durable(std::move(reply), patience);
 }
 
 }  // namespace relaymesh::custody

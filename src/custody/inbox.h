@@ -31,6 +31,7 @@ class Inbox {
   Book& book_;
   Waiters readers_;
   Receiver receiver_;
+  Instant collected_at_;
 };
 
 }  // namespace relaymesh::custody

@@ -59,11 +59,14 @@ bool Receiver::accept(StreamReader::Arrival arrival) {
   return true;
 }
 
-void Receiver::commit() {
+void Receiver::commit(Duration patience) {
+  if (commit_timer_.armed()) patience = {};
   commit_timer_.cancel();
-  context_.store->when_durable([this, seq = book_.last(), collected = book_.collected()] {
-    if (!context_.failed()) publish(seq, collected);
-  });
+  context_.store->when_durable(
+      [this, seq = book_.last(), collected = book_.collected()] {
+        if (!context_.failed()) publish(seq, collected);
+      },
+      patience);
 }
 
 void Receiver::publish(uint64_t seq, uint64_t collected) {

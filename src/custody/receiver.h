@@ -23,8 +23,8 @@ class Receiver : public protocol::StreamSink {
   [[nodiscard]] bool forked() const { return position_ && position_->forked; }
   [[nodiscard]] InboxStats stats() const;
 
-  /// Syncs the book's changes, and tells the sender.
-  void commit();
+  /// Syncs the book's changes, and tells the sender. `patience` is the store's.
+  void commit(Duration patience = {});
   /// Looks whether a full inbox has room again.
   void tick();
 

@@ -1,14 +1,19 @@
 #pragma once
 
+#include <array>
 #include <filesystem>
 #include <memory>
 
-#include "base/bytes.h"
+#include "base/buffer.h"
 #include "base/result.h"
 
 namespace relaymesh::store {
 
 inline constexpr uint32_t kPageBytes = 4096;
+alignas(kPageBytes) inline constexpr std::array<uint8_t, kPageBytes> kZeroPage{};
+
+inline uint32_t offset_in_page(const uint8_t* byte) { return reinterpret_cast<uintptr_t>(byte) % kPageBytes; }
+constexpr uint64_t round_up_to_page(uint64_t bytes) { return (bytes + kPageBytes - 1) / kPageBytes * kPageBytes; }
 
 /// Thread-safe. Every call may block.
 class File {
@@ -47,6 +52,15 @@ class Disk {
   /// Like `open`, for a file whose bytes the caller caches itself. One thread at a time writes it from its
   /// start. Each write starts on a page, and may fill the rest of its last page.
   virtual Result<FilePtr> open_uncached(const std::string& name) { return open(name); }
+  /// Whether such a file takes bytes with no copy, if they lie as far into a page of it as they do in memory.
+  [[nodiscard]] virtual bool writes_in_place() const { return false; }
+  /// Reads exactly these bytes, which are not likely to be wanted again.
+  virtual Result<Buffer> read_once(const std::string& name, uint64_t offset, size_t size) {
+    RM_ASSIGN(const FilePtr file, open(name));
+    Buffer bytes = Buffer::allocate(size);
+    RM_TRY(file->read(offset, bytes.writable()));
+    return bytes;
+  }
 };
 
 using DiskPtr = std::shared_ptr<Disk>;

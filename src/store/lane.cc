@@ -9,10 +9,13 @@ Status Lane::Write::run(Disk& disk) {
     const Extent& first = next->extent;
     if (first.offset == 0) RM_TRY(begin_segment(disk, *next));
     std::vector<ByteView> parts;
-    for (; next != chunks_.end() && next->extent.segment == first.segment; ++next) {
+    const uint32_t start = first.offset / kPageBytes * kPageBytes;
+    for (uint32_t end = start; next != chunks_.end() && next->extent.segment == first.segment; ++next) {
+      if (next->extent.offset > end) parts.push_back(ByteView(kZeroPage).first(next->extent.offset - end));
       for (const Buffer& piece : next->pieces) parts.push_back(piece.view());
+      end = next->extent.offset + next->extent.size;
     }
-    RM_TRY(open_file_->write(first.offset, parts));
+    RM_TRY(open_file_->write(start, parts));
     touched_.push_back(open_file_);
   }
   chunks_.clear();

@@ -9,6 +9,7 @@
 
 #include <climits>
 #include <cstring>
+#include <utility>
 
 #include "base/buffer.h"
 #include "base/descriptor.h"
@@ -81,56 +82,93 @@ class PosixFile : public File {
 
 /// Room that starts on a page, in whole pages.
 Buffer allocate_pages(size_t least_bytes) {
-  const size_t bytes = (least_bytes + kPageBytes - 1) / kPageBytes * kPageBytes;
+  const size_t bytes = round_up_to_page(least_bytes);
   const Buffer room = Buffer::allocate(bytes + kPageBytes);
-  return room.slice(-reinterpret_cast<uintptr_t>(room.data()) % kPageBytes, bytes);
+  return room.slice(-offset_in_page(room.data()) % kPageBytes, bytes);
 }
 
-/// Writes past the page cache. Copying through one warm buffer costs half of what filling, flushing and freeing
-/// the kernel's pages does.
+/// Writes past the page cache, which takes only whole pages that are whole in memory too. The others are copied
+/// through one buffer, and even that costs half of what filling, flushing and freeing the kernel's pages does.
 class DirectFile : public PosixFile {
  public:
   using PosixFile::PosixFile;
 
   Status write(uint64_t offset, std::span<const ByteView> parts) override {
-    size_t bytes = 0;
-    for (const ByteView part : parts) bytes += part.size();
-    Buffer stage = allocate_pages(std::min(bytes, kMostStagedBytes));
-    size_t staged = 0;
-    for (ByteView part : parts) {
-      while (!part.empty()) {
-        const size_t size = std::min(part.size(), stage.size() - staged);
-        std::memcpy(stage.writable().data() + staged, part.data(), size);
-        part = part.subspan(size);
-        staged = (staged + size) % stage.size();
-        if (staged > 0) continue;
-        RM_TRY(PosixFile::write(offset, std::array{stage.view()}));
-        offset += stage.size();
+    const std::vector<Run> runs = runs_of(parts);
+    size_t bytes_to_copy = 0;
+    for (const Run& run : runs) bytes_to_copy += run.in_place ? 0 : run.bytes.size();
+    Buffer stage = allocate_pages(std::min(bytes_to_copy, kMostStagedBytes));
+    MutableBytes room = stage.writable();
+    std::vector<ByteView> ready;
+    for (auto [bytes, in_place] : runs) {
+      if (in_place) ready.push_back(std::exchange(bytes, {}));
+      while (!bytes.empty()) {
+        if (room.empty()) {
+          RM_TRY(PosixFile::write(offset, ready));
+          for (const ByteView written : std::exchange(ready, {})) offset += written.size();
+          room = stage.writable();
+        }
+        const size_t size = std::min(bytes.size(), room.size());
+        std::memcpy(room.data(), bytes.data(), size);
+        append(ready, room.first(size));
+        bytes = bytes.subspan(size);
+        room = room.subspan(size);
       }
     }
-    const size_t padding = (kPageBytes - staged % kPageBytes) % kPageBytes;
-    std::ranges::fill(stage.writable().subspan(staged, padding), 0);
-    return PosixFile::write(offset, std::array{stage.view().first(staged + padding)});
+    return PosixFile::write(offset, ready);
   }
 
  private:
   static constexpr size_t kMostStagedBytes = 2 * 1024 * 1024;
+
+  struct Run {
+    ByteView bytes;
+    bool in_place = false;
+  };
+
+  /// The parts, and zeros to the end of the last page.
+  static std::vector<Run> runs_of(std::span<const ByteView> parts) {
+    std::vector<Run> runs;
+    uint64_t at = 0;
+    for (ByteView part : parts) {
+      const size_t head = round_up_to_page(at) - at;
+      at += part.size();
+      if (part.size() >= head + kPageBytes && offset_in_page(part.data() + head) == 0) {
+        const size_t pages = (part.size() - head) / kPageBytes * kPageBytes;
+        runs.push_back({part.first(head)});
+        runs.push_back({part.subspan(head, pages), true});
+        part = part.subspan(head + pages);
+      }
+      runs.push_back({part});
+    }
+    runs.push_back({ByteView(kZeroPage).first(round_up_to_page(at) - at)});
+    return runs;
+  }
+
+  /// Joins neighbours, since each vector of a direct write must be whole pages.
+  static void append(std::vector<ByteView>& vectors, ByteView bytes) {
+    if (vectors.empty() || std::to_address(vectors.back().end()) != bytes.data()) return vectors.push_back(bytes);
+    vectors.back() = {vectors.back().data(), vectors.back().size() + bytes.size()};
+  }
 };
 
-/// False if the file system is memory, or does not take direct writes of a page.
-bool make_direct(const Descriptor& file) {
-  alignas(kPageBytes) static constexpr std::array<uint8_t, kPageBytes> kZeros{};
+bool is_in_memory(const Descriptor& file) {
   struct statfs system {};
-  if (::fstatfs(file.get(), &system) != 0 || system.f_type == TMPFS_MAGIC) return false;
+  return ::fstatfs(file.get(), &system) != 0 || system.f_type == TMPFS_MAGIC;
+}
+
+/// False if the file system does not take direct writes of a page.
+bool make_direct(const Descriptor& file) {
   if (::fcntl(file.get(), F_SETFL, O_DIRECT) != 0) return false;
-  if (::pwrite(file.get(), kZeros.data(), kPageBytes, 0) == kPageBytes) return true;
+  if (::pwrite(file.get(), kZeroPage.data(), kPageBytes, 0) == kPageBytes) return true;
   ::fcntl(file.get(), F_SETFL, 0);
   return false;
 }
 
 class PosixDisk : public Disk {
  public:
-  PosixDisk(Descriptor locked, fs::path path) : directory_(std::move(locked)), path_(std::move(path)) {}
+  PosixDisk(Descriptor locked, fs::path path)
+      : directory_(std::move(locked)), path_(std::move(path)), in_memory_(is_in_memory(directory_)) {}
 
   [[nodiscard]] std::string path_of(const std::string& name) const override { return path_ / name; }
 
@@ -157,8 +195,22 @@ class PosixDisk : public Disk {
 
   Result<FilePtr> open_uncached(const std::string& name) override {
     RM_ASSIGN(Descriptor file, open_with(name, 0));
-    if (!make_direct(file)) return std::make_shared<PosixFile>(std::move(file), path_ / name);
+    if (in_memory_ || !make_direct(file)) return std::make_shared<PosixFile>(std::move(file), path_ / name);
     return std::make_shared<DirectFile>(std::move(file), path_ / name);
+  }
+
+  [[nodiscard]] bool writes_in_place() const override { return !in_memory_; }
+
+  Result<Buffer> read_once(const std::string& name, uint64_t offset, size_t size) override {
+    if (!in_memory_ && size >= kLeastDirectReadBytes) {
+      const size_t skipped = offset % kPageBytes;
+      Buffer pages = allocate_pages(skipped + size);
+      const Result<Descriptor> file = open_with(name, O_DIRECT);
+      const ssize_t got = file ? ::pread(file->get(), pages.writable().data(), pages.size(), offset - skipped) : -1;
+      if (std::cmp_greater_equal(got, skipped + size)) return pages.slice(skipped, size);
+    }
+    // Whatever stopped a direct read, this either succeeds or says what is wrong.
+    return Disk::read_once(name, offset, size);
   }
 
   Result<uint64_t> free_bytes() override {
@@ -184,6 +236,9 @@ class PosixDisk : public Disk {
   }
 
  private:
+  /// Shorter chunks gain more from the kernel's reading ahead than its pages and its copy cost.
+  static constexpr size_t kLeastDirectReadBytes = 64 * 1024;
+
   Result<Descriptor> open_with(const std::string& name, int flags) {
     Descriptor file(::openat(directory_.get(), name.c_str(), O_RDWR | O_CLOEXEC | flags, 0600));
     if (!file.valid()) return cannot("open", path_ / name);
@@ -192,6 +247,7 @@ class PosixDisk : public Disk {
 
   Descriptor directory_;
   fs::path path_;
+  bool in_memory_;
 };
 
 }  // namespace

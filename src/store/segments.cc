@@ -38,9 +38,7 @@ std::optional<uint64_t> segment_number(std::string_view name) {
 
 Result<Buffer> read_chunk(Disk& disk, const Extent& extent) {
   const std::string name = segment_name(extent.segment);
-  RM_ASSIGN(const FilePtr file, disk.open(name));
-  Buffer bytes = Buffer::allocate(extent.size);
-  RM_TRY(file->read(extent.offset, bytes.writable()));
+  RM_ASSIGN(Buffer bytes, disk.read_once(name, extent.offset, extent.size));
   if (checksum(bytes.view()) != extent.checksum) {
     return fail("{} is damaged in the {} bytes from byte {}", disk.path_of(name), extent.size, extent.offset);
   }
@@ -76,20 +74,23 @@ Status Segments::survey(Disk& disk) {
   return {};
 }
 
-Extent Segments::place(size_t lane, uint32_t size, uint64_t checksum) {
+Extent Segments::place(size_t lane, uint32_t size, uint64_t checksum, std::optional<uint32_t> in_page) {
   std::optional<uint64_t>& open = open_.at(lane);
-  if (!open || segments_.at(*open).end + size > segment_bytes_) open = next_segment_++;
-  Segment& segment = segments_[*open];
-  const Extent extent{.segment = *open, .offset = segment.end, .size = size, .checksum = checksum};
-  segment.end += size;
-  return extent;
+  uint32_t offset = open ? segments_.at(*open).end : 0;
+  if (in_page) offset += (*in_page - offset) % kPageBytes;
+  if (!open || offset + size > segment_bytes_) {
+    open = next_segment_++;
+    offset = 0;
+  }
+  segments_[*open].end = offset + size;
+  return {.segment = *open, .offset = offset, .size = size, .checksum = checksum};
 }
 
 void Segments::align(size_t lane) {
   const std::optional<uint64_t>& open = open_.at(lane);
   if (!open) return;
   uint32_t& end = segments_.at(*open).end;
-  end = (end + kPageBytes - 1) / kPageBytes * kPageBytes;
+  end = round_up_to_page(end);
 }
 
 void Segments::hold(const Extent& extent) {

@@ -58,8 +58,9 @@ class Segments {
   /// the first `place`.
   Status survey(Disk& disk);
 
-  /// Room for a chunk, after every earlier one of its lane. It is garbage unless it is held at once.
-  Extent place(size_t lane, uint32_t size, uint64_t checksum);
+  /// Room for a chunk, after every earlier one of its lane. It is garbage unless it is held at once. It starts
+  /// `in_page` bytes into a page, after a gap of less than a page, unless it is the first of its segment.
+  Extent place(size_t lane, uint32_t size, uint64_t checksum, std::optional<uint32_t> in_page);
   /// The lane's next chunk will start on a page.
   void align(size_t lane);
   [[nodiscard]] bool has_open_segment(size_t lane) const { return open_.at(lane).has_value(); }

@@ -22,6 +22,15 @@ constexpr Duration kSpareLife = 10s;
 constexpr uint64_t kRoomForSparesBytes = 1024 * kMiB;
 /// Most segments empty whole if they are given a little time.
 constexpr Duration kHoleInterval = 30s;
+/// A shorter piece is cheaper to copy than to leave a gap for.
+constexpr size_t kLeastInPlaceBytes = 64 * 1024;
+
+/// Where in a page the chunk must start for its longest piece to be written with no copy, if that is worth it.
+std::optional<uint32_t> best_start_in_page(const Pieces& chunk) {
+  const auto longest = std::ranges::max_element(chunk, {}, &Buffer::size);
+  if (longest == chunk.end() || longest->size() < kLeastInPlaceBytes) return std::nullopt;
+  return (offset_in_page(longest->data()) - size_of({chunk.begin(), longest})) % kPageBytes;
+}
 
 void run_all(std::vector<Task>& tasks) {
   for (const Task& task : std::exchange(tasks, {})) task();
@@ -65,7 +74,8 @@ Store::Store(Runtime& runtime, DiskPtr disk, std::shared_ptr<Segments> segments,
 
 void Store::put(Payload& payload, Pieces chunk, uint64_t checksum) {
   const size_t index = lane_for_chunk();
-  const Extent extent = segments_->place(index, size_of(chunk), checksum);
+  const Extent extent = segments_->place(index, size_of(chunk), checksum,
+                                         disk_->writes_in_place() ? best_start_in_page(chunk) : std::nullopt);
   payload.add(extent);
   if (failure_) return;
   put_bytes_ += extent.size;
@@ -87,9 +97,10 @@ size_t Store::lane_for_chunk() const {
   return (lane != lanes_.end() ? lane : std::ranges::min_element(lanes_, {}, &Lane::queued_bytes)) - lanes_.begin();
 }
 
-void Store::when_durable(Task task) {
+void Store::when_durable(Task task, Duration patience) {
   durable_tasks_.push_back(std::move(task));
-  if (!group_ || failure_) step_timer_.set_by(next_group_);
+  commit_wanted_ = std::min(commit_wanted_, runtime_.now() + patience);
+  if (!group_ || failure_) step_timer_.set_by(commit_due());
 }
 
 bool Store::crowded() const { return !failure_ && lanes_.at(lane_for_chunk()).queued_bytes() >= kFullLaneBytes; }
@@ -119,9 +130,10 @@ void Store::step() {
     return;
   }
   const uint64_t unsynced_bytes = written_bytes_ - synced_bytes_;
-  if (!group_ && (!durable_tasks_.empty() || unsynced_bytes >= kMostUnsyncedBytes / 2)) {
-    if (runtime_.now() >= next_group_) close_group();
-    if (!group_) step_timer_.set_by(next_group_);
+  if (!group_ && unsynced_bytes >= kMostUnsyncedBytes / 2) commit_wanted_ = runtime_.now();
+  if (!group_ && commit_wanted_ != Instant::max()) {
+    if (runtime_.now() >= commit_due()) close_group();
+    if (!group_) step_timer_.set_by(commit_due());
   }
   if (group_ && !group_->syncing) sync_group();
   for (size_t lane = 0; lane < kLanes; ++lane) {
@@ -134,6 +146,7 @@ void Store::step() {
 
 void Store::close_group() {
   Group group{.records = state_.take_changes(), .tasks = std::exchange(durable_tasks_, {})};
+  commit_wanted_ = Instant::max();
   std::ranges::transform(lanes_, group.needs_written_bytes.begin(), &Lane::added_bytes);
   if (journal_bytes_ > kLeastJournalWasteBytes + 2 * snapshot_bytes_ &&
       journal_bytes_ > 3 * state_.rough_snapshot_bytes()) {

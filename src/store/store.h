@@ -32,8 +32,9 @@ class Store {
 
   [[nodiscard]] std::shared_ptr<Payload> new_payload() const { return std::make_shared<Payload>(segments_); }
   void put(Payload& payload, Pieces chunk, uint64_t checksum);
-  /// Runs once every chunk and change so far is synced, or the store has failed. Tasks run in order.
-  void when_durable(Task task);
+  /// Runs once every chunk and change so far is synced, or the store has failed. Tasks run in order. With
+  /// `patience`, it waits up to that long to share a commit that something else asks for.
+  void when_durable(Task task, Duration patience = {});
 
   /// Whoever puts chunks waits while too many are unwritten.
   [[nodiscard]] bool crowded() const;
@@ -74,6 +75,7 @@ class Store {
 
   void fail(const Error& error);
   void step();
+  [[nodiscard]] Instant commit_due() const { return std::max(next_group_, commit_wanted_); }
   void close_group();
   [[nodiscard]] size_t lane_for_chunk() const;
   [[nodiscard]] bool group_awaits(size_t lane) const;
@@ -105,6 +107,8 @@ class Store {
   uint64_t synced_bytes_ = 0;
 
   std::vector<Task> durable_tasks_;
+  /// When the least patient of those wants its commit.
+  Instant commit_wanted_ = Instant::max();
   std::vector<Task> uncrowded_tasks_;
   std::optional<Group> group_;
   Instant next_group_;

@@ -131,6 +131,25 @@ TEST_F(Delivery, ManySmallBatchesShareSyncsAndCostFewBytesEach) {
   EXPECT_LE(channel->stream_bytes, ids.size() * (100 + 11));
 }
 
+TEST_F(Delivery, ARareCollectionSharesTheNextBatchsCommit) {
+  put_all({"a"});
+  time.run_for(2100ms);
+  const uint64_t commits = beta->disk_stats().commits;
+  bool collected = false;
+  beta->collect(kAlpha, 1, [&](const custody::Outcome<void>& done) { collected = done.has_value(); });
+  time.run_for(20ms);
+  put_all({"b"});
+  EXPECT_TRUE(collected);
+  EXPECT_EQ(beta->disk_stats().commits, commits + 1);
+}
+
+TEST_F(Delivery, ABankThatCollectsAfterEveryBatchWaitsOnlyForTheCommits) {
+  put_all(numbered("batch", 50));
+  const Instant began = time.now();
+  for (uint64_t seq = 1; seq <= 50; ++seq) ASSERT_TRUE(collect(seq));
+  EXPECT_LT(time.now() - began, 50 * 25ms);
+}
+
 TEST_F(Delivery, TextIsCompressedUnlessTheBankTurnsThatOff) {
   std::string text;
   for (int i = 0; i < 30'000; ++i) text += fmt::format("<Amt Ccy=\"EUR\">{}</Amt>\n", i);

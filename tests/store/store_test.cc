@@ -88,11 +88,14 @@ class RealStore : public ::testing::Test, public NoRecords {
     return bytes;
   }
 
+  /// Four whole chunks, and the gaps between them.
+  static constexpr uint32_t kSegmentBytes = 4 * kChunkBytes + 3 * kPageBytes;
+
   ScratchFolder folder;
   testing::VirtualTime time;
   DiskPtr disk = open_directory(folder.path() / "store").value();
   std::unique_ptr<Store> store =
-      Store::open(time, disk, std::make_shared<Segments>(1 << 20), *this, [] { ADD_FAILURE(); }).value();
+      Store::open(time, disk, std::make_shared<Segments>(kSegmentBytes), *this, [] { ADD_FAILURE(); }).value();
 };
 
 TEST_F(RealStore, OneKeptChunkDoesNotKeepItsSegment) {
@@ -226,6 +229,44 @@ TEST_F(RealStore, AnUncachedFileKeepsWritesOfAnyLength) {
     EXPECT_TRUE(read == bytes) << size;
     offset += (size + kPageBytes - 1) / kPageBytes * kPageBytes;
   }
+}
+
+TEST_F(RealStore, ChunksComeBackWhereverTheirPiecesLayInMemory) {
+  Random& random = time.random();
+  Buffer memory = Buffer::allocate(2 * kChunkBytes);
+  random.fill(memory.writable());
+  std::vector<std::pair<Pieces, PayloadPtr>> chunks;
+  for (int i = 0; i < 300; ++i) {
+    Pieces pieces(1 + random.below(3));
+    for (Buffer& piece : pieces) {
+      piece = memory.slice(random.below(kChunkBytes), 1 + random.below(kChunkBytes / 3 >> 6 * random.below(3)));
+    }
+    const auto payload = store->new_payload();
+    store->put(*payload, pieces, checksum(pieces));
+    chunks.emplace_back(pieces, payload);
+    if (random.below(8) == 0) tidy_and_measure();
+  }
+  tidy_and_measure();
+  for (const auto& [pieces, payload] : chunks) {
+    ASSERT_TRUE(to_bytes(read_chunk(*disk, payload->extents()[0]).value().view()) == to_bytes(flatten(pieces).view()));
+  }
+}
+
+TEST_F(RealStore, OnlyALongChunkIsPlacedToBeWrittenWithNoCopy) {
+  if (!disk->writes_in_place()) GTEST_SKIP() << "the scratch folder is in memory";
+  const Buffer memory = Buffer::copy_of(Bytes(kChunkBytes, 7));
+  put(memory.slice(0, 100));
+  EXPECT_EQ(put(memory.slice(1, 100))->extents()[0].offset, 100);
+  for (const size_t skipped : {0, 1, 4000}) {
+    EXPECT_EQ(put(memory.slice(skipped))->extents()[0].offset % kPageBytes, offset_in_page(memory.data() + skipped));
+  }
+}
+
+TEST_F(RealStore, AFileThatEndsInMidPageIsReadToItsEndAndNoFurther) {
+  const Bytes bytes(kChunkBytes + 10, 7);
+  ASSERT_TRUE(disk->create("file").value()->write(0, std::array{ByteView(bytes)}));
+  EXPECT_TRUE(to_bytes(disk->read_once("file", 10, kChunkBytes).value().view()) == Bytes(kChunkBytes, 7));
+  EXPECT_THAT(disk->read_once("file", 11, kChunkBytes).error().message, HasSubstr("ends early"));
 }
 
 TEST_F(RealStore, ADirectoryIsPrivateAndHasOneUserAtATime) {
