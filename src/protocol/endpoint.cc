@@ -30,7 +30,7 @@ class EndpointCore final : public Endpoint, private Site {
         outlook_(context_.keyring, health_, options.replanning),
         detours_(runtime, context_.keyring),
         meter_(context_.keyring, health_),
-        auditor_(exchange_, health_, meter_, [this](LinkEnds link, NodeId peer) { prober_.watch(link, peer); }),
+        auditor_(exchange_, health_, meter_, std::bind_front(&Prober::watch, &prober_)),
         prober_(exchange_, outlook_, auditor_, meter_),
         services_{exchange_, health_, outlook_,
                   detours_,  meter_,  auditor_,
@@ -153,7 +153,7 @@ class EndpointCore final : public Endpoint, private Site {
   void note_missing_link(NodeId neighbour) {
     const LinkEnds link{context_.self(), neighbour};
     if (!senders_.empty() && health_.fail(link, LinkFault::kDown, context_.now()))
-      prober_.watch(link, senders_.begin()->first);
+      prober_.watch(link, LinkFault::kDown, senders_.begin()->first);
   }
 
   void note_missing_links() {

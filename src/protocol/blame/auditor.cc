@@ -7,6 +7,8 @@ namespace {
 
 /// What each hop of a trace is allowed beyond its link's round trip and the lag.
 constexpr Duration kHopSlack = 40ms;
+/// A busy relay may borrow the slack of the hops after it, and keeps that when the trace stops there.
+constexpr Duration kSlackOfUntracedHops = 3 * kHopSlack;
 
 /// A trace passes a link's queues, but not the bytes that its connection has already taken.
 constexpr double kBytesAhead = 256 << 10;
@@ -62,24 +64,37 @@ bool Auditor::affords(size_t traces) {
 bool Auditor::audit(NodeId peer, const LivePlan& plan, uint64_t generation, const Listener& listener) {
   const auto sent = plan.sent_at(generation, exchange_.context.now());
   if (!sent) return false;
-  const wire::Plan& laid = plan.layout.plan;
-  auto paths = covering_paths(laid);
-  // A probe has one path, and its own budget.
+  auto paths = covering_paths(plan.layout.plan);
   if (paths.size() > 1 && !affords(paths.size())) return false;
-  for (std::vector<uint16_t>& path : paths) {
-    Inquiry inquiry{peer, {laid.vertices.front()}, {}, *sent, {}, listener};
-    for (uint16_t number : path) {
-      inquiry.route.push_back(laid.vertices[laid.edges[number].to]);
-      inquiry.links.push_back({{}, std::min(laid.edges[number].symbols, laid.source_symbols)});
-    }
-    launch(std::move(inquiry), {{}, std::move(path), plan.id(), generation});
-  }
+  for (std::vector<uint16_t>& path : paths)
+    trace_path({.peer = peer, .sent = *sent, .listener = listener}, plan, generation, std::move(path));
   return true;
 }
 
+void Auditor::audit_probe(NodeId peer, const LivePlan& probe, size_t links, const Listener& listener) {
+  const auto sent = probe.sent_at(0, exchange_.context.now());
+  if (!sent) return;
+  std::vector<uint16_t> path = covering_paths(probe.layout.plan).front();
+  path.resize(std::min(links, path.size()));
+  trace_path({.peer = peer, .sent = *sent, .listener = listener}, probe, 0, std::move(path));
+}
+
+void Auditor::trace_path(Inquiry inquiry, const LivePlan& plan, uint64_t generation, std::vector<uint16_t> path) {
+  const wire::Plan& laid = plan.layout.plan;
+  inquiry.route = {laid.vertices.front()};
+  for (uint16_t number : path) {
+    inquiry.route.push_back(laid.vertices[laid.edges[number].to]);
+    inquiry.links.push_back({{}, std::min(laid.edges[number].symbols, laid.source_symbols)});
+  }
+  launch(std::move(inquiry), {{}, std::move(path), plan.id(), generation});
+}
+
 void Auditor::trace_route(NodeId peer, const wire::Route& route) {
-  if (!affords(kRouteTraceCost)) return;
-  launch({peer, route, std::vector<TracedLink>(route.size() - 1), exchange_.context.now()}, {});
+  if (affords(kRouteTraceCost)) knock(peer, route, {});
+}
+
+void Auditor::knock(NodeId peer, const wire::Route& route, const Listener& listener) {
+  launch({peer, route, std::vector<TracedLink>(route.size() - 1), exchange_.context.now(), {}, listener}, {});
 }
 
 void Auditor::launch(Inquiry inquiry, wire::TraceQuery query) {
@@ -89,6 +104,7 @@ void Auditor::launch(Inquiry inquiry, wire::TraceQuery query) {
   inquiry.lag = health_.lag();
   // Lag gathers at a few busy nodes, and any one hop may take all of this.
   Duration timeout = kLagReserve * inquiry.lag;
+  if (exchange_.context.network().is_relay(inquiry.route.back())) timeout += kSlackOfUntracedHops;
   for (size_t hop = inquiry.links.size(); hop-- > 0;) {
     inquiry.links[hop].latency = latency_of(exchange_.context.network(), std::span(inquiry.route).subspan(hop, 2));
     timeout += 2 * inquiry.links[hop].latency + health_.lag() +
@@ -126,7 +142,7 @@ void Auditor::weigh(const Inquiry& inquiry, const TraceResult& result) {
     if (verdict.fault == LinkFault::kSlow) {
       health_.slow(link);
     } else if (verdict.fault && health_.fail(link, *verdict.fault, unanswered ? inquiry.traced : inquiry.sent)) {
-      alarm_(link, inquiry.peer);
+      alarm_(link, *verdict.fault, inquiry.peer);
     }
     if (inquiry.listener && !result.late) inquiry.listener(link, verdict);
   }

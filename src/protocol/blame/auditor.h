@@ -11,7 +11,7 @@ class Auditor {
   /// Hears each verdict on a link. Late replies give none.
   using Listener = std::function<void(LinkEnds, const Verdict&)>;
   /// Hears of each link that starts to fail, and of the bank that was being reached.
-  using Alarm = std::function<void(LinkEnds, NodeId peer)>;
+  using Alarm = std::function<void(LinkEnds, LinkFault, NodeId peer)>;
 
   Auditor(Exchange& exchange, Health& health, Meter& meter, Alarm alarm);
 
@@ -20,6 +20,10 @@ class Auditor {
   bool audit(NodeId peer, const LivePlan& plan, uint64_t generation, const Listener& listener = {});
   /// Asks only how far the route answers.
   void trace_route(NodeId peer, const wire::Route& route);
+  /// These two are on the prober's budget. The first asks about a probe's first `links` links, and the second
+  /// whether a route answers.
+  void audit_probe(NodeId peer, const LivePlan& probe, size_t links, const Listener& listener);
+  void knock(NodeId peer, const wire::Route& route, const Listener& listener);
 
  private:
   struct Inquiry {
@@ -34,6 +38,7 @@ class Auditor {
 
   [[nodiscard]] std::vector<std::vector<uint16_t>> covering_paths(const wire::Plan& plan) const;
   bool affords(size_t traces);
+  void trace_path(Inquiry inquiry, const LivePlan& plan, uint64_t generation, std::vector<uint16_t> path);
   void launch(Inquiry inquiry, wire::TraceQuery query);
   void weigh(const Inquiry& inquiry, const TraceResult& result);
 

@@ -100,8 +100,4 @@ std::optional<double> Outlook::exposure(const planner::Plan& plan) const {
   return sum / plan.source_symbols;
 }
 
-bool Outlook::is_doubted(const planner::Route& route) const {
-  return exposure(planner::plan_of_stripes(1, {{route, 1}})) != 0.0;
-}
-
 }  // namespace relaymesh::protocol

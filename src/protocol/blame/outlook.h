@@ -39,7 +39,6 @@ class Outlook {
   [[nodiscard]] bool map_allows(const planner::Plan& plan) const;
   /// What the plan's doubtful links and relays add, as a share of the usual cost. Nothing if it uses a closed one.
   [[nodiscard]] std::optional<double> exposure(const planner::Plan& plan) const;
-  [[nodiscard]] bool is_doubted(const planner::Route& route) const;
 
  private:
   const planner::PricedGraph& graph(double usual_cost, bool hopeful);

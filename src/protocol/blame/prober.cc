@@ -11,6 +11,8 @@ constexpr Duration kLeastGap = 25ms;
 constexpr Duration kUrgentInterval = 200ms;
 constexpr Duration kFirstInterval = 400ms;
 constexpr Duration kLongestInterval = 8s;
+/// An erratic relay passes some probes, so one try does not settle it.
+constexpr uint32_t kMostExplorations = 4;
 constexpr int kTurnsWhenClosed = 3;
 constexpr int kAgePerInterval = 12;
 constexpr Duration kLeastExplorationGap = 150ms;
@@ -21,6 +23,14 @@ constexpr double kTypicalCost = 0.05;
 constexpr double kDearestProbe = 20;
 constexpr size_t kLeastProbeBytes = 300;
 constexpr size_t kMostProbeBytes = 1500;
+
+bool is_out(std::optional<LinkFault> fault) { return fault == LinkFault::kDown || fault == LinkFault::kSilent; }
+
+planner::Route cheapest(const planner::PricedGraph& graph, NodeId from, NodeId to,
+                        const planner::Conditions& avoiding) {
+  auto routes = planner::disjoint_routes(graph, {.from = from, .to = to, .avoiding = &avoiding});
+  return routes.empty() ? planner::Route{} : std::move(routes.front());
+}
 
 }  // namespace
 
@@ -33,8 +43,9 @@ Prober::Prober(Exchange& exchange, Outlook& outlook, Auditor& auditor, Meter& me
       timer_(context_.runtime, [this] { on_timer(); }),
       audit_timer_(context_.runtime, [this] { audit_sent(); }) {}
 
-void Prober::watch(LinkEnds link, NodeId peer) {
-  watches_[link] = {peer, context_.now(), context_.now() + kFirstInterval};
+void Prober::watch(LinkEnds link, LinkFault fault, NodeId peer) {
+  watches_[link] = {
+      .peer = peer, .began = context_.now(), .next = context_.now() + kFirstInterval, .is_out = is_out(fault)};
   // A busy relay is silent now and then. Exploring at once would find more such silences than it began with.
   watches_[link].explores_now = !outlook_.health().was_only_silent(link);
   // Re-planning comes first.
@@ -75,16 +86,19 @@ void Prober::on_timer() {
   for (const auto& [since, link] : due) {
     if (!affords_a_probe()) break;
     Watch& watch = watches_.at(link);
-    probe(link, watch.peer);
+    const bool knocks = watch.is_out && !urgent_;
+    test(link, watch.peer, knocks, [this, ends = link, knocks](LinkEnds judged, const Verdict& verdict) {
+      if (judged == ends) on_retest(ends, verdict, knocks);
+    });
+    watch.explores_now = watch.explores_now || knocks;
     // A closed relay has several links under test, and one that passes hurries the rest.
     const int turns = closed.contains(link.from) || closed.contains(link.to) ? kTurnsWhenClosed : 1;
     watch.next = now + std::clamp((now - watch.began) / kAgePerInterval, turns * kFirstInterval, kLongestInterval);
-    watch.explores_now = true;
   }
   for (auto& [link, watch] : watches_) {
-    if (std::exchange(watch.explores_now, false) && watch.explorations_left > 0) {
-      --watch.explorations_left;
-      explore(link, watch.peer);
+    if (std::exchange(watch.explores_now, false) && watch.explorations < kMostExplorations) {
+      explore(link, watch);
+      ++watch.explorations;
     }
     timer_.set_by(std::max(urgent_ ? std::min(next_round_, watch.next) : watch.next, now + kLeastGap));
   }
@@ -94,8 +108,22 @@ bool Prober::affords_a_probe() {
   return budget_.take(context_.now(), std::min(static_cast<double>(outlook_.health().dearness()), kDearestProbe));
 }
 
-void Prober::explore(LinkEnds link, NodeId peer) {
+void Prober::on_retest(LinkEnds link, const Verdict& verdict, bool was_knock) {
+  const auto found = watches_.find(link);
+  if (found == watches_.end()) return;
+  Watch& watch = found->second;
+  watch.is_out = watch.is_out && is_out(verdict.fault);
+  if (was_knock && watch.is_out) return;
+  if (was_knock) watch.next = context_.now();
+  // Most attackers have moved on by now, so exploring by probes waits until the link has failed again.
+  watch.explores_now = watch.explores_now || !was_knock;
+  timer_.set_within(2ms);
+}
+
+void Prober::explore(LinkEnds link, const Watch& watch) {
   const network::Network& network = context_.network();
+  // One round of knocks closes a relay that is simply out. Any other takes probes.
+  const bool knocks = watch.is_out && watch.explorations == 0;
   for (NodeId relay : outlook_.health().ends_in_question(link)) {
     Instant& explored = explored_[relay];
     if (context_.now() - explored < kLeastExplorationGap) continue;
@@ -104,62 +132,86 @@ void Prober::explore(LinkEnds link, NodeId peer) {
     for (LinkId id : relay == link.to ? network.links_to(relay) : network.links_from(relay)) {
       const LinkEnds other{network.link(id).from, network.link(id).to};
       const bool is_ours = (network.is_relay(other.from) || other.from == context_.self()) &&
-                           (network.is_relay(other.to) || other.to == peer);
+                           (network.is_relay(other.to) || other.to == watch.peer);
       if (is_ours && !outlook_.health().is_failing(other)) others.push_back(other);
     }
     for (uint32_t tries = 0; tries <= outlook_.health().most_bad() && !others.empty() && affords_a_probe(); ++tries) {
       std::swap(others[context_.runtime.random().below(others.size())], others.back());
-      probe(others.back(), peer);
+      test(others.back(), watch.peer, knocks);
       others.pop_back();
     }
   }
 }
 
-std::optional<planner::Route> Prober::route_across(LinkEnds link, NodeId peer) const {
-  planner::Conditions avoiding{outlook_.health().conditions().closed_relays};
-  const auto cheapest = [&](const planner::PricedGraph& graph, NodeId from, NodeId to) {
-    auto routes = planner::disjoint_routes(graph, {.from = from, .to = to, .avoiding = &avoiding});
-    return routes.empty() ? planner::Route{} : std::move(routes.front());
-  };
+std::optional<planner::Route> Prober::route_through(LinkEnds link) const {
+  const planner::Conditions& known = outlook_.health().conditions();
+  planner::Conditions avoiding{known.closed_relays, known.closed_links};
   avoiding.closed_relays.erase(link.from);
   avoiding.closed_relays.insert(link.to);
-  // Failing links are dear rather than closed, so that a link behind another that fails is still tried.
-  planner::Route route = link.from == context_.self()
-                             ? planner::Route{link.from}
-                             : cheapest(outlook_.hopeful(kTypicalCost), context_.self(), link.from);
-  if (route.empty()) return std::nullopt;
-  avoiding.closed_relays.erase(link.to);
-  avoiding.closed_relays.insert(route.begin() + 1, route.end());
-  const planner::Route rest =
-      context_.network().is_relay(link.to) ? cheapest(outlook_.whole(), link.to, peer) : planner::Route{};
+  const NodeId self = context_.self();
+  planner::Route route =
+      link.from == self ? planner::Route{self} : cheapest(outlook_.brief(), self, link.from, avoiding);
+  // A link behind another that fails is still tried.
+  avoiding.closed_links.clear();
+  if (route.empty()) route = cheapest(outlook_.hopeful(kTypicalCost), self, link.from, avoiding);
+  if (route.empty() || route.size() >= wire::kMaxRouteNodes) return std::nullopt;
   route.push_back(link.to);
-  if (!rest.empty()) route.insert(route.end(), rest.begin() + 1, rest.end());
-  return route.size() <= wire::kMaxRouteNodes ? std::optional(std::move(route)) : std::nullopt;
+  return route;
 }
 
-void Prober::probe(LinkEnds link, NodeId peer) {
-  auto route = route_across(link, peer);
+planner::Route Prober::onward_from(const planner::Route& route) const {
+  const planner::PricedGraph& graph = outlook_.whole();
+  std::vector<std::optional<NodeId>> came_from(context_.network().nodes().size());
+  for (NodeId node : route) came_from[index(node)] = node;
+  std::vector<NodeId> queue{route.back()};
+  for (size_t next = 0; next < queue.size(); ++next) {
+    const NodeId node = queue[next];
+    if (context_.network().is_relay(node)) {
+      for (uint32_t place : graph.arcs_from(node)) {
+        const NodeId to = graph.arcs()[place].to;
+        if (came_from[index(to)] || (next == 0 && outlook_.health().is_failing({node, to}))) continue;
+        came_from[index(to)] = node;
+        queue.push_back(to);
+      }
+    } else if (context_.network().find_session(context_.self(), node) != nullptr) {
+      planner::Route rest;
+      for (NodeId at = node; at != route.back(); at = *came_from[index(at)]) rest.insert(rest.begin(), at);
+      return rest;
+    }
+  }
+  return {};
+}
+
+void Prober::test(LinkEnds link, NodeId peer, bool knocks, Auditor::Listener listener) {
+  auto route = route_through(link);
   if (!route) return;
+  // A relay that spoils what it sends shows only on the next link. The rest just makes a probe look like a session's.
+  const size_t traced_links = route->size();
+  const planner::Route rest = context_.network().is_relay(link.to) ? onward_from(*route) : planner::Route{};
+  if (route->size() + rest.size() <= wire::kMaxRouteNodes) route->insert(route->end(), rest.begin(), rest.end());
+  if (!knocks) return probe(std::move(*route), traced_links, peer, std::move(listener));
+  route->resize(std::min(route->size(), traced_links + 1));
+  auditor_.knock(peer, *route, listener);
+}
+
+void Prober::probe(planner::Route route, size_t traced_links, NodeId peer, Auditor::Listener listener) {
   // The session that found the failure may have left the map, and others still need the link.
-  const network::Session* session = context_.network().find_session(context_.self(), peer);
+  const network::Session* session = context_.network().find_session(context_.self(), route.back());
   auto plan = std::make_unique<LivePlan>(exchange_, session != nullptr ? *session : network::Session{},
-                                         planner::plan_of_stripes(1, {{std::move(*route), 1}}), nullptr);
+                                         planner::plan_of_stripes(1, {{std::move(route), 1}}), nullptr);
   Random& random = context_.runtime.random();
   const Bytes nothing(kLeastProbeBytes + random.below(kMostProbeBytes - kLeastProbeBytes));
   const wire::GenerationHeader header{plan->take_number(context_.now()), plan->coder->geometry_for(nothing.size())};
   plan->station().emit(header, plan->coder->code(header, {nothing}, random));
   meter_.count_plan(peer, *plan);
   meter_.count_generation(peer, *plan, header, 0, Meter::Use::kControl);
-  sent_.push_back({peer, std::move(plan)});
+  sent_.push_back({peer, std::move(plan), traced_links, std::move(listener)});
   audit_timer_.set_within(kHeadStart);
 }
 
 void Prober::audit_sent() {
-  for (const Sent& sent : std::exchange(sent_, {})) {
-    auditor_.audit(sent.peer, *sent.plan, 0, [this](LinkEnds link, const Verdict& verdict) {
-      if (verdict.carried && watches_.contains(link) && !outlook_.health().is_failing(link)) timer_.set_within(2ms);
-    });
-  }
+  for (const Sent& sent : std::exchange(sent_, {}))
+    auditor_.audit_probe(sent.peer, *sent.plan, sent.traced_links, sent.listener);
 }
 
 }  // namespace relaymesh::protocol

@@ -6,13 +6,14 @@
 namespace relaymesh::protocol {
 
 /// Tests failing links until they work again, and tries their ends by other links to tell a bad relay from a bad
-/// link. A probe is a real generation on a real plan, which no relay can tell from a small one on one route.
+/// link. Only a probe can show that a link works: a real generation on a real plan, which no relay can tell from a
+/// small one on one route. A knock, which is a trace alone, costs far less and can show that it is still out.
 class Prober {
  public:
   Prober(Exchange& exchange, Outlook& outlook, Auditor& auditor, Meter& meter);
 
   /// The link has started to fail on the way to `peer`.
-  void watch(LinkEnds link, NodeId peer);
+  void watch(LinkEnds link, LinkFault fault, NodeId peer);
   /// Tests it soon, if it is failing.
   void hurry(LinkEnds link);
   /// While a session falls short, all failing links are tested often and at the same moments.
@@ -23,20 +24,27 @@ class Prober {
     NodeId peer{};
     Instant began;
     Instant next;
-    /// An erratic relay passes some probes, so one try does not settle it.
-    uint32_t explorations_left = 4;
-    bool explores_now = true;
+    uint32_t explorations = 0;
+    bool explores_now = false;
+    /// No trace has crossed the link since it began to fail, so knocks will do.
+    bool is_out = false;
   };
   struct Sent {
     NodeId peer{};
     std::unique_ptr<LivePlan> plan;
+    size_t traced_links = 0;
+    Auditor::Listener listener;
   };
 
   void on_timer();
   bool affords_a_probe();
-  void explore(LinkEnds link, NodeId peer);
-  void probe(LinkEnds link, NodeId peer);
-  [[nodiscard]] std::optional<planner::Route> route_across(LinkEnds link, NodeId peer) const;
+  void on_retest(LinkEnds link, const Verdict& verdict, bool was_knock);
+  void explore(LinkEnds link, const Watch& watch);
+  void test(LinkEnds link, NodeId peer, bool knocks, Auditor::Listener listener = {});
+  void probe(planner::Route route, size_t traced_links, NodeId peer, Auditor::Listener listener);
+  [[nodiscard]] std::optional<planner::Route> route_through(LinkEnds link) const;
+  /// The fewest further hops to any peer.
+  [[nodiscard]] planner::Route onward_from(const planner::Route& route) const;
   void audit_sent();
 
   Exchange& exchange_;

@@ -10,7 +10,7 @@ constexpr Duration kLagging = 400ms;
 constexpr Duration kLeastGap = 150ms;
 constexpr Duration kLongestGap = 3s;
 constexpr Duration kWidenFor = 10s;
-constexpr Duration kReturnAfter = 10s;
+constexpr Duration kReturnAfter = 30s;
 
 }  // namespace
 
@@ -30,7 +30,9 @@ void ControlRoutes::on_new_epoch() {
 bool ControlRoutes::review(const network::Session& session, double usual_cost) {
   Outlook& outlook = services_.outlook;
   const Context& context = services_.exchange.context;
-  const auto is_doubted = [&](const wire::Route& route) { return outlook.is_doubted(route); };
+  const auto is_closed = [&](const wire::Route& route) {
+    return !outlook.exposure(planner::plan_of_stripes(1, {{route, 1}}));
+  };
   const bool widen = context.now() < widened_until_;
   const bool may_return = detoured_ && context.now() > chosen_ + kReturnAfter;
   if (widen == widened_ && !may_return && reviewed_version_) {
@@ -38,14 +40,11 @@ bool ControlRoutes::review(const network::Session& session, double usual_cost) {
     if (context.now() < chosen_ + std::min<Duration>(kLeastGap * services_.health.dearness(), kLongestGap))
       return false;
     if (std::exchange(*reviewed_version_, outlook.version()) == outlook.version()) return false;
-
-    if (std::ranges::none_of(routes_, is_doubted)) return false;
+    if (std::ranges::none_of(routes_, is_closed)) return false;
   }
   const size_t wanted = std::min<size_t>(session.z + (widen ? 2 : 1), wire::kMaxAckRoutes);
-  const planner::RouteQuery query{session.from, session.to, wanted, session.unit};
-  auto routes = control_routes(outlook.brief(), query);
-  if (std::ranges::any_of(routes, is_doubted)) routes = control_routes(outlook.hopeful(usual_cost), query);
   usual_cost_ = usual_cost;
+  auto routes = choose({session.from, session.to, wanted, session.unit});
   reviewed_version_ = outlook.version();
   widened_ = widen;
   chosen_ = context.now();
@@ -57,6 +56,24 @@ bool ControlRoutes::review(const network::Session& session, double usual_cost) {
   for (const wire::Route& route : routes_)
     round_trip_ = std::max(round_trip_, 2 * latency_of(context.network(), route));
   return true;
+}
+
+std::vector<wire::Route> ControlRoutes::choose(const planner::RouteQuery& query) const {
+  Outlook& outlook = services_.outlook;
+  const planner::Conditions& doubts = outlook.doubts();
+  if (doubts.link_surcharges.empty()) return control_routes(outlook.brief(), query);
+  if (query.unit == network::FailureUnit::kRelay) {
+    planner::Conditions doubted{doubts.closed_relays};
+    for (const auto& [relay, surcharge] : doubts.relay_surcharges) doubted.closed_relays.insert(relay);
+    for (const auto& [link, surcharge] : doubts.link_surcharges) doubted.closed_links.insert(link);
+    for (const planner::Conditions* avoiding : {&std::as_const(doubted), &doubts}) {
+      planner::RouteQuery narrowed = query;
+      narrowed.avoiding = avoiding;
+      auto routes = control_routes(outlook.brief(), narrowed);
+      if (routes.size() == query.most) return routes;
+    }
+  }
+  return control_routes(outlook.hopeful(usual_cost_), query);
 }
 
 std::vector<wire::Route> ControlRoutes::for_try(uint32_t tries) const {

@@ -17,7 +17,7 @@ class ControlRoutes {
   [[nodiscard]] std::vector<wire::Route> for_try(uint32_t tries) const;
   [[nodiscard]] Duration round_trip() const { return round_trip_; }
 
-  /// Moves off doubtful links. Returns whether the routes changed.
+  /// Moves off closed links, and then off doubtful ones too. Returns whether the routes changed.
   bool review(const network::Session& session, double usual_cost);
   void on_new_map();
   /// A copy of an acknowledgement came by this route. Returns whether it is one of the usual.
@@ -25,6 +25,8 @@ class ControlRoutes {
   void on_new_epoch();
 
  private:
+  [[nodiscard]] std::vector<wire::Route> choose(const planner::RouteQuery& query) const;
+
   Services& services_;
   NodeId peer_;
   std::vector<wire::Route> routes_;

@@ -73,7 +73,8 @@ void Sender::review_plans(Instant learned) {
 }
 
 void Sender::review_routes() {
-  const bool in_use = is_busy() || !transmitter_;
+  // A change costs as much as two acknowledgements, and the failure may be over before the session next sends.
+  const bool in_use = has_work() || !transmitter_;
   if (!in_use && context_.now() - checked_ > kFollowUpFor) return;
   if (!session_.routes.review(book().session(), book().usual_cost()) || !transmitter_) return;
   caller_.poll();
