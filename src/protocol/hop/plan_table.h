@@ -1,5 +1,6 @@
 #pragma once
 
+#include <boost/container/flat_map.hpp>
 #include <list>
 
 #include "protocol/hop/station.h"
@@ -67,7 +68,8 @@ class PlanTable {
   Terminus* terminus_;
   std::unordered_map<wire::PlanId, std::weak_ptr<InstalledPlan>> plans_;
   /// Where forgotten plans had got to, so that replaying one forwards nothing twice. The newer half, and the older.
-  std::array<std::unordered_map<wire::PlanId, uint64_t>, 2> floors_;
+  /// Flat, since thousands of small and lasting nodes would each pin a page among the buffers.
+  std::array<boost::container::flat_map<wire::PlanId, uint64_t>, 2> floors_;
   std::unordered_map<NodeId, Sponsor> sponsors_;
   Timer sweep_timer_;
 };
