@@ -13,8 +13,6 @@ namespace {
 constexpr double kFinestCostsPerDollar = 1e9;
 /// Leaves room in a Cost for the sum over the longest route.
 constexpr double kDearestCost = 1e13;
-/// In time a probe goes on from every relay, and a tree for each would take memory by the square of the map.
-constexpr size_t kRelayTrees = 61;
 
 double costs_per_dollar(const network::Network& network, const Conditions& conditions) {
   double dearest = 0;
@@ -41,7 +39,7 @@ PricedGraph::PricedGraph(const network::Network& network, const Conditions& cond
     : network_(network),
       costs_per_dollar_(costs_per_dollar(network, conditions)),
       capacity_(idle_room(network)),
-      trees_(kRelayTrees + network.nodes().size()) {
+      trees_(network.nodes().size()) {
   const double scale = costs_per_dollar_;
   std::vector<Cost> link_costs(network.links().size());
   std::ranges::transform(network.links(), link_costs.begin(),
@@ -92,13 +90,9 @@ Cost PricedGraph::cost_of(const Route& route) const {
   return cost;
 }
 
-std::shared_ptr<const std::vector<Cost>> PricedGraph::costs_from(NodeId sender) const {
-  Tree& tree = trees_[network_.is_relay(sender) ? index(sender) % kRelayTrees : kRelayTrees + index(sender)];
-  const std::lock_guard lock(tree.mutex);
-  if (!tree.costs || tree.root != sender) {
-    tree.root = sender;
-    tree.costs = std::make_shared<const std::vector<Cost>>(grow_tree(sender));
-  }
+const std::vector<Cost>& PricedGraph::costs_from(NodeId sender) const {
+  Tree& tree = trees_[index(sender)];
+  std::call_once(tree.grown, [&] { tree.costs = grow_tree(sender); });
   return tree.costs;
 }
 

@@ -1,7 +1,6 @@
 #pragma once
 
 #include <limits>
-#include <memory>
 #include <mutex>
 #include <span>
 
@@ -48,13 +47,12 @@ class PricedGraph {
   [[nodiscard]] Cost cost_of(const Route& route) const;
 
   /// The cost of the cheapest route to each relay. Other sites count as unreachable.
-  [[nodiscard]] std::shared_ptr<const std::vector<Cost>> costs_from(NodeId sender) const;
+  [[nodiscard]] const std::vector<Cost>& costs_from(NodeId sender) const;
 
  private:
   struct Tree {
-    std::mutex mutex;
-    NodeId root{};
-    std::shared_ptr<const std::vector<Cost>> costs;
+    std::once_flag grown;
+    std::vector<Cost> costs;
   };
 
   void add_arcs(const std::vector<Cost>& link_costs, const std::vector<Cost>& node_costs, bool either_direction);
@@ -68,7 +66,6 @@ class PricedGraph {
   std::vector<uint32_t> into_;
   std::vector<uint32_t> by_tail_;
   std::vector<uint32_t> from_;
-  /// A few that relays share, then one for each node, of which only the sites' are used.
   mutable std::vector<Tree> trees_;
 };
 

@@ -25,8 +25,8 @@ RouteFlow::RouteFlow(const PricedGraph& graph, NodeId from, NodeId to, FlowLimit
       on_arc_(graph.arcs().size()),
       across_(graph.network().nodes().size()) {
   RM_CHECK(from != to);
-  const auto costs = graph.costs_from(from);
-  for (Vertex vertex = 0; vertex < labels_.size(); ++vertex) labels_[vertex].from_sender = (*costs)[vertex / 2];
+  const std::vector<Cost>& costs = graph.costs_from(from);
+  for (Vertex vertex = 0; vertex < labels_.size(); ++vertex) labels_[vertex].from_sender = costs[vertex / 2];
   close(to);
 }
 

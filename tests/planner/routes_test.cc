@@ -20,26 +20,6 @@ Conditions random_conditions(Random& random, const network::Network& network) {
           .link_surcharges = {{any_link(), 0.05}}};
 }
 
-TEST(PricedGraph, KeepsEverySitesTreeAndFewOfTheRelays) {
-  constexpr size_t kNodes = 300;
-  std::vector<network::Node> nodes{{.name = "site", .kind = network::NodeKind::kSite}};
-  std::vector<network::Link> links;
-  for (size_t node = 1; node < kNodes; ++node) {
-    nodes.push_back({.name = std::to_string(node)});
-    links.push_back({static_cast<NodeId>(node - 1), static_cast<NodeId>(node), 0.01, 100, 1});
-  }
-  const network::Network chain(std::move(nodes), std::move(links), {});
-  const PricedGraph graph(chain);
-  std::vector<std::weak_ptr<const std::vector<Cost>>> trees;
-  for (size_t node = 0; node < kNodes; ++node) {
-    const auto costs = graph.costs_from(static_cast<NodeId>(node));
-    ASSERT_EQ(costs->at(node), 0);
-    trees.emplace_back(costs);
-  }
-  EXPECT_FALSE(trees.front().expired());
-  EXPECT_LT(std::ranges::count_if(trees, [](const auto& tree) { return !tree.expired(); }), 100);
-}
-
 TEST(DisjointRoutes, AreAsManyAndAsCheapAsBruteForceFinds) {
   size_t several = 0;
   for (uint64_t seed = 0; seed < 800; ++seed) {
