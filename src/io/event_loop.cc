@@ -25,11 +25,21 @@ constexpr size_t kMostDiskThreads = 16;
 constexpr int kBackgroundNiceness = 19;
 /// Tasks beget tasks. Following them this far before polling again lets their writes leave together.
 constexpr int kRoundsInATurn = 8;
-/// Time awake adds to the load, and sleep takes off half its length. So a loop is busy after this long
-/// without a break, or when it is awake for more than a third of the time.
-constexpr Duration kBusyLoad = 2ms;
 /// How long a busy loop that gathers its input sleeps, unless a timer is due.
 constexpr Duration kGatherTime = 1ms;
+
+/// Time awake adds to it, and time asleep takes off a part of its length. So it is high after `threshold` without a
+/// break, or when the loop is awake for more than 1 / (1 + `sleep_divisor`) of the time.
+struct Load {
+  Duration threshold;
+  int sleep_divisor;
+  Duration level{};
+
+  void add(Duration awake, Duration asleep) {
+    level = std::max(std::min(level + awake, 2 * threshold) - asleep / sleep_divisor, Duration::zero());
+  }
+  [[nodiscard]] bool is_high(Duration awake_since) const { return level + awake_since > threshold; }
+};
 
 std::atomic<int> signal_pipe_input{-1};
 
@@ -93,9 +103,9 @@ struct EventLoop::State {
     }
     const int count = should_gather(timeout) ? gather(timeout) : wait_for_events(epoll.get(), events, timeout);
     sleeping = false;
-    load = std::min(load + (slept_at - woke_at), 2 * kBusyLoad);
-    woke_at = loop.now();
-    load = std::max(load - (woke_at - slept_at) / 2, Duration::zero());
+    const Duration awake = slept_at - std::exchange(woke_at, loop.now());
+    brief_load.add(awake, woke_at - slept_at);
+    lasting_load.add(awake, woke_at - slept_at);
 
     ready = std::span(events).first(std::max(count, 0));
     for (const epoll_event& event : ready) {
@@ -136,7 +146,7 @@ struct EventLoop::State {
   bool run_compute_jobs() {
     if (compute_jobs.empty()) return false;
     for (Job& job : std::exchange(compute_jobs, {})) {
-      if (loop.busy()) {
+      if (loop.overworked()) {
         submit(compute_pool, std::move(job));
       } else {
         std::exchange(job.work, nullptr)();
@@ -179,7 +189,9 @@ struct EventLoop::State {
   std::span<epoll_event> ready;
   Random random = Random::from_system();
   Instant woke_at;
-  Duration load{};
+  Load brief_load{.threshold = 2ms, .sleep_divisor = 2};
+  /// One large batch is a few milliseconds of work, and is through sooner on the loop than by way of other threads.
+  Load lasting_load{.threshold = 30ms, .sleep_divisor = 1};
   bool gathers_input = false;
   int waiting_writers = 0;
 
@@ -260,7 +272,9 @@ void EventLoop::stop_on_termination() {
 
 void EventLoop::gather_input_when_busy() { state_->gathers_input = true; }
 
-bool EventLoop::busy() const { return state_->load + (now() - state_->woke_at) > kBusyLoad; }
+bool EventLoop::busy() const { return state_->brief_load.is_high(now() - state_->woke_at); }
+
+bool EventLoop::overworked() const { return state_->lasting_load.is_high(now() - state_->woke_at); }
 
 Instant EventLoop::now() const { return std::chrono::time_point_cast<Duration>(std::chrono::steady_clock::now()); }
 

@@ -33,8 +33,10 @@ class EventLoop final : public Runtime {
   /// frames and their writes leave together. Timers are not delayed.
   void gather_input_when_busy();
 
-  /// Whether the loop has lately had little time to sleep, so that handing work to a thread pays.
+  /// Whether the loop has lately had little time to sleep.
   [[nodiscard]] bool busy() const;
+  /// Whether that has lasted for longer than a burst, so that handing work to a thread pays.
+  [[nodiscard]] bool overworked() const;
 
   [[nodiscard]] Instant now() const override;
   [[nodiscard]] WallTime wall_time() const override;

@@ -17,7 +17,7 @@ namespace {
 
 /// Of a streamed answer, passed to its connection at a time if the source has it ready.
 constexpr size_t kGatheredBytes = 1024 * 1024;
-/// A connection leaves the server's loop once it has found it busy this many times more often than not.
+/// A connection leaves the server's loop once it has found it overworked this many times more often than not.
 constexpr int kMostStrain = 8;
 
 /// New requests get this much of each turn of the loop. With thousands waiting, they would otherwise keep it from
@@ -333,7 +333,7 @@ void Server::admit(Descriptor socket) {
     return;
   }
   // The number says which loop has the connection.
-  const bool here = options.threads == 0 || !loop_.busy();
+  const bool here = options.threads == 0 || !loop_.overworked();
   const ConnectionId id = next_id_ * shards_.size() + (here ? 0 : 1 + next_id_ % options.threads);
   ++next_id_;
   clients_[id] = {};
@@ -353,7 +353,7 @@ Server::Client& Server::note_event(ConnectionId id) {
   if (options.threads == 0 || &shard_of(id) != &shards_.front() || client.strain == kMostStrain) return client;
   // A retired connection lingers, and must not take the place that its successor needs.
   if (clients_.size() >= options.max_connections / 2) return client;
-  client.strain = std::max(0, client.strain + (loop_.busy() ? 1 : -1));
+  client.strain = std::max(0, client.strain + (loop_.overworked() ? 1 : -1));
   if (client.strain == kMostStrain) tell_connection(id, [](HttpConnection& connection) { connection.retire(); });
   return client;
 }

@@ -54,7 +54,7 @@ struct HttpServerOptions {
   std::string certificate_file;
   std::string key_file;
   /// Threads for sockets and parsing. They start when needed, and take the connections that arrive while the loop
-  /// is busy. A connection that keeps finding the loop busy is closed after an answer, so that its successor gets one.
+  /// is overworked. A connection that keeps finding it so is closed after an answer, so that its successor gets one.
   size_t threads = 0;
   size_t max_connections = 16384;
   /// How long a client may take over a request's head, or stay silent in mid-body or between requests.

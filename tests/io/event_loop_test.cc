@@ -96,16 +96,34 @@ TEST(EventLoop, FinishesEveryKindOfJobOnItsOwnThread) {
   EXPECT_TRUE(run_until(loop, [&] { return done == 300; }));
 }
 
-TEST(EventLoop, HandsComputeToAWorkerOnceItIsBusy) {
+TEST(EventLoop, HandsComputeToAWorkerOnceItIsOverworked) {
   EventLoop loop;
   std::thread::id worker;
   loop.post([&] {
-    while (!loop.busy()) std::this_thread::yield();
+    while (!loop.overworked()) std::this_thread::yield();
     loop.offload(
         Work::kCompute, [&] { worker = std::this_thread::get_id(); }, [&] { loop.stop(); });
   });
   loop.run();
   EXPECT_NE(worker, std::this_thread::get_id());
+}
+
+TEST(EventLoop, ComputesForItselfInABurst) {
+  EventLoop loop;
+  std::thread::id worker;
+  bool overworked = false;
+  loop.post([&] {
+    while (!loop.busy()) std::this_thread::yield();
+    loop.offload(
+        Work::kCompute, [&] { worker = std::this_thread::get_id(); },
+        [&] {
+          overworked = loop.overworked();
+          loop.stop();
+        });
+  });
+  loop.run();
+  // Unless this thread was kept from its processor meanwhile.
+  EXPECT_TRUE(worker == std::this_thread::get_id() || overworked);
 }
 
 TEST(EventLoop, MissesNoInputAndNoTaskThatComesWhileItGathers) {
