@@ -1,5 +1,6 @@
 // Usage: bench_versus_isal LIBISAL.so...
 // GB/s of output for recoding and decoding, with set-up, inversion and allocation, beside each ISA-L named.
+// Each ISA-L runs twice: on the path that it picks for this processor, and on the one that it has for AVX2 alone.
 #include <dlfcn.h>
 #include <fmt/core.h>
 
@@ -15,9 +16,8 @@ using coding::Symbols;
 
 class Isal {
  public:
-  explicit Isal(const char* path) : library_(dlopen(path, RTLD_NOW | RTLD_LOCAL | RTLD_DEEPBIND)) {
-    if (library_ == nullptr) throw std::runtime_error(dlerror());
-  }
+  Isal(const char* path, const char* encoder)
+      : library_(dlopen(path, RTLD_NOW | RTLD_LOCAL | RTLD_DEEPBIND)), encode_(find<Encode>(encoder)) {}
 
   void recode(const Symbols& input, size_t outputs, Random& random) const {
     const Buffer weights = noise(outputs * input.count, random);
@@ -35,7 +35,9 @@ class Isal {
  private:
   template <typename Function>
   Function* find(const char* name) const {
-    return reinterpret_cast<Function*>(dlsym(library_, name));
+    void* function = library_ != nullptr ? dlsym(library_, name) : nullptr;
+    if (function == nullptr) throw std::runtime_error(dlerror());
+    return reinterpret_cast<Function*>(function);
   }
 
   void apply(ByteView weights, size_t outputs, std::initializer_list<ByteView> parts) const {
@@ -59,7 +61,7 @@ class Isal {
   using Encode = void(int, int, int, const uint8_t*, const uint8_t**, uint8_t**);
   void* library_;
   InitTables* init_tables_ = find<InitTables>("ec_init_tables");
-  Encode* encode_ = find<Encode>("ec_encode_data");
+  Encode* encode_;
 };
 
 struct Shape {
@@ -104,11 +106,14 @@ void compare(const Shape& shape, const std::vector<Isal>& libraries, Random& ran
 
 int main(int argc, char** argv) {
   using namespace relaymesh;
-  const std::vector<bench::Isal> libraries(argv + 1, argv + argc);
+  std::vector<bench::Isal> libraries;
+  for (const char* path : std::span(argv + 1, argv + argc)) {
+    for (const char* encoder : {"ec_encode_data", "ec_encode_data_avx2"}) libraries.emplace_back(path, encoder);
+  }
   Random random = Random::from_seed(1);
   fmt::print("{:25}", "GB/s of output");
   for (const field::Kernels* kernels : field::supported_kernels()) fmt::print("{:>10}", kernels->name);
-  for (int i = 1; i < argc; ++i) fmt::print("   ISA-L {}", i);
+  for (int i = 1; i < argc; ++i) fmt::print("   ISA-L {}  its avx2", i);
   fmt::print("\n");
   for (const bench::Shape& shape : bench::kShapes) bench::compare(shape, libraries, random);
 }

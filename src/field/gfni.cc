@@ -11,7 +11,6 @@
 
 #define RM_GFNI __attribute__((target("avx512f,avx512bw,avx512vl,gfni")))
 #define RM_GFNI_INLINE __attribute__((always_inline)) RM_GFNI
-#define RM_UNROLL _Pragma("GCC unroll 16")
 
 namespace relaymesh::field {
 namespace {
@@ -24,7 +23,6 @@ constexpr size_t kFewRows = 4;
 constexpr size_t kAnyInputs = 0;
 /// How much of each input serves every output before the next part is read.
 constexpr size_t kBandBytes = 4096;
-constexpr int kThreeWayXor = 0x96;
 constexpr uint32_t kFourTimes = 0x01010101;
 
 /// Selects as many bytes of a vector at `from` as come before `end`.

@@ -2,12 +2,18 @@
 
 #include "field/kernels.h"
 
+#define RM_UNROLL _Pragma("GCC unroll 16")
+
 namespace relaymesh::field {
 
 extern const Kernels kPortableKernels;
 #if defined(__x86_64__)
 extern const Kernels kAvx2Kernels;
+extern const Kernels kAvx512Kernels;
 extern const Kernels kGfniKernels;
+
+/// As a truth table for AVX-512.
+inline constexpr int kThreeWayXor = 0x96;
 #endif
 
 /// The sum of a word's eight bytes.

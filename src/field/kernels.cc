@@ -16,6 +16,7 @@ std::vector<const Kernels*> supported_kernels() {
   if (__builtin_cpu_supports("gfni") && __builtin_cpu_supports("avx512bw") && __builtin_cpu_supports("avx512vl")) {
     supported.push_back(&kGfniKernels);
   }
+  if (__builtin_cpu_supports("avx512bw")) supported.push_back(&kAvx512Kernels);
   if (__builtin_cpu_supports("avx2")) supported.push_back(&kAvx2Kernels);
 #endif
   supported.push_back(&kPortableKernels);

@@ -1,0 +1,117 @@
+#pragma once
+
+#include <algorithm>
+#include <utility>
+
+#include "field/instruction_sets.h"
+#include "field/scalar.h"
+
+// Products by looking up each byte's two nibbles, for vectors of any width. A function's instruction set cannot be a
+// template's parameter, so the file that includes this names it in RM_TARGET.
+#ifndef RM_TARGET
+#define RM_TARGET
+#endif
+#define RM_TARGET_INLINE __attribute__((always_inline)) RM_TARGET
+
+namespace relaymesh::field {
+
+/// `Set` gives the vector, a few instructions on it, and the most outputs whose sums fit its registers.
+template <typename Set>
+class NibbleTiles {
+ public:
+  static void combine(Weights weights, InputRows in, OutputRows out, size_t bytes) {
+    static constexpr auto kBands = list_bands(std::make_index_sequence<Set::kTileRows>());
+    if (bytes < kVectorBytes) return Set::kNarrower.combine(weights, in, out, bytes);
+    if (out.empty()) return;
+    // Tiles of about one height, since a short one splits as many bytes for less work.
+    const size_t tiles = (out.size() + Set::kTileRows - 1) / Set::kTileRows;
+    const size_t height = (out.size() + tiles - 1) / tiles;
+    const size_t band_bytes = tiles == 1 ? bytes : kBandBytes;
+    for (size_t at = 0; at < bytes; at += band_bytes) {
+      for (size_t r = 0; r < out.size(); r += height) {
+        kBands[std::min(height, out.size() - r) - 1](weights.from_row(r), in, &out[r], at,
+                                                     std::min(bytes, at + band_bytes));
+      }
+    }
+  }
+
+  RM_TARGET static void eliminate(uint8_t* rows, size_t count, uint8_t* pivot, size_t column, size_t bytes) {
+    const Nibbles scale = products_of(inverse(pivot[column]));
+    for (size_t at = 0; at < bytes; at += kVectorBytes) {
+      Set::store(pivot + at, add_product(Vector{}, scale, split(pivot + at)));
+    }
+    for (size_t r = 0; r < count; ++r, rows += bytes) {
+      if (rows == pivot) continue;
+      const Nibbles products = products_of(rows[column]);
+      for (size_t at = 0; at < bytes; at += kVectorBytes) {
+        Set::store(rows + at, add_product(Set::load(rows + at), products, split(pivot + at)));
+      }
+    }
+  }
+
+ private:
+  using Vector = decltype(Set::load(nullptr));
+  static constexpr size_t kVectorBytes = sizeof(Vector);
+  static constexpr size_t kTileVectors = 2;
+  /// How much of each input serves every output before the next part is read.
+  static constexpr size_t kBandBytes = 2048;
+
+  /// A vector's low and high nibbles, or a weight's products with every low and high nibble.
+  struct Nibbles {
+    Vector low;
+    Vector high;
+  };
+
+  RM_TARGET_INLINE static Nibbles split(const uint8_t* from) {
+    constexpr long long kLowNibbles = 0x0f0f0f0f0f0f0f0f;
+    const Vector bytes = Set::load(from);
+    return {bytes & kLowNibbles, Set::shift_down_a_nibble(bytes) & kLowNibbles};
+  }
+
+  RM_TARGET_INLINE static Nibbles products_of(uint8_t weight) {
+    return {Set::repeat(kNibbleProducts[weight].low.data()), Set::repeat(kNibbleProducts[weight].high.data())};
+  }
+
+  RM_TARGET_INLINE static Vector add_product(Vector sum, const Nibbles& products, const Nibbles& bytes) {
+    return Set::add(sum, Set::look_up(products.low, bytes.low), Set::look_up(products.high, bytes.high));
+  }
+
+  template <size_t kRows, size_t kVectors>
+  RM_TARGET_INLINE static void make_tile(Weights weights, InputRows in, uint8_t* const* out, size_t at) {
+    Vector sums[kRows * kVectors] = {};
+    if (weights.addends != nullptr) {
+      RM_UNROLL for (size_t i = 0; i < kRows * kVectors; ++i) {
+        sums[i] = Set::load(weights.addends[i / kVectors] + at + i % kVectors * kVectorBytes);
+      }
+    }
+    for (size_t c = 0; c < in.size(); ++c) {
+      Nibbles bytes[kVectors];
+      RM_UNROLL for (size_t v = 0; v < kVectors; ++v) bytes[v] = split(in[c] + at + v * kVectorBytes);
+      RM_UNROLL for (size_t r = 0; r < kRows; ++r) {
+        const Nibbles products = products_of(weights.row(r)[c]);
+        RM_UNROLL for (size_t v = 0; v < kVectors; ++v) {
+          sums[r * kVectors + v] = add_product(sums[r * kVectors + v], products, bytes[v]);
+        }
+      }
+    }
+    RM_UNROLL for (size_t i = 0; i < kRows * kVectors; ++i) {
+      Set::store(out[i / kVectors] + at + i % kVectors * kVectorBytes, sums[i]);
+    }
+  }
+
+  template <size_t kRows>
+  RM_TARGET static void combine_band(Weights weights, InputRows in, uint8_t* const* out, size_t at, size_t end) {
+    constexpr size_t kTileBytes = kTileVectors * kVectorBytes;
+    for (; at + kTileBytes <= end; at += kTileBytes) make_tile<kRows, kTileVectors>(weights, in, out, at);
+    // The last vector overlaps the one before it, and writes the same bytes there.
+    for (; at < end; at += kVectorBytes) make_tile<kRows, 1>(weights, in, out, std::min(at, end - kVectorBytes));
+  }
+
+  /// One function for each number of outputs, from one up.
+  template <size_t... kIndex>
+  static constexpr auto list_bands(std::index_sequence<kIndex...>) {
+    return std::array{combine_band<kIndex + 1>...};
+  }
+};
+
+}  // namespace relaymesh::field
