@@ -3,19 +3,12 @@
 #include <CLI/CLI.hpp>
 
 #include "base/files.h"
-#include "coordinator/allocation_cache.h"
 #include "lab/timings.h"
 #include "planner/baselines.h"
-#include "virtual_lab.h"
+#include "support/virtual_lab.h"
 
 namespace relaymesh {
 namespace {
-
-planner::Allocation allocation_for(const network::Network& network, const coordinator::PlanningSettings& settings) {
-  const network::Map map{.version = 1, .network = network, .enrolments{network.nodes().size(), {.keys = {{}}}}};
-  auto cached = coordinator::find_cached(settings, map);
-  return cached ? std::move(cached->allocation) : planner::allocate(network);
-}
 
 double three_copies_dollars(const lab::Workload& workload) {
   const planner::PricedGraph graph(workload.network, {});
@@ -50,7 +43,7 @@ int run(int argc, char** argv) {
     fmt::print(stderr, "{}\n", workload.error().message);
     return 1;
   }
-  testing::VirtualLab lab(*workload, allocation_for(workload->network, settings), seed);
+  testing::VirtualLab lab(*workload, testing::allocation_for(workload->network, settings), seed);
   const lab::Record record = lab.run();
   const lab::Timings timings = lab::measure_timings(*workload, record);
   uint64_t generations = 0;

@@ -9,6 +9,7 @@ namespace {
 
 constexpr double kUnsentBytes = 128 * 1024;
 constexpr size_t kUnreadBytes = 512 * 1024;
+constexpr size_t kReadBytes = 256 * 1024;
 constexpr Duration kBlockedLimit = 10s;
 
 }  // namespace
@@ -45,6 +46,7 @@ class VirtualNode::Socket : public std::enable_shared_from_this<Socket> {
 
   void lose_frames() {
     frames_.clear();
+    frames_in_turn_ = 0;
     unread_bytes_ = 0;
   }
 
@@ -70,10 +72,24 @@ class VirtualNode::Socket : public std::enable_shared_from_this<Socket> {
            owner_.neighbours_[peer.id()].writing_stalled;
   }
 
+  /// Links are read in turn, a bounded amount at a time.
+  void take_turn() {
+    size_t bytes = 0;
+    for (const auto& [arrival, frame] : frames_) {
+      if (arrival > mesh_.time.now() || bytes >= kReadBytes) break;
+      bytes += frame.size();
+      read_at_ = peer.work_on(frame.size());
+      ++frames_in_turn_;
+    }
+  }
+
   void pump() {
     wake_id_ = 0;
     const Instant now = mesh_.time.now();
     while (!frames_.empty() && frames_.front().first <= now && !blocked()) {
+      if (frames_in_turn_ == 0) take_turn();
+      if (read_at_ > now) break;
+      --frames_in_turn_;
       const Buffer frame = std::move(frames_.front().second);
       frames_.pop_front();
       unread_bytes_ -= frame.size() + wire::kLinkOverheadBytes;
@@ -81,7 +97,9 @@ class VirtualNode::Socket : public std::enable_shared_from_this<Socket> {
     }
     if (!frames_.empty()) {
       const Instant arrival = frames_.front().first;
-      if (now < arrival + kBlockedLimit) {
+      if (read_at_ > now) {
+        wake_at(read_at_);
+      } else if (now < arrival + kBlockedLimit) {
         wake_at(now < arrival ? arrival : arrival + kBlockedLimit);
       } else if (is_open()) {
         lose_frames();
@@ -113,6 +131,8 @@ class VirtualNode::Socket : public std::enable_shared_from_this<Socket> {
   double bytes_per_second_ = 0;
   Instant busy_until_;
   std::deque<std::pair<Instant, Buffer>> frames_;
+  Instant read_at_;
+  size_t frames_in_turn_ = 0;
   size_t unread_bytes_ = 0;
   bool wants_room_ = false;
   TimerId wake_id_ = 0;
@@ -152,6 +172,7 @@ void VirtualNode::send(NodeId neighbour, wire::Frame frame) {
   RM_CHECK(frame.size() > 0 && frame.size() <= wire::kMaxFrameBytes);
   const auto found = neighbours_.find(neighbour);
   if (found == neighbours_.end() || !found->second.socket) return;
+  work_on(frame.size());
   sent_bytes += frame.size() + wire::kLinkOverheadBytes;
   if (mesh_.on_send) mesh_.on_send(*this, neighbour, frame);
   found->second.socket->write(wire::join(frame));

@@ -1,9 +1,18 @@
 #include "support/virtual_process.h"
 
+#include <algorithm>
 #include <cmath>
 #include <utility>
 
 namespace relaymesh::testing {
+namespace {
+
+// About what a relay takes, in or out.
+constexpr double kSecondsPerFrame = 15e-6;
+constexpr double kSecondsPerByte = 0.5e-9;
+constexpr double kSecondsToWake = 30e-6;
+
+}  // namespace
 
 VirtualProcess::VirtualProcess(VirtualTime& time, double clock_rate)
     : time_(time),
@@ -24,7 +33,7 @@ Runtime::TimerId VirtualProcess::schedule(Instant when, Task task) {
 
 Runtime::TimerId VirtualProcess::schedule_at_true_time(Instant when, Task task) {
   const TimerId id = ++last_id_;
-  if (alive_) tasks_.try_emplace(tasks_.end(), id, time_.schedule(when, [this, id] { run(id); }), std::move(task));
+  if (alive_) tasks_.try_emplace(tasks_.end(), id, time_.schedule(when, [this, id] { run_in_turn(id); }), std::move(task));
   return id;
 }
 
@@ -38,6 +47,28 @@ void VirtualProcess::offload(Work kind, Task job, Task done) {
     job();
     schedule(now() + Duration(random_.below(200)), done);
   });
+}
+
+void VirtualProcess::move_to(VirtualMachine& machine, int threads) {
+  machine_ = &machine;
+  threads_ = threads;
+  machine.processes.push_back(this);
+}
+
+Instant VirtualProcess::work_on(size_t bytes) {
+  const Instant now = time_.now();
+  if (machine_ == nullptr) return now;
+  double others = 0;
+  for (const VirtualProcess* other : machine_->processes)
+    others += other != this && other->busy_until_ > now ? other->threads_ : 0;
+  double seconds = busy_until_ < now ? kSecondsToWake : 0;
+  if (bytes > 0) seconds += kSecondsPerFrame + kSecondsPerByte * static_cast<double>(bytes);
+  return busy_until_ = std::max(busy_until_, now) + from_seconds(seconds * std::max(1.0, (others + threads_) / machine_->cores));
+}
+
+void VirtualProcess::run_in_turn(TimerId id) {
+  if (machine_ == nullptr) return run(id);
+  tasks_.at(id).first = time_.schedule(work_on(0), [this, id] { run(id); });
 }
 
 void VirtualProcess::run(TimerId id) {

@@ -6,6 +6,14 @@
 
 namespace relaymesh::testing {
 
+class VirtualProcess;
+
+/// Processors that some processes share evenly. A process that is on none takes no time at all.
+struct VirtualMachine {
+  double cores = 1;
+  std::vector<const VirtualProcess*> processes;
+};
+
 /// One process's runtime on a shared virtual time. It has its own clocks, and can be paused and killed.
 class VirtualProcess : public Runtime {
  public:
@@ -27,6 +35,11 @@ class VirtualProcess : public Runtime {
   void pause() { paused_ = true; }
   void resume();
 
+  /// From now on its work takes time, and the machine must outlast it. Each thread adds a relay's work.
+  void move_to(VirtualMachine& machine, int threads = 1);
+  /// Queues the handling of a frame of this size, or of a task. Returns the true time at which that is done.
+  Instant work_on(size_t bytes);
+
   Duration wall_offset{};
   /// The longest that a disk job waits to start.
   Duration disk_delay = 2ms;
@@ -38,12 +51,16 @@ class VirtualProcess : public Runtime {
  private:
   TimerId schedule_at_true_time(Instant when, Task task);
   void run(TimerId id);
+  void run_in_turn(TimerId id);
 
   VirtualTime& time_;
   Random random_;
   double clock_rate_;
   Instant true_start_;
   Instant own_start_;
+  VirtualMachine* machine_ = nullptr;
+  int threads_ = 1;
+  Instant busy_until_;
   bool alive_ = true;
   bool paused_ = false;
   TimerId last_id_ = 0;

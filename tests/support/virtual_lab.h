@@ -3,6 +3,7 @@
 #include <deque>
 
 #include "adversary/bad_relay.h"
+#include "coordinator/settings.h"
 #include "lab/record.h"
 #include "planner/allocation.h"
 #include "protocol/endpoint.h"
@@ -10,21 +11,33 @@
 
 namespace relaymesh::testing {
 
+/// From the cache, if a lab run has left it there.
+planner::Allocation allocation_for(const network::Network& network, const coordinator::PlanningSettings& settings);
+
 /// Plays a lab's workload on virtual time, with the real transport of every session and streams of zeros in place of
-/// batches. Processors and disks are never busy, so what is slow here is slow by the protocol's design. Only faults
-/// on relays are played.
+/// batches. Disks are never busy, nor processors but for the crowded nodes', so what is slow here is slow by the
+/// protocol's design. Only faults on relays are played.
 class VirtualLab {
  public:
   VirtualLab(const lab::Workload& workload, const planner::Allocation& allocation, uint64_t seed);
   ~VirtualLab();
 
+  /// Moves these regions or nodes onto one machine.
+  void crowd(const std::vector<std::string>& places, double cores, bool only_relays = false);
   /// Fills in what `lab::measure_timings` reads.
-  lab::Record run();
+  lab::Record run(Duration patience = 20s);
+  /// By the nodes that are running.
+  [[nodiscard]] uint64_t shed_frames() const;
   [[nodiscard]] std::vector<protocol::SessionReport> reports() const;
 
   /// From the start of the trace, without what attackers added.
   double dollars = 0;
   uint64_t frames = 0;
+  uint64_t delivered_bytes = 0;
+  /// Those that the crowded nodes were sent, other than symbols.
+  uint64_t crowded_control_frames = 0;
+  std::set<NodeId> honest_relays_named;
+  Task on_second = [] {};
 
  private:
   class Stream;
@@ -52,6 +65,8 @@ class VirtualLab {
   void look_at_all();
 
   const lab::Workload& workload_;
+  VirtualMachine machine_;
+  std::set<NodeId> crowded_;
   VirtualMesh mesh_;
   Instant start_;
   lab::Record record_;

@@ -1,15 +1,16 @@
-#include "virtual_lab.h"
+#include "support/virtual_lab.h"
 
 #include <utility>
 
 #include "base/codec.h"
+#include "coordinator/allocation_cache.h"
 #include "planner/thinnest_cut.h"
 
 namespace relaymesh::testing {
 namespace {
 
 constexpr Duration kSettle = 4s;
-constexpr Duration kPatience = 20s;
+constexpr int kGatewayThreads = 4;
 constexpr Duration kSync = 2ms;
 // As in the lab.
 constexpr Duration kLookEvery = 100ms;
@@ -22,6 +23,12 @@ Buffer zeros(uint64_t most) {
 }
 
 }  // namespace
+
+planner::Allocation allocation_for(const network::Network& network, const coordinator::PlanningSettings& settings) {
+  const network::Map map{.version = 1, .network = network, .enrolments{network.nodes().size(), {.keys = {{}}}}};
+  auto cached = coordinator::find_cached(settings, map);
+  return cached ? std::move(cached->allocation) : planner::allocate(network);
+}
 
 /// Both ends of one session. A status counts the batches that have arrived whole, and stands for their receipts.
 class VirtualLab::Stream : public protocol::StreamSource, public protocol::StreamSink {
@@ -57,6 +64,7 @@ class VirtualLab::Stream : public protocol::StreamSource, public protocol::Strea
 
   void on_data(Buffer bytes) override {
     delivered_ += bytes.size();
+    lab_.delivered_bytes += bytes.size();
     receiving_->consumed(bytes.size());
     const size_t before = arrived_;
     while (arrived_ < batches_.size() && batches_[arrived_].second <= delivered_) ++arrived_;
@@ -147,8 +155,24 @@ VirtualLab::~VirtualLab() {
 
 void VirtualLab::start(NodeId relay) {
   VirtualNode& node = mesh_.spawn(relay);
+  if (crowded_.contains(relay)) node.move_to(machine_);
   relays_[relay] = {&node, adversary::BadRelay::create(node, node, node, mesh_.map(), mesh_.credentials(relay))};
   node.start(*relays_[relay].core);
+}
+
+void VirtualLab::crowd(const std::vector<std::string>& places, double cores, bool only_relays) {
+  machine_.cores = cores;
+  const auto joins = [&](NodeId id) {
+    const network::Node& node = mesh_.network().node(id);
+    return std::ranges::count(places, node.region) + std::ranges::count(places, node.name) > 0 &&
+           crowded_.insert(id).second;
+  };
+  for (const auto& [id, relay] : relays_) {
+    if (joins(id)) relay.node->move_to(machine_);
+  }
+  for (const auto& [id, bank] : banks_) {
+    if (!only_relays && joins(id)) bank->node.move_to(machine_, kGatewayThreads);
+  }
 }
 
 void VirtualLab::meter(const VirtualNode& from, NodeId to, const wire::Frame& frame) {
@@ -159,9 +183,10 @@ void VirtualLab::meter(const VirtualNode& from, NodeId to, const wire::Frame& fr
   const network::Link& link = mesh_.network().link(*mesh_.network().link_between(from.id(), to));
   dollars += link.price_per_gb * static_cast<double>(frame.size() + wire::kLinkOverheadBytes) / 1e9;
   ++frames;
+  if (crowded_.contains(to) && !wire::summarise(frame.head)) ++crowded_control_frames;
 }
 
-lab::Record VirtualLab::run() {
+lab::Record VirtualLab::run(Duration patience) {
   look_at_all();
   for (const auto& [at_ms, fault] : workload_.faults)
     mesh_.time.schedule(start_ + from_ms(at_ms), [this, &fault = fault] { play(fault); });
@@ -170,7 +195,7 @@ lab::Record VirtualLab::run() {
     record_.submissions.push_back({.batch = batch, .accepted = true});
     streams_[workload_.batches[batch].session].submit(batch);
   }
-  const Instant end = mesh_.time.now() + kPatience;
+  const Instant end = mesh_.time.now() + patience;
   while (mesh_.time.now() < end && !std::ranges::all_of(streams_, &Stream::is_done)) mesh_.time.run_for(kLookEvery);
   record_.hosts.push_back({.closed_ms = now_ms()});
   return record_;
@@ -180,6 +205,13 @@ std::vector<protocol::SessionReport> VirtualLab::reports() const {
   std::vector<protocol::SessionReport> reports;
   for (const auto& [id, bank] : banks_) lab::append(reports, bank->endpoint->sessions());
   return reports;
+}
+
+uint64_t VirtualLab::shed_frames() const {
+  uint64_t shed = 0;
+  for (const auto& [id, relay] : relays_) shed += relay.core->counters().dropped_frames["shed"];
+  for (const auto& [id, bank] : banks_) shed += bank->endpoint->counters().dropped_frames["shed"];
+  return shed;
 }
 
 void VirtualLab::play(const lab::Fault& fault) {
@@ -246,7 +278,14 @@ void VirtualLab::look(NodeId bank) {
 }
 
 void VirtualLab::look_at_all() {
-  for (const auto& [id, bank] : banks_) look(id);
+  for (const auto& [id, bank] : banks_) {
+    look(id);
+    for (const protocol::Suspect& suspect : bank->endpoint->health().suspects) {
+      if (std::ranges::count(record_.spells, index(suspect.relay), &lab::Spell::place) == 0)
+        honest_relays_named.insert(suspect.relay);
+    }
+  }
+  if (mesh_.time.now() > start_ && (mesh_.time.now() - start_) % 1s == 0s) on_second();
   mesh_.time.schedule(mesh_.time.now() + kLookEvery, [this] { look_at_all(); });
 }
 
