@@ -30,11 +30,11 @@ class EndpointCore final : public Endpoint, private Site {
         outlook_(context_.keyring, health_, options.replanning),
         detours_(runtime, context_.keyring),
         meter_(context_.keyring, health_),
+        uplinks_(exchange_, meter_, std::bind_front(&EndpointCore::on_uplink_silent, this)),
         auditor_(exchange_, health_, meter_, std::bind_front(&Prober::watch, &prober_)),
         prober_(exchange_, outlook_, auditor_, meter_),
-        services_{exchange_, health_, outlook_,
-                  detours_,  meter_,  auditor_,
-                  owner,     options, static_cast<wire::Incarnation>(runtime.random().next())},
+        services_{exchange_, health_,  outlook_, detours_, meter_,
+                  uplinks_,  auditor_, owner,    options,  static_cast<wire::Incarnation>(runtime.random().next())},
         refiner_(runtime, outlook_, senders_) {
     if (options.refining && options.recoding) services_.on_traffic = [this] { refiner_.wake(); };
     follow_map();
@@ -83,16 +83,20 @@ class EndpointCore final : public Endpoint, private Site {
     prober_.hurry({context_.self(), neighbour});
     for (const auto& [peer, sender] : senders_) sender->caller().hurry();
     for (const auto& [peer, receiver] : receivers_) receiver->on_link_up();
+    uplinks_.on_heard(neighbour);
+    on_uplinks_changed();
   }
 
   void on_link_down(NodeId neighbour, wire::LinkLoss loss) override {
     exchange_.on_link_down(neighbour, loss);
     note_missing_link(neighbour);
+    on_uplinks_changed();
     if (loss == wire::LinkLoss::kSuperseded) hear_displaced(neighbour);
   }
 
   void on_frame(NodeId neighbour, Buffer frame) override {
     if (attach_timer_.armed()) attach();
+    uplinks_.on_heard(neighbour);
     if (!displaced_) exchange_.on_frame(neighbour, std::move(frame));
   }
   void on_writable(NodeId neighbour) override { exchange_.on_writable(neighbour); }
@@ -144,16 +148,26 @@ class EndpointCore final : public Endpoint, private Site {
     for (const auto& [peer, sender] : senders_) sender->attach();
     for (const network::Session& session : context_.network().sessions()) {
       if (session.to != context_.self() || receivers_.contains(session.from) || displaced_) continue;
-      receivers_[session.from] = std::make_unique<Receiver>(
-          exchange_, detours_, decoded_, session.from, services_.incarnation, services_.owner.sink_for(session.from));
+      receivers_[session.from] =
+          std::make_unique<Receiver>(exchange_, detours_, uplinks_, decoded_, session.from, services_.incarnation,
+                                     services_.owner.sink_for(session.from));
     }
     review(false);
   }
 
-  void note_missing_link(NodeId neighbour) {
+  void note_missing_link(NodeId neighbour, LinkFault fault = LinkFault::kDown) {
     const LinkEnds link{context_.self(), neighbour};
-    if (!senders_.empty() && health_.fail(link, LinkFault::kDown, context_.now()))
-      prober_.watch(link, LinkFault::kDown, senders_.begin()->first);
+    if (!senders_.empty() && health_.fail(link, fault, context_.now()))
+      prober_.watch(link, fault, senders_.begin()->first);
+  }
+
+  void on_uplink_silent(NodeId relay, bool is_silent) {
+    is_silent ? note_missing_link(relay, LinkFault::kSilent) : prober_.hurry({context_.self(), relay});
+    on_uplinks_changed();
+  }
+
+  void on_uplinks_changed() {
+    for (const auto& [peer, receiver] : receivers_) receiver->on_uplinks_changed();
   }
 
   void note_missing_links() {
@@ -240,6 +254,7 @@ class EndpointCore final : public Endpoint, private Site {
   }
 
   void on_decodable(const PlanFacts& plan, uint64_t generation, std::vector<coding::Symbols> symbols) override {
+    uplinks_.on_traffic();
     if (Receiver* receiver = find(receivers_, plan.flow.from))
       receiver->on_decodable(plan, generation, std::move(symbols));
   }
@@ -248,6 +263,9 @@ class EndpointCore final : public Endpoint, private Site {
   }
   void on_congestion(const PlanFacts& plan) override {
     if (Receiver* receiver = find(receivers_, plan.flow.from)) receiver->on_congestion();
+  }
+  void on_straggler(const PlanFacts& plan, Duration behind) override {
+    if (Receiver* receiver = find(receivers_, plan.flow.from)) receiver->on_straggler(behind);
   }
   void on_top_up(const PlanFacts& plan) override {
     if (Receiver* receiver = find(receivers_, plan.flow.from)) receiver->on_top_up();
@@ -267,6 +285,7 @@ class EndpointCore final : public Endpoint, private Site {
   Outlook outlook_;
   Detours detours_;
   Meter meter_;
+  Uplinks uplinks_;
   Auditor auditor_;
   Prober prober_;
   Services services_;

@@ -10,7 +10,7 @@
 namespace relaymesh::wire {
 
 /// In the first byte of every frame. It covers the messages inside frames too.
-inline constexpr uint8_t kVersion = 2;
+inline constexpr uint8_t kVersion = 3;
 
 inline constexpr size_t kMaxVertices = 255;
 inline constexpr size_t kMaxEdges = 512;
@@ -39,6 +39,8 @@ inline constexpr Duration kSingleRouteIdleTime = 15s;
 /// How long a node can answer a trace about a generation.
 inline constexpr Duration kGenerationMemory = 6s;
 /// The most of a session's stream that is sent and not yet consumed.
+/// How long a sender believes a receiver that says it is cut off, unless it hears more.
+inline constexpr Duration kCutOffFor = 1500ms;
 inline constexpr uint64_t kMaxWindowBytes = 96 * 1024 * 1024;
 
 }  // namespace relaymesh::wire

@@ -42,7 +42,9 @@ void write(Writer& writer, const Ack& ack) {
       .varint(ack.received - ack.consumed)
       .varint(ack.credit)
       .varint(ack.congestion_marks)
-      .varint(ack.top_ups);
+      .varint(ack.top_ups)
+      .varint(ack.straggled_ms)
+      .varint(ack.cut_off);
   writer.varint(ack.beyond.size());
   uint64_t at = ack.received;
   for (const Range& range : ack.beyond) {
@@ -65,6 +67,8 @@ Ack read_ack(Reader& reader) {
   ack.credit = reader.varint(kMaxWindowBytes);
   ack.congestion_marks = reader.varint();
   ack.top_ups = reader.varint();
+  ack.straggled_ms = reader.varint(kMaxWait / 1ms);
+  ack.cut_off = read_flag(reader);
   ack.beyond.resize(reader.count(kMaxAckRanges));
   uint64_t at = ack.received;
   for (Range& range : ack.beyond) {

@@ -74,6 +74,9 @@ struct Ack {
   std::optional<Bytes> status;
   uint64_t credit = kMaxWindowBytes;  ///< How far beyond `consumed` the sender may go. One generation always may.
   uint64_t top_ups = 0;
+  /// The most by which queued symbols have come after the first of their generation, since the last acknowledgement.
+  uint64_t straggled_ms = 0;
+  bool cut_off = false;  ///< More than z of the receiver's own relays are out, and too few are left.
 };
 
 struct Question {

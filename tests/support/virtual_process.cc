@@ -33,7 +33,8 @@ Runtime::TimerId VirtualProcess::schedule(Instant when, Task task) {
 
 Runtime::TimerId VirtualProcess::schedule_at_true_time(Instant when, Task task) {
   const TimerId id = ++last_id_;
-  if (alive_) tasks_.try_emplace(tasks_.end(), id, time_.schedule(when, [this, id] { run_in_turn(id); }), std::move(task));
+  if (alive_)
+    tasks_.try_emplace(tasks_.end(), id, time_.schedule(when, [this, id] { run_in_turn(id); }), std::move(task));
   return id;
 }
 
@@ -63,7 +64,8 @@ Instant VirtualProcess::work_on(size_t bytes) {
     others += other != this && other->busy_until_ > now ? other->threads_ : 0;
   double seconds = busy_until_ < now ? kSecondsToWake : 0;
   if (bytes > 0) seconds += kSecondsPerFrame + kSecondsPerByte * static_cast<double>(bytes);
-  return busy_until_ = std::max(busy_until_, now) + from_seconds(seconds * std::max(1.0, (others + threads_) / machine_->cores));
+  return busy_until_ =
+             std::max(busy_until_, now) + from_seconds(seconds * std::max(1.0, (others + threads_) / machine_->cores));
 }
 
 void VirtualProcess::run_in_turn(TimerId id) {

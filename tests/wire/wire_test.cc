@@ -58,12 +58,12 @@ TEST(Frames, ComeBackAsTheyWereAndAreRefusedWhenCutShort) {
 
 TEST(Frames, HaveTheDocumentedLayout) {
   EXPECT_THAT(bytes_of(encode(Envelope{false, {NodeId{1}, NodeId{258}}, {5, 300}, {{9}}, {42}})),
-              ::testing::ElementsAre(0x24, 2, 1, 0, 2, 1, 5, 0, 0, 0, 0xac, 2, 1, 9, 0, 0, 0, 0, 0, 0, 0, 42));
+              ::testing::ElementsAre(0x34, 2, 1, 0, 2, 1, 5, 0, 0, 0, 0xac, 2, 1, 9, 0, 0, 0, 0, 0, 0, 0, 42));
 }
 
 TEST(Frames, OfAnotherVersionOrKindAreRefused) {
   Bytes bytes = bytes_of(encode(PlanWanted{}));
-  for (const uint8_t first : {0x12, 0x32, 0x20, 0x27}) {
+  for (const uint8_t first : {0x22, 0x42, 0x30, 0x37}) {
     bytes[0] = first;
     EXPECT_FALSE(frame_again(bytes));
   }

@@ -18,13 +18,19 @@ constexpr int kLagReserve = 4;
 constexpr size_t kRouteTraceCost = 4;
 constexpr size_t kMostCost = 100;
 
+wire::Route route_of(const wire::Plan& plan, std::span<const uint16_t> path) {
+  wire::Route route{plan.vertices.front()};
+  for (uint16_t number : path) route.push_back(plan.vertices[plan.edges[number].to]);
+  return route;
+}
+
+}  // namespace
+
 Duration slack_across(const network::Network& network, NodeId from, NodeId to) {
   const auto link = network.link_between(from, to);
   const double seconds = link ? kBytesAhead * 8 / 1e6 / network.link(*link).capacity_mbps : 0;
   return std::max(kHopSlack, from_seconds(std::min(seconds, to_seconds(wire::kMaxWait))));
 }
-
-}  // namespace
 
 Auditor::Auditor(Exchange& exchange, Health& health, Meter& meter, Alarm alarm)
     : exchange_(exchange), health_(health), meter_(meter), alarm_(std::move(alarm)) {}
@@ -66,8 +72,10 @@ bool Auditor::audit(NodeId peer, const LivePlan& plan, uint64_t generation, cons
   if (!sent) return false;
   auto paths = covering_paths(plan.layout.plan);
   if (paths.size() > 1 && !affords(paths.size())) return false;
-  for (std::vector<uint16_t>& path : paths)
-    trace_path({.peer = peer, .sent = *sent, .listener = listener}, plan, generation, std::move(path));
+  for (std::vector<uint16_t>& path : paths) {
+    if (admits(route_of(plan.layout.plan, path)))
+      trace_path({.peer = peer, .sent = *sent, .listener = listener}, plan, generation, std::move(path));
+  }
   return true;
 }
 
@@ -81,16 +89,13 @@ void Auditor::audit_probe(NodeId peer, const LivePlan& probe, size_t links, cons
 
 void Auditor::trace_path(Inquiry inquiry, const LivePlan& plan, uint64_t generation, std::vector<uint16_t> path) {
   const wire::Plan& laid = plan.layout.plan;
-  inquiry.route = {laid.vertices.front()};
-  for (uint16_t number : path) {
-    inquiry.route.push_back(laid.vertices[laid.edges[number].to]);
-    inquiry.links.push_back({{}, std::min(laid.edges[number].symbols, laid.source_symbols)});
-  }
+  inquiry.route = route_of(laid, path);
+  for (uint16_t number : path) inquiry.links.push_back({{}, std::min(laid.edges[number].symbols, laid.source_symbols)});
   launch(std::move(inquiry), {{}, std::move(path), plan.id(), generation});
 }
 
 void Auditor::trace_route(NodeId peer, const wire::Route& route) {
-  if (affords(kRouteTraceCost)) knock(peer, route, {});
+  if (affords(kRouteTraceCost) && admits(route)) knock(peer, route, {});
 }
 
 void Auditor::knock(NodeId peer, const wire::Route& route, const Listener& listener) {

@@ -5,6 +5,9 @@
 
 namespace relaymesh::protocol {
 
+/// What a trace is allowed across one link, beyond its round trip and the lag.
+Duration slack_across(const network::Network& network, NodeId from, NodeId to);
+
 /// Traces routes and generations, and turns what the hops say into evidence.
 class Auditor {
  public:
@@ -24,6 +27,8 @@ class Auditor {
   /// whether a route answers.
   void audit_probe(NodeId peer, const LivePlan& probe, size_t links, const Listener& listener);
   void knock(NodeId peer, const wire::Route& route, const Listener& listener);
+  /// The prober asks this before either, since slow relays are tested sparingly.
+  bool admits(const wire::Route& route) { return health_.admit_test(route); }
 
  private:
   struct Inquiry {

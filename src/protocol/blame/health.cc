@@ -121,8 +121,29 @@ void Health::answered_late(LinkEnds link) {
   update();
 }
 
-bool Health::may_be_slow(const Doubt& doubt) const {
-  return is_outage(doubt.fault) && is_lagging() && doubt.tested < doubt.since + kSilenceUnderLag;
+void Health::lagged(LinkEnds link, Duration lag) {
+  lag_.add(link, lag);
+  // What this gateway was itself late in reading says nothing of the other end.
+  slow_nodes_.on_answer(keyring_.network(), link, link.from == keyring_.self() ? lag - lag_.own() : lag,
+                        runtime_.now());
+}
+
+Duration Health::lag_on(std::span<const wire::Route> routes, uint32_t z) const {
+  if (slow_nodes_.is_calm()) return lag();
+  std::vector<NodeId> nodes;
+  for (const wire::Route& route : routes) nodes.insert(nodes.end(), route.begin(), route.end());
+  return std::max(lag(), slow_nodes_.lag_at(keyring_.network(), nodes, z, runtime_.now()));
+}
+
+bool Health::may_be_slow(LinkEnds link, const Doubt& doubt) const {
+  if (!is_outage(doubt.fault) || doubt.tested >= doubt.since + kSilenceUnderLag) return false;
+  if (is_lagging()) return true;
+  const auto was_slow = [&](NodeId node) { return slow_nodes_.was_slow_since(node, doubt.since); };
+  // Neighbours often share a machine, and the furthest behind is not heard at all.
+  const auto seems_starved = [&](NodeId end) {
+    return was_slow(end) || std::ranges::count_if(keyring_.network().neighbours(end), was_slow) > most_bad_;
+  };
+  return doubt.fault == LinkFault::kSilent && (seems_starved(link.from) || seems_starved(link.to));
 }
 
 void Health::heard_from(NodeId site) {
@@ -188,7 +209,7 @@ planner::Conditions Health::closures_confirmed_since(Instant since) const {
   return closures([&](LinkEnds link, const Doubt& doubt) {
     const auto heard = heard_.find(link.to);
     const bool site_lives = heard != heard_.end() && heard->second > since + kProofOfLife;
-    return doubt.tested_before >= since && !may_be_slow(doubt) &&
+    return doubt.tested_before >= since && !may_be_slow(link, doubt) &&
            (!keyring_.is_site(link.to) || !is_outage(doubt.fault) || site_lives);
   });
 }
@@ -272,8 +293,8 @@ void Health::note_spells() {
 }
 
 std::set<NodeId> Health::suspects() const {
-  const auto has_lasted = [this](LinkEnds, const Doubt& doubt) {
-    return doubt.closes() && !may_be_slow(doubt) && doubt.tested >= doubt.since + kNameAfter;
+  const auto has_lasted = [this](LinkEnds link, const Doubt& doubt) {
+    return doubt.closes() && doubt.tested >= doubt.since + kNameAfter && !may_be_slow(link, doubt);
   };
   std::set<NodeId> relays = implicated(has_lasted, closes);
   // An erratic relay lets each link pass now and then, so it is the spell that must last.

@@ -5,8 +5,10 @@
 #include "base/runtime.h"
 #include "planner/conditions.h"
 #include "protocol/blame/lag_gauge.h"
+#include "protocol/blame/slow_nodes.h"
 #include "protocol/hop/keyring.h"
 #include "protocol/reports.h"
+#include "wire/frames.h"
 
 namespace relaymesh::protocol {
 
@@ -24,13 +26,17 @@ class Health {
   /// A link that seemed silent did answer in the end.
   void answered_late(LinkEnds link);
   /// A link took this much longer than its round trip to answer.
-  void lagged(LinkEnds link, Duration lag) { lag_.add(link, lag); }
+  void lagged(LinkEnds link, Duration lag);
+  /// Whether a probe or a trace may take this route now, which it then must.
+  bool admit_test(std::span<const NodeId> route) { return slow_nodes_.admit_test(route, runtime_.now()); }
   /// Most sessions found their generations queued for this long.
   void on_queueing(Duration queued) { lag_.add_queueing(queued); }
   /// There is traffic, so lateness here matters.
   void on_traffic() { lag_.wake(); }
   /// How much longer than by the map any hop may take just now, through no fault of its own.
   [[nodiscard]] Duration lag() const { return lag_.lag(); }
+  /// The same for a session with these routes, which is more if more than z relays near them are late.
+  [[nodiscard]] Duration lag_on(std::span<const wire::Route> routes, uint32_t z) const;
   /// Silence then proves little, and work beyond the batches only makes things worse.
   [[nodiscard]] bool is_lagging() const { return lag() > kLagging; }
   /// What a probe or a trace takes from its budget.
@@ -101,7 +107,7 @@ class Health {
   [[nodiscard]] std::set<NodeId> suspects() const;
   void note_spells();
   [[nodiscard]] planner::Conditions closures(const Filter& counts) const;
-  [[nodiscard]] bool may_be_slow(const Doubt& doubt) const;
+  [[nodiscard]] bool may_be_slow(LinkEnds link, const Doubt& doubt) const;
   void hold(Doubt& doubt, Duration first_time);
   void update();
   void expire();
@@ -115,6 +121,7 @@ class Health {
   std::unordered_map<NodeId, Instant> sluggish_until_;
   std::map<NodeId, Spell> spells_;
   LagGauge lag_;
+  SlowNodes slow_nodes_;
   uint32_t most_bad_ = 1;
   uint64_t failed_tests_ = 0;
   mutable Digest digest_;

@@ -189,8 +189,9 @@ void Prober::test(LinkEnds link, NodeId peer, bool knocks, Auditor::Listener lis
   const size_t traced_links = route->size();
   const planner::Route rest = context_.network().is_relay(link.to) ? onward_from(*route) : planner::Route{};
   if (route->size() + rest.size() <= wire::kMaxRouteNodes) route->insert(route->end(), rest.begin(), rest.end());
+  if (knocks) route->resize(std::min(route->size(), traced_links + 1));
+  if (!auditor_.admits(*route)) return;
   if (!knocks) return probe(std::move(*route), traced_links, peer, std::move(listener));
-  route->resize(std::min(route->size(), traced_links + 1));
   auditor_.knock(peer, *route, listener);
 }
 

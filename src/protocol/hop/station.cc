@@ -139,6 +139,8 @@ void Station::accept(size_t inlet, Passage& passage, const wire::SymbolsFrame& f
   if (terminus_ != nullptr && (frame.marks & ~passage.marks & wire::kMarkCongested) != 0) {
     terminus_->on_congestion(facts_);
   }
+  if (terminus_ != nullptr && (frame.marks & wire::kMarkCongested) != 0)
+    terminus_->on_straggler(facts_, context_.now() - passage.seen);
   if (has_left) {
     if (!passage.owes_more || context_.now() - passage.seen > kTopUpWithin) return context_.tally.drop(Drop::kLate);
     hold(inlet, passage, frame.symbols, bytes);

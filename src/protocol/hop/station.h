@@ -30,6 +30,8 @@ class Terminus {
   virtual void on_decodable(const PlanFacts& plan, uint64_t generation, std::vector<coding::Symbols> symbols) = 0;
   virtual void on_trouble(const PlanFacts& plan, uint64_t generation, bool undecodable) = 0;
   virtual void on_congestion(const PlanFacts& plan) = 0;
+  /// Symbols that queued on their way have come this long after the first of their generation.
+  virtual void on_straggler(const PlanFacts& /*plan*/, Duration /*behind*/) {}
   /// One has been promised.
   virtual void on_top_up(const PlanFacts& plan) = 0;
 };

@@ -17,6 +17,8 @@ constexpr uint64_t kAckEveryBytes = 4 << 20;
 constexpr Duration kLinksSettle = 100ms;
 constexpr Duration kFirstWake = 800ms;
 constexpr Duration kSlowestWake = 30s;
+/// Routes differ in length by less than this.
+constexpr Duration kLeastStraggle = 250ms;
 
 std::optional<wire::Segment> decode_and_open(std::span<const coding::Symbols> symbols, const crypto::Aead& cipher,
                                              uint64_t generation) {
@@ -29,18 +31,20 @@ std::optional<wire::Segment> decode_and_open(std::span<const coding::Symbols> sy
 
 }  // namespace
 
-Receiver::Receiver(Exchange& exchange, Detours& detours, SharedBudget& budget, NodeId peer,
+Receiver::Receiver(Exchange& exchange, Detours& detours, const Uplinks& uplinks, SharedBudget& budget, NodeId peer,
                    wire::Incarnation incarnation, StreamSink& sink)
     : exchange_(exchange),
       context_(exchange.context),
       detours_(detours),
+      uplinks_(uplinks),
       unconsumed_(budget),
       peer_(peer),
       incarnation_(incarnation),
       sink_(sink),
       turn_(turn_of(context_.network(), context_.self(), peer, &network::Session::to)),
-      ack_timer_(context_.runtime, [this] { acknowledge(); }),
-      wake_timer_(context_.runtime, [this] { wake_sender(); }) {
+      ack_timer_(context_.runtime, [this] { acknowledge(stream_->ack_routes); }),
+      wake_timer_(context_.runtime, [this] { wake_sender(); }),
+      warning_timer_(context_.runtime, [this] { warn_sender(); }) {
   on_link_up();
 }
 
@@ -63,6 +67,16 @@ void Receiver::wake_sender() {
   wake_interval_ = std::min(wake_interval_ * 2, kSlowestWake);
 }
 
+void Receiver::warn_sender() {
+  const network::Session* session = context_.network().find_session(peer_, context_.self());
+  if (!stream_ || session == nullptr) return;
+  const bool was_cut_off = std::exchange(stream_->cut_off, uplinks_.cut_off(*session));
+  if (!was_cut_off && !stream_->cut_off) return;
+  // The usual routes may be the very ones that are out.
+  acknowledge(detours_.to(peer_));
+  warning_timer_.set_after(wire::kCutOffFor / 3);
+}
+
 void Receiver::on_hello(const wire::Hello& hello, const wire::Route& back) {
   if (retirements_.has(hello.sender)) return send(back, wire::Displaced{hello.sender});
   auto known = std::ranges::find(half_open_, hello, &HalfOpen::hello);
@@ -83,6 +97,7 @@ void Receiver::confirm(Epoch epoch) {
   last_epoch_ = epoch;
   stream_.emplace(Stream{std::move(epoch)});
   wake_timer_.cancel();
+  on_uplinks_changed();
   sink_.on_open(*this);
 }
 
@@ -177,6 +192,12 @@ void Receiver::on_congestion() {
   acknowledge_within(kAckDelay);
 }
 
+void Receiver::on_straggler(Duration behind) {
+  if (!stream_ || behind < kLeastStraggle) return;
+  stream_->straggled = std::clamp<Duration>(behind, stream_->straggled, wire::kMaxWait);
+  acknowledge_within(kAckDelay);
+}
+
 void Receiver::on_top_up() {
   if (!stream_) return;
   ++stream_->top_ups;
@@ -209,15 +230,18 @@ wire::Ack Receiver::make_ack(bool with_status) const {
           stream_->troubles,
           with_status ? stream_->status : std::nullopt,
           std::min(unconsumed_.most_bytes(), wire::kMaxWindowBytes),
-          stream_->top_ups};
+          stream_->top_ups,
+          static_cast<uint64_t>(stream_->straggled / 1ms),
+          stream_->cut_off};
 }
 
-void Receiver::acknowledge() {
+void Receiver::acknowledge(std::span<const wire::Route> routes) {
   const wire::Message ack = stream_->epoch.seal(make_ack(stream_->status_is_news));
-  for (const wire::Route& route : stream_->ack_routes) send(route, ack);
+  for (const wire::Route& route : routes) send(route, ack);
   acknowledged_ = context_.now();
   if (!stream_->troubles.empty()) trouble_told_ = acknowledged_;
   stream_->troubles.clear();
+  stream_->straggled = {};
   stream_->status_is_news = false;
   stream_->consumed_told = stream_->consumed;
 }

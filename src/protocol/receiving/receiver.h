@@ -7,14 +7,15 @@
 #include "protocol/receiving/reassembly.h"
 #include "protocol/reports.h"
 #include "protocol/shared_budget.h"
+#include "protocol/uplinks.h"
 
 namespace relaymesh::protocol {
 
 /// The receiving end of one session: answers handshakes, fences earlier senders, decodes and acknowledges.
 class Receiver final : public ReceiveChannel {
  public:
-  Receiver(Exchange& exchange, Detours& detours, SharedBudget& budget, NodeId peer, wire::Incarnation incarnation,
-           StreamSink& sink);
+  Receiver(Exchange& exchange, Detours& detours, const Uplinks& uplinks, SharedBudget& budget, NodeId peer,
+           wire::Incarnation incarnation, StreamSink& sink);
 
   /// `back` is the route that the message came by, reversed.
   void on_hello(const wire::Hello& hello, const wire::Route& back);
@@ -22,7 +23,9 @@ class Receiver final : public ReceiveChannel {
   void on_decodable(const PlanFacts& plan, uint64_t generation, std::vector<coding::Symbols> symbols);
   void on_trouble(const PlanFacts& plan, uint64_t generation, bool undecodable);
   void on_congestion();
+  void on_straggler(Duration behind);
   void on_top_up();
+  void on_uplinks_changed() { warning_timer_.set_within(0ms); }
   void on_link_up();
   void on_new_map();
   /// Ends the channel, and waits for a new handshake.
@@ -42,6 +45,8 @@ class Receiver final : public ReceiveChannel {
     uint64_t consumed_told = 0;
     uint64_t congestion_marks = 0;
     uint64_t top_ups = 0;
+    Duration straggled{};
+    bool cut_off = false;
     std::vector<wire::Trouble> troubles;
     std::optional<Bytes> status;
     bool status_is_news = false;
@@ -56,14 +61,16 @@ class Receiver final : public ReceiveChannel {
   void note_trouble(wire::Trouble trouble);
   [[nodiscard]] bool is_current(const PlanFacts& plan);
   [[nodiscard]] wire::Ack make_ack(bool with_status) const;
-  void acknowledge();
+  void acknowledge(std::span<const wire::Route> routes);
   void acknowledge_within(Duration delay);
+  void warn_sender();
   void wake_sender();
   void send(const wire::Route& route, const wire::Message& message);
 
   Exchange& exchange_;
   Context& context_;
   Detours& detours_;
+  const Uplinks& uplinks_;
   SharedBudget::Share unconsumed_;
   NodeId peer_;
   wire::Incarnation incarnation_;
@@ -80,6 +87,7 @@ class Receiver final : public ReceiveChannel {
   Duration wake_interval_{};
   Timer ack_timer_;
   Timer wake_timer_;
+  Timer warning_timer_;
 };
 
 }  // namespace relaymesh::protocol

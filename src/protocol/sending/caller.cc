@@ -38,7 +38,7 @@ void Caller::send(std::span<const wire::Route> routes, const wire::Message& mess
 }
 
 Duration Caller::interval(uint32_t tries) const {
-  const Duration first = routes_.round_trip() * 5 / 4 + kAnswerSlack + 2 * services_.health.lag();
+  const Duration first = routes_.round_trip() * 5 / 4 + kAnswerSlack + 2 * routes_.lag();
   const Duration longest = listener_.has_work() || !asking_.empty() ? kLongestBusyInterval : kLongestIdleInterval;
   return std::min(from_seconds(to_seconds(first) * std::pow(1.25, std::min(tries, 40U))), std::max(first, longest));
 }

@@ -44,6 +44,7 @@ bool ControlRoutes::review(const network::Session& session, double usual_cost) {
   }
   const size_t wanted = std::min<size_t>(session.z + (widen ? 2 : 1), wire::kMaxAckRoutes);
   usual_cost_ = usual_cost;
+  z_ = session.z;
   auto routes = choose({session.from, session.to, wanted, session.unit});
   reviewed_version_ = outlook.version();
   widened_ = widen;

@@ -9,6 +9,8 @@ constexpr uint64_t kMostUnsentBytes = 4 * kMaxGenerationBytes;
 /// The frames of a generation cost the mesh as much processor time as this many bytes do.
 constexpr uint64_t kGenerationLoadBytes = 128 << 10;
 constexpr double kLeastFullGenerationBytes = 4 * kGenerationLoadBytes;
+constexpr Duration kLongestPause = 2s;
+constexpr Duration kCutOffPause = 50ms;
 
 }  // namespace
 
@@ -35,8 +37,9 @@ size_t FlowControl::most_generation_bytes() const {
 bool FlowControl::is_blind() const {
   if (stream_.flights().empty()) return false;
   const Flight& oldest = stream_.flights().begin()->second;
-  return !stream_.is_overtaken(oldest) &&
-         session_.context.now() > oldest.sent + oldest.first_planned + 2 * DelayWindow::kTarget;
+  // Sending it again shows nothing of the queues.
+  return newest_landed_ < oldest.first_sent &&
+         session_.context.now() > oldest.first_sent + oldest.first_planned + 2 * DelayWindow::kTarget;
 }
 
 bool FlowControl::window_has_room(const LivePlan& plan, size_t bytes) const {
@@ -60,10 +63,32 @@ bool FlowControl::uplinks_are_backed_up(const LivePlan& plan) const {
   return backed_up > (pacer_.insists(now) || pacer_.is_within_reserve(now) ? session_.book->session().z : 0);
 }
 
+Instant FlowControl::held_until() const {
+  if (!session_.services.options.replanning) return paused_until_;
+  const bool is_cut_off = session_.services.uplinks.cut_off(session_.book->session());
+  return std::max({paused_until_, peer_cut_off_until_, is_cut_off ? session_.context.now() + kCutOffPause : Instant()});
+}
+
+void FlowControl::on_ack(const wire::Ack& ack) {
+  const Instant now = session_.context.now();
+  credit_bytes_ = ack.credit;
+  peer_cut_off_until_ = ack.cut_off ? now + wire::kCutOffFor : Instant();
+  // The other routes are acknowledged without the slowest, whose queue would grow until it was shed. One relay can
+  // straggle on purpose, so it is waited for only while the session sees delay that z relays cannot cause.
+  if (ack.straggled_ms > 0 && (is_delayed() || session_.routes.lag() > DelayWindow::kTarget))
+    paused_until_ = std::max(paused_until_, now + std::min<Duration>(ack.straggled_ms * 1ms, kLongestPause));
+}
+
 void FlowControl::on_landing(const Landing& landing) {
   is_stalled_ = false;
-  if (!landing.late_by) return;
+  newest_landed_ = std::max(newest_landed_, landing.first_sent);
   const Instant now = session_.context.now();
+  if (!landing.late_by) {
+    // What was resent may have been lost or only slow, but late answers to traces tell which.
+    const Duration lag = session_.routes.lag();
+    if (lag > DelayWindow::kTarget) window_.on_delay({landing.first_sent, now - landing.first_sent}, load_bytes_, now);
+    return;
+  }
   const Delay delay{landing.first_sent, *landing.late_by};
   window_.on_delay(delay, load_bytes_, now);
   if (const auto queued = session_.services.admission.on_delay(session_.peer, delay, now))

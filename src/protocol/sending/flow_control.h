@@ -20,10 +20,11 @@ class FlowControl {
   [[nodiscard]] bool window_has_room(const LivePlan& plan, size_t bytes) const;
   [[nodiscard]] bool uplinks_are_backed_up(const LivePlan& plan) const;
   [[nodiscard]] bool is_delayed() const { return window_.has_limit(); }
+  /// Nothing goes before this, not even a resend. It is asked again then.
+  [[nodiscard]] Instant held_until() const;
   Admission::Seat& seat() { return seat_; }
 
-  /// What the receiver can hold beyond what it has consumed.
-  void on_credit(uint64_t bytes) { credit_bytes_ = bytes; }
+  void on_ack(const wire::Ack& ack);
   void on_landing(const Landing& landing);
   /// A flight is overdue. Until something arrives, the session does not keep the others out.
   void on_stall() { is_stalled_ = true; }
@@ -43,6 +44,9 @@ class FlowControl {
   Admission::Seat seat_;
   uint64_t load_bytes_ = 0;
   uint64_t credit_bytes_ = wire::kMaxWindowBytes;
+  Instant newest_landed_;  ///< When it was first sent.
+  Instant peer_cut_off_until_;
+  Instant paused_until_;
   bool is_stalled_ = false;
 };
 

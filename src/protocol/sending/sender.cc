@@ -116,6 +116,15 @@ SessionState Sender::state() const {
 
 bool Sender::is_busy() const { return has_work() || context_.now() - session_.written < kBusyFor; }
 
+void Sender::on_ack(const wire::Ack& ack) {
+  transmitter_->on_ack(ack);
+  if (!ack.cut_off || book().falls_short() || context_.now() - checked_ < kWordInterval) return;
+  // The receiver's word holds the batches back, but it takes this gateway's own evidence to refuse them.
+  checked_ = context_.now();
+  for (const wire::Route& route : session_.routes.for_try(1))
+    session_.services.auditor.trace_route(session_.peer, route);
+}
+
 void Sender::on_connected() {
   transmitter_.emplace(session_, caller_, *source_, [this] { review(context_.now()); });
   source_->on_open(*transmitter_);

@@ -33,7 +33,7 @@ class Sender final : private Caller::Listener {
  private:
   void on_connected() override;
   void on_disconnected() override;
-  void on_ack(const wire::Ack& ack) override { transmitter_->on_ack(ack); }
+  void on_ack(const wire::Ack& ack) override;
   void on_status(ByteView status) override { source_->on_status(status); }
   void on_presence() override { announce_state(); }
   [[nodiscard]] bool has_work() const override { return transmitter_ && transmitter_->has_work(); }

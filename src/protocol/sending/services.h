@@ -7,6 +7,7 @@
 #include "protocol/sending/admission.h"
 #include "protocol/sending/duty_limit.h"
 #include "protocol/shared_budget.h"
+#include "protocol/uplinks.h"
 
 namespace relaymesh::protocol {
 
@@ -17,6 +18,7 @@ struct Services {
   Outlook& outlook;
   Detours& detours;
   Meter& meter;
+  Uplinks& uplinks;
   Auditor& auditor;
   EndpointOwner& owner;
   EndpointOptions options;

@@ -74,6 +74,7 @@ void Transmitter::write(Buffer bytes, uint64_t following) {
   session_.totals.stream_bytes += bytes.size();
   session_.services.on_traffic();
   session_.services.health.on_traffic();
+  session_.services.uplinks.on_traffic();
   stream_.write(std::move(bytes), following, now);
   flow_.update();
   source_waits_ = source_waits_ || flow_.room() == 0;
@@ -113,7 +114,8 @@ bool Transmitter::send_next() {
   Candidate& candidate = single_route ? book.standby() : lost > 0 ? book.plainest(total) : book.pick(backlog);
   const size_t most = std::min(candidate.most_bytes, backlog.most_generation_bytes);
   size_t bytes = even_part(total, most);
-  const Instant when = std::max(pacer_.next_sending(), lost > 0 ? Instant() : ripe_at(bytes, most));
+  const Instant when =
+      std::max({pacer_.next_sending(), flow_.held_until(), lost > 0 ? Instant() : ripe_at(bytes, most)});
   if (when > context_.now()) {
     pump_timer_.set_by(when);
     return false;
@@ -153,7 +155,7 @@ bool Transmitter::avoids_mixers() const {
 uint8_t Transmitter::patience_on(const LivePlan& plan) const {
   const uint8_t own = session_.patience.at(context_.now(), plan.layout.worst_delay);
   // Stripes wait for nothing. It only keeps the receiver from reporting each one that the lag holds up.
-  return plan.layout.plan.recoded ? own : std::max<int64_t>(own, session_.services.health.lag() / kPatienceStep);
+  return plan.layout.plan.recoded ? own : std::max<int64_t>(own, session_.routes.lag() / kPatienceStep);
 }
 
 std::shared_ptr<LivePlan> Transmitter::live_plan(Candidate& candidate) {
@@ -179,8 +181,7 @@ void Transmitter::launch(const std::shared_ptr<LivePlan>& plan, size_t bytes) {
   flight.plan = plan->id();
   flight.sent = now;
   if (!resent) flight.first_sent = now;
-  flight.due = now + std::max(planned, queued) + kDueSlack + doubled(kResendBackOff, flight.sendings - 1) +
-               4 * session_.services.health.lag();
+  flight.due = now + std::max(planned, queued) + kDueSlack + doubled(kResendBackOff, flight.sendings - 1);
   flight.generation = transmit(plan, offset, flight.bytes, resent ? Meter::Use::kResend : Meter::Use::kData);
   pacer_.on_sent(bytes, now);
   flow_.update();
@@ -219,7 +220,7 @@ void Transmitter::on_ack(const wire::Ack& ack) {
   const Instant now = context_.now();
   const uint64_t window = stream_.window_bytes();
   if (const auto landing = stream_.acknowledge(ack, now, session_.routes.round_trip() / 2)) on_landing(*landing);
-  flow_.on_credit(ack.credit);
+  flow_.on_ack(ack);
   flow_.update();
   if (stream_.window_bytes() < window) quiet_polls_ = 0;
 
@@ -267,7 +268,7 @@ void Transmitter::on_trouble(const wire::Trouble& trouble) {
 }
 
 Instant Transmitter::due_time(const Flight& flight) const {
-  return stream_.is_overtaken(flight) ? flight.due - kSlackSparedIfOvertaken : flight.due;
+  return flight.due + 4 * session_.routes.lag() - (stream_.is_overtaken(flight) ? kSlackSparedIfOvertaken : 0ms);
 }
 
 void Transmitter::lose_if(const std::function<bool(const Flight&)>& is_lost) {
@@ -288,7 +289,7 @@ void Transmitter::watch() {
   flow_.update();
   if (stream_.window_bytes() == 0 && (!awaits_status_ || awaits_turn_)) return quiet_timer_.cancel();
   const Duration usual = std::max(std::min<Duration>(pacer_.longest_round_trip(), 1s), session_.routes.round_trip()) +
-                         kQuietSlack + 2 * session_.services.health.lag();
+                         kQuietSlack + 2 * session_.routes.lag();
   // With nothing in flight it only waits on the receiver's disk, which may take long.
   quiet_timer_.set_within(stream_.flights().empty() ? doubled(usual, quiet_polls_) : usual);
   if (stream_.flights().empty()) return;
@@ -304,7 +305,7 @@ void Transmitter::on_quiet() {
     wake();
   } else if (!stream_.flights().empty()) {
     const Flight& oldest = stream_.flights().begin()->second;
-    if (context_.now() >= oldest.due) {
+    if (context_.now() >= oldest.due + 4 * session_.services.health.lag()) {
       inquest_.audit(oldest.plan, oldest.generation);
       flow_.on_stall();
     }

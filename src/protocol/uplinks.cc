@@ -1,0 +1,85 @@
+#include "protocol/uplinks.h"
+
+#include <utility>
+
+#include "network/signed_map.h"
+#include "planner/failure_units.h"
+#include "protocol/blame/auditor.h"
+#include "protocol/detours.h"
+
+namespace relaymesh::protocol {
+namespace {
+
+constexpr Duration kTick = 200ms;
+/// The first tick may come just after a frame, and the second sends the first trace.
+constexpr int kTicksToAsk = 2;
+constexpr int kTicksToSilence = 4;
+constexpr Duration kAwakeFor = 30s;
+
+}  // namespace
+
+Uplinks::Uplinks(Exchange& exchange, Meter& meter, Listener changed)
+    : exchange_(exchange),
+      context_(exchange.context),
+      meter_(meter),
+      changed_(std::move(changed)),
+      timer_(context_.runtime, [this] { on_tick(); }) {}
+
+void Uplinks::on_traffic() {
+  awake_until_ = context_.now() + kAwakeFor;
+  if (!timer_.armed()) timer_.set_after(kTick);
+}
+
+void Uplinks::on_heard(NodeId relay) {
+  if (std::exchange(uplinks_[relay], {}).is_silent) changed_(relay, false);
+}
+
+void Uplinks::on_tick() {
+  bool any_is_silent = false;
+  for (NodeId relay : context_.network().neighbours(context_.self())) {
+    if (context_.queues.connection(relay) == 0) continue;
+    Uplink& uplink = uplinks_[relay];
+    if (++uplink.quiet_ticks >= kTicksToAsk) ask(relay);
+    const Duration usual = 2 * latency_of(context_.network(), std::array{context_.self(), relay}) +
+                           slack_across(context_.network(), context_.self(), relay);
+    if (uplink.quiet_ticks >= kTicksToSilence + usual / kTick && !std::exchange(uplink.is_silent, true))
+      changed_(relay, true);
+    any_is_silent = any_is_silent || uplink.is_silent;
+  }
+  if (any_is_silent || context_.now() < awake_until_) timer_.set_after(kTick);
+}
+
+void Uplinks::ask(NodeId relay) {
+  const wire::Route route{context_.self(), relay};
+  // Any frame will do for an answer. No one session pays for these.
+  const auto on_answer = [this, route](const TraceResult& result) {
+    meter_.count_trace_reply(context_.self(), route, result);
+  };
+  meter_.count_envelope(context_.self(), exchange_.tracer.start(route, {{kTick / 1ms}}, on_answer));
+}
+
+bool Uplinks::is_out(NodeId relay) const {
+  const auto found = uplinks_.find(relay);
+  return context_.queues.connection(relay) == 0 || (found != uplinks_.end() && found->second.is_silent);
+}
+
+bool Uplinks::cut_off(const network::Session& session) const {
+  const network::Network& network = context_.network();
+  const bool sends = session.from == context_.self();
+  std::vector<NodeId> out;
+  size_t working = 0;
+  for (LinkId id : sends ? network.links_from(session.from) : network.links_to(session.to)) {
+    const NodeId relay = sends ? network.link(id).to : network.link(id).from;
+    is_out(relay) ? out.push_back(relay) : void(++working);
+  }
+  if (out.size() <= session.z || working > session.z) return false;
+  const std::vector<NodeId> unit_of = planner::failure_unit_of(network, session.unit);
+  const std::set<NodeId> retired = network::closed_relays(*context_.keyring.map());
+  std::set<NodeId> units;
+  for (NodeId relay : out) {
+    if (!retired.contains(relay)) units.insert(unit_of[index(relay)]);
+  }
+  return units.size() > session.z;
+}
+
+}  // namespace relaymesh::protocol

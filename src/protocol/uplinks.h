@@ -1,0 +1,41 @@
+#pragma once
+
+#include "protocol/plans/meter.h"
+
+namespace relaymesh::protocol {
+
+/// Which of a gateway's own relays are out just now. They are the thinnest cut of nearly every session, and a session
+/// that seldom sends has no traffic of its own to show that they have failed.
+class Uplinks {
+ public:
+  /// A relay has fallen silent or is heard again. Connections that come and go are not reported.
+  using Listener = std::function<void(NodeId relay, bool is_silent)>;
+
+  Uplinks(Exchange& exchange, Meter& meter, Listener changed);
+
+  /// There are batches about, so for a while a quiet relay is asked whether it is there.
+  void on_traffic();
+  void on_heard(NodeId relay);
+  /// Whether more than z of the session's relays at this end are out, and leave too few.
+  [[nodiscard]] bool cut_off(const network::Session& session) const;
+
+ private:
+  struct Uplink {
+    int quiet_ticks = 0;  ///< Ticks and not time, so that this node's own pause silences no one.
+    bool is_silent = false;
+  };
+
+  [[nodiscard]] bool is_out(NodeId relay) const;
+  void on_tick();
+  void ask(NodeId relay);
+
+  Exchange& exchange_;
+  Context& context_;
+  Meter& meter_;
+  Listener changed_;
+  std::map<NodeId, Uplink> uplinks_;
+  Instant awake_until_;
+  Timer timer_;
+};
+
+}  // namespace relaymesh::protocol

@@ -1,0 +1,66 @@
+// All times are virtual.
+
+#include <gmock/gmock.h>
+
+#include "protocol/small_mesh.h"
+
+namespace relaymesh::testing {
+namespace {
+
+using protocol::SessionState;
+
+/// The bank with three uplinks sends or receives, and the session is busy or has been silent since the failures.
+class CutOff : public ::testing::TestWithParam<std::tuple<bool, bool>> {
+ protected:
+  static network::Session session() {
+    const network::Session inbound = small_session(1);
+    return std::get<0>(GetParam()) ? *small_network().find_session(inbound.to, inbound.from) : inbound;
+  }
+
+  void run(Duration duration) { mesh.run_traffic(duration, std::get<1>(GetParam()) ? 20 : 0); }
+
+  StreamMesh mesh{small_network(), session()};
+  std::vector<NodeId> uplinks = mesh.mesh.network().neighbours(small_session(1).to);
+};
+
+TEST_P(CutOff, NothingIsSentSoonAfterASecondUplinkFallsSilent) {
+  mesh.run_traffic(1s, 20);
+  mesh.kill(uplinks[0]);
+  run(2s);
+  mesh.offer(1000);
+  ASSERT_TRUE(mesh.drain());
+  mesh.process(uplinks[1]).pause();
+  run(1s);
+  const uint64_t generations = mesh.report().generations;
+  mesh.run_traffic(3s, 20);
+  EXPECT_EQ(mesh.report().generations, generations);
+  EXPECT_EQ(mesh.report().state, SessionState::kInfeasible);
+
+  mesh.process(uplinks[1]).resume();
+  EXPECT_TRUE(mesh.drain(3s));
+}
+
+TEST_P(CutOff, OneSilentUplinkHoldsNothingBack) {
+  mesh.run_traffic(1s, 20);
+  mesh.process(uplinks[1]).pause();
+  run(2s);
+  mesh.run_traffic(2s, 20);
+  EXPECT_TRUE(mesh.drain(1s));
+  EXPECT_LT(mesh.longest_stall, 1s);
+}
+
+TEST_P(CutOff, APauseOfTheGatewayItselfSilencesNoUplink) {
+  mesh.run_traffic(1s, 20);
+  ASSERT_TRUE(mesh.drain());
+  VirtualNode& gateway = std::get<0>(GetParam()) ? mesh.sender().node : mesh.receiver().node;
+  gateway.pause();
+  mesh.mesh.time.run_for(3s);
+  gateway.resume();
+  mesh.offer(1000);
+  EXPECT_TRUE(mesh.drain(300ms));
+}
+
+INSTANTIATE_TEST_SUITE_P(, CutOff, ::testing::Combine(::testing::Bool(), ::testing::Bool()));
+
+}  // namespace
+}  // namespace relaymesh::testing

@@ -1,0 +1,71 @@
+// All times are virtual.
+
+#include <gmock/gmock.h>
+
+#include "protocol/blame/slow_nodes.h"
+#include "protocol/small_mesh.h"
+#include "support/virtual_lab.h"
+
+namespace relaymesh::testing {
+namespace {
+
+using ::testing::IsEmpty;
+
+/// `small`, whose busiest bank and its uplinks are in London.
+class StarvedMachine : public ::testing::Test {
+ protected:
+  void expect_all_delivered(Duration patience) {
+    const lab::Record record = lab.run(patience);
+    EXPECT_EQ(std::ranges::count(record.submissions, lab::kNever, &lab::Submission::receipt_ms), 0);
+    EXPECT_THAT(lab.honest_relays_named, IsEmpty());
+    EXPECT_EQ(lab.shed_frames(), 0U);
+  }
+
+  lab::Workload workload = lab::load_workload(RELAYMESH_SOURCE_DIR "/examples/small", std::nullopt).value();
+  VirtualLab lab{workload, planner::allocate(workload.network), 1};
+};
+
+TEST_F(StarvedMachine, ItsRelaysAreNeitherNamedNorProbedToAHalt) {
+  lab.crowd({"london"}, 0.03, true);
+  expect_all_delivered(10s);
+}
+
+TEST_F(StarvedMachine, ABankOnItGetsEverythingInTheEnd) {
+  lab.crowd({"london"}, 0.02);
+  expect_all_delivered(60s);
+}
+
+class SlowNodes : public ::testing::Test {
+ protected:
+  static NodeId relay(size_t place) { return small_network().neighbours(small_session(2).to).at(place); }
+  [[nodiscard]] Duration lag_at(uint32_t z) const { return slow.lag_at(small_network(), {&bank, 1}, z, now); }
+
+  protocol::SlowNodes slow;
+  NodeId bank = small_session(2).to;
+  Instant now{1h};
+};
+
+TEST_F(SlowNodes, GetOneTestInTheTimeThatAnAnswerTakesUntilTheyArePrompt) {
+  const std::array route{bank, relay(0)};
+  slow.on_answer(small_network(), {bank, relay(0)}, 500ms, now);
+  EXPECT_TRUE(slow.admit_test(route, now));
+  EXPECT_FALSE(slow.admit_test(route, now + 400ms));
+  EXPECT_TRUE(slow.admit_test(std::array{bank, relay(1)}, now + 400ms));
+  EXPECT_TRUE(slow.admit_test(route, now + 500ms));
+  slow.on_answer(small_network(), {bank, relay(0)}, 0ms, now + 500ms);
+  EXPECT_TRUE(slow.admit_test(route, now + 500ms));
+}
+
+TEST_F(SlowNodes, OneRelayCannotStretchASessionsTimeoutsByAllOfItsLinks) {
+  for (NodeId neighbour : small_network().neighbours(relay(0))) {
+    slow.on_answer(small_network(), {relay(0), neighbour}, 1s, now);
+    slow.on_answer(small_network(), {neighbour, relay(0)}, 1s, now);
+  }
+  EXPECT_EQ(lag_at(1), 0s);
+  slow.on_answer(small_network(), {relay(1), bank}, 400ms, now);
+  EXPECT_EQ(lag_at(1), 400ms);
+  EXPECT_EQ(lag_at(2), 0s);
+}
+
+}  // namespace
+}  // namespace relaymesh::testing
