@@ -18,7 +18,7 @@ that, and overload still beat it.
 A top-up mixes only the late symbols, so the mixer keeps nothing after sending. That is enough: q random mixes of A and B together are
 sums of q mixes of A and q of B, and so lie in the span of the two frames.
 
-With that, an early deadline costs only bytes. The slack went to 70 ms and the stagger to 160.
+With that, an early deadline costs only bytes. The slack went to 70 ms and the stagger to 160, and [later lower](waits-under-attack.md).
 
 | `close` at 6 Gbit/s, one run each | p99 within z: under 64 kB, under 1 MB, larger | Top-ups sent |
 |---|---|---|

@@ -31,6 +31,19 @@ TEST(RepairTime, DoesNotGrowWithEarlierLosses) {
   EXPECT_EQ(mesh.report().resent_generations, 5U);
 }
 
+TEST(RepairTime, AllowsNoSlackOnceTheLossIsExplained) {
+  StreamMesh mesh(small_network(), small_session(1), {.recoding = false});
+  mesh.run_traffic(1s, 50);
+  ASSERT_TRUE(mesh.drain());
+  const std::vector<planner::Stripe> stripes = mesh.report().plan.stripes;
+  for (size_t stripe = 0; stripe < 2; ++stripe) mesh.mesh.cut(stripes[stripe].route[1], stripes[stripe].route[2]);
+  mesh.longest_stall = {};
+  mesh.run_traffic(2s, 200);
+  ASSERT_TRUE(mesh.drain());
+  EXPECT_GT(mesh.report().resent_generations, 0U);
+  EXPECT_LT(mesh.longest_stall, 490ms);
+}
+
 TEST(Tardiness, BelievesARepairOnlyUntilAGenerationArrivesAtOnce) {
   protocol::Tardiness tardiness;
   tardiness.on_repair(Instant(1s), 1500ms);

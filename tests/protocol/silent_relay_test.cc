@@ -51,21 +51,39 @@ TEST(SilentRelay, HoldsAGenerationForUnderAFifthOfASecondOnLinksOf200Mbps) {
   EXPECT_LT(longest, undisturbed + 200ms);
 }
 
-TEST(SilentRelay, CannotLengthenItsHoldByClaimingCongestionFirst) {
-  StreamMesh mesh(small_network(), small_session(1), {.replanning = false});
-  const NodeId liar = mesh.thinnest_cut().front();
-  int marked = 0;
-  uint8_t most_patience = 0;
-  mesh.mesh.on_arrival = [&](NodeId from, Buffer frame) {
+/// Every frame of symbols that leaves the relay arrives marked, and is shown to `seen`.
+void claim_congestion(StreamMesh& mesh, NodeId liar, const std::function<void(const wire::SymbolsSummary&)>& seen) {
+  mesh.mesh.on_arrival = [liar, seen](NodeId from, Buffer frame) {
     const auto summary = wire::summarise(frame.view());
     if (!summary || from != liar) return;
-    most_patience = std::max(most_patience, summary->generation.patience);
     frame.writable()[1] |= wire::kMarkCongested;
-    ++marked;
+    seen(*summary);
   };
+}
+
+TEST(SilentRelay, CannotLengthenItsHoldByClaimingCongestionFirst) {
+  StreamMesh mesh(small_network(), small_session(1), {.replanning = false});
+  std::vector<uint8_t> patience;
+  claim_congestion(mesh, mesh.thinnest_cut().front(),
+                   [&](const wire::SymbolsSummary& summary) { patience.push_back(summary.generation.patience); });
   mesh.run_traffic(2s, 50);
-  EXPECT_GT(marked, 10);
-  EXPECT_EQ(most_patience, 0);
+  ASSERT_GT(patience.size(), 10U);
+  EXPECT_EQ(std::ranges::max(patience), 0);
+}
+
+TEST(SilentRelay, LeavesNoSlowPaceBehindOnceItIsOutOfThePlan) {
+  constexpr uint64_t kBurstBytes = 20'000'000;
+  StreamMesh mesh(small_network(), small_session(1), {.recoding = false});
+  const NodeId liar = mesh.thinnest_cut().front();
+  claim_congestion(mesh, liar, [](const wire::SymbolsSummary&) {});
+  mesh.run_traffic(600ms, 50);
+  mesh.kill(liar);
+  mesh.offer(1'000'000);
+  ASSERT_TRUE(mesh.mesh.time.run_until([&] { return !mesh.plan_uses(liar); }, 2s));
+  ASSERT_TRUE(mesh.drain());
+  const Duration at_once = time_to_carry(mesh, kBurstBytes);
+  mesh.mesh.time.run_for(10s);
+  EXPECT_LT(at_once, time_to_carry(mesh, kBurstBytes) * 6 / 5);
 }
 
 TEST(SilentRelay, HearsayStretchesOnlyThePlansThatHaveTimeToSpare) {

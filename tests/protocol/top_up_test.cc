@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 
 #include "protocol/hand_mesh.h"
+#include "protocol/sending/caution.h"
 
 namespace relaymesh::testing {
 namespace {
@@ -98,6 +99,24 @@ TEST_F(TopUp, DoesNotWaitForAnInputThatNeverCompletes) {
   next.pass_to(receiver);
   EXPECT_THAT(receiver.decodable, ElementsAre(0));
 }
+
+/// The share of ten minutes' generations, ten a second, that the guard keeps off mixers.
+double share_on_stripes(int generations_per_promise) {
+  constexpr int kGenerations = 6000;
+  protocol::TopUpGuard guard;
+  int recoded = 0;
+  for (int generation = 0; generation < kGenerations; ++generation) {
+    const Instant now(1h + generation * 100ms);
+    if (guard.is_on(now)) continue;
+    guard.on_recoded_generation();
+    if (++recoded % generations_per_promise == 0) guard.on_promises(1, now);
+  }
+  return 1 - static_cast<double>(recoded) / kGenerations;
+}
+
+TEST(TopUpGuard, LetsBurstsMeetNowAndThenForEver) { EXPECT_EQ(share_on_stripes(50), 0); }
+
+TEST(TopUpGuard, KeepsASessionFromARelayThatAlwaysPromises) { EXPECT_GT(share_on_stripes(1), 0.98); }
 
 }  // namespace
 }  // namespace relaymesh::testing

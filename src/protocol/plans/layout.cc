@@ -9,15 +9,15 @@ namespace relaymesh::protocol {
 namespace {
 
 /// What a mixer allows for queues and busy processors on the way to it. What comes later costs a top-up.
-constexpr double kLeastMixerSlackMs = 70;
+constexpr double kLeastMixerSlackMs = 50;
 /// On slow links, a burst of another session takes longer than that to drain. This covers most of one generation.
-constexpr double kQueuedBits = 12e6;
+constexpr double kQueuedBits = 10e6;
 /// With the stagger and the most patience that hearsay adds, a silent relay still costs under two seconds.
 constexpr double kMostMixerSlackMs = 700;
 /// The receiver only reports what is late, so it can afford to be wrong.
 constexpr double kReceiverSlackMs = 80;
 /// Shared among the stages of the longest path: what each allows beyond the deadline of a mixer before it.
-constexpr double kAllStaggersMs = 160;
+constexpr double kAllStaggersMs = 80;
 constexpr double kLeastStaggerMs = 10;
 constexpr double kLongestWaitMs = to_ms(wire::kMaxWait);
 constexpr double kNever = 1e18;

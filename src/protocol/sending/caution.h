@@ -54,12 +54,37 @@ class Alert {
     if (!is_on(now)) length_ = now - until_ < longest_ ? std::clamp(2 * length_, first_, longest_) : first_;
     until_ = now + length_;
   }
+  /// The next is still longer.
+  void end(Instant now) { until_ = std::min(until_, now); }
 
  private:
   Duration first_;
   Duration longest_;
   Instant until_;
   Duration length_{};
+};
+
+/// Keeps a session on stripes while its receiver is promised more top-ups than two bursts that meet now and then would
+/// explain. A bad relay can make each promise cost twice what its edge carries.
+class TopUpGuard {
+ public:
+  [[nodiscard]] bool is_on(Instant now) const { return alert_.is_on(now); }
+
+  void on_recoded_generation() { allowance_ = std::min(allowance_ + kPerGeneration, kMostSaved); }
+  void on_promises(uint64_t count, Instant now) {
+    if (static_cast<double>(count) > allowance_) alert_.raise(now);
+    allowance_ = std::max(0.0, allowance_ - static_cast<double>(count));
+  }
+  void end(Instant now) { alert_.end(now); }
+
+ private:
+  /// One late generation makes a promise on each of the receiver's links, of which there are three or more.
+  static constexpr double kPerGeneration = 0.05;
+  static constexpr double kMostSaved = 30;
+
+  double allowance_ = kMostSaved;
+  /// Stripes cost a tenth more, and a late relay is usually out of the plan within a second.
+  Alert alert_{500ms, 1min};
 };
 
 }  // namespace relaymesh::protocol

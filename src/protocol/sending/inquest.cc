@@ -27,18 +27,36 @@ void Inquest::renew(wire::PlanId id, Duration least_age) {
     session_.book->renew(*plan->second);
 }
 
-bool Inquest::is_explained(const LivePlan& plan) const {
-  const wire::Plan& laid = plan.layout.plan;
-  const auto is_failing = [&](const wire::Edge& edge) {
-    return session_.services.health.is_failing({laid.vertices[edge.from], laid.vertices[edge.to]});
-  };
-  return !session_.book->uses(plan) && std::ranges::any_of(laid.edges, is_failing);
+bool Inquest::is_failing(const wire::Plan& plan, const wire::Edge& edge) const {
+  return session_.services.health.is_failing({plan.vertices[edge.from], plan.vertices[edge.to]});
+}
+
+bool Inquest::is_explained(wire::PlanId id) const {
+  const auto plan = plans_.find(id);
+  if (plan == plans_.end() || session_.book->uses(*plan->second)) return false;
+  const wire::Plan& laid = plan->second->layout.plan;
+  return std::ranges::any_of(laid.edges, [&](const wire::Edge& edge) { return is_failing(laid, edge); });
+}
+
+bool Inquest::is_severed(wire::PlanId id) const {
+  if (!is_explained(id)) return false;
+  const wire::Plan& laid = plans_.at(id)->layout.plan;
+  // The most symbols that can reach each vertex. It is exact for stripes, and may be too high behind mixers.
+  std::vector<uint32_t> most(laid.vertices.size());
+  most.front() = laid.source_symbols;
+  for (size_t vertex = 0; vertex < most.size(); ++vertex) {
+    for (const wire::Edge& edge : laid.edges) {
+      if (edge.from == vertex && !is_failing(laid, edge))
+        most[edge.to] += std::min<uint32_t>(most[vertex], edge.symbols);
+    }
+  }
+  return most.back() < laid.source_symbols;
 }
 
 void Inquest::audit(wire::PlanId id, uint64_t generation) {
   const Instant now = session_.context.now();
   const auto plan = plans_.find(id);
-  if (now < next_audit_ || plan == plans_.end() || is_explained(*plan->second)) return;
+  if (now < next_audit_ || plan == plans_.end() || is_explained(id)) return;
   const auto listener =
       lifetime_.guard([this, id](LinkEnds link, const Verdict& verdict) { on_verdict(id, link, verdict); });
   if (!session_.services.auditor.audit(session_.peer, *plan->second, generation, listener)) return;

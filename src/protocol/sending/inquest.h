@@ -20,9 +20,13 @@ class Inquest {
   /// Does nothing if the last audit was too recent.
   void audit(wire::PlanId id, uint64_t generation);
 
- private:
   /// The session has left the plan, which crosses a link that is known to fail.
-  [[nodiscard]] bool is_explained(const LivePlan& plan) const;
+  [[nodiscard]] bool is_explained(wire::PlanId id) const;
+  /// The same, and what is left of the plan cannot carry a generation. That takes more than z failures.
+  [[nodiscard]] bool is_severed(wire::PlanId id) const;
+
+ private:
+  [[nodiscard]] bool is_failing(const wire::Plan& plan, const wire::Edge& edge) const;
   void on_verdict(wire::PlanId id, LinkEnds link, const Verdict& verdict);
   void weigh_complaints();
 

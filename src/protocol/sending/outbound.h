@@ -24,8 +24,7 @@ struct Outbound {
   ControlRoutes routes;
   Patience patience;
   Alert alert{10s, 10min};  ///< Keeps a standby session on its full plan.
-  /// Keeps it on stripes. They cost a tenth more, and a late relay is usually out of the plan within a second.
-  Alert topped_up{500ms, 1min};
+  TopUpGuard topped_up;
   SessionReport totals;
   Instant written;  ///< When the source last wrote.
 };

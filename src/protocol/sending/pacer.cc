@@ -78,6 +78,11 @@ void Pacer::on_jam(Instant now) {
   jammed_until_ = now + kCalm;
 }
 
+void Pacer::start_afresh() {
+  share_ = 1;
+  jammed_until_ = {};
+}
+
 bool Pacer::is_held_down(Instant now) const {
   if (now - backed_off_ > kCalm) return false;
   const Duration congested = now - congested_since_;

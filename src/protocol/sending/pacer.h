@@ -30,6 +30,8 @@ class Pacer {
   void on_congestion(Instant now);
   /// Symbols are still in a queue. Nothing more will be heard of it until the next audit, so the rate stays down.
   void on_jam(Instant now);
+  /// What slowed it was on links that it has left.
+  void start_afresh();
   /// Whether congestion keeps it so slow that the cause is worth looking for.
   [[nodiscard]] bool is_held_down(Instant now) const;
   /// For a while, no complaint takes it below the reserved rate. If they are known to be false, none slows it at all.

@@ -29,6 +29,8 @@ constexpr Duration kSlackSparedIfOvertaken = 200ms;
 constexpr Duration kResendBackOff = 100ms;
 /// In the smoothed round trip, which a few generations that wait out their deadlines do not move this far.
 constexpr Duration kOverloadedBy = 900ms;
+/// A failure that is found later than this is not what set the session back.
+constexpr Duration kExplainWithin = 3s;
 constexpr Duration kQuietSlack = 130ms;
 constexpr uint32_t kMostDoublings = 3;
 /// What has failed this often waits for its timer, so a mesh that decodes nothing is not flooded.
@@ -94,6 +96,7 @@ void Transmitter::await_status(bool waiting) {
 
 void Transmitter::pump() {
   review_();
+  undo_explained_setback();
 
   awaits_turn_ = false;
   while (session_.book->state() != SessionState::kInfeasible && send_next()) {
@@ -186,6 +189,7 @@ void Transmitter::launch(const std::shared_ptr<LivePlan>& plan, size_t bytes) {
   pacer_.on_sent(bytes, now);
   flow_.update();
   quiet_polls_ = 0;
+  if (plan->layout.plan.recoded) session_.topped_up.on_recoded_generation();
   ++session_.totals.generations;
   session_.totals.recoded_generations += plan->layout.plan.recoded ? 1 : 0;
   session_.totals.resent_generations += resent ? 1 : 0;
@@ -219,20 +223,23 @@ uint64_t Transmitter::transmit(const std::shared_ptr<LivePlan>& plan, uint64_t o
 void Transmitter::on_ack(const wire::Ack& ack) {
   const Instant now = context_.now();
   const uint64_t window = stream_.window_bytes();
+  if (ack.congestion_marks > congestion_marks_ || ack.top_ups > top_ups_) note_setback();
   if (const auto landing = stream_.acknowledge(ack, now, session_.routes.round_trip() / 2)) on_landing(*landing);
   flow_.on_ack(ack);
   flow_.update();
   if (stream_.window_bytes() < window) quiet_polls_ = 0;
 
   if (std::exchange(congestion_marks_, ack.congestion_marks) < ack.congestion_marks) on_congestion();
-  if (std::exchange(top_ups_, ack.top_ups) < ack.top_ups && session_.services.options.replanning)
-    session_.topped_up.raise(now);
+  if (const uint64_t known = std::exchange(top_ups_, ack.top_ups);
+      known < ack.top_ups && session_.services.options.replanning)
+    session_.topped_up.on_promises(ack.top_ups - known, now);
   for (const wire::Trouble& trouble : ack.troubles) on_trouble(trouble);
   // If all is overdue the mesh may only be slow, so the first part alone goes again, to find out.
   const Flight* first =
       stream_.flights().empty() || stream_.lost_bytes() > 0 ? nullptr : &stream_.flights().begin()->second;
   lose_if([&](const Flight& flight) {
-    return due_time(flight) <= now && (&flight == first || stream_.is_overtaken(flight));
+    const bool is_doomed = flight.due - kDueSlack - kResendBackOff <= now && inquest_.is_severed(flight.plan);
+    return (is_doomed || due_time(flight) <= now) && (&flight == first || stream_.is_overtaken(flight));
   });
   quiet_timer_.cancel();
   pump();
@@ -252,6 +259,23 @@ void Transmitter::on_congestion() {
   // It has gone the whole way, so every hop can speak of it.
   const auto& arrived = stream_.newest_arrived();
   if (arrived) inquest_.audit(arrived->first, arrived->second);
+}
+
+void Transmitter::note_setback() {
+  const Instant until = context_.now() + kExplainWithin;
+  if (!stream_.flights().empty()) {
+    setback_ = {stream_.flights().begin()->second.plan, until};
+  } else if (stream_.newest_arrived()) {
+    setback_ = {stream_.newest_arrived()->first, until};
+  }
+}
+
+void Transmitter::undo_explained_setback() {
+  const Instant now = context_.now();
+  if (!setback_ || now > setback_->second || flow_.is_delayed() || !inquest_.is_explained(setback_->first)) return;
+  setback_.reset();
+  pacer_.start_afresh();
+  session_.topped_up.end(now);
 }
 
 void Transmitter::on_trouble(const wire::Trouble& trouble) {
@@ -274,6 +298,7 @@ Instant Transmitter::due_time(const Flight& flight) const {
 void Transmitter::lose_if(const std::function<bool(const Flight&)>& is_lost) {
   const size_t lost = stream_.lose_if([&](const Flight& flight) {
     if (!is_lost(flight)) return false;
+    setback_ = {flight.plan, context_.now() + kExplainWithin};
     inquest_.audit(flight.plan, flight.generation);
     // The plan may be spoilt, with the one report of it lost and the generation too old to trace.
     inquest_.renew(flight.plan, kRenewAfterLoss);

@@ -42,6 +42,9 @@ class Transmitter final : public SendChannel {
 
   void on_landing(const Landing& landing);
   void on_congestion();
+  void note_setback();
+  /// Once the session has left the plan for a failure, what that plan suffered says nothing of the next.
+  void undo_explained_setback();
   void on_trouble(const wire::Trouble& trouble);
   [[nodiscard]] Instant due_time(const Flight& flight) const;
   void lose_if(const std::function<bool(const Flight&)>& is_lost);
@@ -61,6 +64,8 @@ class Transmitter final : public SendChannel {
   size_t coding_bytes_ = 0;
   uint64_t congestion_marks_ = 0;
   uint64_t top_ups_ = 0;
+  /// The plan that the last mark, promise or loss was about, as far as can be told, and until when that matters.
+  std::optional<std::pair<wire::PlanId, Instant>> setback_;
   uint32_t quiet_polls_ = 0;
   bool awaits_status_ = false;
   bool awaits_turn_ = false;
