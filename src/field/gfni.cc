@@ -76,7 +76,7 @@ class Combiner {
     }
     if (addends_ != nullptr) {
       RM_UNROLL for (size_t r = 0; r < kRows; ++r) {
-        RM_UNROLL for (size_t v = 0; v < kVectors; ++v) sums[r][v] ^= access.load(addends_[r] + at + v * kVectorBytes);
+        RM_UNROLL for (size_t v = 0; v < kVectors; ++v) sums[r][v] ^= read(addends_[r] + at + v * kVectorBytes, access);
       }
     }
     RM_UNROLL for (size_t r = 0; r < kRows; ++r) {
@@ -93,6 +93,12 @@ class Combiner {
     }
   }
 
+  template <typename Access>
+  RM_GFNI_INLINE static __m512i read(const uint8_t* from, Access access) {
+    if (kInputs == kAnyInputs) fetch_ahead_of(from);
+    return access.load(from);
+  }
+
   /// Adds the products of one input or two, whose weights begin at `column`.
   template <size_t kCount, size_t kVectors, typename Access>
   RM_GFNI_INLINE void add(__m512i (&sums)[kRows][kVectors], const uint8_t* const* in, size_t column, size_t at,
@@ -100,7 +106,7 @@ class Combiner {
     __m512i bytes[kCount][kVectors];
     RM_UNROLL for (size_t c = 0; c < kCount; ++c) {
       RM_UNROLL for (size_t v = 0; v < kVectors; ++v) {
-        bytes[c][v] = in_register(access.load(in[c] + at + v * kVectorBytes));
+        bytes[c][v] = in_register(read(in[c] + at + v * kVectorBytes, access));
       }
     }
     RM_UNROLL for (size_t r = 0; r < kRows; ++r) {

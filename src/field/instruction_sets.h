@@ -16,6 +16,13 @@ extern const Kernels kGfniKernels;
 inline constexpr int kThreeWayXor = 0x96;
 #endif
 
+/// A node's symbols have mostly left its cache by the time they are combined, and the processor does not foresee
+/// dozens of rows that are each read a little at a time.
+[[gnu::always_inline]] inline void fetch_ahead_of(const uint8_t* byte) {
+  constexpr size_t kAheadBytes = 256;
+  __builtin_prefetch(byte + kAheadBytes);
+}
+
 /// The sum of a word's eight bytes.
 constexpr uint8_t sum_bytes(uint64_t word) {
   word ^= word >> 32;

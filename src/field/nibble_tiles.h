@@ -38,13 +38,13 @@ class NibbleTiles {
   RM_TARGET static void eliminate(uint8_t* rows, size_t count, uint8_t* pivot, size_t column, size_t bytes) {
     const Nibbles scale = products_of(inverse(pivot[column]));
     for (size_t at = 0; at < bytes; at += kVectorBytes) {
-      Set::store(pivot + at, add_product(Vector{}, scale, split(pivot + at)));
+      Set::store(pivot + at, add_product(Vector{}, scale, split(Set::load(pivot + at))));
     }
     for (size_t r = 0; r < count; ++r, rows += bytes) {
       if (rows == pivot) continue;
       const Nibbles products = products_of(rows[column]);
       for (size_t at = 0; at < bytes; at += kVectorBytes) {
-        Set::store(rows + at, add_product(Set::load(rows + at), products, split(pivot + at)));
+        Set::store(rows + at, add_product(Set::load(rows + at), products, split(Set::load(pivot + at))));
       }
     }
   }
@@ -62,9 +62,14 @@ class NibbleTiles {
     Vector high;
   };
 
-  RM_TARGET_INLINE static Nibbles split(const uint8_t* from) {
+  RM_TARGET_INLINE static Vector read(const uint8_t* tile, size_t vector) {
+    constexpr size_t kCacheLineBytes = 64;
+    if (vector * kVectorBytes % kCacheLineBytes == 0) fetch_ahead_of(tile + vector * kVectorBytes);
+    return Set::load(tile + vector * kVectorBytes);
+  }
+
+  RM_TARGET_INLINE static Nibbles split(Vector bytes) {
     constexpr long long kLowNibbles = 0x0f0f0f0f0f0f0f0f;
-    const Vector bytes = Set::load(from);
     return {bytes & kLowNibbles, Set::shift_down_a_nibble(bytes) & kLowNibbles};
   }
 
@@ -81,12 +86,12 @@ class NibbleTiles {
     Vector sums[kRows * kVectors] = {};
     if (weights.addends != nullptr) {
       RM_UNROLL for (size_t i = 0; i < kRows * kVectors; ++i) {
-        sums[i] = Set::load(weights.addends[i / kVectors] + at + i % kVectors * kVectorBytes);
+        sums[i] = read(weights.addends[i / kVectors] + at, i % kVectors);
       }
     }
     for (size_t c = 0; c < in.size(); ++c) {
       Nibbles bytes[kVectors];
-      RM_UNROLL for (size_t v = 0; v < kVectors; ++v) bytes[v] = split(in[c] + at + v * kVectorBytes);
+      RM_UNROLL for (size_t v = 0; v < kVectors; ++v) bytes[v] = split(read(in[c] + at, v));
       RM_UNROLL for (size_t r = 0; r < kRows; ++r) {
         const Nibbles products = products_of(weights.row(r)[c]);
         RM_UNROLL for (size_t v = 0; v < kVectors; ++v) {
