@@ -10,6 +10,7 @@ namespace {
 
 struct Avx2 {
   static constexpr size_t kTileRows = 4;
+  static constexpr bool kHasRegistersForFewWeights = false;
   static constexpr const Kernels& kNarrower = kPortableKernels;
 
   RM_TARGET_INLINE static __m256i load(const uint8_t* from) {

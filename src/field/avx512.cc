@@ -10,6 +10,7 @@ namespace {
 
 struct Avx512 {
   static constexpr size_t kTileRows = 8;
+  static constexpr bool kHasRegistersForFewWeights = true;
   static constexpr const Kernels& kNarrower = kAvx2Kernels;
 
   RM_TARGET_INLINE static __m512i load(const uint8_t* from) { return _mm512_loadu_si512(from); }
