@@ -8,7 +8,6 @@ namespace relaymesh::io {
 namespace {
 
 constexpr size_t kTagBytes = crypto::Aead::kShortOverheadBytes;
-constexpr size_t kMaxLengthsBytes = 8;
 /// What is read past the end of the current frame, and so has to be copied.
 constexpr size_t kScratchBytes = 64 * 1024;
 /// A frame that is larger takes a second read in any case. If the last was, the first read need only find a head.
@@ -69,7 +68,7 @@ Status FrameReader::add_length_byte(uint8_t byte) {
   lengths_.push_back(byte);
   const auto whole_numbers = std::ranges::count_if(lengths_, [](uint8_t part) { return part < 0x80; });
   if (whole_numbers < 2 && lengths_.size() < kMaxLengthsBytes) return {};
-  Reader reader(lengths_);
+  Reader reader(lengths());
   head_bytes_ = reader.varint(wire::kMaxFrameBytes);
   const size_t body_bytes = reader.varint(wire::kMaxFrameBytes - head_bytes_);
   if (!reader.finished()) return fail("a frame is too long");
@@ -80,7 +79,7 @@ Status FrameReader::add_length_byte(uint8_t byte) {
 
 Status FrameReader::open_head() {
   const MutableBytes sealed = record_.writable().first(head_bytes_ + kTagBytes);
-  if (!aead_.open(frames_++, lengths_, sealed, sealed.first(head_bytes_))) return fail("a frame is not authentic");
+  if (!aead_.open(frames_++, lengths(), sealed, sealed.first(head_bytes_))) return fail("a frame is not authentic");
   // Over the tag, to meet the body.
   std::memmove(sealed.data() + kTagBytes, sealed.data(), head_bytes_);
   head_open_ = true;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <boost/container/static_vector.hpp>
 #include <vector>
 
 #include "crypto/aead.h"
@@ -35,13 +36,16 @@ class FrameReader {
   [[nodiscard]] size_t partial_bytes() const { return lengths_.size() + filled_; }
 
  private:
+  static constexpr size_t kMaxLengthsBytes = 8;
+
+  [[nodiscard]] ByteView lengths() const { return {lengths_.data(), lengths_.size()}; }
   Status cut(ByteView bytes, std::vector<Buffer>& frames);
   Status add_length_byte(uint8_t byte);
   Status open_head();
 
   crypto::Aead aead_;
   uint64_t frames_ = 0;
-  Bytes lengths_;
+  boost::container::static_vector<uint8_t, kMaxLengthsBytes> lengths_;
   /// The sealed head, its tag and the body. Empty until the lengths are whole.
   Buffer record_;
   size_t head_bytes_ = 0;

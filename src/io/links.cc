@@ -1,8 +1,8 @@
 #include "io/links.h"
 
 #include <list>
-#include <unordered_map>
 
+#include "base/node_table.h"
 #include "io/acceptor.h"
 #include "io/log.h"
 #include "io/neighbour.h"
@@ -66,39 +66,38 @@ class NodeLinks final : public TcpLinks {
 
   [[nodiscard]] LinkStatistics statistics() const override {
     LinkStatistics statistics = commons_.statistics;
-    statistics.neighbours = neighbours_.size();
-    statistics.up = std::ranges::count_if(neighbours_, [](const auto& entry) { return entry.second.up(); });
+    const std::vector<NodeId> ids = neighbours_.nodes();
+    statistics.neighbours = ids.size();
+    statistics.up = std::ranges::count_if(ids, [this](NodeId id) { return neighbours_.find(id)->up(); });
     return statistics;
   }
 
   bool writable(NodeId id) override {
-    Neighbour* neighbour = find(id);
+    Neighbour* neighbour = neighbours_.find(id);
     return neighbour != nullptr && neighbour->writable();
   }
   void send(NodeId id, wire::Frame frame) override {
-    if (Neighbour* neighbour = find(id)) neighbour->send(std::move(frame));
+    if (Neighbour* neighbour = neighbours_.find(id)) neighbour->send(std::move(frame));
   }
   void close(NodeId id, std::string_view reason) override {
-    if (Neighbour* neighbour = find(id)) neighbour->close(reason);
+    if (Neighbour* neighbour = neighbours_.find(id)) neighbour->close(reason);
   }
 
  private:
-  Neighbour* find(NodeId id) {
-    const auto place = neighbours_.find(id);
-    return place == neighbours_.end() ? nullptr : &place->second;
-  }
-
   void follow_map() {
     const network::Map& map = *commons_.map;
     std::vector<NodeId> wanted = map.network.neighbours(commons_.self);
     std::erase_if(
         wanted, [&](NodeId id) { return map.enrolment(id).keys.empty() || map.enrolment(commons_.self).keys.empty(); });
-    for (auto place = neighbours_.begin(); place != neighbours_.end();) {
-      const bool stays = std::ranges::binary_search(wanted, place->first);
-      stays ? place->second.on_new_map() : place->second.leave();
-      place = stays ? std::next(place) : neighbours_.erase(place);
+    for (const NodeId id : neighbours_.nodes()) {
+      if (std::ranges::binary_search(wanted, id)) {
+        neighbours_.find(id)->on_new_map();
+      } else {
+        neighbours_.find(id)->leave();
+        neighbours_.take(id);
+      }
     }
-    for (const NodeId id : wanted) neighbours_.try_emplace(id, commons_, id);
+    for (const NodeId id : wanted) neighbours_.obtain(id, commons_, id);
   }
 
   void on_call(Descriptor socket) {
@@ -118,7 +117,7 @@ class NodeLinks final : public TcpLinks {
 
   Result<Neighbour*> admit(LinkPreamble claim) {
     if (claim.acceptor != commons_.self) return fail("the caller wants another node: check the map's addresses");
-    Neighbour* neighbour = find(claim.dialler);
+    Neighbour* neighbour = neighbours_.find(claim.dialler);
     if (neighbour == nullptr) return fail("the caller is no neighbour in map {}", commons_.map->version);
     if (!handshakes_.take(commons_.loop.now())) return fail("too many callers");
     return neighbour;
@@ -126,7 +125,7 @@ class NodeLinks final : public TcpLinks {
 
   LinkCommons commons_;
   std::unique_ptr<Acceptor> acceptor_;
-  std::unordered_map<NodeId, Neighbour> neighbours_;
+  NodeTable<Neighbour> neighbours_;
   std::list<Caller> callers_;
   protocol::TokenBucket handshakes_{kHandshakesPerSecond, kHandshakeBurst};
 };

@@ -1,7 +1,7 @@
 #pragma once
 
+#include <boost/container/flat_set.hpp>
 #include <deque>
-#include <set>
 
 #include "base/runtime.h"
 #include "io/stream.h"
@@ -39,7 +39,7 @@ struct Uplinks {
   /// The node was handed some bytes ahead of their time, so what it sends starts no earlier than this.
   Instant caught_up_at;
   /// Streams whose next piece may leave from this time on, if the node wakes for something else before it must.
-  std::set<std::pair<Instant, ShapedStream*>> on_offer;
+  boost::container::flat_set<std::pair<Instant, ShapedStream*>> on_offer;
 };
 
 /// The emulated link from this node to one neighbour. It outlasts connections.

@@ -29,7 +29,7 @@ Shaper::Shaper(Runtime& runtime, const Board& board, const network::Network& net
     const auto incoming = network.link_between(neighbour, self);
     if (!outgoing || !incoming) continue;
     const network::Link& link = network.link(*outgoing);
-    paths_.emplace(neighbour, Path{.link_pacer = Pacer(link.capacity_mbps),
+    paths_.obtain(neighbour, Path{.link_pacer = Pacer(link.capacity_mbps),
                                    .node = uplinks_,
                                    .latency = from_ms(link.latency_ms),
                                    .self = board.node(self),
@@ -41,13 +41,8 @@ Shaper::Shaper(Runtime& runtime, const Board& board, const network::Network& net
   }
 }
 
-Path* Shaper::path_to(NodeId neighbour) {
-  const auto found = paths_.find(neighbour);
-  return found == paths_.end() ? nullptr : &found->second;
-}
-
 std::unique_ptr<io::Stream> Shaper::wrap(NodeId neighbour, std::unique_ptr<io::Stream> socket) {
-  Path* path = path_to(neighbour);
+  Path* path = paths_.find(neighbour);
   if (path == nullptr) return socket;
   return std::make_unique<Handle>(*this, std::make_unique<ShapedStream>(runtime_, *path, std::move(socket)));
 }
@@ -59,16 +54,16 @@ void Shaper::linger(std::unique_ptr<ShapedStream> stream) {
 }
 
 LinkSlot* Shaper::meters(NodeId neighbour) {
-  Path* path = path_to(neighbour);
+  Path* path = paths_.find(neighbour);
   return path == nullptr ? nullptr : &path->outgoing;
 }
 
 void Shaper::stall_reading(NodeId neighbour, bool stalled) {
-  if (Path* path = path_to(neighbour)) path->reading_stalled = stalled;
+  if (Path* path = paths_.find(neighbour)) path->reading_stalled = stalled;
 }
 
 void Shaper::stall_writing(NodeId neighbour, bool stalled) {
-  if (Path* path = path_to(neighbour)) path->writing_stalled = stalled;
+  if (Path* path = paths_.find(neighbour)) path->writing_stalled = stalled;
 }
 
 void Shaper::note_unplanned(NodeId neighbour, size_t bytes) {

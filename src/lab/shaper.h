@@ -3,6 +3,7 @@
 #include <map>
 
 #include "adversary/bad_relay.h"
+#include "base/node_table.h"
 #include "lab/shaped_stream.h"
 
 namespace relaymesh::lab {
@@ -26,12 +27,11 @@ class Shaper final : public adversary::Underlay {
 
  private:
   class Handle;
-  Path* path_to(NodeId neighbour);
   void linger(std::unique_ptr<ShapedStream> stream);
 
   Runtime& runtime_;
   Uplinks uplinks_;
-  std::map<NodeId, Path> paths_;
+  NodeTable<Path> paths_;
   /// Closed connections, until the bytes that they had in flight arrive.
   std::multimap<Instant, std::unique_ptr<ShapedStream>> closing_;
   Timer closing_timer_;

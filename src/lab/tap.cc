@@ -54,7 +54,7 @@ void Tap::learn(const wire::Frame& frame) {
   const double now_ms = witness_.board().now_ms();
   if (now_ms >= sweep_at_ms_) {
     sweep_at_ms_ = now_ms + to_ms(kSweepEvery);
-    std::erase_if(plans_, [&](const auto& entry) {
+    erase_if(plans_, [&](const auto& entry) {
       return now_ms - entry.second.used_ms > to_ms(wire::idle_time_of(entry.second.plan));
     });
   }

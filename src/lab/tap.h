@@ -1,8 +1,9 @@
 #pragma once
 
+#include <boost/container/small_vector.hpp>
+#include <boost/unordered/unordered_flat_map.hpp>
 #include <limits>
 #include <set>
-#include <unordered_map>
 
 #include "lab/shaper.h"
 #include "lab/witness.h"
@@ -41,7 +42,7 @@ class Tap final : public wire::Links {
   Witness& witness_;
   const network::Network& network_;
   /// A plan is forgotten only once it has gone unused for so long that the node would send it again.
-  std::unordered_map<wire::PlanId, KnownPlan> plans_;
+  boost::unordered_flat_map<wire::PlanId, KnownPlan> plans_;
   double sweep_at_ms_ = -std::numeric_limits<double>::infinity();
   std::set<SessionIndex> sending_;
   uint64_t last_launch_ = 0;

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <boost/unordered/unordered_flat_map.hpp>
+
 #include "protocol/hop/context.h"
 #include "protocol/hop/replay_guard.h"
 #include "protocol/hop/token_bucket.h"
@@ -32,7 +34,7 @@ class Courier {
   Context& context_;
   wire::Stamp last_stamp_;
   ReplayGuard replays_;
-  std::map<std::pair<NodeId, NodeId>, TokenBucket> budgets_;  ///< By origin and neighbour.
+  boost::unordered_flat_map<std::pair<NodeId, NodeId>, TokenBucket> budgets_;  ///< By origin and neighbour.
 };
 
 }  // namespace relaymesh::protocol

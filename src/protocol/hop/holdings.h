@@ -1,7 +1,8 @@
 #pragma once
 
-#include <map>
+#include <boost/unordered/unordered_flat_map.hpp>
 
+#include "base/node_table.h"
 #include "wire/link.h"
 
 namespace relaymesh::protocol {
@@ -11,16 +12,16 @@ namespace relaymesh::protocol {
 class Holdings {
  public:
   [[nodiscard]] bool has_room(NodeId neighbour, NodeId bank, size_t bytes) {
-    Link& link = links_[neighbour];
+    Link& link = links_.obtain(neighbour);
     return link.bytes + bytes <= kLinkBytes || link.by_bank[bank] + bytes <= kBankBytes;
   }
   void add(NodeId neighbour, NodeId bank, size_t bytes) {
-    Link& link = links_[neighbour];
+    Link& link = links_.obtain(neighbour);
     link.bytes += bytes;
     link.by_bank[bank] += bytes;
   }
   void remove(NodeId neighbour, NodeId bank, size_t bytes) {
-    Link& link = links_[neighbour];
+    Link& link = links_.obtain(neighbour);
     link.bytes -= bytes;
     link.by_bank[bank] -= bytes;
   }
@@ -31,10 +32,10 @@ class Holdings {
 
   struct Link {
     size_t bytes = 0;
-    std::map<NodeId, size_t> by_bank;
+    boost::unordered_flat_map<NodeId, size_t> by_bank;
   };
 
-  std::map<NodeId, Link> links_;
+  NodeTable<Link> links_;
 };
 
 }  // namespace relaymesh::protocol

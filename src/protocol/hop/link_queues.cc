@@ -37,14 +37,13 @@ LinkQueues::LinkQueues(Runtime& runtime, wire::Links& links, Tally& tally)
     : runtime_(runtime), links_(links), tally_(tally), stale_timer_(runtime, [this] { shed_stale(); }) {}
 
 uint64_t LinkQueues::connection(NodeId neighbour) const {
-  const auto found = queues_.find(neighbour);
-  return found == queues_.end() ? 0 : found->second.connection;
+  const Queue* queue = queues_.find(neighbour);
+  return queue == nullptr ? 0 : queue->connection;
 }
 
 bool LinkQueues::is_backed_up(NodeId neighbour) const {
-  const auto found = queues_.find(neighbour);
-  return found != queues_.end() && found->second.bytes > kDeepQueueBytes &&
-         runtime_.now() - found->second.served < kStillReading;
+  const Queue* queue = queues_.find(neighbour);
+  return queue != nullptr && queue->bytes > kDeepQueueBytes && runtime_.now() - queue->served < kStillReading;
 }
 
 void LinkQueues::write(NodeId neighbour, wire::Frame frame) {
@@ -53,9 +52,9 @@ void LinkQueues::write(NodeId neighbour, wire::Frame frame) {
 }
 
 void LinkQueues::send_control(NodeId neighbour, wire::Frame frame) {
-  const auto found = queues_.find(neighbour);
-  if (found == queues_.end()) return tally_.drop(Drop::kLinkDown);
-  Queue& queue = found->second;
+  Queue* found = queues_.find(neighbour);
+  if (found == nullptr) return tally_.drop(Drop::kLinkDown);
+  Queue& queue = *found;
   if (queue.control.empty() && links_.writable(neighbour)) return write(neighbour, std::move(frame));
   const size_t most_bytes = kMaxControlQueueBytes + (wire::is_plan(frame.head) ? kPlanReserveBytes : 0);
   if (queue.control_bytes + frame.size() > most_bytes) return tally_.drop(Drop::kShed);
@@ -65,13 +64,13 @@ void LinkQueues::send_control(NodeId neighbour, wire::Frame frame) {
 
 std::shared_ptr<const Delivery> LinkQueues::send_symbols(NodeId neighbour, const Flow& flow, wire::Frame frame) {
   auto delivery = std::make_shared<Delivery>();
-  const auto found = queues_.find(neighbour);
-  if (found == queues_.end()) {
+  Queue* found = queues_.find(neighbour);
+  if (found == nullptr) {
     tally_.drop(Drop::kLinkDown);
     delivery->state = wire::Output::kDown;
     return delivery;
   }
-  Queue& queue = found->second;
+  Queue& queue = *found;
   delivery->connection = queue.connection;
   if (queue.control.empty() && queue.flows.empty() && links_.writable(neighbour)) {
     delivery->state = wire::Output::kWritten;
@@ -120,7 +119,8 @@ void LinkQueues::check_stale_by(Instant when) {
 void LinkQueues::shed_stale() {
   const bool was_paused = runtime_.now() - stale_check_due_ > kOwnPause;
   const auto oldest = [](auto& entry) { return entry.second.frames.front().since; };
-  for (auto& [neighbour, queue] : queues_) {
+  for (const NodeId neighbour : queues_.nodes()) {
+    Queue& queue = *queues_.find(neighbour);
     if (was_paused) queue.served = runtime_.now();
     while (!queue.flows.empty()) {
       const auto flow = std::ranges::min_element(queue.flows, {}, oldest);
@@ -138,15 +138,15 @@ void LinkQueues::shed_stale() {
 }
 
 void LinkQueues::on_link_up(NodeId neighbour) {
-  queues_[neighbour].connection = ++connections_;
+  queues_.obtain(neighbour).connection = ++connections_;
   tally_.link(neighbour).up = true;
 }
 
 void LinkQueues::on_link_down(NodeId neighbour) {
-  auto entry = queues_.extract(neighbour);
+  const auto entry = queues_.take(neighbour);
   tally_.link(neighbour).up = false;
   if (!entry) return;
-  Queue& queue = entry.mapped();
+  Queue& queue = *entry;
   while (!queue.flows.empty()) {
     take(neighbour, queue, queue.flows.begin()).delivery->state = wire::Output::kDown;
     tally_.drop(Drop::kLinkDown);
@@ -154,9 +154,9 @@ void LinkQueues::on_link_down(NodeId neighbour) {
 }
 
 void LinkQueues::on_writable(NodeId neighbour) {
-  const auto found = queues_.find(neighbour);
-  if (found == queues_.end()) return;
-  Queue& queue = found->second;
+  Queue* found = queues_.find(neighbour);
+  if (found == nullptr) return;
+  Queue& queue = *found;
   while (!queue.control.empty()) {
     if (!links_.writable(neighbour)) return;
     queue.control_bytes -= queue.control.front().size();

@@ -74,7 +74,7 @@ class LinkQueues {
   Runtime& runtime_;
   wire::Links& links_;
   Tally& tally_;
-  std::map<NodeId, Queue> queues_;  ///< Of the links that are up.
+  NodeTable<Queue> queues_;  ///< Of the links that are up.
   uint64_t connections_ = 0;
   Instant stale_check_due_;
   Timer stale_timer_;

@@ -101,7 +101,7 @@ void PlanTable::on_plan(NodeId neighbour, const wire::SignedPlan& signed_plan, s
   if (!fits_this_node(plan, neighbour) || expiry_of(plan) < context_.runtime.wall_time()) return reject(Drop::kBadPlan);
   const crypto::Digest hash = wire::hash_of(plan);
   const wire::PlanId id = wire::id_of(hash);
-  Sponsor& sponsor = sponsors_[neighbour];
+  Sponsor& sponsor = sponsors_.obtain(neighbour);
   std::shared_ptr<InstalledPlan> installed;
   if (const auto known = plans_.find(id); known != plans_.end()) {
     installed = known->second.lock();
@@ -136,7 +136,7 @@ void PlanTable::on_plan_wanted(NodeId neighbour, wire::PlanId id) {
 }
 
 void PlanTable::on_symbols(NodeId neighbour, const wire::SymbolsFrame& frame, size_t bytes) {
-  Sponsor& sponsor = sponsors_[neighbour];
+  Sponsor& sponsor = sponsors_.obtain(neighbour);
   const auto hold = sponsor.holds.find(frame.plan);
   if (hold == sponsor.holds.end()) return hold_early(neighbour, frame, bytes);
   Station* station = hold->second.plan->station_with_input(frame.edge, neighbour);
@@ -146,7 +146,7 @@ void PlanTable::on_symbols(NodeId neighbour, const wire::SymbolsFrame& frame, si
 }
 
 void PlanTable::hold_early(NodeId neighbour, const wire::SymbolsFrame& frame, size_t bytes) {
-  Sponsor& sponsor = sponsors_[neighbour];
+  Sponsor& sponsor = sponsors_.obtain(neighbour);
   if (!sponsor.requests.take(context_.now())) return context_.tally.reject(neighbour, bytes, Drop::kUnknownPlan);
   context_.queues.send_control(neighbour, wire::encode(wire::PlanWanted{frame.plan}));
   sponsor.early.push_back({frame, bytes, context_.now()});
@@ -165,10 +165,11 @@ void PlanTable::drop_early(NodeId neighbour, Sponsor& sponsor) {
 }
 
 void PlanTable::sweep() {
-  for (auto& [neighbour, sponsor] : sponsors_) {
+  for (const NodeId neighbour : sponsors_.nodes()) {
+    Sponsor& sponsor = *sponsors_.find(neighbour);
     drop_early(neighbour, sponsor);
     if (!sponsor.early.empty()) sweep_timer_.set_within(2 * kEarlyFor);
-    std::erase_if(sponsor.holds, [&](const auto& entry) {
+    erase_if(sponsor.holds, [&](const auto& entry) {
       const InstalledPlan& plan = *entry.second.plan;
       sweep_timer_.set_within(std::min(plan.facts.idle_time, kLongestSweepGap));
       return context_.now() - entry.second.used > plan.facts.idle_time || plan.expires < context_.runtime.wall_time() ||

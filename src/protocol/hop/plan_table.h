@@ -1,7 +1,9 @@
 #pragma once
 
 #include <boost/container/flat_map.hpp>
+#include <boost/unordered/unordered_flat_map.hpp>
 #include <list>
+#include <unordered_map>
 
 #include "protocol/hop/station.h"
 #include "protocol/hop/token_bucket.h"
@@ -49,7 +51,7 @@ class PlanTable {
     Instant since;
   };
   struct Sponsor {
-    std::unordered_map<wire::PlanId, Hold> holds;
+    boost::unordered_flat_map<wire::PlanId, Hold> holds;
     TokenBucket signature_checks{1000, 4000};
     TokenBucket requests{100, 100};
     /// Symbols whose plan has been asked for, oldest first.
@@ -70,7 +72,7 @@ class PlanTable {
   /// Where forgotten plans had got to, so that replaying one forwards nothing twice. The newer half, and the older.
   /// Flat, since thousands of small and lasting nodes would each pin a page among the buffers.
   std::array<boost::container::flat_map<wire::PlanId, uint64_t>, 2> floors_;
-  std::unordered_map<NodeId, Sponsor> sponsors_;
+  NodeTable<Sponsor> sponsors_;
   Timer sweep_timer_;
 };
 

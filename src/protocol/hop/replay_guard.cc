@@ -12,7 +12,7 @@ constexpr uint64_t kWindowWords = 256;
 }  // namespace
 
 bool ReplayGuard::is_new(NodeId origin, const wire::Stamp& stamp) {
-  std::list<Boot>& boots = boots_[origin];
+  std::list<Boot>& boots = boots_.obtain(origin);
   auto boot = std::ranges::find(boots, stamp.boot, &Boot::id);
   if (boot == boots.end()) {
     if (boots.size() == kMaxBoots) boots.pop_back();

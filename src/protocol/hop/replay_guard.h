@@ -1,9 +1,9 @@
 #pragma once
 
 #include <list>
-#include <unordered_map>
 #include <vector>
 
+#include "base/node_table.h"
 #include "wire/frames.h"
 
 namespace relaymesh::protocol {
@@ -22,7 +22,7 @@ class ReplayGuard {
     std::vector<uint64_t> seen;
   };
 
-  std::unordered_map<NodeId, std::list<Boot>> boots_;  ///< The most recently useful first.
+  NodeTable<std::list<Boot>> boots_;  ///< The most recently useful first.
 };
 
 }  // namespace relaymesh::protocol

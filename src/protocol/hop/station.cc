@@ -78,7 +78,7 @@ void Station::on_symbols(const wire::SymbolsFrame& frame, size_t bytes) {
   const size_t place = inlet - inlets_.begin();
   const auto reject = [&](Drop reason) { context_.tally.reject(inlet->neighbour, bytes, reason); };
   if (context_.now() < inlet->deaf_until) return reject(Drop::kMuted);
-  const auto known = passages_.find(frame.generation.number);
+  const auto known = frame.generation.number < ceiling() ? passages_.find(frame.generation.number) : passages_.end();
   const Arrival before = known != passages_.end() ? known->second.arrivals[place] : Arrival{};
   if (frame.generation.number < floor_ || (before.state != wire::Input::kMissing && !before.owes_more)) {
     return reject(Drop::kReplayed);
@@ -118,8 +118,8 @@ void Station::mute(Inlet& inlet, uint64_t generation) {
 Station::Passage& Station::open(const wire::GenerationHeader& header) {
   if (passages_.size() >= kMaxPassages && passages_.begin()->first < header.number) forget_oldest();
   timer_.set_within(wire::kGenerationMemory + 1s);
-  Passage passage{header, context_.now(), std::vector<Arrival>(inlets_.size())};
-  return passages_.emplace(header.number, std::move(passage)).first->second;
+  Passage passage{header, context_.now(), Few<Arrival>(inlets_.size())};
+  return passages_.emplace_hint(passages_.end(), header.number, std::move(passage))->second;
 }
 
 void Station::accept(size_t inlet, Passage& passage, const wire::SymbolsFrame& frame, size_t bytes) {

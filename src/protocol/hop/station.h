@@ -1,5 +1,6 @@
 #pragma once
 
+#include <boost/container/small_vector.hpp>
 #include <map>
 
 #include "coding/tags.h"
@@ -71,6 +72,10 @@ class Station {
   [[nodiscard]] uint64_t ceiling() const { return passages_.empty() ? floor_ : passages_.rbegin()->first + 1; }
 
  private:
+  /// Most stations have one input and one output.
+  template <typename T>
+  using Few = boost::container::small_vector<T, 1>;
+
   struct Inlet {
     uint16_t edge = 0;
     NodeId neighbour{};
@@ -103,8 +108,8 @@ class Station {
   struct Passage {
     wire::GenerationHeader header;
     Instant seen;
-    std::vector<Arrival> arrivals;
-    std::vector<Departure> departures;
+    Few<Arrival> arrivals;
+    Few<Departure> departures;
     std::vector<coding::Symbols> held;
     std::optional<Instant> deadline;
     uint8_t marks = 0;
@@ -139,12 +144,12 @@ class Station {
   Context& context_;
   const PlanFacts& facts_;
   Terminus* terminus_;
-  std::vector<Inlet> inlets_;
-  std::vector<Outlet> outlets_;
+  Few<Inlet> inlets_;
+  Few<Outlet> outlets_;
   std::vector<coding::Output> outputs_;  ///< One for each outlet.
   uint32_t tags_per_symbol_;
   /// More than one only until a tag shows which key of a rotation the sender used.
-  std::vector<coding::TagKey> keys_;
+  Few<coding::TagKey> keys_;
   std::map<uint64_t, Passage> passages_;
   std::vector<uint64_t> waiting_;  ///< The generations that have a deadline.
   DeadlineClock clock_;

@@ -2,6 +2,7 @@
 
 #include <array>
 
+#include "base/node_table.h"
 #include "protocol/relay.h"
 
 namespace relaymesh::protocol {
@@ -31,12 +32,12 @@ class Tally {
     link(neighbour).rejected_bytes += bytes;
     drop(reason);
   }
-  LinkCounters& link(NodeId neighbour) { return links_.try_emplace(neighbour, LinkCounters{neighbour}).first->second; }
+  LinkCounters& link(NodeId neighbour) { return links_.obtain(neighbour, LinkCounters{neighbour}); }
   NodeCounters& totals() { return totals_; }
 
   [[nodiscard]] NodeCounters snapshot() const {
     NodeCounters counters = totals_;
-    for (const auto& [neighbour, link] : links_) counters.links.push_back(link);
+    for (const NodeId neighbour : links_.nodes()) counters.links.push_back(*links_.find(neighbour));
     for (size_t i = 0; i < kNames.size(); ++i) counters.dropped_frames[kNames[i]] = drops_[i];
     return counters;
   }
@@ -48,7 +49,7 @@ class Tally {
   static_assert(kNames.size() == static_cast<size_t>(Drop::kShed) + 1);
 
   NodeCounters totals_;
-  std::map<NodeId, LinkCounters> links_;
+  NodeTable<LinkCounters> links_;
   std::array<uint64_t, kNames.size()> drops_{};
 };
 
