@@ -10,12 +10,20 @@ namespace {
 uint32_t slot_of(Runtime::TimerId id) { return static_cast<uint32_t>(id); }
 uint32_t uses_of(Runtime::TimerId id) { return static_cast<uint32_t>(id >> 32); }
 
+constexpr Duration kSoon = 200ms;
+
+void pop(auto& heap) {
+  std::ranges::pop_heap(heap, std::greater());
+  heap.pop_back();
+}
+
 }  // namespace
 
 Runtime::TimerId TimerQueue::add(Instant when, Task task) {
-  if (heap_.size() > 2 * slots_.size() + 64) {
-    std::erase_if(heap_, [this](const Entry& entry) { return !waiting(entry.id); });
-    std::ranges::make_heap(heap_, std::greater());
+  Heap& heap = heaps_[when < last_run_ + kSoon ? 0 : 1];
+  if (heap.size() > 2 * slots_.size() + 64) {
+    std::erase_if(heap, [this](const Entry& entry) { return !waiting(entry.id); });
+    std::ranges::make_heap(heap, std::greater());
   }
   if (free_slots_.empty()) {
     free_slots_.push_back(slots_.size());
@@ -26,8 +34,8 @@ Runtime::TimerId TimerQueue::add(Instant when, Task task) {
   slots_[slot].task = std::move(task);
   const Runtime::TimerId id = uint64_t{slots_[slot].uses} << 32 | slot;
   // Or a task that kept setting itself for a time long past would always come first.
-  heap_.push_back({std::max(when, last_run_), next_order_++, id});
-  std::ranges::push_heap(heap_, std::greater());
+  heap.push_back({std::max(when, last_run_), next_order_++, id});
+  std::ranges::push_heap(heap, std::greater());
   return id;
 }
 
@@ -36,22 +44,32 @@ void TimerQueue::cancel(Runtime::TimerId id) {
 }
 
 void TimerQueue::cancel_all() {
-  while (next()) take(heap_.front().id);
+  while (const Heap* heap = first()) take(heap->front().id);
 }
 
 std::optional<Instant> TimerQueue::next() {
-  while (!heap_.empty() && !waiting(heap_.front().id)) pop();
-  if (heap_.empty()) return std::nullopt;
-  return heap_.front().when;
+  const Heap* heap = first();
+  return heap == nullptr ? std::nullopt : std::optional(heap->front().when);
+}
+
+TimerQueue::Heap* TimerQueue::first() {
+  auto& [soon, later] = heaps_;
+  while (!soon.empty() || !later.empty()) {
+    Heap& heap = later.empty() || (!soon.empty() && soon.front() < later.front()) ? soon : later;
+    if (waiting(heap.front().id)) return &heap;
+    pop(heap);
+  }
+  return nullptr;
 }
 
 bool TimerQueue::run_due(Instant now) {
   last_run_ = now;
   const uint64_t first_new = next_order_;
   bool ran = false;
-  while (next().value_or(Instant::max()) <= now && heap_.front().order < first_new) {
-    const Task task = take(heap_.front().id);
-    pop();
+  while (Heap* heap = first()) {
+    if (heap->front().when > now || heap->front().order >= first_new) break;
+    const Task task = take(heap->front().id);
+    pop(*heap);
     task();
     ran = true;
   }
@@ -67,11 +85,6 @@ Task TimerQueue::take(Runtime::TimerId id) {
   slot.uses = std::max(slot.uses + 1, 1U);
   free_slots_.push_back(slot_of(id));
   return std::exchange(slot.task, nullptr);
-}
-
-void TimerQueue::pop() {
-  std::ranges::pop_heap(heap_, std::greater());
-  heap_.pop_back();
 }
 
 }  // namespace relaymesh::io

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <optional>
 #include <vector>
 
@@ -26,16 +27,19 @@ class TimerQueue {
 
     auto operator<=>(const Entry&) const = default;
   };
+  using Heap = std::vector<Entry>;
   struct Slot {
     Task task;
     uint32_t uses = 1;
   };
 
   [[nodiscard]] bool waiting(Runtime::TimerId id) const;
+  /// The heap whose front is due first, once cancelled tasks are out of the way. Null if none waits.
+  Heap* first();
   Task take(Runtime::TimerId id);
-  void pop();
 
-  std::vector<Entry> heap_;
+  /// The few that are due soon come and go with each frame, and are kept out of the deep heap of the others.
+  std::array<Heap, 2> heaps_;
   std::vector<Slot> slots_;
   std::vector<uint32_t> free_slots_;
   uint64_t next_order_ = 0;

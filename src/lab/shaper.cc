@@ -30,14 +30,14 @@ Shaper::Shaper(Runtime& runtime, const Board& board, const network::Network& net
     if (!outgoing || !incoming) continue;
     const network::Link& link = network.link(*outgoing);
     paths_.obtain(neighbour, Path{.link_pacer = Pacer(link.capacity_mbps),
-                                   .node = uplinks_,
-                                   .latency = from_ms(link.latency_ms),
-                                   .self = board.node(self),
-                                   .neighbour = board.node(neighbour),
-                                   .outgoing = board.link(*outgoing),
-                                   .incoming = board.link(*incoming),
-                                   .self_is_site = !network.is_relay(self),
-                                   .neighbour_is_site = !network.is_relay(neighbour)});
+                                  .node = uplinks_,
+                                  .latency = from_ms(link.latency_ms),
+                                  .self = board.node(self),
+                                  .neighbour = board.node(neighbour),
+                                  .outgoing = board.link(*outgoing),
+                                  .incoming = board.link(*incoming),
+                                  .self_is_site = !network.is_relay(self),
+                                  .neighbour_is_site = !network.is_relay(neighbour)});
   }
 }
 

@@ -17,6 +17,9 @@ constexpr Duration kGatherTopUpFor = 40ms;
 /// After a bad tag. It limits a forger's tries, and is short so that the link serves again once the forger has left.
 constexpr Duration kDeafFor = 250ms;
 
+/// All of a node's stations forget at the same moments, so that one wake-up serves them.
+using TidyTick = std::chrono::duration<int64_t, std::ratio<2>>;
+
 /// Sessions that reserve next to nothing still burst at a useful rate.
 constexpr double kLeastShareOfLink = 0.04;
 
@@ -46,7 +49,8 @@ Station::Station(Context& context, const PlanFacts& facts, const wire::Plan& pla
       terminus_(terminus),
       tags_per_symbol_(reach[vertex].size() + 1),
       floor_(floor),
-      timer_(context.runtime, [this] { on_timer(); }) {
+      deadline_timer_(context.runtime, [this] { on_deadline(); }),
+      tidy_timer_(context.runtime, [this] { tidy(); }) {
   for (size_t number = 0; number < plan.edges.size(); ++number) {
     const wire::Edge& edge = plan.edges[number];
     const auto id = static_cast<uint16_t>(number);
@@ -117,7 +121,7 @@ void Station::mute(Inlet& inlet, uint64_t generation) {
 
 Station::Passage& Station::open(const wire::GenerationHeader& header) {
   if (passages_.size() >= kMaxPassages && passages_.begin()->first < header.number) forget_oldest();
-  timer_.set_within(wire::kGenerationMemory + 1s);
+  tidy_after(context_.now() + wire::kGenerationMemory);
   Passage passage{header, context_.now(), Few<Arrival>(inlets_.size())};
   return passages_.emplace_hint(passages_.end(), header.number, std::move(passage))->second;
 }
@@ -167,7 +171,7 @@ void Station::set_deadline(const Inlet& inlet, Passage& passage) {
                                           : context_.now() + wire::stretch(inlet.wait, patience);
   if (!passage.deadline) waiting_.push_back(passage.header.number);
   passage.deadline = std::min(passage.deadline.value_or(deadline), deadline);
-  timer_.set_by(*passage.deadline);
+  deadline_timer_.set_by(*passage.deadline);
 }
 
 bool Station::expects(const Passage& passage, bool top_ups) const {
@@ -209,7 +213,7 @@ void Station::top_up(Passage& passage) {
   if (!is_last && inlets_.size() > 1 && !passage.deadline) {
     passage.deadline = context_.now() + kGatherTopUpFor;
     waiting_.push_back(passage.header.number);
-    timer_.set_by(*passage.deadline);
+    deadline_timer_.set_by(*passage.deadline);
   }
   if (!is_last && passage.deadline > context_.now()) return;
   stop_waiting(passage);
@@ -221,6 +225,7 @@ void Station::top_up(Passage& passage) {
 void Station::stop_waiting(Passage& passage) {
   std::erase(waiting_, passage.header.number);
   passage.deadline.reset();
+  if (waiting_.empty()) deadline_timer_.cancel();
 }
 
 void Station::mix(Passage& passage) {
@@ -262,7 +267,7 @@ void Station::conclude(Passage& passage) {
     stop_waiting(passage);
   } else {
     passage.deadline = context_.now() + kGiveUpAfter;
-    timer_.set_by(*passage.deadline);
+    deadline_timer_.set_by(*passage.deadline);
   }
   if (terminus_ != nullptr && (hopeless || troubled)) terminus_->on_trouble(facts_, number, hopeless);
 }
@@ -328,21 +333,28 @@ void Station::forget_oldest() {
   floor_ = std::max(floor_, oldest.key() + 1);
 }
 
-void Station::on_timer() {
+void Station::on_deadline() {
   const Instant now = context_.now();
   for (uint64_t number : std::vector(waiting_)) {
     Passage& passage = passages_.at(number);
     if (passage.deadline > now) {
-      timer_.set_by(*passage.deadline);
+      deadline_timer_.set_by(*passage.deadline);
       continue;
     }
     ++context_.tally.totals().missed_deadlines;
     if (!outlets_.empty()) passage.overdue = true;
     advance(passage);
   }
+}
+
+void Station::tidy_after(Instant when) { tidy_timer_.set_by(std::chrono::floor<TidyTick>(when) + TidyTick(1)); }
+
+void Station::tidy() {
+  const Instant now = context_.now();
   while (!passages_.empty()) {
     const Passage& oldest = passages_.begin()->second;
-    if (oldest.deadline || oldest.seen + wire::kGenerationMemory > now) return timer_.set_within(2s);
+    const Instant due = oldest.seen + wire::kGenerationMemory;
+    if (oldest.deadline || due > now) return tidy_after(std::max(due, now));
     forget_oldest();
   }
 }

@@ -139,7 +139,9 @@ class Station {
   void send(Passage& passage, std::vector<coding::Symbols> outputs);
   std::vector<coding::Symbols> release(Passage& passage);
   void forget_oldest();
-  void on_timer();
+  void on_deadline();
+  void tidy_after(Instant when);
+  void tidy();
 
   Context& context_;
   const PlanFacts& facts_;
@@ -154,7 +156,8 @@ class Station {
   std::vector<uint64_t> waiting_;  ///< The generations that have a deadline.
   DeadlineClock clock_;
   uint64_t floor_;
-  Timer timer_;
+  Timer deadline_timer_;
+  Timer tidy_timer_;
 };
 
 }  // namespace relaymesh::protocol
