@@ -132,6 +132,11 @@ bool PlanBook::is_stale(Instant now) const {
   return map_is_feasible_ && (reviewed_version_ != outlook_.version() || may_improve || may_confirm);
 }
 
+bool PlanBook::still_works() const {
+  const auto is_open = [&](const auto& candidate) { return outlook_.exposure(candidate->plan).has_value(); };
+  return reviewed_version_ && state_ == SessionState::kProtected && std::ranges::all_of(usable_, is_open);
+}
+
 double PlanBook::credence() const {
   if (outlook_.doubts().link_surcharges.empty()) return 1;
   const network::Network& network = outlook_.network();
@@ -204,7 +209,8 @@ bool PlanBook::review(Instant now) {
   for (const auto& candidate : before) {
     if (std::ranges::count(usable_, candidate) > 0) continue;
     lost_a_plan = lost_a_plan || !outlook_.exposure(candidate->plan);
-    candidate->live.reset();
+    // The session returns to its advice, which the relays will still have.
+    if (!is_reserved(*candidate)) candidate->live.reset();
   }
   return lost_a_plan && was_protected && state_ == SessionState::kProtected;
 }
@@ -325,12 +331,15 @@ bool PlanBook::uses(const LivePlan& live) const {
 
 void PlanBook::renew_all() {
   for (const auto& candidate : all()) candidate->live.reset();
+  for (const auto& candidate : preferred_) candidate->live.reset();
   standby_.reset();
 }
 
 void PlanBook::renew(const LivePlan& live) {
-  for (const auto& candidate : all()) {
-    if (candidate->live.get() == &live) candidate->live.reset();
+  for (const Candidates& candidates : {all(), preferred_}) {
+    for (const auto& candidate : candidates) {
+      if (candidate->live.get() == &live) candidate->live.reset();
+    }
   }
   if (standby_ && standby_->live.get() == &live) standby_.reset();
 }

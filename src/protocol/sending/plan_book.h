@@ -57,6 +57,8 @@ class PlanBook {
 
   /// Whether a review could change anything.
   [[nodiscard]] bool is_stale(Instant now) const;
+  /// Whether it could change only prices, and leave the state as it is.
+  [[nodiscard]] bool still_works() const;
   /// Returns whether a plan that was fit to use is now closed.
   bool review(Instant now);
 

@@ -53,7 +53,8 @@ void Sender::take_refined(const planner::Advice& refined) {
 
 void Sender::review(Instant learned) {
   const Instant began = context_.now();
-  if (book().is_stale(began)) review_plans(learned);
+  // Under attack prices change many times for each batch of most sessions.
+  if (book().is_stale(began) && (has_work() || !book().still_works())) review_plans(learned);
   review_routes();
   session_.services.planning.spend(began, context_.now());
   if (book().falls_short() || session_.services.health.wants_word_from(session_.peer))
@@ -84,6 +85,8 @@ void Sender::review_routes() {
 bool Sender::check_while_idle() {
   if (!transmitter_ || is_busy() || caller_.peer_is_down()) return false;
   checked_ = context_.now();
+  if (book().is_stale(checked_)) review_plans(checked_);
+  announce_state();
   if (session_.routes.review(book().session(), book().usual_cost())) caller_.poll();
   trace_routes();
   return true;
