@@ -51,6 +51,26 @@ PricedGraph::PricedGraph(const network::Network& network, const Conditions& cond
   index_by_tail();
 }
 
+PricedGraph::PricedGraph(const PricedGraph& base, const Conditions& more)
+    : network_(base.network_), base_(&base), costs_per_dollar_(base.costs_per_dollar_) {
+  std::vector<Cost> link_costs(network_.links().size());
+  std::vector<Cost> node_costs(network_.nodes().size());
+  apply(more.link_surcharges, more.closed_links, costs_per_dollar_, link_costs);
+  apply(more.relay_surcharges, more.closed_relays, costs_per_dollar_, node_costs);
+  arcs_.reserve(base.arcs_.size());
+  into_.reserve(base.into_.size());
+  for (size_t head = 0; head < node_costs.size(); ++head) {
+    into_.push_back(arcs_.size());
+    if (node_costs[head] == kUnreachable) continue;
+    for (Arc arc : base.arcs_into(static_cast<NodeId>(head))) {
+      arc.cost += link_costs[index(arc.link)] + node_costs[index(arc.from)];
+      if (arc.cost < kUnreachable) arcs_.push_back(arc);
+    }
+  }
+  into_.push_back(arcs_.size());
+  index_by_tail();
+}
+
 void PricedGraph::add_arcs(const std::vector<Cost>& link_costs, const std::vector<Cost>& node_costs,
                            bool either_direction) {
   const size_t nodes = network_.nodes().size();
@@ -91,6 +111,7 @@ Cost PricedGraph::cost_of(const Route& route) const {
 }
 
 const std::vector<Cost>& PricedGraph::costs_from(NodeId sender) const {
+  if (base_ != nullptr) return base_->costs_from(sender);
   Tree& tree = trees_[index(sender)];
   std::call_once(tree.grown, [&] { tree.costs = grow_tree(sender); });
   return tree.costs;

@@ -20,6 +20,23 @@ Conditions random_conditions(Random& random, const network::Network& network) {
           .link_surcharges = {{any_link(), 0.05}}};
 }
 
+TEST(DisjointRoutes, CostTheSameOnAGraphThatIsNarrowedAsOnOneBuiltAfresh) {
+  for (uint64_t seed = 0; seed < 800; ++seed) {
+    SCOPED_TRACE(seed);
+    Random random = Random::from_seed(seed);
+    const network::Network network = random_network(random, {.density = 0.25});
+    const Conditions conditions = random_conditions(random, network);
+    const PricedGraph whole(network);
+    const auto size_and_cost = [most = 1 + random.below(5)](const PricedGraph& graph) {
+      const std::vector<Route> routes = disjoint_routes(graph, {kSender, kReceiver, most});
+      Cost cost = 0;
+      for (const Route& route : routes) cost += graph.cost_of(route);
+      return std::pair(routes.size(), cost);
+    };
+    ASSERT_EQ(size_and_cost(PricedGraph(whole, conditions)), size_and_cost(PricedGraph(network, conditions)));
+  }
+}
+
 TEST(DisjointRoutes, AreAsManyAndAsCheapAsBruteForceFinds) {
   size_t several = 0;
   for (uint64_t seed = 0; seed < 800; ++seed) {

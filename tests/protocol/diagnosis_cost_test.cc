@@ -16,6 +16,7 @@ class DiagnosisCost : public ::testing::Test {
       if (from.id() != mesh.session.from || !frame.body.empty()) return;
       const wire::ParsedFrame parsed = wire::parse_frame(Buffer::copy_of(frame.head)).value();
       if (const auto* signed_plan = std::get_if<wire::SignedPlan>(&parsed)) plans.push_back(signed_plan->plan);
+      if (const auto* envelope = std::get_if<wire::Envelope>(&parsed)) messages += envelope->trace ? 0 : 1;
     };
   }
 
@@ -27,6 +28,7 @@ class DiagnosisCost : public ::testing::Test {
 
   StreamMesh mesh{small_network(), small_session(1), {.refining = false}};
   std::vector<wire::Plan> plans;  ///< Once for each link that they left the sender by.
+  int messages = 0;
 };
 
 TEST_F(DiagnosisCost, ADeadRelayIsNamedAndWatchedWithoutAProbe) {
@@ -42,6 +44,21 @@ TEST_F(DiagnosisCost, ADeadRelayIsNamedAndWatchedWithoutAProbe) {
   mesh.run_traffic(3s, 20);
   EXPECT_TRUE(health().failing_links.empty());
   EXPECT_GT(std::ranges::count_if(plans, is_probe), 0) << "an answer alone must not reopen a link";
+}
+
+TEST_F(DiagnosisCost, ASessionWithNothingToSendLeavesItsRoutesUntilItHas) {
+  ASSERT_TRUE(mesh.drain());
+  mesh.mesh.time.run_for(500ms);
+  messages = 0;
+  for (NodeId uplink : mesh.mesh.network().neighbours(mesh.session.from)) {
+    mesh.kill(uplink);
+    mesh.mesh.time.run_for(50ms);
+    mesh.start(uplink);
+    mesh.mesh.time.run_for(200ms);
+  }
+  EXPECT_EQ(messages, 0);
+  mesh.offer(100'000);
+  EXPECT_TRUE(mesh.drain(500ms));
 }
 
 }  // namespace

@@ -1,6 +1,7 @@
 #include <gtest/gtest.h>
 
 #include "planner/stripes.h"
+#include "protocol/hand_mesh.h"
 #include "protocol/sending/plan_book.h"
 #include "protocol/small_mesh.h"
 
@@ -113,6 +114,18 @@ TEST_F(Book, AvoidsOneDoubtfulRelayButNotEveryRelayThatAnAttackerHasLeft) {
   const LinkId first = planner::link_id(mesh.network(), uplink(0));
   EXPECT_LT(book.conditions().link_surcharges.at(first),
             outlook.conditions(book.usual_cost()).link_surcharges.at(first) / 4);
+}
+
+TEST_F(Book, ReturnsToItsSignedPlanAfterAFailureUnlessTheHandshakeEnded) {
+  HandNode sender(mesh, session.from);
+  const planner::PlanLink link = stripes.links.back();
+  Candidate& usual = book.plainest(1);
+  usual.live = std::make_shared<protocol::LivePlan>(sender.exchange, session, stripes, nullptr);
+  fail(link);
+  EXPECT_NE(&book.plainest(1), &usual);
+  EXPECT_NE(usual.live, nullptr);
+  book.renew_all();
+  EXPECT_EQ(usual.live, nullptr);
 }
 
 TEST(Mending, ABusySessionRecodesAgainSoonAfterLosingAnUplink) {

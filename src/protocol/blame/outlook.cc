@@ -23,9 +23,9 @@ Outlook::Outlook(const Keyring& keyring, const Health& health, bool replanning)
 
 void Outlook::on_new_map() {
   closed_by_map_ = network::closed_relays(*map());
+  graphs_.clear();
   whole_.reset();
   brief_.reset();
-  graphs_.clear();
   version_ = 0;
   refresh();
 }
@@ -74,11 +74,8 @@ const planner::PricedGraph& Outlook::graph(double usual_cost, bool hopeful) {
   const int power = 2 * static_cast<int>(std::lround(std::log2(usual_cost) / 2));
   if (const auto found = graphs_.find({power, hopeful}); found != graphs_.end()) return found->second;
   planner::Conditions priced = conditions(std::ldexp(1, power));
-  if (hopeful) {
-    priced = soften(network(), std::move(priced));
-    priced.closed_relays = closed_by_map_;
-  }
-  return graphs_.try_emplace({power, hopeful}, network(), priced).first->second;
+  if (hopeful) priced = soften(network(), std::move(priced));
+  return graphs_.try_emplace({power, hopeful}, whole(), priced).first->second;
 }
 
 bool Outlook::map_allows(const planner::Plan& plan) const {
@@ -92,10 +89,12 @@ std::optional<double> Outlook::exposure(const planner::Plan& plan) const {
   double sum = 0;
   for (const planner::PlanLink& link : plan.links) {
     if (!in_doubt_[index(link.to)]) continue;
+    if (conditions.closed_relays.contains(link.to)) return std::nullopt;
+    sum += link.symbols * surcharge_at(conditions.relay_surcharges, link.to);
+    if (!in_doubt_[index(link.from)]) continue;
     const LinkId id = planner::link_id(network(), link);
-    if (conditions.closed_relays.contains(link.to) || conditions.closed_links.contains(id)) return std::nullopt;
-    sum += link.symbols *
-           (surcharge_at(conditions.relay_surcharges, link.to) + surcharge_at(conditions.link_surcharges, id));
+    if (conditions.closed_links.contains(id)) return std::nullopt;
+    sum += link.symbols * surcharge_at(conditions.link_surcharges, id);
   }
   return sum / plan.source_symbols;
 }
