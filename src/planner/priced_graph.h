@@ -49,7 +49,8 @@ class PricedGraph {
   /// For a route along this graph's arcs.
   [[nodiscard]] Cost cost_of(const Route& route) const;
 
-  /// The cost of the cheapest route to each relay, or a lower bound if there is a base. Other sites count as unreachable.
+  /// The cost of the cheapest route to each relay, or a lower bound if there is a base. Other sites count as
+  /// unreachable.
   [[nodiscard]] const std::vector<Cost>& costs_from(NodeId sender) const;
 
  private:

@@ -45,6 +45,14 @@ Plan read_plan(Reader& reader) {
   return plan;
 }
 
+SignedPlan read_signed_plan(Reader& reader) {
+  SignedPlan signed_plan{read_plan(reader), reader.array<64>()};
+  signed_plan.vouchers.resize(reader.count(kMaxVertices));
+  for (Voucher& voucher : signed_plan.vouchers) voucher = reader.array<sizeof(Voucher)>();
+  reader.require(signed_plan.vouchers.empty() || signed_plan.vouchers.size() + 1 == signed_plan.plan.vertices.size());
+  return signed_plan;
+}
+
 void write_header(Writer& writer, const GenerationHeader& header) {
   writer.varint(header.number).varint(header.geometry.source_symbols).varint(header.geometry.symbol_bytes);
   writer.varint(header.patience * 2U + header.resent).varint(header.sent_ms);
@@ -118,7 +126,7 @@ TraceReply read_trace_reply(Reader& reader) {
 std::optional<ParsedFrame> read_frame(Reader& reader, const Buffer& frame) {
   switch (reader.fixed<uint8_t>()) {
     case first_byte(Kind::kPlan):
-      return SignedPlan{read_plan(reader), reader.array<64>()};
+      return read_signed_plan(reader);
     case first_byte(Kind::kPlanWanted):
       return PlanWanted{read_plan_id(reader)};
     case first_byte(Kind::kSymbols):
@@ -146,7 +154,9 @@ std::optional<ParsedFrame> parse_frame(const Buffer& frame) {
 Frame encode(const SignedPlan& plan) {
   Writer writer = start(Kind::kPlan);
   write_plan(writer, plan.plan);
-  return {writer.raw(plan.signature).take()};
+  writer.raw(plan.signature).varint(plan.vouchers.size());
+  for (const Voucher& voucher : plan.vouchers) writer.raw(voucher);
+  return {writer.take()};
 }
 
 Frame encode(const PlanWanted& wanted) {
@@ -203,6 +213,10 @@ Bytes signed_bytes(const Plan& plan) {
   Writer writer;
   write_plan(writer, plan);
   return writer.take();
+}
+
+Bytes vouched_bytes(const crypto::Digest& plan_hash, const crypto::Signature& signature) {
+  return Writer().raw(as_bytes(kPlanPurpose)).raw(plan_hash).raw(signature).take();
 }
 
 Bytes tagged_bytes(const GenerationHeader& header) {

@@ -44,9 +44,14 @@ inline Duration idle_time_of(const Plan& plan) {
   return plan.edges.size() + 1 == plan.vertices.size() ? kSingleRouteIdleTime : kPlanIdleTime;
 }
 
+/// A MAC from a plan's sender to one of its nodes, which spares that node the check of the signature. It covers the
+/// signature, so a node passes on only what the next can still accept if its own voucher has been spoilt.
+using Voucher = std::array<uint8_t, 4>;
+
 struct SignedPlan {
   Plan plan;
   crypto::Signature signature{};
+  std::vector<Voucher> vouchers;  ///< For every vertex but the first, or for none.
 };
 
 /// Asks a neighbour to send a plan again.
@@ -144,6 +149,7 @@ void add_mark(Frame& symbols, Mark mark);
 // The bytes that signatures, tags and MACs cover.
 inline constexpr std::string_view kPlanPurpose = "relaymesh plan 1";
 Bytes signed_bytes(const Plan& plan);
+Bytes vouched_bytes(const crypto::Digest& plan_hash, const crypto::Signature& signature);
 Bytes tagged_bytes(const GenerationHeader& header);
 /// For `macs[hop]`. It covers the later MACs, or a relay could spoil one and have an honest link further on blamed.
 Bytes authenticated_bytes(const Envelope& envelope, size_t hop);

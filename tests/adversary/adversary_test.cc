@@ -81,7 +81,7 @@ class Adversary : public ::testing::Test, private protocol::Site {
         {coding::TagKey(protocol::tag_key(keyring.secrets(kBad)[0], hash, 1)), {1}},
         {coding::TagKey(protocol::tag_key(keyring.secrets(kReceiver)[0], hash, 2)), {}}};
     const wire::GenerationHeader header{.number = 1, .geometry = {kSymbols, 1000}};
-    plan_ = sender_.plans.install_own({plan, keyring.identity().sign(wire::kPlanPurpose, wire::signed_bytes(plan))});
+    plan_ = sender_.plans.install_own(plan);
     plan_->stations.front().emit(
         header, coding::encode(Buffer::copy_of(Bytes(kSymbols * 1000, 7)), header.geometry, wire::tagged_bytes(header),
                                checkers, std::vector<coding::Output>{{kSymbols, {0, 1}}}, random));

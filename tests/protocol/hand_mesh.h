@@ -69,7 +69,7 @@ class HandPlan {
  public:
   HandPlan(HandNode& sender, wire::Plan plan)
       : context_(sender.exchange.context),
-        installed_(sender.exchange.plans.install_own(sign(plan))),
+        installed_(sender.exchange.plans.install_own(complete(plan))),
         coder_(context_.keyring, plan, installed_->facts.hash, crypto::Aead(crypto::Key{})) {}
 
   [[nodiscard]] wire::PlanId id() const { return installed_->facts.id; }
@@ -81,10 +81,10 @@ class HandPlan {
   }
 
  private:
-  wire::SignedPlan sign(wire::Plan& plan) {
+  const wire::Plan& complete(wire::Plan& plan) {
     plan.nonce = context_.runtime.random().array<16>();
     plan.expires_unix_s = (context_.runtime.wall_time() + wire::kPlanLifetime).time_since_epoch() / 1s;
-    return {plan, context_.keyring.identity().sign(wire::kPlanPurpose, wire::signed_bytes(plan))};
+    return plan;
   }
 
   protocol::Context& context_;

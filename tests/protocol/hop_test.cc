@@ -81,6 +81,33 @@ TEST_F(Hop, ASymbolFromAnEarlierPlanWithTheSameGenerationNumberSpoilsNoMix) {
   EXPECT_EQ(receiver.dropped("bad_tag"), 0U);
 }
 
+TEST_F(Hop, SpoiltVouchersCostASignatureCheckAndASpoiltSignatureGoesNoFurther) {
+  const HandPlan plan(sender, mixing());
+  const auto whole = std::get<wire::SignedPlan>(wire::parse_frame(wire::join(sender.take(kLiar).at(0))).value());
+  wire::SignedPlan spoilt = whole;
+  spoilt.signature[0] ^= 1;
+  mixer.hear(kLiar, wire::encode(spoilt));
+  EXPECT_EQ(mixer.dropped("bad_plan"), 1U);
+
+  spoilt = whole;
+  spoilt.vouchers.back()[0] ^= 1;
+  mixer.hear(kLiar, wire::encode(spoilt));
+  mixer.pass_to(receiver);
+  EXPECT_NE(receiver.exchange.plans.find(plan.id()), nullptr);
+}
+
+TEST_F(Hop, AVoucherStandsForTheSignatureAtItsOwnNodeOnly) {
+  wire::SignedPlan plan{mixing(), {}, std::vector<wire::Voucher>(4)};
+  plan.plan.expires_unix_s = 1ULL << 39;
+  const crypto::ShortMac mac =
+      sender.exchange.context.keyring.mac(kMixer, wire::vouched_bytes(wire::hash_of(plan.plan), plan.signature));
+  for (wire::Voucher& voucher : plan.vouchers) std::copy_n(mac.begin(), voucher.size(), voucher.begin());
+  mixer.hear(kLiar, wire::encode(plan));
+  mixer.pass_to(receiver);
+  EXPECT_EQ(mixer.dropped("bad_plan"), 0U);
+  EXPECT_EQ(receiver.dropped("bad_plan"), 1U);
+}
+
 TEST_F(Hop, AMixersCoefficientsCannotBeForeseen) {
   // A link that takes all that the mixer has gets the same span whatever is drawn.
   wire::Plan narrowing = mixing();

@@ -34,7 +34,9 @@ void expect_exact(Again parse_and_encode, Bytes bytes, std::optional<size_t> ope
   EXPECT_EQ(parse_and_encode(bytes).has_value(), open_bytes.has_value());
 }
 
-SignedPlan a_plan() { return {{{1}, {2}, 1'800'000'000, 5000, 3, true, kRoute, {{0, 1, 4, 200}, {1, 2, 5, 9}}}, {7}}; }
+SignedPlan a_plan() {
+  return {{{1}, {2}, 1'800'000'000, 5000, 3, true, kRoute, {{0, 1, 4, 200}, {1, 2, 5, 9}}}, {7}, {{1}, {2}}};
+}
 
 SymbolsFrame some_symbols(coding::Geometry geometry = {3, 200}) {
   const auto filled = [](size_t size, uint8_t value) { return Buffer::copy_of(Bytes(size, value)); };

@@ -2,6 +2,8 @@
 
 #include <utility>
 
+#include "base/codec.h"
+
 namespace relaymesh::protocol {
 namespace {
 
@@ -12,6 +14,11 @@ constexpr Duration kLongestSweepGap = wire::kPlanIdleTime / 4;
 constexpr size_t kMaxFloors = 16384;
 
 WallTime expiry_of(const wire::Plan& plan) { return WallTime(std::chrono::seconds(plan.expires_unix_s)); }
+
+wire::Voucher voucher(Keyring& keyring, NodeId other, ByteView vouched) {
+  const crypto::ShortMac mac = keyring.mac(other, vouched);
+  return Reader(mac).array<sizeof(wire::Voucher)>();
+}
 
 }  // namespace
 
@@ -33,8 +40,14 @@ InstalledPlan* PlanTable::find(wire::PlanId id) const {
   return found == plans_.end() ? nullptr : found->second.lock().get();
 }
 
-std::shared_ptr<InstalledPlan> PlanTable::install_own(const wire::SignedPlan& plan) {
-  return install(plan, wire::hash_of(plan.plan), context_.keyring.identity().public_key());
+std::shared_ptr<InstalledPlan> PlanTable::install_own(const wire::Plan& plan) {
+  Keyring& keyring = context_.keyring;
+  const crypto::Digest hash = wire::hash_of(plan);
+  wire::SignedPlan signed_plan{plan, keyring.identity().sign(wire::kPlanPurpose, wire::signed_bytes(plan))};
+  const Bytes vouched = wire::vouched_bytes(hash, signed_plan.signature);
+  for (NodeId node : std::span(plan.vertices).subspan(1))
+    signed_plan.vouchers.push_back(voucher(keyring, node, vouched));
+  return install(signed_plan, hash, keyring.identity().public_key());
 }
 
 std::shared_ptr<InstalledPlan> PlanTable::install(const wire::SignedPlan& signed_plan, const crypto::Digest& hash,
@@ -95,6 +108,20 @@ bool PlanTable::fits_this_node(const wire::Plan& plan, NodeId neighbour) const {
          !(context_.keyring.is_site(self) && std::ranges::any_of(plan.edges, leaves));
 }
 
+std::optional<crypto::PublicKey> PlanTable::signer_of(const wire::SignedPlan& signed_plan, const crypto::Digest& hash) {
+  Keyring& keyring = context_.keyring;
+  const std::vector<NodeId>& vertices = signed_plan.plan.vertices;
+  const NodeId sender = vertices.front();
+  const std::vector<crypto::PublicKey>& keys = keyring.map()->enrolment(sender).keys;
+  // During a rotation only the signature tells which key it was.
+  if (!signed_plan.vouchers.empty() && keys.size() == 1 && !keyring.secrets(sender).empty()) {
+    const size_t place = std::find(vertices.begin() + 1, vertices.end(), keyring.self()) - vertices.begin();
+    const wire::Voucher due = voucher(keyring, sender, wire::vouched_bytes(hash, signed_plan.signature));
+    if (crypto::equal_secrets(signed_plan.vouchers[place - 1], due)) return keys.front();
+  }
+  return keyring.signing_key(sender, wire::kPlanPurpose, wire::signed_bytes(signed_plan.plan), signed_plan.signature);
+}
+
 void PlanTable::on_plan(NodeId neighbour, const wire::SignedPlan& signed_plan, size_t bytes) {
   const wire::Plan& plan = signed_plan.plan;
   const auto reject = [&](Drop reason) { context_.tally.reject(neighbour, bytes, reason); };
@@ -107,8 +134,7 @@ void PlanTable::on_plan(NodeId neighbour, const wire::SignedPlan& signed_plan, s
     installed = known->second.lock();
   } else {
     if (!sponsor.signature_checks.take(context_.now())) return reject(Drop::kOverBudget);
-    const auto signer = context_.keyring.signing_key(plan.vertices.front(), wire::kPlanPurpose,
-                                                     wire::signed_bytes(plan), signed_plan.signature);
+    const auto signer = signer_of(signed_plan, hash);
     if (!signer) return reject(Drop::kBadPlan);
     installed = install(signed_plan, hash, *signer);
   }

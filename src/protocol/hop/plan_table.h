@@ -27,9 +27,9 @@ class PlanTable {
  public:
   PlanTable(Context& context, Terminus* terminus);
 
-  /// Installs a plan that this node sends on, and announces it. It lasts as long as the result, which must not outlive
-  /// the table.
-  std::shared_ptr<InstalledPlan> install_own(const wire::SignedPlan& plan);
+  /// Signs and installs a plan that this node sends on, and announces it. It lasts as long as the result, which must
+  /// not outlive the table.
+  std::shared_ptr<InstalledPlan> install_own(const wire::Plan& plan);
 
   void on_plan(NodeId neighbour, const wire::SignedPlan& plan, size_t bytes);
   void on_plan_wanted(NodeId neighbour, wire::PlanId id);
@@ -62,6 +62,7 @@ class PlanTable {
   std::shared_ptr<InstalledPlan> install(const wire::SignedPlan& plan, const crypto::Digest& hash,
                                          const crypto::PublicKey& signer);
   [[nodiscard]] bool fits_this_node(const wire::Plan& plan, NodeId neighbour) const;
+  [[nodiscard]] std::optional<crypto::PublicKey> signer_of(const wire::SignedPlan& plan, const crypto::Digest& hash);
   void hold_early(NodeId neighbour, const wire::SymbolsFrame& frame, size_t bytes);
   void drop_early(NodeId neighbour, Sponsor& sponsor);
   void retire(const InstalledPlan& plan);

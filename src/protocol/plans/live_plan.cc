@@ -74,8 +74,7 @@ LivePlan::LivePlan(Exchange& exchange, const network::Session& session, const pl
   laid.expires_unix_s =
       std::max<int64_t>((context.runtime.wall_time() + wire::kPlanLifetime).time_since_epoch() / 1s, 0);
   laid.reserved_kbps = static_cast<uint32_t>(std::min(session.mbps * 1e3, double{UINT32_MAX}));
-  installed =
-      exchange.plans.install_own({laid, context.keyring.identity().sign(wire::kPlanPurpose, wire::signed_bytes(laid))});
+  installed = exchange.plans.install_own(laid);
 
   const crypto::Digest& hash = installed->facts.hash;
   coder = std::make_shared<GenerationCoder>(

@@ -4,7 +4,7 @@ namespace relaymesh::protocol {
 namespace {
 
 constexpr size_t kPlanBytes = 130;
-constexpr size_t kPlanBytesPerLink = 6;
+constexpr size_t kPlanBytesPerLink = 10;
 
 }  // namespace
 
