@@ -42,7 +42,8 @@ At 6 Gbit/s offered the kept form had 68,677 against 73,908. So it saves 7% of t
 all of the emulated latency costs only about 6%: I had expected a third. A longer lead gains little, and since the debt is
 the node's and not the frame's, it delays unrelated frames until the protocol takes that for faults. Letting the sender arm
 a timer of the receiver's would leave one wake-up on each hop. I did not build it, since it could not work across hosts and
-the bound is so near.
+the bound is so near. A count by cause at 6 Gbit/s under attack later put the shaper at 18,000 of the relays' 85,000 wake-ups a second, so
+there is more to gain at that rate: perhaps a tenth of the relays' CPU, all of it the lab's own.
 
 ## The banks' own CPU
 

@@ -79,6 +79,39 @@ None was kept. I had expected a gain from the code's layout, since the first fun
 No system call is wasted either: in a second the whole mesh made 88,000 waits, 63,000 reads and 45,000 writes, and under
 1,100 `epoll_ctl`. In a relay, 45% of the time is the kernel's, and waking the next process is the largest item at 11%.
 
+## Wake-ups with no frame
+
+A chain of 100 dependent loads, in 400 processes that each woke 100 times a second, showed what a cold miss costs here:
+
+| The lines lie | ns a load | If all are prefetched first |
+|---|---|---|
+| Anywhere in 2 MB | 493 | 63 |
+| The same, on a huge page | 287 | 26 |
+| In 12 pages | 210 | 19 |
+
+So I expected much from fewer steps through memory. Again the variants shared one run, of `close` at 3 Gbit/s, with the relays dealt out by their load.
+
+| Variant | CPU | Kept |
+|---|---|---|
+| Heap on huge pages, aligned this time and checked in `smaps` | 1.01 | no |
+| Code on huge pages, with address randomisation | 0.96 to 0.98, and 5 MB more resident | no |
+| Tables indexed by node in place of trees, and a station's few inputs held inline | 0.98, 0.98 | yes |
+| Messages built on the stack | 1.00 | no |
+| The tables, near timers in a heap of their own, and the change below | **0.93** | yes |
+
+The profile stayed flat: no user instruction outside `malloc` and the return from `epoll` had 1% of it. What helped was to count wake-ups by
+their cause, which I had never done. In a second of the hostile close, relays woke 53,000 times for a socket, 18,000 for the lab's shaper, and
+**11,000 for a station's timer**, nearly always to do nothing. Each plan at each relay forgot old generations on its own schedule, and a mixer's
+deadline stayed armed after its inputs were in. The first of those starts after 7 s, so my short runs had hidden it. Stations now forget
+at the same moments, and a met deadline is cancelled.
+
+Two more ways were measured, and left out. Placement was switched every 2 s within one run at 4.5 Gbit/s.
+
+| | Gain | Why not |
+|---|---|---|
+| Each city's relays pinned to one core | 8 to 17% of the relays' CPU. Pinning at random, or to any 14 cores, gave little or nothing | It helps only the lab, and a core that fills delays a whole city |
+| Busy sessions wait up to 100 ms for company, where their route leaves that time (commit LINGER) | 15% fewer generations and 9% less CPU, in one pair of runs. The bill did not fall | The median wait rose from 119 to 211 ms, on a disturbed machine. The trace alone says 42 ms more on average |
+
 ## Against HAProxy
 
 `bench_relay` offers 6 Gbit/s, in turns, to a relay that verifies and recodes for 50 sessions and to HAProxy with TLS on
@@ -122,6 +155,10 @@ slow link take that much past the fair queues.
 
 In all, four runs against four on the quiet machine gave 0.48 to 0.64 of HAProxy, with a median of 0.60 against 0.89. With GFNI, on a busy
 machine, it is 0.51 at half a core. Over 60% of what remains there is `sendmsg` and `recvmsg`, which HAProxy pays too.
+
+A later try changed the nap to 2 and 4 ms, read up to 1 MiB from a link in a turn, and prefetched the recoder's rows. None showed beyond the noise, on
+either machine. The same build gave 0.51 and 0.70 minutes apart, and the whole difference was in waking the neighbours and copying from them, which
+varies with where the host puts the processors.
 
 ## More than one core
 
