@@ -205,10 +205,11 @@ planner::Conditions Health::closures(const Filter& counts) const {
   return conditions;
 }
 
-planner::Conditions Health::closures_confirmed_since(Instant since) const {
+planner::Conditions Health::closures_confirmed_since(Instant since, Duration least_silence) const {
   return closures([&](LinkEnds link, const Doubt& doubt) {
     const auto heard = heard_.find(link.to);
     const bool site_lives = heard != heard_.end() && heard->second > since + kProofOfLife;
+    if (doubt.fault == LinkFault::kSilent && doubt.tested < doubt.since + least_silence) return false;
     return doubt.tested_before >= since && !may_be_slow(link, doubt) &&
            (!keyring_.is_site(link.to) || !is_outage(doubt.fault) || site_lives);
   });

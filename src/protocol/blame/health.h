@@ -56,8 +56,9 @@ class Health {
   [[nodiscard]] uint64_t failed_tests() const { return failed_tests_; }
   /// What to plan around. The surcharges are in units of the session's usual cost.
   [[nodiscard]] const planner::Conditions& conditions() const { return digest().conditions; }
-  /// Only the links that have failed two tests since then.
-  [[nodiscard]] planner::Conditions closures_confirmed_since(Instant since) const;
+  /// Only the links that have failed two tests since then, and of the silent ones only those that have been so for
+  /// `least_silence`.
+  [[nodiscard]] planner::Conditions closures_confirmed_since(Instant since, Duration least_silence) const;
 
   [[nodiscard]] bool is_failing(LinkEnds link) const;
   [[nodiscard]] bool was_only_silent(LinkEnds link) const;

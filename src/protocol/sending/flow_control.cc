@@ -65,7 +65,7 @@ bool FlowControl::uplinks_are_backed_up(const LivePlan& plan) const {
 
 Instant FlowControl::held_until() const {
   if (!session_.services.options.replanning) return paused_until_;
-  const bool is_cut_off = session_.services.uplinks.cut_off(session_.book->session());
+  const bool is_cut_off = session_.book->seems_infeasible() || session_.services.uplinks.cut_off(session_.book->session());
   return std::max({paused_until_, peer_cut_off_until_, is_cut_off ? session_.context.now() + kCutOffPause : Instant()});
 }
 

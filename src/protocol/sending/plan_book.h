@@ -67,6 +67,8 @@ class PlanBook {
   [[nodiscard]] const std::vector<NodeId>& cut() const { return cut_; }
   /// The failures leave no plan that meets the cut condition.
   [[nodiscard]] bool falls_short() const { return state_ != SessionState::kProtected && map_is_feasible_; }
+  /// More than z failures seem to explain that, so batches wait, though they may not yet be refused.
+  [[nodiscard]] bool seems_infeasible() const { return exceeded_since_ && seems_exceeded_; }
   /// None if the map itself is infeasible.
   [[nodiscard]] const std::vector<std::shared_ptr<Candidate>>& usable() const { return usable_; }
 
@@ -127,6 +129,7 @@ class PlanBook {
   SessionState state_ = SessionState::kProtected;
   std::vector<NodeId> cut_;
   std::optional<Instant> exceeded_since_;
+  bool seems_exceeded_ = false;
   std::optional<Instant> overloaded_;
   Alert crowded_out_{10s, 10min};
   uint64_t failed_tests_ = 0;
