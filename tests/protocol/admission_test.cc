@@ -43,6 +43,15 @@ TEST(DelayWindow, NarrowsOnceForAllThatWasAlreadyOnItsWay) {
   EXPECT_EQ(window.bytes(), once);
 }
 
+TEST(DelayWindow, OnePauseIsNotAQueue) {
+  DelayWindow window;
+  const Instant sent{1h};
+  EXPECT_FALSE(window.is_borne_out({sent, 300ms}, sent + 450ms));
+  EXPECT_FALSE(window.is_borne_out({sent + 100ms, 210ms}, sent + 460ms));
+  EXPECT_TRUE(window.is_borne_out({sent + 500ms, 200ms}, sent + 850ms));
+  EXPECT_FALSE(window.is_borne_out({sent + 5s, 200ms}, sent + 5350ms));
+}
+
 class Admitting : public ::testing::Test {
  protected:
   void answer(uint16_t peer, Duration queued) {

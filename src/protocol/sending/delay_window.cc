@@ -12,8 +12,15 @@ constexpr Duration kLongestStep = 300ms;
 constexpr Duration kLiftAfter = 10s;
 /// One pause on the way makes a long delay that says little of the load.
 constexpr double kMostNarrowing = 0.3;
+constexpr Duration kModerate = 500ms;
 
 }  // namespace
+
+bool DelayWindow::is_borne_out(Delay delay, Instant now) {
+  if (has_limit() || delay.queued <= kTarget || delay.queued > kModerate) return true;
+  if (!was_late(now)) first_late_ = now;
+  return delay.sent >= *first_late_;
+}
 
 void DelayWindow::on_delay(Delay delay, uint64_t load_bytes, Instant now) {
   if (delay.sent < narrowed_) return;

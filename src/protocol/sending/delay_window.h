@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <limits>
+#include <optional>
 
 #include "base/time.h"
 
@@ -22,6 +23,10 @@ class DelayWindow {
 
   void set_least_bytes(double bytes) { least_bytes_ = bytes; }
 
+  /// One pause on the way makes all that was in flight late. So without a limit, a moderate delay counts only if what
+  /// was sent after it was seen is late too. Takes note of it.
+  bool is_borne_out(Delay delay, Instant now);
+  [[nodiscard]] bool was_late(Instant now) const { return first_late_ && now - *first_late_ < kLateMemory; }
   /// `load_bytes` is what is in the mesh now.
   void on_delay(Delay delay, uint64_t load_bytes, Instant now);
 
@@ -32,7 +37,9 @@ class DelayWindow {
 
  private:
   static constexpr double kNoLimit = std::numeric_limits<double>::infinity();
+  static constexpr Duration kLateMemory = 1500ms;
 
+  std::optional<Instant> first_late_;
   double least_bytes_ = 0;
   double bytes_ = kNoLimit;
   Instant narrowed_;

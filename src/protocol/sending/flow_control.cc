@@ -65,7 +65,8 @@ bool FlowControl::uplinks_are_backed_up(const LivePlan& plan) const {
 
 Instant FlowControl::held_until() const {
   if (!session_.services.options.replanning) return paused_until_;
-  const bool is_cut_off = session_.book->seems_infeasible() || session_.services.uplinks.cut_off(session_.book->session());
+  const bool is_cut_off =
+      session_.book->seems_infeasible() || session_.services.uplinks.cut_off(session_.book->session());
   return std::max({paused_until_, peer_cut_off_until_, is_cut_off ? session_.context.now() + kCutOffPause : Instant()});
 }
 
@@ -75,7 +76,7 @@ void FlowControl::on_ack(const wire::Ack& ack) {
   peer_cut_off_until_ = ack.cut_off ? now + wire::kCutOffFor : Instant();
   // The other routes are acknowledged without the slowest, whose queue would grow until it was shed. One relay can
   // straggle on purpose, so it is waited for only while the session sees delay that z relays cannot cause.
-  if (ack.straggled_ms > 0 && (is_delayed() || session_.routes.lag() > DelayWindow::kTarget))
+  if (ack.straggled_ms > 0 && (is_delayed() || window_.was_late(now) || session_.routes.lag() > DelayWindow::kTarget))
     paused_until_ = std::max(paused_until_, now + std::min<Duration>(ack.straggled_ms * 1ms, kLongestPause));
 }
 
@@ -90,7 +91,7 @@ void FlowControl::on_landing(const Landing& landing) {
     return;
   }
   const Delay delay{landing.first_sent, *landing.late_by};
-  window_.on_delay(delay, load_bytes_, now);
+  if (window_.is_borne_out(delay, now)) window_.on_delay(delay, load_bytes_, now);
   if (const auto queued = session_.services.admission.on_delay(session_.peer, delay, now))
     session_.services.health.on_queueing(*queued);
 }
