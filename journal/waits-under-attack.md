@@ -41,12 +41,25 @@ Those frames are top-ups: where two bursts meet, 1 to 2% of recoded generations 
 stripes, for twice as long if it came within a minute of the last, so a long quiet run would have left busy sessions there. They now have an
 allowance of one promise in twenty generations.
 
+Two traces that I had not tuned on, in the three size classes:
+
+| Seed | No faults | Before | After |
+|---|---|---|---|
+| 71 | 235, 245, 311 | 284, 346, 488 | 241, 254, 353 |
+| 72 | 235, 245, 309 | 247, 270, 466 | 241, 252, 368 |
+
+Resends vary too much to compare: 98 to 150 before and 20 to 300 after, in four runs each on those traces.
+
+The price shows on `crowded`, where links are full and queues are long. Over four runs its mean wait and bill are unchanged, but it sends 1.7% more frames, and
+its p99 is 4.2 to 5.1 s, against 3.9 to 4.7.
+
 ## What failed
 
 - **Giving up on an input that has just missed a deadline** (0953a1b, removed in ab00c2d). With the short slack the larger class gave 389, 356 and 373 ms with it, and
   385, 335 and 374 without. It helps only the generations that are sent after the first has waited, and the sender soon leaves the plan.
 - **Recovering the pace by 1.3 a round trip instead of 1.12.** Fewer large batches were slow for that reason (6 against 26), but the p99 was 386, 332 and
   350 against 381, 349 and 339, and it would push harder on an overloaded mesh.
+- **Letting marks lengthen the waits when the session sees delay too**, to win that back. The p99 on `crowded` was 4.3 to 5.9 s.
 - **Sending as soon as a mixer has enough to fill its outputs** was not built. A bad input can be valid and worthless, so the rest would have to follow
   as top-ups in every quiet generation.
 
