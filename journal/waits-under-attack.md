@@ -50,6 +50,9 @@ Two traces that I had not tuned on, in the three size classes:
 
 Resends vary too much to compare: 98 to 150 before and 20 to 300 after, in four runs each on those traces.
 
+In the lab at 6 Gbit/s on tmpfs, with other work on the machine, two hostile runs gave 268, 288, 406 and 264, 277, 403 ms, with stalls of 775 and 577 ms. A quiet
+run gave 257, 269, 354. A third hostile run, with the machine busier, gave 454, 457, 687.
+
 The price shows on `crowded`, where links are full and queues are long. Over four runs its mean wait and bill are unchanged, but it sends 1.7% more frames, and
 its p99 is 4.2 to 5.1 s, against 3.9 to 4.7.
 
