@@ -74,3 +74,37 @@ the inverse come out as unit rows, and a unit row is a copy. With one of four st
 At 256 KiB, in the same run of `bench_coding_costs`, OpenSSL 3.0 sealed 1.9 GB/s and intel-ipsec-mb 7.7; GMAC ran at
 3.9 and 16.0. At 100 bytes they were 0.13 and 0.81. So intel-ipsec-mb is used wherever the CPU has AES-NI, OpenSSL
 elsewhere, and a test holds the two to the same bytes at every length.
+
+## Like for like without GFNI
+
+Our AVX2 path had been set against ISA-L's AVX-512, which no processor would have to choose between. `bench_versus_isal` now also calls
+ISA-L's AVX2 code. A processor with AVX-512 and no GFNI did run the narrow path, so the nibble tiles are now one template for both widths.
+Ratios to Debian's ISA-L, as medians of three runs:
+
+| Work | AVX2 to its AVX-512 | AVX2 to its AVX2 | AVX-512 to its AVX-512 |
+|---|---|---|---|
+| Recode 7 to 7, 11 KB | 1.2 | 2.0 | 2.3 |
+| Recode 14 to 12, 22 KB | 1.2 | 2.0 | 2.2 |
+| Recode 49 to 54, 22 KB | 1.6 | 2.5 | 2.7 |
+| Decode 3, 44 KB | 0.7 | 1.3 | 1.9 |
+| Decode 12, 11 KB | 1.1 | 1.5 | 1.9 |
+| Decode 32, 16 KiB | 1.3 | 1.8 | 2.8 |
+| Decode 48, 22 KB | 1.5 | 1.9 | 2.7 |
+
+Small decodes still miss twice, since both sides do the same two look-ups for each product. Keeping up to sixteen weights in registers took
+three symbols from 1.25 to 1.9 with AVX-512, and from 1.2 to 0.9 with AVX2, which has half as many. Tiles of twelve outputs were no better than eight.
+
+## Cold inputs
+
+Prefetching had gained nothing above, because a benchmark's inputs are in the cache. In a gateway, coding took about three times what its
+products explain. With inputs and outputs taken in turn from a gigabyte, in GB/s of output with GFNI:
+
+| Shape | Cold | Cold, inputs fetched 256 bytes ahead | Hot | Hot, fetched ahead |
+|---|---|---|---|---|
+| 7 to 4, 11 KB | 3.7 | 5.1 | 35 | 38 |
+| 12 to 12, 11 KB | 3.1 | 5.4 | 30 | 31 |
+| 24 to 24, 11 KB | 3.4 | 5.7 | 15.5 | 15.5 |
+| 48 to 48, 22 KB | 2.8 | 4.1 | 7.2 | 7.1 |
+
+Other runs gained less on the largest shape, and lost up to 9% on it when hot. Fetching 768 bytes ahead, or the whole next band, was no better. Fetching the outputs too gave up to 20% more
+when cold and cost 5% when hot, and an output is usually a block that was just freed.

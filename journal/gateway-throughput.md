@@ -166,3 +166,42 @@ New requests now get a millisecond of each turn.
 A wrong guess: that hand-offs to the API's threads were the loop's main cost. Small bodies now come with their heads, and
 a turn's answers go to a thread together, but the loop's time at three times the rate went only from 4.7 to 4.5 s, which is
 within the noise.
+
+## Forty gateways on `close`
+
+At 6 Gbit/s on disk the gateways took 7 to 8 cores, and the aim was half. It was missed: the changes below save about a
+fifteenth. The machine was shared, and like runs differed by 20%, so the measure is the gateways' CPU over the relays' in the same run.
+
+The gap to one hot pair was smaller than it looked. In that hour the pair took 7 to 8 CPU-s/GB itself, where it had taken 4. And the
+profile is flat. This one is of a quiet run after the first two changes, in cores:
+
+| Work | Cores | What bounds it |
+|---|---|---|
+| Sockets | 1.3 | Four copies of a byte or more, 0.5 in all, and about 33,000 calls a second |
+| SHA-256, once at each end | 1.1 | The latency of the processor's instruction |
+| Tags 0.5, decoding 0.3, encoding 0.15, AES-GCM 0.25 | 1.2 | Four products a byte for every node of the plan, and cold caches |
+| Commits, 2,000 a second | 0.7 | Six waits for the disk each ([store-layout.md](store-layout.md#what-a-commit-costs)) |
+| Sleeping, waking and interrupts, beside those | 0.6 | 40,000 switches a second in all |
+| `malloc` and `free` | 0.35 | No caller makes over 5% of the calls |
+| Ed25519 | 0.2 | A signature and a check for each session in each commit |
+| The protocol, HTTP and the lab's shaping | 1.6 | No function is over 0.04 |
+
+| Change | Effect | Kept |
+|---|---|---|
+| Chunks are written and read with no copy | The copy before a write fell from 0.18 cores to 0.02 | yes |
+| The loop hashes and codes for itself until it is overworked | 44,000 switches a second to 38,000, a ratio of 0.76 to 0.74, and p99 332 to 288 ms, in one run each | yes |
+| A rare collection shares a commit | Lost in the noise. A test shows the commit that it saves | yes |
+| The kernels [fetch ahead](field-kernels.md#cold-inputs) | Coding fell from 0.23 or 0.30 of the time of SHA-256 to 0.18 | yes |
+| Commits 30 ms apart | A third fewer writes and a ratio of 0.76 to 0.74, but a median 14 ms longer | no |
+| Gathering input as a busy relay does, or `SCHED_BATCH` for workers | 0.78 each, where unchanged runs gave 0.76 to 0.81 | no |
+
+On three seeds of `close-hostile`, in turns, the ratio was 0.81, 0.83 and 0.82 without the four and 0.76, 0.79 and 0.76 with them.
+One pair on tmpfs, offered 14 Gbit/s, moved 12.7 and 10.9 before the second change and 12.9 and 11.5 after. `storm` at three times
+its rate fell behind on that machine either way, with a p99 of 4.4 and 5.5 s before and 5.4 and 2.7 s after.
+
+The loop used to count as busy after 2 ms awake, which is one batch of a megabyte or two. So a gateway with time to spare sent its large
+batches from thread to thread, and lost its connections to the API's threads for good. It now takes 30 ms at over half load.
+
+**Two streams of SHA-256 at once** would halve the cost of the bytes that find a partner. But 56% of the bytes are in batches of over a
+megabyte, and most gateways see less than one batch between commits. By a rough count under half of the bytes could be paired without a new wait,
+which is 3% of the gateways. intel-ipsec-mb pairs only whole messages, so it would take a hash of our own. It was not built.

@@ -106,3 +106,31 @@ Hostile `close` at 6 Gbit/s on disk had a p99 of 2.1 to 3.3 s on five seeds, and
 better, and runs of 20 s were fine. Nearly all the slow batches fell in the same two seconds, when the device showed 4 GB of discards. Every
 gateway was punching holes in segments that would have emptied, and been written over, a moment later. A segment now sits out its first
 round. The same five seeds then had a p99 of 0.48 to 0.73 s.
+
+## No copy before a direct write
+
+A direct write takes pages that are whole in memory, so every byte went through an aligned buffer, long after it had left the cache.
+An upload is aligned already, but a received chunk lies anywhere in its generation. Copying it while it is hashed would only have made
+the copy cheaper. Instead the chunk moves on the disk: it starts as far into a page as it lies in memory, and only its ragged ends are copied. The
+journal already gives each chunk's offset, so the format stands. The gap averages 2 KiB for each generation or upload, and chunks under
+64 KiB get none. Nor do those on the simulated disk, where addresses must not change a seed's story.
+
+Long chunks are also read back directly, into the buffer that is sent. Short ones stay with the page cache, whose reading ahead a backlog of
+them needs. One pair on one disk moved 6.6 Gbit/s at 6.4 CPU-s/GB, against 4.5 at 7.7 for the release before, in one run each.
+
+## What a commit costs
+
+Forty threads that only commit 256 KiB, 2,000 times a second in all:
+
+| Segment, journal | CPU-us a commit | Waits for the disk |
+|---|---|---|
+| Growing, growing | 401, 439 | 6.7 |
+| Preallocated, padded | 374 | 6.1 |
+| Written over, growing | 395 | 6.1 |
+| Written over, padded | 426 | 6.0 |
+| Written over, padded and direct | 338 | 6.0 |
+| Written over, no journal | 217 | 3.0 |
+
+A wait costs some 60 us, and no layout avoids one, which explains why padding gained nothing. It seems that ext4 with no journal writes the inode at
+each sync for its time alone, so each file takes a write, its inode and a flush. A commit of 3 MiB costs only a third more.
+What is left is to commit less often, or to have one log.
