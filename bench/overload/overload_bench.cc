@@ -2,6 +2,7 @@
 
 #include <CLI/CLI.hpp>
 
+#include "lab/timings.h"
 #include "support/virtual_lab.h"
 
 namespace relaymesh {
@@ -50,7 +51,11 @@ int run(int argc, char** argv) {
   lab.crowd(places, cores, only_relays);
   lab.on_second = [&] { print_second(lab); };
   fmt::print("Mbit/s  MB in flight  control frames  degraded  infeasible  peer down  resent   shed  named\n");
-  lab.run(from_seconds(patience_seconds));
+  const lab::Record record = lab.run(from_seconds(patience_seconds));
+  const lab::Timings timings = lab::measure_timings(*workload, record);
+  fmt::print("{} batches had no receipt; the last came at {:.1f} s; longest stall {:.1f} s\n",
+             std::ranges::count(record.submissions, lab::kNever, &lab::Submission::receipt_ms),
+             timings.last_receipt_ms / 1e3, timings.waits.longest_stall_ms / 1e3);
   return 0;
 }
 
