@@ -5,6 +5,7 @@ namespace {
 
 constexpr size_t kMostPendingRecords = 4096;
 constexpr size_t kMaxChunkHeaderBytes = 3;
+static_assert(kMaxRecordBytes <= protocol::kMaxKeptBytes);
 
 }  // namespace
 

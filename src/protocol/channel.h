@@ -13,6 +13,8 @@ namespace relaymesh::protocol {
 inline constexpr size_t kMaxStatusBytes = 512;
 inline constexpr size_t kMaxQuestionBytes = 32 * 1024;
 inline constexpr size_t kMaxAnswerBytes = 32 * 1024;
+/// What a sink may leave unconsumed until more of the stream comes, such as the start of a record.
+inline constexpr size_t kMaxKeptBytes = 512;
 
 class SendChannel {
  public:

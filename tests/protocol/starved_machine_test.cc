@@ -35,6 +35,18 @@ TEST_F(StarvedMachine, ABankOnItGetsEverythingInTheEnd) {
   expect_all_delivered(60s);
 }
 
+TEST(SlowedSender, ARecordThatIsCutInTwoDoesNotStopIt) {
+  StreamMesh mesh(small_network(), small_session(1));
+  mesh.mesh.on_arrival = [](NodeId /*from*/, Buffer frame) {
+    if (wire::summarise(frame.view())) frame.writable()[1] |= wire::kMarkCongested;
+  };
+  mesh.sink_keeps_bytes = 10;
+  mesh.offer(100'000'000);
+  mesh.mesh.time.run_for(5s);
+  mesh.mesh.on_arrival = {};
+  EXPECT_TRUE(mesh.drain(60s));
+}
+
 class SlowNodes : public ::testing::Test {
  protected:
   static NodeId relay(size_t place) { return small_network().neighbours(small_session(2).to).at(place); }

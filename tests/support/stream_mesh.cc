@@ -58,7 +58,8 @@ void StreamMesh::Bank::Sink::on_data(Buffer bytes) {
   mesh.delivered_bytes += bytes.size();
   mesh.longest_stall = std::max(mesh.longest_stall, mesh.mesh.time.now() - mesh.progressed_);
   mesh.progressed_ = mesh.mesh.time.now();
-  channel->consumed(bytes.size());
+  const size_t kept = mesh.delivered_bytes < mesh.offered_bytes ? std::min(mesh.sink_keeps_bytes, bytes.size()) : 0;
+  channel->consumed(bytes.size() + std::exchange(kept_bytes, kept) - kept);
 }
 
 StreamMesh::StreamMesh(const network::Network& network, const network::Session& session,

@@ -48,6 +48,7 @@ class StreamMesh {
 
       StreamMesh& mesh;
       protocol::ReceiveChannel* channel = nullptr;
+      size_t kept_bytes = 0;
     };
 
     Source source_;
@@ -85,6 +86,8 @@ class StreamMesh {
   uint64_t offered_bytes = 0;
   uint64_t delivered_bytes = 0;
   uint64_t wrong_pieces = 0;
+  /// Until more come, as custody keeps a record that is cut in two.
+  size_t sink_keeps_bytes = 0;
   /// With bytes on offer and none arriving.
   Duration longest_stall{};
   /// Of every frame that a plan or a gateway asked for.

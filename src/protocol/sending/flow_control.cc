@@ -44,7 +44,7 @@ bool FlowControl::is_blind() const {
 
 bool FlowControl::window_has_room(const LivePlan& plan, size_t bytes) const {
   const uint64_t used = stream_.window_bytes();
-  if (used == 0) return true;
+  if (used <= kMaxKeptBytes && stream_.flights().empty()) return true;
   if (is_blind()) return false;
   // Behind a silent relay generations wait in mixers, where they take no room on a link.
   const bool may_wait = plan.layout.plan.recoded && session_.alert.is_on(session_.context.now());
