@@ -173,7 +173,7 @@ At 6 Gbit/s on disk the gateways took 7 to 8 cores, and the aim was half. It was
 fifteenth. The machine was shared, and like runs differed by 20%, so the measure is the gateways' CPU over the relays' in the same run.
 
 The gap to one hot pair was smaller than it looked. In that hour the pair took 7 to 8 CPU-s/GB itself, where it had taken 4. And the
-profile is flat. This one is of a quiet run after the first two changes, in cores:
+profile is flat. This one is of a quiet run after the first three changes, in cores:
 
 | Work | Cores | What bounds it |
 |---|---|---|
