@@ -65,3 +65,44 @@ leaving the surplus spent.
 Stripes alone were not enough against a fixed attacker either. With one of three uplinks gone they are two full copies, 1.24 to
 1.33 times the recoded optimum without it. Running the LP once the same stripes have stood in for a few seconds, instead of after 15 s,
 brought that to 1.01 to 1.09.
+
+## What diagnosis costs
+
+A relay failing every 2 s and one attacker raised the close's frames from 69,000 a second to 120,000. I counted them by reason, with
+the whole workload on virtual time. These are thousands a second on one seed. The last column includes other changes to the protocol.
+
+| Frames | No faults | Before | After |
+|---|---|---|---|
+| Probes: plans and symbols | 0 | 12.4 | 3.6 |
+| Traces of probes, and knocks | 0 | 12.4 | 6 |
+| Audits | 0.1 | 3.6 | 4 to 5 |
+| Polls that move acknowledgements' routes | 0.1 | 3.1 | 0.7 |
+| Acknowledgements | 18.1 | 22.3 | 19.1 |
+| Sessions' plans | 3.3 | 7.6 | 6.1 |
+| All, with data and idle checks, over the whole run | 69 | 120 | 87 |
+
+I had expected audits to be the largest item. It was the probes: 790 a second, each signed, and sent and traced to the far bank, though
+most only found that a dead relay was still dead. Now a trace alone asks that. A probe goes by few hops to its link and on to the
+nearest peer, and its trace stops one link further.
+
+Routes for acknowledgements moved on every doubt, in every session that had sent within 3 s, and onto cheap detours rather than short ones.
+They now move only off what is closed, when the session has work. The same rule for prices took reviews of plans from 17,600 a second to 3,100.
+Nearly every search for stripes still built a graph of its own, so one is now copied from the whole map's, whose tree serves as its lower bound.
+
+Detection of steady attackers did not change. Means of 48 trials of `attacks_bench` on `close`, in ms:
+
+| | Out of the plan: before | After | Named: before | After |
+|---|---|---|---|---|
+| `flip` | 692 | 679 | 4,248 | 3,846 |
+| `drop` | 908 | 878 | 4,298 | 4,313 |
+| `lie` | 1,102 | 1,009 | 5,505 | 5,062 |
+
+A delayer aims at each trace's timeouts, and a short trace gives it less to aim at, so it is now silent less often. With z = 2 it stayed in the plan
+for 1 to 8 s or more, where it had been 1.5 to 3 s. In 12 trials, naming `replay`, `stall` and `delay` took 0.6 to 1.3 s longer on average.
+
+What failed:
+
+- **Tracing only as far as the link.** A flipper or a liar shows on the link after it, and some were not named in 10 s.
+- **Exploring only once a retest had failed**, after a silence too. An erratic relay passes that retest, and was never explored.
+- **Testing a closed relay's links on one beat**, so that they fail together. Erratic relays were named no sooner, and a dropper 0.2 s later.
+- **Sending the second copy of frequent acknowledgements less often.** At one in 50 ms it would save 6% of those copies, since few sessions are so busy.

@@ -79,3 +79,12 @@ in multiples of the mean price, shortens them. `storm` for 6 s, one run each:
 
 The toll is 1, since `storm` is already near the limit of 1.15. With stripes' frames raised from 192 to 320 KiB, and only stripes signed ahead
 after a failure, hostile `close` at 6 Gbit/s sent about 5% fewer frames in two runs each. Its cores and bill did not change beyond the noise.
+
+There is no more to gain there: on `close` an acknowledgement takes 8.62 hops in all, and 8.48 by the shortest routes. There is one for each batch, not one
+on decoding and another on syncing.
+
+## Vouchers
+
+Checking plans' signatures took 0.5 of the relays' cores under attack, and 0.2 in the first seconds of a quiet run. Each node already shares a secret with
+the sender, so a plan now carries a 4-byte MAC for each. MACs alone would have to nest, as tags do, or a bad relay could spoil a later node's and have an honest mixer
+pass that on. Keeping the signature as the fallback avoids that: a spoilt voucher costs what every plan used to. A stripes plan grows by about 70 bytes.

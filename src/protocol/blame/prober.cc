@@ -9,6 +9,8 @@ namespace {
 
 constexpr Duration kLeastGap = 25ms;
 constexpr Duration kUrgentInterval = 200ms;
+/// A link that was knocked on this lately may be about to pass too.
+constexpr Duration kTimeForVerdict = 300ms;
 constexpr Duration kFirstInterval = 400ms;
 constexpr Duration kLongestInterval = 8s;
 /// An erratic relay passes some probes, so one try does not settle it.
@@ -78,7 +80,9 @@ void Prober::on_timer() {
   for (auto& [link, watch] : watches_) {
     // A relay that is back on one link is likely back on all.
     const auto shares_an_end = [ends = link](LinkEnds back) { return back.to == ends.to || back.from == ends.from; };
-    if (round || std::ranges::any_of(recovered, shares_an_end)) watch.next = std::min(watch.next, now);
+    if (std::ranges::any_of(recovered, shares_an_end))
+      watch.next = std::min(watch.next, std::max(now, watch.knocked + kTimeForVerdict));
+    if (round) watch.next = std::min(watch.next, now);
     if (watch.next <= now) due.emplace_back(watch.next, link);
   }
   std::ranges::sort(due);
@@ -87,6 +91,7 @@ void Prober::on_timer() {
     if (!affords_a_probe()) break;
     Watch& watch = watches_.at(link);
     const bool knocks = watch.is_out && !urgent_;
+    if (knocks) watch.knocked = now;
     test(link, watch.peer, knocks, [this, ends = link, knocks](LinkEnds judged, const Verdict& verdict) {
       if (judged == ends) on_retest(ends, verdict, knocks);
     });
@@ -114,7 +119,7 @@ void Prober::on_retest(LinkEnds link, const Verdict& verdict, bool was_knock) {
   Watch& watch = found->second;
   watch.is_out = watch.is_out && is_out(verdict.fault);
   if (was_knock && watch.is_out) return;
-  if (was_knock) watch.next = context_.now();
+  if (was_knock) watch.next = watch.knocked = context_.now();
   // Most attackers have moved on by now, so exploring by probes waits until the link has failed again.
   watch.explores_now = watch.explores_now || !was_knock;
   timer_.set_within(2ms);

@@ -24,6 +24,7 @@ class Prober {
     NodeId peer{};
     Instant began;
     Instant next;
+    Instant knocked;  ///< Or when the knock was answered.
     uint32_t explorations = 0;
     bool explores_now = false;
     /// No trace has crossed the link since it began to fail, so knocks will do.

@@ -6,6 +6,12 @@
 
 namespace relaymesh::protocol {
 
+/// All the parts of a node forget at the same moments, so that one wake-up serves them.
+inline Instant tidying_after(Instant when) {
+  using Tick = std::chrono::duration<int64_t, std::ratio<2>>;
+  return std::chrono::floor<Tick>(when) + Tick(1);
+}
+
 /// What all the parts of one node share.
 struct Context {
   Context(Runtime& runtime, wire::Links& links, Keyring keyring)

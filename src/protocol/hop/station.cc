@@ -17,9 +17,6 @@ constexpr Duration kGatherTopUpFor = 40ms;
 /// After a bad tag. It limits a forger's tries, and is short so that the link serves again once the forger has left.
 constexpr Duration kDeafFor = 250ms;
 
-/// All of a node's stations forget at the same moments, so that one wake-up serves them.
-using TidyTick = std::chrono::duration<int64_t, std::ratio<2>>;
-
 /// Sessions that reserve next to nothing still burst at a useful rate.
 constexpr double kLeastShareOfLink = 0.04;
 
@@ -347,7 +344,7 @@ void Station::on_deadline() {
   }
 }
 
-void Station::tidy_after(Instant when) { tidy_timer_.set_by(std::chrono::floor<TidyTick>(when) + TidyTick(1)); }
+void Station::tidy_after(Instant when) { tidy_timer_.set_by(tidying_after(when)); }
 
 void Station::tidy() {
   const Instant now = context_.now();

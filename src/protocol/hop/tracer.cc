@@ -74,8 +74,12 @@ void Tracer::on_timeout(const Key& key) {
     pending_.erase(key);
     return;
   }
-  pending.timer->set_after(pending.report.next_is_down ? 0s : kLateReplyTime);
+  forget(pending, !pending.report.next_is_down);
   answer(key, pending, {});
+}
+
+void Tracer::forget(Pending& pending, bool expects_more) {
+  pending.timer->set(expects_more ? tidying_after(context_.now() + kLateReplyTime) : context_.now());
 }
 
 void Tracer::on_link_down(NodeId neighbour) {
@@ -95,7 +99,7 @@ void Tracer::on_reply(NodeId neighbour, const wire::TraceReply& reply, size_t by
   Pending& pending = found->second;
   const bool whole = is_whole(reply.layers, pending.route.size() - pending.place - 1);
   pending.replies_left = whole ? 0 : pending.replies_left - 1;
-  pending.timer->set_after(whole ? 0s : kLateReplyTime);
+  forget(pending, !whole);
   answer(found->first, pending, reply.layers);
 }
 

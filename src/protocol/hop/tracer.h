@@ -46,6 +46,7 @@ class Tracer {
   [[nodiscard]] wire::HopReport observe(const wire::Route& route, size_t place, const wire::TraceQuery& query) const;
   void await(const Key& key, Pending pending, const wire::TraceQuery& query);
   void on_timeout(const Key& key);
+  void forget(Pending& pending, bool expects_more);
   void answer(const Key& key, Pending& pending, const Bytes& inner);
   void deliver(const Key& key, const Pending& pending, Bytes layers, bool late);
 
