@@ -23,6 +23,7 @@ from judge import judge  # noqa: E402
 from record import Record, Recorder, Session  # noqa: E402
 
 EXAMPLES_OF_EACH = 3
+LOADED_RETENTION_S = 8
 
 
 def sessions_in(network: Path) -> list[Session]:
@@ -66,9 +67,14 @@ def report(path: Path) -> bool:
         if shown[violation.check] <= EXAMPLES_OF_EACH:
             print(f"{violation.check}: {violation.what}\n    {violation.witness!s:.600}")
     banks = {exchange.bank for exchange in record.exchanges}
-    receipts = {(e.session, e.label) for e in record.exchanges if e.label and e.status == 200}
+    receipts = {(e.session, e.label): e.end for e in reversed(record.exchanges) if e.label and e.status == 200}
+    bytes_by_second: Counter[int] = Counter()
+    for (_, label), end in receipts.items():
+        bytes_by_second[int(end)] += label.size
     print(json.dumps({
         "violations": shown, "requests": len(record.exchanges), "batches": len(receipts),
+        "megabytes": bytes_by_second.total() // 10**6,
+        "peak_mbps": max(bytes_by_second.values(), default=0) * 8 // 10**6,
         "answers": Counter(e.error or str(e.status or "none") for e in record.exchanges),
         "gateway_faults": Counter(fault.action for fault in record.faults if fault.target in banks),
         "relay_faults": sum(fault.target not in banks for fault in record.faults)}))
@@ -80,12 +86,13 @@ def in_lab(options: argparse.Namespace) -> bool:
     print(f"The record and the nodes' logs are in {folder}, which stays unless the run passes.", flush=True)
     lab, sessions, path = Lab(folder / "run"), sessions_in(options.network), folder / "record.jsonl"
     phases = Phases()
-    relaymesh("lab", "up", options.network, "--dir", lab.dir, "--retention", 1 if options.seed % 2 else 3600)
+    retention_s = 1 if options.seed % 2 else LOADED_RETENTION_S if options.loaded else 3600
+    relaymesh("lab", "up", options.network, "--dir", lab.dir, "--retention", retention_s)
     try:
         with open(path, "w") as file:
             recorder = Recorder(file)
             gateways = Gateways(processes_in(lab.nodes(), sessions), recorder)
-            clients = {session: Clients(gateways, session, options.seed, phases) for session in sessions}
+            clients = {each: Clients(gateways, each, options.seed, phases, options.loaded) for each in sessions}
             drive(clients.values(), phases, options, Faults(lab, clients, gateways, recorder, options.seed, phases))
     finally:
         lab.down()
@@ -104,7 +111,7 @@ def on_running_mesh(options: argparse.Namespace) -> bool:
         processes = processes_in(json.loads(options.gateways.read_text())["nodes"], sessions)
         gateways = Gateways(processes, Recorder(file), options.ca_file)
         phases = Phases()
-        drive([Clients(gateways, session, options.seed, phases) for session in sessions], phases, options)
+        drive([Clients(gateways, each, options.seed, phases, options.loaded) for each in sessions], phases, options)
     return report(options.record)
 
 
@@ -122,6 +129,7 @@ def main() -> int:
         command.add_argument("--network", type=Path, default=OCEAN, help="its folder (default: examples/ocean)")
         command.add_argument("--seed", type=int, default=1, help="picks the batches and the faults (default: 1)")
         command.add_argument("--seconds", type=float, default=40, help="how long new batches come (default: 40)")
+        command.add_argument("--loaded", action="store_true", help="add writers of batches of 1 to 24 MB")
     again = commands.add_parser("judge", help="judge a record")
     again.set_defaults(run=lambda options: report(options.record))
     again.add_argument("record", type=Path)

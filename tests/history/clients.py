@@ -18,6 +18,10 @@ UNATTENDED_BATCHES = 3
 RETRY_S = 0.05
 # The largest span several stored chunks and several generations.
 SIZE_LIMITS, SIZE_WEIGHTS = (1, 2_000, 60_000, 600_000, 3_000_000), (3, 55, 30, 10, 2)
+BULK_WRITERS = ("bulk0", "bulk1", "bulk2", "bulk3")
+BULK_BYTES = range(1_000_000, 24_000_000)
+# Bounds the disk, and how long a sender takes to fetch back what it has lost.
+MOST_UNCOLLECTED_BYTES = 150_000_000
 
 
 @dataclass
@@ -41,23 +45,25 @@ class Submission:
 def make_batch(batch_id: str, after: str | None = None) -> Batch:
     """The bytes follow from the id. A third of them compress."""
     chance = random.Random(batch_id)
-    size = chance.randrange(chance.choices(SIZE_LIMITS, SIZE_WEIGHTS)[0])
+    is_bulk = any(writer in batch_id for writer in BULK_WRITERS)
+    size = chance.choice(BULK_BYTES) if is_bulk else chance.randrange(chance.choices(SIZE_LIMITS, SIZE_WEIGHTS)[0])
     body = chance.randbytes(size) if chance.randrange(3) else chance.randbytes(size).hex().encode()[:size]
     return Batch(batch_id, body, after)
 
 
 class Clients:
-    def __init__(self, gateways: Gateways, session: Session, seed: int, phases: Phases) -> None:
+    def __init__(self, gateways: Gateways, session: Session, seed: int, phases: Phases, loaded: bool) -> None:
         self._gateways, self._session, self._phases = gateways, session, phases
         self._prefix = f"{seed}/{session.sender}>{session.receiver} é%"
         self._receipted: list[tuple[int, str, str | None]] = []
-        self._writing = set(range(WRITERS))
+        self._writing = {*map(str, range(WRITERS)), *(BULK_WRITERS if loaded else ())}
+        self._sizes: dict[int, int] = {}
         self._extra_ids = (f"{self._prefix}extra-{number}" for number in count())
         self._collected = 0
 
     def tasks(self) -> list[Callable[[], None]]:
         """Each needs a thread. All end once every batch is collected, or when the run is over."""
-        return [*(partial(self._write, writer) for writer in range(WRITERS)), self._follow, self._collect, self._audit]
+        return [*(partial(self._write, writer) for writer in self._writing), self._follow, self._collect, self._audit]
 
     def _chance(self, role: object) -> random.Random:
         return random.Random(f"{self._prefix}{role}")
@@ -69,13 +75,19 @@ class Clients:
         more_may_come = bool(self._writing) or not self._phases.calm.is_set()
         return not self._phases.over.is_set() and (more_may_come or self._collected < self._highest_receipt())
 
-    def _write(self, writer: int) -> None:
+    def _uncollected_bytes(self) -> int:
+        return sum(self._sizes.get(seq + 1, 0) for seq in range(self._collected, self._highest_receipt()))
+
+    def _write(self, writer: str) -> None:
         """Submits groups of batches: one by one or all at once, with `After` or without."""
         chance = self._chance(writer)
         ids = (f"{self._prefix}{writer}-{number}" for number in count())
         with ThreadPoolExecutor() as pool:
             while not self._phases.closing.wait(chance.uniform(0, 0.05)):
-                names = [next(ids) for _ in range(chance.choice((1, 1, 3, 6)))]
+                is_bulk = writer in BULK_WRITERS
+                if is_bulk and self._uncollected_bytes() > MOST_UNCOLLECTED_BYTES:
+                    continue
+                names = [next(ids) for _ in range(chance.choice((1, 2) if is_bulk else (1, 1, 3, 6)))]
                 chained, at_once, wait = chance.random() < 0.5, chance.random() < 0.4, chance.choice((0, 0, 0.02, 2))
                 group = [Submission(make_batch(name, before if chained else None),
                                     may_give_up=(not chained or name == names[-1]) and chance.random() < 0.5)
@@ -123,6 +135,7 @@ class Clients:
             submission.done = submission.may_give_up
         if exchange.status == 200:
             submission.done = True
+            self._sizes[exchange.answer["seq"]] = len(batch.body)
             self._receipted.append((exchange.answer["seq"], batch.id, batch.after))
             self._gateways.read(self._session, exchange.answer["seq"])
         return exchange.status in (200, 202)

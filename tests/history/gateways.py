@@ -7,6 +7,7 @@ import random
 import ssl
 import time
 from dataclasses import dataclass
+from functools import cached_property
 from typing import Any
 from urllib.parse import quote, unquote, urlsplit
 
@@ -28,7 +29,7 @@ class Batch:
     body: bytes
     after: str | None = None
 
-    @property
+    @cached_property
     def label(self) -> Label:
         return Label(self.id, len(self.body), hashlib.sha256(self.body).hexdigest())
 

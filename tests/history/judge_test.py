@@ -182,6 +182,12 @@ class JudgeTest(unittest.TestCase):
         self.puts[2].cut_short = True
         self.expect("refusals_take_no_number")
 
+    def test_a_failed_disk_has_no_cause_but_is_no_refusal(self) -> None:
+        self.puts[2].status, self.puts[2].answer = 507, {"error": "disk_failed"}
+        self.expect("lawful_answers")
+        self.puts[2].after = "three"
+        self.expect("lawful_answers", "after_order")
+
     def test_an_id_is_taken_twice(self) -> None:
         self.add(60, "put", 202, label=label_of("one", b"other"))
         self.expect("ids_name_one_batch", "never_stale")

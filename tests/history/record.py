@@ -8,6 +8,7 @@ from typing import IO, Any, Literal
 
 VERSION = 1
 NO_ANSWER = 0
+DISK_FAILED = 507
 Kind = Literal["put", "ask", "read", "list", "collect"]
 
 
@@ -55,7 +56,8 @@ class Exchange:
 
     @property
     def refused(self) -> bool:
-        return self.status >= 400 or self.cut_short
+        """Whether the batch is sure to have taken no number. After a 507 it may have reached the disk."""
+        return (self.status >= 400 and self.status != DISK_FAILED) or self.cut_short
 
 
 @dataclass
