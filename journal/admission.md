@@ -82,9 +82,81 @@ session that met a full link moved to the cheapest other routes, which were full
 
 Taking the weight away looked fairer, but a burst then starved for longer than any mark could report.
 
-## What is left
+## One starved machine
 
-All of the above starved one machine evenly. On eight 4-core machines, hostile `stretch` collapsed in two runs of four, with honest relays named
-and about four times the control bytes. The examples were all near the busiest bank. My guess is that one starved machine looks like a few dead
-relays to gateways that are not lagging themselves, so none of them holds back its diagnosis. It is untested. Confining only the hub relays to a
-busy core should show it on one machine.
+All of the above starved one machine evenly. On eight 4-core machines, hostile `stretch` collapsed in two runs of four. Moving London's 19
+processes onto one busy core did the same to hostile `close` at 2 Gbit/s, at the first try. So I gave virtual time a model of a shared processor
+(`overload_bench --crowd london`), which counts each kind of frame and repeats exactly.
+
+There, goodput was zero for 14 s after the trace and the faults had ended, while the mesh carried 13,000 new plans a second. They were
+probes. Each gateway saw a few silent relays in a prompt mesh, so it probed at its full budget, and 40 budgets are more than one machine.
+
+| Step, on virtual time | What it showed |
+|---|---|
+| A relay that has answered late gets one test in the time that an answer takes | No name and a quarter of the probes, but still no goodput. What was in flight to the busiest bank rose from 27 to 250 MB with almost nothing acknowledged |
+| A resend no longer lifts "nothing new while answers are behind", and timeouts follow the lag near the session | It stays at 30 MB, and the backlog drains |
+| A test that goes unanswered widens the gap | A relay more than 5 s behind is not heard at all, so the ration had been weakest where it was needed most |
+
+So the guess was half of it. The other half was that the rule against sending blind measured from the last sending, and each resend began a new burst.
+
+The choice that matters is what a late answer may buy. [Lag from z+3 slow links](overload.md) had failed because it lengthened everyone's timeouts. Here a
+silent link closes as soon as ever, and lateness only delays the late relay's own tests and name. It is never charged to a bank, or one uplink
+could hold up the audits of the rest.
+
+| Hostile `close`, 2 Gbit/s, London on one busy core | Goodput, Mbit/s | No receipt | Thin | Named | Control, MB |
+|---|---|---|---|---|---|
+| Before (471d935), two runs | 785, 542 | 24%, 36% | 46, 57 | 3, 4 | 354, 909 |
+| After, two runs, the second with cheaper probes too | 1,408, 1,781 | none | 0, 1 | 0 | 141, 95 |
+
+I did not find the cause of that one thin generation. In `attacks_bench` on `small`, 12 trials each, no attacker stays in the plan more than 0.3 s
+longer. One that stalls is named in 8.0 s instead of 5.1, since it does answer late, and the rest within 0.5 s of before. Lifting the ration from a
+relay that had also lost symbols changed neither figure, so I dropped it.
+
+There is still a limit. With London's relays on 0.15 of a virtual core, several times short, the first generations of 78 sessions alone are more
+than 5 s of work. Goodput there was still near zero 3 s after the trace, frames were shed, and one relay was named.
+
+My first model made each waiting process delay all others by a time slice, and my second read one frame from each link in turn. Both
+showed collapses of their own making, so check a finding there against the real lab.
+
+## The slowest route
+
+Acknowledgements follow the fastest routes, so the window never saw the busiest link's queue. That is what thinned generations at 18 Gbit/s.
+
+| Option | Verdict |
+|---|---|
+| Credit that covers the slowest stripe | Not built. One relay that drops its stripe would stop the session |
+| Believing marks | Already there, but the pacer backs off from the plan's bottleneck, far above what a window-limited session sends |
+| The receiver reports how far marked symbols straggled, and a session that is delayed anyway pauses for that long | Chosen. A dead relay reports nothing, and a liar cannot cause the delay |
+
+With the busiest bank on one virtual core at 18 Gbit/s, shed frames went from 204 to none, and goodput in the first four seconds was 2.0 Gbit/s both ways.
+It is feedback and not a bound: at several times the overload, 10 to 19 frames still waited out their 10 s.
+
+One late answer also used to narrow a session's window for seconds, which on a busy host was the largest cause of long waits. A delay under 500 ms now
+counts only if something sent after it was seen is late too.
+
+## A session that stopped for good
+
+One run of 40 s at twice the rate left 36 batches of one session in its spool, with the mesh idle for 24 s. Three more runs with logging did not repeat it. I
+suspected the pacer, whose longest gap is only 15 s, and then the API. Reading the code found it: custody leaves a record's header unconsumed
+until it is whole, and a sender whose window was under one generation waited for everything to be consumed. Its rate recovers only by sending. A test with
+false marks and a sink that keeps ten bytes hangs without the fix. That it was this run's cause is an inference.
+
+## Memory at twice the rate
+
+Hostile `close` at 6 Gbit/s for 40 s on 8 cores, which held 2.8. From 18 s to 55 s the stores grew from 20 to 53 GB. The mean gateway's heap in use
+went from 78 to 87 MB and its resident size from 117 to 141, falling to 109 at the minute's trim. Relays stayed at 16 to 17 MB. That level matches
+one generation read ahead for each of 39 sessions. A smaller floor would shrink generations just when frames cost most, so I left it.
+
+## Sending across a broken cut
+
+The soak's six `sent_while_infeasible` looked like slow detection on a busy machine. But a session that sends every few seconds has no traffic to
+detect anything with, and on virtual time the same two failures need no lag to catch it out.
+
+| Option | Verdict |
+|---|---|
+| Trace before sending after a pause | Not built. A round trip on the first batch of every idle session |
+| Trace idle sessions more often | Not built. 40 times the idle traffic |
+| Each gateway watches its own uplinks, and tells its senders | Chosen. One hop, only while an uplink is quiet, and it covers the cut that is nearly always the thinnest |
+
+Senders now hold within 1 s of the second failure. Since holding no longer waits for the verdict, a verdict that rests on silence can wait 1.2 s for a late
+answer. In the worst starved case that took 33 wrong `infeasible` states to none.
