@@ -17,6 +17,7 @@ Network::Network(std::vector<Node> nodes, std::vector<Link> links, std::vector<S
       links_to_(nodes_.size()) {
   for (size_t i = 0; i < nodes_.size(); ++i) node_by_name_.emplace(nodes_[i].name, static_cast<NodeId>(i));
   for (size_t i = 0; i < links_.size(); ++i) {
+    link_ends_.push_back(links_[i].to);
     links_from_[index(links_[i].from)].push_back(static_cast<LinkId>(i));
     links_to_[index(links_[i].to)].push_back(static_cast<LinkId>(i));
   }
@@ -38,7 +39,7 @@ std::optional<NodeId> Network::find_node(std::string_view name) const {
 std::optional<LinkId> Network::find_link(NodeId from, NodeId to) const {
   if (!has(from)) return std::nullopt;
   for (LinkId id : links_from(from)) {
-    if (link(id).to == to) return id;
+    if (link_ends_[index(id)] == to) return id;
   }
   return std::nullopt;
 }

@@ -81,6 +81,8 @@ class Network {
   std::vector<Session> sessions_;
   std::vector<std::vector<LinkId>> links_from_;
   std::vector<std::vector<LinkId>> links_to_;
+  /// Where each link ends, packed so that a search reads few cache lines.
+  std::vector<NodeId> link_ends_;
   std::unordered_map<std::string, NodeId> node_by_name_;
   std::unordered_map<uint32_t, uint32_t> session_by_pair_;
 };

@@ -149,9 +149,8 @@ bool Health::may_be_slow(LinkEnds link, const Doubt& doubt) const {
 void Health::heard_from(NodeId site) {
   heard_[site] = runtime_.now();
   bool proved = false;
-  for (auto& [link, doubt] : doubts_) {
-    if (link.to != site || !doubt.failing || !doubt.awaits_site || runtime_.now() < doubt.since + kProofOfLife)
-      continue;
+  for (auto& [link, doubt] : links_into(doubts_, site)) {
+    if (!doubt.failing || !doubt.awaits_site || runtime_.now() < doubt.since + kProofOfLife) continue;
     doubt.awaits_site = false;
     proved = true;
   }
@@ -160,8 +159,8 @@ void Health::heard_from(NodeId site) {
 
 void Health::excuse_links_to(NodeId site) {
   bool excused = false;
-  for (auto& [link, doubt] : doubts_) {
-    if (link.to != site || !is_outage(doubt.fault)) continue;
+  for (auto& [link, doubt] : links_into(doubts_, site)) {
+    if (!is_outage(doubt.fault)) continue;
     doubt = {.tested = runtime_.now()};
     excused = true;
   }
@@ -169,9 +168,8 @@ void Health::excuse_links_to(NodeId site) {
 }
 
 bool Health::wants_word_from(NodeId site) const {
-  return std::ranges::any_of(doubts_, [&](const auto& entry) {
-    return entry.first.to == site && entry.second.failing && entry.second.awaits_site;
-  });
+  return std::ranges::any_of(links_into(doubts_, site),
+                             [](const auto& entry) { return entry.second.failing && entry.second.awaits_site; });
 }
 
 Health::Neighbours Health::accusers(const Filter& counts) const {

@@ -79,7 +79,8 @@ const planner::PricedGraph& Outlook::graph(double usual_cost, bool hopeful) {
 }
 
 bool Outlook::map_allows(const planner::Plan& plan) const {
-  return std::ranges::none_of(plan.links, [&](const auto& link) { return closed_by_map_.contains(link.to); });
+  return closed_by_map_.empty() ||
+         std::ranges::none_of(plan.links, [&](const auto& link) { return closed_by_map_.contains(link.to); });
 }
 
 std::optional<double> Outlook::exposure(const planner::Plan& plan) const {

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <boost/unordered/unordered_flat_map.hpp>
+
 #include "protocol/blame/health.h"
 #include "protocol/plans/live_plan.h"
 
@@ -35,7 +37,7 @@ class Meter {
   const Keyring& keyring_;
   const Health& health_;
   std::unordered_map<NodeId, Account> accounts_;
-  std::unordered_map<uint32_t, LinkUsage> usage_;
+  boost::unordered_flat_map<uint32_t, LinkUsage> usage_;
 };
 
 }  // namespace relaymesh::protocol
