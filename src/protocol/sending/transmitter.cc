@@ -145,9 +145,8 @@ bool Transmitter::send_next() {
 
 Instant Transmitter::ripe_at(size_t generation_bytes, size_t most_bytes) const {
   if (stream_.unsent_bytes() < generation_bytes) return stream_.unsent_since() + kDiskLinger;
-  const Duration linger = std::clamp<Duration>(220ms - session_.routes.round_trip(), kLinger, 100ms);
-  const bool wants_company = generation_bytes < most_bytes / 2 && write_gap_ < 3 * linger;
-  return wants_company ? stream_.unsent_since() + linger : Instant();
+  const bool wants_company = generation_bytes < most_bytes / 2 && write_gap_ < 3 * kLinger;
+  return wants_company ? stream_.unsent_since() + kLinger : Instant();
 }
 
 bool Transmitter::avoids_mixers() const {
