@@ -110,7 +110,7 @@ Two more ways were measured, and left out. Placement was switched every 2 s with
 | | Gain | Why not |
 |---|---|---|
 | Each city's relays pinned to one core | 8 to 17% of the relays' CPU. Pinning at random, or to any 14 cores, gave little or nothing | It helps only the lab, and a core that fills delays a whole city |
-| Busy sessions wait up to 100 ms for company, where their route leaves that time (commit LINGER) | 15% fewer generations and 9% less CPU, in one pair of runs. The bill did not fall | The median wait rose from 119 to 211 ms, on a disturbed machine. The trace alone says 42 ms more on average |
+| Busy sessions wait up to 100 ms for company, where their route leaves that time (commit 0542d2b) | 15% fewer generations and a bill of 0.4786 against 0.4796, but 14.6 and 14.6 cores against 14.4 and 14.9. Larger generations take plans with more links | The median wait rose from 100 to 133 ms |
 
 ## Against HAProxy
 
