@@ -108,6 +108,8 @@ could hold up the audits of the rest.
 | Before (471d935), two runs | 785, 542 | 24%, 36% | 46, 57 | 3, 4 | 354, 909 |
 | After, two runs, the second with cheaper probes too | 1,408, 1,781 | none | 0, 1 | 0 | 141, 95 |
 
+Hostile `stretch` at 1.5 Gbit/s, starved the same way, went from 296 Mbit/s with 24 honest relays named to 1,101 with none, and passed. One run each.
+
 I did not find the cause of that one thin generation. In `attacks_bench` on `small`, 12 trials each, no attacker stays in the plan more than 0.3 s
 longer. One that stalls is named in 8.0 s instead of 5.1, since it does answer late, and the rest within 0.5 s of before. Lifting the ration from a
 relay that had also lost symbols changed neither figure, so I dropped it.
@@ -126,10 +128,16 @@ Acknowledgements follow the fastest routes, so the window never saw the busiest 
 |---|---|
 | Credit that covers the slowest stripe | Not built. One relay that drops its stripe would stop the session |
 | Believing marks | Already there, but the pacer backs off from the plan's bottleneck, far above what a window-limited session sends |
-| The receiver reports how far marked symbols straggled, and a session that is delayed anyway pauses for that long | Chosen. A dead relay reports nothing, and a liar cannot cause the delay |
+| The receiver reports how far marked symbols straggled, and a session that is delayed anyway pauses | Chosen. A dead relay reports nothing, and a liar cannot cause the delay |
 
-With the busiest bank on one virtual core at 18 Gbit/s, shed frames went from 204 to none, and goodput in the first four seconds was 2.0 Gbit/s both ways.
-It is feedback and not a bound: at several times the overload, 10 to 19 frames still waited out their 10 s.
+| 4 s of the busiest bank's intake at 18 Gbit/s, on 0.6, 1 and 1.4 virtual cores | Frames shed | Resent | Last receipt, s |
+|---|---|---|---|
+| No pause | 70, 0, 0 | 677, 446, 136 | over 24, 9.3, 5.8 |
+| As long as they straggled (d815563) | none | 292, 143, 94 | 13.7, 8.5, 8.5 |
+| Half as long, chosen | none | 264, 217, 36 | 12.4, 9.2, 6.0 |
+
+It is feedback and not a bound: with whole regions several times short, 10 to 19 frames were still shed after 11 s. In the real lab no run at 18 Gbit/s was thin,
+but nor were two with the pause taken out, so only virtual time shows that it helps.
 
 One late answer also used to narrow a session's window for seconds, which on a busy host was the largest cause of long waits. A delay under 500 ms now
 counts only if something sent after it was seen is late too.

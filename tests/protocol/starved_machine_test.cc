@@ -35,6 +35,30 @@ TEST_F(StarvedMachine, ABankOnItGetsEverythingInTheEnd) {
   expect_all_delivered(60s);
 }
 
+/// One last hop holds symbols for up to 3 s and marks them. Returns the longest time with nothing in flight.
+Duration longest_pause(Duration delay_on_other_routes) {
+  StreamMesh mesh(small_network(), small_session(1), {.recoding = false, .replanning = false});
+  const std::vector<NodeId> uplinks = mesh.mesh.network().neighbours(mesh.session.to);
+  for (NodeId uplink : uplinks)
+    mesh.mesh.set_jitter(uplink, mesh.session.to, uplink == uplinks.front() ? 3s : delay_on_other_routes);
+  mesh.mesh.on_arrival = [&](NodeId from, Buffer frame) {
+    if (from == uplinks.front() && wire::summarise(frame.view())) frame.writable()[1] |= wire::kMarkCongested;
+  };
+  mesh.offer(1'000'000'000);
+  Duration longest{};
+  Instant busy = mesh.mesh.time.now();
+  mesh.run_traffic(8s, 0, [&] {
+    if (mesh.report().in_flight_bytes > 0) busy = mesh.mesh.time.now();
+    longest = std::max(longest, mesh.mesh.time.now() - busy);
+  });
+  return longest;
+}
+
+TEST(SlowestRoute, IsWaitedForOnlyWhileTheOthersAreLateToo) {
+  EXPECT_GT(longest_pause(500ms) / 1ms, 700);
+  EXPECT_LT(longest_pause(0ms) / 1ms, 300);
+}
+
 TEST(SlowedSender, ARecordThatIsCutInTwoDoesNotStopIt) {
   StreamMesh mesh(small_network(), small_session(1));
   mesh.mesh.on_arrival = [](NodeId /*from*/, Buffer frame) {

@@ -77,7 +77,7 @@ void FlowControl::on_ack(const wire::Ack& ack) {
   // The other routes are acknowledged without the slowest, whose queue would grow until it was shed. One relay can
   // straggle on purpose, so it is waited for only while the session sees delay that z relays cannot cause.
   if (ack.straggled_ms > 0 && (is_delayed() || window_.was_late(now) || session_.routes.lag() > DelayWindow::kTarget))
-    paused_until_ = std::max(paused_until_, now + std::min<Duration>(ack.straggled_ms * 1ms, kLongestPause));
+    paused_until_ = std::max(paused_until_, now + std::min<Duration>(ack.straggled_ms * 1ms / 2, kLongestPause));
 }
 
 void FlowControl::on_landing(const Landing& landing) {
