@@ -40,6 +40,27 @@ TEST_P(CutOff, NothingIsSentSoonAfterASecondUplinkFallsSilent) {
   EXPECT_TRUE(mesh.drain(3s));
 }
 
+TEST_P(CutOff, NorWhenEveryLinkLags) {
+  for (const network::Link& link : mesh.mesh.network().links()) mesh.mesh.set_jitter(link.from, link.to, 100ms);
+  mesh.run_traffic(2s, 20);
+  mesh.kill(uplinks[0]);
+  run(2s);
+  mesh.process(uplinks[1]).pause();
+  run(1500ms);
+  const uint64_t generations = mesh.report().generations;
+  mesh.run_traffic(3s, 20);
+  EXPECT_EQ(mesh.report().generations, generations);
+}
+
+TEST_P(CutOff, ABriefSilenceRefusesNoBatch) {
+  mesh.run_traffic(1s, 20);
+  for (size_t place : {0, 1}) mesh.process(uplinks[place]).pause();
+  mesh.run_traffic(1400ms, 20);
+  for (size_t place : {0, 1}) mesh.process(uplinks[place]).resume();
+  EXPECT_TRUE(mesh.drain(3s));
+  EXPECT_THAT(mesh.sender().states, ::testing::Not(::testing::Contains(SessionState::kInfeasible)));
+}
+
 TEST_P(CutOff, OneSilentUplinkHoldsNothingBack) {
   mesh.run_traffic(1s, 20);
   mesh.process(uplinks[1]).pause();
