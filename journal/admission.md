@@ -106,7 +106,7 @@ could hold up the audits of the rest.
 | Hostile `close`, 2 Gbit/s, London on one busy core | Goodput, Mbit/s | No receipt | Thin | Named | Control, MB |
 |---|---|---|---|---|---|
 | Before (471d935), two runs | 785, 542 | 24%, 36% | 46, 57 | 3, 4 | 354, 909 |
-| After, two runs, the second with cheaper probes too | 1,408, 1,781 | none | 0, 1 | 0 | 141, 95 |
+| After, four runs, the last three with cheaper probes too | 1,408, 1,781, 1,746, 1,920 | none | 0, 1, 0, 0 | 0 | 141, 95, 90, 94 |
 
 Hostile `stretch` at 1.5 Gbit/s, starved the same way, went from 296 Mbit/s with 24 honest relays named to 1,101 with none, and passed. One run each.
 
@@ -137,7 +137,8 @@ Acknowledgements follow the fastest routes, so the window never saw the busiest 
 | Half as long, chosen | none | 264, 217, 36 | 12.4, 9.2, 6.0 |
 
 It is feedback and not a bound: with whole regions several times short, 10 to 19 frames were still shed after 11 s. In the real lab no run at 18 Gbit/s was thin,
-but nor were two with the pause taken out, so only virtual time shows that it helps.
+but nor were two with the pause taken out, so only virtual time shows that it helps. Goodput at 18 Gbit/s was 6.1 to 8.7 in six short
+runs on a shared machine, against 8.6 at 9 Gbit/s, and 8.5 and 9.9 without the pause.
 
 One late answer also used to narrow a session's window for seconds, which on a busy host was the largest cause of long waits. A delay under 500 ms now
 counts only if something sent after it was seen is late too.
@@ -166,5 +167,6 @@ detect anything with, and on virtual time the same two failures need no lag to c
 | Trace idle sessions more often | Not built. 40 times the idle traffic |
 | Each gateway watches its own uplinks, and tells its senders | Chosen. One hop, only while an uplink is quiet, and it covers the cut that is nearly always the thinnest |
 
-Senders now hold within 1 s of the second failure. Since holding no longer waits for the verdict, a verdict that rests on silence can wait 1.2 s for a late
+Senders now hold within 1 s of the second failure. On `close`, with those two faults at three banks, the lab counted 59 such sendings before and none after.
+Since holding no longer waits for the verdict, a verdict that rests on silence can wait 1.2 s for a late
 answer. In the worst starved case that took 33 wrong `infeasible` states to none.
