@@ -170,3 +170,16 @@ detect anything with, and on virtual time the same two failures need no lag to c
 Senders now hold within 1 s of the second failure. On `close`, with those two faults at three banks, the lab counted 59 such sendings before and none after.
 Since holding no longer waits for the verdict, a verdict that rests on silence can wait 1.2 s for a late
 answer. In the worst starved case that took 33 wrong `infeasible` states to none.
+
+## What a relay can gain by feigning slowness
+
+A review of the changes above found that each had handed something to one bad relay. All three cases are in `tests/protocol/feigning_test.cc`.
+
+| One relay | Result | Change |
+|---|---|---|
+| Drops symbols, and adds 3 s to the time that it says it held a trace | Its ration always went to the same link, so honest uplinks that had come back were never tested. The session stayed `infeasible` for over 200 s | No link is refused a test for over 3 s |
+| The same, with no other failure | It was never named, in 9 places of 16 | The same |
+| Trickles out held symbols with marks, after one pause of the receiver | Each renewed the sender's pause, for 7 to 8 s | Something must land between two pauses |
+
+Seed 27619 of the simulator showed a fourth. An attacker who moves makes two relays look slow, which counted as delay that z relays cannot
+cause, and bought a pause of 2 s. Such evidence now buys 0.4 s, and the longest pause is 1.5 s.

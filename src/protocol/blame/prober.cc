@@ -15,6 +15,7 @@ constexpr Duration kFirstInterval = 400ms;
 constexpr Duration kLongestInterval = 8s;
 /// An erratic relay passes some probes, so one try does not settle it.
 constexpr uint32_t kMostExplorations = 4;
+constexpr Duration kLongestRefusal = 3s;
 constexpr int kTurnsWhenClosed = 3;
 constexpr int kAgePerInterval = 12;
 constexpr Duration kLeastExplorationGap = 150ms;
@@ -73,6 +74,7 @@ void Prober::on_timer() {
     if (!outlook_.health().is_failing(link)) recovered.push_back(link);
   }
   for (LinkEnds link : recovered) watches_.erase(link);
+  std::erase_if(refused_since_, [&](const auto& entry) { return now - entry.second > 4 * kLongestInterval; });
 
   const bool round = urgent_ && now >= next_round_;
   if (round) next_round_ = now + kUrgentInterval;
@@ -187,6 +189,15 @@ planner::Route Prober::onward_from(const planner::Route& route) const {
   return {};
 }
 
+bool Prober::may_test(LinkEnds link, const planner::Route& route) {
+  const Instant now = context_.now();
+  // A slow relay's ration goes to whoever asks first, and a relay can feign slowness, so no link is refused for long.
+  if (!auditor_.admits(route) && now < refused_since_.try_emplace(link, now).first->second + kLongestRefusal)
+    return false;
+  refused_since_.erase(link);
+  return true;
+}
+
 void Prober::test(LinkEnds link, NodeId peer, bool knocks, Auditor::Listener listener) {
   auto route = route_through(link);
   if (!route) return;
@@ -195,7 +206,7 @@ void Prober::test(LinkEnds link, NodeId peer, bool knocks, Auditor::Listener lis
   const planner::Route rest = context_.network().is_relay(link.to) ? onward_from(*route) : planner::Route{};
   if (route->size() + rest.size() <= wire::kMaxRouteNodes) route->insert(route->end(), rest.begin(), rest.end());
   if (knocks) route->resize(std::min(route->size(), traced_links + 1));
-  if (!auditor_.admits(*route)) return;
+  if (!may_test(link, *route)) return;
   if (!knocks) return probe(std::move(*route), traced_links, peer, std::move(listener));
   auditor_.knock(peer, *route, listener);
 }

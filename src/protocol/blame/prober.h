@@ -41,6 +41,7 @@ class Prober {
   bool affords_a_probe();
   void on_retest(LinkEnds link, const Verdict& verdict, bool was_knock);
   void explore(LinkEnds link, const Watch& watch);
+  bool may_test(LinkEnds link, const planner::Route& route);
   void test(LinkEnds link, NodeId peer, bool knocks, Auditor::Listener listener = {});
   void probe(planner::Route route, size_t traced_links, NodeId peer, Auditor::Listener listener);
   [[nodiscard]] std::optional<planner::Route> route_through(LinkEnds link) const;
@@ -55,6 +56,7 @@ class Prober {
   Meter& meter_;
   std::map<LinkEnds, Watch> watches_;
   std::map<NodeId, Instant> explored_;
+  std::map<LinkEnds, Instant> refused_since_;
   std::vector<Sent> sent_;
   /// Probes cost processor time at every hop, so without a bound an overloaded mesh would probe itself to a halt.
   TokenBucket budget_{60, 100};

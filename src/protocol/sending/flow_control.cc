@@ -9,7 +9,9 @@ constexpr uint64_t kMostUnsentBytes = 4 * kMaxGenerationBytes;
 /// The frames of a generation cost the mesh as much processor time as this many bytes do.
 constexpr uint64_t kGenerationLoadBytes = 128 << 10;
 constexpr double kLeastFullGenerationBytes = 4 * kGenerationLoadBytes;
-constexpr Duration kLongestPause = 2s;
+constexpr Duration kLongestPause = 1500ms;
+/// While the delay is only suspected. An attacker who moves from relay to relay can cause that much.
+constexpr Duration kLongestDoubtfulPause = 400ms;
 constexpr Duration kCutOffPause = 50ms;
 
 }  // namespace
@@ -76,8 +78,12 @@ void FlowControl::on_ack(const wire::Ack& ack) {
   peer_cut_off_until_ = ack.cut_off ? now + wire::kCutOffFor : Instant();
   // The other routes are acknowledged without the slowest, whose queue would grow until it was shed. One relay can
   // straggle on purpose, so it is waited for only while the session sees delay that z relays cannot cause.
-  if (ack.straggled_ms > 0 && (is_delayed() || window_.was_late(now) || session_.routes.lag() > DelayWindow::kTarget))
-    paused_until_ = std::max(paused_until_, now + std::min<Duration>(ack.straggled_ms * 1ms / 2, kLongestPause));
+  const bool sees_delay = is_delayed() || window_.was_late(now) || session_.routes.lag() > DelayWindow::kTarget;
+  if (ack.straggled_ms == 0 || !sees_delay) return;
+  // Something must land between two pauses, since only a landing can show that the delay is over.
+  if (newest_landed_ >= paused_until_) paused_since_ = now;
+  const Instant latest = paused_since_ + (is_delayed() ? kLongestPause : kLongestDoubtfulPause);
+  paused_until_ = std::max(paused_until_, std::min<Instant>(now + ack.straggled_ms * 1ms / 2, latest));
 }
 
 void FlowControl::on_landing(const Landing& landing) {

@@ -46,6 +46,7 @@ class FlowControl {
   uint64_t credit_bytes_ = wire::kMaxWindowBytes;
   Instant newest_landed_;  ///< When it was first sent.
   Instant peer_cut_off_until_;
+  Instant paused_since_;
   Instant paused_until_;
   bool is_stalled_ = false;
 };
