@@ -1,6 +1,7 @@
 # The soak
 
-[docs/lab.md](../docs/lab.md#soaks) says what it does. Runs are on `close` (640 nodes), with a trace of 60 s repeated.
+[docs/lab.md](../docs/lab.md#soaks) says what it does. Runs are on `close` (640 nodes), with a trace of 60 s repeated. The
+hours use `make-workload close W --seconds 60 --mbps 1030 --seed 77`. The default seed, which the runs between them used, offers only 996 Mbit/s.
 
 ## Choices
 
@@ -23,7 +24,7 @@ A trial of 15 minutes at `55ba69d` passed every check of the promises. The mean 
 Done every 5 s on `close` at 2 Gbit/s, that trim took under 1 ms in the three busiest gateways and at worst 52 ms in a relay, and p99
 was 263 ms against 261. One run each.
 
-## The hour
+## The first hour
 
 One run, on a virtual machine with 8 cores of an AMD EPYC, of which the nodes took 6.8. The build was `bbdf2e7` with the change of
 `815bf57` on top. All 1,354,578 batches were acknowledged and read exactly, at 1,058 Mbit/s, under 7,784 faults. The report took 5 s.
@@ -41,10 +42,42 @@ largest relay peaked at 98 MB, and the largest gateway at 253 MB.
 
 **Growth.** Most of the gateways' came at about minute 30, when a backlog showed in their descriptors, and the disk was level after it.
 I did not find why they stayed higher. Memory kept creeping by about 0.08 MB a minute in a gateway and 0.02 in a relay. Over the last
-16 minutes a gateway's main malloc heap rose from 31.6 to 32.3 MB. Resident size cannot tell fragmentation from a slow leak, so the
-next run should sample the bytes in use too.
+16 minutes a gateway's main malloc heap rose from 31.6 to 32.3 MB. Resident size cannot tell fragmentation from a slow leak.
 
 **Six counts of `sent_while_infeasible`.** The report lists three, all to one bank with three uplinks. One uplink's relay was wiped at
 2,884 s and another paused at 2,886 s. Three senders still sent 2.17 to 2.39 s after the pause, against a grace of 2 s. The busiest of them
 declared the session infeasible at about 2.4 s. The other two never did before the first relay came back at 2,889 s. So a silent second
 failure was noticed too late. The machine was about 90% busy, and I do not know how much of the delay that explains.
+
+## What grew
+
+Reports now have the bytes in use. To see whose they were, every node ran with a preloaded `malloc` that kept the stack of one
+allocation in each 128 KB, and listed the live ones every 2 minutes. These are for the mean gateway, in MB, at `471d935`:
+
+| Holder | Minute 2 | 10 | 20 | Cause | Change |
+|---|---|---|---|---|---|
+| Tag keys of signed plans | 4.4 | 10.1 | 12.4 | Each session kept its last 16 plans for audits, however old. A plan has a 2 KB key for each relay | A plan that the session has left goes once relays have forgotten its generations. Then level at 1.7 |
+| Search trees | 0.7 | 1.5 | 2.1 | One for each relay that a probe had gone on from, so at most the square of the map | Probes now search only from their gateway. A cache of 61 (`3341cbc`) was then not needed |
+| The day's ledger page | 0.24 | 0.36 | 0.46 | A line for each link used | None. The map bounds it, and each day starts a new one |
+| Floors of forgotten plans | 0.02 | 0.11 | 0.25 | Up to 16,384, each its own allocation. It was the only steady growth in relays | Flat maps, at 16 bytes an entry |
+| All in use | 13.2 | 24.0 | 27.9 | | 12.2 at minute 10, and 12.8 at minute 40 |
+
+Nothing was unbounded. The bounds were so far away that they took over an hour to reach. Wrong guesses: refined plans, the meter, the
+keyring, evidence about links, and names, which are level once their retention has passed.
+
+**Disk.** I found two ratchets by reading the store, and a test shows each. Either fits a step at a backlog that never comes down.
+
+- Spare segments were taken oldest first, and go when unused for 10 s. A store that fills one a second thus kept up to ten in turn for
+  ever. They are now taken newest first: 3 files where the test had 10.
+- A lane that a burst opened took over a spare of 64 MB. If it then got under 1 MB, it was never closed. An empty one now goes within a minute.
+
+**The gauge was wrong too.** A gateway's resident size is a sawtooth of about 20 MB, since its free buffers go back once a minute. The
+samples came about once a minute too, and drifted slowly through it. Taking one a minute from a later run gives a growth of anything from -22% to
++22%, by where the first one falls. So the first hour's 8.9% and 8.1% say little, although the creep under them was real. The lab now takes
+up to 600 samples. The fit and the limit are as they were.
+
+## A trial of 42 minutes
+
+At `e85d62c` with the flat floors, with the profiler, on 8 cores that were 83% busy. All 939,598 batches were exact and every promise held.
+Gateways' memory grew by 3.6% and relays' by 1.9%, and the disk was level. **It failed on the gateways' descriptors**, which rose and fell
+between 38 and 48 and were fitted at +5.5%. That run did not record their kinds.
