@@ -68,7 +68,7 @@ run has it at least once. The sound program passed seeds 1 to 13 with it, 40 s e
 
 ## Under bulk load
 
-The checker's batches stop at 3 MB, and its runs missed a crash that needs a fast link. A script, which is not kept,
+The small clients' batches stop at 3 MB, and their runs missed a crash that needs a fast link. A script, which is not kept,
 added twelve writers to each session, with batches of up to 79 MB and about 300 MB uncollected. Their requests went into
 the same record, before the same judge. Some runs dealt more `top-up`, or no loss of a disk but clones.
 
@@ -84,6 +84,23 @@ its thread's freed loop. Streams now share the threads. Two bulk runs under ASan
 found by reading. A test in `tests/io` shows the use after free without the fix.
 
 One batch of 4.4 GB arrived exact across a kill of both gateways. No test sends one over 4 GiB.
+
+`--loaded` now does that script's job, with smaller batches. The store had just begun to write and read long chunks with no copy.
+Gateways are down for much of a run, so the mean is about 200 Mbit/s, and the best second has 1,100 to 2,000. No run had a violation or a crash.
+
+| Build | Seeds | Run | Requests | Batches | Bytes |
+|---|---|---|---|---|---|
+| `a89bedd` | 71001, 71002, 71004 to 71006 | Loaded, 60 s | 54,933 | 2,823 | 8.4 GB |
+| `a89bedd` | 71011, 71012 | Loaded, 155 s, with no fault at a gateway but two pairs of kills, 68 s apart | 89,825 | 15,631 | 18.1 GB |
+| `882552e` with ASan and UBSan | 71021, 71022 | Loaded, 60 s | 20,861 | 1,142 | 3.5 GB |
+| `12575dc` | 71031 to 71033 | Loaded, 60 s | 25,043 | 1,926 | 5.0 GB |
+| `a89bedd`, `12575dc` | 71003, 71034 | Not loaded, 60 s | 29,840 | 2,645 | 0.2 GB |
+
+The two long runs came from a script that is not kept. They let a gateway live long enough to reuse segments and punch holes before
+it was killed. These are kills and not power losses, and no planted bug was run under load.
+
+The judge takes every `422` as lawful and allows 120 s at the end with no bad relay left. So it cannot see a session that is
+wrongly refused or held down while an attacker stays. [protocol-review.md](protocol-review.md#a-relay-that-feigns-slowness) has one such fault.
 
 ## The upgrade
 
@@ -115,8 +132,8 @@ The first violations of `acknowledge_before_sync` again seem to need no lost wri
 gateway declared its disk failed. The build with no sync shows that these power losses do drop writes, since neither gateway could open its journal again.
 That is a coarse control. The simulated power loss also keeps direct writes, so the run says nothing of a sync missing after one.
 
-The two `refusals_take_no_number` were batches answered `507`, which that promise excludes. The judge counts any answer from 400 up as a
-refusal, so it is stricter there than the promise.
+The two `refusals_take_no_number` were batches answered `507`, which that promise excludes. The judge then counted any answer from 400 up as a
+refusal. That also left such a request out of the checks of order. It now takes a `507` as in doubt, and still fails the run by `lawful_answers`, since no disk is broken.
 
 Commit 3244022 changed only when holes are punched. Seeds 9301 to 9308 passed on it, 75 s each, with 195,831 requests and 1,014 faults. They restart
 gateways too often to punch any, so a run of 125 s without faults covered that. A crash after punching was not run.
