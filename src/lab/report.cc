@@ -33,6 +33,16 @@ std::vector<std::string> failures_in(const Report& report) {
   return failures;
 }
 
+double goodput_during_trace_mbps(const Workload& workload, const Record& record) {
+  if (workload.batches.empty()) return 0;
+  const double last_ms = workload.batches.back().due_ms;
+  double bytes = 0;
+  for (const Submission& submission : record.submissions) {
+    if (submission.receipt_ms <= last_ms) bytes += static_cast<double>(workload.batches[submission.batch].bytes);
+  }
+  return ratio(bytes * 8 / 1e3, last_ms - workload.batches.front().due_ms);
+}
+
 }  // namespace
 
 Report Report::of(const Workload& workload, const Record& record) {
@@ -42,6 +52,7 @@ Report Report::of(const Workload& workload, const Record& record) {
   const double first_ms = workload.batches.empty() ? 0 : workload.batches.front().due_ms;
   const double busy_ms = std::max(0.0, report.timings.last_receipt_ms - first_ms);
   report.goodput_mbps = ratio(static_cast<double>(report.bill.payload_bytes) * 8 / 1e3, busy_ms);
+  report.goodput_during_trace_mbps = lab::goodput_during_trace_mbps(workload, record);
   report.failures = failures_in(report);
   return report;
 }

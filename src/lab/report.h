@@ -16,6 +16,8 @@ struct Report {
   /// Whether promise 5 applies: no faults, the mesh's own plans, and enough traffic to drown the fixed costs.
   bool steady = false;
   double goodput_mbps = 0;
+  /// Until the last batch was due. It leaves out the draining of a backlog, which ends at one session's pace.
+  double goodput_during_trace_mbps = 0;
   /// The promises that broke, and the nodes that crashed. Empty if the run passes.
   std::vector<std::string> failures;
 

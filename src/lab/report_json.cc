@@ -59,6 +59,7 @@ void add_bill(json::object& out, const Report& report) {
   const Bill& bill = report.bill;
   out["payload_bytes"] = bill.payload_bytes;
   out["goodput_mbps"] = report.goodput_mbps;
+  out["goodput_during_trace_mbps"] = report.goodput_during_trace_mbps;
   out["steady_state"] = report.steady;
   out["relay_bytes"] = {{"total", bill.metered.bytes},           {"optimum", std::llround(bill.optimum_bytes)},
                         {"recoded", bill.metered.recoded_bytes}, {"repair", bill.metered.repair_bytes},

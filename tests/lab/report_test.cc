@@ -60,6 +60,13 @@ TEST_F(ReportTest, PassesAFaultlessRun) {
   EXPECT_DOUBLE_EQ(report().timings.waits.larger.p99, 100);
 }
 
+TEST_F(ReportTest, ALateLastReceiptLowersOnlyTheWholeRunsGoodput) {
+  record.submissions[2].receipt_ms = 20'000;
+  const double batch_megabits = kBatchBytes * 8 / 1e6;
+  EXPECT_DOUBLE_EQ(report().goodput_mbps, 3 * batch_megabits / 20);
+  EXPECT_DOUBLE_EQ(report().goodput_during_trace_mbps, 2 * batch_megabits / 10);
+}
+
 TEST_F(ReportTest, CatchesWrongBytes) {
   record.readings[1].exact = false;
   expect_only({.wrong_bytes = 1});
