@@ -38,7 +38,9 @@ The ration went to whichever test asked first, and the order never changed. Now 
 each straggler, while only a landing could show that the delay was over. Now something must land between two pauses.
 
 Left as it is, and the same at `471d935`: that late relay, if it tells each audit that its symbols are queued, can hold a session near
-its reserved rate for as long as was tried. With 11.4 Mbit/s reserved and 11 or 60 offered, as little as 9.5 arrived over a minute.
+its reserved rate for as long as was tried. With 11.4 Mbit/s reserved and 11 or 60 offered, as little as 9.5 arrived over a minute. The pacer stands at the
+reserved rate nearly throughout, and the shortfall is from gaps between bursts, which a floor does not make up. Closing the link would cure it for
+a third more money, which an attacker could then spend at will.
 
 Guesses that were wrong:
 
