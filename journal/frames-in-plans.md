@@ -27,6 +27,21 @@ of its relays.
 
 The bill under attack must stay below 0.5, which leaves about 0.003 to spend. That gave 8,000 bytes.
 
+## The curve again, from whole runs
+
+Set against the `baseline` commit, the quiet bill was 0.478 where that had 0.470. The table above covers small generations only, and had led me to
+think that the price cost 0.002. Meanwhile single hostile runs were reaching 0.499. So I ran quiet `close` at 6 Gbit/s twice at each price, in turn:
+
+| A frame is worth | Bill | Cores | Relays' CPU over gateways' |
+|---|---|---|---|
+| 8,000 (0b34da5) | 0.4798, 0.4795 | 18.8, 16.4 | 1.26, 1.27 |
+| **4,000** | 0.4757, 0.4757 | 17.8, 17.3 | 1.30, 1.33 |
+| 2,000 | 0.4735, 0.4735 | 16.6, 19.5 | 1.43, 1.41 |
+| 500 | 0.4719, 0.4720 | 19.6, 20.3 | 1.54, 1.56 |
+
+The cores are noise, and the last column is steadier. The first halving costs the relays about 4% and takes 0.004 off the bill. The next costs twice that
+for half as much. The bill is what users pay, and ten cores were out of reach at any price, so it is now 4,000. The sections below were measured at 8,000.
+
 ## Recoded plans
 
 The fee is spread over what each link carried in the last solve, and the LP is solved again, with links that skip a relay on offer. On

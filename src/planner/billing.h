@@ -6,7 +6,7 @@ namespace relaymesh::planner {
 
 /// A relay's processor time follows the frames that it handles, and hardly their size. So each link that a generation
 /// crosses is weighed as this many more bytes on an average link of the session.
-inline constexpr double kFrameWorthBytes = 8000;
+inline constexpr double kFrameWorthBytes = 4000;
 
 /// Dollars a GB, averaged over the bytes that the plan sends.
 double mean_link_price(const network::Network& network, const Plan& plan);
