@@ -3,9 +3,18 @@
 # that expects the bug to be caught fails.
 include(${BUG})
 file(READ ${ROOT}/${source} text)
-string(FIND "${text}" "${right}" place)
-if(place EQUAL -1)
-  message(WARNING "${source} no longer has the text that ${BUG} replaces: bring that file up to date")
+
+function(plant right wrong)
+  string(FIND "${text}" "${right}" place)
+  if(place EQUAL -1)
+    message(WARNING "${source} no longer has the text that ${BUG} replaces: bring that file up to date")
+  endif()
+  string(REPLACE "${right}" "${wrong}" text "${text}")
+  set(text "${text}" PARENT_SCOPE)
+endfunction()
+
+plant("${right}" "${wrong}")
+if(DEFINED also_right)
+  plant("${also_right}" "${also_wrong}")
 endif()
-string(REPLACE "${right}" "${wrong}" text "${text}")
 file(WRITE ${OUT} "${text}")
