@@ -82,6 +82,22 @@ INSTANTIATE_TEST_SUITE_P(, OddNetwork,
                          ::testing::PrintToStringParamName());
 
 /// Gives the sender the mesh's map with some change.
+TEST(CutFarFromBothBanks, HoldsBatchesWhileTheSilenceIsTooYoungToRefuseThem) {
+  const Chains chains{.count = 3, .length = 3};
+  StreamMesh mesh(chains.network(), chains.session());
+  mesh.run_traffic(1s, 20);
+  for (uint32_t chain : {0, 1}) mesh.process(chains.relay(chain, 1)).pause();
+  mesh.run_traffic(1200ms, 20);
+  ASSERT_EQ(mesh.report().state, SessionState::kDegraded);
+  const uint64_t generations = mesh.report().generations;
+  mesh.run_traffic(3s, 20);
+  EXPECT_EQ(mesh.report().generations, generations);
+  EXPECT_EQ(mesh.report().state, SessionState::kInfeasible);
+
+  mesh.process(chains.relay(0, 1)).resume();
+  EXPECT_TRUE(mesh.drain());
+}
+
 void change_map(StreamMesh& mesh, const std::function<void(network::Map&)>& change) {
   auto map = std::make_shared<network::Map>(*mesh.mesh.map());
   change(*map);
