@@ -76,6 +76,7 @@ class StreamMesh {
   [[nodiscard]] VirtualNode& process(NodeId relay) { return *relays_.at(relay).node; }
   [[nodiscard]] protocol::NodeCounters counters(NodeId relay) const { return relays_.at(relay).core->counters(); }
   [[nodiscard]] protocol::SendChannel* channel() { return sender().source_.channel; }
+  [[nodiscard]] protocol::ReceiveChannel* receive_channel() { return receiver().sink_.channel; }
   [[nodiscard]] protocol::SessionReport report() { return sender().endpoint->session(session.to); }
   [[nodiscard]] bool plan_uses(NodeId relay);
   /// The z relays whose loss leaves the present plan the least.
