@@ -8,7 +8,7 @@ import sys
 import tempfile
 import time
 from collections import Counter
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
 from concurrent.futures import FIRST_EXCEPTION, ThreadPoolExecutor, wait
 from pathlib import Path
 from typing import Any
@@ -20,7 +20,7 @@ from faults import Faults  # noqa: E402
 from fixture import OCEAN, PATIENCE_S, Lab, Workload, relaymesh  # noqa: E402
 from gateways import Gateways, Process  # noqa: E402
 from judge import judge  # noqa: E402
-from record import Record, Recorder, Session  # noqa: E402
+from record import Record, Recorder, Routes, Session  # noqa: E402
 
 EXAMPLES_OF_EACH = 3
 LOADED_RETENTION_S = 8
@@ -28,6 +28,19 @@ LOADED_RETENTION_S = 8
 
 def sessions_in(network: Path) -> list[Session]:
     return [Session(str(row[0]), str(row[1])) for row in Workload.network_in(network).sessions]
+
+
+def routes_in(network: Path) -> Iterator[Routes]:
+    """Leaves out a session whose z counts carriers, since the judge cannot tell when that is infeasible."""
+    tables = Workload.network_in(network)
+    relays = {row[0] for row in tables.nodes if row[1] == "relay"}
+    for sender, receiver, _, z, *options in tables.sessions:
+        links: dict[str, list[str]] = {}
+        for start, end, *_ in tables.links:
+            if (start == sender or start in relays) and (end == receiver or end in relays):
+                links.setdefault(str(start), []).append(str(end))
+        if "carrier" not in options:
+            yield Routes(Session(str(sender), str(receiver)), int(str(z)), links)
 
 
 def processes_in(nodes: Any, sessions: list[Session]) -> dict[str, Process]:
@@ -91,6 +104,8 @@ def in_lab(options: argparse.Namespace) -> bool:
     try:
         with open(path, "w") as file:
             recorder = Recorder(file)
+            for routes in routes_in(options.network):
+                recorder.add(routes)
             gateways = Gateways(processes_in(lab.nodes(), sessions), recorder)
             clients = {each: Clients(gateways, each, options.seed, phases, options.loaded) for each in sessions}
             drive(clients.values(), phases, options, Faults(lab, clients, gateways, recorder, options.seed, phases))

@@ -44,6 +44,8 @@ class History:
     def __init__(self, record: Record, session: Session) -> None:
         self.session = session
         self.exchanges = sorted((e for e in record.exchanges if e.session == session), key=lambda e: e.end)
+        self.routes = next((routes for routes in record.routes if routes.session == session), None)
+        self._faults = record.faults
         self._losses = [fault for fault in record.faults if fault.loses_disk]
 
         self.sightings = [sighting for exchange in self.exchanges for sighting in sightings_in(exchange)]
@@ -78,6 +80,9 @@ class History:
     def losses(self, bank: str, start: float, end: float) -> list[Fault]:
         return [fault for fault in self._losses if fault.target == bank and fault.start < end and start < fault.end]
 
+    def faults(self, start: float, end: float) -> list[Fault]:
+        return [fault for fault in self._faults if fault.start < end and start < fault.end]
+
     def clones(self, exchange: Exchange) -> list[Fault]:
         return [fault for fault in self.losses(exchange.bank, exchange.start, exchange.end) if fault.action == "clone"]
 
@@ -87,6 +92,8 @@ class History:
 
     def must_know(self, exchange: Exchange, batch_id: str) -> bool:
         """Whether the batch was stored, or was pending on a disk that the sender still has."""
-        return self.stored_at(batch_id) < self.horizon(exchange) or any(
-            accepted.end < exchange.start and not self.losses(self.session.sender, accepted.start, exchange.end)
-            for accepted in self.acceptances[batch_id])
+        return self.stored_at(batch_id) < self.horizon(exchange) or self.accepted_on_this_disk(exchange, batch_id)
+
+    def accepted_on_this_disk(self, exchange: Exchange, batch_id: str) -> bool:
+        return any(accepted.end < exchange.start and not self.losses(self.session.sender, accepted.start, exchange.end)
+                   for accepted in self.acceptances[batch_id])

@@ -6,6 +6,7 @@ from dataclasses import dataclass
 from itertools import count, pairwise, takewhile
 
 import chain
+from cuts import explains_refusal
 from history import History, Watermark
 from record import NO_ANSWER, Exchange, Label, Record
 
@@ -17,6 +18,8 @@ LAWFUL_ERRORS = {
 }
 UNAVAILABLE = {(503, "catching_up"), (503, "displaced")}
 SUCCESSES = {"put": (200, 202), "ask": (200, 202), "read": (200, 204), "list": (200,), "collect": (204,)}
+# How long after a fault a session may still be infeasible, as for `lab run` in docs/lab.md.
+GRACE_S = 2
 
 
 @dataclass
@@ -168,6 +171,18 @@ def lawful_answers(history: History) -> Findings:
             yield f"{put.after} is called missing, and was accepted", put
 
 
+def rightly_infeasible(history: History) -> Findings:
+    for put, label in history.about_batches():
+        if put.error != "infeasible":
+            continue
+        if history.accepted_on_this_disk(put, label.id):
+            yield f"{label.id} is refused as infeasible, and was accepted", put
+        faults = history.faults(put.start - GRACE_S, put.end)
+        if history.routes and not explains_refusal(history.routes, faults):
+            causes = ", ".join(f"{fault.action} {fault.target}" for fault in faults) or "no fault"
+            yield f"{label.id} is refused as infeasible, after {causes}", put
+
+
 def fencing(history: History) -> Findings:
     displaced_at: dict[tuple[str, float], float] = {}
     for exchange in history.exchanges:
@@ -198,8 +213,8 @@ def delivered_in_the_end(history: History) -> Findings:
 
 CHECKS: list[Callable[[History], Findings]] = [
     exact_bytes, one_history, no_duplicates, no_gaps, sound_receipts, submission_order, after_order, never_lost,
-    never_stale, collection_stands, refusals_take_no_number, ids_name_one_batch, lawful_answers, fencing,
-    delivered_in_the_end,
+    never_stale, collection_stands, refusals_take_no_number, ids_name_one_batch, lawful_answers, rightly_infeasible,
+    fencing, delivered_in_the_end,
 ]
 
 

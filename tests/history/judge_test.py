@@ -8,7 +8,7 @@ from typing import Any
 
 import chain
 from judge import judge
-from record import Exchange, Fault, Kind, Label, Record, Recorder, Session
+from record import Exchange, Fault, Kind, Label, Record, Recorder, Routes, Session
 
 SESSION = Session("a", "b")
 
@@ -19,6 +19,8 @@ def label_of(batch_id: str, body: bytes = b"pay 100") -> Label:
 
 LABELS = {seq: label_of(batch_id) for seq, batch_id in enumerate(["one", "two", "three"], 1)}
 ONE, TWO, THREE = LABELS.values()
+# Three routes from a to b, of which the first may cross either x or y.
+MESH = {"a": ["p", "q", "r"], "p": ["x", "y"], "x": ["b"], "y": ["b"], "q": ["b"], "r": ["b"]}
 LINKS = chain.links(SESSION, LABELS.values())
 
 
@@ -74,12 +76,14 @@ class JudgeTest(unittest.TestCase):
         self.add(80, "read", 410, "expired", seq=3)
         self.add(81, "list", 200, page(1, 3, collected=3))
         self.fault("kill", "a", 1, 2)
+        self.record.routes.append(Routes(SESSION, 1, MESH))
         self.expect()
         with tempfile.NamedTemporaryFile("w+") as file:
             recorder = Recorder(file.file)
             for exchange in self.record.exchanges:
                 recorder.add(exchange)
             recorder.add(self.record.faults[0])
+            recorder.add(self.record.routes[0])
             self.assertEqual(Record.load(Path(file.name)), self.record)
 
     def test_other_bytes_or_a_batch_from_nowhere(self) -> None:
@@ -197,6 +201,34 @@ class JudgeTest(unittest.TestCase):
         self.expect_of(self.add(60, "put", 409, "id_conflict", label=ONE), "lawful_answers")
         self.expect_of(self.add(15, "put", 412, "predecessor_missing", label=TWO, after="one"), "lawful_answers")
         self.expect_of(self.add(5, "put", 412, "predecessor_missing", label=TWO, after="one"))
+
+    def test_infeasible_needs_more_than_z_faults_that_break_the_cut_condition(self) -> None:
+        self.add(60, "put", 422, "infeasible", label=label_of("four"))
+        self.expect()
+        for z, troubled, lawful in (
+            (1, "", False), (1, "q", False), (1, "qq", False), (1, "qx", False), (1, "xy", False), (1, "qr", True),
+            (1, "qxy", True), (1, "a", True), (1, "b", False), (1, "bq", False), (2, "qr", False),
+            (2, "qxy", True),
+        ):
+            with self.subTest(z=z, troubled=troubled):
+                self.record.routes = [Routes(SESSION, z, MESH)]
+                self.record.faults = [Fault("cut", node, 55, 65) for node in troubled]
+                self.expect(*(() if lawful else ("rightly_infeasible",)))
+
+    def test_infeasible_comes_only_with_its_faults_or_just_after(self) -> None:
+        self.record.routes.append(Routes(SESSION, 1, MESH))
+        self.fault("kill", "a", 54, 63)
+        self.fault("kill", "q", 55, 60)
+        self.fault("drop", "r", 56, 65)
+        for at, checks in ((55, ("rightly_infeasible",)), (56, ()), (61.9, ()), (62.1, ("rightly_infeasible",))):
+            self.expect_of(self.add(at, "put", 422, "infeasible", label=label_of("four")), *checks)
+
+    def test_an_accepted_batch_is_refused_as_infeasible_only_if_its_disk_is_lost(self) -> None:
+        self.add(15, "put", 422, "infeasible", label=ONE)
+        self.fault("kill", "a", 12, 13)
+        self.expect("rightly_infeasible")
+        self.fault("wipe", "a", 12, 13)
+        self.expect()
 
     def test_fencing(self) -> None:
         self.add(60, "read", 503, "displaced", seq=1, process="old")

@@ -75,9 +75,19 @@ class Fault:
 
 
 @dataclass
+class Routes:
+    """What a session may use and must survive. Only a record that holds every fault has these."""
+
+    session: Session
+    z: int
+    links: dict[str, list[str]]  # From the sender and each relay, to relays and the receiver.
+
+
+@dataclass
 class Record:
     exchanges: list[Exchange] = field(default_factory=list)
     faults: list[Fault] = field(default_factory=list)
+    routes: list[Routes] = field(default_factory=list)
 
     @staticmethod
     def load(path: Path) -> "Record":
@@ -89,6 +99,8 @@ class Record:
             for line in lines:
                 if "action" in line:
                     record.faults.append(Fault(**line))
+                elif "links" in line:
+                    record.routes.append(Routes(**line | {"session": Session(**line["session"])}))
                 else:
                     label = line["label"] and Label(**line["label"])
                     record.exchanges.append(Exchange(**line | {"session": Session(**line["session"]), "label": label}))
@@ -103,7 +115,7 @@ class Recorder:
         self._lock = threading.Lock()
         print(json.dumps({"version": VERSION}), file=file)
 
-    def add(self, event: Exchange | Fault) -> None:
+    def add(self, event: Exchange | Fault | Routes) -> None:
         line = json.dumps(asdict(event))
         with self._lock:
             print(line, file=self._file, flush=True)
