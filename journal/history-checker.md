@@ -99,8 +99,31 @@ Gateways are down for much of a run, so the mean is about 200 Mbit/s, and the be
 The two long runs came from a script that is not kept. They let a gateway live long enough to reuse segments and punch holes before
 it was killed. These are kills and not power losses, and no planted bug was run under load.
 
-The judge takes every `422` as lawful and allows 120 s at the end with no bad relay left. So it cannot see a session that is
-wrongly refused or held down while an attacker stays. [protocol-review.md](protocol-review.md#a-relay-that-feigns-slowness) has one such fault.
+The judge allows 120 s at the end with no bad relay left. So it cannot see a session that is held down while an attacker
+stays. [protocol-review.md](protocol-review.md#a-relay-that-feigns-slowness) has one such fault.
+
+## The cause of a 422
+
+The judge once took every `422` as lawful. `rightly_infeasible` now looks for its cause among the recorded faults, with the 2 s of
+grace that `lab run` gives. Two relays have faults nearly all the time, so counting them is not enough, and it tries the cuts.
+
+| Faults of a gateway that excuse a `422` | Share of accepted uploads at which one would be caught |
+|---|---|
+| Any, at either end | 4% to 15% in seven runs |
+| Only a cut of the sender, which was chosen | 66% to 90% in eight |
+
+A build that also refuses while the peer is down passed the old judge with seed 7190, and has 7 violations under this one.
+
+These runs of 60 s are of `51ba87f`, up to four at a time on eight cores. Seeds 7100 to 7107 were recorded first and judged again.
+
+| Seeds | Requests | Batches | Gateways' faults, as above | `422` | Violations |
+|---|---|---|---|---|---|
+| 7100 to 7103, 7108 to 7113, 7120 to 7125 | 340,743 | 37,856 | 246, 121, 84, 133, 131, 67. Relays: 878 | 263 | None |
+| 7104 to 7107, 7114 to 7119, loaded | 185,672 | 14,206 | 122, 61, 43, 58, 58, 30. Relays: 554 | 144 | `rightly_infeasible`: 1 with seed 7114, and 3 with 7115 |
+
+All four are one fault of the product. A displaced endpoint ends its sessions at once, and calls a session that it lacks infeasible.
+The gateway drops the endpoint a turn of the loop later. An upload that is answered in between gets `422` with an empty cut, in place of
+`503 displaced`. It takes no number, but the bank is told to wait for relays when it should use the other process.
 
 ## The upgrade
 
