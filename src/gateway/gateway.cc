@@ -83,6 +83,7 @@ void Gateway::on_replanned(NodeId to, Duration took) {
 void Gateway::on_displaced() {
   io::log_error("displaced", {{"reason", "a newer process runs with this gateway's key"},
                               {"action", "stop this one, or stop the other and restart this one"}});
+  displaced_ = true;
   custody_->displace();
   // Not inside the endpoint's own call.
   loop_.post(lifetime_.guard([this] { transport_.reset(); }));

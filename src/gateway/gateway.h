@@ -37,7 +37,7 @@ class Gateway final : private protocol::EndpointOwner {
   [[nodiscard]] node::Membership& membership() const { return *membership_; }
   [[nodiscard]] custody::Custody& custody() const { return *custody_; }
   /// Null once a newer process has taken this gateway's place.
-  [[nodiscard]] const Transport* transport() const { return transport_.get(); }
+  [[nodiscard]] const Transport* transport() const { return displaced_ ? nullptr : transport_.get(); }
 
   [[nodiscard]] bool sends_to(NodeId peer) const { return map().network.find_session(self(), peer) != nullptr; }
   [[nodiscard]] bool receives_from(NodeId peer) const { return map().network.find_session(peer, self()) != nullptr; }
@@ -64,6 +64,7 @@ class Gateway final : private protocol::EndpointOwner {
   std::unique_ptr<node::Membership> membership_;
   std::unique_ptr<custody::Custody> custody_;
   std::unique_ptr<Transport> transport_;
+  bool displaced_ = false;  ///< The transport outlives this by a turn of the loop, with no sessions.
   Lifetime lifetime_;
 };
 

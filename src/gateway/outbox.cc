@@ -15,11 +15,16 @@ constexpr uint64_t kMostHeldBytes = 3 * kPieceBytes;
 /// A huge upload gives up its turn after this many, so that it holds up no other.
 constexpr uint64_t kMostBytesInTurn = 64 * 1024 * 1024;
 
-/// Refuses a new batch while its session is infeasible. One that was accepted before is held, and may be repeated.
-bool refuse_if_infeasible(const Call& call, NodeId to, std::string_view id) {
+/// Refuses any batch once the gateway is displaced, and a new one while its session is infeasible. One that was
+/// accepted before is then held, and may be repeated.
+bool refuse_if_unsendable(const Call& call, NodeId to, std::string_view id) {
   const Gateway& gateway = call.gateway();
   const Transport* transport = gateway.transport();
-  if (transport == nullptr || !gateway.sends_to(to)) return false;
+  if (transport == nullptr) {
+    call.refuse_as_displaced();
+    return true;
+  }
+  if (!gateway.sends_to(to)) return false;
   if (transport->endpoint->state(to) != protocol::SessionState::kInfeasible || gateway.custody().knows(to, id)) {
     return false;
   }
@@ -39,7 +44,7 @@ bool refuse_if_infeasible(const Call& call, NodeId to, std::string_view id) {
 
 void refuse_batch(const Call& call, NodeId to, std::string_view id, const custody::Refusal& refusal) {
   const bool passing = refusal.code == Code::kSpoolFull || refusal.code == Code::kCatchingUp;
-  if (!passing || !refuse_if_infeasible(call, to, id)) call.refuse(refusal);
+  if (!passing || !refuse_if_unsendable(call, to, id)) call.refuse(refusal);
 }
 
 void answer_with_receipt(const Call& call, NodeId to, const std::string& id,
@@ -89,7 +94,7 @@ class Intake : public std::enable_shared_from_this<Intake> {
 
   void submit() {
     release();
-    if (refuse_if_infeasible(call_, to_, id_)) return;
+    if (refuse_if_unsendable(call_, to_, id_)) return;
     call_.gateway().custody().submit(
         std::move(upload_), wait_, [call = call_, to = to_, id = id_](const auto& receipt) {
           receipt ? answer_with_receipt(call, to, id, *receipt) : refuse_batch(call, to, id, receipt.error());
@@ -126,7 +131,7 @@ void put_batch(const Call& call, NodeId to, const std::string& id) {
 
   auto upload = call.gateway().custody().begin_upload(to, std::move(submission));
   if (!upload) return refuse_batch(call, to, id, upload.error());
-  if (refuse_if_infeasible(call, to, id)) return;
+  if (refuse_if_unsendable(call, to, id)) return;
   const auto intake = std::make_shared<Intake>(call, to, id, *wait, std::move(*upload));
   call.api().transfers.insert(intake);
   intake->start();

@@ -1,16 +1,18 @@
 """Draws every error that docs/openapi.json describes from a running gateway, and uses every operation."""
 
+import http.client
 import random
 import re
 import shutil
 import socket
 import subprocess
 import sys
+import time
 import unittest
 
 import contract
 from banks import TwoBanks
-from fixture import PROGRAM, eventually
+from fixture import PATIENCE_S, PROGRAM, eventually
 
 LARGE = bytes(3_000_000)
 
@@ -162,8 +164,7 @@ class ErrorsTest(TwoBanks):
         self.send("new", b"5")
         self.assertEqual([self.b.read(seq).body for seq in range(1, 5)], [b"1", b"4", b"2", b"5"])
 
-    def test_a_displaced_gateway_stops_and_reports(self) -> None:
-        self.send("x", b"1")
+    def start_clone(self) -> None:
         clone = self.a.settings_file.parent.with_name("clone")
         shutil.copytree(self.a.settings_file.parent, clone)
         with socket.create_server(("127.0.0.1", 0)) as links:
@@ -174,9 +175,30 @@ class ErrorsTest(TwoBanks):
         process = self.enterContext(subprocess.Popen([PROGRAM, "gateway", settings], stderr=subprocess.DEVNULL))
         self.addCleanup(process.terminate)
 
+    def test_a_displaced_gateway_stops_and_reports(self) -> None:
+        self.send("x", b"1")
+        self.start_clone()
         eventually(lambda: self.a.curl("GET", "/v1/peers").outcome == "503 displaced", "it was displaced")
         self.assertEqual(self.a.put("y", b"2").outcome, "503 displaced")
         self.assertIn(b"relaymesh_gateway_displaced 1", self.a.curl("GET", "/metrics").body)
+
+    def test_uploads_that_arrive_with_the_news_of_a_clone_are_not_called_infeasible(self) -> None:
+        self.send("x", b"1")
+        connections = [http.client.HTTPConnection(self.a.api.removeprefix("http://"), timeout=PATIENCE_S)
+                       for _ in range(8)]
+        for connection in connections:
+            self.addCleanup(connection.close)
+            connection.request("GET", "/healthz")
+            connection.getresponse().read()
+        self.lab.fault("pause", self.a.name)
+        self.start_clone()
+        for number, connection in enumerate(connections):
+            connection.request("PUT", self.a.outbox(f"y{number}") + "?wait=0", b"2",
+                               {"Authorization": f"Bearer {self.a.token}"})
+            time.sleep(0.15)  # So that some queue behind the relays' word that the clone has taken their links.
+        self.lab.fault("resume", self.a.name)
+        self.assertLessEqual({connection.getresponse().status for connection in connections}, {202, 503})
+        eventually(lambda: self.a.curl("GET", "/v1/peers").outcome == "503 displaced", "it was displaced")
 
 
 if __name__ == "__main__":
