@@ -81,7 +81,6 @@ INSTANTIATE_TEST_SUITE_P(, OddNetwork,
                                            Chains{.name = "nothing_reserved", .mbps = 0}),
                          ::testing::PrintToStringParamName());
 
-/// Gives the sender the mesh's map with some change.
 TEST(CutFarFromBothBanks, HoldsBatchesWhileTheSilenceIsTooYoungToRefuseThem) {
   const Chains chains{.count = 3, .length = 3};
   StreamMesh mesh(chains.network(), chains.session());
@@ -98,6 +97,7 @@ TEST(CutFarFromBothBanks, HoldsBatchesWhileTheSilenceIsTooYoungToRefuseThem) {
   EXPECT_TRUE(mesh.drain());
 }
 
+/// Gives the sender the mesh's map with some change.
 void change_map(StreamMesh& mesh, const std::function<void(network::Map&)>& change) {
   auto map = std::make_shared<network::Map>(*mesh.mesh.map());
   change(*map);

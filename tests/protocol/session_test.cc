@@ -98,6 +98,16 @@ TEST_F(Session, IsInfeasibleBeyondZEvenWhileIdleAndRecoversByItself) {
   EXPECT_TRUE(mesh.drain());
 }
 
+TEST_F(Session, StaysInfeasibleAsMoreNeighboursFindBothRelaysDead) {
+  mesh.kill(uplinks[0]);
+  mesh.kill(uplinks[1]);
+  ASSERT_TRUE(becomes(SessionState::kInfeasible, 2s));
+  mesh.offer(100'000);
+  mesh.sender().states.clear();
+  mesh.mesh.time.run_for(30s);
+  EXPECT_THAT(mesh.sender().states, IsEmpty());
+}
+
 TEST(SessionOnTwoUplinks, IsDegradedByOneFailureAndKeepsSending) {
   network::Session session = small_session(1);
   session.z = 2;

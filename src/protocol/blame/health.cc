@@ -231,11 +231,21 @@ void Health::expire() {
   changed_();
 }
 
+void Health::keep_closed(std::set<NodeId>& closed) const {
+  const std::set<NodeId> implicated_now = closed;
+  const auto is_unexplained = [&](NodeId accuser) { return !implicated_now.contains(accuser); };
+  for (const auto& [relay, others] : accusers(closes)) {
+    if (digest_.conditions.closed_relays.contains(relay) && std::ranges::count_if(others, is_unexplained) > most_bad_)
+      closed.insert(relay);
+  }
+}
+
 const Health::Digest& Health::digest() const {
   if (!std::exchange(digest_.stale, false)) return digest_;
   const Filter weighs = [now = runtime_.now()](LinkEnds, const Doubt& doubt) { return doubt.weighs(now); };
   const Neighbours doubted = accusers(weighs);
   planner::Conditions conditions = closures([](LinkEnds, const Doubt&) { return true; });
+  keep_closed(conditions.closed_relays);
   for (const auto& [link, doubt] : doubts_) {
     if (!weighs(link, doubt)) continue;
     conditions.link_surcharges[*keyring_.network().find_link(link.from, link.to)] =

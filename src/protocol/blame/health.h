@@ -108,6 +108,9 @@ class Health {
   [[nodiscard]] std::set<NodeId> suspects() const;
   void note_spells();
   [[nodiscard]] planner::Conditions closures(const Filter& counts) const;
+  /// Adds the relays that were closed, and whose links still fail with more than z neighbours that are not closed.
+  /// Their accusers may since have been discredited, but only by finding other relays dead too.
+  void keep_closed(std::set<NodeId>& closed) const;
   [[nodiscard]] bool may_be_slow(LinkEnds link, const Doubt& doubt) const;
   void hold(Doubt& doubt, Duration first_time);
   void update();
