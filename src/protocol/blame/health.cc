@@ -19,6 +19,12 @@ constexpr Duration kProofOfLife = 300ms;
 constexpr Duration kNameAfter = 2500ms;
 /// After a bank has answered late, silence on its links is put down to the bank.
 constexpr Duration kSluggishFor = 5s;
+/// Relays that have just become overloaded need this long to show it by a late answer.
+constexpr Duration kSilenceToRefuse = 1200ms;
+/// TCP doubles its wait between retransmissions, so a link can stay silent after an outage for as long as that lasted.
+/// It began a little before it was noticed, and a link that is silent for 10 s is redialled.
+constexpr Duration kUnnoticedOutage = 800ms;
+constexpr Duration kLongestReturn = 4s;
 constexpr Duration kSilenceUnderLag = 20s;
 /// Links fail together if each was tested within this.
 constexpr Duration kFresh = 700ms;
@@ -75,6 +81,7 @@ bool Health::fail(LinkEnds link, LinkFault fault, Instant as_of) {
   if (news) {
     doubt.failing = true;
     doubt.since = runtime_.now();
+    doubt.returning_until = returning_until(link.to);
     ++doubt.strikes;
   }
   if (!is_lagging()) note_spells();
@@ -167,6 +174,25 @@ void Health::excuse_links_to(NodeId site) {
   if (excused) update();
 }
 
+void Health::on_return(NodeId site, Duration unheard) {
+  Instant& until = returning_until_[site];
+  until = std::max(until, runtime_.now() + std::min(unheard + kUnnoticedOutage, kLongestReturn));
+  for (auto& [link, doubt] : links_into(doubts_, site)) {
+    if (!doubt.returning_until) doubt.returning_until = until;
+  }
+}
+
+std::optional<Instant> Health::returning_until(NodeId site) const {
+  const auto found = returning_until_.find(site);
+  if (found == returning_until_.end() || found->second <= runtime_.now()) return std::nullopt;
+  return found->second;
+}
+
+bool Health::Doubt::is_young() const {
+  if (is_outage(fault) && returning_until && tested < *returning_until) return true;
+  return fault == LinkFault::kSilent && tested < since + kSilenceToRefuse;
+}
+
 bool Health::wants_word_from(NodeId site) const {
   return std::ranges::any_of(links_into(doubts_, site),
                              [](const auto& entry) { return entry.second.failing && entry.second.awaits_site; });
@@ -203,11 +229,11 @@ planner::Conditions Health::closures(const Filter& counts) const {
   return conditions;
 }
 
-planner::Conditions Health::closures_confirmed_since(Instant since, Duration least_silence) const {
+planner::Conditions Health::closures_confirmed_since(Instant since, Outages outages) const {
   return closures([&](LinkEnds link, const Doubt& doubt) {
     const auto heard = heard_.find(link.to);
     const bool site_lives = heard != heard_.end() && heard->second > since + kProofOfLife;
-    if (doubt.fault == LinkFault::kSilent && doubt.tested < doubt.since + least_silence) return false;
+    if (outages == Outages::kLasting && doubt.is_young()) return false;
     return doubt.tested_before >= since && !may_be_slow(link, doubt) &&
            (!keyring_.is_site(link.to) || !is_outage(doubt.fault) || site_lives);
   });

@@ -46,6 +46,8 @@ class Health {
   void heard_from(NodeId site);
   /// The bank itself was down, which explains that silence.
   void excuse_links_to(NodeId site);
+  /// The bank answers again after this long, though perhaps not yet on all of its links.
+  void on_return(NodeId site, Duration unheard);
   [[nodiscard]] bool wants_word_from(NodeId site) const;
 
   void on_new_map();
@@ -56,9 +58,10 @@ class Health {
   [[nodiscard]] uint64_t failed_tests() const { return failed_tests_; }
   /// What to plan around. The surcharges are in units of the session's usual cost.
   [[nodiscard]] const planner::Conditions& conditions() const { return digest().conditions; }
-  /// Only the links that have failed two tests since then, and of the silent ones only those that have been so for
-  /// `least_silence`.
-  [[nodiscard]] planner::Conditions closures_confirmed_since(Instant since, Duration least_silence) const;
+  /// `kLasting` leaves out those that a stall, or a bank's return, could still explain.
+  enum class Outages : uint8_t { kAll, kLasting };
+  /// Only the links that have failed two tests since then.
+  [[nodiscard]] planner::Conditions closures_confirmed_since(Instant since, Outages outages) const;
 
   [[nodiscard]] bool is_failing(LinkEnds link) const;
   [[nodiscard]] bool was_only_silent(LinkEnds link) const;
@@ -82,10 +85,13 @@ class Health {
     Instant tested_before;
     Instant held_until;
     Instant slowed;
+    /// Set once for each failure, since a bank that can speak but not hear seems to return again and again.
+    std::optional<Instant> returning_until;
     uint32_t strikes = 0;
 
     [[nodiscard]] bool closes() const { return failing && !awaits_site; }
     [[nodiscard]] bool weighs(Instant now) const { return closes() || held_until > now; }
+    [[nodiscard]] bool is_young() const;
   };
   /// From the first to the last moment at which more than z neighbours implicated a relay together.
   struct Spell {
@@ -112,6 +118,7 @@ class Health {
   /// Their accusers may since have been discredited, but only by finding other relays dead too.
   void keep_closed(std::set<NodeId>& closed) const;
   [[nodiscard]] bool may_be_slow(LinkEnds link, const Doubt& doubt) const;
+  [[nodiscard]] std::optional<Instant> returning_until(NodeId site) const;
   void hold(Doubt& doubt, Duration first_time);
   void update();
   void expire();
@@ -123,6 +130,7 @@ class Health {
   std::map<LinkEnds, Doubt> doubts_;
   std::unordered_map<NodeId, Instant> heard_;
   std::unordered_map<NodeId, Instant> sluggish_until_;
+  std::unordered_map<NodeId, Instant> returning_until_;
   std::map<NodeId, Spell> spells_;
   LagGauge lag_;
   SlowNodes slow_nodes_;

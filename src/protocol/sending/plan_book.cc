@@ -12,8 +12,6 @@ namespace {
 /// Stripes that still work are not improved upon more often than this, so a flapping relay causes no storm.
 constexpr Duration kLeastRepairGap = 2s;
 constexpr Duration kOverloadMemory = 10s;
-/// Relays that have just become overloaded need this long to show it by a late answer.
-constexpr Duration kSilenceToRefuse = 1200ms;
 constexpr size_t kMaxAdvisedPlans = 16;
 /// A session that falls short is dear to assess, and its plan already has every route there is.
 constexpr Duration kLeastShortfallGap = 100ms;
@@ -264,12 +262,12 @@ void PlanBook::confirm_excess() {
   if (state_ == SessionState::kInfeasible) return;
   // Old evidence may be of one attacker on the move, so only failures that fresh probes find together count.
   failed_tests_ = outlook_.failed_tests();
-  const auto exceeds = [&](Duration least_silence) {
-    const planner::Conditions confirmed = outlook_.health().closures_confirmed_since(*exceeded_since_, least_silence);
+  const auto exceeds = [&](Health::Outages outages) {
+    const planner::Conditions confirmed = outlook_.health().closures_confirmed_since(*exceeded_since_, outages);
     return exceeds_surplus(outlook_.whole(), session_, confirmed);
   };
-  seems_exceeded_ = !(overloaded_ && reviewed_ < *overloaded_ + kOverloadMemory) && exceeds(0s);
-  state_ = seems_exceeded_ && exceeds(kSilenceToRefuse) ? SessionState::kInfeasible : SessionState::kDegraded;
+  seems_exceeded_ = !(overloaded_ && reviewed_ < *overloaded_ + kOverloadMemory) && exceeds(Health::Outages::kAll);
+  state_ = seems_exceeded_ && exceeds(Health::Outages::kLasting) ? SessionState::kInfeasible : SessionState::kDegraded;
 }
 
 double PlanBook::price_of(const Candidate& candidate, size_t generation_bytes) const {
