@@ -121,9 +121,37 @@ These runs of 60 s are of `51ba87f`, up to four at a time on eight cores. Seeds 
 | 7100 to 7103, 7108 to 7113, 7120 to 7125 | 340,743 | 37,856 | 246, 121, 84, 133, 131, 67. Relays: 878 | 263 | None |
 | 7104 to 7107, 7114 to 7119, loaded | 185,672 | 14,206 | 122, 61, 43, 58, 58, 30. Relays: 554 | 144 | `rightly_infeasible`: 1 with seed 7114, and 3 with 7115 |
 
-All four are one fault of the product. A displaced endpoint ends its sessions at once, and calls a session that it lacks infeasible.
-The gateway drops the endpoint a turn of the loop later. An upload that is answered in between gets `422` with an empty cut, in place of
-`503 displaced`. It takes no number, but the bank is told to wait for relays when it should use the other process.
+All four were one fault of the product, which `832432a` fixed. A displaced endpoint ends its sessions at once, and calls a session that it
+lacks infeasible. The gateway dropped the endpoint a turn of the loop later. An upload that was answered in between got `422` with an empty
+cut. It took no number, but the bank was told to wait for relays when it should use the other process. It now gets `503 displaced`.
+
+Two more faults were fixed, with no change to the judge. A dead relay was reopened when its accusers found another one dead (`d1f5f9b`).
+And after the receiver was cut off, TCP's backoff kept some of its links silent, so the sender answered `422` (`6e0b0de`).
+
+These are all the runs of `6e0b0de`, four at a time on eight cores that also ran builds and tests. None had a violation or a crash.
+
+| Seeds | Runs | Requests | Batches | Gateways' faults, as above | `422` |
+|---|---|---|---|---|---|
+| 1, for 40 s, as `history_lab` runs it | 5 | 70,129 | 7,329 | 60, 25, 15, 26, 26, 10. Relays: 195 | 76 |
+| 7114 and 7115, 60 s | 2 | 45,177 | 5,499 | 30, 14, 9, 16, 15, 8. Relays: 108 | 14 |
+| The same, loaded | 2 | 34,274 | 3,186 | 27, 13, 9, 12, 13, 6. Relays: 110 | 22 |
+| 7200 to 7253 that are 0 or 1 modulo 4, 60 s | 28 | 588,198 | 66,351 | 431, 197, 144, 235, 231, 112. Relays: 1,553 | 312 |
+| The rest of those, loaded | 26 | 417,234 | 35,454 | 346, 152, 121, 162, 160, 81. Relays: 1,417 | 234 |
+
+### What those runs missed
+
+They fault two relays at a time, and briefly. Random trials on virtual time, by a program that is not kept, compared `6e0b0de` with
+the same code less the last two fixes. The first two faults below each have a disabled test in `tests/protocol/wrong_refusal_test.cc`.
+
+| Fault at `6e0b0de` | Trials | With the fixes | Without |
+|---|---|---|---|
+| An honest relay stays closed, and a feasible session stays `infeasible` | On `examples/ocean`, two of a bank's uplinks and two or three of their neighbours fail. One uplink returns, and 75 s pass | 80 of 400, and 15 stay `degraded` | 6, and none |
+| `infeasible` while a returning bank's links come back | The receiver is cut off for 0.3 to 3.3 s, and each direction of each link backs off by itself | 2 of 300 | 8 |
+| A broken cut is not called `infeasible` within 7 s | The receiver is away for 0.3 to 5.3 s. All but one of its uplinks fail within a second of its return | 67 of 300, and at worst 61 s | 67, and 26 s |
+
+The first is made worse by `d1f5f9b`. `keep_closed` counts a dead neighbour as an accuser unless that one is implicated, and the closed
+relay's word is too discredited to implicate it. Real processes showed it in three of four tries, with `422` 24 s after the uplink had returned.
+That commit also causes the 61 s. The second remains because a return is timed from the first unanswered poll, which an idle session may never send.
 
 ## The upgrade
 
