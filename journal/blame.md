@@ -106,3 +106,27 @@ What failed:
 - **Exploring only once a retest had failed**, after a silence too. An erratic relay passes that retest, and was never explored.
 - **Testing a closed relay's links on one beat**, so that they fail together. Erratic relays were named no sooner, and a dropper 0.2 s later.
 - **Sending the second copy of frequent acknowledgements less often.** At one in 50 ms it would save 6% of those copies, since few sessions are so busy.
+
+## Three wrong answers about feasibility
+
+All three came to light once [the history judge](history-checker.md#the-cause-of-a-422) asked for the cause of each `422`. None lost or reordered a batch.
+
+**A displaced gateway** called its sessions infeasible for one turn of its loop. It now has no transport from the moment that it hears.
+
+**A dead relay was reopened**, and an infeasible session passed for protected for 0.4 s. The rule on discredited neighbours, above, is not monotonic: one
+more report about the *other* dead relay took a witness's say away.
+
+| Option | Verdict |
+|---|---|
+| Stay infeasible until some link passes | Not built. An honest relay that dead neighbours got closed must reopen with no link passing |
+| Do not count a neighbour's trouble with a relay that is already closed | Not built. It mends this case, but two dead relays with the same witnesses still reopen together |
+| A closed relay stays closed while more than z of its accusers are open | Chosen. It closes nothing new, and naming is as it was |
+
+**A bank that came back from a cut** drew `422` for up to 1.7 s. Its own bytes were resent first, so it was heard, while TCP still held what its relays
+sent to it. My first thought was that the judge was wrong, since those links really were silent. But the sender knows how long the bank was away, and so how long TCP may
+take. It now holds batches for that long without refusing any.
+
+- My first test healed one link both ways, and passed without the fix: the late answers on that link already excuse the rest. Healing only the bank's own direction shows it, for
+  four outages of five.
+- My first fix kept one time for each bank. A bank that can speak but not hear seems to return every second, so the session was never called infeasible. Each failure is now
+  excused by one return only.
