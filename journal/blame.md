@@ -116,11 +116,22 @@ All three came to light once [the history judge](history-checker.md#the-cause-of
 **A dead relay was reopened**, and an infeasible session passed for protected for 0.4 s. The rule on discredited neighbours, above, is not monotonic: one
 more report about the *other* dead relay took a witness's say away.
 
-| Option | Verdict |
-|---|---|
-| Stay infeasible until some link passes | Not built. An honest relay that dead neighbours got closed must reopen with no link passing |
-| Do not count a neighbour's trouble with a relay that is already closed | Not built. It mends this case, but two dead relays with the same witnesses still reopen together |
-| A closed relay stays closed while more than z of its accusers are open | Chosen. It closes nothing new, and naming is as it was |
+My first fix (d1f5f9b) kept a closed relay closed while more than z of its accusers were open. It passed every test, 100,000 simulator seeds and 63 history runs, and was
+far worse than the fault. A reviewer's trials had three to five relays dead at once, which none of those do, and an honest uplink stayed closed for good. They also showed that the
+older code could do the same. The guess was never the trouble: nothing tested it again.
+
+In the first trial two uplinks and two or three cables of `ocean` die, and one uplink returns. In the second two uplinks die and stay dead. Both are on virtual time.
+
+| | Still not protected after 75 s | Left `infeasible` wrongly |
+|---|---|---|
+| Before | 20 of 800 | 31 of 1,200, and one sent |
+| A closed relay stays closed (d1f5f9b) | 95 of 400 | 0 of 400 |
+| A neighbour's trouble with a closed relay does not count, always | 21 of 400 | 0 of 400 |
+| While infeasible, try both ends of each failing link by other links, every 400 ms | 4 of 800 | 5 of 1,200 |
+| That, and a test may cross a closed relay when there is no other way | 0 of 1,600 | 5 of 1,200 |
+| **Both, and the third row only while infeasible** | 0 of 3,200 | 0 of 2,400 |
+
+Half of the last row's seeds were new. The four in the fourth row were a deadlock: two honest uplinks were closed, and each was the only way to the links that would have cleared the other.
 
 **A bank that came back from a cut** drew `422` for up to 1.7 s. Its own bytes were resent first, so it was heard, while TCP still held what its relays
 sent to it. My first thought was that the judge was wrong, since those links really were silent. But the sender knows how long the bank was away, and so how long TCP may
@@ -130,3 +141,7 @@ take. It now holds batches for that long without refusing any.
   four outages of five.
 - My first fix kept one time for each bank. A bank that can speak but not hear seems to return every second, so the session was never called infeasible. Each failure is now
   excused by one return only.
+- I first timed the outage from the first unanswered poll (6e0b0de). An idle session sees only the end of one, so 11 of 1,500 trials with each direction's own backoff still had a `422`.
+  Timing it from the bank's last word is simpler, and left 0 of 3,000.
+
+**Left as it is.** When two uplinks fail within a second of the bank's return, 19 of 200 trials were not yet called infeasible after 12 s, with or without these changes. Nothing was sent.

@@ -198,11 +198,15 @@ class EndpointCore final : public Endpoint, private Site {
       idle_review_timer_.set_within(kIdleReviewDelay);
     }
     bool urgent = false;
+    bool refusing = false;
     for (const auto& [peer, sender] : senders_) {
       if (!only_busy || sender->is_busy()) sender->review(only_busy ? learned_ : context_.now());
-      urgent = urgent || sender->book().falls_short();
+      if (!sender->book().falls_short()) continue;
+      urgent = true;
+      refusing = refusing || sender->book().state() == SessionState::kInfeasible;
     }
     prober_.set_urgent(urgent);
+    health_.set_refusing(refusing);
   }
 
   /// One bank or a few bad relays must not be able to stop a gateway, so it takes more witnesses than that.

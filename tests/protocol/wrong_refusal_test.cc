@@ -1,8 +1,9 @@
-// All times are virtual. A disabled test shows a fault that is still open: see journal/history-checker.md.
+// All times are virtual.
 
 #include <gmock/gmock.h>
 
 #include "planner/stripes.h"
+#include "protocol/blame/health.h"
 #include "protocol/small_mesh.h"
 
 namespace relaymesh::testing {
@@ -18,7 +19,7 @@ const network::Network& ocean() {
 
 NodeId id(std::string_view name) { return ocean().find_node(name).value(); }
 
-TEST(WrongRefusal, DISABLED_AnUplinkThatReturnsIsReopenedThoughTwoOfItsNeighboursStayDead) {
+TEST(WrongRefusal, AnUplinkThatReturnsIsReopenedThoughTwoOfItsNeighboursStayDead) {
   StreamMesh mesh(ocean(), *ocean().find_session(id("london"), id("newyork")));
   mesh.run_traffic(500ms, 1);
   for (const char* relay : {"elm-bude", "cedar-bude", "birch-london", "cedar-london"}) mesh.kill(id(relay));
@@ -33,7 +34,62 @@ TEST(WrongRefusal, DISABLED_AnUplinkThatReturnsIsReopenedThoughTwoOfItsNeighbour
   EXPECT_EQ(mesh.report().state, SessionState::kProtected);
 }
 
-TEST(WrongRefusal, DISABLED_AnIdleSessionIsNotInfeasibleWhileItsPeersLinksComeBackOneByOne) {
+/// Dead cables and honest uplinks accuse each other alike, so the first guess at who is dead is often wrong.
+TEST(WrongRefusal, EndsOnceAnUplinkReturnsWhicheverCablesAreDead) {
+  for (uint64_t seed = 0; seed < 100; ++seed) {
+    Random random = Random::from_seed(seed);
+    const auto draw = [&](std::vector<std::string> from, size_t count) {
+      while (from.size() > count) from.erase(from.begin() + static_cast<ptrdiff_t>(random.below(from.size())));
+      return from;
+    };
+    const auto uplinks = draw({"alder-london", "birch-london", "cedar-london"}, 2);
+    const auto cables = draw({"alder-bude", "birch-bude", "cedar-bude", "elm-bude", "fir-bude", "oak-bude"}, 3);
+    StreamMesh mesh(ocean(), *ocean().find_session(id("london"), id("newyork")), {}, seed);
+    mesh.run_traffic(500ms, 1);
+    for (const auto& relays : seed % 2 == 0 ? std::array{uplinks, cables} : std::array{cables, uplinks}) {
+      for (const std::string& relay : relays) mesh.kill(id(relay));
+      mesh.run_traffic(2s, 1);
+    }
+    mesh.start(id(uplinks[random.below(2)]));
+    EXPECT_TRUE(mesh.mesh.time.run_until([&] { return mesh.report().state == SessionState::kProtected; }, 15s)) << seed;
+    mesh.offer(1000);
+    EXPECT_TRUE(mesh.drain()) << seed;
+  }
+}
+
+TEST(RightRefusal, ARelayStaysClosedWhenItsAccusersFindASecondOneDead) {
+  VirtualMesh mesh(ocean(), 1);
+  VirtualNode& node = mesh.spawn(id("london"));
+  const protocol::Keyring keyring(mesh.map(), mesh.credentials(id("london")));
+  protocol::Health health(node, keyring, [] {});
+  const auto accuse = [&](std::string_view relay, std::initializer_list<std::string_view> accusers) {
+    mesh.time.run_for(1ms);
+    for (std::string_view accuser : accusers)
+      health.fail({id(accuser), id(relay)}, protocol::LinkFault::kDown, node.now());
+  };
+  accuse("birch-newyork", {"alder-shirley", "birch-shirley"});
+  accuse("alder-newyork", {"elm-shirley", "fir-shirley"});
+  health.set_refusing(true);
+  accuse("alder-newyork", {"alder-shirley", "birch-shirley"});
+  EXPECT_EQ(health.conditions().closed_relays, (std::set{id("alder-newyork"), id("birch-newyork")}));
+}
+
+TEST(RightRefusal, LastsWhileTwoUplinksStaySilent) {
+  for (uint64_t seed = 0; seed < 60; ++seed) {
+    StreamMesh mesh(small_network(), small_session(1), {}, seed);
+    const std::vector<NodeId> uplinks = mesh.mesh.network().neighbours(mesh.session.to);
+    for (uint64_t place : {seed, seed + 1}) {
+      mesh.process(uplinks[place % uplinks.size()]).pause();
+      mesh.run_traffic(900ms, 0);
+    }
+    mesh.run_traffic(8s, 0.5);
+    const std::vector<SessionState>& states = mesh.sender().states;
+    EXPECT_EQ(std::ranges::count(states, SessionState::kInfeasible), 1) << seed;
+    EXPECT_EQ(mesh.report().state, SessionState::kInfeasible) << seed;
+  }
+}
+
+TEST(WrongRefusal, AnIdleSessionIsNotInfeasibleWhileItsPeersLinksComeBackOneByOne) {
   // With this seed's traffic, no poll goes unanswered during the outage.
   StreamMesh mesh(ocean(), *ocean().find_session(id("london"), id("newyork")), {}, 286);
   const auto cut = [&](std::string_view relay, bool is_cut) {

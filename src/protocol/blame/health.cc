@@ -21,9 +21,9 @@ constexpr Duration kNameAfter = 2500ms;
 constexpr Duration kSluggishFor = 5s;
 /// Relays that have just become overloaded need this long to show it by a late answer.
 constexpr Duration kSilenceToRefuse = 1200ms;
-/// TCP doubles its wait between retransmissions, so a link can stay silent after an outage for as long as that lasted.
-/// It began a little before it was noticed, and a link that is silent for 10 s is redialled.
-constexpr Duration kUnnoticedOutage = 800ms;
+/// TCP doubles its wait between retransmissions, so a link can stay silent after an outage for as long as that lasted,
+/// and its first wait more. One that is silent for 10 s is redialled.
+constexpr Duration kFirstRetransmission = 400ms;
 constexpr Duration kLongestReturn = 4s;
 constexpr Duration kSilenceUnderLag = 20s;
 /// Links fail together if each was tested within this.
@@ -81,7 +81,7 @@ bool Health::fail(LinkEnds link, LinkFault fault, Instant as_of) {
   if (news) {
     doubt.failing = true;
     doubt.since = runtime_.now();
-    doubt.returning_until = returning_until(link.to);
+    doubt.returning_until.reset();
     ++doubt.strikes;
   }
   if (!is_lagging()) note_spells();
@@ -154,10 +154,15 @@ bool Health::may_be_slow(LinkEnds link, const Doubt& doubt) const {
 }
 
 void Health::heard_from(NodeId site) {
-  heard_[site] = runtime_.now();
+  const Instant now = runtime_.now();
+  const auto [entry, is_first] = heard_.try_emplace(site);
+  Word& word = entry->second;
+  const Duration unheard = is_first ? kLongestReturn : now - word.last;
+  word = {now, std::max(word.returning_until, now + std::min(unheard + kFirstRetransmission, kLongestReturn))};
   bool proved = false;
   for (auto& [link, doubt] : links_into(doubts_, site)) {
-    if (!doubt.failing || !doubt.awaits_site || runtime_.now() < doubt.since + kProofOfLife) continue;
+    if (!doubt.returning_until) doubt.returning_until = word.returning_until;
+    if (!doubt.failing || !doubt.awaits_site || now < doubt.since + kProofOfLife) continue;
     doubt.awaits_site = false;
     proved = true;
   }
@@ -172,20 +177,6 @@ void Health::excuse_links_to(NodeId site) {
     excused = true;
   }
   if (excused) update();
-}
-
-void Health::on_return(NodeId site, Duration unheard) {
-  Instant& until = returning_until_[site];
-  until = std::max(until, runtime_.now() + std::min(unheard + kUnnoticedOutage, kLongestReturn));
-  for (auto& [link, doubt] : links_into(doubts_, site)) {
-    if (!doubt.returning_until) doubt.returning_until = until;
-  }
-}
-
-std::optional<Instant> Health::returning_until(NodeId site) const {
-  const auto found = returning_until_.find(site);
-  if (found == returning_until_.end() || found->second <= runtime_.now()) return std::nullopt;
-  return found->second;
 }
 
 bool Health::Doubt::is_young() const {
@@ -223,6 +214,15 @@ std::set<NodeId> Health::implicated(const Filter& counts, const Filter& discredi
 planner::Conditions Health::closures(const Filter& counts) const {
   const Filter counted = [&](LinkEnds link, const Doubt& doubt) { return doubt.closes() && counts(link, doubt); };
   planner::Conditions conditions{implicated(counted, closes)};
+  if (refusing_) {
+    // Otherwise a neighbour that finds a second relay dead loses its say, and the first reopens on no good news.
+    const auto unexplained = [&closed = conditions.closed_relays](Filter filter) {
+      return [&closed, filter = std::move(filter)](LinkEnds link, const Doubt& doubt) {
+        return !closed.contains(link.from) && !closed.contains(link.to) && filter(link, doubt);
+      };
+    };
+    conditions.closed_relays.merge(implicated(unexplained(counted), unexplained(closes)));
+  }
   for (const auto& [link, doubt] : doubts_) {
     if (counted(link, doubt)) conditions.closed_links.insert(*keyring_.network().find_link(link.from, link.to));
   }
@@ -232,11 +232,15 @@ planner::Conditions Health::closures(const Filter& counts) const {
 planner::Conditions Health::closures_confirmed_since(Instant since, Outages outages) const {
   return closures([&](LinkEnds link, const Doubt& doubt) {
     const auto heard = heard_.find(link.to);
-    const bool site_lives = heard != heard_.end() && heard->second > since + kProofOfLife;
+    const bool site_lives = heard != heard_.end() && heard->second.last > since + kProofOfLife;
     if (outages == Outages::kLasting && doubt.is_young()) return false;
     return doubt.tested_before >= since && !may_be_slow(link, doubt) &&
            (!keyring_.is_site(link.to) || !is_outage(doubt.fault) || site_lives);
   });
+}
+
+void Health::set_refusing(bool refusing) {
+  if (std::exchange(refusing_, refusing) != refusing) update();
 }
 
 void Health::update() {
@@ -257,21 +261,11 @@ void Health::expire() {
   changed_();
 }
 
-void Health::keep_closed(std::set<NodeId>& closed) const {
-  const std::set<NodeId> implicated_now = closed;
-  const auto is_unexplained = [&](NodeId accuser) { return !implicated_now.contains(accuser); };
-  for (const auto& [relay, others] : accusers(closes)) {
-    if (digest_.conditions.closed_relays.contains(relay) && std::ranges::count_if(others, is_unexplained) > most_bad_)
-      closed.insert(relay);
-  }
-}
-
 const Health::Digest& Health::digest() const {
   if (!std::exchange(digest_.stale, false)) return digest_;
   const Filter weighs = [now = runtime_.now()](LinkEnds, const Doubt& doubt) { return doubt.weighs(now); };
   const Neighbours doubted = accusers(weighs);
   planner::Conditions conditions = closures([](LinkEnds, const Doubt&) { return true; });
-  keep_closed(conditions.closed_relays);
   for (const auto& [link, doubt] : doubts_) {
     if (!weighs(link, doubt)) continue;
     conditions.link_surcharges[*keyring_.network().find_link(link.from, link.to)] =

@@ -46,11 +46,12 @@ class Health {
   void heard_from(NodeId site);
   /// The bank itself was down, which explains that silence.
   void excuse_links_to(NodeId site);
-  /// The bank answers again after this long, though perhaps not yet on all of its links.
-  void on_return(NodeId site, Duration unheard);
   [[nodiscard]] bool wants_word_from(NodeId site) const;
 
   void on_new_map();
+  /// Whether failures have made some session infeasible. Relays are then closed more readily, and tested more widely.
+  void set_refusing(bool refusing);
+  [[nodiscard]] bool is_refusing() const { return refusing_; }
 
   /// Moves only when the conditions do.
   [[nodiscard]] uint64_t version() const { return digest().version; }
@@ -98,6 +99,11 @@ class Health {
     Instant first;
     Instant last;
   };
+  /// A bank may have been cut off whenever it was not heard, and its links may then come back one by one.
+  struct Word {
+    Instant last;
+    Instant returning_until;
+  };
   using Filter = std::function<bool(LinkEnds, const Doubt&)>;
   static bool closes(LinkEnds /*link*/, const Doubt& doubt) { return doubt.closes(); }
   using Neighbours = std::map<NodeId, std::set<NodeId>>;
@@ -114,11 +120,7 @@ class Health {
   [[nodiscard]] std::set<NodeId> suspects() const;
   void note_spells();
   [[nodiscard]] planner::Conditions closures(const Filter& counts) const;
-  /// Adds the relays that were closed, and whose links still fail with more than z neighbours that are not closed.
-  /// Their accusers may since have been discredited, but only by finding other relays dead too.
-  void keep_closed(std::set<NodeId>& closed) const;
   [[nodiscard]] bool may_be_slow(LinkEnds link, const Doubt& doubt) const;
-  [[nodiscard]] std::optional<Instant> returning_until(NodeId site) const;
   void hold(Doubt& doubt, Duration first_time);
   void update();
   void expire();
@@ -128,14 +130,14 @@ class Health {
   const Keyring& keyring_;
   Task changed_;
   std::map<LinkEnds, Doubt> doubts_;
-  std::unordered_map<NodeId, Instant> heard_;
+  std::unordered_map<NodeId, Word> heard_;
   std::unordered_map<NodeId, Instant> sluggish_until_;
-  std::unordered_map<NodeId, Instant> returning_until_;
   std::map<NodeId, Spell> spells_;
   LagGauge lag_;
   SlowNodes slow_nodes_;
   uint32_t most_bad_ = 1;
   uint64_t failed_tests_ = 0;
+  bool refusing_ = false;
   mutable Digest digest_;
   Timer expiry_timer_;
 };

@@ -19,6 +19,7 @@ constexpr Duration kLongestRefusal = 3s;
 constexpr int kTurnsWhenClosed = 3;
 constexpr int kAgePerInterval = 12;
 constexpr Duration kLeastExplorationGap = 150ms;
+constexpr Duration kSurveyGap = 400ms;
 /// Lets a probe through the queues before its trace, which does not wait in them.
 constexpr Duration kHeadStart = 15ms;
 /// Dollars a GB. It only scales how far probes go round doubtful links.
@@ -107,6 +108,7 @@ void Prober::on_timer() {
       explore(link, watch);
       ++watch.explorations;
     }
+    if (outlook_.health().is_refusing()) survey(link, watch);
     timer_.set_by(std::max(urgent_ ? std::min(next_round_, watch.next) : watch.next, now + kLeastGap));
   }
 }
@@ -128,25 +130,40 @@ void Prober::on_retest(LinkEnds link, const Verdict& verdict, bool was_knock) {
 }
 
 void Prober::explore(LinkEnds link, const Watch& watch) {
-  const network::Network& network = context_.network();
   // One round of knocks closes a relay that is simply out. Any other takes probes.
   const bool knocks = watch.is_out && watch.explorations == 0;
   for (NodeId relay : outlook_.health().ends_in_question(link)) {
-    Instant& explored = explored_[relay];
-    if (context_.now() - explored < kLeastExplorationGap) continue;
-    explored = context_.now();
-    std::vector<LinkEnds> others;
-    for (LinkId id : relay == link.to ? network.links_to(relay) : network.links_from(relay)) {
-      const LinkEnds other{network.link(id).from, network.link(id).to};
-      const bool is_ours = (network.is_relay(other.from) || other.from == context_.self()) &&
-                           (network.is_relay(other.to) || other.to == watch.peer);
-      if (is_ours && !outlook_.health().is_failing(other)) others.push_back(other);
-    }
-    for (uint32_t tries = 0; tries <= outlook_.health().most_bad() && !others.empty() && affords_a_probe(); ++tries) {
-      std::swap(others[context_.runtime.random().below(others.size())], others.back());
-      test(others.back(), watch.peer, knocks);
-      others.pop_back();
-    }
+    if (takes_turn(relay, kLeastExplorationGap)) try_other_links(relay, link, watch.peer, knocks);
+  }
+}
+
+void Prober::survey(LinkEnds link, const Watch& watch) {
+  for (NodeId end : {link.from, link.to}) {
+    if (context_.network().is_relay(end) && takes_turn(end, kSurveyGap))
+      try_other_links(end, link, watch.peer, watch.is_out);
+  }
+}
+
+bool Prober::takes_turn(NodeId relay, Duration least_gap) {
+  Instant& explored = explored_[relay];
+  if (context_.now() - explored < least_gap) return false;
+  explored = context_.now();
+  return true;
+}
+
+void Prober::try_other_links(NodeId relay, LinkEnds link, NodeId peer, bool knocks) {
+  const network::Network& network = context_.network();
+  std::vector<LinkEnds> others;
+  for (LinkId id : relay == link.to ? network.links_to(relay) : network.links_from(relay)) {
+    const LinkEnds other{network.link(id).from, network.link(id).to};
+    const bool is_ours = (network.is_relay(other.from) || other.from == context_.self()) &&
+                         (network.is_relay(other.to) || other.to == peer);
+    if (is_ours && !outlook_.health().is_failing(other)) others.push_back(other);
+  }
+  for (uint32_t tries = 0; tries <= outlook_.health().most_bad() && !others.empty() && affords_a_probe(); ++tries) {
+    std::swap(others[context_.runtime.random().below(others.size())], others.back());
+    test(others.back(), peer, knocks);
+    others.pop_back();
   }
 }
 
@@ -158,6 +175,8 @@ std::optional<planner::Route> Prober::route_through(LinkEnds link) const {
   const NodeId self = context_.self();
   planner::Route route =
       link.from == self ? planner::Route{self} : cheapest(outlook_.brief(), self, link.from, avoiding);
+  // Relays that were closed in error could otherwise each hide the links that would clear the other.
+  if (route.empty()) route = cheapest(outlook_.brief(), self, link.from, {{link.to}, known.closed_links});
   // A link behind another that fails is still tried.
   avoiding.closed_links.clear();
   if (route.empty()) route = cheapest(outlook_.hopeful(kTypicalCost), self, link.from, avoiding);

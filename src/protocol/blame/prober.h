@@ -41,6 +41,11 @@ class Prober {
   bool affords_a_probe();
   void on_retest(LinkEnds link, const Verdict& verdict, bool was_knock);
   void explore(LinkEnds link, const Watch& watch);
+  /// Tries both ends by other links, closed or not, since the wrong one may have been blamed.
+  void survey(LinkEnds link, const Watch& watch);
+  bool takes_turn(NodeId relay, Duration least_gap);
+  /// Those that meet the relay from the same side as `link`.
+  void try_other_links(NodeId relay, LinkEnds link, NodeId peer, bool knocks);
   bool may_test(LinkEnds link, const planner::Route& route);
   void test(LinkEnds link, NodeId peer, bool knocks, Auditor::Listener listener = {});
   void probe(planner::Route route, size_t traced_links, NodeId peer, Auditor::Listener listener);

@@ -85,7 +85,6 @@ void Caller::heard() {
   try_timer_.cancel();
   // If the bank was only cut off from some links, the next audit finds them again.
   if (peer_is_down_ || (was_silent && !confirmed_)) services_.health.excuse_links_to(peer_);
-  if (was_silent) services_.health.on_return(peer_, context_.now() - first_try_);
   services_.health.heard_from(peer_);
   if (std::exchange(peer_is_down_, false)) listener_.on_presence();
 }
