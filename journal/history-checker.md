@@ -141,7 +141,7 @@ These are all the runs of `6e0b0de`, four at a time on eight cores that also ran
 ### What those runs missed
 
 They fault two relays at a time, and briefly. Random trials on virtual time, by a program that is not kept, compared `6e0b0de` with
-the same code less the last two fixes. The first two faults below each have a disabled test in `tests/protocol/wrong_refusal_test.cc`.
+the same code less the last two fixes. `341d879` fixed the first two faults below, and their tests in `tests/protocol/wrong_refusal_test.cc` are enabled and pass.
 
 | Fault at `6e0b0de` | Trials | With the fixes | Without |
 |---|---|---|---|
@@ -149,9 +149,37 @@ the same code less the last two fixes. The first two faults below each have a di
 | `infeasible` while a returning bank's links come back | The receiver is cut off for 0.3 to 3.3 s, and each direction of each link backs off by itself | 2 of 300 | 8 |
 | A broken cut is not called `infeasible` within 7 s | The receiver is away for 0.3 to 5.3 s. All but one of its uplinks fail within a second of its return | 67 of 300, and at worst 61 s | 67, and 26 s |
 
-The first is made worse by `d1f5f9b`. `keep_closed` counts a dead neighbour as an accuser unless that one is implicated, and the closed
-relay's word is too discredited to implicate it. Real processes showed it in three of four tries, with `422` 24 s after the uplink had returned.
-That commit also causes the 61 s. The second remains because a return is timed from the first unanswered poll, which an idle session may never send.
+The first was made worse by `d1f5f9b`. Its `keep_closed` counted a dead neighbour as an accuser unless that one was implicated, and the closed
+relay's word was too discredited to implicate it. Real processes showed it in three of four tries, with `422` 24 s after the uplink had returned.
+That commit also caused the 61 s. The second remained because a return was timed from the first unanswered poll, which an idle session may never send.
+
+### After the rework
+
+These are all the runs of `341d879`, for 60 s, three at a time on eight cores that also ran builds and trials. None had a violation or a crash.
+
+| Seeds | Runs | Requests | Batches | Gateways' faults, as above | `422` |
+|---|---|---|---|---|---|
+| 7300 to 7328, even | 15 | 277,523 | 29,718 | 230, 105, 73, 120, 121, 63. Relays: 850 | 243 |
+| 7301 to 7329, odd, loaded | 15 | 157,537 | 10,578 | 180, 84, 62, 70, 74, 39. Relays: 779 | 53 |
+
+On real processes, the uplink that returns among dead cables was back in use in four of four tries. The trials on virtual time were run again on
+new seeds, with new shapes, against the protocol code of `51ba87f`. In those with three sessions, on `examples/small`, one is infeasible throughout.
+
+| Trials | Outcome | `51ba87f` | `341d879` |
+|---|---|---|---|
+| 200 of the first fault above | Stays `infeasible` | 4 | 0 |
+| 300 of the second | Is ever `infeasible` | 5 | 0 |
+| 100 of the third | Not told within 7 s | 21, and at worst 16 s | The same |
+| 333 on `examples/ocean`, with up to seven relays killed, paused, dropping or corrupting | Stays `infeasible` wrongly | 2 | 0 |
+| The same | An honest relay is named | 4 | 0 |
+| 172 with three sessions, and up to seven such relays | Another session is wrongly `infeasible`, or an honest relay is named | 0 | 0 |
+| 131 with three sessions, and up to 14 of the 40 relays killed or paused | A second broken cut is not told within 20 s | 17 | 0 |
+| The same | An honest relay is named | 4, for 4 s at most | 8, and three of them for over 10 s |
+
+The last row is the one that got worse. With ten or more relays out, an honest one with three or four dead neighbours can stay named for as long as a
+session is infeasible: two were still named after 120 s. The probes' budget is then spent, so some dead neighbours are never tried by enough
+links to lose their say. With no limit on probes the names did not appear, at about eight times the frames. `51ba87f` did the same with one further seed.
+The budget also keeps the wider tests cheap: frames rose by 13% at most, as a mean over each kind of trial.
 
 ## The upgrade
 
