@@ -135,7 +135,10 @@ Result<LedgerPage> decode_ledger_page(ByteView bytes) {
   for (size_t left = in.count(in.remaining()); left > 0 && in.ok(); --left) {
     BilledLink link{read_node(in), read_node(in), read_amount(in), std::string(in.text(network::kMaxNameBytes))};
     const ByteCounts counts{in.varint(kMaxLineBytes), in.varint(kMaxLineBytes)};
-    in.require(page.lines.emplace(std::move(link), counts).second);
+    // Lines are written in order, and any other would take quadratic time to insert.
+    const bool in_order = page.lines.empty() || page.lines.rbegin()->first < link;
+    in.require(in_order);
+    if (in_order) page.lines.emplace_hint(page.lines.end(), std::move(link), counts);
   }
   if (!in.finished()) return fail("the ledger page is malformed");
   return page;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <boost/container/flat_map.hpp>
 #include <map>
 
 #include "base/result.h"
@@ -76,7 +77,8 @@ struct ByteCounts {
 struct LedgerPage {
   Day day;
   uint64_t id = 0;  ///< Random, so that a restarted, wiped or cloned gateway never writes over its earlier counts.
-  std::map<BilledLink, ByteCounts> lines;
+  /// Flat, since a gateway adds lines all day, and each would otherwise pin a page of memory among its buffers.
+  boost::container::flat_map<BilledLink, ByteCounts> lines;
 
   [[nodiscard]] uint64_t total_bytes() const;
 };
