@@ -133,6 +133,9 @@ In the first trial two uplinks and two or three cables of `ocean` die, and one u
 
 Half of the last row's seeds were new. The four in the fourth row were a deadlock: two honest uplinks were closed, and each was the only way to the links that would have cleared the other.
 
+The next review took out a quarter of `small`'s relays. Retests then used the whole budget, so the same few ends got what was left, and an honest relay was named in 6 of 96 trials.
+Two ends are now tried in each round, ahead of the retests and the longest untried first. That named none in the same 96, and kept both columns at 0 (1,600 and 1,200 trials).
+
 **A bank that came back from a cut** drew `422` for up to 1.7 s. Its own bytes were resent first, so it was heard, while TCP still held what its relays
 sent to it. My first thought was that the judge was wrong, since those links really were silent. But the sender knows how long the bank was away, and so how long TCP may
 take. It now holds batches for that long without refusing any.
@@ -144,4 +147,5 @@ take. It now holds batches for that long without refusing any.
 - I first timed the outage from the first unanswered poll (6e0b0de). An idle session sees only the end of one, so 11 of 1,500 trials with each direction's own backoff still had a `422`.
   Timing it from the bank's last word is simpler, and left 0 of 3,000.
 
-**Left as it is.** When two uplinks fail within a second of the bank's return, 19 of 200 trials were not yet called infeasible after 12 s, with or without these changes. Nothing was sent.
+**Left as it is.** When two uplinks fail within a second of the bank's return, 19 of 200 trials were not yet called infeasible after 12 s, with or without these changes. Those sent nothing,
+but one of 100 other trials sent four generations more than 2 s after the cut, also with or without them.

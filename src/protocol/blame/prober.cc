@@ -20,6 +20,7 @@ constexpr int kTurnsWhenClosed = 3;
 constexpr int kAgePerInterval = 12;
 constexpr Duration kLeastExplorationGap = 150ms;
 constexpr Duration kSurveyGap = 400ms;
+constexpr size_t kSurveyedEachRound = 2;
 /// Lets a probe through the queues before its trace, which does not wait in them.
 constexpr Duration kHeadStart = 15ms;
 /// Dollars a GB. It only scales how far probes go round doubtful links.
@@ -79,6 +80,8 @@ void Prober::on_timer() {
 
   const bool round = urgent_ && now >= next_round_;
   if (round) next_round_ = now + kUrgentInterval;
+  // Ahead of the retests, which can use up the whole budget.
+  if (round && outlook_.health().is_refusing()) survey();
   std::vector<std::pair<Instant, LinkEnds>> due;
   for (auto& [link, watch] : watches_) {
     // A relay that is back on one link is likely back on all.
@@ -108,7 +111,6 @@ void Prober::on_timer() {
       explore(link, watch);
       ++watch.explorations;
     }
-    if (outlook_.health().is_refusing()) survey(link, watch);
     timer_.set_by(std::max(urgent_ ? std::min(next_round_, watch.next) : watch.next, now + kLeastGap));
   }
 }
@@ -137,10 +139,20 @@ void Prober::explore(LinkEnds link, const Watch& watch) {
   }
 }
 
-void Prober::survey(LinkEnds link, const Watch& watch) {
-  for (NodeId end : {link.from, link.to}) {
-    if (context_.network().is_relay(end) && takes_turn(end, kSurveyGap))
-      try_other_links(end, link, watch.peer, watch.is_out);
+void Prober::survey() {
+  std::vector<std::tuple<Instant, NodeId, LinkEnds>> ends;
+  for (const auto& [link, watch] : watches_) {
+    for (NodeId end : {link.from, link.to}) {
+      if (context_.network().is_relay(end)) ends.emplace_back(explored_[end], end, link);
+    }
+  }
+  std::ranges::sort(ends);
+  size_t turns = 0;
+  for (const auto& [explored, end, link] : ends) {
+    if (!takes_turn(end, kSurveyGap)) continue;
+    const Watch& watch = watches_.at(link);
+    try_other_links(end, link, watch.peer, watch.is_out);
+    if (++turns == kSurveyedEachRound) break;
   }
 }
 

@@ -41,8 +41,8 @@ class Prober {
   bool affords_a_probe();
   void on_retest(LinkEnds link, const Verdict& verdict, bool was_knock);
   void explore(LinkEnds link, const Watch& watch);
-  /// Tries both ends by other links, closed or not, since the wrong one may have been blamed.
-  void survey(LinkEnds link, const Watch& watch);
+  /// Tries the ends of failing links in turn, closed or not, since the wrong one may have been blamed.
+  void survey();
   bool takes_turn(NodeId relay, Duration least_gap);
   /// Those that meet the relay from the same side as `link`.
   void try_other_links(NodeId relay, LinkEnds link, NodeId peer, bool knocks);
