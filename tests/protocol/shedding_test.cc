@@ -47,5 +47,43 @@ TEST_F(Shedding, AFastLinkQueuesMoreUpToABound) {
   EXPECT_LE(tally.link(kNeighbour).queued_bytes, 192U << 20);
 }
 
+/// A link that takes one frame whenever it is asked to.
+class Fairness : public ::testing::Test, private wire::Links {
+ protected:
+  Fairness() { queues.on_link_up(kNeighbour); }
+
+  std::shared_ptr<const Delivery> put(uint32_t bank) {
+    return queues.send_symbols(kNeighbour, {NodeId(bank), NodeId{3}, 1, 100}, {{0, 0}, Buffer::allocate(10'000)});
+  }
+  void take_one() {
+    has_room_ = true;
+    queues.on_writable(kNeighbour);
+  }
+
+  testing::VirtualTime time;
+  testing::VirtualProcess process{time, 1};
+  Tally tally;
+  LinkQueues queues{process, *this, tally};
+
+ private:
+  bool writable(NodeId /*neighbour*/) override { return has_room_; }
+  void send(NodeId /*neighbour*/, wire::Frame /*frame*/) override { has_room_ = false; }
+  void close(NodeId /*neighbour*/, std::string_view /*reason*/) override {}
+
+  bool has_room_ = false;
+};
+
+TEST_F(Fairness, ASessionThatQueuesOneFrameAtATimeGetsNoMoreThanItsShare) {
+  std::vector<std::shared_ptr<const Delivery>> backlog(100);
+  for (auto& delivery : backlog) delivery = put(10);
+  auto single = put(11);
+  for (int turn = 0; turn < 100; ++turn) {
+    take_one();
+    if (single->state == wire::Output::kWritten) single = put(11);
+  }
+  const auto is_written = [](const auto& delivery) { return delivery->state == wire::Output::kWritten; };
+  EXPECT_NEAR(static_cast<double>(std::ranges::count_if(backlog, is_written)), 50, 1);
+}
+
 }  // namespace
 }  // namespace relaymesh::protocol

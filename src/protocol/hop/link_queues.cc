@@ -24,6 +24,8 @@ constexpr Duration kCongestedAfter = 40ms;
 /// For a relay that has stopped reading, and for any. Senders back off long before the second.
 constexpr Duration kShedAfter = 1500ms;
 constexpr Duration kLongestWait = 10s;
+/// How many flows with nothing queued a busy link remembers.
+constexpr size_t kMostIdleFlows = 1024;
 
 size_t most_queue_bytes(NodeId neighbour, const Flow& flow) {
   const double least = flow.to == neighbour ? kLastHopQueueBytes : kSymbolQueueBytes;
@@ -80,10 +82,13 @@ std::shared_ptr<const Delivery> LinkQueues::send_symbols(NodeId neighbour, const
   }
 
   // Start-time fair queueing.
+  if (queue.finishes.size() > queue.flows.size() + kMostIdleFlows)
+    std::erase_if(queue.finishes, [&](const auto& entry) { return !queue.flows.contains(entry.first); });
   FlowQueue& own = queue.flows[{flow.from, flow.to}];
+  double& finish = queue.finishes[{flow.from, flow.to}];
   const size_t bytes = frame.size();
-  const double start = std::max(queue.virtual_time, own.finish);
-  own.finish = start + static_cast<double>(bytes) / flow.weight;
+  const double start = std::max(queue.virtual_time, finish);
+  finish = start + static_cast<double>(bytes) / flow.weight;
   own.frames.push_back({std::move(frame), runtime_.now(), start, delivery});
   own.bytes += bytes;
   queue.bytes += bytes;
@@ -102,6 +107,7 @@ LinkQueues::Waiting LinkQueues::take(NodeId neighbour, Queue& queue, Flows::iter
   queue.bytes -= next.frame.size();
   tally_.link(neighbour).queued_bytes = queue.bytes;
   if (flow->second.frames.empty()) queue.flows.erase(flow);
+  if (queue.flows.empty()) queue.finishes.clear();
   return next;
 }
 

@@ -52,14 +52,17 @@ class LinkQueues {
   struct FlowQueue {
     std::deque<Waiting> frames;
     size_t bytes = 0;
-    double finish = 0;
   };
-  using Flows = std::map<std::pair<NodeId, NodeId>, FlowQueue>;
+  using Ends = std::pair<NodeId, NodeId>;
+  using Flows = std::map<Ends, FlowQueue>;
   struct Queue {
     uint64_t connection = 0;
     std::deque<wire::Frame> control;
     size_t control_bytes = 0;
     Flows flows;  ///< None is empty.
+    /// Where each flow's last frame ends in virtual time. It outlasts the frame, or a flow that queues one at a time
+    /// would always go first.
+    std::map<Ends, double> finishes;
     size_t bytes = 0;
     double virtual_time = 0;
     Instant served;
