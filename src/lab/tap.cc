@@ -36,20 +36,21 @@ void Tap::send(NodeId neighbour, wire::Frame frame) {
   // An unplanned frame is already down as rejected, and is part of no generation.
   LinkSlot* meters = shaper_.take_unplanned() ? nullptr : shaper_.meters(neighbour);
   if (meters != nullptr) {
-    if (wire::is_plan(frame.head)) learn(frame);
+    if (wire::is_plan(frame.head)) learn(neighbour, frame);
     const auto symbols = wire::summarise(frame.head);
-    std::atomic<uint64_t>* meter = symbols ? account_for(*symbols, *meters) : &meters->control_bytes;
+    std::atomic<uint64_t>* meter = symbols ? account_for(neighbour, *symbols, *meters) : &meters->control_bytes;
     if (meter != nullptr) *meter += frame.size() + wire::kLinkOverheadBytes;
   }
   links_.send(neighbour, std::move(frame));
 }
 
-void Tap::learn(const wire::Frame& frame) {
+void Tap::learn(NodeId neighbour, const wire::Frame& frame) {
   auto parsed = wire::parse_frame(wire::join(frame));
   auto* signed_plan = parsed ? std::get_if<wire::SignedPlan>(&*parsed) : nullptr;
   if (signed_plan == nullptr) return;
   const wire::Plan& plan = signed_plan->plan;
   const wire::PlanId id = wire::id_of(wire::hash_of(plan));
+  release_early(neighbour, id);
   if (find(id) != nullptr) return;
   const double now_ms = witness_.board().now_ms();
   if (now_ms >= sweep_at_ms_) {
@@ -69,8 +70,9 @@ const Tap::KnownPlan* Tap::find(wire::PlanId id) {
   return &found->second;
 }
 
-std::atomic<uint64_t>* Tap::account_for(const wire::SymbolsSummary& symbols, LinkSlot& meters) {
+std::atomic<uint64_t>* Tap::account_for(NodeId neighbour, const wire::SymbolsSummary& symbols, LinkSlot& meters) {
   const KnownPlan* known = find(symbols.plan);
+  if (known == nullptr) hold_early(neighbour, symbols);
   if (known == nullptr || symbols.edge >= known->plan.edges.size()) return nullptr;
   if (!known->session) return &meters.control_bytes;
   const SessionIndex index = *known->session;
@@ -85,14 +87,41 @@ std::atomic<uint64_t>* Tap::account_for(const wire::SymbolsSummary& symbols, Lin
   return known->mixes[vertex] ? &meters.recoded_bytes : nullptr;
 }
 
-void Tap::sample(const wire::SymbolsSummary& symbols, const KnownPlan& known, SessionIndex session) {
+std::optional<Crossing> Tap::sampled(const wire::SymbolsSummary& symbols) const {
   const uint32_t one_in = witness_.board().header().sample_one_in;
   const uint64_t id = noise(static_cast<uint64_t>(symbols.plan), symbols.generation.number);
-  if (one_in == 0 || id % one_in != 0) return;
+  if (one_in == 0 || id % one_in != 0) return std::nullopt;
+  return Crossing{id, symbols.edge, symbols.count};
+}
+
+void Tap::sample(const wire::SymbolsSummary& symbols, const KnownPlan& known, SessionIndex session) {
+  const auto crossing = sampled(symbols);
+  if (!crossing) return;
+  const uint64_t id = crossing->sample;
   if (known.plan.edges[symbols.edge].from == 0 && std::exchange(last_launch_, id) != id) {
     witness_.notes().launches.push_back({witness_.board().now_ms(), id, session, known.plan});
   }
-  witness_.notes().crossings.push_back({id, symbols.edge, symbols.count});
+  witness_.notes().crossings.push_back(*crossing);
+}
+
+void Tap::hold_early(NodeId neighbour, const wire::SymbolsSummary& symbols) {
+  forget_old_early();
+  if (const auto crossing = sampled(symbols))
+    early_.push_back({neighbour, symbols.plan, witness_.board().now_ms(), *crossing});
+}
+
+void Tap::release_early(NodeId neighbour, wire::PlanId plan) {
+  forget_old_early();
+  const auto is_due = [&](const Early& early) { return early.neighbour == neighbour && early.plan == plan; };
+  for (const Early& early : early_) {
+    if (is_due(early)) witness_.notes().crossings.push_back(early.crossing);
+  }
+  std::erase_if(early_, is_due);
+}
+
+void Tap::forget_old_early() {
+  while (!early_.empty() && witness_.board().now_ms() - early_.front().at_ms > to_ms(wire::kEarlySymbolsFor))
+    early_.pop_front();
 }
 
 std::vector<SessionIndex> Tap::take_sending() {

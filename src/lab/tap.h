@@ -2,6 +2,7 @@
 
 #include <boost/container/small_vector.hpp>
 #include <boost/unordered/unordered_flat_map.hpp>
+#include <deque>
 #include <limits>
 #include <set>
 
@@ -32,9 +33,22 @@ class Tap final : public wire::Links {
     double used_ms = 0;
   };
 
-  void learn(const wire::Frame& frame);
+  /// Symbols that went ahead of their plan, as they do from a relay that dropped the plan and has since behaved.
+  struct Early {
+    NodeId neighbour{};
+    wire::PlanId plan{};
+    double at_ms = 0;
+    Crossing crossing;
+  };
+
+  void learn(NodeId neighbour, const wire::Frame& frame);
+  void hold_early(NodeId neighbour, const wire::SymbolsSummary& symbols);
+  /// They count if the plan follows them while the neighbour still holds them.
+  void release_early(NodeId neighbour, wire::PlanId plan);
+  void forget_old_early();
+  [[nodiscard]] std::optional<Crossing> sampled(const wire::SymbolsSummary& symbols) const;
   const KnownPlan* find(wire::PlanId id);
-  std::atomic<uint64_t>* account_for(const wire::SymbolsSummary& symbols, LinkSlot& meters);
+  std::atomic<uint64_t>* account_for(NodeId neighbour, const wire::SymbolsSummary& symbols, LinkSlot& meters);
   void sample(const wire::SymbolsSummary& symbols, const KnownPlan& known, SessionIndex session);
 
   wire::Links& links_;
@@ -44,6 +58,7 @@ class Tap final : public wire::Links {
   /// A plan is forgotten only once it has gone unused for so long that the node would send it again.
   boost::unordered_flat_map<wire::PlanId, KnownPlan> plans_;
   double sweep_at_ms_ = -std::numeric_limits<double>::infinity();
+  std::deque<Early> early_;
   std::set<SessionIndex> sending_;
   uint64_t last_launch_ = 0;
 };

@@ -38,6 +38,8 @@ inline constexpr Duration kPlanIdleTime = 4min;
 inline constexpr Duration kSingleRouteIdleTime = 15s;
 /// How long a node can answer a trace about a generation.
 inline constexpr Duration kGenerationMemory = 6s;
+/// How long a node holds symbols while it asks for their plan.
+inline constexpr Duration kEarlySymbolsFor = 1s;
 /// The most of a session's stream that is sent and not yet consumed.
 /// How long a sender believes a receiver that says it is cut off, unless it hears more.
 inline constexpr Duration kCutOffFor = 1500ms;

@@ -18,9 +18,14 @@ class Nowhere final : public wire::Links {
 /// The tap in bank a.
 class TapTest : public ::testing::Test {
  protected:
-  wire::PlanId send_new_plan() {
+  wire::Plan new_plan() {
     wire::Plan plan{.reserved_kbps = ++plans, .source_symbols = 1, .vertices = {kA, relay_id(1), relay_id(2), kB}};
     plan.edges = {{0, 1, 1}, {0, 2, 1}, {1, 3, 1}, {2, 3, 1}};
+    return plan;
+  }
+
+  wire::PlanId send_new_plan() {
+    const wire::Plan plan = new_plan();
     tap.send(relay_id(1), wire::encode(wire::SignedPlan{plan}));
     return wire::id_of(wire::hash_of(plan));
   }
@@ -71,6 +76,19 @@ TEST_F(TapTest, ForgetsAPlanThatIsNoLongerUsed) {
   ASSERT_TRUE(counts_symbols_of(plan));
   let_pass(wire::kPlanIdleTime + 12s);
   EXPECT_FALSE(counts_symbols_of(plan));
+}
+
+TEST_F(TapTest, SymbolsAheadOfTheirPlanCountOnlyIfItFollowsThemInTime) {
+  board->header().sample_one_in = 1;
+  for (const auto& [wait, neighbour, crossings] :
+       {std::tuple(500ms, relay_id(1), 1U), std::tuple(1500ms, relay_id(1), 0U), std::tuple(0ms, relay_id(2), 0U)}) {
+    const wire::Plan plan = new_plan();
+    counts_symbols_of(wire::id_of(wire::hash_of(plan)));
+    EXPECT_TRUE(witness.notes().crossings.empty());
+    board->set_trace_start(board->instant(0) - wait);
+    for (int copy = 0; copy < 2; ++copy) tap.send(neighbour, wire::encode(wire::SignedPlan{plan}));
+    EXPECT_EQ(std::exchange(witness.notes().crossings, {}).size(), crossings);
+  }
 }
 
 }  // namespace

@@ -9,7 +9,6 @@ namespace {
 
 constexpr size_t kMaxPlansPerLink = 8192;
 constexpr size_t kMaxEarlyBytes = wire::kMaxFrameBytes;
-constexpr Duration kEarlyFor = 1s;
 constexpr Duration kLongestSweepGap = wire::kPlanIdleTime / 4;
 constexpr size_t kMaxFloors = 16384;
 
@@ -178,12 +177,12 @@ void PlanTable::hold_early(NodeId neighbour, const wire::SymbolsFrame& frame, si
   sponsor.early.push_back({frame, bytes, context_.now()});
   sponsor.early_bytes += bytes;
   drop_early(neighbour, sponsor);
-  sweep_timer_.set_within(2 * kEarlyFor);
+  sweep_timer_.set_within(2 * wire::kEarlySymbolsFor);
 }
 
 void PlanTable::drop_early(NodeId neighbour, Sponsor& sponsor) {
-  while (!sponsor.early.empty() &&
-         (sponsor.early_bytes > kMaxEarlyBytes || context_.now() - sponsor.early.front().since > kEarlyFor)) {
+  while (!sponsor.early.empty() && (sponsor.early_bytes > kMaxEarlyBytes ||
+                                    context_.now() - sponsor.early.front().since > wire::kEarlySymbolsFor)) {
     context_.tally.reject(neighbour, sponsor.early.front().bytes, Drop::kUnknownPlan);
     sponsor.early_bytes -= sponsor.early.front().bytes;
     sponsor.early.pop_front();
@@ -194,7 +193,7 @@ void PlanTable::sweep() {
   for (const NodeId neighbour : sponsors_.nodes()) {
     Sponsor& sponsor = *sponsors_.find(neighbour);
     drop_early(neighbour, sponsor);
-    if (!sponsor.early.empty()) sweep_timer_.set_within(2 * kEarlyFor);
+    if (!sponsor.early.empty()) sweep_timer_.set_within(2 * wire::kEarlySymbolsFor);
     erase_if(sponsor.holds, [&](const auto& entry) {
       const InstalledPlan& plan = *entry.second.plan;
       sweep_timer_.set_within(std::min(plan.facts.idle_time, kLongestSweepGap));
