@@ -59,6 +59,26 @@ class TopUp : public ::testing::Test {
   std::vector<wire::Frame> first;
 };
 
+/// A session that seldom sends would otherwise lose its next generation's surplus, however long ago the forger left.
+TEST_F(TopUp, AMixerWaitsAgainForALinkWhoseBadTagIsOld) {
+  wire::SymbolsFrame forged = symbols_in(held).at(0);
+  forged.symbols.tags.writable()[0] ^= 1;
+  if (wire::is_plan(held.front().head)) mixer.hear(kLate, held.front());
+  mixer.hear(kLate, wire::encode(forged));
+  const auto symbols_mixed = [&](uint64_t generation) {
+    mixer.take(kNext);
+    plan.send(generation);
+    sender.pass_to(prompt);
+    sender.pass_to(late);
+    prompt.pass_to(mixer);
+    late.pass_to(mixer);
+    return symbols_in(mixer.take(kNext)).at(0).symbols.count;
+  };
+  EXPECT_EQ(symbols_mixed(1), 2U);
+  mesh.time.run_for(2s);
+  EXPECT_EQ(symbols_mixed(2), 4U);
+}
+
 TEST_F(TopUp, CarriesALateInputAllTheWay) {
   mesh.time.run_for(2s);
   deliver_late_input();

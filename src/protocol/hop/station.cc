@@ -16,6 +16,8 @@ constexpr Duration kTopUpWithin = 4s;
 constexpr Duration kGatherTopUpFor = 40ms;
 /// After a bad tag. It limits a forger's tries, and is short so that the link serves again once the forger has left.
 constexpr Duration kDeafFor = 250ms;
+/// For this much longer nothing waits for the link. A forger that stays renews it with every generation.
+constexpr Duration kWrittenOffFor = 1s;
 
 /// Sessions that reserve next to nothing still burst at a useful rate.
 constexpr double kLeastShareOfLink = 0.04;
@@ -175,7 +177,8 @@ bool Station::expects(const Passage& passage, bool top_ups) const {
   for (size_t i = 0; i < inlets_.size(); ++i) {
     const Arrival& arrival = passage.arrivals[i];
     const bool is_owed = arrival.state == wire::Input::kMissing || (top_ups && arrival.owes_more);
-    if (is_owed && !inlets_[i].muted && context_.queues.connection(inlets_[i].neighbour) != 0) {
+    const bool is_written_off = inlets_[i].muted && context_.now() < inlets_[i].deaf_until + kWrittenOffFor;
+    if (is_owed && !is_written_off && context_.queues.connection(inlets_[i].neighbour) != 0) {
       return true;
     }
   }

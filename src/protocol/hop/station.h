@@ -81,7 +81,7 @@ class Station {
     NodeId neighbour{};
     uint32_t quota = 0;
     Duration wait{};
-    bool muted = false;  ///< Its last tag was bad, so nothing waits for it.
+    bool muted = false;  ///< Its last tag was bad.
     Instant deaf_until;
   };
   struct Outlet {
