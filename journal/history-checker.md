@@ -181,6 +181,24 @@ session is infeasible: two were still named after 120 s. The probes' budget is t
 links to lose their say. With no limit on probes the names did not appear, at about eight times the frames. `51ba87f` did the same with one further seed.
 The budget also keeps the wider tests cheap: frames rose by 13% at most, as a mean over each kind of trial.
 
+### The runs of `3af1b9c`
+
+These are all of them, for 60 s, three at a time on eight cores of a busy machine. Each row has six odd and six even seeds. None had a violation or a crash.
+
+| Seeds | Runs | Requests | Batches | Gateways' faults, as above | `422` |
+|---|---|---|---|---|---|
+| 7400, 7401, 7404, 7405 and so on to 7421 | 12 | 221,784 | 22,877 | 186, 82, 62, 96, 96, 48. Relays: 668 | 168 |
+| 7402, 7403, 7406, 7407 and so on to 7423, loaded | 12 | 143,535 | 10,188 | 146, 79, 51, 64, 64, 35. Relays: 640 | 206 |
+
+A review of that commit found four things that these runs do not show. Each was reproduced in a unit test or on virtual time.
+
+| Where | Fault | Reproduction |
+|---|---|---|
+| Link queues | A session is still charged for shed frames after its queue has emptied, while another keeps the link full | After 20 MB were shed in a 2 s stall, its next frame waited 10 s and was shed. Before `82d5981` it left at once |
+| The survey | Retests spend the budget between rounds, so the second end of each round uses its turn and gets no probe | With 12 of `examples/small`'s relays killed, 1,416 of 1,430 second turns had none. In each of ten trials, 1 to 16 of about 40 ends had none in 30 s |
+| A mixer | If a link's write-off ends between two readings of the clock, the generation waits with no deadline | With a clock that gains 1 µs at each reading, nothing was mixed in 10 s |
+| `thin_surplus` | It counts symbols ahead of their plan that the next node refuses | Of 150 such frames the tap counted all, and the receiver used 100 |
+
 ## The upgrade
 
 The clients ran on a lab of `4b0477f`, until its stores held collected, uncollected and pending batches, with one of
