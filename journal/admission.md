@@ -110,7 +110,7 @@ could hold up the audits of the rest.
 
 Hostile `stretch` at 1.5 Gbit/s, starved the same way, went from 296 Mbit/s with 24 honest relays named to 1,101 with none, and passed. One run each.
 
-I did not find the cause of that one thin generation. In `attacks_bench` on `small`, 12 trials each, no attacker stays in the plan more than 0.3 s
+I did not find the cause of that one thin generation, though [three possible ones](thin-generations.md) came up later. In `attacks_bench` on `small`, 12 trials each, no attacker stays in the plan more than 0.3 s
 longer. One that stalls is named in 8.0 s instead of 5.1, since it does answer late, and the rest within 0.5 s of before. Lifting the ration from a
 relay that had also lost symbols changed neither figure, so I dropped it.
 

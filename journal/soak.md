@@ -81,3 +81,23 @@ up to 600 samples. The fit and the limit are as they were.
 At `e85d62c` with the flat floors, with the profiler, on 8 cores that were 83% busy. All 939,598 batches were exact and every promise held.
 Gateways' memory grew by 3.6% and relays' by 1.9%, and the disk was level. **It failed on the gateways' descriptors**, which rose and fell
 between 38 and 48 and were fitted at +5.5%. That run did not record their kinds.
+
+## The second hour
+
+At `51ba87f`, on 10 cores of the main machine, with builds and tests on the others. All 1,354,578 batches were exact, every promise held, and no honest relay was named.
+Descriptors and disk were level. **It failed on the gateways' memory**, at 5.1% against the limit of 5%.
+
+| Mean gateway, MB | Minutes 10-15 | 20-25 | 30-35 | 40-45 | 55-60 |
+|---|---|---|---|---|---|
+| Resident | 45.6 | 46.4 | 46.9 | 47.2 | 48.2 |
+| In use | 12.9 | 13.5 | 13.8 | 13.9 | 14.3 |
+
+That is 0.025 MB a minute in use, a third of the first hour's creep. jemalloc's heap profiles of 11 minutes, with three times the churn, showed what still rose once names had reached their retention:
+
+| Holder | KB a minute | Bound |
+|---|---|---|
+| Plans that the gateway receives on | 24, unevenly | Four minutes unused |
+| The day's ledger page | 19 | The map's links, and a new page each day |
+| Floors of forgotten plans | 9 | 256 KB |
+
+The page's lines were tree nodes, made all day long, so each could pin a page of memory as the floors once did. They are now in one block.
