@@ -151,7 +151,10 @@ void Prober::survey() {
   for (const auto& [explored, end, link] : ends) {
     if (!takes_turn(end, kSurveyGap)) continue;
     const Watch& watch = watches_.at(link);
-    try_other_links(end, link, watch.peer, watch.is_out);
+    if (!try_other_links(end, link, watch.peer, watch.is_out)) {
+      explored_[end] = explored;
+      break;
+    }
     if (++turns == kSurveyedEachRound) break;
   }
 }
@@ -163,7 +166,7 @@ bool Prober::takes_turn(NodeId relay, Duration least_gap) {
   return true;
 }
 
-void Prober::try_other_links(NodeId relay, LinkEnds link, NodeId peer, bool knocks) {
+bool Prober::try_other_links(NodeId relay, LinkEnds link, NodeId peer, bool knocks) {
   const network::Network& network = context_.network();
   std::vector<LinkEnds> others;
   for (LinkId id : relay == link.to ? network.links_to(relay) : network.links_from(relay)) {
@@ -172,11 +175,13 @@ void Prober::try_other_links(NodeId relay, LinkEnds link, NodeId peer, bool knoc
                          (network.is_relay(other.to) || other.to == peer);
     if (is_ours && !outlook_.health().is_failing(other)) others.push_back(other);
   }
-  for (uint32_t tries = 0; tries <= outlook_.health().most_bad() && !others.empty() && affords_a_probe(); ++tries) {
+  for (uint32_t tries = 0; tries <= outlook_.health().most_bad() && !others.empty(); ++tries) {
+    if (!affords_a_probe()) return tries > 0;
     std::swap(others[context_.runtime.random().below(others.size())], others.back());
     test(others.back(), peer, knocks);
     others.pop_back();
   }
+  return true;
 }
 
 std::optional<planner::Route> Prober::route_through(LinkEnds link) const {

@@ -44,8 +44,8 @@ class Prober {
   /// Tries the ends of failing links in turn, closed or not, since the wrong one may have been blamed.
   void survey();
   bool takes_turn(NodeId relay, Duration least_gap);
-  /// Those that meet the relay from the same side as `link`.
-  void try_other_links(NodeId relay, LinkEnds link, NodeId peer, bool knocks);
+  /// Those that meet the relay from the same side as `link`. False if the budget allowed none.
+  bool try_other_links(NodeId relay, LinkEnds link, NodeId peer, bool knocks);
   bool may_test(LinkEnds link, const planner::Route& route);
   void test(LinkEnds link, NodeId peer, bool knocks, Auditor::Listener listener = {});
   void probe(planner::Route route, size_t traced_links, NodeId peer, Auditor::Listener listener);
