@@ -85,5 +85,18 @@ TEST_F(Fairness, ASessionThatQueuesOneFrameAtATimeGetsNoMoreThanItsShare) {
   EXPECT_NEAR(static_cast<double>(std::ranges::count_if(backlog, is_written)), 50, 1);
 }
 
+TEST_F(Fairness, ASessionOwesNothingForFramesThatWereShed) {
+  std::shared_ptr<const Delivery> last;
+  for (int frame = 0; frame < 100; ++frame) last = put(10);
+  time.run_for(1s);
+  for (int frame = 0; frame < 100; ++frame) put(11);
+  time.run_for(1s);
+  ASSERT_EQ(last->state, wire::Output::kShed);
+  const auto next = put(10);
+  take_one();
+  take_one();
+  EXPECT_EQ(next->state, wire::Output::kWritten);
+}
+
 }  // namespace
 }  // namespace relaymesh::protocol

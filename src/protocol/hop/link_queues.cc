@@ -112,6 +112,8 @@ LinkQueues::Waiting LinkQueues::take(NodeId neighbour, Queue& queue, Flows::iter
 }
 
 void LinkQueues::shed(NodeId neighbour, Queue& queue, Flows::iterator flow) {
+  // What was shed has had no turn, so the flow owes nothing for it.
+  if (flow->second.frames.size() == 1) queue.finishes.erase(flow->first);
   take(neighbour, queue, flow).delivery->state = wire::Output::kShed;
   tally_.drop(Drop::kShed);
 }
