@@ -90,7 +90,10 @@ void Station::on_symbols(const wire::SymbolsFrame& frame, size_t bytes) {
     reject(Drop::kBadTag);
     return mute(*inlet, frame.generation.number);
   }
-  inlet->muted = false;
+  inlet->muted = inlet->written_off = false;
+  // Only here, so that a generation cannot come to wait for a link after it was given no deadline.
+  for (Inlet& other : inlets_)
+    other.written_off = other.written_off && context_.now() < other.deaf_until + kWrittenOffFor;
   if (!context_.holdings.has_room(inlet->neighbour, facts_.flow.from, bytes)) return reject(Drop::kOverBudget);
   accept(place, known != passages_.end() ? known->second : open(frame.generation), frame, bytes);
 }
@@ -109,7 +112,7 @@ bool Station::verify(const Inlet& inlet, const wire::SymbolsFrame& frame) {
 }
 
 void Station::mute(Inlet& inlet, uint64_t generation) {
-  inlet.muted = true;
+  inlet.muted = inlet.written_off = true;
   inlet.deaf_until = context_.now() + kDeafFor;
   for (uint64_t number : std::vector(waiting_)) advance(passages_.at(number));
   // With every input muted no generation will ever open, so none would be reported.
@@ -177,8 +180,7 @@ bool Station::expects(const Passage& passage, bool top_ups) const {
   for (size_t i = 0; i < inlets_.size(); ++i) {
     const Arrival& arrival = passage.arrivals[i];
     const bool is_owed = arrival.state == wire::Input::kMissing || (top_ups && arrival.owes_more);
-    const bool is_written_off = inlets_[i].muted && context_.now() < inlets_[i].deaf_until + kWrittenOffFor;
-    if (is_owed && !is_written_off && context_.queues.connection(inlets_[i].neighbour) != 0) {
+    if (is_owed && !inlets_[i].written_off && context_.queues.connection(inlets_[i].neighbour) != 0) {
       return true;
     }
   }

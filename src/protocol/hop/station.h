@@ -81,7 +81,8 @@ class Station {
     NodeId neighbour{};
     uint32_t quota = 0;
     Duration wait{};
-    bool muted = false;  ///< Its last tag was bad.
+    bool muted = false;        ///< Its last tag was bad.
+    bool written_off = false;  ///< That was lately, so nothing waits for it.
     Instant deaf_until;
   };
   struct Outlet {
