@@ -49,3 +49,9 @@ The next generation on that plan left without it, and with no promise of a top-u
 
 So few cannot show that none is left. On another machine, four seeds at 4 Gbit/s in turn with the code before these changes gave a p99 of 307 to 422 ms against 301 to 484.
 Within z it was 288 to 321 against 288 to 359.
+
+## What a review of those changes found
+
+- **Shed frames still counted against their session**, and now for longer than its queue lasted. After 20 MB were shed, its next frame waited 10 s and was shed too. A flow that is emptied by shedding now owes nothing.
+- **The tap had become less strict.** It kept the next node's limit of a second, but not its limits on frames and bytes. It now keeps all three.
+- **A write-off could end between two readings of the clock**, which left a generation waiting with no deadline. It now ends only as a frame arrives.

@@ -1,6 +1,7 @@
 #include "lab/tap.h"
 
 #include <algorithm>
+#include <numeric>
 
 #include "lab/payload.h"
 
@@ -38,7 +39,8 @@ void Tap::send(NodeId neighbour, wire::Frame frame) {
   if (meters != nullptr) {
     if (wire::is_plan(frame.head)) learn(neighbour, frame);
     const auto symbols = wire::summarise(frame.head);
-    std::atomic<uint64_t>* meter = symbols ? account_for(neighbour, *symbols, *meters) : &meters->control_bytes;
+    if (symbols && !plans_.contains(symbols->plan)) hold_early(neighbour, *symbols, frame.size());
+    std::atomic<uint64_t>* meter = symbols ? account_for(*symbols, *meters) : &meters->control_bytes;
     if (meter != nullptr) *meter += frame.size() + wire::kLinkOverheadBytes;
   }
   links_.send(neighbour, std::move(frame));
@@ -70,9 +72,8 @@ const Tap::KnownPlan* Tap::find(wire::PlanId id) {
   return &found->second;
 }
 
-std::atomic<uint64_t>* Tap::account_for(NodeId neighbour, const wire::SymbolsSummary& symbols, LinkSlot& meters) {
+std::atomic<uint64_t>* Tap::account_for(const wire::SymbolsSummary& symbols, LinkSlot& meters) {
   const KnownPlan* known = find(symbols.plan);
-  if (known == nullptr) hold_early(neighbour, symbols);
   if (known == nullptr || symbols.edge >= known->plan.edges.size()) return nullptr;
   if (!known->session) return &meters.control_bytes;
   const SessionIndex index = *known->session;
@@ -104,24 +105,28 @@ void Tap::sample(const wire::SymbolsSummary& symbols, const KnownPlan& known, Se
   witness_.notes().crossings.push_back(*crossing);
 }
 
-void Tap::hold_early(NodeId neighbour, const wire::SymbolsSummary& symbols) {
-  forget_old_early();
-  if (const auto crossing = sampled(symbols))
-    early_.push_back({neighbour, symbols.plan, witness_.board().now_ms(), *crossing});
+void Tap::hold_early(NodeId neighbour, const wire::SymbolsSummary& symbols, size_t bytes) {
+  Held& held = held_[neighbour];
+  if (!held.frames.take(Instant(from_ms(std::max(witness_.board().now_ms(), 0.0))))) return;
+  held.early.push_back({symbols.plan, witness_.board().now_ms(), bytes, sampled(symbols)});
+  drop_early(held.early);
 }
 
 void Tap::release_early(NodeId neighbour, wire::PlanId plan) {
-  forget_old_early();
-  const auto is_due = [&](const Early& early) { return early.neighbour == neighbour && early.plan == plan; };
-  for (const Early& early : early_) {
-    if (is_due(early)) witness_.notes().crossings.push_back(early.crossing);
+  const auto held = held_.find(neighbour);
+  if (held == held_.end()) return;
+  drop_early(held->second.early);
+  for (const Early& early : held->second.early) {
+    if (early.plan == plan && early.crossing) witness_.notes().crossings.push_back(*early.crossing);
   }
-  std::erase_if(early_, is_due);
+  std::erase_if(held->second.early, [&](const Early& early) { return early.plan == plan; });
 }
 
-void Tap::forget_old_early() {
-  while (!early_.empty() && witness_.board().now_ms() - early_.front().at_ms > to_ms(wire::kEarlySymbolsFor))
-    early_.pop_front();
+void Tap::drop_early(std::deque<Early>& early) const {
+  size_t bytes = std::transform_reduce(early.begin(), early.end(), size_t{0}, std::plus(), std::mem_fn(&Early::bytes));
+  const double oldest_ms = witness_.board().now_ms() - to_ms(wire::kEarlySymbolsFor);
+  for (; !early.empty() && (bytes > wire::kMaxEarlyBytes || early.front().at_ms < oldest_ms); early.pop_front())
+    bytes -= early.front().bytes;
 }
 
 std::vector<SessionIndex> Tap::take_sending() {

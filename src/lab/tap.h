@@ -4,10 +4,12 @@
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <deque>
 #include <limits>
+#include <map>
 #include <set>
 
 #include "lab/shaper.h"
 #include "lab/witness.h"
+#include "protocol/hop/token_bucket.h"
 
 namespace relaymesh::lab {
 
@@ -35,20 +37,25 @@ class Tap final : public wire::Links {
 
   /// Symbols that went ahead of their plan, as they do from a relay that dropped the plan and has since behaved.
   struct Early {
-    NodeId neighbour{};
     wire::PlanId plan{};
     double at_ms = 0;
-    Crossing crossing;
+    size_t bytes = 0;
+    std::optional<Crossing> crossing;
+  };
+  /// What one neighbour still holds of those, by the limits that it keeps.
+  struct Held {
+    protocol::TokenBucket frames{wire::kEarlyFramesPerSecond, wire::kEarlyFramesPerSecond};
+    std::deque<Early> early;
   };
 
   void learn(NodeId neighbour, const wire::Frame& frame);
-  void hold_early(NodeId neighbour, const wire::SymbolsSummary& symbols);
+  void hold_early(NodeId neighbour, const wire::SymbolsSummary& symbols, size_t bytes);
   /// They count if the plan follows them while the neighbour still holds them.
   void release_early(NodeId neighbour, wire::PlanId plan);
-  void forget_old_early();
+  void drop_early(std::deque<Early>& early) const;
   [[nodiscard]] std::optional<Crossing> sampled(const wire::SymbolsSummary& symbols) const;
   const KnownPlan* find(wire::PlanId id);
-  std::atomic<uint64_t>* account_for(NodeId neighbour, const wire::SymbolsSummary& symbols, LinkSlot& meters);
+  std::atomic<uint64_t>* account_for(const wire::SymbolsSummary& symbols, LinkSlot& meters);
   void sample(const wire::SymbolsSummary& symbols, const KnownPlan& known, SessionIndex session);
 
   wire::Links& links_;
@@ -58,7 +65,7 @@ class Tap final : public wire::Links {
   /// A plan is forgotten only once it has gone unused for so long that the node would send it again.
   boost::unordered_flat_map<wire::PlanId, KnownPlan> plans_;
   double sweep_at_ms_ = -std::numeric_limits<double>::infinity();
-  std::deque<Early> early_;
+  std::map<NodeId, Held> held_;
   std::set<SessionIndex> sending_;
   uint64_t last_launch_ = 0;
 };

@@ -4,6 +4,7 @@
 #include <cstdint>
 
 #include "base/time.h"
+#include "wire/link.h"
 
 // Every limit that both ends of a message must agree on. docs/protocol.md gives the layouts.
 
@@ -40,6 +41,9 @@ inline constexpr Duration kSingleRouteIdleTime = 15s;
 inline constexpr Duration kGenerationMemory = 6s;
 /// How long a node holds symbols while it asks for their plan.
 inline constexpr Duration kEarlySymbolsFor = 1s;
+/// It holds at most so many such frames a second from one neighbour, and so many bytes at once.
+inline constexpr double kEarlyFramesPerSecond = 100;
+inline constexpr size_t kMaxEarlyBytes = kMaxFrameBytes;
 /// The most of a session's stream that is sent and not yet consumed.
 /// How long a sender believes a receiver that says it is cut off, unless it hears more.
 inline constexpr Duration kCutOffFor = 1500ms;

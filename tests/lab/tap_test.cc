@@ -91,5 +91,25 @@ TEST_F(TapTest, SymbolsAheadOfTheirPlanCountOnlyIfItFollowsThemInTime) {
   }
 }
 
+TEST_F(TapTest, NoMoreSymbolsAheadOfTheirPlanCountThanTheNeighbourHolds) {
+  const auto counted = [&](int unsampled, int sampled, uint32_t symbol_bytes) {
+    const wire::Plan plan = new_plan();
+    const coding::Geometry geometry{1, symbol_bytes};
+    const wire::SymbolsFrame frame{
+        .plan = wire::id_of(wire::hash_of(plan)),
+        .generation = {.geometry = geometry},
+        .symbols = {.geometry = geometry, .count = 1, .payload = Buffer::allocate(symbol_bytes)}};
+    for (int sent = 0; sent < unsampled + sampled; ++sent) {
+      board->header().sample_one_in = sent < unsampled ? 0 : 1;
+      tap.send(relay_id(1), wire::encode(frame));
+    }
+    tap.send(relay_id(1), wire::encode(wire::SignedPlan{plan}));
+    return std::exchange(witness.notes().crossings, {}).size();
+  };
+  EXPECT_EQ(counted(0, 20, 250'000), wire::kMaxEarlyBytes / 250'000);
+  EXPECT_EQ(counted(0, 30, 100), 30U);
+  EXPECT_LT(counted(100, 30, 100), 30U);
+}
+
 }  // namespace
 }  // namespace relaymesh::lab

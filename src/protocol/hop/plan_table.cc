@@ -8,7 +8,6 @@ namespace relaymesh::protocol {
 namespace {
 
 constexpr size_t kMaxPlansPerLink = 8192;
-constexpr size_t kMaxEarlyBytes = wire::kMaxFrameBytes;
 constexpr Duration kLongestSweepGap = wire::kPlanIdleTime / 4;
 constexpr size_t kMaxFloors = 16384;
 
@@ -181,7 +180,7 @@ void PlanTable::hold_early(NodeId neighbour, const wire::SymbolsFrame& frame, si
 }
 
 void PlanTable::drop_early(NodeId neighbour, Sponsor& sponsor) {
-  while (!sponsor.early.empty() && (sponsor.early_bytes > kMaxEarlyBytes ||
+  while (!sponsor.early.empty() && (sponsor.early_bytes > wire::kMaxEarlyBytes ||
                                     context_.now() - sponsor.early.front().since > wire::kEarlySymbolsFor)) {
     context_.tally.reject(neighbour, sponsor.early.front().bytes, Drop::kUnknownPlan);
     sponsor.early_bytes -= sponsor.early.front().bytes;

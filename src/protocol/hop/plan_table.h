@@ -53,7 +53,7 @@ class PlanTable {
   struct Sponsor {
     boost::unordered_flat_map<wire::PlanId, Hold> holds;
     TokenBucket signature_checks{1000, 4000};
-    TokenBucket requests{100, 100};
+    TokenBucket requests{wire::kEarlyFramesPerSecond, wire::kEarlyFramesPerSecond};
     /// Symbols whose plan has been asked for, oldest first.
     std::deque<Early> early;
     size_t early_bytes = 0;
