@@ -106,9 +106,10 @@ TEST_F(TapTest, NoMoreSymbolsAheadOfTheirPlanCountThanTheNeighbourHolds) {
     tap.send(relay_id(1), wire::encode(wire::SignedPlan{plan}));
     return std::exchange(witness.notes().crossings, {}).size();
   };
-  EXPECT_EQ(counted(0, 20, 250'000), wire::kMaxEarlyBytes / 250'000);
-  EXPECT_EQ(counted(0, 30, 100), 30U);
-  EXPECT_LT(counted(100, 30, 100), 30U);
+  // With their heads, one fewer than sixteen of the largest fit.
+  EXPECT_EQ(counted(0, 20, coding::kMaxSymbolBytes), 15U);
+  EXPECT_EQ(counted(0, 15, 100), 15U);
+  EXPECT_LT(counted(200, 15, 100), 15U);
 }
 
 }  // namespace
