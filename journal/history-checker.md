@@ -190,14 +190,35 @@ These are all of them, for 60 s, three at a time on eight cores of a busy machin
 | 7400, 7401, 7404, 7405 and so on to 7421 | 12 | 221,784 | 22,877 | 186, 82, 62, 96, 96, 48. Relays: 668 | 168 |
 | 7402, 7403, 7406, 7407 and so on to 7423, loaded | 12 | 143,535 | 10,188 | 146, 79, 51, 64, 64, 35. Relays: 640 | 206 |
 
-A review of that commit found four things that these runs do not show. Each was reproduced in a unit test or on virtual time.
+A review of that commit found four things that these runs do not show. Each was reproduced in a unit test or on virtual time. The next section has their fixes.
 
-| Where | Fault | Reproduction |
+| Where | Fault at `3af1b9c` | Reproduction |
 |---|---|---|
 | Link queues | A session is still charged for shed frames after its queue has emptied, while another keeps the link full | After 20 MB were shed in a 2 s stall, its next frame waited 10 s and was shed. Before `82d5981` it left at once |
 | The survey | Retests spend the budget between rounds, so the second end of each round uses its turn and gets no probe | With 12 of `examples/small`'s relays killed, 1,416 of 1,430 second turns had none. In each of ten trials, 1 to 16 of about 40 ends had none in 30 s |
 | A mixer | If a link's write-off ends between two readings of the clock, the generation waits with no deadline | With a clock that gains 1 µs at each reading, nothing was mixed in 10 s |
 | `thin_surplus` | It counts symbols ahead of their plan that the next node refuses | Of 150 such frames the tap counted all, and the receiver used 100 |
+
+### The runs of `7e2aa2e`
+
+These are all of them, made in the same way. Each row has four odd and four even seeds. None had a violation or a crash.
+
+| Seeds | Runs | Requests | Batches | Gateways' faults, as above | `422` |
+|---|---|---|---|---|---|
+| 7500, 7501, 7504, 7505 and so on to 7513 | 8 | 150,011 | 15,726 | 124, 56, 42, 62, 63, 30. Relays: 442 | 44 |
+| 7502, 7503, 7506, 7507 and so on to 7515, loaded | 8 | 102,692 | 7,547 | 102, 53, 35, 44, 44, 25. Relays: 439 | 167 |
+
+The four reproductions were run again, and none shows its fault. Variants of two still do.
+
+| Fix | Now | What is left |
+|---|---|---|
+| Link queues, `ecd0237` | The next frame leaves at once | The debt goes only if shedding empties the session's queue. One that kept sending through the stall got no turn for 16.7 s, and lost 70 more frames. It was the same before `82d5981` |
+| The survey, `8ac919d` | In ten trials every end had a probe within 30 s | The budget still seldom pays for a round's second end, which goes first in the next |
+| A mixer, `d1f8a9b` | The generation is mixed, wherever the write-off ends | Nothing found |
+| `thin_surplus`, `7e2aa2e` | Of 150 early frames the tap counts the 100 that the receiver uses | The tap takes a plan as known once it has gone to any neighbour. Frames of it to another use up that one's limit unseen. Behind 100 of those, the tap counted 10 early frames of a second plan, and the receiver used none |
+
+So in that case `thin_surplus` is still less strict than before `87a2e62`, when the tap counted none of the 10. The tap also applies the limits as frames
+leave, and the next node as they arrive. No whole run was shown to hide a thin generation in either way.
 
 ## The upgrade
 
