@@ -1,6 +1,6 @@
 # The baseline
 
-Later work is measured against the tag `baseline`, commit 34c82f5: the first version that carried `close` end to end.
+Later work is measured against the baseline, commit 34c82f5: the first version that carried `close` end to end.
 
 `lab run` on `close` at 2 Gbit/s for 15 s (seed 7), on 32 cores that other work was also using, with a load average of 52:
 
@@ -14,6 +14,6 @@ Later work is measured against the tag `baseline`, commit 34c82f5: the first ver
 
 At 6 Gbit/s on a quiet machine it never finished: six runs of six were stopped after 60 s. [overload.md](overload.md) has the causes.
 
-The links were already past their first version by then, so the tag does not show TLS on every byte. [link-security.md](link-security.md)
+The links were already past their first version by then, so it does not show TLS on every byte. [link-security.md](link-security.md)
 has that comparison. [z-against-2z.md](z-against-2z.md) and [recoding-rounding.md](recoding-rounding.md) explain what the protection costs, and
 when recoding pays.
