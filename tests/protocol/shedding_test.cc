@@ -98,5 +98,18 @@ TEST_F(Fairness, ASessionOwesNothingForFramesThatWereShed) {
   EXPECT_EQ(next->state, wire::Output::kWritten);
 }
 
+TEST_F(Fairness, NorIfItWentOnSendingMeanwhile) {
+  std::shared_ptr<const Delivery> last;
+  for (int frame = 0; frame < 100; ++frame) last = put(10);
+  time.run_for(1s);
+  for (int frame = 0; frame < 100; ++frame) put(11);
+  const auto next = put(10);
+  time.run_for(1s);
+  ASSERT_EQ(last->state, wire::Output::kShed);
+  take_one();
+  take_one();
+  EXPECT_EQ(next->state, wire::Output::kWritten);
+}
+
 }  // namespace
 }  // namespace relaymesh::protocol

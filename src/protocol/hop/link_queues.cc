@@ -85,11 +85,9 @@ std::shared_ptr<const Delivery> LinkQueues::send_symbols(NodeId neighbour, const
   if (queue.finishes.size() > queue.flows.size() + kMostIdleFlows)
     std::erase_if(queue.finishes, [&](const auto& entry) { return !queue.flows.contains(entry.first); });
   FlowQueue& own = queue.flows[{flow.from, flow.to}];
-  double& finish = queue.finishes[{flow.from, flow.to}];
+  if (own.frames.empty()) own.start = std::max(queue.virtual_time, queue.finishes[{flow.from, flow.to}]);
   const size_t bytes = frame.size();
-  const double start = std::max(queue.virtual_time, finish);
-  finish = start + static_cast<double>(bytes) / flow.weight;
-  own.frames.push_back({std::move(frame), runtime_.now(), start, delivery});
+  own.frames.push_back({std::move(frame), runtime_.now(), static_cast<double>(bytes) / flow.weight, delivery});
   own.bytes += bytes;
   queue.bytes += bytes;
   tally_.link(neighbour).queued_bytes = queue.bytes;
@@ -112,8 +110,6 @@ LinkQueues::Waiting LinkQueues::take(NodeId neighbour, Queue& queue, Flows::iter
 }
 
 void LinkQueues::shed(NodeId neighbour, Queue& queue, Flows::iterator flow) {
-  // What was shed has had no turn, so the flow owes nothing for it.
-  if (flow->second.frames.size() == 1) queue.finishes.erase(flow->first);
   take(neighbour, queue, flow).delivery->state = wire::Output::kShed;
   tally_.drop(Drop::kShed);
 }
@@ -172,9 +168,11 @@ void LinkQueues::on_writable(NodeId neighbour) {
     queue.control.pop_front();
   }
   while (!queue.flows.empty() && links_.writable(neighbour)) {
-    const auto start = [](auto& entry) { return entry.second.frames.front().start; };
-    Waiting next = take(neighbour, queue, std::ranges::min_element(queue.flows, {}, start));
-    queue.virtual_time = next.start;
+    const auto flow = std::ranges::min_element(queue.flows, {}, [](auto& entry) { return entry.second.start; });
+    queue.virtual_time = flow->second.start;
+    flow->second.start += flow->second.frames.front().cost;
+    queue.finishes[flow->first] = flow->second.start;
+    Waiting next = take(neighbour, queue, flow);
     queue.served = runtime_.now();
     next.delivery->state = wire::Output::kWritten;
     next.delivery->waited = runtime_.now() - next.since > kCongestedAfter;

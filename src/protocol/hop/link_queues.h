@@ -46,11 +46,12 @@ class LinkQueues {
   struct Waiting {
     wire::Frame frame;
     Instant since;
-    double start = 0;  ///< In the link's virtual time.
+    double cost = 0;  ///< In the link's virtual time.
     std::shared_ptr<Delivery> delivery;
   };
   struct FlowQueue {
     std::deque<Waiting> frames;
+    double start = 0;  ///< Of the first frame. Only a frame that is sent moves it, so one that is shed costs nothing.
     size_t bytes = 0;
   };
   using Ends = std::pair<NodeId, NodeId>;
@@ -60,8 +61,8 @@ class LinkQueues {
     std::deque<wire::Frame> control;
     size_t control_bytes = 0;
     Flows flows;  ///< None is empty.
-    /// Where each flow's last frame ends in virtual time. It outlasts the frame, or a flow that queues one at a time
-    /// would always go first.
+    /// Where each flow's last sent frame ended in virtual time. It outlasts the frame, or a flow that queues one at a
+    /// time would always go first.
     std::map<Ends, double> finishes;
     size_t bytes = 0;
     double virtual_time = 0;
