@@ -39,7 +39,7 @@ void Tap::send(NodeId neighbour, wire::Frame frame) {
   if (meters != nullptr) {
     if (wire::is_plan(frame.head)) learn(neighbour, frame);
     const auto symbols = wire::summarise(frame.head);
-    if (symbols && !plans_.contains(symbols->plan)) hold_early(neighbour, *symbols, frame.size());
+    if (symbols) hold_early(neighbour, *symbols, frame.size());
     std::atomic<uint64_t>* meter = symbols ? account_for(*symbols, *meters) : &meters->control_bytes;
     if (meter != nullptr) *meter += frame.size() + wire::kLinkOverheadBytes;
   }
@@ -53,7 +53,11 @@ void Tap::learn(NodeId neighbour, const wire::Frame& frame) {
   const wire::Plan& plan = signed_plan->plan;
   const wire::PlanId id = wire::id_of(wire::hash_of(plan));
   release_early(neighbour, id);
-  if (find(id) != nullptr) return;
+  if (find(id) != nullptr) {
+    auto& sent_to = plans_.at(id).sent_to;
+    if (std::ranges::count(sent_to, neighbour) == 0) sent_to.push_back(neighbour);
+    return;
+  }
   const double now_ms = witness_.board().now_ms();
   if (now_ms >= sweep_at_ms_) {
     sweep_at_ms_ = now_ms + to_ms(kSweepEvery);
@@ -61,8 +65,11 @@ void Tap::learn(NodeId neighbour, const wire::Frame& frame) {
       return now_ms - entry.second.used_ms > to_ms(wire::idle_time_of(entry.second.plan));
     });
   }
-  plans_[id] = {plan, find_session(network_, plan.vertices.front(), plan.vertices.back()), mixing_vertices(plan),
-                now_ms};
+  plans_[id] = {plan,
+                find_session(network_, plan.vertices.front(), plan.vertices.back()),
+                mixing_vertices(plan),
+                now_ms,
+                {neighbour}};
 }
 
 const Tap::KnownPlan* Tap::find(wire::PlanId id) {
@@ -106,9 +113,13 @@ void Tap::sample(const wire::SymbolsSummary& symbols, const KnownPlan& known, Se
 }
 
 void Tap::hold_early(NodeId neighbour, const wire::SymbolsSummary& symbols, size_t bytes) {
+  const KnownPlan* known = find(symbols.plan);
+  if (known != nullptr && std::ranges::count(known->sent_to, neighbour) > 0) return;
   Held& held = held_[neighbour];
   if (!held.frames.take(Instant(from_ms(std::max(witness_.board().now_ms(), 0.0))))) return;
-  held.early.push_back({symbols.plan, witness_.board().now_ms(), bytes, sampled(symbols)});
+  // Those of a plan that went to another neighbour are counted as they leave, but they use up this one's limits too.
+  held.early.push_back(
+      {symbols.plan, witness_.board().now_ms(), bytes, known != nullptr ? std::nullopt : sampled(symbols)});
   drop_early(held.early);
 }
 

@@ -33,6 +33,7 @@ class Tap final : public wire::Links {
     std::optional<SessionIndex> session;
     std::vector<bool> mixes;  ///< For each vertex.
     double used_ms = 0;
+    boost::container::small_vector<NodeId, 4> sent_to;
   };
 
   /// Symbols that went ahead of their plan, as they do from a relay that dropped the plan and has since behaved.

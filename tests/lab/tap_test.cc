@@ -91,6 +91,17 @@ TEST_F(TapTest, SymbolsAheadOfTheirPlanCountOnlyIfItFollowsThemInTime) {
   }
 }
 
+TEST_F(TapTest, SymbolsOfAPlanThatWentElsewhereUseUpTheNeighboursLimits) {
+  const wire::Plan elsewhere = new_plan();
+  tap.send(relay_id(2), wire::encode(wire::SignedPlan{elsewhere}));
+  for (int sent = 0; sent < 200; ++sent) counts_symbols_of(wire::id_of(wire::hash_of(elsewhere)));
+  board->header().sample_one_in = 1;
+  const wire::Plan plan = new_plan();
+  for (int sent = 0; sent < 15; ++sent) counts_symbols_of(wire::id_of(wire::hash_of(plan)));
+  tap.send(relay_id(1), wire::encode(wire::SignedPlan{plan}));
+  EXPECT_LT(witness.notes().crossings.size(), 15U);
+}
+
 TEST_F(TapTest, NoMoreSymbolsAheadOfTheirPlanCountThanTheNeighbourHolds) {
   const auto counted = [&](int unsampled, int sampled, uint32_t symbol_bytes) {
     const wire::Plan plan = new_plan();
