@@ -208,17 +208,38 @@ These are all of them, made in the same way. Each row has four odd and four even
 | 7500, 7501, 7504, 7505 and so on to 7513 | 8 | 150,011 | 15,726 | 124, 56, 42, 62, 63, 30. Relays: 442 | 44 |
 | 7502, 7503, 7506, 7507 and so on to 7515, loaded | 8 | 102,692 | 7,547 | 102, 53, 35, 44, 44, 25. Relays: 439 | 167 |
 
-The four reproductions were run again, and none shows its fault. Variants of two still do.
+The four reproductions were run again, and none shows its fault. Variants of two still did, and the next section has their fixes.
 
-| Fix | Now | What is left |
+| Fix | At `7e2aa2e` | What was left |
 |---|---|---|
-| Link queues, `ecd0237` | The next frame leaves at once | The debt goes only if shedding empties the session's queue. One that kept sending through the stall got no turn for 16.7 s, and lost 70 more frames. It was the same before `82d5981` |
+| Link queues, `ecd0237` | The next frame leaves at once | The debt went only if shedding emptied the session's queue. One that kept sending through the stall got no turn for 16.7 s, and lost 70 more frames. It was the same before `82d5981` |
 | The survey, `8ac919d` | In ten trials every end had a probe within 30 s | The budget still seldom pays for a round's second end, which goes first in the next |
 | A mixer, `d1f8a9b` | The generation is mixed, wherever the write-off ends | Nothing found |
-| `thin_surplus`, `7e2aa2e` | Of 150 early frames the tap counts the 100 that the receiver uses | The tap takes a plan as known once it has gone to any neighbour. Frames of it to another use up that one's limit unseen. Behind 100 of those, the tap counted 10 early frames of a second plan, and the receiver used none |
+| `thin_surplus`, `7e2aa2e` | Of 150 early frames the tap counts the 100 that the receiver uses | The tap took a plan as known once it had gone to any neighbour. Frames of it to another used up that one's limit unseen. Behind 100 of those, the tap counted 10 early frames of a second plan, and the receiver used none |
 
-So in that case `thin_surplus` is still less strict than before `87a2e62`, when the tap counted none of the 10. The tap also applies the limits as frames
-leave, and the next node as they arrive. No whole run was shown to hide a thin generation in either way.
+### The runs of `da6d82b`
+
+These are all of them, for 60 s, two at a time on six cores of a busy machine. Each row has four odd and four even seeds.
+
+| Seeds | Runs | Requests | Batches | Gateways' faults, as above | `422` | Violations |
+|---|---|---|---|---|---|---|
+| 7600, 7601, 7604, 7605 and so on to 7613 | 8 | 162,448 | 17,517 | 120, 53, 40, 68, 68, 33. Relays: 456 | 42 | None |
+| 7602, 7603, 7606, 7607 and so on to 7615, loaded | 8 | 86,821 | 5,318 | 93, 45, 33, 37, 39, 19. Relays: 410 | 10 | `rightly_infeasible`: 1 with seed 7610 |
+
+That violation is open, and the seed was not run again. The sender was cut off for 1.5 s, and called the session `infeasible` 0.55 s after the cut ended.
+It was then paused for 1.5 s. It answered `422` 50 ms after it resumed, and was `protected` 70 ms later. The cut had ended 2.19 s before the
+request, and the judge allows 2 s, which run on while the sender is paused.
+
+Both variants above are fixed. With `ee5e5f5`, the session that kept sending has a new frame written after 272 ms and loses no more. With `da6d82b`, the tap counts none of the 10.
+
+`thin_surplus` is still a little less strict than before `87a2e62`, when no frame ahead of a plan that the tap had not seen was counted. The tap can count one that the next node refuses in three cases.
+No whole run was shown to hide a thin generation in any of them.
+
+| Case | Evidence |
+|---|---|
+| Injected frames, such as those of `flood`, use up the neighbour's limits, and the tap skips them | Behind 100, the tap counted 10 of 10 early frames |
+| The neighbour has lost or refused a plan that went to it, so that plan's frames use up its limits unseen | The same |
+| The tap applies the limits as frames leave, and the next node as they arrive | From reading the code |
 
 ## The upgrade
 
