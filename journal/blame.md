@@ -147,5 +147,8 @@ take. It now holds batches for that long without refusing any.
 - I first timed the outage from the first unanswered poll (6e0b0de). An idle session sees only the end of one, so 11 of 1,500 trials with each direction's own backoff still had a `422`.
   Timing it from the bank's last word is simpler, and left 0 of 3,000.
 
+**A paused sender** refused a batch 50 ms after it woke, for a cut that had ended 2.2 s before. That was one history run in about 150. The promise could have left out
+paused time, but a pause should cost only time. So a gateway that is refusing keeps a pulse, and after a missed one it holds batches for 0.6 s while it tests again.
+
 **Left as it is.** When two uplinks fail within a second of the bank's return, 19 of 200 trials were not yet called infeasible after 12 s, with or without these changes. Those sent nothing,
 but one of 100 other trials sent four generations more than 2 s after the cut, also with or without them.

@@ -55,5 +55,6 @@ Within z it was 288 to 321 against 288 to 359.
 - **Shed frames still counted against their session**, and now for longer than its queue lasted. After 20 MB were shed, its next frame waited 10 s and was shed too. One that kept sending through a stall had always had that debt, and got no turn for 16.7 s.
   A flow now pays as each frame is sent, and not as it is queued.
 - **The tap had become less strict.** It kept the next node's limit of a second, but not its limits on frames and bytes. It now keeps all three, for each neighbour. It applies them as frames leave,
-  and the node as they arrive.
+  and the node as they arrive. It also misses what a flood, or a plan that the neighbour has lost, takes from those limits. So for symbols that go ahead of their
+  plan, the check is still a little weaker than it was.
 - **A write-off could end between two readings of the clock**, which left a generation waiting with no deadline. It now ends only as a frame arrives.

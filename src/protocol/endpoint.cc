@@ -2,6 +2,7 @@
 
 #include "base/overloaded.h"
 #include "protocol/blame/prober.h"
+#include "protocol/pulse.h"
 #include "protocol/receiving/receiver.h"
 #include "protocol/sending/refiner.h"
 
@@ -57,7 +58,10 @@ class EndpointCore final : public Endpoint, private Site {
 
   [[nodiscard]] SessionState state(NodeId to) const override {
     const Sender* sender = find(senders_, to);
-    return sender != nullptr ? sender->state() : SessionState::kInfeasible;
+    if (sender == nullptr) return SessionState::kInfeasible;
+    // The failures may have ended during the pause. Batches are still held back.
+    const bool is_old_news = sender->book().falls_short() && pulse_.just_resumed();
+    return sender->state() == SessionState::kInfeasible && is_old_news ? SessionState::kDegraded : sender->state();
   }
   [[nodiscard]] SessionReport session(NodeId to) const override {
     const Sender* sender = find(senders_, to);
@@ -207,6 +211,7 @@ class EndpointCore final : public Endpoint, private Site {
     }
     prober_.set_urgent(urgent);
     health_.set_refusing(refusing);
+    pulse_.set_running(refusing);
   }
 
   /// One bank or a few bad relays must not be able to stop a gateway, so it takes more witnesses than that.
@@ -298,6 +303,7 @@ class EndpointCore final : public Endpoint, private Site {
   std::map<NodeId, std::unique_ptr<Receiver>> receivers_;
   Refiner refiner_;
   std::set<NodeId> witnesses_;
+  Pulse pulse_{context_.runtime};
   bool displaced_ = false;
 };
 

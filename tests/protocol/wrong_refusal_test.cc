@@ -89,6 +89,30 @@ TEST(RightRefusal, LastsWhileTwoUplinksStaySilent) {
   }
 }
 
+TEST(WrongRefusal, ASenderThatWasPausedTestsAgainBeforeItRefuses) {
+  StreamMesh mesh(ocean(), *ocean().find_session(id("london"), id("newyork")));
+  const auto refuses = [&] { return mesh.sender().endpoint->state(mesh.session.to) == SessionState::kInfeasible; };
+  const auto pause_sender = [&](const Task& meanwhile) {
+    mesh.sender().node.pause();
+    meanwhile();
+    mesh.mesh.time.run_for(3s);
+    mesh.sender().node.resume();
+  };
+  mesh.run_traffic(500ms, 1);
+  for (const char* relay : {"alder-newyork", "birch-newyork"}) mesh.kill(id(relay));
+  mesh.run_traffic(3s, 1);
+  const uint64_t generations = mesh.report().generations;
+  pause_sender([] {});
+  mesh.run_traffic(1s, 1);
+  EXPECT_TRUE(refuses());
+  EXPECT_EQ(mesh.report().generations, generations);
+
+  pause_sender([&] { mesh.start(id("alder-newyork")); });
+  EXPECT_FALSE(refuses());
+  mesh.run_traffic(2s, 1, [&] { EXPECT_FALSE(refuses()); });
+  EXPECT_TRUE(mesh.drain());
+}
+
 TEST(WrongRefusal, AnIdleSessionIsNotInfeasibleWhileItsPeersLinksComeBackOneByOne) {
   // With this seed's traffic, no poll goes unanswered during the outage.
   StreamMesh mesh(ocean(), *ocean().find_session(id("london"), id("newyork")), {}, 286);

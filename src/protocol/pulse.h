@@ -1,0 +1,45 @@
+#pragma once
+
+#include "base/runtime.h"
+
+namespace relaymesh::protocol {
+
+/// Tells whether this process has just been paused, so that what it knows of the mesh is old.
+class Pulse {
+ public:
+  explicit Pulse(Runtime& runtime) : runtime_(runtime), timer_(runtime, [this] { on_timer(); }) {}
+
+  /// It wakes the process, so it runs only while the answer matters.
+  void set_running(bool running) {
+    if (!running) return timer_.cancel();
+    if (!timer_.armed()) beat();
+  }
+
+  /// Also before the timer has had its turn.
+  [[nodiscard]] bool just_resumed() const {
+    return (timer_.armed() && is_overdue()) || runtime_.now() < resumed_until_;
+  }
+
+ private:
+  static constexpr Duration kInterval = 100ms;
+  static constexpr Duration kLeastPause = 400ms;
+  /// For a round of tests, and its answers.
+  static constexpr Duration kTimeToCatchUp = 600ms;
+
+  [[nodiscard]] bool is_overdue() const { return runtime_.now() - beaten_ > kLeastPause; }
+  void beat() {
+    beaten_ = runtime_.now();
+    timer_.set_after(kInterval);
+  }
+  void on_timer() {
+    if (is_overdue()) resumed_until_ = runtime_.now() + kTimeToCatchUp;
+    beat();
+  }
+
+  Runtime& runtime_;
+  Instant beaten_;
+  Instant resumed_until_;
+  Timer timer_;
+};
+
+}  // namespace relaymesh::protocol
