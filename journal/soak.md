@@ -101,3 +101,18 @@ That is 0.025 MB a minute in use, a third of the first hour's creep. jemalloc's 
 | Floors of forgotten plans | 9 | 256 KB |
 
 The page's lines were tree nodes, made all day long, so each could pin a page of memory as the floors once did. They are now in one block.
+
+## The third hour
+
+At `82d5981`, with that change, on 8 cores. Tests and sweeps overloaded the other 24, most of all from minute 37. Every batch was exact and every promise held, but the same work took 6.2 cores
+where it had taken 4.1, and p99 was 1,067 ms. **It failed**, on three counts.
+
+| Mean process | Minutes 10-15 | 20-25 | 30-35 | 40-45 | 55-60 | Fitted |
+|---|---|---|---|---|---|---|
+| Gateway, resident MB | 51.1 | 50.9 | 50.3 | 54.0 | 51.8 | +5.8% |
+| Gateway, MB in use | 13.6 | 14.0 | 14.1 | 15.5 | 15.1 | |
+| Gateway's descriptors | 39.0 | 40.1 | 38.9 | 46.7 | 41.6 | +8% |
+| Coordinator, resident MB | 31.6 | 47.2 | 50.5 | 63.8 | 62.9 | +33% |
+
+The gateways' step came with the outside load, and partly went again. So this run cannot say whether the flat page helped, and sharing the machine was my mistake.
+The coordinator took its allocation from a cache this time. It had started at 137 MB after working one out, which may have hidden the same rise. It was level for the last 20 minutes, and I do not know what it holds.
