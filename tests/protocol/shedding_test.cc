@@ -8,25 +8,36 @@ namespace {
 
 constexpr NodeId kNeighbour{1};
 
-/// A link that takes nothing.
-class Shedding : public ::testing::Test, private wire::Links {
+/// A link that takes nothing, but for one frame whenever it is asked to.
+class SlowLink : public ::testing::Test, private wire::Links {
  protected:
-  Shedding() { queues.on_link_up(kNeighbour); }
+  SlowLink() { queues.on_link_up(kNeighbour); }
 
-  std::shared_ptr<const Delivery> put(double link_mbps) {
-    return queues.send_symbols(kNeighbour, {NodeId{2}, NodeId{3}, 1, link_mbps}, {{0, 0}, megabyte});
+  void take_one() {
+    has_room_ = true;
+    queues.on_writable(kNeighbour);
   }
 
-  Buffer megabyte = Buffer::allocate(1'000'000);
   testing::VirtualTime time;
   testing::VirtualProcess process{time, 1};
   Tally tally;
   LinkQueues queues{process, *this, tally};
 
  private:
-  bool writable(NodeId /*neighbour*/) override { return false; }
-  void send(NodeId /*neighbour*/, wire::Frame /*frame*/) override {}
+  bool writable(NodeId /*neighbour*/) override { return has_room_; }
+  void send(NodeId /*neighbour*/, wire::Frame /*frame*/) override { has_room_ = false; }
   void close(NodeId /*neighbour*/, std::string_view /*reason*/) override {}
+
+  bool has_room_ = false;
+};
+
+class Shedding : public SlowLink {
+ protected:
+  std::shared_ptr<const Delivery> put(double link_mbps) {
+    return queues.send_symbols(kNeighbour, {NodeId{2}, NodeId{3}, 1, link_mbps}, {{0, 0}, megabyte});
+  }
+
+  Buffer megabyte = Buffer::allocate(1'000'000);
 };
 
 TEST_F(Shedding, ANodesOwnPauseIsNotHeldAgainstItsNeighbour) {
@@ -47,30 +58,11 @@ TEST_F(Shedding, AFastLinkQueuesMoreUpToABound) {
   EXPECT_LE(tally.link(kNeighbour).queued_bytes, 192U << 20);
 }
 
-/// A link that takes one frame whenever it is asked to.
-class Fairness : public ::testing::Test, private wire::Links {
+class Fairness : public SlowLink {
  protected:
-  Fairness() { queues.on_link_up(kNeighbour); }
-
   std::shared_ptr<const Delivery> put(uint32_t bank) {
     return queues.send_symbols(kNeighbour, {NodeId(bank), NodeId{3}, 1, 100}, {{0, 0}, Buffer::allocate(10'000)});
   }
-  void take_one() {
-    has_room_ = true;
-    queues.on_writable(kNeighbour);
-  }
-
-  testing::VirtualTime time;
-  testing::VirtualProcess process{time, 1};
-  Tally tally;
-  LinkQueues queues{process, *this, tally};
-
- private:
-  bool writable(NodeId /*neighbour*/) override { return has_room_; }
-  void send(NodeId /*neighbour*/, wire::Frame /*frame*/) override { has_room_ = false; }
-  void close(NodeId /*neighbour*/, std::string_view /*reason*/) override {}
-
-  bool has_room_ = false;
 };
 
 TEST_F(Fairness, ASessionThatQueuesOneFrameAtATimeGetsNoMoreThanItsShare) {
