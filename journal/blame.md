@@ -107,9 +107,9 @@ What failed:
 - **Testing a closed relay's links on one beat**, so that they fail together. Erratic relays were named no sooner, and a dropper 0.2 s later.
 - **Sending the second copy of frequent acknowledgements less often.** At one in 50 ms it would save 6% of those copies, since few sessions are so busy.
 
-## Three wrong answers about feasibility
+## Wrong answers about feasibility
 
-All three came to light once [the history judge](history-checker.md#the-cause-of-a-422) asked for the cause of each `422`. None lost or reordered a batch.
+These came to light once [the history judge](history-checker.md#the-cause-of-a-422) asked for the cause of each `422`. None lost or reordered a batch.
 
 **A displaced gateway** called its sessions infeasible for one turn of its loop. It now has no transport from the moment that it hears.
 

@@ -226,7 +226,7 @@ These are all of them, for 60 s, two at a time on six cores of a busy machine. E
 | 7600, 7601, 7604, 7605 and so on to 7613 | 8 | 162,448 | 17,517 | 120, 53, 40, 68, 68, 33. Relays: 456 | 42 | None |
 | 7602, 7603, 7606, 7607 and so on to 7615, loaded | 8 | 86,821 | 5,318 | 93, 45, 33, 37, 39, 19. Relays: 410 | 10 | `rightly_infeasible`: 1 with seed 7610 |
 
-That violation has since been [fixed](blame.md#three-wrong-answers-about-feasibility). The sender was cut off for 1.5 s, and called the session `infeasible` 0.55 s after the cut ended.
+That violation has since been [fixed](blame.md#wrong-answers-about-feasibility). The sender was cut off for 1.5 s, and called the session `infeasible` 0.55 s after the cut ended.
 It was then paused for 1.5 s. It answered `422` 50 ms after it resumed, and was `protected` 70 ms later. The cut had ended 2.19 s before the
 request, and the judge allows 2 s, which run on while the sender is paused.
 
