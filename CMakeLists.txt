@@ -1,5 +1,5 @@
 cmake_minimum_required(VERSION 3.25)
-project(relaymesh VERSION 0.2.0 LANGUAGES CXX)
+project(relaymesh VERSION 0.3.0 LANGUAGES CXX)
 
 set(CMAKE_CXX_STANDARD 20)
 set(CMAKE_CXX_STANDARD_REQUIRED ON)
@@ -20,13 +20,18 @@ include(cmake/dependencies.cmake)
 include(cmake/layers.cmake)
 
 # Each layer uses only layers before it.
-foreach(layer base field crypto coding network planner wire store protocol custody io node
-              gateway bank relay coordinator admin adversary lab cli)
+foreach(layer base field crypto coding network wire planner store protocol custody group io node
+              gateway bank relay admin coordinator cli adversary lab)
   relaymesh_layer(${layer})
 endforeach()
 
 add_executable(relaymesh src/main.cc)
 target_link_libraries(relaymesh PRIVATE relaymesh_cli)
+
+# The lab and its attackers stay out of the program that banks run. `relaymesh lab` starts this one, from beside it.
+add_executable(relaymesh-lab src/lab_main.cc)
+target_link_libraries(relaymesh-lab PRIVATE relaymesh_lab)
+add_dependencies(relaymesh relaymesh-lab)
 
 add_subdirectory(packaging)
 

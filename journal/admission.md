@@ -1,5 +1,7 @@
 # Keeping overload out of the mesh
 
+Many of the rules below have since been [replaced](controller.md).
+
 ## The problem
 
 [Budgets on diagnosis](overload.md) had moved the point of collapse without removing it. I made it cheap to see: `close` at 4 Gbit/s,

@@ -66,6 +66,8 @@ share of time, and kept mending out. It now waits 7.5 s.
 
 ## What is left
 
+[A later breakdown](bill-by-cause.md) took up most of this.
+
 I aimed at 0.48. Three seeds that I had not used, at 3 Gbit/s for 20 s, billed 0.491, 0.496 and 0.496.
 The advised plans bill 0.472 with nothing failing, of which about 0.013 is above the fractional optimum:
 the spare symbol, coefficients and tags. Of the 0.013 for closures, two thirds is on stripes: small generations, sessions too quiet to

@@ -1,5 +1,7 @@
 # Finding the bad link
 
+Many of the rules below have since been [replaced](controller.md).
+
 ## The problem
 
 The receiver sees only that a generation came short, and behind a mixer it may not see even that. The sender must learn which

@@ -16,6 +16,17 @@ Real files will differ, and ones with no indentation will shrink less. A 3 KB ba
 the aim of five times. A shared dictionary should help there. It was not tried, since it must be versioned and agreed
 between banks. Compressing across batches would too, but then one batch's size would tell of another's text.
 
+## Why it is off
+
+A payment file mixes outsiders' text, such as a remittance line, with secrets. Whoever can submit payments and watch one
+relay can then test guesses by the size on the wire. Padding to coarse sizes only slows that down, and gives back part of the
+gain. So it is off, and a bank whose files are safe turns it on for the savings above.
+
+So that a bank can judge, the gateway compresses a random sample of chunks and throws the result away: every chunk of the
+first megabyte, and ever fewer down to one in 128. By the table, that costs 0.01 to 0.03 CPU-s/GB on text. In the test, 10 MB
+of alternating text and noise is estimated within 15%. Taking every 128th chunk was rejected, since batches that alternate
+in kind would be sampled all of one kind.
+
 ## Skipping random bytes
 
 zstd gives up on random input by itself, so the first question was whether a probe is needed at all.

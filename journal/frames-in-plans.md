@@ -1,5 +1,7 @@
 # A price for each frame
 
+The price below is now the most that a frame is worth. [It is less](bill-by-cause.md#the-price-of-a-frame) where generations are small.
+
 The mesh's processor time follows frames, at about 110 µs for each wake-up, and plans were chosen by dollars alone. On `close` with
 no faults a generation crossed 23.3 links. Those under 400 KB were 27% of the bytes and 57% of the frames.
 

@@ -205,3 +205,22 @@ batches from thread to thread, and lost its connections to the API's threads for
 **Two streams of SHA-256 at once** would halve the cost of the bytes that find a partner. But 56% of the bytes are in batches of over a
 megabyte, and most gateways see less than one batch between commits. By a rough count under half of the bytes could be paired without a new wait,
 which is 3% of the gateways. intel-ipsec-mb pairs only whole messages, so it would take a hash of our own. It was not built.
+
+## On datagram links
+
+On a quiet machine a pair that is offered 10 Gbit/s moves about 6, at 8.0 to 8.6 CPU-s/GB. The goals were 20 and 3.5. This profile is of 1.3 GB on the shared machine, in CPU-s/GB:
+
+| Work | Sender | Receiver | On the loop |
+|---|---|---|---|
+| SHA-256 | 0.8 | 0.8 | Little |
+| Writing to tmpfs, most of it for fresh pages | 0.75 | 0.75 | No |
+| Reading back what has left the cache | 0.5 | 0.1 | No |
+| HTTP's sockets | 0.9 | 0.4 | A little |
+| Links' sockets | 0.65 | 0.3 | The reading |
+| Links' encryption | 0.25 | 0.2 | Yes |
+| First touches of buffers | 0.8 | 0.8 | A seventh |
+| Tags, coding and sealing | 0.3 | 0.25 | The tags |
+| All | 5.9 | 4.2 | 1.1 and 1.3 |
+
+The receiver's loop is the limit, and 20 Gbit/s allows it 0.4. Checking tags is 0.05 of it, and the copy in decoding is about as much on other threads, so neither was moved.
+It would take reading and opening each link on a thread of its own. And hashing, storing and sockets alone are over 3.5, whatever the protocol does.

@@ -33,6 +33,57 @@ Each is fixed, and has a test in `tests/custody` or `tests/api`.
 | Silence from a displaced process until the fault's end | The recorded fault took in the restart, so the new process was blamed | The fault ends when both are dead, which also shortens every excuse |
 | No `409 forked` or `400` at all | A process that has not heard of its clone cannot know a batch that was read from that clone | Those answers only while both run, and only for a batch stored since then |
 
+## Groups, and the second version of receipts
+
+- **A group is judged as one bank with a sound disk.** A fault names a member, so none of the excuses for a lost disk applies, and the old checks
+  needed no case for groups. Only `numbers_stand` and `receipts_resume` are new.
+- **A failover is timed to the receipt for a batch that was sent after the fault.** The longest gap between receipts would pass a group that
+  handed out one old receipt and stalled again. The driver sends that batch through a sound member, since the other clients may all be waiting on the failed one.
+- **Signatures are checked with Debian's `python3-cryptography`,** from the words of `docs/storage.md`. They matched at the first try.
+- **A wrong request is recorded as such,** and counts as refused whatever its answer. A refused collection no longer excuses a missing batch.
+
+The planted bugs needed episodes of their own:
+
+| Bug | Why random faults miss it | Episode | Caught by |
+|---|---|---|---|
+| Confirming before the second copy | An owner asks its second holder before it takes a request, so one that is cut off takes none | `mid-upload` holds back an upload's last byte until the owner is cut off | `never_lost`, in 3 of 3 runs |
+| Taking an old term | The true holders win the race, and the peer makes good whatever it had been sent. A first episode, which only restarted them, caught it in 0 of 2 | `old-term` cuts the peer off, has batches accepted, restarts both true holders with etcd down, and kills one again. When it was paused instead, the bug once struck twice and brought the batches back | `never_lost`, in 8 of 8 |
+
+It found these in 0.3.0, and each is fixed:
+
+| Seen | Cause |
+|---|---|
+| A batch that was only ever answered `503 no_owner` arrived, in 5 of 19 runs of groups | The owner was lost after it had the body. That is now `504 in_doubt` |
+| A failover took 2.6 s, after a cut of 0.6 s | A forwarded request waited for its timeout, though the next pulse proved that it was lost |
+| The sender's list said `pending` after a receipt, and gave numbers that then changed, in every run | It answered before the chains had been compared |
+| `collected_through` was 113 after a collection through 195, in 1 of 30 runs | A collection ahead of a refill was stored and not shown |
+| A displaced gateway aborted with a corrupt heap, in 3 of 38 runs | A probe's timer owned a plan, and outlived the plans' table. About 60 displacements with few probes showed nothing, and the full faults under ASan then did |
+
+`numbers_stand` at first wanted the number in every `202`. A gateway that is displaced during the request can no longer know it, and 0.2.0 never gave one. It is excused there alone.
+
+## Changes under load
+
+Maps, members and a gateway's kind change while the faults go on.
+
+- **A planned change excuses nothing.** It is in the record, but a failover beside it is still timed, and a `422` still needs its cause.
+- **A pause is timed from every moment of the change,** and not from its start alone, since a change moves a shard several times. That takes a writer
+  of small batches at each member. Those writers at first read each batch back from any member, so one silent machine held up all three.
+- **What a failure costs others has a run of its own.** Under the full load a resent batch hides among the new ones, and two banks have one busy shard each.
+  On a hub with three peers and small batches alone, a refill cost the links 0.02 of one batch, and other members' sessions had a p99 of 0.13 s during the faults.
+- **A crash ends the run at once.** The driver used to wait for ever for a batch that it sent through the dead member.
+
+| Seen | Cause |
+|---|---|
+| `422` for 250 ms, in 5 of 9 rotations of a bank's key | The map that retired the key closed all of the bank's links at once |
+| A session stalled until its gateway restarted, in 3 of 8 runs of groups | A key was retired in the middle of a handshake, whose last message was then repeated for ever |
+| A removed member stayed listed for as long as it ran | The list kept any member that was heard, so the page's "stop it once it is no longer listed" never came |
+| A shard was not served while etcd was down, with no member failed | etcd died 100 ms into a move that evened the load |
+| A failover took 3.8 s during `group remove` | Most likely the member lost its vote before its replacement had a copy |
+
+Each is fixed. The judge also called a batch stale that was "pending" while its session was out of the map, which the promises had always excluded.
+And it forbade `404 unknown_peer` from a wiped gateway whose session had left the map before the refill. With neither a record nor a map to say that the session ever was,
+it can give no other answer, so the promises now exclude that case alone.
+
 ## Runs
 
 All on one shared 32-core machine, after the fixes, with no violation.
@@ -264,15 +315,29 @@ Two faulty builds ran at the same time under the same faults, with their gateway
 | Build | Requests | Batches | Violations |
 |---|---|---|---|
 | Sound | 17,151 | 2,165 | None |
-| `acknowledge_before_sync` | 45,199 | 1,727 | 19,464 `lawful_answers`, 22 `delivered_in_the_end`, 4 `never_stale`, 2 `refusals_take_no_number` |
+| `acknowledge_before_sync` | 45,199 | 1,727 | 19,464 `lawful_answers`, 22 `delivered_in_the_end`, 4 `never_stale`, 2 `refusals_have_no_effect` |
 | The store's `fdatasync` left out | 109,602 | 396 | 141 `delivered_in_the_end` |
 
 The first violations of `acknowledge_before_sync` again seem to need no lost write: a read found its file too short, and the
 gateway declared its disk failed. The build with no sync shows that these power losses do drop writes, since neither gateway could open its journal again.
 That is a coarse control. The simulated power loss also keeps direct writes, so the run says nothing of a sync missing after one.
 
-The two `refusals_take_no_number` were batches answered `507`, which that promise excludes. The judge then counted any answer from 400 up as a
+The two `refusals_have_no_effect` were batches answered `507`, which that promise excludes. The judge then counted any answer from 400 up as a
 refusal. That also left such a request out of the checks of order. It now takes a `507` as in doubt, and still fails the run by `lawful_answers`, since no disk is broken.
+
+Groups had their run for 0.3.0, laid out by `deploy.py`, beside lone gateways under the same faults: machines of 2 cores, 2 to 3 ms apart, for 4 minutes.
+Each member's machine lost power alone, two of them also behind a partition. Two lost it together once, and all three four times. The relays' machine lost it once, two
+partitions were one-way, and the disks were capped at 400 operations a second for two of the losses.
+
+| Mesh | Requests | Batches | Violations |
+|---|---|---|---|
+| Groups of three | 47,040 | 6,101 | None |
+| Lone gateways | 39,316 | 5,906 | None. All 43 answers of `422` came while the relays were down |
+| Groups with their syncs disabled, all three losing power once | 11,123 | | 66 `never_lost`, and a fork |
+
+Where one member's machine only lost power, new receipts paused for 1.8 s at most. The two losses behind a partition could not be timed, since the writers then
+waited on the silent machine. After all three, receipts came back in 6.5 to 10.4 s, of which 2 to 5 were without power.
+A second run of 105 s at `010c221` had no violation in 5,860 and 5,146 batches, and no pause of over 1 s when one member's machine lost power.
 
 Commit 3244022 changed only when holes are punched. Seeds 9301 to 9308 passed on it, 75 s each, with 195,831 requests and 1,014 faults. They restart
 gateways too often to punch any, so a run of 125 s without faults covered that. A crash after punching was not run.

@@ -3,6 +3,8 @@
 Unless said otherwise, figures are from a 32-core virtual machine that was also compiling, at load averages of 100 to
 300. Counts of wake-ups are steady there, and times are not.
 
+This entry is about links on TCP. [lab-verdict.md](lab-verdict.md) has the choices for datagrams.
+
 ## Where to emulate a link
 
 The lab must run with no root, so `tc netem` is out, and a proxy for each link would double the sockets and copies that

@@ -16,8 +16,13 @@ These were weighed on paper; only the last was built.
 
 With that, the coordinator needs no database. It keeps each page as the bank signed it, one file each, and
 `relaymesh bill` does the sums. Since posting again is harmless, gateways post everything to each new run of the
-coordinator, which repairs a lost disk with no code of its own. Each line carries its price and carrier, so a change of
-price in mid-day needs no history of maps.
+coordinator, which repairs a lost disk with no code of its own. A new map closes the page, which names its version, so the prices
+can be checked against what the operator signed.
+
+Pages are also numbered, in a random series for each disk, only so that a missing one shows. The id still tells them apart, so a restored backup that repeats a number loses nothing.
+
+A clock that stepped for seconds used to date a page years away, where the coordinator refused it or the bill did not look. Taking the coordinator's time would let one bad clock
+misdate every bank's. So the gateway runs on its steady clock, and follows a step only when the coordinator already agreed or it has lasted.
 
 ## How near
 
@@ -55,3 +60,16 @@ paper, and neither was built:
   so the honest links ahead of the dropper would be counted short, and their invoices would look too high.
 - A relay's admission that it sent nothing is safe to take, since it lowers only its own carrier's bill. Traces carry such
   admissions, but for the few generations that are traced. It would take a count for each plan in every trace reply.
+
+## What `bill` believes
+
+It took any map from the coordinator, and any price that a bank wrote, and a bank's missing pages just made the sum smaller. It now
+needs the operator's key. A warning in its place would have left forged maps working by default.
+
+- **A page whose map was not kept** is billed at its own prices and marked. Today's prices would be wrong for every old page.
+- **A gap fails the command but not the bill.** Each bank's pages are fetched and checked apart, and the sums are written first, so one
+  bank cannot stop the others being billed.
+- **Rounding** was half a unit for every row, so 200 rows of "1 GB" passed for 100 GB. Allowing one row's worth in all would dispute honest
+  invoices in whole cents. A link now gets one row's and the tolerance, and the whole invoice one link's.
+- **Unknown columns.** Refusing them all would turn away every spreadsheet with an owner's column, and a warning alone leaves a revoked key
+  valid. So a column is refused by its name or by what it holds, and otherwise named in a warning.

@@ -1,5 +1,7 @@
 # Link security: a TLS handshake, then only heads are sealed
 
+These were the links of 0.2.0, over TCP. [datagram-links.md](datagram-links.md) has what replaced them.
+
 ## The problem
 
 A payload byte crosses about eight links, and it is already sealed end to end and tagged for each hop. The first links

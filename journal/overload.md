@@ -1,5 +1,7 @@
 # Diagnosis that fed on overload
 
+Many of the rules below have since been [replaced](controller.md).
+
 ## The problem
 
 `small` passed at the first try. The first run of `close`, on a machine that was already busy, never delivered: the load

@@ -31,3 +31,26 @@ over a lab run showed no system call outside `@system-service`.
 The hot folders need to write the bank's files and to hold `CAP_LEASE`. The gateway needs the node's key. Neither
 needs what the other has, so they are `relaymesh-bank` and `relaymesh`. The key is under `/etc` and not in the data
 folder, so that replacing a failed disk or restoring its backup does not touch it.
+
+## The how-to pages are their own tests
+
+A page that is only read goes stale, so `tests/install` runs each script on the machines that the page names. Real systemd
+cannot be the first process of a plain namespace, so a stand-in runs the units. It leaves out their sandbox: instead, a
+traced lab run was checked to use no system call outside `@system-service`.
+
+| Way to test the upgrade from 0.2.0 | Why not |
+|---|---|
+| Build 0.2.0 in CI | Minutes of compiling, and it needs the history |
+| Keep its binary | 57 MB, and tied to one architecture |
+| Keep the disks that it left (chosen) | 22 KB. It does not run the old package's own scripts, which was done once by hand |
+
+Following the pages showed three things. The nodes' token could be changed only by a restart that cut off every node, so it
+now reloads and can overlap. Building the package needed `file`, which only the tests' list had. And a file that is renamed
+into a hot folder while its service restarts waits for a marker. The file's times cannot settle that: a change of mode after a
+writer's death looks the same as a rename. So the pages say it, and the tests that restart the service use markers.
+
+## Shared or built in
+
+Everything was once built in, for a relay's memory. That kept security updates from OpenSSL, and built in libcsv and libquadmath, whose LGPL asks that they can be replaced.
+Those, libsodium and zstd are now the system's. The LP solver and its BLAS stay built in, since a system's BLAS may start a pool of threads in every node, or round
+differently on two coordinators, whose advice must agree.

@@ -2,7 +2,7 @@
 
 ## Short proofs
 
-The receiver signs once for each group, and the transport may skip statuses. With a plain hash chain, a batch's proof
+The receiver signs once for each group ([signed-chain.md](signed-chain.md) has what is signed), and the transport may skip statuses. With a plain hash chain, a batch's proof
 is every later entry up to the next signed head that the sender saw. That is a few hashes when all is well. After an
 outage, one head can cover tens of thousands of small batches, and their receipts together grow with its square.
 

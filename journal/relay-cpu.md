@@ -160,6 +160,18 @@ A later try changed the nap to 2 and 4 ms, read up to 1 MiB from a link in a tur
 either machine. The same build gave 0.51 and 0.70 minutes apart, and the whole difference was in waking the neighbours and copying from them, which
 varies with where the host puts the processors.
 
+### Over datagram links
+
+A relay now also opens and seals every byte, and recodes over GF(2^16). These are three rounds on a crowded Zen 5, with 6 Gbit/s offered. For packets of 1,500 bytes, run the benchmark under
+`unshare -n`, after `ip link set lo up mtu 1500`.
+
+| Packets | Relay, Gbit/s | CPU-s/GB | HAProxy, CPU-s/GB | Ratio |
+|---|---|---|---|---|
+| 64 KiB | 5.4 to 5.9 | 1.28 to 1.38 | 2.21 to 2.29 | 0.58 to 0.60 |
+| 1,500 bytes | 3.7 to 4.2 | 1.61 to 1.76 | 2.33 to 2.51 | 0.69 to 0.74 |
+
+Neither is half. With large packets, the kernel's copies and wake-ups were 38% of the relay, the field kernels about 20%, and the cipher about 13%.
+
 ## More than one core
 
 `bench_relay` offered more than the relay can take, two runs each. Rows 1 and 2 took turns, and so did 3 and 4.
@@ -190,3 +202,41 @@ the kernel maps in large runs around each page that is touched.
 
 That left a plain relay of `stretch` at 15.7 MB, since its map is larger. Linking libstdc++, {fmt} and spdlog
 statically brought it to 13.4 MB (`bench_idle_relay`).
+
+## Datagram links at 6 Gbit/s
+
+Hostile `close` on 32 Zen 3 threads, in cores, with the machine full. Each byte crosses eight links, so they carry 6 GB a second.
+
+| Relays, 15.7 cores | Cores | At best |
+|---|---|---|
+| The links' [cipher](link-cipher.md) | 2.5, from 3.7 | 1.5, at its speed in the cache |
+| The kernel's two copies, and ours | 1.6 and 0.5 | About 1 |
+| Field kernels | 1.3 | |
+| Waking and switching | 1.5 | |
+| The rest of the kernel | 2.9 | |
+| The rest of our code, with no function but `malloc` over 1% | 5.3 | A tenth of that, in a relay whose cache is warm |
+
+Gateways took 11.2 and the lab's own clients 2.3. So the work on the bytes alone is about 7 cores in the relays and 6 in the gateways, and **10 cores for the whole mesh is out of reach on this CPU.**
+In a second, relays made 126,000 sends, of which 20,000 were acknowledgements and 21,000 control messages, and woke 70,000 times.
+
+What breaks first is the busiest gateway. Its loop ran for 64% of the time, and waited for a processor for all the rest. A benchmark's first run on a fresh virtual machine is also far worse than the next,
+with 6 more cores in the kernel. Touching the memory first cured that.
+
+These are single runs of quiet `close` at 6 Gbit/s, whose p99 varied from 1.6 to 2.8 s with no change:
+
+| The lab's relays | p99, s | The gateway's wait, s in 9 |
+|---|---|---|
+| As they were, at niceness 6 | 1.6 | 3.4 |
+| `SCHED_BATCH`, alone or with other lengths of slice | 4.6, 1.3, 3.5 | 3.4 to 3.5 |
+| `SCHED_IDLE` | 1.4 | 0.8 |
+| Niceness 19 | 0.9 | 1.5 |
+| `SCHED_BATCH`, and kept off 8 or 14 of the processors | 1.0, 0.9 | 2.9, 2.4 |
+
+The lab now keeps the relays of a crowded mesh off a quarter of the processors. Niceness 19 would starve them beside any other program.
+Giving a busy gateway's sends to its link threads at any rate gained nothing: p99 3.1 s against 1.9 in the hostile close.
+
+**One wake-up for each datagram.** In the lab, loopback woke the receiver at once, and its shaper's timer woke it again when the datagram was due. The sending relay now sets the receiver's
+timer itself, and the socket is not watched. On `wan` at 600 Mbit/s, in two pairs of runs on a crowded machine, relays slept 9,200 times a second against 11,000, and gateways 3,700 against 4,900. Both took about 6% less CPU.
+
+A gateway on one core beside six busy loops stalled for up to 2.7 s, and once for 7. Its loop was in `brk`, `mmap` or a lock of `malloc`. That points to a planning thread, at niceness 19, that lost its processor while it held the lock.
+Niceness 10 did not help. Niceness 4 left one such stall in three runs against six, but planning would then outrank the lab's relays, so it was left.

@@ -94,3 +94,64 @@ seed 14936. Only a second spare symbol, at 1/k of the bill, would make that rare
 So a checker that allows no resend must fail a few of any 100,000 seeds. It now excuses one generation in a run if the wiretap
 proves it chance. My first proof asked only that every honest link had delivered in time, and a planted bug that sent two symbols too
 few passed for chance in three runs of four. Each link must also have carried all that its mixer had for it, and all four now fail.
+
+## Late refusals over packets
+
+With `--cut`, 4 of the first 1,000 packet seeds refused later than 3 s, and none of 1,900 on ideal links. Printing each trace and each link's rate gave these causes.
+
+| Seed | Cause | Fix |
+|---|---|---|
+| 3000135 | A link fell from 125 to 0.4 Mbit/s with no queue and no loss. A fast clock had timed a lazy acknowledgement's wait, so one round trip came out too short and all later ones looked queued | A quarter of the wait counts as doubt, both ways |
+| 3000457 | A hole stopped a healed link for 4 s. The receiver sends little, and still timed its requests by the round trip of a slow spell | It asks at least every 400 ms |
+| 3000995 | The plan was lost between two batches, so no spare route was traced, and three dead relays were found one by one. Then came the whole wait for a lasting silence | Any busy session traces them. A silence that an end reports has lasted 0.8 s already, and needs only the two tests |
+| 3000530, 3000663, once the first two were fixed | Late answers made the mesh seem congested for a moment, which put off the next round of tests by 2 s | Rounds are skipped only while it is congested |
+
+The next 4,000 packet seeds found six more, and only three of them were late refusals.
+
+| Seed | Cause | Fix |
+|---|---|---|
+| `blame`: 3000891 | A relay dropped all data for 1.4 s. Repairing it in every round trip used up the link's 8 MB, so the link stayed dead after the attacker had moved on | Repairs of the same bytes back off |
+| `progress`: 3010546 | Stale reports of two links out of a relay closed it, and links out of a closed relay were not tested | They are, if no link into it is |
+| `bystander`: 3010917 | One forger left an idle session short, which drew 50 probes a second | They back off unless more than z relays have failed |
+| `cut_timing`: 3002500 | The news of a slow link outlived the slowness, and doubled each trace's timeout | Its end is news too |
+| `cut_timing`: 3011449 | The cut came while the mesh still counted as congested, when each trace waits 3 s | None. Refusing on reports alone would mend it, but a starved machine's links fall silent too |
+| `cut_timing`: 3002470 | The cut came during a handshake, whose routes are not traced for 1.2 s. Batches were refused meanwhile, as `catching_up` | None |
+
+Another 4,000 packet seeds, with most or all of those fixes, left four failures. Two are cuts in a congested mesh again (3021261, 3031161), which
+ideal links show too (1193, 502564). In 3031131 (`stall`) a relay dropped nearly all data for 3 s. Its link took that for a policer, fell to
+3.4 Mbit/s, and was still there 2 s after the attacker had moved on. In 3021686 (`surplus`) a generation was resent as an attacker
+began to stall, and the cause is not known.
+
+## A sweep of 100,800 seeds
+
+All ran with `--cut`, before a link's rate could rebound and before resends waited longer in a congested mesh. 56 failed, and none lost or altered a batch that a disk still held.
+
+| Seeds from | Run | Failed | Checkers |
+|---|---|---|---|
+| 700,000 and 1,700,000 | 50,400 | 16 | 15 `cut_timing`, 1 `progress` |
+| 2,700,000 | 25,200 | 5 | 2 `cut_timing`, 2 `bystander` (2718345, 2724505), 1 `stall` (2720522) |
+| 3,700,000, over packets | 25,200 | 35 | 17 `blame`, 12 `cut_timing`, 3 `stall`, 2 `surplus` (3700726, 3702694), 1 `bystander` |
+
+The `blame` and `cut_timing` failures led to [a new proof for refusals](proving-a-cut.md). Two others were the simulator's own.
+
+- **716263 (`progress`).** After both disks were lost, the model bank took its place from a gateway that was still catching up. That gateway's mark was past its last batch, and it
+  rightly took the mark back. The bank had skipped two batches, and waited for one for ever. It now starts no later than the last batch.
+- **2704463 (`cut_timing`).** A delayer that turned honest wrote all that it held into an ideal link, which took any amount and was blocked for 2 s. The real link closes 8 MB past its room, and the ideal one now does too.
+
+## Rarer seeds
+
+The last 19,600 seeds before it had all passed, but a sweep of 100,000 at 10c70da failed seven.
+
+| Seeds | Cause | Fix |
+|---|---|---|
+| `progress`: 2804144, 2811360. `cut_timing`: 2803236 and 2814444 also pass since | A wake from another incarnation ended the handshake, to save a round trip at a failover. A relay replayed those of incarnations that were long gone. The ration for such tries was charged for tries that it did not hold back, and ran over 30 s into debt | That short cut backs off while it proves needless. Restarts have their own ration, and debt is capped |
+| `cut_timing`: 3922122 | A link that was already silent at its first test still waited 1.1 s. In a congested mesh, one that no news covered was tested every 2 s | The silence before it was found counts, and such links are in every round |
+| `cut_timing`: 3924737 | After a spell of jitter a link took 4.6 s to carry a trace, and it was the only way to a dead relay | In the link's rate control |
+| `progress`: 806695 | Batches were lost. A bank collected ahead of its refill, the sender's disk then went too, and the receiver failed before it heard so. New batches under those numbers counted as collected | The sender numbers none until the receiver has taken the collection back and synced that |
+
+A sweep of 100,000 new seeds at 2bc4ec8 then failed three.
+
+| Seeds | Cause | Fix |
+|---|---|---|
+| `cut_timing`: 873478, 2868390 | The simulator's own. Its ideal link looked for silence only after a write, and a full window allows none | It keeps looking behind a backlog, as the real link does. It still finds silence some 110 ms sooner than that. The sweep was not repeated |
+| `surplus`: 3952880 | A mixer holds its last top-up until all that were promised have come. A bad relay withheld, so two never came, and a late honest symbol was not passed on | **None.** A longer wait at the sender broke the limit on stalls. Not waiting for promised top-ups passes this seed, but drops honest ones that are only late |

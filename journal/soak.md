@@ -116,3 +116,40 @@ where it had taken 4.1, and p99 was 1,067 ms. **It failed**, on three counts.
 
 The gateways' step came with the outside load, and partly went again. So this run cannot say whether the flat page helped, and sharing the machine was my mistake.
 The coordinator took its allocation from a cache this time. It had started at 137 MB after working one out, which may have hidden the same rise. It was level for the last 20 minutes, and I do not know what it holds.
+
+It holds nothing. Over seven minutes of hostile `close` at 60 Mbit/s on stripes, its heap in use stayed at 11.6 MB while its anonymous memory rose from 29 to 35 MB: glibc kept what each of
+the ledger's threads had freed. The relays' `WarmHeap` made that worse, at 42 MB after 90 s with 17 threads, since it raises the threshold at which an arena gives memory back. With a low fixed
+threshold and a trim each minute, and those 17 threads, it stayed between 25 and 33 MB. Each figure is one run, and none is an hour.
+
+## Hours of 0.3.0
+
+Two soaks side by side at `f065484`, on a machine of 32 cores that builds and tests kept overloaded: `wan` at 110 Mbit/s, and `small` at 36 Mbit/s with `--members 3`.
+Each had 5,394 fault events. All 132,860 and 52,821 batches were exact, every promise held, and descriptors were level in every role. **`wan` failed on memory.**
+
+| Fitted growth of resident memory | Relay | Gateway | Coordinator |
+|---|---|---|---|
+| `wan` | 1.7% | **6.2%** | **5.1%** |
+| `small`, groups | None | 4.5% | 0.4% |
+
+jemalloc's profiles of 25 minutes of `wan`, with twice the churn, gave the holders. These are for the mean gateway, from minute 13 to 23:
+
+| Holder | KB a minute | Bound | Change |
+|---|---|---|---|
+| Marks of the messages seen, for each boot of each node | 24 | 2 KB for each of 1,024 boots of each node, so none in effect | They go after 2 to 4 minutes. A dead boot keeps about 100 bytes |
+| The day's ledger page | 19 | 160 bytes for each link and peer, and a new page each day and with each map | None. Pages that turn often enough to matter would pass the coordinator's limit for a day |
+| The routes that the meter has named | 12 | 8,192 routes | None. One that expired would leave an idle session's acknowledgements off the bill |
+| Budgets of control messages | 3 | Origins times neighbours times addressees | Those that have refilled go each minute |
+
+The coordinator's heap in use stayed within 3.75 to 3.93 MB. What rose in its profile were the ledger pages that it was reading, which grow as above.
+
+Both runs also failed on disks. That was the audit log and the coordinator's incidents, which are meant to stay, so the lab now counts them with the ledger.
+
+A second hour, at `6f72ed6`, had the first and last changes of that table. Every promise held again, and descriptors were level.
+
+| Fitted growth of resident memory | Relay | Gateway | Coordinator |
+|---|---|---|---|
+| `wan` | 4.3% | 3.2% | **8.2%**, or 2.9 MB |
+| `small`, groups | 4.0% | 1.7% | 0.2% |
+
+**Both still fail.** On `wan` the coordinator's heap in use had risen 0.9 MB by minute 32, and the rest was free memory in 13 threads' arenas. Putting the ledger's jobs on one thread was not tried.
+In the groups, the mean member's disk grew by 7.2%, which is not diagnosed.

@@ -134,3 +134,20 @@ Forty threads that only commit 256 KiB, 2,000 times a second in all:
 A wait costs some 60 us, and no layout avoids one, which explains why padding gained nothing. It seems that ext4 with no journal writes the inode at
 each sync for its time alone, so each file takes a write, its inode and a flush. A commit of 3 MiB costs only a third more.
 What is left is to commit less often, or to have one log.
+
+## Does the store of 0.3.0 write or sync more?
+
+One run of hostile `close` at 6 Gbit/s had carried 2.3 Gbit/s on disk and 4.5 on tmpfs, where 0.2.0 carried 5.0 on disk. So both releases ran 10 s of it in turn, three
+times, on a quiet machine whose disk writes 1.3 to 2.1 GB/s, with every call counted by a preloaded library. These are medians.
+
+| | 0.2.0 | 0.3.0 at 652b33f |
+|---|---|---|
+| Written to segments, for 14.57 GB at both ends | 14.66 GB in 17,556 calls | 14.67 GB in 16,909 |
+| Syncs of segments, and of journals | 15,941 and 16,137 | 15,463 and 15,977 |
+| Other syncs, as of ledger pages and maps | 4,695 | 6,321 |
+| Read back | 1.0 GB | 2.1 GB |
+| CPU-s of gateways, and of relays | 120 and 132 | 120 and 171 |
+| Carried, Mbit/s | 5,260 | 4,273, and 4,193 in one run on tmpfs |
+
+It does not, and the gap between disk and tmpfs did not come back. The rate is lost to the relays' processor time, and the longer backlog is then read back.
+The low figure was probably that machine's disk: beside other work a like machine wrote 0.56 GB/s, which is just what 2.3 Gbit/s writes.

@@ -46,3 +46,12 @@ Encoding each symbol with a public code of distance 4 before hashing would let e
 product for each byte, not four. It would slow each relay's check by about a third to speed the sender, and it needs
 a second hash to finish. A byte is checked about eight times and tagged once, so by count of products the whole gain
 is about a third of the tag work.
+
+Recoded plans now fold these tags into [GF(2^16)](spare-symbol.md), at the same length.
+
+## Seeds for coefficients, and shorter heads: not built
+
+By the gateways' own count, coefficients and tags together are 0.6% of the bill on `close`. On `storm` they were 0.3%, and frames' heads
+another 0.3%, in one run of 8 s on a crowded machine, where generations were larger than usual. A seed can stand only for the sender's
+rows, since a mixer's coefficients depend on its inputs, so it would save well under half of the first figure. That run billed
+0.996 of the optimum in bytes at the sockets and 1.128 in dollars: what is left is the price of short plans for small generations.

@@ -1,5 +1,7 @@
 # Three causes of a thin generation
 
+[Five more](slowest-route.md) came with the datagram links.
+
 Now and then a run failed with one thin generation, and [I had put it down](admission.md#one-starved-machine) to starved processors. Then two runs failed on a quiet machine:
 hostile `close` at 6 Gbit/s, on one seed of five, and `crowded`, which has no faults at all.
 

@@ -1,6 +1,8 @@
 if(RELAYMESH_TESTS)
   add_executable(attacks_bench attacks_bench.cc)
   target_link_libraries(attacks_bench PRIVATE test_support)
+  add_executable(bill_bench bill_bench.cc)
+  target_link_libraries(bill_bench PRIVATE test_support)
   add_executable(waits_bench waits_bench.cc)
   target_link_libraries(waits_bench PRIVATE test_support)
 endif()

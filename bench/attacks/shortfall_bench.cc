@@ -14,7 +14,7 @@ namespace relaymesh {
 namespace {
 
 bool falls_short(const planner::Plan& plan, std::span<const planner::PlanNode> nodes, NodeId silent, Random& random) {
-  const coding::Geometry geometry{plan.source_symbols, 1};
+  const coding::Geometry geometry{plan.source_symbols, 2, true};
   const std::array checkers{coding::Checker{coding::TagKey(crypto::Key{})}};
   std::map<NodeId, std::vector<coding::Symbols>> inputs;
   for (const planner::PlanNode& node : nodes.first(nodes.size() - 1)) {
@@ -28,7 +28,7 @@ bool falls_short(const planner::Plan& plan, std::span<const planner::PlanNode> n
     }
     const std::vector<coding::Symbols> sent =
         node.depth == 0
-            ? coding::encode(Buffer::copy_of(Bytes(plan.source_symbols)), geometry, {}, checkers, outputs, random)
+            ? coding::encode(Buffer::copy_of(Bytes(geometry.source_bytes())), geometry, {}, checkers, outputs, random)
             : coding::recode(inputs[node.id], outputs, random);
     for (size_t link = 0; link < sent.size(); ++link) {
       if (sent[link].count > 0) inputs[neighbours[link]].push_back(sent[link]);

@@ -3,7 +3,7 @@
 #include <CLI/CLI.hpp>
 
 #include "base/files.h"
-#include "lab/timings.h"
+#include "lab/judging/timings.h"
 #include "planner/baselines.h"
 #include "support/virtual_lab.h"
 
@@ -32,10 +32,12 @@ int run(int argc, char** argv) {
   std::string record_path;
   coordinator::PlanningSettings settings;
   uint64_t seed = 1;
+  protocol::EndpointOptions options;
   app.add_option("WORKLOAD", folder)->required();
   app.add_option("--allocation-cache", settings.cache_dir, "One that a lab run has filled");
   app.add_option("--record", record_path, "Write each batch's times to this file");
   app.add_option("--seed", seed);
+  app.add_option("--spill-share", options.spill_share, "Of the bill, for bursts on dearer links");
   CLI11_PARSE(app, argc, argv);
 
   const auto workload = lab::load_workload(folder, std::nullopt);
@@ -43,7 +45,7 @@ int run(int argc, char** argv) {
     fmt::print(stderr, "{}\n", workload.error().message);
     return 1;
   }
-  testing::VirtualLab lab(*workload, testing::allocation_for(workload->network, settings), seed);
+  testing::VirtualLab lab(*workload, testing::allocation_for(workload->network, settings), seed, options);
   const lab::Record record = lab.run();
   const lab::Timings timings = lab::measure_timings(*workload, record);
   uint64_t generations = 0;
@@ -52,6 +54,7 @@ int run(int argc, char** argv) {
     generations += report.generations;
     resent += report.resent_generations;
   }
+  fmt::print("p99 {:.0f} ms; ", timings.waits.all.p99);
   print_waits("within z", timings.waits_within_z);
   print_waits("all", timings.waits);
   fmt::print("resent {} of {}; {} frames; bill {:.4f}\n", resent, generations, lab.frames,

@@ -17,11 +17,15 @@ from operator_tools import Operator
 
 IDLE_SECONDS = 5
 REDRAW = """
-    shown.clear();
-    const start = performance.now();
-    showOverview(JSON.parse(arguments[0]));
-    document.body.getBoundingClientRect();
-    return performance.now() - start;
+    return import('./overview.js').then(({showOverview}) => {
+      const view = JSON.parse(arguments[0]);
+      view.relays.reverse();
+      view.sessions.busiest.reverse();
+      const start = performance.now();
+      showOverview(view);
+      document.body.getBoundingClientRect();
+      return performance.now() - start;
+    });
 """
 
 
@@ -51,7 +55,7 @@ def print_dashboard_costs(lab: Lab, screenshots: list[str]) -> None:
     with chromium() as browser:
         browser.open(coordinator.url)
         browser.await_text("#summary", "relays")
-        print(f"redrawing all of it: {browser.run(REDRAW, overview.decode()):.0f} ms")
+        print(f"redrawing every relay and listed session: {browser.run(REDRAW, overview.decode()):.0f} ms")
         for path in screenshots:
             Path(path).write_bytes(browser.screenshot())
 

@@ -1,4 +1,5 @@
-foreach(name compression layouts store)
+foreach(name compression embedded layouts names store)
   add_executable(bench_${name} ${name}.cc)
   target_link_libraries(bench_${name} PRIVATE relaymesh_lab)
 endforeach()
+target_link_libraries(bench_embedded PRIVATE lmdb rocksdb)

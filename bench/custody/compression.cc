@@ -7,7 +7,7 @@
 #include <ctime>
 
 #include "base/random.h"
-#include "lab/sample_xml.h"
+#include "lab/banks/sample_xml.h"
 #include "store/segments.h"
 
 namespace relaymesh {

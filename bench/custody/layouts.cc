@@ -59,7 +59,7 @@ class Layout {
     auto& [file, end] = logs_[name];
     if (!file) file = disk_->create(name).value();
     const Bytes bytes(size, 1);
-    const Status written = file->write(std::exchange(end, end + size), std::array{ByteView(bytes)});
+    const store::DiskStatus written = file->write(std::exchange(end, end + size), std::array{ByteView(bytes)});
     RM_CHECK(written && file->sync());
   }
 

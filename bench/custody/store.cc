@@ -1,7 +1,7 @@
 // Custody alone, on a real disk: pairs of gateways joined by a channel that costs nothing. Every batch is submitted,
 // synced, streamed, synced again, read and collected.
 //
-//   bench_store FOLDER storm|close|pair [SECONDS [RATE_FACTOR]]
+//   bench_store FOLDER storm|close|pair|names [SECONDS [RATE_FACTOR]]
 
 #include <unistd.h>
 
@@ -27,9 +27,18 @@ struct Load {
   double batches_per_second;
   double median_bytes;
   double sigma;
+  Duration retention = 1s;
 };
-constexpr std::array<Load, 3> kLoads{
-    {{"storm", 20, 10'000, 3000, 1.0}, {"close", 20, 2160, 96'000, 1.6}, {"pair", 1, 0, 8e6, 0.01}}};
+constexpr std::array<Load, 4> kLoads{{{"storm", 20, 10'000, 3000, 1.0},
+                                      {"close", 20, 2160, 96'000, 1.6},
+                                      {"pair", 1, 0, 8e6, 0.01},
+                                      {"names", 1, 10'000, 100, 0.01, 24h}}};
+
+double thread_cpu_ms() {
+  timespec time{};
+  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
+  return time.tv_sec * 1e3 + time.tv_nsec / 1e6;
+}
 
 class DirectChannel : public protocol::SendChannel, public protocol::ReceiveChannel {
  public:
@@ -44,7 +53,8 @@ class DirectChannel : public protocol::SendChannel, public protocol::ReceiveChan
     unconsumed_bytes_ += bytes.size();
     later([this, bytes] { sink_.on_data(bytes); });
   }
-  void ask(Bytes question, std::function<void(ByteView)> answered) override {
+  void abort(std::string_view /*cause*/) override { RM_CHECK(false); }
+  void ask(Bytes question, size_t /*answer_bytes*/, std::function<void(ByteView)> answered) override {
     later([=, this] {
       sink_.on_question(question, [=, this](const Bytes& answer) { later([=] { answered(answer); }); });
     });
@@ -80,7 +90,7 @@ class Pair {
                      .enrolments = {{.keys = {keys[0].public_key()}}, {.keys = {keys[1].public_key()}}}});
     const auto open = [&](NodeId id) {
       const store::DiskPtr disk = store::open_directory(folder / map->network.node(id).name).value();
-      return custody::Custody::open(loop_, disk, map, {id, {keys[index(id)]}}, {.retention = 1s}).value();
+      return custody::Custody::open(loop_, disk, map, {id, {keys[index(id)]}}, {.retention = load.retention}).value();
     };
     sender_ = open(kFrom);
     receiver_ = open(kTo);
@@ -92,12 +102,15 @@ class Pair {
     end_ = start + duration;
     for (int i = 0; i < (load_.batches_per_second > 0 ? 1 : 24); ++i) submit_at(start);
     read(1);
+    watch_loop(thread_cpu_ms());
     loop_.schedule(end_, [this] { stop_when_idle(); });
     loop_.run();
   }
 
   std::vector<double> receipt_ms;
   uint64_t bytes_read = 0;
+  /// In the thread's CPU time, which other work on the machine does not change.
+  double longest_pause_ms = 0;
   [[nodiscard]] uint64_t commits() const { return sender_->disk_stats().commits + receiver_->disk_stats().commits; }
 
  private:
@@ -150,6 +163,12 @@ class Pair {
     });
   }
 
+  void watch_loop(double before) {
+    const double now = thread_cpu_ms();
+    longest_pause_ms = std::max(longest_pause_ms, now - before);
+    loop_.schedule(loop_.now() + 1ms, [this, now] { watch_loop(now); });
+  }
+
   void stop_when_idle() {
     if (batches_read_ == begun_ && receipt_ms.size() == begun_) return loop_.stop();
     loop_.schedule(loop_.now() + 5ms, [this] { stop_when_idle(); });
@@ -184,13 +203,15 @@ void measure(const std::filesystem::path& folder, const Load& load, Duration dur
   std::vector<double> waits;
   double gigabytes = 0;
   double commits = 0;
+  double pause_ms = 0;
   for (const Pair& pair : pairs) {
     waits.insert(waits.end(), pair.receipt_ms.begin(), pair.receipt_ms.end());
     gigabytes += static_cast<double>(pair.bytes_read) / 1e9;
     commits += static_cast<double>(pair.commits());
+    pause_ms = std::max(pause_ms, pair.longest_pause_ms);
   }
-  fmt::print("{}: {:.2f} Gbit/s, {:.0f} commits/s, {}\n", load.name, 8 * gigabytes / seconds, commits / seconds,
-             describe_run(waits, seconds));
+  fmt::print("{}: {:.2f} Gbit/s, {:.0f} commits/s, longest pause {:.0f} ms, {}\n", load.name, 8 * gigabytes / seconds,
+             commits / seconds, pause_ms, describe_run(waits, seconds));
 }
 
 }  // namespace
@@ -200,7 +221,7 @@ int main(int argc, char** argv) {
   using namespace relaymesh;
   const auto* found = argc < 3 ? kLoads.end() : std::ranges::find(kLoads, argv[2], &Load::name);
   if (found == kLoads.end()) {
-    fmt::print(stderr, "usage: bench_store FOLDER storm|close|pair [SECONDS [RATE_FACTOR]]\n");
+    fmt::print(stderr, "usage: bench_store FOLDER storm|close|pair|names [SECONDS [RATE_FACTOR]]\n");
     return 2;
   }
   Load load = *found;

@@ -71,7 +71,8 @@ int main() {
     for (const uint32_t bytes : {500, 4000, 131072})
       bench::measure("stripes", bench::chains(k + 1, 4, 1, 1, random), {k, bytes}, random);
   }
-  for (const coding::Geometry geometry : {coding::Geometry{12, 10923}, {48, 5462}, {48, 21846}, {96, 21846}}) {
+  for (const coding::Geometry geometry :
+       {coding::Geometry{6, 21846, true}, {12, 21846, true}, {12, 87382, true}, {24, 87382, true}}) {
     bench::measure("recoded", bench::chains(3, 2, 24, geometry.source_symbols / 2, random), geometry, random);
   }
   const crypto::Key key = random.array<32>();

@@ -1,12 +1,13 @@
 // What links alone cost: frames go round a ring of processes that only pass them on.
 //
-//   bench_links HOPS FRAME_BYTES FRAMES_PER_SECOND [SECONDS] 2>/dev/null
+//   bench_links HOPS FRAME_BYTES FRAMES_PER_SECOND [SECONDS [tcp]] 2>/dev/null
 
 #include <list>
 
-#include "io/links.h"
+#include "io/links/links.h"
 #include "support/child.h"
 #include "support/loopback_map.h"
+#include "tcp_links.h"
 
 namespace relaymesh::bench {
 namespace {
@@ -22,11 +23,17 @@ network::Network ring_of(size_t nodes) {
 /// Node 0 counts what comes back. The others pass it on.
 class Hop final : public wire::LinkListener {
  public:
-  Hop(const LoopbackMap& ring, size_t place)
-      : first_(place == 0),
-        next_(static_cast<NodeId>((place + 1) % ring.keys.size())),
-        links_(io::TcpLinks::listen(loop, {}, ring.snapshot(), ring.credentials(static_cast<NodeId>(place))).value()) {
-    links_->start(*this);
+  Hop(const LoopbackMap& ring, size_t place, bool over_tcp)
+      : first_(place == 0), next_(static_cast<NodeId>((place + 1) % ring.keys.size())) {
+    const auto self = static_cast<NodeId>(place);
+    if (over_tcp) {
+      links_ =
+          std::make_unique<TcpLinks>(loop, ring.map.enrolment(self).address, ring.map.enrolment(next_).address, *this);
+      return;
+    }
+    auto links = io::UdpLinks::listen(loop, {}, ring.snapshot(), ring.credentials(self)).value();
+    links->start(*this);
+    links_ = std::move(links);
   }
 
   void pass_on(const Buffer& frame) {
@@ -51,21 +58,21 @@ class Hop final : public wire::LinkListener {
  private:
   bool first_;
   NodeId next_;
-  std::unique_ptr<io::TcpLinks> links_;
+  std::unique_ptr<wire::Links> links_;
   std::list<Buffer> waiting_;
 };
 
-void measure(size_t hops, size_t frame_bytes, double frames_per_second, Duration length) {
+void measure(size_t hops, size_t frame_bytes, double frames_per_second, Duration length, bool over_tcp) {
   const LoopbackMap ring(ring_of(hops + 1));
   std::list<Child> children;
-  for (size_t place = 1; place <= hops; ++place) children.emplace_back([&] { Hop(ring, place).loop.run(); });
+  for (size_t place = 1; place <= hops; ++place) children.emplace_back([&] { Hop(ring, place, over_tcp).loop.run(); });
   const auto cpu_seconds = [&] {
     double total = 0;
     for (const Child& child : children) total += child.cpu_seconds();
     return total;
   };
 
-  Hop source(ring, 0);
+  Hop source(ring, 0, over_tcp);
   const Buffer frame = Buffer::copy_of(Bytes(frame_bytes, 1));
   const Instant start = source.loop.now() + 1s;
   uint64_t sent = 0;
@@ -97,9 +104,10 @@ void measure(size_t hops, size_t frame_bytes, double frames_per_second, Duration
 
 int main(int argc, char** argv) {
   if (argc < 4 || std::stoul(argv[1]) < 2) {
-    fmt::print(stderr, "usage: bench_links HOPS FRAME_BYTES FRAMES_PER_SECOND [SECONDS], with 2 hops or more\n");
+    fmt::print(stderr, "usage: bench_links HOPS FRAME_BYTES FRAMES_PER_SECOND [SECONDS [tcp]], with 2 hops or more\n");
     return 2;
   }
   relaymesh::bench::measure(std::stoul(argv[1]), std::stoul(argv[2]), std::stod(argv[3]),
-                            relaymesh::from_seconds(argc > 4 ? std::stod(argv[4]) : 2));
+                            relaymesh::from_seconds(argc > 4 ? std::stod(argv[4]) : 2),
+                            argc > 5 && std::string_view(argv[5]) == "tcp");
 }

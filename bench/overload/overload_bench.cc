@@ -2,7 +2,7 @@
 
 #include <CLI/CLI.hpp>
 
-#include "lab/timings.h"
+#include "lab/judging/timings.h"
 #include "support/virtual_lab.h"
 
 namespace relaymesh {

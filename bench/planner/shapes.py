@@ -6,6 +6,7 @@ The shapes are unlike each other on purpose, so that the allocator is not tuned 
 
 import argparse
 import csv
+import heapq
 import math
 import random
 from dataclasses import dataclass, replace
@@ -50,8 +51,9 @@ def write_network(shape: Shape, seed: int, folder: Path) -> None:
     links: dict[tuple[str, str], tuple[float, float]] = {}
 
     def nearest(name: str, count: int) -> list[str]:
-        others = sorted((relay for relay in relays if relay != name), key=lambda r: math.dist(places[name], places[r]))
-        return rng.sample(others[: 3 * count], min(count, len(others)))
+        others = (relay for relay in relays if relay != name)
+        near = heapq.nsmallest(3 * count, others, key=lambda relay: math.dist(places[name], places[relay]))
+        return rng.sample(near, min(count, len(near)))
 
     def connect(route: list[str], length: float, mbps: float, both_ways: bool) -> None:
         for a, b in zip(route, route[1:]):

@@ -85,7 +85,7 @@ void compare(const Network& network) {
       if (plan_stripes(graph, session)) demands.push_back({session, plan_stripes(graph, at_rate(session, 0)).value()});
     }
     Reservations reservations(network, demands.size());
-    const std::vector<WholeShare> shares = fill_in_steps(network, {}, demands, reservations, 1);
+    const std::vector<PacedPlan> shares = fill_in_steps(network, {}, demands, reservations, 1);
     Outcome outcome;
     for (size_t at = 0; at < shares.size(); ++at)
       outcome.add(network, shares[at].plan, shares[at].mbps, demands[at].session);

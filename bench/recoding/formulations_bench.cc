@@ -34,7 +34,7 @@ void compare(const network::Network& network, const network::Session& session, b
     for (size_t i = 0; i < optimum.links.size(); ++i) cost += optimum.amounts[i] * terrain.price(optimum.links[i]);
     return cost;
   });
-  const Subgraph graph(terrain, whole ? open_links(terrain) : optimum.links);
+  const Subgraph graph(terrain, whole ? terrain.open_links() : optimum.links);
   std::vector<double> prices;
   for (LinkId link : graph.links()) prices.push_back(terrain.price(link));
   time_solve("cuts", [&] {

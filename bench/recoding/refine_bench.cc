@@ -60,7 +60,7 @@ double mean_by_traffic(const std::vector<Run>& runs, Figure figure) {
 void report(const network::Network& network, const std::vector<Run>& runs) {
   const auto mean = [&](auto figure) { return mean_by_traffic(runs, figure); };
   const double copies = mean([&](const Run& run) { return baselines(network, run.session).three_copies_per_gb; });
-  fmt::print("of three copies: stripes {:.4f}, optimum {:.4f}, first plan {:.4f}\n",
+  fmt::print("of three copies: stripes {:.5f}, optimum {:.5f}, first plan {:.5f}\n",
              mean([&](const Run& run) { return cost_per_gb(network, run.advice.plans.back()); }) / copies,
              mean([&](const Run& run) { return run.advice.optimum_per_gb; }) / copies,
              mean([&](const Run& run) { return cost_per_gb(network, run.advice.plans.front()); }) / copies);
@@ -74,7 +74,7 @@ void report(const network::Network& network, const std::vector<Run>& runs) {
     const auto per_gb = [&](const Plan& plan) {
       return Tariff(network, plan).dollars(bytes) * 1e9 / static_cast<double>(bytes);
     };
-    fmt::print("billed for {:>7} bytes: best plan {:.4f}, stripes {:.4f}\n", bytes,
+    fmt::print("billed for {:>7} bytes: best plan {:.5f}, stripes {:.5f}\n", bytes,
                mean([&](const Run& run) { return per_gb(std::ranges::min(run.advice.plans, {}, per_gb)); }) / copies,
                mean([&](const Run& run) { return per_gb(run.advice.plans.back()); }) / copies);
   }

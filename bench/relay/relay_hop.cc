@@ -4,6 +4,7 @@
 
 #include "coding/encoder.h"
 #include "hop.h"
+#include "network/session_entry.h"
 #include "protocol/hop/keyring.h"
 #include "relay_process.h"
 
@@ -20,6 +21,7 @@ constexpr std::array<NodeId, 2> kOut = {NodeId{4}, NodeId{5}};
 constexpr uint16_t kFirstEdgeIn = 2;
 
 NodeId bank(size_t number) { return static_cast<NodeId>(6 + number % kBanks); }
+network::Session terms_of(size_t number) { return {bank(number), bank(number + 1 + number / kBanks), 1}; }
 
 network::Network make_network() {
   std::vector<network::Node> nodes;
@@ -31,7 +33,9 @@ network::Network make_network() {
   links.reserve(kIn.size() + kOut.size());
   for (const NodeId in : kIn) links.push_back({in, kRelay, 0, 100'000, 0});
   for (const NodeId out : kOut) links.push_back({kRelay, out, 0, 100'000, 0});
-  return {nodes, links, {}};
+  std::vector<network::Session> sessions(kSessions);
+  for (size_t i = 0; i < kSessions; ++i) sessions[i] = terms_of(i);
+  return {nodes, links, sessions};
 }
 
 struct Session {
@@ -42,12 +46,13 @@ struct Session {
 };
 
 Session make_session(const LoopbackMap& mesh, size_t number, Runtime& runtime) {
-  const NodeId from = bank(number);
+  const network::Session terms = terms_of(number);
+  const NodeId from = terms.from;
   wire::Plan plan{.nonce = runtime.random().array<16>(),
-                  .expires_unix_s = static_cast<uint64_t>((runtime.wall_time() + 1h).time_since_epoch() / 1s),
+                  .session_entry = network::session_entry(*mesh.snapshot(), terms),
                   .source_symbols = kSourceSymbols,
                   .recoded = true,
-                  .vertices = {from, kIn[0], kIn[1], kRelay, kOut[0], kOut[1], bank(number + 1 + number / kBanks)}};
+                  .vertices = {from, kIn[0], kIn[1], kRelay, kOut[0], kOut[1], terms.to}};
   for (const auto [tail, head] :
        {std::array<uint8_t, 2>{0, 1}, {0, 2}, {1, 3}, {2, 3}, {3, 4}, {3, 5}, {4, 6}, {5, 6}}) {
     plan.edges.push_back({tail, head, kSymbolsInABurst, 1000});
@@ -67,7 +72,7 @@ Session make_session(const LoopbackMap& mesh, size_t number, Runtime& runtime) {
 class RelayHop final : public Hop {
  public:
   RelayHop(size_t symbol_bytes, size_t link_threads)
-      : geometry_{kSourceSymbols, static_cast<uint32_t>(symbol_bytes)},
+      : geometry_{kSourceSymbols, static_cast<uint32_t>(symbol_bytes), true},
         source_(Buffer::allocate(kSourceSymbols * symbol_bytes)),
         process_(mesh_, kRelay, link_threads) {
     source_thread_.call([&] {
@@ -107,8 +112,8 @@ class RelayHop final : public Hop {
 
  private:
   void check(const Buffer& bytes, size_t out) {
-    const wire::ParsedFrame parsed = wire::parse_frame(bytes).value();
-    const auto* frame = std::get_if<wire::SymbolsFrame>(&parsed);
+    const std::optional<wire::ParsedFrame> parsed = wire::parse_frame(bytes);
+    const auto* frame = parsed ? std::get_if<wire::SymbolsFrame>(&*parsed) : nullptr;
     if (frame == nullptr) return;
     const coding::TagKey& key = std::ranges::find(sessions_, frame->plan, &Session::id)->checkers[1 + out].key;
     RM_CHECK(key.verify(wire::tagged_bytes(frame->generation), frame->symbols));

@@ -36,7 +36,7 @@ RelayProcess::RelayProcess(const LoopbackMap& mesh, NodeId id, size_t link_threa
       }) {}
 
 void Neighbour::connect(io::EventLoop& loop, network::MapPtr map, network::Credentials credentials, size_t threads) {
-  links = io::TcpLinks::listen(loop, {.threads = threads}, std::move(map), std::move(credentials)).value();
+  links = io::UdpLinks::listen(loop, {.threads = threads}, std::move(map), std::move(credentials)).value();
   links->start(*this);
 }
 

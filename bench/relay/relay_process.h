@@ -1,6 +1,6 @@
 #pragma once
 
-#include "io/links.h"
+#include "io/links/links.h"
 #include "support/child.h"
 #include "support/loopback_map.h"
 #include "support/scratch_folder.h"
@@ -26,7 +26,7 @@ class Neighbour final : private wire::LinkListener {
   void connect(io::EventLoop& loop, network::MapPtr map, network::Credentials credentials, size_t threads = 0);
 
   std::function<void(const Buffer&)> take = [](const Buffer&) {};
-  std::unique_ptr<io::TcpLinks> links;
+  std::unique_ptr<io::UdpLinks> links;
 
  private:
   void on_link_up(NodeId) override {}

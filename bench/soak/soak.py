@@ -28,6 +28,8 @@ FAULT_MS = 5000
 ATTACK_MS = 2000
 # A batch that is retried after its name is forgotten is delivered twice, so this must outlast any backlog.
 NAME_RETENTION_SECONDS = 300
+# By default receipts are kept for years, and the disk is meant to grow.
+RECEIPT_RETENTION_SECONDS = 60
 
 
 def repeat_trace(trace_file: Path, until_ms: int) -> list[Row]:
@@ -95,7 +97,8 @@ def main() -> None:
     try:
         report.unlink(missing_ok=True)
         subprocess.run([PROGRAM, "lab", "run", write_workload(options), "--dir", options.dir / "run",
-                        "--report", report, "--name-retention", str(NAME_RETENTION_SECONDS), *lab_options])
+                        "--report", report, "--name-retention", str(NAME_RETENTION_SECONDS),
+                        "--receipt-retention", str(RECEIPT_RETENTION_SECONDS), *lab_options])
         passed = report.exists() and judge(json.loads(report.read_text()))
     except (OSError, ValueError) as error:
         sys.exit(f"soak: {error}")

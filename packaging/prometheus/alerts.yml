@@ -5,7 +5,7 @@ groups:
   - name: relaymesh-mesh
     rules:
       - alert: CloseAtRisk
-        expr: relaymesh_mesh_close_outlook{outlook=~"blocked|late"} == 1
+        expr: relaymesh_mesh_close_outlook{outlook=~"blocked|late|missed"} == 1
         for: 30s
         labels: {severity: critical}
         annotations:
@@ -16,6 +16,30 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "The gateway of {{ $labels.bank }} has stopped reporting."
+      - alert: MemberSilent
+        expr: relaymesh_mesh_silent_members > 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} members of the group of {{ $labels.bank }} have stopped reporting."
+      - alert: ShardsUnserved
+        expr: relaymesh_mesh_unserved_shards > 0
+        for: 15s
+        labels: {severity: critical}
+        annotations:
+          summary: "No member of {{ $labels.bank }} serves {{ $value }} of its shards."
+      - alert: RelaysDown
+        expr: relaymesh_mesh_relays{state="down"} > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} relays cannot be reached by their neighbours."
+      - alert: LinksDifferFromMap
+        expr: relaymesh_mesh_differing_links > 0
+        for: 30m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} links are slower or longer than the map says."
       - alert: RelaySuspect
         expr: max_over_time(relaymesh_mesh_suspect_accusers[5m]) > 0
         labels: {severity: warning}
@@ -72,6 +96,37 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "The inbox has no room for batches from {{ $labels.from }}."
+      - alert: BatchesUncollected
+        expr: |
+          relaymesh_inbox_uncollected_batches > 0
+            and changes(relaymesh_inbox_collected_through[10m]) == 0
+        for: 30m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} batches from {{ $labels.from }} have not been collected for half an hour."
+      - alert: FilesFailed
+        expr: relaymesh_folders_failed_files > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} files are in failed/{{ $labels.peer }}."
+      - alert: FilesWaiting
+        expr: relaymesh_folders_waiting_files > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} files for {{ $labels.peer }} wait in the hot folders."
+      - alert: StoreNearLimit
+        expr: relaymesh_store_limit_used / relaymesh_store_limit > 0.6
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "The store of {{ $labels.instance }} is near its limit of {{ $labels.limit }}."
+      - alert: BatchesWithOneCopy
+        expr: relaymesh_outbox_one_copy_batches > 0
+        for: 30m
+        labels: {severity: warning}
+        annotations:
+          summary: "Only {{ $labels.to }} has {{ $value }} of the batches sent to it."
       - alert: UndecodableGenerations
         expr: increase(relaymesh_inbox_undecodable_generations_total[5m]) > 0
         labels: {severity: warning}
@@ -93,6 +148,24 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "Another process with the same key has taken the place of {{ $labels.instance }}."
+      - alert: GroupWeakened
+        expr: relaymesh_group_member_answers == 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} does not hear member {{ $labels.member }} of its group."
+      - alert: GroupStopped
+        expr: relaymesh_group_unserved_shards > 0
+        for: 15s
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} finds {{ $value }} shards that no member serves."
+      - alert: EtcdUnusable
+        expr: relaymesh_group_register_failing == 1
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} cannot use etcd, so its group would not survive a failure."
       - alert: LedgerUnposted
         expr: relaymesh_unposted_ledger_pages > 1
         for: 1h
@@ -113,6 +186,16 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "The map accepts none of the keys of {{ $labels.instance }}."
+      - alert: CertificateExpiring
+        expr: relaymesh_certificate_expiry_timestamp_seconds - time() < 14 * 86400
+        labels: {severity: warning}
+        annotations:
+          summary: "The certificate of {{ $labels.instance }} expires within two weeks."
+      - alert: CredentialsNotReloaded
+        expr: relaymesh_credentials_reload_failed == 1
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} could not read its new tokens or certificate."
       - alert: NeighboursDown
         expr: relaymesh_neighbours_up < relaymesh_neighbours / 2
         for: 5m

@@ -1,75 +1,153 @@
 #include "admin/bill.h"
 
-#include "base/codec.h"
 #include "network/table.h"
+#include "planner/billing.h"
 
 namespace relaymesh::admin {
+namespace {
 
-Charge& Charge::operator+=(const Charge& other) {
+Amount at_price(uint64_t bytes, double price_per_gb) {
+  return {bytes, static_cast<double>(bytes) / 1e9 * price_per_gb};
+}
+
+void write(network::TableWriter& table, const Amount& amount) {
+  table.whole_number(amount.bytes).number(amount.dollars, kDollarDecimals);
+}
+
+const BillKey& column_names() {
+  static const BillKey names{"day", "carrier", "from", "to", "bank", "peer"};
+  return names;
+}
+
+}  // namespace
+
+Amount& Amount::operator+=(const Amount& other) {
   bytes += other.bytes;
-  rejected_bytes += other.rejected_bytes;
   dollars += other.dollars;
-  rejected_dollars += other.rejected_dollars;
   return *this;
 }
 
-Status Bill::add_day(node::Day day, ByteView pages) {
-  std::set<std::pair<NodeId, uint64_t>> seen;
-  for (Reader in(pages); !in.finished();) {
-    if (const Status added = add_page(day, in.blob(node::kMaxMessageBytes), seen); !added) {
-      return fail("the coordinator's ledger for {} cannot be trusted: {}", node::to_text(day), added.error().message);
-    }
+Charge& Charge::operator+=(const Charge& other) {
+  for (const auto part : {&Charge::sent, &Charge::rejected, &Charge::unverified, &Charge::on_the_wire,
+                          &Charge::of_unknown_payload, &Charge::three_copies}) {
+    this->*part += other.*part;
   }
-  return {};
+  payload_bytes += other.payload_bytes;
+  return *this;
 }
 
-Status Bill::add_page(node::Day day, ByteView signed_page, std::set<std::pair<NodeId, uint64_t>>& seen) {
-  const network::Network& network = map_.network;
-  RM_ASSIGN(const node::Report report, node::open_report(node::ReportKind::kLedgerPage, signed_page));
-  const auto holds_signer = [&](const auto& keys) { return std::ranges::count(keys, report.signer) > 0; };
-  if (!network.has(report.bank) || network.is_relay(report.bank) ||
-      !(holds_signer(map_.enrolment(report.bank).keys) || holds_signer(map_.enrolment(report.bank).former_keys))) {
-    return fail("a page is signed by {}, which was never its bank's key", to_hex(report.signer));
-  }
-  RM_ASSIGN(const node::LedgerPage page, node::decode_ledger_page(report.body));
-  if (page.day != day || !seen.emplace(report.bank, page.id).second)
-    return fail("a page is there twice, or is another day's");
+std::optional<BillKey> Bill::key_of(const CheckedPage& checked, const node::BilledLink& link) const {
+  if (carrier_ && link.carrier != *carrier_) return std::nullopt;
+  const auto name = [&](bool shown, NodeId node) { return shown ? map_.network.node(node).name : ""; };
+  return BillKey{grouping_.day ? node::to_text(checked.page.day) : "",
+                 grouping_.carrier ? link.carrier : "",
+                 name(grouping_.link, link.from),
+                 name(grouping_.link, link.to),
+                 name(grouping_.bank, checked.bank),
+                 name(grouping_.peer && link.peer, link.peer.value_or(NodeId{}))};
+}
 
-  const BillKey of_page{.day = grouping_.day ? node::to_text(day) : "",
-                        .bank = grouping_.bank ? network.node(report.bank).name : ""};
-  for (const auto& [link, counts] : page.lines) {
-    if (!network.has(std::max(link.from, link.to))) return fail("a page names a node that is not in the map");
-    if (carrier_ && link.carrier != *carrier_) continue;
-    BillKey key = of_page;
-    if (grouping_.carrier) key.carrier = link.carrier;
-    if (grouping_.link) std::tie(key.from, key.to) = std::tie(network.node(link.from).name, network.node(link.to).name);
-    const auto dollars = [price = link.price_per_gb](uint64_t bytes) {
-      return static_cast<double>(bytes) / 1e9 * price;
-    };
-    rows_[std::move(key)] +=
-        {counts.bytes, counts.rejected_bytes, dollars(counts.bytes), dollars(counts.rejected_bytes)};
+void Bill::add(const CheckedPage& checked) {
+  for (const auto& [link, counts] : checked.page.lines) {
+    const std::optional<BillKey> key = key_of(checked, link);
+    if (!key) continue;
+    const Amount on_the_wire = at_price(std::max(counts.bytes, counts.ip_bytes), link.price_per_gb);
+    rows_[*key] += {.sent = at_price(counts.bytes, link.price_per_gb),
+                    .rejected = at_price(counts.rejected_bytes, link.price_per_gb),
+                    .unverified = at_price(checked.verified ? 0 : counts.bytes, link.price_per_gb),
+                    .on_the_wire = on_the_wire,
+                    .of_unknown_payload = checked.page.place.sequence == 0 ? on_the_wire : Amount()};
   }
-  return {};
+}
+
+const std::optional<planner::Plan>& Bill::three_copies(const network::Map& map, NodeId from, NodeId to) {
+  const auto [entry, fresh] = copies_.try_emplace({map.version, from, to});
+  if (fresh && from != to && !map.network.is_relay(to)) {
+    const auto graph = graphs_.try_emplace(map.version, map.network, planner::conditions_of(map)).first;
+    const network::Session* session = map.network.find_session(from, to);
+    entry->second = planner::full_copies(graph->second, session != nullptr ? *session : network::Session{from, to}, 3);
+  }
+  return entry->second;
+}
+
+void Bill::add_payload(const CheckedPage& checked) {
+  const network::Map& map = checked.map != nullptr ? *checked.map : map_;
+  for (const auto& [peer, bytes] : checked.page.payload_bytes) {
+    payload_bytes_ += bytes;
+    if (const auto key = key_of(checked, {.peer = peer}); key && !grouping_.carrier && !grouping_.link) {
+      rows_[*key].payload_bytes += bytes;
+    }
+    const std::optional<planner::Plan>& plan = three_copies(map, checked.bank, peer);
+    if (!plan) continue;
+    for (const planner::PlanLink& hop : plan->links) {
+      const network::Link& link = map.network.link(planner::link_id(map.network, hop));
+      const auto key = key_of(checked, {link.from, link.to, 0, carrier_of(map.network, link), peer});
+      for (uint32_t copy = 0; key && copy < hop.symbols; ++copy)
+        rows_[*key].three_copies += at_price(bytes, link.price_per_gb);
+    }
+  }
+}
+
+std::vector<std::string_view> Bill::cells_of(const BillKey& key) const {
+  std::vector<std::string_view> cells;
+  if (grouping_.day) cells.push_back(key.day);
+  if (grouping_.carrier) cells.push_back(key.carrier);
+  if (grouping_.link) cells.insert(cells.end(), {key.from, key.to});
+  if (grouping_.bank) cells.push_back(key.bank);
+  if (grouping_.peer) cells.push_back(key.peer);
+  return cells;
 }
 
 std::string Bill::csv() const {
-  const auto shown = [this](const BillKey& key) {
-    std::vector<std::string_view> cells;
-    if (grouping_.day) cells.push_back(key.day);
-    if (grouping_.carrier) cells.push_back(key.carrier);
-    if (grouping_.link) cells.insert(cells.end(), {key.from, key.to});
-    if (grouping_.bank) cells.push_back(key.bank);
-    return cells;
-  };
-  const BillKey names{"day", "carrier", "from", "to", "bank"};
-  std::vector<std::string_view> header = shown(names);
-  header.insert(header.end(), {"bytes", "dollars", "rejected_bytes", "rejected_dollars"});
+  std::vector<std::string_view> header = cells_of(column_names());
+  header.insert(header.end(), {"bytes", "dollars", "rejected_bytes", "rejected_dollars", "ip_bytes", "ip_dollars",
+                               "unverified_bytes", "unverified_dollars"});
   network::TableWriter table(header);
   for (const auto& [key, charge] : rows_) {
-    for (const std::string_view cell : shown(key)) table.text(cell);
-    table.whole_number(charge.bytes).number(charge.dollars, kDollarDecimals);
-    table.whole_number(charge.rejected_bytes).number(charge.rejected_dollars, kDollarDecimals).end_row();
+    for (const std::string_view cell : cells_of(key)) table.text(cell);
+    for (const Amount& amount : {charge.sent, charge.rejected, charge.on_the_wire, charge.unverified})
+      write(table, amount);
+    table.end_row();
   }
+  return table.csv();
+}
+
+double Bill::declared_mbps(const BillKey& key) const {
+  const std::optional<NodeId> from = map_.network.find_node(key.bank);
+  const std::optional<NodeId> to = map_.network.find_node(key.peer);
+  const network::Session* session = from && to ? map_.network.find_session(*from, *to) : nullptr;
+  return session != nullptr ? session->mbps : 0;
+}
+
+std::string Bill::statement_csv(double seconds) const {
+  const bool has_payload = !grouping_.carrier && !grouping_.link && !carrier_;
+  const bool has_rates = has_payload && grouping_.peer && !grouping_.day && seconds > 0;
+  std::vector<std::string_view> header = cells_of(column_names());
+  header.insert(header.end(), {"payload_bytes", "ip_bytes", "ip_dollars", "three_copies_dollars", "saved_dollars",
+                               "saved_percent", "unverified_dollars"});
+  if (has_rates) header.insert(header.end(), {"mean_mbps", "declared_mbps"});
+  network::TableWriter table(header);
+  const auto write_row = [&](const Charge& charge, bool with_payload, double declared) {
+    with_payload ? table.whole_number(charge.payload_bytes) : table.text("");
+    write(table, charge.on_the_wire);
+    const double saved = charge.three_copies.dollars - charge.on_the_wire.dollars + charge.of_unknown_payload.dollars;
+    table.number(charge.three_copies.dollars, kDollarDecimals).number(saved, kDollarDecimals);
+    charge.three_copies.dollars > 0 ? table.number(100 * saved / charge.three_copies.dollars, 1) : table.text("");
+    table.number(charge.unverified.dollars, kDollarDecimals);
+    if (has_rates) table.number(static_cast<double>(charge.payload_bytes) * 8e-6 / seconds, 6).number(declared);
+    table.end_row();
+  };
+  Charge total;
+  double all_declared = 0;
+  for (const auto& [key, charge] : rows_) {
+    for (const std::string_view cell : cells_of(key)) table.text(cell);
+    write_row(charge, has_payload, declared_mbps(key));
+    all_declared += declared_mbps(key);
+    total += charge;
+  }
+  for (size_t cell = 0; cell < cells_of({}).size(); ++cell) table.text(cell == 0 ? "Total" : "");
+  total.payload_bytes = payload_bytes_;
+  write_row(total, true, all_declared);
   return table.csv();
 }
 

@@ -1,8 +1,7 @@
 #pragma once
 
-#include <set>
-
-#include "node/messages.h"
+#include "admin/ledger.h"
+#include "planner/baselines.h"
 
 namespace relaymesh::admin {
 
@@ -15,6 +14,7 @@ struct Grouping {
   bool carrier = false;
   bool link = false;
   bool bank = false;
+  bool peer = false;
 };
 
 /// The fields that the grouping leaves out are empty.
@@ -24,15 +24,30 @@ struct BillKey {
   std::string from;
   std::string to;
   std::string bank;
+  std::string peer;
 
   auto operator<=>(const BillKey&) const = default;
 };
 
-struct Charge {
-  uint64_t bytes = 0;
-  uint64_t rejected_bytes = 0;
+/// Bytes at their prices. No number of pages can overflow the count.
+struct Amount {
+  __uint128_t bytes = 0;
   double dollars = 0;
-  double rejected_dollars = 0;
+
+  Amount& operator+=(const Amount& other);
+};
+
+struct Charge {
+  Amount sent;
+  Amount rejected;     ///< A part of `sent`.
+  Amount unverified;   ///< A part of `sent`.
+  Amount on_the_wire;  ///< `sent` in IP bytes.
+  /// The part of that from pages of format 1, whose payload is not known.
+  Amount of_unknown_payload;
+  /// What the payload would have taken as three copies.
+  Amount three_copies;
+  /// Zero where rows are told apart by carrier or link, since payload has neither.
+  __uint128_t payload_bytes = 0;
 
   Charge& operator+=(const Charge& other);
 };
@@ -40,23 +55,34 @@ struct Charge {
 /// Sums the banks' ledger pages.
 class Bill {
  public:
-  /// With a `carrier`, only that carrier's links count. The map outlives the bill.
+  /// With a `carrier`, only that carrier's links count. The newest map and those of the pages outlive the bill.
   Bill(const network::Map& map, Grouping grouping, std::optional<std::string> carrier)
       : map_(map), grouping_(grouping), carrier_(std::move(carrier)) {}
 
-  /// Takes a day's pages as the coordinator serves them. Each must be signed by a key that its bank has or had.
-  Status add_day(node::Day day, ByteView pages);
+  void add(const CheckedPage& checked);
+  /// Only a statement needs this.
+  void add_payload(const CheckedPage& checked);
 
   [[nodiscard]] const std::map<BillKey, Charge>& rows() const { return rows_; }
   [[nodiscard]] std::string csv() const;
+  /// Sets the bill beside three copies of its payload, and ends with a row of totals. A session's mean rate
+  /// over these seconds comes beside its declared one.
+  [[nodiscard]] std::string statement_csv(double seconds) const;
 
  private:
-  Status add_page(node::Day day, ByteView signed_page, std::set<std::pair<NodeId, uint64_t>>& seen);
+  /// Nothing for another carrier's link.
+  [[nodiscard]] std::optional<BillKey> key_of(const CheckedPage& checked, const node::BilledLink& link) const;
+  [[nodiscard]] std::vector<std::string_view> cells_of(const BillKey& key) const;
+  [[nodiscard]] double declared_mbps(const BillKey& key) const;
+  const std::optional<planner::Plan>& three_copies(const network::Map& map, NodeId from, NodeId to);
 
   const network::Map& map_;
   Grouping grouping_;
   std::optional<std::string> carrier_;
   std::map<BillKey, Charge> rows_;
+  __uint128_t payload_bytes_ = 0;
+  std::map<uint64_t, planner::PricedGraph> graphs_;  ///< By version of the map.
+  std::map<std::tuple<uint64_t, NodeId, NodeId>, std::optional<planner::Plan>> copies_;
 };
 
 }  // namespace relaymesh::admin

@@ -1,136 +1,142 @@
 #include "admin/invoice.h"
 
-#include <boost/algorithm/string/predicate.hpp>
-#include <cmath>
-
-#include "network/table.h"
+#include <algorithm>
 
 namespace relaymesh::admin {
 namespace {
 
-using network::Row;
+constexpr double kPriceSlack = 1.001;
 
-constexpr double kMostBytes = 1e18;
-constexpr double kMostDollars = 1e12;
-
-/// Half a unit in the last decimal that the value needs.
-double rounding_of(double value, int least_decimals) {
-  constexpr int kMostDecimals = 9;
-  int decimals = least_decimals;
-  const auto fits = [&] {
-    const double scaled = value * std::pow(10, decimals);
-    return std::abs(scaled - std::round(scaled)) < 1e-6;
-  };
-  while (decimals < kMostDecimals && !fits()) ++decimals;
-  return std::pow(10, -decimals) / 2;
-}
-
-struct InvoiceRow {
+struct Verdict {
   BillKey key;
+  std::string_view finding;
   double bytes = 0;
-  std::optional<double> dollars;
+  double dollars = 0;
+  Amount counted;
+  Amount rejected;
+  /// The most that it could be for with no rounding in the carrier's favour, and what its rounding may add.
+  double due_dollars = 0;
+  double rounding_dollars = 0;
+  std::string description;
+
+  [[nodiscard]] bool is_disputed() const { return finding != "ok" && finding != "credit" && finding != "agreed_fee"; }
 };
 
-Result<InvoiceRow> read_row(const Row& row, node::Day first, node::Day last) {
-  InvoiceRow read{
-      {.day = std::string(row.text("day")), .from = std::string(row.text("from")), .to = std::string(row.text("to"))}};
-  if (read.key.from.empty() || read.key.to.empty()) return row.fault("from and to must name the link's two ends");
-  if (!read.key.day.empty()) {
-    const std::optional<node::Day> day = node::parse_day(read.key.day);
-    if (!day) return row.fault("day is '{:.40}'; write it as YYYY-MM-DD", read.key.day);
-    if (*day < first || *day > last) return row.fault("{} is outside the period; set --from and --to", read.key.day);
-  }
-  if (!row.text("bytes").empty()) {
-    RM_ASSIGN(read.bytes, row.number("bytes", 0, kMostBytes));
-  } else if (!row.text("gb").empty()) {
-    RM_ASSIGN(const double gb, row.number("gb", 0, kMostBytes / 1e9));
-    read.bytes = gb * 1e9;
-  } else {
-    return row.fault("there is no quantity; give it in a column named gb or bytes");
-  }
-  if (!row.text("dollars").empty()) {
-    RM_ASSIGN(read.dollars, row.number("dollars", 0, kMostDollars));
-  }
-  return read;
-}
+double per_byte(const Amount& amount) { return amount.dollars / static_cast<double>(amount.bytes); }
 
-bool is_total(const Row& row) {
-  const auto says_total = [&](std::string_view column) { return boost::istarts_with(row.text(column), "total"); };
-  return row.text("to").empty() && (says_total("from") || says_total("day"));
-}
-
-/// By the ledger, which knows the prices of the time, or else by today's map. Nothing for an unknown link.
-std::optional<double> price_per_byte(const BillKey& key, const Charge& counted, const network::Network& network) {
-  if (counted.bytes > 0) return counted.dollars / static_cast<double>(counted.bytes);
+/// By the signed maps of the time, or else by today's. Nothing for a link that none of them has.
+std::optional<double> signed_price(const BillKey& key, const Charge& counted, const network::Network& network) {
+  const Amount verified{counted.sent.bytes - counted.unverified.bytes,
+                        counted.sent.dollars - counted.unverified.dollars};
+  if (verified.bytes > 0) return per_byte(verified);
   const std::optional<NodeId> from = network.find_node(key.from);
   const std::optional<NodeId> to = network.find_node(key.to);
   const std::optional<LinkId> link = from && to ? network.find_link(*from, *to) : std::nullopt;
   return link ? std::optional(network.link(*link).price_per_gb / 1e9) : std::nullopt;
 }
 
-std::string_view judge(const InvoiceLine& line, const Charge& counted, std::optional<double> price,
-                       Tolerance tolerance) {
-  constexpr double kPriceSlack = 1.001;
-  if (!price) return "unknown_link";
-  const double honest_bytes =
-      static_cast<double>(counted.bytes) * (1 + tolerance.percent / 100) + tolerance.allowance_bytes;
-  if (line.bytes - line.rounding_bytes > honest_bytes) return "too_many_bytes";
-  const double agreed_dollars = (line.bytes + line.rounding_bytes) * *price * kPriceSlack;
-  return line.dollars && *line.dollars - line.rounding_dollars > agreed_dollars ? "price_too_high" : "ok";
+class Judge {
+ public:
+  Judge(const Invoice& invoice, const network::Network& network, Terms terms)
+      : invoice_(invoice), network_(network), terms_(terms) {}
+
+  [[nodiscard]] Verdict line(const BillKey& key, const InvoiceLine& line, const Charge& charge) const {
+    const std::optional<double> price = signed_price(key, charge, network_);
+    Verdict verdict = at_price(line, charge, price);
+    if (verdict.is_disputed() && verdict.finding != "too_many_bytes" && charge.unverified.bytes > 0) {
+      if (Verdict claimed = at_price(line, charge, per_byte(charge.sent)); !price || !claimed.is_disputed())
+        verdict = claimed;
+      if (!verdict.is_disputed()) verdict.finding = "price_unverified";
+    }
+    verdict.key = key;
+    return verdict;
+  }
+
+ private:
+  /// The rounding of many rows mostly cancels. So it never adds more than one row's and the tolerance.
+  [[nodiscard]] double slack(const InvoiceLine& line, double rounding, double ledger) const {
+    return std::min(static_cast<double>(line.rows) * rounding, rounding + ledger * terms_.percent / 100);
+  }
+
+  [[nodiscard]] Verdict at_price(const InvoiceLine& line, const Charge& charge, std::optional<double> known) const {
+    const double price = known.value_or(0) * kPriceSlack;
+    const Amount& counted = terms_.meters_ip ? charge.on_the_wire : charge.sent;
+    const auto counted_bytes = static_cast<double>(counted.bytes);
+    const double honest_bytes = counted_bytes * (1 + terms_.percent / 100) + terms_.allowance_bytes;
+    const double slack_bytes = slack(line, invoice_.rounding_bytes, counted_bytes);
+    Verdict verdict{{},      "ok",           line.bytes, line.dollars.value_or(line.bytes * known.value_or(0)),
+                    counted, charge.rejected};
+    verdict.due_dollars = std::min(line.bytes + slack_bytes, honest_bytes) * price;
+    const double slack_dollars = slack(line, invoice_.rounding_dollars, counted.dollars);
+    verdict.rounding_dollars = slack_dollars + slack_bytes * price;
+    const double most_dollars = std::max(std::min(line.bytes, honest_bytes) + slack_bytes, 0.0) * price + slack_dollars;
+    if (verdict.dollars > most_dollars) verdict.finding = "price_too_high";
+    if (line.bytes > honest_bytes + slack_bytes) verdict.finding = "too_many_bytes";
+    if (!known) verdict.finding = "unknown_link";
+    return verdict;
+  }
+
+  const Invoice& invoice_;
+  const network::Network& network_;
+  Terms terms_;
+};
+
+/// Each line may be rounded up, but not all of them: together they may gain one line's rounding.
+void dispute_one_sided_rounding(std::vector<Verdict>& verdicts) {
+  double gained = 0;
+  double allowed = 0;
+  for (const Verdict& verdict : verdicts) {
+    if (verdict.is_disputed()) continue;
+    gained += verdict.dollars - verdict.due_dollars;
+    allowed = std::max(allowed, verdict.rounding_dollars);
+  }
+  if (gained <= allowed) return;
+  for (Verdict& verdict : verdicts) {
+    if (!verdict.is_disputed() && verdict.dollars > verdict.due_dollars) verdict.finding = "rounded_up";
+  }
+}
+
+void add_extras(const Invoice& invoice, double agreed_fees, std::vector<Verdict>& verdicts) {
+  for (const InvoiceExtra& extra : invoice.extras) {
+    Verdict& verdict = verdicts.emplace_back(
+        Verdict{.finding = "credit", .bytes = extra.bytes, .dollars = extra.dollars, .description = extra.description});
+    if (extra.kind == InvoiceExtra::Kind::kFalseTotal) verdict.finding = "false_total";
+    if (extra.kind != InvoiceExtra::Kind::kFee) continue;
+    verdict.counted.dollars = std::min(extra.dollars, agreed_fees);
+    verdict.finding = extra.dollars <= agreed_fees + 1e-9 ? "agreed_fee" : "fee";
+    agreed_fees -= verdict.counted.dollars;
+  }
 }
 
 }  // namespace
 
-Result<Invoice> read_invoice(const std::filesystem::path& path, node::Day first, node::Day last) {
-  RM_ASSIGN(const auto table,
-            network::Table::read(path, {.required = {"from", "to"}, .optional = {"gb", "bytes", "dollars", "day"}}));
-  std::vector<InvoiceRow> rows;
-  // The finest digit anywhere in a column is the invoice's precision, since spreadsheets drop trailing zeros.
-  double rounding_gb = rounding_of(0, 0);
-  double rounding_dollars = rounding_of(0, 2);
-  for (const Row& row : table.rows()) {
-    if (is_total(row)) continue;
-    RM_ASSIGN(rows.emplace_back(), read_row(row, first, last));
-    const InvoiceRow& read = rows.back();
-    if (read.key.day.empty() != rows.front().key.day.empty()) return row.fault("give a day on every row, or on none");
-    if (read.dollars.has_value() != rows.front().dollars.has_value())
-      return row.fault("give dollars on every row, or on none");
-    rounding_gb = std::min(rounding_gb, row.text("bytes").empty() ? rounding_of(read.bytes / 1e9, 0) : 0);
-    rounding_dollars = std::min(rounding_dollars, rounding_of(read.dollars.value_or(0), 2));
-  }
-  if (rows.empty()) return fail("{} has no rows under its header", path.string());
-
-  Invoice invoice{.by_day = !rows.front().key.day.empty()};
-  for (const InvoiceRow& row : rows) {
-    InvoiceLine& line = invoice.lines[row.key];
-    line.bytes += row.bytes;
-    if (row.dollars) line.dollars = line.dollars.value_or(0) + *row.dollars;
-    line.rounding_bytes += rounding_gb * 1e9;
-    line.rounding_dollars += rounding_dollars;
-  }
-  return invoice;
-}
-
-Comparison compare(const Invoice& invoice, const Bill& ledger, const network::Network& network, Tolerance tolerance) {
-  network::TableWriter table({"day", "from", "to", "finding", "invoiced_bytes", "ledger_bytes", "invoiced_dollars",
-                              "ledger_dollars", "over_billed_dollars", "rejected_bytes", "rejected_dollars"});
-  Comparison result;
+Comparison compare(const Invoice& invoice, const Bill& ledger, const network::Network& network, Terms terms) {
+  const Judge judge(invoice, network, terms);
+  std::vector<Verdict> verdicts;
   for (const auto& [key, line] : invoice.lines) {
     const auto found = ledger.rows().find(key);
-    const Charge counted = found != ledger.rows().end() ? found->second : Charge();
-    const std::optional<double> price = price_per_byte(key, counted, network);
-    const std::string_view finding = judge(line, counted, price, tolerance);
-    const double invoiced_dollars = line.dollars.value_or(line.bytes * price.value_or(0));
-    const double over_billed = finding == "ok" ? 0 : std::max(invoiced_dollars - counted.dollars, 0.0);
+    verdicts.push_back(judge.line(key, line, found != ledger.rows().end() ? found->second : Charge()));
+  }
+  dispute_one_sided_rounding(verdicts);
+  add_extras(invoice, terms.agreed_fees, verdicts);
 
-    table.text(key.day).text(key.from).text(key.to).text(finding).number(line.bytes, 0).whole_number(counted.bytes);
-    for (const double dollars : {invoiced_dollars, counted.dollars, over_billed})
+  network::TableWriter table({"day", "from", "to", "finding", "invoiced_bytes", "ledger_bytes", "invoiced_dollars",
+                              "ledger_dollars", "over_billed_dollars", "rejected_bytes", "rejected_dollars",
+                              "description"});
+  Comparison result{.lines = verdicts.size()};
+  for (const Verdict& verdict : verdicts) {
+    const double over_billed = verdict.is_disputed() ? std::max(verdict.dollars - verdict.counted.dollars, 0.0) : 0;
+    table.text(verdict.key.day).text(verdict.key.from).text(verdict.key.to).text(verdict.finding);
+    table.number(verdict.bytes, 0).whole_number(verdict.counted.bytes);
+    for (const double dollars : {verdict.dollars, verdict.counted.dollars, over_billed})
       table.number(dollars, kDollarDecimals);
-    table.whole_number(counted.rejected_bytes).number(counted.rejected_dollars, kDollarDecimals).end_row();
-    if (finding != "ok") ++result.disputed_lines;
-    result.invoiced_dollars += invoiced_dollars;
+    table.whole_number(verdict.rejected.bytes).number(verdict.rejected.dollars, kDollarDecimals);
+    table.text(verdict.description).end_row();
+    result.disputed_lines += verdict.is_disputed() ? 1 : 0;
+    result.invoiced_dollars += verdict.dollars;
     result.over_billed_dollars += over_billed;
-    result.ledger += counted;
+    result.ledger += verdict.counted;
+    result.rejected += verdict.rejected;
   }
   result.csv = table.csv();
   return result;

@@ -6,6 +6,7 @@
 
 #include "network/signed_map.h"
 #include "planner/allocation.h"
+#include "planner/billing.h"
 
 namespace relaymesh::admin {
 namespace {
@@ -34,6 +35,8 @@ std::string pair_name(const Network& network, const auto& item) {
   return network.node(item.from).name + ">" + network.node(item.to).name;
 }
 
+std::string listed(const std::vector<std::string>& items) { return fmt::format("[{}]", fmt::join(items, " ")); }
+
 bool has(const std::vector<crypto::PublicKey>& keys, const crypto::PublicKey& key) {
   return std::ranges::count(keys, key) > 0;
 }
@@ -45,7 +48,13 @@ void compare_keys(ChangeList& changes, const std::string& subject, const Enrolme
                 has(before.former_keys, key) ? "was withdrawn, and is BACK" : "is added");
   }
   for (const crypto::PublicKey& key : before.keys) {
-    if (!has(after.keys, key)) changes.add("{}: key {} is withdrawn", subject, to_hex(key));
+    if (after.standing(key) == network::KeyStanding::kRetired)
+      changes.add("{}: key {} is withdrawn", subject, to_hex(key));
+  }
+  for (const crypto::PublicKey& key : after.former_keys) {
+    const bool revoked = after.revocation(key) != nullptr;
+    if (revoked == (before.revocation(key) != nullptr)) continue;
+    changes.add("{}: key {} is {}", subject, to_hex(key), revoked ? "withdrawn and REVOKED" : "no longer revoked");
   }
   if (!before.keys.empty() && !after.keys.empty() && before.keys.front() != after.keys.front()) {
     changes.add("{}: now signs with {}", subject, to_hex(after.keys.front()));
@@ -65,10 +74,14 @@ void compare_node(ChangeList& changes, NodeId id, const Map& before, const Map& 
   const network::Node& old = before.network.node(id);
   changes.compare(subject, "carrier", old.carrier, node.carrier);
   changes.compare(subject, "region", old.region, node.region);
+  changes.compare(subject, "tags", listed(old.tags), listed(node.tags));
   changes.compare(subject, "capacity_mbps", old.capacity_mbps, node.capacity_mbps);
   changes.compare(subject, "address", before.enrolment(id).address, enrolment.address);
   if (before.enrolment(id).draining != enrolment.draining) {
     changes.add("{} {} draining", subject, enrolment.draining ? "starts" : "stops");
+  }
+  if (before.enrolment(id).closing != enrolment.closing) {
+    changes.add("{} {} closing", subject, enrolment.closing ? "starts" : "stops");
   }
   compare_keys(changes, subject, before.enrolment(id), enrolment);
 }
@@ -85,6 +98,9 @@ void compare_sessions(ChangeList& changes, const Network& before, const Network&
     changes.compare(subject, "z", old->z, session.z);
     changes.compare(subject, "unit", name_of(old->unit), name_of(session.unit));
     changes.compare(subject, "surplus", name_of(old->surplus), name_of(session.surplus));
+    changes.compare(subject, "only", listed(old->policy.only), listed(session.policy.only));
+    changes.compare(subject, "avoid", listed(old->policy.avoid), listed(session.policy.avoid));
+    if (old->closing != session.closing) changes.add("{} {} closing", subject, session.closing ? "starts" : "stops");
   }
   for (const network::Session& session : before.sessions()) {
     if (after.find_session(session.from, session.to) == nullptr)
@@ -109,30 +125,41 @@ void compare_links(ChangeList& changes, const Network& before, const Network& af
   }
 }
 
-planner::Allocation allocate(const Map& map, bool recoding) {
-  if (map.network.sessions().empty()) return {};
-  return planner::allocate(map.network,
-                           {.recoding = recoding, .conditions = {.closed_relays = network::closed_relays(map)}});
+void compare_contracts(ChangeList& changes, const Network& before, const Network& after) {
+  std::map<std::string, std::pair<double, double>> commits;
+  for (const network::Contract& old : before.contracts()) commits[old.carrier].first = old.commit_dollars_per_month;
+  for (const network::Contract& next : after.contracts()) commits[next.carrier].second = next.commit_dollars_per_month;
+  for (const auto& [carrier, dollars] : commits) {
+    changes.compare("carrier " + carrier, "commit_dollars_per_month", dollars.first, dollars.second);
+  }
 }
 
-Forecast forecast(const planner::Allocation& allocation) {
-  constexpr double kGbPerHourPerMbps = 3600 / 8e3;
+planner::Allocation allocate(const Map& map, bool recoding) {
+  if (map.network.sessions().empty()) return {};
+  return planner::allocate(map.network, {.recoding = recoding, .conditions = planner::conditions_of(map)});
+}
+
+Forecast forecast(const Network& network, const planner::Allocation& allocation) {
   Forecast total{.sessions = allocation.verdicts.size()};
-  for (const planner::Verdict& verdict : allocation.verdicts) {
+  for (size_t place = 0; place < allocation.verdicts.size(); ++place) {
+    const planner::Verdict& verdict = allocation.verdicts[place];
     if (verdict.slowed_by) ++total.slowed;
     if (!verdict.advice) {
       ++total.infeasible;
       continue;
     }
     total.reserved_mbps += verdict.advice->reserved_mbps;
-    total.dollars_per_hour += verdict.advice->reserved_mbps * kGbPerHourPerMbps * verdict.advice->optimum_per_gb;
+    total.dollars_per_hour += planner::dollars_per_hour(network, network.sessions()[place], *verdict.advice);
   }
   return total;
 }
 
 std::string explain(const Network& network, const network::Session& session, const planner::Refusal& refusal) {
-  if (refusal.cut.empty()) return pair_name(network, session) + " has no route that carries it";
-  return fmt::format("{} at z={} is limited by the {} {}", pair_name(network, session), session.z,
+  const std::string name = pair_name(network, session);
+  if (refusal.reason == planner::RefusalReason::kNotFound) return name + " may have a plan, but the search gave up";
+  if (refusal.reason == planner::RefusalReason::kPolicy) return name + " has too few routes that its policy allows";
+  if (refusal.cut.empty()) return name + " has no route that carries it";
+  return fmt::format("{} at z={} is limited by the {} {}", name, session.z,
                      refusal.reason == planner::RefusalReason::kCut ? "cut" : "capacity of",
                      fmt::join(network.names(refusal.cut), ", "));
 }
@@ -146,19 +173,50 @@ std::vector<std::string> list_changes(const Map& before, const Map& after) {
   }
   compare_sessions(changes, before.network, after.network);
   compare_links(changes, before.network, after.network);
+  compare_contracts(changes, before.network, after.network);
+  changes.compare("the mesh", "wire version", before.wire_version, after.wire_version);
   return changes.take();
+}
+
+std::vector<std::string> list_warnings(const Map& before, const Map& after) {
+  ChangeList warnings;
+  for (const network::Session& session : before.network.sessions()) {
+    if (session.closing || after.network.find_session(session.from, session.to) != nullptr) continue;
+    warnings.add(
+        "session {} is removed without closing first, so its pending batches wait until it returns. To deliver them, "
+        "set its state to closing, and remove it once it is empty",
+        pair_name(before.network, session));
+  }
+  for (size_t place = 0; place < before.enrolments.size(); ++place) {
+    const Enrolment& now = after.enrolments[place];
+    const bool replaced = !now.keys.empty() && std::ranges::any_of(before.enrolments[place].keys, [&](const auto& key) {
+      return now.revocation(key) != nullptr;
+    });
+    if (!replaced || after.network.is_relay(static_cast<NodeId>(place))) continue;
+    warnings.add(
+        "whoever holds the new key of {} gets that bank's batches, so another firm needs another id. The old key is "
+        "revoked: its receipts will say so, and it cannot restore a lost disk. If it was only lost, list it in "
+        "retired_keys",
+        after.network.nodes()[place].name);
+  }
+  return warnings.take();
 }
 
 Effect forecast_effect(const Map& before, const Map& after, bool recoding) {
   const planner::Allocation earlier = allocate(before, recoding);
   const planner::Allocation later =
       network::planning_digest(before) == network::planning_digest(after) ? earlier : allocate(after, recoding);
-  Effect effect{.before = forecast(earlier), .after = forecast(later)};
+  Effect effect{.before = forecast(before.network, earlier), .after = forecast(after.network, later)};
+  const planner::Conditions conditions = planner::conditions_of(after);
   for (size_t place = 0; place < later.verdicts.size(); ++place) {
     const network::Session& session = after.network.sessions()[place];
     const network::Session* old = before.network.find_session(session.from, session.to);
     const planner::Verdict* was = old != nullptr ? &earlier.verdicts[old - before.network.sessions().data()] : nullptr;
     const planner::Verdict& is = later.verdicts[place];
+    if (const std::vector<NodeId> relays = planner::draining_in_use(conditions, is); !relays.empty()) {
+      effect.still_draining.push_back(fmt::format("{} cannot do without {}", pair_name(after.network, session),
+                                                  fmt::join(after.network.names(relays), ", ")));
+    }
     if (!is.advice && (was == nullptr || was->advice)) {
       effect.newly_infeasible.push_back(explain(after.network, session, is.advice.error()));
     } else if (is.slowed_by && (was == nullptr || !was->slowed_by)) {

@@ -7,7 +7,7 @@
 
 namespace relaymesh::admin {
 
-/// Writes the four files from which `build_map` makes this map again. It replaces none.
+/// Writes the files from which `build_map` makes this map again. It replaces none.
 Status export_map(const network::Map& map, const std::filesystem::path& folder);
 
 }  // namespace relaymesh::admin

@@ -24,6 +24,7 @@ Attacker::Attacker(Runtime& runtime, wire::Links& links, Underlay& underlay, pro
       random(runtime.random().fork()) {}
 
 void Attacker::observe(const Outgoing& outgoing) {
+  last_member_[outgoing.to] = outgoing.frame.member;
   if (!outgoing.frame.body.empty()) return;
   if (wire::is_plan(outgoing.frame.head)) {
     const wire::Plan seen = std::get<wire::SignedPlan>(outgoing.parse()).plan;

@@ -29,7 +29,10 @@ class Attacker {
   [[nodiscard]] const std::vector<Outgoing>& old_control() const { return old_control_; }
 
   /// In place of a frame that the core sent.
-  void pass(Outgoing outgoing) { links.send(outgoing.to, std::move(outgoing.frame)); }
+  void pass(Outgoing outgoing) {
+    if (outgoing.frame.member == 0) outgoing.frame.member = last_member_[outgoing.to];
+    links.send(outgoing.to, std::move(outgoing.frame));
+  }
   /// Beyond what the core sent. Does nothing if the link is down.
   void inject(Outgoing outgoing);
 
@@ -51,6 +54,7 @@ class Attacker {
   std::set<NodeId> connected;
 
  private:
+  std::map<NodeId, wire::Member> last_member_;  ///< Takes the frames that a tactic has made itself.
   std::map<wire::PlanId, wire::Plan> plans_;
   std::deque<wire::PlanId> plan_order_;
   std::vector<Outgoing> old_control_;

@@ -4,9 +4,10 @@ namespace relaymesh::adversary {
 namespace {
 
 /// In the order of Misbehaviour.
-constexpr std::array kTactics{make_flipper, make_forger,  make_replayer, make_dropper, make_selective_dropper,
-                              make_delayer, make_staller, make_flooder,  make_liar,    make_false_topper};
-static_assert(kTactics.size() == kMisbehaviourNames.size());
+constexpr std::array kTactics{make_flipper, make_forger,      make_replayer, make_dropper, make_selective_dropper,
+                              make_delayer, make_staller,     make_flooder,  make_liar,    make_false_topper,
+                              make_hoarder, make_rumourmonger};
+static_assert(kTactics.size() == static_cast<size_t>(Misbehaviour::kExhaust));
 
 class Wrapper final : public BadRelay, private wire::Links {
  public:
@@ -17,7 +18,8 @@ class Wrapper final : public BadRelay, private wire::Links {
 
   void set_misbehaviour(std::optional<Misbehaviour> misbehaviour) override {
     if (tactic_) tactic_->end();
-    tactic_ = misbehaviour ? kTactics[static_cast<size_t>(*misbehaviour)](attacker_) : nullptr;
+    tactic_ = misbehaviour && !is_of_a_bank(*misbehaviour) ? kTactics[static_cast<size_t>(*misbehaviour)](attacker_)
+                                                           : nullptr;
   }
 
   void set_map(network::MapPtr map, network::Credentials credentials) override {
@@ -31,6 +33,9 @@ class Wrapper final : public BadRelay, private wire::Links {
     return counters;
   }
 
+  void drain(Task drained) override { core_->drain(std::move(drained)); }
+  void observe(protocol::SymbolsObserver observer) override { core_->observe(std::move(observer)); }
+
   void on_link_up(NodeId neighbour) override {
     attacker_.connected.insert(neighbour);
     core_->on_link_up(neighbour);
@@ -39,12 +44,22 @@ class Wrapper final : public BadRelay, private wire::Links {
     attacker_.connected.erase(neighbour);
     core_->on_link_down(neighbour, loss);
   }
+  void on_link_silent(NodeId neighbour, bool silent) override { core_->on_link_silent(neighbour, silent); }
+  void on_member(NodeId neighbour, wire::Member member, wire::MemberLink state) override {
+    core_->on_member(neighbour, member, state);
+  }
   void on_frame(NodeId neighbour, Buffer frame) override { core_->on_frame(neighbour, std::move(frame)); }
   void on_writable(NodeId neighbour) override { core_->on_writable(neighbour); }
 
  private:
   bool writable(NodeId neighbour) override { return attacker_.links.writable(neighbour); }
+  bool member_writable(NodeId neighbour, wire::Member member) override {
+    return attacker_.links.member_writable(neighbour, member);
+  }
   void close(NodeId neighbour, std::string_view reason) override { attacker_.links.close(neighbour, reason); }
+  [[nodiscard]] wire::LinkMeasures measures(NodeId neighbour) const override {
+    return attacker_.links.measures(neighbour);
+  }
   void send(NodeId neighbour, wire::Frame frame) override {
     Outgoing outgoing{neighbour, std::move(frame)};
     attacker_.observe(outgoing);

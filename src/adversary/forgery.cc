@@ -15,14 +15,15 @@ void retag_with_own_key(Attacker& attacker, wire::SymbolsFrame& frame) {
   if (secrets.empty()) return;
   const coding::TagKey key(protocol::tag_key(secrets.front(), wire::hash_of(*plan), plan->edges[frame.edge].from));
   coding::Symbols& symbols = frame.symbols;
-  const auto [width, symbol_bytes] = symbols.geometry;
+  const size_t width = symbols.geometry.coefficient_bytes();
+  const size_t symbol_bytes = symbols.geometry.symbol_bytes;
   const size_t row_bytes = symbols.tags_per_symbol * coding::kTagBytes;
   for (size_t r = 0; r < symbols.count; ++r) {
     const MutableBytes tags = symbols.tags.writable().subspan(r * row_bytes, row_bytes);
     key.write_pads(wire::tagged_bytes(frame.generation), symbols.geometry, symbols.tags_per_symbol - 1,
                    symbols.coefficients.view().subspan(r * width, width), tags.first(coding::kTagBytes));
-    key.add_hash(symbols.payload.view().subspan(r * symbol_bytes, symbol_bytes), tags.subspan(coding::kTagBytes),
-                 tags.data());
+    key.add_hash(symbols.geometry, symbols.payload.view().subspan(r * symbol_bytes, symbol_bytes),
+                 tags.subspan(coding::kTagBytes), tags.data());
   }
 }
 
@@ -62,8 +63,7 @@ wire::SymbolsFrame forge(Attacker& attacker, wire::SymbolsFrame frame) {
 
 wire::SignedPlan forge(Attacker& attacker, wire::SignedPlan plan) {
   plan.plan.nonce = attacker.random.array<16>();
-  plan.plan.reserved_kbps = UINT32_MAX;
-  plan.plan.expires_unix_s += 365 * 24 * 3600;
+  plan.plan.issued.unix_s += 365 * 24 * 3600;
   for (wire::Edge& edge : plan.plan.edges) edge.symbols = UINT8_MAX;
   // The old signature is as dear to check as a new one, and costs nothing to make.
   if (attacker.chance(0.9)) return plan;
@@ -73,9 +73,9 @@ wire::SignedPlan forge(Attacker& attacker, wire::SignedPlan plan) {
 }
 
 wire::Envelope forge(Attacker& attacker, wire::Envelope envelope) {
-  if (!envelope.trace) envelope.body = wire::encode(harmful_message(attacker, envelope.body));
+  if (envelope.cargo == wire::Cargo::kMessage) envelope.body = wire::encode(harmful_message(attacker, envelope.body));
   if (attacker.chance(0.5)) envelope.stamp.count += 1ULL << attacker.random.below(40);
-  if (attacker.chance(0.2)) envelope.stamp.boot = static_cast<uint32_t>(attacker.random.next());
+  if (attacker.chance(0.2)) envelope.stamp.sent.boot = static_cast<uint32_t>(attacker.random.next());
   // Its MACs are then truly those of the origin, which is this relay.
   if (attacker.chance(0.3)) envelope.route.front() = attacker.keyring.self();
   protocol::write_macs(attacker.keyring, envelope);

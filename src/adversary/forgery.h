@@ -16,6 +16,8 @@ wire::Envelope forge(Attacker& attacker, wire::Envelope envelope);
 /// An answer to a trace that no one began.
 wire::TraceReply forge(Attacker& attacker, wire::TraceReply reply);
 wire::PlanWanted forge(Attacker& attacker, wire::PlanWanted wanted);
+/// Only banks send these.
+inline wire::Claims forge(Attacker& /*attacker*/, wire::Claims claims) { return claims; }
 
 Outgoing forge(Attacker& attacker, const Outgoing& model);
 

@@ -21,7 +21,7 @@ class Flipper final : public Tactic {
           Overloaded{[&](wire::SymbolsFrame& frame) { spoil(frame); },
                      [&](wire::Envelope& envelope) { spoil(envelope); },
                      [&](wire::SignedPlan& plan) { attacker_.flip_a_bit(plan.plan.nonce); },
-                     [&](wire::TraceReply& reply) { attacker_.flip_a_bit(reply.layers); }, [](wire::PlanWanted&) {}},
+                     [&](wire::TraceReply& reply) { attacker_.flip_a_bit(reply.layers); }, [](auto& /*other*/) {}},
           parsed);
       outgoing.frame = std::visit([](const auto& frame) { return wire::encode(frame); }, parsed);
     }
@@ -45,8 +45,9 @@ class Flipper final : public Tactic {
 
   /// A spoilt MAC of a later hop is meant to have an honest link blamed.
   void spoil(wire::Envelope& envelope) {
-    attacker_.flip_a_bit(envelope.trace || attacker_.chance(0.5) ? MutableBytes(envelope.macs.back())
-                                                                 : MutableBytes(envelope.body));
+    attacker_.flip_a_bit(envelope.cargo != wire::Cargo::kMessage || attacker_.chance(0.5)
+                             ? MutableBytes(envelope.macs.back())
+                             : MutableBytes(envelope.body));
   }
 };
 
@@ -134,10 +135,11 @@ class Liar final : public PhasedTactic {
         report.input_marks = wire::kMarkShort | wire::kMarkCongested;
         break;
       case Story::kNextIsDown:
-        report.next_is_down = true;
+        report.next = wire::NextLink::kDown;
         report.output = wire::Output::kDown;
         [[fallthrough]];
       case Story::kNextIsSilent:
+        if (report.next == wire::NextLink::kUp && layer.mac[0] % 2 == 0) report.next = wire::NextLink::kSilent;
         layer.inner.clear();
         break;
       case Story::kSentMore:

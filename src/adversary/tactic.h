@@ -41,5 +41,7 @@ std::unique_ptr<Tactic> make_staller(Attacker& attacker);
 std::unique_ptr<Tactic> make_flooder(Attacker& attacker);
 std::unique_ptr<Tactic> make_liar(Attacker& attacker);
 std::unique_ptr<Tactic> make_false_topper(Attacker& attacker);
+std::unique_ptr<Tactic> make_hoarder(Attacker& attacker);
+std::unique_ptr<Tactic> make_rumourmonger(Attacker& attacker);
 
 }  // namespace relaymesh::adversary

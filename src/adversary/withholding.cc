@@ -76,7 +76,7 @@ class SelectiveDropper final : public PhasedTactic {
   [[nodiscard]] bool drops(const wire::ParsedFrame& frame) const {
     if (victim_ == Victim::kPlans) return std::holds_alternative<wire::SignedPlan>(frame);
     const auto* envelope = std::get_if<wire::Envelope>(&frame);
-    return victim_ == Victim::kMessages && envelope != nullptr && !envelope->trace;
+    return victim_ == Victim::kMessages && envelope != nullptr && envelope->cargo != wire::Cargo::kTrace;
   }
 
   void pass_some(const Outgoing& outgoing) {
@@ -128,7 +128,7 @@ class Delayer final : public Tactic {
     }
     const wire::ParsedFrame parsed = outgoing.parse();
     const auto* envelope = std::get_if<wire::Envelope>(&parsed);
-    if (envelope == nullptr || !envelope->trace) return 0s;
+    if (envelope == nullptr || envelope->cargo != wire::Cargo::kTrace) return 0s;
     const size_t links = envelope->route.size() - 1;
     const auto query = wire::parse_trace_query(envelope->body, links);
     return query ? query->timeouts_ms[links - envelope->macs.size()] * 1ms : 0ms;

@@ -1,14 +1,17 @@
 #include "bank/client.h"
 
-#include <fcntl.h>
 #include <unistd.h>
 
+#include <atomic>
 #include <boost/json/parse.hpp>
 #include <boost/json/serialize.hpp>
 #include <charconv>
+#include <future>
+#include <numeric>
+#include <sstream>
 
 #include "bank/fields.h"
-#include "bank/local_files.h"
+#include "custody/receipt.h"
 
 namespace relaymesh::bank {
 namespace {
@@ -16,51 +19,136 @@ namespace {
 namespace json = boost::json;
 
 constexpr size_t kPieceBytes = 1024 * 1024;
+/// Each submission waits for one of the gateway's commits, so it takes many at once to be quick.
+constexpr size_t kMostSubmissions = 256;
+/// When many peers are busy in one process, they share this many, though each has `kConnections`.
+constexpr size_t kSharedSubmissions = 1024;
+/// Where there is another member to ask. It outlasts a change of owner.
+constexpr Duration kMemberPatience = 8s;
 
-/// A file on its way up.
+/// A file on its way up. It is open only while it is read.
 class Upload {
  public:
-  static Result<Upload> open(const Submission& submission) {
-    Descriptor file(::open(submission.file.c_str(), O_RDONLY | O_NONBLOCK | O_CLOEXEC));
-    if (!file.valid()) return cannot("read", submission.file);
-    const std::optional<FileStamp> stamp = stamp_of(file);
-    if (!stamp) return fail("{} is not a regular file", submission.file.string());
-    return Upload(submission, std::move(file), *stamp);
+  explicit Upload(const Submission& submission) : submission_(submission) {}
+
+  io::HttpCall call(std::string target) {
+    const uint64_t bytes = submission_.content.stamp.bytes;
+    const auto next = [this](const io::PieceCallback& give) {
+      Result<Buffer> piece = read_piece();
+      if (!piece) fault = piece.error();
+      give(std::move(piece));
+    };
+    io::HttpCall put{.method = "PUT", .target = std::move(target), .streamed_body = io::StreamedBody{bytes, next}};
+    put.headers.add("Batch-Sha256", to_hex(submission_.content.sha256));
+    // A refusal then comes before the bytes, at the price of a round trip.
+    if (bytes > kPieceBytes) put.headers.add("Expect", "100-continue");
+    if (!submission_.after.empty()) put.headers.add("After", io::percent_encode(submission_.after));
+    if (!submission_.name.empty()) put.headers.add("Batch-Name", io::percent_encode(submission_.name));
+    return put;
   }
 
-  [[nodiscard]] uint64_t bytes() const { return stamp_.bytes; }
+  std::optional<Error> fault;
 
-  Result<Buffer> next() {
-    Buffer piece = Buffer::allocate(std::min<uint64_t>(kPieceBytes, stamp_.bytes - read_bytes_));
-    const ssize_t got = ::read(file_.get(), piece.writable().data(), piece.size());
+ private:
+  Result<Buffer> read_piece() {
+    if (read_bytes_ == 0) {
+      RM_ASSIGN(file_, open_to_read(submission_.file));
+    }
+    const uint64_t bytes = submission_.content.stamp.bytes;
+    Buffer piece = Buffer::allocate(std::min<uint64_t>(kPieceBytes, bytes - read_bytes_));
+    const ssize_t got = ::read(file_.descriptor.get(), piece.writable().data(), piece.size());
     if (got < 0) return cannot("read", submission_.file);
-    if (got == 0 || stamp_of(file_) != stamp_) {
+    const FileStamp now = stamp_of(file_.descriptor).value_or(FileStamp());
+    if (got == 0 || now.bytes != bytes || now.written_ns != submission_.content.stamp.written_ns) {
       return fail("{} changed while it was being sent, so nothing is delivered", submission_.file.string());
     }
     read_bytes_ += got;
-    if (submission_.progress) submission_.progress(read_bytes_, stamp_.bytes);
+    if (read_bytes_ == bytes) file_ = OpenFile();
+    if (submission_.progress) submission_.progress(read_bytes_, bytes);
     return piece.slice(0, got);
   }
 
- private:
-  Upload(const Submission& submission, Descriptor file, FileStamp stamp)
-      : submission_(submission), file_(std::move(file)), stamp_(stamp) {}
-
   const Submission& submission_;
-  Descriptor file_;
-  FileStamp stamp_;
+  OpenFile file_;
   uint64_t read_bytes_ = 0;
 };
 
-std::string outbox_target(std::string_view peer, std::string_view id, Duration wait) {
-  return fmt::format("{}/{}?wait={}", peer_path("outbox", peer), io::percent_encode(id), to_seconds(wait));
+/// A batch on its way into a file, which is made when the first of its bytes comes.
+class Arrival {
+ public:
+  explicit Arrival(const Download& download) : download_(download) {}
+
+  io::HttpCall call() {
+    io::HttpCall get{.target = fmt::format("{}/{}?wait={}", peer_path("inbox", download_.peer), download_.seq,
+                                           to_seconds(download_.wait))};
+    if (!download_.previous_chain.empty()) get.headers.add("Previous-Chain", download_.previous_chain);
+    get.on_body = [this](const io::HttpResponse& head, ByteView piece) {
+      written = write(head, piece);
+      return written;
+    };
+    return get;
+  }
+
+  Result<Batch> finish(const io::HttpResponse& head) {
+    if (bytes_ == 0) RM_TRY(open_to_write(download_.file));
+    const auto header = [&](std::string_view name) { return std::string(head.headers.find(name).value_or("")); };
+    Batch batch{download_.seq,
+                io::percent_decode(header("Batch-Id")).value_or(""),
+                io::percent_decode(header("Batch-Name")).value_or(""),
+                bytes_,
+                to_hex(sha256_.finish()),
+                header("Chain")};
+    if (batch.name.empty()) batch.name = batch.id;
+    if (batch.id.empty() || batch.chain.empty() || batch.sha256 != header("Batch-Sha256") ||
+        header("Batch-Seq") != std::to_string(batch.seq) ||
+        io::percent_decode(header("Batch-From")) != download_.peer) {
+      return not_a_gateway(
+          fmt::format("batch {} from {}, with the bytes that it should have", batch.seq, download_.peer));
+    }
+    return batch;
+  }
+
+  Status written;
+
+ private:
+  Status write(const io::HttpResponse& head, ByteView piece) {
+    if (bytes_ == 0) {
+      RM_ASSIGN(file_, open_to_write(download_.file));
+      const std::string_view length = head.headers.find("Content-Length").value_or("");
+      std::from_chars(length.data(), length.data() + length.size(), total_bytes_);
+    }
+    if (!write_all(file_, piece)) return cannot("write", download_.file);
+    sha256_.update(piece);
+    bytes_ += piece.size();
+    if (bytes_ == total_bytes_) file_ = Descriptor();
+    if (download_.progress) download_.progress(bytes_, total_bytes_);
+    return {};
+  }
+
+  const Download& download_;
+  Descriptor file_;
+  crypto::Sha256 sha256_;
+  uint64_t bytes_ = 0;
+  uint64_t total_bytes_ = 0;
+};
+
+std::string batch_target(const Submission& submission, Duration wait) {
+  return fmt::format("{}/{}?wait={}", peer_path("outbox", submission.peer), io::percent_encode(submission.id),
+                     to_seconds(wait));
 }
 
-uint64_t content_length(const io::HttpResponse& head) {
-  const std::string_view text = head.headers.find("Content-Length").value_or("");
-  uint64_t bytes = 0;
-  std::from_chars(text.data(), text.data() + text.size(), bytes);
-  return bytes;
+/// A success must be a whole receipt, or word of a pending batch, for exactly this file.
+Result<Answer> check_against(const Submission& submission, Result<Answer> answer) {
+  if (!answer || !answer->succeeded()) return answer;
+  const json::value& body = answer->body;
+  const bool is_whole = answer->status == 200 ? custody::parse_receipt(json::serialize(body)).has_value()
+                                              : answer->status == 202 && has(body, "/state");
+  if (is_whole && text_at(body, "/to") == submission.peer && text_at(body, "/id") == submission.id &&
+      count_at(body, "/bytes") == submission.content.stamp.bytes &&
+      text_at(body, "/sha256") == to_hex(submission.content.sha256)) {
+    return answer;
+  }
+  return not_a_gateway(fmt::format("a receipt for the bytes of {}", submission.id));
 }
 
 }  // namespace
@@ -76,68 +164,154 @@ std::string peer_path(std::string_view collection, std::string_view peer) {
   return fmt::format("/v1/{}/{}", collection, io::percent_encode(peer));
 }
 
-Result<Client> Client::create(const io::HttpClientOptions& options) {
-  RM_ASSIGN(auto http, io::BlockingHttpClient::create(options));
-  return Client(std::move(http));
+Result<Client> Client::create(io::HttpClientOptions options) {
+  std::vector<io::BlockingHttpClient> members;
+  std::istringstream urls(options.url + ",");
+  for (io::HttpClientOptions one = options; std::getline(urls >> std::ws, one.url, ',');) {
+    RM_ASSIGN(auto member, io::BlockingHttpClient::create(one));
+    members.push_back(std::move(member));
+  }
+  return Client(std::move(options), std::move(members));
 }
 
-Result<Answer> Client::submit(const Submission& submission) {
-  RM_ASSIGN(Upload upload, Upload::open(submission));
-  std::optional<Error> file_fault;
-  const auto next = [&](const io::PieceCallback& give) {
-    Result<Buffer> piece = upload.next();
-    if (!piece) file_fault = piece.error();
-    give(std::move(piece));
+std::vector<Result<io::HttpResponse>> Client::call_all(size_t count, Duration wait, const MakeCall& make,
+                                                       size_t most_at_once) {
+  std::vector<Result<io::HttpResponse>> responses(count);
+  std::vector<size_t> places(count);
+  std::iota(places.begin(), places.end(), 0);
+  for (size_t tried = 0; tried < members_.size() && !places.empty(); ++tried) {
+    std::vector<io::HttpCall> calls;
+    for (const size_t place : places) {
+      io::HttpCall& call = calls.emplace_back(make(place));
+      call.patience = wait + (members_.size() > 1 ? kMemberPatience : call.patience);
+    }
+    auto answers = members_[current_].call_all(std::move(calls), most_at_once);
+    for (size_t i = 0; i < places.size(); ++i) responses[places[i]] = std::move(answers[i]);
+    std::erase_if(places, [&](size_t place) {
+      return responses[place] && responses[place]->status != 503 && responses[place]->status != 504;
+    });
+    if (!places.empty()) current_ = (current_ + 1) % members_.size();
+  }
+  return responses;
+}
+
+std::vector<Result<io::HttpResponse>> Client::ask_all(size_t count, Duration wait, const MakeCall& make) {
+  const bool are_many = count >= 2 * kConnections;
+  if (are_many && !twin_) {
+    if (Result<Client> made = create(options_)) twin_ = std::make_unique<Client>(std::move(*made));
+  }
+  if (!are_many || !twin_) return call_all(count, wait, make);
+  const size_t half = count / 2;
+  twin_->current_ = current_;
+  // Deferred only if no thread can be had.
+  auto rest = std::async(std::launch::async | std::launch::deferred, [&] {
+    return twin_->call_all(
+        count - half, wait, [&](size_t place) { return make(half + place); }, kConnections / 2);
+  });
+  std::vector<Result<io::HttpResponse>> responses = call_all(half, wait, make, kConnections / 2);
+  std::ranges::move(rest.get(), std::back_inserter(responses));
+  return responses;
+}
+
+std::vector<Result<Answer>> Client::submit(std::span<const Submission> submissions) {
+  std::vector<std::unique_ptr<Upload>> uploads(submissions.size());
+  const auto make = [&](size_t place) {
+    uploads[place] = std::make_unique<Upload>(submissions[place]);
+    return uploads[place]->call(batch_target(submissions[place], 0s));
   };
-  io::HttpCall put{.method = "PUT",
-                   .target = outbox_target(submission.peer, submission.id, 0s),
-                   .streamed_body = io::StreamedBody{upload.bytes(), next}};
-  // A refusal then comes before the bytes, at the price of a round trip.
-  if (upload.bytes() > kPieceBytes) put.headers.add("Expect", "100-continue");
-  if (!submission.after.empty()) put.headers.add("After", io::percent_encode(submission.after));
-  Result<Answer> answer = call(std::move(put));
-  return file_fault ? tl::unexpected(*file_fault) : std::move(answer);
+  std::vector<Result<Answer>> answers;
+  static std::atomic<size_t> busy_clients;
+  const size_t at_once = std::clamp(kSharedSubmissions / ++busy_clients, kConnections, kMostSubmissions);
+  const auto responses = call_all(submissions.size(), 0s, make, at_once);
+  --busy_clients;
+  for (const auto& response : responses) {
+    const std::optional<Error>& fault = uploads[answers.size()]->fault;
+    answers.push_back(fault ? tl::unexpected(*fault)
+                            : check_against(submissions[answers.size()], answer_from(response)));
+  }
+  return answers;
 }
 
-Result<Answer> Client::receipt(std::string_view peer, std::string_view id, Duration wait) {
-  return call({.target = outbox_target(peer, id, wait)});
+std::vector<Result<Answer>> Client::receipts(std::span<const Submission> submissions, Duration wait) {
+  const auto make = [&](size_t place) { return io::HttpCall{.target = batch_target(submissions[place], wait)}; };
+  std::vector<Result<Answer>> answers;
+  for (const auto& response : ask_all(submissions.size(), wait, make)) {
+    answers.push_back(check_against(submissions[answers.size()], answer_from(response)));
+  }
+  return answers;
 }
 
-Result<Answer> Client::download(const Download& download, const Descriptor& file) {
-  io::HttpCall get{.target = fmt::format("{}/{}?wait={}", peer_path("inbox", download.peer), download.seq,
-                                         to_seconds(download.wait))};
-  if (!download.previous_chain.empty()) get.headers.add("Previous-Chain", download.previous_chain);
-  uint64_t written_bytes = 0;
-  Status written;
-  get.on_body = [&](const io::HttpResponse& head, ByteView piece) {
-    if (!write_all(file, piece))
-      written = cannot("write", fmt::format("batch {} from {}", download.seq, download.peer));
-    written_bytes += piece.size();
-    if (download.progress) download.progress(written_bytes, content_length(head));
-    return written;
+std::vector<Result<Downloaded>> Client::download(std::span<const Download> downloads) {
+  std::vector<std::unique_ptr<Arrival>> arrivals(downloads.size());
+  const auto make = [&](size_t place) {
+    arrivals[place] = std::make_unique<Arrival>(downloads[place]);
+    return arrivals[place]->call();
   };
-  Result<Answer> answer = call(std::move(get));
-  RM_TRY(written);
+  const auto finish = [this](Arrival& arrival, const Result<io::HttpResponse>& response) -> Result<Downloaded> {
+    gateway_is_away_ = false;
+    RM_TRY(arrival.written);
+    Downloaded done;
+    RM_ASSIGN(done.answer, answer_from(response));
+    if (done.answer.succeeded() && done.answer.status != 204) {
+      RM_ASSIGN(done.batch, arrival.finish(*response));
+    }
+    return done;
+  };
+  std::vector<Result<Downloaded>> outcomes;
+  for (const auto& response : call_all(downloads.size(), downloads.empty() ? 0s : downloads.front().wait, make)) {
+    outcomes.push_back(finish(*arrivals[outcomes.size()], response));
+  }
+  return outcomes;
+}
+
+Result<std::vector<Page>> Client::find_sent(std::string_view peer, const std::vector<std::string>& ids) {
+  const auto make = [&](size_t place) {
+    return io::HttpCall{.target = fmt::format("{}?id={}", peer_path("outbox", peer), io::percent_encode(ids[place]))};
+  };
+  std::vector<Page> pages;
+  for (const auto& response : ask_all(ids.size(), 0s, make)) {
+    RM_ASSIGN(const json::value body, success_from(response));
+    RM_ASSIGN(Page page, parse_page(body));
+    const bool is_other = !page.batches.empty() && page.batches.front().id != ids[pages.size()];
+    if (is_other || text_at(body, "/to") != peer) return not_a_gateway("about the batch that was asked for");
+    pages.push_back(std::move(page));
+  }
+  return pages;
+}
+
+Result<Page> Client::list_received(std::string_view peer, uint64_t after) {
+  return get(fmt::format("{}?after={}", peer_path("inbox", peer), after), "/batches").and_then(parse_page);
+}
+
+Result<json::value> Client::get(const std::string& target, std::string_view member, Duration wait) {
+  RM_ASSIGN(json::value body,
+            success_from(call_all(1, wait, [&](size_t) { return io::HttpCall{.target = target}; }).front()));
+  if (!has(body, member)) return not_a_gateway("a gateway's");
+  return body;
+}
+
+Status Client::post(const std::string& target, const json::value& body, const std::string& method) {
+  const Buffer text = Buffer::copy_of(as_bytes(json::serialize(body)));
+  const auto make = [&](size_t) { return io::HttpCall{.method = method, .target = target, .body = text}; };
+  RM_ASSIGN(const Answer answer, answer_from(call_all(1, 0s, make).front()));
+  if (answer.status == 204) return {};
+  return answer.succeeded() ? not_a_gateway("a gateway's") : answer.refusal();
+}
+
+Result<Answer> Client::answer_from(const Result<io::HttpResponse>& response) {
+  gateway_is_away_ = true;
+  if (!response) return fail("no answer from the gateway at {}", response.error().message);
+  json::error_code not_json;
+  Answer answer{response->status, json::parse(response->body_text(), not_json)};
+  // A proxy then answers in its place.
+  const bool is_gateways = answer.status == 204 || answer.body.is_object() || response->headers.find("Chain");
+  gateway_is_away_ = !is_gateways || (answer.status >= 502 && answer.status <= 504);
   return answer;
 }
 
-Result<json::value> Client::get(std::string target) { return call_for_success({.target = std::move(target)}); }
-
-Result<json::value> Client::post(std::string target, const json::value& body) {
-  return call_for_success(
-      {.method = "POST", .target = std::move(target), .body = Buffer::copy_of(as_bytes(json::serialize(body)))});
-}
-
-Result<Answer> Client::call(io::HttpCall call) {
-  Result<io::HttpResponse> response = http_.call(std::move(call));
-  if (!response) return fail("no answer from the gateway at {}", response.error().message);
-  json::error_code not_json;
-  return Answer{response->status, std::move(response->headers), json::parse(response->body_text(), not_json)};
-}
-
-Result<json::value> Client::call_for_success(io::HttpCall call) {
-  RM_ASSIGN(Answer answer, this->call(std::move(call)));
-  if (answer.status / 100 != 2) return answer.refusal();
+Result<json::value> Client::success_from(const Result<io::HttpResponse>& response) {
+  RM_ASSIGN(Answer answer, answer_from(response));
+  if (!answer.succeeded()) return answer.refusal();
   return std::move(answer.body);
 }
 

@@ -1,19 +1,17 @@
 #pragma once
 
-#include <boost/json/value.hpp>
-#include <filesystem>
-
-#include "base/descriptor.h"
-#include "io/http_client.h"
+#include "bank/batch.h"
+#include "bank/local_files.h"
+#include "io/http/http_client.h"
 
 namespace relaymesh::bank {
 
-/// A gateway's answer, of any status.
+/// A gateway's answer. A success has been checked against the request.
 struct Answer {
   int status = 0;
-  io::HttpHeaders headers;
   boost::json::value body;  ///< Null unless it is JSON.
 
+  [[nodiscard]] bool succeeded() const { return status / 100 == 2; }
   /// The `error` code of a refusal.
   [[nodiscard]] std::string code() const;
   /// The refusal in words.
@@ -26,8 +24,12 @@ struct Submission {
   std::string peer;
   std::string id;
   std::filesystem::path file;
+  /// The file is sent only if it is still so, and only a receipt for these bytes is taken.
+  Content content;
   /// If not empty, the batch is accepted only behind the one with this id.
   std::string after;
+  /// If not empty, what the peer should call the file instead of the id.
+  std::string name;
   Progress progress;
 };
 
@@ -36,31 +38,62 @@ struct Download {
   uint64_t seq = 0;
   /// The `Chain` of the batch before, if it is known.
   std::string previous_chain;
+  std::filesystem::path file;
   Duration wait{};
   Progress progress;
 };
 
-/// Blocking calls to a gateway's HTTP API, from one thread. An error means that no answer came.
+struct Downloaded {
+  Answer answer;
+  /// If the status is 200. The file then has exactly its bytes, not yet synced.
+  Batch batch;
+};
+
+/// Blocking calls to a gateway's HTTP API, from one thread. The requests of one call run side by side, and their
+/// answers come in the same order. An error means that no answer came, or one that does not fit its request.
 class Client {
  public:
-  static Result<Client> create(const io::HttpClientOptions& options);
+  /// The URL may be a list with commas, of a bank's members. A request that one leaves unanswered goes to the next.
+  static Result<Client> create(io::HttpClientOptions options);
 
-  /// Answers as soon as the batch is spooled. A file that changes meanwhile is cut short, and so never delivered.
-  Result<Answer> submit(const Submission& submission);
-  Result<Answer> receipt(std::string_view peer, std::string_view id, Duration wait);
-  /// Writes the batch to `file` if the status is 200.
-  Result<Answer> download(const Download& download, const Descriptor& file);
+  /// Each is answered 200 or 202 as soon as it is spooled. A file that changes meanwhile is never delivered.
+  std::vector<Result<Answer>> submit(std::span<const Submission> submissions);
+  std::vector<Result<Answer>> receipts(std::span<const Submission> submissions, Duration wait);
+  std::vector<Result<Downloaded>> download(std::span<const Download> downloads);
 
-  /// For these two, any answer but 2xx is an error.
-  Result<boost::json::value> get(std::string target);
-  Result<boost::json::value> post(std::string target, const boost::json::value& body);
+  // For the rest, a refusal is an error too.
+
+  /// For each id, a page with that batch of the outbox, or with none.
+  Result<std::vector<Page>> find_sent(std::string_view peer, const std::vector<std::string>& ids);
+  Result<Page> list_received(std::string_view peer, uint64_t after);
+  /// The answer must have `member`, a JSON pointer.
+  Result<boost::json::value> get(const std::string& target, std::string_view member, Duration wait = {});
+  /// The answer must be 204.
+  Status post(const std::string& target, const boost::json::value& body, const std::string& method = "POST");
+
+  /// Whether the last request found the gateway away, or not yet ready, as when it restarts.
+  [[nodiscard]] bool gateway_is_away() const { return gateway_is_away_; }
 
  private:
-  explicit Client(io::BlockingHttpClient http) : http_(std::move(http)) {}
-  Result<Answer> call(io::HttpCall call);
-  Result<boost::json::value> call_for_success(io::HttpCall call);
+  static constexpr size_t kConnections = 64;
+  using MakeCall = std::function<io::HttpCall(size_t place)>;
 
-  io::BlockingHttpClient http_;
+  Client(io::HttpClientOptions options, std::vector<io::BlockingHttpClient> members)
+      : options_(std::move(options)), members_(std::move(members)) {}
+  /// A call is made afresh for each member that is tried. The gateway may take `wait` to answer it.
+  std::vector<Result<io::HttpResponse>> call_all(size_t count, Duration wait, const MakeCall& make,
+                                                 size_t most_at_once = kConnections);
+  /// The same for small questions, which cost only processor time. If there are many, a second thread asks half.
+  std::vector<Result<io::HttpResponse>> ask_all(size_t count, Duration wait, const MakeCall& make);
+  Result<Answer> answer_from(const Result<io::HttpResponse>& response);
+  Result<boost::json::value> success_from(const Result<io::HttpResponse>& response);
+
+  io::HttpClientOptions options_;
+  std::vector<io::BlockingHttpClient> members_;
+  /// For that thread.
+  std::unique_ptr<Client> twin_;
+  size_t current_ = 0;
+  bool gateway_is_away_ = false;
 };
 
 /// `/v1/COLLECTION/PEER`.

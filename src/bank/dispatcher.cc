@@ -1,8 +1,12 @@
 #include "bank/dispatcher.h"
 
+#include <boost/json/parse.hpp>
 #include <boost/json/serialize.hpp>
+#include <future>
+#include <set>
 
 #include "bank/fields.h"
+#include "bank/file_names.h"
 #include "base/files.h"
 #include "io/log.h"
 
@@ -12,127 +16,313 @@ namespace {
 namespace fs = std::filesystem;
 namespace json = boost::json;
 
-constexpr size_t kMaxFilesOnTheirWay = 4096;
+constexpr size_t kFilesInGroup = 512;
+/// A file waits at the gateway for only a second for the one before it, so a group ends with any large file.
+constexpr uint64_t kBytesInGroup = 4 * 1024 * 1024;
+constexpr std::string_view kPositionFile = "position.json";
 
-/// Whether the refusal is about this file, so that trying again cannot help and the next file may pass.
-bool is_final(const Answer& answer) {
-  const std::string code = answer.code();
-  return code == "bad_request" || code == "id_conflict" || code == "too_large";
+bool has_same_bytes(const Page& page, const Content& content) {
+  return !page.batches.empty() && page.batches.front().sha256 == to_hex(content.sha256);
 }
 
 }  // namespace
 
-Result<Dispatcher> Dispatcher::open(Client& client, std::string peer, fs::path root, DropRules rules) {
-  Dispatcher dispatcher(client, std::move(peer), std::move(root), rules);
-  for (const char* stage : {"outbox", "sending", "sent", "failed"}) RM_TRY(make_folder(dispatcher.folder(stage)));
-  RM_ASSIGN(const auto claimed, list_numbered(dispatcher.folder("sending")));
-  dispatcher.queue_.assign(claimed.begin(), claimed.end());
-  return dispatcher;
+std::string Dispatcher::Parcel::id() const {
+  return file.separator == kNameIsReused && content ? id_for_reused_name(file.name, content->sha256) : file.name;
 }
 
-Dispatcher::Dispatcher(Client& client, std::string peer, fs::path root, DropRules rules)
-    : client_(client), peer_(std::move(peer)), root_(std::move(root)), outbox_(folder("outbox"), rules) {}
-
-Status Dispatcher::step(Instant now, Duration wait) {
-  RM_TRY(claim_files(now));
-  Status submitted = submit_files();
-  RM_TRY(gather_receipts(wait));
-  return submitted;
-}
-
-Status Dispatcher::claim_files(Instant now) {
-  RM_ASSIGN(const auto names, outbox_.settled(now));
-  const size_t before = queue_.size();
-  for (const std::string& name : names) {
-    if (queue_.size() >= kMaxFilesOnTheirWay) break;
-    if (name.size() > kMaxNameBytes) {
-      const NumberedFile file{.name = name.substr(0, kMaxNameBytes), .path = outbox_.path() / name};
-      RM_TRY(
-          file_as_failed(file, fmt::format("its name had {} bytes, and the limit is {}", name.size(), kMaxNameBytes)));
-      continue;
-    }
-    const uint64_t number = queue_.empty() ? 1 : queue_.back().number + 1;
-    const fs::path claimed = folder("sending") / numbered_name(number, name);
-    RM_ASSIGN(const bool taken, outbox_.take(name, claimed));
-    if (taken) queue_.push_back({number, name, claimed});
+Status Dispatcher::step(Duration wait) {
+  for (NumberedFile& file : folder_.fetch_taken(queue_.empty() ? wait : 0s)) {
+    const State state = file.separator == kNoIdYet ? State::kHasNoId : State::kPerhapsSent;
+    queue_.push_back({std::move(file), state});
   }
-  return queue_.size() > before ? sync_folder(folder("sending")) : Status();
+  Status sent;
+  Status gathered;
+  if (!queue_.empty()) {
+    RM_TRY(folder_.make_folders());
+    if (!position_) RM_TRY(load_position());
+    const Task send_once = [&, done = false]() mutable {
+      if (std::exchange(done, true)) return;
+      sent = send_group();
+      files_to_offer_ = sent ? std::min(kFilesInGroup, 8 * files_to_offer_) : 1;
+    };
+    // If an earlier group may have its receipts, this one goes while those are filed.
+    if (accepted_ == 0) send_once();
+    gathered = fetch_receipts(accepted_ == queue_.size() ? wait : 0s).and_then([&](const auto& receipts) {
+      return file_as_sent(receipts, send_once);
+    });
+    send_once();
+    // The gateway's refusals say which, but not those of a lookup.
+    if (!sent || !gathered) std::ignore = set_aside_doubts();
+  }
+
+  Notices::Reasons reasons;
+  if (accepted_ > 0 && !problem_.empty()) reasons[queue_.front().file.name] = problem_;
+  const Status& outcome = sent ? gathered : sent;
+  if (!outcome && accepted_ < queue_.size()) reasons[queue_[accepted_].file.name] = outcome.error().message;
+  folder_.notices().post(Notices::Stage::kSending, std::move(reasons));
+  return outcome;
 }
 
-Status Dispatcher::submit_files() {
-  while (accepted_ < queue_.size()) {
-    const auto file = queue_.begin() + static_cast<ptrdiff_t>(accepted_);
-    if (!stamp_of(file->path)) {
-      io::log_warning("file_withdrawn", {{"peer", peer_}, {"file", file->name}});
-      queue_.erase(file);
+Status Dispatcher::send_group() {
+  const size_t end = std::min(queue_.size(), accepted_ + files_to_offer_);
+  const auto send = [this]() -> Status {
+    RM_ASSIGN(const Group group, next_group());
+    RM_TRY(identify(group));
+    return submit(group);
+  };
+  Status sent = send();
+  tidy_queue(end);
+  return sent;
+}
+
+Result<Dispatcher::Group> Dispatcher::next_group() {
+  Group group;
+  std::set<std::string_view> names;
+  uint64_t bytes = 0;
+  for (size_t i = accepted_; i < std::min(queue_.size(), accepted_ + files_to_offer_) && bytes < kBytesInGroup; ++i) {
+    Parcel& parcel = queue_[i];
+    // The second file of a name can be given its id only once the gateway knows the first.
+    if (!names.insert(parcel.file.name).second) break;
+    const std::optional<FileStamp> stamp = stamp_of(parcel.file.path);
+    if (!stamp && errno == ENOENT) {
+      io::log_warning("file_withdrawn", {{"peer", folder_.peer()}, {"file", parcel.file.name}});
+      parcel.state = State::kGone;
       continue;
     }
-    const std::string after = accepted_ > 0 ? std::prev(file)->name : "";
-    RM_ASSIGN(const Answer answer, client_.submit({peer_, file->name, file->path, after}));
-    if (answer.status == 200 || answer.status == 202) {
-      ++accepted_;
-    } else if (is_final(answer)) {
-      RM_TRY(file_as_failed(*file, answer.refusal().value().message));
-      queue_.erase(file);
-    } else {
-      // Without the predecessor, the gateway has lost its disk.
-      if (answer.code() == "predecessor_missing") accepted_ = 0;
-      if (answer.code() == "forked") RM_TRY(set_aside_doubts());
-      return answer.refusal();
+    if (!parcel.content || !stamp || stamp->written_ns != parcel.content->stamp.written_ns) {
+      RM_ASSIGN(parcel.content, hash_file(parcel.file.path));
     }
+    bytes += parcel.content->stamp.bytes;
+    group.push_back(&parcel);
+  }
+  return group;
+}
+
+Status Dispatcher::identify(const Group& group) {
+  Group unknown;
+  std::vector<std::string> ids;
+  for (Parcel* parcel : group) {
+    if (parcel->state != State::kHasNoId && parcel->state != State::kPerhapsSent) continue;
+    unknown.push_back(parcel);
+    ids.push_back(parcel->file.name);
+    ids.push_back(id_for_reused_name(parcel->file.name, parcel->content.value_or(Content()).sha256));
+  }
+  if (unknown.empty()) return {};
+  RM_ASSIGN(const std::vector<Page> pages, client_.find_sent(folder_.peer(), ids));
+  // Ids are given in order, so if the first file has none, no file has.
+  if (queue_.front().state == State::kHasNoId) RM_TRY(save_position(pages.front().accepted_through));
+  for (size_t i = 0; i < unknown.size(); ++i) {
+    Parcel& parcel = *unknown[i];
+    if (parcel.state == State::kPerhapsSent) RM_TRY(find_earlier_try(parcel, pages[2 * i], pages[2 * i + 1]));
+    if (parcel.state == State::kHasNoId) RM_TRY(give_id(parcel, pages[2 * i], pages[2 * i + 1]));
   }
   return {};
 }
 
-Status Dispatcher::gather_receipts(Duration wait) {
-  for (; accepted_ > 0; wait = 0s) {
-    const NumberedFile& file = queue_.front();
-    RM_ASSIGN(const Answer answer, client_.receipt(peer_, file.name, wait));
-    if (answer.code() == "forked" || text_at(answer.body, "/state") == "forked") RM_TRY(set_aside_doubts());
-    if (answer.status == 202) break;
-    if (answer.status != 200) {
-      if (answer.status == 404) accepted_ = 0;
-      return answer.refusal();
-    }
-    RM_TRY(file_as_sent(file, answer.body));
-    queue_.pop_front();
-    --accepted_;
+Status Dispatcher::find_earlier_try(Parcel& parcel, const Page& by_name, const Page& by_content) {
+  const Page& page = parcel.file.separator == kNameIsReused ? by_content : by_name;
+  if (has_same_bytes(page, parcel.content.value_or(Content()))) {
+    parcel.state = State::kAccepted;
+  } else if (page.forgotten_through > position_) {
+    return file_as_failed(
+        parcel, fmt::format("held, since it may have been sent already: it was on its way for longer than the gateway "
+                            "remembers ids. Ask {} whether it has the file. If not, move it into the outbox again",
+                            folder_.peer()));
+  } else {
+    // Another program of this bank may have taken the id.
+    parcel.state = page.batches.empty() ? State::kUnsent : State::kHasNoId;
   }
   return {};
+}
+
+Status Dispatcher::give_id(Parcel& parcel, const Page& by_name, const Page& by_content) {
+  for (const Page* page : {&by_name, &by_content}) {
+    if (!has_same_bytes(*page, parcel.content.value_or(Content()))) continue;
+    return file_as_failed(parcel, fmt::format("a duplicate, so it was not sent: batch {} to {} has this name and these "
+                                              "very bytes. To send it all the same, give it another name",
+                                              page->batches.front().seq, folder_.peer()));
+  }
+  const char separator = by_name.batches.empty() ? kNameIsId : kNameIsReused;
+  const fs::path path = folder_.folder("sending") / numbered_name(parcel.file.number, parcel.file.name, separator);
+  RM_TRY(move_file(parcel.file.path, path));
+  parcel.file.separator = separator;
+  parcel.file.path = path;
+  parcel.state = State::kUnsent;
+  return {};
+}
+
+Submission Dispatcher::submission_of(const Parcel& parcel) const {
+  return {.peer = folder_.peer(),
+          .id = parcel.id(),
+          .file = parcel.file.path,
+          .content = parcel.content.value_or(Content()),
+          .name = parcel.file.separator == kNameIsReused ? parcel.file.name : ""};
+}
+
+Status Dispatcher::submit(const Group& group) {
+  Group unsent;
+  std::vector<Submission> submissions;
+  std::string previous = accepted_ > 0 ? queue_[accepted_ - 1].id() : "";
+  for (Parcel* parcel : group) {
+    if (parcel->state == State::kGone) continue;
+    const std::string after = std::exchange(previous, parcel->id());
+    if (parcel->state == State::kAccepted) continue;
+    unsent.push_back(parcel);
+    submissions.emplace_back(submission_of(*parcel)).after = after;
+  }
+  if (unsent.empty()) return {};
+  RM_TRY(sync_folder(folder_.folder("sending")));
+
+  const std::vector<Result<Answer>> answers = client_.submit(submissions);
+  for (size_t i = 0; i < answers.size(); ++i) {
+    // A failed disk may have taken the batch, and so may a gateway whose proxy gave up on it.
+    const bool is_refused = answers[i] && answers[i]->status / 100 == 4 && !answers[i]->code().empty();
+    const bool is_accepted = answers[i] && answers[i]->succeeded();
+    unsent[i]->state = is_accepted ? State::kAccepted : is_refused ? State::kUnsent : State::kPerhapsSent;
+  }
+  const auto first =
+      std::ranges::find_if(unsent, [](const Parcel* parcel) { return parcel->state != State::kAccepted; });
+  if (first == unsent.end()) return {};
+  RM_ASSIGN(const Answer answer, Result<Answer>(answers[first - unsent.begin()]));
+  const std::string code = answer.code();
+  if (code == "bad_request" || code == "too_large") return file_as_failed(**first, answer.refusal().value().message);
+  if (code == "id_conflict") (*first)->state = State::kPerhapsSent;
+  if (code == "predecessor_missing") {
+    // It only came too soon, or else the gateway has lost its disk.
+    if (first != unsent.begin()) return {};
+    doubt_accepted();
+  }
+  return answer.refusal();
+}
+
+void Dispatcher::tidy_queue(size_t end) {
+  const auto first = queue_.begin() + static_cast<ptrdiff_t>(accepted_);
+  const auto last = queue_.begin() + static_cast<ptrdiff_t>(end);
+  queue_.erase(std::remove_if(first, last, [](const Parcel& parcel) { return parcel.state == State::kGone; }), last);
+  while (accepted_ < queue_.size() && queue_[accepted_].state == State::kAccepted) ++accepted_;
+}
+
+void Dispatcher::doubt_accepted() {
+  for (Parcel& parcel : queue_) {
+    if (parcel.state == State::kAccepted) parcel.state = State::kPerhapsSent;
+  }
+  accepted_ = 0;
 }
 
 Status Dispatcher::set_aside_doubts() {
-  RM_ASSIGN(const json::value fork, client_.get(peer_path("forks", peer_)));
+  RM_ASSIGN(const json::value fork, client_.get(peer_path("forks", folder_.peer()), "/forked"));
+  if (!flag_at(fork, "/forked")) return {};
   std::set<std::string> in_doubt;
   for (const json::value& batch : list_at(fork, "/in_doubt")) in_doubt.insert(text_at(batch, "/id"));
-  accepted_ = 0;
-  for (auto file = queue_.begin(); file != queue_.end();) {
-    if (!in_doubt.contains(file->name)) {
-      ++file;
-      continue;
-    }
-    RM_TRY(file_as_failed(*file, fmt::format("in doubt after a fork: `relaymesh fork list {}` shows it, and `relaymesh "
-                                             "fork resolve` decides whether it is sent",
-                                             peer_)));
-    file = queue_.erase(file);
+  doubt_accepted();
+  const std::string why = fmt::format(
+      "in doubt after a fork: `relaymesh fork list {}` shows it, and `relaymesh fork resolve` decides whether it is "
+      "sent",
+      folder_.peer());
+  Status filed;
+  for (Parcel& parcel : queue_) {
+    if (parcel.state == State::kHasNoId) continue;
+    if (!parcel.content) parcel.content = hash_file(parcel.file.path).value_or(Content());
+    if (filed && in_doubt.contains(parcel.id())) filed = file_as_failed(parcel, why);
+  }
+  tidy_queue(queue_.size());
+  return filed;
+}
+
+Status Dispatcher::file_as_failed(Parcel& parcel, std::string_view why) {
+  RM_TRY(folder_.file_as_failed(parcel.file, why));
+  parcel.state = State::kGone;
+  return {};
+}
+
+Result<std::vector<json::value>> Dispatcher::fetch_receipts(Duration wait) {
+  problem_.clear();
+  if (accepted_ == 0) return {};
+  std::vector<Submission> submissions;
+  for (size_t i = 0; i < std::min(accepted_, receipts_to_ask_); ++i) submissions.push_back(submission_of(queue_[i]));
+  std::vector<Result<Answer>> answers = client_.receipts(std::span(submissions).first(1), wait);
+  if (answers.front() && answers.front()->status == 200) {
+    std::ranges::move(client_.receipts(std::span(submissions).subspan(1), 0s), std::back_inserter(answers));
+  }
+  std::vector<json::value> receipts;
+  for (Result<Answer>& answer : answers) {
+    if (!answer || answer->status != 200) break;
+    receipts.push_back(std::move(answer->body));
+  }
+  receipts_to_ask_ = std::clamp<size_t>(std::max(4 * receipts.size(), receipts_to_ask_ / 2), 8, 2 * kFilesInGroup);
+  if (!receipts.empty()) return receipts;
+
+  const Result<Answer>& answer = answers.front();
+  if (answer && answer->succeeded() && text_at(answer->body, "/state") != "forked") {
+    problem_ = text_at(answer->body, "/problem");
+    return {};
+  }
+  doubt_accepted();
+  RM_TRY(answer);
+  return answer->succeeded() ? fail("the session is forked") : answer->refusal();
+}
+
+Status Dispatcher::file_as_sent(const std::vector<json::value>& receipts, const Task& meanwhile) {
+  if (receipts.empty()) return {};
+  std::vector<NumberedFile> files;
+  files.reserve(receipts.size());
+  for (size_t i = 0; i < receipts.size(); ++i) files.push_back(queue_[i].file);
+  size_t moved = 0;
+  // Deferred only if no thread can be had.
+  auto writing =
+      std::async(std::launch::async | std::launch::deferred, [&] { return write_as_sent(receipts, files, moved); });
+  meanwhile();
+  const Status written = writing.get();
+  queue_.erase(queue_.begin(), queue_.begin() + static_cast<ptrdiff_t>(moved));
+  accepted_ -= std::min(accepted_, moved);
+  RM_TRY(written);
+  return save_position(count_at(receipts.back(), "/seq"));
+}
+
+Status Dispatcher::write_as_sent(const std::vector<json::value>& receipts, const std::vector<NumberedFile>& files,
+                                 size_t& moved) const {
+  RM_TRY(make_folder(private_folder_));
+  std::vector<fs::path> drafts;
+  for (const json::value& receipt : receipts) {
+    const fs::path& path = drafts.emplace_back(private_folder_ / fmt::format("receipt-{}", drafts.size()));
+    RM_ASSIGN(const Descriptor file, open_to_write(path));
+    if (!write_all(file, as_bytes(json::serialize(receipt) + "\n"))) return cannot("write", path);
+  }
+  RM_TRY(sync_files(drafts));
+  for (size_t i = 0; i < receipts.size(); ++i) {
+    const std::string name = numbered_name(count_at(receipts[i], "/seq"), files[i].name + ".json");
+    RM_TRY(move_file(drafts[i], folder_.folder("receipts") / name));
+  }
+  RM_TRY(sync_folder(folder_.folder("receipts")));
+
+  for (const json::value& receipt : receipts) {
+    const NumberedFile& file = files[moved];
+    if (stamp_of(file.path)) RM_TRY(move_file(file.path, free_path(folder_.folder("sent"), file.name)));
+    io::log_info("file_sent", {{"peer", folder_.peer()}, {"file", file.name}, {"seq", count_at(receipt, "/seq")}});
+    ++moved;
   }
   return {};
 }
 
-Status Dispatcher::file_as_sent(const NumberedFile& file, const json::value& receipt) {
-  const uint64_t seq = count_at(receipt, "/seq");
-  RM_TRY(replace_file(folder("receipts") / numbered_name(seq, file.name + ".json"),
-                      as_bytes(json::serialize(receipt) + "\n")));
-  if (stamp_of(file.path)) RM_TRY(move_file(file.path, free_path(folder("sent"), file.name)));
-  io::log_info("file_sent", {{"peer", peer_}, {"file", file.name}, {"seq", seq}});
-  return {};
+Status Dispatcher::load_position() {
+  if (const Result<Bytes> text = read_file(private_folder_ / kPositionFile, 4096)) {
+    json::error_code not_json;
+    position_ = count_at(json::parse(as_text(*text), not_json), "/after");
+    return {};
+  }
+  // Files are filed in order, so those still here come after the last receipt, unless it is the first one's own.
+  RM_ASSIGN(const auto receipts, list_numbered(folder_.folder("receipts")));
+  if (receipts.empty()) return save_position(0);
+  return save_position(receipts.back().number - (receipts.back().name == queue_.front().file.name + ".json" ? 1 : 0));
 }
 
-Status Dispatcher::file_as_failed(const NumberedFile& file, std::string_view why) {
-  const fs::path kept = free_path(folder("failed"), file.name);
-  RM_TRY(replace_file(folder("reasons") / (kept.filename().string() + ".txt"), as_bytes(fmt::format("{}\n", why))));
-  RM_TRY(move_file(file.path, kept));
-  io::log_error("file_failed", {{"peer", peer_}, {"file", file.name}, {"reason", why}});
+Status Dispatcher::save_position(uint64_t position) {
+  if (position_ == position) return {};
+  // No file that the position has passed may come back after a loss of power.
+  RM_TRY(sync_folder(folder_.folder("sending")));
+  RM_TRY(replace_file(private_folder_ / kPositionFile, as_bytes(json::serialize(json::object{{"after", position}}))));
+  position_ = position;
   return {};
 }
 

@@ -3,45 +3,77 @@
 #include <deque>
 
 #include "bank/client.h"
-#include "bank/drop_folder.h"
+#include "bank/sending_folder.h"
 
 namespace relaymesh::bank {
 
-/// Sends the files that are dropped for one peer, each as the batch of that name.
+/// Sends the files that are taken for one peer, in order, and files each as sent or failed.
 ///
-/// A file moves from `outbox/PEER` to `sending/PEER`, under a number that fixes its place in the order, and from
-/// there to `sent/PEER` or `failed/PEER`. Each move is one rename, and submitting a batch again is safe, so a crash
-/// loses and doubles nothing.
+/// A file is given an id that the gateway does not know, and that choice is durable before the file is submitted. So
+/// whatever the gateway later has under that id is this very file, and a crash loses and doubles nothing. The position
+/// is a batch number that all such files come after: while the gateway has forgotten no id beyond it, a file that it
+/// does not know was never sent.
 class Dispatcher {
  public:
-  static Result<Dispatcher> open(Client& client, std::string peer, std::filesystem::path root, DropRules rules);
+  /// `private_folder` is on the same file system as the others.
+  Dispatcher(Client& client, SendingFolder& folder, std::filesystem::path private_folder)
+      : client_(client), folder_(folder), private_folder_(std::move(private_folder)) {}
 
-  /// Does what can be done now, and waits at most `wait` for a receipt. After an error, every file is still in
-  /// its place in the order: try again later.
-  Status step(Instant now, Duration wait);
+  /// Sends a group of files and files a group of receipts, or waits at most `wait` for either. After an error, every
+  /// file is still in its place in the order: try again later.
+  Status step(Duration wait);
 
-  /// Whether no file is on its way.
-  [[nodiscard]] bool idle() const { return queue_.empty(); }
+  [[nodiscard]] size_t files_on_their_way() const { return queue_.size(); }
 
  private:
-  Dispatcher(Client& client, std::string peer, std::filesystem::path root, DropRules rules);
+  enum class State : uint8_t { kHasNoId, kUnsent, kPerhapsSent, kAccepted, kGone };
 
-  [[nodiscard]] std::filesystem::path folder(std::string_view stage) const { return root_ / stage / peer_; }
-  Status claim_files(Instant now);
-  Status submit_files();
-  Status gather_receipts(Duration wait);
+  struct Parcel {
+    NumberedFile file;
+    State state = State::kHasNoId;
+    std::optional<Content> content;
+
+    [[nodiscard]] std::string id() const;
+  };
+  using Group = std::vector<Parcel*>;
+
+  Status send_group();
+  Result<Group> next_group();
+  Status identify(const Group& group);
+  Status find_earlier_try(Parcel& parcel, const Page& by_name, const Page& by_content);
+  Status give_id(Parcel& parcel, const Page& by_name, const Page& by_content);
+  Status submit(const Group& group);
+  [[nodiscard]] Submission submission_of(const Parcel& parcel) const;
+
+  /// For the first of the accepted files, and as many after it as have one.
+  Result<std::vector<boost::json::value>> fetch_receipts(Duration wait);
+  /// Of the first files in the queue. `meanwhile` runs while the disk works, and may change all the others.
+  Status file_as_sent(const std::vector<boost::json::value>& receipts, const Task& meanwhile);
+  /// May run on another thread. Counts the files that it has moved.
+  Status write_as_sent(const std::vector<boost::json::value>& receipts, const std::vector<NumberedFile>& files,
+                       size_t& moved) const;
+  Status file_as_failed(Parcel& parcel, std::string_view why);
   /// Left in the queue, a batch that the operator then drops would be submitted again.
   Status set_aside_doubts();
-  Status file_as_sent(const NumberedFile& file, const boost::json::value& receipt);
-  Status file_as_failed(const NumberedFile& file, std::string_view why);
+  void doubt_accepted();
+  /// Drops the files that are gone from the part of the queue that ends here, and counts the accepted ones.
+  void tidy_queue(size_t end);
+
+  Status load_position();
+  Status save_position(uint64_t position);
 
   Client& client_;
-  std::string peer_;
-  std::filesystem::path root_;
-  DropFolder outbox_;
+  SendingFolder& folder_;
+  std::filesystem::path private_folder_;
   /// What is in `sending/PEER`. The gateway has accepted the first `accepted_` of them.
-  std::deque<NumberedFile> queue_;
+  std::deque<Parcel> queue_;
   size_t accepted_ = 0;
+  std::optional<uint64_t> position_;
+  /// One after a refusal, so that a gateway that takes nothing is not offered hundreds of files each second.
+  size_t files_to_offer_ = 1;
+  size_t receipts_to_ask_ = 1;
+  /// Why the oldest accepted file has no receipt, if something is wrong.
+  std::string problem_;
 };
 
 }  // namespace relaymesh::bank

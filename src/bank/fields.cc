@@ -21,6 +21,8 @@ Number number_or_zero(const json::value& value) {
 
 }  // namespace
 
+bool has(const json::value& object, std::string_view pointer) { return !member(object, pointer).is_null(); }
+
 std::string text_at(const json::value& object, std::string_view pointer) {
   const json::string* text = member(object, pointer).if_string();
   return text != nullptr ? std::string(*text) : std::string();

@@ -8,6 +8,7 @@
 
 namespace relaymesh::bank {
 
+bool has(const boost::json::value& object, std::string_view pointer);
 std::string text_at(const boost::json::value& object, std::string_view pointer);
 uint64_t count_at(const boost::json::value& object, std::string_view pointer);
 double number_at(const boost::json::value& object, std::string_view pointer);

@@ -1,24 +1,33 @@
 #include "bank/hot_folders.h"
 
-#include <thread>
+#include <sys/resource.h>
+
+#include <set>
 
 #include "bank/collector.h"
 #include "bank/dispatcher.h"
 #include "bank/fields.h"
+#include "bank/file_names.h"
+#include "base/threads.h"
 #include "io/log.h"
 
 namespace relaymesh::bank {
 namespace {
 
 namespace fs = std::filesystem;
+namespace json = boost::json;
+using Clock = std::chrono::steady_clock;
 
 constexpr Duration kScanInterval = 250ms;
 constexpr Duration kRetryInterval = 1s;
-constexpr Duration kInboxWait = 30s;
+constexpr Duration kLookInterval = 1s;
+/// Removing a folder's files takes some times longer than listing them, and must fit between two looks.
+constexpr int kListingsBetweenLooks = 30;
 constexpr Duration kPeersInterval = 2s;
+constexpr size_t kMostReportedFiles = 20;
 constexpr std::string_view kPrivateFolder = ".relaymesh";
 
-/// Repeats the step for ever, more slowly while it fails. A lasting fault is logged once.
+/// Repeats the step for ever, more slowly while it fails. A lasting fault is logged once for each reason.
 [[noreturn]] void repeat(std::string_view job, const std::function<Status()>& step) {
   std::string last_fault;
   while (true) {
@@ -31,88 +40,197 @@ constexpr std::string_view kPrivateFolder = ".relaymesh";
   }
 }
 
-/// One thread for each peer and direction, so that a large file or a stalled session delays no other.
+/// Threads for each peer and direction, so that a large file or a stalled session delays no other.
 class HotFolders {
  public:
-  HotFolders(io::HttpClientOptions gateway, fs::path root, DropRules rules)
-      : gateway_(std::move(gateway)), root_(std::move(root)), rules_(rules) {}
+  HotFolders(io::HttpClientOptions gateway, fs::path root, DropRules rules, RenameWatch& watch)
+      : gateway_(std::move(gateway)),
+        root_(std::move(root)),
+        rules_(rules),
+        watch_(watch),
+        strays_(root_ / "reasons") {}
+
+  /// Files that are dropped for the peers of an earlier run are taken even while the gateway is away.
+  Status resume() {
+    for (const std::string& name : list_names(root_ / "outbox").value_or(std::vector<std::string>())) {
+      if (std::error_code error; !fs::is_directory(root_ / "outbox" / name, error) || name.starts_with('.')) continue;
+      RM_TRY(watch_.watch(root_ / "outbox" / name));
+    }
+    for (const std::string& name : list_names(root_ / "sending").value_or(std::vector<std::string>())) {
+      if (std::error_code error; fs::is_directory(root_ / "sending" / name, error)) RM_TRY(start_sending(name));
+    }
+    return {};
+  }
 
   Status follow_peers(Client& client) {
-    RM_ASSIGN(const boost::json::value peers, client.get("/v1/peers"));
-    for (const boost::json::value& peer : list_at(peers, "/peers")) {
+    RM_ASSIGN(const json::value peers, client.get("/v1/peers", "/peers"));
+    for (const json::value& peer : list_at(peers, "/peers")) {
       const std::string name = text_at(peer, "/name");
       if (name.empty() || name.starts_with('.') || name.find('/') != std::string::npos) {
         if (refused_.insert(name).second) io::log_error("peer_name_is_no_folder_name", {{"peer", name}});
         continue;
       }
-      if (flag_at(peer, "/outbound") && !senders_.contains(name)) {
-        senders_[name] = std::thread([this, name] { send_to(name); });
-      }
-      if (flag_at(peer, "/inbound") && !receivers_.contains(name)) {
-        receivers_[name] = std::thread([this, name] { receive_from(name); });
-      }
+      if (flag_at(peer, "/outbound")) RM_TRY(start_sending(name));
+      if (flag_at(peer, "/inbound")) RM_TRY(start("receiving from " + name, [this, name] { return receiving(name); }));
     }
-    return point_out_strays();
+    RM_TRY(point_out_strays());
+    return client.post("/v1/folders", report());
   }
 
  private:
-  Status point_out_strays() {
-    RM_ASSIGN(const auto names, list_names(root_ / "outbox"));
-    for (const std::string& name : names) {
-      if (name.starts_with('.') || senders_.contains(name) || !refused_.insert(name).second) continue;
-      io::log_warning("file_left_in_outbox", {{"file", (root_ / "outbox" / name).string()},
-                                              {"reason", "files go in outbox/PEER, and no peer has this name"}});
-    }
+  using Step = std::function<Status()>;
+
+  struct Tally {
+    uint64_t sending_files = 0;
+    uint64_t unread_files = 0;
+    std::string oldest_unread;
+  };
+
+  /// Does nothing if the job runs already.
+  Status start(const std::string& job, const std::function<Result<Step>()>& prepare) {
+    if (jobs_.contains(job)) return {};
+    RM_ASSIGN(const Step step, prepare());
+    const auto noted = [this, job, step] {
+      Status status = step();
+      const std::lock_guard lock(mutex_);
+      faults_[job] = status ? "" : status.error().message;
+      return status;
+    };
+    RM_ASSIGN(jobs_[job], start_thread(job, [job, noted] { repeat(job, noted); }));
     return {};
   }
 
-  /// After a fault the dispatcher is kept, since a new one would upload the accepted files again.
-  [[noreturn]] void send_to(const std::string& peer) const {
-    Client client = Client::create(gateway_).value();
-    std::optional<Dispatcher> dispatcher;
-    repeat("sending to " + peer, [&]() -> Status {
-      if (!dispatcher) {
-        RM_ASSIGN(auto opened, Dispatcher::open(client, peer, root_, rules_));
-        dispatcher.emplace(std::move(opened));
-      }
-      RM_TRY(dispatcher->step(std::chrono::time_point_cast<Duration>(std::chrono::steady_clock::now()), kScanInterval));
-      if (dispatcher->idle()) std::this_thread::sleep_for(kScanInterval);
-      return {};
-    });
+  Status start_sending(const std::string& peer) {
+    if (!senders_.contains(peer)) {
+      RM_ASSIGN(auto opened, SendingFolder::open(watch_, root_, peer, rules_));
+      senders_[peer] = std::move(opened);
+    }
+    SendingFolder& folder = *senders_[peer];
+    RM_TRY(start("taking files for " + peer, [&folder]() -> Step {
+      return [&folder]() -> Status {
+        RM_TRY(folder.take_files(std::chrono::time_point_cast<Duration>(Clock::now())));
+        folder.await_files(kScanInterval);
+        return {};
+      };
+    }));
+    return start("sending to " + peer, [&] { return sending(folder); });
   }
 
-  [[noreturn]] void receive_from(const std::string& peer) const {
-    Client client = Client::create(gateway_).value();
-    repeat("receiving from " + peer, [&]() -> Status {
-      RM_ASSIGN(auto collector,
-                Collector::open(client, peer, root_ / "inbox" / peer, root_ / kPrivateFolder / "from" / peer));
-      RM_ASSIGN(const auto files, collector.collect(kInboxWait));
+  [[nodiscard]] Result<std::shared_ptr<Client>> new_client() const {
+    return Client::create(gateway_).map([](Client client) { return std::make_shared<Client>(std::move(client)); });
+  }
+
+  Result<Step> sending(SendingFolder& folder) {
+    RM_ASSIGN(const auto client, new_client());
+    const auto dispatcher =
+        std::make_shared<Dispatcher>(*client, folder, root_ / kPrivateFolder / "to" / folder.peer());
+    return [this, client, dispatcher, peer = folder.peer()] {
+      Status stepped = dispatcher->step(kScanInterval);
+      const std::lock_guard lock(mutex_);
+      tallies_[peer].sending_files = dispatcher->files_on_their_way();
+      return stepped;
+    };
+  }
+
+  Result<Step> receiving(const std::string& peer) {
+    RM_ASSIGN(const auto client, new_client());
+    RM_ASSIGN(Collector opened, Collector::open(*client, peer, root_ / "inbox" / peer,
+                                                root_ / kPrivateFolder / "from" / peer, Collected::kOnceRemoved));
+    const auto collector = std::make_shared<Collector>(std::move(opened));
+    return [this, client, collector, peer, next_look = std::make_shared<Clock::time_point>()]() -> Status {
+      if (Clock::now() >= *next_look) {
+        RM_ASSIGN(const Duration listing, collector->look_for_removals());
+        *next_look = Clock::now() + std::max(kLookInterval, kListingsBetweenLooks * listing);
+        const std::lock_guard lock(mutex_);
+        tallies_[peer].unread_files = collector->unread_files();
+        tallies_[peer].oldest_unread = collector->oldest_unread();
+      }
+      RM_ASSIGN(const auto files, collector->collect(kLookInterval));
       for (const fs::path& file : files) io::log_info("file_received", {{"peer", peer}, {"file", file.string()}});
       return {};
-    });
+    };
+  }
+
+  Status point_out_strays() {
+    RM_TRY(make_folder(root_ / "outbox"));
+    RM_ASSIGN(const auto names, list_names(root_ / "outbox"));
+    Notices::Reasons reasons;
+    for (const std::string& name : names) {
+      if (name.starts_with('.') || senders_.contains(name)) continue;
+      reasons[name] = "files go in outbox/PEER, and no peer has this name";
+    }
+    strays_.post(Notices::Stage::kOutbox, std::move(reasons));
+    return {};
+  }
+
+  /// For the gateway's status and metrics, where the bank's monitoring looks.
+  json::value report() {
+    std::unique_lock lock(mutex_);
+    const auto tallies = tallies_;
+    json::array problems;
+    for (const auto& [job, fault] : faults_) {
+      if (!fault.empty()) problems.emplace_back(fmt::format("{}: {}", job, fault));
+    }
+    lock.unlock();
+
+    const auto describe = [&](const fs::path& folder, const Notices::Reasons& waiting) {
+      for (const auto& [name, reason] : waiting) {
+        if (problems.size() >= kMostReportedFiles) break;
+        problems.emplace_back(fmt::format("{} waits: {}", (folder / file_name_for(name)).string(), reason));
+      }
+      return waiting.size();
+    };
+    describe("outbox", strays_.all());
+    json::array peers;
+    for (const auto& [peer, tally] : tallies) {
+      const auto sender = senders_.find(peer);
+      peers.push_back(
+          {{"peer", peer},
+           {"waiting_files", sender != senders_.end() ? describe(peer, sender->second->notices().all()) : 0},
+           {"sending_files", tally.sending_files},
+           {"failed_files", list_names(root_ / "failed" / peer).value_or(std::vector<std::string>()).size()},
+           {"unread_files", tally.unread_files},
+           {"oldest_unread", tally.oldest_unread}});
+    }
+    return {{"peers", std::move(peers)}, {"problems", std::move(problems)}};
   }
 
   io::HttpClientOptions gateway_;
   fs::path root_;
   DropRules rules_;
-  std::map<std::string, std::thread> senders_;
-  std::map<std::string, std::thread> receivers_;
+  RenameWatch& watch_;
+  Notices strays_;
+  std::map<std::string, std::unique_ptr<SendingFolder>> senders_;
+  std::map<std::string, std::jthread> jobs_;
   std::set<std::string> refused_;
+
+  std::mutex mutex_;
+  std::map<std::string, Tally> tallies_;
+  std::map<std::string, std::string> faults_;
 };
 
 }  // namespace
 
 Status serve_hot_folders(const io::HttpClientOptions& gateway, const fs::path& root, DropRules rules) {
+  // Each busy peer has dozens of connections.
+  if (rlimit limit{}; ::getrlimit(RLIMIT_NOFILE, &limit) == 0) {
+    limit.rlim_cur = limit.rlim_max;
+    ::setrlimit(RLIMIT_NOFILE, &limit);
+  }
   RM_ASSIGN(Client client, Client::create(gateway));
-  RM_ASSIGN(const Descriptor lock, lock_folder(root / kPrivateFolder));
+  RM_ASSIGN(Descriptor lock, lock_folder(root / kPrivateFolder));
+  RM_ASSIGN(const auto watch, RenameWatch::start());
   RM_TRY(make_folder(root / "outbox"));
-  io::log_info("folders_started", {{"root", root.string()}, {"gateway", gateway.url}});
 
-  HotFolders folders(gateway, root, rules);
+  HotFolders folders(gateway, root, rules, *watch);
+  Status resumed = folders.resume();
+  io::log_info("folders_started", {{"root", root.string()}, {"gateway", gateway.url}});
   repeat("listing peers", [&]() -> Status {
+    RM_TRY(keep_locked(root / kPrivateFolder, lock));
+    if (!resumed) resumed = folders.resume();
     RM_TRY(folders.follow_peers(client));
     std::this_thread::sleep_for(kPeersInterval);
-    return {};
+    return resumed;
   });
 }
 

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "bank/drop_folder.h"
-#include "io/http_client.h"
+#include "io/http/http_client.h"
 
 namespace relaymesh::bank {
 

@@ -3,21 +3,37 @@
 #include <fcntl.h>
 #include <sys/file.h>
 #include <sys/stat.h>
+#include <unistd.h>
 
 #include <algorithm>
+#include <atomic>
 #include <charconv>
-
-#include "io/http.h"
+#include <future>
 
 namespace relaymesh::bank {
 namespace {
 
 namespace fs = std::filesystem;
 
+constexpr size_t kHashedBlockBytes = 256 * 1024;
+constexpr size_t kMostSyncThreads = 32;
+constexpr size_t kFilesForAThread = 4;
+
+template <typename Time>
+int64_t nanoseconds(const Time& time) {
+  return time.tv_sec * 1'000'000'000 + time.tv_nsec;
+}
+
 std::optional<FileStamp> stamp_from(const struct stat& status) {
   if (!S_ISREG(status.st_mode)) return std::nullopt;
-  return FileStamp{status.st_ctim.tv_sec * 1'000'000'000 + status.st_ctim.tv_nsec, status.st_ino,
+  return FileStamp{nanoseconds(status.st_ctim), nanoseconds(status.st_mtim), status.st_ino,
                    static_cast<uint64_t>(status.st_size)};
+}
+
+Status sync_file(const fs::path& path) {
+  const Descriptor file(::open(path.c_str(), O_RDONLY | O_NOFOLLOW | O_NONBLOCK | O_CLOEXEC));
+  if (file.valid() ? ::fsync(file.get()) != 0 : errno != ENOENT) return cannot("sync", path);
+  return {};
 }
 
 }  // namespace
@@ -32,7 +48,49 @@ std::optional<FileStamp> stamp_of(const Descriptor& file) {
   return ::fstat(file.get(), &status) == 0 ? stamp_from(status) : std::nullopt;
 }
 
-std::string numbered_name(uint64_t number, std::string_view name) { return fmt::format("{:012}-{}", number, name); }
+Result<FolderStamp> stamp_of_folder(const fs::path& folder) {
+  struct statx status {};
+  if (::statx(AT_FDCWD, folder.c_str(), 0, STATX_INO | STATX_BTIME | STATX_CTIME, &status) != 0) {
+    return cannot("read", folder);
+  }
+  // A new folder is likely to get the inode of the one that was just removed.
+  const int64_t born_ns = (status.stx_mask & STATX_BTIME) != 0 ? nanoseconds(status.stx_btime) : 0;
+  return FolderStamp{fmt::format("{}-{}", status.stx_ino, born_ns), nanoseconds(status.stx_ctime)};
+}
+
+Result<OpenFile> open_to_read(const fs::path& path) {
+  Descriptor file(::open(path.c_str(), O_RDONLY | O_NONBLOCK | O_CLOEXEC));
+  if (!file.valid()) return cannot("read", path);
+  const std::optional<FileStamp> stamp = stamp_of(file);
+  if (!stamp) return fail("{} is not a regular file", path.string());
+  return OpenFile{std::move(file), *stamp};
+}
+
+Result<Descriptor> open_to_write(const fs::path& path) {
+  Descriptor file(::open(path.c_str(), O_WRONLY | O_CREAT | O_TRUNC | O_NOFOLLOW | O_CLOEXEC, 0666));
+  if (!file.valid()) return cannot("write", path);
+  return file;
+}
+
+Result<Content> hash_file(const fs::path& path) {
+  RM_ASSIGN(const OpenFile file, open_to_read(path));
+  Bytes block(std::min<uint64_t>(kHashedBlockBytes, file.stamp.bytes + 1));
+  crypto::Sha256 sha256;
+  uint64_t bytes = 0;
+  while (const ssize_t got = ::read(file.descriptor.get(), block.data(), block.size())) {
+    if (got < 0) return cannot("read", path);
+    sha256.update(ByteView(block).first(got));
+    bytes += got;
+  }
+  if (bytes != file.stamp.bytes || stamp_of(file.descriptor) != file.stamp) {
+    return fail("{} changed while it was being read, or is not as long as it says", path.string());
+  }
+  return Content{file.stamp, sha256.finish()};
+}
+
+std::string numbered_name(uint64_t number, std::string_view name, char separator) {
+  return fmt::format("{:012}{}{}", number, separator, name);
+}
 
 Result<std::vector<std::string>> list_names(const fs::path& folder) {
   std::vector<std::string> names;
@@ -51,27 +109,51 @@ Result<std::vector<NumberedFile>> list_numbered(const fs::path& folder) {
   for (const std::string& name : names) {
     uint64_t number = 0;
     const auto [rest, error] = std::from_chars(name.data(), name.data() + name.size(), number);
-    if (error == std::errc() && *rest == '-') files.push_back({number, rest + 1, folder / name});
+    if (error == std::errc() && *rest != '\0' && name == numbered_name(number, rest + 1, *rest)) {
+      files.push_back({number, *rest, rest + 1, folder / name});
+    }
   }
   std::ranges::sort(files, {}, &NumberedFile::number);
   return files;
 }
 
-std::string file_name_for(std::string_view id) { return io::percent_encode(id).substr(0, kMaxNameBytes); }
-
 fs::path free_path(const fs::path& folder, const std::string& name) {
-  fs::path path = folder / name;
-  std::error_code unreadable;
-  for (int copy = 2; fs::exists(fs::symlink_status(path, unreadable)); ++copy) {
-    path = folder / fmt::format("{}.{}", name, copy);
+  const auto path_of = [&](uint64_t copy) { return folder / (copy == 1 ? name : fmt::format("{}.{}", name, copy)); };
+  const auto is_taken = [&](uint64_t copy) {
+    struct stat status {};
+    return ::lstat(path_of(copy).c_str(), &status) == 0;
+  };
+  // By halving, since a name that is used every minute has many copies.
+  uint64_t taken = 0;
+  uint64_t free = 1;
+  for (; is_taken(free); free *= 2) taken = free;
+  while (free - taken > 1) {
+    const uint64_t middle = taken + (free - taken) / 2;
+    (is_taken(middle) ? taken : free) = middle;
   }
-  return path;
+  return path_of(free);
 }
 
 Status move_file(const fs::path& from, const fs::path& to) {
   std::error_code error;
   fs::rename(from, to, error);
   if (error) return fail("cannot move {} to {}: {}", from.string(), to.string(), error.message());
+  return {};
+}
+
+Status sync_files(const std::vector<fs::path>& paths) {
+  std::atomic<size_t> next = 0;
+  const auto sync_some = [&]() -> Status {
+    for (size_t i = next++; i < paths.size(); i = next++) RM_TRY(sync_file(paths[i]));
+    return {};
+  };
+  std::vector<std::future<Status>> helpers;
+  while (helpers.size() < std::min(kMostSyncThreads, paths.size() / kFilesForAThread)) {
+    // Deferred only if no thread can be had.
+    helpers.push_back(std::async(std::launch::async | std::launch::deferred, sync_some));
+  }
+  RM_TRY(sync_some());
+  for (std::future<Status>& helper : helpers) RM_TRY(helper.get());
   return {};
 }
 
@@ -85,6 +167,14 @@ Result<Descriptor> lock_folder(const fs::path& folder) {
     return fail("another process is using {}: stop it first", folder.string());
   }
   return lock;
+}
+
+Status keep_locked(const fs::path& folder, Descriptor& lock) {
+  const std::optional<FileStamp> held = stamp_of(lock);
+  const std::optional<FileStamp> named = stamp_of(folder / "lock");
+  if (held && named && held->inode == named->inode) return {};
+  RM_ASSIGN(lock, lock_folder(folder));
+  return {};
 }
 
 }  // namespace relaymesh::bank

@@ -5,17 +5,16 @@
 #include <vector>
 
 #include "base/descriptor.h"
+#include "crypto/hash.h"
 
 // What the hot folders and the commands need of the bank's own file system. These calls block.
 
 namespace relaymesh::bank {
 
-/// Leaves room in a file's name for a number before it and a suffix after it.
-inline constexpr size_t kMaxNameBytes = 200;
-
 /// Differs after any write to a file, or any move of it.
 struct FileStamp {
   int64_t changed_ns = 0;
+  int64_t written_ns = 0;
   uint64_t inode = 0;
   uint64_t bytes = 0;
 
@@ -26,29 +25,56 @@ struct FileStamp {
 std::optional<FileStamp> stamp_of(const std::filesystem::path& path);
 std::optional<FileStamp> stamp_of(const Descriptor& file);
 
+struct FolderStamp {
+  /// Differs for a new folder under the same name.
+  std::string identity;
+  /// When an entry was last added or removed, by the file system's clock.
+  int64_t changed_ns = 0;
+};
+
+Result<FolderStamp> stamp_of_folder(const std::filesystem::path& folder);
+
+/// What a file held when it was read.
+struct Content {
+  FileStamp stamp;
+  crypto::Digest sha256{};
+};
+
+struct OpenFile {
+  Descriptor descriptor;
+  FileStamp stamp;
+};
+
+/// Refuses any but a regular file.
+Result<OpenFile> open_to_read(const std::filesystem::path& path);
+Result<Descriptor> open_to_write(const std::filesystem::path& path);
+Result<Content> hash_file(const std::filesystem::path& path);
+
 /// `NUMBER-NAME`, which sorts by number.
-std::string numbered_name(uint64_t number, std::string_view name);
+std::string numbered_name(uint64_t number, std::string_view name, char separator = '-');
 
 struct NumberedFile {
   uint64_t number = 0;
+  char separator = '-';
   std::string name;
   std::filesystem::path path;
 };
 
-/// The files that `numbered_name` named, in order.
+/// The files that `numbered_name` named, with any separator, in order.
 Result<std::vector<NumberedFile>> list_numbered(const std::filesystem::path& folder);
 Result<std::vector<std::string>> list_names(const std::filesystem::path& folder);
 
-/// A batch's id as part of one file name that is harmless in a shell and a terminal. Other bytes are
-/// percent-encoded, and a long id is cut.
-std::string file_name_for(std::string_view id);
-
-/// `folder/name`, or if that is taken, the first free one of `name.2`, `name.3` and so on.
+/// `folder/name`, or if that is taken, a free one of `name.2`, `name.3` and so on.
 std::filesystem::path free_path(const std::filesystem::path& folder, const std::string& name);
 
 Status move_file(const std::filesystem::path& from, const std::filesystem::path& to);
 
+/// Makes the files' bytes durable, side by side, so that they share the disk's flushes. One that is gone is left out.
+Status sync_files(const std::vector<std::filesystem::path>& paths);
+
 /// Makes the folder, and keeps other processes from locking it while the result lives.
 Result<Descriptor> lock_folder(const std::filesystem::path& folder);
+/// Takes the lock again if the folder has been removed since.
+Status keep_locked(const std::filesystem::path& folder, Descriptor& lock);
 
 }  // namespace relaymesh::bank

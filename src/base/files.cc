@@ -6,7 +6,7 @@
 
 #include <algorithm>
 #include <cerrno>
-#include <cstdlib>
+#include <random>
 
 #include "base/descriptor.h"
 
@@ -33,6 +33,21 @@ Result<Bytes> read_file(const std::filesystem::path& path, size_t most_bytes) {
   return fail("{} is longer than the limit of {} bytes", path.string(), most_bytes);
 }
 
+Result<std::vector<std::string>> read_lines(const std::filesystem::path& path, size_t most_bytes) {
+  constexpr std::string_view kByteOrderMark = "\xef\xbb\xbf";
+  RM_ASSIGN(const Bytes bytes, read_file(path, most_bytes));
+  std::string_view text = as_text(bytes);
+  if (text.starts_with(kByteOrderMark)) text.remove_prefix(kByteOrderMark.size());
+  if (text.find('\0') != std::string_view::npos) return fail("{} is not UTF-8 text: save it as that", path.string());
+  std::vector<std::string> lines;
+  while (!text.empty()) {
+    text.remove_prefix(lines.emplace_back(text.substr(0, text.find_first_of("\r\n"))).size());
+    if (text.starts_with('\r')) text.remove_prefix(1);
+    if (text.starts_with('\n')) text.remove_prefix(1);
+  }
+  return lines;
+}
+
 Status replace_file(const std::filesystem::path& name, ByteView bytes, Readers readers) {
   struct stat old {};
   const bool exists = ::stat(name.c_str(), &old) == 0;
@@ -43,13 +58,14 @@ Status replace_file(const std::filesystem::path& name, ByteView bytes, Readers r
   const std::filesystem::path folder = path.has_parent_path() ? path.parent_path() : ".";
   RM_TRY(make_folder(folder));
 
-  std::string draft = (folder / ("." + path.filename().string() + ".XXXXXX")).string();
-  const Descriptor file(::mkostemp(draft.data(), O_CLOEXEC));
-  if (!file.valid()) return cannot("write", path);
   const bool is_private = readers == Readers::kOwnerOnly;
-  const bool has_other_owner = exists && is_private && old.st_uid != ::geteuid();
-  if ((has_other_owner && ::fchown(file.get(), old.st_uid, old.st_gid) != 0) ||
-      ::fchmod(file.get(), is_private ? 0600 : 0644) != 0 || !write_all(file, bytes) || ::fsync(file.get()) != 0 ||
+  // The kernel takes the umask, or a default ACL, off this mode.
+  const mode_t mode = is_private ? 0600 : exists ? (old.st_mode & 0666) | 0600 : 0666;
+  const std::filesystem::path draft = folder / fmt::format(".{:08x}.draft", std::random_device()());
+  const Descriptor file(::open(draft.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, mode));
+  if (!file.valid()) return cannot("write", path);
+  const bool lost_owner = exists && ::fchown(file.get(), old.st_uid, old.st_gid) != 0 && old.st_uid != ::geteuid();
+  if ((is_private && lost_owner) || !write_all(file, bytes) || ::fsync(file.get()) != 0 ||
       ::rename(draft.c_str(), path.c_str()) != 0) {
     const auto failure = cannot("write", path);
     ::unlink(draft.c_str());

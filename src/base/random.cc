@@ -13,14 +13,14 @@ Random Random::from_system() {
   RM_CHECK(sodium_init() >= 0);
   std::array<uint8_t, 32> key{};
   randombytes_buf(key.data(), key.size());
-  return Random(key);
+  return {key, true};
 }
 
 Random Random::from_seed(uint64_t seed) {
   RM_CHECK(sodium_init() >= 0);
   std::array<uint8_t, 32> key{};
   std::memcpy(key.data(), &seed, sizeof seed);
-  return Random(key);
+  return from_key(key);
 }
 
 void Random::generate(MutableBytes out) {
@@ -38,6 +38,8 @@ void Random::fill(MutableBytes out) {
   pool_left_ -= out.size();
   std::memcpy(out.data(), pool_.data() + pool_left_, out.size());
 }
+
+void Random::fill_afresh(MutableBytes out) { is_from_system_ ? randombytes_buf(out.data(), out.size()) : fill(out); }
 
 uint64_t Random::next() { return std::bit_cast<uint64_t>(array<8>()); }
 

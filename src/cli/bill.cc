@@ -1,99 +1,145 @@
+#include <fmt/format.h>
+
+#include "admin/commit_forecast.h"
 #include "admin/invoice.h"
 #include "base/files.h"
-#include "cli/coordinator_access.h"
-#include "network/signed_map.h"
+#include "cli/ledger_access.h"
+#include "cli/period_options.h"
+#include "cli/run.h"
 
 namespace relaymesh::cli {
 namespace {
 
-constexpr std::chrono::days kLongestPeriod{366};
-constexpr size_t kMaxBytesForDay = size_t{1} << 30;
+using admin::Period;
 
 struct Options {
-  CoordinatorAccess coordinator;
-  std::string from;
-  std::string to;
-  std::vector<std::string> by = {"day", "carrier"};
+  LedgerAccess ledger;
+  PeriodOptions period;
+  std::vector<std::string> by;
   std::optional<std::string> carrier;
-  std::string invoice;
-  double tolerance_percent = 2;
-  double allowance_mb = 1;
+  bool statement = false;
+  bool commits = false;
+  bool accept_incomplete = false;
   std::string output;
+
+  std::string invoice;
+  std::vector<std::string> columns;
+  std::vector<std::string> ignored_columns;
+  std::string dates;
+  std::string metered = "ip";
+  double tolerance_percent = 2;
+  double allowance_mb = 4;  ///< An idle link's keepalives come to 3.2.
+  double agreed_fees = 0;
 };
-
-struct Period {
-  node::Day first;
-  node::Day last;
-};
-
-Result<node::Day> day_in(std::string_view option, const std::string& text, node::Day fallback) {
-  if (text.empty()) return fallback;
-  if (const auto day = node::parse_day(text)) return *day;
-  return fail("{} is '{}'; write a day as YYYY-MM-DD", option, text);
-}
-
-Result<Period> period_of(const Options& options) {
-  RM_ASSIGN(const node::Day last,
-            day_in("--to", options.to, std::chrono::floor<std::chrono::days>(std::chrono::system_clock::now())));
-  const std::chrono::year_month_day date(last);
-  RM_ASSIGN(const node::Day first, day_in("--from", options.from, date.year() / date.month() / 1));
-  if (first > last)
-    return fail("the period starts on {}, after it ends on {}", node::to_text(first), node::to_text(last));
-  if (last - first >= kLongestPeriod) return fail("a period may have {} days at most", kLongestPeriod.count());
-  return Period{first, last};
-}
-
-Result<admin::Bill> fetch_bill(Options& options, const network::Map& map, Period period, admin::Grouping grouping) {
-  admin::Bill bill(map, grouping, options.carrier);
-  for (node::Day day = period.first; day <= period.last; day += std::chrono::days(1)) {
-    RM_ASSIGN(const Buffer pages, options.coordinator.call({.target = "/v1/ledger/" + node::to_text(day),
-                                                            .max_gathered_bytes = kMaxBytesForDay}));
-    RM_TRY(bill.add_day(day, pages.view()));
-  }
-  return bill;
-}
 
 Status write_csv(const Options& options, std::string_view csv) {
   if (!options.output.empty()) return replace_file(options.output, as_bytes(csv));
-  if (std::fwrite(csv.data(), 1, csv.size(), stdout) == csv.size() && std::fflush(stdout) == 0) return {};
-  return fail("cannot write the whole bill to standard output");
+  fmt::print("{}", csv);
+  return flush_output();
 }
 
-Status check_invoice(Options& options, const network::Map& map, Period period) {
+Status report(const Options& options, const admin::Findings& findings) {
+  print_findings(findings);
+  if (findings.lacks.empty() || options.accept_incomplete) return {};
+  return fail(
+      "the ledger is incomplete, so these sums are too low. A gateway posts its pages again once it reaches the "
+      "coordinator. If they are gone for good, add --accept-incomplete");
+}
+
+Result<admin::InvoiceFormat> format_of(const Options& options) {
+  admin::InvoiceFormat format;
+  for (const std::string& mapping : options.columns) {
+    const size_t equals = mapping.find('=');
+    if (equals == std::string::npos || std::ranges::count(admin::invoice_columns(), mapping.substr(0, equals)) == 0) {
+      return fail("--column {}: write NAME=HEADER, where NAME is one of {}", mapping,
+                  fmt::join(admin::invoice_columns(), ", "));
+    }
+    format.renamed.emplace_back(mapping.substr(equals + 1), mapping.substr(0, equals));
+  }
+  for (const std::string& header : options.ignored_columns) format.renamed.emplace_back(header, "#");
+  if (!options.dates.empty())
+    format.dates = options.dates == "dmy" ? admin::DateOrder::kDayFirst : admin::DateOrder::kMonthFirst;
+  return format;
+}
+
+Status check_invoice(Options& options, Period period) {
   if (std::error_code error; std::filesystem::equivalent(options.invoice, options.output, error)) {
     return fail("--output would replace the invoice; name another file");
   }
-  RM_ASSIGN(const admin::Invoice invoice, admin::read_invoice(options.invoice, period.first, period.last));
-  RM_ASSIGN(const admin::Bill ledger, fetch_bill(options, map, period, {.day = invoice.by_day, .link = true}));
-  const auto days = invoice.by_day ? 1 : (period.last - period.first).count() + 1;
-  const admin::Comparison result =
-      admin::compare(invoice, ledger, map.network,
-                     {options.tolerance_percent, options.allowance_mb * 1e6 * static_cast<double>(days)});
+  RM_ASSIGN(const admin::InvoiceFormat format, format_of(options));
+  RM_ASSIGN(const admin::Invoice invoice, admin::read_invoice(options.invoice, period, format));
+  RM_ASSIGN(admin::Ledger ledger, options.ledger.open());
+  admin::Bill bill(ledger.map(), {.day = invoice.by_day, .link = true}, options.carrier);
+  RM_ASSIGN(const admin::Findings findings,
+            ledger.read(period, wall_time(), [&](const auto& page) { bill.add(page); }));
+  const auto days = static_cast<double>(invoice.by_day ? 1 : std::max<size_t>(findings.days_with_pages, 1));
+  const admin::Comparison result = admin::compare(
+      invoice, bill, ledger.map().network,
+      {options.tolerance_percent, options.allowance_mb * 1e6 * days, options.metered == "ip", options.agreed_fees});
   RM_TRY(write_csv(options, result.csv));
   fmt::print(stderr,
              "From {} to {}: invoiced ${:.4f}, ledger ${:.4f}.\n"
              "Over-billed: ${:.4f}, on {} of {} lines.\n"
              "Rejected: {:.3f} GB, ${:.4f}, sent while their link was failing.\n",
              node::to_text(period.first), node::to_text(period.last), result.invoiced_dollars, result.ledger.dollars,
-             result.over_billed_dollars, result.disputed_lines, invoice.lines.size(),
-             static_cast<double>(result.ledger.rejected_bytes) / 1e9, result.ledger.rejected_dollars);
-  return {};
+             result.over_billed_dollars, result.disputed_lines, result.lines,
+             static_cast<double>(result.rejected.bytes) / 1e9, result.rejected.dollars);
+  return report(options, findings);
 }
 
-Status bill(Options& options) {
-  RM_ASSIGN(const Period period, period_of(options));
-  RM_ASSIGN(const Buffer signed_map, options.coordinator.call({.target = "/v1/map"}));
-  RM_ASSIGN(const network::Map map, network::inspect_map(signed_map.view()));
-  if (!options.invoice.empty()) return check_invoice(options, map, period);
-
+Status export_bill(Options& options, Period period) {
+  if (options.by.empty())
+    options.by = options.statement ? std::vector<std::string>{"carrier"} : std::vector<std::string>{"day", "carrier"};
   const auto by = [&](std::string_view name) { return std::ranges::count(options.by, name) > 0; };
-  RM_ASSIGN(const admin::Bill ledger,
-            fetch_bill(options, map, period, {by("day"), by("carrier"), by("link"), by("bank")}));
-  if (ledger.rows().empty()) {
+  RM_ASSIGN(admin::Ledger ledger, options.ledger.open());
+  admin::Bill bill(ledger.map(), {by("day"), by("carrier"), by("link"), by("bank") || by("session"), by("session")},
+                   options.carrier);
+  const auto take = [&](const admin::CheckedPage& page) {
+    bill.add(page);
+    if (options.statement) bill.add_payload(page);
+  };
+  RM_ASSIGN(const admin::Findings findings, ledger.read(period, wall_time(), take));
+  if (bill.rows().empty()) {
     fmt::print(stderr, "The ledger has nothing from {} to {}{}.\n", node::to_text(period.first),
                node::to_text(period.last), options.carrier ? " for a carrier spelt '" + *options.carrier + "'" : "");
   }
-  return write_csv(options, ledger.csv());
+  RM_TRY(write_csv(options, options.statement ? bill.statement_csv(seconds_of(period, wall_time())) : bill.csv()));
+  return report(options, findings);
+}
+
+Status show_commits(Options& options, Period period) {
+  RM_ASSIGN(admin::Ledger ledger, options.ledger.open());
+  if (ledger.map().network.contracts().empty()) return fail("the map has no commits; they come from contracts.csv");
+  admin::Bill bill(ledger.map(), {.carrier = true}, {});
+  RM_ASSIGN(const admin::Findings findings,
+            ledger.read(period, wall_time(), [&](const auto& page) { bill.add(page); }));
+  const std::chrono::year_month_day first(period.first);
+  const Period month{period.first, first.year() / first.month() / std::chrono::last};
+  RM_TRY(write_csv(options, commits_csv(ledger.map().network, bill,
+                                        seconds_of(period, wall_time()) / seconds_of(month, WallTime::max()))));
+  return report(options, findings);
+}
+
+void add_invoice_options(CLI::App& command, Options& options, CLI::Option* invoice) {
+  const auto add = [&](const char* name, auto& value, const char* description) {
+    return command.add_option(name, value, description)->needs(invoice)->group("Invoices");
+  };
+  add("--column", options.columns, "Read the carrier's column as one of ours: NAME=HEADER. Repeatable")
+      ->allow_extra_args(false);
+  add("--ignore-column", options.ignored_columns, "Do not read the column with this header. Repeatable")
+      ->allow_extra_args(false);
+  add("--dates", options.dates, "Whether the day or the month comes first")->check(CLI::IsMember({"dmy", "mdy"}));
+  add("--metered", options.metered, "Whether the carrier counts whole IP packets, or what is written to sockets")
+      ->check(CLI::IsMember({"ip", "socket"}))
+      ->capture_default_str();
+  add("--tolerance-percent", options.tolerance_percent, "How far a line may run over the ledger")
+      ->check(CLI::Range(0.0, 100.0))
+      ->capture_default_str();
+  add("--allowance-mb", options.allowance_mb, "And by how much more a day, for the link's own upkeep")
+      ->check(CLI::Range(0.0, 1e9))
+      ->capture_default_str();
+  add("--agreed-fees", options.agreed_fees, "The dollars of fixed fees that the contract allows")
+      ->check(CLI::Range(0.0, 1e12));
 }
 
 }  // namespace
@@ -101,32 +147,35 @@ Status bill(Options& options) {
 void add_bill(CLI::App& app) {
   CLI::App& command = *app.add_subcommand("bill", "Export the ledger as CSV, or check a carrier's invoice against it");
   const auto options = std::make_shared<Options>();
-  command.add_option("--from", options->from, "The first day, as YYYY-MM-DD in UTC. Default: the month's first");
-  command.add_option("--to", options->to, "The last day. Default: today");
-  CLI::Option* by = command.add_option("--by", options->by, "What to tell rows apart by")
+  options->period.add_options(command);
+  CLI::Option* by = command
+                        .add_option("--by", options->by,
+                                    "What to tell rows apart by. Default: day,carrier, or carrier in a statement")
                         ->delimiter(',')
-                        ->check(CLI::IsMember({"day", "carrier", "link", "bank"}))
-                        ->capture_default_str();
-  command.add_option("--carrier", options->carrier, "Count only this carrier's links");
-  CLI::Option* invoice = command
-                             .add_option("--invoice", options->invoice,
-                                         "A CSV file with from, to, gb or bytes, and perhaps dollars and day")
-                             ->excludes(by);
-  command.add_option("--tolerance-percent", options->tolerance_percent, "How far a line may run over the ledger")
-      ->check(CLI::Range(0.0, 100.0))
-      ->needs(invoice)
-      ->capture_default_str();
-  command.add_option("--allowance-mb", options->allowance_mb, "And by how much more a day, for the link's own upkeep")
-      ->check(CLI::NonNegativeNumber)
-      ->needs(invoice)
-      ->capture_default_str();
+                        ->check(CLI::IsMember({"day", "carrier", "link", "bank", "session"}));
+  CLI::Option* carrier = command.add_option("--carrier", options->carrier, "Count only this carrier's links");
+  CLI::Option* statement =
+      command.add_flag("--statement", options->statement, "Show payload, the saving against three copies, and totals");
+  command.add_flag("--accept-incomplete", options->accept_incomplete, "Exit with 0 even if pages are missing");
   command.add_option("-o,--output", options->output, "Write the CSV here, instead of to standard output");
-  options->coordinator.add_options(command);
+  options->ledger.add_options(command)->required();
+  CLI::Option* invoice = command.add_option("--invoice", options->invoice,
+                                            "A CSV file with from, to, gb or bytes, and perhaps dollars and day");
+  add_invoice_options(command, *options, invoice->excludes(by)->excludes(statement)->group("Invoices"));
+  command
+      .add_flag("--commits", options->commits,
+                "Show each carrier's commit, its use in the month of --to, and a forecast")
+      ->excludes(command.get_option("--from"), by, carrier, statement, invoice);
   command.footer(
       "Examples:\n"
-      "  relaymesh bill --from 2027-01-01 --to 2027-01-31 --by bank\n"
-      "  relaymesh bill --from 2027-01-01 --to 2027-01-31 --carrier oak --invoice oak-january.csv");
-  on_run(command, [options] { return bill(*options); });
+      "  relaymesh bill --from 2027-01-01 --to 2027-01-31 --statement --by bank\n"
+      "  relaymesh bill --from 2027-01-01 --to 2027-01-31 --carrier oak --invoice oak-january.csv\n"
+      "  relaymesh bill --invoice elm.csv --column 'dollars=Amount (USD)' --column gb=Usage");
+  on_run(command, [options]() -> Status {
+    RM_ASSIGN(const Period period, options->period.resolve());
+    if (options->commits) return show_commits(*options, period);
+    return options->invoice.empty() ? export_bill(*options, period) : check_invoice(*options, period);
+  });
 }
 
 }  // namespace relaymesh::cli

@@ -1,6 +1,6 @@
 #include "cli/coordinator_access.h"
 
-#include "node/long_poll.h"
+#include "node/coordinator_client.h"
 
 namespace relaymesh::cli {
 
@@ -14,7 +14,9 @@ void CoordinatorAccess::add_options(CLI::App& command) {
       ->envname("RELAYMESH_CA_FILE");
 }
 
-Result<Buffer> CoordinatorAccess::call(io::HttpCall call) {
+Result<Buffer> CoordinatorAccess::call(io::HttpCall call) { return node::successful_body(ask(std::move(call))); }
+
+Result<io::HttpResponse> CoordinatorAccess::ask(io::HttpCall call) {
   if (!client_) {
     io::HttpClientOptions options{.url = url_, .ca_file = ca_file_};
     if (!token_file_.empty()) {
@@ -22,7 +24,7 @@ Result<Buffer> CoordinatorAccess::call(io::HttpCall call) {
     }
     RM_ASSIGN(client_, io::BlockingHttpClient::create(std::move(options)));
   }
-  return node::successful_body(client_->call(std::move(call)));
+  return client_->call(std::move(call));
 }
 
 }  // namespace relaymesh::cli

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "cli/commands.h"
-#include "io/http_client.h"
+#include "io/http/http_client.h"
 
 namespace relaymesh::cli {
 
@@ -11,6 +11,8 @@ class CoordinatorAccess {
   void add_options(CLI::App& command);
   /// The body of a successful answer.
   Result<Buffer> call(io::HttpCall call);
+  /// Any answer.
+  Result<io::HttpResponse> ask(io::HttpCall call);
 
  private:
   std::string url_ = "http://127.0.0.1:7700";

@@ -41,7 +41,7 @@ void print_fork(const std::string& peer, const json::value& fork) {
 
 Status list(const ForkOptions& options) {
   RM_ASSIGN(bank::Client client, options.gateway.client());
-  RM_ASSIGN(const json::value fork, client.get(bank::peer_path("forks", options.peer)));
+  RM_ASSIGN(const json::value fork, client.get(bank::peer_path("forks", options.peer), "/forked"));
   if (options.json) {
     fmt::print("{}\n", json::serialize(fork));
   } else if (flag_at(fork, "/forked")) {
@@ -55,7 +55,7 @@ Status list(const ForkOptions& options) {
 Status resolve(const ForkOptions& options) {
   RM_ASSIGN(bank::Client client, options.gateway.client());
   const std::string path = bank::peer_path("forks", options.peer);
-  RM_ASSIGN(const json::value fork, client.get(path));
+  RM_ASSIGN(const json::value fork, client.get(path, "/forked"));
   if (!flag_at(fork, "/forked")) return fail("the session to {} is not forked", options.peer);
 
   std::set<std::string> resend(options.resend.begin(), options.resend.end());

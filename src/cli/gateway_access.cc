@@ -13,7 +13,7 @@ constexpr std::string_view kInstalledTokenFile = "/etc/relaymesh/gateway.token";
 void GatewayAccess::add_options(CLI::App& command) {
   const std::string group = "Finding the gateway";
   url_ = fmt::format("http://{}", gateway::kDefaultApiAddress);
-  command.add_option("--gateway", url_, "Its base URL")
+  command.add_option("--gateway", url_, "Its base URL, or those of several members with commas between")
       ->envname("RELAYMESH_GATEWAY")
       ->type_name("URL")
       ->capture_default_str()
@@ -36,7 +36,8 @@ Result<io::HttpClientOptions> GatewayAccess::resolve() const {
     options.token = token;
     return options;
   }
-  const Result<std::string> token = node::read_token_file(token_file_.empty() ? kInstalledTokenFile : token_file_);
+  options.token_file = token_file_.empty() ? kInstalledTokenFile : token_file_;
+  const Result<std::string> token = node::read_token_file(options.token_file);
   if (!token) return fail("{}: give the gateway's token with --token-file or RELAYMESH_TOKEN", token.error().message);
   options.token = *token;
   return options;

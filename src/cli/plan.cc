@@ -1,5 +1,6 @@
 #include "base/files.h"
-#include "cli/commands.h"
+#include "cli/ledger_access.h"
+#include "cli/period_options.h"
 #include "cli/plan_output.h"
 #include "network/network_files.h"
 #include "planner/drawing.h"
@@ -11,7 +12,11 @@ struct PlanOptions {
   std::string folder;
   planner::Question question;
   std::string unit;
+  std::string each;
+  std::string candidates_file;
   std::string svg_file;
+  int ledger_days = 0;
+  LedgerAccess ledger;
   bool json = false;
 };
 
@@ -22,13 +27,58 @@ Status write_drawing(const network::Network& network, const planner::Finding& fi
   return replace_file(file, as_bytes(svg));
 }
 
-Status plan(PlanOptions options) {
+/// With its links in a signed map's order, so that ties between routes fall as they do on the running mesh.
+Result<network::Network> load(const std::string& folder, planner::Conditions& conditions) {
+  RM_ASSIGN(const network::Network read, network::load_network(folder));
+  RM_ASSIGN(const std::vector<network::NodeState> states, network::load_states(folder, read));
+  for (size_t place = 0; place < states.size(); ++place) {
+    const auto node = static_cast<NodeId>(place);
+    if (states[place] == network::NodeState::kRevoked && read.is_relay(node)) conditions.closed_relays.insert(node);
+    if (states[place] == network::NodeState::kDraining) conditions.draining_relays.insert(node);
+  }
+  std::vector<network::Link> links = read.links();
+  std::ranges::sort(links, {}, [](const network::Link& link) { return std::pair(link.from, link.to); });
+  return network::Network(read.nodes(), std::move(links), read.sessions(), read.contracts());
+}
+
+/// Gives the seconds that the pages cover: up to now, from the first of the days that has any.
+Result<double> read_payload(PlanOptions& options, admin::PayloadByDay& payload) {
+  RM_ASSIGN(admin::Ledger ledger, options.ledger.open());
+  const WallTime now = wall_time();
+  const node::Day today = node::day_of(now);
+  node::Day first = today;
+  RM_ASSIGN(const admin::Findings findings, ledger.read({today - std::chrono::days(options.ledger_days - 1), today},
+                                                        now, [&](const admin::CheckedPage& checked) {
+                                                          payload.add(ledger.map(), checked);
+                                                          first = std::min(first, checked.page.day);
+                                                        }));
+  print_findings(findings);
+  if (!findings.lacks.empty()) fmt::print(stderr, "The ledger is incomplete, so some measured rates are too low.\n");
+  return seconds_of({first, today}, now);
+}
+
+Status plan(PlanOptions& options) {
   if (!options.unit.empty()) {
     options.question.unit = options.unit == "carrier" ? network::FailureUnit::kCarrier : network::FailureUnit::kRelay;
   }
-  RM_ASSIGN(const network::Network network, network::load_network(options.folder));
+  RM_ASSIGN(const network::Network network, load(options.folder, options.question.as_it_is));
+  if (!options.each.empty())
+    options.question.each = options.each == "carrier" ? planner::LossKind::kCarrier : planner::LossKind::kRegion;
+  network::Candidates candidates;
+  if (options.question.suggest > 0) {
+    RM_ASSIGN(candidates, network::load_candidates(options.candidates_file, options.folder, network));
+    options.question.candidates = candidates.pairs;
+  }
+  if (candidates.known_links > 0) {
+    fmt::print(stderr, "relaymesh: warning: leaving out {} candidates that are in links.csv already\n",
+               candidates.known_links);
+  }
+  admin::PayloadByDay payload;
+  RM_ASSIGN(const double seconds, options.ledger_days > 0 ? read_payload(options, payload) : 0.0);
   RM_ASSIGN(const planner::Study study, planner::study(network, options.question));
-  (options.json ? print_study_json : print_study)(network, study);
+  const MeasuredRates measured =
+      options.ledger_days > 0 ? MeasuredRates(payload.beside(network, options.question, study, seconds)) : std::nullopt;
+  (options.json ? print_study_json : print_study)(network, study, measured);
   return options.svg_file.empty() ? Status() : write_drawing(network, study.findings.front(), options.svg_file);
 }
 
@@ -39,7 +89,12 @@ void add_plan(CLI::App& app) {
   const auto options = std::make_shared<PlanOptions>();
   planner::Question& question = options->question;
   const CLI::Validator named([](const std::string& name) { return name.empty() ? "give a bank's id" : ""; }, "");
-  command.add_option("NETWORK", options->folder, "A folder with nodes.csv, links.csv and sessions.csv")->required();
+  const CLI::Validator is_number(
+      [](const std::string& text) { return network::parse_number(text) ? "" : "give a number"; }, "");
+  command
+      .add_option("NETWORK", options->folder,
+                  "A folder with nodes.csv, links.csv, sessions.csv and perhaps enrolments.csv")
+      ->required();
   auto* from = command.add_option("--from", question.from, "Show only this bank's outgoing sessions")->check(named);
   auto* to = command.add_option("--to", question.to, "Show only this bank's incoming sessions")->check(named);
   command.add_option("--z", question.z, "What if the sessions shown had to survive this many failures?")
@@ -48,10 +103,27 @@ void add_plan(CLI::App& app) {
       ->check(CLI::IsMember({"relay", "carrier"}));
   command
       .add_option("--without", question.without,
-                  "What if this node, link FROM>TO or carrier:NAME were lost? Repeatable")
+                  "What if this node, link FROM>TO, carrier:NAME, region:NAME or tag:NAME were lost? Repeatable")
       ->allow_extra_args(false);
+  command.add_option("--each", options->each, "What if each of these were lost in turn?")
+      ->check(CLI::IsMember({"carrier", "region"}));
+  command.add_option("--scale", question.scale, "What if every declared rate were this many times as high?")
+      ->check(CLI::Range(1e-6, 1e6) & is_number);
+  auto* suggest =
+      command.add_option("--suggest", question.suggest, "Rank this many of the candidates by what they save")
+          ->check(CLI::Range(1, 10'000));
+  suggest->needs(
+      command.add_option("--candidates", options->candidates_file, "Links that could be rented, as in links.csv")
+          ->needs(suggest));
+  command
+      .add_option("--ledger", options->ledger_days,
+                  "Compare the declared rates with this many days of the ledger, up to today")
+      ->check(CLI::Range(1, 366));
+  options->ledger.add_options(command);
   command.add_flag("--alone", question.alone, "Ignore the other sessions' load");
   command.add_flag("!--no-recoding", question.recoding, "Use stripes only");
+  command.add_flag("--prove", question.prove,
+                   "Work out a close lower bound even for many sessions, which takes longer");
   command.add_option("--threads", question.threads, "Default: one for each core")->check(CLI::Range(1, 1024));
   command.add_flag("--json", options->json, "Print JSON");
   command.add_option("--svg", options->svg_file, "Draw the session's routes in this file")->needs(from)->needs(to);
@@ -61,6 +133,10 @@ void add_plan(CLI::App& app) {
       "  relaymesh plan network\n"
       "  relaymesh plan network --from bank-01 --to bank-04 --alone --svg routes.svg\n"
       "  relaymesh plan network --no-recoding --without carrier:oak\n"
+      "  relaymesh plan network --each carrier\n"
+      "  relaymesh plan network --no-recoding --scale 3\n"
+      "  relaymesh plan network --suggest 10 --candidates quotes.csv\n"
+      "  relaymesh plan network --ledger 30 --operator-key operator.pub\n"
       "  relaymesh plan network --from bank-01 --z 2");
   on_run(command, [options] { return plan(*options); });
 }

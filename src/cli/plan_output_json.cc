@@ -2,6 +2,7 @@
 #include <boost/json/value_from.hpp>
 
 #include "cli/plan_output.h"
+#include "planner/billing.h"
 #include "planner/plan_json.h"
 #include "planner/thinnest_cut.h"
 
@@ -25,6 +26,15 @@ void add_advice(const network::Network& network, const planner::Finding& finding
   out["optimum_per_gb"] = advice.optimum_per_gb;
   out["optimum_link_bytes"] = advice.optimum_link_bytes;
   out["planned_per_gb"] = cost_per_gb(network, plan);
+  out["running_per_gb"] = running_per_gb(network, finding.session, advice);
+  if (finding.session.surplus == network::Surplus::kStandby) {
+    out["standby_route"] = json::value_from(network.names(standby_route(network, advice.plans.back())));
+  }
+  if (!finding.draining_in_use.empty())
+    out["needs_draining"] = json::value_from(network.names(finding.draining_in_use));
+  const planner::CostParts parts = cost_parts(network, plan);
+  out["parts_per_gb"] = {
+      {"uplinks", parts.uplinks}, {"between_relays", parts.between_relays}, {"downlinks", parts.downlinks}};
   add_baselines(finding.baselines, out);
   out["thinnest_cut"] = json::value_from(network.names(thinnest_cut(network, finding.session, plan).relays));
   for (auto& field : plan_json(network, plan)) out[field.key()] = std::move(field.value());
@@ -35,25 +45,95 @@ json::object session_json(const network::Network& network, const planner::Findin
   json::object out{{"from", network.node(session.from).name},
                    {"to", network.node(session.to).name},
                    {"z", session.z},
-                   {"unit", session.unit == network::FailureUnit::kCarrier ? "carrier" : "relay"},
+                   {"unit", name_of(session.unit)},
+                   {"surplus", name_of(session.surplus)},
                    {"declared_mbps", session.mbps}};
   if (finding.verdict.advice) {
     add_advice(network, finding, out);
   } else {
     const planner::Refusal& refusal = finding.verdict.advice.error();
     out["status"] = "infeasible";
-    out["reason"] = refusal.reason == planner::RefusalReason::kCut ? "cut" : "capacity";
+    out["reason"] = name_of(refusal.reason);
+    if (refusal.reason != planner::RefusalReason::kNotFound) out["most_mbps"] = refusal.most_mbps;
     out["cut"] = json::value_from(network.names(refusal.cut));
   }
   if (finding.by_relay_per_gb) out["stripes_by_relay_per_gb"] = *finding.by_relay_per_gb;
   if (finding.by_carrier_per_gb) out["stripes_by_carrier_per_gb"] = *finding.by_carrier_per_gb;
   if (finding.before_per_gb) out["before_per_gb"] = *finding.before_per_gb;
+  if (finding.stalls) out["stalls"] = true;
   return out;
+}
+
+json::object ends_json(const network::Network& network, const auto& item) {
+  return {{"from", network.node(item.from).name}, {"to", network.node(item.to).name}};
+}
+
+void add_usage(const network::Network& network, const planner::Usage& usage, json::object& out) {
+  json::array links;
+  for (const LinkId id : usage.links_by(&planner::Usage::share)) {
+    json::object link = ends_json(network, network.link(id));
+    link.insert(
+        {{"share", usage.share(id)}, {"mbps", usage.mbps(id)}, {"dollars_per_month", usage.dollars_per_month(id)}});
+    links.push_back(std::move(link));
+  }
+  out["fullest_links"] = std::move(links);
+  json::array carriers;
+  for (const auto& [name, carrier] : usage.carriers()) {
+    carriers.push_back({{"carrier", name},
+                        {"traffic_dollars_per_month", carrier.dollars_per_month},
+                        {"commit_dollars_per_month", carrier.commit},
+                        {"dollars_per_month", carrier.paid()}});
+  }
+  out["carriers"] = std::move(carriers);
+}
+
+json::array losses_json(const network::Network& network, const planner::Study& study) {
+  const auto listed = [&](const std::vector<size_t>& places) {
+    json::array sessions;
+    for (const size_t at : places) sessions.push_back(ends_json(network, study.findings[at].session));
+    return sessions;
+  };
+  json::array losses;
+  for (const planner::Loss& loss : study.losses) {
+    losses.push_back({{"without", loss.name},
+                      {"stalled", listed(loss.stalled)},
+                      {"infeasible", listed(loss.infeasible)},
+                      {"slowed", listed(loss.slowed)},
+                      {"stripes_per_gb", loss.stripes_per_gb}});
+  }
+  return losses;
+}
+
+json::array suggestions_json(const network::Network& network, const planner::Suggestions& suggestions) {
+  json::array list;
+  for (const planner::Suggestion& suggestion : suggestions.best_first) {
+    json::object item = ends_json(network, suggestion.candidate->links.front());
+    item.insert({{"saves_per_gb", suggestion.saves_per_gb},
+                 {"saves_per_month", suggestion.saves_per_month},
+                 {"makes_feasible", suggestion.makes_feasible}});
+    list.push_back(std::move(item));
+  }
+  return list;
+}
+
+json::array measured_json(std::span<const admin::MeasuredRate> rates) {
+  json::array list;
+  for (const admin::MeasuredRate& rate : rates) {
+    json::object item{
+        {"from", rate.from}, {"to", rate.to}, {"mean_mbps", rate.mean_mbps}, {"busiest_day_gb", rate.busiest_day_gb}};
+    for (const auto& [name, figure] : {std::pair{"declared_mbps", rate.declared_mbps},
+                                       {"hours_at_declared", rate.hours_at_declared()},
+                                       {"dollars_per_month", rate.dollars_per_month}}) {
+      if (figure) item[name] = *figure;
+    }
+    list.push_back(std::move(item));
+  }
+  return list;
 }
 
 }  // namespace
 
-void print_study_json(const network::Network& network, const planner::Study& study) {
+void print_study_json(const network::Network& network, const planner::Study& study, const MeasuredRates& measured) {
   json::array sessions;
   for (const planner::Finding& finding : study.findings) sessions.push_back(session_json(network, finding));
   json::object totals{{"feasible", study.totals.feasible},
@@ -62,12 +142,26 @@ void print_study_json(const network::Network& network, const planner::Study& stu
                       {"mbps", study.totals.mbps},
                       {"planned_per_gb", study.totals.planned_per_gb},
                       {"optimum_per_gb", study.totals.optimum_per_gb},
+                      {"dollars_per_hour", study.totals.dollars_per_hour},
+                      {"dollars_per_month", study.usage.paid_per_month()},
+                      {"lower_bound_per_gb", study.lower_bound_per_gb},
+                      {"optimum_proven", study.optimum_is_proven()},
                       {"stripes_per_gb", study.stripes_per_gb},
                       {"stripes_bound_per_gb", study.stripes_bound_per_gb}};
   add_baselines(study.totals.baselines, totals);
+  if (!network.contracts().empty()) totals["stripes_bound_per_month"] = study.stripes_bound_per_month;
+  if (study.suggestions) totals["optimum_with_suggestions_per_gb"] = study.suggestions->optimum_per_gb;
   json::object out;
   out["sessions"] = std::move(sessions);
   out["totals"] = std::move(totals);
+  add_usage(network, study.usage, out);
+  if (const auto& first = study.first_slowing) {
+    out["first_slowing"] = {{"scale", first->scale},
+                            {"at", first->place ? planner::name_of(network, *first->place) : ""}};
+  }
+  if (!study.losses.empty()) out["losses"] = losses_json(network, study);
+  if (study.suggestions) out["suggestions"] = suggestions_json(network, *study.suggestions);
+  if (measured) out["ledger"] = measured_json(*measured);
   if (const auto& change = study.change) {
     out["what_if"] = {{"before_per_gb", change->before_per_gb}, {"after_per_gb", change->after_per_gb}};
   }

@@ -4,6 +4,7 @@
 
 #include "cli/plan_output.h"
 #include "cli/text_table.h"
+#include "planner/billing.h"
 #include "planner/thinnest_cut.h"
 
 namespace relaymesh::cli {
@@ -34,24 +35,46 @@ std::string pair_of(const Network& network, const network::Session& session) {
 
 bool counts_carriers(const network::Session& session) { return session.unit == network::FailureUnit::kCarrier; }
 
+std::string cause_of(const Network& network, const network::Session& session, const planner::Refusal& refusal) {
+  const std::string cut = listed(network, refusal.cut);
+  switch (refusal.reason) {
+    case planner::RefusalReason::kCapacity:
+      return fmt::format(
+          "with z = {}, no plan carries over {:.6g} of its {:g} Mbit/s, even alone. The limit is at {}. "
+          "Add capacity, or lower the rate",
+          session.z, refusal.most_mbps, session.mbps, cut.empty() ? network.node(session.from).name : cut);
+    case planner::RefusalReason::kNotFound:
+      return "the search gave up. A plan may exist, but it found none within its budget and a plan's limits. Lower z, "
+             "or add shorter routes through other carriers";
+    case planner::RefusalReason::kPolicy:
+      return fmt::format(
+          "its policy leaves too few relays for {:g} Mbit/s with z = {}{}. Widen `only` or `avoid`, or add a "
+          "route that they allow",
+          session.mbps, session.z, cut.empty() ? "" : ". The limit is at " + cut);
+    case planner::RefusalReason::kCut:
+      break;
+  }
+  if (cut.empty()) return "no route through relays joins the banks. Add links";
+  return fmt::format("losing {} separates the banks, and z is {}. Add a route through another {}, or lower z", cut,
+                     session.z, name_of(session.unit));
+}
+
 /// Empty if the session has all that it asked for.
 std::string trouble(const Network& network, const Finding& finding) {
-  const network::Session& session = finding.session;
+  const auto& advice = finding.verdict.advice;
+  if (!advice) {
+    return (finding.before_per_gb ? "would become infeasible: " : "infeasible: ") +
+           cause_of(network, finding.session, advice.error());
+  }
+  std::vector<std::string> notes;
+  if (finding.stalls) notes.emplace_back("would stall until it re-plans");
   if (const auto& place = finding.verdict.slowed_by) {
-    return fmt::format("slowed to {:g} of {:g} Mbit/s, because {} is full", finding.verdict.advice->reserved_mbps,
-                       session.mbps, planner::name_of(network, *place));
+    notes.push_back(fmt::format("slowed to {:g} of {:g} Mbit/s, because {} is full", advice->reserved_mbps,
+                                finding.session.mbps, planner::name_of(network, *place)));
   }
-  if (finding.verdict.advice) return "";
-  const planner::Refusal& refusal = finding.verdict.advice.error();
-  const std::string cut = listed(network, refusal.cut);
-  const std::string_view start = finding.before_per_gb ? "would become infeasible" : "infeasible";
-  if (refusal.reason == planner::RefusalReason::kCapacity) {
-    return fmt::format("{}: no plan carries {:g} Mbit/s with z = {}, even alone{}. Add capacity, or lower the rate",
-                       start, session.mbps, session.z, cut.empty() ? "" : ". The limit is at " + cut);
-  }
-  if (cut.empty()) return fmt::format("{}: no route through relays joins the banks. Add links", start);
-  return fmt::format("{}: losing {} separates the banks, and z is {}. Add a route through another {}, or lower z",
-                     start, cut, session.z, counts_carriers(session) ? "carrier" : "relay");
+  if (!finding.draining_in_use.empty())
+    notes.push_back("still needs the draining " + listed(network, finding.draining_in_use));
+  return fmt::format("{}", fmt::join(notes, ", and "));
 }
 
 void print_routes(const Network& network, const Plan& plan) {
@@ -93,6 +116,15 @@ void print_in_full(const Network& network, const Finding& finding) {
     }
     const double cost = cost_per_gb(network, plan);
     print_costs(cost, finding.verdict.advice->optimum_per_gb, finding.baselines);
+    const planner::CostParts parts = cost_parts(network, plan);
+    fmt::print("  Of which      uplinks {}, between relays {}, downlinks {}\n", price(parts.uplinks),
+               price(parts.between_relays), price(parts.downlinks));
+    if (session.surplus == network::Surplus::kStandby) {
+      const planner::Advice& advice = *finding.verdict.advice;
+      fmt::print("  On standby    {} along {}, until something fails\n",
+                 price(running_per_gb(network, session, advice)),
+                 fmt::join(network.names(standby_route(network, advice.plans.back())), " > "));
+    }
     if (const auto& before = finding.before_per_gb) {
       fmt::print("  Change        {} from {}\n", change(*before, cost), price(*before));
     }
@@ -109,6 +141,9 @@ TextRow row_of(const Network& network, const Finding& finding) {
   const double cost = cost_per_gb(network, plan);
   std::string notes = listed(network, thinnest_cut(network, finding.session, plan).relays);
   if (finding.by_relay_per_gb) notes += fmt::format(" (carriers; by relay {})", price(*finding.by_relay_per_gb));
+  if (finding.session.surplus == network::Surplus::kStandby) {
+    notes += fmt::format(" (on standby {})", price(running_per_gb(network, finding.session, *finding.verdict.advice)));
+  }
   return {pair_of(network, finding.session),
           std::to_string(finding.session.z),
           fmt::format("{:.3f}", finding.verdict.advice->reserved_mbps),
@@ -131,12 +166,20 @@ void print_in_brief(const Network& network, const std::vector<Finding>& findings
   fmt::print("\n{}Add --from and --to for a session's routes.\n\n", troubles);
 }
 
-void print_totals(const planner::Study& study) {
+void print_totals(const Network& network, const planner::Study& study) {
   const planner::Totals& totals = study.totals;
   fmt::print("In all: {} feasible ({} recoded, {} slowed), {} infeasible, {:.1f} Mbit/s reserved\n", totals.feasible,
              totals.recoded, totals.slowed, study.findings.size() - totals.feasible, totals.mbps);
   if (totals.feasible > 0) print_costs(totals.planned_per_gb, totals.optimum_per_gb, totals.baselines);
   if (study.stripes_per_gb > 0) {
+    fmt::print("  Running       ${:.4f} an hour at the reserved rates, while nothing fails\n", totals.dollars_per_hour);
+    fmt::print("  Lower bound   {} for the {} planned, and their optimum is {} from it: {}\n",
+               price(study.lower_bound_per_gb), study.sessions_planned,
+               change(study.lower_bound_per_gb, study.optimum_per_gb),
+               study.optimum_is_proven() ? "proven within 1%" : "it may not be within 1% of the least possible");
+    if (study.proving_may_help) fmt::print("                Add --prove for a closer bound.\n");
+    if (!network.contracts().empty())
+      fmt::print("                These bounds leave out the commits, which the plans spend first.\n");
     fmt::print("  Stripes only  {} for the {} planned, {} from the lower bound of {}\n", price(study.stripes_per_gb),
                study.sessions_planned, change(study.stripes_bound_per_gb, study.stripes_per_gb),
                price(study.stripes_bound_per_gb));
@@ -153,18 +196,23 @@ void print_totals(const planner::Study& study) {
                  price(what_if->after_per_gb), change(what_if->before_per_gb, what_if->after_per_gb));
     }
     fmt::print("\n");
+    if (const auto stalled = std::ranges::count(study.findings, true, &Finding::stalls); stalled > 0) {
+      fmt::print("                {} would stall at once, until they re-plan\n", stalled);
+    }
   }
 }
 
 }  // namespace
 
-void print_study(const Network& network, const planner::Study& study) {
+void print_study(const Network& network, const planner::Study& study, const MeasuredRates& measured) {
   if (study.findings.size() <= planner::Study::kFewSessions) {
     for (const Finding& finding : study.findings) print_in_full(network, finding);
   } else {
     print_in_brief(network, study.findings);
   }
-  print_totals(study);
+  print_totals(network, study);
+  print_whole_network(network, study);
+  if (measured) print_measured_rates(*measured);
 }
 
 }  // namespace relaymesh::cli

@@ -46,6 +46,13 @@ Status verify_receipt(const Options& options) {
   if (!options.batch_file.empty()) RM_TRY(check_batch(options.batch_file, receipt));
   fmt::print("Valid: {} has stored batch {} from {}, named {:?}: {} bytes with SHA-256 {}.\n", receipt.to, receipt.seq,
              receipt.from, receipt.id, receipt.bytes, to_hex(receipt.sha256));
+  if (!receipt.name.empty()) fmt::print("Its file is named {:?}.\n", receipt.name);
+  if (receipt.sent) {
+    fmt::print("{} signed that it sent it at {}, and {} that it stored it at {}, each by its own clock.\n",
+               receipt.from, custody::to_text(receipt.sent->time), receipt.to, custody::to_text(receipt.stored.time));
+  } else {
+    fmt::print("It is a receipt of version 1, which holds no time and no signature of {}.\n", receipt.from);
+  }
   return {};
 }
 
@@ -56,7 +63,8 @@ void add_receipt(CLI::App& app) {
   receipt.require_subcommand(1);
   CLI::App& command = *receipt.add_subcommand("verify", "Check a receipt against a signed map, with no gateway");
   command.footer(
-      "Any map since the receipt was made will do. It exits with status 1 unless the receipt is valid.\n\n"
+      "Any map since the receipt was made will do. It exits with status 1 unless the receipt is valid\n"
+      "and no revoked key signed it. Use the newest map, since only that knows of every revocation.\n\n"
       "Example:\n"
       "  relaymesh receipt verify receipt.json --map mesh.map --operator-key operator.pub --batch payments.xml");
   const auto options = std::make_shared<Options>();

@@ -1,45 +1,137 @@
+#include <thread>
+
 #include "bank/collector.h"
-#include "bank/local_files.h"
+#include "bank/fields.h"
+#include "bank/file_names.h"
 #include "cli/gateway_access.h"
 #include "cli/progress.h"
+#include "cli/run.h"
 
 namespace relaymesh::cli {
 namespace {
 
 namespace fs = std::filesystem;
+using Clock = std::chrono::steady_clock;
 
 constexpr Duration kLongestPoll = 30s;
+constexpr Duration kRetryInterval = 1s;
 
 struct ReceiveOptions {
   GatewayAccess gateway;
   std::string peer;
-  std::string folder = ".";
+  std::string folder;
   double wait_seconds = 0;
   bool follow = false;
+  bool all = false;
 };
 
-Status receive(const ReceiveOptions& options) {
+class Receiver {
+ public:
+  Receiver(bank::Client& client, const ReceiveOptions& options) : client_(client), options_(options) {}
+
+  /// Saves and prints some of what is new, and says how many.
+  Result<size_t> receive(Duration wait) {
+    if (options_.all) return receive_from_all(wait);
+    // A mistyped peer leaves no folder behind.
+    if (collectors_.empty()) {
+      const Result<bank::Page> listed = client_.list_received(options_.peer, 0);
+      if (!listed && !client_.gateway_is_away()) return tl::unexpected(listed.error());
+    }
+    return receive_from(options_.peer, options_.folder, wait);
+  }
+
+  /// The faults that hold up single peers.
+  std::map<std::string, std::string> faults;
+
+ private:
+  Result<size_t> receive_from(const std::string& peer, const fs::path& folder, Duration wait) {
+    if (!collectors_.contains(peer)) {
+      RM_ASSIGN(auto opened,
+                bank::Collector::open(client_, peer, folder, folder / (".relaymesh-from-" + io::percent_encode(peer))));
+      collectors_.emplace(peer, std::move(opened));
+    }
+    const auto show = [&](uint64_t done, uint64_t total) { progress_.show_transfer("receiving", done, total); };
+    RM_ASSIGN(const auto files, collectors_.at(peer).collect(wait, show));
+    progress_.clear();
+    for (const fs::path& file : files) fmt::print("{}\n", file.lexically_normal().string());
+    RM_TRY(flush_output());
+    return files.size();
+  }
+
+  /// A peer is visited at the start, for what an earlier run left half done, and then until it has nothing more.
+  Result<size_t> receive_from_all(Duration wait) {
+    std::set<std::string> due = std::exchange(busy_, {});
+    if (collectors_.empty()) {
+      RM_ASSIGN(const boost::json::value peers, client_.get("/v1/peers", "/peers"));
+      for (const boost::json::value& peer : bank::list_at(peers, "/peers")) {
+        if (bank::flag_at(peer, "/inbound")) due.insert(bank::text_at(peer, "/name"));
+      }
+    }
+    wait = !due.empty() ? 0s : faults.empty() ? wait : std::min(wait, kRetryInterval);
+    std::map<std::string, uint64_t> positions;
+    for (const auto& [peer, collector] : collectors_) positions[peer] = collector.seq();
+    for (const auto& [peer, fault] : faults) {
+      due.insert(peer);
+      positions[peer] = std::numeric_limits<int64_t>::max();
+    }
+    std::string after;
+    for (const auto& [peer, seq] : positions) after += fmt::format("{}:{},", io::percent_encode(peer), seq);
+    const std::string target = fmt::format("/v1/inbox?after={}&wait={}", io::percent_encode(after), to_seconds(wait));
+    RM_ASSIGN(const boost::json::value news, client_.get(target, "/batches", wait));
+    for (const boost::json::value& batch : bank::list_at(news, "/batches")) due.insert(bank::text_at(batch, "/from"));
+
+    size_t received = 0;
+    for (const std::string& peer : due) {
+      const Result<size_t> count = receive_from(peer, fs::path(options_.folder) / bank::file_name_for(peer), 0s);
+      RM_TRY(flush_output());
+      received += count.value_or(0);
+      if (count.value_or(0) > 0) busy_.insert(peer);
+      if (count) {
+        faults.erase(peer);
+      } else if (std::exchange(faults[peer], count.error().message) != count.error().message) {
+        fmt::print(stderr, "relaymesh: {}: {}\n", peer, count.error().message);
+      }
+    }
+    return received;
+  }
+
+  bank::Client& client_;
+  const ReceiveOptions& options_;
+  std::map<std::string, bank::Collector> collectors_;
+  std::set<std::string> busy_;
+  ProgressLine progress_;
+};
+
+Status follow(bank::Client& client, Receiver& receiver) {
+  for (std::string last_fault;;) {
+    const Result<size_t> count = receiver.receive(kLongestPoll);
+    RM_TRY(flush_output());
+    if (!count && !client.gateway_is_away()) return tl::unexpected(count.error());
+    const std::string fault = count ? "" : count.error().message;
+    if (std::exchange(last_fault, fault) != fault && !count) fmt::print(stderr, "relaymesh: waiting: {}\n", fault);
+    if (!count) std::this_thread::sleep_for(kRetryInterval);
+  }
+}
+
+Status receive(ReceiveOptions options) {
+  if (options.all && !options.folder.empty()) return fail("with --all, give only the folder");
+  if (options.all) std::swap(options.peer, options.folder);
+  if (!options.all && options.peer.empty()) return fail("name the sending bank, or give --all");
+  if (options.folder.empty()) options.folder = ".";
   RM_ASSIGN(bank::Client client, options.gateway.client());
-  // A mistyped peer leaves no folder behind.
-  RM_TRY(client.get("/v1/sessions?peer=" + io::percent_encode(options.peer)));
-  const fs::path folder = options.folder;
-  RM_ASSIGN(auto collector, bank::Collector::open(client, options.peer, folder,
-                                                  folder / (".relaymesh-from-" + bank::file_name_for(options.peer))));
-  ProgressLine progress;
-  const auto show = [&](uint64_t done, uint64_t total) { progress.show_transfer("receiving", done, total); };
-  Duration wait_left = from_seconds(options.wait_seconds);
+  Receiver receiver(client, options);
+  if (options.follow) return follow(client, receiver);
+
+  const Clock::time_point deadline = Clock::now() + from_seconds(options.wait_seconds);
   size_t received = 0;
   while (true) {
-    const Duration wait = options.follow ? kLongestPoll : std::min(wait_left, kLongestPoll);
-    RM_ASSIGN(const auto files, collector.collect(wait, show));
-    progress.clear();
-    for (const fs::path& file : files) fmt::print("{}\n", file.lexically_normal().string());
-    std::fflush(stdout);
-    received += files.size();
-    wait_left = files.empty() ? wait_left - wait : 0s;
-    if (files.empty() && wait_left <= 0s && !options.follow) break;
+    const auto left = received > 0 ? 0s : std::chrono::duration_cast<Duration>(deadline - Clock::now());
+    RM_ASSIGN(const size_t count, receiver.receive(std::clamp<Duration>(left, 0s, kLongestPoll)));
+    received += count;
+    if (count == 0 && (received > 0 || Clock::now() >= deadline)) break;
   }
-  if (received == 0) fmt::print(stderr, "nothing new from {}\n", options.peer);
+  if (!receiver.faults.empty()) return fail("there may be more from {}", receiver.faults.begin()->first);
+  if (received == 0) fmt::print(stderr, "nothing new from {}\n", options.all ? "any peer" : options.peer);
   return {};
 }
 
@@ -49,18 +141,21 @@ void add_receive(CLI::App& app) {
   CLI::App& command =
       *app.add_subcommand("receive", "Save another bank's new batches as files, and mark them collected");
   const auto options = std::make_shared<ReceiveOptions>();
-  command.add_option("PEER", options->peer, "The sending bank")->required();
-  command.add_option("FOLDER", options->folder, "Where the files go")->capture_default_str();
+  command.add_option("PEER", options->peer, "The sending bank, unless --all is given");
+  command.add_option("FOLDER", options->folder, "Where the files go, instead of here");
+  command.add_flag("--all", options->all, "Receive from every peer, into FOLDER/PEER");
   CLI::Option* wait =
       command.add_option("--wait", options->wait_seconds, "If nothing is new, wait this long for a batch")
           ->check(CLI::Range(0.0, 1e6).description(""))
           ->type_name("SECONDS");
-  command.add_flag("--follow", options->follow, "Keep receiving until interrupted")->excludes(wait);
+  command.add_flag("--follow", options->follow, "Keep receiving until interrupted, even if the gateway restarts")
+      ->excludes(wait);
   options->gateway.add_options(command);
   command.footer(
-      "Prints each file's path. A file is named SEQ-ID, and appears whole, in order and once.\n\n"
+      "Prints each file's path. A file is named SEQ-NAME, and appears whole, in order and once.\n\n"
       "Examples:\n"
       "  relaymesh receive bank-01 incoming\n"
+      "  relaymesh receive --all incoming\n"
       "  relaymesh receive bank-01 incoming --follow | while read -r file; do import \"$file\"; done");
   on_run(command, [options] { return receive(*options); });
 }

@@ -1,7 +1,12 @@
 #include "cli/run.h"
 
+#include <fcntl.h>
 #include <fmt/format.h>
+#include <unistd.h>
 
+#include <csignal>
+
+#include "base/descriptor.h"
 #include "cli/commands.h"
 
 namespace relaymesh::cli {
@@ -22,37 +27,104 @@ std::string describe_misuse(const CLI::App* app, const CLI::Error& error) {
                      fmt::join(names, ", "));
 }
 
+/// CLI11 reads the variables of every subcommand, even one that was not chosen. Where two share an object, the
+/// variable of the one would overwrite the flag of the other. So a subcommand gets its variables once it is chosen.
+void defer_variables(CLI::App& command, std::vector<std::pair<CLI::Option*, std::string>>& variables) {
+  for (CLI::Option* option : command.get_options()) {
+    variables.emplace_back(option, option->get_envname());
+    option->envname("");
+  }
+  for (CLI::App* child : command.get_subcommands({})) {
+    if (const bool is_option_group = child->get_name().empty(); is_option_group) {
+      defer_variables(*child, variables);
+      continue;
+    }
+    std::vector<std::pair<CLI::Option*, std::string>> own;
+    defer_variables(*child, own);
+    child->preparse_callback([own](size_t) {
+      for (const auto& [option, name] : own) option->envname(name);
+    });
+  }
+}
+
+/// The next file to be opened would take a closed stream's number, and the output with it. Writes to these fail.
+void occupy_closed_streams() {
+  for (const int stream : {STDIN_FILENO, STDOUT_FILENO, STDERR_FILENO}) {
+    if (::fcntl(stream, F_GETFD) < 0) ::open("/dev/null", stream == STDERR_FILENO ? O_WRONLY : O_RDONLY);
+  }
+}
+
+/// The kernel spares the first process of a container from every signal that it has no handler for.
+void end_on_signals_as_init() {
+  if (::getpid() != 1) return;
+  for (const int number : {SIGHUP, SIGINT, SIGQUIT, SIGTERM}) {
+    std::signal(number, [](int received) { ::_exit(128 + received); });
+  }
+}
+
+int report(const Status& status) {
+  if (!status) std::fputs(fmt::format("relaymesh: {}\n", status.error().message).c_str(), stderr);
+  return status ? 0 : 1;
+}
+
+int parse_and_run(CLI::App& app, int argc, char** argv) {
+  try {
+    app.parse(argc, argv);
+    return 0;
+  } catch (const CLI::ParseError& error) {
+    return app.exit(error);
+  } catch (const std::system_error& error) {
+    // As {fmt} reports a failed write.
+    return report(fail("{}", error.what()));
+  }
+}
+
 }  // namespace
+
+Status flush_output() {
+  if (std::fflush(stdout) != 0) return cannot("write", "the output");
+  if (std::ferror(stdout) != 0) return fail("cannot write the output");
+  return {};
+}
 
 void on_run(CLI::App& command, std::function<Status()> action) {
   command.callback([action = std::move(action)] {
-    if (const Status status = action(); !status) {
-      fmt::print(stderr, "relaymesh: {}\n", status.error().message);
-      throw CLI::RuntimeError(1);
-    }
+    if (report(action()) != 0) throw CLI::RuntimeError(1);
   });
 }
 
-int run(int argc, char** argv) {
-  CLI::App app("Carries settlement batches between banks through untrusted relays.", "relaymesh");
+int run(CLI::App& app, int argc, char** argv) {
   app.set_version_flag("--version", RELAYMESH_VERSION);
   app.require_subcommand(1);
   app.failure_message(describe_misuse);
+  std::vector<std::pair<CLI::Option*, std::string>> unused;
+  defer_variables(app, unused);
+  const int status = parse_and_run(app, argc, argv);
+  return status != 0 ? status : report(flush_output());
+}
+
+int run(int argc, char** argv) {
+  occupy_closed_streams();
+  end_on_signals_as_init();
+  CLI::App app("Carries settlement batches between banks through untrusted relays.", "relaymesh");
   add_plan(app);
   add_roles(app);
   add_key(app);
   add_map(app);
   add_bill(app);
+  add_incidents(app);
   add_store(app);
   add_receipt(app);
+  add_bundle(app);
   add_send(app);
   add_receive(app);
   add_status(app);
+  add_trace(app);
   add_folders(app);
   add_fork(app);
+  add_group(app);
   add_lab(app);
-  CLI11_PARSE(app, argc, argv);
-  return 0;
+  return run(app, argc, argv);
 }
 
 }  // namespace relaymesh::cli

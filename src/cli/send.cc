@@ -4,12 +4,18 @@
 #include "bank/fields.h"
 #include "cli/gateway_access.h"
 #include "cli/progress.h"
+#include "cli/run.h"
 
 namespace relaymesh::cli {
 namespace {
 
 namespace fs = std::filesystem;
 using Clock = std::chrono::steady_clock;
+
+/// Small files go side by side. Each waits only a moment for the one before, so a group ends with any large one.
+constexpr size_t kFilesInGroup = 256;
+constexpr uint64_t kBytesInGroup = 4 * 1024 * 1024;
+constexpr size_t kFilesAskedAbout = 32;
 
 struct SendOptions {
   GatewayAccess gateway;
@@ -34,7 +40,10 @@ Result<std::vector<bank::Submission>> plan_submissions(const SendOptions& option
     }
     const std::string id = options.id.empty() ? file.filename().string() : options.id;
     if (!ids.insert(id).second) return fail("two files are named {}, and a name is a batch's id: rename one", id);
-    submissions.push_back({options.peer, id, file, submissions.empty() ? options.after : submissions.back().id});
+    submissions.push_back({.peer = options.peer,
+                           .id = id,
+                           .file = file,
+                           .after = submissions.empty() ? options.after : submissions.back().id});
   }
   return submissions;
 }
@@ -43,49 +52,83 @@ class Sender {
  public:
   Sender(bank::Client& client, const SendOptions& options) : client_(client), options_(options) {}
 
-  /// Waits out a gateway that is catching up or full.
-  Status submit(bank::Submission submission) {
-    submission.progress = [&](uint64_t done, uint64_t total) { progress_.show_transfer(submission.id, done, total); };
+  /// Submits some from the front, and says how many were accepted. It waits out a gateway that is catching up or full.
+  Result<size_t> submit(std::span<bank::Submission> rest) {
+    RM_ASSIGN(std::span<bank::Submission> group, next_group(rest));
+    const std::string& id = group.front().id;
+    bool is_in_doubt = false;
     for (const auto deadline = next_deadline();; std::this_thread::sleep_for(500ms)) {
-      RM_ASSIGN(const bank::Answer answer, client_.submit(submission));
-      if (answer.status == 200 || answer.status == 202) return {};
-      const bool passing = answer.code() == "catching_up" || answer.code() == "spool_full";
+      const std::vector<Result<bank::Answer>> answers = client_.submit(group);
+      const auto refused =
+          std::ranges::find_if(answers, [](const auto& answer) { return !answer || !answer->succeeded(); });
+      if (refused != answers.begin()) return refused - answers.begin();
+      RM_ASSIGN(const bank::Answer answer, Result<bank::Answer>(*refused));
+      const std::string code = answer.code();
+      const bool passing = code == "catching_up" || code == "spool_full" || code == "no_owner" || code == "in_doubt";
       const std::string why = answer.refusal().value().message;
-      if (!passing || Clock::now() >= deadline) return fail("{} was refused: {}", submission.id, why);
-      progress_.show(fmt::format("{}: trying again: {}", submission.id, why));
+      is_in_doubt = is_in_doubt || answer.status == 504 || answer.status == 507;
+      if (!passing || Clock::now() >= deadline) {
+        return fail("{} {}: {}", id, is_in_doubt ? "may have been accepted, so run this again" : "was refused", why);
+      }
+      progress_.show(fmt::format("{}: trying again: {}", id, why));
+      group = group.first(1);
     }
   }
 
-  Status await_receipt(const std::string& id) {
+  /// Prints the receipts of some from the front, and says how many.
+  Result<size_t> await_receipts(std::span<const bank::Submission> rest) {
+    const std::string& id = rest.front().id;
+    const size_t at_once = std::min(rest.size(), kFilesAskedAbout);
     for (const auto deadline = next_deadline();;) {
-      RM_ASSIGN(const bank::Answer answer, client_.receipt(options_.peer, id, options_.no_wait ? 0ms : 500ms));
-      if (answer.status != 200 && answer.status != 202) return fail("{}: {}", id, answer.refusal().value().message);
-      if (answer.status == 200 || options_.no_wait) {
-        print(id, answer);
-        return {};
+      const auto answers = client_.receipts(rest.first(at_once), options_.no_wait ? 0ms : 500ms);
+      size_t printed = 0;
+      for (const Result<bank::Answer>& answer : answers) {
+        if (!answer || !answer->succeeded() || (answer->status != 200 && !options_.no_wait)) break;
+        print(rest[printed++].id, *answer);
       }
-      const std::string state = bank::text_at(answer.body, "/state");
+      RM_TRY(flush_output());
+      if (printed > 0) return printed;
+      RM_ASSIGN(const bank::Answer answer, Result<bank::Answer>(answers.front()));
+      if (!answer.succeeded()) return fail("{}: {}", id, answer.refusal().value().message);
+      const std::string problem = bank::text_at(answer.body, "/problem");
+      const std::string state = bank::text_at(answer.body, "/state") + (problem.empty() ? "" : " (" + problem + ")");
       if (Clock::now() >= deadline) {
         return fail(
             "{} is spooled but has no receipt yet, and the session is {}. The gateway keeps trying: keep your "
             "copy, and run the same command again for the receipt",
             id, state);
       }
-      show_delivery(id, state);
+      progress_.show(fmt::format("{}: waiting for the receipt; {} of {} sent on, {} batches ahead, session {}", id,
+                                 format_bytes(bank::number_at(answer.body, "/sent_bytes")),
+                                 format_bytes(bank::number_at(answer.body, "/bytes")),
+                                 bank::count_at(answer.body, "/batches_ahead"), state));
     }
   }
 
  private:
   [[nodiscard]] Clock::time_point next_deadline() const { return Clock::now() + from_seconds(options_.wait_seconds); }
 
-  void show_delivery(const std::string& id, const std::string& state) {
-    const auto sessions = client_.get("/v1/sessions?peer=" + io::percent_encode(options_.peer));
-    if (!sessions) return;
-    const double streamed_bytes = bank::number_at(*sessions, "/sessions/0/stream_bytes");
-    if (!first_streamed_bytes_) first_streamed_bytes_ = streamed_bytes;
-    progress_.show(fmt::format("{}: waiting for the receipt; {} sent on, {} pending, session {}", id,
-                               format_bytes(std::max(0.0, streamed_bytes - *first_streamed_bytes_)),
-                               format_bytes(bank::number_at(*sessions, "/sessions/0/backlog/bytes")), state));
+  /// A file whose id is taken goes alone: `After` would let its successor pass, though it is refused.
+  Result<std::span<bank::Submission>> next_group(std::span<bank::Submission> rest) {
+    size_t count = 0;
+    for (uint64_t bytes = 0; count < std::min(rest.size(), kFilesInGroup) && bytes < kBytesInGroup; ++count) {
+      bank::Submission& submission = rest[count];
+      const Result<bank::Content> content = bank::hash_file(submission.file);
+      if (!content && count > 0) break;
+      RM_ASSIGN(submission.content, Result<bank::Content>(content));
+      submission.progress = [&](uint64_t done, uint64_t total) { progress_.show_transfer(submission.id, done, total); };
+      bytes += content->stamp.bytes;
+    }
+    if (count == 1) return rest.first(1);
+    std::vector<std::string> ids;
+    for (const bank::Submission& submission : rest.first(count)) ids.push_back(submission.id);
+    const Result<std::vector<bank::Page>> pages = client_.find_sent(options_.peer, ids);
+    size_t free = 0;
+    const auto is_free = [&](const bank::Page& page) {
+      return page.batches.empty() || page.batches.front().sha256 == to_hex(rest[free].content.sha256);
+    };
+    while (pages && free < count && is_free((*pages)[free])) ++free;
+    return rest.first(std::max<size_t>(free, 1));
   }
 
   void print(const std::string& id, const bank::Answer& answer) {
@@ -98,27 +141,27 @@ class Sender {
       fmt::print("{}: stored by {} as batch {} ({})\n", id, options_.peer, bank::count_at(answer.body, "/seq"),
                  format_bytes(bank::number_at(answer.body, "/bytes")));
     }
-    std::fflush(stdout);
   }
 
   bank::Client& client_;
   const SendOptions& options_;
   ProgressLine progress_;
-  std::optional<double> first_streamed_bytes_;
 };
 
 Status send(const SendOptions& options) {
-  RM_ASSIGN(const auto submissions, plan_submissions(options));
+  RM_ASSIGN(auto submissions, plan_submissions(options));
   RM_ASSIGN(bank::Client client, options.gateway.client());
   Sender sender(client, options);
   // The files before one that is refused are on their way, so they get their receipts all the same.
   Status submitted;
   size_t accepted = 0;
-  for (; accepted < submissions.size(); ++accepted) {
-    submitted = sender.submit(submissions[accepted]);
-    if (!submitted) break;
+  while (submitted && accepted < submissions.size()) {
+    submitted = sender.submit(std::span(submissions).subspan(accepted)).map([&](size_t count) { accepted += count; });
   }
-  for (size_t i = 0; i < accepted; ++i) RM_TRY(sender.await_receipt(submissions[i].id));
+  for (size_t printed = 0; printed < accepted;) {
+    RM_ASSIGN(const size_t count, sender.await_receipts(std::span(submissions).subspan(printed, accepted - printed)));
+    printed += count;
+  }
   if (submitted || accepted + 1 == submissions.size()) return submitted;
   return fail("{}. The files after it were not sent", submitted.error().message);
 }

@@ -30,18 +30,71 @@ std::string describe_plan(const json::value& session) {
                      flag_at(session, "/standing_by") ? ", standing by" : "");
 }
 
-/// What the state means for the bank, unless all is well.
-std::string explain(const json::value& session) {
-  const std::string state = text_at(session, "/state");
-  const std::string to = text_at(session, "/to");
+std::string problem_of(const json::value& session) {
+  if (!bank::has(session, "/problem")) return "";
+  return fmt::format("{}: {}", text_at(session, "/problem/explanation"), text_at(session, "/problem/next_step"));
+}
+
+std::string describe_degraded(const json::value& session) {
   std::vector<std::string> cut;
   for (const json::value& relay : list_at(session, "/cut")) cut.push_back(text_at(relay, ""));
-  const std::string limit = cut.empty() ? "" : fmt::format(" (limited by {})", fmt::join(cut, ", "));
-  if (state == "forked") return fmt::format("stopped: see `relaymesh fork list {}`", to);
-  if (state == "infeasible") return fmt::format("too few routes{}: new batches are refused", limit);
-  if (state == "degraded") return fmt::format("still sending, with less surplus than z asks{}", limit);
-  if (state == "peer_down") return "the other gateway does not answer: batches wait in the spool";
-  return flag_at(session, "/catching_up") ? "comparing chains with the other gateway" : "";
+  for (const json::value& link : list_at(session, "/cut_links"))
+    cut.push_back(text_at(link, "/from") + " > " + text_at(link, "/to"));
+  const std::string_view verb = flag_at(session, "/cut_has_failed") ? "restore" : "limited by";
+  return "still sending, with less surplus than z asks" +
+         (cut.empty() ? "" : fmt::format(" ({} {})", verb, fmt::join(cut, ", ")));
+}
+
+/// What the state means for the bank, unless all is well.
+std::string explain(const json::value& session) {
+  std::vector<std::string> parts;
+  const bool has_problem = bank::has(session, "/problem");
+  if (has_problem) {
+    parts.push_back(problem_of(session));
+  } else if (text_at(session, "/state") == "degraded") {
+    parts.push_back(describe_degraded(session));
+  } else if (const std::string hold = text_at(session, "/held_by"); hold != "none") {
+    parts.push_back("held by: " + hold);
+  }
+  if (const std::string code = text_at(session, "/refusing"); !code.empty()) {
+    parts.push_back(fmt::format("new batches are refused ({})", code));
+  } else if (has_problem) {
+    parts.emplace_back("batches wait in the spool");
+  }
+  const double ahead = number_at(session, "/peer_clock_ahead_seconds");
+  if (ahead != 0) parts.push_back(fmt::format("its clock is out by {:+.0f} s", ahead));
+  return fmt::to_string(fmt::join(parts, "; "));
+}
+
+void print_compression(const json::array& sessions) {
+  double streamed = 0;
+  double saving = 0;
+  for (const json::value& session : sessions) {
+    streamed += number_at(session, "/streamed_batch_bytes");
+    saving += number_at(session, "/compression_would_save_bytes");
+  }
+  if (saving <= streamed / 100) return;
+  fmt::print("\nCompression is off. It would have saved about {:.0f}% of the {} sent: see batches.compression.\n",
+             100 * saving / streamed, format_bytes(streamed));
+}
+
+void print_folders(const json::value& view) {
+  if (!bank::has(view, "/hot_folders")) return;
+  std::vector<TextRow> rows{{"HOT FOLDERS", "WAITING", "SENDING", "FAILED", "UNREAD", ""}};
+  for (const json::value& peer : list_at(view, "/hot_folders/peers")) {
+    TextRow& row = rows.emplace_back(TextRow{text_at(peer, "/peer")});
+    for (const char* count : {"/waiting_files", "/sending_files", "/failed_files", "/unread_files"}) {
+      row.push_back(std::to_string(count_at(peer, count)));
+    }
+    const std::string oldest = text_at(peer, "/oldest_unread");
+    row.push_back(oldest.empty() ? "" : fmt::format("nothing more is collected until {} is removed", oldest));
+  }
+  fmt::print("\n");
+  print_table(rows);
+  for (const json::value& problem : list_at(view, "/hot_folders/problems")) fmt::print("  {}\n", text_at(problem, ""));
+  if (const double age = number_at(view, "/hot_folders/age_ms") / 1000; age > 10) {
+    fmt::print("The hot folders last reported {:.0f} s ago, and may have stopped.\n", age);
+  }
 }
 
 void print_outbound(const json::array& sessions) {
@@ -59,18 +112,19 @@ void print_outbound(const json::array& sessions) {
 }
 
 std::string inbound_state(const json::value& session) {
-  for (const char* flag : {"forked", "full", "catching_up", "connected"}) {
+  for (const char* flag : {"removed", "forked", "full", "catching_up", "connected"}) {
     if (flag_at(session, fmt::format("/{}", flag))) return flag;
   }
   return "not connected";
 }
 
 void print_inbound(const json::array& sessions) {
-  std::vector<TextRow> rows{{"FROM", "STATE", "STORED", "COLLECTED", "UNDECODABLE"}};
+  std::vector<TextRow> rows{{"FROM", "STATE", "STORED", "COLLECTED", "UNDECODABLE", ""}};
   for (const json::value& session : sessions) {
-    rows.push_back(
-        {text_at(session, "/from"), inbound_state(session), std::to_string(count_at(session, "/stored_through")),
-         std::to_string(count_at(session, "/collected_through")), std::to_string(count_at(session, "/undecodable"))});
+    rows.push_back({text_at(session, "/from"), inbound_state(session),
+                    std::to_string(count_at(session, "/stored_through")),
+                    std::to_string(count_at(session, "/collected_through")),
+                    std::to_string(count_at(session, "/undecodable")), problem_of(session)});
   }
   fmt::print("\n");
   print_table(rows);
@@ -102,15 +156,13 @@ void print_faults(const json::value& view) {
     fmt::print("\nSuspect relay {}:\n", text_at(suspect, "/relay"));
     print_evidence(list_at(suspect, "/evidence"));
   }
-  if (const std::string failure = text_at(view, "/disk_failure"); !failure.empty()) {
-    fmt::print("\nThe disk has failed, and nothing is confirmed until a restart: {}\n", failure);
-  }
+  for (const json::value& problem : list_at(view, "/problems")) fmt::print("\nWarning: {}\n", text_at(problem, ""));
 }
 
 Status show_status(const StatusOptions& options) {
   RM_ASSIGN(bank::Client client, options.gateway.client());
   const std::string query = options.peer.empty() ? "" : "?peer=" + io::percent_encode(options.peer);
-  RM_ASSIGN(const json::value view, client.get("/v1/sessions" + query));
+  RM_ASSIGN(const json::value view, client.get("/v1/sessions" + query, "/sessions"));
   if (options.json) {
     fmt::print("{}\n", json::serialize(view));
     return {};
@@ -120,6 +172,8 @@ Status show_status(const StatusOptions& options) {
   if (!sessions.empty()) print_outbound(sessions);
   if (!list_at(view, "/inbound").empty()) print_inbound(list_at(view, "/inbound"));
   if (!options.peer.empty() && !sessions.empty()) print_plan(sessions.front());
+  print_folders(view);
+  print_compression(sessions);
   print_faults(view);
   return {};
 }

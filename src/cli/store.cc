@@ -7,6 +7,9 @@
 namespace relaymesh::cli {
 namespace {
 
+/// Enough for the disk to keep ahead of the hashing.
+constexpr size_t kReaders = 8;
+
 std::string session_name(custody::Side side, const std::string& peer) {
   return (side == custody::Side::kOutbox ? "to " : "from ") + peer;
 }
@@ -33,7 +36,7 @@ Status check(const std::filesystem::path& data_dir) {
   std::error_code ignored;
   const auto directory = std::filesystem::is_directory(data_dir / "store", ignored) ? data_dir / "store" : data_dir;
   RM_ASSIGN(const store::DiskPtr disk, store::open_directory(directory));
-  RM_ASSIGN(const custody::StoreReport report, custody::check_store(*disk));
+  RM_ASSIGN(const custody::StoreReport report, custody::check_store(*disk, kReaders));
   print_report(report);
   if (!report.damage.empty()) return fail("damaged batches: {}. {}", report.damage.size(), store::kDamageAdvice);
   fmt::print("Every record and every batch is sound.\n");

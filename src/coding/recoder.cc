@@ -5,54 +5,87 @@
 namespace relaymesh::coding {
 namespace {
 
-/// `count` rows of random weights, of which any few are as independent as their number and width allow. Rows drawn
-/// apart would lose a rank one time in 256 wherever a plan splits and joins again.
-Buffer draw_weights(size_t count, size_t width, Random& random) {
-  Buffer cells = Buffer::allocate(count * width);
-  const size_t free = std::min(count, width);
-  RowList<const uint8_t> drawn;
-  append_rows(drawn, cells.view().first(free * width), free);
-  do {
-    random.fill(cells.writable().first(free * width));
-  } while (field::Matrix(drawn, width).independent_rows().size() < free);
-  if (count == free) return cells;
+/// All the rows of weights for `count` symbols, from `inputs` rows.
+Buffer draw_rows(size_t count, size_t inputs, Geometry geometry, Random& random) {
+  Buffer first_rows = Buffer::allocate(count * inputs);
+  random.fill(first_rows.writable());
+  return all_rows(first_rows, count, geometry);
+}
 
-  field::Matrix code(count - free, free);
-  for (size_t r = 0; r < code.rows(); ++r) write_code_row(free + r, code.row(r), random);
-  RowList<uint8_t> coded;
-  append_rows(coded, cells.writable().subspan(free * width), code.rows());
-  code.apply(drawn, coded, width);
-  return cells;
+RowList<const uint8_t> listed(const Buffer& rows, size_t count) {
+  RowList<const uint8_t> list;
+  append_rows(list, rows.view(), count);
+  return list;
+}
+
+/// The same, where any few of the symbols are as independent as their number and the inputs allow. Symbols drawn apart
+/// would now and then lose a rank wherever a plan splits and joins again.
+Buffer draw_weights(size_t count, size_t inputs, Geometry geometry, Random& random) {
+  if (count == 0) return {};
+  const size_t parts = geometry.element_bytes();
+  const size_t free = std::min(count, inputs / parts);
+  Buffer drawn;
+  do {
+    drawn = draw_rows(free, inputs, geometry, random);
+  } while (field::Matrix(listed(drawn, free * parts), inputs).independent_rows().size() < free * parts);
+  if (count == free) return drawn;
+
+  Buffer first_rows = Buffer::allocate(count * inputs);
+  RowList<uint8_t> out;
+  append_rows(out, first_rows.writable(), count);
+  field::Matrix code(count, inputs);
+  for (size_t r = 0; r < count; ++r) write_code_row(r, code.row(r), geometry, random);
+  code.apply(listed(drawn, inputs), out, inputs);
+  return all_rows(first_rows, count, geometry);
 }
 
 /// A link's symbols travel and are used together, so only their span matters. This makes its echelon basis: of n
-/// inputs, each of m symbols then takes n - m products.
+/// input rows, each of m then takes n - m products.
 class Mixer {
  public:
   /// With no weights, the span is that of all the inputs.
-  Mixer(field::InputRows weights, size_t inputs, Random& random) : weights_(weights, inputs) {
+  Mixer(field::InputRows weights, size_t inputs, Geometry geometry, Random& random)
+      : parts_(geometry.element_bytes()), weights_(weights, inputs) {
     // Only rows past the end of the Cauchy code can be dependent.
     while (!weights_.reduce(inputs, order_)) {
-      for (size_t r = 0; r < weights_.rows(); ++r) random.fill(weights_.row(r));
+      const Buffer drawn = draw_rows(weights.size() / parts_, inputs, geometry, random);
+      weights_ = field::Matrix(listed(drawn, weights.size()), inputs);
+    }
+    // The two rows of a wide symbol find their pivots in the two of one input, but perhaps in the wrong order.
+    for (size_t r = 0; geometry.wide && r < weights_.rows(); r += 2) {
+      if (order_[r] < order_[r + 1]) continue;
+      std::swap(order_[r], order_[r + 1]);
+      std::ranges::swap_ranges(weights_.row(r), weights_.row(r + 1));
     }
   }
 
-  [[nodiscard]] size_t count() const { return weights_.rows() == 0 ? order_.size() : weights_.rows(); }
-
-  [[nodiscard]] Buffer mix(field::InputRows inputs, size_t row_bytes) const {
-    RowList<const uint8_t> in;
-    for (const size_t input : order_) in.push_back(inputs[input]);
-    Buffer mixed = Buffer::allocate(count() * row_bytes);
-    RowList<uint8_t> out;
-    append_rows(out, mixed.writable(), count());
-    const field::Weights rest = weights_.rows() == 0
-                                    ? field::Weights{nullptr, 0, in.data()}
-                                    : field::Weights{&weights_.row(0)[count()], weights_.weights().stride, in.data()};
-    field::kernels().combine(rest, field::InputRows(in).subspan(count()), out, row_bytes);
-    return mixed;
+  [[nodiscard]] size_t symbols() const { return rows() / parts_; }
+  [[nodiscard]] Buffer mix_all_rows(field::InputRows inputs, size_t row_bytes) const {
+    return mix(inputs, row_bytes, 1);
+  }
+  [[nodiscard]] Buffer mix_first_rows(field::InputRows inputs, size_t row_bytes) const {
+    return mix(inputs, row_bytes, parts_);
   }
 
  private:
+  [[nodiscard]] size_t rows() const { return weights_.rows() == 0 ? order_.size() : weights_.rows(); }
+
+  [[nodiscard]] Buffer mix(field::InputRows inputs, size_t row_bytes, size_t step) const {
+    RowList<const uint8_t> pivots;
+    RowList<const uint8_t> others;
+    for (size_t r = 0; r < rows(); r += step) pivots.push_back(inputs[order_[r]]);
+    for (size_t r = rows(); r < order_.size(); ++r) others.push_back(inputs[order_[r]]);
+    Buffer mixed = Buffer::allocate(pivots.size() * row_bytes);
+    RowList<uint8_t> out;
+    append_rows(out, mixed.writable(), pivots.size());
+    const field::Weights rest =
+        others.empty() ? field::Weights{nullptr, 0, pivots.data()}
+                       : field::Weights{&weights_.row(0)[rows()], weights_.weights().stride * step, pivots.data()};
+    field::kernels().combine(rest, others, out, row_bytes);
+    return mixed;
+  }
+
+  size_t parts_;
   field::Matrix weights_;
   field::ShortList<size_t> order_;
 };
@@ -68,23 +101,25 @@ std::vector<Symbols> recode(std::span<const Symbols> inputs, std::span<const Out
     return results;
   }
   const Geometry geometry = inputs.front().geometry;
-  const auto rows_to_draw = [&](const Output& output) { return output.count < in.size() ? output.count : 0; };
+  const size_t parts = geometry.element_bytes();
+  const auto rows_to_draw = [&](const Output& output) {
+    return output.count * parts < in.size() ? output.count * parts : 0;
+  };
   size_t total = 0;
   for (const Output& output : outputs) total += rows_to_draw(output);
-  const Buffer weights = draw_weights(total, in.size(), random);
-  RowList<const uint8_t> rows;
-  append_rows(rows, weights.view(), total);
+  const Buffer weights = draw_weights(total / parts, in.size(), geometry, random);
+  const RowList<const uint8_t> rows = listed(weights, total);
 
   for (size_t o = 0, first = 0; o < outputs.size(); first += rows_to_draw(outputs[o++])) {
     if (outputs[o].count == 0) continue;
-    const Mixer mixer(field::InputRows(rows).subspan(first, rows_to_draw(outputs[o])), in.size(), random);
-    const Buffer all_tags = mixer.mix(in.tags, row_tags * kTagBytes);
+    const Mixer mixer(field::InputRows(rows).subspan(first, rows_to_draw(outputs[o])), in.size(), geometry, random);
+    const Buffer all_tags = mixer.mix_first_rows(in.tags, row_tags * kTagBytes);
     results[o] = {.geometry = geometry,
-                  .count = static_cast<uint32_t>(mixer.count()),
+                  .count = static_cast<uint32_t>(mixer.symbols()),
                   .tags_per_symbol = static_cast<uint32_t>(outputs[o].tags.size()),
-                  .coefficients = mixer.mix(in.coefficients, geometry.source_symbols),
-                  .tags = select_tags(all_tags.data(), mixer.count(), row_tags, outputs[o].tags),
-                  .payload = mixer.mix(in.payloads, geometry.symbol_bytes)};
+                  .coefficients = mixer.mix_first_rows(in.coefficients, geometry.coefficient_bytes()),
+                  .tags = select_tags(all_tags.data(), mixer.symbols(), row_tags, outputs[o].tags),
+                  .payload = mixer.mix_all_rows(in.payloads, geometry.symbol_bytes / parts)};
   }
   return results;
 }

@@ -1,26 +1,58 @@
 #include "coding/rows.h"
 
 #include <cstring>
+#include <utility>
 
-#include "field/scalar.h"
+#include "field/wide.h"
 
 namespace relaymesh::coding {
+namespace {
+
+/// The part of the source that the symbols are, if they are uncoded and in order.
+std::optional<Buffer> as_source_slice(const Symbols& symbols, const Buffer& source) {
+  const Geometry geometry = symbols.geometry;
+  const size_t width = geometry.coefficient_bytes();
+  size_t first = 0;
+  for (size_t r = 0; r < symbols.count; ++r) {
+    const auto column = field::unit_column(symbols.coefficients.view().subspan(r * width, width));
+    if (column && r == 0) first = *column / geometry.element_bytes();
+    if (column != (first + r) * geometry.element_bytes()) return std::nullopt;
+  }
+  return source.slice(first * geometry.symbol_bytes, size_t{symbols.count} * geometry.symbol_bytes);
+}
+
+}  // namespace
 
 Rows rows_of(std::span<const Symbols> inputs) {
   Rows rows;
+  size_t derived_bytes = 0;
   for (const Symbols& input : inputs) {
     if (!input.well_formed() || input.geometry != inputs.front().geometry) return rows;
+    if (input.geometry.wide) derived_bytes += input.coefficients.size() + input.tags.size();
   }
+  if (derived_bytes > 0) rows.derived = Buffer::allocate(derived_bytes);
+  uint8_t* next = derived_bytes > 0 ? rows.derived.writable().data() : nullptr;
+  const auto derive = [&next](ByteView first_row) {
+    field::times_w(first_row, next);
+    return std::exchange(next, next + first_row.size());
+  };
   for (const bool uncoded : {true, false}) {
     for (const Symbols& input : inputs) {
       const Geometry geometry = input.geometry;
+      const size_t tag_bytes = input.tags_per_symbol * kTagBytes;
       for (size_t r = 0; r < input.count; ++r) {
         const ByteView coefficients =
-            input.coefficients.view().subspan(r * geometry.source_symbols, geometry.source_symbols);
+            input.coefficients.view().subspan(r * geometry.coefficient_bytes(), geometry.coefficient_bytes());
         if (field::unit_column(coefficients).has_value() != uncoded) continue;
+        const ByteView tags = input.tags.view().subspan(r * tag_bytes, tag_bytes);
+        const uint8_t* payload = input.payload.data() + r * geometry.symbol_bytes;
         rows.coefficients.push_back(coefficients.data());
-        rows.tags.push_back(input.tags.data() + r * input.tags_per_symbol * kTagBytes);
-        rows.payloads.push_back(input.payload.data() + r * geometry.symbol_bytes);
+        rows.tags.push_back(tags.data());
+        rows.payloads.push_back(payload);
+        if (!geometry.wide) continue;
+        rows.coefficients.push_back(derive(coefficients));
+        rows.tags.push_back(derive(tags));
+        rows.payloads.push_back(payload + geometry.symbol_bytes / 2);
       }
     }
   }
@@ -30,7 +62,7 @@ Rows rows_of(std::span<const Symbols> inputs) {
 Rows basis(std::span<const Symbols> inputs) {
   Rows rows = rows_of(inputs);
   if (rows.size() == 0) return rows;
-  const auto kept = field::Matrix(rows.coefficients, inputs.front().geometry.source_symbols).independent_rows();
+  const auto kept = field::Matrix(rows.coefficients, inputs.front().geometry.coefficient_bytes()).independent_rows();
   for (auto* part : {&rows.coefficients, &rows.tags, &rows.payloads}) {
     for (size_t r = 0; r < kept.size(); ++r) (*part)[r] = (*part)[kept[r]];
     part->resize(kept.size());
@@ -38,18 +70,57 @@ Rows basis(std::span<const Symbols> inputs) {
   return rows;
 }
 
-void write_code_row(size_t index, MutableBytes row, Random& random) {
-  constexpr size_t kFieldElements = 256;
-  std::ranges::fill(row, 0);
-  if (index < row.size()) {
-    row[index] = 1;
-  } else if (index < kFieldElements) {
-    // Scaled to start with 1, so that the code of a single symbol is plain copies.
-    const auto x = static_cast<uint8_t>(index);
-    for (size_t y = 0; y < row.size(); ++y) row[y] = field::multiply(x, field::inverse(static_cast<uint8_t>(x ^ y)));
-  } else {
-    while (field::is_zero(row)) random.fill(row);
+Buffer all_rows(const Buffer& first_rows, size_t count, Geometry geometry) {
+  if (!geometry.wide || count == 0) return first_rows;
+  const size_t row_bytes = first_rows.size() / count;
+  Buffer rows = Buffer::allocate(2 * first_rows.size());
+  for (size_t r = 0; r < count; ++r) {
+    const ByteView first = first_rows.view().subspan(r * row_bytes, row_bytes);
+    field::times_w(first, std::ranges::copy(first, rows.writable().data() + 2 * r * row_bytes).out);
   }
+  return rows;
+}
+
+void write_cauchy_row(size_t index, MutableBytes row, Geometry geometry) {
+  const size_t step = geometry.element_bytes();
+  std::ranges::fill(row, 0);
+  if (index < row.size() / step) {
+    row[index * step] = 1;
+    return;
+  }
+  // Scaled to start with 1, so that the code of a single symbol is plain copies. What is independent in GF(2^8) is so
+  // in GF(2^16).
+  const auto x = static_cast<uint8_t>(index);
+  for (size_t y = 0; y < row.size() / step; ++y)
+    row[y * step] = field::multiply(x, field::inverse(static_cast<uint8_t>(x ^ y)));
+}
+
+void write_code_row(size_t index, MutableBytes row, Geometry geometry, Random& random) {
+  if (index < kCauchyRows) return write_cauchy_row(index, row, geometry);
+  do {
+    random.fill(row);
+  } while (field::is_zero(row));
+}
+
+void write_payloads(const Buffer& source, Geometry geometry, std::span<Symbols> results) {
+  const size_t parts = geometry.element_bytes();
+  field::ShortList<Buffer> weights;
+  RowList<const uint8_t> coefficients;
+  RowList<uint8_t> out;
+  for (Symbols& symbols : results) {
+    if (auto slice = as_source_slice(symbols, source)) {
+      symbols.payload = std::move(*slice);
+      continue;
+    }
+    symbols.payload = Buffer::allocate(size_t{symbols.count} * geometry.symbol_bytes);
+    weights.push_back(all_rows(symbols.coefficients, symbols.count, geometry));
+    append_rows(coefficients, weights.back().view(), symbols.count * parts);
+    append_rows(out, symbols.payload.writable(), symbols.count * parts);
+  }
+  if (out.empty()) return;
+  RowList<const uint8_t> in;
+  append_rows(in, source.view(), geometry.coefficient_bytes());
+  field::Matrix(coefficients, in.size()).apply(in, out, geometry.symbol_bytes / parts);
 }
 
 Buffer select_tags(const uint8_t* rows, size_t count, size_t row_tags, std::span<const uint16_t> places) {

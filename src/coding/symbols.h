@@ -7,7 +7,7 @@
 
 namespace relaymesh::coding {
 
-/// A forgery passes one check about once in 50 million tries, and each failed try names its link.
+/// A forgery passes one check about once in 35 million tries, and each failed try names its link.
 inline constexpr size_t kTagBytes = 4;
 inline constexpr size_t kMaxSourceSymbols = 128;
 inline constexpr size_t kMaxSymbolBytes = 256 * 1024;
@@ -17,7 +17,18 @@ inline constexpr size_t kMaxTagsPerSymbol = 1024;
 struct Geometry {
   uint32_t source_symbols = 0;
   uint32_t symbol_bytes = 0;
+  /// The code is over GF(2^16) and not GF(2^8), so that random mixes which exactly fill a cut are as good as never
+  /// dependent. There are then at most half as many source symbols, and their length is even.
+  bool wide = false;
 
+  /// The fewest bytes for each symbol that hold this many in all.
+  static Geometry holding(size_t bytes, uint32_t source_symbols, bool wide);
+
+  [[nodiscard]] uint32_t element_bytes() const { return wide ? 2 : 1; }
+  /// Of one symbol.
+  [[nodiscard]] size_t coefficient_bytes() const { return size_t{source_symbols} * element_bytes(); }
+  [[nodiscard]] size_t source_bytes() const { return size_t{source_symbols} * symbol_bytes; }
+  [[nodiscard]] bool well_formed() const;
   bool operator==(const Geometry&) const = default;
 };
 
@@ -26,9 +37,9 @@ struct Symbols {
   Geometry geometry;
   uint32_t count = 0;
   uint32_t tags_per_symbol = 0;
-  Buffer coefficients;  ///< Rows of `source_symbols` bytes.
+  Buffer coefficients;  ///< Rows of `source_symbols` elements.
   Buffer tags;          ///< Rows of `tags_per_symbol` tags. The first is for the node that receives them.
-  Buffer payload;       ///< Rows of `symbol_bytes` bytes.
+  Buffer payload;       ///< Rows of `symbol_bytes`. A wide one has its elements' first bytes, then their second.
 
   /// Whether there is a symbol, the geometry is within its limits, and the buffers are as long as they should be.
   [[nodiscard]] bool well_formed() const;

@@ -21,7 +21,7 @@ class TagKey {
   void write_pads(ByteView header, Geometry geometry, size_t covered_tags, ByteView coefficients,
                   MutableBytes pads) const;
   /// Adds the part that the payload and the covered tags decide to `tag`.
-  void add_hash(ByteView payload, ByteView covered_tags, uint8_t* tag) const;
+  void add_hash(Geometry geometry, ByteView payload, ByteView covered_tags, uint8_t* tag) const;
 
  private:
   struct State;

@@ -2,6 +2,7 @@
 
 #include <future>
 
+#include "base/threads.h"
 #include "io/log.h"
 #include "network/signed_map.h"
 #include "node/messages.h"
@@ -9,6 +10,8 @@
 
 namespace relaymesh::coordinator {
 namespace {
+
+constexpr Duration kThreadRetryTime = 1s;
 
 using TierPtr = std::shared_ptr<const Tier>;
 
@@ -18,7 +21,7 @@ TierPtr make_tier(const network::Map& map, PricedAllocation priced, bool is_fina
     if (verdict.advice) by_sender[index(verdict.advice->from)].push_back(*verdict.advice);
   }
   auto tier = std::make_shared<Tier>(Tier{std::move(priced), is_final});
-  const crypto::Digest digest = network::planning_digest(map);
+  const crypto::Digest digest = network::advice_digest(map);
   for (size_t place = 0; place < by_sender.size(); ++place) {
     const auto id = static_cast<NodeId>(place);
     if (map.network.is_relay(id)) continue;
@@ -43,21 +46,27 @@ void allocate(const PlanningSettings& settings, const network::Map& map, const s
               const std::function<void(TierPtr)>& publish) {
   if (auto cached = find_cached(settings, map)) return publish(make_tier(map, std::move(*cached), true));
 
-  const planner::Conditions conditions{.closed_relays = network::closed_relays(map)};
-  auto three_copies = std::async(std::launch::async, [&] { return price_three_copies(map.network, conditions, stop); });
-  PricedAllocation priced{
-      planner::allocate(
-          map.network,
-          {.recoding = settings.recoding,
-           .threads = settings.threads,
-           .conditions = conditions,
-           .on_stripes = [&](const planner::Allocation& stripes) { publish(make_tier(map, {stripes}, false)); },
-           .stop = stop}),
-      three_copies.get()};
+  const planner::Conditions conditions = planner::conditions_of(map);
+  auto three_copies = std::async(std::launch::async | std::launch::deferred,
+                                 [&] { return price_three_copies(map.network, conditions, stop); });
+  planner::Trails trails;
+  const auto on_stripes = [&](const planner::Allocation& stripes) {
+    publish(make_tier(map, {stripes}, false));
+    if (settings.recoding) trails = find_trails(settings);
+  };
+  PricedAllocation priced{planner::allocate(map.network, {.recoding = settings.recoding,
+                                                          .threads = settings.threads,
+                                                          .conditions = conditions,
+                                                          .on_stripes = on_stripes,
+                                                          .stop = stop,
+                                                          .trails = &trails}),
+                          three_copies.get()};
   if (stop.stop_requested()) return;
-  if (const Status cached = cache(settings, map, priced); !cached) {
-    io::log_error("write_failed", {{"reason", cached.error().message}});
-  }
+  const Status cached = cache(settings, map, priced).and_then([&] {
+    return settings.recoding ? keep_trails(settings, trails) : Status();
+  });
+  if (!cached) io::log_error("write_failed", {{"reason", cached.error().message}});
+  io::log_info("sessions_planned", {{"searched", trails.searched}, {"untouched", trails.retraced}});
   publish(make_tier(map, std::move(priced), true));
 }
 
@@ -67,7 +76,7 @@ Adviser::Adviser(io::EventLoop& loop, PlanningSettings settings, Task advised)
     : loop_(loop), settings_(std::move(settings)), advised_(std::move(advised)) {}
 
 void Adviser::set_map(network::MapPtr map) {
-  const crypto::Digest digest = network::planning_digest(*map);
+  const crypto::Digest digest = network::advice_digest(*map);
   if (digest == planning_digest_) return;
   planning_digest_ = digest;
   map_ = std::move(map);
@@ -81,6 +90,7 @@ void Adviser::set_map(network::MapPtr map) {
 }
 
 void Adviser::start() {
+  retry_timer_.cancel();
   auto take = current_map_.guard([this, started = loop_.now()](const TierPtr& tier) {
     tier_ = tier;
     io::log_info("advice_ready", {{"tier", tier->is_final ? "final" : "stripes"},
@@ -92,10 +102,17 @@ void Adviser::start() {
     worker_.join();
     if (superseded) start();
   });
-  worker_ = std::jthread([&loop = loop_, settings = settings_, map = map_, take, ended](const std::stop_token& stop) {
-    allocate(settings, *map, stop, [&](TierPtr tier) { loop.post(std::bind_front(take, tier)); });
-    loop.post(ended);
-  });
+  auto worker = start_thread(
+      "planning", [&loop = loop_, settings = settings_, map = map_, take, ended](const std::stop_token& stop) {
+        allocate(settings, *map, stop, [&](TierPtr tier) { loop.post(std::bind_front(take, tier)); });
+        loop.post(ended);
+      });
+  if (worker) {
+    worker_ = std::move(*worker);
+  } else {
+    io::log_warning("thread_unavailable", {{"reason", worker.error().message}});
+    retry_timer_.set_after(kThreadRetryTime);
+  }
 }
 
 }  // namespace relaymesh::coordinator

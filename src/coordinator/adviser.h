@@ -41,6 +41,7 @@ class Adviser {
   std::shared_ptr<const Tier> tier_;
   Lifetime lifetime_;
   Lifetime current_map_;
+  Timer retry_timer_{loop_, [this] { start(); }};
   std::jthread worker_;
 };
 

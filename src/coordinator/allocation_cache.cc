@@ -10,6 +10,7 @@ namespace {
 
 constexpr uint8_t kFormatVersion = 1;
 constexpr std::string_view kExtension = ".allocation";
+constexpr std::string_view kTrailsName = "trails";
 constexpr size_t kMaxFileBytes = size_t{1} << 30;
 constexpr size_t kMostFiles = 16;
 
@@ -31,15 +32,23 @@ Status remove_oldest(const std::filesystem::path& folder) {
   return {};
 }
 
-}  // namespace
-
-std::optional<PricedAllocation> find_cached(const PlanningSettings& settings, const network::Map& map) {
-  const Bytes bytes = read_file(path_for(settings, map), kMaxFileBytes).value_or(Bytes());
+/// Empty unless the file is whole.
+Bytes read_checked(const std::filesystem::path& path) {
+  const Bytes bytes = read_file(path, kMaxFileBytes).value_or(Bytes());
   Reader file(bytes);
   const crypto::Digest checksum = file.array<32>();
   const ByteView body = file.rest();
-  if (crypto::sha256(body) != checksum) return std::nullopt;
+  return crypto::sha256(body) == checksum ? to_bytes(body) : Bytes();
+}
 
+Status write_checked(const std::filesystem::path& path, ByteView body) {
+  return replace_file(path, Writer().raw(crypto::sha256(body)).raw(body).view());
+}
+
+}  // namespace
+
+std::optional<PricedAllocation> find_cached(const PlanningSettings& settings, const network::Map& map) {
+  const Bytes body = read_checked(path_for(settings, map));
   Reader in(body);
   const size_t sessions = map.network.sessions().size();
   std::vector<double> three_copies = read_list(in, sessions, read_amount);
@@ -52,8 +61,30 @@ Status cache(const PlanningSettings& settings, const network::Map& map, const Pr
   Writer body;
   write_list(body, priced.three_copies_per_gb, [](Writer& out, double dollars) { out.real(dollars); });
   body.raw(planner::encode_allocation(priced.allocation));
-  RM_TRY(replace_file(path_for(settings, map), Writer().raw(crypto::sha256(body.view())).raw(body.view()).view()));
+  RM_TRY(write_checked(path_for(settings, map), body.view()));
   return remove_oldest(settings.cache_dir);
+}
+
+planner::Trails find_trails(const PlanningSettings& settings) {
+  const Bytes body = read_checked(settings.cache_dir / kTrailsName);
+  Reader in(body);
+  planner::Trails trails;
+  if (in.text(in.remaining()) != RELAYMESH_VERSION) return trails;
+  while (in.remaining() > 0) {
+    const NodeId from = read_node(in);
+    const NodeId to = read_node(in);
+    trails.by_session[{from, to}].push_back(to_bytes(in.blob(in.remaining())));
+  }
+  return trails;
+}
+
+Status keep_trails(const PlanningSettings& settings, const planner::Trails& trails) {
+  Writer body;
+  body.text(RELAYMESH_VERSION);
+  for (const auto& [ends, of_session] : trails.by_session) {
+    for (const Bytes& trail : of_session) body.varint(index(ends.first)).varint(index(ends.second)).blob(trail);
+  }
+  return write_checked(settings.cache_dir / kTrailsName, body.view());
 }
 
 }  // namespace relaymesh::coordinator

@@ -19,4 +19,8 @@ std::optional<PricedAllocation> find_cached(const PlanningSettings& settings, co
 /// Keeps only the last few.
 Status cache(const PlanningSettings& settings, const network::Map& map, const PricedAllocation& priced);
 
+/// Those of the last allocation that was worked out, whatever its map. None if they are damaged, or another version's.
+planner::Trails find_trails(const PlanningSettings& settings);
+Status keep_trails(const PlanningSettings& settings, const planner::Trails& trails);
+
 }  // namespace relaymesh::coordinator

@@ -25,9 +25,24 @@ constexpr File kFiles[] = {
         "text/javascript; charset=utf-8",
 #include "web/dashboard.js.inc"
     },
+    {
+        "details.js",
+        "text/javascript; charset=utf-8",
+#include "web/details.js.inc"
+    },
+    {
+        "overview.js",
+        "text/javascript; charset=utf-8",
+#include "web/overview.js.inc"
+    },
+    {
+        "parts.js",
+        "text/javascript; charset=utf-8",
+#include "web/parts.js.inc"
+    },
 };
 
-/// Inline styles are for the drawings. No script runs but the one above, and nothing loads from elsewhere.
+/// Inline styles are for the drawings. No script runs but those above, and nothing loads from elsewhere.
 constexpr std::string_view kPolicy =
     "default-src 'none'; script-src 'self'; style-src 'self' 'unsafe-inline'; connect-src 'self'; img-src data:; "
     "base-uri 'none'; form-action 'none'; frame-ancestors 'none'";

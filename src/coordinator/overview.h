@@ -1,77 +1,98 @@
 #pragma once
 
-#include <set>
-
 #include "coordinator/adviser.h"
-#include "coordinator/status_board.h"
-#include "io/metrics.h"
+#include "coordinator/mesh_health.h"
 
 // The operator's view of the mesh at one moment, which the dashboard and the metrics both show.
 
 namespace relaymesh::coordinator {
 
-/// The session states, and two that only the coordinator sees. The worst is last.
-enum class Standing : uint8_t { kProtected, kUnknown, kDegraded, kPeerDown, kStalled, kInfeasible, kForked };
-inline constexpr std::array<std::string_view, 7> kStandingNames = {"protected", "unknown",    "degraded", "peer_down",
-                                                                   "stalled",   "infeasible", "forked"};
+/// The session states, and four that only the coordinator sees. The worst is last.
+enum class Standing : uint8_t {
+  kProtected,
+  kUnknown,
+  kDegraded,
+  kPeerDown,
+  kStalled,
+  kInfeasible,
+  kForked,
+  kRevoked,  ///< One of its banks is.
+  kRemoved,  ///< It has left the map with batches that have no receipt.
+};
+inline constexpr std::array<std::string_view, 9> kStandingNames = {
+    "protected", "unknown", "degraded", "peer_down", "stalled", "infeasible", "forked", "revoked", "removed"};
 
 /// Whether the close will finish.
-enum class Outlook : uint8_t { kOnCourse, kUnknown, kLate, kBlocked };
-inline constexpr std::array<std::string_view, 4> kOutlookNames = {"on_course", "unknown", "late", "blocked"};
-
-/// Recent traffic, and its price three ways.
-struct Costs {
-  double gb = 0;
-  double billed = 0;
-  double optimum = 0;
-  double three_copies = 0;
-};
+enum class Outlook : uint8_t { kOnCourse, kUnknown, kLate, kBlocked, kMissed };
+inline constexpr std::array<std::string_view, 5> kOutlookNames = {"on_course", "unknown", "late", "blocked", "missed"};
 
 struct SessionView {
-  const network::Session* session = nullptr;
-  const WatchedSession* watched = nullptr;    ///< Null if its gateway is silent.
+  NodeId from{};
+  NodeId to{};
+  const network::Session* session = nullptr;  ///< Null if it has left the map.
   const planner::Verdict* verdict = nullptr;  ///< Null until the stripes are ready.
-  double three_copies_per_gb = 0;             ///< Zero until the allocation is final.
+  Prices prices;
+  /// The sender's last word, if it has had one. That is out of date unless `is_current`.
+  const WatchedSession* watched = nullptr;
+  bool is_current = false;
+  /// The receiver, unless it is silent, and its word on this session.
+  const WatchedNode* receiver = nullptr;
+  const node::Inbox* inbox = nullptr;
+
   Standing standing = Standing::kUnknown;
   /// It refuses batches, or holds some that cannot move.
   bool blocked = false;
+  /// It holds a batch from before the last deadline.
+  bool overdue = false;
   double seconds_to_drain = 0;
-};
 
-struct Accusation {
-  std::set<NodeId> banks;
-  std::map<std::tuple<NodeId, NodeId, protocol::LinkFault>, Duration> evidence;  ///< With its least age.
+  [[nodiscard]] node::Backlog backlog() const {
+    return watched != nullptr ? watched->status().backlog : node::Backlog();
+  }
+  [[nodiscard]] double bytes_per_second() const { return is_current ? watched->bytes_per_second() : 0; }
 };
 
 /// Points into what it was made from.
 struct Overview {
   const network::Map& map;
+  const StatusBoard& board;
+  Instant now;
   const Tier* tier = nullptr;
-  std::vector<NodeId> banks;  ///< Those that are enrolled.
+  MeshHealth health;
+  std::vector<NodeId> banks;  ///< Those that have not left.
   std::vector<NodeId> silent_banks;
-  std::vector<NodeId> banks_on_older_maps;
+  /// Relays too. A map of the same version that is not this one counts as older.
+  std::vector<NodeId> on_older_maps;
+  size_t enrolled_banks = 0;
   size_t advised_banks = 0;
 
-  std::vector<SessionView> sessions;  ///< In the map's order.
+  /// Those of the map in its order, then those that have left it.
+  std::vector<SessionView> sessions;
   std::array<size_t, kStandingNames.size()> sessions_by_standing{};
   size_t blocked_sessions = 0;
+  size_t overdue_sessions = 0;
   size_t slowed_sessions = 0;
+  /// Backlogs that the coordinator has not yet seen move or stall.
+  size_t unproven_sessions = 0;
 
   Outlook outlook = Outlook::kOnCourse;
+  /// These two include what silent gateways last reported.
   double pending_batches = 0;
   double pending_bytes = 0;
+  double uncollected_batches = 0;
   double bytes_per_second = 0;
   double seconds_to_drain = 0;  ///< Of the slowest session that is not blocked.
   std::optional<double> seconds_to_deadline;
   Costs costs;
-
-  std::map<NodeId, Accusation> suspects;
-  std::set<std::pair<NodeId, NodeId>> failing_links;
+  /// The costs lack a silent bank's, or those from before the coordinator started.
+  bool costs_are_partial = false;
 };
 
+/// Of the session between these banks. `tier` may be null.
+Prices prices_of(const network::Map& map, const Tier* tier, NodeId from, NodeId to);
+
+/// The deadline comes round every 24 hours.
 Overview survey(const network::Map& map, const Tier* tier, const StatusBoard& board, Instant now,
                 std::optional<Duration> to_deadline);
-
-void write_metrics(io::Metrics& metrics, const Overview& overview);
 
 }  // namespace relaymesh::coordinator

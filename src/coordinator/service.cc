@@ -1,13 +1,14 @@
 #include "coordinator/service.h"
 
-#include <charconv>
+#include <fmt/format.h>
 
 #include "base/files.h"
+#include "coordinator/answers.h"
 #include "coordinator/dashboard.h"
+#include "coordinator/metrics.h"
 #include "coordinator/views.h"
 #include "io/log.h"
-#include "network/signed_map.h"
-#include "node/api.h"
+#include "node/key_proof.h"
 
 namespace relaymesh::coordinator {
 namespace {
@@ -15,66 +16,69 @@ namespace {
 using io::HttpResponse;
 
 constexpr uint64_t kMostWaitSeconds = 600;
-constexpr size_t kOrdinaryReportBytes = 128 * 1024;
-constexpr long kMostLargeUploads = 16;
-constexpr std::chrono::days kOldestPage{1000};
-/// Clocks may differ by hours.
-constexpr std::chrono::days kNewestPage{2};
 
 enum class Caller : uint8_t { kNode, kOperator };
-
-/// Zero if it is missing. Nothing, with 400 answered, if it is not a whole number.
-std::optional<uint64_t> query_number(io::HttpExchange& exchange, std::string_view name) {
-  const auto found = exchange.request().query.find(name);
-  if (found == exchange.request().query.end()) return 0;
-  uint64_t number = 0;
-  const char* end = found->second.data() + found->second.size();
-  if (std::from_chars(found->second.data(), end, number) == std::from_chars_result{end, std::errc()}) return number;
-  exchange.respond(HttpResponse::error(400, "bad_request", fmt::format("`{}` must be a whole number", name)));
-  return std::nullopt;
-}
-
-HttpResponse binary(Buffer body) {
-  HttpResponse response{.body = std::move(body)};
-  response.headers.add("Content-Type", "application/octet-stream");
-  return response;
-}
-
-std::optional<HttpResponse> nothing_yet(bool last_chance) {
-  return last_chance ? std::optional(HttpResponse{.status = 204}) : std::nullopt;
-}
 
 }  // namespace
 
 Service::Service(io::EventLoop& loop, Settings settings, node::SignedMap map)
     : loop_(loop),
       settings_(std::move(settings)),
-      current_(std::move(map)),
+      access_(loop, settings_.api, {kScopes.begin(), kScopes.end()}),
+      shelf_(map),
       run_name_(to_hex(loop.random().array<16>())),
       ledger_(std::make_shared<LedgerStore>(settings_.data_dir / node::kLedgerFolder)),
+      board_(loop.now()),
+      incidents_(loop, settings_.data_dir / "incidents", *map.map),
       waiters_(loop),
       adviser_(loop, settings_.planning, [this] { waiters_.wake(); }) {
-  adviser_.set_map(current_.map);
+  if (const Status kept = keep(map); !kept) io::log_error("write_failed", {{"reason", kept.error().message}});
+  if (!map.map->salted_planning_digest) {
+    io::log_warning("map_has_no_views", {{"advice", "every node gets the whole map until you sign the next version"}});
+  }
+  adviser_.set_map(std::move(map.map));
 }
 
-void Service::handle(Exchange exchange) {
+Status Service::follow_peers() {
+  RM_ASSIGN(peers_, node::CoordinatorClient::create(loop_, settings_.peers, no_keys_));
+  const auto take = [this](Buffer bytes) {
+    return publish(std::move(bytes)).map_error([](auto why) { return why.second; });
+  };
+  for (const auto& peer : peers_) {
+    peer_polls_.emplace_back(
+        loop_, std::span(&peer, 1),
+        node::LongPoll::Subject{"map", [this] { return node::map_question(settings_, shelf_.map()); }, take});
+    backfills_.emplace_back(loop_, settings_, shelf_, incidents_, *peer);
+  }
+  return {};
+}
+
+void Service::handle(const io::HttpExchangePtr& exchange) {
   struct Route {
     std::string_view method;
     std::string_view name;
     size_t arguments;
     Caller caller;
-    void (Service::*serve)(Exchange);
+    void (Service::*serve)(const Call&);
+    /// For a caller that proves no node's key.
+    node::Permission permission;
   };
-  static constexpr Route kRoutes[] = {
-      {"GET", "map", 0, Caller::kNode, &Service::get_map},
-      {"GET", "advice", 1, Caller::kNode, &Service::get_advice},
-      {"POST", "status", 0, Caller::kNode, &Service::post_status},
-      {"POST", "ledger", 0, Caller::kNode, &Service::post_ledger_page},
-      {"PUT", "map", 0, Caller::kOperator, &Service::put_map},
-      {"GET", "allocation", 0, Caller::kOperator, &Service::get_allocation},
-      {"GET", "ledger", 1, Caller::kOperator, &Service::get_ledger_day},
-      {"GET", "overview", 0, Caller::kOperator, &Service::get_overview},
-      {"GET", "sessions", 2, Caller::kOperator, &Service::get_session},
+  static const Route kRoutes[] = {
+      {"GET", "map", 0, Caller::kNode, &Service::get_map, {{kPublish, kLedger, kStatus}}},
+      {"GET", "advice", 1, Caller::kNode, &Service::get_advice, {{kStatus}}},
+      {"POST", "status", 0, Caller::kNode, &Service::post_status, {{node::kAllScopes}}},
+      {"POST", "ledger", 0, Caller::kNode, &Service::post_ledger_page, {{node::kAllScopes}}},
+      {"PUT", "map", 0, Caller::kOperator, &Service::put_map, {{kPublish}, "publish"}},
+      {"GET", "maps", 1, Caller::kOperator, &Service::get_archived_map, {{kPublish, kLedger}}},
+      {"GET", "allocation", 0, Caller::kOperator, &Service::get_allocation, {{kStatus}}},
+      {"GET", "ledger", 1, Caller::kOperator, &Service::get_ledger_day, {{kLedger}, "read"}},
+      {"GET", "overview", 0, Caller::kOperator, &Service::get_overview, {{kStatus}}},
+      {"GET", "sessions", 2, Caller::kOperator, &Service::get_session, {{kStatus}}},
+      {"GET", "links", 0, Caller::kOperator, &Service::get_links, {{kStatus}}},
+      {"GET", "nodes", 0, Caller::kOperator, &Service::get_nodes, {{kStatus}}},
+      {"GET", "nodes", 1, Caller::kOperator, &Service::get_node, {{kStatus}}},
+      {"GET", "bill", 1, Caller::kOperator, &Service::get_bill, {{kLedger}}},
+      {"GET", "incidents", 1, Caller::kOperator, &Service::get_incidents, {{kStatus, kLedger}}},
   };
   const io::HttpRequest& request = exchange->request();
   for (const Route& route : kRoutes) {
@@ -82,168 +86,200 @@ void Service::handle(Exchange exchange) {
         request.path[1] != route.name) {
       continue;
     }
-    const bool as_node =
-        route.caller == Caller::kNode && (settings_.api.token.empty() || !request.bears(settings_.api.token));
-    if (node::admit(*exchange, as_node ? settings_.node_token : settings_.api.token)) (this->*route.serve)(exchange);
+    const bool as_node = request.headers.find(node::kKeyProofHeader).has_value();
+    if (route.caller == Caller::kNode && as_node) {
+      if (const std::optional<Call> call = admit_node(exchange)) (this->*route.serve)(*call);
+    } else if (access_.admit(*exchange, route.permission)) {
+      (this->*route.serve)({exchange});
+    }
     return;
   }
   exchange->respond(dashboard_file(request).value_or(HttpResponse::error(404, "not_found", "there is no such page")));
 }
 
+std::optional<Service::Call> Service::admit_node(const io::HttpExchangePtr& exchange) {
+  const io::HttpRequest& request = exchange->request();
+  if (!settings_.node_token.empty() && !request.bears(settings_.node_token) &&
+      (!settings_.api.has_tokens() || !access_.allows(request, {{kNode}}))) {
+    exchange->respond(
+        HttpResponse::error(401, "unauthorized", "`coordinator.token` is not this coordinator's `node_token`"));
+    return std::nullopt;
+  }
+  if (const auto node = shelf_.identify(request, loop_.wall_time())) return Call{exchange, node};
+  auto refusal = HttpResponse::error(
+      401, "unauthorized",
+      fmt::format("version {} of the map has none of this node's keys; ask the operator to enrol it", map().version));
+  refusal.headers.add(std::string(node::kTimeHeader), node::write_time(loop_.wall_time()));
+  exchange->respond(std::move(refusal));
+  return std::nullopt;
+}
+
 void Service::write_metrics(io::Metrics& metrics) const {
   coordinator::write_metrics(metrics, overview());
-  metrics.counter("refused_reports_total", "Statuses and ledger pages that were malformed or not an enrolled bank's.",
+  metrics.counter("refused_reports_total", "Statuses and ledger pages that were malformed or not an enrolled node's.",
                   refused_reports_);
 }
 
 void Service::reload_map_file() {
-  const Result<node::SignedMap> newest = node::load_map(settings_);
-  if (!newest) return io::log_warning("map_file_unusable", {{"reason", newest.error().message}});
-  publish(newest->bytes);
+  const Result<node::SignedMap> file = node::newer_map_file(settings_, shelf_.map());
+  if (!file) return io::log_warning("map_file_unusable", {{"reason", file.error().message}});
+  if (file->map) std::ignore = publish(file->bytes);
 }
 
-void Service::wait(Exchange exchange, Waiters::Answer answer) {
-  if (const auto seconds = query_number(*exchange, "wait")) {
-    waiters_.add(exchange, std::chrono::seconds(std::min(*seconds, kMostWaitSeconds)), std::move(answer));
+void Service::reload_node_token() {
+  if (settings_.node_token_file.empty()) return;
+  Result<std::string> token = node::read_token_file(settings_.node_token_file);
+  if (token == node::read_token_file(settings_.api.token_file).value_or(settings_.api.token)) {
+    token = fail("the node token, which every carrier holds, must differ from the operator's");
+  }
+  if (!token) return io::log_error("credentials_not_reloaded", {{"reason", token.error().message}});
+  settings_.node_token = std::move(*token);
+}
+
+void Service::wait(const Call& call, Waiters::Answer answer) {
+  if (const auto seconds = query_number(*call.exchange, "wait")) {
+    waiters_.add(call.exchange, std::chrono::seconds(std::min(*seconds, kMostWaitSeconds)), std::move(answer));
   }
 }
 
-void Service::get_map(Exchange exchange) {
-  const auto after = query_number(*exchange, "after");
+void Service::get_map(const Call& call) {
+  const auto after = query_number(*call.exchange, "after");
   if (!after) return;
-  wait(exchange, [this, after = *after](bool last_chance) {
-    return current_.map->version > after ? binary(current_.bytes) : nothing_yet(last_chance);
+  wait(call, [this, is_node = call.node.has_value(), asked = loop_.wall_time(), after = *after](
+                 io::HttpExchange& exchange, bool) {
+    const io::HttpRequest& request = exchange.request();
+    const std::string root = to_hex(map().root);
+    const bool conflicts = map().version == after && query_text(request, "root").value_or(root) != root;
+    const bool may_widen = map().version == after && query_text(request, "outsider");
+    if (map().version <= after && !conflicts && !may_widen) return false;
+    if (!is_node) {
+      exchange.respond(binary(shelf_.bytes()));
+      return true;
+    }
+    // The map that has come meanwhile may have withdrawn the key.
+    const KnownNode node = shelf_.identify(request, asked).value_or(KnownNode{.withdrawn = true});
+    if (may_widen && !conflicts && node.withdrawn) return false;
+    respond_in_pieces(exchange, shelf_.view_for(node));
+    return true;
   });
 }
 
-void Service::put_map(Exchange exchange) {
-  exchange->read_whole_body(network::kMaxSignedMapBytes,
-                            [this, exchange](Buffer bytes) { exchange->respond(publish(std::move(bytes))); });
+void Service::put_map(const Call& call) {
+  call.exchange->read_whole_body(network::kMaxSignedMapBytes, [this, exchange = call.exchange](Buffer bytes) {
+    const auto published = publish(std::move(bytes));
+    if (published) return exchange->respond({.status = 204});
+    const auto& [status, error] = published.error();
+    exchange->respond(HttpResponse::error(status, status == 422 ? "map_refused" : "disk_failed", error.message));
+  });
 }
 
-HttpResponse Service::publish(Buffer signed_map) {
-  if (std::ranges::equal(signed_map.view(), current_.bytes.view())) return {.status = 204};
-  Result<node::SignedMap> next = node::accept_map(settings_, current_.map, std::move(signed_map));
-  const Status kept =
-      next.and_then([&](const auto& map) { return replace_file(kept_map_path(settings_), map.bytes.view()); });
-  if (!kept) {
+Status Service::check_wire_version(const network::Map& next) const {
+  if (next.wire_version <= map().wire_version) return {};
+  std::vector<std::string> behind;
+  for (size_t place = 0; place < std::min(map().enrolments.size(), next.enrolments.size()); ++place) {
+    const WatchedNode* node = board_.last_heard(static_cast<NodeId>(place));
+    if (node != nullptr && node->status.newest_wire_version < next.wire_version &&
+        !next.enrolments[place].keys.empty()) {
+      behind.push_back(next.network.nodes()[place].name);
+    }
+  }
+  if (behind.empty()) return {};
+  return fail(
+      "the map turns on version {} of the wire, which {} nodes do not speak; upgrade or remove them first: {:.500}",
+      next.wire_version, behind.size(), fmt::format("{}", fmt::join(behind, ", ")));
+}
+
+Status Service::keep(const node::SignedMap& map) const {
+  RM_TRY(replace_file(node::archived_map_path(settings_, map.map->version), map.bytes.view()));
+  return replace_file(node::kept_map_path(settings_), map.bytes.view());
+}
+
+tl::expected<void, std::pair<int, Error>> Service::publish(Buffer signed_map) {
+  if (std::ranges::equal(signed_map.view(), shelf_.bytes().view())) return {};
+  Result<node::SignedMap> next = node::accept_map(settings_, shelf_.map(), std::move(signed_map));
+  if (const Status spoken = next ? check_wire_version(*next->map) : Status(); !spoken)
+    next = tl::unexpected(spoken.error());
+  if (const Status kept = next.and_then([this](const node::SignedMap& map) { return keep(map); }); !kept) {
     io::log_warning("map_refused", {{"reason", kept.error().message}});
-    return HttpResponse::error(next ? 507 : 422, next ? "disk_failed" : "map_refused", kept.error().message);
+    return tl::unexpected(std::pair(next ? 507 : 422, kept.error()));
   }
-  current_ = std::move(*next);
-  io::log_info("map_changed", {{"version", current_.map->version}});
-  adviser_.set_map(current_.map);
+  board_.on_map_changed(map(), *next->map);
+  shelf_ = MapShelf(std::move(*next));
+  io::log_info("map_changed", {{"version", map().version}});
+  adviser_.set_map(shelf_.map());
   waiters_.wake();
-  return {.status = 204};
+  for (node::LongPoll& poll : peer_polls_) poll.restart();
+  for (Backfill& backfill : backfills_) backfill.on_new_map();
+  return {};
 }
 
-void Service::get_advice(Exchange exchange) {
-  const std::optional<NodeId> bank = current_.map->network.find_node(exchange->request().path[2]);
-  if (!bank || current_.map->network.is_relay(*bank)) {
-    return exchange->respond(HttpResponse::error(404, "unknown_peer", "the coordinator's map has no such bank"));
-  }
-  const auto after = query_number(*exchange, "after");
-  if (!after) return;
-  wait(exchange, [this, bank = *bank, after = *after](bool last_chance) {
-    const Tier* tier = adviser_.tier();
-    const bool news = tier != nullptr && tier->banks.at(bank).tag != after;
-    return news ? binary(tier->banks.at(bank).message) : nothing_yet(last_chance);
-  });
-}
-
-void Service::get_allocation(Exchange exchange) {
-  wait(exchange, [this](bool last_chance) -> std::optional<HttpResponse> {
-    const bool is_final = adviser_.tier() != nullptr && adviser_.tier()->is_final;
-    if (!is_final && !last_chance) return std::nullopt;
-    return HttpResponse::json(is_final ? 200 : 202, allocation_json(overview()));
-  });
-}
-
-void Service::read_report(Exchange exchange, node::ReportKind kind,
-                          std::function<Status(const node::Report&, const Buffer&)> take) {
-  const auto open = [this, kind, take = std::move(take)](const Buffer& bytes) -> Status {
-    RM_ASSIGN(const node::Report report, node::open_report(kind, bytes.view()));
-    const network::Map& map = *current_.map;
-    if (!map.network.has(report.bank) || map.network.is_relay(report.bank) ||
-        std::ranges::count(map.enrolment(report.bank).keys, report.signer) == 0) {
-      return fail("version {} of the map does not accept this key from a bank", map.version);
-    }
-    return take(report, bytes);
-  };
-  // Anyone with the nodes' token can start uploads, and the signature comes to light only at the end.
-  std::shared_ptr<char> turn;
-  if (exchange->request().content_length.value_or(node::kMaxMessageBytes) > kOrdinaryReportBytes) {
-    if (large_uploads_.use_count() > kMostLargeUploads) {
-      return exchange->respond(HttpResponse::error(429, "busy", "too many large reports are arriving; try again"));
-    }
-    turn = large_uploads_;
-  }
-  exchange->read_whole_body(node::kMaxMessageBytes, [this, exchange, open, turn](const Buffer& bytes) {
-    if (const Status taken = open(bytes); !taken) {
-      ++refused_reports_;
-      exchange->respond(HttpResponse::error(400, "report_refused", taken.error().message));
-    }
-  });
-}
-
-void Service::post_status(Exchange exchange) {
-  read_report(exchange, node::ReportKind::kStatus,
-              [this, exchange](const node::Report& report, const Buffer&) -> Status {
-                RM_ASSIGN(node::GatewayStatus status, node::decode_status(report.body, current_.map->network));
-                board_.take(report.bank, std::move(status), loop_.now());
-                exchange->respond(HttpResponse::text(200, "text/plain", run_name_));
-                return {};
-              });
-}
-
-void Service::post_ledger_page(Exchange exchange) {
-  const auto take = [this, exchange](const node::Report& report, const Buffer& bytes) -> Status {
-    RM_ASSIGN(node::LedgerPage page, node::decode_ledger_page(report.body));
-    const node::Day today = node::day_of(loop_.wall_time());
-    if (page.day < today - kOldestPage || page.day > today + kNewestPage) {
-      return fail("the page is for {}, and today is {}; check the clocks", node::to_text(page.day),
-                  node::to_text(today));
-    }
-    for (const auto& [link, counts] : page.lines) {
-      if (current_.map->network.has(std::max(link.from, link.to))) continue;
-      return fail("the page names a node that version {} of the map lacks", current_.map->version);
-    }
-    answer_from_disk(exchange, [ledger = ledger_, bank = report.bank, page = std::move(page), bytes] {
-      return ledger->keep(bank, page, bytes.view()).map([] { return Bytes(); });
-    });
-    return {};
-  };
-  read_report(exchange, node::ReportKind::kLedgerPage, take);
-}
-
-void Service::get_ledger_day(Exchange exchange) {
-  const std::optional<node::Day> day = node::parse_day(exchange->request().path[2]);
-  if (!day) return exchange->respond(HttpResponse::error(400, "bad_request", "write the day as YYYY-MM-DD"));
-  answer_from_disk(exchange, [ledger = ledger_, day = *day] { return ledger->read_day(day); });
-}
-
-void Service::answer_from_disk(Exchange exchange, std::function<Result<Bytes>()> job) {
-  auto result = std::make_shared<Result<Bytes>>();
-  loop_.offload(
-      Work::kDisk, [result, job = std::move(job)] { *result = job(); },
-      [result, exchange] {
-        if (*result) return exchange->respond(binary(Buffer::copy_of(**result)));
-        io::log_error("ledger_failed", {{"reason", result->error().message}});
-        exchange->respond(HttpResponse::error(507, "disk_failed", result->error().message));
+void Service::get_archived_map(const Call& call) {
+  const std::optional<uint64_t> version = parse_number(call.argument(0));
+  if (!version) return call.exchange->respond(HttpResponse::error(400, "bad_request", "the version must be a number"));
+  answer_from_disk(
+      loop_, call.exchange, [path = node::archived_map_path(settings_, *version)]() -> Result<HttpResponse> {
+        if (std::error_code error; !std::filesystem::exists(path, error) && !error) {
+          return HttpResponse::error(404, "not_found", "this coordinator never had that version of the map");
+        }
+        RM_ASSIGN(const Bytes bytes, read_file(path, network::kMaxSignedMapBytes));
+        return binary(Buffer::copy_of(bytes));
       });
 }
 
-void Service::get_overview(Exchange exchange) { exchange->respond(HttpResponse::json(200, overview_json(overview()))); }
+void Service::get_advice(const Call& call) {
+  const std::optional<NodeId> bank = map().network.find_node(call.argument(0));
+  if (call.node && (call.node->withdrawn || call.node->id != bank)) {
+    return call.exchange->respond(HttpResponse::error(403, "forbidden", "a bank's advice is only for its own keys"));
+  }
+  if (!bank || map().network.is_relay(*bank)) {
+    return call.exchange->respond(HttpResponse::error(404, "unknown_peer", "the coordinator's map has no such bank"));
+  }
+  const auto after = query_number(*call.exchange, "after");
+  if (!after) return;
+  wait(call, [this, is_node = call.node.has_value(), asked = loop_.wall_time(), bank = *bank, after = *after](
+                 io::HttpExchange& exchange, bool) {
+    const Tier* tier = adviser_.tier();
+    if (tier == nullptr || !tier->banks.contains(bank) || tier->banks.at(bank).tag == after) return false;
+    if (is_node && shelf_.identify(exchange.request(), asked).value_or(KnownNode{.withdrawn = true}).withdrawn)
+      return false;
+    exchange.respond(binary(tier->banks.at(bank).message));
+    return true;
+  });
+}
 
-void Service::get_session(Exchange exchange) {
-  const network::Network& network = current_.map->network;
-  const std::optional<NodeId> from = network.find_node(exchange->request().path[2]);
-  const std::optional<NodeId> to = network.find_node(exchange->request().path[3]);
-  const network::Session* session = from && to ? network.find_session(*from, *to) : nullptr;
-  if (session == nullptr)
-    return exchange->respond(HttpResponse::error(404, "unknown_peer", "the map has no such session"));
+void Service::get_allocation(const Call& call) {
+  wait(call, [this](io::HttpExchange& exchange, bool last_chance) {
+    const bool is_final = adviser_.tier() != nullptr && adviser_.tier()->is_final;
+    if (!is_final && !last_chance) return false;
+    exchange.respond(HttpResponse::json(is_final ? 200 : 202, allocation_json(overview())));
+    return true;
+  });
+}
+
+void Service::get_overview(const Call& call) {
+  call.exchange->respond(HttpResponse::json(200, overview_json(overview(), incidents_.recent(map().network))));
+}
+
+void Service::get_session(const Call& call) {
+  const network::Network& network = map().network;
+  const std::optional<NodeId> from = network.find_node(call.argument(0));
+  const std::optional<NodeId> to = network.find_node(call.argument(1));
   const Overview now = overview();
-  exchange->respond(HttpResponse::json(200, session_json(now, now.sessions[session - network.sessions().data()])));
+  const auto view =
+      std::ranges::find_if(now.sessions, [&](const SessionView& one) { return one.from == from && one.to == to; });
+  call.exchange->respond(view == now.sessions.end()
+                             ? HttpResponse::error(404, "unknown_peer", "the map has no such session")
+                             : HttpResponse::json(200, session_json(now, *view)));
+}
+
+void Service::get_links(const Call& call) { call.exchange->respond(HttpResponse::json(200, links_json(overview()))); }
+
+void Service::get_nodes(const Call& call) { call.exchange->respond(HttpResponse::json(200, nodes_json(overview()))); }
+
+void Service::get_node(const Call& call) {
+  const std::optional<NodeId> node = map().network.find_node(call.argument(0));
+  call.exchange->respond(node ? HttpResponse::json(200, node_json(overview(), incidents_.recent(map().network), *node))
+                              : HttpResponse::error(404, "unknown_peer", "the map has no such node"));
 }
 
 Overview Service::overview() const {
@@ -253,7 +289,7 @@ Overview Service::overview() const {
     const Duration ahead = node::day_of(now) + *settings_.close_deadline - now;
     to_deadline = ahead > Duration{} ? ahead : ahead + 24h;
   }
-  return survey(*current_.map, adviser_.tier(), board_, loop_.now(), to_deadline);
+  return survey(map(), adviser_.tier(), board_, loop_.now(), to_deadline);
 }
 
 }  // namespace relaymesh::coordinator

@@ -1,9 +1,15 @@
 #pragma once
 
+#include <list>
+
+#include "coordinator/backfill.h"
 #include "coordinator/ledger_store.h"
+#include "coordinator/map_shelf.h"
 #include "coordinator/overview.h"
 #include "coordinator/waiters.h"
-#include "node/map_files.h"
+#include "io/metrics.h"
+#include "node/access.h"
+#include "node/long_poll.h"
 
 namespace relaymesh::coordinator {
 
@@ -12,45 +18,77 @@ class Service {
  public:
   Service(io::EventLoop& loop, Settings settings, node::SignedMap map);
 
+  /// Takes each new map from the other coordinators too, and what this one has missed.
+  Status follow_peers();
   void handle(const io::HttpExchangePtr& exchange);
   void write_metrics(io::Metrics& metrics) const;
   /// Takes `map_file` if it is newer.
   void reload_map_file();
+  /// After an error, which is logged, the old one stays.
+  void reload_node_token();
+  node::Access& access() { return access_; }
 
  private:
-  using Exchange = const io::HttpExchangePtr&;
+  struct Call {
+    io::HttpExchangePtr exchange;
+    std::optional<KnownNode> node;  ///< Nothing for the operator.
 
-  void get_map(Exchange exchange);
-  void put_map(Exchange exchange);
-  void get_advice(Exchange exchange);
-  void get_allocation(Exchange exchange);
-  void post_status(Exchange exchange);
-  void post_ledger_page(Exchange exchange);
-  void get_ledger_day(Exchange exchange);
-  void get_overview(Exchange exchange);
-  void get_session(Exchange exchange);
+    [[nodiscard]] const std::string& argument(size_t place) const { return exchange->request().path[2 + place]; }
+  };
+  using TakeReport = std::function<Status(const node::Report& report, const Buffer& bytes)>;
 
-  io::HttpResponse publish(Buffer signed_map);
-  void wait(Exchange exchange, Waiters::Answer answer);
-  /// Reads a report that an enrolled bank has signed. If it or `take` fails, answers 400.
-  void read_report(Exchange exchange, node::ReportKind kind,
-                   std::function<Status(const node::Report& report, const Buffer& bytes)> take);
-  /// Answers with what the job gives, or with 507.
-  void answer_from_disk(Exchange exchange, std::function<Result<Bytes>()> job);
+  /// Nothing, with 401 answered, unless the caller is the operator or proves a node's key.
+  std::optional<Call> admit_node(const io::HttpExchangePtr& exchange);
+
+  void get_map(const Call& call);
+  void put_map(const Call& call);
+  void get_archived_map(const Call& call);
+  void get_advice(const Call& call);
+  void get_allocation(const Call& call);
+  void get_overview(const Call& call);
+  void get_session(const Call& call);
+  void get_links(const Call& call);
+  void get_nodes(const Call& call);
+  void get_node(const Call& call);
+
+  // These are in service_reports.cc.
+  void post_status(const Call& call);
+  void post_ledger_page(const Call& call);
+  void get_ledger_day(const Call& call);
+  void get_bill(const Call& call);
+  void get_incidents(const Call& call);
+  /// Reads a report that a node has signed. If it or `take` fails, answers 400.
+  void read_report(const Call& call, node::ReportKind kind, TakeReport take);
+
+  /// Refuses a map that would cut off nodes whose program is too old for it.
+  [[nodiscard]] Status check_wire_version(const network::Map& next) const;
+  Status keep(const node::SignedMap& map) const;
+  /// Leaves the error with the HTTP status that suits it.
+  tl::expected<void, std::pair<int, Error>> publish(Buffer signed_map);
+  void wait(const Call& call, Waiters::Answer answer);
+  [[nodiscard]] const network::Map& map() const { return *shelf_.map(); }
   [[nodiscard]] Overview overview() const;
 
   io::EventLoop& loop_;
   Settings settings_;
-  node::SignedMap current_;
+  node::Access access_;
+  MapShelf shelf_;
   /// Tells gateways that this is a new run, to which they post every ledger page again.
   std::string run_name_;
   uint64_t refused_reports_ = 0;
-  /// Each large report holds a copy while it arrives.
-  std::shared_ptr<char> large_uploads_ = std::make_shared<char>();
+  /// By caller. Each report holds a copy until it is answered.
+  std::map<std::optional<NodeId>, std::shared_ptr<char>> turns_;
+  /// Each bill that is being worked out holds a copy, since it takes a thread of the disk's.
+  std::shared_ptr<char> billing_ = std::make_shared<char>();
   std::shared_ptr<LedgerStore> ledger_;
   StatusBoard board_;
+  IncidentLog incidents_;
   Waiters waiters_;
   Adviser adviser_;
+  const std::vector<crypto::Identity> no_keys_;
+  node::CoordinatorClient::List peers_;
+  std::list<node::LongPoll> peer_polls_;
+  std::list<Backfill> backfills_;
 };
 
 }  // namespace relaymesh::coordinator

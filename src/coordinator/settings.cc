@@ -30,7 +30,9 @@ Result<Settings> load_settings(const std::filesystem::path& path) {
                      .cache_dir = file.path("allocation_cache_dir", "")},
                     read_time_of_day(file, "close_deadline_utc")};
   if (settings.planning.cache_dir.empty()) settings.planning.cache_dir = settings.data_dir / "allocation";
-  node::require_public_token(file, settings.api, "node_token", settings.node_token);
+  settings.peers = {node::read_coordinator_urls(file, "peers"), settings.api.token, file.path("peers_ca_file", ""),
+                    settings.api.token_file};
+  settings.node_token_file = file.path("node_token_file", "");
   if (!settings.node_token.empty() && settings.node_token == settings.api.token) {
     file.reject("api.token", "must differ from the node token, which every carrier holds");
   }

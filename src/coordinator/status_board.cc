@@ -1,60 +1,148 @@
 #include "coordinator/status_board.h"
 
-#include <cmath>
+#include <utility>
 
 namespace relaymesh::coordinator {
 namespace {
 
-constexpr double kRateMemorySeconds = 4;
-constexpr double kCostMemorySeconds = 600;
+/// For gateways to find a new relay's links sound, after they found them down while it was not yet running.
+constexpr Duration kStartingTakes = 2min;
 
-/// A total that has gone down has started again.
-template <typename T>
-double growth(T before, T after) {
-  return static_cast<double>(after >= before ? after - before : after);
+/// A link is up if it is for any member. Where they differ otherwise, the worst shows.
+void merge(node::NodeStatus& all, const node::NodeStatus& one) {
+  if (one.map_version < all.map_version)
+    std::tie(all.map_version, all.map_root) = std::tie(one.map_version, one.map_root);
+  if (one.advice_tag != all.advice_tag) all.advice_tag = 0;
+  all.newest_wire_version = std::min(all.newest_wire_version, one.newest_wire_version);
+  all.program_version = std::min(all.program_version, one.program_version);
+  all.uptime = std::max(all.uptime, one.uptime);
+  all.stores_nothing = all.stores_nothing && one.stores_nothing;
+  if (all.problem.empty() && !one.problem.empty())
+    all.problem = fmt::format("member {}: {}", one.group.member, one.problem);
+  const auto append = [](auto& to, const auto& from) { to.insert(to.end(), from.begin(), from.end()); };
+  append(all.links, one.links);
+  append(all.inboxes, one.inboxes);
+  append(all.health.failing_links, one.health.failing_links);
+  append(all.health.suspects, one.health.suspects);
 }
 
-WatchedSession first_sight(node::SessionStatus status, Instant now) {
-  const double gb = static_cast<double>(status.stream_bytes) / 1e9;
-  const double dollars = status.dollars;
-  return {.status = std::move(status), .last_progress = now, .recent_gb = gb, .recent_dollars = dollars};
-}
-
-WatchedSession follow(const WatchedSession& before, node::SessionStatus status, Instant now, double seconds) {
-  const double sent = growth(before.status.stream_bytes, status.stream_bytes);
-  // A large batch moves long before it is acknowledged, and a compressed one moves fewer bytes than it has.
-  const double moved =
-      std::max(sent, growth(before.status.backlog.acknowledged_bytes, status.backlog.acknowledged_bytes));
-  const double rate_kept = std::exp(-seconds / kRateMemorySeconds);
-  const double cost_kept = std::exp(-seconds / kCostMemorySeconds);
-  const bool progressed = moved > 0 || before.status.backlog.pending_batches == 0 ||
-                          status.backlog.pending_batches < before.status.backlog.pending_batches;
-  const double dollars = growth(before.status.dollars, status.dollars);
-  return {.status = std::move(status),
-          .bytes_per_second = before.bytes_per_second * rate_kept + moved / seconds * (1 - rate_kept),
-          .last_progress = progressed ? now : before.last_progress,
-          .recent_gb = before.recent_gb * cost_kept + sent / 1e9,
-          .recent_dollars = before.recent_dollars * cost_kept + dollars};
+node::NodeStatus merged(const std::map<uint32_t, WatchedProcess>& members, uint32_t latest, Instant now) {
+  node::NodeStatus all = members.at(latest).status;
+  if (latest != 0 && !all.problem.empty()) all.problem = fmt::format("member {}: {}", latest, all.problem);
+  for (const auto& [member, process] : members) {
+    if (member != latest && now - process.heard < StatusBoard::kSilentAfter) merge(all, process.status);
+  }
+  std::ranges::stable_sort(all.inboxes, {}, &node::Inbox::from);
+  all.inboxes.erase(std::unique(all.inboxes.begin(), all.inboxes.end(),
+                                [](const auto& a, const auto& b) { return a.from == b.from; }),
+                    all.inboxes.end());
+  std::ranges::sort(all.links, {}, [](const node::LinkStatus& link) { return std::pair(link.neighbour, !link.up); });
+  all.links.erase(std::unique(all.links.begin(), all.links.end(),
+                              [](const auto& a, const auto& b) { return a.neighbour == b.neighbour; }),
+                  all.links.end());
+  return all;
 }
 
 }  // namespace
 
-void StatusBoard::take(NodeId bank, node::GatewayStatus status, Instant now) {
-  WatchedGateway& gateway = gateways_[bank];
-  const double seconds = to_seconds(std::max<Duration>(now - gateway.heard, 1ms));
-  std::map<NodeId, WatchedSession> sessions;
-  for (node::SessionStatus& session : status.sessions) {
-    const NodeId to = session.backlog.to;
-    const auto before = gateway.sessions.find(to);
-    sessions[to] = before == gateway.sessions.end() ? first_sight(std::move(session), now)
-                                                    : follow(before->second, std::move(session), now, seconds);
-  }
-  gateway = {now, status.map_version, status.advice_tag, std::move(status.health), std::move(sessions)};
+bool WatchedNode::is_silent(Instant now) const {
+  return now - heard >= (is_relay ? StatusBoard::kRelaySilentAfter : StatusBoard::kSilentAfter);
 }
 
-const WatchedGateway* StatusBoard::gateway(NodeId bank, Instant now) const {
-  const auto found = gateways_.find(bank);
-  return found != gateways_.end() && now - found->second.heard < kSilentAfter ? &found->second : nullptr;
+std::vector<uint32_t> WatchedNode::missing_members(Instant now) const {
+  std::vector<uint32_t> missing = status.group.listed_members;
+  std::erase_if(missing, [&](uint32_t member) {
+    return members.contains(member) && now - members.at(member).heard < StatusBoard::kSilentAfter;
+  });
+  return missing;
+}
+
+const node::Inbox* WatchedNode::inbox(NodeId from) const {
+  const auto found = std::ranges::lower_bound(status.inboxes, from, {}, &node::Inbox::from);
+  return found != status.inboxes.end() && found->from == from ? &*found : nullptr;
+}
+
+void StatusBoard::take(NodeId node, bool is_relay, node::NodeStatus status, Instant now,
+                       const std::function<Prices(NodeId to)>& prices) {
+  // A relay's word counts only for its own links.
+  if (is_relay) {
+    status.sessions.clear();
+    status.inboxes.clear();
+    status.health = {};
+  }
+  WatchedNode& watched = nodes_[node];
+  const uint32_t member = is_relay ? 0 : status.group.member;
+  const auto [entry, is_first] = watched.members.try_emplace(member);
+  WatchedProcess& process = entry->second;
+  const bool restarted = !is_first && (status.uptime < process.status.uptime || now - status.uptime > process.heard);
+
+  std::set<NodeId> receivers;
+  for (node::SessionStatus& session : std::exchange(status.sessions, {})) {
+    const NodeId to = session.backlog.to;
+    receivers.insert(to);
+    const auto before = watched.sessions.find(to);
+    if (before == watched.sessions.end()) {
+      watched.sessions.try_emplace(to, std::move(session), now, !is_first || now - status.uptime >= started_,
+                                   prices(to));
+    } else {
+      const bool counts_afresh = restarted || !process.receivers.contains(to);
+      before->second.follow(std::move(session), now, counts_afresh, stores_nothing(node, to, now), prices(to));
+    }
+  }
+  // What a member no longer reports has gone to another, and stays in sight until that one speaks.
+  if (member == 0)
+    std::erase_if(watched.sessions, [&](const auto& session) { return !receivers.contains(session.first); });
+
+  note_running(node, now);
+  for (const node::LinkStatus& link : status.links) {
+    if (link.up) note_running(link.neighbour, now);
+  }
+  process = {now, std::move(status), std::move(receivers)};
+  std::erase_if(watched.members, [&](const auto& other) { return (other.first == 0) != (member == 0); });
+  watched.heard = now;
+  watched.is_relay = is_relay;
+  watched.status = merged(watched.members, member, now);
+}
+
+bool StatusBoard::stores_nothing(NodeId from, NodeId to, Instant now) const {
+  const WatchedNode* receiver = current(to, now);
+  const node::Inbox* inbox = receiver != nullptr ? receiver->inbox(from) : nullptr;
+  return inbox != nullptr && (inbox->full || receiver->status.stores_nothing);
+}
+
+void StatusBoard::note_running(NodeId node, Instant now) {
+  const auto newcomer = newcomers_.find(node);
+  if (newcomer != newcomers_.end() && !newcomer->second) newcomer->second = now;
+}
+
+void StatusBoard::on_map_changed(const network::Map& before, const network::Map& after) {
+  for (size_t place = 0; place < after.enrolments.size(); ++place) {
+    const bool was_out = place >= before.enrolments.size() || before.enrolments[place].has_left();
+    if (was_out && !after.enrolments[place].has_left()) newcomers_[static_cast<NodeId>(place)].reset();
+  }
+  // The map that follows one signed with a stolen key may have fewer nodes than the statuses name.
+  if (after.enrolments.size() < before.enrolments.size()) nodes_.clear();
+}
+
+const WatchedNode* StatusBoard::last_heard(NodeId node) const {
+  const auto found = nodes_.find(node);
+  return found != nodes_.end() ? &found->second : nullptr;
+}
+
+const WatchedNode* StatusBoard::current(NodeId node, Instant now) const {
+  const WatchedNode* watched = last_heard(node);
+  return watched != nullptr && !watched->is_silent(now) ? watched : nullptr;
+}
+
+bool StatusBoard::is_starting(NodeId node, Instant now) const {
+  const auto found = newcomers_.find(node);
+  return found != newcomers_.end() && now - found->second.value_or(now) < kStartingTakes;
+}
+
+bool StatusBoard::excuses(NodeId relay, std::span<const protocol::LinkEvidence> evidence, Instant now) const {
+  return is_starting(relay, now) && std::ranges::all_of(evidence, [](const protocol::LinkEvidence& link) {
+           return link.fault == protocol::LinkFault::kDown || link.fault == protocol::LinkFault::kSilent;
+         });
 }
 
 }  // namespace relaymesh::coordinator

@@ -1,39 +1,66 @@
 #pragma once
 
-#include "node/messages.h"
+#include <functional>
+#include <set>
+
+#include "coordinator/watched_session.h"
 
 namespace relaymesh::coordinator {
 
-/// A session's last status, and how it has been changing.
-struct WatchedSession {
-  node::SessionStatus status;
-  double bytes_per_second = 0;
-  /// When it last moved, or had nothing to move.
-  Instant last_progress;
-  /// Sums that forget the past at the same pace, so their ratio is the recent price.
-  double recent_gb = 0;
-  double recent_dollars = 0;
-};
-
-struct WatchedGateway {
+/// One process: a relay, a lone gateway, or a member of a bank's group.
+struct WatchedProcess {
   Instant heard;
-  uint64_t map_version = 0;
-  uint64_t advice_tag = 0;
-  protocol::HealthReport health;
-  std::map<NodeId, WatchedSession> sessions;  ///< By receiver.
+  node::NodeStatus status;  ///< Without its sessions.
+  std::set<NodeId> receivers;
 };
 
-/// What the gateways last said of themselves.
+struct WatchedNode {
+  Instant heard;
+  bool is_relay = false;
+  std::map<uint32_t, WatchedProcess> members;
+  /// What the members that report say together, without the sessions.
+  node::NodeStatus status;
+  std::map<NodeId, WatchedSession> sessions;  ///< By receiver, from whichever member last reported each.
+
+  /// An old status says nothing of the present.
+  [[nodiscard]] bool is_silent(Instant now) const;
+  /// The listed members that do not report.
+  [[nodiscard]] std::vector<uint32_t> missing_members(Instant now) const;
+  [[nodiscard]] const node::Inbox* inbox(NodeId from) const;
+};
+
+/// What the nodes last said of themselves.
 class StatusBoard {
  public:
   static constexpr Duration kSilentAfter = 10s;
+  static constexpr Duration kRelaySilentAfter = 25s;
 
-  void take(NodeId bank, node::GatewayStatus status, Instant now);
-  /// Null if it is silent, since an old status says nothing of the present.
-  [[nodiscard]] const WatchedGateway* gateway(NodeId bank, Instant now) const;
+  explicit StatusBoard(Instant now) : started_(now) {}
+
+  /// `prices` are those of the bank's session to that receiver.
+  void take(NodeId node, bool is_relay, node::NodeStatus status, Instant now,
+            const std::function<Prices(NodeId to)>& prices);
+  /// Notes the nodes that have just joined, or come back.
+  void on_map_changed(const network::Map& before, const network::Map& after);
+
+  /// Null if it has never reported.
+  [[nodiscard]] const WatchedNode* last_heard(NodeId node) const;
+  /// Null if it is silent too.
+  [[nodiscard]] const WatchedNode* current(NodeId node, Instant now) const;
+  /// Whether the node has joined the map, and has not run for long enough that its links can be judged.
+  [[nodiscard]] bool is_starting(NodeId node, Instant now) const;
+  /// Whether the evidence shows only that a starting relay was not yet there.
+  [[nodiscard]] bool excuses(NodeId relay, std::span<const protocol::LinkEvidence> evidence, Instant now) const;
+  [[nodiscard]] Instant started() const { return started_; }
 
  private:
-  std::map<NodeId, WatchedGateway> gateways_;
+  [[nodiscard]] bool stores_nothing(NodeId from, NodeId to, Instant now) const;
+  void note_running(NodeId node, Instant now);
+
+  Instant started_;
+  std::map<NodeId, WatchedNode> nodes_;
+  /// With when each was first known to run.
+  std::map<NodeId, std::optional<Instant>> newcomers_;
 };
 
 }  // namespace relaymesh::coordinator

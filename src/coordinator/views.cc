@@ -1,12 +1,4 @@
-#include "coordinator/views.h"
-
-#include <boost/json.hpp>
-
-#include "node/report_names.h"
-#include "planner/certifier.h"
-#include "planner/drawing.h"
-#include "planner/room.h"
-#include "planner/thinnest_cut.h"
+#include "coordinator/view_parts.h"
 
 namespace relaymesh::coordinator {
 namespace {
@@ -15,27 +7,7 @@ namespace json = boost::json;
 using network::Network;
 
 constexpr size_t kMostListedSessions = 100;
-constexpr size_t kMostListedEvidence = 12;
-
-json::array names(const Network& network, const auto& ids) {
-  json::array list;
-  for (const NodeId id : ids) list.emplace_back(network.node(id).name);
-  return list;
-}
-
-json::object session_row(const Network& network, const SessionView& view) {
-  json::object row{{"from", network.node(view.session->from).name},
-                   {"to", network.node(view.session->to).name},
-                   {"z", view.session->z},
-                   {"state", kStandingNames[static_cast<size_t>(view.standing)]}};
-  if (const WatchedSession* watched = view.watched) {
-    row["pending_batches"] = watched->status.backlog.pending_batches;
-    row["pending_bytes"] = watched->status.backlog.pending_bytes;
-    row["mbps"] = watched->bytes_per_second * 8 / 1e6;
-    row["cut"] = names(network, watched->status.cut);
-  }
-  return row;
-}
+constexpr size_t kMostListedLinks = 100;
 
 /// The first sessions that `wanted` picks, by descending `rank`.
 json::array list_sessions(const Overview& overview, auto wanted, auto rank) {
@@ -46,7 +18,7 @@ json::array list_sessions(const Overview& overview, auto wanted, auto rank) {
   std::ranges::stable_sort(views, std::greater(), [&](const SessionView* view) { return rank(*view); });
   views.resize(std::min(views.size(), kMostListedSessions));
   json::array rows;
-  for (const SessionView* view : views) rows.push_back(session_row(overview.map.network, *view));
+  for (const SessionView* view : views) rows.push_back(session_row(overview, *view));
   return rows;
 }
 
@@ -59,8 +31,8 @@ json::array standing_rows(const Overview& overview) {
   };
   std::vector<std::string> rows(banks, std::string(banks, ' '));
   for (const SessionView& view : overview.sessions) {
-    const size_t from = place_of(view.session->from);
-    const size_t to = place_of(view.session->to);
+    const size_t from = place_of(view.from);
+    const size_t to = place_of(view.to);
     if (from < banks && to < banks) rows[from][to] = static_cast<char>('0' + static_cast<int>(view.standing));
   }
   return json::array(rows.begin(), rows.end());
@@ -72,7 +44,8 @@ json::object sessions_part(const Overview& overview) {
     counts.push_back({{"state", kStandingNames[standing]}, {"sessions", overview.sessions_by_standing[standing]}});
   }
   const auto trouble = [](const SessionView& view) {
-    return std::pair(view.standing, view.watched != nullptr ? view.watched->status.backlog.pending_bytes : 0);
+    return std::tuple(view.blocked, view.standing,
+                      view.watched != nullptr ? view.watched->status().backlog.pending_bytes : 0);
   };
   return {{"total", overview.sessions.size()},
           {"slowed", overview.slowed_sessions},
@@ -82,131 +55,131 @@ json::object sessions_part(const Overview& overview) {
            list_sessions(
                overview, [](const SessionView& view) { return view.standing != Standing::kProtected; }, trouble)},
           {"busiest", list_sessions(
-                          overview, [](const SessionView& view) { return view.watched != nullptr; },
-                          [](const SessionView& view) { return view.watched->bytes_per_second; })}};
+                          overview, [](const SessionView& view) { return view.is_current; },
+                          [](const SessionView& view) { return view.bytes_per_second(); })},
+          {"closing",
+           list_sessions(
+               overview, [](const SessionView& view) { return view.session != nullptr && view.session->closing; },
+               trouble)}};
 }
 
-json::array suspects_part(const Overview& overview) {
+json::object close_part(const Overview& overview) {
+  json::object close{{"outlook", kOutlookNames[static_cast<size_t>(overview.outlook)]},
+                     {"blocked_sessions", overview.blocked_sessions},
+                     {"overdue_sessions", overview.overdue_sessions},
+                     {"unproven_sessions", overview.unproven_sessions},
+                     {"pending_batches", overview.pending_batches},
+                     {"pending_bytes", overview.pending_bytes},
+                     {"uncollected_batches", overview.uncollected_batches},
+                     {"mbps", overview.bytes_per_second * 8 / 1e6},
+                     {"seconds_to_drain", overview.seconds_to_drain}};
+  if (overview.seconds_to_deadline) close["seconds_to_deadline"] = *overview.seconds_to_deadline;
+  return close;
+}
+
+json::array accused_rows(const Network& network, const std::map<NodeId, Accused>& relays) {
+  json::array rows;
+  for (const auto& [relay, accused] : relays) rows.push_back(accused_row(network, relay, accused));
+  return rows;
+}
+
+json::array history_rows(const Network& network, const Histories& histories) {
+  json::array rows;
+  for (const auto& [relay, history] : histories) rows.push_back(history_row(network, relay, history));
+  return rows;
+}
+
+/// How much longer or narrower the link is than the map says. A few milliseconds on a short one count for little.
+double times_worse(const network::Network& network, Ends ends, const node::LinkStatus& measured) {
+  constexpr double kSlackMs = 10;
+  const network::Link& there = network.link(network.link_between(ends.first, ends.second).value_or(LinkId{}));
+  const network::Link& back = network.link(network.link_between(ends.second, ends.first).value_or(LinkId{}));
+  return std::max((measured.round_trip_ms.value_or(0) + kSlackMs) / (there.latency_ms + back.latency_ms + kSlackMs),
+                  there.capacity_mbps / std::max(measured.mbps.value_or(there.capacity_mbps), 1e-3));
+}
+
+/// A node that is down or accused explains its own links, which would crowd out the others.
+json::object links_part(const Overview& overview, size_t most_listed) {
+  const MeshHealth& health = overview.health;
+  json::array failing;
+  size_t unexplained = 0;
+  for (const auto& [ends, link] : health.failing_links) {
+    if (health.explains_links(ends.first) || health.explains_links(ends.second)) continue;
+    // One row stands for both directions.
+    if (ends.first > ends.second && health.failing_links.contains({ends.second, ends.first})) continue;
+    if (++unexplained <= most_listed) failing.push_back(link_row(overview, ends, nullptr));
+  }
+  std::vector<std::pair<double, Ends>> worst_first;
+  worst_first.reserve(health.differing_links.size());
+  for (const auto& [ends, measured] : health.differing_links)
+    worst_first.emplace_back(-times_worse(overview.map.network, ends, *measured), ends);
+  std::ranges::sort(worst_first);
+  json::array differing;
+  for (const auto& [rank, ends] : std::span(worst_first).first(std::min(worst_first.size(), most_listed)))
+    differing.push_back(link_row(overview, ends, health.differing_links.at(ends)));
+  return {{"failing", std::move(failing)},
+          {"failing_total", unexplained},
+          {"differing", std::move(differing)},
+          {"differing_total", health.differing_links.size()}};
+}
+
+json::object nodes_part(const Overview& overview) {
   const Network& network = overview.map.network;
-  json::array suspects;
-  for (const auto& [relay, accusation] : overview.suspects) {
-    json::array evidence;
-    std::map<std::string_view, size_t> links_by_fault;
-    for (const auto& [link, age] : accusation.evidence) {
-      const auto& [from, to, fault] = link;
-      ++links_by_fault[node::name_of(fault)];
-      if (evidence.size() == kMostListedEvidence) continue;
-      evidence.push_back({{"from", network.node(from).name},
-                          {"to", network.node(to).name},
-                          {"fault", node::name_of(fault)},
-                          {"age_seconds", to_seconds(age)}});
-    }
-    suspects.push_back({{"relay", network.node(relay).name},
-                        {"carrier", network.node(relay).carrier},
-                        {"banks", names(network, accusation.banks)},
-                        {"links_by_fault", json::value_from(links_by_fault)},
-                        {"evidence", std::move(evidence)}});
+  std::map<std::string_view, size_t> versions;
+  std::vector<NodeId> down;
+  json::array problems;
+  for (size_t place = 0; place < network.nodes().size(); ++place) {
+    const auto id = static_cast<NodeId>(place);
+    if (overview.health.state(id) == NodeState::kDown) down.push_back(id);
+    const WatchedNode* watched = overview.board.current(id, overview.now);
+    if (watched == nullptr) continue;
+    ++versions[watched->status.program_version];
+    const auto add = [&](const std::string& problem) {
+      problems.push_back({{"node", network.node(id).name}, {"problem", problem}});
+    };
+    if (!watched->status.problem.empty()) add(watched->status.problem);
+    for (const uint32_t member : watched->missing_members(overview.now))
+      add(fmt::format("member {} does not report", member));
   }
-  return suspects;
-}
-
-json::array relays_part(const Overview& overview) {
-  const Network& network = overview.map.network;
-  std::vector<bool> in_use(network.nodes().size());
-  for (const SessionView& view : overview.sessions) {
-    if (view.watched == nullptr) continue;
-    for (const planner::PlanLink& link : view.watched->status.plan.links) {
-      if (network.has(link.to)) in_use[index(link.to)] = true;
-    }
-  }
-  std::vector<std::string_view> states(in_use.size());
-  for (size_t place = 0; place < states.size(); ++place) states[place] = in_use[place] ? "in_use" : "idle";
-  // A suspect explains its links, so its neighbours are not marked.
-  for (const auto& [from, to] : overview.failing_links) {
-    if (overview.suspects.contains(from) || overview.suspects.contains(to)) continue;
-    states[index(from)] = states[index(to)] = "failing_link";
-  }
-  for (const auto& [relay, accusation] : overview.suspects) states[index(relay)] = "suspect";
-
-  json::array relays;
-  for (size_t place = 0; place < states.size(); ++place) {
-    const network::Node& node = network.nodes()[place];
-    const network::Enrolment& enrolment = overview.map.enrolments[place];
-    if (node.kind != network::NodeKind::kRelay || enrolment.keys.empty()) continue;
-    relays.push_back({{"name", node.name},
-                      {"carrier", node.carrier},
-                      {"state", states[place]},
-                      {"in_use", static_cast<bool>(in_use[place])},
-                      {"draining", enrolment.draining}});
-  }
-  return relays;
-}
-
-/// A gateway's word is drawn only once it is proved well formed. A degraded plan passes with a lower z.
-void describe_plan(json::object& page, const Network& network, network::Session session, const planner::Plan& plan) {
-  while (!planner::certify(network, session, plan)) {
-    if (session.z-- == 0) return;
-  }
-  const planner::ThinnestCut cut = planner::thinnest_cut(network, session, plan);
-  page["plan"] = {{"kind", planner::name_of(plan.kind)},
-                  {"survives", session.z},
-                  {"source_symbols", plan.source_symbols},
-                  {"links", plan.links.size()},
-                  {"per_gb", planner::cost_per_gb(network, plan)},
-                  {"thinnest_cut", names(network, cut.relays)},
-                  {"symbols_left", cut.symbols_left},
-                  {"svg", planner::draw_svg(network, session, plan)}};
+  return {{"versions", json::value_from(versions)},
+          {"down", names(network, down)},
+          {"on_older_maps", names(network, overview.on_older_maps)},
+          {"problems", std::move(problems)}};
 }
 
 }  // namespace
 
-std::string overview_json(const Overview& overview) {
+std::string overview_json(const Overview& overview, const Histories& histories) {
   const Network& network = overview.map.network;
-  json::object close{{"outlook", kOutlookNames[static_cast<size_t>(overview.outlook)]},
-                     {"blocked_sessions", overview.blocked_sessions},
-                     {"pending_batches", overview.pending_batches},
-                     {"pending_bytes", overview.pending_bytes},
-                     {"mbps", overview.bytes_per_second * 8 / 1e6},
-                     {"seconds_to_drain", overview.seconds_to_drain}};
-  if (overview.seconds_to_deadline) close["seconds_to_deadline"] = *overview.seconds_to_deadline;
   const Costs& costs = overview.costs;
-  return json::serialize(json::object{
-      {"map_version", overview.map.version},
-      {"advice", overview.tier == nullptr ? "none" : (overview.tier->is_final ? "final" : "stripes")},
-      {"close", std::move(close)},
-      {"costs",
-       {{"gb", costs.gb}, {"billed", costs.billed}, {"optimum", costs.optimum}, {"three_copies", costs.three_copies}}},
-      {"banks", names(network, overview.banks)},
-      {"silent_banks", names(network, overview.silent_banks)},
-      {"banks_on_older_maps", names(network, overview.banks_on_older_maps)},
-      {"sessions", sessions_part(overview)},
-      {"suspects", suspects_part(overview)},
-      {"failing_links", overview.failing_links.size()},
-      {"relays", relays_part(overview)}});
+  std::vector<NodeId> banks_behind = overview.on_older_maps;
+  std::erase_if(banks_behind, [&](NodeId id) { return network.is_relay(id); });
+  return json::serialize(
+      json::object{{"mesh", overview.map.mesh},
+                   {"map_version", overview.map.version},
+                   {"advice", overview.tier == nullptr ? "none" : (overview.tier->is_final ? "final" : "stripes")},
+                   {"close", close_part(overview)},
+                   {"costs",
+                    {{"gb", costs.gb},
+                     {"billed", costs.billed},
+                     {"optimum", costs.optimum},
+                     {"three_copies", costs.three_copies},
+                     {"enough", costs.gb >= kLeastPricedGb},
+                     {"partial", overview.costs_are_partial}}},
+                   {"banks", names(network, overview.banks)},
+                   {"silent_banks", names(network, overview.silent_banks)},
+                   {"banks_on_older_maps", names(network, banks_behind)},
+                   {"nodes", nodes_part(overview)},
+                   {"sessions", sessions_part(overview)},
+                   {"suspects", accused_rows(network, overview.health.suspects)},
+                   {"unconfirmed_suspects", accused_rows(network, overview.health.unconfirmed)},
+                   {"recent_suspects", history_rows(network, histories)},
+                   {"failing_links", overview.health.failing_links.size()},
+                   {"links", links_part(overview, kMostListedLinks)},
+                   {"relays", relay_rows(overview)}});
 }
 
-std::string session_json(const Overview& overview, const SessionView& view) {
-  const Network& network = overview.map.network;
-  json::object page = session_row(network, view);
-  page["declared_mbps"] = view.session->mbps;
-  page["unit"] = name_of(view.session->unit);
-  page["three_copies_per_gb"] = view.three_copies_per_gb;
-  const planner::Plan* plan = nullptr;
-  if (view.verdict != nullptr && view.verdict->advice) {
-    page["reserved_mbps"] = view.verdict->advice->reserved_mbps;
-    page["optimum_per_gb"] = view.verdict->advice->optimum_per_gb;
-    if (view.verdict->slowed_by) page["slowed_by"] = planner::name_of(network, *view.verdict->slowed_by);
-    plan = &view.verdict->advice->plans.front();
-  }
-  if (const WatchedSession* watched = view.watched) {
-    page["standing_by"] = watched->status.standing_by;
-    page["resent_generations"] = watched->status.resent_generations;
-    if (watched->recent_gb > 0) page["billed_per_gb"] = watched->recent_dollars / watched->recent_gb;
-    plan = &watched->status.plan;
-  }
-  if (plan != nullptr) describe_plan(page, network, *view.session, *plan);
-  return json::serialize(page);
-}
+std::string links_json(const Overview& overview) { return json::serialize(links_part(overview, SIZE_MAX)); }
 
 std::string allocation_json(const Overview& overview) {
   const Network& network = overview.map.network;
@@ -214,8 +187,8 @@ std::string allocation_json(const Overview& overview) {
   for (const SessionView& view : overview.sessions) {
     if (view.verdict == nullptr) break;
     const auto& advice = view.verdict->advice;
-    sessions.push_back({{"from", network.node(view.session->from).name},
-                        {"to", network.node(view.session->to).name},
+    sessions.push_back({{"from", network.node(view.from).name},
+                        {"to", network.node(view.to).name},
                         {"status", advice ? "feasible" : "infeasible"},
                         {"mbps", advice ? advice->reserved_mbps : 0},
                         {"optimum_per_gb", advice ? advice->optimum_per_gb : 0},
@@ -223,7 +196,7 @@ std::string allocation_json(const Overview& overview) {
   }
   return json::serialize(json::object{{"final", overview.tier != nullptr && overview.tier->is_final},
                                       {"map_version", overview.map.version},
-                                      {"gateways", overview.banks.size()},
+                                      {"gateways", overview.enrolled_banks},
                                       {"gateways_advised", overview.advised_banks},
                                       {"sessions", std::move(sessions)}});
 }

@@ -17,9 +17,10 @@ void Waiters::wake() {
 
 void Waiters::try_to_answer(uint64_t id, bool last_chance) {
   const Waiter& waiter = waiters_.at(id);
-  std::optional<io::HttpResponse> response = waiter.answer(last_chance);
-  if (!response) return;
-  waiter.exchange->respond(std::move(*response));
+  if (!waiter.answer(*waiter.exchange, last_chance)) {
+    if (!last_chance) return;
+    waiter.exchange->respond({.status = 204});
+  }
   waiters_.erase(id);
 }
 

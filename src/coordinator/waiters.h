@@ -1,14 +1,14 @@
 #pragma once
 
-#include "io/http_server.h"
+#include "io/http/http_server.h"
 
 namespace relaymesh::coordinator {
 
 /// Long polls that wait for the map or the advice to change.
 class Waiters {
  public:
-  /// Gives nothing while the request should wait. With `last_chance`, it must answer.
-  using Answer = std::function<std::optional<io::HttpResponse>(bool last_chance)>;
+  /// Returns whether it has answered. A request that still has no answer after its `last_chance` gets 204.
+  using Answer = std::function<bool(io::HttpExchange& exchange, bool last_chance)>;
 
   explicit Waiters(Runtime& runtime) : runtime_(runtime) {}
 

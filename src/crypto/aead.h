@@ -10,20 +10,17 @@ class Gcm;
 class Aead {
  public:
   static constexpr size_t kOverheadBytes = 16;
-  /// Only for a key that is given up at its first forgery.
-  static constexpr size_t kShortOverheadBytes = 8;
 
-  explicit Aead(const Key& key, size_t overhead_bytes = kOverheadBytes);
+  explicit Aead(const Key& key);
 
-  /// Seals the pieces, joined. `out` is `overhead_bytes` longer than they are, and overlaps none.
+  /// Seals the pieces, joined. `out` is `kOverheadBytes` longer than they are, and overlaps none.
   void seal(uint64_t nonce, ByteView associated, std::span<const ByteView> pieces, MutableBytes out) const;
 
-  /// `out` is `overhead_bytes` shorter than `sealed`, and may start at the same byte. On failure it is junk.
+  /// `out` is `kOverheadBytes` shorter than `sealed`, and may start at the same byte. On failure it is junk.
   [[nodiscard]] bool open(uint64_t nonce, ByteView associated, ByteView sealed, MutableBytes out) const;
 
  private:
   std::shared_ptr<const Gcm> gcm_;
-  size_t overhead_bytes_;
 };
 
 }  // namespace relaymesh::crypto

@@ -24,11 +24,27 @@ Digest sha256(ByteView bytes) {
 }
 
 Sha256::Sha256() : state_(std::make_unique<State>()) { SHA256_Init(&state_->context); }
+
+Sha256::Sha256(const Midstate& midstate, uint64_t hashed_bytes) : Sha256() {
+  RM_CHECK(hashed_bytes % SHA256_CBLOCK == 0);
+  Reader words(midstate);
+  for (SHA_LONG& word : state_->context.h) word = words.fixed<uint32_t>();
+  state_->context.Nl = static_cast<uint32_t>(hashed_bytes << 3);
+  state_->context.Nh = static_cast<uint32_t>(hashed_bytes >> 29);
+}
+
 Sha256::Sha256(Sha256&&) noexcept = default;
 Sha256& Sha256::operator=(Sha256&&) noexcept = default;
 Sha256::~Sha256() = default;
 
 void Sha256::update(ByteView bytes) { SHA256_Update(&state_->context, bytes.data(), bytes.size()); }
+
+Sha256::Midstate Sha256::midstate() const {
+  RM_CHECK(state_->context.num == 0);
+  Writer words;
+  for (const SHA_LONG word : state_->context.h) words.fixed<uint32_t>(word);
+  return Reader(words.view()).array<32>();
+}
 
 Digest Sha256::finish() {
   Digest digest;

@@ -17,12 +17,17 @@ Digest sha256(ByteView bytes);
 
 class Sha256 {
  public:
+  /// The state after a whole number of 64-byte blocks, from which hashing can go on in another process.
+  using Midstate = std::array<uint8_t, 32>;
+
   Sha256();
+  Sha256(const Midstate& midstate, uint64_t hashed_bytes);
   Sha256(Sha256&&) noexcept;
   Sha256& operator=(Sha256&&) noexcept;
   ~Sha256();
 
   void update(ByteView bytes);
+  [[nodiscard]] Midstate midstate() const;
   Digest finish();
 
  private:

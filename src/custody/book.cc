@@ -1,124 +1,181 @@
 #include "custody/book.h"
 
-#include "custody/types.h"
-
 namespace relaymesh::custody {
 namespace {
 
-/// The sizes of the chunks follow from the size of the batch.
-void write_payload(Writer& writer, const store::PayloadPtr& payload) {
-  writer.varint(payload ? 1 : 0);
-  if (!payload) return;
-  for (const store::Extent& extent : payload->extents()) {
-    writer.varint(extent.segment).varint(extent.offset).fixed(extent.checksum);
-  }
-}
-
-store::PayloadPtr read_payload(Reader& reader, uint64_t bytes, const std::shared_ptr<store::Segments>& segments) {
-  if (reader.varint(1) == 0) return nullptr;
-  auto payload = std::make_shared<store::Payload>(segments);
-  while (bytes > 0 && reader.ok()) {
-    const auto size = static_cast<uint32_t>(std::min<uint64_t>(bytes, store::kChunkBytes));
-    payload->add({.segment = reader.varint(),
-                  .offset = static_cast<uint32_t>(reader.varint(store::kMaxSegmentBytes - size)),
-                  .size = size,
-                  .checksum = reader.fixed<uint64_t>()});
-    bytes -= size;
-  }
-  return payload;
-}
-
-void write_entry(Writer& writer, const Entry& entry) {
-  write(writer, entry.label);
-  write_payload(writer, entry.payload);
-}
+/// Archived entries are read to find their bytes, which must not hold up the loop.
+constexpr uint64_t kMostExpiredAtOnce = 2048;
+/// Each is read too, for its receipt, whose signatures may have to be checked.
+constexpr uint64_t kMostForgottenAtOnce = 512;
+constexpr size_t kMostCollections = 2048;
+/// Thinning them lengthens a retention by at most this part.
+constexpr int kPartOfAgeToThin = 32;
 
 }  // namespace
 
-Book::Book(uint64_t number, Side side, std::string peer, const Checkpoint& first, Writer& changes, Totals& totals)
+Book::Book(uint64_t number, Side side, std::string peer, History history, Writer& changes, Totals& totals)
     : number_(number),
       side_(side),
       peer_(std::move(peer)),
       changes_(changes),
       bytes_(totals.bytes),
+      retained_bytes_(totals.retained_bytes),
       names_(totals.names),
-      chain_(first) {}
+      history_(std::move(history)) {}
 
-std::optional<uint64_t> Book::find(std::string_view id) const {
-  const auto found = seq_by_id_.find(id);
-  if (found == seq_by_id_.end()) return std::nullopt;
-  return found->second;
+uint64_t Book::receipted() const {
+  const SignedHead* head = newest_head();
+  return head != nullptr ? head->seq : history_.base().seq;
 }
 
-const Book::SignedHead& Book::head_over(uint64_t seq) const {
-  const auto head = std::ranges::lower_bound(heads_, seq, {}, &SignedHead::seq);
-  RM_CHECK(head != heads_.end());
-  return *head;
+Duration Book::retained_since() const {
+  return std::ranges::upper_bound(collections_, expired(), {}, &Collection::seq)->at;
 }
 
-std::optional<uint64_t> Book::next_without_bytes(uint64_t seq) const {
-  for (seq = std::max(seq, collected()) + 1; seq <= last(); ++seq) {
+bool Book::lacks_bytes(uint64_t seq) const {
+  return seq > std::max(collected(), history_.archived()) && !history_.at(seq).payload;
+}
+
+std::optional<uint64_t> Book::next_without_bytes(uint64_t seq, uint64_t through) const {
+  for (seq = std::max({seq, collected(), history_.archived()}) + 1; seq <= std::min(through, last()); ++seq) {
     if (lacks_bytes(seq)) return seq;
   }
   return std::nullopt;
 }
 
-Writer& Book::record(Writer& writer, RecordKind kind) const {
-  return writer.fixed(static_cast<uint8_t>(kind)).varint(number_);
+uint64_t Book::last_archivable(uint64_t most) const { return next_without_bytes(0, most).value_or(most + 1) - 1; }
+
+void Book::copy_marks(const Book& other) {
+  set_firm(other.firm_);
+  if (const SignedHead* head = other.newest_head()) add_head(*head);
+  for (const Collection& collection : other.collections_) collect(collection.seq, collection.at);
+  expire(other.expired());
+  if (other.mark_.seq > 0) set_mark(other.mark_);
+  set_knows_receipts(other.knows_receipts_);
+  set_collected_ahead(other.collected_ahead_);
 }
 
-void Book::rebase(const Checkpoint& base) {
-  write(record(changes_, RecordKind::kRebase), base);
-  unlist(chain_.base().seq, last());
-  chain_ = Chain(base);
-  expired_ = base.seq;
+void Book::set_firm(Firm firm) {
+  if (firm == firm_) return;
+  firm_ = std::move(firm);
+  write_firm(changes_);
+}
+
+Status Book::load_slices(store::Disk& disk) {
+  RM_TRY(history_.load_slices(disk));
+  recount();
+  return {};
+}
+
+void Book::recount() {
+  held_.set(history_.sums(expired(), last()).held_bytes);
+  retained_.set(history_.sums(expired(), collected()).held_bytes);
+  listed_.set(history_.size());
+  pending_bytes_ = side_ == Side::kOutbox ? history_.sums(receipted(), last()).bytes : 0;
+}
+
+void Book::announce_dropping(uint64_t after, uint64_t through) const {
+  if (on_dropping_) on_dropping_(after, std::min(through, receipted()));
+}
+
+void Book::replace(History history) {
+  const uint64_t seq = receipted();
+  const bool continues = on_dropping_ && history.has(seq) && history.link(seq) == history_.link(seq);
+  announce_dropping(history_.base().seq, continues ? history.base().seq : seq);
+  drop_part();
+  history_.expire(last());
+  history_ = std::move(history);
+  history_.drop_drafts();
   collections_.clear();
-  heads_.clear();
-  pending_bytes_ = 0;
+  mark_ = {};
+  write_history(changes_);
+  recount();
 }
 
 void Book::append(Label label, store::PayloadPtr payload) {
-  Entry& entry = chain_.append(std::move(label));
-  set_payload(entry, std::move(payload));
-  write_entry(record(changes_, RecordKind::kAppend), entry);
-  names_.add(1);
-  if (side_ == Side::kInbox) return;
-  pending_bytes_ += entry.label.bytes;
-  // A receiver may remember a name that its sender forgot and used again. The newer use counts.
-  seq_by_id_.erase(entry.label.id);
-  seq_by_id_.emplace(entry.label.id, last());
+  drop_part();
+  const Entry& entry = history_.append(std::move(label), std::move(payload));
+  write_append(changes_, entry);
+  if (entry.payload) held_.set(held_.amount() + entry.label.bytes);
+  listed_.set(history_.size());
+  if (side_ == Side::kOutbox) pending_bytes_ += entry.label.bytes;
 }
 
 void Book::attach(uint64_t seq, store::PayloadPtr payload) {
-  write_payload(record(changes_, RecordKind::kAttach).varint(seq), payload);
-  set_payload(chain_.at(seq), std::move(payload));
+  held_.set(held_.amount() + history_.at(seq).label.bytes);
+  history_.attach(seq, std::move(payload));
+  write_attach(changes_, seq);
 }
 
-void Book::truncate(uint64_t last) {
-  record(changes_, RecordKind::kTruncate).varint(last);
-  unlist(last, chain_.last());
-  chain_.keep_through(last);
-  while (!heads_.empty() && heads_.back().seq > last) heads_.pop_back();
-  const auto beyond = std::ranges::lower_bound(collections_, last, {}, &Collection::seq);
+void Book::truncate(const Checkpoint& last) {
+  announce_dropping(last.seq, kMaxSeq);
+  write_cut(changes_, RecordKind::kTruncate, last);
+  history_.keep_through(last);
+  const auto beyond = std::ranges::lower_bound(collections_, last.seq, {}, &Collection::seq);
   if (beyond != collections_.end()) {
-    beyond->seq = last;
-    collections_.erase(chain_.size() == 0 ? beyond : beyond + 1, collections_.end());
+    beyond->seq = last.seq;
+    collections_.erase(history_.size() == 0 ? beyond : beyond + 1, collections_.end());
   }
-  expired_ = std::min(expired_, last);
-  pending_bytes_ = bytes_between(receipted(), last);
+  if (mark_.seq > last.seq) mark_ = {};
+  recount();
 }
 
 void Book::add_head(const SignedHead& head) {
-  record(changes_, RecordKind::kHead).varint(head.seq).raw(head.signature);
-  pending_bytes_ -= bytes_between(receipted(), head.seq);
-  heads_.push_back(head);
+  write_head(changes_, head);
+  if (side_ == Side::kOutbox) pending_bytes_ -= history_.sums(receipted(), head.seq).bytes;
+  history_.add_head(head);
+}
+
+void Book::archive(Draft draft) {
+  const size_t heads = draft.heads;
+  write_slice(changes_, history_.archive(std::move(draft)), heads, std::nullopt);
 }
 
 void Book::collect(uint64_t through, Duration now) {
   if (through <= collected()) return;
-  record(changes_, RecordKind::kCollect).varint(through).varint(now.count());
+  retained_.set(retained_.amount() + history_.sums(collected(), through).held_bytes);
   if (!collections_.empty() && collections_.back().at / 1s == now / 1s) collections_.pop_back();
   collections_.push_back({through, now});
+  write_collection(changes_, collections_.back());
+  if (collections_.size() > kMostCollections) thin_collections(now);
+}
+
+void Book::thin_collections(Duration now) {
+  std::deque<Collection> kept{collections_.front()};
+  // The batches of one that goes count as collected with the next.
+  for (size_t i = 1; i + 1 < collections_.size(); ++i) {
+    const Duration next = collections_[i + 1].at;
+    if (next - kept.back().at > (now - next) / kPartOfAgeToThin) kept.push_back(collections_[i]);
+  }
+  kept.push_back(collections_.back());
+  collections_ = std::move(kept);
+}
+
+void Book::set_mark(const Mark& mark) {
+  mark_ = mark;
+  write_mark(changes_);
+}
+
+void Book::set_knows_receipts(bool knows) {
+  if (std::exchange(knows_receipts_, knows) != knows) write_seq(changes_, RecordKind::kKnowsReceipts, knows ? 1 : 0);
+}
+
+void Book::set_collected_ahead(uint64_t through) {
+  if (std::exchange(collected_ahead_, through) != through) write_seq(changes_, RecordKind::kCollectAhead, through);
+}
+
+void Book::save_part(Part part) {
+  const size_t saved_chunks = part_ ? part_->chunks : 0;
+  part_room_.set(part.chunks * store::kChunkBytes);
+  part_ = std::move(part);
+  write_part(changes_, saved_chunks);
+}
+
+void Book::drop_part() {
+  if (!part_) return;
+  part_.reset();
+  part_room_.set(0);
+  write_part(changes_, 0);
 }
 
 uint64_t Book::collected_by(Duration time) const {
@@ -126,92 +183,72 @@ uint64_t Book::collected_by(Duration time) const {
   return later == collections_.begin() ? 0 : std::prev(later)->seq;
 }
 
-void Book::age(Duration bytes_collected_by, Duration names_collected_by) {
-  if (const uint64_t through = collected_by(bytes_collected_by); through > expired_) expire(through);
-  if (chain_.size() == 0) return;
+uint64_t Book::last_forgettable() const {
+  if (names_held_ || history_.size() == 0) return 0;
   // The last name stays, so that the next batch can always be put after it.
-  uint64_t through = std::min({collected_by(names_collected_by), expired_, last() - 1});
-  if (side_ == Side::kOutbox) {
-    // The base must be a checkpoint that the receiver has signed.
-    const auto later = std::ranges::upper_bound(heads_, through, {}, &SignedHead::seq);
-    through = later == heads_.begin() ? 0 : std::prev(later)->seq;
+  return std::min({collected(), last() - 1, side_ == Side::kOutbox ? receipted() : kMaxSeq});
+}
+
+bool Book::age(Duration bytes_collected_by, Duration names_collected_by) {
+  const uint64_t due = collected_by(bytes_collected_by);
+  expire(std::min(due, expired() + kMostExpiredAtOnce));
+  const uint64_t through = std::min({collected_by(names_collected_by), expired(), last_forgettable()});
+  const uint64_t base = history_.base().seq;
+  if (through > base) forget(history_.checkpoint(std::min(through, base + kMostForgottenAtOnce)));
+  return expired() < due || history_.base().seq < through;
+}
+
+bool Book::locate_ageing(Duration bytes_collected_by, Duration names_collected_by,
+                         std::vector<Stretch>& stretches) const {
+  const uint64_t due = collected_by(bytes_collected_by);
+  const uint64_t through = std::min(due, expired() + kMostExpiredAtOnce);
+  history_.locate(expired(), through, stretches);
+  const uint64_t base = history_.base().seq;
+  const uint64_t names_due =
+      std::min({collected_by(names_collected_by), std::max(through, expired()), last_forgettable()});
+  if (names_due > base)
+    history_.locate(base, std::min(names_due, base + kMostForgottenAtOnce) + History::kProofReach, stretches);
+  return through < due || names_due > base + kMostForgottenAtOnce;
+}
+
+bool Book::shed(uint64_t names_through) {
+  if (collected() > expired() + kMostExpiredAtOnce) {
+    expire(expired() + kMostExpiredAtOnce);
+    return true;
   }
-  if (through > chain_.base().seq) forget(through);
+  return std::min(names_through, last_forgettable()) > history_.base().seq + kMostForgottenAtOnce &&
+         forget_oldest(kMostForgottenAtOnce);
+}
+
+void Book::expire_oldest() {
+  uint64_t seq = expired() + 1;
+  while (seq < collected() && history_.sums(seq - 1, seq).held_bytes == 0) ++seq;
+  expire(seq);
+}
+
+bool Book::forget_oldest(uint64_t count) {
+  const uint64_t through = std::min(history_.base().seq + count, last_forgettable());
+  if (through <= history_.base().seq) return false;
+  expire(through);
+  forget(history_.checkpoint(through));
+  return true;
 }
 
 void Book::expire(uint64_t through) {
-  record(changes_, RecordKind::kExpire).varint(through);
-  while (expired_ < through) set_payload(chain_.at(++expired_), nullptr);
+  if (through <= expired()) return;
+  write_seq(changes_, RecordKind::kExpire, through);
+  const uint64_t bytes = through == collected() ? retained_.amount() : history_.sums(expired(), through).held_bytes;
+  held_.set(held_.amount() - bytes);
+  retained_.set(retained_.amount() - bytes);
+  history_.expire(through);
 }
 
-void Book::forget(uint64_t through) {
-  record(changes_, RecordKind::kForget).varint(through);
-  unlist(chain_.base().seq, through);
-  chain_.forget_through(through);
-  while (!heads_.empty() && heads_.front().seq < through) heads_.pop_front();
-  while (!collections_.empty() && collections_.front().seq <= through) collections_.pop_front();
-}
-
-void Book::unlist(uint64_t after, uint64_t through) {
-  for (uint64_t seq = after + 1; seq <= through; ++seq) {
-    Entry& entry = chain_.at(seq);
-    if (find(entry.label.id) == seq) seq_by_id_.erase(entry.label.id);
-    set_payload(entry, nullptr);
-    names_.remove(1);
-  }
-}
-
-void Book::set_payload(Entry& entry, store::PayloadPtr payload) {
-  if (entry.payload) bytes_.remove(entry.label.bytes);
-  entry.payload = std::move(payload);
-  if (entry.payload) bytes_.add(entry.label.bytes);
-}
-
-uint64_t Book::bytes_between(uint64_t after, uint64_t through) const {
-  uint64_t bytes = 0;
-  for (uint64_t seq = after + 1; seq <= through; ++seq) bytes += chain_.at(seq).label.bytes;
-  return bytes;
-}
-
-void Book::replay(RecordKind kind, Reader& reader, const std::shared_ptr<store::Segments>& segments) {
-  if (kind == RecordKind::kRebase) return rebase(read_checkpoint(reader));
-  if (kind == RecordKind::kAppend) {
-    Label label = read_label(reader);
-    store::PayloadPtr payload = read_payload(reader, label.bytes, segments);
-    return append(std::move(label), std::move(payload));
-  }
-  const uint64_t seq = reader.varint(last());
-  if (!reader.require(seq >= chain_.base().seq)) return;
-  switch (kind) {
-    case RecordKind::kAttach:
-      if (reader.require(seq > expired_)) attach(seq, read_payload(reader, chain_.at(seq).label.bytes, segments));
-      return;
-    case RecordKind::kTruncate:
-      return truncate(seq);
-    case RecordKind::kHead:
-      return add_head({seq, reader.array<64>()});
-    case RecordKind::kCollect:
-      return collect(seq, Duration(reader.varint(kMaxSeq)));
-    case RecordKind::kExpire:
-      return expire(seq);
-    case RecordKind::kForget:
-      if (reader.require(seq <= expired_)) forget(seq);
-      return;
-    default:
-      reader.require(false);
-  }
-}
-
-void Book::write_snapshot(Writer& writer) const {
-  write(record(writer, RecordKind::kRebase), chain_.base());
-  for (uint64_t seq = chain_.base().seq + 1; seq <= last(); ++seq) {
-    write_entry(record(writer, RecordKind::kAppend), chain_.at(seq));
-  }
-  for (const SignedHead& head : heads_) record(writer, RecordKind::kHead).varint(head.seq).raw(head.signature);
-  for (const Collection& collection : collections_) {
-    record(writer, RecordKind::kCollect).varint(collection.seq).varint(collection.at.count());
-  }
-  record(writer, RecordKind::kExpire).varint(expired_);
+void Book::forget(const Checkpoint& through) {
+  announce_dropping(history_.base().seq, through.seq);
+  write_cut(changes_, RecordKind::kForget, through);
+  history_.forget_through(through);
+  listed_.set(history_.size());
+  while (!collections_.empty() && collections_.front().seq <= through.seq) collections_.pop_front();
 }
 
 }  // namespace relaymesh::custody

@@ -1,84 +1,126 @@
 #pragma once
 
-#include <unordered_map>
-
 #include "base/time.h"
-#include "custody/chain.h"
+#include "custody/firm.h"
+#include "custody/history.h"
 #include "custody/quota.h"
+#include "custody/vault.h"
 
 namespace relaymesh::custody {
 
 enum class Side : uint8_t { kOutbox, kInbox };
 
-/// The first field of each record in the journal. The second is the number of its book, for those that have one.
-enum class RecordKind : uint8_t {
-  kOwner = 1,
-  kClock,
-  kOpen,
-  kRebase,
-  kAppend,
-  kAttach,
-  kTruncate,
-  kHead,
-  kCollect,
-  kExpire,
-  kForget,
-};
-
 /// What all the books of one side hold.
 struct Totals {
   uint64_t bytes = 0;
+  uint64_t retained_bytes = 0;
   uint64_t names = 0;
 };
+/// By side.
+using BothTotals = std::array<Totals, 2>;
 
 /// All that one side of one session keeps across restarts. Every change also writes its record to `changes`.
 class Book {
  public:
-  struct SignedHead {
-    uint64_t seq = 0;
-    crypto::Signature signature{};
+  /// The start of the batch that will be an inbox's next.
+  struct Part {
+    uint64_t bytes = 0;  ///< Of the whole batch.
+    LinkCheck check{};
+    size_t chunks = 0;
+    crypto::Sha256::Midstate midstate{};  ///< After those chunks.
+    /// Has at least those chunks.
+    std::shared_ptr<store::Payload> payload;
   };
 
-  Book(uint64_t number, Side side, std::string peer, const Checkpoint& first, Writer& changes, Totals& totals);
+  Book(uint64_t number, Side side, std::string peer, History history, Writer& changes, Totals& totals);
 
   [[nodiscard]] Side side() const { return side_; }
   [[nodiscard]] const std::string& peer() const { return peer_; }
-  [[nodiscard]] const Chain& chain() const { return chain_; }
-  [[nodiscard]] uint64_t last() const { return chain_.last(); }
+  [[nodiscard]] const Firm& firm() const { return firm_; }
+  [[nodiscard]] const History& chain() const { return history_; }
+  [[nodiscard]] uint64_t last() const { return history_.last(); }
+  [[nodiscard]] std::optional<uint64_t> find(std::string_view id) const { return history_.find(id); }
+  [[nodiscard]] uint64_t receipted() const;
+  [[nodiscard]] const SignedHead* head_over(uint64_t seq) const { return history_.head_over(seq); }
+  [[nodiscard]] const SignedHead* newest_head(uint64_t seq = kMaxSeq) const { return history_.newest_head(seq); }
   [[nodiscard]] uint64_t collected() const {
-    return collections_.empty() ? chain_.base().seq : collections_.back().seq;
+    return collections_.empty() ? history_.base().seq : collections_.back().seq;
   }
   [[nodiscard]] Duration last_collected_at() const { return collections_.empty() ? 0us : collections_.back().at; }
-  [[nodiscard]] uint64_t expired() const { return expired_; }
+  [[nodiscard]] uint64_t expired() const { return history_.expired(); }
   [[nodiscard]] const Share& bytes() const { return bytes_; }
+  /// Those of the bytes that are collected.
+  [[nodiscard]] const Share& retained_bytes() const { return retained_bytes_; }
+  /// When the oldest of them were. There are some.
+  [[nodiscard]] Duration retained_since() const;
   [[nodiscard]] const Share& names() const { return names_; }
   Share& bytes() { return bytes_; }
   Share& names() { return names_; }
+  [[nodiscard]] const Vault& vault() const { return vault_; }
+  Vault& vault() { return vault_; }
+  /// It is told of the entries in (after, through] that have receipts, just before they go for any reason.
+  void on_dropping(std::function<void(uint64_t after, uint64_t through)> listener) {
+    on_dropping_ = std::move(listener);
+  }
 
   // For an outbox only.
-  [[nodiscard]] std::optional<uint64_t> find(std::string_view id) const;
-  [[nodiscard]] uint64_t receipted() const { return heads_.empty() ? chain_.base().seq : heads_.back().seq; }
-  /// The first at or after `seq`, which has a receipt or is the base, and is not zero.
-  [[nodiscard]] const SignedHead& head_over(uint64_t seq) const;
+  [[nodiscard]] const Mark& mark() const { return mark_; }
+  /// Whether no receipt was given past `receipted`. Otherwise one may have been, whose head a crash then lost.
+  [[nodiscard]] bool knows_receipts() const { return knows_receipts_; }
   [[nodiscard]] uint64_t pending_bytes() const { return pending_bytes_; }
-  /// Whether the batch is not collected, and its bytes are not here.
-  [[nodiscard]] bool lacks_bytes(uint64_t seq) const { return seq > collected() && !chain_.at(seq).payload; }
+  /// Whether the batch is not collected, and its bytes are not here. Such a one is never archived.
+  [[nodiscard]] bool lacks_bytes(uint64_t seq) const;
   /// The first such batch after `seq`.
-  [[nodiscard]] std::optional<uint64_t> next_without_bytes(uint64_t seq) const;
+  [[nodiscard]] std::optional<uint64_t> next_without_bytes(uint64_t seq, uint64_t through = kMaxSeq) const;
+  [[nodiscard]] uint64_t last_archivable(uint64_t most) const;
 
-  /// Drops every entry. An outbox then needs the head that signs the checkpoint.
-  void rebase(const Checkpoint& base);
+  // For an inbox only.
+  [[nodiscard]] const std::optional<Part>& part() const { return part_; }
+  [[nodiscard]] uint64_t part_bytes() const { return part_room_.amount(); }
+  /// How far the bank has collected batches that this disk lost, and that are still to come again.
+  [[nodiscard]] uint64_t collected_ahead() const { return collected_ahead_; }
+
+  /// Takes all but the entries, their first heads and the part from a book with the same chain.
+  void copy_marks(const Book& other);
+  void set_firm(Firm firm);
+  /// Drops every entry.
+  void rebase(const Checkpoint& base) { replace(History(history_.shelf(), base)); }
+  /// The same, for a history whose slices are synced.
+  void replace(History history);
   void append(Label label, store::PayloadPtr payload);
-  /// For an entry that has no bytes and has not expired.
+  /// For an entry that lacks its bytes.
   void attach(uint64_t seq, store::PayloadPtr payload);
-  void truncate(uint64_t last);
+  void truncate(const Checkpoint& last);
   void add_head(const SignedHead& head);
+  void archive(Draft draft);
   void collect(uint64_t through, Duration now);
-  /// Lets go of the bytes, and then the names, of what was collected by these times.
-  void age(Duration bytes_collected_by, Duration names_collected_by);
+  void set_mark(const Mark& mark);
+  void set_knows_receipts(bool knows);
+  void set_collected_ahead(uint64_t through);
+  /// If there is a part already, this is a longer one of the same batch.
+  void save_part(Part part);
+  void drop_part();
 
-  /// Applies one stored record. One that makes no sense leaves the reader at fault.
-  void replay(RecordKind kind, Reader& reader, const std::shared_ptr<store::Segments>& segments);
+  /// Lets go of the bytes, and then the names, of what was collected by these times. Returns whether more is due.
+  bool age(Duration bytes_collected_by, Duration names_collected_by);
+  /// Adds what `age` would read, and returns what it would.
+  bool locate_ageing(Duration bytes_collected_by, Duration names_collected_by, std::vector<Stretch>& stretches) const;
+  /// Does a little of what a coming `replace` would do in one turn of the loop: it lets go of collected bytes, and of
+  /// collected names up to this one. Returns false once little is left.
+  bool shed(uint64_t names_through);
+  /// Lets go of collected bytes.
+  void expire(uint64_t through);
+  /// Lets go of the oldest retained bytes before their time. There are some.
+  void expire_oldest();
+  /// Lets go of up to so many of the oldest collected names before their time. Returns whether any went.
+  bool forget_oldest(uint64_t count);
+  /// While they are held, no name is forgotten. This is not stored.
+  void hold_names(bool hold) { names_held_ = hold; }
+
+  /// Applies the fields of one stored record. One that makes no sense leaves the reader at fault.
+  void replay(RecordKind kind, RecordReader& record);
+  /// Blocks. Follows the last record, and only then are the counts right.
+  Status load_slices(store::Disk& disk);
   void write_snapshot(Writer& writer) const;
 
  private:
@@ -87,30 +129,60 @@ class Book {
     Duration at{};
   };
 
-  Writer& record(Writer& writer, RecordKind kind) const;
-  void expire(uint64_t through);
-  void forget(uint64_t through);
-  /// Takes the entries in (after, through] out of the indexes and the shares.
-  void unlist(uint64_t after, uint64_t through);
-  void set_payload(Entry& entry, store::PayloadPtr payload);
-  [[nodiscard]] uint64_t bytes_between(uint64_t after, uint64_t through) const;
+  void write_history(Writer& writer) const;
+  /// Each writes one record.
+  void write_slice(Writer& writer, const Slice& slice, size_t heads, const std::optional<Checkpoint>& end) const;
+  void write_cut(Writer& writer, RecordKind kind, const Checkpoint& checkpoint) const;
+  void write_append(Writer& writer, const Entry& entry) const;
+  void write_attach(Writer& writer, uint64_t seq) const;
+  void write_head(Writer& writer, const SignedHead& head) const;
+  void write_collection(Writer& writer, const Collection& collection) const;
+  void write_mark(Writer& writer) const;
+  void write_part(Writer& writer, size_t first_chunk) const;
+  void write_firm(Writer& writer) const;
+  void write_seq(Writer& writer, RecordKind kind, uint64_t seq) const;
+  template <typename WriteFields>
+  void write_own(Writer& writer, RecordKind kind, WriteFields write_fields) const;
+  void replay_at(uint64_t seq, RecordKind kind, RecordReader& record);
+  /// The checkpoint of a record that cuts the history at `seq`.
+  std::optional<Checkpoint> read_cut(uint64_t seq, RecordReader& record) const;
+  void replay_slice(RecordReader& record);
+  void replay_part(Reader& reader);
+
+  void recount();
+  void announce_dropping(uint64_t after, uint64_t through) const;
+  void forget(const Checkpoint& through);
+  void thin_collections(Duration now);
+  [[nodiscard]] uint64_t last_forgettable() const;
   [[nodiscard]] uint64_t collected_by(Duration time) const;
 
   uint64_t number_;
   Side side_;
   std::string peer_;
+  Firm firm_;
   Writer& changes_;
   Share bytes_;
+  Share retained_bytes_;
   Share names_;
+  // The history's part of those shares.
+  Reservation held_{bytes_};
+  Reservation retained_{retained_bytes_};
+  Reservation listed_{names_};
 
-  // base <= expired <= collected <= last
-  Chain chain_;
-  uint64_t expired_ = 0;
+  // expired <= collected <= last
+  History history_;
   std::deque<Collection> collections_;
-  std::deque<SignedHead> heads_;
-  /// The keys point into the chain's entries.
-  std::unordered_map<std::string_view, uint64_t> seq_by_id_;
+  bool names_held_ = false;
+  Vault vault_{number_, changes_};
+  std::function<void(uint64_t, uint64_t)> on_dropping_;
+
+  Mark mark_;
+  bool knows_receipts_ = false;
   uint64_t pending_bytes_ = 0;
+
+  std::optional<Part> part_;
+  Reservation part_room_{bytes_};
+  uint64_t collected_ahead_ = 0;
 };
 
 }  // namespace relaymesh::custody

@@ -7,36 +7,56 @@ namespace {
 
 constexpr size_t kMaxBankNameBytes = 1024;
 constexpr Duration kClockInterval = 1min;
-constexpr uint64_t kRoughEntryBytes = 128;
-
-Writer& record(Writer& writer, RecordKind kind) { return writer.fixed(static_cast<uint8_t>(kind)); }
+constexpr uint64_t kRoughEntryBytes = 192;
 
 void write_open(Writer& writer, const Book& book) {
-  record(writer, RecordKind::kOpen).varint(static_cast<uint8_t>(book.side())).text(book.peer());
+  write_record(writer, RecordKind::kOpen,
+               [&](Writer& fields) { fields.varint(static_cast<uint8_t>(book.side())).text(book.peer()); });
+}
+
+void write_clock(Writer& writer, Duration clock) {
+  write_record(writer, RecordKind::kClock, [&](Writer& fields) { fields.varint(clock.count()); });
 }
 
 }  // namespace
 
-Result<std::unique_ptr<Books>> Books::load(store::Disk& disk, const std::shared_ptr<store::Segments>& segments) {
+Result<std::unique_ptr<Books>> Books::load(store::Disk& disk, const std::shared_ptr<store::Segments>& segments,
+                                           std::shared_ptr<BothTotals> totals) {
   RM_ASSIGN(const store::JournalContents journal, store::read_journal(disk));
-  auto books = std::make_unique<Books>();
+  auto books = std::make_unique<Books>(segments);
+  books->totals_ = std::move(totals);
   books->was_torn_ = journal.torn;
   for (const Buffer& group : journal.groups) {
     Reader reader(group.view());
     while (reader.remaining() > 0) {
-      books->replay(reader, segments);
+      const auto kind = static_cast<RecordKind>(reader.varint(UINT8_MAX));
+      if (journal.version == 1) {
+        books->replay(kind, {.fields = reader, .has_extensions = false});
+      } else {
+        Reader fields(reader.blob(reader.remaining()));
+        books->replay(kind, {.fields = fields});
+        skip_extensions(fields);
+        reader.require(fields.ok());
+      }
       books->take_changes();
     }
     if (!reader.ok()) {
-      return fail("{} holds a record that makes no sense. {}", disk.path_of("journal"), store::kDamageAdvice);
+      return fail("{} holds a record that makes no sense. If a newer release wrote it, run that one. Otherwise: {}",
+                  disk.path_of("journal"), store::kDamageAdvice);
     }
   }
-  for (const Book& book : books->books_) books->clock_ = std::max(books->clock_, book.last_collected_at());
+  for (Book& book : books->books_) {
+    RM_TRY(book.load_slices(disk));
+    books->clock_ = std::max(books->clock_, book.last_collected_at());
+  }
+  if (const std::optional<Error>& failure = books->shelf_.failure()) {
+    return fail("{}. {}", failure->message, store::kDamageAdvice);
+  }
   return books;
 }
 
-void Books::replay(Reader& reader, const std::shared_ptr<store::Segments>& segments) {
-  const auto kind = static_cast<RecordKind>(reader.fixed<uint8_t>());
+void Books::replay(RecordKind kind, RecordReader record) {
+  Reader& reader = record.fields;
   if (kind == RecordKind::kOwner) {
     owner_ = reader.text(kMaxBankNameBytes);
   } else if (kind == RecordKind::kClock) {
@@ -45,7 +65,7 @@ void Books::replay(Reader& reader, const std::shared_ptr<store::Segments>& segme
     const auto side = static_cast<Side>(reader.varint(1));
     book(side, std::string(reader.text(kMaxBankNameBytes)));
   } else if (const uint64_t number = reader.varint(); reader.require(number < books_.size())) {
-    books_[number].replay(kind, reader, segments);
+    books_[number].replay(kind, record);
   }
 }
 
@@ -54,23 +74,24 @@ Book& Books::book(Side side, const std::string& peer) {
     if (book.side() == side && book.peer() == peer) return book;
   }
   const Checkpoint first = side == Side::kOutbox ? Checkpoint::first(owner_, peer) : Checkpoint::first(peer, owner_);
-  Book& book = books_.emplace_back(books_.size(), side, peer, first, changes_, totals_[static_cast<size_t>(side)]);
+  Book& book = books_.emplace_back(books_.size(), side, peer, History(shelf_, first), changes_,
+                                   totals_->at(static_cast<size_t>(side)));
   write_open(changes_, book);
   return book;
 }
 
-void Books::age(Duration now, Duration retention, Duration name_retention) {
+bool Books::age(Duration now, Duration retention, Duration name_retention) {
   if (now >= clock_ + kClockInterval) {
     clock_ = now;
-    record(changes_, RecordKind::kClock).varint(now.count());
+    write_clock(changes_, now);
   }
-  for (Book& book : books_) book.age(now - retention, now - name_retention);
+  return std::ranges::any_of(books_, [&](Book& book) { return book.age(now - retention, now - name_retention); });
 }
 
 Bytes Books::snapshot() const {
   Writer writer;
-  record(writer, RecordKind::kOwner).text(owner_);
-  record(writer, RecordKind::kClock).varint(clock_.count());
+  write_record(writer, RecordKind::kOwner, [&](Writer& fields) { fields.text(owner_); });
+  write_clock(writer, clock_);
   for (const Book& book : books_) {
     write_open(writer, book);
     book.write_snapshot(writer);
@@ -78,6 +99,14 @@ Bytes Books::snapshot() const {
   return writer.take();
 }
 
-uint64_t Books::rough_snapshot_bytes() const { return (totals_[0].names + totals_[1].names) * kRoughEntryBytes; }
+uint64_t Books::rough_snapshot_bytes() const {
+  uint64_t names = 0;
+  uint64_t receipt_bytes = 0;
+  for (const Book& book : books_) {
+    names += book.last() - book.chain().archived() + book.chain().slices().size() + book.vault().volumes().size();
+    receipt_bytes += book.vault().open_bytes().size();
+  }
+  return names * kRoughEntryBytes + receipt_bytes;
+}
 
 }  // namespace relaymesh::custody

@@ -8,9 +8,14 @@ namespace relaymesh::custody {
 /// Every book of one gateway: the state that its journal keeps.
 class Books : public store::Journaled {
  public:
-  /// Blocks. An empty directory gives books with no owner.
-  static Result<std::unique_ptr<Books>> load(store::Disk& disk, const std::shared_ptr<store::Segments>& segments);
+  /// Blocks. An empty directory gives books with no owner. `totals` may count other stores' books too.
+  static Result<std::unique_ptr<Books>> load(store::Disk& disk, const std::shared_ptr<store::Segments>& segments,
+                                             std::shared_ptr<BothTotals> totals = std::make_shared<BothTotals>());
 
+  explicit Books(std::shared_ptr<store::Segments> segments) : shelf_(std::move(segments)) {}
+
+  Shelf& shelf() { return shelf_; }
+  [[nodiscard]] const Shelf& shelf() const { return shelf_; }
   [[nodiscard]] const std::string& owner() const { return owner_; }
   /// Comes before the first book is opened and the first snapshot is taken.
   void set_owner(std::string owner) { owner_ = std::move(owner); }
@@ -19,25 +24,29 @@ class Books : public store::Journaled {
   /// Opens it if it is new. The reference lasts.
   Book& book(Side side, const std::string& peer);
   [[nodiscard]] const std::deque<Book>& all() const { return books_; }
+  std::deque<Book>& all() { return books_; }
+  [[nodiscard]] const Totals& totals(Side side) const { return totals_->at(static_cast<size_t>(side)); }
 
   /// How long gateways have run on this store, as far as it has been noted. Retention counts in this time, so
   /// no step of a clock can shorten it.
   [[nodiscard]] Duration clock() const { return clock_; }
-  /// Notes the time, and lets go of what has been kept long enough.
-  void age(Duration now, Duration retention, Duration name_retention);
+  void set_clock(Duration clock) { clock_ = clock; }
+  /// Notes the time, and lets go of what has been kept long enough. Returns whether more is due at once.
+  bool age(Duration now, Duration retention, Duration name_retention);
 
   Bytes take_changes() override { return std::exchange(changes_, {}).take(); }
   [[nodiscard]] Bytes snapshot() const override;
   [[nodiscard]] uint64_t rough_snapshot_bytes() const override;
 
  private:
-  void replay(Reader& reader, const std::shared_ptr<store::Segments>& segments);
+  void replay(RecordKind kind, RecordReader record);
 
+  Shelf shelf_;
   std::string owner_;
   bool was_torn_ = false;
   Duration clock_{};
   Writer changes_;
-  std::array<Totals, 2> totals_;
+  std::shared_ptr<BothTotals> totals_;
   std::deque<Book> books_;
 };
 

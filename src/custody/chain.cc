@@ -3,8 +3,8 @@
 namespace relaymesh::custody {
 namespace {
 
-/// Keeps the three kinds of hashed input apart.
-enum class Hashed : uint8_t { kSession, kBatch, kJoin };
+/// Keeps the kinds of hashed input apart.
+enum class Hashed : uint8_t { kSession, kBatch, kJoin, kNamedBatch };
 
 constexpr uint64_t stride(size_t level) { return uint64_t{1} << (3 * level); }
 
@@ -25,14 +25,23 @@ Checkpoint Checkpoint::first(std::string_view from, std::string_view to) {
   return checkpoint;
 }
 
-void write(Writer& writer, const Label& label) { writer.text(label.id).varint(label.bytes).raw(label.sha256); }
+Head Checkpoint::head() const {
+  std::array<uint8_t, (kChainLevels - 1) * sizeof(crypto::Digest)> others{};
+  auto* out = others.data();
+  for (const crypto::Digest& link : std::span(links).subspan(1)) out = std::ranges::copy(link, out).out;
+  return {.seq = seq, .link = links[0], .other_links = crypto::sha256(others)};
+}
+
+void write_without_name(Writer& writer, const Label& label) {
+  writer.text(label.id).varint(label.bytes).raw(label.sha256);
+}
 
 void write(Writer& writer, const Checkpoint& checkpoint) {
   writer.varint(checkpoint.seq);
   for (const crypto::Digest& link : checkpoint.links) writer.raw(link);
 }
 
-Label read_label(Reader& reader) {
+Label read_without_name(Reader& reader) {
   return {.id = std::string(reader.text(kMaxIdBytes)),
           .bytes = reader.varint(kMaxBatchBytes),
           .sha256 = reader.array<32>()};
@@ -46,8 +55,9 @@ Checkpoint read_checkpoint(Reader& reader) {
 
 crypto::Digest batch_digest(uint64_t seq, const Label& label) {
   Writer input;
-  input.fixed(static_cast<uint8_t>(Hashed::kBatch)).varint(seq);
-  write(input, label);
+  input.fixed(static_cast<uint8_t>(label.name.empty() ? Hashed::kBatch : Hashed::kNamedBatch)).varint(seq);
+  write_without_name(input, label);
+  if (!label.name.empty()) input.text(label.name);
   return crypto::sha256(input.view());
 }
 
@@ -71,7 +81,7 @@ crypto::Digest Chain::fold(uint64_t seq, const Label& label, size_t levels) cons
 
 BatchInfo Chain::info(uint64_t seq) const {
   const auto& [label, chain, payload] = at(seq);
-  return {.seq = seq, .id = label.id, .bytes = label.bytes, .sha256 = label.sha256, .chain = chain};
+  return {.seq = seq, .id = label.id, .bytes = label.bytes, .sha256 = label.sha256, .chain = chain, .name = label.name};
 }
 
 Checkpoint Chain::checkpoint(uint64_t seq) const {
@@ -94,10 +104,15 @@ void Chain::forget_through(uint64_t seq) {
 }
 
 std::vector<ProofStep> Chain::prove(uint64_t seq, uint64_t head) const {
+  return prove(seq, head, [this](uint64_t) -> const Chain& { return *this; });
+}
+
+std::vector<ProofStep> Chain::prove(uint64_t seq, uint64_t head,
+                                    const std::function<const Chain&(uint64_t)>& part_with) {
   std::vector<ProofStep> proof;
   const auto finish_link = [&](size_t from_level) {
     for (size_t level = from_level; level < levels_at(seq); ++level) {
-      proof.push_back({.on_left = true, .hash = at_level(seq - 1, level)});
+      proof.push_back({.on_left = true, .hash = part_with(seq).at_level(seq - 1, level)});
     }
   };
   finish_link(0);
@@ -105,7 +120,8 @@ std::vector<ProofStep> Chain::prove(uint64_t seq, uint64_t head) const {
     size_t level = levels_at(seq) - 1;
     while (seq + stride(level) > head) --level;
     seq += stride(level);
-    proof.push_back({.on_left = false, .hash = fold(seq, at(seq).label, level)});
+    const Chain& part = part_with(seq);
+    proof.push_back({.on_left = false, .hash = part.fold(seq, part.at(seq).label, level)});
     finish_link(level + 1);
   }
   return proof;

@@ -19,9 +19,15 @@ struct Label {
   std::string id;
   uint64_t bytes = 0;
   crypto::Digest sha256{};
+  /// Of its file. Usually empty.
+  std::string name;
 
   bool operator==(const Label&) const = default;
 };
+
+/// The start of a link, which tells one batch from another unless somebody works to make them agree.
+using LinkCheck = std::array<uint8_t, 4>;
+inline LinkCheck check_of(const crypto::Digest& link) { return Reader(link).array<sizeof(LinkCheck)>(); }
 
 struct Entry {
   Label label;
@@ -37,11 +43,12 @@ struct Checkpoint {
   std::array<crypto::Digest, kChainLevels> links{};
 
   static Checkpoint first(std::string_view from, std::string_view to);
+  [[nodiscard]] Head head() const;
 };
 
-void write(Writer& writer, const Label& label);
+void write_without_name(Writer& writer, const Label& label);
 void write(Writer& writer, const Checkpoint& checkpoint);
-Label read_label(Reader& reader);
+Label read_without_name(Reader& reader);
 Checkpoint read_checkpoint(Reader& reader);
 
 crypto::Digest batch_digest(uint64_t seq, const Label& label);
@@ -60,9 +67,10 @@ class Chain {
   Entry& at(uint64_t seq) { return entries_.at(seq - base_.seq - 1); }
   [[nodiscard]] BatchInfo info(uint64_t seq) const;
 
-  /// These two take the base's number too.
+  /// These three take the base's number too.
   [[nodiscard]] const crypto::Digest& link(uint64_t seq) const { return at_level(seq, 0); }
   [[nodiscard]] Checkpoint checkpoint(uint64_t seq) const;
+  [[nodiscard]] Head head(uint64_t seq) const { return checkpoint(seq).head(); }
 
   /// The link that this batch would make as the next.
   [[nodiscard]] crypto::Digest next_link(const Label& label) const;
@@ -72,6 +80,9 @@ class Chain {
 
   /// The steps from the digest of the batch at `seq` to the link at `head`.
   [[nodiscard]] std::vector<ProofStep> prove(uint64_t seq, uint64_t head) const;
+  /// The same for a chain in parts, where `part_with` gives one that has an entry.
+  static std::vector<ProofStep> prove(uint64_t seq, uint64_t head,
+                                      const std::function<const Chain&(uint64_t)>& part_with);
 
  private:
   /// The link at the last multiple of 8^level, up to `seq`.

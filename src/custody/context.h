@@ -6,28 +6,58 @@
 
 namespace relaymesh::custody {
 
-/// What all the sessions of one gateway share.
+struct Context;
+
+/// What all the stores of one process share.
+struct Commons {
+  std::vector<Context*> stores;
+  std::shared_ptr<BothTotals> totals = std::make_shared<BothTotals>();
+  std::shared_ptr<uint64_t> recent_bytes = std::make_shared<uint64_t>();
+  /// Given room and not yet put in a store, in every intake together.
+  uint64_t promised_bytes = 0;
+  /// In every intake together.
+  uint64_t unhashed_bytes = 0;
+  /// In every download together.
+  uint64_t chunks_ahead = 0;
+  /// When the next answer that carries names or bytes may go, to any peer.
+  Instant next_answer_at;
+};
+
+class Answerer;
+class Fetcher;
+class StreamWriter;
+
+/// Joins the two sessions with one peer, so that the batches which a sender has lost can go back to it on the stream
+/// of the other. Each is null while there is none.
+struct WayBack {
+  /// Has the batches that the peer recalls, and `writer` sends them.
+  Answerer* answerer = nullptr;
+  StreamWriter* writer = nullptr;
+  /// Takes those that the peer sends back.
+  Fetcher* fetcher = nullptr;
+};
+
+/// What all the sessions of one store share.
 struct Context {
   Runtime& runtime;
   Options options;
+  /// The options', or this store's own.
+  std::shared_ptr<Commons> commons;
   network::MapPtr map;
   network::Credentials credentials;
   std::unique_ptr<Books> books;
   std::unique_ptr<store::Store> store;
   /// When the books' clock would have read zero.
   Instant epoch;
+  std::function<void(const Event&)> on_event = [](const Event&) {};
+  /// By peer.
+  std::map<std::string, WayBack> ways_back;
   bool displaced = false;
-  /// In every intake together.
-  uint64_t unhashed_bytes = 0;
-  /// In every download together.
-  uint64_t chunks_ahead = 0;
+  /// Whether the map has a session to this bank, or other stores may have.
+  bool receives = false;
 
   [[nodiscard]] Duration clock() const { return runtime.now() - epoch; }
   [[nodiscard]] bool failed() const { return store->failure().has_value(); }
-  /// A disk that is smaller than the limit is shared out by the same rule.
-  [[nodiscard]] bool fits(const Share& share, uint64_t bytes, uint64_t limit) const {
-    return share.fits(bytes, std::min(limit, share.total() + store->room_bytes()));
-  }
 
   void reply_when_durable(Reply<void> reply, Duration patience = {}) const {
     store->when_durable([this, reply = std::move(reply)] { reply(failed() ? refuse_failed() : Outcome<void>()); },
@@ -38,10 +68,34 @@ struct Context {
     return refuse(Refusal::Code::kDiskFailed, "this gateway's disk has failed, and it confirms nothing more: {}",
                   store->failure().value_or(""));
   }
+  /// Why no change can be synced now, if none can.
+  [[nodiscard]] Outcome<void> check_disk() const {
+    if (failed()) return refuse_failed();
+    if (const std::optional<std::string>& shortage = store->shortage()) {
+      return refuse(Refusal::Code::kCatchingUp, "this gateway's store is waiting: {}. Try again shortly", *shortage);
+    }
+    return {};
+  }
   [[nodiscard]] tl::unexpected<Refusal> refuse_catching_up(const std::string& peer) const {
     if (displaced) return refuse(Refusal::Code::kCatchingUp, "another process has taken this gateway's place");
     return refuse(Refusal::Code::kCatchingUp, "this gateway has not yet caught up with {}. Try again shortly", peer);
   }
 };
+
+/// What the map says of one session.
+enum class Standing {
+  kOpen,
+  kClosing,
+  kRemoved,
+  /// Its peer's id now belongs to another firm, which must be told nothing and given nothing.
+  kStranger,
+};
+
+inline std::string stranger_cause(const std::string& peer) {
+  return fmt::format(
+      "the map gives {} only keys that are not those of the firm that had that id. An id names one firm for ever: "
+      "enrol a new firm under a new id, or list a key that the old one held",
+      peer);
+}
 
 }  // namespace relaymesh::custody

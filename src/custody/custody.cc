@@ -1,21 +1,33 @@
 #include "custody/custody.h"
 
+#include "custody/archiver.h"
 #include "custody/inbox.h"
 #include "custody/outbox.h"
+#include "custody/room.h"
+#include "custody/vault_keeper.h"
 
 namespace relaymesh::custody {
 namespace {
 
 constexpr Duration kTickInterval = 1s;
+/// Several times what a step takes, so that a backlog of expiries leaves most of the loop to batches.
+constexpr Duration kAgeingPause = 10ms;
 
 class GatewayCustody : public Custody {
  public:
   explicit GatewayCustody(Context context)
-      : context_(std::move(context)), tick_timer_(context_.runtime, [this] { tick(); }) {}
+      : context_(std::move(context)),
+        archiver_(context_, [this] { archiver_.tend_books(); }),
+        age_timer_(context_.runtime, [this] { age(); }),
+        tick_timer_(context_.runtime, [this] { tick(); }) {}
+  ~GatewayCustody() override { std::erase(context_.commons->stores, &context_); }
 
   Status open(store::DiskPtr disk, std::shared_ptr<store::Segments> segments) {
-    RM_ASSIGN(context_.store, store::Store::open(context_.runtime, std::move(disk), std::move(segments),
-                                                 *context_.books, [this] { wake(); }));
+    RM_ASSIGN(context_.store, store::Store::open(
+                                  context_.runtime, std::move(disk), std::move(segments), *context_.books,
+                                  [this] { report_trouble(); }, context_.commons->recent_bytes));
+    context_.commons->stores.push_back(&context_);
+    context_.books->shelf().on_failure([this](const Error& error) { context_.store->fail_to_read(error); });
     open_sessions();
     tick_timer_.set_after(kTickInterval);
     return {};
@@ -25,8 +37,18 @@ class GatewayCustody : public Custody {
     context_.map = std::move(map);
     context_.credentials = std::move(credentials);
     open_sessions();
-    for (auto& [to, outbox] : outboxes_) outbox.sender().take_progress();
   }
+
+  void on_event(std::function<void(const Event&)> listener) override {
+    context_.on_event = std::move(listener);
+    if (context_.store->disk()->is_durable()) return;
+    context_.on_event(
+        {.level = Event::Level::kWarning,
+         .name = "store_not_durable",
+         .reason = "the store is in memory, so a reboot loses batches that have receipts. Put data_dir on a disk"});
+  }
+
+  void on_stored(std::function<void(NodeId)> listener) override { on_stored_ = std::move(listener); }
 
   protocol::StreamSource& source_for(NodeId to) override { return outbox(to).sender(); }
   protocol::StreamSink& sink_for(NodeId from) override { return inbox(from).receiver(); }
@@ -36,39 +58,84 @@ class GatewayCustody : public Custody {
     wake();
   }
 
+  void hold_space(Task held) override {
+    holds_space_ = true;
+    // What is already on its way out is then no longer in the journal.
+    context_.store->when_durable(std::move(held));
+  }
+  void release_space() override { holds_space_ = false; }
+
+  [[nodiscard]] std::vector<NodeId> outbox_peers() const override { return outbox_peers_; }
+  [[nodiscard]] std::vector<NodeId> inbox_peers() const override { return inbox_peers_; }
+
+  void prefetch(NodeId peer, const Lookup& lookup, Task then) override {
+    std::vector<Stretch> stretches;
+    const auto locate = [&](const History& history) {
+      for (const std::string& id : lookup.ids) history.locate(id, stretches);
+      if (lookup.count > 0 && lookup.after < history.archived())
+        history.locate(lookup.after, lookup.after + lookup.count + History::kProofReach, stretches);
+    };
+    if (lookup.sent && outboxes_.contains(peer)) locate(outboxes_.at(peer).book().chain());
+    if (lookup.received && inboxes_.contains(peer)) locate(inboxes_.at(peer).book().chain());
+    read_ahead(std::move(stretches), then);
+  }
+
   [[nodiscard]] bool knows(NodeId to, std::string_view id) const override {
     const auto found = outboxes_.find(to);
     return found != outboxes_.end() && found->second.knows(id);
   }
 
   Outcome<std::unique_ptr<Upload>> begin_upload(NodeId to, Submission submission) override {
-    if (context_.map->network.find_session(self(), to) == nullptr) return refuse_unknown_peer();
+    if (!outboxes_.contains(to)) return refuse_unknown_peer();
     return outbox(to).begin_upload(std::move(submission));
   }
 
   void submit(std::unique_ptr<Upload> upload, Duration wait, ReceiptReply reply) override {
-    Outbox::submit(std::move(upload), context_.runtime.now() + wait, std::move(reply));
+    Outbox::submit(std::move(upload), context_.runtime.now() + wait, unless_unreadable(std::move(reply)));
   }
 
   void receipt(NodeId to, std::string id, Duration wait, ReceiptReply reply) override {
     if (!outboxes_.contains(to)) return reply(refuse_unknown_peer());
-    outbox(to).receipt(id, context_.runtime.now() + wait, std::move(reply));
+    outbox(to).receipt(id, context_.runtime.now() + wait, unless_unreadable(std::move(reply)));
+  }
+
+  [[nodiscard]] Outcome<std::vector<SentBatch>> list_sent(NodeId to, uint64_t after) const override {
+    return outboxes_.contains(to) ? unless_unreadable(outboxes_.at(to).list(after)) : refuse_unknown_peer();
+  }
+
+  [[nodiscard]] Outcome<SentBatch> find_sent(NodeId to, std::string_view id) const override {
+    return outboxes_.contains(to) ? unless_unreadable(outboxes_.at(to).find(id)) : refuse_unknown_peer();
   }
 
   void read(NodeId from, uint64_t seq, std::optional<crypto::Digest> previous_chain, Duration wait,
             Reply<std::unique_ptr<Download>> reply) override {
     if (!inboxes_.contains(from)) return reply(refuse_unknown_peer());
-    inbox(from).read(seq, previous_chain, context_.runtime.now() + wait, std::move(reply));
+    inbox(from).read(seq, previous_chain, context_.runtime.now() + wait, unless_unreadable(std::move(reply)));
   }
 
   Outcome<std::vector<BatchInfo>> list(NodeId from, uint64_t after) override {
     if (!inboxes_.contains(from)) return refuse_unknown_peer();
-    return inbox(from).list(after);
+    return unless_unreadable(inbox(from).list(after));
+  }
+
+  [[nodiscard]] Outcome<BatchInfo> find_received(NodeId from, std::string_view id) const override {
+    return inboxes_.contains(from) ? unless_unreadable(inboxes_.at(from).find(id)) : refuse_unknown_peer();
+  }
+
+  [[nodiscard]] Outcome<Receipt> proof(NodeId from, uint64_t seq) const override {
+    return inboxes_.contains(from) ? unless_unreadable(inboxes_.at(from).proof(seq)) : refuse_unknown_peer();
   }
 
   void collect(NodeId from, uint64_t through, Reply<void> reply) override {
     if (!inboxes_.contains(from)) return reply(refuse_unknown_peer());
     inbox(from).collect(through, std::move(reply));
+  }
+
+  void all_receipts(NodeId peer, bool sent, ReceiptCursor after, const ReceiptFilter& filter,
+                    Reply<ReceiptPage> reply) override {
+    if (!(sent ? outboxes_.contains(peer) : inboxes_.contains(peer))) return reply(ReceiptPage{});
+    vault_keeper(sent ? Side::kOutbox : Side::kInbox, peer)
+        .read(after, filter, sent ? kMaxSeq : inbox(peer).receiver().durable(), unless_unreadable(std::move(reply)));
   }
 
   [[nodiscard]] std::optional<Fork> fork(NodeId to) const override {
@@ -77,9 +144,7 @@ class GatewayCustody : public Custody {
 
   void resolve(NodeId to, std::vector<std::string> resend, Reply<void> reply) override {
     if (!outboxes_.contains(to)) return reply(refuse_unknown_peer());
-    if (const auto resolved = outbox(to).sender().resolve({resend.begin(), resend.end()}); !resolved)
-      return reply(resolved);
-    context_.reply_when_durable(std::move(reply));
+    outbox(to).sender().resolve({resend.begin(), resend.end()}, std::move(reply));
   }
 
   [[nodiscard]] OutboxStats outbox_stats(NodeId to) const override {
@@ -87,15 +152,24 @@ class GatewayCustody : public Custody {
   }
 
   [[nodiscard]] InboxStats inbox_stats(NodeId from) const override {
-    return inboxes_.contains(from) ? inboxes_.at(from).receiver().stats() : InboxStats{};
+    return inboxes_.contains(from) ? inboxes_.at(from).stats() : InboxStats{};
   }
 
   [[nodiscard]] DiskStats disk_stats() const override {
     const store::Store& store = *context_.store;
+    const Options& options = context_.options;
+    const Totals& spool = context_.books->totals(Side::kOutbox);
+    const Totals& inbox = context_.books->totals(Side::kInbox);
     return {.failure = store.failure(),
+            .shortage = store.shortage(),
+            .durable = store.disk()->is_durable(),
             .journal_bytes = store.journal_bytes(),
             .free_bytes = store.free_bytes(),
-            .commits = store.commits()};
+            .commits = store.commits(),
+            .spool_names = {spool.names, options.max_names},
+            .inbox_names = {inbox.names, options.max_names},
+            .spool_bytes = {spool.bytes - spool.retained_bytes, options.spool_bytes},
+            .inbox_bytes = {inbox.bytes - inbox.retained_bytes, options.inbox_bytes}};
   }
 
  private:
@@ -103,17 +177,34 @@ class GatewayCustody : public Custody {
     return refuse(Refusal::Code::kUnknownPeer, "the map has no such session with that bank");
   }
 
+  /// Every answer that comes from a history passes through here.
+  template <typename T>
+  [[nodiscard]] Outcome<T> unless_unreadable(Outcome<T> outcome) const {
+    if (context_.books->shelf().failure()) return context_.refuse_failed();
+    return outcome;
+  }
+  template <typename T>
+  [[nodiscard]] Reply<T> unless_unreadable(Reply<T> reply) const {
+    return [this, reply = std::move(reply)](Outcome<T> outcome) { reply(unless_unreadable(std::move(outcome))); };
+  }
+
   [[nodiscard]] NodeId self() const { return context_.credentials.self; }
   Book& book(Side side, NodeId peer) { return context_.books->book(side, context_.map->network.node(peer).name); }
 
   Outbox& outbox(NodeId to) {
     if (const auto found = outboxes_.find(to); found != outboxes_.end()) return found->second;
-    return outboxes_.try_emplace(to, context_, book(Side::kOutbox, to), to).first->second;
+    return outboxes_.try_emplace(to, context_, book(Side::kOutbox, to)).first->second;
   }
 
   Inbox& inbox(NodeId from) {
     if (const auto found = inboxes_.find(from); found != inboxes_.end()) return found->second;
-    return inboxes_.try_emplace(from, context_, book(Side::kInbox, from)).first->second;
+    return inboxes_.try_emplace(from, context_, book(Side::kInbox, from), [this, from] { on_stored_(from); })
+        .first->second;
+  }
+
+  VaultKeeper vault_keeper(Side side, NodeId peer) {
+    return {context_, book(side, peer),
+            side == Side::kOutbox ? outbox(peer).sender().notary() : inbox(peer).receiver().notary()};
   }
 
   /// Every session in the map has its side here, and so has one that has left the map but not the books.
@@ -128,6 +219,44 @@ class GatewayCustody : public Custody {
       if (peer && book.side() == Side::kOutbox) outbox(*peer);
       if (peer && book.side() == Side::kInbox) inbox(*peer);
     }
+    context_.receives =
+        context_.options.commons || std::ranges::count(network.sessions(), self(), &network::Session::to) > 0;
+    outbox_peers_.clear();
+    inbox_peers_.clear();
+    for (auto& [to, outbox] : outboxes_) outbox.sender().set_standing(follow_map(Side::kOutbox, to));
+    for (auto& [from, inbox] : inboxes_) inbox.receiver().set_standing(follow_map(Side::kInbox, from));
+    // Who a peer is, and that it has left, must be known after a crash.
+    context_.store->when_durable([] {});
+  }
+
+  Standing follow_map(Side side, NodeId peer) {
+    const network::Network& network = context_.map->network;
+    const bool sends = side == Side::kOutbox;
+    const network::Session* session = sends ? network.find_session(self(), peer) : network.find_session(peer, self());
+    Book& own = book(side, peer);
+    own.on_dropping(std::bind_front(&VaultKeeper::keep, vault_keeper(side, peer)));
+    if (session != nullptr || own.last() > 0) (sends ? outbox_peers_ : inbox_peers_).push_back(peer);
+    // A book that never held a batch has nothing to keep from a newcomer.
+    const std::optional<Firm> firm = (own.last() > 0 ? own.firm() : Firm{}).follow(context_.map->enrolment(peer));
+    if (!firm) {
+      context_.on_event({Event::Level::kError, "peer_is_another_firm", own.peer(), stranger_cause(own.peer())});
+      return Standing::kStranger;
+    }
+    own.set_firm(*firm);
+    return session == nullptr ? Standing::kRemoved : session->closing ? Standing::kClosing : Standing::kOpen;
+  }
+
+  void report_trouble() {
+    using enum Event::Level;
+    const store::Store& store = *context_.store;
+    if (const std::optional<std::string>& failure = store.failure()) {
+      context_.on_event({.level = kError, .name = "disk_failed", .reason = *failure});
+    } else if (const std::optional<std::string>& shortage = store.shortage()) {
+      context_.on_event({.level = kWarning, .name = "store_waiting", .reason = *shortage});
+    } else {
+      context_.on_event({.level = kInfo, .name = "store_resumed"});
+    }
+    wake();
   }
 
   void wake() {
@@ -135,12 +264,46 @@ class GatewayCustody : public Custody {
     for (auto& [from, inbox] : inboxes_) inbox.wake();
   }
 
+  void age() {
+    if (is_ageing_) return;
+    const Duration retention = context_.options.retention;
+    const Duration name_retention = std::max(retention, context_.options.name_retention);
+    const Duration now = context_.clock();
+    std::vector<Stretch> stretches;
+    for (const Book& book : context_.books->all()) {
+      if (book.locate_ageing(now - retention, now - name_retention, stretches)) break;
+    }
+    const auto finish = [this, now, retention, name_retention] {
+      is_ageing_ = false;
+      if (context_.books->age(now, retention, name_retention)) age_timer_.set_after(kAgeingPause);
+      // Turning the vault off keeps what it has.
+      if (context_.options.receipt_retention == Duration()) return;
+      for (Book& book : context_.books->all()) book.vault().expire(now - context_.options.receipt_retention);
+    };
+    is_ageing_ = true;
+    read_ahead(std::move(stretches), finish);
+  }
+
+  /// Brings them into the page cache off the loop.
+  void read_ahead(std::vector<Stretch> stretches, const Task& then) {
+    if (stretches.empty()) return then();
+    const auto read = [stretches = std::move(stretches)] {
+      for (const Stretch& stretch : stretches) {
+        Bytes bytes(stretch.size);
+        // The read that counts will report a fault.
+        std::ignore = stretch.file->read(stretch.offset, bytes);
+      }
+    };
+    context_.runtime.offload(Work::kDisk, read, lifetime_.guard(then));
+  }
+
   void tick() {
     if (context_.failed()) return;
     tick_timer_.set_after(kTickInterval);
-    const Options& options = context_.options;
-    context_.books->age(context_.clock(), options.retention, std::max(options.retention, options.name_retention));
-    context_.store->tidy();
+    age();
+    if (context_.options.commons) leave_room_for_other_stores(context_);
+    archiver_.tend_books();
+    holds_space_ ? context_.store->when_durable([] {}) : context_.store->tidy();
     for (auto& [to, outbox] : outboxes_) outbox.sender().tick();
     for (auto& [from, inbox] : inboxes_) inbox.receiver().tick();
   }
@@ -148,15 +311,26 @@ class GatewayCustody : public Custody {
   Context context_;
   std::map<NodeId, Outbox> outboxes_;
   std::map<NodeId, Inbox> inboxes_;
+  std::vector<NodeId> outbox_peers_;
+  std::vector<NodeId> inbox_peers_;
+  std::function<void(NodeId)> on_stored_ = [](NodeId) {};
+  Archiver archiver_;
+  Timer age_timer_;
   Timer tick_timer_;
+  bool is_ageing_ = false;
+  bool holds_space_ = false;
+  Lifetime lifetime_;
 };
 
 }  // namespace
 
+std::shared_ptr<Commons> make_commons() { return std::make_shared<Commons>(); }
+
 Result<std::unique_ptr<Custody>> Custody::open(Runtime& runtime, store::DiskPtr disk, network::MapPtr map,
                                                network::Credentials credentials, Options options) {
   auto segments = std::make_shared<store::Segments>();
-  RM_ASSIGN(std::unique_ptr<Books> books, Books::load(*disk, segments));
+  std::shared_ptr<Commons> commons = options.commons ? options.commons : make_commons();
+  RM_ASSIGN(std::unique_ptr<Books> books, Books::load(*disk, segments, commons->totals));
   const std::string& name = map->network.node(credentials.self).name;
   if (!books->owner().empty() && books->owner() != name) {
     return fail("{} belongs to {}, not to {}. Give each gateway a data directory of its own", disk->path_of("journal"),
@@ -166,6 +340,7 @@ Result<std::unique_ptr<Custody>> Custody::open(Runtime& runtime, store::DiskPtr 
   const Instant epoch = runtime.now() - books->clock();
   auto custody = std::make_unique<GatewayCustody>(Context{.runtime = runtime,
                                                           .options = options,
+                                                          .commons = std::move(commons),
                                                           .map = std::move(map),
                                                           .credentials = std::move(credentials),
                                                           .books = std::move(books),

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "base/runtime.h"
-#include "custody/receipt.h"
+#include "custody/receipt_query.h"
 #include "custody/types.h"
 #include "protocol/channel.h"
 #include "store/disk.h"
@@ -14,7 +14,8 @@ class Upload {
   virtual ~Upload() = default;
 
   /// Write again, or submit, only after `ready`. The buffer is kept, not copied: hand over large ones (256 KiB
-  /// or so) for a large batch, and no small slice of a large allocation.
+  /// or so) for a large batch, and no small slice of a large allocation. A first write of no bytes tells whether
+  /// the declared size has room, which the peer may have to be asked about.
   virtual void write(Buffer bytes, Reply<void> ready) = 0;
 };
 
@@ -24,9 +25,21 @@ class Download {
   virtual ~Download() = default;
 
   [[nodiscard]] virtual const BatchInfo& info() const = 0;
+  /// Skips so many bytes, or all. Comes before the first `next`.
+  virtual void seek(uint64_t offset) = 0;
   /// The next bytes, checked against their checksum, or an empty buffer at the end. One call at a time.
   /// Destroying the download drops the reply.
   virtual void next(Reply<Buffer> reply) = 0;
+};
+
+/// The names that a request may need, of one peer's batches in either direction.
+struct Lookup {
+  bool sent = false;
+  bool received = false;
+  std::vector<std::string> ids;
+  /// So many that follow this number.
+  uint64_t after = 0;
+  uint64_t count = 0;
 };
 
 /// Nothing stands for a batch that is synced here and has no receipt yet.
@@ -43,25 +56,54 @@ class Custody {
   virtual ~Custody() = default;
 
   virtual void set_map(network::MapPtr map, network::Credentials credentials) = 0;
+  /// It is told at once if the store is not durable. It must not call back.
+  virtual void on_event(std::function<void(const Event&)> listener) = 0;
+  /// It is told when an inbox has new batches to read, and may read them.
+  virtual void on_stored(std::function<void(NodeId from)> listener) = 0;
   virtual protocol::StreamSource& source_for(NodeId to) = 0;
   virtual protocol::StreamSink& sink_for(NodeId from) = 0;
   /// Another process has taken this one's place: it accepts nothing more, and never says "nothing newer".
   virtual void displace() = 0;
+  /// From `held` until `release_space`, no file loses a byte that the journal refers to, so an `Export` may read them.
+  virtual void hold_space(Task held) = 0;
+  virtual void release_space() = 0;
+
+  /// The peers of the sessions in the map, and of those that have left it and once carried a batch. Ascending.
+  [[nodiscard]] virtual std::vector<NodeId> outbox_peers() const = 0;
+  [[nodiscard]] virtual std::vector<NodeId> inbox_peers() const = 0;
+
+  /// The calls below wait for the disk if they need an archived name. This reads those off the loop first, and runs
+  /// `then`: at once if there are none.
+  virtual void prefetch(NodeId peer, const Lookup& lookup, Task then) = 0;
 
   /// Whether the name is taken, so that submitting it again would add nothing to the spool.
   [[nodiscard]] virtual bool knows(NodeId to, std::string_view id) const = 0;
+  /// A session that is closing, or has left the map, takes only names that it knows.
   virtual Outcome<std::unique_ptr<Upload>> begin_upload(NodeId to, Submission submission) = 0;
   /// Numbers and syncs the batch, then waits up to `wait` for its receipt. It waits a second for the batch
   /// named by `after`, and up to `wait` while that one is being uploaded.
   virtual void submit(std::unique_ptr<Upload> upload, Duration wait, ReceiptReply reply) = 0;
   virtual void receipt(NodeId to, std::string id, Duration wait, ReceiptReply reply) = 0;
+  /// Up to kMaxPageBatches of the synced batches whose names are kept. Both are refused until the gateway has caught
+  /// up, unless the session has left the map.
+  [[nodiscard]] virtual Outcome<std::vector<SentBatch>> list_sent(NodeId to, uint64_t after) const = 0;
+  [[nodiscard]] virtual Outcome<SentBatch> find_sent(NodeId to, std::string_view id) const = 0;
 
   /// A null download means that there is no such batch yet. `previous_chain` is the chain of `seq - 1`.
   virtual void read(NodeId from, uint64_t seq, std::optional<crypto::Digest> previous_chain, Duration wait,
                     Reply<std::unique_ptr<Download>> reply) = 0;
   /// Up to kMaxPageBatches of the batches that can still be read.
   virtual Outcome<std::vector<BatchInfo>> list(NodeId from, uint64_t after) = 0;
+  /// The newest batch with this id, for as long as its name is kept.
+  [[nodiscard]] virtual Outcome<BatchInfo> find_received(NodeId from, std::string_view id) const = 0;
+  /// The receiver's copy of a batch's receipt, for as long as its name is kept.
+  [[nodiscard]] virtual Outcome<Receipt> proof(NodeId from, uint64_t seq) const = 0;
+  /// A refusal changes nothing, unless it is for a failed disk.
   virtual void collect(NodeId from, uint64_t through, Reply<void> reply) = 0;
+
+  /// A page of the receipts for what was sent to the peer, or received from it, whether or not their names are kept.
+  virtual void all_receipts(NodeId peer, bool sent, ReceiptCursor after, const ReceiptFilter& filter,
+                            Reply<ReceiptPage> reply) = 0;
 
   /// Nothing unless the session is stopped.
   [[nodiscard]] virtual std::optional<Fork> fork(NodeId to) const = 0;

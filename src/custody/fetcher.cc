@@ -1,67 +1,150 @@
 #include "custody/fetcher.h"
 
+#include "custody/room.h"
+
 namespace relaymesh::custody {
 namespace {
 
-constexpr size_t kMostOpenQuestions = 14;
+constexpr size_t kMostOpenQuestions = 12;
+/// Later answers wait in memory for an earlier one, which the receiver could withhold.
+constexpr uint64_t kMostWaitingBytes = 4 * kMostOpenQuestions * kFetchBytes;
+/// Questions bring less than this in a moment.
+constexpr uint64_t kLeastRecallBytes = 1024 * 1024;
+// More than a stream brings between two recalls.
+constexpr uint64_t kMostRecallBytes = 1024 * 1024 * 1024;
+constexpr uint64_t kMostRecallBatches = 100'000;
 
 }  // namespace
 
-Fetcher::Fetcher(Context& context, const Book& book, protocol::SendChannel& channel, Supply supply)
-    : context_(context), book_(book), channel_(channel), supply_(std::move(supply)) {
+Fetcher::Fetcher(Context& context, Book& book, protocol::SendChannel& channel, Supply supply)
+    : context_(context),
+      book_(book),
+      channel_(channel),
+      supply_(std::move(supply)),
+      way_back_(context.ways_back[book.peer()]),
+      latest_(book.last()) {
+  way_back_.fetcher = this;
   advance();
+  recall();
+}
+
+void Fetcher::recall() {
+  if (recall_is_open_ || (asked_all_ && !has_recalled_)) return;
+  // Questions are left the batch that they have nearly finished.
+  const uint64_t asked = cursor_.seq - (pieces_left_ * kFetchBytes > kLeastRecallBytes ? 1 : 0);
+  const uint64_t floor = std::max({asked, book_.collected(), book_.chain().archived()});
+  while (latest_ > floor && !book_.lacks_bytes(latest_)) --latest_;
+  Recall wanted{.first = latest_ + 1, .last = latest_};
+  uint64_t bytes = 0;
+  while (wanted.first - 1 > floor && book_.lacks_bytes(wanted.first - 1) && bytes < kMostRecallBytes &&
+         wanted.last + 1 - wanted.first < kMostRecallBatches) {
+    bytes += book_.chain().at(--wanted.first).label.bytes;
+  }
+  const bool recalls = bytes >= kLeastRecallBytes && reserve(wanted.last);
+  if (!std::exchange(has_recalled_, recalls) && !recalls) return;
+  recall_is_open_ = true;
+  channel_.ask(encode(recalls ? wanted : Recall{}), 0, lifetime_.guard([this](ByteView) { recall_is_open_ = false; }));
+}
+
+std::shared_ptr<Reservation> Fetcher::admit(const ReturnedRecord& returned) {
+  const uint64_t seq = returned.seq;
+  if (seq > book_.last() || !book_.lacks_bytes(seq) || book_.chain().at(seq).label.bytes != returned.bytes)
+    return nullptr;
+  return reserve(seq);
+}
+
+void Fetcher::take(uint64_t seq, const std::optional<crypto::Digest>& sha256, store::PayloadPtr payload,
+                   std::shared_ptr<Reservation> room) {
+  if (seq > book_.last() || !book_.lacks_bytes(seq) || sha256 != book_.chain().at(seq).label.sha256) return;
+  supply_(seq, std::move(payload), std::move(room));
 }
 
 void Fetcher::advance() {
   store_answers();
-  if (context_.failed() || context_.store->crowded() || !context_.store->has_room_for(0)) return;
-  while (asked_.size() < kMostOpenQuestions) {
-    const std::optional<Piece> next = next_piece();
-    if (!next) return;
-    Piece& piece = asked_.emplace_back(*next);
-    channel_.ask(encode(piece.question), lifetime_.guard([this, &piece](ByteView answer) {
-      piece.bytes = Buffer::copy_of(answer);
-      advance();
-    }));
-  }
+  if (asked_all_ || context_.failed() || context_.store->crowded() || !make_headroom(context_)) return;
+  while (open_questions_ < kMostOpenQuestions && waiting_bytes_ < kMostWaitingBytes && ask_next()) continue;
 }
 
-std::optional<Fetcher::Piece> Fetcher::next_piece() {
-  if (pieces_left_ == 0) {
-    const std::optional<uint64_t> seq = asked_all_ ? std::nullopt : book_.next_without_bytes(cursor_.seq);
-    asked_all_ = !seq;
-    if (!seq) return std::nullopt;
-    cursor_ = {.seq = *seq};
-    pieces_left_ = std::max<uint64_t>(1, (book_.chain().at(*seq).label.bytes + kFetchBytes - 1) / kFetchBytes);
+std::shared_ptr<Reservation> Fetcher::reserve(uint64_t seq) {
+  const uint64_t bytes = book_.chain().at(seq).label.bytes;
+  if (make_room(context_, book_, bytes) != Lack::kNothing) return nullptr;
+  auto room = std::make_shared<Reservation>(book_.bytes());
+  room->set(bytes);
+  return room;
+}
+
+bool Fetcher::ask_next() {
+  if (pieces_left_ > 0) return ask_piece();
+  const std::optional<uint64_t> first = book_.next_without_bytes(cursor_.seq);
+  asked_all_ = !first;
+  if (!first) return false;
+  const auto bytes_of = [this](uint64_t seq) { return book_.chain().at(seq).label.bytes; };
+  if (bytes_in_answer(bytes_of(*first)) > kFetchBytes) {
+    room_ = reserve(*first);
+    if (!room_) return false;
+    cursor_ = {.seq = *first};
+    pieces_left_ = (bytes_of(*first) + kFetchBytes - 1) / kFetchBytes;
+    return ask_piece();
   }
-  if (cursor_.seq <= book_.collected()) pieces_left_ = 1;
-  const Piece piece{.question = cursor_, .is_last = --pieces_left_ == 0};
+  std::vector<Piece*> pieces;
+  for (uint64_t seq = *first, bytes = 0; seq <= book_.last() && pieces.size() < kMaxSmallBatches; ++seq) {
+    bytes += bytes_in_answer(bytes_of(seq));
+    std::shared_ptr<Reservation> room = bytes <= kFetchBytes && book_.lacks_bytes(seq) ? reserve(seq) : nullptr;
+    if (!room) break;
+    pieces.push_back(&asked_.emplace_back(Piece{.seq = seq, .is_last = true, .room = std::move(room)}));
+    cursor_ = {.seq = seq};
+  }
+  if (pieces.empty()) return false;
+  ask(SmallBatchesQuestion{*first, pieces.size()}, [this, pieces](ByteView answer) {
+    Reader reader(answer);
+    for (Piece* piece : pieces) fill(*piece, reader.blob(kFetchBytes));
+  });
+  return true;
+}
+
+bool Fetcher::ask_piece() {
+  if (!book_.lacks_bytes(cursor_.seq)) pieces_left_ = 1;
+  Piece& piece = asked_.emplace_back(Piece{.seq = cursor_.seq, .is_last = --pieces_left_ == 0, .room = room_});
+  if (piece.is_last) room_.reset();
+  ask(cursor_, [this, &piece](ByteView answer) { fill(piece, answer); });
   ++cursor_.piece;
-  return piece;
+  return true;
+}
+
+void Fetcher::ask(const Question& question, std::function<void(ByteView)> answered) {
+  ++open_questions_;
+  channel_.ask(encode(question), kFetchBytes, lifetime_.guard([this, answered = std::move(answered)](ByteView answer) {
+    --open_questions_;
+    answered(answer);
+    advance();
+  }));
+}
+
+void Fetcher::fill(Piece& piece, ByteView bytes) {
+  piece.bytes = Buffer::copy_of(bytes);
+  waiting_bytes_ += sizeof(Piece) + bytes.size();
 }
 
 void Fetcher::store_answers() {
   for (;;) {
     if (intake_ && intake_->done()) finish_batch();
-    if (asked_.empty() || intake_ended_ || (intake_ && intake_->crowded())) return;
-    const Piece& piece = asked_.front();
-    if (!piece.bytes) return;
-    if (!intake_) intake_.emplace(context_, true, [this] { advance(); });
-    intake_seq_ = piece.question.seq;
-    intake_->add(*piece.bytes);
-    intake_ended_ = piece.is_last;
-    if (piece.is_last) intake_->end();
+    if (asked_.empty() || (intake_ && (taken_.is_last || intake_->crowded()))) return;
+    const std::optional<Buffer> bytes = asked_.front().bytes;
+    if (!bytes) return;
+    taken_ = std::move(asked_.front());
     asked_.pop_front();
+    waiting_bytes_ -= sizeof(Piece) + bytes->size();
+    if (!intake_) intake_.emplace(context_, true, [this] { advance(); }).expect(taken_.room->amount());
+    intake_->add(*bytes);
+    if (taken_.is_last) intake_->end();
   }
 }
 
 void Fetcher::finish_batch() {
   RM_CHECK(intake_.has_value());
-  if (book_.lacks_bytes(intake_seq_) && intake_->take_sha256() == book_.chain().at(intake_seq_).label.sha256) {
-    supply_(intake_seq_, intake_->payload());
-  }
+  take(taken_.seq, intake_->take_sha256(), intake_->payload(), taken_.room);
   intake_.reset();
-  intake_ended_ = false;
+  taken_ = {};
 }
 
 }  // namespace relaymesh::custody

@@ -7,42 +7,70 @@
 namespace relaymesh::custody {
 
 /// Fetches back, over one channel, the uncollected batches that only the receiver holds, so that two copies exist
-/// again.
+/// again. They take room in the spool as any batch does. Questions bring the oldest, slowly but surely. If there is an
+/// opposite session, its stream brings the latest at full speed, until the two meet.
 class Fetcher {
  public:
-  using Supply = std::function<void(uint64_t seq, store::PayloadPtr payload)>;
+  using Supply = std::function<void(uint64_t seq, store::PayloadPtr payload, std::shared_ptr<Reservation> room)>;
 
-  Fetcher(Context& context, const Book& book, protocol::SendChannel& channel, Supply supply);
+  Fetcher(Context& context, Book& book, protocol::SendChannel& channel, Supply supply);
+  Fetcher(const Fetcher&) = delete;
+  Fetcher& operator=(const Fetcher&) = delete;
+  ~Fetcher() { way_back_.fetcher = nullptr; }
 
-  /// Carries on, if the disk has room again.
+  /// Carries on, if there is room again.
   void advance();
+  /// Tells the receiver what to send back on its stream next. To be called every second or so.
+  void recall();
+
+  /// For a batch that has begun to come on that stream. Null if it is not wanted, or has no room.
+  std::shared_ptr<Reservation> admit(const ReturnedRecord& returned);
+  /// Supplies the bytes if they are the batch's.
+  void take(uint64_t seq, const std::optional<crypto::Digest>& sha256, store::PayloadPtr payload,
+            std::shared_ptr<Reservation> room);
 
  private:
+  /// A small batch, or kFetchBytes of another.
   struct Piece {
-    BytesQuestion question;
+    uint64_t seq = 0;
     bool is_last = false;
+    std::shared_ptr<Reservation> room;
     std::optional<Buffer> bytes;
   };
 
-  /// Nothing when there is no more to ask.
-  std::optional<Piece> next_piece();
+  /// Each returns whether it asked.
+  bool ask_next();
+  bool ask_piece();
+  /// Null if the batch does not fit now.
+  std::shared_ptr<Reservation> reserve(uint64_t seq);
+  void ask(const Question& question, std::function<void(ByteView)> answered);
+  void fill(Piece& piece, ByteView bytes);
   void store_answers();
   void finish_batch();
 
   Context& context_;
-  const Book& book_;
+  Book& book_;
   protocol::SendChannel& channel_;
   Supply supply_;
 
+  WayBack& way_back_;
+  /// No later batch is to be recalled.
+  uint64_t latest_;
+  bool has_recalled_ = false;
+  bool recall_is_open_ = false;
+
   std::deque<Piece> asked_;
+  size_t open_questions_ = 0;
+  uint64_t waiting_bytes_ = 0;
   /// The batch that is being asked for, or the last one looked at.
   BytesQuestion cursor_;
   uint64_t pieces_left_ = 0;
+  std::shared_ptr<Reservation> room_;
   bool asked_all_ = false;
 
   std::optional<Intake> intake_;
-  uint64_t intake_seq_ = 0;
-  bool intake_ended_ = false;
+  /// The last that the intake was given.
+  Piece taken_;
   Lifetime lifetime_;
 };
 

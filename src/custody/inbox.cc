@@ -18,9 +18,14 @@ class StoredDownload : public Download {
  public:
   StoredDownload(Context& context, BatchInfo info, store::PayloadPtr payload)
       : context_(context), info_(std::move(info)), payload_(std::move(payload)) {}
-  ~StoredDownload() override { context_.chunks_ahead -= chunks_.size(); }
+  ~StoredDownload() override { context_.commons->chunks_ahead -= chunks_.size(); }
 
   [[nodiscard]] const BatchInfo& info() const override { return info_; }
+
+  void seek(uint64_t offset) override {
+    next_chunk_ = offset < info_.bytes ? offset / store::kChunkBytes : payload_->extents().size();
+    bytes_to_skip_ = offset % store::kChunkBytes;
+  }
 
   void next(Reply<Buffer> reply) override {
     reply_ = std::move(reply);
@@ -41,19 +46,20 @@ class StoredDownload : public Download {
     if (chunks_.empty()) return reply(Buffer());
     store::Pieces& pieces = chunks_.front().pieces;
     if (pieces.empty()) return reply(context_.refuse_failed());
+    if (bytes_to_skip_ > 0) pieces = {flatten(pieces).slice(std::exchange(bytes_to_skip_, 0))};
     Buffer piece = std::move(pieces[next_piece_++]);
     if (next_piece_ == pieces.size()) {
       chunks_.pop_front();
-      --context_.chunks_ahead;
+      --context_.commons->chunks_ahead;
       next_piece_ = 0;
     }
     reply(std::move(piece));
   }
 
   void read_ahead() {
-    for (; chunks_.size() < (context_.chunks_ahead < kChunksAheadOfAll ? kChunksAhead : 1); ++next_chunk_) {
+    for (; chunks_.size() < (context_.commons->chunks_ahead < kChunksAheadOfAll ? kChunksAhead : 1); ++next_chunk_) {
       if (next_chunk_ == payload_->extents().size()) return;
-      ++context_.chunks_ahead;
+      ++context_.commons->chunks_ahead;
       Chunk& chunk =
           chunks_.emplace_back(Chunk{.pieces = context_.store->take_recent(payload_->extents()[next_chunk_])});
       chunk.ready = !chunk.pieces.empty();
@@ -71,18 +77,26 @@ class StoredDownload : public Download {
   size_t next_chunk_ = 0;
   std::deque<Chunk> chunks_;
   size_t next_piece_ = 0;
+  size_t bytes_to_skip_ = 0;
   Reply<Buffer> reply_;
   Lifetime lifetime_;
 };
 
 }  // namespace
 
-Inbox::Inbox(Context& context, Book& book)
+Inbox::Inbox(Context& context, Book& book, Task on_stored)
     : context_(context),
       book_(book),
       readers_(context.runtime),
-      receiver_(context, book, [this] { wake(); }),
-      collected_at_(context.runtime.now()) {}
+      receiver_(context, book, [this] { on_change(); }),
+      collected_at_(context.runtime.now()),
+      on_stored_(std::move(on_stored)),
+      announced_seq_(receiver_.durable()) {}
+
+void Inbox::on_change() {
+  wake();
+  if (std::exchange(announced_seq_, receiver_.durable()) < receiver_.durable()) on_stored_();
+}
 
 Outcome<void> Inbox::check_current() const {
   if (context_.failed()) return context_.refuse_failed();
@@ -99,7 +113,7 @@ Outcome<void> Inbox::check_current() const {
 Outcome<void> Inbox::check_previous(uint64_t seq, const crypto::Digest& chain) const {
   const bool is_here = seq <= receiver_.durable();
   if (is_here && (seq < book_.chain().base().seq || book_.chain().link(seq) == chain)) return {};
-  if (!is_here && !check_current()) return {};
+  if (!is_here && (!check_current() || !receiver_.has_all())) return {};
   return refuse(Code::kForked,
                 "the chain from {} {} batch {}. Either Previous-Chain is wrong, or both gateways have "
                 "lost batches that were read before: compare receipts with the sending bank",
@@ -110,7 +124,10 @@ void Inbox::read(uint64_t seq, std::optional<crypto::Digest> previous_chain, Ins
                  Reply<std::unique_ptr<Download>> reply) {
   if (seq == 0) return reply(refuse(Code::kInvalid, "sequence numbers start at 1"));
   if (previous_chain && seq > 1) {
-    if (const auto same = check_previous(seq - 1, *previous_chain); !same) return reply(tl::unexpected(same.error()));
+    if (seq - 1 > receiver_.durable()) receiver_.note_cursor({seq - 1, *previous_chain});
+    const Outcome<void> same = check_previous(seq - 1, *previous_chain);
+    reader_forked_at_ = same ? std::nullopt : std::optional(receiver_.stats().collected_seq);
+    if (!same) return reply(tl::unexpected(same.error()));
   }
   if (seq <= receiver_.durable()) {
     if (!book_.chain().has(seq) || !book_.chain().at(seq).payload) {
@@ -127,6 +144,12 @@ void Inbox::read(uint64_t seq, std::optional<crypto::Digest> previous_chain, Ins
   reply(nullptr);
 }
 
+InboxStats Inbox::stats() const {
+  InboxStats stats = receiver_.stats();
+  stats.reader_forked = reader_forked_at_ == stats.collected_seq;
+  return stats;
+}
+
 Outcome<std::vector<BatchInfo>> Inbox::list(uint64_t after) const {
   std::vector<BatchInfo> page;
   for (uint64_t seq = std::max(after, book_.expired()); seq < receiver_.durable() && page.size() < kMaxPageBatches;) {
@@ -136,23 +159,43 @@ Outcome<std::vector<BatchInfo>> Inbox::list(uint64_t after) const {
   return page;
 }
 
+Outcome<BatchInfo> Inbox::find(std::string_view id) const {
+  const std::optional<uint64_t> seq = book_.find(id);
+  if (seq && *seq <= receiver_.durable()) return book_.chain().info(*seq);
+  RM_TRY(check_current());
+  return refuse(Code::kUnknownBatch, "no batch from {} that is still remembered has this name", book_.peer());
+}
+
+Outcome<Receipt> Inbox::proof(uint64_t seq) const {
+  if (seq == 0) return refuse(Code::kInvalid, "sequence numbers start at 1");
+  if (seq > receiver_.durable()) {
+    RM_TRY(check_current());
+    return refuse(Code::kUnknownBatch, "the last batch from {} is {}", book_.peer(), receiver_.durable());
+  }
+  if (!book_.chain().has(seq)) {
+    return refuse(Code::kExpired, "batch {} from {} was collected, and its name is forgotten", seq, book_.peer());
+  }
+  std::optional<Receipt> receipt = receiver_.notary().receipt(seq, receiver_.durable());
+  // A batch from before the upgrade has no proof until its sender has been heard.
+  if (!receipt) return context_.refuse_catching_up(book_.peer());
+  return std::move(*receipt);
+}
+
 void Inbox::collect(uint64_t through, Reply<void> reply) {
-  if (context_.failed()) return reply(context_.refuse_failed());
-  if (through > receiver_.durable()) {
-    if (!receiver_.caught_up() && !receiver_.forked() && receiver_.stats().full) {
-      // The bank read further before the disk was rolled back, and the refill needs the room of what is here.
-      book_.collect(receiver_.durable(), context_.clock());
-      receiver_.commit();
-    }
+  if (const Outcome<void> writable = context_.check_disk(); !writable) return reply(writable);
+  if (through > std::max(receiver_.durable(), receiver_.once_released())) {
     if (const Outcome<void> current = check_current(); !current) return reply(current);
     return reply(refuse(Code::kInvalid, "the last batch from {} is {}, so {} cannot have been collected", book_.peer(),
                         receiver_.durable(), through));
   }
-  book_.collect(through, context_.clock());
+  // The bank may have read further before this disk went back, and the refill may need the room of what is here.
+  if (through > book_.last()) book_.set_collected_ahead(std::max(through, book_.collected_ahead()));
+  book_.collect(std::min(through, book_.last()), context_.clock());
   const Instant now = context_.runtime.now();
   const Duration gap = now - std::exchange(collected_at_, now);
   const Duration patience = std::min(gap / kPartOfGapToWait, kMostCollectionPatience);
   receiver_.commit(patience);
+  receiver_.retry_if_full();
   context_.reply_when_durable(std::move(reply), patience);
 }
 

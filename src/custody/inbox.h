@@ -9,7 +9,7 @@ namespace relaymesh::custody {
 /// The receiving side of one session, towards the bank. It releases only what is synced.
 class Inbox {
  public:
-  Inbox(Context& context, Book& book);
+  Inbox(Context& context, Book& book, Task on_stored);
 
   Receiver& receiver() { return receiver_; }
   [[nodiscard]] const Receiver& receiver() const { return receiver_; }
@@ -17,12 +17,18 @@ class Inbox {
   void read(uint64_t seq, std::optional<crypto::Digest> previous_chain, Instant deadline,
             Reply<std::unique_ptr<Download>> reply);
   [[nodiscard]] Outcome<std::vector<BatchInfo>> list(uint64_t after) const;
+  [[nodiscard]] Outcome<BatchInfo> find(std::string_view id) const;
+  [[nodiscard]] Outcome<Receipt> proof(uint64_t seq) const;
   void collect(uint64_t through, Reply<void> reply);
 
   /// Makes every waiting reader look again.
   void wake() { readers_.wake(); }
 
+  [[nodiscard]] InboxStats stats() const;
+  [[nodiscard]] const Book& book() const { return book_; }
+
  private:
+  void on_change();
   /// Why this gateway cannot say that there is nothing newer, if it cannot.
   [[nodiscard]] Outcome<void> check_current() const;
   [[nodiscard]] Outcome<void> check_previous(uint64_t seq, const crypto::Digest& chain) const;
@@ -32,6 +38,10 @@ class Inbox {
   Waiters readers_;
   Receiver receiver_;
   Instant collected_at_;
+  Task on_stored_;
+  uint64_t announced_seq_;
+  /// What had been collected when a reader's chain last differed.
+  std::optional<uint64_t> reader_forked_at_;
 };
 
 }  // namespace relaymesh::custody

@@ -32,6 +32,26 @@ Intake::Intake(Context& context, bool keep, Task on_progress)
       on_progress_(std::move(on_progress)),
       payload_(keep ? context.store->new_payload() : nullptr) {}
 
+Intake::~Intake() {
+  context_.commons->unhashed_bytes -= unhashed_bytes_;
+  context_.commons->promised_bytes -= promised_bytes_;
+}
+
+void Intake::resume(const Book::Part& part) {
+  for (const store::Extent& extent : std::span(part.payload->extents()).first(part.chunks)) payload_->add(extent);
+  whole_chunks_ = part.chunks;
+  midstate_ = part.midstate;
+  bytes_ = stored_bytes_ = part.chunks * store::kChunkBytes;
+  hasher_->sha256 = crypto::Sha256(midstate_, bytes_);
+}
+
+void Intake::expect(uint64_t bytes) {
+  expected_bytes_ = bytes;
+  context_.commons->promised_bytes -= promised_bytes_;
+  promised_bytes_ = bytes - std::min(bytes, stored_bytes_);
+  context_.commons->promised_bytes += promised_bytes_;
+}
+
 void Intake::add(Buffer bytes) {
   bytes_ += bytes.size();
   while (!bytes.empty()) {
@@ -62,7 +82,7 @@ void Intake::end() {
   start();
 }
 
-bool Intake::crowded() const { return unhashed_bytes_ > 0 && context_.unhashed_bytes > kMostUnhashedBytes; }
+bool Intake::crowded() const { return unhashed_bytes_ > 0 && context_.commons->unhashed_bytes > kMostUnhashedBytes; }
 
 std::optional<crypto::Digest> Intake::take_sha256() {
   RM_CHECK(done());
@@ -72,7 +92,7 @@ std::optional<crypto::Digest> Intake::take_sha256() {
 
 void Intake::enqueue(Chunk chunk) {
   unhashed_bytes_ += chunk.size;
-  context_.unhashed_bytes += chunk.size;
+  context_.commons->unhashed_bytes += chunk.size;
   queued_.push_back(std::move(chunk));
 }
 
@@ -99,10 +119,15 @@ void Intake::start() {
 void Intake::store_hashed() {
   for (Chunk& chunk : hasher_->chunks) {
     unhashed_bytes_ -= chunk.size;
-    context_.unhashed_bytes -= chunk.size;
+    context_.commons->unhashed_bytes -= chunk.size;
+    stored_bytes_ += chunk.size;
     if (payload_ && !hasher_->broken) context_.store->put(*payload_, std::move(chunk.pieces), chunk.checksum);
   }
   hasher_->chunks.clear();
+  expect(expected_bytes_);
+  if (hasher_->broken || stored_bytes_ % store::kChunkBytes != 0) return;
+  whole_chunks_ = stored_bytes_ / store::kChunkBytes;
+  midstate_ = hasher_->sha256.midstate();
 }
 
 }  // namespace relaymesh::custody

@@ -16,7 +16,12 @@ class Intake {
   Intake(Context& context, bool keep, Task on_progress);
   Intake(const Intake&) = delete;
   Intake& operator=(const Intake&) = delete;
-  ~Intake() { context_.unhashed_bytes -= unhashed_bytes_; }
+  ~Intake();
+
+  /// Starts from these chunks. Comes before any bytes.
+  void resume(const Book::Part& part);
+  /// The batch was given room for so many bytes in all, so nothing else may count on that space.
+  void expect(uint64_t bytes);
 
   void add(Buffer bytes);
   /// One whole chunk of `size` bytes, compressed. What came before it is whole chunks.
@@ -28,6 +33,11 @@ class Intake {
   /// Whether so much waits to be hashed in this gateway that the owner should wait for `on_progress`.
   [[nodiscard]] bool crowded() const;
   [[nodiscard]] bool done() const { return ended_ && unhashed_bytes_ == 0; }
+
+  /// The whole chunks that are hashed and in the store.
+  [[nodiscard]] Book::Part part() const {
+    return {.chunks = whole_chunks_, .midstate = midstate_, .payload = payload_};
+  }
 
   /// Once, when done. Nothing if a chunk would not expand.
   std::optional<crypto::Digest> take_sha256();
@@ -61,7 +71,12 @@ class Intake {
   Chunk filling_;
   std::vector<Chunk> queued_;
   uint64_t bytes_ = 0;
+  uint64_t stored_bytes_ = 0;
   uint64_t unhashed_bytes_ = 0;
+  uint64_t expected_bytes_ = 0;
+  uint64_t promised_bytes_ = 0;
+  size_t whole_chunks_ = 0;
+  crypto::Sha256::Midstate midstate_{};
   bool hashing_ = false;
   bool ended_ = false;
   Lifetime lifetime_;

@@ -1,2 +1,2 @@
-find_library(ZSTD libzstd.a REQUIRED)
-target_link_libraries(relaymesh_custody PRIVATE ${ZSTD})
+find_library(SHARED_ZSTD zstd REQUIRED)
+target_link_libraries(relaymesh_custody PRIVATE ${SHARED_ZSTD})

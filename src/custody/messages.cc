@@ -2,22 +2,21 @@
 
 #include <boost/locale/utf.hpp>
 
-#include "custody/types.h"
+#include "base/codec_parts.h"
+#include "base/extensions.h"
+#include "base/overloaded.h"
 
 namespace relaymesh::custody {
 namespace {
 
 /// Of everything here. It stands in each question and in the answer that opens a channel.
-constexpr uint8_t kVersion = 1;
+constexpr uint8_t kVersion = 2;
 
-void write(Writer& writer, const Progress& progress) {
-  writer.varint(progress.seq).varint(progress.seq - progress.collected).raw(progress.signature);
-}
+enum ProgressTag : uint8_t { kMarkTag = 1, kLargestBatchTag = 2, kFullTag = 3, kCursorTag = 4 };
+enum HeadAnswerTag : uint8_t { kSentTag = 1, kPartTag = 2, kAheadTag = 3 };
+enum BatchTag : uint8_t { kNameTag = 1, kFirstChunkTag = 2 };
 
-Progress read_progress(Reader& reader) {
-  const uint64_t seq = reader.varint(kMaxSeq);
-  return {.seq = seq, .collected = seq - reader.varint(seq), .signature = reader.array<64>()};
-}
+constexpr uint64_t kMaxChunks = kMaxBatchBytes / store::kChunkBytes;
 
 template <typename T>
 std::optional<T> if_finished(const Reader& reader, T value) {
@@ -28,19 +27,40 @@ std::optional<T> if_finished(const Reader& reader, T value) {
 Question read_question(Reader& reader) {
   switch (reader.varint(std::variant_size_v<Question> - 1)) {
     case 1:
-      return Position{.round = reader.varint(), .last = reader.varint(kMaxSeq), .forked = reader.varint(1) == 1};
+      return Position{.round = reader.varint(),
+                      .last = reader.varint(kMaxSeq),
+                      .receipted = reader.varint(kMaxSeq),
+                      .receipted_at_most = reader.varint(kMaxSeq),
+                      .offered = reader.varint(kMaxSeq),
+                      .forked = reader.varint(1) == 1};
     case 2:
       return NamesQuestion{.after = reader.varint(kMaxSeq), .through = reader.varint(kMaxSeq)};
     case 3:
       return BytesQuestion{.seq = reader.varint(kMaxSeq), .piece = reader.varint(kMaxBatchBytes / kFetchBytes)};
+    case 4:
+      return SmallBatchesQuestion{.first = reader.varint(kMaxSeq), .count = reader.varint(kMaxSmallBatches)};
+    case 5:
+      return Recall{.first = reader.varint(kMaxSeq), .last = reader.varint(kMaxSeq)};
     default:
       return HeadQuestion{};
   }
 }
 
-Label read_valid_label(Reader& reader) {
-  Label label = read_label(reader);
+void write_label(Writer& writer, const Label& label) {
+  write_without_name(writer, label);
+  writer.text(label.name);
+}
+
+std::string read_name(Reader& reader) {
+  std::string name(reader.text(kMaxIdBytes));
+  reader.require(name.empty() || is_valid_id(name));
+  return name;
+}
+
+Label read_label(Reader& reader) {
+  Label label = read_without_name(reader);
   reader.require(is_valid_id(label.id));
+  label.name = read_name(reader);
   return label;
 }
 
@@ -49,98 +69,179 @@ BatchRecord read_batch(Reader& reader, std::string_view previous_id) {
   batch.id += reader.text(kMaxIdBytes);
   reader.require(is_valid_id(batch.id));
   batch.bytes = reader.varint(kMaxBatchBytes);
-  batch.check = reader.array<4>();
+  batch.check = reader.array<sizeof(LinkCheck)>();
   return batch;
+}
+
+Record read_fields(Reader& reader, uint64_t kind, std::string_view previous_id, const Epoch& previous_epoch) {
+  switch (kind) {
+    case 0:
+      return read_batch(reader, previous_id);
+    case 1:
+      return SentRecord{read_signed(reader, previous_epoch)};
+    case 2:
+      return CollectedRecord{{reader.varint(kMaxSeq), reader.array<32>(), reader.array<32>()}, read_signed(reader)};
+    case 3:
+      return CheckpointRecord{read_checkpoint(reader)};
+    case 4:
+      return NameRecord{read_label(reader)};
+    default:
+      return ReturnedRecord{.seq = reader.varint(kMaxSeq), .bytes = reader.varint(kMaxBatchBytes)};
+  }
+}
+
+Bytes extensions_of(const BatchRecord& batch) {
+  if (batch.name.empty() && batch.first_chunk == 0) return {};
+  Writer writer;
+  if (!batch.name.empty()) write_extension(writer, kNameTag, [&](Writer& value) { value.text(batch.name); });
+  if (batch.first_chunk > 0) {
+    write_extension(writer, kFirstChunkTag, [&](Writer& value) { value.varint(batch.first_chunk); });
+  }
+  return writer.take();
 }
 
 }  // namespace
 
-Bytes encode(const Progress& progress) {
+Bytes encode(const Progress& progress, const Epoch& usual) {
   Writer writer;
-  write(writer, progress);
+  write(writer.varint(progress.seq), progress.stored, usual);
+  if (progress.mark.seq > 0) {
+    write_extension(writer, kMarkTag, [&](Writer& value) {
+      write(value.varint(progress.seq - progress.mark.seq), progress.mark.collected, usual);
+    });
+  }
+  if (progress.largest_batch < kMaxBatchBytes) {
+    write_extension(writer, kLargestBatchTag, [&](Writer& value) { value.varint(progress.largest_batch); });
+  }
+  if (progress.full) write_extension(writer, kFullTag, [](Writer&) {});
+  if (progress.cursor.seq > 0) {
+    write_extension(writer, kCursorTag,
+                    [&](Writer& value) { value.varint(progress.cursor.seq).raw(progress.cursor.link); });
+  }
   return writer.take();
+}
+
+std::optional<Progress> decode_progress(ByteView bytes, const Epoch& usual) {
+  Reader reader(bytes);
+  Progress progress{.seq = reader.varint(kMaxSeq), .stored = read_signed(reader, usual)};
+  read_extensions(reader, [&](uint64_t tag, Reader& value) {
+    if (tag == kMarkTag) progress.mark = {progress.seq - value.varint(progress.seq), read_signed(value, usual)};
+    if (tag == kLargestBatchTag) progress.largest_batch = value.varint(kMaxBatchBytes);
+    if (tag == kFullTag) progress.full = true;
+    if (tag == kCursorTag) progress.cursor = {value.varint(kMaxSeq), value.array<32>()};
+  });
+  return if_finished(reader, progress);
 }
 
 Bytes encode(const Question& question) {
   Writer writer;
   writer.fixed(kVersion).varint(question.index());
-  if (const auto* position = std::get_if<Position>(&question)) {
-    writer.varint(position->round).varint(position->last).varint(position->forked ? 1 : 0);
-  } else if (const auto* names = std::get_if<NamesQuestion>(&question)) {
-    writer.varint(names->after).varint(names->through);
-  } else if (const auto* bytes = std::get_if<BytesQuestion>(&question)) {
-    writer.varint(bytes->seq).varint(bytes->piece);
-  }
+  std::visit(
+      Overloaded{[](const HeadQuestion&) {},
+                 [&](const Position& position) {
+                   writer.varint(position.round).varint(position.last).varint(position.receipted);
+                   writer.varint(position.receipted_at_most).varint(position.offered).varint(position.forked ? 1 : 0);
+                 },
+                 [&](const NamesQuestion& names) { writer.varint(names.after).varint(names.through); },
+                 [&](const BytesQuestion& bytes) { writer.varint(bytes.seq).varint(bytes.piece); },
+                 [&](const SmallBatchesQuestion& small) { writer.varint(small.first).varint(small.count); },
+                 [&](const Recall& recall) { writer.varint(recall.first).varint(recall.last); }},
+      question);
   return writer.take();
-}
-
-Bytes encode(const HeadAnswer& answer) {
-  Writer writer;
-  write(writer.fixed(kVersion), answer.progress);
-  return writer.raw(answer.chain).take();
-}
-
-Bytes encode(const NamesAnswer& answer) {
-  Writer writer;
-  write(writer, answer.start);
-  writer.raw(answer.signature);
-  for (const Label& label : answer.labels) write(writer, label);
-  return writer.take();
-}
-
-std::optional<Progress> decode_progress(ByteView bytes) {
-  Reader reader(bytes);
-  const Progress progress = read_progress(reader);
-  return if_finished(reader, progress);
 }
 
 std::optional<Question> decode_question(ByteView bytes) {
   Reader reader(bytes);
   reader.require(reader.fixed<uint8_t>() == kVersion);
   const Question question = read_question(reader);
+  skip_extensions(reader);
   return if_finished(reader, question);
+}
+
+Bytes encode(const HeadAnswer& answer) {
+  Writer writer;
+  writer.fixed(kVersion).raw(answer.epoch).blob(encode(answer.progress, answer.epoch));
+  writer.raw(answer.head.link).raw(answer.head.other_links).varint(answer.most_run_weight);
+  if (answer.sent) write_extension(writer, kSentTag, [&](Writer& value) { write(value, *answer.sent); });
+  if (answer.part.chunks > 0) {
+    write_extension(writer, kPartTag, [&](Writer& value) { value.raw(answer.part.check).varint(answer.part.chunks); });
+  }
+  if (answer.collected_ahead > answer.head.seq) {
+    write_extension(writer, kAheadTag, [&](Writer& value) { value.varint(answer.collected_ahead); });
+  }
+  return writer.take();
 }
 
 std::optional<HeadAnswer> decode_head_answer(ByteView bytes) {
   Reader reader(bytes);
   reader.require(reader.fixed<uint8_t>() == kVersion);
-  const HeadAnswer answer{.progress = read_progress(reader), .chain = reader.array<32>()};
+  HeadAnswer answer{.epoch = reader.array<sizeof(Epoch)>()};
+  const std::optional<Progress> progress = decode_progress(reader.blob(reader.remaining()), answer.epoch);
+  if (!progress) return std::nullopt;
+  answer.progress = *progress;
+  answer.head = {.seq = progress->seq, .link = reader.array<32>(), .other_links = reader.array<32>()};
+  answer.most_run_weight = reader.varint(kMaxRunWeight);
+  read_extensions(reader, [&](uint64_t tag, Reader& value) {
+    if (tag == kSentTag) answer.sent = read_signed(value);
+    if (tag == kPartTag) answer.part = {value.array<sizeof(LinkCheck)>(), value.varint(kMaxChunks)};
+    if (tag == kAheadTag) answer.collected_ahead = value.varint(kMaxSeq);
+  });
   return if_finished(reader, answer);
+}
+
+Bytes encode(const NamesAnswer& answer) {
+  Writer writer;
+  write(writer, answer.start);
+  write_list(writer, answer.labels, write_label);
+  return writer.take();
 }
 
 std::optional<NamesAnswer> decode_names_answer(ByteView bytes) {
   Reader reader(bytes);
-  NamesAnswer answer{.start = read_checkpoint(reader), .signature = reader.array<64>()};
-  while (reader.remaining() > 0) answer.labels.push_back(read_valid_label(reader));
+  NamesAnswer answer{.start = read_checkpoint(reader), .labels = read_list(reader, bytes.size(), read_label)};
+  skip_extensions(reader);
   return if_finished(reader, std::move(answer));
 }
 
-void write_record(Writer& writer, const Record& record, std::string_view previous_id) {
-  writer.varint(record.index());
-  if (const auto* batch = std::get_if<BatchRecord>(&record)) {
-    const size_t shared = std::ranges::mismatch(batch->id, previous_id).in1 - batch->id.begin();
-    writer.varint(shared).text(std::string_view(batch->id).substr(shared)).varint(batch->bytes).raw(batch->check);
-  } else if (const auto* name = std::get_if<NameRecord>(&record)) {
-    write(writer, name->label);
-  } else if (const auto* skip = std::get_if<CheckpointRecord>(&record)) {
-    write(writer, skip->checkpoint);
-    writer.raw(skip->signature);
-  } else {
-    writer.varint(std::get<CollectedRecord>(record).through);
-  }
+void RecordCodec::write(Writer& writer, const Record& record) {
+  const auto* batch = std::get_if<BatchRecord>(&record);
+  const Bytes extensions = batch != nullptr ? extensions_of(*batch) : Bytes();
+  // A stream has no end to mark that of the extensions, so they get a length, which few records need.
+  writer.varint(2 * record.index() + (extensions.empty() ? 0 : 1));
+  std::visit(Overloaded{[&](const BatchRecord& next) {
+                          const size_t shared = std::ranges::mismatch(next.id, id_).in1 - next.id.begin();
+                          writer.varint(shared).text(std::string_view(next.id).substr(shared));
+                          writer.varint(next.bytes).raw(next.check);
+                        },
+                        [&](const SentRecord& run) { custody::write(writer, run.sent, epoch_); },
+                        [&](const CollectedRecord& mark) {
+                          writer.varint(mark.head.seq).raw(mark.head.link).raw(mark.head.other_links);
+                          custody::write(writer, mark.collected);
+                        },
+                        [&](const CheckpointRecord& skip) { custody::write(writer, skip.checkpoint); },
+                        [&](const NameRecord& name) { write_label(writer, name.label); },
+                        [&](const ReturnedRecord& returned) { writer.varint(returned.seq).varint(returned.bytes); }},
+             record);
+  if (!extensions.empty()) writer.blob(extensions);
+  note(record);
 }
 
-Record read_record(Reader& reader, std::string_view previous_id) {
-  switch (reader.varint(std::variant_size_v<Record> - 1)) {
-    case 0:
-      return read_batch(reader, previous_id);
-    case 1:
-      return NameRecord{read_valid_label(reader)};
-    case 2:
-      return CheckpointRecord{.checkpoint = read_checkpoint(reader), .signature = reader.array<64>()};
-    default:
-      return CollectedRecord{reader.varint(kMaxSeq)};
-  }
+Record RecordCodec::read(Reader& reader) const {
+  const uint64_t kind_and_flag = reader.varint(2 * std::variant_size_v<Record> - 1);
+  Record record = read_fields(reader, kind_and_flag / 2, id_, epoch_);
+  if (kind_and_flag % 2 == 0) return record;
+  Reader extensions(reader.blob(kMaxRecordBytes));
+  read_extensions(extensions, [batch = std::get_if<BatchRecord>(&record)](uint64_t tag, Reader& value) {
+    if (batch != nullptr && tag == kNameTag) batch->name = read_name(value);
+    if (batch != nullptr && tag == kFirstChunkTag) batch->first_chunk = value.varint(kMaxChunks);
+  });
+  reader.require(extensions.ok());
+  return record;
+}
+
+void RecordCodec::note(const Record& record) {
+  if (const auto* batch = std::get_if<BatchRecord>(&record)) id_ = batch->id;
+  if (const auto* run = std::get_if<SentRecord>(&record)) epoch_ = run->sent.epoch;
 }
 
 bool is_valid_id(std::string_view id) {

@@ -9,24 +9,64 @@
 
 namespace relaymesh::custody {
 
-/// The receiver's status. The chain is left out: the sender has it, and the signature fails if the two differ.
+/// Where the receiving bank says it has read to, past all that its inbox has. Only one that has can know the link.
+struct Cursor {
+  uint64_t seq = 0;
+  crypto::Digest link{};
+
+  bool operator==(const Cursor&) const = default;
+};
+
+/// The receiver's status. The chain is left out: the sender has it, and the signatures fail if the two differ.
 struct Progress {
   uint64_t seq = 0;
-  uint64_t collected = 0;
-  crypto::Signature signature{};
+  Signed stored;
+  /// A status leaves it out once it has been told.
+  Mark mark;
+  /// That the receiver's disk could ever take.
+  uint64_t largest_batch = kMaxBatchBytes;
+  bool full = false;
+  Cursor cursor;
 };
+
+/// The sender signs after each *run*, and the receiver finds room for a whole run or none of it, so a full inbox
+/// never stops short of a signature. A run is one batch, or several that together weigh no more than the receiver says.
+inline constexpr uint64_t kMaxRunWeight = 1024 * 1024;
+constexpr uint64_t run_weight(uint64_t batch_bytes) { return batch_bytes + 2048; }
 
 /// Answered with a HeadAnswer, once all that the receiver has taken in is synced.
 struct HeadQuestion {};
 struct HeadAnswer {
+  /// What the receiver holds of the batch after its head.
+  struct Part {
+    LinkCheck check{};
+    uint64_t chunks = 0;
+  };
+
+  /// Signatures in this channel's statuses leave it out.
+  Epoch epoch{};
   Progress progress;
-  crypto::Digest chain{};
+  Head head;
+  uint64_t most_run_weight = kMaxRunWeight;
+  /// The sender's own signature of the head.
+  std::optional<Signed> sent;
+  Part part;
+  /// How far its bank has collected, or may collect, batches that it lost and that are to come again.
+  uint64_t collected_ahead = 0;
 };
+
+inline constexpr size_t kMostHeadAnswerBytes = 1024;
 
 /// Tells the receiver how far it must come before it may say "nothing newer". Answered with no bytes.
 struct Position {
   uint64_t round = 0;  ///< The highest on a channel counts.
   uint64_t last = 0;
+  /// Known to have been stored, by a receipt or by the receiving bank's cursor.
+  uint64_t receipted = 0;
+  /// No later batch has a receipt.
+  uint64_t receipted_at_most = 0;
+  /// No later batch was signed on an earlier channel, so none can have been released.
+  uint64_t offered = 0;
   bool forked = false;
 };
 
@@ -34,11 +74,12 @@ struct Position {
 struct NamesQuestion {
   uint64_t after = 0;
   uint64_t through = 0;
+
+  bool operator==(const NamesQuestion&) const = default;
 };
 /// It starts later than asked if older names are forgotten, and ends earlier if no more fit.
 struct NamesAnswer {
   Checkpoint start;
-  crypto::Signature signature{};
   std::vector<Label> labels;
 };
 
@@ -47,15 +88,35 @@ inline constexpr size_t kFetchBytes = 32 * 1024;
 struct BytesQuestion {
   uint64_t seq = 0;
   uint64_t piece = 0;
+
+  bool operator==(const BytesQuestion&) const = default;
 };
 
-using Question = std::variant<HeadQuestion, Position, NamesQuestion, BytesQuestion>;
+inline constexpr size_t kMaxSmallBatches = 256;
+constexpr uint64_t bytes_in_answer(uint64_t batch_bytes) { return batch_bytes + 3; }
+/// Answered with each batch as a blob, which is empty if its bytes are gone. Together they fit in kFetchBytes.
+struct SmallBatchesQuestion {
+  uint64_t first = 0;
+  uint64_t count = 0;
 
-Bytes encode(const Progress& progress);
+  bool operator==(const SmallBatchesQuestion&) const = default;
+};
+
+/// Asks for the batches in [first, last] on the stream of the opposite session, the latest first, in place of any that
+/// were asked for before. Answered with no bytes. They may never come.
+struct Recall {
+  uint64_t first = 0;
+  uint64_t last = 0;
+};
+
+/// Its place is a question's kind on the wire, so new ones go last.
+using Question = std::variant<HeadQuestion, Position, NamesQuestion, BytesQuestion, SmallBatchesQuestion, Recall>;
+
+Bytes encode(const Progress& progress, const Epoch& usual = {});
 Bytes encode(const Question& question);
 Bytes encode(const HeadAnswer& answer);
 Bytes encode(const NamesAnswer& answer);
-std::optional<Progress> decode_progress(ByteView bytes);
+std::optional<Progress> decode_progress(ByteView bytes, const Epoch& usual = {});
 std::optional<Question> decode_question(ByteView bytes);
 std::optional<HeadAnswer> decode_head_answer(ByteView bytes);
 std::optional<NamesAnswer> decode_names_answer(ByteView bytes);
@@ -66,29 +127,51 @@ std::optional<NamesAnswer> decode_names_answer(ByteView bytes);
 struct BatchRecord {
   std::string id;
   uint64_t bytes = 0;
-  /// The start of its link, so that no fault at the sender makes the receiver store a batch as another.
-  std::array<uint8_t, 4> check{};
+  LinkCheck check{};
+  std::string name;
+  /// The receiver said that it has those before this one.
+  uint64_t first_chunk = 0;
 };
-/// A batch whose bytes the sender no longer has, since it was collected.
+/// The sender's signature of all so far.
+struct SentRecord {
+  Signed sent;
+};
+/// The receiver's own word of what was collected, before it lost that. It is first in its stream. If it lies past
+/// the receiver's head, perhaps a checkpoint follows, and then the names that lead to it.
+struct CollectedRecord {
+  Head head;
+  Signed collected;
+};
+/// Skips what the sender has forgotten.
+struct CheckpointRecord {
+  Checkpoint checkpoint;
+};
 struct NameRecord {
   Label label;
 };
-/// Skips what the sender has forgotten. The receiver itself once signed it.
-struct CheckpointRecord {
-  Checkpoint checkpoint;
-  crypto::Signature signature{};
-};
-/// What the receiver had said was collected, before it lost that.
-struct CollectedRecord {
-  uint64_t through = 0;
+/// A batch of the opposite session that was recalled. Its chunks follow.
+struct ReturnedRecord {
+  uint64_t seq = 0;
+  uint64_t bytes = 0;
 };
 
-using Record = std::variant<BatchRecord, NameRecord, CheckpointRecord, CollectedRecord>;
-inline constexpr size_t kMaxRecordBytes = 384;
+/// Its place is a record's kind on the wire, so new ones go last.
+using Record = std::variant<BatchRecord, SentRecord, CollectedRecord, CheckpointRecord, NameRecord, ReturnedRecord>;
+inline constexpr size_t kMaxRecordBytes = 1024;
 
-/// A batch's name is sent as its difference from that of the stream's previous BatchRecord.
-void write_record(Writer& writer, const Record& record, std::string_view previous_id);
-Record read_record(Reader& reader, std::string_view previous_id);
+/// One stream's records, each of which leaves out what it shares with those before.
+class RecordCodec {
+ public:
+  void write(Writer& writer, const Record& record);
+  /// Changes nothing, so that it can be tried again when more bytes have come.
+  Record read(Reader& reader) const;
+  /// Follows each record that was read.
+  void note(const Record& record);
+
+ private:
+  std::string id_;
+  Epoch epoch_{};
+};
 
 /// Whether a batch may have this name.
 bool is_valid_id(std::string_view id);

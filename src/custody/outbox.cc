@@ -1,5 +1,7 @@
 #include "custody/outbox.h"
 
+#include "custody/room.h"
+
 namespace relaymesh::custody {
 namespace {
 
@@ -11,14 +13,23 @@ constexpr uint64_t kMostUnhashedUploadBytes = 2 * 1024 * 1024;
 /// A predecessor that was sent first, on another connection, may come a little later.
 constexpr Duration kLeastPredecessorWait = 1s;
 
+/// A disk with less room than this is full. With more, a batch that does not fit is too large.
+constexpr uint64_t kLeastUsefulRoomBytes = 16 * 1024 * 1024;
+
 tl::unexpected<Refusal> refuse_disk_full() {
-  return refuse(Code::kSpoolFull, "the spool's disk is nearly full. Try again once older batches are past retention");
+  return refuse(Code::kSpoolFull, "the spool's disk is nearly full. Try again once older batches are collected");
 }
 
 tl::unexpected<Refusal> refuse_spool_full(std::string_view peer) {
-  return refuse(Code::kSpoolFull,
-                "the spool has no room for more bytes to {} until older batches are collected and past retention",
-                peer);
+  return refuse(Code::kSpoolFull, "the spool has no room for more bytes to {} until older batches are collected", peer);
+}
+
+Outcome<void> check_fits_disk(uint64_t bytes, uint64_t largest, std::string_view whose) {
+  if (bytes <= largest) return {};
+  if (largest < kLeastUsefulRoomBytes) {
+    return refuse(Code::kSpoolFull, "the disk of {} is nearly full. Try again once it has more space", whose);
+  }
+  return refuse(Code::kTooLarge, "the disk of {} can take a batch of at most {} bytes. Split this one", whose, largest);
 }
 
 uint64_t key_of(std::string_view id) { return std::hash<std::string_view>()(id); }
@@ -41,11 +52,19 @@ class Outbox::Incoming : public Upload {
   }
 
   void write(Buffer bytes, Reply<void> ready) override {
-    if (const Outcome<void> fits = make_room(intake.bytes() + bytes.size()); !fits) return ready(fits);
+    const Outcome<void> fits = make_room(std::max(intake.bytes() + bytes.size(), submission.bytes.value_or(0)));
+    if (!fits && may_ask_peer()) {
+      has_asked_peer_ = true;
+      return outbox.sender_.refresh(lifetime_.guard([this, bytes, ready] { write(bytes, ready); }));
+    }
+    if (!fits) return ready(fits);
     intake.add(std::move(bytes));
     ready_ = std::move(ready);
     advance();
   }
+
+  /// News of a collection, or of more space, may be on its way. So the peer is asked once before a refusal.
+  [[nodiscard]] bool may_ask_peer() const { return !has_asked_peer_ && outbox.sender_.may_have_news(); }
 
   void advance() {
     if (intake.done()) return outbox.place(*this);
@@ -73,24 +92,26 @@ class Outbox::Incoming : public Upload {
     if (outbox.context_.failed()) return outbox.context_.refuse_failed();
     RM_TRY(outbox.check_size(bytes));
     if (!intake.payload()) return {};
-    if (!outbox.context_.store->has_room_for(bytes - intake.bytes())) return refuse_disk_full();
-    return bytes > room.amount() ? outbox.reserve(*this, bytes) : Outcome<void>();
+    if (bytes > room.amount()) return outbox.reserve(*this, bytes);
+    if (!make_headroom(outbox.context_)) return refuse_disk_full();
+    return {};
   }
 
   Reply<void> ready_;
+  bool has_asked_peer_ = false;
   bool awaits_store_ = false;
   Lifetime lifetime_;
 };
 
-Outbox::Outbox(Context& context, Book& book, NodeId to)
+Outbox::Outbox(Context& context, Book& book)
     : context_(context),
       book_(book),
       awaiting_receipt_(context.runtime),
       awaiting_predecessor_(context.runtime),
       arrival_timer_(context.runtime, [this] { wake_successors(); }),
-      sender_(context, book, to, [this](uint64_t seq) { awaiting_receipt_.wake(0, seq); }) {}
+      sender_(context, book, [this](uint64_t seq) { awaiting_receipt_.wake(0, seq); }) {}
 
-Outcome<void> Outbox::check_open() const {
+Outcome<void> Outbox::check_current() const {
   if (context_.failed()) return context_.refuse_failed();
   if (sender_.forked()) {
     return refuse(Code::kForked,
@@ -101,6 +122,27 @@ Outcome<void> Outbox::check_open() const {
   return {};
 }
 
+Outcome<void> Outbox::check_open() const {
+  RM_TRY(context_.check_disk());
+  switch (sender_.standing()) {
+    case Standing::kClosing:
+      return refuse(Code::kClosing, "the session to {} is closing, and takes no new batch", book_.peer());
+    case Standing::kRemoved:
+      return refuse(Code::kUnknownPeer, "the map no longer has a session to {}: ask the operator for one",
+                    book_.peer());
+    case Standing::kStranger:
+      return refuse(Code::kClosing, "{}", stranger_cause(book_.peer()));
+    case Standing::kOpen:
+      break;
+  }
+  return check_current();
+}
+
+Outcome<void> Outbox::check_disks(uint64_t bytes, bool is_new) const {
+  RM_TRY(check_fits_disk(bytes, largest_batch(context_, Side::kOutbox), "this gateway"));
+  return is_new ? check_fits_disk(bytes, sender_.largest_batch(), book_.peer()) : Outcome<void>();
+}
+
 Outcome<void> Outbox::check_size(uint64_t bytes) const {
   const uint64_t most = std::min({context_.options.max_batch_bytes, context_.options.spool_bytes, kMaxBatchBytes});
   if (bytes > most) return refuse(Code::kTooLarge, "a batch may have at most {} bytes. Split this one", most);
@@ -108,29 +150,28 @@ Outcome<void> Outbox::check_size(uint64_t bytes) const {
 }
 
 bool Outbox::lacks_predecessor(const Submission& submission) const {
-  const auto& [id, after, bytes] = submission;
-  return after && !knows(id) && !knows(*after) && *after != id;
+  const std::optional<std::string>& after = submission.after;
+  return after && !knows(submission.id) && !knows(*after) && *after != submission.id;
 }
 
 Outcome<void> Outbox::reserve(Incoming& incoming, uint64_t bytes) {
-  Reservation& room = incoming.room;
-  const uint64_t more = bytes - room.amount();
-  room.set(0);
-  const auto fits = [&] { return context_.fits(book_.bytes(), bytes, context_.options.spool_bytes); };
-  if (!fits() && !lacks_predecessor(incoming.submission)) {
+  RM_TRY(check_disks(bytes, !knows(incoming.submission.id)));
+  Lack lack = make_room(context_, book_, bytes, incoming.room.amount());
+  if (lack != Lack::kNothing && !lacks_predecessor(incoming.submission)) {
     // Batches that wait for this one could otherwise hold its room for ever, by being repeated.
     turning_away_ = true;
     awaiting_predecessor_.wake();
     turning_away_ = false;
+    lack = make_room(context_, book_, bytes, incoming.room.amount());
   }
-  if (!context_.store->has_room_for(more)) return refuse_disk_full();
-  if (!fits()) return refuse_spool_full(book_.peer());
-  room.set(bytes);
+  if (lack != Lack::kNothing) return lack == Lack::kDisk ? refuse_disk_full() : refuse_spool_full(book_.peer());
+  incoming.room.set(bytes);
+  incoming.intake.expect(bytes);
   return {};
 }
 
 Outcome<std::unique_ptr<Upload>> Outbox::begin_upload(Submission submission) {
-  if (!is_valid_id(submission.id)) {
+  if (!is_valid_id(submission.id) || (!submission.name.empty() && !is_valid_id(submission.name))) {
     return refuse(Code::kInvalid, "a batch's name must be 1 to {} bytes of UTF-8, with no control characters",
                   kMaxIdBytes);
   }
@@ -145,7 +186,9 @@ Outcome<std::unique_ptr<Upload>> Outbox::begin_upload(Submission submission) {
   }
   const bool keep = !known || book_.lacks_bytes(*known);
   auto incoming = std::make_unique<Incoming>(*this, std::move(submission), keep);
-  if (keep) RM_TRY(reserve(*incoming, bytes));
+  const Outcome<void> reserved = keep ? reserve(*incoming, bytes) : Outcome<void>();
+  // Otherwise the first write tries again.
+  if (bytes == 0 || !incoming->may_ask_peer()) RM_TRY(reserved);
   return incoming;
 }
 
@@ -160,7 +203,7 @@ void Outbox::submit(std::unique_ptr<Upload> upload, Instant deadline, ReceiptRep
 }
 
 void Outbox::place(Incoming& incoming) {
-  const auto& [id, after, bytes] = incoming.submission;
+  const auto& [id, after, bytes, name, sha256] = incoming.submission;
   const bool waits = lacks_predecessor(incoming.submission);
   if (waits && after && !turning_away_) {
     Instant patience = incoming.submitted_at + kLeastPredecessorWait;
@@ -179,17 +222,22 @@ void Outbox::place(Incoming& incoming) {
 
 Outcome<void> Outbox::number(Incoming& incoming) {
   if (context_.failed()) return context_.refuse_failed();
-  const auto& [id, after, declared_bytes] = incoming.submission;
+  const auto& [id, after, declared_bytes, name, declared_sha256] = incoming.submission;
   Intake& intake = incoming.intake;
   if (declared_bytes.value_or(intake.bytes()) != intake.bytes()) {
     return refuse(Code::kInvalid, "the batch has {} bytes, not the {} that were declared", intake.bytes(),
                   declared_bytes.value_or(0));
   }
-  Label label{.id = id, .bytes = intake.bytes(), .sha256 = intake.take_sha256().value_or(crypto::Digest{})};
+  Label label{
+      .id = id, .bytes = intake.bytes(), .sha256 = intake.take_sha256().value_or(crypto::Digest{}), .name = name};
+  if (declared_sha256 && *declared_sha256 != label.sha256) {
+    return refuse(Code::kInvalid, "the batch's SHA-256 is {}, not the {} that was declared", to_hex(label.sha256),
+                  to_hex(*declared_sha256));
+  }
   if (const std::optional<uint64_t> seq = book_.find(id)) {
-    if (book_.chain().at(*seq).label != label) {
-      return refuse(Code::kIdConflict, "batch {} to {} has this name and other bytes. Give this one a new name", *seq,
-                    book_.peer());
+    if (const Label& known = book_.chain().at(*seq).label; known != label) {
+      return refuse(Code::kIdConflict, "batch {} to {} has this name and {}. Give this one a new name", *seq,
+                    book_.peer(), known.sha256 == label.sha256 ? "another file name" : "other bytes");
     }
     if (intake.payload() && book_.lacks_bytes(*seq)) sender_.supply(*seq, intake.payload());
     return {};
@@ -217,13 +265,13 @@ void Outbox::wake_successors() {
 
 void Outbox::receipt(const std::string& id, Instant deadline, ReceiptReply reply, bool gave_number) {
   const std::optional<uint64_t> seq = book_.find(id);
-  if (seq && *seq <= book_.receipted()) return reply(make_receipt(*seq));
-  const Outcome<void> open = check_open();
+  if (seq && *seq <= book_.receipted()) return reply(sender_.notary().receipt(*seq));
+  const Outcome<void> open = check_current();
   if (!seq && open) return reply(refuse(Code::kUnknownBatch, "no batch to {} has this name", book_.peer()));
   const bool may_come = seq && (open || (open.error().code == Code::kCatchingUp && !context_.displaced));
   const bool waits = may_come && awaiting_receipt_.may_wait(deadline);
   // Until it has caught up, the disk may lack a receipt that was already given.
-  const bool is_pending = open || (seq && gave_number && !context_.failed());
+  const bool is_pending = open || (seq && gave_number && !context_.failed()) || (may_come && is_cut_off());
   if (!waits && !is_pending) return reply(tl::unexpected(open.error()));
   if (!waits && *seq <= sender_.durable()) return reply(std::nullopt);
   Task again = [=, this, reply = std::move(reply)] { receipt(id, deadline, reply, gave_number); };
@@ -231,19 +279,34 @@ void Outbox::receipt(const std::string& id, Instant deadline, ReceiptReply reply
   context_.store->when_durable(std::move(again));
 }
 
-Receipt Outbox::make_receipt(uint64_t seq) const {
-  const Entry& entry = book_.chain().at(seq);
-  const Book::SignedHead& head = book_.head_over(seq);
-  return {.from = context_.books->owner(),
-          .to = book_.peer(),
-          .id = entry.label.id,
-          .seq = seq,
-          .bytes = entry.label.bytes,
-          .sha256 = entry.label.sha256,
-          .chain = entry.chain,
-          .proof = book_.chain().prove(seq, head.seq),
-          .head_seq = head.seq,
-          .signature = head.signature};
+bool Outbox::is_cut_off() const {
+  return !context_.displaced && (sender_.standing() == Standing::kRemoved || sender_.standing() == Standing::kStranger);
+}
+
+SentBatch Outbox::describe(uint64_t seq) const {
+  using enum SentBatch::State;
+  return {book_.chain().info(seq), seq > book_.receipted()   ? kPending
+                                   : seq > book_.collected() ? kReceipted
+                                                             : kCollected};
+}
+
+Outcome<std::vector<SentBatch>> Outbox::list(uint64_t after) const {
+  if (!sender_.caught_up() && !is_cut_off()) RM_TRY(check_current());
+  std::vector<SentBatch> page;
+  const uint64_t last = std::max(sender_.durable(), book_.receipted());
+  for (uint64_t seq = std::max(after, book_.chain().base().seq); seq < last && page.size() < kMaxPageBatches;) {
+    page.push_back(describe(++seq));
+  }
+  if (page.empty()) RM_TRY(check_current());
+  return page;
+}
+
+Outcome<SentBatch> Outbox::find(std::string_view id) const {
+  if (!sender_.caught_up() && !is_cut_off()) RM_TRY(check_current());
+  const std::optional<uint64_t> seq = book_.find(id);
+  if (seq && *seq <= std::max(sender_.durable(), book_.receipted())) return describe(*seq);
+  RM_TRY(check_current());
+  return refuse(Code::kUnknownBatch, "no batch to {} has this name", book_.peer());
 }
 
 }  // namespace relaymesh::custody

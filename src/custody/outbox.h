@@ -11,7 +11,7 @@ namespace relaymesh::custody {
 /// The sending side of one session, towards the bank: names, order, limits and receipts.
 class Outbox {
  public:
-  Outbox(Context& context, Book& book, NodeId to);
+  Outbox(Context& context, Book& book);
 
   Sender& sender() { return sender_; }
   [[nodiscard]] const Sender& sender() const { return sender_; }
@@ -23,14 +23,21 @@ class Outbox {
   /// The request that gave the batch its number is refused only if the disk fails, since the batch may yet arrive.
   void receipt(const std::string& id, Instant deadline, ReceiptReply reply, bool gave_number = false);
 
+  [[nodiscard]] Outcome<std::vector<SentBatch>> list(uint64_t after) const;
+  [[nodiscard]] Outcome<SentBatch> find(std::string_view id) const;
+
   /// Makes every waiting request look again.
   void wake() { awaiting_receipt_.wake(); }
+  [[nodiscard]] const Book& book() const { return book_; }
 
  private:
   class Incoming;
 
+  /// Why this gateway cannot say that it has no such batch, or no receipt, if it cannot.
+  [[nodiscard]] Outcome<void> check_current() const;
   /// Why no batch can be numbered now, if none can.
   [[nodiscard]] Outcome<void> check_open() const;
+  [[nodiscard]] Outcome<void> check_disks(uint64_t bytes, bool is_new) const;
   [[nodiscard]] Outcome<void> check_size(uint64_t bytes) const;
   [[nodiscard]] bool lacks_predecessor(const Submission& submission) const;
   [[nodiscard]] Outcome<void> reserve(Incoming& incoming, uint64_t bytes);
@@ -38,7 +45,9 @@ class Outbox {
   void wake_successors();
   void place(Incoming& incoming);
   Outcome<void> number(Incoming& incoming);
-  [[nodiscard]] Receipt make_receipt(uint64_t seq) const;
+  /// Without its session the gateway never will catch up, and what it holds must stay in sight.
+  [[nodiscard]] bool is_cut_off() const;
+  [[nodiscard]] SentBatch describe(uint64_t seq) const;
 
   Context& context_;
   Book& book_;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <utility>
 
 namespace relaymesh::custody {
 
@@ -10,6 +11,7 @@ class Share {
   explicit Share(uint64_t& total) : total_(total) {}
   Share(const Share&) = delete;
   Share& operator=(const Share&) = delete;
+  ~Share() { total_ -= used_; }
 
   [[nodiscard]] uint64_t used() const { return used_; }
   [[nodiscard]] uint64_t total() const { return total_; }
@@ -22,11 +24,17 @@ class Share {
     total_ -= amount;
   }
 
-  /// A session may grow to four times what is then left, so one whose peer is down never starves the others.
-  [[nodiscard]] bool fits(uint64_t amount, uint64_t limit) const {
-    if (total_ + amount > limit) return false;
-    return used_ == 0 || (used_ + amount) / 4 <= limit - total_ - amount;
+  void change(uint64_t before, uint64_t after) {
+    remove(before);
+    add(after);
   }
+
+  /// A session may grow to four times what is then left, so one whose peer is down never starves the others.
+  static bool fits(uint64_t used, uint64_t total, uint64_t amount, uint64_t limit) {
+    if (total + amount > limit) return false;
+    return used == 0 || (used + amount) / 4 <= limit - total - amount;
+  }
+  [[nodiscard]] bool fits(uint64_t amount, uint64_t limit) const { return fits(used_, total_, amount, limit); }
 
  private:
   uint64_t& total_;
@@ -42,10 +50,7 @@ class Reservation {
   ~Reservation() { set(0); }
 
   [[nodiscard]] uint64_t amount() const { return amount_; }
-  void set(uint64_t amount) {
-    share_.remove(amount_);
-    share_.add(amount_ = amount);
-  }
+  void set(uint64_t amount) { share_.change(std::exchange(amount_, amount), amount); }
 
  private:
   Share& share_;

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "base/result.h"
-#include "network/map.h"
+#include "custody/signed_head.h"
 
 namespace relaymesh::custody {
 
@@ -11,11 +11,13 @@ struct ProofStep {
   crypto::Digest hash{};
 };
 
-/// The receiving bank's signed word that it has stored a batch.
+/// The sending bank's signed word that it sent a batch, and the receiving bank's that it stored it.
 struct Receipt {
   std::string from;
   std::string to;
   std::string id;
+  /// Of its file, if it has one.
+  std::string name;
   uint64_t seq = 0;
   uint64_t bytes = 0;
   crypto::Digest sha256{};
@@ -23,14 +25,20 @@ struct Receipt {
   crypto::Digest chain{};
   std::vector<ProofStep> proof;
   uint64_t head_seq = 0;
-  crypto::Signature signature{};
+  crypto::Digest other_links{};
+  Signed stored;
+  /// Nothing in version 1, which has no `other_links` either, and only the signature of `stored`.
+  std::optional<Signed> sent;
 };
 
 /// One JSON object, as the API serves it.
 std::string to_json(const Receipt& receipt);
 Result<Receipt> parse_receipt(std::string_view json);
 
-/// Needs no gateway. Accepts the receiver's current and former keys.
+/// As in `2027-01-06T09:30:00.250Z`.
+std::string to_text(SigningTime time);
+
+/// Needs no gateway. Accepts keys that were retired since. If a revoked key signed it, it fails and says so.
 Status verify(const Receipt& receipt, const network::Map& map);
 
 }  // namespace relaymesh::custody

@@ -1,76 +1,153 @@
 #include "custody/receiver.h"
 
-#include "custody/signed_head.h"
+#include "base/overloaded.h"
+#include "custody/room.h"
 
 namespace relaymesh::custody {
+namespace {
+
+/// Bounds the work on signatures that one sender can cause. The store commits far less often than this.
+constexpr Duration kLeastSettleInterval = 2ms;
+constexpr size_t kMostHeadQuestions = 16;
+constexpr int kMarkRepeats = 2;
+/// A part whose sender has gone should not hold its room for ever.
+constexpr Duration kPartLife = 24h;
+
+}  // namespace
+
+Receiver::Link::Link(Receiver& receiver, protocol::ReceiveChannel& channel)
+    : channel(channel),
+      epoch(receiver.notary_.epoch()),
+      last_at_open(receiver.book_.last()),
+      tail(receiver.context_, receiver.book_, receiver.notary_, [this] { reader.advance(); }),
+      reader(receiver.context_, receiver.book_, tail, channel,
+             [&receiver](const Status& taken) { receiver.on_taken(taken); }) {}
 
 Receiver::Receiver(Context& context, Book& book, Task on_change)
     : context_(context),
       book_(book),
       on_change_(std::move(on_change)),
+      notary_(context, book),
       durable_(book.last()),
       durable_collected_(book.collected()),
+      durable_collected_ahead_(book.collected_ahead()),
+      answerer_(context, book, durable_),
+      last_data_at_(context.runtime.now()),
+      signing_key_(notary_.public_key()),
+      other_keys_through_(book.last()),
       commit_timer_(context.runtime, [this] { commit(); }),
       status_timer_(context.runtime, [this] { send_status(); }) {}
 
 void Receiver::on_open(protocol::ReceiveChannel& channel) {
-  channel_ = &channel;
-  position_round_ = 0;
-  once_collected_ = 0;
-  reader_.emplace(context_, book_, channel, stats_,
-                  [this](StreamReader::Arrival arrival) { return accept(std::move(arrival)); });
+  link_ = std::make_unique<Link>(*this, channel);
+  if (standing_ == Standing::kStranger) abort(stranger_cause(book_.peer()));
 }
 
 void Receiver::on_close() {
-  channel_ = nullptr;
-  reader_.reset();
-  stats_.full = false;
+  if (!link_) return;
+  link_->aborted = true;
+  settle();
+  link_->reader.stop();
+  link_.reset();
+  answerer_.clear();
+  commit();
 }
 
 void Receiver::on_data(Buffer bytes) {
-  if (reader_) reader_->add(std::move(bytes));
+  last_data_at_ = context_.runtime.now();
+  if (link_) link_->reader.add(std::move(bytes));
+}
+
+void Receiver::set_standing(Standing standing) {
+  standing_ = standing;
+  if (standing == Standing::kStranger) abort(stranger_cause(book_.peer()));
+  if (signing_key_ != notary_.public_key()) {
+    signing_key_ = notary_.public_key();
+    // The sender must hold a collection under the new key before the old one is revoked.
+    other_keys_through_ = book_.last();
+    progress_.reset();
+    status_timer_.set_within(0us);
+  }
+  on_change_();
+}
+
+void Receiver::note_cursor(const Cursor& cursor) {
+  if (full() && !has_all_ && std::exchange(cursor_, cursor) != cursor) status_timer_.set_within(0us);
+}
+
+void Receiver::retry_if_full() {
+  if (full()) link_->reader.advance();
 }
 
 void Receiver::tick() {
-  if (reader_ && stats_.full) reader_->advance();
+  if (book_.part() && !link_ && context_.runtime.now() > last_data_at_ + kPartLife) book_.drop_part();
+  retry_if_full();
+  if (was_full_ != full()) {
+    was_full_ = full();
+    using enum Event::Level;
+    context_.on_event({was_full_ ? kWarning : kInfo, was_full_ ? "inbox_full" : "inbox_has_room", book_.peer(),
+                       was_full_ ? stats().problem : ""});
+    status_timer_.set_within(0us);
+    on_change_();
+  }
+  // The sender refuses what could never fit here, so it must learn when much less does.
+  if (progress_ && largest_batch(context_, Side::kInbox) < progress_->largest_batch / 16 * 15) {
+    status_timer_.set_within(0us);
+  }
 }
 
-bool Receiver::accept(StreamReader::Arrival arrival) {
-  if (auto* batch = std::get_if<BatchRecord>(&arrival.record)) {
-    Label label{.id = std::move(batch->id), .bytes = batch->bytes, .sha256 = arrival.sha256};
-    if (Reader(book_.chain().next_link(label)).array<4>() != batch->check) return false;
+void Receiver::on_taken(const Status& taken) {
+  if (!taken) return abort(taken.error().message);
+  // A record that leaves the tail empty has changed the book.
+  if (!link_->tail.has_signature() && !link_->tail.empty()) return;
+  commit_timer_.set_by(std::max(context_.runtime.now(), settled_at_ + kLeastSettleInterval));
+}
+
+void Receiver::settle() {
+  if (!link_ || !link_->tail.has_signature()) return;
+  settled_at_ = context_.runtime.now();
+  const uint64_t before = book_.last();
+  if (const Status settled = link_->tail.settle(); !settled) return abort(settled.error().message);
+  stats_.problem.clear();
+  for (uint64_t seq = before + 1; seq <= book_.last(); ++seq) {
     ++stats_.received_batches;
-    stats_.received_bytes += label.bytes;
-    book_.append(std::move(label), std::move(arrival.payload));
-  } else if (auto* name = std::get_if<NameRecord>(&arrival.record)) {
-    book_.append(std::move(name->label), nullptr);
-    once_collected_ = std::max(once_collected_, book_.last());
-  } else if (const auto* skip = std::get_if<CheckpointRecord>(&arrival.record)) {
-    const Checkpoint& checkpoint = skip->checkpoint;
-    const Head head{book_.peer(), context_.books->owner(), checkpoint.seq, checkpoint.links[0]};
-    if (checkpoint.seq <= book_.last()) return false;
-    if (!head.signed_by(context_.map->enrolment(context_.credentials.self), skip->signature)) return false;
-    book_.rebase(checkpoint);
-  } else {
-    once_collected_ = std::get<CollectedRecord>(arrival.record).through;
+    stats_.received_bytes += book_.chain().at(seq).label.bytes;
   }
-  book_.collect(std::min(once_collected_, book_.last()), context_.clock());
-  commit_timer_.set_within(0us);
-  return true;
+}
+
+void Receiver::apply_collected_ahead() {
+  if (!link_ || link_->position_round == 0 || forked()) return;
+  book_.collect(std::min(book_.collected_ahead(), book_.last()), context_.clock());
+  if (book_.collected_ahead() <= book_.last()) book_.set_collected_ahead(0);
+}
+
+void Receiver::abort(const std::string& cause) {
+  if (!link_ || std::exchange(link_->aborted, true)) return;
+  ++stats_.refused_streams;
+  stats_.problem = cause;
+  context_.on_event({Event::Level::kError, "stream_refused", book_.peer(), cause});
+  link_->reader.stop();
+  link_->head_questions.clear();
+  answerer_.clear();
+  link_->channel.abort(cause);
 }
 
 void Receiver::commit(Duration patience) {
   if (commit_timer_.armed()) patience = {};
+  settle();
+  apply_collected_ahead();
   commit_timer_.cancel();
   context_.store->when_durable(
-      [this, seq = book_.last(), collected = book_.collected()] {
-        if (!context_.failed()) publish(seq, collected);
+      [this, seq = book_.last(), collected = book_.collected(), ahead = book_.collected_ahead()] {
+        if (context_.failed()) return;
+        durable_collected_ahead_ = ahead;
+        publish(seq, collected);
       },
       patience);
 }
 
 void Receiver::publish(uint64_t seq, uint64_t collected) {
-  if (seq == durable_ && collected == durable_collected_) return;
+  if (seq <= durable_ && collected <= durable_collected_) return;
   status_is_urgent_ |= seq > durable_;
   durable_ = seq;
   durable_collected_ = collected;
@@ -78,85 +155,129 @@ void Receiver::publish(uint64_t seq, uint64_t collected) {
   notice_change();
 }
 
+const Progress& Receiver::progress() {
+  Progress next = progress_.value_or(Progress{});
+  if (!progress_ || next.seq != durable_) {
+    next.seq = durable_;
+    const SignedHead* head = book_.newest_head(durable_);
+    const bool is_usable = head != nullptr && head->seq == durable_ &&
+                           (durable_ > other_keys_through_ ||
+                            notary_.is_current(Claim::kStored, book_.chain().head(durable_), head->stored));
+    next.stored = is_usable ? head->stored : notary_.sign(Claim::kStored, durable_);
+    // So that this bank's own proofs outlast the revocation of its old key.
+    if (!is_usable && head != nullptr && head->seq == book_.last()) book_.add_head({durable_, next.stored, head->sent});
+  }
+  if (next.mark.seq != durable_collected_) {
+    next.mark = {durable_collected_, notary_.sign(Claim::kCollected, durable_collected_)};
+    link_->mark_repeats = kMarkRepeats;
+  }
+  next.largest_batch = std::min(largest_batch(context_, Side::kInbox), kMaxBatchBytes);
+  next.full = full();
+  next.cursor = cursor_.seq > durable_ ? cursor_ : Cursor{};
+  return progress_.emplace(next);
+}
+
 void Receiver::send_status() {
-  // A checkpoint that is not yet synced has passed this head, and its own status will follow.
-  if (channel_ == nullptr || durable_ < book_.chain().base().seq) return;
-  channel_->set_status(encode(progress()), std::exchange(status_is_urgent_, false));
+  if (!link_ || link_->aborted || !can_sign()) return;
+  Progress status = progress();
+  if (link_->mark_repeats == 0) status.mark = {};
+  if (link_->mark_repeats > 0 && status_is_urgent_) --link_->mark_repeats;
+  link_->channel.set_status(encode(status, link_->epoch), std::exchange(status_is_urgent_, false));
+}
+
+bool Receiver::caught_up() const {
+  if (context_.displaced) return false;
+  // A full inbox cannot catch up until its bank collects, and a bank may collect only once it has read to the end.
+  const bool has_all_it_can = full() && position_ && !forked() && durable_ >= position_->receipted_at_most;
+  return has_all_ || has_all_it_can;
+}
+
+uint64_t Receiver::once_released() const {
+  return went_back_ && position_ && !forked() ? std::max(position_->receipted, position_->offered) : 0;
 }
 
 void Receiver::notice_change() {
-  caught_up_ |= position_ && !position_->forked && durable_ >= position_->last;
+  has_all_ |= position_ && !position_->forked && durable_ >= position_->last;
   on_change_();
 }
 
-crypto::Signature Receiver::sign(uint64_t seq) const {
-  const Head head{book_.peer(), context_.books->owner(), seq, book_.chain().link(seq)};
-  return head.sign(context_.credentials.current(*context_.map));
-}
-
-Progress Receiver::progress() const {
-  return {.seq = durable_, .collected = durable_collected_, .signature = sign(durable_)};
-}
-
 void Receiver::on_question(ByteView bytes, std::function<void(Bytes)> answer) {
+  if (!link_ || link_->aborted) return;
   const std::optional<Question> question = decode_question(bytes);
-  if (!question) return;
-  if (const auto* position = std::get_if<Position>(&*question)) {
-    answer({});
-    take_position(*position);
-  } else if (const auto* wanted = std::get_if<BytesQuestion>(&*question)) {
-    fetch(*wanted, std::move(answer));
-  } else {
-    // What an earlier channel left is synced first, so that the head is final until this channel's stream begins.
-    commit();
-    context_.store->when_durable([this, question = *question, answer = std::move(answer)] {
-      if (context_.failed() || durable_ < book_.chain().base().seq) return;
-      const auto* range = std::get_if<NamesQuestion>(&question);
-      answer(range != nullptr ? encode(names(*range)) : encode(HeadAnswer{progress(), book_.chain().link(durable_)}));
-    });
-  }
+  if (!question) return abort("a question came that this release cannot read");
+  std::visit(Overloaded{[&](const HeadQuestion&) {
+                          if (link_->head_questions.size() >= kMostHeadQuestions) return;
+                          link_->head_questions.push_back(std::move(answer));
+                          if (!link_->answering_heads) answer_heads();
+                        },
+                        [&](const Position& position) {
+                          answer({});
+                          take_position(position);
+                        },
+                        [&](const Recall& recall) {
+                          answer({});
+                          answerer_.take_recall(recall);
+                        },
+                        [&](const auto& wanted) { answerer_.ask(wanted, std::move(answer)); }},
+             *question);
 }
 
-void Receiver::take_position(const Position& position) {
-  if (position.round <= position_round_) return;
-  position_round_ = position.round;
-  position_ = position;
-  notice_change();
+void Receiver::answer_heads() {
+  link_->answering_heads = !link_->head_questions.empty();
+  if (!link_->answering_heads) return;
+  // What an earlier channel left is synced first, so that the head is final until this channel's stream begins.
+  commit();
+  context_.store->when_durable(link_->lifetime.guard([this, count = link_->head_questions.size()] {
+    if (context_.failed() || link_->aborted) return;
+    if (can_sign()) {
+      const Bytes answer = encode(head_answer());
+      auto& questions = link_->head_questions;
+      for (const auto& give : std::span(questions).first(count)) give(answer);
+      questions.erase(questions.begin(), questions.begin() + count);
+    }
+    answer_heads();
+  }));
 }
 
-NamesAnswer Receiver::names(const NamesQuestion& question) const {
-  constexpr size_t kLabelBytesBesideId = 40;
-  const Chain& chain = book_.chain();
-  uint64_t seq = std::clamp(question.after, chain.base().seq, durable_);
-  NamesAnswer answer{.start = chain.checkpoint(seq), .signature = sign(seq)};
-  for (size_t bytes = kMaxRecordBytes; seq < std::min(question.through, durable_);) {
-    const Label& label = chain.at(++seq).label;
-    bytes += label.id.size() + kLabelBytesBesideId;
-    if (bytes > protocol::kMaxAnswerBytes) break;
-    answer.labels.push_back(label);
+HeadAnswer Receiver::head_answer() {
+  HeadAnswer answer{.epoch = link_->epoch,
+                    .progress = progress(),
+                    .head = book_.chain().head(durable_),
+                    .most_run_weight = StreamReader::most_run_weight(context_.options)};
+  if (const SignedHead* head = book_.newest_head(durable_); head != nullptr && head->seq == durable_) {
+    answer.sent = head->sent;
   }
+  if (const std::optional<Book::Part>& part = book_.part()) answer.part = {part->check, part->chunks};
+  answer.collected_ahead = std::max(book_.collected_ahead(), once_released());
   return answer;
 }
 
-void Receiver::fetch(const BytesQuestion& question, std::function<void(Bytes)> answer) {
-  const store::PayloadPtr payload =
-      question.seq <= durable_ && book_.chain().has(question.seq) ? book_.chain().at(question.seq).payload : nullptr;
-  const uint64_t offset = question.piece * kFetchBytes;
-  if (!payload || offset >= book_.chain().at(question.seq).label.bytes) return answer({});
-  context_.store->read(payload, offset / store::kChunkBytes, [offset, answer = std::move(answer)](store::Pieces chunk) {
-    if (chunk.empty()) return;
-    const Buffer rest = flatten(chunk).slice(offset % store::kChunkBytes);
-    answer(to_bytes(rest.view().first(std::min(rest.size(), kFetchBytes))));
-  });
+void Receiver::take_position(const Position& position) {
+  if (position.round <= link_->position_round) return;
+  link_->position_round = position.round;
+  position_ = position;
+  went_back_ |= position.receipted > link_->last_at_open;
+  if (book_.collected_ahead() > 0 && !position.forked) {
+    // If the sender has lost those batches too, others will take their numbers.
+    book_.set_collected_ahead(std::min(book_.collected_ahead(), std::max(position.receipted, position.offered)));
+    commit_timer_.set_within(0us);
+  }
+  notice_change();
 }
 
 InboxStats Receiver::stats() const {
   InboxStats stats = stats_;
   stats.catching_up = !caught_up();
   stats.forked = forked();
+  stats.full = full();
   stats.last_seq = durable_;
-  stats.collected_seq = durable_collected_;
+  stats.collected_seq = std::max(durable_collected_, durable_collected_ahead_);
   stats.stored_bytes = book_.bytes().used();
+  if (standing_ == Standing::kStranger) stats.problem = stranger_cause(book_.peer());
+  if (standing_ == Standing::kRemoved && stats.catching_up) {
+    stats.problem = "the session has left the map, so this gateway cannot learn whether its disk has all that was sent";
+  }
+  if (stats.full) stats.problem = "the inbox has no room for the next batch. Collect batches, or give it more space";
   return stats;
 }
 

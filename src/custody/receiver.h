@@ -1,11 +1,12 @@
 #pragma once
 
+#include "custody/answerer.h"
 #include "custody/stream_reader.h"
 
 namespace relaymesh::custody {
 
-/// The receiving side of one session, towards its sender: adds what arrives to the book, signs what is synced,
-/// and answers questions.
+/// The receiving side of one session, towards its sender: adds what arrives signed to the book, signs for what is
+/// synced, and answers questions.
 class Receiver : public protocol::StreamSink {
  public:
   /// `on_change` follows every change that a reader may be waiting for.
@@ -16,47 +17,91 @@ class Receiver : public protocol::StreamSink {
   void on_data(Buffer bytes) override;
   void on_question(ByteView question, std::function<void(Bytes)> answer) override;
 
+  /// Follows every new map or key.
+  void set_standing(Standing standing);
+
   /// Batches through this one are synced, and may be released.
   [[nodiscard]] uint64_t durable() const { return durable_; }
   /// Whether all that the sender had when this gateway first heard from it is here.
-  [[nodiscard]] bool caught_up() const { return caught_up_ && !context_.displaced; }
+  [[nodiscard]] bool has_all() const { return has_all_ && !context_.displaced; }
+  /// Whether it may say that there is nothing newer: it has all, or all with a receipt and can take no more.
+  [[nodiscard]] bool caught_up() const;
   [[nodiscard]] bool forked() const { return position_ && position_->forked; }
+  /// If this disk is known to have lost batches, the last that the bank can have read before. Otherwise zero.
+  [[nodiscard]] uint64_t once_released() const;
+  [[nodiscard]] const Notary& notary() const { return notary_; }
   [[nodiscard]] InboxStats stats() const;
 
   /// Syncs the book's changes, and tells the sender. `patience` is the store's.
   void commit(Duration patience = {});
-  /// Looks whether a full inbox has room again.
+  /// Has the sender check it, which may show that this disk went back.
+  void note_cursor(const Cursor& cursor);
+  void retry_if_full();
   void tick();
 
  private:
-  bool accept(StreamReader::Arrival arrival);
+  [[nodiscard]] bool full() const { return link_ && link_->reader.full(); }
+  void on_taken(const Status& taken);
+  void settle();
+  /// Marks the batches that the bank collected before they came again, once the sender has said that they are those.
+  void apply_collected_ahead();
+  void abort(const std::string& cause);
   void publish(uint64_t seq, uint64_t collected);
+  /// False while the book has skipped or forgotten past what is synced. A commit will follow.
+  [[nodiscard]] bool can_sign() const { return durable_collected_ >= book_.chain().base().seq; }
+  const Progress& progress();
   void send_status();
+  void answer_heads();
+  [[nodiscard]] HeadAnswer head_answer();
   void take_position(const Position& position);
   void notice_change();
-  [[nodiscard]] crypto::Signature sign(uint64_t seq) const;
-  [[nodiscard]] Progress progress() const;
-  [[nodiscard]] NamesAnswer names(const NamesQuestion& question) const;
-  void fetch(const BytesQuestion& question, std::function<void(Bytes)> answer);
 
   Context& context_;
   Book& book_;
   Task on_change_;
+  Notary notary_;
   InboxStats stats_;
+  Standing standing_ = Standing::kOpen;
 
   uint64_t durable_;
   uint64_t durable_collected_;
-  bool caught_up_ = false;
+  uint64_t durable_collected_ahead_;
+  bool has_all_ = false;
+  bool went_back_ = false;
+  bool was_full_ = false;
   std::optional<Position> position_;
+  Cursor cursor_;
+  Answerer answerer_;
+  Instant last_data_at_;
 
-  // These last as long as the channel.
-  protocol::ReceiveChannel* channel_ = nullptr;
-  std::optional<StreamReader> reader_;
-  uint64_t position_round_ = 0;
-  uint64_t once_collected_ = 0;
+  /// As last signed, with `signing_key_`.
+  std::optional<Progress> progress_;
+  crypto::PublicKey signing_key_;
+  /// The book's heads through this one may be signed with another key.
+  uint64_t other_keys_through_;
 
-  // Each gathers what happens in one turn of the loop, so that a group costs one signature.
+  /// All that lasts only as long as one channel.
+  struct Link {
+    Link(Receiver& receiver, protocol::ReceiveChannel& channel);
+
+    protocol::ReceiveChannel& channel;
+    Epoch epoch;
+    uint64_t last_at_open;
+    Tail tail;
+    StreamReader reader;
+    uint64_t position_round = 0;
+    std::vector<std::function<void(Bytes)>> head_questions;
+    /// How many more urgent statuses should carry the mark, since any one may be skipped.
+    int mark_repeats = 0;
+    bool answering_heads = false;
+    bool aborted = false;
+    Lifetime lifetime;
+  };
+  std::unique_ptr<Link> link_;
+
+  // Each gathers what happens in a moment, so that it costs one signature.
   Timer commit_timer_;
+  Instant settled_at_;
   Timer status_timer_;
   bool status_is_urgent_ = false;
 };

@@ -4,85 +4,110 @@ namespace relaymesh::custody {
 namespace {
 
 constexpr uint64_t kNamesInQuestion = 400;
+constexpr size_t kMostCheckpointBytes = sizeof(Checkpoint) + 32;
+constexpr size_t kMostLabelBytes = 2 * kMaxIdBytes + 64;
 constexpr size_t kMostOpenQuestions = 12;
+constexpr size_t kMostWaitingPages = 4 * kMostOpenQuestions;
+/// A fork lists no more than this of the batches that were collected.
+constexpr uint64_t kMostCollectedInDoubt = 100'000;
 
-std::optional<uint64_t> last_agreement(const Chain& a, const Chain& b) {
-  std::optional<uint64_t> agreed;
-  const uint64_t last = std::min(a.last(), b.last());
-  for (uint64_t seq = std::max(a.base().seq, b.base().seq); seq <= last && a.link(seq) == b.link(seq); ++seq) {
-    agreed = seq;
+std::optional<uint64_t> last_agreement(const History& a, const History& b) {
+  uint64_t agreed = std::max(a.base().seq, b.base().seq);
+  uint64_t end = std::min(a.last(), b.last()) + 1;
+  if (agreed >= end || a.link(agreed) != b.link(agreed)) return std::nullopt;
+  // Each link stands for all before it.
+  while (end - agreed > 1) {
+    const uint64_t middle = agreed + (end - agreed) / 2;
+    (a.link(middle) == b.link(middle) ? agreed : end) = middle;
   }
   return agreed;
 }
 
 }  // namespace
 
-NameSurvey::NameSurvey(protocol::SendChannel& channel, uint64_t after, uint64_t through,
-                       std::function<void(TheirChain)> done)
-    : channel_(channel), through_(through), done_(std::move(done)) {
+NameSurvey::NameSurvey(Context& context, protocol::SendChannel& channel, const Range& range,
+                       std::function<void(std::optional<History>)> done)
+    : shelf_(context.books->shelf()),
+      channel_(channel),
+      range_(range),
+      done_(std::move(done)),
+      archiver_(context, [this] { advance(); }) {
   // One question alone at first, since its answer may show that most of the range is forgotten.
-  ask({.after = after, .through = std::min(through, after + kNamesInQuestion)});
+  ask({.after = range.after, .through = std::min(range.through, range.after + kNamesInQuestion)});
 }
 
 void NameSurvey::ask(const NamesQuestion& question) {
-  ++open_questions_;
+  open_questions_.insert(question.after);
   asked_through_ = std::max(asked_through_, question.through);
-  channel_.ask(encode(question), lifetime_.guard([this, question](ByteView answer) {
-    if (std::optional<NamesAnswer> page = decode_names_answer(answer)) take_page(question, std::move(*page));
+  const size_t answer_bytes =
+      std::min(kMostCheckpointBytes + std::min(question.through - question.after, kNamesInQuestion) * kMostLabelBytes,
+               protocol::kMaxAnswerBytes);
+  channel_.ask(encode(question), answer_bytes, lifetime_.guard([this, question](ByteView answer) {
+    std::optional<NamesAnswer> page = decode_names_answer(answer);
+    const bool is_in_range = page && page->start.seq >= question.after && page->start.seq <= range_.through &&
+                             (page->labels.empty() || page->start.seq + page->labels.size() <= question.through);
+    is_in_range ? take_page(question, std::move(*page)) : finish(std::nullopt);
   }));
 }
 
 void NameSurvey::take_page(const NamesQuestion& question, NamesAnswer page) {
-  --open_questions_;
+  open_questions_.erase(open_questions_.find(question.after));
   const uint64_t end = page.start.seq + page.labels.size();
   if (end < question.through && !page.labels.empty()) ask({.after = end, .through = question.through});
   asked_through_ = std::max(asked_through_, end);
   pages_.emplace(page.start.seq, std::move(page));
-  while (open_questions_ < kMostOpenQuestions && asked_through_ < through_) {
-    ask({.after = asked_through_, .through = std::min(through_, asked_through_ + kNamesInQuestion)});
+  advance();
+}
+
+void NameSurvey::advance() {
+  while (!pages_.empty() && (open_questions_.empty() || pages_.begin()->first < *open_questions_.begin())) {
+    NamesAnswer page = std::move(pages_.extract(pages_.begin()).mapped());
+    // The receiver may have forgotten more while it was being asked.
+    if (!theirs_ || page.start.seq > theirs_->last()) theirs_.emplace(shelf_, page.start);
+    for (size_t i = theirs_->last() - page.start.seq; i < page.labels.size(); ++i)
+      theirs_->append(std::move(page.labels[i]));
   }
-  if (open_questions_ > 0) return;
+  if (open_questions_.empty() && asked_through_ >= range_.through) return finish(std::exchange(theirs_, std::nullopt));
+  if (theirs_) archiver_.tend(*theirs_, range_.collected);
+  if (theirs_ && archiver_.is_behind(*theirs_, range_.collected)) return;
+  while (open_questions_.size() < kMostOpenQuestions && pages_.size() < kMostWaitingPages &&
+         asked_through_ < range_.through) {
+    ask({.after = asked_through_, .through = std::min(range_.through, asked_through_ + kNamesInQuestion)});
+  }
+}
+
+void NameSurvey::finish(std::optional<History> theirs) {
+  lifetime_.renew();
+  if (theirs) theirs->drop_drafts();
   const auto done = done_;
-  done(assemble());
+  done(std::move(theirs));
 }
 
-TheirChain NameSurvey::assemble() {
-  const NamesAnswer& first = pages_.begin()->second;
-  TheirChain theirs{Chain(first.start), first.signature};
-  for (auto& [seq, page] : pages_) {
-    // The receiver forgot more while it was being asked.
-    if (seq > theirs.chain.last()) theirs = {Chain(page.start), page.signature};
-    for (size_t i = theirs.chain.last() - seq; i < page.labels.size(); ++i)
-      theirs.chain.append(std::move(page.labels[i]));
-  }
-  return theirs;
-}
-
-Reconciliation::Reconciliation(const Book& ours, const TheirChain& theirs)
-    : ours_(ours), theirs_(theirs), agreed_(last_agreement(ours.chain(), theirs.chain)) {
-  const Chain& their = theirs.chain;
+Reconciliation::Reconciliation(const Book& ours, History& their)
+    : ours_(ours), theirs_(their), agreed_(last_agreement(ours.chain(), their)) {
   diverged_ = agreed_ ? *agreed_ < ours.receipted() : their.base().seq <= ours.receipted();
-
-  std::unordered_map<std::string_view, uint64_t> their_seqs;
-  for (uint64_t seq = agreed_.value_or(their.base().seq) + 1; seq <= their.last(); ++seq) {
-    their_seqs[their.at(seq).label.id] = seq;
-  }
-  const uint64_t settled = agreed_.value_or(diverged_ ? ours.chain().base().seq : ours.receipted());
+  const uint64_t settled = std::max(agreed_.value_or(diverged_ ? ours.chain().base().seq : ours.receipted()),
+                                    ours.collected() - std::min(ours.collected(), kMostCollectedInDoubt));
   for (uint64_t seq = settled + 1; seq <= ours.last(); ++seq) {
-    const Entry& entry = ours.chain().at(seq);
-    const auto named = their_seqs.find(entry.label.id);
-    if (named != their_seqs.end() && their.at(named->second).label == entry.label) {
-      delivered_[named->second] = entry.payload;
+    const Entry entry = ours.chain().at(seq);
+    std::optional<uint64_t> named = their.find(entry.label.id);
+    if (named <= agreed_) named.reset();
+    if (named && their.at(*named).label == entry.label) {
+      delivered_[*named] = entry.payload;
       continue;
     }
-    const bool can_resend = entry.payload && named == their_seqs.end();
+    const bool can_resend = entry.payload && !named;
     // With no agreement, it may be among the batches whose names the receiver has forgotten.
     leftovers_.push_back({.seq = seq, .in_doubt = diverged_ || !agreed_ || !can_resend, .can_resend = can_resend});
   }
 }
 
+void Reconciliation::doubt_all() {
+  for (Leftover& leftover : leftovers_) leftover.in_doubt = true;
+}
+
 std::optional<Fork> Reconciliation::fork() const {
-  Fork fork{.agreed_seq = agreed_.value_or(diverged_ ? 0 : ours_.receipted()), .receiver_seq = theirs_.chain.last()};
+  Fork fork{.agreed_seq = agreed_.value_or(diverged_ ? 0 : ours_.receipted()), .receiver_seq = theirs_.last()};
   for (const Leftover& leftover : leftovers_) {
     if (!leftover.in_doubt) continue;
     fork.in_doubt.push_back({.batch = ours_.chain().info(leftover.seq),
@@ -90,7 +115,7 @@ std::optional<Fork> Reconciliation::fork() const {
                              .can_resend = leftover.can_resend});
   }
   if (!diverged_ && fork.in_doubt.empty()) return std::nullopt;
-  if (diverged_ && agreed_ == theirs_.chain.last()) {
+  if (diverged_ && agreed_ == theirs_.last()) {
     fork.reason = "the receiver has lost batches that have receipts, and their bytes are not here either";
   } else if (diverged_) {
     fork.reason = "the receiver's chain contradicts receipts that this gateway holds";
@@ -106,23 +131,29 @@ uint64_t Reconciliation::adopt(Book& ours, const store::Store& store, const std:
   std::vector<Entry> renumbered;
   for (const Leftover& leftover : leftovers_) {
     const Entry& entry = ours.chain().at(leftover.seq);
-    if (!leftover.in_doubt || resend.contains(entry.label.id)) renumbered.push_back(entry);
+    if (!leftover.in_doubt || (leftover.can_resend && resend.contains(entry.label.id))) renumbered.push_back(entry);
   }
-  const Chain& their = theirs_.chain;
-  if (agreed_) {
-    ours.truncate(*agreed_);
-  } else {
-    ours.rebase(their.base());
-    ours.add_head({their.base().seq, theirs_.base_signature});
-  }
-  while (ours.last() < their.last()) {
-    const uint64_t seq = ours.last() + 1;
-    const Label& label = their.at(seq).label;
+  const uint64_t agreed = agreed_.value_or(0);
+  const uint64_t last = theirs_.last();
+  const auto bytes_of = [&](uint64_t seq, const Label& label) -> store::PayloadPtr {
     const auto kept = delivered_.find(seq);
-    ours.append(label, label.bytes == 0 ? store.new_payload() : kept != delivered_.end() ? kept->second : nullptr);
+    return label.bytes == 0 ? store.new_payload() : kept != delivered_.end() ? kept->second : nullptr;
+  };
+  if (!replaces()) {
+    ours.truncate(ours.chain().checkpoint(agreed));
+    while (ours.last() < last) {
+      const Label& label = theirs_.at(ours.last() + 1).label;
+      ours.append(label, bytes_of(ours.last() + 1, label));
+    }
+  } else {
+    for (uint64_t seq = theirs_.archived() + 1; seq <= last; ++seq) {
+      const bool is_ours = seq <= agreed && ours.chain().has(seq);
+      theirs_.attach(seq, is_ours ? ours.chain().at(seq).payload : bytes_of(seq, theirs_.at(seq).label));
+    }
+    ours.replace(std::move(theirs_));
   }
   for (Entry& entry : renumbered) ours.append(std::move(entry.label), std::move(entry.payload));
-  return agreed_.value_or(0);
+  return agreed;
 }
 
 }  // namespace relaymesh::custody

@@ -2,7 +2,7 @@
 
 #include <set>
 
-#include "custody/context.h"
+#include "custody/archiver.h"
 #include "custody/messages.h"
 #include "protocol/channel.h"
 
@@ -10,44 +10,59 @@
 
 namespace relaymesh::custody {
 
-/// The receiver's chain, without bytes.
-struct TheirChain {
-  Chain chain;
-  crypto::Signature base_signature{};
-};
+/// An outbox that is further behind than this takes the receiver's history in place of its own, and does not copy it.
+inline constexpr uint64_t kMostNamesToCopy = 65'536;
 
-/// Asks the receiver for its names in (after, through], many pages at a time.
+/// Asks the receiver for its names in (after, through], many pages at a time. It archives those that are collected.
 class NameSurvey {
  public:
-  /// `done` may destroy the survey.
-  NameSurvey(protocol::SendChannel& channel, uint64_t after, uint64_t through, std::function<void(TheirChain)> done);
+  struct Range {
+    uint64_t after = 0;
+    uint64_t collected = 0;
+    uint64_t through = 0;
+  };
+
+  /// `done` gets the receiver's chain without bytes, or nothing if an answer was not to the question. It may destroy
+  /// the survey.
+  NameSurvey(Context& context, protocol::SendChannel& channel, const Range& range,
+             std::function<void(std::optional<History>)> done);
 
  private:
   void ask(const NamesQuestion& question);
   void take_page(const NamesQuestion& question, NamesAnswer page);
-  TheirChain assemble();
+  void advance();
+  void finish(std::optional<History> theirs);
 
+  Shelf& shelf_;
   protocol::SendChannel& channel_;
-  uint64_t through_;
-  std::function<void(TheirChain)> done_;
+  Range range_;
+  std::function<void(std::optional<History>)> done_;
   uint64_t asked_through_ = 0;
-  size_t open_questions_ = 0;
+  /// By where each starts.
+  std::multiset<uint64_t> open_questions_;
+  /// Those that have overtaken another.
   std::multimap<uint64_t, NamesAnswer> pages_;
+  std::optional<History> theirs_;
+  Archiver archiver_;
   Lifetime lifetime_;
 };
 
 /// Sorts the outbox's batches by what the receiver's chain says of them. Neither may change while this lives.
 class Reconciliation {
  public:
-  Reconciliation(const Book& ours, const TheirChain& theirs);
+  Reconciliation(const Book& ours, History& theirs);
 
   /// Whether the receiver's chain leaves out or contradicts a batch that has a receipt.
   [[nodiscard]] bool diverged() const { return diverged_; }
+  /// For a chain that this bank did not sign: none of the batches that it lacks is sent again unasked.
+  void doubt_all();
   /// Nothing if the outbox can follow the receiver with no decision by an operator.
   [[nodiscard]] std::optional<Fork> fork() const;
 
+  /// Whether `adopt` takes the receiver's history in place of the outbox's, and does not copy from it.
+  [[nodiscard]] bool replaces() const { return !agreed_ || theirs_.last() - *agreed_ > kMostNamesToCopy; }
   /// Rewrites the outbox as the receiver's chain, followed by the batches that are not in doubt and those that
-  /// `resend` names. Returns the last number that kept its meaning.
+  /// `resend` names. It may use up the receiver's history. Returns the last number that kept its meaning.
   uint64_t adopt(Book& ours, const store::Store& store, const std::set<std::string>& resend) const;
 
  private:
@@ -59,7 +74,7 @@ class Reconciliation {
   };
 
   const Book& ours_;
-  const TheirChain& theirs_;
+  History& theirs_;
   /// The last number at which the chains are the same, if they overlap at one.
   std::optional<uint64_t> agreed_;
   bool diverged_ = false;

@@ -1,149 +1,246 @@
 #include "custody/sender.h"
 
-#include "custody/signed_head.h"
-
 namespace relaymesh::custody {
 namespace {
 
 /// News of a collection may be lost, and a quiet session would then never start its retention.
 constexpr Duration kFirstPollInterval = 10s;
 constexpr Duration kLongestPollInterval = 1h;
+constexpr Duration kLongestRefresh = 2s;
+/// A session that has had no receipt for this long loses little by a sync before its next.
+constexpr Duration kStandstill = 1s;
 
 }  // namespace
 
-Sender::Sender(Context& context, Book& book, NodeId to, std::function<void(uint64_t)> on_news)
+Sender::Sender(Context& context, Book& book, std::function<void(uint64_t)> on_news)
     : context_(context),
       book_(book),
-      to_(to),
       on_news_(std::move(on_news)),
+      notary_(context, book),
+      signing_key_(notary_.public_key()),
       durable_(book.last()),
-      send_timer_(context.runtime, [this] { send(); }) {}
+      offered_(book.last()),
+      maybe_receipted_(book.knows_receipts() ? 0 : book.last()),
+      moved_at_(context.runtime.now()),
+      send_timer_(context.runtime, [this] { send(); }),
+      awaiting_poll_(context.runtime) {}
 
 void Sender::on_open(protocol::SendChannel& channel) {
-  link_.reset(new Link{.channel = channel});
-  ask_head([this](const HeadAnswer& head) { compare(head); });
+  link_.reset(new Link{.channel = channel, .offered_before = offered_, .poll_interval = kFirstPollInterval});
+  if (standing_ == Standing::kStranger) return abort(stranger_cause(book_.peer()));
+  ask_head([this](const HeadAnswer& head) {
+    link_->head = head;
+    link_->has_head = true;
+    offer(head.progress);
+    if (!link_->early_status.empty()) on_status(std::exchange(link_->early_status, {}));
+    if (!link_->aborted) compare();
+  });
 }
 
-void Sender::on_close() { link_.reset(); }
+void Sender::on_close() {
+  const std::optional<Resolution> unfinished = link_ ? std::move(link_->resolution) : std::nullopt;
+  link_.reset();
+  if (unfinished) unfinished->reply(context_.refuse_catching_up(book_.peer()));
+}
+
+void Sender::abort(const std::string& cause) {
+  if (!link_ || std::exchange(link_->aborted, true)) return;
+  stats_.problem = cause;
+  context_.on_event({Event::Level::kError, "stream_aborted", book_.peer(), cause});
+  link_->channel.abort(cause);
+  if (const std::optional<Resolution> unfinished = std::exchange(link_->resolution, std::nullopt)) {
+    unfinished->reply(refuse(Refusal::Code::kCatchingUp, "the fork cannot be resolved: {}", cause));
+  }
+}
 
 void Sender::on_room() {
-  if (link_ && link_->writer) link_->writer->pump();
+  if (is_streaming()) link_->writer->pump();
 }
 
 void Sender::on_status(ByteView status) {
-  if (const std::optional<Progress> progress = decode_progress(status)) offer(*progress);
+  if (!link_ || link_->aborted) return;
+  if (!link_->has_head) {
+    link_->early_status = to_bytes(status);
+    return;
+  }
+  const std::optional<Progress> progress = decode_progress(status, link_->head.epoch);
+  progress ? offer(*progress) : abort("the receiver sent a status that this release cannot read");
+}
+
+void Sender::set_standing(Standing standing) {
+  standing_ = standing;
+  if (standing == Standing::kStranger) {
+    abort(stranger_cause(book_.peer()));
+    if (link_) link_->writer.reset();
+  }
+  const bool has_new_key = signing_key_ != notary_.public_key();
+  signing_key_ = notary_.public_key();
+  if (is_streaming() && has_new_key && book_.last() > 0) {
+    // The receiver must hold a head under the new key before the old one is revoked.
+    link_->writer->sign_again();
+    send_timer_.set_within(0us);
+  }
+  if (link_) link_->checked = {};
+  take_progress();
+  on_news_(kMaxSeq);
 }
 
 void Sender::ask_head(std::function<void(const HeadAnswer&)> answered) {
-  link_->channel.ask(encode(HeadQuestion{}), [this, answered = std::move(answered)](ByteView answer) {
-    const std::optional<HeadAnswer> head = decode_head_answer(answer);
-    if (!head) return;
-    offer(head->progress);
-    answered(*head);
+  link_->channel.ask(encode(HeadQuestion{}), kMostHeadAnswerBytes,
+                     [this, answered = std::move(answered)](ByteView answer) {
+                       if (link_->aborted) return;
+                       const std::optional<HeadAnswer> head = decode_head_answer(answer);
+                       head ? answered(*head) : abort("the receiver gave a head that this release cannot read");
+                     });
+}
+
+bool Sender::may_have_news() const {
+  return is_streaming() && (book_.collected() < book_.last() || largest_batch_ < kMaxBatchBytes);
+}
+
+void Sender::refresh(Task task) {
+  // A question that is already on its way may have been answered before the news.
+  awaiting_poll_.add(polls_ + 1, context_.runtime.now() + kLongestRefresh, std::move(task));
+  if (!link_->polling) poll();
+}
+
+void Sender::poll() {
+  link_->polling = true;
+  ask_head([this, number = ++polls_](const HeadAnswer& head) {
+    link_->polling = false;
+    link_->next_poll = context_.runtime.now() + link_->poll_interval;
+    offer(head.progress);
+    awaiting_poll_.wake(0, number);
+    if (!awaiting_poll_.empty() && !link_->polling) poll();
   });
 }
 
 void Sender::offer(const Progress& progress) {
   Progress& newest = link_->progress;
-  if (progress.seq < newest.seq || progress.collected < newest.collected) return;
-  if (progress.seq > newest.seq || progress.collected > newest.collected || !link_->writer) {
+  if (progress.seq > newest.seq || progress.mark.seq > newest.mark.seq || !link_->writer) {
     link_->poll_interval = kFirstPollInterval;
     link_->next_poll = context_.runtime.now() + kFirstPollInterval;
   }
-  newest = progress;
+  if (progress.mark.seq >= std::max<uint64_t>(newest.mark.seq, 1)) newest.mark = progress.mark;
+  if (progress.seq >= newest.seq) {
+    newest.seq = progress.seq;
+    newest.stored = progress.stored;
+    newest.full = progress.full;
+    newest.cursor = progress.cursor;
+    largest_batch_ = progress.largest_batch;
+  }
+  if (fork_ && link_->round > 0 && !link_->survey && can_stream()) return start_stream();
   take_progress();
 }
 
 void Sender::take_progress() {
-  if (!link_ || !link_->writer) return;
-  const Progress progress = link_->progress;
+  if (!is_streaming()) return;
   const uint64_t pending_bytes = book_.pending_bytes();
-  if (progress.seq > book_.receipted() && progress.seq <= book_.last()) {
-    const Head head{context_.books->owner(), book_.peer(), progress.seq, book_.chain().link(progress.seq)};
-    if (head.signed_by(context_.map->enrolment(to_), progress.signature))
-      book_.add_head({progress.seq, progress.signature});
-  }
+  const Progress& progress = link_->progress;
+  if (std::exchange(link_->checked.stored, progress.stored) != progress.stored) take_stored(progress);
   stats_.receipted_bytes += pending_bytes - book_.pending_bytes();
-  book_.collect(std::min(progress.collected, book_.receipted()), context_.clock());
-  cross_off(0, book_.collected());
+  if (progress.mark.seq <= book_.receipted() && std::exchange(link_->checked.mark, progress.mark) != progress.mark) {
+    take_mark(progress.mark);
+  }
+  take_cursor(progress.cursor);
   await_status();
   on_news_(book_.receipted());
 }
 
-bool Sender::can_stream() const {
-  const uint64_t seq = link_->head.progress.seq;
-  const Chain& chain = book_.chain();
-  const bool on_our_chain = seq < chain.base().seq || (seq <= chain.last() && chain.link(seq) == link_->head.chain);
-  return on_our_chain && !book_.next_without_bytes(seq);
+void Sender::take_stored(const Progress& progress) {
+  const uint64_t seq = progress.seq;
+  if (seq < std::max<uint64_t>(book_.receipted(), 1) || seq > std::max(durable_, link_->head.head.seq)) return;
+  // A head that is signed again matters only if the one in the book no longer counts.
+  const SignedHead* newest = book_.newest_head();
+  if (newest != nullptr && newest->seq == seq && notary_.is_genuine(*newest)) return;
+  if (!notary_.is_genuine(Claim::kStored, book_.chain().head(seq), progress.stored)) {
+    stats_.problem = fmt::format("no key that the map lists for {} signed its head", book_.peer());
+    return;
+  }
+  if (hold_receipts()) return;
+  moved_at_ = context_.runtime.now();
+  auto& sent = link_->sent;
+  while (!sent.empty() && sent.front().first < seq) sent.pop_front();
+  const bool has_sent = !sent.empty() && sent.front().first == seq;
+  book_.add_head({seq, progress.stored, has_sent ? sent.front().second : notary_.sign(Claim::kSent, seq)});
+  if (has_sent) sent.pop_front();
+  stats_.problem.clear();
 }
 
-void Sender::compare(const HeadAnswer& head) {
-  link_->head = head;
-  if (can_stream()) return start_stream();
-  caught_up_ = false;
-  survey(head.progress.seq > book_.receipted() ? book_.receipted() : 0);
-}
-
-void Sender::survey(uint64_t after) {
-  link_->survey.emplace(link_->channel, after, link_->head.progress.seq, [this, after](TheirChain theirs) {
-    link_->survey.reset();
-    const bool is_sound =
-        theirs.chain.last() == link_->head.progress.seq && theirs.chain.link(theirs.chain.last()) == link_->head.chain;
-    if (is_sound) reconcile(std::move(theirs), after == 0);
+bool Sender::hold_receipts() {
+  if (!book_.knows_receipts()) return holds_receipts_;
+  book_.set_knows_receipts(false);
+  holds_receipts_ = true;
+  context_.store->when_durable([this] {
+    holds_receipts_ = context_.failed();
+    if (link_) link_->checked = {};
+    take_progress();
   });
+  return true;
 }
 
-void Sender::reconcile(TheirChain theirs, bool is_whole) {
-  if (can_stream()) return start_stream();
-  const Reconciliation reconciliation(book_, theirs);
-  if (reconciliation.diverged() && !is_whole) return survey(0);
-  fork_ = reconciliation.fork();
-  if (!fork_) return adopt(reconciliation, {});
-  link_->theirs = std::move(theirs);
+void Sender::take_cursor(const Cursor& cursor) {
+  const bool is_news = cursor.seq > std::max(link_->read_through, book_.receipted()) && cursor.seq <= book_.last();
+  if (!is_news || link_->open_positions > 0 || book_.chain().link(cursor.seq) != cursor.link) return;
+  link_->read_through = cursor.seq;
   tell_position();
-  on_news_(kMaxSeq);
 }
 
-Outcome<void> Sender::resolve(const std::set<std::string>& resend) {
-  using Code = Refusal::Code;
-  if (!fork_) return refuse(Code::kInvalid, "the session to {} has no fork to resolve", book_.peer());
-  if (!link_ || !link_->theirs || context_.displaced) return context_.refuse_catching_up(book_.peer());
-  const Reconciliation reconciliation(book_, *link_->theirs);
-  std::set<std::string> unmatched = resend;
-  const Fork fork = reconciliation.fork().value_or(Fork{});
-  for (const Doubt& doubt : fork.in_doubt) {
-    if (doubt.can_resend) unmatched.erase(doubt.batch.id);
-  }
-  if (!unmatched.empty()) {
-    return refuse(Code::kInvalid, "{:?} is not a batch in doubt that can be sent again", *unmatched.begin());
-  }
-  adopt(reconciliation, resend);
-  return {};
+void Sender::take_mark(const Mark& mark) {
+  if (mark.seq < std::max<uint64_t>(book_.collected(), 1)) return;
+  if (!notary_.is_genuine(Claim::kCollected, book_.chain().head(mark.seq), mark.collected)) return;
+  // Its record comes before any that lets go of bytes or names, so a disk never lacks both.
+  book_.set_mark(mark);
+  book_.collect(mark.seq, context_.clock());
+  cross_off(0, mark.seq);
 }
 
-void Sender::adopt(const Reconciliation& reconciliation, const std::set<std::string>& resend) {
-  durable_ = std::min(durable_, reconciliation.adopt(book_, *context_.store, resend));
-  numbering_.renew();
-  commit();
-  start_stream();
+Signed Sender::sign(uint64_t seq) {
+  offered_ = std::max(offered_, seq);
+  return link_->sent.emplace_back(seq, notary_.sign(Claim::kSent, seq)).second;
 }
 
 void Sender::start_stream() {
-  caught_up_ = true;
+  // A collection of batches that this disk has lost too would count for new ones under their numbers. So none is
+  // numbered until the receiver has taken it back for good.
+  caught_up_ = link_->head.collected_ahead <= book_.last();
   fork_.reset();
+  stats_.problem.clear();
   link_->theirs.reset();
+  const HeadAnswer& head = link_->head;
+  if (head.sent) link_->sent.emplace_back(head.head.seq, *head.sent);
+  const StreamWriter::Start start{head, book_.collected() > link_->progress.mark.seq && has_mark()};
+  StreamWriter& writer = link_->writer.emplace(
+      context_, book_, link_->channel, start, stats_, [this](uint64_t seq) { return sign(seq); },
+      [this](const std::string& cause) { abort(cause); });
+  if (head.head.seq > 0 && !(head.sent && notary_.is_current(Claim::kSent, head.head, *head.sent))) writer.sign_again();
+  writer.allow(durable_);
+  take_progress();
   list_missing();
   tell_position();
-  link_->writer.emplace(context_, book_, link_->channel, link_->head.progress, stats_).allow(durable_);
-  take_progress();
-  link_->fetcher.emplace(context_, book_, link_->channel,
-                         [this](uint64_t seq, store::PayloadPtr payload) { supply(seq, std::move(payload)); });
+  link_->fetcher.emplace(context_, book_, link_->channel, std::bind_front(&Sender::supply, this));
   on_news_(kMaxSeq);
 }
 
 void Sender::tell_position() {
-  const Position position{.round = ++link_->round, .last = book_.last(), .forked = fork_.has_value()};
-  link_->channel.ask(encode(position), [](ByteView) {});
+  const uint64_t receipted = std::max(book_.receipted(), link_->read_through);
+  const Position position{.round = ++link_->round,
+                          .last = book_.last(),
+                          .receipted = receipted,
+                          .receipted_at_most = std::max(receipted, maybe_receipted_),
+                          .offered = link_->offered_before,
+                          .forked = fork_.has_value()};
+  ++link_->open_positions;
+  link_->channel.ask(encode(position), 0, [this](ByteView) {
+    --link_->open_positions;
+    take_progress();
+    if (caught_up_ || !is_streaming() || link_->open_positions > 0) return;
+    // A head is answered only once all before it is synced.
+    ask_head([this](const HeadAnswer&) {
+      caught_up_ = true;
+      on_news_(kMaxSeq);
+    });
+  });
 }
 
 void Sender::append(Label label, store::PayloadPtr payload) {
@@ -153,12 +250,12 @@ void Sender::append(Label label, store::PayloadPtr payload) {
   commit();
 }
 
-void Sender::supply(uint64_t seq, store::PayloadPtr payload) {
-  context_.store->when_durable(numbering_.guard([this, seq, payload = std::move(payload)] {
+void Sender::supply(uint64_t seq, store::PayloadPtr payload, std::shared_ptr<Reservation> room) {
+  context_.store->when_durable(numbering_.guard([this, seq, payload = std::move(payload), room = std::move(room)] {
     if (context_.failed() || !book_.lacks_bytes(seq)) return;
     book_.attach(seq, payload);
     cross_off(seq, seq);
-    if (link_ && link_->theirs && can_stream()) start_stream();
+    if (link_ && !link_->aborted && link_->theirs && can_stream()) start_stream();
   }));
 }
 
@@ -193,7 +290,7 @@ void Sender::commit() {
 }
 
 void Sender::send() {
-  if (!link_ || !link_->writer) return;
+  if (!is_streaming()) return;
   link_->writer->allow(durable_);
   await_status();
 }
@@ -201,17 +298,20 @@ void Sender::send() {
 void Sender::await_status() { link_->channel.await_status(link_->progress.seq < durable_); }
 
 void Sender::tick() {
-  if (!link_ || !link_->fetcher) return;
-  link_->fetcher->advance();
-  if (book_.collected() >= book_.receipted() || context_.runtime.now() < link_->next_poll.value_or(Instant::max()))
-    return;
-  link_->next_poll.reset();
+  // So that even after both gateways restart, a full inbox can learn that it has every batch with a receipt.
+  const bool has_head_in_hand = link_ && link_->progress.seq > book_.receipted();
+  if (book_.receipted() >= book_.last() || has_head_in_hand) moved_at_ = context_.runtime.now();
+  if (context_.runtime.now() > moved_at_ + kStandstill && book_.receipted() >= maybe_receipted_)
+    book_.set_knows_receipts(true);
+  if (!link_ || link_->aborted || !link_->has_head) return;
+  if (link_->fetcher) {
+    link_->fetcher->advance();
+    link_->fetcher->recall();
+  }
+  const bool awaits_collection = link_->writer ? book_.collected() < book_.receipted() : forked();
+  if (!awaits_collection || link_->polling || context_.runtime.now() < link_->next_poll) return;
   link_->poll_interval = std::min(2 * link_->poll_interval, kLongestPollInterval);
-  ask_head([this](const HeadAnswer&) { link_->next_poll = context_.runtime.now() + link_->poll_interval; });
-}
-
-std::optional<Fork> Sender::fork() const {
-  return link_ && link_->theirs ? Reconciliation(book_, *link_->theirs).fork() : fork_;
+  poll();
 }
 
 OutboxStats Sender::stats() const {
@@ -221,8 +321,14 @@ OutboxStats Sender::stats() const {
   stats.last_seq = book_.last();
   stats.receipted_seq = book_.receipted();
   stats.collected_seq = book_.collected();
+  stats.forgotten_seq = book_.chain().base().seq;
+  stats.peer_full = link_ && link_->progress.full && book_.receipted() < book_.last();
   stats.pending_bytes = book_.pending_bytes();
   stats.stored_bytes = book_.bytes().used();
+  if (standing_ == Standing::kStranger) stats.problem = stranger_cause(book_.peer());
+  if (standing_ == Standing::kRemoved && stats.last_seq > stats.receipted_seq) {
+    stats.problem = "the session has left the map. Its pending batches are delivered if it returns";
+  }
   return stats;
 }
 

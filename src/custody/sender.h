@@ -3,47 +3,67 @@
 #include "custody/fetcher.h"
 #include "custody/reconciliation.h"
 #include "custody/stream_writer.h"
+#include "custody/waiters.h"
 
 namespace relaymesh::custody {
 
 /// The sending side of one session, towards its receiver. On each channel it first brings the book into agreement
-/// with the receiver's chain, then streams what is synced and records the signed heads.
+/// with the receiver's chain (sender_recovery.cc), then streams what is synced and records the signed heads.
 class Sender : public protocol::StreamSource {
  public:
   /// `on_news(seq)` follows a change for the batches through `seq`: a receipt, a new number, or a fork.
-  Sender(Context& context, Book& book, NodeId to, std::function<void(uint64_t seq)> on_news);
+  Sender(Context& context, Book& book, std::function<void(uint64_t seq)> on_news);
 
   void on_open(protocol::SendChannel& channel) override;
   void on_close() override;
   void on_room() override;
   void on_status(ByteView status) override;
 
+  /// Follows every new map or key.
+  void set_standing(Standing standing);
+  [[nodiscard]] Standing standing() const { return standing_; }
+
   /// Whether the book is known to be as new as the receiver's, so that a batch may be numbered.
   [[nodiscard]] bool caught_up() const { return caught_up_ && !context_.displaced; }
   [[nodiscard]] bool forked() const { return fork_.has_value(); }
   [[nodiscard]] std::optional<Fork> fork() const;
   [[nodiscard]] uint64_t durable() const { return durable_; }
+  /// That the receiver last said its disk could take.
+  [[nodiscard]] uint64_t largest_batch() const { return largest_batch_; }
+  [[nodiscard]] const Notary& notary() const { return notary_; }
   [[nodiscard]] OutboxStats stats() const;
 
   /// Numbers the batch, and sends it once it is synced.
   void append(Label label, store::PayloadPtr payload);
-  /// Gives back the bytes of an entry that lacks them, which may end a fork.
-  void supply(uint64_t seq, store::PayloadPtr payload);
-  Outcome<void> resolve(const std::set<std::string>& resend);
+  /// Gives back the bytes of an entry that lacks them, which may end a fork. `room` is kept until they count.
+  void supply(uint64_t seq, store::PayloadPtr payload, std::shared_ptr<Reservation> room = nullptr);
+  void resolve(std::set<std::string> resend, Reply<void> reply);
 
-  /// Records the newest head, if the map has a key for it.
-  void take_progress();
+  /// Whether the receiver could have collected more, or have more space, than it has said.
+  [[nodiscard]] bool may_have_news() const;
+  /// Asks it, and runs the task on its answer or after a short wait.
+  void refresh(Task task);
   void tick();
 
  private:
+  struct Resolution {
+    std::set<std::string> resend;
+    Reply<void> reply;
+  };
+
+  [[nodiscard]] bool is_streaming() const { return link_ && link_->writer && !link_->aborted; }
+  void abort(const std::string& cause);
   void ask_head(std::function<void(const HeadAnswer&)> answered);
+  void poll();
   void offer(const Progress& progress);
-  /// Whether the receiver's head is on this chain, and all that it lacks can be sent.
-  [[nodiscard]] bool can_stream() const;
-  void compare(const HeadAnswer& head);
-  void survey(uint64_t after);
-  void reconcile(TheirChain theirs, bool is_whole);
-  void adopt(const Reconciliation& reconciliation, const std::set<std::string>& resend);
+  /// Records the newest head and collection, if the map has a key for them.
+  void take_progress();
+  void take_stored(const Progress& progress);
+  /// Returns whether a new head must wait for a sync.
+  bool hold_receipts();
+  void take_cursor(const Cursor& cursor);
+  void take_mark(const Mark& mark);
+  Signed sign(uint64_t seq);
   void start_stream();
   void tell_position();
   void list_missing();
@@ -54,37 +74,81 @@ class Sender : public protocol::StreamSource {
   void send();
   void await_status();
 
+  /// Whether the book has the receiver's genuine signature of all that it counts as collected.
+  [[nodiscard]] bool has_mark() const;
+  [[nodiscard]] bool is_on_our_chain(const Head& head) const;
+  /// Why the receiver cannot be given the batches that it has lost and were collected, if it cannot.
+  [[nodiscard]] std::optional<std::string> obstacle_to_refill() const;
+  /// Whether the receiver's head is on this chain, and all that it lacks can be sent.
+  [[nodiscard]] bool can_stream() const;
+  void compare();
+  void survey(uint64_t after);
+  void reconcile(History theirs, bool is_whole);
+  void shed_and_reconcile(bool is_whole);
+  void stop_at(Fork fork);
+  [[nodiscard]] Fork fork_of_unsigned_head() const;
+  void finish_resolution(Reconciliation& reconciliation);
+  void adopt(const Reconciliation& reconciliation, const std::set<std::string>& resend);
+
   Context& context_;
   Book& book_;
-  NodeId to_;
   std::function<void(uint64_t)> on_news_;
+  Notary notary_;
+  crypto::PublicKey signing_key_;
   OutboxStats stats_;
+  Standing standing_ = Standing::kOpen;
 
   bool caught_up_ = false;
   /// The uncollected batches that only the receiver holds.
   std::set<uint64_t> missing_;
   std::optional<Fork> fork_;
   uint64_t durable_;
+  /// The last batch that may ever have been signed.
+  uint64_t offered_;
+  /// The last batch for which an earlier process may have given a receipt that the book lacks.
+  uint64_t maybe_receipted_;
+  Instant moved_at_;
+  /// Until the disk no longer says that the book knows every receipt.
+  bool holds_receipts_ = false;
+  uint64_t largest_batch_ = kMaxBatchBytes;
   /// Renewed when batches are renumbered.
   Lifetime numbering_;
   /// Gathers all that one sync made durable.
   Timer send_timer_;
+  /// By the number of the poll that they wait for.
+  Waiters awaiting_poll_;
+  uint64_t polls_ = 0;
 
   /// All that lasts only as long as one channel.
   struct Link {
     protocol::SendChannel& channel;
+    bool aborted = false;
+    bool has_head = false;
     /// Where the stream begins.
     HeadAnswer head;
+    /// The newest, until the head has come and it can be read.
+    Bytes early_status;
     Progress progress;
+    /// The signatures that have been looked at under this map.
+    Progress checked;
+    /// This bank's signatures that the receiver has not yet answered with its own, by rising number.
+    std::deque<std::pair<uint64_t, Signed>> sent;
     uint64_t round = 0;
+    uint64_t offered_before = 0;
+    /// As far as the receiving bank has shown that it read.
+    uint64_t read_through = 0;
+    size_t open_positions = 0;
     std::optional<NameSurvey> survey;
-    /// Kept while there is a fork.
-    std::optional<TheirChain> theirs;
+    /// Kept while there is a fork, unless this bank never signed it.
+    std::optional<History> theirs;
+    /// Waits for the survey of a chain that this bank never signed.
+    std::optional<Resolution> resolution;
     std::optional<StreamWriter> writer;
     std::optional<Fetcher> fetcher;
-    /// Nothing while a question about collection is open.
-    std::optional<Instant> next_poll;
+    bool polling = false;
+    Instant next_poll;
     Duration poll_interval{};
+    Lifetime lifetime;
   };
   std::unique_ptr<Link> link_;
 };

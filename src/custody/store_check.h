@@ -31,6 +31,7 @@ struct StoreReport {
 };
 
 /// Reads every record and every batch, and changes nothing. Fails if a gateway would refuse to open the store.
-Result<StoreReport> check_store(store::Disk& disk);
+/// With several `readers`, the disk is called from about so many threads.
+Result<StoreReport> check_store(store::Disk& disk, size_t readers = 1);
 
 }  // namespace relaymesh::custody

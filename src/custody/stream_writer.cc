@@ -13,36 +13,61 @@ constexpr uint64_t kMostReadBytesInSlot = 4 * store::kChunkBytes;
 /// The transport cuts generations no differently if more than this is to come.
 constexpr uint64_t kLookAheadBytes = 16 * 1024 * 1024;
 constexpr uint64_t kLookAheadBatches = 512;
+/// While compression is off, some chunks are compressed to see what it would save: all at first, and then ever fewer.
+constexpr uint64_t kMostChunksPerSample = 128;
+constexpr uint64_t kBytesPerStepOfSampling = 1024 * 1024;
 
 }  // namespace
 
-void StreamWriter::Load::prepare(store::Disk& disk, bool compress) {
+store::DiskStatus StreamWriter::Load::read(store::Disk& disk) {
   for (Part& part : parts) {
-    if (part.extent && part.chunk.empty()) {
-      const Result<Buffer> bytes = store::read_chunk(disk, *part.extent);
-      if (!bytes) {
-        status = tl::unexpected(bytes.error());
-        return;
-      }
-      part.chunk = {*bytes};
-    }
+    if (!part.extent || !part.chunk.empty()) continue;
+    RM_ASSIGN(const Buffer bytes, store::read_chunk(disk, *part.extent));
+    part.chunk = {bytes};
+  }
+  return {};
+}
+
+void StreamWriter::Load::encode(bool compress) {
+  for (Part& part : parts) {
     if (part.extent) {
-      const std::optional<Buffer> frame = compress && looks_compressible(part.chunk) ? pack(part.chunk) : std::nullopt;
-      part.records.varint(frame ? frame->size() : 0);
-      if (frame) {
-        saved_bytes += part.extent->size - frame->size();
-        part.chunk = {*frame};
-      }
+      const bool packs = part.seq > 0 && (compress || part.sample_weight > 0) && looks_compressible(part.chunk);
+      const std::optional<Buffer> frame = packs ? pack(part.chunk) : std::nullopt;
+      part.saved_bytes = frame ? part.extent->size - frame->size() : 0;
+      part.records.varint(frame && compress ? frame->size() : 0);
+      if (frame && compress) part.chunk = {*frame};
     }
     stream.push_back(Buffer::copy_of(part.records.view()));
     std::ranges::move(part.chunk, std::back_inserter(stream));
   }
 }
 
-StreamWriter::StreamWriter(Context& context, const Book& book, protocol::SendChannel& channel, const Progress& receiver,
-                           OutboxStats& stats)
-    : context_(context), book_(book), channel_(channel), stats_(stats), seq_(receiver.seq) {
-  if (book.collected() > receiver.collected) collected_to_restore_ = book.collected();
+StreamWriter::StreamWriter(Context& context, Book& book, protocol::SendChannel& channel, const Start& start,
+                           OutboxStats& stats, std::function<Signed(uint64_t)> sign,
+                           std::function<void(const std::string&)> abort)
+    : context_(context),
+      book_(book),
+      channel_(channel),
+      stats_(stats),
+      sign_(std::move(sign)),
+      abort_(std::move(abort)),
+      seq_(start.receiver.head.seq),
+      part_(start.receiver.part),
+      most_run_weight_(start.receiver.most_run_weight),
+      way_back_(context.ways_back[book.peer()]) {
+  way_back_.writer = this;
+  if (!start.restores_mark) return;
+  const Mark& mark = book.mark();
+  mark_to_restore_ = {book.chain().head(mark.seq), mark.collected};
+  names_through_ = mark.seq;
+  if (seq_ < names_through_) part_ = {};
+  book_.hold_names(seq_ < names_through_);
+}
+
+StreamWriter::~StreamWriter() {
+  way_back_.writer = nullptr;
+  book_.hold_names(false);
+  stats_.sending_seq = stats_.sending_bytes = 0;
 }
 
 void StreamWriter::allow(uint64_t seq) {
@@ -50,13 +75,22 @@ void StreamWriter::allow(uint64_t seq) {
   pump();
 }
 
-bool StreamWriter::has_more() const { return payload_ || collected_to_restore_ || seq_ < allowed_; }
+bool StreamWriter::has_more() const {
+  return !aborted_ && (payload_ || recalled_ || mark_to_restore_ || owes_signature_ || run_weight_ > 0 ||
+                       seq_ < std::max(allowed_, names_through_));
+}
+
+void StreamWriter::look_for_recalled() {
+  if (recalled_ || way_back_.answerer == nullptr) return;
+  recalled_ = way_back_.answerer->take_recalled(recalled_seq_);
+  if (recalled_) recalled_seq_ = recalled_->record.seq;
+}
 
 void StreamWriter::pump() {
   for (;;) {
+    look_for_recalled();
     if (!slots_.empty() && slots_.front().ready) {
       const Slot& slot = slots_.front();
-      if (!slot.load->status) return context_.store->fail_to_read(slot.load->status.error());
       write_slot(slot);
       slots_.pop_front();
     } else if (has_more() && slots_.size() < kMostSlots && channel_.room() > slot_bytes_) {
@@ -81,51 +115,113 @@ void StreamWriter::start_slot() {
     slot.payloads.push_back(payload_);
     if (next_chunk_ == payload_->extents().size()) payload_.reset();
     reads |= part.chunk.empty();
-    if (compress && looks_compressible(part.chunk)) bytes_to_compress += part.extent->size;
+    if ((compress || part.sample_weight > 0) && looks_compressible(part.chunk)) bytes_to_compress += part.extent->size;
   }
   slot_bytes_ += slot.bytes;
-  Task job = [load = slot.load, disk = context_.store->disk(),
-              compress = compress && (reads || bytes_to_compress > 0)] { load->prepare(*disk, compress); };
-  slot.ready = !reads && bytes_to_compress <= kInlineBytes;
-  if (slot.ready) return job();
-  context_.runtime.offload(reads ? Work::kDisk : Work::kCompute, std::move(job), lifetime_.guard([this, &slot] {
-    slot.ready = true;
+  const auto go_on = lifetime_.guard([this, &slot](bool succeeded = true) {
+    slot.ready = succeeded;
     pump();
-  }));
+  });
+  if (reads) {
+    const auto job = [load = slot.load, disk = context_.store->disk(), compress]() -> store::DiskStatus {
+      RM_TRY(load->read(*disk));
+      load->encode(compress);
+      return {};
+    };
+    context_.store->run_read(job, go_on);
+  } else if (bytes_to_compress > kInlineBytes) {
+    context_.runtime.offload(
+        Work::kCompute, [load = slot.load, compress] { load->encode(compress); }, go_on);
+  } else {
+    slot.load->encode(compress);
+    slot.ready = true;
+  }
 }
 
 StreamWriter::Part StreamWriter::next_part() {
   Part part;
   if (!payload_) {
-    const Record record = next_record();
-    write_record(part.records, record, previous_id_);
-    if (const auto* batch = std::get_if<BatchRecord>(&record)) previous_id_ = batch->id;
+    const std::optional<Record> record = next_record();
+    aborted_ = !record;
+    record ? codec_.write(part.records, *record) : abort_("the receiver collected batches that it did not have");
   }
   if (payload_) {
-    part.extent = payload_->extents()[next_chunk_++];
-    part.chunk = context_.store->take_recent(*part.extent);
+    const store::Extent& extent = payload_->extents()[next_chunk_];
+    part.extent = extent;
+    part.chunk = context_.store->take_recent(extent);
+    part.seq = is_returning_ ? 0 : seq_;
+    part.end = next_chunk_++ * store::kChunkBytes + extent.size;
+    part.sample_weight = is_returning_ ? 0 : draw_sample_weight();
   }
   return part;
 }
 
-Record StreamWriter::next_record() {
-  if (collected_to_restore_) return CollectedRecord{std::exchange(collected_to_restore_, std::nullopt).value_or(0)};
-  const Chain& chain = book_.chain();
-  if (seq_ < chain.base().seq) {
+uint64_t StreamWriter::draw_sample_weight() {
+  if (context_.options.compression) return 0;
+  // By chance, so that batches which alternate in kind are sampled in proportion.
+  const uint64_t one_in =
+      std::min(kMostChunksPerSample, 1 + (stats_.streamed_bytes + slot_bytes_) / kBytesPerStepOfSampling);
+  return context_.runtime.random().below(one_in) == 0 ? one_in : 0;
+}
+
+std::optional<Record> StreamWriter::next_record() {
+  const History& chain = book_.chain();
+  if (mark_to_restore_) return std::exchange(mark_to_restore_, std::nullopt);
+  if (seq_ < names_through_) {
+    owes_signature_ = true;
+    if (seq_ >= chain.base().seq) return NameRecord{chain.at(++seq_).label};
     seq_ = chain.base().seq;
-    return CheckpointRecord{chain.base(), book_.head_over(seq_).signature};
+    return CheckpointRecord{chain.base()};
   }
-  const Entry& entry = chain.at(++seq_);
-  if (!entry.payload) return NameRecord{entry.label};
+  if (seq_ < chain.base().seq) return std::nullopt;
+  const bool run_ends =
+      run_weight_ > 0 &&
+      (seq_ >= allowed_ || run_weight_ + run_weight(chain.at(seq_ + 1).label.bytes) > most_run_weight_);
+  if (std::exchange(owes_signature_, false) || run_ends) {
+    book_.hold_names(false);
+    run_weight_ = 0;
+    return SentRecord{sign_(seq_)};
+  }
+  is_returning_ = recalled_ && run_weight_ == 0 && (!is_returning_ || seq_ >= allowed_);
+  if (recalled_ && is_returning_) {
+    const ReturnedRecord record = recalled_->record;
+    if (record.bytes > 0) payload_ = recalled_->payload;
+    next_chunk_ = 0;
+    recalled_.reset();
+    look_for_recalled();
+    return record;
+  }
+  if (!chain.at(seq_ + 1).payload) return std::nullopt;
+  return begin_batch();
+}
+
+Record StreamWriter::begin_batch() {
+  const Entry& entry = book_.chain().at(++seq_);
+  const HeadAnswer::Part part = std::exchange(part_, {});
+  const bool resumes = part.check == check_of(entry.chain) && part.chunks < entry.payload->extents().size();
+  next_chunk_ = resumes ? part.chunks : 0;
   if (entry.label.bytes > 0) payload_ = entry.payload;
-  next_chunk_ = 0;
-  return BatchRecord{.id = entry.label.id, .bytes = entry.label.bytes, .check = Reader(entry.chain).array<4>()};
+  run_weight_ += run_weight(entry.label.bytes);
+  return BatchRecord{.id = entry.label.id,
+                     .bytes = entry.label.bytes,
+                     .check = check_of(entry.chain),
+                     .name = entry.label.name,
+                     .first_chunk = next_chunk_};
 }
 
 void StreamWriter::write_slot(const Slot& slot) {
   slot_bytes_ -= slot.bytes;
   stats_.streamed_bytes += slot.bytes;
-  stats_.compression_saved_bytes += slot.load->saved_bytes;
+  for (const Part& part : slot.load->parts) {
+    if (part.seq == 0) continue;
+    stats_.sending_seq = part.seq;
+    stats_.sending_bytes = part.end;
+    if (context_.options.compression) {
+      stats_.compression_saved_bytes += part.saved_bytes;
+    } else {
+      stats_.compression_would_save_bytes += part.saved_bytes * part.sample_weight;
+    }
+  }
   uint64_t following = size_of(slot.load->stream) + bytes_to_come();
   for (Buffer& bytes : slot.load->stream) {
     following -= bytes.size();

@@ -1,7 +1,7 @@
 #pragma once
 
-#include "custody/context.h"
-#include "custody/messages.h"
+#include "custody/answerer.h"
+#include "custody/notary.h"
 #include "protocol/channel.h"
 
 namespace relaymesh::custody {
@@ -10,10 +10,22 @@ namespace relaymesh::custody {
 /// side, off the runtime's thread.
 class StreamWriter {
  public:
-  /// Carries on from where the receiver is.
-  StreamWriter(Context& context, const Book& book, protocol::SendChannel& channel, const Progress& receiver,
-               OutboxStats& stats);
+  struct Start {
+    /// It is on the book's chain, or before it.
+    const HeadAnswer& receiver;
+    /// Whether to give the receiver the book's mark, which is then its own genuine one.
+    bool restores_mark = false;
+  };
 
+  /// Carries on from where the receiver is. `sign` gives the signature of the batches through a number.
+  StreamWriter(Context& context, Book& book, protocol::SendChannel& channel, const Start& start, OutboxStats& stats,
+               std::function<Signed(uint64_t seq)> sign, std::function<void(const std::string&)> abort);
+  StreamWriter(const StreamWriter&) = delete;
+  StreamWriter& operator=(const StreamWriter&) = delete;
+  ~StreamWriter();
+
+  /// Signs at the next chance, even if no batch has gone since it last did.
+  void sign_again() { owes_signature_ = true; }
   /// Batches through `seq` are synced, and may be sent.
   void allow(uint64_t seq);
   void pump();
@@ -25,15 +37,22 @@ class StreamWriter {
     std::optional<store::Extent> extent;
     /// Empty until it is read from the disk.
     store::Pieces chunk;
+    /// Zero for a returned batch, which is the peer's and so is never compressed.
+    uint64_t seq = 0;
+    /// Of the batch, through this chunk.
+    uint64_t end = 0;
+    /// How many chunks it stands for, if it is compressed only to see what that would save.
+    uint64_t sample_weight = 0;
+    uint64_t saved_bytes = 0;
   };
   /// What is prepared in one go. It belongs to its job while there is one.
   struct Load {
     std::vector<Part> parts;
     store::Pieces stream;
-    uint64_t saved_bytes = 0;
-    Status status;
 
-    void prepare(store::Disk& disk, bool compress);
+    /// Blocks. It may be run again.
+    store::DiskStatus read(store::Disk& disk);
+    void encode(bool compress);
   };
   struct Slot {
     std::shared_ptr<Load> load = std::make_shared<Load>();
@@ -44,22 +63,41 @@ class StreamWriter {
   };
 
   [[nodiscard]] bool has_more() const;
+  void look_for_recalled();
   void start_slot();
   Part next_part();
-  Record next_record();
+  /// Nothing if the book no longer has what must come next.
+  std::optional<Record> next_record();
+  Record begin_batch();
+  uint64_t draw_sample_weight();
   void write_slot(const Slot& slot);
   [[nodiscard]] uint64_t bytes_to_come() const;
 
   Context& context_;
-  const Book& book_;
+  Book& book_;
   protocol::SendChannel& channel_;
   OutboxStats& stats_;
+  std::function<Signed(uint64_t)> sign_;
+  std::function<void(const std::string&)> abort_;
+  bool aborted_ = false;
 
   uint64_t allowed_ = 0;
   /// The last batch that has been begun.
   uint64_t seq_;
-  std::optional<uint64_t> collected_to_restore_;
-  std::string previous_id_;
+  std::optional<CollectedRecord> mark_to_restore_;
+  /// Batches through this one are collected, and go as names alone.
+  uint64_t names_through_ = 0;
+  HeadAnswer::Part part_;
+  uint64_t most_run_weight_;
+  uint64_t run_weight_ = 0;
+  bool owes_signature_ = false;
+  RecordCodec codec_;
+  WayBack& way_back_;
+  /// The next to send back. Returned batches take turns with runs.
+  std::optional<Answerer::Returned> recalled_;
+  /// The last that was taken.
+  uint64_t recalled_seq_ = kMaxSeq + 1;
+  bool is_returning_ = false;
   /// Null between batches.
   store::PayloadPtr payload_;
   size_t next_chunk_ = 0;

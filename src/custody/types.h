@@ -1,6 +1,7 @@
 #pragma once
 
 #include <functional>
+#include <memory>
 #include <optional>
 
 #include "base/result.h"
@@ -15,19 +16,32 @@ inline constexpr uint64_t kMaxBatchBytes = uint64_t{64} << 30;
 inline constexpr uint64_t kMaxSeq = uint64_t{1} << 62;
 inline constexpr size_t kMaxPageBatches = 1000;
 
+struct Commons;
+/// For a process with several stores on one disk, which share their limits and their memory.
+std::shared_ptr<Commons> make_commons();
+
 struct Options {
   /// How long bytes are kept after they are collected. Only time while the gateway runs counts.
   Duration retention = 24h;
   /// How long after collection a name still means the same batch. Never less than `retention`.
   Duration name_retention = 7 * 24h;
+  /// How long a receipt is kept after its name is forgotten.
+  /// At zero no more are kept, and those that are stay.
+  Duration receipt_retention = 10 * 366 * 24h;
   /// For sending. At most kMaxBatchBytes.
   uint64_t max_batch_bytes = uint64_t{16} << 30;
   /// For all sessions together. One session may take four fifths of what the others leave.
   uint64_t spool_bytes = uint64_t{1} << 40;
   uint64_t inbox_bytes = uint64_t{1} << 40;
-  /// Names kept in memory, in each direction.
-  uint64_t max_names = 16'000'000;
-  bool compression = true;
+  /// Names kept in each direction. Each takes about five bytes of memory.
+  uint64_t max_names = 200'000'000;
+  /// So many of the newest are in memory whole, in all sessions together.
+  uint64_t recent_names = 65'536;
+  /// It makes text several times cheaper to carry, but a batch's size on the wire then hints at its content. Turn
+  /// it on if no batch mixes outsiders' text with secrets. See journal/compression.md.
+  bool compression = false;
+  /// Null for a store that is alone. All that share one are on one thread, and have the same options.
+  std::shared_ptr<Commons> commons;
 };
 
 struct Refusal {
@@ -37,6 +51,7 @@ struct Refusal {
     kUnknownBatch,        ///< 404
     kIdConflict,          ///< 409
     kForked,              ///< 409
+    kClosing,             ///< 409
     kExpired,             ///< 410
     kPredecessorMissing,  ///< 412
     kTooLarge,            ///< 413
@@ -64,6 +79,10 @@ struct Submission {
   std::optional<std::string> after;
   /// If known, so that a batch that cannot fit is refused before its bytes come.
   std::optional<uint64_t> bytes;
+  /// What the receiving bank should call the batch's file, if that is not the id. It follows the rules for ids.
+  std::string name;
+  /// If given, other bytes are refused.
+  std::optional<crypto::Digest> sha256;
 };
 
 struct BatchInfo {
@@ -72,6 +91,15 @@ struct BatchInfo {
   uint64_t bytes = 0;
   crypto::Digest sha256{};
   crypto::Digest chain{};
+  /// Empty unless it was submitted with one.
+  std::string name;
+};
+
+struct SentBatch {
+  enum class State { kPending, kReceipted, kCollected };
+
+  BatchInfo batch;
+  State state = State::kPending;
 };
 
 /// A batch that the sender holds and the receiver's chain does not show.
@@ -96,10 +124,19 @@ struct OutboxStats {
   uint64_t last_seq = 0;
   uint64_t receipted_seq = 0;
   uint64_t collected_seq = 0;
+  /// The ids of the batches through this one are no longer known.
+  uint64_t forgotten_seq = 0;
+  /// Whether the receiver says that it has no room for the next batch.
+  bool peer_full = false;
   uint64_t pending_bytes = 0;  ///< Of the batches with no receipt.
   uint64_t stored_bytes = 0;
   /// Batches that only the receiver holds, still to be fetched back.
   uint64_t batches_to_fetch = 0;
+  /// The batch that was last given to the transport, and how much of it. Zero while there is no stream.
+  uint64_t sending_seq = 0;
+  uint64_t sending_bytes = 0;
+  /// Why the session makes no progress, if this gateway knows. Otherwise empty.
+  std::string problem;
 
   // Since this start.
   uint64_t accepted_batches = 0;
@@ -107,15 +144,23 @@ struct OutboxStats {
   uint64_t receipted_bytes = 0;
   uint64_t streamed_bytes = 0;  ///< Batches' bytes given to the transport, counted before compression.
   uint64_t compression_saved_bytes = 0;
+  /// Of the streamed bytes, while compression is off. Estimated from a sample.
+  uint64_t compression_would_save_bytes = 0;
 };
 
 struct InboxStats {
   bool catching_up = true;
   bool forked = false;
+  /// The last `Previous-Chain` was not in the chain, as when both gateways have gone back, and nothing was collected
+  /// since.
+  bool reader_forked = false;
   bool full = false;
   uint64_t last_seq = 0;
+  /// It may be past `last_seq` while a disk that went back is refilled.
   uint64_t collected_seq = 0;
   uint64_t stored_bytes = 0;
+  /// Why the session makes no progress, if this gateway knows. Otherwise empty.
+  std::string problem;
 
   // Since this start.
   uint64_t received_batches = 0;
@@ -127,9 +172,34 @@ struct InboxStats {
 struct DiskStats {
   /// Once set, nothing more is confirmed until a restart.
   std::optional<std::string> failure;
+  /// Set while the store waits for space or descriptors. It carries on by itself.
+  std::optional<std::string> shortage;
+  /// False on tmpfs, where a reboot loses batches that have receipts.
+  bool durable = true;
   uint64_t journal_bytes = 0;
   uint64_t free_bytes = 0;
   uint64_t commits = 0;
+
+  /// Of a limit, for all sessions together. What gives way to a new batch is left out of the bytes.
+  struct Use {
+    uint64_t used = 0;
+    uint64_t limit = 0;
+  };
+  Use spool_names;
+  Use inbox_names;
+  Use spool_bytes;
+  Use inbox_bytes;
+};
+
+/// Something that belongs in the log.
+struct Event {
+  enum class Level { kInfo, kWarning, kError };
+
+  Level level = Level::kInfo;
+  std::string_view name;
+  /// Empty if it concerns the whole gateway.
+  std::string peer;
+  std::string reason;
 };
 
 }  // namespace relaymesh::custody

@@ -33,6 +33,8 @@ std::pair<int, std::string_view> status_and_name(Code code) {
       return {409, "id_conflict"};
     case Code::kForked:
       return {409, "forked"};
+    case Code::kClosing:
+      return {409, "session_closing"};
     case Code::kExpired:
       return {410, "expired"};
     case Code::kPredecessorMissing:
@@ -57,9 +59,9 @@ custody::Outcome<uint64_t> parse_seq(std::string_view text, std::string_view wha
 }
 
 custody::Outcome<Duration> Call::wait(Duration fallback) const {
-  const auto given = request().query.find("wait");
-  if (given == request().query.end()) return fallback;
-  const std::optional<double> seconds = parse_number<double>(given->second);
+  const std::optional<std::string_view> given = request().parameter("wait");
+  if (!given) return fallback;
+  const std::optional<double> seconds = parse_number<double>(*given);
   if (seconds && *seconds >= 0) return from_seconds(std::min(*seconds, kMaxWaitSeconds));
   return custody::refuse(Code::kInvalid, "wait must be a number of seconds, 0 or more");
 }
@@ -77,11 +79,18 @@ void Call::answer(int status, const json::value& body) const {
   exchange_->respond(io::HttpResponse::json(status, json::serialize(body) + "\n"));
 }
 
-void Call::refuse(int status, std::string_view code, std::string_view message, json::object details) const {
+void Call::answer_with(const custody::Receipt& receipt) const {
+  exchange_->respond(io::HttpResponse::json(200, custody::to_json(receipt) + "\n"));
+}
+
+void Call::refuse(int status, std::string_view code, std::string_view message, json::object details,
+                  const io::HttpHeaders& headers) const {
   ++api_->refusals[code];
+  note(std::string(code));
   json::object body{{"error", code}, {"message", message}};
   body.insert(details.begin(), details.end());
   io::HttpResponse response = io::HttpResponse::json(status, json::serialize(body) + "\n");
+  for (const auto& [name, value] : headers.fields) response.headers.add(name, value);
   if (status == 429 || status == 503) response.headers.add("Retry-After", "1");
   exchange_->respond(std::move(response));
 }

@@ -1,30 +1,47 @@
 #pragma once
 
 #include <boost/json/value.hpp>
-#include <unordered_set>
 
+#include "custody/waiters.h"
+#include "gateway/folder_reports.h"
 #include "gateway/gateway.h"
+#include "gateway/transfers.h"
 #include "gateway/turnstile.h"
-#include "io/http_server.h"
+#include "node/access.h"
 
 namespace relaymesh::gateway {
 
 /// How often each error code was answered.
 using RefusalCounts = std::map<std::string_view, uint64_t>;
 
+class Founding;
+
 /// What all the calls to one API share.
 struct ApiState {
   Gateway& gateway;
+  Founding& founding;
   RefusalCounts refusals;
   Turnstile turnstile{gateway.runtime()};
-  /// Owns each transfer until its callbacks are done, so that none outlives the gateway's store.
-  std::unordered_set<std::shared_ptr<void>> transfers;
+  uint64_t uploads = 0;
+  Transfers transfers;
+  custody::Waiters inbox_polls{gateway.runtime()};
+  /// Between the pages that they search.
+  custody::Waiters traces{gateway.runtime()};
+  /// When each peer's spool last had no room for a batch, unless one has been taken since.
+  std::map<NodeId, Instant> spool_full_at;
+  /// What stood in each session's way a moment ago. Finding out costs more than a small batch does.
+  std::map<NodeId, std::pair<Instant, std::string>> recent_problems;
+  std::optional<FolderReport> folders;
 };
 
-/// An admitted request about one peer. Copies are cheap.
+/// `what` names the number in a refusal.
+custody::Outcome<uint64_t> parse_seq(std::string_view text, std::string_view what);
+
+/// An admitted request. Copies are cheap.
 class Call {
  public:
-  Call(ApiState& api, io::HttpExchangePtr exchange) : api_(&api), exchange_(std::move(exchange)) {}
+  Call(ApiState& api, io::HttpExchangePtr exchange, std::shared_ptr<node::Admission> admission)
+      : api_(&api), exchange_(std::move(exchange)), admission_(std::move(admission)) {}
 
   [[nodiscard]] ApiState& api() const { return *api_; }
   [[nodiscard]] Gateway& gateway() const { return api_->gateway; }
@@ -33,13 +50,28 @@ class Call {
 
   /// The `wait` parameter. A longer one than the limit is shortened.
   [[nodiscard]] custody::Outcome<Duration> wait(Duration fallback) const;
+  /// The page that the parameter `after` asks for, or else the one batch or none that `id` does.
+  template <typename Item, typename List, typename Find>
+  [[nodiscard]] custody::Outcome<std::vector<Item>> page(List list, Find find) const {
+    const std::optional<std::string_view> id = request().parameter("id");
+    const std::optional<std::string_view> after = request().parameter("after");
+    if (!id) return parse_seq(after.value_or("0"), "after").and_then(list);
+    if (after) return custody::refuse(custody::Refusal::Code::kInvalid, "give either id or after");
+    const custody::Outcome<Item> found = find(*id);
+    if (!found && found.error().code == custody::Refusal::Code::kUnknownBatch) return std::vector<Item>();
+    return found.map([](const Item& item) { return std::vector{item}; });
+  }
   /// Reads the body as a JSON object, or refuses the request.
   void read_object(std::function<void(const Call&, const boost::json::object&)> then) const;
 
+  /// For the audit log, before the answer.
+  void note(std::string detail) const { admission_->detail = std::move(detail); }
   void answer(int status, const boost::json::value& body) const;
+  void answer_with(const custody::Receipt& receipt) const;
   void answer_no_content() const { exchange_->respond({.status = 204}); }
   /// `code` is a literal. `details` join the error's members.
-  void refuse(int status, std::string_view code, std::string_view message, boost::json::object details = {}) const;
+  void refuse(int status, std::string_view code, std::string_view message, boost::json::object details = {},
+              const io::HttpHeaders& headers = {}) const;
   void refuse(const custody::Refusal& refusal) const;
   void refuse_as_invalid(std::string message) const;
   void refuse_as_displaced() const;
@@ -47,9 +79,7 @@ class Call {
  private:
   ApiState* api_;
   io::HttpExchangePtr exchange_;
+  std::shared_ptr<node::Admission> admission_;
 };
-
-/// `what` names the number in a refusal.
-custody::Outcome<uint64_t> parse_seq(std::string_view text, std::string_view what);
 
 }  // namespace relaymesh::gateway

@@ -1,64 +1,268 @@
 #include "gateway/gateway.h"
 
+#include "gateway/causes.h"
 #include "io/log.h"
+#include "node/api.h"
+#include "node/holdings.h"
 #include "node/report_names.h"
+#include "node/reporter.h"
 
 namespace relaymesh::gateway {
+namespace {
+
+void log_event(const custody::Event& event) {
+  using enum custody::Event::Level;
+  const auto log = event.level == kError ? io::log_error : event.level == kWarning ? io::log_warning : io::log_info;
+  if (event.peer.empty()) return log(event.name, {{"reason", event.reason}});
+  log(event.name, {{"peer", event.peer}, {"reason", event.reason}});
+}
+
+protocol::InboundReport report_of(NodeId from, const std::vector<protocol::InboundReport>& reports) {
+  const auto found = std::ranges::find(reports, from, &protocol::InboundReport::from);
+  return found != reports.end() ? *found : protocol::InboundReport{.from = from};
+}
+
+/// A peer that has not answered by then is away, and must not keep the gateway from serving the others.
+constexpr Duration kStartUpTime = 10s;
+constexpr Duration kCauseInterval = 2s;
+
+}  // namespace
 
 Result<std::unique_ptr<Gateway>> Gateway::start(io::EventLoop& loop, const Settings& settings, const Parts& parts) {
+  std::unique_ptr<Gateway> gateway(new Gateway(loop, settings, parts));
+  const std::filesystem::path& data_dir = settings.node.data_dir;
+  RM_TRY(node::finish_founding(data_dir));
+  group::MemberId& member = gateway->settings_.group.member;
+  if (std::error_code error; member != 0 && std::filesystem::is_directory(data_dir / node::kLoneFolder, error)) {
+    io::log_warning("group_not_founded", {{"action", "it serves alone until `relaymesh group create` is run here"}});
+    member = 0;
+  }
   // The store's lock comes first, so that a second process on the same folder touches nothing.
-  RM_ASSIGN(store::DiskPtr disk, store::open_directory(settings.node.data_dir / "store"));
-  std::unique_ptr<Gateway> gateway(new Gateway(loop));
+  RM_ASSIGN(store::DiskPtr disk,
+            store::open_directory(data_dir / (member != 0 ? node::kGroupFolder : node::kLoneFolder)));
   RM_ASSIGN(gateway->membership_, node::Membership::open(loop, settings.node, network::NodeKind::kSite));
   node::Membership& membership = *gateway->membership_;
-  RM_ASSIGN(gateway->custody_, custody::Custody::open(loop, std::move(disk), membership.map(), membership.credentials(),
-                                                      settings.batches));
+  RM_TRY(gateway->start_stores(std::move(disk)));
   membership.on_change([self = gateway.get()] { self->apply_map(); });
-  RM_TRY(gateway->start_transport(settings, parts));
+  RM_TRY(gateway->start_transport());
   return gateway;
 }
 
-Status Gateway::start_transport(const Settings& settings, const Parts& parts) {
+// Each shard that closes would otherwise be told to a transport that is half destroyed.
+Gateway::~Gateway() { stop_transport(); }
+
+void Gateway::stop_transport() {
+  if (transport_) transport_->coordinator.reset();
+  transport_.reset();
+}
+
+Status Gateway::start_stores(store::DiskPtr disk, group::Member::Origin origin) {
+  if (settings_.group.member != 0) {
+    const Group::Owner owner{std::bind_front(&Gateway::watch, this), [this] { apply_peers(); },
+                             [this] { start_links(); }};
+    RM_ASSIGN(group_, Group::start(loop_, settings_, parts_, std::move(disk), origin, *membership_, stores_, owner));
+    return {};
+  }
+  lone_disk_ = std::move(disk);
+  RM_ASSIGN(lone_custody_, custody::Custody::open(loop_, lone_disk_, membership_->map(), membership_->credentials(),
+                                                  settings_.batches));
+  watch(*lone_custody_);
+  stores_.add_whole(*lone_custody_);
+  return {};
+}
+
+Status Gateway::become_member(const node::GroupSettings& group, node::GroupDraft& draft) {
+  failure_ = start_as_founder(group, draft);
+  if (failure_) return {};
+  displaced_ = true;
+  loop_.stop();
+  return failure_;
+}
+
+Status Gateway::start_as_founder(const node::GroupSettings& group, node::GroupDraft& draft) {
+  stop_transport();
+  stores_ = {};
+  lone_custody_.reset();
+  const auto copy = [&] { return draft.copy(*lone_disk_, map().network); };
+  // The closed store's last job may still be writing what nobody was told of.
+  RM_TRY(copy() ? Status() : copy());
+  RM_TRY(draft.complete());
+  RM_TRY(draft.put_in_place());
+  lone_disk_.reset();
+  settings_.group = group;
+  RM_ASSIGN(store::DiskPtr disk, store::open_directory(settings_.node.data_dir / node::kGroupFolder));
+  RM_TRY(start_stores(std::move(disk), group::Member::Origin::kJustFounded));
+  return start_transport();
+}
+
+void Gateway::apply_peers() {
+  if (!transport_ || !group_) return;
+  transport_->endpoint->set_peers(group_->terms());
+  loop_.post(lifetime_.guard([this] {
+    if (on_stored) on_stored();
+  }));
+}
+
+void Gateway::watch(custody::Custody& custody) {
+  custody.on_event(log_event);
+  custody.on_stored([this](NodeId) {
+    if (on_stored) on_stored();
+  });
+}
+
+Status Gateway::start_transport() {
   const network::MapPtr& map = membership_->map();
   const network::Credentials& credentials = membership_->credentials();
   transport_ = std::make_unique<Transport>();
-  auto& [links, endpoint, coordinator] = *transport_;
-  RM_ASSIGN(links, io::TcpLinks::listen(loop_, {settings.node.listen, parts.wrap_stream, settings.node.link_threads},
-                                        map, credentials));
-  endpoint = parts.make_endpoint(loop_, *links, *this, map, credentials, settings.planning);
-  coordinator = node::CoordinatorLink::create(loop_, *membership_, *endpoint, [this] { return backlogs(); });
-  links->start(*endpoint);
+  auto& [links, endpoint, coordinator, spreader, has_started_links] = *transport_;
+  const io::LinkOptions options{settings_.node.listen, parts_.shaper, settings_.node.link_threads,
+                                settings_.node.udp_offload, settings_.group.member};
+  RM_ASSIGN(links, io::UdpLinks::listen(loop_, options, map, credentials));
+  protocol::EndpointOptions planning = settings_.planning;
+  planning.member = settings_.group.member;
+  endpoint = parts_.make_endpoint(loop_, *links, *this, map, credentials, planning);
+  apply_peers();
+  coordinator = node::CoordinatorLink::create(
+      loop_, *membership_, *endpoint,
+      {[this] { return backlogs(); }, [this](node::NodeStatus& status) { describe(status); }, settings_.group.member});
+  cause_timer_.set_after(kCauseInterval);
+  spreader = std::make_unique<node::KeySpreader>(loop_, *membership_, *links, *endpoint, settings_.group.member);
+  // Started before its group is made, a member would displace the lone gateway at their relays.
+  if (!group_ || !group_->report().members.empty()) start_links();
   return {};
+}
+
+void Gateway::start_links() {
+  if (transport_ && !std::exchange(transport_->has_started_links, true))
+    transport_->links->start(*transport_->spreader);
 }
 
 void Gateway::apply_map() {
   const network::MapPtr& map = membership_->map();
   const network::Credentials& credentials = membership_->credentials();
-  custody_->set_map(map, credentials);
+  if (group_) group_->apply_map();
+  if (lone_custody_) lone_custody_->set_map(map, credentials);
   if (!transport_) return;
   transport_->endpoint->set_map(map, credentials);
   transport_->links->set_map(map, credentials);
+  apply_peers();
 }
+
+Status Gateway::check_ready() const {
+  if (transport() == nullptr) return fail("a newer process has taken this gateway's place");
+  if (stores_.disk_stats().failure) return fail("the disk has failed");
+  RM_TRY(node::check_linked(transport_->links->statistics()));
+  if (group_) return group_->check_ready();
+  size_t sessions = 0;
+  size_t catching_up = 0;
+  const auto count = [&](bool is_behind) {
+    ++sessions;
+    catching_up += is_behind ? 1 : 0;
+  };
+  for (const NodeId to : stores_.outbox_peers()) {
+    if (sends_to(to)) count(custody(to).outbox_stats(to).catching_up);
+  }
+  for (const NodeId from : stores_.inbox_peers()) {
+    if (receives_from(from)) count(custody(from).inbox_stats(from).catching_up);
+  }
+  if (catching_up > 0 && (catching_up == sessions || loop_.now() < started_ + kStartUpTime)) {
+    return fail("it has yet to compare chains with its peers");
+  }
+  return {};
+}
+
+std::chrono::seconds Gateway::coordinator_clock_ahead() const {
+  for (const auto& coordinator : membership_->coordinators()) {
+    if (const std::optional<WallTime> time = coordinator->time()) return protocol::clock_lead(*time, loop_.wall_time());
+  }
+  return 0s;
+}
+
+bool Gateway::is_closing(NodeId to) const {
+  const network::Session* session = map().network.find_session(self(), to);
+  return session != nullptr && session->closing;
+}
+
+std::vector<NodeId> Gateway::outbound_peers() const {
+  std::vector<NodeId> peers = stores_.outbox_peers();
+  std::erase_if(peers, [this](NodeId to) {
+    const custody::OutboxStats outbox = custody(to).outbox_stats(to);
+    return !sends_to(to) && outbox.collected_seq >= outbox.last_seq;
+  });
+  return peers;
+}
+
+std::vector<NodeId> Gateway::inbound_peers() const {
+  std::vector<NodeId> peers = stores_.inbox_peers();
+  std::erase_if(peers, [this](NodeId from) {
+    const custody::InboxStats inbox = custody(from).inbox_stats(from);
+    return !receives_from(from) && inbox.collected_seq >= inbox.last_seq;
+  });
+  return peers;
+}
+
+protocol::SessionReport Gateway::session(NodeId to) const {
+  return sends_to(to) ? transport_->endpoint->session(to) : protocol::SessionReport{.to = to};
+}
+
+std::vector<protocol::InboundReport> Gateway::inbound() const {
+  const std::vector<protocol::InboundReport> live = transport_->endpoint->inbound();
+  std::vector<protocol::InboundReport> all;
+  for (const NodeId from : inbound_peers()) all.push_back(report_of(from, live));
+  return all;
+}
+
+protocol::InboundReport Gateway::inbound(NodeId from) const { return report_of(from, transport_->endpoint->inbound()); }
 
 std::string_view Gateway::state_name(NodeId to) const {
-  return custody_->outbox_stats(to).forked ? node::kForkedName : node::name_of(transport_->endpoint->state(to));
+  if (custody(to).outbox_stats(to).forked) return node::kForkedName;
+  return sends_to(to) ? node::name_of(transport_->endpoint->state(to)) : kRemovedName;
 }
 
-node::Backlog Gateway::backlog(NodeId to) const {
-  const custody::OutboxStats outbox = custody_->outbox_stats(to);
-  return {.to = to,
-          .pending_batches = outbox.last_seq - std::min(outbox.last_seq, outbox.receipted_seq),
-          .pending_bytes = outbox.pending_bytes,
-          .acknowledged_bytes = outbox.receipted_bytes,
-          .forked = outbox.forked};
-}
+node::Backlog Gateway::backlog(NodeId to) const { return node::backlog_of(custody(to), to); }
 
 std::vector<node::Backlog> Gateway::backlogs() const {
   std::vector<node::Backlog> all;
-  for (const network::Session& session : map().network.sessions()) {
-    if (session.from == self()) all.push_back(backlog(session.to));
-  }
+  for (const custody::Custody* custody : stores_.all())
+    std::ranges::move(node::backlogs_of(*custody), std::back_inserter(all));
   return all;
+}
+
+void Gateway::describe(node::NodeStatus& status) const {
+  status.links = node::link_statuses(transport_->links->statistics());
+  for (const custody::Custody* custody : stores_.all()) node::describe_store(status, *custody);
+  if (!group_) return;
+  const group::GroupReport report = group_->report();
+  status.group = group_status(report);
+  if (const auto problems = group_problems(report); status.problem.empty() && !problems.empty())
+    status.problem = problems.front();
+}
+
+void Gateway::log_causes() {
+  if (transport() == nullptr) return;
+  cause_timer_.set_after(kCauseInterval);
+  const auto note = [this](std::string_view direction, NodeId peer, const std::optional<Cause>& cause) {
+    const std::string text = cause ? cause->text() : "";
+    if (std::exchange(logged_causes_[{direction, peer}], text) == text) return;
+    if (!cause) return io::log_info("session_goes_on", {{direction, name_of(peer)}});
+    io::log_warning("session_held", {{direction, name_of(peer)}, {"cause", cause->code}, {"reason", text}});
+  };
+  const auto note_clock = [this](NodeId peer, std::chrono::seconds ahead) {
+    if (ahead == 0s && !logged_causes_.contains({"clock", peer})) return;
+    const std::optional<Cause> warning = peer_clock_warning(*this, peer);
+    const std::string text = warning ? warning->text() : "";
+    if (std::exchange(logged_causes_[{"clock", peer}], text) != text && warning)
+      io::log_warning("clocks_differ", {{"reason", text}});
+  };
+  for (const NodeId to : outbound_peers()) {
+    const protocol::SessionReport report = session(to);
+    note("to", to, outbound_cause(*this, report));
+    note_clock(to, report.peer_clock_ahead);
+  }
+  for (const protocol::InboundReport& report : inbound()) {
+    note("from", report.from, inbound_cause(*this, report));
+    note_clock(report.from, report.peer_clock_ahead);
+  }
 }
 
 const Replans& Gateway::replans(NodeId to) const {
@@ -84,9 +288,12 @@ void Gateway::on_displaced() {
   io::log_error("displaced", {{"reason", "a newer process runs with this gateway's key"},
                               {"action", "stop this one, or stop the other and restart this one"}});
   displaced_ = true;
-  custody_->displace();
+  for (custody::Custody* custody : stores_.all()) custody->displace();
   // Not inside the endpoint's own call.
-  loop_.post(lifetime_.guard([this] { transport_.reset(); }));
+  loop_.post(lifetime_.guard([this] {
+    transport_.reset();
+    if (group_) group_->drain([] {});
+  }));
 }
 
 }  // namespace relaymesh::gateway

@@ -2,10 +2,10 @@
 
 #include <deque>
 
-#include "custody/custody.h"
-#include "gateway/role.h"
-#include "gateway/settings.h"
+#include "gateway/group.h"
 #include "node/coordinator_link.h"
+#include "node/group_founding.h"
+#include "node/key_spreader.h"
 
 namespace relaymesh::gateway {
 
@@ -20,49 +20,110 @@ struct Replans {
 
 /// The parts that talk to other nodes.
 struct Transport {
-  std::unique_ptr<io::TcpLinks> links;
+  std::unique_ptr<io::UdpLinks> links;
   std::unique_ptr<protocol::Endpoint> endpoint;
   std::unique_ptr<node::CoordinatorLink> coordinator;
+  std::unique_ptr<node::KeySpreader> spreader;
+  bool has_started_links = false;
 };
 
-/// One bank's map, batches and transport, joined. Used on the loop's thread.
+/// The state of a session that has left the map.
+inline constexpr std::string_view kRemovedName = "removed";
+
+/// One bank's map, batches and transport, joined. Used on the loop's thread. A call about a peer is for one that
+/// `stores()` serves.
 class Gateway final : private protocol::EndpointOwner {
  public:
   static Result<std::unique_ptr<Gateway>> start(io::EventLoop& loop, const Settings& settings, const Parts& parts);
+  ~Gateway() override;
 
   [[nodiscard]] Runtime& runtime() const { return loop_; }
   [[nodiscard]] NodeId self() const { return membership_->credentials().self; }
   [[nodiscard]] const network::Map& map() const { return *membership_->map(); }
   [[nodiscard]] const std::string& name_of(NodeId node) const { return map().network.node(node).name; }
   [[nodiscard]] node::Membership& membership() const { return *membership_; }
-  [[nodiscard]] custody::Custody& custody() const { return *custody_; }
+  [[nodiscard]] const Stores& stores() const { return stores_; }
+  [[nodiscard]] custody::Custody& custody(NodeId peer) const { return stores_.of(peer); }
+  /// Null for a bank of one gateway.
+  [[nodiscard]] Group* group() const { return group_.get(); }
+  /// Those that it runs by, which have no group until it is a member.
+  [[nodiscard]] const Settings& settings() const { return settings_; }
+
+  [[nodiscard]] bool is_lone() const { return lone_custody_ != nullptr; }
+  // These three are for a lone gateway.
+  [[nodiscard]] custody::Custody& lone_custody() const { return *lone_custody_; }
+  [[nodiscard]] const store::DiskPtr& lone_disk() const { return lone_disk_; }
+  /// Blocks. Nothing may be using the store, which is closed, copied a last time and replaced by the draft. A failure
+  /// stops the loop, and is kept. The next start is then a lone gateway's or a member's, with nothing lost.
+  Status become_member(const node::GroupSettings& group, node::GroupDraft& draft);
+  [[nodiscard]] const Status& failure() const { return failure_; }
+
   /// Null once a newer process has taken this gateway's place.
   [[nodiscard]] const Transport* transport() const { return displaced_ ? nullptr : transport_.get(); }
 
+  /// Why requests should go elsewhere, or wait, if they should.
+  [[nodiscard]] Status check_ready() const;
+  /// Zero unless a coordinator has told the time.
+  [[nodiscard]] std::chrono::seconds coordinator_clock_ahead() const;
+
   [[nodiscard]] bool sends_to(NodeId peer) const { return map().network.find_session(self(), peer) != nullptr; }
   [[nodiscard]] bool receives_from(NodeId peer) const { return map().network.find_session(peer, self()) != nullptr; }
-  /// One of the five states' names, for a session that `sends_to`, while there is a transport.
+  [[nodiscard]] bool is_closing(NodeId to) const;
+  /// The sessions in the map, and those that have left it with batches that are not yet collected.
+  [[nodiscard]] std::vector<NodeId> outbound_peers() const;
+  [[nodiscard]] std::vector<NodeId> inbound_peers() const;
+
+  // These need a transport. A session that has left the map has a blank report.
+  [[nodiscard]] protocol::SessionReport session(NodeId to) const;
+  [[nodiscard]] protocol::InboundReport inbound(NodeId from) const;
+  [[nodiscard]] std::vector<protocol::InboundReport> inbound() const;
   [[nodiscard]] std::string_view state_name(NodeId to) const;
+
   [[nodiscard]] node::Backlog backlog(NodeId to) const;
   [[nodiscard]] const Replans& replans(NodeId to) const;
 
- private:
-  explicit Gateway(io::EventLoop& loop) : loop_(loop) {}
+  /// Runs when an inbox has new batches, or comes to this member.
+  Task on_stored;
 
-  Status start_transport(const Settings& settings, const Parts& parts);
+ private:
+  Gateway(io::EventLoop& loop, Settings settings, Parts parts)
+      : loop_(loop),
+        settings_(std::move(settings)),
+        parts_(std::move(parts)),
+        cause_timer_(loop, [this] { log_causes(); }) {}
+
+  Status start_transport();
+  void start_links();
+  void stop_transport();
+  Status start_stores(store::DiskPtr disk, group::Member::Origin origin = group::Member::Origin::kUnknown);
+  Status start_as_founder(const node::GroupSettings& group, node::GroupDraft& draft);
+  void apply_peers();
+  void watch(custody::Custody& custody);
   void apply_map();
   [[nodiscard]] std::vector<node::Backlog> backlogs() const;
+  void describe(node::NodeStatus& status) const;
+  void log_causes();
 
-  protocol::StreamSource& source_for(NodeId to) override { return custody_->source_for(to); }
-  protocol::StreamSink& sink_for(NodeId from) override { return custody_->sink_for(from); }
+  protocol::StreamSource& source_for(NodeId to) override { return custody(to).source_for(to); }
+  protocol::StreamSink& sink_for(NodeId from) override { return custody(from).sink_for(from); }
   void on_session_state(NodeId to, protocol::SessionState state) override;
   void on_replanned(NodeId to, Duration took) override;
   void on_displaced() override;
 
   io::EventLoop& loop_;
+  Settings settings_;
+  Parts parts_;
+  Status failure_;
+  Instant started_ = loop_.now();
   std::map<NodeId, Replans> replans_;
+  /// What was last logged, for each direction and peer.
+  std::map<std::pair<std::string_view, NodeId>, std::string> logged_causes_;
+  Timer cause_timer_;
   std::unique_ptr<node::Membership> membership_;
-  std::unique_ptr<custody::Custody> custody_;
+  store::DiskPtr lone_disk_;
+  std::unique_ptr<custody::Custody> lone_custody_;
+  Stores stores_;
+  std::unique_ptr<Group> group_;
   std::unique_ptr<Transport> transport_;
   bool displaced_ = false;  ///< The transport outlives this by a turn of the loop, with no sessions.
   Lifetime lifetime_;

@@ -1,91 +1,69 @@
-#include "base/codec.h"
+#include <sstream>
+
 #include "gateway/handlers.h"
 #include "gateway/views.h"
-#include "io/log.h"
 
 namespace relaymesh::gateway {
 namespace {
 
 namespace json = boost::json;
 using Code = custody::Refusal::Code;
+using Positions = std::map<NodeId, uint64_t>;
 
-/// Leaves visible ASCII as it is, so that an ordinary id reads the same in a header as in JSON.
-std::string id_as_header(std::string_view id) {
-  std::string text;
-  for (const char& c : id) {
-    const bool plain = c > ' ' && c <= '~' && c != '%';
-    text += plain ? std::string(1, c) : io::percent_encode({&c, 1});
+/// From `PEER:SEQ,PEER:SEQ`.
+custody::Outcome<Positions> parse_positions(const Call& call) {
+  Positions positions;
+  std::istringstream items{std::string(call.request().parameter("after").value_or(""))};
+  for (std::string item; std::getline(items, item, ',');) {
+    const size_t colon = item.rfind(':');
+    const auto peer = call.gateway().map().network.find_node(io::percent_decode(item.substr(0, colon)).value_or(""));
+    if (colon == std::string::npos || !peer) {
+      return custody::refuse(Code::kInvalid, "after must be PEER:SEQ,PEER:SEQ and so on, with banks that the map has");
+    }
+    RM_ASSIGN(positions[*peer], parse_seq(item.substr(colon + 1), "each SEQ in after"));
   }
-  return text;
+  return positions;
 }
 
-custody::Outcome<std::optional<crypto::Digest>> previous_chain(const io::HttpRequest& request) {
-  const std::optional<std::string_view> text = request.headers.find("Previous-Chain");
-  if (!text) return std::nullopt;
-  const Bytes bytes = from_hex(*text).value_or(Bytes());
-  Reader reader(bytes);
-  const crypto::Digest chain = reader.array<sizeof(crypto::Digest)>();
-  if (reader.finished()) return chain;
-  return custody::refuse(Code::kInvalid, "Previous-Chain must be the 64 hexadecimal digits of a Chain header");
-}
-
-/// Sends the head and the first piece, and has the server fetch the rest.
-void stream(const Call& call, const std::shared_ptr<custody::Download>& download, Buffer first) {
-  const custody::BatchInfo& batch = download->info();
-  io::HttpResponse head;
-  head.headers.add("Content-Type", "application/octet-stream")
-      .add("X-Content-Type-Options", "nosniff")
-      .add("Batch-Id", id_as_header(batch.id))
-      .add("Batch-Sha256", to_hex(batch.sha256))
-      .add("Chain", to_hex(batch.chain));
-  if (first.size() == batch.bytes) {
-    head.body = std::move(first);
-    return call.exchange().respond(std::move(head));
+json::array new_batches(const Gateway& gateway, const Positions& positions) {
+  json::array batches;
+  const std::vector<NodeId> peers = gateway.stores().inbox_peers();
+  for (const NodeId from : peers) {
+    custody::Custody& custody = gateway.custody(from);
+    const custody::InboxStats inbox = custody.inbox_stats(from);
+    const uint64_t after = positions.contains(from) ? positions.at(from) : inbox.collected_seq;
+    if (inbox.last_seq <= after) continue;
+    // Each peer has its share of the page, so that a busy one hides no other.
+    auto page = custody.list(from, after).value_or(std::vector<custody::BatchInfo>());
+    page.resize(std::min(page.size(), 1 + (custody::kMaxPageBatches - 1) / peers.size()));
+    for (const custody::BatchInfo& batch : page) {
+      batches.emplace_back(batch_view(batch)).get_object()["from"] = gateway.name_of(from);
+    }
   }
-  auto next = [download, first = std::move(first)](io::PieceCallback give) mutable {
-    if (!first.empty()) return give(std::exchange(first, {}));
-    download->next([give = std::move(give)](custody::Outcome<Buffer> piece) {
-      if (piece) return give(std::move(*piece));
-      io::log_error("batch_unreadable", {{"reason", piece.error().message}});
-      give(fail("{}", piece.error().message));
-    });
-  };
-  call.exchange().respond(std::move(head), {batch.bytes, std::move(next)});
+  return batches;
 }
 
-/// Reads the first piece before it answers, so that damage there is still an error and not a broken connection.
-void send_batch(const Call& call, const std::shared_ptr<custody::Download>& download) {
-  call.api().transfers.insert(download);
-  download->next([call, weak = std::weak_ptr(download)](custody::Outcome<Buffer> first) {
-    const auto download = weak.lock();
-    call.api().transfers.erase(download);
-    first ? stream(call, download, std::move(*first)) : call.refuse(first.error());
-  });
+void poll_all(const Call& call, const Positions& positions, Instant deadline) {
+  json::array batches = new_batches(call.gateway(), positions);
+  custody::Waiters& waiters = call.api().inbox_polls;
+  if (!batches.empty() || !waiters.may_wait(deadline)) return call.answer(200, {{"batches", std::move(batches)}});
+  waiters.add(0, deadline, [=] { poll_all(call, positions, deadline); });
 }
 
 }  // namespace
 
-void get_batch(const Call& call, NodeId from, const std::string& seq_text) {
-  const auto seq = parse_seq(seq_text, "the sequence number in the path");
-  if (!seq) return call.refuse(seq.error());
+void list_all_batches(const Call& call) {
   const auto wait = call.wait(0s);
   if (!wait) return call.refuse(wait.error());
-  const auto chain = previous_chain(call.request());
-  if (!chain) return call.refuse(chain.error());
-
-  call.gateway().custody().read(from, *seq, *chain, *wait, [call](auto download) {
-    if (!download) return call.refuse(download.error());
-    *download ? send_batch(call, std::move(*download)) : call.answer_no_content();
-  });
+  const auto positions = parse_positions(call);
+  if (!positions) return call.refuse(positions.error());
+  poll_all(call, *positions, call.gateway().runtime().now() + *wait);
 }
 
 void list_batches(const Call& call, NodeId from) {
-  const auto& query = call.request().query;
-  const auto given = query.find("after");
-  const auto after = parse_seq(given != query.end() ? given->second : "0", "after");
-  if (!after) return call.refuse(after.error());
-  custody::Custody& custody = call.gateway().custody();
-  const auto page = custody.list(from, *after);
+  custody::Custody& custody = call.gateway().custody(from);
+  const auto page = call.page<custody::BatchInfo>([&](uint64_t after) { return custody.list(from, after); },
+                                                  [&](std::string_view id) { return custody.find_received(from, id); });
   if (!page) return call.refuse(page.error());
 
   json::array batches;
@@ -97,13 +75,23 @@ void list_batches(const Call& call, NodeId from) {
   call.answer(200, std::move(answer));
 }
 
+void get_proof(const Call& call, NodeId from, const std::string& seq_text) {
+  const auto receipt = parse_seq(seq_text, "the sequence number in the path").and_then([&](uint64_t seq) {
+    return call.gateway().custody(from).proof(from, seq);
+  });
+  receipt ? call.answer_with(*receipt) : call.refuse(receipt.error());
+}
+
 void mark_collected(const Call& request, NodeId from) {
   request.read_object([from](const Call& call, const json::object& body) {
     const json::value* given = body.if_contains("through");
     json::error_code error;
     const auto through = given != nullptr ? given->to_number<uint64_t>(error) : 0;
-    if (given == nullptr || error) return call.refuse_as_invalid(R"(the body must be {"through": SEQ})");
-    call.gateway().custody().collect(from, through, [call](const custody::Outcome<void>& done) {
+    if (given == nullptr || error || body.size() != 1) {
+      return call.refuse_as_invalid(R"(the body must be {"through": SEQ})");
+    }
+    call.note(fmt::format("through {}", through));
+    call.gateway().custody(from).collect(from, through, [call](const custody::Outcome<void>& done) {
       done ? call.answer_no_content() : call.refuse(done.error());
     });
   });

@@ -5,6 +5,6 @@
 
 namespace relaymesh::gateway {
 
-void write_metrics(io::Metrics& metrics, const Gateway& gateway, const RefusalCounts& refusals);
+void write_metrics(io::Metrics& metrics, const ApiState& api);
 
 }  // namespace relaymesh::gateway

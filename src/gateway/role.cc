@@ -12,6 +12,15 @@ namespace relaymesh::gateway {
 namespace {
 
 constexpr size_t kApiThreads = 2;
+/// After a member has handed its peers on, for the requests that it has passed to their owners.
+constexpr Duration kLastRequestsTime = 3s;
+
+void stop_once_quiet(io::EventLoop& loop, const Api& api, Instant deadline) {
+  // The answers need a moment to leave, too.
+  loop.schedule(loop.now() + 20ms, [&loop, &api, deadline, was_quiet = api.is_quiet()] {
+    (was_quiet && api.is_quiet()) || loop.now() >= deadline ? loop.stop() : stop_once_quiet(loop, api, deadline);
+  });
+}
 
 }  // namespace
 
@@ -20,19 +29,26 @@ Status run(io::EventLoop& loop, const std::filesystem::path& settings_file, cons
   const io::WarmHeap heap(loop, io::WarmHeap::Threads::kMany);
   RM_ASSIGN(const auto gateway, Gateway::start(loop, settings, parts));
 
-  Api api(*gateway, settings.node.api.token);
-  node::ApiRoutes routes{
-      .write_metrics = [&](io::Metrics& metrics) { write_metrics(metrics, *gateway, api.refusals()); },
-      .handler = [&](io::HttpExchangePtr exchange) { api.handle(std::move(exchange)); },
-      .threads = kApiThreads};
-  RM_ASSIGN(const auto server, node::serve_api(loop, settings.node.api, std::move(routes)));
+  Api api(*gateway, settings.node.api);
+  node::ApiRoutes routes{.write_metrics = [&](io::Metrics& metrics) { write_metrics(metrics, api.state()); },
+                         .handler = [&](io::HttpExchangePtr exchange) { api.handle(std::move(exchange)); },
+                         .check_ready = [&] { return gateway->check_ready(); },
+                         .threads = kApiThreads};
+  RM_ASSIGN(const auto server, node::ApiServer::listen(loop, api.access(), std::move(routes)));
 
-  loop.stop_on_termination();
-  loop.on_signals({SIGHUP}, [&] { gateway->membership().reload(); });
+  loop.on_signals({SIGINT, SIGTERM}, [&] {
+    api.on_stopping();
+    if (gateway->group() == nullptr) return loop.stop();
+    gateway->group()->drain([&] { stop_once_quiet(loop, api, loop.now() + kLastRequestsTime); });
+  });
+  loop.on_signals({SIGHUP}, [&] {
+    gateway->membership().reload();
+    server->reload();
+  });
   io::log_info("gateway_started",
                {{"name", settings.node.name}, {"api", server->address()}, {"map_version", gateway->map().version}});
   loop.run();
-  return {};
+  return gateway->failure();
 }
 
 }  // namespace relaymesh::gateway

@@ -7,6 +7,8 @@ constexpr double kMaxRetentionSeconds = 10 * 366 * 86400.0;
 constexpr int64_t kMinStoreBytes = 1024;
 constexpr int64_t kMaxStoreBytes = int64_t{1} << 50;
 constexpr size_t kDefaultLinkThreads = 3;
+/// With the overhead, more could take the bill past 15% over the optimum.
+constexpr double kMostSpillPercent = 5;
 constexpr int64_t kMaxNames = 1'000'000'000;
 
 custody::Options read_batch_options(node::SettingsFile& file) {
@@ -23,6 +25,7 @@ custody::Options read_batch_options(node::SettingsFile& file) {
   if (options.name_retention < options.retention) {
     file.reject("batches.name_retention_seconds", "must not be less than batches.retention_seconds");
   }
+  options.receipt_retention = seconds("batches.receipt_retention_seconds", options.receipt_retention);
   options.max_batch_bytes = count("batches.max_batch_bytes", options.max_batch_bytes, 1, custody::kMaxBatchBytes);
   options.spool_bytes = count("batches.max_spool_bytes", options.spool_bytes, kMinStoreBytes, kMaxStoreBytes);
   options.inbox_bytes = count("batches.max_inbox_bytes", options.inbox_bytes, kMinStoreBytes, kMaxStoreBytes);
@@ -36,6 +39,7 @@ protocol::EndpointOptions read_planning_options(node::SettingsFile& file) {
   options.recoding = file.flag("planning.recoding", options.recoding);
   options.replanning = file.flag("planning.replanning", options.replanning);
   options.refining = file.flag("planning.refining", options.refining);
+  options.spill_share = file.number("planning.spill_percent", 100 * options.spill_share, 0, kMostSpillPercent) / 100;
   return options;
 }
 
@@ -45,9 +49,11 @@ Result<Settings> load_settings(const std::filesystem::path& path) {
   RM_ASSIGN(auto file, node::SettingsFile::load(path));
   Settings settings{node::read_node_settings(file, kDefaultApiAddress, kDefaultLinkThreads), read_batch_options(file),
                     read_planning_options(file)};
-  if (settings.node.api.token.empty()) {
+  if (!settings.node.api.has_tokens()) {
     file.reject("api.token_file", "is missing: a gateway's API needs a token, even on loopback");
   }
+  settings.file = path;
+  settings.group = node::read_group_settings(file, settings.node.name);
   RM_TRY(file.finish());
   return settings;
 }

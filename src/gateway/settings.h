@@ -1,6 +1,7 @@
 #pragma once
 
 #include "custody/types.h"
+#include "node/group_settings.h"
 #include "node/settings.h"
 #include "protocol/endpoint.h"
 
@@ -12,6 +13,8 @@ struct Settings {
   node::NodeSettings node;
   custody::Options batches;
   protocol::EndpointOptions planning;
+  node::GroupSettings group;
+  std::filesystem::path file;
 };
 
 Result<Settings> load_settings(const std::filesystem::path& path);

@@ -6,39 +6,47 @@
 
 namespace relaymesh::gateway {
 
-Turnstile::Ticket::Ticket(Turnstile& turnstile, uint64_t bytes, Task on_turn)
+Turnstile::Ticket::Ticket(Turnstile& turnstile, NodeId peer, Rank rank, uint64_t bytes, Task on_turn)
     : turnstile_(turnstile),
+      peer_(peer),
       bytes_(bytes),
       on_turn_(std::move(on_turn)),
-      place_(turnstile.waiting_.insert(turnstile.waiting_.end(), this)),
-      patience_timer_(turnstile.runtime_, [this] { leave(); }) {
-  RM_CHECK(bytes <= kBudgetBytes);
+      place_(turnstile.lines_[peer].emplace(rank, this)) {
+  RM_CHECK(bytes <= kTurnBytes);
   turnstile.admit_timer_.set_within(0us);
 }
 
-void Turnstile::Ticket::begin_client_wait() {
-  wait_began_ = turnstile_.runtime_.now();
-  if (state_ == State::kInside) patience_timer_.set(wait_began_ + patience_);
+Turnstile::Ticket::~Ticket() {
+  if (on_turn_) {
+    turnstile_.leave_line(*this);
+  } else {
+    turnstile_.inside_bytes_ -= bytes_;
+  }
+  if (!turnstile_.lines_.empty()) turnstile_.admit_timer_.set_within(0us);
 }
 
-void Turnstile::Ticket::end_client_wait() {
-  patience_timer_.cancel();
-  patience_ -= turnstile_.runtime_.now() - wait_began_;
+bool Turnstile::Parking::resize(uint64_t bytes) {
+  const uint64_t total = turnstile_.parked_bytes_ - bytes_ + bytes;
+  if (total > kParkedBytes) return false;
+  turnstile_.parked_bytes_ = total;
+  bytes_ = bytes;
+  return true;
 }
 
-void Turnstile::Ticket::leave() {
-  if (state_ == State::kWaiting) turnstile_.waiting_.erase(place_);
-  if (state_ == State::kInside) turnstile_.inside_bytes_ -= bytes_;
-  state_ = State::kLeft;
-  if (!turnstile_.waiting_.empty()) turnstile_.admit_timer_.set_within(0us);
+void Turnstile::leave_line(Ticket& ticket) {
+  const auto line = lines_.find(ticket.peer_);
+  line->second.erase(ticket.place_);
+  if (line->second.empty()) lines_.erase(line);
 }
 
 void Turnstile::admit() {
-  while (!waiting_.empty() && inside_bytes_ + waiting_.front()->bytes_ <= kBudgetBytes) {
-    Ticket& ticket = *waiting_.front();
-    waiting_.pop_front();
+  while (!lines_.empty()) {
+    const auto next = lines_.upper_bound(last_served_);
+    Ticket& ticket = *(next != lines_.end() ? next : lines_.begin())->second.begin()->second;
+    if (inside_bytes_ + ticket.bytes_ > kTurnBytes) return;
+    leave_line(ticket);
+    last_served_ = ticket.peer_;
     inside_bytes_ += ticket.bytes_;
-    ticket.state_ = Ticket::State::kInside;
     std::exchange(ticket.on_turn_, nullptr)();
   }
 }

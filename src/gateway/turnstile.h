@@ -1,56 +1,72 @@
 #pragma once
 
-#include <list>
+#include <map>
 
+#include "base/ids.h"
 #include "base/runtime.h"
 
 namespace relaymesh::gateway {
 
-/// Lets as many uploads be read at a time as fit a budget of memory, oldest first. The rest wait in their sockets.
-/// Read all together, each would hold a buffer, and none would end and go on its way until nearly all did.
+/// Shares a budget of memory among uploads, a piece at a time. The rest wait in their sockets.
+///
+/// Peers take turns, and within a peer the lowest rank goes first. Read all together, each upload would hold a
+/// buffer, and none would end and go on its way until nearly all did.
 class Turnstile {
  public:
-  static constexpr uint64_t kBudgetBytes = 24 * 1024 * 1024;
-  /// A slow client's upload stops counting after this long, so that it holds up no other. Time spent waiting for
-  /// the disk is left out, or a slow disk would let everyone in.
-  static constexpr Duration kLongestClientWait = 250ms;
+  /// For the pieces being read and handed over.
+  static constexpr uint64_t kTurnBytes = 16 * 1024 * 1024;
+  /// For what uploads keep while they wait for their clients.
+  static constexpr uint64_t kParkedBytes = 8 * 1024 * 1024;
+
+  using Rank = std::pair<uint64_t, uint64_t>;
 
   /// A place in the line, and then a turn. Destroying it gives up either. The turnstile outlives it.
   class Ticket {
    public:
-    /// `bytes` is the most that the upload holds at a time, and fits the budget. `on_turn` runs once, never inside
-    /// a call.
-    Ticket(Turnstile& turnstile, uint64_t bytes, Task on_turn);
+    /// `bytes` fits the budget. `on_turn` runs once, never inside a call.
+    Ticket(Turnstile& turnstile, NodeId peer, Rank rank, uint64_t bytes, Task on_turn);
     Ticket(const Ticket&) = delete;
     Ticket& operator=(const Ticket&) = delete;
-    ~Ticket() { leave(); }
-
-    void begin_client_wait();
-    void end_client_wait();
+    ~Ticket();
 
    private:
     friend class Turnstile;
-    enum class State : uint8_t { kWaiting, kInside, kLeft };
-    void leave();
 
     Turnstile& turnstile_;
+    NodeId peer_;
     uint64_t bytes_;
+    /// Null once the turn has come.
     Task on_turn_;
-    State state_ = State::kWaiting;
-    std::list<Ticket*>::iterator place_;
-    Duration patience_ = kLongestClientWait;
-    Instant wait_began_;
-    Timer patience_timer_;
+    std::multimap<Rank, Ticket*>::iterator place_;
   };
 
-  explicit Turnstile(Runtime& runtime) : runtime_(runtime), admit_timer_(runtime, [this] { admit(); }) {}
+  /// One upload's part of `kParkedBytes`.
+  class Parking {
+   public:
+    explicit Parking(Turnstile& turnstile) : turnstile_(turnstile) {}
+    Parking(const Parking&) = delete;
+    Parking& operator=(const Parking&) = delete;
+    ~Parking() { resize(0); }
+
+    /// Changes nothing if there is no room.
+    bool resize(uint64_t bytes);
+
+   private:
+    Turnstile& turnstile_;
+    uint64_t bytes_ = 0;
+  };
+
+  explicit Turnstile(Runtime& runtime) : admit_timer_(runtime, [this] { admit(); }) {}
 
  private:
   void admit();
+  void leave_line(Ticket& ticket);
 
-  Runtime& runtime_;
-  std::list<Ticket*> waiting_;
+  /// None is empty.
+  std::map<NodeId, std::multimap<Rank, Ticket*>> lines_;
+  NodeId last_served_{};
   uint64_t inside_bytes_ = 0;
+  uint64_t parked_bytes_ = 0;
   Timer admit_timer_;
 };
 

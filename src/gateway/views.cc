@@ -1,5 +1,6 @@
 #include "gateway/views.h"
 
+#include "gateway/causes.h"
 #include "node/report_names.h"
 #include "planner/plan_json.h"
 
@@ -7,6 +8,14 @@ namespace relaymesh::gateway {
 namespace {
 
 namespace json = boost::json;
+
+/// A full spool is known only by its refusals, since room depends on a batch's size.
+constexpr Duration kSpoolFullMemory = 10s;
+
+json::value cause_view(const std::optional<Cause>& cause) {
+  if (!cause) return nullptr;
+  return {{"cause", cause->code}, {"explanation", cause->what}, {"next_step", cause->next_step}};
+}
 
 json::object bill_view(const protocol::BillParts& parts) {
   json::object view;
@@ -21,49 +30,65 @@ json::array replan_times_view(const Replans& replans) {
   return times;
 }
 
-json::value outbound_view(const Gateway& gateway, const protocol::SessionReport& report) {
+json::value outbound_view(const ApiState& api, const protocol::SessionReport& report) {
+  const Gateway& gateway = api.gateway;
   const network::Network& network = gateway.map().network;
-  const custody::OutboxStats outbox = gateway.custody().outbox_stats(report.to);
+  const custody::OutboxStats outbox = gateway.custody(report.to).outbox_stats(report.to);
   const node::Backlog backlog = gateway.backlog(report.to);
-  return {{"from", gateway.name_of(gateway.self())},
-          {"to", gateway.name_of(report.to)},
-          {"z", network.find_session(gateway.self(), report.to)->z},
-          {"state", gateway.state_name(report.to)},
-          {"connected", report.connected},
-          {"catching_up", outbox.catching_up},
-          {"advised", report.advised},
-          {"standing_by", report.standing_by},
-          {"cut", names_view(gateway, report.cut)},
-          {"plan", planner::plan_json(network, report.plan)},
-          {"plan_changes", report.plan_changes},
-          {"replans", gateway.replans(report.to).count},
-          {"replan_ms", replan_times_view(gateway.replans(report.to))},
-          {"mbps", report.reserved_mbps},
-          {"optimum_per_gb", report.optimum_per_gb},
-          {"round_trip_ms", to_ms(report.round_trip)},
-          {"accepted_through", outbox.last_seq},
-          {"receipted_through", outbox.receipted_seq},
-          {"collected_through", outbox.collected_seq},
-          {"backlog", {{"batches", backlog.pending_batches}, {"bytes", backlog.pending_bytes}}},
-          {"batches_to_fetch", outbox.batches_to_fetch},
-          {"spool_bytes", outbox.stored_bytes},
-          {"receipted_bytes", outbox.receipted_bytes},
-          {"compression_saved_bytes", outbox.compression_saved_bytes},
-          {"stream_bytes", report.stream_bytes},
-          {"in_flight_bytes", report.in_flight_bytes},
-          {"generations", report.generations},
-          {"recoded_generations", report.recoded_generations},
-          {"resent_generations", report.resent_generations},
-          {"bytes", bill_view(report.bytes)},
-          {"dollars", bill_view(report.dollars)}};
+  const network::Session* session = network.find_session(gateway.self(), report.to);
+  const std::string_view refusal = refusal_of_new(api, report);
+  json::object view{{"from", gateway.name_of(gateway.self())},
+                    {"to", gateway.name_of(report.to)},
+                    {"z", session != nullptr ? session->z : 0},
+                    {"state", gateway.state_name(report.to)},
+                    {"connected", report.connected},
+                    {"catching_up", outbox.catching_up},
+                    {"advised", report.advised},
+                    {"standing_by", report.standing_by},
+                    {"closing", gateway.is_closing(report.to)},
+                    {"refusing", refusal.empty() ? json::value() : json::value(refusal)},
+                    {"problem", cause_view(outbound_cause(gateway, report))},
+                    {"held_by", protocol::name(report.held_by)},
+                    {"peer_clock_ahead_seconds", report.peer_clock_ahead.count()},
+                    {"aborted_streams", report.aborts.count},
+                    {"plan", planner::plan_json(network, report.plan)},
+                    {"plan_changes", report.plan_changes},
+                    {"replans", gateway.replans(report.to).count},
+                    {"replan_ms", replan_times_view(gateway.replans(report.to))},
+                    {"mbps", report.reserved_mbps},
+                    {"optimum_per_gb", report.optimum_per_gb},
+                    {"round_trip_ms", to_ms(report.round_trip)},
+                    {"accepted_through", outbox.last_seq},
+                    {"receipted_through", outbox.receipted_seq},
+                    {"collected_through", outbox.collected_seq},
+                    {"backlog", {{"batches", backlog.pending_batches}, {"bytes", backlog.pending_bytes}}},
+                    {"batches_to_fetch", outbox.batches_to_fetch},
+                    {"spool_bytes", outbox.stored_bytes},
+                    {"receipted_bytes", outbox.receipted_bytes},
+                    {"compression_saved_bytes", outbox.compression_saved_bytes},
+                    {"compression_would_save_bytes", outbox.compression_would_save_bytes},
+                    {"streamed_batch_bytes", outbox.streamed_bytes},
+                    {"stream_bytes", report.stream_bytes},
+                    {"in_flight_bytes", report.in_flight_bytes},
+                    {"generations", report.generations},
+                    {"recoded_generations", report.recoded_generations},
+                    {"resent_generations", report.resent_generations},
+                    {"bytes", bill_view(report.bytes)},
+                    {"dollars", bill_view(report.dollars)}};
+  const json::object cut = cut_view(gateway, report);
+  view.insert(cut.begin(), cut.end());
+  return view;
 }
 
 json::value inbound_view(const Gateway& gateway, const protocol::InboundReport& report) {
-  const custody::InboxStats inbox = gateway.custody().inbox_stats(report.from);
+  const custody::InboxStats inbox = gateway.custody(report.from).inbox_stats(report.from);
   return {{"from", gateway.name_of(report.from)},
           {"connected", report.connected},
           {"catching_up", inbox.catching_up},
-          {"forked", inbox.forked},
+          {"removed", !gateway.receives_from(report.from)},
+          {"problem", cause_view(inbound_cause(gateway, report))},
+          {"peer_clock_ahead_seconds", report.peer_clock_ahead.count()},
+          {"forked", inbox.forked || inbox.reader_forked},
           {"full", inbox.full},
           {"stored_through", inbox.last_seq},
           {"collected_through", inbox.collected_seq},
@@ -86,29 +111,30 @@ json::array evidence_view(const Gateway& gateway, std::span<const protocol::Link
 
 }  // namespace
 
-json::value sessions_view(const Gateway& gateway, std::optional<NodeId> peer) {
-  const protocol::Endpoint& endpoint = *gateway.transport()->endpoint;
+json::value sessions_view(const ApiState& api, std::optional<NodeId> peer) {
+  const Gateway& gateway = api.gateway;
   json::array sessions;
-  if (!peer) {
-    for (const protocol::SessionReport& report : endpoint.sessions())
-      sessions.push_back(outbound_view(gateway, report));
-  } else if (gateway.sends_to(*peer)) {
-    sessions.push_back(outbound_view(gateway, endpoint.session(*peer)));
+  for (const NodeId to : peer ? gateway.stores().outbox_peers() : gateway.outbound_peers()) {
+    if (!peer || to == peer) sessions.push_back(outbound_view(api, gateway.session(to)));
   }
   json::array inbound;
-  for (const protocol::InboundReport& report : endpoint.inbound()) {
+  for (const protocol::InboundReport& report : gateway.inbound()) {
     if (!peer || report.from == peer) inbound.push_back(inbound_view(gateway, report));
   }
-  const protocol::HealthReport health = endpoint.health();
+  const protocol::HealthReport health = gateway.transport()->endpoint->health();
   json::array suspects;
   for (const protocol::Suspect& suspect : health.suspects) {
     suspects.push_back(
         {{"relay", gateway.name_of(suspect.relay)}, {"evidence", evidence_view(gateway, suspect.evidence)}});
   }
-  const std::optional<std::string> failure = gateway.custody().disk_stats().failure;
+  const custody::DiskStats disk = gateway.stores().disk_stats();
+  const std::vector<std::string> problems = gateway_problems(gateway);
   return {{"gateway", gateway.name_of(gateway.self())},
           {"map_version", gateway.map().version},
-          {"disk_failure", failure ? json::value(*failure) : json::value()},
+          {"disk_failure", disk.failure ? json::value(*disk.failure) : json::value()},
+          {"durable", disk.durable},
+          {"problems", json::array(problems.begin(), problems.end())},
+          {"hot_folders", api.folders ? json::value(api.folders->view(gateway.runtime().now())) : json::value()},
           {"sessions", std::move(sessions)},
           {"inbound", std::move(inbound)},
           {"failing_links", evidence_view(gateway, health.failing_links)},
@@ -117,10 +143,11 @@ json::value sessions_view(const Gateway& gateway, std::optional<NodeId> peer) {
 
 json::value peers_view(const Gateway& gateway) {
   json::array peers;
+  const std::vector<NodeId> uncollected = gateway.inbound_peers();
   for (size_t i = 0; i < gateway.map().network.nodes().size(); ++i) {
     const auto peer = static_cast<NodeId>(i);
     const bool outbound = gateway.sends_to(peer);
-    const bool inbound = gateway.receives_from(peer);
+    const bool inbound = gateway.receives_from(peer) || std::ranges::count(uncollected, peer) > 0;
     if (outbound || inbound)
       peers.push_back({{"name", gateway.name_of(peer)}, {"outbound", outbound}, {"inbound", inbound}});
   }
@@ -145,13 +172,42 @@ json::value fork_view(std::string_view to, const std::optional<custody::Fork>& f
 }
 
 json::object batch_view(const custody::BatchInfo& batch) {
-  return {{"seq", batch.seq}, {"id", batch.id}, {"bytes", batch.bytes}, {"sha256", to_hex(batch.sha256)}};
+  json::object view{{"seq", batch.seq},
+                    {"id", batch.id},
+                    {"bytes", batch.bytes},
+                    {"sha256", to_hex(batch.sha256)},
+                    {"chain", to_hex(batch.chain)}};
+  if (!batch.name.empty()) view["name"] = batch.name;
+  return view;
 }
 
-json::array names_view(const Gateway& gateway, std::span<const NodeId> nodes) {
-  json::array names;
-  for (NodeId node : nodes) names.emplace_back(gateway.name_of(node));
-  return names;
+json::object sent_view(const custody::SentBatch& sent) {
+  constexpr std::array<std::string_view, 3> kStates{"pending", "receipted", "collected"};
+  json::object view = batch_view(sent.batch);
+  view["state"] = kStates.at(static_cast<size_t>(sent.state));
+  return view;
+}
+
+uint64_t sent_bytes(const custody::OutboxStats& outbox, const custody::SentBatch& sent) {
+  if (sent.state != custody::SentBatch::State::kPending || sent.batch.seq < outbox.sending_seq) return sent.batch.bytes;
+  return sent.batch.seq == outbox.sending_seq ? outbox.sending_bytes : 0;
+}
+
+json::object cut_view(const Gateway& gateway, const protocol::SessionReport& report) {
+  json::array relays;
+  for (const NodeId relay : report.cut) relays.emplace_back(gateway.name_of(relay));
+  json::array links;
+  for (const auto& [from, to] : report.cut_links) {
+    links.push_back({{"from", gateway.name_of(from)}, {"to", gateway.name_of(to)}});
+  }
+  return {{"cut", std::move(relays)}, {"cut_links", std::move(links)}, {"cut_has_failed", report.cut_has_failed}};
+}
+
+std::string_view refusal_of_new(const ApiState& api, const protocol::SessionReport& report) {
+  if (const std::string_view code = standing_refusal(api.gateway, report); !code.empty()) return code;
+  const auto full = api.spool_full_at.find(report.to);
+  const bool is_full = full != api.spool_full_at.end() && api.gateway.runtime().now() < full->second + kSpoolFullMemory;
+  return is_full ? "spool_full" : "";
 }
 
 }  // namespace relaymesh::gateway

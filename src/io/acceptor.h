@@ -2,11 +2,15 @@
 
 #include "base/descriptor.h"
 #include "base/result.h"
+#include "io/address.h"
 #include "io/event_loop.h"
 
 namespace relaymesh::io {
 
-/// A listening TCP socket.
+/// The usual soft limit of 1,024 is there for `select`, and is far below what a server may hold.
+void raise_descriptor_limit();
+
+/// A listening TCP socket. `0.0.0.0` means every address, so it takes IPv6 too where the machine has that.
 class Acceptor {
  public:
   using Callback = std::function<void(Descriptor socket)>;
@@ -20,11 +24,13 @@ class Acceptor {
 
  private:
   void accept_some();
+  [[nodiscard]] SocketAddress local() const;
 
   Descriptor socket_;
   Watch watch_;
   Timer pause_;
   Callback on_connection_;
+  std::unique_ptr<Acceptor> twin_;  ///< For IPv6.
 };
 
 }  // namespace relaymesh::io

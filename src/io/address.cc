@@ -2,6 +2,7 @@
 
 #include <netdb.h>
 
+#include <algorithm>
 #include <array>
 #include <charconv>
 #include <cstring>
@@ -38,6 +39,28 @@ std::string SocketAddress::text() const {
   if (storage.ss_family == AF_INET6) return fmt::format("[{}]:{}", host.data(), port.data());
   return fmt::format("{}:{}", host.data(), port.data());
 }
+
+ByteView SocketAddress::host() const {
+  if (family() != AF_INET6)
+    return {reinterpret_cast<const uint8_t*>(&reinterpret_cast<const sockaddr_in*>(get())->sin_addr), 4};
+  const in6_addr& address = reinterpret_cast<const sockaddr_in6*>(get())->sin6_addr;
+  return ByteView(address.s6_addr).last(IN6_IS_ADDR_V4MAPPED(&address) ? 4 : 16);
+}
+
+// Both families keep the port in the same place.
+uint16_t SocketAddress::port() const { return ntohs(reinterpret_cast<const sockaddr_in*>(get())->sin_port); }
+
+SocketAddress SocketAddress::with_port(uint16_t port) const {
+  SocketAddress other = *this;
+  reinterpret_cast<sockaddr_in*>(other.get())->sin_port = htons(port);
+  return other;
+}
+
+bool SocketAddress::is_wildcard() const {
+  return std::ranges::all_of(host(), [](uint8_t byte) { return byte == 0; });
+}
+
+bool SocketAddress::same_host(const SocketAddress& other) const { return std::ranges::equal(host(), other.host()); }
 
 Result<std::vector<SocketAddress>> resolve(std::string_view address, Lookup lookup) {
   RM_ASSIGN(const HostPort parts, parse_host_port(address));

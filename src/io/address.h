@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "base/bytes.h"
 #include "base/result.h"
 
 namespace relaymesh::io {
@@ -28,6 +29,15 @@ struct SocketAddress {
   [[nodiscard]] sockaddr* get() { return reinterpret_cast<sockaddr*>(&storage); }
   /// `host:port`.
   [[nodiscard]] std::string text() const;
+  [[nodiscard]] int family() const { return storage.ss_family; }
+  /// The IP address. One of IPv4 has its four bytes, even if it is written as one of IPv6.
+  [[nodiscard]] ByteView host() const;
+  [[nodiscard]] uint16_t port() const;
+  [[nodiscard]] bool is_wildcard() const;
+  [[nodiscard]] SocketAddress with_port(uint16_t port) const;
+
+  bool operator==(const SocketAddress& other) const { return port() == other.port() && same_host(other); }
+  [[nodiscard]] bool same_host(const SocketAddress& other) const;
 };
 
 enum class Lookup : uint8_t {

@@ -6,6 +6,7 @@
 #include <sys/eventfd.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <atomic>
 #include <csignal>
 #include <future>
@@ -22,11 +23,14 @@ namespace {
 
 constexpr size_t kMostComputeThreads = 8;
 constexpr size_t kMostDiskThreads = 16;
+constexpr Duration kThreadRetryTime = 1s;
 constexpr int kBackgroundNiceness = 19;
 /// Tasks beget tasks. Following them this far before polling again lets their writes leave together.
 constexpr int kRoundsInATurn = 8;
 /// How long a busy loop that gathers its input sleeps, unless a timer is due.
 constexpr Duration kGatherTime = 1ms;
+/// Descriptors that are still to be served after this wait for the next turn, so that timers and links go between.
+constexpr Duration kLongestServing = 10ms;
 
 /// Time awake adds to it, and time asleep takes off a part of its length. So it is high after `threshold` without a
 /// break, or when the loop is awake for more than 1 / (1 + `sleep_divisor`) of the time.
@@ -93,6 +97,31 @@ struct EventLoop::State {
   }
 
   void poll() {
+    const bool goes_on = !ready.empty();
+    if (!goes_on) wait();
+    if (goes_on || ready.size() == events.size()) serve_urgent();
+    for (const Instant until = loop.now() + kLongestServing; !ready.empty();) {
+      const epoll_event event = ready.front();
+      ready = ready.subspan(1);
+      if (event.data.ptr != nullptr) serve(*static_cast<Watch*>(event.data.ptr), event.events);
+      if (!ready.empty() && loop.now() > until) break;
+    }
+  }
+
+  void serve_urgent() {
+    for (size_t i = 0; i < urgent.size(); ++i) {
+      if (urgent[i] != nullptr) serve(*urgent[i], EPOLLIN);
+    }
+  }
+
+  static void serve(const Watch& watch, uint32_t events) {
+    const uint32_t happened = (events & (EPOLLERR | EPOLLHUP)) != 0 ? EPOLLIN | EPOLLOUT | EPOLLERR : events;
+    const uint32_t wanted = happened & watch.events_;
+    const Watch::Callback callback = watch.callback_;
+    if (wanted != 0) callback((wanted & EPOLLIN) != 0, (wanted & EPOLLOUT) != 0);
+  }
+
+  void wait() {
     const Instant slept_at = loop.now();
     std::optional<Duration> timeout;
     if (const auto next = timers.next()) timeout = std::max(*next - slept_at, Duration::zero());
@@ -108,15 +137,6 @@ struct EventLoop::State {
     lasting_load.add(awake, woke_at - slept_at);
 
     ready = std::span(events).first(std::max(count, 0));
-    for (const epoll_event& event : ready) {
-      if (event.data.ptr == nullptr) continue;
-      const Watch& watch = *static_cast<Watch*>(event.data.ptr);
-      const uint32_t happened = (event.events & (EPOLLERR | EPOLLHUP)) != 0 ? EPOLLIN | EPOLLOUT : event.events;
-      const uint32_t wanted = happened & watch.events_;
-      const Watch::Callback callback = watch.callback_;
-      if (wanted != 0) callback((wanted & EPOLLIN) != 0, (wanted & EPOLLOUT) != 0);
-    }
-    ready = {};
   }
 
   /// Not while a writer waits: its socket would run dry.
@@ -157,10 +177,17 @@ struct EventLoop::State {
   }
 
   void submit(WorkerPool& pool, Job job) {
-    pool.submit([this, job = std::move(job)]() mutable {
+    run_in(pool, [this, job = std::move(job)]() mutable {
       std::exchange(job.work, nullptr)();
       loop.post(std::move(job.done));
     });
+  }
+
+  /// With no thread to be had, the loop does short work itself, and long work waits for one.
+  void run_in(WorkerPool& pool, Task task) {
+    if (pool.submit(task)) return;
+    if (&pool != &background_pool) return loop.post(std::move(task));
+    loop.schedule(loop.now() + kThreadRetryTime, [this, &pool, task = std::move(task)] { run_in(pool, task); });
   }
 
   /// What a task holds may cancel timers or post more tasks as it goes.
@@ -179,14 +206,16 @@ struct EventLoop::State {
 
   void run_signal_task() {
     uint8_t number = 0;
-    if (::read(signal_output.get(), &number, 1) == 1) signal_tasks.at(number)();
+    if (::read(signal_output.get(), &number, 1) != 1) return;
+    for (const Task& task : std::vector(signal_tasks.at(number))) task();
   }
 
   EventLoop& loop;
   Descriptor epoll{epoll_create1(EPOLL_CLOEXEC)};
   Descriptor alarm{eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK)};
   std::array<epoll_event, 64> events{};
-  std::span<epoll_event> ready;
+  std::span<epoll_event> ready;  ///< Those that are still to be served.
+  std::vector<Watch*> urgent;    ///< Null where one has gone.
   Random random = Random::from_system();
   Instant woke_at;
   Load brief_load{.threshold = 2ms, .sleep_divisor = 2};
@@ -198,7 +227,7 @@ struct EventLoop::State {
   Descriptor signal_input;
   Descriptor signal_output;
   std::optional<Watch> signal_watch;
-  std::map<int, Task> signal_tasks;
+  std::map<int, std::vector<Task>> signal_tasks;
 
   TimerQueue timers;
   std::vector<Task> end_of_turn;
@@ -261,7 +290,7 @@ void EventLoop::on_signals(std::initializer_list<int> signals, Task task) {
     state.signal_watch.emplace(*this, ends[0], [&state](bool, bool) { state.run_signal_task(); }).want(true, false);
   }
   for (const int number : signals) {
-    state.signal_tasks[number] = task;
+    state.signal_tasks[number].push_back(task);
     std::signal(number, forward_signal);
   }
 }
@@ -297,24 +326,35 @@ void EventLoop::offload(Work kind, Task job, Task done) {
   }
 }
 
-Watch::Watch(EventLoop& loop, int descriptor, Callback callback)
-    : loop_(loop), descriptor_(descriptor), callback_(std::move(callback)) {}
+Watch::Watch(EventLoop& loop, int descriptor, Callback callback, Urgency urgency)
+    : loop_(loop), descriptor_(descriptor), callback_(std::move(callback)), urgency_(urgency) {
+  if (urgency != Urgency::kEveryTurn) return;
+  std::vector<Watch*>& urgent = loop.state_->urgent;
+  const auto place = std::ranges::find(urgent, nullptr);
+  (place == urgent.end() ? urgent.emplace_back() : *place) = this;
+}
 
 Watch::~Watch() {
   want(false, false);
+  if (urgency_ == Urgency::kEveryTurn) *std::ranges::find(loop_.state_->urgent, this) = nullptr;
   for (epoll_event& event : loop_.state_->ready) {
     if (event.data.ptr == this) event.data.ptr = nullptr;
   }
 }
 
 void Watch::want(bool reading, bool writing) {
-  const uint32_t events = (reading ? uint32_t{EPOLLIN} : 0) | (writing ? uint32_t{EPOLLOUT} : 0);
+  set_events((reading ? uint32_t{EPOLLIN} : 0) | (writing ? uint32_t{EPOLLOUT} : 0));
+}
+
+void Watch::want_errors() { set_events(EPOLLERR); }
+
+void Watch::set_events(uint32_t events) {
   if (events == events_) return;
   // With no interest it leaves the set, or a hang-up would be reported for ever.
   const int change = events_ == 0 ? EPOLL_CTL_ADD : events == 0 ? EPOLL_CTL_DEL : EPOLL_CTL_MOD;
   epoll_event event{.events = events, .data = {.ptr = this}};
   RM_CHECK(epoll_ctl(loop_.state_->epoll.get(), change, descriptor_, &event) == 0);
-  loop_.state_->waiting_writers += int{writing} - int{(events_ & EPOLLOUT) != 0};
+  loop_.state_->waiting_writers += int{(events & EPOLLOUT) != 0} - int{(events_ & EPOLLOUT) != 0};
   events_ = events;
 }
 
@@ -323,6 +363,14 @@ LoopThread::LoopThread() : thread_([this] { loop_.run(); }) {}
 LoopThread::~LoopThread() {
   loop_.stop();
   thread_.join();
+}
+
+std::unique_ptr<LoopThread> LoopThread::try_start() {
+  try {
+    return std::make_unique<LoopThread>();
+  } catch (const std::system_error&) {
+    return nullptr;
+  }
 }
 
 void LoopThread::call(const Task& task) {

@@ -25,7 +25,7 @@ class EventLoop final : public Runtime {
   void post(Task task);
   /// Runs the task when all else that is ready has run, just before the loop sleeps.
   void at_end_of_turn(Task task);
-  /// Runs the task at each of these signals. One loop in a process may do this.
+  /// Runs the task at each of these signals, after any that were given before. One loop in a process may do this.
   void on_signals(std::initializer_list<int> signals, Task task);
   /// Makes SIGINT and SIGTERM stop the loop.
   void stop_on_termination();
@@ -56,19 +56,30 @@ class EventLoop final : public Runtime {
 class Watch {
  public:
   using Callback = std::function<void(bool readable, bool writable)>;
+  enum class Urgency : uint8_t {
+    /// It takes its turn with the others.
+    kUsual,
+    /// It is read in every turn, however many others are ready. So it may be called when there is nothing to read.
+    kEveryTurn,
+  };
 
-  Watch(EventLoop& loop, int descriptor, Callback callback);
+  Watch(EventLoop& loop, int descriptor, Callback callback, Urgency urgency = Urgency::kUsual);
   Watch(const Watch&) = delete;
   Watch& operator=(const Watch&) = delete;
   ~Watch();
 
   void want(bool reading, bool writing);
+  /// And nothing else.
+  void want_errors();
 
  private:
   friend class EventLoop;
+  void set_events(uint32_t events);
+
   EventLoop& loop_;
   int descriptor_;
   Callback callback_;
+  Urgency urgency_;
   uint32_t events_ = 0;
 };
 
@@ -77,6 +88,8 @@ class LoopThread {
  public:
   LoopThread();
   ~LoopThread();
+  /// Null if the system has no thread to give.
+  static std::unique_ptr<LoopThread> try_start();
 
   EventLoop& loop() { return loop_; }
   /// Runs the task there, and waits for it.

@@ -10,6 +10,7 @@
 //   log_warning("link_down", {{"neighbour", name}, {"reason", reason}});
 //
 // Each event name may have a burst of lines, then one a second. The next line counts those left out.
+// It never waits for a reader. Lines that find a pipe full are lost, and the next that fits counts them.
 
 namespace relaymesh::io {
 

@@ -1,6 +1,5 @@
 #include "io/socket_stream.h"
 
-#include <fcntl.h>
 #include <netinet/in.h>
 #include <netinet/tcp.h>
 
@@ -14,6 +13,8 @@ namespace {
 constexpr size_t kGatherBytes = 256 * 1024;
 constexpr size_t kMostSentPieces = 256;
 constexpr size_t kMostReadPieces = 4;
+/// An address that is silent for this long gives way to the name's next.
+constexpr Duration kNextAddressAfter = 1500ms;
 
 void set_option(const Descriptor& socket, int level, int name, int value) {
   setsockopt(socket.get(), level, name, &value, sizeof value);
@@ -30,15 +31,7 @@ SocketStream::SocketStream(EventLoop& loop, Descriptor accepted, SocketOptions o
 
 SocketStream::SocketStream(EventLoop& loop, const std::string& address, SocketOptions options)
     : loop_(loop), options_(options) {
-  auto addresses = resolve(address, Lookup::kNumericOnly);
-  if (addresses) {
-    dial(std::move(addresses));
-    return;
-  }
-  const auto found = std::make_shared<decltype(addresses)>();
-  loop_.offload(
-      Work::kDisk, [address, found] { *found = resolve(address, Lookup::kNames); },
-      lifetime_.guard([this, found] { dial(std::move(*found)); }));
+  lookup_.emplace(loop, address, [this](Result<std::vector<SocketAddress>> found) { dial(std::move(found)); });
 }
 
 void SocketStream::dial(Result<std::vector<SocketAddress>> addresses) {
@@ -60,6 +53,7 @@ void SocketStream::dial_next() {
     if (socket.valid() && (connect(socket.get(), address.get(), address.size) == 0 || errno == EINPROGRESS)) {
       dial_error_.reset();
       adopt(std::move(socket));
+      if (!untried_.empty()) next_address_.set_after(kNextAddressAfter);
       return;
     }
     dial_error_ = Error{std::strerror(errno)};
@@ -69,6 +63,7 @@ void SocketStream::dial_next() {
 }
 
 void SocketStream::on_dial_ended() {
+  next_address_.cancel();
   int error = 0;
   socklen_t size = sizeof error;
   getsockopt(socket_.get(), SOL_SOCKET, SO_ERROR, &error, &size);
@@ -92,7 +87,7 @@ void SocketStream::adopt(Descriptor socket) {
   watch_.emplace(loop_, socket.get(), [this](bool readable, bool writable) { on_ready(readable, writable); });
   socket_ = std::move(socket);
   set_option(socket_, IPPROTO_TCP, TCP_NODELAY, 1);
-  if (options_.unsent_bytes > 0) set_option(socket_, IPPROTO_TCP, TCP_NOTSENT_LOWAT, options_.unsent_bytes);
+  if (options_.most_unsent_bytes > 0) set_option(socket_, IPPROTO_TCP, TCP_NOTSENT_LOWAT, options_.most_unsent_bytes);
   if (options_.unacknowledged_for > 0s) {
     set_option(socket_, IPPROTO_TCP, TCP_USER_TIMEOUT, options_.unacknowledged_for / 1ms);
   }
@@ -166,15 +161,6 @@ void SocketStream::notify_if_writable() {
 void SocketStream::finish() {
   finishing_ = true;
   if (!blocked_) flush();
-}
-
-Descriptor SocketStream::duplicate() const {
-  return Descriptor(connected_ ? fcntl(socket_.get(), F_DUPFD_CLOEXEC, 0) : -1);
-}
-
-Descriptor SocketStream::release() {
-  watch_.reset();
-  return std::move(socket_);
 }
 
 void SocketStream::flush() {

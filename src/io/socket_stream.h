@@ -4,17 +4,16 @@
 #include <vector>
 
 #include "base/descriptor.h"
-#include "io/address.h"
-#include "io/event_loop.h"
+#include "io/name_lookup.h"
 #include "io/stream.h"
 
 namespace relaymesh::io {
 
 struct SocketOptions {
-  /// The most that the kernel holds unsent, beyond what is in flight. Zero leaves it to the kernel.
-  int unsent_bytes = 0;
   /// The connection ends when sent bytes go unacknowledged for this long. Zero leaves it to the kernel.
   Duration unacknowledged_for{};
+  /// The kernel takes no more while this many bytes have yet to leave it. Zero is no limit but its buffer.
+  int most_unsent_bytes = 0;
 };
 
 /// A TCP connection.
@@ -30,14 +29,8 @@ class SocketStream final : public Stream {
   void write(Buffer bytes) override;
   bool writable() override;
 
-  /// Written, and not yet with the kernel.
-  [[nodiscard]] size_t unsent_bytes() const { return unsent_bytes_; }
-  /// Another descriptor of the socket. Not valid until it is connected, or if the process has none left.
-  [[nodiscard]] Descriptor duplicate() const;
   /// Ends this direction, once all that was written has left.
   void finish();
-  /// Gives up the socket of a stream that has written nothing, and is of no more use.
-  Descriptor release();
 
  private:
   void dial(Result<std::vector<SocketAddress>> addresses);
@@ -57,7 +50,9 @@ class SocketStream final : public Stream {
   Descriptor socket_;
   std::optional<Watch> watch_;
 
+  std::optional<NameLookup> lookup_;
   std::vector<SocketAddress> untried_;
+  Timer next_address_{loop_, [this] { dial_next(); }};
   std::optional<Error> dial_error_;
   bool connected_ = false;
   bool reading_ = false;

@@ -8,6 +8,8 @@ namespace relaymesh::io {
 namespace {
 
 constexpr size_t kReadAheadBytes = 64 * 1024;
+constexpr size_t kRecordBytes = SSL3_RT_MAX_PLAIN_LENGTH;
+constexpr size_t kRecordOverheadBytes = 32;
 constexpr long kMaxNodeCertificateBytes = 1024;
 
 std::string openssl_error() {
@@ -37,6 +39,7 @@ TlsContext::TlsContext() : context_(SSL_CTX_new(TLS_method()), SSL_CTX_free) {
 TlsContext TlsContext::for_node(const crypto::Identity& identity) {
   TlsContext made;
   SSL_CTX* context = made.context_.get();
+  read_ahead(context);
   SSL_CTX_set_min_proto_version(context, TLS1_3_VERSION);
   SSL_CTX_set_ciphersuites(context, "TLS_AES_128_GCM_SHA256");
   SSL_CTX_set1_groups_list(context, "X25519");
@@ -72,6 +75,19 @@ Result<TlsContext> TlsContext::for_server(const std::string& certificate_file, c
     return fail("cannot use {} as the PEM key of {}: {}", key_file, certificate_file, openssl_error());
   }
   return made;
+}
+
+WallTime TlsContext::expiry() const {
+  const auto end_of = [](const X509* certificate) {
+    std::tm time{};
+    ASN1_TIME_to_tm(X509_get0_notAfter(certificate), &time);
+    return WallTime(std::chrono::seconds(::timegm(&time)));
+  };
+  WallTime first = end_of(SSL_CTX_get0_certificate(context_.get()));
+  STACK_OF(X509)* chain = nullptr;
+  SSL_CTX_get0_chain_certs(context_.get(), &chain);
+  for (int i = 0; i < sk_X509_num(chain); ++i) first = std::min(first, end_of(sk_X509_value(chain, i)));
+  return first;
 }
 
 Result<TlsContext> TlsContext::for_client(const std::string& ca_file) {
@@ -124,7 +140,11 @@ int TlsStream::pull(BIO* bio, char* out, size_t size, size_t* given) {
 }
 
 int TlsStream::push(BIO* bio, const char* bytes, size_t size, size_t* taken) {
-  static_cast<TlsStream*>(BIO_get_data(bio))->inner_->write(Buffer::copy_of(as_bytes({bytes, size})));
+  TlsStream& stream = *static_cast<TlsStream*>(BIO_get_data(bio));
+  Buffer record = size <= stream.room_.size() ? stream.room_.slice(0, size) : Buffer::allocate(size);
+  std::ranges::copy(as_bytes({bytes, size}), record.writable().begin());
+  stream.room_ = stream.room_.slice(std::min(size, stream.room_.size()));
+  stream.inner_->write(std::move(record));
   *taken = size;
   return 1;
 }
@@ -198,7 +218,10 @@ void TlsStream::write(Buffer bytes) {
   }
   // It fails only on a broken connection, of which the reader hears.
   size_t written = 0;
+  if (bytes.size() > kRecordBytes)
+    room_ = Buffer::allocate(bytes.size() + (bytes.size() / kRecordBytes + 1) * kRecordOverheadBytes);
   if (!bytes.empty()) SSL_write_ex(ssl_, bytes.data(), bytes.size(), &written);
+  room_ = {};
 }
 
 bool TlsStream::writable() { return early_writes_.empty() && inner_->writable(); }
@@ -215,18 +238,6 @@ std::optional<crypto::PublicKey> TlsStream::peer_key() const {
   if (key == nullptr || EVP_PKEY_get_id(key) != EVP_PKEY_ED25519) return std::nullopt;
   if (EVP_PKEY_get_raw_public_key(key, bytes.data(), &size) != 1) return std::nullopt;
   return bytes;
-}
-
-crypto::Key TlsStream::export_key(std::string_view label, ByteView context) const {
-  crypto::Key key{};
-  RM_CHECK(SSL_export_keying_material(ssl_, key.data(), key.size(), label.data(), label.size(), context.data(),
-                                      context.size(), 1) == 1);
-  return key;
-}
-
-std::unique_ptr<Stream> TlsStream::release() {
-  lifetime_.renew();
-  return std::move(inner_);
 }
 
 }  // namespace relaymesh::io

@@ -23,6 +23,9 @@ class TlsContext {
   /// With no file, it trusts what the system does.
   static Result<TlsContext> for_client(const std::string& ca_file);
 
+  /// Of a server: when the first certificate of its chain to expire does so.
+  [[nodiscard]] WallTime expiry() const;
+
  private:
   friend class TlsStream;
   TlsContext();
@@ -55,10 +58,6 @@ class TlsStream final : public Stream, private StreamListener {
 
   // After the handshake:
   [[nodiscard]] std::optional<crypto::PublicKey> peer_key() const;
-  /// A secret that only the two ends of this connection know.
-  [[nodiscard]] crypto::Key export_key(std::string_view label, ByteView context) const;
-  /// Gives up the inner stream. With a node's context, no byte past the handshake has been read from it.
-  std::unique_ptr<Stream> release();
 
  private:
   static int pull(bio_st* bio, char* out, size_t size, size_t* given);
@@ -78,6 +77,9 @@ class TlsStream final : public Stream, private StreamListener {
   bool established_ = false;
   bool broken_ = false;
   std::vector<Buffer> early_writes_;
+  /// For the records of one long write. An allocation for each would have the heap give pages back and fault them in
+  /// again.
+  Buffer room_;
   std::optional<Error> error_;
   Lifetime lifetime_;
 };

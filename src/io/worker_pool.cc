@@ -5,6 +5,8 @@
 
 #include <utility>
 
+#include "io/log.h"
+
 namespace relaymesh::io {
 
 void WorkerPool::close() {
@@ -19,22 +21,32 @@ void WorkerPool::close() {
   jobs_.clear();
 }
 
-void WorkerPool::submit(Task job) {
+bool WorkerPool::submit(Task& job) {
   std::unique_lock lock(mutex_);
+  if (workers_.empty() && !closing_ && !add_worker()) return false;
   jobs_.push_back(std::move(job));
   ++unfinished_;
   call_worker(lock);
+  return true;
+}
+
+bool WorkerPool::add_worker() {
+  if (workers_.size() == most_threads_) return false;
+  Worker& added = workers_.emplace_back();
+  try {
+    added.thread = std::thread([this, &added] { work(added); });
+  } catch (const std::system_error& error) {
+    workers_.pop_back();
+    if (!std::exchange(complained_, true)) log_warning("thread_unavailable", {{"reason", error.what()}});
+    return false;
+  }
+  resting_.push_back(&added);
+  return true;
 }
 
 void WorkerPool::call_worker(std::unique_lock<std::mutex>& lock) {
-  if (jobs_.empty() || calling_ || closing_ || (resting_.empty() && workers_.size() == most_threads_)) {
-    return lock.unlock();
-  }
-  if (resting_.empty()) {
-    Worker& added = workers_.emplace_back();
-    added.thread = std::thread([this, &added] { work(added); });
-    resting_.push_back(&added);
-  }
+  // With none to call, those at work take the jobs in turn.
+  if (jobs_.empty() || calling_ || closing_ || (resting_.empty() && !add_worker())) return lock.unlock();
   Worker& worker = *resting_.back();
   resting_.pop_back();
   calling_ = worker.called = true;

@@ -19,7 +19,8 @@ class WorkerPool {
   WorkerPool(size_t most_threads, int niceness) : most_threads_(most_threads), niceness_(niceness) {}
   ~WorkerPool() { close(); }
 
-  void submit(Task job);
+  /// False if the pool has no thread, and the system has none to give. The job is then left as it was.
+  [[nodiscard]] bool submit(Task& job);
   /// Waits until every job has ended.
   void drain();
   /// Drops the jobs that have not started, and waits for the rest.
@@ -32,6 +33,7 @@ class WorkerPool {
     std::thread thread;
   };
 
+  bool add_worker();
   /// Releases the lock.
   void call_worker(std::unique_lock<std::mutex>& lock);
   void work(Worker& worker);
@@ -44,6 +46,7 @@ class WorkerPool {
   size_t unfinished_ = 0;
   bool closing_ = false;
   bool calling_ = false;
+  bool complained_ = false;
   std::list<Worker> workers_;
   std::vector<Worker*> resting_;
 };

@@ -7,7 +7,7 @@
 namespace relaymesh::lab {
 namespace {
 
-constexpr uint64_t kVersion = 0x01'62616c'6d72;  // "rmlab", then 1.
+constexpr uint64_t kVersion = 0x03'62616c'6d72;  // "rmlab", then 3.
 constexpr std::string_view kName = "the lab's shared memory";
 
 Instant host_now() { return std::chrono::time_point_cast<Duration>(std::chrono::steady_clock::now()); }
@@ -49,6 +49,11 @@ std::span<NodeSlot> Board::nodes() const { return {reinterpret_cast<NodeSlot*>(&
 
 std::span<LinkSlot> Board::links() const {
   return {reinterpret_cast<LinkSlot*>(nodes().data() + nodes().size()), header().link_slots};
+}
+
+void Board::describe(const RealNetwork& real) const {
+  for (size_t i = 0; i < real.links.size(); ++i) links()[i].real = real.links[i];
+  for (size_t i = 0; i < real.node_mbps.size(); ++i) nodes()[i].real_mbps = real.node_mbps[i];
 }
 
 double Board::now_ms() const { return to_ms(host_now() - instant(0)); }

@@ -27,8 +27,10 @@ Result<std::pair<NodeId, NodeId>> parse_ends(const network::Network& network, st
     const auto to = network.find_node(text.substr(at + 1));
     if (from && to) return std::pair{*from, *to};
   }
-  return fail("unknown target {:?}: name a node of nodes.csv, coordinator, A>B, carrier:NAME or thinnest-cut:FROM>TO",
-              text);
+  return fail(
+      "unknown target {:?}: name a node of nodes.csv, coordinator, A>B, carrier:NAME or thinnest-cut:FROM>TO, or with "
+      "--members, BANK.NUMBER or etcd",
+      text);
 }
 
 Result<Target> relays_of(const network::Network& network, std::string_view carrier) {
@@ -41,9 +43,20 @@ Result<Target> relays_of(const network::Network& network, std::string_view carri
   return relays;
 }
 
-Result<Target> parse_target(const network::Network& network, std::string_view text) {
+std::optional<NodeId> find_member(const network::Network& network, std::string_view text, uint32_t members) {
+  const auto bank = network.find_node(text.substr(0, text.rfind('.')));
+  for (uint32_t member = 1; bank && !network.is_relay(*bank) && member <= members; ++member) {
+    if (text == fmt::format("{}.{}", network.node(*bank).name, member))
+      return slots_of(network, *bank, members)[member - 1];
+  }
+  return std::nullopt;
+}
+
+Result<Target> parse_target(const network::Network& network, std::string_view text, uint32_t members) {
   if (text == kCoordinatorName) return std::vector{coordinator_slot(network)};
-  if (const auto node = network.find_node(text)) return std::vector{*node};
+  if (const auto node = network.find_node(text)) return slots_of(network, *node, members);
+  if (const auto member = find_member(network, text, members)) return std::vector{*member};
+  if (text == kEtcdName && members != 0) return std::vector{etcd_slot(network)};
   if (text.starts_with(kCarrierPrefix)) return relays_of(network, text.substr(kCarrierPrefix.size()));
   const bool of_session = text.starts_with(kThinnestCutPrefix);
   if (of_session) text.remove_prefix(kThinnestCutPrefix.size());
@@ -85,10 +98,10 @@ std::string_view Fault::name() const {
 }
 
 Result<Fault> parse_fault(const network::Network& network, std::string_view action, std::string_view target,
-                          std::string_view argument) {
+                          std::string_view argument, uint32_t members) {
   Fault fault;
   RM_ASSIGN(fault.action, parse_action(action));
-  RM_ASSIGN(fault.target, parse_target(network, target));
+  RM_ASSIGN(fault.target, parse_target(network, target, members));
   if (std::holds_alternative<LinkId>(fault.target) && fault.action < Action::kCut) {
     return fail("a link has no process to {}: use cut, heal, misbehave or behave", fault.name());
   }
@@ -96,10 +109,18 @@ Result<Fault> parse_fault(const network::Network& network, std::string_view acti
     if (!argument.empty()) return fail("{} takes no argument, but was given {:?}", fault.name(), argument);
     return fault;
   }
-  if (target == kCoordinatorName) return fail("the coordinator has no links to misbehave on: kill, pause or cut it");
+  if (target == kCoordinatorName || (target == kEtcdName && members != 0)) {
+    return fail("{} has no links to misbehave on: kill, pause or cut it",
+                target == kEtcdName ? target : "the coordinator");
+  }
   fault.misbehaviour = adversary::parse_misbehaviour(lower_case(argument));
   if (!fault.misbehaviour) {
-    return fail("unknown misbehaviour {:?}: use {}", argument, fmt::join(adversary::kMisbehaviourNames, ", "));
+    return fail("unknown misbehaviour {:?}: use {}", argument, fmt::join(adversary::kAllMisbehaviourNames, ", "));
+  }
+  const auto* nodes = std::get_if<std::vector<NodeId>>(&fault.target);
+  if (adversary::is_of_a_bank(*fault.misbehaviour) &&
+      (nodes == nullptr || (network.has(nodes->front()) && network.is_relay(nodes->front())))) {
+    return fail("only a bank can {}, and {:?} is none", fault.name(), target);
   }
   return fault;
 }

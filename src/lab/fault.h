@@ -6,13 +6,9 @@
 
 #include "adversary/misbehaviour.h"
 #include "base/result.h"
-#include "network/network.h"
+#include "lab/slots.h"
 
 namespace relaymesh::lab {
-
-/// Every process of a lab has a slot: the nodes in the map's order, then the coordinator.
-inline NodeId coordinator_slot(const network::Network& network) { return static_cast<NodeId>(network.nodes().size()); }
-inline constexpr std::string_view kCoordinatorName = "coordinator";
 
 /// A session's place in the network's list.
 using SessionIndex = uint32_t;
@@ -39,8 +35,8 @@ struct Fault {
   [[nodiscard]] std::string_view name() const;
 };
 
-/// From the cells of one row of faults.csv.
+/// From the cells of one row of faults.csv, for a lab whose banks have so many members.
 Result<Fault> parse_fault(const network::Network& network, std::string_view action, std::string_view target,
-                          std::string_view argument);
+                          std::string_view argument, uint32_t members = 0);
 
 }  // namespace relaymesh::lab

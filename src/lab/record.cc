@@ -21,7 +21,7 @@ BOOST_DESCRIBE_STRUCT(BillParts, (), (payload, surplus, rounding, tags, framing,
 
 namespace relaymesh::lab {
 
-BOOST_DESCRIBE_STRUCT(Spell, (), (on_link, place, name, total, from_ms, until_ms))
+BOOST_DESCRIBE_STRUCT(Spell, (), (on_link, place, name, total, from_ms, until_ms, member))
 BOOST_DESCRIBE_STRUCT(SessionView, (), (at_ms, session, state, plan))
 BOOST_DESCRIBE_STRUCT(Activity, (), (from_ms, until_ms, sending, advancing))
 BOOST_DESCRIBE_STRUCT(GatewayTotals, (),
@@ -29,20 +29,25 @@ BOOST_DESCRIBE_STRUCT(GatewayTotals, (),
                        undecodable, bytes, dollars))
 BOOST_DESCRIBE_STRUCT(Replan, (), (at_ms, took_ms))
 BOOST_DESCRIBE_STRUCT(Accusation, (), (at_ms, relay))
-BOOST_DESCRIBE_STRUCT(Launch, (), (at_ms, sample, session, plan))
+BOOST_DESCRIBE_STRUCT(Launch, (), (at_ms, sample, session, plan, plan_since_ms))
 BOOST_DESCRIBE_STRUCT(Crossing, (), (sample, edge, symbols))
-BOOST_DESCRIBE_STRUCT(Observations, (), (views, activity, totals, replans, accusations, launches, crossings))
-BOOST_DESCRIBE_STRUCT(Submission, (), (batch, attempts, accepted, receipt_ms, receipt_seq, receipt_exact))
+BOOST_DESCRIBE_STRUCT(Trespass, (), (session, relay, what))
+BOOST_DESCRIBE_STRUCT(Observations, (),
+                      (views, activity, totals, replans, accusations, launches, crossings, trespasses))
+BOOST_DESCRIBE_STRUCT(Submission, (), (batch, attempts, accepted, receipt_ms, receipt_seq, receipt_exact, soundness))
 BOOST_DESCRIBE_STRUCT(Refusal, (), (session, asked_ms, answered_ms))
 BOOST_DESCRIBE_STRUCT(Reading, (), (session, seq, batch, exact))
-BOOST_DESCRIBE_STRUCT(LinkTotals, (), (bytes, rejected_bytes, recoded_bytes, repair_bytes, control_bytes, dollars))
+BOOST_DESCRIBE_STRUCT(LinkTotals, (),
+                      (bytes, rejected_bytes, recoded_bytes, repair_bytes, control_bytes, dollars, wire_bytes,
+                       wire_dollars, junk_wire_bytes, junk_wire_dollars))
+BOOST_DESCRIBE_STRUCT(MeterReading, (), (at_ms, wire_bytes, wire_dollars))
 BOOST_DESCRIBE_STRUCT(Holdings, (), (processes, rss_mb, heap_mb, descriptors, disk_mb, ledger_mb))
 BOOST_DESCRIBE_STRUCT(ResourceSample, (), (at_ms, relays, gateways, coordinator))
 BOOST_DESCRIBE_STRUCT(RoleUsage, (), (cpu_seconds, peak_rss_mb))
 BOOST_DESCRIBE_STRUCT(HostTotals, (),
                       (host, processes, window_ms, closed_ms, links, kernel_bytes, relays, gateways,
                        honest_relay_peak_rss_mb, lab_cpu_seconds, idle_ms, idle_links, idle_cpu_seconds, resources,
-                       crashes))
+                       crashes, meter_readings, closed_while_sending))
 BOOST_DESCRIBE_STRUCT(Optimum, (), (feasible, per_gb, link_bytes))
 BOOST_DESCRIBE_STRUCT(Setup, (), (workload_digest, hosts, compressible, copies, surplus))
 BOOST_DESCRIBE_STRUCT(Record, (), (setup, optima, hosts, spells, submissions, refusals, readings, seen))
@@ -51,7 +56,7 @@ namespace {
 
 namespace json = boost::json;
 
-constexpr int64_t kFormatVersion = 1;
+constexpr int64_t kFormatVersion = 2;
 
 template <typename T>
 using Members = boost::describe::describe_members<T, boost::describe::mod_public>;
@@ -171,7 +176,8 @@ Status check_belongs(const Record& record, const Workload& workload) {
     const auto runs_forward = [&](const wire::Edge& edge) {
       return edge.from < edge.to && edge.to < launch.plan.vertices.size();
     };
-    return of_session(launch) && all(launch.plan.vertices, is_node) && all(launch.plan.edges, runs_forward);
+    return of_session(launch) && launch.plan.vertices.size() > 1 && all(launch.plan.vertices, is_node) &&
+           all(launch.plan.edges, runs_forward);
   };
   const size_t batches = workload.batches.size();
   const bool fits =
@@ -184,6 +190,7 @@ Status check_belongs(const Record& record, const Workload& workload) {
           [&](const Reading& r) { return of_session(r) && (r.batch < batches || r.batch == r.kUnknown); }) &&
       all(record.seen.activity,
           [&](const Activity& a) { return all(a.sending, is_session) && all(a.advancing, is_session); }) &&
+      all(record.seen.trespasses, [&](const Trespass& t) { return of_session(t) && is_node(t.relay); }) &&
       all(record.seen.accusations, [&](const Accusation& a) { return is_node(a.relay); });
   if (!fits) return fail("it is damaged: it names a session, node, link or batch that the workload lacks");
   return {};

@@ -14,6 +14,10 @@
 namespace relaymesh::lab {
 
 inline constexpr double kNever = 1e18;
+/// How long the mesh may take to notice that a fault has begun or ended.
+inline constexpr double kGraceMs = 2000;
+/// After a fault, how long it may take to be back on its cheapest plans, and its shards with their usual members.
+inline constexpr double kRecoveryMs = 5000;
 
 /// A time in which one process or link had a fault.
 struct Spell {
@@ -23,6 +27,7 @@ struct Spell {
   bool total = false;  ///< Nothing got through.
   double from_ms = 0;
   double until_ms = kNever;
+  uint32_t member = 0;  ///< If it was on one member of the bank at `place`.
 };
 
 /// A sender's account of a session, from now until its next.
@@ -73,13 +78,22 @@ struct Launch {
   uint64_t sample = 0;
   SessionIndex session = 0;
   wire::Plan plan;
+  double plan_since_ms = 0;
 };
 
-/// Symbols of a sampled generation that a node really sent.
+/// Symbols of a sampled generation that the node at the edge's end accepted.
 struct Crossing {
   uint64_t sample = 0;
   uint16_t edge = 0;
   uint32_t symbols = 0;
+};
+
+/// A frame that went to a relay which its session's policy forbids.
+/// Each node notes only the first, for one session and relay.
+struct Trespass {
+  SessionIndex session = 0;
+  NodeId relay{};
+  std::string what;
 };
 
 /// What the lab sees from inside the nodes.
@@ -91,7 +105,12 @@ struct Observations {
   std::vector<Accusation> accusations;
   std::vector<Launch> launches;
   std::vector<Crossing> crossings;
+  std::vector<Trespass> trespasses;
 };
+
+/// Whether a receipt proves what it says.
+enum class Soundness : uint8_t { kUnchecked, kSound, kMalformed, kBadProof, kBadSignature };
+using Sha256 = std::array<uint8_t, 32>;
 
 /// A batch, as the sending bank saw it.
 struct Submission {
@@ -100,7 +119,9 @@ struct Submission {
   bool accepted = false;
   double receipt_ms = kNever;
   uint64_t receipt_seq = 0;
-  bool receipt_exact = false;  ///< It names this batch and its size.
+  bool receipt_exact = false;  ///< It names this batch, its size and its SHA-256.
+  Soundness soundness = Soundness::kUnchecked;
+  Sha256 receipt_sha256{};  ///< Not in the record's file, since it is checked before that is written.
 };
 
 /// An answer of 422.
@@ -127,8 +148,20 @@ struct LinkTotals {
   uint64_t repair_bytes = 0;
   uint64_t control_bytes = 0;
   double dollars = 0;
+  /// In IP bytes, as they would be with 1,500-byte packets. Junk is what attackers add, and is no part of the others.
+  uint64_t wire_bytes = 0;
+  double wire_dollars = 0;
+  uint64_t junk_wire_bytes = 0;
+  double junk_wire_dollars = 0;
 
   void add(const LinkTotals& other);
+};
+
+/// What one host's links had carried by then.
+struct MeterReading {
+  double at_ms = 0;
+  uint64_t wire_bytes = 0;
+  double wire_dollars = 0;
 };
 
 /// What some processes hold between them.
@@ -154,7 +187,7 @@ struct RoleUsage {
   double peak_rss_mb = 0;
 };
 
-/// One host's measures, from the first batch to the last receipt.
+/// One host's measures, from the first batch to the last receipt. Its meters run on until the last surplus.
 struct HostTotals {
   uint32_t host = 0;
   uint32_t processes = 0;
@@ -171,6 +204,8 @@ struct HostTotals {
   double idle_cpu_seconds = 0;
   std::vector<ResourceSample> resources;
   std::vector<std::string> crashes;
+  std::vector<MeterReading> meter_readings;
+  bool closed_while_sending = false;
 
   [[nodiscard]] double idle_dollars_per_day() const { return idle_links.dollars * to_ms(24h) / idle_ms; }
 };

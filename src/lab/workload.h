@@ -35,7 +35,8 @@ struct Workload {
 /// Reads the three files of a network. A `surplus` replaces every session's own.
 Result<network::Network> load_lab_network(const std::filesystem::path& folder, std::optional<network::Surplus> surplus);
 
-/// Adds trace.csv, and faults.csv if there is one.
-Result<Workload> load_workload(const std::filesystem::path& folder, std::optional<network::Surplus> surplus);
+/// Adds trace.csv, and faults.csv if there is one. Faults may name so many members of each bank.
+Result<Workload> load_workload(const std::filesystem::path& folder, std::optional<network::Surplus> surplus,
+                               uint32_t members = 0);
 
 }  // namespace relaymesh::lab

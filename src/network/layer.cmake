@@ -1,2 +1,2 @@
-find_library(LIBCSV libcsv.a REQUIRED)
-target_link_libraries(relaymesh_network PRIVATE ${LIBCSV})
+find_library(SHARED_CSV csv REQUIRED)
+target_link_libraries(relaymesh_network PRIVATE ${SHARED_CSV})

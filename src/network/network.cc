@@ -9,10 +9,26 @@ uint32_t pair_key(NodeId from, NodeId to) { return static_cast<uint32_t>(index(f
 
 }  // namespace
 
-Network::Network(std::vector<Node> nodes, std::vector<Link> links, std::vector<Session> sessions)
+bool matches(const Node& node, std::string_view policy_item) {
+  constexpr std::string_view kCarrier = "carrier:";
+  constexpr std::string_view kRegion = "region:";
+  if (policy_item.starts_with(kCarrier)) return policy_item.substr(kCarrier.size()) == node.carrier;
+  if (policy_item.starts_with(kRegion)) return policy_item.substr(kRegion.size()) == node.region;
+  return std::ranges::find(node.tags, policy_item) != node.tags.end();
+}
+
+bool Policy::allows(const Node& node) const {
+  const auto names_it = [&](const std::string& item) { return matches(node, item); };
+  return node.kind == NodeKind::kSite ||
+         ((only.empty() || std::ranges::any_of(only, names_it)) && std::ranges::none_of(avoid, names_it));
+}
+
+Network::Network(std::vector<Node> nodes, std::vector<Link> links, std::vector<Session> sessions,
+                 std::vector<Contract> contracts)
     : nodes_(std::move(nodes)),
       links_(std::move(links)),
       sessions_(std::move(sessions)),
+      contracts_(std::move(contracts)),
       links_from_(nodes_.size()),
       links_to_(nodes_.size()) {
   for (size_t i = 0; i < nodes_.size(); ++i) node_by_name_.emplace(nodes_[i].name, static_cast<NodeId>(i));

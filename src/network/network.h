@@ -23,7 +23,23 @@ struct Node {
   std::string carrier;
   std::string region;
   double capacity_mbps = 0;
+  std::vector<std::string> tags;
+
+  bool operator==(const Node&) const = default;
 };
+
+/// Which relays a session may use. An item is a tag, `carrier:NAME` or `region:NAME`.
+struct Policy {
+  std::vector<std::string> only;  ///< If there are any, a relay must match one.
+  std::vector<std::string> avoid;
+
+  [[nodiscard]] bool empty() const { return only.empty() && avoid.empty(); }
+  /// A site is always allowed.
+  [[nodiscard]] bool allows(const Node& node) const;
+  bool operator==(const Policy&) const = default;
+};
+
+bool matches(const Node& node, std::string_view policy_item);
 
 struct Link {
   NodeId from{};
@@ -40,6 +56,17 @@ struct Session {
   uint32_t z = 0;
   FailureUnit unit = FailureUnit::kRelay;
   Surplus surplus = Surplus::kFull;
+  /// It takes no new batch, and delivers those that it has. Set on every session of a closing bank.
+  bool closing = false;
+  Policy policy;
+
+  bool operator==(const Session&) const = default;
+};
+
+/// What a carrier is paid whether it is used or not.
+struct Contract {
+  std::string carrier;
+  double commit_dollars_per_month = 0;
 };
 
 inline Session at_rate(Session session, double mbps) {
@@ -52,11 +79,13 @@ class Network {
  public:
   Network() = default;
   /// The parts are already valid: ids are in range, and no name, link or session is there twice.
-  Network(std::vector<Node> nodes, std::vector<Link> links, std::vector<Session> sessions);
+  Network(std::vector<Node> nodes, std::vector<Link> links, std::vector<Session> sessions,
+          std::vector<Contract> contracts = {});
 
   [[nodiscard]] const std::vector<Node>& nodes() const { return nodes_; }
   [[nodiscard]] const std::vector<Link>& links() const { return links_; }
   [[nodiscard]] const std::vector<Session>& sessions() const { return sessions_; }
+  [[nodiscard]] const std::vector<Contract>& contracts() const { return contracts_; }
   [[nodiscard]] bool has(NodeId id) const { return index(id) < nodes_.size(); }
   [[nodiscard]] const Node& node(NodeId id) const { return nodes_[index(id)]; }
   [[nodiscard]] const Link& link(LinkId id) const { return links_[index(id)]; }
@@ -79,6 +108,7 @@ class Network {
   std::vector<Node> nodes_;
   std::vector<Link> links_;
   std::vector<Session> sessions_;
+  std::vector<Contract> contracts_;
   std::vector<std::vector<LinkId>> links_from_;
   std::vector<std::vector<LinkId>> links_to_;
   /// Where each link ends, packed so that a search reads few cache lines.
@@ -86,5 +116,10 @@ class Network {
   std::unordered_map<std::string, NodeId> node_by_name_;
   std::unordered_map<uint32_t, uint32_t> session_by_pair_;
 };
+
+/// A link is billed by the carrier of the relay that sends on it, or else of the relay that a bank sends to.
+inline const std::string& carrier_of(const Network& network, const Link& link) {
+  return network.node(network.is_relay(link.from) ? link.from : link.to).carrier;
+}
 
 }  // namespace relaymesh::network

@@ -3,6 +3,11 @@
 #include <algorithm>
 #include <boost/algorithm/string/case_conv.hpp>
 #include <map>
+#include <set>
+#include <sstream>
+
+#include "network/price_sheet.h"
+#include "network/records.h"
 
 namespace relaymesh::network {
 namespace {
@@ -29,10 +34,39 @@ Result<std::string> name_in(const Row& row, std::string_view column) {
   return std::string(name);
 }
 
+/// The items of a cell, which has spaces between them.
+Result<std::vector<std::string>> list_in(const Row& row, std::string_view column) {
+  std::istringstream words{std::string(row.text(column))};
+  std::vector<std::string> items{std::istream_iterator<std::string>(words), {}};
+  if (items.size() > kMaxListItems) return row.fault("{} has over {} items", column, kMaxListItems);
+  for (const std::string& item : items) {
+    const auto is_barred = [](unsigned char c) { return std::iscntrl(c) != 0 || c == ',' || c == ';'; };
+    if (item.size() > kMaxListItemBytes || std::ranges::any_of(item, is_barred)) {
+      return row.fault("{} holds '{:.40}'; give short names, with only spaces between them", column, item);
+    }
+  }
+  return items;
+}
+
+/// An item that matches no relay is most likely misspelt, and would let the session go where it must not.
+Result<std::vector<std::string>> policy_items_in(const Row& row, std::string_view column, const Network& network,
+                                                 std::set<std::string>& known) {
+  RM_ASSIGN(std::vector<std::string> items, list_in(row, column));
+  for (const std::string& item : items) {
+    const auto is_match = [&](const Node& node) { return node.kind == NodeKind::kRelay && matches(node, item); };
+    if (known.insert(item).second && std::ranges::none_of(network.nodes(), is_match)) {
+      return row.fault("{} has '{}', which matches no relay; give a tag of nodes.csv, carrier:NAME or region:NAME",
+                       column, item);
+    }
+  }
+  return items;
+}
+
 Result<std::vector<Node>> read_nodes(const std::filesystem::path& path) {
   std::map<std::string, size_t> lines;
   std::map<std::string, std::string> carriers;
-  const Columns columns{.required = {"id", "kind", "carrier", "region", "capacity_mbps"}, .most_rows = kMaxNodes};
+  const Columns columns{
+      .required = {"id", "kind", "carrier", "region", "capacity_mbps"}, .optional = {"tags"}, .most_rows = kMaxNodes};
   return read_items<Node>(path, columns, [&](const Row& row) -> Result<Node> {
     Node node;
     RM_ASSIGN(node.name, name_in(row, "id"));
@@ -49,6 +83,10 @@ Result<std::vector<Node>> read_nodes(const std::filesystem::path& path) {
       return row.fault("carrier is '{}', but '{}' further up; spell it one way", node.carrier, spelt);
     RM_ASSIGN(node.region, name_in(row, "region"));
     RM_ASSIGN(node.capacity_mbps, row.number("capacity_mbps", 0, kMaxMbps));
+    RM_ASSIGN(node.tags, list_in(row, "tags"));
+    if (std::ranges::any_of(node.tags, [](const std::string& tag) { return tag.find(':') != std::string::npos; })) {
+      return row.fault("a tag may not hold ':', which is for carrier:NAME and region:NAME");
+    }
     return node;
   });
 }
@@ -65,24 +103,65 @@ Result<Ends> new_ends(const Row& row, const Network& nodes, std::map<Ends, size_
   return first->first;
 }
 
-Result<std::vector<Link>> read_links(const std::filesystem::path& path, const Network& nodes) {
-  std::map<Ends, size_t> lines;
-  const Columns columns{.required = {"from", "to", "price_per_gb", "capacity_mbps", "latency_ms"},
-                        .most_rows = kMaxLinks};
-  return read_items<Link>(path, columns, [&](const Row& row) -> Result<Link> {
-    Link link;
-    RM_ASSIGN(std::tie(link.from, link.to), new_ends(row, nodes, lines));
+Columns link_columns(const PriceSheet& sheet) {
+  if (sheet.empty()) return {{"from", "to", "price_per_gb", "capacity_mbps", "latency_ms"}, {}, kMaxLinks};
+  return {{"from", "to", "capacity_mbps", "latency_ms"}, {"price_per_gb"}, kMaxLinks};
+}
+
+Result<Link> link_in(const Row& row, const Network& nodes, const PriceSheet& sheet, std::map<Ends, size_t>& lines) {
+  Link link;
+  RM_ASSIGN(std::tie(link.from, link.to), new_ends(row, nodes, lines));
+  if (sheet.empty() || !row.text("price_per_gb").empty()) {
     RM_ASSIGN(link.price_per_gb, row.number("price_per_gb", 0, kMaxPricePerGb));
-    RM_ASSIGN(link.capacity_mbps, row.number("capacity_mbps", 0, kMaxMbps));
-    RM_ASSIGN(link.latency_ms, row.number("latency_ms", 0, kMaxLatencyMs));
-    return link;
-  });
+  } else if (const std::optional<double> quoted = sheet.price_of(nodes, link)) {
+    link.price_per_gb = *quoted;
+  } else {
+    return row.fault("the link has no price, and prices.csv has none of '{}' from '{}' to '{}'",
+                     carrier_of(nodes, link), nodes.node(link.from).region, nodes.node(link.to).region);
+  }
+  RM_ASSIGN(link.capacity_mbps, row.number("capacity_mbps", 0, kMaxMbps));
+  RM_ASSIGN(link.latency_ms, row.number("latency_ms", 0, kMaxLatencyMs));
+  return link;
+}
+
+Result<std::vector<Link>> read_links(const std::filesystem::path& folder, const Network& nodes) {
+  RM_ASSIGN(const PriceSheet sheet, PriceSheet::load(folder, nodes));
+  std::map<Ends, size_t> lines;
+  return read_items<Link>(folder / "links.csv", link_columns(sheet),
+                          [&](const Row& row) { return link_in(row, nodes, sheet, lines); });
+}
+
+/// By name, so that sorting the file changes no map.
+Result<std::vector<Contract>> read_contracts(const std::filesystem::path& path, const Network& nodes) {
+  if (is_absent(path)) return std::vector<Contract>();
+  const auto carriers = carriers_of(nodes);
+  std::map<std::string, size_t> lines;
+  const auto contract_in = [&](const Row& row) -> Result<Contract> {
+    Contract contract{std::string(row.text("carrier"))};
+    if (!carriers.contains(contract.carrier))
+      return row.fault("carrier is '{:.128}', which no relay in nodes.csv has", contract.carrier);
+    if (const auto [first, fresh] = lines.emplace(contract.carrier, row.line()); !fresh) {
+      return row.fault("'{}' is already on line {}; give its whole commit in one row", contract.carrier, first->second);
+    }
+    RM_ASSIGN(const Figure commit, row.figure("commit_dollars_per_month"));
+    if (commit.value < 0 || commit.value > kMaxDollarsPerMonth)
+      return row.fault("the commit must be from 0 to {:g} dollars", kMaxDollarsPerMonth);
+    contract.commit_dollars_per_month = commit.value;
+    return contract;
+  };
+  RM_ASSIGN(auto contracts,
+            read_items<Contract>(path, {{"carrier", "commit_dollars_per_month"}, {}, kMaxNodes}, contract_in));
+  std::ranges::sort(contracts, {}, &Contract::carrier);
+  return contracts;
 }
 
 Result<std::vector<Session>> read_sessions(const std::filesystem::path& path, const Network& nodes) {
   std::map<Ends, size_t> lines;
-  const Columns columns{
-      .required = {"from", "to", "mbps", "z"}, .optional = {"unit", "surplus"}, .most_rows = kMaxSessions};
+  std::set<std::string> known_items;
+  const Columns columns{.required = {"from", "to", "mbps", "z"},
+                        .optional = {"unit", "surplus", "state", "only", "avoid"},
+                        .most_rows = kMaxSessions,
+                        .telltales = {"carrier", "standby", "closing", "revoked"}};
   return read_items<Session>(path, columns, [&](const Row& row) -> Result<Session> {
     Session session;
     RM_ASSIGN(std::tie(session.from, session.to), new_ends(row, nodes, lines));
@@ -95,6 +174,10 @@ Result<std::vector<Session>> read_sessions(const std::filesystem::path& path, co
     session.unit = static_cast<FailureUnit>(unit);
     RM_ASSIGN(const size_t surplus, row.choice("surplus", {"full", "standby"}));
     session.surplus = static_cast<Surplus>(surplus);
+    RM_ASSIGN(const size_t state, row.choice("state", {"active", "closing"}));
+    session.closing = state == 1;
+    RM_ASSIGN(session.policy.only, policy_items_in(row, "only", nodes, known_items));
+    RM_ASSIGN(session.policy.avoid, policy_items_in(row, "avoid", nodes, known_items));
     return session;
   });
 }
@@ -114,9 +197,81 @@ Result<Network> load_network(const std::filesystem::path& folder) {
   }
   RM_ASSIGN(std::vector<Node> nodes, read_nodes(folder / "nodes.csv"));
   const Network nodes_alone(nodes, {}, {});
-  RM_ASSIGN(std::vector<Link> links, read_links(folder / "links.csv", nodes_alone));
+  RM_ASSIGN(std::vector<Link> links, read_links(folder, nodes_alone));
   RM_ASSIGN(std::vector<Session> sessions, read_sessions(folder / "sessions.csv", nodes_alone));
-  return Network(std::move(nodes), std::move(links), std::move(sessions));
+  RM_ASSIGN(std::vector<Contract> contracts, read_contracts(folder / "contracts.csv", nodes_alone));
+  return Network(std::move(nodes), std::move(links), std::move(sessions), std::move(contracts));
+}
+
+Result<Candidates> load_candidates(const std::filesystem::path& path, const std::filesystem::path& folder,
+                                   const Network& network) {
+  RM_ASSIGN(const PriceSheet sheet, PriceSheet::load(folder, network));
+  Columns columns = link_columns(sheet);
+  columns.optional.emplace_back("dollars_per_month");
+  RM_ASSIGN(const Table table, Table::read(path, columns));
+  Candidates candidates;
+  std::map<Ends, size_t> lines;
+  std::map<Ends, size_t> places;
+  for (const Row& row : table.rows()) {
+    RM_ASSIGN(const Link link, link_in(row, network, sheet, lines));
+    if (network.find_link(link.from, link.to)) {
+      ++candidates.known_links;
+      continue;
+    }
+    const auto [place, fresh] = places.emplace(std::minmax(link.from, link.to), candidates.pairs.size());
+    Candidate& pair = fresh ? candidates.pairs.emplace_back() : candidates.pairs[place->second];
+    pair.links.push_back(link);
+    if (row.text("dollars_per_month").empty()) continue;
+    RM_ASSIGN(const double fee, row.number("dollars_per_month", 0, kMaxDollarsPerMonth));
+    pair.dollars_per_month += fee;
+  }
+  return candidates;
+}
+
+bool is_absent(const std::filesystem::path& path) {
+  std::error_code error;
+  return !std::filesystem::exists(path, error) && !error;
+}
+
+std::set<std::string, std::less<>> carriers_of(const Network& network) {
+  std::set<std::string, std::less<>> carriers;
+  for (const Node& node : network.nodes()) {
+    if (node.kind == NodeKind::kRelay && !node.carrier.empty()) carriers.insert(node.carrier);
+  }
+  return carriers;
+}
+
+Result<Table> read_enrolment_table(const std::filesystem::path& path) {
+  return Table::read(path, {.required = {"id", "address", "public_keys"},
+                            .optional = {"state", "revoked_keys", "retired_keys"},
+                            .telltales = {"revoked", "draining", "closing"},
+                            .never_twice = {"state"}});
+}
+
+Result<NodeState> state_in(const Row& row, bool is_relay) {
+  RM_ASSIGN(const size_t place, row.choice("state", {"active", "draining", "revoked", "closing"}));
+  const auto state = static_cast<NodeState>(place);
+  if (state == NodeState::kDraining && !is_relay)
+    return row.fault("only a relay can drain; a bank's state may be closing");
+  if (state == NodeState::kClosing && is_relay)
+    return row.fault("only a bank can close; a relay's state may be draining");
+  return state;
+}
+
+Result<std::vector<NodeState>> load_states(const std::filesystem::path& folder, const Network& network) {
+  std::vector<NodeState> states(network.nodes().size());
+  const std::filesystem::path path = folder / "enrolments.csv";
+  if (is_absent(path)) return states;
+  RM_ASSIGN(const Table table, read_enrolment_table(path));
+  std::map<NodeId, size_t> lines;
+  for (const Row& row : table.rows()) {
+    RM_ASSIGN(const NodeId node, node_in(row, "id", network));
+    if (const auto [first, fresh] = lines.emplace(node, row.line()); !fresh) {
+      return row.fault("'{}' is already on line {}; keep one of them", row.text("id"), first->second);
+    }
+    RM_ASSIGN(states[index(node)], state_in(row, network.is_relay(node)));
+  }
+  return states;
 }
 
 }  // namespace relaymesh::network

@@ -5,134 +5,18 @@
 
 #include <algorithm>
 #include <boost/locale/utf.hpp>
-#include <charconv>
 #include <cmath>
 #include <optional>
 
 #include "base/check.h"
 #include "base/files.h"
+#include "network/record_reader.h"
+#include "network/table_header.h"
 
 namespace relaymesh::network {
 namespace {
 
-constexpr size_t kMaxRowsAboveHeader = 20;
-constexpr size_t kMaxCellsInRow = 16'384;
 constexpr std::string_view kFormulaStarts = "=+-@\t\r'";
-
-std::string_view trimmed(std::string_view text) {
-  constexpr std::string_view kNoBreakSpace = "\xc2\xa0";
-  for (size_t before = 0; before != text.size();) {
-    before = text.size();
-    text.remove_prefix(std::min(text.find_first_not_of(" \t"), text.size()));
-    text = text.substr(0, text.find_last_not_of(" \t") + 1);
-    if (text.starts_with(kNoBreakSpace)) text.remove_prefix(kNoBreakSpace.size());
-    if (text.ends_with(kNoBreakSpace)) text.remove_suffix(kNoBreakSpace.size());
-  }
-  return text;
-}
-
-/// Lower case, with underscores for spaces, so that "Price per GB" names `price_per_gb`.
-std::string as_word(std::string_view text) {
-  std::string word(text);
-  for (char& c : word) c = c == ' ' ? '_' : static_cast<char>(std::tolower(static_cast<unsigned char>(c)));
-  return word;
-}
-
-/// Feeds libcsv one line at a time, since it does not count lines itself.
-class RecordReader {
- public:
-  RecordReader(std::string_view text, char delimiter) : rest_(text) {
-    RM_CHECK(csv_init(&parser_, CSV_STRICT | CSV_STRICT_FINI) == 0);
-    csv_set_delim(&parser_, static_cast<unsigned char>(delimiter));
-    csv_set_space_func(&parser_, [](unsigned char c) { return static_cast<int>(c == ' '); });
-    csv_set_blk_size(&parser_, size_t{1} << 20);
-  }
-  RecordReader(const RecordReader&) = delete;
-  RecordReader& operator=(const RecordReader&) = delete;
-  ~RecordReader() { csv_free(&parser_); }
-
-  /// Moves to the next record that holds any text. False at the end, or at a fault.
-  bool next() {
-    while (!rest_.empty()) {
-      if (!read_record()) return false;
-      while (!cells_.empty() && cells_.back().empty()) cells_.pop_back();
-      if (!cells_.empty()) return true;
-    }
-    return false;
-  }
-
-  [[nodiscard]] const std::vector<std::string>& cells() const { return cells_; }
-  [[nodiscard]] size_t line() const { return first_line_; }
-  [[nodiscard]] std::string_view fault() const { return fault_; }
-
- private:
-  bool read_record() {
-    cells_.clear();
-    complete_ = false;
-    first_line_ = lines_read_ + 1;
-    std::string_view line = take_line();
-    if (line.find_first_not_of(" \r\n") == std::string_view::npos) return true;
-    for (;; line = take_line()) {
-      const bool parsed = line.empty()
-                              ? csv_fini(&parser_, on_cell, on_record, this) == 0
-                              : csv_parse(&parser_, line.data(), line.size(), on_cell, on_record, this) == line.size();
-      if (!parsed)
-        fault_ = "a quote is misplaced or never closed; quote the whole cell, and double any quote inside it";
-      if (!fault_.empty()) return false;
-      if (complete_ || line.empty()) return true;
-    }
-  }
-
-  std::string_view take_line() {
-    size_t end = std::min(rest_.find_first_of("\r\n"), rest_.size());
-    end += rest_.substr(end).starts_with("\r\n") ? 2 : 1;
-    const std::string_view line = rest_.substr(0, end);
-    rest_.remove_prefix(line.size());
-    ++lines_read_;
-    return line;
-  }
-
-  static void on_cell(void* bytes, size_t size, void* self) {
-    auto& reader = *static_cast<RecordReader*>(self);
-    if (reader.cells_.size() == kMaxCellsInRow) {
-      reader.fault_ = "the row has more than 16,384 cells";
-    } else {
-      reader.cells_.emplace_back(trimmed({static_cast<const char*>(bytes), size}));
-    }
-  }
-  static void on_record(int /*terminator*/, void* self) { static_cast<RecordReader*>(self)->complete_ = true; }
-
-  csv_parser parser_{};
-  std::string_view rest_;
-  std::vector<std::string> cells_;
-  size_t lines_read_ = 0;
-  size_t first_line_ = 0;
-  bool complete_ = false;
-  std::string_view fault_;
-};
-
-struct Header {
-  char delimiter = ',';
-  size_t line = 1;
-  std::vector<std::string> words;
-  std::vector<std::string> missing;
-};
-
-/// The first row, under any delimiter, that lacks the fewest of the required columns.
-Header find_header(std::string_view text, const std::vector<std::string>& required) {
-  Header best{.missing = required};
-  for (const char delimiter : {',', ';', '\t'}) {
-    RecordReader reader(text, delimiter);
-    for (size_t row = 0; row <= kMaxRowsAboveHeader && !best.missing.empty() && reader.next(); ++row) {
-      Header header{.delimiter = delimiter, .line = reader.line()};
-      std::ranges::transform(reader.cells(), std::back_inserter(header.words), as_word);
-      std::ranges::copy_if(required, std::back_inserter(header.missing),
-                           [&](const std::string& name) { return std::ranges::count(header.words, name) == 0; });
-      if (header.missing.size() < best.missing.size()) best = std::move(header);
-    }
-  }
-  return best;
-}
 
 Status check_utf8(std::string_view name, std::string_view text) {
   namespace utf = boost::locale::utf;
@@ -147,18 +31,10 @@ Status check_utf8(std::string_view name, std::string_view text) {
   return {};
 }
 
-std::optional<double> parse_number(std::string_view text) {
-  std::string digits(text.substr(text.starts_with('+') ? 1 : 0));
-  std::ranges::replace(digits, ',', '.');
-  double value = 0;
-  const char* end = digits.data() + digits.size();
-  const auto [stop, error] = std::from_chars(digits.data(), end, value);
-  return error == std::errc() && stop == end && std::isfinite(value) ? std::optional(value) : std::nullopt;
-}
-
-/// "1,250" and "1.250" are a fraction in one country and over a thousand in the next.
-bool could_group_thousands(std::string_view number, size_t mark) {
-  return mark >= 1 && mark <= 3 && number.size() == mark + 4 && number.front() != '0';
+std::string printable(std::string text) {
+  std::ranges::replace_if(
+      text, [](unsigned char c) { return std::iscntrl(c) != 0; }, '?');
+  return text;
 }
 
 }  // namespace
@@ -170,13 +46,20 @@ Table::Table(std::string name, const Columns& columns)
 
 Result<Table> Table::read(const std::filesystem::path& path, const Columns& columns) {
   RM_ASSIGN(const Bytes bytes, read_file(path, kMaxTableBytes));
-  return parse(path.string(), as_text(bytes), columns);
+  RM_ASSIGN(Table table, parse(path.string(), as_text(bytes), columns));
+  if (!table.ignored_.empty()) {
+    const std::string warning =
+        fmt::format("relaymesh: warning: {}: ignoring the column {}. Only these are read: {}", table.name_,
+                    fmt::join(table.ignored_, " and "), fmt::join(table.columns_, ","));
+    std::fputs((printable(warning) + "\n").c_str(), stderr);
+  }
+  return table;
 }
 
 Result<Table> Table::parse(std::string name, std::string_view text, const Columns& columns) {
   if (text.starts_with("\xef\xbb\xbf")) text.remove_prefix(3);
   RM_TRY(check_utf8(name, text));
-  const Header header = find_header(text, columns.required);
+  const Header header = find_header(text, columns);
   if (header.words.empty()) {
     return fail("{} has no header; its first row must name the columns {}", name, fmt::join(columns.required, ","));
   }
@@ -184,8 +67,14 @@ Result<Table> Table::parse(std::string name, std::string_view text, const Column
     return fail("{}, line {}: the header has no column named {}; it needs {}", name, header.line,
                 fmt::join(header.missing, " or "), fmt::join(columns.required, ","));
   }
+  for (const auto& [old_name, new_name] : columns.renamed) {
+    const auto is_it = [wanted = as_word(old_name)](const std::string& cell) { return as_word(cell) == wanted; };
+    if (std::ranges::none_of(header.names, is_it)) {
+      return fail("{}, line {}: the header has no column named '{}'", name, header.line, old_name);
+    }
+  }
   Table table(std::move(name), columns);
-  if (header.delimiter == ',') table.decimal_marks_ = ".";
+  table.commas_delimit_ = header.delimiter == ',';
   std::vector<size_t> places;
   for (const std::string& column : table.columns_) {
     if (std::ranges::count(header.words, column) > 1) {
@@ -194,6 +83,7 @@ Result<Table> Table::parse(std::string name, std::string_view text, const Column
     places.push_back(std::ranges::find(header.words, column) - header.words.begin());
   }
 
+  UnknownColumns unknown(header, columns);
   RecordReader reader(text, header.delimiter);
   while (reader.next()) {
     if (reader.line() <= header.line) continue;
@@ -204,10 +94,13 @@ Result<Table> Table::parse(std::string name, std::string_view text, const Column
     }
     if (table.size() == columns.most_rows)
       return fail("{} is over the limit of {} rows", table.name_, columns.most_rows);
+    if (const auto cause = unknown.check(cells))
+      return fail("{}, line {}: {}", table.name_, reader.line(), printable(*cause));
     table.lines_.push_back(reader.line());
     for (const size_t place : places) table.add_cell(place < cells.size() ? cells[place] : std::string_view());
   }
   if (!reader.fault().empty()) return fail("{}, line {}: {}", table.name_, reader.line(), reader.fault());
+  table.ignored_ = unknown.ignored();
   return table;
 }
 
@@ -217,11 +110,15 @@ void Table::add_cell(std::string_view text) {
   }
   cell_text_ += text;
   cell_starts_.push_back(cell_text_.size());
-  const size_t mark = text.find_first_of(".,");
-  if (mark != std::string_view::npos && decimal_marks_.find(text[mark]) == std::string::npos &&
-      !could_group_thousands(text, mark) && parse_number(text)) {
-    decimal_marks_ += text[mark];
-  }
+  const size_t mark = text.find_last_of(".,");
+  if (mark == std::string_view::npos || decimal_marks_.find(text[mark]) != std::string::npos) return;
+  if (const auto figure = parse_figure(text); figure && figure->decimal_mark != 0)
+    decimal_marks_ += figure->decimal_mark;
+}
+
+bool Table::is_decimal_mark(char mark) const {
+  if (commas_delimit_ && mark == ',') return false;
+  return decimal_marks_.empty() ? commas_delimit_ : decimal_marks_ == std::string_view(&mark, 1);
 }
 
 size_t Table::column_of(std::string_view name) const {
@@ -248,15 +145,28 @@ Result<double> Row::number(std::string_view column, double least, double most) c
   if (cell.empty()) return fault("{} is empty; give a number", column);
   const auto value = parse_number(cell);
   if (!value) return fault("{} is '{:.40}'; write a plain number, with no unit or thousands separator", column, cell);
-  const size_t mark = cell.find_first_of(".,");
-  if (mark != std::string_view::npos && could_group_thousands(cell, mark) &&
-      table_->decimal_marks_ != cell.substr(mark, 1)) {
-    return fault("{} is '{}', which reads two ways; write {:g} for thousands or {}0 for a fraction", column, cell,
-                 *value * 1000, cell);
+  if (reads_two_ways(cell) && !table_->is_decimal_mark(cell[cell.find_first_of(".,")])) {
+    return two_ways(column, *value);
   }
   if (*value < least || *value > most)
     return fault("{} is {:.40}; it must be from {} to {}", column, cell, least, most);
   return *value;
+}
+
+Result<Figure> Row::figure(std::string_view column) const {
+  std::optional<Figure> figure = parse_figure(text(column));
+  if (!figure)
+    return fault("{} is '{:.40}'; write a number, with no unit, and in no currency but US dollars", column,
+                 text(column));
+  const char mark = figure->doubtful_mark;
+  if (mark == 0 || table_->is_decimal_mark(mark)) return *figure;
+  if (table_->decimal_marks_ != (mark == ',' ? "." : ",")) return two_ways(column, figure->value);
+  return Figure{std::round(figure->value * 1000)};
+}
+
+tl::unexpected<Error> Row::two_ways(std::string_view column, double as_fraction) const {
+  return fault("{} is '{}', which reads two ways; write {:g} for thousands or {:.4f} for a fraction", column,
+               text(column), as_fraction * 1000, as_fraction);
 }
 
 Result<uint64_t> Row::whole_number(std::string_view column, uint64_t most) const {
@@ -276,9 +186,7 @@ Result<size_t> Row::choice(std::string_view column, std::initializer_list<std::s
 size_t Row::line() const { return table_->lines_[place_]; }
 
 tl::unexpected<Error> Row::fault_here(std::string cause) const {
-  std::ranges::replace_if(
-      cause, [](unsigned char c) { return std::iscntrl(c) != 0; }, '?');
-  return fail("{}, line {}: {}", table_->name_, line(), cause);
+  return fail("{}, line {}: {}", table_->name_, line(), printable(std::move(cause)));
 }
 
 TableWriter::TableWriter(const std::vector<std::string_view>& header) {
@@ -297,7 +205,7 @@ TableWriter& TableWriter::text(std::string_view value) {
 
 TableWriter& TableWriter::number(double value) { return cell(fmt::format("{}", value)); }
 TableWriter& TableWriter::number(double value, int decimals) { return cell(fmt::format("{:.{}f}", value, decimals)); }
-TableWriter& TableWriter::whole_number(uint64_t value) { return cell(std::to_string(value)); }
+TableWriter& TableWriter::whole_number(__uint128_t value) { return cell(fmt::format("{}", value)); }
 
 void TableWriter::end_row() {
   csv_ += '\n';

@@ -12,7 +12,7 @@ AdviceKeeper::AdviceKeeper(Runtime& runtime, const Membership& membership, proto
       endpoint_(endpoint),
       gone_through_(std::move(gone_through)),
       path_(membership.settings().data_dir / "advice"),
-      planning_digest_(network::planning_digest(*membership.map())),
+      planning_digest_(network::advice_digest(*membership.map())),
       writer_(runtime),
       timer_(runtime, [this] { advise_next(); }) {
   if (std::error_code error; !std::filesystem::exists(path_, error)) return;
@@ -31,7 +31,7 @@ Status AdviceKeeper::offer(Buffer bytes) {
 }
 
 void AdviceKeeper::on_map_changed() {
-  planning_digest_ = network::planning_digest(*membership_.map());
+  planning_digest_ = network::advice_digest(*membership_.map());
   const Buffer interrupted = timer_.armed() ? in_hand_ : Buffer();
   timer_.cancel();
   if (start(early_).value_or(false)) {

@@ -1,54 +1,92 @@
 #include "node/api.h"
 
-#include "io/address.h"
+#include "io/log.h"
 #include "io/warm_heap.h"
 
 namespace relaymesh::node {
-namespace {
 
-bool names_loopback(const io::HttpRequest& request) {
-  const std::string host(request.headers.find("Host").value_or(""));
-  return io::is_loopback(io::parse_host_port(host) ? host : host + ":80");
-}
-
-}  // namespace
-
-bool admit(io::HttpExchange& exchange, std::string_view token) {
-  if (token.empty() ? names_loopback(exchange.request()) : exchange.request().bears(token)) return true;
-  auto refusal = io::HttpResponse::error(
-      401, "unauthorized",
-      token.empty() ? "this server has no token, so address it as localhost"
-                    : "the token is wrong or missing: send this server's own, as `Authorization: Bearer TOKEN`");
-  refusal.headers.add("WWW-Authenticate", "Bearer");
-  exchange.respond(std::move(refusal));
-  return false;
-}
-
-Result<std::unique_ptr<io::HttpServer>> serve_api(io::EventLoop& loop, const ApiSettings& settings, ApiRoutes routes) {
+Result<std::unique_ptr<ApiServer>> ApiServer::listen(io::EventLoop& loop, Access& access, ApiRoutes routes) {
+  RM_TRY(access.reload());
+  const ApiSettings& settings = access.settings();
   const io::HttpServerOptions options{.listen = settings.listen,
                                       .certificate_file = settings.tls_certificate_file,
                                       .key_file = settings.tls_key_file,
                                       .threads = routes.threads};
-  const std::string metrics_token = io::is_loopback(settings.listen) ? "" : settings.token;
-  return io::HttpServer::listen(
-      loop, options, [routes = std::move(routes), metrics_token](io::HttpExchangePtr exchange) {
-        const io::HttpRequest& request = exchange->request();
-        const std::string_view page =
-            request.method == "GET" && request.path.size() == 1 ? request.path[0].c_str() : "";
-        if (page == "healthz") {
-          exchange->respond(io::HttpResponse::text(200, "text/plain", "ok\n"));
-        } else if (page == "metrics") {
-          if (!admit(*exchange, metrics_token)) return;
-          io::Metrics metrics;
-          metrics.gauge("heap_bytes", "Memory allocated and not yet freed.", io::heap_bytes_in_use());
-          routes.write_metrics(metrics);
-          exchange->respond(io::HttpResponse::text(200, io::Metrics::kContentType, metrics.text()));
-        } else if (routes.handler) {
-          routes.handler(std::move(exchange));
-        } else {
-          exchange->respond(io::HttpResponse::error(404, "not_found", "this server has only /metrics and /healthz"));
-        }
-      });
+  std::unique_ptr<ApiServer> server(new ApiServer(access, std::move(routes)));
+  RM_ASSIGN(server->http_, io::HttpServer::listen(loop, options, std::bind_front(&ApiServer::handle, server.get())));
+  return server;
+}
+
+void ApiServer::reload() {
+  reload_failed_ = false;
+  for (const Status& loaded : {access_.reload(), http_->reload_certificate()}) {
+    if (loaded) continue;
+    reload_failed_ = true;
+    io::log_error("credentials_not_reloaded", {{"reason", loaded.error().message}});
+  }
+  if (!reload_failed_) io::log_info("credentials_reloaded");
+}
+
+void ApiServer::handle(io::HttpExchangePtr exchange) {
+  const io::HttpRequest& request = exchange->request();
+  // Load balancers check with any of these.
+  const bool asks = request.method == "GET" || request.method == "HEAD" || request.method == "OPTIONS";
+  const std::string_view page = asks && request.path.size() == 1 ? request.path[0].c_str() : "";
+  if (page == "healthz") {
+    exchange->respond(io::HttpResponse::text(200, "text/plain", "ok\n"));
+  } else if (page == "readyz") {
+    const Status ready = routes_.check_ready ? routes_.check_ready() : Status();
+    exchange->respond(ready ? io::HttpResponse::text(200, "text/plain", "ok\n")
+                            : io::HttpResponse::error(503, "not_ready", ready.error().message));
+  } else if (page == "metrics") {
+    if (!access_.admit(*exchange, {{kMetricsScope}})) return;
+    exchange->respond(io::HttpResponse::text(200, io::Metrics::kContentType, metrics()));
+  } else if (routes_.handler) {
+    routes_.handler(std::move(exchange));
+  } else {
+    exchange->respond(io::HttpResponse::error(404, "not_found", "this server has only /metrics, /healthz and /readyz"));
+  }
+}
+
+std::string ApiServer::metrics() const {
+  io::Metrics metrics;
+  metrics.gauge("heap_bytes", "Memory allocated and not yet freed.", io::heap_bytes_in_use());
+  if (const std::optional<WallTime> expiry = http_->certificate_expiry()) {
+    metrics.gauge("certificate_expiry_timestamp_seconds", "When the first of the certificates being served expires.",
+                  to_seconds(expiry->time_since_epoch()));
+  }
+  metrics.gauge("credentials_reload_failed", "1 if the last reload left old tokens or an old certificate in use.",
+                reload_failed_);
+  metrics.counter("audit_lost_lines_total", "Lines that could not be written to the audit log.",
+                  access_.lost_audit_lines());
+  routes_.write_metrics(metrics);
+  return metrics.text();
+}
+
+Status check_linked(const io::LinkStatistics& links) {
+  if (links.up == 0) return fail("no neighbour is connected");
+  return {};
+}
+
+static void write_link_measures(io::Metrics& metrics, std::string_view neighbour, const io::LinkReport& link) {
+  const io::Metrics::Labels labels = {{"neighbour", neighbour}};
+  const wire::LinkMeasures& measured = link.measures;
+  metrics.counter("link_sent_ip_bytes_total", "IP bytes sent, as a carrier counts them.", measured.sent_ip_bytes,
+                  labels);
+  metrics.counter("link_repair_ip_bytes_total", "IP bytes sent again after a loss.", measured.repair_ip_bytes, labels);
+  metrics.counter("link_own_drops_total", "Datagrams that found a buffer of this host full.", link.own_drops, labels);
+  if (!measured.mbps) return;
+  metrics.gauge("link_mbps", "The rate at which the link sends.", *measured.mbps, labels);
+  metrics.gauge("link_map_mbps", "The link's capacity in the map.", link.map_mbps, labels);
+  metrics.gauge("link_map_round_trip_seconds", "The round trip in the map.", to_seconds(link.map_round_trip), labels);
+  if (measured.round_trip) {
+    metrics.gauge("link_round_trip_seconds", "The measured round trip.", to_seconds(*measured.round_trip), labels);
+  }
+  metrics.gauge("link_loss_ratio", "The share of recent bytes that were sent again.", measured.loss.value_or(0),
+                labels);
+  metrics.gauge("link_mtu_bytes", "The largest IP packet that the link sends.", link.mtu, labels);
+  metrics.gauge("link_differs_from_map", "Whether the link is much slower or narrower than the map says.",
+                link.slower_than_map() || link.narrower_than_map() ? 1 : 0, labels);
 }
 
 void write_link_metrics(io::Metrics& metrics, const network::Map& map, const protocol::NodeCounters& counters,
@@ -74,6 +112,12 @@ void write_link_metrics(io::Metrics& metrics, const network::Map& map, const pro
   metrics.counter("link_connections_total", "Connections made with neighbours.", links.connections);
   metrics.counter("link_failed_handshakes_total", "Connections that failed to authenticate.", links.failed_handshakes);
   metrics.counter("link_malformed_frames_total", "Frames that closed their link.", links.malformed_frames);
+  metrics.gauge("udp_blocked", "Whether no neighbour has answered for a while, not even by ICMP.",
+                links.udp_blocked ? 1 : 0);
+  metrics.gauge("udp_buffers_small", "Whether the kernel grants sockets less than the links ask for.",
+                links.small_buffers ? 1 : 0);
+  for (const io::LinkReport& link : links.links)
+    write_link_measures(metrics, map.network.node(link.neighbour).name, link);
 }
 
 }  // namespace relaymesh::node

@@ -1,27 +1,45 @@
 #pragma once
 
-#include "io/http_server.h"
-#include "io/links.h"
+#include "io/http/http_server.h"
+#include "io/links/links.h"
 #include "io/metrics.h"
-#include "node/settings.h"
+#include "node/access.h"
 #include "protocol/relay.h"
 
 namespace relaymesh::node {
 
 struct ApiRoutes {
   std::function<void(io::Metrics&)> write_metrics;
-  /// Takes every other request, and checks `admit` itself. If empty, they get 404.
+  /// Takes every other request, and asks the `Access` itself. If empty, they get 404.
   io::HttpHandler handler;
+  /// Why the role cannot do its work now, if it cannot. Anyone may read the reason.
+  std::function<Status()> check_ready;
   /// As in `io::HttpServerOptions`.
   size_t threads = 0;
 };
 
-/// Serves `/healthz` to anyone, and `/metrics` to anyone on loopback or with the token.
-Result<std::unique_ptr<io::HttpServer>> serve_api(io::EventLoop& loop, const ApiSettings& settings, ApiRoutes routes);
+/// Serves `/healthz` and `/readyz` to anyone, `/metrics` to its scope, and a role's own routes.
+class ApiServer {
+ public:
+  static Result<std::unique_ptr<ApiServer>> listen(io::EventLoop& loop, Access& access, ApiRoutes routes);
 
-/// Whether the request bears the token. If not, answers 401. With no token, which only a loopback server may have,
-/// the request must name a loopback host, so that a web page cannot reach the server through a name of its own.
-bool admit(io::HttpExchange& exchange, std::string_view token);
+  [[nodiscard]] std::string address() const { return http_->address(); }
+  /// Reads the tokens and the certificate again, for SIGHUP. What is unusable is logged, and its predecessor stays.
+  void reload();
+
+ private:
+  ApiServer(Access& access, ApiRoutes routes) : access_(access), routes_(std::move(routes)) {}
+  void handle(io::HttpExchangePtr exchange);
+  [[nodiscard]] std::string metrics() const;
+
+  Access& access_;
+  ApiRoutes routes_;
+  bool reload_failed_ = false;
+  std::unique_ptr<io::HttpServer> http_;
+};
+
+/// What relays and gateways need before they can carry anything.
+Status check_linked(const io::LinkStatistics& links);
 
 /// The metrics that relays and gateways share, besides those of `Membership`.
 void write_link_metrics(io::Metrics& metrics, const network::Map& map, const protocol::NodeCounters& counters,

@@ -1,48 +1,61 @@
 #include "node/coordinator_link.h"
 
-#include "io/log.h"
 #include "node/advice_keeper.h"
+#include "node/backlog_ages.h"
 #include "node/gateway_ledger.h"
 #include "node/long_poll.h"
+#include "node/reporter.h"
 
 namespace relaymesh::node {
 namespace {
 
 /// What a crash can lose of the ledger.
 constexpr Duration kCountEvery = 1s;
-constexpr Duration kReportEvery = 2s;
+constexpr Duration kAccusationLasts = 1min;
+constexpr size_t kMostAccusedLinks = 64;
 
-std::unique_ptr<io::HttpClient> client_for(io::EventLoop& loop, const CoordinatorAddress& address) {
-  if (address.url.empty()) return nullptr;
-  auto client = io::HttpClient::create(loop, client_options(address));
-  if (!client) io::log_error("coordinator_unusable", {{"reason", client.error().message}});
-  return client ? std::move(*client) : nullptr;
+void describe_transport(SessionStatus& status, protocol::SessionReport session) {
+  status.state = session.state;
+  status.held_by = session.held_by;
+  status.standing_by = session.standing_by;
+  status.cut = std::move(session.cut);
+  status.cut_links = std::move(session.cut_links);
+  status.cut_has_failed = session.cut_has_failed;
+  status.peer_clock_ahead = session.peer_clock_ahead;
+  status.last_abort = std::move(session.aborts.last_cause);
+  status.plan = std::move(session.plan);
+  status.delivered_bytes = session.delivered_bytes;
+  status.resent_generations = session.resent_generations;
+  status.dollars = session.dollars.total();
 }
 
 class Link final : public CoordinatorLink {
  public:
-  Link(io::EventLoop& loop, Membership& membership, protocol::Endpoint& endpoint,
-       std::function<std::vector<Backlog>()> backlogs)
-      : membership_(membership),
+  Link(io::EventLoop& loop, Membership& membership, protocol::Endpoint& endpoint, Facts facts)
+      : runtime_(loop),
+        membership_(membership),
         endpoint_(endpoint),
-        backlogs_(std::move(backlogs)),
+        facts_(std::move(facts)),
         billing_map_(membership.map()),
-        client_(client_for(loop, membership.settings().coordinator)),
-        advice_(loop, membership, endpoint, [this] { report_timer_.set_within(0s); }),
-        ledger_(loop, membership, client_.get()),
-        count_timer_(loop, [this] { count(); }),
-        report_timer_(loop, [this] { report(); }) {
+        advice_(loop, membership, endpoint, [this] { reporter_.hurry(); }),
+        ledger_(loop, membership, facts_.member),
+        reporter_(loop, membership,
+                  {Reporter::kGatewayEvery, std::bind_front(&Link::describe, this),
+                   std::bind_front(&GatewayLedger::post, &ledger_)}),
+        count_timer_(loop, [this] {
+          count();
+          accuse();
+        }) {
     membership.on_change(lifetime_.guard([this] {
       count();
       billing_map_ = membership_.map();
       advice_.on_map_changed();
     }));
     count_timer_.set_after(kCountEvery);
-    if (!client_) return;
-    report_timer_.set_after(0s);
+    if (membership.coordinators().empty()) return;
     const std::string path = "/v1/advice/" + io::percent_encode(membership.settings().name);
     poll_.emplace(
-        loop, *client_,
+        loop, membership.coordinators(),
         LongPoll::Subject{.name = "advice",
                           .target = [this, path] { return fmt::format("{}?after={}", path, advice_.offered_tag()); },
                           .take = [this](Buffer bytes) { return advice_.offer(std::move(bytes)); }});
@@ -58,80 +71,102 @@ class Link final : public CoordinatorLink {
   }
 
  private:
+  struct SignedAccusation {
+    Instant made;
+    std::set<protocol::LinkFault> faults;
+    Bytes bytes;
+  };
+
   void count() {
     // The newer map prices what the older one cannot: the first bytes to a node that has just joined.
     std::vector<protocol::LinkUsage> usage = endpoint_.take_usage();
     const bool priced = std::ranges::all_of(usage, [this](const protocol::LinkUsage& used) {
       return billing_map_->network.link_between(used.from, used.to).has_value();
     });
-    ledger_.record(priced ? billing_map_->network : membership_.map()->network, usage);
+    std::map<NodeId, uint64_t> payload;
+    std::map<NodeId, uint64_t> acknowledged;
+    for (const Backlog& backlog : facts_.backlogs()) {
+      ages_.look(backlog, runtime_.now());
+      const uint64_t before = acknowledged_[backlog.to];
+      acknowledged[backlog.to] = backlog.acknowledged_bytes;
+      // A store that is opened again counts from zero.
+      const uint64_t added = backlog.acknowledged_bytes - (backlog.acknowledged_bytes >= before ? before : 0);
+      if (added > 0) payload[backlog.to] = added;
+    }
+    acknowledged_ = std::move(acknowledged);
+    ledger_.record(priced ? *billing_map_ : *membership_.map(), usage, payload);
     count_timer_.set_after(kCountEvery);
   }
 
-  [[nodiscard]] GatewayStatus status() const {
-    std::map<NodeId, Backlog> backlogs;
-    for (const Backlog& backlog : backlogs_()) backlogs[backlog.to] = backlog;
-    GatewayStatus status{.map_version = membership_.map()->version,
-                         .advice_tag = advice_.gone_through_tag(),
-                         .health = endpoint_.health()};
-    for (protocol::SessionReport& session : endpoint_.sessions()) {
-      status.sessions.push_back({.backlog = backlogs.try_emplace(session.to, Backlog{session.to}).first->second,
-                                 .state = session.state,
-                                 .standing_by = session.standing_by,
-                                 .cut = std::move(session.cut),
-                                 .plan = std::move(session.plan),
-                                 .stream_bytes = session.stream_bytes,
-                                 .resent_generations = session.resent_generations,
-                                 .dollars = session.dollars.total()});
-    }
-    return status;
+  [[nodiscard]] bool has_accused(NodeId relay, protocol::LinkFault fault) const {
+    const auto [first, end] = accusations_.equal_range(relay);
+    return std::any_of(first, end, [&](const auto& entry) { return entry.second.faults.contains(fault); });
   }
 
-  void report() {
-    if (!client_ || reporting_) return;
-    reporting_ = true;
+  /// Signs the evidence against each suspect each minute, and at once if it shows a new kind of fault.
+  void accuse() {
+    if (membership_.coordinators().empty()) return;
+    const Instant now = runtime_.now();
+    std::erase_if(accusations_, [&](const auto& entry) { return now - entry.second.made >= kAccusationLasts; });
+    const network::Map& map = *membership_.map();
     const network::Credentials& own = membership_.credentials();
-    const Bytes report = sign_report(ReportKind::kStatus, encode(status()), own.self, own.current(*membership_.map()));
-    client_->call({.method = "POST", .target = "/v1/status", .body = Buffer::copy_of(report), .patience = 15s},
-                  [this](Result<io::HttpResponse> response) { on_reported(std::move(response)); });
-  }
-
-  /// The coordinator answers with a name for its run. A new run may have lost its disk.
-  void on_reported(Result<io::HttpResponse> response) {
-    reporting_ = false;
-    report_timer_.set_within(kReportEvery);
-    if (!response) return;
-    const Result<Buffer> run = successful_body(std::move(response));
-    if (!run) return io::log_warning("status_refused", {{"reason", run.error().message}});
-    if (const crypto::Digest name = crypto::sha256(run->view()); name != coordinator_run_) {
-      coordinator_run_ = name;
-      ledger_.forget_what_was_posted();
+    for (protocol::Suspect& suspect : endpoint_.health().suspects) {
+      const auto is_new = [&](const protocol::LinkEvidence& link) { return !has_accused(suspect.relay, link.fault); };
+      // What is new comes first, and a proof of forgery first of all, in case some must be left out.
+      std::ranges::stable_sort(suspect.evidence, std::greater(), [&](const protocol::LinkEvidence& link) {
+        return std::pair(is_new(link), link.fault == protocol::LinkFault::kCorrupt);
+      });
+      if (suspect.evidence.empty() || !is_new(suspect.evidence.front())) continue;
+      suspect.evidence.resize(std::min(suspect.evidence.size(), kMostAccusedLinks));
+      const Bytes body = encode(Accusation{runtime_.wall_time(), map.version, suspect});
+      SignedAccusation made{now, {}, sign_report(ReportKind::kAccusation, body, own.self, own.current(map))};
+      for (const protocol::LinkEvidence& link : suspect.evidence) made.faults.insert(link.fault);
+      accusations_.emplace(suspect.relay, std::move(made));
     }
-    ledger_.post();
   }
 
+  void describe(NodeStatus& status) {
+    std::map<NodeId, SessionStatus> sessions;
+    for (Backlog& backlog : facts_.backlogs()) {
+      ages_.look(backlog, runtime_.now());
+      const NodeId to = backlog.to;
+      sessions[to] = {std::move(backlog), ages_.oldest(to, runtime_.now())};
+    }
+    for (protocol::SessionReport& session : endpoint_.sessions()) {
+      SessionStatus& entry = sessions.try_emplace(session.to, SessionStatus{{session.to}}).first->second;
+      describe_transport(entry, std::move(session));
+    }
+    for (auto& [to, session] : sessions) status.sessions.push_back(std::move(session));
+    status.advice_tag = advice_.gone_through_tag();
+    status.health = endpoint_.health();
+    for (const auto& [relay, accusation] : accusations_) status.accusations.push_back(accusation.bytes);
+    if (facts_.describe) facts_.describe(status);
+    status.group.member = facts_.member;
+  }
+
+  Runtime& runtime_;
   Membership& membership_;
   protocol::Endpoint& endpoint_;
-  std::function<std::vector<Backlog>()> backlogs_;
+  Facts facts_;
   /// The map that the uncounted bytes were sent under.
   network::MapPtr billing_map_;
-  std::unique_ptr<io::HttpClient> client_;
+  /// By peer, at the last count.
+  std::map<NodeId, uint64_t> acknowledged_;
+  BacklogAges ages_;
+  std::multimap<NodeId, SignedAccusation> accusations_;
   AdviceKeeper advice_;
   GatewayLedger ledger_;
+  Reporter reporter_;
   std::optional<LongPoll> poll_;
-  bool reporting_ = false;
-  crypto::Digest coordinator_run_{};
   Timer count_timer_;
-  Timer report_timer_;
   Lifetime lifetime_;
 };
 
 }  // namespace
 
 std::unique_ptr<CoordinatorLink> CoordinatorLink::create(io::EventLoop& loop, Membership& membership,
-                                                         protocol::Endpoint& endpoint,
-                                                         std::function<std::vector<Backlog>()> backlogs) {
-  return std::make_unique<Link>(loop, membership, endpoint, std::move(backlogs));
+                                                         protocol::Endpoint& endpoint, Facts facts) {
+  return std::make_unique<Link>(loop, membership, endpoint, std::move(facts));
 }
 
 }  // namespace relaymesh::node

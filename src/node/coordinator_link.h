@@ -11,10 +11,18 @@ namespace relaymesh::node {
 /// `Endpoint::advise` and `Endpoint::take_usage`. Without a coordinator, it still keeps the ledger.
 class CoordinatorLink {
  public:
+  /// What only the gateway knows. `backlogs` is called once more as the link is destroyed.
+  struct Facts {
+    /// Sessions that have left the map too.
+    std::function<std::vector<Backlog>()> backlogs;
+    /// Adds the links, the inboxes, and the state of the disk and the group. May be empty.
+    std::function<void(NodeStatus&)> describe;
+    uint32_t member = 0;  ///< Zero for a bank of one gateway.
+  };
+
   /// Call it after giving `membership` the listener that calls `Endpoint::set_map`. The arguments outlive the result.
   static std::unique_ptr<CoordinatorLink> create(io::EventLoop& loop, Membership& membership,
-                                                 protocol::Endpoint& endpoint,
-                                                 std::function<std::vector<Backlog>()> backlogs);
+                                                 protocol::Endpoint& endpoint, Facts facts);
   /// Writes the last counts to the ledger.
   virtual ~CoordinatorLink() = default;
 

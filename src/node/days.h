@@ -14,6 +14,8 @@ inline Day day_of(WallTime time) { return std::chrono::floor<std::chrono::days>(
 
 /// As `2027-01-31`.
 std::string to_text(Day day);
+/// As `2027-01-31T18:00:05Z`.
+std::string to_text(WallTime time);
 std::optional<Day> parse_day(std::string_view text);
 
 }  // namespace relaymesh::node

@@ -1,129 +1,157 @@
 #include "node/gateway_ledger.h"
 
-#include <utility>
+#include <charconv>
 
 #include "base/files.h"
 #include "io/log.h"
-#include "node/long_poll.h"
 
 namespace relaymesh::node {
 namespace {
+
+using Path = std::filesystem::path;
 
 /// An idle gateway's probes are a trickle, and not worth a sync each second.
 constexpr uint64_t kTrickleBytes = 64 * 1024;
 constexpr Duration kSaveTrickleWithin = 30s;
 
-/// A link is billed by the carrier of the relay that sends on it, or else of the relay that a bank sends to.
 BilledLink billed_link(const network::Network& network, const protocol::LinkUsage& usage) {
   const std::optional<LinkId> id = network.link_between(usage.from, usage.to);
   const network::Link link = id ? network.link(*id) : network::Link{usage.from, usage.to};
-  const NodeId owner = network.is_relay(link.from) ? link.from : link.to;
-  return {link.from, link.to, link.price_per_gb, network.node(owner).carrier};
+  return {link.from, link.to, link.price_per_gb, carrier_of(network, link), usage.peer};
 }
 
-Result<Bytes> read_page(const std::filesystem::path& path) {
-  RM_ASSIGN(const Bytes bytes, read_file(path, kMaxMessageBytes));
-  RM_ASSIGN(const Report report, open_report(ReportKind::kLedgerPage, bytes));
-  return to_bytes(report.body);
+std::string file_name(const LedgerPage& page) {
+  return fmt::format("{}-{:016x}.{}.page", to_text(page.day), page.id, page.place.sequence);
+}
+
+/// Zero for a page of format 1, whose name has none.
+uint64_t sequence_in(const Path& path) {
+  const std::string extension = path.stem().extension().string();
+  uint64_t sequence = 0;
+  if (!extension.empty()) std::from_chars(extension.data() + 1, extension.data() + extension.size(), sequence);
+  return sequence;
 }
 
 }  // namespace
 
-GatewayLedger::GatewayLedger(Runtime& runtime, const Membership& membership, io::HttpClient* client)
+GatewayLedger::GatewayLedger(Runtime& runtime, const Membership& membership, uint32_t member)
     : runtime_(runtime),
       membership_(membership),
-      client_(client),
+      member_(member),
       folder_(membership.settings().data_dir / kLedgerFolder),
+      now_(calendar_.read(runtime.now(), runtime.wall_time(), std::nullopt)),
       writer_(runtime),
-      save_timer_(runtime, [this] { save(); }) {}
-
-GatewayLedger::~GatewayLedger() { save(); }
-
-void GatewayLedger::record(const network::Network& network, const std::vector<protocol::LinkUsage>& usage) {
-  if (usage.empty()) return;
-  const Day today = day_of(runtime_.wall_time());
-  if (!page_ || page_->day != today) {
-    save();
-    page_ = LedgerPage{.day = today, .id = runtime_.random().next()};
-    forget_what_was_posted();
+      save_timer_(runtime, [this] { save(); }) {
+  for (const auto& coordinator : membership.coordinators()) {
+    posters_.emplace_back(runtime, membership, *coordinator, folder_, std::bind_front(&GatewayLedger::on_answer, this));
   }
+  continue_series();
+}
+
+GatewayLedger::~GatewayLedger() { close_page(); }
+
+void GatewayLedger::continue_series() {
+  last_place_ = {.series = runtime_.random().next()};
+  const auto paths = list_files(folder_, ".page").value_or(std::vector<Path>());
+  const auto newest = std::ranges::max_element(paths, {}, sequence_in);
+  if (newest == paths.end() || sequence_in(*newest) == 0) return;
+  Result<LedgerPage> page = read_page_body(*newest).and_then(decode_ledger_page);
+  if (!page)
+    return io::log_error("ledger_page_unusable", {{"file", newest->string()}, {"reason", page.error().message}});
+  std::tie(last_place_, last_day_, last_path_) = std::tie(page->place, page->day, *newest);
+  if (page->place.end != PageEnd::kOpen) return;
+  page->place.end = PageEnd::kInterrupted;
+  store(*newest, *page);
+}
+
+void GatewayLedger::record(const network::Map& map, const std::vector<protocol::LinkUsage>& usage,
+                           const std::map<NodeId, uint64_t>& payload) {
+  std::optional<WallTime> witness;
+  for (const auto& coordinator : membership_.coordinators()) witness = witness ? witness : coordinator->time();
+  const WallTime now = calendar_.read(runtime_.now(), runtime_.wall_time(), witness);
+  const bool is_new_day = day_of(now) != day_of(now_);
+  if (day_of(now) == day_of(now_) + std::chrono::days(1)) now_ = day_of(now);
+  if (is_new_day || (page_ && page_->map_version != map.version)) close_page();
+  now_ = now;
+  LedgerPage& page = page_ ? *page_ : page_.emplace(next_page(map.version));
+
+  // Each insertion moves the lines behind it, so the new ones go in together.
+  std::map<BilledLink, ByteCounts> new_lines;
   for (const protocol::LinkUsage& used : usage) {
-    ByteCounts& counts = page_->lines[billed_link(network, used)];
+    BilledLink link = billed_link(map.network, used);
+    const auto line = page.lines.find(link);
+    ByteCounts& counts = line != page.lines.end() ? line->second : new_lines[std::move(link)];
     counts.bytes += used.bytes;
     counts.rejected_bytes += used.rejected_bytes;
+    counts.ip_bytes += used.ip_bytes;
     unsaved_bytes_ += used.bytes;
   }
-  if (unsaved_bytes_ >= kTrickleBytes) return save();
+  page.lines.insert(boost::container::ordered_unique_range, new_lines.begin(), new_lines.end());
+  for (const auto& [peer, bytes] : payload) page.payload_bytes[peer] += bytes;
+  if (unsaved_bytes_ >= kTrickleBytes || last_day_ != page.day) return save();
+  // Even with nothing new, so that `bill` can tell an idle gateway from one that is cut off.
   save_timer_.set_within(kSaveTrickleWithin);
+}
+
+LedgerPage GatewayLedger::next_page(uint64_t map_version) {
+  return {.day = day_of(now_),
+          .id = runtime_.random().next(),
+          .place = {.series = last_place_.series,
+                    .sequence = last_place_.sequence + 1,
+                    .previous_day = last_day_.value_or(day_of(now_)),
+                    .member = member_},
+          .map_version = map_version};
+}
+
+void GatewayLedger::close_page() {
+  if (!page_) return;
+  page_->place.end = PageEnd::kClosed;
+  // An empty page that was never saved takes no number, so restarts alone do not fill the day.
+  if (!page_->lines.empty() || !page_->payload_bytes.empty() || page_->place.sequence == last_place_.sequence) save();
+  page_.reset();
 }
 
 void GatewayLedger::save() {
   save_timer_.cancel();
-  if (!page_ || std::exchange(unsaved_bytes_, 0) == 0) return;
-  const Path path = folder_ / fmt::format("{}-{:016x}.page", to_text(page_->day), page_->id);
-  const Buffer body = Buffer::copy_of(encode(*page_));
-  writer_.write(path, sign(body.view()));
-  if (client_ != nullptr) unposted_[path] = body;
+  if (!page_) return;
+  unsaved_bytes_ = 0;
+  page_->place.counted_until = now_;
+  last_place_ = page_->place;
+  last_day_ = page_->day;
+  last_path_ = folder_ / file_name(*page_);
+  store(last_path_, *page_);
 }
 
-void GatewayLedger::forget_what_was_posted() {
-  if (client_ == nullptr) return;
-  auto paths = std::make_shared<std::vector<Path>>();
-  runtime_.offload(
-      Work::kDisk, [paths, folder = folder_] { *paths = list_files(folder, ".page").value_or(std::vector<Path>()); },
-      lifetime_.guard([this, paths] {
-        for (const Path& path : *paths) unposted_.emplace(path, Buffer());
-      }));
+void GatewayLedger::store(const Path& path, const LedgerPage& page) {
+  const Buffer body = Buffer::copy_of(encode(page));
+  writer_.write(path, sign_page(membership_, body.view()));
+  for (LedgerPoster& poster : posters_) poster.add(path, body);
 }
 
-void GatewayLedger::post() {
-  if (!posting_) post_after({});
+void GatewayLedger::post(size_t coordinator, const crypto::Digest& run) {
+  std::next(posters_.begin(), static_cast<std::ptrdiff_t>(coordinator))->post(run);
 }
 
-void GatewayLedger::post_after(const Path& previous) {
-  const auto next = unposted_.upper_bound(previous);
-  posting_ = next != unposted_.end();
-  if (!posting_) return;
-  const Path path = next->first;
-  if (!next->second.empty()) return send(path, next->second);
-
-  auto stored = std::make_shared<Result<Bytes>>();
-  runtime_.offload(
-      Work::kDisk, [stored, path] { *stored = read_page(path); }, lifetime_.guard([this, stored, path] {
-        Buffer& body = unposted_[path];
-        if (body.empty() && *stored) body = Buffer::copy_of(**stored);
-        if (!body.empty()) return send(path, body);
-        io::log_error("ledger_page_unusable", {{"file", path.string()}, {"reason", stored->error().message}});
-        unposted_.erase(path);
-        post_after(path);
-      }));
+size_t GatewayLedger::unposted_pages() const {
+  const auto best = std::ranges::min_element(posters_, {}, &LedgerPoster::unposted_pages);
+  return best == posters_.end() ? 0 : best->unposted_pages();
 }
 
-void GatewayLedger::send(const Path& path, const Buffer& body) {
-  client_->call(
-      {.method = "POST", .target = "/v1/ledger", .body = sign(body.view()), .patience = 15s},
-      lifetime_.guard([this, path, body](Result<io::HttpResponse> response) {
-        posting_ = response.has_value();
-        if (!posting_) return;
-        if (const auto answer = successful_body(std::move(response)); !answer) {
-          io::log_warning("ledger_page_refused", {{"file", path.string()}, {"reason", answer.error().message}});
-        } else if (unposted_[path].data() == body.data()) {
-          unposted_.erase(path);
-          remove_if_old(path);
-        }
-        post_after(path);
-      }));
-}
-
-void GatewayLedger::remove_if_old(const Path& path) {
-  if (path.filename().string() >= to_text(day_of(runtime_.wall_time()) - kKeptFor)) return;
-  std::error_code error;
-  std::filesystem::remove(path, error);
-}
-
-Buffer GatewayLedger::sign(ByteView body) const {
-  const network::Credentials& own = membership_.credentials();
-  return Buffer::copy_of(sign_report(ReportKind::kLedgerPage, body, own.self, own.current(*membership_.map())));
+void GatewayLedger::on_answer(const Path& path, const Buffer& body, bool stored) {
+  const Day today = day_of(now_);
+  if (stored && (path == last_path_ || path.filename().string() >= to_text(today - kKeptFor))) return;
+  Result<LedgerPage> page = decode_ledger_page(body.view());
+  if (!page) return;
+  if (stored && page->day < today - kKeptFor) {
+    std::error_code error;
+    std::filesystem::remove(path, error);
+  } else if (!stored && !is_plausible(page->day, today)) {
+    // The clock that dated it has since been put right, and no coordinator will ever take that day.
+    io::log_warning("ledger_page_redated", {{"from", to_text(page->day)}, {"to", to_text(today)}});
+    page->day = page->place.previous_day = today;
+    page->place.counted_until = now_;
+    store(path, *page);
+  }
 }
 
 }  // namespace relaymesh::node

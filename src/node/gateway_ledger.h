@@ -1,9 +1,10 @@
 #pragma once
 
-#include "io/http_client.h"
+#include <list>
+
 #include "node/background_writer.h"
-#include "node/membership.h"
-#include "node/messages.h"
+#include "node/ledger_poster.h"
+#include "node/steady_calendar.h"
 
 namespace relaymesh::node {
 
@@ -13,41 +14,45 @@ class GatewayLedger {
  public:
   static constexpr std::chrono::days kKeptFor{100};
 
-  /// With no client, pages are only kept.
-  GatewayLedger(Runtime& runtime, const Membership& membership, io::HttpClient* client);
+  /// Reads the last page on disk, and closes it if a crash left it open.
+  GatewayLedger(Runtime& runtime, const Membership& membership, uint32_t member);
   ~GatewayLedger();
 
-  /// Adds the bytes to today's page at the prices of the map that they were sent under, and saves it unless
-  /// they are few.
-  void record(const network::Network& network, const std::vector<protocol::LinkUsage>& usage);
-  /// Posts the pages that have changed, unless that is under way.
-  void post();
-  /// Makes the next `post` send every page on disk.
-  void forget_what_was_posted();
+  /// Adds to the page of today and of `map`, which the bytes were sent under. `payload` is by peer.
+  /// Call it every second or so, also with nothing to add.
+  void record(const network::Map& map, const std::vector<protocol::LinkUsage>& usage,
+              const std::map<NodeId, uint64_t>& payload);
 
-  [[nodiscard]] size_t unposted_pages() const { return unposted_.size(); }
+  /// Posts to the membership's coordinator of that place the pages that it lacks, unless that is under way.
+  /// A new `run` of it may have lost its disk, and so lacks them all.
+  void post(size_t coordinator, const crypto::Digest& run);
+
+  /// At the coordinator that lacks the fewest.
+  [[nodiscard]] size_t unposted_pages() const;
 
  private:
-  using Path = std::filesystem::path;
-
+  void continue_series();
+  LedgerPage next_page(uint64_t map_version);
+  void close_page();
   void save();
-  void post_after(const Path& previous);
-  void send(const Path& path, const Buffer& body);
-  void remove_if_old(const Path& path);
-  [[nodiscard]] Buffer sign(ByteView body) const;
+  void store(const std::filesystem::path& path, const LedgerPage& page);
+  void on_answer(const std::filesystem::path& path, const Buffer& body, bool stored);
 
   Runtime& runtime_;
   const Membership& membership_;
-  io::HttpClient* client_;
-  Path folder_;
+  uint32_t member_;
+  std::filesystem::path folder_;
+  SteadyCalendar calendar_;
+  WallTime now_;
+  /// Of the last page on disk.
+  PagePlace last_place_;
+  std::optional<Day> last_day_;
+  std::filesystem::path last_path_;
   std::optional<LedgerPage> page_;
   uint64_t unsaved_bytes_ = 0;
-  /// The encoded page, or nothing where the file is the only copy.
-  std::map<Path, Buffer> unposted_;
-  bool posting_ = false;
   BackgroundWriter writer_;
+  std::list<LedgerPoster> posters_;
   Timer save_timer_;
-  Lifetime lifetime_;
 };
 
 }  // namespace relaymesh::node

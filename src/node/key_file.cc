@@ -1,7 +1,12 @@
 #include "node/key_file.h"
 
+#include <linux/magic.h>
+#include <sys/stat.h>
+#include <sys/statfs.h>
+#include <sys/statvfs.h>
+#include <unistd.h>
+
 #include <boost/algorithm/string/trim.hpp>
-#include <sstream>
 
 #include "base/files.h"
 
@@ -15,23 +20,41 @@ constexpr std::string_view kPrivatePrefix = "relaymesh-private-key-1:";
 /// Both halves of a key are 32 bytes. An error never quotes the line, which may be a secret.
 Result<std::vector<crypto::Key>> read_keys(const std::filesystem::path& path, std::string_view prefix,
                                            std::string_view half) {
-  RM_ASSIGN(const Bytes bytes, read_file(path, kMaxKeyFileBytes));
-  std::istringstream lines{std::string(as_text(bytes))};
+  RM_ASSIGN(const std::vector<std::string> lines, read_lines(path, kMaxKeyFileBytes));
   std::vector<crypto::Key> keys;
-  std::string line;
-  for (size_t number = 1; std::getline(lines, line); ++number) {
-    boost::algorithm::trim(line);
+  for (size_t number = 1; number <= lines.size(); ++number) {
+    const std::string line = boost::algorithm::trim_copy(lines[number - 1]);
     if (line.empty() || line.starts_with('#')) continue;
     const auto key = line.starts_with(prefix) ? parse_public_key(line.substr(prefix.size())) : std::nullopt;
     if (!key) {
-      return fail(
-          "{}:{}: this is not a {} key, which is {}64 hexadecimal digits in plain ASCII with no byte order mark",
-          path.string(), number, half, prefix.empty() ? "" : fmt::format("`{}` and ", prefix));
+      return fail("{}:{}: this is not a {} key, which is {}64 hexadecimal digits", path.string(), number, half,
+                  prefix.empty() ? "" : fmt::format("`{}` and ", prefix));
     }
     keys.push_back(*key);
   }
   if (keys.empty()) return fail("{} holds no {} key; `relaymesh key new` makes one", path.string(), half);
   return keys;
+}
+
+/// Kubernetes, Docker and systemd hand a service its secrets on a read-only mount in memory that only it can see.
+/// Their default modes let anyone read, and the service cannot change them.
+bool is_mounted_secret(const std::filesystem::path& path) {
+  struct statfs mount {};
+  return ::statfs(path.c_str(), &mount) == 0 && (mount.f_flags & ST_RDONLY) != 0 &&
+         (mount.f_type == TMPFS_MAGIC || mount.f_type == RAMFS_MAGIC);
+}
+
+/// `fsGroup` grants access through a group of the service's own, and an ACL shows in the mode as root's group.
+/// Neither is why a file that the service owns and writes would be open, unless its folder hands the group down.
+bool is_private(const std::filesystem::path& path) {
+  struct stat file {};
+  struct stat folder {};
+  if (::stat(path.c_str(), &file) != 0 || ::stat((path.parent_path() / ".").c_str(), &folder) != 0) return false;
+  const bool is_granted =
+      file.st_uid != ::geteuid() || (file.st_mode & S_IWUSR) == 0 || (folder.st_mode & S_ISGID) != 0;
+  const bool group_may =
+      is_granted && (file.st_gid == 0 || file.st_gid == ::getegid() || ::group_member(file.st_gid) != 0);
+  return (file.st_mode & (group_may ? S_IRWXO : S_IRWXG | S_IRWXO)) == 0 || is_mounted_secret(path);
 }
 
 }  // namespace
@@ -46,9 +69,7 @@ std::optional<crypto::PublicKey> parse_public_key(std::string_view text) {
 
 Result<std::vector<crypto::Identity>> read_private_keys(const std::filesystem::path& path) {
   RM_ASSIGN(const auto seeds, read_keys(path, kPrivatePrefix, "private"));
-  using std::filesystem::perms;
-  std::error_code error;
-  if ((std::filesystem::status(path, error).permissions() & (perms::group_all | perms::others_all)) != perms::none) {
+  if (!is_private(path)) {
     return fail("{0} holds a private key, and is open to other users; run `chmod 600 {0}`", path.string());
   }
   return std::vector<crypto::Identity>(seeds.begin(), seeds.end());

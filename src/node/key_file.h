@@ -11,7 +11,7 @@
 
 namespace relaymesh::node {
 
-/// Oldest first, and never none. Refuses a file that anyone but its owner may read.
+/// Oldest first, and never none. Refuses a file that is open to other users, unless that is how it was mounted.
 Result<std::vector<crypto::Identity>> read_private_keys(const std::filesystem::path& path);
 Status write_private_keys(const std::filesystem::path& path, std::span<const crypto::Identity> keys);
 

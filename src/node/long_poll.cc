@@ -1,7 +1,5 @@
 #include "node/long_poll.h"
 
-#include <boost/json.hpp>
-
 #include "io/log.h"
 
 namespace relaymesh::node {
@@ -10,26 +8,16 @@ namespace {
 constexpr std::chrono::seconds kWait = 60s;
 constexpr Duration kLeastPause = 200ms;
 constexpr Duration kMostPause = 5s;
-constexpr size_t kMostQuotedBytes = 1000;
 
 }  // namespace
 
-io::HttpClientOptions client_options(const CoordinatorAddress& address) {
-  return {.url = address.url, .token = address.token, .ca_file = address.ca_file};
+LongPoll::LongPoll(Runtime& runtime, Clients clients, Subject subject)
+    : runtime_(runtime), clients_(clients), subject_(std::move(subject)), timer_(runtime, [this] { ask(); }) {
+  restart();
 }
 
-Result<Buffer> successful_body(Result<io::HttpResponse> response) {
-  RM_ASSIGN(const io::HttpResponse answer, std::move(response));
-  if (answer.status / 100 == 2) return answer.body;
-  boost::json::error_code error;
-  const boost::json::value body = boost::json::parse(answer.body_text().substr(0, kMostQuotedBytes), error);
-  const boost::json::value* message = body.find_pointer("/message", error);
-  if (message == nullptr || !message->is_string()) return fail("the coordinator answered {}", answer.status);
-  return fail("the coordinator answered {}: {}", answer.status, message->get_string().c_str());
-}
-
-LongPoll::LongPoll(Runtime& runtime, io::HttpClient& client, Subject subject)
-    : runtime_(runtime), client_(client), subject_(std::move(subject)), timer_(runtime, [this] { ask(); }) {
+void LongPoll::restart() {
+  lifetime_.renew();
   timer_.set_after(0s);
 }
 
@@ -37,21 +25,23 @@ void LongPoll::ask() {
   // After a failure the coordinator is asked to answer at once, so that its return is noticed.
   const std::chrono::seconds wait = reachable_ ? kWait : 0s;
   const Instant asked = runtime_.now();
-  client_.call({.target = fmt::format("{}&wait={}", subject_.target(), wait.count()), .patience = wait + 15s},
-               lifetime_.guard([this, asked](Result<io::HttpResponse> response) {
-                 if (take(successful_body(std::move(response)))) {
-                   pause_ = kLeastPause;
-                   timer_.set(asked + pause_);
-                   return;
-                 }
-                 pause_ = std::clamp(2 * pause_, kLeastPause, kMostPause);
-                 timer_.set_after(from_seconds(to_seconds(pause_) * (0.5 + runtime_.random().fraction() / 2)));
-               }));
+  clients_[turn_]->call({.target = fmt::format("{}&wait={}", subject_.target(), wait.count()), .patience = wait + 15s},
+                        lifetime_.guard([this, asked](Result<io::HttpResponse> response) {
+                          if (take(successful_body(std::move(response)))) {
+                            pause_ = kLeastPause;
+                            timer_.set(asked + pause_);
+                            return;
+                          }
+                          turn_ = (turn_ + 1) % clients_.size();
+                          pause_ = std::clamp(2 * pause_, kLeastPause, kMostPause);
+                          timer_.set_after(from_seconds(to_seconds(pause_) * (0.5 + runtime_.random().fraction() / 2)));
+                        }));
 }
 
 bool LongPoll::take(Result<Buffer> body) {
   if (reachable_ && !body) {
-    io::log_warning("coordinator_unreachable", {{"for", subject_.name}, {"reason", body.error().message}});
+    io::log_warning("coordinator_unreachable",
+                    {{"for", subject_.name}, {"url", clients_[turn_]->url()}, {"reason", body.error().message}});
   } else if (!reachable_ && body) {
     io::log_info("coordinator_reachable", {{"for", subject_.name}});
   }

@@ -1,14 +1,8 @@
 #pragma once
 
-#include "io/http_client.h"
-#include "node/settings.h"
+#include "node/coordinator_client.h"
 
 namespace relaymesh::node {
-
-io::HttpClientOptions client_options(const CoordinatorAddress& address);
-
-/// The body of a 2xx answer. Any other is an error that carries the server's message.
-Result<Buffer> successful_body(Result<io::HttpResponse> response);
 
 /// Follows something that the coordinator serves, by asking again and again for what comes after the last one.
 /// Whatever the coordinator answers, it asks only a few times a second.
@@ -16,13 +10,19 @@ class LongPoll {
  public:
   struct Subject {
     std::string name;
-    /// The path and query, which ends in `after=...`.
+    /// The path and query, which has `after=...`.
     std::function<std::string()> target;
     /// An error is logged and counted, and slows the polling.
     std::function<Status(Buffer)> take;
   };
 
-  LongPoll(Runtime& runtime, io::HttpClient& client, Subject subject);
+  /// Not empty. After a failure or a refused answer, the next one is asked.
+  using Clients = std::span<const std::unique_ptr<CoordinatorClient>>;
+
+  LongPoll(Runtime& runtime, Clients clients, Subject subject);
+
+  /// Asks afresh, since the question or the keys have changed.
+  void restart();
 
   [[nodiscard]] bool reachable() const { return reachable_; }
   [[nodiscard]] uint64_t refusals() const { return refusals_; }
@@ -33,7 +33,8 @@ class LongPoll {
   bool take(Result<Buffer> body);
 
   Runtime& runtime_;
-  io::HttpClient& client_;
+  Clients clients_;
+  size_t turn_ = 0;
   Subject subject_;
   Duration pause_{};
   bool reachable_ = true;

@@ -1,54 +1,122 @@
 #include "node/map_files.h"
 
-#include <fmt/format.h>
-
 #include "base/files.h"
 #include "io/log.h"
 #include "network/signed_map.h"
 #include "node/key_file.h"
+#include "wire/limits.h"
 
 namespace relaymesh::node {
 namespace {
 
-Result<SignedMap> read_map(const MapSettings& settings, const std::filesystem::path& path) {
+Status check_holder(const network::Map& map, std::string_view holder) {
+  if (!map.view_of) return {};
+  const bool is_outsiders = *map.view_of == network::kOutsider;
+  const std::string owner = is_outsiders ? "a withdrawn node" : map.network.node(*map.view_of).name;
+  if (holder.empty()) return fail("this is only the view of {}, and a coordinator needs the whole map", owner);
+  if (!is_outsiders && owner != holder) return fail("this is the view of {}, and not of {}", owner, holder);
+  return {};
+}
+
+Status check_follows(const network::Map& current, const network::Map& next) {
+  const bool widens = current.view_of == network::kOutsider && next.view_of != network::kOutsider;
+  return widens && next.root == current.root ? Status() : network::check_succession(current, next);
+}
+
+auto in_file(const std::filesystem::path& path) {
+  return [path](const Error& error) { return Error{fmt::format("{}: {}", path.string(), error.message)}; };
+}
+
+Result<SignedMap> read_map(const MapSettings& settings, const std::filesystem::path& path, std::string_view holder) {
   RM_ASSIGN(const Bytes bytes, read_file(path, network::kMaxSignedMapBytes));
-  return accept_map(settings, nullptr, Buffer::copy_of(bytes)).map_error([&](const Error& error) {
-    return Error{fmt::format("{}: {}", path.string(), error.message)};
-  });
+  return accept_map(settings, nullptr, Buffer::copy_of(bytes), holder).map_error(in_file(path));
+}
+
+/// The kept map, even if its signer is no longer trusted: the store's ids are still its ids.
+network::MapPtr inspect_kept_map(const MapSettings& settings) {
+  auto map = read_file(kept_map_path(settings), network::kMaxSignedMapBytes).and_then(network::inspect_map);
+  return map ? std::make_shared<const network::Map>(std::move(*map)) : nullptr;
+}
+
+/// Whether `file` is simply behind, as it is once a later map has come from the coordinator.
+bool is_superseded(const network::Map& file, const network::Map& current) {
+  return file.version < current.version && (file.mesh.empty() || file.mesh == current.mesh) &&
+         std::ranges::count(file.operator_keys, current.signer) > 0;
 }
 
 }  // namespace
 
 std::filesystem::path kept_map_path(const MapSettings& settings) { return settings.data_dir / "map"; }
 
-Result<SignedMap> accept_map(const MapSettings& settings, const network::MapPtr& current, Buffer bytes) {
+std::filesystem::path archived_map_path(const MapSettings& settings, uint64_t version) {
+  return settings.data_dir / "maps" / fmt::format("{}.map", version);
+}
+
+Result<SignedMap> accept_map(const MapSettings& settings, const network::MapPtr& current, Buffer bytes,
+                             std::string_view holder) {
   RM_ASSIGN(const auto operator_keys, read_public_keys(settings.operator_key_file));
   RM_ASSIGN(network::Map map, network::verify_map(bytes.view(), operator_keys));
-  if (current) RM_TRY(network::check_succession(*current, map));
+  RM_TRY(check_holder(map, holder));
+  if (!holder.empty() && map.wire_version != 0 &&
+      (map.wire_version < wire::kOldestVersion || map.wire_version > wire::kVersion)) {
+    return fail("map version {} turns on version {} of the wire, and this program speaks {} to {}; upgrade it",
+                map.version, map.wire_version, wire::kOldestVersion, wire::kVersion);
+  }
+  if (current) RM_TRY(check_follows(*current, map));
   return SignedMap{std::make_shared<const network::Map>(std::move(map)), std::move(bytes)};
 }
 
-Result<SignedMap> load_map(const MapSettings& settings) {
-  std::vector<std::filesystem::path> paths;
-  if (std::error_code error; std::filesystem::exists(kept_map_path(settings), error)) {
-    paths.push_back(kept_map_path(settings));
-  }
-  if (!settings.map_file.empty()) paths.push_back(settings.map_file);
-  if (paths.empty()) return fail("there is no map yet; set `map_file` to one that the operator has signed");
+Result<SignedMap> newer_map_file(const MapSettings& settings, const network::MapPtr& current, std::string_view holder) {
+  if (settings.map_file.empty()) return SignedMap();
+  RM_ASSIGN(SignedMap file, read_map(settings, settings.map_file, holder));
+  const Status follows = check_follows(*current, *file.map);
+  if (follows) return file;
+  if (file.map->root == current->root || is_superseded(*file.map, *current)) return SignedMap();
+  return tl::unexpected(in_file(settings.map_file)(follows.error()));
+}
 
-  SignedMap newest;
-  std::vector<std::string> faults;
-  for (const std::filesystem::path& path : paths) {
-    Result<SignedMap> found = read_map(settings, path);
-    if (!found) {
-      faults.push_back(found.error().message);
-    } else if (!newest.map || found->map->version > newest.map->version) {
-      newest = std::move(*found);
-    }
+Result<SignedMap> load_map(const MapSettings& settings, std::string_view holder) {
+  std::error_code error;
+  const bool has_kept = std::filesystem::exists(kept_map_path(settings), error);
+  if (settings.map_file.empty()) {
+    if (has_kept) return read_map(settings, kept_map_path(settings), holder);
+    return fail("there is no map yet; set `map_file` to one that the operator has signed");
   }
-  if (!newest.map) return fail("{}", fmt::join(faults, "; "));
-  for (const std::string& fault : faults) io::log_warning("map_file_unusable", {{"reason", fault}});
-  return newest;
+  Result<SignedMap> file = read_map(settings, settings.map_file, holder);
+  if (!has_kept) return file;
+
+  Result<SignedMap> kept = read_map(settings, kept_map_path(settings), holder);
+  const network::MapPtr last = kept ? kept->map : inspect_kept_map(settings);
+  if (file && last && file->map->root != last->root) {
+    if (kept && is_superseded(*file->map, *last)) return kept;
+    const Status follows = check_follows(*last, *file->map).map_error(in_file(settings.map_file));
+    if (!follows) file = tl::unexpected(follows.error());
+  }
+  if (!kept && !file) return fail("{}; {}", kept.error().message, file.error().message);
+  if (!kept || !file) io::log_warning("map_file_unusable", {{"reason", (kept ? file : kept).error().message}});
+  return file ? file : kept;
+}
+
+bool holds_accepted_key(const network::Enrolment& enrolment, std::span<const crypto::Identity> keys) {
+  return std::ranges::any_of(keys, [&](const crypto::Identity& key) {
+    return enrolment.standing(key.public_key()) == network::KeyStanding::kAccepted;
+  });
+}
+
+Result<NodeId> find_self(const network::Map& map, std::string_view name, network::NodeKind kind) {
+  const std::optional<NodeId> self = map.network.find_node(name);
+  if (!self) return fail("version {} of the map has no node named {}; ask the operator to enrol it", map.version, name);
+  if (map.network.node(*self).kind == kind) return *self;
+  return fail("the map says that {} is a {}", name,
+              map.network.is_relay(*self) ? "relay; run `relaymesh relay`" : "site; run `relaymesh gateway`");
+}
+
+std::string map_question(const MapSettings& settings, const network::MapPtr& held) {
+  // A stolen key may have signed a version that the operator's will never pass.
+  const auto keys = read_public_keys(settings.operator_key_file);
+  if (!held || (keys && std::ranges::count(*keys, held->signer) == 0)) return "/v1/map?after=0";
+  return fmt::format("/v1/map?after={}&root={}{}", held->version, to_hex(held->root),
+                     held->view_of == network::kOutsider ? "&outsider=1" : "");
 }
 
 }  // namespace relaymesh::node

@@ -4,6 +4,9 @@
 #include "network/map.h"
 #include "node/settings.h"
 
+// `holder` is the name of the node that the map is for, which takes its own view or a whole map. It is empty for
+// the coordinator, which takes only a whole one.
+
 namespace relaymesh::node {
 
 struct SignedMap {
@@ -11,14 +14,29 @@ struct SignedMap {
   Buffer bytes;
 };
 
-/// Where a role keeps the last map that came to it over the network.
+/// Where a role keeps the map in use, which every later one must follow.
 std::filesystem::path kept_map_path(const MapSettings& settings);
+/// Where gateways and coordinators keep every version, for old bills and receipts.
+std::filesystem::path archived_map_path(const MapSettings& settings, uint64_t version);
 
 /// Takes a map that the operator signed and that may follow `current`, which may be null. It reads the operator's
 /// keys each time, so that they can change with no restart.
-Result<SignedMap> accept_map(const MapSettings& settings, const network::MapPtr& current, Buffer bytes);
+Result<SignedMap> accept_map(const MapSettings& settings, const network::MapPtr& current, Buffer bytes,
+                             std::string_view holder = {});
 
-/// The newer of the kept map and `map_file`. If only one of them is unusable, that is a warning.
-Result<SignedMap> load_map(const MapSettings& settings);
+/// `map_file`, if it may follow `current`. A null map if there is no such setting, or the file is older or the same.
+Result<SignedMap> newer_map_file(const MapSettings& settings, const network::MapPtr& current,
+                                 std::string_view holder = {});
+
+/// `map_file` if it may follow the kept map, and else the kept map. If only one is unusable, that is a warning.
+Result<SignedMap> load_map(const MapSettings& settings, std::string_view holder = {});
+
+bool holds_accepted_key(const network::Enrolment& enrolment, std::span<const crypto::Identity> keys);
+
+/// Refuses a map that lacks the node, or has it as the other kind.
+Result<NodeId> find_self(const network::Map& map, std::string_view name, network::NodeKind kind);
+
+/// The request for whatever a coordinator has that differs from `held`, which may be null, and is not older.
+std::string map_question(const MapSettings& settings, const network::MapPtr& held);
 
 }  // namespace relaymesh::node

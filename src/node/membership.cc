@@ -2,6 +2,9 @@
 
 #include <malloc.h>
 
+#include <list>
+#include <utility>
+
 #include "base/files.h"
 #include "io/log.h"
 #include "network/signed_map.h"
@@ -13,82 +16,192 @@
 namespace relaymesh::node {
 namespace {
 
+using Keys = std::vector<crypto::Identity>;
+
 /// Time for a new map to be written, and for the old one to be let go.
 constexpr Duration kMapSettlesAfter = 2s;
 
-Result<SignedMap> fetch_first_map(const NodeSettings& settings) {
-  RM_ASSIGN(auto client, io::BlockingHttpClient::create(client_options(settings.coordinator)));
-  RM_ASSIGN(Buffer bytes, successful_body(client.call({.target = "/v1/map", .patience = 15s})));
-  RM_ASSIGN(SignedMap fetched, accept_map(settings, nullptr, std::move(bytes)));
-  RM_TRY(replace_file(kept_map_path(settings), fetched.bytes.view()));
-  return fetched;
+/// A view with no links would stop the node, so a coordinator may give one only if the operator has withdrawn its keys.
+Result<SignedMap> accept_from_coordinator(const NodeSettings& settings, const Keys& keys, const network::MapPtr& held,
+                                          Buffer bytes) {
+  RM_ASSIGN(SignedMap next, accept_map(settings, held, std::move(bytes), settings.name));
+  const std::optional<NodeId> self = next.map->network.find_node(settings.name);
+  if (!self)
+    return fail("version {} of the map has no node named {}; ask the operator to enrol it", next.map->version,
+                settings.name);
+  if (next.map->view_of == network::kOutsider && holds_accepted_key(next.map->enrolment(*self), keys)) {
+    return fail("version {} of the map accepts this node, but the coordinator left out its part", next.map->version);
+  }
+  return next;
 }
 
-/// The newest map at hand, or else the coordinator's, which a newly enrolled node may be the first to need.
-Result<network::MapPtr> first_map(const NodeSettings& settings) {
-  const auto naming_this_node = [&](const SignedMap& found) -> Result<network::MapPtr> {
-    if (found.map->network.find_node(settings.name)) return found.map;
-    return fail("version {} of the map has no node named {}; ask the operator to enrol it", found.map->version,
-                settings.name);
-  };
-  Result<network::MapPtr> local = load_map(settings).and_then(naming_this_node);
-  if (local || settings.coordinator.url.empty()) return local;
-  return fetch_first_map(settings).and_then(naming_this_node).map_error([&](const Error& error) {
-    return Error{fmt::format("{}; and from {}: {}", local.error().message, settings.coordinator.url, error.message)};
-  });
+/// Asks every coordinator once, and keeps the newest map that may follow `held`. Returns what went wrong.
+std::string fetch_map(const NodeSettings& settings, const Keys& keys, SignedMap& held) {
+  io::EventLoop loop;
+  const auto clients = CoordinatorClient::create(loop, settings.coordinator, keys);
+  if (!clients) return "; " + clients.error().message;
+  std::string faults;
+  for (const auto& client : *clients) {
+    client->call({.target = map_question(settings, held.map), .patience = 15s}, [&](Result<io::HttpResponse> response) {
+      loop.stop();
+      const Result<SignedMap> next = successful_body(std::move(response)).and_then([&](Buffer bytes) {
+        return bytes.empty() ? held : accept_from_coordinator(settings, keys, held.map, std::move(bytes));
+      });
+      if (next) held = *next;
+      if (!next) faults += fmt::format("; and from {}: {}", client->url(), next.error().message);
+    });
+    loop.run();
+  }
+  return faults;
+}
+
+/// A node that has left still starts, so that its bank can read what it holds, and waits for a map that has it.
+Result<SignedMap> first_map(const NodeSettings& settings, const Keys& keys) {
+  const Result<SignedMap> local = load_map(settings, settings.name);
+  SignedMap held = local.value_or(SignedMap());
+  const auto self = [&] { return held.map ? held.map->network.find_node(settings.name) : std::nullopt; };
+  if (const auto id = self(); id && !held.map->enrolment(*id).has_left()) return held;
+  const std::string faults = fetch_map(settings, keys, held);
+  if (self()) return held;
+  if (!held.map) return fail("{}{}", local.error().message, faults);
+  return fail("{}{}", find_self(*held.map, settings.name, {}).error().message, faults);
+}
+
+std::filesystem::path kept_keys_path(const NodeSettings& settings) { return settings.data_dir / "keys.map"; }
+
+/// Keys from a map that is later than `view`, and could follow it.
+Result<SignedMap> accept_keys(const NodeSettings& settings, const network::MapPtr& view, Buffer bytes) {
+  RM_ASSIGN(SignedMap later, accept_map(settings, view, std::move(bytes), settings.name));
+  if (later.map->version <= view->version || later.map->enrolments.size() < view->enrolments.size())
+    return fail("version {} of the map does not follow version {}", later.map->version, view->version);
+  later.bytes = network::MapViews(later.map, later.bytes).joined(network::kOutsider);
+  return later;
+}
+
+network::Credentials credentials_for(const network::Map& map, NodeId self, const Keys& keys) {
+  const network::Enrolment& enrolment = map.enrolment(self);
+  network::Credentials credentials{self};
+  const auto& listed = enrolment.has_left() ? enrolment.parting_keys : enrolment.keys;
+  std::ranges::copy_if(keys, std::back_inserter(credentials.keys),
+                       [&](const crypto::Identity& key) { return std::ranges::count(listed, key.public_key()) > 0; });
+  if (credentials.keys.empty()) credentials.keys = {keys.back()};
+  return credentials;
 }
 
 class Member final : public Membership {
  public:
-  Member(io::EventLoop& loop, NodeSettings settings, network::MapPtr map, network::Credentials credentials,
-         std::unique_ptr<io::HttpClient> client)
+  Member(io::EventLoop& loop, NodeSettings settings, const SignedMap& first, NodeId self, Keys keys)
       : settings_(std::move(settings)),
-        map_(std::move(map)),
-        credentials_(std::move(credentials)),
+        keys_(std::move(keys)),
+        credentials_{self},
         writer_(loop),
-        trim_timer_(loop, [] { ::malloc_trim(0); }),
-        client_(std::move(client)) {
-    trim_timer_.set_after(0s);
-    warn_if_not_enrolled();
-    if (!client_) return;
-    poll_.emplace(loop, *client_,
-                  LongPoll::Subject{.name = "map",
-                                    .target = [this] { return fmt::format("/v1/map?after={}", map_->version); },
-                                    .take = [this](Buffer bytes) { return take_map(std::move(bytes)); }});
+        trim_timer_(loop, [] { ::malloc_trim(0); }) {
+    later_keys_ = Buffer::copy_of(read_file(kept_keys_path(settings_), network::kMaxSignedMapBytes).value_or(Bytes()));
+    keep(first);
+    announce();
+  }
+
+  Status follow_coordinators(io::EventLoop& loop) {
+    RM_ASSIGN(coordinators_, CoordinatorClient::create(loop, settings_.coordinator, keys_));
+    for (const auto& coordinator : coordinators_) {
+      polls_.emplace_back(loop, std::span(&coordinator, 1),
+                          LongPoll::Subject{.name = "map",
+                                            .target = [this] { return map_question(settings_, map_); },
+                                            .take = [this](Buffer bytes) { return offer(std::move(bytes)); }});
+    }
+    return {};
   }
 
   [[nodiscard]] const NodeSettings& settings() const override { return settings_; }
   [[nodiscard]] const network::MapPtr& map() const override { return map_; }
+  [[nodiscard]] const Buffer& signed_keys() const override { return later_keys_.empty() ? own_keys_ : later_keys_; }
+  [[nodiscard]] uint64_t keys_version() const override { return keys_version_; }
   [[nodiscard]] const network::Credentials& credentials() const override { return credentials_; }
+  [[nodiscard]] const CoordinatorClient::List& coordinators() const override { return coordinators_; }
   void on_change(std::function<void()> listener) override { listeners_.push_back(std::move(listener)); }
 
   void write_metrics(io::Metrics& metrics) const override {
     metrics.gauge("map_version", "The version of the map in use.", static_cast<double>(map_->version));
+    metrics.gauge("map_keys_version", "The version of the map whose keys are in use. A neighbour may show a later one.",
+                  static_cast<double>(keys_version_));
     metrics.gauge("key_enrolled", "Whether the map accepts one of this node's keys.", enrolled() ? 1 : 0);
-    if (!poll_) return;
-    metrics.gauge("coordinator_reachable", "Whether the coordinator answers.", poll_->reachable() ? 1 : 0);
-    metrics.counter("refused_maps_total", "Stale, unsigned or malformed maps from the coordinator.",
-                    static_cast<double>(poll_->refusals()));
+    uint64_t refusals = refusals_;
+    for (const LongPoll& poll : polls_) refusals += poll.refusals();
+    metrics.counter("refused_maps_total",
+                    "Stale, unsigned or malformed maps, from a coordinator, a neighbour or `map_file`.",
+                    static_cast<double>(refusals));
+    if (polls_.empty()) return;
+    metrics.gauge("coordinator_reachable", "Whether a coordinator answers.",
+                  std::ranges::any_of(polls_, &LongPoll::reachable) ? 1 : 0);
   }
 
   void reload() override {
-    const Status found = load_map(settings_).and_then([this](const SignedMap& newest) {
-      return newest.map->version > map_->version ? take_map(newest.bytes) : Status();
-    });
-    if (!found) io::log_warning("map_file_unusable", {{"reason", found.error().message}});
-    if (read_keys()) announce();
+    const Result<SignedMap> file = newer_map_file(settings_, map_, settings_.name);
+    if (!file) {
+      ++refusals_;
+      io::log_warning("map_file_unusable", {{"reason", file.error().message}});
+    }
+    if (file && file->map && file->map->network.has(credentials_.self)) return take(*file);
+    if (read_keys() || !later_keys_.empty()) announce();
+    ask_afresh();
+  }
+
+  void take_keys(NodeId neighbour, Buffer signed_keys) override {
+    // A coordinator may have brought the same map meanwhile.
+    const Result<network::Map> claim = network::inspect_map(signed_keys.view());
+    if (claim && claim->version <= keys_version_) return;
+    const Result<SignedMap> later = accept_keys(settings_, view_, std::move(signed_keys));
+    const std::string name = map_->network.node(neighbour).name;
+    if (!later) {
+      ++refusals_;
+      return io::log_warning("neighbours_keys_refused", {{"neighbour", name}, {"reason", later.error().message}});
+    }
+    later_keys_ = later->bytes;
+    writer_.write(kept_keys_path(settings_), later_keys_);
+    io::log_warning("map_behind",
+                    {{"version", view_->version},
+                     {"keys_version", later->map->version},
+                     {"neighbour", name},
+                     {"reason", "no coordinator has given this node the newest map, whose keys it now uses"}});
+    read_keys();
+    announce();
+    ask_afresh();
   }
 
  private:
-  Status take_map(Buffer bytes) {
-    RM_ASSIGN(SignedMap next, accept_map(settings_, map_, std::move(bytes)));
-    writer_.write(kept_map_path(settings_), std::move(next.bytes));
-    map_ = std::move(next.map);
-    io::log_info("map_changed", {{"version", map_->version}});
+  Status offer(Buffer bytes) {
+    // The answer was for the keys that were proved, and the file may since have gained the one that the map lists.
+    if (read_keys()) {
+      announce();
+      ask_afresh();
+      return {};
+    }
+    RM_ASSIGN(const SignedMap next, accept_from_coordinator(settings_, keys_, map_, std::move(bytes)));
+    take(next);
+    return {};
+  }
+
+  void take(const SignedMap& next) {
+    keep(next);
+    io::log_info("map_changed", {{"version", view_->version}});
     read_keys();
     announce();
-    trim_timer_.set_after(kMapSettlesAfter);
-    return {};
+    ask_afresh();
+  }
+
+  /// Only this node's view goes to its disk.
+  void keep(const SignedMap& map) {
+    view_ = map.map;
+    const network::MapViews views(map.map, map.bytes);
+    const Buffer view = views.joined(credentials_.self);
+    writer_.write(kept_map_path(settings_), view);
+    if (!view_->network.is_relay(credentials_.self)) writer_.write(archived_map_path(settings_, view_->version), view);
+    own_keys_ = views.joined(network::kOutsider);
+  }
+
+  /// So that no coordinator answers with the map that has just come from another, or to keys that are gone.
+  void ask_afresh() {
+    for (LongPoll& poll : polls_) poll.restart();
   }
 
   /// Returns whether they changed.
@@ -96,56 +209,69 @@ class Member final : public Membership {
     auto keys = read_private_keys(settings_.key_file);
     if (!keys) io::log_error("key_file_unusable", {{"reason", keys.error().message}});
     const auto half = &crypto::Identity::public_key;
-    if (!keys || std::ranges::equal(*keys, credentials_.keys, {}, half, half)) return false;
-    credentials_.keys = std::move(*keys);
+    if (!keys || std::ranges::equal(*keys, keys_, {}, half, half)) return false;
+    keys_ = std::move(*keys);
     return true;
   }
 
+  /// Later keys last until a view overtakes them, or their signer is no longer the operator.
+  void compose_map() {
+    map_ = view_;
+    keys_version_ = view_->version;
+    if (later_keys_.empty()) return;
+    const Result<SignedMap> later = accept_keys(settings_, view_, std::exchange(later_keys_, {}));
+    if (!later) return;
+    auto composed = std::make_shared<network::Map>(*view_);
+    std::copy_n(later->map->enrolments.begin(), composed->enrolments.size(), composed->enrolments.begin());
+    map_ = std::move(composed);
+    keys_version_ = later->map->version;
+    later_keys_ = later->bytes;
+  }
+
   void announce() {
+    compose_map();
+    trim_timer_.set_after(kMapSettlesAfter);
+    credentials_ = credentials_for(*map_, credentials_.self, keys_);
     warn_if_not_enrolled();
     for (const auto& listener : listeners_) listener();
   }
 
-  [[nodiscard]] bool enrolled() const {
-    const auto& accepted = map_->enrolment(credentials_.self).keys;
-    return std::ranges::find(accepted, credentials_.current(*map_).public_key()) != accepted.end();
-  }
+  [[nodiscard]] bool enrolled() const { return holds_accepted_key(map_->enrolment(credentials_.self), keys_); }
 
   void warn_if_not_enrolled() const {
     if (enrolled()) return;
     io::log_error("key_not_enrolled", {{"map_version", map_->version},
-                                       {"public_key", to_hex(credentials_.keys.back().public_key())},
+                                       {"public_key", to_hex(keys_.back().public_key())},
                                        {"advice", "send the operator this public key"}});
   }
 
   NodeSettings settings_;
+  network::MapPtr view_;  ///< As it was signed.
   network::MapPtr map_;
+  Buffer own_keys_;
+  Buffer later_keys_;  ///< Empty unless they are in use.
+  uint64_t keys_version_ = 0;
+  Keys keys_;  ///< All that the key file has.
   network::Credentials credentials_;
   std::vector<std::function<void()>> listeners_;
+  uint64_t refusals_ = 0;
   BackgroundWriter writer_;
   /// Reading a map takes several times its size, which would otherwise be most of an idle relay's heap.
   Timer trim_timer_;
-  std::unique_ptr<io::HttpClient> client_;
-  std::optional<LongPoll> poll_;
+  CoordinatorClient::List coordinators_;
+  std::list<LongPoll> polls_;
 };
 
 }  // namespace
 
 Result<std::unique_ptr<Membership>> Membership::open(io::EventLoop& loop, const NodeSettings& settings,
                                                      network::NodeKind kind) {
-  RM_ASSIGN(auto keys, read_private_keys(settings.key_file));
-  RM_ASSIGN(network::MapPtr map, first_map(settings));
-  const NodeId self = map->network.find_node(settings.name).value_or(NodeId{});
-  if (map->network.node(self).kind != kind) {
-    return fail("the map says that {} is a {}", settings.name,
-                map->network.is_relay(self) ? "relay; run `relaymesh relay`" : "site; run `relaymesh gateway`");
-  }
-  std::unique_ptr<io::HttpClient> client;
-  if (!settings.coordinator.url.empty()) {
-    RM_ASSIGN(client, io::HttpClient::create(loop, client_options(settings.coordinator)));
-  }
-  return std::make_unique<Member>(loop, settings, std::move(map), network::Credentials{self, std::move(keys)},
-                                  std::move(client));
+  RM_ASSIGN(Keys keys, read_private_keys(settings.key_file));
+  RM_ASSIGN(const SignedMap first, first_map(settings, keys));
+  RM_ASSIGN(const NodeId self, find_self(*first.map, settings.name, kind));
+  auto member = std::make_unique<Member>(loop, settings, first, self, std::move(keys));
+  RM_TRY(member->follow_coordinators(loop));
+  return member;
 }
 
 }  // namespace relaymesh::node

@@ -5,26 +5,34 @@
 #include "io/event_loop.h"
 #include "io/metrics.h"
 #include "network/map.h"
-#include "node/settings.h"
+#include "node/coordinator_client.h"
 
 namespace relaymesh::node {
 
-/// A relay's or gateway's map and keys. It keeps the last map on disk, and follows the coordinator by long poll.
+/// A relay's or gateway's map and keys. It keeps the last map on disk, and follows every coordinator by long poll.
 class Membership {
  public:
-  /// Starts from the newer of the kept map and `map_file`. Only with neither does it need the coordinator.
+  /// Starts from the kept map or `map_file`. It asks a coordinator first only if neither has this node.
   static Result<std::unique_ptr<Membership>> open(io::EventLoop& loop, const NodeSettings& settings,
                                                   network::NodeKind kind);
   virtual ~Membership() = default;
 
   [[nodiscard]] virtual const NodeSettings& settings() const = 0;
+  /// Its enrolments are those of `keys_version`, which is later than its own if a neighbour has shown a later map.
   [[nodiscard]] virtual const network::MapPtr& map() const = 0;
+  [[nodiscard]] virtual uint64_t keys_version() const = 0;
+  /// That version as the operator signed it, cut down to the nodes and their keys if its format allows that.
+  [[nodiscard]] virtual const Buffer& signed_keys() const = 0;
+  /// Only the keys that the map lists, since a withdrawn one may be in a neighbour's hands. If it lists none, one key.
   [[nodiscard]] virtual const network::Credentials& credentials() const = 0;
+  [[nodiscard]] virtual const CoordinatorClient::List& coordinators() const = 0;
   virtual void write_metrics(io::Metrics& metrics) const = 0;
 
   /// Listeners run on the loop, in the order given, after the map or the keys change. Each must stay valid for
   /// as long as the loop runs.
   virtual void on_change(std::function<void()> listener) = 0;
+  /// Takes a neighbour's `signed_keys` if the operator signed them, and they are newer.
+  virtual void take_keys(NodeId neighbour, Buffer signed_keys) = 0;
   /// Reads the key files and `map_file` again, for SIGHUP. The keys are also read with every new map.
   virtual void reload() = 0;
 };

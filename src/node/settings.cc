@@ -9,7 +9,6 @@ namespace relaymesh::node {
 namespace {
 
 constexpr size_t kMaxTokenFileBytes = 4096;
-constexpr size_t kLeastPublicTokenBytes = 16;
 
 std::string read_address(SettingsFile& file, std::string_view key, std::string_view fallback) {
   std::string address = file.text(key, std::string(fallback));
@@ -19,25 +18,31 @@ std::string read_address(SettingsFile& file, std::string_view key, std::string_v
 }
 
 CoordinatorAddress read_coordinator_address(SettingsFile& file) {
-  CoordinatorAddress address{.url = file.text("coordinator.url", ""),
-                             .token = read_token(file, "coordinator.token"),
-                             .ca_file = file.path("coordinator.ca_file", "")};
-  constexpr std::string_view kPlain = "http://";
-  const bool is_local =
-      address.url.starts_with(kPlain) &&
-      io::is_loopback(address.url.substr(kPlain.size(), address.url.find('/', kPlain.size()) - kPlain.size()));
-  if (!address.url.empty() && !is_local && !address.url.starts_with("https://")) {
-    file.reject("coordinator.url", "must be https://host:port, or http://host:port on loopback");
-  }
-  return address;
+  return {.urls = read_coordinator_urls(file, "coordinator.url"),
+          .token = read_token(file, "coordinator.token"),
+          .ca_file = file.path("coordinator.ca_file", ""),
+          .token_file = file.path("coordinator.token_file", "")};
 }
 
 }  // namespace
 
+std::vector<std::string> read_coordinator_urls(SettingsFile& file, std::string_view key) {
+  constexpr std::string_view kPlain = "http://";
+  std::vector<std::string> urls = file.texts(key);
+  for (const std::string& url : urls) {
+    const bool is_local = url.starts_with(kPlain) &&
+                          io::is_loopback(url.substr(kPlain.size(), url.find('/', kPlain.size()) - kPlain.size()));
+    if (!is_local && !url.starts_with("https://")) {
+      file.reject(key, "must be https://host:port, or http://host:port on loopback");
+    }
+  }
+  return urls;
+}
+
 Result<std::string> read_token_file(const std::filesystem::path& path) {
   RM_ASSIGN(const Bytes bytes, read_file(path, kMaxTokenFileBytes));
   std::string token = boost::algorithm::trim_copy(std::string(as_text(bytes)));
-  if (token.empty() || !std::ranges::all_of(token, [](char c) { return c > ' ' && c <= '~'; })) {
+  if (!is_token(token)) {
     return fail("{} must hold one word of ASCII, with no byte order mark", path.string());
   }
   return token;
@@ -53,23 +58,30 @@ std::string read_token(SettingsFile& file, const std::string& key) {
   return stored.value_or("");
 }
 
-void require_public_token(SettingsFile& file, const ApiSettings& api, std::string_view key, std::string_view token) {
-  if (io::is_loopback(api.listen) || token.size() >= kLeastPublicTokenBytes) return;
-  file.reject("api.listen", fmt::format("is not loopback, so it needs `{0}` or `{0}_file`, of {1} characters or more",
-                                        key, kLeastPublicTokenBytes));
+bool is_token(std::string_view text) {
+  return !text.empty() && std::ranges::all_of(text, [](char c) { return c > ' ' && c <= '~'; });
 }
 
 ApiSettings read_api_settings(SettingsFile& file, std::string_view default_listen) {
   ApiSettings api{.listen = read_address(file, "api.listen", default_listen),
                   .token = read_token(file, "api.token"),
                   .tls_certificate_file = file.path("api.tls_certificate_file", ""),
-                  .tls_key_file = file.path("api.tls_key_file", "")};
+                  .tls_key_file = file.path("api.tls_key_file", ""),
+                  .token_file = file.path("api.token_file", ""),
+                  .tokens_file = file.path("api.tokens_file", ""),
+                  .audit_file = file.path("api.audit_file", "")};
+  if (api.audit_file.empty()) api.audit_file = file.path("data_dir", "") / "audit.log";
   if (api.tls_certificate_file.empty() != api.tls_key_file.empty()) {
     file.reject("api", "needs both `tls_certificate_file` and `tls_key_file`, or neither");
   } else if (api.tls_key_file.empty() && !io::is_loopback(api.listen)) {
     file.reject("api.listen", "is not loopback, so it needs `api.tls_certificate_file` and `api.tls_key_file`");
   }
-  require_public_token(file, api, "api.token", api.token);
+  const bool is_weak = api.token.empty() ? api.tokens_file.empty() : api.token.size() < kLeastPublicTokenBytes;
+  if (is_weak && !io::is_loopback(api.listen)) {
+    file.reject("api.listen",
+                fmt::format("is not loopback, so it needs `api.token` or `api.token_file`, of {} characters or more",
+                            kLeastPublicTokenBytes));
+  }
   return api;
 }
 
@@ -85,6 +97,7 @@ NodeSettings read_node_settings(SettingsFile& file, std::string_view default_api
           file.path("key_file"),
           read_address(file, "listen", ""),
           static_cast<size_t>(file.integer("link_threads", static_cast<int64_t>(default_link_threads), 0, 64)),
+          file.flag("udp_offload", true),
           read_api_settings(file, default_api_listen),
           read_coordinator_address(file)};
 }

@@ -9,12 +9,20 @@ namespace relaymesh::node {
 /// In the `data_dir` of a gateway or the coordinator.
 inline constexpr std::string_view kLedgerFolder = "ledger";
 
-/// The `[api]` table: where a role serves HTTP.
+/// A shorter token is taken only for `api.token` on loopback.
+inline constexpr size_t kLeastPublicTokenBytes = 16;
+
+/// The `[api]` table: where a role serves HTTP, and to whom.
 struct ApiSettings {
   std::string listen;  ///< `host:port`. Loopback, unless there are TLS and a token.
-  std::string token;   ///< From `token` or `token_file`. Empty if there is none.
+  std::string token;   ///< The one that opens everything, from `token` or `token_file`. Empty if there is none.
   std::filesystem::path tls_certificate_file;
   std::filesystem::path tls_key_file;
+  std::filesystem::path token_file;
+  std::filesystem::path tokens_file;  ///< Named tokens, each with its scopes.
+  std::filesystem::path audit_file;
+
+  [[nodiscard]] bool has_tokens() const { return !token.empty() || !tokens_file.empty(); }
 };
 
 /// Where a role finds the map, and whose signature it takes.
@@ -26,9 +34,10 @@ struct MapSettings {
 
 /// The `[coordinator]` table.
 struct CoordinatorAddress {
-  std::string url;  ///< Empty for a node that runs without one.
+  std::vector<std::string> urls;  ///< None for a node that runs without a coordinator.
   std::string token;
   std::filesystem::path ca_file;
+  std::filesystem::path token_file;  ///< Where `token` came from, if from a file.
 };
 
 /// A relay's or a gateway's.
@@ -38,10 +47,13 @@ struct NodeSettings : MapSettings {
   /// `host:port` for links. If empty, the node's address in the map.
   std::string listen;
   size_t link_threads = 0;
+  bool udp_offload = true;
   ApiSettings api;
   CoordinatorAddress coordinator;
 };
 
+/// `key` holds one URL or a list of them.
+std::vector<std::string> read_coordinator_urls(SettingsFile& file, std::string_view key);
 ApiSettings read_api_settings(SettingsFile& file, std::string_view default_listen);
 MapSettings read_map_settings(SettingsFile& file);
 NodeSettings read_node_settings(SettingsFile& file, std::string_view default_api_listen,
@@ -50,7 +62,6 @@ NodeSettings read_node_settings(SettingsFile& file, std::string_view default_api
 /// Reads `KEY`, or the file that `KEY_file` names. Empty if there is neither.
 std::string read_token(SettingsFile& file, const std::string& key);
 Result<std::string> read_token_file(const std::filesystem::path& path);
-/// Rejects a missing or short token if the API can be reached from other machines.
-void require_public_token(SettingsFile& file, const ApiSettings& api, std::string_view key, std::string_view token);
+bool is_token(std::string_view text);
 
 }  // namespace relaymesh::node

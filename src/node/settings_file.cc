@@ -14,6 +14,7 @@
 #include <fmt/format.h>
 #include <toml++/toml.h>
 
+#include <algorithm>
 #include <set>
 
 #include "base/files.h"
@@ -116,6 +117,19 @@ std::string SettingsFile::text(std::string_view key, std::optional<std::string> 
   }
   if (!fallback && !state_->root.at_path(key)) reject(key, "is missing");
   return fallback.value_or("");
+}
+
+std::vector<std::string> SettingsFile::texts(std::string_view key) {
+  std::vector<std::string> values;
+  if (const toml::array* list = state_->root.at_path(key).as_array()) {
+    state_->known_keys.emplace(key);
+    for (const toml::node& item : *list) values.push_back(item.value_exact<std::string>().value_or(""));
+    if (std::ranges::count(values, "") > 0) reject(key, "must be a list of texts in quotes");
+  } else {
+    values.push_back(text(key, ""));
+  }
+  std::erase(values, "");
+  return values;
 }
 
 std::filesystem::path SettingsFile::path(std::string_view key, std::optional<std::string> fallback) {

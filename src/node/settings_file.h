@@ -22,6 +22,8 @@ class SettingsFile {
 
   /// With no fallback, the key is required.
   std::string text(std::string_view key, std::optional<std::string> fallback = std::nullopt);
+  /// One text, or a list of them. None if the key is missing or empty.
+  std::vector<std::string> texts(std::string_view key);
   /// Relative to the folder of the settings file. An empty fallback stays empty.
   std::filesystem::path path(std::string_view key, std::optional<std::string> fallback = std::nullopt);
   bool flag(std::string_view key, bool fallback);

@@ -54,6 +54,7 @@ void write_verdict(Writer& out, const Verdict& verdict) {
     write_enum(out, VerdictTag::kRefused);
     write_enum(out, verdict.advice.error().reason);
     write_list(out, verdict.advice.error().cut, write_enum<NodeId>);
+    out.real(verdict.advice.error().most_mbps);
     return;
   }
   if (verdict.slowed_by) {
@@ -69,8 +70,8 @@ void write_verdict(Writer& out, const Verdict& verdict) {
 Verdict read_verdict(Reader& in) {
   const VerdictTag tag = read_enum(in, VerdictTag::kRefused);
   if (tag == VerdictTag::kRefused) {
-    return {
-        tl::unexpected(Refusal{read_enum(in, RefusalReason::kCapacity), read_list(in, network::kMaxNodes, read_node)})};
+    return {tl::unexpected(
+        Refusal{read_enum(in, RefusalReason::kPolicy), read_list(in, network::kMaxNodes, read_node), read_amount(in)})};
   }
   Verdict verdict;
   if (tag == VerdictTag::kSlowedByLink) verdict.slowed_by = read_enum(in, LinkId{network::kMaxLinks});

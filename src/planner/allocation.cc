@@ -6,6 +6,7 @@
 #include "base/check.h"
 #include "planner/billing.h"
 #include "planner/certifier.h"
+#include "planner/commits.h"
 #include "planner/refine.h"
 #include "planner/sharing/filling.h"
 #include "planner/sharing/turns.h"
@@ -21,32 +22,52 @@ constexpr double kBusyShare = 0.5;
 /// Typical of the generations that are too small to recode.
 constexpr double kStripeFrameBytes = 50'000;
 
-Advice advice_of(const network::Network& network, const Session& session, Plan stripes) {
-  Advice advice{session.from, session.to, session.mbps, cost_per_gb(network, stripes), link_bytes(stripes)};
-  advice.plans.push_back(std::move(stripes));
-  return advice;
+Verdict verdict_of(const network::Network& network, const Session& session, PacedPlan stripes) {
+  Advice advice{session.from, session.to, stripes.mbps, cost_per_gb(network, stripes.plan), link_bytes(stripes.plan)};
+  advice.plans.push_back(std::move(stripes.plan));
+  return {std::move(advice), stripes.slowed_by};
 }
+
+/// A way to carry a session in fractions of a symbol.
+struct Ideal {
+  double per_gb = 0;
+  double link_bytes = 0;
+  Load load;
+};
 
 class Allocator {
  public:
-  Allocator(const network::Network& network, const AllocationOptions& options)
+  /// `network` has the prices to search at, and `billed` the ones to state.
+  Allocator(const network::Network& network, const network::Network& billed, const AllocationOptions& options)
       : network_(network),
+        billed_(billed),
         options_(options),
-        closed_{options.conditions.closed_relays, options.conditions.closed_links},
+        closed_{options.conditions.closed_relays,
+                options.conditions.closed_links,
+                {},
+                {},
+                options.conditions.draining_relays},
         graph_(network, closed_),
         reservations_(network, network.sessions().size()) {}
 
   Allocation run() && {
     std::vector<Demand> demands = plan_each_alone();
+    if (stopped()) return {};
+    ideals_.resize(ranked_.size());
     const Prices prices = options_.alone ? Prices() : share(std::move(demands));
+    if (stopped()) return {};
     parallel_for(ranked_.size(), options_.threads, [&](size_t rank) {
       RM_CHECK(certify(network_, as_reserved(rank), advice(rank).plans.front()).has_value());
     });
-    add_totals(prices);
+    add_totals(&network_ == &billed_ ? prices : Prices());
+    settle_optimum();
     tell_what_is_unreserved();
+    if (stopped()) return {};
     if (options_.on_stripes) options_.on_stripes(allocation_);
     if (options_.recoding) {
       recode();
+      if (stopped()) return {};
+      settle_optimum();
       shorten_stripes();
       tell_what_is_unreserved();
     }
@@ -54,6 +75,7 @@ class Allocator {
   }
 
  private:
+  [[nodiscard]] bool stopped() const { return options_.stop.stop_requested(); }
   [[nodiscard]] Verdict& verdict(size_t rank) { return allocation_.verdicts[ranked_[rank]]; }
   [[nodiscard]] Advice& advice(size_t rank) { return *verdict(rank).advice; }
   [[nodiscard]] Session as_reserved(size_t rank) {
@@ -66,18 +88,27 @@ class Allocator {
     allocation_.verdicts.resize(sessions.size());
     std::vector<Demand> demands(sessions.size());
     parallel_for(sessions.size(), options_.threads, [&](size_t at) {
+      if (stopped()) return;
       const Session& session = sessions[at];
       const auto cheapest = plan_stripes(graph_, at_rate(session, 0));
       const bool unhindered = cheapest && fits(load_of(network_, session, *cheapest), graph_.capacity());
       const auto plan = unhindered ? cheapest : plan_stripes(graph_, session);
-      allocation_.verdicts[at].advice = plan.map([&](const Plan& fit) { return advice_of(network_, session, fit); });
-      if (plan) demands[at] = {session, cheapest.value_or(*plan)};
+      if (!plan) {
+        allocation_.verdicts[at].advice = tl::unexpected(plan.error());
+        return;
+      }
+      demands[at] = {session, cheapest.value_or(*plan), *plan};
+      allocation_.verdicts[at] =
+          verdict_of(network_, session, fastest_within(network_, graph_.capacity(), session, *plan));
     });
+    if (stopped()) return {};
     for (size_t at = 0; at < sessions.size(); ++at) {
       if (allocation_.verdicts[at].advice) ranked_.push_back(at);
     }
-    std::ranges::stable_sort(ranked_, std::greater(), [&](size_t at) {
-      return std::pair(sessions[at].mbps * allocation_.verdicts[at].advice->optimum_per_gb, sessions[at].mbps);
+    std::ranges::sort(ranked_, {}, [&](size_t at) {
+      const Session& session = sessions[at];
+      return std::tuple(-session.mbps * allocation_.verdicts[at].advice->optimum_per_gb, -session.mbps, session.from,
+                        session.to);
     });
     std::vector<Demand> by_rank(ranked_.size());
     std::ranges::transform(ranked_, by_rank.begin(), [&](size_t at) { return std::move(demands[at]); });
@@ -88,16 +119,19 @@ class Allocator {
   Prices share(std::vector<Demand> demands) {
     const auto solve = [&] { return share_capacity(network_, closed_, demands, options_.threads, options_.stop); };
     const std::optional<Shares> shares = solve();
-    std::vector<WholeShare> whole =
-        shares ? whole_shares(graph_, demands, shares->of_sessions, reservations_, options_.threads)
-               : fill_in_steps(network_, closed_, demands, reservations_, options_.threads);
+    if (stopped()) return {};
+    std::vector<PacedPlan> whole =
+        shares ? whole_shares(graph_, demands, shares->of_sessions, reservations_, options_.threads, options_.stop)
+               : fill_in_steps(network_, closed_, demands, reservations_, options_.threads, options_.stop);
+    if (stopped()) return {};
     bool slowed = false;
     for (size_t rank = 0; rank < whole.size(); ++rank) {
       slowed |= whole[rank].slowed_by.has_value();
       demands[rank].session.mbps = whole[rank].mbps;
-      verdict(rank) = {advice_of(network_, demands[rank].session, std::move(whole[rank].plan)), whole[rank].slowed_by};
-      const double in_fractions = shares ? shares->of_sessions[rank].cost_per_gb : 0;
-      if (in_fractions > 0) advice(rank).optimum_per_gb = std::min(advice(rank).optimum_per_gb, in_fractions);
+      verdict(rank) = verdict_of(network_, demands[rank].session, std::move(whole[rank]));
+      if (!shares || shares->of_sessions[rank].cost_per_gb == 0) continue;
+      const Share& mix = shares->of_sessions[rank];
+      ideals_[rank].push_back({mix.cost_per_gb, advice(rank).optimum_link_bytes, mix.load});
     }
     if (!shares) return {};
     // At rates that fill a cut exactly, its price is arbitrary, and would make a poor bound for rates just below.
@@ -111,12 +145,13 @@ class Allocator {
     for (size_t rank = 0; rank < ranked_.size(); ++rank) {
       sessions.push_back(as_reserved(rank));
       mbps += sessions.back().mbps;
-      dollars += sessions.back().mbps * cost_per_gb(network_, advice(rank).plans.front());
+      dollars += sessions.back().mbps * cost_per_gb(billed_, advice(rank).plans.front());
     }
     if (mbps == 0) return;
-    double bound = stripes_bound(network_, closed_, sessions, {}, options_.threads);
+    const Conditions plain = as_planned(closed_, allocation_);
+    double bound = stripes_bound(billed_, plain, sessions, {}, options_.threads);
     if (!prices.empty()) {
-      bound = std::max(bound, stripes_bound(network_, closed_, sessions, prices, options_.threads));
+      bound = std::max(bound, stripes_bound(network_, plain, sessions, prices, options_.threads));
     }
     allocation_.stripes_per_gb = dollars / mbps;
     allocation_.stripes_bound_per_gb = bound / mbps;
@@ -125,21 +160,62 @@ class Allocator {
   void recode() {
     std::vector<size_t> ranks(ranked_.size());
     std::iota(ranks.begin(), ranks.end(), 0);
+    const auto ends = [&](size_t rank) { return std::pair(advice(rank).from, advice(rank).to); };
+    Trails trails;
+    for (size_t rank = 0; rank < ranked_.size() && options_.trails != nullptr; ++rank)
+      options_.trails->by_session.try_emplace(ends(rank));
     const auto propose = [&](size_t rank) {
-      if (options_.stop.stop_requested()) return advice(rank);
-      return refine_within(network_, as_reserved(rank), advice(rank).plans.front(), closed_, room_for(rank));
+      if (stopped()) return Refinement{advice(rank)};
+      return refine_within(network_, as_reserved(rank), advice(rank).plans.front(), closed_, room_for(rank),
+                           options_.stop,
+                           options_.trails != nullptr ? &options_.trails->by_session.at(ends(rank)) : nullptr);
     };
-    const auto take = [&](size_t rank, Advice refined, bool final) {
-      if (!options_.alone && !reserve(rank, refined.plans, final)) return false;
-      Advice& taken = advice(rank);
-      taken.plans = std::move(refined.plans);
-      if (refined.optimum_per_gb < taken.optimum_per_gb) {
-        taken.optimum_per_gb = refined.optimum_per_gb;
-        taken.optimum_link_bytes = refined.optimum_link_bytes;
+    const auto take = [&](size_t rank, Refinement refined, bool final) {
+      if (!refined.trail.empty()) {
+        trails.by_session[ends(rank)].push_back(std::move(refined.trail));
+        ++(refined.was_retraced ? trails.retraced : trails.searched);
       }
+      if (!options_.alone && !reserve(rank, refined.plans, final)) return false;
+      advice(rank).plans = std::move(refined.plans);
+      if (refined.optimum_load.empty()) return true;
+      ideals_[rank].push_back({refined.optimum_per_gb, refined.optimum_link_bytes, std::move(refined.optimum_load)});
       return true;
     };
     take_turns(std::move(ranks), options_.threads, propose, take, kMaxRecodingPasses);
+    if (options_.trails != nullptr && !stopped()) *options_.trails = std::move(trails);
+  }
+
+  [[nodiscard]] double billed_per_gb(const Ideal& ideal, double mbps) const {
+    if (&network_ == &billed_) return ideal.per_gb;
+    double dollars = 0;
+    for (const auto& [place, load] : ideal.load) {
+      if (const auto* link = std::get_if<LinkId>(&place)) dollars += load * billed_.link(*link).price_per_gb;
+    }
+    return mbps > 0 ? dollars / mbps : std::numeric_limits<double>::infinity();
+  }
+
+  /// The optimum is one allocation that fits. It starts from the plans, and each session then takes its cheapest ideal
+  /// for which the others leave room.
+  void settle_optimum() {
+    Reservations held(network_, ranked_.size());
+    for (size_t rank = 0; rank < ranked_.size(); ++rank) {
+      Advice& own = advice(rank);
+      const Plan& cheapest =
+          *std::ranges::min_element(own.plans, {}, [&](const Plan& plan) { return cost_per_gb(billed_, plan); });
+      own.optimum_per_gb = cost_per_gb(billed_, cheapest);
+      own.optimum_link_bytes = link_bytes(cheapest);
+      held.hold(rank, load_of(network_, as_reserved(rank), cheapest));
+    }
+    for (size_t rank = 0; rank < ranked_.size(); ++rank) {
+      for (const Ideal& ideal : ideals_[rank]) {
+        const double per_gb = billed_per_gb(ideal, advice(rank).reserved_mbps);
+        if (per_gb >= advice(rank).optimum_per_gb) continue;
+        if (!options_.alone && !held.has_room(rank, ideal.load, 0)) continue;
+        advice(rank).optimum_per_gb = per_gb;
+        advice(rank).optimum_link_bytes = ideal.link_bytes;
+        held.hold(rank, ideal.load);
+      }
+    }
   }
 
   /// Beside a recoded plan, stripes carry many frames and few bytes. This comes last, so that it takes no room from
@@ -201,18 +277,63 @@ class Allocator {
   }
 
   const network::Network& network_;
+  const network::Network& billed_;
   const AllocationOptions& options_;
   Conditions closed_;
   PricedGraph graph_;
   Reservations reservations_;
   Allocation allocation_;
   std::vector<size_t> ranked_;  ///< The feasible sessions, dearest first. A session's place here is its rank.
+  std::vector<std::vector<Ideal>> ideals_;  ///< By rank.
 };
 
 }  // namespace
 
+std::vector<NodeId> draining_in_use(const Conditions& conditions, const Verdict& verdict) {
+  std::set<NodeId> relays;
+  for (size_t at = 0; verdict.advice && at < verdict.advice->plans.size(); ++at) {
+    for (const PlanLink& link : verdict.advice->plans[at].links) {
+      if (conditions.draining_relays.contains(link.to)) relays.insert(link.to);
+    }
+  }
+  return {relays.begin(), relays.end()};
+}
+
+Conditions as_planned(const Conditions& conditions, const Allocation& allocation) {
+  std::set<NodeId> spared = conditions.draining_relays;
+  for (const Verdict& verdict : allocation.verdicts) {
+    for (const NodeId relay : draining_in_use(conditions, verdict)) spared.erase(relay);
+  }
+  Conditions plain{conditions.closed_relays, conditions.closed_links};
+  plain.closed_relays.merge(spared);
+  return plain;
+}
+
 Allocation allocate(const network::Network& network, const AllocationOptions& options) {
-  return Allocator(network, options).run();
+  if (network.contracts().empty()) return Allocator(network, network, options).run();
+  const CommitPrices prices = price_commits(network, options);
+  Allocation allocation = Allocator(prices.network, network, options).run();
+  allocation.stripes_bound_per_month = prices.least_dollars_per_month;
+  return allocation;
+}
+
+std::optional<FirstSlowing> first_slowing(const network::Network& network, const AllocationOptions& options,
+                                          const Allocation& allocation) {
+  // No session outgrows its sender.
+  double most = std::numeric_limits<double>::infinity();
+  std::vector<Demand> demands;
+  for (size_t at = 0; at < allocation.verdicts.size(); ++at) {
+    const Session& session = network.sessions()[at];
+    if (!allocation.verdicts[at].advice || session.mbps == 0) continue;
+    demands.push_back({session, allocation.verdicts[at].advice->plans.back()});
+    double uplinks = 0;
+    for (const LinkId link : network.links_from(session.from)) uplinks += network.link(link).capacity_mbps;
+    most = std::min(most, 1.01 * std::min(uplinks, network.node(session.from).capacity_mbps) / session.mbps);
+  }
+  if (demands.empty()) return std::nullopt;
+  for (Demand& demand : demands) demand.session.mbps *= most;
+  const auto level = first_level(network, options.conditions, demands, options.threads);
+  return level ? std::optional(FirstSlowing{level->first * most, level->second}) : std::nullopt;
 }
 
 }  // namespace relaymesh::planner

@@ -19,4 +19,7 @@ Baselines baselines(const network::Network& network, const network::Session& ses
 /// The same, and quicker for many sessions.
 Baselines baselines(const PricedGraph& graph, const network::Session& session);
 
+/// The plan that a baseline is the cost of. It may not survive z failures.
+std::optional<Plan> full_copies(const PricedGraph& graph, const network::Session& session, size_t copies);
+
 }  // namespace relaymesh::planner

@@ -7,11 +7,13 @@ namespace relaymesh::planner {
 /// A relay's processor time follows the frames that it handles, and hardly their size. So each link that a generation
 /// crosses is weighed as this many more bytes on an average link of the session.
 inline constexpr double kFrameWorthBytes = 4000;
+/// Where all generations are small the bill comes first. This is about what a frame's processor time costs to rent.
+inline constexpr double kLeastFrameWorthBytes = 150;
 
 /// Dollars a GB, averaged over the bytes that the plan sends.
 double mean_link_price(const network::Network& network, const Plan& plan);
 
-/// What a plan costs for one generation of any size, with the coefficients, tags and headers that each link carries.
+/// What a plan costs for one generation of any size, in IP bytes, with the coefficients and tags on each link.
 class Tariff {
  public:
   Tariff(const network::Network& network, const Plan& plan);
@@ -19,9 +21,24 @@ class Tariff {
   [[nodiscard]] double dollars(size_t generation_bytes) const;
 
  private:
+  struct Frame {
+    double per_byte = 0;
+    size_t symbols = 0;
+    size_t other_bytes = 0;
+  };
+
   uint32_t source_symbols_;
-  double per_symbol_byte_ = 0;
-  double per_generation_ = 0;
+  bool wide_;
+  std::vector<Frame> frames_;  ///< One for each link.
 };
+
+inline constexpr double kGbPerHourPerMbps = 3600 / 8e3;
+
+/// What full-size generations take while nothing fails. On standby that is one route.
+Plan running_plan(const network::Network& network, const network::Session& session, const Advice& advice);
+
+/// These are for the running plan, before overhead.
+double running_per_gb(const network::Network& network, const network::Session& session, const Advice& advice);
+double dollars_per_hour(const network::Network& network, const network::Session& session, const Advice& advice);
 
 }  // namespace relaymesh::planner

@@ -1,10 +1,12 @@
 #pragma once
 
+#include <deque>
 #include <map>
 #include <optional>
+#include <tl/expected.hpp>
 
+#include "planner/refusal.h"
 #include "planner/route_flow.h"
-#include "planner/stripes.h"
 
 namespace relaymesh::planner {
 
@@ -18,7 +20,7 @@ class CarrierLanes {
     double cost = 0;
   };
 
-  /// Each lane carries `limits.per_relay` symbols.
+  /// Each lane carries `limits.per_relay` symbols. The limits have a budget.
   CarrierLanes(const PricedGraph& graph, NodeId from, NodeId to, FlowLimits limits);
 
   /// The carriers at the end that has fewer. No more lanes exist.
@@ -26,8 +28,11 @@ class CarrierLanes {
 
   std::optional<Lanes> cheapest(size_t count, double below = static_cast<double>(kUnreachable));
 
+  /// Up to this many, each the cheapest that the earlier ones leave.
+  Lanes greedy(size_t most);
+
   /// Lanes that may share carriers, of which one survives any z carriers. They can exist where z + 1 disjoint
-  /// ones do not. If none do, the refusal names the carriers' relays.
+  /// ones do not. If none do, the refusal is kCut and names the carriers' relays.
   tl::expected<Lanes, Refusal> cover(uint32_t z);
 
  private:
@@ -51,6 +56,8 @@ class CarrierLanes {
   [[nodiscard]] std::vector<NodeId> relays_of(const Carriers& carriers) const;
   void branch(const Choices& choices);
   std::optional<Choices> give(Choices choices, NodeId carrier, size_t owner);
+  const Lane* lane_beside(const std::vector<Stripe>& others, const Carriers& banned);
+  [[nodiscard]] std::optional<Lane> cheapest_lane(const Carriers& banned, const std::vector<LinkId>& closed) const;
   bool hit_all(const std::vector<const Lane*>& lanes, uint32_t z, Carriers& failed);
 
   const PricedGraph& graph_;
@@ -59,9 +66,11 @@ class CarrierLanes {
   FlowLimits limits_;
   std::vector<NodeId> carrier_of_;
   std::map<Carriers, std::optional<Lane>> known_;
+  std::deque<Lane> beside_;
   std::optional<Lanes> best_;
   double below_ = 0;
-  int64_t steps_left_ = 0;
+  Budget& budget_;
+  int64_t branches_left_ = 0;
 };
 
 }  // namespace relaymesh::planner

@@ -28,6 +28,7 @@ Result<SymbolsByLink> check_links(const Network& network, const Session& session
       return fault("crosses a site");
     }
     if (from == session.from && to == session.to) return fault("joins the banks with no relay");
+    if (!session.policy.allows(network.node(to))) return fault("leads to a relay that the session's policy bars");
     if (symbols == 0 || symbols > kMaxSymbols) return fault("has no symbols, or too many");
     if (!links.emplace(std::pair(from, to), symbols).second) return fault("is there twice");
   }
@@ -75,7 +76,7 @@ Status check_stripes(const Session& session, const Plan& plan, const SymbolsByLi
 }
 
 Status check_surplus(const Network& network, const Session& session, const Plan& plan) {
-  const uint32_t needed = plan.source_symbols + (plan.kind == PlanKind::kRecoded ? 1 : 0);
+  const uint32_t needed = plan.source_symbols;
   const ThinnestCut cut = thinnest_cut(network, session, plan, needed);
   if (cut.symbols_left < needed) {
     return fail("the plan is thin: without [{}], {} of the {} symbols needed arrive",
@@ -88,8 +89,9 @@ Status check_surplus(const Network& network, const Session& session, const Plan&
 }  // namespace
 
 Status certify(const Network& network, const Session& session, const Plan& plan) {
-  if (plan.source_symbols == 0 || plan.source_symbols > kMaxSourceSymbols) {
-    return fail("the plan has {} source symbols, and may have 1 to {}", plan.source_symbols, kMaxSourceSymbols);
+  const size_t most_symbols = plan.kind == PlanKind::kRecoded ? kMaxRecodedSymbols : kMaxSourceSymbols;
+  if (plan.source_symbols == 0 || plan.source_symbols > most_symbols) {
+    return fail("the plan has {} source symbols, and may have 1 to {}", plan.source_symbols, most_symbols);
   }
   RM_ASSIGN(const SymbolsByLink links, check_links(network, session, plan));
   RM_TRY(check_shape(network, session, links));

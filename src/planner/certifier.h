@@ -5,8 +5,8 @@
 
 namespace relaymesh::planner {
 
-/// Proves that a plan from anyone is well formed, within the limits, on this network's links, and delivers
-/// in whole symbols without any z relays or carriers. Shares no code with the optimisers.
+/// Proves that a plan from anyone is well formed, within the limits, on links that the session may use, and
+/// delivers in whole symbols without any z relays or carriers. Shares no code with the optimisers.
 Status certify(const network::Network& network, const network::Session& session, const Plan& plan);
 
 }  // namespace relaymesh::planner

@@ -32,6 +32,11 @@ Plan plan_of_stripes(uint32_t source_symbols, std::vector<Stripe> stripes) {
   return plan;
 }
 
+bool crosses(const Plan& plan, const std::set<NodeId>& relays) {
+  return !relays.empty() &&
+         std::ranges::any_of(plan.links, [&](const PlanLink& link) { return relays.contains(link.to); });
+}
+
 double cost_per_gb(const network::Network& network, const Plan& plan) {
   double dollars = 0;
   for (const PlanLink& link : plan.links) dollars += link.symbols * network.link(link_id(network, link)).price_per_gb;

@@ -2,6 +2,7 @@
 
 #include <map>
 #include <memory>
+#include <set>
 #include <variant>
 #include <vector>
 
@@ -10,6 +11,8 @@
 namespace relaymesh::planner {
 
 inline constexpr size_t kMaxSourceSymbols = 128;
+/// A recoded plan's coefficients take two bytes each.
+inline constexpr size_t kMaxRecodedSymbols = kMaxSourceSymbols / 2;
 /// On one link, and over all the stripes of a plan.
 inline constexpr size_t kMaxSymbols = 255;
 /// A relay counts once for each stripe that crosses it.
@@ -38,8 +41,7 @@ struct PlanLink {
   bool operator==(const PlanLink&) const = default;
 };
 
-/// How many symbols of each generation cross each link. It is acyclic. A recoded plan carries
-/// `source_symbols + 1` across every cut, since random codes need a spare.
+/// How many symbols of each generation cross each link. It is acyclic.
 struct Plan {
   PlanKind kind = PlanKind::kStripes;
   uint32_t source_symbols = 0;
@@ -53,6 +55,8 @@ Plan plan_of_stripes(uint32_t source_symbols, std::vector<Stripe> stripes);
 
 /// The functions below take a plan whose links are all in the network, as a certified one's are.
 LinkId link_id(const network::Network& network, const PlanLink& link);
+
+bool crosses(const Plan& plan, const std::set<NodeId>& relays);
 
 /// Dollars for each GB of payload, before overhead.
 double cost_per_gb(const network::Network& network, const Plan& plan);

@@ -5,6 +5,7 @@
 #include <numeric>
 #include <utility>
 
+#include "planner/budget.h"
 #include "planner/cost_heap.h"
 
 namespace relaymesh::planner {
@@ -13,10 +14,18 @@ namespace {
 constexpr double kFinestCostsPerDollar = 1e9;
 /// Leaves room in a Cost for the sum over the longest route.
 constexpr double kDearestCost = 1e13;
+/// A draining relay costs this many of the dearest link.
+constexpr double kLinksForDraining = 10;
+constexpr size_t kStepsToLayAnArc = 3;
+
+double dearest_link(const network::Network& network) {
+  double dearest = 1e-6;
+  for (const network::Link& link : network.links()) dearest = std::max(dearest, link.price_per_gb);
+  return dearest;
+}
 
 double costs_per_dollar(const network::Network& network, const Conditions& conditions) {
-  double dearest = 0;
-  for (const network::Link& link : network.links()) dearest = std::max(dearest, link.price_per_gb);
+  double dearest = dearest_link(network) * (conditions.draining_relays.empty() ? 1 : kLinksForDraining);
   for (const auto& [link, surcharge] : conditions.link_surcharges) dearest = std::max(dearest, surcharge);
   for (const auto& [relay, surcharge] : conditions.relay_surcharges) dearest = std::max(dearest, surcharge);
   return dearest * kFinestCostsPerDollar > kDearestCost ? kDearestCost / dearest : kFinestCostsPerDollar;
@@ -45,6 +54,10 @@ PricedGraph::PricedGraph(const network::Network& network, const Conditions& cond
   std::ranges::transform(network.links(), link_costs.begin(),
                          [&](const network::Link& link) { return static_cast<Cost>(link.price_per_gb * scale + 1.5); });
   std::vector<Cost> node_costs(network.nodes().size());
+  std::ranges::copy_if(conditions.draining_relays, std::back_inserter(draining_),
+                       [&](NodeId relay) { return network.has(relay); });
+  const Cost for_draining = draining_.empty() ? 0 : cost_of(kLinksForDraining * dearest_link(network));
+  for (const NodeId relay : draining_) node_costs[index(relay)] = for_draining;
   apply(conditions.link_surcharges, conditions.closed_links, scale, link_costs);
   apply(conditions.relay_surcharges, conditions.closed_relays, scale, node_costs);
   add_arcs(link_costs, node_costs, either_direction);
@@ -95,6 +108,7 @@ void PricedGraph::add_arcs(const std::vector<Cost>& link_costs, const std::vecto
 }
 
 void PricedGraph::index_by_tail() {
+  steps_on_this_thread += kStepsToLayAnArc * arcs_.size();
   from_.assign(into_.size(), 0);
   for (const Arc& arc : arcs_) ++from_[index(arc.from)];
   std::partial_sum(from_.begin(), from_.end(), from_.begin());
@@ -119,6 +133,7 @@ const std::vector<Cost>& PricedGraph::costs_from(NodeId sender) const {
 
 std::vector<Cost> PricedGraph::grow_tree(NodeId sender) const {
   std::vector<Cost> costs(network_.nodes().size(), kUnreachable);
+  steps_on_this_thread += 2 * arcs_.size();
   CostHeap frontier;
   costs[index(sender)] = 0;
   frontier.push(0, index(sender));
@@ -133,6 +148,15 @@ std::vector<Cost> PricedGraph::grow_tree(NodeId sender) const {
     }
   }
   return costs;
+}
+
+SessionGraph::SessionGraph(const PricedGraph& graph, const network::Policy& policy) : graph_(graph) {
+  if (policy.empty()) return;
+  Conditions barred;
+  for (size_t node = 0; node < graph.network().nodes().size(); ++node) {
+    if (!policy.allows(graph.network().nodes()[node])) barred.closed_relays.insert(static_cast<NodeId>(node));
+  }
+  narrowed_.emplace(graph, barred);
 }
 
 }  // namespace relaymesh::planner

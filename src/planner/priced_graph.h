@@ -29,12 +29,19 @@ class PricedGraph {
   /// `either_direction` adds an arc against each link that has no opposite.
   explicit PricedGraph(const network::Network& network, const Conditions& conditions = {},
                        bool either_direction = false);
-  /// The same as a graph built under these conditions too, in a fraction of the time. It shares the first step of
-  /// each search with `base`, which outlives it.
+  /// The same as a graph built under these conditions too, in a fraction of the time. It shares its draining relays
+  /// and the first step of each search with `base`, which outlives it.
   PricedGraph(const PricedGraph& base, const Conditions& more);
+
+  /// For a gateway, whose batches wait meanwhile: searches try as hard as ever for an answer, but not for a better
+  /// price.
+  void hurry() { is_hurried_ = true; }
+  [[nodiscard]] bool is_hurried() const { return base_ != nullptr ? base_->is_hurried() : is_hurried_; }
 
   [[nodiscard]] const network::Network& network() const { return network_; }
   [[nodiscard]] const Room& capacity() const { return base_ != nullptr ? base_->capacity() : capacity_; }
+  /// They are open, at a price that keeps all other routes ahead of them.
+  [[nodiscard]] const std::vector<NodeId>& draining() const { return base_ != nullptr ? base_->draining() : draining_; }
   [[nodiscard]] const std::vector<Arc>& arcs() const { return arcs_; }
   [[nodiscard]] std::span<const Arc> arcs_into(NodeId node) const {
     return std::span(arcs_).subspan(into_[index(node)], into_[index(node) + 1] - into_[index(node)]);
@@ -65,13 +72,27 @@ class PricedGraph {
 
   const network::Network& network_;
   const PricedGraph* base_ = nullptr;
+  bool is_hurried_ = false;
   double costs_per_dollar_;
   Room capacity_;
+  std::vector<NodeId> draining_;
   std::vector<Arc> arcs_;  ///< In order of the node that they enter.
   std::vector<uint32_t> into_;
   std::vector<uint32_t> by_tail_;
   std::vector<uint32_t> from_;
   mutable std::vector<Tree> trees_;
+};
+
+/// A graph as one session sees it, without the relays that its policy bars. It costs nothing if there is no policy.
+class SessionGraph {
+ public:
+  SessionGraph(const PricedGraph& graph, const network::Policy& policy);
+
+  const PricedGraph& operator*() const { return narrowed_ ? *narrowed_ : graph_; }
+
+ private:
+  const PricedGraph& graph_;
+  std::optional<PricedGraph> narrowed_;
 };
 
 }  // namespace relaymesh::planner

@@ -15,23 +15,32 @@
 namespace relaymesh::planner {
 namespace {
 
-/// The sizes of generation that plans are made for, largest first.
-constexpr std::array<size_t, 6> kGenerationBytes{2'000'000, 1'000'000, 500'000, 250'000, 120'000, 60'000};
-/// A mended plan stands in for seconds, so it comes in few sizes.
-constexpr std::array<size_t, 2> kMendedBytes{800'000, 200'000};
-/// Typical of the generations that are recoded.
-constexpr double kRecodedBytes = 600'000;
-constexpr uint32_t kFewestSourceSymbols = 5;
+/// What a plan is chosen for.
+struct Use {
+  size_t generation_bytes = 0;
+  double frame_worth_bytes = 0;
+};
+/// Uses that want about as many links: generations among large ones, and much smaller ones among their like.
+using Shape = std::array<Use, 2>;
+/// Each is made from the one before, on fewer links.
+constexpr std::array kShapes{Shape{{{1'000'000, kFrameWorthBytes}, {60'000, 2 * kLeastFrameWorthBytes}}},
+                             Shape{{{200'000, kFrameWorthBytes}, {15'000, kLeastFrameWorthBytes}}},
+                             Shape{{{70'000, kFrameWorthBytes}, {5'000, kLeastFrameWorthBytes}}}};
+/// A mended plan stands in for seconds, so it comes in fewer.
+constexpr size_t kMendedShapes = 2;
+constexpr size_t kFullSizeBytes = 2 << 20;
+constexpr uint32_t kFewestSourceSymbols = 2;
 constexpr size_t kRoundingsEachSize = 3;
 /// A symbol carries about this many tags for each link that its plan has.
 constexpr double kTagsForEachLink = 0.3;
 /// A plan with more symbols or links costs CPU, and one more plan costs its own bytes on every link.
 constexpr double kWorthAnotherPlan = 0.998;
 /// The LP's work for all of a network's sessions together, and the limits for one.
-constexpr double kWorkForAll = 60e9;
-constexpr double kLeastWork = 10e6;
+constexpr double kWorkForAll = 70e9;
+constexpr double kLeastWork = 11e6;
 constexpr double kMostWork = 1.2e9;
 constexpr double kShareOfBusySession = 0.002;
+constexpr recoding::Effort kEffortToEstimate{.rounds = 4, .work = 50'000'000};
 
 recoding::Effort effort_for(const network::Network& network, const network::Session& session) {
   double all_mbps = 0;
@@ -43,44 +52,48 @@ recoding::Effort effort_for(const network::Network& network, const network::Sess
   return effort;
 }
 
-/// The spare symbol favours many symbols, coefficients and tags favour few, and some counts round far better than
+/// Rounding favours many symbols, coefficients and tags favour few, and some counts round far better than
 /// their neighbours. This takes the most promising for each size.
-std::set<uint32_t> promising_counts(const recoding::Rounding& rounding, size_t links, std::span<const size_t> sizes) {
+std::set<uint32_t> promising_counts(const recoding::Rounding& rounding, size_t links, std::span<const Use> uses) {
   const double tag_bytes = kTagsForEachLink * coding::kTagBytes * static_cast<double>(links);
-  std::vector<uint32_t> counts(kMaxSourceSymbols - kFewestSourceSymbols + 1);
+  std::vector<uint32_t> counts(kMaxRecodedSymbols - kFewestSourceSymbols + 1);
   std::iota(counts.begin(), counts.end(), kFewestSourceSymbols);
-  std::array<double, kMaxSourceSymbols + 1> loss{};
+  std::array<double, kMaxRecodedSymbols + 1> loss{};
   for (uint32_t count : counts) loss[count] = rounding.likely_loss(count);
   std::set<uint32_t> promising;
-  for (size_t bytes : sizes) {
+  for (const Use& use : uses) {
     std::ranges::stable_sort(counts, {}, [&](uint32_t count) {
-      return loss[count] + 1.0 / count + count * (count + tag_bytes) / static_cast<double>(bytes);
+      return loss[count] + count * (2 * count + tag_bytes) / static_cast<double>(use.generation_bytes);
     });
     promising.insert(counts.begin(), counts.begin() + kRoundingsEachSize);
   }
   return promising;
 }
 
-/// `candidates` starts with the stripes, and goes on by rising count of symbols. Gives the winner at each size, from
-/// the largest down, and the stripes.
+/// `candidates` starts with the stripes. Gives the winner of each use, those that bill least at full size first, and
+/// the stripes.
 std::vector<Plan> winners(const network::Network& network, const std::vector<Plan>& candidates,
-                          std::span<const size_t> sizes) {
+                          std::span<const Shape> shapes) {
   std::vector<Tariff> tariffs;
   tariffs.reserve(candidates.size());
   for (const Plan& plan : candidates) tariffs.emplace_back(network, plan);
+  const double link_price = mean_link_price(network, candidates.front()) / 1e9;
   std::vector<size_t> kept;
-  for (size_t bytes : sizes) {
-    size_t best = 0;
-    const auto price = [&](size_t plan) {
-      const bool is_kept = plan == 0 || std::ranges::count(kept, plan) > 0;
-      return tariffs[plan].dollars(bytes) * (is_kept ? kWorthAnotherPlan : 1);
-    };
-    for (size_t plan = 1; plan < candidates.size(); ++plan) {
-      if (price(plan) < price(best)) best = plan;
+  for (const Shape& shape : shapes) {
+    for (const Use& use : shape) {
+      size_t best = 0;
+      const auto price = [&](size_t plan) {
+        const bool is_kept = plan == 0 || std::ranges::count(kept, plan) > 0;
+        const double frames = link_price * use.frame_worth_bytes * static_cast<double>(candidates[plan].links.size());
+        return (tariffs[plan].dollars(use.generation_bytes) + frames) * (is_kept ? kWorthAnotherPlan : 1);
+      };
+      for (size_t plan = 1; plan < candidates.size(); ++plan) {
+        if (price(plan) < price(best)) best = plan;
+      }
+      if (best != 0 && std::ranges::count(kept, best) == 0) kept.push_back(best);
     }
-    if (best == 0) break;
-    if (std::ranges::count(kept, best) == 0) kept.push_back(best);
   }
+  std::ranges::stable_sort(kept, {}, [&](size_t plan) { return tariffs[plan].dollars(kFullSizeBytes); });
   kept.push_back(0);
   std::vector<Plan> plans;
   plans.reserve(kept.size());
@@ -88,17 +101,38 @@ std::vector<Plan> winners(const network::Network& network, const std::vector<Pla
   return plans;
 }
 
-/// The winners at these sizes, with the stripes last.
-std::vector<Plan> whole_plans(const recoding::Terrain& terrain, const recoding::Shares& optimum, const Plan& stripes,
-                              std::span<const size_t> sizes) {
-  const recoding::Shares shares =
-      on_fewer_links(terrain, optimum, kFrameWorthBytes / (kRecodedBytes * link_bytes(stripes)));
+/// The winners, with the stripes last.
+std::vector<Plan> whole_plans(const recoding::Terrain& terrain, recoding::Shares shares, const Plan& stripes,
+                              std::span<const Shape> shapes) {
   std::vector<Plan> candidates{stripes};
-  recoding::Rounding rounding(terrain, shares);
-  for (uint32_t count : promising_counts(rounding, shares.links.size(), sizes)) {
-    if (std::optional<Plan> plan = rounding.plan(count)) candidates.push_back(std::move(*plan));
+  for (const Shape& shape : shapes) {
+    const double frame_share = shape.front().frame_worth_bytes / static_cast<double>(shape.front().generation_bytes);
+    shares = on_fewer_links(terrain, shares, frame_share / link_bytes(stripes));
+    recoding::Rounding rounding(terrain, shares);
+    for (uint32_t count : promising_counts(rounding, shares.links.size(), shape)) {
+      if (std::optional<Plan> plan = rounding.plan(count)) candidates.push_back(std::move(*plan));
+    }
   }
-  return winners(terrain.network(), candidates, sizes);
+  return winners(terrain.network(), candidates, shapes);
+}
+
+/// Sets the trail of `refined`.
+std::optional<recoding::Finding> find(const recoding::Terrain& terrain, const Plan& stripes,
+                                      const recoding::Effort& effort, const std::vector<Bytes>* earlier,
+                                      Refinement& refined) {
+  recoding::Trail trail(terrain, stripes, effort);
+  for (size_t at = 0; earlier != nullptr && at < earlier->size(); ++at) {
+    std::optional<recoding::Finding> finding = trail.retrace((*earlier)[at]);
+    if (!finding) continue;
+    refined.trail = (*earlier)[at];
+    refined.was_retraced = true;
+    return finding;
+  }
+  const auto optimum = find_optimum(terrain, stripes, effort, {}, earlier != nullptr ? &trail : nullptr);
+  if (!optimum || terrain.stopped()) return std::nullopt;
+  recoding::Finding finding{*optimum, whole_plans(terrain, *optimum, stripes, kShapes)};
+  if (earlier != nullptr) refined.trail = trail.seal(finding);
+  return finding;
 }
 
 void drop_unsound(const network::Network& network, const network::Session& session, const Room& room,
@@ -109,10 +143,28 @@ void drop_unsound(const network::Network& network, const network::Session& sessi
   });
 }
 
-void lower_optimum(Advice& advice, double per_gb, double link_bytes) {
-  if (per_gb >= advice.optimum_per_gb) return;
-  advice.optimum_per_gb = per_gb;
-  advice.optimum_link_bytes = link_bytes;
+void lower_optimum(Refinement& refined, double per_gb, double link_bytes, Load load) {
+  if (per_gb >= refined.optimum_per_gb) return;
+  refined.optimum_per_gb = per_gb;
+  refined.optimum_link_bytes = link_bytes;
+  refined.optimum_load = std::move(load);
+}
+
+std::vector<LinkId> new_hints(const recoding::Terrain& terrain, const Plan& stripes, std::vector<LinkId> hints) {
+  std::vector<LinkId> known = recoding::shares_of(terrain.network(), stripes).links;
+  std::erase_if(hints, [&](LinkId link) {
+    if (terrain.price(link) == recoding::kInfinite || std::ranges::count(known, link) > 0) return true;
+    known.push_back(link);
+    return false;
+  });
+  return hints;
+}
+
+double per_gb_of(const network::Network& network, const recoding::Shares& shares) {
+  double per_gb = 0;
+  for (size_t i = 0; i < shares.links.size(); ++i)
+    per_gb += shares.amounts[i] * network.link(shares.links[i]).price_per_gb;
+  return per_gb;
 }
 
 }  // namespace
@@ -123,24 +175,33 @@ Advice refine(const network::Network& network, const network::Session& session, 
   return refine_within(network, session, *stripes, conditions, idle_room(network));
 }
 
-Advice refine_within(const network::Network& network, const network::Session& session, const Plan& stripes,
-                     const Conditions& conditions, const Room& room) {
-  Advice advice{session.from, session.to, session.mbps, cost_per_gb(network, stripes), link_bytes(stripes), {stripes}};
+Refinement refine_within(const network::Network& network, const network::Session& session, const Plan& stripes,
+                         const Conditions& conditions, const Room& room, std::stop_token stop,
+                         const std::vector<Bytes>* earlier) {
+  Refinement advice{
+      {session.from, session.to, session.mbps, cost_per_gb(network, stripes), link_bytes(stripes), {stripes}},
+      load_of(network, session, stripes)};
   // With no failure to survive, the cheapest flow is the optimum, and the stripes are that flow.
   if (session.z == 0) return advice;
-  const recoding::Terrain terrain(network, session, conditions, stripes, room);
-  const std::optional<recoding::Shares> optimum = find_optimum(terrain, stripes, effort_for(network, session));
-  if (!optimum) return advice;
+  const recoding::Terrain terrain(network, session, conditions, stripes, room, std::move(stop));
+  std::optional<recoding::Finding> finding = find(terrain, stripes, effort_for(network, session), earlier, advice);
+  if (!finding) return advice;
+  const recoding::Shares& optimum = finding->optimum;
 
-  double per_gb = 0;
-  for (size_t i = 0; i < optimum->links.size(); ++i) {
-    per_gb += optimum->amounts[i] * network.link(optimum->links[i]).price_per_gb;
+  Load load;
+  for (size_t i = 0; i < optimum.links.size(); ++i) {
+    const network::Link& link = network.link(optimum.links[i]);
+    for (const Place place : {Place(optimum.links[i]), Place(link.from)})
+      load[place] += optimum.amounts[i] * session.mbps;
   }
-  lower_optimum(advice, per_gb, std::accumulate(optimum->amounts.begin(), optimum->amounts.end(), 0.0));
+  lower_optimum(advice, per_gb_of(network, optimum),
+                std::accumulate(optimum.amounts.begin(), optimum.amounts.end(), 0.0), std::move(load));
 
-  advice.plans = whole_plans(terrain, *optimum, stripes, kGenerationBytes);
+  advice.plans = std::move(finding->plans);
   drop_unsound(network, session, room, advice.plans);
-  for (const Plan& plan : advice.plans) lower_optimum(advice, cost_per_gb(network, plan), link_bytes(plan));
+  for (const Plan& plan : advice.plans) {
+    lower_optimum(advice, cost_per_gb(network, plan), link_bytes(plan), load_of(network, session, plan));
+  }
   return advice;
 }
 
@@ -149,17 +210,26 @@ std::vector<Plan> mend(const network::Network& network, const network::Session& 
   const auto stripes = plan_stripes(PricedGraph(network, conditions), session, room);
   if (!stripes) return {};
   const recoding::Terrain terrain(network, session, conditions, *stripes, room);
-  const std::vector<LinkId> known = recoding::shares_of(network, *stripes).links;
-  std::vector<LinkId> hints = recoding::shares_of(network, broken).links;
-  std::erase_if(hints, [&](LinkId link) {
-    return terrain.price(link) == recoding::kInfinite || std::ranges::count(known, link) > 0;
-  });
-  const std::optional<recoding::Shares> optimum = find_optimum(terrain, *stripes, {.rounds = 0}, hints);
+  const std::optional<recoding::Shares> optimum = find_optimum(
+      terrain, *stripes, {.rounds = 0}, new_hints(terrain, *stripes, recoding::shares_of(network, broken).links));
   if (!optimum) return {};
-  std::vector<Plan> plans = whole_plans(terrain, *optimum, *stripes, kMendedBytes);
+  std::vector<Plan> plans = whole_plans(terrain, *optimum, *stripes, std::span(kShapes).first(kMendedShapes));
   plans.pop_back();
   drop_unsound(network, session, room, plans);
   return plans;
+}
+
+std::optional<double> estimate_per_gb(const PricedGraph& graph, const network::Session& session,
+                                      const Conditions& conditions, std::vector<LinkId> hints) {
+  const network::Network& network = graph.network();
+  const auto stripes = plan_stripes(graph, session);
+  if (!stripes) return std::nullopt;
+  const double on_stripes = running_per_gb(network, session, {.plans = {*stripes}});
+  if (session.z == 0 || session.surplus == network::Surplus::kStandby) return on_stripes;
+  const recoding::Terrain terrain(network, session, conditions, *stripes, graph.capacity());
+  const auto optimum =
+      find_optimum(terrain, *stripes, kEffortToEstimate, new_hints(terrain, *stripes, std::move(hints)));
+  return optimum ? std::min(on_stripes, per_gb_of(network, *optimum)) : on_stripes;
 }
 
 }  // namespace relaymesh::planner

@@ -71,4 +71,15 @@ bool fits(const Load& load, const Room& room) {
   return std::ranges::all_of(load, [&](const auto& at) { return fits(at.second, room[at.first]); });
 }
 
+PacedPlan fastest_within(const network::Network& network, const Room& room, const network::Session& session,
+                         Plan plan) {
+  PacedPlan paced{std::move(plan), session.mbps};
+  for (const auto& [place, per_mbps] : load_of(network, at_rate(session, 1), paced.plan)) {
+    if (fits(per_mbps * paced.mbps, room[place])) continue;
+    paced.mbps = room[place] / per_mbps;
+    paced.slowed_by = place;
+  }
+  return paced;
+}
+
 }  // namespace relaymesh::planner

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <optional>
 #include <vector>
 
 #include "planner/plan.h"
@@ -39,5 +40,14 @@ void cover(Load& load, const Load& other);
 
 bool fits(double mbps, double room_mbps);
 bool fits(const Load& load, const Room& room);
+
+struct PacedPlan {
+  Plan plan;
+  double mbps = 0;
+  std::optional<Place> slowed_by;  ///< The full place that holds it under the session's rate.
+};
+
+/// The plan at the session's rate, or as near to it as the room allows.
+PacedPlan fastest_within(const network::Network& network, const Room& room, const network::Session& session, Plan plan);
 
 }  // namespace relaymesh::planner

@@ -8,6 +8,11 @@
 namespace relaymesh::planner {
 namespace {
 
+constexpr size_t kStepsForEachVertex = 8;
+/// A search from the receiver that has come this far looks at the sender's end, which may be what stops it.
+constexpr size_t kLongSearch = 400;
+constexpr size_t kFewVertices = 48;
+
 uint32_t entry_of(NodeId node) { return 2 * index(node); }
 uint32_t exit_of(NodeId node) { return 2 * index(node) + 1; }
 bool is_exit(uint32_t vertex) { return vertex % 2 == 1; }
@@ -26,8 +31,26 @@ RouteFlow::RouteFlow(const PricedGraph& graph, NodeId from, NodeId to, FlowLimit
       across_(graph.network().nodes().size()) {
   RM_CHECK(from != to);
   const std::vector<Cost>& costs = graph.costs_from(from);
-  for (Vertex vertex = 0; vertex < labels_.size(); ++vertex) labels_[vertex].from_sender = costs[vertex / 2];
+  // The shared tree knows nothing of surcharges, but every route pays the least that its first link has gained.
+  Cost extra = graph.arcs_from(from).empty() ? 0 : kUnreachable;
+  for (const uint32_t place : graph.arcs_from(from)) {
+    const Arc& arc = graph.arcs()[place];
+    extra = std::min(extra, std::max<Cost>(arc.cost - costs[index(arc.to)], 0));
+  }
+  for (Vertex vertex = 0; vertex < labels_.size(); ++vertex) {
+    labels_[vertex].from_sender = vertex / 2 == index(from) ? 0 : std::min(costs[vertex / 2] + extra, kUnreachable);
+  }
   close(to);
+  if (limits.spares_draining) {
+    for (const NodeId relay : graph.draining()) close(relay);
+  }
+  if (limits.carrier_of != nullptr) into_carrier_.resize(across_.size());
+  spend(labels_.size() + on_arc_.size() / 16);
+}
+
+void RouteFlow::spend(size_t steps) const {
+  steps_on_this_thread += steps;
+  if (limits_.budget != nullptr) limits_.budget->spend(steps);
 }
 
 void RouteFlow::close(NodeId relay) { labels_[exit_of(relay)].from_sender = kUnreachable; }
@@ -40,7 +63,8 @@ void RouteFlow::close(LinkId link) {
 bool RouteFlow::grow_to(uint32_t symbols, Cost below) {
   RM_CHECK(symbols <= kMaxSymbols);
   const uint32_t most = limits_.room != nullptr ? symbols_in(limits_.room->node_mbps[index(from_)], symbols) : symbols;
-  while (symbols_ < most && search(below)) send(most - symbols_);
+  const auto may_search = [&] { return limits_.budget == nullptr || !limits_.budget->spent(); };
+  while (symbols_ < most && may_search() && search(below)) send(most - symbols_);
   return symbols_ >= symbols;
 }
 
@@ -50,9 +74,9 @@ bool RouteFlow::search(Cost below) {
   labels_[entry_of(to_)] = {.to_receiver = 0, .settled = true};
   CostHeap frontier;
   expand(entry_of(to_), frontier);
-  while (!frontier.empty()) {
+  for (size_t popped = 0; !frontier.empty(); ++popped) {
     const auto [cost, vertex] = frontier.pop();
-    if (cost >= below) return false;
+    if (cost >= below || (popped == kLongSearch && is_hemmed_in())) return false;
     if (std::exchange(labels_[vertex].settled, true)) continue;
     if (vertex != exit_of(from_)) {
       expand(vertex, frontier);
@@ -67,10 +91,33 @@ bool RouteFlow::search(Cost below) {
   return false;
 }
 
+bool RouteFlow::is_hemmed_in() {
+  std::vector<Vertex> near{exit_of(from_)};
+  const auto add = [&](Vertex vertex) {
+    const bool is_open = vertex == entry_of(to_) || labels_[vertex | 1].from_sender != kUnreachable;
+    if (is_open && std::ranges::count(near, vertex) == 0) near.push_back(vertex);
+  };
+  for (size_t next = 0; next < near.size(); ++next) {
+    const Vertex vertex = near[next];
+    const auto node = static_cast<NodeId>(vertex / 2);
+    if (node == to_ || near.size() > kFewVertices) return false;
+    if (is_exit(vertex) ? across_[index(node)] > 0 : spare_across(index(node)) > 0) add(vertex ^ 1);
+    for (const uint32_t place : is_exit(vertex) ? graph_.arcs_from(node) : std::span<const uint32_t>()) {
+      if (spare_on_arc(place) > 0) add(entry_of(graph_.arcs()[place].to));
+    }
+    for (const Arc& arc : is_exit(vertex) ? std::span<const Arc>() : graph_.arcs_into(node)) {
+      if (on_arc_[&arc - graph_.arcs().data()] > 0) add(exit_of(arc.from));
+    }
+  }
+  hemmed_in_ = std::move(near);
+  return true;
+}
+
 void RouteFlow::expand(Vertex vertex, CostHeap& frontier) {
   const auto node = static_cast<NodeId>(vertex / 2);
   const Cost so_far = labels_[vertex].to_receiver;
   const bool in_use = across_[index(node)] > 0;
+  spend(kStepsForEachVertex + (is_exit(vertex) ? 0 : graph_.arcs_into(node).size()));
   if (is_exit(vertex)) {
     if (spare_across(index(node)) > 0) reach(entry_of(node), so_far, kAcrossNode, frontier);
     if (!in_use) return;
@@ -113,8 +160,11 @@ uint32_t RouteFlow::spare_after(Vertex vertex) const {
 
 void RouteFlow::send(uint32_t most) {
   for (Vertex at = exit_of(from_); at != entry_of(to_); at = next_of(at)) most = std::min(most, spare_after(at));
+  std::set<NodeId> carriers;
   for (Vertex at = exit_of(from_); at != entry_of(to_); at = next_of(at)) {
     const uint32_t place = labels_[at].next_arc;
+    const auto carrier = is_exit(at) && place != kAcrossNode ? carrier_entered(place) : std::nullopt;
+    if (carrier && carriers.insert(*carrier).second) into_carrier_[index(*carrier)] += most;
     uint8_t& flow = place == kAcrossNode ? across_[at / 2] : on_arc_[place];
     const bool forward = is_exit(at) != (place == kAcrossNode);
     flow = forward ? flow + most : flow - most;
@@ -132,7 +182,18 @@ uint32_t RouteFlow::spare_on_arc(uint32_t place) const {
   const Arc& arc = graph_.arcs()[place];
   if (!closed_links_.empty() && closed_links_[index(arc.link)]) return 0;
   const uint32_t most = arc.from == from_ && arc.to == to_ ? on_direct_link_ : kMaxSymbols;
-  return (limits_.room != nullptr ? symbols_in(limits_.room->link_mbps[index(arc.link)], most) : most) - on_arc_[place];
+  const uint32_t spare =
+      (limits_.room != nullptr ? symbols_in(limits_.room->link_mbps[index(arc.link)], most) : most) - on_arc_[place];
+  const auto carrier = carrier_entered(place);
+  return carrier ? std::min(spare, limits_.per_relay - into_carrier_[index(*carrier)]) : spare;
+}
+
+std::optional<NodeId> RouteFlow::carrier_entered(uint32_t place) const {
+  if (limits_.carrier_of == nullptr) return std::nullopt;
+  const Arc& arc = graph_.arcs()[place];
+  const NodeId carrier = (*limits_.carrier_of)[index(arc.to)];
+  if (arc.to == to_ || carrier == (*limits_.carrier_of)[index(arc.from)]) return std::nullopt;
+  return carrier;
 }
 
 uint32_t RouteFlow::spare_across(size_t node) const {
@@ -162,16 +223,13 @@ std::vector<Stripe> RouteFlow::stripes() const {
 
 std::vector<NodeId> RouteFlow::cut() const {
   std::set<NodeId> relays;
+  for (const Vertex vertex : hemmed_in_) {
+    if (!is_exit(vertex) && std::ranges::count(hemmed_in_, vertex ^ 1) == 0)
+      relays.insert(static_cast<NodeId>(vertex / 2));
+  }
+  if (!hemmed_in_.empty()) return {relays.begin(), relays.end()};
   for (const Vertex vertex : reached_) {
-    const auto node = static_cast<NodeId>(vertex / 2);
-    if (is_exit(vertex)) {
-      if (!labels_[entry_of(node)].settled) relays.insert(node);
-      continue;
-    }
-    for (const Arc& arc : graph_.arcs_into(node)) {
-      const Label& before = labels_[exit_of(arc.from)];
-      if (!before.settled && before.from_sender != kUnreachable) relays.insert(node == to_ ? arc.from : node);
-    }
+    if (is_exit(vertex) && !labels_[vertex ^ 1].settled) relays.insert(static_cast<NodeId>(vertex / 2));
   }
   relays.erase(from_);
   return {relays.begin(), relays.end()};

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "planner/budget.h"
 #include "planner/cost_heap.h"
 #include "planner/priced_graph.h"
 
@@ -16,6 +17,12 @@ struct FlowLimits {
   double symbol_mbps = kTrickleMbps;
   /// Added to every arc, which makes for shorter routes.
   Cost hop_cost = 0;
+  bool spares_draining = false;
+  /// For each node, its carrier's first relay. With it `per_relay` limits each carrier too, greedily: a route never
+  /// gives its share back, so the flow may be neither the cheapest nor the largest.
+  const std::vector<NodeId>* carrier_of = nullptr;
+  /// The flow stops growing once this is spent.
+  Budget* budget = nullptr;
 };
 
 /// A min-cost flow of whole symbols, grown by successive cheapest routes, so it is the cheapest at every size.
@@ -36,7 +43,7 @@ class RouteFlow {
   [[nodiscard]] uint32_t symbols() const { return symbols_; }
   [[nodiscard]] double cost() const { return cost_; }
   [[nodiscard]] std::vector<Stripe> stripes() const;
-  /// After `grow_to` has failed at any cost: the relays that are full, or at the end of a full link.
+  /// After `grow_to` has failed at any cost, with no room or budget to limit it: the relays that are full.
   [[nodiscard]] std::vector<NodeId> cut() const;
 
  private:
@@ -52,11 +59,14 @@ class RouteFlow {
   };
 
   bool search(Cost below);
+  bool is_hemmed_in();
   void expand(Vertex vertex, CostHeap& frontier);
   void reach(Vertex vertex, Cost to_receiver, uint32_t next_arc, CostHeap& frontier);
   [[nodiscard]] Vertex next_of(Vertex vertex) const;
   [[nodiscard]] uint32_t spare_after(Vertex vertex) const;
   void send(uint32_t most);
+  void spend(size_t steps) const;
+  [[nodiscard]] std::optional<NodeId> carrier_entered(uint32_t place) const;
   [[nodiscard]] uint32_t symbols_in(double mbps, uint32_t most) const;
   [[nodiscard]] uint32_t spare_on_arc(uint32_t place) const;
   [[nodiscard]] uint32_t spare_across(size_t node) const;
@@ -69,9 +79,12 @@ class RouteFlow {
   double symbols_per_mbps_;
   std::vector<Label> labels_;
   std::vector<Vertex> reached_;
+  /// All that the sender can still reach, if the last search ended on finding that to be little.
+  std::vector<Vertex> hemmed_in_;
   std::vector<bool> closed_links_;  ///< Empty if none is.
   std::vector<uint8_t> on_arc_;
   std::vector<uint8_t> across_;
+  std::vector<uint8_t> into_carrier_;  ///< Empty unless carriers are limited.
   uint32_t symbols_ = 0;
   double cost_ = 0;
 };

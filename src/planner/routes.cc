@@ -7,6 +7,9 @@
 namespace relaymesh::planner {
 namespace {
 
+constexpr int64_t kStepsForLanes = 4'000'000;
+constexpr int64_t kStepsForPrice = 400'000;
+
 std::vector<Stripe> apart_by_relay(const PricedGraph& graph, const RouteQuery& query) {
   RouteFlow flow(graph, query.from, query.to, {});
   if (query.avoiding != nullptr) {
@@ -19,11 +22,18 @@ std::vector<Stripe> apart_by_relay(const PricedGraph& graph, const RouteQuery& q
 }
 
 std::vector<Stripe> apart_by_carrier(const PricedGraph& graph, const RouteQuery& query) {
-  CarrierLanes search(graph, query.from, query.to, {});
-  for (size_t count = std::min(query.most, search.most_lanes()); count > 0; --count) {
+  Budget first(kStepsForLanes);
+  CarrierLanes quick(graph, query.from, query.to, {.budget = &first});
+  const size_t most = std::min(query.most, quick.most_lanes());
+  const CarrierLanes::Lanes greedy = quick.greedy(most);
+  if (!query.heeds_price && greedy.stripes.size() == most) return greedy.stripes;
+  // One more route is worth a long search, and a lower price is not.
+  Budget budget(greedy.stripes.size() < most ? kStepsForLanes : kStepsForPrice);
+  CarrierLanes search(graph, query.from, query.to, {.budget = &budget});
+  for (size_t count = most; count > greedy.stripes.size() && !budget.spent(); --count) {
     if (auto lanes = search.cheapest(count)) return std::move(lanes->stripes);
   }
-  return {};
+  return search.cheapest(greedy.stripes.size(), greedy.cost).value_or(greedy).stripes;
 }
 
 }  // namespace

@@ -15,6 +15,8 @@ struct RouteQuery {
   bool either_direction = false;
   /// Its closures apply too, at no cost in set-up. Only where the unit is the relay.
   const Conditions* avoiding = nullptr;
+  /// False if only their number matters.
+  bool heeds_price = true;
 };
 
 /// As many routes as exist, up to `most`, that share no relay (or carrier) and no link, at the least total

@@ -6,18 +6,9 @@
 #include "planner/conditions.h"
 #include "planner/plan.h"
 #include "planner/priced_graph.h"
+#include "planner/refusal.h"
 
 namespace relaymesh::planner {
-
-enum class RefusalReason : uint8_t {
-  kCut,       ///< At most z relays or carriers separate the banks.
-  kCapacity,  ///< The declared rate does not fit, even alone.
-};
-
-struct Refusal {
-  RefusalReason reason = RefusalReason::kCut;
-  std::vector<NodeId> cut;  ///< The open relays that limit the session.
-};
 
 struct Brevity {
   uint32_t source_symbols = 1;
@@ -25,15 +16,21 @@ struct Brevity {
   double link_price_per_gb = 0;  ///< The session's mean.
 };
 
-/// The cheapest stripes that carry the session's rate alone and survive its z.
+/// The cheapest stripes that carry the session's rate alone, survive its z and obey its policy. If the search finds
+/// none, and no proof that there are none, it gives the fastest that it did find, and the session must slow. So
+/// kNotFound means no stripes at any rate.
 tl::expected<Plan, Refusal> plan_stripes(const network::Network& network, const network::Session& session,
                                          const Conditions& conditions = {});
 
 /// The same, and quicker for many sessions. The graph runs along the links' directions only.
 tl::expected<Plan, Refusal> plan_stripes(const PricedGraph& graph, const network::Session& session);
 
-/// The same within `room`, which must also hold the standby route of a session that has one.
+/// The cheapest stripes that carry the whole rate within `room`, which must also hold the standby route of a session
+/// that has one. It never slows a session and seeks no proof about capacity, so it refuses with kCut or kNotFound.
 tl::expected<Plan, Refusal> plan_stripes(const PricedGraph& graph, const network::Session& session, const Room& room);
+
+/// For a session that the call above did not fit: searches harder, and then at lower rates. Never slower than `known`.
+PacedPlan fastest_stripes(const PricedGraph& graph, const network::Session& session, const Room& room, Plan known);
 
 /// Equal stripes for small generations, with each link priced for its frame too. None if they do not fit, or if z
 /// counts carriers.

@@ -1,5 +1,7 @@
 #include "planner/study.h"
 
+#include "planner/billing.h"
+#include "planner/lower_bound.h"
 #include "planner/parallel.h"
 
 namespace relaymesh::planner {
@@ -14,26 +16,6 @@ Result<std::optional<NodeId>> bank_named(const Network& network, const std::stri
   if (!bank || network.is_relay(*bank))
     return fail("'{}' is not a site in nodes.csv; --from and --to name banks", name);
   return bank;
-}
-
-/// Returns whether the name means anything.
-bool close(const Network& network, std::string_view name, Conditions& conditions) {
-  if (const auto node = network.find_node(name)) {
-    conditions.closed_relays.insert(*node);
-    return true;
-  }
-  bool found = false;
-  for (size_t at = 0; at < network.nodes().size(); ++at) {
-    const auto node = static_cast<NodeId>(at);
-    if (!network.is_relay(node) || name != "carrier:" + network.node(node).carrier) continue;
-    conditions.closed_relays.insert(node);
-    found = true;
-  }
-  for (size_t at = 0; at < network.links().size() && !found; ++at) {
-    found = name == name_of(network, static_cast<LinkId>(at));
-    if (found) conditions.closed_links.insert(static_cast<LinkId>(at));
-  }
-  return found;
 }
 
 /// The sessions to plan, and the places among them of those to report.
@@ -100,7 +82,9 @@ Totals totals_of(const Network& network, const std::vector<Finding>& findings) {
     ++totals.feasible;
     totals.recoded += finding.verdict.advice->plans.front().kind == PlanKind::kRecoded ? 1 : 0;
     totals.slowed += finding.verdict.slowed_by ? 1 : 0;
-    totals.mbps += finding.verdict.advice->reserved_mbps;
+    const Advice& advice = *finding.verdict.advice;
+    totals.mbps += advice.reserved_mbps;
+    totals.dollars_per_hour += dollars_per_hour(network, finding.session, advice);
   }
   totals.planned_per_gb = mean_of(findings, [&](const Finding& at) { return planned_per_gb(network, at.verdict); });
   totals.optimum_per_gb = mean_of(findings, [](const Finding& at) { return at.verdict.advice->optimum_per_gb; });
@@ -118,30 +102,69 @@ Change change_of(const Network& network, const std::vector<Finding>& findings) {
   return {mean_of(findings, [](const Finding& at) { return at.before_per_gb; }), mean_of(findings, after)};
 }
 
+/// Keeps the sessions that are reported, by their places among the findings.
+void keep_reported(const std::vector<size_t>& reported, std::vector<size_t>& sessions) {
+  std::erase_if(sessions, [&](size_t at) { return !std::ranges::binary_search(reported, at); });
+  for (size_t& at : sessions) at = std::ranges::lower_bound(reported, at) - reported.begin();
+}
+
+void answer_for_all(const Network& planned, const AllocationOptions& options, const Allocation& allocation,
+                    const Question& question, Study& study) {
+  study.sessions_planned = planned.sessions().size();
+  study.stripes_per_gb = allocation.stripes_per_gb;
+  study.stripes_bound_per_gb = allocation.stripes_bound_per_gb;
+  study.stripes_bound_per_month = allocation.stripes_bound_per_month;
+  study.optimum_per_gb = optimum_per_gb(allocation);
+  study.lower_bound_per_gb = lower_bound_per_gb(planned, options, allocation, question.prove);
+  study.proving_may_help =
+      !study.optimum_is_proven() && options.recoding && !question.prove && !is_quick_to_prove(planned);
+  for (size_t at = 0; at < allocation.verdicts.size(); ++at) {
+    const auto& advice = allocation.verdicts[at].advice;
+    if (advice) study.usage.add(running_plan(planned, planned.sessions()[at], *advice), advice->reserved_mbps);
+  }
+  if (question.scale) study.first_slowing = first_slowing(planned, options, allocation);
+  if (study.first_slowing) study.first_slowing->scale *= question.scale.value_or(1);
+  if (question.each) study.losses = each_loss(planned, options, allocation, *question.each);
+  if (question.suggest > 0)
+    study.suggestions = suggest(planned, options, allocation, question.candidates, question.suggest);
+}
+
 }  // namespace
 
 Result<Study> study(const Network& network, const Question& question) {
   RM_ASSIGN(const Selection selection, select(network, question));
-  const AllocationOptions as_it_is{.alone = question.alone, .recoding = question.recoding, .threads = question.threads};
+  const AllocationOptions as_it_is{.alone = question.alone,
+                                   .recoding = question.recoding,
+                                   .threads = question.threads,
+                                   .conditions = question.as_it_is};
   AllocationOptions options = as_it_is;
   for (const std::string& name : question.without) {
-    if (!close(network, name, options.conditions)) {
-      return fail("--without {}: the network has no such thing; give a node's id, a link as FROM>TO, or carrier:NAME",
-                  name);
+    if (!close_named(network, name, options.conditions)) {
+      return fail(
+          "--without {}: the network has no such thing; give a node's id, a link as FROM>TO, carrier:NAME, "
+          "region:NAME or tag:NAME",
+          name);
     }
   }
   std::vector<Session> sessions = selection.planned;
+  for (Session& session : sessions) session.mbps *= question.scale.value_or(1);
   for (const size_t at : selection.reported) {
     sessions[at].z = question.z.value_or(sessions[at].z);
     sessions[at].unit = question.unit.value_or(sessions[at].unit);
   }
 
-  Allocation allocation = allocate(Network(network.nodes(), network.links(), sessions), options);
-  Study study{.sessions_planned = sessions.size(),
-              .stripes_per_gb = allocation.stripes_per_gb,
-              .stripes_bound_per_gb = allocation.stripes_bound_per_gb};
-  for (const size_t at : selection.reported)
-    study.findings.push_back({sessions[at], std::move(allocation.verdicts[at])});
+  const Network planned(network.nodes(), network.links(), sessions, network.contracts());
+  Allocation allocation = allocate(planned, options);
+  Study study{Usage(network)};
+  answer_for_all(planned, options, allocation, question, study);
+  for (Loss& loss : study.losses) {
+    for (std::vector<size_t>* listed : {&loss.stalled, &loss.infeasible, &loss.slowed})
+      keep_reported(selection.reported, *listed);
+  }
+  for (const size_t at : selection.reported) {
+    std::vector<NodeId> draining = draining_in_use(options.conditions, allocation.verdicts[at]);
+    study.findings.push_back({sessions[at], std::move(allocation.verdicts[at]), {}, std::move(draining)});
+  }
   const PricedGraph graph(network, options.conditions);
   parallel_for(study.findings.size(), question.threads, [&](size_t at) {
     add_comparisons(graph, study.findings.size() <= Study::kFewSessions, study.findings[at]);
@@ -149,9 +172,13 @@ Result<Study> study(const Network& network, const Question& question) {
   study.totals = totals_of(network, study.findings);
 
   if (question.z || question.unit || !question.without.empty()) {
-    const Allocation before = allocate(Network(network.nodes(), network.links(), selection.planned), as_it_is);
+    const Allocation before =
+        allocate(Network(network.nodes(), network.links(), selection.planned, network.contracts()), as_it_is);
     for (size_t at = 0; at < study.findings.size(); ++at) {
-      study.findings[at].before_per_gb = planned_per_gb(network, before.verdicts[selection.reported[at]]);
+      Finding& finding = study.findings[at];
+      const Verdict& was = before.verdicts[selection.reported[at]];
+      finding.before_per_gb = planned_per_gb(network, was);
+      finding.stalls = was.advice && stalls(network, finding.session, was.advice->plans.front(), options.conditions);
     }
     study.change = change_of(network, study.findings);
   }

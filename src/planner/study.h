@@ -3,6 +3,9 @@
 #include "base/result.h"
 #include "planner/allocation.h"
 #include "planner/baselines.h"
+#include "planner/losses.h"
+#include "planner/suggest.h"
+#include "planner/usage.h"
 
 namespace relaymesh::planner {
 
@@ -14,10 +17,20 @@ struct Question {
   /// What if the selected sessions had these instead?
   std::optional<uint32_t> z;
   std::optional<network::FailureUnit> unit;
-  /// What if these were lost? Each is a node, a link `a>b` or `carrier:NAME`.
+  /// What if these were lost? See `close_named`.
   std::vector<std::string> without;
+  /// What if every declared rate were this many times as high?
+  std::optional<double> scale;
+  std::optional<LossKind> each;
+  /// How many of the candidates to suggest. They outlive the study.
+  size_t suggest = 0;
+  std::span<const network::Candidate> candidates;
+  /// What the network's folder says of its relays.
+  Conditions as_it_is;
   bool alone = false;
   bool recoding = true;
+  /// See `lower_bound_per_gb`.
+  bool prove = false;
   size_t threads = 0;
 };
 
@@ -26,11 +39,14 @@ struct Finding {
   network::Session session;
   Verdict verdict;
   Baselines baselines;
+  std::vector<NodeId> draining_in_use;
   /// Its stripes alone, with z counted each way. Worked out if it counts carriers, or few sessions are selected.
   std::optional<double> by_relay_per_gb;
   std::optional<double> by_carrier_per_gb;
   /// In a what-if, the cost as things stand, unless the session is refused even so.
   std::optional<double> before_per_gb;
+  /// Whether the loss in question stops its present plan.
+  bool stalls = false;
 };
 
 /// Costs are for the plans of full-size generations, and weighted by reserved rate.
@@ -41,6 +57,7 @@ struct Totals {
   double mbps = 0;
   double planned_per_gb = 0;
   double optimum_per_gb = 0;
+  double dollars_per_hour = 0;  ///< While nothing fails.
   Baselines baselines;
 };
 
@@ -54,16 +71,29 @@ struct Study {
   /// Up to this many sessions are described in full.
   static constexpr size_t kFewSessions = 20;
 
+  Usage usage;  ///< Of every session that was planned.
   std::vector<Finding> findings;
   Totals totals;
   /// For every session that was planned, selected or not. See Allocation.
   size_t sessions_planned = 0;
   double stripes_per_gb = 0;
   double stripes_bound_per_gb = 0;
-  /// Only in a what-if.
+  double optimum_per_gb = 0;
+  /// No plans of the kinds that were asked for carry the reserved rates for less.
+  double lower_bound_per_gb = 0;
+  bool proving_may_help = false;
+  double stripes_bound_per_month = 0;
+  /// These are there if they were asked for. A loss lists sessions by their places among the findings.
+  std::optional<FirstSlowing> first_slowing;
+  std::vector<Loss> losses;
+  std::optional<Suggestions> suggestions;
   std::optional<Change> change;
+
+  /// Whether the optimum is proven to be within 1% of the least that is possible.
+  [[nodiscard]] bool optimum_is_proven() const { return optimum_per_gb <= 1.01 * lower_bound_per_gb; }
 };
 
+/// The network outlives the study.
 Result<Study> study(const network::Network& network, const Question& question);
 
 }  // namespace relaymesh::planner

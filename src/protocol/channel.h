@@ -26,10 +26,13 @@ class SendChannel {
   /// disk, so that generations are cut evenly. Nothing is sent while the session is infeasible.
   virtual void write(Buffer bytes, uint64_t following) = 0;
   /// Asks until the receiver answers, even while the session is infeasible. The receiver may hear a question
-  /// more than once, and questions in any order. Keep 16 or fewer open.
-  virtual void ask(Bytes question, std::function<void(ByteView answer)> answered) = 0;
+  /// more than once, and questions in any order. Keep 16 or fewer open. This bank's ledger counts no more of an answer
+  /// than `answer_bytes`, the most that an honest one takes.
+  virtual void ask(Bytes question, size_t answer_bytes, std::function<void(ByteView answer)> answered) = 0;
   /// While true, the sender polls in case a status was lost. Otherwise it stays silent.
   virtual void await_status(bool waiting) = 0;
+  /// The stream cannot go on. `on_close` follows, and a new channel after a back-off. The session reports the cause.
+  virtual void abort(std::string_view cause) = 0;
 };
 
 /// The sending side of one session, above the transport.
@@ -54,6 +57,8 @@ class ReceiveChannel {
   virtual void consumed(size_t bytes) = 0;
   /// Replaces the status that acknowledgements carry, and sends one. If not `urgent`, it may wait some seconds.
   virtual void set_status(Bytes status, bool urgent) = 0;
+  /// No more data or questions come. The sender is told the cause, and aborts too. `on_close` follows once it has.
+  virtual void abort(std::string_view cause) = 0;
 };
 
 /// The receiving side of one session, above the transport.

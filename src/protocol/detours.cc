@@ -1,12 +1,13 @@
 #include "protocol/detours.h"
 
-#include "network/signed_map.h"
 #include "wire/limits.h"
 
 namespace relaymesh::protocol {
 namespace {
 
 constexpr Duration kTurn = 35ms;
+/// A member starts sessions when another has failed, and their batches wait meanwhile.
+constexpr Duration kMembersTurn = 2ms;
 constexpr size_t kMostDetours = 12;
 constexpr Duration kRedrawAfter = 200ms;
 
@@ -18,10 +19,10 @@ double dearest_price(const network::Network& network) {
 
 }  // namespace
 
-std::vector<planner::Route> Detours::to(NodeId peer) {
+std::vector<planner::Route> Detours::to(NodeId peer, const network::Policy& policy) {
   if (map_ != keyring_.map() || runtime_.now() - drawn_ > kRedrawAfter) {
     const network::Network& network = keyring_.network();
-    planner::Conditions conditions{network::closed_relays(*keyring_.map())};
+    planner::Conditions conditions = planner::conditions_of(*keyring_.map());
     const double price = dearest_price(network);
     for (size_t node = 0; node < network.nodes().size(); ++node) {
       const auto id = static_cast<NodeId>(node);
@@ -31,19 +32,23 @@ std::vector<planner::Route> Detours::to(NodeId peer) {
     map_ = keyring_.map();
     drawn_ = runtime_.now();
   }
-  return control_routes(*graph_, {keyring_.self(), peer, kMostDetours, network::FailureUnit::kRelay, true});
+  return control_routes(*graph_, policy, {keyring_.self(), peer, kMostDetours, network::FailureUnit::kRelay, true});
 }
 
-Duration turn_of(const network::Network& network, NodeId self, NodeId peer, NodeId network::Session::*own_end) {
+Duration turn_of(const Context& context, NodeId peer, NodeId network::Session::*own_end) {
+  const network::Network& network = context.network();
+  const NodeId self = context.self();
   const network::Session& own =
       *(own_end == &network::Session::from ? network.find_session(self, peer) : network.find_session(peer, self));
-  return kTurn * std::ranges::count_if(network.sessions(), [&](const network::Session& other) {
+  return (context.member == 0 ? kTurn : kMembersTurn) *
+         std::ranges::count_if(network.sessions(), [&](const network::Session& other) {
            return other.*own_end == self && std::pair(other.mbps, &own) > std::pair(own.mbps, &other);
          });
 }
 
-std::vector<planner::Route> control_routes(const planner::PricedGraph& graph, const planner::RouteQuery& query) {
-  auto routes = planner::disjoint_routes(graph, query);
+std::vector<planner::Route> control_routes(const planner::PricedGraph& graph, const network::Policy& policy,
+                                           const planner::RouteQuery& query) {
+  auto routes = planner::disjoint_routes(*planner::SessionGraph(graph, policy), query);
   std::erase_if(routes, [](const planner::Route& route) { return route.size() > wire::kMaxRouteNodes; });
   return routes;
 }

@@ -2,7 +2,7 @@
 
 #include "base/runtime.h"
 #include "planner/routes.h"
-#include "protocol/hop/keyring.h"
+#include "protocol/hop/context.h"
 
 namespace relaymesh::protocol {
 
@@ -13,7 +13,7 @@ class Detours {
 
   /// Every disjoint route to the bank, up to a limit. They are drawn afresh a few times a second, so no fixed set
   /// of failures blocks every try while a working route remains.
-  std::vector<planner::Route> to(NodeId peer);
+  std::vector<planner::Route> to(NodeId peer, const network::Policy& policy);
 
  private:
   Runtime& runtime_;
@@ -25,10 +25,11 @@ class Detours {
 
 /// How long after its start a gateway first speaks to this peer. Sessions take turns, the busiest first, so that a
 /// whole mesh can start at once. `own_end` is the end of the session that the gateway is.
-Duration turn_of(const network::Network& network, NodeId self, NodeId peer, NodeId network::Session::*own_end);
+Duration turn_of(const Context& context, NodeId peer, NodeId network::Session::*own_end);
 
-/// Up to this many disjoint routes that are short enough for an envelope.
-std::vector<planner::Route> control_routes(const planner::PricedGraph& graph, const planner::RouteQuery& query);
+/// Up to this many disjoint routes that obey the policy and are short enough for an envelope.
+std::vector<planner::Route> control_routes(const planner::PricedGraph& graph, const network::Policy& policy,
+                                           const planner::RouteQuery& query);
 
 /// The same conditions, with each closure turned into a surcharge that only a lack of other routes outweighs.
 planner::Conditions soften(const network::Network& network, planner::Conditions conditions);

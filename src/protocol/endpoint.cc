@@ -1,8 +1,7 @@
 #include "protocol/endpoint.h"
 
 #include "base/overloaded.h"
-#include "protocol/blame/prober.h"
-#include "protocol/pulse.h"
+#include "protocol/blame/tester.h"
 #include "protocol/receiving/receiver.h"
 #include "protocol/sending/refiner.h"
 
@@ -11,17 +10,23 @@ namespace {
 
 /// An idle session's state may lag this far. Its plans never do, since it reviews them before it sends.
 constexpr Duration kIdleReviewDelay = 150ms;
+/// How soon the tester hears what a review found that had to wait for its turn.
+constexpr Duration kLateReviewDelay = 30ms;
 
 /// Idle sessions take turns, so an idle gateway costs the same however many peers it has.
 constexpr Duration kIdleCheckGap = 500ms;
 /// A link that has not come up by then is down.
 constexpr Duration kFirstConnectTime = 1s;
 
+using Haste = PlanningTurns::Haste;
+
 class EndpointCore final : public Endpoint, private Site {
  public:
   EndpointCore(Runtime& runtime, wire::Links& links, EndpointOwner& owner, Keyring keyring, EndpointOptions options)
       : exchange_(runtime, links, std::move(keyring), this),
         context_(exchange_.context),
+        turns_(runtime),
+        start_timer_(runtime, [this] { start_senders(); }),
         review_timer_(runtime, [this] { review(true); }),
         idle_review_timer_(runtime, [this] { review(false); }),
         attach_timer_(runtime, [this] { attach(); }),
@@ -32,13 +37,17 @@ class EndpointCore final : public Endpoint, private Site {
         detours_(runtime, context_.keyring),
         meter_(context_.keyring, health_),
         uplinks_(exchange_, meter_, std::bind_front(&EndpointCore::on_uplink_silent, this)),
-        auditor_(exchange_, health_, meter_, std::bind_front(&Prober::watch, &prober_)),
-        prober_(exchange_, outlook_, auditor_, meter_),
-        services_{exchange_, health_,  outlook_, detours_, meter_,
-                  uplinks_,  auditor_, owner,    options,  static_cast<wire::Incarnation>(runtime.random().next())},
+        auditor_(exchange_, health_, meter_, std::bind_front(&EndpointCore::on_failure, this)),
+        tester_(exchange_, outlook_, auditor_, meter_, turns_),
+        services_{exchange_, health_, outlook_, detours_, meter_, uplinks_, auditor_, owner, options},
         refiner_(runtime, outlook_, senders_) {
-    if (options.refining && options.recoding) services_.on_traffic = [this] { refiner_.wake(); };
-    follow_map();
+    if (options.refining && options.recoding) {
+      services_.on_traffic = [this] { refiner_.wake(); };
+      services_.mend = std::bind_front(&Refiner::mend, &refiner_);
+    }
+    exchange_.claim({options.member});
+    match_sessions();
+    connect_timer_.set_after(kFirstConnectTime);
   }
 
   void set_map(network::MapPtr map, network::Credentials credentials) override {
@@ -47,29 +56,47 @@ class EndpointCore final : public Endpoint, private Site {
     exchange_.set_keyring({std::move(map), std::move(credentials)});
     health_.on_new_map();
     outlook_.on_new_map();
-    if (!displaced_) follow_map();
+    if (!displaced_) follow_map(old->network);
+    connect_timer_.set_after(kFirstConnectTime);
+  }
+
+  void set_peers(std::map<NodeId, uint64_t> terms) override {
+    RM_CHECK(context_.member != 0);
+    if (terms == terms_ || displaced_) return;
+    terms_ = std::move(terms);
+    exchange_.claim({context_.member, terms_});
+    match_sessions();
   }
 
   Status advise(const planner::Advice& advice) override {
-    Sender* sender = advice.from == context_.self() ? find(senders_, advice.to) : nullptr;
-    if (sender == nullptr) return fail("it is for a session that this gateway does not send");
-    return sender->advise(advice);
+    Sender* sender = find(senders_, advice.to);
+    if (advice.from != context_.self() || context_.network().find_session(advice.from, advice.to) == nullptr)
+      return fail("it is for a session that this gateway does not send");
+    if (sender != nullptr) RM_TRY(sender->advise(advice));
+    if (context_.member != 0 || sender == nullptr) kept_advice_[advice.to] = advice;
+    return {};
+  }
+
+  void start_now(NodeId to) override {
+    if (unstarted_.contains(to)) turns_.run([&] { start_sender(to); });
   }
 
   [[nodiscard]] SessionState state(NodeId to) const override {
     const Sender* sender = find(senders_, to);
-    if (sender == nullptr) return SessionState::kInfeasible;
+    if (sender == nullptr) return state_without_sender(to);
     // The failures may have ended during the pause. Batches are still held back.
-    const bool is_old_news = sender->book().falls_short() && pulse_.just_resumed();
+    const bool is_old_news = sender->book().falls_short() && health_.just_resumed();
     return sender->state() == SessionState::kInfeasible && is_old_news ? SessionState::kDegraded : sender->state();
   }
   [[nodiscard]] SessionReport session(NodeId to) const override {
     const Sender* sender = find(senders_, to);
-    return sender != nullptr ? sender->report() : SessionReport{to, SessionState::kInfeasible};
+    return sender != nullptr ? sender->report()
+                             : SessionReport{.to = to, .state = state_without_sender(to), .held_by = Hold::kPeer};
   }
   [[nodiscard]] std::vector<SessionReport> sessions() const override {
     std::vector<SessionReport> reports;
     for (const auto& [peer, sender] : senders_) reports.push_back(sender->report());
+    for (const NodeId peer : unstarted_) reports.push_back(session(peer));
     return reports;
   }
   [[nodiscard]] std::vector<InboundReport> inbound() const override {
@@ -79,12 +106,13 @@ class EndpointCore final : public Endpoint, private Site {
   }
   [[nodiscard]] HealthReport health() const override { return health_.report(); }
   [[nodiscard]] NodeCounters counters() const override { return exchange_.counters(); }
+  void observe(SymbolsObserver observer) override { context_.observer = std::move(observer); }
   std::vector<LinkUsage> take_usage() override { return meter_.take_usage(); }
 
   void on_link_up(NodeId neighbour) override {
     exchange_.on_link_up(neighbour);
     witnesses_.erase(neighbour);
-    prober_.hurry({context_.self(), neighbour});
+    tester_.hurry({context_.self(), neighbour});
     for (const auto& [peer, sender] : senders_) sender->caller().hurry();
     for (const auto& [peer, receiver] : receivers_) receiver->on_link_up();
     uplinks_.on_heard(neighbour);
@@ -97,6 +125,8 @@ class EndpointCore final : public Endpoint, private Site {
     on_uplinks_changed();
     if (loss == wire::LinkLoss::kSuperseded) hear_displaced(neighbour);
   }
+
+  void on_link_silent(NodeId neighbour, bool silent) override { exchange_.on_link_silent(neighbour, silent); }
 
   void on_frame(NodeId neighbour, Buffer frame) override {
     if (attach_timer_.armed()) attach();
@@ -112,25 +142,76 @@ class EndpointCore final : public Endpoint, private Site {
     return found == sessions.end() ? nullptr : found->second.get();
   }
 
-  void follow_map() {
-    const network::Network& network = context_.network();
-    end_sessions([&](NodeId from, NodeId to) { return network.find_session(from, to) == nullptr; });
-    double declared_mbps = 0;
-    for (const network::Session& session : network.sessions()) {
-      if (session.from != context_.self()) continue;
-      declared_mbps += session.mbps;
-      std::unique_ptr<Sender>& sender = senders_[session.to];
-      if (sender) {
-        sender->on_new_map(session);
-      } else {
-        sender = std::make_unique<Sender>(services_, session);
+  [[nodiscard]] bool serves(NodeId from, NodeId to) const {
+    const NodeId peer = from == context_.self() ? to : from;
+    return context_.network().find_session(from, to) != nullptr && (context_.member == 0 || terms_.contains(peer));
+  }
+
+  [[nodiscard]] SessionState state_without_sender(NodeId to) const {
+    return unstarted_.contains(to) ? SessionState::kPeerDown : SessionState::kInfeasible;
+  }
+
+  void follow_map(const network::Network& before) {
+    end_sessions([&](NodeId from, NodeId to) { return !serves(from, to); });
+    std::vector<NodeId> peers;
+    for (const auto& [peer, sender] : senders_) peers.push_back(peer);
+    std::stable_partition(peers.begin(), peers.end(), [this](NodeId peer) { return senders_.at(peer)->is_busy(); });
+    // Reading such a map has been a turn's work already.
+    const bool is_large = peers.size() * 2 * context_.network().nodes().size() > PlanningTurns::kMostSteps / 2;
+    for (const NodeId peer : peers) {
+      const network::Session& session = *context_.network().find_session(context_.self(), peer);
+      if (!is_large && turns_.is_free(Haste::kIdle)) {
+        turns_.run([&] { senders_.at(peer)->on_new_map(session); });
+      } else if (!senders_.at(peer)->carry_over(session, before)) {
+        to_start_again_.insert(peer);
       }
     }
-    services_.admission.set_declared_mbps(declared_mbps);
+    if (is_large) turns_.rest();
+    end_sessions([&](NodeId, NodeId to) { return to_start_again_.contains(to); });
     for (const auto& [peer, receiver] : receivers_) receiver->on_new_map();
+    match_sessions();
+  }
+
+  /// Ends the sessions that are not this gateway's, and starts those that are.
+  void match_sessions() {
+    end_sessions([&](NodeId from, NodeId to) { return !serves(from, to); });
+    if (context_.member != 0)
+      std::erase_if(services_.incarnations, [&](auto& entry) { return !terms_.contains(entry.first); });
+    double declared_mbps = 0;
+    size_t inbound = 0;
+    unstarted_.clear();
+    for (const network::Session& session : context_.network().sessions()) {
+      const bool sends = session.from == context_.self();
+      if ((!sends && session.to != context_.self()) || !serves(session.from, session.to)) continue;
+      const NodeId peer = sends ? session.to : session.from;
+      services_.incarnations.try_emplace(peer, static_cast<wire::Incarnation>(context_.runtime.random().next()));
+      inbound += sends ? 0 : 1;
+      declared_mbps += sends ? session.mbps : 0;
+      if (sends && !senders_.contains(peer)) unstarted_.insert(peer);
+    }
+    credit_.set_senders(inbound);
+    services_.admission.set_declared_mbps(declared_mbps);
+    start_senders();
     attach_timer_.set_after(0ms);
-    connect_timer_.set_after(kFirstConnectTime);
     idle_check_timer_.set_within(kIdleCheckGap);
+  }
+
+  /// The busiest first.
+  void start_senders() {
+    const auto rate = [this](NodeId peer) { return context_.network().find_session(context_.self(), peer)->mbps; };
+    while (!unstarted_.empty() && !start_timer_.armed())
+      turns_.run_or_wait(start_timer_, Haste::kIdle, [&] { start_sender(std::ranges::max(unstarted_, {}, rate)); });
+  }
+
+  void start_sender(NodeId peer) {
+    unstarted_.erase(peer);
+    const network::Session& session = *context_.network().find_session(context_.self(), peer);
+    Sender& sender = *(senders_[peer] = std::make_unique<Sender>(services_, turns_, session));
+    // If it no longer passes, it changes nothing.
+    if (kept_advice_.contains(peer)) std::ignore = sender.advise(kept_advice_.at(peer));
+    if (context_.member == 0) kept_advice_.erase(peer);
+    if (to_start_again_.erase(peer) > 0) sender.caller().poll();
+    attach_timer_.set_within(0ms);
   }
 
   void end_sessions(const std::function<bool(NodeId from, NodeId to)>& ends) {
@@ -151,22 +232,29 @@ class EndpointCore final : public Endpoint, private Site {
     attach_timer_.cancel();
     for (const auto& [peer, sender] : senders_) sender->attach();
     for (const network::Session& session : context_.network().sessions()) {
-      if (session.to != context_.self() || receivers_.contains(session.from) || displaced_) continue;
+      if (session.to != context_.self() || receivers_.contains(session.from) || !serves(session.from, session.to) ||
+          displaced_)
+        continue;
       receivers_[session.from] =
-          std::make_unique<Receiver>(exchange_, detours_, uplinks_, decoded_, session.from, services_.incarnation,
-                                     services_.owner.sink_for(session.from));
+          std::make_unique<Receiver>(exchange_, detours_, turns_, uplinks_, credit_, session.from,
+                                     services_.incarnations.at(session.from), services_.owner.sink_for(session.from));
     }
     review(false);
+  }
+
+  void on_failure(LinkEnds link, NodeId peer) {
+    tester_.on_failure(link, peer);
+    if (Sender* sender = find(senders_, peer); sender != nullptr && health_.is_new_outage(link)) sender->survey();
   }
 
   void note_missing_link(NodeId neighbour, LinkFault fault = LinkFault::kDown) {
     const LinkEnds link{context_.self(), neighbour};
     if (!senders_.empty() && health_.fail(link, fault, context_.now()))
-      prober_.watch(link, fault, senders_.begin()->first);
+      tester_.on_failure(link, senders_.begin()->first);
   }
 
   void on_uplink_silent(NodeId relay, bool is_silent) {
-    is_silent ? note_missing_link(relay, LinkFault::kSilent) : prober_.hurry({context_.self(), relay});
+    is_silent ? note_missing_link(relay, LinkFault::kSilent) : tester_.hurry({context_.self(), relay});
     on_uplinks_changed();
   }
 
@@ -181,13 +269,15 @@ class EndpointCore final : public Endpoint, private Site {
   }
 
   void check_an_idle_session() {
-    for (size_t tries = 0; tries < senders_.size() && !health_.is_lagging(); ++tries) {
+    for (size_t tries = 0; tries < senders_.size(); ++tries) {
       const auto after = senders_.upper_bound(checked_);
       const auto& [peer, sender] = after != senders_.end() ? *after : *senders_.begin();
       checked_ = peer;
-      if (sender->check_while_idle()) break;
+      bool has_checked = false;
+      if (turns_.is_free(Haste::kIdle)) turns_.run([&, &sender = sender] { has_checked = sender->check_while_idle(); });
+      if (has_checked) break;
     }
-    if (!senders_.empty()) idle_check_timer_.set_after(kIdleCheckGap);
+    if (!senders_.empty() || !unstarted_.empty()) idle_check_timer_.set_after(kIdleCheckGap);
   }
 
   void on_health_changed() {
@@ -201,36 +291,55 @@ class EndpointCore final : public Endpoint, private Site {
       outlook_.refresh();
       idle_review_timer_.set_within(kIdleReviewDelay);
     }
-    bool urgent = false;
-    bool refusing = false;
+    std::map<LinkEnds, NodeId> wanted;
+    bool is_urgent = false;
     for (const auto& [peer, sender] : senders_) {
       if (!only_busy || sender->is_busy()) sender->review(only_busy ? learned_ : context_.now());
-      if (!sender->book().falls_short()) continue;
-      urgent = true;
-      refusing = refusing || sender->book().state() == SessionState::kInfeasible;
+      if (sender->awaits_its_turn()) idle_review_timer_.set_within(kLateReviewDelay);
+      for (const LinkId id : sender->standing().to_restore.closed_links)
+        wanted.try_emplace({context_.network().link(id).from, context_.network().link(id).to}, peer);
+      is_urgent = is_urgent || sender->standing().exceeded_since;
     }
-    prober_.set_urgent(urgent);
-    health_.set_refusing(refusing);
-    pulse_.set_running(refusing);
+    tester_.set_wanted(std::move(wanted), is_urgent);
   }
 
-  /// One bank or a few bad relays must not be able to stop a gateway, so it takes more witnesses than that.
+  /// Each witness has shown proof of a second process. It takes several, or one of them could have both processes stop.
   void hear_displaced(NodeId witness) {
     witnesses_.insert(witness);
     const std::vector<NodeId> neighbours = context_.network().neighbours(context_.self());
     const bool all_agree = std::ranges::includes(witnesses_, neighbours);
     if (displaced_ || (witnesses_.size() <= health_.most_bad() && !all_agree)) return;
     displaced_ = true;
+    unstarted_.clear();
     end_sessions([](NodeId, NodeId) { return true; });
     services_.owner.on_displaced();
   }
 
   void on_displaced_by(NodeId peer, const wire::Displaced& displaced) {
-    if (displaced.retired != services_.incarnation) return;
+    const auto own = services_.incarnations.find(peer);
+    if (own == services_.incarnations.end() || displaced.retired != own->second ||
+        !is_proven(context_.keyring, displaced))
+      return;
+    // Another member has served the peer meanwhile. The group decides between them, by their terms.
+    if (context_.member != 0) {
+      end_sessions([&](NodeId from, NodeId to) { return from == peer || to == peer; });
+      services_.incarnations.erase(own);
+      return match_sessions();
+    }
     if (Sender* sender = find(senders_, peer); sender != nullptr && sender->caller().epoch() != nullptr)
       sender->caller().restart();
     if (Receiver* receiver = find(receivers_, peer)) receiver->close();
     hear_displaced(peer);
+  }
+
+  void on_news(const News& news) override {
+    using enum News::Kind;
+    if (news.kind == kDraining || news.kind == kServing)
+      return health_.on_draining(news.reporter, news.kind == kDraining);
+    health_.on_report(news.reporter, news.neighbour, news.kind == kDown);
+    if (news.kind == kDown) return;
+    tester_.hurry({news.reporter, news.neighbour});
+    tester_.hurry({news.neighbour, news.reporter});
   }
 
   void on_message(const wire::Envelope& envelope) override {
@@ -241,7 +350,7 @@ class EndpointCore final : public Endpoint, private Site {
     const auto to_sender = [&](auto handler, const auto& said) {
       Sender* sender = find(senders_, peer);
       if (sender == nullptr) return context_.tally.drop(Drop::kUnasked);
-      meter_.count_envelope(peer, envelope);
+      sender->caller().account_for(envelope);
       std::invoke(handler, sender->caller(), said, back);
     };
     const auto to_receiver = [&](auto handler, const auto& said) {
@@ -250,6 +359,8 @@ class EndpointCore final : public Endpoint, private Site {
       std::invoke(handler, receiver, said, back);
     };
     std::visit(Overloaded{
+                   [](const wire::Unknown&) {},
+                   [&](const wire::Confirm& confirm) { to_receiver(&Receiver::on_confirm, confirm); },
                    [&](const wire::Hello& hello) { to_receiver(&Receiver::on_hello, hello); },
                    [&](const wire::Welcome& welcome) { to_sender(&Caller::on_welcome, welcome); },
                    [&](const wire::Wake& wake) { to_sender(&Caller::on_wake, wake); },
@@ -262,28 +373,35 @@ class EndpointCore final : public Endpoint, private Site {
                *message);
   }
 
+  void on_news_traffic(const wire::Envelope& envelope) override { meter_.count_envelope(context_.self(), envelope); }
+
   void on_decodable(const PlanFacts& plan, uint64_t generation, std::vector<coding::Symbols> symbols) override {
     uplinks_.on_traffic();
     if (Receiver* receiver = find(receivers_, plan.flow.from))
       receiver->on_decodable(plan, generation, std::move(symbols));
   }
+  void on_partial(const PlanFacts& plan, uint64_t generation, const std::vector<coding::Symbols>& symbols) override {
+    if (Receiver* receiver = find(receivers_, plan.flow.from)) receiver->on_partial(plan, generation, symbols);
+  }
   void on_trouble(const PlanFacts& plan, uint64_t generation, bool undecodable) override {
     if (Receiver* receiver = find(receivers_, plan.flow.from)) receiver->on_trouble(plan, generation, undecodable);
   }
   void on_congestion(const PlanFacts& plan) override {
-    if (Receiver* receiver = find(receivers_, plan.flow.from)) receiver->on_congestion();
+    if (Receiver* receiver = find(receivers_, plan.flow.from)) receiver->on_congestion(plan);
   }
-  void on_straggler(const PlanFacts& plan, Duration behind) override {
-    if (Receiver* receiver = find(receivers_, plan.flow.from)) receiver->on_straggler(behind);
+  void on_filling(const PlanFacts& plan) override {
+    if (Receiver* receiver = find(receivers_, plan.flow.from)) receiver->on_filling(plan);
   }
   void on_top_up(const PlanFacts& plan) override {
-    if (Receiver* receiver = find(receivers_, plan.flow.from)) receiver->on_top_up();
+    if (Receiver* receiver = find(receivers_, plan.flow.from)) receiver->on_top_up(plan);
   }
 
   Exchange exchange_;
   Context& context_;
   Instant learned_;
 
+  PlanningTurns turns_;
+  Timer start_timer_;
   Timer review_timer_;
   Timer idle_review_timer_;
   Timer attach_timer_;
@@ -296,14 +414,19 @@ class EndpointCore final : public Endpoint, private Site {
   Meter meter_;
   Uplinks uplinks_;
   Auditor auditor_;
-  Prober prober_;
+  Tester tester_;
   Services services_;
   Senders senders_;
-  SharedBudget decoded_{160 << 20, kMaxGenerationBytes};  ///< And not yet stored.
+  /// Peers whose senders wait for their turn to plan.
+  std::set<NodeId> unstarted_;
+  /// Those of them whose plans a new map has broken.
+  std::set<NodeId> to_start_again_;
+  CreditPool credit_;
   std::map<NodeId, std::unique_ptr<Receiver>> receivers_;
   Refiner refiner_;
   std::set<NodeId> witnesses_;
-  Pulse pulse_{context_.runtime};
+  std::map<NodeId, uint64_t> terms_;
+  std::map<NodeId, planner::Advice> kept_advice_;
   bool displaced_ = false;
 };
 

@@ -14,14 +14,18 @@ struct EndpointOptions {
   bool replanning = true;
   /// Whether to run the recoding LP here, for a busy session that has no usable advice.
   bool refining = true;
+  /// The share of the bill that may go on dearer links, for bursts that would wait long for full ones.
+  double spill_share = 0.02;
+  /// Not zero for one of a bank's several gateways, which serves no peer until `set_peers`.
+  wire::Member member = 0;
 };
 
-/// The layer above a gateway's transport. Sources and sinks outlive the endpoint.
+/// The layer above a gateway's transport. A source or sink outlives its session.
 class EndpointOwner {
  public:
   virtual ~EndpointOwner() = default;
 
-  /// Asked once for each session in the map, when it first appears, and never inside `create`.
+  /// Asked each time that a session starts, and never inside `create` or `set_peers`.
   virtual StreamSource& source_for(NodeId to) = 0;
   virtual StreamSink& sink_for(NodeId from) = 0;
 
@@ -40,17 +44,24 @@ class Endpoint : public wire::LinkListener {
                                           EndpointOptions options = {});
 
   virtual void set_map(network::MapPtr map, network::Credentials credentials) = 0;
+  /// For a member: the peers that it serves from now on, each with its term. Sessions with any others are closed before
+  /// this returns. The rest are not disturbed, whatever their terms.
+  virtual void set_peers(std::map<NodeId, uint64_t> terms) = 0;
   /// Takes advice from anyone, for one of this gateway's sessions. If any plan in it fails certification, says
-  /// why and changes nothing.
+  /// why and changes nothing. A member keeps advice for a peer that it may serve later.
   virtual Status advise(const planner::Advice& advice) = 0;
 
-  /// For a session in the map. Known from `create` on.
+  /// On a large map sessions are planned in turn, and are `kPeerDown` until then. This one is wanted now.
+  virtual void start_now(NodeId /*to*/) {}
+
+  /// For a session in the map.
   [[nodiscard]] virtual SessionState state(NodeId to) const = 0;
   [[nodiscard]] virtual SessionReport session(NodeId to) const = 0;
   [[nodiscard]] virtual std::vector<SessionReport> sessions() const = 0;
   [[nodiscard]] virtual std::vector<InboundReport> inbound() const = 0;
   [[nodiscard]] virtual HealthReport health() const = 0;
   [[nodiscard]] virtual NodeCounters counters() const = 0;
+  virtual void observe(SymbolsObserver observer) = 0;
   /// The usage since the last call.
   virtual std::vector<LinkUsage> take_usage() = 0;
 };

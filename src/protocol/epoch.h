@@ -1,6 +1,6 @@
 #pragma once
 
-#include "crypto/aead.h"
+#include "crypto/salted_aead.h"
 #include "protocol/hop/keyring.h"
 #include "wire/messages.h"
 
@@ -22,26 +22,32 @@ class Epoch {
   [[nodiscard]] uint32_t id() const { return id_; }
   [[nodiscard]] const Peer& peer() const { return peer_; }
 
-  wire::Sealed seal(const wire::Note& note);
+  wire::Sealed seal(const wire::Note& note, Random& random);
   [[nodiscard]] std::optional<wire::Note> open(const wire::Sealed& sealed) const;
 
   [[nodiscard]] crypto::ShortMac tag_for(const std::array<uint8_t, 16>& plan_nonce) const;
   /// Seals that plan's generations, with the generation's number as the nonce.
-  [[nodiscard]] crypto::Aead cipher_for(const crypto::Digest& plan_hash) const;
+  [[nodiscard]] crypto::SaltedAead cipher_for(const crypto::Digest& plan_hash) const;
 
  private:
   crypto::Key secret_;
   bool is_receiver_;
   Peer peer_;
   uint32_t id_;
-  crypto::Aead notes_;
+  crypto::SaltedAead notes_;
   uint64_t sealed_ = 0;
+};
+
+/// Who one end of a handshake is, and whom it last spoke with.
+struct Party {
+  wire::Incarnation self{};
+  wire::Incarnation last_peer{};
 };
 
 /// The sender's half of a handshake.
 class Offer {
  public:
-  Offer(const Keyring& keyring, NodeId receiver, wire::Incarnation incarnation, Random& random);
+  Offer(const Keyring& keyring, NodeId receiver, Party party, Random& random);
 
   [[nodiscard]] const wire::Hello& hello() const { return hello_; }
   /// Nothing unless the receiver signed it in answer to this offer.
@@ -60,19 +66,35 @@ struct HalfOpen {
   Epoch epoch;
 };
 
-std::optional<HalfOpen> answer_hello(const Keyring& keyring, NodeId sender, const wire::Hello& hello,
-                                     wire::Incarnation incarnation, Random& random);
+/// The same hello and `secret` give the same keys.
+std::optional<HalfOpen> answer_hello(const Keyring& keyring, NodeId sender, const wire::Hello& hello, Party party,
+                                     const crypto::Key& secret);
 
-/// The last few incarnations of a peer that a confirmed handshake has replaced.
+/// A gateway's word that it has taken the place of another incarnation of itself. Nothing if `replaced` is none, or
+/// is `self`. An incarnation cannot be guessed before it starts, so to that one this proves, with no clock, that a
+/// second process has its key.
+std::optional<crypto::Signature> sign_succession(const Keyring& keyring, wire::Incarnation self,
+                                                 wire::Incarnation replaced);
+bool is_proven(const Keyring& keyring, const wire::Displaced& displaced);
+
+/// A peer's present incarnation, and the last few that a confirmed handshake has replaced.
 class Retirements {
  public:
-  /// `old` has given way to `successor`.
-  void add(const Epoch& old, const Epoch& successor);
-  [[nodiscard]] bool has(wire::Incarnation incarnation) const;
-  [[nodiscard]] std::optional<wire::Incarnation> owner_of(uint32_t epoch) const;
+  void on_confirmed(const Epoch& epoch, const std::optional<crypto::Signature>& succession);
+
+  [[nodiscard]] wire::Incarnation current() const { return current_.notice.retired; }
+  /// What to tell an incarnation, or the owner of an epoch, if it is retired.
+  [[nodiscard]] std::optional<wire::Displaced> notice_for(wire::Incarnation incarnation) const;
+  [[nodiscard]] std::optional<wire::Displaced> notice_for(uint32_t epoch) const;
 
  private:
-  std::vector<std::pair<uint32_t, wire::Incarnation>> retired_;
+  struct Entry {
+    uint32_t epoch = 0;
+    wire::Displaced notice;
+  };
+
+  Entry current_;
+  std::vector<Entry> retired_;
 };
 
 }  // namespace relaymesh::protocol

@@ -15,9 +15,10 @@ class Pulse {
     if (!timer_.armed()) beat();
   }
 
-  /// Also before the timer has had its turn.
-  [[nodiscard]] bool just_resumed() const {
-    return (timer_.armed() && is_overdue()) || runtime_.now() < resumed_until_;
+  /// Since when what it knows is not from before a pause. That may be in the future, also before the timer has had its
+  /// turn.
+  [[nodiscard]] Instant awake_since() const {
+    return timer_.armed() && is_overdue() ? runtime_.now() + kTimeToCatchUp : resumed_until_;
   }
 
  private:

@@ -6,7 +6,7 @@
 
 #include "base/runtime.h"
 #include "network/map.h"
-#include "wire/link.h"
+#include "wire/frames.h"
 
 namespace relaymesh::protocol {
 
@@ -29,6 +29,9 @@ struct NodeCounters {
   uint64_t missed_deadlines = 0;
 };
 
+/// Sees each frame of symbols that a node has verified and taken, even if it came too late to be of use.
+using SymbolsObserver = std::function<void(const wire::SymbolsSummary&)>;
+
 /// The relay's core: verifies, then forwards or recodes.
 class Relay : public wire::LinkListener {
  public:
@@ -37,6 +40,10 @@ class Relay : public wire::LinkListener {
 
   virtual void set_map(network::MapPtr map, network::Credentials credentials) = 0;
   [[nodiscard]] virtual NodeCounters counters() const = 0;
+  /// Tells the gateways that it is about to stop, and goes on forwarding. Calls back once, later, when their traffic
+  /// has left it or has had a few seconds to.
+  virtual void drain(Task drained) = 0;
+  virtual void observe(SymbolsObserver observer) = 0;
 };
 
 }  // namespace relaymesh::protocol

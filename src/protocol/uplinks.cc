@@ -2,10 +2,9 @@
 
 #include <utility>
 
-#include "network/signed_map.h"
+#include "planner/conditions.h"
 #include "planner/failure_units.h"
 #include "protocol/blame/auditor.h"
-#include "protocol/detours.h"
 
 namespace relaymesh::protocol {
 namespace {
@@ -40,8 +39,7 @@ void Uplinks::on_tick() {
     if (context_.queues.connection(relay) == 0) continue;
     Uplink& uplink = uplinks_[relay];
     if (++uplink.quiet_ticks >= kTicksToAsk) ask(relay);
-    const Duration usual = 2 * latency_of(context_.network(), std::array{context_.self(), relay}) +
-                           slack_across(context_.network(), context_.self(), relay);
+    const Duration usual = time_across(exchange_, {context_.self(), relay});
     if (uplink.quiet_ticks >= kTicksToSilence + usual / kTick && !std::exchange(uplink.is_silent, true))
       changed_(relay, true);
     any_is_silent = any_is_silent || uplink.is_silent;
@@ -74,7 +72,7 @@ bool Uplinks::cut_off(const network::Session& session) const {
   }
   if (out.size() <= session.z || working > session.z) return false;
   const std::vector<NodeId> unit_of = planner::failure_unit_of(network, session.unit);
-  const std::set<NodeId> retired = network::closed_relays(*context_.keyring.map());
+  const std::set<NodeId> retired = planner::conditions_of(*context_.keyring.map()).closed_relays;
   std::set<NodeId> units;
   for (NodeId relay : out) {
     if (!retired.contains(relay)) units.insert(unit_of[index(relay)]);

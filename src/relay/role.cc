@@ -1,39 +1,56 @@
 #include "relay/role.h"
 
 #include <csignal>
+#include <utility>
 
 #include "io/log.h"
 #include "io/warm_heap.h"
 #include "node/api.h"
-#include "node/membership.h"
+#include "node/key_spreader.h"
+#include "node/reporter.h"
+#include "relay/settings.h"
 
 namespace relaymesh::relay {
 
 Status run(io::EventLoop& loop, const std::filesystem::path& settings_file, const Parts& parts) {
-  RM_ASSIGN(node::SettingsFile file, node::SettingsFile::load(settings_file));
-  const node::NodeSettings settings = node::read_node_settings(file, "127.0.0.1:7412");
-  RM_TRY(file.finish());
+  RM_ASSIGN(const node::NodeSettings settings, load_settings(settings_file));
 
   const io::WarmHeap heap(loop);
   RM_ASSIGN(const auto membership, node::Membership::open(loop, settings, network::NodeKind::kRelay));
-  RM_ASSIGN(const auto links, io::TcpLinks::listen(loop, {settings.listen, parts.wrap_stream, settings.link_threads},
-                                                   membership->map(), membership->credentials()));
+  RM_ASSIGN(const auto links,
+            io::UdpLinks::listen(loop, {settings.listen, parts.shaper, settings.link_threads, settings.udp_offload},
+                                 membership->map(), membership->credentials()));
   const auto core = parts.make_core(loop, *links, membership->map(), membership->credentials());
+  node::KeySpreader spreader(loop, *membership, *links, *core);
   membership->on_change([&] {
     core->set_map(membership->map(), membership->credentials());
     links->set_map(membership->map(), membership->credentials());
   });
 
+  const auto describe = [&](node::NodeStatus& status) { status.links = node::link_statuses(links->statistics()); };
+  node::Reporter reporter(loop, *membership, {node::Reporter::kRelayEvery, describe});
+
   const auto write_metrics = [&](io::Metrics& metrics) {
     membership->write_metrics(metrics);
     node::write_link_metrics(metrics, *membership->map(), core->counters(), links->statistics());
   };
-  RM_ASSIGN(const auto api, node::serve_api(loop, settings.api, {.write_metrics = write_metrics}));
+  node::Access access(loop, settings.api);
+  const auto check_ready = [&] { return node::check_linked(links->statistics()); };
+  RM_ASSIGN(const auto api,
+            node::ApiServer::listen(loop, access, {.write_metrics = write_metrics, .check_ready = check_ready}));
 
-  links->start(*core);
-  loop.on_signals({SIGHUP}, [&] { membership->reload(); });
+  links->start(spreader);
+  loop.on_signals({SIGHUP}, [&] {
+    membership->reload();
+    api->reload();
+  });
   if (settings.link_threads == 0) loop.gather_input_when_busy();
-  loop.stop_on_termination();
+  bool draining = false;
+  loop.on_signals({SIGINT, SIGTERM}, [&] {
+    if (std::exchange(draining, true)) return loop.stop();
+    io::log_info("relay_draining", {{"name", settings.name}});
+    core->drain([&] { loop.stop(); });
+  });
   io::log_info("relay_started",
                {{"name", settings.name}, {"api", api->address()}, {"map", membership->map()->version}});
   loop.run();

@@ -3,7 +3,7 @@
 #include <filesystem>
 
 #include "base/result.h"
-#include "io/links.h"
+#include "io/links/links.h"
 #include "protocol/relay.h"
 
 namespace relaymesh::relay {
@@ -14,10 +14,10 @@ using CoreFactory =
 /// The parts that a program which embeds a relay may wrap.
 struct Parts {
   CoreFactory make_core = protocol::Relay::create;
-  io::StreamWrapper wrap_stream;
+  io::ShaperSource shaper;
 };
 
-/// Runs a relay on the loop, from its settings file, until SIGINT or SIGTERM.
+/// Runs a relay on the loop, from its settings file, until it has drained after SIGINT or SIGTERM, or gets a second.
 Status run(io::EventLoop& loop, const std::filesystem::path& settings_file, const Parts& parts = {});
 
 }  // namespace relaymesh::relay

@@ -13,9 +13,13 @@ constexpr const char* kDraftName = "journal.new";
 constexpr const char* kMarkerName = "in-use";
 
 constexpr std::string_view kMagic = "RMJOURNL";
-constexpr uint32_t kVersion = 1;
+constexpr uint32_t kVersion = 2;
+/// Its frames are the same. It is rewritten, as every journal is, when the store is opened.
+constexpr uint32_t kOldestVersion = 1;
 constexpr size_t kFileHeaderBytes = kMagic.size() + sizeof(kVersion);
 constexpr size_t kFrameHeaderBytes = 24;
+/// Kept ready after the journal's end, so that on a full disk the bank can still collect, and so make room.
+constexpr uint64_t kReservedBytes = 1024 * 1024;
 
 /// The body of the sound frame at this offset, if there is one.
 std::optional<Buffer> frame_at(const Buffer& file, size_t offset) {
@@ -41,11 +45,11 @@ bool has_frame_after(const Buffer& file, size_t offset) {
 Result<JournalContents> parse(const Buffer& file, const std::string& path) {
   Reader reader(file.view());
   if (as_text(reader.raw(kMagic.size())) != kMagic) return fail("{} is not a journal. {}", path, kDamageAdvice);
-  if (const auto version = reader.fixed<uint32_t>(); version != kVersion) {
-    return fail("{} has format version {}, and this program reads only {}. Run the release that wrote it", path,
-                version, kVersion);
+  JournalContents contents{.version = reader.fixed<uint32_t>()};
+  if (contents.version < kOldestVersion || contents.version > kVersion) {
+    return fail("{} has format version {}, and this program reads {} to {}. Run the release that wrote it", path,
+                contents.version, kOldestVersion, kVersion);
   }
-  JournalContents contents;
   size_t offset = kFileHeaderBytes;
   while (auto body = frame_at(file, offset)) {
     offset += kFrameHeaderBytes + body->size();
@@ -54,8 +58,16 @@ Result<JournalContents> parse(const Buffer& file, const std::string& path) {
   if (contents.groups.empty() || has_frame_after(file, offset)) {
     return fail("{} is damaged at byte {}. {}", path, offset, kDamageAdvice);
   }
+  contents.sound_bytes = offset;
   contents.torn = std::ranges::any_of(file.view().subspan(offset), [](uint8_t byte) { return byte != 0; });
   return contents;
+}
+
+Result<Buffer> read_whole(File& file) {
+  RM_ASSIGN(const uint64_t size, file.size());
+  Buffer bytes = Buffer::allocate(size);
+  RM_TRY(file.read(0, bytes.writable()));
+  return bytes;
 }
 
 }  // namespace
@@ -68,19 +80,18 @@ Result<JournalContents> read_journal(Disk& disk) {
     return fail("{} is missing from a store that has been used. {}", disk.path_of(kJournalName), kDamageAdvice);
   }
   RM_ASSIGN(const FilePtr file, disk.open(kJournalName));
-  RM_ASSIGN(const uint64_t size, file->size());
-  Buffer bytes = Buffer::allocate(size);
-  RM_TRY(file->read(0, bytes.writable()));
+  RM_ASSIGN(const Buffer bytes, read_whole(*file));
   return parse(bytes, disk.path_of(kJournalName));
 }
 
-Result<Journal> Journal::create(Disk& disk, ByteView snapshot) {
+DiskResult<Journal> Journal::create(Disk& disk, ByteView snapshot) {
   RM_ASSIGN(const FilePtr file, disk.create(kDraftName));
   Writer header;
   header.raw(as_bytes(kMagic)).fixed(kVersion);
   RM_TRY(file->write(0, std::array{header.view()}));
   Journal journal(file, kFileHeaderBytes);
   RM_TRY(journal.append(snapshot));
+  journal.snapshot_bytes_ = journal.end_;
   RM_TRY(disk.rename(kDraftName, kJournalName));
   RM_TRY(disk.sync_names());
   RM_TRY(disk.create(kMarkerName));
@@ -89,15 +100,47 @@ Result<Journal> Journal::create(Disk& disk, ByteView snapshot) {
   return journal;
 }
 
-Status Journal::append(ByteView group) {
+Result<Journal> Journal::resume(Disk& disk) {
+  if (!disk.is_settled()) return fail("it may not be durable");
+  RM_TRY(disk.open(kMarkerName));
+  RM_ASSIGN(const JournalContents contents, read_journal(disk));
+  if (contents.version != kVersion || contents.torn) return fail("it must be rewritten");
+  RM_ASSIGN(const FilePtr file, disk.open(kJournalName));
+  Journal journal(file, contents.sound_bytes);
+  journal.snapshot_bytes_ = contents.groups.front().size();
+  return journal;
+}
+
+Result<Journal> Journal::reuse(Disk& disk) {
+  // A draft that did not fit holds the last of the space. There may be none.
+  (void)disk.remove(kDraftName);
+  RM_ASSIGN(const FilePtr file, disk.open(kJournalName));
+  RM_ASSIGN(const Buffer bytes, read_whole(*file));
+  RM_ASSIGN(const JournalContents contents, parse(bytes, disk.path_of(kJournalName)));
+  if (contents.version != kVersion) return fail("a journal of an older version must be rewritten");
+  // Each sector gets the bytes that it has, so a crash here harms nothing.
+  RM_TRY(file->write(0, std::array{bytes.view().first(contents.sound_bytes)}));
+  RM_TRY(file->sync());
+  RM_TRY(disk.sync_names());
+  Journal journal(file, contents.sound_bytes);
+  journal.snapshot_bytes_ = contents.groups.front().size();
+  return journal;
+}
+
+DiskStatus Journal::append(ByteView group) {
   RM_TRY(write_frame(group));
   RM_TRY(file_->sync());
   end_ += kFrameHeaderBytes + group.size();
-  // An empty frame vouches for the group until the next group takes its place.
-  return write_frame({});
+  if (reserved_end_ < end_ + kReservedBytes / 2) {
+    file_->reserve(end_, kReservedBytes);
+    reserved_end_ = end_ + kReservedBytes;
+  }
+  // An empty frame vouches for the group until the next group takes its place. The group is durable without it.
+  const DiskStatus vouched = write_frame({});
+  return vouched || vouched.error().is_shortage ? DiskStatus() : vouched;
 }
 
-Status Journal::write_frame(ByteView body) {
+DiskStatus Journal::write_frame(ByteView body) {
   Writer header;
   header.fixed<uint64_t>(body.size()).fixed(checksum(body));
   header.fixed(checksum(header.view(), end_));

@@ -12,31 +12,42 @@ inline constexpr std::string_view kDamageAdvice =
     "Move the store aside and start with an empty one: the peers refill it with every batch that has a receipt";
 
 struct JournalContents {
+  /// Of the format of the records.
+  uint32_t version = 0;
   /// The snapshot first. None in a new directory.
   std::vector<Buffer> groups;
   /// Whether a group that was being written when the power failed was left out.
   bool torn = false;
+  /// Of the file, through its last sound frame.
+  size_t sound_bytes = 0;
 };
 
-/// Refuses a journal that is damaged, of another version, or missing from a directory that has had one.
+/// Refuses a journal that is damaged, of an unknown version, or missing from a directory that has had one.
 Result<JournalContents> read_journal(Disk& disk);
 
-/// One thread at a time. After a failure it must not be used again.
+/// One thread at a time. After a failure that is not a shortage, it must not be used again.
 class Journal {
  public:
   /// Durably replaces the directory's journal. A crash leaves the old one or the new.
-  static Result<Journal> create(Disk& disk, ByteView snapshot);
+  static DiskResult<Journal> create(Disk& disk, ByteView snapshot);
+  /// Carries on with the directory's journal, which it makes durable where it lies. That needs no more space.
+  static Result<Journal> reuse(Disk& disk);
+  /// Carries on with a journal that is durable and needs no mending, and writes nothing. Otherwise it fails.
+  static Result<Journal> resume(Disk& disk);
 
   /// Returns once the group is synced.
-  Status append(ByteView group);
+  DiskStatus append(ByteView group);
   [[nodiscard]] uint64_t bytes() const { return end_; }
+  [[nodiscard]] uint64_t snapshot_bytes() const { return snapshot_bytes_; }
 
  private:
   Journal(FilePtr file, uint64_t end) : file_(std::move(file)), end_(end) {}
-  Status write_frame(ByteView body);
+  DiskStatus write_frame(ByteView body);
 
   FilePtr file_;
   uint64_t end_;
+  uint64_t snapshot_bytes_ = 0;
+  uint64_t reserved_end_ = 0;
 };
 
 }  // namespace relaymesh::store

@@ -4,8 +4,9 @@
 
 namespace relaymesh::store {
 
-Status Lane::Write::run(Disk& disk) {
-  for (auto next = chunks_.begin(); next != chunks_.end();) {
+DiskStatus Lane::Write::run(Disk& disk) {
+  while (!chunks_.empty()) {
+    auto next = chunks_.begin();
     const Extent& first = next->extent;
     if (first.offset == 0) RM_TRY(begin_segment(disk, *next));
     std::vector<ByteView> parts;
@@ -17,20 +18,21 @@ Status Lane::Write::run(Disk& disk) {
     }
     RM_TRY(open_file_->write(start, parts));
     touched_.push_back(open_file_);
+    chunks_.erase(chunks_.begin(), next);
   }
-  chunks_.clear();
   RM_ASSIGN(free_bytes_, disk.free_bytes());
   return {};
 }
 
-Status Lane::Write::begin_segment(Disk& disk, const Chunk& first) {
+DiskStatus Lane::Write::begin_segment(Disk& disk, Chunk& first) {
   const std::string name = segment_name(first.extent.segment);
   if (first.spare) {
     RM_TRY(disk.rename(segment_name(*first.spare), name));
+    first.spare.reset();
   } else {
     RM_TRY(disk.create(name));
   }
-  RM_ASSIGN(open_file_, disk.open_uncached(name));
+  RM_ASSIGN(open_file_, first.cached ? disk.open(name) : disk.open_uncached(name));
   return disk.sync_names();
 }
 

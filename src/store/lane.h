@@ -13,20 +13,22 @@ class Lane {
     Pieces pieces;
     /// For a segment's first chunk: the unused segment whose file it takes over.
     std::optional<uint64_t> spare;
+    /// The same for all of a lane.
+    bool cached = false;
   };
 
   /// Belongs to its job from `begin_write` to `end_write`.
   class Write {
    public:
-    /// Blocks.
-    Status run(Disk& disk);
+    /// Blocks. After a shortage it may be run again.
+    DiskStatus run(Disk& disk);
     [[nodiscard]] const std::vector<FilePtr>& touched() const { return touched_; }
     /// On the disk, after the write.
     [[nodiscard]] uint64_t free_bytes() const { return free_bytes_; }
 
    private:
     friend class Lane;
-    Status begin_segment(Disk& disk, const Chunk& first);
+    DiskStatus begin_segment(Disk& disk, Chunk& first);
 
     std::vector<Chunk> chunks_;
     uint64_t bytes_ = 0;

@@ -13,6 +13,7 @@
 
 #include "base/buffer.h"
 #include "base/descriptor.h"
+#include "store/ballast.h"
 #include "store/disk.h"
 
 namespace relaymesh::store {
@@ -20,30 +21,53 @@ namespace {
 
 namespace fs = std::filesystem;
 
+bool is_shortage(int code) {
+  return code == ENOSPC || code == EDQUOT || code == EMFILE || code == ENFILE || code == ENOMEM || code == EAGAIN;
+}
+
+/// The failure of the last system call.
+tl::unexpected<DiskError> failed_to(std::string_view verb, const fs::path& path) {
+  const bool shortage = is_shortage(errno);
+  return tl::unexpected(DiskError(cannot(verb, path).value(), shortage));
+}
+
+/// An open file takes writes and syncs without complaint after it has been deleted or moved.
+DiskStatus check_in_place(const Descriptor& file, const fs::path& path) {
+  struct stat held {};
+  struct stat named {};
+  if (::fstat(file.get(), &held) != 0) return failed_to("measure", path);
+  const bool found = ::stat(path.c_str(), &named) == 0;
+  if (!found && errno != ENOENT && errno != ENOTDIR) return failed_to("find", path);
+  if (found && named.st_ino == held.st_ino && named.st_dev == held.st_dev) return {};
+  return fail("{} was deleted, moved or replaced while in use. Put it back if you can, and restart the gateway",
+              path.string());
+}
+
 class PosixFile : public File {
  public:
-  PosixFile(Descriptor file, fs::path path) : file_(std::move(file)), path_(std::move(path)) {}
+  PosixFile(Descriptor file, fs::path path, std::shared_ptr<Ballast> ballast)
+      : file_(std::move(file)), path_(std::move(path)), ballast_(std::move(ballast)) {}
 
-  Status write(uint64_t offset, std::span<const ByteView> parts) override {
+  DiskStatus write(uint64_t offset, std::span<const ByteView> parts) override {
     std::vector<iovec> vectors;
     for (const ByteView part : parts) {
       if (!part.empty()) vectors.push_back({const_cast<uint8_t*>(part.data()), part.size()});
     }
     for (std::span<iovec> left = vectors; !left.empty();) {
       const ssize_t written = ::pwritev(file_.get(), left.data(), std::min<size_t>(left.size(), IOV_MAX), offset);
-      if (written < 0 && errno == EINTR) continue;
-      if (written < 0) return cannot("write", path_);
+      if (written < 0 && (errno == EINTR || ballast_->give_way())) continue;
+      if (written < 0) return failed_to("write", path_);
       offset += written;
       left = skip(left, written);
     }
     return {};
   }
 
-  Status read(uint64_t offset, MutableBytes out) override {
+  DiskStatus read(uint64_t offset, MutableBytes out) override {
     while (!out.empty()) {
       const ssize_t got = ::pread(file_.get(), out.data(), out.size(), offset);
       if (got < 0 && errno == EINTR) continue;
-      if (got < 0) return cannot("read", path_);
+      if (got < 0) return failed_to("read", path_);
       if (got == 0) return fail("{} ends early, at byte {}", path_.string(), offset);
       out = out.subspan(got);
       offset += got;
@@ -51,18 +75,20 @@ class PosixFile : public File {
     return {};
   }
 
-  Status sync() override {
+  DiskStatus sync() override {
     if (::fdatasync(file_.get()) != 0) return cannot("sync", path_);
-    return {};
+    return check_in_place(file_, path_);
   }
+
+  void reserve(uint64_t offset, uint64_t size) override { ::fallocate(file_.get(), FALLOC_FL_KEEP_SIZE, offset, size); }
 
   void discard(uint64_t offset, uint64_t size) override {
     ::fallocate(file_.get(), FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, offset, size);
   }
 
-  Result<uint64_t> size() override {
+  DiskResult<uint64_t> size() override {
     struct stat status {};
-    if (::fstat(file_.get(), &status) != 0) return cannot("measure", path_);
+    if (::fstat(file_.get(), &status) != 0) return failed_to("measure", path_);
     return status.st_size;
   }
 
@@ -78,6 +104,7 @@ class PosixFile : public File {
 
   Descriptor file_;
   fs::path path_;
+  std::shared_ptr<Ballast> ballast_;
 };
 
 /// Room that starts on a page, in whole pages.
@@ -93,7 +120,7 @@ class DirectFile : public PosixFile {
  public:
   using PosixFile::PosixFile;
 
-  Status write(uint64_t offset, std::span<const ByteView> parts) override {
+  DiskStatus write(uint64_t offset, std::span<const ByteView> parts) override {
     const std::vector<Run> runs = runs_of(parts);
     size_t bytes_to_copy = 0;
     for (const Run& run : runs) bytes_to_copy += run.in_place ? 0 : run.bytes.size();
@@ -154,7 +181,7 @@ class DirectFile : public PosixFile {
 
 bool is_in_memory(const Descriptor& file) {
   struct statfs system {};
-  return ::fstatfs(file.get(), &system) != 0 || system.f_type == TMPFS_MAGIC;
+  return ::fstatfs(file.get(), &system) != 0 || system.f_type == TMPFS_MAGIC || system.f_type == RAMFS_MAGIC;
 }
 
 /// False if the file system does not take direct writes of a page.
@@ -168,11 +195,14 @@ bool make_direct(const Descriptor& file) {
 class PosixDisk : public Disk {
  public:
   PosixDisk(Descriptor locked, fs::path path)
-      : directory_(std::move(locked)), path_(std::move(path)), in_memory_(is_in_memory(directory_)) {}
+      : directory_(std::move(locked)),
+        path_(std::move(path)),
+        in_memory_(is_in_memory(directory_)),
+        ballast_(Ballast::for_directory(directory_)) {}
 
   [[nodiscard]] std::string path_of(const std::string& name) const override { return path_ / name; }
 
-  Result<std::vector<std::string>> list() override {
+  DiskResult<std::vector<std::string>> list() override {
     std::vector<std::string> names;
     std::error_code error;
     for (fs::directory_iterator entry(path_, error); !error && entry != fs::directory_iterator();
@@ -183,29 +213,30 @@ class PosixDisk : public Disk {
     return names;
   }
 
-  Result<FilePtr> open(const std::string& name) override {
+  DiskResult<FilePtr> open(const std::string& name) override {
     RM_ASSIGN(Descriptor file, open_with(name, 0));
-    return std::make_shared<PosixFile>(std::move(file), path_ / name);
+    return std::make_shared<PosixFile>(std::move(file), path_ / name, ballast_);
   }
 
-  Result<FilePtr> create(const std::string& name) override {
+  DiskResult<FilePtr> create(const std::string& name) override {
     RM_ASSIGN(Descriptor file, open_with(name, O_CREAT | O_TRUNC));
-    return std::make_shared<PosixFile>(std::move(file), path_ / name);
+    return std::make_shared<PosixFile>(std::move(file), path_ / name, ballast_);
   }
 
-  Result<FilePtr> open_uncached(const std::string& name) override {
+  DiskResult<FilePtr> open_uncached(const std::string& name) override {
     RM_ASSIGN(Descriptor file, open_with(name, 0));
-    if (in_memory_ || !make_direct(file)) return std::make_shared<PosixFile>(std::move(file), path_ / name);
-    return std::make_shared<DirectFile>(std::move(file), path_ / name);
+    if (in_memory_ || !make_direct(file)) return std::make_shared<PosixFile>(std::move(file), path_ / name, ballast_);
+    return std::make_shared<DirectFile>(std::move(file), path_ / name, ballast_);
   }
 
+  [[nodiscard]] bool is_durable() const override { return !in_memory_; }
   [[nodiscard]] bool writes_in_place() const override { return !in_memory_; }
 
-  Result<Buffer> read_once(const std::string& name, uint64_t offset, size_t size) override {
+  DiskResult<Buffer> read_once(const std::string& name, uint64_t offset, size_t size) override {
     if (!in_memory_ && size >= kLeastDirectReadBytes) {
       const size_t skipped = offset % kPageBytes;
       Buffer pages = allocate_pages(skipped + size);
-      const Result<Descriptor> file = open_with(name, O_DIRECT);
+      const DiskResult<Descriptor> file = open_with(name, O_DIRECT);
       const ssize_t got = file ? ::pread(file->get(), pages.writable().data(), pages.size(), offset - skipped) : -1;
       if (std::cmp_greater_equal(got, skipped + size)) return pages.slice(skipped, size);
     }
@@ -213,24 +244,26 @@ class PosixDisk : public Disk {
     return Disk::read_once(name, offset, size);
   }
 
-  Result<uint64_t> free_bytes() override {
+  DiskResult<uint64_t> free_bytes() override {
+    RM_TRY(check_in_place(directory_, path_));
     struct statvfs status {};
-    if (::fstatvfs(directory_.get(), &status) != 0) return cannot("measure", path_);
-    return uint64_t{status.f_bavail} * status.f_frsize;
+    if (::fstatvfs(directory_.get(), &status) != 0) return failed_to("measure", path_);
+    const uint64_t bytes = uint64_t{status.f_bavail} * status.f_frsize;
+    return in_memory_ && bytes > kAmpleMemoryBytes ? bytes : ballast_->top_up(bytes);
   }
 
-  Status rename(const std::string& from, const std::string& to) override {
+  DiskStatus rename(const std::string& from, const std::string& to) override {
     if (::renameat(directory_.get(), from.c_str(), directory_.get(), to.c_str()) != 0)
-      return cannot("rename", path_ / from);
+      return failed_to("rename", path_ / from);
     return {};
   }
 
-  Status remove(const std::string& name) override {
-    if (::unlinkat(directory_.get(), name.c_str(), 0) != 0) return cannot("remove", path_ / name);
+  DiskStatus remove(const std::string& name) override {
+    if (::unlinkat(directory_.get(), name.c_str(), 0) != 0) return failed_to("remove", path_ / name);
     return {};
   }
 
-  Status sync_names() override {
+  DiskStatus sync_names() override {
     if (::fsync(directory_.get()) != 0) return cannot("sync", path_);
     return {};
   }
@@ -238,16 +271,22 @@ class PosixDisk : public Disk {
  private:
   /// Shorter chunks gain more from the kernel's reading ahead than its pages and its copy cost.
   static constexpr size_t kLeastDirectReadBytes = 64 * 1024;
+  /// On tmpfs the ballast costs memory, so it is held only where that could soon be full.
+  static constexpr uint64_t kAmpleMemoryBytes = uint64_t{1} << 30;
 
-  Result<Descriptor> open_with(const std::string& name, int flags) {
-    Descriptor file(::openat(directory_.get(), name.c_str(), O_RDWR | O_CLOEXEC | flags, 0600));
-    if (!file.valid()) return cannot("open", path_ / name);
+  DiskResult<Descriptor> open_with(const std::string& name, int flags) {
+    Descriptor file;
+    do {
+      file = Descriptor(::openat(directory_.get(), name.c_str(), O_RDWR | O_CLOEXEC | flags, 0600));
+    } while (!file.valid() && ballast_->give_way());
+    if (!file.valid()) return failed_to("open", path_ / name);
     return file;
   }
 
   Descriptor directory_;
   fs::path path_;
   bool in_memory_;
+  std::shared_ptr<Ballast> ballast_;
 };
 
 }  // namespace

@@ -3,6 +3,9 @@
 namespace relaymesh::store {
 namespace {
 
+/// Keeping track of a tiny chunk takes more memory than its bytes.
+constexpr size_t kMostChunks = 32 * 1024;
+
 uint64_t place_of(const Extent& extent) { return extent.segment * kMaxSegmentBytes + extent.offset; }
 
 }  // namespace
@@ -10,7 +13,9 @@ uint64_t place_of(const Extent& extent) { return extent.segment * kMaxSegmentByt
 void RecentChunks::add(const Extent& extent, Pieces pieces) {
   by_place_.emplace(place_of(extent), oldest_first_.insert(oldest_first_.end(), {extent, std::move(pieces)}));
   bytes_ += extent.size;
-  while (bytes_ > most_bytes_) take(oldest_first_.front().extent);
+  *total_ += extent.size;
+  while ((*total_ > most_bytes_ && bytes_ > most_bytes_ / 16) || oldest_first_.size() > kMostChunks)
+    take(oldest_first_.front().extent);
 }
 
 Pieces RecentChunks::take(const Extent& extent) {
@@ -18,6 +23,7 @@ Pieces RecentChunks::take(const Extent& extent) {
   if (!found) return {};
   Pieces pieces = std::move(found.mapped()->pieces);
   bytes_ -= found.mapped()->extent.size;
+  *total_ -= found.mapped()->extent.size;
   oldest_first_.erase(found.mapped());
   return pieces;
 }

@@ -10,7 +10,12 @@ namespace relaymesh::store {
 /// The chunks that were put last, kept in memory for their first reader. The oldest give way.
 class RecentChunks {
  public:
-  explicit RecentChunks(uint64_t most_bytes) : most_bytes_(most_bytes) {}
+  /// `total` counts the bytes of all that share the limit. Each may keep a sixteenth of it whatever the others do.
+  explicit RecentChunks(uint64_t most_bytes, std::shared_ptr<uint64_t> total = std::make_shared<uint64_t>())
+      : most_bytes_(most_bytes), total_(std::move(total)) {}
+  RecentChunks(const RecentChunks&) = delete;
+  RecentChunks& operator=(const RecentChunks&) = delete;
+  ~RecentChunks() { *total_ -= bytes_; }
 
   void add(const Extent& extent, Pieces pieces);
   /// Empty if the chunk is not here.
@@ -23,6 +28,7 @@ class RecentChunks {
   };
 
   uint64_t most_bytes_;
+  std::shared_ptr<uint64_t> total_;
   uint64_t bytes_ = 0;
   std::list<Chunk> oldest_first_;
   std::unordered_map<uint64_t, std::list<Chunk>::iterator> by_place_;

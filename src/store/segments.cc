@@ -12,6 +12,8 @@ namespace {
 constexpr std::string_view kSegmentPrefix = "data-";
 /// The unit in which holes are made.
 constexpr uint32_t kBlockBytes = 16 * 1024;
+/// Once in use, and not yet given back.
+constexpr uint16_t kLoose = 0xfffe;
 constexpr uint16_t kDiscarded = 0xffff;
 /// An open segment with nothing in use is not worth replacing until it is this long, or else old: it may have
 /// taken over a full file, and its lane may not be needed again.
@@ -36,7 +38,7 @@ std::optional<uint64_t> segment_number(std::string_view name) {
   return number;
 }
 
-Result<Buffer> read_chunk(Disk& disk, const Extent& extent) {
+DiskResult<Buffer> read_chunk(Disk& disk, const Extent& extent) {
   const std::string name = segment_name(extent.segment);
   RM_ASSIGN(Buffer bytes, disk.read_once(name, extent.offset, extent.size));
   if (checksum(bytes.view()) != extent.checksum) {
@@ -45,8 +47,8 @@ Result<Buffer> read_chunk(Disk& disk, const Extent& extent) {
   return bytes;
 }
 
-Status Garbage::remove_from(Disk& disk) const {
-  for (const uint64_t number : segments) RM_TRY(disk.remove(segment_name(number)));
+DiskStatus Garbage::remove_from(Disk& disk) {
+  for (; !segments.empty(); segments.pop_back()) RM_TRY(disk.remove(segment_name(segments.back())));
   for (const Hole& hole : holes) {
     RM_ASSIGN(const FilePtr file, disk.open(segment_name(hole.segment)));
     file->discard(hole.offset, hole.size);
@@ -56,6 +58,9 @@ Status Garbage::remove_from(Disk& disk) const {
 
 Status Segments::survey(Disk& disk) {
   std::erase_if(segments_, [](const auto& item) { return item.second.held_chunks == 0; });
+  // What was released while the journal was read has mostly been given back already.
+  loose_bytes_ = 0;
+  for (auto& [number, segment] : segments_) segment.loose_bytes = 0;
   std::set<uint64_t> present;
   RM_ASSIGN(const auto names, disk.list());
   for (const std::string& name : names) {
@@ -69,7 +74,13 @@ Status Segments::survey(Disk& disk) {
     if (size < segment.end) return fail("{} is cut short at byte {}. {}", disk.path_of(name), size, kDamageAdvice);
     segment.holders.resize((std::min<uint64_t>(size, kMaxSegmentBytes) + kBlockBytes - 1) / kBlockBytes);
   }
-  for (const uint64_t number : present) segments_.try_emplace(number);
+  for (const uint64_t number : present) {
+    if (segments_.contains(number)) continue;
+    RM_ASSIGN(const FilePtr file, disk.open(segment_name(number)));
+    RM_ASSIGN(const uint64_t size, file->size());
+    segments_[number].loose_bytes = size;
+    loose_bytes_ += size;
+  }
   if (!present.empty()) next_segment_ = *present.rbegin() + 1;
   return {};
 }
@@ -97,30 +108,46 @@ void Segments::hold(const Extent& extent) {
   Segment& segment = segments_[extent.segment];
   ++segment.held_chunks;
   segment.end = std::max(segment.end, extent.offset + extent.size);
-  for (uint16_t& holders : blocks_of(segment.holders, extent)) ++holders;
+  for (uint16_t& holders : blocks_of(segment.holders, extent)) {
+    if (holders == kLoose) {
+      const uint64_t counted = std::min<uint64_t>(segment.loose_bytes, kBlockBytes);
+      segment.loose_bytes -= counted;
+      loose_bytes_ -= counted;
+    }
+    holders = holders < kLoose ? holders + 1 : 1;
+  }
 }
 
 void Segments::release(const Extent& extent) {
   Segment& segment = segments_.at(extent.segment);
   --segment.held_chunks;
   segment.may_have_holes = true;
-  for (uint16_t& holders : blocks_of(segment.holders, extent)) --holders;
+  for (uint16_t& holders : blocks_of(segment.holders, extent)) {
+    if (--holders > 0) continue;
+    holders = kLoose;
+    segment.loose_bytes += kBlockBytes;
+    loose_bytes_ += kBlockBytes;
+  }
 }
 
-Garbage Segments::take_garbage(bool holes) {
+Garbage Segments::take_garbage(Sweep sweep) {
   Garbage garbage;
+  const bool urgent = sweep == Sweep::kEverything;
   for (auto& [number, segment] : segments_) {
     auto* const lane = std::ranges::find(open_, number);
     const bool is_open = lane != open_.end();
-    const bool is_old = holes && segment.has_seen_a_punching;
+    const bool is_old = urgent || (sweep == Sweep::kOldHoles && std::exchange(segment.has_seen_a_punching, true));
     if (segment.held_chunks == 0 && (!is_open || is_old || segment.end >= kLeastClosedBytes)) {
       if (is_open) lane->reset();
-      (segment.end > segment_bytes_ / 2 ? garbage.full_segments : garbage.segments).push_back(number);
-    } else if (holes && std::exchange(segment.has_seen_a_punching, true) &&
-               std::exchange(segment.may_have_holes, false)) {
+      (segment.end > segment_bytes_ / 2 && !urgent ? garbage.full_segments : garbage.segments).push_back(number);
+    } else if (is_old && std::exchange(segment.may_have_holes, false)) {
       find_holes(number, segment, is_open, garbage);
+    } else {
+      continue;
     }
+    garbage.bytes += std::exchange(segment.loose_bytes, 0);
   }
+  loose_bytes_ -= garbage.bytes;
   for (const uint64_t number : garbage.segments) segments_.erase(number);
   for (const uint64_t number : garbage.full_segments) segments_.erase(number);
   return garbage;
@@ -131,7 +158,7 @@ void Segments::find_holes(uint64_t number, Segment& segment, bool is_open, Garba
   const size_t blocks = is_open ? segment.end / kBlockBytes : segment.holders.size();
   bool in_hole = false;
   for (uint32_t block = 0; block < std::min(blocks, segment.holders.size()); ++block) {
-    const bool unused = segment.holders[block] == 0;
+    const bool unused = segment.holders[block] == 0 || segment.holders[block] == kLoose;
     if (unused) {
       if (!in_hole) garbage.holes.push_back({.segment = number, .offset = block * kBlockBytes});
       garbage.holes.back().size += kBlockBytes;

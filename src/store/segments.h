@@ -14,7 +14,9 @@ namespace relaymesh::store {
 inline constexpr size_t kChunkBytes = 256 * 1024;
 inline constexpr uint32_t kMaxSegmentBytes = 64 * 1024 * 1024;
 /// How many segments may be filled side by side.
-inline constexpr size_t kLanes = 3;
+inline constexpr size_t kLanes = 4;
+/// For what outlasts batches' bytes and is read in small parts, so that it fills few segments. The others take batches.
+inline constexpr size_t kLastingLane = kLanes - 1;
 
 /// One chunk's bytes, in order.
 using Pieces = std::vector<Buffer>;
@@ -25,13 +27,15 @@ struct Extent {
   uint32_t offset = 0;
   uint32_t size = 0;
   uint64_t checksum = 0;
+
+  bool operator==(const Extent&) const = default;
 };
 
 std::string segment_name(uint64_t number);
 std::optional<uint64_t> segment_number(std::string_view name);
 
 /// Blocks. Refuses bytes that fail their checksum.
-Result<Buffer> read_chunk(Disk& disk, const Extent& extent);
+DiskResult<Buffer> read_chunk(Disk& disk, const Extent& extent);
 
 /// Space that nothing refers to any more.
 struct Garbage {
@@ -44,9 +48,11 @@ struct Garbage {
   /// Those that were filled, and are worth using again. `remove_from` leaves them.
   std::vector<uint64_t> full_segments;
   std::vector<Hole> holes;
+  /// Of the released blocks in all of these.
+  uint64_t bytes = 0;
 
-  /// Blocks.
-  Status remove_from(Disk& disk) const;
+  /// Blocks. After a shortage it may be called again.
+  DiskStatus remove_from(Disk& disk);
 };
 
 /// Which parts of which segments are in use. One thread only.
@@ -67,15 +73,26 @@ class Segments {
   void hold(const Extent& extent);
   void release(const Extent& extent);
 
-  /// Forgets the unused segments, and with `holes` the unused parts of the others too, unless they are new
-  /// since the last such call: those are about to empty whole, and discarding their blocks would hold up syncs.
-  Garbage take_garbage(bool holes);
+  /// Of the blocks that have been released, and are not yet taken as garbage.
+  [[nodiscard]] uint64_t loose_bytes() const { return loose_bytes_; }
+
+  enum class Sweep {
+    kSegments,
+    /// The unused parts of other segments too, unless they are new since the last such sweep: those are about to
+    /// empty whole, and discarding their blocks would hold up syncs.
+    kOldHoles,
+    /// Every unused part, and no segment is worth using again.
+    kEverything,
+  };
+  /// Forgets what it returns.
+  Garbage take_garbage(Sweep sweep);
 
  private:
   struct Segment {
     uint64_t held_chunks = 0;
     uint32_t end = 0;
-    /// For each block, how many held chunks touch it, or kDiscarded.
+    uint64_t loose_bytes = 0;
+    /// For each block, how many held chunks touch it, or kLoose or kDiscarded.
     std::vector<uint16_t> holders;
     bool may_have_holes = true;
     bool has_seen_a_punching = false;
@@ -87,6 +104,7 @@ class Segments {
   std::map<uint64_t, Segment> segments_;
   std::array<std::optional<uint64_t>, kLanes> open_;
   uint64_t next_segment_ = 1;
+  uint64_t loose_bytes_ = 0;
 };
 
 /// The stored bytes of one batch, which stay on the disk for as long as this lives.

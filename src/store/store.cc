@@ -1,5 +1,7 @@
 #include "store/store.h"
 
+#include "store/checksum.h"
+
 namespace relaymesh::store {
 namespace {
 
@@ -15,10 +17,13 @@ constexpr size_t kMostRecentChunksOfBatch = 16 * kMiB / kChunkBytes;
 /// Left free, with the size of the journal, so that a filling disk refuses batches before a write fails.
 constexpr uint64_t kReserveBytes = 128 * kMiB;
 constexpr uint64_t kLeastJournalWasteBytes = 4 * kMiB;
+/// Its snapshot does not hold up the loop for long.
+constexpr uint64_t kSmallStateBytes = 32 * kMiB;
 /// A commit costs about as much CPU as hashing half a megabyte, so a busy store gathers more into each.
 constexpr Duration kLeastCommitInterval = 15ms;
+constexpr Duration kRetryInterval = 250ms;
 constexpr Duration kSpareLife = 10s;
-/// With less room than this, unused segments are removed at once.
+/// With less room than this, all unused space is given back at once.
 constexpr uint64_t kRoomForSparesBytes = 1024 * kMiB;
 /// Most segments empty whole if they are given a little time.
 constexpr Duration kHoleInterval = 30s;
@@ -42,33 +47,44 @@ void add_once(std::vector<FilePtr>& files, const std::vector<FilePtr>& more) {
   }
 }
 
-}  // namespace
-
-Result<std::unique_ptr<Store>> Store::open(Runtime& runtime, DiskPtr disk, std::shared_ptr<Segments> segments,
-                                           Journaled& state, Task on_failure) {
-  RM_TRY(segments->survey(*disk));
+Result<Journal> start_journal(Disk& disk, Journaled& state) {
+  if (Result<Journal> resumed = Journal::resume(disk)) return resumed;
   // What was just read may be in the kernel's memory only, after a kill or a failed sync. Writing it again is the
   // one sure way to make it durable.
   state.take_changes();
-  RM_ASSIGN(Journal journal, Journal::create(*disk, state.snapshot()));
+  DiskResult<Journal> fresh = Journal::create(disk, state.snapshot());
+  if (fresh) return std::move(*fresh);
+  if (fresh.error().is_shortage) {
+    if (Result<Journal> old = Journal::reuse(disk)) return old;
+  }
+  return fail("{}", fresh.error().message);
+}
+
+}  // namespace
+
+Result<std::unique_ptr<Store>> Store::open(Runtime& runtime, DiskPtr disk, std::shared_ptr<Segments> segments,
+                                           Journaled& state, Task on_trouble, std::shared_ptr<uint64_t> recent_bytes) {
+  RM_TRY(segments->survey(*disk));
+  RM_ASSIGN(Journal journal, start_journal(*disk, state));
   RM_ASSIGN(const uint64_t free_bytes, disk->free_bytes());
-  std::unique_ptr<Store> store(
-      new Store(runtime, std::move(disk), std::move(segments), state, std::move(journal), std::move(on_failure)));
+  std::unique_ptr<Store> store(new Store(runtime, std::move(disk), std::move(segments), state, std::move(journal),
+                                         std::move(on_trouble), std::move(recent_bytes)));
   store->free_bytes_ = free_bytes;
   return store;
 }
 
 Store::Store(Runtime& runtime, DiskPtr disk, std::shared_ptr<Segments> segments, Journaled& state, Journal journal,
-             Task on_failure)
+             Task on_trouble, std::shared_ptr<uint64_t> recent_bytes)
     : runtime_(runtime),
       disk_(std::move(disk)),
       segments_(std::move(segments)),
       state_(state),
-      on_failure_(std::move(on_failure)),
+      on_trouble_(std::move(on_trouble)),
       journal_(std::make_shared<Journal>(std::move(journal))),
-      recent_(kMostRecentBytes),
+      recent_(kMostRecentBytes, std::move(recent_bytes)),
       journal_bytes_(journal_->bytes()),
-      snapshot_bytes_(journal_bytes_),
+      snapshot_bytes_(journal_->snapshot_bytes()),
+      rough_snapshot_bytes_(state.rough_snapshot_bytes()),
       holes_due_(runtime.now() + kHoleInterval),
       step_timer_(runtime, [this] { step(); }) {}
 
@@ -77,9 +93,23 @@ void Store::put(Payload& payload, Pieces chunk, uint64_t checksum) {
   const Extent extent = segments_->place(index, size_of(chunk), checksum,
                                          disk_->writes_in_place() ? best_start_in_page(chunk) : std::nullopt);
   payload.add(extent);
+  if (!failure_ && payload.extents().size() <= kMostRecentChunksOfBatch) recent_.add(extent, chunk);
+  enqueue(index, extent, std::move(chunk));
+}
+
+PayloadPtr Store::put_lasting(const Buffer& bytes) {
+  const std::shared_ptr<Payload> payload = new_payload();
+  for (size_t at = 0; at < bytes.size(); at += kChunkBytes) {
+    const Buffer chunk = bytes.slice(at, std::min(kChunkBytes, bytes.size() - at));
+    payload->add(segments_->place(kLastingLane, chunk.size(), checksum(chunk.view()), std::nullopt));
+    enqueue(kLastingLane, payload->extents().back(), {chunk});
+  }
+  return payload;
+}
+
+void Store::enqueue(size_t index, const Extent& extent, Pieces chunk) {
   if (failure_) return;
   put_bytes_ += extent.size;
-  if (payload.extents().size() <= kMostRecentChunksOfBatch) recent_.add(extent, chunk);
   std::optional<uint64_t> spare;
   if (extent.offset == 0 && !spares_.empty()) {
     // The newest, or all that a backlog left would take turns, and none would grow old.
@@ -87,14 +117,15 @@ void Store::put(Payload& payload, Pieces chunk, uint64_t checksum) {
     spares_.pop_back();
   }
   Lane& lane = lanes_.at(index);
-  lane.add({extent, std::move(chunk), spare});
+  lane.add({extent, std::move(chunk), spare, index == kLastingLane});
   if (!lane.writing() && lane.queued_bytes() >= kLeastWriteBytes) step_timer_.set_within(0us);
 }
 
 /// Each lane in use costs a commit another sync, so a later one takes only what the earlier cannot keep up with.
 size_t Store::lane_for_chunk() const {
-  const auto* lane = std::ranges::find_if(lanes_, [](const Lane& one) { return one.queued_bytes() < kFullLaneBytes; });
-  return (lane != lanes_.end() ? lane : std::ranges::min_element(lanes_, {}, &Lane::queued_bytes)) - lanes_.begin();
+  const auto lanes = std::span(lanes_).first(kLastingLane);
+  const auto lane = std::ranges::find_if(lanes, [](const Lane& one) { return one.queued_bytes() < kFullLaneBytes; });
+  return (lane != lanes.end() ? lane : std::ranges::min_element(lanes, {}, &Lane::queued_bytes)) - lanes.begin();
 }
 
 void Store::when_durable(Task task, Duration patience) {
@@ -103,23 +134,44 @@ void Store::when_durable(Task task, Duration patience) {
   if (!group_ || failure_) step_timer_.set_by(commit_due());
 }
 
-bool Store::crowded() const { return !failure_ && lanes_.at(lane_for_chunk()).queued_bytes() >= kFullLaneBytes; }
+bool Store::crowded() const {
+  if (failure_) return false;
+  return lanes_.at(lane_for_chunk()).queued_bytes() >= kFullLaneBytes ||
+         (unclaimed_bytes() < kReserveBytes / 4 && !is_full());
+}
+
+bool Store::is_full() const { return unclaimed_bytes() + returning_bytes() < kReserveBytes / 2; }
+
+uint64_t Store::unclaimed_bytes() const { return free_bytes_ - std::min(free_bytes_, put_bytes_ - written_bytes_); }
 
 uint64_t Store::room_bytes() const {
-  return free_bytes_ - std::min(free_bytes_, put_bytes_ - written_bytes_ + journal_bytes_ + kReserveBytes);
+  const uint64_t bytes = unclaimed_bytes() + returning_bytes();
+  return bytes - std::min(bytes, journal_bytes_ + kReserveBytes);
 }
 
 void Store::read(PayloadPtr payload, size_t index, std::function<void(Pieces)> done) {
   const Extent extent = payload->extents().at(index);
   const auto held = being_read_.insert(being_read_.end(), std::move(payload));
-  auto chunk = std::make_shared<Result<Buffer>>();
-  runtime_.offload(
-      Work::kDisk, [chunk, extent, disk = disk_] { *chunk = read_chunk(*disk, extent); },
-      lifetime_.guard([this, chunk, held, done = std::move(done)] {
+  auto chunk = std::make_shared<Buffer>();
+  run_read(
+      [chunk, extent, disk = disk_]() -> DiskStatus {
+        RM_ASSIGN(*chunk, read_chunk(*disk, extent));
+        return {};
+      },
+      [this, chunk, held, done = std::move(done)](bool succeeded) {
         being_read_.erase(held);
-        if (!*chunk) fail_to_read(chunk->error());
-        done(*chunk ? Pieces{**chunk} : Pieces{});
-      }));
+        done(succeeded ? Pieces{*chunk} : Pieces{});
+      });
+}
+
+void Store::run_read(std::function<DiskStatus()> job, std::function<void(bool)> done) {
+  persist(
+      std::make_shared<decltype(job)>(std::move(job)),
+      [this, done = std::move(done)](const DiskStatus& status) {
+        if (!status) fail_to_read(status.error());
+        done(status.has_value());
+      },
+      false);
 }
 
 void Store::step() {
@@ -144,12 +196,22 @@ void Store::step() {
   if (!crowded()) run_all(uncrowded_tasks_);
 }
 
+bool Store::wants_snapshot() const {
+  if (journal_bytes_ <= kLeastJournalWasteBytes || unclaimed_bytes() <= journal_bytes_) return false;
+  const uint64_t rough_bytes = state_.rough_snapshot_bytes();
+  // The rough size leaves out the extents of large batches, so the last snapshot's true size counts too, unless most
+  // of the state has gone since.
+  const bool has_grown = journal_bytes_ > kLeastJournalWasteBytes + 2 * snapshot_bytes_;
+  return journal_bytes_ > 3 * rough_bytes &&
+         (has_grown || (rough_bytes < kSmallStateBytes && 2 * rough_bytes < rough_snapshot_bytes_));
+}
+
 void Store::close_group() {
   Group group{.records = state_.take_changes(), .tasks = std::exchange(durable_tasks_, {})};
   commit_wanted_ = Instant::max();
   std::ranges::transform(lanes_, group.needs_written_bytes.begin(), &Lane::added_bytes);
-  if (journal_bytes_ > kLeastJournalWasteBytes + 2 * snapshot_bytes_ &&
-      journal_bytes_ > 3 * state_.rough_snapshot_bytes()) {
+  if (wants_snapshot()) {
+    rough_snapshot_bytes_ = state_.rough_snapshot_bytes();
     group.records = state_.snapshot();
     group.is_snapshot = true;
   }
@@ -202,13 +264,13 @@ void Store::sync_group() {
   group_->syncing = true;
   run(
       [write, files = std::exchange(unsynced_files_, {}), records = std::move(group_->records),
-       is_snapshot = group_->is_snapshot, journal = journal_, disk = disk_]() mutable -> Status {
+       is_snapshot = group_->is_snapshot, journal = journal_, disk = disk_]() mutable -> DiskStatus {
         if (write) {
           RM_TRY(write->run(*disk));
           add_once(files, write->touched());
         }
         for (const FilePtr& file : files) RM_TRY(file->sync());
-        if (!is_snapshot) return records.empty() ? Status() : journal->append(records);
+        if (!is_snapshot) return records.empty() ? DiskStatus() : journal->append(records);
         RM_ASSIGN(*journal, Journal::create(*disk, records));
         return {};
       },
@@ -226,10 +288,14 @@ void Store::sync_group() {
 void Store::tidy() {
   if (tidying_ || failure_) return;
   tidying_ = true;
+  using enum Segments::Sweep;
   const bool holes = runtime_.now() >= holes_due_;
   if (holes) holes_due_ = runtime_.now() + kHoleInterval;
+  const bool is_short = unclaimed_bytes() < kRoomForSparesBytes + returning_bytes();
+  Garbage taken = segments_->take_garbage(is_short ? kEverything : holes ? kOldHoles : kSegments);
+  bytes_being_removed_ = taken.bytes;
   // The records that let go of this space are synced before it is removed.
-  when_durable([this, garbage = segments_->take_garbage(holes)]() mutable {
+  when_durable([this, garbage = std::move(taken)]() mutable {
     if (failure_) return;
     for (size_t lane = 0; lane < kLanes; ++lane) {
       if (!segments_->has_open_segment(lane)) lanes_.at(lane).close_if_idle();
@@ -237,14 +303,16 @@ void Store::tidy() {
     sort_spares(garbage);
     auto free_bytes = std::make_shared<uint64_t>();
     run(
-        [garbage, free_bytes, disk = disk_]() -> Status {
+        [garbage, free_bytes, disk = disk_]() mutable -> DiskStatus {
           RM_TRY(garbage.remove_from(*disk));
           RM_ASSIGN(*free_bytes, disk->free_bytes());
           return {};
         },
         [this, free_bytes] {
           tidying_ = false;
+          bytes_being_removed_ = 0;
           free_bytes_ = *free_bytes;
+          step();
         });
   });
 }
@@ -253,20 +321,42 @@ void Store::sort_spares(Garbage& garbage) {
   const Instant now = runtime_.now();
   for (const uint64_t segment : garbage.full_segments) spares_.push_back({segment, now});
   const bool idle = std::exchange(put_bytes_at_tidy_, put_bytes_) == put_bytes_;
-  const bool wanted = !idle && has_room_for(kRoomForSparesBytes);
+  const bool wanted = !idle && room_bytes() > kRoomForSparesBytes;
   while (!spares_.empty() && (!wanted || now >= spares_.front().since + kSpareLife)) {
     garbage.segments.push_back(spares_.front().segment);
     spares_.pop_front();
   }
 }
 
-void Store::run(std::function<Status()> job, Task done) {
-  auto status = std::make_shared<Status>();
-  runtime_.offload(
-      Work::kDisk, [status, job = std::move(job)] { *status = job(); },
-      lifetime_.guard([this, status, done = std::move(done)] {
-        if (!*status) fail(status->error());
+void Store::run(std::function<DiskStatus()> job, Task done) {
+  persist(
+      std::make_shared<decltype(job)>(std::move(job)),
+      [this, done = std::move(done)](const DiskStatus& status) {
+        if (!status) fail(status.error());
         if (!failure_) done();
+      },
+      false);
+}
+
+void Store::persist(std::shared_ptr<std::function<DiskStatus()>> job, std::function<void(DiskStatus)> done,
+                    bool is_retry) {
+  auto status = std::make_shared<DiskStatus>();
+  runtime_.offload(
+      Work::kDisk, [status, job] { *status = (*job)(); },
+      lifetime_.guard([this, status, job, is_retry, done = std::move(done)] {
+        if (*status || !status->error().is_shortage) {
+          if (is_retry && --retrying_jobs_ == 0) {
+            shortage_.reset();
+            on_trouble_();
+          }
+          return done(*status);
+        }
+        if (!is_retry && retrying_jobs_++ == 0) {
+          shortage_ = status->error().message;
+          on_trouble_();
+        }
+        runtime_.schedule(runtime_.now() + kRetryInterval,
+                          lifetime_.guard([this, job, done] { persist(job, done, true); }));
       }));
 }
 
@@ -276,7 +366,7 @@ void Store::fail(const Error& error) {
   if (failure_) return;
   failure_ = error.message;
   for (Lane& lane : lanes_) lane.drop_queued();
-  when_durable(on_failure_);
+  when_durable(on_trouble_);
 }
 
 }  // namespace relaymesh::store

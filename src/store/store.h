@@ -23,25 +23,33 @@ class Journaled {
 };
 
 /// Writes chunks and changes off the runtime's thread, and syncs them in groups: first the chunks, then the records
-/// that refer to them. The first failure is final. No call calls back before it returns.
+/// that refer to them. Work that meets a shortage is tried until it succeeds, and any other failure is final.
+/// No call calls back before it returns.
 class Store {
  public:
-  /// Blocks. `segments` already holds what `state` refers to.
+  /// Blocks. `segments` already holds what `state` refers to. `on_trouble` follows a failure, and the start
+  /// and end of a shortage. Stores that share `recent_bytes` share the memory for chunks that were put lately.
   static Result<std::unique_ptr<Store>> open(Runtime& runtime, DiskPtr disk, std::shared_ptr<Segments> segments,
-                                             Journaled& state, Task on_failure);
+                                             Journaled& state, Task on_trouble,
+                                             std::shared_ptr<uint64_t> recent_bytes = std::make_shared<uint64_t>());
 
   [[nodiscard]] std::shared_ptr<Payload> new_payload() const { return std::make_shared<Payload>(segments_); }
   void put(Payload& payload, Pieces chunk, uint64_t checksum);
+  /// For bytes that will stay long, and be read through the page cache.
+  PayloadPtr put_lasting(const Buffer& bytes);
   /// Runs once every chunk and change so far is synced, or the store has failed. Tasks run in order. With
   /// `patience`, it waits up to that long to share a commit that something else asks for.
   void when_durable(Task task, Duration patience = {});
 
-  /// Whoever puts chunks waits while too many are unwritten.
+  /// Whoever puts chunks waits while too many are unwritten, or space that was let go of must first come back.
   [[nodiscard]] bool crowded() const;
   void when_uncrowded(Task task) { uncrowded_tasks_.push_back(std::move(task)); }
-  /// What may still be put before the disk is as full as it should get.
+  /// What may still be put before the disk is as full as it should get. Released chunks count as gone.
   [[nodiscard]] uint64_t room_bytes() const;
-  [[nodiscard]] bool has_room_for(uint64_t bytes) const { return bytes < room_bytes(); }
+  /// Of those, what the file system does not yet show as free.
+  [[nodiscard]] uint64_t returning_bytes() const { return segments_->loose_bytes() + bytes_being_removed_; }
+  /// Whether so little is left that even chunks which were given room should wait.
+  [[nodiscard]] bool is_full() const;
 
   /// A chunk that was put lately is still in memory for its first reader. Otherwise this is empty, and a job
   /// reads the chunk from `disk()`.
@@ -50,12 +58,17 @@ class Store {
   /// Reads a synced chunk from the disk. If it cannot, the store fails, and there are no pieces.
   void read(PayloadPtr payload, size_t index, std::function<void(Pieces)> done);
 
+  /// Offloads a job that reads from `disk()`, and that may be run again. `done` is told whether it succeeded.
+  void run_read(std::function<DiskStatus()> job, std::function<void(bool)> done);
+
   /// Syncs changes that nobody waits for, and gives unused space back. To be called every second or so.
   void tidy();
 
   /// A disk that cannot give back what it synced has failed too.
   void fail_to_read(const Error& error);
   [[nodiscard]] const std::optional<std::string>& failure() const { return failure_; }
+  /// What some work is waiting for, while any is.
+  [[nodiscard]] const std::optional<std::string>& shortage() const { return shortage_; }
   [[nodiscard]] uint64_t journal_bytes() const { return journal_bytes_; }
   [[nodiscard]] uint64_t free_bytes() const { return free_bytes_; }
   [[nodiscard]] uint64_t commits() const { return commits_; }
@@ -71,11 +84,13 @@ class Store {
   };
 
   Store(Runtime& runtime, DiskPtr disk, std::shared_ptr<Segments> segments, Journaled& state, Journal journal,
-        Task on_failure);
+        Task on_trouble, std::shared_ptr<uint64_t> recent_bytes);
 
   void fail(const Error& error);
+  void enqueue(size_t lane, const Extent& extent, Pieces chunk);
   void step();
   [[nodiscard]] Instant commit_due() const { return std::max(next_group_, commit_wanted_); }
+  [[nodiscard]] bool wants_snapshot() const;
   void close_group();
   [[nodiscard]] size_t lane_for_chunk() const;
   [[nodiscard]] bool group_awaits(size_t lane) const;
@@ -87,14 +102,20 @@ class Store {
   /// Takes the full segments as spares, and adds the spares that are not needed.
   void sort_spares(Garbage& garbage);
   /// Offloads `job`. Then runs `done`, or fails the store.
-  void run(std::function<Status()> job, Task done);
+  void run(std::function<DiskStatus()> job, Task done);
+  /// Offloads `job` until it ends in anything but a shortage.
+  void persist(std::shared_ptr<std::function<DiskStatus()>> job, std::function<void(DiskStatus)> done, bool is_retry);
+  /// Free once all that is queued has been written.
+  [[nodiscard]] uint64_t unclaimed_bytes() const;
 
   Runtime& runtime_;
   DiskPtr disk_;
   std::shared_ptr<Segments> segments_;
   Journaled& state_;
-  Task on_failure_;
+  Task on_trouble_;
   std::optional<std::string> failure_;
+  std::optional<std::string> shortage_;
+  size_t retrying_jobs_ = 0;
 
   /// Used by one job at a time.
   std::shared_ptr<Journal> journal_;
@@ -119,9 +140,12 @@ class Store {
 
   uint64_t journal_bytes_ = 0;
   uint64_t snapshot_bytes_ = 0;
+  /// What the state said of its size then.
+  uint64_t rough_snapshot_bytes_ = 0;
   uint64_t free_bytes_ = 0;
   uint64_t commits_ = 0;
   bool tidying_ = false;
+  uint64_t bytes_being_removed_ = 0;
   Instant holes_due_;
 
   struct Spare {

@@ -2,15 +2,24 @@
 
 #include <bitset>
 
+#include "network/session_entry.h"
 #include "wire/fields.h"
 
 namespace relaymesh::wire {
 namespace {
 
-enum class Kind : uint8_t { kPlan = 1, kPlanWanted, kSymbols, kControl, kTrace, kTraceReply };
+enum class Kind : uint8_t { kPlan = 1, kPlanWanted = 2, kSymbols = 3, kEnvelope = 4, kTraceReply = 5, kClaims = 6 };
+constexpr Kind kLastKind = Kind::kClaims;
+constexpr uint64_t kMemberTag = 1;
 
-constexpr uint8_t first_byte(Kind kind) { return kVersion << 4 | static_cast<uint8_t>(kind); }
+constexpr uint8_t first_byte(Kind kind) { return static_cast<uint8_t>(kind); }
 constexpr size_t kMarksOffset = 1;
+
+// The low bits of the number that holds a generation's patience.
+constexpr uint64_t kResent = 1;
+constexpr uint64_t kExtended = 2;
+constexpr uint64_t kWide = 4;
+constexpr int kFlagBits = 3;
 
 Writer start(Kind kind) {
   Writer writer;
@@ -19,22 +28,25 @@ Writer start(Kind kind) {
 }
 
 void write_plan(Writer& writer, const Plan& plan) {
-  writer.raw(plan.nonce).raw(plan.epoch_tag).varint(plan.expires_unix_s).varint(plan.reserved_kbps);
+  writer.raw(plan.nonce).raw(plan.epoch_tag).fixed(plan.issued.boot).fixed(plan.issued.unix_s);
+  writer.varint(plan.lifetime.count()).blob(plan.session_entry);
   writer.fixed(plan.source_symbols).varint(plan.recoded);
   write_nodes(writer, plan.vertices);
   writer.varint(plan.edges.size());
   for (const Edge& edge : plan.edges) writer.fixed(edge.from).fixed(edge.to).fixed(edge.symbols).varint(edge.wait_ms);
+  writer.blob(plan.extensions);
 }
 
 Plan read_plan(Reader& reader) {
   Plan plan;
   plan.nonce = reader.array<16>();
   plan.epoch_tag = reader.array<8>();
-  plan.expires_unix_s = reader.varint(1ULL << 40);
-  plan.reserved_kbps = reader.varint(UINT32_MAX);
+  plan.issued = read_moment(reader);
+  plan.lifetime = std::chrono::seconds(reader.varint(kPlanLifetime.count()));
+  plan.session_entry = to_bytes(reader.blob(network::kMaxSessionEntryBytes));
   plan.source_symbols = reader.fixed<uint8_t>();
   plan.recoded = read_flag(reader);
-  reader.require(plan.source_symbols >= 1 && plan.source_symbols <= coding::kMaxSourceSymbols);
+  reader.require(coding::Geometry{plan.source_symbols, 2, plan.recoded}.well_formed());
   plan.vertices = read_nodes(reader, kMaxVertices);
   plan.edges.resize(reader.count(kMaxEdges));
   for (Edge& edge : plan.edges) {
@@ -42,6 +54,7 @@ Plan read_plan(Reader& reader) {
             static_cast<uint16_t>(reader.varint(kMaxWaitMs))};
     reader.require(edge.from < edge.to && edge.to < plan.vertices.size() && edge.symbols > 0);
   }
+  plan.extensions = read_kept_extensions(reader, kMaxExtensionBytes);
   return plan;
 }
 
@@ -55,7 +68,10 @@ SignedPlan read_signed_plan(Reader& reader) {
 
 void write_header(Writer& writer, const GenerationHeader& header) {
   writer.varint(header.number).varint(header.geometry.source_symbols).varint(header.geometry.symbol_bytes);
-  writer.varint(header.patience * 2U + header.resent).varint(header.sent_ms);
+  const uint64_t flags =
+      (header.resent ? kResent : 0) | (header.extensions.empty() ? 0 : kExtended) | (header.geometry.wide ? kWide : 0);
+  writer.varint(uint64_t{header.patience} << kFlagBits | flags).varint(header.sent_ms);
+  if (!header.extensions.empty()) writer.blob(header.extensions);
 }
 
 GenerationHeader read_header(Reader& reader) {
@@ -63,12 +79,13 @@ GenerationHeader read_header(Reader& reader) {
   header.number = reader.varint(1ULL << 62);
   header.geometry.source_symbols = reader.varint(coding::kMaxSourceSymbols);
   header.geometry.symbol_bytes = reader.varint(coding::kMaxSymbolBytes);
-  const uint64_t timing = reader.varint(511);
-  header.patience = timing / 2;
-  header.resent = timing % 2 != 0;
+  const uint64_t timing = reader.varint((256 << kFlagBits) - 1);
+  header.patience = timing >> kFlagBits;
+  header.resent = (timing & kResent) != 0;
+  header.geometry.wide = (timing & kWide) != 0;
   header.sent_ms = reader.varint(UINT32_MAX);
-  const size_t source_bytes = size_t{header.geometry.source_symbols} * header.geometry.symbol_bytes;
-  reader.require(source_bytes > 0 && source_bytes <= kMaxSourceBytes);
+  if ((timing & kExtended) != 0) header.extensions = read_kept_extensions(reader, kMaxHeaderExtensionBytes);
+  reader.require(header.geometry.well_formed() && header.geometry.source_bytes() <= kMaxSourceBytes);
   return header;
 }
 
@@ -83,31 +100,31 @@ SymbolsSummary read_summary(Reader& reader) {
 }
 
 SymbolsFrame read_symbols(Reader& reader, const Buffer& frame) {
-  const auto marks = static_cast<uint8_t>(reader.varint(kMarkShort | kMarkCongested | kMarkMore));
-  const SymbolsSummary summary = read_summary(reader);
+  const auto marks = reader.fixed<uint8_t>();
+  SymbolsSummary summary = read_summary(reader);
   coding::Symbols symbols{summary.generation.geometry, summary.count, reader.fixed<uint8_t>()};
   const auto rows = [&](size_t row_bytes) {
     const size_t offset = frame.size() - reader.remaining();
     return frame.slice(offset, reader.raw(row_bytes * symbols.count).size());
   };
-  symbols.coefficients = rows(symbols.geometry.source_symbols);
+  symbols.coefficients = rows(symbols.geometry.coefficient_bytes());
   symbols.tags = rows(symbols.tags_per_symbol * coding::kTagBytes);
   symbols.payload = rows(symbols.geometry.symbol_bytes);
-  return {marks, summary.plan, summary.edge, summary.generation, std::move(symbols)};
+  return {marks, summary.plan, summary.edge, std::move(summary.generation), std::move(symbols)};
 }
 
-void write_stamp(Writer& writer, const Stamp& stamp) { writer.fixed(stamp.boot).varint(stamp.count); }
-Stamp read_stamp(Reader& reader) { return {reader.fixed<uint32_t>(), reader.varint(1ULL << 62)}; }
-
 Writer start_envelope(const Envelope& envelope) {
-  Writer writer = start(envelope.trace ? Kind::kTrace : Kind::kControl);
+  Writer writer = start(Kind::kEnvelope);
+  writer.fixed(static_cast<uint8_t>(envelope.cargo));
   write_nodes(writer, envelope.route);
   write_stamp(writer, envelope.stamp);
+  writer.blob(envelope.extensions);
   return writer;
 }
 
-Envelope read_envelope(Reader& reader, bool trace) {
-  Envelope envelope{trace, read_nodes(reader, kMaxRouteNodes), read_stamp(reader)};
+Envelope read_envelope(Reader& reader) {
+  Envelope envelope{Cargo{reader.fixed<uint8_t>()}, read_nodes(reader, kMaxRouteNodes), read_stamp(reader)};
+  envelope.extensions = read_kept_extensions(reader, kMaxExtensionBytes);
   envelope.macs.resize(reader.count(kMaxRouteNodes));
   for (crypto::ShortMac& mac : envelope.macs) mac = reader.array<8>();
   reader.require(!envelope.macs.empty() && envelope.macs.size() < envelope.route.size());
@@ -118,9 +135,17 @@ Envelope read_envelope(Reader& reader, bool trace) {
 
 TraceReply read_trace_reply(Reader& reader) {
   TraceReply reply{static_cast<NodeId>(reader.fixed<uint16_t>()), read_stamp(reader)};
-  reader.require(reader.remaining() <= kMaxTraceReplyBytes);
-  reply.layers = to_bytes(reader.rest());
+  reply.layers = to_bytes(reader.blob(kMaxTraceReplyBytes));
   return reply;
+}
+
+Claims read_claims(Reader& reader) {
+  Claims claims{reader.fixed<Member>()};
+  for (size_t left = reader.count(kMaxClaims); left > 0; --left) {
+    const NodeId peer{reader.fixed<uint16_t>()};
+    claims.terms[peer] = reader.varint();
+  }
+  return claims;
 }
 
 std::optional<ParsedFrame> read_frame(Reader& reader, const Buffer& frame) {
@@ -131,12 +156,12 @@ std::optional<ParsedFrame> read_frame(Reader& reader, const Buffer& frame) {
       return PlanWanted{read_plan_id(reader)};
     case first_byte(Kind::kSymbols):
       return read_symbols(reader, frame);
-    case first_byte(Kind::kControl):
-      return read_envelope(reader, false);
-    case first_byte(Kind::kTrace):
-      return read_envelope(reader, true);
+    case first_byte(Kind::kEnvelope):
+      return read_envelope(reader);
     case first_byte(Kind::kTraceReply):
       return read_trace_reply(reader);
+    case first_byte(Kind::kClaims):
+      return read_claims(reader);
     default:
       return std::nullopt;
   }
@@ -144,10 +169,14 @@ std::optional<ParsedFrame> read_frame(Reader& reader, const Buffer& frame) {
 
 }  // namespace
 
+bool is_of_unknown_kind(ByteView frame) { return !frame.empty() && frame[0] > first_byte(kLastKind); }
+
 std::optional<ParsedFrame> parse_frame(const Buffer& frame) {
   Reader reader(frame.view());
   auto parsed = read_frame(reader, frame);
-  if (!reader.finished()) return std::nullopt;
+  // These are for one link alone.
+  skip_extensions(reader);
+  if (!reader.ok()) return std::nullopt;
   return parsed;
 }
 
@@ -167,7 +196,7 @@ Frame encode(const PlanWanted& wanted) {
 
 Frame encode(const SymbolsFrame& frame) {
   Writer writer = start(Kind::kSymbols);
-  writer.varint(frame.marks);
+  writer.fixed(frame.marks);
   write_plan_id(writer, frame.plan);
   writer.varint(frame.edge);
   write_header(writer, frame.generation);
@@ -187,7 +216,30 @@ Frame encode(const TraceReply& reply) {
   Writer writer = start(Kind::kTraceReply);
   writer.fixed(static_cast<uint16_t>(reply.origin));
   write_stamp(writer, reply.stamp);
-  return {writer.raw(reply.layers).take()};
+  return {writer.blob(reply.layers).take()};
+}
+
+Frame encode(const Claims& claims) {
+  Writer writer = start(Kind::kClaims);
+  writer.fixed(claims.member).varint(claims.terms.size());
+  for (const auto& [peer, term] : claims.terms) writer.fixed(static_cast<uint16_t>(peer)).varint(term);
+  return {writer.take()};
+}
+
+Bytes member_extension(Member member) {
+  if (member == 0) return {};
+  Writer writer;
+  write_extension(writer, kMemberTag, [&](Writer& value) { value.fixed(member); });
+  return writer.take();
+}
+
+Member member_of(const Envelope& envelope) {
+  Member member = 0;
+  Reader reader(envelope.extensions);
+  read_extensions(reader, [&](uint64_t tag, Reader& value) {
+    if (tag == kMemberTag) member = value.fixed<Member>();
+  });
+  return member;
 }
 
 Buffer join(const Frame& frame) {
@@ -200,9 +252,9 @@ Buffer join(const Frame& frame) {
 std::optional<SymbolsSummary> summarise(ByteView head) {
   Reader reader(head);
   if (reader.fixed<uint8_t>() != first_byte(Kind::kSymbols)) return std::nullopt;
-  reader.varint();
-  const SymbolsSummary summary = read_summary(reader);
-  return reader.ok() ? std::optional(summary) : std::nullopt;
+  reader.fixed<uint8_t>();
+  SymbolsSummary summary = read_summary(reader);
+  return reader.ok() ? std::optional(std::move(summary)) : std::nullopt;
 }
 
 bool is_plan(ByteView head) { return !head.empty() && head[0] == first_byte(Kind::kPlan); }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <optional>
 #include <variant>
 
@@ -9,6 +10,8 @@
 #include "wire/link.h"
 
 // What neighbours say to each other. Parsing checks the form and the limits, and needs no state or key.
+// A field named `extensions` holds those of base/extensions.h as they came, so that they pass through a node that does
+// not know them, still under their signature, tags or MACs.
 
 namespace relaymesh::wire {
 
@@ -26,23 +29,33 @@ struct Edge {
   uint16_t wait_ms = 0;
 };
 
+/// A reading of one node's clock. Only readings of one node are ever compared, so no clocks need agree.
+struct Moment {
+  uint32_t boot = 0;    ///< Drawn at random when the process starts, and when its clock steps.
+  uint32_t unix_s = 0;  ///< Never falls within a boot.
+
+  auto operator<=>(const Moment&) const = default;
+};
+
 /// A plan as relays see it. The first vertex is the sender and the last is where the symbols end. A relay
 /// that several stripes cross is several vertices.
 struct Plan {
   std::array<uint8_t, 16> nonce{};
   /// Tells the receiver, and no one else, which handshake seals the generations.
   crypto::ShortMac epoch_tag{};
-  uint64_t expires_unix_s = 0;
-  uint32_t reserved_kbps = 0;
+  Moment issued;
+  std::chrono::seconds lifetime = kPlanLifetime;
+  /// The session's terms as the operator signed them. A plan of one route may have none.
+  Bytes session_entry;
   uint8_t source_symbols = 0;
   bool recoded = false;
   std::vector<NodeId> vertices;
   std::vector<Edge> edges;
+  Bytes extensions;
 };
 
-inline Duration idle_time_of(const Plan& plan) {
-  return plan.edges.size() + 1 == plan.vertices.size() ? kSingleRouteIdleTime : kPlanIdleTime;
-}
+inline bool is_single_route(const Plan& plan) { return plan.edges.size() + 1 == plan.vertices.size(); }
+inline Duration idle_time_of(const Plan& plan) { return is_single_route(plan) ? kSingleRouteIdleTime : kPlanIdleTime; }
 
 /// A MAC from a plan's sender to one of its nodes, which spares that node the check of the signature. It covers the
 /// signature, so a node passes on only what the next can still accept if its own voucher has been spoilt.
@@ -68,6 +81,7 @@ struct GenerationHeader {
   bool resent = false;
   /// When it was sent, counted from the plan's own sending. Zero on stripes, which have no deadlines to keep.
   uint32_t sent_ms = 0;
+  Bytes extensions;
 
   bool operator==(const GenerationHeader&) const = default;
 };
@@ -77,10 +91,12 @@ inline Duration stretch(Duration wait, uint8_t patience) {
 }
 
 /// Hints that any hop may raise, and that pass downstream. They prompt a trace, a slower pace or stripes, and no more.
+/// Marks that a node does not know pass through it.
 enum Mark : uint8_t {
   kMarkShort = 1,      ///< A mixer lacked some of its input.
   kMarkCongested = 2,  ///< The symbols waited in a queue.
   kMarkMore = 4,       ///< They left before all their inputs were in, so a top-up may follow on this edge.
+  kMarkFilling = 8,    ///< They waited in a queue, or for other inputs, where room is running out.
 };
 
 /// What one edge carries of one generation, or a top-up to that.
@@ -94,21 +110,29 @@ struct SymbolsFrame {
 
 /// Names one control message among all that its origin ever sends.
 struct Stamp {
-  uint32_t boot = 0;
+  Moment sent;
   uint64_t count = 0;
 
   auto operator<=>(const Stamp&) const = default;
 };
 
+/// What an envelope's body is. A relay passes on any cargo, known or not.
+enum class Cargo : uint8_t {
+  kMessage = 0,  ///< A Message, from one gateway to another.
+  kTrace = 1,    ///< A TraceQuery, which every hop answers.
+  kWatch = 2,    ///< A Watch, from a gateway to any node.
+  kNews = 3,     ///< A node's SignedLinkState, to a gateway that watches it.
+};
+
 /// A control message on its way along a route, which starts at its origin.
 struct Envelope {
-  /// The body is a TraceQuery that every hop answers. Otherwise it is a Message for the last node.
-  bool trace = false;
+  Cargo cargo = Cargo::kMessage;
   Route route;
   Stamp stamp;
   /// One for each node still to come, in order, so the first is for the node that receives this.
   std::vector<crypto::ShortMac> macs;
   Bytes body;
+  Bytes extensions;
 };
 
 /// Goes back along a trace's route. Each hop wraps what it got in a Layer of its own.
@@ -118,9 +142,17 @@ struct TraceReply {
   Bytes layers;
 };
 
-using ParsedFrame = std::variant<SignedPlan, PlanWanted, SymbolsFrame, Envelope, TraceReply>;
+/// A member of a bank tells a relay which peers it serves now, and under which term each. It replaces the last.
+struct Claims {
+  Member member = 0;
+  std::map<NodeId, uint64_t> terms;
+};
 
-/// Nothing if it is malformed. Symbols share the frame's bytes.
+using ParsedFrame = std::variant<SignedPlan, PlanWanted, SymbolsFrame, Envelope, TraceReply, Claims>;
+
+/// A later version's frame, which is skipped.
+bool is_of_unknown_kind(ByteView frame);
+/// Nothing if it is malformed or of an unknown kind. Symbols share the frame's bytes.
 std::optional<ParsedFrame> parse_frame(const Buffer& frame);
 
 Frame encode(const SignedPlan& plan);
@@ -128,6 +160,11 @@ Frame encode(const PlanWanted& wanted);
 Frame encode(const SymbolsFrame& frame);
 Frame encode(const Envelope& envelope);
 Frame encode(const TraceReply& reply);
+Frame encode(const Claims& claims);
+
+/// An envelope's extension: the member of a bank that a trace or a watch is from, or that news is for.
+Bytes member_extension(Member member);
+Member member_of(const Envelope& envelope);
 
 /// A frame as it arrives.
 Buffer join(const Frame& frame);
@@ -147,7 +184,7 @@ bool is_plan(ByteView head);
 void add_mark(Frame& symbols, Mark mark);
 
 // The bytes that signatures, tags and MACs cover.
-inline constexpr std::string_view kPlanPurpose = "relaymesh plan 1";
+inline constexpr std::string_view kPlanPurpose = "relaymesh plan 2";
 Bytes signed_bytes(const Plan& plan);
 Bytes vouched_bytes(const crypto::Digest& plan_hash, const crypto::Signature& signature);
 Bytes tagged_bytes(const GenerationHeader& header);

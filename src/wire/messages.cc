@@ -1,40 +1,100 @@
 #include "wire/messages.h"
 
+#include "base/extensions.h"
 #include "wire/fields.h"
 
 namespace relaymesh::wire {
 namespace {
 
 constexpr uint64_t kMaxOffset = 1ULL << 56;
+/// Beyond the year 2200, and well within what a WallTime holds.
+constexpr uint64_t kMaxClockSeconds = 1ULL << 33;
+
+enum PollTag : uint8_t { kPollClock = 1, kPollSuccession = 2 };
+enum AckTag : uint8_t { kAckStatus = 1, kAckClock = 2, kAckAbort = 3, kAckFilling = 4, kAckPartials = 5 };
 
 Writer& write(Writer& writer, Incarnation incarnation) { return writer.fixed(static_cast<uint64_t>(incarnation)); }
 Incarnation read_incarnation(Reader& reader) { return static_cast<Incarnation>(reader.fixed<uint64_t>()); }
 
-void write(Writer& writer, const Hello& hello) { write(writer, hello.sender).raw(hello.share).raw(hello.signature); }
-void write(Writer& writer, const Welcome& welcome) {
-  write(writer, welcome.receiver).raw(welcome.share).raw(welcome.signature);
+void write_clock(Writer& writer, uint8_t tag, std::optional<WallTime> clock) {
+  if (!clock) return;
+  const auto seconds = std::clamp<int64_t>(clock->time_since_epoch() / 1s, 0, kMaxClockSeconds);
+  write_extension(writer, tag, [&](Writer& value) { value.varint(seconds); });
 }
-void write(Writer& writer, const Wake& wake) { write(writer, wake.receiver).fixed(wake.unknown_epoch); }
-void write(Writer& writer, const Displaced& displaced) { write(writer, displaced.retired); }
-void write(Writer& writer, const Sealed& sealed) {
-  writer.fixed(sealed.epoch).varint(sealed.nonce * 2 + sealed.from_receiver).raw(sealed.bytes);
+WallTime read_clock(Reader& reader) { return WallTime(std::chrono::seconds(reader.varint(kMaxClockSeconds))); }
+
+/// Extensions that a signature covers are kept as they came.
+Bytes read_signed_extensions(Reader& reader) {
+  const ByteView bytes = reader.rest();
+  Reader extensions(bytes);
+  skip_extensions(extensions);
+  reader.require(extensions.ok());
+  return to_bytes(bytes);
 }
 
-Sealed read_sealed(Reader& reader) {
+void write(Writer& /*writer*/, const Unknown& /*unknown*/) {}
+
+void write(Writer& writer, const Hello& hello) {
+  write(writer, hello.sender).raw(hello.share).raw(hello.signature);
+  write(writer, hello.last_peer).raw(hello.extensions);
+}
+void read(Reader& reader, Hello& hello) {
+  hello = {read_incarnation(reader), reader.array<32>(), reader.array<64>(), read_incarnation(reader),
+           read_signed_extensions(reader)};
+}
+
+void write(Writer& writer, const Welcome& welcome) {
+  write(writer, welcome.receiver).raw(welcome.share).raw(welcome.signature);
+  write(writer, welcome.last_peer).varint(welcome.succession.has_value());
+  if (welcome.succession) writer.raw(*welcome.succession);
+  writer.raw(welcome.extensions);
+}
+void read(Reader& reader, Welcome& welcome) {
+  welcome = {read_incarnation(reader), reader.array<32>(), reader.array<64>(), read_incarnation(reader)};
+  if (read_flag(reader)) welcome.succession = reader.array<64>();
+  welcome.extensions = read_signed_extensions(reader);
+}
+
+void write(Writer& writer, const Wake& wake) { write(writer, wake.receiver).fixed(wake.unknown_epoch); }
+void read(Reader& reader, Wake& wake) { wake = {read_incarnation(reader), reader.fixed<uint32_t>()}; }
+
+void write(Writer& writer, const Displaced& displaced) { write(writer, displaced.retired).raw(displaced.succession); }
+void read(Reader& reader, Displaced& displaced) { displaced = {read_incarnation(reader), reader.array<64>()}; }
+
+void write(Writer& writer, const Sealed& sealed) {
+  writer.fixed(sealed.epoch).varint(sealed.nonce * 2 + sealed.from_receiver).blob(sealed.bytes);
+}
+void read(Reader& reader, Sealed& sealed) {
   const auto epoch = reader.fixed<uint32_t>();
   const uint64_t order = reader.varint();
-  return {order % 2 != 0, epoch, order / 2, to_bytes(reader.rest())};
+  sealed = {order % 2 != 0, epoch, order / 2, to_bytes(reader.blob(kMaxControlBytes))};
+}
+
+void write(Writer& writer, const Confirm& confirm) {
+  Writer hello;
+  write(hello, confirm.hello);
+  write(writer.blob(hello.view()), confirm.poll);
+}
+void read(Reader& reader, Confirm& confirm) {
+  Reader hello(reader.blob(kMaxControlBytes));
+  read(hello, confirm.hello);
+  reader.require(hello.ok());
+  read(reader, confirm.poll);
 }
 
 void write(Writer& writer, const Poll& poll) {
   writer.varint(poll.ack_routes.size());
   for (const Route& route : poll.ack_routes) write_nodes(writer, route);
+  write_clock(writer, kPollClock, poll.clock);
+  if (poll.succession) write_extension(writer, kPollSuccession, [&](Writer& value) { value.raw(*poll.succession); });
 }
-
-Poll read_poll(Reader& reader) {
-  Poll poll{std::vector<Route>(reader.count(kMaxAckRoutes))};
+void read(Reader& reader, Poll& poll) {
+  poll.ack_routes.resize(reader.count(kMaxAckRoutes));
   for (Route& route : poll.ack_routes) route = read_nodes(reader, kMaxRouteNodes);
-  return poll;
+  read_extensions(reader, [&](uint64_t tag, Reader& value) {
+    if (tag == kPollClock) poll.clock = read_clock(value);
+    if (tag == kPollSuccession) poll.succession = value.array<64>();
+  });
 }
 
 void write(Writer& writer, const Ack& ack) {
@@ -43,7 +103,6 @@ void write(Writer& writer, const Ack& ack) {
       .varint(ack.credit)
       .varint(ack.congestion_marks)
       .varint(ack.top_ups)
-      .varint(ack.straggled_ms)
       .varint(ack.cut_off);
   writer.varint(ack.beyond.size());
   uint64_t at = ack.received;
@@ -56,18 +115,26 @@ void write(Writer& writer, const Ack& ack) {
     write_plan_id(writer, trouble.plan);
     writer.varint(trouble.generation).varint(trouble.undecodable);
   }
-  writer.varint(ack.status.has_value());
-  if (ack.status) writer.raw(*ack.status);
+  if (ack.status) write_extension(writer, kAckStatus, [&](Writer& value) { value.raw(*ack.status); });
+  write_clock(writer, kAckClock, ack.clock);
+  if (ack.aborted) write_extension(writer, kAckAbort, [&](Writer& value) { value.text(*ack.aborted); });
+  if (ack.filling_marks > 0)
+    write_extension(writer, kAckFilling, [&](Writer& value) { value.varint(ack.filling_marks); });
+  if (ack.partials.empty()) return;
+  write_extension(writer, kAckPartials, [&](Writer& value) {
+    value.varint(ack.partials.size());
+    for (const Partial& partial : ack.partials) {
+      write_plan_id(value, partial.plan);
+      value.varint(partial.generation).varint(partial.lacking);
+    }
+  });
 }
-
-Ack read_ack(Reader& reader) {
-  Ack ack;
+void read(Reader& reader, Ack& ack) {
   ack.consumed = reader.varint(kMaxOffset);
   ack.received = ack.consumed + reader.varint(kMaxOffset);
   ack.credit = reader.varint(kMaxWindowBytes);
   ack.congestion_marks = reader.varint();
   ack.top_ups = reader.varint();
-  ack.straggled_ms = reader.varint(kMaxWait / 1ms);
   ack.cut_off = read_flag(reader);
   ack.beyond.resize(reader.count(kMaxAckRanges));
   uint64_t at = ack.received;
@@ -77,48 +144,39 @@ Ack read_ack(Reader& reader) {
   }
   ack.troubles.resize(reader.count(kMaxTroubles));
   for (Trouble& trouble : ack.troubles) trouble = {read_plan_id(reader), reader.varint(), read_flag(reader)};
-  if (read_flag(reader)) ack.status = to_bytes(reader.rest());
-  return ack;
+  read_extensions(reader, [&](uint64_t tag, Reader& value) {
+    if (tag == kAckStatus) ack.status = to_bytes(value.rest());
+    if (tag == kAckClock) ack.clock = read_clock(value);
+    if (tag == kAckFilling) ack.filling_marks = value.varint();
+    if (tag == kAckAbort) ack.aborted = printable_cause(value.text(kMaxCauseBytes));
+    if (tag != kAckPartials) return;
+    ack.partials.resize(value.count(kMaxPartials));
+    for (Partial& partial : ack.partials)
+      partial = {read_plan_id(value), value.varint(), static_cast<uint32_t>(value.varint(coding::kMaxSourceSymbols))};
+  });
 }
 
-void write(Writer& writer, const Question& question) { writer.varint(question.id).raw(question.bytes); }
-void write(Writer& writer, const Answer& answer) { writer.varint(answer.id).raw(answer.bytes); }
+void write(Writer& writer, const Question& question) { writer.varint(question.id).blob(question.bytes); }
+void read(Reader& reader, Question& question) { question = {reader.varint(), to_bytes(reader.blob(kMaxControlBytes))}; }
 
-/// The first byte is the alternative's place in its variant.
+void write(Writer& writer, const Answer& answer) { writer.varint(answer.id).blob(answer.bytes); }
+void read(Reader& reader, Answer& answer) { answer = {reader.varint(), to_bytes(reader.blob(kMaxControlBytes))}; }
+
 template <typename Variant>
 Bytes encode_variant(const Variant& variant) {
   Writer writer;
-  writer.varint(variant.index());
-  std::visit([&](const auto& alternative) { write(writer, alternative); }, variant);
+  std::visit([&](const auto& alternative) { write(writer.varint(alternative.kKind), alternative); }, variant);
   return writer.take();
 }
 
-Message read_message(Reader& reader) {
-  switch (reader.varint(std::variant_size_v<Message> - 1)) {
-    case 0:
-      return Hello{read_incarnation(reader), reader.array<32>(), reader.array<64>()};
-    case 1:
-      return Welcome{read_incarnation(reader), reader.array<32>(), reader.array<64>()};
-    case 2:
-      return Wake{read_incarnation(reader), reader.fixed<uint32_t>()};
-    case 3:
-      return Displaced{read_incarnation(reader)};
-    default:
-      return read_sealed(reader);
+template <typename... Known>
+std::optional<std::variant<Unknown, Known...>> parse_variant(ByteView bytes, std::variant<Unknown, Known...> parsed) {
+  Reader reader(bytes);
+  const uint64_t kind = reader.varint();
+  if (((kind == Known::kKind && (read(reader, parsed.template emplace<Known>()), true)) || ...)) {
+    skip_extensions(reader);
   }
-}
-
-Note read_note(Reader& reader) {
-  switch (reader.varint(std::variant_size_v<Note> - 1)) {
-    case 0:
-      return read_poll(reader);
-    case 1:
-      return read_ack(reader);
-    case 2:
-      return Question{reader.varint(), to_bytes(reader.rest())};
-    default:
-      return Answer{reader.varint(), to_bytes(reader.rest())};
-  }
+  return reader.ok() ? std::optional(std::move(parsed)) : std::nullopt;
 }
 
 }  // namespace
@@ -126,28 +184,39 @@ Note read_note(Reader& reader) {
 Bytes encode(const Message& message) { return encode_variant(message); }
 Bytes encode(const Note& note) { return encode_variant(note); }
 
-std::optional<Message> parse_message(ByteView bytes) {
-  Reader reader(bytes);
-  Message message = read_message(reader);
-  return reader.finished() ? std::optional(std::move(message)) : std::nullopt;
+std::optional<Message> parse_message(ByteView bytes) { return parse_variant(bytes, Message()); }
+std::optional<Note> parse_note(ByteView bytes) { return parse_variant(bytes, Note()); }
+
+std::string printable_cause(std::string_view cause) {
+  std::string text(cause.substr(0, kMaxCauseBytes));
+  std::ranges::replace_if(
+      text, [](char letter) { return letter < ' ' || letter > '~'; }, '?');
+  return text;
 }
 
-std::optional<Note> parse_note(ByteView bytes) {
-  Reader reader(bytes);
-  Note note = read_note(reader);
-  return reader.finished() ? std::optional(std::move(note)) : std::nullopt;
+Bytes encode_segment_header(Range range, uint64_t backlog) {
+  const uint64_t bytes = range.end - range.begin;
+  return Writer().varint(range.begin).varint(2 * bytes).varint(std::min(backlog, kMaxWindowBytes)).take();
 }
 
-Bytes encode_segment_header(Range range) { return Writer().varint(range.begin).varint(range.end - range.begin).take(); }
+Bytes encode_fill_in_header(PlanId plan, uint64_t generation, size_t bytes) {
+  Writer writer;
+  write_plan_id(writer.varint(generation).varint(2 * bytes + 1), plan);
+  return writer.take();
+}
 
 std::optional<Segment> parse_segment(const Buffer& plain) {
   Reader reader(plain.view());
-  const uint64_t offset = reader.varint(kMaxOffset);
-  const size_t size = reader.varint();
+  const uint64_t place = reader.varint(kMaxOffset);
+  const uint64_t size_and_kind = reader.varint();
+  const size_t size = size_and_kind / 2;
+  Segment segment = size_and_kind % 2 == 0 ? Segment{.offset = place, .backlog = reader.varint(kMaxOffset)}
+                                           : Segment{.fills_in = std::pair(read_plan_id(reader), place)};
   // The bytes keep their padding in memory.
   if (!reader.require(size <= reader.remaining() && reader.remaining() - size < coding::kMaxSourceSymbols))
     return std::nullopt;
-  return Segment{offset, plain.slice(plain.size() - reader.remaining(), size)};
+  segment.bytes = plain.slice(plain.size() - reader.remaining(), size);
+  return segment;
 }
 
 }  // namespace relaymesh::wire

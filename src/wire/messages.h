@@ -2,53 +2,84 @@
 
 #include "wire/frames.h"
 
-// What two gateways say to each other, inside envelopes and generations.
+// What two gateways say to each other, inside envelopes and generations. Each message and note is its `kKind`, its
+// fields and any extensions. A kind is never reused.
 
 namespace relaymesh::wire {
+
+inline constexpr size_t kMaxCauseBytes = 200;
+
+/// A kind that a later release has added. It is ignored.
+struct Unknown {
+  static constexpr uint8_t kKind = 0;
+};
 
 /// Drawn at random each time a gateway starts.
 enum class Incarnation : uint64_t {};
 
 /// The sender opens a handshake.
 struct Hello {
+  static constexpr uint8_t kKind = 1;
   Incarnation sender{};
   crypto::Ephemeral::Share share{};
   crypto::Signature signature{};
+  Incarnation last_peer{};  ///< The receiver's, in the last handshake that was confirmed. Zero if there was none.
+  Bytes extensions;         ///< Signed, whether they are known or not.
 
   bool operator==(const Hello&) const = default;
 };
 
-/// The receiver answers. The sender's first sealed message confirms it.
+/// The receiver answers. Its last fields are as in Hello.
 struct Welcome {
+  static constexpr uint8_t kKind = 2;
   Incarnation receiver{};
   crypto::Ephemeral::Share share{};
   crypto::Signature signature{};
+  Incarnation last_peer{};
+  /// The receiver's word that it has replaced the hello's `last_peer`.
+  std::optional<crypto::Signature> succession;
+  Bytes extensions;
 };
 
 /// A receiver that has no handshake asks for one.
 struct Wake {
+  static constexpr uint8_t kKind = 3;
   Incarnation receiver{};
   uint32_t unknown_epoch = 0;  ///< If it answers a sealed note that it could not open.
 };
 
 /// Tells an incarnation that a newer one has taken its place.
 struct Displaced {
+  static constexpr uint8_t kKind = 4;
   Incarnation retired{};
+  crypto::Signature succession{};  ///< By the newer one, so under the retired one's own key.
 };
 
 /// A Note, under the keys of one handshake. Nonces rise by one, so they also order the notes.
 struct Sealed {
+  static constexpr uint8_t kKind = 5;
   bool from_receiver = false;
   uint32_t epoch = 0;
   uint64_t nonce = 0;
   Bytes bytes;
 };
 
-using Message = std::variant<Hello, Welcome, Wake, Displaced, Sealed>;
+/// The sender's polls until one is answered. The receiver has kept nothing of the hello.
+struct Confirm {
+  static constexpr uint8_t kKind = 6;
+  Hello hello;
+  Sealed poll;
+};
+
+using Message = std::variant<Unknown, Hello, Welcome, Wake, Displaced, Sealed, Confirm>;
 
 /// Asks for an Ack, and says where later ones should go. Routes run from the sender.
 struct Poll {
+  static constexpr uint8_t kKind = 1;
   std::vector<Route> ack_routes;
+  std::optional<WallTime> clock;  ///< In whole seconds. Only so that a wrong clock can be named.
+  /// In a Confirm: the sender's word that it has replaced the welcome's `last_peer`.
+  std::optional<crypto::Signature> succession;
 };
 
 /// Bytes of a session's stream, from `begin` up to but not including `end`.
@@ -64,43 +95,63 @@ struct Trouble {
   bool undecodable = false;
 };
 
+/// A generation of which the receiver holds all but so many symbols.
+struct Partial {
+  PlanId plan{};
+  uint64_t generation = 0;
+  uint32_t lacking = 0;
+};
+
 /// Cumulative, apart from the troubles.
 struct Ack {
+  static constexpr uint8_t kKind = 2;
   uint64_t consumed = 0;
   uint64_t received = 0;
   uint64_t congestion_marks = 0;
   std::vector<Range> beyond;  ///< Received after a gap, in order.
   std::vector<Trouble> troubles;
   std::optional<Bytes> status;
-  uint64_t credit = kMaxWindowBytes;  ///< How far beyond `consumed` the sender may go. One generation always may.
+  uint64_t credit = kMaxWindowBytes;  ///< How far beyond `consumed` the sender may go. It is reserved.
   uint64_t top_ups = 0;
-  /// The most by which queued symbols have come after the first of their generation, since the last acknowledgement.
-  uint64_t straggled_ms = 0;
-  bool cut_off = false;  ///< More than z of the receiver's own relays are out, and too few are left.
+  bool cut_off = false;                ///< More than z of the receiver's own relays are out, and too few are left.
+  std::optional<WallTime> clock;       ///< In the answer to a poll.
+  std::optional<std::string> aborted;  ///< Why the receiver takes no more of this stream.
+  uint64_t filling_marks = 0;
+  std::vector<Partial> partials;
 };
 
 struct Question {
+  static constexpr uint8_t kKind = 3;
   uint64_t id = 0;
   Bytes bytes;
 };
 
 struct Answer {
+  static constexpr uint8_t kKind = 4;
   uint64_t id = 0;
   Bytes bytes;
 };
 
-using Note = std::variant<Poll, Ack, Question, Answer>;
+using Note = std::variant<Unknown, Poll, Ack, Question, Answer>;
 
 Bytes encode(const Message& message);
 Bytes encode(const Note& note);
 std::optional<Message> parse_message(ByteView bytes);
 std::optional<Note> parse_note(ByteView bytes);
 
-/// A generation's plain text is this, then that part of the stream, then padding.
-Bytes encode_segment_header(Range range);
+/// Cut to length and to printable ASCII, since the peer's logs and pages will show it.
+std::string printable_cause(std::string_view cause);
+
+/// A generation's plain text is this, then that part of the stream, then padding. `backlog` more bytes wait behind it.
+Bytes encode_segment_header(Range range, uint64_t backlog = 0);
+/// Or it is this, then the payloads that complete a partial generation, then padding.
+Bytes encode_fill_in_header(PlanId plan, uint64_t generation, size_t bytes);
 struct Segment {
   uint64_t offset = 0;
   Buffer bytes;
+  uint64_t backlog = 0;
+  /// The plan and number of the generation that the bytes fill in. They are then no part of the stream.
+  std::optional<std::pair<PlanId, uint64_t>> fills_in;
 };
 std::optional<Segment> parse_segment(const Buffer& plain);
 

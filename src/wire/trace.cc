@@ -8,7 +8,7 @@ namespace {
 void write_report(Writer& writer, const HopReport& report) {
   writer.varint(static_cast<uint8_t>(report.input)).fixed(report.input_symbols).fixed(report.input_marks);
   writer.varint(static_cast<uint8_t>(report.output)).fixed(report.output_symbols).fixed(report.output_marks);
-  writer.varint(report.output_waited).varint(report.next_is_down).varint(report.held_ms);
+  writer.varint(report.output_waited).varint(static_cast<uint8_t>(report.next)).varint(report.held_ms);
 }
 
 HopReport read_report(Reader& reader) {
@@ -19,7 +19,7 @@ HopReport read_report(Reader& reader) {
           reader.fixed<uint8_t>(),
           reader.fixed<uint8_t>(),
           read_flag(reader),
-          read_flag(reader),
+          read_enum(reader, NextLink::kOverdue),
           static_cast<uint32_t>(reader.varint(UINT32_MAX))};
 }
 
@@ -28,6 +28,7 @@ HopReport read_report(Reader& reader) {
 Bytes encode(const TraceQuery& query) {
   Writer writer;
   for (uint16_t timeout_ms : query.timeouts_ms) writer.varint(timeout_ms);
+  writer.varint(!query.edges.empty());
   if (query.edges.empty()) return writer.take();
   for (uint16_t edge : query.edges) writer.varint(edge);
   write_plan_id(writer, query.plan);
@@ -38,32 +39,36 @@ std::optional<TraceQuery> parse_trace_query(ByteView bytes, size_t route_links) 
   Reader reader(bytes);
   TraceQuery query{std::vector<uint16_t>(route_links)};
   for (uint16_t& timeout_ms : query.timeouts_ms) timeout_ms = reader.varint(kMaxWaitMs);
-  if (reader.remaining() > 0) {
+  if (read_flag(reader)) {
     query.edges.resize(route_links);
     for (uint16_t& edge : query.edges) edge = reader.varint(kMaxEdges - 1);
     query.plan = read_plan_id(reader);
     query.generation = reader.varint();
   }
-  return reader.finished() ? std::optional(std::move(query)) : std::nullopt;
+  skip_extensions(reader);
+  return reader.ok() ? std::optional(std::move(query)) : std::nullopt;
 }
 
 Bytes encode(const Layer& layer) {
   Writer writer;
   write_report(writer, layer.report);
-  return writer.raw(layer.mac).raw(layer.inner).take();
+  return writer.blob(layer.extensions).raw(layer.mac).raw(layer.inner).take();
 }
 
 Bytes authenticated_bytes(const Stamp& stamp, const Layer& layer) {
   Writer writer;
   // No envelope starts with a zero, so one key serves both.
-  writer.fixed<uint8_t>(0).fixed(stamp.boot).varint(stamp.count);
+  write_stamp(writer.fixed<uint8_t>(0), stamp);
   write_report(writer, layer.report);
-  return writer.raw(layer.inner).take();
+  return writer.blob(layer.extensions).raw(layer.inner).take();
 }
 
 std::optional<Layer> parse_layer(ByteView bytes) {
   Reader reader(bytes);
-  Layer layer{read_report(reader), reader.array<8>(), to_bytes(reader.rest())};
+  Layer layer{read_report(reader)};
+  layer.extensions = read_kept_extensions(reader, kMaxLayerBytes);
+  layer.mac = reader.array<8>();
+  layer.inner = to_bytes(reader.rest());
   return reader.ok() ? std::optional(std::move(layer)) : std::nullopt;
 }
 

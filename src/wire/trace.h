@@ -33,6 +33,13 @@ enum class Output : uint8_t {
   kDown,  ///< The link was down, or has been since.
 };
 
+enum class NextLink : uint8_t {
+  kUp,
+  kDown,
+  kSilent,   ///< When the trace came, the neighbour had already acknowledged nothing for about a second.
+  kOverdue,  ///< When the wait for it ended, the neighbour's acknowledgement was overdue too.
+};
+
 /// One hop's word on the link before it and the link after it. Counts are of independent symbols.
 struct HopReport {
   Input input = Input::kUnknown;
@@ -42,7 +49,7 @@ struct HopReport {
   uint8_t output_symbols = 0;
   uint8_t output_marks = 0;
   bool output_waited = false;  ///< This hop raised the congestion mark itself.
-  bool next_is_down = false;
+  NextLink next = NextLink::kUp;
   uint32_t held_ms = 0;  ///< From the trace's arrival to this reply.
 };
 
@@ -52,6 +59,7 @@ struct Layer {
   HopReport report;
   crypto::ShortMac mac{};
   Bytes inner;
+  Bytes extensions;  ///< Of the report, as they came.
 };
 
 Bytes encode(const TraceQuery& query);

@@ -1,92 +1,204 @@
 #include <gmock/gmock.h>
 
-#include "admin/invoice.h"
-#include "base/codec.h"
-#include "support/enrolled_network.h"
+#include "admin/commit_forecast.h"
+#include "admin/served_ledger.h"
+#include "network/signed_map.h"
 
 namespace relaymesh::admin {
 namespace {
 
+using std::chrono::days;
+using ::testing::ElementsAre;
 using testing::fault_of;
 using ::testing::HasSubstr;
+using ::testing::IsEmpty;
 
-constexpr uint64_t kGb = 1'000'000'000;
+struct BillTest : ::testing::Test, ServedLedger {
+  BillTest() { post(kWest, page()); }
 
-struct BillTest : ::testing::Test, testing::EnrolledNetwork {
-  [[nodiscard]] Bytes page(NodeId bank, const crypto::Identity& signer, const std::string& carrier = "oak") const {
-    const node::LedgerPage counts{
-        day, 1, {{{kEast, kOak, 0.01, carrier}, {50 * kGb, kGb}}, {{kElm, kWest, 0.01, "elm"}, {10 * kGb}}}};
-    return Writer().blob(sign_report(node::ReportKind::kLedgerPage, encode(counts), bank, signer)).take();
-  }
-  [[nodiscard]] Bill bill(Grouping grouping, std::optional<std::string> carrier = {}) const {
-    Bill sum(current, grouping, std::move(carrier));
-    EXPECT_TRUE(sum.add_day(day, Writer().raw(page(kEast, key(kEast))).raw(page(kWest, key(kWest))).view()));
-    return sum;
-  }
-  [[nodiscard]] Result<Comparison> check(std::string_view csv) const {
-    RM_ASSIGN(const Invoice invoice, read_invoice(write("invoice.csv", csv), day, day));
-    return compare(invoice, bill({.day = invoice.by_day, .link = true}), current.network, {});
+  Charge east() {
+    const Bill sum = bill({.bank = true}).value();
+    const auto found = sum.rows().find({.bank = "east"});
+    EXPECT_TRUE(sum.rows().contains({.bank = "west"})) << "another bank's fault hid west's pages";
+    return found != sum.rows().end() ? found->second : Charge();
   }
 
-  network::Map current = map(1);
-  node::Day day = std::chrono::year(2027) / 1 / 31;
+  /// Days count from the period's last.
+  void post_east(uint64_t sequence, int on, int previous, node::PageEnd end = node::PageEnd::kClosed,
+                 uint64_t series = 7) {
+    node::LedgerPage counts = page();
+    counts.day = day + days(on);
+    counts.id = 100 * series + sequence;
+    counts.place = {series, sequence, day + days(previous), 0, end, counts.day + std::chrono::hours(sequence)};
+    post(kEast, counts);
+  }
+
+  std::vector<std::string> lacks() {
+    east();
+    return findings.lacks;
+  }
 };
 
 TEST_F(BillTest, GroupsAndFilters) {
-  EXPECT_THAT(bill({.day = true, .carrier = true}).csv(),
+  post(kEast, page());
+  EXPECT_THAT(bill({.day = true, .carrier = true})->csv(),
               HasSubstr("2027-01-31,oak,100000000000,1.000000000,2000000000,0.020000000"));
-  const Bill by_bank = bill({.link = true, .bank = true}, "elm");
+  const Bill by_bank = bill({.link = true, .bank = true}, "elm").value();
   EXPECT_EQ(by_bank.rows().size(), 2);
   EXPECT_THAT(by_bank.csv(), ::testing::StartsWith("from,to,bank,bytes,dollars,rejected_bytes,rejected_dollars"));
   EXPECT_THAT(by_bank.csv(), HasSubstr("elm-1,west,east,10000000000,"));
+  EXPECT_THAT(findings.lacks, IsEmpty());
+  EXPECT_THAT(findings.notes, IsEmpty());
 }
 
 TEST_F(BillTest, AHostileNameIsNoFormula) {
-  Bill sum(current, {.carrier = true}, {});
-  ASSERT_TRUE(sum.add_day(day, page(kEast, key(kEast), "=cmd|'/c calc'!A1,\"x\"")));
-  EXPECT_THAT(sum.csv(), HasSubstr("\"'=cmd|'/c calc'!A1,\"\"x\"\"\","));
+  post(kEast, {day, 1, {{{kEast, kOak, 0.01, "=cmd|'/c calc'!A1,\"x\""}, {kGb}}}});
+  EXPECT_THAT(bill({.carrier = true})->csv(), HasSubstr("\"'=cmd|'/c calc'!A1,\"\"x\"\"\","));
+}
+
+TEST_F(BillTest, BelievesNoMapThatTheOperatorDidNotSign) {
+  answers["/v1/map"] = network::sign_map(map(1), stranger);
+  EXPECT_THAT(fault_of(bill()), HasSubstr("the coordinator's map cannot be trusted"));
+}
+
+TEST_F(BillTest, TakesPricesAndCarriersFromThePagesOwnMap) {
+  publish(2, 0.5);
+  node::LedgerPage cheating = page();
+  cheating.lines = {{{kEast, kOak, 0, "elm"}, {50 * kGb}}};
+  post(kEast, cheating);
+  EXPECT_NEAR(east().sent.dollars, 0.5, 1e-9);
+  EXPECT_THAT(bill({.carrier = true, .bank = true})->csv(), HasSubstr("\noak,east,"));
+  EXPECT_EQ(east().unverified.bytes, 0);
+
+  for (const Bytes& instead : {network::sign_map(map(1, 9), stranger), answers["/v1/map"], Bytes()}) {
+    answers["/v1/maps/1"] = instead;
+    EXPECT_EQ(east().unverified.bytes, 50 * kGb);
+    EXPECT_THAT(findings.notes, ::testing::Contains(HasSubstr("east: pages of 2027-01-31 are unverified")));
+    EXPECT_THAT(findings.lacks, IsEmpty());
+  }
+}
+
+TEST_F(BillTest, NotesABankThatKeepsToAnOldMapsPrices) {
+  post(kEast, page());
+  network::Map dearer = map(2, 0.5);
+  for (const int age : {1, 2}) {
+    dearer.signed_at = day - days(age);
+    publish(dearer);
+    east();
+    EXPECT_EQ(::testing::Matches(::testing::Contains(HasSubstr("east: pages of 2027-01-31 have the prices of a map")))(
+                  findings.notes),
+              age == 2);
+  }
 }
 
 TEST_F(BillTest, CountsAFormerKeysPagesButNoForgedOrRepeatedOnes) {
-  Bill sum(current, {}, {});
-  EXPECT_THAT(fault_of(sum.add_day(day, page(kEast, stranger))), HasSubstr("never its bank's key"));
-  current.enrolments[0].former_keys = {stranger.public_key()};
-  const Bytes once = page(kEast, stranger);
-  EXPECT_TRUE(sum.add_day(day, once));
-  EXPECT_THAT(fault_of(sum.add_day(day, Writer().raw(once).raw(once).view())), HasSubstr("twice"));
-  EXPECT_FALSE(sum.add_day(day + std::chrono::days(1), once));
-  EXPECT_FALSE(sum.add_day(day, ByteView(once).first(once.size() - 1)));
+  post(kEast, page(), &stranger);
+  EXPECT_EQ(east().sent.bytes, 0);
+  EXPECT_THAT(findings.lacks, ::testing::Contains(HasSubstr("never its bank's key")));
+  network::Map next = map(2);
+  next.enrolments[0].former_keys = {stranger.public_key()};
+  publish(next);
+  EXPECT_THAT(lacks(), IsEmpty());
+  EXPECT_EQ(east().unverified.bytes, 0);
+  next.enrolments[0].revocations = {{stranger.public_key(), 2}};
+  publish(next);
+  EXPECT_EQ(east().unverified.bytes, 60 * kGb);
+
+  post(kEast, page());
+  EXPECT_THAT(lacks(), ElementsAre(HasSubstr("twice")));
+  EXPECT_EQ(east().sent.bytes, 60 * kGb);
+  answers["/v1/ledger/2027-01-30?bank=east"] = answers["/v1/ledger/2027-01-31?bank=east"];
+  EXPECT_THAT(lacks(), ::testing::Contains(HasSubstr("another day's")));
+  answers["/v1/ledger/2027-01-31?bank=west"].push_back(200);
+  EXPECT_THAT(lacks(), ::testing::Contains(HasSubstr("west: a page of 2027-01-31 is left out")));
 }
 
-TEST_F(BillTest, AnHonestInvoiceFromASpreadsheetPasses) {
-  const auto result = check(
-      "\xef\xbb\xbfOak Ltd, January;;;\r\n\r\nFrom;To;GB;Dollars\r\neast;oak-1;60,5;0,61\r\n"
-      "east;oak-1;40,5;0,41\r\nTotal;;101;1,02\r\n");
-  ASSERT_TRUE(result) << fault_of(result);
-  EXPECT_EQ(result->disputed_lines, 0) << result->csv;
-  EXPECT_NEAR(result->invoiced_dollars, 1.02, 1e-9);
-  EXPECT_EQ(result->ledger.rejected_bytes, 2 * kGb);
+TEST_F(BillTest, OneBankCannotOverflowItOrStopIt) {
+  node::LedgerPage absurd = page();
+  absurd.lines = {{{kEast, kOak, 0.01, "oak"}, {uint64_t{1} << 49}}};
+  post(kEast, absurd);
+  EXPECT_THAT(lacks(), ::testing::Contains(HasSubstr("counts more than east>oak-1 could carry")));
+  refused.insert("/v1/ledger/2027-01-31?bank=east");
+  EXPECT_THAT(lacks(), ::testing::Contains(HasSubstr("east: its pages of 2027-01-31 cannot be fetched")));
+
+  Bill sum(ledger->map(), {}, {});
+  for (int pages = 0; pages < 65'536; ++pages) sum.add({kEast, absurd});
+  EXPECT_THAT(sum.csv(), HasSubstr("\n36893488147419103232,"));
 }
 
-TEST_F(BillTest, ExposesEachKindOfOverBilling) {
-  const Comparison result =
-      check(
-          "day,from,to,gb,dollars\n2027-01-31,east,oak-1,110.5,1.10\n2027-01-31,elm-1,west,20,0.30\n"
-          "2027-01-31,fir-1,west,5,0.05\n2027-01-31,oak-1,mars,1,7\n")
-          .value();
-  for (const char* line : {"east,oak-1,too_many_bytes", "elm-1,west,price_too_high", "fir-1,west,too_many_bytes",
-                           "oak-1,mars,unknown_link"}) {
-    EXPECT_THAT(result.csv, HasSubstr(line));
-  }
-  EXPECT_NEAR(result.over_billed_dollars, 0.10 + 0.10 + 0.05 + 7, 1e-9);
+TEST_F(BillTest, LacksABankWithNoPageUnlessItHadNoSession) {
+  EXPECT_THAT(lacks(), ElementsAre("east: it has no page for 2027-01-28 to 2027-01-31"));
+  network::Map first = map(1);
+  first.signed_at = day - days(1);
+  publish(first);
+  EXPECT_THAT(lacks(), ElementsAre("east: it has no page for 2027-01-30 to 2027-01-31"));
+  first.enrolments[0] = {};
+  publish(first);
+  EXPECT_THAT(lacks(), IsEmpty());
 }
 
-TEST_F(BillTest, NamesWhatIsWrongWithAnInvoice) {
-  EXPECT_THAT(fault_of(check("from,to,terabytes\neast,oak-1,1\n")), HasSubstr("gb or bytes"));
-  EXPECT_THAT(fault_of(check("day,from,to,gb\n31/01/2027,east,oak-1,1\n")), HasSubstr("YYYY-MM-DD"));
-  EXPECT_THAT(fault_of(check("day,from,to,gb\n2027-02-30,east,oak-1,1\n")), HasSubstr("YYYY-MM-DD"));
-  EXPECT_THAT(fault_of(check("day,from,to,gb\n2027-02-01,east,oak-1,1\n")), HasSubstr("outside the period"));
-  EXPECT_THAT(fault_of(check("from,to,gb\n")), HasSubstr("no rows"));
+TEST_F(BillTest, LacksAPageThatTheSequenceSkipsAndTheDaysAfterTheLast) {
+  post_east(40, -3, -9);
+  post_east(43, -1, -1);
+  EXPECT_THAT(lacks(), ElementsAre("east: 2 pages are missing, up to number 42 of 2027-01-30",
+                                   "east: it has no page for 2027-01-29", "east: it has no page for 2027-01-31"));
+  post_east(41, -3, -3);
+  post_east(42, -1, -3);
+  post_east(44, 2, -1);
+  EXPECT_THAT(lacks(), IsEmpty()) << "the later pages say that it did not run in between";
+}
+
+TEST_F(BillTest, LacksTheEndOfAPeriodThatALaterPageShows) {
+  post_east(1, 0, 0);
+  post_east(3, 1, 0);
+  EXPECT_THAT(lacks(), ElementsAre("east: a page is missing, up to number 2 of 2027-01-31"));
+}
+
+TEST_F(BillTest, LacksTheRestOfAnOpenPageUnlessItsDiskIsGone) {
+  post_east(1, 0, 0, node::PageEnd::kOpen);
+  EXPECT_THAT(lacks(), ElementsAre("east: page 1 has only its counts up to 2027-01-31 01:00:00 UTC"));
+  post_east(1, 1, 1, node::PageEnd::kClosed, 8);
+  EXPECT_THAT(lacks(), IsEmpty());
+  EXPECT_THAT(findings.notes, ElementsAre(HasSubstr("east: it lost its disk")));
+}
+
+TEST_F(BillTest, LacksADayOnWhichAPeerHadItsReceipts) {
+  post(kEast, page());
+  node::LedgerPage earlier = page();
+  earlier.day = earlier.place.previous_day = day - days(1);
+  earlier.place.series = 3;
+  earlier.payload_bytes[kEast] = kGb;
+  post(kWest, earlier);
+  EXPECT_THAT(lacks(), ElementsAre("east: it has no page for 2027-01-30"));
+}
+
+TEST_F(BillTest, BillsPagesOfFormatOneAsUnverified) {
+  post(kEast, {day, 1, {{{kEast, kOak, 0.02, "oak"}, {50 * kGb}}}});
+  EXPECT_NEAR(east().unverified.dollars, 1, 1e-9);
+  EXPECT_THAT(findings.lacks, IsEmpty());
+  EXPECT_THAT(bill({.bank = true}, {}, true)->statement_csv(1),
+              HasSubstr("east,0,50000000000,1.000000000,0.000000000,0.000000000,"));
+}
+
+TEST_F(BillTest, StatesTheSavingAgainstThreeCopies) {
+  node::LedgerPage counts = page();
+  counts.lines = {{{kEast, kOak, 0.01, "oak", kWest}, {30 * kGb, 0, 33 * kGb}}};
+  counts.payload_bytes[kWest] = 10 * kGb;
+  post(kEast, counts);
+  EXPECT_THAT(
+      bill({.bank = true, .peer = true}, {}, true)->statement_csv(40'000),
+      HasSubstr("east,west,10000000000,33000000000,0.330000000,0.600000000,0.270000000,45.0,0.000000000,2.000000,8\n"));
+  EXPECT_THAT(bill({.carrier = true}, {}, true)->statement_csv(40'000),
+              ::testing::AllOf(HasSubstr("fir,,0,0.000000000,0.200000000,"),
+                               HasSubstr("Total,10000000000,93000000000,0.930000000,0.600000000,")));
+}
+
+TEST_F(BillTest, ForecastsEachCommit) {
+  const network::Network plain = map(1).network;
+  const network::Network contracted(plain.nodes(), plain.links(), plain.sessions(), {{"fir", 3}, {"oak", 1}});
+  const std::string csv = commits_csv(contracted, bill({.carrier = true}).value(), 0.25);
+  EXPECT_THAT(csv, HasSubstr("fir,3.000000000,0.000000000,0.000000000,3.000000000,3.000000000\n"));
+  EXPECT_THAT(csv, HasSubstr("oak,1.000000000,0.500000000,2.000000000,0.000000000,2.000000000\n"));
 }
 
 }  // namespace

@@ -24,27 +24,31 @@ struct EnrolmentTest : ::testing::Test, testing::EnrolledNetwork {
     std::string name;
     std::string keys;
     std::string state;
+    std::string revoked;
+    std::string retired;
   };
 
   /// East and west are the banks, and every other member is a relay between them.
   [[nodiscard]] Result<Map> build(const Map& previous, double price_per_gb = 0.01) const {
     std::string nodes = "id,kind,carrier,region,capacity_mbps\n";
     std::string links = "from,to,price_per_gb,capacity_mbps,latency_ms\n";
-    std::string enrolments = "\xef\xbb\xbfID;Address;Public_Keys;State\r\n";
+    std::string enrolments = "\xef\xbb\xbfID;Address;Public_Keys;State;Revoked_Keys;Retired_Keys\r\n";
     for (const Member& member : members) {
-      const bool bank = member.name == "east" || member.name == "west";
+      const bool bank = member.name == "east" || member.name == "west" || member.name == "bank";
       nodes += fmt::format("{},{},,,1000\n", member.name, bank ? "site" : "relay");
       if (!bank) links += fmt::format("east,{0},{1},100,1\n{0},west,{1},100,1\n", member.name, price_per_gb);
-      enrolments += fmt::format("{0};{0}.example:7000;{1};{2}\r\n", member.name, member.keys, member.state);
+      enrolments += fmt::format("{0};{0}.example:7000;{1};{2};{3};{4}\r\n", member.name, member.keys, member.state,
+                                member.revoked, member.retired);
     }
     std::ignore = std::tuple(write("nodes.csv", nodes), write("links.csv", links), write("enrolments.csv", enrolments),
-                             write("sessions.csv", "from,to,mbps,z\neast,west,80,1\n"));
+                             write("sessions.csv", "from,to,mbps,z\n" + sessions));
     return build_map(folder.path(), previous);
   }
   [[nodiscard]] std::string hex(NodeId id) const { return to_hex(key(id).public_key()); }
 
   std::vector<Member> members = {
       {"east", hex(kEast)}, {"west", hex(kWest)}, {"oak", hex(kOak)}, {"elm", hex(kElm)}, {"fir", hex(kFir)}};
+  std::string sessions = "east,west,80,1\n";
   Map first = build({}).value();
   std::string fresh = to_hex(stranger.public_key());
 };
@@ -83,6 +87,49 @@ TEST_F(EnrolmentTest, RotatesAndRevokesKeys) {
   EXPECT_THAT(list_changes(rotated, build(rotated).value()), ElementsAre(HasSubstr("was withdrawn, and is BACK")));
 }
 
+TEST_F(EnrolmentTest, AKeyThatIsNotRotatedOutIsRevoked) {
+  using network::KeyStanding;
+  const crypto::PublicKey old = key(kEast).public_key();
+  members[0].keys = fresh;
+  const Map replaced = build(first).value();
+  EXPECT_EQ(replaced.enrolment(kEast).standing(old), KeyStanding::kRevoked);
+  EXPECT_EQ(build(replaced)->enrolment(kEast).revocations.at(0).map_version, 2);
+  EXPECT_THAT(list_warnings(first, replaced), ElementsAre(HasSubstr("retired_keys")));
+  members[0].retired = hex(kEast);
+  const Map lost = build(first).value();
+  EXPECT_EQ(lost.enrolment(kEast).standing(old), KeyStanding::kRetired);
+
+  std::swap(members[0].retired, members[0].revoked);
+  EXPECT_THAT(list_changes(lost, build(lost).value()), ElementsAre(HasSubstr("REVOKED")));
+  members[0].revoked = to_hex(operator_key.public_key());
+  EXPECT_THAT(fault_of(build(lost)), HasSubstr("never had the key"));
+}
+
+TEST_F(EnrolmentTest, ABanksIdNamesOneFirmForEver) {
+  members.push_back({"bank", fresh});
+  const Map joined = build(first).value();
+  members.pop_back();
+  const Map left = build(build(joined).value()).value();
+  members.push_back({"bank", to_hex(operator_key.public_key())});
+  EXPECT_THAT(fault_of(build(left)), AllOf(HasSubstr("enrolments.csv:7"), HasSubstr("new id")));
+  members.back().state = "revoked";
+  EXPECT_THAT(fault_of(build(left)), HasSubstr("new id"));
+  members.back() = {"bank", fresh};
+  EXPECT_TRUE(build(left));
+}
+
+TEST_F(EnrolmentTest, WarnsOfASessionThatIsRemovedWithoutClosing) {
+  members[1].state = "closing";
+  const Map closing = build(first).value();
+  EXPECT_TRUE(closing.network.sessions().at(0).closing);
+  EXPECT_THAT(list_changes(first, closing),
+              ElementsAre("bank west starts closing", "session east>west starts closing"));
+  sessions = "";
+  EXPECT_THAT(list_warnings(closing, build(closing).value()), IsEmpty());
+  EXPECT_THAT(list_warnings(first, build(first).value()),
+              ElementsAre(HasSubstr("east>west is removed without closing")));
+}
+
 TEST_F(EnrolmentTest, AnExportedMapBuildsTheSameMap) {
   members[2] = {"=yew", fresh + " " + hex(kOak), "draining"};
   members[3].state = "revoked";
@@ -98,7 +145,7 @@ TEST_F(EnrolmentTest, ForecastsCostAndFeasibility) {
   EXPECT_NEAR(dearer.after.dollars_per_hour, 36 * 0.06, 1e-6);
   members[2].state = "draining";
   EXPECT_NEAR(forecast_effect(first, build(first).value(), false).after.dollars_per_hour, 36 * 0.04, 1e-6);
-  members[3].state = "draining";
+  members[2].state = members[3].state = "revoked";
   EXPECT_THAT(forecast_effect(first, build(first).value(), false).newly_infeasible,
               ElementsAre("east>west at z=1 is limited by the cut fir"));
 }

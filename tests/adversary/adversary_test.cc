@@ -3,6 +3,7 @@
 
 #include "base/codec.h"
 #include "coding/encoder.h"
+#include "network/session_entry.h"
 #include "protocol/hop/exchange.h"
 #include "support/virtual_mesh.h"
 
@@ -19,7 +20,7 @@ network::Network line() {
   using enum network::NodeKind;
   return {{{"sender", kSite}, {"bad", kRelay}, {"receiver", kSite}},
           {{kSender, kBad, 0, 100, 1}, {kBad, kReceiver, 0, 100, 1}},
-          {}};
+          {{kSender, kReceiver, 1}}};
 }
 
 /// What the two banks saw of some rounds, each of one generation, one message and one trace.
@@ -70,7 +71,7 @@ class Adversary : public ::testing::Test, private protocol::Site {
   void send_round() {
     Random& random = mesh_.time.random();
     const wire::Plan plan{.nonce = random.array<16>(),
-                          .expires_unix_s = UINT32_MAX,
+                          .session_entry = network::session_entry(*mesh_.map(), mesh_.network().sessions().at(0)),
                           .source_symbols = kSymbols,
                           .recoded = recoded_,
                           .vertices = {kSender, kBad, kReceiver},

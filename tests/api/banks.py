@@ -5,13 +5,19 @@ import os
 import shutil
 import subprocess
 import tempfile
+from collections.abc import Callable
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
 from urllib.parse import quote
 
 import contract
-from fixture import PATIENCE_S, PROGRAM, ROOT, Lab, MeshTest, Workload, eventually
+from fixture import PATIENCE_S, PROGRAM, ROOT, Lab, MeshTest, Workload, eventually, relaymesh
+from operator_tools import Operator
+
+
+def contents_of(folder: Path) -> dict[str, bytes]:
+    return {path.name: path.read_bytes() for path in sorted(folder.glob("[!.]*"))}
 
 
 @dataclass
@@ -117,7 +123,7 @@ class TwoBanks(MeshTest):
 
     def setUp(self) -> None:
         self.files = self.folder()
-        self.lab = self.start(Workload.network_in(ROOT / "packaging" / "examples" / "network"))
+        self.lab = self.start(Workload.network_in(ROOT / "packaging" / "examples" / "network"), "--compression")
         self.a = Bank(self.lab, "bank-a", "bank-b")
         self.b = Bank(self.lab, "bank-b", "bank-a")
 
@@ -127,6 +133,22 @@ class TwoBanks(MeshTest):
             return bool(session["state"] == state and (state != "protected" or not session["catching_up"]))
 
         eventually(reached, f"the session was {state}")
+
+    def change_map(self, change: Callable[[Operator], None]) -> None:
+        """Gateways that are down get the map when they start."""
+        operator = Operator(self.lab, self.folder())
+        change(operator)
+        operator.sign()
+        relaymesh("map", "publish", operator.map, "--coordinator", operator.url)
+
+    def serve_folders(self, bank: Bank, *options: str) -> "subprocess.Popen[bytes]":
+        return self.spawn(bank, "folders", self.files / bank.name, *options)
+
+    def spawn(self, bank: Bank, *words: str | Path) -> "subprocess.Popen[bytes]":
+        process = self.enterContext(subprocess.Popen([PROGRAM, *words], env=bank.environment,
+                                                     stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL))
+        self.addCleanup(process.kill)
+        return process
 
     def send(self, batch_id: str, body: bytes, *options: str) -> Any:
         """Gives the receipt."""

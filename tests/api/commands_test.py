@@ -2,28 +2,20 @@
 
 import json
 import random
+import shutil
 import subprocess
+import tempfile
 import unittest
 from pathlib import Path
 
-from banks import Bank, TwoBanks
+from banks import TwoBanks, contents_of
 from fixture import PROGRAM, eventually
-
-
-def contents_of(folder: Path) -> dict[str, bytes]:
-    return {path.name: path.read_bytes() for path in sorted(folder.glob("[!.]*"))}
 
 
 class CommandsTest(TwoBanks):
     def write(self, name: str, body: bytes) -> Path:
         (self.files / name).write_bytes(body)
         return self.files / name
-
-    def serve_folders(self, bank: Bank) -> "subprocess.Popen[bytes]":
-        process = self.enterContext(subprocess.Popen([PROGRAM, "folders", self.files / bank.name, "--settle", "0.1"],
-                                                     env=bank.environment, stderr=subprocess.DEVNULL))
-        self.addCleanup(process.kill)
-        return process
 
     def test_files_cross_by_send_and_receive_once(self) -> None:
         large = random.Random(1).randbytes(5_000_000)
@@ -35,10 +27,60 @@ class CommandsTest(TwoBanks):
         incoming = self.files / "incoming"
         self.assertEqual(len(self.b.command("receive", "bank-a", incoming).splitlines()), 3)
         self.assertTrue(contents_of(incoming) == {"000000000001-z.xml": large, "000000000002-empty": b"",
-                                                  "000000000003-a%20b.xml": b"text"})
+                                                  "000000000003-a b.xml": b"text"})
         self.assertEqual(self.b.command("receive", "bank-a", incoming), "")
         self.assertRegex(self.a.command("status"), r"bank-b +protected +1 +\w+, \d+ links +3 +0 ")
         self.assertRegex(self.b.command("status", "bank-a"), r"bank-a +connected +3 +3 +0")
+
+    def test_a_refused_file_stops_those_after_it(self) -> None:
+        self.send("b", b"other bytes")
+        files = [self.write(name, b"1") for name in "abc"]
+        self.assertIn("after it were not sent", self.a.command("send", "bank-b", *files, status=1))
+        self.assertEqual([batch["id"] for batch in self.a.curl("GET", "/v1/outbox/bank-b").json["batches"]], ["b", "a"])
+
+    def test_a_receipt_that_cannot_be_written_is_a_failure(self) -> None:
+        with open("/dev/full", "w") as full:
+            done = subprocess.run([PROGRAM, "send", "bank-b", self.write("x", b"1"), "--json"], env=self.a.environment,
+                                  stdout=full, stderr=subprocess.PIPE, text=True)
+        self.assertEqual((done.returncode, "cannot write" in done.stderr), (1, True))
+
+    def test_following_one_peer_or_all_outlives_a_restart_of_the_gateway(self) -> None:
+        self.spawn(self.b, "receive", "--all", self.files / "all", "--follow")
+        self.spawn(self.a, "receive", "bank-b", self.files / "one", "--follow")
+        for count in (1, 2):
+            for bank, folder in ((self.a, "all/bank-a"), (self.b, "one")):
+                bank.command("send", bank.peer, self.write(f"支払 {count}.xml", b"1"))
+                eventually((self.files / folder / f"{count:012}-支払 {count}.xml").exists, "it arrived")
+            for bank in (self.a, self.b):
+                bank.kill()
+                bank.start()
+
+    def test_status_says_whether_batches_wait_or_are_refused_and_what_compression_would_save(self) -> None:
+        self.a.kill()
+        self.a.settings_file.write_text(self.a.settings_file.read_text().replace("compression = true\n", ""))
+        self.a.start()
+        self.await_session()
+        self.send("text", b"<Amt Ccy='EUR'>12.50</Amt>" * 200_000)
+        eventually(lambda: "would have saved" in self.a.command("status"), "the saving was shown")
+        self.b.kill()
+        self.assertEqual(self.a.put("held", b"1", wait=0).status, 202)
+        self.await_session("peer_down")
+        self.assertRegex(self.a.command("status"), "does not answer.*batches wait in the spool")
+        self.a.kill()
+        self.a.start()
+        self.await_session("peer_down")
+        self.assertRegex(self.a.command("status"), r"does not answer.*new batches are refused \(catching_up\)")
+
+    def test_a_store_in_memory_says_that_it_is_not_durable(self) -> None:
+        in_memory = self.enterContext(tempfile.TemporaryDirectory(dir="/dev/shm"))
+        self.a.kill()
+        shutil.rmtree(self.a.data_dir / "store")
+        (self.a.data_dir / "store").symlink_to(in_memory)
+        self.a.start()
+        self.assertIn("not durable", self.a.command("status"))
+        self.assertIn(b"relaymesh_store_durable 0", self.a.curl("GET", "/metrics").body)
+        log = Path(self.lab.nodes()["bank-a"]["log"])
+        eventually(lambda: "store_not_durable" in log.read_text(), "it was logged")
 
     def test_a_failure_says_what_is_wrong(self) -> None:
         file = self.write("daily.xml", b"monday")
@@ -71,7 +113,7 @@ class CommandsTest(TwoBanks):
 
     def test_hot_folders_lose_and_double_nothing_while_everything_is_killed(self) -> None:
         chance = random.Random(7)
-        servers = {bank: self.serve_folders(bank) for bank in (self.a, self.b)}
+        servers = {bank: self.serve_folders(bank, "--settle", "0.1") for bank in (self.a, self.b)}
         outbox, inbox = self.files / "bank-a/outbox/bank-b", self.files / "bank-b/inbox/bank-a"
         eventually(outbox.exists, "the outbox was made")
         sent: dict[str, bytes] = {}
@@ -94,7 +136,7 @@ class CommandsTest(TwoBanks):
             if turn % 4 < 2:
                 servers[bank].kill()
                 servers[bank].wait()
-                servers[bank] = self.serve_folders(bank)
+                servers[bank] = self.serve_folders(bank, "--settle", "0.1")
             else:
                 bank.kill()
                 bank.start()

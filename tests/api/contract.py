@@ -8,7 +8,7 @@ from typing import Any
 DOCUMENT = json.loads((Path(__file__).parents[2] / "docs" / "openapi.json").read_text())
 TYPES: dict[str, tuple[type, ...]] = {"object": (dict,), "array": (list,), "string": (str,), "integer": (int,),
                                       "number": (int, float), "boolean": (bool,), "null": (type(None),)}
-KEYWORDS = {"$ref", "description", "type", "enum", "pattern", "items", "properties", "required"}
+KEYWORDS = {"$ref", "description", "type", "format", "enum", "pattern", "items", "properties", "required"}
 
 #: The operations that have succeeded, and the error codes that were answered, in this process.
 seen: set[str] = set()
@@ -29,6 +29,9 @@ def check_value(value: Any, schema: dict[str, Any], where: str) -> None:
     if "type" in schema:
         names = schema["type"] if isinstance(schema["type"], list) else [schema["type"]]
         assert any(type(value) in TYPES[name] for name in names), f"{where}: {value!r} is not {names}"
+        if value is None:
+            return
+    assert schema.get("type") != "integer" or schema["format"] == "int64", f"{where}: a client may keep it in 32 bits"
     assert value in schema.get("enum", [value]), f"{where}: {value!r} is not listed"
     assert "pattern" not in schema or re.search(schema["pattern"], value), f"{where}: {value!r} has the wrong form"
     if "items" in schema:
@@ -57,13 +60,18 @@ def check_answer(method: str, target: str, status: int, headers: dict[str, str],
     assert str(status) in operation["responses"], f"{where}: is not described: {body!r}"
     response = follow(operation["responses"][str(status)])
     for name, header in response.get("headers", {}).items():
+        if not header.get("required") and name.lower() not in headers:
+            continue
         text, form = headers[name.lower()], header["schema"]
         check_value(int(text) if form.get("type") == "integer" else text, form, f"{where} {name}")
     if "content" not in response:
         assert not body, f"{where}: has a body"
-    elif schema := response["content"][headers["content-type"].split(";")[0]].get("schema"):
-        check_value(json.loads(body), schema, where)
-    seen.add(operation["operationId"] if status < 300 else json.loads(body)["error"])
+    else:
+        kind = headers["content-type"].split(";")[0]
+        content = response["content"][kind]
+        if kind == "application/json":
+            check_value(json.loads(body), content["schema"], where)
+    seen.add(operation["operationId"] if status < 400 else json.loads(body)["error"])
 
 
 def described() -> set[str]:

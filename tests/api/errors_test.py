@@ -9,22 +9,64 @@ import subprocess
 import sys
 import time
 import unittest
+from urllib.parse import urlsplit
 
 import contract
 from banks import TwoBanks
 from fixture import PATIENCE_S, PROGRAM, eventually
 
 LARGE = bytes(3_000_000)
+# The tests of groups draw these.
+GROUPS_ONLY = {"getGroup", "createGroup", "putMember", "deleteMember", "group_unchanged", "no_owner", "in_doubt"}
 
 
 class ErrorsTest(TwoBanks):
-    def test_only_health_and_metrics_need_no_token(self) -> None:
+    def test_only_health_needs_no_token(self) -> None:
         for token in ("", "wrong", self.a.token[:-1], self.b.token):
-            for method, target in [("GET", "/v1/sessions"), ("PUT", "/v1/outbox/nobody/x"), ("GET", "/v1/nothing")]:
+            for method, target in [("GET", "/v1/sessions"), ("PUT", "/v1/outbox/nobody/x"), ("GET", "/v1/nothing"),
+                                   ("GET", "/metrics")]:
                 self.assertEqual(self.a.curl(method, target, token=token).outcome, "401 unauthorized")
         self.assertEqual(self.a.curl("GET", "/healthz", token="").status, 200)
-        self.assertIn(b'relaymesh_api_refusals_total{code="unauthorized"} 12',
-                      self.a.curl("GET", "/metrics", token="").body)
+        self.assertEqual(self.a.curl("GET", "/readyz", token="").status, 200)
+        self.assertIn(b'relaymesh_api_refusals_total{code="unauthorized"} 12', self.a.curl("GET", "/metrics").body)
+        self.a.kill()
+        (self.files / "tokens").write_text("monitor status 0123456789abcdef\n")
+        self.a.add_settings("api", tokens_file=str(self.files / "tokens"))
+        self.a.start()
+        self.assertEqual(self.a.curl("GET", "/metrics", token="0123456789abcdef").outcome, "403 forbidden")
+
+    def test_a_load_balancer_checks_any_node_with_no_token_and_sees_it_fail_and_recover(self) -> None:
+        def check(node: str, page: str) -> set[int]:
+            """In each way that HAProxy, nginx and the clouds' balancers ask."""
+            statuses = set()
+            for request in ("OPTIONS {} HTTP/1.0", "HEAD {} HTTP/1.0", "GET {}?from=lb HTTP/1.1\r\nHost: lb"):
+                address = urlsplit(self.lab.gateway(node).url)
+                with socket.create_connection((address.hostname, address.port or 80), PATIENCE_S) as connection:
+                    connection.sendall(f"{request.format(page)}\r\nConnection: close\r\n\r\n".encode())
+                    head, _, body = connection.makefile("rb").read().partition(b"\r\n\r\n")
+                self.assertEqual(body == b"", request.startswith("HEAD"))
+                statuses.add(int(head.split()[1]))
+            return statuses
+
+        for node in ("bank-a", "relay-1", "coordinator"):
+            self.assertEqual(check(node, "/healthz") | check(node, "/readyz"), {200})
+        relays = ("relay-1", "relay-2", "relay-3")
+        for relay in relays:
+            self.lab.fault("kill", relay)
+        eventually(lambda: check("bank-a", "/readyz") == {503}, "a gateway with no link was not ready")
+        self.assertEqual(check("bank-a", "/healthz"), {200})
+        for relay in relays:
+            self.lab.fault("start", relay)
+        eventually(lambda: check("bank-a", "/readyz") == {200}, "it was ready again")
+
+    def test_the_archive_is_served_in_sealed_pages(self) -> None:
+        self.send("x", b"1")
+        self.assertEqual(self.a.curl("GET", "/v1/archive").status, 200)
+        query = "?bundle=" + "0" * 64
+        self.assertIn(b'"receipts":1', self.a.curl("GET", "/v1/archive/bank-b/sent" + query).body)
+        self.assertIn(b'"receipts":1', self.b.curl("GET", "/v1/archive/bank-a/received" + query).body)
+        for bad in ("", query + "0", query + "&after=7", query + "&first_day=31/01/2027"):
+            self.assertEqual(self.a.curl("GET", "/v1/archive/bank-b/sent" + bad).outcome, "400 bad_request", bad)
 
     def test_bad_requests_are_named_and_take_no_number(self) -> None:
         for method, target, outcome in [
@@ -35,6 +77,7 @@ class ErrorsTest(TwoBanks):
             ("GET", "/v1/sessions?peer=nobody", "404 unknown_peer"),
             ("GET", "/v1/outbox/bank-b/x", "404 unknown_batch"),
             ("PUT", "/v1/outbox/bank-b/a/b", "404 not_found"),
+            ("GET", "/v1/group", "404 no_group"),
             ("DELETE", "/v1/outbox/bank-b/x", "405 method_not_allowed"),
             *(("PUT", f"/v1/outbox/bank-b/{bad}", "400 bad_request")
               for bad in ("", "a%0d%0aX:%20y", "%00", "%ff", "%zz", "x" * 256, "x?wait=-1", "x?wait=nan", "x?wait=y")),
@@ -42,6 +85,9 @@ class ErrorsTest(TwoBanks):
               for bad in ("/0", "/-1", "/1.5", "/" + "9" * 30, "?after=x")),
         ]:
             self.assertEqual(self.a.curl(method, target).outcome, outcome, target)
+        for members, outcome in [("1", "400 bad_request"), ('[{"member": 0, "address": "h:1"}]', "400 bad_request"),
+                                 ('[{"member": 1, "address": "h:1"}]', "409 group_unchanged")]:
+            self.assertEqual(self.a.curl("PUT", "/v1/group", "-d", f'{{"members": {members}}}').outcome, outcome)
         for through in (-1, 1.5, "1", None, 1):
             self.assertEqual(self.b.collect(through).outcome, "400 bad_request", through)
         self.assertEqual(self.b.read(2, "--header", "Previous-Chain: 12").outcome, "400 bad_request")
@@ -55,6 +101,52 @@ class ErrorsTest(TwoBanks):
         self.assertEqual(self.b.read(2, "--header", "Previous-Chain: " + "0" * 64).outcome, "409 forked")
         self.assertEqual(self.a.curl("GET", "/v1/peers").json["peers"],
                          [{"name": "bank-b", "outbound": True, "inbound": True}])
+
+    def test_lists_lookups_and_parts_of_a_batch(self) -> None:
+        body = random.Random(1).randbytes(700_000)
+        receipt = self.send("x~1", body, "--header", "Batch-Name: x%20y")
+        self.send("y", b"")
+        self.assertEqual(self.b.collect(1).status, 204)
+        eventually(lambda: self.a.session()["collected_through"] == 1, "the sender heard of it")
+        self.assertEqual(self.b.curl("GET", "/v1/inbox/bank-a/1/receipt").json["sha256"], receipt["sha256"])
+        for bank, target, seqs in [(self.a, "/v1/outbox/bank-b?after=1", [2]), (self.a, "/v1/outbox/bank-b?id=z", []),
+                                   (self.b, "/v1/inbox/bank-a?id=x~1", [1]), (self.b, "/v1/inbox/bank-a?id=z", []),
+                                   (self.b, "/v1/inbox", [2]), (self.b, "/v1/inbox?after=bank-a:0", [1, 2]),
+                                   (self.b, "/v1/inbox?after=bank-a:2&wait=0.1", []),
+                                   (self.b, "/v1/trace/bank-a/y", [2])]:
+            self.assertEqual([batch["seq"] for batch in bank.curl("GET", target).json["batches"]], seqs, target)
+
+        for asked, part in [("300000-600000", body[300_000:600_001]), ("699999-", body[-1:]), ("-5", body[-5:]),
+                            ("0-9999999", body)]:
+            answer = self.b.read(1, "--range", asked)
+            self.assertTrue((answer.status, answer.body) == (206, part), asked)
+        for asked in ("700000-", "5-4", "0-1,3-4", "-0"):
+            self.assertEqual(self.b.read(1, "--range", asked).outcome, "416 bad_range", asked)
+        head = self.lab.gateway("bank-b").request("HEAD", "/v1/inbox/bank-a/1").headers
+        self.assertEqual((head["Content-Length"], head["Batch-Name"]), ("700000", "x%20y"))
+        self.assertEqual(self.b.read(1, "-H", f"If-None-Match: {head['ETag']}").status, 304)
+        self.assertEqual(self.b.read(2, "-H", f"If-Match: {head['ETag']}").outcome, "412 other_batch")
+        self.assertEqual(self.b.read(1, "--range", "1-2", "-H", 'If-Range: "other"').status, 200)
+        for report, status in (('{"peers": [], "problems": []}', 204), ('{"peers": [1], "problems": []}', 400)):
+            self.assertEqual(self.a.curl("POST", "/v1/folders", "-d", report).status, status)
+
+    def test_a_session_that_leaves_the_map_takes_no_batch_and_hides_none(self) -> None:
+        self.send("stored", b"1")
+        self.b.kill()
+        self.assertEqual(self.a.put("pending", b"2", wait=0).status, 202)
+        self.change_map(lambda operator: operator.enrolments["bank-b"].update(state="closing"))
+        eventually(lambda: self.a.session()["closing"], "the session was closing")
+        self.assertEqual(self.a.put("new", b"3").outcome, "409 session_closing")
+        self.change_map(lambda operator: setattr(operator.network, "sessions", [("bank-b", "bank-a", 1, 1)]))
+        self.b.start()
+        self.await_session("removed")
+        self.assertEqual(self.a.put("new", b"3").outcome, "404 unknown_peer")
+        self.assertEqual([batch["state"] for batch in self.a.curl("GET", "/v1/outbox/bank-b").json["batches"]],
+                         ["receipted", "pending"])
+        self.assertIn(b'outbox_pending_batches{to="bank-b"} 1', self.a.curl("GET", "/metrics").body)
+        self.assertRegex(self.a.command("status"), r"bank-b +removed .* left the map")
+        self.assertTrue(self.b.curl("GET", "/v1/peers").json["peers"][0]["inbound"])
+        self.assertEqual(self.b.read(1).body, b"1")
 
     def test_limits_refuse_before_the_body_and_room_returns_after_retention(self) -> None:
         self.a.restart_with(max_batch_bytes=len(LARGE), max_spool_bytes=5_000_000, retention_seconds=0)
@@ -82,7 +174,7 @@ class ErrorsTest(TwoBanks):
         self.await_session("infeasible")
         refused = self.a.put("second", LARGE)
         self.assertEqual((refused.outcome, refused.uploaded_bytes), ("422 infeasible", 0))
-        self.assertIn(refused.json["cut"], (["relay-3"], ["relay-6"]))
+        self.assertEqual((refused.json["cut"], refused.json["cut_has_failed"]), (["relay-1", "relay-2"], True))
         self.assertEqual(self.a.put("small", b"").outcome, "422 infeasible")
         self.assertEqual(self.send("first", LARGE)["seq"], 1)
 
@@ -98,6 +190,7 @@ class ErrorsTest(TwoBanks):
         self.a.start()
         self.assertEqual(self.a.put("x", b"", wait=0).outcome, "503 catching_up")
         self.assertEqual(self.a.read(1, wait=0).outcome, "503 catching_up")
+        self.assertEqual(self.a.curl("GET", "/readyz").outcome, "503 not_ready")
         self.b.start()
         self.await_session()
         self.assertEqual(self.send("x", b"")["seq"], 1)
@@ -167,11 +260,9 @@ class ErrorsTest(TwoBanks):
     def start_clone(self) -> None:
         clone = self.a.settings_file.parent.with_name("clone")
         shutil.copytree(self.a.settings_file.parent, clone)
-        with socket.create_server(("127.0.0.1", 0)) as links:
-            address = f"127.0.0.1:{links.getsockname()[1]}"
         settings = clone / self.a.settings_file.name
         with_own_api = re.sub(r'listen = ".*"', 'listen = "127.0.0.1:0"', settings.read_text())
-        settings.write_text(f'listen = "{address}"\n{with_own_api}')
+        settings.write_text(f'listen = "127.0.0.1:0"\n{with_own_api}')
         process = self.enterContext(subprocess.Popen([PROGRAM, "gateway", settings], stderr=subprocess.DEVNULL))
         self.addCleanup(process.terminate)
 
@@ -203,7 +294,7 @@ class ErrorsTest(TwoBanks):
 
 if __name__ == "__main__":
     result = unittest.main(exit=False).result
-    unseen = contract.described() - contract.seen if len(sys.argv) == 1 else set()
+    unseen = contract.described() - GROUPS_ONLY - contract.seen if len(sys.argv) == 1 else set()
     if unseen:
         print(f"described, but never answered: {sorted(unseen)}")
     sys.exit(0 if result.wasSuccessful() and not unseen else 1)

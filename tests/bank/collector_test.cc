@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "bank/fake_gateway.h"
+#include "bank/file_names.h"
 #include "bank/folder_contents.h"
 #include "support/scratch_folder.h"
 
@@ -14,7 +15,7 @@ using ::testing::HasSubstr;
 
 class CollectorTest : public ::testing::Test {
  protected:
-  Result<Collector> open() { return Collector::open(client_, "peer", inbox_, private_); }
+  Result<Collector> open() { return Collector::open(client_, "peer", inbox_, private_, when_); }
 
   /// With a new collector, as after a restart.
   Status collect_all() {
@@ -25,6 +26,17 @@ class CollectorTest : public ::testing::Test {
     }
   }
 
+  /// Twice, as a removal needs.
+  Status look_and_collect() {
+    {
+      RM_ASSIGN(Collector collector, open());
+      RM_TRY(collector.look_for_removals());
+      RM_TRY(collector.look_for_removals());
+    }
+    return collect_all();
+  }
+
+  Collected when_ = Collected::kOnceSaved;
   ScratchFolder scratch_;
   fs::path inbox_ = scratch_.path() / "inbox";
   fs::path private_ = scratch_.path() / "private";
@@ -51,8 +63,86 @@ TEST_F(CollectorTest, APeersIdCannotLeaveTheFolder) {
   EXPECT_EQ(contents_of(inbox_), (Contents{{"000000000001-..%2F..%2Fx", "1"},
                                            {"000000000002-%2Fetc%2Fx", "2"},
                                            {"000000000003-%2E%2E", "3"},
-                                           {"000000000004-%24%28x%29%3B%20%2A%0A", "4"},
-                                           {"000000000005-" + std::string(kMaxNameBytes, 'n'), "5"}}));
+                                           {"000000000004-%24(x)%3B %2A%0A", "4"},
+                                           {"000000000005-" + std::string(kMaxArrivingNameBytes, 'n'), "5"}}));
+}
+
+TEST(FileNames, ArriveAsTheyWereUnlessTheyAreUnsafe) {
+  for (const char* name : {"Überweisung März (2).xml", "支払い 100%.csv", "دفعة.txt", "R&D, US$ 12:30's.tar.gz"}) {
+    EXPECT_EQ(file_name_for(name), name);
+  }
+  // NOLINTNEXTLINE(misc-misleading-bidirectional)
+  EXPECT_EQ(file_name_for("pay\xe2\x80\xaelmx.exe"), "pay%E2%80%AElmx.exe");
+  EXPECT_EQ(file_name_for("a\xff\x1b\\"), "a%FF%1B%5C");
+  EXPECT_EQ(file_name_for("支払支払支払支払支払.xml.gz", 18), "支払支.xml.gz");
+}
+
+TEST_F(CollectorTest, TakesNothingButTheBatchThatItAskedFor) {
+  gateway_.inbox = {{"a", "one"}};
+  const std::vector<std::function<void(io::HttpResponse&)>> changes{
+      [](io::HttpResponse& answer) { answer = io::HttpResponse::text(200, "text/html", "Back in a minute"); },
+      [](io::HttpResponse& answer) { answer.body = Buffer::copy_of(as_bytes("two")); },
+      [](io::HttpResponse& answer) {
+        answer.headers.fields.insert(answer.headers.fields.begin(), {"Batch-Seq", "7"});
+      }};
+  for (const auto& change : changes) {
+    gateway_.tamper = [&](const io::HttpRequest& request, io::HttpResponse& answer) {
+      if (request.path.size() == 4) change(answer);
+    };
+    EXPECT_THAT(collect_all().error().message, HasSubstr("the answer is not"));
+    EXPECT_EQ(contents_of(inbox_), Contents());
+    EXPECT_EQ(gateway_.collected, 0);
+  }
+}
+
+TEST_F(CollectorTest, AHotFoldersFileIsCollectedOnlyOnceItAndAllBeforeItAreRemoved) {
+  when_ = Collected::kOnceRemoved;
+  gateway_.inbox = {{"a", "one"}, {"b~12", "two", "b"}, {"c", "three"}};
+  ASSERT_TRUE(collect_all());
+  fs::remove(inbox_ / "000000000001-a");
+  fs::remove(inbox_ / "000000000003-c");
+  EXPECT_EQ(gateway_.collected, 0);
+  ASSERT_TRUE(look_and_collect());
+  EXPECT_EQ(gateway_.collected, 1);
+  {
+    Collector collector = open().value();
+    ASSERT_TRUE(collector.look_for_removals());
+    EXPECT_EQ(collector.oldest_unread(), "000000000002-b");
+  }
+  fs::remove(inbox_ / "000000000002-b");
+  ASSERT_TRUE(look_and_collect());
+  EXPECT_EQ(gateway_.collected, 3);
+}
+
+TEST_F(CollectorTest, UnreadFilesComeBackOnceWhicheverFoldersAreLost) {
+  when_ = Collected::kOnceRemoved;
+  gateway_.inbox = {{"a", "one"}, {"b", "two"}};
+  ASSERT_TRUE(collect_all());
+  fs::remove(inbox_ / "000000000001-a");
+  ASSERT_TRUE(look_and_collect());
+  for (const auto& lost : std::vector<std::vector<fs::path>>{{inbox_}, {private_}, {inbox_, private_}}) {
+    // A folder is known by its inode and the tick in which it was made.
+    std::this_thread::sleep_for(25ms);
+    for (const fs::path& folder : lost) fs::remove_all(folder);
+    ASSERT_TRUE(look_and_collect());
+    EXPECT_EQ(contents_of(inbox_), (Contents{{"000000000002-b", "two"}}));
+    EXPECT_EQ(gateway_.collected, 1);
+  }
+}
+
+TEST_F(CollectorTest, FilesThatGoJustBeforeTheirFolderAreNotCollected) {
+  when_ = Collected::kOnceRemoved;
+  gateway_.inbox = {{"a", "one"}};
+  Collector collector = open().value();
+  ASSERT_TRUE(collector.collect(0s));
+  fs::remove(inbox_ / "000000000001-a");
+  ASSERT_TRUE(collector.look_for_removals());
+  std::this_thread::sleep_for(25ms);
+  fs::remove(inbox_);
+  ASSERT_TRUE(collector.look_for_removals());
+  ASSERT_TRUE(collector.collect(0s));
+  EXPECT_EQ(contents_of(inbox_), (Contents{{"000000000001-a", "one"}}));
+  EXPECT_EQ(gateway_.collected, 0);
 }
 
 TEST_F(CollectorTest, NeverShowsHalfABatchOrPassesIt) {
@@ -94,6 +184,18 @@ TEST_F(CollectorTest, RefusesADamagedCursorAndASecondProcess) {
   EXPECT_THAT(collect_all().error().message, HasSubstr("cursor.json is not a cursor"));
   const Result<Collector> first = open();
   EXPECT_THAT(open().error().message, HasSubstr("another process"));
+}
+
+TEST_F(CollectorTest, DoesNotStartFromAMarkThatTheGatewayMayTakeBack) {
+  gateway_.inbox = {{"a", "one"}};
+  gateway_.collected = 2;
+  gateway_.catching_up = true;
+  EXPECT_FALSE(collect_all());
+  gateway_.inbox.push_back({"b", "two"});
+  gateway_.collected = 1;
+  gateway_.catching_up = false;
+  ASSERT_TRUE(collect_all());
+  EXPECT_EQ(contents_of(inbox_), (Contents{{"000000000002-b", "two"}}));
 }
 
 }  // namespace

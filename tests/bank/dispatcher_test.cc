@@ -5,7 +5,9 @@
 #include <fstream>
 
 #include "bank/fake_gateway.h"
+#include "bank/file_names.h"
 #include "bank/folder_contents.h"
+#include "custody/receipt.h"
 #include "support/scratch_folder.h"
 
 namespace relaymesh::bank {
@@ -22,17 +24,29 @@ class DispatcherTest : public ::testing::Test {
  protected:
   DispatcherTest() { restart(); }
 
-  void restart() { dispatcher_.emplace(Dispatcher::open(client_, "peer", root_.path(), {.settle = 0s}).value()); }
-  Status step() { return dispatcher_->step({}, 0s); }  // NOLINT(bugprone-unchecked-optional-access)
+  void restart() {
+    dispatcher_.reset();
+    folder_ = SendingFolder::open(*watch_, root_.path(), "peer", {}).value();
+    dispatcher_ = std::make_unique<Dispatcher>(client_, *folder_, root_.path() / "private");
+  }
+  /// Often enough for every file, though each group may have only one.
+  Status step() {
+    RM_TRY(folder_->take_files({}));
+    for (int group = 0; group < 5; ++group) RM_TRY(dispatcher_->step(0s));
+    return {};
+  }
   void drop(const std::string& name, std::string_view text) {
-    std::ofstream(root_.path() / "outbox/peer" / name) << text;
+    std::ofstream(root_.path() / "draft") << text;
+    std::filesystem::rename(root_.path() / "draft", root_.path() / "outbox/peer" / name);
   }
   Contents in(std::string_view stage) { return contents_of(root_.path() / stage / "peer"); }
 
   ScratchFolder root_;
   FakeGateway gateway_;
   Client client_ = gateway_.client();
-  std::optional<Dispatcher> dispatcher_;
+  std::unique_ptr<RenameWatch> watch_ = RenameWatch::start().value();
+  std::unique_ptr<SendingFolder> folder_;
+  std::unique_ptr<Dispatcher> dispatcher_;
 };
 
 TEST_F(DispatcherTest, AFileIsSentOnlyOnceItHasAReceipt) {
@@ -47,17 +61,93 @@ TEST_F(DispatcherTest, AFileIsSentOnlyOnceItHasAReceipt) {
 
 TEST_F(DispatcherTest, ARefusedFileIsKeptApartAndLetsTheNextPass) {
   gateway_.receipted = 9;
-  drop("daily", "monday");
-  ASSERT_TRUE(step());
+  gateway_.refusals["huge"] = {413, "too_large"};
   for (const char* day : {"tuesday", "wednesday"}) {
-    drop("daily", day);
+    drop("huge", day);
     ASSERT_TRUE(step());
   }
   drop("next", "fine");
   ASSERT_TRUE(step());
-  EXPECT_EQ(in("sent"), (Contents{{"daily", "monday"}, {"next", "fine"}}));
-  EXPECT_EQ(in("failed"), (Contents{{"daily", "tuesday"}, {"daily.2", "wednesday"}}));
-  EXPECT_THAT(in("reasons").at("daily.2.txt"), HasSubstr("id_conflict"));
+  EXPECT_EQ(in("sent"), (Contents{{"next", "fine"}}));
+  EXPECT_EQ(in("failed"), (Contents{{"huge", "tuesday"}, {"huge.2", "wednesday"}}));
+  EXPECT_THAT(in("reasons").at("huge.2.txt"), HasSubstr("too_large"));
+}
+
+TEST_F(DispatcherTest, AUsedNameWithNewBytesIsANewBatchAndWithOldOnesADuplicate) {
+  gateway_.receipted = 9;
+  for (const char* day : {"monday", "tuesday", "monday", "tuesday"}) {
+    drop("EOD.csv", day);
+    ASSERT_TRUE(folder_->take_files({}));
+  }
+  ASSERT_TRUE(step());
+  const std::string second = id_for_reused_name("EOD.csv", crypto::sha256(as_bytes("tuesday")));
+  EXPECT_EQ(gateway_.outbox, (Batches{{"EOD.csv", "monday"}, {second, "tuesday", "EOD.csv"}}));
+  EXPECT_EQ(in("sent"), (Contents{{"EOD.csv", "monday"}, {"EOD.csv.2", "tuesday"}}));
+  EXPECT_EQ(in("failed"), in("sent"));
+  EXPECT_THAT(in("reasons").at("EOD.csv.2.txt"), HasSubstr("duplicate"));
+}
+
+TEST_F(DispatcherTest, ARetryAfterACrashIsNoDuplicate) {
+  for (const char* day : {"monday", "tuesday"}) {
+    drop("EOD.csv", day);
+    ASSERT_TRUE(step());
+  }
+  restart();
+  gateway_.receipted = 2;
+  ASSERT_TRUE(step());
+  EXPECT_EQ(gateway_.outbox.size(), 2);
+  EXPECT_EQ(in("sent"), (Contents{{"EOD.csv", "monday"}, {"EOD.csv.2", "tuesday"}}));
+}
+
+TEST_F(DispatcherTest, AFileThatAnEarlierReleaseWasSendingKeepsItsId) {
+  gateway_.outbox = {{"a", "one"}};
+  gateway_.receipted = 2;
+  std::ofstream(root_.path() / "sending/peer/000000000001-a") << "one";
+  std::ofstream(root_.path() / "sending/peer/000000000002-b") << "two";
+  restart();
+  ASSERT_TRUE(step());
+  EXPECT_EQ(gateway_.outbox, (Batches{{"a", "one"}, {"b", "two"}}));
+  EXPECT_EQ(in("sent"), (Contents{{"a", "one"}, {"b", "two"}}));
+}
+
+TEST_F(DispatcherTest, AFileWhoseIdMayHaveBeenForgottenIsHeldAndNoOtherIs) {
+  gateway_.outbox = {{"old", "zero"}};
+  gateway_.refusals["a"] = {422, "infeasible"};
+  drop("a", "one");
+  EXPECT_FALSE(step());
+  gateway_.refusals.clear();
+  gateway_.forgotten = 1;
+  restart();
+  ASSERT_TRUE(step());
+  ASSERT_EQ(gateway_.outbox.size(), 2);
+
+  gateway_.forgotten = gateway_.receipted = 2;
+  restart();
+  drop("b", "two");
+  ASSERT_TRUE(step());
+  EXPECT_EQ(gateway_.outbox, (Batches{{"old", "zero"}, {"a", "one"}, {"b", "two"}}));
+  EXPECT_THAT(in("reasons").at("a.txt"), HasSubstr("may have been sent already"));
+}
+
+TEST_F(DispatcherTest, OnlyAReceiptForTheseBytesCounts) {
+  gateway_.receipted = 1;
+  drop("a", "one");
+  const auto receipt = [](std::string id, std::string_view bytes) {
+    return custody::to_json(
+        {.to = "peer", .id = std::move(id), .seq = 1, .bytes = 3, .sha256 = crypto::sha256(as_bytes(bytes))});
+  };
+  for (const std::string& page : {std::string("<html>"), std::string("{}"), receipt("a", "two"), receipt("b", "one")}) {
+    gateway_.tamper = [&](const io::HttpRequest& request, io::HttpResponse& answer) {
+      if (request.path.size() == 4) answer = io::HttpResponse::json(200, page);
+    };
+    EXPECT_FALSE(step()) << page;
+    EXPECT_THAT(in("sent"), IsEmpty());
+    EXPECT_THAT(in("reasons").at("a.waiting.txt"), HasSubstr("not a receipt"));
+  }
+  gateway_.tamper = nullptr;
+  ASSERT_TRUE(step());
+  EXPECT_EQ(in("sent"), (Contents{{"a", "one"}}));
+  EXPECT_THAT(in("reasons"), IsEmpty());
 }
 
 TEST_F(DispatcherTest, ANameThatIsTooLongFails) {

@@ -3,31 +3,41 @@
 #include <gmock/gmock.h>
 #include <unistd.h>
 
+#include <atomic>
 #include <fstream>
 #include <thread>
 
 #include "support/scratch_folder.h"
+#include "support/thread_shortage.h"
 
 namespace relaymesh::bank {
 namespace {
 
 namespace fs = std::filesystem;
 using ::testing::ElementsAre;
+using ::testing::HasSubstr;
 using ::testing::IsEmpty;
+using ::testing::Key;
+using ::testing::Pair;
 
 class DropFolderTest : public ::testing::Test {
  protected:
-  DropFolderTest() { fs::create_directory(outbox_); }
+  DropFolderTest() { EXPECT_TRUE(folder_.complete(now_)); }
 
   void drop(const std::string& name, std::string_view text = "bytes") {
     std::ofstream(outbox_ / name, std::ios::app) << text;
   }
 
+  void rename_in(const std::string& name) {
+    drop(name + ".part");
+    fs::rename(outbox_ / (name + ".part"), outbox_ / name);
+  }
+
   /// Looks now, and again once whatever it saw has had time to settle.
   std::vector<std::string> taken(DropFolder& folder) {
-    EXPECT_TRUE(folder.settled(now_));
-    now_ += DropRules().settle;
-    std::vector<std::string> names = folder.settled(now_).value();
+    EXPECT_TRUE(folder.complete(now_));
+    now_ += 2s;
+    std::vector<std::string> names = folder.complete(now_).value();
     std::erase_if(names, [&](const std::string& name) { return !folder.take(name, scratch_.path() / name).value(); });
     return names;
   }
@@ -37,7 +47,9 @@ class DropFolderTest : public ::testing::Test {
 
   ScratchFolder scratch_;
   fs::path outbox_ = scratch_.path() / "outbox";
-  DropFolder folder_{outbox_, {}};
+  std::unique_ptr<RenameWatch> watch_ = RenameWatch::start().value();
+  DropFolder folder_{*watch_, outbox_, {.settle = 2s}};
+  DropFolder by_default_{*watch_, outbox_, {}};
   Instant now_;
 };
 
@@ -51,6 +63,56 @@ TEST_F(DropFolderTest, TakesFilesInTheOrderOfTheirArrival) {
   fs::rename(outbox_ / "written-first.part", outbox_ / "m");
   EXPECT_THAT(taken(folder_), ElementsAre("z", "a", "m"));
   EXPECT_TRUE(fs::is_empty(outbox_));
+}
+
+TEST_F(DropFolderTest, ByDefaultAFileNeedsItsWritersWordAndSaysSo) {
+  drop("dead", "half");
+  for (const char* name : {"z", "a", "appended"}) rename_in(name);
+  drop("appended", "half");
+  EXPECT_THAT(taken(by_default_), ElementsAre("z", "a"));
+  EXPECT_THAT(by_default_.waiting(now_), ElementsAre(Key("appended"), Pair("dead", HasSubstr("dead.ready"))));
+  drop("dead.ready", "");
+  EXPECT_THAT(taken(by_default_), ElementsAre("dead"));
+}
+
+TEST_F(DropFolderTest, ARenameThatWentUnseenIsNoWord) {
+  rename_in("early");
+  const auto later_watch = RenameWatch::start().value();
+  DropFolder restarted(*later_watch, outbox_, {});
+  EXPECT_THAT(taken(restarted), IsEmpty());
+}
+
+TEST_F(DropFolderTest, NoRenameGoesUnseenWhileTheFolderIsLookedAt) {
+  constexpr size_t kRenames = 100'000;
+  drop("0");
+  std::atomic<bool> done = false;
+  std::thread looker([&] {
+    while (!done) EXPECT_TRUE(watch_->watch(outbox_));
+  });
+  const int folder = watch_->watch(outbox_).value();
+  size_t seen = 0;
+  for (size_t i = 0; i < kRenames; ++i) {
+    fs::rename(outbox_ / std::to_string(i), outbox_ / std::to_string(i + 1));
+    seen += watch_->renames(folder).count(std::to_string(i + 1));
+  }
+  done = true;
+  looker.join();
+  EXPECT_EQ(seen, kRenames);
+}
+
+TEST_F(DropFolderTest, AMarkerSaysNothingOfWhatIsWrittenAfterIt) {
+  drop("daily.ready", "");
+  let_the_clock_tick();
+  drop("daily", "half");
+  EXPECT_THAT(taken(by_default_), IsEmpty());
+  EXPECT_THAT(by_default_.waiting(now_).at("daily"), HasSubstr("written after"));
+}
+
+TEST_F(DropFolderTest, GoesOnWhenTheFolderIsTidiedAway) {
+  fs::rename(outbox_, scratch_.path() / "old");
+  EXPECT_THAT(taken(by_default_), IsEmpty());
+  rename_in("a");
+  EXPECT_THAT(taken(by_default_), ElementsAre("a"));
 }
 
 TEST_F(DropFolderTest, LeavesAFileThatIsOpenForWritingHoweverLongItIsQuiet) {
@@ -67,15 +129,15 @@ TEST_F(DropFolderTest, WaitsAgainAfterEachWrite) {
   for (int write = 0; write < 3; ++write) {
     drop("growing");
     now_ += 1h;
-    EXPECT_THAT(folder_.settled(now_).value(), IsEmpty());
+    EXPECT_THAT(folder_.complete(now_).value(), IsEmpty());
   }
   EXPECT_THAT(taken(folder_), ElementsAre("growing"));
 }
 
 TEST_F(DropFolderTest, LeavesAFileThatChangesBetweenTheLookAndTheMove) {
   drop("late");
-  ASSERT_TRUE(folder_.settled(now_));
-  ASSERT_THAT(folder_.settled(now_ + 1h).value(), ElementsAre("late"));
+  ASSERT_TRUE(folder_.complete(now_));
+  ASSERT_THAT(folder_.complete(now_ + 1h).value(), ElementsAre("late"));
   drop("late", "more");
   EXPECT_FALSE(folder_.take("late", scratch_.path() / "late").value());
 }
@@ -102,13 +164,20 @@ TEST_F(DropFolderTest, WaitsForAMarkerWhereTheKernelWillNotSayWhoWrites) {
 }
 
 TEST_F(DropFolderTest, AMarkerVouchesForOneFileOnly) {
-  DropFolder strict(outbox_, {.require_marker = true});
+  DropFolder strict(*watch_, outbox_, {.require_marker = true});
   drop("batch");
   EXPECT_THAT(taken(strict), IsEmpty());
   drop("batch.ready", "");
   EXPECT_THAT(taken(strict), ElementsAre("batch"));
   drop("batch");
   EXPECT_THAT(taken(strict), IsEmpty());
+}
+
+TEST(RenameWatch, SaysSoWhenItCanHaveNoThread) {
+  const testing::ThreadShortage shortage;
+  const auto watch = RenameWatch::start();
+  ASSERT_FALSE(watch);
+  EXPECT_TRUE(watch.error().message.starts_with("cannot start a thread"));
 }
 
 }  // namespace

@@ -4,6 +4,7 @@
 #include <boost/json/serialize.hpp>
 
 #include "bank/fields.h"
+#include "custody/receipt.h"
 
 namespace relaymesh::bank {
 namespace {
@@ -14,6 +15,13 @@ io::HttpResponse answer(int status, const json::value& body) {
   return io::HttpResponse::json(status, json::serialize(body));
 }
 io::HttpResponse refuse(int status, std::string_view code) { return io::HttpResponse::error(status, code, "refused"); }
+
+json::object view_of(const FakeGateway::Batch& batch, uint64_t seq) {
+  return {{"seq", seq},
+          {"id", batch.id},
+          {"bytes", batch.bytes.size()},
+          {"sha256", to_hex(crypto::sha256(as_bytes(batch.bytes)))}};
+}
 
 }  // namespace
 
@@ -30,60 +38,110 @@ FakeGateway::~FakeGateway() {
 
 Client FakeGateway::client() const { return Client::create({.url = "http://" + server_->address()}).value(); }
 
+void FakeGateway::respond(io::HttpExchange& exchange, io::HttpResponse response) const {
+  if (tamper) tamper(exchange.request(), response);
+  exchange.respond(std::move(response));
+}
+
 void FakeGateway::handle(const io::HttpExchangePtr& exchange) {
   const io::HttpRequest& request = exchange->request();
   const std::vector<std::string>& path = request.path;
   if (request.method != "GET") {
     return exchange->read_whole_body(1024, [this, exchange](const Buffer& body) {
       if (exchange->request().method == "PUT")
-        return exchange->respond(submit(exchange->request(), as_text(body.view())));
+        return respond(*exchange, submit(exchange->request(), as_text(body.view())));
       collected = count_at(json::parse(as_text(body.view())), "/through");
-      exchange->respond({.status = 204});
+      respond(*exchange, {.status = 204});
     });
   }
-  if (path[1] == "outbox") return exchange->respond(receipt(path[3]));
-  if (path[1] == "forks") return exchange->respond(fork());
-  if (path.size() == 3) return exchange->respond(answer(200, {{"collected_through", collected}}));
+  if (path[1] == "forks") return respond(*exchange, fork());
+  if (path[1] == "outbox")
+    return respond(*exchange, path.size() == 3 ? find(request.query.at("id")) : receipt(path[3]));
+  if (path.size() == 3) return respond(*exchange, list(std::stoull(request.query.at("after"))));
   read(*exchange, std::stoull(path[3]));
+}
+
+size_t FakeGateway::seq_of(std::string_view id) const {
+  for (size_t seq = forgotten + 1; seq <= outbox.size(); ++seq) {
+    if (outbox[seq - 1].id == id) return seq;
+  }
+  return 0;
+}
+
+io::HttpResponse FakeGateway::find(std::string_view id) const {
+  json::array batches;
+  if (const size_t seq = seq_of(id)) batches.push_back(view_of(outbox[seq - 1], seq));
+  if (batches.empty() && !in_doubt.empty()) return refuse(409, "forked");
+  return answer(200, {{"to", "peer"},
+                      {"batches", batches},
+                      {"accepted_through", outbox.size()},
+                      {"collected_through", forgotten},
+                      {"forgotten_through", forgotten}});
+}
+
+io::HttpResponse FakeGateway::list(uint64_t after) const {
+  json::array batches;
+  for (uint64_t seq = after + 1; seq <= inbox.size(); ++seq) {
+    batches.emplace_back(view_of(inbox[seq - 1], seq)).get_object()["chain"] = chain(seq);
+  }
+  if (batches.empty() && catching_up) return refuse(503, "catching_up");
+  return answer(200, {{"batches", batches}, {"collected_through", collected}});
 }
 
 io::HttpResponse FakeGateway::submit(const io::HttpRequest& request, std::string_view bytes) {
   const std::string& id = request.path[3];
+  const auto header = [&](std::string_view name) {
+    return io::percent_decode(request.headers.find(name).value_or("")).value_or("");
+  };
   if (!in_doubt.empty()) return refuse(409, "forked");
   if (refusals.contains(id)) return refuse(refusals[id].status, refusals[id].code);
-  const auto after = request.headers.find("After");
-  if (after && std::ranges::count(outbox, io::percent_decode(*after), &Batch::id) == 0) {
-    return refuse(412, "predecessor_missing");
-  }
-  const auto known = std::ranges::find(outbox, id, &Batch::id);
-  if (known != outbox.end() && known->bytes != bytes) return refuse(409, "id_conflict");
-  if (known == outbox.end()) outbox.push_back({id, std::string(bytes)});
+  if (!header("After").empty() && seq_of(header("After")) == 0) return refuse(412, "predecessor_missing");
+  const size_t known = seq_of(id);
+  if (known != 0 && outbox[known - 1].bytes != bytes) return refuse(409, "id_conflict");
+  if (known == 0) outbox.push_back({id, std::string(bytes), header("Batch-Name")});
   return receipt(id);
 }
 
 io::HttpResponse FakeGateway::receipt(const std::string& id) const {
-  const auto seq = static_cast<size_t>(std::ranges::find(outbox, id, &Batch::id) - outbox.begin()) + 1;
-  if (seq > outbox.size()) return refuse(404, "unknown_batch");
-  if (seq > receipted) return answer(202, {{"state", in_doubt.empty() ? "protected" : "forked"}});
-  return answer(200, {{"id", id}, {"seq", seq}});
+  const size_t seq = seq_of(id);
+  if (seq == 0) return refuse(404, "unknown_batch");
+  const std::string& bytes = outbox[seq - 1].bytes;
+  if (seq <= receipted) {
+    return io::HttpResponse::json(200, custody::to_json({.from = "bank",
+                                                         .to = "peer",
+                                                         .id = id,
+                                                         .seq = seq,
+                                                         .bytes = bytes.size(),
+                                                         .sha256 = crypto::sha256(as_bytes(bytes))}));
+  }
+  json::object pending = view_of(outbox[seq - 1], seq);
+  pending["to"] = "peer";
+  pending["state"] = in_doubt.empty() ? "protected" : "forked";
+  return answer(202, pending);
 }
 
 io::HttpResponse FakeGateway::fork() const {
   json::array batches;
   for (const std::string& id : in_doubt) batches.push_back(json::object{{"id", id}});
-  return answer(200, {{"in_doubt", batches}});
+  return answer(200, {{"forked", !in_doubt.empty()}, {"in_doubt", batches}});
 }
 
 void FakeGateway::read(io::HttpExchange& exchange, uint64_t seq) const {
-  const auto chain = [this](uint64_t through) { return history + std::to_string(through); };
   const auto previous = exchange.request().headers.find("Previous-Chain");
   if (previous && previous != chain(seq - 1)) return exchange.respond(refuse(409, "forked"));
   if (seq > inbox.size()) return exchange.respond({.status = 204});
 
   const Batch& batch = inbox[seq - 1];
   io::HttpResponse head;
-  head.headers.add("Batch-Id", io::percent_encode(batch.id)).add("Chain", chain(seq));
-  const size_t sent_bytes = seq == broken_seq ? batch.bytes.size() / 2 : batch.bytes.size();
+  head.headers.add("Batch-Id", io::percent_encode(batch.id))
+      .add("Chain", chain(seq))
+      .add("Batch-From", "peer")
+      .add("Batch-Seq", std::to_string(seq))
+      .add("Batch-Name", io::percent_encode(batch.name))
+      .add("Batch-Sha256", to_hex(crypto::sha256(as_bytes(batch.bytes))));
+  head.body = Buffer::copy_of(as_bytes(batch.bytes));
+  if (seq != broken_seq) return respond(exchange, std::move(head));
+  const size_t sent_bytes = batch.bytes.size() / 2;
   auto next = [piece = Buffer::copy_of(as_bytes(batch.bytes).first(sent_bytes))](
                   const io::PieceCallback& give) mutable { give(std::exchange(piece, {})); };
   exchange.respond(std::move(head), {batch.bytes.size(), next});

@@ -4,7 +4,7 @@
 #include <set>
 
 #include "bank/client.h"
-#include "io/http_server.h"
+#include "io/http/http_server.h"
 
 namespace relaymesh::bank {
 
@@ -15,6 +15,7 @@ class FakeGateway {
   struct Batch {
     std::string id;
     std::string bytes;
+    std::string name;
 
     bool operator==(const Batch&) const = default;
   };
@@ -32,6 +33,7 @@ class FakeGateway {
 
   std::vector<Batch> outbox;
   size_t receipted = 0;
+  size_t forgotten = 0;
   /// By id, for submissions.
   std::map<std::string, Refusal> refusals;
   /// If there are any, the session is forked.
@@ -39,17 +41,28 @@ class FakeGateway {
 
   std::vector<Batch> inbox;
   uint64_t collected = 0;
+  /// It then gives no empty list.
+  bool catching_up = false;
   /// Part of every chain, so that changing it is a rollback.
   std::string history = "first";
   /// The connection breaks half way through this batch.
   uint64_t broken_seq = 0;
+  /// Changes any answer, as a proxy might.
+  std::function<void(const io::HttpRequest&, io::HttpResponse&)> tamper;
 
  private:
   void handle(const io::HttpExchangePtr& exchange);
+  void respond(io::HttpExchange& exchange, io::HttpResponse response) const;
+  /// Zero if it is unknown.
+  [[nodiscard]] size_t seq_of(std::string_view id) const;
+  [[nodiscard]] io::HttpResponse find(std::string_view id) const;
+  [[nodiscard]] io::HttpResponse list(uint64_t after) const;
   io::HttpResponse submit(const io::HttpRequest& request, std::string_view bytes);
   [[nodiscard]] io::HttpResponse receipt(const std::string& id) const;
   [[nodiscard]] io::HttpResponse fork() const;
   void read(io::HttpExchange& exchange, uint64_t seq) const;
+
+  [[nodiscard]] std::string chain(uint64_t seq) const { return history + std::to_string(seq); }
 
   io::LoopThread thread_;
   std::unique_ptr<io::HttpServer> server_;

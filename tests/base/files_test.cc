@@ -30,6 +30,20 @@ TEST(Files, WritesThroughALinkAndNeverOverASpecialFile) {
   EXPECT_TRUE(std::filesystem::is_fifo(folder.path() / "pipe"));
 }
 
+TEST(Files, HeedTheUmaskAndAreNeverOpenedFurther) {
+  const ScratchFolder folder;
+  const auto mode_under = [&](mode_t mask, const char* name) {
+    const mode_t usual = ::umask(mask);
+    EXPECT_TRUE(replace_file(folder.path() / name, as_bytes("text")));
+    ::umask(usual);
+    return static_cast<int>(std::filesystem::status(folder.path() / name).permissions());
+  };
+  EXPECT_EQ(mode_under(0007, "shared"), 0660);
+  EXPECT_EQ(mode_under(0022, "map"), 0644);
+  EXPECT_EQ(mode_under(0077, "map"), 0600);
+  EXPECT_EQ(mode_under(0022, "map"), 0600);
+}
+
 TEST(Files, APrivateFileKeepsItsOwner) {
   constexpr uid_t kNobody = 65534;
   const ScratchFolder folder;

@@ -1,7 +1,10 @@
 #include <gtest/gtest.h>
 
+#include <set>
+
 #include "coding/decoder.h"
 #include "coding/encoder.h"
+#include "coding/fill_in.h"
 #include "coding/recoder.h"
 #include "field/kernels.h"
 
@@ -15,7 +18,8 @@ Buffer flipped(const Buffer& buffer, size_t at, uint8_t bits = 1) {
 }
 
 /// The sender feeds relays 0 and 1. Both feed the mixer 2, which feeds the receiver 3.
-class Coding : public testing::Test {
+/// Each test runs in both fields, with lengths counted in elements.
+class Coding : public testing::TestWithParam<bool> {
  protected:
   Coding() {
     for (const auto& covers : std::vector<std::vector<uint16_t>>{{2, 3}, {2, 3}, {3}, {}}) {
@@ -24,7 +28,9 @@ class Coding : public testing::Test {
   }
 
   std::vector<Symbols> send(Geometry geometry, const std::vector<uint32_t>& counts) {
-    source_ = Buffer::allocate(size_t{geometry.source_symbols} * geometry.symbol_bytes);
+    geometry.wide = GetParam();
+    geometry.symbol_bytes *= geometry.element_bytes();
+    source_ = Buffer::allocate(geometry.source_bytes());
     random_.fill(source_.writable());
     std::vector<Output> outputs;
     outputs.reserve(counts.size());
@@ -57,20 +63,21 @@ class Coding : public testing::Test {
     }
   }
 
+  const uint32_t element_bytes_ = GetParam() ? 2 : 1;
   Random random_ = Random::from_seed(1);
   ByteView header_ = as_bytes("plan 1, generation 1");
   std::vector<Checker> checkers_;
   Buffer source_;
 };
 
-TEST_F(Coding, TagsSurviveRecodingAtEveryLength) {
+TEST_P(Coding, TagsSurviveRecodingAtEveryLength) {
   for (uint32_t bytes = 1; bytes <= 300; ++bytes) carry_through_the_mixer({1 + bytes % 13, bytes});
-  for (const uint32_t bytes : {8170U, 8191U, 8192U, 8193U, uint32_t{kMaxSymbolBytes}})
+  for (const uint32_t bytes : {8170U, 8191U, 8192U, 8193U, uint32_t{kMaxSymbolBytes} / element_bytes_})
     carry_through_the_mixer({2, bytes});
-  carry_through_the_mixer({kMaxSourceSymbols, 70});
+  carry_through_the_mixer({uint32_t{kMaxSourceSymbols} / element_bytes_, 70});
 }
 
-TEST_F(Coding, EveryKernelAcceptsTheTagsOfEveryOther) {
+TEST_P(Coding, EveryKernelAcceptsTheTagsOfEveryOther) {
   const std::vector<Symbols> sent = send({5, 9000}, {7});
   for (const field::Kernels* kernels : field::supported_kernels()) {
     field::choose_kernels(*kernels);
@@ -80,7 +87,7 @@ TEST_F(Coding, EveryKernelAcceptsTheTagsOfEveryOther) {
   field::choose_kernels(*field::supported_kernels().front());
 }
 
-TEST_F(Coding, AnyKStripesDecodeAndFewerNeverDo) {
+TEST_P(Coding, AnyKStripesDecodeAndFewerNeverDo) {
   for (uint32_t k = 1; k <= 4; ++k) {
     const std::vector<Symbols> stripes = send({k, 100}, std::vector<uint32_t>(k + 3, 1));
     for (unsigned subset = 0; subset < 1U << stripes.size(); ++subset) {
@@ -96,23 +103,35 @@ TEST_F(Coding, AnyKStripesDecodeAndFewerNeverDo) {
   }
 }
 
-TEST_F(Coding, TheLastCauchyRowsAndTheRandomOnesDecode) {
+TEST_P(Coding, TheLastCauchyRowsAndTheRandomOnesDecode) {
   const std::vector<Symbols> sent = send({48, 10}, {208, 48, 52});
   EXPECT_TRUE(decodes({sent[1]}));
   EXPECT_TRUE(decodes({sent[2]}));
   EXPECT_TRUE(accepts(0, sent[0]) && accepts(0, sent[2]));
 }
 
-TEST_F(Coding, UncodedSymbolsShareTheSourceAndDecodedOnesDoNot) {
+TEST_P(Coding, UncodedSymbolsShareTheSourceAndDecodedOnesDoNot) {
   const std::vector<Symbols> stripes = send({2, 100}, {1, 1, 1});
-  EXPECT_EQ(stripes[1].payload.data(), source_.data() + 100);
+  EXPECT_EQ(stripes[1].payload.data(), source_.data() + size_t{100} * element_bytes_);
   EXPECT_TRUE(accepts(1, stripes[1]) && accepts(0, stripes[2]));
   const std::vector<Symbols> copies = send({1, 100}, {1, 1});
   EXPECT_EQ(copies[1].payload.data(), source_.data());
   EXPECT_NE(decode(copies).value_or(source_).data(), source_.data());
 }
 
-TEST_F(Coding, RecodingAddsNoRank) {
+TEST_P(Coding, AsManySymbolsAsAreLackingFillInTheRest) {
+  for (uint32_t arrived = 1; arrived < 12; ++arrived) {
+    const std::vector<Symbols> sent = send({12, 50}, {6, 12});
+    const Geometry geometry = sent[0].geometry;
+    const Symbols rest = fill_in_symbols(geometry, fill_in_payloads(source_, geometry, 12 - arrived)).value();
+    EXPECT_TRUE(decodes({recode(sent, std::vector<Output>{{arrived, {1}}}, random_)[0], rest}));
+    EXPECT_EQ(decodes({sent[0], rest}), arrived <= 6);
+    for (const size_t bytes : {size_t{0}, size_t{geometry.symbol_bytes} + 1, 2 * geometry.source_bytes()})
+      EXPECT_FALSE(fill_in_symbols(geometry, Buffer::copy_of(Bytes(bytes))));
+  }
+}
+
+TEST_P(Coding, RecodingAddsNoRank) {
   const std::vector<Symbols> sent = send({12, 50}, {5, 0});
   const std::vector<Symbols> mixed =
       recode(std::vector{sent[0], sent[0]}, std::vector<Output>{{9, {1}}, {9, {1}}, {0, {}}}, random_);
@@ -121,7 +140,7 @@ TEST_F(Coding, RecodingAddsNoRank) {
   EXPECT_FALSE(decode(std::span(mixed).first(2)));
 }
 
-TEST_F(Coding, NeitherAnEarlierMixNorAnInputForetellsAMixsSpan) {
+TEST_P(Coding, NeitherAnEarlierMixNorAnInputForetellsAMixsSpan) {
   const std::vector<Symbols> sent = send({12, 50}, {6, 6});
   const std::vector<Output> half{{6, {1}}};
   const Symbols earlier = recode(sent, half, random_)[0];
@@ -129,12 +148,12 @@ TEST_F(Coding, NeitherAnEarlierMixNorAnInputForetellsAMixsSpan) {
     int overlaps = 0;
     for (int trial = 0; trial < 1000; ++trial)
       overlaps += rank(std::vector{guess, recode(sent, half, random_)[0]}) < 12;
-    // Two uniformly random halves overlap one time in 255.
-    EXPECT_LE(overlaps, 12);
+    // Two uniformly random halves overlap one time in 255, or in 65,535.
+    EXPECT_LE(overlaps, GetParam() ? 1 : 12);
   }
 }
 
-TEST_F(Coding, AnyChangedByteIsCaughtAtTheNextHopEvenInALaterNodesTag) {
+TEST_P(Coding, AnyChangedByteIsCaughtAtTheNextHopEvenInALaterNodesTag) {
   const Symbols sent = send({3, 8300}, {2})[0];
   for (Buffer Symbols::*part : {&Symbols::coefficients, &Symbols::tags, &Symbols::payload}) {
     for (size_t at = 0; at < (sent.*part).size(); at += 1 + at / 1000) {
@@ -145,7 +164,7 @@ TEST_F(Coding, AnyChangedByteIsCaughtAtTheNextHopEvenInALaterNodesTag) {
   }
 }
 
-TEST_F(Coding, ChangesThatCancelInAPlainSumAreCaught) {
+TEST_P(Coding, ChangesThatCancelInAPlainSumAreCaught) {
   const Symbols sent = send({1, 20000}, {1})[0];
   for (const size_t gap : {1, 8, 64, 128, 4096, 8192}) {
     Symbols changed = sent;
@@ -154,20 +173,20 @@ TEST_F(Coding, ChangesThatCancelInAPlainSumAreCaught) {
   }
 }
 
-TEST_F(Coding, ARelayCanForgeOnlyItsOwnTag) {
+TEST_P(Coding, ARelayCanForgeOnlyItsOwnTag) {
   Symbols forged = send({2, 100}, {1})[0];
   forged.payload = flipped(forged.payload, 0);
   forged.tags = Buffer::copy_of(forged.tags.view());
   checkers_[0].key.write_pads(header_, forged.geometry, 2, forged.coefficients.view(),
                               forged.tags.writable().first(kTagBytes));
-  checkers_[0].key.add_hash(forged.payload.view(), forged.tags.view().subspan(kTagBytes),
+  checkers_[0].key.add_hash(forged.geometry, forged.payload.view(), forged.tags.view().subspan(kTagBytes),
                             forged.tags.writable().data());
   EXPECT_TRUE(accepts(0, forged));
   EXPECT_FALSE(accepts(1, forged));
   EXPECT_FALSE(accepts(2, strip_own_tag(forged)));
 }
 
-TEST_F(Coding, SymbolsOfAnotherGenerationOrOfAllZerosAreRefused) {
+TEST_P(Coding, SymbolsOfAnotherGenerationOrOfAllZerosAreRefused) {
   const Symbols sent = send({2, 100}, {1})[0];
   EXPECT_FALSE(checkers_[0].key.verify(as_bytes("plan 1, generation 2"), sent));
   Symbols zero = sent;
@@ -175,17 +194,17 @@ TEST_F(Coding, SymbolsOfAnotherGenerationOrOfAllZerosAreRefused) {
   EXPECT_FALSE(accepts(0, zero));
 }
 
-TEST_F(Coding, PaddingWithZerosIsCaught) {
+TEST_P(Coding, PaddingWithZerosIsCaught) {
   const auto padded = [](const Buffer& buffer, size_t zeros) {
-    Bytes bytes = to_bytes(buffer.view());
-    bytes.resize(bytes.size() + zeros);
+    Bytes bytes(buffer.size() + zeros);
+    std::ranges::copy(buffer.view(), bytes.begin());
     return Buffer::copy_of(bytes);
   };
   const Symbols last_hop = strip_own_tag(strip_own_tag(send({2, 100}, {1})[0]));
   ASSERT_TRUE(accepts(3, last_hop));
   Symbols longer = last_hop;
-  longer.payload = padded(longer.payload, 1);
-  ++longer.geometry.symbol_bytes;
+  longer.payload = padded(longer.payload, element_bytes_);
+  longer.geometry.symbol_bytes += element_bytes_;
   EXPECT_FALSE(accepts(3, longer));
   Symbols more_tags = last_hop;
   more_tags.tags = padded(more_tags.tags, kTagBytes);
@@ -193,7 +212,7 @@ TEST_F(Coding, PaddingWithZerosIsCaught) {
   EXPECT_FALSE(accepts(3, more_tags));
 }
 
-TEST_F(Coding, InconsistentSymbolsAreRefusedEverywhere) {
+TEST_P(Coding, InconsistentSymbolsAreRefusedEverywhere) {
   const Symbols good = send({3, 100}, {3})[0];
   std::vector<Symbols> bad(8, good);
   bad[0].payload = good.payload.slice(1);
@@ -213,6 +232,30 @@ TEST_F(Coding, InconsistentSymbolsAreRefusedEverywhere) {
   EXPECT_EQ(recode(std::vector{good, strip_own_tag(good)}, std::vector<Output>{{1, {1}}}, random_)[0].count, 0U);
   EXPECT_FALSE(decode({}));
 }
+
+TEST_P(Coding, AChangeToOneByteMovesEveryPartOfTheTagAtRandom) {
+  const Symbols sent = send({1, 50}, {1})[0];
+  const Buffer changed = flipped(sent.payload, 7);
+  std::array<std::set<std::pair<uint8_t, uint8_t>>, kTagBytes / 2> moves;
+  for (int trial = 0; trial < 2000; ++trial) {
+    const TagKey key(random_.array<32>());
+    std::array<uint8_t, kTagBytes> move{};
+    for (const Buffer& payload : {sent.payload, changed}) key.add_hash(sent.geometry, payload.view(), {}, move.data());
+    for (size_t part = 0; part < moves.size(); ++part) moves[part].emplace(move[2 * part], move[2 * part + 1]);
+  }
+  // A hash of each half alone would give 256.
+  for (const auto& seen : moves) EXPECT_GT(seen.size(), 1900U);
+}
+
+TEST_P(Coding, SymbolsDoNotPassForThoseOfTheOtherField) {
+  Symbols sent = send({4 / element_bytes_, 100}, {1})[0];
+  sent.geometry = {2 * element_bytes_, sent.geometry.symbol_bytes, !GetParam()};
+  ASSERT_TRUE(sent.well_formed());
+  EXPECT_FALSE(accepts(0, sent));
+}
+
+INSTANTIATE_TEST_SUITE_P(Fields, Coding, testing::Bool(),
+                         [](const auto& info) { return info.param ? "Wide" : "Narrow"; });
 
 }  // namespace
 }  // namespace relaymesh::coding

@@ -1,37 +1,57 @@
 #include <gmock/gmock.h>
 
+#include "coordinator/causes.h"
 #include "coordinator/views.h"
 #include "support/enrolled_network.h"
 
 namespace relaymesh::coordinator {
 namespace {
 
+using protocol::LinkFault;
 using protocol::SessionState;
 using ::testing::HasSubstr;
+using ::testing::IsEmpty;
 using ::testing::Not;
 
 struct OverviewTest : ::testing::Test, testing::EnrolledNetwork {
-  /// Both banks report every two seconds, while the session sends at this pace.
+  /// As it would come over the network.
+  void report(NodeId node, node::NodeStatus status) {
+    status.uptime = now - Instant(1h);
+    board.take(node, current.network.is_relay(node), node::decode_status(encode(status), current.network).value(), now,
+               [&](NodeId to) { return prices_of(current, &tier, node, to); });
+  }
+  /// Both banks report every two seconds, while the session delivers at this pace.
   void run(Duration time, uint64_t bytes_per_second = 0) {
     for (const Instant end = now + time; now < end;) {
       now += 2s;
-      session.stream_bytes += 2 * bytes_per_second;
+      session.delivered_bytes += 2 * bytes_per_second;
       session.dollars += 2 * static_cast<double>(bytes_per_second) / 1e9 * 0.04;
-      board.take(kEast, {.map_version = 1, .sessions = {session}, .health = health}, now);
-      board.take(kWest, {.map_version = 1, .health = health}, now);
+      session.oldest_pending = session.backlog.pending_batches > 0 ? session.oldest_pending + 2s : 0s;
+      report(kWest, {.links = links, .inboxes = {inbox}, .health = health});
+      report(kEast, {.links = links, .sessions = {session}, .health = health});
     }
   }
   [[nodiscard]] Overview look(std::optional<Duration> to_deadline = {}) const {
     return survey(current, &tier, board, now, to_deadline);
+  }
+  [[nodiscard]] Cause cause() const {
+    const Overview overview = look();
+    return explain(overview, overview.sessions.at(0));
+  }
+  [[nodiscard]] std::string page() const {
+    const Overview overview = look();
+    return session_json(overview, overview.sessions.at(0));
   }
 
   network::Map current = map(1);
   Tier tier{{{.verdicts = {{planner::Advice{kEast, kWest, 8, 0.03, 3, {planner::Plan()}}}}}, {0.06}},
             true,
             {{kEast, {}}, {kWest, {}}}};
-  StatusBoard board;
   Instant now{1h};
+  StatusBoard board{now};
   node::SessionStatus session{.backlog = {.to = kWest}};
+  node::Inbox inbox{kEast};
+  std::vector<node::LinkStatus> links;
   protocol::HealthReport health;
 };
 
@@ -45,11 +65,28 @@ TEST_F(OverviewTest, SilenceIsNeverGoodNews) {
 }
 
 TEST_F(OverviewTest, ComparesTheBacklogsPaceWithTheDeadline) {
-  session.backlog = {kWest, 10, 600'000'000};
+  run(2s);
+  session.backlog = {kWest, 10, 720'000'000};
   run(60s, 2'000'000);
   EXPECT_NEAR(look().seconds_to_drain, 300, 1);
   EXPECT_EQ(look(310s).outlook, Outlook::kOnCourse);
   EXPECT_EQ(look(290s).outlook, Outlook::kLate);
+}
+
+TEST_F(OverviewTest, APaceUnderTheReservedRateIsBelieved) {
+  run(2s);
+  session.backlog = {kWest, 1, 10'400'000};
+  run(4s, 100'000);
+  EXPECT_NEAR(look().seconds_to_drain, 100, 1);
+}
+
+TEST_F(OverviewTest, ALargeBatchCountsOnceAsItCrossesAndNotAgainAtItsReceipt) {
+  run(2s);
+  session.backlog = {kWest, 2, 120'000'000};
+  run(38s, 1'500'000);
+  session.backlog = {kWest, 1, 60'000'000, 60'000'000};
+  run(2s, 1'500'000);
+  EXPECT_NEAR(look().bytes_per_second, 1'500'000, 1'000);
 }
 
 TEST_F(OverviewTest, ABacklogThatCannotMoveBlocksTheClose) {
@@ -69,9 +106,60 @@ TEST_F(OverviewTest, ABacklogThatCannotMoveBlocksTheClose) {
   EXPECT_EQ(look().outlook, Outlook::kBlocked);
 }
 
+TEST_F(OverviewTest, AFullInboxBlocksHoweverMuchIsSubmitted) {
+  run(2s);
+  inbox.full = true;
+  for (uint64_t batches = 1; batches < 8; ++batches) {
+    session.backlog = {kWest, batches, 1000 * batches};
+    run(2s, 500);
+  }
+  EXPECT_EQ(look().outlook, Outlook::kBlocked);
+  EXPECT_EQ(cause().code, "inbox_full");
+}
+
+TEST_F(OverviewTest, ADeadlineStaysMissedUntilItsBacklogClears) {
+  run(2s);
+  session.backlog = {kWest, 1, 1'000'000};
+  run(20s, 100);
+  EXPECT_EQ(look(24h - 10s).outlook, Outlook::kMissed);
+  session.oldest_pending = 0s;  // The gateway restarts.
+  run(2s, 100);
+  EXPECT_EQ(look(24h - 12s).outlook, Outlook::kMissed);
+  session.backlog = {kWest, 1, 100, 1'000'000};
+  run(2s, 100);
+  EXPECT_EQ(look(24h - 14s).outlook, Outlook::kOnCourse);
+}
+
+TEST_F(OverviewTest, ANewCoordinatorClaimsNoMovementAndNoOldCostsThatItHasNotSeen) {
+  run(20s, 1'000'000);
+  session.backlog = {kWest, 1, 100};
+  board = StatusBoard(now);
+  run(8s);
+  EXPECT_EQ(look().outlook, Outlook::kUnknown);
+  EXPECT_EQ(look().costs.gb, 0);
+  EXPECT_TRUE(look().costs_are_partial);
+  run(2s, 10);
+  EXPECT_EQ(look().outlook, Outlook::kOnCourse);
+}
+
+TEST_F(OverviewTest, ADeadGatewaysBacklogAndSpendingStayInSight) {
+  run(20s, 1'000'000);
+  EXPECT_FALSE(look().costs_are_partial);
+  session.backlog = {kWest, 3, 100};
+  run(2s);
+  now += StatusBoard::kSilentAfter;
+  EXPECT_EQ(look().pending_batches, 3);
+  EXPECT_NEAR(look().costs.gb, 0.02, 0.001);
+  EXPECT_TRUE(look().costs_are_partial);
+  EXPECT_EQ(look().outlook, Outlook::kUnknown);
+  for (const NodeId relay : {kOak, kElm}) report(relay, {.links = {{kEast, false}}});
+  EXPECT_EQ(look().outlook, Outlook::kBlocked);
+  EXPECT_EQ(cause().code, "sender_down");
+}
+
 TEST_F(OverviewTest, CostsSurviveAGatewaysRestart) {
   run(20s, 1'000'000);
-  session.stream_bytes = 0;
+  session.delivered_bytes = 0;
   session.dollars = 0;
   run(20s, 1'000'000);
   const Costs costs = look().costs;
@@ -80,26 +168,132 @@ TEST_F(OverviewTest, CostsSurviveAGatewaysRestart) {
   EXPECT_NEAR(costs.billed / costs.three_copies, 0.04 / 0.06, 1e-9);
 }
 
+TEST_F(OverviewTest, OldBytesKeepTheirOldOptimum) {
+  run(20s, 1'000'000);
+  tier.allocation.verdicts[0].advice->optimum_per_gb = 0.09;
+  run(4s);
+  EXPECT_NEAR(look().costs.billed / look().costs.optimum, 0.04 / 0.03, 1e-9);
+}
+
 TEST_F(OverviewTest, MergesAccusationsAndDoesNotCountSlowLinksAsFailing) {
-  const protocol::LinkEvidence forged{kOak, kWest, protocol::LinkFault::kCorrupt, 1s};
-  health = {{forged, {kEast, kElm, protocol::LinkFault::kSlow}}, {{kOak, {forged}}}};
+  const protocol::LinkEvidence forged{kOak, kWest, LinkFault::kCorrupt, 1s};
+  health = {{forged, {kEast, kElm, LinkFault::kSlow}}, {{kOak, {forged}}}};
   run(2s);
-  const Overview overview = look();
-  EXPECT_EQ(overview.failing_links.size(), 1);
-  EXPECT_EQ(overview.suspects.at(kOak).banks.size(), 2);
-  EXPECT_EQ(overview.suspects.at(kOak).evidence.size(), 1);
+  const MeshHealth seen = look().health;
+  EXPECT_EQ(seen.failing_links.size(), 1);
+  EXPECT_EQ(seen.suspects.at(kOak).banks.size(), 2);
+  EXPECT_EQ(seen.suspects.at(kOak).evidence.size(), 1);
+}
+
+TEST_F(OverviewTest, NeitherOneBankNorAnyRelayNamesASuspect) {
+  const protocol::HealthReport blame{{}, {{kOak, {{kOak, kWest, LinkFault::kCorrupt}}}, {kOak, {}}}};
+  for (const NodeId node : {kEast, kElm, kFir}) report(node, {.health = blame});
+  for (const uint32_t member : {1, 2}) report(kEast, {.group = {member}, .health = blame});
+  EXPECT_THAT(look().health.suspects, IsEmpty());
+  EXPECT_TRUE(look().health.unconfirmed.contains(kOak));
+}
+
+TEST_F(OverviewTest, ARelayThatHasJustJoinedIsNoSuspectUnlessItForges) {
+  network::Map before = current;
+  before.enrolments.pop_back();
+  board.on_map_changed(before, current);
+  links = {{kFir, false}};
+  health.suspects = {{kFir, {{kEast, kFir, LinkFault::kDown}}}};
+  run(1h);
+  EXPECT_EQ(look().health.state(kFir), NodeState::kStarting);
+  EXPECT_THAT(look().health.suspects, IsEmpty());
+  EXPECT_THAT(look().health.failing_links, IsEmpty());
+  health.suspects[0].evidence[0].fault = LinkFault::kCorrupt;
+  run(2s);
+  EXPECT_TRUE(look().health.suspects.contains(kFir));
+}
+
+TEST_F(OverviewTest, ADeadRelayIsDownAndThePlanShowsTheMarginThatIsLeft) {
+  session.plan =
+      planner::plan_of_stripes(2, {{{kEast, kOak, kWest}, 1}, {{kEast, kElm, kWest}, 1}, {{kEast, kFir, kWest}, 1}});
+  run(4s);
+  report(kOak, {.links = {{kEast, true}, {kWest, true}}});
+  EXPECT_THAT(page(), HasSubstr(R"("survives":1)"));
+  links = {{kOak, false}};
+  session.state = SessionState::kDegraded;
+  session.cut = {kOak};
+  session.cut_has_failed = true;
+  run(2s);
+  EXPECT_EQ(look().health.state(kOak), NodeState::kDown);
+  EXPECT_EQ(cause().sentence, "Restore oak-1");
+  for (const char* fact : {R"("survives":0)", R"("failed":["oak-1"])", R"("symbols_left":1)", "oak-1: 0 symbols"}) {
+    EXPECT_THAT(page(), HasSubstr(fact));
+  }
+}
+
+TEST_F(OverviewTest, AForkAtEitherBankOutranksACut) {
+  session.state = SessionState::kInfeasible;
+  inbox.forked = true;
+  run(2s);
+  EXPECT_EQ(look().sessions[0].standing, Standing::kForked);
+  EXPECT_THAT(cause().sentence, HasSubstr("east must run `relaymesh fork list west`"));
+}
+
+TEST_F(OverviewTest, ARevokedBanksSessionsSaySo) {
+  run(2s);
+  current.enrolments[1].keys.clear();
+  EXPECT_EQ(cause().sentence, "west is revoked");
+  EXPECT_EQ(look().outlook, Outlook::kBlocked);
+}
+
+TEST_F(OverviewTest, ARemovedSessionStaysInSightWhileItHoldsBatches) {
+  current.network = network::Network(current.network.nodes(), current.network.links(), {});
+  run(2s);
+  EXPECT_THAT(look().sessions, IsEmpty());
+  session.backlog = {kWest, 2, 100};
+  run(2s);
+  EXPECT_EQ(look().pending_batches, 2);
+  EXPECT_EQ(look().outlook, Outlook::kBlocked);
+  EXPECT_THAT(page(), HasSubstr(R"("state":"removed")"));
+}
+
+TEST_F(OverviewTest, NamesRelaysOnOlderMapsAndLinksThatDifferFromTheMap) {
+  current.root = {1};
+  report(kOak, {.links = {{kWest, true, true, 80.0}, {kElm, true, true}}});
+  report(kElm, {.map_version = 1, .map_root = current.root});
+  const std::string json = overview_json(look(), {});
+  EXPECT_THAT(json, HasSubstr(R"("on_older_maps":["oak-1"])"));
+  EXPECT_THAT(json, HasSubstr(R"("differing":[{"from":"oak-1","to":"west")"));
+  EXPECT_THAT(json, HasSubstr(R"("differing_total":1)"));
+}
+
+TEST_F(OverviewTest, AGroupsMembersAddUpToOneBank) {
+  const auto members = [&](std::initializer_list<uint32_t> running, uint32_t owner, uint32_t unserved = 0) {
+    for (const Instant end = now + 12s; now < end;) {
+      now += 2s;
+      session.delivered_bytes += 1'000'000;
+      report(kWest, {});
+      for (const uint32_t member : running) {
+        report(kEast, {.group = {member, {1, 2, 3}, unserved},
+                       .sessions = member == owner ? std::vector{session} : std::vector<node::SessionStatus>()});
+      }
+    }
+  };
+  members({1, 2, 3}, 1);
+  EXPECT_EQ(look().sessions[0].standing, Standing::kProtected);
+  session.delivered_bytes = 0;
+  members({2, 3}, 3);
+  EXPECT_EQ(look().outlook, Outlook::kOnCourse);
+  EXPECT_NEAR(look().costs.gb, 0.012, 0.0005);
+  EXPECT_THAT(overview_json(look(), {}), HasSubstr("member 1 does not report"));
+  members({2}, 0, 8);
+  EXPECT_EQ(cause().code, "no_owner");
 }
 
 TEST_F(OverviewTest, DrawsAThinPlanButNotAMalformedOne) {
-  const auto page = [&](planner::Route route) {
+  const auto page_of = [&](planner::Route route) {
     session.plan = planner::plan_of_stripes(1, {{std::move(route), 1}});
     run(2s);
-    const Overview overview = look();
-    EXPECT_THAT(overview_json(overview), HasSubstr("oak-1"));
-    return session_json(overview, overview.sessions[0]);
+    EXPECT_THAT(overview_json(look(), {}), HasSubstr("oak-1"));
+    return page();
   };
-  EXPECT_THAT(page({kEast, kOak, kWest}), HasSubstr("\"survives\":0"));
-  EXPECT_THAT(page({kEast, NodeId{999}, kWest}), Not(HasSubstr("svg")));
+  EXPECT_THAT(page_of({kEast, kOak, kWest}), HasSubstr("\"survives\":0"));
+  EXPECT_THAT(page_of({kEast, NodeId{999}, kWest}), Not(HasSubstr("svg")));
 }
 
 }  // namespace

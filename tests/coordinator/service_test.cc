@@ -1,99 +1,11 @@
-#include "coordinator/service.h"
-
-#include <gmock/gmock.h>
-
-#include "admin/bill.h"
-#include "base/files.h"
-#include "io/run_until.h"
-#include "network/signed_map.h"
-#include "node/api.h"
-#include "node/coordinator_link.h"
-#include "node/key_file.h"
-#include "node/long_poll.h"
-#include "support/enrolled_network.h"
-#include "support/scripted_endpoint.h"
+#include "coordinator/fixture.h"
+#include "support/thread_shortage.h"
 
 namespace relaymesh::coordinator {
 namespace {
 
 using testing::fault_of;
 using ::testing::HasSubstr;
-
-constexpr std::string_view kOperatorToken = "operator-token";
-constexpr std::string_view kNodeToken = "node-token";
-
-/// A gateway's dealings with the coordinator, over an endpoint that carries nothing.
-struct Gateway {
-  Gateway(io::EventLoop& loop, const node::NodeSettings& settings)
-      : membership(node::Membership::open(loop, settings, network::NodeKind::kSite).value()),
-        endpoint(membership->map()) {
-    membership->on_change([this] { endpoint.set_map(membership->map(), membership->credentials()); });
-    link = node::CoordinatorLink::create(loop, *membership, endpoint, [] { return std::vector<node::Backlog>(); });
-  }
-
-  std::unique_ptr<node::Membership> membership;
-  testing::ScriptedEndpoint endpoint;
-  std::unique_ptr<node::CoordinatorLink> link;
-};
-
-/// One port, behind which the coordinator starts and stops, or a liar stands in for it.
-struct CoordinatorTest : ::testing::Test, testing::EnrolledNetwork {
-  CoordinatorTest() {
-    settings.data_dir = folder.path() / "coordinator";
-    settings.planning = {.recoding = false, .threads = 1, .cache_dir = settings.data_dir / "allocation"};
-    server = node::serve_api(loop, {.listen = "127.0.0.1:0"},
-                             {.handler =
-                                  [this](const io::HttpExchangePtr& exchange) {
-                                    if (service) return service->handle(exchange);
-                                    const auto lie = lies.find(exchange->request().path.at(1));
-                                    exchange->respond(lie == lies.end() ? io::HttpResponse{.status = 503}
-                                                                        : io::HttpResponse{.body = lie->second});
-                                  }})
-                 .value();
-    east.coordinator = {.url = "http://" + server->address(), .token = std::string(kNodeToken)};
-  }
-
-  void start() { service.emplace(loop, settings, node::load_map(settings).value()); }
-  bool until(const std::function<bool()>& condition) { return io::run_until(loop, condition); }
-
-  Result<Buffer> call(io::HttpCall request, std::string_view token = kOperatorToken) {
-    const auto client =
-        io::HttpClient::create(loop, {.url = east.coordinator.url, .token = std::string(token)}).value();
-    Result<Buffer> body = fail("no answer");
-    bool answered = false;
-    client->call(std::move(request), [&](Result<io::HttpResponse> response) {
-      body = node::successful_body(std::move(response));
-      answered = true;
-    });
-    until([&] { return answered; });
-    return body;
-  }
-  Result<Buffer> publish(const Buffer& bytes) { return call({.method = "PUT", .target = "/v1/map", .body = bytes}); }
-  std::string text(const std::string& target) { return std::string(as_text(call({.target = target}).value().view())); }
-
-  admin::Charge ledger_total() {
-    const network::Map current = network::inspect_map(call({.target = "/v1/map"}).value().view()).value();
-    admin::Bill bill(current, {}, std::nullopt);
-    const node::Day today = node::day_of(loop.wall_time());
-    for (const node::Day day : {today - std::chrono::days(1), today}) {
-      EXPECT_TRUE(bill.add_day(day, call({.target = "/v1/ledger/" + node::to_text(day)}).value().view()));
-    }
-    return bill.rows().empty() ? admin::Charge() : bill.rows().begin()->second;
-  }
-  bool ledger_reaches(uint64_t bytes) {
-    return until([&] {
-      io::run_for(loop, 50ms);
-      return ledger_total().bytes == bytes;
-    });
-  }
-
-  io::EventLoop loop;
-  node::NodeSettings east = settings_of(kEast);
-  Settings settings{east, {.token = std::string(kOperatorToken)}, std::string(kNodeToken)};
-  std::map<std::string, Buffer> lies;
-  std::unique_ptr<io::HttpServer> server;
-  std::optional<Service> service;
-};
 
 TEST_F(CoordinatorTest, ANodeFollowsMapsAndKeysAndRestartsAlone) {
   start();
@@ -141,15 +53,15 @@ TEST_F(CoordinatorTest, AdviceIsForTheLastOfSeveralQuickMaps) {
   start();
   for (uint64_t version = 2; version <= 6; ++version) ASSERT_TRUE(publish(sign(map(version, 0.01 * version))));
   const auto message = node::decode_advice_message(call({.target = "/v1/advice/east?wait=60"}).value().view()).value();
-  EXPECT_EQ(message.planning_digest, network::planning_digest(map(6, 0.01 * 6)));
+  EXPECT_EQ(message.planning_digest, network::inspect_map(sign(map(6, 0.01 * 6)).view())->salted_planning_digest);
   EXPECT_NEAR(message.advice.at(0).optimum_per_gb, 0.18, 1e-9);
 }
 
 TEST_F(CoordinatorTest, TheNodesTokenOpensNothingOfTheOperators) {
   start();
-  EXPECT_TRUE(call({.target = "/v1/map"}, kNodeToken));
   EXPECT_THAT(fault_of(call({.target = "/v1/map"}, "")), HasSubstr("401"));
-  for (const char* target : {"/v1/overview", "/v1/allocation", "/v1/ledger/2027-01-01", "/v1/sessions/east/west"}) {
+  for (const char* target : {"/v1/map", "/v1/maps/1", "/v1/advice/east", "/v1/overview", "/v1/allocation",
+                             "/v1/ledger/2027-01-01", "/v1/sessions/east/west"}) {
     EXPECT_THAT(fault_of(call({.target = target}, kNodeToken)), HasSubstr("401")) << target;
     EXPECT_TRUE(call({.target = target})) << target;
   }
@@ -157,48 +69,122 @@ TEST_F(CoordinatorTest, TheNodesTokenOpensNothingOfTheOperators) {
   EXPECT_THAT(fault_of(call({.target = "/v1/ledger/..%2F..%2Fmap"})), HasSubstr("400"));
 }
 
-TEST_F(CoordinatorTest, OnlyABankSpeaksForItself) {
+TEST_F(CoordinatorTest, KnowsANodeByItsKeyAndGivesItOnlyItsOwn) {
   start();
-  const auto post = [&](NodeId bank, const crypto::Identity& signer, node::ReportKind kind) {
-    const Bytes page = encode(node::LedgerPage{node::day_of(loop.wall_time()), 1, {{{kEast, kOak, 1, "oak"}, {5}}}});
-    return call(
-        {.method = "POST", .target = "/v1/ledger", .body = Buffer::copy_of(sign_report(kind, page, bank, signer))});
+  const auto view = [&](NodeId node) {
+    return network::inspect_map(call_with_key("/v1/map", key(node))->view())->view_of;
   };
-  EXPECT_FALSE(post(kOak, key(kOak), node::ReportKind::kLedgerPage));
-  EXPECT_FALSE(post(kEast, key(kWest), node::ReportKind::kLedgerPage));
-  EXPECT_FALSE(post(NodeId{99}, stranger, node::ReportKind::kLedgerPage));
-  EXPECT_FALSE(post(kEast, key(kEast), node::ReportKind::kStatus));
-  EXPECT_EQ(ledger_total().bytes, 0);
-  EXPECT_TRUE(post(kEast, key(kEast), node::ReportKind::kLedgerPage));
-  EXPECT_TRUE(post(kEast, key(kEast), node::ReportKind::kLedgerPage));
-  EXPECT_EQ(ledger_total().bytes, 5);
+  EXPECT_EQ(view(kOak), kOak);
+  EXPECT_EQ(view(kEast), kEast);
+  EXPECT_THAT(fault_of(call_with_key("/v1/map", stranger)), HasSubstr("401"));
+  EXPECT_TRUE(call_with_key("/v1/advice/east?wait=60", key(kEast)));
+  for (const NodeId other : {kWest, kOak}) {
+    EXPECT_THAT(fault_of(call_with_key("/v1/advice/east", key(other))), HasSubstr("403"));
+  }
+  EXPECT_THAT(fault_of(call_with_key("/v1/maps/1", key(kEast))), HasSubstr("401"));
+
+  io::HttpCall old{.target = "/v1/map"};
+  old.headers.add(std::string(node::kKeyProofHeader),
+                  node::prove_keys(std::span(&key(kOak), 1), loop.wall_time() - 1h));
+  EXPECT_THAT(fault_of(call(old, kNodeToken)), HasSubstr("401"));
 }
 
-TEST_F(CoordinatorTest, TheLedgerOutlastsOutagesRestartsAndALostDisk) {
-  std::optional<Gateway> gateway(std::in_place, loop, east);
-  gateway->endpoint.usage = {{kEast, kOak, 1'000'000'000, 5}};
-  gateway.emplace(loop, east);
-  gateway->endpoint.usage = {{kWest, kElm, 2'000'000'000, 0}};
+TEST_F(CoordinatorTest, ARevokedKeyLearnsOnlyThatAndItsSuccessorGetsTheView) {
   start();
-  ASSERT_TRUE(ledger_reaches(3'000'000'000));
+  const Gateway gateway(loop, east);
+  io::run_for(loop, 300ms);
+  network::Map next = map(2);
+  next.enrolments[0] = {.address = "h:1", .keys = {stranger.public_key()}, .former_keys = {key(kEast).public_key()}};
+  ASSERT_TRUE(publish(sign(next)));
+  ASSERT_TRUE(until([&] { return gateway.membership->map()->version == 2; }));
+  EXPECT_TRUE(gateway.membership->map()->network.links().empty());
+  EXPECT_THAT(fault_of(call_with_key("/v1/advice/east", key(kEast))), HasSubstr("403"));
 
-  ASSERT_TRUE(publish(sign(map(2, 0.5))));
-  ASSERT_TRUE(until([&] { return gateway->endpoint.map->version == 2; }));
-  gateway->endpoint.usage = {{kEast, kOak, 1'000'000'000, 0}};
+  ASSERT_TRUE(node::write_private_keys(east.key_file, std::vector{key(kEast), stranger}));
+  gateway.membership->reload();
+  ASSERT_TRUE(until([&] { return gateway.membership->map()->view_of == kEast; }));
+  ASSERT_EQ(gateway.membership->credentials().keys.size(), 1);
+  EXPECT_EQ(gateway.membership->credentials().keys[0].public_key(), stranger.public_key());
+}
+
+TEST_F(CoordinatorTest, ALiarCannotStopANodeByLeavingOutItsPart) {
+  const Buffer whole = sign(map(2));
+  const auto read = std::make_shared<const network::Map>(network::inspect_map(whole.view()).value());
+  lies["map"] = network::MapViews(read, whole).joined(network::kOutsider);
+  const Gateway gateway(loop, east);
+  EXPECT_TRUE(until([&] { return gateway.has_refused_a_map(); }));
+  EXPECT_EQ(gateway.membership->map()->version, 1);
+}
+
+TEST_F(CoordinatorTest, KeepsEveryVersion) {
+  start();
+  for (const uint64_t version : {2, 4}) ASSERT_TRUE(publish(sign(map(version))));
+  for (const uint64_t version : {1, 2, 4}) {
+    EXPECT_EQ(text(fmt::format("/v1/maps/{}", version)), as_text(sign(map(version)).view()));
+  }
+  EXPECT_THAT(fault_of(call({.target = "/v1/maps/3"})), HasSubstr("404"));
+  const Buffer view = call_with_key("/v1/map", key(kEast)).value();
+  EXPECT_THAT(fault_of(publish(view)), HasSubstr("needs the whole map"));
+}
+
+TEST_F(CoordinatorTest, ANodeHearsOfASecondMapOfItsVersion) {
+  start();
+  east.map_file = write("other.map", as_text(sign(map(1, 0.5)).view()));
+  const Gateway gateway(loop, east);
+  EXPECT_TRUE(until([&] { return gateway.has_refused_a_map(); }));
+}
+
+TEST_F(CoordinatorTest, AnyOfSeveralCoordinatorsServesANodeAndAMapChange) {
+  Settings other_settings = settings;
+  other_settings.data_dir = folder.path() / "other";
+  other_settings.peers = {east.coordinator.urls, std::string(kOperatorToken)};
+  Service other(loop, other_settings, node::load_map(other_settings).value());
+  ASSERT_TRUE(other.follow_peers());
+  const auto other_server =
+      node::ApiServer::listen(loop, open_access, {.handler = std::bind_front(&Service::handle, &other)}).value();
+  start();
+  ASSERT_TRUE(publish(sign(map(2, 0.02))));
+  ASSERT_TRUE(until([&] { return std::filesystem::exists(node::archived_map_path(other_settings, 2)); }));
+
   service.reset();
-  std::filesystem::remove_all(settings.data_dir);
+  east.coordinator.urls.push_back("http://" + other_server->address());
+  Gateway gateway(loop, east);
+  gateway.endpoint.usage = {{kEast, kOak, 1'000'000, 0}};
+  ASSERT_TRUE(until([&] { return gateway.endpoint.map->version == 2 && gateway.endpoint.advice; }));
+  ASSERT_TRUE(until([&] { return std::filesystem::exists(other_settings.data_dir / "ledger"); }));
   start();
-  ASSERT_TRUE(ledger_reaches(4'000'000'000));
-  EXPECT_NEAR(ledger_total().dollars, 3 * 0.01 + 0.5, 1e-9);
-  EXPECT_EQ(ledger_total().rejected_bytes, 5);
+  EXPECT_TRUE(ledger_reaches(1'000'000));
 }
 
-TEST_F(CoordinatorTest, AGatewayThatStopsSavesEvenATrickle) {
-  std::optional<Gateway> gateway(std::in_place, loop, east);
-  gateway->endpoint.usage = {{kEast, kOak, 7, 0}};
-  gateway.emplace(loop, east);
+TEST_F(CoordinatorTest, OneThatWasDownFetchesTheMapsAndAccusationsOfThatTime) {
   start();
-  EXPECT_TRUE(ledger_reaches(7));
+  Gateway gateway(loop, east);
+  gateway.endpoint.findings.suspects = {{kOak, {{kEast, kOak, protocol::LinkFault::kCorrupt}}}};
+  const auto incidents_at = [&](const Settings& of) {
+    std::string all;
+    for (const auto& path :
+         list_files(of.data_dir / "incidents", ".incidents").value_or(std::vector<std::filesystem::path>()))
+      all += as_text(read_file(path, 1 << 20).value());
+    return all;
+  };
+  ASSERT_TRUE(until([&] { return !incidents_at(settings).empty(); }));
+  for (const uint64_t version : {2, 3, 4, 5}) ASSERT_TRUE(publish(sign(map(version))));
+  ASSERT_TRUE(replace_file(node::archived_map_path(settings, 3), network::sign_map(map(3), stranger)));
+  ASSERT_TRUE(replace_file(node::archived_map_path(settings, 4), sign(map(2)).view()));
+
+  Settings late = settings;
+  late.data_dir = folder.path() / "late";
+  late.peers = {east.coordinator.urls, std::string(kOperatorToken)};
+  std::optional<Service> other;
+  for (int run = 0; run < 2; ++run) {
+    std::filesystem::remove(node::archived_map_path(late, 2));
+    ASSERT_TRUE(other.emplace(loop, late, node::load_map(late).value()).follow_peers());
+    ASSERT_TRUE(until([&] { return exists(node::archived_map_path(late, 2)) && !incidents_at(late).empty(); }));
+    io::run_for(loop, 200ms);
+  }
+  EXPECT_THAT(incidents_at(settings), ::testing::StartsWith(incidents_at(late)));
+  EXPECT_FALSE(exists(node::archived_map_path(late, 3)));
+  EXPECT_FALSE(exists(node::archived_map_path(late, 4)));
 }
 
 TEST_F(CoordinatorTest, ALiarReplacesNeitherTheMapNorTheKeptAdvice) {
@@ -227,6 +213,41 @@ TEST_F(CoordinatorTest, ALiarReplacesNeitherTheMapNorTheKeptAdvice) {
   ASSERT_TRUE(until([&] { return gateway->endpoint.advice.has_value(); }));
   EXPECT_EQ(gateway->membership->map()->version, 1);
   EXPECT_EQ(gateway->endpoint.advice.value().plans[0].stripes.size(), 3);
+}
+
+TEST_F(CoordinatorTest, AdvisesOnceAShortageOfThreadsIsOver) {
+  Adviser adviser(loop, settings.planning, [] {});
+  {
+    const testing::ThreadShortage shortage;
+    adviser.set_map(std::make_shared<network::Map>(map(2)));
+    io::run_for(loop, 10ms);
+    EXPECT_EQ(adviser.tier(), nullptr);
+  }
+  EXPECT_TRUE(until([&] { return adviser.tier() != nullptr && adviser.tier()->is_final; }));
+}
+
+TEST_F(CoordinatorTest, AProofOfForgeryIsKeptThoughItsRelayWasJustAccusedOfLess) {
+  using enum protocol::LinkFault;
+  start();
+  Gateway gateway(loop, east);
+  const auto kept_faults = [&] {
+    std::vector<protocol::LinkFault> faults;
+    const node::Day today = node::day_of(loop.wall_time());
+    for (const node::Day day : {today - std::chrono::days(1), today}) {
+      const Buffer bytes = call({.target = "/v1/incidents/" + node::to_text(day)}).value();
+      for (Reader in(bytes.view()); !in.finished();)
+        faults.push_back(node::open_incident(in.blob(bytes.size()), map(1))->accusation.suspect.evidence.at(0).fault);
+    }
+    return faults;
+  };
+  gateway.endpoint.findings.suspects = {{kOak, {{kEast, kOak, kLost}, {kOak, kWest, kLost}}}};
+  ASSERT_TRUE(until([&] { return kept_faults().size() == 1; }));
+  gateway.endpoint.findings.suspects[0].evidence[1].fault = kCorrupt;
+  ASSERT_TRUE(until([&] { return kept_faults().size() > 1; }));
+  // Later reports repeat both.
+  gateway.endpoint.findings.suspects = {{kElm, {{kEast, kElm, kLost}}}};
+  ASSERT_TRUE(until([&] { return kept_faults().size() > 2; }));
+  EXPECT_THAT(kept_faults(), ::testing::ElementsAre(kLost, kCorrupt, kLost));
 }
 
 }  // namespace

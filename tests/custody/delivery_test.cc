@@ -15,6 +15,12 @@ class Delivery : public ::testing::Test, public TwoBanks {
     EXPECT_TRUE(await<void>([&](auto ready) { upload->write(Buffer::copy_of(content(id, 2'000'000)), ready); }));
     return upload;
   }
+
+  void compress() {
+    alpha.options.compression = true;
+    restart(alpha);
+    connect();
+  }
 };
 
 TEST_F(Delivery, EverySizeArrivesExactWithAReceiptThatVerifies) {
@@ -150,24 +156,84 @@ TEST_F(Delivery, ABankThatCollectsAfterEveryBatchWaitsOnlyForTheCommits) {
   EXPECT_LT(time.now() - began, 50 * 25ms);
 }
 
-TEST_F(Delivery, TextIsCompressedUnlessTheBankTurnsThatOff) {
+TEST_F(Delivery, TextIsCompressedOnlyIfTheBankTurnsThatOn) {
   std::string text;
   for (int i = 0; i < 30'000; ++i) text += fmt::format("<Amt Ccy=\"EUR\">{}</Amt>\n", i);
   Bytes mixed = to_bytes(as_bytes(text));
   std::ranges::copy(content("noise", 400'000), std::back_inserter(mixed));
-  EXPECT_THAT(put({.id = "on"}, mixed), HasReceipt(1));
-  EXPECT_LT(channel->stream_bytes, 400'000 + text.size() / 5);
-  EXPECT_NEAR(alpha->outbox_stats(kBeta).compression_saved_bytes, mixed.size() - channel->stream_bytes, 32);
-  EXPECT_TRUE(value_of(get(1)).bytes == mixed);
+  EXPECT_THAT(put({.id = "off"}, mixed), HasReceipt(1));
+  EXPECT_GT(channel->stream_bytes, mixed.size());
+  EXPECT_EQ(alpha->outbox_stats(kBeta).compression_saved_bytes, 0);
 
-  alpha.options.compression = false;
+  compress();
+  EXPECT_THAT(put({.id = "on"}, mixed), HasReceipt(2));
+  EXPECT_LT(channel->stream_bytes, 400'000 + text.size() / 5);
+  // The rest is the batch's record and the signature.
+  EXPECT_NEAR(alpha->outbox_stats(kBeta).compression_saved_bytes, mixed.size() - channel->stream_bytes, 32 + 96);
+  EXPECT_TRUE(value_of(get(2)).bytes == mixed);
+}
+
+TEST_F(Delivery, ABankIsToldWhatCompressionWouldSave) {
+  for (size_t i = 0; i < 2000; ++i) {
+    const std::string id = std::to_string(i);
+    start_put({.id = id}, i % 2 == 0 ? content(id, 5000) : Bytes(5000, 'x'), 0s, [](const Answer&) {});
+  }
+  EXPECT_THAT(receipt("1999"), HasReceipt(2000));
+  EXPECT_NEAR(alpha->outbox_stats(kBeta).compression_would_save_bytes, 5'000'000, 750'000);
+}
+
+TEST_F(Delivery, ADeclaredHashOrAKnownFileNameMustMatch) {
+  const crypto::Digest sha256 = crypto::sha256(content("a"));
+  EXPECT_THAT(put({.id = "a", .sha256 = sha256}, content("b")), IsRefused(Code::kInvalid));
+  EXPECT_THAT(put({.id = "a", .name = "two\nlines"}, content("a")), IsRefused(Code::kInvalid));
+  EXPECT_THAT(put({.id = "a", .name = "a.xml", .sha256 = sha256}, content("a")), HasReceipt(1));
+  EXPECT_THAT(put({.id = "a", .name = "b.xml"}, content("a")), IsRefused(Code::kIdConflict));
+}
+
+TEST_F(Delivery, TheLongestNamesCrossAndComeBackToAWipedSender) {
+  const custody::Submission longest{.id = std::string(255, 'i'), .name = std::string(255, 'n')};
+  EXPECT_THAT(put(longest, content("a")), HasReceipt(1));
+  restart(alpha, {});
+  connect();
   restart(alpha);
   connect();
-  EXPECT_THAT(put({.id = "off"}, mixed), HasReceipt(2));
-  EXPECT_GT(channel->stream_bytes, mixed.size());
+  EXPECT_EQ(alpha->find_sent(kBeta, longest.id).value().batch.name, longest.name);
+}
+
+TEST_F(Delivery, EachBatchCanBeLookedUpAtBothEnds) {
+  using enum custody::SentBatch::State;
+  std::vector<NodeId> announced;
+  beta->on_stored([&](NodeId from) { announced.push_back(from); });
+  put_all({"a", "b"});
+  EXPECT_THAT(announced, ElementsAre(kAlpha));
+  ASSERT_TRUE(collect(1));
+  time.run_for(2s);
+  channel.reset();
+  EXPECT_THAT(put("c", 0s), IsNotYet());
+  const auto in_state = [](auto state) { return ::testing::Field(&custody::SentBatch::state, state); };
+  EXPECT_THAT(alpha->list_sent(kBeta, 0).value(),
+              ElementsAre(in_state(kCollected), in_state(kReceipted), in_state(kPending)));
+  EXPECT_THAT(alpha->list_sent(kBeta, 3).value(), IsEmpty());
+  EXPECT_EQ(alpha->find_sent(kBeta, "c").value().batch.seq, 3);
+  EXPECT_THAT(alpha->find_sent(kBeta, "d"), IsRefused(Code::kUnknownBatch));
+  EXPECT_EQ(beta->find_received(kAlpha, "b").value().seq, 2);
+  EXPECT_THAT(beta->find_received(kAlpha, "c"), IsRefused(Code::kUnknownBatch));
+  EXPECT_THAT(beta->proof(kAlpha, 3), IsRefused(Code::kUnknownBatch));
+}
+
+TEST_F(Delivery, ADownloadStartsAtAnyOffset) {
+  const Bytes bytes = content("a", 600'000);
+  ASSERT_THAT(put({.id = "a"}, bytes), HasReceipt(1));
+  for (const size_t offset : std::vector<size_t>{1, store::kChunkBytes, 599'999, 600'000, 700'000}) {
+    const auto download =
+        await<std::unique_ptr<custody::Download>>([&](auto reply) { beta->read(kAlpha, 1, {}, 0s, reply); }).value();
+    download->seek(offset);
+    EXPECT_TRUE(read_rest(*download).value() == Bytes(bytes.begin() + std::min(offset, bytes.size()), bytes.end()));
+  }
 }
 
 TEST_F(Delivery, AStreamChangedAtAnyByteReleasesNothingWrong) {
+  compress();
   const std::string text(300, 'x');
   for (size_t target = 0; target < 60; ++target) {
     const std::string id = fmt::format("batch-{}", target);
@@ -178,7 +244,9 @@ TEST_F(Delivery, AStreamChangedAtAnyByteReleasesNothingWrong) {
       return changed;
     };
     const Bytes bytes = target % 2 == 0 ? content(id) : to_bytes(as_bytes(text));
+    const uint64_t refused = beta->inbox_stats(kAlpha).refused_streams;
     EXPECT_TRUE(put({.id = id}, bytes, 1s));
+    EXPECT_EQ(channel->aborted.has_value(), beta->inbox_stats(kAlpha).refused_streams > refused);
     connect();
     EXPECT_TRUE(value_of(get(target + 1)).bytes == bytes);
     EXPECT_THAT(receipt(id), HasReceipt(target + 1));

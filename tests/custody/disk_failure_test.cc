@@ -114,8 +114,8 @@ TEST_F(DiskFailure, AMissingOrShortSegmentIsRefused) {
 TEST_F(DiskFailure, AnotherBanksStoreOrAnotherVersionIsRefused) {
   SimulatedDisk::Image image = beta.disk.snapshot();
   EXPECT_THAT(refusal_to_start(alpha, image), HasSubstr("belongs to beta"));
-  image["journal"][8] = 2;
-  EXPECT_THAT(refusal_to_start(beta, image), HasSubstr("format version 2"));
+  image["journal"][8] = 3;
+  EXPECT_THAT(refusal_to_start(beta, image), HasSubstr("format version 3"));
 }
 
 /// Fails the nth write or sync of one batch's way to the disk.
@@ -163,6 +163,54 @@ TEST_P(FailingStep, TheReceiverConfirmsNothingMore) {
 }
 
 INSTANTIATE_TEST_SUITE_P(DataThenJournal, FailingStep, ::testing::Combine(::testing::Bool(), ::testing::Values(0, 1)));
+
+TEST_F(DiskFailure, AFailureIsLoggedOnce) {
+  beta.disk.fail_sync();
+  EXPECT_THAT(put("a", 5s), IsNotYet());
+  EXPECT_THAT(beta.log, ElementsAre("disk_failed"));
+}
+
+TEST_F(DiskFailure, AMomentWithoutSpaceOrDescriptorsOnlyDelays) {
+  const std::array<std::function<void(bool)>, 2> shortages{
+      [&](bool has) { beta.disk.set_has_descriptors(has); },
+      [&](bool has) { beta.disk.set_capacity(has ? 1 << 30 : beta.disk.used_bytes() + 100'000); }};
+  uint64_t seq = 0;
+  for (const auto& supply : shortages) {
+    const std::string id = std::to_string(++seq);
+    beta.log.clear();
+    beta.disk.set_capacity(1 << 30);
+    restart(beta);
+    connect(1100ms);
+    supply(false);
+    EXPECT_THAT(put_sized(id, 250'000, 5s), IsNotYet());
+    EXPECT_TRUE(beta->disk_stats().shortage);
+    EXPECT_THAT(collect(seq - 1), IsRefused(Code::kCatchingUp));
+    supply(true);
+    EXPECT_THAT(receipt(id), HasReceipt(seq));
+    EXPECT_THAT(beta.log, ElementsAre("store_waiting", "store_resumed"));
+  }
+  beta.disk.lose_power();
+  restart(beta);
+  beta.disk.set_has_descriptors(false);
+  time.schedule(time.now() + 3s, [&] { beta.disk.set_has_descriptors(true); });
+  EXPECT_THAT(inbox(), ElementsAre("1", "2"));
+  EXPECT_FALSE(beta->disk_stats().failure);
+}
+
+TEST_F(DiskFailure, AGatewayStartsOnAFullDiskAndItsBankCanMakeRoom) {
+  beta.options.retention = 1s;
+  ASSERT_THAT(put_sized("a", 2'000'000), HasReceipt(1));
+  kill(beta);
+  beta.disk.set_capacity(beta.disk.used_bytes());
+  ASSERT_TRUE(start(beta));
+  EXPECT_THAT(inbox(), ElementsAre("a"));
+  ASSERT_TRUE(collect(1));
+  time.run_for(5s);
+  EXPECT_LT(beta.disk.used_bytes(), 10'000);
+  beta.disk.lose_power();
+  restart(beta);
+  EXPECT_EQ(beta->inbox_stats(kAlpha).collected_seq, 1);
+}
 
 TEST_F(DiskFailure, AFillingDiskRefusesBatchesBeforeAWriteFails) {
   alpha.disk.set_capacity((128 << 20) + 1'000'000);

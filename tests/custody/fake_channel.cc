@@ -33,16 +33,18 @@ void FakeChannel::write(Buffer bytes, uint64_t following) {
   });
 }
 
-void FakeChannel::ask(Bytes question, std::function<void(ByteView)> answered) {
+void FakeChannel::ask(Bytes question, size_t most_bytes, std::function<void(ByteView)> answered) {
   RM_CHECK(++open_questions_ <= 16 && question.size() <= protocol::kMaxQuestionBytes);
-  const auto answer = lifetime_.guard([this, answered, open = std::make_shared<bool>(true)](const Bytes& bytes) {
-    RM_CHECK(bytes.size() <= protocol::kMaxAnswerBytes);
-    if (!std::exchange(*open, false)) return;
-    later(some_delay(), [this, answered, bytes] {
-      --open_questions_;
-      answered(bytes);
-    });
-  });
+  const auto answer =
+      lifetime_.guard([this, most_bytes, answered, open = std::make_shared<bool>(true)](const Bytes& bytes) {
+        RM_CHECK(bytes.size() <= most_bytes && most_bytes <= protocol::kMaxAnswerBytes);
+        if (!std::exchange(*open, false)) return;
+        answer_bytes += bytes.size();
+        later(some_delay(), [this, answered, bytes] {
+          --open_questions_;
+          answered(bytes);
+        });
+      });
   for (const Duration delay : {some_delay(), 5 * some_delay()}) {
     later(delay, [this, question, answer] { sink_.on_question(question, answer); });
   }

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <optional>
+
 #include "base/runtime.h"
 #include "protocol/channel.h"
 
@@ -10,24 +12,27 @@ namespace relaymesh::testing {
 class FakeChannel : public protocol::SendChannel, public protocol::ReceiveChannel {
  public:
   static constexpr Duration kDelay = 20ms;
-  static constexpr size_t kWindowBytes = 100'000;
 
   FakeChannel(Runtime& runtime, protocol::StreamSource& source, protocol::StreamSink& sink);
   ~FakeChannel() override;
 
-  [[nodiscard]] size_t room() const override { return kWindowBytes - std::min(kWindowBytes, unconsumed_bytes_); }
+  [[nodiscard]] size_t room() const override { return window_bytes - std::min(window_bytes, unconsumed_bytes_); }
   void write(Buffer bytes, uint64_t following) override;
-  void ask(Bytes question, std::function<void(ByteView)> answered) override;
+  void ask(Bytes question, size_t most_bytes, std::function<void(ByteView)> answered) override;
   void await_status(bool waiting) override { awaits_status = waiting; }
   void consumed(size_t bytes) override;
   void set_status(Bytes status, bool urgent) override;
+  void abort(std::string_view cause) override { aborted = cause; }
 
+  size_t window_bytes = 100'000;
   bool loses_statuses = false;
   /// Changes what is written, as a faulty sender would.
   std::function<Buffer(Buffer)> corrupt;
 
+  std::optional<std::string> aborted;
   bool awaits_status = false;
   uint64_t stream_bytes = 0;
+  uint64_t answer_bytes = 0;
   uint64_t last_following = 0;
 
  private:

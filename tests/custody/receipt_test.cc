@@ -75,7 +75,16 @@ TEST_F(Receipts, BindEveryField) {
                                                            [](Receipt& r) { r.proof.pop_back(); },
                                                            [](Receipt& r) { r.proof.back().hash[0] ^= 1; },
                                                            [](Receipt& r) { ++r.head_seq; },
-                                                           [](Receipt& r) { r.signature[0] ^= 1; }};
+                                                           [](Receipt& r) { r.name = "other.xml"; },
+                                                           [](Receipt& r) { r.other_links[0] ^= 1; },
+                                                           [](Receipt& r) { r.stored.signature[0] ^= 1; },
+                                                           [](Receipt& r) { r.stored.epoch[9] ^= 1; },
+                                                           [](Receipt& r) { r.stored.time += 1ms; },
+                                                           [](Receipt& r) { r.sent.value().signature[0] ^= 1; },
+                                                           [](Receipt& r) { r.sent.value().epoch[9] ^= 1; },
+                                                           [](Receipt& r) { r.sent.value().time += 1ms; },
+                                                           [](Receipt& r) { r.sent = r.stored; },
+                                                           [](Receipt& r) { r.sent.reset(); }};
   for (const auto& change : changes) {
     Receipt changed = fifth();
     change(changed);
@@ -92,6 +101,54 @@ TEST_F(Receipts, WaitForTheMapThatListsANewKeyAndOldOnesStillVerify) {
   EXPECT_TRUE(custody::verify(value_of(receipt("new", 0s)), *rotated));
   EXPECT_FALSE(custody::verify(value_of(receipt("new", 0s)), *map));
   EXPECT_TRUE(custody::verify(fifth(), *rotated));
+}
+
+TEST_F(Receipts, SayWhenEachBankSignedAndTheReceiverGivesTheSame) {
+  time.run_for(1h);
+  const WallTime before = time.wall_time();
+  const Receipt receipt = value_of(put({.id = "late", .name = "EOD.csv"}, content("late")));
+  ASSERT_TRUE(receipt.sent);
+  EXPECT_GE(receipt.sent->time + 1ms, before);
+  EXPECT_GE(receipt.stored.time, receipt.sent->time + FakeChannel::kDelay - 1ms);
+  EXPECT_LE(receipt.stored.time, time.wall_time());
+  time.run_for(1h);
+  restart(beta);
+  EXPECT_EQ(custody::to_json(beta->proof(kAlpha, 21).value()), custody::to_json(receipt));
+  EXPECT_TRUE(custody::verify(custody::parse_receipt(custody::to_json(receipt)).value(), *map));
+  EXPECT_EQ(value_of(get(21)).info.name, "EOD.csv");
+}
+
+TEST_F(Receipts, TakeATimeInOneSpellingOnly) {
+  const std::string json = custody::to_json(fifth());
+  const size_t at = json.find("stored_at") + 12;
+  for (const char* time : {"2027-02-30T00:00:00.000Z", "2027-01-06T00:00:00.000+", "1969-12-31T23:59:59.000Z", ""}) {
+    EXPECT_THAT(custody::parse_receipt(std::string(json).replace(at, 24, time)).error().message,
+                HasSubstr("stored_at"));
+  }
+}
+
+TEST_F(Receipts, SayThatAKeyIsRevokedAndAreGivenAgainUnderTheNewOne) {
+  for (Bank* bank : {&alpha, &beta}) {
+    const Receipt old = fifth();
+    replace_key(*bank);
+    time.run_for(3s);
+    EXPECT_TRUE(custody::verify(old, *map));
+    revoke_former_keys(*bank);
+    connect();
+    EXPECT_THAT(custody::verify(old, *map).error().message, HasSubstr("revoked"));
+    EXPECT_TRUE(custody::verify(fifth(), *map));
+    EXPECT_TRUE(custody::verify(beta->proof(kAlpha, 5).value(), *map));
+  }
+}
+
+TEST_F(Receipts, OfOneMeshDoNotCountInAnother) {
+  const Receipt unnamed = fifth();
+  change_map([](network::Map& next) { next.mesh = "staging"; });
+  const Receipt named = value_of(put("named"));
+  EXPECT_TRUE(custody::verify(unnamed, *map));
+  EXPECT_TRUE(custody::verify(named, *map));
+  change_map([](network::Map& next) { next.mesh = "production"; });
+  EXPECT_FALSE(custody::verify(named, *map));
 }
 
 TEST(Compression, SkipsRandomBytesAndExpandsNoFurtherThanStated) {

@@ -59,6 +59,8 @@ TEST_F(Recovery, AfterAStartNothingIsNumberedOrDeniedUntilThePeerIsHeard) {
   restart(beta);
   EXPECT_THAT(put("b"), IsRefused(Code::kCatchingUp));
   EXPECT_THAT(receipt("b"), IsRefused(Code::kCatchingUp));
+  EXPECT_THAT(alpha->list_sent(kBeta, 0), IsRefused(Code::kCatchingUp));
+  EXPECT_THAT(alpha->find_sent(kBeta, "a"), IsRefused(Code::kCatchingUp));
   EXPECT_THAT(get(2, 1s), IsRefused(Code::kCatchingUp));
   EXPECT_THAT(beta->list(kAlpha, 1), IsRefused(Code::kCatchingUp));
   EXPECT_THAT(put("a"), HasReceipt(1));
@@ -80,7 +82,8 @@ TEST_F(Recovery, AWipedReceiverIsRefilledBeforeItSaysNothingNewer) {
     ASSERT_THAT(get(3000), IsRefused(Code::kCatchingUp));
     time.run_for(1ms);
   }
-  EXPECT_EQ(inbox(), ids);
+  EXPECT_EQ(inbox(), std::vector(ids.begin() + 10, ids.end()));
+  EXPECT_THAT(get(10), IsRefused(Code::kExpired));
   EXPECT_EQ(value_of(get(3000)).info.chain, chain);
   EXPECT_EQ(beta->inbox_stats(kAlpha).collected_seq, 10);
 }
@@ -266,6 +269,121 @@ TEST_F(Recovery, WhenBothCopiesAreLostTheSessionStopsUntilTheBankSendsThemAgain)
   time.run_for(2s);
   EXPECT_THAT(inbox(), ElementsAre("a", "b"));
   EXPECT_FALSE(alpha->fork(kBeta));
+}
+
+TEST_F(Recovery, ACheckpointNeverSkipsBatchesThatTheReceiverHoldsUncollected) {
+  keep_for(alpha, 1s, 1s);
+  put_all({"a"});
+  const auto early_beta = backup(beta);
+  put_all({"b", "c", "d"});
+  ASSERT_TRUE(collect(3));
+  time.run_for(5s);
+  restart(beta, early_beta);
+  connect();
+  EXPECT_THAT(fork().reason, HasSubstr("collected through 1"));
+  EXPECT_THAT(inbox(), ElementsAre("a"));
+  ASSERT_TRUE(collect(1));
+  time.run_for(5s);
+  EXPECT_THAT(inbox(), ElementsAre("d"));
+  EXPECT_THAT(put("e"), HasReceipt(5));
+}
+
+TEST_F(Recovery, ARefillKeepsOnlyTheNamesThatFit) {
+  put_all(numbered("a", 100));
+  ASSERT_TRUE(collect(99));
+  time.run_for(2s);
+  beta.options.max_names = 20;
+  restart(beta, {});
+  connect();
+  EXPECT_THAT(inbox(), ElementsAre("a100"));
+  EXPECT_TRUE(beta->find_received(kAlpha, "a99"));
+  EXPECT_FALSE(beta->find_received(kAlpha, "a80"));
+}
+
+TEST_F(Recovery, EitherDiskIsMadeGoodAfterBothKeysAreReplacedAndThenRevoked) {
+  put_all({"a", "b"});
+  ASSERT_TRUE(collect(1));
+  for (Bank* bank : {&alpha, &beta}) {
+    replace_key(*bank);
+    time.run_for(3s);
+    revoke_former_keys(*bank);
+  }
+  for (Bank* bank : {&beta, &alpha}) {
+    restart(*bank, {});
+    connect();
+    EXPECT_FALSE(alpha->fork(kBeta));
+  }
+  EXPECT_THAT(put("c"), HasReceipt(3));
+  EXPECT_THAT(inbox(), ElementsAre("b", "c"));
+}
+
+TEST_F(Recovery, AWipedSenderFetchesManySmallBatchesInEachRoundTrip) {
+  put_all(numbered("a", 3000));
+  restart(alpha, {});
+  connect();
+  EXPECT_EQ(alpha->outbox_stats(kBeta).stored_bytes, 300'000);
+}
+
+/// With a session from beta to alpha too, whose stream is much faster than answers are.
+class WayBack : public Recovery {
+ protected:
+  WayBack() {
+    beta.options.compression = true;
+    set_sessions({{.from = kAlpha, .to = kBeta}, {.from = kBeta, .to = kAlpha}});
+    restart(beta);
+    connect();
+    for (const std::string& id : ids) EXPECT_TRUE(put({.id = id}, Bytes(kBytes, 'x'), 0s));
+    EXPECT_THAT(receipt(ids.back()), HasReceipt(ids.size()));
+    restart(alpha, {});
+    open_way_back();
+    connect(0s);
+    EXPECT_TRUE(time.run_until([&] { return left() > 0; }, 1s));
+  }
+
+  void open_way_back() {
+    back.emplace(time, beta->source_for(kAlpha), alpha->sink_for(kBeta));
+    back->window_bytes = 2'000'000;
+  }
+  uint64_t left() { return alpha->outbox_stats(kBeta).batches_to_fetch; }
+
+  void expect_two_copies() {
+    ASSERT_TRUE(time.run_until([&] { return left() == 0; }, 1min));
+    back.reset();
+    restart(alpha);
+    restart(beta, {});
+    connect(20s);
+    for (uint64_t seq = 1; seq <= ids.size(); ++seq) ASSERT_TRUE(value_of(get(seq)).bytes == Bytes(kBytes, 'x'));
+  }
+
+  static constexpr size_t kBytes = 300'000;
+  const std::vector<std::string> ids = numbered("a", 50);
+  std::optional<FakeChannel> back;
+};
+
+TEST_F(WayBack, BringsMostOfTheBytesAndDoesNotCompressThem) {
+  ASSERT_TRUE(time.run_until([&] { return left() == 0; }, 1min));
+  EXPECT_GT(back->stream_bytes, 45 * kBytes);
+  EXPECT_LT(channel->answer_bytes, 10 * kBytes);
+  expect_two_copies();
+}
+
+TEST_F(WayBack, CarriesThePeersOwnBatchesInBetween) {
+  time.run_for(100ms);
+  auto upload = beta->begin_upload(kAlpha, {.id = "reply"}).value();
+  EXPECT_THAT(await<std::optional<custody::Receipt>>([&](auto reply) { beta->submit(std::move(upload), 9s, reply); }),
+              HasReceipt(1));
+  EXPECT_GT(left(), 10);
+  expect_two_copies();
+}
+
+TEST_F(WayBack, LeavesTheRestToQuestionsIfItLiesOrCloses) {
+  back->corrupt = [](const Buffer& bytes) {
+    return bytes.size() < 1000 ? bytes : Buffer::copy_of(Bytes(bytes.size()));
+  };
+  time.run_for(200ms);
+  EXPECT_GT(back->stream_bytes, kBytes);
+  back.reset();
+  expect_two_copies();
 }
 
 TEST_F(Recovery, ANewChannelAtAnyMomentNeitherRepeatsNorSkips) {

@@ -17,9 +17,6 @@ class Retention : public ::testing::Test, public TwoBanks {
     restart(beta);
     connect();
   }
-  Answer put_sized(const std::string& id, size_t bytes, Duration wait = 60s) {
-    return put({.id = id}, content(id, bytes), wait);
-  }
 };
 
 TEST_F(Retention, BytesGoOnlyAfterCollectionAndNamesLater) {
@@ -73,7 +70,8 @@ TEST_F(Retention, ADownloadOutlastsItsBatch) {
 }
 
 TEST_F(Retention, TheDiskStopsGrowingUnderSteadyTraffic) {
-  use({.retention = 1s, .name_retention = 2s});
+  alpha.recent_names = beta.recent_names = custody::Options().recent_names;
+  use({.retention = 1s, .name_retention = 2s, .receipt_retention = 0s});
   uint64_t peak_bytes = 0;
   for (uint64_t round = 1; round <= 120; ++round) {
     put_all(numbered(fmt::format("{:0200}-", round), 400));
@@ -116,7 +114,14 @@ TEST_F(Retention, ARefillThatFillsTheInboxIsFreedByABankThatHadReadFurther) {
   restart(beta, {});
   connect();
   ASSERT_TRUE(beta->inbox_stats(kAlpha).full);
-  for (int tries = 0; tries < 4 && !collect(4); ++tries) time.run_for(5s);
+  EXPECT_THAT(collect(5), IsRefused(Code::kCatchingUp));
+  EXPECT_EQ(beta->inbox_stats(kAlpha).collected_seq, 0);
+  ASSERT_TRUE(collect(4));
+  EXPECT_EQ(beta->inbox_stats(kAlpha).collected_seq, 4);
+  restart(beta);
+  EXPECT_EQ(beta->inbox_stats(kAlpha).collected_seq, 4);
+  connect(10s);
+  EXPECT_EQ(alpha->outbox_stats(kBeta).collected_seq, 4);
   EXPECT_EQ(beta->inbox_stats(kAlpha).collected_seq, 4);
 }
 

@@ -11,9 +11,9 @@ using Code = custody::Refusal::Code;
 
 const std::filesystem::path kFixture = RELAYMESH_SOURCE_DIR "/tests/custody/store-v1";
 
-SimulatedDisk::Image load(const char* bank) {
+SimulatedDisk::Image load(const char* bank, const std::filesystem::path& fixture = kFixture) {
   SimulatedDisk::Image image;
-  for (const auto& file : std::filesystem::directory_iterator(kFixture / bank)) {
+  for (const auto& file : std::filesystem::directory_iterator(fixture / bank)) {
     image[file.path().filename()] = read_file(file.path(), 1 << 20).value();
   }
   return image;
@@ -41,7 +41,52 @@ TEST_F(Version1, OpensWithEveryBatchInItsPlace) {
   EXPECT_THAT(put("new"), HasReceipt(14));
   restart(beta, {});
   connect();
-  EXPECT_THAT(inbox(), ElementsAre("collected", "kept", "pending", "new"));
+  EXPECT_THAT(inbox(), ElementsAre("kept", "pending", "new"));
+}
+
+TEST_F(Version1, OldBatchesGetBothSignaturesAtFirstContact) {
+  EXPECT_THAT(beta->proof(kAlpha, 12), IsRefused(Code::kCatchingUp));
+  connect();
+  for (const char* id : {"kept", "pending"}) EXPECT_TRUE(custody::verify(value_of(receipt(id)), *map));
+  const custody::Receipt proof = beta->proof(kAlpha, 12).value();
+  EXPECT_TRUE(proof.sent && custody::verify(proof, *map));
+  restart(alpha, {});
+  connect();
+  EXPECT_THAT(put("new"), HasReceipt(14));
+}
+
+TEST_F(Version1, ADiskThatIsLostBeforeFirstContactNeedsItsOperator) {
+  restart(alpha, {});
+  connect();
+  EXPECT_THAT(put("new"), IsRefused(Code::kForked));
+  ASSERT_TRUE(resolve({}));
+  EXPECT_THAT(put("new"), HasReceipt(13));
+  EXPECT_THAT(put("kept"), HasReceipt(12));
+
+  restart(alpha, load("alpha"));
+  restart(beta, {});
+  connect();
+  EXPECT_THAT(put("new"), IsRefused(Code::kForked));
+}
+
+TEST_F(Version1, AnUpgradeThatIsCutShortAtAnyStepLosesNothing) {
+  std::set<uint8_t> versions_left;
+  for (int attempt = 0; attempt < 120; ++attempt) {
+    for (const auto& [bank, name] : {std::pair(&alpha, "alpha"), std::pair(&beta, "beta")}) {
+      kill(*bank);
+      bank->disk.restore(load(name));
+      attempt % 2 == 0 ? bank->disk.fail_write(attempt / 2 % 3) : bank->disk.fail_sync(attempt / 2 % 3);
+      ASSERT_FALSE(start(*bank));
+      if (attempt >= 6) bank->disk.lose_power();
+      versions_left.insert(bank->disk.snapshot().at("journal")[8]);
+      restart(*bank);
+    }
+    connect();
+    ASSERT_THAT(inbox(), ElementsAre("collected", "kept", "pending"));
+    ASSERT_THAT(put("expired"), HasReceipt(10));
+    ASSERT_EQ(beta->inbox_stats(kAlpha).collected_seq, 11);
+  }
+  EXPECT_THAT(versions_left, ElementsAre(1, 2));
 }
 
 TEST_F(Version1, PassesTheOfflineCheck) {
@@ -55,6 +100,24 @@ TEST_F(Version1, PassesTheOfflineCheck) {
 TEST_F(Version1, ItsReceiptStillVerifies) {
   const Bytes json = read_file(kFixture / "receipt.json", 1 << 20).value();
   EXPECT_TRUE(custody::verify(custody::parse_receipt(as_text(json)).value(), *map));
+}
+
+/// The same for version 2, with archived names. Batches 1 to 9 are forgotten, 10 is past retention, 11 is collected,
+/// and 14 is pending.
+TEST(Version2, OpensWithEveryBatchAndSignatureInItsPlace) {
+  const std::filesystem::path fixture = kFixture.parent_path() / "store-v2";
+  TwoBanks banks;
+  banks.restart(banks.alpha, load("alpha", fixture));
+  banks.restart(banks.beta, load("beta", fixture));
+  EXPECT_THAT(banks.inbox(), ElementsAre("collected", "kept", "newest"));
+  EXPECT_THAT(banks.put("expired"), HasReceipt(10));
+  const std::string json(as_text(read_file(fixture / "receipt.json", 1 << 20).value()));
+  EXPECT_TRUE(custody::verify(custody::parse_receipt(json).value(), *banks.map));
+  EXPECT_EQ(custody::to_json(value_of(banks.receipt("kept"))) + "\n", json);
+  EXPECT_EQ(custody::to_json(banks.beta->proof(TwoBanks::kAlpha, 12).value()) + "\n", json);
+  banks.restart(banks.beta, {});
+  banks.connect();
+  EXPECT_THAT(banks.inbox(), ElementsAre("kept", "newest", "pending"));
 }
 
 }  // namespace

@@ -12,7 +12,8 @@ TwoBanks::TwoBanks(uint64_t seed)
       .version = 1,
       .network = network::Network({{"alpha", network::NodeKind::kSite}, {"beta", network::NodeKind::kSite}}, {},
                                   {{.from = kAlpha, .to = kBeta}}),
-      .enrolments = {{.keys = {key_of(kAlpha).public_key()}}, {.keys = {key_of(kBeta).public_key()}}}});
+      .enrolments = {{.address = "alpha:1", .keys = {key_of(kAlpha).public_key()}},
+                     {.address = "beta:1", .keys = {key_of(kBeta).public_key()}}}});
   restart(alpha);
   restart(beta);
   connect();
@@ -35,8 +36,10 @@ void TwoBanks::kill(Bank& bank) {
 }
 
 Status TwoBanks::start(Bank& bank) {
-  RM_ASSIGN(bank.custody,
-            custody::Custody::open(time, bank.disk.mount(), map, {bank.id, {key_of(bank.id)}}, bank.options));
+  bank.options.recent_names = bank.recent_names;
+  RM_ASSIGN(bank.custody, custody::Custody::open(time, bank.disk.mount(), map,
+                                                 {bank.id, {key_of(bank.id, bank.key_generation)}}, bank.options));
+  bank->on_event([&bank](const custody::Event& event) { bank.log.emplace_back(event.name); });
   return {};
 }
 
@@ -54,6 +57,34 @@ void TwoBanks::connect(Duration settle) {
   channel.reset();
   channel = std::make_unique<FakeChannel>(time, alpha->source_for(kBeta), beta->sink_for(kAlpha));
   time.run_for(settle);
+}
+
+void TwoBanks::change_map(const std::function<void(network::Map&)>& change) {
+  map = std::make_shared<network::Map>(*map);
+  ++map->version;
+  change(*map);
+  for (Bank* bank : {&alpha, &beta}) {
+    if (bank->custody) (*bank)->set_map(map, {bank->id, {key_of(bank->id, bank->key_generation)}});
+  }
+}
+
+void TwoBanks::set_sessions(std::vector<network::Session> sessions) {
+  change_map([&](network::Map& next) { next.network = network::Network(next.network.nodes(), {}, sessions); });
+}
+
+void TwoBanks::replace_key(Bank& bank) {
+  change_map([&](network::Map& next) {
+    network::Enrolment& enrolment = next.enrolments[index(bank.id)];
+    std::ranges::copy(enrolment.keys, std::back_inserter(enrolment.former_keys));
+    enrolment.keys = {key_of(bank.id, ++bank.key_generation).public_key()};
+  });
+}
+
+void TwoBanks::revoke_former_keys(Bank& bank) {
+  change_map([&](network::Map& next) {
+    network::Enrolment& enrolment = next.enrolments[index(bank.id)];
+    for (const crypto::PublicKey& key : enrolment.former_keys) enrolment.revocations.push_back({key, next.version});
+  });
 }
 
 void TwoBanks::start_put(custody::Submission submission, ByteView bytes, Duration wait, custody::ReceiptReply reply) {
@@ -89,11 +120,15 @@ Outcome<std::optional<TwoBanks::Batch>> TwoBanks::get(uint64_t seq, Duration wai
   RM_ASSIGN(const auto download, await<std::unique_ptr<custody::Download>>(
                                      [&](auto reply) { beta->read(kAlpha, seq, previous_chain, wait, reply); }));
   if (!download) return std::nullopt;
-  Batch batch{.info = download->info()};
-  for (;;) {
-    RM_ASSIGN(const Buffer bytes, await<Buffer>([&](auto reply) { download->next(reply); }));
-    if (bytes.empty()) return batch;
-    batch.bytes.insert(batch.bytes.end(), bytes.data(), bytes.data() + bytes.size());
+  RM_ASSIGN(Bytes bytes, read_rest(*download));
+  return Batch{download->info(), std::move(bytes)};
+}
+
+Outcome<Bytes> TwoBanks::read_rest(custody::Download& download) {
+  for (Bytes rest;;) {
+    RM_ASSIGN(const Buffer bytes, await<Buffer>([&](auto reply) { download.next(reply); }));
+    if (bytes.empty()) return rest;
+    rest.insert(rest.end(), bytes.data(), bytes.data() + bytes.size());
   }
 }
 

@@ -12,6 +12,8 @@ namespace relaymesh::testing {
 /// A session from "alpha" to "beta" on virtual time, with calls that run the clock until they are answered.
 class TwoBanks {
  public:
+  /// So few stay in memory that most tests meet archived names.
+  static constexpr uint64_t kRecentNames = 2;
   static constexpr NodeId kAlpha{0};
   static constexpr NodeId kBeta{1};
   using Answer = custody::Outcome<std::optional<custody::Receipt>>;
@@ -21,6 +23,10 @@ class TwoBanks {
     SimulatedDisk disk;
     custody::Options options;
     std::unique_ptr<custody::Custody> custody;
+    uint64_t recent_names = kRecentNames;
+    uint8_t key_generation = 0;
+    /// The names of its events.
+    std::vector<std::string> log;
 
     custody::Custody* operator->() const { return custody.get(); }
   };
@@ -44,14 +50,25 @@ class TwoBanks {
   /// Opens a new channel, and lets the gateways catch up.
   void connect(Duration settle = 2s);
 
+  /// Gives the next map to the gateways that run.
+  void change_map(const std::function<void(network::Map&)>& change);
+  void set_sessions(std::vector<network::Session> sessions);
+  /// In good order: the old key is retired.
+  void replace_key(Bank& bank);
+  void revoke_former_keys(Bank& bank);
+
   void start_put(custody::Submission submission, ByteView bytes, Duration wait, custody::ReceiptReply reply);
   Answer put(custody::Submission submission, ByteView bytes, Duration wait = 60s);
   Answer put(const std::string& id, Duration wait = 60s) { return put({.id = id}, content(id), wait); }
+  Answer put_sized(const std::string& id, size_t bytes, Duration wait = 60s) {
+    return put({.id = id, .bytes = bytes}, content(id, bytes), wait);
+  }
   /// Expects a receipt for each.
   void put_all(const std::vector<std::string>& ids);
   Answer receipt(const std::string& id, Duration wait = 60s);
   custody::Outcome<std::optional<Batch>> get(uint64_t seq, Duration wait = 0s,
                                              std::optional<crypto::Digest> previous_chain = std::nullopt);
+  custody::Outcome<Bytes> read_rest(custody::Download& download);
   custody::Outcome<void> collect(uint64_t through);
   custody::Outcome<void> resolve(const std::vector<std::string>& resend);
   /// The names of all that can be read, in order. Expects each to have its `content`.

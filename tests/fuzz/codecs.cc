@@ -10,6 +10,7 @@
 #include "planner/certifier.h"
 #include "planner/stripes.h"
 #include "protocol/plans/layout.h"
+#include "wire/link_state.h"
 #include "wire/messages.h"
 #include "wire/trace.h"
 
@@ -40,10 +41,13 @@ void run_message(ByteView input) {
   check_round_trip(input, wire::parse_message, kEncode);
   check_round_trip(input, wire::parse_note, kEncode);
   check_round_trip(input, wire::parse_layer, kEncode);
+  check_round_trip(input, wire::parse_watch, kEncode);
+  check_round_trip(input, wire::parse_link_state, kEncode);
   check_round_trip(
       input, [](ByteView bytes) { return wire::parse_trace_query(bytes, 2); }, kEncode);
   (void)wire::parse_segment(Buffer::copy_of(input));
-  check_round_trip(input, custody::decode_progress, kEncode);
+  check_round_trip(
+      input, [](ByteView bytes) { return custody::decode_progress(bytes); }, kEncode);
   check_round_trip(input, custody::decode_question, kEncode);
   check_round_trip(input, custody::decode_head_answer, kEncode);
   check_round_trip(input, custody::decode_names_answer, kEncode);
@@ -97,16 +101,28 @@ void run_report(ByteView input) {
 }
 
 std::vector<Bytes> report_seeds() {
-  const Bytes status = encode(node::GatewayStatus{
+  const Bytes status = encode(node::NodeStatus{
       .sessions = {{.backlog = {kReceiver}, .cut = {NodeId{2}}, .plan = small_advice().plans.front()}}});
   return {status, encode(node::LedgerPage{.lines = {{{kSender, NodeId{2}, 0.01, "oak"}, {5, 1}}}}),
           node::sign_report(node::ReportKind::kStatus, status, kSender, crypto::Identity({}))};
 }
 
-/// The body of a map as if the operator had signed it, which anyone can do for a tool that only inspects it.
+/// The input as if the operator had signed it, which anyone can do for a tool that only inspects it. It is a map
+/// from its format on, less the signer and the signature.
+Bytes signed_as_map(ByteView input) {
+  const crypto::Identity key({});
+  Reader in(input);
+  const auto format = in.fixed<uint8_t>();
+  const ByteView body = in.rest();
+  const crypto::Digest root = crypto::sha256(format == 1 ? body : Reader(body).blob(body.size()));
+  Writer out;
+  out.raw(as_bytes("RMMAP")).fixed(format).raw(key.public_key());
+  return out.raw(key.sign(format == 1 ? "relaymesh map" : "relaymesh map root", root)).raw(body).take();
+}
+
 void run_map(ByteView input) {
   (void)network::inspect_map(input);
-  const Result<network::Map> map = network::inspect_map(network::sign_map_body(input, crypto::Identity({})));
+  const Result<network::Map> map = network::inspect_map(signed_as_map(input));
   if (!map) return;
   RM_CHECK(network::inspect_map(network::sign_map(*map, crypto::Identity({}))));
   for (const network::Session& session : map->network.sessions()) {
@@ -117,7 +133,10 @@ void run_map(ByteView input) {
 
 std::vector<Bytes> map_seeds() {
   const network::Map map{1, small_network(), std::vector(small_network().nodes().size(), network::Enrolment{"h:1"})};
-  return {network::map_body(map), network::sign_map(map, crypto::Identity({}))};
+  const Bytes whole = network::sign_map(map, crypto::Identity({}));
+  constexpr size_t kEnvelopeBytes = 102;
+  const Bytes format_1_of_one_node{1, 1, 1, 1, 'a', 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 1, 0, 0, 0, 0};
+  return {Writer().fixed(uint8_t{2}).raw(ByteView(whole).subspan(kEnvelopeBytes)).take(), format_1_of_one_node, whole};
 }
 
 }  // namespace

@@ -59,6 +59,7 @@ class ScriptedChannel final : protocol::SendChannel, protocol::ReceiveChannel {
     std::function<void(ByteView)> deliver;
   };
 
+  void abort(std::string_view /*cause*/) override {}
   [[nodiscard]] size_t room() const override { return 1 << 20; }
   void await_status(bool /*waiting*/) override {}
   void consumed(size_t /*bytes*/) override {}
@@ -68,7 +69,7 @@ class ScriptedChannel final : protocol::SendChannel, protocol::ReceiveChannel {
   void set_status(Bytes status, bool /*urgent*/) override {
     held_.push_back({std::move(status), [this](ByteView data) { source_.on_status(data); }});
   }
-  void ask(Bytes question, std::function<void(ByteView)> answered) override {
+  void ask(Bytes question, size_t /*answer_bytes*/, std::function<void(ByteView)> answered) override {
     const auto answer = [this, answered, alive = std::weak_ptr(alive_)](Bytes bytes) {
       if (!alive.expired()) held_.push_back({std::move(bytes), answered});
     };
@@ -86,6 +87,9 @@ enum Action : uint8_t { kPass, kSpoil, kPut, kCollect, kRestart, kActions };
 /// Whatever either side is told, its store must open again afterwards.
 void run_peer(ByteView input) {
   TwoBanks banks;
+  banks.alpha.options.compression = true;
+  banks.restart(banks.alpha);
+  banks.connect();
   make_history(banks);
   banks.channel.reset();
   std::optional<ScriptedChannel> channel(std::in_place, banks);

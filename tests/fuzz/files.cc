@@ -84,8 +84,8 @@ std::vector<Bytes> table_seeds() {
 }
 
 void run_invoice(ByteView input) {
-  (void)admin::read_invoice(save("invoice.csv", as_text(input)), node::parse_day("2027-01-01").value_or(node::Day{}),
-                            node::parse_day("2027-01-31").value_or(node::Day{}));
+  const std::chrono::year_month january = std::chrono::year(2027) / 1;
+  (void)admin::read_invoice(save("invoice.csv", as_text(input)), {january / 1, january / 31});
 }
 
 void run_settings(ByteView input) {

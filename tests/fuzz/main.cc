@@ -24,7 +24,8 @@ std::string_view option(std::span<char*> arguments, std::string_view prefix) {
 
 void choose(std::span<char*> arguments) {
   const std::string_view name = option(arguments, "--target=");
-  for (const auto& group : {mesh_targets(), custody_targets(), codec_targets(), file_targets(), socket_targets()}) {
+  for (const auto& group :
+       {mesh_targets(), custody_targets(), codec_targets(), file_targets(), socket_targets(), link_targets()}) {
     for (const Target& target : group) {
       if (name.empty()) fmt::print("{} {}\n", target.name, target.inputs);
       if (name == target.name) chosen = target;

@@ -163,7 +163,7 @@ class RogueBank final : protocol::Site {
     if (const auto* plan = std::get_if<wire::SignedPlan>(&*frame)) return send_on(plan->plan, step);
     const auto* envelope = std::get_if<wire::Envelope>(&*frame);
     if (envelope == nullptr || !starts_here(envelope->route)) return mesh_.send_raw(kSender, step);
-    exchange_.courier.send(envelope->route, envelope->body, envelope->trace);
+    exchange_.courier.send(envelope->route, envelope->body, envelope->cargo);
   }
 
  private:
@@ -176,7 +176,7 @@ class RogueBank final : protocol::Site {
     protocol::Keyring& keyring = exchange_.context.keyring;
     const wire::SignedPlan signed_plan{plan, keyring.identity().sign(wire::kPlanPurpose, wire::signed_bytes(plan))};
     const crypto::Digest hash = wire::hash_of(plan);
-    const protocol::GenerationCoder coder(keyring, plan, hash, crypto::Aead(crypto::Key{}));
+    const protocol::GenerationCoder coder(keyring, plan, hash, crypto::SaltedAead(crypto::Key{}));
     const wire::GenerationHeader header{.number = step.action, .geometry = coder.geometry_for(step.argument)};
     const Bytes plain(step.argument);
     std::vector<coding::Symbols> symbols = coder.code(header, {plain}, node_.random());

@@ -1,10 +1,8 @@
-// What a connection carries: HTTP from a client or a server, and a link's frames.
+// What a connection carries: HTTP from a client.
 
 #include "fuzz/target.h"
 #include "io/address.h"
-#include "io/http_wire.h"
-#include "io/link_framing.h"
-#include "io/link_preamble.h"
+#include "io/http/http_wire.h"
 
 namespace relaymesh::fuzz {
 namespace {
@@ -38,17 +36,16 @@ class MemoryStream final : public io::Stream {
 };
 
 /// The whole messages in the input, up to the first fault.
-std::vector<std::string> http_messages(ByteView input, io::HttpReader::Kind kind, size_t piece_bytes) {
+std::vector<std::string> http_messages(ByteView input, size_t piece_bytes) {
   MemoryStream stream(piece_bytes, input);
   io::HttpReader reader;
   for (std::vector<std::string> messages;;) {
-    reader.expect(kind);
     Result<std::optional<io::HttpHead>> head;
     while (head && !*head) head = reader.read_head(stream);
     if (!head) return messages;
     const io::HttpHead whole = head->value_or(io::HttpHead{});
     (void)io::percent_decode(whole.target);
-    std::string message = fmt::format("{} {} {}\n", whole.method, whole.target, whole.status);
+    std::string message = fmt::format("{} {}\n", whole.method, whole.target);
     for (std::array<uint8_t, 50> room{}; !reader.body_done();) {
       const Result<size_t> size = reader.read_body(stream, room);
       if (!size) return messages;
@@ -61,9 +58,7 @@ std::vector<std::string> http_messages(ByteView input, io::HttpReader::Kind kind
 /// How the bytes are cut up on the way changes nothing.
 void run_http(ByteView input) {
   (void)io::parse_host_port(as_text(input));
-  for (const auto kind : {io::HttpReader::Kind::kRequest, io::HttpReader::Kind::kResponse}) {
-    RM_CHECK(http_messages(input, kind, 1) == http_messages(input, kind, input.size()));
-  }
+  RM_CHECK(http_messages(input, 1) == http_messages(input, input.size()));
 }
 
 std::vector<Bytes> http_seeds() {
@@ -71,38 +66,11 @@ std::vector<Bytes> http_seeds() {
       copy_of("PUT /v1/outbox/b/a%20b?wait=1 HTTP/1.1\r\nHost: h\r\nExpect: 100-continue\r\nContent-Length: 3\r\n\r\n"
               "abcGET /metrics HTTP/1.0\r\n\r\n"),
       copy_of("POST / HTTP/1.1\r\nHost: h\r\nTransfer-Encoding: chunked\r\n\r\n3;x=y\r\nabc\r\n0\r\nA: b\r\n\r\n"),
-      copy_of("HTTP/1.1 204 No Content\r\n\r\nHTTP/1.1 200 OK\r\nConnection: close\r\n\r\nabc"), copy_of("[::1]:80")};
-}
-
-/// The first step cuts up and spoils a connection that carries the later steps as frames. No head arrives changed.
-void run_link(ByteView input) {
-  (void)io::LinkPreamble::decode(input);
-  const std::vector<Step> steps = read_script(input);
-  if (steps.empty()) return;
-  MemoryStream stream(steps[0].action + 1);
-  io::FrameWriter writer({});
-  for (const Step& step : std::span(steps).subspan(1)) {
-    writer.write(stream, {step.bytes, Buffer::copy_of(Bytes(step.argument))});
-  }
-  stream.bytes = tampered(stream.bytes, steps[0]);
-  io::FrameReader reader({});
-  std::vector<Buffer> frames;
-  while (reader.read(stream, frames)) continue;
-  RM_CHECK(frames.size() < steps.size());
-  for (size_t i = 0; i < frames.size(); ++i) {
-    const Step& sent = steps[i + 1];
-    RM_CHECK(frames[i].size() == sent.bytes.size() + sent.argument);
-    RM_CHECK(std::ranges::equal(frames[i].view().first(sent.bytes.size()), sent.bytes));
-  }
-}
-
-std::vector<Bytes> link_seeds() {
-  return {io::LinkPreamble{NodeId{1}, NodeId{2}}.encode(),
-          write_script({{7, 0, {0}}, {0, 0, copy_of("head")}, {0, 200, copy_of("and body")}, {}})};
+      copy_of("[::1]:80")};
 }
 
 }  // namespace
 
-std::vector<Target> socket_targets() { return {{"http", run_http, http_seeds}, {"link", run_link, link_seeds}}; }
+std::vector<Target> socket_targets() { return {{"http", run_http, http_seeds}}; }
 
 }  // namespace relaymesh::fuzz

@@ -19,6 +19,7 @@ struct Target {
 std::vector<Target> codec_targets();
 std::vector<Target> custody_targets();
 std::vector<Target> file_targets();
+std::vector<Target> link_targets();
 std::vector<Target> mesh_targets();
 std::vector<Target> socket_targets();
 

@@ -17,7 +17,7 @@ class SettingsTest : public ::testing::Test {
   /// The packaged example, with its tokens in line.
   static std::string example() {
     const Bytes text = read_file(RELAYMESH_SOURCE_DIR "/packaging/examples/gateway.toml", 1 << 20).value();
-    return edit(std::string(as_text(text)), "\ntoken_file", "\ntoken");
+    return edit(edit(std::string(as_text(text)), "\ntokens_file.*", ""), "\ntoken_file", "\ntoken");
   }
   static std::string edit(const std::string& text, const char* pattern, const char* replacement) {
     return std::regex_replace(text, std::regex(pattern), replacement);
@@ -35,7 +35,8 @@ TEST_F(SettingsTest, TheExamplesCommentsGiveTheDefaults) {
     const custody::Options& batches = settings.batches;
     return std::tuple(batches.retention, batches.name_retention, batches.max_batch_bytes, batches.spool_bytes,
                       batches.inbox_bytes, batches.max_names, batches.compression, settings.planning.recoding,
-                      settings.planning.refining, settings.planning.replanning, settings.node.api.listen);
+                      settings.planning.refining, settings.planning.replanning, settings.planning.spill_share,
+                      settings.node.api.listen);
   };
   const std::string uncommented = edit(example(), "\n#(\\w+ = (\\d|true|false|\"127))", "\n$1");
   ASSERT_THAT(uncommented, HasSubstr("\nmax_names"));
@@ -46,6 +47,12 @@ TEST_F(SettingsTest, RefusesAnApiThatIsOpenOrInTheClear) {
   EXPECT_THAT(load(edit(example(), "\ntoken = .*gateway.*", "")).error().message, HasSubstr("needs a token"));
   EXPECT_THAT(load(edit(example(), "#listen = \"127.0.0.1", "listen = \"0.0.0.0")).error().message,
               HasSubstr("tls_certificate_file"));
+}
+
+TEST_F(SettingsTest, SpillingCannotBreakThePromiseOnTheBill) {
+  EXPECT_EQ(load(edit(example(), "#spill_percent = 2", "spill_percent = 0.5")).value().planning.spill_share, 0.005);
+  EXPECT_THAT(load(edit(example(), "#spill_percent = 2", "spill_percent = 20")).error().message,
+              HasSubstr("spill_percent"));
 }
 
 TEST_F(SettingsTest, NamesAreNeverForgottenBeforeTheirBytes) {

@@ -1,27 +1,28 @@
 #include "gateway/turnstile.h"
 
-#include <gtest/gtest.h>
+#include <gmock/gmock.h>
 
-#include <algorithm>
 #include <map>
 
+#include "gateway/remainder.h"
+#include "support/scratch_folder.h"
 #include "support/virtual_time.h"
 
 namespace relaymesh::gateway {
 namespace {
 
-constexpr size_t kInside = 8;
+using ::testing::ElementsAre;
 
 class TurnstileTest : public ::testing::Test {
  protected:
-  TurnstileTest() {
-    for (size_t i = 0; i < 3 * kInside; ++i) {
-      tickets_.try_emplace(i, turnstile_, Turnstile::kBudgetBytes / kInside, [this, i] {
-        admitted_.push_back(i);
-        tickets_.at(i).begin_client_wait();
-      });
-    }
-    time_.run_for(1ms);
+  /// Two fit at a time.
+  void join(size_t upload, NodeId peer, uint64_t lap = 0) {
+    tickets_.try_emplace(upload, turnstile_, peer, Turnstile::Rank(lap, upload), Turnstile::kTurnBytes / 2,
+                         [this, upload] { admitted_.push_back(upload); });
+  }
+  std::vector<size_t> admitted() {
+    time_.run_for(1min);
+    return std::exchange(admitted_, {});
   }
 
   testing::VirtualTime time_{1};
@@ -30,36 +31,42 @@ class TurnstileTest : public ::testing::Test {
   std::vector<size_t> admitted_;
 };
 
-TEST_F(TurnstileTest, AdmitsTheOldestThatStillWaitsAsOneLeaves) {
-  EXPECT_EQ(admitted_.size(), kInside);
-  tickets_.erase(kInside);
+TEST_F(TurnstileTest, AdmitsTheOldestThatStillWaitsAsOneLeavesAndNoSooner) {
+  for (size_t upload : {4, 3, 2, 1, 0}) join(upload, NodeId{1});
+  EXPECT_THAT(admitted(), ElementsAre(0, 1));
+  tickets_.erase(2);
   tickets_.erase(0);
-  time_.run_for(1ms);
-  ASSERT_EQ(admitted_.size(), kInside + 1);
-  EXPECT_EQ(admitted_.back(), kInside + 1);
+  EXPECT_THAT(admitted(), ElementsAre(3));
 }
 
-TEST_F(TurnstileTest, UploadsThatNeverEndHoldUpNoOther) {
-  time_.run_for(2 * Turnstile::kLongestClientWait);
-  EXPECT_EQ(admitted_.size(), tickets_.size());
-  EXPECT_TRUE(std::ranges::is_sorted(admitted_));
+TEST_F(TurnstileTest, NeitherOnePeersCrowdNorAHugeUploadHoldsUpAnother) {
+  join(0, NodeId{1}, 1);
+  for (size_t upload = 1; upload < 100; ++upload) join(upload, NodeId{1});
+  join(100, NodeId{2});
+  EXPECT_THAT(admitted(), ElementsAre(1, 100));
 }
 
-TEST_F(TurnstileTest, ASlowDiskLetsNoMoreIn) {
-  for (const size_t i : admitted_) tickets_.at(i).end_client_wait();
-  time_.run_for(1min);
-  EXPECT_EQ(admitted_.size(), kInside);
-}
-
-TEST_F(TurnstileTest, ShortWaitsForAClientAddUp) {
-  for (const size_t i : admitted_) tickets_.at(i).end_client_wait();
-  for (int piece = 0; piece < 3; ++piece) {
-    EXPECT_EQ(admitted_.size(), kInside);
-    tickets_.at(0).begin_client_wait();
-    time_.run_for(Turnstile::kLongestClientWait * 2 / 5);
-    tickets_.at(0).end_client_wait();
+TEST_F(TurnstileTest, WhatParkingCannotHoldWaitsInAFileAndComesBackInOrder) {
+  const ScratchFolder folder;
+  const std::filesystem::path& path = folder.path();
+  Turnstile::Parking others(turnstile_);
+  ASSERT_TRUE(others.resize(Turnstile::kParkedBytes - 25'000));
+  Remainder remainder(time_, turnstile_, path);
+  std::string sent;
+  for (const char letter : {'a', 'b', 'c', 'd', 'e', 'f', 'g'}) {
+    sent.append(10'000, letter);
+    remainder.add(Buffer::copy_of(as_bytes(sent).last(10'000)));
+    remainder.park([](const Status& parked) { EXPECT_TRUE(parked); });
+    time_.run_for(1s);
   }
-  EXPECT_EQ(admitted_.size(), kInside + 1);
+  EXPECT_TRUE(others.resize(Turnstile::kParkedBytes - 10'000));
+  EXPECT_TRUE(std::filesystem::is_empty(path));
+  std::string taken;
+  for (const size_t bytes : {65'000, 5'000}) {
+    remainder.take(bytes, [&](auto pieces) { taken += as_text(flatten(pieces.value()).view()); });
+    time_.run_for(1s);
+  }
+  EXPECT_TRUE(taken == sent);
 }
 
 }  // namespace

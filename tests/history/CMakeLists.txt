@@ -1,4 +1,32 @@
 find_package(Python3 REQUIRED COMPONENTS Interpreter)
 add_test(NAME history_judge COMMAND Python3::Interpreter -B ${CMAKE_CURRENT_SOURCE_DIR}/judge_test.py)
-add_test(NAME history_lab COMMAND Python3::Interpreter -B ${CMAKE_CURRENT_SOURCE_DIR}/check.py lab)
-set_tests_properties(history_lab PROPERTIES ENVIRONMENT RELAYMESH=$<TARGET_FILE:relaymesh> PROCESSORS 2 TIMEOUT 900)
+
+function(add_history_test name program)
+  add_test(NAME ${name} COMMAND Python3::Interpreter -B ${CMAKE_CURRENT_SOURCE_DIR}/check.py lab ${ARGN})
+  set_tests_properties(${name} PROPERTIES ENVIRONMENT RELAYMESH=${program} PROCESSORS 2 TIMEOUT 900)
+endfunction()
+
+# A machine that runs the tests may be slow, so here a failover only has to happen.
+set(group --members 3 --seconds 0 --resume-seconds 60)
+add_history_test(history_lab $<TARGET_FILE:relaymesh> --resume-seconds 60)
+add_history_test(history_group $<TARGET_FILE:relaymesh> ${group})
+add_history_test(history_refill $<TARGET_FILE:relaymesh> ${group} --bystanders --only wipe --spared-seconds 60)
+add_history_test(history_founding $<TARGET_FILE:relaymesh> --founding --seconds 0 --resume-seconds 60)
+add_test(NAME history_crash COMMAND Python3::Interpreter -B ${CMAKE_CURRENT_SOURCE_DIR}/crash_test.py)
+set_tests_properties(history_crash PROPERTIES ENVIRONMENT RELAYMESH=$<TARGET_FILE:relaymesh> PROCESSORS 2 TIMEOUT 900)
+if(RELAYMESH_SANITIZE)
+  return()
+endif()
+
+# The lab's program runs the nodes, and `relaymesh` takes it from its own folder.
+include(../planted_bugs.cmake)
+file(GLOB bugs CONFIGURE_DEPENDS bugs/*.cmake)
+foreach(bug ${bugs})
+  add_planted_bug(${bug} relaymesh_lab)
+  set(folder ${CMAKE_CURRENT_BINARY_DIR}/${name})
+  target_sources(planted_${name} PRIVATE ${PROJECT_SOURCE_DIR}/src/lab_main.cc)
+  set_target_properties(planted_${name} PROPERTIES OUTPUT_NAME relaymesh-lab RUNTIME_OUTPUT_DIRECTORY ${folder})
+  add_custom_target(${name} ALL ${CMAKE_COMMAND} -E copy_if_different $<TARGET_FILE:relaymesh> ${folder}
+                    DEPENDS relaymesh planted_${name})
+  add_history_test(history_${name} ${folder}/relaymesh ${group} --only ${episode} --expect ${checker})
+endforeach()

@@ -1,11 +1,19 @@
-"""A session's hash chain and the proof in a receipt, as docs/storage.md defines them."""
+"""A session's hash chain and the proof and signatures in a receipt, as docs/storage.md defines them."""
 
 import hashlib
-from collections.abc import Iterable
+from collections.abc import Iterable, Mapping
+from datetime import UTC, datetime, timedelta
+from functools import cache
+from typing import Any
+
+from cryptography.exceptions import InvalidSignature
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PublicKey
 
 from record import Label, Session
 
 SKIPS = [8**power for power in range(1, 8)]
+# The field of a receipt that holds the signature of each statement.
+SIGNATURES = {"sent": "sent_signature", "stored": "signature"}
 
 
 def _varint(number: int) -> bytes:
@@ -21,7 +29,8 @@ def _hash(kind: int, *parts: bytes) -> bytes:
 
 
 def _digest(seq: int, label: Label) -> bytes:
-    return _hash(1, _varint(seq), _text(label.id), _varint(label.size), bytes.fromhex(label.sha256))
+    fields = _varint(seq) + _text(label.id) + _varint(label.size) + bytes.fromhex(label.sha256)
+    return _hash(1, fields) if label.name is None else _hash(3, fields, _text(label.name))
 
 
 def links(session: Session, labels: Iterable[Label]) -> list[str]:
@@ -41,3 +50,25 @@ def proven_head(seq: int, label: Label, proof: Iterable[dict[str, str]]) -> str:
     for step in proof:
         link = _hash(2, bytes.fromhex(step.get("left", "")), link, bytes.fromhex(step.get("right", "")))
     return link.hex()
+
+
+def other_links(chain: Mapping[int, str], seq: int) -> str:
+    return hashlib.sha256(bytes.fromhex("".join(chain[seq - seq % skip] for skip in SKIPS))).hexdigest()
+
+
+def statement(receipt: Mapping[str, Any], verb: str, head: str) -> bytes:
+    """The bytes that a bank signs to say that it has `sent` or `stored` all through the head."""
+    since_1970 = datetime.fromisoformat(receipt[f"{verb}_at"]) - datetime.fromtimestamp(0, UTC)
+    return b"".join([
+        *map(_text, ("relaymesh 1", f"relaymesh {verb} 2", receipt["from"], receipt["to"])),
+        _varint(receipt["head_seq"]), bytes.fromhex(head + receipt["other_links"] + receipt[f"{verb}_epoch"]),
+        _varint(since_1970 // timedelta(milliseconds=1))])
+
+
+@cache
+def is_signed(message: bytes, signature: str, public_key: str) -> bool:
+    try:
+        Ed25519PublicKey.from_public_bytes(bytes.fromhex(public_key)).verify(bytes.fromhex(signature), message)
+    except InvalidSignature:
+        return False
+    return True

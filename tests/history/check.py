@@ -2,28 +2,37 @@
 """Records what banks' clients see of real gateways, and judges it against docs/promises.md."""
 
 import argparse
+import csv
 import json
+import re
 import shutil
 import sys
 import tempfile
 import time
 from collections import Counter
-from collections.abc import Iterable, Iterator
-from concurrent.futures import FIRST_EXCEPTION, ThreadPoolExecutor, wait
+from collections.abc import Iterator
 from pathlib import Path
 from typing import Any
 
-sys.path.append(str(Path(__file__).resolve().parents[1] / "mesh"))
+sys.path += [str(Path(__file__).resolve().parents[1] / folder) for folder in ("mesh", "operations")]
 
+from bystanders import BystanderFaults, hub_network  # noqa: E402
+from changing_group import ChangingGroupFaults  # noqa: E402
 from clients import Clients, Phases  # noqa: E402
+from driver import drive  # noqa: E402
 from faults import Faults  # noqa: E402
-from fixture import OCEAN, PATIENCE_S, Lab, Workload, relaymesh  # noqa: E402
+from fixture import OCEAN, Lab, Workload, relaymesh  # noqa: E402
+from founding import FoundingFaults  # noqa: E402
+from gateway_faults import GatewayFaults  # noqa: E402
 from gateways import Gateways, Process  # noqa: E402
-from judge import judge  # noqa: E402
-from record import Record, Recorder, Routes, Session  # noqa: E402
+from judge import histories_in, judge  # noqa: E402
+from record import Bank, Record, Recorder, Routes, Session  # noqa: E402
+from timing import Progress, calm_waits, p99, pauses, resumptions, spared_waits  # noqa: E402
 
 EXAMPLES_OF_EACH = 3
 LOADED_RETENTION_S = 8
+LEAST_OUTAGE_S = 1
+LONGEST_SHOWN = 12
 
 
 def sessions_in(network: Path) -> list[Session]:
@@ -43,43 +52,47 @@ def routes_in(network: Path) -> Iterator[Routes]:
             yield Routes(Session(str(sender), str(receiver)), int(str(z)), links)
 
 
-def processes_in(nodes: Any, sessions: list[Session]) -> dict[str, Process]:
+def processes_in(nodes: Any, sessions: list[Session]) -> dict[str, list[Process]]:
+    """A bank's members are BANK.1, BANK.2 and so on."""
     banks = {bank for session in sessions for bank in (session.sender, session.receiver)}
-    return {bank: Process(bank, nodes[bank]["api"], nodes[bank]["token"]) for bank in banks}
+    names = {bank: [name for name in nodes if re.fullmatch(rf"{re.escape(bank)}\.\d+", name)] for bank in banks}
+    return {bank: [Process(name, nodes[name]["api"], nodes[name]["token"]) for name in names[bank] or [bank]]
+            for bank in banks}
 
 
-def drive(clients: Iterable[Clients], phases: Phases, options: argparse.Namespace,
-          faults: Faults | None = None) -> None:
-    """Runs until every kind of fault has struck and the time is up, then gives the mesh a calm in which to finish."""
-    troubles = faults.tasks() if faults else []
-    tasks = troubles + [task for banks in clients for task in banks.tasks()]
-    deadline = time.monotonic() + options.seconds
-    with ThreadPoolExecutor(len(tasks)) as pool:
-        running = [pool.submit(task) for task in tasks]
-        try:
-            while time.monotonic() < deadline or (faults and not faults.every_kind_seen()):
-                if wait(running, 0.1, FIRST_EXCEPTION).done:
-                    break
-            phases.closing.set()
-            wait(running[:len(troubles)], PATIENCE_S, FIRST_EXCEPTION)
-            phases.calm.set()
-            wait(running, PATIENCE_S, FIRST_EXCEPTION)
-        finally:
-            phases.closing.set()
-            phases.over.set()
-    for task in running:
-        task.result()
+def banks_in(enrolments: Path, processes: dict[str, list[Process]], *limits_s: float) -> Iterator[Bank]:
+    rows = csv.DictReader(enrolments.read_text().splitlines() if enrolments.exists() else [])
+    keys = {row["id"]: row["public_keys"].split() for row in rows}
+    for bank, own in processes.items():
+        yield Bank(bank, keys.get(bank, []), [process.name for process in own if process.name != bank], *limits_s)
 
 
-def report(path: Path) -> bool:
+def timings_of(record: Record) -> dict[str, Any]:
+    """A record with no faults in it was made on other machines, and gets the times of its outages instead."""
+    histories = histories_in(record)
+    if not record.faults:
+        return {"outages_s": {history.session.name: [(round(start, 1), round(length, 2)) for start, length
+                                                     in Progress(history).outages(LEAST_OUTAGE_S)]
+                              for history in histories}}
+    timings: dict[str, Any] = {
+        name: sorted(round(wait, 2) for history in histories for _, wait, _ in find(history))[-LONGEST_SHOWN:]
+        for name, find in (("resumed_after_s", resumptions), ("paused_by_changes_s", pauses))}
+    if spared := [wait for history in histories for _, waits in spared_waits(history) for wait in waits]:
+        calm = [wait for history in histories for wait in calm_waits(history)]
+        timings |= {"calm_p99_s": round(p99(calm), 3), "spared_p99_s": round(p99(spared), 3),
+                    "most_resent_share": round(max(each.resent_share for each in record.refills), 3)}
+    return timings
+
+
+def report(path: Path, expected: str | None = None, is_whole: bool = True) -> bool:
     record = Record.load(path)
-    violations = judge(record)
+    violations = [each for each in judge(record) if is_whole or each.check != "delivered_in_the_end"]
     shown: Counter[str] = Counter()
     for violation in violations:
         shown[violation.check] += 1
         if shown[violation.check] <= EXAMPLES_OF_EACH:
             print(f"{violation.check}: {violation.what}\n    {violation.witness!s:.600}")
-    banks = {exchange.bank for exchange in record.exchanges}
+    relays = {relay for routes in record.routes for relay in routes.links} - {bank.bank for bank in record.banks}
     receipts = {(e.session, e.label): e.end for e in reversed(record.exchanges) if e.label and e.status == 200}
     bytes_by_second: Counter[int] = Counter()
     for (_, label), end in receipts.items():
@@ -89,32 +102,56 @@ def report(path: Path) -> bool:
         "megabytes": bytes_by_second.total() // 10**6,
         "peak_mbps": max(bytes_by_second.values(), default=0) * 8 // 10**6,
         "answers": Counter(e.error or str(e.status or "none") for e in record.exchanges),
-        "gateway_faults": Counter(fault.action for fault in record.faults if fault.target in banks),
-        "relay_faults": sum(fault.target not in banks for fault in record.faults)}))
-    return bool(receipts) and not violations
+        "gateway_faults": Counter(fault.action for fault in record.faults
+                                  if fault.target not in relays and not fault.planned),
+        "changes": Counter(fault.action for fault in record.faults if fault.planned),
+        "relay_faults": sum(fault.target in relays for fault in record.faults), **timings_of(record)}))
+    return expected in shown if expected else bool(receipts) and not violations
+
+
+def record_in_lab(lab: Lab, network: Path, path: Path, options: argparse.Namespace) -> None:
+    sessions, phases = sessions_in(network), Phases()
+    with open(path, "w") as file:
+        recorder = Recorder(file)
+        for routes in routes_in(network):
+            recorder.add(routes)
+        gateways = Gateways(processes_in(lab.nodes(), sessions), recorder)
+        exported = path.with_name("map")
+        relaymesh("map", "export", lab.dir / "map", exported)
+        for bank in banks_in(exported / "enrolments.csv", gateways.originals, options.resume_seconds,
+                             options.spared_seconds):
+            recorder.add(bank)
+        clients = {each: Clients(gateways, each, options.seed, phases, options.load) for each in sessions}
+        faults = faults_for(options)(lab, clients, gateways, recorder, options.seed, phases, options.only)
+        drive(clients.values(), phases, options.seconds, faults)
+
+
+def faults_for(options: argparse.Namespace) -> type[Faults]:
+    if options.load == "light":
+        return BystanderFaults
+    if options.founding:
+        return FoundingFaults
+    return ChangingGroupFaults if options.members else GatewayFaults
 
 
 def in_lab(options: argparse.Namespace) -> bool:
     folder = Path(tempfile.mkdtemp(prefix=f"relaymesh-history-{options.seed}-"))
     print(f"The record and the nodes' logs are in {folder}, which stays unless the run passes.", flush=True)
-    lab, sessions, path = Lab(folder / "run"), sessions_in(options.network), folder / "record.jsonl"
-    phases = Phases()
-    retention_s = 1 if options.seed % 2 else LOADED_RETENTION_S if options.loaded else 3600
-    relaymesh("lab", "up", options.network, "--dir", lab.dir, "--retention", retention_s)
+    lab, path = Lab(folder / "run"), folder / "record.jsonl"
+    network = options.network or (hub_network().write(folder / "network") if options.load == "light" else OCEAN)
+    retention_s = 1 if options.seed % 2 else LOADED_RETENTION_S if options.load == "heavy" else 3600
+    settings = ("--retention", retention_s, "--compression", "--loss-percent", options.loss_percent,
+                *(("--members", options.members) if options.members else ()))
+    relaymesh("lab", "up", network, "--dir", lab.dir, *settings)
     try:
-        with open(path, "w") as file:
-            recorder = Recorder(file)
-            for routes in routes_in(options.network):
-                recorder.add(routes)
-            gateways = Gateways(processes_in(lab.nodes(), sessions), recorder)
-            clients = {each: Clients(gateways, each, options.seed, phases, options.loaded) for each in sessions}
-            drive(clients.values(), phases, options, Faults(lab, clients, gateways, recorder, options.seed, phases))
+        record_in_lab(lab, network, path, options)
+    except AssertionError as error:
+        print(f"The run was cut short: {error}\nWhat follows judges its record so far.", flush=True)
+        report(path, is_whole=False)
+        return False
     finally:
         lab.down()
-        passed = report(path)
-    if "node_crashed" in (lab.dir / "lab.log").read_text():
-        print("A node crashed: see run/lab.log.")
-        return False
+    passed = report(path, options.expect)
     if passed:
         shutil.rmtree(folder)
     return passed
@@ -124,9 +161,14 @@ def on_running_mesh(options: argparse.Namespace) -> bool:
     sessions = sessions_in(options.network)
     with open(options.record, "w") as file:
         processes = processes_in(json.loads(options.gateways.read_text())["nodes"], sessions)
-        gateways = Gateways(processes, Recorder(file), options.ca_file)
+        recorder = Recorder(file)
+        for bank in banks_in(options.network / "enrolments.csv", processes):
+            recorder.add(bank)
+        gateways = Gateways(processes, recorder, options.ca_file)
         phases = Phases()
-        drive([Clients(gateways, each, options.seed, phases, options.loaded) for each in sessions], phases, options)
+        print(f"Add {time.time() - time.monotonic():.3f} to the record's times for Unix time.", flush=True)
+        drive([Clients(gateways, each, options.seed, phases, options.load) for each in sessions], phases,
+              options.seconds)
     return report(options.record)
 
 
@@ -135,20 +177,39 @@ def main() -> int:
     commands = parser.add_subparsers(required=True)
     lab = commands.add_parser("lab", help="start a lab, and run clients while gateways and relays fail")
     lab.set_defaults(run=in_lab)
+    lab.add_argument("--loss-percent", type=float, default=0, help="packets that each long link loses")
+    lab.add_argument("--members", type=int, default=0, help="make each bank a group of this many")
+    lab.add_argument("--resume-seconds", type=float, default=2, help="the limit for a failover (default: 2)")
+    lab.add_argument("--spared-seconds", type=float, default=0.5,
+                     help="what a member's failure may add to the p99 of other members' sessions (default: 0.5)")
+    lab.add_argument("--bystanders", dest="load", action="store_const", const="light", default="mixed",
+                     help="under a light load, measure what a member's failure costs other sessions and the links")
+    lab.add_argument("--founding", action="store_true", help="turn each lone gateway into a group, under load")
+    lab.add_argument("--only", nargs="+", metavar="KIND", help="deal only these faults to the members")
+    lab.add_argument("--expect", metavar="CHECK", help="pass only if this check fails, as it must for a planted bug")
     clients = commands.add_parser("clients", help="run clients on a test mesh with empty stores; you apply the faults")
     clients.set_defaults(run=on_running_mesh)
     clients.add_argument("gateways", type=Path, help="each gateway's api and token, in the form of lab.json")
     clients.add_argument("record", type=Path, help="the file to write")
     clients.add_argument("--ca-file", help="the certificates to trust")
     for command in (lab, clients):
-        command.add_argument("--network", type=Path, default=OCEAN, help="its folder (default: examples/ocean)")
+        command.add_argument("--network", type=Path, default=OCEAN if command is clients else None,
+                             help="its folder (default: examples/ocean)")
         command.add_argument("--seed", type=int, default=1, help="picks the batches and the faults (default: 1)")
         command.add_argument("--seconds", type=float, default=40, help="how long new batches come (default: 40)")
-        command.add_argument("--loaded", action="store_true", help="add writers of batches of 1 to 24 MB")
+        command.add_argument("--loaded", dest="load", action="store_const", const="heavy", default="mixed",
+                             help="add writers of batches of 1 to 24 MB")
     again = commands.add_parser("judge", help="judge a record")
     again.set_defaults(run=lambda options: report(options.record))
     again.add_argument("record", type=Path)
     options = parser.parse_args()
+    if options.run is in_lab:
+        if (options.only or options.load == "light") and not options.members:
+            parser.error("--only and --bystanders need --members")
+        if options.founding and options.members:
+            parser.error("--founding starts from lone gateways, so it takes no --members")
+        if not set(options.only or ()) <= set(faults_for(options).KINDS):
+            parser.error(f"--only takes {', '.join(faults_for(options).KINDS)}")
     return 0 if options.run(options) else 1
 
 

@@ -9,19 +9,31 @@ from contextlib import contextmanager
 from dataclasses import dataclass, field
 from functools import partial
 from itertools import count
+from typing import Literal
 
-from gateways import Batch, Gateways
-from record import Session
+from fixture import PATIENCE_S, eventually
+from gateways import Batch, Gateways, Process
+from record import Flaw, Session
 
 WRITERS = 3
 UNATTENDED_BATCHES = 3
 RETRY_S = 0.05
+PUT_FLAWS: tuple[Flaw, ...] = ("wrong_hash", "wrong_token", "unknown_parameter")
 # The largest span several stored chunks and several generations.
 SIZE_LIMITS, SIZE_WEIGHTS = (1, 2_000, 60_000, 600_000, 3_000_000), (3, 55, 30, 10, 2)
+SMALL = "-small"
 BULK_WRITERS = ("bulk0", "bulk1", "bulk2", "bulk3")
 BULK_BYTES = range(1_000_000, 24_000_000)
 # Bounds the disk, and how long a sender takes to fetch back what it has lost.
 MOST_UNCOLLECTED_BYTES = 150_000_000
+BALLAST, BALLAST_BYTES = "-ballast", 8_000_000
+PULSE_S = 0.05
+# `light` has only the small batches that time a session, and collects nothing until the end.
+Load = Literal["light", "mixed", "heavy"]
+
+
+class RunIsOver(Exception):
+    """Ends a task once another has failed."""
 
 
 @dataclass
@@ -33,6 +45,11 @@ class Phases:
     calm: threading.Event = field(default_factory=threading.Event)
     over: threading.Event = field(default_factory=threading.Event)
 
+    def until(self, condition: Callable[[], object], what: str) -> None:
+        eventually(lambda: self.over.is_set() or condition(), what)
+        if self.over.is_set():
+            raise RunIsOver
+
 
 @dataclass
 class Submission:
@@ -40,30 +57,44 @@ class Submission:
     may_give_up: bool
     accepted: bool = False
     done: bool = False
+    process: Process | None = None
+    is_read_back: bool = True
 
 
 def make_batch(batch_id: str, after: str | None = None) -> Batch:
-    """The bytes follow from the id. A third of them compress."""
+    """The bytes follow from the id. A third of them compress, and a quarter have a file's name."""
     chance = random.Random(batch_id)
     is_bulk = any(writer in batch_id for writer in BULK_WRITERS)
     size = chance.choice(BULK_BYTES) if is_bulk else chance.randrange(chance.choices(SIZE_LIMITS, SIZE_WEIGHTS)[0])
+    if batch_id.endswith(SMALL):
+        size = 100
+    if batch_id.endswith(BALLAST):
+        return Batch(batch_id, chance.randbytes(BALLAST_BYTES))
     body = chance.randbytes(size) if chance.randrange(3) else chance.randbytes(size).hex().encode()[:size]
-    return Batch(batch_id, body, after)
+    return Batch(batch_id, body, after, None if chance.randrange(4) else f"März {size}.xml")
 
 
 class Clients:
-    def __init__(self, gateways: Gateways, session: Session, seed: int, phases: Phases, loaded: bool) -> None:
-        self._gateways, self._session, self._phases = gateways, session, phases
+    def __init__(self, gateways: Gateways, session: Session, seed: int, phases: Phases, load: Load) -> None:
+        self._gateways, self._session, self._phases, self._load = gateways, session, phases, load
         self._prefix = f"{seed}/{session.sender}>{session.receiver} é%"
         self._receipted: list[tuple[int, str, str | None]] = []
-        self._writing = {*map(str, range(WRITERS)), *(BULK_WRITERS if loaded else ())}
+        self._writers = [] if load == "light" else [*map(str, range(WRITERS))]
+        self._writers += BULK_WRITERS if load == "heavy" else ()
+        self._senders = list(gateways.originals[session.sender])
+        self._writing = {*self._writers, *(process.name for process in self._senders)}
         self._sizes: dict[int, int] = {}
-        self._extra_ids = (f"{self._prefix}extra-{number}" for number in count())
+        self._extra_ids = map(f"{self._prefix}extra-{{}}".format, count())
         self._collected = 0
 
     def tasks(self) -> list[Callable[[], None]]:
         """Each needs a thread. All end once every batch is collected, or when the run is over."""
-        return [*(partial(self._write, writer) for writer in self._writing), self._follow, self._collect, self._audit]
+        members = self._gateways.originals[self._session.receiver]
+        tasks: list[Callable[[], None]] = [self._collect, *(partial(self._pulse, each) for each in self._senders)]
+        if self._load != "light":
+            tasks += [*(partial(self._write, writer) for writer in self._writers), self._follow, self._audit,
+                      *(partial(self._watch, member) for member in members if len(members) > 1)]
+        return tasks
 
     def _chance(self, role: object) -> random.Random:
         return random.Random(f"{self._prefix}{role}")
@@ -99,15 +130,38 @@ class Clients:
                     group = [submission for submission in group if not submission.done]
         self._writing.remove(writer)
 
-    def deliver_one(self) -> None:
-        """Returns once a new batch has its receipt."""
-        self._see_through(self._chain(1))
+    def _pulse(self, process: Process) -> None:
+        """Sends one small batch after another through one process, past the last fault, so that any pause shows.
+
+        It asks no other process, since one that is silent would hold it up."""
+        ids = (f"{self._prefix}{process.name}-{number}{SMALL}" for number in count())
+        is_last = False
+        while not is_last and not self._phases.over.is_set():
+            is_last = self._phases.calm.wait(PULSE_S)
+            submission = Submission(make_batch(next(ids)), may_give_up=False, process=process, is_read_back=False)
+            while not submission.done and not self._phases.over.is_set():
+                if not self._advance(submission, wait=2):
+                    time.sleep(RETRY_S)
+        self._writing.remove(process.name)
+
+    def deliver_one(self, kind: str = "") -> None:
+        """Returns once a new batch has its receipt. It may be SMALL or BALLAST."""
+        self._see_through([Submission(make_batch(next(self._extra_ids) + kind), may_give_up=False)])
+
+    def deliver_through(self, member: Process, hold: Callable[[], object] | None = None) -> None:
+        """The same for a small batch. With `hold`, only the first request goes to that member."""
+        submission = Submission(make_batch(next(self._extra_ids) + SMALL), may_give_up=False, process=member)
+        if hold:
+            self._advance(submission, wait=0, hold=hold)
+            submission.process = None
+        self._see_through([submission])
 
     @contextmanager
-    def unattended(self) -> Iterator[None]:
+    def unattended(self, member: Process | None = None) -> Iterator[None]:
         """Submits a chain of batches, and leaves them to the gateways until the block ends."""
         chain = self._chain(UNATTENDED_BATCHES)
         for submission in chain:
+            submission.process = member
             self._advance(submission, wait=0)
         yield
         self._see_through(chain)
@@ -118,18 +172,23 @@ class Clients:
 
     def _see_through(self, chain: list[Submission]) -> None:
         for submission in chain:
-            while not submission.done and not self._phases.over.is_set():
+            deadline = time.monotonic() + PATIENCE_S
+            while not submission.done:
+                if self._phases.over.is_set():
+                    raise RunIsOver
+                if time.monotonic() > deadline:
+                    raise AssertionError(f"{submission.batch.id} had no receipt in {PATIENCE_S} s")
                 if not self._advance(submission, wait=0):
                     time.sleep(RETRY_S)
 
-    def _advance(self, submission: Submission, wait: float) -> bool:
+    def _advance(self, submission: Submission, wait: float, hold: Callable[[], object] | None = None) -> bool:
         """An accepted batch is sent again only if the gateway denies it, so that retries cannot hide a loss."""
         batch = submission.batch
         if submission.accepted:
-            exchange = self._gateways.ask(self._session, batch.label, 0.5)
+            exchange = self._gateways.ask(self._session, batch.label, 0.5, submission.process)
             submission.accepted = exchange.status != 404
         else:
-            exchange = self._gateways.put(self._session, batch, wait)
+            exchange = self._gateways.put(self._session, batch, wait, process=submission.process, hold=hold)
             submission.accepted = exchange.status == 202
             submission.may_give_up &= exchange.refused
             submission.done = submission.may_give_up
@@ -137,7 +196,8 @@ class Clients:
             submission.done = True
             self._sizes[exchange.answer["seq"]] = len(batch.body)
             self._receipted.append((exchange.answer["seq"], batch.id, batch.after))
-            self._gateways.read(self._session, exchange.answer["seq"])
+            if submission.is_read_back:
+                self._gateways.read(self._session, exchange.answer["seq"])
         return exchange.status in (200, 202)
 
     def _follow(self) -> None:
@@ -151,13 +211,19 @@ class Clients:
             else:
                 time.sleep(RETRY_S)
 
+    def _watch(self, member: Process) -> None:
+        """Keeps asking one member for what is new, so that a deposed owner has every chance to answer."""
+        while self._busy():
+            self._gateways.list(self._session, self._highest_receipt(), member)
+            time.sleep(2 * RETRY_S)
+
     def _collect(self) -> None:
         """Reads each batch seconds late and only then collects it, so that a lost disk holds uncollected batches."""
         chance = self._chance("collector")
         seq, previous = 1, None
         while self._busy():
             through = self._highest_receipt()
-            if self._phases.closing.wait(chance.uniform(0.2, 4)):
+            if self._phases.closing.wait(None if self._load == "light" else chance.uniform(0.2, 4)):
                 time.sleep(RETRY_S)
             while seq <= through and (read := self._gateways.read(self._session, seq, 0, previous)).status == 200:
                 seq, previous = seq + 1, read.answer["chain"]
@@ -178,14 +244,23 @@ class Clients:
             old = make_batch(batch_id, after)
             gateways.ask(session, old.label, 0)
             gateways.read(session, seq)
+            gateways.proof(session, seq)
+            gateways.outbox(session, max(seq, self._highest_receipt() - 20) - 1)
             gateways.list(session, max(seq, self._highest_receipt() - 200) - 1)
             match chance.randrange(40):
                 case 0:
                     gateways.put(session, Batch(f"{self._prefix}orphan-{number}", b"x", "never submitted"), 0)
                 case 1 | 2:
-                    gateways.put(session, Batch(f"{self._prefix}cut-{number}", old.body + b"x"), 0, cut_short=True)
+                    gateways.put(session, Batch(f"{self._prefix}cut-{number}", old.body + b"x"), 0, "cut_short")
+                case 7 | 8:
+                    gateways.put(session, Batch(f"{self._prefix}bad-{number}", old.body), 0, chance.choice(PUT_FLAWS))
+                case 9:
+                    gateways.collect(session, self._highest_receipt(), "wrong_token")
+                case 10 | 11:
+                    gateways.collect(session, self._highest_receipt() + 100_000, "far_ahead")
                 # A clone that has not heard of the id would take the other bytes, which is a lawful fork.
                 case 3 | 4 | 5 | 6 if session.sender not in gateways.clones:
-                    gateways.put(session, Batch(old.id, old.body + b"x"), 0, process=gateways.originals[session.sender])
+                    original = chance.choice(gateways.originals[session.sender])
+                    gateways.put(session, Batch(old.id, old.body + b"x", name=old.name), 0, process=original)
                 case _ if number % 3 == 0:
                     gateways.put(session, old, 0)

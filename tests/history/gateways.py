@@ -6,12 +6,13 @@ import json
 import random
 import ssl
 import time
+from collections.abc import Callable, Iterable, Iterator
 from dataclasses import dataclass
 from functools import cached_property
 from typing import Any
 from urllib.parse import quote, unquote, urlsplit
 
-from record import Exchange, Label, Recorder, Session
+from record import Exchange, Flaw, Label, Recorder, Session
 
 TIMEOUT_S = 10
 
@@ -28,50 +29,72 @@ class Batch:
     id: str
     body: bytes
     after: str | None = None
+    name: str | None = None
 
     @cached_property
     def label(self) -> Label:
-        return Label(self.id, len(self.body), hashlib.sha256(self.body).hexdigest())
+        return Label(self.id, len(self.body), hashlib.sha256(self.body).hexdigest(), self.name)
 
 
 def _answer_in(response: http.client.HTTPResponse, body: bytes) -> dict[str, Any]:
     if "Batch-Id" not in response.headers:
         return dict(json.loads(body)) if body else {}
+    name = response.headers["Batch-Name"]
     return {"id": unquote(response.headers["Batch-Id"]), "chain": response.headers["Chain"], "bytes": len(body),
-            "sha256": hashlib.sha256(body).hexdigest(), "stated_sha256": response.headers["Batch-Sha256"]}
+            "sha256": hashlib.sha256(body).hexdigest(), "stated_sha256": response.headers["Batch-Sha256"],
+            "name": name and unquote(name)}
+
+
+def _held_back(body: bytes, hold: Callable[[], object]) -> Iterator[bytes]:
+    yield body[:-1]
+    hold()
+    yield body[-1:]
 
 
 class Gateways:
-    """While a bank has a clone, its requests go to either process."""
+    """A request goes to any of its bank's processes: its gateway or members, and a clone while it has one."""
 
-    def __init__(self, originals: dict[str, Process], recorder: Recorder, ca_file: str | None = None) -> None:
+    def __init__(self, originals: dict[str, list[Process]], recorder: Recorder, ca_file: str | None = None) -> None:
         self.originals = originals
         self.clones: dict[str, Process] = {}
         self._recorder = recorder
         self._tls = ssl.create_default_context(cafile=ca_file)
 
-    def put(self, session: Session, batch: Batch, wait: float, cut_short: bool = False,
-            process: Process | None = None) -> Exchange:
-        exchange = Exchange("put", session, batch.label, batch.after, cut_short)
-        headers = {"Content-Length": str(len(batch.body))} | ({"After": quote(batch.after)} if batch.after else {})
-        body = batch.body[:-1] if cut_short else batch.body
-        return self._make(exchange, "PUT", self._outbox(session, batch.id, wait), body, headers, process)
+    def put(self, session: Session, batch: Batch, wait: float, flaw: Flaw = "", process: Process | None = None,
+            hold: Callable[[], object] | None = None) -> Exchange:
+        """The last byte is sent only once `hold` has returned."""
+        exchange = Exchange("put", session, batch.label, batch.after, flaw)
+        texts = {"Content-Length": str(len(batch.body)), "After": batch.after, "Batch-Name": batch.name,
+                 "Batch-Sha256": "0" * 64 if flaw == "wrong_hash" else None}
+        headers = {header: quote(text) for header, text in texts.items() if text}
+        body = batch.body[:-1] if flaw == "cut_short" else batch.body
+        target = self._outbox(session, batch.id, wait) + ("&partNumber=1" if flaw == "unknown_parameter" else "")
+        return self._make(exchange, "PUT", target, _held_back(body, hold) if hold else body, headers, process)
 
-    def ask(self, session: Session, label: Label, wait: float) -> Exchange:
-        return self._make(Exchange("ask", session, label), "GET", self._outbox(session, label.id, wait))
+    def ask(self, session: Session, label: Label, wait: float, process: Process | None = None) -> Exchange:
+        return self._make(Exchange("ask", session, label), "GET", self._outbox(session, label.id, wait),
+                          process=process)
+
+    def outbox(self, session: Session, after: int) -> Exchange:
+        target = f"/v1/outbox/{session.receiver}?after={after}"
+        return self._make(Exchange("outbox", session, seq=after), "GET", target)
+
+    def proof(self, session: Session, seq: int) -> Exchange:
+        return self._make(Exchange("proof", session, seq=seq), "GET", f"/v1/inbox/{session.sender}/{seq}/receipt")
 
     def read(self, session: Session, seq: int, wait: float = 0, previous_chain: str | None = None) -> Exchange:
         target = f"/v1/inbox/{session.sender}/{seq}?wait={wait}"
         headers = {"Previous-Chain": previous_chain} if previous_chain else {}
         return self._make(Exchange("read", session, seq=seq), "GET", target, headers=headers)
 
-    def list(self, session: Session, after: int) -> Exchange:
-        return self._make(Exchange("list", session, seq=after), "GET", f"/v1/inbox/{session.sender}?after={after}")
+    def list(self, session: Session, after: int, process: Process | None = None) -> Exchange:
+        target = f"/v1/inbox/{session.sender}?after={after}"
+        return self._make(Exchange("list", session, seq=after), "GET", target, process=process)
 
-    def collect(self, session: Session, through: int) -> Exchange:
+    def collect(self, session: Session, through: int, flaw: Flaw = "") -> Exchange:
         body = json.dumps({"through": through}).encode()
-        return self._make(Exchange("collect", session, seq=through), "POST", f"/v1/inbox/{session.sender}/collected",
-                          body)
+        exchange = Exchange("collect", session, flaw=flaw, seq=through)
+        return self._make(exchange, "POST", f"/v1/inbox/{session.sender}/collected", body)
 
     @staticmethod
     def _outbox(session: Session, batch_id: str, wait: float) -> str:
@@ -83,15 +106,16 @@ class Gateways:
             return http.client.HTTPSConnection(url.netloc, timeout=TIMEOUT_S, context=self._tls)
         return http.client.HTTPConnection(url.netloc, timeout=TIMEOUT_S)
 
-    def _make(self, exchange: Exchange, method: str, target: str, body: bytes | None = None,
+    def _make(self, exchange: Exchange, method: str, target: str, body: bytes | Iterable[bytes] | None = None,
               headers: dict[str, str] | None = None, process: Process | None = None) -> Exchange:
-        original = self.originals[exchange.bank]
-        process = process or random.choice([original, self.clones.get(exchange.bank, original)])
+        clone = self.clones.get(exchange.bank)
+        process = process or random.choice(self.originals[exchange.bank] + ([clone] if clone else []))
+        token = process.token[::-1] if exchange.flaw == "wrong_token" else process.token
         connection = self._connection(process)
         exchange.process, exchange.start = process.name, time.monotonic()
         try:
-            connection.request(method, target, body, {"Authorization": f"Bearer {process.token}", **(headers or {})})
-            if not exchange.cut_short:
+            connection.request(method, target, body, {"Authorization": f"Bearer {token}", **(headers or {})})
+            if exchange.flaw != "cut_short":
                 response = connection.getresponse()
                 # The parser takes a connection that closes within the headers for their end.
                 if response.length is not None or response.chunked:

@@ -4,10 +4,10 @@ import bisect
 import math
 from collections import defaultdict
 from collections.abc import Iterable, Iterator
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from itertools import accumulate
 
-from record import Exchange, Fault, Kind, Label, Record, Session
+from record import Bank, Exchange, Fault, Kind, Label, Record, Session
 
 
 @dataclass
@@ -17,6 +17,7 @@ class Sighting:
     seq: int
     label: Label
     source: Exchange
+    chain: str
 
 
 class Watermark:
@@ -35,9 +36,10 @@ def sightings_in(exchange: Exchange) -> list[Sighting]:
     answer = exchange.answer
     if exchange.status != 200:
         return []
-    if exchange.kind == "list":
-        return [Sighting(entry["seq"], Label.of(entry), exchange) for entry in answer["batches"]]
-    return [Sighting(exchange.seq if exchange.kind == "read" else answer["seq"], Label.of(answer), exchange)]
+    if exchange.kind == "read":
+        return [Sighting(exchange.seq, Label.of(answer), exchange, answer["chain"])]
+    return [Sighting(entry["seq"], Label.of(entry), exchange, entry["chain"])
+            for entry in answer.get("batches", [answer]) if entry.get("state") != "pending"]
 
 
 class History:
@@ -45,14 +47,21 @@ class History:
         self.session = session
         self.exchanges = sorted((e for e in record.exchanges if e.session == session), key=lambda e: e.end)
         self.routes = next((routes for routes in record.routes if routes.session == session), None)
-        self._faults = record.faults
+        self.refills = record.refills
+        self.changes = [fault for fault in record.faults if fault.planned]
+        self._banks: dict[str, Bank] = {}
+        for bank in record.banks:
+            known = self._banks.get(bank.bank)
+            self._banks[bank.bank] = replace(known, public_keys=known.public_keys + bank.public_keys,
+                                             members=known.members + bank.members) if known else bank
+        self._faults = [fault for fault in record.faults if not fault.planned]
         self._losses = [fault for fault in record.faults if fault.loses_disk]
 
         self.sightings = [sighting for exchange in self.exchanges for sighting in sightings_in(exchange)]
         self.first_at_seq = {s.seq: s for s in reversed(self.sightings)}
         self.first_of_id = {s.label.id: s for s in reversed(self.sightings)}
         self.stored = Watermark((s.source.end, s.seq) for s in self.first_at_seq.values())
-        self.collect_begun = Watermark((e.start, e.seq) for e in self.of("collect"))
+        self.collect_begun = Watermark((e.start, e.seq) for e in self.of("collect") if not e.refused)
 
         self.puts: defaultdict[str, list[Exchange]] = defaultdict(list)
         self.acceptances: defaultdict[str, list[Exchange]] = defaultdict(list)
@@ -65,9 +74,21 @@ class History:
     def of(self, kind: Kind, status: int | None = None) -> list[Exchange]:
         return [e for e in self.exchanges if e.kind == kind and status in (None, e.status)]
 
+    def bank(self, name: str) -> Bank:
+        return self._banks.get(name, Bank(name, []))
+
     def about_batches(self) -> Iterator[tuple[Exchange, Label]]:
-        """Every request to the sender."""
+        """Every request that names a batch to its sender."""
         return ((exchange, exchange.label) for exchange in self.exchanges if exchange.label)
+
+    def pending_claims(self) -> Iterator[tuple[Exchange, Label, int | None]]:
+        """Every answer's word that a batch has a number, and no receipt yet."""
+        for exchange in self.exchanges:
+            if exchange.status == 202 and exchange.label:
+                yield exchange, exchange.label, exchange.answer.get("seq")
+            elif (exchange.kind, exchange.status) == ("outbox", 200):
+                yield from ((exchange, Label.of(entry), entry["seq"])
+                            for entry in exchange.answer["batches"] if entry["state"] == "pending")
 
     def submissions(self, label: Label) -> list[Exchange]:
         """The requests that could have put this batch in the session."""
@@ -85,6 +106,17 @@ class History:
 
     def clones(self, exchange: Exchange) -> list[Fault]:
         return [fault for fault in self.losses(exchange.bank, exchange.start, exchange.end) if fault.action == "clone"]
+
+    def is_out_of_map(self, exchange: Exchange) -> bool:
+        return any((fault.action, fault.target) == ("remove", self.session.name)
+                   for fault in self.faults(exchange.start, exchange.end))
+
+    def may_be_blank(self, exchange: Exchange) -> bool:
+        """Whether the bank has lost its disk, and has shown no batch of this session since."""
+        lost_at = max((loss.end for loss in self.losses(exchange.bank, -math.inf, exchange.end)), default=None)
+        return lost_at is not None and not any(
+            each.source.bank == exchange.bank and lost_at < each.source.start < exchange.start
+            for each in self.sightings)
 
     def horizon(self, exchange: Exchange) -> float:
         """The answer must reflect all that was confirmed before this. Neither of two clones knows the other's work."""

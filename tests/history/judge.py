@@ -9,17 +9,23 @@ import chain
 from cuts import explains_refusal
 from history import History, Watermark
 from record import NO_ANSWER, Exchange, Label, Record
+from timing import GRACE_S, calm_waits, p99, pauses, resumptions, spared_waits
 
 Findings = Iterator[tuple[str, Exchange]]
 LAWFUL_ERRORS = {
     "put": {(409, "id_conflict"), (412, "predecessor_missing"), (422, "infeasible"), (429, "spool_full")},
     "ask": {(404, "unknown_batch")},
     "read": {(410, "expired")},
+    "proof": {(404, "unknown_batch")},
 }
+FLAW_ERRORS = {"wrong_hash": (400, "bad_request"), "wrong_token": (401, "unauthorized"),
+               "unknown_parameter": (400, "bad_request"), "far_ahead": (400, "bad_request")}
+MAP_ERRORS = {"close": (409, "session_closing"), "remove": (404, "unknown_peer")}
 UNAVAILABLE = {(503, "catching_up"), (503, "displaced")}
-SUCCESSES = {"put": (200, 202), "ask": (200, 202), "read": (200, 204), "list": (200,), "collect": (204,)}
-# How long after a fault a session may still be infeasible, as for `lab run` in docs/lab.md.
-GRACE_S = 2
+SUCCESSES = {"put": (200, 202), "ask": (200, 202), "outbox": (200,), "read": (200, 204), "proof": (200,),
+             "list": (200,), "collect": (204,)}
+# One batch that is sent again crosses several links, so it comes to several times its size.
+MOST_RESENT_SHARE = 0.5
 
 
 @dataclass
@@ -70,15 +76,36 @@ def sound_receipts(history: History) -> Findings:
     links = dict(enumerate(chain.links(history.session, (history.first_at_seq[seq].label for seq in unbroken))))
     for sighting in history.sightings:
         seq, source, answer = sighting.seq, sighting.source, sighting.source.answer
-        if source.kind != "list" and seq in links and answer["chain"] != links[seq]:
+        if seq in links and sighting.chain != links[seq]:
             yield f"the chain at batch {seq} is not that of the batches up to it", source
-        if not source.label:
+        if source.kind not in ("put", "ask", "proof"):
             continue
-        session = history.session
-        if (answer["from"], answer["to"], sighting.label) != (session.sender, session.receiver, source.label):
+        is_the_one = sighting.label == source.label if source.label else seq == source.seq
+        if (answer["from"], answer["to"]) != (history.session.sender, history.session.receiver) or not is_the_one:
             yield "the receipt is for another batch", source
         if chain.proven_head(seq, sighting.label, answer["proof"]) != links.get(answer["head_seq"]):
             yield "the receipt's proof does not lead to the chain's head", source
+        elif answer["version"] != 2 or answer["other_links"] != chain.other_links(links, answer["head_seq"]):
+            yield "the receipt does not hold the chain's checkpoint", source
+        else:
+            for verb, bank in (("sent", answer["from"]), ("stored", answer["to"])):
+                keys, message = history.bank(bank).public_keys, chain.statement(answer, verb, links[answer["head_seq"]])
+                if keys and not any(chain.is_signed(message, answer[chain.SIGNATURES[verb]], key) for key in keys):
+                    yield f"{bank} has not signed that it {verb} the batch", source
+
+
+def numbers_stand(history: History) -> Findings:
+    for source, label, seq in history.pending_claims():
+        first = history.first_of_id.get(label.id)
+        # A gateway that was displaced during the request can no longer tell the number.
+        if seq is None and source.answer.get("state") == "displaced" and history.clones(source):
+            continue
+        if seq is None or (source.status == 202 and Label.of(source.answer) != label):
+            yield f"{label.id} is pending, and the answer does not describe it", source
+        elif first and first.seq != seq:
+            span = (min(source.start, first.source.start), max(source.end, first.source.end))
+            if not history.losses(history.session.sender, *span):
+                yield f"{label.id} was pending as batch {seq}, and is batch {first.seq}", source
 
 
 def submission_order(history: History) -> Findings:
@@ -113,17 +140,20 @@ def never_lost(history: History) -> Findings:
 def never_stale(history: History) -> Findings:
     pages = history.of("list", 200)
     claims = [(read, read.seq - 1) for read in history.of("read", 204)]
+    claims += [(proof, proof.seq - 1) for proof in history.of("proof", 404) if proof.error != "unknown_peer"]
+    claims += [(page, page.answer["accepted_through"]) for page in history.of("outbox", 200)]
     claims += [(page, page.answer["stored_through"]) for page in pages if "stored_through" in page.answer]
     claims += [(page, max(page.seq, history.collect_begun.before(page.end)))
                for page in pages if not page.answer["batches"]]
     for exchange, claimed in claims:
         if claimed < (stored := history.stored.before(history.horizon(exchange))):
             yield f"nothing newer than {claimed}, when {stored} was stored", exchange
-    for pending, label in history.about_batches():
-        if pending.status == 202 and any(
-                receipt.status == 200 and receipt.end < history.horizon(pending)
-                and not history.losses(history.session.receiver, receipt.start, pending.end)
-                for receipt in history.acceptances[label.id]):
+    for pending, label, _ in history.pending_claims():
+        if history.is_out_of_map(pending):
+            continue
+        if any(receipt.status == 200 and receipt.end < history.horizon(pending)
+               and not history.losses(history.session.receiver, receipt.start, pending.end)
+               for receipt in history.acceptances[label.id]):
             yield f"{label.id} is pending, after its receipt", pending
 
 
@@ -135,13 +165,19 @@ def collection_stands(history: History) -> Findings:
         most = history.collect_begun.before(page.end)
         if not least <= page.answer["collected_through"] <= most:
             yield f"collected through {page.answer['collected_through']}, and not {least} to {most}", page
+    for page in history.of("outbox", 200):
+        if page.answer["collected_through"] > history.collect_begun.before(page.end):
+            yield f"the sender has {page.answer['collected_through']} as collected, and it is not", page
 
 
-def refusals_take_no_number(history: History) -> Findings:
+def refusals_have_no_effect(history: History) -> Findings:
     for seq, sighting in history.first_at_seq.items():
         tries = [put for put in history.puts[sighting.label.id] if put.label == sighting.label]
         if tries and all(put.refused or put.start > sighting.source.end for put in tries):
             yield f"{sighting.label.id} was only ever refused, and is batch {seq}", tries[0]
+    for source, label, _ in history.pending_claims():
+        if not any(put.start < source.end for put in history.submissions(label)):
+            yield f"{label.id} is pending, and was never submitted or only refused", source
 
 
 def ids_name_one_batch(history: History) -> Findings:
@@ -152,8 +188,18 @@ def ids_name_one_batch(history: History) -> Findings:
 
 
 def lawful_answers(history: History) -> Findings:
+    ends = (history.session.name, history.session.sender, history.session.receiver)
     for exchange in history.exchanges:
         lawful = UNAVAILABLE | LAWFUL_ERRORS.get(exchange.kind, set())
+        if exchange.flaw in FLAW_ERRORS:
+            lawful.add(FLAW_ERRORS[exchange.flaw])
+        if history.bank(exchange.bank).members:
+            lawful |= {(503, "no_owner"), (504, "in_doubt")}
+        if exchange.kind == "put":
+            lawful |= {MAP_ERRORS[fault.action] for fault in history.faults(exchange.start, exchange.end)
+                       if fault.action in MAP_ERRORS and fault.target in ends}
+        if exchange.error == "unknown_peer" and history.is_out_of_map(exchange) and history.may_be_blank(exchange):
+            lawful.add(MAP_ERRORS["remove"])
         if history.clones(exchange):
             # The request may name a batch that only the other process has.
             known = history.stored.before(history.horizon(exchange))
@@ -161,7 +207,7 @@ def lawful_answers(history: History) -> Findings:
                 lawful.add((409, "forked"))
             if exchange.kind == "collect" and exchange.seq > known:
                 lawful.add((400, "bad_request"))
-        if exchange.status not in (NO_ANSWER, *SUCCESSES[exchange.kind]):
+        if exchange.status not in (NO_ANSWER, *(() if exchange.flaw else SUCCESSES[exchange.kind])):
             if (exchange.status, exchange.error) not in lawful:
                 yield f"the answer was {exchange.status} {exchange.error}", exchange
     for put, label in history.about_batches():
@@ -211,14 +257,51 @@ def delivered_in_the_end(history: History) -> Findings:
         yield "the session delivered nothing", history.exchanges[-1]
 
 
+def _first_after(history: History, moment: float) -> Exchange:
+    return next((e for e in history.exchanges if e.end > moment), history.exchanges[-1])
+
+
+def receipts_resume(history: History) -> Findings:
+    for fault, wait, bank in resumptions(history):
+        if wait > bank.resume_s:
+            yield f"a new receipt took {wait:.2f} s after {fault}", _first_after(history, fault.start)
+
+
+def no_stop(history: History) -> Findings:
+    for change, wait, bank in pauses(history):
+        if wait > bank.resume_s:
+            yield f"a new receipt took {wait:.2f} s during {change}", _first_after(history, change.start)
+        for exchange in history.exchanges if change.action == "group-create" else ():
+            if exchange.process == change.target and change.start < exchange.end and exchange.start < change.end:
+                if not exchange.flaw and exchange.status in (NO_ANSWER, 503, 504):
+                    yield f"a request was turned away during {change}", exchange
+
+
+def others_keep_pace(history: History) -> Findings:
+    for fault, waits in spared_waits(history):
+        calm = p99(calm_waits(history))
+        if p99(waits) > calm + history.bank(history.session.sender).spared_s:
+            slowest = max(waits, key=lambda wait: wait.seconds)
+            yield f"p99 was {p99(waits):.2f} s, from {calm:.2f} s, during {fault}", slowest.put
+
+
+def refill_is_free(history: History) -> Findings:
+    for refill in history.refills:
+        if refill.resent_share > MOST_RESENT_SHARE and refill.member in history.bank(history.session.sender).members:
+            yield f"the links carried batches again: {refill}", _first_after(history, refill.start)
+
+
 CHECKS: list[Callable[[History], Findings]] = [
-    exact_bytes, one_history, no_duplicates, no_gaps, sound_receipts, submission_order, after_order, never_lost,
-    never_stale, collection_stands, refusals_take_no_number, ids_name_one_batch, lawful_answers, rightly_infeasible,
-    fencing, delivered_in_the_end,
+    exact_bytes, one_history, no_duplicates, no_gaps, sound_receipts, numbers_stand, submission_order, after_order,
+    never_lost, never_stale, collection_stands, refusals_have_no_effect, ids_name_one_batch, lawful_answers,
+    rightly_infeasible, fencing, delivered_in_the_end, receipts_resume, no_stop, others_keep_pace, refill_is_free,
 ]
 
 
+def histories_in(record: Record) -> list[History]:
+    return [History(record, session) for session in dict.fromkeys(exchange.session for exchange in record.exchanges)]
+
+
 def judge(record: Record) -> list[Violation]:
-    sessions = dict.fromkeys(exchange.session for exchange in record.exchanges)
-    histories = [History(record, session) for session in sessions]
-    return [Violation(check.__name__, *found) for history in histories for check in CHECKS for found in check(history)]
+    return [Violation(check.__name__, *found)
+            for history in histories_in(record) for check in CHECKS for found in check(history)]

@@ -6,9 +6,12 @@ import unittest
 from pathlib import Path
 from typing import Any
 
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
+from cryptography.hazmat.primitives.serialization import Encoding, PublicFormat
+
 import chain
 from judge import judge
-from record import Exchange, Fault, Kind, Label, Record, Recorder, Routes, Session
+from record import Bank, Exchange, Fault, Kind, Label, Record, Recorder, Refill, Routes, Session
 
 SESSION = Session("a", "b")
 
@@ -19,34 +22,45 @@ def label_of(batch_id: str, body: bytes = b"pay 100") -> Label:
 
 LABELS = {seq: label_of(batch_id) for seq, batch_id in enumerate(["one", "two", "three"], 1)}
 ONE, TWO, THREE = LABELS.values()
+FOUR = label_of("four")
 # Three routes from a to b, of which the first may cross either x or y.
 MESH = {"a": ["p", "q", "r"], "p": ["x", "y"], "x": ["b"], "y": ["b"], "q": ["b"], "r": ["b"]}
 LINKS = chain.links(SESSION, LABELS.values())
-
-
-def entry(seq: int, label: Label | None = None) -> dict[str, Any]:
-    label = label or LABELS[seq]
-    return {"seq": seq, "id": label.id, "bytes": label.size, "sha256": label.sha256}
+KEYS = {bank: Ed25519PrivateKey.generate() for bank in "ab"}
 
 
 def batch(seq: int, label: Label | None = None) -> dict[str, Any]:
-    return entry(seq, label) | {"chain": LINKS[min(seq, len(LABELS))]}
+    label = label or LABELS[seq]
+    return {"seq": seq, "id": label.id, "bytes": label.size, "sha256": label.sha256,
+            "chain": LINKS[min(seq, len(LABELS))]}
 
 
 def receipt(seq: int) -> dict[str, Any]:
-    return batch(seq) | {"from": "a", "to": "b", "head_seq": seq, "proof": [{"left": LINKS[seq - 1]}]}
+    fields = batch(seq) | {"version": 2, "from": "a", "to": "b", "head_seq": seq, "proof": [{"left": LINKS[seq - 1]}],
+                           "other_links": chain.other_links(dict(enumerate(LINKS)), seq)}
+    for verb, bank in (("sent", "a"), ("stored", "b")):
+        fields |= {f"{verb}_at": "2027-01-06T09:30:00.250Z", f"{verb}_epoch": "00" * 24}
+        fields[chain.SIGNATURES[verb]] = KEYS[bank].sign(chain.statement(fields, verb, LINKS[seq])).hex()
+    return fields
+
+
+def outbox(*states: str, collected: int = 0) -> dict[str, Any]:
+    return {"batches": [batch(seq) | {"state": state} for seq, state in enumerate(states, 1)],
+            "accepted_through": len(states), "collected_through": collected}
 
 
 def page(*seqs: int, stored: int = 3, collected: int = 0) -> dict[str, Any]:
-    return {"batches": [entry(seq) for seq in seqs], "stored_through": stored, "collected_through": collected}
+    return {"batches": [batch(seq) for seq in seqs], "stored_through": stored, "collected_through": collected}
 
 
 class JudgeTest(unittest.TestCase):
     """Batch n is pending at time 10n, has its receipt at 40 + n, and is read at 50 + n. All are collected at 70."""
 
     def setUp(self) -> None:
-        self.record = Record()
-        self.puts = {seq: self.add(10 * seq, "put", 202, label=label) for seq, label in LABELS.items()}
+        self.record = Record(banks=[
+            Bank(bank, [key.public_key().public_bytes(Encoding.Raw, PublicFormat.Raw).hex()])
+            for bank, key in KEYS.items()])
+        self.puts = {seq: self.add(10 * seq, "put", 202, batch(seq), label=label) for seq, label in LABELS.items()}
         self.asks = {seq: self.add(40 + seq, "ask", 200, receipt(seq), label=label) for seq, label in LABELS.items()}
         self.reads = {seq: self.add(50 + seq, "read", 200, batch(seq), seq=seq) for seq in LABELS}
         self.collection = self.add(70, "collect", 204, seq=3)
@@ -59,6 +73,9 @@ class JudgeTest(unittest.TestCase):
 
     def fault(self, action: str, bank: str, start: float, end: float) -> None:
         self.record.faults.append(Fault(action, bank, start, end))
+
+    def make_group_of_a(self) -> None:
+        self.record.banks[0].members, self.record.banks[0].resume_s = ["a.1", "a.2", "a.3"], 2
 
     def expect(self, *checks: str) -> None:
         self.assertEqual({violation.check for violation in judge(self.record)}, set(checks))
@@ -84,13 +101,15 @@ class JudgeTest(unittest.TestCase):
                 recorder.add(exchange)
             recorder.add(self.record.faults[0])
             recorder.add(self.record.routes[0])
+            for bank in self.record.banks:
+                recorder.add(bank)
             self.assertEqual(Record.load(Path(file.name)), self.record)
 
     def test_other_bytes_or_a_batch_from_nowhere(self) -> None:
         changed = batch(2, label_of("two", b"pay 900"))
         self.expect_of(self.add(60, "read", 200, changed, seq=2), "exact_bytes", "one_history")
         self.expect_of(self.add(60, "read", 200, batch(2) | {"stated_sha256": "00"}, seq=2), "exact_bytes")
-        self.expect_of(self.add(25, "read", 200, batch(3), seq=3), "exact_bytes", "refusals_take_no_number")
+        self.expect_of(self.add(25, "read", 200, batch(3), seq=3), "exact_bytes", "refusals_have_no_effect")
 
     def test_a_number_given_twice(self) -> None:
         self.add(35, "put", 0, label=label_of("other"))
@@ -98,7 +117,8 @@ class JudgeTest(unittest.TestCase):
         self.expect("one_history")
 
     def test_a_batch_released_twice(self) -> None:
-        self.add(60, "list", 200, page(stored=4) | {"batches": [entry(4, THREE)]}, seq=3)
+        again = batch(4, THREE) | {"chain": chain.links(SESSION, [ONE, TWO, THREE, THREE])[4]}
+        self.add(60, "list", 200, page(stored=4) | {"batches": [again]}, seq=3)
         self.expect("no_duplicates")
 
     def test_gaps(self) -> None:
@@ -111,10 +131,38 @@ class JudgeTest(unittest.TestCase):
 
     def test_unsound_receipts_and_chains(self) -> None:
         changes: list[dict[str, Any]] = [
-            {"to": "c"}, {"chain": LINKS[1]}, {"proof": [{"right": LINKS[1]}]}, {"head_seq": 3}, receipt(1)]
+            {"to": "c"}, {"chain": LINKS[1]}, {"proof": [{"right": LINKS[1]}]}, {"head_seq": 3}, receipt(1),
+            {"version": 1}, {"other_links": LINKS[0]}, {"signature": receipt(2)["sent_signature"]},
+            {"sent_signature": receipt(1)["sent_signature"]}, {"stored_at": "2027-01-06T09:30:00.251Z"},
+            {"sent_epoch": "01" * 24}]
         for change in changes:
             self.expect_of(self.add(60, "ask", 200, receipt(2) | change, label=TWO), "sound_receipts")
         self.expect_of(self.add(60, "read", 200, batch(2) | {"chain": LINKS[3]}, seq=2), "sound_receipts")
+        self.expect_of(self.add(60, "proof", 200, receipt(2), seq=2))
+        self.expect_of(self.add(60, "proof", 200, receipt(2), seq=3), "sound_receipts")
+
+    def test_a_pending_batch_changes_its_number_only_with_the_senders_disk(self) -> None:
+        self.puts[2].answer["seq"] = 3
+        self.make_group_of_a()
+        self.fault("wipe", "a.1", 25, 26)
+        self.expect("numbers_stand")
+        self.fault("wipe", "a", 25, 26)
+        self.expect()
+
+    def test_a_pending_answer_describes_its_batch(self) -> None:
+        self.expect_of(self.add(15, "ask", 202, {"id": "one"}, label=ONE), "numbers_stand")
+        self.expect_of(self.add(15, "ask", 202, batch(1, TWO), label=ONE), "numbers_stand")
+        self.add(15, "ask", 202, {"id": "one", "state": "displaced"}, label=ONE)
+        self.expect("numbers_stand")
+        self.fault("clone", "a", 14, 16)
+        self.expect()
+
+    def test_the_senders_list(self) -> None:
+        self.expect_of(self.add(25, "outbox", 200, outbox("pending", "pending")))
+        self.expect_of(self.add(15, "outbox", 200, outbox("pending", "pending")), "refusals_have_no_effect")
+        self.expect_of(self.add(60, "outbox", 200, outbox("receipted", "receipted", "pending")), "never_stale")
+        self.expect_of(self.add(60, "outbox", 200, outbox("receipted", "receipted")), "never_stale")
+        self.expect_of(self.add(60, "outbox", 200, outbox(*["collected"] * 3, collected=3)), "collection_stands")
 
     def test_a_pending_batch_is_passed_only_if_the_senders_disk_is_lost(self) -> None:
         self.puts[3].start, self.puts[3].end = 15, 25
@@ -154,9 +202,10 @@ class JudgeTest(unittest.TestCase):
 
     def test_stale_answers(self) -> None:
         self.expect_of(self.add(41.2, "read", 204, seq=1))
-        self.expect_of(self.add(60, "ask", 202, label=ONE), "never_stale")
+        self.expect_of(self.add(60, "ask", 202, batch(1), label=ONE), "never_stale")
         self.fault("rollback", "b", 55, 56)
         self.expect_of(self.add(60, "read", 204, seq=3), "never_stale")
+        self.expect_of(self.add(60, "proof", 404, "unknown_batch", seq=3), "never_stale")
         self.expect_of(self.add(60, "list", 200, page(1, 2, stored=2)), "never_stale")
         self.expect_of(self.add(60, "list", 200, {"batches": [], "collected_through": 0}, seq=2), "never_stale")
 
@@ -180,11 +229,114 @@ class JudgeTest(unittest.TestCase):
 
     def test_a_refused_or_cut_short_batch_is_delivered(self) -> None:
         self.puts[2].status, self.puts[2].answer = 422, {"error": "infeasible"}
-        self.expect("refusals_take_no_number")
+        self.expect("refusals_have_no_effect")
         self.puts[2].status = 0
         self.expect()
-        self.puts[2].cut_short = True
-        self.expect("refusals_take_no_number")
+        self.puts[2].flaw = "cut_short"
+        self.expect("refusals_have_no_effect")
+
+    def test_a_flawed_request_must_be_refused(self) -> None:
+        self.expect_of(self.add(60, "put", 400, "bad_request", label=ONE, flaw="wrong_hash"))
+        self.expect_of(self.add(60, "put", 400, "bad_request", label=ONE), "lawful_answers")
+        self.expect_of(self.add(60, "put", 200, receipt(1), label=ONE, flaw="wrong_token"), "lawful_answers")
+        self.expect_of(self.add(75, "collect", 204, seq=4711, flaw="far_ahead"), "lawful_answers")
+
+    def test_a_refused_collection_collects_nothing(self) -> None:
+        self.add(55, "collect", 503, "catching_up", seq=3)
+        self.add(56, "collect", 0, seq=4711, flaw="far_ahead")
+        self.expect_of(self.add(60, "list", 200, page(1, 2, 3, collected=3)), "collection_stands")
+        self.expect_of(self.add(60, "read", 410, "expired", seq=1), "never_lost")
+
+    def test_only_a_group_lacks_an_owner_and_only_in_doubt_may_have_an_effect(self) -> None:
+        self.puts[2].status, self.puts[2].answer = 504, {"error": "in_doubt"}
+        self.expect("lawful_answers")
+        self.make_group_of_a()
+        self.expect()
+        self.puts[2].status, self.puts[2].answer = 503, {"error": "no_owner"}
+        self.expect("refusals_have_no_effect")
+
+    def test_a_members_lost_disk_excuses_nothing(self) -> None:
+        self.make_group_of_a()
+        self.record.banks[1].members = ["b.1", "b.2", "b.3"]
+        self.fault("wipe", "a.1", 12, 13)
+        self.fault("rollback", "b.1", 75, 76)
+        self.expect_of(self.add(15, "ask", 404, "unknown_batch", label=ONE), "never_lost")
+        self.expect_of(self.add(80, "list", 200, page(1, 2, 3)), "collection_stands")
+
+    def test_receipts_resume_after_a_fault_that_comes_alone(self) -> None:
+        self.make_group_of_a()
+        self.record.routes.append(Routes(SESSION, 1, MESH))
+        self.record.faults.append(Fault("kill", "a.1", 28, 35, applied=29))
+        self.expect("receipts_resume")
+        self.fault("drop", "p", 27, 35)
+        self.expect("receipts_resume")
+        for other in ("q", "a.2", "etcd"):
+            self.fault("cut", other, 27, 35)
+            self.expect()
+            self.record.faults.pop()
+        self.add(30.3, "ask", 200, receipt(2), label=TWO)
+        self.expect("receipts_resume")
+        self.add(30.4, "ask", 200, receipt(3), label=THREE)
+        self.expect()
+
+    def test_a_planned_change_stops_nothing_and_excuses_nothing(self) -> None:
+        self.make_group_of_a()
+        self.record.routes.append(Routes(SESSION, 1, MESH))
+        self.record.faults.append(Fault("prices", "map", 9, 21, planned=True))
+        for at, seq in ((10.3, 1), (30.3, 3)):
+            self.add(at, "ask", 200, receipt(seq), label=LABELS[seq])
+        self.expect("no_stop")
+        self.record.faults[0].end = 9.5
+        self.expect()
+        self.record.faults.append(Fault("kill", "a.1", 9, 15, applied=11))
+        self.record.faults[0].end = 15
+        self.expect("receipts_resume")
+
+    def test_a_gateway_that_becomes_a_group_turns_no_request_away(self) -> None:
+        self.make_group_of_a()
+        self.record.faults.append(Fault("group-create", "a", 9, 9.9, planned=True))
+        self.add(10.3, "ask", 200, receipt(1), label=ONE)
+        self.expect_of(self.add(9.2, "put", 503, "catching_up", label=FOUR, process="a"), "no_stop")
+        self.expect_of(self.add(9.2, "put", 0, label=FOUR, process="a"), "no_stop")
+        self.expect_of(self.add(8, "put", 503, "catching_up", label=FOUR, process="a"))
+
+    def test_other_members_sessions_keep_their_pace(self) -> None:
+        self.record.banks[0].spared_s = 0.5
+        for at, seq in ((10.6, 1), (20.6, 2), (31.6, 3)):
+            self.add(at, "ask", 200, receipt(seq), label=LABELS[seq])
+        self.record.faults.append(Fault("kill", "a.1", 29, 35, spared=["a>c"]))
+        self.expect()
+        self.record.faults[0].spared.append("a>b")
+        self.expect("others_keep_pace")
+        self.puts[3].process = "a.1"
+        self.expect()
+
+    def test_a_refill_sends_no_batch_again(self) -> None:
+        self.make_group_of_a()
+        self.record.refills.append(Refill("a.2", 60, 0.02))
+        self.expect()
+        self.record.refills.append(Refill("a.2", 65, 1.5))
+        self.expect("refill_is_free")
+
+    def test_a_session_refuses_only_while_the_map_ends_it(self) -> None:
+        self.fault("close", "b", 60, 62)
+        self.fault("remove", "a>b", 64, 66)
+        self.expect_of(self.add(61, "put", 409, "session_closing", label=FOUR))
+        self.expect_of(self.add(65, "put", 404, "unknown_peer", label=FOUR))
+        self.expect_of(self.add(63, "put", 409, "session_closing", label=FOUR), "lawful_answers")
+        self.expect_of(self.add(61, "put", 404, "unknown_peer", label=FOUR), "lawful_answers")
+        self.expect_of(self.add(65, "ask", 404, "unknown_peer", label=ONE), "lawful_answers")
+        self.expect_of(self.add(65, "ask", 202, batch(1), label=ONE))
+        self.expect_of(self.add(61, "ask", 202, batch(1), label=ONE), "never_stale")
+
+    def test_only_an_empty_disk_may_deny_a_session_that_has_left_the_map(self) -> None:
+        self.fault("remove", "a>b", 64, 66)
+        self.expect_of(self.add(65, "proof", 404, "unknown_peer", seq=1), "lawful_answers")
+        self.fault("wipe", "b", 60, 61)
+        self.expect_of(self.add(65, "proof", 404, "unknown_peer", seq=1))
+        self.expect_of(self.add(63, "proof", 404, "unknown_peer", seq=1), "lawful_answers")
+        self.add(62, "read", 200, batch(1), seq=1)
+        self.expect_of(self.add(65, "proof", 404, "unknown_peer", seq=1), "lawful_answers")
 
     def test_a_failed_disk_has_no_cause_but_is_no_refusal(self) -> None:
         self.puts[2].status, self.puts[2].answer = 507, {"error": "disk_failed"}
@@ -193,7 +345,7 @@ class JudgeTest(unittest.TestCase):
         self.expect("lawful_answers", "after_order")
 
     def test_an_id_is_taken_twice(self) -> None:
-        self.add(60, "put", 202, label=label_of("one", b"other"))
+        self.add(60, "put", 202, batch(1, label_of("one", b"other")), label=label_of("one", b"other"))
         self.expect("ids_name_one_batch", "never_stale")
 
     def test_refusals_with_no_cause(self) -> None:
@@ -203,7 +355,7 @@ class JudgeTest(unittest.TestCase):
         self.expect_of(self.add(5, "put", 412, "predecessor_missing", label=TWO, after="one"))
 
     def test_infeasible_needs_more_than_z_faults_that_break_the_cut_condition(self) -> None:
-        self.add(60, "put", 422, "infeasible", label=label_of("four"))
+        self.add(60, "put", 422, "infeasible", label=FOUR)
         self.expect()
         for z, troubled, lawful in (
             (1, "", False), (1, "q", False), (1, "qq", False), (1, "qx", False), (1, "xy", False), (1, "qr", True),
@@ -221,7 +373,7 @@ class JudgeTest(unittest.TestCase):
         self.fault("kill", "q", 55, 60)
         self.fault("drop", "r", 56, 65)
         for at, checks in ((55, ("rightly_infeasible",)), (56, ()), (61.9, ()), (62.1, ("rightly_infeasible",))):
-            self.expect_of(self.add(at, "put", 422, "infeasible", label=label_of("four")), *checks)
+            self.expect_of(self.add(at, "put", 422, "infeasible", label=FOUR), *checks)
 
     def test_an_accepted_batch_is_refused_as_infeasible_only_if_its_disk_is_lost(self) -> None:
         self.add(15, "put", 422, "infeasible", label=ONE)
@@ -240,7 +392,7 @@ class JudgeTest(unittest.TestCase):
         self.expect("fencing")
 
     def test_a_batch_that_never_arrives(self) -> None:
-        self.expect_of(self.add(60, "put", 202, label=label_of("four")), "delivered_in_the_end")
+        self.expect_of(self.add(60, "put", 202, batch(4, FOUR), label=FOUR), "delivered_in_the_end")
         self.collection.seq = 2
         self.expect("delivered_in_the_end")
         self.collection.seq = 3

@@ -6,10 +6,13 @@ from dataclasses import asdict, dataclass, field
 from pathlib import Path
 from typing import IO, Any, Literal
 
-VERSION = 1
+VERSION = 2
 NO_ANSWER = 0
-DISK_FAILED = 507
-Kind = Literal["put", "ask", "read", "list", "collect"]
+IN_DOUBT = {(507, "disk_failed"), (504, "in_doubt")}
+Kind = Literal["put", "ask", "outbox", "read", "proof", "list", "collect"]
+# What a client does wrong on purpose.
+Flaw = Literal["", "cut_short", "wrong_hash", "wrong_token", "unknown_parameter", "far_ahead"]
+ETCD = "etcd"
 
 
 @dataclass(frozen=True)
@@ -17,16 +20,21 @@ class Session:
     sender: str
     receiver: str
 
+    @property
+    def name(self) -> str:
+        return f"{self.sender}>{self.receiver}"
+
 
 @dataclass(frozen=True)
 class Label:
     id: str
     size: int
     sha256: str
+    name: str | None = None
 
     @staticmethod
     def of(answer: dict[str, Any]) -> "Label":
-        return Label(answer["id"], answer["bytes"], answer["sha256"])
+        return Label(answer["id"], answer["bytes"], answer["sha256"], answer.get("name"))
 
 
 @dataclass
@@ -37,18 +45,18 @@ class Exchange:
     session: Session
     label: Label | None = None  # put, ask
     after: str | None = None  # put
-    cut_short: bool = False  # put
-    seq: int = 0  # read: the batch. list: `after`. collect: `through`
+    flaw: Flaw = ""  # put, collect
+    seq: int = 0  # read, proof: the batch. list, outbox: `after`. collect: `through`
     process: str = ""
     start: float = 0
     end: float = 0
     status: int = NO_ANSWER
-    # The JSON body. For a batch read: `id`, `chain` and `stated_sha256`, and the `bytes` and `sha256` of what came.
+    # The JSON body. For a batch read: its headers, and the `bytes` and `sha256` of what came.
     answer: dict[str, Any] = field(default_factory=dict)
 
     @property
     def bank(self) -> str:
-        return self.session.sender if self.kind in ("put", "ask") else self.session.receiver
+        return self.session.sender if self.kind in ("put", "ask", "outbox") else self.session.receiver
 
     @property
     def error(self) -> str:
@@ -56,8 +64,8 @@ class Exchange:
 
     @property
     def refused(self) -> bool:
-        """Whether the batch is sure to have taken no number. After a 507 it may have reached the disk."""
-        return (self.status >= 400 and self.status != DISK_FAILED) or self.cut_short
+        """Whether the request must have had no effect."""
+        return (self.status >= 400 and (self.status, self.error) not in IN_DOUBT) or bool(self.flaw)
 
 
 @dataclass
@@ -68,10 +76,22 @@ class Fault:
     target: str
     start: float
     end: float
+    applied: float | None = None  # Of a fault on a group: when it was sure to be in force.
+    planned: bool = False  # An operator's change that no bank should notice, and so excuses nothing.
+    spared: list[str] = field(default_factory=list)  # Sessions of which the target owned neither end.
 
     @property
     def loses_disk(self) -> bool:
         return self.action in ("wipe", "rollback", "clone")
+
+
+@dataclass
+class Refill:
+    """What the paid links carried beyond their calm rate, from a member's failure until it was whole again."""
+
+    member: str
+    start: float
+    resent_share: float  # Of the smallest uncollected batch that it had to get back.
 
 
 @dataclass
@@ -84,10 +104,25 @@ class Routes:
 
 
 @dataclass
+class Bank:
+    """A lone gateway has no members. A fault on a member has that member as its target, and excuses nothing lost.
+
+    A later line for the same bank adds to its keys and its members."""
+
+    bank: str
+    public_keys: list[str]
+    members: list[str] = field(default_factory=list)
+    resume_s: float = 0  # How soon receipts must come again after a member fails.
+    spared_s: float = 0  # How much that may add to the 99th percentile of a session that other members own.
+
+
+@dataclass
 class Record:
     exchanges: list[Exchange] = field(default_factory=list)
     faults: list[Fault] = field(default_factory=list)
+    refills: list[Refill] = field(default_factory=list)
     routes: list[Routes] = field(default_factory=list)
+    banks: list[Bank] = field(default_factory=list)
 
     @staticmethod
     def load(path: Path) -> "Record":
@@ -99,6 +134,10 @@ class Record:
             for line in lines:
                 if "action" in line:
                     record.faults.append(Fault(**line))
+                elif "resent_share" in line:
+                    record.refills.append(Refill(**line))
+                elif "public_keys" in line:
+                    record.banks.append(Bank(**line))
                 elif "links" in line:
                     record.routes.append(Routes(**line | {"session": Session(**line["session"])}))
                 else:
@@ -115,7 +154,7 @@ class Recorder:
         self._lock = threading.Lock()
         print(json.dumps({"version": VERSION}), file=file)
 
-    def add(self, event: Exchange | Fault | Routes) -> None:
+    def add(self, event: Exchange | Fault | Refill | Routes | Bank) -> None:
         line = json.dumps(asdict(event))
         with self._lock:
             print(line, file=self._file, flush=True)

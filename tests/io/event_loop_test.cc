@@ -4,6 +4,8 @@
 #include <sys/eventfd.h>
 
 #include <csignal>
+#include <list>
+#include <set>
 
 #include "base/descriptor.h"
 #include "io/run_until.h"
@@ -51,6 +53,30 @@ TEST(EventLoop, TasksThatRenewThemselvesStarveNoTimerOrDescriptor) {
   loop.schedule(loop.now() + 1ms, [&] { raised = eventfd_write(event.get(), 1) == 0; });
   loop.run();
   EXPECT_TRUE(raised);
+}
+
+TEST(EventLoop, AnUrgentWatchIsReadInEveryTurnHoweverManyOthersAreReadyOrSlow) {
+  EventLoop loop;
+  const Descriptor ready(eventfd(1, 0));
+  std::list<Descriptor> copies;
+  std::list<Watch> watches;
+  std::set<int> served;
+  int others = 0;
+  int longest_wait = 0;
+  for (int i = 0; i < 130; ++i) {
+    const auto work = [&, i](bool, bool) {
+      served.insert(i);
+      longest_wait = std::max(longest_wait, ++others);
+      std::this_thread::sleep_for(2ms);
+    };
+    watches.emplace_back(loop, copies.emplace_back(dup(ready.get())).get(), work).want(true, false);
+  }
+  watches
+      .emplace_back(
+          loop, ready.get(), [&](bool, bool) { others = 0; }, Watch::Urgency::kEveryTurn)
+      .want(true, false);
+  ASSERT_TRUE(run_until(loop, [&] { return served.size() == 130; }));
+  EXPECT_LE(longest_wait, 6);
 }
 
 TEST(EventLoop, AWatchThatIsDestroyedGetsNoEventThatWasAlreadyReady) {

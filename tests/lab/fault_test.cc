@@ -2,7 +2,7 @@
 
 #include <gmock/gmock.h>
 
-#include "lab/layout.h"
+#include "lab/placement.h"
 #include "lab/small_world.h"
 
 namespace relaymesh::lab {

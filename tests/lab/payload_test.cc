@@ -1,4 +1,4 @@
-#include "lab/payload.h"
+#include "lab/banks/payload.h"
 
 #include <gtest/gtest.h>
 

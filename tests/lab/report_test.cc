@@ -1,4 +1,4 @@
-#include "lab/report.h"
+#include "lab/judging/report.h"
 
 #include <gmock/gmock.h>
 
@@ -7,6 +7,7 @@
 namespace relaymesh::lab {
 namespace {
 
+using ::testing::Contains;
 using ::testing::ElementsAre;
 using ::testing::HasSubstr;
 using ::testing::IsEmpty;
@@ -25,17 +26,33 @@ class ReportTest : public ::testing::Test {
   ReportTest() {
     record.setup = {.workload_digest = workload.digest(), .surplus = {network::Surplus::kFull}};
     record.optima = {{true, 0.03, 3}};
-    record.hosts = {{.window_ms = 20'000, .closed_ms = 20'000, .links = {.bytes = 190'000'000, .dollars = 0.0019}}};
+    record.hosts = {{.window_ms = 20'000, .closed_ms = 20'000}};
+    bill_each_batch({1.05, 1.05, 1.05});
     for (BatchIndex batch = 0; batch < 3; ++batch) {
-      record.submissions.push_back({batch, 1, true, workload.batches[batch].due_ms + 100, batch + 1U, true});
+      record.submissions.push_back(
+          {batch, 1, true, workload.batches[batch].due_ms + 100, batch + 1U, true, Soundness::kSound});
       record.readings.push_back({0, batch + 1U, batch, true});
+      record.seen.activity.push_back({workload.batches[batch].due_ms - 100, workload.batches[batch].due_ms, {0}});
     }
     record.seen.views = {{-1000, 0, protocol::SessionState::kProtected, stripes_through({1, 2, 3})}};
-    record.seen.activity = {{9900, 10'000, {0}, {}}};
     wire::Plan plan{.source_symbols = 2, .vertices = {kA, relay_id(1), relay_id(2), relay_id(3), kB}};
     plan.edges = {{0, 1, 1}, {0, 2, 1}, {0, 3, 1}, {1, 4, 1}, {2, 4, 1}, {3, 4, 1}};
     record.seen.launches = {{10'000, 7, 0, plan}};
     for (uint16_t edge = 0; edge < 6; ++edge) record.seen.crossings.push_back({7, edge, 1});
+  }
+
+  /// As multiples of its optimum.
+  void bill_each_batch(const std::array<double, 3>& shares) {
+    std::vector<MeterReading>& readings = record.hosts[0].meter_readings;
+    readings.clear();
+    MeterReading reading;
+    for (BatchIndex batch = 0; batch < 3; ++batch) {
+      reading.at_ms = workload.batches[batch].due_ms;
+      readings.push_back(reading);
+      reading = {reading.at_ms + 100, reading.wire_bytes + 3 * kBatchBytes,
+                 reading.wire_dollars + shares[batch] * 0.0006};
+      readings.push_back(reading);
+    }
   }
 
   void kill(size_t relay, double from_ms, double until_ms = kNever) {
@@ -54,6 +71,7 @@ class ReportTest : public ::testing::Test {
 TEST_F(ReportTest, PassesAFaultlessRun) {
   expect_only({});
   EXPECT_TRUE(report().steady);
+  EXPECT_THAT(report().skipped, IsEmpty());
   EXPECT_EQ(report().verdict.generations_checked, 1);
   EXPECT_DOUBLE_EQ(report().bill.optimum_dollars, 0.0018);
   EXPECT_DOUBLE_EQ(report().bill.three_copies_dollars, 0.0036);
@@ -98,6 +116,44 @@ TEST_F(ReportTest, FailsABatchThatIsAcceptedAndNeverAcknowledged) {
   EXPECT_EQ(report().verdict.batches.unacknowledged, 1);
   EXPECT_THAT(report().failures, ::testing::Contains(HasSubstr("never acknowledged")));
   EXPECT_DOUBLE_EQ(report().timings.waits.longest_stall_ms, 10'000);
+  EXPECT_DOUBLE_EQ(report().timings.waits.all.p99, 10'000);
+  EXPECT_EQ(report().between_faults.payload_bytes, 3 * kBatchBytes);
+}
+
+TEST_F(ReportTest, CatchesAReceiptThatProvesNothing) {
+  record.submissions[0].soundness = Soundness::kBadSignature;
+  record.submissions[1].soundness = Soundness::kUnchecked;
+  expect_only({.unsound_receipts = 1});
+  EXPECT_THAT(report().skipped, ElementsAre(HasSubstr("1 receipts")));
+}
+
+TEST_F(ReportTest, CatchesAPlannerThatRefusesWhatFits) {
+  record.optima = {{}};
+  record.refusals = {{0, 5000, 5001}};
+  record.submissions = {{0, 1}};
+  record.readings.clear();
+  expect_only({.wrongly_refused = 1});
+  EXPECT_EQ(report().verdict.batches.never_served, 1);
+  EXPECT_DOUBLE_EQ(report().timings.waits.all.p99, 20'000);
+  EXPECT_THAT(report().skipped, Contains(HasSubstr("promises 1 to 3")));
+}
+
+TEST_F(ReportTest, CatchesAPlannerThatAcceptsWhatDoesNotFit) {
+  const network::Network& old = workload.network;
+  workload.network = {old.nodes(), old.links(), {{kA, kB, 160, 1}}};
+  expect_only({});
+  workload.network = {old.nodes(), old.links(), {{kA, kB, 161, 1}}};
+  expect_only({.sent_while_infeasible = 3});
+}
+
+TEST_F(ReportTest, SaysWhenItCannotTellWhetherARefusalWasRight) {
+  // The surplus would take 150 Mbit/s of the sender's 120.
+  const network::Network narrow = three_paths(120);
+  workload.network = {narrow.nodes(), narrow.links(), {{kA, kB, 100, 1}}};
+  record.optima = {{}};
+  record.refusals = {{0, 5000, 5001}};
+  expect_only({});
+  EXPECT_THAT(report().skipped, ElementsAre(HasSubstr("1 refusals")));
 }
 
 TEST_F(ReportTest, ARefusalIsWrongWithinZ) {
@@ -132,6 +188,20 @@ TEST_F(ReportTest, CatchesAThinSurplusUnlessThePlanHadAFault) {
   expect_only({});
 }
 
+TEST_F(ReportTest, AFaultExcusesOnlyItsOwnShareOfTheSurplus) {
+  record.seen.crossings.pop_back();
+  kill(1, 9000);
+  expect_only({.thin_surplus = 1});
+  kill(2, 9000);
+  expect_only({});
+  EXPECT_THAT(report().skipped, Contains(HasSubstr("more than z faults")));
+}
+
+TEST_F(ReportTest, CatchesABatchThatWentAsAProbeWould) {
+  record.seen.activity.erase(record.seen.activity.begin() + 1);
+  expect_only({.thin_surplus = 1});
+}
+
 TEST_F(ReportTest, AThinSurplusNamesItsCutAndTheLinksThatFellShort) {
   std::erase_if(record.seen.crossings, [](const Crossing& crossing) { return crossing.edge % 3 == 2; });
   EXPECT_THAT(report().verdict.examples,
@@ -142,22 +212,34 @@ TEST_F(ReportTest, AThinSurplusNamesItsCutAndTheLinksThatFellShort) {
   EXPECT_THAT(report().verdict.examples, ElementsAre(HasSubstr("Every link carried what was planned")));
 }
 
-TEST_F(ReportTest, AHealedCutExcusesAThinSurplusOnlyUntilItsNextRetransmission) {
+TEST_F(ReportTest, AnEndedFaultExcusesAThinSurplusOnlyIfItCouldCloseALinkOfThatPlan) {
   record.seen.crossings.pop_back();
-  const double at_ms = record.seen.launches[0].at_ms;
-  kill(3, at_ms - 8000, at_ms - 3000);
-  expect_only({.thin_surplus = 1});
+  kill(3, 2000, 7000);
   record.spells.back().name = "cut";
+  expect_only({.thin_surplus = 1});
+  record.spells.back().total = false;
   expect_only({});
-  record.spells.back().until_ms = at_ms - 3300;
+  record.seen.launches[0].plan_since_ms = 9500;
   expect_only({.thin_surplus = 1});
 }
 
-TEST_F(ReportTest, JudgesTheBillOnlyInSteadyState) {
-  record.hosts[0].links.dollars = 0.0021;
-  EXPECT_THAT(report().failures, ElementsAre(HasSubstr("promise 5")));
+TEST_F(ReportTest, JudgesTheBillBetweenFaults) {
+  const auto fails = [&] { return ::testing::Value(report().failures, ElementsAre(HasSubstr("promise 5"))); };
+  bill_each_batch({1.16, 1.16, 1.16});
+  EXPECT_TRUE(fails());
+  record.spells = {{false, static_cast<uint32_t>(coordinator_slot(workload.network)), "pause", true, 0}};
+  EXPECT_TRUE(fails());
+
+  workload.batches[0].bytes = workload.batches[2].bytes = 2 * kBatchBytes;
+  kill(1, 4000, 4010);
+  bill_each_batch({2.2, 5, 2.2});
+  EXPECT_THAT(report().failures, IsEmpty());
+  EXPECT_THAT(report().skipped, ElementsAre(HasSubstr("promise 5 for 20.0 MB")));
+  bill_each_batch({2.2, 1, 2.5});
+  EXPECT_TRUE(fails());
   kill(1, 0);
   EXPECT_THAT(report().failures, IsEmpty());
+  EXPECT_THAT(report().skipped, ElementsAre(HasSubstr("promise 5, since only 0.0 MB")));
 }
 
 TEST_F(ReportTest, JudgesStandbyAgainstOnePath) {
@@ -171,6 +253,48 @@ TEST_F(ReportTest, CountsOnlyRelaysNamedBeforeAnyFaultOfTheirs) {
   kill(2, 9000);
   record.seen.accusations = {{3000, relay_id(1)}, {3000, relay_id(2)}, {4000, relay_id(2)}, {4000, relay_id(3)}};
   EXPECT_EQ(report().verdict.honest_relays_named, 2);
+  expect_only({.wrongly_named = 2});
+}
+
+TEST_F(ReportTest, AFrameAgainstAPolicyFailsTheRun) {
+  record.seen.trespasses = {{0, relay_id(3), "a message"}};
+  expect_only({.against_policy = 1});
+}
+
+TEST_F(ReportTest, ExcusesANameThatMoreThanZBadLinksExplain) {
+  record.seen.accusations = {{3000, relay_id(1)}};
+  record.spells = {{true, 0, "cut", true, 0, 2000}};
+  expect_only({.wrongly_named = 1});
+  record.spells.push_back({true, 1, "cut", true, 0, 2000});
+  expect_only({});
+  EXPECT_THAT(report().skipped, Contains(HasSubstr("1 honest relays")));
+}
+
+TEST_F(ReportTest, ABadBanksOwnSessionsAreNotJudged) {
+  record.submissions[2].receipt_ms = kNever;
+  record.spells = {{false, static_cast<uint32_t>(index(kB)), "flip", false, 0}};
+  EXPECT_THAT(report().failures, ElementsAre(HasSubstr("never acknowledged")));
+  record.spells.back().name = "forge-history";
+  expect_only({});
+  EXPECT_THAT(report().skipped, Contains(HasSubstr("1 violations in sessions from or to a bad bank")));
+}
+
+TEST_F(ReportTest, AMembersFaultIsTimedAndExcusesTheHandOverAfterIt) {
+  record.spells = {{false, static_cast<uint32_t>(index(kB)), "cut", true, 4500, 7000, 2}};
+  record.submissions[1].receipt_ms = 6200;
+  EXPECT_DOUBLE_EQ(report().timings.resuming["cut"].max, 1200);
+  record.seen.crossings.clear();
+  expect_only({});
+  record.spells.back().member = 0;
+  expect_only({.thin_surplus = 1});
+}
+
+TEST_F(ReportTest, CountsAShortFaultThatWasNeverRoutedAround) {
+  kill(3, 4900, 5700);
+  EXPECT_EQ(report().timings.responses["kill"].ended_first, 1);
+  EXPECT_DOUBLE_EQ(report().timings.leaving_dead.max, 700);
+  record.spells.back().name = "pause";
+  EXPECT_DOUBLE_EQ(report().timings.leaving_silent.max, 700);
 }
 
 TEST_F(ReportTest, TimesAReroutingFromTheFirstPendingBatch) {

@@ -1,8 +1,8 @@
-#include "lab/spells.h"
+#include "lab/judging/spells.h"
 
 #include <gtest/gtest.h>
 
-#include "lab/payload.h"
+#include "lab/banks/payload.h"
 
 namespace relaymesh::lab {
 namespace {

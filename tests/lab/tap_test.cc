@@ -1,4 +1,4 @@
-#include "lab/tap.h"
+#include "lab/links/tap.h"
 
 #include <gtest/gtest.h>
 
@@ -19,7 +19,7 @@ class Nowhere final : public wire::Links {
 class TapTest : public ::testing::Test {
  protected:
   wire::Plan new_plan() {
-    wire::Plan plan{.reserved_kbps = ++plans, .source_symbols = 1, .vertices = {kA, relay_id(1), relay_id(2), kB}};
+    wire::Plan plan{.issued = {++plans}, .source_symbols = 1, .vertices = {kA, relay_id(1), relay_id(2), kB}};
     plan.edges = {{0, 1, 1}, {0, 2, 1}, {1, 3, 1}, {2, 3, 1}};
     return plan;
   }
@@ -56,6 +56,27 @@ class TapTest : public ::testing::Test {
   uint32_t plans = 0;
 };
 
+TEST_F(TapTest, NotesEveryKindOfFrameThatGoesToAForbiddenRelay) {
+  const NodeId forbidden = relay_id(3);
+  const network::Network bordered({network.nodes().begin(), network.nodes().end()},
+                                  {network.links().begin(), network.links().end()},
+                                  {{.from = kA, .to = kB, .mbps = 1, .z = 1, .policy = {.avoid = {"carrier:elm"}}}});
+  const auto envelope = [](wire::Cargo cargo, wire::Route route) {
+    return wire::encode(wire::Envelope{.cargo = cargo, .route = std::move(route), .macs = {{}, {}}});
+  };
+  for (const wire::Frame& frame :
+       {wire::encode(wire::SignedPlan{new_plan()}), envelope(wire::Cargo::kMessage, {kA, forbidden, kB}),
+        envelope(wire::Cargo::kMessage, {kB, forbidden, kA}), envelope(wire::Cargo::kTrace, {kA, forbidden, kB}),
+        envelope(wire::Cargo::kWatch, {kA, forbidden, relay_id(1)}),
+        envelope(wire::Cargo::kNews, {relay_id(1), forbidden, kA}), wire::encode(wire::TraceReply{.origin = kA})}) {
+    Tap fresh(links, shaper, witness, bordered);
+    fresh.send(relay_id(1), frame);
+    EXPECT_TRUE(witness.notes().trespasses.empty());
+    fresh.send(forbidden, frame);
+    EXPECT_EQ(std::exchange(witness.notes().trespasses, {}).size(), 1);
+  }
+}
+
 TEST_F(TapTest, NoNumberOfOtherPlansPushesOneOut) {
   const wire::PlanId quiet = send_new_plan();
   for (int i = 0; i < 10'000; ++i) send_new_plan();
@@ -78,49 +99,24 @@ TEST_F(TapTest, ForgetsAPlanThatIsNoLongerUsed) {
   EXPECT_FALSE(counts_symbols_of(plan));
 }
 
-TEST_F(TapTest, SymbolsAheadOfTheirPlanCountOnlyIfItFollowsThemInTime) {
+TEST_F(TapTest, SymbolsCountWhereTheyAreAcceptedAndNotWhereTheyAreSent) {
   board->header().sample_one_in = 1;
-  for (const auto& [wait, neighbour, crossings] :
-       {std::tuple(500ms, relay_id(1), 1U), std::tuple(1500ms, relay_id(1), 0U), std::tuple(0ms, relay_id(2), 0U)}) {
-    const wire::Plan plan = new_plan();
-    counts_symbols_of(wire::id_of(wire::hash_of(plan)));
-    EXPECT_TRUE(witness.notes().crossings.empty());
-    board->set_trace_start(board->instant(0) - wait);
-    for (int copy = 0; copy < 2; ++copy) tap.send(neighbour, wire::encode(wire::SignedPlan{plan}));
-    EXPECT_EQ(std::exchange(witness.notes().crossings, {}).size(), crossings);
-  }
+  const wire::PlanId plan = send_new_plan();
+  ASSERT_TRUE(counts_symbols_of(plan));
+  ASSERT_EQ(witness.notes().launches.size(), 1);
+  EXPECT_TRUE(witness.notes().crossings.empty());
+  tap.on_accepted({.plan = plan, .count = 1});
+  ASSERT_EQ(witness.notes().crossings.size(), 1);
+  EXPECT_EQ(witness.notes().crossings[0].sample, witness.notes().launches[0].sample);
 }
 
-TEST_F(TapTest, SymbolsOfAPlanThatWentElsewhereUseUpTheNeighboursLimits) {
-  const wire::Plan elsewhere = new_plan();
-  tap.send(relay_id(2), wire::encode(wire::SignedPlan{elsewhere}));
-  for (int sent = 0; sent < 200; ++sent) counts_symbols_of(wire::id_of(wire::hash_of(elsewhere)));
-  board->header().sample_one_in = 1;
-  const wire::Plan plan = new_plan();
-  for (int sent = 0; sent < 15; ++sent) counts_symbols_of(wire::id_of(wire::hash_of(plan)));
-  tap.send(relay_id(1), wire::encode(wire::SignedPlan{plan}));
-  EXPECT_LT(witness.notes().crossings.size(), 15U);
-}
-
-TEST_F(TapTest, NoMoreSymbolsAheadOfTheirPlanCountThanTheNeighbourHolds) {
-  const auto counted = [&](int unsampled, int sampled, uint32_t symbol_bytes) {
-    const wire::Plan plan = new_plan();
-    const coding::Geometry geometry{1, symbol_bytes};
-    const wire::SymbolsFrame frame{
-        .plan = wire::id_of(wire::hash_of(plan)),
-        .generation = {.geometry = geometry},
-        .symbols = {.geometry = geometry, .count = 1, .payload = Buffer::allocate(symbol_bytes)}};
-    for (int sent = 0; sent < unsampled + sampled; ++sent) {
-      board->header().sample_one_in = sent < unsampled ? 0 : 1;
-      tap.send(relay_id(1), wire::encode(frame));
-    }
+TEST_F(TapTest, ASmallGenerationOnOnePathIsDataUnlessItsPlanIsAProbes) {
+  for (const auto lifetime : {wire::kPlanLifetime, wire::kProbeLifetime}) {
+    const wire::Plan plan{
+        .lifetime = lifetime, .source_symbols = 1, .vertices = {kA, relay_id(1), kB}, .edges = {{0, 1, 1}, {1, 2, 1}}};
     tap.send(relay_id(1), wire::encode(wire::SignedPlan{plan}));
-    return std::exchange(witness.notes().crossings, {}).size();
-  };
-  // With their heads, one fewer than sixteen of the largest fit.
-  EXPECT_EQ(counted(0, 20, coding::kMaxSymbolBytes), 15U);
-  EXPECT_EQ(counted(0, 15, 100), 15U);
-  EXPECT_LT(counted(200, 15, 100), 15U);
+    EXPECT_EQ(counts_symbols_of(wire::id_of(wire::hash_of(plan))), lifetime == wire::kPlanLifetime);
+  }
 }
 
 }  // namespace

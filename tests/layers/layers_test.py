@@ -23,7 +23,7 @@ class Layers(unittest.TestCase):
                 self.assertNotIn(name.split("/")[0], LAYERS[place + 1:], path)
 
     def test_the_cores_have_no_sockets_threads_or_files(self) -> None:
-        for path, name in includes("protocol") + includes("custody"):
+        for path, name in includes("protocol") + includes("custody") + includes("group"):
             self.assertNotRegex(name, r"^(boost/asio|sys/socket|unistd|thread$|fstream|base/files)", path)
 
 

@@ -10,3 +10,5 @@ foreach(script ${scripts})
 endforeach()
 # It demands no resend with the whole surplus spent, so a relay that other tests starve would be one failure too many.
 set_tests_properties(mesh_promises PROPERTIES RUN_SERIAL TRUE)
+# Its mesh has one core, so that core must be its own.
+set_tests_properties(mesh_overload PROPERTIES RUN_SERIAL TRUE)

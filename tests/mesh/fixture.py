@@ -54,13 +54,14 @@ def is_running(pid: int) -> bool:
 
 @dataclass
 class Workload:
-    """The rows of the five files. A network is a workload with no trace."""
+    """The rows of its files. A network is a workload with no trace."""
 
     nodes: list[Row] = field(default_factory=list)
     links: list[Row] = field(default_factory=list)
     sessions: list[Row] = field(default_factory=list)
     trace: list[Row] = field(default_factory=list)
     faults: list[Row] = field(default_factory=list)
+    real_links: list[Row] = field(default_factory=list)
 
     @staticmethod
     def network_in(folder: Path) -> "Workload":
@@ -81,6 +82,8 @@ class Workload:
             "trace": ("at_ms,from,to,bytes", self.trace),
             "faults": ("at_ms,action,target,arg", self.faults),
         }
+        if self.real_links:
+            tables["real_links"] = ("from,to,latency_ms,capacity_mbps", self.real_links)
         for name, (header, rows) in tables.items():
             with open(folder / f"{name}.csv", "w", newline="") as file:
                 csv.writer(file).writerows([header.split(","), *rows])

@@ -79,13 +79,18 @@ class ProcessTest(MeshTest):
         up.kill()
         eventually(lambda: not any(map(is_running, pids_of(lab))), "every node ended")
 
-    def test_hosts_play_their_shares_and_their_records_merge(self) -> None:
+    def play_on_hosts(self, processes: int, *options: object) -> None:
         workload, hosts, folder = parallel_paths(3), ["127.0.0.1", "127.0.0.2", "127.0.0.3"], self.folder()
         workload.trace = [(at_ms, *pair, 300_000) for at_ms in range(0, 1000, 100) for pair in ("ab", "ba")]
         workload.faults = [(500, "cut", "r1", "")]
         files = workload.write(folder / "workload")
-        shared = ["--hosts", ",".join(hosts), "--key-seed", "test", "--first-port", free_ports(5, hosts)]
-        shared += ["--start-at", time.time() + 8, "--patience", 5]
+        # Hosts cannot wait for each other, so the start allows for how long this machine takes to make them ready.
+        began = time.monotonic()
+        relaymesh("lab", "up", files, "--dir", folder / "trial", *options)
+        lead = 3 + processes + 2 * (time.monotonic() - began)
+        Lab(folder / "trial").down()
+        shared = ["--hosts", ",".join(hosts), "--key-seed", "test", "--first-port", free_ports(16, hosts)]
+        shared += [*options, "--start-at", time.time() + lead, "--patience", 5]
         records = [folder / f"record{host}" for host in range(3)]
         runs = [
             self.begin("run", files, "--dir", folder / f"run{host}", "--host", host, "--record", record, *shared)
@@ -96,9 +101,16 @@ class ProcessTest(MeshTest):
             self.assertEqual(run.returncode, 0, complaints)
         relaymesh("lab", "merge", files, *records, "--report", folder / "report.json")
         report = json.loads((folder / "report.json").read_text())
-        self.assertEqual((report["batches"]["acknowledged"], report["processes"], len(report["hosts"])), (20, 5, 3))
+        self.assertEqual((report["batches"]["acknowledged"], len(report["hosts"])), (20, 3))
+        self.assertEqual(report["processes"], processes)
         self.assertAlmostEqual(report["kernel"]["meters_over_kernel"], 1, delta=0.02)
         self.assertIn("host 2 has 0 records", relaymesh("lab", "merge", files, *records[:2], check=False).stderr)
+
+    def test_hosts_play_their_shares_and_their_records_merge(self) -> None:
+        self.play_on_hosts(5)
+
+    def test_a_banks_members_may_be_on_several_hosts(self) -> None:
+        self.play_on_hosts(9, "--members", 3)
 
     def test_a_batch_from_nowhere_fails_the_run(self) -> None:
         workload, lab = parallel_paths(3), Lab(self.folder())
@@ -118,6 +130,26 @@ class FaultTest(MeshTest):
         for name, size, least_s in (("short", 1, 0.2), ("long", 4_000_000, 1.2)):
             began = time.monotonic()
             sender.send("b", name, os.urandom(size))
+            self.assertGreater(time.monotonic() - began, least_s)
+
+    def test_a_mesh_is_not_ready_while_a_slow_link_is_taken_for_down(self) -> None:
+        workload = parallel_paths(3)
+        workload.links = [(*link[:4], 400 if "r3" in link else 1) for link in workload.links]
+        self.assertEqual(self.start(workload).gateway("a").status()["failing_links"], [])
+
+    def test_a_link_may_differ_from_the_map(self) -> None:
+        folder = parallel_paths(1, z=0).write(self.folder())
+        lab = Lab(folder / "run")
+        (folder / "real_links.csv").write_text("from,to,latency_ms\nr1,r1,300\n")
+        refusal = relaymesh("lab", "up", folder, "--dir", lab.dir, check=False).stderr
+        self.assertRegex(refusal, 'real_links.csv.*2.*no link from "r1" to "r1"')
+
+        (folder / "real_links.csv").write_text("from,to,latency_ms,capacity_mbps\nr1,b,300,\na,,,8\n")
+        relaymesh("lab", "up", folder, "--dir", lab.dir)
+        self.addCleanup(lab.down)
+        for name, size, least_s in (("short", 1, 0.3), ("long", 1_000_000, 1.3)):
+            began = time.monotonic()
+            lab.gateway("a").send("b", name, os.urandom(size))
             self.assertGreater(time.monotonic() - began, least_s)
 
     def test_a_cut_lets_nothing_through_until_it_heals(self) -> None:
@@ -154,6 +186,15 @@ class VerdictTest(MeshTest):
         workload.trace = [(0, "a", "b", 1000), (1, "a", "b", 1000)]
         report = self.replay(workload, "--patience", 1)
         self.assertEqual((report["batches"]["refused"], report["payload_bytes"]), (2, 0))
+        self.assertIn("promises 1 to 3, since no batch was delivered", report["skipped"])
+
+    def test_the_meters_wait_for_the_slowest_surplus(self) -> None:
+        workload = parallel_paths(2)
+        workload.links = [(*link[:4], 600 if "r2" in link else 1) for link in workload.links]
+        workload.trace = [(0, "a", "b", 2_000_000)]
+        report = self.replay(workload)
+        self.assertGreater(report["dollars"]["billed"], report["dollars"]["optimum"])
+        self.assertGreater(report["dollars"]["on_the_wire"], 1.02 * report["dollars"]["billed"])
 
     def test_bad_input_is_named_before_anything_starts(self) -> None:
         workload, folder = parallel_paths(2), self.folder()

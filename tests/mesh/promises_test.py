@@ -18,6 +18,7 @@ class BillTest(MeshTest):
         workload.trace = steady_trace("london", "newyork", 30, 2 * MB, 200)
         recoded = self.replay(workload)
         self.assertTrue(recoded["steady_state"])
+        self.assertEqual(recoded["skipped"], [])
         self.assertEqual(recoded["batches"]["acknowledged"], 30)
         self.assertGreater(recoded["relay_bytes"]["recoded"], recoded["payload_bytes"])
         self.assertGreater(recoded["generations"]["checked_for_surplus"], 0)
@@ -27,6 +28,17 @@ class BillTest(MeshTest):
         stripes = self.replay(workload, "--no-recoding")
         self.assertEqual(stripes["relay_bytes"]["recoded"], 0)
         self.assertLess(recoded["dollars"]["billed"], stripes["dollars"]["optimum"])
+
+    def test_lost_packets_are_repaired_and_paid_for(self) -> None:
+        workload = parallel_paths(3, mbps=200, latency_ms=10)
+        workload.trace = steady_trace("a", "b", 20, MB // 2)
+        large = self.replay(workload)["on_the_wire"]["of_optimum"]
+        self.assertAlmostEqual(self.replay(workload, "--mtu", 1500)["on_the_wire"]["of_optimum"], large, delta=0.01)
+        mishaps = ("--loss-percent", 2, "--loss-burst", 2, "--jitter-ms", 2, "--reorder-percent", 1)
+        lossy = self.replay(workload, *mishaps)
+        self.assertEqual(lossy["batches"]["acknowledged"], 20)
+        self.assertGreater(lossy["on_the_wire"]["of_optimum"], large + 0.01)
+        self.assertLess(lossy["on_the_wire"]["of_optimum"], 1.15)
 
     def test_copies_and_standby_bill_what_their_baselines_say(self) -> None:
         workload = parallel_paths(4)

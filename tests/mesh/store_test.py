@@ -3,9 +3,10 @@
 import json
 import os
 import shutil
+import subprocess
 from pathlib import Path
 
-from fixture import MeshTest, eventually, is_running, parallel_paths, relaymesh
+from fixture import PROGRAM, MeshTest, eventually, is_running, parallel_paths, relaymesh
 
 
 class StoreTest(MeshTest):
@@ -36,6 +37,30 @@ class StoreTest(MeshTest):
         self.assertIn("Name a gateway's data directory", self.refusal("store", "check", data_dir))
         lab.fault("start", "b")
         self.assertEqual(lab.gateway("b").read("a", 1), batch)
+
+    def test_a_bank_collects_its_way_out_when_another_program_fills_the_disk_before_a_write(self) -> None:
+        unshare = ["unshare", "--map-root-user", "--mount"]
+        if subprocess.run([*unshare, "true"], capture_output=True).returncode != 0:
+            self.skipTest("it needs a mount namespace")
+        lab = self.start(parallel_paths(2), "--compression")
+        node, sender, receiver = lab.nodes()["b"], lab.gateway("a"), lab.gateway("b")
+        lab.fault("kill", "b")
+        eventually(lambda: not is_running(node["pid"]), "the gateway ends")
+        on_a_small_disk = 'mount -t tmpfs -o size=400m none "$0/store" && exec "$1" gateway "$2"'
+        gateway = self.enterContext(subprocess.Popen(
+            [*unshare, "sh", "-c", on_a_small_disk, node["data_dir"], PROGRAM, node["settings"]],
+            stderr=subprocess.DEVNULL))
+        self.addCleanup(gateway.kill)
+        sender.send("b", "first", bytes(100_000_000))
+
+        with open(f"/proc/{gateway.pid}/root{node['data_dir']}/store/filler", "wb", buffering=0) as filler:
+            with self.assertRaisesRegex(OSError, "No space"):
+                while True:
+                    filler.write(bytes(1 << 20))
+        sender.put("b", "second", bytes(2_000_000), wait=1)
+        sender.put("b", "third", bytes(2_000_000), wait=0)
+        self.assertEqual(receiver.request("POST", "/v1/inbox/a/collected", b'{"through": 1}').status, 204)
+        self.assertEqual(sender.send("b", "third", bytes(2_000_000))["seq"], 3)
 
     def test_a_receipt_verifies_only_as_it_was_signed_and_for_its_own_batch(self) -> None:
         lab = self.start(parallel_paths(2))

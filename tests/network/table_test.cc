@@ -62,6 +62,62 @@ TEST(Table, NamesTheFileLineAndCauseOfAFault) {
   }
 }
 
+Result<Table> with_extra(std::string_view header, std::string_view cell) {
+  const Columns columns{.required = {"id"}, .optional = {"state", "unit", "surplus"}};
+  return Table::parse("nodes.csv", fmt::format("id,{}\noak,\nelm,{}\n", header, cell), columns);
+}
+
+TEST(Table, RefusesAColumnThatLooksMeantForOneThatIsMissing) {
+  for (const char* header :
+       {"Status", "units", "failure unit", "Unit (relay/carrier)", "surpuls", "surplu", "Enabled"}) {
+    EXPECT_THAT(fault_of(with_extra(header, "x")),
+                HasSubstr(fmt::format("line 3: the column '{}' is not read", header)));
+    EXPECT_TRUE(with_extra(header, "")) << "an empty column changes nothing";
+  }
+}
+
+TEST(Table, RefusesAColumnOfAnyNameThatHoldsASetting) {
+  EXPECT_THAT(fault_of(with_extra("Zustand", "Revoked")), HasSubstr("the column 'Zustand' says 'Revoked'"));
+  EXPECT_THAT(fault_of(with_extra(",state", "draining")), HasSubstr("the column number 2 says 'draining'"));
+}
+
+TEST(Table, NamesEveryOtherColumnThatItIgnoresUnlessItIsANote) {
+  EXPECT_THAT(with_extra("Owner", "Ann").value().ignored_columns(), ::testing::ElementsAre("'Owner'"));
+  for (const char* header : {"#status", "Notes", "comment"}) {
+    EXPECT_THAT(with_extra(header, "revoked").value().ignored_columns(), ::testing::IsEmpty());
+  }
+}
+
+Result<Figure> figure_of(std::string_view cell, std::string_view beside = "1") {
+  RM_ASSIGN(const Table table, Table::parse("bill.csv", fmt::format("a;b\n{};{}\n", cell, beside), {{"a", "b"}}));
+  return table.rows().front().figure("a");
+}
+
+TEST(Table, ReadsFiguresAsBillsPrintThem) {
+  for (const auto& [cell, value, decimals] :
+       std::vector<std::tuple<std::string_view, double, int>>{{"$1,234.50", 1234.5, 2},
+                                                              {"1.234.567,8 USD", 1234567.8, 1},
+                                                              {"1\u00a0234,567", 1234.567, 3},
+                                                              {"1'000", 1000, 0},
+                                                              {"1,234,567", 1234567, 0},
+                                                              {"($12.00)", -12, 2},
+                                                              {"-$0.5", -0.5, 1},
+                                                              {"$ -3", -3, 0},
+                                                              {"7.25 CR", -7.25, 2},
+                                                              {"5.2E-2", 0.052, 3},
+                                                              {"+4", 4, 0}}) {
+    const Result<Figure> figure = figure_of(cell);
+    ASSERT_TRUE(figure) << fault_of(figure);
+    EXPECT_DOUBLE_EQ(figure->value, value) << cell;
+    EXPECT_EQ(figure->decimals, decimals) << cell;
+  }
+  EXPECT_EQ(figure_of("1,250", "0.5").value().value, 1250);
+  EXPECT_EQ(figure_of("1,250", "0,5").value().value, 1.25);
+  EXPECT_THAT(fault_of(figure_of("$1,250")), HasSubstr("reads two ways"));
+  for (const char* cell : {"\u20ac5", "5 GB", "1,23,456", "--5", "$", "(5", "1e999", "nan"})
+    EXPECT_FALSE(figure_of(cell)) << cell;
+}
+
 TEST(Table, RefusesTooManyRows) {
   std::string text = "name,price_per_gb\n";
   for (int row = 0; row < 20; ++row) text += "oak,1\n";

@@ -2,6 +2,22 @@
 rule_files: [../../packaging/prometheus/alerts.yml]
 tests:
   - input_series:
+      - {series: 'relaymesh_inbox_uncollected_batches{from="forgotten"}', values: 2x40}
+      - {series: 'relaymesh_inbox_collected_through{from="forgotten"}', values: 7x40}
+      - {series: 'relaymesh_inbox_uncollected_batches{from="busy"}', values: 2x40}
+      - {series: 'relaymesh_inbox_collected_through{from="busy"}', values: 7+1x40}
+      - {series: 'relaymesh_folders_failed_files{peer="b"}', values: 1x40}
+      - {series: 'relaymesh_certificate_expiry_timestamp_seconds{instance="old"}', values: 86400x40}
+      - {series: 'relaymesh_certificate_expiry_timestamp_seconds{instance="new"}', values: 8640000x40}
+    interval: 1m
+    promql_expr_test:
+      - expr: ALERTS{alertstate="firing"}
+        eval_time: 40m
+        exp_samples:
+          - {labels: 'ALERTS{alertname="BatchesUncollected",alertstate="firing",severity="warning",from="forgotten"}', value: 1}
+          - {labels: 'ALERTS{alertname="FilesFailed",alertstate="firing",severity="warning",peer="b"}', value: 1}
+          - {labels: 'ALERTS{alertname="CertificateExpiring",alertstate="firing",severity="warning",instance="old"}', value: 1}
+  - input_series:
       - {series: 'relaymesh_mesh_recent_dollars{instance="dear",scheme="billed"}', values: 3x20}
       - {series: 'relaymesh_mesh_recent_dollars{instance="dear",scheme="optimum"}', values: 2x20}
       - {series: 'relaymesh_mesh_recent_payload_bytes{instance="dear"}', values: 5e9x20}

@@ -1,7 +1,10 @@
 """The dashboard in a real browser, while a mesh is attacked."""
 
+import csv
+import struct
+
 from browser import chromium
-from fixture import PROGRAM, MeshTest, Workload, parallel_paths
+from fixture import PROGRAM, Lab, MeshTest, Workload, eventually, parallel_paths, relaymesh
 from operator_tools import Traffic, free_port, serving
 
 SENDER = "<script>alert(1)</script>"
@@ -45,6 +48,12 @@ class DashboardTest(MeshTest):
             browser.await_text("#suspects strong", f"{RELAY}m0")
             self.assertIn(f"{CARRIER}0", browser.text("#suspects"))
             self.assertTrue(browser.text("#suspects li"))
+            # It spoils traces too, so it may be named for their silence before any gets through to show a forgery.
+            browser.await_text("#history", "carried forged symbols")
+            lab.fault("behave", f"{RELAY}m0")
+            browser.await_text("#blame", "No suspects")
+            browser.await_text("#history", "carried forged symbols")
+            self.assert_evidence_exports(lab)
 
         for lane in (1, 2):
             lab.fault("kill", f"{RELAY}i{lane}")
@@ -57,6 +66,21 @@ class DashboardTest(MeshTest):
         self.assertEqual(browser.errors(), [])
         lab.fault("kill", "coordinator")
         browser.await_text("#freshness", "does not answer")
+
+    def assert_evidence_exports(self, lab: Lab) -> None:
+        file = lab.dir / "oak.incidents"
+        trust = ("--operator-key", lab.dir / "operator.pub")
+        export = ("incidents", "export", "--coordinator", lab.gateway("coordinator").url, *trust, "-o", file)
+        self.assertIn("Saved 0 ", relaymesh(*export, "--carrier", f"{CARRIER}1").stdout)
+        eventually(lambda: "Saved 0 " not in relaymesh(*export, "--carrier", f"{CARRIER}0").stdout, "it was kept")
+        rows = list(csv.DictReader(relaymesh("incidents", "verify", file, *trust).stdout.splitlines()))
+        self.assertEqual({row["relay"] for row in rows}, {f"{RELAY}m0"})
+        self.assertIn("corrupt", {row["fault"] for row in rows})
+        whole = file.read_bytes()
+        self.assertNotIn(struct.pack("<d", 0.011), whole)
+        for altered in (whole[:-1], whole[:-1] + bytes([whole[-1] ^ 1]), whole.replace(b"oak0", b"oak1")):
+            file.write_bytes(altered)
+            self.assertEqual(relaymesh("incidents", "verify", file, *trust, check=False).returncode, 1)
 
     def test_asks_for_the_token_and_fits_a_phone(self) -> None:
         lab = self.start(parallel_paths(2))

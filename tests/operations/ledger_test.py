@@ -16,9 +16,13 @@ from operator_tools import Traffic, restart, samples
 TOLERANCE = 0.02
 
 
+def access(lab: Lab) -> list[object]:
+    return ["--coordinator", lab.gateway("coordinator").url, "--operator-key", lab.dir / "operator.pub"]
+
+
 def bill(lab: Lab, *options: object) -> list[dict[str, str]]:
     yesterday = datetime.datetime.now(datetime.UTC).date() - datetime.timedelta(days=1)
-    done = relaymesh("bill", "--coordinator", lab.gateway("coordinator").url, "--from", yesterday, *options)
+    done = relaymesh("bill", *access(lab), "--from", yesterday, *options)
     return list(csv.DictReader(done.stdout.splitlines()))
 
 
@@ -76,6 +80,7 @@ class LedgerTest(MeshTest):
         rows = bill(lab, "--by", "link,bank")
         self.assert_near(sum(float(row["bytes"]) for row in rows), meters["total"]["bytes"], "bytes")
         self.assert_near(sum(float(row["dollars"]) for row in rows), meters["total"]["dollars"], "dollars")
+        self.assert_near(sum(float(row["ip_bytes"]) for row in rows), meters["total"]["bytes_on_the_wire"], "IP bytes")
         by_link: Counter[tuple[str, str]] = Counter()
         for row in rows:
             by_link[row["from"], row["to"]] += int(row["bytes"])
@@ -105,6 +110,38 @@ class LedgerTest(MeshTest):
         self.assertEqual(findings["r1", "b"]["finding"], "too_many_bytes")
         self.assertGreater(float(findings["r1", "b"]["over_billed_dollars"]), 0)
         self.assertIn("'=HYPERLINK(\"x\")", [row["carrier"] for row in bill(lab)])
+
+    def test_fails_and_names_a_bank_whose_pages_are_missing(self) -> None:
+        lab = self.start(parallel_paths(3))
+        lab.gateway("a").send("b", "payload", os.urandom(3_000_000))
+        await_posting(lab, ["a", "b"])
+        total = bill(lab, "--statement", "--by", "bank")[-1]
+        self.assertGreaterEqual(int(total["payload_bytes"]), 3_000_000)
+        self.assertAlmostEqual(float(total["saved_percent"]), 45, delta=8)
+
+        lab.fault("kill", "a")
+        for page in Path(lab.nodes()["coordinator"]["data_dir"]).glob("ledger/*/0-*.page"):
+            page.unlink()
+        done = relaymesh("bill", *access(lab), "--by", "bank", check=False)
+        self.assertEqual(done.returncode, 1)
+        self.assertIn("Missing: a: it has no page for", done.stderr)
+        self.assertEqual([row["bank"] for row in bill(lab, "--by", "bank", "--accept-incomplete")], ["b"])
+
+    def test_plan_sets_the_declared_rates_beside_the_ledger(self) -> None:
+        network = parallel_paths(3)
+        lab = self.start(network)
+        lab.gateway("a").send("b", "large", os.urandom(4_500_000))
+        await_posting(lab, ["a", "b"])
+        network.sessions = [("a", "b", 0.001, 1)]
+        words = ("plan", network.write(self.folder()), "--ledger", 7, *access(lab))
+        undeclared, declared = json.loads(relaymesh(*words, "--json").stdout)["ledger"]
+        self.assertEqual((undeclared["from"], "declared_mbps" in undeclared), ("b", False))
+        self.assertEqual((declared["from"], declared["declared_mbps"]), ("a", 0.001))
+        self.assertAlmostEqual(declared["busiest_day_gb"], 0.0045, delta=0.0001)
+        self.assertAlmostEqual(declared["hours_at_declared"], 10, delta=0.2)
+        self.assertGreater(declared["dollars_per_month"], 0)
+        self.assertRegex(relaymesh(*words, "--from", "a").stdout, r"(?s)BY THE LEDGER.*a > b +0.001 .*0 of 1 sessions")
+        self.assertIn("--operator-key", relaymesh(*words[:4], check=False).stderr)
 
     def test_unfinished_large_uploads_hold_up_no_report(self) -> None:
         lab = self.start(parallel_paths(2))

@@ -1,5 +1,6 @@
 """A coordinator that sends thin plans, stale maps or unsigned maps changes nothing but a warning."""
 
+import shutil
 import struct
 import threading
 from collections.abc import Iterator
@@ -9,7 +10,7 @@ from pathlib import Path
 from urllib.parse import urlsplit
 
 from fixture import MeshTest, eventually, parallel_paths, relaymesh
-from operator_tools import Operator, Traffic, metric, restart
+from operator_tools import Operator, Traffic, metric, reconfigure, restart
 
 SIGNATURE = slice(38, 102)
 
@@ -90,3 +91,36 @@ class LyingCoordinatorTest(MeshTest):
         self.assertEqual(metric(sender, "map_version"), 2)
         eventually(lambda: sender.session("b")["advised"], "the honest advice came back from the disk")
         self.assertEqual(sender.session("b")["plan"], plan)
+
+    def test_cannot_bring_a_revoked_key_back_to_a_node_with_an_empty_disk(self) -> None:
+        lab = self.start(parallel_paths(4))
+        operator = Operator(lab, self.folder())
+        old = operator.map.read_bytes()
+        operator.enrolments["r1"]["state"] = "revoked"
+        operator.publish()
+
+        # The thief of r1's key runs it on the old map too.
+        lab.fault("kill", "coordinator")
+        with liar(lab.gateway("coordinator").url, {"/v1/map": old}):
+            for name in ("r1", "b"):
+                lab.fault("kill", name)
+                shutil.rmtree(Path(lab.nodes()[name]["settings"]).parent / "data")
+                reconfigure(lab, name, "map_file", "# map_file")
+            receiver = lab.gateway("b")
+            lab.gateway("a").send("b", "after the wipe", b"hello")
+            self.assertEqual((metric(receiver, "map_version"), metric(receiver, "map_keys_version")), (1, 2))
+            self.assertEqual(metric(receiver, "neighbours"), 3)
+            self.assertIn("map_behind", Path(lab.nodes()["b"]["log"]).read_text())
+
+    def test_cannot_keep_a_revocation_from_a_node_once_any_other_has_it(self) -> None:
+        lab = self.start(parallel_paths(4))
+        operator = Operator(lab, self.folder())
+        operator.enrolments["r1"]["state"] = "revoked"
+        operator.sign()
+        lab.fault("kill", "coordinator")
+        with Traffic(lab, "a", "b") as traffic:
+            reconfigure(lab, "r2", "map_file", f'map_file = "{operator.map}" #')
+            for name in ("a", "b", "r3", "r4"):
+                eventually(lambda: metric(lab.gateway(name), "map_keys_version") == 2, f"{name} took the keys")
+            eventually(lambda: metric(lab.gateway("r1"), "neighbours_up") == 0, "r1 was cut off")
+            traffic.await_more()

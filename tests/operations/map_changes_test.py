@@ -55,7 +55,10 @@ class MapChangesTest(MeshTest):
             eventually(lambda: metric(self.lab.gateway("r3"), "neighbours_up") == 0, "the revoked relay was cut off")
             traffic.await_more()
 
+        enrolments["r2"]["state"] = "revoked"
         enrolments["r4"]["state"] = "draining"
+        self.assertIn("a>b cannot do without r4", self.operator.publish())
+        enrolments["r4"]["state"] = "revoked"
         refused = self.operator.sign(check=False)
         self.assertEqual(refused.returncode, 1)
         self.assertIn("a>b at z=1 is limited by the cut r1", refused.stdout)

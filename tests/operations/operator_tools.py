@@ -1,13 +1,15 @@
 """What the operator's tests share: steady traffic, metrics, and the next version of a lab's map."""
 
+import atexit
 import csv
 import os
+import random
 import re
 import socket
 import subprocess
 import threading
 from collections.abc import Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from pathlib import Path
 from typing import Any
 
@@ -63,9 +65,42 @@ def restart(lab: Lab, bank: str) -> None:
     eventually(lambda: metric(lab.gateway(bank), "outbox_catching_up") == 0, f"{bank} caught up")
 
 
+def reconfigure(lab: Lab, name: str, old: str, new: str) -> None:
+    """Restarts a node with a change to its settings, and returns when it answers."""
+    settings = Path(lab.nodes()[name]["settings"])
+    settings.write_text(settings.read_text().replace(old, new, 1))
+    if lab.nodes()[name]["running"]:
+        lab.fault("kill", name)
+    lab.fault("start", name)
+
+    def answers() -> bool:
+        with suppress(OSError):
+            return lab.gateway(name).request("GET", "/healthz").status == 200
+        return False
+
+    eventually(answers, f"{name} answered")
+
+
+def export_bundle(gateway: Api, path: Path, *words: object) -> Path:
+    token = path.with_name("bank.token")
+    token.write_text(gateway.token)
+    relaymesh("bundle", "export", "--gateway", gateway.url, "--token-file", token, "--output", path, *words)
+    return path
+
+
 def free_port() -> int:
-    with socket.create_server(("127.0.0.1", 0)) as listener:
-        return int(listener.getsockname()[1])
+    """It stays bound until this process ends, so no other test takes it, but a server may still listen on it.
+
+    It is below those that the kernel hands out, since a link's UDP socket may have one of those though TCP has not.
+    """
+    holder = socket.socket()
+    atexit.register(holder.close)
+    for port in random.sample(range(30_000, 32_768), 1000):
+        with suppress(OSError):
+            holder.bind(("127.0.0.1", port))
+            break
+    holder.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+    return int(holder.getsockname()[1])
 
 
 @contextmanager
@@ -102,7 +137,7 @@ class Operator:
     def sign(self, key: Path | None = None, check: bool = True) -> subprocess.CompletedProcess[str]:
         self.network.write(self.folder)
         with open(self.folder / "enrolments.csv", "w", newline="") as file:
-            table = csv.DictWriter(file, ["id", "address", "public_keys", "state"])
+            table = csv.DictWriter(file, ["id", "address", "public_keys", "state", "revoked_keys"])
             table.writeheader()
             table.writerows(self.enrolments.values())
         words = ("map", "sign", self.folder, "--previous", self.map, "--key", key or self.lab.dir / "operator.key")

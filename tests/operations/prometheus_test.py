@@ -10,8 +10,12 @@ from fixture import ROOT, Api, MeshTest, eventually, parallel_paths
 from operator_tools import free_port, serving
 
 RULES = ROOT / "packaging" / "prometheus" / "alerts.yml"
-# These have samples only while a relay is suspect.
-SOMETIMES_ABSENT = {"relaymesh_mesh_suspect_accusers"}
+# These have samples only while a relay is suspect, or a bank is a group.
+SOMETIMES_ABSENT = {f"relaymesh_mesh_{name}" for name in ("suspect_accusers", "silent_members", "unserved_shards")}
+SOMETIMES_ABSENT |= {f"relaymesh_group_{name}" for name in ("member_answers", "unserved_shards", "register_failing")}
+# And these only with hot folders, or TLS.
+SOMETIMES_ABSENT |= {f"relaymesh_folders_{name}_files" for name in ("failed", "waiting")}
+SOMETIMES_ABSENT.add("relaymesh_certificate_expiry_timestamp_seconds")
 
 
 def query(prometheus: Api, expression: str) -> Any:
@@ -42,9 +46,12 @@ class PrometheusTest(MeshTest):
 
         folder = self.folder()
         jobs = [
-            {"job_name": f"relaymesh-{role}", "static_configs": [{"targets": targets}]}
-            for role in ("gateway", "relay", "coordinator")
-            for targets in [[n["api"].removeprefix("http://") for n in lab.nodes().values() if n["role"] == role]]
+            {
+                "job_name": f"relaymesh-{number}",
+                "authorization": {"credentials": node["token"]},
+                "static_configs": [{"targets": [node["api"].removeprefix("http://")]}],
+            }
+            for number, node in enumerate(lab.nodes().values())
         ]
         pace = {"scrape_interval": "1s", "evaluation_interval": "1s"}
         settings = folder / "prometheus.yml"

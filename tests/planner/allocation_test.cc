@@ -2,8 +2,10 @@
 
 #include <gmock/gmock.h>
 
+#include "network/network_files.h"
 #include "planner/advice_codec.h"
 #include "planner/brute_force.h"
+#include "planner/losses.h"
 #include "planner/sharing/filling.h"
 #include "support/enrolled_network.h"
 
@@ -79,13 +81,77 @@ TEST(Allocation, IsTheSameOnAnyNumberOfThreads) {
   }
 }
 
-TEST(Allocation, IsSoundWhenStoppedAtOnce) {
-  const std::stop_source stop;
-  stop.request_stop();
+/// One change: a link's price up or down, its capacity, the link itself, or a session's rate.
+Network changed(const Network& network, Random& random) {
+  std::vector<network::Link> links = network.links();
+  std::vector<Session> sessions = network.sessions();
+  const auto link = links.begin() + static_cast<ptrdiff_t>(random.below(links.size()));
+  const uint64_t kind = random.below(8);
+  if (kind < 5) link->price_per_gb *= kind % 2 == 0 ? 0.2 : 1.3;
+  if (kind == 5) link->capacity_mbps /= 20;
+  if (kind == 6) links.erase(link);
+  if (kind == 7) sessions[random.below(sessions.size())].mbps *= 1.5;
+  return {network.nodes(), links, sessions};
+}
+
+TEST(Allocation, SearchesAgainOnlyWhatAChangeTouchesAndEndsAsIfAfresh) {
+  Network network = network::load_network(RELAYMESH_SOURCE_DIR "/examples/ocean").value();
+  Random random = Random::from_seed(1);
+  size_t searched = 0;
+  size_t retraced = 0;
+  for (uint64_t seed = 0; seed < 6; network = busy_network(seed++)) {
+    Trails trails;
+    std::ignore = allocate(network, {.threads = 2, .trails = &trails});
+    std::ignore = allocate(network, {.threads = 2, .trails = &trails});
+    EXPECT_EQ(trails.searched, 0);
+    for (int change = 0; change < 12; ++change) {
+      network = changed(network, random);
+      ASSERT_EQ(encode_allocation(allocate(network, {.threads = 2, .trails = &trails})),
+                encode_allocation(allocate(network, {.threads = 2})))
+          << seed << " " << change;
+      searched += trails.searched;
+      retraced += trails.retraced;
+    }
+  }
+  EXPECT_GT(searched, 20);
+  EXPECT_GT(retraced, searched / 2);
+}
+
+TEST(Allocation, GivesNothingOnceItIsStopped) {
   for (uint64_t seed = 0; seed < 20; ++seed) {
     const Network network = busy_network(seed);
-    expect_sound(network, allocate(network, {.stop = stop.get_token()}));
+    const std::stop_source stop;
+    size_t tiers = 0;
+    const auto on_stripes = [&](const Allocation& stripes) {
+      expect_sound(network, stripes);
+      ++tiers;
+      stop.request_stop();
+    };
+    for (int run = 0; run < 2; ++run) {
+      EXPECT_TRUE(allocate(network, {.on_stripes = on_stripes, .stop = stop.get_token()}).verdicts.empty());
+    }
+    EXPECT_EQ(tiers, 1);
   }
+}
+
+TEST(Stalls, AgreeWithTheLeastCutOfWhatIsLeft) {
+  size_t stalled = 0;
+  for (uint64_t seed = 0; seed < 20; ++seed) {
+    const Network network = busy_network(seed);
+    const Allocation allocation = allocate(network, {.threads = 1});
+    for (size_t at = 0; at < network.sessions().size(); ++at) {
+      const auto& advice = allocation.verdicts[at].advice;
+      if (!advice) continue;
+      const Session& session = network.sessions()[at];
+      const Plan& plan = advice->plans.front();
+      for (const std::set<NodeId>& lost : failure_sets(network, {.z = 1, .unit = network::FailureUnit::kCarrier})) {
+        const bool is_thin = symbols_without(session, plan, lost) < plan.source_symbols;
+        EXPECT_EQ(stalls(network, session, plan, {lost}), is_thin);
+        stalled += is_thin ? 1 : 0;
+      }
+    }
+  }
+  EXPECT_GT(stalled, 20);
 }
 
 TEST(FillingInSteps, IsSoundAndNearlyAsFairAsTheLp) {
@@ -112,7 +178,7 @@ TEST(FillingInSteps, IsSoundAndNearlyAsFairAsTheLp) {
     };
     least_shares_of_lp += least_share();
     Reservations reservations(network, demands.size());
-    const std::vector<WholeShare> shares = fill_in_steps(network, {}, demands, reservations, 1);
+    const std::vector<PacedPlan> shares = fill_in_steps(network, {}, demands, reservations, 1);
     for (size_t at = 0; at < shares.size(); ++at) {
       *verdicts[at] = {Advice{.reserved_mbps = shares[at].mbps, .plans = {shares[at].plan}}, shares[at].slowed_by};
     }

@@ -45,8 +45,7 @@ TEST(Certifier, AcceptsExactlyWhatSurvivesEveryFailureSet) {
     ASSERT_EQ(cut.symbols_left, fewest);
     ASSERT_EQ(symbols_without(session, plan, {cut.relays.begin(), cut.relays.end()}), fewest);
 
-    const uint32_t spare = plan.kind == PlanKind::kRecoded ? 1 : 0;
-    plan.source_symbols = std::max(fewest + 1 - spare, 1U);
+    plan.source_symbols = fewest + 1;
     ASSERT_THAT(fault_of(certify(network, session, plan)), HasSubstr("the plan is thin"));
     if (--plan.source_symbols == 0) continue;
     ASSERT_EQ(fault_of(certify(network, session, plan)), "no error");

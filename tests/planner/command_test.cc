@@ -82,6 +82,118 @@ TEST_F(PlanCommand, AnswersWhatIf) {
   EXPECT_THAT(plan({"--from", "west", "--to", "east"}), HasSubstr("no route through relays joins the banks"));
 }
 
+TEST_F(PlanCommand, HeedsTheStatesOfItsRelays) {
+  const auto enrol = [&](std::string_view rows) {
+    std::ofstream(folder_.path() / "enrolments.csv") << "id,address,public_keys,state\n" << rows;
+    return json::parse(plan({"--json"})).at_pointer("/sessions/0");
+  };
+  for (const char* rows : {"oak-2,,,revoked\n", "oak-2,,,draining\n"}) {
+    EXPECT_NEAR(enrol(rows).at("planned_per_gb").as_double(), 0.05, 1e-9);
+  }
+  EXPECT_EQ(enrol("oak-1,,,revoked\noak-2,,,revoked\n").at("status"), "infeasible");
+  EXPECT_EQ(enrol("oak-1,,,revoked\noak-2,,,draining\n").at("needs_draining"), json::parse(R"(["oak-2"])"));
+  EXPECT_THAT(plan({}), HasSubstr("still needs the draining oak-2"));
+}
+
+TEST_F(PlanCommand, PricesAndSlowsAStandbySessionByItsOneRoute) {
+  std::ofstream(folder_.path() / "sessions.csv") << "from,to,mbps,z,surplus\neast,west,150,1,standby\n";
+  for (const char* sharing : {"--alone", "--threads=1"}) {
+    const json::value answer = json::parse(plan({"--json", sharing}));
+    EXPECT_NEAR(answer.at_pointer("/sessions/0/mbps").as_double(), 100, 1e-6);
+    EXPECT_NEAR(answer.at_pointer("/sessions/0/running_per_gb").as_double(), 0.02, 1e-9);
+    EXPECT_NEAR(answer.at_pointer("/totals/dollars_per_hour").as_double(), 45 * 0.02, 1e-6);
+  }
+}
+
+TEST_F(PlanCommand, WarnsOfAColumnThatItIgnoresAndRefusesOneThatMatters) {
+  std::ofstream(folder_.path() / "sessions.csv") << "from,to,mbps,z,Owner\neast,west,10,1,Ann\n";
+  EXPECT_THAT(plan({}), HasSubstr("sessions.csv: ignoring the column 'Owner'"));
+  std::ofstream(folder_.path() / "sessions.csv") << "from,to,mbps,z,fails by\neast,west,10,1,carrier\n";
+  EXPECT_THAT(plan({}, 1), HasSubstr("line 2: the column 'fails by' says 'carrier'"));
+  std::ofstream(folder_.path() / "sessions.csv") << "from,to,mbps,z,avoid\neast,west,10,1,carrier:Oak\n";
+  EXPECT_THAT(plan({}, 1), HasSubstr("line 2: avoid has 'carrier:Oak', which matches no relay"));
+}
+
+TEST_F(PlanCommand, LosesEachCarrierInTurn) {
+  const json::value answer = json::parse(plan({"--json", "--each", "carrier"}));
+  const json::value session = json::parse(R"([{"from": "east", "to": "west"}])");
+  EXPECT_EQ(answer.at_pointer("/losses/0/without"), "carrier:elm");
+  EXPECT_EQ(answer.at_pointer("/losses/0/stalled"), json::array());
+  EXPECT_NEAR(answer.at_pointer("/losses/0/stripes_per_gb").as_double(), 0.04, 1e-9);
+  EXPECT_EQ(answer.at_pointer("/losses/1/stalled"), session);
+  EXPECT_EQ(answer.at_pointer("/losses/1/infeasible"), session);
+  EXPECT_THAT(plan({"--each", "carrier"}), HasSubstr("1: east > west"));
+}
+
+TEST_F(PlanCommand, LosesARegionOrATag) {
+  std::ofstream(folder_.path() / "nodes.csv")
+      << "id,kind,carrier,region,capacity_mbps,tags\neast,site,,north,1000\nwest,site,,,1000\nisle,site,,,1000\n"
+         "oak-1,relay,oak,north,1000,eu old\noak-2,relay,oak,,1000\n<b>&elm,relay,elm,,1000,eu\n";
+  EXPECT_THAT(plan({"--without", "region:north"}),
+              AllOf(HasSubstr("0 would become infeasible"), Not(HasSubstr("stall"))));
+  EXPECT_THAT(plan({"--without", "tag:eu"}),
+              AllOf(HasSubstr("1 would become infeasible"), HasSubstr("1 would stall at once")));
+}
+
+TEST_F(PlanCommand, ScalesTheRatesAndSaysWhatFillsFirst) {
+  const json::value answer = json::parse(plan({"--json", "--scale", "8"}));
+  EXPECT_NEAR(answer.at_pointer("/sessions/0/mbps").as_double(), 80, 1e-9);
+  EXPECT_NEAR(answer.at_pointer("/fullest_links/0/share").as_double(), 0.4, 1e-9);
+  EXPECT_NEAR(answer.at_pointer("/first_slowing/scale").as_double(), 20, 1e-3);
+  EXPECT_THAT(plan({"--scale", "nan"}, 105), HasSubstr("give a number"));
+}
+
+TEST_F(PlanCommand, SuggestsWhatIsWorthItsFee) {
+  std::ofstream(folder_.path() / "nodes.csv", std::ios::app) << "yew,relay,yew,,1000\nfir,relay,fir,,1000\n";
+  std::ofstream(folder_.path() / "links.csv", std::ios::app) << "yew,west,0.01,100,1\nfir,west,0.01,100,1\n";
+  const std::filesystem::path quotes = folder_.path() / "quotes.csv";
+  std::ofstream(quotes) << "from,to,price_per_gb,capacity_mbps,latency_ms,dollars_per_month\neast,oak-1,0.01,100,1\n"
+                           "east,fir,0,100,1,5000\neast,yew,0.01,100,1,1\nyew,east,0.01,100,1\noak-2,isle,0.01,100,1\n";
+  const std::string printed = plan({"--json", "--suggest", "5", "--candidates", quotes});
+  EXPECT_THAT(printed, HasSubstr("leaving out 1 candidates"));
+  const json::array suggestions = json::parse(printed.substr(0, printed.find('\n'))).at("suggestions").as_array();
+  ASSERT_EQ(suggestions.size(), 2);
+  EXPECT_EQ(suggestions[0].at("to"), "isle");
+  EXPECT_EQ(suggestions[0].at("makes_feasible"), 1);
+  EXPECT_EQ(suggestions[1].at("to"), "yew");
+  // From 0.07 over two routes' worth to 0.09 over three, on 3,240 GB a month.
+  EXPECT_NEAR(suggestions[1].at("saves_per_gb").as_double(), 0.005 - 1.0 / 3240, 1e-6);
+}
+
+TEST_F(PlanCommand, SpendsACommitThatWouldOtherwiseBeWasted) {
+  std::ofstream(folder_.path() / "sessions.csv") << "from,to,mbps,z\neast,west,10,0\n";
+  const auto month = [&] { return json::parse(plan({"--json"})).at("totals").at("dollars_per_month").as_double(); };
+  EXPECT_NEAR(month(), 3240 * 0.02, 1e-6);
+  std::ofstream(folder_.path() / "contracts.csv") << "carrier,commit_dollars_per_month\nelm,$100\n";
+  EXPECT_NEAR(month(), 100, 1e-6);
+  const json::value answer = json::parse(plan({"--json"}));
+  EXPECT_NEAR(answer.at_pointer("/sessions/0/optimum_per_gb").as_double(), 0.03, 1e-9)
+      << "costs are at the true prices";
+  EXPECT_LE(answer.at_pointer("/totals/stripes_bound_per_month").as_double(), 100 + 1e-6);
+  std::ofstream(folder_.path() / "contracts.csv") << "carrier,commit_dollars_per_month\nelm,1\n";
+  EXPECT_NEAR(month(), 3240 * 0.02 + 1, 1e-6);
+  std::ofstream(folder_.path() / "contracts.csv") << "carrier,commit_dollars_per_month\nElm,100\n";
+  EXPECT_THAT(plan({}, 1), HasSubstr("contracts.csv, line 2: carrier is 'Elm'"));
+}
+
+TEST_F(PlanCommand, PricesALinkFromTheSheet) {
+  std::ofstream(folder_.path() / "nodes.csv") << "id,kind,carrier,region,capacity_mbps\neast,site,,e,1000\nwest,site,,"
+                                                 "w,1000\noak-1,relay,oak,e,1000\nelm-1,relay,elm,e,1000\n";
+  std::ofstream(folder_.path() / "links.csv") << "from,to,price_per_gb,capacity_mbps,latency_ms\neast,oak-1,0.5,100,"
+                                                 "1\noak-1,west,,100,1\neast,elm-1,,100,1\nelm-1,west,,100,1\n";
+  std::ofstream(folder_.path() / "sessions.csv") << "from,to,mbps,z\neast,west,10,1\n";
+  const auto sheet = [&](std::string_view rows) {
+    std::ofstream(folder_.path() / "prices.csv") << "carrier,from_region,to_region,price_per_gb\n" << rows;
+  };
+  sheet(",e,w,0.04\noak,w,e,0.02\n,e,e,0.001\n");
+  EXPECT_NEAR(json::parse(plan({"--json"})).at_pointer("/totals/planned_per_gb").as_double(), 0.561, 1e-9);
+  sheet(",e,w,0.04\n");
+  EXPECT_THAT(plan({}, 1),
+              HasSubstr("links.csv, line 4: the link has no price, and prices.csv has none of 'elm' from 'e' to 'e'"));
+  sheet(",e,w,0.04\noak,e,W,1\n");
+  EXPECT_THAT(plan({}, 1), HasSubstr("prices.csv, line 3: to_region is 'W'"));
+}
+
 TEST_F(PlanCommand, DrawsASessionWithItsNamesAsText) {
   const std::filesystem::path file = folder_.path() / "routes.svg";
   plan({"--from", "east", "--to", "west", "--svg", file});

@@ -5,6 +5,8 @@
 #include "planner/billing.h"
 #include "planner/brute_force.h"
 #include "planner/certifier.h"
+#include "planner/route_flow.h"
+#include "planner/routes.h"
 
 namespace relaymesh::planner {
 namespace {
@@ -100,7 +102,8 @@ TEST_P(StripesByUnit, FitTheirCapacityAndNeverLoseToEqualStripes) {
     const Network network =
         random_network(random, {.carriers = 6, .link_mbps = {0, 20, 30, 50, 100, 100}, .node_mbps = {45, 150, 300}});
     const Session session{kSender, kReceiver, 60, static_cast<uint32_t>(random.below(3)), GetParam()};
-    const auto plan = plan_stripes(network, session);
+    const PricedGraph graph(network);
+    const auto plan = plan_stripes(graph, session, graph.capacity());
     const auto equal = best_equal_stripes(network, session);
     ASSERT_TRUE(plan || !equal);
     if (!plan) continue;
@@ -127,6 +130,7 @@ TEST(Stripes, TakeUnequalSharesWhereOneRouteIsNarrow) {
   ASSERT_FALSE(too_fast);
   EXPECT_EQ(too_fast.error().reason, RefusalReason::kCapacity);
   EXPECT_THAT(too_fast.error().cut, ::testing::Contains(id_of(network, "c")));
+  EXPECT_NEAR(too_fast.error().most_mbps, 120, 1e-6);
 }
 
 TEST(Stripes, ShareCarriersOnlyWhenNothingElseMeetsTheCutCondition) {
@@ -154,7 +158,112 @@ TEST(Stripes, AreRefusedWhenTheOnlyRouteIsLongerThanAPlanMayBe) {
     const auto plan = plan_stripes(network, between_banks(network, 1, 0));
     EXPECT_EQ(plan && certify(network, between_banks(network, 1, 0), *plan), relays == kMaxPlanRelays);
     EXPECT_EQ(plan.has_value(), relays == kMaxPlanRelays);
+    EXPECT_TRUE(plan || plan.error().reason == RefusalReason::kNotFound);
   }
+}
+
+/// Each of 100 Mbit/s, and dearer than the last by `step`.
+Network parallel_relays(size_t relays, size_t carriers, double step) {
+  std::vector<NamedLink> links;
+  for (size_t at = 0; at < relays; ++at) {
+    const std::string relay = fmt::format("c{}-{}", at % carriers, at);
+    const double price = 1 + step * static_cast<double>(at);
+    links.insert(links.end(), {{"bank1>" + relay, price, 100}, {relay + ">bank2", price, 100}});
+  }
+  return network_of(links);
+}
+
+TEST_P(StripesByUnit, CarryEveryRateThatParallelRelaysCanAndProveTheRestImpossible) {
+  for (const double step : {0, 1}) {
+    const Network network = parallel_relays(13, 13, step);
+    for (int mbps = 600; mbps <= 1200; mbps += 20) {
+      SCOPED_TRACE(mbps);
+      const Session session = between_banks(network, mbps, 2, GetParam());
+      const auto plan = plan_stripes(network, session);
+      ASSERT_EQ(plan.has_value(), mbps <= 1100);
+      if (plan) expect_sound(network, session, *plan);
+      EXPECT_TRUE(plan || std::abs(plan.error().most_mbps - 1100) < 1e-6);
+    }
+  }
+}
+
+TEST_P(StripesByUnit, AreFoundAmongHundredsOfParallelRelaysAtTheHighestZ) {
+  for (const size_t carriers : {300, 50}) {
+    const Network network = parallel_relays(300, carriers, 0.01);
+    const Session session = between_banks(network, 1000, 32, GetParam());
+    const Plan plan = plan_stripes(network, session).value();
+    EXPECT_TRUE(certify(network, session, plan));
+    EXPECT_GE(bottleneck_mbps(network, plan), 1000);
+    EXPECT_EQ(plan_stripes(network, at_rate(session, 27'000)).error().reason, RefusalReason::kCapacity);
+    EXPECT_EQ(disjoint_routes(network, {session.from, session.to, 33, GetParam()}).size(), 33);
+  }
+}
+
+TEST(RouteFlow, SeesThatTheSenderIsHemmedInWithoutSearchingALargeMap) {
+  std::vector<NamedLink> links{{"bank1>first"}, {"first>hub-a"}, {"first>hub-b"}};
+  for (int relay = 0; relay < 1000; ++relay) {
+    for (const char* ends : {"hub-a>r{}", "hub-b>r{}", "r{}>bank2"})
+      links.push_back({fmt::format(fmt::runtime(ends), relay), 1.0 + relay});
+  }
+  const Network network = network_of(links);
+  const PricedGraph graph(network);
+  const Session session = between_banks(network, 1, 1);
+  Budget budget(12'000);
+  EXPECT_FALSE(RouteFlow(graph, session.from, session.to, {.budget = &budget}).grow_to(2));
+  EXPECT_FALSE(budget.spent());
+  EXPECT_THAT(plan_stripes(graph, session).error().cut, ::testing::ElementsAre(id_of(network, "first")));
+}
+
+TEST(Stripes, AreRefusedWhenTheSenderCannotSendItsSurplus) {
+  const Network links = parallel_relays(3, 3, 0);
+  std::vector<network::Node> nodes = links.nodes();
+  nodes[index(id_of(links, "bank1"))].capacity_mbps = 150;
+  const Network network(nodes, links.links(), {});
+  expect_sound(network, between_banks(network, 100, 1), plan_stripes(network, between_banks(network, 100, 1)).value());
+  EXPECT_NEAR(plan_stripes(network, between_banks(network, 101, 1)).error().most_mbps, 100, 1e-6);
+}
+
+TEST(Stripes, AreSlowedAndNotRefusedWhereOnlyRecodingWouldFit) {
+  // The narrow middle links carry 100 without any one of them. But stripes lose all that passes a first relay.
+  std::vector<NamedLink> links;
+  for (const char* middle : {"m1", "m2", "m3"}) {
+    for (const char* first : {"a", "b"}) links.push_back({fmt::format("{}>{}", first, middle)});
+    links.push_back({fmt::format("{}>bank2", middle), 1, 50});
+  }
+  links.insert(links.end(), {{"bank1>a"}, {"bank1>b"}});
+  const Network network = network_of(links);
+  const Plan plan = plan_stripes(network, between_banks(network, 100, 1)).value();
+  EXPECT_NEAR(bottleneck_mbps(network, plan), 75, 0.5);
+  expect_sound(network, between_banks(network, 74, 1), plan);
+}
+
+TEST_P(StripesByUnit, CrossADrainingRelayOnlyWhenTheSessionNeedsIt) {
+  const Network network = parallel_relays(4, 4, 1);
+  const std::set<NodeId> cheapest{id_of(network, "c0-0")};
+  const PricedGraph graph(network, {.draining_relays = cheapest});
+  for (const auto& [mbps, z, needs_it] :
+       {std::tuple(200, 1, false), std::tuple(250, 1, true), std::tuple(1, 3, true)}) {
+    const Session session = between_banks(network, mbps, z, GetParam());
+    const Plan plan = plan_stripes(graph, session).value();
+    expect_sound(network, session, plan);
+    EXPECT_EQ(crosses(plan, cheapest), needs_it) << mbps;
+  }
+  const PricedGraph later(graph, {.closed_relays = {id_of(network, "c1-1"), id_of(network, "c2-2")}});
+  EXPECT_TRUE(crosses(plan_stripes(later, between_banks(network, 1, 1, GetParam())).value(), cheapest));
+}
+
+TEST(Stripes, ObeyThePolicyAndSayWhenItIsWhyThereAreNone) {
+  const Network network = parallel_relays(6, 3, 1);
+  Session session = between_banks(network, 10, 1);
+  const Plan anywhere = plan_stripes(network, session).value();
+  session.policy.avoid = {"carrier:c0"};
+  EXPECT_FALSE(certify(network, session, anywhere));
+  EXPECT_TRUE(certify(network, session, plan_stripes(network, session).value()));
+  session.policy.only = {"carrier:c1"};
+  session.z = 2;
+  EXPECT_EQ(plan_stripes(network, session).error().reason, RefusalReason::kPolicy);
+  session.z = 6;
+  EXPECT_EQ(plan_stripes(network, session).error().reason, RefusalReason::kCut);
 }
 
 }  // namespace

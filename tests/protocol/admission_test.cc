@@ -13,7 +13,7 @@ constexpr Duration kRoundTrip = 150ms;
 constexpr uint64_t kLoadBytes = 40 << 20;
 
 /// A window on a path that carries this much a second, and queues the rest. Returns the last queueing delay.
-Duration settle(DelayWindow& window, double bytes_per_second, Instant& now) {
+Duration settle(Window& window, double bytes_per_second, Instant& now) {
   Duration queued{};
   for (int round = 0; round < 100; ++round) {
     const double load = std::min<double>(window.bytes(), kLoadBytes);
@@ -24,18 +24,18 @@ Duration settle(DelayWindow& window, double bytes_per_second, Instant& now) {
   return queued;
 }
 
-TEST(DelayWindow, KeepsASlowPathFullAndItsQueueShortThenLifts) {
-  DelayWindow window;
+TEST(Window, KeepsASlowPathFullAndItsQueueShortThenLifts) {
+  Window window;
   Instant now{1h};
   const Duration queued = settle(window, 5e6, now);
   EXPECT_GT(queued, 0ms);
-  EXPECT_LE(queued, DelayWindow::kTarget + 1ms);
+  EXPECT_LE(queued, Window::kTarget + 1ms);
   settle(window, 1e9, now);
   EXPECT_FALSE(window.has_limit());
 }
 
-TEST(DelayWindow, NarrowsOnceForAllThatWasAlreadyOnItsWay) {
-  DelayWindow window;
+TEST(Window, NarrowsOnceForAllThatWasAlreadyOnItsWay) {
+  Window window;
   const Instant sent{1h};
   window.on_delay({sent, 2s}, kLoadBytes, sent + 2s);
   const double once = window.bytes();
@@ -43,13 +43,28 @@ TEST(DelayWindow, NarrowsOnceForAllThatWasAlreadyOnItsWay) {
   EXPECT_EQ(window.bytes(), once);
 }
 
-TEST(DelayWindow, OnePauseIsNotAQueue) {
-  DelayWindow window;
+TEST(Window, OnePauseIsNotAQueue) {
+  Window window;
   const Instant sent{1h};
-  EXPECT_FALSE(window.is_borne_out({sent, 300ms}, sent + 450ms));
-  EXPECT_FALSE(window.is_borne_out({sent + 100ms, 210ms}, sent + 460ms));
-  EXPECT_TRUE(window.is_borne_out({sent + 500ms, 200ms}, sent + 850ms));
-  EXPECT_FALSE(window.is_borne_out({sent + 5s, 200ms}, sent + 5350ms));
+  window.on_delay({sent, 300ms}, kLoadBytes, sent + 450ms);
+  window.on_delay({sent + 100ms, 210ms}, kLoadBytes, sent + 460ms);
+  window.on_delay({sent + 500ms, 0ms}, kLoadBytes, sent + 650ms);
+  window.on_delay({sent + 700ms, 200ms}, kLoadBytes, sent + 1050ms);
+  EXPECT_FALSE(window.has_limit());
+  window.on_delay({sent + 1100ms, 200ms}, kLoadBytes, sent + 1450ms);
+  EXPECT_TRUE(window.has_limit()) << "what was sent after the lateness was seen is late too";
+  window.on_delay({sent + 2400ms, 0ms}, kLoadBytes, sent + 2550ms);
+  EXPECT_FALSE(window.has_limit());
+}
+
+TEST(Window, NarrowsFurtherAsAnUnansweredGenerationAges) {
+  Window window;
+  const Instant sent{1h};
+  window.on_delay({sent, 110ms}, kLoadBytes, sent + 260ms);
+  window.on_delay({sent + 300ms, 110ms}, kLoadBytes, sent + 560ms);
+  EXPECT_NEAR(window.bytes(), kLoadBytes, kLoadBytes / 20.0);
+  window.on_delay({sent + 300ms, 2s}, kLoadBytes, sent + 2450ms);
+  EXPECT_LT(window.bytes(), kLoadBytes / 3);
 }
 
 class Admitting : public ::testing::Test {

@@ -83,41 +83,47 @@ TEST_P(CutOff, APauseOfTheGatewayItselfSilencesNoUplink) {
 
 INSTANTIATE_TEST_SUITE_P(, CutOff, ::testing::Combine(::testing::Bool(), ::testing::Bool()));
 
-/// The receiver is cut off for this long. TCP then resends each way in its own time, up to as long again.
-class ReturningBank : public ::testing::TestWithParam<int> {
+/// The receiver is cut off for this many ms, on real links that lose packets. Past 10 s they are down, and must dial.
+class ReturningBank : public ::testing::TestWithParam<std::tuple<int, bool>> {
  protected:
   void SetUp() override {
-    mesh.run_traffic(1s, 20);
+    mesh.run_traffic(1s, 5);
     for (NodeId relay : uplinks) cut_both_ways(relay, true);
-    mesh.run_traffic(outage, 20);
-    for (NodeId relay : uplinks) mesh.mesh.cut(mesh.session.to, relay, false);
+    mesh.run_traffic(1ms * std::get<0>(GetParam()), std::get<1>(GetParam()) ? 2 : 0);
   }
   void cut_both_ways(NodeId relay, bool is_cut) {
     mesh.mesh.cut(relay, mesh.session.to, is_cut);
     mesh.mesh.cut(mesh.session.to, relay, is_cut);
   }
 
-  Duration outage = std::chrono::milliseconds(GetParam());
-  StreamMesh mesh{small_network(), small_session(1)};
+  StreamMesh mesh{small_network(), small_session(1), {}, 1, PacketFaults{.loss = 0.01}};
   std::vector<NodeId> uplinks = mesh.mesh.network().neighbours(mesh.session.to);
 };
 
 TEST_P(ReturningBank, CostsNoRefusalWhileItsLinksComeBackOneByOne) {
-  mesh.run_traffic(outage + 200ms, 20);
-  for (NodeId relay : uplinks) cut_both_ways(relay, false);
+  for (NodeId relay : uplinks) {
+    cut_both_ways(relay, false);
+    mesh.run_traffic(100ms, 5);
+  }
+  mesh.run_traffic(4s, 5);
   EXPECT_TRUE(mesh.drain());
   EXPECT_THAT(mesh.sender().states, ::testing::Not(::testing::Contains(SessionState::kInfeasible)));
 }
 
-TEST_P(ReturningBank, GetsNothingAndIsThenInfeasibleIfTheyStaySilent) {
+TEST_P(ReturningBank, GetsNothingAndIsInfeasibleWithinThreeSecondsIfOnlyOneDoes) {
+  cut_both_ways(uplinks[0], false);
+  mesh.offer(1000);
   mesh.run_traffic(2s, 20);
   const uint64_t generations = mesh.report().generations;
-  mesh.run_traffic(5s, 20);
+  mesh.run_traffic(1s, 20);
+  EXPECT_EQ(mesh.report().state, SessionState::kInfeasible);
+  mesh.run_traffic(4s, 20);
   EXPECT_EQ(mesh.report().generations, generations);
   EXPECT_EQ(mesh.report().state, SessionState::kInfeasible);
 }
 
-INSTANTIATE_TEST_SUITE_P(, ReturningBank, ::testing::Values(700, 1000, 1500, 2200, 3100));
+INSTANTIATE_TEST_SUITE_P(, ReturningBank,
+                         ::testing::Combine(::testing::Values(700, 1000, 1500, 2200, 3100, 17000), ::testing::Bool()));
 
 }  // namespace
 }  // namespace relaymesh::testing

@@ -16,10 +16,12 @@ class DiagnosisCost : public ::testing::Test {
       if (from.id() != mesh.session.from || !frame.body.empty()) return;
       const wire::ParsedFrame parsed = wire::parse_frame(Buffer::copy_of(frame.head)).value();
       if (const auto* signed_plan = std::get_if<wire::SignedPlan>(&parsed)) plans.push_back(signed_plan->plan);
-      if (const auto* envelope = std::get_if<wire::Envelope>(&parsed)) messages += envelope->trace ? 0 : 1;
+      if (const auto* envelope = std::get_if<wire::Envelope>(&parsed))
+        messages += envelope->cargo == wire::Cargo::kMessage ? 1 : 0;
     };
   }
 
+  static bool is_probe(const wire::Plan& plan) { return plan.edges.size() + 1 == plan.vertices.size(); }
   [[nodiscard]] NodeId last_relay() {
     const planner::Plan plan = mesh.report().plan;
     return std::ranges::find(plan.links, mesh.session.to, &planner::PlanLink::to)->from;
@@ -33,7 +35,6 @@ class DiagnosisCost : public ::testing::Test {
 
 TEST_F(DiagnosisCost, ADeadRelayIsNamedAndWatchedWithoutAProbe) {
   const NodeId relay = last_relay();
-  const auto is_probe = [](const wire::Plan& plan) { return plan.edges.size() + 1 == plan.vertices.size(); };
   mesh.kill(relay);
   mesh.run_traffic(8s, 20);
   ASSERT_EQ(health().suspects.size(), 1U);
@@ -43,7 +44,37 @@ TEST_F(DiagnosisCost, ADeadRelayIsNamedAndWatchedWithoutAProbe) {
   mesh.start(relay);
   mesh.run_traffic(3s, 20);
   EXPECT_TRUE(health().failing_links.empty());
-  EXPECT_GT(std::ranges::count_if(plans, is_probe), 0) << "an answer alone must not reopen a link";
+  EXPECT_EQ(std::ranges::count_if(plans, is_probe), 0) << "its neighbours say that it is back";
+}
+
+TEST_F(DiagnosisCost, AnAnswerAloneDoesNotReopenALinkThatFailedATest) {
+  const NodeId relay = last_relay();
+  mesh.misbehave(relay, adversary::Misbehaviour::kDrop);
+  mesh.run_traffic(3s, 20);
+  ASSERT_FALSE(health().failing_links.empty());
+  plans.clear();
+  mesh.misbehave(relay, std::nullopt);
+  mesh.run_traffic(3s, 20);
+  EXPECT_TRUE(health().failing_links.empty());
+  EXPECT_GT(std::ranges::count_if(plans, is_probe), 0);
+}
+
+/// The address sanitizer judges these two: the runtime's tasks go after the endpoint.
+TEST_F(DiagnosisCost, AnEndpointMayGoWithAProbeOnItsWay) {
+  mesh.misbehave(last_relay(), adversary::Misbehaviour::kForge);
+  mesh.offer(20'000'000);
+  ASSERT_TRUE(mesh.mesh.time.run_until([&] { return std::ranges::any_of(plans, is_probe); }, 10s));
+  mesh.sender().endpoint.reset();
+  mesh.sender().node.kill();
+}
+
+TEST_F(DiagnosisCost, OrWithAGenerationBeingCoded) {
+  ASSERT_TRUE(mesh.drain());
+  const uint64_t generations = mesh.report().generations;
+  mesh.offer(20'000'000);
+  ASSERT_TRUE(mesh.mesh.time.run_until([&] { return mesh.report().generations > generations; }, 1s));
+  mesh.sender().endpoint.reset();
+  mesh.sender().node.kill();
 }
 
 TEST_F(DiagnosisCost, ASessionWithNothingToSendLeavesItsRoutesUntilItHas) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "network/session_entry.h"
 #include "protocol/plans/live_plan.h"
 #include "support/virtual_mesh.h"
 
@@ -22,15 +23,21 @@ inline network::Network hand_network(const std::vector<std::string>& names, Node
 /// One node's exchange, whose frames go nowhere until a test carries them.
 class HandNode final : private wire::Links, private protocol::Site {
  public:
-  HandNode(VirtualMesh& mesh, NodeId id)
+  HandNode(VirtualMesh& mesh, NodeId id, Runtime* runtime = nullptr)
       : id(id),
-        exchange(mesh.time, *this, {mesh.map(), mesh.credentials(id)}, mesh.network().is_relay(id) ? nullptr : site()) {
+        exchange(runtime != nullptr ? *runtime : mesh.time, *this, {mesh.map(), mesh.credentials(id)},
+                 mesh.network().is_relay(id) ? nullptr : site()) {
     for (NodeId neighbour : mesh.network().neighbours(id)) exchange.on_link_up(neighbour);
   }
 
   void hear(NodeId from, const wire::Frame& frame) { exchange.on_frame(from, wire::join(frame)); }
   /// Removes and returns what it has sent to that neighbour.
   std::vector<wire::Frame> take(NodeId to) { return std::exchange(sent_[to], {}); }
+  /// From now on that link takes only so many frames.
+  void make_room(NodeId to, int frames) {
+    room_[to] = frames;
+    exchange.on_writable(to);
+  }
   void pass_to(HandNode& next) {
     for (const wire::Frame& frame : take(next.id)) next.hear(id, frame);
   }
@@ -43,15 +50,24 @@ class HandNode final : private wire::Links, private protocol::Site {
   std::vector<wire::Envelope> messages;
   std::vector<uint64_t> decodable;
   std::vector<NodeId> hung_up_on;
+  std::vector<protocol::News> news;
   int top_ups = 0;
+  std::map<NodeId, Duration> round_trips;
 
  private:
   protocol::Site* site() { return this; }
 
-  bool writable(NodeId /*neighbour*/) override { return true; }
-  void send(NodeId neighbour, wire::Frame frame) override { sent_[neighbour].push_back(std::move(frame)); }
+  bool writable(NodeId neighbour) override { return !room_.contains(neighbour) || room_[neighbour] > 0; }
+  void send(NodeId neighbour, wire::Frame frame) override {
+    if (room_.contains(neighbour)) --room_[neighbour];
+    sent_[neighbour].push_back(std::move(frame));
+  }
   void close(NodeId neighbour, std::string_view /*reason*/) override { hung_up_on.push_back(neighbour); }
+  [[nodiscard]] wire::LinkMeasures measures(NodeId neighbour) const override {
+    return round_trips.contains(neighbour) ? wire::LinkMeasures{round_trips.at(neighbour)} : wire::LinkMeasures{};
+  }
 
+  void on_news(const protocol::News& item) override { news.push_back(item); }
   void on_message(const wire::Envelope& envelope) override { messages.push_back(envelope); }
   void on_decodable(const protocol::PlanFacts& /*plan*/, uint64_t generation,
                     std::vector<coding::Symbols> /*symbols*/) override {
@@ -62,6 +78,7 @@ class HandNode final : private wire::Links, private protocol::Site {
   void on_top_up(const protocol::PlanFacts& /*plan*/) override { ++top_ups; }
 
   std::map<NodeId, std::vector<wire::Frame>> sent_;
+  std::map<NodeId, int> room_;
 };
 
 /// Any plan at all, signed and installed by its first vertex.
@@ -70,7 +87,7 @@ class HandPlan {
   HandPlan(HandNode& sender, wire::Plan plan)
       : context_(sender.exchange.context),
         installed_(sender.exchange.plans.install_own(complete(plan))),
-        coder_(context_.keyring, plan, installed_->facts.hash, crypto::Aead(crypto::Key{})) {}
+        coder_(context_.keyring, plan, installed_->facts.hash, crypto::SaltedAead(crypto::Key{})) {}
 
   [[nodiscard]] wire::PlanId id() const { return installed_->facts.id; }
 
@@ -83,7 +100,9 @@ class HandPlan {
  private:
   const wire::Plan& complete(wire::Plan& plan) {
     plan.nonce = context_.runtime.random().array<16>();
-    plan.expires_unix_s = (context_.runtime.wall_time() + wire::kPlanLifetime).time_since_epoch() / 1s;
+    plan.issued = context_.clock.read();
+    if (const network::Session* terms = context_.network().find_session(plan.vertices.front(), plan.vertices.back()))
+      plan.session_entry = network::session_entry(*context_.keyring.map(), *terms);
     return plan;
   }
 

@@ -3,10 +3,8 @@
 #include <gmock/gmock.h>
 
 #include "coding/decoder.h"
-#include "protocol/blame/lag_gauge.h"
 #include "protocol/blame/verdict.h"
 #include "protocol/hand_mesh.h"
-#include "protocol/plans/meter.h"
 #include "protocol/receiving/reassembly.h"
 
 namespace relaymesh::testing {
@@ -97,8 +95,13 @@ TEST_F(Hop, SpoiltVouchersCostASignatureCheckAndASpoiltSignatureGoesNoFurther) {
 }
 
 TEST_F(Hop, AVoucherStandsForTheSignatureAtItsOwnNodeOnly) {
+  // Both have heard from this boot of the sender.
+  const HandPlan earlier(sender, mixing());
+  mixer.hear(kLiar, sender.take(kLiar).at(0));
+  mixer.pass_to(receiver);
   wire::SignedPlan plan{mixing(), {}, std::vector<wire::Voucher>(4)};
-  plan.plan.expires_unix_s = 1ULL << 39;
+  plan.plan.issued = sender.exchange.context.clock.read();
+  plan.plan.session_entry = network::session_entry(*mesh.map(), mesh.network().sessions().at(0));
   const crypto::ShortMac mac =
       sender.exchange.context.keyring.mac(kMixer, wire::vouched_bytes(wire::hash_of(plan.plan), plan.signature));
   for (wire::Voucher& voucher : plan.vouchers) std::copy_n(mac.begin(), voucher.size(), voucher.begin());
@@ -144,7 +147,8 @@ TEST_F(Hop, AWrongLengthOrZeroSymbolCostsOnlyItsOwnLink) {
     wire::SymbolsFrame frame = send_to_both(plan, shorten ? 0 : 1);
     coding::Symbols& symbols = frame.symbols;
     if (shorten) {
-      symbols.payload = symbols.payload.slice(0, size_t{--frame.generation.geometry.symbol_bytes} * symbols.count);
+      frame.generation.geometry.symbol_bytes -= symbols.geometry.element_bytes();
+      symbols.payload = symbols.payload.slice(0, size_t{frame.generation.geometry.symbol_bytes} * symbols.count);
     } else {
       for (Buffer* part : {&symbols.coefficients, &symbols.tags, &symbols.payload}) *part = zeros(part->size());
     }
@@ -163,7 +167,7 @@ TEST_F(Hop, AReplayGoesNoFurtherEvenOnceItsPlanIsForgotten) {
   const std::vector<wire::Frame> recorded = liar.take(kMixer);
   for (const wire::Frame& frame : recorded) mixer.hear(kLiar, frame);
   ASSERT_THAT(mixer.take(kReceiver), SizeIs(2));
-  for (const Duration wait : {Duration(0), Duration(1min), 2 * wire::kPlanIdleTime, wire::kPlanLifetime}) {
+  for (const Duration wait : {Duration(0), Duration(1min), 2 * wire::kPlanIdleTime, Duration(wire::kPlanLifetime)}) {
     mesh.time.run_for(wait);
     for (const wire::Frame& frame : recorded) mixer.hear(kLiar, frame);
     EXPECT_THAT(mixer.take(kReceiver), IsEmpty());
@@ -235,11 +239,13 @@ TEST_F(Hop, SymbolsThatComeAfterAMixCannotFrameTheNextLink) {
   std::vector<protocol::Verdict> verdicts;
   const std::vector<protocol::TracedLink> links{{{}, 3}, {{}, 3}, {{}, 4}};
   sender.exchange.tracer.start({kSender, kLiar, kMixer, kReceiver}, {{300, 200, 100}, {0, 2, 4}, sent.id(), 0},
-                               [&](const protocol::TraceResult& result) { verdicts = judge(links, result.hops, {}); });
+                               [&](const protocol::TraceResult& result) {
+                                 verdicts = judge(links, result.hops);
+                                 EXPECT_EQ(result.hops.at(2).input, wire::Input::kLate);
+                               });
   const std::array path{&sender, &liar, &mixer, &receiver, &mixer, &liar, &sender};
   for (size_t hop = 1; hop < path.size(); ++hop) path[hop - 1]->pass_to(*path[hop]);
   ASSERT_THAT(verdicts, SizeIs(3));
-  EXPECT_TRUE(verdicts[1].late);
   EXPECT_EQ(verdicts[2].fault, std::nullopt);
 }
 
@@ -272,21 +278,6 @@ TEST_F(Hop, ABankThatKeepsAMixerWaitingLeavesRoomForTheOthers) {
   EXPECT_THAT(symbols_in(mixer.take(kReceiver)), SizeIs(1));
 }
 
-TEST_F(Hop, HopsThatABankInventsReachNoLedger) {
-  wire::Envelope envelope{false, {kOtherBank, NodeId{60'000}, kOtherBank, kHonest, kMixer, kReceiver}, {1, 1}};
-  envelope.macs.resize(3);
-  protocol::write_macs(other_bank.exchange.context.keyring, envelope);
-  honest.hear(kOtherBank, wire::encode(envelope));
-  honest.pass_to(mixer);
-  mixer.pass_to(receiver);
-  const protocol::Keyring& keyring = receiver.exchange.context.keyring;
-  const protocol::Health health(mesh.time, keyring, [] {});
-  protocol::Meter meter(keyring, health);
-  meter.count_envelope(kOtherBank, receiver.messages.at(0));
-  for (const protocol::LinkUsage& usage : meter.take_usage())
-    EXPECT_TRUE(mesh.network().link_between(usage.from, usage.to)) << "the ledger looks up both ends";
-}
-
 TEST_F(Hop, ARotatedKeyWorksBeforeTheSenderHearsOfItAndARevokedOneDoesNot) {
   const auto carries = [&](HandPlan& plan, uint64_t generation) {
     plan.send(generation);
@@ -308,20 +299,6 @@ TEST_F(Hop, ARotatedKeyWorksBeforeTheSenderHearsOfItAndARevokedOneDoesNot) {
   honest.pass_to(sender);
   EXPECT_FALSE(carries(plan, 2)) << "nor once the plan has been sent again";
   EXPECT_EQ(honest.dropped("bad_plan"), 1U);
-}
-
-TEST(LagGauge, AFewRelaysCannotMoveItHoweverManyLinksTheyHave) {
-  VirtualTime time;
-  protocol::LagGauge gauge(time);
-  for (uint16_t other = 10; other < 30; ++other) {
-    for (const NodeId slow : {NodeId{1}, NodeId{2}, NodeId{3}}) {
-      gauge.add({slow, NodeId{other}}, 1s);
-      gauge.add({NodeId{other}, slow}, 1s);
-    }
-    EXPECT_EQ(gauge.lag(), 0s);
-  }
-  for (uint16_t relay = 30; relay < 50; relay += 2) gauge.add({NodeId{relay}, static_cast<NodeId>(relay + 1)}, 50ms);
-  EXPECT_GE(gauge.lag(), 50ms);
 }
 
 TEST(Reassembly, AFewBytesKeepNoWholeGenerationInMemory) {

@@ -97,6 +97,27 @@ TEST(CutFarFromBothBanks, HoldsBatchesWhileTheSilenceIsTooYoungToRefuseThem) {
   EXPECT_TRUE(mesh.drain());
 }
 
+TEST(Policy, KeepsASessionsMessagesOffTheRelaysThatItAvoids) {
+  const Chains chains{.count = 3};
+  network::Session session = chains.session();
+  session.policy.avoid = {"carrier:0"};
+  StreamMesh mesh(chains.network(), session);
+  size_t frames = 0;
+  mesh.mesh.on_send = [&](const VirtualNode&, NodeId to, const wire::Frame& frame) {
+    const wire::ParsedFrame parsed = wire::parse_frame(wire::join(frame)).value();
+    const auto* envelope = std::get_if<wire::Envelope>(&parsed);
+    const bool is_the_sessions = envelope != nullptr && envelope->cargo == wire::Cargo::kMessage;
+    frames += is_the_sessions && to == chains.relay(0, 0) ? 1 : 0;
+  };
+  mesh.run_traffic(1s, 20);
+  // Both ends then try every route that they may.
+  mesh.kill(kTo);
+  mesh.run_traffic(3s, 1);
+  mesh.start(kTo);
+  EXPECT_TRUE(mesh.drain());
+  EXPECT_EQ(frames, 0U);
+}
+
 /// Gives the sender the mesh's map with some change.
 void change_map(StreamMesh& mesh, const std::function<void(network::Map&)>& change) {
   auto map = std::make_shared<network::Map>(*mesh.mesh.map());
@@ -108,9 +129,8 @@ void change_map(StreamMesh& mesh, const std::function<void(network::Map&)>& chan
 TEST(NewMap, ThatFailsTheCutConditionIsInfeasibleWhateverTheOldAdvice) {
   const Chains chains{.mbps = 100};
   StreamMesh mesh(chains.network(), chains.session());
-  const std::array<std::function<void(network::Map&)>, 3> changes{
+  const std::array<std::function<void(network::Map&)>, 2> changes{
       [&](network::Map& map) { map.enrolments[index(chains.relay(0, 1))].keys.clear(); },
-      [&](network::Map& map) { map.enrolments[index(chains.relay(0, 1))].draining = true; },
       [&](network::Map& map) { map.network = Chains{.capacity_mbps = 50, .mbps = 100}.network(); }};
   for (const auto& change : changes) {
     change_map(mesh, change);

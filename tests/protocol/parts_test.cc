@@ -3,7 +3,6 @@
 
 #include "protocol/blame/verdict.h"
 #include "protocol/hop/link_queues.h"
-#include "protocol/hop/replay_guard.h"
 #include "protocol/receiving/reassembly.h"
 #include "support/virtual_time.h"
 
@@ -33,22 +32,9 @@ TEST(Reassembly, GivesEachByteOnceAndInOrderHoweverSegmentsOverlap) {
   }));
 }
 
-TEST(ReplayGuard, AdmitsEachStampOnceInAnyOrderAndAcrossRestarts) {
-  ReplayGuard guard;
-  const NodeId origin{1};
-  for (const wire::Stamp stamp : {wire::Stamp{7, 900}, {7, 3}, {2, 3}, {7, 901}, {7, 17'000}}) {
-    EXPECT_TRUE(guard.is_new(origin, stamp));
-    EXPECT_FALSE(guard.is_new(origin, stamp));
-  }
-  EXPECT_FALSE(guard.is_new(origin, {7, 3})) << "behind the window";
-  EXPECT_FALSE(guard.is_new(origin, {7, 900}));
-  EXPECT_TRUE(guard.is_new(origin, {7, 16'387})) << "its slot once held 3";
-  EXPECT_TRUE(guard.is_new(NodeId{2}, {7, 900}));
-}
-
 std::vector<std::optional<LinkFault>> faults(const std::vector<wire::HopReport>& hops) {
   std::vector<std::optional<LinkFault>> found;
-  for (const Verdict& verdict : judge(std::vector<TracedLink>(3, {1ms, 4}), hops, {})) found.push_back(verdict.fault);
+  for (const Verdict& verdict : judge(std::vector<TracedLink>(3, {1ms, 4}), hops)) found.push_back(verdict.fault);
   return found;
 }
 

@@ -94,9 +94,13 @@ TEST_F(Book, KeepsItsOwnPlansOffLinksThatOthersHaveFilled) {
   EXPECT_EQ(book.room()[planner::link_id(mesh.network(), filled)], 0);
   EXPECT_TRUE(planner::fits(planner::load_of(mesh.network(), session, stripes), book.room()));
 
+  Candidate crowding(mesh.network(), cheapest);
+  EXPECT_EQ(book.floor_mbps(crowding), 0);
+
   fail(broken);
   for (const size_t bytes : {1'000'000, 5'000}) {
     EXPECT_TRUE(planner::fits(planner::load_of(mesh.network(), session, send(bytes).plan), book.room())) << bytes;
+    EXPECT_EQ(book.floor_mbps(send(bytes)), session.mbps);
   }
 }
 
@@ -138,6 +142,26 @@ TEST(Mending, ABusySessionRecodesAgainSoonAfterLosingAnUplink) {
   EXPECT_EQ(mesh.report().plan.kind, planner::PlanKind::kRecoded);
   EXPECT_TRUE(mesh.drain());
   EXPECT_EQ(mesh.report().resent_generations, 0U);
+}
+
+TEST(Mending, AQuietSessionsOneLargeBatchWaitsForItsPlanAndASmallOneDoesNot) {
+  StreamMesh mesh(small_network(), small_session(1));
+  mesh.offer(1'000'000);
+  ASSERT_TRUE(mesh.drain());
+  mesh.kill(mesh.mesh.network().neighbours(mesh.session.to).front());
+  mesh.mesh.time.run_for(2s);
+
+  const protocol::SessionReport before = mesh.report();
+  mesh.offer(2'000);
+  mesh.mesh.time.run_for(1ms);
+  EXPECT_EQ(mesh.report().generations, before.generations + 1);
+  ASSERT_TRUE(mesh.drain());
+  EXPECT_EQ(mesh.report().plan.kind, planner::PlanKind::kStripes);
+
+  mesh.offer(1'000'000);
+  ASSERT_TRUE(mesh.drain());
+  EXPECT_EQ(mesh.report().recoded_generations - before.recoded_generations,
+            mesh.report().generations - before.generations - 1);
 }
 
 TEST(Mending, NeverRecodesWhereTheOperatorAdvisesStripesAlone) {

@@ -2,7 +2,7 @@
 
 #include <gtest/gtest.h>
 
-#include "protocol/sending/tardiness.h"
+#include "protocol/sending/recovery.h"
 #include "protocol/small_mesh.h"
 
 namespace relaymesh::testing {
@@ -31,6 +31,16 @@ TEST(RepairTime, DoesNotGrowWithEarlierLosses) {
   EXPECT_EQ(mesh.report().resent_generations, 5U);
 }
 
+TEST(RepairTime, NorWithARelayThatHasBeenAnsweringLate) {
+  StreamMesh mesh(small_network(), small_session(1), {.replanning = false});
+  const NodeId late = mesh.thinnest_cut().front();
+  mesh.misbehave(late, adversary::Misbehaviour::kDelay);
+  mesh.run_traffic(8s, 20);
+  mesh.misbehave(late, std::nullopt);
+  ASSERT_TRUE(mesh.drain());
+  EXPECT_LT(time_to_repair(mesh), 1s);
+}
+
 TEST(RepairTime, AllowsNoSlackOnceTheLossIsExplained) {
   StreamMesh mesh(small_network(), small_session(1), {.recoding = false});
   mesh.run_traffic(1s, 50);
@@ -41,25 +51,46 @@ TEST(RepairTime, AllowsNoSlackOnceTheLossIsExplained) {
   mesh.run_traffic(2s, 200);
   ASSERT_TRUE(mesh.drain());
   EXPECT_GT(mesh.report().resent_generations, 0U);
-  EXPECT_LT(mesh.longest_stall, 490ms);
+  // The receiver's deadline and the trace each leave the longest link time to repair.
+  Duration repairs{};
+  for (const planner::PlanLink& link : mesh.report().plan.links) {
+    const network::Network& network = mesh.mesh.network();
+    repairs = std::max(repairs,
+                       wire::kRepairRoundTrips * 2 * from_ms(network.link(planner::link_id(network, link)).latency_ms));
+  }
+  EXPECT_LT(mesh.longest_stall, 490ms + 2 * repairs);
 }
 
-TEST(Tardiness, BelievesARepairOnlyUntilAGenerationArrivesAtOnce) {
-  protocol::Tardiness tardiness;
-  tardiness.on_repair(Instant(1s), 1500ms);
-  EXPECT_EQ(tardiness.allowance(), 1500ms);
-  tardiness.on_arrival(Instant(3s), -100ms);
-  EXPECT_EQ(tardiness.allowance(), 0ms);
-  tardiness.on_repair(Instant(2s), 1500ms);
-  EXPECT_EQ(tardiness.allowance(), 0ms) << "it was overtaken, so it was lost and not slow";
+Duration wait_for_loss(const protocol::Recovery& recovery, bool is_overtaken = false) {
+  return recovery.due({.sendings = 1}, is_overtaken) - Instant();
 }
 
-TEST(Tardiness, FollowsASlowMeshAtOnceAndFades) {
-  protocol::Tardiness tardiness;
-  tardiness.on_arrival(Instant(1s), 800ms);
-  EXPECT_EQ(tardiness.allowance(), 1600ms);
-  for (int arrival = 0; arrival < 30; ++arrival) tardiness.on_arrival(Instant(2s), -100ms);
-  EXPECT_LT(tardiness.allowance(), 50ms);
+TEST(Recovery, WaitsLongerAfterEachTimeoutUntilAGenerationArrivesAtOnce) {
+  protocol::Recovery recovery;
+  const Duration first = wait_for_loss(recovery);
+  for (int timeout = 0; timeout < 5; ++timeout) recovery.on_timeout();
+  EXPECT_GT(wait_for_loss(recovery), 3s);
+  EXPECT_LT(wait_for_loss(recovery, true), first) << "what is overtaken was lost, and not slow";
+  recovery.on_arrival(100ms, -100ms);
+  EXPECT_EQ(wait_for_loss(recovery), first);
+}
+
+TEST(Recovery, AllowsForAQueueThatDoublesInACongestedMesh) {
+  protocol::Recovery recovery;
+  for (int arrival = 0; arrival < 50; ++arrival) recovery.on_arrival(1100ms, 1s);
+  protocol::Flight flight;
+  flight.sendings = 1;
+  EXPECT_LT(recovery.due(flight, true, false) - flight.expected, 1500ms);
+  EXPECT_GT(recovery.due(flight, true, true) - flight.expected, 4s);
+}
+
+TEST(Recovery, FollowsASlowMeshAtOnceAndFades) {
+  protocol::Recovery recovery;
+  const Duration first = wait_for_loss(recovery);
+  recovery.on_arrival(1s, 800ms);
+  EXPECT_GT(wait_for_loss(recovery, true), 1s);
+  for (int arrival = 0; arrival < 30; ++arrival) recovery.on_arrival(100ms, -100ms);
+  EXPECT_LT(wait_for_loss(recovery), first + 50ms);
 }
 
 }  // namespace

@@ -110,7 +110,7 @@ TEST_P(Secrecy, NorDoesAResend) {
 TEST_P(Secrecy, NorDoesAQuestionAnAnswerOrAStatus) {
   const Bytes secret(protocol::kMaxStatusBytes, kSecret);
   Bytes echoed;
-  mesh.channel()->ask(secret, [&](ByteView answer) { echoed = to_bytes(answer); });
+  mesh.channel()->ask(secret, secret.size(), [&](ByteView answer) { echoed = to_bytes(answer); });
   ASSERT_TRUE(mesh.mesh.time.run_until([&] { return echoed == secret; }, 5s));
   const uint64_t sent_bytes = mesh.receiver().node.sent_bytes;
   mesh.receive_channel()->set_status(secret, true);

@@ -189,7 +189,7 @@ TEST_F(Session, AQuestionIsAnsweredOnceEvenWithRoutesCut) {
   cut(uplinks[0], true);
   cut(uplinks[1], true);
   std::vector<Bytes> answers;
-  mesh.channel()->ask(Bytes(protocol::kMaxQuestionBytes, 7),
+  mesh.channel()->ask(Bytes(protocol::kMaxQuestionBytes, 7), protocol::kMaxAnswerBytes,
                       [&](ByteView answer) { answers.push_back(to_bytes(answer)); });
   mesh.mesh.time.run_for(5s);
   EXPECT_THAT(answers, ElementsAre(Bytes(protocol::kMaxQuestionBytes, 7)));

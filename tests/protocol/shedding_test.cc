@@ -58,6 +58,50 @@ TEST_F(Shedding, AFastLinkQueuesMoreUpToABound) {
   EXPECT_LE(tally.link(kNeighbour).queued_bytes, 192U << 20);
 }
 
+TEST_F(Shedding, AStarvedNeighbourIsWaitedForWhileTheLinkCouldSoonCatchUp) {
+  queues.on_link_up(kNeighbour, 1000);
+  const auto waiting = put(1000);
+  time.run_for(wire::kLongestLateness - 1s);
+  EXPECT_EQ(waiting->state, wire::Output::kQueued);
+  time.run_for(2s);
+  EXPECT_EQ(waiting->state, wire::Output::kShed);
+}
+
+TEST_F(Shedding, ALinkThatIsSlowLosesNothingThatFits) {
+  for (int frame = 0; frame < 19; ++frame) put(10);
+  const auto last = put(10);
+  for (int frame = 0; frame < 20; ++frame) {
+    time.run_for(1s);
+    take_one();
+  }
+  EXPECT_EQ(last->state, wire::Output::kWritten);
+  EXPECT_EQ(tally.snapshot().dropped_frames.at("shed"), 0U);
+}
+
+TEST_F(Shedding, AQueueIsFillingAtAThirdOfItsRoomForAsLongAsItMoves) {
+  for (int frame = 0; frame < 11; ++frame) put(100);
+  take_one();
+  EXPECT_FALSE(queues.is_filling(kNeighbour));
+  for (int frame = 0; frame < 2; ++frame) put(100);
+  EXPECT_TRUE(queues.is_filling(kNeighbour));
+  time.run_for(2s);
+  EXPECT_FALSE(queues.is_filling(kNeighbour));
+}
+
+TEST_F(Shedding, AStalledLinkKeepsNoMoreThanItCouldSoonSend) {
+  queues.on_link_up(kNeighbour, 100);
+  for (int frame = 0; frame < 20; ++frame) put(100);
+  time.run_for(2s);
+  EXPECT_LT(tally.link(kNeighbour).queued_bytes, 4e6);
+}
+
+TEST_F(Shedding, ASessionMayQueueASecondOfItsDeclaredRateBesideASmallOne) {
+  for (int frame = 0; frame < 90; ++frame)
+    queues.send_symbols(kNeighbour, {NodeId{4}, NodeId{3}, 750, 1000}, {{0, 0}, megabyte});
+  put(1000);
+  EXPECT_GT(tally.link(kNeighbour).queued_bytes, 91e6);
+}
+
 class Fairness : public SlowLink {
  protected:
   std::shared_ptr<const Delivery> put(uint32_t bank) {

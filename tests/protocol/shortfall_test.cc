@@ -1,4 +1,4 @@
-#include "protocol/blame/shortfall.h"
+#include "protocol/blame/standing.h"
 
 #include <gtest/gtest.h>
 
@@ -27,9 +27,9 @@ TEST(Shortfall, ZRelaysCannotPassForMoreByFailingTowardOneNeighbour) {
 
   planner::Conditions failures;
   for (const auto& [from, to] : failing) failures.closed_links.insert(*network.find_link(NodeId{from}, NodeId{to}));
-  EXPECT_FALSE(exceeds_surplus(whole, session, failures));
+  EXPECT_FALSE(find_shortfall(whole, session, failures).exceeds_surplus);
   failures.closed_links.insert(*network.find_link(NodeId{kClear}, NodeId{kTo}));
-  EXPECT_TRUE(exceeds_surplus(whole, session, failures));
+  EXPECT_TRUE(find_shortfall(whole, session, failures).exceeds_surplus);
 }
 
 }  // namespace

@@ -2,8 +2,8 @@
 
 #include <gtest/gtest.h>
 
-#include "protocol/sending/caution.h"
 #include "protocol/small_mesh.h"
+#include "wire/frames.h"
 
 namespace relaymesh::testing {
 namespace {
@@ -84,17 +84,6 @@ TEST(SilentRelay, LeavesNoSlowPaceBehindOnceItIsOutOfThePlan) {
   const Duration at_once = time_to_carry(mesh, kBurstBytes);
   mesh.mesh.time.run_for(10s);
   EXPECT_LT(at_once, time_to_carry(mesh, kBurstBytes) * 6 / 5);
-}
-
-TEST(SilentRelay, HearsayStretchesOnlyThePlansThatHaveTimeToSpare) {
-  protocol::Patience patience;
-  patience.on_hearsay(Instant(1s), 0s);
-  patience.on_hearsay(Instant(1s), 0s);
-  EXPECT_EQ(patience.at(Instant(1s), 800ms), 4);
-  EXPECT_EQ(patience.at(Instant(1s), 1100ms), 1);
-  EXPECT_EQ(patience.at(Instant(1s), 1500ms), 0);
-  patience.on_loss(Instant(1s), 0s);
-  EXPECT_EQ(patience.at(Instant(1s), 1500ms), 6) << "or a slow mesh would never deliver";
 }
 
 }  // namespace

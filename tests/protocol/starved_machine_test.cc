@@ -2,7 +2,6 @@
 
 #include <gmock/gmock.h>
 
-#include "protocol/blame/slow_nodes.h"
 #include "protocol/small_mesh.h"
 #include "support/virtual_lab.h"
 
@@ -36,11 +35,10 @@ TEST_F(StarvedMachine, ABankOnItGetsEverythingInTheEnd) {
 }
 
 /// One last hop holds symbols for up to 3 s and marks them. Returns the longest time with nothing in flight.
-Duration longest_pause(Duration delay_on_other_routes) {
+Duration longest_pause() {
   StreamMesh mesh(small_network(), small_session(1), {.recoding = false, .replanning = false});
   const std::vector<NodeId> uplinks = mesh.mesh.network().neighbours(mesh.session.to);
-  for (NodeId uplink : uplinks)
-    mesh.mesh.set_jitter(uplink, mesh.session.to, uplink == uplinks.front() ? 3s : delay_on_other_routes);
+  mesh.mesh.set_jitter(uplinks.front(), mesh.session.to, 3s);
   mesh.mesh.on_arrival = [&](NodeId from, Buffer frame) {
     if (from == uplinks.front() && wire::summarise(frame.view())) frame.writable()[1] |= wire::kMarkCongested;
   };
@@ -54,9 +52,18 @@ Duration longest_pause(Duration delay_on_other_routes) {
   return longest;
 }
 
-TEST(SlowestRoute, IsWaitedForOnlyWhileTheOthersAreLateToo) {
-  EXPECT_GT(longest_pause(500ms) / 1ms, 700);
-  EXPECT_LT(longest_pause(0ms) / 1ms, 300);
+TEST(SlowestRoute, IsNotWaitedFor) { EXPECT_LT(longest_pause() / 1ms, 300); }
+
+TEST(SlowestRoute, IsNotGivenUpOnWhenABadRelayHasTakenTheSurplus) {
+  StreamMesh mesh(small_network(), small_session(1), {.recoding = false, .replanning = false});
+  const std::vector<NodeId> uplinks = mesh.mesh.network().neighbours(mesh.session.to);
+  mesh.misbehave(uplinks.at(0), adversary::Misbehaviour::kFlip);
+  mesh.run_traffic(2s, 5);
+  mesh.process(uplinks.at(1)).pause();
+  mesh.run_traffic(1200ms, 5);
+  mesh.process(uplinks.at(1)).resume();
+  EXPECT_TRUE(mesh.drain(2s));
+  EXPECT_EQ(mesh.report().resent_generations, 0U);
 }
 
 TEST(SlowedSender, ARecordThatIsCutInTwoDoesNotStopIt) {
@@ -69,38 +76,6 @@ TEST(SlowedSender, ARecordThatIsCutInTwoDoesNotStopIt) {
   mesh.mesh.time.run_for(5s);
   mesh.mesh.on_arrival = {};
   EXPECT_TRUE(mesh.drain(60s));
-}
-
-class SlowNodes : public ::testing::Test {
- protected:
-  static NodeId relay(size_t place) { return small_network().neighbours(small_session(2).to).at(place); }
-  [[nodiscard]] Duration lag_at(uint32_t z) const { return slow.lag_at(small_network(), {&bank, 1}, z, now); }
-
-  protocol::SlowNodes slow;
-  NodeId bank = small_session(2).to;
-  Instant now{1h};
-};
-
-TEST_F(SlowNodes, GetOneTestInTheTimeThatAnAnswerTakesUntilTheyArePrompt) {
-  const std::array route{bank, relay(0)};
-  slow.on_answer(small_network(), {bank, relay(0)}, 500ms, now);
-  EXPECT_TRUE(slow.admit_test(route, now));
-  EXPECT_FALSE(slow.admit_test(route, now + 400ms));
-  EXPECT_TRUE(slow.admit_test(std::array{bank, relay(1)}, now + 400ms));
-  EXPECT_TRUE(slow.admit_test(route, now + 500ms));
-  slow.on_answer(small_network(), {bank, relay(0)}, 0ms, now + 500ms);
-  EXPECT_TRUE(slow.admit_test(route, now + 500ms));
-}
-
-TEST_F(SlowNodes, OneRelayCannotStretchASessionsTimeoutsByAllOfItsLinks) {
-  for (NodeId neighbour : small_network().neighbours(relay(0))) {
-    slow.on_answer(small_network(), {relay(0), neighbour}, 1s, now);
-    slow.on_answer(small_network(), {neighbour, relay(0)}, 1s, now);
-  }
-  EXPECT_EQ(lag_at(1), 0s);
-  slow.on_answer(small_network(), {relay(1), bank}, 400ms, now);
-  EXPECT_EQ(lag_at(1), 400ms);
-  EXPECT_EQ(lag_at(2), 0s);
 }
 
 }  // namespace

@@ -1,7 +1,7 @@
 #include <gmock/gmock.h>
 
 #include "protocol/hand_mesh.h"
-#include "protocol/sending/caution.h"
+#include "protocol/sending/top_up_guard.h"
 
 namespace relaymesh::testing {
 namespace {
@@ -99,8 +99,27 @@ TEST_F(TopUp, HoldsOnlyTheLateSymbolsAndGoesOnce) {
   EXPECT_EQ(sent[0].marks & wire::kMarkMore, 0);
 }
 
+TEST_F(TopUp, CrossesAMachineThatIsStarvedForLongerThanGenerationsAreUsuallyRemembered) {
+  mesh.time.run_for(3 * wire::kGenerationMemory);
+  deliver_late_input();
+  mixer.pass_to(next);
+  const std::vector<wire::Frame> topped_up = next.take(kReceiver);
+  ASSERT_EQ(symbols_in(topped_up).size(), 1U);
+  for (const wire::Frame& frame : topped_up) receiver.hear(kNext, frame);
+  EXPECT_EQ(receiver.dropped("replayed"), 0U);
+}
+
+TEST_F(TopUp, CarriesTheMarksOfTheQueueThatMadeItLate) {
+  wire::add_mark(held.back(), wire::kMarkCongested);
+  wire::add_mark(held.back(), wire::kMarkFilling);
+  deliver_late_input();
+  const uint8_t marks = symbols_in(mixer.take(kNext)).at(0).marks;
+  EXPECT_NE(marks & wire::kMarkCongested, 0);
+  EXPECT_NE(marks & wire::kMarkFilling, 0);
+}
+
 TEST_F(TopUp, IsNotSentForWhatIsLongPast) {
-  mesh.time.run_for(4s);
+  mesh.time.run_for(wire::kLongestLateness + 2s);
   deliver_late_input();
   EXPECT_THAT(symbols_in(mixer.take(kNext)), IsEmpty());
 }

@@ -69,9 +69,27 @@ TEST(RightRefusal, ARelayStaysClosedWhenItsAccusersFindASecondOneDead) {
   };
   accuse("birch-newyork", {"alder-shirley", "birch-shirley"});
   accuse("alder-newyork", {"elm-shirley", "fir-shirley"});
-  health.set_refusing(true);
   accuse("alder-newyork", {"alder-shirley", "birch-shirley"});
   EXPECT_EQ(health.conditions().closed_relays, (std::set{id("alder-newyork"), id("birch-newyork")}));
+}
+
+TEST(WrongName, OneCarriersRelaysAreOneAccuserWhereZCountsCarriers) {
+  for (const network::FailureUnit unit : {network::FailureUnit::kRelay, network::FailureUnit::kCarrier}) {
+    std::vector<network::Node> nodes = ocean().nodes();
+    nodes[index(id("birch-shirley"))].carrier = nodes[index(id("alder-shirley"))].carrier;
+    VirtualMesh mesh({nodes, ocean().links(), {{id("london"), id("newyork"), 10, 1, unit}}});
+    VirtualNode& node = mesh.spawn(id("london"));
+    const protocol::Keyring keyring(mesh.map(), mesh.credentials(id("london")));
+    protocol::Health health(node, keyring, [] {});
+    const auto accuse = [&](std::string_view accuser) {
+      health.on_report(id(accuser), id("cedar-newyork"), true);
+      mesh.time.run_for(3s);
+      return health.report().suspects.size();
+    };
+    EXPECT_EQ(accuse("alder-shirley"), 0U);
+    EXPECT_EQ(accuse("birch-shirley"), unit == network::FailureUnit::kRelay ? 1U : 0U);
+    EXPECT_EQ(accuse("elm-shirley"), 1U);
+  }
 }
 
 TEST(RightRefusal, LastsWhileTwoUplinksStaySilent) {
@@ -113,20 +131,25 @@ TEST(WrongRefusal, ASenderThatWasPausedTestsAgainBeforeItRefuses) {
   EXPECT_TRUE(mesh.drain());
 }
 
-TEST(WrongRefusal, AnIdleSessionIsNotInfeasibleWhileItsPeersLinksComeBackOneByOne) {
-  // With this seed's traffic, no poll goes unanswered during the outage.
-  StreamMesh mesh(ocean(), *ocean().find_session(id("london"), id("newyork")), {}, 286);
-  const auto cut = [&](std::string_view relay, bool is_cut) {
-    mesh.mesh.cut(id(relay), mesh.session.to, is_cut);
-    mesh.mesh.cut(mesh.session.to, id(relay), is_cut);
-  };
-  mesh.run_traffic(1s, 5);
-  for (const char* relay : {"alder-newyork", "birch-newyork", "cedar-newyork"}) cut(relay, true);
-  mesh.mesh.time.run_for(3390ms);
-  cut("cedar-newyork", false);
-  // The other two last resent just before the end. The promise excuses the first 2 s.
-  mesh.mesh.time.run_for(2800ms);
-  EXPECT_NE(mesh.report().state, SessionState::kInfeasible);
+TEST(WrongRefusal, ALinkThatAcknowledgesMayStillBeCatchingUpWhenTheAttackerMovesOn) {
+  StreamMesh mesh(ocean(), *ocean().find_session(id("london"), id("newyork")));
+  mesh.misbehave(id("alder-london"), adversary::Misbehaviour::kStall);
+  mesh.run_traffic(3s, 5);
+  mesh.kill(id("birch-london"));
+  mesh.run_traffic(2s, 5);
+  mesh.misbehave(id("alder-london"), std::nullopt);
+  EXPECT_TRUE(mesh.drain());
+  EXPECT_THAT(mesh.sender().states, ::testing::Not(::testing::Contains(SessionState::kInfeasible)));
+}
+
+TEST(RightRefusal, ComesTooWhenTheRelaysAcknowledgeAllAndPassNothingOn) {
+  StreamMesh mesh(ocean(), *ocean().find_session(id("london"), id("newyork")));
+  for (const char* relay : {"alder-london", "birch-london"}) mesh.misbehave(id(relay), adversary::Misbehaviour::kDrop);
+  mesh.run_traffic(2s, 5);
+  const uint64_t generations = mesh.report().generations;
+  mesh.run_traffic(4s, 5);
+  EXPECT_EQ(mesh.report().generations, generations);
+  EXPECT_EQ(mesh.report().state, SessionState::kInfeasible);
 }
 
 }  // namespace

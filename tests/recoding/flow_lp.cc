@@ -48,12 +48,4 @@ std::optional<FlowOptimum> solve_flow_lp(const Subgraph& graph, std::span<const 
   return FlowOptimum{model.objectiveValue(), {model.getColSolution(), model.getColSolution() + arcs}};
 }
 
-std::vector<LinkId> open_links(const Terrain& terrain) {
-  std::vector<LinkId> links;
-  for (size_t node = 0; node < terrain.node_count(); ++node) {
-    for (const Terrain::Step& step : terrain.steps_from(static_cast<NodeId>(node))) links.push_back(step.link);
-  }
-  return links;
-}
-
 }  // namespace relaymesh::planner::recoding

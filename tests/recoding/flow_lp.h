@@ -20,7 +20,4 @@ struct FlowOptimum {
 /// Gives the least cost at these prices for each arc, or none if a failure set parts the banks.
 std::optional<FlowOptimum> solve_flow_lp(const Subgraph& graph, std::span<const double> prices, uint32_t z);
 
-/// Every link that the session may use.
-std::vector<LinkId> open_links(const Terrain& terrain);
-
 }  // namespace relaymesh::planner::recoding

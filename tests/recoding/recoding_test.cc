@@ -7,6 +7,7 @@
 #include "planner/recoding/cut_lp.h"
 #include "planner/recoding/fewer_links.h"
 #include "planner/recoding/optimum.h"
+#include "planner/recoding/session_bound.h"
 #include "planner/stripes.h"
 #include "recoding/cities.h"
 #include "recoding/flow_lp.h"
@@ -27,7 +28,7 @@ struct Case {
   Room room = idle_room(network);
   Plan stripes = plan_stripes(network, session).value();
   Terrain terrain{network, session, {}, stripes, room};
-  Subgraph whole{terrain, open_links(terrain)};
+  Subgraph whole{terrain, terrain.open_links()};
 };
 
 /// The least that crosses, over every failure set and every way to put the relays on two sides.
@@ -53,9 +54,8 @@ void expect_sound(const Case& test, const Plan& plan) {
   const Shares shares = shares_of(test.network, plan);
   const Subgraph graph(test.terrain, shares.links);
   EXPECT_TRUE(graph.find_cycle(shares.amounts).empty());
-  const uint32_t spare = plan.kind == PlanKind::kRecoded ? 1 : 0;
   EXPECT_GT(thinnest_by_brute_force(graph, shares.amounts, test.session.z) * plan.source_symbols,
-            plan.source_symbols + spare - 1e-6);
+            plan.source_symbols - 1e-6);
 }
 
 class Shapes : public testing::TestWithParam<Cities> {};
@@ -65,6 +65,18 @@ INSTANTIATE_TEST_SUITE_P(Recoding, Shapes,
                                          Cities{.unit = FailureUnit::kCarrier},
                                          Cities{.z = 2, .unit = FailureUnit::kCarrier}),
                          [](const auto& shape) { return "Shape" + std::to_string(shape.index); });
+
+TEST_P(Shapes, SessionBoundIsTrueAndNearThePlainLp) {
+  for (uint64_t seed = 0; seed < 4; ++seed) {
+    const Case test(seed, GetParam());
+    std::vector<double> prices;
+    for (const LinkId link : test.whole.links()) prices.push_back(test.network.link(link).price_per_gb);
+    const double exact = solve_flow_lp(test.whole, prices, test.session.z).value().cost;
+    const double bound = session_bound(test.terrain, test.stripes, cost_per_gb(test.network, test.stripes));
+    EXPECT_LE(bound, exact * (1 + 1e-6)) << seed;
+    EXPECT_GE(bound, exact * 0.99) << seed;
+  }
+}
 
 TEST_P(Shapes, CutFinderAgreesWithBruteForce) {
   for (uint64_t seed = 0; seed < kSeeds; ++seed) {
@@ -224,18 +236,27 @@ TEST(Recoding, PlansFitWhereRoomIsShort) {
   EXPECT_GE(held_back, kSeeds / 2);
 }
 
-TEST(Recoding, EachPlanIsTheCheapestAtSomeSize) {
-  const Case test(1, {.relays_each = 10});
-  const std::vector<Plan> plans = refine(test.network, test.session).plans;
-  ASSERT_GE(plans.size(), 3);
-  std::vector<Plan> winners;
-  for (size_t bytes = 2'000'000; bytes > 1000; bytes -= bytes / 8) {
-    const Plan& best = *std::ranges::min_element(
-        plans, {}, [&](const Plan& plan) { return Tariff(test.network, plan).dollars(bytes); });
-    if (std::ranges::count(winners, best) == 0) winners.push_back(best);
+TEST(Recoding, EachPlanIsTheCheapestAtSomeSizeAndPriceOfFrames) {
+  size_t most_plans = 0;
+  for (uint64_t seed = 1; seed <= 12; ++seed) {
+    const Case test(seed, {.relays_each = 10});
+    const std::vector<Plan> plans = refine(test.network, test.session).plans;
+    most_plans = std::max(most_plans, plans.size());
+    std::set<const Plan*> winners;
+    for (const double worth_bytes : {kLeastFrameWorthBytes, 2 * kLeastFrameWorthBytes, kFrameWorthBytes}) {
+      const double frame = worth_bytes * mean_link_price(test.network, plans.back()) / 1e9;
+      for (size_t bytes = 2'000'000; bytes > 100; bytes -= bytes / 16) {
+        winners.insert(&*std::ranges::min_element(plans, {}, [&](const Plan& plan) {
+          return Tariff(test.network, plan).dollars(bytes) + frame * static_cast<double>(plan.links.size());
+        }));
+      }
+    }
+    EXPECT_EQ(winners.size(), plans.size());
+    EXPECT_TRUE(std::ranges::is_sorted(plans, {},
+                                       [&](const Plan& plan) { return Tariff(test.network, plan).dollars(2 << 20); }));
+    EXPECT_EQ(refine(test.network, test.session).plans, plans);
   }
-  EXPECT_EQ(winners, plans);
-  EXPECT_EQ(refine(test.network, test.session).plans, plans);
+  EXPECT_GE(most_plans, 3);
 }
 
 TEST(Recoding, AvoidsWhatIsClosedOrSurcharged) {

@@ -8,7 +8,7 @@
 
 namespace relaymesh::simulator {
 
-/// Tells the one resend that a random code cannot avoid from all others. Even with its spare symbol, a cut falls
+/// Tells the one resend that a random code cannot avoid from all others. Even over GF(2^16), a full cut falls
 /// short about once in 65,000 generations. That is taken to have happened only if every honest link of a recoded plan
 /// delivered all that it could before the mixer at its end sent, and the receiver then lacked exactly one rank.
 class BadLuck {

@@ -15,6 +15,7 @@ constexpr Duration kPatience = 700ms;
 Banks::Banks(testing::VirtualTime& time, Fleet& fleet, NodeId from, Log& log)
     : time_(time), fleet_(fleet), history_(fleet.history(from)), log_(log) {
   next_get_.set_after(0s);
+  if (fleet.settings().careless_banks) next_slip_.set_after(pause(1s));
 }
 
 size_t Banks::draw_size() {
@@ -27,16 +28,18 @@ size_t Banks::draw_size() {
   return static_cast<size_t>(std::min(bytes, settings.most_batch_bytes));
 }
 
-void Banks::submit(bool follows) {
+void Banks::submit(size_t size, bool follows) {
   Random& random = time_.random();
-  Buffer bytes = Buffer::allocate(draw_size());
+  Buffer bytes = Buffer::allocate(size);
   random.fill(bytes.writable());
   if (random.below(4) == 0) std::ranges::fill(bytes.writable().first(bytes.size() * 3 / 4), ' ');
 
   custody::Submission submission{fmt::format("{}-{}", index(history_.from), history_.batches.size() + 1)};
-  if (!history_.batches.empty() && follows) submission.after = history_.batches.back().id();
+  const auto last = std::find_if(history_.batches.rbegin(), history_.batches.rend(), std::not_fn(&Batch::is_optional));
+  if (last != history_.batches.rend() && follows) submission.after = last->id();
   if (random.below(2) == 0) submission.bytes = bytes.size();
   Batch& batch = history_.batches.emplace_back(Batch{submission, bytes, time_.now()});
+  batch.is_optional = fleet_.settings().careless_banks && random.below(4) == 0;
   log_.note("{} is submitted, {} bytes", batch.id(), bytes.size());
   retries_.try_emplace(&batch, time_, [this, &batch] { put(batch); });
   put(batch);
@@ -48,10 +51,14 @@ void Banks::put(Batch& batch) {
   retry.set_after(wait + kPatience);
   Gateway* gateway = fleet_.gateway(history_.from);
   if (gateway == nullptr) return;
+  ++batch.submissions;
   gateway->put(batch.submission, batch.bytes, wait, [this, &batch, &retry, sent = time_.now()](const auto& answer) {
     if (!answer) {
       log_.note("{} is refused: {}", batch.id(), answer.error().message);
-      history_.on_put_refused(batch, answer.error());
+      const Code code = answer.error().code;
+      log_.demand(!fleet_.world().rogue || code == Code::kCatchingUp || code == Code::kPredecessorMissing,
+                  Property::kBystander, "{} is refused: {}", batch.id(), answer.error().message);
+      history_.on_put_refused(batch, answer.error(), sent);
     } else if (!*answer) {
       log_.note("{} is pending", batch.id());
       history_.on_pending(batch, sent);
@@ -60,7 +67,7 @@ void Banks::put(Batch& batch) {
       history_.on_receipt(batch, **answer);
     }
     // Now and then a receipt is lost on its way, and the bank asks again.
-    batch.has_receipt() && time_.random().below(10) != 0
+    batch.is_withdrawn || (batch.has_receipt() && time_.random().below(10) != 0)
         ? retry.cancel()
         : retry.set_after(pause(answer ? fleet_.settings().repeat_gap : 1500ms));
   });
@@ -70,14 +77,36 @@ void Banks::get() {
   const Duration wait = time_.random().below(3) == 0 ? 0ms : 500ms;
   next_get_.set_after(wait + kPatience);
   if (Gateway* gateway = fleet_.gateway(other_bank(history_.from))) {
-    const uint64_t seq = read_through_ + 1;
-    gateway->get(seq, chain_, wait, [this, gateway, seq, asked = time_.now()](const auto& answer) {
-      if (seq != read_through_ + 1) return;
+    const uint64_t seq = read_.seq + 1;
+    gateway->get(seq, read_.chain, wait, [this, gateway, seq, asked = time_.now()](const auto& answer) {
+      if (seq != read_.seq + 1) return;
       on_got(*gateway, seq, asked, answer);
       // A number means nothing on another chain. Where there may be one, it is told only to a process that has just
       // found no fault in this one.
       const bool same_chain = !history_.may_fork() || answer || answer.error().code == Code::kCatchingUp;
-      if (same_chain && chain_ && time_.random().below(3) == 0) gateway->collect(read_through_);
+      if (same_chain && read_.chain && time_.random().below(3) == 0) collect(*gateway);
+    });
+  }
+}
+
+void Banks::collect(Gateway& gateway) {
+  collected_ = read_;
+  history_.on_collecting(read_.seq);
+  gateway.collect(read_.seq, [](const custody::Outcome<void>&) {});
+}
+
+void Banks::be_careless() {
+  next_slip_.set_after(pause(2s));
+  Gateway* gateway = fleet_.gateway(other_bank(history_.from));
+  if (time_.random().below(4) == 0) {
+    log_.note("the collector of {} crashes, and goes back to {}", index(other_bank(history_.from)), collected_.seq);
+    read_ = collected_;
+    next_get_.set_after(pause(3s));
+    next_slip_.set_after(3s + pause(6s));
+  } else if (gateway != nullptr) {
+    constexpr uint64_t kNeverReached = 1'000'000;
+    gateway->collect(kNeverReached, [this](const custody::Outcome<void>& answer) {
+      log_.demand(!answer, Property::kRefusal, "a collection of batches that never came was confirmed");
     });
   }
 }
@@ -92,8 +121,8 @@ void Banks::on_got(const Gateway& gateway, uint64_t seq, Instant asked,
   } else if (const std::optional<Released>& released = *answer) {
     log_.note("{} is released as number {}", released->info.id, seq);
     history_.on_release(seq, *released, asked);
-    read_through_ = seq;
-    chain_ = released->info.chain;
+    read_.seq = seq;
+    read_.chain = released->info.chain;
     // A reader that lags leaves batches that only the gateways hold.
     next_get_.set_after(pause(time_.random().below(20) == 0 ? 3000ms : 20ms));
   } else {
@@ -104,12 +133,17 @@ void Banks::on_got(const Gateway& gateway, uint64_t seq, Instant asked,
 void Banks::start_over() {
   const Gateway* gateway = fleet_.gateway(other_bank(history_.from));
   if (gateway == nullptr || !history_.may_fork()) return;
-  read_through_ = gateway->custody->inbox_stats(history_.from).collected_seq;
-  chain_.reset();
+  // A gateway that is catching up may have a mark past its last batch, and takes it back if the sender has lost those
+  // too.
+  const custody::InboxStats inbox = gateway->custody->inbox_stats(history_.from);
+  read_.seq = std::min(inbox.collected_seq, inbox.last_seq);
+  read_.chain.reset();
 }
 
 bool Banks::settled() const {
-  const auto is_through = [](const Batch& batch) { return batch.has_receipt() && batch.released; };
+  const auto is_through = [](const Batch& batch) {
+    return batch.is_withdrawn || (batch.has_receipt() && batch.released);
+  };
   return history_.may_fork() ? is_through(history_.batches.back()) : std::ranges::all_of(history_.batches, is_through);
 }
 

@@ -11,14 +11,24 @@ class Banks {
   Banks(testing::VirtualTime& time, Fleet& fleet, NodeId from, Log& log);
 
   /// Submits a new batch now, of a random size. If it `follows`, it is to be accepted only behind the last one.
-  void submit(bool follows);
+  void submit(bool follows) { submit(draw_size(), follows); }
+  void submit_small(size_t bytes) { submit(bytes, false); }
   /// Every batch has its receipt and has been read. Where a fork may have lost some, the last one has.
   [[nodiscard]] bool settled() const;
   /// Where there may have been a fork, the reader takes up the chain that its gateway now holds.
   void start_over();
 
  private:
+  /// How far the receiving bank has read, and the chain there.
+  struct Cursor {
+    uint64_t seq = 0;
+    std::optional<crypto::Digest> chain;
+  };
+
   size_t draw_size();
+  void submit(size_t size, bool follows);
+  void collect(Gateway& gateway);
+  void be_careless();
   void put(Batch& batch);
   void get();
   void on_got(const Gateway& gateway, uint64_t seq, Instant asked,
@@ -30,8 +40,9 @@ class Banks {
   History& history_;
   Log& log_;
   std::map<const Batch*, Timer> retries_;
-  uint64_t read_through_ = 0;
-  std::optional<crypto::Digest> chain_;
+  Cursor read_;
+  Cursor collected_;  ///< Where a collector that crashes starts again.
+  Timer next_slip_{time_, [this] { be_careless(); }};
   Timer next_get_{time_, [this] { get(); }};
 };
 

@@ -16,7 +16,12 @@ Faults::Faults(testing::VirtualMesh& mesh, Fleet& fleet, Scenario scenario, Log&
       first_victim_(kBanks[random_.below(2)]) {
   // An empty disk is the oldest backup.
   for (auto& backups : backups_) backups.emplace_back();
-  if (is_within_z(scenario)) {
+  if (scenario == Scenario::kBadBank && random_.below(2) == 0) return;
+  if (scenario == Scenario::kHoarding) {
+    hoard();
+    kinds_ = {&Faults::restart_a_gateway};
+    mean_gap_ = 250ms;
+  } else if (is_within_z(scenario)) {
     kinds_ = {&Faults::attack_within_z};
     mean_gap_ = 3s;
   } else {
@@ -26,10 +31,11 @@ Faults::Faults(testing::VirtualMesh& mesh, Fleet& fleet, Scenario scenario, Log&
       if (random_.below(2) == 0) kinds_.push_back(fault);
     }
   }
-  if (scenario >= Scenario::kLostDisk) {
+  if (scenario >= Scenario::kLostDisk && scenario <= Scenario::kTight) {
     kinds_.insert(kinds_.end(), {&Faults::back_up, &Faults::lose_disk});
     if (random_.below(2) == 0) kinds_.push_back(&Faults::clone);
   }
+  if (scenario == Scenario::kTight) kinds_.push_back(&Faults::remove_session);
   timer_.set_after(Duration(random_.below(1'000'000)) * random_.below(2));
 }
 
@@ -77,6 +83,14 @@ void Faults::attack_within_z() {
   }
   for (const NodeId relay : attackers_) set_misbehaviour(relay, any_misbehaviour());
 }
+
+void Faults::hoard() {
+  for (size_t bad = 0; bad < mesh_.network().sessions().front().z; ++bad) {
+    set_misbehaviour(any_relay(), Misbehaviour::kHoard);
+  }
+}
+
+void Faults::restart_a_gateway() { restart(random_.below(5) == 0 ? other_bank(first_victim_) : first_victim_, false); }
 
 void Faults::set_misbehaviour(NodeId relay, std::optional<Misbehaviour> misbehaviour) {
   log_.note("FAULT {} turns to {}", index(relay), misbehaviour ? name(*misbehaviour) : "honesty");
@@ -169,16 +183,31 @@ void Faults::fail_disk() {
 }
 
 void Faults::drain() {
-  publish_map(any_relay());
-  undo_later([this] { publish_map(std::nullopt); });
+  const NodeId relay = any_relay();
+  log_.note("FAULT {} drains", index(relay));
+  publish_map([&](network::Map& map) { map.enrolments[index(relay)].draining = true; });
+  undo_later([this] { publish_map(); });
 }
 
-/// Each node gets it at its own time.
-void Faults::publish_map(std::optional<NodeId> draining) {
+void Faults::remove_session() {
+  const size_t chosen = random_.below(2);
+  const bool closes = random_.below(3) == 0;
+  log_.note("FAULT the session from {} {}", chosen, closes ? "is closing" : "leaves the map");
+  publish_map([&](network::Map& map) {
+    std::vector<network::Session> sessions = map.network.sessions();
+    sessions[chosen].closing = true;
+    if (!closes) sessions.erase(sessions.begin() + static_cast<ptrdiff_t>(chosen));
+    map.network = {map.network.nodes(), map.network.links(), sessions};
+  });
+  undo_later([this] { publish_map(); });
+}
+
+/// The first map with this change. Each node gets it at its own time.
+void Faults::publish_map(const std::function<void(network::Map&)>& change) {
   auto map = std::make_shared<network::Map>(*mesh_.map());
   map->version = ++map_version_;
-  log_.note("FAULT map {} drains {}", map->version, draining ? std::to_string(index(*draining)) : "no relay");
-  if (draining) map->enrolments[index(*draining)].draining = true;
+  log_.note("FAULT map {} is published", map->version);
+  change(*map);
   for (size_t node = 0; node < map->enrolments.size(); ++node) {
     undo_later([this, node, map] { fleet_.give_map(static_cast<NodeId>(node), map); }, 2s);
   }
@@ -219,13 +248,17 @@ NodeId Faults::victim() { return scenario_ == Scenario::kLostDisks ? kBanks[rand
 NodeId Faults::any_node() { return random_.below(2) == 0 ? kBanks[random_.below(2)] : any_relay(); }
 
 NodeId Faults::any_relay() {
-  return static_cast<NodeId>(kBanks.size() + random_.below(mesh_.network().nodes().size() - kBanks.size()));
+  const std::vector<NodeId>& relays = fleet_.world().relays;
+  return relays[random_.below(relays.size())];
 }
 
 const network::Link& Faults::any_link() {
   return mesh_.network().links()[random_.below(mesh_.network().links().size())];
 }
 Misbehaviour Faults::any_misbehaviour() {
+  if (scenario_ == Scenario::kBadBank && random_.below(2) == 0) {
+    return random_.below(3) == 0 ? Misbehaviour::kHoard : Misbehaviour::kRumour;
+  }
   return static_cast<Misbehaviour>(random_.below(adversary::kMisbehaviourNames.size()));
 }
 

@@ -10,11 +10,16 @@ enum class Scenario : uint8_t {
   kCrashes,       ///< Any number of nodes, links, disks and clocks fail, and any number of relays misbehave.
   kLostDisk,      ///< Crashes, and one bank's gateway is also wiped, rolled back and cloned.
   kLostDisks,     ///< The same for both banks.
+  kTight,         ///< One lost disk, with little room, careless banks and sessions that leave the map.
+  kHoarding,      ///< The gateways restart again and again, while z relays replay all that they ever carried.
+  kBadBank,       ///< A third bank does its worst, at times with z relays to help. The two are bystanders.
 };
-inline constexpr std::array<std::string_view, 5> kScenarioNames{"attack", "moving-attack", "crashes", "lost-disk",
-                                                                "lost-disks"};
+inline constexpr std::array<std::string_view, 8> kScenarioNames{"attack",     "moving-attack", "crashes",  "lost-disk",
+                                                                "lost-disks", "tight",         "hoarding", "bad-bank"};
 
-constexpr bool is_within_z(Scenario scenario) { return scenario <= Scenario::kMovingAttack; }
+constexpr bool is_within_z(Scenario scenario) {
+  return scenario <= Scenario::kMovingAttack || scenario == Scenario::kBadBank;
+}
 
 /// Draws faults at random, and undoes each after a while.
 class Faults {
@@ -29,6 +34,8 @@ class Faults {
 
   void strike();
   void attack_within_z();
+  void hoard();
+  void restart_a_gateway();
   void kill();
   void pause();
   void cut();
@@ -38,12 +45,13 @@ class Faults {
   void fail_disk();
   void misbehave();
   void drain();
+  void remove_session();
   void back_up();
   void lose_disk();
   void clone();
 
   void set_misbehaviour(NodeId relay, std::optional<adversary::Misbehaviour> misbehaviour);
-  void publish_map(std::optional<NodeId> draining);
+  void publish_map(const std::function<void(network::Map&)>& change = [](network::Map&) {});
   void restart(NodeId node, bool power_loss);
   void undo_later(Task undo, Duration most = 12s);
   NodeId any_node();

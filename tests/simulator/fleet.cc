@@ -24,7 +24,7 @@ testing::VirtualNode& Fleet::spawn(NodeId node) {
 }
 
 void Fleet::start(NodeId node) {
-  if (process(node) != nullptr) return;
+  if (node == world_.rogue || process(node) != nullptr) return;
   if (!mesh_.network().is_relay(node)) return boot(node, site(node).machines.front());
   testing::VirtualNode& process = spawn(node);
   relays_[node] = {&process,
@@ -34,6 +34,7 @@ void Fleet::start(NodeId node) {
 
 void Fleet::boot(NodeId bank, Machine& machine) {
   testing::VirtualNode& process = spawn(bank);
+  if (settings_.disk_bytes) machine.disk.set_capacity(*settings_.disk_bytes);
   const auto open = [&] {
     return custody::Custody::open(process, machine.disk.mount(), maps_[index(bank)], mesh_.credentials(bank),
                                   settings_.custody);
@@ -52,11 +53,11 @@ void Fleet::boot(NodeId bank, Machine& machine) {
   history(other_bank(bank)).on_receiver_start(**custody);
   machine.gateway = std::make_unique<Gateway>(maps_[index(bank)], mesh_.credentials(bank), process, std::move(*custody),
                                               settings_.endpoint, log_);
-  advise(*machine.gateway);
+  advise(*machine.gateway, *maps_[index(bank)]);
 }
 
-void Fleet::advise(Gateway& gateway) {
-  if (!settings_.advised) return;
+void Fleet::advise(Gateway& gateway, const network::Map& map) {
+  if (!settings_.advised || map.network.find_session(gateway.process.id(), gateway.peer) == nullptr) return;
   const Status taken = gateway.endpoint->advise(world_.advice[index(gateway.process.id())]);
   log_.demand(taken.has_value(), Property::kProgress, "sound advice was refused");
 }
@@ -113,9 +114,8 @@ void Fleet::give_map(NodeId node, const network::MapPtr& map) {
   for (const Machine& machine : site(node).machines) {
     if (!machine.gateway) continue;
     machine.gateway->process.post([this, gateway = machine.gateway.get(), map, &credentials] {
-      gateway->custody->set_map(map, credentials);
-      gateway->endpoint->set_map(map, credentials);
-      if (!gateway->displaced) advise(*gateway);
+      gateway->set_map(map, credentials);
+      if (!gateway->displaced) advise(*gateway, *map);
     });
   }
 }

@@ -18,6 +18,9 @@ struct Settings {
   /// How far from true a node's clock rate may be.
   double clock_drift = 0;
   Duration disk_delay = 2ms;
+  std::optional<uint64_t> disk_bytes;
+  /// Banks give up on some refused batches, collect numbers that they never read, and their collectors crash.
+  bool careless_banks = false;
 };
 
 /// Every node's processes and disks, and what an operator or an accident can do to them.
@@ -55,10 +58,12 @@ class Fleet {
   /// Any that is alive.
   Gateway* gateway(NodeId bank);
   [[nodiscard]] const Settings& settings() const { return settings_; }
+  [[nodiscard]] const World& world() const { return world_; }
   Site& site(NodeId bank) { return sites_[index(bank)]; }
   History& history(NodeId from) { return histories_[index(from)]; }
-  [[nodiscard]] bool was_ever_bad(NodeId node) const { return ever_bad_.contains(node); }
-  [[nodiscard]] bool has_had_a_liar() const { return had_a_liar_; }
+  [[nodiscard]] bool was_ever_bad(NodeId node) const { return ever_bad_.contains(node) || node == world_.rogue; }
+  /// A liar, or a bank that fills the links, may hold a session to its reserved rate.
+  [[nodiscard]] bool may_be_slowed() const { return had_a_liar_ || world_.rogue; }
 
  private:
   struct Relay {
@@ -68,7 +73,7 @@ class Fleet {
 
   testing::VirtualNode& spawn(NodeId node);
   void boot(NodeId bank, Machine& machine);
-  void advise(Gateway& gateway);
+  void advise(Gateway& gateway, const network::Map& map);
 
   testing::VirtualMesh& mesh_;
   const World& world_;

@@ -11,6 +11,13 @@ Gateway::Gateway(network::MapPtr map, const network::Credentials& credentials, t
   process.start(*endpoint);
 }
 
+void Gateway::set_map(const network::MapPtr& map, const network::Credentials& credentials) {
+  custody->set_map(map, credentials);
+  endpoint->set_map(map, credentials);
+  // If the session returns, it counts from zero.
+  if (map->network.find_session(process.id(), peer) == nullptr) generations_when_infeasible_.reset();
+}
+
 void Gateway::put(custody::Submission submission, Buffer bytes, Duration wait, custody::ReceiptReply reply) {
   process.post([=, this] {
     auto begun = custody->begin_upload(peer, submission);
@@ -64,13 +71,14 @@ void Gateway::download(std::list<Get>::iterator get) {
   });
 }
 
-void Gateway::collect(uint64_t through) {
-  process.post([this, through] { custody->collect(peer, through, [](const custody::Outcome<void>&) {}); });
+void Gateway::collect(uint64_t through, custody::Reply<void> reply) {
+  process.post([this, through, reply = std::move(reply)] { custody->collect(peer, through, reply); });
 }
 
 void Gateway::on_session_state(NodeId to, protocol::SessionState state) {
   constexpr std::array kNames{"protected", "degraded", "infeasible", "peer_down"};
   log_.note("{}>{} is {}", index(process.id()), index(to), kNames[static_cast<size_t>(state)]);
+  if (to != peer) return;
   const uint64_t generations = endpoint->session(to).generations;
   log_.demand(generations_when_infeasible_.value_or(generations) == generations, Property::kRestraint,
               "{} sent data while the session was infeasible", index(process.id()));

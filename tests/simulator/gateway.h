@@ -22,11 +22,12 @@ class Gateway : private protocol::EndpointOwner {
           std::unique_ptr<custody::Custody> custody, protocol::EndpointOptions options, Log& log);
   ~Gateway() override { process.kill(); }
 
+  void set_map(const network::MapPtr& map, const network::Credentials& credentials);
   void put(custody::Submission submission, Buffer bytes, Duration wait, custody::ReceiptReply reply);
   /// Nothing stands for "nothing newer".
   void get(uint64_t seq, std::optional<crypto::Digest> previous_chain, Duration wait,
            custody::Reply<std::optional<Released>> reply);
-  void collect(uint64_t through);
+  void collect(uint64_t through, custody::Reply<void> reply);
 
   testing::VirtualNode& process;
   const NodeId peer;

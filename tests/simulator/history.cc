@@ -24,9 +24,16 @@ void History::on_receipt(Batch& batch, const custody::Receipt& receipt) {
   note_stored(receipt.seq, batch.first_sent);
 }
 
-void History::on_put_refused(const Batch& batch, const custody::Refusal& refusal) {
+void History::on_put_refused(Batch& batch, const custody::Refusal& refusal, Instant sent) {
+  const bool is_unwanted = refusal.code == Code::kUnknownPeer || refusal.code == Code::kClosing;
   const bool passing = refusal.code == Code::kCatchingUp || refusal.code == Code::kSpoolFull ||
-                       refusal.code == Code::kDiskFailed || refusal.code == Code::kPredecessorMissing;
+                       refusal.code == Code::kDiskFailed || refusal.code == Code::kPredecessorMissing ||
+                       (is_unwanted && may_be_removed_);
+  // A disk that has failed may have kept it.
+  batch.is_withdrawn = batch.is_optional && batch.submissions == 1 && refusal.code != Code::kDiskFailed;
+  const bool is_held = batch.pending_answered < sent && sender_.none_since(batch.pending_sent);
+  log_.demand(!is_unwanted || !is_held, Property::kSight, "{} was accepted, and is now refused: {}", batch.id(),
+              refusal.message);
   log_.demand(passing || may_fork_, refusal.code == Code::kForked ? Property::kFence : Property::kOrder,
               "{} was refused: {}", batch.id(), refusal.message);
 }
@@ -37,6 +44,7 @@ void History::on_release(uint64_t seq, const Released& released, Instant asked) 
   if (batch == batches.end()) return;
   log_.demand(std::ranges::equal(released.bytes, batch->bytes.view()), Property::kExactness,
               "{} was released with other bytes", batch->id());
+  log_.demand(!batch->is_withdrawn, Property::kRefusal, "{} was refused, and yet delivered", batch->id());
   check_exactness(*batch, released.info.bytes, released.info.sha256);
   log_.demand(released.info.seq == seq, Property::kOrder, "number {} was released as number {}", released.info.seq,
               seq);
@@ -62,9 +70,22 @@ void History::on_nothing_newer(uint64_t seq, Instant asked) {
 void History::on_get_refused(uint64_t seq, const custody::Refusal& refusal, Instant asked, uint64_t stored) {
   // A process that has not yet heard of its clone is right to refuse a chain that was read from that clone.
   const bool passing = refusal.code == Code::kCatchingUp || refusal.code == Code::kDiskFailed ||
+                       (refusal.code == Code::kUnknownPeer && may_be_removed_ && !must_hold(seq, asked)) ||
                        (refusal.code == Code::kForked && !receiver_.none_since(asked) && stored < seq - 1);
   log_.demand(passing || may_fork_, refusal.code == Code::kForked ? Property::kFence : Property::kDurability,
               "number {} from {} was refused: {}", seq, index(from), refusal.message);
+}
+
+void History::check_sender(const custody::Custody& custody) {
+  const uint64_t collected = custody.outbox_stats(other_bank(from)).collected_seq;
+  log_.demand(collected <= collected_ || may_fork_, Property::kRefusal,
+              "the sender takes number {} for collected, and the bank has said only {}", collected, collected_);
+}
+
+void History::check_receiver(const custody::Custody& custody) {
+  const uint64_t collected = custody.inbox_stats(from).collected_seq;
+  log_.demand(collected <= collected_ || may_fork_, Property::kRefusal,
+              "the receiver takes number {} for collected, and its bank has said only {}", collected, collected_);
 }
 
 void History::on_sender_start(const custody::Custody& custody) {
@@ -106,6 +127,12 @@ void History::check_order(const Batch& batch) {
     log_.demand(earlier.released || !comes_first || may_fork_, Property::kOrder, "{} was released before {}",
                 batch.id(), earlier.id());
   }
+}
+
+bool History::must_hold(uint64_t seq, Instant asked) const {
+  const auto since = stored_since_.find(seq);
+  return since != stored_since_.end() && receiver_.none_since(since->second) &&
+         std::ranges::any_of(batches, [&](const Batch& batch) { return batch.seq == seq && batch.receipted < asked; });
 }
 
 void History::note_stored(uint64_t seq, Instant since) {

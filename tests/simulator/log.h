@@ -17,10 +17,15 @@ enum class Property : uint8_t {
   kStall,
   kSurplus,
   kRestraint,
-  kProgress
+  kProgress,
+  kRefusal,
+  kSight,
+  kCutTiming,
+  kBystander
 };
-inline constexpr std::array<std::string_view, 10> kPropertyNames{
-    "exactness", "durability", "order", "fence", "containment", "blame", "stall", "surplus", "restraint", "progress"};
+inline constexpr std::array<std::string_view, 14> kPropertyNames{
+    "exactness", "durability", "order",    "fence",   "containment", "blame",      "stall",
+    "surplus",   "restraint",  "progress", "refusal", "sight",       "cut_timing", "bystander"};
 
 struct Violation {
   Property property;

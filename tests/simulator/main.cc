@@ -14,7 +14,6 @@
 namespace relaymesh::simulator {
 namespace {
 
-constexpr Duration kStallStep = 250ms;
 /// A sweep may excuse one shortfall by chance, and one more for this many recoded generations in runs without
 /// re-planning.
 constexpr uint64_t kGenerationsPerShortfall = 20'000;
@@ -25,9 +24,36 @@ struct Options {
   unsigned jobs = std::max(1U, std::thread::hardware_concurrency());
   bool verbose = false;
   bool twice = false;
+  bool cut = false;
   std::string scenario;
   std::string expected;
   double noted_stall_s = 2;
+  double noted_refusal_s = 3;
+};
+
+/// How near the runs come to a limit on some time. Any change reshuffles the seeds, so this shows more than a pass
+/// does.
+class Margin {
+ public:
+  explicit Margin(Duration limit) : limit_(limit) {}
+
+  void add(Duration time) {
+    for (size_t step = 0; step < over_.size(); ++step) over_[step] += time > threshold(step) ? 1 : 0;
+  }
+  void print(std::string_view what) const {
+    fmt::print("seeds with {} over", what);
+    for (size_t step = 0; step < over_.size(); ++step)
+      fmt::print(" {} ms: {};", threshold(step) / 1ms, over_[step].load());
+    fmt::print("\n");
+  }
+
+ private:
+  [[nodiscard]] Duration threshold(size_t step) const {
+    return limit_ - 250ms * static_cast<int>(over_.size() - 1 - step);
+  }
+
+  Duration limit_;
+  std::array<std::atomic<uint64_t>, 8> over_{};
 };
 
 /// In memory that every run's process shares.
@@ -36,8 +62,8 @@ struct Tally {
   std::atomic<uint64_t> generations;
   std::atomic<uint64_t> recoded_generations;
   std::atomic<uint64_t> resent_generations;
-  /// How many runs stalled for longer than one step, than two, and so on.
-  std::array<std::atomic<uint64_t>, 8> stalled;
+  Margin stalls{2s};
+  Margin refusals{3s};
   std::atomic<uint64_t> unlucky;
   std::atomic<uint64_t> chances;
   std::atomic<uint64_t> failures;
@@ -49,13 +75,15 @@ std::string_view scenario_name(uint64_t seed) { return kScenarioNames[static_cas
 void run_seed(uint64_t seed, const Options& options, Tally& tally) {
   constexpr rlimit kCpuSeconds{120, 121};
   setrlimit(RLIMIT_CPU, &kCpuSeconds);
-  const Outcome outcome = simulate(seed, options.verbose);
+  const Outcome outcome = simulate(seed, options.cut, options.verbose);
   tally.batches += outcome.totals.batches;
   tally.generations += outcome.totals.generations;
   tally.recoded_generations += outcome.totals.recoded_generations;
   tally.resent_generations += outcome.totals.resent_generations;
-  for (int step = 0; std::cmp_less(step, tally.stalled.size()); ++step) {
-    if (outcome.longest_stall > kStallStep * (step + 1)) ++tally.stalled[step];
+  tally.stalls.add(outcome.longest_stall);
+  tally.refusals.add(outcome.time_to_refuse);
+  if (to_seconds(outcome.time_to_refuse) > options.noted_refusal_s) {
+    fmt::print("seed {} ({}) refused after {} ms\n", seed, scenario_name(seed), outcome.time_to_refuse / 1ms);
   }
   if (to_seconds(outcome.longest_stall) > options.noted_stall_s) {
     fmt::print("seed {} ({}) stalled for {} ms\n", seed, scenario_name(seed), outcome.longest_stall / 1ms);
@@ -70,7 +98,7 @@ void run_seed(uint64_t seed, const Options& options, Tally& tally) {
     fmt::print("seed {} ({}) broke {}: {}\n", seed, scenario_name(seed), property, outcome.violation->message);
     ++tally.failures;
     if (property == options.expected) tally.caught = true;
-  } else if (options.twice && simulate(seed).fingerprint != outcome.fingerprint) {
+  } else if (options.twice && simulate(seed, options.cut).fingerprint != outcome.fingerprint) {
     fmt::print("seed {} ran differently the second time\n", seed);
     ++tally.failures;
   }
@@ -101,13 +129,6 @@ uint64_t run_seeds(const Options& options, Tally& tally) {
   }
 }
 
-void print_stalls(const Tally& tally) {
-  Duration stall{};
-  fmt::print("seeds with a stall within z of over");
-  for (const auto& count : tally.stalled) fmt::print(" {} ms: {};", (stall += kStallStep) / 1ms, count.load());
-  fmt::print("\n");
-}
-
 }  // namespace
 }  // namespace relaymesh::simulator
 
@@ -119,11 +140,13 @@ int main(int argc, char** argv) {
   app.add_option("count", options.count, "How many seeds")->check(CLI::PositiveNumber);
   app.add_option("-j,--jobs", options.jobs, "How many seeds at a time")->check(CLI::PositiveNumber);
   app.add_flag("-v,--verbose", options.verbose, "Print every fault and answer");
+  app.add_flag("--cut", options.cut, "End each run by breaking and healing the cut");
   app.add_flag("--twice", options.twice, "Run each seed twice, and demand the same frames at the same times");
   app.add_option("--scenario", options.scenario, "Skip the seeds of other scenarios")
       ->check(CLI::IsMember(std::vector<std::string>(kScenarioNames.begin(), kScenarioNames.end())));
   app.add_option("--expect", options.expected, "Succeed as soon as this checker fails, and only then");
   app.add_option("--note-stalls", options.noted_stall_s, "Name the seeds that stall for more seconds than this");
+  app.add_option("--note-refusals", options.noted_refusal_s, "And those that take longer than this to refuse the cut");
   CLI11_PARSE(app, argc, argv);
 
   std::setvbuf(stdout, nullptr, _IOLBF, 0);
@@ -137,7 +160,8 @@ int main(int argc, char** argv) {
                tally.chances.load());
     tally.failures += tally.unlucky;
   }
-  print_stalls(tally);
+  tally.stalls.print("a stall within z of");
+  if (options.cut) tally.refusals.print("a cut refused after");
   fmt::print("{} of {} seeds failed; {} batches; {} generations, {} recoded, {} resent\n", tally.failures.load(), seeds,
              tally.batches.load(), tally.generations.load(), tally.recoded_generations.load(),
              tally.resent_generations.load());

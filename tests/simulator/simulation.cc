@@ -1,6 +1,7 @@
 #include "simulator/simulation.h"
 
-#include "simulator/banks.h"
+#include "simulator/cut_trial.h"
+#include "simulator/rogue.h"
 #include "simulator/wiretap.h"
 
 namespace relaymesh::simulator {
@@ -13,29 +14,70 @@ constexpr Duration kLongestWait = 30s;
 /// From the calm to full health, unless a small spool or inbox lets only a few batches through at a time.
 constexpr Duration kLongestRecovery = 60s;
 constexpr uint64_t kSmallRoomBytes = 400'000;
+/// A store keeps the first part free.
+constexpr uint64_t kSmallDiskBytes = (128 << 20) + 1'500'000;
+/// Later seeds draw from the scenarios of the second and third series, so that earlier ones keep their runs.
+constexpr uint64_t kSeriesSeeds = 1'000'000;
+constexpr uint64_t kSeries = 4;
+
+/// One of the disk, the spool and the inbox has room for only a few batches. What is collected may be retained for
+/// ever.
+void tighten(Settings& settings, Random& random) {
+  settings.careless_banks = true;
+  settings.most_batch_bytes = 100'000;
+  switch (random.below(3)) {
+    case 0:
+      settings.custody.spool_bytes = kSmallRoomBytes;
+      break;
+    case 1:
+      settings.custody.inbox_bytes = kSmallRoomBytes;
+      break;
+    default:
+      settings.disk_bytes = kSmallDiskBytes;
+  }
+}
 
 Settings draw_settings(Scenario scenario, const World& world, Random& random) {
   Settings settings;
   settings.custody.retention = random.below(2) == 0 ? 1s : 1h;
   settings.custody.compression = random.below(4) != 0;
+  // So that most runs archive names.
+  if (settings.custody.compression) settings.custody.recent_names = 4;
   settings.endpoint.refining = false;
   settings.advised = random.below(4) != 0;
   if (settings.advised && world.advice.front().plans.front().kind == planner::PlanKind::kRecoded) {
     settings.share_worth_recoding = 0.5;
   }
   settings.endpoint.replanning = scenario != Scenario::kAttack || random.below(2) == 0;
+  // The bad bank can ask for all of this, and the bystanders need a small part.
+  if (scenario == Scenario::kBadBank) settings.custody.spool_bytes = settings.custody.inbox_bytes = 300'000'000;
   if (is_within_z(scenario)) return settings;
   // Room for a few batches, which retention frees.
   if (settings.custody.retention == 1s && random.below(2) == 0) {
     (random.below(2) == 0 ? settings.custody.spool_bytes : settings.custody.inbox_bytes) = kSmallRoomBytes;
     settings.most_batch_bytes = 100'000;
   }
+  if (scenario == Scenario::kTight) tighten(settings, random);
   // Forgotten names may be sent twice, which only this scenario's checks allow.
   if (scenario == Scenario::kLostDisks && random.below(2) == 0) settings.custody.name_retention = 2s;
   settings.repeat_gap = random.below(2) == 0 ? 300ms : 10s;
   settings.clock_drift = 0.1 * static_cast<double>(random.below(2));
   settings.disk_delay = std::array{1ms, 10ms, 60ms}[random.below(3)];
   return settings;
+}
+
+World world_of(uint64_t seed) {
+  const World& world = worlds()[seed % worlds().size()];
+  return scenario_of(seed) == Scenario::kBadBank ? with_rogue(world) : world;
+}
+
+/// The fourth series plays every scenario over the real link and lossy packets.
+std::optional<testing::PacketFaults> packets_of(uint64_t seed) {
+  if (seed / kSeriesSeeds % kSeries != kSeries - 1) return std::nullopt;
+  Random random = Random::from_seed(~seed);
+  return testing::PacketFaults{.loss = std::array{0.001, 0.01, 0.03}[random.below(3)],
+                               .duplicates = 0.02 * random.fraction(),
+                               .reordered = 0.05 * random.fraction()};
 }
 
 /// Watches a count that should keep changing.
@@ -55,19 +97,21 @@ class Simulation {
  public:
   Simulation(uint64_t seed, bool verbose)
       : scenario_(scenario_of(seed)),
-        world_(worlds()[seed % worlds().size()]),
-        mesh_(world_.network, seed),
+        world_(world_of(seed)),
+        mesh_(world_.network, seed, packets_of(seed)),
         log_(mesh_.time, verbose),
         fleet_(mesh_, world_, draw_settings(scenario_, world_, mesh_.time.random()), log_),
         wiretap_(mesh_, fleet_, log_),
         faults_(mesh_, fleet_, scenario_, log_) {
+    if (world_.rogue) rogue_.emplace(mesh_, fleet_, *world_.rogue, log_);
     for (const NodeId bank : kBanks) {
       banks_.emplace_back(mesh_.time, fleet_, bank, log_);
       if (scenario_ == Scenario::kLostDisks) fleet_.history(bank).allow_forks();
+      if (scenario_ == Scenario::kTight) fleet_.history(bank).allow_removals();
     }
   }
 
-  Outcome run() {
+  Outcome run(bool with_cut) {
     Random& random = mesh_.time.random();
     const std::array batches_per_tick{0.4 * random.fraction(), 0.1 * random.fraction()};
     const double share_following = random.fraction();
@@ -81,11 +125,13 @@ class Simulation {
       tick();
     }
     if (!log_.violation()) demand_progress();
+    const Duration time_to_refuse = !log_.violation() && with_cut ? try_a_cut(mesh_, world_, fleet_, banks_, log_) : 0s;
     return {log_.violation(),
             wiretap_.fingerprint(),
             {fleet_.history(kBanks[0]).batches.size() + fleet_.history(kBanks[1]).batches.size(), wiretap_.generations,
              wiretap_.recoded_generations, wiretap_.resent_generations},
             longest_stall_,
+            time_to_refuse,
             was_unlucky_,
             wiretap_.bad_luck.recoded_generations()};
   }
@@ -93,6 +139,14 @@ class Simulation {
  private:
   void tick() {
     mesh_.time.run_for(kTick);
+    for (const NodeId bank : kBanks) {
+      for (const Fleet::Machine& machine : fleet_.site(bank).machines) {
+        if (!machine.gateway) continue;
+        fleet_.history(bank).check_sender(*machine.gateway->custody);
+        fleet_.history(other_bank(bank)).check_receiver(*machine.gateway->custody);
+      }
+    }
+    if (rogue_) rogue_->check();
     if (!is_within_z(scenario_)) return;
     for (const NodeId bank : kBanks) {
       check_blame(*fleet_.gateway(bank));
@@ -123,7 +177,7 @@ class Simulation {
     const Duration no_bytes =
         acknowledged_[gateway.peer].still_for(session.stream_bytes - session.in_flight_bytes, idle, log_.now());
     const Duration if_slowed = std::max(no_bytes, no_receipt - longest_sending(gateway.process.id()));
-    const Duration stall = fleet_.has_had_a_liar() ? std::min(no_receipt, if_slowed) : no_receipt;
+    const Duration stall = fleet_.may_be_slowed() ? std::min(no_receipt, if_slowed) : no_receipt;
     longest_stall_ = std::max(longest_stall_, stall);
     log_.demand(stall <= kLongestStall, Property::kStall, "the session to {} has had no receipt for {} s",
                 index(gateway.peer), kLongestStall / 1s);
@@ -151,13 +205,15 @@ class Simulation {
   void demand_progress() {
     log_.note("CALM");
     faults_.calm();
+    if (rogue_) rogue_->calm();
     for (Banks& banks : banks_) {
       banks.start_over();
       banks.submit(false);
     }
     const Instant calm = log_.now();
     const custody::Options& room = fleet_.settings().custody;
-    const bool cramped = std::min(room.spool_bytes, room.inbox_bytes) == kSmallRoomBytes;
+    const bool cramped =
+        std::min(room.spool_bytes, room.inbox_bytes) == kSmallRoomBytes || fleet_.settings().disk_bytes;
     while (!log_.violation() && !(recovered(kBanks[0]) && recovered(kBanks[1]))) {
       for (const NodeId bank : kBanks) {
         const bool overdue = log_.now() > std::max(calm, fleet_.history(bank).last_news()) + kLongestWait ||
@@ -172,7 +228,7 @@ class Simulation {
   bool recovered(NodeId bank) {
     const Gateway& gateway = *fleet_.gateway(bank);
     return banks_[index(bank)].settled() && gateway.custody->outbox_stats(gateway.peer).batches_to_fetch == 0 &&
-           (scenario_ == Scenario::kAttack ||
+           (scenario_ == Scenario::kAttack || scenario_ == Scenario::kBadBank ||
             gateway.endpoint->state(gateway.peer) == protocol::SessionState::kProtected);
   }
 
@@ -203,12 +259,13 @@ class Simulation {
   }
 
   Scenario scenario_;
-  const World& world_;
+  const World world_;
   testing::VirtualMesh mesh_;
   Log log_;
   Fleet fleet_;
   Wiretap wiretap_;
   Faults faults_;
+  std::optional<Rogue> rogue_;
   std::deque<Banks> banks_;
   std::map<NodeId, Movement> receipts_;
   std::map<NodeId, Movement> acknowledged_;
@@ -221,9 +278,13 @@ class Simulation {
 Scenario scenario_of(uint64_t seed) {
   using enum Scenario;
   constexpr std::array kMix{kAttack, kCrashes, kLostDisk, kMovingAttack, kCrashes, kLostDisk, kAttack, kLostDisks};
+  const uint64_t series =
+      packets_of(seed) ? std::array{0, 0, 0, 1, 2}[seed / kMix.size() % 5] : seed / kSeriesSeeds % kSeries;
+  if (series == 1) return kTight;
+  if (series == 2) return seed % 4 == 0 ? kHoarding : kBadBank;
   return kMix[seed % kMix.size()];
 }
 
-Outcome simulate(uint64_t seed, bool verbose) { return Simulation(seed, verbose).run(); }
+Outcome simulate(uint64_t seed, bool with_cut, bool verbose) { return Simulation(seed, verbose).run(with_cut); }
 
 }  // namespace relaymesh::simulator

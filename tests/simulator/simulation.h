@@ -18,6 +18,8 @@ struct Outcome {
   Totals totals;
   /// As the checker counts it. Zero where the faults go beyond z.
   Duration longest_stall{};
+  /// From the last cut to its refusal. Zero without one.
+  Duration time_to_refuse{};
   /// A resend was excused, as a random code's shortfall by chance.
   bool was_unlucky = false;
   /// The recoded generations among which one could have been.
@@ -27,6 +29,6 @@ struct Outcome {
 Scenario scenario_of(uint64_t seed);
 
 /// One run: traffic under faults, then a calm in which everything must be delivered. The seed decides all of it.
-Outcome simulate(uint64_t seed, bool verbose = false);
+Outcome simulate(uint64_t seed, bool with_cut, bool verbose = false);
 
 }  // namespace relaymesh::simulator

@@ -26,9 +26,11 @@ void Wiretap::on_arrival(NodeId from, const Buffer& frame) {
 void Wiretap::on_send(const testing::VirtualNode& from, NodeId to, const wire::Frame& frame) {
   traffic_.update(Writer().varint(log_.now().time_since_epoch().count()).varint(index(to)).view());
   traffic_.update(frame.head);
-  if (fleet_.was_ever_bad(from.id())) return;
+  const bool is_rogues_plan = from.id() == fleet_.world().rogue && wire::is_plan(frame.head);
+  if (fleet_.was_ever_bad(from.id()) && !is_rogues_plan) return;
   const auto parsed = wire::parse_frame(wire::join(frame));
-  if (!parsed) return log_.demand(false, Property::kContainment, "{} sent a malformed frame", index(from.id()));
+  if (!parsed)
+    return log_.demand(is_rogues_plan, Property::kContainment, "{} sent a malformed frame", index(from.id()));
   if (const auto* plan = std::get_if<wire::SignedPlan>(&*parsed);
       plan != nullptr && plan->plan.vertices.front() == from.id()) {
     plans_.emplace(wire::id_of(wire::hash_of(plan->plan)), plan->plan);

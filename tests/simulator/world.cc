@@ -16,7 +16,7 @@ struct Shape {
   network::Surplus surplus = network::Surplus::kFull;
 };
 
-network::Network make_network(const Shape& shape, Random& random) {
+World make_world(const Shape& shape, Random& random) {
   std::vector<network::Node> nodes{{"east", network::NodeKind::kSite, "", "", 1000},
                                    {"west", network::NodeKind::kSite, "", "", 1000}};
   std::vector<std::vector<NodeId>> tiers{{kBanks[0]}};
@@ -48,7 +48,10 @@ network::Network make_network(const Shape& shape, Random& random) {
   sessions.reserve(kBanks.size());
   for (const NodeId bank : kBanks)
     sessions.push_back({bank, other_bank(bank), 10, shape.z, network::FailureUnit::kRelay, shape.surplus});
-  return {std::move(nodes), std::move(links), std::move(sessions)};
+  World world{.network = {std::move(nodes), std::move(links), std::move(sessions)},
+              .tiers = {tiers.begin() + 1, tiers.end() - 1}};
+  for (const std::vector<NodeId>& tier : world.tiers) world.relays.insert(world.relays.end(), tier.begin(), tier.end());
+  return world;
 }
 
 std::vector<World> make_worlds() {
@@ -59,7 +62,7 @@ std::vector<World> make_worlds() {
   std::vector<World> made;
   Random random = Random::from_seed(1);
   for (const Shape& shape : shapes) {
-    World& world = made.emplace_back(World{make_network(shape, random)});
+    World& world = made.emplace_back(make_world(shape, random));
     for (const network::Session& session : world.network.sessions()) {
       world.advice.push_back(planner::refine(world.network, session));
       std::vector<planner::Plan>& plans = world.advice.back().plans;
@@ -72,6 +75,23 @@ std::vector<World> make_worlds() {
 }
 
 }  // namespace
+
+World with_rogue(World world) {
+  std::vector<network::Node> nodes = world.network.nodes();
+  std::vector<network::Link> links = world.network.links();
+  std::vector<network::Session> sessions = world.network.sessions();
+  const NodeId rogue = world.rogue.emplace(static_cast<NodeId>(nodes.size()));
+  nodes.push_back({"rogue", network::NodeKind::kSite, "", "", 1000});
+  for (const std::vector<NodeId>& tier : {world.tiers.front(), world.tiers.back()}) {
+    for (const NodeId relay : tier)
+      links.insert(links.end(), {{rogue, relay, 0.001, 160, 2}, {relay, rogue, 0.001, 160, 2}});
+  }
+  for (const NodeId bank : kBanks) {
+    sessions.insert(sessions.end(), {{rogue, bank, 10, world.z()}, {bank, rogue, 10, world.z()}});
+  }
+  world.network = {std::move(nodes), std::move(links), std::move(sessions)};
+  return world;
+}
 
 const std::vector<World>& worlds() {
   static const std::vector<World> all = make_worlds();

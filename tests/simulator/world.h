@@ -8,6 +8,13 @@ namespace relaymesh::simulator {
 struct World {
   network::Network network;
   std::vector<planner::Advice> advice;  ///< For the session from each bank.
+  std::vector<NodeId> relays;
+  /// Every route crosses each tier.
+  std::vector<std::vector<NodeId>> tiers;
+  /// A third bank, which is the last node.
+  std::optional<NodeId> rogue;
+
+  [[nodiscard]] uint32_t z() const { return network.sessions().front().z; }
 };
 
 inline constexpr std::array kBanks{NodeId{0}, NodeId{1}};
@@ -16,5 +23,8 @@ constexpr NodeId other_bank(NodeId bank) { return kBanks[1 - index(bank)]; }
 /// A fixed set, since refining takes longer than a run: from the barest that survive z relays to ones with spare
 /// routes, where recoding pays.
 const std::vector<World>& worlds();
+
+/// Adds a bank that has a session each way with both, and shares all their first relays over wider links.
+World with_rogue(World world);
 
 }  // namespace relaymesh::simulator

@@ -91,11 +91,13 @@ class RealStore : public ::testing::Test, public NoRecords {
   /// Four whole chunks, and the gaps between them.
   static constexpr uint32_t kSegmentBytes = 4 * kChunkBytes + 3 * kPageBytes;
 
+  bool may_fail = false;
   ScratchFolder folder;
   testing::VirtualTime time;
   DiskPtr disk = open_directory(folder.path() / "store").value();
-  std::unique_ptr<Store> store =
-      Store::open(time, disk, std::make_shared<Segments>(kSegmentBytes), *this, [] { ADD_FAILURE(); }).value();
+  std::unique_ptr<Store> store = Store::open(time, disk, std::make_shared<Segments>(kSegmentBytes), *this, [this] {
+                                   EXPECT_TRUE(may_fail);
+                                 }).value();
 };
 
 TEST_F(RealStore, OneKeptChunkDoesNotKeepItsSegment) {
@@ -267,6 +269,31 @@ TEST_F(RealStore, AFileThatEndsInMidPageIsReadToItsEndAndNoFurther) {
   ASSERT_TRUE(disk->create("file").value()->write(0, std::array{ByteView(bytes)}));
   EXPECT_TRUE(to_bytes(disk->read_once("file", 10, kChunkBytes).value().view()) == Bytes(kChunkBytes, 7));
   EXPECT_THAT(disk->read_once("file", 11, kChunkBytes).error().message, HasSubstr("ends early"));
+}
+
+TEST_F(RealStore, NothingIsDurableOnceItsSegmentIsDeleted) {
+  may_fail = true;
+  const PayloadPtr first = put(Buffer::copy_of(as_bytes("first")));
+  tidy_and_measure();
+  std::filesystem::remove(folder.path() / "store" / segment_name(1));
+  const PayloadPtr second = put(Buffer::copy_of(as_bytes("second")));
+  store->when_durable([&] { EXPECT_THAT(store->failure(), ::testing::Optional(HasSubstr("was deleted"))); });
+  time.run_for(1s);
+  EXPECT_TRUE(store->failure());
+}
+
+TEST_F(RealStore, AnIdleStoreNoticesThatItsDirectoryWasReplaced) {
+  may_fail = true;
+  std::filesystem::rename(folder.path() / "store", folder.path() / "aside");
+  std::filesystem::create_directory(folder.path() / "store");
+  tidy_and_measure();
+  EXPECT_THAT(store->failure(), ::testing::Optional(HasSubstr("moved or replaced")));
+}
+
+TEST_F(RealStore, AJournalThatWasDeletedTakesNoGroup) {
+  Journal journal = Journal::create(*disk, as_bytes("snapshot")).value();
+  std::filesystem::remove(folder.path() / "store" / "journal");
+  EXPECT_FALSE(journal.append(as_bytes("group")).error().is_shortage);
 }
 
 TEST_F(RealStore, ADirectoryIsPrivateAndHasOneUserAtATime) {

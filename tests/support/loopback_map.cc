@@ -6,9 +6,18 @@
 namespace relaymesh {
 
 ReservedPort::ReservedPort() : socket_(socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0)) {
-  io::SocketAddress local = io::resolve("127.0.0.1:0", io::Lookup::kNumericOnly)->front();
-  RM_CHECK(bind(socket_.get(), local.get(), local.size) == 0);
-  RM_CHECK(getsockname(socket_.get(), local.get(), &local.size) == 0);
+  // A UDP port cannot be held for another socket. So it is one that the kernel never hands out, and holding it for TCP
+  // keeps other tests off it.
+  constexpr uint16_t kPastEphemeralPorts = 61'000;
+  const io::SocketAddress loopback = io::resolve("127.0.0.1:0", io::Lookup::kNumericOnly)->front();
+  Random random = Random::from_system();
+  io::SocketAddress local;
+  for (int tries = 0;; ++tries) {
+    RM_CHECK(tries < 10'000);
+    local = loopback.with_port(kPastEphemeralPorts + random.below(65'536 - kPastEphemeralPorts));
+    const Descriptor udp(socket(AF_INET, SOCK_DGRAM | SOCK_CLOEXEC, 0));
+    if (bind(udp.get(), local.get(), local.size) == 0 && bind(socket_.get(), local.get(), local.size) == 0) break;
+  }
   const int on = 1;
   setsockopt(socket_.get(), SOL_SOCKET, SO_REUSEADDR, &on, sizeof on);
   address_ = local.text();

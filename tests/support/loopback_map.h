@@ -5,7 +5,7 @@
 
 namespace relaymesh {
 
-/// Holds a loopback port, bound but not listening: a server can listen there, and no other program is given it.
+/// Holds a loopback port for TCP and UDP: a server can listen there, and no other program is given it.
 class ReservedPort {
  public:
   ReservedPort();

@@ -17,8 +17,9 @@ struct ScriptedEndpoint : protocol::Endpoint {
   }
   Status advise(const planner::Advice& offered) override {
     ++offers;
-    for (const planner::Plan& plan : offered.plans)
-      RM_TRY(planner::certify(map->network, map->network.sessions()[0], plan));
+    const network::Session* session = map->network.find_session(offered.from, offered.to);
+    if (session == nullptr) return fail("it is for a session that the map lacks");
+    for (const planner::Plan& plan : offered.plans) RM_TRY(planner::certify(map->network, *session, plan));
     advice = offered;
     return {};
   }
@@ -26,8 +27,10 @@ struct ScriptedEndpoint : protocol::Endpoint {
   [[nodiscard]] protocol::SessionReport session(NodeId) const override { return report; }
   [[nodiscard]] std::vector<protocol::SessionReport> sessions() const override { return {report}; }
   [[nodiscard]] std::vector<protocol::InboundReport> inbound() const override { return {}; }
-  [[nodiscard]] protocol::HealthReport health() const override { return {}; }
+  [[nodiscard]] protocol::HealthReport health() const override { return findings; }
   [[nodiscard]] protocol::NodeCounters counters() const override { return {}; }
+  void set_peers(std::map<NodeId, uint64_t> /*terms*/) override {}
+  void observe(protocol::SymbolsObserver) override {}
   std::vector<protocol::LinkUsage> take_usage() override { return std::exchange(usage, {}); }
   void on_link_up(NodeId) override {}
   void on_link_down(NodeId, wire::LinkLoss) override {}
@@ -36,6 +39,7 @@ struct ScriptedEndpoint : protocol::Endpoint {
 
   network::MapPtr map;
   protocol::SessionReport report{.to = NodeId{1}};
+  protocol::HealthReport findings;
   std::vector<protocol::LinkUsage> usage;
   std::optional<planner::Advice> advice;
   size_t offers = 0;

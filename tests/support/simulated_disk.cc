@@ -7,6 +7,9 @@
 namespace relaymesh::testing {
 namespace {
 
+using store::DiskResult;
+using store::DiskStatus;
+
 constexpr size_t kSectorBytes = 512;
 
 struct Inode {
@@ -16,12 +19,19 @@ struct Inode {
   /// A failed sync may or may not have saved these.
   std::set<size_t> abandoned_sectors;
 
+  /// These take no space.
+  std::set<size_t> holes;
+  size_t reserved_end = 0;
+
+  [[nodiscard]] size_t used_bytes() const { return seen.size() - holes.size() * kSectorBytes; }
+
   void change(size_t offset, ByteView bytes) {
     if (bytes.empty()) return;
     seen.resize(std::max(seen.size(), offset + bytes.size()));
     std::copy(bytes.begin(), bytes.end(), seen.begin() + offset);
     for (size_t sector = offset / kSectorBytes; sector * kSectorBytes < offset + bytes.size(); ++sector) {
       dirty_sectors.insert(dirty_sectors.end(), sector);
+      holes.erase(sector);
     }
   }
 
@@ -35,6 +45,10 @@ struct Inode {
 using InodePtr = std::shared_ptr<Inode>;
 using Names = std::map<std::string, InodePtr>;
 
+tl::unexpected<store::DiskError> shortage(std::string message) {
+  return tl::unexpected(store::DiskError({std::move(message)}, true));
+}
+
 /// Counts down to one failure.
 bool strikes(std::optional<uint64_t>& countdown) {
   if (!countdown || (*countdown)-- > 0) return false;
@@ -47,13 +61,13 @@ bool strikes(std::optional<uint64_t>& countdown) {
 struct SimulatedDisk::State {
   explicit State(uint64_t seed) : random(Random::from_seed(seed)) {}
 
-  [[nodiscard]] Status check(uint64_t by_mount) const {
+  [[nodiscard]] DiskStatus check(uint64_t by_mount) const {
     if (by_mount != mount) return fail("the process has ended");
     return {};
   }
   [[nodiscard]] uint64_t used_bytes() const {
     uint64_t used = 0;
-    for (const auto& [name, inode] : names) used += inode->seen.size();
+    for (const auto& [name, inode] : names) used += inode->used_bytes();
     return used;
   }
 
@@ -67,6 +81,7 @@ struct SimulatedDisk::State {
   std::optional<uint64_t> syncs_before_failure;
   bool ignore_syncs = false;
   uint64_t capacity = uint64_t{1} << 40;
+  bool has_descriptors = true;
   uint64_t syncs = 0;
 };
 
@@ -79,26 +94,29 @@ class SimulatedFile : public store::File {
   SimulatedFile(StatePtr state, InodePtr inode)
       : state_(std::move(state)), mount_(state_->mount), inode_(std::move(inode)) {}
 
-  Status write(uint64_t offset, std::span<const ByteView> parts) override {
+  DiskStatus write(uint64_t offset, std::span<const ByteView> parts) override {
     RM_TRY(state_->check(mount_));
     const bool fails = strikes(state_->writes_before_failure);
     for (const ByteView part : parts) {
-      inode_->change(offset, fails ? part.first(state_->random.below(part.size() + 1)) : part);
+      const uint64_t free_bytes = state_->capacity - std::min(state_->capacity, state_->used_bytes());
+      const uint64_t most_end = std::max<uint64_t>(inode_->reserved_end, inode_->seen.size() + free_bytes);
+      const ByteView fitting = part.first(std::min<uint64_t>(part.size(), most_end - std::min(most_end, offset)));
+      inode_->change(offset, fails ? part.first(state_->random.below(part.size() + 1)) : fitting);
+      if (!fails && fitting.size() < part.size()) return shortage("cannot write: No space left on device");
       offset += part.size();
     }
     if (fails) return fail("cannot write: Input/output error");
-    if (state_->used_bytes() > state_->capacity) return fail("cannot write: No space left on device");
     return {};
   }
 
-  Status read(uint64_t offset, MutableBytes out) override {
+  DiskStatus read(uint64_t offset, MutableBytes out) override {
     RM_TRY(state_->check(mount_));
     if (offset + out.size() > inode_->seen.size()) return fail("the file ends early");
     std::copy_n(inode_->seen.begin() + offset, out.size(), out.begin());
     return {};
   }
 
-  Status sync() override {
+  DiskStatus sync() override {
     RM_TRY(state_->check(mount_));
     ++state_->syncs;
     if (state_->ignore_syncs) return {};
@@ -114,10 +132,18 @@ class SimulatedFile : public store::File {
 
   void discard(uint64_t offset, uint64_t size) override {
     if (!state_->check(mount_) || offset >= inode_->seen.size()) return;
-    inode_->change(offset, Bytes(std::min(size, inode_->seen.size() - offset)));
+    const size_t end = std::min(offset + size, inode_->seen.size());
+    inode_->change(offset, Bytes(end - offset));
+    for (size_t sector = (offset + kSectorBytes - 1) / kSectorBytes; sector < end / kSectorBytes; ++sector) {
+      inode_->holes.insert(sector);
+    }
   }
 
-  Result<uint64_t> size() override { return inode_->seen.size(); }
+  void reserve(uint64_t offset, uint64_t size) override {
+    if (state_->used_bytes() + size <= state_->capacity) inode_->reserved_end = offset + size;
+  }
+
+  DiskResult<uint64_t> size() override { return inode_->seen.size(); }
 
  private:
   StatePtr state_;
@@ -131,27 +157,30 @@ class Mount : public store::Disk {
 
   [[nodiscard]] std::string path_of(const std::string& name) const override { return name; }
 
-  Result<std::vector<std::string>> list() override {
+  DiskResult<std::vector<std::string>> list() override {
     RM_TRY(state_->check(mount_));
     std::vector<std::string> names;
     for (const auto& [name, inode] : state_->names) names.push_back(name);
     return names;
   }
 
-  Result<store::FilePtr> open(const std::string& name) override {
+  DiskResult<store::FilePtr> open(const std::string& name) override {
     RM_TRY(check_exists(name));
+    if (!state_->has_descriptors) return shortage("cannot open: Too many open files");
     return std::make_shared<SimulatedFile>(state_, state_->names.at(name));
   }
 
-  Result<uint64_t> free_bytes() override { return state_->capacity - std::min(state_->capacity, state_->used_bytes()); }
+  DiskResult<uint64_t> free_bytes() override {
+    return state_->capacity - std::min(state_->capacity, state_->used_bytes());
+  }
 
-  Result<store::FilePtr> create(const std::string& name) override {
+  DiskResult<store::FilePtr> create(const std::string& name) override {
     RM_TRY(state_->check(mount_));
     change_names([name, inode = std::make_shared<Inode>()](Names& names) { names[name] = inode; });
     return open(name);
   }
 
-  Status rename(const std::string& from, const std::string& to) override {
+  DiskStatus rename(const std::string& from, const std::string& to) override {
     RM_TRY(check_exists(from));
     change_names([from, to, inode = state_->names.at(from)](Names& names) {
       names.erase(from);
@@ -160,13 +189,13 @@ class Mount : public store::Disk {
     return {};
   }
 
-  Status remove(const std::string& name) override {
+  DiskStatus remove(const std::string& name) override {
     RM_TRY(check_exists(name));
     change_names([name](Names& names) { names.erase(name); });
     return {};
   }
 
-  Status sync_names() override {
+  DiskStatus sync_names() override {
     RM_TRY(state_->check(mount_));
     if (strikes(state_->syncs_before_failure)) return fail("cannot sync the directory: Input/output error");
     state_->saved_names = state_->names;
@@ -175,7 +204,7 @@ class Mount : public store::Disk {
   }
 
  private:
-  Status check_exists(const std::string& name) {
+  DiskStatus check_exists(const std::string& name) {
     RM_TRY(state_->check(mount_));
     if (!state_->names.contains(name)) return fail("{}: No such file", name);
     return {};
@@ -218,6 +247,11 @@ void SimulatedDisk::lose_power() {
     image[name] = inode->saved;
   }
   restore(image);
+  for (const auto& [name, inode] : names) {
+    Inode& restored = *state_->names.at(name);
+    restored.reserved_end = inode->reserved_end;
+    restored.holes = {inode->holes.begin(), inode->holes.lower_bound(restored.seen.size() / kSectorBytes)};
+  }
 }
 
 SimulatedDisk::Image SimulatedDisk::snapshot() const {
@@ -238,6 +272,7 @@ void SimulatedDisk::fail_write(uint64_t after) { state_->writes_before_failure =
 void SimulatedDisk::fail_sync(uint64_t after) { state_->syncs_before_failure = after; }
 void SimulatedDisk::ignore_syncs(bool ignore) { state_->ignore_syncs = ignore; }
 void SimulatedDisk::set_capacity(uint64_t bytes) { state_->capacity = bytes; }
+void SimulatedDisk::set_has_descriptors(bool has) { state_->has_descriptors = has; }
 uint64_t SimulatedDisk::used_bytes() const { return state_->used_bytes(); }
 uint64_t SimulatedDisk::syncs() const { return state_->syncs; }
 

@@ -63,9 +63,9 @@ void StreamMesh::Bank::Sink::on_data(Buffer bytes) {
 }
 
 StreamMesh::StreamMesh(const network::Network& network, const network::Session& session,
-                       protocol::EndpointOptions options, uint64_t seed)
+                       protocol::EndpointOptions options, uint64_t seed, std::optional<PacketFaults> packets)
     : session(session),
-      mesh({network.nodes(), network.links(), {session}}, seed),
+      mesh({network.nodes(), network.links(), {session}}, seed, packets),
       options_(options),
       advice_(planner::refine(mesh.network(), session)),
       random_(Random::from_seed(seed)) {

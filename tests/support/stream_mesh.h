@@ -57,7 +57,7 @@ class StreamMesh {
 
   /// Keeps only this session of the network. Returns once it is connected, with the allocator's advice.
   StreamMesh(const network::Network& network, const network::Session& session, protocol::EndpointOptions options = {},
-             uint64_t seed = 1);
+             uint64_t seed = 1, std::optional<PacketFaults> packets = {});
   ~StreamMesh();
 
   void offer(uint64_t bytes);

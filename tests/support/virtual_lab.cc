@@ -4,6 +4,7 @@
 
 #include "base/codec.h"
 #include "coordinator/allocation_cache.h"
+#include "planner/baselines.h"
 #include "planner/thinnest_cut.h"
 
 namespace relaymesh::testing {
@@ -12,6 +13,8 @@ namespace {
 constexpr Duration kSettle = 4s;
 constexpr int kGatewayThreads = 4;
 constexpr Duration kSync = 2ms;
+/// About what a real status takes, with its signatures.
+constexpr size_t kReceiptBytes = 110;
 // As in the lab.
 constexpr Duration kLookEvery = 100ms;
 constexpr Duration kLookSoon = 5ms;
@@ -26,8 +29,14 @@ Buffer zeros(uint64_t most) {
 
 planner::Allocation allocation_for(const network::Network& network, const coordinator::PlanningSettings& settings) {
   const network::Map map{.version = 1, .network = network, .enrolments{network.nodes().size(), {.keys = {{}}}}};
-  auto cached = coordinator::find_cached(settings, map);
-  return cached ? std::move(cached->allocation) : planner::allocate(network);
+  if (auto cached = coordinator::find_cached(settings, map)) return std::move(cached->allocation);
+  coordinator::PricedAllocation priced{planner::allocate(network)};
+  if (settings.cache_dir.empty()) return std::move(priced.allocation);
+  const planner::PricedGraph graph(network, {});
+  for (const network::Session& session : network.sessions())
+    priced.three_copies_per_gb.push_back(planner::baselines(graph, session).three_copies_per_gb);
+  std::ignore = coordinator::cache(settings, map, priced);
+  return std::move(priced.allocation);
 }
 
 /// Both ends of one session. A status counts the batches that have arrived whole, and stands for their receipts.
@@ -70,7 +79,7 @@ class VirtualLab::Stream : public protocol::StreamSource, public protocol::Strea
     while (arrived_ < batches_.size() && batches_[arrived_].second <= delivered_) ++arrived_;
     if (arrived_ == before) return;
     lab_.mesh_.time.schedule(lab_.mesh_.time.now() + kSync, [this, count = arrived_] {
-      if (receiving_ != nullptr) receiving_->set_status(to_bytes(Writer().varint(count).view()), true);
+      if (receiving_ != nullptr) receiving_->set_status(Writer().varint(count).raw(Bytes(kReceiptBytes)).take(), true);
     });
   }
 
@@ -102,7 +111,8 @@ class VirtualLab::Bank : public protocol::EndpointOwner {
  public:
   Bank(VirtualLab& lab, NodeId id)
       : node(lab.mesh_.spawn(id)),
-        endpoint(protocol::Endpoint::create(node, node, *this, lab.mesh_.map(), lab.mesh_.credentials(id), {})),
+        endpoint(
+            protocol::Endpoint::create(node, node, *this, lab.mesh_.map(), lab.mesh_.credentials(id), lab.options_)),
         lab_(lab),
         look_timer_(node, [&lab, id] { lab.look(id); }) {
     node.start(*endpoint);
@@ -126,8 +136,9 @@ class VirtualLab::Bank : public protocol::EndpointOwner {
   Timer look_timer_;
 };
 
-VirtualLab::VirtualLab(const lab::Workload& workload, const planner::Allocation& allocation, uint64_t seed)
-    : workload_(workload), mesh_(workload.network, seed), start_(mesh_.time.now() + 2 * kSettle) {
+VirtualLab::VirtualLab(const lab::Workload& workload, const planner::Allocation& allocation, uint64_t seed,
+                       protocol::EndpointOptions options)
+    : workload_(workload), options_(options), mesh_(workload.network, seed), start_(mesh_.time.now() + 2 * kSettle) {
   for (const planner::Verdict& verdict : allocation.verdicts) {
     streams_.emplace_back(*this);
     record_.optima.push_back({.feasible = verdict.advice.has_value()});
@@ -183,6 +194,7 @@ void VirtualLab::meter(const VirtualNode& from, NodeId to, const wire::Frame& fr
   const network::Link& link = mesh_.network().link(*mesh_.network().link_between(from.id(), to));
   dollars += link.price_per_gb * static_cast<double>(frame.size() + wire::kLinkOverheadBytes) / 1e9;
   ++frames;
+  if (on_billed) on_billed(link, frame);
   if (crowded_.contains(to) && !wire::summarise(frame.head)) ++crowded_control_frames;
 }
 
@@ -263,9 +275,8 @@ void VirtualLab::look(NodeId bank) {
   for (const protocol::SessionReport& report : banks_.at(bank)->endpoint->sessions()) {
     const lab::SessionIndex session = lab::find_session(workload_.network, bank, report.to).value();
     Stream& stream = streams_[session];
-    const uint64_t acknowledged = report.stream_bytes - report.in_flight_bytes;
-    if (acknowledged > stream.acknowledged_bytes) activity.advancing.push_back(session);
-    stream.acknowledged_bytes = std::max(stream.acknowledged_bytes, acknowledged);
+    if (report.delivered_bytes > stream.acknowledged_bytes) activity.advancing.push_back(session);
+    stream.acknowledged_bytes = report.delivered_bytes;
     if (stream.view && stream.view->plan == report.plan) continue;
     stream.view = {now_ms(), session, report.state, report.plan};
     record_.seen.views.push_back(*stream.view);

@@ -11,7 +11,7 @@
 
 namespace relaymesh::testing {
 
-/// From the cache, if a lab run has left it there.
+/// From the cache, which it shares with lab runs.
 planner::Allocation allocation_for(const network::Network& network, const coordinator::PlanningSettings& settings);
 
 /// Plays a lab's workload on virtual time, with the real transport of every session and streams of zeros in place of
@@ -19,7 +19,8 @@ planner::Allocation allocation_for(const network::Network& network, const coordi
 /// protocol's design. Only faults on relays are played.
 class VirtualLab {
  public:
-  VirtualLab(const lab::Workload& workload, const planner::Allocation& allocation, uint64_t seed);
+  VirtualLab(const lab::Workload& workload, const planner::Allocation& allocation, uint64_t seed,
+             protocol::EndpointOptions options = {});
   ~VirtualLab();
 
   /// Moves these regions or nodes onto one machine.
@@ -38,6 +39,8 @@ class VirtualLab {
   uint64_t crowded_control_frames = 0;
   std::set<NodeId> honest_relays_named;
   Task on_second = [] {};
+  /// Sees each frame that `dollars` counts.
+  std::function<void(const network::Link&, const wire::Frame&)> on_billed;
 
  private:
   class Stream;
@@ -65,6 +68,7 @@ class VirtualLab {
   void look_at_all();
 
   const lab::Workload& workload_;
+  protocol::EndpointOptions options_;
   VirtualMachine machine_;
   std::set<NodeId> crowded_;
   VirtualMesh mesh_;

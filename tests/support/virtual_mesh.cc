@@ -2,6 +2,7 @@
 
 #include <utility>
 
+#include "support/virtual_socket.h"
 #include "wire/frames.h"
 
 namespace relaymesh::testing {
@@ -9,42 +10,47 @@ namespace {
 
 constexpr double kUnsentBytes = 128 * 1024;
 constexpr size_t kUnreadBytes = 512 * 1024;
+constexpr double kMostBytesPastRoom = 2 * wire::kMaxFrameBytes;
 constexpr size_t kReadBytes = 256 * 1024;
 constexpr Duration kBlockedLimit = 10s;
+// The real link's, at their slowest.
+constexpr Duration kAckDelay = 250ms;
+constexpr Duration kPingGap = 200ms;
+constexpr int kPingsToSilence = 4;
 
 }  // namespace
 
-/// One end of a connection, and all that it has sent and the other end has not read.
-class VirtualNode::Socket : public std::enable_shared_from_this<Socket> {
+/// An ideal link, and all that has been sent on it and the other end has not read.
+class VirtualNode::StreamSocket final : public Socket, public std::enable_shared_from_this<StreamSocket> {
  public:
-  Socket(VirtualNode& owner, VirtualNode& peer) : peer(peer), owner_(owner), mesh_(owner.mesh_) {
-    const network::Link& link =
-        mesh_.network().link(mesh_.network().link_between(owner.id(), peer.id()).value_or(LinkId{}));
-    latency_ = from_ms(link.latency_ms);
-    bytes_per_second_ = link.capacity_mbps * 1e6 / 8;
-  }
+  using Socket::Socket;
 
-  /// An empty frame closes the connection.
-  void write(Buffer frame) {
-    const Instant now = mesh_.time.now();
-    const size_t bytes = frame.size() + wire::kLinkOverheadBytes;
-    busy_until_ = std::max(busy_until_, now) + from_seconds(static_cast<double>(bytes) / bytes_per_second_);
-    Instant arrival = busy_until_ + latency_;
-    if (const auto jitter = mesh_.jitter_.find({owner_.id(), peer.id()}); jitter != mesh_.jitter_.end()) {
-      arrival += Duration(mesh_.time.random().below(jitter->second.count() + 1));
+  void write(Buffer frame) override {
+    if (static_cast<double>(unread_bytes_) > window_bytes() + kMostBytesPastRoom && is_open()) {
+      lose_frames();
+      return owner_.drop_socket(peer.id());
     }
+    const size_t bytes = frame.size() + wire::kLinkOverheadBytes;
+    const Instant arrival = carry(bytes);
     unread_bytes_ += bytes;
     frames_.emplace_back(arrival, std::move(frame));
     if (frames_.size() == 1) wake_at(arrival);
+    if (std::exchange(awaits_ack_, true)) return void(wrote_since_ = true);
+    look_for_ack(2 * latency_ + kAckDelay);
   }
 
-  bool writable() {
+  bool writable() override {
     const bool room = has_room();
     if (!room && !std::exchange(wants_room_, true)) wake_at(room_time());
     return room;
   }
 
-  void lose_frames() {
+  void wake() override { wake_at(mesh_.time.now()); }
+  [[nodiscard]] wire::LinkMeasures measures() const override {
+    return {.silent_for = unanswered_pings_ > 0 ? mesh_.time.now() - overdue_since_ : Duration{}};
+  }
+
+  void lose_frames() override {
     frames_.clear();
     frames_in_turn_ = 0;
     unread_bytes_ = 0;
@@ -57,19 +63,31 @@ class VirtualNode::Socket : public std::enable_shared_from_this<Socket> {
     wake_id_ = mesh_.time.schedule(when, [self = shared_from_this()] { self->pump(); });
   }
 
-  VirtualNode& peer;
-  std::weak_ptr<Socket> other_end;
-
  private:
-  [[nodiscard]] bool is_open() const { return owner_.neighbours_[peer.id()].socket.get() == this; }
   [[nodiscard]] Instant room_time() const { return busy_until_ - from_seconds(kUnsentBytes / bytes_per_second_); }
+  [[nodiscard]] double window_bytes() const { return kUnreadBytes + 2 * to_seconds(latency_) * bytes_per_second_; }
   [[nodiscard]] bool has_room() const {
-    const double window_bytes = kUnreadBytes + 2 * to_seconds(latency_) * bytes_per_second_;
-    return room_time() <= mesh_.time.now() && static_cast<double>(unread_bytes_) < window_bytes;
+    return room_time() <= mesh_.time.now() && static_cast<double>(unread_bytes_) < window_bytes();
   }
-  [[nodiscard]] bool blocked() const {
-    return !peer.running() || mesh_.is_cut(owner_.id(), peer.id()) || peer.neighbours_[owner_.id()].reading_stalled ||
-           owner_.neighbours_[peer.id()].writing_stalled;
+  [[nodiscard]] bool blocked() const { return !peer.running() || mesh_.is_cut(owner_.id(), peer.id()) || is_stalled(); }
+
+  void look_for_ack(Duration after) {
+    mesh_.time.schedule(mesh_.time.now() + after, [self = shared_from_this()] { self->follow_liveness(); });
+  }
+
+  /// A neighbour that runs and can be reached both ways acknowledges, whatever it does with the frames.
+  void follow_liveness() {
+    if (!is_open()) return;
+    if (!owner_.running()) return look_for_ack(kPingGap);
+    const bool answers =
+        peer.running() && !mesh_.is_cut(owner_.id(), peer.id()) && !mesh_.is_cut(peer.id(), owner_.id());
+    const bool was_silent = unanswered_pings_ > kPingsToSilence;
+    if (unanswered_pings_ == 0) overdue_since_ = mesh_.time.now();
+    unanswered_pings_ = answers ? 0 : unanswered_pings_ + 1;
+    // Like the real link, it keeps asking while the neighbour has a backlog: a full window allows no new write.
+    awaits_ack_ = std::exchange(wrote_since_, false) || !answers || !frames_.empty();
+    if (awaits_ack_) look_for_ack(answers ? 2 * latency_ + kAckDelay : kPingGap);
+    if (was_silent != (unanswered_pings_ > kPingsToSilence)) owner_.listener_->on_link_silent(peer.id(), !was_silent);
   }
 
   /// Links are read in turn, a bounded amount at a time.
@@ -114,27 +132,25 @@ class VirtualNode::Socket : public std::enable_shared_from_this<Socket> {
   }
 
   void deliver(const Buffer& frame) {
-    const std::shared_ptr<Socket> reader = other_end.lock();
+    const auto reader = std::static_pointer_cast<StreamSocket>(other_end.lock());
     if (!reader || !reader->is_open()) {
       if (is_open()) owner_.drop_socket(peer.id());
     } else if (frame.empty()) {
       peer.drop_socket(owner_.id());
     } else {
-      if (mesh_.on_arrival) mesh_.on_arrival(owner_.id(), frame);
-      peer.listener_->on_frame(owner_.id(), frame);
+      hand_over(frame, owner_, peer);
     }
   }
 
-  VirtualNode& owner_;
-  VirtualMesh& mesh_;
-  Duration latency_{};
-  double bytes_per_second_ = 0;
-  Instant busy_until_;
   std::deque<std::pair<Instant, Buffer>> frames_;
   Instant read_at_;
   size_t frames_in_turn_ = 0;
   size_t unread_bytes_ = 0;
   bool wants_room_ = false;
+  bool awaits_ack_ = false;
+  bool wrote_since_ = false;
+  int unanswered_pings_ = 0;
+  Instant overdue_since_;
   TimerId wake_id_ = 0;
   Instant wake_time_;
 };
@@ -180,6 +196,11 @@ void VirtualNode::send(NodeId neighbour, wire::Frame frame) {
 
 void VirtualNode::close(NodeId neighbour, std::string_view /*reason*/) { drop_socket(neighbour); }
 
+wire::LinkMeasures VirtualNode::measures(NodeId neighbour) const {
+  const auto found = neighbours_.find(neighbour);
+  return found != neighbours_.end() && found->second.socket ? found->second.socket->measures() : wire::LinkMeasures{};
+}
+
 void VirtualNode::stall_reading(NodeId neighbour, bool stalled) {
   neighbours_.at(neighbour).reading_stalled = stalled;
   wake(neighbour);
@@ -193,8 +214,8 @@ void VirtualNode::stall_writing(NodeId neighbour, bool stalled) {
 void VirtualNode::wake(NodeId neighbour) {
   const std::shared_ptr<Socket>& socket = neighbours_.at(neighbour).socket;
   if (!socket) return;
-  socket->wake_at(mesh_.time.now());
-  if (const auto other = socket->other_end.lock()) other->wake_at(mesh_.time.now());
+  socket->wake();
+  if (const auto other = socket->other_end.lock()) other->wake();
 }
 
 void VirtualNode::redial(NodeId neighbour) {
@@ -232,7 +253,10 @@ void VirtualNode::connect(VirtualNode& peer) {
     node->drop_socket(other->id());
     node->announce_loss(other->id(), wire::LinkLoss::kClosed);
   }
-  const std::array sockets{std::make_shared<Socket>(*this, peer), std::make_shared<Socket>(peer, *this)};
+  const auto sockets = mesh_.packets_
+                           ? packet_sockets(peer)
+                           : std::array<std::shared_ptr<Socket>, 2>{std::make_shared<StreamSocket>(*this, peer),
+                                                                    std::make_shared<StreamSocket>(peer, *this)};
   for (size_t end = 0; end < 2; ++end) {
     sockets[end]->other_end = sockets[1 - end];
     Neighbour& state = ends[end].first->neighbours_.at(ends[end].second->id());
@@ -265,7 +289,8 @@ void VirtualNode::hear_superseded(NodeId neighbour) {
   announce_loss(neighbour, wire::LinkLoss::kSuperseded);
 }
 
-VirtualMesh::VirtualMesh(network::Network network, uint64_t seed) : time(seed), processes_(network.nodes().size()) {
+VirtualMesh::VirtualMesh(network::Network network, uint64_t seed, std::optional<PacketFaults> packets)
+    : time(seed), packets_(packets), processes_(network.nodes().size()) {
   network::Map map{.version = 1, .network = std::move(network)};
   for (size_t node = 0; node < processes_.size(); ++node) {
     const crypto::Identity key = crypto::Identity::generate(time.random());

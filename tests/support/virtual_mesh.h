@@ -5,11 +5,22 @@
 #include "adversary/bad_relay.h"
 #include "support/virtual_process.h"
 
+namespace relaymesh::io {
+struct LinkAccount;
+}  // namespace relaymesh::io
+
 namespace relaymesh::testing {
 
 class VirtualMesh;
 
-/// One start of one node: the runtime and the links for its core. The links keep the rules of io::TcpLinks on
+/// The share of each link's packets that each of these befalls.
+struct PacketFaults {
+  double loss = 0;
+  double duplicates = 0;
+  double reordered = 0;
+};
+
+/// One start of one node: the runtime and the links for its core. The links keep the rules of io::UdpLinks on
 /// back-pressure, time-outs, redialling, and two processes under one key.
 class VirtualNode final : public VirtualProcess, public wire::Links, public adversary::Underlay {
  public:
@@ -25,6 +36,7 @@ class VirtualNode final : public VirtualProcess, public wire::Links, public adve
   bool writable(NodeId neighbour) override;
   void send(NodeId neighbour, wire::Frame frame) override;
   void close(NodeId neighbour, std::string_view reason) override;
+  [[nodiscard]] wire::LinkMeasures measures(NodeId neighbour) const override;
 
   void stall_reading(NodeId neighbour, bool stalled) override;
   void stall_writing(NodeId neighbour, bool stalled) override;
@@ -36,7 +48,10 @@ class VirtualNode final : public VirtualProcess, public wire::Links, public adve
  private:
   friend class VirtualMesh;
   class Socket;
+  class StreamSocket;
+  class PacketSocket;
   struct Neighbour {
+    std::shared_ptr<io::LinkAccount> account;
     std::shared_ptr<Socket> socket;
     std::set<const VirtualNode*> retired;
     bool announced_up = false;
@@ -49,6 +64,7 @@ class VirtualNode final : public VirtualProcess, public wire::Links, public adve
 
   void redial(NodeId neighbour);
   void connect(VirtualNode& peer);
+  std::array<std::shared_ptr<Socket>, 2> packet_sockets(VirtualNode& peer);
   bool admits(VirtualNode& peer);
   void drop_socket(NodeId neighbour);
   void announce_loss(NodeId neighbour, wire::LinkLoss loss);
@@ -64,8 +80,8 @@ class VirtualNode final : public VirtualProcess, public wire::Links, public adve
 /// A network in memory, with the map's latencies and link capacities.
 class VirtualMesh {
  public:
-  /// Makes a key for every node.
-  explicit VirtualMesh(network::Network network, uint64_t seed = 1);
+  /// Makes a key for every node. With `packets`, each link is the real one's core over such packets, and not ideal.
+  explicit VirtualMesh(network::Network network, uint64_t seed = 1, std::optional<PacketFaults> packets = {});
   ~VirtualMesh();
 
   [[nodiscard]] const network::MapPtr& map() const { return map_; }
@@ -92,6 +108,7 @@ class VirtualMesh {
   friend class VirtualNode;
   [[nodiscard]] bool is_cut(NodeId from, NodeId to) const { return cuts_.contains({from, to}); }
 
+  std::optional<PacketFaults> packets_;
   network::MapPtr map_;
   std::vector<network::Credentials> credentials_;
   std::vector<std::vector<std::unique_ptr<VirtualNode>>> processes_;  ///< By node, oldest first.

@@ -22,7 +22,8 @@ VirtualProcess::VirtualProcess(VirtualTime& time, double clock_rate)
       own_start_(Duration(random_.below(Duration(1000h).count())) + 10s) {}
 
 Instant VirtualProcess::now() const {
-  return own_start_ + std::chrono::floor<Duration>((time_.now() - true_start_) * clock_rate_);
+  const Instant exact = own_start_ + std::chrono::floor<Duration>((time_.now() - true_start_) * clock_rate_);
+  return last_read_ = std::max(exact, last_read_ + clock_creep);
 }
 
 Runtime::TimerId VirtualProcess::schedule(Instant when, Task task) {

@@ -41,6 +41,9 @@ class VirtualProcess : public Runtime {
   Instant work_on(size_t bytes);
 
   Duration wall_offset{};
+  /// Each reading of the steady clock is later than the last by this, as on a real machine. True time stands still
+  /// within a task, which would hide code that counts on two readings agreeing.
+  Duration clock_creep{};
   /// The longest that a disk job waits to start.
   Duration disk_delay = 2ms;
 
@@ -58,6 +61,7 @@ class VirtualProcess : public Runtime {
   double clock_rate_;
   Instant true_start_;
   Instant own_start_;
+  mutable Instant last_read_;
   VirtualMachine* machine_ = nullptr;
   int threads_ = 1;
   Instant busy_until_;

@@ -1,5 +1,7 @@
 #include <gmock/gmock.h>
 
+#include "base/codec.h"
+#include "wire/link_state.h"
 #include "wire/messages.h"
 #include "wire/trace.h"
 
@@ -35,7 +37,8 @@ void expect_exact(Again parse_and_encode, Bytes bytes, std::optional<size_t> ope
 }
 
 SignedPlan a_plan() {
-  return {{{1}, {2}, 1'800'000'000, 5000, 3, true, kRoute, {{0, 1, 4, 200}, {1, 2, 5, 9}}}, {7}, {{1}, {2}}};
+  return {
+      {{1}, {2}, {7, 1'800'000'000}, 60s, {3, 4}, 3, true, kRoute, {{0, 1, 4, 200}, {1, 2, 5, 9}}}, {7}, {{1}, {2}}};
 }
 
 SymbolsFrame some_symbols(coding::Geometry geometry = {3, 200}) {
@@ -48,26 +51,64 @@ SymbolsFrame some_symbols(coding::Geometry geometry = {3, 200}) {
            filled(2 * size_t{geometry.symbol_bytes}, 3)}};
 }
 
-Envelope an_envelope(bool trace = false) { return {trace, kRoute, {5, 1000}, {{1}, {2}}, Bytes(10, 4)}; }
+Envelope an_envelope(Cargo cargo = Cargo::kMessage) {
+  return {cargo, kRoute, {{5, 6}, 1000}, {{1}, {2}}, Bytes(10, 4)};
+}
 
 TEST(Frames, ComeBackAsTheyWereAndAreRefusedWhenCutShort) {
   expect_exact(frame_again, bytes_of(encode(a_plan())));
   expect_exact(frame_again, bytes_of(encode(PlanWanted{PlanId{77}})));
   expect_exact(frame_again, bytes_of(encode(some_symbols())));
-  for (const bool trace : {false, true}) expect_exact(frame_again, bytes_of(encode(an_envelope(trace))), 10);
-  expect_exact(frame_again, bytes_of(encode(TraceReply{NodeId{3}, {5, 1000}, Bytes(6, 1)})), 6);
+  expect_exact(frame_again, bytes_of(encode(Claims{3, {{NodeId{1}, 300}, {NodeId{300}, 1}}})));
+  for (const Cargo cargo : {Cargo::kMessage, Cargo::kTrace, Cargo{200}})
+    expect_exact(frame_again, bytes_of(encode(an_envelope(cargo))), 10);
+  expect_exact(frame_again, bytes_of(encode(TraceReply{NodeId{3}, {{5, 6}, 1000}, Bytes(6, 1)})));
 }
 
 TEST(Frames, HaveTheDocumentedLayout) {
-  EXPECT_THAT(bytes_of(encode(Envelope{false, {NodeId{1}, NodeId{258}}, {5, 300}, {{9}}, {42}})),
-              ::testing::ElementsAre(0x34, 2, 1, 0, 2, 1, 5, 0, 0, 0, 0xac, 2, 1, 9, 0, 0, 0, 0, 0, 0, 0, 42));
+  EXPECT_THAT(
+      bytes_of(encode(Envelope{Cargo::kTrace, {NodeId{1}, NodeId{258}}, {{5, 6}, 300}, {{9}}, {42}})),
+      ::testing::ElementsAre(4, 1, 2, 1, 0, 2, 1, 5, 0, 0, 0, 6, 0, 0, 0, 0xac, 2, 0, 1, 9, 0, 0, 0, 0, 0, 0, 0, 42));
 }
 
-TEST(Frames, OfAnotherVersionOrKindAreRefused) {
+TEST(Frames, OfALaterKindAreToldFromMalformedOnes) {
   Bytes bytes = bytes_of(encode(PlanWanted{}));
-  for (const uint8_t first : {0x22, 0x42, 0x30, 0x37}) {
+  EXPECT_FALSE(is_of_unknown_kind(bytes));
+  for (const uint8_t first : {0, 0x22, 0x42, 0xff}) {
     bytes[0] = first;
     EXPECT_FALSE(frame_again(bytes));
+    EXPECT_EQ(is_of_unknown_kind(bytes), first != 0);
+  }
+}
+
+TEST(Frames, KeepTheFieldsThatTheyDoNotKnowUnderWhatAuthenticatesThem) {
+  const Bytes later{9, 2, 0xab, 0xcd};
+  SignedPlan plan = a_plan();
+  plan.plan.extensions = later;
+  expect_exact(frame_again, bytes_of(encode(plan)));
+  EXPECT_NE(hash_of(plan.plan), hash_of(a_plan().plan));
+
+  SymbolsFrame symbols = some_symbols();
+  symbols.marks = 0xff;
+  symbols.generation.extensions = later;
+  expect_exact(frame_again, bytes_of(encode(symbols)));
+  EXPECT_NE(tagged_bytes(symbols.generation), tagged_bytes(some_symbols().generation));
+
+  Envelope envelope = an_envelope();
+  envelope.extensions = later;
+  expect_exact(frame_again, bytes_of(encode(envelope)), 10);
+  EXPECT_NE(authenticated_bytes(envelope, 0), authenticated_bytes(an_envelope(), 0));
+
+  const Layer layer{.extensions = later};
+  expect_exact(again(parse_layer), encode(layer), 0);
+  EXPECT_NE(authenticated_bytes({}, layer), authenticated_bytes({}, Layer{}));
+}
+
+TEST(Frames, SkipFieldsThatAreForOneLink) {
+  for (const Frame& frame : {encode(a_plan()), encode(PlanWanted{}), encode(some_symbols()), encode(TraceReply{})}) {
+    Bytes bytes = bytes_of(frame);
+    bytes.insert(bytes.end(), {9, 1, 0xab});
+    EXPECT_EQ(frame_again(bytes), bytes_of(frame));
   }
 }
 
@@ -86,6 +127,8 @@ TEST(Frames, PlansPastALimitAreRefused) {
              plan.edges[0] = {1, 3, 1};
            },
            [](Plan& plan) { plan.edges[0].symbols = 0; },
+           [](Plan& plan) { plan.lifetime = kPlanLifetime + 1s; },
+           [](Plan& plan) { plan.extensions = {1}; },
            [](Plan& plan) { plan.edges[0].wait_ms = kMaxWait / 1ms + 1; },
        }) {
     SignedPlan spoilt = a_plan();
@@ -118,11 +161,21 @@ TEST(Frames, AMarkCanBeRaisedInPlaceAndTheHeadSummarised) {
 TEST(Messages, ComeBackAsTheyWereAndAreRefusedWhenCutShort) {
   const Incarnation who{0x1122334455667788};
   for (const Message& message :
-       std::vector<Message>{Hello{who, {1}, {2}}, Welcome{who, {3}, {4}}, Wake{who, 99}, Displaced{who}}) {
+       std::vector<Message>{Hello{who, {1}, {2}}, Welcome{who, {3}, {4}}, Wake{who, 99}, Displaced{who, {5}},
+                            Welcome{who, {3}, {4}, who, {{6}}}, Sealed{true, 7, 300, Bytes(20, 1)},
+                            Confirm{{who}, {false, 7, 1, Bytes(20, 1)}}}) {
     expect_exact(again(parse_message), encode(message));
   }
-  expect_exact(again(parse_message), encode(Message(Sealed{true, 7, 300, Bytes(20, 1)})), 20);
-  EXPECT_FALSE(parse_message(Bytes(20, 5)));
+}
+
+TEST(Messages, OfALaterReleaseAreSkippedButWhatIsSignedIsKept) {
+  EXPECT_TRUE(std::holds_alternative<Unknown>(parse_message(Bytes(20, 99)).value()));
+  EXPECT_TRUE(std::holds_alternative<Unknown>(parse_note(Bytes(20, 99)).value()));
+  const auto extended = [](const Bytes& bytes) { return Writer().raw(bytes).varint(99).text("new").take(); };
+  const Bytes ack = encode(Note(Ack{1000, 5000}));
+  EXPECT_EQ(again(parse_note)(extended(ack)), ack);
+  const Bytes hello = extended(encode(Message(Hello{})));
+  EXPECT_EQ(again(parse_message)(hello), hello);
 }
 
 TEST(Notes, ComeBackAsTheyWereAndAreRefusedWhenCutShort) {
@@ -130,9 +183,15 @@ TEST(Notes, ComeBackAsTheyWereAndAreRefusedWhenCutShort) {
   Ack ack{1000, 5000, 3, {{6000, 7000}, {9000, 9001}}, {{PlanId{4}, 200, true}}, {}, 70'000, 2};
   expect_exact(again(parse_note), encode(Note(ack)));
   ack.status = Bytes(4, 9);
-  expect_exact(again(parse_note), encode(Note(ack)), 4);
-  expect_exact(again(parse_note), encode(Note(Question{300, Bytes(3, 1)})), 3);
-  expect_exact(again(parse_note), encode(Note(Answer{300, Bytes(3, 1)})), 3);
+  ack.clock = WallTime(1'800'000'000s);
+  ack.aborted = "why";
+  ack.partials = {{PlanId{4}, 200, 3}, {PlanId{5}, 0, 127}};
+  Bytes extended = encode(Note(ack));
+  EXPECT_EQ(again(parse_note)(extended), extended);
+  extended.pop_back();
+  EXPECT_FALSE(parse_note(extended));
+  expect_exact(again(parse_note), encode(Note(Question{300, Bytes(3, 1)})));
+  expect_exact(again(parse_note), encode(Note(Answer{300, Bytes(3, 1)})));
   ack.troubles.resize(kMaxTroubles + 1);
   EXPECT_FALSE(parse_note(encode(Note(ack))));
 }
@@ -145,10 +204,18 @@ TEST(Traces, ComeBackAsTheyWereAndAreRefusedWhenCutShort) {
   named.pop_back();
   EXPECT_FALSE(query_again(named));
 
-  Layer layer{{Input::kCorrupt, 255, 3, Output::kDown, 255, 3, true, true, UINT32_MAX}, {1}};
+  Layer layer{{Input::kCorrupt, 255, 3, Output::kDown, 255, 3, true, NextLink::kSilent, UINT32_MAX}, {1}};
   EXPECT_LE(encode(layer).size(), kMaxLayerBytes);
   layer.inner = Bytes(5, 2);
   expect_exact(again(parse_layer), encode(layer), 5);
+}
+
+TEST(LinkStates, ComeBackAsTheyWereAndAreRefusedWhenCutShortOrOutOfOrder) {
+  expect_exact(again(parse_watch), encode(Watch{70'000, true, {kRoute, kRoute}}));
+  SignedLinkState news{{{{5, 6}, 7}, true, {NodeId{1}, NodeId{300}}, {{NodeId{2}, 250}}, {9, 1, 0xab}}, {3}, 70'000};
+  expect_exact(again(parse_link_state), encode(news));
+  std::ranges::reverse(news.state.down);
+  EXPECT_FALSE(parse_link_state(encode(news)));
 }
 
 TEST(Segments, HoldTheirBytesAndNoMorePaddingThanAGenerationNeeds) {
@@ -161,6 +228,15 @@ TEST(Segments, HoldTheirBytesAndNoMorePaddingThanAGenerationNeeds) {
   EXPECT_EQ(parse(300).value().offset, 1'000'000U);
   EXPECT_EQ(parse(300 + coding::kMaxSourceSymbols - 1).value().bytes.size(), 300U);
   EXPECT_FALSE(parse(300 + coding::kMaxSourceSymbols));
+  EXPECT_FALSE(parse(300).value().fills_in);
+}
+
+TEST(Segments, ThatFillInAGenerationNameIt) {
+  Bytes plain = encode_fill_in_header(PlanId{9}, 70'000, 300);
+  plain.resize(plain.size() + 301);
+  const Segment segment = parse_segment(Buffer::copy_of(plain)).value();
+  EXPECT_EQ(segment.fills_in, std::pair(PlanId{9}, uint64_t{70'000}));
+  EXPECT_EQ(segment.bytes.size(), 300U);
 }
 
 }  // namespace

@@ -1,6 +1,8 @@
 #include "planner/recoding/cut_finder.h"
 
 #include <algorithm>
+#include <array>
+#include <bit>
 #include <numeric>
 #include <utility>
 
@@ -8,6 +10,15 @@ namespace relaymesh::planner::recoding {
 namespace {
 
 constexpr double kSaturated = 1e-10;
+
+constexpr uint32_t kWordBits = 64;
+
+bool has(const uint64_t* set, uint32_t vertex) { return (set[vertex / kWordBits] >> vertex % kWordBits & 1) != 0; }
+
+void put(uint64_t* set, uint32_t vertex, bool member) {
+  uint64_t& word = set[vertex / kWordBits];
+  word = (word & ~(uint64_t{1} << vertex % kWordBits)) | uint64_t{member} << vertex % kWordBits;
+}
 
 /// The sum of the `count` largest.
 double heaviest(std::span<const double> loads, size_t count) {
@@ -21,34 +32,45 @@ double heaviest(std::span<const double> loads, size_t count) {
 }  // namespace
 
 std::vector<uint32_t> crossing_arcs(const Subgraph& graph, const Cut& cut) {
-  std::vector<uint32_t> crossing;
-  for (uint32_t arc = 0; arc < graph.arcs().size(); ++arc) {
-    if (cut.is_crossed(graph.arcs()[arc].tail, graph.arcs()[arc].head)) crossing.push_back(arc);
+  std::vector<uint32_t> crossing(graph.arcs().size());
+  size_t count = 0;
+  for (uint32_t arc = 0; arc < crossing.size(); ++arc) {
+    crossing[count] = arc;
+    count += cut.is_crossed(graph.arcs()[arc].tail, graph.arcs()[arc].head) ? 1 : 0;
   }
+  crossing.resize(count);
   return crossing;
 }
 
 CutFinder::CutFinder(const Subgraph& graph, uint32_t z)
-    : graph_(graph), z_(z), blank_(graph.nodes().size(), kUnseen), queue_(graph.nodes().size()), levels_(z) {}
+    : graph_(graph),
+      z_(z),
+      words_((graph.nodes().size() + kWordBits - 1) / kWordBits),
+      failed_vertices_(words_),
+      rings_((graph.nodes().size() + 1) * words_),
+      levels_(z) {
+  const std::vector<Subgraph::Arc>& arcs = graph.arcs();
+  for (uint32_t arc = 0; arc < arcs.size(); ++arc) {
+    const std::vector<uint32_t>& onward = graph.arcs_from(arcs[arc].head);
+    const auto back = std::ranges::find(onward, arcs[arc].tail, [&](uint32_t other) { return arcs[other].head; });
+    const bool is_second = back != onward.end() && *back < arc;
+    edge_of_arc_.push_back(is_second ? edge_of_arc_[*back] + 1 : edges_.size());
+    if (!is_second) edges_.insert(edges_.end(), {{arcs[arc].tail, arcs[arc].head}, {arcs[arc].head, arcs[arc].tail}});
+  }
+  for (uint32_t vertex = 0; vertex < graph.nodes().size(); ++vertex) {
+    first_edge_in_.push_back(edges_in_.size());
+    for (const uint32_t arc : graph.arcs_to(vertex)) edges_in_.push_back(edge_of_arc_[arc]);
+    for (const uint32_t arc : graph.arcs_from(vertex)) edges_in_.push_back(edge_of_arc_[arc] ^ 1);
+  }
+  first_edge_in_.push_back(edges_in_.size());
+  with_no_flow_ = {std::vector<double>(edges_.size()), std::vector<Word>(graph.nodes().size() * words_)};
+}
 
 std::vector<Cut> CutFinder::thin_cuts(std::span<const double> capacities, double needed, size_t most) {
   needed_ = needed;
   most_ = most;
-  edges_.clear();
-  first_edge_.clear();
-  for (uint32_t vertex = 0; vertex < graph_.nodes().size(); ++vertex) {
-    first_edge_.push_back(edges_.size());
-    for (uint32_t arc : graph_.arcs_from(vertex)) {
-      if (capacities[arc] > kSaturated) edges_.push_back({2 * arc, graph_.arcs()[arc].head});
-    }
-    for (uint32_t arc : graph_.arcs_to(vertex)) {
-      if (capacities[arc] > kSaturated) edges_.push_back({2 * arc + 1, graph_.arcs()[arc].tail});
-    }
-  }
-  first_edge_.push_back(edges_.size());
-  empty_residual_.assign(2 * capacities.size(), 0);
-  for (size_t arc = 0; arc < capacities.size(); ++arc) empty_residual_[2 * arc] = capacities[arc];
-  residual_ = empty_residual_;
+  for (size_t arc = 0; arc < capacities.size(); ++arc) set_room(with_no_flow_, edge_of_arc_[arc], capacities[arc]);
+  residual_ = with_no_flow_;
   search(0, 0);
   return std::exchange(cuts_, {});
 }
@@ -75,87 +97,128 @@ void CutFinder::search(uint32_t first_unit, double value) {
 
 void CutFinder::set_failed(uint32_t unit, bool failed) {
   failed ? failed_.push_back(unit) : failed_.pop_back();
-  for (uint32_t vertex = 0; vertex < blank_.size(); ++vertex) {
-    if (graph_.unit_of(vertex) == unit) blank_[vertex] = failed ? kFailedMark : kUnseen;
+  for (uint32_t vertex = 0; vertex < graph_.nodes().size(); ++vertex) {
+    if (graph_.unit_of(vertex) == unit) put(failed_vertices_.data(), vertex, failed);
   }
 }
 
+inline void CutFinder::set_room(Residual& residual, uint32_t edge, double room) const {
+  residual.room[edge] = room;
+  put(&residual.ways_out[edges_[edge].from * words_], edges_[edge].to, room > kSaturated);
+}
+
+inline void CutFinder::push(uint32_t edge, double amount) {
+  set_room(residual_, edge, residual_.room[edge] - amount);
+  set_room(residual_, edge ^ 1, residual_.room[edge ^ 1] + amount);
+}
+
+/// Takes the paths that a failure cuts out of the level's flow.
 double CutFinder::keep_spared_paths(const Level& level) {
-  residual_ = empty_residual_;
-  work_ += level.arcs.size();
+  residual_ = level.residual;
+  work_ += level.edges.size();
   double value = 0;
-  for (const Path& path : level.paths) {
-    const auto arcs = std::span(level.arcs).subspan(path.begin, path.end - path.begin);
-    if (std::ranges::any_of(arcs, [&](uint32_t arc) { return is_failed(graph_.arcs()[arc].head); })) continue;
-    value += path.amount;
-    for (uint32_t arc : arcs) {
-      residual_[2 * arc] -= path.amount;
-      residual_[2 * arc + 1] += path.amount;
-    }
+  for (size_t at = 0; at < level.paths.size(); ++at) {
+    const Path& path = level.paths[at];
+    Word cut = 0;
+    for (size_t word = 0; word < words_; ++word) cut |= level.vertices[at * words_ + word] & failed_vertices_[word];
+    value += cut == 0 ? path.amount : 0;
+    if (cut == 0) continue;
+    for (uint32_t step = path.begin; step < path.end; ++step) push(level.edges[step], -path.amount);
   }
   return value;
 }
 
 double CutFinder::augment(double value, double enough) {
-  const auto start_of = [&](int32_t edge) {
-    const Subgraph::Arc& arc = graph_.arcs()[edge / 2];
-    return edge % 2 == 0 ? arc.tail : arc.head;
-  };
-  while (value < enough && reach(Subgraph::kSource, Subgraph::kSink)) {
-    double step = kInfinite;
-    for (int32_t edge = came_by_[Subgraph::kSink]; edge >= 0; edge = came_by_[start_of(edge)]) {
-      step = std::min(step, residual_[edge]);
-    }
-    for (int32_t edge = came_by_[Subgraph::kSink]; edge >= 0; edge = came_by_[start_of(edge)]) {
-      residual_[edge] -= step;
-      residual_[edge ^ 1] += step;
-    }
-    value += step;
+  while (value < enough && reach_sink()) {
+    const double amount = find_path();
+    for (const uint32_t edge : path_) push(edge, amount);
+    value += amount;
   }
   return value;
 }
 
-/// Breadth first in the residual graph: along its edges from the source, against them from the sink.
-bool CutFinder::reach(uint32_t origin, uint32_t goal) {
-  const uint32_t flip = origin == Subgraph::kSink ? 1 : 0;
-  came_by_ = blank_;
-  came_by_[origin] = kOriginMark;
-  queue_[0] = origin;
-  for (size_t next = 0, end = 1; next < end; ++next) {
-    const uint32_t first = first_edge_[queue_[next]];
-    const uint32_t last = first_edge_[queue_[next] + 1];
-    work_ += last - first;
-    for (uint32_t i = first; i < last; ++i) {
-      const Edge edge = edges_[i];
-      if (came_by_[edge.to] != kUnseen || residual_[edge.id ^ flip] <= kSaturated) continue;
-      came_by_[edge.to] = static_cast<int32_t>(edge.id);
-      if (edge.to == goal) return true;
-      queue_[end++] = edge.to;
+/// Breadth first in the residual graph, a ring at a time.
+bool CutFinder::reach_sink() {
+  seen_ = failed_vertices_;
+  std::fill_n(rings_.begin(), words_, 0);
+  put(rings_.data(), Subgraph::kSource, true);
+  put(seen_.data(), Subgraph::kSource, true);
+  const size_t words = words_;
+  const Word* ways_out = residual_.ways_out.data();
+  work_ += graph_.nodes().size() * words;
+  for (depth_ = 1;; ++depth_) {
+    const Word* ring = &rings_[(depth_ - 1) * words];
+    Word any = 0;
+    for (size_t to = 0; to < words; ++to) {
+      Word next = 0;
+      for (size_t from = 0; from < words; ++from) {
+        for (Word left = ring[from]; left != 0; left &= left - 1)
+          next |= ways_out[(from * kWordBits + std::countr_zero(left)) * words + to];
+      }
+      any |= rings_[depth_ * words + to] = next & ~seen_[to];
+      seen_[to] |= next;
     }
+    if (has(seen_.data(), Subgraph::kSink)) return true;
+    if (any == 0) return false;
   }
-  return false;
 }
 
-/// Consumes the flow in the residual graph.
+/// After the sink was reached: sets `path_`, from its end, and gives what it can take.
+double CutFinder::find_path() {
+  path_.resize(depth_);
+  double amount = kInfinite;
+  uint32_t vertex = Subgraph::kSink;
+  for (size_t step = 0; step < depth_; ++step) {
+    const Word* ring = &rings_[(depth_ - 1 - step) * words_];
+    const uint32_t* edge = &edges_in_[first_edge_in_[vertex]];
+    while (!has(ring, edges_[*edge].from) || residual_.room[*edge] <= kSaturated) ++edge;
+    path_[step] = *edge;
+    amount = std::min(amount, residual_.room[*edge]);
+    vertex = edges_[*edge].from;
+  }
+  return amount;
+}
+
+void CutFinder::reach_from_sink() {
+  seen_ = failed_vertices_;
+  put(seen_.data(), Subgraph::kSink, true);
+  path_.assign(1, Subgraph::kSink);
+  work_ += edges_.size();
+  for (size_t next = 0; next < path_.size(); ++next) {
+    for (uint32_t at = first_edge_in_[path_[next]]; at < first_edge_in_[path_[next] + 1]; ++at) {
+      const uint32_t from = edges_[edges_in_[at]].from;
+      if (has(seen_.data(), from) || residual_.room[edges_in_[at]] <= kSaturated) continue;
+      put(seen_.data(), from, true);
+      path_.push_back(from);
+    }
+  }
+}
+
+/// Whatever of the flow only goes round in circles is left out.
 void CutFinder::split_into_paths(Level& level) {
   level.paths.clear();
-  level.arcs.clear();
+  level.edges.clear();
+  level.vertices.clear();
   level.loads.assign(graph_.units().size(), 0);
-  for (size_t edge = 0; edge < residual_.size(); edge += 2) residual_[edge] = std::exchange(residual_[edge + 1], 0);
-  while (reach(Subgraph::kSource, Subgraph::kSink)) {
-    Path path{kInfinite, static_cast<uint32_t>(level.arcs.size())};
-    for (int32_t edge = came_by_[Subgraph::kSink]; edge >= 0; edge = came_by_[graph_.arcs()[edge / 2].tail]) {
-      level.arcs.push_back(edge / 2);
-      path.amount = std::min(path.amount, residual_[edge]);
+  for (uint32_t edge = 0; edge < edges_.size(); ++edge)
+    set_room(residual_, edge, with_no_flow_.room[edge] - residual_.room[edge]);
+  while (reach_sink()) {
+    const double amount = find_path();
+    const auto begin = static_cast<uint32_t>(level.edges.size());
+    level.paths.push_back({amount, begin, static_cast<uint32_t>(begin + path_.size())});
+    level.edges.insert(level.edges.end(), path_.begin(), path_.end());
+    level.vertices.resize(level.paths.size() * words_);
+    for (const uint32_t edge : path_) {
+      set_room(residual_, edge, residual_.room[edge] - amount);
+      put(&level.vertices[level.vertices.size() - words_], edges_[edge].to, true);
+      if (const uint32_t unit = graph_.unit_of(edges_[edge].to); unit != kNeverFails) level.loads[unit] += amount;
     }
-    path.end = level.arcs.size();
-    for (uint32_t arc : std::span(level.arcs).subspan(path.begin)) {
-      residual_[2 * arc] -= path.amount;
-      const uint32_t unit = graph_.unit_of(graph_.arcs()[arc].head);
-      if (unit != kNeverFails) level.loads[unit] += path.amount;
-    }
-    level.paths.push_back(path);
   }
+  residual_ = with_no_flow_;
+  for (const Path& path : level.paths) {
+    for (uint32_t step = path.begin; step < path.end; ++step) push(level.edges[step], path.amount);
+  }
+  level.residual = residual_;
 }
 
 /// After a maximum flow: the minimum cuts nearest to the source and to the sink.
@@ -163,14 +226,14 @@ void CutFinder::record_cuts() {
   const auto record = [&](Side reached, Side unreached) {
     Cut& cut = cuts_.emplace_back();
     for (uint32_t unit : failed_) cut.failed.push_back(graph_.units()[unit]);
-    cut.sides.reserve(came_by_.size());
-    for (int32_t mark : came_by_) {
-      cut.sides.push_back(mark == kFailedMark ? Side::kFailed : mark == kUnseen ? unreached : reached);
-    }
+    cut.sides.resize(graph_.nodes().size());
+    const std::array sides{unreached, reached, Side::kFailed};
+    for (uint32_t vertex = 0; vertex < cut.sides.size(); ++vertex)
+      cut.sides[vertex] = sides[size_t{has(seen_.data(), vertex)} + size_t{has(failed_vertices_.data(), vertex)}];
   };
   record(Side::kSource, Side::kSink);
   if (cuts_.size() >= most_) return;
-  reach(Subgraph::kSink, Subgraph::kSource);
+  reach_from_sink();
   record(Side::kSink, Side::kSource);
 }
 

@@ -17,7 +17,8 @@ struct Cut {
 
   [[nodiscard]] bool fails(Unit unit) const { return std::ranges::find(failed, unit) != failed.end(); }
   [[nodiscard]] bool is_crossed(size_t tail, size_t head) const {
-    return sides[tail] == Side::kSource && sides[head] == Side::kSink;
+    // One test and not two, since a branch here cannot be predicted.
+    return static_cast<int>(sides[tail] == Side::kSource) + static_cast<int>(sides[head] == Side::kSink) == 2;
   }
 };
 
@@ -34,19 +35,32 @@ class CutFinder {
   /// Cuts across which `capacities` carry less than `needed`: two for each failure set, until there are `most`.
   std::vector<Cut> thin_cuts(std::span<const double> capacities, double needed, size_t most);
 
-  /// Arcs looked at so far, as a measure of time that is the same on every run.
+  /// Vertices and arcs looked at so far, as a measure of time that is the same on every run.
   [[nodiscard]] uint64_t work() const { return work_; }
 
  private:
+  /// Edges 2i and 2i+1 join the same two vertices, one each way.
+  struct Edge {
+    uint32_t from = 0;
+    uint32_t to = 0;
+  };
+  using Word = uint64_t;
+  /// What each edge can still take. For each vertex, a bit for each other to which that is anything.
+  struct Residual {
+    std::vector<double> room;
+    std::vector<Word> ways_out;
+  };
   struct Path {
     double amount = 0;
-    uint32_t begin = 0;  ///< Into `Level::arcs`.
+    uint32_t begin = 0;  ///< Into `Level::edges`.
     uint32_t end = 0;
   };
   /// The flow under one failure set, as paths.
   struct Level {
     std::vector<Path> paths;
-    std::vector<uint32_t> arcs;
+    std::vector<uint32_t> edges;
+    std::vector<Word> vertices;  ///< A set for each path.
+    Residual residual;
     std::vector<double> loads;  ///< For each unit.
   };
 
@@ -54,29 +68,28 @@ class CutFinder {
   void set_failed(uint32_t unit, bool failed);
   double keep_spared_paths(const Level& level);
   double augment(double value, double enough);
-  bool reach(uint32_t origin, uint32_t goal);
+  void set_room(Residual& residual, uint32_t edge, double room) const;
+  void push(uint32_t edge, double amount);
+  double find_path();
+  bool reach_sink();
+  void reach_from_sink();
   void split_into_paths(Level& level);
   void record_cuts();
-  [[nodiscard]] bool is_failed(uint32_t vertex) const { return blank_[vertex] == kFailedMark; }
-
-  static constexpr int32_t kUnseen = -1;
-  static constexpr int32_t kFailedMark = -2;
-  static constexpr int32_t kOriginMark = -3;
 
   const Subgraph& graph_;
   uint32_t z_;
-  /// Edge 2i runs along arc i and edge 2i+1 against it. Only arcs with capacity are listed.
-  struct Edge {
-    uint32_t id = 0;
-    uint32_t to = 0;
-  };
+  size_t words_;  ///< In a set of vertices.
   std::vector<Edge> edges_;
-  std::vector<uint32_t> first_edge_;
-  std::vector<double> residual_;
-  std::vector<double> empty_residual_;
-  std::vector<int32_t> came_by_;  ///< For each vertex, an edge or a mark.
-  std::vector<int32_t> blank_;
-  std::vector<uint32_t> queue_;
+  std::vector<uint32_t> edge_of_arc_;
+  std::vector<uint32_t> edges_in_;  ///< By the vertex that they lead to, which has those from its `first_edge_in_` on.
+  std::vector<uint32_t> first_edge_in_;
+  Residual residual_;
+  Residual with_no_flow_;
+  std::vector<Word> failed_vertices_;
+  std::vector<Word> seen_;   ///< By the last search, and the failed.
+  std::vector<Word> rings_;  ///< The vertices at each distance from the source.
+  size_t depth_ = 0;
+  std::vector<uint32_t> path_;
   std::vector<Level> levels_;
   std::vector<uint32_t> failed_;
   std::vector<Cut> cuts_;

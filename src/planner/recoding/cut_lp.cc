@@ -1,6 +1,5 @@
 #include "planner/recoding/cut_lp.h"
 
-#include <ClpSimplex.hpp>
 #include <algorithm>
 #include <set>
 #include <utility>
@@ -8,40 +7,17 @@
 namespace relaymesh::planner::recoding {
 namespace {
 
-/// The rest of the room is left for the spare symbol and for rounding.
+/// The rest of the room is left for rounding.
 constexpr double kUsableRoom = 0.98;
 /// No link needs more than 1, but a bound that binds would take dual value from the cuts.
 constexpr double kAmpleShare = 2;
 constexpr size_t kMostCutsAtOnce = 30;
 /// Capacity lent to every link while cuts are sought, so that among thin cuts those with few links are found.
-constexpr double kCreep = 0.002;
+constexpr double kCreep = 0.0005;
 constexpr double kUnused = 1e-3;
+constexpr double kRowsForEachColumn = 1.2;
 constexpr int kSolvesBetweenRowDrops = 4;
-constexpr int kMostPivotsInOneSolve = 20'000;
-constexpr int kClpKeepWorkAreas = 1;
-constexpr int kClpNoPerturbation = 100;
-
-/// Ones in a sparse matrix, gathered line by line as Clp takes them.
-struct Lines {
-  std::vector<CoinBigIndex> starts{0};
-  std::vector<int> places;
-  std::vector<double> least;
-  std::vector<double> most;
-
-  void end_line(double lower, double upper) {
-    starts.push_back(static_cast<CoinBigIndex>(places.size()));
-    least.push_back(lower);
-    most.push_back(upper);
-  }
-  [[nodiscard]] int count() const { return static_cast<int>(least.size()); }
-  /// Never empty, since Clp reads a null pointer as "no matrix".
-  [[nodiscard]] std::vector<double> ones() const { return std::vector<double>(places.size() + 1, 1.0); }
-};
-
-template <typename T>
-void erase_places(std::vector<T>& list, const std::vector<int>& ascending) {
-  for (auto place = ascending.rbegin(); place != ascending.rend(); ++place) list.erase(list.begin() + *place);
-}
+constexpr size_t kMostPivotsInOneSolve = 20'000;
 
 }  // namespace
 
@@ -60,14 +36,9 @@ Detour::const_iterator dearest_link(const Terrain& terrain, const Detour& detour
 
 CutLp::CutLp(const Terrain& terrain, const Shares& start, std::span<const LinkId> hints)
     : terrain_(terrain),
-      model_(std::make_unique<ClpSimplex>()),
       graph_(terrain, {}),
       links_at_start_(start.links.size()),
       sent_at_start_(terrain.node_count()) {
-  model_->setLogLevel(0);
-  model_->scaling(0);
-  model_->setPerturbation(kClpNoPerturbation);
-  model_->setMaximumIterations(kMostPivotsInOneSolve);
   add_columns(start.links);
   for (uint32_t arc = 0; arc < columns_.size(); ++arc) {
     columns_[arc] = {std::max(columns_[arc].most, start.amounts[arc]), start.amounts[arc]};
@@ -75,14 +46,12 @@ CutLp::CutLp(const Terrain& terrain, const Shares& start, std::span<const LinkId
     set_open(arc, true);
   }
   if (!hints.empty()) add_columns(hints);
-  Row uplinks{{{}, std::vector(terrain.node_count(), Side::kSink)}};
+  Row uplinks{{{}, std::vector(terrain.node_count(), Side::kSink)}, {}, graph_.arcs_from(Subgraph::kSource)};
   uplinks.cut.sides[index(terrain.source())] = Side::kSource;
   add_rows({uplinks});
 }
 
-CutLp::~CutLp() = default;
-
-std::span<const double> CutLp::shares() const { return {model_->primalColumnSolution(), columns_.size()}; }
+std::span<const double> CutLp::shares() const { return model_.values(); }
 
 Shares CutLp::used_links() const {
   Shares used;
@@ -94,7 +63,7 @@ Shares CutLp::used_links() const {
   return used;
 }
 
-double CutLp::cost() const { return model_->objectiveValue(); }
+double CutLp::cost() const { return model_.cost(); }
 
 double CutLp::anchor_cost() const {
   double cost = 0;
@@ -106,22 +75,16 @@ double CutLp::usable_room(NodeId node) const {
   return std::max(kUsableRoom * terrain_.room(node), sent_at_start_[index(node)]);
 }
 
-void CutLp::set_open(uint32_t arc, bool open) {
-  model_->setColumnUpper(static_cast<int>(arc), open ? columns_[arc].most : 0);
-}
+void CutLp::set_open(uint32_t arc, bool open) { model_.set_most(arc, open ? columns_[arc].most : 0); }
 
 void CutLp::set_surcharge(uint32_t arc, double surcharge) {
-  model_->setObjectiveCoefficient(static_cast<int>(arc), terrain_.price(graph_.links()[arc]) + surcharge);
-  new_columns_ = true;
+  model_.set_price(arc, terrain_.price(graph_.links()[arc]) + surcharge);
 }
 
 bool CutLp::solve(Accuracy accuracy, uint64_t work_limit) {
   double cost_at_drop = 0;
-  for (int solves = 1; work_ < work_limit; ++solves) {
-    // New columns leave the basis feasible, and new rows or bounds leave it optimal.
-    std::exchange(new_columns_, false) ? model_->primal(0, kClpKeepWorkAreas) : model_->dual(0, kClpKeepWorkAreas);
-    work_ += static_cast<uint64_t>(model_->numberIterations() + 20) * (model_->getNumElements() + 1000);
-    if (!model_->isProvenOptimal()) return false;
+  for (int solves = 1; work() < work_limit && !terrain_.stopped(); ++solves) {
+    if (!model_.solve(kMostPivotsInOneSolve)) return false;
     std::vector<Row> violated = full_nodes();
     if (violated.empty()) {
       if (cost() > anchor_cost() - accuracy.gap) return true;
@@ -142,7 +105,8 @@ std::vector<CutLp::Row> CutLp::full_nodes() const {
   std::vector<Row> rows;
   for (uint32_t vertex = 0; vertex < graph_.nodes().size(); ++vertex) {
     const NodeId node = graph_.nodes()[vertex];
-    if (total(shares(), graph_.arcs_from(vertex)) > usable_room(node) + 10 * kNothing) rows.push_back({{}, node});
+    if (total(shares(), graph_.arcs_from(vertex)) > usable_room(node) + 10 * kNothing)
+      rows.push_back({{}, node, graph_.arcs_from(vertex)});
   }
   return rows;
 }
@@ -151,13 +115,14 @@ std::vector<CutLp::Row> CutLp::full_nodes() const {
 /// much nearer to those that matter in the end. A point with none becomes the anchor.
 std::vector<CutLp::Row> CutLp::thin_cuts(double thinness) {
   std::vector<double> point(columns_.size());
+  CutFinder& finder = finder_ ? *finder_ : finder_.emplace(graph_, terrain_.z());
   for (const double pull : {0.6, 0.4, 0.0}) {
     for (size_t arc = 0; arc < point.size(); ++arc) {
       point[arc] = (1 - pull) * std::max(shares()[arc], 0.0) + pull * (columns_[arc].anchor + kCreep);
     }
-    CutFinder finder(graph_, terrain_.z());
+    const uint64_t work_before = finder.work();
     std::vector<Row> rows = rows_violated(finder.thin_cuts(point, 1 - thinness, kMostCutsAtOnce), thinness);
-    work_ += finder.work();
+    work_ += finder.work() - work_before;
     if (!rows.empty()) return rows;
     for (size_t arc = 0; arc < point.size(); ++arc) columns_[arc].anchor = point[arc] - pull * kCreep;
   }
@@ -166,11 +131,11 @@ std::vector<CutLp::Row> CutLp::thin_cuts(double thinness) {
 
 std::vector<CutLp::Row> CutLp::rows_violated(std::vector<Cut> cuts, double thinness) const {
   std::vector<Row> rows;
-  std::set<std::vector<uint32_t>> seen;
   for (Cut& cut : cuts) {
     std::vector<uint32_t> crossing = crossing_arcs(graph_, cut);
-    if (total(shares(), crossing) > 1 - thinness / 2 || !seen.insert(std::move(crossing)).second) continue;
-    Row& row = rows.emplace_back(Row{{std::move(cut.failed), std::vector<Side>(terrain_.node_count())}});
+    if (total(shares(), crossing) > 1 - thinness / 2 || std::ranges::count(rows, crossing, &Row::arcs) > 0) continue;
+    Row& row = rows.emplace_back(
+        Row{{std::move(cut.failed), std::vector<Side>(terrain_.node_count())}, {}, std::move(crossing)});
     for (size_t vertex = 0; vertex < cut.sides.size(); ++vertex) {
       row.cut.sides[index(graph_.nodes()[vertex])] = cut.sides[vertex];
     }
@@ -184,34 +149,31 @@ bool CutLp::holds(const Row& row, LinkId link) const {
 }
 
 void CutLp::add_rows(std::vector<Row> rows) {
-  Lines lines;
   for (Row& row : rows) {
-    for (size_t arc = 0; arc < columns_.size(); ++arc) {
-      if (holds(row, graph_.links()[arc])) lines.places.push_back(static_cast<int>(arc));
-    }
-    row.cut.sides.empty() ? lines.end_line(-COIN_DBL_MAX, usable_room(row.sender)) : lines.end_line(1, COIN_DBL_MAX);
+    row.cut.sides.empty() ? model_.add_row(std::move(row.arcs), -kInfinite, usable_room(row.sender))
+                          : model_.add_row(std::move(row.arcs), 1, kInfinite);
     rows_.push_back(std::move(row));
   }
-  model_->addRows(lines.count(), lines.least.data(), lines.most.data(), lines.starts.data(), lines.places.data(),
-                  lines.ones().data());
 }
 
 void CutLp::add_columns(std::span<const LinkId> links) {
-  Lines lines;
-  std::vector<double> prices;
   std::vector<LinkId> all = graph_.links();
+  std::vector<uint32_t> rows;
   for (LinkId link : links) {
-    for (size_t row = 0; row < rows_.size(); ++row) {
-      if (holds(rows_[row], link)) lines.places.push_back(static_cast<int>(row));
+    rows.clear();
+    for (uint32_t row = 0; row < rows_.size(); ++row) {
+      if (holds(rows_[row], link)) rows.push_back(row);
     }
     columns_.push_back({std::min(kAmpleShare, kUsableRoom * terrain_.room(link))});
-    lines.end_line(0, columns_.back().most);
-    prices.push_back(terrain_.price(link));
+    model_.add_column(rows, columns_.back().most, terrain_.price(link));
     all.push_back(link);
   }
-  model_->addColumns(lines.count(), lines.least.data(), lines.most.data(), prices.data(), lines.starts.data(),
-                     lines.places.data(), lines.ones().data());
-  graph_ = Subgraph(terrain_, all);
+  set_links(all);
+}
+
+void CutLp::set_links(std::span<const LinkId> links) {
+  finder_.reset();
+  graph_ = Subgraph(terrain_, links);
 }
 
 /// Any side for a new node leaves a cut valid. With the sides of its ends, changing over at its dearest link, a detour
@@ -230,7 +192,6 @@ void CutLp::add(std::span<const Detour> detours) {
     }
   }
   add_columns(links);
-  new_columns_ = true;
 }
 
 void CutLp::place(NodeId node, NodeId like, NodeId or_else_like) {
@@ -245,39 +206,38 @@ void CutLp::place(NodeId node, NodeId like, NodeId or_else_like) {
 }
 
 void CutLp::drop_slack_rows() {
-  std::vector<int> slack;
-  for (int row = 0; row < model_->numberRows(); ++row) {
-    const bool is_cut = !rows_[row].cut.sides.empty();
-    if (is_cut && model_->getRowStatus(row) == ClpSimplex::basic && model_->primalRowSolution()[row] > 1 + kUnused) {
-      slack.push_back(row);
-    }
+  // Thousands of cuts can be tight at one point, and a few hundred of them hold it there.
+  const double margin = rows_.size() > kRowsForEachColumn * columns_.size() ? -kInfinite : kUnused;
+  std::vector<uint32_t> slack;
+  for (uint32_t row = 0; row < rows_.size(); ++row) {
+    if (!rows_[row].cut.sides.empty() && model_.is_slack(row, margin)) slack.push_back(row);
   }
-  model_->deleteRows(static_cast<int>(slack.size()), slack.data());
+  model_.remove_rows(slack);
   erase_places(rows_, slack);
 }
 
 void CutLp::prune(uint32_t idle_rounds) {
   drop_slack_rows();
-  std::vector<int> idle;
-  for (int arc = 0; arc < model_->numberColumns(); ++arc) {
+  std::vector<uint32_t> idle;
+  for (uint32_t arc = 0; arc < columns_.size(); ++arc) {
     Column& column = columns_[arc];
     // An unused link with no reduced cost may be what holds the duals in place: dropped, it would be offered again.
-    const bool matters = model_->dualColumnSolution()[arc] < kNothing || column.anchor > kUnused;
+    const bool matters = model_.reduced_cost(arc) < kNothing || column.anchor > kUnused;
     column.idle_rounds = matters ? 0 : column.idle_rounds + 1;
-    const bool is_open = model_->columnUpper()[arc] > 0;
-    if (column.idle_rounds > idle_rounds && is_open && static_cast<size_t>(arc) >= links_at_start_) idle.push_back(arc);
+    const bool is_open = model_.most(arc) > 0;
+    if (column.idle_rounds > idle_rounds && is_open && arc >= links_at_start_) idle.push_back(arc);
   }
-  model_->deleteColumns(static_cast<int>(idle.size()), idle.data());
+  model_.remove_columns(idle);
   erase_places(columns_, idle);
   std::vector<LinkId> links = graph_.links();
   erase_places(links, idle);
-  graph_ = Subgraph(terrain_, links);
+  set_links(links);
 }
 
 std::vector<PricedCut> CutLp::priced_cuts() const {
   std::vector<PricedCut> priced;
   for (size_t row = 0; row < rows_.size(); ++row) {
-    const double value = model_->dualRowSolution()[row];
+    const double value = model_.dual(row);
     if (value > kNothing && !rows_[row].cut.sides.empty()) priced.push_back({value, &rows_[row].cut});
   }
   return priced;

@@ -1,12 +1,11 @@
 #pragma once
 
-#include <memory>
+#include <optional>
 #include <span>
 #include <vector>
 
 #include "planner/recoding/cut_finder.h"
-
-class ClpSimplex;
+#include "planner/recoding/tableau.h"
 
 namespace relaymesh::planner::recoding {
 
@@ -43,7 +42,6 @@ class CutLp {
  public:
   /// `start` meets every cut, and fits. `hints` are other links that are likely to be of use.
   CutLp(const Terrain& terrain, const Shares& start, std::span<const LinkId> hints = {});
-  ~CutLp();
 
   /// False if the open links allow no plan, or `work()` passes the limit.
   bool solve(Accuracy accuracy, uint64_t work_limit);
@@ -63,13 +61,16 @@ class CutLp {
   /// Valid until the next change.
   [[nodiscard]] std::vector<PricedCut> priced_cuts() const;
   /// A measure of the time spent that is the same on every run, in steps of a few nanoseconds.
-  [[nodiscard]] uint64_t work() const { return work_; }
+  [[nodiscard]] uint64_t work() const { return work_ + model_.work() / kEntriesInAStep; }
 
  private:
+  static constexpr uint64_t kEntriesInAStep = 4;
+
   /// A cut with sides by node id or, if it has no sides, the room of `sender`.
   struct Row {
     Cut cut;
     NodeId sender{};
+    std::vector<uint32_t> arcs;  ///< Until it is added.
   };
   struct Column {
     double most = 0;
@@ -80,6 +81,7 @@ class CutLp {
   [[nodiscard]] bool holds(const Row& row, LinkId link) const;
   [[nodiscard]] double anchor_cost() const;
   [[nodiscard]] double usable_room(NodeId node) const;
+  void set_links(std::span<const LinkId> links);
   void place(NodeId node, NodeId like, NodeId or_else_like);
   void add_columns(std::span<const LinkId> links);
   void add_rows(std::vector<Row> rows);
@@ -89,13 +91,13 @@ class CutLp {
   [[nodiscard]] std::vector<Row> rows_violated(std::vector<Cut> cuts, double thinness) const;
 
   const Terrain& terrain_;
-  std::unique_ptr<ClpSimplex> model_;
+  Tableau model_;
   Subgraph graph_;
   size_t links_at_start_;
   std::vector<double> sent_at_start_;  ///< By node.
+  std::optional<CutFinder> finder_;    ///< For `graph_` as it is.
   std::vector<Row> rows_;
   std::vector<Column> columns_;
-  bool new_columns_ = false;
   uint64_t work_ = 0;
 };
 

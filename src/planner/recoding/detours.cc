@@ -1,158 +1,183 @@
 #include "planner/recoding/detours.h"
 
 #include <algorithm>
+#include <array>
 #include <functional>
-#include <queue>
+#include <list>
 #include <set>
+#include <utility>
 
 namespace relaymesh::planner::recoding {
 namespace {
 
-constexpr double kLeastProfit = 1e-4;
+constexpr float kLeastProfit = 1e-4F;
 /// A new relay may pay only once it has several links, which no one detour shows. So a detour through one may cost this
 /// many times what it earns.
-constexpr double kBenefitOfDoubt = 1.5;
+constexpr float kBenefitOfDoubt = 1.5F;
+constexpr float kFar = std::numeric_limits<float>::infinity();
 
-struct Offer {
-  double return_on_price = 0;
-  Detour detour;
-};
+/// One price for each of several starts, so that a link is tried for all of them by a few vector instructions.
+struct Prices {
+  static constexpr size_t kStarts = 16;
+  using Four = float __attribute__((vector_size(16)));
 
-/// Cheapest paths from one vertex of the subgraph to the others, through nodes outside it.
-class DetourSearch {
- public:
-  DetourSearch(const Terrain& terrain, const Subgraph& graph)
-      : terrain_(terrain),
-        graph_(graph),
-        roles_(terrain.node_count()),
-        in_graph_(terrain.network().links().size()),
-        came_by_(terrain.node_count()) {
-    for (LinkId link : graph.links()) in_graph_[index(link)] = true;
+  explicit Prices(float all) { fours.fill(Four{} + all); }
+  [[nodiscard]] float operator[](size_t start) const { return fours[start / 4][start % 4]; }
+  void set(size_t start, float price) { fours[start / 4][start % 4] = price; }
+  void lower_to(const Prices& from, float step) {
+#pragma GCC unroll 4
+    for (size_t at = 0; at < fours.size(); ++at) {
+      const Four price = from.fours[at] + step;
+      fours[at] = price < fours[at] ? price : fours[at];
+    }
+  }
+  [[nodiscard]] bool any_under(const Prices& other) const {
+    const auto under = (fours[0] < other.fours[0]) | (fours[1] < other.fours[1]) | (fours[2] < other.fours[2]) |
+                       (fours[3] < other.fours[3]);
+    return (under[0] | under[1] | under[2] | under[3]) != 0;
   }
 
-  /// Offers the detours whose inner nodes' units are all `passable`, at the worth of these cuts.
-  void make_offers(const std::function<bool(Unit)>& passable, std::span<const PricedCut> cuts,
-                   std::vector<Offer>& offers) {
-    for (size_t node = 0; node < roles_.size(); ++node) {
-      roles_[node] = passable(terrain_.unit(static_cast<NodeId>(node))) ? Role::kInner : Role::kBarred;
+  std::array<Four, kStarts / 4> fours{};
+};
+
+/// Cheapest paths between the subgraph's vertices through nodes outside it, by sweeps of Bellman and Ford.
+class DetourSearch {
+ public:
+  struct Offer {
+    float return_on_price = 0;
+    uint32_t start = 0;
+    uint32_t end = 0;
+    const DetourSearch* search = nullptr;
+  };
+
+  /// Finds the detours whose inner nodes' units are all `passable`, and offers them at the worth of these cuts.
+  DetourSearch(const Terrain& terrain, const Subgraph& graph, const std::function<bool(Unit)>& passable,
+               std::span<const PricedCut> cuts, std::vector<Offer>& offers)
+      : terrain_(terrain), graph_(graph), is_inner_(terrain.node_count()) {
+    for (size_t node = 0; node < is_inner_.size(); ++node)
+      is_inner_[node] = passable(terrain.unit(static_cast<NodeId>(node)));
+    for (const NodeId node : graph.nodes()) is_inner_[index(node)] = false;
+    for (uint32_t first = 0; first < graph.nodes().size(); first += Prices::kStarts) offer_from(first, cuts, offers);
+  }
+
+  /// Empty if it is too long for a plan, as it seems to be where rounding hides the price of a loop.
+  [[nodiscard]] Detour detour(const Offer& offer) const {
+    const std::vector<Prices>& reached = reached_[offer.start / Prices::kStarts];
+    const size_t lane = offer.start % Prices::kStarts;
+    const NodeId start = graph_.nodes()[offer.start];
+    const auto price_by = [&](LinkId link) {
+      const NodeId from = terrain_.tail(link);
+      if (!terrain_.is_step(link) || (from == start ? has(offer.start, link) : !is_inner_[index(from)])) return kFar;
+      return (from == start ? 0 : reached[index(from)][lane]) + static_cast<float>(terrain_.price(link));
+    };
+    Detour links;
+    for (NodeId node = graph_.nodes()[offer.end]; node != start; node = terrain_.tail(links.back())) {
+      if (links.size() == kMaxPlanRelays) return {};
+      links.push_back(std::ranges::min(terrain_.network().links_to(node), {}, price_by));
     }
-    for (NodeId node : graph_.nodes()) roles_[index(node)] = Role::kEnd;
-    std::vector<double> worth;
-    for (NodeId start : graph_.nodes()) {
-      worth.assign(graph_.nodes().size(), 0);
-      for (const auto& [value, cut] : cuts) {
-        if (cut->sides[index(start)] != Side::kSource) continue;
-        for (size_t end = 0; end < worth.size(); ++end) {
-          worth[end] += cut->sides[index(graph_.nodes()[end])] == Side::kSink ? value : 0;
-        }
-      }
-      offer_from(start, worth, offers);
-    }
+    std::ranges::reverse(links);
+    return links;
   }
 
  private:
-  enum class Role : uint8_t { kBarred, kInner, kEnd };
+  [[nodiscard]] bool has(uint32_t vertex, LinkId link) const {
+    return std::ranges::any_of(graph_.arcs_from(vertex), [&](uint32_t arc) { return graph_.links()[arc] == link; });
+  }
 
-  /// `worth` is what a detour to each vertex would earn.
-  void offer_from(NodeId start, std::span<const double> worth, std::vector<Offer>& offers) {
-    explore(start, limits_for(worth));
-    for (uint32_t vertex = 0; vertex < worth.size(); ++vertex) {
-      const NodeId end = graph_.nodes()[vertex];
-      if (end == start || distance_[index(end)] == kInfinite) continue;
-      const bool is_one_link = terrain_.tail(came_by_[index(end)]) == start;
-      if (worth[vertex] * (is_one_link ? 1 : kBenefitOfDoubt) - distance_[index(end)] < kLeastProfit) continue;
-      Offer& offer = offers.emplace_back(Offer{worth[vertex] / distance_[index(end)]});
-      for (NodeId node = end; node != start; node = terrain_.tail(offer.detour.back())) {
-        offer.detour.push_back(came_by_[index(node)]);
+  /// What a detour to each vertex would earn.
+  [[nodiscard]] std::vector<Prices> worth_from(std::span<const NodeId> starts, std::span<const PricedCut> cuts) const {
+    std::vector<Prices> worth(graph_.nodes().size(), Prices(0));
+    for (const auto& [value, cut] : cuts) {
+      Prices earned(0);
+      for (size_t lane = 0; lane < starts.size(); ++lane)
+        earned.set(lane, cut->sides[index(starts[lane])] == Side::kSource ? static_cast<float>(value) : 0);
+      for (size_t end = 0; end < worth.size(); ++end) {
+        if (cut->sides[index(graph_.nodes()[end])] != Side::kSink) continue;
+        for (size_t at = 0; at < earned.fours.size(); ++at) worth[end].fours[at] += earned.fours[at];
       }
-      std::ranges::reverse(offer.detour);
     }
+    return worth;
   }
 
-  /// By the triangle inequality, a path that passes any of these can end at no vertex with a profit.
-  struct Limits {
-    double price = 0;
-    double with_way_to_sink = 0;
-    double less_way_from_source = -kInfinite;
-  };
-
-  [[nodiscard]] Limits limits_for(std::span<const double> worth) const {
-    Limits limits;
-    for (uint32_t vertex = 0; vertex < worth.size(); ++vertex) {
-      if (worth[vertex] < kLeastProfit) continue;
-      const NodeId end = graph_.nodes()[vertex];
-      const double most = worth[vertex] * kBenefitOfDoubt;
-      limits.price = std::max(limits.price, most);
-      limits.with_way_to_sink = std::max(limits.with_way_to_sink, most + terrain_.to_sink(end));
-      limits.less_way_from_source = std::max(limits.less_way_from_source, most - terrain_.from_source(end));
+  void offer_from(uint32_t first, std::span<const PricedCut> cuts, std::vector<Offer>& offers) {
+    const auto starts =
+        std::span(graph_.nodes()).subspan(first, std::min(Prices::kStarts, graph_.nodes().size() - first));
+    const std::vector<Prices> worth = worth_from(starts, cuts);
+    std::vector<Prices>& reached = reached_.emplace_back(terrain_.node_count(), Prices(kFar));
+    Prices limits(0);
+    for (uint32_t lane = 0; lane < starts.size(); ++lane) {
+      for (const Terrain::Step& step : terrain_.steps_from(starts[lane])) {
+        if (!has(first + lane, step.link)) reached[index(step.to)].set(lane, static_cast<float>(step.price));
+      }
+      for (const Prices& to_end : worth) limits.set(lane, std::max(limits[lane], to_end[lane] * kBenefitOfDoubt));
     }
-    return limits;
-  }
-
-  void explore(NodeId start, const Limits& limits) {
-    distance_.assign(terrain_.node_count(), kInfinite);
-    distance_[index(start)] = 0;
-    queue_.emplace(0, start);
-    while (!queue_.empty()) {
-      const auto [reached, node] = queue_.top();
-      queue_.pop();
-      if (reached > distance_[index(node)]) continue;
-      for (const Terrain::Step& step : terrain_.steps_from(node)) {
-        const double price = reached + step.price;
-        if (price >= limits.price) break;
-        if (price >= distance_[index(step.to)] || price + terrain_.to_sink(step.to) >= limits.with_way_to_sink ||
-            price - terrain_.from_source(step.to) >= limits.less_way_from_source || in_graph_[index(step.link)]) {
-          continue;
-        }
-        distance_[index(step.to)] = price;
-        came_by_[index(step.to)] = step.link;
-        if (roles_[index(step.to)] == Role::kInner) queue_.emplace(price, step.to);
+    std::vector<Prices> direct;
+    for (const NodeId end : graph_.nodes()) direct.push_back(reached[index(end)]);
+    sweep(reached, limits);
+    for (uint32_t lane = 0; lane < starts.size(); ++lane) {
+      for (uint32_t end = 0; end < worth.size(); ++end) {
+        const float price = reached[index(graph_.nodes()[end])][lane];
+        if (worth[end][lane] * (price == direct[end][lane] ? 1 : kBenefitOfDoubt) - price >= kLeastProfit)
+          offers.push_back({worth[end][lane] / price, first + lane, end, this});
       }
     }
   }
 
-  using Entry = std::pair<double, NodeId>;
+  /// No path that costs more than its start's limit has a profit.
+  void sweep(std::vector<Prices>& reached, const Prices& limits) const {
+    std::vector<Prices> passed_on(reached.size(), limits);
+    for (bool changed = true; std::exchange(changed, false);) {
+      for (const NodeId node : terrain_.nearest_first()) {
+        const Prices here = reached[index(node)];
+        if (!is_inner_[index(node)] || !here.any_under(passed_on[index(node)])) continue;
+        passed_on[index(node)].lower_to(here, 0);
+        changed = true;
+        for (const Terrain::Step& step : terrain_.steps_from(node))
+          reached[index(step.to)].lower_to(here, static_cast<float>(step.price));
+      }
+    }
+  }
 
   const Terrain& terrain_;
   const Subgraph& graph_;
-  std::vector<Role> roles_;
-  std::vector<bool> in_graph_;
-  std::vector<double> distance_;
-  std::vector<LinkId> came_by_;
-  std::priority_queue<Entry, std::vector<Entry>, std::greater<>> queue_;
+  std::vector<bool> is_inner_;
+  /// For each `kStarts` vertices, by node.
+  std::vector<std::vector<Prices>> reached_;
 };
-
-/// A detour earns nothing from a cut whose failed carrier it passes, so each such carrier is searched apart.
-std::vector<Offer> all_offers(const Terrain& terrain, const Subgraph& graph, std::span<const PricedCut> cuts) {
-  std::set<Unit> failed;
-  if (terrain.carriers_fail()) {
-    for (const PricedCut& priced : cuts) failed.insert(priced.cut->failed.begin(), priced.cut->failed.end());
-  }
-  DetourSearch search(terrain, graph);
-  std::vector<Offer> offers;
-  search.make_offers([&](Unit unit) { return !failed.contains(unit); }, cuts, offers);
-  for (Unit carrier : failed) {
-    std::vector<PricedCut> survived(cuts.begin(), cuts.end());
-    std::erase_if(survived, [&](const PricedCut& priced) { return priced.cut->fails(carrier); });
-    search.make_offers([&](Unit unit) { return unit == carrier || !failed.contains(unit); }, survived, offers);
-  }
-  return offers;
-}
 
 }  // namespace
 
 std::vector<Detour> profitable_detours(const Terrain& terrain, const Subgraph& graph, std::span<const PricedCut> cuts,
                                        size_t most) {
-  std::vector<Offer> offers = all_offers(terrain, graph, cuts);
-  std::ranges::stable_sort(offers, std::greater<>(), &Offer::return_on_price);
+  // A detour earns nothing from a cut whose failed carrier it passes, so each such carrier is searched apart.
+  std::set<Unit> failed;
+  if (terrain.carriers_fail()) {
+    for (const PricedCut& priced : cuts) failed.insert(priced.cut->failed.begin(), priced.cut->failed.end());
+  }
+  std::list<DetourSearch> searches;
+  std::vector<DetourSearch::Offer> offers;
+  searches.emplace_back(
+      terrain, graph, [&](Unit unit) { return !failed.contains(unit); }, cuts, offers);
+  for (const Unit carrier : failed) {
+    std::vector<PricedCut> survived(cuts.begin(), cuts.end());
+    std::erase_if(survived, [&](const PricedCut& priced) { return priced.cut->fails(carrier); });
+    const auto passable = [&](Unit unit) { return unit == carrier || !failed.contains(unit); };
+    searches.emplace_back(terrain, graph, passable, survived, offers);
+  }
+
+  std::ranges::stable_sort(offers, std::greater<>(), &DetourSearch::Offer::return_on_price);
   std::vector<Detour> detours;
-  for (Offer& offer : offers) {
-    const auto overlaps = [&](const Detour& taken) {
-      return terrain.tail(taken.front()) == terrain.tail(offer.detour.front()) ||
-             terrain.head(taken.back()) == terrain.head(offer.detour.back()) ||
-             *dearest_link(terrain, taken) == *dearest_link(terrain, offer.detour);
+  for (const DetourSearch::Offer& offer : offers) {
+    const auto shares_an_end = [&](const Detour& taken) {
+      return terrain.tail(taken.front()) == graph.nodes()[offer.start] ||
+             terrain.head(taken.back()) == graph.nodes()[offer.end];
     };
-    if (std::ranges::none_of(detours, overlaps)) detours.push_back(std::move(offer.detour));
+    if (std::ranges::any_of(detours, shares_an_end)) continue;
+    Detour detour = offer.search->detour(offer);
+    if (detour.empty()) continue;
+    const LinkId dearest = *dearest_link(terrain, detour);
+    if (std::ranges::none_of(detours, [&](const Detour& taken) { return *dearest_link(terrain, taken) == dearest; }))
+      detours.push_back(std::move(detour));
     if (detours.size() == most) break;
   }
   return detours;

@@ -2,7 +2,7 @@
 
 #include <optional>
 
-#include "planner/recoding/cut_lp.h"
+#include "planner/recoding/trail.h"
 
 namespace relaymesh::planner::recoding {
 
@@ -16,8 +16,15 @@ struct Effort {
   uint64_t work = 1'000'000'000;
 };
 
+/// The highest z, up to this one, for which the subgraph's failure sets are few enough to search. Fewer failures only
+/// weaken a bound.
+uint32_t searchable_z(const Subgraph& graph, uint32_t z);
+
+/// Those that one round of the search takes up.
+std::vector<Detour> next_detours(const Terrain& terrain, const Subgraph& graph, std::span<const PricedCut> cuts);
+
 /// The cheapest acyclic fractional plan that a search from the stripes finds. None if the failure sets are too many.
 std::optional<Shares> find_optimum(const Terrain& terrain, const Plan& stripes, const Effort& effort,
-                                   std::span<const LinkId> hints = {});
+                                   std::span<const LinkId> hints = {}, Trail* trail = nullptr);
 
 }  // namespace relaymesh::planner::recoding

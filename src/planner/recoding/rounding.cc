@@ -25,7 +25,7 @@ Rounding::Rounding(const Terrain& terrain, const Shares& shares)
 }
 
 double Rounding::likely_loss(uint32_t source_symbols) const {
-  const double across = source_symbols + 1;
+  const double across = source_symbols;
   double distance = 0;
   for (size_t arc = 0; arc < shares_.links.size(); ++arc) {
     const double symbols = shares_.amounts[arc] * across;
@@ -40,7 +40,7 @@ std::optional<Plan> Rounding::plan(uint32_t source_symbols) {
   // Every link gets its whole symbols before any gets one for its fraction, in case a node's room runs out.
   for (const double rounded_up : {0.0, 1 - 2 * kSolverNoiseSymbols}) {
     for (uint32_t arc : dearest_first_) {
-      const double wanted = std::floor(shares_.amounts[arc] * (source_symbols + 1) + kSolverNoiseSymbols + rounded_up);
+      const double wanted = std::floor(shares_.amounts[arc] * source_symbols + kSolverNoiseSymbols + rounded_up);
       symbols_[arc] = std::min(wanted, symbols_[arc] + free_symbols(arc));
     }
   }
@@ -63,7 +63,7 @@ double Rounding::free_symbols(uint32_t arc) const {
 }
 
 std::optional<std::vector<uint32_t>> Rounding::thin_cut() {
-  const double needed = source_symbols_ + 1;
+  const double needed = source_symbols_;
   for (const std::vector<uint32_t>& cut : known_cuts_) {
     if (total(symbols_, cut) < needed) return cut;
   }

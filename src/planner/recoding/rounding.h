@@ -14,11 +14,11 @@ class Rounding {
   /// Both outlive it.
   Rounding(const Terrain& terrain, const Shares& shares);
 
-  /// A quick guess at the part that rounding adds to the cost, beyond the spare symbol. Near zero when the symbols
+  /// A quick guess at the part that rounding adds to the cost. Near zero when the symbols
   /// across a cut are a multiple of the shares' denominator.
   [[nodiscard]] double likely_loss(uint32_t source_symbols) const;
 
-  /// Carries `source_symbols + 1` across every cut, within the room. None if that was not found.
+  /// Carries `source_symbols` across every cut, within the room. None if that was not found.
   std::optional<Plan> plan(uint32_t source_symbols);
 
  private:

@@ -17,13 +17,12 @@ constexpr double kAmpleRoom = 1e6;
 }  // namespace
 
 Terrain::Terrain(const network::Network& network, const network::Session& session, const Conditions& conditions,
-                 const Plan& stripes, const Room& room)
-    : network_(network), session_(session), room_(room) {
+                 const Plan& stripes, const Room& room, std::stop_token stop)
+    : network_(network), session_(session), room_(room), stop_(std::move(stop)) {
   assign_units();
   assign_prices(conditions, stripes);
   index_steps();
-  from_source_ = distances(source(), true);
-  to_sink_ = distances(sink(), false);
+  order_nodes();
 }
 
 double Terrain::in_shares(double mbps) const {
@@ -32,6 +31,12 @@ double Terrain::in_shares(double mbps) const {
 
 std::span<const Terrain::Step> Terrain::steps_from(NodeId node) const {
   return std::span(steps_).subspan(first_step_[index(node)], first_step_[index(node) + 1] - first_step_[index(node)]);
+}
+
+std::vector<LinkId> Terrain::open_links() const {
+  std::vector<LinkId> links(steps_.size());
+  std::ranges::transform(steps_, links.begin(), &Step::link);
+  return links;
 }
 
 void Terrain::assign_units() {
@@ -43,7 +48,14 @@ void Terrain::assign_units() {
 void Terrain::assign_prices(const Conditions& conditions, const Plan& stripes) {
   prices_.assign(network_.links().size(), kInfinite);
   const PricedGraph open(network_, conditions);
+  std::vector<bool> spared(node_count());
+  for (const NodeId relay : open.draining()) spared[index(relay)] = true;
+  for (const PlanLink& link : stripes.links) spared[index(link.to)] = false;
+  for (size_t node = 0; node < node_count() && !session_.policy.empty(); ++node) {
+    if (!session_.policy.allows(network_.nodes()[node])) spared[node] = true;
+  }
   for (const Arc& arc : open.arcs()) {
+    if (spared[index(arc.from)] || spared[index(arc.to)]) continue;
     const bool from_relay = network_.is_relay(arc.from);
     const bool to_relay = network_.is_relay(arc.to);
     if ((from_relay || arc.from == source()) && (to_relay || arc.to == sink()) && (from_relay || to_relay)) {
@@ -61,31 +73,29 @@ void Terrain::index_steps() {
   for (size_t node = 0; node < node_count(); ++node) {
     first_step_.push_back(steps_.size());
     for (LinkId link : network_.links_from(static_cast<NodeId>(node))) {
-      if (price(link) < kInfinite && room(link) > 0) steps_.push_back({head(link), link, price(link)});
+      if (is_step(link)) steps_.push_back({head(link), link, price(link)});
     }
-    std::ranges::sort(std::span(steps_).subspan(first_step_.back()), {}, &Step::price);
   }
   first_step_.push_back(steps_.size());
 }
 
-std::vector<double> Terrain::distances(NodeId origin, bool forward) const {
+void Terrain::order_nodes() {
   using Entry = std::pair<double, NodeId>;
   std::vector<double> distance(node_count(), kInfinite);
   std::priority_queue<Entry, std::vector<Entry>, std::greater<>> queue;
-  distance[index(origin)] = 0;
-  queue.emplace(0, origin);
+  distance[index(source())] = 0;
+  queue.emplace(0, source());
   while (!queue.empty()) {
     const auto [reached, node] = queue.top();
     queue.pop();
     if (reached > distance[index(node)]) continue;
-    for (LinkId link : forward ? network_.links_from(node) : network_.links_to(node)) {
-      const NodeId next = forward ? head(link) : tail(link);
-      if (reached + price(link) >= distance[index(next)]) continue;
-      distance[index(next)] = reached + price(link);
-      queue.emplace(distance[index(next)], next);
+    nearest_first_.push_back(node);
+    for (const Step& step : steps_from(node)) {
+      if (reached + step.price >= distance[index(step.to)]) continue;
+      distance[index(step.to)] = reached + step.price;
+      queue.emplace(distance[index(step.to)], step.to);
     }
   }
-  return distance;
 }
 
 }  // namespace relaymesh::planner::recoding

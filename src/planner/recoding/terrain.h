@@ -2,6 +2,7 @@
 
 #include <limits>
 #include <span>
+#include <stop_token>
 #include <vector>
 
 #include "planner/refine.h"
@@ -25,9 +26,11 @@ class Terrain {
   };
 
   Terrain(const network::Network& network, const network::Session& session, const Conditions& conditions,
-          const Plan& stripes, const Room& room);
+          const Plan& stripes, const Room& room, std::stop_token stop = {});
 
   [[nodiscard]] const network::Network& network() const { return network_; }
+  /// Whether its searches should give up.
+  [[nodiscard]] bool stopped() const { return stop_.stop_requested(); }
   [[nodiscard]] NodeId source() const { return session_.from; }
   [[nodiscard]] NodeId sink() const { return session_.to; }
   [[nodiscard]] uint32_t z() const { return session_.z; }
@@ -40,28 +43,29 @@ class Terrain {
   [[nodiscard]] double price(LinkId link) const { return prices_[index(link)]; }
   [[nodiscard]] double room(LinkId link) const { return in_shares(room_.link_mbps[index(link)]); }
   [[nodiscard]] double room(NodeId node) const { return in_shares(room_.node_mbps[index(node)]); }
-  /// The links out of a node that the session may use, cheapest first.
+  [[nodiscard]] bool is_step(LinkId link) const { return price(link) < kInfinite && room(link) > 0; }
+  /// The links out of a node that the session may use.
   [[nodiscard]] std::span<const Step> steps_from(NodeId node) const;
-  /// The price of the cheapest path from the source, and to the sink.
-  [[nodiscard]] double from_source(NodeId node) const { return from_source_[index(node)]; }
-  [[nodiscard]] double to_sink(NodeId node) const { return to_sink_[index(node)]; }
+  [[nodiscard]] std::vector<LinkId> open_links() const;
+  /// The nodes that the source can reach, by the price of that.
+  [[nodiscard]] const std::vector<NodeId>& nearest_first() const { return nearest_first_; }
 
  private:
   [[nodiscard]] double in_shares(double mbps) const;
   void assign_units();
   void assign_prices(const Conditions& conditions, const Plan& stripes);
   void index_steps();
-  [[nodiscard]] std::vector<double> distances(NodeId origin, bool forward) const;
+  void order_nodes();
 
   const network::Network& network_;
   network::Session session_;
   const Room& room_;
+  std::stop_token stop_;
   std::vector<Unit> units_;
   std::vector<double> prices_;
   std::vector<Step> steps_;
   std::vector<size_t> first_step_;
-  std::vector<double> from_source_;
-  std::vector<double> to_sink_;
+  std::vector<NodeId> nearest_first_;
 };
 
 }  // namespace relaymesh::planner::recoding

@@ -24,10 +24,15 @@ constexpr int kCheapeningPasses = 3;
 class Filling {
  public:
   Filling(const network::Network& network, const Conditions& closed, std::span<const Demand> demands,
-          Reservations& reservations, size_t threads)
-      : network_(network), closed_(closed), demands_(demands), reservations_(reservations), threads_(threads) {}
+          Reservations& reservations, size_t threads, const std::stop_token& stop)
+      : network_(network),
+        closed_(closed),
+        demands_(demands),
+        reservations_(reservations),
+        threads_(threads),
+        stop_(stop) {}
 
-  std::vector<WholeShare> run() && {
+  std::vector<PacedPlan> run() && {
     std::vector<size_t> all(demands_.size());
     std::iota(all.begin(), all.end(), 0);
     // Every session can keep its cheapest plan up to the level at which the fullest place is just full.
@@ -39,7 +44,7 @@ class Filling {
       reservations_.hold(at, load_at(at, shares_[at]));
     }
 
-    for (std::vector<size_t> rising = all; level < 1 && !rising.empty();) {
+    for (std::vector<size_t> rising = all; level < 1 && !rising.empty() && !stop_.stop_requested();) {
       level = std::min(1.0, level * std::max(kStep, kCrowded / fullest()));
       raise(rising, level);
       for (int appeal = 0; appeal < kAppeals; ++appeal) appeal_against_blocks(rising, level);
@@ -50,7 +55,7 @@ class Filling {
   }
 
  private:
-  [[nodiscard]] Load load_at(size_t at, const WholeShare& share) const {
+  [[nodiscard]] Load load_at(size_t at, const PacedPlan& share) const {
     return load_of(network_, at_rate(demands_[at].session, share.mbps), share.plan);
   }
 
@@ -92,9 +97,9 @@ class Filling {
     for (auto& [place, use] : prices) use = kPriceWhenFull * mean_per_gb_ * std::pow(use, kSteepness);
     for (const auto& [place, price] : block_prices_) prices[place] += price;
     const PricedGraph graph = graph_at(network_, closed_, prices);
-    settle(sessions, [&](size_t at) -> WholeShare {
+    settle(sessions, [&](size_t at) -> PacedPlan {
       const network::Session session = at_rate(demands_[at].session, level * demands_[at].session.mbps);
-      WholeShare unmoved{shares_[at].plan, session.mbps};
+      PacedPlan unmoved{shares_[at].plan, session.mbps};
       if (unmoved.mbps > shares_[at].mbps && reservations_.has_room(at, load_at(at, unmoved), 1 - kCrowded))
         return unmoved;
       const Room room = reservations_.room_for(at, 0);
@@ -107,7 +112,7 @@ class Filling {
   void cheapen(std::span<const size_t> sessions) {
     const PricedGraph graph(network_, closed_);
     settle(sessions, [&](size_t at) {
-      WholeShare share = shares_[at];
+      PacedPlan share = shares_[at];
       auto plan = plan_stripes(graph, at_rate(demands_[at].session, share.mbps), reservations_.room_for(at, 0));
       if (plan && cost_per_gb(network_, *plan) < cost_per_gb(network_, share.plan)) share.plan = std::move(*plan);
       return share;
@@ -118,9 +123,9 @@ class Filling {
   void settle(std::span<const size_t> sessions, Propose propose) {
     // Small groups, since sessions that plan at once tend to want the same room.
     constexpr size_t kGroup = 32;
-    for (size_t first = 0; first < sessions.size(); first += kGroup) {
+    for (size_t first = 0; first < sessions.size() && !stop_.stop_requested(); first += kGroup) {
       const auto group = sessions.subspan(first, std::min(kGroup, sessions.size() - first));
-      take_turns({group.begin(), group.end()}, threads_, propose, [&](size_t at, WholeShare share, bool final) {
+      take_turns({group.begin(), group.end()}, threads_, propose, [&](size_t at, PacedPlan share, bool final) {
         Load load = load_at(at, share);
         if (!final && !reservations_.has_room(at, load, 0)) return false;
         reservations_.hold(at, std::move(load));
@@ -135,16 +140,18 @@ class Filling {
   std::span<const Demand> demands_;
   Reservations& reservations_;
   size_t threads_;
+  const std::stop_token& stop_;
   double mean_per_gb_ = mean_cost_per_gb(network_, demands_);
-  std::vector<WholeShare> shares_;
+  std::vector<PacedPlan> shares_;
   Prices block_prices_;
 };
 
 }  // namespace
 
-std::vector<WholeShare> fill_in_steps(const network::Network& network, const Conditions& closed,
-                                      std::span<const Demand> demands, Reservations& reservations, size_t threads) {
-  return Filling(network, closed, demands, reservations, threads).run();
+std::vector<PacedPlan> fill_in_steps(const network::Network& network, const Conditions& closed,
+                                     std::span<const Demand> demands, Reservations& reservations, size_t threads,
+                                     const std::stop_token& stop) {
+  return Filling(network, closed, demands, reservations, threads, stop).run();
 }
 
 }  // namespace relaymesh::planner

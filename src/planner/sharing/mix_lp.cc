@@ -1,7 +1,9 @@
 #include "planner/sharing/mix_lp.h"
 
-#include <ClpSimplex.hpp>
+#include <ClpEventHandler.hpp>
 #include <algorithm>
+
+#include "planner/lp_lines.h"
 
 namespace relaymesh::planner {
 namespace {
@@ -11,48 +13,34 @@ constexpr double kNegligibleMbps = 1e-7;
 /// Pivots times entries of the matrix, which unlike the clock is the same on every run. Some seconds' worth.
 constexpr double kWork = 4e9;
 
-/// Rows or columns, to be added in one call.
-struct Batch {
-  std::vector<double> lower;
-  std::vector<double> upper;
-  std::vector<double> cost;
-  std::vector<CoinBigIndex> starts{0};
-  std::vector<int> places;
-  std::vector<double> elements;
+/// Clp keeps a clone, and asks it after each pivot whether to go on.
+class Stopper : public ClpEventHandler {
+ public:
+  explicit Stopper(std::stop_token stop) : stop_(std::move(stop)) {}
 
-  void put(int place, double element) {
-    places.push_back(place);
-    elements.push_back(element);
-  }
-  void end(double least, double most, double price = 0) {
-    lower.push_back(least);
-    upper.push_back(most);
-    cost.push_back(price);
-    starts.push_back(static_cast<CoinBigIndex>(places.size()));
-  }
-  [[nodiscard]] int size() const { return static_cast<int>(lower.size()); }
-  void add_as_rows(ClpSimplex& simplex) const {
-    simplex.addRows(size(), lower.data(), upper.data(), starts.data(), places.data(), elements.data());
-  }
-  void add_as_columns(ClpSimplex& simplex) const {
-    simplex.addColumns(size(), lower.data(), upper.data(), cost.data(), starts.data(), places.data(), elements.data());
-  }
+  int event(Event what) override { return what == endOfIteration && stop_.stop_requested() ? 0 : -1; }
+  [[nodiscard]] ClpEventHandler* clone() const override { return new Stopper(*this); }
+
+ private:
+  std::stop_token stop_;
 };
 
 }  // namespace
 
-MixLp::MixLp(const Room& capacity, std::vector<double> declared_mbps, double headroom_price)
+MixLp::MixLp(const Room& capacity, std::vector<double> declared_mbps, double headroom_price, std::stop_token stop)
     : capacity_(capacity),
       declared_mbps_(std::move(declared_mbps)),
       headroom_price_(headroom_price),
       work_left_(kWork),
       simplex_(std::make_unique<ClpSimplex>()),
       duals_(declared_mbps_.size()) {
+  const Stopper stopper(std::move(stop));
+  simplex_->passInEventHandler(&stopper);
   simplex_->setLogLevel(0);
   simplex_->scaling(0);
   simplex_->setDualTolerance(1e-9);
-  Batch rows;
-  Batch level;
+  LpLines rows;
+  LpLines level;
   for (const double mbps : declared_mbps_) {
     level.put(rows.size(), -mbps);
     rows.end(0, 0);
@@ -65,7 +53,7 @@ MixLp::MixLp(const Room& capacity, std::vector<double> declared_mbps, double hea
 MixLp::~MixLp() = default;
 
 void MixLp::add(std::vector<Option> options) {
-  Batch columns;
+  LpLines columns;
   for (Option& option : options) {
     option_columns_.push_back(simplex_->numberColumns() + columns.size());
     columns.put(static_cast<int>(option.session), 1);
@@ -135,8 +123,8 @@ bool MixLp::limit_overfull_places() {
     }
   }
 
-  Batch rows;
-  Batch slacks;
+  LpLines rows;
+  LpLines slacks;
   for (const auto& [place, users] : overfull) {
     const int row = simplex_->numberRows() + rows.size();
     for (const auto& [column, share] : users) rows.put(column, share);

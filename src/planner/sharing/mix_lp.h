@@ -2,6 +2,7 @@
 
 #include <functional>
 #include <memory>
+#include <stop_token>
 
 #include "planner/room.h"
 
@@ -27,7 +28,7 @@ struct Option {
 /// and capacity may be overrun at a penalty, so that there is always a solution and no price passes the penalty.
 class MixLp {
  public:
-  MixLp(const Room& capacity, std::vector<double> declared_mbps, double headroom_price);
+  MixLp(const Room& capacity, std::vector<double> declared_mbps, double headroom_price, std::stop_token stop);
   MixLp(const MixLp&) = delete;
   MixLp& operator=(const MixLp&) = delete;
   ~MixLp();
@@ -38,7 +39,7 @@ class MixLp {
   void free_level(double reward);
   void freeze(size_t session, double mbps);
 
-  /// False if the solver gave up or has used all its work, which leaves the last solution in place.
+  /// False if the solver gave up, was stopped or has used all its work, which leaves the last solution in place.
   bool solve();
 
   [[nodiscard]] double objective() const { return objective_; }

@@ -58,8 +58,13 @@ class Market {
     }
     mean_per_gb_ = mean_cost_per_gb(network, demands);
     for (const double mbps : declared_mbps) shares_.of_sessions.push_back({.mbps = mbps});
-    lp_ = std::make_unique<MixLp>(capacity_, std::move(declared_mbps), kHeadroomPrice * mean_per_gb_);
-    lp_->add(cheapest_);
+    lp_ = std::make_unique<MixLp>(capacity_, std::move(declared_mbps), kHeadroomPrice * mean_per_gb_, stop_);
+    std::vector<Option> options = cheapest_;
+    for (size_t at = 0; at < demands.size(); ++at) {
+      const Demand& demand = demands[at];
+      if (demand.alone != demand.cheapest) options.push_back(option_of(network_, at, demand.session, demand.alone));
+    }
+    lp_->add(std::move(options));
   }
 
   std::optional<Shares> clear() && {
@@ -75,6 +80,15 @@ class Market {
     return std::move(shares_);
   }
 
+  std::optional<std::pair<double, std::optional<Place>>> first_level() && {
+    lp_->free_level(kLevelReward * mean_per_gb_ * total_mbps_);
+    if (!settle()) return std::nullopt;
+    const Prices prices = lp_->prices();
+    const auto worth = [&](const auto& price) { return price.second * capacity_[price.first]; };
+    const auto dearest = std::ranges::max_element(prices, {}, worth);
+    return std::pair(lp_->level(), dearest != prices.end() ? std::optional(dearest->first) : std::nullopt);
+  }
+
  private:
   /// Nothing if the cheapest option on an idle network is still the cheapest.
   [[nodiscard]] std::optional<Option> answer(size_t session, const PricedGraph& graph, const Prices& prices) const {
@@ -87,12 +101,14 @@ class Market {
   /// False if the solver gave up.
   bool settle() {
     for (int round = 0; lp_->solve(); ++round) {
-      if (round == kMaxPricingRounds || stop_.stop_requested()) return true;
+      if (stop_.stop_requested()) return false;
+      if (round == kMaxPricingRounds) return true;
       const Prices prices = lp_->prices();
       const PricedGraph graph = graph_at(network_, closed_, prices);
       std::vector<std::optional<Option>> answers(demands_.size());
-      parallel_for(answers.size(), threads_,
-                   [&](size_t session) { answers[session] = answer(session, graph, prices); });
+      parallel_for(answers.size(), threads_, [&](size_t session) {
+        if (!stop_.stop_requested()) answers[session] = answer(session, graph, prices);
+      });
       std::vector<Option> better;
       double most_saved = 0;
       for (std::optional<Option>& option : answers) {
@@ -195,9 +211,9 @@ PricedGraph graph_at(const network::Network& network, Conditions conditions, con
 double mean_cost_per_gb(const network::Network& network, std::span<const Demand> demands) {
   double dollars = 0;
   double mbps = 0;
-  for (const auto& [session, cheapest] : demands) {
-    dollars += session.mbps * cost_per_gb(network, cheapest);
-    mbps += session.mbps;
+  for (const Demand& demand : demands) {
+    dollars += demand.session.mbps * cost_per_gb(network, demand.cheapest);
+    mbps += demand.session.mbps;
   }
   return dollars > 0 ? dollars / mbps : 1e-3;
 }
@@ -206,6 +222,12 @@ std::optional<Shares> share_capacity(const network::Network& network, const Cond
                                      std::span<const Demand> demands, size_t threads, std::stop_token stop) {
   if (demands.empty()) return Shares();
   return Market(network, closed, demands, threads, std::move(stop)).clear();
+}
+
+std::optional<std::pair<double, std::optional<Place>>> first_level(const network::Network& network,
+                                                                   const Conditions& closed,
+                                                                   std::span<const Demand> demands, size_t threads) {
+  return Market(network, closed, demands, threads, {}).first_level();
 }
 
 double stripes_bound(const network::Network& network, const Conditions& closed, std::span<const Session> sessions,

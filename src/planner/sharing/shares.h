@@ -29,6 +29,8 @@ struct Demand {
   network::Session session;
   /// The cheapest stripes for it, whatever their capacity.
   Plan cheapest;
+  /// Those that carry it best on an idle network.
+  Plan alone = cheapest;
 };
 
 /// On an idle network, and never zero. It sets the scale of congestion prices.
@@ -38,9 +40,14 @@ double mean_cost_per_gb(const network::Network& network, std::span<const Demand>
 PricedGraph graph_at(const network::Network& network, Conditions conditions, const Prices& prices);
 
 /// The cheapest way to carry all the sessions on stripes within capacity. If they do not all fit, the shares of
-/// their declared rates are max-min fair. Nothing if so many places are full that the LP gives up.
+/// their declared rates are max-min fair. Nothing if it is stopped, or so many places are full that the LP gives up.
 std::optional<Shares> share_capacity(const network::Network& network, const Conditions& closed,
                                      std::span<const Demand> demands, size_t threads, std::stop_token stop);
+
+/// The highest share of their rates that all the sessions can have at once, and a place that is then full.
+std::optional<std::pair<double, std::optional<Place>>> first_level(const network::Network& network,
+                                                                   const Conditions& closed,
+                                                                   std::span<const Demand> demands, size_t threads);
 
 /// A bound on the sum of rate times cost for these sessions on any stripes within capacity: what each would pay at the
 /// least were it charged the prices, less what the prices make of all the capacity. Any prices give a true bound.

@@ -1,22 +1,16 @@
 #include "protocol/blame/auditor.h"
 
-#include "protocol/detours.h"
-
 namespace relaymesh::protocol {
 namespace {
 
-/// What each hop of a trace is allowed beyond its link's round trip and the lag.
+/// What each hop of a trace is allowed beyond its link's round trips.
 constexpr Duration kHopSlack = 40ms;
-/// A busy relay may borrow the slack of the hops after it, and keeps that when the trace stops there.
-constexpr Duration kSlackOfUntracedHops = 3 * kHopSlack;
-
-/// A trace passes a link's queues, but not the bytes that its connection has already taken.
+/// A trace passes a link's queues, but not the bytes that the link has already taken.
 constexpr double kBytesAhead = 256 << 10;
-
-constexpr int kLagReserve = 4;
-
-constexpr size_t kRouteTraceCost = 4;
-constexpr size_t kMostCost = 100;
+/// The most that a link gains by answering late, and what every trace gains in a congested mesh.
+constexpr Duration kMostPatience = 300ms;
+constexpr Duration kCongestedPatience = 3s;
+constexpr size_t kMostOutstanding = 64;
 
 wire::Route route_of(const wire::Plan& plan, std::span<const uint16_t> path) {
   wire::Route route{plan.vertices.front()};
@@ -26,10 +20,12 @@ wire::Route route_of(const wire::Plan& plan, std::span<const uint16_t> path) {
 
 }  // namespace
 
-Duration slack_across(const network::Network& network, NodeId from, NodeId to) {
-  const auto link = network.link_between(from, to);
-  const double seconds = link ? kBytesAhead * 8 / 1e6 / network.link(*link).capacity_mbps : 0;
-  return std::max(kHopSlack, from_seconds(std::min(seconds, to_seconds(wire::kMaxWait))));
+Duration time_across(const Exchange& exchange, LinkEnds link) {
+  const network::Network& network = exchange.context.network();
+  const auto id = network.link_between(link.from, link.to);
+  const double draining_seconds = id ? kBytesAhead * 8 / 1e6 / network.link(*id).capacity_mbps : 0;
+  return 2 * (1 + wire::kRepairRoundTrips) * exchange.news.latency(link.from, link.to) +
+         std::max(kHopSlack, from_seconds(std::min(draining_seconds, to_seconds(wire::kMaxWait))));
 }
 
 Auditor::Auditor(Exchange& exchange, Health& health, Meter& meter, Alarm alarm)
@@ -63,28 +59,33 @@ std::vector<std::vector<uint16_t>> Auditor::covering_paths(const wire::Plan& pla
   return paths;
 }
 
-bool Auditor::affords(size_t traces) {
-  return budget_.take(exchange_.context.now(), static_cast<double>(std::min(traces * health_.dearness(), kMostCost)));
+Auditor::Listener Auditor::counted(Listener listener) {
+  ++outstanding_;
+  return [this, listener = std::move(listener)](const wire::Route& route, std::span<const Verdict> verdicts) {
+    --outstanding_;
+    if (listener) listener(route, verdicts);
+  };
 }
 
 bool Auditor::audit(NodeId peer, const LivePlan& plan, uint64_t generation, const Listener& listener) {
   const auto sent = plan.sent_at(generation, exchange_.context.now());
-  if (!sent) return false;
-  auto paths = covering_paths(plan.layout.plan);
-  if (paths.size() > 1 && !affords(paths.size())) return false;
-  for (std::vector<uint16_t>& path : paths) {
-    if (admits(route_of(plan.layout.plan, path)))
-      trace_path({.peer = peer, .sent = *sent, .listener = listener}, plan, generation, std::move(path));
-  }
+  if (!sent || outstanding_ >= (health_.is_congested() ? 1 : kMostOutstanding)) return false;
+  for (std::vector<uint16_t>& path : covering_paths(plan.layout.plan))
+    trace_path({.peer = peer, .listener = counted(listener), .sent = *sent}, plan, generation, std::move(path));
   return true;
+}
+
+void Auditor::trace_routes(NodeId peer, std::span<const wire::Route> routes, bool is_urgent) {
+  if (outstanding_ >= kMostOutstanding || (health_.is_congested() && !is_urgent)) return;
+  for (const wire::Route& route : routes) knock(peer, route, counted({}));
 }
 
 void Auditor::audit_probe(NodeId peer, const LivePlan& probe, size_t links, const Listener& listener) {
   const auto sent = probe.sent_at(0, exchange_.context.now());
-  if (!sent) return;
+  if (!sent) return listener({}, {});
   std::vector<uint16_t> path = covering_paths(probe.layout.plan).front();
   path.resize(std::min(links, path.size()));
-  trace_path({.peer = peer, .sent = *sent, .listener = listener}, probe, 0, std::move(path));
+  trace_path({.peer = peer, .listener = listener, .sent = *sent}, probe, 0, std::move(path));
 }
 
 void Auditor::trace_path(Inquiry inquiry, const LivePlan& plan, uint64_t generation, std::vector<uint16_t> path) {
@@ -94,27 +95,24 @@ void Auditor::trace_path(Inquiry inquiry, const LivePlan& plan, uint64_t generat
   launch(std::move(inquiry), {{}, std::move(path), plan.id(), generation});
 }
 
-void Auditor::trace_route(NodeId peer, const wire::Route& route) {
-  if (affords(kRouteTraceCost) && admits(route)) knock(peer, route, {});
-}
-
 void Auditor::knock(NodeId peer, const wire::Route& route, const Listener& listener) {
-  launch({peer, route, std::vector<TracedLink>(route.size() - 1), exchange_.context.now(), {}, listener}, {});
+  launch({peer, route, listener, exchange_.context.now(), {}, std::vector<TracedLink>(route.size() - 1)}, {});
 }
 
 void Auditor::launch(Inquiry inquiry, wire::TraceQuery query) {
-  if (inquiry.route.size() > wire::kMaxRouteNodes) return;
+  if (inquiry.route.size() > wire::kMaxRouteNodes) return inquiry.listener({}, {});
   inquiry.traced = exchange_.context.now();
   query.timeouts_ms.resize(inquiry.links.size());
-  inquiry.lag = health_.lag();
-  // Lag gathers at a few busy nodes, and any one hop may take all of this.
-  Duration timeout = kLagReserve * inquiry.lag;
-  if (exchange_.context.network().is_relay(inquiry.route.back())) timeout += kSlackOfUntracedHops;
+  // A busy relay may borrow the slack of the hops after it, and keeps that when the trace stops there.
+  if (exchange_.context.network().is_relay(inquiry.route.back())) inquiry.timeout = 3 * kHopSlack;
+  if (health_.is_congested()) inquiry.timeout = kCongestedPatience;
   for (size_t hop = inquiry.links.size(); hop-- > 0;) {
-    inquiry.links[hop].latency = latency_of(exchange_.context.network(), std::span(inquiry.route).subspan(hop, 2));
-    timeout += 2 * inquiry.links[hop].latency + health_.lag() +
-               slack_across(exchange_.context.network(), inquiry.route[hop], inquiry.route[hop + 1]);
-    query.timeouts_ms[hop] = std::min(timeout, wire::kMaxWait) / 1ms;
+    const LinkEnds link{inquiry.route[hop], inquiry.route[hop + 1]};
+    inquiry.links[hop].allowed = time_across(exchange_, link);
+    // The next hop answers at its own timeout at the latest, by its own clock.
+    inquiry.timeout += std::min(inquiry.timeout / 5, kMostPatience);
+    inquiry.timeout += inquiry.links[hop].allowed + std::min(2 * health_.lag(link), kMostPatience);
+    query.timeouts_ms[hop] = std::min(inquiry.timeout, wire::kMaxWait) / 1ms;
   }
   const wire::Envelope envelope = exchange_.tracer.start(
       inquiry.route, query, [this, inquiry](const TraceResult& result) { weigh(inquiry, result); });
@@ -123,34 +121,31 @@ void Auditor::launch(Inquiry inquiry, wire::TraceQuery query) {
 
 void Auditor::weigh(const Inquiry& inquiry, const TraceResult& result) {
   meter_.count_trace_reply(inquiry.peer, inquiry.route, result);
-  if (result.hops.size() == inquiry.route.size() && exchange_.context.keyring.is_site(inquiry.route.back())) {
+  if (result.hops.size() == inquiry.route.size() && exchange_.context.keyring.is_site(inquiry.route.back()))
     health_.heard_from(inquiry.route.back());
-  }
-  for (size_t hop = 1; hop < result.hops.size(); ++hop) {
-    health_.lagged({inquiry.route[hop - 1], inquiry.route[hop]},
-                   lag_across(inquiry.links[hop - 1], result.hops[hop - 1], result.hops[hop]));
-  }
-  if (result.late) {
-    for (size_t hop = 1; hop < result.hops.size(); ++hop)
-      health_.answered_late({inquiry.route[hop - 1], inquiry.route[hop]});
-  }
-  const std::vector<Verdict> verdicts = judge(inquiry.links, result.hops, health_.lag());
+  std::vector<Verdict> verdicts = judge(inquiry.links, result.hops);
+  // A hop that held the trace long enough can make a later one refuse it as stale. And if this gateway's own timer ran
+  // late, it was paused, and has not read the answer yet.
+  const bool was_paused =
+      result.hops.size() == 1 && exchange_.context.now() > inquiry.traced + inquiry.timeout + kHopSlack;
+  if (verdicts.size() == result.hops.size() && (result.late || was_paused)) verdicts.pop_back();
   for (size_t hop = 0; hop < verdicts.size(); ++hop) {
     const LinkEnds link{inquiry.route[hop], inquiry.route[hop + 1]};
     const Verdict& verdict = verdicts[hop];
-    const bool unanswered = hop + 1 == result.hops.size();
-    // A hop that held the trace long enough can make a later one refuse it as stale.
-    if (unanswered && result.late) break;
-    // The mesh has slowed since the timeouts were set.
-    if (verdict.fault == LinkFault::kSilent && health_.is_lagging() && health_.lag() > 2 * inquiry.lag) break;
+    // Only where the delay arose, or one relay could excuse every link behind it.
+    if (verdict.lag > 0s) health_.answered_late(link, verdict.lag);
+    if (hop + 1 < result.hops.size()) health_.answered(link, inquiry.traced);
     if (verdict.carried) health_.pass(link, inquiry.sent);
+    if (verdict.carried && hop > 0 && verdicts[hop - 1].carried) health_.crossed(link.from, inquiry.sent);
     if (verdict.fault == LinkFault::kSlow) {
       health_.slow(link);
-    } else if (verdict.fault && health_.fail(link, *verdict.fault, unanswered ? inquiry.traced : inquiry.sent)) {
-      alarm_(link, *verdict.fault, inquiry.peer);
+    } else if (verdict.fault &&
+               health_.fail(link, *verdict.fault, hop + 1 == result.hops.size() ? inquiry.traced : inquiry.sent,
+                            verdict.seen)) {
+      alarm_(link, inquiry.peer);
     }
-    if (inquiry.listener && !result.late) inquiry.listener(link, verdict);
   }
+  if (!result.late) inquiry.listener(inquiry.route, verdicts);
 }
 
 }  // namespace relaymesh::protocol

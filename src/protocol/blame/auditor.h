@@ -5,44 +5,42 @@
 
 namespace relaymesh::protocol {
 
-/// What a trace is allowed across one link, beyond its round trip and the lag.
-Duration slack_across(const network::Network& network, NodeId from, NodeId to);
+/// How long a trace and its answer may take across one link: its round trip, repairs, and what it has already taken.
+Duration time_across(const Exchange& exchange, LinkEnds link);
 
 /// Traces routes and generations, and turns what the hops say into evidence.
 class Auditor {
  public:
-  /// Hears each verdict on a link. Late replies give none.
-  using Listener = std::function<void(LinkEnds, const Verdict&)>;
-  /// Hears of each link that starts to fail, and of the bank that was being reached.
-  using Alarm = std::function<void(LinkEnds, LinkFault, NodeId peer)>;
+  /// Called once for a trace, with a verdict for each link as far as the first that gave no answer.
+  using Listener = std::function<void(const wire::Route&, std::span<const Verdict>)>;
+  /// Hears of each link that fails, and of the bank that was being reached.
+  using Alarm = std::function<void(LinkEnds, NodeId peer)>;
 
   Auditor(Exchange& exchange, Health& health, Meter& meter, Alarm alarm);
 
-  /// Asks every node of the plan what became of one generation. Returns false if it is too old to ask about,
-  /// or too much has been asked lately.
-  bool audit(NodeId peer, const LivePlan& plan, uint64_t generation, const Listener& listener = {});
-  /// Asks only how far the route answers.
-  void trace_route(NodeId peer, const wire::Route& route);
-  /// These two are on the prober's budget. The first asks about a probe's first `links` links, and the second
-  /// whether a route answers.
+  /// These two are for sessions, and do nothing while too many of their traces are out. The first asks every node of
+  /// the plan what became of one generation, and returns whether it did. The second asks only how far routes answer,
+  /// and in a congested mesh only if that is urgent.
+  bool audit(NodeId peer, const LivePlan& plan, uint64_t generation, const Listener& listener);
+  void trace_routes(NodeId peer, std::span<const wire::Route> routes, bool is_urgent = false);
+
+  /// These two are for the tester. The first asks about a probe's first `links` links.
   void audit_probe(NodeId peer, const LivePlan& probe, size_t links, const Listener& listener);
   void knock(NodeId peer, const wire::Route& route, const Listener& listener);
-  /// The prober asks this before either, since slow relays are tested sparingly.
-  bool admits(const wire::Route& route) { return health_.admit_test(route); }
 
  private:
   struct Inquiry {
     NodeId peer{};
     wire::Route route;
-    std::vector<TracedLink> links;
-    Instant sent;  ///< The generation, if there is one.
-    Instant traced;
     Listener listener;
-    Duration lag{};  ///< What its timeouts allowed for.
+    Instant sent;  ///< The generation, or else the trace.
+    Instant traced;
+    std::vector<TracedLink> links;
+    Duration timeout{};
   };
 
   [[nodiscard]] std::vector<std::vector<uint16_t>> covering_paths(const wire::Plan& plan) const;
-  bool affords(size_t traces);
+  Listener counted(Listener listener);
   void trace_path(Inquiry inquiry, const LivePlan& plan, uint64_t generation, std::vector<uint16_t> path);
   void launch(Inquiry inquiry, wire::TraceQuery query);
   void weigh(const Inquiry& inquiry, const TraceResult& result);
@@ -51,8 +49,7 @@ class Auditor {
   Health& health_;
   Meter& meter_;
   Alarm alarm_;
-
-  TokenBucket budget_{250, 400};  ///< Of traces that sessions ask for.
+  size_t outstanding_ = 0;  ///< Of the sessions' traces.
 };
 
 }  // namespace relaymesh::protocol

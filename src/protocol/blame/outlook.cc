@@ -2,7 +2,6 @@
 
 #include <cmath>
 
-#include "network/signed_map.h"
 #include "protocol/detours.h"
 
 namespace relaymesh::protocol {
@@ -22,7 +21,7 @@ Outlook::Outlook(const Keyring& keyring, const Health& health, bool replanning)
 }
 
 void Outlook::on_new_map() {
-  closed_by_map_ = network::closed_relays(*map());
+  by_map_ = planner::conditions_of(*map());
   graphs_.clear();
   whole_.reset();
   brief_.reset();
@@ -32,7 +31,7 @@ void Outlook::on_new_map() {
 
 void Outlook::refresh() {
   if (!replanning_) return;
-  failed_tests_ = health_.failed_tests();
+  evidence_version_ = health_.evidence_version();
   if (version_ == health_.version()) return;
   version_ = health_.version();
   doubts_ = health_.conditions();
@@ -40,6 +39,7 @@ void Outlook::refresh() {
   for (const auto& [link, surcharge] : doubts_.link_surcharges) {
     in_doubt_[index(network().link(link).from)] = in_doubt_[index(network().link(link).to)] = true;
   }
+  for (const NodeId relay : doubts_.closed_relays) in_doubt_[index(relay)] = true;
   graphs_.clear();
 }
 
@@ -47,30 +47,33 @@ planner::Conditions Outlook::conditions(double usual_cost) const {
   planner::Conditions conditions = doubts_;
   for (auto& [relay, surcharge] : conditions.relay_surcharges) surcharge *= usual_cost;
   for (auto& [link, surcharge] : conditions.link_surcharges) surcharge *= usual_cost;
-  conditions.closed_relays.insert(closed_by_map_.begin(), closed_by_map_.end());
+  conditions.closed_relays.insert(by_map_.closed_relays.begin(), by_map_.closed_relays.end());
+  conditions.draining_relays = by_map_.draining_relays;
   return conditions;
 }
 
 const planner::PricedGraph& Outlook::whole() {
-  if (!whole_) whole_.emplace(network(), planner::Conditions{closed_by_map_});
+  if (!whole_) whole_.emplace(network(), by_map_).hurry();
   return *whole_;
 }
 
 const planner::PricedGraph& Outlook::brief() {
   if (brief_) return *brief_;
-  const auto links = network().links();
+  const auto& links = network().links();
   double toll = 0;
   for (const network::Link& link : links) toll += link.price_per_gb / static_cast<double>(links.size());
-  planner::Conditions tolled{closed_by_map_};
-  for (size_t link = 0; link < links.size(); ++link) tolled.link_surcharges[static_cast<LinkId>(link)] = toll;
-  return brief_.emplace(network(), tolled);
+  planner::Conditions tolled = by_map_;
+  for (size_t link = 0; link < links.size(); ++link)
+    tolled.link_surcharges.emplace_hint(tolled.link_surcharges.end(), static_cast<LinkId>(link), toll);
+  brief_.emplace(network(), tolled).hurry();
+  return *brief_;
 }
 
 const planner::PricedGraph& Outlook::working(double usual_cost) { return graph(usual_cost, false); }
 const planner::PricedGraph& Outlook::hopeful(double usual_cost) { return graph(usual_cost, true); }
 
 const planner::PricedGraph& Outlook::graph(double usual_cost, bool hopeful) {
-  if (doubts_.link_surcharges.empty()) return whole();
+  if (!has_doubts()) return whole();
   const int power = 2 * static_cast<int>(std::lround(std::log2(usual_cost) / 2));
   if (const auto found = graphs_.find({power, hopeful}); found != graphs_.end()) return found->second;
   planner::Conditions priced = conditions(std::ldexp(1, power));
@@ -78,15 +81,14 @@ const planner::PricedGraph& Outlook::graph(double usual_cost, bool hopeful) {
   return graphs_.try_emplace({power, hopeful}, whole(), priced).first->second;
 }
 
-bool Outlook::map_allows(const planner::Plan& plan) const {
-  return closed_by_map_.empty() ||
-         std::ranges::none_of(plan.links, [&](const auto& link) { return closed_by_map_.contains(link.to); });
-}
+bool Outlook::map_allows(const planner::Plan& plan) const { return !crosses(plan, by_map_.closed_relays); }
+
+bool Outlook::drains(const planner::Plan& plan) const { return crosses(plan, by_map_.draining_relays); }
 
 std::optional<double> Outlook::exposure(const planner::Plan& plan) const {
   if (!map_allows(plan)) return std::nullopt;
   const planner::Conditions& conditions = doubts_;
-  if (conditions.link_surcharges.empty()) return 0;
+  if (!has_doubts()) return 0;
   double sum = 0;
   for (const planner::PlanLink& link : plan.links) {
     if (!in_doubt_[index(link.to)]) continue;

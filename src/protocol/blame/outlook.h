@@ -5,7 +5,7 @@
 
 namespace relaymesh::protocol {
 
-/// The network as the planner should see it now: the map, less what is draining or failing. Sessions of like cost
+/// The network as the planner should see it now: the map, less what is revoked or failing. Sessions of like cost
 /// share one graph, which is what makes re-planning many of them quick.
 class Outlook {
  public:
@@ -23,7 +23,9 @@ class Outlook {
   [[nodiscard]] uint64_t version() const { return version_; }
   /// In the units that Health gives.
   [[nodiscard]] const planner::Conditions& doubts() const { return doubts_; }
-  [[nodiscard]] uint64_t failed_tests() const { return failed_tests_; }
+  [[nodiscard]] bool has_doubts() const { return !doubts_.link_surcharges.empty() || !doubts_.closed_relays.empty(); }
+  /// Health's, as of the last refresh.
+  [[nodiscard]] uint64_t evidence_version() const { return evidence_version_; }
 
   /// All that to plan around, for a session whose usual cost is this many dollars a GB.
   [[nodiscard]] planner::Conditions conditions(double usual_cost) const;
@@ -35,8 +37,9 @@ class Outlook {
   /// What fails is dear rather than closed.
   const planner::PricedGraph& hopeful(double usual_cost);
 
-  /// Whether none of its relays is draining or revoked.
+  /// Whether none of its relays is revoked.
   [[nodiscard]] bool map_allows(const planner::Plan& plan) const;
+  [[nodiscard]] bool drains(const planner::Plan& plan) const;
   /// What the plan's doubtful links and relays add, as a share of the usual cost. Nothing if it uses a closed one.
   [[nodiscard]] std::optional<double> exposure(const planner::Plan& plan) const;
 
@@ -46,13 +49,13 @@ class Outlook {
   const Keyring& keyring_;
   const Health& health_;
   bool replanning_;
-  std::set<NodeId> closed_by_map_;
+  planner::Conditions by_map_;
   std::optional<planner::PricedGraph> whole_;
   std::optional<planner::PricedGraph> brief_;
   planner::Conditions doubts_;
   std::vector<bool> in_doubt_;  ///< By node: whether it is an end of a doubtful link.
   uint64_t version_ = 0;
-  uint64_t failed_tests_ = 0;
+  uint64_t evidence_version_ = 0;
   std::map<std::pair<int, bool>, planner::PricedGraph> graphs_;
 };
 

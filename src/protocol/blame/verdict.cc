@@ -5,10 +5,11 @@ namespace {
 
 using wire::HopReport;
 using wire::Input;
+using wire::NextLink;
 using wire::Output;
 
-/// Beyond the link's round trip.
-constexpr Duration kSlowAnswer = 100ms;
+/// Beyond what the link is allowed.
+constexpr Duration kSlowAnswer = 60ms;
 
 bool arrived(const HopReport& hop) { return hop.input == Input::kArrived || hop.input == Input::kLate; }
 
@@ -33,33 +34,28 @@ std::optional<LinkFault> fault_in_symbols(const TracedLink& link, const HopRepor
   return to.input_marks != from.output_marks ? std::optional(LinkFault::kSlow) : std::nullopt;
 }
 
-Verdict judge_link(const TracedLink& link, const HopReport& from, const HopReport& to, Duration usual_lag) {
-  Verdict verdict;
+Verdict judge_link(const TracedLink& link, const HopReport& from, const HopReport& to) {
+  // The two ends time their holds by clocks whose rates may differ.
+  Verdict verdict{.lag = from.held_ms * 1ms - to.held_ms * 1250us - link.allowed};
   if (link.symbols > 0) {
     verdict.fault = fault_in_symbols(link, from, to);
     verdict.carried = arrived(to) && verdict.fault != LinkFault::kLost;
     verdict.congested = from.output_waited || from.output == Output::kQueued || from.output == Output::kShed;
-    verdict.late = to.input == Input::kLate;
   }
-  if (!verdict.fault && lag_across(link, from, to) > kSlowAnswer + usual_lag) verdict.fault = LinkFault::kSlow;
+  if (!verdict.fault && verdict.lag > kSlowAnswer) verdict.fault = LinkFault::kSlow;
   return verdict;
 }
 
 }  // namespace
 
-Duration lag_across(const TracedLink& link, const wire::HopReport& from, const wire::HopReport& to) {
-  return from.held_ms * 1ms - to.held_ms * 1ms - 2 * link.latency;
-}
-
-std::vector<Verdict> judge(std::span<const TracedLink> links, std::span<const wire::HopReport> hops,
-                           Duration usual_lag) {
+std::vector<Verdict> judge(std::span<const TracedLink> links, std::span<const wire::HopReport> hops) {
   std::vector<Verdict> verdicts;
   for (size_t i = 0; i < links.size(); ++i) {
     if (i + 1 == hops.size()) {
-      verdicts.push_back({hops[i].next_is_down ? LinkFault::kDown : LinkFault::kSilent});
+      verdicts.push_back({hops[i].next == NextLink::kDown ? LinkFault::kDown : LinkFault::kSilent, hops[i].next});
       break;
     }
-    verdicts.push_back(judge_link(links[i], hops[i], hops[i + 1], usual_lag));
+    verdicts.push_back(judge_link(links[i], hops[i], hops[i + 1]));
   }
   return verdicts;
 }

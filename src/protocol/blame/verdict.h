@@ -9,7 +9,7 @@ namespace relaymesh::protocol {
 
 /// What is known of one link of a traced route before any hop speaks.
 struct TracedLink {
-  Duration latency{};
+  Duration allowed{};  ///< For a trace and its answer to cross.
   /// The independent symbols that the plan gives it. Zero if the trace names no generation.
   uint32_t symbols = 0;
 };
@@ -17,20 +17,18 @@ struct TracedLink {
 /// What the two ends of one link say, taken together.
 struct Verdict {
   std::optional<LinkFault> fault;
+  /// If no answer crossed it, what its sending end sees of the link itself.
+  wire::NextLink seen = wire::NextLink::kUp;
   /// The generation crossed whole. The link may still be slow.
   bool carried = false;
   /// The symbols wait or waited in the sending end's queue, which is usual for a while in any burst.
   bool congested = false;
-  /// The symbols missed the deadline at the far end.
-  bool late = false;
+  /// How much longer than it was allowed the answer took across it.
+  Duration lag{};
 };
 
 /// One verdict for each link, as far as the first that gave no answer. Each rests on the word of that link's own
 /// ends, so a hop that lies can only bring its own links into doubt.
-std::vector<Verdict> judge(std::span<const TracedLink> links, std::span<const wire::HopReport> hops,
-                           Duration usual_lag);
-
-/// How much longer than its round trip the link took to bring an answer.
-Duration lag_across(const TracedLink& link, const wire::HopReport& from, const wire::HopReport& to);
+std::vector<Verdict> judge(std::span<const TracedLink> links, std::span<const wire::HopReport> hops);
 
 }  // namespace relaymesh::protocol

@@ -3,6 +3,8 @@
 #include "protocol/hop/holdings.h"
 #include "protocol/hop/keyring.h"
 #include "protocol/hop/link_queues.h"
+#include "protocol/hop/own_clock.h"
+#include "protocol/hop/replay_guard.h"
 
 namespace relaymesh::protocol {
 
@@ -15,7 +17,11 @@ inline Instant tidying_after(Instant when) {
 /// What all the parts of one node share.
 struct Context {
   Context(Runtime& runtime, wire::Links& links, Keyring keyring)
-      : runtime(runtime), keyring(std::move(keyring)), queues(runtime, links, tally) {}
+      : runtime(runtime),
+        keyring(std::move(keyring)),
+        queues(runtime, links, tally),
+        clock(runtime),
+        replays(runtime) {}
 
   [[nodiscard]] Instant now() const { return runtime.now(); }
   [[nodiscard]] NodeId self() const { return keyring.self(); }
@@ -26,6 +32,10 @@ struct Context {
   Tally tally;
   LinkQueues queues;
   Holdings holdings;
+  wire::Member member = 0;  ///< Of a bank of several.
+  OwnClock clock;
+  ReplayGuard replays;
+  SymbolsObserver observer;  ///< May be empty.
 };
 
 }  // namespace relaymesh::protocol

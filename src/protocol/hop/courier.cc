@@ -4,9 +4,17 @@ namespace relaymesh::protocol {
 namespace {
 
 constexpr double kOriginBytesPerSecond = 16e6;
-constexpr double kOriginBurstBytes = 4e6;
+constexpr double kOriginBurstBytes = 8e6;
+/// A relay originates only news, which is small and rare, and which no one has agreed to pay more for.
+constexpr double kRelayBytesPerSecond = 64e3;
+constexpr double kRelayBurstBytes = 512e3;
 /// What a message is charged beyond its size, for the work that it takes.
 constexpr double kMessageCostBytes = 400;
+
+bool relay_may_send(const Keyring& keyring, const wire::Envelope& envelope) {
+  return envelope.cargo >= wire::Cargo::kNews && keyring.is_site(envelope.route.back()) &&
+         envelope.route.size() <= wire::kMaxNewsRouteNodes;
+}
 
 }  // namespace
 
@@ -17,33 +25,44 @@ void write_macs(Keyring& keyring, wire::Envelope& envelope) {
   }
 }
 
-Courier::Courier(Context& context)
-    : context_(context), last_stamp_{static_cast<uint32_t>(context.runtime.random().next())} {}
-
-wire::Envelope Courier::send(wire::Route route, Bytes body, bool trace) {
-  ++last_stamp_.count;
-  wire::Envelope envelope{trace, std::move(route), last_stamp_, {}, std::move(body)};
+wire::Envelope Courier::send(wire::Route route, Bytes body, wire::Cargo cargo, wire::Member member) {
+  wire::Envelope envelope{cargo, std::move(route), {context_.clock.read(), ++sent_},
+                          {},    std::move(body),  wire::member_extension(member)};
   envelope.macs.resize(envelope.route.size() - 1);
   write_macs(context_.keyring, envelope);
-  context_.queues.send_control(envelope.route[1], wire::encode(envelope));
+  pass_on(envelope);
   return envelope;
+}
+
+bool Courier::is_plain(const wire::Route& route) const {
+  for (auto node = route.begin() + 1; node != route.end(); ++node) {
+    if (std::find(route.begin(), node, *node) != node) return false;
+    if (node + 1 != route.end() && context_.keyring.is_site(*node)) return false;
+  }
+  return true;
+}
+
+Ends Courier::owner_of(const wire::Envelope& envelope) const {
+  const NodeId origin = envelope.route.front();
+  return {origin, context_.keyring.is_site(envelope.route.back()) ? envelope.route.back() : origin};
 }
 
 std::optional<Drop> Courier::fault_in(NodeId neighbour, const wire::Envelope& envelope, size_t bytes) {
   const size_t place = place_of(envelope);
-  const NodeId origin = envelope.route.front();
-  const bool passing = envelope.macs.size() > 1;
+  const auto [origin, addressee] = owner_of(envelope);
+  const bool from_bank = context_.keyring.is_site(origin);
   if (envelope.route[place] != context_.self() || envelope.route[place - 1] != neighbour ||
-      !context_.keyring.is_site(origin) || (passing && context_.keyring.is_site(context_.self()))) {
+      !(from_bank || relay_may_send(context_.keyring, envelope)) || !is_plain(envelope.route)) {
     return Drop::kMisrouted;
   }
   if (!context_.keyring.has_mac(origin, wire::authenticated_bytes(envelope, 0), envelope.macs.front())) {
     return Drop::kBadMac;
   }
-  if (!replays_.is_new(origin, envelope.stamp)) return Drop::kReplayed;
-  TokenBucket& budget =
-      budgets_.try_emplace({origin, neighbour}, kOriginBytesPerSecond, kOriginBurstBytes).first->second;
-  if (!budget.take(context_.now(), static_cast<double>(bytes) + kMessageCostBytes)) return Drop::kOverBudget;
+  if (!context_.replays.is_new(origin, envelope.stamp)) return Drop::kReplayed;
+  SplitBudget& budget =
+      budgets_.at(context_.now(), {origin, neighbour}, from_bank ? kOriginBytesPerSecond : kRelayBytesPerSecond,
+                  from_bank ? kOriginBurstBytes : kRelayBurstBytes);
+  if (!budget.take(context_.now(), addressee, static_cast<double>(bytes) + kMessageCostBytes)) return Drop::kOverBudget;
   return std::nullopt;
 }
 
@@ -55,7 +74,13 @@ bool Courier::admit(NodeId neighbour, const wire::Envelope& envelope, size_t byt
 
 void Courier::forward(wire::Envelope envelope) {
   envelope.macs.erase(envelope.macs.begin());
-  context_.queues.send_control(envelope.route[place_of(envelope)], wire::encode(envelope));
+  pass_on(envelope);
+}
+
+void Courier::pass_on(const wire::Envelope& envelope) {
+  wire::Frame frame = wire::encode(envelope);
+  if (envelope.cargo == wire::Cargo::kNews && envelope.macs.size() == 1) frame.member = wire::member_of(envelope);
+  context_.queues.send_control(envelope.route[place_of(envelope)], std::move(frame), owner_of(envelope));
 }
 
 }  // namespace relaymesh::protocol

@@ -1,9 +1,6 @@
 #pragma once
 
-#include <boost/unordered/unordered_flat_map.hpp>
-
 #include "protocol/hop/context.h"
-#include "protocol/hop/replay_guard.h"
 #include "protocol/hop/token_bucket.h"
 
 namespace relaymesh::protocol {
@@ -15,13 +12,15 @@ inline size_t place_of(const wire::Envelope& envelope) { return envelope.route.s
 void write_macs(Keyring& keyring, wire::Envelope& envelope);
 
 /// Carries control messages along the routes that their origins choose. Each hop checks origin and freshness,
-/// and limits each origin apart.
+/// and limits each origin apart, and within that what it sends to each bank.
 class Courier {
  public:
-  explicit Courier(Context& context);
+  explicit Courier(Context& context) : context_(context) {}
 
-  /// Sends from this node, the first of the route. Returns the envelope as it left.
-  wire::Envelope send(wire::Route route, Bytes body, bool trace = false);
+  /// Sends from this node, the first of the route. Returns the envelope as it left. `member` is as in
+  /// `wire::member_of`.
+  wire::Envelope send(wire::Route route, Bytes body, wire::Cargo cargo = wire::Cargo::kMessage,
+                      wire::Member member = 0);
 
   /// Whether to act on an envelope from a neighbour. `bytes` is the size of its frame.
   bool admit(NodeId neighbour, const wire::Envelope& envelope, size_t bytes);
@@ -29,12 +28,14 @@ class Courier {
   void forward(wire::Envelope envelope);
 
  private:
+  [[nodiscard]] bool is_plain(const wire::Route& route) const;
+  [[nodiscard]] Ends owner_of(const wire::Envelope& envelope) const;
+  void pass_on(const wire::Envelope& envelope);
   std::optional<Drop> fault_in(NodeId neighbour, const wire::Envelope& envelope, size_t bytes);
 
   Context& context_;
-  wire::Stamp last_stamp_;
-  ReplayGuard replays_;
-  boost::unordered_flat_map<std::pair<NodeId, NodeId>, TokenBucket> budgets_;  ///< By origin and neighbour.
+  uint64_t sent_ = 0;
+  Buckets<std::pair<NodeId, NodeId>, SplitBudget> budgets_;  ///< By origin and neighbour.
 };
 
 }  // namespace relaymesh::protocol

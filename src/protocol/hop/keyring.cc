@@ -20,7 +20,8 @@ const std::vector<crypto::Key>& Keyring::secrets(NodeId other) {
   };
   share(identity());
   for (const crypto::Identity& own : credentials_.keys) {
-    if (&own != &identity()) share(own);
+    // Whoever stole a key that has been withdrawn could otherwise speak to this node as any other.
+    if (&own != &identity() && accepts(self(), own.public_key())) share(own);
   }
   return entry->second;
 }

@@ -1,84 +1,64 @@
 #pragma once
 
-#include <deque>
-#include <map>
+#include <boost/container/flat_map.hpp>
 
-#include "base/runtime.h"
-#include "protocol/hop/tally.h"
-#include "wire/trace.h"
+#include "protocol/hop/link_queue.h"
 
 namespace relaymesh::protocol {
 
-/// A session, as a queue sees it.
-struct Flow {
-  NodeId from{};
-  NodeId to{};
-  double weight = 1;  ///< Its share of a busy link is in proportion to this.
-  double link_mbps = 0;
-};
-
-/// What became of one symbols frame. The queue keeps it current.
-struct Delivery {
-  wire::Output state = wire::Output::kQueued;
-  uint64_t connection = 0;
-  bool waited = false;
-};
-
-/// The bounded queues in front of a node's links. Control frames go first. Sessions share the rest by reserved
-/// rate, and a neighbour that stops reading loses only its own queue.
+/// The bounded queues in front of a node's links. A neighbour that stops reading loses only its own.
+///
+/// A bank of several members is still one neighbour, with a connection and a queue for each. What comes from a peer
+/// goes to the connected member that claims that peer under the highest term, and is dropped if none does.
 class LinkQueues {
  public:
   LinkQueues(Runtime& runtime, wire::Links& links, Tally& tally);
 
-  void send_control(NodeId neighbour, wire::Frame frame);
+  /// A frame that names a member goes to that one.
+  void send_control(NodeId neighbour, wire::Frame frame, Ends owner = {});
+  void send_to_each_member(NodeId neighbour, const wire::Frame& frame);
   std::shared_ptr<const Delivery> send_symbols(NodeId neighbour, const Flow& flow, wire::Frame frame);
 
   /// Whether a deep queue waits for this neighbour, which is still reading.
   [[nodiscard]] bool is_backed_up(NodeId neighbour) const;
-  /// Differs for each connection, and is zero while the link is down.
+  /// Whether its room is running short, though it still moves.
+  [[nodiscard]] bool is_filling(NodeId neighbour) const;
+  /// Whether no symbols are queued, and none has left for this long.
+  [[nodiscard]] bool have_been_idle_for(Duration time) const;
+  /// Differs each time that the link comes up, and is zero while it is down.
   [[nodiscard]] uint64_t connection(NodeId neighbour) const;
+  /// The same for the connection that takes this bank's frames.
+  [[nodiscard]] uint64_t connection(NodeId neighbour, NodeId from) const;
+  /// Whether any member of the neighbour is connected and not silent.
+  [[nodiscard]] bool a_member_answers(NodeId neighbour) const;
 
-  void on_link_up(NodeId neighbour);
+  void on_link_up(NodeId neighbour, double link_mbps = 0);
   void on_link_down(NodeId neighbour);
+  void on_member(NodeId neighbour, wire::Member member, wire::MemberLink state);
+  void on_claims(NodeId neighbour, wire::Claims claims);
   void on_writable(NodeId neighbour);
 
  private:
-  struct Waiting {
-    wire::Frame frame;
-    Instant since;
-    double cost = 0;  ///< In the link's virtual time.
-    std::shared_ptr<Delivery> delivery;
+  struct Member {
+    std::unique_ptr<LinkQueue> queue;
+    std::map<NodeId, uint64_t> terms;
+    bool is_silent = false;
   };
-  struct FlowQueue {
-    std::deque<Waiting> frames;
-    double start = 0;  ///< Of the first frame. Only a frame that is sent moves it, so one that is shed costs nothing.
-    size_t bytes = 0;
-  };
-  using Ends = std::pair<NodeId, NodeId>;
-  using Flows = std::map<Ends, FlowQueue>;
-  struct Queue {
+  struct Link {
     uint64_t connection = 0;
-    std::deque<wire::Frame> control;
-    size_t control_bytes = 0;
-    Flows flows;  ///< None is empty.
-    /// Where each flow's last sent frame ended in virtual time. It outlasts the frame, or a flow that queues one at a
-    /// time would always go first.
-    std::map<Ends, double> finishes;
-    size_t bytes = 0;
-    double virtual_time = 0;
-    Instant served;
+    double mbps = 0;
+    boost::container::flat_map<wire::Member, Member> members;  ///< Zero alone, or else any others.
   };
 
-  void write(NodeId neighbour, wire::Frame frame);
-  Waiting take(NodeId neighbour, Queue& queue, Flows::iterator flow);
-  void shed(NodeId neighbour, Queue& queue, Flows::iterator flow);
+  void connect(NodeId neighbour, Link& link, wire::Member member);
+  [[nodiscard]] LinkQueue* queue_for(NodeId neighbour, NodeId from, wire::Member member = 0) const;
   void check_stale_by(Instant when);
   void shed_stale();
 
   Runtime& runtime_;
   wire::Links& links_;
   Tally& tally_;
-  NodeTable<Queue> queues_;  ///< Of the links that are up.
+  NodeTable<Link> up_;
   uint64_t connections_ = 0;
   Instant stale_check_due_;
   Timer stale_timer_;

@@ -3,15 +3,19 @@
 #include <utility>
 
 #include "base/codec.h"
+#include "protocol/hop/plan_check.h"
 
 namespace relaymesh::protocol {
 namespace {
 
-constexpr size_t kMaxPlansPerLink = 8192;
+constexpr size_t kLinkPlanBytes = 32 << 20;
+constexpr size_t kBankPlanBytes = kLinkPlanBytes / 4;
+/// A station with its first few generations, and what each of its edges adds.
+constexpr size_t kStationBytes = 3 << 10;
+constexpr size_t kEdgeBytes = 256;
+constexpr size_t kMostRefusals = 8192;
+constexpr Duration kRefusedFor = 250ms;
 constexpr Duration kLongestSweepGap = wire::kPlanIdleTime / 4;
-constexpr size_t kMaxFloors = 16384;
-
-WallTime expiry_of(const wire::Plan& plan) { return WallTime(std::chrono::seconds(plan.expires_unix_s)); }
 
 wire::Voucher voucher(Keyring& keyring, NodeId other, ByteView vouched) {
   const crypto::ShortMac mac = keyring.mac(other, vouched);
@@ -45,65 +49,49 @@ std::shared_ptr<InstalledPlan> PlanTable::install_own(const wire::Plan& plan) {
   const Bytes vouched = wire::vouched_bytes(hash, signed_plan.signature);
   for (NodeId node : std::span(plan.vertices).subspan(1))
     signed_plan.vouchers.push_back(voucher(keyring, node, vouched));
-  return install(signed_plan, hash, keyring.identity().public_key());
+  const double declared_mbps = declared_mbps_of(*keyring.map(), plan, context_.self()).value_or(0);
+  auto installed = install(signed_plan, hash, keyring.identity().public_key(), declared_mbps, 0);
+  for (Station& station : installed->stations) station.announce();
+  return installed;
 }
 
 std::shared_ptr<InstalledPlan> PlanTable::install(const wire::SignedPlan& signed_plan, const crypto::Digest& hash,
-                                                  const crypto::PublicKey& signer) {
+                                                  const crypto::PublicKey& signer, double declared_mbps,
+                                                  uint64_t floor) {
   const wire::Plan& plan = signed_plan.plan;
   const wire::PlanId id = wire::id_of(hash);
-  const Flow flow{plan.vertices.front(), plan.vertices.back()};
   const PlanFacts facts{id,
                         hash,
                         plan.nonce,
                         plan.epoch_tag,
-                        flow,
+                        {plan.vertices.front(), plan.vertices.back(), declared_mbps},
                         plan.source_symbols,
                         plan.recoded,
                         wire::idle_time_of(plan),
                         wire::encode(signed_plan)};
-  std::shared_ptr<InstalledPlan> installed(new InstalledPlan{facts, signer, expiry_of(plan)}, [this](auto* gone) {
-    retire(*gone);
-    delete gone;
-  });
-  uint64_t floor = 0;
-  bool was_known = false;
-  for (const auto& floors : floors_) {
-    const auto found = floors.find(id);
-    if (found == floors.end()) continue;
-    floor = std::max(floor, found->second);
-    was_known = true;
-  }
+  std::shared_ptr<InstalledPlan> installed(
+      new InstalledPlan{facts, signer, {id, plan.issued, plan.lifetime}, facts.frame.size()}, [this](auto* gone) {
+        retire(*gone);
+        delete gone;
+      });
   const auto reach = wire::reachable_vertices(plan);
   for (size_t vertex = 0; vertex < plan.vertices.size(); ++vertex) {
     if (plan.vertices[vertex] != context_.self()) continue;
     installed->stations.emplace_back(context_, installed->facts, plan, reach, vertex, floor, terminus_);
+    const size_t edges = std::ranges::count(plan.edges, vertex, &wire::Edge::from) +
+                         std::ranges::count(plan.edges, vertex, &wire::Edge::to);
+    installed->memory_bytes += kStationBytes + edges * kEdgeBytes;
   }
   plans_[id] = installed;
-  // A plan that is only replayed goes no further.
-  if (!was_known) {
-    for (Station& station : installed->stations) station.announce();
-  }
   return installed;
 }
 
 void PlanTable::retire(const InstalledPlan& plan) {
   plans_.erase(plan.facts.id);
   if (plan.facts.flow.from == context_.self()) return;
-  if (floors_[0].size() >= kMaxFloors / 2) floors_[1] = std::exchange(floors_[0], {});
-  uint64_t& floor = floors_[0][plan.facts.id];
+  uint64_t floor = 0;
   for (const Station& station : plan.stations) floor = std::max(floor, station.ceiling());
-}
-
-bool PlanTable::fits_this_node(const wire::Plan& plan, NodeId neighbour) const {
-  const NodeId self = context_.self();
-  const auto enters_from_neighbour = [&](const wire::Edge& edge) {
-    return plan.vertices[edge.from] == neighbour && plan.vertices[edge.to] == self;
-  };
-  const auto leaves = [&](const wire::Edge& edge) { return plan.vertices[edge.from] == self; };
-  // Sites carry no one else's traffic.
-  return context_.keyring.is_site(plan.vertices.front()) && std::ranges::any_of(plan.edges, enters_from_neighbour) &&
-         !(context_.keyring.is_site(self) && std::ranges::any_of(plan.edges, leaves));
+  context_.replays.retire(plan.facts.flow.from, plan.tenure, floor);
 }
 
 std::optional<crypto::PublicKey> PlanTable::signer_of(const wire::SignedPlan& signed_plan, const crypto::Digest& hash) {
@@ -111,8 +99,10 @@ std::optional<crypto::PublicKey> PlanTable::signer_of(const wire::SignedPlan& si
   const std::vector<NodeId>& vertices = signed_plan.plan.vertices;
   const NodeId sender = vertices.front();
   const std::vector<crypto::PublicKey>& keys = keyring.map()->enrolment(sender).keys;
-  // During a rotation only the signature tells which key it was.
-  if (!signed_plan.vouchers.empty() && keys.size() == 1 && !keyring.secrets(sender).empty()) {
+  // During a rotation only the signature tells which key it was. A voucher can be guessed in time, so it does not vouch
+  // for a date that would make all the sender's true messages seem old.
+  if (!signed_plan.vouchers.empty() && keys.size() == 1 && !keyring.secrets(sender).empty() &&
+      context_.replays.is_expected(sender, signed_plan.plan.issued)) {
     const size_t place = std::find(vertices.begin() + 1, vertices.end(), keyring.self()) - vertices.begin();
     const wire::Voucher due = voucher(keyring, sender, wire::vouched_bytes(hash, signed_plan.signature));
     if (crypto::equal_secrets(signed_plan.vouchers[place - 1], due)) return keys.front();
@@ -120,27 +110,74 @@ std::optional<crypto::PublicKey> PlanTable::signer_of(const wire::SignedPlan& si
   return keyring.signing_key(sender, wire::kPlanPurpose, wire::signed_bytes(signed_plan.plan), signed_plan.signature);
 }
 
+std::shared_ptr<InstalledPlan> PlanTable::admit(Sponsor& sponsor, const wire::SignedPlan& signed_plan,
+                                                const crypto::Digest& hash, Drop& refusal) {
+  const auto refuse = [&](Drop reason) {
+    refusal = reason;
+    return nullptr;
+  };
+  const wire::Plan& plan = signed_plan.plan;
+  const NodeId bank = plan.vertices.front();
+  if (!context_.keyring.is_site(bank)) return refuse(Drop::kBadPlan);
+  if (!sponsor.signature_checks.take(context_.now(), bank)) return refuse(Drop::kOverBudget);
+  if (!has_lawful_shape(context_.network(), plan, context_.self())) return refuse(Drop::kBadPlan);
+  const auto signer = signer_of(signed_plan, hash);
+  const auto declared_mbps = signer ? declared_mbps_of(*context_.keyring.map(), plan, context_.self()) : std::nullopt;
+  if (!declared_mbps) return refuse(Drop::kBadPlan);
+  const auto past = context_.replays.past_of(bank, {wire::id_of(hash), plan.issued, plan.lifetime});
+  if (past.has_expired) return refuse(Drop::kBadPlan);
+  auto installed = install(signed_plan, hash, *signer, *declared_mbps, past.floor.value_or(0));
+  // A plan that is only replayed goes no further.
+  if (!past.floor) {
+    for (Station& station : installed->stations) station.announce();
+  }
+  return installed;
+}
+
+void PlanTable::hold(Sponsor& sponsor, std::shared_ptr<InstalledPlan> plan) {
+  Hold& hold = sponsor.holds[plan->facts.id];
+  if (!hold.plan) sponsor.held_bytes[plan->facts.flow.from] += plan->memory_bytes;
+  hold = {std::move(plan), context_.now()};
+  for (;;) {
+    size_t bytes = 0;
+    for (const auto& [bank, held] : sponsor.held_bytes) bytes += held;
+    const auto most = std::ranges::max_element(sponsor.held_bytes, {}, [](auto& entry) { return entry.second; });
+    if (bytes <= kLinkPlanBytes && most->second <= kBankPlanBytes) return;
+    const auto idlest = std::ranges::min_element(sponsor.holds, {}, [&](const auto& entry) {
+      return entry.second.plan->facts.flow.from == most->first ? entry.second.used : Instant::max();
+    });
+    most->second -= idlest->second.plan->memory_bytes;
+    sponsor.holds.erase(idlest);
+  }
+}
+
+void PlanTable::release_if(Sponsor& sponsor, const std::function<bool(const Hold&)>& goes) {
+  erase_if(sponsor.holds, [&](const auto& entry) {
+    if (!goes(entry.second)) return false;
+    sponsor.held_bytes[entry.second.plan->facts.flow.from] -= entry.second.plan->memory_bytes;
+    return true;
+  });
+}
+
 void PlanTable::on_plan(NodeId neighbour, const wire::SignedPlan& signed_plan, size_t bytes) {
   const wire::Plan& plan = signed_plan.plan;
-  const auto reject = [&](Drop reason) { context_.tally.reject(neighbour, bytes, reason); };
-  if (!fits_this_node(plan, neighbour) || expiry_of(plan) < context_.runtime.wall_time()) return reject(Drop::kBadPlan);
+  const auto enters_here = [&](const wire::Edge& edge) {
+    return plan.vertices[edge.from] == neighbour && plan.vertices[edge.to] == context_.self();
+  };
+  if (std::ranges::none_of(plan.edges, enters_here)) return context_.tally.reject(neighbour, bytes, Drop::kBadPlan);
   const crypto::Digest hash = wire::hash_of(plan);
   const wire::PlanId id = wire::id_of(hash);
   Sponsor& sponsor = sponsors_.obtain(neighbour);
-  std::shared_ptr<InstalledPlan> installed;
-  if (const auto known = plans_.find(id); known != plans_.end()) {
-    installed = known->second.lock();
-  } else {
-    if (!sponsor.signature_checks.take(context_.now())) return reject(Drop::kOverBudget);
-    const auto signer = signer_of(signed_plan, hash);
-    if (!signer) return reject(Drop::kBadPlan);
-    installed = install(signed_plan, hash, *signer);
+  const auto known = plans_.find(id);
+  Drop refusal{};
+  auto installed = known != plans_.end() ? known->second.lock() : admit(sponsor, signed_plan, hash, refusal);
+  if (!installed) {
+    if (sponsor.refused.size() == kMostRefusals) sponsor.refused.clear();
+    sponsor.refused[id] = context_.now();
+    return context_.tally.reject(neighbour, bytes, refusal);
   }
   for (Station& station : installed->stations) station.on_plan(neighbour);
-  sponsor.holds[id] = {std::move(installed), context_.now()};
-  if (sponsor.holds.size() > kMaxPlansPerLink) {
-    sponsor.holds.erase(std::ranges::min_element(sponsor.holds, {}, [](auto& hold) { return hold.second.used; }));
-  }
+  hold(sponsor, std::move(installed));
   sweep_timer_.set_within(std::min(wire::idle_time_of(plan), kLongestSweepGap));
 
   for (Early& early : std::exchange(sponsor.early, {})) {
@@ -171,8 +208,11 @@ void PlanTable::on_symbols(NodeId neighbour, const wire::SymbolsFrame& frame, si
 
 void PlanTable::hold_early(NodeId neighbour, const wire::SymbolsFrame& frame, size_t bytes) {
   Sponsor& sponsor = sponsors_.obtain(neighbour);
-  if (!sponsor.requests.take(context_.now())) return context_.tally.reject(neighbour, bytes, Drop::kUnknownPlan);
-  context_.queues.send_control(neighbour, wire::encode(wire::PlanWanted{frame.plan}));
+  const auto refused = sponsor.refused.find(frame.plan);
+  const bool was_refused = refused != sponsor.refused.end() && context_.now() - refused->second < kRefusedFor;
+  if (was_refused || !sponsor.requests.take(context_.now()))
+    return context_.tally.reject(neighbour, bytes, Drop::kUnknownPlan);
+  context_.queues.send_to_each_member(neighbour, wire::encode(wire::PlanWanted{frame.plan}));
   sponsor.early.push_back({frame, bytes, context_.now()});
   sponsor.early_bytes += bytes;
   drop_early(neighbour, sponsor);
@@ -193,11 +233,23 @@ void PlanTable::sweep() {
     Sponsor& sponsor = *sponsors_.find(neighbour);
     drop_early(neighbour, sponsor);
     if (!sponsor.early.empty()) sweep_timer_.set_within(2 * wire::kEarlySymbolsFor);
-    erase_if(sponsor.holds, [&](const auto& entry) {
-      const InstalledPlan& plan = *entry.second.plan;
-      sweep_timer_.set_within(std::min(plan.facts.idle_time, kLongestSweepGap));
-      return context_.now() - entry.second.used > plan.facts.idle_time || plan.expires < context_.runtime.wall_time() ||
-             !context_.keyring.accepts(plan.facts.flow.from, plan.signer);
+    erase_if(sponsor.refused, [&](const auto& entry) { return context_.now() - entry.second > kRefusedFor; });
+    release_if(sponsor, [&](const Hold& hold) {
+      sweep_timer_.set_within(std::min(hold.plan->facts.idle_time, kLongestSweepGap));
+      return context_.now() - hold.used > hold.plan->facts.idle_time;
+    });
+  }
+}
+
+void PlanTable::on_new_map() {
+  for (const NodeId neighbour : sponsors_.nodes()) {
+    Sponsor& sponsor = *sponsors_.find(neighbour);
+    sponsor.refused.clear();
+    release_if(sponsor, [&](const Hold& hold) {
+      const PlanFacts& facts = hold.plan->facts;
+      const wire::Plan plan = std::get<wire::SignedPlan>(wire::parse_frame(wire::join(facts.frame)).value()).plan;
+      return !context_.keyring.accepts(facts.flow.from, hold.plan->signer) ||
+             !declared_mbps_of(*context_.keyring.map(), plan, context_.self());
     });
   }
 }

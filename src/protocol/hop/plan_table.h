@@ -1,6 +1,5 @@
 #pragma once
 
-#include <boost/container/flat_map.hpp>
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <list>
 #include <unordered_map>
@@ -14,7 +13,8 @@ namespace relaymesh::protocol {
 struct InstalledPlan {
   PlanFacts facts;
   crypto::PublicKey signer{};
-  WallTime expires;
+  Tenure tenure;
+  size_t memory_bytes = 0;  ///< Roughly.
   std::list<Station> stations;
 
   Station* station_with_input(uint16_t edge, NodeId neighbour);
@@ -22,7 +22,7 @@ struct InstalledPlan {
 };
 
 /// The plans that a node knows. Each neighbour holds those that it sent, within its own budget, so none can
-/// evict another's.
+/// evict another's. Within that, the bank that holds the most makes way.
 class PlanTable {
  public:
   PlanTable(Context& context, Terminus* terminus);
@@ -34,8 +34,8 @@ class PlanTable {
   void on_plan(NodeId neighbour, const wire::SignedPlan& plan, size_t bytes);
   void on_plan_wanted(NodeId neighbour, wire::PlanId id);
   void on_symbols(NodeId neighbour, const wire::SymbolsFrame& frame, size_t bytes);
-  /// Drops the plans that are idle, expired, or signed by a key that the map no longer accepts.
-  void sweep();
+  /// Drops the plans whose key or session the map no longer has.
+  void on_new_map();
 
   [[nodiscard]] InstalledPlan* find(wire::PlanId id) const;
   [[nodiscard]] size_t size() const { return plans_.size(); }
@@ -52,16 +52,23 @@ class PlanTable {
   };
   struct Sponsor {
     boost::unordered_flat_map<wire::PlanId, Hold> holds;
-    TokenBucket signature_checks{1000, 4000};
+    std::map<NodeId, size_t> held_bytes;  ///< By bank.
+    SplitBudget signature_checks{4000, 16'000};
+    /// Plans that were lately refused. Their symbols do not use up the requests that other banks may need.
+    boost::unordered_flat_map<wire::PlanId, Instant> refused;
     TokenBucket requests{wire::kEarlyFramesPerSecond, wire::kEarlyFramesPerSecond};
     /// Symbols whose plan has been asked for, oldest first.
     std::deque<Early> early;
     size_t early_bytes = 0;
   };
 
+  std::shared_ptr<InstalledPlan> admit(Sponsor& sponsor, const wire::SignedPlan& plan, const crypto::Digest& hash,
+                                       Drop& refusal);
   std::shared_ptr<InstalledPlan> install(const wire::SignedPlan& plan, const crypto::Digest& hash,
-                                         const crypto::PublicKey& signer);
-  [[nodiscard]] bool fits_this_node(const wire::Plan& plan, NodeId neighbour) const;
+                                         const crypto::PublicKey& signer, double declared_mbps, uint64_t floor);
+  void hold(Sponsor& sponsor, std::shared_ptr<InstalledPlan> plan);
+  void release_if(Sponsor& sponsor, const std::function<bool(const Hold&)>& goes);
+  void sweep();
   [[nodiscard]] std::optional<crypto::PublicKey> signer_of(const wire::SignedPlan& plan, const crypto::Digest& hash);
   void hold_early(NodeId neighbour, const wire::SymbolsFrame& frame, size_t bytes);
   void drop_early(NodeId neighbour, Sponsor& sponsor);
@@ -70,9 +77,6 @@ class PlanTable {
   Context& context_;
   Terminus* terminus_;
   std::unordered_map<wire::PlanId, std::weak_ptr<InstalledPlan>> plans_;
-  /// Where forgotten plans had got to, so that replaying one forwards nothing twice. The newer half, and the older.
-  /// Flat, since thousands of small and lasting nodes would each pin a page among the buffers.
-  std::array<boost::container::flat_map<wire::PlanId, uint64_t>, 2> floors_;
   NodeTable<Sponsor> sponsors_;
   Timer sweep_timer_;
 };

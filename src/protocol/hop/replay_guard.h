@@ -1,28 +1,84 @@
 #pragma once
 
-#include <list>
-#include <vector>
+#include <boost/container/flat_map.hpp>
+#include <optional>
 
 #include "base/node_table.h"
+#include "base/runtime.h"
 #include "wire/frames.h"
 
 namespace relaymesh::protocol {
 
-/// Lets each authentic control message through once. It reads no clock, so none can lock an origin out, and it
-/// remembers an origin's last few starts.
+/// Which plan, and for how long its sender may use it.
+struct Tenure {
+  wire::PlanId plan{};
+  wire::Moment issued;
+  std::chrono::seconds lifetime{};
+};
+
+/// Lets each authentic control message and generation through once.
+///
+/// Whatever it forgets, it refuses from then on, so filling its memory replays nothing, and each origin has a memory of
+/// its own. Age is judged against the latest date that the same boot of that origin has signed. So a clock that is
+/// wrong, there or here, locks no one out.
 class ReplayGuard {
  public:
-  bool is_new(NodeId origin, const wire::Stamp& stamp);
-
- private:
-  /// A sliding window of counts.
-  struct Boot {
-    uint32_t id = 0;
-    uint64_t newest_word = 0;
-    std::vector<uint64_t> seen;
+  struct Past {
+    bool has_expired = false;
+    /// If the plan has been here before, generations below this have been too.
+    std::optional<uint64_t> floor;
   };
 
-  NodeTable<std::list<Boot>> boots_;  ///< The most recently useful first.
+  explicit ReplayGuard(Runtime& runtime) : runtime_(runtime), tidy_timer_(runtime, [this] { tidy(); }) {}
+
+  bool is_new(NodeId origin, const wire::Stamp& stamp);
+
+  /// Of the marks of messages, which only recent ones take.
+  [[nodiscard]] size_t message_bytes() const;
+
+  /// Whether the origin has already signed a date that is nearly so late. To believe this one then does no harm.
+  [[nodiscard]] bool is_expected(NodeId origin, const wire::Moment& moment) const;
+  /// For an authentic plan that is not installed.
+  Past past_of(NodeId origin, const Tenure& tenure);
+  /// The plan is no longer installed.
+  void retire(NodeId origin, const Tenure& tenure, uint64_t floor);
+
+ private:
+  struct Floor {
+    uint64_t generation = 0;
+    int64_t expires_s = 0;
+  };
+  struct Boot {
+    int64_t latest_s = 0;
+    Instant advanced;  ///< When `latest_s` last did.
+    /// A bit for each count from the word of `least_count` on. Lower ones are refused.
+    std::vector<uint64_t> seen;
+    uint64_t least_count = 0;
+    uint64_t counts_end = 0;
+    /// `counts_end` at the last tidying. By the next, what is lower has outlived its stamp.
+    uint64_t settled_end = 0;
+    /// By date of issue. Flat, since thousands of small and lasting nodes would each pin a page among the buffers.
+    boost::container::flat_map<std::pair<int64_t, wire::PlanId>, Floor> floors;
+    int64_t floors_from_s = 0;  ///< Earlier plans have lost theirs.
+  };
+  struct Origin {
+    boost::container::flat_map<uint32_t, Boot> boots;
+    size_t floors = 0;
+    /// Boots that ended earlier have been forgotten. That lapses, or a clock that was set back would be locked out.
+    int64_t boots_from_s = 0;
+    Instant lapses;
+  };
+
+  /// Null if it has been forgotten.
+  Boot* hear(NodeId id, const wire::Moment& moment);
+  static void refuse_below(Boot& boot, uint64_t count);
+  static void drop_expired_floors(Origin& origin, Boot& boot);
+  static void drop_floors(Origin& origin, Boot& boot, size_t oldest);
+  void tidy();
+
+  Runtime& runtime_;
+  NodeTable<Origin> origins_;
+  Timer tidy_timer_;
 };
 
 }  // namespace relaymesh::protocol

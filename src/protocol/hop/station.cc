@@ -9,26 +9,24 @@ namespace relaymesh::protocol {
 namespace {
 
 constexpr size_t kMaxPassages = 16384;
+constexpr size_t kMaxWaiting = 2048;
+/// Past this, a bank's stations at one node remember only a few generations each.
+constexpr size_t kBankRecordBytes = 32 << 20;
+constexpr size_t kLeastPassages = 8;
 /// How long after its deadline a receiver still waits for a generation that it cannot yet decode.
 constexpr Duration kGiveUpAfter = 3s;
-/// What comes later than this has been resent, or was not needed.
-constexpr Duration kTopUpWithin = 4s;
 constexpr Duration kGatherTopUpFor = 40ms;
 /// After a bad tag. It limits a forger's tries, and is short so that the link serves again once the forger has left.
 constexpr Duration kDeafFor = 250ms;
 /// For this much longer nothing waits for the link. A forger that stays renews it with every generation.
 constexpr Duration kWrittenOffFor = 1s;
 
-/// Sessions that reserve next to nothing still burst at a useful rate.
-constexpr double kLeastShareOfLink = 0.04;
-
-/// Weighted by the Mbit/s that the session's reserved rate puts on this edge.
-Flow flow_on(const network::Network& network, const wire::Plan& plan, const wire::Edge& edge) {
+/// A session's declared rate puts no more than itself on one edge, whatever its plan says.
+Flow flow_on(const network::Network& network, Flow session, const wire::Plan& plan, const wire::Edge& edge) {
   const auto link = network.link_between(plan.vertices[edge.from], plan.vertices[edge.to]);
-  const double link_mbps = std::max(link ? network.link(*link).capacity_mbps : 0, 1.0);
-  const double reserved_mbps = plan.reserved_kbps / 1e3 * edge.symbols / plan.source_symbols;
-  return {plan.vertices.front(), plan.vertices.back(), std::max(reserved_mbps, kLeastShareOfLink * link_mbps),
-          link_mbps};
+  session.link_mbps = link ? network.link(*link).capacity_mbps : 0;
+  session.declared_mbps *= std::min(1.0, static_cast<double>(edge.symbols) / plan.source_symbols);
+  return session;
 }
 
 /// Where each tag that `next` needs stands among those that remain after this vertex's own.
@@ -48,14 +46,19 @@ Station::Station(Context& context, const PlanFacts& facts, const wire::Plan& pla
       terminus_(terminus),
       tags_per_symbol_(reach[vertex].size() + 1),
       floor_(floor),
+      bank_record_bytes_(context.holdings.records(facts.flow.from)),
       deadline_timer_(context.runtime, [this] { on_deadline(); }),
       tidy_timer_(context.runtime, [this] { tidy(); }) {
   for (size_t number = 0; number < plan.edges.size(); ++number) {
     const wire::Edge& edge = plan.edges[number];
     const auto id = static_cast<uint16_t>(number);
-    if (edge.to == vertex) inlets_.push_back({id, plan.vertices[edge.from], edge.symbols, edge.wait_ms * 1ms});
-    if (edge.from != vertex) continue;
-    outlets_.push_back({id, plan.vertices[edge.to], flow_on(context.network(), plan, edge)});
+    if (edge.to != vertex && edge.from != vertex) continue;
+    const Flow flow = flow_on(context.network(), facts.flow, plan, edge);
+    if (edge.to == vertex) {
+      inlets_.push_back({id, plan.vertices[edge.from], edge.symbols, edge.wait_ms * 1ms, flow.declared_mbps});
+      continue;
+    }
+    outlets_.push_back({id, plan.vertices[edge.to], flow});
     outputs_.push_back({edge.symbols, tag_places(reach, vertex, edge.to)});
   }
   if (inlets_.empty()) return;
@@ -66,6 +69,7 @@ Station::Station(Context& context, const PlanFacts& facts, const wire::Plan& pla
 
 Station::~Station() {
   for (auto& [number, passage] : passages_) release(passage);
+  bank_record_bytes_ -= passages_.size() * record_bytes();
 }
 
 bool Station::has_input(uint16_t edge, NodeId neighbour) const {
@@ -94,8 +98,14 @@ void Station::on_symbols(const wire::SymbolsFrame& frame, size_t bytes) {
   // Only here, so that a generation cannot come to wait for a link after it was given no deadline.
   for (Inlet& other : inlets_)
     other.written_off = other.written_off && context_.now() < other.deaf_until + kWrittenOffFor;
-  if (!context_.holdings.has_room(inlet->neighbour, facts_.flow.from, bytes)) return reject(Drop::kOverBudget);
-  accept(place, known != passages_.end() ? known->second : open(frame.generation), frame, bytes);
+  const double fullness = context_.holdings.fullness(inlet->neighbour, facts_.flow.from, inlet->declared_mbps, bytes);
+  if (fullness > 1) return reject(Drop::kOverBudget);
+  // The oldest would have to make way, and this is older still.
+  if (known == passages_.end() && is_full() && frame.generation.number < passages_.begin()->first)
+    return reject(Drop::kOverBudget);
+  if (context_.observer) context_.observer({frame.plan, frame.edge, frame.generation, frame.symbols.count});
+  const uint8_t marks = frame.marks | (fullness > kFillingShare && inlets_.size() > 1 ? wire::kMarkFilling : 0);
+  accept(place, known != passages_.end() ? known->second : open(frame.generation), frame, marks, bytes);
 }
 
 bool Station::verify(const Inlet& inlet, const wire::SymbolsFrame& frame) {
@@ -121,14 +131,25 @@ void Station::mute(Inlet& inlet, uint64_t generation) {
   }
 }
 
+size_t Station::record_bytes() const {
+  return sizeof(Passage) + wire::kMaxHeaderExtensionBytes + inlets_.size() * sizeof(Arrival) +
+         outlets_.size() * (sizeof(Departure) + 2 * sizeof(Delivery));
+}
+
+bool Station::is_full() const {
+  return passages_.size() >= kMaxPassages || waiting_.size() >= kMaxWaiting ||
+         (passages_.size() >= kLeastPassages && bank_record_bytes_ >= kBankRecordBytes);
+}
+
 Station::Passage& Station::open(const wire::GenerationHeader& header) {
-  if (passages_.size() >= kMaxPassages && passages_.begin()->first < header.number) forget_oldest();
+  if (is_full() && passages_.begin()->first < header.number) forget_oldest();
+  bank_record_bytes_ += record_bytes();
   tidy_after(context_.now() + wire::kGenerationMemory);
   Passage passage{header, context_.now(), Few<Arrival>(inlets_.size())};
   return passages_.emplace_hint(passages_.end(), header.number, std::move(passage))->second;
 }
 
-void Station::accept(size_t inlet, Passage& passage, const wire::SymbolsFrame& frame, size_t bytes) {
+void Station::accept(size_t inlet, Passage& passage, const wire::SymbolsFrame& frame, uint8_t marks, size_t bytes) {
   Arrival& arrival = passage.arrivals[inlet];
   // A mix may leave before its deadline too, without a link that was down.
   const bool has_left = passage.done && !outlets_.empty();
@@ -142,17 +163,15 @@ void Station::accept(size_t inlet, Passage& passage, const wire::SymbolsFrame& f
   }
   // A bad relay can hold its top-ups back for seconds, and every generation until then would be billed for them.
   if (terminus_ != nullptr && arrival.owes_more && !is_top_up) terminus_->on_top_up(facts_);
-  if (terminus_ != nullptr && (frame.marks & ~passage.marks & wire::kMarkCongested) != 0) {
-    terminus_->on_congestion(facts_);
-  }
-  if (terminus_ != nullptr && (frame.marks & wire::kMarkCongested) != 0)
-    terminus_->on_straggler(facts_, context_.now() - passage.seen);
+  if (terminus_ != nullptr && (marks & ~passage.marks & wire::kMarkCongested) != 0) terminus_->on_congestion(facts_);
+  if (terminus_ != nullptr && (marks & ~passage.marks & wire::kMarkFilling) != 0) terminus_->on_filling(facts_);
   if (has_left) {
-    if (!passage.owes_more || context_.now() - passage.seen > kTopUpWithin) return context_.tally.drop(Drop::kLate);
+    if (!passage.owes_more) return context_.tally.drop(Drop::kLate);
+    passage.late_marks |= marks & (wire::kMarkCongested | wire::kMarkFilling);
     hold(inlet, passage, frame.symbols, bytes);
     return top_up(passage);
   }
-  passage.marks |= frame.marks & ~wire::kMarkMore;
+  passage.marks |= marks & ~wire::kMarkMore;
   if (!passage.done) hold(inlet, passage, frame.symbols, bytes);
   set_deadline(inlets_[inlet], passage);
   advance(passage);
@@ -188,11 +207,8 @@ bool Station::expects(const Passage& passage, bool top_ups) const {
 }
 
 bool Station::is_short(const Passage& passage) const {
-  // Now and then a random mix lacks a rank by chance.
-  const uint32_t chance = facts_.recoded ? 1 : 0;
   for (size_t i = 0; i < inlets_.size(); ++i) {
-    const uint32_t symbols = passage.arrivals[i].symbols;
-    if (symbols == 0 || symbols + chance < std::min(inlets_[i].quota, facts_.source_symbols)) return true;
+    if (passage.arrivals[i].symbols < std::min(inlets_[i].quota, facts_.source_symbols)) return true;
   }
   return false;
 }
@@ -257,6 +273,7 @@ void Station::conclude(Passage& passage) {
   const bool late = passage.deadline && *passage.deadline <= context_.now();
   if (more && !late) return;
 
+  if (!passage.done && terminus_ != nullptr) terminus_->on_partial(facts_, number, passage.held);
   // Past the first deadline the sender hears of it. A generation that may yet decode gets a second one.
   const bool hopeless = !passage.done && (!more || passage.overdue);
   const bool troubled = !passage.overdue && (is_short(passage) || (passage.marks & wire::kMarkShort) != 0);
@@ -288,10 +305,10 @@ void Station::on_plan(NodeId neighbour) {
 
 void Station::announce() {
   for (Outlet& outlet : outlets_) {
-    const uint64_t connection = context_.queues.connection(outlet.neighbour);
+    const uint64_t connection = context_.queues.connection(outlet.neighbour, facts_.flow.from);
     const bool forgotten = context_.now() - outlet.used > facts_.idle_time / 2;
     if (connection != 0 && (outlet.plan_connection != connection || forgotten))
-      context_.queues.send_control(outlet.neighbour, facts_.frame);
+      context_.queues.send_control(outlet.neighbour, facts_.frame, {facts_.flow.from, facts_.flow.to});
     outlet.plan_connection = connection;
     outlet.used = context_.now();
   }
@@ -300,7 +317,7 @@ void Station::announce() {
 void Station::send(Passage& passage, std::vector<coding::Symbols> outputs) {
   announce();
   const bool is_top_up = !passage.departures.empty();
-  const uint8_t marks = passage.owes_more ? passage.marks : passage.marks & ~wire::kMarkMore;
+  const uint8_t marks = passage.late_marks | (passage.owes_more ? passage.marks : passage.marks & ~wire::kMarkMore);
   passage.departures.reserve(outlets_.size());
   for (size_t i = 0; i < outlets_.size(); ++i) {
     Outlet& outlet = outlets_[i];
@@ -324,13 +341,14 @@ std::vector<coding::Symbols> Station::release(Passage& passage) {
 void Station::resend_plan_to(NodeId neighbour) {
   for (Outlet& outlet : outlets_) {
     if (outlet.neighbour == neighbour && std::exchange(outlet.may_ask, false))
-      context_.queues.send_control(neighbour, facts_.frame);
+      context_.queues.send_control(neighbour, facts_.frame, {facts_.flow.from, facts_.flow.to});
   }
 }
 
 void Station::forget_oldest() {
   auto oldest = passages_.extract(passages_.begin());
   release(oldest.mapped());
+  bank_record_bytes_ -= record_bytes();
   std::erase(waiting_, oldest.key());
   floor_ = std::max(floor_, oldest.key() + 1);
 }
@@ -356,7 +374,8 @@ void Station::tidy() {
   while (!passages_.empty()) {
     const Passage& oldest = passages_.begin()->second;
     const Instant due = oldest.seen + wire::kGenerationMemory;
-    if (oldest.deadline || due > now) return tidy_after(std::max(due, now));
+    const bool is_owed = now < oldest.seen + wire::kLongestLateness && expects(oldest, true);
+    if (oldest.deadline || is_owed || due > now) return tidy_after(std::max(due, now));
     forget_oldest();
   }
 }
@@ -384,7 +403,7 @@ void Station::report_output(uint16_t edge, uint64_t generation, wire::HopReport&
   const auto outlet = std::ranges::find(outlets_, edge, &Outlet::edge);
   const Departure& departure = passage->second.departures[outlet - outlets_.begin()];
   const Delivery& delivery = *departure.delivery;
-  const bool reconnected = delivery.connection != context_.queues.connection(outlet->neighbour);
+  const bool reconnected = delivery.connection != context_.queues.connection(outlet->neighbour, facts_.flow.from);
   report.output = reconnected ? wire::Output::kDown : delivery.state;
   report.output_symbols = departure.symbols;
   report.output_marks = passage->second.marks | (delivery.waited ? wire::kMarkCongested : 0);

@@ -15,7 +15,7 @@ struct PlanFacts {
   crypto::Digest hash{};
   std::array<uint8_t, 16> nonce{};
   crypto::ShortMac epoch_tag{};
-  Flow flow;
+  Flow flow;  ///< With the whole session's declared rate.
   uint32_t source_symbols = 0;
   bool recoded = false;
   Duration idle_time{};
@@ -29,10 +29,12 @@ class Terminus {
 
   /// Enough of the verified symbols are independent. Called once for each generation.
   virtual void on_decodable(const PlanFacts& plan, uint64_t generation, std::vector<coding::Symbols> symbols) = 0;
+  /// Too few are, by its deadline or with all that will come. Its trouble follows, and it may still be decodable later.
+  virtual void on_partial(const PlanFacts& /*plan*/, uint64_t /*generation*/,
+                          const std::vector<coding::Symbols>& /*symbols*/) {}
   virtual void on_trouble(const PlanFacts& plan, uint64_t generation, bool undecodable) = 0;
   virtual void on_congestion(const PlanFacts& plan) = 0;
-  /// Symbols that queued on their way have come this long after the first of their generation.
-  virtual void on_straggler(const PlanFacts& /*plan*/, Duration /*behind*/) {}
+  virtual void on_filling(const PlanFacts& /*plan*/) {}
   /// One has been promised.
   virtual void on_top_up(const PlanFacts& plan) = 0;
 };
@@ -81,6 +83,7 @@ class Station {
     NodeId neighbour{};
     uint32_t quota = 0;
     Duration wait{};
+    double declared_mbps = 0;
     bool muted = false;        ///< Its last tag was bad.
     bool written_off = false;  ///< That was lately, so nothing waits for it.
     Instant deaf_until;
@@ -114,16 +117,19 @@ class Station {
     std::vector<coding::Symbols> held;
     std::optional<Instant> deadline;
     uint8_t marks = 0;
-    bool done = false;  ///< Sent on, decoded or given up.
+    uint8_t late_marks = 0;  ///< Of inputs that came after it left. Its top-ups carry them.
+    bool done = false;       ///< Sent on, decoded or given up.
     bool overdue = false;
     uint8_t top_ups = 0;
     bool owes_more = false;
   };
 
+  [[nodiscard]] size_t record_bytes() const;
+  [[nodiscard]] bool is_full() const;
   Passage& open(const wire::GenerationHeader& header);
   bool verify(const Inlet& inlet, const wire::SymbolsFrame& frame);
   void mute(Inlet& inlet, uint64_t generation);
-  void accept(size_t inlet, Passage& passage, const wire::SymbolsFrame& frame, size_t bytes);
+  void accept(size_t inlet, Passage& passage, const wire::SymbolsFrame& frame, uint8_t marks, size_t bytes);
   void hold(size_t inlet, Passage& passage, const coding::Symbols& symbols, size_t bytes);
   void set_deadline(const Inlet& inlet, Passage& passage);
   [[nodiscard]] bool expects(const Passage& passage, bool top_ups) const;
@@ -157,6 +163,7 @@ class Station {
   std::vector<uint64_t> waiting_;  ///< The generations that have a deadline.
   DeadlineClock clock_;
   uint64_t floor_;
+  size_t& bank_record_bytes_;
   Timer deadline_timer_;
   Timer tidy_timer_;
 };

@@ -9,6 +9,7 @@ namespace relaymesh::protocol {
 
 enum class Drop : uint8_t {
   kMalformed,
+  kUnknownKind,
   kBadPlan,
   kUnknownPlan,
   kOverBudget,
@@ -43,9 +44,9 @@ class Tally {
   }
 
  private:
-  static constexpr std::array kNames = {"malformed", "bad_plan",  "unknown_plan", "over_budget", "bad_tag",
-                                        "muted",     "replayed",  "late",         "misrouted",   "bad_mac",
-                                        "unasked",   "link_down", "shed"};
+  static constexpr std::array kNames = {"malformed", "unknown_kind", "bad_plan",  "unknown_plan", "over_budget",
+                                        "bad_tag",   "muted",        "replayed",  "late",         "misrouted",
+                                        "bad_mac",   "unasked",      "link_down", "shed"};
   static_assert(kNames.size() == static_cast<size_t>(Drop::kShed) + 1);
 
   NodeCounters totals_;

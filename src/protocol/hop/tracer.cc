@@ -6,6 +6,8 @@ namespace relaymesh::protocol {
 namespace {
 
 constexpr size_t kMaxPendingPerOrigin = 4096;
+/// Several pings have gone unanswered by then, which no chance loss explains.
+constexpr Duration kLongOverdue = 300ms;
 /// How long after a short answer a hop still passes on a fuller one.
 constexpr Duration kLateReplyTime = 5s;
 
@@ -21,13 +23,14 @@ bool is_whole(Bytes layers, size_t nodes) {
 
 }  // namespace
 
-Tracer::Tracer(Context& context, Courier& courier, const PlanTable& plans)
-    : context_(context), courier_(courier), plans_(plans) {}
+Tracer::Tracer(Context& context, Courier& courier, const PlanTable& plans, const wire::Links& links)
+    : context_(context), courier_(courier), plans_(plans), links_(links) {}
 
 wire::HopReport Tracer::observe(const wire::Route& route, size_t place, const wire::TraceQuery& query) const {
   wire::HopReport report;
   const bool last = place + 1 == route.size();
-  report.next_is_down = !last && context_.queues.connection(route[place + 1]) == 0;
+  if (!last && silent_.contains(route[place + 1])) report.next = wire::NextLink::kSilent;
+  if (!last && context_.queues.connection(route[place + 1], route.front()) == 0) report.next = wire::NextLink::kDown;
   InstalledPlan* plan = query.edges.empty() ? nullptr : plans_.find(query.plan);
   if (plan == nullptr || plan->facts.flow.from != route.front()) return report;
   if (place > 0) {
@@ -42,8 +45,8 @@ wire::HopReport Tracer::observe(const wire::Route& route, size_t place, const wi
 }
 
 wire::Envelope Tracer::start(wire::Route route, const wire::TraceQuery& query, Callback callback) {
-  Pending pending{route, 0, observe(route, 0, query), context_.now(), std::move(callback)};
-  wire::Envelope envelope = courier_.send(std::move(route), wire::encode(query), true);
+  Pending pending{route, 0, observe(route, 0, query), context_.now(), {}, std::move(callback)};
+  wire::Envelope envelope = courier_.send(std::move(route), wire::encode(query), wire::Cargo::kTrace, context_.member);
   await({context_.self(), envelope.stamp}, std::move(pending), query);
   return envelope;
 }
@@ -54,6 +57,7 @@ void Tracer::on_trace(wire::Envelope envelope) {
   const Key key{envelope.route.front(), envelope.stamp};
   const size_t place = place_of(envelope);
   Pending pending{envelope.route, place, observe(envelope.route, place, *query), context_.now()};
+  pending.member = wire::member_of(envelope);
   if (place + 1 == envelope.route.size()) return answer(key, pending, {});
   if (pending_by_origin_[key.first] >= kMaxPendingPerOrigin) return context_.tally.drop(Drop::kOverBudget);
   courier_.forward(std::move(envelope));
@@ -63,8 +67,18 @@ void Tracer::on_trace(wire::Envelope envelope) {
 void Tracer::await(const Key& key, Pending pending, const wire::TraceQuery& query) {
   pending.replies_left = pending.route.size() - pending.place;
   pending.timer = std::make_unique<Timer>(context_.runtime, [this, key] { on_timeout(key); });
-  pending.timer->set_after(pending.report.next_is_down ? 0ms : query.timeouts_ms[pending.place] * 1ms);
+  const Duration wait = pending.report.next == wire::NextLink::kUp ? query.timeouts_ms[pending.place] * 1ms : 0ms;
+  pending.gives_up = context_.now() + wait;
+  // The rest of the route's time is of no use to a neighbour that has taken nothing.
+  const Duration overdue = overdue_for(pending);
+  const Duration own_share =
+      pending.place + 1 < query.timeouts_ms.size() ? wait - query.timeouts_ms[pending.place + 1] * 1ms : wait;
+  pending.timer->set_after(overdue > 0s ? std::min(wait, std::max(own_share, kLongOverdue - overdue)) : wait);
   if (pending_.try_emplace(key, std::move(pending)).second) ++pending_by_origin_[key.first];
+}
+
+Duration Tracer::overdue_for(const Pending& pending) const {
+  return links_.measures(pending.route[pending.place + 1]).silent_for;
 }
 
 void Tracer::on_timeout(const Key& key) {
@@ -74,7 +88,12 @@ void Tracer::on_timeout(const Key& key) {
     pending_.erase(key);
     return;
   }
-  forget(pending, !pending.report.next_is_down);
+  if (pending.report.next == wire::NextLink::kUp) {
+    const bool is_overdue = overdue_for(pending) > 0s;
+    if (!is_overdue && context_.now() < pending.gives_up) return pending.timer->set(pending.gives_up);
+    if (is_overdue) pending.report.next = wire::NextLink::kOverdue;
+  }
+  forget(pending, pending.report.next != wire::NextLink::kDown);
   answer(key, pending, {});
 }
 
@@ -82,10 +101,19 @@ void Tracer::forget(Pending& pending, bool expects_more) {
   pending.timer->set(expects_more ? tidying_after(context_.now() + kLateReplyTime) : context_.now());
 }
 
+void Tracer::on_link_silent(NodeId neighbour, bool silent) {
+  if (!silent) return void(silent_.erase(neighbour));
+  silent_.insert(neighbour);
+  for (auto& [key, pending] : pending_) {
+    if (pending.route[pending.place + 1] == neighbour && !pending.answered) pending.timer->set_after(0s);
+  }
+}
+
 void Tracer::on_link_down(NodeId neighbour) {
+  silent_.erase(neighbour);
   for (auto& [key, pending] : pending_) {
     if (pending.route[pending.place + 1] != neighbour) continue;
-    pending.report.next_is_down = true;
+    pending.report.next = wire::NextLink::kDown;
     pending.timer->set_after(0s);
   }
 }
@@ -112,8 +140,9 @@ void Tracer::answer(const Key& key, Pending& pending, const Bytes& inner) {
   const size_t most_inner = (pending.route.size() - pending.place - 1) * wire::kMaxLayerBytes;
   wire::Layer layer{pending.report, {}, inner.size() <= most_inner ? inner : Bytes{}};
   layer.mac = context_.keyring.mac(key.first, wire::authenticated_bytes(key.second, layer));
-  context_.queues.send_control(pending.route[pending.place - 1],
-                               wire::encode(wire::TraceReply{key.first, key.second, wire::encode(layer)}));
+  wire::Frame reply = wire::encode(wire::TraceReply{key.first, key.second, wire::encode(layer)});
+  if (pending.place == 1) reply.member = pending.member;
+  context_.queues.send_control(pending.route[pending.place - 1], std::move(reply), {key.first, key.first});
 }
 
 void Tracer::deliver(const Key& key, const Pending& pending, Bytes layers, bool late) {

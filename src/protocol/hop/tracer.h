@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include "protocol/hop/courier.h"
 #include "protocol/hop/plan_table.h"
 
@@ -15,12 +17,13 @@ struct TraceResult {
 };
 
 /// Starts traces, and answers those that pass through. Each hop waits a bounded time for the rest, so a reply
-/// always comes back from as far as the route works.
+/// always comes back from as far as the route works. It does not wait for a link that is down or silent, and
+/// waits less for one whose acknowledgement is overdue.
 class Tracer {
  public:
   using Callback = std::function<void(const TraceResult&)>;
 
-  Tracer(Context& context, Courier& courier, const PlanTable& plans);
+  Tracer(Context& context, Courier& courier, const PlanTable& plans, const wire::Links& links);
 
   /// Calls back once, later, and again for each late reply. Returns the envelope as it left.
   wire::Envelope start(wire::Route route, const wire::TraceQuery& query, Callback callback);
@@ -29,6 +32,7 @@ class Tracer {
   void on_trace(wire::Envelope envelope);
   void on_reply(NodeId neighbour, const wire::TraceReply& reply, size_t bytes);
   void on_link_down(NodeId neighbour);
+  void on_link_silent(NodeId neighbour, bool silent);
 
  private:
   using Key = std::pair<NodeId, wire::Stamp>;
@@ -37,7 +41,9 @@ class Tracer {
     size_t place = 0;
     wire::HopReport report;
     Instant since;
-    Callback callback;  ///< Only at the origin.
+    Instant gives_up;
+    Callback callback;        ///< Only at the origin.
+    wire::Member member = 0;  ///< The origin's.
     size_t replies_left = 0;
     bool answered = false;
     std::unique_ptr<Timer> timer;
@@ -45,6 +51,7 @@ class Tracer {
 
   [[nodiscard]] wire::HopReport observe(const wire::Route& route, size_t place, const wire::TraceQuery& query) const;
   void await(const Key& key, Pending pending, const wire::TraceQuery& query);
+  [[nodiscard]] Duration overdue_for(const Pending& pending) const;
   void on_timeout(const Key& key);
   void forget(Pending& pending, bool expects_more);
   void answer(const Key& key, Pending& pending, const Bytes& inner);
@@ -53,6 +60,8 @@ class Tracer {
   Context& context_;
   Courier& courier_;
   const PlanTable& plans_;
+  const wire::Links& links_;
+  std::set<NodeId> silent_;
   std::map<Key, Pending> pending_;
   std::unordered_map<NodeId, size_t> pending_by_origin_;
 };

@@ -94,12 +94,13 @@ std::vector<std::vector<bool>> failure_sets(const network::Network& network, con
 /// moment from when the plan reached it, which errs on the late side if a failure lies on the fastest way.
 class Stagger {
  public:
-  Stagger(const network::Network& network, wire::Plan& plan, size_t generation_bytes,
+  Stagger(const network::Network& network, wire::Plan& plan, size_t generation_bytes, const Latency& latency,
           std::vector<std::vector<bool>> failed)
       : plan_(plan),
         failed_(std::move(failed)),
         inputs_(plan.vertices.size()),
         earliest_(plan.vertices.size()),
+        repaired_(plan.vertices.size()),
         plan_arrives_(failed_.size(), std::vector<double>(plan.vertices.size())),
         sends_(plan_arrives_) {
     for (size_t number = 0; number < plan.edges.size(); ++number) {
@@ -108,7 +109,9 @@ class Stagger {
       const double bits = 8.0 * static_cast<double>(generation_bytes) * edge.symbols / plan.source_symbols;
       const double sending_ms = std::min(bits / (link.capacity_mbps * 1e3), kLongestWaitMs);
       mixer_slack_ms_ = std::clamp(kQueuedBits / (link.capacity_mbps * 1e3), mixer_slack_ms_, kMostMixerSlackMs);
-      inputs_[edge.to].push_back({number, edge.from, link.latency_ms, link.latency_ms + sending_ms});
+      const double latency_ms =
+          latency ? std::max(to_ms(latency(link.from, link.to)), link.latency_ms) : link.latency_ms;
+      inputs_[edge.to].push_back({number, edge.from, link.latency_ms, latency_ms, latency_ms + sending_ms});
     }
     stagger_ms_ = std::max(kLeastStaggerMs, kAllStaggersMs / stages());
     for (size_t vertex = 1; vertex < plan.vertices.size(); ++vertex) schedule(vertex);
@@ -121,11 +124,13 @@ class Stagger {
   struct Input {
     size_t edge = 0;
     size_t from = 0;
+    /// By the map. If a relay could overstate this, it could bring deadlines forward by being quick.
+    double least_ms = 0;
     double latency_ms = 0;
     double crossing_ms = 0;
   };
 
-  [[nodiscard]] double soonest(const Input& input) const { return earliest_[input.from] + input.latency_ms; }
+  [[nodiscard]] double soonest(const Input& input) const { return earliest_[input.from] + input.least_ms; }
 
   [[nodiscard]] double stages() const {
     std::vector<double> depth(inputs_.size());
@@ -141,7 +146,12 @@ class Stagger {
     earliest_[vertex] = kNever;
     for (const Input& input : inputs_[vertex]) {
       earliest_[vertex] = std::min(earliest_[vertex], soonest(input));
-      deadline_ = std::max(deadline_, sends_.front()[input.from] + input.crossing_ms + slack_ms);
+      const double repair_ms = wire::kRepairRoundTrips * 2 * input.latency_ms;
+      const double leaves = std::max(repaired_[input.from], sends_.front()[input.from] + repair_ms);
+      repaired_[vertex] = std::max(repaired_[vertex], leaves + input.crossing_ms);
+      // A long queue and repeated repairs seldom meet, so their allowances overlap.
+      deadline_ = std::max(
+          {deadline_, sends_.front()[input.from] + input.crossing_ms + slack_ms, repaired_[vertex] + slack_ms / 2});
       // Another plan's generation may be ahead of it on the link.
       const double queued_ms = input.crossing_ms - input.latency_ms;
       for (const std::vector<double>& sends : sends_) {
@@ -180,6 +190,8 @@ class Stagger {
   std::vector<std::vector<bool>> failed_;
   std::vector<std::vector<Input>> inputs_;
   std::vector<double> earliest_;
+  /// When each vertex has all its inputs, if lost packets are repaired on any one link before it.
+  std::vector<double> repaired_;
   /// For each failure set, the latest that each vertex gets the plan, and sends. `kNever` if nothing honest is sure
   /// to reach it.
   std::vector<std::vector<double>> plan_arrives_;
@@ -192,7 +204,7 @@ class Stagger {
 }  // namespace
 
 Layout lay_out(const network::Network& network, const network::Session& session, const planner::Plan& plan,
-               size_t generation_bytes) {
+               size_t generation_bytes, const Latency& latency) {
   wire::Plan laid;
   laid.source_symbols = plan.source_symbols;
   laid.recoded = plan.kind == planner::PlanKind::kRecoded;
@@ -201,7 +213,7 @@ Layout lay_out(const network::Network& network, const network::Session& session,
   } else {
     lay_out_stripes(plan, laid);
   }
-  const Stagger stagger(network, laid, generation_bytes, failure_sets(network, session, laid));
+  const Stagger stagger(network, laid, generation_bytes, latency, failure_sets(network, session, laid));
   return {laid, stagger.delay(), stagger.worst_delay()};
 }
 

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <functional>
+
 #include "base/time.h"
 #include "planner/plan.h"
 #include "wire/frames.h"
@@ -8,7 +10,7 @@ namespace relaymesh::protocol {
 
 /// A plan as vertices and edges with staggered deadlines, and how long a generation takes on it.
 struct Layout {
-  /// All but the nonce, epoch tag, expiry and reserved rate.
+  /// All but the nonce, the epoch tag, the dates and the session's entry.
   wire::Plan plan;
   /// Until the last input reaches the receiver, with no failure and no queue.
   Duration delay{};
@@ -16,8 +18,11 @@ struct Layout {
   Duration worst_delay{};
 };
 
+/// How long a link takes one way, as measured. It is never less than by the map.
+using Latency = std::function<Duration(NodeId from, NodeId to)>;
+
 /// The plan is certified for the session, or is a single stripe on the network's links.
 Layout lay_out(const network::Network& network, const network::Session& session, const planner::Plan& plan,
-               size_t generation_bytes);
+               size_t generation_bytes, const Latency& latency = {});
 
 }  // namespace relaymesh::protocol

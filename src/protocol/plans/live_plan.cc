@@ -1,6 +1,7 @@
 #include "protocol/plans/live_plan.h"
 
 #include "coding/encoder.h"
+#include "network/session_entry.h"
 
 namespace relaymesh::protocol {
 namespace {
@@ -29,8 +30,8 @@ size_t most_generation_bytes(const planner::Plan& plan, double bottleneck_mbps) 
 }
 
 GenerationCoder::GenerationCoder(Keyring& keyring, const wire::Plan& plan, const crypto::Digest& hash,
-                                 crypto::Aead cipher)
-    : source_symbols_(plan.source_symbols), cipher_(std::move(cipher)) {
+                                 crypto::SaltedAead cipher)
+    : source_symbols_(plan.source_symbols), recoded_(plan.recoded), cipher_(cipher) {
   // Every vertex but the sender checks, so a checker's place is its vertex's less one.
   auto reach = wire::reachable_vertices(plan);
   for (size_t vertex = 1; vertex < plan.vertices.size(); ++vertex) {
@@ -47,40 +48,49 @@ GenerationCoder::GenerationCoder(Keyring& keyring, const wire::Plan& plan, const
 }
 
 coding::Geometry GenerationCoder::geometry_for(size_t plain_bytes) const {
-  const size_t sealed_bytes = plain_bytes + crypto::Aead::kOverheadBytes;
-  return {source_symbols_, static_cast<uint32_t>((sealed_bytes + source_symbols_ - 1) / source_symbols_)};
+  return coding::Geometry::holding(plain_bytes + crypto::SaltedAead::kOverheadBytes, source_symbols_, recoded_);
 }
 
-std::vector<coding::Symbols> GenerationCoder::code(const wire::GenerationHeader& header, std::vector<ByteView> plain,
-                                                   Random& random) const {
+Buffer GenerationCoder::seal(const wire::GenerationHeader& header, std::vector<ByteView> plain,
+                             const crypto::SaltedAead::Salt& salt) const {
   static constexpr std::array<uint8_t, coding::kMaxSourceSymbols> kZeros{};
-  Buffer source = Buffer::allocate(size_t{header.geometry.source_symbols} * header.geometry.symbol_bytes);
-  size_t padding = source.size() - crypto::Aead::kOverheadBytes;
+  Buffer source = Buffer::allocate(header.geometry.source_bytes());
+  size_t padding = source.size() - crypto::SaltedAead::kOverheadBytes;
   for (ByteView piece : plain) padding -= piece.size();
   plain.push_back(ByteView(kZeros).first(padding));
-  cipher_.seal(header.number, {}, plain, source.writable());
+  cipher_.seal(header.number, plain, source.writable(), salt);
+  return source;
+}
+
+std::vector<coding::Symbols> GenerationCoder::code_sealed(const wire::GenerationHeader& header, const Buffer& source,
+                                                          Random& random) const {
   return coding::encode(source, header.geometry, wire::tagged_bytes(header), checkers_, outputs_, random);
 }
 
 LivePlan::LivePlan(Exchange& exchange, const network::Session& session, const planner::Plan& plan, const Epoch* epoch)
     : signed_at(exchange.context.now()),
       bottleneck_mbps(planner::bottleneck_mbps(exchange.context.network(), plan)),
-      layout(lay_out(exchange.context.network(), session, plan, most_generation_bytes(plan, bottleneck_mbps))) {
+      layout(lay_out(exchange.context.network(), session, plan, most_generation_bytes(plan, bottleneck_mbps),
+                     std::bind_front(&NewsTable::latency, &exchange.news))) {
   Context& context = exchange.context;
   Random& random = context.runtime.random();
   wire::Plan& laid = layout.plan;
   laid.nonce = random.array<16>();
   laid.epoch_tag = epoch != nullptr ? epoch->tag_for(laid.nonce) : random.array<8>();
-  laid.expires_unix_s =
-      std::max<int64_t>((context.runtime.wall_time() + wire::kPlanLifetime).time_since_epoch() / 1s, 0);
-  laid.reserved_kbps = static_cast<uint32_t>(std::min(session.mbps * 1e3, double{UINT32_MAX}));
+  laid.issued = context.clock.read();
+  laid.lifetime = epoch != nullptr ? wire::kPlanLifetime : wire::kProbeLifetime;
+  if (const network::Session* terms = context.network().find_session(laid.vertices.front(), laid.vertices.back()))
+    laid.session_entry = network::session_entry(*context.keyring.map(), *terms);
   installed = exchange.plans.install_own(laid);
 
   const crypto::Digest& hash = installed->facts.hash;
   coder = std::make_shared<GenerationCoder>(
-      context.keyring, laid, hash, epoch != nullptr ? epoch->cipher_for(hash) : crypto::Aead(random.array<32>()));
+      context.keyring, laid, hash, epoch != nullptr ? epoch->cipher_for(hash) : crypto::SaltedAead(random.array<32>()));
   const auto reach = wire::reachable_vertices(laid);
   for (const wire::Edge& edge : laid.edges) tags.push_back(reach[edge.to].size() + 1);
+  if (epoch == nullptr) return;
+  for (const NodeId node : std::span(laid.vertices).subspan(1))
+    watches_.push_back(exchange.news.watch(node, session.z, session.unit, session.policy));
 }
 
 uint64_t LivePlan::take_number(Instant now) {

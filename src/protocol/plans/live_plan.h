@@ -11,17 +11,25 @@ namespace relaymesh::protocol {
 /// Seals and codes the generations of one plan. Immutable, so any thread may use it.
 class GenerationCoder {
  public:
-  GenerationCoder(Keyring& keyring, const wire::Plan& plan, const crypto::Digest& hash, crypto::Aead cipher);
+  GenerationCoder(Keyring& keyring, const wire::Plan& plan, const crypto::Digest& hash, crypto::SaltedAead cipher);
 
   /// The geometry that holds this much plain text.
   [[nodiscard]] coding::Geometry geometry_for(size_t plain_bytes) const;
   /// One entry for each edge that leaves the sender.
   std::vector<coding::Symbols> code(const wire::GenerationHeader& header, std::vector<ByteView> plain,
-                                    Random& random) const;
+                                    Random& random) const {
+    return code_sealed(header, seal(header, std::move(plain), crypto::SaltedAead::draw_salt(random)), random);
+  }
+  /// Its two steps.
+  [[nodiscard]] Buffer seal(const wire::GenerationHeader& header, std::vector<ByteView> plain,
+                            const crypto::SaltedAead::Salt& salt) const;
+  std::vector<coding::Symbols> code_sealed(const wire::GenerationHeader& header, const Buffer& source,
+                                           Random& random) const;
 
  private:
   uint32_t source_symbols_;
-  crypto::Aead cipher_;
+  bool recoded_;
+  crypto::SaltedAead cipher_;
   std::vector<coding::Checker> checkers_;
   std::vector<coding::Output> outputs_;
 };
@@ -29,7 +37,7 @@ class GenerationCoder {
 /// A plan that is signed and installed at its sender. Its nonce is its own, so each generation number names one
 /// byte string for ever.
 struct LivePlan {
-  /// Without an epoch it is a probe, which the receiver counts and discards.
+  /// Without an epoch it is a probe, which the receiver counts and discards. Any other has its nodes watched.
   LivePlan(Exchange& exchange, const network::Session& session, const planner::Plan& plan, const Epoch* epoch);
 
   [[nodiscard]] wire::PlanId id() const { return installed->facts.id; }
@@ -53,6 +61,7 @@ struct LivePlan {
   std::shared_ptr<const GenerationCoder> coder;
 
  private:
+  std::vector<std::shared_ptr<void>> watches_;
   uint64_t numbered_ = 0;
   std::deque<Instant> recent_;
 };

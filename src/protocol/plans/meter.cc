@@ -1,7 +1,14 @@
 #include "protocol/plans/meter.h"
 
+#include <utility>
+
 namespace relaymesh::protocol {
 namespace {
+
+constexpr size_t kMostNamedRoutes = 8192;
+/// What the peer's answers to one generation or envelope may count for, several times what they take.
+constexpr size_t kAnswerBytes = 4 << 10;
+constexpr size_t kMostAnswerCredit = 1 << 20;
 
 /// Sums over a plan's edges, each by some weight.
 struct Sums {
@@ -16,7 +23,7 @@ struct Shape {
   double frame_bytes = 0;
 
   double symbols_sent = 0;    ///< By the sender.
-  double symbols_needed = 0;  ///< Across each cut, the spare included.
+  double symbols_needed = 0;  ///< Across each cut.
 };
 
 void add(BillParts& parts, const Sums& sums, const Shape& shape, Meter::Use use) {
@@ -40,12 +47,14 @@ void add(BillParts& parts, const Sums& sums, const Shape& shape, Meter::Use use)
 
 Meter::Meter(const Keyring& keyring, const Health& health) : keyring_(keyring), health_(health) {}
 
-double Meter::count_link(NodeId from, NodeId to, size_t bytes, bool rejected) {
-  // Only the last hops of a peer's route are checked, so the rest may name any nodes at all.
+double Meter::count_link(NodeId peer, NodeId from, NodeId to, size_t bytes, bool rejected) {
+  // A route may be older than the map.
   const auto link = keyring_.network().link_between(from, to);
   if (!link) return 0;
-  LinkUsage& usage = usage_.try_emplace(index(from) << 16 | index(to), LinkUsage{from, to}).first->second;
+  const uint64_t key = uint64_t{index(peer)} << 32 | index(from) << 16 | index(to);
+  LinkUsage& usage = usage_.try_emplace(key, LinkUsage{.from = from, .to = to, .peer = peer}).first->second;
   usage.bytes += bytes;
+  usage.ip_bytes += wire::ip_bytes(bytes - wire::kLinkOverheadBytes);
   if (rejected) usage.rejected_bytes += bytes;
   return keyring_.network().link(*link).price_per_gb / 1e9;
 }
@@ -54,7 +63,7 @@ void Meter::count_control(NodeId peer, NodeId from, NodeId to, size_t bytes) {
   bytes += wire::kLinkOverheadBytes;
   Account& account = accounts_[peer];
   account.bytes.control += static_cast<double>(bytes);
-  account.dollars.control += static_cast<double>(bytes) * count_link(from, to, bytes);
+  account.dollars.control += static_cast<double>(bytes) * count_link(peer, from, to, bytes);
 }
 
 void Meter::count_plan(NodeId peer, const LivePlan& plan) {
@@ -69,7 +78,8 @@ void Meter::count_generation(NodeId peer, const LivePlan& plan, const wire::Gene
   const size_t frame_bytes = wire::encode(wire::SymbolsFrame{.generation = header}).size() + wire::kLinkOverheadBytes;
   Shape shape{static_cast<double>(stream_bytes), static_cast<double>(header.geometry.symbol_bytes),
               static_cast<double>(frame_bytes)};
-  shape.symbols_needed = laid.source_symbols + (laid.recoded ? 1 : 0);
+  shape.symbols_needed = laid.source_symbols;
+  earn(peer, kAnswerBytes);
   Sums bytes;
   Sums dollars;
   for (size_t number = 0; number < laid.edges.size(); ++number) {
@@ -77,9 +87,9 @@ void Meter::count_generation(NodeId peer, const LivePlan& plan, const wire::Gene
     const LinkEnds link{laid.vertices[edge.from], laid.vertices[edge.to]};
     // A mixer never sends more symbols than can be independent.
     const size_t symbols = laid.recoded && edge.from != 0 ? std::min(edge.symbols, laid.source_symbols) : edge.symbols;
-    const size_t tag_bytes = symbols * (laid.source_symbols + plan.tags[number] * coding::kTagBytes);
+    const size_t tag_bytes = symbols * (header.geometry.coefficient_bytes() + plan.tags[number] * coding::kTagBytes);
     const size_t total = symbols * header.geometry.symbol_bytes + tag_bytes + frame_bytes;
-    const double price = count_link(link.from, link.to, total, health_.is_failing(link));
+    const double price = count_link(peer, link.from, link.to, total, health_.is_failing(link));
     for (auto [sums, weight] : {std::pair(&bytes, 1.0), std::pair(&dollars, price)}) {
       sums->symbols += weight * static_cast<double>(symbols);
       sums->tag_bytes += weight * static_cast<double>(tag_bytes);
@@ -91,9 +101,31 @@ void Meter::count_generation(NodeId peer, const LivePlan& plan, const wire::Gene
   add(accounts_[peer].dollars, dollars, shape, use);
 }
 
+void Meter::name_route(const wire::Route& route) {
+  if (named_[0].size() == kMostNamedRoutes / 2) named_[1] = std::exchange(named_[0], {});
+  named_[0].insert(route);
+}
+
+bool Meter::is_named(const wire::Route& route) const { return named_[0].contains(route) || named_[1].contains(route); }
+
+size_t& Meter::earn(NodeId peer, size_t bytes) {
+  size_t& credit = answer_credit_.try_emplace(peer, kMostAnswerCredit).first->second;
+  return credit = std::min(credit + bytes, kMostAnswerCredit);
+}
+
 void Meter::count_envelope(NodeId peer, const wire::Envelope& envelope) {
   const size_t bare_bytes = wire::encode(envelope).size() - envelope.macs.size() * sizeof(crypto::ShortMac);
   const wire::Route& route = envelope.route;
+  if (route.front() == keyring_.self()) {
+    name_route(route);
+    earn(peer, kAnswerBytes);
+  } else {
+    const wire::Route outward(route.rbegin(), route.rend());
+    size_t& credit = earn(peer, 0);
+    if (!is_named(outward) || bare_bytes > credit) return;
+    name_route(outward);
+    credit -= bare_bytes;
+  }
   for (size_t hop = 1; hop < route.size(); ++hop) {
     count_control(peer, route[hop - 1], route[hop], bare_bytes + (route.size() - hop) * sizeof(crypto::ShortMac));
   }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <boost/unordered/unordered_flat_map.hpp>
+#include <boost/unordered/unordered_flat_set.hpp>
 
 #include "protocol/blame/health.h"
 #include "protocol/plans/live_plan.h"
@@ -22,8 +23,11 @@ class Meter {
   void count_plan(NodeId peer, const LivePlan& plan);
   void count_generation(NodeId peer, const LivePlan& plan, const wire::GenerationHeader& header, size_t stream_bytes,
                         Use use);
-  /// The envelope is as it left here, or as it arrived.
+  /// The envelope is as it left here, or as it arrived. One that arrived counts only if this gateway has lately named
+  /// its route, and only in proportion to what this gateway has sent. So no peer can run up this bank's bill.
   void count_envelope(NodeId peer, const wire::Envelope& envelope);
+  /// The route runs from here, and is for answers. Sending on a route names it too.
+  void name_route(const wire::Route& route);
   void count_trace_reply(NodeId peer, const wire::Route& route, const TraceResult& result);
 
   [[nodiscard]] Account account(NodeId peer) const;
@@ -31,13 +35,18 @@ class Meter {
 
  private:
   /// Returns the price of a byte there.
-  double count_link(NodeId from, NodeId to, size_t bytes, bool rejected = false);
+  double count_link(NodeId peer, NodeId from, NodeId to, size_t bytes, bool rejected = false);
   void count_control(NodeId peer, NodeId from, NodeId to, size_t bytes);
+  [[nodiscard]] bool is_named(const wire::Route& route) const;
+  /// Returns what answers from the peer may still count for.
+  size_t& earn(NodeId peer, size_t bytes);
 
   const Keyring& keyring_;
   const Health& health_;
   std::unordered_map<NodeId, Account> accounts_;
-  boost::unordered_flat_map<uint32_t, LinkUsage> usage_;
+  boost::unordered_flat_map<uint64_t, LinkUsage> usage_;
+  std::array<boost::unordered_flat_set<wire::Route>, 2> named_;  ///< The newer half, and the older.
+  std::unordered_map<NodeId, size_t> answer_credit_;
 };
 
 }  // namespace relaymesh::protocol

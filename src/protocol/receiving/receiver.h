@@ -2,11 +2,12 @@
 
 #include "protocol/channel.h"
 #include "protocol/detours.h"
-#include "protocol/epoch.h"
 #include "protocol/hop/exchange.h"
+#include "protocol/planning_turns.h"
+#include "protocol/receiving/partials.h"
 #include "protocol/receiving/reassembly.h"
+#include "protocol/receiving/responder.h"
 #include "protocol/reports.h"
-#include "protocol/shared_budget.h"
 #include "protocol/uplinks.h"
 
 namespace relaymesh::protocol {
@@ -14,17 +15,19 @@ namespace relaymesh::protocol {
 /// The receiving end of one session: answers handshakes, fences earlier senders, decodes and acknowledges.
 class Receiver final : public ReceiveChannel {
  public:
-  Receiver(Exchange& exchange, Detours& detours, const Uplinks& uplinks, SharedBudget& budget, NodeId peer,
-           wire::Incarnation incarnation, StreamSink& sink);
+  Receiver(Exchange& exchange, Detours& detours, PlanningTurns& turns, const Uplinks& uplinks, CreditPool& credit,
+           NodeId peer, wire::Incarnation incarnation, StreamSink& sink);
 
   /// `back` is the route that the message came by, reversed.
   void on_hello(const wire::Hello& hello, const wire::Route& back);
+  void on_confirm(const wire::Confirm& confirm, const wire::Route& back);
   void on_sealed(const wire::Sealed& sealed, const wire::Route& back);
   void on_decodable(const PlanFacts& plan, uint64_t generation, std::vector<coding::Symbols> symbols);
+  void on_partial(const PlanFacts& plan, uint64_t generation, const std::vector<coding::Symbols>& symbols);
   void on_trouble(const PlanFacts& plan, uint64_t generation, bool undecodable);
-  void on_congestion();
-  void on_straggler(Duration behind);
-  void on_top_up();
+  void on_congestion(const PlanFacts& plan);
+  void on_filling(const PlanFacts& plan);
+  void on_top_up(const PlanFacts& plan);
   void on_uplinks_changed() { warning_timer_.set_within(0ms); }
   void on_link_up();
   void on_new_map();
@@ -35,17 +38,24 @@ class Receiver final : public ReceiveChannel {
 
   void consumed(size_t bytes) override;
   void set_status(Bytes status, bool urgent) override;
+  void abort(std::string_view cause) override;
 
  private:
   /// All that lasts only as long as one handshake.
   struct Stream {
+    Stream(Runtime& runtime, const Epoch& epoch, CreditPool& pool)
+        : epoch(epoch), credit(pool), partials(runtime, pool) {}
+
     Epoch epoch;
+    Credit credit;
+    Partials partials;
+    std::optional<std::string> aborted;
     Reassembly reassembly;
     uint64_t consumed = 0;
     uint64_t consumed_told = 0;
     uint64_t congestion_marks = 0;
+    uint64_t filling_marks = 0;
     uint64_t top_ups = 0;
-    Duration straggled{};
     bool cut_off = false;
     std::vector<wire::Trouble> troubles;
     std::optional<Bytes> status;
@@ -55,15 +65,21 @@ class Receiver final : public ReceiveChannel {
     Lifetime lifetime;
   };
 
-  void confirm(Epoch epoch);
+  void open(const Epoch& epoch, const wire::Poll& first);
   void on_poll(const wire::Poll& poll, uint64_t nonce, const wire::Route& back);
-  void on_opened(wire::PlanId plan, uint64_t generation, const std::optional<wire::Segment>& segment);
+  /// `trouble` is told if the symbols do not give a segment.
+  void decode(const crypto::Digest& plan_hash, uint64_t generation, std::vector<coding::Symbols> symbols,
+              wire::Trouble trouble);
+  void fill_in(const wire::Segment& segment, wire::Trouble trouble);
+  void on_opened(wire::Trouble trouble, const std::optional<wire::Segment>& segment);
   void note_trouble(wire::Trouble trouble);
   [[nodiscard]] bool is_current(const PlanFacts& plan);
-  [[nodiscard]] wire::Ack make_ack(bool with_status) const;
+  [[nodiscard]] wire::Ack make_ack(bool with_status);
+  wire::Sealed seal(const wire::Note& note) { return stream_->epoch.seal(note, context_.runtime.random()); }
   void acknowledge(std::span<const wire::Route> routes);
   void acknowledge_within(Duration delay);
   void warn_sender();
+  std::vector<wire::Route> detours();
   void wake_sender();
   void send(const wire::Route& route, const wire::Message& message);
 
@@ -71,17 +87,14 @@ class Receiver final : public ReceiveChannel {
   Context& context_;
   Detours& detours_;
   const Uplinks& uplinks_;
-  SharedBudget::Share unconsumed_;
+  CreditPool& credit_;
   NodeId peer_;
   wire::Incarnation incarnation_;
   StreamSink& sink_;
   Duration turn_;
-  std::vector<HalfOpen> half_open_;
+  Responder responder_;
   std::optional<Stream> stream_;
-  std::optional<Epoch> last_epoch_;
-  Retirements retirements_;
-  uint64_t generations_ = 0;
-  uint64_t undecodable_ = 0;
+  InboundReport totals_;
   Instant acknowledged_;
   Instant trouble_told_;
   Duration wake_interval_{};

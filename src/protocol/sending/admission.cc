@@ -44,7 +44,7 @@ void Admission::call_next() {
   if (!queue_.empty() && has_room()) queue_.front()->on_turn_();
 }
 
-std::optional<Duration> Admission::on_delay(NodeId peer, Delay delay, Instant now) {
+void Admission::on_delay(NodeId peer, Delay delay, Instant now) {
   std::erase_if(samples_, [&](const Sample& old) { return old.peer == peer || now - old.taken > kMemory; });
   if (samples_.size() == kMostPeers) samples_.pop_front();
   samples_.push_back({peer, delay, now});
@@ -52,16 +52,15 @@ std::optional<Duration> Admission::on_delay(NodeId peer, Delay delay, Instant no
   std::vector<Sample> current;
   std::ranges::copy_if(samples_, std::back_inserter(current),
                        [&](const Sample& sample) { return sample.delay.sent >= window_.narrowed_at(); });
-  const bool is_enough = current.size() >= kLeastPeers;
   // A prompt answer needs no other to bear it out, or a gateway that has few peers left would keep its limit.
-  if (!is_enough && delay.queued > DelayWindow::kTarget) return std::nullopt;
-  if (!is_enough) current = {samples_.back()};
-  if (current.front().delay.sent < window_.narrowed_at()) return std::nullopt;
+  if (current.size() < kLeastPeers) {
+    if (delay.queued > Window::kTarget || delay.sent < window_.narrowed_at()) return;
+    current = {samples_.back()};
+  }
   const auto typical = current.begin() + static_cast<ptrdiff_t>((current.size() - 1) / 2);
   std::ranges::nth_element(current, typical, {}, [](const Sample& sample) { return sample.delay.queued; });
-  window_.on_delay({typical->delay.sent + (now - typical->taken), typical->delay.queued}, load_bytes_, now);
+  window_.on_delay({typical->delay.sent + (now - typical->taken), typical->delay.queued, true}, load_bytes_, now);
   call_next();
-  return is_enough ? std::optional(typical->delay.queued) : std::nullopt;
 }
 
 }  // namespace relaymesh::protocol

@@ -5,7 +5,7 @@
 
 #include "base/ids.h"
 #include "base/runtime.h"
-#include "protocol/sending/delay_window.h"
+#include "protocol/sending/rate_controller.h"
 
 namespace relaymesh::protocol {
 
@@ -39,8 +39,7 @@ class Admission {
 
   /// Of all its sessions together. A gateway that declares more keeps more of an overloaded mesh.
   void set_declared_mbps(double mbps);
-  /// Returns how long most sessions queue, if enough of them have been heard from.
-  std::optional<Duration> on_delay(NodeId peer, Delay delay, Instant now);
+  void on_delay(NodeId peer, Delay delay, Instant now);
   [[nodiscard]] bool has_limit() const { return window_.has_limit(); }
 
  private:
@@ -53,7 +52,7 @@ class Admission {
   [[nodiscard]] bool has_room() const { return static_cast<double>(load_bytes_) < window_.bytes(); }
   void call_next();
 
-  DelayWindow window_;
+  Window window_;
   std::deque<Sample> samples_;  ///< The newest of each peer, oldest first.
   std::list<Seat*> queue_;
   uint64_t load_bytes_ = 0;

@@ -1,6 +1,5 @@
 #include "protocol/sending/caller.h"
 
-#include <cmath>
 #include <utility>
 
 namespace relaymesh::protocol {
@@ -10,37 +9,74 @@ constexpr Duration kAnswerSlack = 120ms;
 constexpr Duration kLongestBusyInterval = 800ms;
 constexpr Duration kLongestIdleInterval = 30s;
 constexpr Duration kLeastTryGap = 50ms;
-constexpr double kDearestRetry = 8;
 constexpr Duration kPeerDownAfter = 1200ms;
 constexpr uint32_t kPeerDownTries = 3;
-/// A first handshake often meets links that are still coming up, which is no evidence against them.
-constexpr Duration kTraceHandshakeAfter = 1200ms;
+constexpr uint32_t kConfirmTries = 6;
 /// How long a receiver may go on using routes that were replaced.
 constexpr Duration kStaleRoutesFor = 500ms;
+/// A peer that keeps losing the stream gets a try this often, after a burst that several true restarts fit in.
+constexpr Duration kPromptGap = 2s;
+constexpr int kPromptsAtOnce = 8;
+/// For an acknowledgement with its status, or a welcome.
+constexpr size_t kReplyBytes = kMaxStatusBytes + 100;
+
+Instant next_allowed(Instant paid_until) { return paid_until - kPromptsAtOnce * kPromptGap; }
+
+/// Tries that would have gone anyway are paid for too, so the debt is capped: the next never waits over one gap.
+void pay(Instant& paid_until, Instant when) {
+  paid_until = std::clamp(paid_until, when, when + kPromptsAtOnce * kPromptGap) + kPromptGap;
+}
 
 }  // namespace
 
-Caller::Caller(Services& services, NodeId peer, ControlRoutes& routes, Listener& listener)
+Caller::Caller(Services& services, NodeId peer, ControlRoutes& routes, PlanningTurns& turns, Listener& listener)
     : services_(services),
       context_(services.exchange.context),
       peer_(peer),
       routes_(routes),
+      turns_(turns),
       listener_(listener),
-      try_timer_(context_.runtime, [this] { try_again(); }),
-      question_timer_(context_.runtime, [this] { send_questions(); }) {
-  try_timer_.set_after(kLeastTryGap + turn_of(context_.network(), context_.self(), peer, &network::Session::from));
+      try_timer_(context_.runtime,
+                 [this] {
+                   using enum PlanningTurns::Haste;
+                   turns_.run_or_wait(try_timer_, listener_.has_work() ? kBusy : kIdle, [this] { try_again(); });
+                 }),
+      question_timer_(context_.runtime, [this] { send_questions(); }),
+      abort_timer_(context_.runtime, [this] {
+        restart();
+        listener_.on_presence();
+      }) {
+  try_timer_.set_after(kLeastTryGap + turn_of(context_, peer, &network::Session::from));
 }
 
 void Caller::send(std::span<const wire::Route> routes, const wire::Message& message) {
   const Bytes body = wire::encode(message);
+  expect_replies(routes.size(), kReplyBytes);
   for (const wire::Route& route : routes)
     services_.meter.count_envelope(peer_, services_.exchange.courier.send(route, body));
 }
 
+void Caller::send_notice(const wire::Route& route, const wire::Message& notice) {
+  if (notices_.take(context_.now())) send({&route, 1}, notice);
+}
+
+void Caller::expect_replies(size_t count, size_t bytes) {
+  expected_bytes_ = std::min(expected_bytes_ + count * bytes, wire::kMaxAckRoutes * kMaxAnswerBytes);
+}
+
+// One for its arrival, and one for its storing.
+void Caller::on_generation() { expect_replies(2 * routes_.usual().size(), kReplyBytes); }
+
+void Caller::account_for(const wire::Envelope& envelope) {
+  if (envelope.body.size() > std::min(expected_bytes_, 2 * kReplyBytes + longest_answer_bytes_)) return;
+  expected_bytes_ -= envelope.body.size();
+  services_.meter.count_envelope(peer_, envelope);
+}
+
 Duration Caller::interval(uint32_t tries) const {
-  const Duration first = routes_.round_trip() * 5 / 4 + kAnswerSlack + 2 * routes_.lag();
+  const Duration first = routes_.round_trip() * 5 / 4 + kAnswerSlack;
   const Duration longest = listener_.has_work() || !asking_.empty() ? kLongestBusyInterval : kLongestIdleInterval;
-  return std::min(from_seconds(to_seconds(first) * std::pow(1.25, std::min(tries, 40U))), std::max(first, longest));
+  return doubled(first, tries / 3, longest) * (services_.health.is_congested() ? 4 : 1);
 }
 
 void Caller::poll() {
@@ -52,28 +88,39 @@ void Caller::hurry() {
   if (tries_ > 0) try_timer_.set_by(std::max(context_.now() + kLeastTryGap, last_try_ + interval(0)));
 }
 
+void Caller::send_poll(std::span<const wire::Route> routes) {
+  wire::Poll poll{routes_.usual(), context_.runtime.wall_time()};
+  if (confirmed_) return send(routes, epoch_->seal(poll, context_.runtime.random()));
+  poll.succession = own_succession_;
+  send(routes, wire::Confirm{offer_->hello(), epoch_->seal(poll, context_.runtime.random())});
+}
+
 void Caller::send_try() {
+  if (is_aborted()) return try_timer_.set(aborted_.until());
   if (tries_ == 0) first_try_ = context_.now();
   last_try_ = context_.now();
+  if (std::exchange(is_prompted_, false)) pay(prompts_paid_until_, last_try_);
   const std::vector<wire::Route> routes = routes_.for_try(tries_);
   if (epoch_) {
-    send(routes, epoch_->seal(wire::Poll{routes_.usual()}));
+    send_poll(routes);
   } else {
-    if (!offer_) offer_.emplace(context_.keyring, peer_, services_.incarnation, context_.runtime.random());
+    const Party party{services_.incarnations.at(peer_), retirements_.current()};
+    if (!offer_) offer_.emplace(context_.keyring, peer_, party, context_.runtime.random());
     send(routes, offer_->hello());
   }
-  if (tries_ > 0 && (confirmed_ || context_.now() - first_try_ >= kTraceHandshakeAfter)) {
-    for (const wire::Route& route : routes) services_.auditor.trace_route(peer_, route);
-  }
+  // A first handshake often meets links that are still coming up, which is no evidence against them.
+  if (tries_ > 0 && (confirmed_ || context_.now() - first_try_ >= kPeerDownAfter))
+    services_.auditor.trace_routes(peer_, routes);
   try_timer_.set_after(interval(tries_++));
 }
 
 void Caller::try_again() {
-  if (tries_ > 0 && !services_.retries.take(
-                        context_.now(), std::min(static_cast<double>(services_.health.dearness()), kDearestRetry))) {
-    return try_timer_.set_after(interval(0));
+  if (tries_ > 0 && !services_.retries.take(context_.now())) return try_timer_.set_after(interval(0));
+  // A receiver says nothing of a confirmation that it cannot accept. But it may only be slow.
+  if (epoch_ && !confirmed_ && tries_ >= kConfirmTries << std::min(abandoned_handshakes_, 8U)) {
+    ++abandoned_handshakes_;
+    restart();
   }
-  services_.health.on_traffic();
   const bool down = tries_ >= kPeerDownTries && context_.now() - first_try_ >= kPeerDownAfter;
   send_try();
   if (down && !std::exchange(peer_is_down_, true)) listener_.on_presence();
@@ -90,38 +137,62 @@ void Caller::heard() {
 }
 
 void Caller::restart() {
+  abort_timer_.cancel();
   asking_.clear();
+  longest_answer_bytes_ = 0;
   offer_.reset();
   epoch_.reset();
   if (std::exchange(confirmed_, false)) listener_.on_disconnected();
   try_timer_.set_by(last_try_ + kLeastTryGap);
 }
 
+void Caller::abort(std::string_view cause) {
+  if (abort_timer_.armed()) return;
+  aborts_ = {aborts_.count + 1, wire::printable_cause(cause)};
+  aborted_.start(context_.now());
+  abort_timer_.set_after(0ms);
+}
+
 void Caller::on_new_map() {
-  offer_.reset();
-  if (epoch_ && !context_.keyring.accepts(peer_, epoch_->peer().key)) restart();
+  if (!epoch_) offer_.reset();
+  // Its hello may be signed with a key that is now retired.
+  if (epoch_ && (!confirmed_ || !context_.keyring.accepts(peer_, epoch_->peer().key))) restart();
   hurry();
 }
 
 void Caller::on_welcome(const wire::Welcome& welcome, const wire::Route& route) {
-  if (retirements_.has(welcome.receiver)) return send({&route, 1}, wire::Displaced{welcome.receiver});
-  if (!offer_) return;
+  if (const auto notice = retirements_.notice_for(welcome.receiver)) return send_notice(route, *notice);
+  if (!offer_ || epoch_) return;
   epoch_ = offer_->accept(context_.keyring, welcome);
   if (!epoch_) return context_.tally.drop(Drop::kBadMac);
-  offer_.reset();
+  own_succession_ = sign_succession(context_.keyring, services_.incarnations.at(peer_), welcome.last_peer);
+  peer_succession_ = welcome.succession;
   ack_nonce_ = status_nonce_ = 0;
   routes_.on_new_epoch();
   services_.health.excuse_links_to(peer_);
   heard();
   // The usual routes may be the very ones that fail, but this one works.
-  const auto& usual = routes_.usual();
-  if (std::ranges::count(usual, route) == 0) send({&route, 1}, epoch_->seal(wire::Poll{usual}));
+  if (std::ranges::count(routes_.usual(), route) == 0) send_poll({&route, 1});
   send_try();
 }
 
 void Caller::on_wake(const wire::Wake& wake, const wire::Route& route) {
-  if (retirements_.has(wake.receiver)) return send({&route, 1}, wire::Displaced{wake.receiver});
-  if (epoch_ && wake.unknown_epoch == epoch_->id()) return restart();
+  if (const auto notice = retirements_.notice_for(wake.receiver)) return send_notice(route, *notice);
+  const Instant now = context_.now();
+  const Instant may_restart = next_allowed(restarts_paid_until_);
+  // Another incarnation cannot know the epoch either, and asking it would take a round trip. But a relay can replay
+  // the word of one that is long gone, so each time that this was needless it is left to the poll for longer.
+  const bool may_have_moved =
+      confirmed_ && wake.receiver != epoch_->peer().incarnation && !moves_.is_on(now) && may_restart <= now;
+  if (may_have_moved) moves_.start(now);
+  if (may_have_moved || (epoch_ && wake.unknown_epoch == epoch_->id())) {
+    pay(restarts_paid_until_, now);
+    restart();
+    if (may_restart > now) try_timer_.set(may_restart);
+    return;
+  }
+  is_prompted_ = true;
+  if (const Instant allowed = next_allowed(prompts_paid_until_); allowed > now) return try_timer_.set_by(allowed);
   if (tries_ > 0) return hurry();
   if (context_.now() - last_try_ > kLeastTryGap) send_try();
 }
@@ -129,14 +200,19 @@ void Caller::on_wake(const wire::Wake& wake, const wire::Route& route) {
 void Caller::on_sealed(const wire::Sealed& sealed, const wire::Route& route) {
   const auto note = epoch_ ? epoch_->open(sealed) : std::nullopt;
   if (!note) {
-    if (const auto retired = retirements_.owner_of(sealed.epoch)) send({&route, 1}, wire::Displaced{*retired});
+    if (const auto notice = retirements_.notice_for(sealed.epoch)) send_notice(route, *notice);
     return;
   }
   // Anything else may have been held back by a relay, and does not answer a poll.
   if (std::holds_alternative<wire::Ack>(*note) && sealed.nonce > ack_nonce_) heard();
   if (!std::exchange(confirmed_, true)) {
-    if (last_confirmed_) retirements_.add(*last_confirmed_, *epoch_);
-    last_confirmed_ = epoch_;
+    if (retirements_.current() != epoch_->peer().incarnation) {
+      moves_.end(context_.now());
+      moves_.reset();
+    }
+    retirements_.on_confirmed(*epoch_, peer_succession_);
+    offer_.reset();
+    abandoned_handshakes_ = 0;
     listener_.on_connected();
   }
   if (const auto* ack = std::get_if<wire::Ack>(&*note)) on_ack(*ack, sealed.nonce, route);
@@ -148,6 +224,8 @@ void Caller::on_ack(const wire::Ack& ack, uint64_t nonce, const wire::Route& rou
   if (stale_route && context_.now() - last_try_ > routes_.round_trip() + kStaleRoutesFor) poll();
   if (nonce > ack_nonce_) {
     ack_nonce_ = nonce;
+    if (ack.clock) peer_clock_ahead_ = clock_lead(*ack.clock, context_.runtime.wall_time());
+    if (ack.aborted) abort("the receiver says: " + *ack.aborted);
     listener_.on_ack(ack);
   }
   if (ack.status && nonce > status_nonce_) {
@@ -156,8 +234,9 @@ void Caller::on_ack(const wire::Ack& ack, uint64_t nonce, const wire::Route& rou
   }
 }
 
-void Caller::ask(Bytes question, std::function<void(ByteView)> answered) {
-  asking_[++questions_] = {std::move(question), std::move(answered), context_.now()};
+void Caller::ask(Bytes question, size_t answer_bytes, std::function<void(ByteView)> answered) {
+  longest_answer_bytes_ = std::max(longest_answer_bytes_, answer_bytes);
+  asking_[++questions_] = {std::move(question), answer_bytes, std::move(answered), context_.now()};
   question_timer_.set_within(0ms);
 }
 
@@ -165,7 +244,9 @@ void Caller::send_questions() {
   for (auto& [id, asking] : asking_) {
     if (asking.next <= context_.now()) {
       // A slow disk delays an answer too, so only a second silence widens the routes.
-      send(routes_.for_try(asking.tries / 2), epoch_->seal(wire::Question{id, asking.question}));
+      const std::vector<wire::Route> routes = routes_.for_try(asking.tries / 2);
+      expect_replies(routes.size(), asking.answer_bytes);
+      send(routes, epoch_->seal(wire::Question{id, asking.question}, context_.runtime.random()));
       if (asking.tries > 0) poll();
       asking.next = context_.now() + 2 * interval(asking.tries++);
     }

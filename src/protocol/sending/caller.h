@@ -1,5 +1,6 @@
 #pragma once
 
+#include "protocol/planning_turns.h"
 #include "protocol/sending/control_routes.h"
 
 namespace relaymesh::protocol {
@@ -22,20 +23,33 @@ class Caller {
     [[nodiscard]] virtual bool has_work() const = 0;
   };
 
-  Caller(Services& services, NodeId peer, ControlRoutes& routes, Listener& listener);
+  Caller(Services& services, NodeId peer, ControlRoutes& routes, PlanningTurns& turns, Listener& listener);
 
   /// Null until a handshake is confirmed.
   [[nodiscard]] const Epoch* epoch() const { return confirmed_ ? &*epoch_ : nullptr; }
   [[nodiscard]] bool peer_is_down() const { return peer_is_down_; }
 
+  /// It waits to try again, after an abort.
+  [[nodiscard]] bool is_aborted() const { return aborted_.is_on(context_.now()); }
+  [[nodiscard]] const Aborts& aborts() const { return aborts_; }
+  [[nodiscard]] std::chrono::seconds peer_clock_ahead() const { return peer_clock_ahead_; }
+
   /// Asks for an acknowledgement, or for a handshake if there is none, unless it is already asking.
   void poll();
   /// Something has changed that may let a try succeed, so the next comes soon.
   void hurry();
-  void ask(Bytes question, std::function<void(ByteView)> answered);
+  void ask(Bytes question, size_t answer_bytes, std::function<void(ByteView)> answered);
   /// Ends the handshake, and starts another.
   void restart();
+  /// The same, but not inside this call, and with a wait that doubles while aborts go on.
+  void abort(std::string_view cause);
   void on_new_map();
+
+  /// A generation has left, and acknowledgements will follow.
+  void on_generation();
+  /// Puts a message from the peer on the session's account, as far as this gateway has asked for it. Otherwise a bad
+  /// peer could spend this bank's money.
+  void account_for(const wire::Envelope& envelope);
 
   /// `route` is the one that the message came by, reversed, so it starts here.
   void on_welcome(const wire::Welcome& welcome, const wire::Route& route);
@@ -45,13 +59,17 @@ class Caller {
  private:
   struct Asking {
     Bytes question;
+    size_t answer_bytes = 0;
     std::function<void(ByteView)> answered;
     Instant next;
     uint32_t tries = 0;
   };
 
   void try_again();
+  void send_notice(const wire::Route& route, const wire::Message& notice);
+  void expect_replies(size_t count, size_t bytes);
   void send_try();
+  void send_poll(std::span<const wire::Route> routes);
   void heard();
   void on_ack(const wire::Ack& ack, uint64_t nonce, const wire::Route& route);
   void on_answer(const wire::Answer& answer);
@@ -63,25 +81,43 @@ class Caller {
   Context& context_;
   NodeId peer_;
   ControlRoutes& routes_;
+  PlanningTurns& turns_;
   Listener& listener_;
 
-  std::optional<Offer> offer_;  ///< Only while there is no epoch.
+  std::optional<Offer> offer_;  ///< Until the handshake is confirmed.
   std::optional<Epoch> epoch_;
   bool confirmed_ = false;
-  std::optional<Epoch> last_confirmed_;
+  uint32_t abandoned_handshakes_ = 0;  ///< In a row.
+  std::optional<crypto::Signature> own_succession_;
+  std::optional<crypto::Signature> peer_succession_;
   Retirements retirements_;
   uint64_t ack_nonce_ = 0;
   uint64_t status_nonce_ = 0;
 
-  uint32_t tries_ = 0;  ///< Unanswered.
+  size_t expected_bytes_ = 0;  ///< Of replies.
+  uint32_t tries_ = 0;         ///< Unanswered.
   Instant first_try_;
   Instant last_try_;
   bool peer_is_down_ = false;
   Timer try_timer_;
 
+  // What the peer can make this gateway send, at this bank's cost, is rationed.
+  bool is_prompted_ = false;
+  Instant prompts_paid_until_;
+  /// Apart from the prompts, since only the peer itself can name the epoch, and any relay can replay the rest.
+  Instant restarts_paid_until_;
+  BackOff moves_{2s, 1h};
+  TokenBucket notices_{0.5, 2 * wire::kMaxAckRoutes};
+
   std::map<uint64_t, Asking> asking_;
   uint64_t questions_ = 0;
+  size_t longest_answer_bytes_ = 0;  ///< That any question since the handshake has allowed for.
   Timer question_timer_;
+
+  Aborts aborts_;
+  BackOff aborted_{100ms, 30s};  ///< Each new stream may be paid for, so a lasting fault is not tried often.
+  Timer abort_timer_;
+  std::chrono::seconds peer_clock_ahead_{};
 };
 
 }  // namespace relaymesh::protocol

@@ -17,6 +17,8 @@ struct Candidate {
   double install_dollars = 0;
   /// As Outlook gives it.
   double exposure = 0;
+  /// For the reserved rate. Found when it is first used.
+  std::optional<bool> has_room;
   /// Its signed form, once it has been used.
   std::shared_ptr<LivePlan> live;
 };

@@ -6,9 +6,8 @@ namespace relaymesh::protocol {
 namespace {
 
 /// A route that stays this far behind the others is losing acknowledgements.
-constexpr Duration kLagging = 400ms;
+constexpr Duration kLagging = 150ms;
 constexpr Duration kLeastGap = 150ms;
-constexpr Duration kLongestGap = 3s;
 constexpr Duration kWidenFor = 10s;
 constexpr Duration kReturnAfter = 30s;
 
@@ -37,19 +36,18 @@ bool ControlRoutes::review(const network::Session& session, double usual_cost) {
   const bool may_return = detoured_ && context.now() > chosen_ + kReturnAfter;
   if (widen == widened_ && !may_return && reviewed_version_) {
     // Each change is told to the receiver by every route.
-    if (context.now() < chosen_ + std::min<Duration>(kLeastGap * services_.health.dearness(), kLongestGap))
-      return false;
+    if (context.now() < chosen_ + kLeastGap) return false;
     if (std::exchange(*reviewed_version_, outlook.version()) == outlook.version()) return false;
     if (std::ranges::none_of(routes_, is_closed)) return false;
   }
   const size_t wanted = std::min<size_t>(session.z + (widen ? 2 : 1), wire::kMaxAckRoutes);
   usual_cost_ = usual_cost;
-  z_ = session.z;
+  policy_ = session.policy;
   auto routes = choose({session.from, session.to, wanted, session.unit});
   reviewed_version_ = outlook.version();
   widened_ = widen;
   chosen_ = context.now();
-  detoured_ = !outlook.doubts().link_surcharges.empty();
+  detoured_ = outlook.has_doubts();
   if (routes == routes_) return false;
   routes_ = std::move(routes);
   behind_since_.assign(routes_.size(), {});
@@ -62,7 +60,7 @@ bool ControlRoutes::review(const network::Session& session, double usual_cost) {
 std::vector<wire::Route> ControlRoutes::choose(const planner::RouteQuery& query) const {
   Outlook& outlook = services_.outlook;
   const planner::Conditions& doubts = outlook.doubts();
-  if (doubts.link_surcharges.empty()) return control_routes(outlook.brief(), query);
+  if (!outlook.has_doubts()) return control_routes(outlook.brief(), policy_, query);
   if (query.unit == network::FailureUnit::kRelay) {
     planner::Conditions doubted{doubts.closed_relays};
     for (const auto& [relay, surcharge] : doubts.relay_surcharges) doubted.closed_relays.insert(relay);
@@ -70,18 +68,18 @@ std::vector<wire::Route> ControlRoutes::choose(const planner::RouteQuery& query)
     for (const planner::Conditions* avoiding : {&std::as_const(doubted), &doubts}) {
       planner::RouteQuery narrowed = query;
       narrowed.avoiding = avoiding;
-      auto routes = control_routes(outlook.brief(), narrowed);
+      auto routes = control_routes(outlook.brief(), policy_, narrowed);
       if (routes.size() == query.most) return routes;
     }
   }
-  return control_routes(outlook.hopeful(usual_cost_), query);
+  return control_routes(outlook.hopeful(usual_cost_), policy_, query);
 }
 
 std::vector<wire::Route> ControlRoutes::for_try(uint32_t tries) const {
   if (tries == 0 && !routes_.empty()) return routes_;
-  if (tries % 2 == 0 || routes_.empty()) return services_.detours.to(peer_);
+  if (tries % 2 == 0 || routes_.empty()) return services_.detours.to(peer_, policy_);
   const NodeId self = services_.exchange.context.self();
-  return control_routes(services_.outlook.hopeful(usual_cost_), {self, peer_, wire::kMaxAckRoutes});
+  return control_routes(services_.outlook.hopeful(usual_cost_), policy_, {self, peer_, wire::kMaxAckRoutes});
 }
 
 bool ControlRoutes::on_copy(const wire::Route& route, uint64_t nonce) {
@@ -97,7 +95,7 @@ bool ControlRoutes::on_copy(const wire::Route& route, uint64_t nonce) {
     if (now - *behind_since < kLagging + round_trip_) continue;
     behind_since = now;
     widened_until_ = now + kWidenFor;
-    services_.auditor.trace_route(peer_, routes_[other]);
+    services_.auditor.trace_routes(peer_, {&routes_[other], 1});
   }
   newest_nonce_ = nonce;
   return true;

@@ -15,8 +15,6 @@ class ControlRoutes {
   /// For the given try, from zero. Later tries use every disjoint route there is: the likeliest, then random ones, by
   /// turns.
   [[nodiscard]] std::vector<wire::Route> for_try(uint32_t tries) const;
-  /// How much longer than by the map any hop of this session may take just now.
-  [[nodiscard]] Duration lag() const { return services_.health.lag_on(routes_, z_); }
   [[nodiscard]] Duration round_trip() const { return round_trip_; }
 
   /// Moves off closed links, and then off doubtful ones too. Returns whether the routes changed.
@@ -31,7 +29,7 @@ class ControlRoutes {
 
   Services& services_;
   NodeId peer_;
-  uint32_t z_ = 0;
+  network::Policy policy_;
   std::vector<wire::Route> routes_;
   /// For each route, since when another has brought an acknowledgement and it has brought none.
   std::vector<std::optional<Instant>> behind_since_;

@@ -1,8 +1,9 @@
 #pragma once
 
-#include "protocol/sending/caution.h"
+#include "protocol/blame/standing.h"
 #include "protocol/sending/control_routes.h"
 #include "protocol/sending/plan_book.h"
+#include "protocol/sending/top_up_guard.h"
 
 namespace relaymesh::protocol {
 
@@ -12,8 +13,8 @@ struct Outbound {
       : services(services), context(services.exchange.context), peer(session.to), routes(services, session.to) {}
 
   [[nodiscard]] bool stands_by() const {
-    return book->session().surplus == network::Surplus::kStandby && !alert.is_on(context.now()) &&
-           book->state() == SessionState::kProtected;
+    return book->session().surplus == network::Surplus::kStandby && !full_surplus.is_on(context.now()) &&
+           standing.state == SessionState::kProtected;
   }
   [[nodiscard]] double reserved_mbps() const { return book->as_reserved().mbps; }
 
@@ -21,9 +22,9 @@ struct Outbound {
   Context& context;
   NodeId peer;
   std::optional<PlanBook> book;  ///< Made afresh for each map, and never empty in use.
+  Standing standing;
   ControlRoutes routes;
-  Patience patience;
-  Alert alert{10s, 10min};  ///< Keeps a standby session on its full plan.
+  BackOff full_surplus{10s, 10min};  ///< Keeps a standby session on its full plan after any trouble.
   TopUpGuard topped_up;
   SessionReport totals;
   Instant written;  ///< When the source last wrote.

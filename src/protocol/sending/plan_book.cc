@@ -4,14 +4,12 @@
 #include <utility>
 
 #include "planner/certifier.h"
-#include "protocol/blame/shortfall.h"
 
 namespace relaymesh::protocol {
 namespace {
 
 /// Stripes that still work are not improved upon more often than this, so a flapping relay causes no storm.
 constexpr Duration kLeastRepairGap = 2s;
-constexpr Duration kOverloadMemory = 10s;
 constexpr size_t kMaxAdvisedPlans = 16;
 /// A session that falls short is dear to assess, and its plan already has every route there is.
 constexpr Duration kLeastShortfallGap = 100ms;
@@ -19,6 +17,8 @@ constexpr Duration kLeastShortfallGap = 100ms;
 constexpr size_t kMostRefinedPlans = 12;
 /// What checking a new plan costs a relay, in frames.
 constexpr double kInstallFrames = 0.5;
+/// Mending at z = 1 takes as long as relays take over forty frames, and wins back half of what stripes cost.
+constexpr double kMendingWorthBytes = 2 * 40 * 2000;
 
 bool is_stripes(const std::shared_ptr<Candidate>& candidate) {
   return candidate->plan.kind == planner::PlanKind::kStripes;
@@ -30,16 +30,34 @@ PlanBook::PlanBook(Outlook& outlook, const network::Session& session, bool recod
     : outlook_(outlook), session_(session), recoding_(recoding) {
   auto stripes = planner::plan_stripes(outlook.whole(), session);
   if (!stripes) {
-    state_ = SessionState::kInfeasible;
-    cut_ = stripes.error().cut;
+    map_cut_ = stripes.error().cut;
     return;
   }
   map_is_feasible_ = true;
+  needs_draining_ = outlook.drains(*stripes);
   usual_cost_ = std::max(usual_cost_, planner::cost_per_gb(outlook.network(), *stripes));
   doubt_cost_ = usual_cost_;
   link_price_per_gb_ = usual_cost_ / planner::link_bytes(*stripes);
   copies_.emplace(outlook, session, link_price_per_gb_, [this] { return room(); });
   usable_ = preferred_ = {own_candidate(std::move(*stripes))};
+}
+
+bool PlanBook::carry_over(const network::Network& before) {
+  const network::Network& network = outlook_.network();
+  const auto breaks = [&](const planner::Plan& plan) {
+    return !outlook_.map_allows(plan) || std::ranges::any_of(plan.links, [&](const planner::PlanLink& link) {
+      return !network.find_link(link.from, link.to) || network.node(link.to) != before.node(link.to);
+    });
+  };
+  const auto is_broken = [&](const auto& candidate) { return breaks(candidate->plan); };
+  std::erase_if(usable_, is_broken);
+  if (std::ranges::any_of(preferred_, is_broken)) preferred_ = usable_;
+  if (advice_ && std::ranges::any_of(advice_->plans, breaks)) advice_.reset();
+  refined_.clear();
+  repair_.reset();
+  standby_.reset();
+  copies_.reset();
+  return !usable_.empty();
 }
 
 Result<std::shared_ptr<Candidate>> PlanBook::candidate_for(planner::Plan plan) const {
@@ -62,6 +80,7 @@ Result<PlanBook::Candidates> PlanBook::certified(const planner::Advice& advice) 
   Candidates candidates;
   for (const planner::Plan& plan : advice.plans) {
     RM_ASSIGN(auto candidate, candidate_for(plan));
+    if (!needs_draining_ && outlook_.drains(plan)) continue;
     if (recoding_ || is_stripes(candidate)) candidates.push_back(std::move(candidate));
   }
   return candidates;
@@ -77,6 +96,7 @@ Status PlanBook::advise(const planner::Advice& advice) {
   if (candidates.empty() || (!map_is_feasible_ && std::ranges::none_of(candidates, meets_the_cut_condition))) return {};
   map_is_feasible_ = true;
   preferred_ = std::move(candidates);
+  for (const auto& candidate : preferred_) candidate->has_room.reset();
   refined_.clear();
   reviewed_version_.reset();
   return {};
@@ -87,12 +107,13 @@ Status PlanBook::take_refined(const planner::Advice& refined) {
   std::erase_if(refined_, [&](const auto& candidate) { return std::ranges::count(newest, candidate) > 0; });
   refined_.insert(refined_.begin(), newest.begin(), newest.end());
   refined_.resize(std::min(refined_.size(), kMostRefinedPlans));
+  stand_in_dollars_ = 0;
   reviewed_version_.reset();
   return {};
 }
 
 const planner::Plan* PlanBook::stand_in() const {
-  if (!recoding_ || state_ != SessionState::kProtected || (advice_ && is_stripes(preferred_.front()))) return nullptr;
+  if (!recoding_ || !map_is_feasible_ || falls_short_ || (advice_ && is_stripes(preferred_.front()))) return nullptr;
   const Candidate& best = choose(kMaxGenerationBytes);
   const bool stands_in = advice_ ? &best != preferred_.front().get() && outlook_.exposure(advised_plan()) != 0.0
                                  : best.plan.kind == planner::PlanKind::kStripes;
@@ -102,6 +123,18 @@ const planner::Plan* PlanBook::stand_in() const {
 bool PlanBook::wants_mending() const {
   const planner::Plan* plan = advice_ ? stand_in() : nullptr;
   return plan != nullptr && plan->kind == planner::PlanKind::kStripes;
+}
+
+double PlanBook::cost_of_standing_in(const Candidate& candidate, size_t bytes) const {
+  if (candidate.plan.kind != planner::PlanKind::kStripes || !wants_mending()) return 0;
+  return std::max(0.0, candidate.tariff.dollars(bytes) - preferred_.front()->tariff.dollars(bytes));
+}
+
+double PlanBook::stake_in_mending(const Candidate& picked, const Backlog& backlog) const {
+  const double dollars = backlog.may_recode ? cost_of_standing_in(picked, backlog.bytes) : 0;
+  if (dollars == 0) return 0;
+  const double worth_bytes = kMendingWorthBytes * std::pow(std::max(session_.z, 1U), 2);
+  return (stand_in_dollars_ + dollars) / (link_price_per_gb_ * worth_bytes / 1e9);
 }
 
 network::Session PlanBook::as_reserved() const {
@@ -118,23 +151,25 @@ bool PlanBook::is_reserved(const Candidate& candidate) const {
   return std::ranges::any_of(preferred_, [&](const auto& advised) { return advised.get() == &candidate; });
 }
 
-void PlanBook::note_crowded_out(Instant now) {
-  if (!crowded_out_.is_on(now)) reviewed_version_.reset();
-  crowded_out_.raise(now);
+double PlanBook::floor_mbps(Candidate& candidate) const {
+  const network::Session reserved = as_reserved();
+  if (!candidate.has_room) {
+    candidate.has_room =
+        is_reserved(candidate) || planner::fits(planner::load_of(outlook_.network(), reserved, candidate.plan), room());
+  }
+  return *candidate.has_room ? std::min(reserved.mbps, candidate.bottleneck_mbps) : 0;
 }
 
 bool PlanBook::is_stale(Instant now) const {
   if (falls_short() && reviewed_version_ && now < reviewed_ + kLeastShortfallGap) return false;
   const bool may_improve =
-      repair_ && !exceeded_since_ && repair_version_ != outlook_.version() && now >= repaired_ + kLeastRepairGap;
-  const bool may_confirm =
-      exceeded_since_ && state_ != SessionState::kInfeasible && failed_tests_ != outlook_.failed_tests();
-  return map_is_feasible_ && (reviewed_version_ != outlook_.version() || may_improve || may_confirm);
+      repair_ && !falls_short_ && repair_version_ != outlook_.version() && now >= repaired_ + kLeastRepairGap;
+  return map_is_feasible_ && (reviewed_version_ != outlook_.version() || may_improve);
 }
 
 bool PlanBook::still_works() const {
   const auto is_open = [&](const auto& candidate) { return outlook_.exposure(candidate->plan).has_value(); };
-  return reviewed_version_ && state_ == SessionState::kProtected && std::ranges::all_of(usable_, is_open);
+  return reviewed_version_ && !falls_short_ && std::ranges::all_of(usable_, is_open);
 }
 
 double PlanBook::credence() const {
@@ -174,18 +209,10 @@ void PlanBook::add_open(const Candidates& candidates) {
 bool PlanBook::review(Instant now) {
   if (!is_stale(now)) return false;
   reviewed_ = now;
-  if (reviewed_version_ == outlook_.version() && exceeded_since_) {
-    confirm_excess();
-    return false;
-  }
   reviewed_version_ = outlook_.version();
   const Candidates before = std::exchange(usable_, {});
-  const bool was_protected = state_ == SessionState::kProtected;
   doubt_cost_ = usual_cost_ * credence();
   add_open(preferred_);
-  if (crowded_out_.is_on(now)) {
-    for (const auto& candidate : usable_) candidate->exposure = 0;
-  }
   const bool has_clean_stripes = std::ranges::any_of(
       usable_, [](const auto& candidate) { return is_stripes(candidate) && candidate->exposure == 0; });
   const bool is_touched = usable_.size() < preferred_.size() ||
@@ -197,13 +224,8 @@ bool PlanBook::review(Instant now) {
     repair(now);
   }
 
-  if (usable_.empty()) {
-    fall_short(now);
-  } else {
-    state_ = SessionState::kProtected;
-    cut_.clear();
-    exceeded_since_.reset();
-  }
+  falls_short_ = usable_.empty();
+  if (falls_short_) fall_short();
   if (copies_) copies_->review(now);
   bool lost_a_plan = false;
   for (const auto& candidate : before) {
@@ -212,7 +234,7 @@ bool PlanBook::review(Instant now) {
     // The session returns to its advice, which the relays will still have.
     if (!is_reserved(*candidate)) candidate->live.reset();
   }
-  return lost_a_plan && was_protected && state_ == SessionState::kProtected;
+  return lost_a_plan && !falls_short_;
 }
 
 tl::expected<planner::Plan, planner::Refusal> PlanBook::working_stripes() const {
@@ -233,41 +255,17 @@ void PlanBook::repair(Instant now) {
     auto stripes = working_stripes();
     repair_version_ = outlook_.version();
     repaired_ = now;
-    if (!stripes) {
-      cut_ = stripes.error().cut;
-      return;
-    }
+    if (!stripes) return;
     repair_ = own_candidate(std::move(*stripes));
     repair_exposure_ = outlook_.exposure(repair_->plan).value_or(0);
   }
   if (std::ranges::count(usable_, repair_) == 0) add_open({repair_});
 }
 
-void PlanBook::fall_short(Instant now) {
-  // The plan keeps its whole surplus, and leans on the failing parts as little as it can.
+void PlanBook::fall_short() {
   auto stripes = planner::plan_stripes(outlook_.hopeful(usual_cost_), session_);
   if (stripes) repair_ = own_candidate(std::move(*stripes));
   usable_ = {stripes ? repair_ : preferred_.front()};
-
-  if (!exceeds_surplus(outlook_.whole(), session_, outlook_.doubts())) {
-    exceeded_since_.reset();
-    state_ = SessionState::kDegraded;
-    return;
-  }
-  if (!exceeded_since_) exceeded_since_ = now;
-  confirm_excess();
-}
-
-void PlanBook::confirm_excess() {
-  if (state_ == SessionState::kInfeasible) return;
-  // Old evidence may be of one attacker on the move, so only failures that fresh probes find together count.
-  failed_tests_ = outlook_.failed_tests();
-  const auto exceeds = [&](Health::Outages outages) {
-    const planner::Conditions confirmed = outlook_.health().closures_confirmed_since(*exceeded_since_, outages);
-    return exceeds_surplus(outlook_.whole(), session_, confirmed);
-  };
-  seems_exceeded_ = !(overloaded_ && reviewed_ < *overloaded_ + kOverloadMemory) && exceeds(Health::Outages::kAll);
-  state_ = seems_exceeded_ && exceeds(Health::Outages::kLasting) ? SessionState::kInfeasible : SessionState::kDegraded;
 }
 
 double PlanBook::price_of(const Candidate& candidate, size_t generation_bytes) const {
@@ -284,7 +282,7 @@ double PlanBook::price_with_frames(const Candidate& candidate, const Backlog& ba
   const size_t most = std::min(candidate.most_bytes, backlog.most_generation_bytes);
   const uint64_t generations = std::max<uint64_t>(1, (backlog.bytes + most - 1) / most);
   const double frames =
-      link_price_per_gb_ * planner::kFrameWorthBytes / 1e9 * static_cast<double>(candidate.plan.links.size());
+      link_price_per_gb_ * backlog.frame_worth_bytes / 1e9 * static_cast<double>(candidate.plan.links.size());
   const double install = candidate.live ? 0 : candidate.install_dollars + kInstallFrames * frames;
   return static_cast<double>(generations) * (price_of(candidate, backlog.bytes / generations) + frames) +
          install / backlog.uses;
@@ -294,13 +292,15 @@ Candidate& PlanBook::pick(const Backlog& backlog) {
   Candidate& best = **std::ranges::min_element(usable_, {}, [&](const auto& candidate) {
     return std::pair(!backlog.may_recode && !is_stripes(candidate), price_with_frames(*candidate, backlog));
   });
-  const bool may_copy = copies_ && state_ == SessionState::kProtected;
+  const bool may_copy = copies_ && !falls_short_;
   Candidate* copies = may_copy ? copies_->instead_of(best, backlog.bytes, doubt_cost_) : nullptr;
   const bool pays = copies != nullptr && price_with_frames(*copies, backlog) < price_with_frames(best, backlog);
   return pays ? *copies : best;
 }
 
 void PlanBook::note_sent(const Candidate& candidate, size_t generation_bytes) {
+  stand_in_dollars_ += cost_of_standing_in(candidate, generation_bytes);
+  if (candidate.plan.kind == planner::PlanKind::kRecoded) stand_in_dollars_ = 0;
   if (copies_) copies_->note_sent(candidate, plainest(generation_bytes), generation_bytes);
 }
 

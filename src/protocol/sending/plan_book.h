@@ -2,7 +2,6 @@
 
 #include "base/result.h"
 #include "planner/stripes.h"
-#include "protocol/sending/caution.h"
 #include "protocol/sending/short_copies.h"
 
 namespace relaymesh::protocol {
@@ -14,6 +13,7 @@ struct Backlog {
   /// How many such backlogs a plan that is not yet installed may expect to carry.
   double uses = 1;
   bool may_recode = true;
+  double frame_worth_bytes = planner::kFrameWorthBytes;
 };
 
 /// The plans of one session, and which of them the present failures leave fit to use. Advice comes first. Stripes
@@ -29,6 +29,10 @@ class PlanBook {
   [[nodiscard]] double usual_cost() const { return usual_cost_; }
   [[nodiscard]] const std::optional<planner::Advice>& advice() const { return advice_; }
 
+  /// With no search, keeps the plans that the outlook's new map leaves as they were certified, at their old prices.
+  /// False if none is left to use. The book then serves until a new one is made, and is not reviewed.
+  bool carry_over(const network::Network& before);
+
   /// These certify what they take, and change nothing if that fails.
   Status advise(const planner::Advice& advice);
   Status take_refined(const planner::Advice& refined);
@@ -37,6 +41,9 @@ class PlanBook {
   [[nodiscard]] const planner::Plan* stand_in() const;
   /// Whether stripes stand in for advice.
   [[nodiscard]] bool wants_mending() const;
+  /// What such stripes have cost over the advice, and would for this backlog, as a multiple of what mending's processor
+  /// time is worth. Zero if there is nothing to mend.
+  [[nodiscard]] double stake_in_mending(const Candidate& picked, const Backlog& backlog) const;
   /// For full-size generations. The session has advice.
   [[nodiscard]] const planner::Plan& advised_plan() const { return preferred_.front()->plan; }
   /// What to plan around, as far as this session heeds it.
@@ -46,14 +53,9 @@ class PlanBook {
   [[nodiscard]] planner::Room room() const;
   [[nodiscard]] bool heeds_every_doubt() const { return doubt_cost_ == usual_cost_; }
 
-  /// Answers are taking far longer than z relays could make them. Links then fall silent by being overloaded, so it
-  /// takes much longer to call the session infeasible.
-  void note_overload(Instant now) { overloaded_ = now; }
-
-  /// Whether the allocator has kept room for it. Any other plan runs on what other sessions leave.
-  [[nodiscard]] bool is_reserved(const Candidate& candidate) const;
-  /// A plan with no reservation found no room. For a while only a failure takes the session off its advice.
-  void note_crowded_out(Instant now);
+  /// The rate that marks cannot take the session below on this plan: what is reserved for it, if the plan's links have
+  /// room for that beside the other sessions, and otherwise none.
+  double floor_mbps(Candidate& candidate) const;
 
   /// Whether a review could change anything.
   [[nodiscard]] bool is_stale(Instant now) const;
@@ -61,14 +63,14 @@ class PlanBook {
   [[nodiscard]] bool still_works() const;
   /// Returns whether a plan that was fit to use is now closed.
   bool review(Instant now);
+  /// The next review is not put off.
+  void make_stale() { reviewed_version_.reset(); }
 
-  /// Never `kPeerDown`.
-  [[nodiscard]] SessionState state() const { return state_; }
-  [[nodiscard]] const std::vector<NodeId>& cut() const { return cut_; }
-  /// The failures leave no plan that meets the cut condition.
-  [[nodiscard]] bool falls_short() const { return state_ != SessionState::kProtected && map_is_feasible_; }
-  /// More than z failures seem to explain that, so batches wait, though they may not yet be refused.
-  [[nodiscard]] bool seems_infeasible() const { return exceeded_since_ && seems_exceeded_; }
+  [[nodiscard]] bool map_is_feasible() const { return map_is_feasible_; }
+  /// If it is not, the relays that limit the session.
+  [[nodiscard]] const std::vector<NodeId>& map_cut() const { return map_cut_; }
+  /// The failures leave no plan that meets the cut condition. The one in use leans on them as little as it can.
+  [[nodiscard]] bool falls_short() const { return falls_short_; }
   /// None if the map itself is infeasible.
   [[nodiscard]] const std::vector<std::shared_ptr<Candidate>>& usable() const { return usable_; }
 
@@ -95,20 +97,22 @@ class PlanBook {
   [[nodiscard]] Result<Candidates> certified(const planner::Advice& advice) const;
   [[nodiscard]] double price_of(const Candidate& candidate, size_t generation_bytes) const;
   [[nodiscard]] double price_with_frames(const Candidate& candidate, const Backlog& backlog) const;
+  [[nodiscard]] double cost_of_standing_in(const Candidate& candidate, size_t bytes) const;
   [[nodiscard]] Candidates all() const;
+  [[nodiscard]] bool is_reserved(const Candidate& candidate) const;
   /// How much of the surcharges to heed, from 0 to 1. When more than z of the session's relays are in doubt, an
   /// attacker is on the move, and most of them are honest again.
   [[nodiscard]] double credence() const;
   void add_open(const Candidates& candidates);
   [[nodiscard]] tl::expected<planner::Plan, planner::Refusal> working_stripes() const;
   void repair(Instant now);
-  void fall_short(Instant now);
-  void confirm_excess();
+  void fall_short();
 
   Outlook& outlook_;
   network::Session session_;
   bool recoding_;
   bool map_is_feasible_ = false;
+  bool needs_draining_ = false;
   double usual_cost_ = 1e-6;
   double doubt_cost_ = usual_cost_;  ///< Dollars a GB for each unit of surcharge.
   double link_price_per_gb_ = 0;     ///< The mean over the usual stripes.
@@ -126,13 +130,9 @@ class PlanBook {
   double repair_exposure_ = 0;
   Instant reviewed_;
   Instant repaired_;
-  SessionState state_ = SessionState::kProtected;
-  std::vector<NodeId> cut_;
-  std::optional<Instant> exceeded_since_;
-  bool seems_exceeded_ = false;
-  std::optional<Instant> overloaded_;
-  Alert crowded_out_{10s, 10min};
-  uint64_t failed_tests_ = 0;
+  bool falls_short_ = false;
+  double stand_in_dollars_ = 0;  ///< Over the advice, since the session last recoded or was mended.
+  std::vector<NodeId> map_cut_;
 };
 
 }  // namespace relaymesh::protocol

@@ -34,10 +34,11 @@ std::pair<const uint64_t, Flight>& SendStream::launch(size_t bytes) {
     return *flights_.emplace(sent_ - bytes, Flight{unsent_.take(bytes), 1}).first;
   }
   auto lost = lost_.extract(lost_.begin());
-  auto& flight = *flights_
-                      .emplace(lost.key(), Flight{lost.mapped().bytes.take(bytes), lost.mapped().sendings + 1,
-                                                  lost.mapped().first_sent, lost.mapped().first_planned})
-                      .first;
+  auto& flight =
+      *flights_
+           .emplace(lost.key(), Flight{lost.mapped().bytes.take(bytes), lost.mapped().sendings + 1,
+                                       lost.mapped().first_sent, lost.mapped().first_expected, lost.mapped().draft})
+           .first;
   lost.key() += bytes;
   if (lost.mapped().bytes.size() > 0) lost_.insert(std::move(lost));
   return flight;
@@ -50,17 +51,16 @@ std::optional<Landing> SendStream::acknowledge(const wire::Ack& ack, Instant now
     auto part = parts.lower_bound(range.begin);
     while (part != parts.end() && part->first + part->second.bytes.size() <= range.end) {
       const Flight& flight = part->second;
-      const Duration late_by = now - flight.first_sent - flight.first_planned;
-      if (!newest || newest->first_sent < flight.first_sent)
-        newest = {flight.first_sent, flight.sendings == 1 ? std::optional(late_by) : std::nullopt};
+      if (flight.sendings == 1) {
+        const Instant first_expected = newest ? std::min(newest->first_expected, flight.expected) : flight.expected;
+        if (!newest || newest->sent < flight.sent) newest = {flight.sent, flight.expected};
+        newest->first_expected = first_expected;
+      }
       newest_arrived_ = {flight.plan, flight.generation};
       if (&parts == &flights_) flight_bytes_ -= flight.bytes.size();
       // A part that was resent may have arrived by its first sending, if the answer came too soon for the last.
       if (flight.sendings == 1 || now - flight.sent >= least_round_trip)
         newest_arrival_sent_ = std::max(newest_arrival_sent_, flight.sent);
-
-      flight.sendings == 1 ? tardiness_.on_arrival(flight.sent, late_by)
-                           : tardiness_.on_repair(flight.first_sent, late_by);
       part = parts.erase(part);
     }
   };
@@ -71,15 +71,13 @@ std::optional<Landing> SendStream::acknowledge(const wire::Ack& ack, Instant now
   return newest;
 }
 
-size_t SendStream::lose_if(const std::function<bool(const Flight&)>& is_lost) {
-  const size_t before = lost_.size();
+void SendStream::lose_if(const std::function<bool(const Flight&)>& is_lost) {
   for (auto flight = flights_.begin(); flight != flights_.end();) {
     const auto current = flight++;
     if (!is_lost(current->second)) continue;
     flight_bytes_ -= current->second.bytes.size();
     lost_.insert(flights_.extract(current));
   }
-  return lost_.size() - before;
 }
 
 }  // namespace relaymesh::protocol

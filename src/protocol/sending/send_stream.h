@@ -4,10 +4,12 @@
 #include <functional>
 #include <map>
 
-#include "protocol/sending/tardiness.h"
 #include "wire/messages.h"
 
 namespace relaymesh::protocol {
+
+struct Draft;
+struct LivePlan;
 
 /// A run of a stream's bytes, held as the buffers that they came in.
 class Rope {
@@ -29,19 +31,22 @@ struct Flight {
   Rope bytes;
   uint32_t sendings = 0;
   Instant first_sent;
-  /// The longest that z bad relays can make the answer to its first sending take.
-  Duration first_planned{};
+  Instant first_expected;
+  /// Of the last generation that carried these bytes, or these and more.
+  std::shared_ptr<const Draft> draft;
   Instant sent;
+  /// The latest that z bad relays can make its acknowledgement come.
+  Instant expected;
   wire::PlanId plan{};
+  std::weak_ptr<const LivePlan> live;
   uint64_t generation = 0;
-  /// An acknowledgement that arrives after this and lacks it shows that it is lost.
-  Instant due;
 };
 
-/// The times of a flight that has arrived.
+/// The times of the flights that one acknowledgement covers, of those that were sent only once.
 struct Landing {
-  Instant first_sent;
-  std::optional<Duration> late_by;  ///< Beyond what was planned. Only if it was sent once.
+  Instant sent;  ///< These two are the newest's.
+  Instant expected;
+  Instant first_expected;
 };
 
 /// What a sender holds of one handshake's stream: not yet sent, in flight, and lost.
@@ -56,6 +61,8 @@ class SendStream {
   [[nodiscard]] uint64_t window_bytes() const { return sent_ - consumed_; }
   /// Sent, and neither heard of nor taken for lost.
   [[nodiscard]] uint64_t flight_bytes() const { return flight_bytes_; }
+  /// The first part to resend, or null.
+  [[nodiscard]] const Flight* first_lost() const { return lost_.empty() ? nullptr : &lost_.begin()->second; }
   /// The size of the first part to resend, or zero.
   [[nodiscard]] size_t lost_bytes() const { return lost_.empty() ? 0 : lost_.begin()->second.bytes.size(); }
   [[nodiscard]] const std::map<uint64_t, Flight>& flights() const { return flights_; }
@@ -65,17 +72,22 @@ class SendStream {
     return newest_arrived_;
   }
 
-  [[nodiscard]] const Tardiness& tardiness() const { return tardiness_; }
+  /// The one that is first in the stream, or null.
+  [[nodiscard]] const Flight* first_flight() const { return flights_.empty() ? nullptr : &flights_.begin()->second; }
+  /// The same, unless something that was sent after its first sending has arrived.
+  [[nodiscard]] const Flight* oldest_unanswered() const {
+    const Flight* first = first_flight();
+    return first != nullptr && first->first_sent >= newest_arrival_sent_ ? first : nullptr;
+  }
 
   /// Whether something that was sent after this flight has arrived.
   [[nodiscard]] bool is_overtaken(const Flight& flight) const { return flight.sent < newest_arrival_sent_; }
 
   /// Puts this many bytes in flight, from the first lost part if there is one. The caller fills in the rest.
   std::pair<const uint64_t, Flight>& launch(size_t bytes);
-  /// Returns the newest part that it covers.
   std::optional<Landing> acknowledge(const wire::Ack& ack, Instant now, Duration least_round_trip);
-  /// Marks the flights for which the test holds as lost, and returns how many.
-  size_t lose_if(const std::function<bool(const Flight&)>& is_lost);
+  /// Marks the flights for which the test holds as lost.
+  void lose_if(const std::function<bool(const Flight&)>& is_lost);
 
  private:
   Rope unsent_;
@@ -87,7 +99,6 @@ class SendStream {
   std::map<uint64_t, Flight> flights_;  ///< By offset.
   std::map<uint64_t, Flight> lost_;
   Instant newest_arrival_sent_;
-  Tardiness tardiness_;
   std::optional<std::pair<wire::PlanId, uint64_t>> newest_arrived_;
 };
 

@@ -2,8 +2,12 @@
 
 #include <utility>
 
+#include "protocol/blame/test_routes.h"
+
 namespace relaymesh::protocol {
 namespace {
+
+using Haste = PlanningTurns::Haste;
 
 constexpr Duration kBusyFor = 3s;
 /// For this long after an idle check, the session follows up on what it finds.
@@ -12,11 +16,15 @@ constexpr Duration kWordInterval = 320ms;
 
 }  // namespace
 
-Sender::Sender(Services& services, const network::Session& session)
+Sender::Sender(Services& services, PlanningTurns& turns, const network::Session& session)
     : session_(services, session),
       context_(session_.context),
-      caller_(services, session.to, session_.routes, *this),
-      word_timer_(context_.runtime, [this] { seek_word(); }) {
+      turns_(turns),
+      caller_(services, session.to, session_.routes, turns, *this),
+      review_timer_(context_.runtime, [this] { review(learned_); }),
+      word_timer_(context_.runtime, [this] { turns_.run_or_wait(word_timer_, haste(), [this] { seek_word(); }); }),
+      survey_timer_(context_.runtime,
+                    [this] { turns_.run_or_wait(survey_timer_, Haste::kIdle, [this] { on_survey_timer(); }); }) {
   session_.written = checked_ = context_.now() - kBusyFor;
   on_new_map(session);
 }
@@ -26,18 +34,55 @@ void Sender::attach() {
 }
 
 void Sender::on_new_map(const network::Session& session) {
+  session_.totals.advised = false;
+  plan_afresh(session);
+}
+
+/// Links are numbered afresh in each map. A refusal stands until the failures are assessed on this one.
+void Sender::leave_old_map() {
+  session_.standing.to_restore = {};
+  stage_ = Stage::kPlans;
+  assessed_version_ = 0;
+}
+
+void Sender::plan_afresh(const network::Session& session) {
+  is_carried_over_ = false;
+  leave_old_map();
   const std::optional<planner::Advice> advice = session_.book ? book().advice() : std::nullopt;
   session_.book.emplace(session_.services.outlook, session, session_.services.options.recoding);
   // Until new advice comes the old is better than none. If it no longer passes, it changes nothing.
   if (advice) std::ignore = session_.book->advise(*advice);
-  session_.totals.advised = false;
+  if (session_.standing.state == SessionState::kProtected || !book().map_is_feasible()) {
+    review_standing();
+  } else if (!turns_.has_run_long()) {
+    session_.book->review(context_.now());
+    if (!turns_.has_run_long()) review_standing();
+  }
   session_.routes.on_new_map();
   session_.routes.review(session, book().usual_cost());
+  if (turns_.has_run_long()) review_timer_.set_within(0s);
   caller_.on_new_map();
   if (!transmitter_) return;
-  transmitter_->on_new_map();
+  transmitter_->plans().on_new_map();
   transmitter_->wake();
   caller_.poll();
+}
+
+bool Sender::carry_over(const network::Session& session, const network::Network& before) {
+  const auto is_still_there = [&](const wire::Route& route) {
+    const auto is_gone = [&](NodeId from, NodeId to) { return !context_.network().find_link(from, to); };
+    return std::ranges::adjacent_find(route, is_gone) == route.end();
+  };
+  if (session != book().session() || !std::ranges::all_of(session_.routes.usual(), is_still_there) ||
+      !session_.book->carry_over(before))
+    return false;
+  is_carried_over_ = true;
+  session_.totals.advised = false;
+  leave_old_map();
+  caller_.on_new_map();
+  if (transmitter_) transmitter_->plans().on_new_map();
+  review_timer_.set_within(0s);
+  return true;
 }
 
 Status Sender::advise(const planner::Advice& advice) {
@@ -52,14 +97,45 @@ void Sender::take_refined(const planner::Advice& refined) {
 }
 
 void Sender::review(Instant learned) {
+  if (!review_timer_.armed()) learned_ = learned;
+  turns_.run_or_wait(review_timer_, haste(), [this] { review_now(); });
+}
+
+void Sender::review_now() {
+  if (is_carried_over_) {
+    // That is a turn's worth by itself.
+    plan_afresh(network::Session(book().session()));
+    return review_timer_.set_within(0s);
+  }
+  review_timer_.cancel();
   const Instant began = context_.now();
-  // Under attack prices change many times for each batch of most sessions.
-  if (book().is_stale(began) && (has_work() || !book().still_works())) review_plans(learned);
-  review_routes();
+  const bool was_interrupted = stage_ != Stage::kPlans;
+  // Each stage can be a long search, and the next then waits for another turn.
+  do {
+    review_stage();
+  } while (stage_ != Stage::kPlans && !turns_.has_run_long());
+  // What has changed since the first stage needs another round.
+  if (stage_ != Stage::kPlans || was_interrupted) review_timer_.set_within(0s);
   session_.services.planning.spend(began, context_.now());
   if (book().falls_short() || session_.services.health.wants_word_from(session_.peer))
     word_timer_.set_within(kWordInterval);
   announce_state();
+}
+
+void Sender::review_stage() {
+  switch (stage_) {
+    case Stage::kPlans:
+      stage_ = Stage::kStanding;
+      // Under attack prices change many times for each batch of most sessions.
+      if (book().is_stale(context_.now()) && (has_work() || !book().still_works())) review_plans(learned_);
+      return;
+    case Stage::kStanding:
+      stage_ = Stage::kRoutes;
+      return review_standing();
+    case Stage::kRoutes:
+      stage_ = Stage::kPlans;
+      return review_routes();
+  }
 }
 
 void Sender::review_plans(Instant learned) {
@@ -68,9 +144,45 @@ void Sender::review_plans(Instant learned) {
   const bool lost_a_plan = plans.review(context_.now());
   Candidate& best = plans.choose(kMaxGenerationBytes);
   if (best.plan != before) ++session_.totals.plan_changes;
-  if (!lost_a_plan || !transmitter_ || !is_busy()) return;
-  if (has_work()) transmitter_->live_plan(plans.plainest(kMaxGenerationBytes));
+  if (!transmitter_ || !is_busy()) return;
+  const auto has_gone_out = [&](const planner::PlanLink& link) {
+    const LinkRecord* record = session_.services.health.find({link.from, link.to});
+    return record != nullptr && record->is_reported() && record->failing_since() > surveyed_;
+  };
+  if (std::ranges::any_of(before.links, has_gone_out) && session_.services.surveys.take(context_.now())) survey();
+  if (!lost_a_plan) return;
+  transmitter_->on_plan_lost();
+  if (has_work()) transmitter_->plans().signed_form(plans.plainest(kMaxGenerationBytes));
   session_.services.owner.on_replanned(session_.peer, context_.now() - learned);
+}
+
+void Sender::review_standing() {
+  Outlook& outlook = session_.services.outlook;
+  if (!book().falls_short()) {
+    session_.standing = book().map_is_feasible() ? Standing{} : Standing{SessionState::kInfeasible, true};
+    assessed_version_ = 0;
+  } else if (std::exchange(assessed_version_, outlook.evidence_version()) != outlook.evidence_version()) {
+    const bool was_broken = !session_.standing.to_restore.closed_links.empty();
+    session_.standing = assess(outlook.whole(), book().session(), outlook.health(), session_.standing, context_.now());
+    find_lost_relays();
+    if (!was_broken || !session_.standing.to_restore.closed_links.empty()) return;
+    // The batches that were held must not leave on the plan that leant on the failures.
+    session_.book->make_stale();
+    review_plans(context_.now());
+    review_standing();
+  }
+}
+
+void Sender::find_lost_relays() {
+  const planner::Conditions& failures = session_.standing.to_restore;
+  lost_relays_.clear();
+  for (const LinkId id : failures.closed_links) {
+    const network::Link& link = context_.network().link(id);
+    if (failures.closed_relays.contains(link.from) || failures.closed_relays.contains(link.to)) continue;
+    const planner::RouteQuery query{.from = context_.self(), .to = link.to, .avoiding = &failures};
+    if (context_.network().is_relay(link.to) && disjoint_routes(session_.services.outlook.whole(), query).empty())
+      lost_relays_.insert(link.to);
+  }
 }
 
 void Sender::review_routes() {
@@ -79,21 +191,28 @@ void Sender::review_routes() {
   if (!in_use && context_.now() - checked_ > kFollowUpFor) return;
   if (!session_.routes.review(book().session(), book().usual_cost()) || !transmitter_) return;
   caller_.poll();
-  if (!in_use) trace_routes();
+  if (!in_use) trace(session_.routes.usual());
 }
 
 bool Sender::check_while_idle() {
-  if (!transmitter_ || is_busy() || caller_.peer_is_down()) return false;
+  if (!transmitter_ || is_busy() || caller_.peer_is_down() || awaits_its_turn()) return false;
   checked_ = context_.now();
   if (book().is_stale(checked_)) review_plans(checked_);
+  review_standing();
   announce_state();
   if (session_.routes.review(book().session(), book().usual_cost())) caller_.poll();
-  trace_routes();
+  trace(session_.routes.usual());
   return true;
 }
 
-void Sender::trace_routes() {
-  for (const wire::Route& route : session_.routes.usual()) session_.services.auditor.trace_route(session_.peer, route);
+void Sender::survey() {
+  if (is_busy()) survey_timer_.set_by(std::max(context_.now(), surveyed_ + kWordInterval));
+}
+
+void Sender::on_survey_timer() {
+  surveyed_ = context_.now();
+  session_.services.auditor.trace_routes(session_.peer, spare_routes(session_.services.outlook, book().session()),
+                                         true);
 }
 
 void Sender::seek_word() {
@@ -109,33 +228,59 @@ void Sender::announce_state() {
   const SessionState now = state();
   if (std::exchange(announced_, now) == now) return;
   session_.services.owner.on_session_state(session_.peer, now);
-  if (transmitter_) transmitter_->wake();
+  if (transmitter_) transmitter_->start_afresh();
 }
 
 SessionState Sender::state() const {
-  return book().state() != SessionState::kInfeasible && caller_.peer_is_down() ? SessionState::kPeerDown
-                                                                               : book().state();
+  const SessionState state = session_.standing.state;
+  if (state == SessionState::kProtected && caller_.is_aborted()) return SessionState::kDegraded;
+  return state != SessionState::kInfeasible && caller_.peer_is_down() ? SessionState::kPeerDown : state;
+}
+
+Hold Sender::held_by() const {
+  if (state() == SessionState::kInfeasible) return Hold::kCut;
+  return transmitter_ && !caller_.peer_is_down() ? transmitter_->held_by() : Hold::kPeer;
 }
 
 bool Sender::is_busy() const { return has_work() || context_.now() - session_.written < kBusyFor; }
 
 void Sender::on_ack(const wire::Ack& ack) {
   transmitter_->on_ack(ack);
-  if (!ack.cut_off || book().falls_short() || context_.now() - checked_ < kWordInterval) return;
   // The receiver's word holds the batches back, but it takes this gateway's own evidence to refuse them.
-  checked_ = context_.now();
-  for (const wire::Route& route : session_.routes.for_try(1))
-    session_.services.auditor.trace_route(session_.peer, route);
+  if (ack.cut_off && !book().falls_short()) survey();
 }
 
 void Sender::on_connected() {
-  transmitter_.emplace(session_, caller_, *source_, [this] { review(context_.now()); });
+  transmitter_.emplace(session_, caller_, turns_, *source_, [this] { review(context_.now()); });
   source_->on_open(*transmitter_);
+  announce_state();
 }
 
 void Sender::on_disconnected() {
   source_->on_close();
   transmitter_.reset();
+}
+
+void Sender::describe_cut(SessionReport& report) const {
+  if (!book().map_is_feasible()) return void(report.cut = book().map_cut());
+  const network::Network& network = context_.network();
+  const planner::Conditions& failures = session_.standing.to_restore;
+  std::set<NodeId> relays = failures.closed_relays;
+  for (const LinkId id : failures.closed_links) {
+    const network::Link& link = network.link(id);
+    if (failures.closed_relays.contains(link.from) || failures.closed_relays.contains(link.to)) continue;
+    report.cut_links.push_back({link.from, link.to});
+    // With no other way to the relay, there is no telling it from its link.
+    if (lost_relays_.contains(link.to)) relays.insert(link.to);
+  }
+  report.cut.assign(relays.begin(), relays.end());
+  // The session keeps its reserved rate on a narrow link that it cannot avoid, and the surplus pays for that.
+  for (const planner::PlanLink& link : report.plan.links) {
+    const LinkRecord* record = session_.services.health.find({link.from, link.to});
+    if (record != nullptr && record->is_overflowing(context_.now())) report.cut_links.push_back({link.from, link.to});
+  }
+  report.cut_has_failed = book().falls_short() || !report.cut_links.empty();
+  if (report.cut_has_failed && report.state == SessionState::kProtected) report.state = SessionState::kDegraded;
 }
 
 SessionReport Sender::report() const {
@@ -144,10 +289,13 @@ SessionReport Sender::report() const {
   report.state = state();
   report.connected = transmitter_.has_value();
   report.standing_by = session_.stands_by();
-  report.cut = book().cut();
-  if (book().state() != SessionState::kInfeasible) report.plan = book().choose(kMaxGenerationBytes).plan;
+  report.aborts = caller_.aborts();
+  report.peer_clock_ahead = caller_.peer_clock_ahead();
+  if (session_.standing.state != SessionState::kInfeasible) report.plan = book().choose(kMaxGenerationBytes).plan;
+  describe_cut(report);
   report.reserved_mbps = session_.reserved_mbps();
   report.optimum_per_gb = book().advice() ? book().advice()->optimum_per_gb : book().usual_cost();
+  report.held_by = held_by();
   if (transmitter_) {
     report.in_flight_bytes = transmitter_->in_flight_bytes();
     report.round_trip = transmitter_->round_trip();

@@ -8,7 +8,7 @@ namespace relaymesh::protocol {
 /// handshake.
 class Sender final : private Caller::Listener {
  public:
-  Sender(Services& services, const network::Session& session);
+  Sender(Services& services, PlanningTurns& turns, const network::Session& session);
 
   /// Finds its source. This comes before any message is handled.
   void attach();
@@ -16,21 +16,32 @@ class Sender final : private Caller::Listener {
   [[nodiscard]] const PlanBook& book() const { return *session_.book; }
 
   void on_new_map(const network::Session& session);
+  /// In place of that, and with no search: goes on with the plans and routes that it has, and plans afresh at its next
+  /// turn. False if the new map does not allow those, and the sender is then of no more use.
+  bool carry_over(const network::Session& session, const network::Network& before);
   Status advise(const planner::Advice& advice);
   void take_refined(const planner::Advice& refined);
-  /// Brings the plans and the state up to date with the mesh's health, which last changed at `learned`.
+  /// Brings the plans and the state up to date with the mesh's health, which last changed at `learned`. That may have
+  /// to wait for its turn.
   void review(Instant learned);
+  [[nodiscard]] bool awaits_its_turn() const { return review_timer_.armed(); }
   /// Tests that z+1 disjoint routes still answer, since an idle session has no traffic to show a failure. Returns
   /// false if there is no need.
   bool check_while_idle();
+  /// Tests the routes that a busy session could turn to. Relays often go out together, and its traffic would find them
+  /// only one at a time.
+  void survey();
 
   /// Whether it has sent lately, so that a failure is its concern at once.
   [[nodiscard]] bool is_busy() const;
   [[nodiscard]] uint64_t stream_bytes() const { return session_.totals.stream_bytes; }
+  [[nodiscard]] const Standing& standing() const { return session_.standing; }
   [[nodiscard]] SessionState state() const;
   [[nodiscard]] SessionReport report() const;
 
  private:
+  enum class Stage : uint8_t { kPlans, kStanding, kRoutes };
+
   void on_connected() override;
   void on_disconnected() override;
   void on_ack(const wire::Ack& ack) override;
@@ -38,20 +49,42 @@ class Sender final : private Caller::Listener {
   void on_presence() override { announce_state(); }
   [[nodiscard]] bool has_work() const override { return transmitter_ && transmitter_->has_work(); }
 
+  [[nodiscard]] PlanningTurns::Haste haste() const {
+    return is_busy() ? PlanningTurns::Haste::kBusy : PlanningTurns::Haste::kIdle;
+  }
+  [[nodiscard]] Hold held_by() const;
+  void describe_cut(SessionReport& report) const;
+  void find_lost_relays();
+  void leave_old_map();
+  void plan_afresh(const network::Session& session);
+  void review_now();
+  void review_stage();
   void review_plans(Instant learned);
   void review_routes();
-  void trace_routes();
+  void review_standing();
+  void trace(std::span<const wire::Route> routes) { session_.services.auditor.trace_routes(session_.peer, routes); }
+  void on_survey_timer();
   void seek_word();
   void announce_state();
 
   Outbound session_;
   Context& context_;
+  PlanningTurns& turns_;
   StreamSource* source_ = nullptr;
   Caller caller_;
   std::optional<Transmitter> transmitter_;
   SessionState announced_ = SessionState::kProtected;
+  uint64_t assessed_version_ = 0;
   Instant checked_;
+  Instant surveyed_;
+  /// The ends of the links that must be restored, to which there is no other way.
+  std::set<NodeId> lost_relays_;
+  bool is_carried_over_ = false;
+  Stage stage_ = Stage::kPlans;  ///< Where the next review starts.
+  Instant learned_;              ///< For the review that is due.
+  Timer review_timer_;
   Timer word_timer_;
+  Timer survey_timer_;
 };
 
 }  // namespace relaymesh::protocol

@@ -6,6 +6,8 @@
 #include "protocol/endpoint.h"
 #include "protocol/sending/admission.h"
 #include "protocol/sending/duty_limit.h"
+#include "protocol/sending/frame_price.h"
+#include "protocol/sending/spill_allowance.h"
 #include "protocol/shared_budget.h"
 #include "protocol/uplinks.h"
 
@@ -22,16 +24,23 @@ struct Services {
   Auditor& auditor;
   EndpointOwner& owner;
   EndpointOptions options;
-  wire::Incarnation incarnation{};
+  /// By peer. A member draws a new one each time that it starts to serve that peer.
+  std::map<NodeId, wire::Incarnation> incarnations;
   /// Repeats of unanswered messages, which would otherwise add to the overload that delays the answers.
   TokenBucket retries{60, 120};
+  /// For sessions that have lost a plan. One dead relay takes many off theirs, and a few of them can look for more.
+  TokenBucket surveys{1, 4};
   /// However much fails, re-planning leaves most of the thread to the batches.
   DutyLimit planning{6, 40ms};
   Admission admission;
+  FramePrice frame_price;
+  SpillAllowance spill{options.spill_share};
   SharedBudget unsent{32 << 20, kMaxGenerationBytes};
-  SharedBudget unconsumed{200 << 20, 2 * kMaxGenerationBytes};
+  SharedBudget unconsumed{600 << 20, 2 * kMaxGenerationBytes};
   /// Called whenever a session is given bytes to send.
   Task on_traffic = [] {};
+  /// As `Refiner::mend`.
+  std::function<bool(NodeId peer, double stake)> mend = [](NodeId, double) { return false; };
 };
 
 }  // namespace relaymesh::protocol

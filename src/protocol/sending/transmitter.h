@@ -1,8 +1,10 @@
 #pragma once
 
 #include "protocol/sending/caller.h"
-#include "protocol/sending/flow_control.h"
-#include "protocol/sending/inquest.h"
+#include "protocol/sending/linger.h"
+#include "protocol/sending/recovery.h"
+#include "protocol/sending/signed_plans.h"
+#include "protocol/sending/spillway.h"
 
 namespace relaymesh::protocol {
 
@@ -11,45 +13,53 @@ namespace relaymesh::protocol {
 class Transmitter final : public SendChannel {
  public:
   /// `review` brings the session's plans up to date, and is called before anything is sent.
-  Transmitter(Outbound& session, Caller& caller, StreamSource& source, Task review);
-  ~Transmitter() override;
+  Transmitter(Outbound& session, Caller& caller, PlanningTurns& turns, StreamSource& source, Task review);
 
   void on_ack(const wire::Ack& ack);
   /// The state or the plans have changed.
   void wake() { pump_timer_.set_within(0ms); }
-  void on_new_map() { inquest_.forget_plans(); }
-  /// Signs the plan now, if it is not yet.
-  std::shared_ptr<LivePlan> live_plan(Candidate& candidate);
+  /// A failure has taken the session off a plan, or has ended. What it suffered says nothing of what it will.
+  void start_afresh();
+  /// The same, and a resend that has just left on that plan goes again on the next.
+  void on_plan_lost();
+  SignedPlans& plans() { return plans_; }
 
   [[nodiscard]] bool has_work() const;
+  [[nodiscard]] Hold held_by() const { return held_by_; }
   [[nodiscard]] uint64_t in_flight_bytes() const { return stream_.window_bytes(); }
-  [[nodiscard]] Duration round_trip() const { return pacer_.round_trip(); }
+  [[nodiscard]] Duration round_trip() const { return recovery_.round_trip(); }
 
   [[nodiscard]] size_t room() const override;
   void write(Buffer bytes, uint64_t following) override;
-  void ask(Bytes question, std::function<void(ByteView answer)> answered) override;
+  void ask(Bytes question, size_t answer_bytes, std::function<void(ByteView answer)> answered) override;
   void await_status(bool waiting) override;
+  void abort(std::string_view cause) override { caller_.abort(cause); }
 
  private:
   void pump();
-  /// Returns false if the next generation must wait.
-  bool send_next();
+  /// Sends one generation and returns nothing, or says why it must wait.
+  std::optional<Hold> send_next();
+  Hold wait_until(Instant when, Hold hold);
+  [[nodiscard]] size_t most_generation_bytes() const;
+  [[nodiscard]] bool is_cut_off() const;
   [[nodiscard]] Instant ripe_at(size_t generation_bytes, size_t most_bytes) const;
-  [[nodiscard]] bool avoids_mixers() const;
-  [[nodiscard]] uint8_t patience_on(const LivePlan& plan) const;
-  void launch(const std::shared_ptr<LivePlan>& plan, size_t bytes);
-  uint64_t transmit(const std::shared_ptr<LivePlan>& plan, uint64_t offset, const Rope& bytes, Meter::Use use);
+  [[nodiscard]] bool uplinks_are_backed_up(const LivePlan& plan) const;
+  /// For bytes that are sent for the first time.
+  [[nodiscard]] Hold window_hold(size_t bytes) const;
+  /// Sends that much of the stream, or only `fill_in` symbols that complete it. Returns the bytes that it took.
+  size_t launch(const std::shared_ptr<LivePlan>& plan, size_t stream_bytes, uint32_t fill_in);
 
-  void on_landing(const Landing& landing);
-  void on_congestion();
-  void note_setback();
-  /// Once the session has left the plan for a failure, what that plan suffered says nothing of the next.
-  void undo_explained_setback();
   void on_trouble(const wire::Trouble& trouble);
-  [[nodiscard]] Instant due_time(const Flight& flight) const;
   void lose_if(const std::function<bool(const Flight&)>& is_lost);
-  void watch();
-  void on_quiet();
+  [[nodiscard]] Instant due(const Flight& flight) const {
+    return recovery_.due(flight, stream_.is_overtaken(flight), session_.services.health.is_congested());
+  }
+  [[nodiscard]] bool is_given_up(const Flight& flight) const;
+  /// What is in flight, with each generation's frames counted as the bytes that cost the mesh as much.
+  [[nodiscard]] uint64_t load_bytes() const;
+  /// Called whenever the stream has changed.
+  void update();
+  void on_probe_timeout();
 
   Outbound& session_;
   Context& context_;
@@ -57,21 +67,36 @@ class Transmitter final : public SendChannel {
   StreamSource& source_;
   Task review_;
   SendStream stream_;
-  Pacer pacer_;
-  FlowControl flow_;
-  Inquest inquest_;
-  Duration write_gap_ = 1s;  ///< Smoothed, between batches.
-  size_t coding_bytes_ = 0;
+  SignedPlans plans_;
+  RateController rate_;
+  Spillway spillway_;
+  Recovery recovery_;
+  Admission::Seat seat_;
+  SharedBudget::Share unsent_;
+  SharedBudget::Share unconsumed_;
+  Hold held_by_ = Hold::kNone;
+
+  /// As of the newest acknowledgement.
+  uint64_t credit_bytes_;
   uint64_t congestion_marks_ = 0;
+  uint64_t filling_marks_ = 0;
   uint64_t top_ups_ = 0;
-  /// The plan that the last mark, promise or loss was about, as far as can be told, and until when that matters.
-  std::optional<std::pair<wire::PlanId, Instant>> setback_;
-  uint32_t quiet_polls_ = 0;
+  std::vector<wire::Partial> partials_;
+  Instant peer_cut_off_until_;
+
+  Instant started_afresh_;
+  Instant troubled_;  ///< When the receiver last said that it had only part of a generation.
+
+  Linger linger_;
+  size_t coding_bytes_ = 0;
+  /// The plan of each generation that is being coded. A task in the runtime must not own one, since it can outlive the
+  /// table that the plan is installed in.
+  std::list<std::shared_ptr<LivePlan>> coding_;
+  uint32_t fruitless_polls_ = 0;
   bool awaits_status_ = false;
-  bool awaits_turn_ = false;
-  mutable bool source_waits_ = false;  ///< It was told that there is no room.
+  bool source_waits_ = false;  ///< It has been left with no room.
   Timer pump_timer_;
-  Timer quiet_timer_;
+  Timer probe_timer_;
   Lifetime lifetime_;
 };
 

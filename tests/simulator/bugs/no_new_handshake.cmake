@@ -2,5 +2,5 @@
 set(checker progress)
 set(scenario crashes)
 set(source src/protocol/sending/caller.cc)
-set(right [[wake.unknown_epoch == epoch_->id()]])
+set(right [[may_have_moved || (epoch_ && wake.unknown_epoch == epoch_->id())]])
 set(wrong [[false]])

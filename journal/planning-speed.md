@@ -1,0 +1,57 @@
+# Planning in a quarter of the time
+
+**The problem.** `close` took 220 CPU-s for every map, and an earlier try had concluded that a third of that costs 0.5% of the bill. That try only searched
+less. A profile showed that the search was not the cost: 70% was inside Clp, most of it in factorising afresh for solves of twenty pivots, on programmes of
+about 90 columns and 130 rows that are solved 170,000 times.
+
+## Each change
+
+All of `close` by `recoding_bench`, in single runs on a busy machine, where the old code took about 250 CPU-s.
+
+| Change | CPU-s | Optimum, of three copies |
+|---|---|---|
+| A dense tableau in place of Clp | 156 | 0.45824 |
+| Detours from 16 starts at once, by sweeps in vectors, in place of a Dijkstra from each. The cut finder's searches on sets of bits | 70 | 0.45817 |
+| Ratio tests with no branch | 57 | 0.45816 |
+| Twice the budget of work, and tight rows dropped | About 60, where the row above had become 45 | 0.45777 |
+
+On 32 quiet cores that last row made `plan` take 83 CPU-s against the old 222, the medians of three, which is over a third. So the budget is now only a sixth more than it was. Side by
+side, `plan` takes 64 CPU-s against 235, and the optimum is $0.05646 a GB against $0.05651. Twice the budget gave $0.05643.
+
+Clp stays for the large, sparse programmes, and as the tableau's oracle in the tests. We wrote a solver although a library exists, since no setting of Clp
+[avoided the factorising](recoding-lp.md). It uses no fused multiply, so every machine takes the same steps.
+
+More effort has little left to buy: two and a half times the CPU gives 0.45743, and the [true bound](lower-bound.md) is near 0.4557.
+
+| Tried, on a third of the sessions | Result |
+|---|---|
+| 6 or 20 detours a round, not 10 | 0.3% and 0.1% dearer |
+| 16 or 60 cuts at once, not 30 | Slower |
+| Slack rows dropped after every solve | No faster |
+| A looser gap while growing | A fifth faster, and 0.08% dearer |
+
+**A cliff.** Several harmless settings made the whole of that sample 0.6% dearer. Each time one large session with z = 2 had lost its whole search. Thousands of cuts
+are tight at its optimum, tight rows were never dropped, and the last exact solves ran out of work at 3,000 rows. The default settings had missed the cliff by luck. Now any
+row outside the basis's support can go, and the choice of which link of a cycle to close has a budget of its own.
+
+## Only what a change touches
+
+Advice must equal a fresh plan's, since coordinators do not agree with each other in any other way.
+
+| Option | Why not |
+|---|---|
+| Start from the last optimum | The result depends on history |
+| Search again only the sessions that use the link | A cheaper link attracts sessions that never saw it |
+| Search each session in a corridor, and hash that | Between continents the corridor is much of the map |
+| **Keep each round's duals, and check that they bring the same detours** | 26 MB on disk for `close`, and the check is a sixth of a fresh plan |
+
+Six changes of one price on a running coordinator, on 4 threads of a busy machine:
+
+| Link | New stripes | Sessions searched, of 1,560 | CPU-s |
+|---|---|---|---|
+| None: the first map | 0.21 s | 1,560 | 55 |
+| The dearest link, up a fifth | 0.24 s | 88 | 17 |
+| A bank's uplink, down a fifth | 0.28 s | 78 | 11 |
+| Four at random | 0.21 to 0.53 s | 1 to 83 | 9 to 10 |
+
+After all six, the allocation had the same bytes as that of a new coordinator.

@@ -1,0 +1,18 @@
+# Installs the manual, with the changelog and the journal that it cites, and points each link at the installed file.
+get_filename_component(destination ${DOCDIR} ABSOLUTE BASE_DIR ${CMAKE_INSTALL_PREFIX})
+file(REMOVE_RECURSE ${DRAFTS})
+file(COPY ${SOURCES}/docs/ ${SOURCES}/journal DESTINATION ${DRAFTS})
+file(COPY_FILE ${SOURCES}/CHANGELOG.md ${DRAFTS}/releases.md)
+
+file(GLOB_RECURSE pages ${DRAFTS}/*.md)
+foreach(page ${pages})
+  file(READ ${page} text)
+  string(REPLACE "](../CHANGELOG.md" "](releases.md" text "${text}")
+  string(REPLACE "](../journal" "](journal" text "${text}")
+  string(REPLACE "](../docs/" "](../" text "${text}")
+  string(REPLACE "](docs/" "](" text "${text}")
+  string(REGEX REPLACE "\\]\\((\\.\\./)?packaging/sysctl.conf" "](../../../lib/sysctl.d/10-relaymesh.conf" text "${text}")
+  string(REGEX REPLACE "\\]\\((\\.\\./)?packaging/" "](../../relaymesh/" text "${text}")
+  file(WRITE ${page} "${text}")
+endforeach()
+file(INSTALL ${DRAFTS}/ DESTINATION ${destination} MESSAGE_NEVER)

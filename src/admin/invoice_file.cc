@@ -1,0 +1,207 @@
+#include "admin/invoice_file.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <boost/algorithm/string.hpp>
+#include <cmath>
+
+namespace relaymesh::admin {
+namespace {
+
+using network::Figure;
+using network::Row;
+
+constexpr double kLargestFigure = 1e18;
+constexpr int kMostDecimals = 9;
+
+struct InvoiceRow {
+  Row row;
+  std::optional<double> bytes;
+  std::optional<double> dollars;
+};
+
+std::string label_of(const Row& row) {
+  std::vector<std::string_view> cells;
+  for (const char* column : {"day", "from", "to", "description"}) {
+    if (!row.text(column).empty()) cells.push_back(row.text(column));
+  }
+  return fmt::format("{}", fmt::join(cells, " "));
+}
+
+bool has_word(const std::string& text, std::initializer_list<std::string_view> any) {
+  std::vector<std::string> words;
+  boost::split(words, boost::to_lower_copy(text), !boost::is_alpha());
+  return std::ranges::any_of(any, [&](std::string_view word) {
+    return std::ranges::count(words, word) + std::ranges::count(words, std::string(word) + "s") > 0;
+  });
+}
+
+bool names_a_link(const Row& row) {
+  const auto is_node = [&](const char* column) {
+    const std::string_view cell = row.text(column);
+    return !cell.empty() && !boost::iequals(cell, "total") && !boost::iequals(cell, "subtotal");
+  };
+  return is_node("from") && is_node("to");
+}
+
+/// "Total surcharge" is one more charge.
+bool is_total(const Row& row) {
+  const std::string label = label_of(row);
+  return !names_a_link(row) && has_word(label, {"total", "subtotal", "sum", "due"}) &&
+         (has_word(label, {"incl", "including", "excl", "excluding", "before", "after"}) ||
+          !has_word(label, {"surcharge", "fee", "tax", "taxe", "vat", "credit", "discount", "extra", "adjustment"}));
+}
+
+class InvoiceReader {
+ public:
+  Result<Invoice> read(std::span<const Row> rows, Period period, DateOrder order) && {
+    for (const Row& row : rows) RM_TRY(read_figures(row));
+    invoice_.rounding_bytes = gb_decimals_ ? 1e9 * std::pow(10, -*gb_decimals_) / 2 : 0;
+    invoice_.rounding_dollars = std::pow(10, -dollar_decimals_) / 2;
+    RM_TRY(add_traffic(period, order));
+    RM_TRY(add_extras());
+    return std::move(invoice_);
+  }
+
+ private:
+  static Result<std::optional<Figure>> figure_in(const Row& row, std::string_view column) {
+    if (row.text(column).empty()) return std::nullopt;
+    RM_ASSIGN(Figure figure, row.figure(column));
+    if (std::abs(figure.value) > kLargestFigure)
+      return row.fault("{} is {:.40}, which is too large", column, row.text(column));
+    figure.decimals = std::clamp(figure.decimals, 0, kMostDecimals);
+    return figure;
+  }
+
+  /// The finest digit anywhere in a column is the invoice's precision, since spreadsheets drop trailing zeros.
+  Status read_figures(const Row& row) {
+    RM_TRY(row.choice("currency", {"usd", "$", "us$"}));
+    RM_ASSIGN(const auto bytes, figure_in(row, "bytes"));
+    RM_ASSIGN(const auto gb, figure_in(row, "gb"));
+    RM_ASSIGN(const auto dollars, figure_in(row, "dollars"));
+    RM_ASSIGN(const auto price, figure_in(row, "price_per_gb"));
+    if (bytes && gb && std::abs(gb->value - bytes->value / 1e9) > std::pow(10, -gb->decimals) * 0.501) {
+      return row.fault("gb is {} but bytes is {}; ask the carrier which it means", row.text("gb"), row.text("bytes"));
+    }
+    InvoiceRow& read = rows_.emplace_back(InvoiceRow{row});
+    if (bytes || gb) read.bytes = bytes ? bytes->value : gb->value * 1e9;
+    if (gb && !bytes) gb_decimals_ = std::max(gb_decimals_.value_or(0), gb->decimals);
+    if (dollars) dollar_decimals_ = std::max(dollar_decimals_, dollars->decimals);
+    if (dollars || (price && read.bytes)) read.dollars = dollars ? dollars->value : price->value * *read.bytes / 1e9;
+    return {};
+  }
+
+  Status add_traffic(Period period, DateOrder order) {
+    std::vector<const InvoiceRow*> traffic;
+    std::vector<Row> dated;
+    for (const InvoiceRow& read : rows_) {
+      if (!names_a_link(read.row) || !read.bytes) continue;
+      traffic.push_back(&read);
+      if (read.row.text("day").empty() != traffic.front()->row.text("day").empty())
+        return read.row.fault("give a day on every row, or on none");
+      if (read.dollars.has_value() != traffic.front()->dollars.has_value())
+        return read.row.fault("give dollars on every row, or on none");
+      if (!read.row.text("day").empty()) dated.push_back(read.row);
+    }
+    if (traffic.empty())
+      return rows_.front().row.fault("there is no quantity for any link; give it in a column named gb or bytes");
+    RM_ASSIGN(const std::vector<node::Day> days, read_days(dated, period, order));
+    invoice_.by_day = !days.empty();
+    for (size_t at = 0; at < traffic.size(); ++at) {
+      const InvoiceRow& read = *traffic[at];
+      InvoiceLine& line = invoice_.lines[{.day = days.empty() ? "" : node::to_text(days[at]),
+                                          .from = std::string(read.row.text("from")),
+                                          .to = std::string(read.row.text("to"))}];
+      line.bytes += read.bytes.value_or(0);
+      if (read.dollars) line.dollars = line.dollars.value_or(0) + *read.dollars;
+      ++line.rows;
+    }
+    return {};
+  }
+
+  struct Sum {
+    double bytes = 0;
+    double dollars = 0;
+    double rows = 0;
+
+    void add(const InvoiceRow& read) {
+      *this = {bytes + read.bytes.value_or(0), dollars + read.dollars.value_or(0), rows + 1};
+    }
+  };
+
+  /// A total may cover the rows since the last one, all before it, or all there are.
+  Status add_extras() {
+    Sum whole;
+    for (const InvoiceRow& read : rows_) {
+      if (!is_total(read.row)) whole.add(read);
+    }
+    Sum so_far;
+    Sum section;
+    for (const InvoiceRow& read : rows_) {
+      if (is_total(read.row)) {
+        check_total(read, {std::exchange(section, {}), so_far, whole});
+        continue;
+      }
+      so_far.add(read);
+      section.add(read);
+      if (names_a_link(read.row) && read.bytes) continue;
+      if (!read.dollars && names_a_link(read.row))
+        return read.row.fault("there is no quantity; give it in a column named gb or bytes");
+      if (!read.dollars && read.bytes) return read.row.fault("from and to must name the link's two ends");
+      if (read.dollars.value_or(0) == 0) continue;
+      using enum InvoiceExtra::Kind;
+      invoice_.extras.push_back({*read.dollars > 0 ? kFee : kCredit, describe(read.row), *read.dollars});
+    }
+    return {};
+  }
+
+  /// One that matches no sum does harm only if it is above the whole.
+  void check_total(const InvoiceRow& total, const std::array<Sum, 3>& sums) {
+    const auto excess = [&](std::optional<double> stated, double Sum::*part, double rounding) {
+      const auto matches = [&](const Sum& sum) {
+        return std::abs(stated.value_or(0) - sum.*part) <=
+               std::min((sum.rows + 1) * rounding, 2 * rounding + 1e-3 * std::abs(sum.*part)) + 1e-9;
+      };
+      return !stated || std::ranges::any_of(sums, matches) ? 0 : *stated - sums.back().*part;
+    };
+    const double dollars = excess(total.dollars, &Sum::dollars, invoice_.rounding_dollars);
+    const double bytes = excess(total.bytes, &Sum::bytes, invoice_.rounding_bytes);
+    if (dollars <= 0 && bytes <= 0) return;
+    invoice_.extras.push_back(
+        {InvoiceExtra::Kind::kFalseTotal, describe(total.row), std::max(dollars, 0.0), std::max(bytes, 0.0)});
+  }
+
+  static std::string describe(const Row& row) { return fmt::format("line {}: {:.200}", row.line(), label_of(row)); }
+
+  std::vector<InvoiceRow> rows_;
+  std::optional<int> gb_decimals_;
+  int dollar_decimals_ = 2;
+  Invoice invoice_;
+};
+
+}  // namespace
+
+const std::vector<std::string>& invoice_columns() {
+  static const std::vector<std::string> names{"from",  "to",  "dollars",  "price_per_gb", "gb",
+                                              "bytes", "day", "currency", "description"};
+  return names;
+}
+
+Result<Invoice> read_invoice(const std::filesystem::path& path, Period period, const InvoiceFormat& format) {
+  const std::vector<std::string>& names = invoice_columns();
+  const network::Columns columns{
+      .required = {names.begin(), names.begin() + 2},
+      .optional = {names.begin() + 2, names.end()},
+      .telltales = {},
+      .never_twice = {"dollars", "gb"},
+      .takes_numbers = "dollars",
+      .renamed = format.renamed,
+      .remedy =
+          "say what it is, as in --column 'dollars=ITS NAME' or the like for gb or bytes, or give --ignore-column"};
+  RM_ASSIGN(const auto table, network::Table::read(path, columns));
+  if (table.size() == 0) return fail("{} has no rows under its header", path.string());
+  return InvoiceReader().read(table.rows(), period, format.dates);
+}
+
+}  // namespace relaymesh::admin

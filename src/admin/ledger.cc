@@ -1,0 +1,225 @@
+#include "admin/ledger.h"
+
+#include <set>
+
+#include "base/codec.h"
+#include "io/http/http.h"
+#include "network/signed_map.h"
+#include "node/messages.h"
+#include "planner/billing.h"
+
+namespace relaymesh::admin {
+namespace {
+
+using node::Day;
+using std::chrono::days;
+
+/// How far past the period to look for the page that follows its last.
+constexpr days kLookAhead{100};
+/// No count is believed that would keep a link busy for a whole day at twice its capacity, or at this.
+constexpr double kLeastCapacityMbps = 1e4;
+
+/// Gives each line the terms of the map. Returns the reason if the page cannot be true.
+Status reprice(node::LedgerPage& page, const network::Network& newest, const network::Map* map) {
+  const network::Network& network = map != nullptr ? map->network : newest;
+  decltype(page.lines) lines;
+  for (const auto& [claimed, counts] : page.lines) {
+    if (!network.has(std::max({claimed.from, claimed.to, claimed.peer.value_or(NodeId{})}))) {
+      return fail("it names a node that is not in the map");
+    }
+    const std::optional<LinkId> id = network.link_between(claimed.from, claimed.to);
+    const network::Link link = id ? network.link(*id) : network::Link{claimed.from, claimed.to};
+    node::BilledLink terms = claimed;
+    if (map != nullptr) terms = {link.from, link.to, link.price_per_gb, carrier_of(network, link), claimed.peer};
+    const double most_bytes = 2 * std::max(link.capacity_mbps, kLeastCapacityMbps) * planner::kGbPerHourPerMbps * 24e9;
+    node::ByteCounts& sum = lines[terms];
+    const auto too_many = [&](uint64_t before, uint64_t more) {
+      return static_cast<double>(before) + static_cast<double>(more) > std::min(most_bytes, 1e18);
+    };
+    if (too_many(sum.bytes, counts.bytes) || too_many(sum.ip_bytes, counts.ip_bytes) ||
+        counts.rejected_bytes > counts.bytes) {
+      return fail("it counts more than {}>{} could carry", network.node(link.from).name, network.node(link.to).name);
+    }
+    sum = {sum.bytes + counts.bytes, sum.rejected_bytes + counts.rejected_bytes, sum.ip_bytes + counts.ip_bytes};
+  }
+  if (!page.payload_bytes.empty() && !network.has(page.payload_bytes.rbegin()->first)) {
+    return fail("it names a node that is not in the map");
+  }
+  page.lines = std::move(lines);
+  return {};
+}
+
+void widen(std::optional<Period>& period, Period more) {
+  period = period ? Period{std::min(period->first, more.first), std::max(period->last, more.last)} : more;
+}
+
+}  // namespace
+
+struct Ledger::Reading {
+  Period period;
+  Day today;
+  std::map<NodeId, BankPages> banks;
+  std::set<Day> days_with_pages;
+  Findings findings;
+};
+
+Ledger::Ledger(Get get, std::vector<crypto::PublicKey> operator_keys, network::Map newest)
+    : get_(std::move(get)), operator_keys_(std::move(operator_keys)) {
+  const uint64_t version = newest.version;
+  maps_[version] = std::make_shared<network::Map>(std::move(newest));
+}
+
+Result<Ledger> Ledger::open(Get get, std::vector<crypto::PublicKey> operator_keys) {
+  RM_ASSIGN(Result<Buffer> answer, get("/v1/map"));
+  RM_ASSIGN(const Buffer signed_map, std::move(answer));
+  Result<network::Map> map = network::verify_map(signed_map.view(), operator_keys);
+  if (!map) return fail("the coordinator's map cannot be trusted: {}", map.error().message);
+  if (map->view_of) return fail("the coordinator gave only one node's view of the map");
+  return Ledger(std::move(get), std::move(operator_keys), std::move(*map));
+}
+
+Result<const network::Map*> Ledger::map_of(uint64_t version) {
+  if (version == 0 || version > map().version) return nullptr;
+  if (const auto known = maps_.find(version); known != maps_.end()) return known->second.get();
+  RM_ASSIGN(const Result<Buffer> answer, get_(fmt::format("/v1/maps/{}", version)));
+  Result<network::Map> old =
+      answer.and_then([&](const Buffer& bytes) { return network::verify_map(bytes.view(), operator_keys_); });
+  const bool is_it = old && old->version == version && !old->view_of && network::check_succession(*old, map());
+  return (maps_[version] = is_it ? std::make_shared<network::Map>(std::move(*old)) : nullptr).get();
+}
+
+// For each node, from the first to the last day of the period on which a map gave it a key and a session. The oldest
+// map that was kept stands for those before it.
+Result<std::vector<std::optional<Period>>> Ledger::days_in_session(Period period) {
+  std::vector<std::optional<Period>> spans(map().network.nodes().size());
+  Day until = Day::max();
+  for (const network::Map* current = &map(); current != nullptr;) {
+    Day since = node::day_of(current->signed_at);
+    const network::Map* earlier = nullptr;
+    if (since >= period.first || current->signed_at == WallTime()) {
+      RM_ASSIGN(earlier, map_of(current->version - 1));
+      if (earlier == nullptr && current->version > 1) since = period.first;
+    }
+    const Period in_force{std::max(since, period.first), std::min(until, period.last)};
+    for (const network::Session& session : current->network.sessions()) {
+      for (const NodeId bank : {session.from, session.to}) {
+        if (in_force.first <= in_force.last && !current->enrolment(bank).keys.empty())
+          widen(spans[index(bank)], in_force);
+      }
+    }
+    until = since;
+    current = earlier;
+  }
+  return spans;
+}
+
+Result<CheckedPage> Ledger::open_page(NodeId bank, Day day, ByteView signed_page) const {
+  RM_ASSIGN(const node::Report report, node::open_report(node::ReportKind::kLedgerPage, signed_page));
+  const network::KeyStanding standing = map().enrolment(bank).standing(report.signer);
+  if (report.bank != bank || standing == network::KeyStanding::kUnknown) {
+    return fail("it is signed by {}, which was never its bank's key", to_hex(report.signer));
+  }
+  RM_ASSIGN(node::LedgerPage page, node::decode_ledger_page(report.body));
+  if (page.day != day) return fail("it is another day's");
+  return CheckedPage{bank, std::move(page), nullptr, standing != network::KeyStanding::kRevoked};
+}
+
+Result<std::vector<CheckedPage>> Ledger::pages_of(NodeId bank, Day day, std::vector<std::string>& faults) {
+  const std::string when = node::to_text(day);
+  RM_ASSIGN(const Result<Buffer> answer,
+            get_(fmt::format("/v1/ledger/{}?bank={}", when, io::percent_encode(map().network.node(bank).name))));
+  std::vector<CheckedPage> pages;
+  if (!answer) {
+    faults.push_back(fmt::format("its pages of {} cannot be fetched: {}", when, answer.error().message));
+    return pages;
+  }
+  std::set<uint64_t> ids;
+  for (Reader in(answer->view()); in.ok() && !in.finished();) {
+    Result<CheckedPage> checked = open_page(bank, day, in.blob(node::kMaxMessageBytes));
+    Status sound = checked.map([](const CheckedPage&) {});
+    if (sound && !ids.insert(checked->page.id).second) sound = fail("it is there twice");
+    if (sound) {
+      RM_ASSIGN(checked->map, map_of(checked->page.map_version));
+      sound = reprice(checked->page, map().network, checked->map);
+    }
+    if (sound) {
+      checked->verified = checked->verified && checked->map != nullptr;
+      pages.push_back(std::move(*checked));
+    } else {
+      faults.push_back(fmt::format("a page of {} is left out, since {}", when, sound.error().message));
+    }
+  }
+  return pages;
+}
+
+Status Ledger::read_bank(NodeId bank, Reading& reading, const Take& take) {
+  BankPages& seen = reading.banks[bank];
+  std::vector<std::string> faults;
+  std::optional<Period> unverified;
+  std::optional<Period> outdated;
+  for (Day day = reading.period.first; day <= reading.period.last; day += days(1)) {
+    RM_ASSIGN(const std::vector<CheckedPage> pages, pages_of(bank, day, faults));
+    for (const CheckedPage& checked : pages) {
+      take(checked);
+      seen.marks.push_back({day, checked.page.place});
+      reading.days_with_pages.insert(day);
+      if (!checked.verified) widen(unverified, {day, day});
+      RM_ASSIGN(const network::Map* next, map_of(checked.map != nullptr ? checked.map->version + 1 : 0));
+      if (next != nullptr && next->signed_at != WallTime() && node::day_of(next->signed_at) + days(1) < day)
+        widen(outdated, {day, day});
+      for (const auto& [peer, bytes] : checked.page.payload_bytes) {
+        if (bytes > 0) reading.banks[peer].seen_by_peers.insert(day);
+      }
+    }
+  }
+  const Day furthest = std::min(reading.today, reading.period.last + kLookAhead);
+  for (Day day = reading.period.last + days(1); day <= furthest && (seen.in_session || !seen.marks.empty());
+       day += days(1)) {
+    std::vector<std::string> of_another_period;
+    RM_ASSIGN(const std::vector<CheckedPage> pages, pages_of(bank, day, of_another_period));
+    for (const CheckedPage& checked : pages) seen.marks.push_back({day, checked.page.place});
+    if (!pages.empty()) break;
+  }
+
+  constexpr size_t kMostFaults = 5;
+  if (faults.size() > kMostFaults) {
+    faults[kMostFaults - 1] = fmt::format("{} more such faults", faults.size() - kMostFaults + 1);
+    faults.resize(kMostFaults);
+  }
+  const std::string& name = map().network.node(bank).name;
+  for (const std::string& fault : faults) reading.findings.lacks.push_back(fmt::format("{}: {}", name, fault));
+  if (outdated) {
+    reading.findings.notes.push_back(
+        fmt::format("{}: pages of {} have the prices of a map that a newer one had followed for over a day", name,
+                    to_text(*outdated)));
+  }
+  if (unverified) {
+    reading.findings.notes.push_back(
+        fmt::format("{}: pages of {} are unverified, since their map was not kept or a revoked key signed them", name,
+                    to_text(*unverified)));
+  }
+  return {};
+}
+
+Result<Findings> Ledger::read(Period period, WallTime now, const Take& take) {
+  const Day today = node::day_of(now);
+  Reading reading{{period.first, std::min(period.last, today + node::kNewestPage)}, today};
+  RM_ASSIGN(const auto spans, days_in_session({period.first, std::min(period.last, today)}));
+  for (size_t place = 0; place < spans.size(); ++place) {
+    const auto bank = static_cast<NodeId>(place);
+    if (map().network.is_relay(bank)) continue;
+    reading.banks[bank].in_session = spans[place];
+    RM_TRY(read_bank(bank, reading, take));
+  }
+  for (const auto& [bank, pages] : reading.banks) {
+    if (map().network.is_relay(bank)) continue;
+    const Findings gaps = find_gaps(pages, reading.period, now, reading.days_with_pages);
+    const std::string& name = map().network.node(bank).name;
+    for (const std::string& lack : gaps.lacks) reading.findings.lacks.push_back(fmt::format("{}: {}", name, lack));
+    for (const std::string& note : gaps.notes) reading.findings.notes.push_back(fmt::format("{}: {}", name, note));
+  }
+  reading.findings.days_with_pages = reading.days_with_pages.size();
+  return std::move(reading.findings);
+}
+
+}  // namespace relaymesh::admin

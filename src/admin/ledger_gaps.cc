@@ -1,0 +1,118 @@
+#include "admin/ledger_gaps.h"
+
+#include <fmt/chrono.h>
+#include <fmt/format.h>
+
+#include <algorithm>
+
+namespace relaymesh::admin {
+namespace {
+
+using node::Day;
+using std::chrono::days;
+using Mark = BankPages::Mark;
+
+/// A running gateway signs its page twice a minute. The rest is for clocks that differ.
+constexpr std::chrono::minutes kStaleAfter{5};
+
+std::string time_of(const Mark& mark) {
+  return fmt::format("{:%F %T} UTC", fmt::gmtime(std::chrono::system_clock::to_time_t(mark.place.counted_until)));
+}
+
+/// The pages of one `data_dir`, by sequence. A restored backup may repeat a number.
+using Series = std::vector<Mark>;
+
+class Audit {
+ public:
+  Audit(const BankPages& bank, Period period, WallTime now) : bank_(bank), period_(period), now_(now) {}
+
+  Findings run(const std::set<Day>& days_with_pages) && {
+    std::map<uint64_t, Series> all;
+    for (const Mark& mark : bank_.marks) {
+      accounted_.insert(mark.day);
+      if (mark.place.sequence > 0) all[mark.place.series].push_back(mark);
+    }
+    for (auto& [id, series] : all) {
+      std::ranges::sort(series, {}, [](const Mark& mark) { return mark.place.sequence; });
+      check_order(series);
+      check_ends(series);
+    }
+    check_days(days_with_pages);
+    return std::move(findings_);
+  }
+
+ private:
+  void check_order(const Series& series) {
+    uint64_t before = 0;
+    for (const Mark& mark : series) {
+      const Day previous = mark.place.previous_day;
+      const uint64_t sequence = mark.place.sequence;
+      for (Day day = std::max(previous + days(1), period_.first); day < mark.day && day <= period_.last;
+           day += days(1)) {
+        accounted_.insert(day);
+      }
+      if (sequence > before + 1 && period_.has(previous)) {
+        // Before the first page in hand, only the last one missing is known to be of the period.
+        const uint64_t first = before > 0 ? before + 1 : sequence - 1;
+        findings_.lacks.push_back(
+            fmt::format("{} missing, up to number {} of {}",
+                        first + 1 == sequence ? "a page is" : fmt::format("{} pages are", sequence - first),
+                        sequence - 1, node::to_text(previous)));
+      }
+      before = sequence;
+    }
+  }
+
+  void check_ends(const Series& series) {
+    for (const Mark& mark : series) {
+      if (!period_.has(mark.day) || mark.place.end != node::PageEnd::kOpen) continue;
+      const auto is_later = [&](const Mark& other) {
+        return other.place.member == mark.place.member && other.place.counted_until > mark.place.counted_until;
+      };
+      const bool is_last = mark.place.sequence == series.back().place.sequence;
+      if (is_last && std::ranges::any_of(bank_.marks, is_later)) {
+        findings_.notes.push_back(fmt::format("it lost its disk, and what it had counted after {}", time_of(mark)));
+      } else if (!is_last || mark.place.counted_until < now_ - kStaleAfter) {
+        findings_.lacks.push_back(
+            fmt::format("page {} has only its counts up to {}", mark.place.sequence, time_of(mark)));
+      }
+    }
+  }
+
+  void check_days(const std::set<Day>& days_with_pages) {
+    const auto earliest = std::ranges::min_element(
+        bank_.marks, {}, [](const Mark& mark) { return std::pair(mark.day, mark.place.sequence); });
+    const auto is_due = [&](Day day) {
+      if (bank_.seen_by_peers.contains(day)) return true;
+      if (!bank_.in_session || !bank_.in_session->has(day)) return false;
+      if (earliest == bank_.marks.end()) return true;
+      if (day > earliest->day || earliest->place.sequence > 1) return true;
+      return earliest->place.sequence == 0 && days_with_pages.contains(day);
+    };
+    std::vector<Period> runs;
+    for (Day day = period_.first; day <= std::min(period_.last, node::day_of(now_)); day += days(1)) {
+      if (accounted_.contains(day) || !is_due(day)) continue;
+      if (runs.empty() || runs.back().last + days(1) != day) runs.push_back({day, day});
+      runs.back().last = day;
+    }
+    for (const Period run : runs) findings_.lacks.push_back("it has no page for " + to_text(run));
+  }
+
+  const BankPages& bank_;
+  Period period_;
+  WallTime now_;
+  std::set<Day> accounted_;
+  Findings findings_;
+};
+
+}  // namespace
+
+std::string to_text(Period period) {
+  return node::to_text(period.first) + (period.last > period.first ? " to " + node::to_text(period.last) : "");
+}
+
+Findings find_gaps(const BankPages& bank, Period period, WallTime now, const std::set<Day>& days_with_pages) {
+  return Audit(bank, period, now).run(days_with_pages);
+}
+
+}  // namespace relaymesh::admin

@@ -1,0 +1,46 @@
+#pragma once
+
+#include <set>
+#include <vector>
+
+#include "node/ledger_page.h"
+
+namespace relaymesh::admin {
+
+/// Both days are included.
+struct Period {
+  node::Day first;
+  node::Day last;
+
+  [[nodiscard]] bool has(node::Day day) const { return day >= first && day <= last; }
+};
+
+std::string to_text(Period period);
+
+/// Sentences about a reading of the ledger.
+struct Findings {
+  std::vector<std::string> lacks;  ///< Each makes the bill too low.
+  std::vector<std::string> notes;
+  size_t days_with_pages = 0;
+};
+
+/// What is known of one bank in a period.
+struct BankPages {
+  struct Mark {
+    node::Day day;
+    node::PagePlace place;
+  };
+
+  /// Its pages in the period, and those of the next day that has any.
+  std::vector<Mark> marks;
+  /// When the map gave it a session, so that its gateway should have run.
+  std::optional<Period> in_session;
+  /// The days on which other banks had its receipts.
+  std::set<node::Day> seen_by_peers;
+};
+
+/// What is missing. A day needs a page, or a later page's word that the gateway did not run. Pages of format 1 give no
+/// such word, so their bank is expected on the `days_with_pages` of any bank.
+Findings find_gaps(const BankPages& bank, Period period, WallTime now, const std::set<node::Day>& days_with_pages);
+
+}  // namespace relaymesh::admin

@@ -1,0 +1,50 @@
+#include "admin/measured_rates.h"
+
+#include "planner/billing.h"
+
+namespace relaymesh::admin {
+
+std::optional<double> MeasuredRate::hours_at_declared() const {
+  if (declared_mbps.value_or(0) == 0) return std::nullopt;
+  return busiest_day_gb / (declared_mbps.value_or(0) * planner::kGbPerHourPerMbps);
+}
+
+void PayloadByDay::add(const network::Map& newest, const CheckedPage& checked) {
+  for (const auto& [peer, bytes] : checked.page.payload_bytes) {
+    const std::pair names(newest.network.node(checked.bank).name, newest.network.node(peer).name);
+    bytes_[names][checked.page.day] += static_cast<double>(bytes);
+  }
+}
+
+std::vector<MeasuredRate> PayloadByDay::beside(const network::Network& network, const planner::Question& question,
+                                               const planner::Study& study, double seconds) const {
+  std::map<std::pair<std::string, std::string>, MeasuredRate> by_session;
+  for (const auto& [names, days] : bytes_) {
+    const auto& [from, to] = names;
+    if ((!question.from.empty() && from != question.from) || (!question.to.empty() && to != question.to)) continue;
+    MeasuredRate& rate = by_session[names] = {from, to};
+    for (const auto& [day, bytes] : days) {
+      rate.mean_mbps += bytes * 8e-6 / std::max(seconds, 1.0);
+      rate.busiest_day_gb = std::max(rate.busiest_day_gb, bytes / 1e9);
+    }
+  }
+  for (const planner::Finding& finding : study.findings) {
+    const std::pair names(network.node(finding.session.from).name, network.node(finding.session.to).name);
+    MeasuredRate& rate = by_session.try_emplace(names, MeasuredRate{names.first, names.second}).first->second;
+    if (network.find_session(finding.session.from, finding.session.to) != nullptr)
+      rate.declared_mbps = finding.session.mbps;
+    if (!finding.verdict.advice) continue;
+    rate.dollars_per_month = rate.mean_mbps * planner::kGbPerHourPerMbps * planner::kHoursInMonth *
+                             running_per_gb(network, finding.session, *finding.verdict.advice);
+  }
+  std::vector<MeasuredRate> rates;
+  rates.reserve(by_session.size());
+  for (auto& [names, rate] : by_session) rates.push_back(std::move(rate));
+  // Traffic with no rate at all is the furthest from what was declared.
+  std::ranges::stable_sort(rates, std::greater(), [](const MeasuredRate& rate) {
+    return rate.hours_at_declared().value_or(rate.busiest_day_gb > 0 ? std::numeric_limits<double>::infinity() : 0);
+  });
+  return rates;
+}
+
+}  // namespace relaymesh::admin

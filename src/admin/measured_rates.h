@@ -1,0 +1,36 @@
+#pragma once
+
+#include "admin/ledger.h"
+#include "planner/study.h"
+
+namespace relaymesh::admin {
+
+/// What the ledger says that one session carried, beside what was declared for it.
+struct MeasuredRate {
+  std::string from;
+  std::string to;
+  /// Nothing if the network that is being planned has no such session.
+  std::optional<double> declared_mbps;
+  double mean_mbps = 0;
+  double busiest_day_gb = 0;
+  /// At the mean rate and the planned price. Nothing without a plan.
+  std::optional<double> dollars_per_month;
+
+  /// How long the busiest day's payload takes at the declared rate.
+  [[nodiscard]] std::optional<double> hours_at_declared() const;
+};
+
+/// Sums each session's payload by day. Banks go by their names, so the network need not be the ledger's map.
+class PayloadByDay {
+ public:
+  void add(const network::Map& newest, const CheckedPage& checked);
+  /// For the sessions that the question selects, and those of the ledger that it would if they were declared. The most
+  /// hours come first. The pages cover this many seconds.
+  [[nodiscard]] std::vector<MeasuredRate> beside(const network::Network& network, const planner::Question& question,
+                                                 const planner::Study& study, double seconds) const;
+
+ private:
+  std::map<std::pair<std::string, std::string>, std::map<node::Day, double>> bytes_;
+};
+
+}  // namespace relaymesh::admin

@@ -1,0 +1,37 @@
+#pragma once
+
+#include <boost/json/value.hpp>
+#include <optional>
+
+#include "base/result.h"
+#include "crypto/hash.h"
+
+// What a gateway says of batches, once it has been checked to be a gateway's word.
+
+namespace relaymesh::bank {
+
+struct Batch {
+  uint64_t seq = 0;
+  std::string id;
+  /// What its file is called: the id, unless the sender gave another name.
+  std::string name;
+  uint64_t bytes = 0;
+  std::string sha256;  ///< In hexadecimal, as is the chain.
+  std::string chain;
+};
+
+struct Page {
+  std::vector<Batch> batches;
+  /// Of an outbox only: the last batch's number, and how far the ids have been forgotten.
+  uint64_t accepted_through = 0;
+  uint64_t forgotten_through = 0;
+  uint64_t collected_through = 0;
+};
+
+/// The failure for an answer that is not what its request calls for, such as a proxy's own page.
+tl::unexpected<Error> not_a_gateway(std::string_view expected);
+
+Result<Batch> parse_batch(const boost::json::value& batch);
+Result<Page> parse_page(const boost::json::value& page);
+
+}  // namespace relaymesh::bank

@@ -1,0 +1,33 @@
+#pragma once
+
+#include <boost/icl/interval_set.hpp>
+#include <filesystem>
+#include <optional>
+
+#include "base/result.h"
+
+namespace relaymesh::bank {
+
+using SeqSet = boost::icl::interval_set<uint64_t>;
+
+/// How far a collector has come.
+struct Cursor {
+  /// The last batch that was staged.
+  uint64_t seq = 0;
+  std::string chain;
+  /// Staged or shown, and not yet seen to be removed from the folder with this identity.
+  SeqSet unread;
+  std::string folder;
+  /// Unread when their folder vanished, and so to be fetched again.
+  SeqSet missing;
+
+  [[nodiscard]] bool wants(uint64_t batch) const { return batch > seq || boost::icl::contains(missing, batch); }
+  /// The bank is done with every batch up to this one.
+  [[nodiscard]] uint64_t done_through() const;
+};
+
+/// Nothing if there is no such file.
+Result<std::optional<Cursor>> load_cursor(const std::filesystem::path& path);
+Status save_cursor(const std::filesystem::path& path, const Cursor& cursor);
+
+}  // namespace relaymesh::bank

@@ -1,0 +1,108 @@
+#include "bank/rename_watch.h"
+
+#include <fcntl.h>
+#include <poll.h>
+#include <sys/eventfd.h>
+#include <sys/inotify.h>
+#include <unistd.h>
+
+#include <array>
+
+#include "base/threads.h"
+#include "io/log.h"
+
+namespace relaymesh::bank {
+namespace {
+
+namespace fs = std::filesystem;
+
+/// Without IN_MASK_ADD, watching a folder again clears its mask for an instant, and a rename can go unseen.
+constexpr uint32_t kEvents =
+    IN_MASK_ADD | IN_MOVED_TO | IN_MOVED_FROM | IN_CREATE | IN_DELETE | IN_MODIFY | IN_EXCL_UNLINK | IN_ONLYDIR;
+
+}  // namespace
+
+Result<std::unique_ptr<RenameWatch>> RenameWatch::start() {
+  Descriptor events(::inotify_init1(IN_NONBLOCK | IN_CLOEXEC));
+  Descriptor stop(::eventfd(0, EFD_CLOEXEC));
+  if (!events.valid() || !stop.valid()) return cannot("watch", "the folders (see fs.inotify.max_user_instances)");
+  std::unique_ptr<RenameWatch> watch(new RenameWatch(std::move(events), std::move(stop)));
+  RM_ASSIGN(watch->thread_, start_thread("watching the folders", [self = watch.get()] { self->follow(); }));
+  return watch;
+}
+
+RenameWatch::RenameWatch(Descriptor events, Descriptor stop) : events_(std::move(events)), stop_(std::move(stop)) {}
+
+RenameWatch::~RenameWatch() { ::eventfd_write(stop_.get(), 1); }
+
+Result<int> RenameWatch::watch(const fs::path& folder) {
+  if (const int watched = ::inotify_add_watch(events_.get(), folder.c_str(), kEvents); watched >= 0) return watched;
+  if (errno != ENOENT) return cannot("watch", folder);
+  // It gets its name only once it is watched, so that no rename into it goes unseen.
+  const fs::path draft = folder.parent_path() / ("." + folder.filename().string() + ".new");
+  RM_TRY(make_folder(draft));
+  ::inotify_add_watch(events_.get(), draft.c_str(), kEvents);
+  if (::renameat2(AT_FDCWD, draft.c_str(), AT_FDCWD, folder.c_str(), RENAME_NOREPLACE) != 0) {
+    ::rmdir(draft.c_str());
+    RM_TRY(make_folder(folder));
+  }
+  if (const int watched = ::inotify_add_watch(events_.get(), folder.c_str(), kEvents); watched >= 0) return watched;
+  return cannot("watch", folder);
+}
+
+RenameWatch::Renames RenameWatch::renames(int folder) {
+  const std::lock_guard lock(mutex_);
+  read_events();
+  folders_[folder].has_news = false;
+  return folders_[folder].renames;
+}
+
+bool RenameWatch::is_renamed(int folder, std::string_view name, uint64_t place) {
+  const std::lock_guard lock(mutex_);
+  read_events();
+  const Renames& renames = folders_[folder].renames;
+  const auto found = renames.find(name);
+  return found != renames.end() && found->second == place;
+}
+
+void RenameWatch::await_rename(int folder, Duration most) {
+  std::unique_lock lock(mutex_);
+  changed_.wait_for(lock, most, [&] { return folders_[folder].has_news; });
+}
+
+void RenameWatch::follow() {
+  std::array<pollfd, 2> sources{{{events_.get(), POLLIN, 0}, {stop_.get(), POLLIN, 0}}};
+  while (sources[1].revents == 0) {
+    ::poll(sources.data(), sources.size(), -1);
+    // A file that is written in small pieces would otherwise wake this thread for each.
+    std::this_thread::sleep_for(2ms);
+    const std::lock_guard lock(mutex_);
+    read_events();
+  }
+}
+
+void RenameWatch::read_events() {
+  const uint64_t count_before = count_;
+  alignas(inotify_event) std::array<char, 64 * 1024> block;
+  for (ssize_t size = 0; (size = ::read(events_.get(), block.data(), block.size())) > 0;) {
+    for (const char* next = block.data(); next < block.data() + size;) {
+      const auto& event = *reinterpret_cast<const inotify_event*>(next);
+      next += sizeof(inotify_event) + event.len;
+      if ((event.mask & IN_Q_OVERFLOW) != 0) {
+        // Any of them may have been written to meanwhile.
+        folders_.clear();
+        io::log_error("renames_unseen", {{"action", "raise fs.inotify.max_queued_events"}});
+      } else if ((event.mask & IN_IGNORED) != 0) {
+        folders_.erase(event.wd);
+      } else if ((event.mask & IN_MOVED_TO) != 0) {
+        folders_[event.wd].renames[event.name] = ++count_;
+        folders_[event.wd].has_news = true;
+      } else if (event.len > 0) {
+        folders_[event.wd].renames.erase(event.name);
+      }
+    }
+  }
+  if (count_ != count_before) changed_.notify_all();
+}
+
+}  // namespace relaymesh::bank

@@ -1,0 +1,56 @@
+#pragma once
+
+#include <condition_variable>
+#include <filesystem>
+#include <map>
+#include <mutex>
+#include <thread>
+
+#include "base/descriptor.h"
+#include "base/time.h"
+
+namespace relaymesh::bank {
+
+/// Knows which files were renamed into some folders while it watched, and not written since. Any thread may call it.
+///
+/// One inotify instance serves all the folders, since a user may have only 128. Its own thread empties the kernel's
+/// queue, which would otherwise overflow while the callers wait for a disk.
+class RenameWatch {
+ public:
+  /// Each name with its place in the order of the renames.
+  using Renames = std::map<std::string, uint64_t, std::less<>>;
+
+  static Result<std::unique_ptr<RenameWatch>> start();
+  RenameWatch(const RenameWatch&) = delete;
+  RenameWatch& operator=(const RenameWatch&) = delete;
+  ~RenameWatch();
+
+  /// Makes the folder if it is missing, and watches whichever one has that name now. The result stands for it below.
+  Result<int> watch(const std::filesystem::path& folder);
+
+  Renames renames(int folder);
+  bool is_renamed(int folder, std::string_view name, uint64_t place);
+  /// Returns early if a file has been renamed in since `renames` was last called.
+  void await_rename(int folder, Duration most);
+
+ private:
+  struct Folder {
+    Renames renames;
+    bool has_news = false;
+  };
+
+  RenameWatch(Descriptor events, Descriptor stop);
+  void follow();
+  /// With the mutex held.
+  void read_events();
+
+  Descriptor events_;
+  Descriptor stop_;
+  std::mutex mutex_;
+  std::condition_variable changed_;
+  std::map<int, Folder> folders_;
+  uint64_t count_ = 0;
+  std::jthread thread_;  ///< Last, so that it ends first.
+};
+
+}  // namespace relaymesh::bank

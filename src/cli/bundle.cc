@@ -1,0 +1,158 @@
+#include "custody/bundle.h"
+
+#include <fmt/format.h>
+#include <unistd.h>
+
+#include <fstream>
+
+#include "bank/fields.h"
+#include "base/base64.h"
+#include "base/files.h"
+#include "cli/gateway_access.h"
+#include "network/signed_map.h"
+#include "node/days.h"
+#include "node/key_file.h"
+
+namespace relaymesh::cli {
+namespace {
+
+struct Options {
+  GatewayAccess gateway;
+  custody::BundleHeader header;
+  std::string file;
+  std::string operator_key_file;
+  std::string map_file;
+  std::string batch_file;
+};
+
+/// Returns how many receipts it has.
+Result<uint64_t> write_bundle(bank::Client& client, const custody::BundleHeader& header, const std::string& path) {
+  RM_ASSIGN(const std::vector<std::string> peers, header.peers());
+  RM_ASSIGN(const Descriptor file, bank::open_to_write(path));
+  const std::string first_line = header.line();
+  if (!write_all(file, as_bytes(first_line))) return cannot("write", path);
+  const std::string query =
+      fmt::format("bundle={}&id={}&first_day={}&last_day={}", to_hex(crypto::sha256(as_bytes(first_line))),
+                  io::percent_encode(header.scope.id), io::percent_encode(header.scope.first_day),
+                  io::percent_encode(header.scope.last_day));
+  uint64_t receipts = 0;
+  for (const std::string& peer : peers) {
+    for (const char* direction : {"sent", "received"}) {
+      std::string after;
+      do {
+        const std::string target = fmt::format("{}/{}?{}&after={}", bank::peer_path("archive", peer), direction, query,
+                                               io::percent_encode(after));
+        RM_ASSIGN(const boost::json::value page, client.get(target, "/lines"));
+        if (!write_all(file, as_bytes(bank::text_at(page, "/lines")))) return cannot("write", path);
+        receipts += bank::count_at(page, "/receipts");
+        after = bank::text_at(page, "/next");
+      } while (!after.empty());
+    }
+  }
+  if (::fsync(file.get()) != 0) return cannot("write", path);
+  return receipts;
+}
+
+Status export_bundle(Options& options) {
+  RM_ASSIGN(bank::Client client, options.gateway.client());
+  RM_ASSIGN(const boost::json::value archive, client.get("/v1/archive", "/map"));
+  options.header.bank = bank::text_at(archive, "/bank");
+  options.header.signed_map = from_base64(bank::text_at(archive, "/map")).value_or(Bytes());
+  const std::string partial = options.file + ".partial";
+  Result<uint64_t> receipts = write_bundle(client, options.header, partial);
+  if (receipts && ::rename(partial.c_str(), options.file.c_str()) != 0) receipts = cannot("write", options.file);
+  if (!receipts) {
+    ::unlink(partial.c_str());
+    return tl::unexpected(receipts.error());
+  }
+  fmt::print("Saved {} receipt{} as {}.\n", *receipts, *receipts == 1 ? "" : "s", options.file);
+  return {};
+}
+
+void print_report(const custody::BundleReport& report) {
+  const custody::BundleScope& scope = report.header.scope;
+  const auto part = [](std::string_view words, const std::string& value) {
+    return value.empty() ? "" : fmt::format(", {} {:?}", words, value);
+  };
+  fmt::print("The receipts that {} held{}{}{}{}:\n", report.header.bank, part("with", report.header.peer),
+             part("named", scope.id), part("from", scope.first_day), part("through", scope.last_day));
+  if (report.sessions.empty()) fmt::print("  None.\n");
+  for (const custody::BundleReport::Session& session : report.sessions) {
+    fmt::print("  {} to {}: {}", session.from, session.to, session.receipts);
+    if (session.receipts > 0) fmt::print(", from batch {} to {}", session.first_seq, session.last_seq);
+    if (session.breaks > 0 && scope.id.empty()) fmt::print(". Breaks in their numbers: {}", session.breaks);
+    fmt::print("{}\n", session.catching_up ? ". The gateway had not heard from this peer since it started" : "");
+  }
+  fmt::print("Keys were judged by version {} of the map{}. Only a later one knows of later revocations.\n",
+             report.map_version,
+             report.map_signed_at == WallTime() ? "" : ", of " + node::to_text(report.map_signed_at));
+}
+
+Status verify(const Options& options) {
+  RM_ASSIGN(const auto operator_keys, node::read_public_keys(options.operator_key_file));
+  std::optional<network::Map> later_map;
+  if (!options.map_file.empty()) {
+    RM_ASSIGN(const Bytes bytes, read_file(options.map_file, network::kMaxSignedMapBytes));
+    Result<network::Map> map = network::verify_map(bytes, operator_keys);
+    if (!map) return fail("{}: {}", options.map_file, map.error().message);
+    later_map = std::move(*map);
+  }
+  std::optional<crypto::Digest> batch;
+  if (!options.batch_file.empty()) {
+    RM_ASSIGN(const bank::Content content, bank::hash_file(options.batch_file));
+    batch = content.sha256;
+  }
+  std::ifstream lines(options.file, std::ios::binary);
+  if (!lines) return cannot("read", options.file);
+  std::string matches;
+  const auto report =
+      custody::verify_bundle(lines, operator_keys, later_map ? &*later_map : nullptr, [&](const auto& receipt) {
+        if (receipt.sha256 != batch) return;
+        matches += fmt::format("{} is batch {} from {} to {}, named {:?}{}.\n", options.batch_file, receipt.seq,
+                               receipt.from, receipt.to, receipt.id,
+                               receipt.sent ? ", stored at " + custody::to_text(receipt.stored.time) : "");
+      });
+  if (!report) return fail("{}: {}", options.file, report.error().message);
+  print_report(*report);
+  fmt::print("{}", matches);
+  if (report->revoked > 0) {
+    return fail("{} is unaltered, but a revoked key signed {} of its lines.\n{}", options.file, report->revoked,
+                fmt::join(report->revocations, "\n"));
+  }
+  if (batch && matches.empty()) return fail("the bundle is genuine, but has no receipt for {}", options.batch_file);
+  fmt::print("Valid.\n");
+  return {};
+}
+
+}  // namespace
+
+void add_bundle(CLI::App& app) {
+  CLI::App& bundle = *app.add_subcommand("bundle", "Export a bank's receipts for an auditor, or verify such a file");
+  bundle.require_subcommand(1);
+  bundle.footer(
+      "Examples:\n"
+      "  relaymesh bundle export --from 2027-01-01 --to 2027-03-31 --output q1.bundle\n"
+      "  relaymesh bundle verify q1.bundle --operator-key operator.pub --batch payments.xml");
+  const auto options = std::make_shared<Options>();
+
+  CLI::App& exporting = *bundle.add_subcommand("export", "Save receipts, with the keys that prove them and no price");
+  exporting.add_option("-o,--output", options->file, "Where to write them")->required();
+  exporting.add_option("--peer", options->header.peer, "Only those with this bank, in either direction");
+  exporting.add_option("--id", options->header.scope.id, "Only those of batches with this id");
+  exporting.add_option("--from", options->header.scope.first_day, "The first day, as YYYY-MM-DD in UTC");
+  exporting.add_option("--to", options->header.scope.last_day, "The last day");
+  options->gateway.add_options(exporting);
+  on_run(exporting, [options] { return export_bundle(*options); });
+
+  CLI::App& verifying = *bundle.add_subcommand("verify", "Check such a file with no network");
+  verifying.add_option("FILE", options->file, "What `export` wrote")->required();
+  verifying.add_option("--operator-key", options->operator_key_file, "The file of the operator's public keys")
+      ->envname("RELAYMESH_OPERATOR_KEY_FILE")
+      ->required();
+  verifying.add_option("--map", options->map_file, "A later signed map, which knows of later revocations");
+  verifying.add_option("--batch", options->batch_file, "Also find the receipts for this file");
+  verifying.footer("It exits with status 1 if the file was altered, or a revoked key signed any of it.");
+  on_run(verifying, [options] { return verify(*options); });
+}
+
+}  // namespace relaymesh::cli

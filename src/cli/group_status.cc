@@ -1,0 +1,84 @@
+#include "cli/group_status.h"
+
+#include <fmt/format.h>
+
+#include <boost/json.hpp>
+#include <map>
+
+#include "cli/text_table.h"
+
+namespace relaymesh::cli {
+namespace {
+
+namespace json = boost::json;
+
+constexpr uint64_t kFullCopies = 3;
+
+uint64_t number(const json::value& row, std::string_view key) { return row.at(key).to_number<uint64_t>(); }
+std::string text(const json::value& row, std::string_view key) {
+  return row.at(key).is_null() ? "" : json::value_to<std::string>(row.at(key));
+}
+
+void print_members(const json::value& group) {
+  const json::array& shards = group.at("shards").as_array();
+  std::vector<TextRow> rows{{"member", "address", "state", "owns", "second holder of"}};
+  for (const json::value& member : group.at("members").as_array()) {
+    const auto holds_as = [&](std::string_view role) {
+      return std::to_string(std::ranges::count_if(shards, [&](const json::value& shard) {
+        return shard.at("served").as_bool() && shard.at(role) == member.at("member");
+      }));
+    };
+    std::string state = member.at("has_caught_up").as_bool() ? "up" : "catching up";
+    if (!member.at("answers").as_bool()) state = "does not answer";
+    const std::string address = text(member, "address");
+    rows.push_back({std::to_string(number(member, "member")), address.empty() ? "being removed" : address, state,
+                    holds_as("owner"), holds_as("second")});
+  }
+  print_table(rows);
+}
+
+/// Shards with the same trouble share a line.
+void print_troubles(const json::value& group) {
+  std::map<std::string, std::pair<size_t, std::vector<std::string>>> troubles;
+  for (const json::value& shard : group.at("shards").as_array()) {
+    const bool served = shard.at("served").as_bool();
+    if (served && number(shard, "copies") >= kFullCopies) continue;
+    auto& [shards, peers] = troubles[served ? fmt::format("only {} of {} copies", number(shard, "copies"), kFullCopies)
+                                            : "not served: " + text(shard, "problem")];
+    ++shards;
+    for (const json::value& peer : shard.at("peers").as_array()) peers.emplace_back(peer.as_string());
+  }
+  fmt::print("\n");
+  if (const std::string waits = text(group, "waits_for"); !waits.empty()) {
+    fmt::print("Member {} takes no part yet: {}\n", number(group, "member"), waits);
+  }
+  if (const std::string problem = text(group, "register_problem"); !problem.empty()) {
+    fmt::print("No shard can change its owner: {}\n", problem);
+  }
+  for (const auto& [trouble, where] : troubles) {
+    fmt::print("{} shards, {}. Their peers: {}\n", where.first, trouble,
+               where.second.empty() ? "none" : fmt::format("{}", fmt::join(where.second, ", ")));
+  }
+  if (troubles.empty()) fmt::print("Every shard is served, and has three copies.\n");
+}
+
+}  // namespace
+
+Status print_group_status(const json::value& answer, bool as_json) {
+  try {
+    if (as_json) {
+      fmt::print("{}\n", json::serialize(answer));
+    } else {
+      print_members(answer);
+      print_troubles(answer);
+    }
+    const auto unserved = std::ranges::count_if(answer.at("shards").as_array(),
+                                                [](const json::value& shard) { return !shard.at("served").as_bool(); });
+    if (unserved > 0) return fail("{} shards are not served", unserved);
+    return {};
+  } catch (const std::exception& error) {
+    return fail("the answer is not a group's status: {}", error.what());
+  }
+}
+
+}  // namespace relaymesh::cli

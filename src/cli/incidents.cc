@@ -1,0 +1,73 @@
+#include "admin/incident_file.h"
+#include "base/files.h"
+#include "cli/coordinator_access.h"
+#include "cli/period_options.h"
+#include "node/key_file.h"
+
+namespace relaymesh::cli {
+namespace {
+
+struct Options {
+  CoordinatorAccess coordinator;
+  PeriodOptions period;
+  std::string operator_key_file;
+  std::optional<std::string> carrier;
+  std::string file;
+};
+
+Status export_incidents(Options& options) {
+  RM_ASSIGN(const admin::Period period, options.period.resolve());
+  RM_ASSIGN(const auto operator_keys, node::read_public_keys(options.operator_key_file));
+  RM_ASSIGN(const Buffer map, options.coordinator.call({.target = "/v1/map"}));
+  RM_ASSIGN(auto incidents, admin::IncidentExport::start(map, operator_keys, options.carrier));
+  for (node::Day day = period.first; day <= period.last; ++day) {
+    RM_ASSIGN(const Buffer bytes, options.coordinator.call({.target = "/v1/incidents/" + node::to_text(day),
+                                                            .max_gathered_bytes = admin::kMaxIncidentFileBytes}));
+    RM_TRY(incidents.add_day(bytes.view()));
+  }
+  RM_TRY(replace_file(options.file, incidents.file()));
+  fmt::print("Saved {} accusation{} as {}.\n", incidents.size(), incidents.size() == 1 ? "" : "s", options.file);
+  return {};
+}
+
+Status verify(const Options& options) {
+  RM_ASSIGN(const auto operator_keys, node::read_public_keys(options.operator_key_file));
+  RM_ASSIGN(const Bytes file, read_file(options.file, admin::kMaxIncidentFileBytes));
+  const Result<std::string> csv = admin::verify_incident_file(file, operator_keys);
+  if (!csv) return fail("{}: {}", options.file, csv.error().message);
+  fmt::print("{}", *csv);
+  return {};
+}
+
+}  // namespace
+
+void add_incidents(CLI::App& app) {
+  CLI::App& incidents = *app.add_subcommand("incidents", "Export or verify the banks' signed evidence against relays");
+  incidents.require_subcommand(1);
+  incidents.footer(
+      "Examples:\n"
+      "  relaymesh incidents export --carrier oak --from 2027-01-01 --output oak.incidents\n"
+      "  relaymesh incidents verify oak.incidents --operator-key operator.pub");
+  const auto options = std::make_shared<Options>();
+  const auto add = [&](const char* name, const char* description) -> CLI::App& {
+    CLI::App& command = *incidents.add_subcommand(name, description);
+    command.add_option("--operator-key", options->operator_key_file, "The file of the operator's public keys")
+        ->envname("RELAYMESH_OPERATOR_KEY_FILE")
+        ->required();
+    return command;
+  };
+
+  CLI::App& exporting =
+      add("export", "Save a period's accusations, with the keys that prove them and no price or rate");
+  exporting.add_option("--carrier", options->carrier, "Only those against this carrier's relays");
+  exporting.add_option("-o,--output", options->file, "Where to write them")->required();
+  options->period.add_options(exporting);
+  options->coordinator.add_options(exporting);
+  on_run(exporting, [options] { return export_incidents(*options); });
+
+  CLI::App& verifying = add("verify", "Check such a file with no network, and print it as CSV");
+  verifying.add_option("FILE", options->file, "What `export` wrote")->required();
+  on_run(verifying, [options] { return verify(*options); });
+}
+
+}  // namespace relaymesh::cli

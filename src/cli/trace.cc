@@ -1,0 +1,61 @@
+#include <boost/json/serialize.hpp>
+
+#include "bank/fields.h"
+#include "cli/gateway_access.h"
+#include "cli/progress.h"
+
+namespace relaymesh::cli {
+namespace {
+
+namespace json = boost::json;
+using bank::text_at;
+
+struct TraceOptions {
+  GatewayAccess gateway;
+  std::string peer;
+  std::string id;
+  bool json = false;
+};
+
+void print_batch(const std::string& peer, const json::value& batch) {
+  const std::string state = text_at(batch, "/state");
+  fmt::print("Batch {} {} {}, {:?}, {}: {}\n", bank::count_at(batch, "/seq"),
+             text_at(batch, "/direction") == "sent" ? "to" : "from", peer, text_at(batch, "/id"),
+             format_bytes(bank::number_at(batch, "/bytes")), state);
+  fmt::print("  SHA-256:   {}\n", text_at(batch, "/sha256"));
+  if (state == "pending") fmt::print("  Sent:      {}\n", format_bytes(bank::number_at(batch, "/sent_bytes")));
+  fmt::print("  Cause:     {} ({})\n", text_at(batch, "/explanation"), text_at(batch, "/cause"));
+  fmt::print("  Next step: {}\n", text_at(batch, "/next_step"));
+}
+
+Status trace(const TraceOptions& options) {
+  RM_ASSIGN(bank::Client client, options.gateway.client());
+  RM_ASSIGN(const json::value found,
+            client.get(bank::peer_path("trace", options.peer) + "/" + io::percent_encode(options.id), "/batches"));
+  if (options.json) {
+    fmt::print("{}\n", json::serialize(found));
+    return {};
+  }
+  for (const json::value& batch : bank::list_at(found, "/batches")) print_batch(options.peer, batch);
+  for (const json::value& warning : bank::list_at(found, "/warnings"))
+    fmt::print("Warning: {}\n", text_at(warning, ""));
+  return {};
+}
+
+}  // namespace
+
+void add_trace(CLI::App& app) {
+  CLI::App& command = *app.add_subcommand("trace", "Say where a batch is, what it waits for, and what to do");
+  const auto options = std::make_shared<TraceOptions>();
+  command.add_option("PEER", options->peer, "The other bank, in either direction")->required();
+  command.add_option("ID", options->id, "The batch's id, or its file's name")->required();
+  command.add_flag("--json", options->json, "Print the answer of GET /v1/trace/PEER/ID");
+  options->gateway.add_options(command);
+  command.footer(
+      "It exits with status 1 if the gateway knows no such batch.\n\n"
+      "Example:\n"
+      "  relaymesh trace bank-02 close-0105-7.xml");
+  on_run(command, [options] { return trace(*options); });
+}
+
+}  // namespace relaymesh::cli

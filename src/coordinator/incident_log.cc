@@ -1,0 +1,170 @@
+#include "coordinator/incident_log.h"
+
+#include <fstream>
+#include <utility>
+
+#include "base/codec.h"
+#include "base/files.h"
+#include "io/log.h"
+
+namespace relaymesh::coordinator {
+namespace {
+
+using Path = std::filesystem::path;
+
+constexpr size_t kMaxDayBytes = size_t{1} << 30;
+
+Path path_of(const Path& folder, node::Day day) { return folder / (node::to_text(day) + ".incidents"); }
+
+/// A line for each, in hexadecimal, so that one that a crash tore spoils no other.
+Status append(const Path& path, ByteView accusation) {
+  std::error_code error;
+  std::filesystem::create_directories(path.parent_path(), error);
+  std::ofstream file(path, std::ios::app);
+  if (!(file << '\n' << to_hex(accusation) << std::flush)) return fail("cannot write {}", path.string());
+  return {};
+}
+
+Result<std::vector<Bytes>> read_day(const Path& path) {
+  std::vector<Bytes> accusations;
+  if (std::error_code error; !std::filesystem::exists(path, error) && !error) return accusations;
+  RM_ASSIGN(const Bytes text, read_file(path, kMaxDayBytes));
+  for (std::string_view rest = as_text(text); !rest.empty();) {
+    const std::string_view line = rest.substr(0, rest.find('\n'));
+    rest.remove_prefix(std::min(rest.size(), line.size() + 1));
+    const Bytes bytes = from_hex(line).value_or(Bytes());
+    if (node::open_report(node::ReportKind::kAccusation, bytes)) accusations.push_back(bytes);
+  }
+  return accusations;
+}
+
+/// Gives those that it has added. No bank gets more room in the day than it has by posting them itself.
+Result<std::vector<node::Incident>> add_missing(const Path& path, ByteView offered, const network::Map& map) {
+  RM_ASSIGN(const std::vector<Bytes> kept, read_day(path));
+  std::set<Bytes> known(kept.begin(), kept.end());
+  std::map<NodeId, size_t> bytes_of;
+  for (const Bytes& bytes : kept) {
+    RM_ASSIGN(const node::Report report, node::open_report(node::ReportKind::kAccusation, bytes));
+    bytes_of[report.bank] += bytes.size();
+  }
+  std::vector<node::Incident> added;
+  for (Reader in(offered); in.remaining() > 0;) {
+    const auto [bytes, is_new] = known.insert(to_bytes(in.blob(in.remaining())));
+    if (!is_new) continue;
+    Result<node::Incident> incident = node::open_incident(*bytes, map);
+    if (!incident || (bytes_of[incident->bank] += bytes->size()) > IncidentLog::kMostBytes) continue;
+    RM_TRY(append(path, *bytes));
+    added.push_back(std::move(*incident));
+  }
+  return added;
+}
+
+}  // namespace
+
+void IncidentLog::Seen::note(const crypto::Digest& digest) {
+  if (digests.size() == node::kMostAccusationsOfRelay) digests.erase(digests.begin());
+  digests.push_back(digest);
+}
+
+IncidentLog::IncidentLog(Runtime& runtime, Path folder, const network::Map& map)
+    : runtime_(runtime), folder_(std::move(folder)), day_(node::day_of(runtime.wall_time())) {
+  for (const node::Day day : {day_ - std::chrono::days(1), day_}) {
+    for (const Bytes& bytes : read_day(path_of(folder_, day)).value_or(std::vector<Bytes>())) {
+      const Result<node::Incident> incident = node::open_incident(bytes, map);
+      if (!incident) continue;
+      const WallTime time = std::min(incident->accusation.time, runtime.wall_time());
+      last_[{incident->bank, incident->accusation.suspect.relay}].note(crypto::sha256(bytes));
+      if (day == day_) bytes_today_[incident->bank] += bytes.size();
+      remember(*incident, time);
+    }
+  }
+}
+
+void IncidentLog::take(NodeId bank, const std::vector<Bytes>& accusations, const network::Map& map,
+                       const StatusBoard& board) {
+  const WallTime now = runtime_.wall_time();
+  if (std::exchange(day_, node::day_of(now)) != node::day_of(now)) bytes_today_.clear();
+  std::set<crypto::Digest> known;
+  for (auto seen = last_.lower_bound({bank, NodeId{}}); seen != last_.end() && seen->first.first == bank; ++seen) {
+    known.insert(seen->second.digests.begin(), seen->second.digests.end());
+  }
+  for (const Bytes& bytes : accusations) {
+    const crypto::Digest digest = crypto::sha256(bytes);
+    if (known.contains(digest) || bytes_today_[bank] + bytes.size() > kMostBytes) continue;
+    // Even one that is refused takes room, which bounds the signatures that a bank can have checked.
+    bytes_today_[bank] += bytes.size();
+    const Result<node::Incident> incident = node::open_incident(bytes, map);
+    if (!incident || incident->bank != bank) return;
+    const protocol::Suspect& suspect = incident->accusation.suspect;
+    Seen& seen = last_[{bank, suspect.relay}];
+    seen.note(digest);
+    const bool is_repeat = std::ranges::all_of(suspect.evidence, [&](const protocol::LinkEvidence& link) {
+      return abs(now - seen.faults[link.fault]) < kLeastGap;
+    });
+    if (is_repeat || board.excuses(suspect.relay, suspect.evidence, runtime_.now())) continue;
+    remember(*incident, now);
+    io::log_warning("relay_accused", {{"relay", map.network.node(suspect.relay).name},
+                                      {"carrier", map.network.node(suspect.relay).carrier},
+                                      {"bank", map.network.node(bank).name},
+                                      {"links", suspect.evidence.size()}});
+    runtime_.offload(
+        Work::kDisk,
+        [path = path_of(folder_, day_), bytes, writing = writing_] {
+          const std::lock_guard lock(*writing);
+          if (const Status written = append(path, bytes); !written)
+            io::log_error("write_failed", {{"reason", written.error().message}});
+        },
+        [] {});
+  }
+}
+
+void IncidentLog::merge(node::Day day, Buffer accusations, network::MapPtr map) {
+  if (accusations.empty()) return;
+  const auto added = std::make_shared<Result<std::vector<node::Incident>>>();
+  runtime_.offload(
+      Work::kDisk,
+      [added, path = path_of(folder_, day), accusations = std::move(accusations), map = std::move(map),
+       writing = writing_] {
+        const std::lock_guard lock(*writing);
+        *added = add_missing(path, accusations.view(), *map);
+      },
+      lifetime_.guard([this, added] {
+        if (!*added) return io::log_error("write_failed", {{"reason", added->error().message}});
+        const WallTime now = runtime_.wall_time();
+        for (const node::Incident& incident : **added) {
+          if (now - incident.accusation.time < kRecent) remember(incident, std::min(incident.accusation.time, now));
+        }
+      }));
+}
+
+void IncidentLog::remember(const node::Incident& incident, WallTime time) {
+  History& history = histories_[incident.accusation.suspect.relay];
+  if (time - history.last >= kRecent) history = {time};
+  history.first = std::min(history.first, time);
+  history.last = std::max(history.last, time);
+  history.banks.insert(incident.bank);
+  for (const protocol::LinkEvidence& link : incident.accusation.suspect.evidence) {
+    history.faults.insert(link.fault);
+    last_[{incident.bank, incident.accusation.suspect.relay}].faults[link.fault] = time;
+  }
+}
+
+std::map<NodeId, IncidentLog::History> IncidentLog::recent(const network::Network& network) const {
+  std::map<NodeId, History> recent = histories_;
+  std::erase_if(recent, [&](const auto& entry) {
+    return runtime_.wall_time() - entry.second.last >= kRecent ||
+           !network.has(std::max(entry.first, *entry.second.banks.rbegin()));
+  });
+  return recent;
+}
+
+std::function<Result<Bytes>()> IncidentLog::day_reader(node::Day day) const {
+  return [path = path_of(folder_, day)]() -> Result<Bytes> {
+    RM_ASSIGN(const std::vector<Bytes> accusations, read_day(path));
+    Writer out;
+    for (const Bytes& accusation : accusations) out.blob(accusation);
+    return out.take();
+  };
+}
+
+}  // namespace relaymesh::coordinator

@@ -1,0 +1,65 @@
+#pragma once
+
+#include <filesystem>
+#include <mutex>
+#include <set>
+
+#include "base/buffer.h"
+#include "base/runtime.h"
+#include "coordinator/status_board.h"
+#include "node/incident.h"
+
+namespace relaymesh::coordinator {
+
+/// The banks' signed accusations, kept on disk by the day on which they came, with a summary of the last day.
+class IncidentLog {
+ public:
+  static constexpr Duration kRecent = 24h;
+  /// Of one bank against one relay, unless it shows another kind of fault.
+  static constexpr Duration kLeastGap = 50s;
+  /// Of one bank, in one day.
+  static constexpr size_t kMostBytes = 4 * 1024 * 1024;
+
+  struct History {
+    WallTime first;
+    WallTime last;
+    std::set<NodeId> banks;
+    std::set<protocol::LinkFault> faults;
+  };
+
+  /// Reads the last two days.
+  IncidentLog(Runtime& runtime, std::filesystem::path folder, const network::Map& map);
+
+  /// Takes those that are the bank's own and new, unless the relay has only just joined.
+  void take(NodeId bank, const std::vector<Bytes>& accusations, const network::Map& map, const StatusBoard& board);
+  /// Adds those of another coordinator's day, as its `day_reader` gave them, that are sound and that this one lacks.
+  void merge(node::Day day, Buffer accusations, network::MapPtr map);
+
+  /// By relay, and by the coordinator's clock.
+  [[nodiscard]] std::map<NodeId, History> recent(const network::Network& network) const;
+  /// A job that reads the day's accusations, one blob after another. It blocks.
+  [[nodiscard]] std::function<Result<Bytes>()> day_reader(node::Day day) const;
+
+ private:
+  struct Seen {
+    /// Of those that the bank may still repeat, the latest last.
+    std::vector<crypto::Digest> digests;
+    /// When each was last kept.
+    std::map<protocol::LinkFault, WallTime> faults;
+
+    void note(const crypto::Digest& digest);
+  };
+
+  void remember(const node::Incident& incident, WallTime time);
+
+  Runtime& runtime_;
+  std::filesystem::path folder_;
+  std::map<std::pair<NodeId, NodeId>, Seen> last_;  ///< By bank and relay.
+  node::Day day_;
+  std::map<NodeId, size_t> bytes_today_;
+  std::map<NodeId, History> histories_;
+  std::shared_ptr<std::mutex> writing_ = std::make_shared<std::mutex>();
+  Lifetime lifetime_;
+};
+
+}  // namespace relaymesh::coordinator

@@ -1,0 +1,27 @@
+#include "coordinator/map_shelf.h"
+
+#include "node/key_proof.h"
+
+namespace relaymesh::coordinator {
+
+MapShelf::MapShelf(node::SignedMap whole) : whole_(std::move(whole)), views_(whole_.map, whole_.bytes) {
+  for (size_t place = 0; place < whole_.map->enrolments.size(); ++place) {
+    const auto id = static_cast<NodeId>(place);
+    for (const crypto::PublicKey& key : whole_.map->enrolment(id).former_keys)
+      by_key_.emplace(key, KnownNode{id, true});
+    for (const crypto::PublicKey& key : whole_.map->enrolment(id).keys) by_key_[key] = {id, false};
+  }
+}
+
+std::optional<KnownNode> MapShelf::identify(const io::HttpRequest& request, WallTime now) const {
+  const auto proofs = node::parse_key_proofs(request.headers.find(node::kKeyProofHeader).value_or(""));
+  for (const bool withdrawn : {false, true}) {
+    for (const node::KeyProof& proof : proofs) {
+      const auto found = by_key_.find(proof.key);
+      if (found != by_key_.end() && found->second.withdrawn == withdrawn && proof.holds(now)) return found->second;
+    }
+  }
+  return std::nullopt;
+}
+
+}  // namespace relaymesh::coordinator

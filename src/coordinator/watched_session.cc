@@ -1,0 +1,109 @@
+#include "coordinator/watched_session.h"
+
+#include <cmath>
+#include <utility>
+
+namespace relaymesh::coordinator {
+namespace {
+
+constexpr double kRateMemorySeconds = 4;
+constexpr double kPaceMemorySeconds = 10;
+constexpr double kLeastBusySeconds = 1;
+
+double share_kept(double seconds) { return std::exp(-seconds / to_seconds(WatchedSession::kCostMemory)); }
+
+Costs scaled(const Costs& costs, double factor) {
+  return {costs.gb * factor, costs.billed * factor, costs.optimum * factor, costs.three_copies * factor};
+}
+
+}  // namespace
+
+Costs& Costs::operator+=(const Costs& other) {
+  gb += other.gb;
+  billed += other.billed;
+  optimum += other.optimum;
+  three_copies += other.three_copies;
+  return *this;
+}
+
+WatchedSession::WatchedSession(node::SessionStatus status, Instant now, bool from_its_start, const Prices& prices)
+    : status_(std::move(status)),
+      heard_(now),
+      last_progress_(now),
+      oldest_pending_since_(now - status_.oldest_pending),
+      seen_moving_(!has_backlog()) {
+  if (from_its_start) spend(static_cast<double>(status_.delivered_bytes) / 1e9, status_.dollars, 0, prices);
+}
+
+void WatchedSession::follow(node::SessionStatus status, Instant now, bool restarted, bool stores_nothing,
+                            const Prices& prices) {
+  // A total starts again with its gateway, or with its session's return to the map.
+  const auto growth = [&](auto before, auto after) {
+    return static_cast<double>(restarted || after < before ? after : after - before);
+  };
+  const node::Backlog& was = status_.backlog;
+  const node::Backlog& is = status.backlog;
+  const double seconds = to_seconds(std::max<Duration>(now - heard_, 1ms));
+  const double delivered = growth(status_.delivered_bytes, status.delivered_bytes);
+  const double acknowledged = growth(was.acknowledged_bytes, is.acknowledged_bytes);
+  spend(delivered / 1e9, growth(status_.dollars, status.dollars), seconds, prices);
+
+  if (restarted) ahead_of_receipts_ = 0;
+  const double moved = count_progress(stores_nothing ? 0 : delivered, acknowledged);
+  bytes_per_second_ = std::lerp(moved / seconds, bytes_per_second_, std::exp(-seconds / kRateMemorySeconds));
+  // Only between two reports of a backlog was the session surely busy throughout.
+  const double pace_kept = is.pending_batches > 0 ? std::exp(-seconds / kPaceMemorySeconds) : 0;
+  const bool was_busy = was.pending_batches > 0 && is.pending_batches > 0 && !restarted;
+  busy_bytes_ = busy_bytes_ * pace_kept + (was_busy ? moved : 0);
+  busy_seconds_ = busy_seconds_ * pace_kept + (was_busy ? seconds : 0);
+  if (is.pending_batches == 0) ahead_of_receipts_ = 0;
+
+  const bool got_receipts = acknowledged > 0 || is.receipted_seq > was.receipted_seq;
+  if (got_receipts || (delivered > 0 && !stores_nothing) || was.pending_batches == 0 || is.pending_batches == 0) {
+    last_progress_ = now;
+    seen_moving_ = true;
+  }
+  // A restarted gateway does not know how long its batches have waited.
+  const bool same_oldest = was.pending_batches > 0 && is.pending_batches > 0 && !got_receipts;
+  oldest_pending_since_ = std::min(now - status.oldest_pending, same_oldest ? oldest_pending_since_ : now);
+  status_ = std::move(status);
+  heard_ = now;
+}
+
+double WatchedSession::count_progress(double delivered, double acknowledged) {
+  const double before = ahead_of_receipts_;
+  // Compressed batches get receipts for more than was delivered, which is no debt against later ones.
+  ahead_of_receipts_ = std::max(before + delivered - acknowledged, 0.0);
+  return acknowledged + ahead_of_receipts_ - before;
+}
+
+void WatchedSession::spend(double gb, double dollars, double seconds, const Prices& prices) {
+  const double kept = share_kept(seconds);
+  costs_ = scaled(costs_, kept);
+  costs_.gb += gb;
+  costs_.billed += dollars;
+  const auto settle = [&](double& unpriced_gb, double& sum, const std::optional<double>& price) {
+    unpriced_gb = unpriced_gb * kept + gb;
+    if (price) sum += std::exchange(unpriced_gb, 0) * *price;
+  };
+  settle(gb_with_no_optimum_, costs_.optimum, prices.optimum);
+  settle(gb_with_no_three_copies_, costs_.three_copies, prices.three_copies);
+}
+
+std::optional<double> WatchedSession::seconds_to_drain(double guess_bytes_per_second) const {
+  const double pace =
+      busy_seconds_ >= kLeastBusySeconds && busy_bytes_ > 0 ? busy_bytes_ / busy_seconds_ : guess_bytes_per_second;
+  if (pace <= 0) return std::nullopt;
+  return std::max(static_cast<double>(status_.backlog.pending_bytes) - ahead_of_receipts_, 0.0) / pace;
+}
+
+Costs WatchedSession::costs(Instant now, const Prices& prices) const {
+  Costs costs = costs_;
+  costs.optimum += gb_with_no_optimum_ * prices.optimum.value_or(0);
+  costs.three_copies += gb_with_no_three_copies_ * prices.three_copies.value_or(0);
+  // Until all of it has an optimum, its bill would only skew the ratio.
+  if (gb_with_no_optimum_ > 0 && !prices.optimum) return {};
+  return scaled(costs, share_kept(to_seconds(now - heard_)));
+}
+
+}  // namespace relaymesh::coordinator

@@ -1,0 +1,68 @@
+#pragma once
+
+#include "node/status.h"
+
+namespace relaymesh::coordinator {
+
+/// Recent traffic, and its price three ways. The sums forget the past at one pace, so their ratios are recent prices.
+struct Costs {
+  double gb = 0;
+  double billed = 0;
+  double optimum = 0;
+  double three_copies = 0;
+
+  Costs& operator+=(const Costs& other);
+};
+
+/// Dollars for each GB of a session's payload under the current map. Nothing until the planner knows.
+struct Prices {
+  std::optional<double> optimum;
+  std::optional<double> three_copies;
+};
+
+/// A session's last status, and how it has been changing.
+class WatchedSession {
+ public:
+  static constexpr Duration kCostMemory = 10min;
+
+  /// Unless `from_its_start`, the totals in the status are of an unknown time, and do not count as recent.
+  WatchedSession(node::SessionStatus status, Instant now, bool from_its_start, const Prices& prices);
+
+  /// While the other bank `stores_nothing`, what its gateway takes into memory is no progress.
+  void follow(node::SessionStatus status, Instant now, bool restarted, bool stores_nothing, const Prices& prices);
+
+  [[nodiscard]] const node::SessionStatus& status() const { return status_; }
+  [[nodiscard]] Instant heard() const { return heard_; }
+  [[nodiscard]] bool has_backlog() const { return status_.backlog.pending_batches > 0; }
+  /// For how long, up to its last report, it has had something to move and has not.
+  [[nodiscard]] Duration stalled_for() const { return heard_ - last_progress_; }
+  /// False for a backlog that was there at first sight, until some of it moves.
+  [[nodiscard]] bool seen_moving() const { return seen_moving_; }
+  [[nodiscard]] Instant oldest_pending_since() const { return oldest_pending_since_; }
+  [[nodiscard]] double bytes_per_second() const { return bytes_per_second_; }
+  /// At its pace while it had a backlog, or at `guess` until that is measured. Nothing if it has no pace.
+  [[nodiscard]] std::optional<double> seconds_to_drain(double guess_bytes_per_second) const;
+  /// Bytes keep the prices that they had when they moved. `prices` is for those that had none yet.
+  [[nodiscard]] Costs costs(Instant now, const Prices& prices) const;
+
+ private:
+  /// Returns the bytes that moved, each counted once, whether the transport or a receipt tells of it first.
+  double count_progress(double delivered, double acknowledged);
+  void spend(double gb, double dollars, double seconds, const Prices& prices);
+
+  node::SessionStatus status_;
+  Instant heard_;
+  Instant last_progress_;
+  Instant oldest_pending_since_;
+  bool seen_moving_;
+  /// Delivered less acknowledged, in this backlog: the part of a large batch that has already crossed.
+  double ahead_of_receipts_ = 0;
+  double bytes_per_second_ = 0;
+  double busy_bytes_ = 0;
+  double busy_seconds_ = 0;
+  Costs costs_;
+  double gb_with_no_optimum_ = 0;
+  double gb_with_no_three_copies_ = 0;
+};
+
+}  // namespace relaymesh::coordinator

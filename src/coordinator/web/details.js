@@ -1,0 +1,129 @@
+// One session, one node, the list of nodes, and the bill.
+
+import {accusation, historyWords, linkWords} from './overview.js';
+import {
+  byId, count, duration, keyed, make, nodeLink, perGb, rate, show, size, stateLabel, table, whole,
+} from './parts.js';
+
+const MOST_LISTED_NODES = 200;
+const HOLDS = {
+  peer: 'the other gateway, which does not answer', cut: 'too few working routes', receiver: 'the other bank\'s store',
+  pace: 'its links\' rates', window: 'late answers', gateway: 'its gateway\'s other sessions',
+};
+
+const factList = (facts) =>
+  make('dl.facts', facts.filter(([, value]) => value).map(([name, value]) => keyed(name, make('div', make('dt', name), make('dd', value)))));
+
+function sessionFacts(session) {
+  const {plan} = session;
+  return factList([
+    ['State', [stateLabel(session.state), session.closing && ', closing']],
+    ['Why', session.why],
+    ['Must survive', 'unit' in session && count(session.z, `bad ${session.unit}`)],
+    ['Survives now', plan && (plan.delivers ? `${plan.survives} more` : 'nothing: this plan does not deliver')],
+    ['Failed', plan?.failed.join(', ')],
+    ['Plan', plan ? `${plan.kind}, ${count(plan.links, 'link')}${session.standing_by ? ', standing by' : ''}` : 'none'],
+    ['Thinnest cut', plan?.thinnest_cut.length > 0 &&
+        `without ${plan.thinnest_cut.join(', ')}, ${count(plan.symbols_left, 'symbol')} left of ${plan.source_symbols} needed`],
+    ['Reserved', 'reserved_mbps' in session && `${rate(session.reserved_mbps)} of ${rate(session.declared_mbps)}`],
+    ['Slowed by', session.slowed_by],
+    ['Rate now', session.current && rate(session.mbps)],
+    [session.current ? 'Waiting' : 'Waiting, as last reported', 'pending_bytes' in session && size(session.pending_bytes)],
+    ['Held back by', session.current && HOLDS[session.held_by]],
+    ['Generations resent', 'resent_generations' in session && whole(session.resent_generations)],
+    ['Billed', 'billed_per_gb' in session && perGb(session.billed_per_gb)],
+    ['This plan', plan && perGb(plan.per_gb)],
+    ['Optimum', 'optimum_per_gb' in session && perGb(session.optimum_per_gb)],
+    ['Three copies', session.three_copies_per_gb > 0 && perGb(session.three_copies_per_gb)],
+  ]);
+}
+
+function drawing({svg, failed, rateMbps}) {
+  if (!svg) return [];
+  const picture = new DOMParser().parseFromString(svg, 'image/svg+xml').documentElement;
+  // The legend's three dots come last.
+  for (const dot of [...picture.querySelectorAll('circle')].slice(0, -3)) {
+    if (failed.includes(dot.textContent)) dot.classList.add('failed');
+  }
+  return [picture, make('p.caption', `The links show what they would carry at the reserved rate of ${rate(rateMbps)}, not the rate now.`,
+      failed.length > 0 && ' A solid red relay has failed.')];
+}
+
+export function showSession(session) {
+  const {plan} = session;
+  byId('session-title').textContent = `${session.from} → ${session.to}`;
+  show('session-facts', session, sessionFacts);
+  show('session-drawing', {svg: plan?.svg, failed: plan?.failed, rateMbps: plan?.drawn_mbps}, drawing);
+}
+
+const mapWords = (node) => ('map_version' in node ? `${node.map_version}${node.has_this_map ? '' : ', not this one'}` : '–');
+const nodeState = (node) => [stateLabel(node.state), node.suspect && make('span.bad', ' suspect'),
+  node.draining && ' draining', node.closing && ' closing'].filter(Boolean);
+
+function memberTable(members) {
+  return table(['Member', 'State', 'Sessions', 'Version', 'Map', 'Problem'], members.map((member) => keyed(member.member,
+      make('tr', make('td', `${member.member}`), make('td', stateLabel(member.state)), make('td', `${member.sessions ?? '–'}`),
+          make('td', member.version ?? '–'), make('td', mapWords(member)), make('td.bad', member.problem)))));
+}
+
+function nodeFacts(node) {
+  return [
+    factList([
+      ['State', nodeState(node)],
+      ['Problem', node.problem],
+      ['Carrier', node.carrier],
+      ['Region', node.region],
+      ['Address', node.address],
+      ['Version', node.version],
+      ['Map', mapWords(node)],
+      ['Last heard', 'heard_seconds_ago' in node ? `${duration(node.heard_seconds_ago)} ago` : 'never'],
+      ['Sessions crossing', node.kind === 'relay' && whole(node.sessions_crossing)],
+      ['Accused', node.history && historyWords(node.history)],
+    ]),
+    node.accused && accusation(node.accused),
+    node.members && memberTable(node.members),
+    table(['Neighbour', 'Link'], node.neighbours.map((link) => keyed(link.to, make('tr', make('td', nodeLink(link.to)),
+        make(link.faults.length > 0 ? 'td.bad' : (link.differs_from_map ? 'td.warn' : 'td'), linkWords(link)))))),
+  ];
+}
+
+export function showNode(node) {
+  byId('session-title').textContent = node.name;
+  show('session-facts', node, nodeFacts);
+  show('session-drawing', {}, drawing);
+}
+
+export function showFault(message) {
+  byId('session-title').textContent = 'Cannot show this';
+  show('session-facts', message, () => make('p.bad', message));
+  show('session-drawing', {}, drawing);
+}
+
+/** Those in trouble come first. */
+export function showNodes(nodes, search) {
+  const isWell = (node) => node.state === 'up' && node.has_this_map && !node.suspect && !node.problem;
+  const found = nodes.filter((node) => [node.name, node.carrier, node.region].some((text) => text.toLowerCase().includes(search)));
+  found.sort((a, b) => isWell(a) - isWell(b));
+  show('nodes', found, () => [
+    table(['Node', 'State', 'Version', 'Map', make('th.number', 'Links up')], found.slice(0, MOST_LISTED_NODES).map((node) =>
+      keyed(node.name, make('tr', make('td', nodeLink(node.name)), make('td', nodeState(node)), make('td', node.version ?? '–'),
+          make(node.has_this_map ? 'td' : 'td.warn', mapWords(node)),
+          make('td.number', 'links' in node ? `${node.links_up} of ${node.links}` : '–'))))),
+    found.length === 0 && make('p.faint', 'No node matches.'),
+    found.length > MOST_LISTED_NODES && make('p.faint', `and ${whole(found.length - MOST_LISTED_NODES)} more, which a search finds`),
+  ]);
+}
+
+function billTable(title, rows) {
+  const line = ({name, bytes, dollars}) => keyed(name, make('tr', make('td', name || '–'), make('td.number', size(bytes)),
+      make('td.number', `$${dollars.toFixed(dollars < 1 ? 6 : 2)}`)));
+  return table([title, make('th.number', 'Sent'), make('th.number', 'Cost')], rows.sort((a, b) => b.dollars - a.dollars).map(line));
+}
+
+export function showBill(bill) {
+  show('bill', bill, () => (bill.fault ? make('p.bad', bill.fault) : [
+    ...bill.missing.map((lack) => make('p.warn', `Missing: ${lack}`)),
+    billTable('Carrier', bill.carriers),
+    billTable('Bank', bill.banks),
+  ]));
+}

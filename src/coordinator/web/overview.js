@@ -1,0 +1,244 @@
+// The first page.
+
+import {
+  byId, count, digits, duration, faultWords, keyed, make, nodeLink, perGb, rate, sessionLink, sessionPath, show, size,
+  some, stateLabel, swatch, table, whole, words,
+} from './parts.js';
+
+const MOST_LABELLED_BANKS = 8;
+const ADVICE = {none: 'planning', stripes: 'on stripes while plans are refined', final: 'plans final'};
+
+function closeAnswer({close, silent}) {
+  const [tone, headline] = {
+    on_course: ['good', 'Yes, on course'],
+    unknown: ['warn', 'Cannot tell'],
+    late: ['bad', 'Not by the deadline'],
+    blocked: ['bad', 'No, it is blocked'],
+    missed: ['bad', 'Missed the deadline'],
+  }[close.outlook];
+  const backlog = `${size(close.pending_bytes)} in ${count(close.pending_batches, 'batch', 'batches')} waiting`;
+  const known = silent.length > 0 ? ', as last reported' : '';
+  const clears = close.seconds_to_drain > 0 && close.blocked_sessions === 0 && close.outlook !== 'unknown';
+  return [
+    make(`p.headline.${tone}`, headline),
+    close.overdue_sessions > 0 && make('p.bad', `Batches from before it still wait in ${count(close.overdue_sessions, 'session')}`),
+    close.blocked_sessions > 0 && make('p.bad', `${count(close.blocked_sessions, 'session')} cannot move`),
+    make('p', close.pending_batches > 0 ? backlog + known : (known ? 'No backlog is known' : 'Nothing waiting')),
+    close.unproven_sessions > 0 && make('p.warn', `${count(close.unproven_sessions, 'backlog')} not yet seen to move`),
+    make('p.faint', `Moving ${rate(close.mbps)}`, clears && `, clear in ${duration(close.seconds_to_drain)}`),
+    'seconds_to_deadline' in close && close.outlook !== 'missed' &&
+        make('p.faint', `Deadline in ${duration(close.seconds_to_deadline)}`),
+    silent.length > 0 && make('p.warn', `No report from ${some(silent)}`),
+  ];
+}
+
+function costAnswer(costs) {
+  const partial = costs.partial && make('p.warn', 'Partial: it lacks what the coordinator has not heard');
+  if (!(costs.enough && costs.optimum > 0)) {
+    return [make('p.headline.faint', costs.gb > 0 ? 'Too little to judge' : 'No billed traffic'), partial];
+  }
+  const schemes = [['Billed', costs.billed], ['Optimum', costs.optimum], ['Three copies', costs.three_copies]];
+  const most = Math.max(...schemes.map(([, dollars]) => dollars));
+  const bars = schemes.filter(([, dollars]) => dollars > 0).flatMap(([name, dollars]) => {
+    const bar = make(name === 'Billed' ? 'div.bar.billed' : 'div.bar');
+    bar.style.width = `${100 * dollars / most}%`;
+    return [make('span.faint', name), bar, make('span.number', perGb(dollars / costs.gb))];
+  });
+  const overOptimum = costs.billed / costs.optimum;
+  return [
+    make(overOptimum > 1.15 ? 'p.headline.warn' : 'p.headline', `${overOptimum.toFixed(2)} × optimum`),
+    make('div.bars', bars),
+    costs.three_copies > 0 && make('p.faint', `${whole(100 * costs.billed / costs.three_copies)}% of three copies`),
+    partial,
+  ];
+}
+
+function protectionAnswer({total, slowed, states, uncollected}) {
+  const exposed = total - states[0].sessions;
+  const present = states.filter((entry) => entry.sessions > 0);
+  return [
+    exposed > 0 ? make('p.headline.warn', `${whole(exposed)} not protected`) :
+                  make('p.headline.good', `All ${whole(total)} protected`),
+    make('div.legend', present.map((entry) => stateLabel(entry.state, `${whole(entry.sessions)} `))),
+    slowed > 0 && make('p.warn', `${whole(slowed)} slowed for want of capacity`),
+    uncollected > 0 && make('p.faint', `${count(uncollected, 'batch', 'batches')} stored and not yet collected`),
+  ];
+}
+
+function blameAnswer({suspects, accused, failingLinks, relays, nodes}) {
+  const inUse = relays.filter((relay) => relay.in_use).length;
+  const down = relays.filter((relay) => relay.state === 'down').map((relay) => relay.name);
+  const headline = [suspects.length > 0 && count(suspects.length, 'suspect'), down.length > 0 && `${whole(down.length)} down`];
+  return [
+    headline.some(Boolean) ? make('p.headline.bad', headline.filter(Boolean).join(', ')) :
+      make(accused.length > 0 ? 'p.headline.warn' : 'p.headline.good', accused.length > 0 ? `${whole(accused.length)} accused` : 'No suspects'),
+    suspects.length > 0 && make('p.bad', `Suspect: ${some(suspects)}`),
+    accused.length > 0 && make('p.warn', `Accused by one bank: ${some(accused)}`),
+    down.length > 0 && make('p.bad', `Down: ${some(down)}`),
+    make(failingLinks > 0 ? 'p.warn' : 'p', count(failingLinks, 'failing link')),
+    make('p.faint', `${whole(inUse)} of ${count(relays.length, 'relay')} in use`),
+    nodes.on_older_maps.length > 0 && make('p.warn', `Older map at ${some(nodes.on_older_maps)}`),
+  ];
+}
+
+/** `more` gives the lines that go under a session's own, across the table. */
+function sessionTable(sessions, more, lastTitle, lastCell) {
+  const rows = sessions.flatMap((session) => {
+    const path = sessionPath(session.from, session.to);
+    const note = more(session) && make('td.faint', more(session));
+    if (note) note.colSpan = 4;
+    return [
+      keyed(path, make(note ? 'tr.joined' : 'tr', make('td', sessionLink(session)),
+          make('td', stateLabel(session.state), session.closing && make('span.faint', ' closing')),
+          make('td.number', session.pending_batches > 0 ? size(session.pending_bytes) : '–'), lastCell?.(session))),
+      note && keyed(`${path}/why`, make('tr', note)),
+    ];
+  });
+  return table(['Session', 'State', make('th.number', 'Waiting'), lastTitle].filter(Boolean), rows);
+}
+
+function unprotectedList({sessions, all}) {
+  if (all === 0) return make('p.faint', 'None. Every session would survive its z failures.');
+  return [
+    sessionTable(sessions, (session) => session.why),
+    all > sessions.length && make('p.faint', `The worst ${sessions.length} of ${whole(all)}. The grid shows them all.`),
+  ];
+}
+
+function remains(session) {
+  if (!session.current || !('uncollected_batches' in session)) return 'One of its gateways has not reported it';
+  if (session.pending_batches + session.uncollected_batches === 0) return 'Empty: it can leave the map';
+  return `${whole(session.pending_batches)} pending, ${whole(session.uncollected_batches)} not collected`;
+}
+
+const busiestList = (sessions) => sessionTable(sessions, () => '', make('th.number', 'Mbit/s'),
+    (session) => make('td.number', session.mbps.toFixed(1)));
+
+export function accusation(suspect, tone = 'bad') {
+  const charges = Object.entries(suspect.links_by_fault).map(([fault, links]) => `${count(links, 'link')} ${faultWords(fault)}`);
+  const rest = Object.values(suspect.links_by_fault).reduce((sum, links) => sum + links, -suspect.evidence.length);
+  return keyed(suspect.relay, make('details',
+      make('summary', make(`strong.${tone}`, nodeLink(suspect.relay)), ` ${charges.join(', ')}`,
+          make('span.faint', ` · ${count(suspect.banks.length, 'bank')}`)),
+      make('p.faint', `Carrier ${suspect.carrier || 'unknown'}. Named by ${some(suspect.banks)}.`),
+      make('ul', suspect.evidence.map((link) => make('li', `${link.from} → ${link.to} ${faultWords(link.fault)}`,
+          make('span.faint', `, ${duration(link.age_seconds)} ago`))),
+      rest > 0 && make('li.faint', `and ${whole(rest)} more`))));
+}
+
+export const historyWords = (past) =>
+  `${past.first.slice(5, 16).replace('T', ' ')} to ${past.last.slice(11, 16)} UTC: its links ${past.faults.map(faultWords).join(', ')}, say ${some(past.banks)}`;
+
+function suspectList({suspects, unconfirmed}) {
+  return [
+    suspects.length === 0 && make('p.faint', 'None. It takes two banks, each with the word of over z neighbours.'),
+    ...suspects.sort((a, b) => b.banks.length - a.banks.length).map((suspect) => accusation(suspect)),
+    unconfirmed.length > 0 && make('h3', 'Accused by one bank only'),
+    ...unconfirmed.map((suspect) => accusation(suspect, 'warn')),
+  ];
+}
+
+function historyList(recent) {
+  if (recent.length === 0) return make('p.faint', 'None.');
+  return recent.sort((a, b) => b.last.localeCompare(a.last)).map((past) =>
+    keyed(past.relay, make('p', nodeLink(past.relay), make('span.faint', ` of ${past.carrier || 'no carrier'}, ${historyWords(past)}`))));
+}
+
+/** What is wrong with a link, or else what was measured. */
+export function linkWords(link) {
+  if (link.faults.length > 0) return `${link.faults.map(faultWords).join(', ')}, by the word of ${some(link.reporters)}`;
+  const measures = [
+    'round_trip_ms' in link && `round trip ${digits(link.round_trip_ms)} ms (map ${digits(link.map_round_trip_ms)})`,
+    'mbps' in link && `${rate(link.mbps)} (map ${rate(link.map_mbps)})`,
+    link.loss > 0 && `${digits(100 * link.loss)}% lost`,
+  ];
+  return measures.filter(Boolean).join(', ') || (link.up ? 'up' : 'not reported');
+}
+
+function linkList(links) {
+  const list = (kind, tone) => [
+    ...links[kind].map((link) => keyed(`${kind}/${sessionPath(link.from, link.to)}`,
+        make('p', nodeLink(link.from), ' → ', nodeLink(link.to), make(`span.${tone}`, ` ${linkWords(link)}`)))),
+    links[`${kind}_total`] > links[kind].length && make('p.faint', `and ${whole(links[`${kind}_total`] - links[kind].length)} more`),
+  ];
+  if (links.failing_total + links.differing_total === 0) return make('p.faint', 'None, but for those of nodes that are down or accused.');
+  return [...list('failing', 'bad'), ...list('differing', 'warn')];
+}
+
+function relayMap(relays) {
+  const carriers = new Map();
+  for (const relay of relays) {
+    const mark = nodeLink(relay.name);
+    const drains = relay.draining && ['idle', 'in_use'].includes(relay.state);
+    mark.replaceChildren(swatch(drains ? 'draining' : relay.state));
+    mark.title = `${relay.name}: ${words(relay.state)}${relay.draining ? ', draining' : ''}`;
+    mark.tabIndex = -1;
+    if (!carriers.has(relay.carrier)) carriers.set(relay.carrier, make('div.swatches'));
+    carriers.get(relay.carrier).append(mark);
+  }
+  const states = ['idle', 'in_use', 'draining', 'starting', 'failing_link', 'suspect', 'down'];
+  return [
+    make('div.legend.faint', states.map((state) => stateLabel(state))),
+    make('div.carriers', [...carriers.keys()].sort().flatMap((name) => [make('span', name || '–'), carriers.get(name)])),
+  ];
+}
+
+/** A canvas, since a hundred banks have ten thousand sessions. */
+function drawGrid(banks, {grid, states}) {
+  const canvas = byId('grid');
+  const cell = Math.ceil(720 / Math.max(banks.length, 1));
+  const gap = Math.min(6, Math.ceil(cell / 10));
+  canvas.width = canvas.height = cell * banks.length;
+  const context = canvas.getContext('2d');
+  const style = getComputedStyle(canvas);
+  const colours = states.map((entry) => style.getPropertyValue(`--${entry.state}`));
+  grid.forEach((row, from) => [...row].forEach((digit, to) => {
+    if (digit === ' ') return;
+    context.fillStyle = colours[digit];
+    context.fillRect(to * cell, from * cell, cell - gap, cell - gap);
+  }));
+  if (banks.length <= MOST_LABELLED_BANKS) {
+    Object.assign(context, {font: '24px system-ui', fillStyle: style.color, textAlign: 'center', textBaseline: 'middle'});
+    banks.forEach((bank, place) => context.fillText(bank, (place + 0.5) * cell, (place + 0.5) * cell, cell - 2 * gap));
+  }
+
+  const sessionAt = (event) => {
+    const from = Math.floor(banks.length * event.offsetY / canvas.clientHeight);
+    const to = Math.floor(banks.length * event.offsetX / canvas.clientWidth);
+    const entry = states[grid[from]?.[to]];
+    return entry && {from: banks[from], to: banks[to], state: entry.state};
+  };
+  canvas.onmousemove = (event) => {
+    const session = sessionAt(event);
+    canvas.title = session ? `${session.from} → ${session.to}: ${words(session.state)}` : '';
+  };
+  canvas.onclick = (event) => {
+    const session = sessionAt(event);
+    if (session) location.hash = sessionPath(session.from, session.to);
+  };
+}
+
+export function showOverview(view) {
+  const {sessions, relays, banks, nodes} = view;
+  const facts = [view.mesh, count(banks.length, 'bank'), count(relays.length, 'relay'), `map version ${view.map_version}`,
+    ADVICE[view.advice], Object.keys(nodes.versions).length > 0 && `running ${some(Object.keys(nodes.versions))}`];
+  show('summary', facts, () => make('span', facts.filter(Boolean).join(' · ')));
+  show('problems', nodes.problems, (problems) => problems.map(({node, problem}) => make('p.bad', nodeLink(node), `: ${problem}`)));
+  show('close', {close: view.close, silent: view.silent_banks}, closeAnswer);
+  show('cost', view.costs, costAnswer);
+  show('protection', {total: sessions.total, slowed: sessions.slowed, states: sessions.states,
+    uncollected: view.close.uncollected_batches}, protectionAnswer);
+  const [suspects, accused] = [view.suspects, view.unconfirmed_suspects].map((list) => list.map(({relay}) => relay));
+  show('blame', {suspects, accused, failingLinks: view.failing_links, relays, nodes}, blameAnswer);
+  show('unprotected', {sessions: sessions.unprotected, all: sessions.total - sessions.states[0].sessions}, unprotectedList);
+  byId('closing').parentNode.hidden = sessions.closing.length === 0;
+  show('closing', sessions.closing, (closing) => sessionTable(closing, remains));
+  show('suspects', {suspects: view.suspects, unconfirmed: view.unconfirmed_suspects}, suspectList);
+  show('history', view.recent_suspects, historyList);
+  show('links', view.links, linkList);
+  show('busiest', sessions.busiest, busiestList);
+  show('relays', relays, relayMap);
+  show('pick-from', banks, () => banks.map((bank) => new Option(bank, bank)));
+  show('pick-to', banks, () => banks.map((bank, place) => new Option(bank, bank, place === 1, place === 1)));
+  drawGrid(banks, sessions);
+}

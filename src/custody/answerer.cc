@@ -1,0 +1,180 @@
+#include "custody/answerer.h"
+
+#include "base/overloaded.h"
+#include "custody/stream_writer.h"
+
+namespace relaymesh::custody {
+namespace {
+
+constexpr size_t kMostWaitingQuestions = 64;
+/// Half of what the links allow one gateway for messages, so that its acknowledgements always pass.
+constexpr double kAnswerBytesPerSecond = 8e6;
+/// The links allow a quarter as much towards one bank.
+constexpr double kPeerAnswerBytesPerSecond = 3e6;
+
+/// Timers are late, and the pace makes up for that much.
+constexpr Duration kPacingSlack = 5ms;
+constexpr size_t kKeptChunks = 3;
+
+constexpr Duration kAllowancePeriod = 1h;
+/// A recovery reads and sends each byte once, more if answers are lost or overtaken, and may have to start again.
+constexpr uint64_t kTimesInPeriod = 16;
+constexpr uint64_t kLeastAllowanceBytes = 256 * 1024 * 1024;
+constexpr uint64_t kRoughLabelBytes = 100;
+
+}  // namespace
+
+Answerer::Answerer(Context& context, const Book& book, const uint64_t& durable)
+    : context_(context),
+      book_(book),
+      durable_(durable),
+      start_timer_(context.runtime, [this] { start_next(); }),
+      send_timer_(context.runtime, [this] {
+        queue_.front().answer(std::exchange(ready_, {}));
+        queue_.pop_front();
+        start_next();
+      }) {
+  context.ways_back[book.peer()].answerer = this;
+}
+
+void Answerer::ask(const Wanted& wanted, std::function<void(Bytes)> answer) {
+  if (const auto same = std::ranges::find(queue_, wanted, &Asked::wanted); same != queue_.end()) {
+    same->answer = std::move(answer);
+    return;
+  }
+  if (queue_.size() >= kMostWaitingQuestions) return;
+  queue_.push_back({wanted, std::move(answer)});
+  if (queue_.size() == 1) start_next();
+}
+
+void Answerer::take_recall(const Recall& recall) {
+  recall_ = recall;
+  if (StreamWriter* writer = context_.ways_back[book_.peer()].writer) writer->pump();
+}
+
+std::optional<Answerer::Returned> Answerer::take_recalled(uint64_t seq) {
+  seq = std::min({seq - 1, recall_.last, durable_});
+  if (seq < recall_.first || seq <= book_.collected() || is_overdrawn()) return std::nullopt;
+  const Entry& entry = book_.chain().at(seq);
+  if (!entry.payload) return std::nullopt;
+  charge(entry.label.bytes + kRoughLabelBytes);
+  return Returned{{seq, entry.label.bytes}, entry.payload};
+}
+
+bool Answerer::is_overdrawn() const { return paid_at_ > context_.runtime.now() + kAllowancePeriod; }
+
+void Answerer::clear() {
+  recall_ = {};
+  if (queue_.empty()) chunks_.clear();
+  // The one in hand runs to its end, so that a new channel cannot start a second read beside it.
+  if (queue_.size() > 1) queue_.erase(queue_.begin() + 1, queue_.end());
+}
+
+void Answerer::start_next() {
+  if (queue_.empty()) return;
+  if (is_overdrawn()) return start_timer_.set(paid_at_ - kAllowancePeriod);
+  std::visit(Overloaded{[this](const NamesQuestion& question) { answer_names(question); },
+                        [this](const BytesQuestion& question) { answer_piece(question); },
+                        [this](const SmallBatchesQuestion& question) { answer_small_batches(question); }},
+             Wanted(queue_.front().wanted));
+}
+
+void Answerer::answer_names(const NamesQuestion& question) {
+  constexpr size_t kLabelBytesBesideNames = 44;
+  const History& chain = book_.chain();
+  uint64_t seq = std::max(std::min(question.after, durable_), chain.base().seq);
+  NamesAnswer answer{.start = chain.checkpoint(seq)};
+  for (size_t bytes = kMaxRecordBytes; seq < std::min(question.through, durable_);) {
+    const Label& label = chain.at(++seq).label;
+    bytes += label.id.size() + label.name.size() + kLabelBytesBesideNames;
+    if (bytes > protocol::kMaxAnswerBytes) break;
+    answer.labels.push_back(label);
+  }
+  finish(encode(answer));
+}
+
+store::PayloadPtr Answerer::payload_of(uint64_t seq) const {
+  return seq <= durable_ && book_.chain().has(seq) ? book_.chain().at(seq).payload : nullptr;
+}
+
+void Answerer::answer_piece(const BytesQuestion& question) {
+  const store::PayloadPtr payload = payload_of(question.seq);
+  const uint64_t offset = question.piece * kFetchBytes;
+  if (!payload || offset >= book_.chain().at(question.seq).label.bytes) return finish({});
+  being_read_ = {payload};
+  const store::Extent& extent = payload->extents()[offset / store::kChunkBytes];
+  // Questions overtake each other, so the chunks before are kept too.
+  std::vector<Chunk> chunks{{extent}};
+  for (const Chunk& kept : chunks_) {
+    if (kept.extent == extent) chunks.front() = kept;
+    if (kept.extent != extent && chunks.size() < kKeptChunks) chunks.push_back(kept);
+  }
+  read(std::move(chunks), [this, offset] {
+    const ByteView rest = chunks_.front().bytes.view().subspan(offset % store::kChunkBytes);
+    finish(to_bytes(rest.first(std::min(rest.size(), kFetchBytes))));
+  });
+}
+
+void Answerer::answer_small_batches(const SmallBatchesQuestion& question) {
+  std::vector<Chunk> chunks(question.count);
+  uint64_t bytes = 0;
+  for (size_t i = 0; i < chunks.size(); ++i) {
+    const store::PayloadPtr payload = payload_of(question.first + i);
+    if (payload && !payload->extents().empty()) chunks[i].extent = payload->extents().front();
+    being_read_.push_back(payload);
+    bytes += bytes_in_answer(chunks[i].extent.size);
+  }
+  if (bytes > kFetchBytes) return finish({});
+  read(std::move(chunks), [this] {
+    Writer answer;
+    for (const Chunk& chunk : std::exchange(chunks_, {})) answer.blob(chunk.bytes.view());
+    finish(answer.take());
+  });
+}
+
+void Answerer::read(std::vector<Chunk> chunks, Task done) {
+  uint64_t bytes = 0;
+  for (const Chunk& chunk : chunks) bytes += chunk.extent.size - chunk.bytes.size();
+  if (bytes == 0) {
+    chunks_ = std::move(chunks);
+    return done();
+  }
+  charge(bytes);
+  const auto shared = std::make_shared<std::vector<Chunk>>(std::move(chunks));
+  context_.store->run_read(
+      [shared, disk = context_.store->disk()]() -> store::DiskStatus {
+        for (Chunk& chunk : *shared) {
+          if (chunk.bytes.size() == chunk.extent.size) continue;
+          RM_ASSIGN(chunk.bytes, store::read_chunk(*disk, chunk.extent));
+        }
+        return {};
+      },
+      lifetime_.guard([this, shared, done = std::move(done)](bool succeeded) {
+        if (!succeeded) return finish({});
+        chunks_ = std::move(*shared);
+        done();
+      }));
+}
+
+void Answerer::finish(Bytes answer) {
+  being_read_.clear();
+  const size_t bytes = std::max(answer.size(), kMaxRecordBytes);
+  charge(bytes);
+  ready_ = std::move(answer);
+  const auto take_turn = [&](Instant& next, double bytes_per_second) {
+    const Instant turn = std::max(next, context_.runtime.now() - kPacingSlack);
+    next = turn + from_seconds(bytes / bytes_per_second);
+    return turn;
+  };
+  send_timer_.set(std::max({take_turn(context_.commons->next_answer_at, kAnswerBytesPerSecond),
+                            take_turn(next_answer_at_, kPeerAnswerBytesPerSecond), context_.runtime.now()}));
+}
+
+void Answerer::charge(uint64_t bytes) {
+  const uint64_t held = book_.bytes().used() + kRoughLabelBytes * book_.names().used();
+  const double allowance = std::max(kLeastAllowanceBytes, kTimesInPeriod * held);
+  paid_at_ =
+      std::max(paid_at_, context_.runtime.now()) + from_seconds(to_seconds(kAllowancePeriod) * bytes / allowance);
+}
+
+}  // namespace relaymesh::custody

@@ -1,0 +1,22 @@
+#include "custody/firm.h"
+
+namespace relaymesh::custody {
+
+std::optional<Firm> Firm::follow(const network::Enrolment& enrolment) const {
+  using enum network::KeyStanding;
+  const bool map_knows_it = keys.empty() || std::ranges::any_of(keys, [&](const crypto::PublicKey& key) {
+                              return enrolment.standing(key) != kUnknown;
+                            });
+  if (enrolment.keys.empty()) {
+    // This gateway may have missed a last change of keys.
+    const bool learns = !has_left && map_knows_it && !enrolment.parting_keys.empty();
+    return Firm{learns ? enrolment.parting_keys : keys, has_left || enrolment.has_left()};
+  }
+  // A bank that stays may replace its key in one step, as after a theft. One that returns needs a key that it had.
+  const bool returns_with_its_key =
+      std::ranges::any_of(keys, [&](const crypto::PublicKey& key) { return enrolment.standing(key) == kAccepted; });
+  if (!map_knows_it || (has_left && !keys.empty() && !returns_with_its_key)) return std::nullopt;
+  return Firm{enrolment.keys};
+}
+
+}  // namespace relaymesh::custody

@@ -1,0 +1,63 @@
+#include "custody/notary.h"
+
+namespace relaymesh::custody {
+
+Statement Notary::statement(Claim claim, const Head& head) const {
+  const std::string& self = context_.books->owner();
+  return book_.side() == Side::kOutbox ? Statement{claim, self, book_.peer(), head}
+                                       : Statement{claim, book_.peer(), self, head};
+}
+
+const network::Enrolment& Notary::enrolment(std::string_view bank) const {
+  static const network::Enrolment none;
+  const std::optional<NodeId> node = context_.map->network.find_node(bank);
+  return node ? context_.map->enrolment(*node) : none;
+}
+
+Signed Notary::sign(Claim claim, uint64_t seq) const {
+  const Head head = book_.chain().head(seq);
+  if (book_.chain().shelf().failure()) return {};
+  return statement(claim, head).sign(key(), epoch(), context_.runtime.wall_time());
+}
+
+bool Notary::is_genuine(Claim claim, const Head& head, const Signed& signed_by) const {
+  const Statement said = statement(claim, head);
+  const std::optional<crypto::PublicKey> signer = said.signer(*context_.map, signed_by);
+  return signer && enrolment(said.bank()).standing(*signer) != network::KeyStanding::kRevoked;
+}
+
+bool Notary::is_current(Claim claim, const Head& head, const Signed& signed_by) const {
+  return statement(claim, head).is_signed_by(public_key(), signed_by);
+}
+
+bool Notary::is_genuine(const SignedHead& signed_head) const {
+  const Head head = book_.chain().head(signed_head.seq);
+  return signed_head.sent && is_genuine(Claim::kSent, head, *signed_head.sent) &&
+         is_genuine(Claim::kStored, head, signed_head.stored);
+}
+
+std::optional<Receipt> Notary::receipt(uint64_t seq, uint64_t through) const {
+  const SignedHead* head = book_.head_over(seq);
+  if (head == nullptr || head->seq > through) return std::nullopt;
+  // The first head over a batch has the truest times, but the newest is signed again after a change of keys.
+  const bool may_be_revoked =
+      !enrolment(book_.peer()).revocations.empty() || !enrolment(context_.books->owner()).revocations.empty();
+  if (may_be_revoked && !is_genuine(*head)) head = book_.newest_head(through);
+  const Statement said = statement(Claim::kStored, book_.chain().head(head->seq));
+  const Entry& entry = book_.chain().at(seq);
+  return Receipt{.from = std::string(said.from),
+                 .to = std::string(said.to),
+                 .id = entry.label.id,
+                 .name = entry.label.name,
+                 .seq = seq,
+                 .bytes = entry.label.bytes,
+                 .sha256 = entry.label.sha256,
+                 .chain = entry.chain,
+                 .proof = book_.chain().prove(seq, head->seq),
+                 .head_seq = head->seq,
+                 .other_links = said.head.other_links,
+                 .stored = head->stored,
+                 .sent = head->sent};
+}
+
+}  // namespace relaymesh::custody

@@ -1,0 +1,38 @@
+#pragma once
+
+#include "custody/context.h"
+
+namespace relaymesh::custody {
+
+/// Makes this bank's signatures for one side of one session, and checks both banks'.
+class Notary {
+ public:
+  Notary(const Context& context, const Book& book) : context_(context), book_(book) { renew_epoch(); }
+
+  /// For when the book's chain is replaced, so that a number may get another head.
+  void renew_epoch() { epoch_ = context_.runtime.random().array<sizeof(Epoch)>(); }
+  [[nodiscard]] Epoch epoch() const { return in_mesh(epoch_, context_.map->mesh); }
+  [[nodiscard]] const crypto::PublicKey& public_key() const { return key().public_key(); }
+
+  /// The book's chain has `seq`, or starts there. The signature is blank if the chain could not be read.
+  [[nodiscard]] Signed sign(Claim claim, uint64_t seq) const;
+  /// Whether the bank that the claim belongs to made it, with a key that is not revoked.
+  [[nodiscard]] bool is_genuine(Claim claim, const Head& head, const Signed& signed_by) const;
+  /// Whether this bank made it with the key that it signs with now.
+  [[nodiscard]] bool is_current(Claim claim, const Head& head, const Signed& signed_by) const;
+  [[nodiscard]] bool is_genuine(const SignedHead& head) const;
+
+  /// Nothing unless a signed head covers the batch. None past `through` is used.
+  [[nodiscard]] std::optional<Receipt> receipt(uint64_t seq, uint64_t through = kMaxSeq) const;
+
+ private:
+  [[nodiscard]] const crypto::Identity& key() const { return context_.credentials.current(*context_.map); }
+  [[nodiscard]] Statement statement(Claim claim, const Head& head) const;
+  [[nodiscard]] const network::Enrolment& enrolment(std::string_view bank) const;
+
+  const Context& context_;
+  const Book& book_;
+  Epoch epoch_{};
+};
+
+}  // namespace relaymesh::custody

@@ -1,0 +1,130 @@
+#include "custody/room.h"
+
+namespace relaymesh::custody {
+namespace {
+
+uint64_t less(uint64_t amount, uint64_t part) { return amount - std::min(amount, part); }
+
+uint64_t on_both_sides(const Context& context, uint64_t Totals::*amount) {
+  return context.books->totals(Side::kOutbox).*amount + context.books->totals(Side::kInbox).*amount;
+}
+
+/// The bytes that batches hold or may still take.
+uint64_t capacity(const Context& context) {
+  uint64_t bytes = on_both_sides(context, &Totals::bytes) + context.store->room_bytes();
+  for (const Context* other : context.commons->stores) bytes += other != &context ? other->store->returning_bytes() : 0;
+  return less(bytes, context.commons->promised_bytes);
+}
+
+/// A spool empties only into its peers' inboxes. If it could leave less than it takes, two banks that send to each
+/// other could each wait for the other's to empty.
+uint64_t spool_capacity(const Context& context) { return capacity(context) / (context.receives ? 2 : 1); }
+
+/// An inbox takes one batch of any size from each session, which a bad peer need only announce. So a large one of those
+/// does not count against the other sessions.
+uint64_t large_first_batches(const Context& context, const Book& beside) {
+  uint64_t bytes = 0;
+  for (const Context* store : context.commons->stores) {
+    for (const Book& book : store->books->all()) {
+      const uint64_t uncollected = book.bytes().used() - book.retained_bytes().used();
+      if (&book == &beside || book.side() != Side::kInbox || uncollected <= context.options.inbox_bytes / 16) continue;
+      const uint64_t seq = book.collected();
+      const uint64_t first = seq < book.last() ? book.chain().sums(seq, seq + 1).held_bytes : uncollected;
+      if (first > context.options.inbox_bytes / 16) bytes += first;
+    }
+  }
+  return bytes;
+}
+
+Lack find_lack(const Context& context, const Book& book, uint64_t bytes, uint64_t counted, bool without_retained) {
+  const auto held = [&](uint64_t all, uint64_t retained) { return all - counted - (without_retained ? retained : 0); };
+  const uint64_t used = held(book.bytes().used(), book.retained_bytes().used());
+  const uint64_t total = held(book.bytes().total(), book.retained_bytes().total());
+  const uint64_t free = less(
+      capacity(context), held(on_both_sides(context, &Totals::bytes), on_both_sides(context, &Totals::retained_bytes)));
+  if (bytes >= free) return Lack::kDisk;
+  // An empty inbox takes a batch whatever its limit, or a large one would stop its session for good.
+  if (book.side() == Side::kInbox && used == 0)
+    return bytes <= capacity(context) / 5 * 4 ? Lack::kNothing : Lack::kShare;
+  const uint64_t limit = book.side() == Side::kInbox ? context.options.inbox_bytes
+                                                     : std::min(context.options.spool_bytes, spool_capacity(context));
+  if (!Share::fits(used, total, bytes, limit) &&
+      (book.side() == Side::kOutbox || !Share::fits(used, total - large_first_batches(context, book), bytes, limit)))
+    return Lack::kShare;
+  return Share::fits(used, total, bytes, total + free) ? Lack::kNothing : Lack::kDisk;
+}
+
+/// On one side, or on either. Returns whether there was one.
+bool expire_oldest_copy(std::span<Context* const> stores, std::optional<Side> side = std::nullopt) {
+  Book* oldest = nullptr;
+  Duration oldest_age{};
+  for (Context* store : stores) {
+    for (Book& book : store->books->all()) {
+      if (book.retained_bytes().used() == 0 || book.side() != side.value_or(book.side())) continue;
+      const Duration age = store->clock() - book.retained_since();
+      if (oldest == nullptr || age > oldest_age) std::tie(oldest, oldest_age) = std::pair(&book, age);
+    }
+  }
+  if (oldest != nullptr) oldest->expire_oldest();
+  return oldest != nullptr;
+}
+
+}  // namespace
+
+Lack make_room(Context& context, Book& book, uint64_t bytes, uint64_t counted) {
+  if (const Lack lack = find_lack(context, book, bytes, counted, true); lack != Lack::kNothing) return lack;
+  for (;;) {
+    const Lack lack = find_lack(context, book, bytes, counted, false);
+    if (lack == Lack::kNothing) return lack;
+    if (book.side() == Side::kInbox && book.bytes().used() == counted + book.retained_bytes().used() &&
+        book.retained_bytes().used() > 0 && bytes > context.options.inbox_bytes) {
+      // Only its own emptiness lets this one in, so the others' copies would go for nothing.
+      book.expire_oldest();
+    } else if (!expire_oldest_copy(context.commons->stores,
+                                   lack == Lack::kShare ? std::optional(book.side()) : std::nullopt)) {
+      return lack;
+    }
+  }
+}
+
+bool make_headroom(Context& context) {
+  while (context.store->is_full()) {
+    if (!expire_oldest_copy(std::array{&context})) return false;
+  }
+  return true;
+}
+
+void leave_room_for_other_stores(Context& context) {
+  // Then a seventh of the disk stays free even if 24 stores retain all that they may.
+  constexpr uint64_t kFreeBytesPerRetained = 4;
+  const auto retained = [&] {
+    uint64_t bytes = 0;
+    for (const Book& book : context.books->all()) bytes += book.retained_bytes().used();
+    return bytes;
+  };
+  while (retained() > context.store->room_bytes() / kFreeBytesPerRetained) expire_oldest_copy(std::array{&context});
+}
+
+bool make_room_for_inbox_names(Context& context, Book& book, uint64_t names) {
+  while (!book.names().fits(names, context.options.max_names)) {
+    const auto forgets = [](Book& other) { return other.side() == Side::kInbox && other.forget_oldest(1); };
+    const auto any_forgets = [&](Context* store) { return std::ranges::any_of(store->books->all(), forgets); };
+    if (!forgets(book) && std::ranges::none_of(context.commons->stores, any_forgets)) {
+      // A book always keeps its last name, which must not keep out the next.
+      return book.names().used() <= 1 && names == 1 && book.collected() == book.last();
+    }
+  }
+  return true;
+}
+
+uint64_t most_names(const Context& context, const Book& book) {
+  const uint64_t left = less(context.options.max_names, book.names().total() - book.names().used());
+  return left - left / 5;
+}
+
+uint64_t largest_batch(const Context& context, Side side) {
+  // A little under what an inbox admits, since the journal takes more as it grows.
+  return side == Side::kInbox ? capacity(context) / 4 * 3 : spool_capacity(context);
+}
+
+}  // namespace relaymesh::custody

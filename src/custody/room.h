@@ -1,0 +1,30 @@
+#pragma once
+
+#include "custody/context.h"
+
+// What fits in the spool and the inbox. Copies that are only retained give way to new batches, oldest first.
+
+namespace relaymesh::custody {
+
+enum class Lack { kNothing, kDisk, kShare };
+
+/// Makes room for a batch of `bytes`, of which the book's share already counts `counted`. If it cannot, it says why,
+/// and lets go of nothing.
+Lack make_room(Context& context, Book& book, uint64_t bytes, uint64_t counted = 0);
+
+/// For batches that were given room, which other programs may have taken since. Returns whether they may go on.
+bool make_headroom(Context& context);
+
+/// For a store that shares its disk with copies of other machines' stores, which cannot ask it for room.
+void leave_room_for_other_stores(Context& context);
+
+/// An inbox's names only serve recovery and look-ups, so it forgets collected ones early. Returns whether they fit.
+bool make_room_for_inbox_names(Context& context, Book& book, uint64_t names);
+
+/// The most names that the book may hold, beside those of the others.
+uint64_t most_names(const Context& context, const Book& book);
+
+/// The largest batch that this disk could take on one side, once all others are delivered and collected.
+uint64_t largest_batch(const Context& context, Side side);
+
+}  // namespace relaymesh::custody

@@ -1,0 +1,184 @@
+// How a sender comes to agree with its receiver at the start of a channel. It takes over no history but what its own
+// signature covers, unless its operator says so.
+
+#include "custody/room.h"
+#include "custody/sender.h"
+
+namespace relaymesh::custody {
+namespace {
+
+using Code = Refusal::Code;
+
+/// Until their bytes are fetched back they are in memory whole.
+constexpr uint64_t kMostUncollectedNames = 16'000'000;
+
+Outcome<void> check_resend(const Fork& fork, std::set<std::string> resend) {
+  for (const Doubt& doubt : fork.in_doubt) {
+    if (doubt.can_resend) resend.erase(doubt.batch.id);
+  }
+  if (resend.empty()) return {};
+  return refuse(Code::kInvalid, "{:?} is not a batch in doubt that can be sent again", *resend.begin());
+}
+
+}  // namespace
+
+bool Sender::has_mark() const {
+  const Mark& mark = book_.mark();
+  return mark.seq > 0 && mark.seq == book_.collected() &&
+         notary_.is_genuine(Claim::kCollected, book_.chain().head(mark.seq), mark.collected);
+}
+
+bool Sender::is_on_our_chain(const Head& head) const {
+  return head.seq >= book_.chain().base().seq && head.seq <= book_.last() && book_.chain().head(head.seq) == head;
+}
+
+std::optional<std::string> Sender::obstacle_to_refill() const {
+  const Head& head = link_->head.head;
+  const bool skips = head.seq < book_.chain().base().seq;
+  if (head.seq >= book_.collected() || (!skips && !is_on_our_chain(head))) return std::nullopt;
+  if (!has_mark()) {
+    return "the receiver has lost batches that were collected, and its signature of that is missing or under a "
+           "revoked key";
+  }
+  if (skips && link_->progress.mark.seq < head.seq) {
+    return fmt::format(
+        "the receiver's disk is older than the names kept here, and holds uncollected batches. The session goes on by "
+        "itself once the receiving bank has collected through {}",
+        head.seq);
+  }
+  return std::nullopt;
+}
+
+bool Sender::can_stream() const {
+  const Head& head = link_->head.head;
+  return (head.seq < book_.chain().base().seq || is_on_our_chain(head)) && !obstacle_to_refill() &&
+         !book_.next_without_bytes(head.seq);
+}
+
+void Sender::compare() {
+  const Head& head = link_->head.head;
+  std::optional<Signed>& sent = link_->head.sent;
+  if (sent && !notary_.is_genuine(Claim::kSent, head, *sent)) sent.reset();
+  if (can_stream()) return start_stream();
+  caught_up_ = false;
+  const bool is_empty = head == Checkpoint::first(context_.books->owner(), book_.peer()).head();
+  if (!sent && !is_empty && !is_on_our_chain(head)) return stop_at(fork_of_unsigned_head());
+  survey(head.seq > book_.receipted() && head.seq - book_.receipted() <= kMostNamesToCopy ? book_.receipted() : 0);
+}
+
+Fork Sender::fork_of_unsigned_head() const {
+  Fork fork{.reason =
+                "the receiver shows batches that this bank never signed, or signed only with a key that is revoked, "
+                "or before release 0.3.0. Resolving makes this bank sign them: check them with your own records first",
+            .receiver_seq = link_->head.head.seq};
+  for (uint64_t seq = book_.receipted() + 1; seq <= book_.last(); ++seq) {
+    fork.in_doubt.push_back({.batch = book_.chain().info(seq), .can_resend = !book_.lacks_bytes(seq)});
+  }
+  return fork;
+}
+
+void Sender::survey(uint64_t after) {
+  const uint64_t through = link_->head.head.seq;
+  const uint64_t earliest = through - std::min(through, most_names(context_, book_));
+  const uint64_t collected = std::min(through, link_->progress.mark.seq);
+  if (std::max(earliest, through - std::min(through, kMostUncollectedNames)) > std::max(after, collected)) {
+    return abort(
+        "the receiver has more uncollected batches than batches.max_names has room for at the sender, or than 16 "
+        "million");
+  }
+  link_->survey.emplace(context_, link_->channel, NameSurvey::Range{std::max(after, earliest), collected, through},
+                        [this, is_whole = after <= earliest](std::optional<History> theirs) {
+                          link_->survey.reset();
+                          if (!theirs || theirs->head(theirs->last()) != link_->head.head) {
+                            return abort("the receiver's names do not lead to its head");
+                          }
+                          reconcile(std::move(*theirs), is_whole);
+                        });
+}
+
+void Sender::reconcile(History theirs, bool is_whole) {
+  Reconciliation reconciliation(book_, link_->theirs.emplace(std::move(theirs)));
+  if (link_->resolution) return finish_resolution(reconciliation);
+  if (can_stream()) return start_stream();
+  if (reconciliation.diverged() && !is_whole) {
+    link_->theirs.reset();
+    return survey(0);
+  }
+  if (const std::optional<Fork> fork = reconciliation.fork()) return stop_at(*fork);
+  if (reconciliation.replaces() && book_.shed(link_->theirs->base().seq)) return shed_and_reconcile(is_whole);
+  adopt(reconciliation, {});
+}
+
+void Sender::shed_and_reconcile(bool is_whole) {
+  context_.runtime.schedule(context_.runtime.now() + 1ms, link_->lifetime.guard([this, is_whole] {
+    if (link_->aborted || !link_->theirs) return;
+    if (book_.shed(link_->theirs->base().seq)) return shed_and_reconcile(is_whole);
+    reconcile(std::move(*link_->theirs), is_whole);
+  }));
+}
+
+void Sender::stop_at(Fork fork) {
+  fork.reason = obstacle_to_refill().value_or(fork.reason);
+  if (!fork_ || fork_->reason != fork.reason) {
+    context_.on_event({Event::Level::kError, "session_forked", book_.peer(), fork.reason});
+  }
+  fork_ = std::move(fork);
+  tell_position();
+  on_news_(kMaxSeq);
+}
+
+std::optional<Fork> Sender::fork() const {
+  if (!fork_ || !link_ || !link_->theirs) return fork_;
+  // The bank may have supplied bytes since.
+  Fork fork = Reconciliation(book_, *link_->theirs).fork().value_or(*fork_);
+  fork.reason = fork_->reason;
+  return fork;
+}
+
+void Sender::resolve(std::set<std::string> resend, Reply<void> reply) {
+  const std::optional<Fork> listed = fork();
+  if (!listed) return reply(refuse(Code::kInvalid, "the session to {} has no fork to resolve", book_.peer()));
+  if (!link_ || link_->aborted || !link_->has_head || link_->survey || context_.displaced) {
+    return reply(context_.refuse_catching_up(book_.peer()));
+  }
+  if (const Outcome<void> writable = context_.check_disk(); !writable) return reply(writable);
+  if (const Outcome<void> valid = check_resend(*listed, resend); !valid) return reply(valid);
+  if (!link_->theirs) {
+    link_->resolution = {std::move(resend), std::move(reply)};
+    return survey(0);
+  }
+  adopt(Reconciliation(book_, *link_->theirs), resend);
+  context_.reply_when_durable(std::move(reply));
+}
+
+void Sender::finish_resolution(Reconciliation& reconciliation) {
+  Resolution resolution = std::exchange(link_->resolution, std::nullopt).value_or(Resolution{});
+  if (reconciliation.diverged()) {
+    stop_at(reconciliation.fork().value_or(Fork{}));
+    return resolution.reply(refuse(Code::kForked,
+                                   "the chain of {} also contradicts receipts, so more batches are in doubt. List the "
+                                   "fork again",
+                                   book_.peer()));
+  }
+  reconciliation.doubt_all();
+  adopt(reconciliation, resolution.resend);
+  context_.reply_when_durable(std::move(resolution.reply));
+}
+
+void Sender::adopt(const Reconciliation& reconciliation, const std::set<std::string>& resend) {
+  durable_ = std::min(durable_, reconciliation.adopt(book_, *context_.store, resend));
+  offered_ = link_->offered_before = link_->head.head.seq;
+  maybe_receipted_ = 0;
+  // Its heads are taken with no wait. Only if the other disk were lost too could the old record mislead.
+  book_.set_knows_receipts(false);
+  numbering_.renew();
+  notary_.renew_epoch();
+  start_stream();
+  // So that nothing looks through names alone for bytes to let go of.
+  if (book_.retained_bytes().used() == 0) book_.expire(std::min(book_.collected(), book_.chain().archived()));
+  const uint64_t most = most_names(context_, book_);
+  if (book_.names().used() > most) book_.forget_oldest(book_.names().used() - most);
+  commit();
+}
+
+}  // namespace relaymesh::custody

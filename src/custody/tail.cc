@@ -1,0 +1,142 @@
+#include "custody/tail.h"
+
+#include "base/overloaded.h"
+#include "custody/room.h"
+
+namespace relaymesh::custody {
+
+Tail::Tail(Context& context, Book& book, Notary& notary, Task on_uncrowded)
+    : context_(context),
+      book_(book),
+      notary_(notary),
+      chain_(book.chain().checkpoint(book.last())),
+      names_(book.names()),
+      archiver_(context, on_uncrowded),
+      shed_timer_(context.runtime, [this, on_uncrowded = std::move(on_uncrowded)] {
+        shed_history();
+        if (!shed_timer_.armed()) Task{on_uncrowded}();
+      }) {}
+
+void Tail::shed_history() {
+  if (book_.shed(kMaxSeq)) shed_timer_.set_after(1ms);
+}
+
+Status Tail::take(Arrival arrival) {
+  Status taken = std::visit(
+      Overloaded{[&](BatchRecord& batch) { return take_batch(std::move(batch), arrival); },
+                 [&](SentRecord& sent) { return take_sent(sent); },
+                 [&](CollectedRecord& collected) { return take_collected(collected); },
+                 [&](CheckpointRecord& skip) { return take_checkpoint(skip.checkpoint); },
+                 [&](NameRecord& name) { return take_name(std::move(name.label)); },
+                 [](ReturnedRecord&) -> Status { return fail("a returned batch is no part of this chain"); }},
+      arrival.record);
+  has_begun_ = true;
+  names_.set(refill_ ? refill_->names.size() : chain_.size());
+  return taken;
+}
+
+Status Tail::take_batch(BatchRecord batch, Arrival& arrival) {
+  if (refill_) return fail("a batch came among the names of collected ones");
+  Label label{.id = std::move(batch.id), .bytes = batch.bytes, .sha256 = arrival.sha256, .name = std::move(batch.name)};
+  if (check_of(chain_.next_link(label)) != batch.check) {
+    return fail("batch {} does not match the sender's chain", chain_.last() + 1);
+  }
+  chain_.append(std::move(label)).payload = std::move(arrival.payload);
+  rooms_.push_back(std::move(arrival.room));
+  return {};
+}
+
+Status Tail::take_sent(const SentRecord& record) {
+  if (refill_) return finish_refill(*refill_, record.sent);
+  sent_ = {chain_.last(), record.sent};
+  return {};
+}
+
+Status Tail::take_collected(const CollectedRecord& record) {
+  const Head& head = record.head;
+  if (has_begun_) return fail("a collection came in the middle of a stream");
+  if (!notary_.is_genuine(Claim::kCollected, head, record.collected)) {
+    return fail("this bank did not sign that {} batches were collected, or did so with a key that is revoked",
+                head.seq);
+  }
+  if (head.seq > book_.last()) {
+    refill_.emplace(Refill{head, History(context_.books->shelf(), chain_.base())});
+    if (head.seq - book_.last() >= archiver_.slice_entries()) shed_history();
+  } else if (head.seq > book_.collected()) {
+    if (book_.chain().head(head.seq) != head) return fail("the collection is of another chain");
+    book_.collect(head.seq, context_.clock());
+  }
+  return {};
+}
+
+Status Tail::take_checkpoint(const Checkpoint& checkpoint) {
+  if (!refill_ || refill_->names.last() != book_.last() || checkpoint.seq <= book_.last() ||
+      checkpoint.seq > refill_->goal.seq) {
+    return fail("a checkpoint came that no signed collection covers");
+  }
+  // Nothing shows that the checkpoint follows from these batches, so the collection does not vouch for them.
+  if (book_.collected() < book_.last()) return fail("a checkpoint would skip batches that are not collected");
+  refill_->names = History(context_.books->shelf(), checkpoint);
+  shed_history();
+  return {};
+}
+
+Status Tail::take_name(Label label) {
+  if (!refill_ || refill_->names.last() >= refill_->goal.seq)
+    return fail("a name came that no signed collection covers");
+  History& names = refill_->names;
+  names.append(std::move(label));
+  // They are all collected, so the oldest may go if they do not fit.
+  if (names.size() > 1 && !book_.names().fits(1, context_.options.max_names)) {
+    names.forget_through(names.checkpoint(names.base().seq + 1));
+  }
+  archiver_.tend(names, kMaxSeq);
+  return {};
+}
+
+Status Tail::check_sent(const Head& head, const Signed& sent) const {
+  if (notary_.is_genuine(Claim::kSent, head, sent)) return {};
+  return fail("no key that the map lists for {} signed the batches through {}", book_.peer(), head.seq);
+}
+
+Status Tail::finish_refill(Refill& refill, const Signed& sent) {
+  History& names = refill.names;
+  if (names.head(names.last()) != refill.goal)
+    return fail("the names do not lead to what this bank signed as collected");
+  RM_TRY(check_sent(refill.goal, sent));
+  const bool replaces = names.archived() != book_.last();
+  if (replaces) {
+    book_.replace(std::move(names));
+    notary_.renew_epoch();
+  }
+  while (book_.last() < refill.goal.seq) book_.append(refill.names.at(book_.last() + 1).label, nullptr);
+  book_.collect(book_.last(), context_.clock());
+  // So that nothing looks through them for bytes.
+  if (replaces) book_.expire(book_.last());
+  refill_.reset();
+  chain_ = Chain(book_.chain().checkpoint(book_.last()));
+  sign_stored(sent);
+  return {};
+}
+
+Status Tail::settle() {
+  if (!sent_) return {};
+  const Sent sent = *sent_;
+  sent_.reset();
+  RM_TRY(check_sent(chain_.head(sent.seq), sent.signed_by));
+  for (; book_.last() < sent.seq; rooms_.pop_front()) {
+    Entry& entry = chain_.at(book_.last() + 1);
+    book_.append(std::move(entry.label), std::move(entry.payload));
+  }
+  chain_.forget_through(sent.seq);
+  names_.set(chain_.size());
+  sign_stored(sent.signed_by);
+  return {};
+}
+
+void Tail::sign_stored(const Signed& sent) {
+  const uint64_t seq = book_.last();
+  book_.add_head({seq, notary_.sign(Claim::kStored, seq), sent});
+}
+
+}  // namespace relaymesh::custody

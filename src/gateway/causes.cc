@@ -1,0 +1,188 @@
+#include "gateway/causes.h"
+
+#include <fmt/format.h>
+
+namespace relaymesh::gateway {
+namespace {
+
+using protocol::SessionState;
+
+/// With less than this ahead of it, a batch is simply on its way.
+constexpr uint64_t kLargeBytes = 4'000'000;
+
+std::optional<Cause> disk_cause(const custody::DiskStats& disk) {
+  if (disk.failure) {
+    return Cause{"disk_failed", fmt::format("the disk has failed ({})", *disk.failure),
+                 "repair it and restart the gateway, which confirms nothing until then"};
+  }
+  if (!disk.shortage) return std::nullopt;
+  return Cause{"disk_short", fmt::format("the store has to wait ({})", *disk.shortage),
+               "make room on this machine, and it carries on by itself"};
+}
+
+std::optional<Cause> clock_warning(std::string_view other, std::chrono::seconds ahead,
+                                   std::string_view wrong = "the wrong clock") {
+  if (ahead == 0s) return std::nullopt;
+  const std::chrono::seconds apart = std::chrono::abs(ahead);
+  const std::string amount = apart < 2h
+                                 ? fmt::format("{} minutes", std::chrono::round<std::chrono::minutes>(apart).count())
+                                 : fmt::format("{} hours", std::chrono::round<std::chrono::hours>(apart).count());
+  return Cause{"clock",
+               fmt::format("the clock at {} is {} {} this one", other, amount, ahead > 0s ? "ahead of" : "behind"),
+               fmt::format("set {} right. It holds up no batch, but receipts have its time", wrong)};
+}
+
+std::string_view describe(protocol::Hold hold) {
+  using enum protocol::Hold;
+  if (hold == kReceiver) return ", as fast as the other gateway stores";
+  if (hold == kPace) return ", as fast as its links allow";
+  if (hold == kWindow) return ", slowed since answers come late";
+  return hold == kGateway ? ", in turn with this gateway's other sessions" : "";
+}
+
+}  // namespace
+
+Cause cut_cause(const Gateway& gateway, const protocol::SessionReport& report) {
+  std::vector<std::string> names;
+  names.reserve(report.cut.size());
+  for (const NodeId relay : report.cut) names.push_back(gateway.name_of(relay));
+  for (const auto& [from, to] : report.cut_links) {
+    names.push_back(fmt::format("the link {} > {}", gateway.name_of(from), gateway.name_of(to)));
+  }
+  std::string step = "ask the operator for more routes";
+  if (!names.empty()) {
+    step = report.cut_has_failed ? fmt::format("ask the operator to restore {}", fmt::join(names, ", "))
+                                 : fmt::format("{}, for all cross {}", step, fmt::join(names, " or "));
+  }
+  const network::Session* session = gateway.map().network.find_session(gateway.self(), report.to);
+  const bool has_policy = session != nullptr && !session->policy.empty();
+  if (has_policy) step += ", or to widen the session's `only` or `avoid`";
+  return {"cut",
+          fmt::format("too few routes {}work to carry {} Mbit/s to {} with z = {}",
+                      has_policy ? "that the session's policy allows " : "", session != nullptr ? session->mbps : 0,
+                      gateway.name_of(report.to), session != nullptr ? session->z : 0),
+          std::move(step)};
+}
+
+std::optional<Cause> outbound_cause(const Gateway& gateway, const protocol::SessionReport& report) {
+  const std::string& peer = gateway.name_of(report.to);
+  const custody::Custody& custody = gateway.custody(report.to);
+  const custody::OutboxStats outbox = custody.outbox_stats(report.to);
+  if (auto cause = disk_cause(custody.disk_stats())) return cause;
+  if (outbox.forked) {
+    return Cause{"forked", "the two banks' chains disagree", fmt::format("run `relaymesh fork list {}`", peer)};
+  }
+  if (!gateway.sends_to(report.to)) {
+    if (outbox.receipted_seq >= outbox.last_seq) return std::nullopt;
+    return Cause{"removed", "the session has left the map",
+                 "ask the operator to restore it, and its batches are then delivered"};
+  }
+  if (report.state == SessionState::kInfeasible) return cut_cause(gateway, report);
+  if (report.state == SessionState::kPeerDown) {
+    return Cause{"peer_down", fmt::format("the gateway of {} does not answer", peer), "ask that bank to start it"};
+  }
+  if (outbox.peer_full) {
+    return Cause{"inbox_full", fmt::format("the inbox at {} is full", peer), "ask that bank to collect its batches"};
+  }
+  if (!outbox.problem.empty()) return Cause{"stream", outbox.problem, "see both gateways' logs"};
+  if (report.state == SessionState::kDegraded && !report.connected && report.aborts.count > 0) {
+    return Cause{"stream", report.aborts.last_cause, "see both gateways' logs"};
+  }
+  if (report.held_by == protocol::Hold::kCut) return cut_cause(gateway, report);
+  return std::nullopt;
+}
+
+std::optional<Cause> inbound_cause(const Gateway& gateway, const protocol::InboundReport& report) {
+  const std::string& peer = gateway.name_of(report.from);
+  const custody::Custody& custody = gateway.custody(report.from);
+  const custody::InboxStats inbox = custody.inbox_stats(report.from);
+  if (auto cause = disk_cause(custody.disk_stats())) return cause;
+  if (inbox.forked) {
+    return Cause{"forked", "the two banks' chains disagree",
+                 fmt::format("ask {} to run `relaymesh fork list {}`", peer, gateway.name_of(gateway.self()))};
+  }
+  if (inbox.reader_forked) {
+    return Cause{"forked", "this bank's collector has read batches that the chain no longer has",
+                 "compare its files with the inbox, and then remove its cursor.json"};
+  }
+  if (!gateway.receives_from(report.from)) return std::nullopt;
+  if (inbox.full) return Cause{"inbox_full", "the inbox is full", "collect the batches in it"};
+  if (!inbox.problem.empty()) return Cause{"stream", inbox.problem, "see both gateways' logs"};
+  return std::nullopt;
+}
+
+std::string_view standing_refusal(const Gateway& gateway, const protocol::SessionReport& report) {
+  const custody::Custody& custody = gateway.custody(report.to);
+  const custody::OutboxStats outbox = custody.outbox_stats(report.to);
+  if (custody.disk_stats().failure) return "disk_failed";
+  if (!gateway.sends_to(report.to)) return "unknown_peer";
+  if (gateway.is_closing(report.to)) return "session_closing";
+  if (outbox.forked) return "forked";
+  if (report.state == SessionState::kInfeasible) return "infeasible";
+  return outbox.catching_up ? "catching_up" : "";
+}
+
+Cause sent_batch_cause(const Gateway& gateway, NodeId to, const custody::SentBatch& sent) {
+  const std::string& peer = gateway.name_of(to);
+  if (sent.state == custody::SentBatch::State::kCollected) {
+    return {"collected", fmt::format("{} has stored and collected it", peer), "ask that bank what it did with it"};
+  }
+  if (sent.state == custody::SentBatch::State::kReceipted) {
+    return {"not_collected", fmt::format("{} has stored it, and has not collected it", peer),
+            "ask that bank to collect it from its gateway"};
+  }
+  const protocol::SessionReport report = gateway.session(to);
+  if (auto cause = outbound_cause(gateway, report)) return *cause;
+  const custody::Custody& custody = gateway.custody(to);
+  const custody::OutboxStats outbox = custody.outbox_stats(to);
+  if (outbox.catching_up) return {"catching_up", fmt::format("the gateway is comparing chains with {}", peer), "wait"};
+
+  uint64_t bytes_ahead = 0;
+  custody::BatchInfo largest;
+  for (const auto& [batch, state] :
+       custody.list_sent(to, outbox.receipted_seq).value_or(std::vector<custody::SentBatch>())) {
+    if (batch.seq >= sent.batch.seq) break;
+    bytes_ahead += batch.bytes;
+    if (batch.bytes > largest.bytes) largest = batch;
+  }
+  if (bytes_ahead < kLargeBytes)
+    return {"on_its_way", fmt::format("it is being sent{}", describe(report.held_by)), "wait"};
+  return {
+      "behind",
+      fmt::format("it is behind {} earlier batches, of which the largest is {:?}, with {} bytes. They are being sent{}",
+                  sent.batch.seq - outbox.receipted_seq - 1, largest.id, largest.bytes, describe(report.held_by)),
+      "wait, since order is kept"};
+}
+
+Cause received_batch_cause(const Gateway& gateway, NodeId from, const custody::BatchInfo& batch) {
+  const uint64_t collected = gateway.custody(from).inbox_stats(from).collected_seq;
+  if (batch.seq <= collected) return {"collected", "this bank has collected it", "the audit log says who did"};
+  return {"not_collected",
+          fmt::format("it is stored here, and this bank has collected only through batch {}", collected),
+          fmt::format("run `relaymesh receive {}`, or with hot folders, empty inbox/{}", gateway.name_of(from),
+                      gateway.name_of(from))};
+}
+
+std::optional<Cause> peer_clock_warning(const Gateway& gateway, NodeId peer) {
+  std::chrono::seconds ahead = gateway.session(peer).peer_clock_ahead;
+  if (ahead == 0s) ahead = gateway.inbound(peer).peer_clock_ahead;
+  const bool is_outvoted = std::chrono::abs(ahead - gateway.coordinator_clock_ahead()) < std::chrono::abs(ahead) / 10;
+  return clock_warning(gateway.name_of(peer), ahead, is_outvoted ? "this machine's clock" : "the wrong clock");
+}
+
+std::vector<std::string> gateway_problems(const Gateway& gateway) {
+  std::vector<std::string> problems;
+  const custody::DiskStats disk = gateway.stores().disk_stats();
+  if (const auto cause = disk_cause(disk)) problems.push_back(cause->text());
+  if (const auto cause = clock_warning("the coordinator", gateway.coordinator_clock_ahead()))
+    problems.push_back(cause->text());
+  if (!disk.durable) {
+    problems.emplace_back(
+        "the store is not durable, so a reboot loses batches that have receipts: put data_dir on a disk");
+  }
+  if (gateway.group() != nullptr)
+    std::ranges::move(group_problems(gateway.group()->report()), std::back_inserter(problems));
+  return problems;
+}
+
+}  // namespace relaymesh::gateway

@@ -1,0 +1,33 @@
+#pragma once
+
+#include "gateway/gateway.h"
+
+// Why batches wait, and what to do about it: one diagnosis for status, refusals, the log and `relaymesh trace`.
+
+namespace relaymesh::gateway {
+
+struct Cause {
+  /// As docs/banks.md lists them.
+  std::string_view code;
+  std::string what;
+  std::string next_step;
+
+  [[nodiscard]] std::string text() const { return fmt::format("{}: {}", what, next_step); }
+};
+
+/// Nothing if the session only needs time. The texts stay the same for as long as the cause does.
+std::optional<Cause> outbound_cause(const Gateway& gateway, const protocol::SessionReport& report);
+std::optional<Cause> inbound_cause(const Gateway& gateway, const protocol::InboundReport& report);
+Cause cut_cause(const Gateway& gateway, const protocol::SessionReport& report);
+
+/// The error code that a new batch would get, whatever its size. Empty if it would be taken.
+std::string_view standing_refusal(const Gateway& gateway, const protocol::SessionReport& report);
+
+Cause sent_batch_cause(const Gateway& gateway, NodeId to, const custody::SentBatch& sent);
+Cause received_batch_cause(const Gateway& gateway, NodeId from, const custody::BatchInfo& batch);
+
+std::optional<Cause> peer_clock_warning(const Gateway& gateway, NodeId peer);
+/// What is wrong with the gateway as a whole.
+std::vector<std::string> gateway_problems(const Gateway& gateway);
+
+}  // namespace relaymesh::gateway

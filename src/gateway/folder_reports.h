@@ -1,0 +1,34 @@
+#pragma once
+
+#include <boost/json/object.hpp>
+#include <map>
+
+#include "base/result.h"
+#include "base/time.h"
+
+namespace relaymesh::gateway {
+
+/// What the bank's hot folders last said of themselves. They run elsewhere, and this is where monitoring looks.
+struct FolderReport {
+  /// With their help texts, as metrics.
+  static constexpr std::array<std::pair<std::string_view, std::string_view>, 4> kCounts{{
+      {"waiting_files", "Files that the hot folders cannot take or send."},
+      {"sending_files", "Files in sending/."},
+      {"failed_files", "Files in failed/."},
+      {"unread_files", "Files in inbox/, which are not collected until they are removed."},
+  }};
+
+  struct Peer {
+    std::array<uint64_t, kCounts.size()> counts{};
+    std::string oldest_unread;
+  };
+
+  Instant time;
+  std::map<std::string, Peer> peers;
+  std::vector<std::string> problems;
+
+  static Result<FolderReport> parse(const boost::json::object& body, Instant now);
+  [[nodiscard]] boost::json::object view(Instant now) const;
+};
+
+}  // namespace relaymesh::gateway

@@ -1,0 +1,172 @@
+#include "gateway/gathering.h"
+
+#include <boost/json/parse.hpp>
+#include <boost/json/serialize.hpp>
+
+namespace relaymesh::gateway {
+namespace {
+
+namespace json = boost::json;
+
+constexpr size_t kMostBodyBytes = 4 * 1024 * 1024;
+constexpr Duration kRetryInterval = 100ms;
+/// Once one member has news for a long poll, the others have this long to add theirs.
+constexpr Duration kPollGrace = 5ms;
+
+/// What makes two items of a list the same, since a peer that is moving may be reported by two members.
+std::string identity_of(std::string_view list, const json::value& item) {
+  const json::object* object = item.if_object();
+  if (object == nullptr) return json::serialize(item);
+  std::string identity;
+  for (const char* key : {"name", "relay", "from", "to", "seq"}) {
+    const bool counts = list != "batches" || std::string_view(key) != "name";
+    if (const json::value* part = object->if_contains(key); part != nullptr && counts)
+      identity += json::serialize(*part);
+  }
+  return identity;
+}
+
+void merge(json::object& into, const json::object& other) {
+  for (const auto& [name, value] : other) {
+    json::value& own = into[name];
+    if (own.is_null() || (name == "durable" && value == false)) own = value;
+    if (!own.is_array() || !value.is_array()) continue;
+    std::map<std::string, size_t> places;
+    for (const json::value& item : own.get_array()) places.emplace(identity_of(name, item), places.size());
+    for (const json::value& item : value.get_array()) {
+      const auto found = places.find(identity_of(name, item));
+      if (found == places.end()) {
+        own.get_array().push_back(item);
+      } else if (name == "peers" && item.is_object() && item.at("inbound") == true) {
+        // Only its owner knows that a peer whose session has left the map still has batches here.
+        own.get_array().at(found->second).at("inbound") = true;
+      }
+    }
+  }
+}
+
+class Gathering : public std::enable_shared_from_this<Gathering> {
+ public:
+  Gathering(Gateway& gateway, Router& router, const Lifetime& lifetime, Admitted request, Buffer body)
+      : gateway_(gateway),
+        router_(router),
+        lifetime_(lifetime),
+        request_(std::move(request)),
+        body_(std::move(body)),
+        deadline_(gateway.runtime().now() + Router::kPatience) {}
+
+  void ask_all() {
+    merged_ = {};
+    was_lone_ = gateway_.is_lone();
+    const group::GroupReport report = was_lone_ ? group::GroupReport() : gateway_.group()->report();
+    std::vector<group::MemberId> members{report.self};
+    for (const group::MemberReport& other : report.members) {
+      if (other.answers && other.member != members.front()) members.push_back(other.member);
+    }
+    unanswered_ = members.size();
+    asked_.clear();
+    for (const group::MemberId member : members) {
+      if (!finished_) ask(member);
+    }
+  }
+
+ private:
+  /// The lone gateway has become a member under it.
+  void ask_again() {
+    deadline_ = gateway_.runtime().now() + Router::kPatience;
+    if (gateway_.transport() != nullptr) ask_all();
+  }
+
+  void ask(group::MemberId member) {
+    const auto read = [&runtime = gateway_.runtime(), body = body_](io::BodyWant, const io::PartCallback& callback) {
+      runtime.schedule(runtime.now(), [=] { callback(io::BodyPart{body, true}); });
+    };
+    const auto take = [self = shared_from_this()](const io::HttpResponse& answer, const auto&) { self->take(answer); };
+    const auto exchange = std::make_shared<io::RelayedExchange>(
+        gateway_.runtime(), request_.exchange->request(), io::RelayedExchange::Client{read, lifetime_.guard(take)});
+    asked_.push_back(exchange);
+    router_.send_to(member, {exchange, std::make_shared<node::Admission>()});
+  }
+
+  void take(const io::HttpResponse& answer) {
+    if (finished_) return;
+    if (was_lone_) return is_no_owner(answer) ? after(kRetryInterval, &Gathering::ask_again) : finish(answer);
+    --unanswered_;
+    if (answer.status / 100 == 4) return finish(answer);
+    json::error_code not_json;
+    const json::value body = json::parse(answer.body_text(), not_json);
+    if (answer.status == 200 && body.is_object()) merge(merged_, body.get_object());
+    if (unanswered_ == 0) return conclude();
+    if (const json::value* news = merged_.if_contains("batches"); news != nullptr && !news->as_array().empty()) {
+      after(kPollGrace, &Gathering::conclude);
+    }
+  }
+
+  void conclude() {
+    if (finished_) return;
+    if (request_.exchange->request().method == "POST") return finish({.status = 204});
+    if (merged_.contains("sessions")) {
+      if (!has_every_session() && gateway_.runtime().now() < deadline_)
+        return after(kRetryInterval, &Gathering::ask_all);
+      sort_by("sessions", "to");
+      sort_by("inbound", "from");
+    }
+    finish(merged_.empty() ? no_owner() : io::HttpResponse::json(200, json::serialize(merged_) + "\n"));
+  }
+
+  [[nodiscard]] bool has_every_session() const {
+    const auto has = [this](const char* list, const char* end, NodeId peer) {
+      return std::ranges::any_of(merged_.at(list).as_array(), [&](const json::value& item) {
+        return item.at(end).as_string() == gateway_.name_of(peer);
+      });
+    };
+    return std::ranges::all_of(gateway_.map().network.sessions(), [&](const network::Session& session) {
+      return (session.from != gateway_.self() || has("sessions", "to", session.to)) &&
+             (session.to != gateway_.self() || has("inbound", "from", session.from));
+    });
+  }
+
+  void sort_by(const char* list, const char* key) {
+    json::array& items = merged_.at(list).as_array();
+    std::sort(items.begin(), items.end(), [key](const json::value& a, const json::value& b) {
+      return a.at(key).as_string() < b.at(key).as_string();
+    });
+  }
+
+  void after(Duration delay, void (Gathering::*step)()) {
+    Runtime& runtime = gateway_.runtime();
+    runtime.schedule(runtime.now() + delay, lifetime_.guard(std::bind_front(step, shared_from_this())));
+  }
+
+  void finish(io::HttpResponse answer) {
+    finished_ = true;
+    request_.exchange->respond(std::move(answer));
+    for (const auto& asked : asked_) {
+      if (const auto exchange = asked.lock()) exchange->respond(no_owner());
+    }
+  }
+
+  Gateway& gateway_;
+  Router& router_;
+  const Lifetime& lifetime_;
+  Admitted request_;
+  Buffer body_;
+  Instant deadline_;
+  std::vector<std::weak_ptr<io::RelayedExchange>> asked_;
+  size_t unanswered_ = 0;
+  json::object merged_;
+  bool was_lone_ = false;
+  bool finished_ = false;
+};
+
+}  // namespace
+
+void gather(Gateway& gateway, Router& router, const Lifetime& lifetime, Admitted request) {
+  const auto begin = [&gateway, &router, &lifetime, request](Buffer body) {
+    std::make_shared<Gathering>(gateway, router, lifetime, request, std::move(body))->ask_all();
+  };
+  if (request.exchange->request().method != "POST") return begin({});
+  request.exchange->read_whole_body(kMostBodyBytes, lifetime.guard(begin));
+}
+
+}  // namespace relaymesh::gateway

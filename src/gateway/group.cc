@@ -1,0 +1,181 @@
+#include "gateway/group.h"
+
+#include "io/log.h"
+
+namespace relaymesh::gateway {
+
+Result<std::unique_ptr<Group>> Group::start(io::EventLoop& loop, const Settings& settings, const Parts& parts,
+                                            store::DiskPtr disk, group::Member::Origin origin,
+                                            node::Membership& membership, Stores& stores, Owner owner) {
+  std::unique_ptr<Group> made(new Group(loop, settings, membership, stores, std::move(owner)));
+  Group& group = *made;
+  RM_ASSIGN(auto network, node::MemberNetwork::listen(loop, settings.group, membership));
+  RM_ASSIGN(auto etcd, node::EtcdRegister::create(loop, settings.group.etcd));
+  node::MemberNetwork& connections = *network;
+  group.etcd_ = etcd.get();
+  group.network_ = parts.wrap_members(std::move(network));
+  group.register_ = parts.wrap_register(std::move(etcd));
+  RM_ASSIGN(group.member_,
+            group::Member::open(loop, std::move(disk), group.self_, *group.network_, *group.register_, group, origin));
+
+  const auto on_message = [&group](group::MemberId from, const Buffer& message) {
+    if (message.empty() || message.view().front() != kApiMessage) return group.member_->on_message(from, message);
+    if (group.listener.on_message) group.listener.on_message(from, message.slice(1));
+  };
+  const auto on_hung_up = [&group](group::MemberId member) {
+    group.member_->on_hung_up(member);
+    if (group.listener.on_hung_up) group.listener.on_hung_up(member);
+  };
+  connections.start({on_message, on_hung_up});
+  group.apply_map();
+  return made;
+}
+
+Group::Group(io::EventLoop& loop, const Settings& settings, node::Membership& membership, Stores& stores, Owner owner)
+    : loop_(loop),
+      membership_(membership),
+      stores_(stores),
+      owner_(std::move(owner)),
+      self_(settings.group.member),
+      options_(settings.batches) {
+  options_.commons = custody::make_commons();
+}
+
+// The member closes its shards as it ends, which needs the rest of this.
+Group::~Group() { member_.reset(); }
+
+std::optional<NodeId> Group::peer_of(const network::Session& session) const {
+  const NodeId bank = membership_.credentials().self;
+  if (session.from != bank && session.to != bank) return std::nullopt;
+  return session.from == bank ? session.to : session.from;
+}
+
+std::vector<NodeId> Group::peers_in(group::ShardId shard) const {
+  std::set<NodeId> peers;
+  for (const network::Session& session : membership_.map()->network.sessions()) {
+    if (const auto peer = peer_of(session); peer && group::shard_of(*peer) == shard) peers.insert(*peer);
+  }
+  return {peers.begin(), peers.end()};
+}
+
+network::MapPtr Group::map_for(group::ShardId shard) const {
+  const network::Map& whole = *membership_.map();
+  std::vector<network::Session> sessions;
+  for (const network::Session& session : whole.network.sessions()) {
+    if (const auto peer = peer_of(session); peer && group::shard_of(*peer) == shard) sessions.push_back(session);
+  }
+  // A custody needs no links, which are most of a map.
+  return std::make_shared<network::Map>(network::Map{.version = whole.version,
+                                                     .network = {whole.network.nodes(), {}, std::move(sessions)},
+                                                     .enrolments = whole.enrolments,
+                                                     .mesh = whole.mesh,
+                                                     .signed_at = whole.signed_at,
+                                                     .wire_version = whole.wire_version});
+}
+
+void Group::apply_map() {
+  std::array<double, group::kShards> weights{};
+  for (const network::Session& session : membership_.map()->network.sessions()) {
+    if (const auto peer = peer_of(session)) weights[group::shard_of(*peer)] += session.mbps;
+  }
+  member_->set_weights(weights);
+  for (group::ShardId shard = 0; shard < group::kShards; ++shard) {
+    if (shards_[shard].custody) shards_[shard].custody->set_map(map_for(shard), membership_.credentials());
+  }
+}
+
+void Group::drain(Task done) {
+  if (std::exchange(draining_, true)) return done();
+  member_->drain(std::move(done));
+}
+
+std::map<NodeId, uint64_t> Group::terms() const {
+  std::map<NodeId, uint64_t> terms;
+  for (const network::Session& session : membership_.map()->network.sessions()) {
+    const std::optional<NodeId> peer = peer_of(session);
+    if (!peer) continue;
+    if (const std::optional<uint64_t>& term = shards_[group::shard_of(*peer)].term) terms[*peer] = *term;
+  }
+  return terms;
+}
+
+group::GroupReport Group::report() const {
+  group::GroupReport report = member_->report();
+  if (report.register_problem.empty()) report.register_problem = etcd_->problem();
+  return report;
+}
+
+Status Group::check_ready() const {
+  if (draining_) return fail("this member is stopping");
+  if (const std::string waits_for = member_->report().waits_for; !waits_for.empty()) {
+    return fail("this member has yet to catch up with its group");
+  }
+  if (!hears_majority()) return fail("this member is cut off from most of its group");
+  size_t served = 0;
+  for (group::ShardId shard = 0; shard < group::kShards; ++shard) served += member_->owner(shard) ? 1 : 0;
+  has_been_whole_ = has_been_whole_ || served == group::kShards;
+  // Later, the loss of one member must not make all the others unready until its shards have moved.
+  if (served == 0 || !has_been_whole_) return fail("the group does not serve its peers");
+  return {};
+}
+
+Status Group::open(group::ShardId shard, Runtime& runtime, store::DiskPtr disk) {
+  RM_ASSIGN(shards_[shard].custody,
+            custody::Custody::open(runtime, std::move(disk), map_for(shard), membership_.credentials(), options_));
+  owner_.on_opened(*shards_[shard].custody);
+  return {};
+}
+
+void Group::on_serving(group::ShardId shard, const group::Term& term) {
+  if (!std::exchange(shards_[shard].term, term.number)) shards_[shard].served_since = loop_.now();
+  stores_.set(shard, shards_[shard].custody.get());
+  owner_.on_peers_changed();
+}
+
+void Group::close(group::ShardId shard) {
+  if (listener.on_closing) listener.on_closing(shard);
+  shards_[shard].term.reset();
+  owner_.on_peers_changed();
+  stores_.set(shard, nullptr);
+  shards_[shard].custody.reset();
+}
+
+void Group::on_caught_up() {
+  io::log_info("member_caught_up", {});
+  owner_.on_caught_up();
+}
+
+void Group::on_owners_changed() {
+  if (listener.on_owners_changed) listener.on_owners_changed();
+}
+
+void Group::on_event(std::string_view name, std::optional<group::ShardId> shard, const std::string& detail) {
+  // The log would otherwise leave out the lines of the shards that matter.
+  if (shard && peers_in(*shard).empty()) return;
+  const auto log = name.ends_with("failed") ? io::log_error : io::log_info;
+  shard ? log(name, {{"shard", int{*shard}}, {"detail", detail}}) : log(name, {{"detail", detail}});
+}
+
+std::vector<std::string> group_problems(const group::GroupReport& report) {
+  std::vector<std::string> problems;
+  if (!report.waits_for.empty())
+    problems.push_back(fmt::format("member {} waits: {}", int{report.self}, report.waits_for));
+  if (!report.register_problem.empty()) problems.push_back("no shard can change its owner: " + report.register_problem);
+  const auto* unserved = std::ranges::find(report.shards, false, &group::ShardReport::is_served);
+  if (unserved != report.shards.end()) problems.push_back("some peers are not served: " + unserved->problem);
+  return problems;
+}
+
+node::GroupStatus group_status(const group::GroupReport& report) {
+  node::GroupStatus status{.member = report.self};
+  for (const group::MemberReport& member : report.members) {
+    if (!member.address.empty()) status.listed_members.push_back(member.member);
+  }
+  for (const group::ShardReport& shard : report.shards) {
+    status.unserved_shards += shard.is_served ? 0 : 1;
+    status.shards_with_one_copy += shard.copies == 1 ? 1 : 0;
+  }
+  return status;
+}
+
+}  // namespace relaymesh::gateway

@@ -1,0 +1,102 @@
+#pragma once
+
+#include "gateway/role.h"
+#include "gateway/settings.h"
+#include "gateway/stores.h"
+#include "group/member.h"
+#include "node/etcd_register.h"
+#include "node/member_network.h"
+#include "node/status.h"
+
+namespace relaymesh::gateway {
+
+/// The first byte of a message between members that is for the API, and not for the group's core.
+inline constexpr uint8_t kApiMessage = 0x80;
+
+/// A gateway's part in its bank's group. It keeps a custody for each shard that this member owns, and puts those that
+/// are served in `stores`.
+class Group final : private group::Host {
+ public:
+  /// The gateway's.
+  struct Owner {
+    std::function<void(custody::Custody&)> on_opened;
+    /// The transport must have let go of a peer that is no longer in `terms()` when this returns.
+    Task on_peers_changed;
+    Task on_caught_up;
+  };
+  /// The API's. Any may be empty.
+  struct Listener {
+    /// Whatever still uses the shard's custody must end now.
+    std::function<void(group::ShardId)> on_closing;
+    std::function<bool(group::ShardId)> is_busy;
+    Task on_owners_changed;
+    std::function<void(group::MemberId from, const Buffer& message)> on_message;
+    std::function<void(group::MemberId)> on_hung_up;
+  };
+
+  static Result<std::unique_ptr<Group>> start(io::EventLoop& loop, const Settings& settings, const Parts& parts,
+                                              store::DiskPtr disk, group::Member::Origin origin,
+                                              node::Membership& membership, Stores& stores, Owner owner);
+  ~Group() override;
+
+  void apply_map();
+  void drain(Task done);
+
+  [[nodiscard]] group::MemberId self() const { return self_; }
+  [[nodiscard]] group::Member& member() const { return *member_; }
+  [[nodiscard]] group::Network& network() const { return *network_; }
+  /// The peers that this member serves, with the numbers of their terms.
+  [[nodiscard]] std::map<NodeId, uint64_t> terms() const;
+  [[nodiscard]] Instant served_since(group::ShardId shard) const { return shards_[shard].served_since; }
+  /// The peers that have a session with this bank.
+  [[nodiscard]] std::vector<NodeId> peers_in(group::ShardId shard) const;
+  [[nodiscard]] group::GroupReport report() const;
+  [[nodiscard]] bool hears_majority() const { return member_->hears_majority(); }
+  [[nodiscard]] Status check_ready() const;
+
+  Listener listener;
+
+ private:
+  struct Shard {
+    std::unique_ptr<custody::Custody> custody;
+    std::optional<uint64_t> term;  ///< Nothing until it is served.
+    Instant served_since;
+  };
+
+  Group(io::EventLoop& loop, const Settings& settings, node::Membership& membership, Stores& stores, Owner owner);
+
+  Status open(group::ShardId shard, Runtime& runtime, store::DiskPtr disk) override;
+  void on_serving(group::ShardId shard, const group::Term& term) override;
+  [[nodiscard]] bool is_busy(group::ShardId shard) const override {
+    return listener.is_busy && listener.is_busy(shard);
+  }
+  void close(group::ShardId shard) override;
+  void on_caught_up() override;
+  void post(Task task) override { loop_.post(std::move(task)); }
+  void on_owners_changed() override;
+  void on_event(std::string_view name, std::optional<group::ShardId> shard, const std::string& detail) override;
+
+  /// Nothing for a session of two other banks.
+  [[nodiscard]] std::optional<NodeId> peer_of(const network::Session& session) const;
+  [[nodiscard]] network::MapPtr map_for(group::ShardId shard) const;
+
+  io::EventLoop& loop_;
+  node::Membership& membership_;
+  Stores& stores_;
+  Owner owner_;
+  group::MemberId self_;
+  custody::Options options_;
+  std::array<Shard, group::kShards> shards_;
+  bool draining_ = false;
+  mutable bool has_been_whole_ = false;
+  std::unique_ptr<group::Network> network_;
+  node::EtcdRegister* etcd_ = nullptr;
+  std::unique_ptr<group::Register> register_;
+  std::unique_ptr<group::Member> member_;
+};
+
+/// What is wrong with the group, in words.
+std::vector<std::string> group_problems(const group::GroupReport& report);
+node::GroupStatus group_status(const group::GroupReport& report);
+
+}  // namespace relaymesh::gateway

@@ -1,0 +1,44 @@
+#include "gateway/stores.h"
+
+#include <algorithm>
+
+namespace relaymesh::gateway {
+
+void Stores::add_whole(custody::Custody& custody) { by_shard_.fill(&custody); }
+
+void Stores::set(group::ShardId shard, custody::Custody* custody) { by_shard_[shard] = custody; }
+
+custody::Custody& Stores::of(NodeId peer) const {
+  RM_CHECK(serves(peer));
+  return *by_shard_[group::shard_of(peer)];
+}
+
+std::vector<custody::Custody*> Stores::all() const {
+  std::vector<custody::Custody*> all;
+  for (custody::Custody* custody : by_shard_) {
+    if (custody != nullptr && (all.empty() || all.back() != custody)) all.push_back(custody);
+  }
+  return all;
+}
+
+std::vector<NodeId> Stores::peers(std::vector<NodeId> (custody::Custody::*list)() const) const {
+  std::vector<NodeId> peers;
+  for (const custody::Custody* custody : all()) std::ranges::copy((custody->*list)(), std::back_inserter(peers));
+  std::ranges::sort(peers);
+  return peers;
+}
+
+custody::DiskStats Stores::disk_stats() const {
+  custody::DiskStats sum;
+  for (const custody::Custody* custody : all()) {
+    // The limits and the free space are the whole process's.
+    const custody::DiskStats others = std::exchange(sum, custody->disk_stats());
+    if (others.failure) sum.failure = others.failure;
+    if (others.shortage) sum.shortage = others.shortage;
+    sum.journal_bytes += others.journal_bytes;
+    sum.commits += others.commits;
+  }
+  return sum;
+}
+
+}  // namespace relaymesh::gateway

@@ -1,0 +1,31 @@
+#pragma once
+
+#include "custody/custody.h"
+#include "group/types.h"
+
+namespace relaymesh::gateway {
+
+/// The custodies that this process serves: one for all peers, or in a group, one for each shard that it owns.
+class Stores {
+ public:
+  void add_whole(custody::Custody& custody);
+  /// Null withdraws the shard.
+  void set(group::ShardId shard, custody::Custody* custody);
+
+  [[nodiscard]] bool serves(NodeId peer) const { return by_shard_[group::shard_of(peer)] != nullptr; }
+  /// For a peer that it serves.
+  [[nodiscard]] custody::Custody& of(NodeId peer) const;
+  [[nodiscard]] std::vector<custody::Custody*> all() const;
+
+  /// As in `custody::Custody`, of all together.
+  [[nodiscard]] std::vector<NodeId> outbox_peers() const { return peers(&custody::Custody::outbox_peers); }
+  [[nodiscard]] std::vector<NodeId> inbox_peers() const { return peers(&custody::Custody::inbox_peers); }
+  [[nodiscard]] custody::DiskStats disk_stats() const;
+
+ private:
+  [[nodiscard]] std::vector<NodeId> peers(std::vector<NodeId> (custody::Custody::*list)() const) const;
+
+  std::array<custody::Custody*, group::kShards> by_shard_{};
+};
+
+}  // namespace relaymesh::gateway

@@ -1,0 +1,127 @@
+#include "gateway/causes.h"
+#include "gateway/handlers.h"
+#include "gateway/views.h"
+
+namespace relaymesh::gateway {
+namespace {
+
+namespace json = boost::json;
+
+json::object traced(json::object batch, std::string_view direction, const Cause& cause) {
+  batch["direction"] = direction;
+  batch["cause"] = cause.code;
+  batch["explanation"] = cause.what;
+  batch["next_step"] = cause.next_step;
+  return batch;
+}
+
+/// The latest batches whose file has some name, and whose id is another, as when the name was used before.
+struct Namesakes {
+  /// Every batch that is not collected is searched, and so many before those.
+  static constexpr uint64_t kCollectedBatches = 100'000;
+  static constexpr size_t kMostShown = 100;
+
+  Namesakes(uint64_t collected, uint64_t last)
+      : after(collected - std::min(collected, kCollectedBatches)), last(last) {}
+
+  void look_at(const custody::BatchInfo& batch, const std::string& name) {
+    after = batch.seq;
+    if (batch.name == name && batch.id != name) ids.push_back(batch.id);
+    if (ids.size() > kMostShown) ids.pop_front();
+  }
+
+  uint64_t after;
+  uint64_t last;
+  std::deque<std::string> ids;
+};
+
+struct Search {
+  NodeId peer;
+  std::string id;
+  Namesakes sent;
+  Namesakes received;
+};
+
+void answer(const Call& call, const Search& search) {
+  const NodeId peer = search.peer;
+  const std::string& id = search.id;
+  const Gateway& gateway = call.gateway();
+  custody::Custody& custody = gateway.custody(peer);
+  json::array found;
+  const auto add_sent = [&](const custody::SentBatch& sent) {
+    json::object view = sent_view(sent);
+    view["sent_bytes"] = sent_bytes(custody.outbox_stats(peer), sent);
+    found.push_back(traced(std::move(view), "sent", sent_batch_cause(gateway, peer, sent)));
+  };
+  const uint64_t collected_here = custody.inbox_stats(peer).collected_seq;
+  const auto add_received = [&](const custody::BatchInfo& batch) {
+    json::object view = batch_view(batch);
+    view["state"] = batch.seq <= collected_here ? "collected" : "receipted";
+    found.push_back(traced(std::move(view), "received", received_batch_cause(gateway, peer, batch)));
+  };
+  const auto sent = custody.find_sent(peer, id);
+  if (sent) add_sent(*sent);
+  const auto received = custody.find_received(peer, id);
+  if (received) add_received(*received);
+
+  for (const std::string& other : search.sent.ids) {
+    if (const auto batch = custody.find_sent(peer, other)) add_sent(*batch);
+  }
+  for (const std::string& other : search.received.ids) {
+    if (const auto batch = custody.find_received(peer, other)) add_received(*batch);
+  }
+  if (!found.empty()) {
+    std::vector<std::string> warnings = gateway_problems(gateway);
+    if (const auto clock = peer_clock_warning(gateway, peer)) warnings.push_back(clock->text());
+    return call.answer(200, {{"peer", gateway.name_of(peer)},
+                             {"batches", std::move(found)},
+                             {"warnings", json::array(warnings.begin(), warnings.end())}});
+  }
+
+  std::string message = fmt::format("this gateway knows no batch {:?} to or from {}", id, gateway.name_of(peer));
+  if (const auto cause = outbound_cause(gateway, gateway.session(peer)))
+    message += ". On the way out, " + cause->text();
+  if (const auto cause = inbound_cause(gateway, gateway.inbound(peer))) message += ". On the way in, " + cause->text();
+  if (const auto clock = peer_clock_warning(gateway, peer)) message += ". Also, " + clock->text();
+  // Until the chains have been compared, the disk may be an old one.
+  const auto is_unsure = [](const custody::Refusal& refusal) {
+    return refusal.code == custody::Refusal::Code::kCatchingUp;
+  };
+  if (is_unsure(sent.error()) || is_unsure(received.error())) {
+    return call.refuse(503, "catching_up", message + ". It has yet to compare chains with that bank");
+  }
+  call.refuse(404, "unknown_batch", message + ". If that bank is the sender, ask it to trace the batch");
+}
+
+/// A page in each turn of the loop, since there may be millions.
+void search_on(const Call& call, Search search) {
+  const Gateway& gateway = call.gateway();
+  if (gateway.transport() == nullptr) return call.refuse_as_displaced();
+  if (!gateway.stores().serves(search.peer)) return call.refuse(503, "catching_up", "another member has taken over");
+  custody::Custody& custody = gateway.custody(search.peer);
+  if (Namesakes& sent = search.sent; sent.after < sent.last) {
+    const auto page = custody.list_sent(search.peer, std::exchange(sent.after, sent.last));
+    for (const auto& [batch, state] : page.value_or(std::vector<custody::SentBatch>())) sent.look_at(batch, search.id);
+  } else if (Namesakes& received = search.received; received.after < received.last) {
+    const auto page = custody.list(search.peer, std::exchange(received.after, received.last));
+    for (const auto& batch : page.value_or(std::vector<custody::BatchInfo>())) received.look_at(batch, search.id);
+  } else {
+    return answer(call, search);
+  }
+  const bool is_sent = search.sent.after < search.sent.last;
+  const custody::Lookup next{
+      is_sent, !is_sent, {}, (is_sent ? search.sent : search.received).after, custody::kMaxPageBatches};
+  custody.prefetch(search.peer, next, [call, search] {
+    call.api().traces.add(0, call.gateway().runtime().now(), [call, search] { search_on(call, search); });
+  });
+}
+
+}  // namespace
+
+void trace_batch(const Call& call, NodeId peer, const std::string& id) {
+  const custody::OutboxStats outbox = call.gateway().custody(peer).outbox_stats(peer);
+  const custody::InboxStats inbox = call.gateway().custody(peer).inbox_stats(peer);
+  search_on(call, {peer, id, {outbox.collected_seq, outbox.last_seq}, {inbox.collected_seq, inbox.last_seq}});
+}
+
+}  // namespace relaymesh::gateway

@@ -1,0 +1,111 @@
+#pragma once
+
+#include <boost/describe/class.hpp>
+#include <boost/describe/members.hpp>
+#include <boost/mp11/algorithm.hpp>
+
+#include "base/buffer.h"
+#include "base/extensions.h"
+#include "group/types.h"
+
+// A struct is its fields in the order of its description. A whole message or file ends in extensions, which is
+// the only way that one may grow.
+
+namespace relaymesh::group {
+
+BOOST_DESCRIBE_STRUCT(Term, (), (number, salt))
+BOOST_DESCRIBE_STRUCT(Record, (), (term, owner, second, roster, former))
+BOOST_DESCRIBE_STRUCT(Listing, (), (member, address, is_removed, version))
+BOOST_DESCRIBE_STRUCT(Directory, (), (listings))
+
+template <typename T>
+using FieldsOf = boost::describe::describe_members<T, boost::describe::mod_public>;
+
+template <typename T>
+concept Resizable = requires(T list) {
+  list.clear();
+};
+template <typename T>
+concept Iterable = requires(T list) {
+  list.begin();
+};
+
+/// A Writer that refers to a long Buffer, and does not copy it.
+class PieceWriter : public Writer {
+ public:
+  void share(const Buffer& bytes) {
+    constexpr size_t kLeastSharedBytes = 16 * 1024;
+    if (bytes.size() < kLeastSharedBytes) return void(blob(bytes.view()));
+    pieces_.push_back(Buffer::copy_of(varint(bytes.size()).take()));
+    pieces_.push_back(bytes);
+  }
+  std::vector<Buffer> take_pieces() {
+    if (!view().empty()) pieces_.push_back(Buffer::copy_of(take()));
+    return std::move(pieces_);
+  }
+
+ private:
+  std::vector<Buffer> pieces_;
+};
+
+template <typename T>
+void put(PieceWriter& out, const T& value) {
+  if constexpr (std::is_integral_v<T> || std::is_enum_v<T>) {
+    out.varint(static_cast<uint64_t>(value));
+  } else if constexpr (std::is_same_v<T, Buffer>) {
+    out.share(value);
+  } else if constexpr (Iterable<T>) {
+    if constexpr (Resizable<T>) out.varint(value.size());
+    for (const auto& item : value) put(out, item);
+  } else {
+    boost::mp11::mp_for_each<FieldsOf<T>>([&](auto field) { put(out, value.*field.pointer); });
+  }
+}
+
+/// `in` reads the end of `whole`, whose bytes a Buffer shares.
+template <typename T>
+void get(Reader& in, const Buffer& whole, T& value) {
+  if constexpr (std::is_integral_v<T> || std::is_enum_v<T>) {
+    value = static_cast<T>(in.varint());
+  } else if constexpr (std::is_same_v<T, Buffer>) {
+    const size_t size = in.blob(whole.size()).size();
+    value = whole.slice(whole.size() - in.remaining() - size, size);
+  } else if constexpr (Resizable<T>) {
+    for (size_t left = in.count(whole.size()); left > 0 && in.ok(); --left) {
+      typename T::value_type item{};
+      get(in, whole, item);
+      value.insert(value.end(), std::move(item));
+    }
+  } else if constexpr (Iterable<T>) {
+    for (auto& item : value) get(in, whole, item);
+  } else {
+    boost::mp11::mp_for_each<FieldsOf<T>>([&](auto field) { get(in, whole, value.*field.pointer); });
+  }
+}
+
+/// The first byte is `kind`.
+template <typename T>
+std::vector<Buffer> encode_pieces(uint8_t kind, const T& value) {
+  PieceWriter out;
+  out.fixed(kind);
+  put(out, value);
+  return out.take_pieces();
+}
+
+template <typename T>
+Bytes encode_fields(const T& value) {
+  PieceWriter out;
+  put(out, value);
+  return to_bytes(flatten(out.take_pieces()).view());
+}
+
+template <typename T>
+std::optional<T> decode_fields(const Buffer& bytes) {
+  Reader in(bytes.view());
+  T value{};
+  get(in, bytes, value);
+  skip_extensions(in);
+  return in.ok() ? std::optional(std::move(value)) : std::nullopt;
+}
+
+}  // namespace relaymesh::group

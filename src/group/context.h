@@ -1,0 +1,102 @@
+#pragma once
+
+#include <map>
+
+#include "group/messages.h"
+#include "group/pledges.h"
+#include "group/ports.h"
+
+namespace relaymesh::group {
+
+inline constexpr Duration kHeartbeatInterval = 100ms;
+inline constexpr Duration kLeastPatience = 400ms;
+inline constexpr Duration kMostPatience = 800ms;
+
+/// What a member last heard from another.
+struct Acquaintance {
+  Heartbeat said;
+  Instant heard;
+  bool has_hung_up = false;
+  /// The longest recent time between two of its messages. It fades.
+  Duration longest_gap{};
+
+  /// It is taken for dead after this silence, which is longer while either machine is too busy to be punctual.
+  [[nodiscard]] Duration patience() const { return std::clamp(3 * longest_gap, kLeastPatience, kMostPatience); }
+};
+
+/// What the shards of one member share.
+class Context {
+ public:
+  Context(Runtime& runtime, const store::DiskPtr& disk, Pledges pledges, Network& network, Register& shared, Host& host,
+          const std::function<void(const Error&)>& on_failure, Task on_news)
+      : runtime(runtime),
+        disk(disk),
+        self(pledges.self),
+        book(runtime, disk, std::move(pledges), on_failure),
+        network(network),
+        shared(shared),
+        host(host),
+        on_failure(on_failure),
+        on_news(std::move(on_news)) {}
+
+  [[nodiscard]] Instant now() const { return runtime.now(); }
+  /// Runs the task soon, unless the member has ended.
+  void post(Task task) { runtime.schedule(now(), lifetime_.guard(std::move(task))); }
+  void send(MemberId to, const Message& message) { network.send(to, encode(message)); }
+
+  /// Its last heartbeat, unless it was taken for dead at `as_of`.
+  [[nodiscard]] const Heartbeat* heard(MemberId member) const {
+    const auto other = others.find(member);
+    if (other == others.end() || other->second.has_hung_up) return nullptr;
+    return as_of - other->second.heard <= other->second.patience() ? &other->second.said : nullptr;
+  }
+  /// It has been silent for under half of that time. A second holder that is not prompt is replaced by a follower.
+  [[nodiscard]] bool is_prompt(MemberId member) const {
+    return heard(member) != nullptr && as_of - others.at(member).heard <= others.at(member).patience() / 2;
+  }
+  /// It is alive, and has caught up.
+  [[nodiscard]] bool takes_part(MemberId member) const {
+    return member == self || (heard(member) != nullptr && heard(member)->has_caught_up);
+  }
+  /// It takes part, and means to stay.
+  [[nodiscard]] bool is_staying(MemberId member) const {
+    return takes_part(member) && listed.contains(member) &&
+           !(member == self ? is_draining : heard(member)->is_draining);
+  }
+  /// The operator has removed it, and it does not answer, so it is like a member whose disk is lost.
+  [[nodiscard]] bool is_gone(MemberId member) const { return !listed.contains(member) && heard(member) == nullptr; }
+
+  Runtime& runtime;
+  const store::DiskPtr disk;
+  const MemberId self;
+  PledgeBook book;
+  Network& network;
+  Register& shared;
+  Host& host;
+  /// The disk has failed. The member takes no more part, from the next turn of the loop on.
+  const std::function<void(const Error&)> on_failure;
+  /// Something has changed that the others should hear of at once.
+  const Task on_news;
+
+  std::map<MemberId, Acquaintance> others;
+  /// When the last review began. Silence is judged by this, so that no member dies between two looks at it.
+  Instant as_of;
+  std::vector<std::shared_ptr<void>> doomed;  ///< Copies whose files are being removed.
+  size_t fills = 0;                           ///< Feeds that are making a whole copy.
+  Members listed;
+  bool has_just_founded = false;
+  bool is_draining = false;
+  std::string register_problem;
+  uint64_t terms_begun = 0;
+
+ private:
+  Lifetime lifetime_;
+};
+
+/// Whether the condition holds for more than half of them.
+template <typename Condition>
+bool is_majority(const Members& roster, Condition condition) {
+  return 2 * static_cast<size_t>(std::ranges::count_if(roster, condition)) > roster.size();
+}
+
+}  // namespace relaymesh::group

@@ -1,0 +1,79 @@
+#pragma once
+
+#include <set>
+
+#include "group/context.h"
+
+namespace relaymesh::group {
+
+/// One member's files of one shard's store, and their position. The position is synced after every sync of the store,
+/// so of two copies that have been through a restart, the one that is further on lacks nothing that the other had
+/// synced. A follower's copy counts for nothing after a restart, so it makes no sync until it is to be a holder's.
+class Copy {
+ public:
+  /// A new and empty one.
+  Copy(Context& context, ShardId shard, Position position);
+  /// One that an earlier process left. Blocks. Null if its position is missing.
+  static std::unique_ptr<Copy> find(Context& context, ShardId shard, uint64_t id);
+
+  /// Every file of a copy starts with this.
+  static std::string prefix(ShardId shard, uint64_t id);
+  static store::DiskPtr folder(const store::DiskPtr& disk, ShardId shard, uint64_t id);
+  /// Blocks. Syncs all that a new copy holds, and its position.
+  static store::DiskStatus seal(const store::DiskPtr& disk, ShardId shard, uint64_t id, Position position);
+
+  [[nodiscard]] uint64_t id() const { return id_; }
+  [[nodiscard]] store::DiskPtr folder() const;
+  [[nodiscard]] Place place() const { return {tenure_, log.tip()}; }
+  /// From here on it takes that tenure's operations.
+  void begin_tenure(uint64_t tenure);
+  /// Whether the log brings a copy at that place level with this one.
+  [[nodiscard]] bool leads_on_from(const Place& other) const;
+  /// Every operation up to here has been made, and every sync among them has been followed by that of the position.
+  [[nodiscard]] Position settled() const { return settled_; }
+  [[nodiscard]] uint64_t free_bytes() const { return free_bytes_; }
+  [[nodiscard]] bool is_idle() const { return queue_.is_idle(); }
+
+  /// This process wrote all of it, so `finish` leaves nothing that a power loss could take.
+  [[nodiscard]] bool is_own_work() const { return is_own_work_; }
+
+  /// Makes the operations, and then the filling, which is no part of the log. `done` may give way to the next call's.
+  void apply(std::vector<Operation> operations, std::vector<Operation> filling, Task done);
+  /// Takes the operations of the owner's store, which has made those before `made`. `done` comes if it must sync for
+  /// that.
+  void note(std::vector<Operation> operations, Position made, Task done);
+  /// `done` comes once the copy is fit to be stamped. Unless a store has it open, all of it is synced by then.
+  void finish(bool is_open, Task done);
+  /// Only once its stamp on disk is none.
+  void stop_syncing() { is_sealed_ = false; }
+  /// Removes its files, after the jobs that are under way.
+  static void erase(std::unique_ptr<Copy> copy);
+
+  Log log;
+  bool is_live = false;
+
+ private:
+  class Files;
+  Copy(Context& context, ShardId shard, uint64_t id, Position position);
+  struct Step;
+  /// Keeps `unsynced_` up with an operation that is made.
+  void track(const Operation& operation);
+  void settle(std::vector<Operation> to_make, bool moves_mark, Task done);
+
+  Context& context_;
+  uint64_t id_;
+  std::shared_ptr<Files> files_;  ///< Used by one job at a time.
+  DiskQueue queue_;
+  uint64_t tenure_ = 0;       ///< Zero after a restart.
+  std::deque<Place> former_;  ///< Where it left each of the last few.
+  Position made_;             ///< Once the queue is through.
+  Position settled_;
+  std::deque<Position> unmarked_;   ///< After each of the owner's operations that marks, until it is made.
+  std::set<std::string> unsynced_;  ///< Files of the store.
+  std::shared_ptr<Step> waiting_;   ///< The last in the queue, if it may yet take more.
+  uint64_t free_bytes_ = UINT64_MAX;
+  bool is_sealed_ = false;
+  bool is_own_work_ = true;
+};
+
+}  // namespace relaymesh::group

@@ -1,0 +1,129 @@
+#include "group/feed.h"
+
+#include <numeric>
+#include <utility>
+
+namespace relaymesh::group {
+namespace {
+
+constexpr uint64_t kWindowBytes = 8 << 20;
+constexpr uint64_t kFillingWindowBytes = 2 << 20;
+constexpr uint64_t kShipmentBytes = 256 * 1024;
+/// Each shipment wakes four threads, so operations that nothing waits for are gathered for up to this long.
+constexpr Duration kLongestLag = 500ms;
+
+}  // namespace
+
+Feed::Feed(Context& context, const Topic& topic, Copy& source, std::shared_ptr<Recorder> recorder, MemberId to,
+           std::optional<Place> from, Task on_part_read)
+    : context_(context),
+      topic_(topic),
+      source_(source),
+      recorder_(std::move(recorder)),
+      to_(to),
+      on_part_read_(std::move(on_part_read)),
+      id_(context.runtime.random().next()),
+      reads_(context.runtime, context.on_failure),
+      awaits_adoption_(!from) {
+  Shipment first{.tenure = source.place().tenure};
+  if (from) {
+    first.from = *from;
+  } else {
+    ++context.fills;
+    const Recorder::Contents contents = recorder_->contents();
+    first.from.position = contents.position;
+    for (const auto& [name, file] : contents.files) {
+      first.filling.push_back({Operation::Kind::kCreate, name});
+      unfilled_.push_back(file);
+    }
+  }
+  shipped_ = applied_.position = first.from.position;
+  ship(std::move(first));
+}
+
+void Feed::ship(Shipment shipment) {
+  shipment.topic = topic_;
+  shipment.feed = id_;
+  shipment.serial = serial_++;
+  Parcel parcel = encode(std::move(shipment));
+  last_shipped_ = context_.now();
+  if (unapplied_.empty()) progressed_ = last_shipped_;
+  unapplied_.push_back(size_of(parcel.pieces));
+  context_.network.send(to_, std::move(parcel));
+}
+
+void Feed::end_fill() {
+  if (!std::exchange(awaits_adoption_, false)) return;
+  --context_.fills;
+  context_.on_news();
+}
+
+bool Feed::can_wait(Position end, Adoption wanted) const {
+  const bool is_holder = wanted == Adoption::kAsHolder;
+  if (stamp_ != (is_holder ? topic_.term : Term{}) || (is_holder && source_.log.last_mark() > shipped_)) return false;
+  return end < shipped_ + (is_holder ? kShipmentBytes / 4 : kShipmentBytes) &&
+         context_.now() < last_shipped_ + kLongestLag;
+}
+
+uint64_t Feed::unapplied_bytes() const { return std::accumulate(unapplied_.begin(), unapplied_.end(), uint64_t{0}); }
+
+void Feed::pump(Position end, Position keep_from, Adoption wanted) {
+  // A part that is being read will belong at the recorder's present position, or a later one.
+  if (!reads_.is_idle()) return;
+  if (awaits_adoption_) end = part_ ? part_->position : source_.log.tip();
+  while (shipped_ < std::min(end, source_.log.tip()) && unapplied_bytes() < kWindowBytes) {
+    ship({.operations = source_.log.take(shipped_, std::min(end, shipped_ + kShipmentBytes)), .keep_from = keep_from});
+  }
+  if (shipped_ < end) return;
+  if (part_) {
+    const std::shared_ptr<Recorder::Part> part = std::exchange(part_, nullptr);
+    const ByteView bytes = part->write.bytes.view();
+    filled_bytes_ = part->is_last ? 0 : filled_bytes_ + bytes.size();
+    if (part->is_last) unfilled_.pop_front();
+    // Holes stay holes.
+    const bool is_hole = !part->is_last && std::ranges::all_of(bytes, [](uint8_t byte) { return byte == 0; });
+    if (!bytes.empty() && !is_hole) ship({.filling = {part->write}});
+    progressed_ = context_.now();
+    return pump(end, keep_from, wanted);
+  }
+  if (!unfilled_.empty()) {
+    if (unapplied_bytes() < kFillingWindowBytes) read_part();
+    return;
+  }
+  // A part may hold the effect of later operations. Those that have ended must be in the copy before it is used.
+  if (awaits_adoption_ && shipped_ < recorder_->contents().position) return;
+  const Term stamp = wanted == Adoption::kAsHolder ? topic_.term : Term{};
+  if (wanted == Adoption::kNone || std::exchange(stamp_, stamp) == stamp) return;
+  end_fill();
+  ship({.adoption = wanted});
+}
+
+void Feed::read_part() {
+  const auto part = std::make_shared<Recorder::Part>();
+  reads_.add(
+      [part, recorder = recorder_, file = unfilled_.front(), offset = filled_bytes_]() -> store::DiskStatus {
+        RM_ASSIGN(*part, recorder->read_part(file, offset, kShipmentBytes));
+        return {};
+      },
+      [this, part] {
+        part_ = part;
+        on_part_read_();
+      });
+}
+
+void Feed::nudge() {
+  if (!unapplied_.empty() && stalled_for() >= kHeartbeatInterval) ship({});
+}
+
+void Feed::on_applied(const Applied& applied) {
+  if (applied.shipments < applied_.shipments || applied.shipments > serial_) return;
+  if (applied.shipments > applied_.shipments) progressed_ = context_.now();
+  while (unapplied_.size() > serial_ - applied.shipments) unapplied_.pop_front();
+  applied_ = applied;
+}
+
+bool Feed::is_ready() const { return applied_.is_adopted && source_.log.tip() - applied_.position <= 4 * kWindowBytes; }
+
+Duration Feed::stalled_for() const { return unapplied_.empty() ? Duration() : context_.now() - progressed_; }
+
+}  // namespace relaymesh::group

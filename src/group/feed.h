@@ -1,0 +1,64 @@
+#pragma once
+
+#include "group/copy.h"
+#include "group/recorder.h"
+
+namespace relaymesh::group {
+
+/// Keeps one other member's copy up with the owner's. A copy that cannot go on from the log is made afresh: the files
+/// are read a part at a time, and each part is shipped at its place among the operations.
+class Feed {
+ public:
+  /// `from` is where that member's copy can go on from. Without it, the log must be level with the recorder.
+  Feed(Context& context, const Topic& topic, Copy& source, std::shared_ptr<Recorder> recorder, MemberId to,
+       std::optional<Place> from, Task on_part_read);
+  Feed(const Feed&) = delete;
+  Feed& operator=(const Feed&) = delete;
+  ~Feed() { end_fill(); }
+
+  /// Ships what the window allows of the operations before `end`. A copy that is being filled may get later ones.
+  void pump(Position end, Position keep_from, Adoption wanted);
+  /// Whether the operations before `end` can wait to share a shipment with later ones.
+  [[nodiscard]] bool can_wait(Position end, Adoption wanted) const;
+  /// Shows the member whether it has missed anything, or asks again what it has applied.
+  void nudge();
+  void on_applied(const Applied& applied);
+
+  [[nodiscard]] uint64_t id() const { return id_; }
+  [[nodiscard]] Position shipped() const { return shipped_; }
+  [[nodiscard]] const Applied& applied() const { return applied_; }
+  /// The copy is whole, and no further behind than its window.
+  [[nodiscard]] bool is_ready() const;
+  /// For how long shipments have waited with no progress.
+  [[nodiscard]] Duration stalled_for() const;
+
+ private:
+  void ship(Shipment shipment);
+  void read_part();
+  void end_fill();
+  [[nodiscard]] uint64_t unapplied_bytes() const;
+
+  Context& context_;
+  const Topic& topic_;
+  Copy& source_;
+  std::shared_ptr<Recorder> recorder_;
+  MemberId to_;
+  Task on_part_read_;
+  uint64_t id_;
+  Position shipped_;
+  uint64_t serial_ = 0;
+  std::deque<uint64_t> unapplied_;  ///< The bytes of each shipment that waits.
+  Applied applied_;
+  Instant progressed_;
+  Instant last_shipped_;
+
+  std::deque<Recorder::IdentityPtr> unfilled_;
+  uint64_t filled_bytes_ = 0;  ///< Of the first of those.
+  std::shared_ptr<Recorder::Part> part_;
+  DiskQueue reads_;
+  bool awaits_adoption_;
+  /// The stamp that the copy was last told to take, which is none for a follower's.
+  std::optional<Term> stamp_;
+};
+
+}  // namespace relaymesh::group

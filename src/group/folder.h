@@ -1,0 +1,41 @@
+#pragma once
+
+#include "store/disk.h"
+
+namespace relaymesh::group {
+
+/// The files of a disk whose names have one prefix, as a disk of their own.
+class Folder final : public store::Disk {
+ public:
+  Folder(store::DiskPtr disk, std::string prefix) : disk_(std::move(disk)), prefix_(std::move(prefix)) {}
+
+  [[nodiscard]] std::string path_of(const std::string& name) const override { return disk_->path_of(prefix_ + name); }
+  store::DiskResult<std::vector<std::string>> list() override {
+    RM_ASSIGN(std::vector<std::string> names, disk_->list());
+    std::erase_if(names, [&](const std::string& name) { return !name.starts_with(prefix_); });
+    for (std::string& name : names) name.erase(0, prefix_.size());
+    return names;
+  }
+  store::DiskResult<store::FilePtr> open(const std::string& name) override { return disk_->open(prefix_ + name); }
+  store::DiskResult<uint64_t> free_bytes() override { return disk_->free_bytes(); }
+  [[nodiscard]] bool is_durable() const override { return disk_->is_durable(); }
+  store::DiskResult<store::FilePtr> create(const std::string& name) override { return disk_->create(prefix_ + name); }
+  store::DiskStatus rename(const std::string& from, const std::string& to) override {
+    return disk_->rename(prefix_ + from, prefix_ + to);
+  }
+  store::DiskStatus remove(const std::string& name) override { return disk_->remove(prefix_ + name); }
+  store::DiskStatus sync_names() override { return disk_->sync_names(); }
+  store::DiskResult<store::FilePtr> open_uncached(const std::string& name) override {
+    return disk_->open_uncached(prefix_ + name);
+  }
+  [[nodiscard]] bool writes_in_place() const override { return disk_->writes_in_place(); }
+  store::DiskResult<Buffer> read_once(const std::string& name, uint64_t offset, size_t size) override {
+    return disk_->read_once(prefix_ + name, offset, size);
+  }
+
+ private:
+  store::DiskPtr disk_;
+  std::string prefix_;
+};
+
+}  // namespace relaymesh::group

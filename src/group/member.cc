@@ -1,0 +1,375 @@
+#include "group/member.h"
+
+#include <utility>
+
+#include "group/catch_up.h"
+#include "group/codec.h"
+#include "group/placement.h"
+#include "group/shard.h"
+
+namespace relaymesh::group {
+namespace {
+
+/// Shards are moved to even the load only once every member has heard every other for this long.
+constexpr Duration kCalmAfter = 2s;
+constexpr Duration kLongestDrain = 3s;
+/// With each tick, a gap counts for this part less. So it halves in about 2 s.
+constexpr int kGapFading = 30;
+constexpr size_t kLeastMembers = 3;
+constexpr uint64_t kFirstCopy = 1;
+const std::string kDirectoryKey = "members";
+
+/// Adds one of version zero if there is none.
+Listing& listing_of(Directory& directory, MemberId member) {
+  const auto found = std::ranges::lower_bound(directory.listings, member, {}, &Listing::member);
+  return found != directory.listings.end() && found->member == member ? *found
+                                                                      : *directory.listings.insert(found, {member});
+}
+
+Directory merged(Directory directory, const Directory& other) {
+  for (const Listing& theirs : other.listings) {
+    Listing& own = listing_of(directory, theirs.member);
+    if (std::tie(own.version, own) < std::tie(theirs.version, theirs)) own = theirs;
+  }
+  return directory;
+}
+
+Result<Directory> changed(Directory directory, MemberId member, const std::optional<std::string>& address) {
+  if (member == 0 || member > kMaxMembers) return fail("members are numbered from 1 to {}", kMaxMembers);
+  Listing& listing = listing_of(directory, member);
+  if (address) {
+    listing = {member, *address, false, listing.version};
+  } else if (listing.version == 0 || listing.is_removed) {
+    return fail("the group has no member {}", member);
+  } else if (directory.members().size() <= kLeastMembers) {
+    return fail("a group keeps {} members or more. Add another first", kLeastMembers);
+  } else {
+    listing.is_removed = true;
+  }
+  ++listing.version;
+  return directory;
+}
+
+class MemberCore final : public Member {
+ public:
+  MemberCore(Runtime& runtime, const store::DiskPtr& disk, Pledges pledges, Network& network, Register& shared,
+             Host& host, Origin origin)
+      : context_(
+            runtime, disk, std::move(pledges), network, shared, host,
+            [this](const Error& error) { context_.post([this, error] { fail_for_good(error); }); },
+            [this] { news_timer_.set_within(0ms); }),
+        boot_(runtime.random().next()),
+        tick_timer_(runtime, [this] { tick(); }),
+        news_timer_(runtime, [this] { review_and_tell(); }) {
+    context_.has_just_founded = origin == Origin::kJustFounded;
+    if (context_.has_just_founded) take_part();
+    for (ShardId shard = 0; shard < kShards; ++shard) shards_.push_back(std::make_unique<Shard>(context_, shard));
+    follow_directory();
+    tick_timer_.set_after(0ms);
+  }
+
+  void on_message(MemberId from, const Buffer& bytes) override {
+    std::optional<Message> message = parse_message(bytes);
+    if (!message || from == context_.self) return;
+    if (auto* heartbeat = std::get_if<Heartbeat>(&*message)) return on_heartbeat(from, std::move(*heartbeat));
+    if (context_.others.contains(from)) hear(context_.others.at(from));
+    if (state_ != State::kTakingPart) return;
+    const ShardId shard = std::visit(
+        []<typename Kind>(const Kind& kind) -> ShardId {
+          if constexpr (!std::is_same_v<Kind, Heartbeat>) return kind.topic.shard;
+          return 0;
+        },
+        *message);
+    shards_[shard]->on_message(from, std::move(*message));
+  }
+
+  void on_hung_up(MemberId member) override {
+    if (context_.others.contains(member)) context_.others.at(member).has_hung_up = true;
+    context_.on_news();
+  }
+
+  void set_weights(const std::array<double, kShards>& weights) override {
+    weights_ = weights;
+    placement_ = place_shards(context_.listed, weights_);
+  }
+
+  void drain(Task done) override {
+    context_.is_draining = true;
+    drained_ = {context_.now() + kLongestDrain, std::move(done)};
+    context_.on_news();
+  }
+
+  void change_member(MemberId member, std::optional<std::string> address, std::function<void(Status)> done) override {
+    context_.shared.get(kDirectoryKey, lifetime_.guard([=, this](const Result<Register::Value>& found) {
+      if (!found) return done(tl::unexpected(found.error()));
+      if (const auto stored = *found ? decode_fields<Directory>(Buffer::copy_of(**found)) : std::nullopt)
+        adopt(*stored);
+      if (directory().listings.empty()) return done(fail("this member has not yet heard from its group"));
+      const Result<Directory> next = changed(directory(), member, address);
+      if (!next) return done(tl::unexpected(next.error()));
+      context_.shared.swap(kDirectoryKey, *found, encode_fields(*next),
+                           lifetime_.guard([=, this](const Result<bool>& swapped) {
+                             if (!swapped) return done(tl::unexpected(swapped.error()));
+                             if (!*swapped) return done(fail("another change came first. Try again"));
+                             adopt(*next);
+                             done({});
+                           }));
+    }));
+  }
+
+  [[nodiscard]] std::optional<MemberId> owner(ShardId shard) const override {
+    return state_ == State::kTakingPart ? shards_[shard]->owner() : heard_owner(shard);
+  }
+  [[nodiscard]] bool serves_in_touch(ShardId shard) const override { return shards_[shard]->serves_in_touch(); }
+  void confirm_owner(ShardId shard, std::function<void(bool)> done) override {
+    shards_[shard]->confirm_owner(std::move(done));
+  }
+
+  [[nodiscard]] bool hears_majority() const override {
+    return std::ranges::any_of(context_.book.pledges.shards, [&](const Pledge& pledge) {
+      return is_majority(pledge.record.roster,
+                         [&](MemberId member) { return member == context_.self || context_.heard(member) != nullptr; });
+    });
+  }
+
+  [[nodiscard]] GroupReport report() const override {
+    GroupReport report{context_.self, waits_for_, context_.register_problem};
+    for (const Listing& listing : directory().listings) {
+      if (listing.is_removed && !has_a_vote(listing.member)) continue;
+      const bool is_self = listing.member == context_.self;
+      report.members.push_back({listing.member, listing.is_removed ? "" : listing.address,
+                                is_self || context_.heard(listing.member) != nullptr,
+                                is_self ? state_ == State::kTakingPart : context_.takes_part(listing.member)});
+    }
+    for (ShardId shard = 0; shard < kShards; ++shard) {
+      report.shards[shard] = shards_[shard]->report();
+      if (state_ != State::kTakingPart && !report.shards[shard].is_served) {
+        report.shards[shard].problem = "this member waits for " + waits_for_;
+      }
+    }
+    report.terms_begun = context_.terms_begun;
+    return report;
+  }
+
+ private:
+  enum class State : uint8_t { kCatchingUp, kSavingWhatItHeard, kTakingPart, kFailed };
+
+  [[nodiscard]] const Directory& directory() const { return context_.book.pledges.directory; }
+
+  /// One that takes no part can still pass requests on.
+  [[nodiscard]] std::optional<MemberId> heard_owner(ShardId shard) const {
+    for (const auto& [member, other] : context_.others) {
+      if (context_.takes_part(member) && other.said.shards[shard].is_open) return member;
+    }
+    return std::nullopt;
+  }
+
+  void adopt(const Directory& heard) {
+    Directory both = merged(directory(), heard);
+    if (both == directory()) return;
+    context_.book.pledges.directory = std::move(both);
+    context_.book.save();
+    follow_directory();
+  }
+
+  void follow_directory() {
+    context_.listed = directory().members();
+    set_weights(weights_);
+    context_.on_news();
+  }
+
+  [[nodiscard]] bool has_a_vote(MemberId member) const {
+    return std::ranges::any_of(context_.book.pledges.shards, [&](const Pledge& pledge) {
+      return pledge.record.roster.contains(member) || pledge.record.former.contains(member);
+    });
+  }
+
+  /// A removed member is called for as long as it has a vote, or runs, so that it too hears that it may stop.
+  void keep_connections() {
+    std::vector<Listing> reachable = directory().listings;
+    std::erase_if(reachable, [&](const Listing& listing) {
+      return listing.is_removed && context_.heard(listing.member) == nullptr && !has_a_vote(listing.member);
+    });
+    if (std::exchange(reachable_, reachable) == reachable) return;
+    std::erase_if(reachable, [&](const Listing& listing) { return listing.member == context_.self; });
+    context_.network.set_members(reachable);
+  }
+
+  void hear(Acquaintance& other) {
+    const Instant now = context_.now();
+    const Duration gap = now - std::exchange(other.heard, now);
+    // A longer one was an outage, which says nothing of how busy it is.
+    if (!other.has_hung_up && gap < 2 * kMostPatience) other.longest_gap = std::max(other.longest_gap, gap);
+  }
+
+  void on_heartbeat(MemberId from, Heartbeat heartbeat) {
+    adopt(heartbeat.directory);
+    const bool is_new = context_.heard(from) == nullptr || context_.heard(from)->boot != heartbeat.boot;
+    Acquaintance& other = context_.others.try_emplace(from, Acquaintance{.heard = context_.now()}).first->second;
+    hear(other);
+    other.said = std::move(heartbeat);
+    other.has_hung_up = false;
+    if (state_ == State::kTakingPart) {
+      for (ShardId shard = 0; shard < kShards; ++shard) shards_[shard]->learn(other.said.shards[shard].record);
+    }
+    is_new ? context_.on_news() : review();
+  }
+
+  void tick() {
+    for (auto& [member, other] : context_.others) other.longest_gap -= other.longest_gap / kGapFading;
+    tick_timer_.set_after(kHeartbeatInterval);
+    if (state_ == State::kTakingPart) {
+      for (const auto& shard : shards_) shard->tick();
+    }
+    review_and_tell();
+  }
+
+  void review_and_tell() {
+    review();
+    news_timer_.cancel();
+    Heartbeat heartbeat{boot_, {}, state_ == State::kTakingPart, context_.is_draining, directory()};
+    for (const auto& [member, other] : context_.others) {
+      if (context_.heard(member) != nullptr) heartbeat.heard.push_back({member, other.said.boot});
+    }
+    for (ShardId shard = 0; shard < kShards; ++shard) heartbeat.shards[shard] = shards_[shard]->stance();
+    const Parcel parcel = encode(heartbeat);
+    for (const Listing& listing : reachable_) {
+      if (listing.member != context_.self) context_.network.send(listing.member, parcel);
+    }
+  }
+
+  void review() {
+    const Instant now = context_.now();
+    // What this process did not hear while it was paused is nobody's silence.
+    if (const Duration paused = now - std::exchange(context_.as_of, now) - kHeartbeatInterval; paused > 0s) {
+      for (auto& [member, other] : context_.others) other.heard = std::min(now, other.heard + paused);
+    }
+    keep_connections();
+    if (state_ == State::kCatchingUp) try_to_catch_up();
+    if (!is_in_full_touch()) unsettled_ = context_.now();
+    std::array<std::optional<MemberId>, kShards> owners;
+    for (ShardId shard = 0; shard < kShards; ++shard) {
+      if (state_ == State::kTakingPart)
+        shards_[shard]->review(placement_[shard], context_.now() - unsettled_ > kCalmAfter);
+      owners[shard] = owner(shard);
+    }
+    if (std::exchange(owners_, owners) != owners) context_.host.on_owners_changed();
+    if (drained_ && (context_.now() > drained_->first || std::ranges::none_of(shards_, &Shard::is_held))) {
+      context_.post(std::exchange(drained_, std::nullopt)->second);
+    }
+  }
+
+  [[nodiscard]] bool is_in_full_touch() const {
+    return state_ == State::kTakingPart && std::ranges::all_of(context_.listed, [&](MemberId member) {
+             const Heartbeat* said = context_.is_prompt(member) ? context_.heard(member) : nullptr;
+             return context_.is_staying(member) &&
+                    (member == context_.self || (said != nullptr && said->directory == directory() &&
+                                                 said->heard.size() + 1 >= context_.listed.size()));
+           });
+  }
+
+  void try_to_catch_up() {
+    const Status caught_up = catch_up(context_, boot_);
+    if (!caught_up) return void(waits_for_ = caught_up.error().message);
+    state_ = State::kSavingWhatItHeard;
+    context_.book.save([this] {
+      if (state_ == State::kFailed) return;
+      take_part();
+      context_.host.on_caught_up();
+      context_.on_news();
+    });
+  }
+
+  void take_part() {
+    state_ = State::kTakingPart;
+    waits_for_.clear();
+  }
+
+  /// The others take its shards, as after a crash.
+  void fail_for_good(const Error& error) {
+    if (std::exchange(state_, State::kFailed) == State::kFailed) return;
+    waits_for_ = "a restart, since its disk has failed: " + error.message;
+    context_.host.on_event("member_failed", std::nullopt, error.message);
+    for (const auto& shard : shards_) shard->stop();
+    context_.on_news();
+  }
+
+  Context context_;
+  uint64_t boot_;
+  State state_ = State::kCatchingUp;
+  std::string waits_for_ = "word from the other members";
+  Instant unsettled_;
+  std::array<double, kShards> weights_{};
+  Placement placement_;
+  std::vector<Listing> reachable_;
+  std::array<std::optional<MemberId>, kShards> owners_;
+  std::optional<std::pair<Instant, Task>> drained_;
+  Timer tick_timer_;
+  Timer news_timer_;
+  std::vector<std::unique_ptr<Shard>> shards_;
+  Lifetime lifetime_;
+};
+
+/// Removes the files of copies that were not yet whole, or no longer wanted, when an earlier process ended.
+Status remove_strays(store::Disk& disk, const std::vector<std::string>& names, const Pledges& pledges) {
+  for (const std::string& name : names) {
+    bool is_kept = !name.starts_with("shard-");
+    for (ShardId shard = 0; shard < kShards; ++shard) {
+      is_kept = is_kept || name.starts_with(Copy::prefix(shard, pledges.shards[shard].copy));
+    }
+    if (!is_kept) RM_TRY(disk.remove(name));
+  }
+  return {};
+}
+
+}  // namespace
+
+Result<Directory> Member::first_directory(MemberId self, const std::vector<Listing>& listings) {
+  Directory directory;
+  for (const Listing& listing : listings) {
+    if (directory.members().contains(listing.member)) return fail("member {} is named twice", listing.member);
+    RM_ASSIGN(directory, changed(directory, listing.member, listing.address));
+  }
+  if (!directory.members().contains(self) || listings.size() < kLeastMembers) {
+    return fail("name {} members or more, and member {} among them", kLeastMembers, self);
+  }
+  return directory;
+}
+
+store::DiskPtr Member::first_store(const store::DiskPtr& disk, ShardId shard) {
+  return Copy::folder(disk, shard, kFirstCopy);
+}
+
+Status Member::found(const store::DiskPtr& disk, MemberId self, Directory directory, Random& random) {
+  Pledges pledges{self, std::move(directory)};
+  RM_ASSIGN(const std::vector<std::string> names, disk->list());
+  if (std::ranges::count(names, kPledgesName) > 0) return fail("{} is already a member's", disk->path_of(kPledgesName));
+  for (ShardId shard = 0; shard < kShards; ++shard) {
+    const Term first{1, random.array<16>()};
+    pledges.shards[shard] = {first, {first, self, 0, {self}, {self}}, first, kFirstCopy};
+    RM_TRY(Copy::seal(disk, shard, kFirstCopy, 0));
+  }
+  RM_TRY(write_pledges(*disk, pledges));
+  return {};
+}
+
+Result<std::unique_ptr<Member>> Member::open(Runtime& runtime, store::DiskPtr disk, MemberId self, Network& network,
+                                             Register& shared, Host& host, Origin origin) {
+  RM_ASSIGN(const std::vector<std::string> names, disk->list());
+  Pledges pledges{self};
+  if (std::ranges::count(names, kPledgesName) > 0) {
+    RM_ASSIGN(pledges, read_pledges(*disk));
+    // What a killed process left unsynced must not be acted on and then lost.
+    RM_TRY(disk->sync_names());
+  } else if (std::ranges::any_of(names, [](const std::string& name) { return name.starts_with("shard-"); })) {
+    return fail("{} is missing. Put it back, or empty its folder so that the member catches up from the others",
+                disk->path_of(kPledgesName));
+  }
+  if (pledges.self != self) {
+    return fail("{} is member {}'s, and the settings say {}", disk->path_of(kPledgesName), pledges.self, self);
+  }
+  RM_TRY(remove_strays(*disk, names, pledges));
+  return std::make_unique<MemberCore>(runtime, disk, std::move(pledges), network, shared, host, origin);
+}
+
+}  // namespace relaymesh::group

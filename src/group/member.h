@@ -1,0 +1,79 @@
+#pragma once
+
+#include "group/ports.h"
+
+namespace relaymesh::group {
+
+struct ShardReport {
+  Record record;  ///< The latest that this member has heard of.
+  bool is_served = false;
+  /// Members whose copy is up to date, the holders included. Zero unless it is served.
+  uint32_t copies = 0;
+  /// Why it is not served, and what would help. Otherwise empty.
+  std::string problem;
+};
+
+struct MemberReport {
+  MemberId member = 0;
+  std::string address;  ///< Empty if it is no longer listed.
+  bool answers = false;
+  bool has_caught_up = false;
+};
+
+struct GroupReport {
+  MemberId self = 0;
+  /// What this member waits for before it takes part. Empty once it has caught up.
+  std::string waits_for;
+  /// The register's last error, until a call succeeds.
+  std::string register_problem;
+  std::vector<MemberReport> members;
+  std::array<ShardReport, kShards> shards;
+  uint64_t terms_begun = 0;  ///< By this member, since it started.
+};
+
+/// One machine's part in its bank's group. Everything runs on the runtime's thread, and a `done` is called once,
+/// never inside the call that took it, and never after the member is destroyed.
+class Member {
+ public:
+  /// Refuses a list that `self` cannot found a group with.
+  static Result<Directory> first_directory(MemberId self, const std::vector<Listing>& listings);
+  /// Where on the founder's disk a shard's store may be put before `found`.
+  static store::DiskPtr first_store(const store::DiskPtr& disk, ShardId shard);
+  /// Makes a new group, blocking. `self` then holds every shard, and the others join as they start.
+  static Status found(const store::DiskPtr& disk, MemberId self, Directory directory, Random& random);
+
+  /// One that this very process has founded cannot be an old disk, and nobody has anything to tell it. So it serves at
+  /// once, and does not wait for the others as rule 5 has a restarted member do.
+  enum class Origin : uint8_t { kUnknown, kJustFounded };
+  /// Reads the disk, blocking. An empty one is a member that joins, or that has lost its disk. The host outlives the
+  /// member, which closes every shard as it ends.
+  static Result<std::unique_ptr<Member>> open(Runtime& runtime, store::DiskPtr disk, MemberId self, Network& network,
+                                              Register& shared, Host& host, Origin origin = Origin::kUnknown);
+  virtual ~Member() = default;
+
+  virtual void on_message(MemberId from, const Buffer& message) = 0;
+  /// A connection from that member has closed. It is taken for dead until it is heard again.
+  virtual void on_hung_up(MemberId member) = 0;
+
+  /// The traffic of each shard, by which the members share them out. All should be given the same.
+  virtual void set_weights(const std::array<double, kShards>& weights) = 0;
+  /// Hands every shard on, before a planned stop. `done` comes when this member holds none, or after a few seconds.
+  virtual void drain(Task done) = 0;
+  /// Adds a member or changes its address, or with no address removes it. One that is removed while it cannot be
+  /// reached must never start again on its old disk.
+  virtual void change_member(MemberId member, std::optional<std::string> address, std::function<void(Status)> done) = 0;
+
+  /// Where a request for the shard should go now. Nothing while no member serves it.
+  [[nodiscard]] virtual std::optional<MemberId> owner(ShardId shard) const = 0;
+  /// It serves the shard, and hears its second holder, so `confirm_owner` is all but sure to say yes.
+  [[nodiscard]] virtual bool serves_in_touch(ShardId shard) const = 0;
+  /// Call it as each request arrives, and show nothing of the store before `true`: this member was still the owner
+  /// after that moment (rule 2). It waits out a change of the second holder. `false` means that it is not the owner.
+  virtual void confirm_owner(ShardId shard, std::function<void(bool)> done) = 0;
+
+  /// Of any shard's roster.
+  [[nodiscard]] virtual bool hears_majority() const = 0;
+  [[nodiscard]] virtual GroupReport report() const = 0;
+};
+
+}  // namespace relaymesh::group

@@ -1,0 +1,63 @@
+#include "group/messages.h"
+
+#include "group/codec.h"
+
+namespace relaymesh::group {
+
+BOOST_DESCRIBE_STRUCT(Operation, (), (kind, name, new_name, offset, discarded_bytes, bytes, is_uncached))
+BOOST_DESCRIBE_STRUCT(Place, (), (tenure, position))
+BOOST_DESCRIBE_STRUCT(Holding, (), (exists, is_live, stamp, place))
+BOOST_DESCRIBE_STRUCT(Stance, (),
+                      (promise, record, holding, is_open, is_serving, is_copying, has_yielded, copies, is_claiming))
+BOOST_DESCRIBE_STRUCT(Life, (), (member, boot))
+BOOST_DESCRIBE_STRUCT(Heartbeat, (), (boot, heard, has_caught_up, is_draining, directory, shards))
+BOOST_DESCRIBE_STRUCT(Topic, (), (shard, term))
+BOOST_DESCRIBE_STRUCT(Canvass, (), (topic))
+BOOST_DESCRIBE_STRUCT(Vote, (), (topic, record, holding))
+BOOST_DESCRIBE_STRUCT(Announce, (), (topic, record))
+BOOST_DESCRIBE_STRUCT(Noted, (), (topic))
+BOOST_DESCRIBE_STRUCT(Refused, (), (topic, promise))
+BOOST_DESCRIBE_STRUCT(Check, (), (topic, id))
+BOOST_DESCRIBE_STRUCT(Checked, (), (topic, id))
+BOOST_DESCRIBE_STRUCT(Shipment, (), (topic, feed, serial, from, tenure, operations, filling, adoption, keep_from))
+BOOST_DESCRIBE_STRUCT(Applied, (), (topic, feed, shipments, position, is_adopted, stamp, free_bytes))
+BOOST_DESCRIBE_STRUCT(Broken, (), (topic, feed, holding))
+BOOST_DESCRIBE_STRUCT(Release, (), (topic))
+
+namespace {
+
+template <typename Kind>
+std::optional<Message> parse_as(const Buffer& fields) {
+  std::optional<Kind> parsed = decode_fields<Kind>(fields);
+  if constexpr (!std::is_same_v<Kind, Heartbeat>) {
+    if (parsed && parsed->topic.shard >= kShards) return std::nullopt;
+  }
+  return parsed ? std::optional<Message>(std::move(*parsed)) : std::nullopt;
+}
+
+template <typename... Kinds>
+std::optional<Message> parse_any(const Buffer& bytes, std::type_identity<std::variant<Kinds...>> /*kinds*/) {
+  std::optional<Message> message;
+  ((bytes.view().front() == Kinds::kKind ? void(message = parse_as<Kinds>(bytes.slice(1))) : void()), ...);
+  return message;
+}
+
+}  // namespace
+
+Parcel encode(const Message& message) {
+  return std::visit(
+      []<typename Kind>(const Kind& kind) {
+        Parcel parcel{kPromptChannel, encode_pieces(Kind::kKind, kind)};
+        // A new term that overtook the last one's shipments would break their feed.
+        using Prompt = boost::mp11::mp_list<Heartbeat, Check, Checked, Applied>;
+        if constexpr (!boost::mp11::mp_contains<Prompt, Kind>::value) parcel.channel = channel_of(kind.topic.shard);
+        return parcel;
+      },
+      message);
+}
+
+std::optional<Message> parse_message(const Buffer& bytes) {
+  return bytes.empty() ? std::nullopt : parse_any(bytes, std::type_identity<Message>());
+}
+
+}  // namespace relaymesh::group

@@ -1,0 +1,168 @@
+#pragma once
+
+#include <optional>
+#include <variant>
+
+#include "group/log.h"
+#include "group/ports.h"
+
+// What members say to each other: a `kKind`, then the fields as messages.cc lists them. Other kinds are ignored.
+
+namespace relaymesh::group {
+
+/// A place in the operations of one tenure. Two copies at the same place hold the same store.
+struct Place {
+  uint64_t tenure = 0;
+  Position position = 0;
+
+  bool operator==(const Place&) const = default;
+};
+
+/// A member's copy of a shard.
+struct Holding {
+  bool exists = false;
+  /// This process took the copy itself, so it is not an old disk's, and lacks nothing that it was sent.
+  bool is_live = false;
+  Term stamp;  ///< The last term in which it was a holder's. Zero for a follower's.
+  Place place;
+
+  /// Rule 7.
+  [[nodiscard]] bool counts_for(const Record& record) const { return exists && stamp >= record.term; }
+};
+
+/// Where one member stands on one shard.
+struct Stance {
+  Term promise;
+  Record record;
+  Holding holding;
+  bool is_open = false;  ///< It has the store, and takes requests even while it changes terms.
+  bool is_serving = false;
+  bool is_copying = false;  ///< For a claim that has its votes.
+  bool has_yielded = false;
+  uint32_t copies = 0;
+  bool is_claiming = false;  ///< With a number, which a new claim would overtake.
+};
+
+/// One start of one member.
+struct Life {
+  MemberId member = 0;
+  uint64_t boot = 0;
+
+  bool operator==(const Life&) const = default;
+};
+
+struct Heartbeat {
+  static constexpr uint8_t kKind = 1;
+  uint64_t boot = 0;
+  /// Those that it hears. To one of them this shows that the heartbeat is later than its own start.
+  std::vector<Life> heard;
+  bool has_caught_up = false;
+  bool is_draining = false;
+  Directory directory;
+  std::array<Stance, kShards> shards;
+};
+
+/// Every other message is about one term of one shard.
+struct Topic {
+  ShardId shard = 0;
+  Term term;
+};
+
+/// Asks for a promise, which also fences the member's copy (rules 6 and 7).
+struct Canvass {
+  static constexpr uint8_t kKind = 2;
+  Topic topic;
+};
+
+struct Vote {
+  static constexpr uint8_t kKind = 3;
+  Topic topic;
+  Record record;
+  Holding holding;
+};
+
+/// Rule 9.
+struct Announce {
+  static constexpr uint8_t kKind = 4;
+  Topic topic;
+  Record record;
+};
+
+struct Noted {
+  static constexpr uint8_t kKind = 5;
+  Topic topic;
+};
+
+/// The answer to a term that is too low (rule 3).
+struct Refused {
+  static constexpr uint8_t kKind = 6;
+  Topic topic;
+  Term promise;
+};
+
+/// Rule 2.
+struct Check {
+  static constexpr uint8_t kKind = 7;
+  Topic topic;
+  uint64_t id = 0;
+};
+
+struct Checked {
+  static constexpr uint8_t kKind = 8;
+  Topic topic;
+  uint64_t id = 0;
+};
+
+enum class Adoption : uint8_t { kNone = 0, kAsFollower = 1, kAsHolder = 2 };
+
+/// The next part of a feed, which keeps one member's copy up with the owner's.
+struct Shipment {
+  static constexpr uint8_t kKind = 9;
+  Topic topic;
+  uint64_t feed = 0;
+  uint64_t serial = 0;
+  /// In a feed's first shipment: where the member's copy must be, or with tenure zero, where a new one starts.
+  Place from;
+  uint64_t tenure = 0;
+  std::vector<Operation> operations;
+  /// Applied after those, to give a new copy what the store held before the feed.
+  std::vector<Operation> filling;
+  /// The copy is then whole, and takes the place of any other (rule 8).
+  Adoption adoption = Adoption::kNone;
+  Position keep_from = 0;  ///< Some other copy has only got this far.
+};
+
+/// Cumulative.
+struct Applied {
+  static constexpr uint8_t kKind = 10;
+  Topic topic;
+  uint64_t feed = 0;
+  uint64_t shipments = 0;
+  Position position = 0;
+  bool is_adopted = false;
+  Term stamp;  ///< As it is on disk, if the copy is adopted.
+  uint64_t free_bytes = 0;
+};
+
+/// The member does not have this feed, or has missed a part of it.
+struct Broken {
+  static constexpr uint8_t kKind = 11;
+  Topic topic;
+  uint64_t feed = 0;
+  Holding holding;
+};
+
+/// From an owner that serves, and has enough other copies.
+struct Release {
+  static constexpr uint8_t kKind = 12;
+  Topic topic;
+};
+
+using Message = std::variant<Heartbeat, Canvass, Vote, Announce, Noted, Refused, Check, Checked, Shipment, Applied,
+                             Broken, Release>;
+
+Parcel encode(const Message& message);
+/// Nothing if it is malformed, or of a kind that a later release has added.
+std::optional<Message> parse_message(const Buffer& bytes);
+
+}  // namespace relaymesh::group

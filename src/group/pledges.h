@@ -1,0 +1,50 @@
+#pragma once
+
+#include "group/disk_queue.h"
+#include "group/types.h"
+
+namespace relaymesh::group {
+
+/// What a member has on disk about one shard, beside its copy.
+struct Pledge {
+  Term promise;
+  Record record;
+  Term stamp;
+  uint64_t copy = 0;  ///< Names the copy's files. Zero for none.
+};
+
+struct Pledges {
+  MemberId self = 0;
+  Directory directory;
+  std::array<Pledge, kShards> shards;
+
+  /// It has never caught up, or has lost its disk since.
+  [[nodiscard]] bool is_empty() const { return shards.front().record.term == Term{}; }
+};
+
+inline const std::string kPledgesName = "group";
+
+/// These two block. The file is replaced in one step.
+Result<Pledges> read_pledges(store::Disk& disk);
+store::DiskStatus write_pledges(store::Disk& disk, const Pledges& pledges);
+
+/// Keeps the file up with the pledges in memory. Changes that come together share one write.
+class PledgeBook {
+ public:
+  PledgeBook(Runtime& runtime, store::DiskPtr disk, Pledges pledges, std::function<void(const Error&)> on_failure)
+      : pledges(std::move(pledges)), disk_(std::move(disk)), queue_(runtime, std::move(on_failure)) {}
+
+  /// `done` comes once the pledges, as they are now or later, are on disk.
+  void save(Task done = [] {});
+
+  Pledges pledges;
+
+ private:
+  void write();
+
+  store::DiskPtr disk_;
+  DiskQueue queue_;
+  std::vector<Task> waiting_;
+};
+
+}  // namespace relaymesh::group

@@ -1,0 +1,79 @@
+#pragma once
+
+#include <optional>
+
+#include "base/runtime.h"
+#include "group/types.h"
+#include "store/disk.h"
+
+// All that a member knows of the world, beside its runtime and its disk. No call here calls back before it returns.
+
+namespace relaymesh::group {
+
+inline constexpr size_t kMaxMessageBytes = 16 << 20;
+
+/// Channels share a connection evenly, so a short message does not wait behind another channel's bulk.
+using Channel = uint8_t;
+inline constexpr Channel kPromptChannel = 0;
+inline constexpr Channel kApiChannel = 1;
+constexpr Channel channel_of(ShardId shard) { return 2 + shard; }
+
+/// One message, which arrives as its pieces end to end.
+struct Parcel {
+  Channel channel = kPromptChannel;
+  std::vector<Buffer> pieces;
+};
+
+/// Private, authenticated connections to the other members. A channel's messages arrive in order and once, but any may
+/// be lost.
+class Network {
+ public:
+  virtual ~Network() = default;
+
+  /// Keeps a connection to each. A member that is not listed may still call, and is heard.
+  virtual void set_members(const std::vector<Listing>& others) = 0;
+  /// Takes the message whatever is queued, since the caller bounds that, or drops it if there is no connection.
+  virtual void send(MemberId to, Parcel message) = 0;
+};
+
+/// A store of small values that all members share, such as etcd. It orders rivals, and nothing is lost if it goes back
+/// or is emptied. Each call ends within a second or so. One that fails may still have had its effect.
+class Register {
+ public:
+  using Value = std::optional<Bytes>;
+
+  virtual ~Register() = default;
+
+  virtual void get(std::string key, std::function<void(Result<Value>)> done) = 0;
+  /// Puts the value only if the key still has the expected one, and says whether it did.
+  virtual void swap(std::string key, Value expected, Bytes value, std::function<void(Result<bool>)> done) = 0;
+};
+
+/// The layer above, which keeps a store for each shard that this member owns.
+class Host {
+ public:
+  virtual ~Host() = default;
+
+  /// Opens the shard's store, blocking, and shows nothing of it yet. The store must use this runtime and this disk
+  /// alone, and `offload` all its later disk work as Work::kDisk. A job that syncs is then done only once both
+  /// holders have synced, so the store needs no other rule. Both last until `close`.
+  virtual Status open(ShardId shard, Runtime& runtime, store::DiskPtr disk) = 0;
+  /// The open store may be used. This comes again with each new term that keeps the store open.
+  virtual void on_serving(ShardId shard, const Term& term) = 0;
+  /// Closing the store now would cut off a request that cannot be made again. A move that is in no hurry then waits.
+  [[nodiscard]] virtual bool is_busy(ShardId shard) const = 0;
+  /// Destroys the store at once. Requests that wait on it are in doubt.
+  virtual void close(ShardId shard) = 0;
+
+  /// Runs the task on the runtime's thread. Unlike all else here, a disk job may call it.
+  virtual void post(Task task) = 0;
+
+  /// It has heard from its group, and takes part.
+  virtual void on_caught_up() = 0;
+  /// `Member::owner` may have changed, for some shard.
+  virtual void on_owners_changed() = 0;
+  /// For the log.
+  virtual void on_event(std::string_view name, std::optional<ShardId> shard, const std::string& detail) = 0;
+};
+
+}  // namespace relaymesh::group

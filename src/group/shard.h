@@ -1,0 +1,83 @@
+#pragma once
+
+#include "group/claim.h"
+#include "group/member.h"
+#include "group/replica.h"
+#include "group/tenure.h"
+
+namespace relaymesh::group {
+
+/// One member's part in one shard. It votes and holds a copy for others, and may claim the shard and own it. All that
+/// decides when to do so rests on heartbeats, and costs only time if it is wrong.
+class Shard final : private Claim::Claimant {
+ public:
+  Shard(Context& context, ShardId id);
+
+  /// These come only once the member has caught up.
+  void on_message(MemberId from, Message message);
+  void learn(const Record& record) override;
+  /// Repeats what may have been lost.
+  void tick();
+  /// `order` is the members' order for this shard. Only in a calm is a shard moved to even the load.
+  void review(const std::vector<MemberId>& order, bool is_calm);
+  /// For good, as the disk has failed.
+  void stop();
+
+  void confirm_owner(std::function<void(bool)> done);
+  [[nodiscard]] Stance stance() const;
+  [[nodiscard]] std::optional<MemberId> owner() const;
+  [[nodiscard]] bool serves_in_touch() const {
+    return tenure_ && tenure_->is_open() && tenure_->is_serving() && context_.is_prompt(tenure_->second());
+  }
+  [[nodiscard]] bool is_held() const { return tenure_ || pledge().record.is_held_by(context_.self); }
+  [[nodiscard]] ShardReport report() const;
+
+ private:
+  // Answering others, in shard.cc.
+  [[nodiscard]] Pledge& pledge() const override { return replica_.pledge(); }
+  [[nodiscard]] Holding holding() const override { return replica_.holding(); }
+  /// Raises the promise to the term, or refuses it (rule 3).
+  bool admit(MemberId from, const Topic& topic);
+  void promise(const Term& term);
+  void save_and_answer(MemberId to, const Topic& topic, std::function<Message()> answer);
+  void on_refused(const Refused& refused);
+  void on_broken(MemberId from, const Broken& broken);
+
+  // Owning, in shard_owning.cc.
+  [[nodiscard]] bool may_follow_record() const override;
+  Result<Record> propose(const Term& term, const std::map<MemberId, Holding>& votes) override;
+  void on_won() override;
+  void on_lost(const std::string& reason) override;
+  void on_tenure_changed();
+  void resign();
+  void review_feeds();
+  void review_term(bool is_calm);
+  [[nodiscard]] bool should_take_over() const;
+  /// Another member's claim is under way. It ends by itself, while two that overtake each other might never.
+  [[nodiscard]] bool has_rival() const;
+  /// The first three members of the order each have one that is ready.
+  [[nodiscard]] bool has_wanted_copies() const;
+  /// A follower that could be second holder at once, or zero.
+  [[nodiscard]] MemberId best_ready(const Members& roster) const;
+  /// This tenure has served in the latest record's term.
+  [[nodiscard]] bool record_is_chosen() const { return tenure_ && pledge().record.term == served_; }
+  [[nodiscard]] Members next_roster() const;
+  [[nodiscard]] const Stance* stance_of(MemberId member) const;
+
+  Context& context_;
+  ShardId id_;
+  Replica replica_;
+  std::unique_ptr<Tenure> tenure_;
+  std::unique_ptr<Claim> claim_;
+  std::vector<MemberId> order_;
+  Term served_;     ///< The last term that this member won.
+  Term own_stamp_;  ///< The last that it stamped its own copy with, on disk.
+  uint64_t highest_refusal_ = 0;
+  Instant last_served_;  ///< By anyone, as far as it has heard.
+  Instant next_claim_;
+  std::optional<Instant> due_since_;  ///< A handover, which waits while the host is busy.
+  std::optional<Instant> yielded_;
+  std::string problem_;
+};
+
+}  // namespace relaymesh::group

@@ -1,0 +1,244 @@
+// When a member claims a shard, whom it feeds, and when it hands the shard on.
+#include <utility>
+
+#include "group/shard.h"
+
+namespace relaymesh::group {
+namespace {
+
+/// The owner, the second holder, and a follower that can take the place of either at once.
+constexpr size_t kCopies = 3;
+/// Whole copies that a member makes at once for followers. More would be no quicker, and would crowd out live writes.
+constexpr size_t kMostFills = 2;
+/// How long one holder leaves the claim to the other, which is alive and better placed.
+constexpr Duration kPrecedence = 1500ms;
+constexpr Duration kLeastBackOff = 20ms;
+constexpr Duration kMostBackOff = 150ms;
+/// A store that has had no term for this long is closed, so that its requests and its peers stop waiting on it.
+constexpr Duration kLongestSuspension = 2s;
+/// A member that is alive and applies nothing for this long is passed over.
+constexpr Duration kLongestStall = 3s;
+constexpr Duration kLongestDeferral = 60s;
+constexpr Duration kLongestLevellingStall = 1s;
+
+}  // namespace
+
+void Shard::review(const std::vector<MemberId>& order, bool is_calm) {
+  order_ = order;
+  std::erase_if(order_, [&](MemberId member) { return !context_.is_staying(member); });
+  const Instant now = context_.now();
+  const Stance* owners = stance_of(pledge().record.owner);
+  if ((tenure_ && tenure_->is_serving()) || (owners != nullptr && owners->is_serving)) last_served_ = now;
+  if (yielded_ && (now - *yielded_ > kPrecedence || pledge().record.owner != context_.self)) yielded_.reset();
+
+  if (tenure_ && tenure_->is_closed()) return on_tenure_changed();
+  if (tenure_) review_feeds();
+  if (tenure_ && tenure_->is_serving()) review_term(is_calm);
+  if (tenure_ && !tenure_->is_serving() && !claim_ && now - last_served_ > kLongestSuspension) resign();
+
+  const bool wants_term = tenure_ ? !tenure_->is_serving() && !tenure_->is_closed() : should_take_over();
+  const bool has_quorum =
+      is_majority(pledge().record.roster, [&](MemberId voter) { return context_.takes_part(voter); });
+  if (!wants_term || !has_quorum || claim_ || now < next_claim_ || has_rival()) return;
+  const bool is_planned = tenure_ ? tenure_->is_open() : owners != nullptr && owners->has_yielded;
+  claim_ = std::make_unique<Claim>(context_, id_, static_cast<Claimant&>(*this), highest_refusal_, is_planned);
+}
+
+bool Shard::has_rival() const {
+  return std::ranges::any_of(pledge().record.roster, [&](MemberId member) {
+    const Stance* theirs = stance_of(member);
+    return theirs != nullptr && theirs->is_claiming && theirs->promise >= pledge().promise;
+  });
+}
+
+bool Shard::may_follow_record() const {
+  return pledge().record.is_held_by(context_.self) && holding().counts_for(pledge().record);
+}
+
+bool Shard::should_take_over() const {
+  const Record& record = pledge().record;
+  const Holding own = holding();
+  if (!may_follow_record()) return false;
+  const MemberId other = record.other_holder(context_.self);
+  const Stance* theirs = stance_of(other);
+  if (theirs == nullptr) return own.is_live || other == 0 || context_.is_gone(other);
+  // One that has the store open is changing terms, and closes it by itself if that fails.
+  if (theirs->is_serving || theirs->is_open || yielded_) return false;
+  if (!theirs->holding.counts_for(record)) return true;
+  if (!own.is_live) {
+    return !theirs->holding.is_live && std::pair(own.place.position, context_.self == record.owner) >
+                                           std::pair(theirs->holding.place.position, other == record.owner);
+  }
+  return !theirs->holding.is_live || theirs->has_yielded || context_.now() - last_served_ > kPrecedence ||
+         (record.owner == context_.self && context_.is_staying(context_.self));
+}
+
+void Shard::review_feeds() {
+  for (const MemberId member : tenure_->fed()) {
+    if (context_.takes_part(member) && tenure_->feed_of(member)->stalled_for() < kLongestStall) continue;
+    // While it is the only one to be had, a slow second holder is better than none.
+    if (member == tenure_->second() && context_.takes_part(member) && best_ready(pledge().record.roster) == member)
+      continue;
+    on_broken(member, {.feed = tenure_->feed_of(member)->id(), .holding = {}});
+  }
+  if (!tenure_->is_serving()) return;
+
+  const std::span wanted(order_.data(), std::min(order_.size(), kCopies));
+  for (const MemberId member : wanted) {
+    if (member == context_.self) continue;
+    const Holding& theirs = stance_of(member)->holding;
+    if (tenure_->feed_of(member) == nullptr && (context_.fills < kMostFills || tenure_->can_continue(theirs)))
+      tenure_->feed(member, theirs);
+  }
+  if (!has_wanted_copies()) return;
+  for (const auto& [member, acquaintance] : context_.others) {
+    if (member == tenure_->second() || std::ranges::count(wanted, member) > 0 || stance_of(member) == nullptr) continue;
+    tenure_->drop_feed(member);
+    if (std::exchange(context_.others.at(member).said.shards[id_].holding, {}).exists) {
+      context_.send(member, Release{{id_, tenure_->term()}});
+    }
+  }
+}
+
+bool Shard::has_wanted_copies() const {
+  return order_.size() >= kCopies && std::ranges::all_of(std::span(order_).first(kCopies), [&](MemberId member) {
+           const Feed* feed = tenure_->feed_of(member);
+           return member == context_.self || (feed != nullptr && feed->is_ready());
+         });
+}
+
+MemberId Shard::best_ready(const Members& roster) const {
+  const auto best = std::ranges::find_if(order_, [&](MemberId member) {
+    const Feed* feed = tenure_->feed_of(member);
+    return roster.contains(member) && feed != nullptr && feed->is_ready() && feed->stalled_for() < kLongestStall &&
+           context_.is_prompt(member);
+  });
+  return best == order_.end() ? tenure_->second() : *best;
+}
+
+Members Shard::next_roster() const {
+  Members roster = pledge().record.roster;
+  if (!record_is_chosen()) return roster;
+  for (const MemberId member : order_) {
+    // The first to join must be second holder, so it waits until that takes no time.
+    const Feed* feed = tenure_->feed_of(member);
+    if ((roster.size() > 1 || (feed != nullptr && feed->is_ready())) && roster.insert(member).second) return roster;
+  }
+  for (const MemberId member : pledge().record.roster) {
+    if (roster.size() <= kCopies || context_.listed.contains(member) || pledge().record.is_held_by(member)) continue;
+    // Until another has taken its place, its copy may be the only one that could take a holder's at once.
+    if (tenure_->feed_of(member) != nullptr && order_.size() >= kCopies && !has_wanted_copies()) continue;
+    roster.erase(member);
+    break;
+  }
+  return roster;
+}
+
+void Shard::review_term(bool is_calm) {
+  const MemberId second = tenure_->second();
+  const MemberId best = best_ready(pledge().record.roster);
+  const bool second_will_do = context_.is_staying(second) && context_.is_prompt(second) &&
+                              tenure_->feed_of(second)->stalled_for() < kLongestStall;
+  // The term after a change of roster ends the wait for the former one.
+  if (next_roster() != pledge().record.roster || pledge().record.former != pledge().record.roster ||
+      (best != second && (is_calm || !second_will_do))) {
+    return tenure_->suspend();
+  }
+  if (!second_will_do || !tenure_->is_open() || !tenure_->feed_of(second)->is_ready()) return;
+  if (context_.is_staying(context_.self) && !(is_calm && order_.front() == second)) return due_since_.reset();
+  due_since_ = due_since_.value_or(context_.now());
+  if (!context_.is_draining && context_.host.is_busy(id_) && context_.now() - *due_since_ < kLongestDeferral) return;
+  due_since_.reset();
+  context_.host.on_event("shard_handed_on", id_, fmt::format("to member {}", second));
+  yielded_ = context_.now();
+  tenure_->close();
+  on_tenure_changed();
+}
+
+Result<Record> Shard::propose(const Term& term, const std::map<MemberId, Holding>& votes) {
+  if (!tenure_) {
+    replica_.end_feed();
+    if (!replica_.copy()->is_idle()) return fail("its copy is still being written");
+    RM_ASSIGN(tenure_, Tenure::begin(context_, id_, *replica_.copy(), [this] { on_tenure_changed(); }));
+  }
+  if (tenure_->is_closed()) return fail("its store is closing");
+  Record record{term, context_.self, 0, next_roster(),
+                record_is_chosen() ? pledge().record.roster : pledge().record.former};
+  const auto holding_of = [&](MemberId member) {
+    return votes.contains(member) ? votes.at(member) : stance_of(member)->holding;
+  };
+  // Best is one that needs only the log's tail, then one that answers, then one that stays, then the order.
+  const auto merit = [&](MemberId member) {
+    const Feed* feed = tenure_->feed_of(member);
+    const bool is_quick = feed != nullptr ? feed->is_ready() && feed->stalled_for() < kLongestStall
+                                          : tenure_->can_continue(holding_of(member));
+    return std::tuple(is_quick, context_.is_prompt(member), order_.end() - std::ranges::find(order_, member));
+  };
+  for (const MemberId member : record.roster) {
+    if (stance_of(member) != nullptr && (record.second == 0 || merit(member) > merit(record.second)))
+      record.second = member;
+  }
+  if (record.second == 0 && record.roster.size() > 1) return fail("no other member can hold it");
+
+  tenure_->prepare(term, 0);
+  for (const MemberId member : record.roster) {
+    if (stance_of(member) == nullptr || tenure_->feed_of(member) != nullptr) continue;
+    if (member == record.second || tenure_->can_continue(holding_of(member))) tenure_->feed(member, holding_of(member));
+  }
+  tenure_->prepare(term, record.second);
+  replica_.stamp(term, tenure_->has_opened(), [this, term] {
+    own_stamp_ = term;
+    on_tenure_changed();
+  });
+  context_.on_news();
+  return record;
+}
+
+void Shard::on_tenure_changed() {
+  if (!tenure_) return;
+  if (claim_ && claim_->term() == own_stamp_ && tenure_->second_is_stamped() && !tenure_->is_closed())
+    claim_->on_copied();
+  // After a handover, the second holder should have all that was written, so that this copy can go on from there.
+  if (!tenure_->is_over()) return;
+  if (yielded_) {
+    yielded_ = context_.now();
+    if (!tenure_->second_is_level() && tenure_->feed_of(tenure_->second())->stalled_for() < kLongestLevellingStall)
+      return;
+  }
+  // The tenure may be the caller.
+  context_.post([this, ended = tenure_.get()] {
+    if (tenure_.get() != ended || !tenure_->is_over()) return;
+    tenure_.reset();
+    context_.on_news();
+  });
+}
+
+void Shard::on_won() {
+  served_ = claim_->term();
+  claim_.reset();
+  problem_.clear();
+  last_served_ = context_.now();
+  ++context_.terms_begun;
+  context_.host.on_event("term_begun", id_,
+                         fmt::format("term {}, second holder {}", served_.number, tenure_->second()));
+  if (const Status opened = tenure_->serve(); !opened) context_.on_failure(opened.error());
+  context_.on_news();
+}
+
+void Shard::on_lost(const std::string& reason) {
+  problem_ = reason;
+  claim_.reset();
+  next_claim_ = context_.now() + kLeastBackOff + Duration(context_.runtime.random().below(kMostBackOff.count()));
+  context_.on_news();
+}
+
+void Shard::resign() {
+  if (!tenure_ || tenure_->is_closed()) return;
+  if (tenure_->is_open())
+    context_.host.on_event("shard_closed", id_, problem_.empty() ? "a later term has begun" : problem_);
+  for (const MemberId member : tenure_->fed()) tenure_->drop_feed(member);
+  tenure_->close();
+  on_tenure_changed();
+}
+
+}  // namespace relaymesh::group

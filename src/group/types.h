@@ -1,0 +1,78 @@
+#pragma once
+
+#include <array>
+#include <boost/container/flat_set.hpp>
+#include <boost/container/small_vector.hpp>
+#include <compare>
+#include <cstdint>
+#include <string>
+#include <vector>
+
+#include "base/ids.h"
+
+// A bank of several machines. docs/replication.md has the model and the rules, which comments here cite by number.
+
+namespace relaymesh::group {
+
+/// From 1 to kMaxMembers. Zero is none.
+using MemberId = uint8_t;
+inline constexpr MemberId kMaxMembers = 32;
+/// Every heartbeat has 48, so the usual ones take no allocation.
+using Members = boost::container::small_flat_set<MemberId, 8>;
+
+/// The sessions with some peers, in both directions. A shard has one store, one owner and one term at a time.
+using ShardId = uint8_t;
+inline constexpr ShardId kShards = 24;
+constexpr ShardId shard_of(NodeId peer) { return static_cast<ShardId>(index(peer) % kShards); }
+
+/// Under which the register has the shard's record.
+inline std::string key_of(ShardId shard) { return (shard < 10 ? "shard-0" : "shard-") + std::to_string(shard); }
+
+/// One try at owning a shard. The random part keeps two tries apart even if the register has gone back.
+struct Term {
+  uint64_t number = 0;
+  std::array<uint8_t, 16> salt{};
+
+  auto operator<=>(const Term&) const = default;
+};
+
+/// Who holds a shard in a term, and who votes on the next. Term zero is no record.
+struct Record {
+  Term term;
+  MemberId owner = 0;
+  MemberId second = 0;  ///< None only while the owner is the whole roster.
+  Members roster;
+  /// The last roster that was known to have served when this was proposed. It differs only during a change (rule 10).
+  Members former;
+
+  [[nodiscard]] bool is_held_by(MemberId member) const { return member == owner || member == second; }
+  [[nodiscard]] MemberId other_holder(MemberId holder) const { return holder == owner ? second : owner; }
+  bool operator==(const Record&) const = default;
+};
+
+struct Listing {
+  MemberId member = 0;
+  std::string address;  ///< `host:port`, for the other members.
+  /// It stays listed, so that it can be reached while it hands its shards on.
+  bool is_removed = false;
+  /// Counts the changes to this member. Directories merge by it, so no change undoes another member's.
+  uint64_t version = 0;
+
+  auto operator<=>(const Listing&) const = default;
+};
+
+/// The members that the operator wants. Each shard's roster follows it, one member at a time.
+struct Directory {
+  std::vector<Listing> listings;  ///< By member.
+
+  [[nodiscard]] Members members() const {
+    Members all;
+    for (const Listing& listing : listings) {
+      if (!listing.is_removed) all.insert(listing.member);
+    }
+    return all;
+  }
+  auto operator<=>(const Directory&) const = default;
+};
+
+}  // namespace relaymesh::group

@@ -1,0 +1,53 @@
+#pragma once
+
+#include "io/links/core/connection.h"
+#include "io/links/path.h"
+
+namespace relaymesh::io {
+
+/// A connection on real sockets. It follows the neighbour to whichever flow its newest datagrams come by.
+class Link {
+ public:
+  /// The listener is that of every path.
+  Link(LinkCommons& commons, NodeId neighbour, Path::Listener& listener, std::unique_ptr<Path> path,
+       std::unique_ptr<Connection> connection);
+
+  [[nodiscard]] Connection& connection() const { return *connection_; }
+  [[nodiscard]] Path& path() const { return *path_; }
+
+  /// The newest datagram came by this flow.
+  void follow(const Flow& flow);
+  /// Sends all that is due.
+  void transmit();
+
+  /// Whether a policer holds the link back, and it is time to see whether another pair of ports does better.
+  [[nodiscard]] bool wants_new_path();
+  /// The link moves there if the neighbour answers there.
+  void try_path(Result<std::shared_ptr<UdpSocket>> socket);
+
+  /// Datagrams that this host has dropped since the last call.
+  uint64_t take_drops() { return path_->socket().take_drops(); }
+
+ private:
+  void heed_socket(Instant now);
+  void log_mtu(Instant now);
+  void log_rate();
+  [[nodiscard]] const std::string& name() const { return commons_.map().network.node(neighbour_).name; }
+
+  LinkCommons& commons_;
+  NodeId neighbour_;
+  Path::Listener& listener_;
+  std::unique_ptr<Connection> connection_;
+  std::unique_ptr<Path> path_;
+  /// One that is on trial, or else the last one, which is still read.
+  std::unique_ptr<Path> spare_;
+  bool spare_on_trial_ = false;
+  Instant policed_since_;
+  Duration trial_gap_;
+  protocol::TokenBucket moves_;
+  size_t logged_size_;
+  bool logged_segments_ = true;
+  double logged_share_ = 1;
+};
+
+}  // namespace relaymesh::io

@@ -1,0 +1,148 @@
+#include "lab/banks/banks.h"
+
+#include <sys/resource.h>
+
+#include <algorithm>
+#include <map>
+
+#include "lab/banks/collector.h"
+#include "lab/banks/submitter.h"
+#include "lab/banks/switchboard.h"
+
+namespace relaymesh::lab {
+namespace {
+
+/// A request costs about as much CPU as this many bytes.
+constexpr double kRequestBytes = 80e3;
+/// What one thread is given in a second. On a busy machine it waits for a core as long as it runs, and once it is full
+/// a large upload hardly moves, which stalls its whole session.
+constexpr double kThreadBytes = 150e6;
+constexpr size_t kLeastConnections = 16;
+constexpr size_t kMostConnections = 12'000;
+
+/// A pending batch holds a connection. This leaves descriptors for the readers and the supervisor.
+size_t connections_to_share() {
+  rlimit limit{};
+  getrlimit(RLIMIT_NOFILE, &limit);
+  return std::min<size_t>(limit.rlim_cur * 3 / 5, kMostConnections);
+}
+
+}  // namespace
+
+/// The sending or the receiving side of one bank.
+struct Banks::Desk {
+  NodeId bank{};
+  bool sending = false;
+  std::vector<SessionIndex> sessions;
+  uint64_t batches = 0;
+  double work_bytes = 0;
+
+  io::LoopThread* thread = nullptr;
+  std::unique_ptr<Switchboard> gateway;
+  std::vector<std::unique_ptr<Submitter>> submitters;
+  std::vector<std::unique_ptr<Collector>> collectors;
+};
+
+Banks::Banks() = default;
+
+Result<std::unique_ptr<Banks>> Banks::start(const Script& script, const Layout& layout) {
+  const Workload& workload = script.workload;
+  std::unique_ptr<Banks> banks(new Banks);
+  std::map<std::pair<NodeId, bool>, Desk> desks;
+  double work_bytes = 0;
+  for (const Batch& batch : workload.batches) {
+    const network::Session& session = workload.network.sessions()[batch.session];
+    for (const auto& [bank, sending] : {std::pair{session.from, true}, std::pair{session.to, false}}) {
+      if (!layout.has_clients(bank, sending ? session.to : session.from)) continue;
+      Desk& desk = desks.try_emplace({bank, sending}, Desk{bank, sending}).first->second;
+      if (&batch == &workload.batches[workload.by_session[batch.session].front()])
+        desk.sessions.push_back(batch.session);
+      ++desk.batches;
+      banks->to_submit_ += sending ? 1 : 0;
+      desk.work_bytes += static_cast<double>(batch.bytes) + kRequestBytes;
+      work_bytes += static_cast<double>(batch.bytes) + kRequestBytes;
+    }
+  }
+  for (auto& [key, desk] : desks) banks->desks_.push_back(std::move(desk));
+  std::ranges::sort(banks->desks_, std::greater(), &Desk::work_bytes);
+
+  const double wanted = 1 + work_bytes / kThreadBytes / std::max(1.0, workload.trace_ms() / 1e3);
+  std::vector<double> loads(std::min<size_t>(wanted, std::max(2U, std::thread::hardware_concurrency() / 2)));
+  while (banks->threads_.size() < loads.size()) banks->threads_.push_back(std::make_unique<io::LoopThread>());
+  for (Desk& desk : banks->desks_) {
+    const auto lightest = std::ranges::min_element(loads);
+    *lightest += desk.work_bytes;
+    desk.thread = banks->threads_[lightest - loads.begin()].get();
+    const size_t connections =
+        kLeastConnections +
+        (desk.sending ? connections_to_share() * desk.batches / banks->to_submit_ : desk.sessions.size());
+    Status opened;
+    desk.thread->call([&] { opened = banks->open(desk, layout, connections, script); });
+    RM_TRY(opened);
+  }
+  return banks;
+}
+
+Status Banks::open(Desk& desk, const Layout& layout, size_t connections, const Script& script) {
+  const Berth& gateway = layout.berth(desk.bank);
+  io::EventLoop& loop = desk.thread->loop();
+  std::vector<io::HttpClientOptions> members;
+  for (const NodeId slot : slots_of(script.workload.network, desk.bank, gateway.members.size())) {
+    if (layout.berth(slot).local) members.push_back({layout.berth(slot).api_url(), gateway.token, "", connections});
+  }
+  RM_ASSIGN(desk.gateway, Switchboard::create(loop, std::move(members)));
+  for (const SessionIndex session : desk.sessions) {
+    const BankContext context{script, loop, desk.gateway->line(desk.submitters.size() + desk.collectors.size()),
+                              progress_};
+    if (desk.sending) {
+      const Berth& peer = layout.berth(script.workload.network.sessions()[session].to);
+      ReceiptChecker checker({gateway.name, gateway.public_key}, {peer.name, peer.public_key});
+      // One stalled session must leave connections for the bank's others.
+      desk.submitters.push_back(std::make_unique<Submitter>(context, session, connections / 2, std::move(checker)));
+    } else {
+      desk.collectors.push_back(std::make_unique<Collector>(context, session));
+    }
+  }
+  return {};
+}
+
+Banks::~Banks() {
+  Record unwanted;
+  close(true, unwanted);
+  close(false, unwanted);
+}
+
+void Banks::stop_submitting(Record& record) { close(true, record); }
+void Banks::stop_reading(Record& record) { close(false, record); }
+
+void Banks::close(bool sending, Record& record) {
+  for (Desk& desk : desks_) {
+    if (desk.sending != sending || desk.thread == nullptr) continue;
+    desk.thread->call([&] {
+      for (const auto& submitter : desk.submitters) submitter->write_to(record);
+      for (const auto& collector : desk.collectors) collector->write_to(record);
+      desk.gateway.reset();
+      desk.submitters.clear();
+      desk.collectors.clear();
+    });
+  }
+}
+
+void Banks::finish_reading(const Workload& workload, const Record& record) {
+  std::map<SessionIndex, uint64_t> acknowledged_seq;
+  for (const Submission& submission : record.submissions) {
+    uint64_t& seq = acknowledged_seq[workload.batches[submission.batch].session];
+    seq = std::max(seq, submission.receipt_seq);
+  }
+  for (Desk& desk : desks_) {
+    unfinished_inboxes_ += desk.collectors.size();
+    desk.thread->call([&] {
+      for (size_t i = 0; i < desk.collectors.size(); ++i) {
+        const uint64_t seq = acknowledged_seq.try_emplace(desk.sessions[i], UINT64_MAX).first->second;
+        desk.collectors[i]->finish(seq, [this] { --unfinished_inboxes_; });
+      }
+    });
+  }
+}
+
+}  // namespace relaymesh::lab

@@ -1,0 +1,93 @@
+#include "lab/banks/collector.h"
+
+namespace relaymesh::lab {
+namespace {
+
+constexpr int kWaitSeconds = 30;
+/// A request this far ahead of its batch saves a wake-up, and still leaves a quiet session with no connection.
+constexpr Duration kAskAhead = 2s;
+constexpr Duration kRetryAfter = 100ms;
+/// Each collection costs the gateway a sync, and the mesh a message to the sender.
+constexpr Duration kCollectWithin = 2s;
+
+}  // namespace
+
+Collector::Collector(const BankContext& context, SessionIndex session)
+    : context_(context),
+      session_(session),
+      read_timer_(context.runtime, [this] { read_next(); }),
+      collect_timer_(context.runtime, [this] { collect(); }) {
+  const network::Network& network = context.workload.network;
+  inbox_ = "/v1/inbox/" + io::percent_encode(network.node(network.sessions()[session].from).name);
+  read_next();
+}
+
+void Collector::finish(uint64_t through_seq, Task done) {
+  through_seq_ = through_seq;
+  on_finished_ = std::move(done);
+  if (at_end_of_trace() || next_seq_ > through_seq) read_next();
+}
+
+void Collector::read_next() {
+  if (!at_end_of_trace()) {
+    if (on_finished_ && next_seq_ > through_seq_) return std::exchange(on_finished_, {})();
+    const BatchIndex batch = context_.workload.by_session[session_][next_seq_ - 1];
+    const Instant due = context_.board.instant(context_.workload.batches[batch].due_ms);
+    if (due > context_.runtime.now() + kAskAhead) return read_timer_.set(due);
+  } else if (!on_finished_) {
+    return;
+  }
+  reading_ = {session_, next_seq_};
+  expected_.reset();
+  read_bytes_ = 0;
+  io::HttpCall request{.target = fmt::format("{}/{}?wait={}", inbox_, next_seq_, at_end_of_trace() ? 0 : kWaitSeconds)};
+  if (!chain_.empty()) request.headers.add("Previous-Chain", chain_);
+  request.on_body = [this](const io::HttpResponse& head, ByteView piece) {
+    compare(head, piece);
+    return Status();
+  };
+  context_.gateway.call(std::move(request), [this](const Result<io::HttpResponse>& answer) { on_answer(answer); });
+}
+
+void Collector::compare(const io::HttpResponse& head, ByteView piece) {
+  if (!expected_) {
+    const std::vector<Batch>& batches = context_.workload.batches;
+    const auto batch = parse_batch_id(head.headers.find("Batch-Id").value_or(""));
+    if (!batch || *batch >= batches.size() || batches[*batch].session != session_) return;
+    expected_.emplace(context_.payload, *batch, batches[*batch].bytes);
+    reading_.batch = *batch;
+    reading_.exact = true;
+  }
+  reading_.exact = reading_.exact && expected_->matches(read_bytes_, piece);
+  read_bytes_ += piece.size();
+}
+
+void Collector::on_answer(const Result<io::HttpResponse>& answer) {
+  const int status = answer ? answer->status : 0;
+  if (status != 200 && status != 410) {
+    if (at_end_of_trace()) return std::exchange(on_finished_, {})();
+    return read_timer_.set_after(kRetryAfter);
+  }
+  if (status == 200) {
+    compare(*answer, {});
+    reading_.exact = reading_.exact && read_bytes_ == context_.workload.batches[reading_.batch].bytes;
+    readings_.push_back(reading_);
+    collect_timer_.set_within(kCollectWithin);
+  }
+  expected_.reset();
+  chain_ = answer->headers.find("Chain").value_or("");
+  ++next_seq_;
+  ++context_.progress.read;
+  read_next();
+}
+
+void Collector::collect() {
+  io::HttpCall request{.method = "POST", .target = inbox_ + "/collected"};
+  request.headers.add("Content-Type", "application/json");
+  request.body = Buffer::copy_of(as_bytes(fmt::format(R"({{"through":{}}})", next_seq_ - 1)));
+  context_.gateway.call(std::move(request), [this](const Result<io::HttpResponse>& answer) {
+    if (!answer || answer->status != 204) collect_timer_.set_within(kCollectWithin);
+  });
+}
+
+}  // namespace relaymesh::lab

@@ -1,0 +1,42 @@
+#pragma once
+
+#include "lab/banks/bank_context.h"
+
+namespace relaymesh::lab {
+
+/// Plays the receiving bank for one session: reads the inbox in order, compares every byte, and collects.
+class Collector {
+ public:
+  Collector(const BankContext& context, SessionIndex session);
+
+  /// Calls back once it has read this far. At the end of the trace it first looks for more, which would be duplicates.
+  void finish(uint64_t through_seq, Task done);
+  /// Adds what it has seen so far.
+  void write_to(Record& record) const { append(record.readings, readings_); }
+
+ private:
+  [[nodiscard]] bool at_end_of_trace() const { return next_seq_ > context_.workload.by_session[session_].size(); }
+  void read_next();
+  void compare(const io::HttpResponse& head, ByteView piece);
+  void on_answer(const Result<io::HttpResponse>& answer);
+  void collect();
+
+  BankContext context_;
+  SessionIndex session_;
+  std::string inbox_;
+  std::vector<Reading> readings_;
+  uint64_t next_seq_ = 1;
+  std::string chain_;
+  uint64_t through_seq_ = 0;
+  Task on_finished_;
+
+  /// Of the answer that is coming in.
+  Reading reading_;
+  std::optional<Payload> expected_;
+  uint64_t read_bytes_ = 0;
+
+  Timer read_timer_;
+  Timer collect_timer_;
+};
+
+}  // namespace relaymesh::lab

@@ -1,0 +1,61 @@
+#include "lab/banks/switchboard.h"
+
+#include <algorithm>
+
+namespace relaymesh::lab {
+namespace {
+
+constexpr Duration kProbeEvery = 200ms;
+constexpr Duration kProbePatience = 500ms;
+
+}  // namespace
+
+Result<std::unique_ptr<Switchboard>> Switchboard::create(io::EventLoop& loop,
+                                                         std::vector<io::HttpClientOptions> members) {
+  std::unique_ptr<Switchboard> board(new Switchboard(loop));
+  for (io::HttpClientOptions& options : members) {
+    Member& member = board->members_.emplace_back(Member{std::move(options)});
+    RM_ASSIGN(member.client, io::HttpClient::create(loop, member.options));
+    RM_ASSIGN(member.prober, io::HttpClient::create(loop, member.options));
+    board->lines_.emplace_back(*board, board->lines_.size());
+  }
+  if (members.size() > 1) board->probe();
+  return board;
+}
+
+io::HttpClient& Switchboard::line(size_t caller) {
+  if (members_.size() == 1) return *members_.front().client;
+  return lines_[caller % lines_.size()];
+}
+
+void Switchboard::call(size_t first, io::HttpCall call, io::HttpClient::Callback done) {
+  size_t skipped = 0;
+  while (skipped < members_.size() && !members_[(first + skipped) % members_.size()].ready) ++skipped;
+  Member& member = members_[(first + skipped) % members_.size()];
+  member.calls[++calls_] = std::move(done);
+  member.client->call(std::move(call), [&member, number = calls_](Result<io::HttpResponse> answer) {
+    member.calls.extract(number).mapped()(std::move(answer));
+  });
+}
+
+void Switchboard::probe() {
+  timer_.set_after(kProbeEvery);
+  for (Member& member : members_) {
+    if (std::exchange(member.probing, true)) continue;
+    member.prober->call({.target = "/readyz", .patience = kProbePatience},
+                        [this, &member](const Result<io::HttpResponse>& answer) {
+                          member.probing = false;
+                          member.ready = answer && answer->status == 200;
+                          if (!member.ready && std::ranges::any_of(members_, &Member::ready)) leave(member);
+                        });
+  }
+}
+
+void Switchboard::leave(Member& member) {
+  if (member.calls.empty()) return;
+  // The same options made the last one.
+  member.client = io::HttpClient::create(loop_, member.options).value();
+  for (const auto& [number, done] : std::exchange(member.calls, {})) done(fail("the member is not ready"));
+}
+
+}  // namespace relaymesh::lab

@@ -1,0 +1,111 @@
+#include "lab/judging/report.h"
+
+#include <algorithm>
+
+namespace relaymesh::lab {
+namespace {
+
+constexpr double kMostOverOptimum = 1.15;
+constexpr uint64_t kLeastSteadyBytes = 50'000'000;
+
+std::vector<std::string> failures_in(const Report& report) {
+  std::vector<std::string> failures;
+  const Violations& found = report.verdict.violations;
+  const BatchCounts& batches = report.verdict.batches;
+  const auto check = [&](int promise, uint64_t count, std::string_view what) {
+    if (count > 0) failures.push_back(fmt::format("promise {} broke: {} {}", promise, count, what));
+  };
+  check(1, found.wrong_bytes, "with wrong bytes");
+  check(2, found.lost, "lost");
+  check(2, found.unsound_receipts, "with a receipt that proves nothing");
+  check(3, found.out_of_order, "out of order");
+  check(3, found.duplicates, "duplicated");
+  check(4, batches.unacknowledged, "accepted and never acknowledged");
+  check(4, batches.never_served, "never accepted on a feasible session");
+  check(4, found.wrongly_refused, "wrongly refused");
+  check(4, found.sent_while_infeasible, "sendings while infeasible");
+  check(4, found.thin_surplus, "generations with a thin surplus");
+
+  if (found.against_policy > 0) failures.push_back(fmt::format("a policy was broken {} times", found.against_policy));
+  if (found.wrongly_named > 0) failures.push_back(fmt::format("{} honest relays were named", found.wrongly_named));
+
+  const SteadyState& steady = report.between_faults;
+  const double bytes = ratio(steady.wire_bytes, steady.optimum_bytes);
+  const double dollars = ratio(steady.wire_dollars, steady.optimum_dollars);
+  if (report.steady && std::max(bytes, dollars) > kMostOverOptimum) {
+    failures.push_back(
+        fmt::format("promise 5 broke: {:.3f} times the optimum in IP bytes, {:.3f} in dollars", bytes, dollars));
+  }
+  for (const HostTotals& host : report.hosts) append(failures, host.crashes);
+  return failures;
+}
+
+std::vector<std::string> skipped_in(const Report& report) {
+  std::vector<std::string> skipped;
+  if (report.verdict.batches.acknowledged == 0) skipped.emplace_back("promises 1 to 3, since no batch was delivered");
+  append(skipped, report.verdict.skipped);
+  const double steady_mb = static_cast<double>(report.between_faults.payload_bytes) / 1e6;
+  if (report.setup.copies != 0) {
+    skipped.emplace_back("promise 5, since --copies replaces the mesh's plans");
+  } else if (!report.steady) {
+    skipped.push_back(fmt::format("promise 5, since only {:.1f} MB of the {} MB that it needs went with no fault",
+                                  steady_mb, kLeastSteadyBytes / 1'000'000));
+  } else if (report.between_faults.payload_bytes < report.bill.payload_bytes) {
+    skipped.push_back(fmt::format("promise 5 for {:.1f} MB, which went during faults or the {:.0f} s after them",
+                                  static_cast<double>(report.bill.payload_bytes) / 1e6 - steady_mb, kRecoveryMs / 1e3));
+  }
+  if (std::ranges::any_of(report.hosts, &HostTotals::closed_while_sending)) {
+    skipped.emplace_back("the last bytes of the bill, since nodes were still sending when the meters closed");
+  }
+  return skipped;
+}
+
+double goodput_during_trace_mbps(const Workload& workload, const Record& record) {
+  if (workload.batches.empty()) return 0;
+  const double last_ms = workload.batches.back().due_ms;
+  double bytes = 0;
+  for (const Submission& submission : record.submissions) {
+    if (submission.receipt_ms <= last_ms) bytes += static_cast<double>(workload.batches[submission.batch].bytes);
+  }
+  return ratio(bytes * 8 / 1e3, last_ms - workload.batches.front().due_ms);
+}
+
+}  // namespace
+
+Report Report::of(const Workload& workload, const Record& record) {
+  Report report{record.setup,
+                record.hosts,
+                judge(workload, record),
+                measure_timings(workload, record),
+                draw_up_bill(workload, record),
+                measure_steady_state(workload, record)};
+  report.steady = record.setup.copies == 0 && report.between_faults.payload_bytes >= kLeastSteadyBytes;
+  const double first_ms = workload.batches.empty() ? 0 : workload.batches.front().due_ms;
+  const double busy_ms = std::max(0.0, report.timings.last_receipt_ms - first_ms);
+  report.goodput_mbps = ratio(static_cast<double>(report.bill.payload_bytes) * 8 / 1e3, busy_ms);
+  report.goodput_during_trace_mbps = lab::goodput_during_trace_mbps(workload, record);
+  report.failures = failures_in(report);
+  report.skipped = skipped_in(report);
+  return report;
+}
+
+HostTotals Report::all_hosts() const {
+  HostTotals all;
+  const auto raise = [](double& most, double value) { most = std::max(most, value); };
+  for (const HostTotals& host : hosts) {
+    all.processes += host.processes;
+    all.relays.cpu_seconds += host.relays.cpu_seconds;
+    all.gateways.cpu_seconds += host.gateways.cpu_seconds;
+    all.lab_cpu_seconds += host.lab_cpu_seconds;
+    all.idle_cpu_seconds += host.idle_cpu_seconds;
+    all.idle_links.add(host.idle_links);
+    raise(all.window_ms, host.window_ms);
+    raise(all.idle_ms, host.idle_ms);
+    raise(all.relays.peak_rss_mb, host.relays.peak_rss_mb);
+    raise(all.gateways.peak_rss_mb, host.gateways.peak_rss_mb);
+    raise(all.honest_relay_peak_rss_mb, host.honest_relay_peak_rss_mb);
+  }
+  return all;
+}
+
+}  // namespace relaymesh::lab

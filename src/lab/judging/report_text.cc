@@ -1,0 +1,118 @@
+#include <fmt/format.h>
+
+#include "lab/judging/report.h"
+#include "node/report_names.h"
+
+namespace relaymesh::lab {
+namespace {
+
+template <typename... Args>
+void row(std::string& text, std::string_view label, fmt::format_string<Args...> format, Args&&... args) {
+  text += fmt::format("{:<17}{}\n", label, fmt::format(format, std::forward<Args>(args)...));
+}
+
+double mb(uint64_t bytes) { return static_cast<double>(bytes) / 1e6; }
+
+void add_traffic(std::string& text, const Report& report) {
+  const BatchCounts& batches = report.verdict.batches;
+  const GatewayTotals& claimed = report.bill.claimed;
+  row(text, "Batches", "{} submitted, {} acknowledged, {} refused, {} unacknowledged, {} retried", batches.submitted,
+      batches.acknowledged, batches.refused, batches.unacknowledged, batches.retried);
+  row(text, "Payload", "{:.1f} MB at {:.1f} Mbit/s", mb(report.bill.payload_bytes), report.goodput_mbps);
+  if (report.setup.compressible) {
+    row(text, "Compression", "{:.2f} times smaller, which the ratios below include",
+        ratio(report.bill.payload_bytes, claimed.stream_bytes));
+  }
+  row(text, "Generations", "{} sent, {} recoded, {} resent, {} undecodable, {} checked for surplus",
+      claimed.generations, claimed.recoded_generations, claimed.resent_generations, claimed.undecodable,
+      report.verdict.generations_checked);
+}
+
+void add_bill(std::string& text, const Bill& bill) {
+  const LinkTotals& metered = bill.metered;
+  row(text, "Bill in IP bytes", "${:.6f}: {:.3f} of the optimum, {:.3f} of three copies; attackers' junk ${:.6f} more",
+      metered.wire_dollars, ratio(metered.wire_dollars, bill.optimum_dollars),
+      ratio(metered.wire_dollars, bill.three_copies_dollars), metered.junk_wire_dollars);
+  row(text, "  at sockets", "${:.6f}: {:.3f} of the optimum, {:.3f} of three copies, {:.3f} of z+1 copies",
+      metered.dollars, ratio(metered.dollars, bill.optimum_dollars), ratio(metered.dollars, bill.three_copies_dollars),
+      ratio(metered.dollars, bill.z_plus_1_copies_dollars));
+  std::vector<std::string> parts;
+  parts.reserve(node::kBillParts.size());
+  for (const auto& [name, part] : node::kBillParts) {
+    parts.push_back(fmt::format("{} {:.1f}%", name, 100 * ratio(bill.claimed.dollars.*part, metered.dollars)));
+  }
+  row(text, "  by gateways", "{}", fmt::join(parts, ", "));
+  row(text, "Link bytes", "{:.1f} MB: {:.3f} of the optimum, {:.4f} of the kernel's count", mb(metered.bytes),
+      ratio(metered.bytes, bill.optimum_bytes), bill.meters_over_kernel());
+  row(text, "  by kind", "{:.1f} MB recoded, {:.1f} repair, {:.1f} control; {:.1f} more rejected",
+      mb(metered.recoded_bytes), mb(metered.repair_bytes), mb(metered.control_bytes), mb(metered.rejected_bytes));
+}
+
+void add_waits(std::string& text, std::string_view label, const Waits& waits) {
+  row(text, label,
+      "p50 {:.0f} ms, p99 {:.0f} (under 64 kB {:.0f}, under 1 MB {:.0f}, larger {:.0f}), max {:.0f}; stall {:.0f}",
+      waits.all.p50, waits.all.p99, waits.under_64kb.p99, waits.under_1mb.p99, waits.larger.p99, waits.all.max,
+      waits.longest_stall_ms);
+}
+
+void add_responses(std::string& text, const Report& report) {
+  const Timings& timings = report.timings;
+  if (!timings.responses.empty()) add_waits(text, "  within z", timings.waits_within_z);
+  row(text, "Re-plans", "{}, p99 {:.1f} ms; {} honest relays named", timings.replans.count, timings.replans.p99,
+      report.verdict.honest_relays_named);
+  for (const auto& [kind, leaving] :
+       {std::pair("dead", timings.leaving_dead), std::pair("silent", timings.leaving_silent)}) {
+    if (leaving.count == 0) continue;
+    row(text, fmt::format("  off a {}", kind), "relay in p50 {:.0f} ms, p99 {:.0f}, max {:.0f}", leaving.p50,
+        leaving.p99, leaving.max);
+  }
+  for (const auto& [name, waits] : timings.resuming) {
+    row(text, "  member " + name, "{} sessions had receipts again in p50 {:.0f} ms, max {:.0f}", waits.count, waits.p50,
+        waits.max);
+  }
+  for (const auto& [name, response] : timings.responses) {
+    row(text, "  " + name,
+        "{} faults hit {} sessions: rerouted in p50 {:.0f} ms, max {:.0f}, {} not before its end; {} named, max {:.0f} "
+        "ms",
+        response.faults, response.rerouted.count, response.rerouted.p50, response.rerouted.max,
+        response.never_rerouted + response.ended_first, response.named.count, response.named.max);
+  }
+}
+
+void add_usage(std::string& text, const HostTotals& all) {
+  const double seconds = all.window_ms / 1e3;
+  row(text, "Cores", "{:.2f} for relays, {:.2f} for gateways and {:.2f} for the lab, over {:.1f} s and {} processes",
+      ratio(all.relays.cpu_seconds, seconds), ratio(all.gateways.cpu_seconds, seconds),
+      ratio(all.lab_cpu_seconds, seconds), seconds, all.processes);
+  row(text, "Peak memory", "relay {:.0f} MB (honest {:.0f}), gateway {:.0f} MB", all.relays.peak_rss_mb,
+      all.honest_relay_peak_rss_mb, all.gateways.peak_rss_mb);
+  if (all.idle_ms > 0) {
+    row(text, "Idle", "{} bytes in {:.0f} s, or ${:.4f} a day, on {:.2f} cores", all.idle_links.bytes,
+        all.idle_ms / 1e3, all.idle_dollars_per_day(), all.idle_cpu_seconds / (all.idle_ms / 1e3));
+  }
+}
+
+}  // namespace
+
+std::string summarise(const Report& report) {
+  std::string text;
+  add_traffic(text, report);
+  add_bill(text, report.bill);
+  if (const SteadyState& steady = report.between_faults; report.steady) {
+    row(text, "Between faults", "{:.1f} s and {:.1f} MB: {:.3f} of the optimum in IP bytes, {:.3f} in dollars",
+        steady.ms / 1e3, mb(steady.payload_bytes), ratio(steady.wire_bytes, steady.optimum_bytes),
+        ratio(steady.wire_dollars, steady.optimum_dollars));
+  }
+  add_waits(text, "Receipts", report.timings.waits);
+  add_responses(text, report);
+  add_usage(text, report.all_hosts());
+  for (const std::string& example : report.verdict.examples) row(text, "Seen", "{}", example);
+  for (const std::string& skipped : report.skipped) row(text, "Not judged", "{}", skipped);
+  for (const std::string& failure : report.failures) row(text, "FAILED", "{}", failure);
+  if (report.failures.empty()) {
+    row(text, "Passed", "{}", report.skipped.empty() ? "all five promises held" : "all that was judged held");
+  }
+  return text;
+}
+
+}  // namespace relaymesh::lab

@@ -1,0 +1,28 @@
+#pragma once
+
+#include <optional>
+
+#include "base/random.h"
+#include "base/time.h"
+#include "lab/real_links.h"
+
+namespace relaymesh::lab {
+
+/// One direction of a link, as a router's queue and a length of fibre. It has no clock, and holds no packet.
+class Line {
+ public:
+  explicit Line(const RealLink& link) : link_(link) {}
+
+  /// When a packet that enters then arrives. Nothing if the queue is full, or it is lost.
+  std::optional<Instant> carry(Instant entered, size_t ip_bytes, Random& random);
+
+ private:
+  bool loses(Random& random);
+
+  RealLink link_;
+  double free_at_us_ = 0;
+  Instant last_arrival_;
+  bool in_burst_ = false;
+};
+
+}  // namespace relaymesh::lab

@@ -1,0 +1,59 @@
+#pragma once
+
+#include <boost/unordered/unordered_flat_map.hpp>
+#include <limits>
+#include <set>
+
+#include "lab/links/border.h"
+#include "lab/links/shaper.h"
+#include "lab/witness.h"
+
+namespace relaymesh::lab {
+
+/// Reads the head of each frame between a core and its links, to meter the frames by kind and to follow
+/// sampled generations.
+class Tap final : public wire::Links {
+ public:
+  Tap(wire::Links& links, Shaper& shaper, Witness& witness, const network::Network& network)
+      : links_(links), shaper_(shaper), witness_(witness), network_(network) {}
+
+  bool writable(NodeId neighbour) override { return links_.writable(neighbour); }
+  bool member_writable(NodeId neighbour, wire::Member member) override {
+    return links_.member_writable(neighbour, member);
+  }
+  void send(NodeId neighbour, wire::Frame frame) override;
+  [[nodiscard]] wire::LinkMeasures measures(NodeId neighbour) const override { return links_.measures(neighbour); }
+  void close(NodeId neighbour, std::string_view reason) override { links_.close(neighbour, reason); }
+
+  /// The core has verified these, and taken them. Only then do they count toward a surplus.
+  void on_accepted(const wire::SymbolsSummary& symbols);
+  /// The sessions whose data has left this sender since the last call.
+  std::vector<SessionIndex> take_sending();
+
+ private:
+  struct KnownPlan {
+    wire::Plan plan;
+    std::optional<SessionIndex> session;
+    std::vector<bool> mixes;  ///< For each vertex.
+    double since_ms = 0;
+    double used_ms = 0;
+  };
+
+  void learn(const wire::Frame& frame);
+  [[nodiscard]] std::optional<uint64_t> sample_of(const wire::SymbolsSummary& symbols) const;
+  const KnownPlan* find(wire::PlanId id);
+  std::atomic<uint64_t>* account_for(const wire::SymbolsSummary& symbols, LinkSlot& meters);
+
+  wire::Links& links_;
+  Shaper& shaper_;
+  Witness& witness_;
+  const network::Network& network_;
+  Border border_{network_, witness_};
+  /// A plan is forgotten only once it has gone unused for so long that the node would send it again.
+  boost::unordered_flat_map<wire::PlanId, KnownPlan> plans_;
+  double sweep_at_ms_ = -std::numeric_limits<double>::infinity();
+  std::set<SessionIndex> sending_;
+  uint64_t last_launch_ = 0;
+};
+
+}  // namespace relaymesh::lab

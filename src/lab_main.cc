@@ -1,0 +1,3 @@
+#include "lab/commands.h"
+
+int main(int argc, char** argv) { return relaymesh::lab::run_command(argc, argv); }

@@ -1,0 +1,64 @@
+#pragma once
+
+#include <map>
+
+#include "group/ports.h"
+#include "io/tls.h"
+
+// One connection from one member of a bank to another. It is TLS 1.3 in which both ends prove a key of the bank.
+// The caller then sends a greeting and its messages, each after a length of four bytes. Nothing comes back.
+
+namespace relaymesh::node {
+
+/// What a member shows and whom it takes for its own bank. Copies may cross threads.
+struct BankKeys {
+  io::TlsContext own;
+  std::vector<crypto::PublicKey> accepted;
+  /// A connection under a key that is merely retired may stand, since a hang-up would move every shard.
+  std::vector<crypto::PublicKey> revoked;
+};
+
+class MemberConnection final : private io::StreamListener {
+ public:
+  /// Any of them may destroy the connection.
+  struct Events {
+    std::function<void()> secured;
+    std::function<void(Buffer message)> message;
+    std::function<void(const std::string& reason)> closed;
+  };
+
+  /// `keys` outlives it, and may change.
+  MemberConnection(io::EventLoop& loop, const BankKeys& keys, io::TlsSide side, std::unique_ptr<io::Stream> socket,
+                   Events events);
+
+  [[nodiscard]] bool is_secure() const { return peer_key_.has_value(); }
+  [[nodiscard]] bool is_revoked() const { return peer_key_ && std::ranges::count(keys_.revoked, *peer_key_) > 0; }
+  /// Only once it is secure.
+  void send(group::Parcel message);
+
+ private:
+  static constexpr size_t kLengthBytes = 4;
+
+  void on_readable() override;
+  void on_writable() override;
+  /// Each returns whether there may be more to read.
+  Result<bool> secure();
+  Result<bool> read_some();
+
+  const BankKeys& keys_;
+  Events events_;
+  io::TlsStream stream_;
+  std::optional<crypto::PublicKey> peer_key_;
+  /// Messages wait here and not in the socket, by where each would end if the channels were sent side by side.
+  std::multimap<uint64_t, std::vector<Buffer>> unsent_;
+  std::map<group::Channel, uint64_t> channel_ends_;
+  uint64_t last_end_ = 0;
+  /// What is being filled: a length, or the message after it.
+  Buffer room_ = Buffer::allocate(kLengthBytes);
+  size_t filled_ = 0;
+  bool reads_length_ = true;
+  Timer handshake_timer_;
+  std::shared_ptr<char> alive_ = std::make_shared<char>();
+};
+
+}  // namespace relaymesh::node

@@ -1,0 +1,214 @@
+#include "node/status.h"
+
+#include "base/codec_parts.h"
+#include "base/extensions.h"
+#include "group/types.h"
+#include "network/network_files.h"
+#include "network/records.h"
+#include "planner/advice_codec.h"
+
+namespace relaymesh::node {
+namespace {
+
+constexpr size_t kMaxVersionBytes = 40;
+constexpr size_t kMaxAccusationBytes = 64 * 1024;
+/// These keep sums over a mesh finite, whatever one node claims.
+constexpr double kMaxAmount = 1e15;
+constexpr uint64_t kMaxSpan = uint64_t{1} << 52;
+constexpr int64_t kMaxClockLead = int64_t{1} << 40;
+
+/// Each item goes inside a length, so that it can grow.
+template <typename Item>
+void write_records(Writer& out, const std::vector<Item>& items, void (*write_item)(Writer&, const Item&)) {
+  write_list(out, items, [&](Writer& to, const Item& item) {
+    Writer record;
+    write_item(record, item);
+    to.blob(record.view());
+  });
+}
+
+Writer& write_flag(Writer& out, bool flag) { return out.varint(flag ? 1 : 0); }
+bool read_flag(Reader& in) { return in.varint(1) == 1; }
+Writer& write_span(Writer& out, Duration span) { return out.varint(std::clamp<int64_t>(span.count(), 0, kMaxSpan)); }
+Duration read_span(Reader& in) { return Duration(in.varint(kMaxSpan)); }
+
+double read_bounded(Reader& in) {
+  const double amount = read_amount(in);
+  in.require(amount <= kMaxAmount);
+  return amount;
+}
+
+/// The operator reads it in a page and a log.
+std::string printable(std::string_view text, size_t most) {
+  std::string shown(text.substr(0, most));
+  std::ranges::replace_if(
+      shown, [](char c) { return c < ' ' || c > '~'; }, '?');
+  return shown;
+}
+
+Writer& write_problem(Writer& out, std::string_view text) { return out.text(printable(text, kMaxProblemBytes)); }
+std::string read_text(Reader& in, size_t most = kMaxProblemBytes) { return printable(in.text(most), most); }
+
+void write_evidence(Writer& out, const protocol::LinkEvidence& evidence) {
+  write_enum(out.varint(index(evidence.from)).varint(index(evidence.to)), evidence.fault);
+  write_span(out, evidence.age);
+}
+
+void write_suspect(Writer& out, const protocol::Suspect& suspect) {
+  write_list(out.varint(index(suspect.relay)), suspect.evidence, write_evidence);
+}
+
+void write_session(Writer& out, const SessionStatus& session) {
+  const Backlog& backlog = session.backlog;
+  out.varint(index(backlog.to)).varint(backlog.pending_batches).varint(backlog.pending_bytes);
+  write_flag(out.varint(backlog.acknowledged_bytes), backlog.forked).varint(backlog.receipted_seq);
+  write_span(write_problem(out, backlog.problem), session.oldest_pending);
+  write_enum(out, session.state);
+  write_enum(out, session.held_by);
+  write_list(write_flag(out, session.standing_by), session.cut, write_enum<NodeId>);
+  write_list(out, session.cut_links, [](Writer& to, auto link) { to.varint(index(link.from)).varint(index(link.to)); });
+  write_flag(out, session.cut_has_failed);
+  out.varint(std::clamp<int64_t>(session.peer_clock_ahead.count(), -kMaxClockLead, kMaxClockLead) + kMaxClockLead);
+  planner::write_plan(write_problem(out, session.last_abort), session.plan);
+  out.varint(session.delivered_bytes).varint(session.resent_generations).real(session.dollars);
+}
+
+void write_inbox(Writer& out, const Inbox& inbox) {
+  write_flag(write_flag(out.varint(index(inbox.from)), inbox.forked), inbox.full);
+  write_flag(write_problem(out.varint(inbox.uncollected_batches), inbox.problem), inbox.reader_forked);
+}
+
+void write_link(Writer& out, const LinkStatus& link) {
+  write_flag(write_flag(out.varint(index(link.neighbour)), link.up), link.differs_from_map);
+  for (const std::optional<double>& measure : {link.round_trip_ms, link.loss, link.mbps}) {
+    write_flag(out, measure.has_value());
+    if (measure) out.real(*measure);
+  }
+}
+
+GroupStatus read_group(Reader& in) {
+  const auto member = [](Reader& from) { return static_cast<uint32_t>(from.varint(group::kMaxMembers)); };
+  const auto shards = [&] { return static_cast<uint32_t>(in.varint(group::kShards)); };
+  return {member(in), read_list(in, group::kMaxMembers, member), shards(), shards()};
+}
+
+/// Reads the parts of a status, whose nodes must all be in the network. The plans are left to the certifier.
+struct StatusReader {
+  const network::Network& network;
+
+  [[nodiscard]] NodeId node(Reader& in) const {
+    const NodeId id = read_node(in);
+    in.require(network.has(id));
+    return id;
+  }
+
+  /// A list with at most an item for each node.
+  template <typename Item>
+  [[nodiscard]] std::vector<Item> records(Reader& in, Item (StatusReader::*read_item)(Reader&) const) const {
+    return read_list(in, network.nodes().size(), [&](Reader& from) {
+      Reader record(from.blob(from.remaining()));
+      Item item = (this->*read_item)(record);
+      skip_extensions(record);
+      from.require(record.ok());
+      return item;
+    });
+  }
+
+  [[nodiscard]] std::vector<protocol::LinkEvidence> evidence(Reader& in) const {
+    return read_list(in, 2 * network::kMaxLinks, [this](Reader& from) {
+      return protocol::LinkEvidence{node(from), node(from), read_enum(from, protocol::LinkFault::kSlow),
+                                    read_span(from)};
+    });
+  }
+
+  [[nodiscard]] protocol::Suspect suspect(Reader& in) const { return {node(in), evidence(in)}; }
+
+  [[nodiscard]] SessionStatus session(Reader& in) const {
+    return {
+        .backlog = {node(in), in.varint(), in.varint(), in.varint(), read_flag(in), in.varint(), read_text(in)},
+        .oldest_pending = read_span(in),
+        .state = read_enum(in, protocol::SessionState::kPeerDown),
+        .held_by = read_enum(in, static_cast<protocol::Hold>(protocol::kHoldNames.size() - 1)),
+        .standing_by = read_flag(in),
+        .cut = read_list(in, network.nodes().size(), [this](Reader& from) { return node(from); }),
+        .cut_links = read_list(in, network::kMaxLinks,
+                               [this](Reader& from) {
+                                 return protocol::LinkEnds{node(from), node(from)};
+                               }),
+        .cut_has_failed = read_flag(in),
+        .peer_clock_ahead = std::chrono::seconds(static_cast<int64_t>(in.varint(2 * kMaxClockLead)) - kMaxClockLead),
+        .last_abort = read_text(in),
+        .plan = planner::read_plan(in),
+        .delivered_bytes = in.varint(),
+        .resent_generations = in.varint(),
+        .dollars = read_bounded(in)};
+  }
+
+  [[nodiscard]] Inbox inbox(Reader& in) const {
+    return {node(in), read_flag(in), read_flag(in), in.varint(), read_text(in), read_flag(in)};
+  }
+
+  [[nodiscard]] LinkStatus link(Reader& in) const {
+    const auto measure = [&] { return read_flag(in) ? std::optional(read_bounded(in)) : std::nullopt; };
+    return {node(in), read_flag(in), read_flag(in), measure(), measure(), measure()};
+  }
+};
+
+}  // namespace
+
+Bytes encode(const NodeStatus& status) {
+  Writer out;
+  out.text(printable(status.program_version, kMaxVersionBytes)).varint(status.newest_wire_version);
+  write_records(write_span(out, status.uptime).varint(status.map_version).raw(status.map_root), status.links,
+                write_link);
+  write_flag(write_problem(out, status.problem), status.stores_nothing).fixed(status.advice_tag);
+  write_list(out.varint(status.group.member), status.group.listed_members,
+             [](Writer& to, uint32_t member) { to.varint(member); });
+  out.varint(status.group.unserved_shards).varint(status.group.shards_with_one_copy);
+  write_records(out, status.sessions, write_session);
+  write_records(out, status.inboxes, write_inbox);
+  write_list(out, status.health.failing_links, write_evidence);
+  write_records(out, status.health.suspects, write_suspect);
+  write_list(out, status.accusations, [](Writer& to, const Bytes& accusation) { to.blob(accusation); });
+  return out.take();
+}
+
+Result<NodeStatus> decode_status(ByteView bytes, const network::Network& network) {
+  Reader in(bytes);
+  const StatusReader read{network};
+  NodeStatus status{.program_version = read_text(in, kMaxVersionBytes),
+                    .newest_wire_version = static_cast<uint32_t>(in.varint(UINT32_MAX)),
+                    .uptime = read_span(in),
+                    .map_version = in.varint(),
+                    .map_root = in.array<32>(),
+                    .links = read.records(in, &StatusReader::link),
+                    .problem = read_text(in),
+                    .stores_nothing = read_flag(in),
+                    .advice_tag = in.fixed<uint64_t>(),
+                    .group = read_group(in),
+                    .sessions = read.records(in, &StatusReader::session),
+                    .inboxes = read.records(in, &StatusReader::inbox),
+                    .health = {read.evidence(in), read.records(in, &StatusReader::suspect)},
+                    .accusations = read_list(in, kMostAccusationsOfRelay * network.nodes().size(),
+                                             [](Reader& from) { return to_bytes(from.blob(kMaxAccusationBytes)); })};
+  skip_extensions(in);
+  if (!in.ok()) return fail("the status is malformed, or is for a map that the coordinator does not have");
+  return status;
+}
+
+Bytes encode(const Accusation& accusation) {
+  Writer out;
+  network::write_seconds(out, accusation.time);
+  write_suspect(out.varint(accusation.map_version), accusation.suspect);
+  return out.take();
+}
+
+Result<Accusation> decode_accusation(ByteView bytes, const network::Network& network) {
+  Reader in(bytes);
+  Accusation accusation{network::read_seconds(in), in.varint(), StatusReader{network}.suspect(in)};
+  skip_extensions(in);
+  if (!in.ok()) return fail("the accusation is malformed, or names a node that the map lacks");
+  return accusation;
+}
+
+}  // namespace relaymesh::node

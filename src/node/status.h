@@ -1,0 +1,110 @@
+#pragma once
+
+#include "base/result.h"
+#include "network/map.h"
+#include "protocol/reports.h"
+
+// What a node tells the coordinator of itself. It names no batch.
+
+namespace relaymesh::node {
+
+inline constexpr size_t kMaxProblemBytes = 300;
+/// That one status repeats. Each after the first shows another kind of fault.
+inline constexpr size_t kMostAccusationsOfRelay = static_cast<size_t>(protocol::LinkFault::kSlow) + 1;
+
+/// What the custody of batches knows of one outgoing session, which may have left the map.
+struct Backlog {
+  NodeId to{};
+  uint64_t pending_batches = 0;  ///< Accepted, with no receipt yet.
+  uint64_t pending_bytes = 0;
+  uint64_t acknowledged_bytes = 0;  ///< Since the gateway started.
+  bool forked = false;
+  uint64_t receipted_seq = 0;
+  std::string problem;  ///< Why it makes no progress, if the gateway knows.
+};
+
+/// The same for an incoming one.
+struct Inbox {
+  NodeId from{};
+  bool forked = false;
+  bool full = false;
+  uint64_t uncollected_batches = 0;
+  std::string problem;
+  bool reader_forked = false;  ///< As in `custody::InboxStats`.
+};
+
+struct SessionStatus {
+  Backlog backlog;
+  Duration oldest_pending{};  ///< For how long it has waited, or since the gateway started.
+  protocol::SessionState state = protocol::SessionState::kProtected;
+  protocol::Hold held_by = protocol::Hold::kNone;
+  bool standing_by = false;
+  /// As in `protocol::SessionReport`.
+  std::vector<NodeId> cut;
+  std::vector<protocol::LinkEnds> cut_links;
+  bool cut_has_failed = false;
+  std::chrono::seconds peer_clock_ahead{};
+  std::string last_abort;
+  planner::Plan plan;
+  /// These three are totals since the gateway started.
+  uint64_t delivered_bytes = 0;  ///< Of the stream, that the other gateway has acknowledged.
+  uint64_t resent_generations = 0;
+  double dollars = 0;
+};
+
+/// One end's word on the link to a neighbour.
+struct LinkStatus {
+  NodeId neighbour{};
+  bool up = false;
+  bool differs_from_map = false;
+  std::optional<double> round_trip_ms;
+  std::optional<double> loss;
+  std::optional<double> mbps;
+};
+
+/// One member's view of its bank's group.
+struct GroupStatus {
+  uint32_t member = 0;  ///< Zero for a bank of one gateway.
+  std::vector<uint32_t> listed_members;
+  uint32_t unserved_shards = 0;
+  uint32_t shards_with_one_copy = 0;
+};
+
+struct NodeStatus {
+  std::string program_version;
+  uint32_t newest_wire_version = 0;
+  Duration uptime{};
+  uint64_t map_version = 0;
+  crypto::Digest map_root{};
+  std::vector<LinkStatus> links;
+  /// What is wrong with the node as a whole, such as its disk. Empty if nothing is.
+  std::string problem;
+
+  // The rest is a gateway's.
+
+  bool stores_nothing = false;  ///< Its disk has failed or is full, so it neither takes nor confirms a batch.
+  uint64_t advice_tag = 0;      ///< Of the last advice that it has gone through.
+  GroupStatus group;
+  /// These two are only those that this member owns.
+  std::vector<SessionStatus> sessions;
+  std::vector<Inbox> inboxes;
+  protocol::HealthReport health;
+  /// Signed accusations of the last minute, so that none is lost between two reports.
+  std::vector<Bytes> accusations;
+};
+
+Bytes encode(const NodeStatus& status);
+/// Refuses a status that names a node outside the network.
+Result<NodeStatus> decode_status(ByteView bytes, const network::Network& network);
+
+/// A bank's word against a relay, which says nothing of the bank's traffic, so that the carrier may see it.
+struct Accusation {
+  WallTime time;
+  uint64_t map_version = 0;
+  protocol::Suspect suspect;
+};
+
+Bytes encode(const Accusation& accusation);
+Result<Accusation> decode_accusation(ByteView bytes, const network::Network& network);
+
+}  // namespace relaymesh::node

@@ -1,0 +1,137 @@
+#include "protocol/blame/culprits.h"
+
+#include <algorithm>
+
+#include "planner/failure_units.h"
+
+namespace relaymesh::protocol {
+namespace {
+
+/// A stalled process answers within this, so only a failure that outlasts it can name a relay.
+constexpr Duration kNameAfter = 2500ms;
+/// Links fail together if each was tested within this.
+constexpr Duration kTogether = 700ms;
+
+/// What the links that count say against one relay.
+struct Charge {
+  std::set<NodeId> accusers;
+  std::set<NodeId> unanswered;  ///< The accusers that did answer, and say that it did not.
+  size_t outputs = 0;
+  Instant newest;
+
+  /// An outage most often lies with the end that was not heard, and spoilt symbols with the end that sent them.
+  [[nodiscard]] auto weight() const { return std::tuple(unanswered.size(), accusers.size(), outputs); }
+};
+
+std::map<NodeId, Charge> charges(const network::Network& network, const LinkRecords& records,
+                                 const LinkFilter& counts) {
+  // A relay that reports is not down, whatever is reported of it.
+  std::set<NodeId> reporters;
+  for (const auto& [link, record] : records) {
+    if (record.is_reported_by(true)) reporters.insert(link.from);
+    if (record.is_reported_by(false)) reporters.insert(link.to);
+  }
+  std::map<NodeId, Charge> found;
+  for (const auto& [link, record] : records) {
+    if (!counts(link, record)) continue;
+    for (const bool sends : {true, false}) {
+      const auto [end, other] = sends ? std::pair(link.from, link.to) : std::pair(link.to, link.from);
+      if (!network.is_relay(end) || (!record.fails_tests() && reporters.contains(end))) continue;
+      Charge& charge = found[end];
+      charge.accusers.insert(other);
+      if (!record.fails_tests() || (!sends && is_outage(record.fault()))) charge.unanswered.insert(other);
+      charge.outputs += sends ? 1 : 0;
+      charge.newest = std::max(charge.newest, record.failing_since());
+    }
+  }
+  return found;
+}
+
+/// Those that more than z neighbours accuse, leaving out neighbours that have many of the `troubles` themselves.
+std::set<NodeId> credibly_accused(const std::map<NodeId, Charge>& charges, const Neighbours& troubles, uint32_t z,
+                                  const std::vector<NodeId>& unit_of) {
+  std::set<NodeId> relays;
+  for (const auto& [relay, charge] : charges) {
+    const auto is_credible = [&, many = std::max<size_t>(z, charge.accusers.size() / 2)](NodeId accuser) {
+      const auto own = troubles.find(accuser);
+      return own == troubles.end() || own->second.size() <= many;
+    };
+    std::set<NodeId> units;
+    for (const NodeId accuser : charge.accusers) {
+      if (is_credible(accuser)) units.insert(unit_of[index(accuser)]);
+    }
+    if (units.size() > z) relays.insert(relay);
+  }
+  return relays;
+}
+
+}  // namespace
+
+Neighbours troubled_neighbours(const network::Network& network, const LinkRecords& records, const LinkFilter& counts) {
+  Neighbours found;
+  for (auto& [relay, charge] : charges(network, records, counts)) found[relay] = std::move(charge.accusers);
+  return found;
+}
+
+std::set<NodeId> culprits(const network::Network& network, const LinkRecords& records, const LinkFilter& counts,
+                          const std::map<NodeId, Instant>& crossed, uint32_t z) {
+  std::map<NodeId, Charge> open = charges(network, records, counts);
+  std::set<NodeId> closed;
+  while (true) {
+    std::erase_if(open, [&](const auto& entry) {
+      const auto crossing = crossed.find(entry.first);
+      return entry.second.accusers.size() <= z || (crossing != crossed.end() && crossing->second > entry.second.newest);
+    });
+    if (open.empty()) return closed;
+    const NodeId relay =
+        open.extract(std::ranges::max_element(open, {}, [](auto& entry) { return entry.second.weight(); })).key();
+    closed.insert(relay);
+    // A neighbour's word that it was not answered stands, even if that neighbour is closed.
+    for (auto& [other, charge] : open) {
+      if (!charge.unanswered.contains(relay)) charge.accusers.erase(relay);
+    }
+  }
+}
+
+void Suspects::on_new_map(const network::Network& network, NodeId self) {
+  network::FailureUnit unit = network::FailureUnit::kRelay;
+  for (const network::Session& session : network.sessions()) {
+    if (session.from == self) unit = std::max(unit, session.unit);
+  }
+  unit_of_ = planner::failure_unit_of(network, unit);
+}
+
+void Suspects::on_failure(const network::Network& network, const LinkRecords& records, uint32_t z, Instant now) {
+  std::erase_if(spells_, [&](const auto& entry) { return now - entry.second.last > 4 * kNameAfter; });
+  const auto is_fresh = [&](LinkEnds, const LinkRecord& record) {
+    return record.state(now) == LinkState::kClosed && record.fails_tests() && now - record.failed() < kTogether;
+  };
+  const auto weighs = [&](LinkEnds, const LinkRecord& record) { return record.state(now) >= LinkState::kClosed; };
+  const auto fresh = charges(network, records, is_fresh);
+  if (std::ranges::none_of(fresh, [&](const auto& entry) { return entry.second.accusers.size() > z; })) return;
+  for (NodeId relay : credibly_accused(fresh, troubled_neighbours(network, records, weighs), z, unit_of_))
+    spells_.try_emplace(relay, Spell{now}).first->second.last = now;
+}
+
+std::set<NodeId> Suspects::named(const network::Network& network, const LinkRecords& records, uint32_t z,
+                                 Instant awake_since, Instant now) const {
+  const auto is_closed = [&](LinkEnds, const LinkRecord& record) { return record.state(now) == LinkState::kClosed; };
+  const Neighbours starved = troubled_neighbours(
+      network, records, [&](LinkEnds, const LinkRecord& record) { return record.may_be_starved(now); });
+  const auto has_lasted = [&](LinkEnds link, const LinkRecord& record) {
+    const bool may_be_slow = is_outage(record.fault()) && (starved.contains(link.from) || starved.contains(link.to));
+    const Instant since = std::max(record.failing_since(), record.is_proved_wrong() ? Instant() : awake_since);
+    const Duration lasted = (record.is_reported() ? now : record.failed()) - since;
+    return is_closed(link, record) && lasted >= (may_be_slow ? kLongestStarvation : kNameAfter);
+  };
+  std::set<NodeId> relays = credibly_accused(charges(network, records, has_lasted),
+                                             troubled_neighbours(network, records, is_closed), z, unit_of_);
+  const Neighbours wronged = troubled_neighbours(
+      network, records, [](LinkEnds, const LinkRecord& record) { return record.is_proved_wrong(); });
+  for (const auto& [relay, spell] : spells_) {
+    if (spell.last - spell.first >= kNameAfter && wronged.contains(relay)) relays.insert(relay);
+  }
+  return relays;
+}
+
+}  // namespace relaymesh::protocol

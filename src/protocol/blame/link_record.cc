@@ -1,0 +1,174 @@
+#include "protocol/blame/link_record.h"
+
+#include <utility>
+
+#include "protocol/back_off.h"
+
+namespace relaymesh::protocol {
+namespace {
+
+/// Each doubles with every strike.
+constexpr Duration kProbationAfterOutage = 500ms;
+constexpr Duration kProbation = 2s;
+constexpr Duration kLongestProbation = 60s;
+/// Longer than any message that a bank sent before it went down is likely to be on its way.
+constexpr Duration kProofOfLife = 300ms;
+/// Once a bank is back, its links that were down may each wait out a dial's back-off.
+constexpr Duration kReturnTime = 900ms;
+/// A link's end calls it silent only once it has been so for longer than this.
+constexpr Duration kLeastUnacknowledged = 500ms;
+/// How long a link may go on failing after the cause has gone: one that is down must dial, and one that still
+/// acknowledges may have a backlog to repair.
+constexpr Duration kTimeToDial = 300ms;
+constexpr Duration kTimeToCatchUp = 3s;
+/// Two sightings of slowness count if they are this far apart: not one audit's, and not unrelated.
+constexpr Duration kSlowLeastGap = 100ms;
+constexpr Duration kSlowMostGap = 3s;
+/// A late answer is remembered for this long, and for as long again as it was late, up to this.
+constexpr Duration kMostLag = 1s;
+
+}  // namespace
+
+LinkState LinkRecord::state(Instant now) const {
+  if (is_failing()) return awaits_bank_since_ ? LinkState::kSuspect : LinkState::kClosed;
+  return now < probation_until_ ? LinkState::kProbation : LinkState::kGood;
+}
+
+Duration LinkRecord::lag(Instant now) const { return now < answered_late_ + kMostLag + lag_ ? lag_ : Duration{}; }
+
+bool LinkRecord::is_overflowing(Instant now) const { return is_too_narrow() && now - overflowed_ < kSlowMostGap; }
+
+void LinkRecord::begin_failing(Instant since, Instant now) {
+  if (is_failing()) return;
+  since_ = since;
+  found_silent_since_ = Instant::max();
+  awaits_bank_since_ = ends_at_a_bank_ ? std::optional(now) : std::nullopt;
+  ++strikes_;
+}
+
+void LinkRecord::put_on_probation(Duration first_time, Instant now) {
+  probation_until_ = now + doubled(first_time, std::max(strikes_, 1U) - 1, kLongestProbation);
+}
+
+bool LinkRecord::on_failure(LinkFault fault, wire::NextLink seen, Instant sent, Instant now) {
+  if (fault != LinkFault::kSilent) lost_ = std::max(lost_, sent);
+  if (sent <= tested_) return false;
+  begin_failing(sent, now);
+  since_ = std::min(since_, sent);
+  if (!is_outage(fault)) awaits_bank_since_.reset();
+  if (!fails_tests_) {
+    proof_.reset();
+    failing_ = witnessed_ = std::nullopt;
+  }
+  if (!is_outage(fault) && proof_ != LinkFault::kCorrupt) proof_ = fault;
+  const auto extend = [&](std::optional<Spell>& spell, Spell found) {
+    if (ends_at_a_bank_ && !proof_) found.first = Instant::max();
+    spell = {std::min(spell.value_or(found).first, found.first), found.last};
+  };
+  const bool is_silent = seen == wire::NextLink::kSilent;
+  if (is_silent) found_silent_since_ = std::min(found_silent_since_, now - kLeastUnacknowledged);
+  extend(failing_, {now, sent});
+  if (fault != LinkFault::kSilent || is_silent) {
+    extend(witnessed_,
+           {is_silent ? now - kLeastUnacknowledged : now, fault == LinkFault::kDown ? sent - kTimeToDial : sent});
+  } else if (!proof_) {
+    witnessed_.reset();
+  }
+  unacknowledged_tests_ = seen == wire::NextLink::kUp && fault != LinkFault::kDown ? 0 : unacknowledged_tests() + 1;
+  failed_ = sent;
+  has_failed_twice_ = fails_tests_;
+  fails_tests_ = true;
+  fault_ = fault;
+  tested_ = sent;
+  return true;
+}
+
+bool LinkRecord::on_answer(Instant sent, Instant now) {
+  if (!fails_tests_ || proof_ || sent < failed_) return false;
+  failing_.reset();
+  return std::exchange(witnessed_, std::nullopt) && on_pass(sent, now);
+}
+
+std::vector<Spell> LinkRecord::proved(bool is_congested) const {
+  std::vector<Spell> spells;
+  if (!fails_tests_) return spells;
+  if (witnessed_) spells.push_back(*witnessed_);
+  if (failing_) {
+    const bool may_be_slow = is_congested || may_be_starved(failing_->last);
+    spells.push_back({failing_->first, failing_->last - (may_be_slow ? kLongestStarvation : kTimeToCatchUp)});
+  }
+  if (proof_) return spells;
+  for (Spell& spell : spells) spell.first = std::max(spell.first, excused_until_);
+  return spells;
+}
+
+bool LinkRecord::on_pass(Instant sent, Instant now) {
+  if (sent <= tested_) return false;
+  tested_ = sent;
+  const LinkState before = state(now);
+  const bool was_wrong = is_proved_wrong();
+  fails_tests_ = false;
+  // An end that has restarted may never take its report back.
+  if (sent > reported_) reported_by_from_ = reported_by_to_ = false;
+  if (before == LinkState::kClosed && !is_failing())
+    put_on_probation(was_wrong ? kProbation : kProbationAfterOutage, now);
+  return before != state(now) || is_reported();
+}
+
+bool LinkRecord::on_late_answer(Duration lag, Instant now) {
+  lag_ = std::min(lag, kMostLag);
+  answered_late_ = now;
+  if (!fails_tests_ || fault_ != LinkFault::kSilent) return false;
+  fails_tests_ = false;
+  if (!is_reported()) --strikes_;
+  return true;
+}
+
+bool LinkRecord::on_slowness(bool overflows, Instant now) {
+  if (is_failing()) return false;
+  if (now - slowed_ > kSlowMostGap) overflows_ = 0;
+  if (overflows && now - std::exchange(overflowed_, now) >= kSlowLeastGap) ++overflows_;
+  if (now - slowed_ < kSlowLeastGap) return overflows;
+  if (now - std::exchange(slowed_, now) > kSlowMostGap) return false;
+  ++strikes_;
+  put_on_probation(kProbation, now);
+  return true;
+}
+
+void LinkRecord::on_report(bool by_sending_end, bool is_down, Instant now) {
+  const bool was_closed = state(now) == LinkState::kClosed;
+  if (is_down) {
+    begin_failing(now, now);
+    reported_ = now;
+    found_silent_since_ = std::min(found_silent_since_, now - kLeastUnacknowledged);
+  }
+  (by_sending_end ? reported_by_from_ : reported_by_to_) = is_down;
+  if (was_closed && !is_failing()) put_on_probation(kProbationAfterOutage, now);
+}
+
+bool LinkRecord::on_bank_heard(Instant now) {
+  if (!is_failing() || (awaits_bank_since_ && now < *awaits_bank_since_ + kProofOfLife)) return false;
+  for (std::optional<Spell>* spell : {&failing_, &witnessed_}) {
+    if (*spell) (*spell)->first = std::min((*spell)->first, now);
+  }
+  if (!std::exchange(awaits_bank_since_, std::nullopt)) return false;
+  excused_until_ = now + kReturnTime;
+  return true;
+}
+
+void LinkRecord::excuse(Instant now) {
+  if (is_proved_wrong()) return;
+  fails_tests_ = false;
+  strikes_ = 0;
+  probation_until_ = {};
+  since_ = tested_ = now;
+  found_silent_since_ = Instant::max();
+  awaits_bank_since_ = now;
+}
+
+Instant LinkRecord::next_change(Instant now) const {
+  if (probation_until_ > now) return probation_until_;
+  return (is_failing() ? now : std::max({probation_until_, slowed_, tested_, answered_late_})) + kLongestProbation / 2;
+}
+
+}  // namespace relaymesh::protocol

@@ -1,0 +1,129 @@
+#pragma once
+
+#include <map>
+#include <vector>
+
+#include "protocol/reports.h"
+#include "wire/trace.h"
+
+namespace relaymesh::protocol {
+
+enum class LinkState : uint8_t {
+  kGood,
+  kSuspect,    ///< The last link to a bank is out, and so may the bank be. It steers nothing until the bank is heard.
+  kClosed,     ///< In no plan.
+  kProbation,  ///< It failed or was slow lately, and costs more.
+};
+
+/// A starved machine may answer nothing for this long.
+inline constexpr Duration kLongestStarvation = 20s;
+
+inline bool is_outage(std::optional<LinkFault> fault) {
+  return fault == LinkFault::kDown || fault == LinkFault::kSilent;
+}
+
+/// From when a link was first known to fail until it last was, with no sign between that it works.
+struct Spell {
+  Instant first;
+  Instant last;
+};
+
+/// What a gateway holds against one link. It has two sources: its own tests, and what the link's ends report. Either
+/// closes the link. A passed test opens it, but an end can take back only its own report. Tests are dated by when they
+/// were sent.
+class LinkRecord {
+ public:
+  explicit LinkRecord(bool ends_at_a_bank) : ends_at_a_bank_(ends_at_a_bank) {}
+
+  /// Returns false if newer evidence is already in.
+  bool on_failure(LinkFault fault, wire::NextLink seen, Instant sent, Instant now);
+  /// A trace crossed it. That is a pass if its end had said that it was out, and otherwise only ends the proof of an
+  /// outage. Returns whether its state may have changed.
+  bool on_answer(Instant sent, Instant now);
+  /// Returns whether anything has changed.
+  bool on_pass(Instant sent, Instant now);
+  /// It withdraws a silence. Returns whether there was one.
+  bool on_late_answer(Duration lag, Instant now);
+  /// Slowness counts once it is seen twice. Returns whether it did.
+  bool on_slowness(bool overflows, Instant now);
+  void on_report(bool by_sending_end, bool is_down, Instant now);
+  /// Returns whether the link is now closed.
+  bool on_bank_heard(Instant now);
+  /// The bank was down, which explains what tests have found.
+  void excuse(Instant now);
+
+  [[nodiscard]] LinkState state(Instant now) const;
+  [[nodiscard]] bool is_failing() const { return fails_tests_ || is_reported(); }
+  [[nodiscard]] bool fails_tests() const { return fails_tests_; }
+  [[nodiscard]] bool is_reported() const { return reported_by_from_ || reported_by_to_; }
+  [[nodiscard]] bool is_reported_by(bool sending_end) const {
+    return sending_end ? reported_by_from_ : reported_by_to_;
+  }
+  [[nodiscard]] LinkFault fault() const { return fails_tests_ ? fault_ : LinkFault::kDown; }
+  /// Symbols were lost or corrupt since it began to fail, which no slowness explains.
+  [[nodiscard]] bool is_proved_wrong() const { return fails_tests_ && proof_; }
+  /// Whether tests show that symbols which left then may be gone, and not just late. It may have passed one since.
+  [[nodiscard]] bool may_have_lost(Instant sent) const {
+    return lost_ >= sent || is_proved_wrong() || (fails_tests_ && fault_ == LinkFault::kDown);
+  }
+  /// The worst since it began to fail. A forger spoils traces too, so its latest fault is most often a silence.
+  [[nodiscard]] LinkFault gravest_fault() const { return is_proved_wrong() ? *proof_ : fault(); }
+  [[nodiscard]] Instant failing_since() const { return since_; }
+  /// The same, or earlier if it was already silent when it was found.
+  [[nodiscard]] Instant out_since() const { return std::min(since_, found_silent_since_); }
+  /// The last test that it failed.
+  [[nodiscard]] Instant failed() const { return failed_; }
+  [[nodiscard]] bool has_failed_twice() const { return has_failed_twice_; }
+  /// How many tests in a row have found that the far end acknowledges nothing.
+  [[nodiscard]] uint32_t unacknowledged_tests() const { return fails_tests_ ? unacknowledged_tests_ : 0; }
+  /// When tests prove that it was failing, and was not slow or still recovering. Two spells may overlap.
+  [[nodiscard]] std::vector<Spell> proved(bool is_congested) const;
+  /// It has queued at the reserved rate for longer than bursts that meet would explain.
+  [[nodiscard]] bool is_too_narrow() const { return overflows_ >= 4; }
+  /// And it still does.
+  [[nodiscard]] bool is_overflowing(Instant now) const;
+  [[nodiscard]] uint32_t strikes() const { return strikes_; }
+  /// How late it is answering, up to a cap. Zero soon after its last late answer.
+  [[nodiscard]] Duration lag(Instant now) const;
+  /// It has answered late, so its far end may be starved and further behind still.
+  [[nodiscard]] bool may_be_starved(Instant now) const { return now < answered_late_ + kLongestStarvation; }
+  /// When its state next changes by itself, or it may be forgotten.
+  [[nodiscard]] Instant next_change(Instant now) const;
+  [[nodiscard]] bool is_forgotten(Instant now) const { return !is_failing() && next_change(now) <= now; }
+
+ private:
+  void begin_failing(Instant since, Instant now);
+  void put_on_probation(Duration first_time, Instant now);
+
+  bool ends_at_a_bank_;
+  bool fails_tests_ = false;
+  bool has_failed_twice_ = false;
+  bool reported_by_from_ = false;
+  bool reported_by_to_ = false;
+  std::optional<LinkFault> proof_;
+  LinkFault fault_ = LinkFault::kSlow;
+  uint32_t strikes_ = 0;
+  uint32_t unacknowledged_tests_ = 0;
+  uint32_t overflows_ = 0;  ///< Sightings in a row.
+  Instant since_;
+  Instant found_silent_since_ = Instant::max();
+  std::optional<Instant> awaits_bank_since_;
+  Instant excused_until_;
+  /// Of tests that it failed in any way, and of those whose cause one of its ends saw. Where the bank may be the
+  /// cause, a spell begins when that is next heard.
+  std::optional<Spell> failing_;
+  std::optional<Spell> witnessed_;
+  Instant reported_;
+  Instant tested_;  ///< The newest evidence, either way.
+  Instant failed_;
+  Instant lost_;
+  Instant probation_until_;
+  Instant slowed_;
+  Instant overflowed_;
+  Instant answered_late_;
+  Duration lag_{};
+};
+
+using LinkRecords = std::map<LinkEnds, LinkRecord>;
+
+}  // namespace relaymesh::protocol

@@ -1,0 +1,130 @@
+#include "protocol/blame/standing.h"
+
+#include <algorithm>
+#include <bit>
+
+#include "planner/failure_units.h"
+#include "planner/routes.h"
+
+namespace relaymesh::protocol {
+namespace {
+
+/// The search for culprits takes up to two to this power steps.
+constexpr uint32_t kMostSearchedCulprits = 8;
+
+/// Whether some `culprits` units between them have an end of every link.
+bool can_explain(const network::Network& network, const std::vector<NodeId>& unit_of, const std::set<LinkId>& links,
+                 uint32_t culprits) {
+  if (links.empty() || culprits == 0) return links.empty();
+  const network::Link& first = network.link(*links.begin());
+  return std::ranges::any_of(std::array{first.from, first.to}, [&](NodeId end) {
+    if (!network.is_relay(end)) return false;
+    const auto is_its = [&](NodeId node) {
+      return network.is_relay(node) && unit_of[index(node)] == unit_of[index(end)];
+    };
+    std::set<LinkId> rest = links;
+    std::erase_if(rest, [&](LinkId id) { return is_its(network.link(id).from) || is_its(network.link(id).to); });
+    return can_explain(network, unit_of, rest, culprits - 1);
+  });
+}
+
+/// Splits the failures among few culprits, by giving closed relays their shares first, and then whichever explains
+/// most.
+std::vector<planner::Conditions> by_culprit(const network::Network& network, const std::vector<NodeId>& unit_of,
+                                            planner::Conditions failures) {
+  std::set<NodeId> closed_units;
+  for (NodeId relay : failures.closed_relays) closed_units.insert(unit_of[index(relay)]);
+  std::vector<planner::Conditions> shares;
+  while (!failures.closed_links.empty()) {
+    std::map<NodeId, planner::Conditions> explained;
+    for (LinkId id : failures.closed_links) {
+      for (NodeId end : {network.link(id).from, network.link(id).to}) {
+        if (network.is_relay(end)) explained[unit_of[index(end)]].closed_links.insert(id);
+      }
+    }
+    if (explained.empty()) break;
+    auto& [culprit, share] = *std::ranges::max_element(explained, {}, [&](auto& entry) {
+      return std::pair(closed_units.contains(entry.first), entry.second.closed_links.size());
+    });
+    for (LinkId id : share.closed_links) failures.closed_links.erase(id);
+    for (NodeId relay : failures.closed_relays) {
+      if (unit_of[index(relay)] == culprit) share.closed_relays.insert(relay);
+    }
+    shares.push_back(std::move(share));
+  }
+  return shares;
+}
+
+planner::Conditions merged(std::span<const planner::Conditions> shares) {
+  planner::Conditions all;
+  for (const planner::Conditions& share : shares) {
+    all.closed_links.insert(share.closed_links.begin(), share.closed_links.end());
+    all.closed_relays.insert(share.closed_relays.begin(), share.closed_relays.end());
+  }
+  return all;
+}
+
+}  // namespace
+
+Shortfall find_shortfall(const planner::PricedGraph& whole, const network::Session& session,
+                         const planner::Conditions& failures) {
+  const planner::SessionGraph graph(whole, session.policy);
+  const auto routes_despite = [&](std::span<const planner::Conditions> shares, size_t most) {
+    const planner::Conditions closed = merged(shares);
+    planner::RouteQuery query{session.from, session.to, most, session.unit};
+    query.heeds_price = false;
+    if (session.unit != network::FailureUnit::kRelay)
+      return disjoint_routes(planner::PricedGraph(*graph, closed), query).size();
+    query.avoiding = &closed;
+    return disjoint_routes(*graph, query).size();
+  };
+  const std::vector<NodeId> unit_of = planner::failure_unit_of(whole.network(), session.unit);
+  std::vector<planner::Conditions> shares = by_culprit(whole.network(), unit_of, failures);
+  if (shares.empty()) return {};
+  const size_t routes = routes_despite(shares, session.z + 1);
+  if (routes > session.z) return {};
+
+  // Leave out each culprit that the shortfall does not need, many at a time at first.
+  for (size_t step = std::bit_floor(shares.size()); step > 0; step /= 2) {
+    for (size_t first = 0; first < shares.size();) {
+      std::vector<planner::Conditions> fewer = shares;
+      fewer.erase(fewer.begin() + first, fewer.begin() + std::min(first + step, shares.size()));
+      if (routes_despite(fewer, routes + 1) == routes) {
+        shares = std::move(fewer);
+      } else {
+        first += step;
+      }
+    }
+  }
+  Shortfall shortfall{merged(shares)};
+  // The split is greedy, and attackers could choose links that mislead it.
+  shortfall.exceeds_surplus =
+      shares.size() > session.z && !can_explain(whole.network(), unit_of, shortfall.failures.closed_links,
+                                                std::min(session.z, kMostSearchedCulprits));
+  if (shares.empty()) return shortfall;
+
+  // The other failures may break the cut elsewhere too, and z relays must not be able to hide that.
+  planner::Conditions others = failures;
+  std::erase_if(others.closed_links, [&](LinkId id) { return shortfall.failures.closed_links.contains(id); });
+  const Shortfall elsewhere = find_shortfall(whole, session, others);
+  return {merged(std::array{shortfall.failures, elsewhere.failures}),
+          shortfall.exceeds_surplus || elsewhere.exceeds_surplus};
+}
+
+Standing assess(const planner::PricedGraph& whole, const network::Session& session, const Health& health,
+                const Standing& before, Instant now) {
+  Shortfall shortfall = find_shortfall(whole, session, health.conditions());
+  Standing standing{SessionState::kDegraded, false, std::move(shortfall.failures)};
+  if (!shortfall.exceeds_surplus) return standing;
+  standing.exceeded_since = before.exceeded_since.value_or(now);
+  const auto exceeds = [&](const planner::Conditions& failures) {
+    return failures.closed_links.size() > session.z && find_shortfall(whole, session, failures).exceeds_surplus;
+  };
+  const bool refuses = before.state == SessionState::kInfeasible;
+  standing.holds_batches = exceeds(health.tested(refuses ? Instant() : *standing.exceeded_since));
+  if (standing.holds_batches && (refuses || std::ranges::any_of(health.proved(*standing.exceeded_since), exceeds)))
+    standing.state = SessionState::kInfeasible;
+  return standing;
+}
+
+}  // namespace relaymesh::protocol

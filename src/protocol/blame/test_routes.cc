@@ -1,0 +1,96 @@
+#include "protocol/blame/test_routes.h"
+
+#include "protocol/detours.h"
+
+namespace relaymesh::protocol {
+namespace {
+
+constexpr size_t kMostSpareRoutes = 8;
+/// Dollars a GB. It only scales how far tests go round doubtful links.
+constexpr double kTypicalCost = 0.05;
+
+planner::Route cheapest(const planner::PricedGraph& graph, NodeId from, NodeId to,
+                        const planner::Conditions& avoiding) {
+  auto routes = planner::disjoint_routes(graph, {.from = from, .to = to, .avoiding = &avoiding});
+  return routes.empty() ? planner::Route{} : std::move(routes.front());
+}
+
+}  // namespace
+
+bool may_cross(const network::Network& network, NodeId self, NodeId peer, std::span<const NodeId> nodes) {
+  const network::Session* session = network.find_session(self, peer);
+  return session == nullptr ||
+         std::ranges::all_of(nodes, [&](NodeId node) { return session->policy.allows(network.node(node)); });
+}
+
+std::optional<planner::Route> route_through(Outlook& outlook, NodeId self, NodeId peer, LinkEnds link) {
+  const network::Network& network = outlook.network();
+  if (!network.is_relay(link.to)) peer = link.to;
+  if (!network.find_link(link.from, link.to) || !may_cross(network, self, peer, std::array{link.from, link.to}))
+    return std::nullopt;
+  const network::Session* session = network.find_session(self, peer);
+  const network::Policy policy = session != nullptr ? session->policy : network::Policy{};
+  const planner::SessionGraph brief(outlook.brief(), policy);
+  const planner::Conditions& known = outlook.health().conditions();
+  planner::Conditions avoiding{known.closed_relays, known.closed_links};
+  avoiding.closed_relays.erase(link.from);
+  avoiding.closed_relays.insert(link.to);
+  planner::Conditions prompt = avoiding;
+  for (const LinkEnds late : outlook.health().lagging_links())
+    prompt.closed_links.insert(*outlook.network().find_link(late.from, late.to));
+  planner::Route route = link.from == self ? planner::Route{self} : cheapest(*brief, self, link.from, prompt);
+  if (route.empty() && prompt != avoiding) route = cheapest(*brief, self, link.from, avoiding);
+  // Relays that were closed in error could otherwise each hide the links that would clear the other.
+  if (route.empty()) route = cheapest(*brief, self, link.from, {{link.to}, known.closed_links});
+  // A link behind another that fails is still tried.
+  avoiding.closed_links.clear();
+  if (route.empty())
+    route = cheapest(*planner::SessionGraph(outlook.hopeful(kTypicalCost), policy), self, link.from, avoiding);
+  if (route.empty() || route.size() >= wire::kMaxRouteNodes) return std::nullopt;
+  route.push_back(link.to);
+  return route;
+}
+
+planner::Route onward_to_a_peer(Outlook& outlook, NodeId peer, const planner::Route& route) {
+  const network::Network& network = outlook.network();
+  const planner::PricedGraph& graph = outlook.whole();
+  std::vector<std::optional<NodeId>> came_from(network.nodes().size());
+  for (NodeId node : route) came_from[index(node)] = node;
+  std::vector<NodeId> queue{route.back()};
+  for (size_t next = 0; next < queue.size(); ++next) {
+    const NodeId node = queue[next];
+    if (network.is_relay(node)) {
+      for (uint32_t place : graph.arcs_from(node)) {
+        const NodeId to = graph.arcs()[place].to;
+        if (came_from[index(to)] || (next == 0 && outlook.health().is_failing({node, to}))) continue;
+        if (!may_cross(network, route.front(), peer, std::array{to})) continue;
+        came_from[index(to)] = node;
+        queue.push_back(to);
+      }
+    } else if (network.find_session(route.front(), node) != nullptr) {
+      planner::Route rest;
+      for (NodeId at = node; at != route.back(); at = *came_from[index(at)]) rest.insert(rest.begin(), at);
+      if (may_cross(network, route.front(), node, route) && may_cross(network, route.front(), node, rest)) return rest;
+    }
+  }
+  return {};
+}
+
+std::vector<planner::Route> spare_routes(Outlook& outlook, const network::Session& session) {
+  planner::Conditions avoiding{outlook.health().conditions().closed_relays, outlook.health().conditions().closed_links};
+  std::vector<planner::Route> spare;
+  for (size_t avoided = SIZE_MAX; spare.size() < kMostSpareRoutes && avoided != avoiding.closed_relays.size();) {
+    avoided = avoiding.closed_relays.size();
+    for (planner::Route& route : control_routes(outlook.brief(), session.policy,
+                                                {.from = session.from,
+                                                .to = session.to,
+                                                .most = kMostSpareRoutes - spare.size(),
+                                                .avoiding = &avoiding})) {
+      if (route.size() > 4) avoiding.closed_relays.insert(route.begin() + 2, route.end() - 2);
+      spare.push_back(std::move(route));
+    }
+  }
+  return spare;
+}
+
+}  // namespace relaymesh::protocol

@@ -1,0 +1,234 @@
+#include "protocol/blame/tester.h"
+
+#include <utility>
+
+#include "protocol/blame/test_routes.h"
+
+namespace relaymesh::protocol {
+namespace {
+
+constexpr size_t kMostOutstanding = 48;
+constexpr Duration kRound = 200ms;
+/// The gap between a link's tests grows with the age of its failure.
+constexpr Duration kLeastGap = 400ms;
+constexpr Duration kLongestGap = 8s;
+constexpr int kAgePerGap = 12;
+/// Lets a probe through the queues before its trace, which does not wait in them.
+constexpr Duration kHeadStart = 15ms;
+constexpr size_t kLeastProbeBytes = 300;
+
+}  // namespace
+
+Tester::Tester(Exchange& exchange, Outlook& outlook, Auditor& auditor, Meter& meter, PlanningTurns& turns)
+    : context_(exchange.context),
+      exchange_(exchange),
+      outlook_(outlook),
+      health_(outlook.health()),
+      auditor_(auditor),
+      meter_(meter),
+      turns_(turns),
+      timer_(context_.runtime, [this] { on_timer(); }),
+      audit_timer_(context_.runtime, [this] { audit_probes(); }) {}
+
+bool Tester::fails_tests(LinkEnds link) const {
+  const LinkRecord* record = health_.find(link);
+  return record != nullptr && record->fails_tests();
+}
+
+void Tester::schedule(LinkEnds link, const Test& test) {
+  Test& known = tests_.try_emplace(link, test).first->second;
+  known = {known.peer, std::min(known.due, test.due), known.last_sent, known.probes || test.probes,
+           known.explores || test.explores};
+  // Re-planning comes first.
+  timer_.set_by(std::max(known.due, context_.now() + 2ms));
+}
+
+void Tester::schedule_retest(LinkEnds link, NodeId peer) {
+  const Instant now = context_.now();
+  // A closed relay has several links under test, and one that passes hurries the rest.
+  const Duration least = kLeastGap * (is_closed(link.from) || is_closed(link.to) ? 3 : 1);
+  const Duration age = now - health_.find(link)->failing_since();
+  schedule(link, {peer, now + std::clamp(age / kAgePerGap, least, kLongestGap), now});
+}
+
+void Tester::on_failure(LinkEnds link, NodeId peer) {
+  schedule_retest(link, peer);
+  const LinkRecord& record = *health_.find(link);
+  const bool is_out = is_outage(record.fault());
+  const bool may_be_slow = is_out && !record.is_reported() && (health_.lag(link) > 0s || health_.is_congested());
+  // The neighbours of a silent relay find out only when they have something for it, and each takes a second to be sure.
+  if (record.fault() == LinkFault::kSilent && record.unacknowledged_tests() > 0) try_other_links(link.to, link, peer);
+  // Most attackers move on, so anything else waits until the link has failed again.
+  if (record.fault() != LinkFault::kDown && !record.has_failed_twice() && (is_out || record.strikes() == 1)) return;
+  if (record.is_reported() || may_be_slow) return;
+  for (const NodeId end : {link.to, link.from}) try_other_links(end, link, peer);
+}
+
+void Tester::try_other_links(NodeId end, LinkEnds link, NodeId peer) {
+  // Up to z of a closed relay's accusers may be bad too, and count for nothing toward its name.
+  if (is_closed(end) ? health_.failing_neighbours(end) > 2 * health_.most_bad()
+                     : is_closed(end == link.to ? link.from : link.to))
+    return;
+  BackOff& turn = explored_.try_emplace(end, kRound / 2, kLeastGap).first->second;
+  if (!context_.network().is_relay(end) || turn.is_on(context_.now())) return;
+  turn.start(context_.now());
+  explore(end, link, peer, health_.most_bad() + 1);
+}
+
+void Tester::explore(NodeId relay, LinkEnds link, NodeId peer, size_t count) {
+  const network::Network& network = context_.network();
+  std::vector<LinkEnds> others;
+  for (LinkId id : relay == link.to ? network.links_to(relay) : network.links_from(relay)) {
+    const LinkEnds other{network.link(id).from, network.link(id).to};
+    const bool is_ours = (network.is_relay(other.from) || other.from == context_.self()) &&
+                         (network.is_relay(other.to) || other.to == peer);
+    if (is_ours && !health_.is_failing(other) &&
+        may_cross(network, context_.self(), peer, std::array{other.from, other.to}))
+      others.push_back(other);
+  }
+  const LinkRecord* record = health_.find(link);
+  for (; count > 0 && !others.empty(); --count, others.pop_back()) {
+    std::swap(others[context_.runtime.random().below(others.size())], others.back());
+    schedule(others.back(), {peer, context_.now(), {}, record != nullptr && record->is_proved_wrong(), true});
+  }
+}
+
+void Tester::hurry(LinkEnds link) {
+  if (const auto test = tests_.find(link); test != tests_.end()) schedule(link, {.due = context_.now()});
+}
+
+void Tester::set_wanted(std::map<LinkEnds, NodeId> wanted, bool is_urgent) {
+  is_urgent_ = is_urgent;
+  wanted_ = std::move(wanted);
+  if (!wanted_.empty()) timer_.set_by(std::max(next_round_, context_.now() + 2ms));
+}
+
+bool Tester::was_probed_lately(LinkEnds link) const {
+  const LinkRecord& record = *health_.find(link);
+  const auto test = tests_.find(link);
+  const Duration gap = std::min((context_.now() - record.failing_since()) / 2, kLongestGap / 4);
+  return record.is_proved_wrong() && test != tests_.end() && context_.now() < test->second.last_sent + gap;
+}
+
+void Tester::begin_round() {
+  next_round_ = context_.now() + kRound;
+  // A congested mesh skips most rounds, except for links that an end sees to be out. That end answers for them at once.
+  const bool is_whole = !health_.is_congested() || context_.now() >= last_round_ + kLongestGap / 4;
+  if (is_whole) last_round_ = context_.now();
+  // The same links are tested in each round: the oldest failures, of those that tests can still reach.
+  std::vector<std::tuple<bool, Instant, LinkEnds>> links;
+  std::set<NodeId> entered;
+  for (const auto& [link, peer] : wanted_) {
+    const LinkRecord* record = health_.find(link);
+    if (record == nullptr || !(is_whole || record->is_reported() || record->unacknowledged_tests() > 0)) continue;
+    entered.insert(link.to);
+    const bool is_fresh = record->fails_tests() && context_.now() < record->failed() + 2 * kLeastGap;
+    links.emplace_back(!is_fresh, record->failing_since(), link);
+  }
+  std::ranges::sort(links);
+  std::map<NodeId, uint32_t> tests_into;
+  std::set<NodeId> explored;
+  for (const auto& [is_stale, since, link] : links) {
+    // A link out of a dead relay cannot be reached, and a few into it are enough to show that it is. With none
+    // into it under test, only those out of it can clear it.
+    if (!fails_tests(link) && is_closed(link.from) && entered.contains(link.from)) continue;
+    if (is_closed(link.to) && ++tests_into[link.to] > health_.most_bad() + 2) continue;
+    if (!is_urgent_ && was_probed_lately(link)) continue;
+    const NodeId peer = wanted_.at(link);
+    schedule(link, {peer, context_.now()});
+    // The wrong relay may have been closed, and only a way through it can show that.
+    for (const NodeId end : {link.to, link.from}) {
+      if (is_whole && is_closed(end) && explored.insert(end).second) explore(end, link, peer, 1);
+    }
+  }
+}
+
+void Tester::on_timer() {
+  const Instant now = context_.now();
+  if (!wanted_.empty() && now >= next_round_) begin_round();
+  std::vector<std::tuple<bool, Instant, LinkEnds>> due;
+  for (const auto& [link, test] : tests_) {
+    if (test.due <= now) due.emplace_back(!wanted_.contains(link), test.due, link);
+  }
+  std::ranges::sort(due);
+  const size_t most = health_.is_congested() ? 1 : kMostOutstanding;
+  for (const auto& [can_wait, since, link] : due) {
+    if (outstanding_ >= (can_wait && !tests_.at(link).explores ? most : kMostOutstanding)) continue;
+    const auto haste = can_wait ? PlanningTurns::Haste::kIdle : PlanningTurns::Haste::kBusy;
+    turns_.run_or_wait(timer_, haste, std::bind_front(&Tester::send, this, link, can_wait));
+  }
+  for (const auto& [link, test] : tests_) {
+    if (test.due > now) timer_.set_by(test.due);
+  }
+  if (!wanted_.empty()) timer_.set_by(next_round_);
+}
+
+void Tester::send(LinkEnds link, bool can_wait) {
+  // While an end says that the link is down, it will also say when it is not.
+  const bool is_needed =
+      !can_wait || tests_.at(link).explores || (fails_tests(link) && !health_.find(link)->is_reported());
+  Test test = tests_.extract(link).mapped();
+  auto route = is_needed ? route_through(outlook_, context_.self(), test.peer, link) : std::nullopt;
+  // The policy of the session that found the failure must not keep the link from one that wants it.
+  if (!route && !can_wait && wanted_.at(link) != test.peer) {
+    test.peer = wanted_.at(link);
+    route = route_through(outlook_, context_.self(), test.peer, link);
+  }
+  if (fails_tests(link)) schedule_retest(link, test.peer);
+  if (route) launch(link, std::move(*route), test);
+}
+
+void Tester::launch(LinkEnds link, planner::Route route, Test test) {
+  ++outstanding_;
+  test.probes = test.probes || (fails_tests(link) && !is_outage(health_.find(link)->fault()));
+  test.was_failing = fails_tests(link);
+  const auto listener = [this, link, test, place = route.size() - 2](const wire::Route&,
+                                                                     std::span<const Verdict> verdicts) {
+    on_result(link, test, place < verdicts.size() ? std::optional(verdicts[place]) : std::nullopt);
+  };
+  if (!test.probes) return auditor_.knock(test.peer, route, listener);
+  // A relay that spoils what it sends shows only on the next link. The rest just makes a probe look like a session's.
+  const size_t traced_links = route.size();
+  const planner::Route rest = onward_to_a_peer(outlook_, test.peer, route);
+  if (route.size() + rest.size() <= wire::kMaxRouteNodes) route.insert(route.end(), rest.begin(), rest.end());
+  probe(std::move(route), traced_links, test.peer, listener);
+}
+
+void Tester::probe(planner::Route route, size_t traced_links, NodeId peer, const Auditor::Listener& listener) {
+  // The session that found the failure may have left the map, and others still need the link.
+  const network::Session* session = context_.network().find_session(context_.self(), route.back());
+  auto plan = std::make_unique<LivePlan>(exchange_, session != nullptr ? *session : network::Session{},
+                                         planner::plan_of_stripes(1, {{std::move(route), 1}}), nullptr);
+  Random& random = context_.runtime.random();
+  const Bytes nothing(kLeastProbeBytes + random.below(4 * kLeastProbeBytes));
+  const wire::GenerationHeader header{plan->take_number(context_.now()), plan->coder->geometry_for(nothing.size())};
+  plan->station().emit(header, plan->coder->code(header, {nothing}, random));
+  meter_.count_plan(peer, *plan);
+  meter_.count_generation(peer, *plan, header, 0, Meter::Use::kControl);
+  probes_.push_back({peer, std::move(plan), traced_links, listener});
+  audit_timer_.set_within(kHeadStart);
+}
+
+void Tester::audit_probes() {
+  for (const Probe& sent : std::exchange(probes_, {}))
+    auditor_.audit_probe(sent.peer, *sent.plan, sent.traced_links, sent.listener);
+}
+
+void Tester::on_result(LinkEnds link, const Test& test, const std::optional<Verdict>& verdict) {
+  const Instant now = context_.now();
+  --outstanding_;
+  timer_.set_within(2ms);
+  if (!verdict || is_outage(verdict->fault)) return;
+  if (test.was_failing && !fails_tests(link)) {
+    // A relay that is back on one link is likely back on all.
+    for (auto& [other, sibling] : tests_) {
+      if (other.to == link.to || other.from == link.from)
+        sibling.due = std::min(sibling.due, sibling.last_sent + kLeastGap);
+    }
+  }
+  const bool is_in_question =
+      health_.is_failing(link) || (test.explores && (is_closed(link.from) || is_closed(link.to)));
+  if (!test.probes && is_in_question) schedule(link, {test.peer, now, {}, true, true});
+}
+
+}  // namespace relaymesh::protocol

@@ -1,0 +1,80 @@
+#pragma once
+
+#include "protocol/back_off.h"
+#include "protocol/blame/auditor.h"
+#include "protocol/blame/outlook.h"
+#include "protocol/planning_turns.h"
+
+namespace relaymesh::protocol {
+
+/// Tests failing links until they work again, and tries their ends by other links to tell a bad relay from a bad
+/// link. A knock is a trace alone, and can show that a link is still out. Only a probe can show that it works: a real
+/// generation on a real plan, which no relay can tell from a session's.
+///
+/// Only so many tests are out at once, so a mesh that answers slowly is tested slowly.
+class Tester {
+ public:
+  Tester(Exchange& exchange, Outlook& outlook, Auditor& auditor, Meter& meter, PlanningTurns& turns);
+
+  /// The link has failed a test, or an audit on the way to `peer`.
+  void on_failure(LinkEnds link, NodeId peer);
+  /// Tests it soon, if it is failing.
+  void hurry(LinkEnds link);
+  /// The links that sessions fall short for, each with one such peer. They are tested first, often, and at the same
+  /// moments, whatever their ends report.
+  void set_wanted(std::map<LinkEnds, NodeId> wanted, bool is_urgent);
+
+ private:
+  struct Test {
+    NodeId peer{};
+    Instant due;
+    Instant last_sent;
+    bool probes = false;
+    bool explores = false;     ///< It goes even if the link is not failing.
+    bool was_failing = false;  ///< When it was sent.
+  };
+  struct Probe {
+    NodeId peer{};
+    std::unique_ptr<LivePlan> plan;
+    size_t traced_links = 0;
+    Auditor::Listener listener;
+  };
+
+  void on_timer();
+  void audit_probes();
+  /// Probes are dear, and one relay that keeps spoiling symbols must not be able to draw them in every round.
+  [[nodiscard]] bool was_probed_lately(LinkEnds link) const;
+  void begin_round();
+  void schedule(LinkEnds link, const Test& test);
+  void schedule_retest(LinkEnds link, NodeId peer);
+  /// Unless that end has just been tried, or enough is known.
+  void try_other_links(NodeId end, LinkEnds link, NodeId peer);
+  /// Tries up to `count` links that meet the relay from the same side as `link` does.
+  void explore(NodeId relay, LinkEnds link, NodeId peer, size_t count);
+  void send(LinkEnds link, bool can_wait);
+  void launch(LinkEnds link, planner::Route route, Test test);
+  void probe(planner::Route route, size_t traced_links, NodeId peer, const Auditor::Listener& listener);
+  void on_result(LinkEnds link, const Test& test, const std::optional<Verdict>& verdict);
+  [[nodiscard]] bool fails_tests(LinkEnds link) const;
+  [[nodiscard]] bool is_closed(NodeId relay) const { return health_.conditions().closed_relays.contains(relay); }
+
+  Context& context_;
+  Exchange& exchange_;
+  Outlook& outlook_;
+  const Health& health_;
+  Auditor& auditor_;
+  Meter& meter_;
+  PlanningTurns& turns_;
+  std::map<LinkEnds, Test> tests_;  ///< That are yet to be sent.
+  std::map<LinkEnds, NodeId> wanted_;
+  std::map<NodeId, BackOff> explored_;
+  std::vector<Probe> probes_;  ///< That are yet to be traced.
+  size_t outstanding_ = 0;
+  bool is_urgent_ = false;  ///< Some session holds or refuses batches, or is about to.
+  Instant last_round_;
+  Instant next_round_;
+  Timer timer_;
+  Timer audit_timer_;
+};
+
+}  // namespace relaymesh::protocol

@@ -1,0 +1,193 @@
+#include "protocol/hop/link_queue.h"
+
+#include "protocol/hop/room.h"
+
+namespace relaymesh::protocol {
+namespace {
+
+constexpr double kSymbolQueueBytes = 32 << 20;
+/// All of a bank's senders can be sending when it slows, and they stop only when their answers are overdue.
+constexpr double kLastHopQueueBytes = 96 << 20;
+/// A faster link's queue holds what it carries in this time, which a busy neighbour can be away for.
+constexpr Duration kLeastQueueTime = 125ms;
+constexpr size_t kMaxControlQueueBytes = 1 << 20;
+/// Beyond that, for plans alone: the symbols behind a plan are of no use without it.
+constexpr size_t kPlanReserveBytes = 512 << 10;
+/// What one origin's control frames may take of a busy link ahead of all symbols.
+constexpr double kRationOfLink = 0.05;
+constexpr double kLeastRationBytesPerSecond = 64 << 10;
+constexpr double kRationBurstBytes = 256 << 10;
+/// Bytes beyond the rations, for each byte of symbols.
+constexpr double kExcessShare = 0.05;
+/// Sessions that declare next to nothing still burst at a useful rate. Those of one bank share this.
+constexpr double kLeastShareOfLink = 0.04;
+/// The memory that the smallest frame takes in a queue.
+constexpr size_t kLeastFootprintBytes = 256;
+/// A frame that waited this long asks its sender to slow down.
+constexpr Duration kCongestedAfter = 40ms;
+/// A receiver may take nothing for this long. On a slow link, waiting a part of it is as good as filling the queue.
+constexpr Duration kLongWait = 10s;
+/// Stale frames are shed so that a link that comes back is soon of use. What it can send in this time costs little.
+constexpr Duration kCatchUpTime = 300ms;
+/// How many flows with nothing queued a busy link remembers.
+constexpr size_t kMostIdleFlows = 1024;
+
+size_t footprint(const wire::Frame& frame) { return std::max(frame.size(), kLeastFootprintBytes); }
+
+double bytes_in(Duration time, double mbps) { return mbps * 1e6 / 8 * to_seconds(time); }
+
+}  // namespace
+
+LinkQueue::LinkQueue(Runtime& runtime, wire::Links& links, Tally& tally, Connection connection)
+    : runtime_(runtime), links_(links), tally_(tally), connection_(connection) {}
+
+LinkQueue::~LinkQueue() {
+  while (!flows_.empty()) {
+    take(flows_.begin()).delivery->state = wire::Output::kDown;
+    tally_.drop(Drop::kLinkDown);
+  }
+}
+
+bool LinkQueue::writable() {
+  return connection_.member == 0 ? links_.writable(connection_.neighbour)
+                                 : links_.member_writable(connection_.neighbour, connection_.member);
+}
+
+void LinkQueue::write(wire::Frame frame) {
+  tally_.link(connection_.neighbour).sent_bytes += frame.size();
+  frame.member = connection_.member;
+  links_.send(connection_.neighbour, std::move(frame));
+}
+
+void LinkQueue::send_control(wire::Frame frame, Ends owner) {
+  if (is_empty() && writable()) return write(std::move(frame));
+  const double per_second = std::max(connection_.link_mbps * 1e6 / 8 * kRationOfLink, kLeastRationBytesPerSecond);
+  SplitBudget& ration = rations_.at(runtime_.now(), owner.first, per_second, kRationBurstBytes);
+  const bool is_rationed = ration.take(runtime_.now(), owner.second, static_cast<double>(frame.size()));
+  if (is_rationed && control_.frames.empty() && writable()) return write(std::move(frame));
+  ControlQueue& control = is_rationed ? control_ : excess_;
+  const size_t most_bytes = kMaxControlQueueBytes + (wire::is_plan(frame.head) ? kPlanReserveBytes : 0);
+  if (control.bytes + frame.size() > most_bytes) return tally_.drop(Drop::kShed);
+  control.bytes += frame.size();
+  control.frames.push_back(std::move(frame));
+}
+
+void LinkQueue::send_symbols(const Flow& flow, wire::Frame frame, std::shared_ptr<Delivery> delivery) {
+  delivery->connection = connection_.number;
+  if (is_empty() && writable()) {
+    delivery->state = wire::Output::kWritten;
+    served_ = runtime_.now();
+    return write(std::move(frame));
+  }
+
+  const double least_room = std::max(flow.to == connection_.neighbour ? kLastHopQueueBytes : kSymbolQueueBytes,
+                                     bytes_in(kLeastQueueTime, flow.link_mbps));
+  room_bytes_ = std::max(flows_.empty() ? 0 : room_bytes_, room_for(flow.declared_mbps, least_room));
+
+  // Start-time fair queueing.
+  if (finishes_.size() > flows_.size() + kMostIdleFlows)
+    std::erase_if(finishes_, [&](const auto& entry) { return !flows_.contains(entry.first); });
+  FlowQueue& own = flows_[{flow.from, flow.to}];
+  if (own.frames.empty()) own.start = std::max(virtual_time_, finishes_[{flow.from, flow.to}]);
+  const auto bank_flows =
+      std::distance(flows_.lower_bound({flow.from, NodeId{0}}), flows_.upper_bound({flow.from, NodeId{UINT16_MAX}}));
+  const double least_mbps = kLeastShareOfLink * std::max(flow.link_mbps, 1.0) / static_cast<double>(bank_flows);
+  const size_t bytes = footprint(frame);
+  const double cost = static_cast<double>(bytes) / std::max(flow.declared_mbps, least_mbps);
+  own.frames.push_back({std::move(frame), runtime_.now(), cost, std::move(delivery)});
+  own.bytes += bytes;
+  bytes_ += bytes;
+  tally_.link(connection_.neighbour).queued_bytes += bytes;
+}
+
+LinkQueue::Waiting LinkQueue::take(Flows::iterator flow) {
+  Waiting next = std::move(flow->second.frames.front());
+  flow->second.frames.pop_front();
+  const size_t bytes = footprint(next.frame);
+  flow->second.bytes -= bytes;
+  bytes_ -= bytes;
+  tally_.link(connection_.neighbour).queued_bytes -= bytes;
+  if (flow->second.frames.empty()) flows_.erase(flow);
+  if (flows_.empty()) finishes_.clear();
+  return next;
+}
+
+void LinkQueue::shed(Flows::iterator flow) {
+  take(flow).delivery->state = wire::Output::kShed;
+  tally_.drop(Drop::kShed);
+}
+
+void LinkQueue::shed() {
+  auto worst = flows_.begin();
+  size_t worst_bytes = 0;
+  for (auto flow = flows_.begin(); flow != flows_.end();) {
+    auto longest = flow;
+    size_t bank_bytes = 0;
+    for (; flow != flows_.end() && flow->first.first == longest->first.first; ++flow) {
+      bank_bytes += flow->second.bytes;
+      if (flow->second.bytes > longest->second.bytes) longest = flow;
+    }
+    if (bank_bytes > worst_bytes) std::tie(worst, worst_bytes) = std::pair(longest, bank_bytes);
+  }
+  shed(worst);
+}
+
+std::optional<Instant> LinkQueue::shed_stale() {
+  const auto oldest = [](auto& entry) { return entry.second.frames.front().since; };
+  while (!flows_.empty()) {
+    const auto flow = std::ranges::min_element(flows_, {}, oldest);
+    // No surplus makes up for a receiver that pauses: every route would lose the same generations.
+    const bool ends_here = flow->first.second == connection_.neighbour;
+    const Instant stalled = std::max(oldest(*flow) + (ends_here ? kLongWait : kShedAfter), served_ + kShedAfter);
+    // A neighbour that is only starved will still pass them on.
+    const bool is_shallow = static_cast<double>(bytes_) <= bytes_in(kCatchUpTime, connection_.link_mbps);
+    const Instant hopeless = oldest(*flow) + wire::kLongestLateness;
+    const Instant limit = is_shallow ? hopeless : std::min(stalled, hopeless);
+    if (limit > runtime_.now()) return limit;
+    shed(flow);
+  }
+  return std::nullopt;
+}
+
+void LinkQueue::flush() {
+  while (!is_empty() && writable()) {
+    if (!control_.frames.empty()) {
+      write_control(control_);
+    } else if (flows_.empty()) {
+      write_control(excess_);
+    } else if (!excess_.frames.empty() && excess_credit_ >= 0) {
+      excess_credit_ -= static_cast<double>(write_control(excess_));
+    } else {
+      write_symbols();
+    }
+  }
+}
+
+size_t LinkQueue::write_control(ControlQueue& control) {
+  const size_t bytes = control.frames.front().size();
+  control.bytes -= bytes;
+  write(std::move(control.frames.front()));
+  control.frames.pop_front();
+  return bytes;
+}
+
+void LinkQueue::write_symbols() {
+  const auto flow = std::ranges::min_element(flows_, {}, [](auto& entry) { return entry.second.start; });
+  virtual_time_ = flow->second.start;
+  flow->second.start += flow->second.frames.front().cost;
+  finishes_[flow->first] = flow->second.start;
+  Waiting next = take(flow);
+  if (excess_credit_ < 0) excess_credit_ += kExcessShare * static_cast<double>(next.frame.size());
+  served_ = runtime_.now();
+  next.delivery->state = wire::Output::kWritten;
+  next.delivery->waited = runtime_.now() - next.since > kCongestedAfter;
+  if (next.delivery->waited) {
+    wire::add_mark(next.frame, wire::kMarkCongested);
+    const double fullness =
+        std::max(static_cast<double>(bytes_) / room_bytes_, to_seconds(served_ - next.since) / to_seconds(kLongWait));
+    if (fullness > kFillingShare) wire::add_mark(next.frame, wire::kMarkFilling);
+  }
+  write(std::move(next.frame));
+}
+
+}  // namespace relaymesh::protocol

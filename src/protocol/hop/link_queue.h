@@ -1,0 +1,115 @@
+#pragma once
+
+#include <deque>
+#include <map>
+
+#include "protocol/hop/tally.h"
+#include "protocol/hop/token_bucket.h"
+#include "wire/trace.h"
+
+namespace relaymesh::protocol {
+
+/// The bank that a frame is from, and the one that it is for.
+using Ends = std::pair<NodeId, NodeId>;
+
+/// A session, as a queue sees it.
+struct Flow {
+  NodeId from{};
+  NodeId to{};
+  double declared_mbps = 0;  ///< On this link, by the map. Its share of a busy link is in proportion to this.
+  double link_mbps = 0;
+};
+
+/// What became of one symbols frame. The queue keeps it current.
+struct Delivery {
+  wire::Output state = wire::Output::kQueued;
+  uint64_t connection = 0;
+  bool waited = false;
+};
+
+/// What waits for one connection. Control frames go first, within a ration for each bank, and sessions share the rest
+/// by their declared rates. It lasts as long as the connection, and what is left then is lost.
+class LinkQueue {
+ public:
+  struct Connection {
+    NodeId neighbour{};
+    wire::Member member = 0;
+    uint64_t number = 0;
+    double link_mbps = 0;
+  };
+
+  LinkQueue(Runtime& runtime, wire::Links& links, Tally& tally, Connection connection);
+  LinkQueue(const LinkQueue&) = delete;
+  LinkQueue& operator=(const LinkQueue&) = delete;
+  ~LinkQueue();
+
+  void send_control(wire::Frame frame, Ends owner);
+  /// The caller bounds the queue, with `shed`.
+  void send_symbols(const Flow& flow, wire::Frame frame, std::shared_ptr<Delivery> delivery);
+  /// Writes all that the connection will take.
+  void flush();
+
+  /// Drops one frame, of the bank that has the most queued.
+  void shed();
+  /// Drops what has waited too long. Returns when to look again.
+  std::optional<Instant> shed_stale();
+  /// This node was not running, and has yet to see what the neighbour took meanwhile.
+  void excuse_stall() { served_ = runtime_.now(); }
+
+  [[nodiscard]] uint64_t connection() const { return connection_.number; }
+  /// Of symbols.
+  [[nodiscard]] size_t bytes() const { return bytes_; }
+  /// What its sessions since it was last empty entitle it to.
+  [[nodiscard]] size_t room_bytes() const { return static_cast<size_t>(room_bytes_); }
+  /// When symbols last left.
+  [[nodiscard]] Instant served() const { return served_; }
+
+  /// No frame is stale sooner than this.
+  static constexpr Duration kShedAfter = 1500ms;
+
+ private:
+  struct Waiting {
+    wire::Frame frame;
+    Instant since;
+    double cost = 0;  ///< In the link's virtual time.
+    std::shared_ptr<Delivery> delivery;
+  };
+  struct FlowQueue {
+    std::deque<Waiting> frames;
+    double start = 0;  ///< Of the first frame. Only a frame that is sent moves it, so one that is shed costs nothing.
+    size_t bytes = 0;
+  };
+  using Flows = std::map<Ends, FlowQueue>;
+  struct ControlQueue {
+    std::deque<wire::Frame> frames;
+    size_t bytes = 0;
+  };
+
+  [[nodiscard]] bool is_empty() const { return control_.frames.empty() && excess_.frames.empty() && flows_.empty(); }
+  bool writable();
+  void write(wire::Frame frame);
+  size_t write_control(ControlQueue& control);
+  void write_symbols();
+  Waiting take(Flows::iterator flow);
+  void shed(Flows::iterator flow);
+
+  Runtime& runtime_;
+  wire::Links& links_;
+  Tally& tally_;
+  Connection connection_;
+  ControlQueue control_;
+  Buckets<NodeId, SplitBudget> rations_;  ///< Of `control_`, by origin.
+  /// Control frames beyond their ration. They get a small share of a busy link.
+  ControlQueue excess_;
+  double excess_credit_ = 0;
+  Flows flows_;  ///< None is empty.
+  /// Where each flow's last sent frame ended in virtual time. It outlasts the frame, or a flow that queues one at a
+  /// time would always go first.
+  std::map<Ends, double> finishes_;
+  size_t bytes_ = 0;
+  double room_bytes_ = 0;
+  double virtual_time_ = 0;
+  Instant served_;
+};
+
+}  // namespace relaymesh::protocol

@@ -1,0 +1,37 @@
+#pragma once
+
+#include "base/runtime.h"
+#include "wire/frames.h"
+
+namespace relaymesh::protocol {
+
+/// Dates what a node signs. Others age those dates only against each other, so within a boot they must never fall.
+/// When the wall clock steps, or the machine is resumed from a snapshot, a new boot begins.
+class OwnClock {
+ public:
+  explicit OwnClock(Runtime& runtime) : runtime_(runtime) { begin_boot(); }
+
+  wire::Moment read() {
+    if (std::chrono::abs(runtime_.wall_time() - steady_reading()) > kStep) begin_boot();
+    return {boot_, static_cast<uint32_t>(std::clamp<int64_t>(steady_reading().time_since_epoch() / 1s, 0, UINT32_MAX))};
+  }
+
+ private:
+  static constexpr Duration kStep = 5s;
+
+  [[nodiscard]] WallTime steady_reading() const { return wall_start_ + (runtime_.now() - start_); }
+
+  void begin_boot() {
+    start_ = runtime_.now();
+    wall_start_ = runtime_.wall_time();
+    // Two machines that are resumed from one snapshot draw the same number.
+    boot_ = static_cast<uint32_t>(runtime_.random().next() ^ wall_start_.time_since_epoch().count());
+  }
+
+  Runtime& runtime_;
+  uint32_t boot_ = 0;
+  Instant start_;
+  WallTime wall_start_;
+};
+
+}  // namespace relaymesh::protocol

@@ -1,0 +1,56 @@
+#include "protocol/sending/signed_plans.h"
+
+namespace relaymesh::protocol {
+namespace {
+
+constexpr size_t kMostPlans = 16;
+constexpr Duration kPlanRenewal = 1h;
+
+}  // namespace
+
+std::shared_ptr<LivePlan> SignedPlans::signed_form(Candidate& candidate) {
+  const Context& context = session_.context;
+  if (!candidate.live || context.now() - candidate.live->signed_at > kPlanRenewal) {
+    candidate.live =
+        std::make_shared<LivePlan>(session_.services.exchange, session_.book->session(), candidate.plan, &epoch_);
+    session_.services.meter.count_plan(session_.peer, *candidate.live);
+  }
+  // A plan that only this holds is of no use once it cannot be audited, and it has a key for each of its relays.
+  std::erase_if(plans_, [&](const auto& entry) {
+    return entry.second.use_count() == 1 && !entry.second->is_remembered(context.now());
+  });
+  if (plans_.try_emplace(candidate.live->id(), candidate.live).second && plans_.size() > kMostPlans)
+    plans_.erase(std::ranges::min_element(plans_, {}, [](auto& entry) { return entry.second->signed_at; }));
+  return candidate.live;
+}
+
+void SignedPlans::renew(wire::PlanId id, Duration least_age) {
+  const auto plan = plans_.find(id);
+  if (plan != plans_.end() && session_.context.now() - plan->second->signed_at >= least_age)
+    session_.book->renew(*plan->second);
+}
+
+bool SignedPlans::is_explained(const LivePlan& plan) const {
+  const wire::Plan& laid = plan.layout.plan;
+  return !session_.book->uses(plan) && std::ranges::any_of(laid.edges, [&](const wire::Edge& edge) {
+    return session_.services.health.is_failing({laid.vertices[edge.from], laid.vertices[edge.to]});
+  });
+}
+
+void SignedPlans::audit(wire::PlanId id, uint64_t generation, RateController::Queue queue) {
+  const Instant now = session_.context.now();
+  const auto plan = plans_.find(id);
+  if (audit_gap_.is_on(now) || plan == plans_.end() || is_explained(*plan->second)) return;
+  const auto listener = lifetime_.guard([this, id, queue](const wire::Route& route, std::span<const Verdict> verdicts) {
+    for (size_t hop = 0; hop < verdicts.size(); ++hop) {
+      // A forger that has passed one check can pass it again, until the keys change.
+      if (verdicts[hop].fault == LinkFault::kCorrupt) renew(id, 0s);
+      // Any burst queues for a while, so a queue raises a link's price only if it has held the session down.
+      if (verdicts[hop].congested && queue != RateController::Queue::kPassing)
+        session_.services.health.slow({route[hop], route[hop + 1]}, queue == RateController::Queue::kOverflowing);
+    }
+  });
+  if (session_.services.auditor.audit(session_.peer, *plan->second, generation, listener)) audit_gap_.start(now);
+}
+
+}  // namespace relaymesh::protocol

@@ -1,0 +1,36 @@
+#pragma once
+
+#include "protocol/sending/outbound.h"
+
+namespace relaymesh::protocol {
+
+/// The plans that one handshake has signed lately, whether or not they are still in use, so that a generation can be
+/// audited after the session has moved on.
+class SignedPlans {
+ public:
+  SignedPlans(Outbound& session, const Epoch& epoch) : session_(session), epoch_(epoch) {}
+  SignedPlans(const SignedPlans&) = delete;
+  SignedPlans& operator=(const SignedPlans&) = delete;
+  ~SignedPlans() { session_.book->renew_all(); }
+
+  /// Signs the candidate now, unless it has a signed form that is young enough.
+  std::shared_ptr<LivePlan> signed_form(Candidate& candidate);
+  /// Retires the plan's nonce. Not if it is younger than `least_age`.
+  void renew(wire::PlanId id, Duration least_age);
+  /// Their links may be gone.
+  void on_new_map() { plans_.clear(); }
+
+  /// Does nothing if the last audit was too recent, or a known failure explains the trouble.
+  void audit(wire::PlanId id, uint64_t generation, RateController::Queue queue = RateController::Queue::kPassing);
+
+ private:
+  [[nodiscard]] bool is_explained(const LivePlan& plan) const;
+
+  Outbound& session_;
+  const Epoch& epoch_;
+  std::map<wire::PlanId, std::shared_ptr<LivePlan>> plans_;
+  BackOff audit_gap_{150ms, 800ms};
+  Lifetime lifetime_;
+};
+
+}  // namespace relaymesh::protocol

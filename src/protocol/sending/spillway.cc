@@ -1,0 +1,76 @@
+#include "protocol/sending/spillway.h"
+
+#include "planner/certifier.h"
+#include "planner/stripes.h"
+
+namespace relaymesh::protocol {
+namespace {
+
+constexpr Duration kLongWait = 250ms;
+/// The stripes are planned for this share of the own plan's bottleneck. Any slower would hardly shorten the wait.
+constexpr double kShareOfBottleneck = 0.5;
+constexpr double kLeastMbps = 120;
+/// The rest is for headers.
+constexpr double kPaceShare = 0.9;
+constexpr Duration kLeastPlanningGap = 1s;
+
+}  // namespace
+
+Candidate* Spillway::beside(Duration wait) {
+  const PlanBook& book = *session_.book;
+  Services& services = session_.services;
+  const bool links_are_full = book.advice() && book.advice()->unreserved;
+  if (wait < kLongWait || !links_are_full || book.falls_short() || !services.options.replanning ||
+      !services.spill.has_some()) {
+    return nullptr;
+  }
+  const auto exposure =
+      stripes_ && map_ == services.outlook.map() ? services.outlook.exposure(stripes_->plan) : std::nullopt;
+  if (!exposure) stripes_.reset();
+  if ((!exposure || *exposure > stripes_->exposure) && session_.context.now() - made_ >= kLeastPlanningGap &&
+      turns_.is_free(PlanningTurns::Haste::kIdle))
+    turns_.run([this] { make(); });
+  return stripes_ ? &*stripes_ : nullptr;
+}
+
+void Spillway::make() {
+  const PlanBook& book = *session_.book;
+  Outlook& outlook = session_.services.outlook;
+  const Instant began = made_ = session_.context.now();
+  map_ = outlook.map();
+  const Candidate& own = book.choose(kMaxGenerationBytes);
+  network::Session spilling = book.as_reserved();
+  planner::Room room = book.room();
+  planner::Load held = planner::load_of(outlook.network(), spilling, book.advised_plan());
+  planner::cover(held, planner::load_of(outlook.network(), spilling, own.plan));
+  // A plan on links that have room is as fast as a dearer one.
+  if (std::ranges::none_of(held, [&](const auto& at) { return book.advice()->unreserved->contains(at.first); })) return;
+  for (const auto& [place, mbps] : held) room[place] = std::max(0.0, room[place] - mbps);
+  const double wanted_mbps = std::max(kLeastMbps, kShareOfBottleneck * own.bottleneck_mbps);
+  for (const double mbps : {wanted_mbps, wanted_mbps / 2, wanted_mbps / 4}) {
+    spilling.mbps = mbps;
+    auto plan = planner::plan_stripes(outlook.working(book.usual_cost()), spilling, room);
+    if (!plan) continue;
+    RM_CHECK(planner::certify(outlook.network(), spilling, *plan).has_value());
+    mbps_ = kPaceShare * mbps;
+    if (!stripes_ || stripes_->plan != *plan) stripes_.emplace(outlook.network(), std::move(*plan));
+    stripes_->exposure = outlook.exposure(stripes_->plan).value_or(0);
+    break;
+  }
+  session_.services.planning.spend(began, session_.context.now());
+}
+
+void Spillway::on_sent(const Candidate& used, const Candidate& usual, size_t bytes) {
+  SpillAllowance& allowance = session_.services.spill;
+  const double dollars = usual.tariff.dollars(bytes);
+  allowance.earn(dollars, bytes);
+  if (!stripes_ || &used != &*stripes_) return;
+  allowance.spend(used.tariff.dollars(bytes) - dollars);
+  next_sending_ = session_.context.now() + from_seconds(static_cast<double>(bytes) * 8 / (mbps_ * 1e6));
+}
+
+void Spillway::renew(wire::PlanId id) {
+  if (stripes_ && stripes_->live && stripes_->live->id() == id) stripes_->live.reset();
+}
+
+}  // namespace relaymesh::protocol

@@ -1,0 +1,152 @@
+#include "admin/invoice.h"
+
+#include <gmock/gmock.h>
+
+#include "admin/served_ledger.h"
+
+namespace relaymesh::admin {
+namespace {
+
+using ::testing::AllOf;
+using testing::fault_of;
+using ::testing::HasSubstr;
+
+/// The ledger has 100 GB from east to oak-1 and 20 from elm-1 to west, at a cent each.
+struct InvoiceTest : ::testing::Test, ServedLedger {
+  InvoiceTest() {
+    post(kEast, page());
+    post(kWest, page());
+  }
+
+  Result<Comparison> check(std::string_view csv, const InvoiceFormat& format = {}, Terms terms = {}) {
+    RM_ASSIGN(const Invoice invoice, read_invoice(write("invoice.csv", csv), period, format));
+    RM_ASSIGN(const Bill sum, bill({.day = invoice.by_day, .link = true}));
+    return compare(invoice, sum, ledger->map().network, terms);
+  }
+
+  static std::string times(int count, std::string_view row) {
+    std::string rows;
+    for (int at = 0; at < count; ++at) rows += row;
+    return rows;
+  }
+};
+
+TEST_F(InvoiceTest, AnHonestOneFromASpreadsheetPasses) {
+  const auto result = check(
+      "\xef\xbb\xbfOak Ltd, January;;;\r\n\r\nFrom;To;GB;Dollars\r\neast;oak-1;60,5;0,61\r\n"
+      "east;oak-1;40,5;0,41\r\nTotal;;101;1,02\r\n");
+  ASSERT_TRUE(result) << fault_of(result);
+  EXPECT_EQ(result->disputed_lines, 0) << result->csv;
+  EXPECT_NEAR(result->invoiced_dollars, 1.02, 1e-9);
+  EXPECT_EQ(result->rejected.bytes, 2 * kGb);
+}
+
+TEST_F(InvoiceTest, ExposesEachKindOfOverBilling) {
+  const Comparison result =
+      check(
+          "day,from,to,gb,dollars\n2027-01-31,east,oak-1,110.5,1.10\n2027-01-31,elm-1,west,20,0.30\n"
+          "2027-01-31,fir-1,west,5,0.05\n2027-01-31,oak-1,mars,1,7\n")
+          .value();
+  for (const char* line : {"east,oak-1,too_many_bytes", "elm-1,west,price_too_high", "fir-1,west,too_many_bytes",
+                           "oak-1,mars,unknown_link"}) {
+    EXPECT_THAT(result.csv, HasSubstr(line));
+  }
+  EXPECT_NEAR(result.over_billed_dollars, 0.10 + 0.10 + 0.05 + 7, 1e-9);
+}
+
+TEST_F(InvoiceTest, ManyRowsEarnNoMoreSlackThanOne) {
+  EXPECT_THAT(check("from,to,gb\n" + times(200, "east,oak-1,1\n"))->csv, HasSubstr("too_many_bytes"));
+  EXPECT_THAT(check("from,to,gb,dollars\n" + times(1000, "east,oak-1,0,0.01\n"))->csv, HasSubstr("price_too_high"));
+  EXPECT_THAT(check("from,to,gb,dollars\n" + times(200, "east,oak-1,0.5,0.01\n"))->csv, HasSubstr("price_too_high"));
+  EXPECT_EQ(check("from,to,gb,dollars\n" + times(25, "east,oak-1,4,0.04\n"))->disputed_lines, 0);
+}
+
+TEST_F(InvoiceTest, ManyLinesCannotAllBeRoundedUp) {
+  std::string csv = "day,from,to,gb,dollars\n2027-01-28,fir-1,west,0,0.01\n";
+  EXPECT_EQ(check(csv)->disputed_lines, 0);
+  for (const char* row : {"2027-01-29,fir-1,west,0,0.01\n", "2027-01-29,east,fir-1,0,0.01\n"}) csv += row;
+  EXPECT_THAT(check(csv)->csv, HasSubstr("rounded_up"));
+}
+
+TEST_F(InvoiceTest, ChecksTotalsAndShowsFeesAndCredits) {
+  const std::string rows =
+      "from,to,gb,dollars\neast,oak-1,100,1.00\nSubtotal,,100,1.00\nelm-1,west,20,0.20\nelm-1,Subtotal,,0.20\n";
+  EXPECT_EQ(check(rows + "Thank you,,,\nTotal due,,120,1.20\n")->disputed_lines, 0);
+  EXPECT_NEAR(check(rows + "Total,,120,901.20\n")->over_billed_dollars, 900, 1e-9);
+  EXPECT_THAT(check("from,to,gb\neast,oak-1,100\nTotal,,5000\n")->csv, HasSubstr("false_total"));
+  EXPECT_NEAR(check(rows + "Total surcharge,,,1.20\n")->over_billed_dollars, 1.2, 1e-9);
+
+  const std::string extras = rows + "Port fee,,,50\nOutage credit,,,(5.00)\nTotal,,,46.20\n";
+  const Comparison result = check(extras).value();
+  EXPECT_THAT(result.csv, AllOf(HasSubstr(",fee,"), HasSubstr("line 6: Port fee"), HasSubstr(",credit,")));
+  EXPECT_NEAR(result.invoiced_dollars, 46.2, 1e-9);
+  EXPECT_NEAR(result.over_billed_dollars, 50, 1e-9);
+  EXPECT_EQ(check(extras, {}, {.agreed_fees = 50})->disputed_lines, 0);
+}
+
+TEST_F(InvoiceTest, DropsNoColumnThatCouldChangeTheAnswer) {
+  for (const char* header : {"Amount", "Amount (USD)", "Cost", "Line total", "$", "dolars"}) {
+    EXPECT_THAT(fault_of(check(fmt::format("from,to,gb,{}\neast,oak-1,1,9999.99\n", header))), HasSubstr(header));
+  }
+  EXPECT_THAT(fault_of(check("from,to,gb,Betrag\neast,oak-1,1,9999.99\n")), HasSubstr("Betrag"));
+  EXPECT_THAT(fault_of(check("from,to,gb,dollars,Surcharge\neast,oak-1,1,0.01,900\n")), HasSubstr("Surcharge"));
+  EXPECT_THAT(fault_of(check("from,to,gb,Unit\neast,oak-1,1,TB\n")), HasSubstr("Unit"));
+  EXPECT_THAT(fault_of(check("from,to,gb,bytes\neast,oak-1,5000,1000\n")), HasSubstr("gb is 5000 but bytes is 1000"));
+  EXPECT_THAT(fault_of(check("from,to,gb,dollars,currency\neast,oak-1,1,0.01,EUR\n")), HasSubstr("currency is 'EUR'"));
+  EXPECT_THAT(check("from,to,gb,Price per GB\neast,oak-1,100,0.03\n")->csv, HasSubstr("price_too_high"));
+}
+
+TEST_F(InvoiceTest, ReadsACarriersOwnNamesThroughAMapping) {
+  const std::string csv = "Date,A end,B end,Usage,Amount (USD),Rate code\n31-Jan-27,east,oak-1,100.0,\"$2,500.00\",7\n";
+  InvoiceFormat format{
+      {{"date", "day"}, {"A end", "from"}, {"B end", "to"}, {"Usage", "gb"}, {"Amount (USD)", "dollars"}}};
+  EXPECT_THAT(fault_of(check(csv, format)), HasSubstr("'Rate code' is not read"));
+  format.renamed.emplace_back("Rate code", "#");
+  EXPECT_NEAR(check(csv, format).value().over_billed_dollars, 2499, 1e-9);
+  format.renamed.emplace_back("Tax", "#");
+  EXPECT_THAT(fault_of(check(csv, format)), HasSubstr("no column named 'Tax'"));
+}
+
+TEST_F(InvoiceTest, ReadsDaysAsSpreadsheetsWriteThem) {
+  const auto on = [&](std::string_view cell, DateOrder order = DateOrder::kUnknown) {
+    return check(fmt::format("day;from;to;gb\n{};east;oak-1;100\n", cell), {.dates = order});
+  };
+  for (const char* cell :
+       {"2027-01-31", "2027/1/31", "31/01/2027", "1/31/2027", "31.01.27", "31-Jan-2027", "January 31, 2027", "46418",
+        "20270131", "2027-01-31 00:00:00", "2027-01-31T00:00:00Z", "1/31/27 0:00"}) {
+    const auto result = on(cell);
+    ASSERT_TRUE(result) << fault_of(result);
+    EXPECT_THAT(result->csv, HasSubstr("2027-01-31,east,oak-1,ok")) << cell;
+  }
+  period.first = std::chrono::year(2027) / 1 / 1;
+  period.last = std::chrono::year(2027) / 2 / 28;
+  EXPECT_THAT(fault_of(on("01/02/2027")), HasSubstr("line 2: day is '01/02/2027', which reads two ways"));
+  EXPECT_THAT(on("01/02/2027", DateOrder::kMonthFirst)->csv, HasSubstr("2027-01-02"));
+}
+
+TEST_F(InvoiceTest, AllowsForPacketHeadersOnlyWhereTheCarrierCountsThem) {
+  node::LedgerPage counts = page();
+  counts.id = 2;
+  counts.lines = {{{kFir, kWest, 0.01, "fir"}, {100 * kGb, 0, 104 * kGb}}};
+  post(kEast, counts);
+  EXPECT_EQ(check("from,to,gb\nfir-1,west,104.5\n")->disputed_lines, 0);
+  EXPECT_EQ(check("from,to,gb\nfir-1,west,104.5\n", {}, {.meters_ip = false})->disputed_lines, 1);
+}
+
+TEST_F(InvoiceTest, ABanksOwnPricesNeitherCondemnNorClearOne) {
+  post(kEast, {day, 2, {{{kFir, kWest, 0, "fir"}, {100 * kGb}}, {{kEast, kFir, 5, "fir"}, {100 * kGb}}}});
+  EXPECT_THAT(check("from,to,gb,dollars\nfir-1,west,100,1.00\neast,fir-1,100,500\n")->csv,
+              AllOf(HasSubstr("fir-1,west,ok"), HasSubstr("east,fir-1,price_unverified")));
+}
+
+TEST_F(InvoiceTest, NamesWhatIsWrong) {
+  EXPECT_THAT(fault_of(check("from,to,terabytes\neast,oak-1,1\n")), HasSubstr("gb or bytes"));
+  EXPECT_THAT(fault_of(check("day,from,to,gb\nJanuary,east,oak-1,1\n")), HasSubstr("YYYY-MM-DD"));
+  EXPECT_THAT(fault_of(check("day,from,to,gb\n2027-02-30,east,oak-1,1\n")), HasSubstr("YYYY-MM-DD"));
+  EXPECT_THAT(fault_of(check("day,from,to,gb\n2027-02-01,east,oak-1,1\n")), HasSubstr("outside the period"));
+  EXPECT_THAT(fault_of(check("from,to,gb\n")), HasSubstr("no rows"));
+  EXPECT_THAT(fault_of(check("from,to,gb\neast,oak-1,1\neast,,1\n")), HasSubstr("line 3: from and to must name"));
+}
+
+}  // namespace
+}  // namespace relaymesh::admin

@@ -1,0 +1,155 @@
+"""Tokens open only their scopes, credentials change with no restart, and the audit log says who did what."""
+
+import json
+import os
+import signal
+import ssl
+import subprocess
+import time
+import unittest
+from pathlib import Path
+from typing import Any
+
+from banks import TwoBanks
+from fixture import Api, eventually, relaymesh
+
+GATEWAY_ROUTES = {
+    ("PUT", "/v1/outbox/bank-b/x?wait=0"): {"send"},
+    ("GET", "/v1/outbox/bank-b/x"): {"send"},
+    ("GET", "/v1/outbox/bank-b"): {"send"},
+    ("POST", "/v1/folders"): {"send"},
+    ("GET", "/v1/inbox"): {"read"},
+    ("GET", "/v1/inbox/bank-b/1/receipt"): {"read"},
+    ("GET", "/v1/trace/bank-b/x"): {"status"},
+    ("GET", "/v1/inbox/bank-b/1"): {"read"},
+    ("HEAD", "/v1/inbox/bank-b/1"): {"read"},
+    ("GET", "/v1/inbox/bank-b"): {"read"},
+    ("POST", "/v1/inbox/bank-b/collected"): {"collect"},
+    ("GET", "/v1/forks/bank-b"): {"send", "resolve"},
+    ("POST", "/v1/forks/bank-b/resolve"): {"resolve"},
+    ("GET", "/v1/sessions"): {"status"},
+    ("GET", "/v1/group"): {"status", "group"},
+    ("DELETE", "/v1/group/members/2"): {"group"},
+    ("GET", "/v1/peers"): {"send", "read", "status"},
+    ("GET", "/metrics"): {"metrics"},
+}
+COORDINATOR_ROUTES: dict[tuple[str, str], set[str]] = {
+    ("GET", "/v1/map?wait=0"): {"publish", "ledger", "status"},
+    ("GET", "/v1/maps/1"): {"publish", "ledger"},
+    ("PUT", "/v1/map"): {"publish"},
+    ("GET", "/v1/ledger/2027-01-01"): {"ledger"},
+    ("GET", "/v1/overview"): {"status"},
+    ("GET", "/v1/allocation"): {"status"},
+    ("POST", "/v1/status"): set(),
+    ("GET", "/metrics"): {"metrics"},
+}
+
+
+def secret(word: str) -> str:
+    return f"{word}-0123456789abcdef"
+
+
+class AccessTest(TwoBanks):
+    def restart(self, name: str, **api_settings: Path) -> None:
+        self.lab.fault("kill", name)
+        settings = Path(self.lab.nodes()[name]["settings"])
+        lines = "".join(f'{key} = "{path}"\n' for key, path in api_settings.items())
+        settings.write_text(settings.read_text().replace("[api]\n", f"[api]\n{lines}"))
+        self.lab.fault("start", name)
+
+    def give_tokens(self, name: str, lines: list[str]) -> Path:
+        file = self.files / f"{name}.tokens"
+        file.write_text("\n".join(lines))
+        self.restart(name, tokens_file=file)
+        eventually(lambda: subprocess.run(["curl", "--noproxy", "*", "-sf", f"{self.lab.gateway(name).url}/readyz"],
+                                          capture_output=True).returncode == 0, "it was ready")
+        return file
+
+    def reload(self, name: str) -> None:
+        os.kill(self.lab.nodes()[name]["pid"], signal.SIGHUP)
+
+    def test_each_scope_is_refused_everything_outside_it(self) -> None:
+        for name, routes in (("bank-a", GATEWAY_ROUTES), ("coordinator", COORDINATOR_ROUTES)):
+            scopes = set().union(*routes.values())
+            self.give_tokens(name, [f"{scope}er {scope} {secret(scope)}" for scope in scopes])
+            for (method, target), allowed in routes.items():
+                statuses = {scope: Api(self.lab.gateway(name).url, secret(scope)).request(method, target).status
+                            for scope in scopes}
+                self.assertEqual({scope for scope in scopes if statuses[scope] != 403}, allowed, target)
+                self.assertNotIn(401, statuses.values())
+
+    def test_two_tokens_overlap_and_a_broken_file_changes_nothing(self) -> None:
+        def opens(word: str) -> bool:
+            return self.a.curl("GET", "/v1/peers", token=secret(word)).status == 200
+
+        file = self.give_tokens("bank-a", [f"payments send {secret('old')}"])
+        self.assertFalse(opens("new"))
+        file.write_text(f"payments send {secret('old')}\npayments send {secret('new')}\n")
+        self.reload("bank-a")
+        eventually(lambda: opens("new"), "the new token worked")
+        file.write_text("payments sned")
+        self.reload("bank-a")
+        eventually(lambda: b"credentials_reload_failed 1" in self.a.curl("GET", "/metrics").body, "it was reported")
+        self.assertTrue(opens("old") and opens("new"))
+        file.write_text(f"payments send {secret('new')}\n")
+        self.reload("bank-a")
+        eventually(lambda: not opens("old"), "the old token was withdrawn")
+        self.assertTrue(opens("new"))
+
+    def test_the_audit_log_names_who_did_what_and_no_secret(self) -> None:
+        self.send("x", b"1")
+        self.give_tokens("bank-b", [f"importer read,collect {secret('in')}", f"payments send {secret('out')}"])
+        importer, payments = Api(self.b.api, secret("in")), Api(self.b.api, secret("out"))
+        payments.send("bank-a", 'a"\u2028b', b"2")
+        importer.read("bank-a", 1)
+        importer.request("GET", "/v1/inbox/bank-a/2")
+        importer.request("POST", "/v1/inbox/bank-a/collected", b'{"through": 1}')
+        importer.put("bank-a", "y", b"3")
+        payments.put("bank-a", 'a"\u2028b', b"4")
+        Api(self.b.api, secret("guess")).request("GET", "/v1/peers")
+        log = self.b.data_dir / "audit.log"
+
+        def lines() -> list[Any]:
+            return [json.loads(line) for line in log.read_text().splitlines()] if log.exists() else []
+
+        eventually(lambda: len(lines()) >= 6, "the lines were written")
+        self.assertEqual([(line["token"], line["action"], line["status"], line["detail"]) for line in lines()], [
+            ("payments", "submit", 200, ""), ("importer", "read", 200, ""), ("importer", "collect", 204, "through 1"),
+            ("importer", "submit", 403, ""), ("payments", "submit", 409, "id_conflict"), ("", "ask", 401, "")])
+        self.assertEqual(lines()[0]["path"], "/v1/outbox/bank-a/a%22%E2%80%A8b")
+        self.assertNotIn("0123456789abcdef", log.read_text())
+
+    def test_a_certificate_is_renewed_with_no_restart(self) -> None:
+        certificate, key, authority = self.files / "api.crt", self.files / "api.key", self.files / "authority.crt"
+        request = ["openssl", "req", "-x509", "-newkey", "ed25519", "-noenc"]
+        subprocess.run([*request, "-subj", "/CN=authority", "-days", "99", "-keyout", f"{authority}.key", "-out",
+                        str(authority)], check=True, capture_output=True)
+
+        def issue(days: int) -> None:
+            subprocess.run([*request, "-subj", "/CN=bank-a", "-addext", "subjectAltName=IP:127.0.0.1", "-days",
+                            str(days), "-CA", str(authority), "-CAkey", f"{authority}.key", "-keyout", str(key),
+                            "-out", str(certificate)], check=True, capture_output=True)
+
+        url = self.a.api.replace("http:", "https:")
+
+        def days_left() -> int:
+            page = subprocess.run(["curl", "--noproxy", "*", "-s", "--cacert", str(authority), f"{url}/metrics", "-H",
+                                   f"Authorization: Bearer {self.a.token}"], capture_output=True, text=True).stdout
+            expiries = [line.split()[1] for line in page.splitlines() if line.startswith("relaymesh_certificate_")]
+            return round((float(expiries[0]) - time.time()) / 86400) if expiries else 0
+
+        issue(2)
+        self.restart("bank-a", tls_certificate_file=certificate, tls_key_file=key)
+        eventually(lambda: days_left() == 2, "the first certificate was served")
+        issue(30)
+        self.reload("bank-a")
+        eventually(lambda: days_left() == 30, "the second certificate was served")
+        served = ssl.get_server_certificate(("127.0.0.1", int(url.rpartition(":")[2])))
+        self.assertEqual(served.split(), certificate.read_text().split())
+        (self.files / "token").write_text(self.a.token)
+        for trusted in (authority, certificate):
+            relaymesh("status", "--gateway", url, "--ca-file", trusted, "--token-file", self.files / "token")
+
+
+if __name__ == "__main__":
+    unittest.main()

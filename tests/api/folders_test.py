@@ -1,0 +1,101 @@
+"""The hot folders with their default rules, as a bank's staff and programs treat them."""
+
+import shutil
+import unittest
+from pathlib import Path
+
+from banks import TwoBanks, contents_of
+from fixture import eventually
+
+
+class FoldersTest(TwoBanks):
+    def setUp(self) -> None:
+        super().setUp()
+        self.sender, self.receiver = self.serve_folders(self.a), self.serve_folders(self.b)
+        self.inbox = self.files / "bank-b/inbox/bank-a"
+        eventually(self.at("outbox").exists, "the outbox was made")
+
+    def at(self, stage: str, name: str = "") -> Path:
+        return self.files / "bank-a" / stage / "bank-b" / name
+
+    def drop(self, name: str, body: bytes) -> None:
+        (self.files / "draft").write_bytes(body)
+        (self.files / "draft").rename(self.at("outbox", name))
+        eventually(lambda: not self.at("outbox", name).exists(), f"{name} was taken")
+
+    def await_inbox(self, files: dict[int, tuple[str, bytes]]) -> None:
+        expected = {f"{seq:012}-{name}": body for seq, (name, body) in files.items()}
+        eventually(lambda: contents_of(self.inbox) == expected, f"the inbox held {expected}")
+
+    def collected(self) -> int:
+        return int(self.b.curl("GET", "/v1/inbox/bank-a").json["collected_through"])
+
+    def test_half_a_file_waits_a_duplicate_fails_and_both_are_in_sight(self) -> None:
+        self.at("outbox", "half.csv").write_bytes(b"1")
+        for day in (b"monday", b"tuesday", b"monday"):
+            self.drop("決済 EOD.csv", day)
+        self.await_inbox({1: ("決済 EOD.csv", b"monday"), 2: ("決済 EOD.csv", b"tuesday")})
+        eventually(self.at("reasons", "half.csv.waiting.txt").exists, "the file said why it waits")
+        eventually(lambda: "half.csv waits" in self.a.command("status"), "status named it")
+        self.assertIn("duplicate", self.at("reasons", "決済 EOD.csv.txt").read_text())
+        self.assertIn(b'folders_failed_files{peer="bank-b"} 1', self.a.curl("GET", "/metrics").body)
+        self.assertEqual(self.a.command("trace", "bank-b", "決済 EOD.csv").count("not_collected"), 2)
+        self.at("outbox", "half.csv.ready").touch()
+        eventually(self.at("sent", "half.csv").exists, "it was sent")
+
+    def test_unread_files_outlive_their_machine_and_any_folder_can_be_tidied_away(self) -> None:
+        for name in "abc":
+            self.drop(name, b"1")
+        self.await_inbox({1: ("a", b"1"), 2: ("b", b"1"), 3: ("c", b"1")})
+        (self.inbox / f"{1:012}-a").unlink()
+        eventually(lambda: f"until {2:012}-b is removed" in self.b.command("status"), "status named the file")
+        eventually(lambda: self.collected() == 1, "the first was collected")
+        eventually(lambda: len(contents_of(self.at("sent"))) == 3, "all were filed")
+
+        self.receiver.kill()
+        self.receiver.wait()
+        shutil.rmtree(self.files / "bank-b")
+        self.serve_folders(self.b)
+        self.await_inbox({2: ("b", b"1"), 3: ("c", b"1")})
+        for bank in ("bank-a", "bank-b"):
+            (self.files / bank).rename(self.files / f"{bank}.old")
+        eventually(self.at("outbox").exists, "the outbox was made again")
+        self.drop("d", b"2")
+        self.await_inbox({2: ("b", b"1"), 3: ("c", b"1"), 4: ("d", b"2")})
+        eventually(self.at("sent", "d").exists, "it was filed")
+        self.assertEqual(self.collected(), 1)
+
+    def test_a_file_is_held_if_the_folders_were_stopped_for_longer_than_ids_are_kept(self) -> None:
+        self.a.restart_with(retention_seconds=0, name_retention_seconds=0)
+        self.await_session()
+        self.b.kill()
+        self.drop("once", b"1")
+        eventually(lambda: self.a.session()["accepted_through"] == 1, "it was accepted")
+        self.sender.kill()
+        self.sender.wait()
+        self.b.start()
+        self.await_inbox({1: ("once", b"1")})
+        (self.inbox / f"{1:012}-once").unlink()
+        self.send("later", b"2")  # The last id is never forgotten.
+        eventually(lambda: self.a.curl("GET", self.a.outbox("once")).status == 404, "the id was forgotten")
+        self.serve_folders(self.a)
+        eventually(self.at("failed", "once").exists, "it was held")
+        self.assertIn("may have been sent", self.at("reasons", "once.txt").read_text())
+        self.assertEqual(self.a.session()["accepted_through"], 2)
+
+    def test_files_are_taken_while_the_gateway_is_away_and_keep_their_order(self) -> None:
+        self.a.kill()
+        names = [f"file-{number % 7}-{number}" for number in range(600)]
+        for name in names:
+            (self.files / "draft").write_text(name)
+            (self.files / "draft").rename(self.at("outbox", name))
+        eventually(lambda: not any(self.at("outbox").iterdir()), "all were taken")
+        self.sender.kill()
+        self.sender.wait()
+        self.serve_folders(self.a)
+        self.a.start()
+        self.await_inbox({seq: (name, name.encode()) for seq, name in enumerate(names, 1)})
+
+
+if __name__ == "__main__":
+    unittest.main()

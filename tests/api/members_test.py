@@ -1,0 +1,144 @@
+"""A bank of three machines answers as one, through whichever member is asked and whichever is lost."""
+
+import hashlib
+import json
+import os
+import random
+import signal
+import socket
+import subprocess
+import threading
+import unittest
+from concurrent.futures import ThreadPoolExecutor
+from typing import Any
+
+from banks import Bank, contents_of
+from fixture import PROGRAM, MeshTest, eventually, is_running, parallel_paths
+
+
+class MembersTest(MeshTest):
+    def setUp(self) -> None:
+        network = parallel_paths(3)
+        network.nodes.append(("c", "site", "", "c", 100_000))
+        for relay in ("r1", "r2", "r3"):
+            network.connect("c", relay)
+        network.sessions += [("c", "b", 1, 1), ("b", "c", 1, 1)]
+        self.lab = self.start(network, "--members", 3)
+        self.a = [Bank(self.lab, f"a.{number}", "b") for number in (1, 2, 3)]
+        self.b = [Bank(self.lab, f"b.{number}", "a") for number in (1, 2, 3)]
+
+    def shard(self, asked: Bank) -> Any:
+        return next(shard for shard in asked.curl("GET", "/v1/group").json["shards"] if asked.peer in shard["peers"])
+
+    def owner_and_others(self, members: list[Bank]) -> tuple[Bank, list[Bank]]:
+        eventually(lambda: self.shard(members[0])["copies"] == 3, "every member had a copy")
+        owner = members[self.shard(members[0])["owner"] - 1]
+        return owner, [member for member in members if member is not owner]
+
+    def test_any_member_answers_any_request(self) -> None:
+        bodies = [random.Random(size).randbytes(size) for size in (0, 900, 20_000_000)]
+        for sender in self.a:
+            for body in bodies:
+                receipt = sender.put(f"{sender.name}-{len(body)}", body).json
+                self.assertEqual(receipt["sha256"], hashlib.sha256(body).hexdigest())
+            self.assertEqual(sender.pipe(f"{sender.name}-piped", bodies[2]).status, 200)
+            self.assertEqual(sender.put("a.1-0", b"other").outcome, "409 id_conflict")
+        for receiver in self.b:
+            self.assertTrue([receiver.read(seq).body for seq in (1, 2, 3)] == bodies)
+            self.assertEqual(receiver.read(3, "--range", "-5").body, bodies[2][-5:])
+            head = self.lab.gateway(receiver.name).request("HEAD", "/v1/inbox/a/3")
+            self.assertEqual(head.headers["Content-Length"], "20000000")
+            self.assertEqual([session["to"] for session in receiver.curl("GET", "/v1/sessions").json["sessions"]],
+                             ["a", "c"])
+            self.assertEqual(len(receiver.curl("GET", "/v1/peers").json["peers"]), 2)
+            self.assertIn("not_collected", receiver.command("trace", "a", "a.2-900"))
+            self.assertEqual(receiver.curl("POST", "/v1/folders", "-d", '{"peers": [], "problems": []}').status, 204)
+        with ThreadPoolExecutor() as pool:
+            polls = [pool.submit(member.curl, "GET", "/v1/inbox?after=a:12&wait=100") for member in self.b]
+            self.lab.gateway("c.1").send("b", "from-c", b"1")
+            self.assertEqual([poll.result().json["batches"][0]["id"] for poll in polls], ["from-c"] * 3)
+        self.assertEqual(self.b[1].collect(12).status, 204)
+        audit = self.b[1].data_dir / "audit.log"
+        eventually(lambda: "through 12" in audit.read_text(), "the member that was asked recorded it")
+
+    def test_no_request_fails_while_the_owner_is_stopped_killed_or_paused(self) -> None:
+        sent = 0
+        for fault in ("stop", "kill", "pause"):
+            owner, others = self.owner_and_others(self.a)
+            done = threading.Event()
+
+            def send(first: int) -> int:
+                while not done.is_set():
+                    first += 1
+                    # A repeat is the client's part if the change of owner outlasts the member's patience.
+                    while (answer := others[0].put(f"x{first}", bytes(100_000))).status != 200:
+                        self.assertIn(answer.outcome, ("503 no_owner", "503 catching_up", "504 in_doubt"))
+                        self.assertNotEqual(fault, "stop", answer.body)
+                    self.assertEqual(answer.json["seq"], first)
+                return first
+
+            with ThreadPoolExecutor() as pool:
+                load = pool.submit(send, sent)
+                try:
+                    pid = self.lab.nodes()[owner.name]["pid"]
+                    if fault == "stop":
+                        os.kill(pid, signal.SIGTERM)
+                        eventually(lambda: not is_running(pid), "it stopped")
+                    else:
+                        self.lab.fault(fault, owner.name)
+                    eventually(lambda: self.shard(others[0])["owner"] != self.a.index(owner) + 1, "the owner changed")
+                    self.assertEqual(others[1].curl("GET", "/v1/sessions").json["sessions"][0]["to"], "b")
+                finally:
+                    done.set()
+                sent = load.result()
+            self.lab.fault("resume", owner.name) if fault == "pause" else owner.start()
+        self.assertEqual(self.b[0].curl("GET", "/v1/inbox/a").json["stored_through"], sent)
+
+    def test_a_batch_that_an_owner_had_when_it_was_cut_off_is_in_doubt_and_not_refused(self) -> None:
+        owner, others = self.owner_and_others(self.a)
+        for member in self.b:
+            self.lab.fault("pause", member.name)
+        with ThreadPoolExecutor() as pool:
+            waiting = pool.submit(owner.put, "x", b"1")
+            eventually(lambda: others[0].curl("GET", owner.outbox("x")).status == 202, "it was accepted")
+            self.lab.fault("cut", owner.name)
+            self.assertEqual(waiting.result().outcome, "504 in_doubt")
+        self.assertEqual(owner.curl("GET", "/readyz").status, 503)
+        self.assertEqual(owner.put("y", b"2").outcome, "503 no_owner")
+        for member in self.b:
+            self.lab.fault("resume", member.name)
+        eventually(lambda: others[0].curl("GET", owner.outbox("x")).status == 200, "it was delivered")
+        self.assertEqual(others[0].curl("GET", owner.outbox("y")).outcome, "404 unknown_batch")
+
+    def test_commands_move_to_a_member_that_answers(self) -> None:
+        files = self.folder()
+        (files / "x").write_bytes(b"1")
+        for members in (self.a, self.b):
+            self.owner_and_others(members)
+            members[0].environment["RELAYMESH_GATEWAY"] = ",".join(member.api for member in members)
+            members[0].kill()
+        self.assertEqual(json.loads(self.a[0].command("send", "b", files / "x", "--json"))["seq"], 1)
+        eventually(lambda: subprocess.run([PROGRAM, "receive", "--all", files / "in"], env=self.b[0].environment,
+                                          capture_output=True).returncode == 0, "it was received")
+        self.assertEqual(contents_of(files / "in/a"), {"000000000001-x": b"1"})
+
+    def test_a_member_alone_says_so_and_the_roster_can_be_changed(self) -> None:
+        self.owner_and_others(self.a)
+        members = "/v1/group/members"
+        self.assertEqual(self.a[0].curl("PUT", f"{members}/33", "-d", '{"address": "x:1"}').status, 400)
+        self.assertEqual(self.b[0].curl("DELETE", f"{members}/3").outcome, "409 group_unchanged")
+        reserved = self.enterContext(socket.socket())
+        reserved.bind(("127.0.0.1", 0))
+        address = f"127.0.0.1:{reserved.getsockname()[1]}"
+        self.assertEqual(self.b[0].curl("PUT", f"{members}/4", "-d", json.dumps({"address": address})).status, 204)
+        eventually(lambda: address in self.b[1].curl("GET", "/v1/group").body.decode(), "another member heard of it")
+        self.assertEqual(self.b[0].curl("DELETE", f"{members}/4").status, 204)
+        for member in self.a[1:]:
+            member.kill()
+        eventually(lambda: self.a[0].curl("GET", "/readyz").status == 503, "it was not ready")
+        self.assertEqual(self.a[0].put("x", b"1").outcome, "503 no_owner")
+        self.assertIn("not served", self.a[0].command("status"))
+
+
+if __name__ == "__main__":
+    unittest.main()

@@ -1,0 +1,24 @@
+#include "bank/cursor.h"
+
+#include <gtest/gtest.h>
+
+#include "base/files.h"
+#include "support/scratch_folder.h"
+
+namespace relaymesh::bank {
+namespace {
+
+TEST(CursorTest, OpensOneThatWasWrittenBy020) {
+  const std::string chain = "e2a85cd37b86ae0138d7da7690a8f4cfcfd89e53698e4753ac49aa242a8128c7";
+  const std::string text = R"({"version":1,"seq":4,"chain":")" + chain + R"("})";
+  const ScratchFolder folder;
+  ASSERT_TRUE(replace_file(folder.path() / "cursor.json", as_bytes(text)));
+  const Cursor cursor = load_cursor(folder.path() / "cursor.json").value().value_or(Cursor());
+  EXPECT_EQ(cursor.chain, chain);
+  EXPECT_EQ(cursor.done_through(), 4);
+  EXPECT_FALSE(cursor.wants(4));
+  EXPECT_TRUE(cursor.wants(5));
+}
+
+}  // namespace
+}  // namespace relaymesh::bank

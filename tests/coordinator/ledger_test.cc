@@ -1,0 +1,114 @@
+#include "coordinator/fixture.h"
+
+namespace relaymesh::coordinator {
+namespace {
+
+TEST_F(CoordinatorTest, OnlyABankSpeaksForItself) {
+  start();
+  const auto post = [&](NodeId bank, const crypto::Identity& signer, node::ReportKind kind) {
+    const Bytes page = encode(node::LedgerPage{node::day_of(loop.wall_time()), 1, {{{kEast, kOak, 1, "oak"}, {5}}}});
+    return call(
+        {.method = "POST", .target = "/v1/ledger", .body = Buffer::copy_of(sign_report(kind, page, bank, signer))});
+  };
+  EXPECT_FALSE(post(kOak, key(kOak), node::ReportKind::kLedgerPage));
+  EXPECT_FALSE(post(kEast, key(kWest), node::ReportKind::kLedgerPage));
+  EXPECT_FALSE(post(NodeId{99}, stranger, node::ReportKind::kLedgerPage));
+  EXPECT_FALSE(post(kEast, key(kEast), node::ReportKind::kStatus));
+  EXPECT_EQ(ledger_total().bytes, 0);
+  EXPECT_TRUE(post(kEast, key(kEast), node::ReportKind::kLedgerPage));
+  EXPECT_TRUE(post(kEast, key(kEast), node::ReportKind::kLedgerPage));
+  EXPECT_EQ(ledger_total().bytes, 5);
+}
+
+TEST_F(CoordinatorTest, TheLedgerOutlastsOutagesRestartsAndALostDisk) {
+  std::optional<Gateway> gateway(std::in_place, loop, east);
+  gateway->endpoint.usage = {{kEast, kOak, 1'000'000'000, 5}};
+  gateway.emplace(loop, east);
+  gateway->endpoint.usage = {{kWest, kElm, 2'000'000'000, 0}};
+  start();
+  ASSERT_TRUE(ledger_reaches(3'000'000'000));
+
+  ASSERT_TRUE(publish(sign(map(2, 0.5))));
+  ASSERT_TRUE(until([&] { return gateway->endpoint.map->version == 2; }));
+  gateway->endpoint.usage = {{kEast, kOak, 1'000'000'000, 0}};
+  service.reset();
+  std::filesystem::remove_all(settings.data_dir);
+  start();
+  ASSERT_TRUE(ledger_reaches(4'000'000'000));
+  EXPECT_NEAR(ledger_total().dollars, 3 * 0.01 + 0.5, 1e-9);
+  EXPECT_EQ(ledger_total().rejected_bytes, 5);
+}
+
+TEST_F(CoordinatorTest, AGatewayThatStopsSavesEvenATrickle) {
+  std::optional<Gateway> gateway(std::in_place, loop, east);
+  gateway->endpoint.usage = {{kEast, kOak, 7, 0}};
+  gateway.emplace(loop, east);
+  start();
+  EXPECT_TRUE(ledger_reaches(7));
+}
+
+TEST_F(CoordinatorTest, PagesAreNumberedClosedAndNameTheirMap) {
+  start();
+  std::optional<Gateway> gateway(std::in_place, loop, east);
+  gateway->endpoint.usage = {{kEast, kOak, 1'000'000, 0, kWest, 1'030'000}};
+  ASSERT_TRUE(ledger_reaches(1'000'000));
+  const std::filesystem::path first = list_files(east.data_dir / "ledger", ".page").value().at(0);
+  const Bytes as_at_a_crash = read_file(first, 1 << 20).value();
+  gateway.reset();
+  ASSERT_TRUE(replace_file(first, as_at_a_crash));
+
+  gateway.emplace(loop, east);
+  gateway->endpoint.usage = {{kEast, kOak, 1'000'000, 0}};
+  ASSERT_TRUE(publish(sign(map(2, 0.5))));
+  ASSERT_TRUE(until([&] { return gateway->endpoint.map->version == 2; }));
+  gateway->endpoint.usage = {{kEast, kOak, 1'000'000, 0}};
+  ASSERT_TRUE(ledger_reaches(3'000'000));
+  ASSERT_TRUE(until([&] {
+    return pages().at(0).place.end != node::PageEnd::kOpen && pages().at(1).place.end != node::PageEnd::kOpen;
+  }));
+
+  std::vector<std::tuple<uint64_t, uint64_t, node::PageEnd>> seen;
+  for (const node::LedgerPage& page : pages()) {
+    EXPECT_EQ(page.place.series, pages()[0].place.series);
+    seen.emplace_back(page.place.sequence, page.map_version, page.place.end);
+  }
+  using enum node::PageEnd;
+  EXPECT_EQ(seen, (decltype(seen){{1, 1, kInterrupted}, {2, 1, kClosed}, {3, 2, kOpen}}));
+  const auto [link, counts] = *pages()[0].lines.begin();
+  EXPECT_EQ(link.peer, kWest);
+  EXPECT_EQ(counts.ip_bytes, 1'030'000);
+}
+
+TEST_F(CoordinatorTest, AnIdleGatewayStillWritesTheDaysPage) {
+  start();
+  const Gateway gateway(loop, east);
+  EXPECT_TRUE(until([&] { return !pages().empty(); }));
+}
+
+TEST_F(CoordinatorTest, APageThatAWildClockDatedIsStillBilled) {
+  const node::Day wild = node::day_of(loop.wall_time()) + std::chrono::days(400);
+  const Bytes page = encode(node::LedgerPage{wild, 1, {{{kEast, kOak, 1, "oak"}, {5}}}});
+  ASSERT_TRUE(replace_file(east.data_dir / "ledger" / (node::to_text(wild) + "-1.page"),
+                           sign_report(node::ReportKind::kLedgerPage, page, kEast, key(kEast))));
+  start();
+  const Gateway gateway(loop, east);
+  EXPECT_TRUE(ledger_reaches(5));
+}
+
+TEST_F(CoordinatorTest, ABankThatFloodsTheLedgerFillsOnlyItsOwnRoom) {
+  LedgerStore store(folder.path() / "ledger");
+  const node::Day today = node::day_of(loop.wall_time());
+  const Bytes filler(LedgerStore::kMostBytes / 3);
+  const auto keep = [&](NodeId bank, node::Day day, uint64_t id) {
+    return store.keep(bank, {day, id}, filler, today).value();
+  };
+  using enum LedgerStore::Outcome;
+  for (uint64_t id = 0; id < 3; ++id) EXPECT_EQ(keep(kEast, today, id), kStored);
+  EXPECT_EQ(keep(kEast, today, 3), kNoRoom);
+  EXPECT_EQ(keep(kEast, today - std::chrono::days(500), 0), kNoRoom);
+  EXPECT_TRUE(store.read_day(today, kWest).value().empty());
+  EXPECT_EQ(keep(kWest, today, 0), kStored);
+}
+
+}  // namespace
+}  // namespace relaymesh::coordinator

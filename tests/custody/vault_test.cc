@@ -1,0 +1,212 @@
+#include "custody/exporting.h"
+#include "custody/two_banks.h"
+
+namespace relaymesh::testing {
+namespace {
+
+using ::testing::ElementsAre;
+using ::testing::IsEmpty;
+
+class Vault : public ::testing::Test, public TwoBanks {
+ protected:
+  Vault() { use({.retention = 1s, .name_retention = 10s}); }
+
+  void use(const custody::Options& options) {
+    alpha.options = beta.options = options;
+    restart(alpha);
+    restart(beta);
+    connect();
+  }
+
+  /// Expects each one's receipt to verify.
+  std::vector<std::string> ids_at(Bank& bank, const custody::ReceiptFilter& filter = {}) {
+    std::vector<std::string> ids;
+    const bool sent = &bank == &alpha;
+    for (std::optional after = custody::ReceiptCursor{}; after;) {
+      const auto page = await<custody::ReceiptPage>([&](auto reply) {
+                          bank->all_receipts(sent ? kBeta : kAlpha, sent, *after, filter, reply);
+                        }).value();
+      for (const custody::Receipt& receipt : page.receipts) {
+        EXPECT_TRUE(custody::verify(receipt, *map)) << receipt.id;
+        ids.push_back(receipt.id);
+      }
+      after = page.next;
+    }
+    return ids;
+  }
+
+  void forget_through(uint64_t seq) {
+    ASSERT_TRUE(collect(seq));
+    time.run_for(2min);
+  }
+};
+
+TEST_F(Vault, BothBanksKeepEveryReceiptPastItsNameAndThroughRestarts) {
+  const std::vector<std::string> ids = numbered("batch-", 2500);
+  put_all(ids);
+  // These end between signed heads.
+  for (const uint64_t through : {1, 7, 64, 1500, 2490}) forget_through(through);
+  ASSERT_THAT(receipt(ids[2000]), IsRefused(custody::Refusal::Code::kUnknownBatch));
+  for (Bank* bank : {&alpha, &beta}) {
+    EXPECT_EQ(ids_at(*bank), ids);
+    // The first start reads the records, and the second its snapshot.
+    restart(*bank);
+    restart(*bank);
+    EXPECT_EQ(ids_at(*bank), ids);
+    EXPECT_THAT(ids_at(*bank, {.id = ids[1499]}), ElementsAre(ids[1499]));
+  }
+}
+
+TEST_F(Vault, AReceiptComesBackAsItWasGiven) {
+  const custody::Receipt given = value_of(put({.id = "a", .name = "a.xml"}, content("a")));
+  put_all({"b"});
+  forget_through(2);
+  const auto page = await<custody::ReceiptPage>([&](auto reply) { beta->all_receipts(kAlpha, false, {}, {}, reply); });
+  EXPECT_EQ(to_json(page.value().receipts.at(0)), to_json(given));
+}
+
+TEST_F(Vault, AnIdThatIsUsedAgainHasBothReceiptsAndAPeriodOnlyItsOwn) {
+  put_all({"a", "b"});
+  forget_through(2);
+  const custody::SigningTime between = value_of(put("a")).stored.time;
+  EXPECT_THAT(ids_at(alpha, {.id = "a"}), ElementsAre("a", "a"));
+  EXPECT_THAT(ids_at(alpha, {.until = between}), ElementsAre("a", "b"));
+  EXPECT_THAT(ids_at(alpha, {.from = between}), ElementsAre("a"));
+}
+
+TEST_F(Vault, KeepsWhatAFullInboxForgetsEarly) {
+  beta.options = {.max_names = 10};
+  restart(beta);
+  connect();
+  const std::vector<std::string> ids = numbered("a", 30);
+  for (size_t i = 0; i < ids.size(); ++i) {
+    put_all({ids[i]});
+    ASSERT_TRUE(collect(i + 1));
+  }
+  EXPECT_EQ(ids_at(beta), ids);
+}
+
+TEST_F(Vault, AnOldDiskKeepsItsReceiptsWhenItsChainSkipsAhead) {
+  put_all({"a", "b"});
+  ASSERT_TRUE(collect(2));
+  const SimulatedDisk::Image old = beta.disk.snapshot();
+  put_all({"c", "d", "e"});
+  forget_through(5);
+  restart(beta, old);
+  connect(10s);
+  ASSERT_THAT(put("f"), HasReceipt(6));
+  ASSERT_THAT(beta->proof(kAlpha, 1), IsRefused(custody::Refusal::Code::kExpired));
+  EXPECT_THAT(ids_at(beta), ElementsAre("a", "b", "e", "f"));
+  EXPECT_THAT(ids_at(alpha), ElementsAre("a", "b", "c", "d", "e", "f"));
+}
+
+TEST_F(Vault, AnOldDiskMovesItsReceiptsThereAFewInEachTurn) {
+  for (Bank* bank : {&alpha, &beta}) {
+    const bool sends = bank == &alpha;
+    use({});
+    const std::vector<std::string> ids = numbered(sends ? "a" : "b", 3000);
+    put_all(ids);
+    forget_through(alpha->outbox_stats(kBeta).last_seq);
+    const SimulatedDisk::Image old = bank->disk.snapshot();
+    use({.retention = 1s, .name_retention = 10s});
+    for (const char* id : {"x", "y", "z"}) put_all({ids.back() + id});
+    const uint64_t last = alpha->outbox_stats(kBeta).last_seq;
+    forget_through(last);
+
+    bank->options = {};
+    restart(*bank, old);
+    const auto names = [&] { return (sends ? alpha->disk_stats().spool_names : beta->disk_stats().inbox_names).used; };
+    uint64_t before = names();
+    ASSERT_GE(before, 3000);
+    connect(0s);
+    EXPECT_TRUE(time.run_until(
+        [&] {
+          EXPECT_LE(before, names() + 600);
+          before = names();
+          return before < 10;
+        },
+        1min));
+    time.run_for(5s);
+    EXPECT_THAT(put(ids.back() + "next"), HasReceipt(last + 1));
+    EXPECT_THAT(ids_at(*bank, {.id = ids[1234]}), ElementsAre(ids[1234]));
+  }
+}
+
+TEST_F(Vault, KeepsTheReceiptsThatAForkContradicts) {
+  put_all({"a"});
+  time.run_for(2s);
+  const SimulatedDisk::Image old_alpha = alpha.disk.snapshot();
+  const SimulatedDisk::Image old_beta = beta.disk.snapshot();
+  put_all({"b", "c"});
+  time.run_for(2s);
+  const SimulatedDisk::Image with_receipts = alpha.disk.snapshot();
+  restart(alpha, old_alpha);
+  restart(beta, old_beta);
+  connect();
+  put_all({"x"});
+  restart(alpha, with_receipts);
+  connect();
+  ASSERT_TRUE(resolve({}));
+  put_all({"y", "z"});
+  EXPECT_THAT(ids_at(alpha), ElementsAre("b", "c", "a", "x", "y", "z"));
+  forget_through(4);
+  EXPECT_THAT(ids_at(alpha), ElementsAre("b", "c", "a", "x", "y", "z"));
+}
+
+TEST_F(Vault, GoesWithALoneGatewaysStoreIntoAGroup) {
+  const std::vector<std::string> ids = numbered("a", 1000);
+  put_all(ids);
+  forget_through(990);
+  forget_through(995);
+  restart(alpha, exported(alpha.disk, "beta"));
+  EXPECT_EQ(ids_at(alpha), ids);
+}
+
+TEST_F(Vault, HasEachReceiptOnceThoughNamesAreForgottenBetweenTwoPassesOfAnExport) {
+  const std::vector<std::string> ids = numbered("a", 1000);
+  Exporting exporting("beta");
+  put_all({ids.begin(), ids.begin() + 900});
+  forget_through(300);
+  exporting.pass(alpha.disk.snapshot());
+  put_all({ids.begin() + 900, ids.end()});
+  forget_through(850);
+  exporting.pass(alpha.disk.snapshot());
+  restart(alpha, exporting.finish());
+  EXPECT_EQ(ids_at(alpha), ids);
+  connect();
+  forget_through(990);
+  EXPECT_EQ(ids_at(alpha), ids);
+}
+
+TEST_F(Vault, TakesTheRoomThatTheManualStates) {
+  const auto stored_bytes = [&] {
+    restart(alpha);
+    connect();
+    time.run_for(2min);
+    return alpha.disk.used_bytes();
+  };
+  const uint64_t empty = stored_bytes();
+  for (const std::string& id : numbered("alone-", 500)) {
+    forget_through(value_of(put(id)).seq);
+  }
+  const uint64_t after_lone_batches = stored_bytes();
+  EXPECT_LT((after_lone_batches - empty) / 500, 650);
+  put_all(numbered("stream-", 5000));
+  forget_through(5500);
+  EXPECT_LT((stored_bytes() - after_lone_batches) / 5000, 60);
+}
+
+TEST_F(Vault, LetsGoAfterItsOwnRetention) {
+  use({.retention = 1s, .name_retention = 10s, .receipt_retention = 10min});
+  put_all(numbered("a", 1000));
+  put_all({"last"});
+  forget_through(1001);
+  EXPECT_EQ(ids_at(alpha).size(), 1001);
+  time.run_for(10min);
+  restart(alpha);
+  EXPECT_THAT(ids_at(alpha), ElementsAre("last"));
+  EXPECT_THAT(ids_at(alpha, {.id = "a1"}), IsEmpty());
+}
+
+}  // namespace
+}  // namespace relaymesh::testing

@@ -1,0 +1,114 @@
+#include "group/ledger.h"
+
+#include <utility>
+
+#include "base/codec.h"
+
+namespace relaymesh::testing {
+namespace {
+
+constexpr size_t kEntryBytes = 1500;
+constexpr size_t kEntriesPerFile = 16;
+/// The bytes of older entries are given up.
+constexpr size_t kKeptEntries = 40;
+constexpr size_t kEntriesPerJournal = 25;
+
+std::string file_of(size_t place) { return fmt::format("entries-{}", place / kEntriesPerFile); }
+uint64_t offset_of(size_t place) { return place % kEntriesPerFile * kEntryBytes; }
+
+Bytes bytes_of(uint64_t entry) {
+  Bytes bytes(kEntryBytes);
+  Random::from_seed(entry).fill(bytes);
+  return bytes;
+}
+
+Bytes group_of(std::span<const uint64_t> entries) {
+  Writer out;
+  out.varint(entries.size());
+  for (const uint64_t entry : entries) out.varint(entry);
+  return out.take();
+}
+
+}  // namespace
+
+struct Ledger::Files {
+  Status append(const std::vector<uint64_t>& added) {
+    const size_t first = entries.size();
+    for (const uint64_t entry : added) {
+      const size_t place = entries.size();
+      RM_ASSIGN(const store::FilePtr file,
+                offset_of(place) == 0 ? disk->create(file_of(place)) : disk->open(file_of(place)));
+      const Bytes bytes = bytes_of(entry);
+      RM_TRY(file->write(offset_of(place), std::array{ByteView(bytes)}));
+      RM_TRY(file->sync());
+      if (offset_of(place) == 0) RM_TRY(disk->sync_names());
+      entries.push_back(entry);
+    }
+    if (first / kEntriesPerJournal == entries.size() / kEntriesPerJournal) {
+      RM_TRY(journal->append(group_of(added)));
+    } else {
+      RM_TRY(rewrite_journal());
+    }
+    for (size_t place = std::max(first, kKeptEntries); place < entries.size(); ++place) give_up(place - kKeptEntries);
+    return {};
+  }
+
+  Status rewrite_journal() {
+    RM_ASSIGN(journal, store::Journal::create(*disk, group_of(entries)));
+    return {};
+  }
+
+  void give_up(size_t place) const {
+    if (offset_of(place + 1) == 0) return void(disk->remove(file_of(place)));
+    if (const auto file = disk->open(file_of(place))) (*file)->discard(offset_of(place), kEntryBytes);
+  }
+
+  store::DiskPtr disk;
+  std::vector<uint64_t> entries;
+  std::optional<store::Journal> journal;
+};
+
+Ledger::Ledger(Runtime& runtime, std::shared_ptr<Files> files)
+    : runtime_(runtime), files_(std::move(files)), entries_(files_->entries) {}
+
+Result<std::unique_ptr<Ledger>> Ledger::open(Runtime& runtime, store::DiskPtr disk) {
+  const auto files = std::make_shared<Files>(Files{std::move(disk)});
+  RM_ASSIGN(const store::JournalContents contents, store::read_journal(*files->disk));
+  for (const Buffer& group : contents.groups) {
+    Reader in(group.view());
+    for (size_t left = in.varint(); left > 0; --left) files->entries.push_back(in.varint());
+  }
+  const size_t count = files->entries.size();
+  for (size_t place = count - std::min(count, kKeptEntries); place < count; ++place) {
+    RM_ASSIGN(const Buffer bytes, files->disk->read_once(file_of(place), offset_of(place), kEntryBytes));
+    if (to_bytes(bytes.view()) != bytes_of(files->entries[place])) return fail("entry {} is damaged", place);
+  }
+  if (auto resumed = store::Journal::resume(*files->disk)) files->journal = std::move(*resumed);
+  if (!files->journal) RM_TRY(files->rewrite_journal());
+  return std::unique_ptr<Ledger>(new Ledger(runtime, files));
+}
+
+void Ledger::append(uint64_t entry, std::function<void(size_t)> confirmed) {
+  waiting_.emplace_back(entry, std::move(confirmed));
+  commit();
+}
+
+void Ledger::commit() {
+  if (waiting_.empty() || std::exchange(is_committing_, true)) return;
+  const Waiting group = std::exchange(waiting_, {});
+  std::vector<uint64_t> added;
+  for (const auto& [entry, confirmed] : group) added.push_back(entry);
+  const auto status = std::make_shared<Status>();
+  runtime_.offload(
+      Work::kDisk, [status, added, files = files_] { *status = files->append(added); }, lifetime_.guard([=, this] {
+        if (!*status) return;
+        for (const auto& [entry, confirmed] : group) {
+          entries_.push_back(entry);
+          confirmed(entries_.size() - 1);
+        }
+        is_committing_ = false;
+        commit();
+      }));
+}
+
+}  // namespace relaymesh::testing

@@ -1,0 +1,201 @@
+#include "group/storm.h"
+
+#include <cmath>
+
+#include "group/virtual_group.h"
+
+namespace relaymesh::testing {
+namespace {
+
+using group::MemberId;
+
+class Storm {
+ public:
+  Storm(uint64_t seed, bool verbose) : last_id_(3 + seed % 3), group_(last_id_, seed, verbose) {
+    group_.set_clock_creep(seed % 2 * 2us);
+    for (MemberId id = 1; id <= last_id_; ++id) listed_.insert(id);
+    group_.most_delay = std::array{1ms, 5ms, 40ms}[random_.below(3)];
+    group_.disk_delay = std::array{1ms, 10ms, 40ms}[random_.below(3)];
+    for (const Fault fault : {&Storm::kill, &Storm::kill_all, &Storm::pause, &Storm::cut, &Storm::isolate,
+                              &Storm::reset, &Storm::upset_register, &Storm::lose_disk, &Storm::lose_disk,
+                              &Storm::fail_disk, &Storm::drain, &Storm::change_members}) {
+      if (random_.below(2) == 0) kinds_.push_back(fault);
+    }
+  }
+
+  std::optional<std::string> run() {
+    // The founder's disk is the only one at first, so a run that starts in the storm loses none until it is whole.
+    if (random_.below(4) != 0) group_.run_until_whole(listed_);
+    const Duration mean_gap = 50ms + Duration(random_.below(1'500'000));
+    for (const Instant end = group_.time.now() + 20s; group_.time.now() < end && !group_.violation;) {
+      if (undos_.empty() && group_.is_whole(listed_)) may_lose_a_disk_ = true;
+      (this->*kinds_[random_.below(kinds_.size())])();
+      group_.run_traffic(Duration(random_.below(2 * mean_gap.count())));
+    }
+    group_.note("CALM");
+    while (!undos_.empty()) undos_.extract(undos_.begin()).mapped()();
+    group_.run_traffic(2s);
+    const size_t confirmed = group_.confirmed(0);
+    const bool is_whole = group_.run_until_whole(listed_, 60s);
+    group_.run_traffic(3s);
+    if (group_.violation) return group_.violation;
+    return is_whole && group_.confirmed(0) > confirmed ? std::nullopt : std::optional("progress: " + describe());
+  }
+
+ private:
+  using Fault = void (Storm::*)();
+
+  MemberId any() { return *std::next(listed_.begin(), static_cast<ptrdiff_t>(random_.below(listed_.size()))); }
+
+  void undo_later(Task undo, Duration most = 5s) {
+    undos_[++undo_count_] = std::move(undo);
+    const Duration after = from_ms(std::pow(to_ms(most), std::sqrt(random_.fraction())));
+    group_.time.schedule(group_.time.now() + after, [this, id = undo_count_] {
+      if (const auto due = undos_.extract(id)) due.mapped()();
+    });
+  }
+
+  void crash(MemberId id) {
+    group_.kill(id, random_.below(2) == 0);
+    undo_later([this, id] { group_.start(id); });
+  }
+  void kill() { crash(any()); }
+  void kill_all() {
+    const bool spares_some = random_.below(4) != 0;
+    for (const MemberId id : listed_) {
+      if (!spares_some || random_.below(2) == 0) crash(id);
+    }
+  }
+  void pause() {
+    const MemberId id = any();
+    group_.set_paused(id, true);
+    undo_later([this, id] { group_.set_paused(id, false); });
+  }
+  void cut() {
+    const std::pair ends{any(), any()};
+    const bool both_ways = random_.below(2) == 0;
+    const auto set = [=, this](bool is_cut) {
+      group_.cut(ends.first, ends.second, is_cut);
+      if (both_ways) group_.cut(ends.second, ends.first, is_cut);
+    };
+    set(true);
+    undo_later([set] { set(false); });
+  }
+  void isolate() {
+    const MemberId id = any();
+    group_.isolate(id, true);
+    undo_later([this, id] { group_.isolate(id, false); });
+  }
+  void reset() {
+    const MemberId from = any();
+    group_.reset(from, any());
+  }
+
+  void upset_register() {
+    register_backups_.push_back(group_.register_values);
+    if (random_.below(2) == 0) {
+      group_.note("FAULT the register goes back");
+      group_.register_values = register_backups_[random_.below(register_backups_.size())];
+      return;
+    }
+    group_.note("FAULT the register is down");
+    group_.register_is_down = true;
+    undo_later([this] { group_.register_is_down = false; });
+  }
+
+  void lose_disk() {
+    const MemberId id = any();
+    std::vector<SimulatedDisk::Image>& backups = backups_[id];
+    if (backups.empty()) backups.emplace_back();
+    backups.push_back(group_.disk(id).snapshot());
+    if (!may_lose_a_disk_ || random_.below(3) == 0) return;
+    may_lose_a_disk_ = false;
+    // So the newest backup lacks a little, and is of the same term, which is the hardest to tell from a true copy.
+    group_.run_traffic(100ms);
+    crash(id);
+    const size_t chosen = random_.below(backups.size());
+    group_.note("FAULT {} has backup {}", id, chosen);
+    group_.disk(id).restore(backups[chosen]);
+    // Most can go wrong while the others cannot say what they had.
+    if (random_.below(2) == 0) kill_all();
+  }
+
+  void fail_disk() {
+    const MemberId id = any();
+    group_.note("FAULT a disk call of {} will fail", id);
+    random_.below(2) == 0 ? group_.disk(id).fail_write(random_.below(20))
+                          : group_.disk(id).fail_sync(random_.below(20));
+    undo_later([this, id] {
+      group_.kill(id, true);
+      group_.start(id);
+    });
+  }
+
+  void drain() {
+    const MemberId id = any();
+    if (group_.member(id) == nullptr) return;
+    group_.note("FAULT {} drains", id);
+    group_.member(id)->drain([] {});
+    undo_later([this, id] {
+      group_.kill(id);
+      group_.start(id);
+    });
+  }
+
+  /// The operator repeats the change until some member has taken it and the rest have heard.
+  void change_members() {
+    if (!std::exchange(may_lose_a_disk_, false)) return;
+    const bool adds = listed_.size() == 3 || (listed_.size() < 6 && random_.below(2) == 0);
+    const MemberId id = adds ? ++last_id_ : any();
+    group_.note("FAULT {} {}", id, adds ? "joins" : "is removed");
+    adds ? void(listed_.insert(id)) : void(listed_.erase(id));
+    group_.start(id);
+    if (!adds && random_.below(2) == 0) group_.kill(id);
+    insist(id, adds);
+  }
+  void insist(MemberId id, bool adds) {
+    group::Member* asked = group_.member(any());
+    if (asked != nullptr && !group_.is_whole(listed_)) {
+      const auto members = asked->report().members;
+      const auto found = std::ranges::find(members, id, &group::MemberReport::member);
+      if (adds != (found != members.end() && !found->address.empty())) {
+        asked->change_member(id, adds ? std::optional<std::string>("anywhere") : std::nullopt, [](const Status&) {});
+      }
+    }
+    group_.time.schedule(group_.time.now() + 300ms, [=, this] {
+      if (adds == listed_.contains(id) && !group_.is_whole(listed_)) insist(id, adds);
+    });
+  }
+
+  std::string describe() {
+    for (const MemberId id : listed_) {
+      const group::GroupReport report = group_.member(id)->report();
+      if (!report.waits_for.empty()) return fmt::format("member {} waits for {}", id, report.waits_for);
+      for (const group::ShardReport& shard : report.shards) {
+        if (shard.is_served && shard.copies >= 3 && shard.record.roster == listed_) continue;
+        return fmt::format("member {} sees shard {} at {} and {} of {} members, with {} copies: {}", id,
+                           &shard - report.shards.data(), shard.record.owner, shard.record.second,
+                           shard.record.roster.size(), shard.copies, shard.problem);
+      }
+    }
+    return "nothing is confirmed";
+  }
+
+  MemberId last_id_;
+  VirtualGroup group_;
+  Random& random_ = group_.time.random();
+  group::Members listed_;
+  std::vector<Fault> kinds_{&Storm::kill};
+  /// One disk at a time may be old or empty, and a member that joins or is removed counts as one.
+  bool may_lose_a_disk_ = false;
+  std::map<MemberId, std::vector<SimulatedDisk::Image>> backups_;
+  std::vector<VirtualGroup::RegisterValues> register_backups_{{}};
+  std::map<uint64_t, Task> undos_;
+  uint64_t undo_count_ = 0;
+};
+
+}  // namespace
+
+std::optional<std::string> run_storm(uint64_t seed, bool verbose) { return Storm(seed, verbose).run(); }
+
+}  // namespace relaymesh::testing

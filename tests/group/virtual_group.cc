@@ -1,0 +1,247 @@
+#include "group/virtual_group.h"
+
+#include <utility>
+
+namespace relaymesh::testing {
+
+using group::MemberId;
+using group::ShardId;
+
+class VirtualGroup::Process final : public VirtualProcess, group::Network, group::Register, group::Host {
+ public:
+  Process(VirtualGroup& group, MemberId id, group::Member::Origin origin)
+      : VirtualProcess(group.time, 1), group_(group), id_(id) {
+    disk_delay = group.disk_delay;
+    clock_creep = group.clock_creep_;
+    auto opened = group::Member::open(*this, group.disk(id).mount(), id, *this, *this, *this, origin);
+    if (!opened) {
+      group.violate(fmt::format("durability: member {} cannot start: {}", id, opened.error().message));
+      return;
+    }
+    member = std::move(*opened);
+    std::array<double, group::kShards> weights{};
+    std::fill_n(weights.begin(), kBusyShards, 1);
+    member->set_weights(weights);
+  }
+
+  void end() {
+    die();
+    member.reset();
+  }
+
+  /// As a gateway treats a request.
+  void with_ledger(ShardId shard, const std::function<void(Ledger&)>& use) {
+    post([=, this] {
+      if (!member || member->owner(shard) != id_) return;
+      member->confirm_owner(shard, [=, this](bool is_owner) {
+        if (is_owner) use(*ledgers_.at(shard));
+      });
+    });
+  }
+
+  void post(Task task) override { VirtualProcess::post(std::move(task)); }
+
+  std::unique_ptr<group::Member> member;
+
+ private:
+  void set_members(const std::vector<group::Listing>& others) override { called_ = others; }
+  void send(MemberId to, group::Parcel message) override {
+    RM_CHECK(size_of(message.pieces) <= group::kMaxMessageBytes);
+    if (!alive() || std::ranges::count(called_, to, &group::Listing::member) == 0) return;
+    group_.carry(id_, to, message.channel, [from = id_, bytes = flatten(message.pieces)](group::Member& other) {
+      other.on_message(from, bytes);
+    });
+  }
+
+  /// A call that fails may have had its effect, even late.
+  template <typename T>
+  void call_register(std::function<T()> effect, std::function<void(Result<T>)> done) {
+    const auto is_reachable = [this] { return !group_.register_is_down && !group_.isolated_.contains(id_); };
+    const auto time_out = [this, done] {
+      schedule(now() + 500ms, [done] { done(fail("the register does not answer")); });
+    };
+    if (!is_reachable()) return time_out();
+    const Duration delay = group_.register_delay + Duration(random().below(5 * group_.most_delay.count()));
+    group_.time.schedule(group_.time.now() + delay, [=, this] {
+      const T result = effect();
+      is_reachable() ? post([=] { done(result); }) : time_out();
+    });
+  }
+  Value value_of(const std::string& key) const {
+    return group_.register_values.contains(key) ? Value(group_.register_values.at(key)) : std::nullopt;
+  }
+  void get(std::string key, std::function<void(Result<Value>)> done) override {
+    call_register<Value>([=, this] { return value_of(key); }, std::move(done));
+  }
+  void swap(std::string key, Value expected, Bytes value, std::function<void(Result<bool>)> done) override {
+    call_register<bool>(
+        [=, this] {
+          if (value_of(key) != expected) return false;
+          group_.register_values[key] = value;
+          return true;
+        },
+        std::move(done));
+  }
+
+  Status open(ShardId shard, Runtime& runtime, store::DiskPtr disk) override {
+    auto ledger = Ledger::open(runtime, std::move(disk));
+    if (!ledger && ledger.error().message.find("Input/output error") == std::string::npos) {
+      group_.violate(fmt::format("durability: shard {} does not open: {}", shard, ledger.error().message));
+    }
+    RM_ASSIGN(ledgers_[shard], std::move(ledger));
+    return {};
+  }
+  void on_serving(ShardId shard, const group::Term& /*term*/) override {
+    // The transport would now send what the store holds.
+    group_.on_shown(shard, ledgers_.at(shard)->entries(), 0);
+  }
+  [[nodiscard]] bool is_busy(ShardId /*shard*/) const override { return group_.hosts_are_busy; }
+  void close(ShardId shard) override { ledgers_.erase(shard); }
+  void on_caught_up() override { group_.note("member {} has caught up", id_); }
+  void on_owners_changed() override {}
+  void on_event(std::string_view name, std::optional<ShardId> shard, const std::string& detail) override {
+    if (shard.value_or(0) < kBusyShards) group_.note("member {}: {} {}: {}", id_, name, shard.value_or(0), detail);
+  }
+
+  VirtualGroup& group_;
+  MemberId id_;
+  std::vector<group::Listing> called_;
+  std::map<ShardId, std::unique_ptr<Ledger>> ledgers_;
+};
+
+VirtualGroup::VirtualGroup(MemberId count, uint64_t seed, bool verbose) : time(seed), verbose_(verbose) {
+  std::vector<group::Listing> listings;
+  for (MemberId id = 1; id <= count; ++id) listings.push_back({id, "anywhere"});
+  RM_CHECK(group::Member::found(disk(1).mount(), 1, group::Member::first_directory(1, listings).value(), time.random())
+               .has_value());
+  if (seed % 4 < 2) start(1, group::Member::Origin::kJustFounded);
+  for (MemberId id = 1; id <= count; ++id) start(id);
+  last_confirmed_.fill(time.now());
+}
+
+VirtualGroup::~VirtualGroup() {
+  for (const auto& process : processes_) process->end();
+}
+
+SimulatedDisk& VirtualGroup::disk(MemberId id) {
+  if (!disks_.contains(id)) disks_.emplace(id, time.random().next());
+  return disks_.at(id);
+}
+
+group::Member* VirtualGroup::member(MemberId id) const {
+  return running_.contains(id) ? running_.at(id)->member.get() : nullptr;
+}
+
+void VirtualGroup::start(MemberId id, group::Member::Origin origin) {
+  if (running_.contains(id)) return;
+  note("FAULT {} starts", id);
+  disk(id).fail_write(UINT64_MAX);
+  disk(id).fail_sync(UINT64_MAX);
+  running_[id] = processes_.emplace_back(std::make_unique<Process>(*this, id, origin)).get();
+}
+
+void VirtualGroup::kill(MemberId id, bool loses_power) {
+  if (!running_.contains(id)) return;
+  note("FAULT {} {}", id, loses_power ? "loses power" : "is killed");
+  // Either ends the process's access, so its destructors can tidy nothing.
+  loses_power ? disk(id).lose_power() : void(disk(id).mount());
+  running_.extract(id).mapped()->end();
+  for (const auto& [other, process] : running_) {
+    if (!loses_power) carry(id, other, group::kPromptChannel, [id](group::Member& member) { member.on_hung_up(id); });
+  }
+}
+
+void VirtualGroup::set_paused(MemberId id, bool is_paused) {
+  note("FAULT {} {}", id, is_paused ? "is paused" : "resumes");
+  if (running_.contains(id)) is_paused ? running_.at(id)->pause() : running_.at(id)->resume();
+}
+
+void VirtualGroup::cut(MemberId from, MemberId to, bool is_cut) {
+  note("FAULT {}>{} is {}", from, to, is_cut ? "cut" : "healed");
+  connections_[{from, to}].is_cut = is_cut;
+}
+
+void VirtualGroup::isolate(MemberId id, bool is_cut) {
+  note("FAULT {} is {}", id, is_cut ? "cut off" : "back");
+  is_cut ? void(isolated_.insert(id)) : void(isolated_.erase(id));
+}
+
+void VirtualGroup::set_clock_creep(Duration creep) {
+  clock_creep_ = creep;
+  for (const auto& process : processes_) process->clock_creep = creep;
+}
+
+void VirtualGroup::carry(MemberId from, MemberId to, group::Channel channel,
+                         std::function<void(group::Member&)> deliver) {
+  Connection& connection = connections_[{from, to}];
+  if (connection.is_cut || isolated_.contains(from) || isolated_.contains(to)) return;
+  Instant& last_arrival = connection.last_arrivals[channel];
+  last_arrival = std::max(last_arrival, time.now() + 50us + Duration(time.random().below(most_delay.count())));
+  // It goes to whichever process runs by then.
+  time.schedule(last_arrival, [=, this, &connection, resets = connection.resets] {
+    if (connection.resets != resets || member(to) == nullptr) return;
+    running_.at(to)->post([deliver, process = running_.at(to)] { deliver(*process->member); });
+  });
+}
+
+void VirtualGroup::append(MemberId id, ShardId shard) {
+  if (!running_.contains(id)) return;
+  running_.at(id)->with_ledger(shard, [this, shard, entry = ++entries_](Ledger& ledger) {
+    ledger.append(entry, [this, shard, &ledger](size_t /*place*/) {
+      longest_gap[shard] = std::max(longest_gap[shard], time.now() - std::exchange(last_confirmed_[shard], time.now()));
+      on_shown(shard, ledger.entries(), 0);
+    });
+  });
+}
+
+void VirtualGroup::read(MemberId id, ShardId shard) {
+  if (!running_.contains(id)) return;
+  running_.at(id)->with_ledger(
+      shard, [this, shard, least = confirmed(shard)](Ledger& ledger) { on_shown(shard, ledger.entries(), least); });
+}
+
+void VirtualGroup::on_shown(ShardId shard, const std::vector<uint64_t>& entries, size_t least) {
+  std::vector<uint64_t>& known = confirmed_[shard];
+  const auto [shown, was] = std::ranges::mismatch(entries, known);
+  if (shown != entries.end() && was != known.end()) {
+    violate(
+        fmt::format("durability: entry {} of shard {} was confirmed, and is now another", was - known.begin(), shard));
+  } else if (entries.size() < least) {
+    violate(fmt::format("fence: shard {} shows {} entries, after {} were confirmed", shard, entries.size(), least));
+  } else {
+    known.insert(known.end(), shown, entries.end());
+  }
+}
+
+void VirtualGroup::violate(std::string what) {
+  if (!violation) violation = fmt::format("{} (at {:.3f} s)", std::move(what), to_seconds(time.now() - began_));
+}
+
+void VirtualGroup::run_traffic(Duration duration) {
+  for (const Instant end = time.now() + duration; time.now() < end && !violation; time.run_for(20ms)) {
+    for (const auto& [id, process] : running_) {
+      for (ShardId shard = 0; shard < kBusyShards; ++shard)
+        time.random().below(2) == 0 ? append(id, shard) : read(id, shard);
+    }
+  }
+}
+
+bool VirtualGroup::is_whole(const group::Members& members) const {
+  return std::ranges::all_of(members, [&](MemberId id) {
+    if (member(id) == nullptr || !running_.at(id)->running()) return false;
+    const group::GroupReport report = member(id)->report();
+    return report.waits_for.empty() && std::ranges::all_of(report.shards, [&](const group::ShardReport& shard) {
+             return shard.is_served && shard.copies >= 3 && shard.record.roster == members &&
+                    shard.record.former == members;
+           });
+  });
+}
+
+bool VirtualGroup::run_until_whole(const group::Members& members, Duration limit) {
+  for (const Instant end = time.now() + limit; time.now() < end && !violation; run_traffic(100ms)) {
+    if (is_whole(members)) return true;
+  }
+  return false;
+}
+
+}  // namespace relaymesh::testing

@@ -1,0 +1,94 @@
+#pragma once
+
+#include <map>
+
+#include "group/ledger.h"
+#include "group/member.h"
+#include "support/simulated_disk.h"
+#include "support/virtual_process.h"
+
+namespace relaymesh::testing {
+
+/// The real members of one group on virtual time, each shard a Ledger. It judges all that any member confirms or shows.
+class VirtualGroup {
+ public:
+  class Process;
+  using RegisterValues = std::map<std::string, Bytes>;
+
+  /// Members 1 to `count` have started, and the first has founded the group.
+  VirtualGroup(group::MemberId count, uint64_t seed, bool verbose = false);
+  ~VirtualGroup();
+
+  /// Does nothing to one that is alive.
+  void start(group::MemberId id, group::Member::Origin origin = group::Member::Origin::kUnknown);
+  /// A power loss drops unsynced writes, and closes no connection.
+  void kill(group::MemberId id, bool loses_power = false);
+  void set_paused(group::MemberId id, bool is_paused);
+  void cut(group::MemberId from, group::MemberId to, bool is_cut);
+  /// From the other members both ways, and from the register.
+  void isolate(group::MemberId id, bool is_cut);
+  /// As `VirtualProcess::clock_creep`, for every member, now and later.
+  void set_clock_creep(Duration creep);
+  /// Loses what is on its way.
+  void reset(group::MemberId from, group::MemberId to) { ++connections_[{from, to}].resets; }
+
+  /// Asks that member, if it runs, as a client would. Nothing may come of it.
+  void append(group::MemberId id, group::ShardId shard);
+  void read(group::MemberId id, group::ShardId shard);
+  /// Appends and reads at every member, on the first few shards, every 20 ms.
+  void run_traffic(Duration duration);
+  /// Every listed member has caught up, and each shard is served by them with three copies. `members` are those listed.
+  [[nodiscard]] bool is_whole(const group::Members& members) const;
+  bool run_until_whole(const group::Members& members, Duration limit = 30s);
+
+  /// Null unless it is alive.
+  [[nodiscard]] group::Member* member(group::MemberId id) const;
+  SimulatedDisk& disk(group::MemberId id);
+  [[nodiscard]] size_t confirmed(group::ShardId shard) const { return confirmed_[shard].size(); }
+  template <typename... Args>
+  void note(fmt::format_string<Args...> format, Args&&... args) const {
+    if (verbose_)
+      fmt::print("{:9.4f} {}\n", to_seconds(time.now() - began_), fmt::format(format, std::forward<Args>(args)...));
+  }
+
+  static constexpr group::ShardId kBusyShards = 4;
+
+  VirtualTime time;
+  RegisterValues register_values;
+  bool register_is_down = false;
+  bool hosts_are_busy = false;
+  Duration register_delay = 1ms;
+  Duration most_delay = 1ms;
+  Duration disk_delay = 2ms;
+  /// The first wrong answer.
+  std::optional<std::string> violation;
+  /// For each shard, the longest time between two confirmations.
+  std::array<Duration, group::kShards> longest_gap{};
+
+ private:
+  struct Connection {
+    std::map<group::Channel, Instant> last_arrivals;
+    uint64_t resets = 0;
+    bool is_cut = false;
+  };
+
+  void carry(group::MemberId from, group::MemberId to, group::Channel channel,
+             std::function<void(group::Member&)> deliver);
+  /// The entries may be shown, so they must agree with all that ever was, and hold at least `least` of them.
+  void on_shown(group::ShardId shard, const std::vector<uint64_t>& entries, size_t least);
+  void violate(std::string what);
+
+  bool verbose_;
+  Duration clock_creep_{};
+  Instant began_ = time.now();
+  std::map<group::MemberId, SimulatedDisk> disks_;
+  std::map<group::MemberId, Process*> running_;
+  std::vector<std::unique_ptr<Process>> processes_;
+  std::map<std::pair<group::MemberId, group::MemberId>, Connection> connections_;
+  group::Members isolated_;
+  std::array<std::vector<uint64_t>, group::kShards> confirmed_;
+  std::array<Instant, group::kShards> last_confirmed_;
+  uint64_t entries_ = 0;
+};
+
+}  // namespace relaymesh::testing

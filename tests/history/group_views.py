@@ -1,0 +1,26 @@
+"""What members say of their group, which the driver trusts as an operator would."""
+
+import http.client
+from typing import Any
+
+from fixture import Api
+from gateways import Process
+
+COPIES = 3
+
+
+def view_of(member: Process) -> Any:
+    try:
+        return Api(member.api, member.token).request("GET", "/v1/group").json()
+    except (OSError, http.client.HTTPException):
+        return {}
+
+
+def has_caught_up(view: Any) -> bool:
+    return ("members" in view and not view["waits_for"]
+            and all(member["answers"] and member["has_caught_up"] for member in view["members"]))
+
+
+def is_whole(members: list[Process]) -> bool:
+    return all(has_caught_up(view) and all(shard["served"] and shard["copies"] >= COPIES for shard in view["shards"])
+               for view in map(view_of, members))

@@ -1,0 +1,73 @@
+"""Follows the pages on renewing, backing up and replacing a machine, on the mesh of docs/deploying.md."""
+
+import json
+
+from pages import BANKS, DESK_VARIABLES, RELAYS, Load, PageTest, main
+
+FROM_A = (Load("curl", "bank-a"), Load("folder", "bank-a"))
+
+
+class UpkeepTest(PageTest):
+    def test_the_pages_refuse_no_batch_and_lose_none(self) -> None:
+        self.deploy()
+        with self.under(*FROM_A, Load("curl", "bank-b")):
+            self.renew_tokens()
+            self.renew_certificates()
+            self.check_started_once([*BANKS, *RELAYS, "coordinator"])
+            self.assertNotIn("credentials_not_reloaded", self.logs())
+
+        with self.under(*FROM_A, Load("folder", "bank-b")):
+            self.follow("backing-up", "Keys and settings", "Data")
+            # Every connection to the coordinator is new, so this rests on the new token and authority.
+            self.await_whole_mesh()
+            self.on("bank-b", "echo late > late.txt; relaymesh send bank-a late.txt --json > /mnt/handover/late.json")
+            self.follow("backing-up", "Restoring")
+            self.await_whole_mesh()
+
+        with self.under(*FROM_A):
+            for machine in ("A relay", "The coordinator", "A lone gateway"):
+                self.follow("replacing", machine)
+                self.await_whole_mesh()
+        self.check_the_new_gateway_has_its_past()
+        self.assertNotIn("unit_failed", self.logs())
+
+    def status_with(self, token: str, request: str) -> str:
+        return self.on("bank-a", f"curl -so answer -w '%{{http_code}}' -H 'Authorization: Bearer {token}' {request}")
+
+    def renew_tokens(self) -> None:
+        def token_in(file: str) -> str:
+            return self.on("bank-a", f"cat {file}").strip()
+
+        own, nodes = (token_in(f"/etc/relaymesh/{name}.token") for name in ("gateway", "node"))
+        self.follow("renewing", "A program's token", "The gateway's own token", "The nodes' token")
+        put = "-X PUT -d 1 http://127.0.0.1:7480/v1/outbox/bank-b/by-payments"
+        self.assertEqual(self.status_with(token_in("payments.token"), put), "200")
+        self.assertEqual(self.status_with(token_in("payments.token"), "http://127.0.0.1:7480/v1/inbox/bank-b"), "403")
+        for old in (own, token_in("payments.old")):
+            self.assertEqual(self.status_with(old, put), "401")
+
+        def refusal(token: str) -> str:
+            return self.on("bank-a", f"""curl -s --cacert /etc/relaymesh/coordinator.crt -H 'Relaymesh-Keys: none' \\
+                -H 'Authorization: Bearer {token}' https://coordinator.example:7700/v1/map""")
+
+        self.eventually(lambda: "node_token" in refusal(nodes), "the nodes' old token was refused")
+        self.assertIn("none of this node's keys", refusal(token_in("/etc/relaymesh/node.token")))
+
+    def renew_certificates(self) -> None:
+        for sections in (["A private authority", "The certificate", "Dropping the old authority"], ["The certificate"]):
+            self.follow("renewing", *sections)
+            self.await_certificate("coordinator.example:7700", self.handover / "coordinator.issued")
+
+    def check_the_new_gateway_has_its_past(self) -> None:
+        self.assertEqual(self.on("bank-b", "cat /srv/relaymesh/inbox/bank-a/000000000001-first.txt"), "by curl\n")
+        again = self.on("bank-b", "echo late > late.txt; relaymesh send bank-a late.txt --json")
+        before = (self.handover / "late.json").read_text()
+        self.assertEqual(json.loads(again)["seq"], json.loads(before)["seq"])
+        with self.under(Load("curl", "bank-b")):
+            bill = self.on("desk", DESK_VARIABLES + "relaymesh bill --by bank --operator-key /mnt/*/operator.pub")
+        for bank in BANKS:
+            self.assertIn(bank, bill)
+
+
+if __name__ == "__main__":
+    main()

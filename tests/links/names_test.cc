@@ -1,0 +1,62 @@
+// A name with two addresses, of which only the second answers.
+
+#include <dlfcn.h>
+#include <gtest/gtest.h>
+#include <netdb.h>
+
+#include "io/acceptor.h"
+#include "io/links/udp_socket.h"
+#include "io/socket_stream.h"
+#include "links/link_mesh.h"
+
+namespace {
+
+constexpr std::string_view kName = "twice.invalid";
+constexpr const char* kDeadHost = "127.0.0.2";
+
+}  // namespace
+
+/// Takes the C library's place in this program, and adds one name to those that it knows.
+// NOLINTNEXTLINE(readability-inconsistent-declaration-parameter-name)
+extern "C" int getaddrinfo(const char* host, const char* port, const addrinfo* hints, addrinfo** found) {
+  const auto real = reinterpret_cast<decltype(&getaddrinfo)>(dlsym(RTLD_NEXT, "getaddrinfo"));
+  if (host == nullptr || host != kName || (hints->ai_flags & AI_NUMERICHOST) != 0)
+    return real(host, port, hints, found);
+  const int error = real(kDeadHost, port, hints, found);
+  return error != 0 ? error : real("127.0.0.1", port, hints, &(*found)->ai_next);
+}
+
+namespace relaymesh::io {
+namespace {
+
+std::string with_host(std::string_view host, const std::string& address) {
+  return fmt::format("{}:{}", host, address_of(address).port());
+}
+
+TEST(ANamesSecondAddress, TakesALinkWhenTheFirstIsSilent) {
+  LinkMesh mesh(2);
+  const auto b = mesh.start(kB);
+  std::string& address = mesh.map.enrolments[index(kB)].address;
+  const auto silent = UdpSocket::listen(address_of(with_host(kDeadHost, address)), false).value();
+  address = with_host(kName, address);
+  // Not where the map has it, so only its own dialling can make the link.
+  const auto a = mesh.start(kA, {}, "127.0.0.1:0");
+  ASSERT_TRUE(mesh.until([&] { return a->up[kB] && b->up[kA]; }));
+  char byte = 0;
+  EXPECT_EQ(recv(silent->descriptor().get(), &byte, 1, MSG_DONTWAIT), 1) << "the first was never tried";
+}
+
+TEST(ANamesSecondAddress, TakesAStreamWhenTheFirstRefuses) {
+  EventLoop loop;
+  const auto acceptor = Acceptor::listen(loop, "127.0.0.1:0").value();
+  const SocketAddress dead = address_of(with_host(kDeadHost, acceptor->address()));
+  const Descriptor refusing(socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0));
+  ASSERT_EQ(bind(refusing.get(), dead.get(), dead.size), 0);
+  bool called = false;
+  acceptor->start([&](Descriptor) { called = true; });
+  const SocketStream stream(loop, with_host(kName, acceptor->address()));
+  EXPECT_TRUE(run_until(loop, [&] { return called; }));
+}
+
+}  // namespace
+}  // namespace relaymesh::io

@@ -1,0 +1,269 @@
+// Links and their sockets against what real hosts and paths do: offloads, buffers, addresses, NATs and firewalls.
+
+#include <gmock/gmock.h>
+
+#include <future>
+#include <list>
+
+#include "io/links/core/connection.h"
+#include "io/links/outlet.h"
+#include "io/links/udp_socket.h"
+#include "links/link_mesh.h"
+
+namespace relaymesh::io {
+namespace {
+
+using testing::HasSubstr;
+using testing::IsEmpty;
+
+/// A NAT before node A, which can only dial out. The map that A holds gives the NAT as B's address.
+class Nat {
+ public:
+  /// One of A's flows.
+  struct Mapping {
+    Flow inside;
+    std::shared_ptr<UdpSocket> outside;
+    std::unique_ptr<Watch> watch;
+    /// Says whether to pass a datagram of this size. Else all pass.
+    std::function<bool(size_t)> passes;
+  };
+
+  explicit Nat(LinkMesh& mesh)
+      : loop_(mesh.loop),
+        target_(address_of(mesh.map.enrolment(kB).address)),
+        inside_(UdpSocket::listen(address_of("127.0.0.1:0"), false).value()),
+        watch_(loop_, inside_->descriptor().get(), [this](bool, bool) { pass_out(); }) {
+    watch_.want(true, false);
+    b = mesh.start(kB);
+    mesh.map.enrolments[index(kB)].address = inside_->flow().local.text();
+    a = mesh.start(kA, {}, "127.0.0.1:0");
+    EXPECT_TRUE(mesh.until([&] { return a->up[kB] && b->up[kA]; }));
+  }
+
+  /// Gives the flow a new port, and closes the old one.
+  void rebind(Mapping& mapping) {
+    mapping.watch.reset();
+    mapping.outside = UdpSocket::dial(target_, std::nullopt, false).value();
+    mapping.watch = std::make_unique<Watch>(loop_, mapping.outside->descriptor().get(), [this, &mapping](bool, bool) {
+      mapping.outside->read([this] { return loop_.now(); },
+                            [&](const Arrival& arrival, const Flow&) {
+                              if (!mapping.passes || mapping.passes(arrival.bytes.size()))
+                                inside_->reply(mapping.inside, arrival.bytes);
+                            });
+    });
+    mapping.watch->want(true, false);
+  }
+
+  std::list<Mapping> mappings;
+  std::unique_ptr<TestNode> a;
+  std::unique_ptr<TestNode> b;
+
+ private:
+  void pass_out() {
+    inside_->read([this] { return loop_.now(); },
+                  [this](const Arrival& arrival, const Flow& flow) {
+                    auto mapping =
+                        std::ranges::find(mappings, flow.peer, [](auto& known) { return known.inside.peer; });
+                    if (mapping == mappings.end()) rebind(*(mapping = mappings.insert(mappings.end(), Mapping{flow})));
+                    if (mapping->passes && !mapping->passes(arrival.bytes.size())) return;
+                    mapping->outside->send(Datagrams::one(Buffer::copy_of(arrival.bytes)));
+                  });
+  }
+
+  EventLoop& loop_;
+  SocketAddress target_;
+  std::shared_ptr<UdpSocket> inside_;
+  Watch watch_;
+};
+
+TEST(Paths, ALinkFollowsANatToEachNewPort) {
+  LinkMesh mesh(2);
+  Nat nat(mesh);
+  for (const size_t bytes : {100, 1'000'000, 100, 1'000'000}) {
+    nat.rebind(nat.mappings.back());
+    ASSERT_TRUE(mesh.carries(*nat.a, kB, *nat.b, bytes));
+    ASSERT_TRUE(mesh.carries(*nat.b, kA, *nat.a, bytes));
+  }
+  EXPECT_THAT(nat.a->losses, IsEmpty());
+  EXPECT_THAT(nat.b->losses, IsEmpty());
+}
+
+TEST(Paths, ANodeThatOnlyDialsOutAndSendsNothingFindsANewFlowWhenItsOwnIsDropped) {
+  LinkMesh mesh(2);
+  Nat nat(mesh);
+  for (Nat::Mapping& mapping : nat.mappings) mapping.passes = [](size_t) { return false; };
+  ASSERT_TRUE(mesh.until([&] { return !nat.b->losses.empty() && nat.b->up[kA] && nat.a->up[kB]; }));
+  EXPECT_TRUE(mesh.carries(*nat.b, kA, *nat.a));
+}
+
+/// If its answers are dropped too, the link may fall silent and be replaced.
+void expect_link_to_leave_policer(size_t spared_bytes) {
+  LinkMesh mesh(2, 0, 20);
+  Nat nat(mesh);
+  Allowance policer(250e3, 20e3);
+  nat.mappings.back().passes = [&](size_t bytes) {
+    const bool passes = bytes < spared_bytes || policer.level(mesh.loop.now()) > 0;
+    if (passes) policer.spend(mesh.loop.now(), bytes);
+    return passes;
+  };
+  const size_t flows = nat.mappings.size();
+  const Buffer bytes = noise(20'000, 1);
+  EXPECT_TRUE(mesh.until([&] {
+    if (nat.a->links->writable(kB)) nat.a->links->send(kB, frame_of(bytes, 40));
+    return nat.mappings.size() > flows && nat.a->links->measures(kB).mbps > 15;
+  }));
+  EXPECT_TRUE(spared_bytes == 0 || nat.a->losses.empty());
+}
+
+TEST(Paths, ALinkLeavesAPairOfPortsThatIsPoliced) { expect_link_to_leave_policer(300); }
+
+TEST(Paths, ALinkLeavesAPairOfPortsWhoseAnswersArePolicedToo) { expect_link_to_leave_policer(0); }
+
+TEST(Paths, ANodeSaysWhenUdpIsBlockedAndWhenItNoLongerIs) {
+  LinkMesh mesh(2);
+  const auto a = mesh.start(kA);
+  const auto b = mesh.start(kB);
+  a->underlay.dark = a->underlay.deaf = true;
+  ASSERT_TRUE(mesh.until([&] { return a->links->statistics().udp_blocked; }));
+  EXPECT_THAT(a->report(kB).trouble, HasSubstr("no answer on UDP port"));
+  a->underlay.dark = a->underlay.deaf = false;
+  EXPECT_TRUE(mesh.until([&] { return a->up[kB] && !a->links->statistics().udp_blocked; }));
+}
+
+/// B listens on every address, and A's sockets take datagrams only from the one that they called.
+void expect_link_with_wildcard_at(std::string_view host) {
+  LinkMesh mesh(2);
+  const uint16_t port = address_of(mesh.map.enrolment(kB).address).port();
+  mesh.map.enrolments[index(kB)].address = fmt::format("{}:{}", host, port);
+  const auto a = mesh.start(kA, {}, "127.0.0.1:0");
+  const auto b = mesh.start(kB, {}, fmt::format("0.0.0.0:{}", port));
+  ASSERT_TRUE(mesh.until([&] { return a->up[kB] && b->up[kA]; }));
+  EXPECT_TRUE(mesh.carries(*b, kA, *a, 200'000));
+}
+
+TEST(Paths, AWildcardSocketAnswersFromTheAddressThatWasCalled) { expect_link_with_wildcard_at("127.0.0.2"); }
+
+TEST(Paths, TheExampleSettingsServeAMapOfIpv6OrOfNames) {
+  expect_link_with_wildcard_at("localhost");
+  if (!UdpSocket::listen(address_of("[::1]:0"), true)) GTEST_SKIP() << "this machine has no IPv6";
+  expect_link_with_wildcard_at("[::1]");
+}
+
+TEST(Paths, ANodeDialsFromItsAddressInTheMap) {
+  LinkMesh mesh(2);
+  const auto watcher = UdpSocket::listen(address_of(mesh.map.enrolment(kA).address), true).value();
+  mesh.map.enrolments[index(kB)].address = "127.0.0.2:7400";
+  const auto b = mesh.start(kB, {}, "0.0.0.0:0");
+  std::string source;
+  ASSERT_TRUE(mesh.until([&] {
+    watcher->read([&] { return mesh.loop.now(); },
+                  [&](const Arrival&, const Flow& flow) { source = flow.peer.text(); });
+    return !source.empty();
+  }));
+  EXPECT_THAT(source, HasSubstr("127.0.0.2:"));
+}
+
+TEST(Paths, ANodeListensOnTheNewPortThatAMapGivesIt) {
+  LinkMesh mesh(2);
+  const auto b = mesh.start(kB);
+  const ReservedPort port;
+  mesh.map.enrolments[index(kB)].address = port.address();
+  mesh.publish(*b, kB);
+  const auto a = mesh.start(kA, {}, "127.0.0.1:0");
+  EXPECT_TRUE(mesh.until([&] { return a->up[kB]; }));
+}
+
+TEST(Paths, ASecondNodeCannotShareThePort) {
+  LinkMesh mesh(2);
+  const auto a = mesh.start(kA);
+  const auto b = mesh.start(kB);
+  ASSERT_TRUE(mesh.until([&] { return a->up[kB] && b->up[kA]; }));
+  EXPECT_FALSE(UdpLinks::listen(mesh.loop, {}, mesh.snapshot(), mesh.credentials(kB)));
+}
+
+class Sockets : public testing::Test {
+ protected:
+  /// What has come, datagram by datagram.
+  std::vector<std::string> read(size_t count) {
+    std::vector<std::string> datagrams;
+    run_until(loop, [&] {
+      reader->read([&] { return loop.now(); },
+                   [&](const Arrival& arrival, const Flow&) {
+                     const Datagrams train{Buffer::copy_of(arrival.bytes), arrival.each};
+                     for (size_t i = 0; i < train.count(); ++i) datagrams.emplace_back(as_text(train.at(i).view()));
+                   });
+      return datagrams.size() >= count;
+    });
+    return datagrams;
+  }
+  void expect_whole_train() {
+    const std::vector<std::string> datagrams = read(train.count());
+    ASSERT_EQ(datagrams.size(), train.count());
+    for (size_t i = 0; i < train.count(); ++i) EXPECT_EQ(datagrams[i], as_text(train.at(i).view()));
+  }
+  static void set_option(const UdpSocket& socket, int name, int value) {
+    setsockopt(socket.descriptor().get(), SOL_SOCKET, name, &value, sizeof value);
+  }
+
+  EventLoop loop;
+  std::shared_ptr<UdpSocket> reader = UdpSocket::listen(address_of("127.0.0.1:0"), true).value();
+  std::shared_ptr<UdpSocket> writer = UdpSocket::dial(reader->flow().local, std::nullopt, true).value();
+  const Datagrams train{noise(kMaxDatagramBytes, 1), 1472};
+};
+
+TEST_F(Sockets, TheLargestTrainArrivesWhole) {
+  writer->send(train);
+  expect_whole_train();
+}
+
+TEST_F(Sockets, AnInterfaceThatRefusesTrainsGetsTheirDatagramsOneByOne) {
+  // The kernel cannot segment without checksums.
+  set_option(*writer, SO_NO_CHECK, 1);
+  writer->send(train);
+  expect_whole_train();
+  EXPECT_TRUE(writer->take_trouble().stopped_segmenting);
+}
+
+TEST_F(Sockets, WithOffloadOffNoTrainIsTried) {
+  writer = UdpSocket::dial(reader->flow().local, std::nullopt, false).value();
+  set_option(*writer, SO_NO_CHECK, 1);
+  writer->send(train);
+  expect_whole_train();
+  EXPECT_FALSE(writer->take_trouble().stopped_segmenting);
+}
+
+TEST_F(Sockets, DatagramsDoNotWaitForALinkThreadThatHasNoProcessor) {
+  const LinkMesh mesh(2);
+  LinkCommons commons{.loop = loop, .keyring = {mesh.snapshot(), mesh.credentials(kA)}};
+  std::promise<void> resume;
+  commons.threads.push_back(std::make_unique<LoopThread>());
+  commons.threads[0]->loop().post([resumed = resume.get_future().share()] { resumed.wait(); });
+  Outlet outlet(commons, writer);
+  size_t sent = 0;
+  size_t arrived = 0;
+  const auto send = [&](const Datagrams& datagrams) {
+    sent += datagrams.bytes.size();
+    outlet.send(datagrams);
+    reader->read([&] { return loop.now(); },
+                 [&](const Arrival& arrival, const Flow&) { arrived += arrival.bytes.size(); });
+  };
+  // Until it comes fast enough to be given to the thread.
+  while (arrived == sent && sent < 200'000'000) send(train);
+  EXPECT_TRUE(run_until(loop, [&] { return send(Datagrams::one(train.at(0))), arrived == sent; }));
+  resume.set_value();
+}
+
+TEST_F(Sockets, WhatAFullBufferDropsIsCountedAsTheHostsOwn) {
+  set_option(*reader, SO_RCVBUF, 20'000);
+  EXPECT_EQ(reader->receive_buffer_bytes(), 40'000);
+  for (int i = 0; i < 100; ++i) writer->send(Datagrams::one(train.at(0)));
+  size_t arrived = read(1).size();
+  // The count comes with the next datagram.
+  writer->send(Datagrams::one(train.at(0)));
+  arrived += read(1).size();
+  EXPECT_LT(arrived, 50);
+  EXPECT_EQ(reader->take_drops(), 101 - arrived);
+}
+
+}  // namespace
+}  // namespace relaymesh::io

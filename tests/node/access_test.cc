@@ -1,0 +1,59 @@
+#include <gmock/gmock.h>
+
+#include "base/files.h"
+#include "node/audit_log.h"
+#include "node/tokens.h"
+#include "support/scratch_folder.h"
+#include "support/virtual_time.h"
+
+namespace relaymesh::node {
+namespace {
+
+using ::testing::HasSubstr;
+using ::testing::Not;
+
+Result<std::vector<Token>> load(std::string_view text) {
+  static constexpr std::array<std::string_view, 2> kScopes{"send", "read"};
+  const ScratchFolder folder;
+  RM_TRY(replace_file(folder.path() / "tokens", as_bytes(text)));
+  return load_tokens({.tokens_file = folder.path() / "tokens"}, kScopes);
+}
+
+TEST(Tokens, AreReadFromAFileAsAnEditorSavesIt) {
+  const auto tokens =
+      load("\xef\xbb\xbf# Ours\r\n\r\npay\tsend,read  0123456789abcdef # old\r\npay send fedcba9876543210");
+  EXPECT_TRUE(find_token(tokens.value(), "0123456789abcdef")->opens("read"));
+  EXPECT_FALSE(find_token(*tokens, "fedcba9876543210")->opens("read"));
+  EXPECT_EQ(find_token(*tokens, ""), nullptr);
+  EXPECT_EQ(load("# Ours\rpay send 0123456789abcdef # old\rpay send fedcba9876543210\r").value().size(), 2);
+}
+
+TEST(Tokens, AFaultNamesItsLineAndNoSecret) {
+  for (const char* line : {"pay secret-0123456789 send", "pay send, read secret-0123456789", "pay send secret",
+                           "pay sned secret-0123456789", "secret-0123456789", "other read secret-9876543210"}) {
+    const std::string message = load(fmt::format("pay send secret-9876543210\n{}\n", line)).error().message;
+    EXPECT_THAT(message, HasSubstr("tokens:2: ")) << line;
+    EXPECT_THAT(message, Not(HasSubstr("secret"))) << line;
+  }
+  EXPECT_THAT(load("# none\n").error().message, HasSubstr("holds no token"));
+}
+
+TEST(AuditLog, KeepsABoundedNumberOfFilesAndCountsWhatItCannotWrite) {
+  const ScratchFolder folder;
+  testing::VirtualTime time(1);
+  AuditLog log(time, folder.path() / "audit.log", 1);
+  for (int line = 0; line < 20; ++line) {
+    log.add(fmt::format("{}\n", line));
+    time.run_for(1s);
+  }
+  EXPECT_EQ(as_text(read_file(folder.path() / "audit.log.1", 9).value()), "19\n");
+  EXPECT_EQ(std::distance(std::filesystem::directory_iterator(folder.path()), {}), AuditLog::kOldFiles);
+
+  AuditLog broken(time, folder.path() / "missing" / "audit.log");
+  broken.add("line\n");
+  time.run_for(1s);
+  EXPECT_EQ(broken.lost_lines(), 1);
+}
+
+}  // namespace
+}  // namespace relaymesh::node

@@ -1,0 +1,140 @@
+"""A lone gateway becomes a group while it serves. No client here repeats a request, so one refusal fails a test."""
+
+import itertools
+import random
+import shutil
+import subprocess
+import threading
+import time
+from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+from fixture import PATIENCE_S, PROGRAM, Api, eventually, relaymesh
+from group_site import GroupSite
+
+#: Past what a member keeps of a body in order to send it again.
+HUGE = 17_000_000
+
+
+def content(name: str, size: int) -> bytes:
+    return (random.Random(name).randbytes(min(size, 100_003)) * (size // 100_003 + 1))[:size]
+
+
+class FoundingTest(GroupSite):
+    def setUp(self) -> None:
+        super().setUp()
+        self.lab.fault("kill", "a")
+        self.settings = self.settings_of(1)
+        self.with_group = self.settings.read_text()
+        self.settings.write_text(self.with_group.partition("[group]")[0])
+        self.data = Path(self.lab.nodes()["a"]["data_dir"])
+        self.api = self.apis[1]
+        self.gateway = self.start_first()
+        self.stopping = threading.Event()
+
+    def start_first(self) -> "subprocess.Popen[bytes]":
+        def is_ready() -> bool:
+            try:
+                return self.api.request("GET", "/readyz").status == 200
+            except OSError:
+                return False
+
+        process = self.spawn(PROGRAM, "gateway", self.settings)
+        eventually(is_ready, "the first machine was ready")
+        return process
+
+    def create(self) -> "subprocess.CompletedProcess[str]":
+        access = ("--gateway", self.api.url, "--token-file", self.home / "token")
+        return relaymesh("group", "create", *self.first_members, *access, check=False)
+
+    def start_others(self) -> None:
+        for number in (2, 3):
+            self.spawn(PROGRAM, "gateway", self.settings_of(number))
+
+    def owners(self) -> set[int]:
+        return {shard["owner"] for shard in self.api.request("GET", "/v1/group").json()["shards"]}
+
+    def write(self, source: Api, to: str, size_of: Callable[[int], int], sent: list[bytes], pause: float) -> None:
+        for seq in itertools.count(len(sent) + 1):
+            body = content(f"{to}-{seq}", size_of(seq))
+            self.assertEqual(source.send(to, f"batch-{seq}", body)["seq"], seq)
+            sent.append(body)
+            if self.stopping.wait(pause):
+                return
+
+    def follow(self, peer: str, read: list[bytes]) -> None:
+        """By a poll of all peers, which waits for longer than the test would."""
+        while not self.stopping.is_set():
+            news = self.api.request("GET", f"/v1/inbox?after={peer}:{len(read)}&wait={2 * PATIENCE_S}")
+            self.assertEqual((news.status, news.json()["batches"][0]["seq"]), (200, len(read) + 1))
+            read.append(self.api.read(peer, len(read) + 1))
+            mark = self.api.request("POST", f"/v1/inbox/{peer}/collected", b'{"through": %d}' % len(read))
+            self.assertEqual(mark.status, 204, mark.body)
+
+    def test_no_request_is_refused_and_no_batch_is_lost(self) -> None:
+        sent: dict[str, list[bytes]] = {"b": [], "c": [], "a": []}
+        read: list[bytes] = []
+        self.start_others()
+        with ThreadPoolExecutor() as pool:
+            loads = [pool.submit(self.write, self.api, "b", lambda seq: seq * 7919 % 400_000, sent["b"], 0.01),
+                     pool.submit(self.write, self.api, "c", lambda seq: HUGE if seq < 4 else 900, sent["c"], 0.3),
+                     pool.submit(self.write, self.lab.gateway("b"), "a", lambda seq: 5000, sent["a"], 0.01),
+                     pool.submit(self.follow, "b", read)]
+
+            def goes_on(what: str) -> None:
+                before = [len(done) for done in (*sent.values(), read)]
+                eventually(lambda: any(load.done() for load in loads) or all(
+                    len(done) > count for done, count in zip((*sent.values(), read), before)), what)
+
+            try:
+                goes_on("the lone gateway served, though the other members were started too soon")
+                self.assertIn("has no [group] table", self.create().stderr)
+                self.settings.write_text(self.with_group)
+                self.assertIn("holds the new group", self.create().stdout)
+                self.await_members(1, 2, 3)
+                eventually(lambda: self.owners() == {1, 2, 3}, "the members shared the shards")
+                goes_on("the group served")
+            finally:
+                self.stopping.set()
+                # So that the poll has news.
+                loads[2].exception()
+                self.lab.gateway("b").send("a", "last", b"")
+        for load in loads:
+            load.result()
+        self.assertTrue(read == sent["a"][:len(read)] or read == [*sent["a"], b""])
+        self.assertIsNone(self.gateway.poll())
+
+        self.gateway.kill()
+        for peer in "bc":
+            self.assertTrue([self.lab.gateway(peer).read("a", seq + 1) for seq in range(len(sent[peer]))] == sent[peer])
+            eventually(lambda: self.apis[2].request("GET", f"/v1/outbox/{peer}/batch-1").status == 200, "it was kept")
+        self.assertGreaterEqual(self.apis[3].request("GET", "/v1/inbox/b").json()["collected_through"], len(read))
+
+    def test_a_kill_at_any_step_loses_no_batch(self) -> None:
+        self.lab.fault("kill", "b")
+        self.settings.write_text(self.with_group)
+        bodies = [content(str(seq), 2_000_000) for seq in range(10)]
+        for seq, body in enumerate(bodies):
+            self.assertEqual(self.api.put("b", f"batch-{seq}", body, wait=0).status, 202)
+
+        with ThreadPoolExecutor() as pool:
+            pool.submit(self.create)
+            while not any((self.data / name).exists() for name in ("group.new", "group")):
+                time.sleep(0.001)
+            self.gateway.kill()
+            self.gateway.wait()
+        if (self.data / "store").is_dir():
+            self.gateway = self.start_first()
+            self.assertEqual(self.create().returncode, 0)
+            self.gateway.kill()
+            self.gateway.wait()
+        # As if it had died between the two renames.
+        if (self.data / "group").exists():
+            (self.data / "store").unlink()
+            (self.data / "group").rename(self.data / "group.new")
+        shutil.rmtree(self.data / "store.before-group")
+        self.spawn(PROGRAM, "gateway", self.settings)
+        self.start_others()
+        self.lab.fault("start", "b")
+        self.assertTrue([self.lab.gateway("b").read("a", seq + 1) for seq in range(len(bodies))] == bodies)

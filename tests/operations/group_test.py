@@ -1,0 +1,59 @@
+"""docs/groups.md, step by step: a lone gateway that is stopped becomes a group, and members come and go."""
+
+import os
+import re
+
+from fixture import PROGRAM, ROOT, eventually, relaymesh
+from group_site import GroupSite
+from operator_tools import export_bundle, samples
+
+RULES = ROOT / "packaging" / "prometheus" / "alerts.yml"
+
+
+class GroupTest(GroupSite):
+    def test_follows_the_page(self) -> None:
+        peer, coordinator = self.lab.gateway("b"), self.lab.gateway("coordinator")
+        receipt = self.lab.gateway("a").send("b", "receipted", b"1")
+        peer.send("a", "uncollected", b"2")
+        self.lab.fault("kill", "b")
+        self.assertEqual(self.lab.gateway("a").put("b", "pending", b"3", wait=0).status, 202)
+        members = self.first_members
+        self.assertIn("in use", relaymesh("group", "create", self.settings_of(1), *members, check=False).stderr)
+        self.lab.fault("kill", "a")
+        relaymesh("group", "create", self.settings_of(1), *members)
+        self.assertEqual(relaymesh("gateway", self.lone, check=False).returncode, 1)
+
+        running = {number: self.spawn(PROGRAM, "gateway", self.settings_of(number)) for number in (1, 2, 3)}
+        self.lab.fault("start", "b")
+        self.await_members(1, 2, 3)
+        self.assertEqual(peer.read("a", 2), b"3")
+        self.assertEqual(self.apis[2].read("b", 1), b"2")
+        self.assertEqual(self.apis[3].send("b", "receipted", b"1")["seq"], receipt["seq"])
+        again = relaymesh("group", "create", self.settings_of(4), *members, check=False)
+        self.assertIn("already has a group", again.stderr)
+
+        served = "".join(api.request("GET", "/metrics").body.decode() for api in (coordinator, self.apis[2]))
+        for name in re.findall(r"relaymesh_(?:group_\w+|mesh_\w+_(?:members|shards))", RULES.read_text()):
+            self.assertIn(f"\n{name}", served)
+
+        running[1].kill()
+        eventually(lambda: samples(coordinator, "mesh_silent_members") == {'{bank="a"}': 1}, "the operator was told")
+        self.assertRegex(self.group("status"), r"(?s)does not answer.*only 2 of 3 copies")
+        self.assertEqual(coordinator.request("GET", "/v1/overview").json()["close"]["outlook"], "on_course")
+        self.spawn(PROGRAM, "gateway", self.settings_of(4))
+        self.assertIn("is listed", self.group("add", f"4={self.addresses[4]}"))
+        self.assertIn("handing", self.group("remove", 1))
+        self.await_members(2, 3, 4)
+        eventually(lambda: samples(coordinator, "mesh_silent_members") == {'{bank="a"}': 0}, "the alert cleared")
+
+        batch = os.urandom(2_000_000)
+        self.assertEqual(peer.read("a", self.apis[4].send("b", "after", batch)["seq"]), batch)
+        bundle = export_bundle(self.apis[2], self.home / "bundle")
+        verified = relaymesh("bundle", "verify", bundle, "--operator-key", self.lab.dir / "operator.pub").stdout
+        self.assertRegex(verified, r"(?s)a to b: 3, .*b to a: 1, .*Valid")
+
+        def billed() -> bool:
+            rows = coordinator.request("GET", "/v1/bill/today").json()["banks"]
+            return any(row["name"] == "a" and row["bytes"] > 3 * len(batch) for row in rows)
+
+        eventually(billed, "a member's bytes were in its bank's bill")

@@ -1,0 +1,117 @@
+"""How roles start: checked first, under a signal, out of the map, and with only their part of it."""
+
+import os
+import signal
+import socket
+import struct
+import subprocess
+from pathlib import Path
+
+from fixture import PROGRAM, MeshTest, eventually, parallel_paths, relaymesh
+from operator_tools import Operator, free_port, metric
+
+
+class StartingTest(MeshTest):
+    def setUp(self) -> None:
+        self.lab = self.start(parallel_paths(3))
+        self.operator = Operator(self.lab, self.folder())
+
+    def file_of(self, name: str, file: str = "") -> Path:
+        settings = Path(self.lab.nodes()[name]["settings"])
+        return settings.parent / file if file else settings
+
+    def renamed(self, name: str, other: str) -> Path:
+        settings = self.file_of(name, "renamed.toml")
+        settings.write_text(self.file_of(name).read_text().replace(f'"{name}"', f'"{other}"'))
+        return settings
+
+    def test_check_names_what_is_wrong_and_disturbs_no_running_role(self) -> None:
+        for role, name in (("gateway", "a"), ("relay", "r1"), ("coordinator", "coordinator")):
+            self.assertIn("is sound", relaymesh(role, self.file_of(name), "--check").stdout)
+        self.lab.gateway("a").send("b", "after the check", b"hello")
+
+        def fault() -> str:
+            done = relaymesh("relay", self.file_of("r1"), "--check", check=False)
+            self.assertEqual(done.returncode, 1)
+            return done.stderr
+
+        self.assertIn("a is a site", relaymesh("relay", self.renamed("r1", "a"), "--check", check=False).stderr)
+        self.file_of("r1", "key").unlink()
+        key = relaymesh("key", "new", self.file_of("r1", "key")).stdout.strip()
+        self.assertIn(key, fault())
+        self.file_of("r1").write_text("lisen = 'x'\n" + self.file_of("r1").read_text())
+        self.assertIn("`lisen` is not a setting", fault())
+
+    def test_a_reload_during_start_up_does_not_kill_a_role(self) -> None:
+        self.lab.fault("kill", "coordinator")
+        pipe = self.file_of("coordinator", "slow.toml")
+        os.mkfifo(pipe)
+        with subprocess.Popen([PROGRAM, "coordinator", pipe], stderr=subprocess.PIPE, text=True) as role:
+            with open(pipe, "w") as settings:
+                role.send_signal(signal.SIGHUP)
+                settings.write(self.file_of("coordinator").read_text())
+            assert role.stderr
+            self.assertTrue(any("coordinator_started" in line for line in role.stderr))
+            role.terminate()
+            role.communicate()
+        self.assertEqual(role.returncode, 0)
+
+    def test_a_node_that_stopped_out_of_the_map_starts_once_it_is_back(self) -> None:
+        network, enrolment = self.operator.network, self.operator.enrolments.pop("r3")
+        nodes, links = network.nodes, network.links
+        network.nodes, network.links = ([row for row in rows if "r3" not in row[:2]] for rows in (nodes, links))
+        self.operator.publish()
+        self.lab.fault("kill", "r3")
+        network.nodes, network.links, self.operator.enrolments["r3"] = nodes, links, enrolment
+        self.operator.sign()
+        relaymesh("map", "publish", self.operator.map, "--coordinator", self.operator.url)
+        self.lab.fault("start", "r3")
+        eventually(lambda: "r3" in self.lab.gateway("a").plan_relays("b") and self.is_linked("r3"), "r3 was in use")
+
+    def test_a_node_moves_to_its_new_port_with_no_restart(self) -> None:
+        self.operator.enrolments["r1"]["address"] = f"127.0.0.1:{free_port()}"
+        self.operator.publish()
+        host, port = self.operator.enrolments["r1"]["address"].split(":")
+        with socket.socket(type=socket.SOCK_DGRAM) as probe, self.assertRaises(OSError):
+            probe.bind((host, int(port)))
+        self.lab.fault("kill", "a")
+        self.lab.fault("start", "a")
+        eventually(lambda: metric(self.lab.gateway("a"), "neighbours_up") == 3, "a reached r1 there")
+
+    def test_a_bank_that_has_left_still_starts_and_reads_what_it_holds(self) -> None:
+        self.lab.gateway("a").send("b", "uncollected", b"hello")
+        network = self.operator.network
+        network.nodes = [row for row in network.nodes if row[0] != "b"]
+        network.links = [row for row in network.links if "b" not in row[:2]]
+        network.sessions = []
+        del self.operator.enrolments["b"]
+        self.operator.publish()
+        self.lab.fault("kill", "b")
+        self.lab.fault("start", "b")
+        self.assertEqual(self.lab.gateway("b").read("a", 1), b"hello")
+
+    def is_linked(self, relay: str) -> bool:
+        try:
+            return metric(self.lab.gateway(relay), "neighbours_up") == 2
+        except OSError:
+            return False
+
+    def test_a_relay_works_on_a_view_that_has_no_price_and_no_rate(self) -> None:
+        price, rate = 0.0123456, 7.65432
+        self.operator.network.links = [(*link[:2], price, *link[3:]) for link in self.operator.network.links]
+        self.operator.network.sessions = [("a", "b", rate, 2)]
+        self.operator.publish()
+        self.lab.gateway("a").send("b", "under views", os.urandom(300_000))
+        view = self.operator.folder / "r1.map"
+        relaymesh("map", "view", self.operator.map, "r1", "-o", view)
+        eventually(lambda: self.file_of("r1", "data/map").read_bytes() == view.read_bytes(), "r1 kept its view")
+        for secret in (price, rate):
+            self.assertIn(struct.pack("<d", secret), self.operator.map.read_bytes())
+            self.assertNotIn(struct.pack("<d", secret), view.read_bytes())
+        self.assertIn("only a node's view", relaymesh("map", "export", view, self.folder(), check=False).stderr)
+
+    def test_a_new_wire_version_waits_for_every_node(self) -> None:
+        words = ("--previous", self.operator.map, "--key", self.lab.dir / "operator.key", "-o", self.operator.map)
+        relaymesh("map", "sign", self.operator.folder, *words, "--wire-version", 1000)
+        refused = relaymesh("map", "publish", self.operator.map, "--coordinator", self.operator.url, check=False)
+        self.assertRegex(refused.stderr, "do not speak.*a, b")

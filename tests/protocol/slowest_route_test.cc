@@ -1,0 +1,141 @@
+// The surplus hides the slowest route's queue from the acknowledgements. All times are virtual.
+
+#include <gtest/gtest.h>
+
+#include "planner/refine.h"
+#include "protocol/sending/rate_controller.h"
+#include "support/stream_mesh.h"
+
+namespace relaymesh::testing {
+namespace {
+
+constexpr NodeId kSender{0};
+constexpr NodeId kReceiver{1};
+constexpr std::array kRelays{NodeId{2}, NodeId{3}, NodeId{4}};
+constexpr double kRentedMbps = 1000;
+using Capacities = std::array<double, kRelays.size()>;
+
+/// Three routes of one relay each. A stripe carries half of the session's bytes.
+network::Network network_of(const network::Session& session, const Capacities& uplink_mbps, double latency_ms = 1) {
+  std::vector<network::Node> nodes{{"sender", network::NodeKind::kSite, "", "", 10'000},
+                                   {"receiver", network::NodeKind::kSite, "", "", 10'000}};
+  std::vector<network::Link> links;
+  for (size_t route = 0; route < kRelays.size(); ++route) {
+    const std::string name = "relay" + std::to_string(route);
+    nodes.push_back({name, network::NodeKind::kRelay, name, "", 10'000});
+    links.push_back({kSender, kRelays.at(route), 0.01, uplink_mbps.at(route), latency_ms});
+    links.push_back({kRelays.at(route), kReceiver, 0.01, kRentedMbps, latency_ms});
+  }
+  return {nodes, links, {session}};
+}
+
+/// The sender's map has every link as wide as it was rented.
+class SlowerThanRented {
+ public:
+  SlowerThanRented(double declared_mbps, const Capacities& real_mbps)
+      : session{kSender, kReceiver, declared_mbps, 1}, mesh(network_of(session, real_mbps), session) {
+    auto rented = std::make_shared<network::Map>(*mesh.mesh.map());
+    rented->network = network_of(session, {kRentedMbps, kRentedMbps, kRentedMbps});
+    ++rented->version;
+    mesh.sender().endpoint->set_map(rented, mesh.mesh.credentials(kSender));
+    EXPECT_TRUE(mesh.sender().endpoint->advise(planner::refine(rented->network, session)));
+  }
+
+  /// With more on offer than it can carry.
+  double mbps_for(Duration time) {
+    mesh.offer(10'000'000'000);
+    mesh.mesh.time.run_for(time);
+    return 8e-6 * static_cast<double>(mesh.delivered_bytes) / to_seconds(time);
+  }
+
+  uint64_t shed_frames() { return mesh.sender().endpoint->counters().dropped_frames.at("shed"); }
+
+  network::Session session;
+  StreamMesh mesh;
+};
+
+TEST(SlowestRoute, SetsThePaceOfASessionThatAllItsRoutesHoldUnderItsReserve) {
+  SlowerThanRented routes(250, {60, 85, 85});
+  EXPECT_GT(routes.mbps_for(20s), 0.9 * 120);
+  EXPECT_EQ(routes.shed_frames(), 0U);
+  EXPECT_LT(routes.mesh.longest_stall, 1s);
+}
+
+TEST(SlowestRoute, CannotHoldASessionUnderItsReserveByItself) {
+  const network::Session session{kSender, kReceiver, 100, 1};
+  StreamMesh mesh(network_of(session, {kRentedMbps, kRentedMbps, kRentedMbps}), session);
+  mesh.mesh.on_arrival = [](NodeId from, Buffer frame) {
+    if (from == kRelays[0] && wire::summarise(frame.view()))
+      frame.writable()[1] |= wire::kMarkCongested | wire::kMarkFilling;
+  };
+  constexpr Duration kTime = 20s;
+  mesh.offer(10'000'000'000);
+  mesh.mesh.time.run_for(kTime);
+  EXPECT_GT(8e-6 * static_cast<double>(mesh.delivered_bytes), session.mbps * to_seconds(kTime - 2s));
+  EXPECT_LT(mesh.longest_stall, 600ms);
+}
+
+TEST(SlowestRoute, ASessionThatIsHeldToASmallReserveStillDeliversOften) {
+  const network::Session session{kSender, kReceiver, 2, 1};
+  StreamMesh mesh(network_of(session, {kRentedMbps, kRentedMbps, kRentedMbps}), session);
+  mesh.mesh.on_arrival = [](NodeId /*from*/, Buffer frame) {
+    if (wire::summarise(frame.view())) frame.writable()[1] |= wire::kMarkCongested;
+  };
+  mesh.offer(10'000'000'000);
+  mesh.mesh.time.run_for(10s);
+  mesh.longest_stall = {};
+  const uint64_t before = mesh.delivered_bytes;
+  mesh.mesh.time.run_for(10s);
+  EXPECT_LT(mesh.longest_stall, 600ms);
+  EXPECT_GE(8e-6 * static_cast<double>(mesh.delivered_bytes - before), 9 * session.mbps);
+}
+
+/// A liar that never stops reporting, against a session that always has bytes. Returns how far that falls behind.
+Duration behind_the_floor(Duration slot, Duration time) {
+  protocol::Pause pause;
+  const Instant start(1h);
+  Instant next = start;
+  Duration sent{};
+  for (Instant now = start; now < start + time; now += 1ms) {
+    if (now >= std::max(next, pause.until())) {
+      pause.on_sent(slot, now);
+      sent += slot;
+      next = now + slot;
+    }
+    pause.on_filling(now);
+  }
+  return time - sent;
+}
+
+TEST(Pause, NeverPutsASessionFurtherBehindItsFloorThanItHasSaved) {
+  for (const Duration slot : {1ms, 20ms, 300ms, 2000ms})
+    EXPECT_LE(behind_the_floor(slot, 5min), protocol::Pause::kMostSaved) << slot / 1ms;
+  EXPECT_GT(behind_the_floor(1ms, 5min), protocol::Pause::kMostSaved - 10ms);
+}
+
+TEST(Pace, FallsToItsFloorThoughAFullLinkPassesItsMarksSeldom) {
+  Instant now(1h);
+  protocol::RateController rate;
+  rate.set_rates({.floor_mbps = 2, .bottleneck_mbps = 40});
+  for (int generation = 0; generation < 15; ++generation) {
+    rate.on_marks(100ms, now);
+    rate.on_filling(now);
+    rate.on_sent(200'000, 100ms, now += 1s);
+  }
+  EXPECT_LT(rate.bytes_in(1s) * 8e-6, 2.5);
+}
+
+TEST(LongLink, WhatItReleasesAfterARepairIsHeldAtTheReceiver) {
+  const network::Session session{kSender, kReceiver, 1500, 1};
+  StreamMesh mesh(network_of(session, {kRentedMbps, kRentedMbps, kRentedMbps}, 150), session);
+  mesh.offer(200'000'000);
+  for (const NodeId relay : {kRelays[1], kRelays[2]}) mesh.process(relay).pause();
+  mesh.mesh.time.run_for(1200ms);
+  for (const NodeId relay : {kRelays[1], kRelays[2]}) mesh.process(relay).resume();
+  EXPECT_TRUE(mesh.drain(10s));
+  EXPECT_EQ(mesh.receiver().endpoint->counters().dropped_frames.at("over_budget"), 0U);
+  EXPECT_EQ(mesh.sender().endpoint->counters().dropped_frames.at("shed"), 0U);
+}
+
+}  // namespace
+}  // namespace relaymesh::testing

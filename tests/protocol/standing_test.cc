@@ -1,0 +1,287 @@
+// What a session says of itself when relays fail, and how soon. All times are virtual.
+
+#include <gmock/gmock.h>
+
+#include "protocol/blame/health.h"
+#include "protocol/small_mesh.h"
+
+namespace relaymesh::testing {
+namespace {
+
+using protocol::Hold;
+using protocol::SessionState;
+using ::testing::IsEmpty;
+using ::testing::UnorderedElementsAre;
+using ::testing::UnorderedElementsAreArray;
+
+class Standing : public ::testing::Test {
+ protected:
+  /// Under a trickle of batches.
+  Duration time_until(const std::function<bool()>& is_done) {
+    const Instant start = mesh.mesh.time.now();
+    while (!is_done() && mesh.mesh.time.now() < start + 30s) {
+      mesh.offer(3000);
+      mesh.mesh.time.run_for(50ms);
+    }
+    return mesh.mesh.time.now() - start;
+  }
+  Duration time_until(SessionState state) {
+    return time_until([&] { return mesh.report().state == state; });
+  }
+
+  StreamMesh mesh{small_network(), small_session(1)};
+  std::vector<NodeId> last_relays = mesh.mesh.network().neighbours(mesh.session.to);
+};
+
+TEST_F(Standing, ARefusalNamesTheDeadRelaysAndNotTheOneThatIsLeft) {
+  mesh.run_traffic(1s, 20);
+  const std::vector dead{last_relays[0], last_relays[1]};
+  for (const NodeId relay : dead) mesh.kill(relay);
+  EXPECT_LT(time_until(SessionState::kInfeasible), 1s);
+  EXPECT_THAT(mesh.report().cut, UnorderedElementsAreArray(dead));
+  EXPECT_THAT(mesh.report().cut_links, IsEmpty());
+  EXPECT_TRUE(mesh.report().cut_has_failed);
+  EXPECT_EQ(mesh.report().held_by, Hold::kCut);
+}
+
+TEST_F(Standing, ASenderWithNoRelayLeftNamesThemAll) {
+  const std::vector<NodeId> own = mesh.mesh.network().neighbours(mesh.session.from);
+  for (const NodeId relay : own) mesh.kill(relay);
+  EXPECT_LT(time_until(SessionState::kInfeasible), 3s);
+  EXPECT_THAT(mesh.report().cut, UnorderedElementsAreArray(own));
+}
+
+TEST_F(Standing, ARefusalForCutLinksNamesThemAndNoRelay) {
+  mesh.run_traffic(1s, 20);
+  for (const size_t place : {0, 1}) mesh.mesh.cut(last_relays[place], mesh.session.to);
+  EXPECT_LT(time_until(SessionState::kInfeasible), 3s);
+  EXPECT_THAT(mesh.report().cut, IsEmpty());
+  EXPECT_THAT(mesh.report().cut_links, UnorderedElementsAre(protocol::LinkEnds{last_relays[0], mesh.session.to},
+                                                            protocol::LinkEnds{last_relays[1], mesh.session.to}));
+}
+
+TEST_F(Standing, NorAreTheyRefusedLaterAfterALull) {
+  mesh.run_traffic(1s, 20);
+  mesh.mesh.time.run_for(20s);
+  for (const size_t place : {0, 1}) mesh.mesh.cut(last_relays[place], mesh.session.to);
+  EXPECT_LT(time_until(SessionState::kInfeasible), 3s);
+}
+
+TEST_F(Standing, ACutIsRefusedInTimeJustAfterEveryLinkHasAnsweredLate) {
+  const auto set_jitter = [&](Duration most) {
+    for (const network::Link& link : mesh.mesh.network().links()) mesh.mesh.set_jitter(link.from, link.to, most);
+  };
+  set_jitter(300ms);
+  mesh.run_traffic(6s, 5);
+  set_jitter(0ms);
+  for (const size_t place : {0, 1}) mesh.process(last_relays[place]).pause();
+  EXPECT_LT(time_until(SessionState::kInfeasible), 3s);
+}
+
+TEST_F(Standing, ARelayThatAnswersLateCannotPutOffARefusal) {
+  mesh.misbehave(last_relays[0], adversary::Misbehaviour::kDelay);
+  mesh.run_traffic(8s, 5);
+  for (const size_t place : {0, 1}) mesh.process(last_relays[place]).pause();
+  EXPECT_LT(time_until(SessionState::kInfeasible), 3s);
+  mesh.run_traffic(7s, 1);
+  mesh.process(last_relays[1]).resume();
+  EXPECT_LT(time_until([&] { return mesh.report().state != SessionState::kInfeasible; }), 2s);
+}
+
+TEST_F(Standing, NorHideSilentLastLinksFromFurtherBack) {
+  mesh.misbehave(mesh.mesh.network().neighbours(mesh.session.from).front(), adversary::Misbehaviour::kDelay);
+  mesh.run_traffic(8s, 5);
+  for (const size_t place : {0, 1}) mesh.mesh.cut(last_relays[place], mesh.session.to);
+  EXPECT_LT(time_until(SessionState::kInfeasible), 3s);
+}
+
+TEST_F(Standing, ASessionThatSendsOnlySmallBatchesLeavesEveryDeadRelayOfItsPlanAtOnce) {
+  mesh.run_traffic(2s, 50);
+  const std::vector<planner::PlanNode> nodes = planner::nodes_of(mesh.report().plan);
+  for (const planner::PlanNode& node : nodes) {
+    if (!mesh.mesh.network().is_relay(node.id)) continue;
+    mesh.kill(node.id);
+    EXPECT_LE(time_until([&] { return !mesh.plan_uses(node.id); }), 500ms) << index(node.id);
+    mesh.start(node.id);
+    mesh.run_traffic(3s, 20);
+  }
+}
+
+TEST_F(Standing, ASilentRelayIsLeftWithinASecondAndAHalf) {
+  mesh.run_traffic(2s, 50);
+  for (const planner::PlanNode& node : planner::nodes_of(mesh.report().plan)) {
+    if (!mesh.mesh.network().is_relay(node.id)) continue;
+    mesh.process(node.id).pause();
+    mesh.offer(2'000'000);
+    EXPECT_LE(time_until([&] { return !mesh.plan_uses(node.id); }), 1500ms) << index(node.id);
+    mesh.process(node.id).resume();
+    mesh.run_traffic(5s, 20);
+  }
+}
+
+TEST_F(Standing, ItSaysWhatHoldsItBack) {
+  EXPECT_EQ(mesh.report().held_by, Hold::kNone);
+  mesh.offer(400'000'000);
+  mesh.mesh.time.run_for(500ms);
+  EXPECT_EQ(mesh.report().held_by, Hold::kPace);
+  mesh.receiver().node.pause();
+  mesh.mesh.time.run_for(900ms);
+  EXPECT_EQ(mesh.report().held_by, Hold::kWindow);
+  mesh.mesh.time.run_for(3s);
+  EXPECT_EQ(mesh.report().held_by, Hold::kPeer);
+}
+
+/// One gateway's evidence on a mesh that carries nothing.
+class Evidence : public ::testing::Test {
+ protected:
+  [[nodiscard]] bool is_closed() const {
+    return health.conditions().closed_links.contains(*mesh.network().find_link(link.from, link.to));
+  }
+  Instant later() {
+    mesh.time.run_for(10ms);
+    return node.now();
+  }
+
+  VirtualMesh mesh{small_network()};
+  NodeId self = small_session(1).from;
+  VirtualNode& node = mesh.spawn(self);
+  protocol::Keyring keyring{mesh.map(), mesh.credentials(self)};
+  protocol::Health health{node, keyring, [] {}};
+  protocol::LinkEnds link = [&] {
+    const NodeId relay = mesh.network().neighbours(self).front();
+    return protocol::LinkEnds{relay, mesh.network().neighbours(relay).front()};
+  }();
+};
+
+TEST_F(Evidence, AReportClosesALinkButBearsOutNoRefusal) {
+  health.on_report(link.from, link.to, true);
+  EXPECT_TRUE(is_closed());
+  EXPECT_THAT(health.tested({}).closed_links, IsEmpty());
+}
+
+/// Tests of `link` fail in every round.
+class Proof : public Evidence {
+ protected:
+  Proof() {
+    const std::vector<NodeId> others = mesh.network().neighbours(link.from);
+    link.to = *std::ranges::find_if(others, [&](NodeId other) { return mesh.network().is_relay(other); });
+  }
+
+  void fail_for(Duration duration, protocol::LinkEnds failing, protocol::LinkFault fault,
+                wire::NextLink seen = wire::NextLink::kUp) {
+    for (const Instant end = node.now() + duration; node.now() < end; mesh.time.run_for(200ms))
+      health.fail(failing, fault, later() - 5ms, seen);
+  }
+  [[nodiscard]] size_t most_at_once() const {
+    size_t most = 0;
+    for (const planner::Conditions& set : health.proved({})) most = std::max(most, set.closed_links.size());
+    return most;
+  }
+};
+
+TEST_F(Proof, OfASilenceIsQuickOnlyIfTheLinksEndHearsNothingEither) {
+  fail_for(2s, link, protocol::LinkFault::kSilent);
+  EXPECT_EQ(most_at_once(), 0U);
+  fail_for(200ms, link, protocol::LinkFault::kSilent, wire::NextLink::kSilent);
+  EXPECT_EQ(most_at_once(), 1U);
+}
+
+TEST_F(Proof, OfASilenceCountsTheTimeBeforeItWasFound) {
+  fail_for(600ms, link, protocol::LinkFault::kSilent, wire::NextLink::kSilent);
+  EXPECT_EQ(most_at_once(), 0U);
+  fail_for(200ms, link, protocol::LinkFault::kSilent, wire::NextLink::kSilent);
+  EXPECT_EQ(most_at_once(), 1U);
+}
+
+TEST_F(Proof, OfASilenceEndsWithAnAnswerThoughTheLinkStaysClosed) {
+  fail_for(5s, link, protocol::LinkFault::kSilent);
+  EXPECT_EQ(most_at_once(), 1U);
+  health.answered(link, later());
+  EXPECT_EQ(most_at_once(), 0U);
+  EXPECT_TRUE(is_closed());
+}
+
+TEST_F(Proof, TakesLongerForALinkThatHasAnsweredLate) {
+  health.answered_late(link, 1s);
+  fail_for(15s, link, protocol::LinkFault::kSilent);
+  EXPECT_EQ(most_at_once(), 0U);
+  fail_for(7s, link, protocol::LinkFault::kSilent);
+  EXPECT_EQ(most_at_once(), 1U);
+}
+
+TEST_F(Proof, NeedsTheFailuresToOverlap) {
+  fail_for(1s, link, protocol::LinkFault::kLost);
+  fail_for(1s, {self, link.from}, protocol::LinkFault::kLost);
+  EXPECT_EQ(most_at_once(), 1U);
+  fail_for(200ms, link, protocol::LinkFault::kLost);
+  EXPECT_EQ(most_at_once(), 2U);
+}
+
+TEST_F(Proof, DoesNotOutlastAPauseOfTheGateway) {
+  fail_for(2s, link, protocol::LinkFault::kSilent, wire::NextLink::kSilent);
+  node.pause();
+  mesh.time.run_for(3s);
+  node.resume();
+  fail_for(400ms, link, protocol::LinkFault::kSilent, wire::NextLink::kSilent);
+  EXPECT_EQ(most_at_once(), 0U);
+  fail_for(600ms, link, protocol::LinkFault::kSilent, wire::NextLink::kSilent);
+  EXPECT_EQ(most_at_once(), 1U);
+}
+
+TEST_F(Evidence, ALaterSilenceDoesNotHideAForgery) {
+  using protocol::LinkFault;
+  const NodeId relay = link.from;
+  const std::vector<NodeId> others = mesh.network().neighbours(relay);
+  const auto fail_all = [&](LinkFault fault) {
+    for (const NodeId other : others) health.fail({relay, other}, fault, later());
+  };
+  fail_all(LinkFault::kCorrupt);
+  mesh.time.run_for(3s);
+  fail_all(LinkFault::kSilent);
+  const protocol::HealthReport report = health.report();
+  ASSERT_EQ(report.suspects.size(), 1U);
+  ASSERT_FALSE(report.suspects[0].evidence.empty());
+  for (const protocol::LinkEvidence& seen : report.suspects[0].evidence) EXPECT_EQ(seen.fault, LinkFault::kCorrupt);
+}
+
+TEST_F(Evidence, OfSpoiltSymbolsOutlastsTheForger) {
+  const Instant sent = later();
+  health.fail(link, protocol::LinkFault::kCorrupt, sent);
+  health.pass(link, later());
+  EXPECT_TRUE(health.find(link)->may_have_lost(sent));
+  health.fail(link, protocol::LinkFault::kSilent, later());
+  EXPECT_FALSE(health.find(link)->may_have_lost(node.now()));
+}
+
+TEST_F(Evidence, AnEndTakesBackOnlyItsOwnReport) {
+  health.on_report(link.from, link.to, true);
+  health.on_report(link.to, link.from, true);
+  health.on_report(link.from, link.to, false);
+  EXPECT_TRUE(is_closed());
+  health.fail(link, protocol::LinkFault::kLost, later());
+  health.on_report(link.to, link.from, false);
+  EXPECT_TRUE(is_closed());
+  health.pass(link, later());
+  EXPECT_FALSE(is_closed());
+}
+
+TEST_F(Evidence, ARelayThatReportsManyLinksDownIsNotItselfClosed) {
+  for (const NodeId other : mesh.network().neighbours(link.from)) health.on_report(link.from, other, true);
+  EXPECT_THAT(health.conditions().closed_relays, IsEmpty());
+}
+
+TEST_F(Evidence, OneRelayCannotPassForACongestedMeshByAllOfItsLinks) {
+  health.on_landing(small_session(1).to, true);
+  for (const NodeId other : mesh.network().neighbours(link.from)) {
+    health.answered_late({link.from, other}, 1s);
+    health.answered_late({other, link.from}, 1s);
+  }
+  EXPECT_FALSE(health.is_congested());
+  for (const NodeId relay : mesh.network().neighbours(self)) health.answered_late({self, relay}, 1s);
+  EXPECT_TRUE(health.is_congested());
+  mesh.time.run_for(1s);
+  EXPECT_FALSE(health.is_congested()) << "one pause explains answers that were all late at once";
+}
+
+}  // namespace
+}  // namespace relaymesh::testing

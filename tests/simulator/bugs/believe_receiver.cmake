@@ -1,0 +1,7 @@
+# The sender adopts a history that it never signed.
+set(checker bystander)
+set(scenario bad-bank)
+set(first_seed 2000000)
+set(source src/custody/sender_recovery.cc)
+set(right [[if (sent && !notary_.is_genuine(Claim::kSent, head, *sent)) sent.reset();]])
+set(wrong [[]])

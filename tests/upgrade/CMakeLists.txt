@@ -1,0 +1,22 @@
+# relaymesh_next is a later release: the program, with changed copies of a few files linked ahead of the true ones.
+set(planter ${PROJECT_SOURCE_DIR}/tests/simulator/plant.cmake)
+add_executable(relaymesh_next ${PROJECT_SOURCE_DIR}/src/main.cc)
+target_link_libraries(relaymesh_next PRIVATE relaymesh_cli)
+foreach(name version field message)
+  set(change ${CMAKE_CURRENT_SOURCE_DIR}/next/${name}.cmake)
+  include(${change})
+  add_custom_command(
+    OUTPUT ${name}.cc
+    COMMAND ${CMAKE_COMMAND} -DBUG=${change} -DROOT=${PROJECT_SOURCE_DIR} -DOUT=${name}.cc -P ${planter}
+    DEPENDS ${change} ${planter} ${PROJECT_SOURCE_DIR}/${source})
+  target_sources(relaymesh_next PRIVATE ${CMAKE_CURRENT_BINARY_DIR}/${name}.cc)
+endforeach()
+
+find_package(Python3 REQUIRED COMPONENTS Interpreter)
+add_test(NAME upgrade COMMAND Python3::Interpreter -B -m unittest -v upgrade_test
+         WORKING_DIRECTORY ${CMAKE_CURRENT_SOURCE_DIR})
+set(environment
+    RELAYMESH=$<TARGET_FILE:relaymesh> RELAYMESH_NEXT=$<TARGET_FILE:relaymesh_next>
+    PYTHONPATH=${PROJECT_SOURCE_DIR}/tests/mesh:${PROJECT_SOURCE_DIR}/tests/operations)
+# It demands no resend, so no other test may starve its relays.
+set_tests_properties(upgrade PROPERTIES ENVIRONMENT "${environment}" RUN_SERIAL TRUE TIMEOUT 900)
