@@ -1,8 +1,9 @@
 find_package(Python3 REQUIRED COMPONENTS Interpreter)
-set(names batches errors commands program uploads access folders trace members)
+file(GLOB names CONFIGURE_DEPENDS RELATIVE ${CMAKE_CURRENT_SOURCE_DIR} *_test.py)
+list(TRANSFORM names REPLACE "_test.py$" "")
 # Its 3 GB would take the sanitizers minutes, on paths that the other tests take too.
-if(NOT RELAYMESH_SANITIZE)
-  list(APPEND names generated_client)
+if(RELAYMESH_SANITIZE)
+  list(REMOVE_ITEM names generated_client)
 endif()
 foreach(name ${names})
   add_test(NAME api_${name} COMMAND Python3::Interpreter -B ${CMAKE_CURRENT_SOURCE_DIR}/${name}_test.py)

@@ -1,6 +1,8 @@
 # The operator's and the controller's work, on the labs of tests/mesh.
 find_package(Python3 REQUIRED COMPONENTS Interpreter)
-foreach(name audit dashboard founding group ledger lying_coordinator map_changes prometheus recipes starting truth)
+file(GLOB names CONFIGURE_DEPENDS RELATIVE ${CMAKE_CURRENT_SOURCE_DIR} *_test.py)
+list(TRANSFORM names REPLACE "_test.py$" "")
+foreach(name ${names})
   add_test(NAME operations_${name} COMMAND Python3::Interpreter -B -m unittest -v ${name}_test
            WORKING_DIRECTORY ${CMAKE_CURRENT_SOURCE_DIR})
   set_tests_properties(operations_${name} PROPERTIES PROCESSORS 2 TIMEOUT 900
