@@ -38,6 +38,7 @@ Status check(const std::filesystem::path& data_dir) {
   RM_ASSIGN(const store::DiskPtr disk, store::open_directory(directory));
   RM_ASSIGN(const custody::StoreReport report, custody::check_store(*disk, kReaders));
   print_report(report);
+  if (report.fault) return tl::unexpected(*report.fault);
   if (!report.damage.empty()) return fail("damaged batches: {}. {}", report.damage.size(), store::kDamageAdvice);
   fmt::print("Every record and every batch is sound.\n");
   return {};

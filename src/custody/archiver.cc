@@ -57,7 +57,7 @@ void Archiver::start(const History& history, uint64_t through, std::function<voi
   for (const store::Extent& extent : draft.slice.payload->extents()) (*files)[extent.segment];
   const auto open_files = [files, disk = store.disk()]() -> store::DiskStatus {
     for (auto& [segment, file] : *files) {
-      RM_ASSIGN(file, disk->open(store::segment_name(segment)));
+      RM_ASSIGN(file, disk->open_to_read(store::segment_name(segment)));
     }
     return {};
   };

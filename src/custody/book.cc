@@ -68,10 +68,20 @@ Status Book::load_slices(store::Disk& disk) {
 }
 
 void Book::recount() {
-  held_.set(history_.sums(expired(), last()).held_bytes);
-  retained_.set(history_.sums(expired(), collected()).held_bytes);
+  const Sums held = history_.sums(expired(), last());
+  held_.set(held.held_bytes);
+  disk_bytes_ = held.disk_bytes;
+  const Sums retained = history_.sums(expired(), collected());
+  retained_.set(retained.held_bytes);
+  retained_disk_bytes_ = retained.disk_bytes;
   listed_.set(history_.size());
   pending_bytes_ = side_ == Side::kOutbox ? history_.sums(receipted(), last()).bytes : 0;
+}
+
+void Book::count_held(const Entry& entry) {
+  if (!entry.payload) return;
+  held_.set(held_.amount() + entry.label.bytes);
+  disk_bytes_ += store::disk_bytes_of(entry.payload->extents());
 }
 
 void Book::announce_dropping(uint64_t after, uint64_t through) const {
@@ -96,14 +106,14 @@ void Book::append(Label label, store::PayloadPtr payload) {
   drop_part();
   const Entry& entry = history_.append(std::move(label), std::move(payload));
   write_append(changes_, entry);
-  if (entry.payload) held_.set(held_.amount() + entry.label.bytes);
+  count_held(entry);
   listed_.set(history_.size());
   if (side_ == Side::kOutbox) pending_bytes_ += entry.label.bytes;
 }
 
 void Book::attach(uint64_t seq, store::PayloadPtr payload) {
-  held_.set(held_.amount() + history_.at(seq).label.bytes);
   history_.attach(seq, std::move(payload));
+  count_held(history_.at(seq));
   write_attach(changes_, seq);
 }
 
@@ -133,7 +143,9 @@ void Book::archive(Draft draft) {
 
 void Book::collect(uint64_t through, Duration now) {
   if (through <= collected()) return;
-  retained_.set(retained_.amount() + history_.sums(collected(), through).held_bytes);
+  const Sums sums = history_.sums(collected(), through);
+  retained_.set(retained_.amount() + sums.held_bytes);
+  retained_disk_bytes_ += sums.disk_bytes;
   if (!collections_.empty() && collections_.back().at / 1s == now / 1s) collections_.pop_back();
   collections_.push_back({through, now});
   write_collection(changes_, collections_.back());
@@ -237,9 +249,12 @@ bool Book::forget_oldest(uint64_t count) {
 void Book::expire(uint64_t through) {
   if (through <= expired()) return;
   write_seq(changes_, RecordKind::kExpire, through);
-  const uint64_t bytes = through == collected() ? retained_.amount() : history_.sums(expired(), through).held_bytes;
-  held_.set(held_.amount() - bytes);
-  retained_.set(retained_.amount() - bytes);
+  const Sums sums = through == collected() ? Sums{.held_bytes = retained_.amount(), .disk_bytes = retained_disk_bytes_}
+                                           : history_.sums(expired(), through);
+  held_.set(held_.amount() - sums.held_bytes);
+  retained_.set(retained_.amount() - sums.held_bytes);
+  disk_bytes_ -= sums.disk_bytes;
+  retained_disk_bytes_ -= sums.disk_bytes;
   history_.expire(through);
 }
 

@@ -51,7 +51,12 @@ class Book {
   [[nodiscard]] const Share& bytes() const { return bytes_; }
   /// Those of the bytes that are collected.
   [[nodiscard]] const Share& retained_bytes() const { return retained_bytes_; }
-  /// When the oldest of them were. There are some.
+  /// What the batches, and those that are collected, take of the disk beyond their own bytes.
+  [[nodiscard]] uint64_t padding() const { return disk_bytes_ - std::min(disk_bytes_, held_.amount()); }
+  [[nodiscard]] uint64_t retained_padding() const {
+    return std::min(padding(), retained_disk_bytes_ - std::min(retained_disk_bytes_, retained_.amount()));
+  }
+  /// When the oldest retained bytes were collected. There are some.
   [[nodiscard]] Duration retained_since() const;
   [[nodiscard]] const Share& names() const { return names_; }
   Share& bytes() { return bytes_; }
@@ -150,6 +155,7 @@ class Book {
   void replay_part(Reader& reader);
 
   void recount();
+  void count_held(const Entry& entry);
   void announce_dropping(uint64_t after, uint64_t through) const;
   void forget(const Checkpoint& through);
   void thin_collections(Duration now);
@@ -168,6 +174,8 @@ class Book {
   Reservation held_{bytes_};
   Reservation retained_{retained_bytes_};
   Reservation listed_{names_};
+  uint64_t disk_bytes_ = 0;
+  uint64_t retained_disk_bytes_ = 0;
 
   // expired <= collected <= last
   History history_;

@@ -7,6 +7,7 @@ namespace {
 
 constexpr size_t kMaxBankNameBytes = 1024;
 constexpr Duration kClockInterval = 1min;
+constexpr int kPartOfRunAtRisk = 4;
 constexpr uint64_t kRoughEntryBytes = 192;
 
 void write_open(Writer& writer, const Book& book) {
@@ -49,6 +50,7 @@ Result<std::unique_ptr<Books>> Books::load(store::Disk& disk, const std::shared_
     RM_TRY(book.load_slices(disk));
     books->clock_ = std::max(books->clock_, book.last_collected_at());
   }
+  books->clock_at_start_ = books->clock_;
   if (const std::optional<Error>& failure = books->shelf_.failure()) {
     return fail("{}. {}", failure->message, store::kDamageAdvice);
   }
@@ -81,7 +83,13 @@ Book& Books::book(Side side, const std::string& peer) {
 }
 
 bool Books::age(Duration now, Duration retention, Duration name_retention) {
-  if (now >= clock_ + kClockInterval) {
+  // A short run must count too, or a gateway that keeps being restarted would never let go of anything.
+  const bool has_collected =
+      std::ranges::any_of(books_, [](const Book& book) { return book.collected() > book.chain().base().seq; });
+  const Duration interval = has_collected
+                                ? std::clamp<Duration>((now - clock_at_start_) / kPartOfRunAtRisk, 1s, kClockInterval)
+                                : kClockInterval;
+  if (now >= clock_ + interval) {
     clock_ = now;
     write_clock(changes_, now);
   }

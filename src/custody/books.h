@@ -45,6 +45,7 @@ class Books : public store::Journaled {
   std::string owner_;
   bool was_torn_ = false;
   Duration clock_{};
+  Duration clock_at_start_{};
   Writer changes_;
   std::shared_ptr<BothTotals> totals_;
   std::deque<Book> books_;

@@ -9,7 +9,9 @@ void add_sums(Sums& sums, const Chain& chain, uint64_t after, uint64_t through) 
   for (uint64_t seq = std::max(after, chain.base().seq) + 1; seq <= std::min(through, chain.last()); ++seq) {
     const Entry& entry = chain.at(seq);
     sums.bytes += entry.label.bytes;
-    sums.held_bytes += entry.payload ? entry.label.bytes : 0;
+    if (!entry.payload) continue;
+    sums.held_bytes += entry.label.bytes;
+    sums.disk_bytes += store::disk_bytes_of(entry.payload->extents());
   }
 }
 
@@ -73,6 +75,7 @@ Sums History::sums(uint64_t after, uint64_t through) const {
     if (page->after >= after && page->last() <= through && page->kept == page->entries) {
       sums.bytes += page->sums.bytes;
       sums.held_bytes += page->sums.held_bytes;
+      sums.disk_bytes += page->sums.disk_bytes;
     } else {
       add_sums(sums, load(*page).chain, after, std::min(through, page->last()));
     }
@@ -228,7 +231,8 @@ void History::index_pages() {
 
 Status History::load_slices(store::Disk& disk) {
   const auto load_slice = [&](Slice& slice) -> Status {
-    RM_TRY(shelf_->open_files(slice, [&](uint64_t segment) { return disk.open(store::segment_name(segment)); }));
+    RM_TRY(
+        shelf_->open_files(slice, [&](uint64_t segment) { return disk.open_to_read(store::segment_name(segment)); }));
     RM_ASSIGN(const Bytes summary,
               Shelf::read(slice, slice.bytes - slice.summary_bytes, slice.summary_bytes, slice.summary_checksum));
     if (!add_pages(slice, summary)) return fail("the names through batch {} make no sense", slice.last);

@@ -144,7 +144,8 @@ Outcome<void> Outbox::check_disks(uint64_t bytes, bool is_new) const {
 }
 
 Outcome<void> Outbox::check_size(uint64_t bytes) const {
-  const uint64_t most = std::min({context_.options.max_batch_bytes, context_.options.spool_bytes, kMaxBatchBytes});
+  const uint64_t most = std::min({context_.options.max_batch_bytes,
+                                  largest_share_of_spool(context_, context_.options.spool_bytes), kMaxBatchBytes});
   if (bytes > most) return refuse(Code::kTooLarge, "a batch may have at most {} bytes. Split this one", most);
   return {};
 }

@@ -30,11 +30,13 @@ class Share {
   }
 
   /// A session may grow to four times what is then left, so one whose peer is down never starves the others.
-  static bool fits(uint64_t used, uint64_t total, uint64_t amount, uint64_t limit) {
-    if (total + amount > limit) return false;
-    return used == 0 || (used + amount) / 4 <= limit - total - amount;
+  static bool leaves_a_fifth(uint64_t used, uint64_t total, uint64_t amount, uint64_t limit) {
+    return total + amount <= limit && (used + amount) / 4 <= limit - total - amount;
   }
-  [[nodiscard]] bool fits(uint64_t amount, uint64_t limit) const { return fits(used_, total_, amount, limit); }
+  /// For names, of which a session that has none may take the last.
+  [[nodiscard]] bool fits(uint64_t amount, uint64_t limit) const {
+    return used_ == 0 ? total_ + amount <= limit : leaves_a_fifth(used_, total_, amount, limit);
+  }
 
  private:
   uint64_t& total_;

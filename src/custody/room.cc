@@ -3,22 +3,48 @@
 namespace relaymesh::custody {
 namespace {
 
+/// About what a batch's name and signatures take of the disk.
+constexpr uint64_t kRecordBytes = 256;
+
 uint64_t less(uint64_t amount, uint64_t part) { return amount - std::min(amount, part); }
 
 uint64_t on_both_sides(const Context& context, uint64_t Totals::*amount) {
   return context.books->totals(Side::kOutbox).*amount + context.books->totals(Side::kInbox).*amount;
 }
 
-/// The bytes that batches hold or may still take.
+/// Over the books of every store, on one side or on both.
+template <typename Amount>
+uint64_t sum_over_books(const Context& context, std::optional<Side> side, Amount amount) {
+  uint64_t sum = 0;
+  for (const Context* store : context.commons->stores) {
+    for (const Book& book : store->books->all())
+      sum += book.side() == side.value_or(book.side()) ? std::invoke(amount, book) : 0;
+  }
+  return sum;
+}
+
+/// The bytes of the disk that batches hold or may still take.
 uint64_t capacity(const Context& context) {
-  uint64_t bytes = on_both_sides(context, &Totals::bytes) + context.store->room_bytes();
+  uint64_t bytes = on_both_sides(context, &Totals::bytes) + sum_over_books(context, {}, &Book::padding) +
+                   context.store->room_bytes();
   for (const Context* other : context.commons->stores) bytes += other != &context ? other->store->returning_bytes() : 0;
   return less(bytes, context.commons->promised_bytes);
 }
 
-/// A spool empties only into its peers' inboxes. If it could leave less than it takes, two banks that send to each
-/// other could each wait for the other's to empty.
-uint64_t spool_capacity(const Context& context) { return capacity(context) / (context.receives ? 2 : 1); }
+/// A spool empties only into its peers' inboxes, so banks that send to each other could each wait for the other's to
+/// empty. But the one of them with the largest disk keeps half of it free, and no other's batch is larger than that.
+uint64_t spool_capacity(const Context& context, uint64_t capacity) {
+  if (!context.receives) return capacity;
+  uint64_t least = kMaxBatchBytes;
+  for (const auto& [peer, bytes] : context.commons->largest_batches) least = std::min(least, bytes);
+  // A peer's largest batch is three quarters of its disk.
+  return std::clamp(least / 3 * 2, capacity / 2, capacity);
+}
+
+/// Otherwise there is no other session to leave room for.
+bool spool_is_shared(const Context& context) {
+  return sum_over_books(context, Side::kOutbox, [](const Book&) { return 1; }) > 1;
+}
 
 /// An inbox takes one batch of any size from each session, which a bad peer need only announce. So a large one of those
 /// does not count against the other sessions.
@@ -38,20 +64,31 @@ uint64_t large_first_batches(const Context& context, const Book& beside) {
 
 Lack find_lack(const Context& context, const Book& book, uint64_t bytes, uint64_t counted, bool without_retained) {
   const auto held = [&](uint64_t all, uint64_t retained) { return all - counted - (without_retained ? retained : 0); };
+  const auto padding = [&](const Book& one) { return one.padding() - (without_retained ? one.retained_padding() : 0); };
   const uint64_t used = held(book.bytes().used(), book.retained_bytes().used());
   const uint64_t total = held(book.bytes().total(), book.retained_bytes().total());
-  const uint64_t free = less(
-      capacity(context), held(on_both_sides(context, &Totals::bytes), on_both_sides(context, &Totals::retained_bytes)));
+  const uint64_t disk = capacity(context);
+  const uint64_t free =
+      less(disk, held(on_both_sides(context, &Totals::bytes), on_both_sides(context, &Totals::retained_bytes)) +
+                     sum_over_books(context, {}, padding));
   if (bytes >= free) return Lack::kDisk;
+  const bool is_inbox = book.side() == Side::kInbox;
   // An empty inbox takes a batch whatever its limit, or a large one would stop its session for good.
-  if (book.side() == Side::kInbox && used == 0)
-    return bytes <= capacity(context) / 5 * 4 ? Lack::kNothing : Lack::kShare;
-  const uint64_t limit = book.side() == Side::kInbox ? context.options.inbox_bytes
-                                                     : std::min(context.options.spool_bytes, spool_capacity(context));
-  if (!Share::fits(used, total, bytes, limit) &&
-      (book.side() == Side::kOutbox || !Share::fits(used, total - large_first_batches(context, book), bytes, limit)))
+  if (is_inbox && used == 0) return bytes <= disk / 5 * 4 ? Lack::kNothing : Lack::kShare;
+
+  const bool may_take_all = used == 0 && !spool_is_shared(context);
+  const auto fits = [&](uint64_t own, uint64_t all, uint64_t limit) {
+    return may_take_all ? all + bytes <= limit : Share::leaves_a_fifth(own, all, bytes, limit);
+  };
+  const uint64_t on_disk = used + padding(book);
+  const uint64_t limit = is_inbox ? context.options.inbox_bytes : context.options.spool_bytes;
+  if (!fits(used, total, limit) && !(is_inbox && fits(used, total - large_first_batches(context, book), limit)))
     return Lack::kShare;
-  return Share::fits(used, total, bytes, total + free) ? Lack::kNothing : Lack::kDisk;
+  if (!is_inbox &&
+      !fits(on_disk, total + sum_over_books(context, Side::kOutbox, padding), spool_capacity(context, disk)))
+    return Lack::kShare;
+  const uint64_t with_records = on_disk + kRecordBytes * (book.last() - book.collected());
+  return fits(with_records, 0, free) ? Lack::kNothing : Lack::kDisk;
 }
 
 /// On one side, or on either. Returns whether there was one.
@@ -124,7 +161,12 @@ uint64_t most_names(const Context& context, const Book& book) {
 
 uint64_t largest_batch(const Context& context, Side side) {
   // A little under what an inbox admits, since the journal takes more as it grows.
-  return side == Side::kInbox ? capacity(context) / 4 * 3 : spool_capacity(context);
+  if (side == Side::kInbox) return capacity(context) / 4 * 3;
+  return largest_share_of_spool(context, spool_capacity(context, capacity(context)));
+}
+
+uint64_t largest_share_of_spool(const Context& context, uint64_t limit) {
+  return spool_is_shared(context) ? limit / 5 * 4 : limit;
 }
 
 }  // namespace relaymesh::custody

@@ -27,4 +27,7 @@ uint64_t most_names(const Context& context, const Book& book);
 /// The largest batch that this disk could take on one side, once all others are delivered and collected.
 uint64_t largest_batch(const Context& context, Side side);
 
+/// The most that one session may take of a limit on the spool.
+uint64_t largest_share_of_spool(const Context& context, uint64_t limit);
+
 }  // namespace relaymesh::custody

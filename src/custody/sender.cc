@@ -127,7 +127,7 @@ void Sender::offer(const Progress& progress) {
     newest.stored = progress.stored;
     newest.full = progress.full;
     newest.cursor = progress.cursor;
-    largest_batch_ = progress.largest_batch;
+    context_.commons->largest_batches[book_.peer()] = largest_batch_ = progress.largest_batch;
   }
   if (fork_ && link_->round > 0 && !link_->survey && can_stream()) return start_stream();
   take_progress();

@@ -51,6 +51,7 @@ PageSummary read_summary(Reader& reader) {
     range.size = in.varint(store::kMaxSegmentBytes - range.offset);
     return range;
   });
+  page.info.sums.disk_bytes = store::disk_bytes_of(page.ranges);
   return page;
 }
 

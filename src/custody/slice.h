@@ -41,6 +41,8 @@ struct Sums {
   uint64_t bytes = 0;
   /// Of the entries that have their bytes here.
   uint64_t held_bytes = 0;
+  /// What those take of the disk.
+  uint64_t disk_bytes = 0;
 };
 
 /// What stays in memory of a page.

@@ -93,12 +93,12 @@ Result<StoreReport> check_store(store::Disk& disk, size_t readers) {
   const auto segments = std::make_shared<store::Segments>();
   RM_ASSIGN(const std::unique_ptr<Books> books, Books::load(disk, segments));
   if (books->owner().empty()) return fail("there is no {}. Name a gateway's data directory", disk.path_of("journal"));
-  RM_TRY(segments->survey(disk));
   StoreReport report{.owner = books->owner(), .torn = books->was_torn()};
   for (const Book& book : books->all()) check_book(disk, readers, book, report);
   if (const std::optional<Error>& failure = books->shelf().failure()) {
     return fail("{}. {}", failure->message, store::kDamageAdvice);
   }
+  if (const Status whole = segments->survey(disk); !whole) report.fault = whole.error();
   return report;
 }
 

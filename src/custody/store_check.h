@@ -28,9 +28,11 @@ struct StoreReport {
   bool torn = false;
   std::vector<Session> sessions;
   std::vector<Damage> damage;
+  /// The first segment that is missing or short, for which a gateway would refuse to start.
+  std::optional<Error> fault;
 };
 
-/// Reads every record and every batch, and changes nothing. Fails if a gateway would refuse to open the store.
+/// Reads every record and every batch, and changes nothing. Fails if its records or names are damaged.
 /// With several `readers`, the disk is called from about so many threads.
 Result<StoreReport> check_store(store::Disk& disk, size_t readers = 1);
 

@@ -17,6 +17,9 @@ class Folder final : public store::Disk {
     return names;
   }
   store::DiskResult<store::FilePtr> open(const std::string& name) override { return disk_->open(prefix_ + name); }
+  store::DiskResult<store::FilePtr> open_to_read(const std::string& name) override {
+    return disk_->open_to_read(prefix_ + name);
+  }
   store::DiskResult<uint64_t> free_bytes() override { return disk_->free_bytes(); }
   [[nodiscard]] bool is_durable() const override { return disk_->is_durable(); }
   store::DiskResult<store::FilePtr> create(const std::string& name) override { return disk_->create(prefix_ + name); }

@@ -110,7 +110,7 @@ DiskResult<Recorder::Part> Recorder::read_part(const IdentityPtr& file, uint64_t
     part.write.name = file->name;
   }
   if (part.write.name.empty()) return part;
-  RM_ASSIGN(const FilePtr opened, disk_->open(part.write.name));
+  RM_ASSIGN(const FilePtr opened, disk_->open_to_read(part.write.name));
   RM_ASSIGN(const uint64_t size, opened->size());
   part.write.bytes = Buffer::allocate(std::min<uint64_t>(size - std::min(size, offset), most_bytes));
   part.is_last = offset + part.write.bytes.size() >= size;

@@ -61,6 +61,7 @@ class Recorder final : public store::Disk, public std::enable_shared_from_this<R
   [[nodiscard]] std::string path_of(const std::string& name) const override { return disk_->path_of(name); }
   store::DiskResult<std::vector<std::string>> list() override { return disk_->list(); }
   store::DiskResult<store::FilePtr> open(const std::string& name) override { return open(name, false); }
+  store::DiskResult<store::FilePtr> open_to_read(const std::string& name) override { return disk_->open_to_read(name); }
   store::DiskResult<uint64_t> free_bytes() override;
   [[nodiscard]] bool is_durable() const override { return disk_->is_durable(); }
   [[nodiscard]] bool is_settled() const override { return is_settled_; }

@@ -20,6 +20,8 @@ struct DiskError : Error {
 
   /// Space, descriptors or memory ran out. Nothing that was written is in doubt, so the call may be made again.
   bool is_shortage;
+  /// The file system takes no writes, and may still be read.
+  bool is_read_only = false;
 };
 
 template <typename T>
@@ -55,6 +57,8 @@ class Disk {
   [[nodiscard]] virtual std::string path_of(const std::string& name) const = 0;
   virtual DiskResult<std::vector<std::string>> list() = 0;
   virtual DiskResult<FilePtr> open(const std::string& name) = 0;
+  /// Works on a disk that has turned read-only too.
+  virtual DiskResult<FilePtr> open_to_read(const std::string& name) = 0;
   /// Fails if the directory is no longer where a restart would look for it.
   virtual DiskResult<uint64_t> free_bytes() = 0;
   /// False if the files are kept in memory, so that a reboot loses them.
@@ -75,7 +79,7 @@ class Disk {
   [[nodiscard]] virtual bool writes_in_place() const { return false; }
   /// Reads exactly these bytes, which are not likely to be wanted again.
   virtual DiskResult<Buffer> read_once(const std::string& name, uint64_t offset, size_t size) {
-    RM_ASSIGN(const FilePtr file, open(name));
+    RM_ASSIGN(const FilePtr file, open_to_read(name));
     Buffer bytes = Buffer::allocate(size);
     RM_TRY(file->read(offset, bytes.writable()));
     return bytes;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "base/buffer.h"
+#include "base/time.h"
 #include "store/disk.h"
 
 // The journal is a snapshot followed by groups of changes. A group is kept whole or not at all. These calls block.
@@ -9,7 +10,8 @@ namespace relaymesh::store {
 
 /// Ends every message about a store that cannot be trusted.
 inline constexpr std::string_view kDamageAdvice =
-    "Move the store aside and start with an empty one: the peers refill it with every batch that has a receipt";
+    "Keep this store until its batches are back: if a peer has lost its disk too, it has the only copy. Otherwise move "
+    "it aside and start with an empty one, which the peers refill with every uncollected batch that has a receipt";
 
 struct JournalContents {
   /// Of the format of the records.
@@ -20,6 +22,8 @@ struct JournalContents {
   bool torn = false;
   /// Of the file, through its last sound frame.
   size_t sound_bytes = 0;
+  /// Of its frames' checksums.
+  uint64_t salt = 0;
 };
 
 /// Refuses a journal that is damaged, of an unknown version, or missing from a directory that has had one.
@@ -28,8 +32,9 @@ Result<JournalContents> read_journal(Disk& disk);
 /// One thread at a time. After a failure that is not a shortage, it must not be used again.
 class Journal {
  public:
-  /// Durably replaces the directory's journal. A crash leaves the old one or the new.
-  static DiskResult<Journal> create(Disk& disk, ByteView snapshot);
+  /// Durably replaces the directory's journal. A crash leaves the old one or the new. It takes no frame from one with
+  /// another snapshot or time, whose blocks some file systems show again after a crash.
+  static DiskResult<Journal> create(Disk& disk, ByteView snapshot, WallTime now = {});
   /// Carries on with the directory's journal, which it makes durable where it lies. That needs no more space.
   static Result<Journal> reuse(Disk& disk);
   /// Carries on with a journal that is durable and needs no mending, and writes nothing. Otherwise it fails.
@@ -41,11 +46,15 @@ class Journal {
   [[nodiscard]] uint64_t snapshot_bytes() const { return snapshot_bytes_; }
 
  private:
-  Journal(FilePtr file, uint64_t end) : file_(std::move(file)), end_(end) {}
+  Journal(FilePtr file, uint64_t end, uint64_t salt) : file_(std::move(file)), end_(end), salt_(salt) {}
+  Journal(FilePtr file, const JournalContents& contents);
   DiskStatus write_frame(ByteView body);
+  /// Notes in the header that every frame is synced.
+  DiskStatus vouch();
 
   FilePtr file_;
   uint64_t end_;
+  uint64_t salt_;
   uint64_t snapshot_bytes_ = 0;
   uint64_t reserved_end_ = 0;
 };

@@ -27,8 +27,10 @@ bool is_shortage(int code) {
 
 /// The failure of the last system call.
 tl::unexpected<DiskError> failed_to(std::string_view verb, const fs::path& path) {
-  const bool shortage = is_shortage(errno);
-  return tl::unexpected(DiskError(cannot(verb, path).value(), shortage));
+  const int code = errno;
+  DiskError error(cannot(verb, path).value(), is_shortage(code));
+  error.is_read_only = code == EROFS;
+  return tl::unexpected(std::move(error));
 }
 
 /// An open file takes writes and syncs without complaint after it has been deleted or moved.
@@ -213,18 +215,12 @@ class PosixDisk : public Disk {
     return names;
   }
 
-  DiskResult<FilePtr> open(const std::string& name) override {
-    RM_ASSIGN(Descriptor file, open_with(name, 0));
-    return std::make_shared<PosixFile>(std::move(file), path_ / name, ballast_);
-  }
-
-  DiskResult<FilePtr> create(const std::string& name) override {
-    RM_ASSIGN(Descriptor file, open_with(name, O_CREAT | O_TRUNC));
-    return std::make_shared<PosixFile>(std::move(file), path_ / name, ballast_);
-  }
+  DiskResult<FilePtr> open(const std::string& name) override { return open_file(name, O_RDWR); }
+  DiskResult<FilePtr> open_to_read(const std::string& name) override { return open_file(name, O_RDONLY); }
+  DiskResult<FilePtr> create(const std::string& name) override { return open_file(name, O_RDWR | O_CREAT | O_TRUNC); }
 
   DiskResult<FilePtr> open_uncached(const std::string& name) override {
-    RM_ASSIGN(Descriptor file, open_with(name, 0));
+    RM_ASSIGN(Descriptor file, open_with(name, O_RDWR));
     if (in_memory_ || !make_direct(file)) return std::make_shared<PosixFile>(std::move(file), path_ / name, ballast_);
     return std::make_shared<DirectFile>(std::move(file), path_ / name, ballast_);
   }
@@ -236,7 +232,7 @@ class PosixDisk : public Disk {
     if (!in_memory_ && size >= kLeastDirectReadBytes) {
       const size_t skipped = offset % kPageBytes;
       Buffer pages = allocate_pages(skipped + size);
-      const DiskResult<Descriptor> file = open_with(name, O_DIRECT);
+      const DiskResult<Descriptor> file = open_with(name, O_RDONLY | O_DIRECT);
       const ssize_t got = file ? ::pread(file->get(), pages.writable().data(), pages.size(), offset - skipped) : -1;
       if (std::cmp_greater_equal(got, skipped + size)) return pages.slice(skipped, size);
     }
@@ -274,10 +270,15 @@ class PosixDisk : public Disk {
   /// On tmpfs the ballast costs memory, so it is held only where that could soon be full.
   static constexpr uint64_t kAmpleMemoryBytes = uint64_t{1} << 30;
 
+  DiskResult<FilePtr> open_file(const std::string& name, int flags) {
+    RM_ASSIGN(Descriptor file, open_with(name, flags));
+    return std::make_shared<PosixFile>(std::move(file), path_ / name, ballast_);
+  }
+
   DiskResult<Descriptor> open_with(const std::string& name, int flags) {
     Descriptor file;
     do {
-      file = Descriptor(::openat(directory_.get(), name.c_str(), O_RDWR | O_CLOEXEC | flags, 0600));
+      file = Descriptor(::openat(directory_.get(), name.c_str(), O_CLOEXEC | flags, 0600));
     } while (!file.valid() && ballast_->give_way());
     if (!file.valid()) return failed_to("open", path_ / name);
     return file;

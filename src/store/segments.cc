@@ -28,6 +28,13 @@ std::span<uint16_t> blocks_of(std::vector<uint16_t>& holders, const Extent& exte
 
 }  // namespace
 
+uint64_t disk_bytes_of(std::span<const Extent> extents) {
+  uint64_t bytes = 0;
+  for (const Extent& extent : extents)
+    bytes += round_up_to_page(extent.offset + extent.size) - round_up_to_page(extent.offset);
+  return bytes;
+}
+
 std::string segment_name(uint64_t number) { return fmt::format("{}{:010}", kSegmentPrefix, number); }
 
 std::optional<uint64_t> segment_number(std::string_view name) {
@@ -69,14 +76,14 @@ Status Segments::survey(Disk& disk) {
   for (auto& [number, segment] : segments_) {
     const std::string name = segment_name(number);
     if (!present.contains(number)) return fail("{} is missing. {}", disk.path_of(name), kDamageAdvice);
-    RM_ASSIGN(const FilePtr file, disk.open(name));
+    RM_ASSIGN(const FilePtr file, disk.open_to_read(name));
     RM_ASSIGN(const uint64_t size, file->size());
     if (size < segment.end) return fail("{} is cut short at byte {}. {}", disk.path_of(name), size, kDamageAdvice);
     segment.holders.resize((std::min<uint64_t>(size, kMaxSegmentBytes) + kBlockBytes - 1) / kBlockBytes);
   }
   for (const uint64_t number : present) {
     if (segments_.contains(number)) continue;
-    RM_ASSIGN(const FilePtr file, disk.open(segment_name(number)));
+    RM_ASSIGN(const FilePtr file, disk.open_to_read(segment_name(number)));
     RM_ASSIGN(const uint64_t size, file->size());
     segments_[number].loose_bytes = size;
     loose_bytes_ += size;

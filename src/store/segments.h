@@ -31,6 +31,10 @@ struct Extent {
   bool operator==(const Extent&) const = default;
 };
 
+/// Of the pages that begin in them. Each write starts on a new page, so a small batch that comes alone takes a whole
+/// one.
+uint64_t disk_bytes_of(std::span<const Extent> extents);
+
 std::string segment_name(uint64_t number);
 std::optional<uint64_t> segment_number(std::string_view name);
 

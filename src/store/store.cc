@@ -47,17 +47,16 @@ void add_once(std::vector<FilePtr>& files, const std::vector<FilePtr>& more) {
   }
 }
 
-Result<Journal> start_journal(Disk& disk, Journaled& state) {
-  if (Result<Journal> resumed = Journal::resume(disk)) return resumed;
+DiskResult<Journal> start_journal(Disk& disk, Journaled& state, WallTime now) {
+  if (Result<Journal> resumed = Journal::resume(disk)) return std::move(*resumed);
   // What was just read may be in the kernel's memory only, after a kill or a failed sync. Writing it again is the
   // one sure way to make it durable.
   state.take_changes();
-  DiskResult<Journal> fresh = Journal::create(disk, state.snapshot());
-  if (fresh) return std::move(*fresh);
-  if (fresh.error().is_shortage) {
-    if (Result<Journal> old = Journal::reuse(disk)) return old;
+  DiskResult<Journal> fresh = Journal::create(disk, state.snapshot(), now);
+  if (!fresh && fresh.error().is_shortage) {
+    if (Result<Journal> old = Journal::reuse(disk)) return std::move(*old);
   }
-  return fail("{}", fresh.error().message);
+  return fresh;
 }
 
 }  // namespace
@@ -65,25 +64,30 @@ Result<Journal> start_journal(Disk& disk, Journaled& state) {
 Result<std::unique_ptr<Store>> Store::open(Runtime& runtime, DiskPtr disk, std::shared_ptr<Segments> segments,
                                            Journaled& state, Task on_trouble, std::shared_ptr<uint64_t> recent_bytes) {
   RM_TRY(segments->survey(*disk));
-  RM_ASSIGN(Journal journal, start_journal(*disk, state));
+  DiskResult<Journal> journal = start_journal(*disk, state, runtime.wall_time());
+  if (!journal && !journal.error().is_read_only) return tl::unexpected<Error>(journal.error());
   RM_ASSIGN(const uint64_t free_bytes, disk->free_bytes());
-  std::unique_ptr<Store> store(new Store(runtime, std::move(disk), std::move(segments), state, std::move(journal),
-                                         std::move(on_trouble), std::move(recent_bytes)));
+  std::unique_ptr<Store> store(
+      new Store(runtime, std::move(disk), std::move(segments), state, std::move(on_trouble), std::move(recent_bytes)));
   store->free_bytes_ = free_bytes;
+  if (!journal) {
+    store->fail(journal.error());
+    return store;
+  }
+  store->journal_bytes_ = journal->bytes();
+  store->snapshot_bytes_ = journal->snapshot_bytes();
+  store->journal_ = std::make_shared<Journal>(std::move(*journal));
   return store;
 }
 
-Store::Store(Runtime& runtime, DiskPtr disk, std::shared_ptr<Segments> segments, Journaled& state, Journal journal,
-             Task on_trouble, std::shared_ptr<uint64_t> recent_bytes)
+Store::Store(Runtime& runtime, DiskPtr disk, std::shared_ptr<Segments> segments, Journaled& state, Task on_trouble,
+             std::shared_ptr<uint64_t> recent_bytes)
     : runtime_(runtime),
       disk_(std::move(disk)),
       segments_(std::move(segments)),
       state_(state),
       on_trouble_(std::move(on_trouble)),
-      journal_(std::make_shared<Journal>(std::move(journal))),
       recent_(kMostRecentBytes, std::move(recent_bytes)),
-      journal_bytes_(journal_->bytes()),
-      snapshot_bytes_(journal_->snapshot_bytes()),
       rough_snapshot_bytes_(state.rough_snapshot_bytes()),
       holes_due_(runtime.now() + kHoleInterval),
       step_timer_(runtime, [this] { step(); }) {}
@@ -264,14 +268,15 @@ void Store::sync_group() {
   group_->syncing = true;
   run(
       [write, files = std::exchange(unsynced_files_, {}), records = std::move(group_->records),
-       is_snapshot = group_->is_snapshot, journal = journal_, disk = disk_]() mutable -> DiskStatus {
+       is_snapshot = group_->is_snapshot, journal = journal_, disk = disk_,
+       now = runtime_.wall_time()]() mutable -> DiskStatus {
         if (write) {
           RM_TRY(write->run(*disk));
           add_once(files, write->touched());
         }
         for (const FilePtr& file : files) RM_TRY(file->sync());
         if (!is_snapshot) return records.empty() ? DiskStatus() : journal->append(records);
-        RM_ASSIGN(*journal, Journal::create(*disk, records));
+        RM_ASSIGN(*journal, Journal::create(*disk, records, now));
         return {};
       },
       [this, write, through] {

@@ -29,6 +29,7 @@ class Store {
  public:
   /// Blocks. `segments` already holds what `state` refers to. `on_trouble` follows a failure, and the start
   /// and end of a shortage. Stores that share `recent_bytes` share the memory for chunks that were put lately.
+  /// On a read-only disk it opens as a store that has failed, so that what it holds can be read.
   static Result<std::unique_ptr<Store>> open(Runtime& runtime, DiskPtr disk, std::shared_ptr<Segments> segments,
                                              Journaled& state, Task on_trouble,
                                              std::shared_ptr<uint64_t> recent_bytes = std::make_shared<uint64_t>());
@@ -83,8 +84,8 @@ class Store {
     bool syncing = false;
   };
 
-  Store(Runtime& runtime, DiskPtr disk, std::shared_ptr<Segments> segments, Journaled& state, Journal journal,
-        Task on_trouble, std::shared_ptr<uint64_t> recent_bytes);
+  Store(Runtime& runtime, DiskPtr disk, std::shared_ptr<Segments> segments, Journaled& state, Task on_trouble,
+        std::shared_ptr<uint64_t> recent_bytes);
 
   void fail(const Error& error);
   void enqueue(size_t lane, const Extent& extent, Pieces chunk);
@@ -117,7 +118,7 @@ class Store {
   std::optional<std::string> shortage_;
   size_t retrying_jobs_ = 0;
 
-  /// Used by one job at a time.
+  /// Used by one job at a time. Null if the disk was read-only at the start.
   std::shared_ptr<Journal> journal_;
 
   std::array<Lane, kLanes> lanes_;

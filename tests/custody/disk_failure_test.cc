@@ -114,8 +114,8 @@ TEST_F(DiskFailure, AMissingOrShortSegmentIsRefused) {
 TEST_F(DiskFailure, AnotherBanksStoreOrAnotherVersionIsRefused) {
   SimulatedDisk::Image image = beta.disk.snapshot();
   EXPECT_THAT(refusal_to_start(alpha, image), HasSubstr("belongs to beta"));
-  image["journal"][8] = 3;
-  EXPECT_THAT(refusal_to_start(beta, image), HasSubstr("format version 3"));
+  image["journal"][8] = 4;
+  EXPECT_THAT(refusal_to_start(beta, image), HasSubstr("format version 4"));
 }
 
 /// Fails the nth write or sync of one batch's way to the disk.

@@ -195,6 +195,7 @@ TEST_F(Room, ABatchThatThePeersDiskCouldNeverTakeIsRefusedAtOnce) {
 
 TEST_F(Room, ASpoolLeavesAsMuchOfTheDiskAsItTakesIfItsBankReceivesToo) {
   give_disk(alpha, 2'000'000);
+  give_disk(beta, 2'000'000);
   set_sessions({{.from = kAlpha, .to = kBeta}, {.from = kBeta, .to = kAlpha}});
   EXPECT_THAT(put_sized("a", 1'100'000), IsRefused(Code::kSpoolFull));
   EXPECT_THAT(put_sized("a", 900'000), HasReceipt(1));

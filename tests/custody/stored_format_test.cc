@@ -86,7 +86,7 @@ TEST_F(Version1, AnUpgradeThatIsCutShortAtAnyStepLosesNothing) {
     ASSERT_THAT(put("expired"), HasReceipt(10));
     ASSERT_EQ(beta->inbox_stats(kAlpha).collected_seq, 11);
   }
-  EXPECT_THAT(versions_left, ElementsAre(1, 2));
+  EXPECT_THAT(versions_left, ElementsAre(1, 3));
 }
 
 TEST_F(Version1, PassesTheOfflineCheck) {
@@ -102,10 +102,12 @@ TEST_F(Version1, ItsReceiptStillVerifies) {
   EXPECT_TRUE(custody::verify(custody::parse_receipt(as_text(json)).value(), *map));
 }
 
-/// The same for version 2, with archived names. Batches 1 to 9 are forgotten, 10 is past retention, 11 is collected,
-/// and 14 is pending.
-TEST(Version2, OpensWithEveryBatchAndSignatureInItsPlace) {
-  const std::filesystem::path fixture = kFixture.parent_path() / "store-v2";
+/// The same for versions 2 and 3, with archived names. Batches 1 to 9 are forgotten, 10 is past retention, 11 is
+/// collected, and 14 is pending.
+class LaterVersion : public ::testing::TestWithParam<const char*> {};
+
+TEST_P(LaterVersion, OpensWithEveryBatchAndSignatureInItsPlace) {
+  const std::filesystem::path fixture = kFixture.parent_path() / GetParam();
   TwoBanks banks;
   banks.restart(banks.alpha, load("alpha", fixture));
   banks.restart(banks.beta, load("beta", fixture));
@@ -119,6 +121,8 @@ TEST(Version2, OpensWithEveryBatchAndSignatureInItsPlace) {
   banks.connect();
   EXPECT_THAT(banks.inbox(), ElementsAre("kept", "newest", "pending"));
 }
+
+INSTANTIATE_TEST_SUITE_P(Stored, LaterVersion, ::testing::Values("store-v2", "store-v3"));
 
 }  // namespace
 }  // namespace relaymesh::testing

@@ -65,6 +65,12 @@ struct SimulatedDisk::State {
     if (by_mount != mount) return fail("the process has ended");
     return {};
   }
+  [[nodiscard]] DiskStatus check_writable(uint64_t by_mount) const {
+    if (!is_read_only) return check(by_mount);
+    store::DiskError error({"Read-only file system"});
+    error.is_read_only = true;
+    return tl::unexpected(error);
+  }
   [[nodiscard]] uint64_t used_bytes() const {
     uint64_t used = 0;
     for (const auto& [name, inode] : names) used += inode->used_bytes();
@@ -82,6 +88,7 @@ struct SimulatedDisk::State {
   bool ignore_syncs = false;
   uint64_t capacity = uint64_t{1} << 40;
   bool has_descriptors = true;
+  bool is_read_only = false;
   uint64_t syncs = 0;
 };
 
@@ -95,7 +102,7 @@ class SimulatedFile : public store::File {
       : state_(std::move(state)), mount_(state_->mount), inode_(std::move(inode)) {}
 
   DiskStatus write(uint64_t offset, std::span<const ByteView> parts) override {
-    RM_TRY(state_->check(mount_));
+    RM_TRY(state_->check_writable(mount_));
     const bool fails = strikes(state_->writes_before_failure);
     for (const ByteView part : parts) {
       const uint64_t free_bytes = state_->capacity - std::min(state_->capacity, state_->used_bytes());
@@ -165,6 +172,11 @@ class Mount : public store::Disk {
   }
 
   DiskResult<store::FilePtr> open(const std::string& name) override {
+    RM_TRY(state_->check_writable(mount_));
+    return open_to_read(name);
+  }
+
+  DiskResult<store::FilePtr> open_to_read(const std::string& name) override {
     RM_TRY(check_exists(name));
     if (!state_->has_descriptors) return shortage("cannot open: Too many open files");
     return std::make_shared<SimulatedFile>(state_, state_->names.at(name));
@@ -175,7 +187,7 @@ class Mount : public store::Disk {
   }
 
   DiskResult<store::FilePtr> create(const std::string& name) override {
-    RM_TRY(state_->check(mount_));
+    RM_TRY(state_->check_writable(mount_));
     change_names([name, inode = std::make_shared<Inode>()](Names& names) { names[name] = inode; });
     return open(name);
   }
@@ -273,6 +285,7 @@ void SimulatedDisk::fail_sync(uint64_t after) { state_->syncs_before_failure = a
 void SimulatedDisk::ignore_syncs(bool ignore) { state_->ignore_syncs = ignore; }
 void SimulatedDisk::set_capacity(uint64_t bytes) { state_->capacity = bytes; }
 void SimulatedDisk::set_has_descriptors(bool has) { state_->has_descriptors = has; }
+void SimulatedDisk::set_read_only(bool is) { state_->is_read_only = is; }
 uint64_t SimulatedDisk::used_bytes() const { return state_->used_bytes(); }
 uint64_t SimulatedDisk::syncs() const { return state_->syncs; }
 

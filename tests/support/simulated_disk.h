@@ -34,6 +34,8 @@ class SimulatedDisk {
   void set_capacity(uint64_t bytes);
   /// While it has none, no file can be opened.
   void set_has_descriptors(bool has);
+  /// While it is, no file can be made, written or opened for writing.
+  void set_read_only(bool is);
 
   [[nodiscard]] uint64_t used_bytes() const;
   [[nodiscard]] uint64_t syncs() const;
