@@ -190,8 +190,8 @@ class Etcd final : public EtcdRegister {
 
 }  // namespace
 
-Result<std::unique_ptr<EtcdRegister>> EtcdRegister::create(io::EventLoop& loop, const EtcdSettings& settings,
-                                                           Duration give_up_after) {
+Result<std::unique_ptr<EtcdRegister>> EtcdRegister::create(io::EventLoop& loop, Runtime& clock,
+                                                           const EtcdSettings& settings, Duration give_up_after) {
   if (settings.urls.empty()) return fail("`group.etcd` lists no URL");
   std::vector<Etcd::Endpoint> endpoints;
   for (const std::string& url : settings.urls) {
@@ -201,7 +201,7 @@ Result<std::unique_ptr<EtcdRegister>> EtcdRegister::create(io::EventLoop& loop, 
                                                          .key_file = settings.key_file}));
     endpoints.push_back({url, std::move(client)});
   }
-  return std::make_unique<Etcd>(loop, settings.prefix, std::move(endpoints), give_up_after);
+  return std::make_unique<Etcd>(clock, settings.prefix, std::move(endpoints), give_up_after);
 }
 
 }  // namespace relaymesh::node

@@ -10,9 +10,12 @@ namespace relaymesh::node {
 /// next one too, and later calls start with whichever answered.
 class EtcdRegister : public group::Register {
  public:
-  /// A call that no endpoint has answered within `give_up_after` fails.
-  static Result<std::unique_ptr<EtcdRegister>> create(io::EventLoop& loop, const EtcdSettings& settings,
-                                                      Duration give_up_after = 1500ms);
+  static Result<std::unique_ptr<EtcdRegister>> create(io::EventLoop& loop, const EtcdSettings& settings) {
+    return create(loop, loop, settings, 1500ms);
+  }
+  /// `clock` says when an endpoint is slow. A call that no endpoint has answered within `give_up_after` fails.
+  static Result<std::unique_ptr<EtcdRegister>> create(io::EventLoop& loop, Runtime& clock, const EtcdSettings& settings,
+                                                      Duration give_up_after);
 
   /// What would make the next change of owner fail, such as a full quota. It looks every few seconds, with no
   /// write. Empty if all is well.

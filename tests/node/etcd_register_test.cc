@@ -12,6 +12,7 @@
 #include "io/run_until.h"
 #include "support/enrolled_network.h"
 #include "support/loopback_map.h"
+#include "support/virtual_time.h"
 
 namespace relaymesh::node {
 namespace {
@@ -52,13 +53,18 @@ struct EtcdRegisterTest : ::testing::Test {
   std::string unused_url() { return "http://" + ports.emplace_back().address(); }
   /// How fast etcd answers is the business of its disk and processor, so it is given as long as it needs.
   void use(std::vector<std::string> urls, std::string prefix = "east/", Duration give_up_after = 50s) {
-    shared = EtcdRegister::create(loop, {std::move(urls), std::move(prefix)}, give_up_after).value();
+    shared = EtcdRegister::create(loop, clock, {std::move(urls), std::move(prefix)}, give_up_after).value();
   }
   template <typename T, typename Start>
   Result<T> await(Start start) {
     std::optional<Result<T>> result;
     start([&](Result<T> given) { result = std::move(given); });
-    io::run_until(loop, [&] { return result.has_value(); });
+    Instant last = loop.now();
+    io::run_until(loop, [&] {
+      const Instant before = std::exchange(last, loop.now());
+      if (clock_runs) clock.run_for(last - before);
+      return result.has_value();
+    });
     return result.value_or(fail("no answer"));
   }
   Result<Value> get(const std::string& key) {
@@ -70,6 +76,9 @@ struct EtcdRegisterTest : ::testing::Test {
 
   ScratchFolder folder;
   io::EventLoop loop;
+  /// Keeps pace with the loop's while a call is awaited, unless it is stopped.
+  testing::VirtualTime clock;
+  bool clock_runs = true;
   std::filesystem::path log = folder.path() / "etcd.log";
   std::vector<ReservedPort> ports;
   std::string url = unused_url();
@@ -100,7 +109,10 @@ TEST_F(EtcdRegisterTest, MovesOnFromADeadEndpointAndFromOneThatOnlyAccepts) {
   // A request that went to several endpoints cannot know that none of them took it.
   use(urls);
   EXPECT_THAT(testing::fault_of(swap(std::nullopt, {2})), HasSubstr("another value"));
+  // The next goes to the endpoint that answered, and to no other unless that one is slow, which here it cannot be.
+  clock_runs = false;
   EXPECT_FALSE(swap(std::nullopt, {2}).value());
+  clock_runs = true;
   use({urls[0], urls[1]}, "east/", 1500ms);
   EXPECT_THAT(testing::fault_of(get("key")), HasSubstr(urls[0]));
 }
@@ -113,6 +125,7 @@ TEST_F(EtcdRegisterTest, NamesAFullQuotaBeforeAWriteNeedsRoom) {
     held = value;
   }
   use({url});
+  clock.run_for(1ms);
   ASSERT_TRUE(io::run_until(loop, [&] { return !shared->problem().empty(); }));
   EXPECT_THAT(shared->problem(), HasSubstr("NOSPACE"));
 }
