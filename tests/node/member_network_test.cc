@@ -2,7 +2,10 @@
 
 #include <gmock/gmock.h>
 
+#include "io/acceptor.h"
 #include "io/run_until.h"
+#include "io/socket_stream.h"
+#include "node/member_connection.h"
 #include "support/enrolled_network.h"
 #include "support/loopback_map.h"
 #include "support/thread_shortage.h"
@@ -65,15 +68,28 @@ TEST_F(MemberNetworkTest, CarriesMessagesOfEverySizeInOrder) {
   EXPECT_TRUE(two->heard == sent);
 }
 
+/// Both ends are on this thread, so that the bulk is still queued when the short message comes.
 TEST_F(MemberNetworkTest, AShortMessageOvertakesAnotherChannelsBulk) {
-  one->network->set_members({{2, two->network->address()}});
-  ASSERT_TRUE(connects(*one, 2, *two));
+  const BankKeys bank{io::TlsContext::for_node(key(kEast)), {key(kEast).public_key()}};
+  std::vector<size_t> sizes;
+  const MemberConnection::Events events{[] {}, [&](const Buffer& message) { sizes.push_back(message.size()); },
+                                        [](const std::string& reason) { ADD_FAILURE() << reason; }};
+  std::optional<MemberConnection> hearer;
+  const auto acceptor = io::Acceptor::listen(loop, "127.0.0.1:0").value();
+  acceptor->start([&](Descriptor socket) {
+    hearer.emplace(loop, bank, io::TlsSide::kServer,
+                   std::make_unique<io::SocketStream>(loop, std::move(socket), io::SocketOptions{}), events);
+  });
+  MemberConnection caller(loop, bank, io::TlsSide::kClient,
+                          std::make_unique<io::SocketStream>(loop, acceptor->address(), io::SocketOptions{}), events);
+  ASSERT_TRUE(io::run_until(loop, [&] { return caller.is_secure() && hearer && hearer->is_secure(); }));
+
   constexpr size_t kBulkMessages = 400;
   const group::Parcel bulk = parcel_of(Bytes(256 * 1024), group::channel_of(0));
-  for (size_t sent = 0; sent < kBulkMessages; ++sent) one->network->send(2, bulk);
-  one->network->send(2, parcel_of({9}, group::channel_of(1)));
-  ASSERT_TRUE(io::run_until(loop, [&] { return two->heard.size() == kBulkMessages + 1; }));
-  EXPECT_NE(two->heard.back().second, Bytes{9});
+  for (size_t sent = 0; sent < kBulkMessages; ++sent) caller.send(bulk);
+  caller.send(parcel_of({9}, group::channel_of(1)));
+  ASSERT_TRUE(io::run_until(loop, [&] { return sizes.size() == kBulkMessages + 1; }));
+  EXPECT_LT(std::ranges::find(sizes, 1U) - sizes.begin(), kBulkMessages / 2);
 }
 
 TEST_F(MemberNetworkTest, TellsOfAHangUpAndCallsAMemberThatReturns) {
