@@ -1,6 +1,8 @@
 #include "node/key_file.h"
 
+#include <fcntl.h>
 #include <linux/magic.h>
+#include <sys/file.h>
 #include <sys/stat.h>
 #include <sys/statfs.h>
 #include <sys/statvfs.h>
@@ -73,6 +75,16 @@ Result<std::vector<crypto::Identity>> read_private_keys(const std::filesystem::p
     return fail("{0} holds a private key, and is open to other users; run `chmod 600 {0}`", path.string());
   }
   return std::vector<crypto::Identity>(seeds.begin(), seeds.end());
+}
+
+// The lock is on the folder, since the file may not exist yet, and each change replaces it.
+Result<Descriptor> lock_private_keys(const std::filesystem::path& path) {
+  std::error_code error;
+  const std::filesystem::path folder = std::filesystem::weakly_canonical("." / path, error).parent_path();
+  if (error) return fail("cannot read {}: {}", path.string(), error.message());
+  Descriptor lock(::open(folder.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  if (!lock.valid() || ::flock(lock.get(), LOCK_EX) != 0) return cannot("lock", folder);
+  return lock;
 }
 
 Status write_private_keys(const std::filesystem::path& path, std::span<const crypto::Identity> keys) {

@@ -4,6 +4,7 @@
 #include <span>
 #include <vector>
 
+#include "base/descriptor.h"
 #include "base/result.h"
 #include "crypto/identity.h"
 
@@ -13,6 +14,8 @@ namespace relaymesh::node {
 
 /// Oldest first, and never none. Refuses a file that is open to other users, unless that is how it was mounted.
 Result<std::vector<crypto::Identity>> read_private_keys(const std::filesystem::path& path);
+/// Waits for any other command that changes the file. Hold the result from reading the file until it is written.
+Result<Descriptor> lock_private_keys(const std::filesystem::path& path);
 Status write_private_keys(const std::filesystem::path& path, std::span<const crypto::Identity> keys);
 
 /// Never none.
