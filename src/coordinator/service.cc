@@ -31,8 +31,9 @@ Service::Service(io::EventLoop& loop, Settings settings, node::SignedMap map)
       board_(loop.now()),
       incidents_(loop, settings_.data_dir / "incidents", *map.map),
       waiters_(loop),
-      adviser_(loop, settings_.planning, [this] { waiters_.wake(); }) {
-  if (const Status kept = keep(map); !kept) io::log_error("write_failed", {{"reason", kept.error().message}});
+      adviser_(loop, settings_.planning, [this] { waiters_.wake(); }),
+      keep_timer_(loop, [this] { keep_current_map(); }) {
+  keep_current_map();
   if (!map.map->salted_planning_digest) {
     io::log_warning("map_has_no_views", {{"advice", "every node gets the whole map until you sign the next version"}});
   }
@@ -192,6 +193,13 @@ Status Service::check_wire_version(const network::Map& next) const {
 Status Service::keep(const node::SignedMap& map) const {
   RM_TRY(replace_file(node::archived_map_path(settings_, map.map->version), map.bytes.view()));
   return replace_file(node::kept_map_path(settings_), map.bytes.view());
+}
+
+void Service::keep_current_map() {
+  const Status kept = keep({shelf_.map(), shelf_.bytes()});
+  if (kept) return;
+  io::log_error("write_failed", {{"reason", kept.error().message}});
+  keep_timer_.set_after(1s);
 }
 
 tl::expected<void, std::pair<int, Error>> Service::publish(Buffer signed_map) {

@@ -63,6 +63,8 @@ class Service {
   /// Refuses a map that would cut off nodes whose program is too old for it.
   [[nodiscard]] Status check_wire_version(const network::Map& next) const;
   Status keep(const node::SignedMap& map) const;
+  /// Tries until it succeeds, since a full disk must not stop the start.
+  void keep_current_map();
   /// Leaves the error with the HTTP status that suits it.
   tl::expected<void, std::pair<int, Error>> publish(Buffer signed_map);
   void wait(const Call& call, Waiters::Answer answer);
@@ -85,6 +87,7 @@ class Service {
   IncidentLog incidents_;
   Waiters waiters_;
   Adviser adviser_;
+  Timer keep_timer_;
   const std::vector<crypto::Identity> no_keys_;
   node::CoordinatorClient::List peers_;
   std::list<node::LongPoll> peer_polls_;

@@ -9,6 +9,8 @@
 
 namespace relaymesh::node {
 
+constexpr Duration kRetryAfter = 1s;
+
 struct BackgroundWriter::Queue {
   using Files = std::map<std::filesystem::path, Buffer>;
 
@@ -25,28 +27,41 @@ struct BackgroundWriter::Queue {
     return std::exchange(waiting, {});
   }
 
-  void drain() {
+  /// Returns whether all is written.
+  bool drain() {
     const std::lock_guard lock(disk_mutex);
-    for (const auto& [path, bytes] : take()) {
+    Files files = take();
+    files.merge(std::exchange(failed, {}));
+    for (const auto& [path, bytes] : files) {
       if (const Status written = replace_file(path, bytes.view()); !written) {
         io::log_error("write_failed", {{"reason", written.error().message}});
+        failed.emplace(path, bytes);
       }
     }
+    return failed.empty();
   }
 
   std::mutex disk_mutex;
+  Files failed;
   std::mutex waiting_mutex;
   Files waiting;
 };
 
-BackgroundWriter::BackgroundWriter(Runtime& runtime) : runtime_(runtime), queue_(std::make_shared<Queue>()) {}
+BackgroundWriter::BackgroundWriter(Runtime& runtime)
+    : runtime_(runtime), queue_(std::make_shared<Queue>()), retry_timer_(runtime, [this] { drain(); }) {}
 
 BackgroundWriter::~BackgroundWriter() { queue_->drain(); }
 
 void BackgroundWriter::write(const std::filesystem::path& path, Buffer bytes) {
-  if (!queue_->add(path, std::move(bytes))) return;
+  if (queue_->add(path, std::move(bytes))) drain();
+}
+
+void BackgroundWriter::drain() {
+  const auto written = std::make_shared<bool>();
   runtime_.offload(
-      Work::kDisk, [queue = queue_] { queue->drain(); }, [] {});
+      Work::kDisk, [queue = queue_, written] { *written = queue->drain(); }, lifetime_.guard([this, written] {
+        if (!*written) retry_timer_.set_within(kRetryAfter);
+      }));
 }
 
 }  // namespace relaymesh::node
