@@ -78,11 +78,12 @@ class Link final : public CoordinatorLink {
   };
 
   void count() {
-    // The newer map prices what the older one cannot: the first bytes to a node that has just joined.
-    std::vector<protocol::LinkUsage> usage = endpoint_.take_usage();
-    const bool priced = std::ranges::all_of(usage, [this](const protocol::LinkUsage& used) {
-      return billing_map_->network.link_between(used.from, used.to).has_value();
-    });
+    // The endpoint hears of a new map first, and may already have used a link that only that one prices.
+    std::vector<protocol::LinkUsage> usage;
+    std::vector<protocol::LinkUsage> on_new_links;
+    for (const protocol::LinkUsage& used : endpoint_.take_usage()) {
+      (billing_map_->network.link_between(used.from, used.to) ? usage : on_new_links).push_back(used);
+    }
     std::map<NodeId, uint64_t> payload;
     std::map<NodeId, uint64_t> acknowledged;
     for (const Backlog& backlog : facts_.backlogs()) {
@@ -94,7 +95,8 @@ class Link final : public CoordinatorLink {
       if (added > 0) payload[backlog.to] = added;
     }
     acknowledged_ = std::move(acknowledged);
-    ledger_.record(priced ? *billing_map_ : *membership_.map(), usage, payload);
+    ledger_.record(*billing_map_, usage, payload);
+    if (!on_new_links.empty()) ledger_.record(*membership_.map(), on_new_links, {});
     count_timer_.set_after(kCountEvery);
   }
 

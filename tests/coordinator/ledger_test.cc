@@ -39,6 +39,24 @@ TEST_F(CoordinatorTest, TheLedgerOutlastsOutagesRestartsAndALostDisk) {
   EXPECT_EQ(ledger_total().rejected_bytes, 5);
 }
 
+TEST_F(CoordinatorTest, AMapThatReplacesALinkPricesTheOldLinksLastBytesAsTheyWereSent) {
+  const auto without = [&](uint64_t version, double price_per_gb, NodeId relay) {
+    network::Map next = map(version, price_per_gb);
+    std::vector<network::Link> links = next.network.links();
+    std::erase_if(links, [&](const network::Link& link) { return link.from == relay || link.to == relay; });
+    next.network = network::Network(next.network.nodes(), links, next.network.sessions());
+    return std::string(as_text(sign(next).view()));
+  };
+  start();
+  east.map_file = write("east.map", without(2, 0.01, kFir));
+  Gateway gateway(loop, east);
+  gateway.endpoint.usage = {{kEast, kOak, 1'000'000'000, 0}, {kEast, kElm, 1'000'000'000, 0}, {kEast, kFir, 1000, 0}};
+  std::ignore = write("east.map", without(3, 0.5, kOak));
+  gateway.membership->reload();
+  ASSERT_TRUE(ledger_reaches(2'000'001'000));
+  EXPECT_NEAR(ledger_total().dollars, 2 * 0.01 + 1000 / 1e9 * 0.5, 1e-12);
+}
+
 TEST_F(CoordinatorTest, AGatewayThatStopsSavesEvenATrickle) {
   std::optional<Gateway> gateway(std::in_place, loop, east);
   gateway->endpoint.usage = {{kEast, kOak, 7, 0}};
