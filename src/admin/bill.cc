@@ -1,5 +1,7 @@
 #include "admin/bill.h"
 
+#include <fmt/format.h>
+
 #include "network/table.h"
 #include "planner/billing.h"
 
@@ -68,6 +70,14 @@ const std::optional<planner::Plan>& Bill::three_copies(const network::Map& map, 
     entry->second = planner::full_copies(graph->second, session != nullptr ? *session : network::Session{from, to}, 3);
   }
   return entry->second;
+}
+
+Status Bill::check_carrier() const {
+  std::set<std::string> carriers;
+  for (const network::Node& node : map_.network.nodes()) carriers.insert(node.carrier);
+  if (!carrier_ || !rows_.empty() || carriers.contains(*carrier_)) return {};
+  carriers.erase("");
+  return fail("there is no carrier '{}'; the map has {:.500}", *carrier_, fmt::format("{}", fmt::join(carriers, ", ")));
 }
 
 void Bill::add_payload(const CheckedPage& checked) {

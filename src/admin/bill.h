@@ -63,6 +63,8 @@ class Bill {
   /// Only a statement needs this.
   void add_payload(const CheckedPage& checked);
 
+  /// Refuses a carrier that neither the map nor any page names, whose bill would be empty.
+  [[nodiscard]] Status check_carrier() const;
   [[nodiscard]] const std::map<BillKey, Charge>& rows() const { return rows_; }
   [[nodiscard]] std::string csv() const;
   /// Sets the bill beside three copies of its payload, and ends with a row of totals. A session's mean rate

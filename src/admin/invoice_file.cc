@@ -19,6 +19,7 @@ struct InvoiceRow {
   Row row;
   std::optional<double> bytes;
   std::optional<double> dollars;
+  bool is_total = false;
 };
 
 std::string label_of(const Row& row) {
@@ -39,8 +40,8 @@ bool has_word(const std::string& text, std::initializer_list<std::string_view> a
 
 bool names_a_link(const Row& row) {
   const auto is_node = [&](const char* column) {
-    const std::string_view cell = row.text(column);
-    return !cell.empty() && !boost::iequals(cell, "total") && !boost::iequals(cell, "subtotal");
+    return std::ranges::none_of(std::array{"", "total", "totals", "subtotal", "sub-total", "grand total"},
+                                [&](const char* word) { return boost::iequals(row.text(column), word); });
   };
   return is_node("from") && is_node("to");
 }
@@ -130,16 +131,26 @@ class InvoiceReader {
     }
   };
 
+  static bool matches(std::optional<double> stated, const Sum& sum, double Sum::*part, double rounding) {
+    return !stated || std::abs(*stated - sum.*part) <=
+                          std::min((sum.rows + 1) * rounding, 2 * rounding + 1e-3 * std::abs(sum.*part)) + 1e-9;
+  }
+
   /// A total may cover the rows since the last one, all before it, or all there are.
   Status add_extras() {
     Sum whole;
-    for (const InvoiceRow& read : rows_) {
-      if (!is_total(read.row)) whole.add(read);
+    for (InvoiceRow& read : rows_) {
+      // Its label may be in a column that is not read.
+      const bool is_bare_sum = label_of(read.row).empty() && (read.bytes || read.dollars) &&
+                               matches(read.bytes, whole, &Sum::bytes, invoice_.rounding_bytes) &&
+                               matches(read.dollars, whole, &Sum::dollars, invoice_.rounding_dollars);
+      read.is_total = is_total(read.row) || (is_bare_sum && &read == &rows_.back());
+      if (!read.is_total) whole.add(read);
     }
     Sum so_far;
     Sum section;
     for (const InvoiceRow& read : rows_) {
-      if (is_total(read.row)) {
+      if (read.is_total) {
         check_total(read, {std::exchange(section, {}), so_far, whole});
         continue;
       }
@@ -159,11 +170,8 @@ class InvoiceReader {
   /// One that matches no sum does harm only if it is above the whole.
   void check_total(const InvoiceRow& total, const std::array<Sum, 3>& sums) {
     const auto excess = [&](std::optional<double> stated, double Sum::*part, double rounding) {
-      const auto matches = [&](const Sum& sum) {
-        return std::abs(stated.value_or(0) - sum.*part) <=
-               std::min((sum.rows + 1) * rounding, 2 * rounding + 1e-3 * std::abs(sum.*part)) + 1e-9;
-      };
-      return !stated || std::ranges::any_of(sums, matches) ? 0 : *stated - sums.back().*part;
+      const auto is_it = [&](const Sum& sum) { return matches(stated, sum, part, rounding); };
+      return !stated || std::ranges::any_of(sums, is_it) ? 0 : *stated - sums.back().*part;
     };
     const double dollars = excess(total.dollars, &Sum::dollars, invoice_.rounding_dollars);
     const double bytes = excess(total.bytes, &Sum::bytes, invoice_.rounding_bytes);

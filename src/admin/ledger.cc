@@ -105,6 +105,12 @@ Result<std::vector<std::optional<Period>>> Ledger::days_in_session(Period period
       for (const NodeId bank : {session.from, session.to}) {
         if (in_force.first <= in_force.last && !current->enrolment(bank).keys.empty())
           widen(spans[index(bank)], in_force);
+        // A revoked key posts nothing, so its pages stay lost with the maps that accepted it.
+        for (const network::Revocation& revocation : current->enrolment(bank).revocations) {
+          const Period accepted{in_force.first, std::min(node::day_of(revocation.time), in_force.last)};
+          if (earlier == nullptr && current->version > 1 && accepted.first <= accepted.last)
+            widen(spans[index(bank)], accepted);
+        }
       }
     }
     until = since;

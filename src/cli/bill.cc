@@ -72,6 +72,7 @@ Status check_invoice(Options& options, Period period) {
   admin::Bill bill(ledger.map(), {.day = invoice.by_day, .link = true}, options.carrier);
   RM_ASSIGN(const admin::Findings findings,
             ledger.read(period, wall_time(), [&](const auto& page) { bill.add(page); }));
+  RM_TRY(bill.check_carrier());
   const auto days = static_cast<double>(invoice.by_day ? 1 : std::max<size_t>(findings.days_with_pages, 1));
   const admin::Comparison result = admin::compare(
       invoice, bill, ledger.map().network,
@@ -99,9 +100,10 @@ Status export_bill(Options& options, Period period) {
     if (options.statement) bill.add_payload(page);
   };
   RM_ASSIGN(const admin::Findings findings, ledger.read(period, wall_time(), take));
+  RM_TRY(bill.check_carrier());
   if (bill.rows().empty()) {
     fmt::print(stderr, "The ledger has nothing from {} to {}{}.\n", node::to_text(period.first),
-               node::to_text(period.last), options.carrier ? " for a carrier spelt '" + *options.carrier + "'" : "");
+               node::to_text(period.last), options.carrier ? " for " + *options.carrier : "");
   }
   RM_TRY(write_csv(options, options.statement ? bill.statement_csv(seconds_of(period, wall_time())) : bill.csv()));
   return report(options, findings);

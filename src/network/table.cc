@@ -84,10 +84,13 @@ Result<Table> Table::parse(std::string name, std::string_view text, const Column
   }
 
   UnknownColumns unknown(header, columns);
+  Titles titles(header, columns);
   RecordReader reader(text, header.delimiter);
   while (reader.next()) {
-    if (reader.line() <= header.line) continue;
     const std::vector<std::string>& cells = reader.cells();
+    if (reader.line() < header.line) titles.add(reader.line(), cells);
+    if (reader.line() <= header.line) continue;
+    titles.learn(cells);
     if (cells.size() > header.words.size()) {
       return fail("{}, line {}: {} cells under a header of {}; quote any cell that holds a '{}'", table.name_,
                   reader.line(), cells.size(), header.words.size(), header.delimiter);
@@ -100,6 +103,12 @@ Result<Table> Table::parse(std::string name, std::string_view text, const Column
     for (const size_t place : places) table.add_cell(place < cells.size() ? cells[place] : std::string_view());
   }
   if (!reader.fault().empty()) return fail("{}, line {}: {}", table.name_, reader.line(), reader.fault());
+  if (const std::optional<size_t> line = titles.line_of_data()) {
+    return fail(
+        "{}, line {}: this row looks like data, but the header is below it, on line {}; move the header to the "
+        "top, or remove the row if it is a title",
+        table.name_, *line, header.line);
+  }
   table.ignored_ = unknown.ignored();
   return table;
 }

@@ -63,6 +63,10 @@ bool is_note(std::string_view header) {
   return header.starts_with('#') || resembles(std::string(header), "comment") || header == "note" || header == "notes";
 }
 
+bool numbers_the_rows(std::string_view header) {
+  return header == "line" || header == "line_no" || header == "line_number" || header == "row";
+}
+
 /// The first of `names` that the header may be meant for: a misspelling, a plural, a usual other name, or the name
 /// among more words.
 std::optional<std::string> meant_for(std::string_view header, const std::vector<std::string>& names) {
@@ -96,9 +100,14 @@ std::string as_word(std::string_view text) {
 Header find_header(std::string_view text, const Columns& columns) {
   const std::vector<std::string>& required = columns.required;
   Header best{.missing = required};
+  // A title such as `From,1 May,To,31 May` has fewer of the optional ones than the header.
+  const auto score = [&](const Header& header) {
+    const auto is_named = [&](const std::string& name) { return has(header.words, name); };
+    return std::pair(required.size() - header.missing.size(), std::ranges::count_if(columns.optional, is_named));
+  };
   for (const char delimiter : {',', ';', '\t'}) {
     RecordReader reader(text, delimiter);
-    for (size_t row = 0; row <= kMaxRowsAboveHeader && !best.missing.empty() && reader.next(); ++row) {
+    for (size_t row = 0; row <= kMaxRowsAboveHeader && reader.next(); ++row) {
       Header header{.delimiter = delimiter, .line = reader.line(), .names = reader.cells()};
       std::ranges::transform(reader.cells(), std::back_inserter(header.words), as_word);
       for (std::string& word : header.words) {
@@ -108,10 +117,43 @@ Header find_header(std::string_view text, const Columns& columns) {
       }
       std::ranges::copy_if(required, std::back_inserter(header.missing),
                            [&](const std::string& name) { return std::ranges::count(header.words, name) == 0; });
-      if (header.missing.size() < best.missing.size()) best = std::move(header);
+      if (score(header) > score(best)) best = std::move(header);
     }
   }
   return best;
+}
+
+Titles::Titles(const Header& header, const Columns& columns) {
+  for (const std::string& word : header.words) columns_.push_back({.is_required = has(columns.required, word)});
+}
+
+void Titles::add(size_t line, const std::vector<std::string>& cells) { titles_.emplace_back(line, cells); }
+
+void Titles::learn(const std::vector<std::string>& cells) {
+  for (size_t place = 0; place < columns_.size() && !titles_.empty(); ++place) {
+    Column& column = columns_[place];
+    const bool is_filled = place < cells.size() && !cells[place].empty();
+    column.always_filled = column.always_filled && is_filled;
+    if (is_filled) (parse_figure(cells[place]) ? column.has_numbers : column.has_words) = true;
+  }
+}
+
+std::optional<size_t> Titles::line_of_data() const {
+  for (const auto& [line, cells] : titles_) {
+    if (cells.size() > columns_.size() || cells.size() - std::ranges::count(cells, "") < 2) continue;
+    bool has_a_figure = false;
+    bool lacks_a_cell = false;
+    for (size_t place = 0; place < columns_.size(); ++place) {
+      const Column& column = columns_[place];
+      const std::string cell = place < cells.size() ? cells[place] : "";
+      const bool is_figure = parse_figure(cell).has_value();
+      has_a_figure = has_a_figure || (is_figure && (column.has_numbers || !column.has_words));
+      const bool is_lacking = column.has_numbers ? !is_figure : column.is_required && cell.empty();
+      lacks_a_cell = lacks_a_cell || (column.always_filled && is_lacking);
+    }
+    if (has_a_figure || !lacks_a_cell) return line;
+  }
+  return std::nullopt;
 }
 
 UnknownColumns::UnknownColumns(const Header& header, const Columns& columns) : header_(header), columns_(columns) {
@@ -130,7 +172,7 @@ std::optional<std::string> UnknownColumns::check(const std::vector<std::string>&
     if (has(columns_.telltales, as_word(cells[place]))) {
       return fmt::format("the column {} says '{}', but is not read; {}", label(place), cells[place], remedy());
     }
-    if (could_be_money(cells[place])) {
+    if (!numbers_the_rows(header_.words[place]) && could_be_money(cells[place])) {
       return fmt::format("the column {} is not read, and may hold {}; {}", label(place), columns_.takes_numbers,
                          remedy());
     }

@@ -18,8 +18,31 @@ struct Header {
   std::vector<std::string> missing;
 };
 
-/// The first row, under any delimiter, that lacks the fewest of the required columns.
+/// The first row, under any delimiter, that has the most of the required columns, and then of the optional ones.
 Header find_header(std::string_view text, const Columns& columns);
+
+/// The rows above the header. They are skipped, unless one has the shape of those below, as after a sort.
+class Titles {
+ public:
+  Titles(const Header& header, const Columns& columns);
+
+  void add(size_t line, const std::vector<std::string>& cells);
+  /// Takes a row from below the header.
+  void learn(const std::vector<std::string>& cells);
+  /// The first with several cells that has a figure where rows have them, or all that every row has.
+  [[nodiscard]] std::optional<size_t> line_of_data() const;
+
+ private:
+  struct Column {
+    bool is_required = false;
+    bool always_filled = true;
+    bool has_numbers = false;
+    bool has_words = false;
+  };
+
+  std::vector<Column> columns_;
+  std::vector<std::pair<size_t, std::vector<std::string>>> titles_;
+};
 
 /// The columns of a header that the table does not read. Both arguments outlive it.
 class UnknownColumns {

@@ -137,6 +137,19 @@ TEST_F(BillTest, LacksABankWithNoPageUnlessItHadNoSession) {
   EXPECT_THAT(lacks(), IsEmpty());
 }
 
+TEST_F(BillTest, LacksARevokedBanksDaysThoughTheMapsThatHadItsKeyAreLost) {
+  network::Map later = map(5);
+  later.signed_at = day;
+  network::Enrolment& east = later.enrolments[0];
+  east.revocations = {{east.keys.front(), 3, day - days(1)}};
+  east.former_keys = std::exchange(east.keys, {});
+  publish(later);
+  EXPECT_THAT(lacks(), ElementsAre("east: it has no page for 2027-01-28 to 2027-01-30"));
+  east.revocations[0].time = day - days(4);
+  publish(later);
+  EXPECT_THAT(lacks(), IsEmpty());
+}
+
 TEST_F(BillTest, LacksAPageThatTheSequenceSkipsAndTheDaysAfterTheLast) {
   post_east(40, -3, -9);
   post_east(43, -1, -1);

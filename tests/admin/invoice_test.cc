@@ -41,6 +41,28 @@ TEST_F(InvoiceTest, AnHonestOneFromASpreadsheetPasses) {
   EXPECT_EQ(result->rejected.bytes, 2 * kGb);
 }
 
+TEST_F(InvoiceTest, TitlesAndTotalsChangeNothing) {
+  const std::string plain = "from,to,gb\neast,oak-1,100\nelm-1,west,20\n";
+  for (const std::string& form : {
+           "Oak invoice 4711\nFrom,2027-01-01,To,2027-01-31\n\n" + plain,
+           "Invoice,4711\nCustomer,Harrowgate\nFrom:,Oak Ltd,To:,Harrowgate\n" + plain,
+           plain + "Grand Total,,120\n",
+           plain + ",Total,120\n",
+           plain + "Grand Total,all links,120\n",
+           std::string("line,from,to,gb\n1,east,oak-1,100\n2,elm-1,west,20\nTotal,,,120\n"),
+           std::string("from,to,gb\neast,oak-1,100\nelm-1,west,20\n,,120\n"),
+       }) {
+    const auto result = check(form);
+    ASSERT_TRUE(result) << form << fault_of(result);
+    EXPECT_EQ(result->csv, check(plain)->csv) << form;
+  }
+}
+
+TEST_F(InvoiceTest, NoChargeIsTakenForATitle) {
+  EXPECT_THAT(fault_of(check("east,oak-1,9999\nfrom,to,gb\nelm-1,west,20\n")), HasSubstr("line 1: this row"));
+  EXPECT_THAT(fault_of(check("Fee,,,$50\nfrom,to,gb,dollars\nelm-1,west,20,0.2\n")), HasSubstr("line 1: this row"));
+}
+
 TEST_F(InvoiceTest, ExposesEachKindOfOverBilling) {
   const Comparison result =
       check(

@@ -46,6 +46,9 @@ TEST(Table, NamesTheFileLineAndCauseOfAFault) {
            {"name,cost\n", "prices.csv, line 1: the header has no column named price_per_gb"},
            {"name,price_per_gb,name\n", "line 1: two columns are named name"},
            {"name,price_per_gb\n\"a\nb\",1\n\noak,cheap\n", "line 5: price_per_gb is 'cheap'"},
+           {"Prices\nelm,1\nname,price_per_gb\noak,2\n",
+            "line 2: this row looks like data, but the header is below it"},
+           {"elm,1\nname,price_per_gb\n", "line 1: this row looks like data"},
            {"name,price_per_gb\noak\n", "line 2: price_per_gb is empty"},
            {"name,price_per_gb\noak,nan\n", "line 2: price_per_gb is 'nan'"},
            {"name,price_per_gb\noak,\x1b[2J\n", "is '?[2J'"},
@@ -60,6 +63,14 @@ TEST(Table, NamesTheFileLineAndCauseOfAFault) {
        }) {
     EXPECT_THAT(fault_of(read(text)), HasSubstr(fault)) << text;
   }
+}
+
+TEST(Table, TellsARowOfWordsFromATitle) {
+  const auto parse = [](std::string_view text) {
+    return Table::parse("enrolments.csv", text, {.required = {"id", "address", "key"}, .optional = {"state"}});
+  };
+  EXPECT_THAT(fault_of(parse("elm,e:1,ab,\nid,address,key,state\noak,o:1,cd,active\n")), HasSubstr("line 1: this row"));
+  EXPECT_TRUE(parse("Enrolments,January\nid,address,key,state\noak,o:1,cd,active\n"));
 }
 
 Result<Table> with_extra(std::string_view header, std::string_view cell) {

@@ -119,6 +119,10 @@ class LedgerTest(MeshTest):
         self.assertGreaterEqual(int(total["payload_bytes"]), 3_000_000)
         self.assertAlmostEqual(float(total["saved_percent"]), 45, delta=8)
 
+        done = relaymesh("bill", *access(lab), "--carrier", "Carrier1", check=False)
+        self.assertEqual((done.returncode, done.stdout), (1, ""))
+        self.assertIn("carrier1, carrier2, carrier3", done.stderr)
+
         lab.fault("kill", "a")
         for page in Path(lab.nodes()["coordinator"]["data_dir"]).glob("ledger/*/0-*.page"):
             page.unlink()
