@@ -47,4 +47,5 @@ statement, the session would stop in between. So the epoch carries eight bytes o
   `Previous-Chain` that only a reader of those batches could have.
 - A full inbox cannot catch up after a restart, so we let it say "nothing newer" once it has every batch with a receipt. But a sender gives a
   receipt before it has synced the head, and one seed in 5,000 lost that head and the receiver's disk together. Syncing first would add a commit to every
-  receipt. Instead a sender that stands still notes on its disk that it knows every receipt, and withdraws that before it gives the next.
+  receipt. So a sender that stood still noted on its disk that it knew every receipt. That was not enough, and the head is now synced first:
+  see [bugs/pending-after-receipt.md](bugs/pending-after-receipt.md).

@@ -51,7 +51,6 @@ void Book::copy_marks(const Book& other) {
   for (const Collection& collection : other.collections_) collect(collection.seq, collection.at);
   expire(other.expired());
   if (other.mark_.seq > 0) set_mark(other.mark_);
-  set_knows_receipts(other.knows_receipts_);
   set_collected_ahead(other.collected_ahead_);
 }
 
@@ -166,10 +165,6 @@ void Book::thin_collections(Duration now) {
 void Book::set_mark(const Mark& mark) {
   mark_ = mark;
   write_mark(changes_);
-}
-
-void Book::set_knows_receipts(bool knows) {
-  if (std::exchange(knows_receipts_, knows) != knows) write_seq(changes_, RecordKind::kKnowsReceipts, knows ? 1 : 0);
 }
 
 void Book::set_collected_ahead(uint64_t through) {

@@ -70,8 +70,6 @@ class Book {
 
   // For an outbox only.
   [[nodiscard]] const Mark& mark() const { return mark_; }
-  /// Whether no receipt was given past `receipted`. Otherwise one may have been, whose head a crash then lost.
-  [[nodiscard]] bool knows_receipts() const { return knows_receipts_; }
   [[nodiscard]] uint64_t pending_bytes() const { return pending_bytes_; }
   /// Whether the batch is not collected, and its bytes are not here. Such a one is never archived.
   [[nodiscard]] bool lacks_bytes(uint64_t seq) const;
@@ -100,7 +98,6 @@ class Book {
   void archive(Draft draft);
   void collect(uint64_t through, Duration now);
   void set_mark(const Mark& mark);
-  void set_knows_receipts(bool knows);
   void set_collected_ahead(uint64_t through);
   /// If there is a part already, this is a longer one of the same batch.
   void save_part(Part part);
@@ -185,7 +182,6 @@ class Book {
   std::function<void(uint64_t, uint64_t)> on_dropping_;
 
   Mark mark_;
-  bool knows_receipts_ = false;
   uint64_t pending_bytes_ = 0;
 
   std::optional<Part> part_;

@@ -108,7 +108,6 @@ void Book::write_snapshot(Writer& writer) const {
   for (const Collection& collection : collections_) write_collection(writer, collection);
   write_seq(writer, RecordKind::kExpire, expired());
   if (mark_.seq > 0) write_mark(writer);
-  if (knows_receipts_) write_seq(writer, RecordKind::kKnowsReceipts, 1);
   if (collected_ahead_ > 0) write_seq(writer, RecordKind::kCollectAhead, collected_ahead_);
   if (part_) write_part(writer, 0);
   vault_.write_snapshot(writer);
@@ -131,8 +130,6 @@ void Book::replay(RecordKind kind, RecordReader& record) {
       return set_mark({reader.varint(last()), read_signed(reader)});
     case RecordKind::kCollectAhead:
       return set_collected_ahead(reader.varint(kMaxSeq));
-    case RecordKind::kKnowsReceipts:
-      return set_knows_receipts(reader.varint(1) == 1);
     case RecordKind::kPart:
       return replay_part(reader);
     case RecordKind::kSlice:

@@ -135,7 +135,8 @@ class GatewayCustody : public Custody {
                     Reply<ReceiptPage> reply) override {
     if (!(sent ? outboxes_.contains(peer) : inboxes_.contains(peer))) return reply(ReceiptPage{});
     vault_keeper(sent ? Side::kOutbox : Side::kInbox, peer)
-        .read(after, filter, sent ? kMaxSeq : inbox(peer).receiver().durable(), unless_unreadable(std::move(reply)));
+        .read(after, filter, sent ? outbox(peer).sender().receipted() : inbox(peer).receiver().durable(),
+              unless_unreadable(std::move(reply)));
   }
 
   [[nodiscard]] std::optional<Fork> fork(NodeId to) const override {

@@ -30,7 +30,6 @@ Question read_question(Reader& reader) {
       return Position{.round = reader.varint(),
                       .last = reader.varint(kMaxSeq),
                       .receipted = reader.varint(kMaxSeq),
-                      .receipted_at_most = reader.varint(kMaxSeq),
                       .offered = reader.varint(kMaxSeq),
                       .forked = reader.varint(1) == 1};
     case 2:
@@ -136,17 +135,16 @@ std::optional<Progress> decode_progress(ByteView bytes, const Epoch& usual) {
 Bytes encode(const Question& question) {
   Writer writer;
   writer.fixed(kVersion).varint(question.index());
-  std::visit(
-      Overloaded{[](const HeadQuestion&) {},
-                 [&](const Position& position) {
-                   writer.varint(position.round).varint(position.last).varint(position.receipted);
-                   writer.varint(position.receipted_at_most).varint(position.offered).varint(position.forked ? 1 : 0);
-                 },
-                 [&](const NamesQuestion& names) { writer.varint(names.after).varint(names.through); },
-                 [&](const BytesQuestion& bytes) { writer.varint(bytes.seq).varint(bytes.piece); },
-                 [&](const SmallBatchesQuestion& small) { writer.varint(small.first).varint(small.count); },
-                 [&](const Recall& recall) { writer.varint(recall.first).varint(recall.last); }},
-      question);
+  std::visit(Overloaded{[](const HeadQuestion&) {},
+                        [&](const Position& position) {
+                          writer.varint(position.round).varint(position.last).varint(position.receipted);
+                          writer.varint(position.offered).varint(position.forked ? 1 : 0);
+                        },
+                        [&](const NamesQuestion& names) { writer.varint(names.after).varint(names.through); },
+                        [&](const BytesQuestion& bytes) { writer.varint(bytes.seq).varint(bytes.piece); },
+                        [&](const SmallBatchesQuestion& small) { writer.varint(small.first).varint(small.count); },
+                        [&](const Recall& recall) { writer.varint(recall.first).varint(recall.last); }},
+             question);
   return writer.take();
 }
 

@@ -61,10 +61,8 @@ inline constexpr size_t kMostHeadAnswerBytes = 1024;
 struct Position {
   uint64_t round = 0;  ///< The highest on a channel counts.
   uint64_t last = 0;
-  /// Known to have been stored, by a receipt or by the receiving bank's cursor.
+  /// Known to have been stored, by a receipt or by the receiving bank's cursor. No later batch has a receipt.
   uint64_t receipted = 0;
-  /// No later batch has a receipt.
-  uint64_t receipted_at_most = 0;
   /// No later batch was signed on an earlier channel, so none can have been released.
   uint64_t offered = 0;
   bool forked = false;

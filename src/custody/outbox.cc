@@ -266,7 +266,7 @@ void Outbox::wake_successors() {
 
 void Outbox::receipt(const std::string& id, Instant deadline, ReceiptReply reply, bool gave_number) {
   const std::optional<uint64_t> seq = book_.find(id);
-  if (seq && *seq <= book_.receipted()) return reply(sender_.notary().receipt(*seq));
+  if (seq && *seq <= sender_.receipted()) return reply(sender_.notary().receipt(*seq));
   const Outcome<void> open = check_current();
   if (!seq && open) return reply(refuse(Code::kUnknownBatch, "no batch to {} has this name", book_.peer()));
   const bool may_come = seq && (open || (open.error().code == Code::kCatchingUp && !context_.displaced));
@@ -274,7 +274,8 @@ void Outbox::receipt(const std::string& id, Instant deadline, ReceiptReply reply
   // Until it has caught up, the disk may lack a receipt that was already given.
   const bool is_pending = open || (seq && gave_number && !context_.failed()) || (may_come && is_cut_off());
   if (!waits && !is_pending) return reply(tl::unexpected(open.error()));
-  if (!waits && *seq <= sender_.durable()) return reply(std::nullopt);
+  const bool awaits_sync = *seq > sender_.durable() || *seq <= book_.receipted();
+  if (!waits && !awaits_sync) return reply(std::nullopt);
   Task again = [=, this, reply = std::move(reply)] { receipt(id, deadline, reply, gave_number); };
   if (waits) return awaiting_receipt_.add(*seq, deadline, std::move(again));
   context_.store->when_durable(std::move(again));
@@ -286,7 +287,7 @@ bool Outbox::is_cut_off() const {
 
 SentBatch Outbox::describe(uint64_t seq) const {
   using enum SentBatch::State;
-  return {book_.chain().info(seq), seq > book_.receipted()   ? kPending
+  return {book_.chain().info(seq), seq > sender_.receipted() ? kPending
                                    : seq > book_.collected() ? kReceipted
                                                              : kCollected};
 }
@@ -294,7 +295,7 @@ SentBatch Outbox::describe(uint64_t seq) const {
 Outcome<std::vector<SentBatch>> Outbox::list(uint64_t after) const {
   if (!sender_.caught_up() && !is_cut_off()) RM_TRY(check_current());
   std::vector<SentBatch> page;
-  const uint64_t last = std::max(sender_.durable(), book_.receipted());
+  const uint64_t last = sender_.durable();
   for (uint64_t seq = std::max(after, book_.chain().base().seq); seq < last && page.size() < kMaxPageBatches;) {
     page.push_back(describe(++seq));
   }
@@ -305,7 +306,7 @@ Outcome<std::vector<SentBatch>> Outbox::list(uint64_t after) const {
 Outcome<SentBatch> Outbox::find(std::string_view id) const {
   if (!sender_.caught_up() && !is_cut_off()) RM_TRY(check_current());
   const std::optional<uint64_t> seq = book_.find(id);
-  if (seq && *seq <= std::max(sender_.durable(), book_.receipted())) return describe(*seq);
+  if (seq && *seq <= sender_.durable()) return describe(*seq);
   RM_TRY(check_current());
   return refuse(Code::kUnknownBatch, "no batch to {} has this name", book_.peer());
 }

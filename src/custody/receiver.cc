@@ -188,7 +188,7 @@ void Receiver::send_status() {
 bool Receiver::caught_up() const {
   if (context_.displaced) return false;
   // A full inbox cannot catch up until its bank collects, and a bank may collect only once it has read to the end.
-  const bool has_all_it_can = full() && position_ && !forked() && durable_ >= position_->receipted_at_most;
+  const bool has_all_it_can = full() && position_ && !forked() && durable_ >= position_->receipted;
   return has_all_ || has_all_it_can;
 }
 

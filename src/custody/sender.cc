@@ -7,8 +7,6 @@ namespace {
 constexpr Duration kFirstPollInterval = 10s;
 constexpr Duration kLongestPollInterval = 1h;
 constexpr Duration kLongestRefresh = 2s;
-/// A session that has had no receipt for this long loses little by a sync before its next.
-constexpr Duration kStandstill = 1s;
 
 }  // namespace
 
@@ -19,9 +17,8 @@ Sender::Sender(Context& context, Book& book, std::function<void(uint64_t)> on_ne
       notary_(context, book),
       signing_key_(notary_.public_key()),
       durable_(book.last()),
+      receipted_(book.receipted()),
       offered_(book.last()),
-      maybe_receipted_(book.knows_receipts() ? 0 : book.last()),
-      moved_at_(context.runtime.now()),
       send_timer_(context.runtime, [this] { send(); }),
       awaiting_poll_(context.runtime) {}
 
@@ -144,7 +141,6 @@ void Sender::take_progress() {
   }
   take_cursor(progress.cursor);
   await_status();
-  on_news_(book_.receipted());
 }
 
 void Sender::take_stored(const Progress& progress) {
@@ -157,26 +153,13 @@ void Sender::take_stored(const Progress& progress) {
     stats_.problem = fmt::format("no key that the map lists for {} signed its head", book_.peer());
     return;
   }
-  if (hold_receipts()) return;
-  moved_at_ = context_.runtime.now();
   auto& sent = link_->sent;
   while (!sent.empty() && sent.front().first < seq) sent.pop_front();
   const bool has_sent = !sent.empty() && sent.front().first == seq;
   book_.add_head({seq, progress.stored, has_sent ? sent.front().second : notary_.sign(Claim::kSent, seq)});
   if (has_sent) sent.pop_front();
   stats_.problem.clear();
-}
-
-bool Sender::hold_receipts() {
-  if (!book_.knows_receipts()) return holds_receipts_;
-  book_.set_knows_receipts(false);
-  holds_receipts_ = true;
-  context_.store->when_durable([this] {
-    holds_receipts_ = context_.failed();
-    if (link_) link_->checked = {};
-    take_progress();
-  });
-  return true;
+  commit();
 }
 
 void Sender::take_cursor(const Cursor& cursor) {
@@ -203,7 +186,8 @@ Signed Sender::sign(uint64_t seq) {
 void Sender::start_stream() {
   // A collection of batches that this disk has lost too would count for new ones under their numbers. So none is
   // numbered until the receiver has taken it back for good.
-  caught_up_ = link_->head.collected_ahead <= book_.last();
+  link_->awaits_retraction = link_->head.collected_ahead > book_.last();
+  if (link_->awaits_retraction) caught_up_ = false;
   fork_.reset();
   stats_.problem.clear();
   link_->theirs.reset();
@@ -219,26 +203,25 @@ void Sender::start_stream() {
   list_missing();
   tell_position();
   link_->fetcher.emplace(context_, book_, link_->channel, std::bind_front(&Sender::supply, this));
+  commit();
   on_news_(kMaxSeq);
 }
 
 void Sender::tell_position() {
-  const uint64_t receipted = std::max(book_.receipted(), link_->read_through);
   const Position position{.round = ++link_->round,
                           .last = book_.last(),
-                          .receipted = receipted,
-                          .receipted_at_most = std::max(receipted, maybe_receipted_),
+                          .receipted = std::max(book_.receipted(), link_->read_through),
                           .offered = link_->offered_before,
                           .forked = fork_.has_value()};
   ++link_->open_positions;
   link_->channel.ask(encode(position), 0, [this](ByteView) {
     --link_->open_positions;
     take_progress();
-    if (caught_up_ || !is_streaming() || link_->open_positions > 0) return;
+    if (!link_->awaits_retraction || !is_streaming() || link_->open_positions > 0) return;
     // A head is answered only once all before it is synced.
     ask_head([this](const HeadAnswer&) {
-      caught_up_ = true;
-      on_news_(kMaxSeq);
+      link_->awaits_retraction = false;
+      commit();
     });
   });
 }
@@ -282,10 +265,16 @@ void Sender::report_missing() {
 }
 
 void Sender::commit() {
-  context_.store->when_durable(numbering_.guard([this, seq = book_.last()] {
+  context_.store->when_durable(numbering_.guard([this, seq = book_.last(), receipted = book_.receipted()] {
     if (context_.failed()) return;
-    durable_ = seq;
-    send_timer_.set_within(0us);
+    if (std::exchange(durable_, seq) != seq) send_timer_.set_within(0us);
+    const bool has_receipts = std::exchange(receipted_, receipted) < receipted;
+    // An old disk has as pending what may have had its receipt since, until it holds the receiver's head.
+    if (!caught_up_ && is_streaming() && !link_->awaits_retraction && receipted >= link_->head.head.seq) {
+      caught_up_ = true;
+      return on_news_(kMaxSeq);
+    }
+    if (has_receipts) on_news_(receipted);
   }));
 }
 
@@ -298,11 +287,6 @@ void Sender::send() {
 void Sender::await_status() { link_->channel.await_status(link_->progress.seq < durable_); }
 
 void Sender::tick() {
-  // So that even after both gateways restart, a full inbox can learn that it has every batch with a receipt.
-  const bool has_head_in_hand = link_ && link_->progress.seq > book_.receipted();
-  if (book_.receipted() >= book_.last() || has_head_in_hand) moved_at_ = context_.runtime.now();
-  if (context_.runtime.now() > moved_at_ + kStandstill && book_.receipted() >= maybe_receipted_)
-    book_.set_knows_receipts(true);
   if (!link_ || link_->aborted || !link_->has_head) return;
   if (link_->fetcher) {
     link_->fetcher->advance();
@@ -319,8 +303,8 @@ OutboxStats Sender::stats() const {
   stats.catching_up = !caught_up() && !fork_;
   stats.forked = fork_.has_value();
   stats.last_seq = book_.last();
-  stats.receipted_seq = book_.receipted();
-  stats.collected_seq = book_.collected();
+  stats.receipted_seq = receipted_;
+  stats.collected_seq = std::min(book_.collected(), receipted_);
   stats.forgotten_seq = book_.chain().base().seq;
   stats.peer_full = link_ && link_->progress.full && book_.receipted() < book_.last();
   stats.pending_bytes = book_.pending_bytes();

@@ -28,6 +28,8 @@ class Sender : public protocol::StreamSource {
   [[nodiscard]] bool forked() const { return fork_.has_value(); }
   [[nodiscard]] std::optional<Fork> fork() const;
   [[nodiscard]] uint64_t durable() const { return durable_; }
+  /// The signed heads through this batch are synced. No later receipt is shown, since a crash could take it back.
+  [[nodiscard]] uint64_t receipted() const { return receipted_; }
   /// That the receiver last said its disk could take.
   [[nodiscard]] uint64_t largest_batch() const { return largest_batch_; }
   [[nodiscard]] const Notary& notary() const { return notary_; }
@@ -59,8 +61,6 @@ class Sender : public protocol::StreamSource {
   /// Records the newest head and collection, if the map has a key for them.
   void take_progress();
   void take_stored(const Progress& progress);
-  /// Returns whether a new head must wait for a sync.
-  bool hold_receipts();
   void take_cursor(const Cursor& cursor);
   void take_mark(const Mark& mark);
   Signed sign(uint64_t seq);
@@ -70,6 +70,7 @@ class Sender : public protocol::StreamSource {
   void cross_off(uint64_t first, uint64_t last);
   /// A count of zero tells the operator that two copies exist again, so it falls only once its cause is synced.
   void report_missing();
+  /// Syncs the book, and then lets its new batches go and its new receipts show.
   void commit();
   void send();
   void await_status();
@@ -103,13 +104,9 @@ class Sender : public protocol::StreamSource {
   std::set<uint64_t> missing_;
   std::optional<Fork> fork_;
   uint64_t durable_;
+  uint64_t receipted_;
   /// The last batch that may ever have been signed.
   uint64_t offered_;
-  /// The last batch for which an earlier process may have given a receipt that the book lacks.
-  uint64_t maybe_receipted_;
-  Instant moved_at_;
-  /// Until the disk no longer says that the book knows every receipt.
-  bool holds_receipts_ = false;
   uint64_t largest_batch_ = kMaxBatchBytes;
   /// Renewed when batches are renumbered.
   Lifetime numbering_;
@@ -138,6 +135,8 @@ class Sender : public protocol::StreamSource {
     /// As far as the receiving bank has shown that it read.
     uint64_t read_through = 0;
     size_t open_positions = 0;
+    /// Until the receiver has taken back a collection of batches that neither disk has.
+    bool awaits_retraction = false;
     std::optional<NameSurvey> survey;
     /// Kept while there is a fork, unless this bank never signed it.
     std::optional<History> theirs;

@@ -167,10 +167,8 @@ void Sender::finish_resolution(Reconciliation& reconciliation) {
 
 void Sender::adopt(const Reconciliation& reconciliation, const std::set<std::string>& resend) {
   durable_ = std::min(durable_, reconciliation.adopt(book_, *context_.store, resend));
+  receipted_ = std::min({receipted_, durable_, book_.receipted()});
   offered_ = link_->offered_before = link_->head.head.seq;
-  maybe_receipted_ = 0;
-  // Its heads are taken with no wait. Only if the other disk were lost too could the old record mislead.
-  book_.set_knows_receipts(false);
   numbering_.renew();
   notary_.renew_epoch();
   start_stream();

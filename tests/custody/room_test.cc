@@ -59,7 +59,7 @@ TEST_F(Room, AFullInboxLetsItsBankReadToTheEndAfterBothGatewaysRestart) {
   EXPECT_THAT(get(4), IsNotYet());
 }
 
-TEST_F(Room, AFullInboxNeverDeniesABatchWhoseReceiptTheSenderForgot) {
+TEST_F(Room, AFullInboxNeverDeniesABatchWhoseReceiptCameJustBeforeTheSenderFailed) {
   use({.inbox_bytes = 400'000});
   ASSERT_THAT(put_sized("a", 300'000), HasReceipt(1));
   ASSERT_THAT(put_sized("b", 300'000, 5s), IsNotYet());
@@ -70,7 +70,7 @@ TEST_F(Room, AFullInboxNeverDeniesABatchWhoseReceiptTheSenderForgot) {
   ASSERT_THAT(receipt("b"), HasReceipt(2));
   beta.options.inbox_bytes = 400'000;
   restart(alpha);
-  ASSERT_EQ(alpha->outbox_stats(kBeta).receipted_seq, 1);
+  ASSERT_EQ(alpha->outbox_stats(kBeta).receipted_seq, 2);
   restart(beta, early);
   connect();
   EXPECT_THAT(get(2), IsRefused(Code::kCatchingUp));

@@ -111,12 +111,15 @@ class History:
         return any((fault.action, fault.target) == ("remove", self.session.name)
                    for fault in self.faults(exchange.start, exchange.end))
 
-    def may_be_blank(self, exchange: Exchange) -> bool:
-        """Whether the bank has lost its disk, and has shown no batch of this session since."""
+    def may_not_know_peer(self, exchange: Exchange) -> bool:
+        """Whether the answer is `unknown_peer`, out of the map, from a lost disk that has shown no refill since."""
         lost_at = max((loss.end for loss in self.losses(exchange.bank, -math.inf, exchange.end)), default=None)
-        return lost_at is not None and not any(
-            each.source.bank == exchange.bank and lost_at < each.source.start < exchange.start
-            for each in self.sightings)
+        if exchange.error != "unknown_peer" or lost_at is None or not self.is_out_of_map(exchange):
+            return False
+        return not any(
+            each.bank == exchange.bank and lost_at < each.start and each.end < exchange.start and each.kind != "collect"
+            and each.status in (200, 202, 204) and (sightings_in(each) or self.stored.before(each.start))
+            for each in self.exchanges)
 
     def horizon(self, exchange: Exchange) -> float:
         """The answer must reflect all that was confirmed before this. Neither of two clones knows the other's work."""

@@ -140,7 +140,8 @@ def never_lost(history: History) -> Findings:
 def never_stale(history: History) -> Findings:
     pages = history.of("list", 200)
     claims = [(read, read.seq - 1) for read in history.of("read", 204)]
-    claims += [(proof, proof.seq - 1) for proof in history.of("proof", 404) if proof.error != "unknown_peer"]
+    claims += [(proof, proof.seq - 1) for proof in history.of("proof", 404)
+               if not history.may_not_know_peer(proof)]
     claims += [(page, page.answer["accepted_through"]) for page in history.of("outbox", 200)]
     claims += [(page, page.answer["stored_through"]) for page in pages if "stored_through" in page.answer]
     claims += [(page, max(page.seq, history.collect_begun.before(page.end)))
@@ -149,10 +150,8 @@ def never_stale(history: History) -> Findings:
         if claimed < (stored := history.stored.before(history.horizon(exchange))):
             yield f"nothing newer than {claimed}, when {stored} was stored", exchange
     for pending, label, _ in history.pending_claims():
-        if history.is_out_of_map(pending):
-            continue
         if any(receipt.status == 200 and receipt.end < history.horizon(pending)
-               and not history.losses(history.session.receiver, receipt.start, pending.end)
+               and not (history.is_out_of_map(pending) and history.losses(pending.bank, receipt.start, pending.end))
                for receipt in history.acceptances[label.id]):
             yield f"{label.id} is pending, after its receipt", pending
 
@@ -198,7 +197,7 @@ def lawful_answers(history: History) -> Findings:
         if exchange.kind == "put":
             lawful |= {MAP_ERRORS[fault.action] for fault in history.faults(exchange.start, exchange.end)
                        if fault.action in MAP_ERRORS and fault.target in ends}
-        if exchange.error == "unknown_peer" and history.is_out_of_map(exchange) and history.may_be_blank(exchange):
+        if history.may_not_know_peer(exchange):
             lawful.add(MAP_ERRORS["remove"])
         if history.clones(exchange):
             # The request may name a batch that only the other process has.

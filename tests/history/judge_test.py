@@ -204,6 +204,7 @@ class JudgeTest(unittest.TestCase):
         self.expect_of(self.add(41.2, "read", 204, seq=1))
         self.expect_of(self.add(60, "ask", 202, batch(1), label=ONE), "never_stale")
         self.fault("rollback", "b", 55, 56)
+        self.expect_of(self.add(60, "ask", 202, batch(1), label=ONE), "never_stale")
         self.expect_of(self.add(60, "read", 204, seq=3), "never_stale")
         self.expect_of(self.add(60, "proof", 404, "unknown_batch", seq=3), "never_stale")
         self.expect_of(self.add(60, "list", 200, page(1, 2, stored=2)), "never_stale")
@@ -326,17 +327,19 @@ class JudgeTest(unittest.TestCase):
         self.expect_of(self.add(63, "put", 409, "session_closing", label=FOUR), "lawful_answers")
         self.expect_of(self.add(61, "put", 404, "unknown_peer", label=FOUR), "lawful_answers")
         self.expect_of(self.add(65, "ask", 404, "unknown_peer", label=ONE), "lawful_answers")
+        self.expect_of(self.add(65, "ask", 202, batch(1), label=ONE), "never_stale")
+        self.fault("rollback", "a", 58, 59)
         self.expect_of(self.add(65, "ask", 202, batch(1), label=ONE))
         self.expect_of(self.add(61, "ask", 202, batch(1), label=ONE), "never_stale")
 
     def test_only_an_empty_disk_may_deny_a_session_that_has_left_the_map(self) -> None:
         self.fault("remove", "a>b", 64, 66)
-        self.expect_of(self.add(65, "proof", 404, "unknown_peer", seq=1), "lawful_answers")
+        self.expect_of(self.add(65, "proof", 404, "unknown_peer", seq=1), "lawful_answers", "never_stale")
         self.fault("wipe", "b", 60, 61)
         self.expect_of(self.add(65, "proof", 404, "unknown_peer", seq=1))
-        self.expect_of(self.add(63, "proof", 404, "unknown_peer", seq=1), "lawful_answers")
-        self.add(62, "read", 200, batch(1), seq=1)
-        self.expect_of(self.add(65, "proof", 404, "unknown_peer", seq=1), "lawful_answers")
+        self.expect_of(self.add(63, "proof", 404, "unknown_peer", seq=1), "lawful_answers", "never_stale")
+        self.add(62, "read", 204, seq=4)
+        self.expect_of(self.add(65, "proof", 404, "unknown_peer", seq=1), "lawful_answers", "never_stale")
 
     def test_a_failed_disk_has_no_cause_but_is_no_refusal(self) -> None:
         self.puts[2].status, self.puts[2].answer = 507, {"error": "disk_failed"}
