@@ -2,6 +2,7 @@
 
 #include <boost/json/value.hpp>
 #include <optional>
+#include <set>
 
 #include "base/result.h"
 #include "crypto/hash.h"
@@ -26,6 +27,8 @@ struct Page {
   uint64_t accepted_through = 0;
   uint64_t forgotten_through = 0;
   uint64_t collected_through = 0;
+  /// Of a lookup in an outbox: the SHA-256 of each batch of that id that was dropped when a fork was resolved.
+  std::set<std::string> dropped;
 };
 
 /// The failure for an answer that is not what its request calls for, such as a proxy's own page.

@@ -279,6 +279,14 @@ Result<std::vector<Page>> Client::find_sent(std::string_view peer, const std::ve
   return pages;
 }
 
+Result<std::optional<std::set<std::string>>> Client::in_doubt(std::string_view peer) {
+  RM_ASSIGN(const json::value fork, get(peer_path("forks", peer), "/forked"));
+  if (!flag_at(fork, "/forked")) return std::nullopt;
+  std::set<std::string> ids;
+  for (const json::value& batch : list_at(fork, "/in_doubt")) ids.insert(text_at(batch, "/id"));
+  return ids;
+}
+
 Result<Page> Client::list_received(std::string_view peer, uint64_t after) {
   return get(fmt::format("{}?after={}", peer_path("inbox", peer), after), "/batches").and_then(parse_page);
 }

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include "bank/batch.h"
 #include "bank/local_files.h"
 #include "io/http/http_client.h"
@@ -65,6 +67,8 @@ class Client {
 
   /// For each id, a page with that batch of the outbox, or with none.
   Result<std::vector<Page>> find_sent(std::string_view peer, const std::vector<std::string>& ids);
+  /// The ids that a fork of the outbox puts in doubt. Nothing if it is not forked.
+  Result<std::optional<std::set<std::string>>> in_doubt(std::string_view peer);
   Result<Page> list_received(std::string_view peer, uint64_t after);
   /// The answer must have `member`, a JSON pointer.
   Result<boost::json::value> get(const std::string& target, std::string_view member, Duration wait = {});

@@ -32,10 +32,8 @@ std::string Dispatcher::Parcel::id() const {
 }
 
 Status Dispatcher::step(Duration wait) {
-  for (NumberedFile& file : folder_.fetch_taken(queue_.empty() ? wait : 0s)) {
-    const State state = file.separator == kNoIdYet ? State::kHasNoId : State::kPerhapsSent;
-    queue_.push_back({std::move(file), state});
-  }
+  if (queue_.empty()) folder_.await_taken(wait);
+  RM_TRY(update_queue());
   Status sent;
   Status gathered;
   if (!queue_.empty()) {
@@ -64,6 +62,29 @@ Status Dispatcher::step(Duration wait) {
   return outcome;
 }
 
+Status Dispatcher::update_queue() {
+  RM_ASSIGN(SendingFolder::Taken taken, folder_.fetch_taken(queue_.empty() || misses_file_));
+  if (taken.are_all) {
+    // From here on it is as after a restart.
+    for (const Parcel& parcel : std::exchange(queue_, {})) {
+      if (std::ranges::binary_search(taken.files, parcel.file.number, {}, &NumberedFile::number)) continue;
+      io::log_warning("file_withdrawn",
+                      {{"peer", folder_.peer()},
+                       {"file", parcel.file.name},
+                       {"perhaps_sent", parcel.state != State::kHasNoId && parcel.state != State::kUnsent}});
+      folder_.forget(parcel.file);
+    }
+    accepted_ = 0;
+    position_.reset();
+    misses_file_ = false;
+  }
+  for (NumberedFile& file : taken.files) {
+    const State state = file.separator == kNoIdYet ? State::kHasNoId : State::kPerhapsSent;
+    queue_.push_back({std::move(file), state});
+  }
+  return {};
+}
+
 Status Dispatcher::send_group() {
   const size_t end = std::min(queue_.size(), accepted_ + files_to_offer_);
   const auto send = [this]() -> Status {
@@ -84,19 +105,29 @@ Result<Dispatcher::Group> Dispatcher::next_group() {
     Parcel& parcel = queue_[i];
     // The second file of a name can be given its id only once the gateway knows the first.
     if (!names.insert(parcel.file.name).second) break;
-    const std::optional<FileStamp> stamp = stamp_of(parcel.file.path);
-    if (!stamp && errno == ENOENT) {
-      io::log_warning("file_withdrawn", {{"peer", folder_.peer()}, {"file", parcel.file.name}});
-      parcel.state = State::kGone;
-      continue;
-    }
-    if (!parcel.content || !stamp || stamp->written_ns != parcel.content->stamp.written_ns) {
-      RM_ASSIGN(parcel.content, hash_file(parcel.file.path));
-    }
-    bytes += parcel.content->stamp.bytes;
+    RM_ASSIGN(const bool is_read, read(parcel));
+    if (!is_read) break;
+    bytes += parcel.content.value_or(Content()).stamp.bytes;
     group.push_back(&parcel);
   }
   return group;
+}
+
+Result<bool> Dispatcher::read(Parcel& parcel) {
+  if (parcel.state == State::kAccepted) return true;
+  RM_ASSIGN(const std::optional<FileStamp> stamp, look_at(parcel.file.path));
+  if (!stamp) {
+    misses_file_ = true;
+    return false;
+  }
+  if (!may_read(parcel.file.path) && errno == EACCES) {
+    RM_TRY(give_up(parcel, "this user may no longer read it"));
+    return false;
+  }
+  if (parcel.content && stamp->has_same_writes(parcel.content->stamp)) return true;
+  RM_ASSIGN(parcel.content, hash_file(parcel.file.path));
+  if (parcel.state == State::kUnsent) parcel.state = State::kPerhapsSent;
+  return true;
 }
 
 Status Dispatcher::identify(const Group& group) {
@@ -111,10 +142,16 @@ Status Dispatcher::identify(const Group& group) {
   if (unknown.empty()) return {};
   RM_ASSIGN(const std::vector<Page> pages, client_.find_sent(folder_.peer(), ids));
   // Ids are given in order, so if the first file has none, no file has.
-  if (queue_.front().state == State::kHasNoId) RM_TRY(save_position(pages.front().accepted_through));
+  // After a rollback, the files that are sent again get lower numbers.
+  const uint64_t last = pages.front().accepted_through;
+  if (queue_.front().file.separator == kNoIdYet || last < position_) RM_TRY(save_position(last));
   for (size_t i = 0; i < unknown.size(); ++i) {
     Parcel& parcel = *unknown[i];
     if (parcel.state == State::kPerhapsSent) RM_TRY(find_earlier_try(parcel, pages[2 * i], pages[2 * i + 1]));
+    const bool is_to_send = parcel.state == State::kHasNoId || parcel.state == State::kUnsent;
+    if (is_to_send && folder_.was_written_since_taken(parcel.file, parcel.content.value_or(Content()).stamp)) {
+      RM_TRY(give_up(parcel, "it was written to after it was taken, so it may be half written"));
+    }
     if (parcel.state == State::kHasNoId) RM_TRY(give_id(parcel, pages[2 * i], pages[2 * i + 1]));
   }
   return {};
@@ -124,6 +161,10 @@ Status Dispatcher::find_earlier_try(Parcel& parcel, const Page& by_name, const P
   const Page& page = parcel.file.separator == kNameIsReused ? by_content : by_name;
   if (has_same_bytes(page, parcel.content.value_or(Content()))) {
     parcel.state = State::kAccepted;
+  } else if (page.dropped.contains(to_hex(parcel.content.value_or(Content()).sha256))) {
+    return file_as_failed(parcel,
+                          "it was in doubt after a fork, and `relaymesh fork resolve` dropped it. To send it all the "
+                          "same, move it into the outbox again");
   } else if (page.forgotten_through > position_) {
     return file_as_failed(
         parcel, fmt::format("held, since it may have been sent already: it was on its way for longer than the gateway "
@@ -145,7 +186,7 @@ Status Dispatcher::give_id(Parcel& parcel, const Page& by_name, const Page& by_c
   }
   const char separator = by_name.batches.empty() ? kNameIsId : kNameIsReused;
   const fs::path path = folder_.folder("sending") / numbered_name(parcel.file.number, parcel.file.name, separator);
-  RM_TRY(move_file(parcel.file.path, path));
+  if (path != parcel.file.path) RM_TRY(move_file(parcel.file.path, path));
   parcel.file.separator = separator;
   parcel.file.path = path;
   parcel.state = State::kUnsent;
@@ -166,6 +207,8 @@ Status Dispatcher::submit(const Group& group) {
   std::string previous = accepted_ > 0 ? queue_[accepted_ - 1].id() : "";
   for (Parcel* parcel : group) {
     if (parcel->state == State::kGone) continue;
+    // Its number may be older than the files before it, and would not keep the next one behind those.
+    if (parcel->state == State::kAccepted && !unsent.empty()) continue;
     const std::string after = std::exchange(previous, parcel->id());
     if (parcel->state == State::kAccepted) continue;
     unsent.push_back(parcel);
@@ -186,6 +229,8 @@ Status Dispatcher::submit(const Group& group) {
   if (first == unsent.end()) return {};
   RM_ASSIGN(const Answer answer, Result<Answer>(answers[first - unsent.begin()]));
   const std::string code = answer.code();
+  // That is also the answer to an upload that was cut short or spoiled on its way.
+  if (code == "bad_request" && !std::exchange((*first)->had_bad_request, true)) return {};
   if (code == "bad_request" || code == "too_large") return file_as_failed(**first, answer.refusal().value().message);
   if (code == "id_conflict") (*first)->state = State::kPerhapsSent;
   if (code == "predecessor_missing") {
@@ -211,10 +256,8 @@ void Dispatcher::doubt_accepted() {
 }
 
 Status Dispatcher::set_aside_doubts() {
-  RM_ASSIGN(const json::value fork, client_.get(peer_path("forks", folder_.peer()), "/forked"));
-  if (!flag_at(fork, "/forked")) return {};
-  std::set<std::string> in_doubt;
-  for (const json::value& batch : list_at(fork, "/in_doubt")) in_doubt.insert(text_at(batch, "/id"));
+  RM_ASSIGN(const auto in_doubt, client_.in_doubt(folder_.peer()));
+  if (!in_doubt) return {};
   doubt_accepted();
   const std::string why = fmt::format(
       "in doubt after a fork: `relaymesh fork list {}` shows it, and `relaymesh fork resolve` decides whether it is "
@@ -223,8 +266,9 @@ Status Dispatcher::set_aside_doubts() {
   Status filed;
   for (Parcel& parcel : queue_) {
     if (parcel.state == State::kHasNoId) continue;
-    if (!parcel.content) parcel.content = hash_file(parcel.file.path).value_or(Content());
-    if (filed && in_doubt.contains(parcel.id())) filed = file_as_failed(parcel, why);
+    if (!parcel.content)
+      std::ignore = hash_file(parcel.file.path).map([&](Content content) { parcel.content = content; });
+    if (filed && in_doubt->contains(parcel.id())) filed = file_as_failed(parcel, why);
   }
   tidy_queue(queue_.size());
   return filed;
@@ -234,6 +278,13 @@ Status Dispatcher::file_as_failed(Parcel& parcel, std::string_view why) {
   RM_TRY(folder_.file_as_failed(parcel.file, why));
   parcel.state = State::kGone;
   return {};
+}
+
+Status Dispatcher::give_up(Parcel& parcel, std::string_view why) {
+  if (parcel.file.separator == kNoIdYet) return file_as_failed(parcel, fmt::format("not sent, since {}", why));
+  return file_as_failed(
+      parcel, fmt::format("held, since {}. It may have been sent before that: `relaymesh trace {} {}` tells", why,
+                          folder_.peer(), parcel.file.name));
 }
 
 Result<std::vector<json::value>> Dispatcher::fetch_receipts(Duration wait) {
@@ -265,42 +316,43 @@ Result<std::vector<json::value>> Dispatcher::fetch_receipts(Duration wait) {
 
 Status Dispatcher::file_as_sent(const std::vector<json::value>& receipts, const Task& meanwhile) {
   if (receipts.empty()) return {};
-  std::vector<NumberedFile> files;
-  files.reserve(receipts.size());
-  for (size_t i = 0; i < receipts.size(); ++i) files.push_back(queue_[i].file);
+  const std::vector<Parcel> parcels(queue_.begin(), queue_.begin() + static_cast<ptrdiff_t>(receipts.size()));
   size_t moved = 0;
   // Deferred only if no thread can be had.
   auto writing =
-      std::async(std::launch::async | std::launch::deferred, [&] { return write_as_sent(receipts, files, moved); });
+      std::async(std::launch::async | std::launch::deferred, [&] { return write_as_sent(receipts, parcels, moved); });
   meanwhile();
   const Status written = writing.get();
   queue_.erase(queue_.begin(), queue_.begin() + static_cast<ptrdiff_t>(moved));
   accepted_ -= std::min(accepted_, moved);
   RM_TRY(written);
+  if (moved < receipts.size()) {
+    misses_file_ = true;
+    return {};
+  }
   return save_position(count_at(receipts.back(), "/seq"));
 }
 
-Status Dispatcher::write_as_sent(const std::vector<json::value>& receipts, const std::vector<NumberedFile>& files,
+Status Dispatcher::write_as_sent(const std::vector<json::value>& receipts, const std::vector<Parcel>& parcels,
                                  size_t& moved) const {
-  RM_TRY(make_folder(private_folder_));
-  std::vector<fs::path> drafts;
-  for (const json::value& receipt : receipts) {
-    const fs::path& path = drafts.emplace_back(private_folder_ / fmt::format("receipt-{}", drafts.size()));
-    RM_ASSIGN(const Descriptor file, open_to_write(path));
-    if (!write_all(file, as_bytes(json::serialize(receipt) + "\n"))) return cannot("write", path);
-  }
-  RM_TRY(sync_files(drafts));
-  for (size_t i = 0; i < receipts.size(); ++i) {
-    const std::string name = numbered_name(count_at(receipts[i], "/seq"), files[i].name + ".json");
-    RM_TRY(move_file(drafts[i], folder_.folder("receipts") / name));
-  }
-  RM_TRY(sync_folder(folder_.folder("receipts")));
-
-  for (const json::value& receipt : receipts) {
+  std::vector<NumberedFile> files;
+  files.reserve(parcels.size());
+  for (const Parcel& parcel : parcels) files.push_back(parcel.file);
+  RM_TRY(folder_.file_receipts(receipts, files));
+  for (; moved < parcels.size(); ++moved) {
     const NumberedFile& file = files[moved];
-    if (stamp_of(file.path)) RM_TRY(move_file(file.path, free_path(folder_.folder("sent"), file.name)));
-    io::log_info("file_sent", {{"peer", folder_.peer()}, {"file", file.name}, {"seq", count_at(receipt, "/seq")}});
-    ++moved;
+    const Content sent = parcels[moved].content.value_or(Content());
+    const uint64_t seq = count_at(receipts[moved], "/seq");
+    RM_ASSIGN(const std::optional<FileStamp> stamp, look_at(file.path));
+    if (!stamp) break;
+    const auto has_sent_bytes = [&](const Content& now) { return now.sha256 == sent.sha256; };
+    if (stamp->has_same_writes(sent.stamp) || hash_file(file.path).map(has_sent_bytes).value_or(false)) {
+      RM_TRY(folder_.file_as_sent(file, seq));
+    } else {
+      RM_TRY(folder_.file_as_failed(file, fmt::format("it was written to after it was sent. {} has the {} bytes that "
+                                                      "it had before, as batch {}, whose receipt is filed",
+                                                      folder_.peer(), sent.stamp.bytes, seq)));
+    }
   }
   return {};
 }

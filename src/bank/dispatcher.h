@@ -12,7 +12,7 @@ namespace relaymesh::bank {
 /// A file is given an id that the gateway does not know, and that choice is durable before the file is submitted. So
 /// whatever the gateway later has under that id is this very file, and a crash loses and doubles nothing. The position
 /// is a batch number that all such files come after: while the gateway has forgotten no id beyond it, a file that it
-/// does not know was never sent.
+/// does not know, and did not drop after a fork, was never sent.
 class Dispatcher {
  public:
   /// `private_folder` is on the same file system as the others.
@@ -32,13 +32,17 @@ class Dispatcher {
     NumberedFile file;
     State state = State::kHasNoId;
     std::optional<Content> content;
+    bool had_bad_request = false;
 
     [[nodiscard]] std::string id() const;
   };
   using Group = std::vector<Parcel*>;
 
+  Status update_queue();
   Status send_group();
   Result<Group> next_group();
+  /// False if the file cannot be in the group.
+  Result<bool> read(Parcel& parcel);
   Status identify(const Group& group);
   Status find_earlier_try(Parcel& parcel, const Page& by_name, const Page& by_content);
   Status give_id(Parcel& parcel, const Page& by_name, const Page& by_content);
@@ -50,10 +54,11 @@ class Dispatcher {
   /// Of the first files in the queue. `meanwhile` runs while the disk works, and may change all the others.
   Status file_as_sent(const std::vector<boost::json::value>& receipts, const Task& meanwhile);
   /// May run on another thread. Counts the files that it has moved.
-  Status write_as_sent(const std::vector<boost::json::value>& receipts, const std::vector<NumberedFile>& files,
+  Status write_as_sent(const std::vector<boost::json::value>& receipts, const std::vector<Parcel>& parcels,
                        size_t& moved) const;
   Status file_as_failed(Parcel& parcel, std::string_view why);
-  /// Left in the queue, a batch that the operator then drops would be submitted again.
+  /// The same for a file that can go no further, and whose earlier try may have been accepted.
+  Status give_up(Parcel& parcel, std::string_view why);
   Status set_aside_doubts();
   void doubt_accepted();
   /// Drops the files that are gone from the part of the queue that ends here, and counts the accepted ones.
@@ -68,6 +73,8 @@ class Dispatcher {
   /// What is in `sending/PEER`. The gateway has accepted the first `accepted_` of them.
   std::deque<Parcel> queue_;
   size_t accepted_ = 0;
+  /// A file was not where the queue has it. Only a listing tells whether it was withdrawn, or its volume was away.
+  bool misses_file_ = false;
   std::optional<uint64_t> position_;
   /// One after a refusal, so that a gateway that takes nothing is not offered hundreds of files each second.
   size_t files_to_offer_ = 1;

@@ -18,6 +18,8 @@ namespace fs = std::filesystem;
 constexpr std::string_view kMarkerSuffix = ".ready";
 /// A writer's marker may follow its file by a moment.
 constexpr Duration kQuietBeforeNotice = 1s;
+/// How long a writer may take over its rename, or over its marker after that.
+constexpr Duration kWritersPatience = 60s;
 
 /// The names under which editors, browsers, rsync and SFTP clients write.
 bool is_temporary(std::string_view name) {
@@ -62,39 +64,80 @@ Result<std::vector<std::string>> DropFolder::complete(Instant now) {
   RM_ASSIGN(const auto listed, list_names(folder_));
   RM_ASSIGN(const FolderStamp after, stamp_of_folder(folder_));
   const std::set<std::string> names(listed.begin(), listed.end());
+  const RenameWatch::Renames arrivals = watch_.arrivals(watched_);
+
+  looked_at_ = now;
+  std::erase_if(unmarked_, [&](const auto& taken) {
+    const bool has_marker = names.contains(marker_of(taken.first));
+    if (has_marker) remove_spent_marker(taken.first);
+    return has_marker || names.contains(taken.first) || now - taken.second > kWritersPatience;
+  });
 
   std::map<std::string, Sighting> seen;
-  std::vector<std::tuple<int64_t, uint64_t, std::string>> arrivals;
   for (const std::string& name : names) {
-    if (is_temporary(name)) continue;
-    Sighting& sighting = seen[name] = {.stamp = stamp_of(folder_ / name), .since = now};
-    if (const auto earlier = seen_.find(name); earlier != seen_.end() && earlier->second.stamp == sighting.stamp) {
-      sighting.since = earlier->second.since;
-    }
+    if (name.starts_with('.')) continue;
+    if (name.ends_with(kMarkerSuffix) && names.contains(name.substr(0, name.size() - kMarkerSuffix.size()))) continue;
+    Sighting& sighting = seen[name] = {.since = now};
+    RM_ASSIGN(sighting.stamp, look_at(folder_ / name));
+    sighting.arrived_ns = sighting.stamp.value_or(FileStamp()).changed_ns;
     if (const auto renamed = renames.find(name); renamed != renames.end()) sighting.rename = renamed->second;
-    auto marker = names.contains(marker_of(name)) ? stamp_of(marker_of(folder_ / name)) : std::nullopt;
-    if (marker && after.changed_ns != before.changed_ns && marker->changed_ns > before.changed_ns) marker.reset();
-    judge(name, marker, now, sighting);
-    if (sighting.stamp && sighting.word != Word::kNone) {
-      arrivals.emplace_back(sighting.stamp->changed_ns, sighting.rename, name);
+    if (const auto arrived = arrivals.find(name); arrived != arrivals.end()) sighting.arrival = arrived->second;
+    if (const auto found = seen_.find(name); found != seen_.end()) {
+      const Sighting& earlier = found->second;
+      if (earlier.stamp == sighting.stamp) sighting.since = earlier.since;
+      const bool is_unwritten = earlier.stamp && sighting.stamp && earlier.stamp->has_same_writes(*sighting.stamp);
+      if (is_unwritten && earlier.arrival == sighting.arrival) sighting.arrived_ns = earlier.arrived_ns;
     }
+    if (names.contains(marker_of(name))) {
+      RM_ASSIGN(sighting.marker, look_at(marker_of(folder_ / name)));
+    }
+    if (sighting.marker && after.changed_ns != before.changed_ns && sighting.marker->changed_ns > before.changed_ns) {
+      sighting.marker.reset();
+    }
+    judge(name, now, sighting);
   }
   seen_ = std::move(seen);
+  return complete_in_order();
+}
 
-  std::ranges::sort(arrivals);
+// A file's change time is that of its arrival, or of a later chmod or link. So it is only a bound, and so are the times
+// of its marker and of each file that the watch saw come after it.
+std::vector<std::string> DropFolder::complete_in_order() const {
+  struct Place {
+    int64_t arrived_ns;
+    uint64_t arrival;
+    std::string_view name;
+    bool is_settling;
+  };
+  std::vector<Place> places;
+  for (const auto& [name, sighting] : seen_) {
+    if (sighting.word == Word::kNone) continue;
+    const bool is_bound = sighting.word == Word::kMarked && sighting.marker && sighting.arrival == 0;
+    places.push_back({std::min(sighting.arrived_ns, is_bound ? sighting.marker->changed_ns : INT64_MAX),
+                      sighting.arrival, name, sighting.word == Word::kSettling});
+  }
+  std::ranges::sort(places, std::greater(), &Place::arrival);
+  for (size_t i = 1; i < places.size() && places[i].arrival != 0; ++i) {
+    places[i].arrived_ns = std::min(places[i].arrived_ns, places[i - 1].arrived_ns);
+  }
+  std::ranges::sort(places, {},
+                    [](const Place& place) { return std::tie(place.arrived_ns, place.arrival, place.name); });
   std::vector<std::string> complete;
-  complete.reserve(arrivals.size());
-  for (auto& [changed_ns, rename, name] : arrivals) {
-    if (seen_.at(name).word == Word::kSettling) break;
-    complete.push_back(std::move(name));
+  for (const Place& place : places) {
+    if (place.is_settling) break;
+    complete.emplace_back(place.name);
   }
   return complete;
 }
 
-void DropFolder::judge(const std::string& name, const std::optional<FileStamp>& marker, Instant now,
-                       Sighting& sighting) const {
+void DropFolder::judge(const std::string& name, Instant now, Sighting& sighting) const {
+  const std::optional<FileStamp>& marker = sighting.marker;
   std::string& why = sighting.why_it_waits;
-  if (!sighting.stamp) {
+  if (is_temporary(name)) {
+    if (now - sighting.since >= kWritersPatience) {
+      why = "its name is that of a temporary file, or of a marker. If it is a complete batch, give it another name";
+    }
+  } else if (!sighting.stamp) {
     why = "it is not a regular file";
   } else if (marker && vouches_for(*marker, *sighting.stamp)) {
     sighting.word = Word::kMarked;
@@ -122,7 +165,11 @@ Result<bool> DropFolder::take(const std::string& name, const fs::path& destinati
   };
   const fs::path path = folder_ / name;
   const Descriptor file(::open(path.c_str(), O_RDONLY | O_NOFOLLOW | O_NONBLOCK | O_CLOEXEC));
-  if (!file.valid()) return leave(cannot("read", path).value().message);
+  if (!file.valid()) {
+    const bool is_its_own = errno == EACCES || errno == EPERM || errno == ENOENT || errno == ELOOP || errno == EAGAIN;
+    const auto fault = cannot("read", path);
+    return is_its_own ? Result<bool>(leave(fault.value().message)) : fault;
+  }
   const Writers writers = take_lease(file);
   if (writers == Writers::kSome) return leave("a process has it open for writing");
   if (writers == Writers::kHidden && sighting.word == Word::kSettled) {
@@ -130,12 +177,18 @@ Result<bool> DropFolder::take(const std::string& name, const fs::path& destinati
                              name, kMarkerSuffix));
   }
   const std::optional<FileStamp> stamp = stamp_of(file);
-  if (!stamp || stamp != sighting.stamp) return false;
+  if (!stamp) return fail("cannot read {}, or it is no longer a regular file", path.string());
+  if (!stamp->has_same_writes(this->stamp(name))) return false;
   if (sighting.word == Word::kRenamed && !watch_.is_renamed(watched_, name, sighting.rename)) return false;
 
-  RM_TRY(move_file(path, destination));
-  const bool is_same = stamp_of(destination).value_or(FileStamp()).inode == stamp->inode;
-  if (!is_same || (writers == Writers::kNone && ::fcntl(file.get(), F_GETLEASE) != F_RDLCK)) {
+  if (const Status moved = move_file(path, destination); !moved) {
+    // It is immutable, or another user's in a sticky folder, or a mount point, or open elsewhere over SMB.
+    if (errno != EPERM && errno != EBUSY) return tl::unexpected(moved.error());
+    return leave(moved.error().message + ". Let this user move it, or remove it");
+  }
+  RM_ASSIGN(const std::optional<FileStamp> moved, look_at(destination));
+  if (moved.value_or(FileStamp()).inode != stamp->inode ||
+      (writers == Writers::kNone && ::fcntl(file.get(), F_GETLEASE) != F_RDLCK)) {
     // A writer opened or replaced it just before the move. A link puts it back with no rename to vouch for it.
     const fs::path back = free_path(folder_, name);
     if (::link(destination.c_str(), back.c_str()) != 0 || ::unlink(destination.c_str()) != 0) {
@@ -143,9 +196,16 @@ Result<bool> DropFolder::take(const std::string& name, const fs::path& destinati
     }
     return false;
   }
-  ::unlink(marker_of(path).c_str());
+  remove_spent_marker(name);
+  if (!sighting.marker) unmarked_[name] = looked_at_;
   seen_.erase(name);
   return true;
+}
+
+void DropFolder::remove_spent_marker(const std::string& name) const {
+  // A marker follows its file, so they are looked for in the other order.
+  const fs::path marker = marker_of(folder_ / name);
+  if (stamp_of(marker) && !look_at(folder_ / name).value_or(FileStamp())) ::unlink(marker.c_str());
 }
 
 Notices::Reasons DropFolder::waiting(Instant now) const {

@@ -26,8 +26,13 @@ class DropFolder {
   /// The files that seem complete at `now`, in the order in which they were last written or moved here. It makes the
   /// folder if that is missing.
   Result<std::vector<std::string>> complete(Instant now);
-  /// Moves one of them away, and removes its marker. False if it is not complete after all. Sync it first.
+  /// Of one of them.
+  [[nodiscard]] FileStamp stamp(const std::string& name) const { return seen_.at(name).stamp.value_or(FileStamp()); }
+  /// Moves one of them away, and removes its marker. Sync it first. False if it is not complete after all, or has a
+  /// fault of its own. After an error no later file may be taken.
   Result<bool> take(const std::string& name, const std::filesystem::path& destination);
+  /// For a file that was taken: removes a marker that outlived it or came late, unless a new file has the name.
+  void remove_spent_marker(const std::string& name) const;
 
   /// Why the files that have lain unchanged for a while are still here.
   [[nodiscard]] Notices::Reasons waiting(Instant now) const;
@@ -40,19 +45,28 @@ class DropFolder {
   struct Sighting {
     std::optional<FileStamp> stamp;
     Instant since;
+    /// No later than this, by the file system's clock.
+    int64_t arrived_ns = 0;
+    /// Its place in the watch's order. Zero if it came unseen.
+    uint64_t arrival = 0;
+    std::optional<FileStamp> marker;
     Word word = Word::kNone;
     uint64_t rename = 0;
     std::string why_it_waits;
   };
 
   /// Sets the word, or the reason for the lack of one.
-  void judge(const std::string& name, const std::optional<FileStamp>& marker, Instant now, Sighting& sighting) const;
+  void judge(const std::string& name, Instant now, Sighting& sighting) const;
+  [[nodiscard]] std::vector<std::string> complete_in_order() const;
 
   RenameWatch& watch_;
   int watched_ = -1;
   std::filesystem::path folder_;
   DropRules rules_;
   std::map<std::string, Sighting> seen_;
+  /// The files that were lately taken with no marker, which their writers may yet make.
+  std::map<std::string, Instant> unmarked_;
+  Instant looked_at_;
 };
 
 }  // namespace relaymesh::bank

@@ -25,7 +25,6 @@ constexpr Duration kLookInterval = 1s;
 constexpr int kListingsBetweenLooks = 30;
 constexpr Duration kPeersInterval = 2s;
 constexpr size_t kMostReportedFiles = 20;
-constexpr std::string_view kPrivateFolder = ".relaymesh";
 
 /// Repeats the step for ever, more slowly while it fails. A lasting fault is logged once for each reason.
 [[noreturn]] void repeat(std::string_view job, const std::function<Status()>& step) {

@@ -48,6 +48,13 @@ std::optional<FileStamp> stamp_of(const Descriptor& file) {
   return ::fstat(file.get(), &status) == 0 ? stamp_from(status) : std::nullopt;
 }
 
+Result<std::optional<FileStamp>> look_at(const fs::path& path) {
+  struct stat status {};
+  if (::lstat(path.c_str(), &status) == 0) return stamp_from(status);
+  if (errno != ENOENT) return cannot("read", path);
+  return std::nullopt;
+}
+
 Result<FolderStamp> stamp_of_folder(const fs::path& folder) {
   struct statx status {};
   if (::statx(AT_FDCWD, folder.c_str(), 0, STATX_INO | STATX_BTIME | STATX_CTIME, &status) != 0) {
@@ -57,6 +64,8 @@ Result<FolderStamp> stamp_of_folder(const fs::path& folder) {
   const int64_t born_ns = (status.stx_mask & STATX_BTIME) != 0 ? nanoseconds(status.stx_btime) : 0;
   return FolderStamp{fmt::format("{}-{}", status.stx_ino, born_ns), nanoseconds(status.stx_ctime)};
 }
+
+bool may_read(const fs::path& path) { return ::faccessat(AT_FDCWD, path.c_str(), R_OK, AT_EACCESS) == 0; }
 
 Result<OpenFile> open_to_read(const fs::path& path) {
   Descriptor file(::open(path.c_str(), O_RDONLY | O_NONBLOCK | O_CLOEXEC));
@@ -74,6 +83,10 @@ Result<Descriptor> open_to_write(const fs::path& path) {
 
 Result<Content> hash_file(const fs::path& path) {
   RM_ASSIGN(const OpenFile file, open_to_read(path));
+  // A write sets the file's times as it begins, so the stamp cannot show one that is under way. This seek waits for it,
+  // where a read does not. It fails for an empty file.
+  ::lseek(file.descriptor.get(), 0, SEEK_HOLE);
+  if (::lseek(file.descriptor.get(), 0, SEEK_SET) != 0) return cannot("read", path);
   Bytes block(std::min<uint64_t>(kHashedBlockBytes, file.stamp.bytes + 1));
   crypto::Sha256 sha256;
   uint64_t bytes = 0;
@@ -117,11 +130,12 @@ Result<std::vector<NumberedFile>> list_numbered(const fs::path& folder) {
   return files;
 }
 
-fs::path free_path(const fs::path& folder, const std::string& name) {
+fs::path free_path(const fs::path& folder, const std::string& name,
+                   const std::function<bool(const std::string&)>& is_reserved) {
   const auto path_of = [&](uint64_t copy) { return folder / (copy == 1 ? name : fmt::format("{}.{}", name, copy)); };
   const auto is_taken = [&](uint64_t copy) {
     struct stat status {};
-    return ::lstat(path_of(copy).c_str(), &status) == 0;
+    return ::lstat(path_of(copy).c_str(), &status) == 0 || (is_reserved && is_reserved(path_of(copy).filename()));
   };
   // By halving, since a name that is used every minute has many copies.
   uint64_t taken = 0;
@@ -135,10 +149,13 @@ fs::path free_path(const fs::path& folder, const std::string& name) {
 }
 
 Status move_file(const fs::path& from, const fs::path& to) {
-  std::error_code error;
-  fs::rename(from, to, error);
-  if (error) return fail("cannot move {} to {}: {}", from.string(), to.string(), error.message());
-  return {};
+  if (::renameat2(AT_FDCWD, from.c_str(), AT_FDCWD, to.c_str(), RENAME_NOREPLACE) == 0) return {};
+  // NFS and some FUSE file systems lack the flag. The kernel has then just found that the name is free.
+  if (errno == EINVAL && ::rename(from.c_str(), to.c_str()) == 0) return {};
+  const int code = errno;
+  auto failure = fail("cannot move {} to {}: {}", from.string(), to.string(), std::generic_category().message(code));
+  errno = code;
+  return failure;
 }
 
 Status sync_files(const std::vector<fs::path>& paths) {

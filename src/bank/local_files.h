@@ -1,6 +1,7 @@
 #pragma once
 
 #include <filesystem>
+#include <functional>
 #include <optional>
 #include <vector>
 
@@ -19,11 +20,17 @@ struct FileStamp {
   uint64_t bytes = 0;
 
   bool operator==(const FileStamp&) const = default;
+  /// Whether it is the same file, not written between the two. It may have been moved, linked or given a new mode.
+  [[nodiscard]] bool has_same_writes(const FileStamp& other) const {
+    return inode == other.inode && written_ns == other.written_ns && bytes == other.bytes;
+  }
 };
 
 /// Nothing unless it is a regular file. A symbolic link is not followed.
 std::optional<FileStamp> stamp_of(const std::filesystem::path& path);
 std::optional<FileStamp> stamp_of(const Descriptor& file);
+/// The same, for a caller that must not take a fault of the disk for a missing file.
+Result<std::optional<FileStamp>> look_at(const std::filesystem::path& path);
 
 struct FolderStamp {
   /// Differs for a new folder under the same name.
@@ -45,6 +52,8 @@ struct OpenFile {
   FileStamp stamp;
 };
 
+/// If not, `errno` says why.
+bool may_read(const std::filesystem::path& path);
 /// Refuses any but a regular file.
 Result<OpenFile> open_to_read(const std::filesystem::path& path);
 Result<Descriptor> open_to_write(const std::filesystem::path& path);
@@ -65,8 +74,11 @@ Result<std::vector<NumberedFile>> list_numbered(const std::filesystem::path& fol
 Result<std::vector<std::string>> list_names(const std::filesystem::path& folder);
 
 /// `folder/name`, or if that is taken, a free one of `name.2`, `name.3` and so on.
-std::filesystem::path free_path(const std::filesystem::path& folder, const std::string& name);
+/// A name that `is_reserved` counts as taken.
+std::filesystem::path free_path(const std::filesystem::path& folder, const std::string& name,
+                                const std::function<bool(const std::string& name)>& is_reserved = nullptr);
 
+/// Never replaces a file. If it fails, `errno` says why: EEXIST for a name that is taken.
 Status move_file(const std::filesystem::path& from, const std::filesystem::path& to);
 
 /// Makes the files' bytes durable, side by side, so that they share the disk's flushes. One that is gone is left out.

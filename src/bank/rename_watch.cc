@@ -57,6 +57,12 @@ RenameWatch::Renames RenameWatch::renames(int folder) {
   return folders_[folder].renames;
 }
 
+RenameWatch::Renames RenameWatch::arrivals(int folder) {
+  const std::lock_guard lock(mutex_);
+  read_events();
+  return folders_[folder].arrivals;
+}
+
 bool RenameWatch::is_renamed(int folder, std::string_view name, uint64_t place) {
   const std::lock_guard lock(mutex_);
   read_events();
@@ -95,10 +101,16 @@ void RenameWatch::read_events() {
       } else if ((event.mask & IN_IGNORED) != 0) {
         folders_.erase(event.wd);
       } else if ((event.mask & IN_MOVED_TO) != 0) {
-        folders_[event.wd].renames[event.name] = ++count_;
+        folders_[event.wd].renames[event.name] = folders_[event.wd].arrivals[event.name] = ++count_;
         folders_[event.wd].has_news = true;
       } else if (event.len > 0) {
-        folders_[event.wd].renames.erase(event.name);
+        Folder& folder = folders_[event.wd];
+        folder.renames.erase(event.name);
+        if ((event.mask & (IN_CREATE | IN_MODIFY)) != 0) {
+          folder.arrivals[event.name] = ++count_;
+        } else {
+          folder.arrivals.erase(event.name);
+        }
       }
     }
   }

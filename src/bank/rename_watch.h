@@ -17,7 +17,7 @@ namespace relaymesh::bank {
 /// queue, which would otherwise overflow while the callers wait for a disk.
 class RenameWatch {
  public:
-  /// Each name with its place in the order of the renames.
+  /// Each name with its place in the order of events.
   using Renames = std::map<std::string, uint64_t, std::less<>>;
 
   static Result<std::unique_ptr<RenameWatch>> start();
@@ -29,6 +29,8 @@ class RenameWatch {
   Result<int> watch(const std::filesystem::path& folder);
 
   Renames renames(int folder);
+  /// The same for the last time that each file was made, written or renamed in.
+  Renames arrivals(int folder);
   bool is_renamed(int folder, std::string_view name, uint64_t place);
   /// Returns early if a file has been renamed in since `renames` was last called.
   void await_rename(int folder, Duration most);
@@ -36,6 +38,7 @@ class RenameWatch {
  private:
   struct Folder {
     Renames renames;
+    Renames arrivals;
     bool has_news = false;
   };
 

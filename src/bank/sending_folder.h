@@ -1,10 +1,14 @@
 #pragma once
 
+#include <boost/json/value.hpp>
 #include <condition_variable>
 
 #include "bank/drop_folder.h"
 
 namespace relaymesh::bank {
+
+/// Under the root, for what the hot folders keep for themselves.
+inline constexpr std::string_view kPrivateFolder = ".relaymesh";
 
 /// What stands between a file's number and its name in `sending/PEER`. It records which id the file was given, so that
 /// after a crash the file is not taken for a duplicate of itself.
@@ -25,9 +29,24 @@ class SendingFolder {
   Status take_files(Instant now);
   void await_files(Duration most) { outbox_.await_change(most); }
 
-  /// The files taken since the last call, in order. At first, those of an earlier run.
-  std::vector<NumberedFile> fetch_taken(Duration most_wait);
-  Status file_as_failed(const NumberedFile& file, std::string_view why);
+  struct Taken {
+    /// Whether these are all that `sending/PEER` holds, or only those that have come since the last call.
+    bool are_all = false;
+    std::vector<NumberedFile> files;
+  };
+  /// In order. They are all, even unasked, if the folder may have changed in any other way, as when its volume is away
+  /// or has come back.
+  Result<Taken> fetch_taken(bool all);
+  void await_taken(Duration most);
+  /// Through another link, or by a writer that the kernel did not know of. No writer's word covers such bytes.
+  [[nodiscard]] bool was_written_since_taken(const NumberedFile& file, const FileStamp& now) const;
+  /// For one that has left the folder.
+  void forget(const NumberedFile& file) const;
+
+  /// Durably, each beside any receipt that another batch of its number and name has there.
+  Status file_receipts(std::span<const boost::json::value> receipts, std::span<const NumberedFile> files) const;
+  Status file_as_sent(const NumberedFile& file, uint64_t seq) const;
+  Status file_as_failed(const NumberedFile& file, std::string_view why) const;
 
   [[nodiscard]] const std::string& peer() const { return peer_; }
   [[nodiscard]] std::filesystem::path folder(std::string_view stage) const { return root_ / stage / peer_; }
@@ -38,19 +57,31 @@ class SendingFolder {
  private:
   SendingFolder(RenameWatch& watch, std::filesystem::path root, std::string peer, DropRules rules);
   Status take_group(std::span<const std::string> names);
-  Status take(const std::string& name, std::vector<NumberedFile>& taken);
+  /// These three are called with the mutex held.
+  Status take(const std::string& name);
+  [[nodiscard]] bool is_other_folder() const;
+  Result<std::vector<NumberedFile>> list_sending();
+
+  /// Gives the path in `failed/PEER` that the reason is for.
+  [[nodiscard]] Result<std::filesystem::path> write_reason(const std::string& name, std::string_view why) const;
+  [[nodiscard]] std::filesystem::path reason_of(const std::string& name) const;
+  [[nodiscard]] std::filesystem::path private_folder() const { return root_ / kPrivateFolder / "to" / peer_; }
+  /// Holds the file's stamp from when it was taken. It is not synced, and may be missing.
+  [[nodiscard]] std::filesystem::path note_of(uint64_t number) const;
 
   std::filesystem::path root_;
   std::string peer_;
   DropFolder outbox_;
   Notices notices_;
-  uint64_t last_number_ = 0;
-  /// Moved, but their folder has yet to be synced.
-  std::vector<NumberedFile> unsynced_;
 
   std::mutex mutex_;
   std::condition_variable taken_changed_;
   std::vector<NumberedFile> taken_;
+  uint64_t last_number_ = 0;
+  /// Of `sending/PEER` when it was last listed.
+  std::string identity_;
+  /// Whether it may hold other files than have been fetched, and `taken_`.
+  bool is_in_doubt_ = true;
 };
 
 }  // namespace relaymesh::bank

@@ -28,7 +28,7 @@ struct SendOptions {
   bool json = false;
 };
 
-/// The batches to submit, each behind the one before, with every fault found before anything is sent.
+/// The batches to submit, with every fault found before anything is sent.
 Result<std::vector<bank::Submission>> plan_submissions(const SendOptions& options) {
   if (!options.id.empty() && options.files.size() > 1) return fail("--id names one batch: give it one file");
   std::vector<bank::Submission> submissions;
@@ -40,28 +40,32 @@ Result<std::vector<bank::Submission>> plan_submissions(const SendOptions& option
     }
     const std::string id = options.id.empty() ? file.filename().string() : options.id;
     if (!ids.insert(id).second) return fail("two files are named {}, and a name is a batch's id: rename one", id);
-    submissions.push_back({.peer = options.peer,
-                           .id = id,
-                           .file = file,
-                           .after = submissions.empty() ? options.after : submissions.back().id});
+    submissions.push_back({.peer = options.peer, .id = id, .file = file});
   }
   return submissions;
 }
 
 class Sender {
  public:
-  Sender(bank::Client& client, const SendOptions& options) : client_(client), options_(options) {}
+  Sender(bank::Client& client, const SendOptions& options)
+      : client_(client), options_(options), predecessor_(options.after) {}
 
   /// Submits some from the front, and says how many were accepted. It waits out a gateway that is catching up or full.
   Result<size_t> submit(std::span<bank::Submission> rest) {
     RM_ASSIGN(std::span<bank::Submission> group, next_group(rest));
     const std::string& id = group.front().id;
+    for (size_t i = 0; i < group.size(); ++i) group[i].after = i == 0 ? predecessor_ : group[i - 1].id;
     bool is_in_doubt = false;
     for (const auto deadline = next_deadline();; std::this_thread::sleep_for(500ms)) {
       const std::vector<Result<bank::Answer>> answers = client_.submit(group);
       const auto refused =
           std::ranges::find_if(answers, [](const auto& answer) { return !answer || !answer->succeeded(); });
-      if (refused != answers.begin()) return refused - answers.begin();
+      const size_t accepted = refused - answers.begin();
+      for (size_t i = 0; i < accepted; ++i) follow(group[i].id, *answers[i]);
+      for (size_t i = accepted; i < answers.size(); ++i) {
+        if (!answers[i] || answers[i]->status / 100 != 4) perhaps_sent_.insert(group[i].id);
+      }
+      if (accepted > 0) return accepted;
       RM_ASSIGN(const bank::Answer answer, Result<bank::Answer>(*refused));
       const std::string code = answer.code();
       const bool passing = code == "catching_up" || code == "spool_full" || code == "no_owner" || code == "in_doubt";
@@ -105,10 +109,24 @@ class Sender {
     }
   }
 
+  /// Whether a try at any of them was not plainly refused.
+  [[nodiscard]] bool may_have_sent(std::span<const bank::Submission> rest) const {
+    return std::ranges::any_of(rest, [&](const bank::Submission& one) { return perhaps_sent_.contains(one.id); });
+  }
+
  private:
+  /// A repeated file keeps its old number, so it would not hold the next one behind those before it.
+  void follow(const std::string& id, const bank::Answer& answer) {
+    const uint64_t seq = bank::count_at(answer.body, "/seq");
+    if ((seq != 0 && seq < predecessor_seq_) || (answer.status == 200 && predecessor_seq_ == 0)) return;
+    predecessor_ = id;
+    predecessor_seq_ = std::max(predecessor_seq_, seq);
+  }
+
   [[nodiscard]] Clock::time_point next_deadline() const { return Clock::now() + from_seconds(options_.wait_seconds); }
 
-  /// A file whose id is taken goes alone: `After` would let its successor pass, though it is refused.
+  /// A file whose id is taken goes alone: `After` would let its successor pass, though it is refused. For the same
+  /// reason, repeats and new files go apart.
   Result<std::span<bank::Submission>> next_group(std::span<bank::Submission> rest) {
     size_t count = 0;
     for (uint64_t bytes = 0; count < std::min(rest.size(), kFilesInGroup) && bytes < kBytesInGroup; ++count) {
@@ -123,12 +141,13 @@ class Sender {
     std::vector<std::string> ids;
     for (const bank::Submission& submission : rest.first(count)) ids.push_back(submission.id);
     const Result<std::vector<bank::Page>> pages = client_.find_sent(options_.peer, ids);
-    size_t free = 0;
-    const auto is_free = [&](const bank::Page& page) {
-      return page.batches.empty() || page.batches.front().sha256 == to_hex(rest[free].content.sha256);
+    size_t alike = 0;
+    const auto is_alike = [&](const bank::Page& page) {
+      if (pages->front().batches.empty()) return page.batches.empty();
+      return !page.batches.empty() && page.batches.front().sha256 == to_hex(rest[alike].content.sha256);
     };
-    while (pages && free < count && is_free((*pages)[free])) ++free;
-    return rest.first(std::max<size_t>(free, 1));
+    while (pages && alike < count && is_alike((*pages)[alike])) ++alike;
+    return rest.first(std::max<size_t>(alike, 1));
   }
 
   void print(const std::string& id, const bank::Answer& answer) {
@@ -146,11 +165,28 @@ class Sender {
   bank::Client& client_;
   const SendOptions& options_;
   ProgressLine progress_;
+  /// The id that the next new file must follow.
+  std::string predecessor_;
+  uint64_t predecessor_seq_ = 0;
+  std::set<std::string> perhaps_sent_;
 };
+
+/// A batch in doubt still has its old receipt, though the peer may have lost it.
+Status check_none_in_doubt(bank::Client& client, const std::string& peer,
+                           std::span<const bank::Submission> submissions) {
+  // If it cannot be asked, the submissions will say why.
+  const std::optional<std::set<std::string>> in_doubt = client.in_doubt(peer).value_or(std::nullopt);
+  for (const bank::Submission& submission : submissions) {
+    if (!in_doubt || !in_doubt->contains(submission.id)) continue;
+    return fail("{} is in doubt, since the session is forked: see `relaymesh fork list {}`", submission.id, peer);
+  }
+  return {};
+}
 
 Status send(const SendOptions& options) {
   RM_ASSIGN(auto submissions, plan_submissions(options));
   RM_ASSIGN(bank::Client client, options.gateway.client());
+  RM_TRY(check_none_in_doubt(client, options.peer, submissions));
   Sender sender(client, options);
   // The files before one that is refused are on their way, so they get their receipts all the same.
   Status submitted;
@@ -163,6 +199,10 @@ Status send(const SendOptions& options) {
     printed += count;
   }
   if (submitted || accepted + 1 == submissions.size()) return submitted;
+  if (sender.may_have_sent(std::span(submissions).subspan(accepted + 1))) {
+    return fail("{}. Some of the files from {} on may have been accepted: run this again", submitted.error().message,
+                submissions[accepted].id);
+  }
   return fail("{}. The files after it were not sent", submitted.error().message);
 }
 

@@ -112,6 +112,9 @@ void put_batch(const Call& call, NodeId to, const std::string& id) {
   auto upload = call.gateway().custody(to).begin_upload(to, std::move(submission));
   if (!upload) return refuse_batch(call, to, id, upload.error());
   if (refuse_if_unsendable(call, to, id)) return;
+  if (call.request().content_length && !call.request().headers.find("Content-Length")) {
+    return call.refuse_as_invalid("no batch came with this request: give a Content-Length, even of 0, or send chunks");
+  }
   const auto intake = std::make_shared<Intake>();
   intake->upload = std::move(*upload);
   call.api().transfers.add(to, intake);

@@ -4,11 +4,9 @@
 
 #include <fstream>
 
-#include "bank/fake_gateway.h"
+#include "bank/dispatcher_fixture.h"
 #include "bank/file_names.h"
-#include "bank/folder_contents.h"
 #include "custody/receipt.h"
-#include "support/scratch_folder.h"
 
 namespace relaymesh::bank {
 namespace {
@@ -19,35 +17,6 @@ using ::testing::IsEmpty;
 using ::testing::Key;
 using ::testing::Pair;
 using Batches = std::vector<FakeGateway::Batch>;
-
-class DispatcherTest : public ::testing::Test {
- protected:
-  DispatcherTest() { restart(); }
-
-  void restart() {
-    dispatcher_.reset();
-    folder_ = SendingFolder::open(*watch_, root_.path(), "peer", {}).value();
-    dispatcher_ = std::make_unique<Dispatcher>(client_, *folder_, root_.path() / "private");
-  }
-  /// Often enough for every file, though each group may have only one.
-  Status step() {
-    RM_TRY(folder_->take_files({}));
-    for (int group = 0; group < 5; ++group) RM_TRY(dispatcher_->step(0s));
-    return {};
-  }
-  void drop(const std::string& name, std::string_view text) {
-    std::ofstream(root_.path() / "draft") << text;
-    std::filesystem::rename(root_.path() / "draft", root_.path() / "outbox/peer" / name);
-  }
-  Contents in(std::string_view stage) { return contents_of(root_.path() / stage / "peer"); }
-
-  ScratchFolder root_;
-  FakeGateway gateway_;
-  Client client_ = gateway_.client();
-  std::unique_ptr<RenameWatch> watch_ = RenameWatch::start().value();
-  std::unique_ptr<SendingFolder> folder_;
-  std::unique_ptr<Dispatcher> dispatcher_;
-};
 
 TEST_F(DispatcherTest, AFileIsSentOnlyOnceItHasAReceipt) {
   drop("a", "one");

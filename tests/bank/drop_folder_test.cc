@@ -7,6 +7,7 @@
 #include <fstream>
 #include <thread>
 
+#include "support/known_bug.h"
 #include "support/scratch_folder.h"
 #include "support/thread_shortage.h"
 
@@ -171,6 +172,85 @@ TEST_F(DropFolderTest, AMarkerVouchesForOneFileOnly) {
   EXPECT_THAT(taken(strict), ElementsAre("batch"));
   drop("batch");
   EXPECT_THAT(taken(strict), IsEmpty());
+}
+
+TEST_F(DropFolderTest, ANewModeOrLinkDoesNotChangeTheOrder) {
+  for (const char* name : {"z", "m", "a"}) rename_in(name);
+  let_the_clock_tick();
+  fs::create_hard_link(outbox_ / "m", scratch_.path() / "link");
+  let_the_clock_tick();
+  fs::permissions(outbox_ / "z", fs::perms::owner_all);
+  ASSERT_THAT(by_default_.complete(now_).value(), ElementsAre("z", "m", "a"));
+  let_the_clock_tick();
+  fs::permissions(outbox_ / "z", fs::perms::owner_read);
+  EXPECT_TRUE(by_default_.take("z", scratch_.path() / "z").value()) << "the others would overtake it";
+}
+
+TEST_F(DropFolderTest, NorDoesItForMarkedFilesThatCameUnseen) {
+  for (const char* name : {"z", "z.ready", "a", "a.ready"}) {
+    drop(name);
+    let_the_clock_tick();
+  }
+  fs::permissions(outbox_ / "z", fs::perms::owner_all);
+  const auto later_watch = RenameWatch::start().value();
+  DropFolder restarted(*later_watch, outbox_, {});
+  EXPECT_THAT(taken(restarted), ElementsAre("z", "a"));
+}
+
+TEST_F(DropFolderTest, NorDoesItForUnmarkedFilesThatCameUnseen) {
+  for (const char* name : {"z", "a"}) {
+    drop(name);
+    let_the_clock_tick();
+  }
+  fs::permissions(outbox_ / "z", fs::perms::owner_all);
+  const auto later_watch = RenameWatch::start().value();
+  DropFolder restarted(*later_watch, outbox_, {.settle = 2s});
+  const std::vector<std::string> names = taken(restarted);
+  ASSERT_EQ(names.size(), 2);
+  known_bug("chmod passed for a move", [&] { EXPECT_EQ(names.front(), "z") << "chmod passed for a move"; });
+}
+
+TEST_F(DropFolderTest, AFileThatKeepsATemporaryNameSaysWhyItWaits) {
+  for (const char* name : {".keep", "X.TMP", "day.ready"}) drop(name);
+  EXPECT_THAT(taken(folder_), IsEmpty());
+  EXPECT_THAT(folder_.waiting(now_), IsEmpty());
+  now_ += 1min;
+  EXPECT_THAT(taken(folder_), IsEmpty());
+  EXPECT_THAT(folder_.waiting(now_), ElementsAre(Pair("X.TMP", HasSubstr("another name")), Key("day.ready")));
+}
+
+TEST_F(DropFolderTest, AMarkerStaysUntilItsFileHasMoved) {
+  drop("a");
+  drop("a.ready", "");
+  ASSERT_THAT(by_default_.complete(now_).value(), ElementsAre("a"));
+  EXPECT_FALSE(by_default_.take("a", scratch_.path() / "missing/a"));
+  EXPECT_THAT(taken(by_default_), ElementsAre("a"));
+  EXPECT_TRUE(fs::is_empty(outbox_));
+}
+
+TEST_F(DropFolderTest, AMarkerThatComesAfterItsFileWasTakenIsRemoved) {
+  rename_in("a");
+  ASSERT_THAT(taken(by_default_), ElementsAre("a"));
+  drop("a.ready", "");
+  EXPECT_THAT(taken(by_default_), IsEmpty());
+  EXPECT_TRUE(fs::is_empty(outbox_));
+}
+
+TEST_F(DropFolderTest, LeavesAFileThatIsReplacedBetweenTheLookAndTheMove) {
+  rename_in("a");
+  ASSERT_THAT(by_default_.complete(now_).value(), ElementsAre("a"));
+  fs::remove(outbox_ / "a");
+  drop("a", "half");
+  EXPECT_FALSE(by_default_.take("a", scratch_.path() / "a").value());
+  EXPECT_THAT(taken(by_default_), IsEmpty());
+}
+
+TEST_F(DropFolderTest, NeverReplacesAFile) {
+  std::ofstream(scratch_.path() / "a") << "earlier";
+  rename_in("a");
+  ASSERT_TRUE(by_default_.complete(now_));
+  EXPECT_FALSE(by_default_.take("a", scratch_.path() / "a"));
+  EXPECT_EQ(fs::file_size(scratch_.path() / "a"), 7);
 }
 
 TEST(RenameWatch, SaysSoWhenItCanHaveNoThread) {

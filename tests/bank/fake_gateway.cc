@@ -72,7 +72,12 @@ io::HttpResponse FakeGateway::find(std::string_view id) const {
   json::array batches;
   if (const size_t seq = seq_of(id)) batches.push_back(view_of(outbox[seq - 1], seq));
   if (batches.empty() && !in_doubt.empty()) return refuse(409, "forked");
+  json::array hashes;
+  for (const Batch& batch : dropped) {
+    if (batch.id == id) hashes.push_back(view_of(batch, 0).at("sha256"));
+  }
   return answer(200, {{"to", "peer"},
+                      {"dropped", hashes},
                       {"batches", batches},
                       {"accepted_through", outbox.size()},
                       {"collected_through", forgotten},

@@ -38,6 +38,8 @@ class FakeGateway {
   std::map<std::string, Refusal> refusals;
   /// If there are any, the session is forked.
   std::set<std::string> in_doubt;
+  /// When a fork was resolved.
+  std::vector<Batch> dropped;
 
   std::vector<Batch> inbox;
   uint64_t collected = 0;

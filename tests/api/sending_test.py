@@ -1,0 +1,61 @@
+"""`send` and the hot folders, when files are repeated, limits change and sessions fork."""
+
+import unittest
+from pathlib import Path
+
+from banks import TwoBanks
+
+
+class SendingTest(TwoBanks):
+    def file(self, name: str, body: bytes) -> Path:
+        (self.files / name).write_bytes(body)
+        return self.files / name
+
+    def delivered(self) -> list[str]:
+        return [batch["id"] for batch in self.b.curl("GET", "/v1/inbox/bank-a").json["batches"]]
+
+    def fork_with(self, in_doubt: dict[str, bytes]) -> None:
+        """They get receipts, and then the receiver's chain goes another way."""
+        self.send("agreed", b"1")
+        self.a.back_up("early")
+        self.b.back_up("early")
+        self.await_session()
+        for name, body in in_doubt.items():
+            self.send(name, body)
+        self.a.back_up("late")
+        for bank in (self.a, self.b):
+            bank.kill()
+            bank.restore("early")
+        for bank in (self.a, self.b):
+            bank.start()
+        self.await_session()
+        self.send("other", b"2")
+        self.a.kill()
+        self.a.restore("late")
+        self.a.start()
+        self.await_session("forked")
+
+    def test_a_repeated_file_lets_no_later_one_pass_an_earlier_one(self) -> None:
+        self.a.restart_with(max_batch_bytes=1000)
+        self.await_session()
+        rates, huge, last = self.file("rates", b"1"), self.file("huge", bytes(2000)), self.file("last", b"2")
+        self.a.command("send", "bank-b", rates)
+        self.assertIn("after it were not sent", self.a.command("send", "bank-b", huge, rates, last, status=1))
+        self.assertIn("predecessor", self.a.command("send", "bank-b", rates, last, "--after", "huge", status=1))
+        self.assertEqual(self.a.session()["accepted_through"], 1)
+        self.a.command("send", "bank-b", self.file("first", b"3"), rates, last)
+        self.assertEqual(self.delivered(), ["rates", "first", "last"])
+
+    def test_a_batch_in_doubt_is_not_called_stored(self) -> None:
+        self.fork_with({"pay": b"100"})
+        self.assertIn("pay is in doubt", self.a.command("send", "bank-b", self.file("pay", b"100"), status=1))
+        self.assertIn("as batch 1", self.a.command("send", "bank-b", self.file("agreed", b"1")))
+
+    def test_a_put_that_states_no_length_is_no_empty_batch(self) -> None:
+        self.await_session()
+        self.assertEqual(self.a.curl("PUT", self.a.outbox("x")).outcome, "400 bad_request")
+        self.assertEqual(self.send("x", b"")["seq"], 1)
+
+
+if __name__ == "__main__":
+    unittest.main()

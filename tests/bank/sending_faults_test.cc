@@ -1,0 +1,255 @@
+// What the hot folders do when the bank's own disk, its other programs or a restored gateway get in their way.
+
+#include <sys/fsuid.h>
+#include <unistd.h>
+
+#include "bank/dispatcher_fixture.h"
+
+namespace relaymesh::bank {
+namespace {
+
+namespace fs = std::filesystem;
+using ::testing::ElementsAre;
+using ::testing::HasSubstr;
+using ::testing::IsEmpty;
+using ::testing::Key;
+using ::testing::Pair;
+using Batches = std::vector<FakeGateway::Batch>;
+
+class SendingFaults : public DispatcherTest {
+ protected:
+  SendingFaults() { gateway_.receipted = 99; }
+  ~SendingFaults() override { ::setfsuid(::geteuid()); }
+
+  /// Leaves them in `sending`, and the first with its id.
+  void queue_up(const std::vector<std::string>& names) {
+    gateway_.refusals[names.front()] = {422, "infeasible"};
+    for (const std::string& name : names) drop(name, name);
+    EXPECT_FALSE(step());
+    gateway_.refusals.clear();
+  }
+
+  /// Root gives up its right to pass over a file's mode, and keeps only the files that are named.
+  void become_ordinary_user(const fs::path& but = {}) {
+    constexpr uid_t kNobody = 65534;
+    if (::geteuid() != 0) return;
+    ASSERT_EQ(::chown(root_.path().c_str(), kNobody, kNobody), 0);
+    for (const fs::path& path : fs::recursive_directory_iterator(root_.path())) {
+      if (path == but || path == but.parent_path()) continue;
+      ASSERT_EQ(::chown(path.c_str(), kNobody, kNobody), 0);
+    }
+    ::setfsuid(kNobody);
+  }
+
+  [[nodiscard]] fs::path at(std::string_view path) const { return root_.path() / path; }
+
+  ScratchFolder elsewhere_;
+};
+
+TEST_F(SendingFaults, FilesKeepTheirPlacesWhileTheirVolumeIsAway) {
+  queue_up({"a", "b"});
+  fs::rename(root_.path(), elsewhere_.path() / "volume");
+  std::ignore = step();
+  fs::remove_all(root_.path());
+  fs::rename(elsewhere_.path() / "volume", root_.path());
+  drop("c", "c");
+  ASSERT_TRUE(step());
+  EXPECT_EQ(gateway_.outbox, (Batches{{"a", "a"}, {"b", "b"}, {"c", "c"}}));
+  EXPECT_THAT(in("sending"), IsEmpty());
+}
+
+TEST_F(SendingFaults, TheFilesOfAVolumeThatComesLateGoFirst) {
+  queue_up({"a", "b"});
+  fs::rename(at("sending"), elsewhere_.path() / "sending");
+  restart();
+  ASSERT_TRUE(step());
+  fs::remove_all(at("sending"));
+  fs::rename(elsewhere_.path() / "sending", at("sending"));
+  drop("c", "c");
+  ASSERT_TRUE(step());
+  EXPECT_EQ(gateway_.outbox, (Batches{{"a", "a"}, {"b", "b"}, {"c", "c"}}));
+}
+
+TEST_F(SendingFaults, AWithdrawnFileLetsTheNextGo) {
+  queue_up({"a", "b"});
+  fs::remove(at("sending/peer/000000000001-a"));
+  ASSERT_TRUE(step());
+  EXPECT_EQ(gateway_.outbox, (Batches{{"b", "b"}}));
+}
+
+TEST_F(SendingFaults, AFileThatCannotBeMovedHoldsBackNoOther) {
+  if (::geteuid() != 0) GTEST_SKIP() << "only root can make a file that belongs to another user";
+  for (const char* name : {"a", "stuck", "c"}) drop(name, name);
+  fs::permissions(at("outbox/peer"), fs::perms::all | fs::perms::sticky_bit);
+  fs::permissions(at("outbox/peer/stuck"), fs::perms::all);
+  become_ordinary_user(at("outbox/peer/stuck"));
+  ASSERT_TRUE(step());
+  EXPECT_EQ(gateway_.outbox, (Batches{{"a", "a"}, {"c", "c"}}));
+  ASSERT_TRUE(folder_->take_files(Instant() + 2s));
+  EXPECT_THAT(in("reasons").at("stuck.waiting.txt"), HasSubstr("cannot move"));
+}
+
+TEST_F(SendingFaults, NorDoesOneThatCanNoLongerBeRead) {
+  drop("a", "a");
+  drop("b", "b");
+  ASSERT_TRUE(folder_->take_files({}));
+  fs::permissions(at("sending/peer/000000000001_a"), fs::perms::none);
+  become_ordinary_user();
+  ASSERT_TRUE(step());
+  EXPECT_EQ(gateway_.outbox, (Batches{{"b", "b"}}));
+  EXPECT_TRUE(fs::exists(at("failed/peer/a")));
+  EXPECT_THAT(in("reasons").at("a.txt"), HasSubstr("not sent"));
+}
+
+TEST_F(SendingFaults, AMarkerThatAKillLeftBehindIsRemoved) {
+  std::ofstream(at("sending/peer/000000000001_a")) << "a";
+  std::ofstream(at("outbox/peer/a.ready")) << "";
+  restart();
+  EXPECT_THAT(in("outbox"), IsEmpty());
+}
+
+TEST_F(SendingFaults, AFileThatIsWrittenAfterItWasTakenIsNotSent) {
+  queue_up({"a", "b", "c"});
+  std::ofstream(at("sending/peer/000000000001-a")) << "half";
+  std::ofstream(at("sending/peer/000000000002_b")) << "half";
+  restart();
+  ASSERT_TRUE(step());
+  EXPECT_EQ(gateway_.outbox, (Batches{{"c", "c"}}));
+  EXPECT_THAT(in("failed"), ElementsAre(Key("a"), Key("b")));
+  EXPECT_THAT(in("reasons").at("b.txt"), HasSubstr("written to after it was taken"));
+}
+
+TEST_F(SendingFaults, ButACopyOfItIs) {
+  queue_up({"a"});
+  fs::rename(at("sending"), elsewhere_.path() / "sending");
+  fs::copy(elsewhere_.path() / "sending", at("sending"), fs::copy_options::recursive);
+  restart();
+  ASSERT_TRUE(step());
+  EXPECT_EQ(in("sent"), (Contents{{"a", "a"}}));
+}
+
+TEST_F(SendingFaults, OnlyTheBytesThatThePeerHasAreFiledAsSent) {
+  gateway_.receipted = 0;
+  drop("grown", "half");
+  drop("touched", "whole");
+  ASSERT_TRUE(step());
+  std::ofstream(at("sending/peer/000000000001-grown"), std::ios::app) << " and half";
+  fs::last_write_time(at("sending/peer/000000000002-touched"), fs::file_time_type::clock::now() - 1h);
+  gateway_.receipted = 2;
+  ASSERT_TRUE(step());
+  EXPECT_THAT(in("sent"), ElementsAre(Key("touched")));
+  EXPECT_THAT(in("reasons").at("grown.txt"), HasSubstr("peer has the 4 bytes that it had before, as batch 1"));
+  EXPECT_EQ(in("receipts").size(), 2);
+}
+
+TEST_F(SendingFaults, NoReceiptIsOverwrittenAfterARollback) {
+  drop("pay", "100");
+  ASSERT_TRUE(step());
+  const std::string first = in("receipts").at("000000000001-pay.json");
+  gateway_.outbox.clear();
+  drop("pay", "250");
+  ASSERT_TRUE(step());
+  EXPECT_THAT(in("receipts"), ElementsAre(Pair("000000000001-pay.json", first), Key("000000000001-pay.json.2")));
+}
+
+TEST_F(SendingFaults, NorIsOneFiledTwiceAfterAKill) {
+  drop("pay", "100");
+  ASSERT_TRUE(step());
+  fs::rename(at("sent/peer/pay"), at("sending/peer/000000000001-pay"));
+  restart();
+  ASSERT_TRUE(step());
+  EXPECT_THAT(in("sent"), ElementsAre(Key("pay")));
+  EXPECT_EQ(in("receipts").size(), 1);
+}
+
+TEST_F(SendingFaults, NoReasonIsOverwrittenOrTakenForANotice) {
+  for (const char* code : {"too_large", "bad_request"}) {
+    gateway_.refusals["a"] = gateway_.refusals["b.waiting"] = {400, code};
+    for (const char* name : {"a", "b.waiting"}) drop(name, "bytes");
+    ASSERT_TRUE(step());
+    fs::remove_all(at("failed"));
+    restart();
+  }
+  EXPECT_THAT(in("reasons"),
+              ElementsAre(Pair("a.2.txt", HasSubstr("bad_request")), Pair("a.txt", HasSubstr("too_large")),
+                          Key("b.waiting.2.txt"), Key("b.waiting.3.txt")));
+}
+
+TEST_F(SendingFaults, AnUploadThatWasCutShortIsNotRefusedForGood) {
+  gateway_.refusals["a"] = {400, "bad_request"};
+  gateway_.tamper = [&](const io::HttpRequest& request, io::HttpResponse&) {
+    if (request.method == "PUT") gateway_.refusals.clear();
+  };
+  drop("a", "a");
+  drop("b", "b");
+  ASSERT_TRUE(step());
+  EXPECT_EQ(gateway_.outbox, (Batches{{"a", "a"}, {"b", "b"}}));
+}
+
+TEST_F(SendingFaults, ABatchThatWasDroppedInAForkThatWentUnseenIsNotSentAgain) {
+  gateway_.receipted = 0;
+  drop("a", "one");
+  ASSERT_TRUE(step());
+  gateway_.dropped = std::exchange(gateway_.outbox, {});
+  std::ignore = step();
+  ASSERT_TRUE(step());
+  EXPECT_THAT(gateway_.outbox, IsEmpty());
+  EXPECT_THAT(in("reasons").at("a.txt"), HasSubstr("dropped"));
+
+  drop("a", "one");
+  ASSERT_TRUE(step());
+  EXPECT_EQ(gateway_.outbox, (Batches{{"a", "one"}}));
+}
+
+TEST_F(SendingFaults, AFileThatGotALowerNumberAfterARollbackIsNotSentTwice) {
+  gateway_.receipted = 0;
+  gateway_.outbox = {{"x", "x"}, {"y", "y"}};
+  drop("a", "a");
+  ASSERT_TRUE(step());
+  gateway_.outbox.clear();
+  restart();
+  ASSERT_TRUE(step());
+  gateway_.forgotten = gateway_.receipted = 1;
+  restart();
+  ASSERT_TRUE(step());
+  EXPECT_EQ(gateway_.outbox, (Batches{{"a", "a"}}));
+}
+
+TEST_F(SendingFaults, AnOlderFilesReceiptIsNotTakenForANewOne) {
+  gateway_.receipted = 0;
+  drop("payroll", "week 2");
+  ASSERT_TRUE(step());
+  gateway_.outbox = {{"payroll", "week 1"}};
+  gateway_.receipted = 2;
+  EXPECT_FALSE(step());
+  EXPECT_THAT(in("sent"), IsEmpty());
+  ASSERT_TRUE(step());
+  EXPECT_EQ(gateway_.outbox.back().bytes, "week 2");
+  EXPECT_THAT(in("receipts"), ElementsAre(Key("000000000002-payroll.json")));
+}
+
+TEST_F(SendingFaults, NoFileIsPutBehindARepeatThatIsOlderThanTheFileBeforeIt) {
+  gateway_.outbox = {{"rates", "rates"}};
+  gateway_.refusals["pay-1"] = {429, "spool_full"};
+  int number = 0;
+  for (const char* name : {"first", "pay-1", "rates", "pay-2"}) {
+    std::ofstream(at("sending/peer") / numbered_name(++number, name)) << name;
+  }
+  restart();
+  EXPECT_FALSE(step());
+  EXPECT_EQ(gateway_.outbox, (Batches{{"rates", "rates"}, {"first", "first"}}));
+}
+
+TEST_F(SendingFaults, AnAcceptedFileIsNotFailedByALimitThatWasLoweredSince) {
+  gateway_.receipted = 0;
+  drop("large", "bytes");
+  ASSERT_TRUE(step());
+  gateway_.refusals["large"] = {413, "too_large"};
+  gateway_.receipted = 1;
+  restart();
+  ASSERT_TRUE(step());
+  EXPECT_THAT(in("sent"), ElementsAre(Key("large")));
+}
+
+}  // namespace
+}  // namespace relaymesh::bank
