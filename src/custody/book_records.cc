@@ -7,7 +7,6 @@ namespace relaymesh::custody {
 namespace {
 
 constexpr uint64_t kAppendNameTag = 1;
-constexpr size_t kMaxFirmKeys = 1024;
 constexpr uint64_t kCheckpointTag = 1;
 
 void write_checkpoint_extension(Writer& fields, const Checkpoint& checkpoint) {
@@ -140,7 +139,7 @@ void Book::replay(RecordKind kind, RecordReader& record) {
       return vault_.replay(kind, reader, history_.shelf().segments());
     case RecordKind::kFirm: {
       const bool has_left = reader.varint(1) == 1;
-      return set_firm({read_list(reader, kMaxFirmKeys, [](Reader& in) { return in.array<32>(); }), has_left});
+      return set_firm({read_list(reader, Firm::kMaxKeys, [](Reader& in) { return in.array<32>(); }), has_left});
     }
     default:
       const uint64_t seq = reader.varint(last());

@@ -1,6 +1,21 @@
 #include "custody/firm.h"
 
 namespace relaymesh::custody {
+namespace {
+
+using Keys = std::vector<crypto::PublicKey>;
+
+/// The oldest stay, so that no run of maps can push out the firm's own.
+Keys joined(Keys known, const Keys& listed) {
+  for (const crypto::PublicKey& key : listed) {
+    if (std::ranges::count(known, key) > 0) continue;
+    if (known.size() == Firm::kMaxKeys) known.erase(known.begin() + Firm::kMaxKeys / 2);
+    known.push_back(key);
+  }
+  return known;
+}
+
+}  // namespace
 
 std::optional<Firm> Firm::follow(const network::Enrolment& enrolment) const {
   using enum network::KeyStanding;
@@ -10,13 +25,13 @@ std::optional<Firm> Firm::follow(const network::Enrolment& enrolment) const {
   if (enrolment.keys.empty()) {
     // This gateway may have missed a last change of keys.
     const bool learns = !has_left && map_knows_it && !enrolment.parting_keys.empty();
-    return Firm{learns ? enrolment.parting_keys : keys, has_left || enrolment.has_left()};
+    return Firm{learns ? joined(keys, enrolment.parting_keys) : keys, has_left || enrolment.has_left()};
   }
   // A bank that stays may replace its key in one step, as after a theft. One that returns needs a key that it had.
   const bool returns_with_its_key =
       std::ranges::any_of(keys, [&](const crypto::PublicKey& key) { return enrolment.standing(key) == kAccepted; });
   if (!map_knows_it || (has_left && !keys.empty() && !returns_with_its_key)) return std::nullopt;
-  return Firm{enrolment.keys};
+  return Firm{joined(keys, enrolment.keys)};
 }
 
 }  // namespace relaymesh::custody

@@ -6,7 +6,9 @@ namespace relaymesh::custody {
 
 /// What a book remembers of who its peer is, since a map could give the peer's id to another firm.
 struct Firm {
-  /// The last that a map accepted from it. None until one has.
+  static constexpr size_t kMaxKeys = 1024;
+
+  /// All that a map has accepted from it, since the operator may undo the maps that a thief signed.
   std::vector<crypto::PublicKey> keys;
   bool has_left = false;
 

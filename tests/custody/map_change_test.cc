@@ -101,6 +101,20 @@ TEST_F(MapChange, ABankThatReturnsWithItsKeyIsTheSameFirm) {
   EXPECT_THAT(inbox(), ElementsAre("stored", "pending"));
 }
 
+TEST_F(MapChange, ABankIsTheSameFirmAfterTheOperatorHasUndoneAThiefsMap) {
+  network::Enrolment own;
+  change_map([&](network::Map& next) {
+    network::Enrolment& enrolment = next.enrolments[index(kBeta)];
+    own = enrolment;
+    enrolment.former_keys = std::exchange(enrolment.keys, {key_of(kBeta, 9).public_key()});
+  });
+  time.run_for(1s);
+  restart(alpha);
+  change_map([&](network::Map& next) { next.enrolments[index(kBeta)] = own; });
+  connect();
+  EXPECT_THAT(receipt("pending"), HasReceipt(2));
+}
+
 TEST_F(MapChange, ABankThatStaysMayReplaceItsKeyInOneStep) {
   replace_key(beta);
   revoke_former_keys(beta);
