@@ -23,9 +23,7 @@ Status move_folder(const fs::path& from, const fs::path& to) {
 
 fs::path draft_of(const fs::path& data_dir) { return (data_dir / kGroupFolder).concat(".new"); }
 
-}  // namespace
-
-Status check_etcd_is_fresh(const EtcdSettings& etcd) {
+Result<bool> has_a_group(const EtcdSettings& etcd) {
   io::EventLoop loop;
   RM_ASSIGN(const auto shared, EtcdRegister::create(loop, etcd));
   Result<group::Register::Value> found;
@@ -41,7 +39,30 @@ Status check_etcd_is_fresh(const EtcdSettings& etcd) {
     loop.run();
   }
   RM_TRY(found);
-  if (!*found) return {};
+  return found->has_value();
+}
+
+}  // namespace
+
+Status check_may_serve_alone(const EtcdSettings& etcd, const fs::path& data_dir) {
+  const std::string store = (data_dir / kLoneFolder).string();
+  const Result<bool> is_founded = has_a_group(etcd);
+  if (!is_founded) {
+    return fail(
+        "cannot tell whether {} is from before the group: {}. If no group was ever made, start etcd or take the "
+        "[group] table out",
+        store, is_founded.error().message);
+  }
+  if (!*is_founded) return {};
+  return fail(
+      "{} is from before the group that etcd has under '{}'. Move it away, and this member catches up from the "
+      "others",
+      store, etcd.prefix);
+}
+
+Status check_etcd_is_fresh(const EtcdSettings& etcd) {
+  RM_ASSIGN(const bool is_founded, has_a_group(etcd));
+  if (!is_founded) return {};
   return fail(
       "etcd already has a group under '{}'. A member that has lost its disk needs only to be started. If that group is "
       "gone for good, choose another `group.prefix`",

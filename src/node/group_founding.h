@@ -15,6 +15,8 @@ inline constexpr std::string_view kStoreBeforeGroup = "store.before-group";
 /// Refuses if etcd does not answer, or has a group under this prefix: a second one would disown the first one's
 /// batches.
 Status check_etcd_is_fresh(const EtcdSettings& etcd);
+/// For a gateway that has a `[group]` table and a lone store. Refuses unless etcd says that there is no group yet.
+Status check_may_serve_alone(const EtcdSettings& etcd, const std::filesystem::path& data_dir);
 
 /// The folder that will make this machine the first member of its bank's group, with all that its lone gateway holds.
 /// Until `put_in_place` it counts for nothing, and goes with this. Calls block, and come from one thread at a time.

@@ -111,6 +111,31 @@ class FoundingTest(GroupSite):
             eventually(lambda: self.apis[2].request("GET", f"/v1/outbox/{peer}/batch-1").status == 200, "it was kept")
         self.assertGreaterEqual(self.apis[3].request("GET", "/v1/inbox/b").json()["collected_through"], len(read))
 
+    def test_a_backup_from_before_the_group_does_not_serve_alone(self) -> None:
+        self.settings.write_text(self.with_group)
+        self.gateway.kill()
+        self.gateway.wait()
+        backup = shutil.copytree(self.data, self.home / "backup")
+        self.gateway = self.start_first()
+        self.assertEqual(self.create().returncode, 0)
+        self.start_others()
+        self.await_members(1, 2, 3)
+        self.lab.fault("kill", "b")
+        self.assertEqual(self.api.put("b", "pending", b"1", wait=0).status, 202)
+
+        self.gateway.kill()
+        self.gateway.wait()
+        shutil.rmtree(self.data)
+        shutil.copytree(backup, self.data)
+        self.assertEqual(self.spawn(PROGRAM, "gateway", self.settings).wait(PATIENCE_S), 1)
+        self.assertIn("is from before the group", (self.home / "log").read_text())
+
+        (self.data / "store").rename(self.data / "store.before-group")
+        self.spawn(PROGRAM, "gateway", self.settings)
+        self.await_members(1, 2, 3)
+        self.lab.fault("start", "b")
+        self.assertEqual(self.lab.gateway("b").read("a", 1), b"1")
+
     def test_a_kill_at_any_step_loses_no_batch(self) -> None:
         self.lab.fault("kill", "b")
         self.settings.write_text(self.with_group)
