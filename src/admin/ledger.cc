@@ -178,13 +178,19 @@ Status Ledger::read_bank(NodeId bank, Reading& reading, const Take& take) {
       }
     }
   }
+  // A gateway's next page tells what it had before, and for how long it was stopped.
+  std::set<uint32_t> awaited;
+  for (const BankPages::Mark& mark : seen.marks) awaited.insert(mark.place.members.begin(), mark.place.members.end());
   const Day furthest = std::min(reading.today, reading.period.last + kLookAhead);
   for (Day day = reading.period.last + days(1); day <= furthest && (seen.in_session || !seen.marks.empty());
        day += days(1)) {
     std::vector<std::string> of_another_period;
     RM_ASSIGN(const std::vector<CheckedPage> pages, pages_of(bank, day, of_another_period));
-    for (const CheckedPage& checked : pages) seen.marks.push_back({day, checked.page.place});
-    if (!pages.empty()) break;
+    for (const CheckedPage& checked : pages) {
+      seen.marks.push_back({day, checked.page.place});
+      awaited.erase(checked.page.place.member);
+    }
+    if (!pages.empty() && awaited.empty()) break;
   }
 
   constexpr size_t kMostFaults = 5;

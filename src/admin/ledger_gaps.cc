@@ -29,7 +29,7 @@ class Audit {
   Findings run(const std::set<Day>& days_with_pages) && {
     std::map<uint64_t, Series> all;
     for (const Mark& mark : bank_.marks) {
-      accounted_.insert(mark.day);
+      accounted_[mark.day].insert(mark.place.member);
       if (mark.place.sequence > 0) all[mark.place.series].push_back(mark);
     }
     for (auto& [id, series] : all) {
@@ -38,6 +38,7 @@ class Audit {
       check_ends(series);
     }
     check_days(days_with_pages);
+    check_members();
     return std::move(findings_);
   }
 
@@ -49,7 +50,7 @@ class Audit {
       const uint64_t sequence = mark.place.sequence;
       for (Day day = std::max(previous + days(1), period_.first); day < mark.day && day <= period_.last;
            day += days(1)) {
-        accounted_.insert(day);
+        accounted_[day].insert(mark.place.member);
       }
       if (sequence > before + 1 && period_.has(previous)) {
         // Before the first page in hand, only the last one missing is known to be of the period.
@@ -66,13 +67,16 @@ class Audit {
   void check_ends(const Series& series) {
     for (const Mark& mark : series) {
       if (!period_.has(mark.day) || mark.place.end != node::PageEnd::kOpen) continue;
-      const auto is_later = [&](const Mark& other) {
-        return other.place.member == mark.place.member && other.place.counted_until > mark.place.counted_until;
+      const WallTime end = mark.place.counted_until;
+      // An empty disk or a backup went on, without all that this page has.
+      const auto passes_it_by = [&](const Mark& other) {
+        return other.place.member == mark.place.member && other.place.previous_until < end &&
+               end < other.place.counted_until;
       };
       const bool is_last = mark.place.sequence == series.back().place.sequence;
-      if (is_last && std::ranges::any_of(bank_.marks, is_later)) {
+      if (std::ranges::any_of(bank_.marks, passes_it_by)) {
         findings_.notes.push_back(fmt::format("it lost its disk, and what it had counted after {}", time_of(mark)));
-      } else if (!is_last || mark.place.counted_until < now_ - kStaleAfter) {
+      } else if (!is_last || end < now_ - kStaleAfter) {
         findings_.lacks.push_back(
             fmt::format("page {} has only its counts up to {}", mark.place.sequence, time_of(mark)));
       }
@@ -89,19 +93,35 @@ class Audit {
       if (day > earliest->day || earliest->place.sequence > 1) return true;
       return earliest->place.sequence == 0 && days_with_pages.contains(day);
     };
+    name_days("it", [&](Day day) { return !accounted_.contains(day) && is_due(day); });
+  }
+
+  void check_members() {
+    std::map<uint32_t, std::set<Day>> listed;
+    for (const Mark& mark : bank_.marks) {
+      for (const uint32_t member : mark.place.members) listed[member].insert(mark.day);
+    }
+    for (const auto& entry : listed) {
+      name_days(fmt::format("member {}", entry.first),
+                [&](Day day) { return entry.second.contains(day) && !accounted_.at(day).contains(entry.first); });
+    }
+  }
+
+  void name_days(const std::string& who, const std::function<bool(Day)>& is_lacking) {
     std::vector<Period> runs;
     for (Day day = period_.first; day <= std::min(period_.last, node::day_of(now_)); day += days(1)) {
-      if (accounted_.contains(day) || !is_due(day)) continue;
+      if (!is_lacking(day)) continue;
       if (runs.empty() || runs.back().last + days(1) != day) runs.push_back({day, day});
       runs.back().last = day;
     }
-    for (const Period run : runs) findings_.lacks.push_back("it has no page for " + to_text(run));
+    for (const Period run : runs) findings_.lacks.push_back(who + " has no page for " + to_text(run));
   }
 
   const BankPages& bank_;
   Period period_;
   WallTime now_;
-  std::set<Day> accounted_;
+  /// The members that have a page for the day, or were stopped.
+  std::map<Day, std::set<uint32_t>> accounted_;
   Findings findings_;
 };
 

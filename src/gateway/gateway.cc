@@ -34,6 +34,7 @@ Result<std::unique_ptr<Gateway>> Gateway::start(io::EventLoop& loop, const Setti
   RM_TRY(node::finish_founding(data_dir));
   group::MemberId& member = gateway->settings_.group.member;
   if (std::error_code error; member != 0 && std::filesystem::is_directory(data_dir / node::kLoneFolder, error)) {
+    RM_TRY(node::check_may_serve_alone(settings.group.etcd, data_dir));
     io::log_warning("group_not_founded", {{"action", "it serves alone until `relaymesh group create` is run here"}});
     member = 0;
   }
@@ -124,7 +125,8 @@ Status Gateway::start_transport() {
   apply_peers();
   coordinator = node::CoordinatorLink::create(
       loop_, *membership_, *endpoint,
-      {[this] { return backlogs(); }, [this](node::NodeStatus& status) { describe(status); }, settings_.group.member});
+      {[this] { return backlogs(); }, [this](node::NodeStatus& status) { describe(status); }, settings_.group.member,
+       [this] { return group_ ? group_status(group_->report()).listed_members : std::vector<uint32_t>(); }});
   cause_timer_.set_after(kCauseInterval);
   spreader = std::make_unique<node::KeySpreader>(loop_, *membership_, *links, *endpoint, settings_.group.member);
   // Started before its group is made, a member would displace the lone gateway at their relays.

@@ -95,8 +95,8 @@ class Link final : public CoordinatorLink {
       if (added > 0) payload[backlog.to] = added;
     }
     acknowledged_ = std::move(acknowledged);
-    ledger_.record(*billing_map_, usage, payload);
-    if (!on_new_links.empty()) ledger_.record(*membership_.map(), on_new_links, {});
+    ledger_.record(*billing_map_, usage, payload, facts_.members());
+    if (!on_new_links.empty()) ledger_.record(*membership_.map(), on_new_links, {}, {});
     count_timer_.set_after(kCountEvery);
   }
 

@@ -65,7 +65,7 @@ void GatewayLedger::continue_series() {
 }
 
 void GatewayLedger::record(const network::Map& map, const std::vector<protocol::LinkUsage>& usage,
-                           const std::map<NodeId, uint64_t>& payload) {
+                           const std::map<NodeId, uint64_t>& payload, const std::vector<uint32_t>& members) {
   std::optional<WallTime> witness;
   for (const auto& coordinator : membership_.coordinators()) witness = witness ? witness : coordinator->time();
   const WallTime now = calendar_.read(runtime_.now(), runtime_.wall_time(), witness);
@@ -74,6 +74,7 @@ void GatewayLedger::record(const network::Map& map, const std::vector<protocol::
   if (is_new_day || (page_ && page_->map_version != map.version)) close_page();
   now_ = now;
   LedgerPage& page = page_ ? *page_ : page_.emplace(next_page(map.version));
+  page.place.members.insert(members.begin(), members.end());
 
   // Each insertion moves the lines behind it, so the new ones go in together.
   std::map<BilledLink, ByteCounts> new_lines;
@@ -99,7 +100,8 @@ LedgerPage GatewayLedger::next_page(uint64_t map_version) {
           .place = {.series = last_place_.series,
                     .sequence = last_place_.sequence + 1,
                     .previous_day = last_day_.value_or(day_of(now_)),
-                    .member = member_},
+                    .member = member_,
+                    .previous_until = last_place_.counted_until},
           .map_version = map_version};
 }
 

@@ -18,10 +18,11 @@ class GatewayLedger {
   GatewayLedger(Runtime& runtime, const Membership& membership, uint32_t member);
   ~GatewayLedger();
 
-  /// Adds to the page of today and of `map`, which the bytes were sent under. `payload` is by peer.
+  /// Adds to the page of today and of `map`, which the bytes were sent under. `payload` is by peer, and `members` are
+  /// those that the group lists.
   /// Call it every second or so, also with nothing to add.
   void record(const network::Map& map, const std::vector<protocol::LinkUsage>& usage,
-              const std::map<NodeId, uint64_t>& payload);
+              const std::map<NodeId, uint64_t>& payload, const std::vector<uint32_t>& members);
 
   /// Posts to the membership's coordinator of that place the pages that it lacks, unless that is under way.
   /// A new `run` of it may have lost its disk, and so lacks them all.

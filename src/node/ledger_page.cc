@@ -2,6 +2,7 @@
 
 #include "base/codec_parts.h"
 #include "base/extensions.h"
+#include "group/types.h"
 #include "network/network_files.h"
 #include "network/records.h"
 
@@ -61,15 +62,21 @@ void write_place(Writer& out, const PagePlace& place) {
   write_day(out.fixed(place.series).varint(place.sequence), place.previous_day);
   write_enum(out.varint(place.member), place.end);
   network::write_seconds(out, place.counted_until);
+  network::write_seconds(out, place.previous_until);
+  write_list(out, place.members, [](Writer& to, uint32_t member) { to.varint(member); });
 }
 
 PagePlace read_place(Reader& in) {
-  return {.series = in.fixed<uint64_t>(),
-          .sequence = in.varint(INT64_MAX),
-          .previous_day = read_day(in),
-          .member = static_cast<uint32_t>(in.varint(UINT32_MAX)),
-          .end = read_enum(in, PageEnd::kInterrupted),
-          .counted_until = network::read_seconds(in)};
+  PagePlace place{.series = in.fixed<uint64_t>(),
+                  .sequence = in.varint(INT64_MAX),
+                  .previous_day = read_day(in),
+                  .member = static_cast<uint32_t>(in.varint(UINT32_MAX)),
+                  .end = read_enum(in, PageEnd::kInterrupted),
+                  .counted_until = network::read_seconds(in),
+                  .previous_until = network::read_seconds(in)};
+  for (size_t left = in.count(group::kMaxMembers); left > 0; --left)
+    place.members.insert(static_cast<uint32_t>(in.varint(group::kMaxMembers)));
+  return place;
 }
 
 }  // namespace

@@ -2,6 +2,7 @@
 
 #include <boost/container/flat_map.hpp>
 #include <map>
+#include <set>
 
 #include "base/bytes.h"
 #include "base/ids.h"
@@ -51,6 +52,10 @@ struct PagePlace {
   uint32_t member = 0;    ///< Zero for a bank of one gateway.
   PageEnd end = PageEnd::kOpen;
   WallTime counted_until;
+  /// That of the page before it on this disk. A page that counted for longer was lost with another disk.
+  WallTime previous_until;
+  /// All that the group listed while the page was open, each of which has pages of its own.
+  std::set<uint32_t> members;
 };
 
 /// What one run of one gateway counted on one day, under one map. Counts only grow, so of two copies the fuller is the

@@ -30,6 +30,7 @@ struct BillTest : ::testing::Test, ServedLedger {
     counts.day = day + days(on);
     counts.id = 100 * series + sequence;
     counts.place = {series, sequence, day + days(previous), 0, end, counts.day + std::chrono::hours(sequence)};
+    if (sequence > 1) counts.place.previous_until = day + days(previous) + std::chrono::hours(sequence - 1);
     post(kEast, counts);
   }
 
@@ -173,6 +174,35 @@ TEST_F(BillTest, LacksTheRestOfAnOpenPageUnlessItsDiskIsGone) {
   post_east(1, 1, 1, node::PageEnd::kClosed, 8);
   EXPECT_THAT(lacks(), IsEmpty());
   EXPECT_THAT(findings.notes, ElementsAre(HasSubstr("east: it lost its disk")));
+}
+
+TEST_F(BillTest, LacksNoMoreOfAnOpenPageOnceABackupHasGoneOnFromBeforeItsEnd) {
+  post_east(1, 0, 0);
+  post_east(2, 0, 0, node::PageEnd::kOpen);
+  post_east(3, 0, 0);
+  EXPECT_THAT(lacks(), ElementsAre(HasSubstr("page 2 has only its counts")));
+  node::LedgerPage restored = page();
+  restored.place = {7, 2, day, 0, node::PageEnd::kClosed, day + 150min, day + 1h};
+  post(kEast, restored);
+  EXPECT_THAT(lacks(), IsEmpty());
+  EXPECT_THAT(findings.notes, ElementsAre(HasSubstr("east: it lost its disk")));
+}
+
+TEST_F(BillTest, LacksAMemberThatOnlyTheOthersPagesShow) {
+  const auto post_member = [&](uint32_t member, uint64_t sequence, int on, int previous) {
+    node::LedgerPage counts = page();
+    counts.day = day + days(on);
+    counts.id = 100 * uint64_t{member} + sequence;
+    counts.place = {member, sequence, day + days(previous), member, node::PageEnd::kClosed, counts.day, {}, {1, 2, 3}};
+    post(kEast, counts);
+  };
+  post_member(1, 1, 0, 0);
+  post_member(1, 2, 1, 0);
+  post_member(2, 1, 0, 0);
+  EXPECT_THAT(lacks(), ElementsAre("east: member 3 has no page for 2027-01-31"));
+  // It was stopped meanwhile.
+  post_member(3, 9, 2, -5);
+  EXPECT_THAT(lacks(), IsEmpty());
 }
 
 TEST_F(BillTest, LacksADayOnWhichAPeerHadItsReceipts) {
