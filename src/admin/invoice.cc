@@ -43,10 +43,12 @@ class Judge {
   [[nodiscard]] Verdict line(const BillKey& key, const InvoiceLine& line, const Charge& charge) const {
     const std::optional<double> price = signed_price(key, charge, network_);
     Verdict verdict = at_price(line, charge, price);
-    if (verdict.is_disputed() && verdict.finding != "too_many_bytes" && charge.unverified.bytes > 0) {
-      if (Verdict claimed = at_price(line, charge, per_byte(charge.sent)); !price || !claimed.is_disputed())
-        verdict = claimed;
-      if (!verdict.is_disputed()) verdict.finding = "price_unverified";
+    // Neither the bank's word nor a map of another time can settle the price alone.
+    if (verdict.finding != "too_many_bytes" && charge.unverified.bytes > 0) {
+      const Verdict claimed = at_price(line, charge, per_byte(charge.sent));
+      const bool they_differ = claimed.is_disputed() != verdict.is_disputed();
+      if (!price || (they_differ && verdict.is_disputed())) verdict = claimed;
+      if (they_differ) verdict.finding = "price_unverified";
     }
     verdict.key = key;
     return verdict;

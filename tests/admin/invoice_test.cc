@@ -158,7 +158,16 @@ TEST_F(InvoiceTest, AllowsForPacketHeadersOnlyWhereTheCarrierCountsThem) {
 TEST_F(InvoiceTest, ABanksOwnPricesNeitherCondemnNorClearOne) {
   post(kEast, {day, 2, {{{kFir, kWest, 0, "fir"}, {100 * kGb}}, {{kEast, kFir, 5, "fir"}, {100 * kGb}}}});
   EXPECT_THAT(check("from,to,gb,dollars\nfir-1,west,100,1.00\neast,fir-1,100,500\n")->csv,
-              AllOf(HasSubstr("fir-1,west,ok"), HasSubstr("east,fir-1,price_unverified")));
+              AllOf(HasSubstr("fir-1,west,price_unverified"), HasSubstr("east,fir-1,price_unverified")));
+}
+
+TEST_F(InvoiceTest, TodaysPriceClearsNoTrafficThatWentUnderAnUnknownMap) {
+  post(kEast, {day, 2, {{{kFir, kWest, 0.01, "fir"}, {100 * kGb}}}});
+  publish(2, 0.03);
+  const Comparison result = check("from,to,gb,dollars\nfir-1,west,100,3.00\n").value();
+  EXPECT_THAT(result.csv, HasSubstr("fir-1,west,price_unverified"));
+  EXPECT_NEAR(result.over_billed_dollars, 2, 1e-9);
+  EXPECT_EQ(check("from,to,gb,dollars\nfir-1,west,100,1.00\n")->disputed_lines, 0);
 }
 
 TEST_F(InvoiceTest, NamesWhatIsWrong) {
