@@ -47,6 +47,33 @@ void defer_variables(CLI::App& command, std::vector<std::pair<CLI::Option*, std:
   }
 }
 
+/// CLI11 reads `[a,b]` as a list and `++` as the end of a subcommand, and gives `--name=` the next word as its value.
+/// It leaves them alone if they end in this, which no real argument can hold.
+constexpr char kShield = '\0';
+
+/// In reverse, as CLI11 takes them.
+std::vector<std::string> shielded_arguments(int argc, char** argv) {
+  std::vector<std::string> words;
+  for (int i = argc - 1; i > 0; --i) {
+    std::string& word = words.emplace_back(argv[i]);
+    if (word.ends_with(']') || word.ends_with('=') || word == "++" || word == "%%") word += kShield;
+  }
+  return words;
+}
+
+/// Takes the shield off every value. An empty one is most likely an unset variable, and must not pass for "not given".
+void take_values_as_typed(CLI::App& command) {
+  for (CLI::Option* option : command.get_options()) {
+    if (const bool is_flag = option->get_expected_min() == 0; is_flag) continue;
+    option->transform([](std::string value) {
+      if (value.ends_with(kShield)) value.pop_back();
+      if (value.empty()) throw CLI::ValidationError("the value is empty");
+      return value;
+    });
+  }
+  for (CLI::App* child : command.get_subcommands({})) take_values_as_typed(*child);
+}
+
 /// The next file to be opened would take a closed stream's number, and the output with it. Writes to these fail.
 void occupy_closed_streams() {
   for (const int stream : {STDIN_FILENO, STDOUT_FILENO, STDERR_FILENO}) {
@@ -69,7 +96,7 @@ int report(const Status& status) {
 
 int parse_and_run(CLI::App& app, int argc, char** argv) {
   try {
-    app.parse(argc, argv);
+    app.parse(shielded_arguments(argc, argv));
     return 0;
   } catch (const CLI::ParseError& error) {
     return app.exit(error);
@@ -99,6 +126,7 @@ int run(CLI::App& app, int argc, char** argv) {
   app.failure_message(describe_misuse);
   std::vector<std::pair<CLI::Option*, std::string>> unused;
   defer_variables(app, unused);
+  take_values_as_typed(app);
   const int status = parse_and_run(app, argc, argv);
   return status != 0 ? status : report(flush_output());
 }
