@@ -1,8 +1,6 @@
 #include "bank/collector.h"
 
-#include <unistd.h>
-
-#include "bank/file_names.h"
+#include "bank/fields.h"
 #include "io/log.h"
 
 namespace relaymesh::bank {
@@ -12,191 +10,279 @@ namespace fs = std::filesystem;
 namespace icl = boost::icl;
 
 constexpr std::string_view kCursorFile = "cursor.json";
-constexpr char kDraft = '_';
 /// A group shares its syncs, and none of it is shown until all of it has come.
 constexpr size_t kFilesInGroup = 512;
 constexpr uint64_t kBytesInGroup = 64 * 1024 * 1024;
 /// Their sizes are not known beforehand.
 constexpr size_t kFilesInRefill = 32;
 
-bool have_same_bytes(const fs::path& a, const fs::path& b) {
-  const Result<Content> first = hash_file(a);
-  return first &&
-         hash_file(b).map([&](const Content& second) { return second.sha256 == first->sha256; }).value_or(false);
+/// The bank's other programs, and the cursor, need some of the disk too.
+uint64_t room_for_group(const fs::path& folder) {
+  std::error_code unknown;
+  return std::min<uint64_t>(kBytesInGroup, fs::space(folder, unknown).available / 2);
 }
 
 }  // namespace
 
 Result<Collector> Collector::open(Client& client, std::string peer, fs::path folder, fs::path private_folder,
-                                  Collected when) {
+                                  Collected when, Announce announce) {
   RM_TRY(make_folder(folder));
-  RM_ASSIGN(Descriptor lock, lock_folder(private_folder));
-  return Collector(client, std::move(peer), std::move(folder), std::move(private_folder), when, std::move(lock));
+  RM_ASSIGN(FolderLock lock, FolderLock::take(private_folder));
+  return Collector(client, std::move(peer), std::move(folder), std::move(private_folder), when, std::move(announce),
+                   std::move(lock));
 }
 
 Collector::Collector(Client& client, std::string peer, fs::path folder, fs::path private_folder, Collected when,
-                     Descriptor lock)
+                     Announce announce, FolderLock lock)
     : client_(client),
       peer_(std::move(peer)),
       folder_(std::move(folder)),
       private_folder_(std::move(private_folder)),
       when_(when),
+      staging_(private_folder_, folder_, std::move(announce)),
       lock_(std::move(lock)) {}
 
 Result<std::vector<fs::path>> Collector::collect(Duration wait, const Progress& progress) {
   std::vector<fs::path> shown;
-  RM_TRY(prepare(shown));
-  if (!shown.empty()) return shown;
+  bool has_made_room = false;
+  for (size_t most_files = kFilesInGroup;; wait = 0s) {
+    RM_TRY(prepare(shown));
+    if (!shown.empty()) return shown;
 
-  Cursor next = cursor_;
-  std::vector<NumberedFile> staged;
-  if (!next.missing.empty()) {
-    RM_TRY(refill(next, staged));
-    RM_TRY(commit(std::move(next), staged));
-    RM_TRY(show_staged(shown));
+    // The gateway may have come back from a backup with these folders, and know no better than they do.
+    if (when_ == Collected::kOnceRemoved && !has_heard_mark_) RM_TRY(gateways_mark());
+    Group group{.next = cursor_};
+    const Result<Answer> answer =
+        cursor_.missing.empty() ? fetch_new(wait, progress, most_files, group) : refill(most_files, group);
+    RM_ASSIGN(const bool is_other_folder, keep_lock());
+    if (is_other_folder) continue;
+    // A download that filled the disk has left no room for the cursor.
+    RM_TRY(staging_.discard(group.next));
+    if (group.next != cursor_) {
+      const size_t files = group.files.size();
+      if (const Status committed = commit(std::move(group)); !committed) {
+        // It gives back the room of the files, unless the cursor has passed them after all.
+        RM_TRY(prepare(shown));
+        if (!shown.empty()) return shown;
+        if (files <= 1) return tl::unexpected(committed.error());
+        most_files = 1;
+        continue;
+      }
+      RM_TRY(show_staged(shown));
+      if (shown.empty()) continue;
+    }
+    // A gateway that is catching up may need the room.
+    if (shown.empty() && answer && answer->code() == "catching_up" && !std::exchange(has_made_room, true)) {
+      (void)report_collected();
+      continue;
+    }
+    // A fault that follows new files comes up again in the next call.
+    const Status concluded = conclude(answer);
+    if (shown.empty()) RM_TRY(concluded);
     return shown;
   }
-  const Result<Answer> answer = fetch_new(wait, progress, next, staged);
-  if (!staged.empty()) {
-    RM_TRY(commit(std::move(next), staged));
-    RM_TRY(show_staged(shown));
-  }
-  // The gateway may come back with an older mark.
-  if (!answer || !answer->succeeded()) reported_seq_ = 0;
-  RM_TRY(answer);
-  // The way out of a fork is to remove the cursor.
-  if (answer->code() == "forked") knows_cursor_ = false;
-  // A gateway that is catching up may need the room.
-  const Status reported = answer->succeeded() || answer->code() == "catching_up" ? report_collected() : Status();
-  if (!answer->succeeded()) return answer->refusal();
-  if (shown.empty()) RM_TRY(reported);
-  return shown;
 }
 
 Status Collector::prepare(std::vector<fs::path>& shown) {
+  RM_TRY(keep_lock());
   RM_TRY(make_folder(folder_));
-  RM_TRY(keep_locked(private_folder_, lock_));
-  const fs::path path = private_folder_ / kCursorFile;
   if (!knows_cursor_) {
-    RM_ASSIGN(const std::optional<Cursor> saved, load_cursor(path));
-    if (saved) {
-      cursor_ = *saved;
-    } else {
-      RM_ASSIGN(const Page first, client_.list_received(peer_, 0));
-      // A gateway that is catching up may yet take back a mark that lies past its batches. It refuses this until then.
-      RM_ASSIGN(const Page inbox, client_.list_received(peer_, first.collected_through));
-      // Files staged under an earlier cursor, which someone has removed, are fetched again.
-      RM_ASSIGN(const auto staged, list_numbered(private_folder_));
-      for (const NumberedFile& file : staged) ::unlink(file.path.c_str());
-      cursor_ = {.seq = inbox.collected_through};
-    }
+    RM_ASSIGN(cursor_, starting_cursor());
     if (cursor_.folder.empty()) cursor_.folder = stamp_of_folder(folder_).value_or(FolderStamp()).identity;
     knows_cursor_ = true;
   }
+  RM_TRY(staging_.discard(cursor_));
+  const fs::path path = private_folder_ / kCursorFile;
   if (!stamp_of(path)) RM_TRY(save_cursor(path, cursor_));
   return show_staged(shown);
 }
 
-Download Collector::download_of(uint64_t seq, std::string previous_chain) const {
-  return {peer_, seq, std::move(previous_chain), private_folder_ / numbered_name(seq, "draft", kDraft)};
+Result<bool> Collector::keep_lock() {
+  RM_ASSIGN(const bool is_other_folder, lock_.keep());
+  // A volume that is mounted late brings the cursor that belongs with its files.
+  if (is_other_folder && stamp_of(private_folder_ / kCursorFile)) {
+    knows_cursor_ = false;
+    unshown_.clear();
+    missed_once_.clear();
+  }
+  return is_other_folder;
 }
 
-Status Collector::refill(Cursor& next, std::vector<NumberedFile>& staged) {
-  std::vector<Download> downloads;
-  for (auto seq = icl::elements_begin(next.missing);
-       seq != icl::elements_end(next.missing) && downloads.size() < kFilesInRefill; ++seq) {
-    downloads.push_back(download_of(*seq, ""));
+Result<Cursor> Collector::starting_cursor() {
+  const fs::path path = private_folder_ / kCursorFile;
+  RM_ASSIGN(std::optional<Cursor> saved, load_cursor(path));
+  if (saved && (saved->seq == 0 || !saved->chain.empty())) return *saved;
+  RM_ASSIGN(const Cursor mark, gateways_mark());
+  if (!saved) {
+    // Files staged under an earlier cursor, which someone has removed, are fetched again.
+    RM_TRY(staging_.discard(Cursor()));
+    return mark;
   }
-  const auto outcomes = client_.download(downloads);
-  for (size_t i = 0; i < outcomes.size(); ++i) {
-    RM_ASSIGN(const Downloaded done, Result<Downloaded>(outcomes[i]));
-    if (done.answer.status == 200) {
-      RM_TRY(stage(done.batch, next, staged));
-    } else if (done.answer.code() == "expired") {
-      io::log_error("file_not_refilled", {{"peer", peer_}, {"reason", done.answer.refusal().value().message}});
-    } else {
-      return done.answer.succeeded() ? fail("the gateway no longer has batch {}", downloads[i].seq)
-                                     : done.answer.refusal();
+  if (mark.seq < saved->seq) {
+    return fail(
+        "{} began after batch {}, but the gateway has only {} as collected, so both gateways have gone back: compare "
+        "receipts with the sending bank, then remove that file",
+        path.string(), saved->seq, mark.seq);
+  }
+  if (mark.seq == saved->seq) {
+    saved->chain = mark.chain;
+    RM_TRY(save_cursor(path, *saved));
+  }
+  return *saved;
+}
+
+Result<Cursor> Collector::gateways_mark() {
+  RM_ASSIGN(const boost::json::value mark, client_.get(peer_path("inbox", peer_) + "/collected", "/chain"));
+  has_heard_mark_ = true;
+  return Cursor{.seq = count_at(mark, "/through"), .chain = text_at(mark, "/chain")};
+}
+
+Result<Answer> Collector::refill(size_t most_files, Group& group) {
+  // These are asked for by number alone, so the chain is checked first. The way out of a fork is to remove the cursor.
+  if (const Status checked = report_collected(); !checked) {
+    knows_cursor_ = false;
+    return tl::unexpected(checked.error());
+  }
+  SeqSet& missing = group.next.missing;
+  RM_ASSIGN(const Page page, client_.list_received(peer_, icl::first(missing) - 1));
+  if (when_ == Collected::kOnceRemoved && page.collected_through >= icl::first(missing)) {
+    RM_TRY(pass_collected(group.next));
+    if (group.next != cursor_) return Answer{204};
+  }
+
+  // The first goes alone, so that the others cannot take its room.
+  for (const size_t count : {size_t{1}, std::min(most_files, kFilesInRefill) - 1}) {
+    std::vector<Download> downloads;
+    for (auto seq = icl::elements_begin(missing); seq != icl::elements_end(missing) && downloads.size() < count;
+         ++seq) {
+      downloads.push_back(download_of(*seq, ""));
     }
-    next.missing -= downloads[i].seq;
+    const auto outcomes = client_.download(downloads);
+    for (size_t i = 0; i < outcomes.size(); ++i) {
+      RM_ASSIGN(const Downloaded done, Result<Downloaded>(outcomes[i]));
+      if (done.answer.status == 200) {
+        RM_TRY(stage(downloads[i], done.batch, group));
+      } else if (done.answer.code() == "expired") {
+        io::log_error("file_not_refilled", {{"peer", peer_}, {"reason", done.answer.refusal().value().message}});
+      } else {
+        if (done.answer.succeeded()) return fail("the gateway no longer has batch {}", downloads[i].seq);
+        return done.answer;
+      }
+      missing -= downloads[i].seq;
+    }
   }
-  return {};
+  return Answer{200};
 }
 
-Result<Answer> Collector::fetch_new(Duration wait, const Progress& progress, Cursor& next,
-                                    std::vector<NumberedFile>& staged) {
+Result<Answer> Collector::fetch_new(Duration wait, const Progress& progress, size_t most_files, Group& group) {
+  Cursor& next = group.next;
   Download first = download_of(next.seq + 1, next.chain);
   first.wait = wait;
   first.progress = progress;
   RM_ASSIGN(const Downloaded done, std::move(client_.download({&first, 1}).front()));
-  if (done.answer.status != 200) return done.answer;
-  RM_TRY(stage(done.batch, next, staged));
+  const bool is_gone = done.answer.code() == "expired";
+  if (done.answer.status != 200 && !is_gone) return done.answer;
+  RM_ASSIGN(const Page page, client_.list_received(peer_, next.seq));
+  // The bank has removed such a file once already, and these folders have come back from a backup.
+  if (is_gone || (when_ == Collected::kOnceRemoved && page.collected_through > next.seq)) {
+    RM_TRY(pass_collected(next));
+    if (is_gone || next != cursor_) return done.answer;
+  }
+  RM_TRY(stage(first, done.batch, group));
 
   // A later fault ends the group early, and comes up again at the start of the next.
   std::vector<Download> downloads;
   uint64_t bytes = done.batch.bytes;
+  const uint64_t most_bytes = room_for_group(private_folder_);
   std::string chain = next.chain;
-  for (const Batch& batch : client_.list_received(peer_, next.seq).value_or(Page()).batches) {
+  for (const Batch& batch : page.batches) {
+    if (batch.seq == first.seq) continue;
     bytes += batch.bytes;
-    if (bytes > kBytesInGroup || downloads.size() == kFilesInGroup || batch.seq != next.seq + downloads.size() + 1)
-      break;
+    if (bytes > most_bytes || downloads.size() + 1 == most_files || batch.seq != next.seq + downloads.size() + 1) break;
     downloads.push_back(download_of(batch.seq, std::exchange(chain, batch.chain)));
   }
   const auto outcomes = client_.download(downloads);
   for (size_t i = 0; i < outcomes.size(); ++i) {
     const bool follows = outcomes[i] && outcomes[i]->answer.status == 200 && downloads[i].previous_chain == next.chain;
-    if (!follows || !stage(outcomes[i]->batch, next, staged)) break;
+    if (!follows || !stage(downloads[i], outcomes[i]->batch, group)) break;
   }
   return done.answer;
 }
 
-Status Collector::stage(const Batch& batch, Cursor& next, std::vector<NumberedFile>& staged) const {
-  fs::path path = private_folder_ / numbered_name(batch.seq, file_name_for(batch.name));
-  RM_TRY(move_file(download_of(batch.seq, "").file, path));
-  staged.push_back({.number = batch.seq, .path = std::move(path)});
+Status Collector::pass_collected(Cursor& next) {
+  RM_ASSIGN(Cursor mark, gateways_mark());
+  if (when_ == Collected::kOnceSaved) {
+    // Nothing says that anyone has read those that are still kept, so they are saved again.
+    RM_ASSIGN(const Page kept, client_.list_received(peer_, next.seq));
+    if (!kept.batches.empty() && kept.batches.front().seq <= mark.seq) mark = {.seq = kept.batches.front().seq - 1};
+  }
+  const uint64_t first = next.missing.empty() ? next.seq + 1 : icl::first(next.missing);
+  if (mark.seq < first) return {};
+  io::log_warning("collected_batches_passed",
+                  {{"peer", peer_},
+                   {"first", first},
+                   {"last", mark.seq},
+                   {"reason", "they were collected by another collector, or after this folder's backup was made"}});
+  next.missing -= SeqSet::interval_type::closed(0, mark.seq);
+  if (mark.seq > next.seq) std::tie(next.seq, next.chain) = std::pair(mark.seq, mark.chain);
+  return {};
+}
+
+Download Collector::download_of(uint64_t seq, std::string previous_chain) const {
+  return {peer_, seq, std::move(previous_chain), staging_.new_draft(seq)};
+}
+
+Status Collector::stage(const Download& download, const Batch& batch, Group& group) const {
+  RM_ASSIGN(fs::path file, staging_.stage(download.file, batch.seq, batch.name));
+  group.files.push_back(std::move(file));
+  group.batches += batch.seq;
+  Cursor& next = group.next;
   if (when_ == Collected::kOnceRemoved) next.unread += batch.seq;
   if (batch.seq > next.seq) std::tie(next.seq, next.chain) = std::pair(batch.seq, batch.chain);
   return {};
 }
 
-Status Collector::commit(Cursor next, const std::vector<NumberedFile>& staged) {
-  std::vector<fs::path> paths;
-  paths.reserve(staged.size());
-  for (const NumberedFile& file : staged) paths.push_back(file.path);
-  RM_TRY(sync_files(paths));
+Status Collector::commit(Group group) {
+  RM_TRY(sync_files(group.files));
   RM_TRY(sync_folder(private_folder_));
   // After a failure the file may hold either cursor.
   knows_cursor_ = false;
-  RM_TRY(save_cursor(private_folder_ / kCursorFile, next));
-  cursor_ = std::move(next);
+  RM_TRY(save_cursor(private_folder_ / kCursorFile, group.next));
+  cursor_ = std::move(group.next);
   knows_cursor_ = true;
-  for (const NumberedFile& file : staged) unshown_ += file.number;
+  unshown_ += group.batches;
   return {};
 }
 
 Status Collector::show_staged(std::vector<fs::path>& shown) {
+  RM_TRY(follow_folder());
+  RM_TRY(staging_.show(shown, unshown_));
+  if (unshown_.empty()) return {};
+  // The private folder was tidied away with them in it.
+  Cursor next = cursor_;
+  next.missing += unshown_;
+  next.unread -= unshown_;
+  RM_TRY(commit({std::move(next)}));
+  unshown_.clear();
+  return {};
+}
+
+Status Collector::follow_folder() {
   RM_TRY(make_folder(folder_));
-  RM_ASSIGN(const auto staged, list_numbered(private_folder_));
-  for (const NumberedFile& file : staged) {
-    const fs::path named = folder_ / file.path.filename();
-    const bool is_shown = file.separator != kDraft && !cursor_.wants(file.number);
-    const fs::path free = is_shown ? free_path(folder_, file.path.filename()) : named;
-    // It is there already if the cursor was lost and the folder was not.
-    if (is_shown && (free == named || !have_same_bytes(file.path, named))) {
-      RM_TRY(move_file(file.path, free));
-      shown.push_back(free);
-    } else if (::unlink(file.path.c_str()) != 0) {
-      return cannot("remove", file.path);
-    }
-    unshown_ -= file.number;
-  }
-  if (!unshown_.empty()) {
-    // The private folder was tidied away with them in it.
-    cursor_.missing += unshown_;
-    cursor_.unread -= std::exchange(unshown_, {});
-    RM_TRY(commit(cursor_, {}));
-  }
-  return shown.empty() ? Status() : sync_folder(folder_);
+  RM_ASSIGN(const FolderStamp stamp, stamp_of_folder(folder_));
+  if (stamp.identity == cursor_.folder) return {};
+  RM_ASSIGN(const auto files, list_numbered(folder_));
+  SeqSet absent = cursor_.unread;
+  for (const NumberedFile& file : files) absent -= file.number;
+  if (!absent.empty()) io::log_warning("inbox_vanished", {{"peer", peer_}, {"files_to_fetch", icl::length(absent)}});
+  Cursor next = cursor_;
+  next.folder = stamp.identity;
+  next.unread -= absent;
+  next.missing += absent;
+  RM_TRY(commit({std::move(next)}));
+  missed_once_.clear();
+  unshown_ -= absent;
+  return staging_.discard(cursor_);
 }
 
 Result<Duration> Collector::look_for_removals() {
@@ -207,6 +293,7 @@ Result<Duration> Collector::look_for_removals() {
   RM_ASSIGN(const auto files, list_numbered(folder_));
   const auto took = std::chrono::duration_cast<Duration>(std::chrono::steady_clock::now() - began);
   RM_ASSIGN(const FolderStamp stamp, stamp_of_folder(folder_));
+  if (stamp.identity != cursor_.folder) return took;
   SeqSet absent = cursor_.unread;
   oldest_unread_.clear();
   for (const NumberedFile& file : files) {
@@ -214,40 +301,33 @@ Result<Duration> Collector::look_for_removals() {
     absent -= file.number;
   }
 
+  SeqSet removed;
+  icl::add_intersection(removed, absent, missed_once_);
+  missed_once_ = absent;
+  if (removed.empty()) return took;
   Cursor next = cursor_;
-  next.folder = stamp.identity;
-  if (next.folder == cursor_.folder) {
-    SeqSet removed;
-    icl::add_intersection(removed, absent, missed_once_);
-    next.unread -= removed;
-    missed_once_ = absent;
-    if (next.unread == cursor_.unread) return took;
-  } else {
-    if (!absent.empty()) io::log_warning("inbox_vanished", {{"peer", peer_}, {"files_to_fetch", icl::length(absent)}});
-    next.unread -= absent;
-    next.missing += absent;
-    missed_once_.clear();
-  }
-  RM_TRY(commit(std::move(next), {}));
+  next.unread -= removed;
+  RM_TRY(commit({std::move(next)}));
   return took;
 }
 
+Status Collector::conclude(const Result<Answer>& answer) {
+  if (answer && answer->succeeded()) return cursor_.done_through() > reported_seq_ ? report_collected() : Status();
+  // The gateway may come back with an older mark.
+  reported_seq_ = 0;
+  RM_TRY(answer);
+  // The way out of a fork is to remove the cursor.
+  if (answer->code() == "forked") knows_cursor_ = false;
+  return answer->refusal();
+}
+
 Status Collector::report_collected() {
+  if (cursor_.chain.empty()) return {};
   const uint64_t through = cursor_.done_through();
-  if (through <= reported_seq_) return {};
-  const std::string target = peer_path("inbox", peer_) + "/collected";
-  Status reported = client_.post(target, {{"through", through}});
-  if (reported) {
-    reported_seq_ = through;
-    return {};
-  }
-  // A gateway whose disk went back has less than this, and may need the room of what it has to get the rest.
-  RM_ASSIGN(const Page first, client_.list_received(peer_, 0));
-  RM_ASSIGN(const Page uncollected, client_.list_received(peer_, first.collected_through));
-  if (!uncollected.batches.empty() && uncollected.batches.back().seq < through) {
-    RM_TRY(client_.post(target, {{"through", uncollected.batches.back().seq}}));
-  }
-  return reported;
+  RM_TRY(client_.post(peer_path("inbox", peer_) + "/collected",
+                      {{"through", through}, {"chain", cursor_.chain}, {"read_through", cursor_.seq}}));
+  reported_seq_ = through;
+  return {};
 }
 
 }  // namespace relaymesh::bank

@@ -1,7 +1,8 @@
 #pragma once
 
 #include "bank/client.h"
-#include "bank/cursor.h"
+#include "bank/folder_lock.h"
+#include "bank/staging.h"
 
 namespace relaymesh::bank {
 
@@ -9,7 +10,7 @@ namespace relaymesh::bank {
 enum class Collected { kOnceSaved, kOnceRemoved };
 
 /// Turns one peer's batches into files named `SEQ-NAME`. Each appears whole, in order and exactly once, whatever
-/// crashes and whenever its reader removes it.
+/// crashes and whenever its reader removes it. It is announced before it is collected.
 ///
 /// Batches are synced in a private folder, then the cursor moves past them, and only then are they renamed into
 /// view. So after a crash, a staged file that the cursor no longer wants has not been shown, and any other is fetched
@@ -18,7 +19,8 @@ class Collector {
  public:
   /// `private_folder` holds the cursor and the staged files. It is on the same file system as `folder`.
   static Result<Collector> open(Client& client, std::string peer, std::filesystem::path folder,
-                                std::filesystem::path private_folder, Collected when = Collected::kOnceSaved);
+                                std::filesystem::path private_folder, Collected when = Collected::kOnceSaved,
+                                Announce announce = {});
 
   /// Fetches some of what has arrived, or waits for one batch, and tells the gateway what is collected. Gives the new
   /// files, so call it until it gives none.
@@ -36,18 +38,39 @@ class Collector {
   [[nodiscard]] const std::string& oldest_unread() const { return oldest_unread_; }
 
  private:
+  /// What one round has fetched, and the cursor that has passed it.
+  struct Group {
+    Cursor next;
+    std::vector<std::filesystem::path> files;
+    SeqSet batches;
+  };
+
   Collector(Client& client, std::string peer, std::filesystem::path folder, std::filesystem::path private_folder,
-            Collected when, Descriptor lock);
+            Collected when, Announce announce, FolderLock lock);
 
   /// Restores whatever has been tidied away, and shows what a crash left staged.
   Status prepare(std::vector<std::filesystem::path>& shown);
+  /// Says whether the private folder is another than before.
+  Result<bool> keep_lock();
+  Result<Cursor> starting_cursor();
+  /// A cursor at the last batch that is collected, from a gateway that is sure of it.
+  Result<Cursor> gateways_mark();
+
+  // These give the answer about the group's first batch.
+  Result<Answer> refill(size_t most_files, Group& group);
+  Result<Answer> fetch_new(Duration wait, const Progress& progress, size_t most_files, Group& group);
+
+  /// Moves past the batches that are collected, and are gone or not to be handed over again.
+  Status pass_collected(Cursor& next);
   [[nodiscard]] Download download_of(uint64_t seq, std::string previous_chain) const;
-  Status refill(Cursor& next, std::vector<NumberedFile>& staged);
-  /// Gives the answer about the first of them.
-  Result<Answer> fetch_new(Duration wait, const Progress& progress, Cursor& next, std::vector<NumberedFile>& staged);
-  Status stage(const Batch& batch, Cursor& next, std::vector<NumberedFile>& staged) const;
-  Status commit(Cursor next, const std::vector<NumberedFile>& staged);
+  Status stage(const Download& download, const Batch& batch, Group& group) const;
+  Status commit(Group group);
   Status show_staged(std::vector<std::filesystem::path>& shown);
+  /// If the folder is a new one, the unread files that it lacks are to be fetched again.
+  Status follow_folder();
+  /// After a good answer it reports what is collected. Any other is an error.
+  Status conclude(const Result<Answer>& answer);
+  /// The gateway takes it only if its chain is the cursor's.
   Status report_collected();
 
   Client& client_;
@@ -55,10 +78,12 @@ class Collector {
   std::filesystem::path folder_;
   std::filesystem::path private_folder_;
   Collected when_;
-  Descriptor lock_;
+  Staging staging_;
+  FolderLock lock_;
   Cursor cursor_;
   /// False while the file, or its absence, counts for more than `cursor_`.
   bool knows_cursor_ = false;
+  bool has_heard_mark_ = false;
   uint64_t reported_seq_ = 0;
   /// Staged by this process, and yet to be shown.
   SeqSet unshown_;

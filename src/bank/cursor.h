@@ -12,14 +12,17 @@ using SeqSet = boost::icl::interval_set<uint64_t>;
 
 /// How far a collector has come.
 struct Cursor {
-  /// The last batch that was staged.
+  /// The last batch that was staged, or passed because it was collected.
   uint64_t seq = 0;
+  /// Empty only if that batch was collected before this cursor came to it.
   std::string chain;
   /// Staged or shown, and not yet seen to be removed from the folder with this identity.
   SeqSet unread;
   std::string folder;
   /// Unread when their folder vanished, and so to be fetched again.
   SeqSet missing;
+
+  bool operator==(const Cursor&) const = default;
 
   [[nodiscard]] bool wants(uint64_t batch) const { return batch > seq || boost::icl::contains(missing, batch); }
   /// The bank is done with every batch up to this one.

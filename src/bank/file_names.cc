@@ -21,13 +21,15 @@ bool is_unsafe(utf::code_point point, std::string_view rest) {
 }
 
 /// Each character as it is, or encoded, so that a cut falls between two.
-std::vector<std::string> characters_of(std::string_view text) {
+std::vector<std::string> characters_of(std::string_view text,
+                                       bool (*is_encoded)(utf::code_point, std::string_view) = is_unsafe) {
   std::vector<std::string> characters;
   for (const char* next = text.begin(); next != text.end();) {
     const char* first = next;
     const utf::code_point point = utf::utf_traits<char>::decode(next, text.end());
     const std::string_view character(first, next);
-    characters.push_back(is_unsafe(point, {next, text.end()}) ? io::percent_encode(character) : std::string(character));
+    characters.push_back(is_encoded(point, {next, text.end()}) ? io::percent_encode(character)
+                                                               : std::string(character));
   }
   return characters;
 }
@@ -49,6 +51,11 @@ std::string file_name_for(std::string_view text, size_t most_bytes) {
   const size_t dot = std::min(text.find('.', text.size() - std::min(text.size(), kMostExtensionBytes)), text.size());
   const std::string extension = join_up_to(characters_of(text.substr(dot)), most_bytes);
   return join_up_to(characters_of(text.substr(0, dot)), most_bytes - extension.size()) + extension;
+}
+
+std::string as_utf8(std::string_view text) {
+  const auto is_invalid = [](utf::code_point point, std::string_view) { return !utf::is_valid_codepoint(point); };
+  return join_up_to(characters_of(text, is_invalid), SIZE_MAX);
 }
 
 std::string id_for_reused_name(std::string_view name, const crypto::Digest& sha256) {

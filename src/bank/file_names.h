@@ -15,6 +15,9 @@ inline constexpr size_t kMaxArrivingNameBytes = 238;
 /// name, or be run by a careless script is percent-encoded. A long name is cut, and keeps its extension.
 std::string file_name_for(std::string_view text, size_t most_bytes = kMaxArrivingNameBytes);
 
+/// With each byte that is not part of UTF-8 percent-encoded, so that JSON can hold it.
+std::string as_utf8(std::string_view text);
+
 /// The id of a file whose name an earlier batch has as its id.
 std::string id_for_reused_name(std::string_view name, const crypto::Digest& sha256);
 

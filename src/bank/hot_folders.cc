@@ -42,12 +42,19 @@ constexpr size_t kMostReportedFiles = 20;
 /// Threads for each peer and direction, so that a large file or a stalled session delays no other.
 class HotFolders {
  public:
-  HotFolders(io::HttpClientOptions gateway, fs::path root, DropRules rules, RenameWatch& watch)
+  HotFolders(io::HttpClientOptions gateway, fs::path root, DropRules rules, RenameWatch& watch, FolderLock lock)
       : gateway_(std::move(gateway)),
         root_(std::move(root)),
         rules_(rules),
         watch_(watch),
-        strays_(root_ / "reasons") {}
+        strays_(root_ / "reasons"),
+        lock_(std::move(lock)) {}
+
+  /// No job takes a step without it, so none works beside another process, or on the mount point of an absent volume.
+  Status keep_lock() {
+    const std::lock_guard turn(lock_mutex_);
+    return lock_.keep().map([](bool /*is_other_folder*/) {});
+  }
 
   /// Files that are dropped for the peers of an earlier run are taken even while the gateway is away.
   Status resume() {
@@ -90,7 +97,7 @@ class HotFolders {
     if (jobs_.contains(job)) return {};
     RM_ASSIGN(const Step step, prepare());
     const auto noted = [this, job, step] {
-      Status status = step();
+      Status status = keep_lock().and_then(step);
       const std::lock_guard lock(mutex_);
       faults_[job] = status ? "" : status.error().message;
       return status;
@@ -133,8 +140,13 @@ class HotFolders {
 
   Result<Step> receiving(const std::string& peer) {
     RM_ASSIGN(const auto client, new_client());
-    RM_ASSIGN(Collector opened, Collector::open(*client, peer, root_ / "inbox" / peer,
-                                                root_ / kPrivateFolder / "from" / peer, Collected::kOnceRemoved));
+    const auto announce = [peer](const fs::path& file, const std::function<Status()>& record) {
+      io::log_info("file_received", {{"peer", peer}, {"file", file.string()}});
+      return record();
+    };
+    RM_ASSIGN(Collector opened,
+              Collector::open(*client, peer, root_ / "inbox" / peer, root_ / kPrivateFolder / "from" / peer,
+                              Collected::kOnceRemoved, announce));
     const auto collector = std::make_shared<Collector>(std::move(opened));
     return [this, client, collector, peer, next_look = std::make_shared<Clock::time_point>()]() -> Status {
       if (Clock::now() >= *next_look) {
@@ -144,8 +156,7 @@ class HotFolders {
         tallies_[peer].unread_files = collector->unread_files();
         tallies_[peer].oldest_unread = collector->oldest_unread();
       }
-      RM_ASSIGN(const auto files, collector->collect(kLookInterval));
-      for (const fs::path& file : files) io::log_info("file_received", {{"peer", peer}, {"file", file.string()}});
+      RM_TRY(collector->collect(kLookInterval));
       return {};
     };
   }
@@ -168,14 +179,14 @@ class HotFolders {
     const auto tallies = tallies_;
     json::array problems;
     for (const auto& [job, fault] : faults_) {
-      if (!fault.empty()) problems.emplace_back(fmt::format("{}: {}", job, fault));
+      if (!fault.empty()) problems.emplace_back(as_utf8(fmt::format("{}: {}", job, fault)));
     }
     lock.unlock();
 
     const auto describe = [&](const fs::path& folder, const Notices::Reasons& waiting) {
       for (const auto& [name, reason] : waiting) {
         if (problems.size() >= kMostReportedFiles) break;
-        problems.emplace_back(fmt::format("{} waits: {}", (folder / file_name_for(name)).string(), reason));
+        problems.emplace_back(as_utf8(fmt::format("{} waits: {}", (folder / file_name_for(name)).string(), reason)));
       }
       return waiting.size();
     };
@@ -189,7 +200,7 @@ class HotFolders {
            {"sending_files", tally.sending_files},
            {"failed_files", list_names(root_ / "failed" / peer).value_or(std::vector<std::string>()).size()},
            {"unread_files", tally.unread_files},
-           {"oldest_unread", tally.oldest_unread}});
+           {"oldest_unread", as_utf8(tally.oldest_unread)}});
     }
     return {{"peers", std::move(peers)}, {"problems", std::move(problems)}};
   }
@@ -202,6 +213,9 @@ class HotFolders {
   std::map<std::string, std::unique_ptr<SendingFolder>> senders_;
   std::map<std::string, std::jthread> jobs_;
   std::set<std::string> refused_;
+
+  std::mutex lock_mutex_;
+  FolderLock lock_;
 
   std::mutex mutex_;
   std::map<std::string, Tally> tallies_;
@@ -217,15 +231,15 @@ Status serve_hot_folders(const io::HttpClientOptions& gateway, const fs::path& r
     ::setrlimit(RLIMIT_NOFILE, &limit);
   }
   RM_ASSIGN(Client client, Client::create(gateway));
-  RM_ASSIGN(Descriptor lock, lock_folder(root / kPrivateFolder));
+  RM_ASSIGN(FolderLock lock, FolderLock::take(root / kPrivateFolder));
   RM_ASSIGN(const auto watch, RenameWatch::start());
   RM_TRY(make_folder(root / "outbox"));
 
-  HotFolders folders(gateway, root, rules, *watch);
+  HotFolders folders(gateway, root, rules, *watch, std::move(lock));
   Status resumed = folders.resume();
   io::log_info("folders_started", {{"root", root.string()}, {"gateway", gateway.url}});
   repeat("listing peers", [&]() -> Status {
-    RM_TRY(keep_locked(root / kPrivateFolder, lock));
+    RM_TRY(folders.keep_lock());
     if (!resumed) resumed = folders.resume();
     RM_TRY(folders.follow_peers(client));
     std::this_thread::sleep_for(kPeersInterval);

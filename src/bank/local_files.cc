@@ -1,7 +1,6 @@
 #include "bank/local_files.h"
 
 #include <fcntl.h>
-#include <sys/file.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
@@ -171,26 +170,6 @@ Status sync_files(const std::vector<fs::path>& paths) {
   }
   RM_TRY(sync_some());
   for (std::future<Status>& helper : helpers) RM_TRY(helper.get());
-  return {};
-}
-
-Result<Descriptor> lock_folder(const fs::path& folder) {
-  RM_TRY(make_folder(folder));
-  const fs::path path = folder / "lock";
-  Descriptor lock(::open(path.c_str(), O_RDWR | O_CREAT | O_NOFOLLOW | O_CLOEXEC, 0666));
-  if (!lock.valid()) return cannot("open", path);
-  if (::flock(lock.get(), LOCK_EX | LOCK_NB) != 0) {
-    if (errno != EWOULDBLOCK) return cannot("lock", path);
-    return fail("another process is using {}: stop it first", folder.string());
-  }
-  return lock;
-}
-
-Status keep_locked(const fs::path& folder, Descriptor& lock) {
-  const std::optional<FileStamp> held = stamp_of(lock);
-  const std::optional<FileStamp> named = stamp_of(folder / "lock");
-  if (held && named && held->inode == named->inode) return {};
-  RM_ASSIGN(lock, lock_folder(folder));
   return {};
 }
 

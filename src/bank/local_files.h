@@ -84,9 +84,4 @@ Status move_file(const std::filesystem::path& from, const std::filesystem::path&
 /// Makes the files' bytes durable, side by side, so that they share the disk's flushes. One that is gone is left out.
 Status sync_files(const std::vector<std::filesystem::path>& paths);
 
-/// Makes the folder, and keeps other processes from locking it while the result lives.
-Result<Descriptor> lock_folder(const std::filesystem::path& folder);
-/// Takes the lock again if the folder has been removed since.
-Status keep_locked(const std::filesystem::path& folder, Descriptor& lock);
-
 }  // namespace relaymesh::bank

@@ -1,3 +1,7 @@
+#include <poll.h>
+#include <unistd.h>
+
+#include <csignal>
 #include <thread>
 
 #include "bank/collector.h"
@@ -25,6 +29,23 @@ struct ReceiveOptions {
   bool all = false;
 };
 
+/// A signal that asks the process to stop comes either before the line or after its record, so the next run knows.
+Status print_once(const fs::path& file, const std::function<Status()>& record) {
+  // A reader that has stalled must not make the process deaf.
+  pollfd output{.fd = STDOUT_FILENO, .events = POLLOUT};
+  while (::poll(&output, 1, -1) < 0 && errno == EINTR) {
+  }
+  sigset_t stopping;
+  sigset_t before;
+  ::sigemptyset(&stopping);
+  for (const int number : {SIGHUP, SIGINT, SIGQUIT, SIGTERM}) ::sigaddset(&stopping, number);
+  ::pthread_sigmask(SIG_BLOCK, &stopping, &before);
+  std::fputs((file.lexically_normal().string() + "\n").c_str(), stdout);
+  Status printed = flush_output().and_then(record);
+  ::pthread_sigmask(SIG_SETMASK, &before, nullptr);
+  return printed;
+}
+
 class Receiver {
  public:
   Receiver(bank::Client& client, const ReceiveOptions& options) : client_(client), options_(options) {}
@@ -46,39 +67,58 @@ class Receiver {
  private:
   Result<size_t> receive_from(const std::string& peer, const fs::path& folder, Duration wait) {
     if (!collectors_.contains(peer)) {
-      RM_ASSIGN(auto opened,
-                bank::Collector::open(client_, peer, folder, folder / (".relaymesh-from-" + io::percent_encode(peer))));
+      const auto print = [this](const fs::path& file, const std::function<Status()>& record) {
+        progress_.clear();
+        return print_once(file, record);
+      };
+      const fs::path own = folder / fmt::format("{}{}", bank::kCollectorPrefix, io::percent_encode(peer));
+      RM_ASSIGN(auto opened, bank::Collector::open(client_, peer, folder, own, bank::Collected::kOnceSaved, print));
       collectors_.emplace(peer, std::move(opened));
     }
     const auto show = [&](uint64_t done, uint64_t total) { progress_.show_transfer("receiving", done, total); };
     RM_ASSIGN(const auto files, collectors_.at(peer).collect(wait, show));
     progress_.clear();
-    for (const fs::path& file : files) fmt::print("{}\n", file.lexically_normal().string());
-    RM_TRY(flush_output());
     return files.size();
   }
 
-  /// A peer is visited at the start, for what an earlier run left half done, and then until it has nothing more.
-  Result<size_t> receive_from_all(Duration wait) {
-    std::set<std::string> due = std::exchange(busy_, {});
-    if (collectors_.empty()) {
-      RM_ASSIGN(const boost::json::value peers, client_.get("/v1/peers", "/peers"));
-      for (const boost::json::value& peer : bank::list_at(peers, "/peers")) {
-        if (bank::flag_at(peer, "/inbound")) due.insert(bank::text_at(peer, "/name"));
-      }
-    }
-    wait = !due.empty() ? 0s : faults.empty() ? wait : std::min(wait, kRetryInterval);
+  /// The peers with batches past their collectors. It leaves out those with faults.
+  Result<std::set<std::string>> await_news(Duration wait) {
     std::map<std::string, uint64_t> positions;
     for (const auto& [peer, collector] : collectors_) positions[peer] = collector.seq();
-    for (const auto& [peer, fault] : faults) {
-      due.insert(peer);
-      positions[peer] = std::numeric_limits<int64_t>::max();
-    }
+    for (const auto& [peer, fault] : faults) positions[peer] = std::numeric_limits<int64_t>::max();
     std::string after;
     for (const auto& [peer, seq] : positions) after += fmt::format("{}:{},", io::percent_encode(peer), seq);
     const std::string target = fmt::format("/v1/inbox?after={}&wait={}", io::percent_encode(after), to_seconds(wait));
     RM_ASSIGN(const boost::json::value news, client_.get(target, "/batches", wait));
-    for (const boost::json::value& batch : bank::list_at(news, "/batches")) due.insert(bank::text_at(batch, "/from"));
+    std::set<std::string> peers;
+    for (const boost::json::value& batch : bank::list_at(news, "/batches")) peers.insert(bank::text_at(batch, "/from"));
+    return peers;
+  }
+
+  Result<std::set<std::string>> inbound_peers() {
+    RM_ASSIGN(const boost::json::value listed, client_.get("/v1/peers", "/peers"));
+    std::set<std::string> peers;
+    for (const boost::json::value& peer : bank::list_at(listed, "/peers")) {
+      if (bank::flag_at(peer, "/inbound")) peers.insert(bank::text_at(peer, "/name"));
+    }
+    return peers;
+  }
+
+  /// A peer is visited at the start, for what an earlier run left half done, and then until it has nothing more.
+  Result<size_t> receive_from_all(Duration wait) {
+    if (collectors_.empty()) {
+      RM_ASSIGN(busy_, inbound_peers());
+    }
+    wait = !busy_.empty() ? 0s : faults.empty() ? wait : std::min(wait, kRetryInterval);
+    Result<std::set<std::string>> news = await_news(wait);
+    if (!news) {
+      // One peer's fault must not hold up the others, so each is asked in turn.
+      std::this_thread::sleep_for(std::min(wait, kRetryInterval));
+      news = inbound_peers();
+    }
+    RM_ASSIGN(std::set<std::string> due, std::move(news));
+    due.merge(std::exchange(busy_, {}));
+    for (const auto& [peer, fault] : faults) due.insert(peer);
 
     size_t received = 0;
     for (const std::string& peer : due) {

@@ -126,6 +126,14 @@ class GatewayCustody : public Custody {
     return inboxes_.contains(from) ? unless_unreadable(inboxes_.at(from).proof(seq)) : refuse_unknown_peer();
   }
 
+  [[nodiscard]] Outcome<Cursor> collection(NodeId from) override {
+    return inboxes_.contains(from) ? unless_unreadable(inbox(from).collection()) : refuse_unknown_peer();
+  }
+
+  Outcome<void> check_read(NodeId from, const Cursor& read) override {
+    return inboxes_.contains(from) ? unless_unreadable(inbox(from).check_read(read)) : refuse_unknown_peer();
+  }
+
   void collect(NodeId from, uint64_t through, Reply<void> reply) override {
     if (!inboxes_.contains(from)) return reply(refuse_unknown_peer());
     inbox(from).collect(through, std::move(reply));

@@ -98,6 +98,10 @@ class Custody {
   [[nodiscard]] virtual Outcome<BatchInfo> find_received(NodeId from, std::string_view id) const = 0;
   /// The receiver's copy of a batch's receipt, for as long as its name is kept.
   [[nodiscard]] virtual Outcome<Receipt> proof(NodeId from, uint64_t seq) const = 0;
+  /// The last batch that is collected. It is refused until a disk that went back would have been set right.
+  [[nodiscard]] virtual Outcome<Cursor> collection(NodeId from) = 0;
+  /// Refuses unless the batches that the bank has read are this inbox's. It holds for a `collect` in the same turn.
+  virtual Outcome<void> check_read(NodeId from, const Cursor& read) = 0;
   /// A refusal changes nothing, unless it is for a failed disk.
   virtual void collect(NodeId from, uint64_t through, Reply<void> reply) = 0;
 

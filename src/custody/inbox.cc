@@ -115,9 +115,9 @@ Outcome<void> Inbox::check_previous(uint64_t seq, const crypto::Digest& chain) c
   if (is_here && (seq < book_.chain().base().seq || book_.chain().link(seq) == chain)) return {};
   if (!is_here && (!check_current() || !receiver_.has_all())) return {};
   return refuse(Code::kForked,
-                "the chain from {} {} batch {}. Either Previous-Chain is wrong, or both gateways have "
+                "the chain from {} {} batch {}. Either the given chain is wrong, or both gateways have "
                 "lost batches that were read before: compare receipts with the sending bank",
-                book_.peer(), is_here ? "differs from Previous-Chain at" : "ends before", seq);
+                book_.peer(), is_here ? "differs from the given one at" : "ends before", seq);
 }
 
 void Inbox::read(uint64_t seq, std::optional<crypto::Digest> previous_chain, Instant deadline,
@@ -179,6 +179,26 @@ Outcome<Receipt> Inbox::proof(uint64_t seq) const {
   // A batch from before the upgrade has no proof until its sender has been heard.
   if (!receipt) return context_.refuse_catching_up(book_.peer());
   return std::move(*receipt);
+}
+
+Outcome<Cursor> Inbox::collection() const {
+  const std::optional<uint64_t> seq = receiver_.settled_collection();
+  if (seq) return Cursor{*seq, book_.chain().link(*seq)};
+  if (context_.failed()) return context_.refuse_failed();
+  return context_.refuse_catching_up(book_.peer());
+}
+
+Outcome<void> Inbox::check_read(const Cursor& read) {
+  RM_TRY(check_previous(read.seq, read.link));
+  if (read.seq <= receiver_.durable()) return {};
+  receiver_.note_cursor(read);
+  // A refill that has run out of room cannot reach that batch until the bank has collected.
+  if (receiver_.stats().full && read.seq <= receiver_.once_released()) return {};
+  RM_TRY(check_current());
+  return refuse(Code::kCatchingUp,
+                "the inbox is full before batch {} from {}, so that chain cannot be checked. If this lasts, both "
+                "gateways have lost batches that were read before: compare receipts with the sending bank",
+                read.seq, book_.peer());
 }
 
 void Inbox::collect(uint64_t through, Reply<void> reply) {

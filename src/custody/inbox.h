@@ -19,6 +19,8 @@ class Inbox {
   [[nodiscard]] Outcome<std::vector<BatchInfo>> list(uint64_t after) const;
   [[nodiscard]] Outcome<BatchInfo> find(std::string_view id) const;
   [[nodiscard]] Outcome<Receipt> proof(uint64_t seq) const;
+  [[nodiscard]] Outcome<Cursor> collection() const;
+  Outcome<void> check_read(const Cursor& read);
   void collect(uint64_t through, Reply<void> reply);
 
   /// Makes every waiting reader look again.

@@ -31,7 +31,8 @@ Question read_question(Reader& reader) {
                       .last = reader.varint(kMaxSeq),
                       .receipted = reader.varint(kMaxSeq),
                       .offered = reader.varint(kMaxSeq),
-                      .forked = reader.varint(1) == 1};
+                      .forked = reader.varint(1) == 1,
+                      .collected = reader.varint(kMaxSeq)};
     case 2:
       return NamesQuestion{.after = reader.varint(kMaxSeq), .through = reader.varint(kMaxSeq)};
     case 3:
@@ -138,7 +139,7 @@ Bytes encode(const Question& question) {
   std::visit(Overloaded{[](const HeadQuestion&) {},
                         [&](const Position& position) {
                           writer.varint(position.round).varint(position.last).varint(position.receipted);
-                          writer.varint(position.offered).varint(position.forked ? 1 : 0);
+                          writer.varint(position.offered).varint(position.forked ? 1 : 0).varint(position.collected);
                         },
                         [&](const NamesQuestion& names) { writer.varint(names.after).varint(names.through); },
                         [&](const BytesQuestion& bytes) { writer.varint(bytes.seq).varint(bytes.piece); },

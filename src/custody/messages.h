@@ -9,14 +9,6 @@
 
 namespace relaymesh::custody {
 
-/// Where the receiving bank says it has read to, past all that its inbox has. Only one that has can know the link.
-struct Cursor {
-  uint64_t seq = 0;
-  crypto::Digest link{};
-
-  bool operator==(const Cursor&) const = default;
-};
-
 /// The receiver's status. The chain is left out: the sender has it, and the signatures fail if the two differ.
 struct Progress {
   uint64_t seq = 0;
@@ -66,6 +58,8 @@ struct Position {
   /// No later batch was signed on an earlier channel, so none can have been released.
   uint64_t offered = 0;
   bool forked = false;
+  /// The receiver's own mark, which the stream gives back if the receiver has lost it.
+  uint64_t collected = 0;
 };
 
 /// Answered with a NamesAnswer.

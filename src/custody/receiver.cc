@@ -192,6 +192,14 @@ bool Receiver::caught_up() const {
   return has_all_ || has_all_it_can;
 }
 
+std::optional<uint64_t> Receiver::settled_collection() const {
+  if (context_.displaced || !can_sign()) return std::nullopt;
+  // Waiting would then teach it nothing, and the bank must still be able to take its batches.
+  const bool is_stopped = forked() || standing_ == Standing::kRemoved || standing_ == Standing::kStranger;
+  const bool is_settled = position_ && durable_collected_ >= std::max(position_->collected, durable_collected_ahead_);
+  return is_stopped || is_settled ? std::optional(durable_collected_) : std::nullopt;
+}
+
 uint64_t Receiver::once_released() const {
   return went_back_ && position_ && !forked() ? std::max(position_->receipted, position_->offered) : 0;
 }

@@ -27,6 +27,8 @@ class Receiver : public protocol::StreamSink {
   /// Whether it may say that there is nothing newer: it has all, or all with a receipt and can take no more.
   [[nodiscard]] bool caught_up() const;
   [[nodiscard]] bool forked() const { return position_ && position_->forked; }
+  /// The last batch that is collected. Nothing while the sender may yet show that the bank had collected more, or less.
+  [[nodiscard]] std::optional<uint64_t> settled_collection() const;
   /// If this disk is known to have lost batches, the last that the bank can have read before. Otherwise zero.
   [[nodiscard]] uint64_t once_released() const;
   [[nodiscard]] const Notary& notary() const { return notary_; }

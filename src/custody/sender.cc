@@ -212,7 +212,8 @@ void Sender::tell_position() {
                           .last = book_.last(),
                           .receipted = std::max(book_.receipted(), link_->read_through),
                           .offered = link_->offered_before,
-                          .forked = fork_.has_value()};
+                          .forked = fork_.has_value(),
+                          .collected = has_mark() ? book_.collected() : 0};
   ++link_->open_positions;
   link_->channel.ask(encode(position), 0, [this](ByteView) {
     --link_->open_positions;

@@ -148,6 +148,14 @@ struct OutboxStats {
   uint64_t compression_would_save_bytes = 0;
 };
 
+/// Where the receiving bank has read to. Only one that has can know the link.
+struct Cursor {
+  uint64_t seq = 0;
+  crypto::Digest link{};
+
+  bool operator==(const Cursor&) const = default;
+};
+
 struct InboxStats {
   bool catching_up = true;
   bool forked = false;

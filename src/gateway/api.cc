@@ -111,6 +111,7 @@ const std::vector<Route>& routes() {
        {{kSend}, "submit"},
        {{"wait"}, {"After", "Batch-Name"}, true}},
       {"GET", {"v1", "outbox", "*", "*"}, with_peer<kOutbound, get_receipt>, {{kSend}}, {{"wait"}}},
+      {"GET", {"v1", "inbox", "*", "collected"}, with_peer<kInbound, get_collected>, {{kRead}}},
       {"GET",
        {"v1", "inbox", "*", "*"},
        with_peer<kInbound, get_batch>,
@@ -159,7 +160,8 @@ std::optional<NodeId> peer_of(const Gateway& gateway, const io::HttpRequest& req
 void refuse_unrouted(const Call& call) {
   std::string allowed;
   for (const Route& route : routes()) {
-    if (route.matches(call.request().path)) allowed.append(allowed.empty() ? "" : ", ").append(route.method);
+    if (!route.matches(call.request().path) || allowed.ends_with(route.method)) continue;
+    allowed.append(allowed.empty() ? "" : ", ").append(route.method);
   }
   if (allowed.empty()) {
     return call.refuse(404, "not_found",

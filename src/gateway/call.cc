@@ -4,6 +4,8 @@
 #include <boost/json/serialize.hpp>
 #include <charconv>
 
+#include "base/codec.h"
+
 namespace relaymesh::gateway {
 namespace {
 
@@ -56,6 +58,14 @@ std::pair<int, std::string_view> status_and_name(Code code) {
 custody::Outcome<uint64_t> parse_seq(std::string_view text, std::string_view what) {
   if (const auto seq = parse_number<uint64_t>(text)) return *seq;
   return custody::refuse(Code::kInvalid, "{} must be a whole number", what);
+}
+
+custody::Outcome<crypto::Digest> parse_chain(std::string_view text, std::string_view what) {
+  const Bytes bytes = from_hex(text).value_or(Bytes());
+  Reader reader(bytes);
+  const crypto::Digest chain = reader.array<sizeof(crypto::Digest)>();
+  if (reader.finished()) return chain;
+  return custody::refuse(Code::kInvalid, "{} must be the 64 hexadecimal digits of a Chain header", what);
 }
 
 custody::Outcome<Duration> Call::wait(Duration fallback) const {

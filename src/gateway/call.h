@@ -36,6 +36,8 @@ struct ApiState {
 
 /// `what` names the number in a refusal.
 custody::Outcome<uint64_t> parse_seq(std::string_view text, std::string_view what);
+/// The same for the value of a `Chain` header.
+custody::Outcome<crypto::Digest> parse_chain(std::string_view text, std::string_view what);
 
 /// An admitted request. Copies are cheap.
 class Call {

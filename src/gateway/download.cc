@@ -1,11 +1,8 @@
-#include "base/codec.h"
 #include "gateway/handlers.h"
 #include "io/log.h"
 
 namespace relaymesh::gateway {
 namespace {
-
-using Code = custody::Refusal::Code;
 
 /// Leaves visible ASCII as it is, so that an ordinary id reads the same in a header as in JSON.
 std::string as_header(std::string_view id) {
@@ -20,11 +17,7 @@ std::string as_header(std::string_view id) {
 custody::Outcome<std::optional<crypto::Digest>> previous_chain(const io::HttpRequest& request) {
   const std::optional<std::string_view> text = request.headers.find("Previous-Chain");
   if (!text) return std::nullopt;
-  const Bytes bytes = from_hex(*text).value_or(Bytes());
-  Reader reader(bytes);
-  const crypto::Digest chain = reader.array<sizeof(crypto::Digest)>();
-  if (reader.finished()) return chain;
-  return custody::refuse(Code::kInvalid, "Previous-Chain must be the 64 hexadecimal digits of a Chain header");
+  return parse_chain(*text, "Previous-Chain");
 }
 
 struct Span {

@@ -57,6 +57,7 @@ class Gathering : public std::enable_shared_from_this<Gathering> {
 
   void ask_all() {
     merged_ = {};
+    refusal_.reset();
     was_lone_ = gateway_.is_lone();
     const group::GroupReport report = was_lone_ ? group::GroupReport() : gateway_.group()->report();
     std::vector<group::MemberId> members{report.self};
@@ -92,7 +93,9 @@ class Gathering : public std::enable_shared_from_this<Gathering> {
     if (finished_) return;
     if (was_lone_) return is_no_owner(answer) ? after(kRetryInterval, &Gathering::ask_again) : finish(answer);
     --unanswered_;
-    if (answer.status / 100 == 4) return finish(answer);
+    // A fork is one member's, and the others may still have news.
+    if (answer.status / 100 == 4 && answer.status != 409) return finish(answer);
+    if (answer.status != 200) refusal_ = answer;
     json::error_code not_json;
     const json::value body = json::parse(answer.body_text(), not_json);
     if (answer.status == 200 && body.is_object()) merge(merged_, body.get_object());
@@ -105,6 +108,10 @@ class Gathering : public std::enable_shared_from_this<Gathering> {
   void conclude() {
     if (finished_) return;
     if (request_.exchange->request().method == "POST") return finish({.status = 204});
+    // Only all the members together can say that there is nothing new.
+    const json::value* news = merged_.if_contains("batches");
+    const bool is_poll = request_.exchange->request().path.at(1) == "inbox";
+    if (refusal_ && is_poll && (news == nullptr || news->as_array().empty())) return finish(*refusal_);
     if (merged_.contains("sessions")) {
       if (!has_every_session() && gateway_.runtime().now() < deadline_)
         return after(kRetryInterval, &Gathering::ask_all);
@@ -155,6 +162,7 @@ class Gathering : public std::enable_shared_from_this<Gathering> {
   std::vector<std::weak_ptr<io::RelayedExchange>> asked_;
   size_t unanswered_ = 0;
   json::object merged_;
+  std::optional<io::HttpResponse> refusal_;
   bool was_lone_ = false;
   bool finished_ = false;
 };

@@ -18,6 +18,7 @@ void get_batch(const Call& call, NodeId from, const std::string& seq);
 void list_batches(const Call& call, NodeId from);
 void list_all_batches(const Call& call);
 void get_proof(const Call& call, NodeId from, const std::string& seq);
+void get_collected(const Call& call, NodeId from);
 void mark_collected(const Call& call, NodeId from);
 
 // archive.cc

@@ -25,29 +25,64 @@ custody::Outcome<Positions> parse_positions(const Call& call) {
   return positions;
 }
 
-json::array new_batches(const Gateway& gateway, const Positions& positions) {
+/// It is refused if there are none, and an inbox cannot be sure of that.
+custody::Outcome<json::array> new_batches(const Gateway& gateway, const Positions& positions) {
   json::array batches;
+  std::optional<custody::Refusal> doubt;
   const std::vector<NodeId> peers = gateway.stores().inbox_peers();
   for (const NodeId from : peers) {
     custody::Custody& custody = gateway.custody(from);
     const custody::InboxStats inbox = custody.inbox_stats(from);
     const uint64_t after = positions.contains(from) ? positions.at(from) : inbox.collected_seq;
-    if (inbox.last_seq <= after) continue;
+    // No batch can have such a number, and a session that has left the map brings no more.
+    if (after >= custody::kMaxSeq || (inbox.last_seq <= after && !gateway.receives_from(from))) continue;
+    auto listed = custody.list(from, after);
+    if (!listed) {
+      doubt = listed.error();
+      continue;
+    }
     // Each peer has its share of the page, so that a busy one hides no other.
-    auto page = custody.list(from, after).value_or(std::vector<custody::BatchInfo>());
+    std::vector<custody::BatchInfo>& page = *listed;
     page.resize(std::min(page.size(), 1 + (custody::kMaxPageBatches - 1) / peers.size()));
     for (const custody::BatchInfo& batch : page) {
       batches.emplace_back(batch_view(batch)).get_object()["from"] = gateway.name_of(from);
     }
   }
+  if (batches.empty() && doubt) return tl::unexpected(*doubt);
   return batches;
 }
 
 void poll_all(const Call& call, const Positions& positions, Instant deadline) {
-  json::array batches = new_batches(call.gateway(), positions);
+  custody::Outcome<json::array> batches = new_batches(call.gateway(), positions);
   custody::Waiters& waiters = call.api().inbox_polls;
-  if (!batches.empty() || !waiters.may_wait(deadline)) return call.answer(200, {{"batches", std::move(batches)}});
-  waiters.add(0, deadline, [=] { poll_all(call, positions, deadline); });
+  if ((!batches || batches->empty()) && waiters.may_wait(deadline)) {
+    return waiters.add(0, deadline, [=] { poll_all(call, positions, deadline); });
+  }
+  batches ? call.answer(200, {{"batches", std::move(*batches)}}) : call.refuse(batches.error());
+}
+
+struct Collection {
+  uint64_t through = 0;
+  std::optional<custody::Cursor> read;
+};
+
+custody::Outcome<Collection> parse_collection(const json::object& body) {
+  const auto seq_at = [&](std::string_view name) -> std::optional<uint64_t> {
+    json::error_code error;
+    const uint64_t seq = body.contains(name) ? body.at(name).to_number<uint64_t>(error) : 0;
+    return body.contains(name) && !error ? std::optional(seq) : std::nullopt;
+  };
+  const std::optional<uint64_t> through = seq_at("through");
+  if (through && body.size() == 1) return Collection{*through};
+  const json::value* chain = body.if_contains("chain");
+  const std::optional<uint64_t> read = body.size() == 2 ? through : seq_at("read_through");
+  if (!through || !read || *read < *through || chain == nullptr || !chain->is_string() || body.size() > 3) {
+    return custody::refuse(Code::kInvalid, "{}",
+                           R"(the body must be {"through": SEQ, "chain": CHAIN}, with "read_through": SEQ if that is )"
+                           R"(the chain of a later batch, or {"through": SEQ})");
+  }
+  RM_ASSIGN(const crypto::Digest link, parse_chain(chain->get_string(), "chain"));
+  return Collection{*through, custody::Cursor{*read, link}};
 }
 
 }  // namespace
@@ -82,13 +117,19 @@ void get_proof(const Call& call, NodeId from, const std::string& seq_text) {
   receipt ? call.answer_with(*receipt) : call.refuse(receipt.error());
 }
 
+void get_collected(const Call& call, NodeId from) {
+  const custody::Outcome<custody::Cursor> last = call.gateway().custody(from).collection(from);
+  last ? call.answer(200, {{"through", last->seq}, {"chain", to_hex(last->link)}}) : call.refuse(last.error());
+}
+
 void mark_collected(const Call& request, NodeId from) {
   request.read_object([from](const Call& call, const json::object& body) {
-    const json::value* given = body.if_contains("through");
-    json::error_code error;
-    const auto through = given != nullptr ? given->to_number<uint64_t>(error) : 0;
-    if (given == nullptr || error || body.size() != 1) {
-      return call.refuse_as_invalid(R"(the body must be {"through": SEQ})");
+    const custody::Outcome<Collection> asked = parse_collection(body);
+    if (!asked) return call.refuse(asked.error());
+    const auto& [through, read] = *asked;
+    if (read) {
+      const custody::Outcome<void> same = call.gateway().custody(from).check_read(from, *read);
+      if (!same) return call.refuse(same.error());
     }
     call.note(fmt::format("through {}", through));
     call.gateway().custody(from).collect(from, through, [call](const custody::Outcome<void>& done) {

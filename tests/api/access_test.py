@@ -24,6 +24,7 @@ GATEWAY_ROUTES = {
     ("GET", "/v1/inbox/bank-b/1"): {"read"},
     ("HEAD", "/v1/inbox/bank-b/1"): {"read"},
     ("GET", "/v1/inbox/bank-b"): {"read"},
+    ("GET", "/v1/inbox/bank-b/collected"): {"read"},
     ("POST", "/v1/inbox/bank-b/collected"): {"collect"},
     ("GET", "/v1/forks/bank-b"): {"send", "resolve"},
     ("POST", "/v1/forks/bank-b/resolve"): {"resolve"},

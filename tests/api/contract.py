@@ -45,7 +45,9 @@ def check_value(value: Any, schema: dict[str, Any], where: str) -> None:
 
 
 def find_operation(method: str, target: str) -> Any:
-    for template, item in DOCUMENT["paths"].items():
+    # A fixed segment wins over a parameter.
+    paths: dict[str, Any] = DOCUMENT["paths"]
+    for template, item in sorted(paths.items(), key=lambda path: path[0].count("{")):
         if re.fullmatch(re.sub(r"{\w+}", "[^/]*", template), target.split("?")[0]) and method.lower() in item:
             return item[method.lower()]
     return None

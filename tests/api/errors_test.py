@@ -108,6 +108,7 @@ class ErrorsTest(TwoBanks):
         self.send("y", b"")
         self.assertEqual(self.b.collect(1).status, 204)
         eventually(lambda: self.a.session()["collected_through"] == 1, "the sender heard of it")
+        self.assertEqual(self.b.curl("GET", "/v1/inbox/bank-a/collected").json["through"], 1)
         self.assertEqual(self.b.curl("GET", "/v1/inbox/bank-a/1/receipt").json["sha256"], receipt["sha256"])
         for bank, target, seqs in [(self.a, "/v1/outbox/bank-b?after=1", [2]), (self.a, "/v1/outbox/bank-b?id=z", []),
                                    (self.b, "/v1/inbox/bank-a?id=x~1", [1]), (self.b, "/v1/inbox/bank-a?id=z", []),

@@ -50,15 +50,16 @@ void FakeGateway::handle(const io::HttpExchangePtr& exchange) {
     return exchange->read_whole_body(1024, [this, exchange](const Buffer& body) {
       if (exchange->request().method == "PUT")
         return respond(*exchange, submit(exchange->request(), as_text(body.view())));
-      collected = count_at(json::parse(as_text(body.view())), "/through");
-      respond(*exchange, {.status = 204});
+      respond(*exchange, collect(json::parse(as_text(body.view()))));
     });
   }
   if (path[1] == "forks") return respond(*exchange, fork());
   if (path[1] == "outbox")
     return respond(*exchange, path.size() == 3 ? find(request.query.at("id")) : receipt(path[3]));
   if (path.size() == 3) return respond(*exchange, list(std::stoull(request.query.at("after"))));
-  read(*exchange, std::stoull(path[3]));
+  if (path[3] != "collected") return read(*exchange, std::stoull(path[3]));
+  exchange->respond(catching_up ? refuse(503, "catching_up")
+                                : answer(200, {{"through", collected}, {"chain", chain(collected)}}));
 }
 
 size_t FakeGateway::seq_of(std::string_view id) const {
@@ -86,11 +87,19 @@ io::HttpResponse FakeGateway::find(std::string_view id) const {
 
 io::HttpResponse FakeGateway::list(uint64_t after) const {
   json::array batches;
-  for (uint64_t seq = after + 1; seq <= inbox.size(); ++seq) {
+  for (uint64_t seq = std::max(after, expired) + 1; seq <= inbox.size(); ++seq) {
     batches.emplace_back(view_of(inbox[seq - 1], seq)).get_object()["chain"] = chain(seq);
   }
   if (batches.empty() && catching_up) return refuse(503, "catching_up");
   return answer(200, {{"batches", batches}, {"collected_through", collected}});
+}
+
+io::HttpResponse FakeGateway::collect(const json::value& body) {
+  const uint64_t read = count_at(body, "/read_through");
+  if (std::max(read, count_at(body, "/through")) > inbox.size()) return refuse(503, "catching_up");
+  if (has(body, "/chain") && text_at(body, "/chain") != chain(read)) return refuse(409, "forked");
+  collected = std::max(collected, count_at(body, "/through"));
+  return {.status = 204};
 }
 
 io::HttpResponse FakeGateway::submit(const io::HttpRequest& request, std::string_view bytes) {
@@ -133,7 +142,9 @@ io::HttpResponse FakeGateway::fork() const {
 
 void FakeGateway::read(io::HttpExchange& exchange, uint64_t seq) const {
   const auto previous = exchange.request().headers.find("Previous-Chain");
-  if (previous && previous != chain(seq - 1)) return exchange.respond(refuse(409, "forked"));
+  if (seq > inbox.size() && catching_up) return exchange.respond(refuse(503, "catching_up"));
+  if (previous && seq > 1 && previous != chain(seq - 1)) return exchange.respond(refuse(409, "forked"));
+  if (seq <= expired) return exchange.respond(refuse(410, "expired"));
   if (seq > inbox.size()) return exchange.respond({.status = 204});
 
   const Batch& batch = inbox[seq - 1];

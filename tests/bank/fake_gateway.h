@@ -43,7 +43,9 @@ class FakeGateway {
 
   std::vector<Batch> inbox;
   uint64_t collected = 0;
-  /// It then gives no empty list.
+  /// The batches through this one are gone.
+  uint64_t expired = 0;
+  /// It then says neither that there is nothing newer, nor how far is collected.
   bool catching_up = false;
   /// Part of every chain, so that changing it is a rollback.
   std::string history = "first";
@@ -59,6 +61,7 @@ class FakeGateway {
   [[nodiscard]] size_t seq_of(std::string_view id) const;
   [[nodiscard]] io::HttpResponse find(std::string_view id) const;
   [[nodiscard]] io::HttpResponse list(uint64_t after) const;
+  io::HttpResponse collect(const boost::json::value& body);
   io::HttpResponse submit(const io::HttpRequest& request, std::string_view bytes);
   [[nodiscard]] io::HttpResponse receipt(const std::string& id) const;
   [[nodiscard]] io::HttpResponse fork() const;

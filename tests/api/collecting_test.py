@@ -1,0 +1,126 @@
+"""Collecting from real gateways that are stopped, restored and replaced."""
+
+import fcntl
+import json
+import os
+import shutil
+import signal
+import subprocess
+import unittest
+
+from banks import TwoBanks, contents_of
+from fixture import PATIENCE_S, PROGRAM, eventually
+
+
+class CollectingTest(TwoBanks):
+    def collect(self, **body: object) -> str:
+        return self.b.curl("POST", "/v1/inbox/bank-a/collected", "--data", json.dumps(body)).outcome
+
+    def collected(self) -> int:
+        return int(self.b.curl("GET", "/v1/inbox/bank-a").json["collected_through"])
+
+    def test_a_collection_that_names_its_chain_is_refused_after_a_rollback(self) -> None:
+        for bank in (self.a, self.b):
+            bank.back_up("early")
+        self.await_session()
+        self.send("friday", b"1")
+        friday = self.b.read(1).headers["chain"]
+        for bank in (self.a, self.b):
+            bank.kill()
+            bank.restore("early")
+        for bank in (self.a, self.b):
+            bank.start()
+        self.await_session()
+        self.send("monday", b"2")
+        self.send("tuesday", b"3")
+        tuesday = self.b.read(2).headers["chain"]
+
+        self.assertEqual(self.collect(through=1, chain=friday), "409 forked")
+        self.assertEqual(self.collect(through=1, chain=tuesday), "409 forked")
+        wrongs: list[dict[str, object]] = [{"chain": ""}, {"chain": None}, {"read_through": 2},
+                                           {"chain": tuesday, "read_through": 0}, {"chain": tuesday, "other": 2}]
+        for wrong in wrongs:
+            self.assertEqual(self.collect(through=1, **wrong), "400 bad_request", wrong)
+        self.assertEqual(self.collected(), 0)
+        self.assertEqual(self.collect(through=1, chain=tuesday, read_through=2), "204")
+        self.assertEqual(self.collect(through=2, chain=tuesday), "204")
+        self.assertEqual(self.b.curl("GET", "/v1/inbox/bank-a/collected").json, {"through": 2, "chain": tuesday})
+
+    def test_a_replaced_machine_is_sure_of_nothing_until_it_has_met_the_sender(self) -> None:
+        self.send("paid", b"1")
+        self.b.back_up("old")
+        self.assertEqual(self.collect(through=1), "204")
+        eventually(lambda: self.a.session()["collected_through"] == 1, "the sender heard of it")
+        self.send("new", b"2")
+        self.lab.fault("pause", self.a.name)
+        self.b.kill()
+        self.b.restore("old")
+        self.b.start()
+        incoming = self.files / "incoming"
+        self.assertIn("catching_up", self.b.command("receive", "bank-a", incoming, status=1))
+        self.assertEqual(self.b.curl("GET", "/v1/inbox?after=bank-a:1").outcome, "503 catching_up")
+        self.assertIn("catching_up", self.b.command("receive", "--all", incoming, status=1))
+
+        self.spawn(self.b, "receive", "--all", incoming, "--follow")
+        self.lab.fault("resume", self.a.name)
+        eventually((incoming / "bank-a" / f"{2:012}-new").exists, "the new batch came")
+        self.assertEqual(list(contents_of(incoming / "bank-a")), [f"{2:012}-new"])
+
+    def test_every_path_is_printed_once_though_the_output_fails_or_stalls_and_the_run_is_stopped(self) -> None:
+        names = [f"{number:03}{'x' * 200}" for number in range(60)]
+        for name in names:
+            (self.files / name).touch()
+        self.a.command("send", "bank-b", *(self.files / name for name in names))
+        incoming = self.files / "incoming"
+        words = [str(PROGRAM), "receive", "bank-a", str(incoming)]
+        with open("/dev/full", "w") as full:
+            subprocess.run(words, env=self.b.environment, stdout=full, stderr=subprocess.DEVNULL, timeout=PATIENCE_S)
+
+        printed: list[str] = []
+        for stop in (signal.SIGTERM, signal.SIGINT, signal.SIGTERM):
+            reading, writing = os.pipe()
+            fcntl.fcntl(writing, fcntl.F_SETPIPE_SZ, 4096)
+            with open(reading) as output, subprocess.Popen(
+                    [*words, "--follow"], env=self.b.environment, stdout=writing, stderr=subprocess.DEVNULL,
+                    preexec_fn=lambda: signal.signal(signal.SIGINT, signal.SIG_DFL)) as process:
+                os.close(writing)
+                try:
+                    eventually(lambda: len(contents_of(incoming)) > len(printed) + 1, "more files were saved")
+                    process.send_signal(stop)
+                    self.assertEqual(process.wait(PATIENCE_S), -stop)
+                finally:
+                    process.kill()
+                printed += output.read().splitlines()
+        self.assertEqual(self.collected(), 0)
+        printed += self.b.command("receive", "bank-a", incoming).splitlines()
+        self.assertEqual(printed, [str(incoming / f"{seq:012}-{name}") for seq, name in enumerate(names, 1)])
+
+    def test_hot_folders_from_a_backup_older_than_retention_go_on_with_the_first_uncollected_batch(self) -> None:
+        self.b.restart_with(retention_seconds=0)
+        self.await_session()
+        root, inbox = self.files / "bank-b", self.files / "bank-b/inbox/bank-a"
+        folders = self.serve_folders(self.b)
+        cursor = root / ".relaymesh/from/bank-a/cursor.json"
+        eventually(cursor.exists, "the cursor was made")
+        shutil.copy(cursor, self.files / "backup")
+        self.send("paid", b"1")
+        eventually((inbox / f"{1:012}-paid").exists, "it came")
+        (inbox / f"{1:012}-paid").unlink()
+        eventually(lambda: self.b.read(1).outcome == "410 expired", "it expired")
+        folders.kill()
+        folders.wait()
+        shutil.copy(self.files / "backup", cursor)
+        self.serve_folders(self.b)
+        self.send("new", b"2")
+        eventually(lambda: contents_of(inbox) == {f"{2:012}-new": b"2"}, "the new batch came")
+
+    def test_a_waiting_file_whose_name_is_not_utf8_is_in_the_status(self) -> None:
+        self.serve_folders(self.a)
+        outbox = self.files / "bank-a/outbox/bank-b"
+        eventually(outbox.exists, "the outbox was made")
+        (outbox / os.fsdecode(b"\xdcberweisung.xml")).write_bytes(b"1")
+        eventually(lambda: "%DCberweisung.xml waits" in self.a.command("status"), "status named it")
+
+
+if __name__ == "__main__":
+    unittest.main()

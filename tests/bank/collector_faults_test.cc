@@ -1,0 +1,306 @@
+#include <gmock/gmock.h>
+#include <sched.h>
+#include <sys/mount.h>
+
+#include <barrier>
+#include <thread>
+
+#include "bank/collector.h"
+#include "bank/fake_gateway.h"
+#include "bank/file_names.h"
+#include "bank/folder_contents.h"
+#include "support/scratch_folder.h"
+
+namespace relaymesh::bank {
+namespace {
+
+namespace fs = std::filesystem;
+using ::testing::ElementsAre;
+using ::testing::HasSubstr;
+using ::testing::IsEmpty;
+
+class CollectorFaults : public ::testing::Test {
+ protected:
+  Result<Collector> open() {
+    const auto announce = [this](const fs::path& file, const std::function<Status()>& record) -> Status {
+      if (before_announcing_) RM_TRY(before_announcing_());
+      announced_.push_back(file.filename());
+      return record();
+    };
+    return Collector::open(client_, "peer", inbox_, private_, when_, announce);
+  }
+
+  static Status drain(Collector& collector) {
+    while (true) {
+      RM_ASSIGN(const auto files, collector.collect(0s));
+      if (files.empty()) return {};
+    }
+  }
+
+  /// With a new collector, as after a restart. Gives the error, if there is one.
+  std::string run() {
+    Result<Collector> collector = open();
+    const Status drained = collector ? drain(*collector) : tl::unexpected(collector.error());
+    return drained ? "" : drained.error().message;
+  }
+
+  /// As `receive` lays it out when another peer has the same folder.
+  void share_folder() {
+    private_ = inbox_ / fmt::format("{}peer", kCollectorPrefix);
+    fs::create_directories(inbox_ / fmt::format("{}other", kCollectorPrefix));
+  }
+
+  static void write(const fs::path& path, std::string_view text) { ASSERT_TRUE(replace_file(path, as_bytes(text))); }
+  static std::string text_of(const fs::path& path) { return std::string(as_text(read_file(path, 4096).value())); }
+
+  Collected when_ = Collected::kOnceSaved;
+  ScratchFolder scratch_;
+  fs::path root_ = scratch_.path() / "root";
+  fs::path inbox_ = root_ / "inbox";
+  fs::path private_ = root_ / "private";
+  FakeGateway gateway_;
+  Client client_ = gateway_.client();
+  std::function<Status()> before_announcing_;
+  std::vector<std::string> announced_;
+};
+
+TEST_F(CollectorFaults, AnotherPeersFileOfTheSameNameIsKeptBesideItsOwnWhateverItsBytes) {
+  share_folder();
+  gateway_.inbox = {{"close", "ours"}, {"nil", "same"}};
+  write(inbox_ / "000000000001-close", "theirs");
+  write(inbox_ / "000000000002-nil", "same");
+  ASSERT_EQ(run(), "");
+  EXPECT_THAT(announced_, ElementsAre("000000000001-close.2", "000000000002-nil.2"));
+  EXPECT_EQ(text_of(inbox_ / "000000000001-close"), "theirs");
+  EXPECT_EQ(text_of(inbox_ / "000000000001-close.2"), "ours");
+}
+
+TEST_F(CollectorFaults, TwoCollectorsOfOneFolderReplaceNoFile) {
+  share_folder();
+  constexpr size_t kBatches = 300;
+  FakeGateway other_gateway;
+  gateway_.inbox.assign(kBatches, {"close", "ours"});
+  other_gateway.inbox.assign(kBatches, {"close", "theirs"});
+  // They choose each name at the same moment.
+  std::barrier together(2);
+  const auto announce = [&](const fs::path&, const std::function<Status()>& record) {
+    Status recorded = record();
+    together.arrive_and_wait();
+    return recorded;
+  };
+  const auto collect = [&](const FakeGateway& gateway, std::string_view name) {
+    Client client = gateway.client();
+    const fs::path own = inbox_ / fmt::format("{}{}", kCollectorPrefix, name);
+    Collector collector = Collector::open(client, "peer", inbox_, own, when_, announce).value();
+    EXPECT_TRUE(drain(collector));
+    together.arrive_and_drop();
+  };
+  std::jthread other(collect, std::cref(other_gateway), "other");
+  collect(gateway_, "peer");
+  other.join();
+  EXPECT_EQ(list_numbered(inbox_)->size(), 2 * kBatches);
+}
+
+TEST_F(CollectorFaults, TheLockOutlivesACleanUp) {
+  const Result<Collector> first = open();
+  ASSERT_TRUE(fs::remove(private_ / "lock"));
+  EXPECT_THAT(run(), HasSubstr("another process"));
+}
+
+TEST_F(CollectorFaults, AFileThatWasShownAndNotAnnouncedIsAnnouncedByTheNextRunAndOnlyThenCollected) {
+  gateway_.inbox = {{"a", "one"}, {"b", "two"}, {"c", "three"}};
+  before_announcing_ = [this] { return announced_.empty() ? Status() : fail("stopped"); };
+  EXPECT_EQ(run(), "stopped");
+  EXPECT_EQ(gateway_.collected, 0);
+  before_announcing_ = nullptr;
+  ASSERT_EQ(run(), "");
+  ASSERT_EQ(run(), "");
+  EXPECT_THAT(announced_, ElementsAre("000000000001-a", "000000000002-b", "000000000003-c"));
+  EXPECT_EQ(gateway_.collected, 3);
+}
+
+TEST_F(CollectorFaults, ANewCursorWaitsForTheGatewayToBeSureOfItsMark) {
+  gateway_.inbox = {{"a", "one"}, {"b", "two"}, {"c", "three"}};
+  gateway_.collected = 1;
+  gateway_.catching_up = true;
+  EXPECT_THAT(run(), HasSubstr("catching_up"));
+  gateway_.collected = 2;
+  gateway_.catching_up = false;
+  ASSERT_EQ(run(), "");
+  EXPECT_THAT(announced_, ElementsAre("000000000003-c"));
+}
+
+TEST_F(CollectorFaults, ANewCursorStopsAtARollback) {
+  gateway_.inbox = {{"friday", "1"}};
+  gateway_.collected = 1;
+  ASSERT_EQ(run(), "");
+  gateway_.history = "second";
+  gateway_.inbox = {{"monday", "1"}, {"tuesday", "2"}};
+  gateway_.collected = 0;
+  EXPECT_THAT(run(), HasSubstr("409 forked"));
+  EXPECT_EQ(gateway_.collected, 0);
+}
+
+TEST_F(CollectorFaults, ACursorOfTheLastReleaseWithNoChainStopsAtARollbackAndOtherwiseCarriesOn) {
+  write(private_ / "cursor.json", R"({"version":1,"seq":1,"chain":""})");
+  gateway_.inbox = {{"a", "one"}, {"b", "two"}};
+  EXPECT_THAT(run(), HasSubstr("both gateways have gone back"));
+  EXPECT_EQ(gateway_.collected, 0);
+  gateway_.collected = 1;
+  ASSERT_EQ(run(), "");
+  EXPECT_THAT(announced_, ElementsAre("000000000002-b"));
+}
+
+TEST_F(CollectorFaults, NothingOfAnotherChainIsCollectedWhileTheGatewayCatchesUp) {
+  gateway_.inbox = {{"a", "1"}, {"b", "2"}, {"c", "3"}};
+  ASSERT_EQ(run(), "");
+  gateway_.history = "second";
+  gateway_.inbox = {{"unread", "1"}};
+  gateway_.collected = 0;
+  gateway_.catching_up = true;
+  EXPECT_THAT(run(), HasSubstr("catching_up"));
+  EXPECT_EQ(gateway_.collected, 0);
+}
+
+TEST_F(CollectorFaults, AGatewayThatCatchesUpCountsAsAwayThoughItTakesTheCollection) {
+  gateway_.inbox = {{"a", "1"}};
+  ASSERT_EQ(run(), "");
+  gateway_.collected = 0;
+  gateway_.catching_up = true;
+  EXPECT_THAT(run(), HasSubstr("catching_up"));
+  EXPECT_EQ(gateway_.collected, 1);
+  EXPECT_TRUE(client_.gateway_is_away());
+}
+
+TEST_F(CollectorFaults, AnOldCursorPassesWhatIsGoneAndSavesWhatIsKept) {
+  ASSERT_EQ(run(), "");
+  gateway_.inbox = {{"gone", "1"}, {"kept", "2"}, {"new", "3"}};
+  gateway_.expired = 1;
+  gateway_.collected = 2;
+  ASSERT_EQ(run(), "");
+  EXPECT_THAT(announced_, ElementsAre("000000000002-kept", "000000000003-new"));
+}
+
+TEST_F(CollectorFaults, RestoredHotFoldersHandOverNothingThatTheBankHasRemoved) {
+  when_ = Collected::kOnceRemoved;
+  gateway_.inbox = {{"in the backup", "1"}};
+  ASSERT_EQ(run(), "");
+  announced_.clear();
+  gateway_.inbox.insert(gateway_.inbox.end(), {{"gone", "2"}, {"kept", "3"}, {"new", "4"}});
+  const std::string backup = text_of(private_ / "cursor.json");
+  for (const uint64_t expired : {0, 2}) {
+    fs::rename(inbox_, root_ / fmt::format("old-{}", expired));
+    write(private_ / "cursor.json", backup);
+    gateway_.expired = expired;
+    gateway_.collected = 0;
+    gateway_.catching_up = true;
+    EXPECT_THAT(run(), HasSubstr("catching_up"));
+    gateway_.collected = 3;
+    gateway_.catching_up = false;
+    ASSERT_EQ(run(), "");
+    EXPECT_THAT(std::exchange(announced_, {}), ElementsAre("000000000004-new"));
+  }
+}
+
+TEST_F(CollectorFaults, AFileThatIsShownInANewFolderAndRemovedAtOnceDoesNotComeAgain) {
+  when_ = Collected::kOnceRemoved;
+  Collector collector = open().value();
+  ASSERT_TRUE(drain(collector));
+  fs::rename(inbox_, root_ / "tidied");
+  gateway_.inbox = {{"a", "one"}};
+  ASSERT_TRUE(drain(collector));
+  fs::remove(inbox_ / "000000000001-a");
+  for (int look = 0; look < 2; ++look) ASSERT_TRUE(collector.look_for_removals());
+  ASSERT_TRUE(drain(collector));
+  EXPECT_THAT(announced_, ElementsAre("000000000001-a"));
+  EXPECT_EQ(gateway_.collected, 1);
+}
+
+TEST_F(CollectorFaults, AFolderThatIsSwappedDuringADownloadGetsItsOwnNextBatchesWithTheirOwnBytes) {
+  gateway_.inbox = {{"a", "one"}};
+  ASSERT_EQ(run(), "");
+  write(private_ / "000000000002_draft", "left by a kill");
+  const fs::path volume = scratch_.path() / "volume";
+  fs::rename(root_, volume);
+  gateway_.inbox.push_back({"b", "two"});
+
+  Collector collector = open().value();
+  const Progress mount = [&](uint64_t, uint64_t) {
+    if (!fs::exists(volume)) return;
+    fs::rename(root_, scratch_.path() / "hidden");
+    fs::rename(volume, root_);
+  };
+  ASSERT_TRUE(collector.collect(0s, mount));
+  EXPECT_EQ(contents_of(inbox_), (Contents{{"000000000001-a", "one"}, {"000000000002-b", "two"}}));
+}
+
+/// Its mounts are seen only by the test's thread, and by the threads that this one starts.
+class CollectorVolume : public CollectorFaults {
+ protected:
+  void on_volume(const std::string& options, const std::function<void()>& test) {
+    bool may_mount = false;
+    std::jthread([&] {
+      fs::create_directories(root_);
+      may_mount = ::unshare(CLONE_NEWNS) == 0 && ::mount(nullptr, "/", nullptr, MS_REC | MS_PRIVATE, nullptr) == 0 &&
+                  ::mount("none", root_.c_str(), "tmpfs", 0, options.c_str()) == 0;
+      if (may_mount) test();
+    }).join();
+    if (!may_mount) GTEST_SKIP() << "it needs a mount namespace";
+  }
+
+  /// The bank removes every file after each run.
+  void expect_all_to_come(size_t batches, size_t bytes) {
+    gateway_.inbox.assign(batches, {"pay", std::string(bytes, 'x')});
+    for (size_t runs = 0; runs < batches && announced_.size() < batches; ++runs) {
+      run();
+      const std::vector<NumberedFile> files = list_numbered(inbox_).value();
+      for (const NumberedFile& file : files) {
+        EXPECT_EQ(fs::file_size(file.path), bytes);
+        fs::remove(file.path);
+      }
+    }
+    EXPECT_EQ(announced_.size(), batches);
+  }
+};
+
+TEST_F(CollectorVolume, ABacklogLargerThanTheDiskComesInParts) {
+  on_volume("size=1m", [this] { expect_all_to_come(30, 100'000); });
+}
+
+TEST_F(CollectorVolume, SoDoesOneWithMoreFilesThanTheDiskHasRoomFor) {
+  on_volume("nr_inodes=16", [this] { expect_all_to_come(30, 1); });
+}
+
+TEST_F(CollectorVolume, ABatchThatDoesNotFitHoldsBackNoneBeforeItAndLeavesTheDiskFree) {
+  on_volume("size=1m", [this] {
+    gateway_.inbox = {{"small", "1"}, {"large", std::string(2'000'000, 'x')}};
+    EXPECT_THAT(run(), HasSubstr("No space left"));
+    EXPECT_THAT(announced_, ElementsAre("000000000001-small"));
+    EXPECT_GT(fs::space(root_).available, 900'000);
+  });
+}
+
+TEST_F(CollectorVolume, NothingIsSavedOnTheMountPointOfAVolumeThatHasGone) {
+  on_volume("", [this] {
+    Collector collector = open().value();
+    ASSERT_TRUE(drain(collector));
+    ASSERT_EQ(::umount2(root_.c_str(), MNT_DETACH), 0);
+    gateway_.inbox = {{"a", "one"}};
+    const Status drained = drain(collector);
+    ASSERT_FALSE(drained);
+    EXPECT_THAT(drained.error().message, HasSubstr("has gone: mount it again"));
+    EXPECT_THAT(list_names(root_).value(), IsEmpty());
+    ASSERT_EQ(::mount("none", root_.c_str(), "tmpfs", 0, nullptr), 0);
+    ASSERT_TRUE(drain(collector));
+    EXPECT_EQ(contents_of(inbox_), (Contents{{"000000000001-a", "one"}}));
+  });
+}
+
+TEST(FileNames, InAnotherEncodingFitInJson) {
+  EXPECT_EQ(as_utf8("a/\xdc"
+                    "b 支払;"),
+            "a/%DCb 支払;");
+}
+
+}  // namespace
+}  // namespace relaymesh::bank

@@ -1,0 +1,65 @@
+#include "custody/two_banks.h"
+
+namespace relaymesh::testing {
+namespace {
+
+using Code = custody::Refusal::Code;
+
+class Collection : public ::testing::Test, public TwoBanks {
+ protected:
+  SimulatedDisk::Image backup(Bank& bank) {
+    time.run_for(3s);
+    return bank.disk.snapshot();
+  }
+
+  custody::Cursor read(uint64_t seq) { return {seq, value_of(get(seq)).info.chain}; }
+};
+
+TEST_F(Collection, AnOldOrEmptyDiskGivesNoMarkUntilItHasTheRightOne) {
+  const auto empty = backup(beta);
+  put_all({"a", "b", "c"});
+  // It has every batch, so it has caught up before it has the mark.
+  const auto uncollected = backup(beta);
+  const custody::Cursor second = read(2);
+  ASSERT_TRUE(collect(2));
+  time.run_for(3s);
+  for (const auto& image : {uncollected, empty}) {
+    restart(beta, image);
+    EXPECT_THAT(beta->collection(kAlpha), IsRefused(Code::kCatchingUp));
+    connect(0s);
+    time.run_until([&] { return beta->collection(kAlpha).has_value(); }, 1min);
+    EXPECT_EQ(beta->collection(kAlpha).value(), second);
+  }
+}
+
+TEST_F(Collection, ASessionThatHasLeftTheMapGivesItsMarkAtOnce) {
+  put_all({"a"});
+  set_sessions({});
+  time.run_for(3s);
+  restart(beta);
+  EXPECT_EQ(beta->collection(kAlpha).value().seq, 0);
+}
+
+TEST_F(Collection, OnlyTheChainThatWasReadPasses) {
+  put_all({"a"});
+  const auto early_alpha = backup(alpha);
+  const auto early_beta = backup(beta);
+  put_all({"b", "c"});
+  const custody::Cursor first = read(1);
+  const custody::Cursor second = read(2);
+  const custody::Cursor third = read(3);
+  EXPECT_TRUE(beta->check_read(kAlpha, third));
+
+  restart(alpha, early_alpha);
+  restart(beta, early_beta);
+  connect();
+  put_all({"x"});
+  EXPECT_TRUE(beta->check_read(kAlpha, first));
+  EXPECT_THAT(beta->check_read(kAlpha, second), IsRefused(Code::kForked));
+  EXPECT_THAT(beta->check_read(kAlpha, third), IsRefused(Code::kForked));
+  restart(beta);
+  EXPECT_THAT(beta->check_read(kAlpha, third), IsRefused(Code::kCatchingUp));
+}
+
+}  // namespace
+}  // namespace relaymesh::testing
