@@ -5,7 +5,8 @@
   members at every relay.
 - **Cause:** A lone store in `data_dir` was taken to mean that the group had yet to be made.
 - **Fix:** With a `[group]` table and a lone store, a gateway starts only if etcd says that there is no group. Otherwise it names
-  the folder to move away, after which it catches up as an empty member. The other two serve meanwhile.
+  the folder to move away, after which it catches up as an empty member. The other two serve meanwhile. etcd may
+  have been emptied, so the gateway also listens for two seconds, and refuses if a member calls it.
 - **Test:** `test_a_backup_from_before_the_group_does_not_serve_alone` in `tests/operations/founding_test.py`.
 - **Cost:** Between adding the table and `group create`, a restart needs etcd.
 - **What failed, and what is left:** Moving the store away by itself was rejected: with the prefix of a group that is gone, it

@@ -25,6 +25,7 @@ protocol::InboundReport report_of(NodeId from, const std::vector<protocol::Inbou
 /// A peer that has not answered by then is away, and must not keep the gateway from serving the others.
 constexpr Duration kStartUpTime = 10s;
 constexpr Duration kCauseInterval = 2s;
+constexpr Duration kLinkInterval = 500ms;
 
 }  // namespace
 
@@ -43,6 +44,7 @@ Result<std::unique_ptr<Gateway>> Gateway::start(io::EventLoop& loop, const Setti
             store::open_directory(data_dir / (member != 0 ? node::kGroupFolder : node::kLoneFolder)));
   RM_ASSIGN(gateway->membership_, node::Membership::open(loop, settings.node, network::NodeKind::kSite));
   node::Membership& membership = *gateway->membership_;
+  if (member != settings.group.member) RM_TRY(node::check_no_member_calls(settings.group, membership));
   RM_TRY(gateway->start_stores(std::move(disk)));
   membership.on_change([self = gateway.get()] { self->apply_map(); });
   RM_TRY(gateway->start_transport());
@@ -128,6 +130,7 @@ Status Gateway::start_transport() {
       {[this] { return backlogs(); }, [this](node::NodeStatus& status) { describe(status); }, settings_.group.member,
        [this] { return group_ ? group_status(group_->report()).listed_members : std::vector<uint32_t>(); }});
   cause_timer_.set_after(kCauseInterval);
+  if (group_) link_timer_.set_after(kLinkInterval);
   spreader = std::make_unique<node::KeySpreader>(loop_, *membership_, *links, *endpoint, settings_.group.member);
   // Started before its group is made, a member would displace the lone gateway at their relays.
   if (!group_ || !group_->report().members.empty()) start_links();
@@ -137,6 +140,12 @@ Status Gateway::start_transport() {
 void Gateway::start_links() {
   if (transport_ && !std::exchange(transport_->has_started_links, true))
     transport_->links->start(*transport_->spreader);
+}
+
+void Gateway::tell_group_of_links() {
+  if (!transport_) return;
+  link_timer_.set_after(kLinkInterval);
+  group_->member().set_linked(!transport_->has_started_links || node::check_linked(transport_->links->statistics()));
 }
 
 void Gateway::apply_map() {

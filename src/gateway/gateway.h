@@ -90,7 +90,8 @@ class Gateway final : private protocol::EndpointOwner {
       : loop_(loop),
         settings_(std::move(settings)),
         parts_(std::move(parts)),
-        cause_timer_(loop, [this] { log_causes(); }) {}
+        cause_timer_(loop, [this] { log_causes(); }),
+        link_timer_(loop, [this] { tell_group_of_links(); }) {}
 
   Status start_transport();
   void start_links();
@@ -103,6 +104,7 @@ class Gateway final : private protocol::EndpointOwner {
   [[nodiscard]] std::vector<node::Backlog> backlogs() const;
   void describe(node::NodeStatus& status) const;
   void log_causes();
+  void tell_group_of_links();
 
   protocol::StreamSource& source_for(NodeId to) override { return custody(to).source_for(to); }
   protocol::StreamSink& sink_for(NodeId from) override { return custody(from).sink_for(from); }
@@ -119,6 +121,7 @@ class Gateway final : private protocol::EndpointOwner {
   /// What was last logged, for each direction and peer.
   std::map<std::pair<std::string_view, NodeId>, std::string> logged_causes_;
   Timer cause_timer_;
+  Timer link_timer_;
   std::unique_ptr<node::Membership> membership_;
   store::DiskPtr lone_disk_;
   std::unique_ptr<custody::Custody> lone_custody_;

@@ -152,7 +152,9 @@ void Group::on_owners_changed() {
 void Group::on_event(std::string_view name, std::optional<group::ShardId> shard, const std::string& detail) {
   // The log would otherwise leave out the lines of the shards that matter.
   if (shard && peers_in(*shard).empty()) return;
-  const auto log = name.ends_with("failed") ? io::log_error : io::log_info;
+  const auto log = name.ends_with("failed")     ? io::log_error
+                   : name.ends_with("impaired") ? io::log_warning
+                                                : io::log_info;
   shard ? log(name, {{"shard", int{*shard}}, {"detail", detail}}) : log(name, {{"detail", detail}});
 }
 

@@ -58,11 +58,21 @@ class Context {
   [[nodiscard]] bool takes_part(MemberId member) const {
     return member == self || (heard(member) != nullptr && heard(member)->has_caught_up);
   }
-  /// It takes part, and means to stay.
-  [[nodiscard]] bool is_staying(MemberId member) const {
+  [[nodiscard]] Health health_of(MemberId member) const {
+    return member == self ? health : heard(member) != nullptr ? heard(member)->health : Health{};
+  }
+  /// It takes part, and is neither removed nor about to stop.
+  [[nodiscard]] bool is_willing(MemberId member) const {
     return takes_part(member) && listed.contains(member) &&
            !(member == self ? is_draining : heard(member)->is_draining);
   }
+  /// Its disk would hold the others up, and two of them can do without it.
+  [[nodiscard]] bool stands_aside(MemberId member) const {
+    const auto is_fit = [this](MemberId other) { return is_willing(other) && !health_of(other).has_bad_disk(); };
+    return health_of(member).has_bad_disk() && std::ranges::count_if(listed, is_fit) >= 2;
+  }
+  /// It should hold shards.
+  [[nodiscard]] bool is_staying(MemberId member) const { return is_willing(member) && !stands_aside(member); }
   /// The operator has removed it, and it does not answer, so it is like a member whose disk is lost.
   [[nodiscard]] bool is_gone(MemberId member) const { return !listed.contains(member) && heard(member) == nullptr; }
 
@@ -86,6 +96,7 @@ class Context {
   Members listed;
   bool has_just_founded = false;
   bool is_draining = false;
+  Health health;
   std::string register_problem;
   uint64_t terms_begun = 0;
 

@@ -15,7 +15,7 @@ constexpr Duration kLongestLag = 500ms;
 }  // namespace
 
 Feed::Feed(Context& context, const Topic& topic, Copy& source, std::shared_ptr<Recorder> recorder, MemberId to,
-           std::optional<Place> from, Task on_part_read)
+           std::optional<Place> from, bool is_serving, Task on_part_read)
     : context_(context),
       topic_(topic),
       source_(source),
@@ -30,6 +30,7 @@ Feed::Feed(Context& context, const Topic& topic, Copy& source, std::shared_ptr<R
     first.from = *from;
   } else {
     ++context.fills;
+    first.voids_old_copy = is_serving;
     const Recorder::Contents contents = recorder_->contents();
     first.from.position = contents.position;
     for (const auto& [name, file] : contents.files) {

@@ -11,7 +11,7 @@ class Feed {
  public:
   /// `from` is where that member's copy can go on from. Without it, the log must be level with the recorder.
   Feed(Context& context, const Topic& topic, Copy& source, std::shared_ptr<Recorder> recorder, MemberId to,
-       std::optional<Place> from, Task on_part_read);
+       std::optional<Place> from, bool is_serving, Task on_part_read);
   Feed(const Feed&) = delete;
   Feed& operator=(const Feed&) = delete;
   ~Feed() { end_fill(); }

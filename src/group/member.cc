@@ -4,6 +4,7 @@
 
 #include "group/catch_up.h"
 #include "group/codec.h"
+#include "group/health.h"
 #include "group/placement.h"
 #include "group/shard.h"
 
@@ -54,8 +55,9 @@ class MemberCore final : public Member {
  public:
   MemberCore(Runtime& runtime, const store::DiskPtr& disk, Pledges pledges, Network& network, Register& shared,
              Host& host, Origin origin)
-      : context_(
-            runtime, disk, std::move(pledges), network, shared, host,
+      : watch_(runtime, disk),
+        context_(
+            watch_, disk, std::move(pledges), network, shared, host,
             [this](const Error& error) { context_.post([this, error] { fail_for_good(error); }); },
             [this] { news_timer_.set_within(0ms); }),
         boot_(runtime.random().next()),
@@ -92,6 +94,8 @@ class MemberCore final : public Member {
     weights_ = weights;
     placement_ = place_shards(context_.listed, weights_);
   }
+
+  void set_linked(bool is_linked) override { watch_.set_linked(is_linked); }
 
   void drain(Task done) override {
     context_.is_draining = true;
@@ -207,6 +211,7 @@ class MemberCore final : public Member {
     const bool is_new = context_.heard(from) == nullptr || context_.heard(from)->boot != heartbeat.boot;
     Acquaintance& other = context_.others.try_emplace(from, Acquaintance{.heard = context_.now()}).first->second;
     hear(other);
+    if (other.said.health != heartbeat.health) unsettled_ = context_.now();
     other.said = std::move(heartbeat);
     other.has_hung_up = false;
     if (state_ == State::kTakingPart) {
@@ -218,16 +223,30 @@ class MemberCore final : public Member {
   void tick() {
     for (auto& [member, other] : context_.others) other.longest_gap -= other.longest_gap / kGapFading;
     tick_timer_.set_after(kHeartbeatInterval);
+    note_health(watch_.health());
     if (state_ == State::kTakingPart) {
       for (const auto& shard : shards_) shard->tick();
     }
     review_and_tell();
   }
 
+  void note_health(const Health& health) {
+    const Health before = std::exchange(context_.health, health);
+    if (before == health) return;
+    // An outage of all the relays reaches the members one after another, and should move nothing.
+    unsettled_ = context_.now();
+    if (health == Health{}) return context_.host.on_event("member_recovered", std::nullopt, "it can hold shards again");
+    context_.host.on_event("member_impaired", std::nullopt,
+                           health.is_full      ? "its disk is full"
+                           : health.is_stalled ? "its disk does not answer"
+                                               : "it reaches no relay");
+  }
+
   void review_and_tell() {
     review();
     news_timer_.cancel();
     Heartbeat heartbeat{boot_, {}, state_ == State::kTakingPart, context_.is_draining, directory()};
+    heartbeat.health = context_.health;
     for (const auto& [member, other] : context_.others) {
       if (context_.heard(member) != nullptr) heartbeat.heard.push_back({member, other.said.boot});
     }
@@ -294,6 +313,7 @@ class MemberCore final : public Member {
     context_.on_news();
   }
 
+  HealthWatch watch_;
   Context context_;
   uint64_t boot_;
   State state_ = State::kCatchingUp;

@@ -57,6 +57,8 @@ class Member {
 
   /// The traffic of each shard, by which the members share them out. All should be given the same.
   virtual void set_weights(const std::array<double, kShards>& weights) = 0;
+  /// Whether it reaches any of the bank's relays. While it does not, and another does, it owns no shard.
+  virtual void set_linked(bool is_linked) = 0;
   /// Hands every shard on, before a planned stop. `done` comes when this member holds none, or after a few seconds.
   virtual void drain(Task done) = 0;
   /// Adds a member or changes its address, or with no address removes it. One that is removed while it cannot be

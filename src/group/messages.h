@@ -51,6 +51,16 @@ struct Life {
   bool operator==(const Life&) const = default;
 };
 
+/// What is wrong with a member whose process runs well.
+struct Health {
+  bool is_full = false;
+  bool is_stalled = false;   ///< A disk job does not end.
+  bool is_unlinked = false;  ///< It reaches none of the bank's relays.
+
+  [[nodiscard]] bool has_bad_disk() const { return is_full || is_stalled; }
+  bool operator==(const Health&) const = default;
+};
+
 struct Heartbeat {
   static constexpr uint8_t kKind = 1;
   uint64_t boot = 0;
@@ -60,6 +70,7 @@ struct Heartbeat {
   bool is_draining = false;
   Directory directory;
   std::array<Stance, kShards> shards;
+  Health health;
 };
 
 /// Every other message is about one term of one shard.
@@ -130,6 +141,8 @@ struct Shipment {
   /// The copy is then whole, and takes the place of any other (rule 8).
   Adoption adoption = Adoption::kNone;
   Position keep_from = 0;  ///< Some other copy has only got this far.
+  /// In the first shipment of a new copy: the owner serves without the member, whose old copy can so count for nothing.
+  bool voids_old_copy = false;
 };
 
 /// Cumulative.
@@ -152,7 +165,7 @@ struct Broken {
   Holding holding;
 };
 
-/// From an owner that serves, and has enough other copies.
+/// From an owner that serves, and has enough other copies, or knows that this member has no room for its own.
 struct Release {
   static constexpr uint8_t kKind = 12;
   Topic topic;

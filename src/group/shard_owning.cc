@@ -26,6 +26,8 @@ constexpr Duration kLongestLevellingStall = 1s;
 void Shard::review(const std::vector<MemberId>& order, bool is_calm) {
   order_ = order;
   std::erase_if(order_, [&](MemberId member) { return !context_.is_staying(member); });
+  std::stable_partition(order_.begin(), order_.end(),
+                        [&](MemberId member) { return !context_.health_of(member).is_unlinked; });
   const Instant now = context_.now();
   const Stance* owners = stance_of(pledge().record.owner);
   if ((tenure_ && tenure_->is_serving()) || (owners != nullptr && owners->is_serving)) last_served_ = now;
@@ -90,9 +92,11 @@ void Shard::review_feeds() {
     if (tenure_->feed_of(member) == nullptr && (context_.fills < kMostFills || tenure_->can_continue(theirs)))
       tenure_->feed(member, theirs);
   }
-  if (!has_wanted_copies()) return;
+  const bool has_enough = has_wanted_copies();
   for (const auto& [member, acquaintance] : context_.others) {
     if (member == tenure_->second() || std::ranges::count(wanted, member) > 0 || stance_of(member) == nullptr) continue;
+    // The store takes no more than the least of its copies has room for.
+    if (!has_enough && !(context_.stands_aside(member) && context_.health_of(member).is_full)) continue;
     tenure_->drop_feed(member);
     if (std::exchange(context_.others.at(member).said.shards[id_].holding, {}).exists) {
       context_.send(member, Release{{id_, tenure_->term()}});
@@ -147,7 +151,8 @@ void Shard::review_term(bool is_calm) {
   if (!second_will_do || !tenure_->is_open() || !tenure_->feed_of(second)->is_ready()) return;
   if (context_.is_staying(context_.self) && !(is_calm && order_.front() == second)) return due_since_.reset();
   due_since_ = due_since_.value_or(context_.now());
-  if (!context_.is_draining && context_.host.is_busy(id_) && context_.now() - *due_since_ < kLongestDeferral) return;
+  const bool is_urgent = context_.is_draining || context_.stands_aside(context_.self);
+  if (!is_urgent && context_.host.is_busy(id_) && context_.now() - *due_since_ < kLongestDeferral) return;
   due_since_.reset();
   context_.host.on_event("shard_handed_on", id_, fmt::format("to member {}", second));
   yielded_ = context_.now();
@@ -167,12 +172,14 @@ Result<Record> Shard::propose(const Term& term, const std::map<MemberId, Holding
   const auto holding_of = [&](MemberId member) {
     return votes.contains(member) ? votes.at(member) : stance_of(member)->holding;
   };
-  // Best is one that needs only the log's tail, then one that answers, then one that stays, then the order.
+  // Best is one that needs only the log's tail, then one that answers, then one that stays, then the order. A whole
+  // copy is best made for a follower, which can first give up its old one, and so needs no room for two.
   const auto merit = [&](MemberId member) {
     const Feed* feed = tenure_->feed_of(member);
     const bool is_quick = feed != nullptr ? feed->is_ready() && feed->stalled_for() < kLongestStall
                                           : tenure_->can_continue(holding_of(member));
-    return std::tuple(is_quick, context_.is_prompt(member), order_.end() - std::ranges::find(order_, member));
+    const bool has_room = is_quick || (context_.is_staying(member) && holding_of(member).stamp == Term{});
+    return std::tuple(is_quick, context_.is_prompt(member), has_room, order_.end() - std::ranges::find(order_, member));
   };
   for (const MemberId member : record.roster) {
     if (stance_of(member) != nullptr && (record.second == 0 || merit(member) > merit(record.second)))

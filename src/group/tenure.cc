@@ -142,7 +142,7 @@ void Tenure::feed(MemberId member, const Holding& holding) {
   feeds_.erase(member);
   absences_.erase(member);
   feeds_.try_emplace(member, context_, topic_, copy_, recorder_, member,
-                     can_continue(holding) ? std::optional(holding.place) : std::nullopt, [this] {
+                     can_continue(holding) ? std::optional(holding.place) : std::nullopt, is_serving_, [this] {
                        gather();
                        advance();
                      });

@@ -6,6 +6,7 @@
 #include "group/pledges.h"
 #include "node/etcd_register.h"
 #include "node/map_files.h"
+#include "node/member_network.h"
 
 namespace relaymesh::node {
 namespace {
@@ -13,6 +14,8 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr Duration kEtcdStartsWithin = 10s;
+/// Members call each other four times a second.
+constexpr Duration kMembersCallWithin = 2s;
 constexpr uint64_t kLeastFreeBytes = 512 << 20;
 constexpr uint64_t kBytesBetweenLooks = 16 << 20;
 
@@ -58,6 +61,20 @@ Status check_may_serve_alone(const EtcdSettings& etcd, const fs::path& data_dir)
       "{} is from before the group that etcd has under '{}'. Move it away, and this member catches up from the "
       "others",
       store, etcd.prefix);
+}
+
+// Only a member that has heard from a founder knows whom to call.
+Status check_no_member_calls(const GroupSettings& group, Membership& membership) {
+  io::EventLoop loop;
+  group::MemberId caller = 0;
+  RM_ASSIGN(const auto network, MemberNetwork::listen(loop, group, membership));
+  network->start({[&](group::MemberId from, const Buffer&) { caller = from; }, [](group::MemberId) {}});
+  Timer end(loop, [&] { loop.stop(); });
+  end.set_after(kMembersCallWithin);
+  loop.run();
+  if (caller == 0) return {};
+  return fail("{} is from before the group of member {}. Move it away, and this member catches up from the others",
+              (membership.settings().data_dir / kLoneFolder).string(), int{caller});
 }
 
 Status check_etcd_is_fresh(const EtcdSettings& etcd) {

@@ -5,6 +5,7 @@
 #include "custody/export.h"
 #include "network/network.h"
 #include "node/group_settings.h"
+#include "node/membership.h"
 #include "node/settings.h"
 
 namespace relaymesh::node {
@@ -17,6 +18,8 @@ inline constexpr std::string_view kStoreBeforeGroup = "store.before-group";
 Status check_etcd_is_fresh(const EtcdSettings& etcd);
 /// For a gateway that has a `[group]` table and a lone store. Refuses unless etcd says that there is no group yet.
 Status check_may_serve_alone(const EtcdSettings& etcd, const std::filesystem::path& data_dir);
+/// The same, since etcd may have been emptied. Blocks for two seconds.
+Status check_no_member_calls(const GroupSettings& group, Membership& membership);
 
 /// The folder that will make this machine the first member of its bank's group, with all that its lone gateway holds.
 /// Until `put_in_place` it counts for nothing, and goes with this. Calls block, and come from one thread at a time.

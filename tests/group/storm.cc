@@ -9,6 +9,9 @@ namespace {
 
 using group::MemberId;
 
+/// From this one on, members also ail while their processes run.
+constexpr uint64_t kFirstAilingSeed = 1'000'000;
+
 class Storm {
  public:
   Storm(uint64_t seed, bool verbose) : last_id_(3 + seed % 3), group_(last_id_, seed, verbose) {
@@ -21,6 +24,7 @@ class Storm {
                               &Storm::fail_disk, &Storm::drain, &Storm::change_members}) {
       if (random_.below(2) == 0) kinds_.push_back(fault);
     }
+    if (seed >= kFirstAilingSeed) kinds_.insert(kinds_.end(), {&Storm::hang_disk, &Storm::fill_disk, &Storm::unlink});
   }
 
   std::optional<std::string> run() {
@@ -129,6 +133,25 @@ class Storm {
       group_.kill(id, true);
       group_.start(id);
     });
+  }
+
+  void hang_disk() {
+    const MemberId id = any();
+    group_.set_disk_hangs(id, true);
+    undo_later([this, id] { group_.set_disk_hangs(id, false); }, 30s);
+  }
+  void fill_disk() {
+    const MemberId id = any();
+    group_.note("FAULT the disk of {} is nearly full", id);
+    group_.disk(id).set_capacity(32 << 20);
+    undo_later([this, id] { group_.disk(id).set_capacity(uint64_t{1} << 40); }, 30s);
+  }
+  void unlink() {
+    const auto set = [this, id = any()](bool is_linked) {
+      if (group::Member* member = group_.member(id)) member->set_linked(is_linked);
+    };
+    set(false);
+    undo_later([set] { set(true); }, 30s);
   }
 
   void drain() {

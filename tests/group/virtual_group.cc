@@ -156,6 +156,11 @@ void VirtualGroup::set_paused(MemberId id, bool is_paused) {
   if (running_.contains(id)) is_paused ? running_.at(id)->pause() : running_.at(id)->resume();
 }
 
+void VirtualGroup::set_disk_hangs(MemberId id, bool hangs) {
+  note("FAULT {}'s disk {}", id, hangs ? "hangs" : "answers");
+  if (running_.contains(id)) running_.at(id)->set_disk_hangs(hangs);
+}
+
 void VirtualGroup::cut(MemberId from, MemberId to, bool is_cut) {
   note("FAULT {}>{} is {}", from, to, is_cut ? "cut" : "healed");
   connections_[{from, to}].is_cut = is_cut;

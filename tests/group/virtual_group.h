@@ -24,6 +24,7 @@ class VirtualGroup {
   /// A power loss drops unsynced writes, and closes no connection.
   void kill(group::MemberId id, bool loses_power = false);
   void set_paused(group::MemberId id, bool is_paused);
+  void set_disk_hangs(group::MemberId id, bool hangs);
   void cut(group::MemberId from, group::MemberId to, bool is_cut);
   /// From the other members both ways, and from the register.
   void isolate(group::MemberId id, bool is_cut);

@@ -129,6 +129,10 @@ class FoundingTest(GroupSite):
         shutil.copytree(backup, self.data)
         self.assertEqual(self.spawn(PROGRAM, "gateway", self.settings).wait(PATIENCE_S), 1)
         self.assertIn("is from before the group", (self.home / "log").read_text())
+        self.settings.write_text(self.with_group + "prefix = 'emptied/'\n")
+        self.assertEqual(self.spawn(PROGRAM, "gateway", self.settings).wait(PATIENCE_S), 1)
+        self.assertIn("is from before the group of member", (self.home / "log").read_text())
+        self.settings.write_text(self.with_group)
 
         (self.data / "store").rename(self.data / "store.before-group")
         self.spawn(PROGRAM, "gateway", self.settings)

@@ -44,11 +44,17 @@ void VirtualProcess::cancel(TimerId id) {
 }
 
 void VirtualProcess::offload(Work kind, Task job, Task done) {
+  if (kind == Work::kDisk && disk_hangs_) return void(hung_jobs_.emplace_back(std::move(job), std::move(done)));
   const Duration most = kind == Work::kDisk ? disk_delay : kind == Work::kCompute ? 300us : 20ms;
   schedule(now() + Duration(random_.below(most.count())), [this, job = std::move(job), done = std::move(done)] {
     job();
     schedule(now() + Duration(random_.below(200)), done);
   });
+}
+
+void VirtualProcess::set_disk_hangs(bool hangs) {
+  disk_hangs_ = hangs;
+  for (auto& [job, done] : std::exchange(hung_jobs_, {})) offload(Work::kDisk, std::move(job), std::move(done));
 }
 
 void VirtualProcess::move_to(VirtualMachine& machine, int threads) {
@@ -86,6 +92,7 @@ void VirtualProcess::resume() {
 
 void VirtualProcess::die() {
   alive_ = false;
+  hung_jobs_.clear();
   for (const auto& [id, task] : std::exchange(tasks_, {})) time_.cancel(task.first);
 }
 

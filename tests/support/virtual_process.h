@@ -34,6 +34,8 @@ class VirtualProcess : public Runtime {
   [[nodiscard]] bool running() const { return alive_ && !paused_; }
   void pause() { paused_ = true; }
   void resume();
+  /// While it hangs, no disk job starts.
+  void set_disk_hangs(bool hangs);
 
   /// From now on its work takes time, and the machine must outlast it. Each thread adds a relay's work.
   void move_to(VirtualMachine& machine, int threads = 1);
@@ -67,6 +69,8 @@ class VirtualProcess : public Runtime {
   Instant busy_until_;
   bool alive_ = true;
   bool paused_ = false;
+  bool disk_hangs_ = false;
+  std::vector<std::pair<Task, Task>> hung_jobs_;
   TimerId last_id_ = 0;
   std::map<TimerId, std::pair<TimerId, Task>> tasks_;  ///< With the shared time's id for each.
   std::deque<TimerId> overdue_;

@@ -1,0 +1,41 @@
+#pragma once
+
+#include <optional>
+#include <set>
+
+#include "base/runtime.h"
+#include "group/messages.h"
+#include "store/disk.h"
+
+namespace relaymesh::group {
+
+/// Finds the faults that leave a member's process alive, and its heartbeats punctual. All the member's work goes
+/// through it as its runtime, so that it sees a disk job that does not end.
+class HealthWatch final : public Runtime {
+ public:
+  HealthWatch(Runtime& runtime, store::DiskPtr disk);
+
+  void set_linked(bool is_linked);
+  [[nodiscard]] Health health() const;
+
+  [[nodiscard]] Instant now() const override { return runtime_.now(); }
+  [[nodiscard]] WallTime wall_time() const override { return runtime_.wall_time(); }
+  Random& random() override { return runtime_.random(); }
+  TimerId schedule(Instant when, Task task) override { return runtime_.schedule(when, std::move(task)); }
+  void cancel(TimerId id) override { runtime_.cancel(id); }
+  void offload(Work kind, Task job, Task done) override;
+
+ private:
+  void measure_space();
+
+  Runtime& runtime_;
+  store::DiskPtr disk_;
+  /// When each disk job that is under way began. Their ends may come after this is gone.
+  std::shared_ptr<std::multiset<Instant>> jobs_ = std::make_shared<std::multiset<Instant>>();
+  bool is_full_ = false;
+  std::optional<Instant> unlinked_since_;
+  Timer space_timer_;
+  Lifetime lifetime_;
+};
+
+}  // namespace relaymesh::group

@@ -1,0 +1,110 @@
+// One member's disk or links are in trouble while its process runs well. All times are virtual.
+
+#include <gmock/gmock.h>
+
+#include "group/virtual_group.h"
+
+namespace relaymesh::testing {
+namespace {
+
+using group::MemberId;
+
+class Ailing : public ::testing::Test {
+ protected:
+  void SetUp() override {
+    ASSERT_TRUE(group.run_until_whole(all));
+    group.run_traffic(5s);
+  }
+  void TearDown() override { EXPECT_EQ(group.violation, std::nullopt); }
+
+  /// Of the shards that are served, as another member sees it.
+  size_t shards_held_by(MemberId id, bool only_as_owner = false) {
+    return std::ranges::count_if(group.member(id % 3 + 1)->report().shards, [&](const group::ShardReport& shard) {
+      return !shard.is_served || (only_as_owner ? shard.record.owner == id : shard.record.is_held_by(id));
+    });
+  }
+
+  bool confirms_on_every_busy_shard() {
+    std::array<size_t, VirtualGroup::kBusyShards> before{};
+    for (size_t shard = 0; shard < before.size(); ++shard) before[shard] = group.confirmed(shard);
+    group.run_traffic(1s);
+    for (size_t shard = 0; shard < before.size(); ++shard) {
+      if (group.confirmed(shard) == before[shard]) return false;
+    }
+    return true;
+  }
+
+  void leave_no_room_for_a_second_copy() {
+    for (const MemberId id : all) group.disk(id).set_capacity(group.disk(id).used_bytes() * 5 / 4);
+  }
+
+  /// With no traffic, which would need room of its own.
+  bool becomes_whole() {
+    return group.time.run_until([&] { return group.is_whole(all); }, 30s);
+  }
+
+  const group::Members all{1, 2, 3};
+  VirtualGroup group{3, 1};
+};
+
+TEST_F(Ailing, AMemberWhoseDiskHangsStandsAsideUntilItAnswers) {
+  for (const MemberId id : all) {
+    group.set_disk_hangs(id, true);
+    group.run_traffic(9s);
+    EXPECT_EQ(shards_held_by(id), 0);
+    EXPECT_TRUE(confirms_on_every_busy_shard());
+    group.set_disk_hangs(id, false);
+    ASSERT_TRUE(group.run_until_whole(all));
+    group.run_traffic(5s);
+    EXPECT_GT(shards_held_by(id, true), 0);
+  }
+}
+
+TEST_F(Ailing, AMemberWhoseDiskIsFullGivesUpItsCopiesUntilItHasRoom) {
+  group.disk(1).set_capacity(32 << 20);
+  group.run_traffic(4s);
+  EXPECT_EQ(shards_held_by(1), 0);
+  EXPECT_THAT(group.disk(1).snapshot(), ::testing::ElementsAre(::testing::Key("group")));
+  EXPECT_TRUE(confirms_on_every_busy_shard());
+  group.disk(1).set_capacity(1 << 30);
+  EXPECT_TRUE(group.run_until_whole(all));
+}
+
+TEST_F(Ailing, AMemberThatReachesNoRelayOwnsNothingAndKeepsItsCopies) {
+  group.member(1)->set_linked(false);
+  group.run_traffic(8s);
+  EXPECT_EQ(shards_held_by(1, true), 0);
+  EXPECT_TRUE(group.is_whole(all));
+  group.member(1)->set_linked(true);
+  group.run_traffic(5s);
+  EXPECT_GT(shards_held_by(1, true), 0);
+}
+
+TEST_F(Ailing, NothingMovesWhenAllLoseTheirRelaysOrFillTheirDisks) {
+  const VirtualGroup::RegisterValues before = group.register_values;
+  for (const bool is_linked : {false, true}) {
+    for (const MemberId id : all) {
+      group.member(id)->set_linked(is_linked);
+      group.run_traffic(500ms);
+    }
+    group.run_traffic(10s);
+  }
+  EXPECT_EQ(group.register_values, before);
+  for (const MemberId id : all) group.disk(id).set_capacity(32 << 20);
+  group.run_traffic(5s);
+  EXPECT_TRUE(group.run_until_whole(all));
+}
+
+TEST_F(Ailing, MembersWhoseDisksAreOverHalfFullComeBackFromARestart) {
+  group.time.run_for(1s);
+  leave_no_room_for_a_second_copy();
+  for (const group::Members& restarted : {group::Members{1}, {2}, {3}, all}) {
+    for (const MemberId id : restarted) group.kill(id);
+    for (const MemberId id : restarted) group.start(id);
+    ASSERT_TRUE(becomes_whole()) << restarted.size();
+    group.time.run_for(5s);
+  }
+}
+
+}  // namespace
+}  // namespace relaymesh::testing
