@@ -1,5 +1,7 @@
 #include "admin/enrolment.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 #include <map>
 #include <sstream>
@@ -173,6 +175,21 @@ Status keep_one_firm(const Enrolment& before, Enrolment& after) {
   return {};
 }
 
+/// Only the operator knows whether a key that 0.2.0 withdrew was stolen, and receipts under it depend on that.
+Status check_old_keys_are_explained(const Entry& entry, const Enrolment& before) {
+  if (!before.is_format_1 || entry.enrolment.has_left()) return {};
+  std::vector<std::string> unexplained;
+  for (const crypto::PublicKey& key : before.former_keys) {
+    if (!has(entry.enrolment.keys, key) && !has(entry.retired, key) && !has(entry.revoked, key))
+      unexplained.push_back(to_hex(key));
+  }
+  if (unexplained.empty()) return {};
+  return fail(
+      "once had {}, and the previous map does not say why not now. List each key in the column retired_keys if it "
+      "was rotated out or lost, or in revoked_keys if it may have been stolen",
+      fmt::join(unexplained, " "));
+}
+
 Result<std::vector<Enrolment>> enrol(const std::vector<Entry>& entries, const std::vector<network::Node>& nodes,
                                      const Map& previous, const Map& map) {
   std::vector<Enrolment> enrolments;
@@ -181,7 +198,9 @@ Result<std::vector<Enrolment>> enrol(const std::vector<Entry>& entries, const st
     const Enrolment before = is_new ? Enrolment() : previous.enrolments[place];
     Result<Enrolment> after = with_history(entries[place], before, map);
     Status sound = after.map([](const Enrolment&) {});
-    if (after && !is_new && nodes[place].kind == network::NodeKind::kSite) sound = keep_one_firm(before, *after);
+    if (after && !is_new && nodes[place].kind == network::NodeKind::kSite)
+      sound =
+          keep_one_firm(before, *after).and_then([&] { return check_old_keys_are_explained(entries[place], before); });
     if (!sound) {
       return fail("enrolments.csv:{}: '{}' {}", entries[place].line, nodes[place].name, sound.error().message);
     }

@@ -39,6 +39,8 @@ struct Enrolment {
   std::vector<Revocation> revocations;
   /// The keys that a bank held when it left. It needs one of them to return.
   std::vector<crypto::PublicKey> parting_keys;
+  /// Format 1 did not say why a key was withdrawn, and its signer let a new firm take a bank's id.
+  bool is_format_1 = false;
 
   [[nodiscard]] bool has_left() const { return address.empty(); }
   [[nodiscard]] const Revocation* revocation(const crypto::PublicKey& key) const {

@@ -114,6 +114,7 @@ Result<Map> with_network(Map map, std::vector<Node> nodes, Rows rows) {
 
 /// Format 1 did not say why a key was withdrawn. A node that has no key now is all that tells.
 void explain_former_keys(Enrolment& enrolment, uint64_t version) {
+  enrolment.is_format_1 = true;
   if (enrolment.has_left()) {
     enrolment.parting_keys = enrolment.former_keys;
   } else if (enrolment.keys.empty()) {

@@ -105,6 +105,23 @@ TEST_F(EnrolmentTest, AKeyThatIsNotRotatedOutIsRevoked) {
   EXPECT_THAT(fault_of(build(lost)), HasSubstr("never had the key"));
 }
 
+TEST_F(EnrolmentTest, TheFirstMapAfterFormat1SaysWhatBecameOfEachBanksOldKey) {
+  using network::KeyStanding;
+  for (const NodeId node : {kEast, kOak}) {
+    first.enrolments[index(node)].former_keys = {stranger.public_key()};
+    first.enrolments[index(node)].is_format_1 = true;
+  }
+  EXPECT_THAT(fault_of(build(first)), AllOf(HasSubstr("'east'"), HasSubstr(fresh), HasSubstr("revoked_keys")));
+  members[0].revoked = fresh;
+  EXPECT_EQ(build(first)->enrolment(kEast).standing(stranger.public_key()), KeyStanding::kRevoked);
+
+  first.enrolments[0].revocations = {{stranger.public_key(), 1}};
+  std::swap(members[0].retired, members[0].revoked);
+  const Map second = build(first).value();
+  members[0].retired.clear();
+  EXPECT_EQ(build(second)->enrolment(kEast).standing(stranger.public_key()), KeyStanding::kRetired);
+}
+
 TEST_F(EnrolmentTest, ABanksIdNamesOneFirmForEver) {
   members.push_back({"bank", fresh});
   const Map joined = build(first).value();
