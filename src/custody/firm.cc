@@ -27,10 +27,12 @@ std::optional<Firm> Firm::follow(const network::Enrolment& enrolment) const {
     const bool learns = !has_left && map_knows_it && !enrolment.parting_keys.empty();
     return Firm{learns ? joined(keys, enrolment.parting_keys) : keys, has_left || enrolment.has_left()};
   }
-  // A bank that stays may replace its key in one step, as after a theft. One that returns needs a key that it had.
+  // A bank that stays may replace its key in one step, as after a theft. One that returns needs a key that it had,
+  // which `map sign` sees to since format 2, and this gateway may not have seen the map that it returned in.
   const bool returns_with_its_key =
       std::ranges::any_of(keys, [&](const crypto::PublicKey& key) { return enrolment.standing(key) == kAccepted; });
-  if (!map_knows_it || (has_left && !keys.empty() && !returns_with_its_key)) return std::nullopt;
+  if (!map_knows_it || (enrolment.is_format_1 && has_left && !keys.empty() && !returns_with_its_key))
+    return std::nullopt;
   return Firm{joined(keys, enrolment.keys)};
 }
 

@@ -29,11 +29,12 @@ class MapChange : public ::testing::Test, public TwoBanks {
     time.run_for(1s);
   }
 
-  /// With an empty disk.
+  /// With an empty disk, in a map of format 1. No later `map sign` lets another firm take the id.
   void join(Bank& bank, uint8_t key_generation) {
     bank.key_generation = key_generation;
     change_map([&](network::Map& next) {
       next.enrolments[index(bank.id)].address = "again:1";
+      next.enrolments[index(bank.id)].is_format_1 = true;
       next.enrolments[index(bank.id)].keys = {key_of(bank.id, key_generation).public_key()};
     });
     set_sessions({{.from = kAlpha, .to = kBeta}});
@@ -99,6 +100,21 @@ TEST_F(MapChange, ABankThatReturnsWithItsKeyIsTheSameFirm) {
   leave(beta);
   join(beta, 0);
   EXPECT_THAT(inbox(), ElementsAre("stored", "pending"));
+}
+
+TEST_F(MapChange, ABankThatReturnedAndRotatedUnseenIsTheSameFirm) {
+  leave(beta);
+  kill(alpha);
+  beta.key_generation = 1;
+  change_map([&](network::Map& next) {
+    next.enrolments[index(kBeta)].address = "again:1";
+    next.enrolments[index(kBeta)].keys = {key_of(kBeta, 1).public_key()};
+  });
+  set_sessions({{.from = kAlpha, .to = kBeta}});
+  restart(alpha);
+  restart(beta);
+  connect(10s);
+  EXPECT_THAT(receipt("pending"), HasReceipt(2));
 }
 
 TEST_F(MapChange, ABankIsTheSameFirmAfterTheOperatorHasUndoneAThiefsMap) {
