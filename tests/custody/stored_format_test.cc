@@ -1,6 +1,7 @@
 #include "base/files.h"
 #include "custody/store_check.h"
 #include "custody/two_banks.h"
+#include "support/known_bug.h"
 
 namespace relaymesh::testing {
 namespace {
@@ -87,6 +88,18 @@ TEST_F(Version1, AnUpgradeThatIsCutShortAtAnyStepLosesNothing) {
     ASSERT_EQ(beta->inbox_stats(kAlpha).collected_seq, 11);
   }
   EXPECT_THAT(versions_left, ElementsAre(1, 3));
+}
+
+TEST_F(Version1, StartsOnAFullDisk) {
+  kill(beta);
+  beta.disk.restore(load("beta"));
+  beta.disk.set_capacity(1);
+  const Status started = start(beta);
+  known_bug("No space left", [&] { EXPECT_TRUE(started) << started.error().message; });
+
+  beta.disk.set_capacity(1 << 30);
+  restart(beta);
+  EXPECT_THAT(inbox(), ElementsAre("collected", "kept"));
 }
 
 TEST_F(Version1, PassesTheOfflineCheck) {
