@@ -84,4 +84,4 @@ then the cursor is written, then they are renamed. After a crash, what is still 
 
 The dispatcher submits a file again when the gateway no longer knows its id, which is right after a lost disk. After a
 fork it would have sent the very batch that the operator had just chosen to drop. Files in doubt now move to `failed`
-as soon as the fork is seen. If the folders are not running at any time during the fork, they cannot know.
+as soon as the fork is seen. Folders that miss the fork [learn of the drop from the gateway](bugs/folders-resend-dropped.md).

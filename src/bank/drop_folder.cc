@@ -59,6 +59,7 @@ Result<std::vector<std::string>> DropFolder::complete(Instant now) {
   // A listing can miss a file that arrives meanwhile and still show a later one, which must not overtake it. So only
   // what was there before the listing counts.
   RM_ASSIGN(watched_, watch_.watch(folder_));
+  const RenameWatch::Renames unwritten = watch_.unwritten(watched_);
   const RenameWatch::Renames renames = watch_.renames(watched_);
   RM_ASSIGN(const FolderStamp before, stamp_of_folder(folder_));
   RM_ASSIGN(const auto listed, list_names(folder_));
@@ -80,7 +81,8 @@ Result<std::vector<std::string>> DropFolder::complete(Instant now) {
     Sighting& sighting = seen[name] = {.since = now};
     RM_ASSIGN(sighting.stamp, look_at(folder_ / name));
     sighting.arrived_ns = sighting.stamp.value_or(FileStamp()).changed_ns;
-    if (const auto renamed = renames.find(name); renamed != renames.end()) sighting.rename = renamed->second;
+    if (const auto named = unwritten.find(name); named != unwritten.end()) sighting.naming = named->second;
+    sighting.is_renamed = sighting.naming != 0 && renames.contains(name);
     if (const auto arrived = arrivals.find(name); arrived != arrivals.end()) sighting.arrival = arrived->second;
     if (const auto found = seen_.find(name); found != seen_.end()) {
       const Sighting& earlier = found->second;
@@ -143,10 +145,14 @@ void DropFolder::judge(const std::string& name, Instant now, Sighting& sighting)
     sighting.word = Word::kMarked;
   } else if (rules_.require_marker && !marker) {
     why = fmt::format("create {}{} beside it when it is complete", name, kMarkerSuffix);
-  } else if (!rules_.require_marker && sighting.rename != 0) {
+  } else if (!rules_.require_marker && sighting.is_renamed) {
     sighting.word = Word::kRenamed;
   } else if (!rules_.require_marker && rules_.settle) {
     sighting.word = now - sighting.since >= *rules_.settle ? Word::kSettled : Word::kSettling;
+  } else if (!rules_.require_marker && sighting.naming != 0 && sighting.stamp->bytes > 0 &&
+             sighting.stamp->links == 1) {
+    // So its bytes were written under another name, which is gone. An empty one may just have been made here.
+    sighting.word = Word::kLinked;
   } else if (marker) {
     why = fmt::format("it was written after {}{}: touch that again if the file is complete", name, kMarkerSuffix);
   } else {
@@ -172,14 +178,17 @@ Result<bool> DropFolder::take(const std::string& name, const fs::path& destinati
   }
   const Writers writers = take_lease(file);
   if (writers == Writers::kSome) return leave("a process has it open for writing");
-  if (writers == Writers::kHidden && sighting.word == Word::kSettled) {
+  // A write is reported only as it ends, so a file that seems to be linked in may be in the middle of its first.
+  if ((writers == Writers::kHidden && sighting.word == Word::kSettled) ||
+      (writers != Writers::kNone && sighting.word == Word::kLinked)) {
     return leave(fmt::format("cannot tell whether it is still being written: create {}{} beside it when it is complete",
                              name, kMarkerSuffix));
   }
   const std::optional<FileStamp> stamp = stamp_of(file);
   if (!stamp) return fail("cannot read {}, or it is no longer a regular file", path.string());
   if (!stamp->has_same_writes(this->stamp(name))) return false;
-  if (sighting.word == Word::kRenamed && !watch_.is_renamed(watched_, name, sighting.rename)) return false;
+  const bool is_watched = sighting.word == Word::kRenamed || sighting.word == Word::kLinked;
+  if (is_watched && !watch_.is_unwritten(watched_, name, sighting.naming)) return false;
 
   if (const Status moved = move_file(path, destination); !moved) {
     // It is immutable, or another user's in a sticky folder, or a mount point, or open elsewhere over SMB.
@@ -189,11 +198,10 @@ Result<bool> DropFolder::take(const std::string& name, const fs::path& destinati
   RM_ASSIGN(const std::optional<FileStamp> moved, look_at(destination));
   if (moved.value_or(FileStamp()).inode != stamp->inode ||
       (writers == Writers::kNone && ::fcntl(file.get(), F_GETLEASE) != F_RDLCK)) {
-    // A writer opened or replaced it just before the move. A link puts it back with no rename to vouch for it.
+    // A writer opened or replaced it just before the move.
     const fs::path back = free_path(folder_, name);
-    if (::link(destination.c_str(), back.c_str()) != 0 || ::unlink(destination.c_str()) != 0) {
-      RM_TRY(move_file(destination, back));
-    }
+    RM_TRY(move_file(destination, back));
+    watch_.disown(watched_, back.filename());
     return false;
   }
   remove_spent_marker(name);

@@ -17,6 +17,7 @@ struct DropRules {
 /// A folder that other programs write files into. It finds those that are complete, and their order.
 ///
 /// A file is complete on its writer's word: it was seen to be renamed in, or has a marker, and was not written since.
+/// A `link` and an `unlink`, as an SFTP server does it, count as a rename.
 /// Even then it waits while the kernel knows of a process that has it open for writing.
 class DropFolder {
  public:
@@ -40,7 +41,7 @@ class DropFolder {
   [[nodiscard]] const std::filesystem::path& path() const { return folder_; }
 
  private:
-  enum class Word : uint8_t { kNone, kSettling, kSettled, kRenamed, kMarked };
+  enum class Word : uint8_t { kNone, kSettling, kSettled, kRenamed, kLinked, kMarked };
 
   struct Sighting {
     std::optional<FileStamp> stamp;
@@ -51,7 +52,9 @@ class DropFolder {
     uint64_t arrival = 0;
     std::optional<FileStamp> marker;
     Word word = Word::kNone;
-    uint64_t rename = 0;
+    bool is_renamed = false;
+    /// Its place in the watch's order, if it has not been written under this name.
+    uint64_t naming = 0;
     std::string why_it_waits;
   };
 

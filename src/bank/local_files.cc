@@ -26,7 +26,7 @@ int64_t nanoseconds(const Time& time) {
 std::optional<FileStamp> stamp_from(const struct stat& status) {
   if (!S_ISREG(status.st_mode)) return std::nullopt;
   return FileStamp{nanoseconds(status.st_ctim), nanoseconds(status.st_mtim), status.st_ino,
-                   static_cast<uint64_t>(status.st_size)};
+                   static_cast<uint64_t>(status.st_size), status.st_nlink};
 }
 
 Status sync_file(const fs::path& path) {

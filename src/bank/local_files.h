@@ -18,6 +18,7 @@ struct FileStamp {
   int64_t written_ns = 0;
   uint64_t inode = 0;
   uint64_t bytes = 0;
+  uint64_t links = 0;
 
   bool operator==(const FileStamp&) const = default;
   /// Whether it is the same file, not written between the two. It may have been moved, linked or given a new mode.

@@ -63,12 +63,25 @@ RenameWatch::Renames RenameWatch::arrivals(int folder) {
   return folders_[folder].arrivals;
 }
 
-bool RenameWatch::is_renamed(int folder, std::string_view name, uint64_t place) {
+RenameWatch::Renames RenameWatch::unwritten(int folder) {
   const std::lock_guard lock(mutex_);
   read_events();
-  const Renames& renames = folders_[folder].renames;
-  const auto found = renames.find(name);
-  return found != renames.end() && found->second == place;
+  return folders_[folder].unwritten;
+}
+
+bool RenameWatch::is_unwritten(int folder, std::string_view name, uint64_t place) {
+  const std::lock_guard lock(mutex_);
+  read_events();
+  const Renames& unwritten = folders_[folder].unwritten;
+  const auto found = unwritten.find(name);
+  return found != unwritten.end() && found->second == place;
+}
+
+void RenameWatch::disown(int folder, const std::string& name) {
+  const std::lock_guard lock(mutex_);
+  read_events();
+  folders_[folder].unwritten.erase(name);
+  folders_[folder].renames.erase(name);
 }
 
 void RenameWatch::await_rename(int folder, Duration most) {
@@ -100,17 +113,19 @@ void RenameWatch::read_events() {
         io::log_error("renames_unseen", {{"action", "raise fs.inotify.max_queued_events"}});
       } else if ((event.mask & IN_IGNORED) != 0) {
         folders_.erase(event.wd);
-      } else if ((event.mask & IN_MOVED_TO) != 0) {
-        folders_[event.wd].renames[event.name] = folders_[event.wd].arrivals[event.name] = ++count_;
-        folders_[event.wd].has_news = true;
       } else if (event.len > 0) {
         Folder& folder = folders_[event.wd];
-        folder.renames.erase(event.name);
-        if ((event.mask & (IN_CREATE | IN_MODIFY)) != 0) {
-          folder.arrivals[event.name] = ++count_;
-        } else {
-          folder.arrivals.erase(event.name);
-        }
+        const auto note = [&, place = ++count_](Renames& names, uint32_t events) {
+          if ((event.mask & events) != 0) {
+            names[event.name] = place;
+          } else {
+            names.erase(event.name);
+          }
+        };
+        note(folder.renames, IN_MOVED_TO);
+        note(folder.unwritten, IN_MOVED_TO | IN_CREATE);
+        note(folder.arrivals, IN_MOVED_TO | IN_CREATE | IN_MODIFY);
+        if ((event.mask & IN_MOVED_TO) != 0) folder.has_news = true;
       }
     }
   }

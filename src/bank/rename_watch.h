@@ -28,15 +28,21 @@ class RenameWatch {
   /// Makes the folder if it is missing, and watches whichever one has that name now. The result stands for it below.
   Result<int> watch(const std::filesystem::path& folder);
 
+  /// Those that got their names in any way, by `link` or `open` too, and were not written since.
+  Renames unwritten(int folder);
+  /// Those of them that were renamed in.
   Renames renames(int folder);
-  /// The same for the last time that each file was made, written or renamed in.
+  /// All, by the last time that each was named or written.
   Renames arrivals(int folder);
-  bool is_renamed(int folder, std::string_view name, uint64_t place);
+  bool is_unwritten(int folder, std::string_view name, uint64_t place);
+  /// From now on it counts as written.
+  void disown(int folder, const std::string& name);
   /// Returns early if a file has been renamed in since `renames` was last called.
   void await_rename(int folder, Duration most);
 
  private:
   struct Folder {
+    Renames unwritten;
     Renames renames;
     Renames arrivals;
     bool has_news = false;

@@ -52,6 +52,7 @@ void Book::copy_marks(const Book& other) {
   expire(other.expired());
   if (other.mark_.seq > 0) set_mark(other.mark_);
   set_collected_ahead(other.collected_ahead_);
+  for (const auto& [id, sha256] : other.dropped_) note_dropped(id, sha256, other.dropped_until_);
 }
 
 void Book::set_firm(Firm firm) {
@@ -167,6 +168,18 @@ void Book::set_mark(const Mark& mark) {
   write_mark(changes_);
 }
 
+std::vector<crypto::Digest> Book::dropped(std::string_view id) const {
+  std::vector<crypto::Digest> hashes;
+  for (auto [next, end] = dropped_.equal_range(id); next != end; ++next) hashes.push_back(next->second);
+  return hashes;
+}
+
+void Book::note_dropped(std::string id, const crypto::Digest& sha256, uint64_t until) {
+  dropped_until_ = std::max(dropped_until_, until);
+  write_dropped(changes_, id, sha256);
+  if (std::ranges::count(dropped(id), sha256) == 0) dropped_.emplace(std::move(id), sha256);
+}
+
 void Book::set_collected_ahead(uint64_t through) {
   if (std::exchange(collected_ahead_, through) != through) write_seq(changes_, RecordKind::kCollectAhead, through);
 }
@@ -257,6 +270,7 @@ void Book::forget(const Checkpoint& through) {
   announce_dropping(history_.base().seq, through.seq);
   write_cut(changes_, RecordKind::kForget, through);
   history_.forget_through(through);
+  if (through.seq > dropped_until_) dropped_.clear();
   listed_.set(history_.size());
   while (!collections_.empty() && collections_.front().seq <= through.seq) collections_.pop_front();
 }

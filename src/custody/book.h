@@ -1,5 +1,7 @@
 #pragma once
 
+#include <map>
+
 #include "base/time.h"
 #include "custody/firm.h"
 #include "custody/history.h"
@@ -77,6 +79,9 @@ class Book {
   [[nodiscard]] std::optional<uint64_t> next_without_bytes(uint64_t seq, uint64_t through = kMaxSeq) const;
   [[nodiscard]] uint64_t last_archivable(uint64_t most) const;
 
+  /// The hashes of the batches of this id that the operator dropped after a fork.
+  [[nodiscard]] std::vector<crypto::Digest> dropped(std::string_view id) const;
+
   // For an inbox only.
   [[nodiscard]] const std::optional<Part>& part() const { return part_; }
   [[nodiscard]] uint64_t part_bytes() const { return part_room_.amount(); }
@@ -98,6 +103,9 @@ class Book {
   void archive(Draft draft);
   void collect(uint64_t through, Duration now);
   void set_mark(const Mark& mark);
+  /// It is remembered until a name after `until` is forgotten. A client that comes later than that cannot tell what
+  /// became of any batch of that time.
+  void note_dropped(std::string id, const crypto::Digest& sha256, uint64_t until);
   void set_collected_ahead(uint64_t through);
   /// If there is a part already, this is a longer one of the same batch.
   void save_part(Part part);
@@ -142,6 +150,7 @@ class Book {
   void write_mark(Writer& writer) const;
   void write_part(Writer& writer, size_t first_chunk) const;
   void write_firm(Writer& writer) const;
+  void write_dropped(Writer& writer, const std::string& id, const crypto::Digest& sha256) const;
   void write_seq(Writer& writer, RecordKind kind, uint64_t seq) const;
   template <typename WriteFields>
   void write_own(Writer& writer, RecordKind kind, WriteFields write_fields) const;
@@ -183,6 +192,8 @@ class Book {
 
   Mark mark_;
   uint64_t pending_bytes_ = 0;
+  std::multimap<std::string, crypto::Digest, std::less<>> dropped_;
+  uint64_t dropped_until_ = 0;
 
   std::optional<Part> part_;
   Reservation part_room_{bytes_};

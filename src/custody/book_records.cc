@@ -91,6 +91,10 @@ void Book::write_firm(Writer& writer) const {
   });
 }
 
+void Book::write_dropped(Writer& writer, const std::string& id, const crypto::Digest& sha256) const {
+  write_own(writer, RecordKind::kDropped, [&](Writer& fields) { fields.text(id).raw(sha256).varint(dropped_until_); });
+}
+
 void Book::write_history(Writer& writer) const {
   write_own(writer, RecordKind::kRebase, [&](Writer& fields) { write(fields, history_.base()); });
   for (const Slice& slice : history_.slices()) {
@@ -109,6 +113,7 @@ void Book::write_snapshot(Writer& writer) const {
   if (mark_.seq > 0) write_mark(writer);
   if (collected_ahead_ > 0) write_seq(writer, RecordKind::kCollectAhead, collected_ahead_);
   if (part_) write_part(writer, 0);
+  for (const auto& [id, sha256] : dropped_) write_dropped(writer, id, sha256);
   vault_.write_snapshot(writer);
 }
 
@@ -129,6 +134,11 @@ void Book::replay(RecordKind kind, RecordReader& record) {
       return set_mark({reader.varint(last()), read_signed(reader)});
     case RecordKind::kCollectAhead:
       return set_collected_ahead(reader.varint(kMaxSeq));
+    case RecordKind::kDropped: {
+      std::string id(reader.text(kMaxIdBytes));
+      const crypto::Digest sha256 = reader.array<sizeof(crypto::Digest)>();
+      return note_dropped(std::move(id), sha256, reader.varint(kMaxSeq));
+    }
     case RecordKind::kPart:
       return replay_part(reader);
     case RecordKind::kSlice:

@@ -103,6 +103,10 @@ class GatewayCustody : public Custody {
     return outboxes_.contains(to) ? unless_unreadable(outboxes_.at(to).list(after)) : refuse_unknown_peer();
   }
 
+  [[nodiscard]] std::vector<crypto::Digest> dropped(NodeId to, std::string_view id) const override {
+    return outboxes_.contains(to) ? outboxes_.at(to).dropped(id) : std::vector<crypto::Digest>();
+  }
+
   [[nodiscard]] Outcome<SentBatch> find_sent(NodeId to, std::string_view id) const override {
     return outboxes_.contains(to) ? unless_unreadable(outboxes_.at(to).find(id)) : refuse_unknown_peer();
   }

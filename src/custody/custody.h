@@ -88,6 +88,8 @@ class Custody {
   /// up, unless the session has left the map.
   [[nodiscard]] virtual Outcome<std::vector<SentBatch>> list_sent(NodeId to, uint64_t after) const = 0;
   [[nodiscard]] virtual Outcome<SentBatch> find_sent(NodeId to, std::string_view id) const = 0;
+  /// The hashes of the batches of this id that `resolve` dropped, until later names have been forgotten.
+  [[nodiscard]] virtual std::vector<crypto::Digest> dropped(NodeId to, std::string_view id) const = 0;
 
   /// A null download means that there is no such batch yet. `previous_chain` is the chain of `seq - 1`.
   virtual void read(NodeId from, uint64_t seq, std::optional<crypto::Digest> previous_chain, Duration wait,

@@ -90,7 +90,7 @@ class Outbox::Incoming : public Upload {
  private:
   Outcome<void> make_room(uint64_t bytes) {
     if (outbox.context_.failed()) return outbox.context_.refuse_failed();
-    RM_TRY(outbox.check_size(bytes));
+    RM_TRY(outbox.check_size(submission.id, bytes));
     if (!intake.payload()) return {};
     if (bytes > room.amount()) return outbox.reserve(*this, bytes);
     if (!make_headroom(outbox.context_)) return refuse_disk_full();
@@ -143,11 +143,13 @@ Outcome<void> Outbox::check_disks(uint64_t bytes, bool is_new) const {
   return is_new ? check_fits_disk(bytes, sender_.largest_batch(), book_.peer()) : Outcome<void>();
 }
 
-Outcome<void> Outbox::check_size(uint64_t bytes) const {
+Outcome<void> Outbox::check_size(std::string_view id, uint64_t bytes) const {
   const uint64_t most = std::min({context_.options.max_batch_bytes,
                                   largest_share_of_spool(context_, context_.options.spool_bytes), kMaxBatchBytes});
-  if (bytes > most) return refuse(Code::kTooLarge, "a batch may have at most {} bytes. Split this one", most);
-  return {};
+  if (bytes <= most) return {};
+  // The limit may have been lowered since it was accepted.
+  if (const std::optional<uint64_t> seq = book_.find(id); seq && bytes <= book_.chain().at(*seq).label.bytes) return {};
+  return refuse(Code::kTooLarge, "a batch may have at most {} bytes. Split this one", most);
 }
 
 bool Outbox::lacks_predecessor(const Submission& submission) const {
@@ -178,7 +180,7 @@ Outcome<std::unique_ptr<Upload>> Outbox::begin_upload(Submission submission) {
   }
   if (context_.failed()) return context_.refuse_failed();
   const uint64_t bytes = submission.bytes.value_or(0);
-  RM_TRY(check_size(bytes));
+  RM_TRY(check_size(submission.id, bytes));
   const std::optional<uint64_t> known = book_.find(submission.id);
   if (!known) RM_TRY(check_open());
   if (!known && !book_.names().fits(arriving_.size() + 1, context_.options.max_names)) {

@@ -16,6 +16,7 @@ class Outbox {
   Sender& sender() { return sender_; }
   [[nodiscard]] const Sender& sender() const { return sender_; }
   [[nodiscard]] bool knows(std::string_view id) const { return book_.find(id).has_value(); }
+  [[nodiscard]] std::vector<crypto::Digest> dropped(std::string_view id) const { return book_.dropped(id); }
 
   Outcome<std::unique_ptr<Upload>> begin_upload(Submission submission);
   /// The upload is one that some outbox began.
@@ -38,7 +39,7 @@ class Outbox {
   /// Why no batch can be numbered now, if none can.
   [[nodiscard]] Outcome<void> check_open() const;
   [[nodiscard]] Outcome<void> check_disks(uint64_t bytes, bool is_new) const;
-  [[nodiscard]] Outcome<void> check_size(uint64_t bytes) const;
+  [[nodiscard]] Outcome<void> check_size(std::string_view id, uint64_t bytes) const;
   [[nodiscard]] bool lacks_predecessor(const Submission& submission) const;
   [[nodiscard]] Outcome<void> reserve(Incoming& incoming, uint64_t bytes);
   void note_arrival(std::string_view id);

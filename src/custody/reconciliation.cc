@@ -129,9 +129,14 @@ std::optional<Fork> Reconciliation::fork() const {
 
 uint64_t Reconciliation::adopt(Book& ours, const store::Store& store, const std::set<std::string>& resend) const {
   std::vector<Entry> renumbered;
+  const uint64_t furthest = std::max(ours.last(), theirs_.last());
   for (const Leftover& leftover : leftovers_) {
     const Entry& entry = ours.chain().at(leftover.seq);
-    if (!leftover.in_doubt || (leftover.can_resend && resend.contains(entry.label.id))) renumbered.push_back(entry);
+    if (!leftover.in_doubt || (leftover.can_resend && resend.contains(entry.label.id))) {
+      renumbered.push_back(entry);
+    } else {
+      ours.note_dropped(entry.label.id, entry.label.sha256, furthest);
+    }
   }
   const uint64_t agreed = agreed_.value_or(0);
   const uint64_t last = theirs_.last();

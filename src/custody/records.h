@@ -31,6 +31,7 @@ enum class RecordKind : uint8_t {
   kVaultAdd = 19,
   kVolume = 20,
   kVaultExpire = 21,
+  kDropped = 30,
 };
 
 template <typename WriteFields>

@@ -147,8 +147,13 @@ void list_sent(const Call& call, NodeId to) {
   json::array batches;
   for (const custody::SentBatch& sent : *page) batches.push_back(sent_view(sent));
   const custody::OutboxStats outbox = custody.outbox_stats(to);
+  json::array dropped;
+  if (const auto id = call.request().query.find("id"); id != call.request().query.end()) {
+    for (const crypto::Digest& sha256 : custody.dropped(to, id->second)) dropped.emplace_back(to_hex(sha256));
+  }
   call.answer(200, {{"to", call.gateway().name_of(to)},
                     {"batches", std::move(batches)},
+                    {"dropped", std::move(dropped)},
                     {"accepted_through", outbox.last_seq},
                     {"collected_through", outbox.collected_seq},
                     {"forgotten_through", outbox.forgotten_seq}});

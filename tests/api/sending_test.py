@@ -4,6 +4,7 @@ import unittest
 from pathlib import Path
 
 from banks import TwoBanks
+from fixture import eventually
 
 
 class SendingTest(TwoBanks):
@@ -50,6 +51,21 @@ class SendingTest(TwoBanks):
         self.fork_with({"pay": b"100"})
         self.assertIn("pay is in doubt", self.a.command("send", "bank-b", self.file("pay", b"100"), status=1))
         self.assertIn("as batch 1", self.a.command("send", "bank-b", self.file("agreed", b"1")))
+
+    def test_folders_that_missed_a_fork_do_not_send_what_was_dropped(self) -> None:
+        self.fork_with({"dropped": b"100", "resent": b"200"})
+        self.a.command("fork", "resolve", "bank-b", "--resend", "resent")
+        self.a.kill()
+        self.a.start()
+        # As they were left by folders that were stopped before the receipts came.
+        sending = self.files / "bank-a/sending/bank-b"
+        sending.mkdir(parents=True)
+        for number, (name, body) in enumerate((("dropped", b"100"), ("resent", b"200"), ("new", b"300")), 1):
+            (sending / f"{number:012}-{name}").write_bytes(body)
+        self.serve_folders(self.a)
+        eventually((self.files / "bank-a/sent/bank-b/new").exists, "the last was sent")
+        self.assertEqual(self.delivered(), ["agreed", "other", "resent", "new"])
+        self.assertIn("dropped it", (self.files / "bank-a/reasons/bank-b/dropped.txt").read_text())
 
     def test_a_put_that_states_no_length_is_no_empty_batch(self) -> None:
         self.await_session()

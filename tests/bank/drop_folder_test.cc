@@ -245,6 +245,25 @@ TEST_F(DropFolderTest, LeavesAFileThatIsReplacedBetweenTheLookAndTheMove) {
   EXPECT_THAT(taken(by_default_), IsEmpty());
 }
 
+TEST_F(DropFolderTest, ALinkAndAnUnlinkAreARename) {
+  drop("sftp.filepart");
+  fs::create_hard_link(outbox_ / "sftp.filepart", outbox_ / "sftp");
+  drop("in-place");
+  drop("just-made", "");
+  EXPECT_THAT(taken(by_default_), IsEmpty());
+  fs::remove(outbox_ / "sftp.filepart");
+  rename_in("later");
+  EXPECT_THAT(taken(by_default_), ElementsAre("sftp", "later"));
+}
+
+TEST_F(DropFolderTest, EvenForAnEmptyFile) {
+  drop("nil.filepart", "");
+  fs::create_hard_link(outbox_ / "nil.filepart", outbox_ / "nil");
+  fs::remove(outbox_ / "nil.filepart");
+  const std::vector<std::string> names = taken(by_default_);
+  known_bug("waits for a marker", [&] { EXPECT_THAT(names, ElementsAre("nil")) << "it waits for a marker"; });
+}
+
 TEST_F(DropFolderTest, NeverReplacesAFile) {
   std::ofstream(scratch_.path() / "a") << "earlier";
   rename_in("a");
