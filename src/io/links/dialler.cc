@@ -9,19 +9,16 @@ namespace {
 constexpr Duration kResendAfter = 200ms;
 constexpr Duration kStepLimit = 2s;
 constexpr Duration kFirstBackoff = 25ms;
-constexpr Duration kUsualBackoff = 800ms;
-/// For a neighbour that has been gone for minutes. If it restarts, it dials.
-constexpr Duration kLongBackoff = 5s;
-constexpr uint32_t kFailuresBeforeLongBackoff = 200;
+/// However long the neighbour has been gone: it may be unable to dial, and a session may be refused for want of it.
+constexpr Duration kLongestBackoff = 800ms;
 /// After these, every other round of attempts lets the kernel choose the source address.
 constexpr uint32_t kFailuresFromHome = 8;
 
-Duration backoff(uint32_t failures) {
-  if (failures > kFailuresBeforeLongBackoff) return kLongBackoff;
-  return std::min(kFirstBackoff * (1 << std::min(failures, 10U)), kUsualBackoff);
-}
-
 }  // namespace
+
+Duration dial_backoff(uint32_t failures) {
+  return std::min(kFirstBackoff * (1 << std::min(failures, 10U)), kLongestBackoff);
+}
 
 Dialler::Dialler(LinkCommons& commons, NodeId neighbour, Owner& owner)
     : commons_(commons), neighbour_(neighbour), owner_(owner), timer_(commons.loop, [this] { on_timer(); }) {}
@@ -37,7 +34,7 @@ void Dialler::start() {
 
 void Dialler::start_after_backoff() {
   if (!enabled_ || std::exchange(dialling_, true)) return;
-  const Duration wait = backoff(failures_++);
+  const Duration wait = dial_backoff(failures_++);
   timer_.set(std::max(commons_.loop.now() + wait / 2 + Duration(commons_.loop.random().below(wait.count() / 2)),
                       resting_until_));
 }
@@ -78,7 +75,8 @@ void Dialler::on_timer() {
                           attempt_->path->socket().flow().peer.port()));
     attempt_.reset();
     ++turn_;
-    timer_.set_after(++failures_ > kFailuresBeforeLongBackoff ? kLongBackoff / 2 : 0s);
+    ++failures_;
+    timer_.set_after(0s);
   }
 }
 

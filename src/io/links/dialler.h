@@ -6,6 +6,9 @@
 
 namespace relaymesh::io {
 
+/// The longest wait for the next dial, after this many have failed.
+Duration dial_backoff(uint32_t failures);
+
 /// Calls one neighbour until it is told to stop. Each attempt has a new port, and takes the next of the neighbour's
 /// addresses and of the pair's secrets, so no one bad flow, address or key keeps a link down.
 class Dialler {
