@@ -86,7 +86,10 @@ void KeySpreader::on_notice(Connection connection, Peer& peer, wire::MapNotice n
   if (!notice.root.empty() && std::exchange(peer.owes_root, false)) peer.root = std::move(notice.root);
   if (holding_ || !peer.root.empty()) review_timer_.set_within(0s);
   if (!is_worth_asking(peer)) return;
-  holding_&& peer.asked_for == 0 ? ask(connection, peer) : ask_timer_.set_within(kCoordinatorsTime);
+  if (holding_ && peer.asked_for == 0) return ask(connection, peer);
+  // The newer map may have withdrawn the key in use here, and its holders then drop all that this node says.
+  const bool is_rotating = membership_.map()->enrolment(membership_.credentials().self).keys.size() > 1;
+  ask_timer_.set_by(is_rotating ? std::max(runtime_.now(), asked_at_ + kAskEvery) : runtime_.now() + kCoordinatorsTime);
 }
 
 void KeySpreader::answer(Connection connection) {
@@ -114,6 +117,7 @@ void KeySpreader::ask_in_turn() {
     if (next == peers_.end()) next = peers_.begin();
     if (!is_worth_asking(next->second)) continue;
     last_asked_ = next->first;
+    asked_at_ = runtime_.now();
     ask(next->first, next->second);
     return ask_timer_.set_after(kAskEvery);
   }

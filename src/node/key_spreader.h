@@ -63,6 +63,7 @@ class KeySpreader final : public wire::LinkListener {
   std::map<NodeId, protocol::TokenBucket> allowances_;
   uint64_t told_version_;
   Connection last_asked_;
+  Instant asked_at_ = runtime_.now() - kCoordinatorsTime;
   bool holding_;
   bool has_waited_for_a_root_ = false;
   Timer ask_timer_{runtime_, [this] { ask_in_turn(); }};

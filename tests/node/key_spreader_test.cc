@@ -162,6 +162,18 @@ TEST_F(KeySpreaderTest, ARootCostsNothingWhileTheCoordinatorDoesItsJob) {
   EXPECT_EQ(told[kEast], 2);
 }
 
+TEST_F(KeySpreaderTest, ANodeThatRotatesItsKeyAsksAtOnceButNoMoreOften) {
+  start(kOak);
+  network::Map rotating = map(2);
+  rotating.enrolments[index(kOak)].keys.push_back(stranger.public_key());
+  settings.map_file = write(settings.map_file.filename(), as_text(sign(rotating).view()));
+  member->reload();
+  meet(kEast, 3);
+  EXPECT_THAT(asked, ElementsAre(kEast));
+  for (uint64_t claim = 4; claim < 100; ++claim) hear(kEast, {.version = claim});
+  EXPECT_EQ(asked.size(), 1);
+}
+
 TEST_F(KeySpreaderTest, GivesAMemberTheRootWithNoPriceAndNotWithoutEnd) {
   start(kOak);
   for (int dial = 0; dial < 100; ++dial) {
