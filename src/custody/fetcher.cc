@@ -113,11 +113,12 @@ bool Fetcher::ask_piece() {
 
 void Fetcher::ask(const Question& question, std::function<void(ByteView)> answered) {
   ++open_questions_;
-  channel_.ask(encode(question), kFetchBytes, lifetime_.guard([this, answered = std::move(answered)](ByteView answer) {
-    --open_questions_;
-    answered(answer);
-    advance();
-  }));
+  channel_.fetch(encode(question), kFetchBytes,
+                 lifetime_.guard([this, answered = std::move(answered)](ByteView answer) {
+                   --open_questions_;
+                   answered(answer);
+                   advance();
+                 }));
 }
 
 void Fetcher::fill(Piece& piece, ByteView bytes) {

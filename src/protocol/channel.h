@@ -29,6 +29,11 @@ class SendChannel {
   /// more than once, and questions in any order. Keep 16 or fewer open. This bank's ledger counts no more of an answer
   /// than `answer_bytes`, the most that an honest one takes.
   virtual void ask(Bytes question, size_t answer_bytes, std::function<void(ByteView answer)> answered) = 0;
+  /// The same for a question whose answer has batches' bytes. Like the stream, it waits while the session is
+  /// infeasible.
+  virtual void fetch(Bytes question, size_t answer_bytes, std::function<void(ByteView answer)> answered) {
+    ask(std::move(question), answer_bytes, std::move(answered));
+  }
   /// While true, the sender polls in case a status was lost. Otherwise it stays silent.
   virtual void await_status(bool waiting) = 0;
   /// The stream cannot go on. `on_close` follows, and a new channel after a back-off. The session reports the cause.

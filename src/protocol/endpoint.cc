@@ -2,6 +2,7 @@
 
 #include "base/overloaded.h"
 #include "protocol/blame/tester.h"
+#include "protocol/key_finder.h"
 #include "protocol/receiving/receiver.h"
 #include "protocol/sending/refiner.h"
 
@@ -36,7 +37,8 @@ class EndpointCore final : public Endpoint, private Site {
         outlook_(context_.keyring, health_, options.replanning),
         detours_(runtime, context_.keyring),
         meter_(context_.keyring, health_),
-        uplinks_(exchange_, meter_, std::bind_front(&EndpointCore::on_uplink_silent, this)),
+        key_finder_(exchange_, meter_),
+        uplinks_(exchange_, outlook_, meter_, std::bind_front(&EndpointCore::on_uplink_silent, this)),
         auditor_(exchange_, health_, meter_, std::bind_front(&EndpointCore::on_failure, this)),
         tester_(exchange_, outlook_, auditor_, meter_, turns_),
         services_{exchange_, health_, outlook_, detours_, meter_, uplinks_, auditor_, owner, options},
@@ -56,6 +58,9 @@ class EndpointCore final : public Endpoint, private Site {
     exchange_.set_keyring({std::move(map), std::move(credentials)});
     health_.on_new_map();
     outlook_.on_new_map();
+    key_finder_.on_new_map();
+    uplinks_.on_new_map();
+    kept_advice_.clear();
     if (!displaced_) follow_map(old->network);
     connect_timer_.set_after(kFirstConnectTime);
   }
@@ -412,6 +417,7 @@ class EndpointCore final : public Endpoint, private Site {
   Outlook outlook_;
   Detours detours_;
   Meter meter_;
+  KeyFinder key_finder_;
   Uplinks uplinks_;
   Auditor auditor_;
   Tester tester_;

@@ -2,9 +2,8 @@
 
 #include <utility>
 
-#include "planner/conditions.h"
-#include "planner/failure_units.h"
 #include "protocol/blame/auditor.h"
+#include "protocol/blame/standing.h"
 
 namespace relaymesh::protocol {
 namespace {
@@ -17,9 +16,10 @@ constexpr Duration kAwakeFor = 30s;
 
 }  // namespace
 
-Uplinks::Uplinks(Exchange& exchange, Meter& meter, Listener changed)
+Uplinks::Uplinks(Exchange& exchange, Outlook& outlook, Meter& meter, Listener changed)
     : exchange_(exchange),
       context_(exchange.context),
+      outlook_(outlook),
       meter_(meter),
       changed_(std::move(changed)),
       timer_(context_.runtime, [this] { on_tick(); }) {}
@@ -64,20 +64,18 @@ bool Uplinks::is_out(NodeId relay) const {
 bool Uplinks::cut_off(const network::Session& session) const {
   const network::Network& network = context_.network();
   const bool sends = session.from == context_.self();
-  std::vector<NodeId> out;
-  size_t working = 0;
-  for (LinkId id : sends ? network.links_from(session.from) : network.links_to(session.to)) {
+  const std::span<const LinkId> links = sends ? network.links_from(session.from) : network.links_to(session.to);
+  planner::Conditions out;
+  for (LinkId id : links) {
     const NodeId relay = sends ? network.link(id).to : network.link(id).from;
-    is_out(relay) ? out.push_back(relay) : void(++working);
+    if (!is_out(relay)) continue;
+    out.closed_links.insert(id);
+    out.closed_relays.insert(relay);
   }
-  if (out.size() <= session.z || working > session.z) return false;
-  const std::vector<NodeId> unit_of = planner::failure_unit_of(network, session.unit);
-  const std::set<NodeId> retired = planner::conditions_of(*context_.keyring.map()).closed_relays;
-  std::set<NodeId> units;
-  for (NodeId relay : out) {
-    if (!retired.contains(relay)) units.insert(unit_of[index(relay)]);
-  }
-  return units.size() > session.z;
+  if (out.closed_links.size() <= session.z || links.size() - out.closed_links.size() > session.z) return false;
+  Finding& finding = findings_[{session.from, session.to}];
+  if (finding.out != out) finding = {out, find_shortfall(outlook_.whole(), session, out).exceeds_surplus};
+  return finding.is_cut_off;
 }
 
 }  // namespace relaymesh::protocol

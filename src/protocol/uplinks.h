@@ -1,5 +1,6 @@
 #pragma once
 
+#include "protocol/blame/outlook.h"
 #include "protocol/plans/meter.h"
 
 namespace relaymesh::protocol {
@@ -11,12 +12,13 @@ class Uplinks {
   /// A relay has fallen silent or is heard again. Connections that come and go are not reported.
   using Listener = std::function<void(NodeId relay, bool is_silent)>;
 
-  Uplinks(Exchange& exchange, Meter& meter, Listener changed);
+  Uplinks(Exchange& exchange, Outlook& outlook, Meter& meter, Listener changed);
 
   /// There are batches about, so for a while a quiet relay is asked whether it is there.
   void on_traffic();
   void on_heard(NodeId relay);
-  /// Whether more than z of the session's relays at this end are out, and leave too few.
+  void on_new_map() { findings_.clear(); }
+  /// Whether the relays that are out at this end exceed the session's surplus by themselves.
   [[nodiscard]] bool cut_off(const network::Session& session) const;
 
  private:
@@ -25,15 +27,23 @@ class Uplinks {
     bool is_silent = false;
   };
 
+  /// A search is too dear to repeat for each generation.
+  struct Finding {
+    planner::Conditions out;
+    bool is_cut_off = false;
+  };
+
   [[nodiscard]] bool is_out(NodeId relay) const;
   void on_tick();
   void ask(NodeId relay);
 
   Exchange& exchange_;
   Context& context_;
+  Outlook& outlook_;
   Meter& meter_;
   Listener changed_;
   std::map<NodeId, Uplink> uplinks_;
+  mutable std::map<std::pair<NodeId, NodeId>, Finding> findings_;  ///< By session.
   Instant awake_until_;
   Timer timer_;
 };

@@ -107,6 +107,16 @@ void StreamMesh::start(NodeId node) {
   process.start(*relays_[node].core);
 }
 
+void StreamMesh::publish(const std::function<void(network::Map&)>& change) {
+  mesh.change_map(change);
+  for (auto& [id, relay] : relays_) {
+    if (relay.node->alive()) relay.core->set_map(mesh.map(), mesh.credentials(id));
+  }
+  for (auto& [id, processes] : banks_) {
+    if (processes.back()->node.alive()) processes.back()->endpoint->set_map(mesh.map(), mesh.credentials(id));
+  }
+}
+
 void StreamMesh::kill(NodeId node) {
   (mesh.network().is_relay(node) ? process(node) : banks_.at(node).back()->node).kill();
 }

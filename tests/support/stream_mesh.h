@@ -70,6 +70,8 @@ class StreamMesh {
   void kill(NodeId node);
   /// Any process that the node has lives on as a clone.
   void start(NodeId node);
+  /// Every process that lives gets the changed map at once, with no new advice.
+  void publish(const std::function<void(network::Map&)>& change);
 
   [[nodiscard]] Bank& sender() { return *banks_.at(session.from).back(); }
   [[nodiscard]] Bank& receiver() { return *banks_.at(session.to).back(); }

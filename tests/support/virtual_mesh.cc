@@ -306,6 +306,13 @@ VirtualMesh::~VirtualMesh() {
   }
 }
 
+void VirtualMesh::change_map(const std::function<void(network::Map&)>& change) {
+  network::Map next = *map_;
+  ++next.version;
+  change(next);
+  map_ = std::make_shared<const network::Map>(std::move(next));
+}
+
 VirtualNode& VirtualMesh::spawn(NodeId id, double clock_rate) {
   return *processes_[index(id)].emplace_back(std::make_unique<VirtualNode>(*this, id, clock_rate));
 }

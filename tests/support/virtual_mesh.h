@@ -88,6 +88,10 @@ class VirtualMesh {
   [[nodiscard]] const network::Network& network() const { return map_->network; }
   [[nodiscard]] const network::Credentials& credentials(NodeId id) const { return credentials_[index(id)]; }
 
+  /// For processes that start from now on. The new map has the same nodes and neighbours.
+  void change_map(const std::function<void(network::Map&)>& change);
+  void set_keys(NodeId id, std::vector<crypto::Identity> keys) { credentials_[index(id)].keys = std::move(keys); }
+
   /// A new process for the node. Any older one lives on as its clone. It lasts as long as the mesh.
   VirtualNode& spawn(NodeId id, double clock_rate = 1);
 

@@ -23,8 +23,7 @@ struct Charge {
   [[nodiscard]] auto weight() const { return std::tuple(unanswered.size(), accusers.size(), outputs); }
 };
 
-std::map<NodeId, Charge> charges(const network::Network& network, const LinkRecords& records,
-                                 const LinkFilter& counts) {
+std::map<NodeId, Charge> charges(const network::Map& map, const LinkRecords& records, const LinkFilter& counts) {
   // A relay that reports is not down, whatever is reported of it.
   std::set<NodeId> reporters;
   for (const auto& [link, record] : records) {
@@ -36,7 +35,9 @@ std::map<NodeId, Charge> charges(const network::Network& network, const LinkReco
     if (!counts(link, record)) continue;
     for (const bool sends : {true, false}) {
       const auto [end, other] = sends ? std::pair(link.from, link.to) : std::pair(link.to, link.from);
-      if (!network.is_relay(end) || (!record.fails_tests() && reporters.contains(end))) continue;
+      if (!map.network.is_relay(end) || (!record.fails_tests() && reporters.contains(end))) continue;
+      // A relay that drains may have stopped, which says nothing of its neighbours.
+      if (map.enrolment(other).draining && !record.is_proved_wrong()) continue;
       Charge& charge = found[end];
       charge.accusers.insert(other);
       if (!record.fails_tests() || (!sends && is_outage(record.fault()))) charge.unanswered.insert(other);
@@ -67,15 +68,15 @@ std::set<NodeId> credibly_accused(const std::map<NodeId, Charge>& charges, const
 
 }  // namespace
 
-Neighbours troubled_neighbours(const network::Network& network, const LinkRecords& records, const LinkFilter& counts) {
+Neighbours troubled_neighbours(const network::Map& map, const LinkRecords& records, const LinkFilter& counts) {
   Neighbours found;
-  for (auto& [relay, charge] : charges(network, records, counts)) found[relay] = std::move(charge.accusers);
+  for (auto& [relay, charge] : charges(map, records, counts)) found[relay] = std::move(charge.accusers);
   return found;
 }
 
-std::set<NodeId> culprits(const network::Network& network, const LinkRecords& records, const LinkFilter& counts,
+std::set<NodeId> culprits(const network::Map& map, const LinkRecords& records, const LinkFilter& counts,
                           const std::map<NodeId, Instant>& crossed, uint32_t z) {
-  std::map<NodeId, Charge> open = charges(network, records, counts);
+  std::map<NodeId, Charge> open = charges(map, records, counts);
   std::set<NodeId> closed;
   while (true) {
     std::erase_if(open, [&](const auto& entry) {
@@ -101,36 +102,37 @@ void Suspects::on_new_map(const network::Network& network, NodeId self) {
   unit_of_ = planner::failure_unit_of(network, unit);
 }
 
-void Suspects::on_failure(const network::Network& network, const LinkRecords& records, uint32_t z, Instant now) {
+void Suspects::on_failure(const network::Map& map, const LinkRecords& records, uint32_t z, Instant now) {
   std::erase_if(spells_, [&](const auto& entry) { return now - entry.second.last > 4 * kNameAfter; });
   const auto is_fresh = [&](LinkEnds, const LinkRecord& record) {
     return record.state(now) == LinkState::kClosed && record.fails_tests() && now - record.failed() < kTogether;
   };
   const auto weighs = [&](LinkEnds, const LinkRecord& record) { return record.state(now) >= LinkState::kClosed; };
-  const auto fresh = charges(network, records, is_fresh);
+  const auto fresh = charges(map, records, is_fresh);
   if (std::ranges::none_of(fresh, [&](const auto& entry) { return entry.second.accusers.size() > z; })) return;
-  for (NodeId relay : credibly_accused(fresh, troubled_neighbours(network, records, weighs), z, unit_of_))
+  for (NodeId relay : credibly_accused(fresh, troubled_neighbours(map, records, weighs), z, unit_of_))
     spells_.try_emplace(relay, Spell{now}).first->second.last = now;
 }
 
-std::set<NodeId> Suspects::named(const network::Network& network, const LinkRecords& records, uint32_t z,
-                                 Instant awake_since, Instant now) const {
+std::set<NodeId> Suspects::named(const network::Map& map, const LinkRecords& records, uint32_t z, Instant awake_since,
+                                 Instant now) const {
   const auto is_closed = [&](LinkEnds, const LinkRecord& record) { return record.state(now) == LinkState::kClosed; };
-  const Neighbours starved = troubled_neighbours(
-      network, records, [&](LinkEnds, const LinkRecord& record) { return record.may_be_starved(now); });
+  const Neighbours starved =
+      troubled_neighbours(map, records, [&](LinkEnds, const LinkRecord& record) { return record.may_be_starved(now); });
   const auto has_lasted = [&](LinkEnds link, const LinkRecord& record) {
     const bool may_be_slow = is_outage(record.fault()) && (starved.contains(link.from) || starved.contains(link.to));
     const Instant since = std::max(record.failing_since(), record.is_proved_wrong() ? Instant() : awake_since);
     const Duration lasted = (record.is_reported() ? now : record.failed()) - since;
     return is_closed(link, record) && lasted >= (may_be_slow ? kLongestStarvation : kNameAfter);
   };
-  std::set<NodeId> relays = credibly_accused(charges(network, records, has_lasted),
-                                             troubled_neighbours(network, records, is_closed), z, unit_of_);
-  const Neighbours wronged = troubled_neighbours(
-      network, records, [](LinkEnds, const LinkRecord& record) { return record.is_proved_wrong(); });
+  std::set<NodeId> relays =
+      credibly_accused(charges(map, records, has_lasted), troubled_neighbours(map, records, is_closed), z, unit_of_);
+  const Neighbours wronged =
+      troubled_neighbours(map, records, [](LinkEnds, const LinkRecord& record) { return record.is_proved_wrong(); });
   for (const auto& [relay, spell] : spells_) {
     if (spell.last - spell.first >= kNameAfter && wronged.contains(relay)) relays.insert(relay);
   }
+  std::erase_if(relays, [&](NodeId relay) { return map.enrolment(relay).draining && !wronged.contains(relay); });
   return relays;
 }
 

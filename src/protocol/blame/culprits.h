@@ -3,7 +3,7 @@
 #include <functional>
 #include <set>
 
-#include "network/network.h"
+#include "network/map.h"
 #include "protocol/blame/link_record.h"
 
 // From links to relays. Evidence is only ever against a link, and z relays can fail z links of an honest one, so it
@@ -15,12 +15,12 @@ using LinkFilter = std::function<bool(LinkEnds, const LinkRecord&)>;
 using Neighbours = std::map<NodeId, std::set<NodeId>>;
 
 /// For each relay, the neighbours with which it has a link that counts.
-Neighbours troubled_neighbours(const network::Network& network, const LinkRecords& records, const LinkFilter& counts);
+Neighbours troubled_neighbours(const network::Map& map, const LinkRecords& records, const LinkFilter& counts);
 
 /// The relays to close, on the links that count: the likeliest first, and then others on the links that it leaves
 /// unexplained. Beyond z failures that is a guess, so a relay is spared if `crossed` has a generation crossing it whole
 /// since its newest link began to fail.
-std::set<NodeId> culprits(const network::Network& network, const LinkRecords& records, const LinkFilter& counts,
+std::set<NodeId> culprits(const network::Map& map, const LinkRecords& records, const LinkFilter& counts,
                           const std::map<NodeId, Instant>& crossed, uint32_t z);
 
 /// Names relays to the operator. That takes more than closing one does: the failure must have lasted, and the word of
@@ -30,9 +30,9 @@ class Suspects {
   /// If any of the gateway's sessions counts failures by carrier, a carrier's relays are one accuser.
   void on_new_map(const network::Network& network, NodeId self);
   /// Called on each failed test.
-  void on_failure(const network::Network& network, const LinkRecords& records, uint32_t z, Instant now);
+  void on_failure(const network::Map& map, const LinkRecords& records, uint32_t z, Instant now);
   /// An outage counts only since `awake_since`, when this gateway last caught up after a pause of its own.
-  [[nodiscard]] std::set<NodeId> named(const network::Network& network, const LinkRecords& records, uint32_t z,
+  [[nodiscard]] std::set<NodeId> named(const network::Map& map, const LinkRecords& records, uint32_t z,
                                        Instant awake_since, Instant now) const;
 
  private:

@@ -41,12 +41,17 @@ void Health::on_new_map() {
   most_bad_ = 1;
   for (const network::Session& session : keyring_.network().sessions()) most_bad_ = std::max(most_bad_, session.z);
   suspects_.on_new_map(keyring_.network(), keyring_.self());
-  std::erase_if(records_, [&](auto& entry) { return !keyring_.network().find_link(entry.first.from, entry.first.to); });
+  std::erase_if(records_, [&](auto& entry) { return !is_in_service(entry.first); });
   on_change();
 }
 
+bool Health::is_in_service(LinkEnds link) const {
+  const auto has_a_key = [&](NodeId end) { return !keyring_.map()->enrolment(end).keys.empty(); };
+  return keyring_.network().find_link(link.from, link.to) && has_a_key(link.from) && has_a_key(link.to);
+}
+
 LinkRecord* Health::record_of(LinkEnds link) {
-  if (!keyring_.network().find_link(link.from, link.to)) return nullptr;
+  if (!is_in_service(link)) return nullptr;
   expiry_timer_.set_within(kTidyAfter);
   return &records_.try_emplace(link, keyring_.is_site(link.to)).first->second;
 }
@@ -81,7 +86,7 @@ bool Health::fail(LinkEnds link, LinkFault fault, Instant sent, wire::NextLink s
   const bool repeats = record->fails_tests() && record->fault() == fault && sent >= record->failing_since();
   if (!record->on_failure(fault, seen, sent, runtime_.now())) return false;
   pulse_.set_running(true);
-  suspects_.on_failure(keyring_.network(), records_, most_bad_, runtime_.now());
+  suspects_.on_failure(*keyring_.map(), records_, most_bad_, runtime_.now());
   repeats ? on_evidence() : on_change();
   return true;
 }
@@ -179,7 +184,7 @@ planner::Conditions Health::closures(const LinkFilter& counts) const {
   const LinkFilter closes = [&, now = runtime_.now()](LinkEnds link, const LinkRecord& record) {
     return record.state(now) == LinkState::kClosed && counts(link, record);
   };
-  planner::Conditions conditions{culprits(keyring_.network(), records_, closes, crossed_, most_bad_)};
+  planner::Conditions conditions{culprits(*keyring_.map(), records_, closes, crossed_, most_bad_)};
   for (const auto& [link, record] : records_) {
     if (closes(link, record)) conditions.closed_links.insert(*keyring_.network().find_link(link.from, link.to));
   }
@@ -251,7 +256,7 @@ const Health::Digest& Health::digest() const {
   const LinkFilter weighs = [now = runtime_.now()](LinkEnds, const LinkRecord& record) {
     return record.state(now) >= LinkState::kClosed;
   };
-  Neighbours troubles = troubled_neighbours(keyring_.network(), records_, weighs);
+  Neighbours troubles = troubled_neighbours(*keyring_.map(), records_, weighs);
   planner::Conditions conditions = closures(weighs);
   for (const auto& [link, record] : records_) {
     if (!weighs(link, record)) continue;
@@ -277,7 +282,7 @@ HealthReport Health::report() const {
       report.failing_links.push_back({link.from, link.to, record.fault(), now - record.failing_since()});
   }
   if (report.failing_links.empty()) return report;
-  for (NodeId relay : suspects_.named(keyring_.network(), records_, most_bad_, pulse_.awake_since(), now)) {
+  for (NodeId relay : suspects_.named(*keyring_.map(), records_, most_bad_, pulse_.awake_since(), now)) {
     Suspect& suspect = report.suspects.emplace_back(Suspect{relay});
     for (LinkEvidence link : report.failing_links) {
       if (link.from != relay && link.to != relay) continue;

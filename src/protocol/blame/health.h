@@ -52,6 +52,8 @@ class Health {
   /// Each largest set of closures that tests prove to have been failing at one and the same moment since then.
   [[nodiscard]] std::vector<planner::Conditions> proved(Instant since) const;
 
+  /// Whether the map has the link, and has revoked neither end.
+  [[nodiscard]] bool is_in_service(LinkEnds link) const;
   /// Null if nothing is held against it.
   [[nodiscard]] const LinkRecord* find(LinkEnds link) const;
   [[nodiscard]] bool is_failing(LinkEnds link) const;
@@ -75,7 +77,7 @@ class Health {
     bool stale = true;
   };
 
-  /// Null if the map has no such link.
+  /// Null if it is not in service.
   LinkRecord* record_of(LinkEnds link);
   [[nodiscard]] planner::Conditions closures(const LinkFilter& counts) const;
   /// The oldest failure of a link into it.

@@ -5,6 +5,7 @@
 
 #include "planner/failure_units.h"
 #include "planner/routes.h"
+#include "planner/stripes.h"
 
 namespace relaymesh::protocol {
 namespace {
@@ -64,10 +65,8 @@ planner::Conditions merged(std::span<const planner::Conditions> shares) {
   return all;
 }
 
-}  // namespace
-
-Shortfall find_shortfall(const planner::PricedGraph& whole, const network::Session& session,
-                         const planner::Conditions& failures) {
+Shortfall shortfall_in(const planner::PricedGraph& whole, const network::Session& session,
+                       const planner::Conditions& failures) {
   const planner::SessionGraph graph(whole, session.policy);
   const auto routes_despite = [&](std::span<const planner::Conditions> shares, size_t most) {
     const planner::Conditions closed = merged(shares);
@@ -106,19 +105,78 @@ Shortfall find_shortfall(const planner::PricedGraph& whole, const network::Sessi
   // The other failures may break the cut elsewhere too, and z relays must not be able to hide that.
   planner::Conditions others = failures;
   std::erase_if(others.closed_links, [&](LinkId id) { return shortfall.failures.closed_links.contains(id); });
-  const Shortfall elsewhere = find_shortfall(whole, session, others);
+  const Shortfall elsewhere = shortfall_in(whole, session, others);
   return {merged(std::array{shortfall.failures, elsewhere.failures}),
           shortfall.exceeds_surplus || elsewhere.exceeds_surplus};
 }
 
-Standing assess(const planner::PricedGraph& whole, const network::Session& session, const Health& health,
+/// A relay that drains may stop. That is no failure, unless the session cannot do without it. Nothing if no such relay
+/// seems to have failed.
+std::optional<planner::PricedGraph> without_retired(const planner::PricedGraph& whole, const network::Session& session,
+                                                    const planner::Conditions& failures) {
+  planner::Conditions retired;
+  for (const LinkId id : failures.closed_links) {
+    for (const NodeId end : {whole.network().link(id).from, whole.network().link(id).to}) {
+      if (std::ranges::binary_search(whole.draining(), end)) retired.closed_relays.insert(end);
+    }
+  }
+  if (retired.closed_relays.empty()) return std::nullopt;
+  if (const auto plan = planner::plan_stripes(whole, at_rate(session, 0))) {
+    for (const planner::PlanLink& link : plan->links) retired.closed_relays.erase(link.to);
+  }
+  return std::optional<planner::PricedGraph>(std::in_place, whole, retired);
+}
+
+/// The failing links of the stripes, if they leave too few symbols. No z relays can do that.
+std::set<LinkId> links_that_break(const network::Network& network, const planner::Plan& plan,
+                                  const planner::Conditions& failures) {
+  std::set<LinkId> links;
+  uint32_t arriving = 0;
+  for (const planner::Stripe& stripe : plan.stripes) {
+    bool is_whole = true;
+    for (size_t hop = 1; hop < stripe.route.size(); ++hop) {
+      const LinkId id = *network.find_link(stripe.route[hop - 1], stripe.route[hop]);
+      if (!failures.closed_links.contains(id)) continue;
+      links.insert(id);
+      is_whole = false;
+    }
+    arriving += is_whole ? stripe.symbols : 0;
+  }
+  return arriving < plan.source_symbols ? links : std::set<LinkId>{};
+}
+
+}  // namespace
+
+Shortfall find_shortfall(const planner::PricedGraph& whole, const network::Session& session,
+                         const planner::Conditions& failures) {
+  const auto serving = without_retired(whole, session, failures);
+  return shortfall_in(serving ? *serving : whole, session, failures);
+}
+
+Standing assess(const planner::PricedGraph& whole, const Situation& situation, const Health& health,
                 const Standing& before, Instant now) {
-  Shortfall shortfall = find_shortfall(whole, session, health.conditions());
+  const network::Session& session = situation.session;
+  const network::Network& network = whole.network();
+  const auto serving = without_retired(whole, session, health.conditions());
+  const auto shortfall_of = [&](planner::Conditions failures) {
+    // No test can clear a link into a bank that is down.
+    if (situation.peer_is_down) {
+      for (const LinkId id : network.links_to(session.to)) failures.closed_links.erase(id);
+    }
+    Shortfall shortfall = shortfall_in(serving ? *serving : whole, session, failures);
+    if (shortfall.exceeds_surplus) return shortfall;
+    // Each of several failures may explain the shortfall alone, and together they may still let nothing through.
+    std::set<LinkId> breaking = links_that_break(network, situation.plan, failures);
+    shortfall.exceeds_surplus = !breaking.empty();
+    shortfall.failures.closed_links.merge(breaking);
+    return shortfall;
+  };
+  Shortfall shortfall = shortfall_of(health.conditions());
   Standing standing{SessionState::kDegraded, false, std::move(shortfall.failures)};
   if (!shortfall.exceeds_surplus) return standing;
   standing.exceeded_since = before.exceeded_since.value_or(now);
   const auto exceeds = [&](const planner::Conditions& failures) {
-    return failures.closed_links.size() > session.z && find_shortfall(whole, session, failures).exceeds_surplus;
+    return failures.closed_links.size() > session.z && shortfall_of(failures).exceeds_surplus;
   };
   const bool refuses = before.state == SessionState::kInfeasible;
   standing.holds_batches = exceeds(health.tested(refuses ? Instant() : *standing.exceeded_since));

@@ -25,11 +25,17 @@ struct Standing {
   std::optional<Instant> exceeded_since;
 };
 
+struct Situation {
+  const network::Session& session;
+  const planner::Plan& plan;  ///< The one that leans least on the failures.
+  bool peer_is_down = false;
+};
+
 /// The standing of a session that the failures leave no plan for. Old evidence may be of one attacker on the move, and
 /// reports may be lies. So from the moment that they exceed the surplus, one round of the gateway's own tests holds
 /// the batches, and proof that they all failed at once refuses them. A refusal ends as soon as tests no longer bear it
 /// out.
-Standing assess(const planner::PricedGraph& whole, const network::Session& session, const Health& health,
+Standing assess(const planner::PricedGraph& whole, const Situation& situation, const Health& health,
                 const Standing& before, Instant now);
 
 }  // namespace relaymesh::protocol

@@ -82,7 +82,7 @@ void Tester::explore(NodeId relay, LinkEnds link, NodeId peer, size_t count) {
     const LinkEnds other{network.link(id).from, network.link(id).to};
     const bool is_ours = (network.is_relay(other.from) || other.from == context_.self()) &&
                          (network.is_relay(other.to) || other.to == peer);
-    if (is_ours && !health_.is_failing(other) &&
+    if (is_ours && health_.is_in_service(other) && !health_.is_failing(other) &&
         may_cross(network, context_.self(), peer, std::array{other.from, other.to}))
       others.push_back(other);
   }

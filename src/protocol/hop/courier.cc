@@ -31,6 +31,7 @@ wire::Envelope Courier::send(wire::Route route, Bytes body, wire::Cargo cargo, w
   envelope.macs.resize(envelope.route.size() - 1);
   write_macs(context_.keyring, envelope);
   pass_on(envelope);
+  if (on_sent) on_sent(envelope.route);
   return envelope;
 }
 
@@ -55,10 +56,10 @@ std::optional<Drop> Courier::fault_in(NodeId neighbour, const wire::Envelope& en
       !(from_bank || relay_may_send(context_.keyring, envelope)) || !is_plain(envelope.route)) {
     return Drop::kMisrouted;
   }
-  if (!context_.keyring.has_mac(origin, wire::authenticated_bytes(envelope, 0), envelope.macs.front())) {
-    return Drop::kBadMac;
-  }
+  const auto key = context_.keyring.mac_key(origin, wire::authenticated_bytes(envelope, 0), envelope.macs.front());
+  if (!key) return Drop::kBadMac;
   if (!context_.replays.is_new(origin, envelope.stamp)) return Drop::kReplayed;
+  context_.keyring.set_current_key(origin, *key);
   SplitBudget& budget =
       budgets_.at(context_.now(), {origin, neighbour}, from_bank ? kOriginBytesPerSecond : kRelayBytesPerSecond,
                   from_bank ? kOriginBurstBytes : kRelayBurstBytes);

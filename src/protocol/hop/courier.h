@@ -27,6 +27,9 @@ class Courier {
   /// Passes on an admitted envelope that has further to go.
   void forward(wire::Envelope envelope);
 
+  /// Sees the route of each envelope that starts here. It must send none itself.
+  std::function<void(const wire::Route&)> on_sent;
+
  private:
   [[nodiscard]] bool is_plain(const wire::Route& route) const;
   [[nodiscard]] Ends owner_of(const wire::Envelope& envelope) const;

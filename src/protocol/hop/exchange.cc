@@ -15,6 +15,7 @@ Exchange::Exchange(Runtime& runtime, wire::Links& links, Keyring keyring, Site* 
       site_(site) {}
 
 void Exchange::set_keyring(Keyring keyring) {
+  keyring.learn_from(context.keyring);
   context.keyring = std::move(keyring);
   plans.on_new_map();
   reporter.on_new_map();

@@ -10,12 +10,15 @@ Keyring::Keyring(network::MapPtr map, network::Credentials credentials)
 const std::vector<crypto::Key>& Keyring::secrets(NodeId other) {
   static const std::vector<crypto::Key> none;
   if (!network().has(other)) return none;
-  auto [entry, added] = secrets_.try_emplace(other);
-  if (!added) return entry->second;
-  const auto share = [&secrets = entry->second, &keys = map_->enrolment(other).keys](const crypto::Identity& own) {
-    for (const crypto::PublicKey& key : keys) {
-      if (const auto secret = own.shared_secret(key))
-        secrets.push_back(crypto::derive_key(*secret, "relaymesh pair 1"));
+  auto [entry, added] = shared_.try_emplace(other);
+  Shared& shared = entry->second;
+  if (!added) return shared.secrets;
+  const auto share = [&, &keys = map_->enrolment(other).keys](const crypto::Identity& own) {
+    for (size_t place = 0; place < keys.size(); ++place) {
+      const auto secret = own.shared_secret(keys[place]);
+      if (!secret) continue;
+      shared.secrets.push_back(crypto::derive_key(*secret, "relaymesh pair 1"));
+      shared.places.push_back(place);
     }
   };
   share(identity());
@@ -23,7 +26,29 @@ const std::vector<crypto::Key>& Keyring::secrets(NodeId other) {
     // Whoever stole a key that has been withdrawn could otherwise speak to this node as any other.
     if (&own != &identity() && accepts(self(), own.public_key())) share(own);
   }
-  return entry->second;
+  return shared.secrets;
+}
+
+size_t Keyring::current_key(NodeId other) const {
+  const auto found = shared_.find(other);
+  return found == shared_.end() || found->second.places.empty() ? 0 : found->second.places.front();
+}
+
+void Keyring::set_current_key(NodeId other, size_t place) {
+  if (place == current_key(other) || secrets(other).empty()) return;
+  // The secrets of this node's own current key come before all others, and only they change places.
+  Shared& shared = shared_.at(other);
+  const size_t first = std::ranges::find(shared.places, place) - shared.places.begin();
+  if (first == shared.places.size()) return;
+  std::swap(shared.secrets.front(), shared.secrets[first]);
+  std::swap(shared.places.front(), shared.places[first]);
+}
+
+void Keyring::learn_from(const Keyring& earlier) {
+  for (const auto& [other, shared] : earlier.shared_) {
+    if (network().has(other) && map_->enrolment(other).keys == earlier.map_->enrolment(other).keys)
+      set_current_key(other, earlier.current_key(other));
+  }
 }
 
 crypto::ShortMac Keyring::mac(NodeId other, ByteView message) {
@@ -31,10 +56,12 @@ crypto::ShortMac Keyring::mac(NodeId other, ByteView message) {
   return shared.empty() ? crypto::ShortMac{} : crypto::short_mac(shared.front(), message);
 }
 
-bool Keyring::has_mac(NodeId other, ByteView message, const crypto::ShortMac& mac) {
-  return std::ranges::any_of(secrets(other), [&](const crypto::Key& secret) {
-    return crypto::equal_secrets(crypto::short_mac(secret, message), mac);
-  });
+std::optional<size_t> Keyring::mac_key(NodeId other, ByteView message, const crypto::ShortMac& mac) {
+  const std::vector<crypto::Key>& all = secrets(other);
+  for (size_t number = 0; number < all.size(); ++number) {
+    if (crypto::equal_secrets(crypto::short_mac(all[number], message), mac)) return shared_.at(other).places[number];
+  }
+  return std::nullopt;
 }
 
 std::optional<crypto::PublicKey> Keyring::signing_key(NodeId signer, std::string_view purpose, ByteView message,

@@ -22,9 +22,16 @@ class Keyring {
   /// is unknown or revoked.
   const std::vector<crypto::Key>& secrets(NodeId other);
 
+  /// Which of its listed keys a node holds, as far as is known: the first, until a fresh MAC shows another.
+  [[nodiscard]] size_t current_key(NodeId other) const;
+  void set_current_key(NodeId other, size_t place);
+  /// Keeps what was known of each node whose keys are listed as before.
+  void learn_from(const Keyring& earlier);
+
   /// All zeros for a node with no secret, which no one accepts.
   crypto::ShortMac mac(NodeId other, ByteView message);
-  bool has_mac(NodeId other, ByteView message, const crypto::ShortMac& mac);
+  /// The place of the key with which `other` made the MAC, if it did.
+  std::optional<size_t> mac_key(NodeId other, ByteView message, const crypto::ShortMac& mac);
 
   /// The key of `signer` that made the signature, if the map accepts one that did.
   [[nodiscard]] std::optional<crypto::PublicKey> signing_key(NodeId signer, std::string_view purpose, ByteView message,
@@ -32,9 +39,14 @@ class Keyring {
   [[nodiscard]] bool accepts(NodeId node, const crypto::PublicKey& key) const;
 
  private:
+  struct Shared {
+    std::vector<crypto::Key> secrets;
+    std::vector<size_t> places;  ///< Of the other's key in each.
+  };
+
   network::MapPtr map_;
   network::Credentials credentials_;
-  std::unordered_map<NodeId, std::vector<crypto::Key>> secrets_;
+  std::unordered_map<NodeId, Shared> shared_;
 };
 
 /// The key to one vertex's tags, from the secret that its node shares with the plan's sender.

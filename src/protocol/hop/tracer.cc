@@ -149,7 +149,10 @@ void Tracer::deliver(const Key& key, const Pending& pending, Bytes layers, bool 
   TraceResult result{{pending.report}, late, layers.size()};
   for (NodeId hop : std::span(pending.route).subspan(1)) {
     auto layer = wire::parse_layer(layers);
-    if (!layer || !context_.keyring.has_mac(hop, wire::authenticated_bytes(key.second, *layer), layer->mac)) break;
+    if (!layer) break;
+    const auto held = context_.keyring.mac_key(hop, wire::authenticated_bytes(key.second, *layer), layer->mac);
+    if (!held) break;
+    context_.keyring.set_current_key(hop, *held);
     result.hops.push_back(layer->report);
     layers = std::move(layer->inner);
   }

@@ -234,14 +234,18 @@ void Caller::on_ack(const wire::Ack& ack, uint64_t nonce, const wire::Route& rou
   }
 }
 
-void Caller::ask(Bytes question, size_t answer_bytes, std::function<void(ByteView)> answered) {
+void Caller::ask(Bytes question, size_t answer_bytes, std::function<void(ByteView)> answered,
+                 std::function<bool()> must_wait) {
   longest_answer_bytes_ = std::max(longest_answer_bytes_, answer_bytes);
-  asking_[++questions_] = {std::move(question), answer_bytes, std::move(answered), context_.now()};
+  asking_[++questions_] = {std::move(question), answer_bytes, std::move(answered), std::move(must_wait),
+                           context_.now()};
   question_timer_.set_within(0ms);
 }
 
 void Caller::send_questions() {
   for (auto& [id, asking] : asking_) {
+    if (asking.next <= context_.now() && asking.must_wait && asking.must_wait())
+      asking.next = context_.now() + kAnswerSlack;
     if (asking.next <= context_.now()) {
       // A slow disk delays an answer too, so only a second silence widens the routes.
       const std::vector<wire::Route> routes = routes_.for_try(asking.tries / 2);

@@ -38,7 +38,9 @@ class Caller {
   void poll();
   /// Something has changed that may let a try succeed, so the next comes soon.
   void hurry();
-  void ask(Bytes question, size_t answer_bytes, std::function<void(ByteView)> answered);
+  /// The question is not sent while `must_wait`, if there is one.
+  void ask(Bytes question, size_t answer_bytes, std::function<void(ByteView)> answered,
+           std::function<bool()> must_wait = {});
   /// Ends the handshake, and starts another.
   void restart();
   /// The same, but not inside this call, and with a wait that doubles while aborts go on.
@@ -61,6 +63,7 @@ class Caller {
     Bytes question;
     size_t answer_bytes = 0;
     std::function<void(ByteView)> answered;
+    std::function<bool()> must_wait;
     Instant next;
     uint32_t tries = 0;
   };

@@ -11,6 +11,8 @@ namespace {
 /// Stripes that still work are not improved upon more often than this, so a flapping relay causes no storm.
 constexpr Duration kLeastRepairGap = 2s;
 constexpr size_t kMaxAdvisedPlans = 16;
+/// How much dearer later maps may make advice, beside stripes.
+constexpr double kMostDrift = 1.02;
 /// A session that falls short is dear to assess, and its plan already has every route there is.
 constexpr Duration kLeastShortfallGap = 100ms;
 /// An attacker on the move comes back, so plans made for earlier failures are kept.
@@ -89,6 +91,8 @@ Result<PlanBook::Candidates> PlanBook::certified(const planner::Advice& advice) 
 Status PlanBook::advise(const planner::Advice& advice) {
   RM_ASSIGN(Candidates candidates, certified(advice));
   advice_ = advice;
+  advice_per_gb_ = advice.plans.empty() ? 0 : planner::cost_per_gb(outlook_.network(), advice.plans.front());
+  advice_share_of_stripes_ = advice_per_gb_ / usual_cost_;
   // Where capacity binds, the allocator can fit what stripes alone cannot. Advice for another map may not.
   const auto meets_the_cut_condition = [&](const auto& candidate) {
     return outlook_.map_allows(candidate->plan) && planner::fits(session_.mbps, candidate->bottleneck_mbps);
@@ -100,6 +104,26 @@ Status PlanBook::advise(const planner::Advice& advice) {
   refined_.clear();
   reviewed_version_.reset();
   return {};
+}
+
+std::optional<PlanBook::Legacy> PlanBook::legacy() const {
+  if (!advice_) return std::nullopt;
+  return Legacy{*advice_, session_.mbps, advice_per_gb_, advice_share_of_stripes_};
+}
+
+void PlanBook::inherit(Legacy legacy) {
+  planner::Advice& advice = legacy.advice;
+  const auto carries_its_rate = [&](const planner::Plan& plan) {
+    const auto candidate = candidate_for(plan);
+    return candidate && planner::fits(advice.reserved_mbps, (*candidate)->bottleneck_mbps);
+  };
+  if (advice.plans.empty() || session_.mbps != legacy.declared_mbps ||
+      !std::ranges::all_of(advice.plans, carries_its_rate))
+    return;
+  const double per_gb = planner::cost_per_gb(outlook_.network(), advice.plans.front());
+  if (map_is_feasible_ && per_gb > usual_cost_ * legacy.share_of_stripes * kMostDrift) return;
+  if (legacy.dollars_per_gb > 0) advice.optimum_per_gb *= per_gb / legacy.dollars_per_gb;
+  if (advise(advice)) advice_share_of_stripes_ = legacy.share_of_stripes;
 }
 
 Status PlanBook::take_refined(const planner::Advice& refined) {

@@ -29,6 +29,17 @@ class PlanBook {
   [[nodiscard]] double usual_cost() const { return usual_cost_; }
   [[nodiscard]] const std::optional<planner::Advice>& advice() const { return advice_; }
 
+  /// Advice, and what it was worth on the map that it was made for.
+  struct Legacy {
+    planner::Advice advice;
+    double declared_mbps = 0;
+    double dollars_per_gb = 0;
+    double share_of_stripes = 0;  ///< That cost over the usual one.
+  };
+  [[nodiscard]] std::optional<Legacy> legacy() const;
+  /// Takes an earlier map's advice, unless this map has made it slower, or dearer beside stripes.
+  void inherit(Legacy legacy);
+
   /// With no search, keeps the plans that the outlook's new map leaves as they were certified, at their old prices.
   /// False if none is left to use. The book then serves until a new one is made, and is not reviewed.
   bool carry_over(const network::Network& before);
@@ -117,6 +128,8 @@ class PlanBook {
   double doubt_cost_ = usual_cost_;  ///< Dollars a GB for each unit of surcharge.
   double link_price_per_gb_ = 0;     ///< The mean over the usual stripes.
   std::optional<planner::Advice> advice_;
+  double advice_per_gb_ = 0;
+  double advice_share_of_stripes_ = 0;  ///< On the map that it was made for.
 
   Candidates preferred_;  ///< The advice, or else stripes on the whole map.
   Candidates refined_;

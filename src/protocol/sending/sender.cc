@@ -48,10 +48,9 @@ void Sender::leave_old_map() {
 void Sender::plan_afresh(const network::Session& session) {
   is_carried_over_ = false;
   leave_old_map();
-  const std::optional<planner::Advice> advice = session_.book ? book().advice() : std::nullopt;
+  std::optional<PlanBook::Legacy> legacy = session_.book ? book().legacy() : std::nullopt;
   session_.book.emplace(session_.services.outlook, session, session_.services.options.recoding);
-  // Until new advice comes the old is better than none. If it no longer passes, it changes nothing.
-  if (advice) std::ignore = session_.book->advise(*advice);
+  if (legacy) session_.book->inherit(std::move(*legacy));
   if (session_.standing.state == SessionState::kProtected || !book().map_is_feasible()) {
     review_standing();
   } else if (!turns_.has_run_long()) {
@@ -143,7 +142,10 @@ void Sender::review_plans(Instant learned) {
   const planner::Plan before = plans.usable().empty() ? planner::Plan{} : plans.choose(kMaxGenerationBytes).plan;
   const bool lost_a_plan = plans.review(context_.now());
   Candidate& best = plans.choose(kMaxGenerationBytes);
-  if (best.plan != before) ++session_.totals.plan_changes;
+  if (best.plan != before) {
+    ++session_.totals.plan_changes;
+    assessed_version_ = 0;
+  }
   if (!transmitter_ || !is_busy()) return;
   const auto has_gone_out = [&](const planner::PlanLink& link) {
     const LinkRecord* record = session_.services.health.find({link.from, link.to});
@@ -163,7 +165,8 @@ void Sender::review_standing() {
     assessed_version_ = 0;
   } else if (std::exchange(assessed_version_, outlook.evidence_version()) != outlook.evidence_version()) {
     const bool was_broken = !session_.standing.to_restore.closed_links.empty();
-    session_.standing = assess(outlook.whole(), book().session(), outlook.health(), session_.standing, context_.now());
+    const Situation situation{book().session(), book().plainest(kMaxGenerationBytes).plan, caller_.peer_is_down()};
+    session_.standing = assess(outlook.whole(), situation, outlook.health(), session_.standing, context_.now());
     find_lost_relays();
     if (!was_broken || !session_.standing.to_restore.closed_links.empty()) return;
     // The batches that were held must not leave on the plan that leant on the failures.
@@ -248,6 +251,13 @@ void Sender::on_ack(const wire::Ack& ack) {
   transmitter_->on_ack(ack);
   // The receiver's word holds the batches back, but it takes this gateway's own evidence to refuse them.
   if (ack.cut_off && !book().falls_short()) survey();
+}
+
+void Sender::on_presence() {
+  announce_state();
+  if (!book().falls_short()) return;
+  assessed_version_ = 0;
+  review_timer_.set_within(0s);
 }
 
 void Sender::on_connected() {

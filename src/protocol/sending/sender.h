@@ -46,7 +46,7 @@ class Sender final : private Caller::Listener {
   void on_disconnected() override;
   void on_ack(const wire::Ack& ack) override;
   void on_status(ByteView status) override { source_->on_status(status); }
-  void on_presence() override { announce_state(); }
+  void on_presence() override;
   [[nodiscard]] bool has_work() const override { return transmitter_ && transmitter_->has_work(); }
 
   [[nodiscard]] PlanningTurns::Haste haste() const {

@@ -28,6 +28,10 @@ constexpr Duration kUnexplainedWait = 1s;
 /// Nothing follows a generation until its time at the session's pace is over, so a slow session sends small ones.
 constexpr Duration kLongestSlot = 500ms;
 constexpr uint8_t kMostPatience = 32;
+/// What either end sees of its own relays holds batches only until the gateway's tests have had time to bear it out.
+/// They may never, and the session would then neither send nor refuse.
+constexpr Duration kMostHoldOnWarning = 5s;
+constexpr Duration kWarningsApart = 1s;
 
 /// The size of each of the fewest equal parts that are no larger than `most`.
 size_t even_part(uint64_t total, size_t most) {
@@ -86,6 +90,12 @@ void Transmitter::write(Buffer bytes, uint64_t following) {
 void Transmitter::ask(Bytes question, size_t answer_bytes, std::function<void(ByteView)> answered) {
   RM_CHECK(question.size() <= kMaxQuestionBytes);
   caller_.ask(std::move(question), answer_bytes, std::move(answered));
+}
+
+void Transmitter::fetch(Bytes question, size_t answer_bytes, std::function<void(ByteView)> answered) {
+  RM_CHECK(question.size() <= kMaxQuestionBytes);
+  // The caller drops its questions before this goes.
+  caller_.ask(std::move(question), answer_bytes, std::move(answered), [this] { return is_cut_off(); });
 }
 
 void Transmitter::await_status(bool waiting) {
@@ -191,10 +201,15 @@ size_t Transmitter::most_generation_bytes() const {
   return static_cast<size_t>(std::min(in_window, in_slot));
 }
 
-bool Transmitter::is_cut_off() const {
+bool Transmitter::is_cut_off() {
   if (session_.standing.holds_batches) return true;
-  return session_.services.options.replanning &&
-         (context_.now() < peer_cut_off_until_ || session_.services.uplinks.cut_off(session_.book->session()));
+  const Instant now = context_.now();
+  if (!session_.services.options.replanning ||
+      (now >= peer_cut_off_until_ && !session_.services.uplinks.cut_off(session_.book->session())))
+    return false;
+  if (now > warned_.last + kWarningsApart) warned_.first = now;
+  warned_.last = now;
+  return now < warned_.first + kMostHoldOnWarning;
 }
 
 Instant Transmitter::ripe_at(size_t generation_bytes, size_t most_bytes) const {

@@ -32,6 +32,7 @@ class Transmitter final : public SendChannel {
   [[nodiscard]] size_t room() const override;
   void write(Buffer bytes, uint64_t following) override;
   void ask(Bytes question, size_t answer_bytes, std::function<void(ByteView answer)> answered) override;
+  void fetch(Bytes question, size_t answer_bytes, std::function<void(ByteView answer)> answered) override;
   void await_status(bool waiting) override;
   void abort(std::string_view cause) override { caller_.abort(cause); }
 
@@ -41,7 +42,7 @@ class Transmitter final : public SendChannel {
   std::optional<Hold> send_next();
   Hold wait_until(Instant when, Hold hold);
   [[nodiscard]] size_t most_generation_bytes() const;
-  [[nodiscard]] bool is_cut_off() const;
+  bool is_cut_off();
   [[nodiscard]] Instant ripe_at(size_t generation_bytes, size_t most_bytes) const;
   [[nodiscard]] bool uplinks_are_backed_up(const LivePlan& plan) const;
   /// For bytes that are sent for the first time.
@@ -83,6 +84,7 @@ class Transmitter final : public SendChannel {
   uint64_t top_ups_ = 0;
   std::vector<wire::Partial> partials_;
   Instant peer_cut_off_until_;
+  Spell warned_;  ///< The latest in which there was something to send, and either end seemed cut off.
 
   Instant started_afresh_;
   Instant troubled_;  ///< When the receiver last said that it had only part of a generation.

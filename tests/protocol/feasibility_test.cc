@@ -1,0 +1,194 @@
+// Which failures count against a session, on networks where most do not. All times are virtual.
+
+#include <gmock/gmock.h>
+
+#include "protocol/drawn_network.h"
+
+namespace relaymesh::testing {
+namespace {
+
+using network::FailureUnit;
+using protocol::SessionState;
+using ::testing::Contains;
+using ::testing::IsEmpty;
+using ::testing::Not;
+
+constexpr const char* kThreeRelays = "a-r1 a-r2 a-r3 r1-b r2-b r3-b";
+
+struct DrawnMesh : StreamMesh {
+  explicit DrawnMesh(const DrawnNetwork& drawn, FailureUnit unit = FailureUnit::kRelay)
+      : StreamMesh(drawn.network(), drawn.session(unit)), id(drawn) {
+    trickle(*this, 1s);
+  }
+  explicit DrawnMesh(const char* drawing, FailureUnit unit = FailureUnit::kRelay)
+      : DrawnMesh(DrawnNetwork(drawing), unit) {}
+
+  /// One after another, under traffic.
+  void kill_all(const std::vector<std::string>& names) {
+    for (const std::string& name : names) {
+      kill(id[name]);
+      trickle(*this, 4s);
+    }
+  }
+  void retire(const std::vector<std::string>& names, bool revokes) {
+    publish([&](network::Map& map) {
+      for (const std::string& name : names) {
+        network::Enrolment& enrolment = map.enrolments[index(id[name])];
+        revokes ? enrolment.keys.clear() : void(enrolment.draining = true);
+      }
+    });
+    kill_all(names);
+  }
+  std::vector<std::string> suspects() {
+    std::vector<std::string> names;
+    for (const protocol::Suspect& suspect : sender().endpoint->health().suspects)
+      names.push_back(mesh.network().node(suspect.relay).name);
+    return names;
+  }
+  void expect_prompt_delivery() {
+    EXPECT_THAT(sender().states, Not(Contains(SessionState::kInfeasible)));
+    EXPECT_TRUE(drain(1s));
+    EXPECT_LT(longest_stall, 2s);
+  }
+
+  DrawnNetwork id;
+};
+
+TEST(Feasibility, AnUplinkThatLeadsElsewhereHoldsNothingBack) {
+  for (const auto& [more, unrelated] : {std::pair("a-r3 r3-c", "r3"), std::pair("b-r3 r3-c", "r3"),
+                                        std::pair("a-c", "r1"), std::pair("a-r3 b>r3", "r3")}) {
+    SCOPED_TRACE(more);
+    DrawnMesh mesh(DrawnNetwork(std::string("a-r1 a-r2 r1-b r2-b ") + more));
+    mesh.kill_all({unrelated, "r1"});
+    mesh.expect_prompt_delivery();
+  }
+}
+
+TEST(Feasibility, DeadEndsBehindARelayDoNotCountAgainstIt) {
+  DrawnMesh mesh("a-r1 a-r2 a-r3 r1-b r2-b r3-b r1-r4 r1-r5 r4-c r5-c r2-c r3-c");
+  mesh.kill_all({"r4", "r5", "r2"});
+  mesh.expect_prompt_delivery();
+  EXPECT_THAT(mesh.suspects(), Not(Contains("r1")));
+}
+
+/// The relays are revoked, or else drained, and then stopped.
+class Retirement : public ::testing::TestWithParam<bool> {};
+
+TEST_P(Retirement, UsesUpNoneOfZ) {
+  for (const FailureUnit unit : {FailureUnit::kRelay, FailureUnit::kCarrier}) {
+    DrawnMesh mesh(kThreeRelays, unit);
+    mesh.retire({"r1"}, GetParam());
+    mesh.kill_all({"r2"});
+    mesh.expect_prompt_delivery();
+    EXPECT_THAT(mesh.report().cut, ::testing::ElementsAre(mesh.id["r2"]));
+
+    mesh.kill_all({"r3"});
+    EXPECT_EQ(mesh.report().state, SessionState::kInfeasible);
+  }
+}
+
+TEST_P(Retirement, NamesNeitherTheRelaysNorTheirNeighbour) {
+  DrawnMesh mesh("a-r1 a-r2 r2-r9 r2-r8$ r1-r3 r1-r4 r1-r5 r1-r6 r1-r7 r1-r8$ r3-b r4-b r5-b r6-b r7-b r8-b$ r9-b");
+  mesh.retire({"r3", "r4", "r5", "r6"}, GetParam());
+  for (int restart = 0; restart < 2; ++restart) {
+    mesh.kill_all({"r7"});
+    mesh.start(mesh.id["r7"]);
+    trickle(mesh, 6s);
+  }
+  EXPECT_THAT(mesh.suspects(), IsEmpty());
+  mesh.kill_all({"r2"});
+  mesh.expect_prompt_delivery();
+}
+
+INSTANTIATE_TEST_SUITE_P(, Retirement, ::testing::Bool());
+
+TEST(Feasibility, ARelayThatDrainsAndCannotBeSparedStillCounts) {
+  DrawnMesh mesh("a-r1 a-r2 r1-b r2-b");
+  mesh.retire({"r1"}, false);
+  mesh.expect_prompt_delivery();
+  mesh.kill_all({"r2"});
+  EXPECT_EQ(mesh.report().state, SessionState::kInfeasible);
+}
+
+TEST(Feasibility, AReceiverThatRestartsIsFoundWhileACarrierIsDead) {
+  DrawnMesh mesh("a-x1 a-y2 x1-y3 y2-x4 x1-x4$ y2-y3$ y3-b x4-b", FailureUnit::kCarrier);
+  mesh.kill_all({"x4", "x1"});
+  mesh.kill(mesh.session.to);
+  mesh.start(mesh.session.to);
+  trickle(mesh, 3s);
+  EXPECT_TRUE(mesh.drain(2s));
+}
+
+TEST(Feasibility, TwoDeadRelaysThatEachExplainTheShortfallGiveDeliveryOrARefusal) {
+  for (const auto& [drawing, unit, dead] : {std::tuple("a-r1 a-r2 r1-r3 r2-r4 r1-r4$ r2-r3$ r3-b r4-b",
+                                                       FailureUnit::kRelay, std::vector<std::string>{"r4", "r1"}),
+                                            // The one whole route takes two carriers, and leaves none for a second.
+                                            std::tuple("a-p1 p1-s2 s2-b a-q3 q3-t4 t4-b p1-t4", FailureUnit::kCarrier,
+                                                       std::vector<std::string>{"s2", "q3"})}) {
+    DrawnMesh mesh(drawing, unit);
+    mesh.kill_all(dead);
+    EXPECT_TRUE(mesh.drain(2s) || mesh.report().state == SessionState::kInfeasible) << drawing;
+    mesh.start(mesh.id[dead.front()]);
+    EXPECT_TRUE(mesh.drain(3s)) << drawing;
+  }
+}
+
+TEST(Feasibility, ARefusalForLastLinksEndsWhenThePeerGoesDown) {
+  DrawnMesh mesh(kThreeRelays);
+  for (const char* relay : {"r1", "r2"}) mesh.misbehave(mesh.id[relay], adversary::Misbehaviour::kFlip);
+  trickle(mesh, 8s);
+  ASSERT_EQ(mesh.report().state, SessionState::kInfeasible);
+  mesh.kill(mesh.session.to);
+  for (const char* relay : {"r1", "r2"}) mesh.misbehave(mesh.id[relay], std::nullopt);
+  trickle(mesh, 3s);
+  EXPECT_EQ(mesh.report().state, SessionState::kPeerDown);
+
+  mesh.sender().states.clear();
+  trickle(mesh, 20s);
+  mesh.start(mesh.session.to);
+  trickle(mesh, 3s);
+  EXPECT_TRUE(mesh.drain(2s));
+  EXPECT_THAT(mesh.sender().states, Not(Contains(SessionState::kInfeasible)));
+}
+
+TEST(Feasibility, ARefusalReturnsWithThePeerIfTheRelaysAreStillBad) {
+  DrawnMesh mesh(kThreeRelays);
+  for (const char* relay : {"r1", "r2"}) mesh.misbehave(mesh.id[relay], adversary::Misbehaviour::kFlip);
+  trickle(mesh, 8s);
+  mesh.kill_all({"b"});
+  mesh.start(mesh.session.to);
+  trickle(mesh, 3s);
+  EXPECT_EQ(mesh.report().state, SessionState::kInfeasible);
+}
+
+TEST(Feasibility, BatchesAreNotFetchedBackAcrossABrokenCut) {
+  DrawnMesh mesh(kThreeRelays);
+  mesh.kill_all({"r1", "r2"});
+  ASSERT_EQ(mesh.report().state, SessionState::kInfeasible);
+  bool answered = false;
+  bool fetched = false;
+  mesh.channel()->ask({1}, 1, [&](ByteView) { answered = true; });
+  mesh.channel()->fetch({2}, 1, [&](ByteView) { fetched = true; });
+  mesh.mesh.time.run_for(20s);
+  EXPECT_TRUE(answered);
+  EXPECT_FALSE(fetched);
+  mesh.start(mesh.id["r1"]);
+  EXPECT_TRUE(mesh.mesh.time.run_until([&] { return fetched; }, 2s));
+}
+
+TEST(Feasibility, SlowLinksAreNoFailure) {
+  for (const double mbps : {0.064, 0.128, 0.256}) {
+    const DrawnNetwork drawn(kThreeRelays, mbps);
+    StreamMesh mesh(drawn.network(), at_rate(drawn.session(), mbps / 2), {}, 1, PacketFaults{});
+    mesh.mesh.time.run_for(5s);
+    mesh.sender().states.clear();
+    for (int batch = 0; batch < 3; ++batch) {
+      mesh.offer(300'000);
+      EXPECT_TRUE(mesh.drain(100s)) << mbps;
+    }
+    EXPECT_THAT(mesh.sender().states, IsEmpty()) << mbps;
+  }
+}
+
+}  // namespace
+}  // namespace relaymesh::testing

@@ -1,0 +1,190 @@
+// Promise 4 on small random maps, with carriers, retired relays, one-way links and dead ends. The judge is a search of
+// its own, which shares no code with the product. All times are virtual.
+
+#include <fmt/ranges.h>
+#include <gmock/gmock.h>
+
+#include "node/report_names.h"
+#include "protocol/drawn_network.h"
+
+namespace relaymesh::testing {
+namespace {
+
+using network::FailureUnit;
+using protocol::SessionState;
+using Relays = std::set<NodeId>;
+
+constexpr NodeId kFrom{0};
+constexpr NodeId kTo{1};
+constexpr size_t kBanks = 3;
+
+class Trial {
+ public:
+  explicit Trial(uint64_t seed) : random_(Random::from_seed(seed)) {
+    do draw();
+    while (!survives(retired_, session_.z));
+  }
+
+  void run() {
+    StreamMesh mesh(network_, session_, {}, random_.next());
+    trickle(mesh, 1s);
+    retire(mesh);
+    Relays dead;
+    for (size_t faults = 1 + random_.below(session_.z + 2); faults > 0; --faults) {
+      const NodeId victim = any_relay();
+      for (const NodeId relay : unit_of(victim)) {
+        if (retired_.contains(relay) || !dead.insert(relay).second) continue;
+        story_ += " kill " + network_.node(relay).name;
+        mesh.kill(relay);
+        trickle(mesh, 1s * random_.below(4));
+      }
+    }
+    if (const uint64_t restart = random_.below(4); restart < 2) {
+      const auto bank = static_cast<NodeId>(restart);
+      story_ += " restart " + network_.node(bank).name;
+      mesh.kill(bank);
+      mesh.start(bank);
+    }
+    trickle(mesh, 8s);
+    judge(mesh, dead);
+
+    for (const NodeId relay : dead) mesh.start(relay);
+    trickle(mesh, 2s);
+    EXPECT_NE(mesh.report().state, SessionState::kInfeasible) << "after the repair: " << story_;
+    EXPECT_TRUE(mesh.drain(5s)) << "after the repair: " << story_;
+  }
+
+ private:
+  void draw() {
+    std::vector<network::Node> nodes;
+    for (const char* bank : {"a", "b", "c"}) nodes.push_back({bank, network::NodeKind::kSite, "", "", 1e4});
+    const size_t relays = 4 + random_.below(8);
+    const size_t carriers = 2 + random_.below(5);
+    for (size_t relay = 0; relay < relays; ++relay) {
+      const std::string carrier(1, static_cast<char>('p' + random_.below(carriers)));
+      nodes.push_back({carrier + std::to_string(relay), network::NodeKind::kRelay, carrier, "", 1e4});
+    }
+    story_.clear();
+    std::vector<network::Link> links;
+    const double density = 0.2 + 0.3 * random_.fraction();
+    for (size_t second = 1; second < nodes.size(); ++second) {
+      for (size_t first = 0; first < second; ++first) {
+        if (random_.fraction() > density || second == index(kTo)) continue;
+        network::Link link{static_cast<NodeId>(first), static_cast<NodeId>(second), 0.01 * (1 + random_.below(4)), 1000,
+                           1};
+        const bool is_one_way = random_.below(5) == 0;
+        if (random_.below(2) == 0) std::swap(link.from, link.to);
+        story_ += nodes[index(link.from)].name + (is_one_way ? ">" : "-") + nodes[index(link.to)].name + " ";
+        links.push_back(link);
+        std::swap(link.from, link.to);
+        if (!is_one_way) links.push_back(link);
+      }
+    }
+    network_ = {std::move(nodes), std::move(links), {}};
+    session_ = {kFrom, kTo, 10, random_.below(4) == 0 ? 2U : 1U,
+                random_.below(3) == 0 ? FailureUnit::kCarrier : FailureUnit::kRelay};
+    story_ += fmt::format("z={} by {};", session_.z, name_of(session_.unit));
+    retired_.clear();
+    for (size_t count = random_.below(4); count > 0; --count) retired_.insert(any_relay());
+  }
+
+  NodeId any_relay() { return static_cast<NodeId>(kBanks + random_.below(network_.nodes().size() - kBanks)); }
+
+  void retire(StreamMesh& mesh) {
+    mesh.publish([&](network::Map& map) {
+      for (const NodeId relay : retired_) {
+        network::Enrolment& enrolment = map.enrolments[index(relay)];
+        enrolment.draining = random_.below(2) == 0;
+        if (!enrolment.draining) enrolment.keys.clear();
+        story_ += (enrolment.draining ? " drain " : " revoke ") + network_.node(relay).name;
+      }
+    });
+    trickle(mesh, 1s);
+    for (const NodeId relay : retired_) mesh.kill(relay);
+    trickle(mesh, 1s);
+  }
+
+  /// The relays that fail together with this one.
+  [[nodiscard]] Relays unit_of(NodeId relay) const {
+    Relays unit{relay};
+    for (size_t other = kBanks; other < network_.nodes().size() && session_.unit == FailureUnit::kCarrier; ++other) {
+      if (network_.nodes()[other].carrier == network_.node(relay).carrier) unit.insert(static_cast<NodeId>(other));
+    }
+    return unit;
+  }
+
+  /// The relays that `start` reaches through working ones, along the links or against them.
+  [[nodiscard]] Relays reached(NodeId start, const Relays& out, bool along) const {
+    Relays found{start};
+    for (size_t before = 0; std::exchange(before, found.size()) != found.size();) {
+      for (const network::Link& link : network_.links()) {
+        const auto [near, far] = along ? std::pair(link.from, link.to) : std::pair(link.to, link.from);
+        if (found.contains(near) && network_.is_relay(far) && !out.contains(far)) found.insert(far);
+      }
+    }
+    found.erase(start);
+    return found;
+  }
+
+  [[nodiscard]] Relays between_the_banks(const Relays& out) const {
+    Relays relays = reached(kFrom, out, true);
+    std::erase_if(relays, [back = reached(kTo, out, false)](NodeId relay) { return !back.contains(relay); });
+    return relays;
+  }
+
+  /// Whether a route is left without these relays and any `more` units.
+  [[nodiscard]] bool survives(const Relays& out, uint32_t more) const {
+    const Relays relays = between_the_banks(out);
+    return !relays.empty() && (more == 0 || std::ranges::all_of(relays, [&](NodeId relay) {
+                                 Relays worse = out;
+                                 worse.merge(unit_of(relay));
+                                 return survives(worse, more - 1);
+                               }));
+  }
+
+  void judge(StreamMesh& mesh, const Relays& dead) {
+    Relays out = dead;
+    out.insert(retired_.begin(), retired_.end());
+    std::set<Relays> faults;
+    for (const NodeId relay : between_the_banks(retired_)) {
+      if (dead.contains(relay)) faults.insert(unit_of(relay));
+    }
+    const bool delivers = mesh.drain(6s);
+    const SessionState state = mesh.report().state;
+    if (faults.size() <= session_.z || survives(out, session_.z)) {
+      EXPECT_TRUE(delivers) << "it owes delivery, and is " << node::name_of(state) << ": " << story_;
+      EXPECT_NE(state, SessionState::kInfeasible) << story_;
+    } else if (survives(out, 0)) {
+      EXPECT_TRUE(delivers || state == SessionState::kInfeasible)
+          << "neither, but " << node::name_of(state) << ": " << story_;
+    } else {
+      EXPECT_THAT(state, ::testing::AnyOf(SessionState::kInfeasible, SessionState::kPeerDown)) << story_;
+    }
+    std::set<Relays> all_faults;
+    for (const NodeId relay : dead) all_faults.insert(unit_of(relay));
+    if (all_faults.size() > session_.z) return;
+    for (const protocol::Suspect& suspect : mesh.sender().endpoint->health().suspects)
+      EXPECT_TRUE(dead.contains(suspect.relay)) << network_.node(suspect.relay).name << " is named: " << story_;
+  }
+
+  Random random_;
+  network::Network network_;
+  network::Session session_;
+  Relays retired_;
+  std::string story_;
+};
+
+class RandomMap : public ::testing::TestWithParam<uint64_t> {};
+
+TEST_P(RandomMap, ASessionDeliversWithinZAndOtherwiseDeliversOrRefuses) {
+  constexpr uint64_t kSeedsInAPart = 25;
+  for (uint64_t seed = GetParam() * kSeedsInAPart; seed < (GetParam() + 1) * kSeedsInAPart; ++seed) {
+    SCOPED_TRACE(fmt::format("seed {}", seed));
+    Trial(seed).run();
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(, RandomMap, ::testing::Range<uint64_t>(0, 8));
+
+}  // namespace
+}  // namespace relaymesh::testing
