@@ -87,17 +87,29 @@ void check_book(store::Disk& disk, size_t readers, const Book& book, StoreReport
   report.sessions.push_back(std::move(session));
 }
 
+Result<StoreReport> check_books(store::Disk& disk, size_t readers, const Books& books) {
+  StoreReport report{.owner = books.owner(), .torn = books.was_torn()};
+  for (const Book& book : books.all()) check_book(disk, readers, book, report);
+  if (const std::optional<Error>& failure = books.shelf().failure()) {
+    return fail("{}. {}", failure->message, store::kDamageAdvice);
+  }
+  return report;
+}
+
 }  // namespace
+
+Status verify_store(store::Disk& disk) {
+  RM_ASSIGN(const std::unique_ptr<Books> books, Books::load(disk, std::make_shared<store::Segments>()));
+  RM_ASSIGN(const StoreReport report, check_books(disk, 1, *books));
+  if (report.damage.empty()) return {};
+  return fail("{}", report.damage.front().cause);
+}
 
 Result<StoreReport> check_store(store::Disk& disk, size_t readers) {
   const auto segments = std::make_shared<store::Segments>();
   RM_ASSIGN(const std::unique_ptr<Books> books, Books::load(disk, segments));
   if (books->owner().empty()) return fail("there is no {}. Name a gateway's data directory", disk.path_of("journal"));
-  StoreReport report{.owner = books->owner(), .torn = books->was_torn()};
-  for (const Book& book : books->all()) check_book(disk, readers, book, report);
-  if (const std::optional<Error>& failure = books->shelf().failure()) {
-    return fail("{}. {}", failure->message, store::kDamageAdvice);
-  }
+  RM_ASSIGN(StoreReport report, check_books(disk, readers, *books));
   if (const Status whole = segments->survey(disk); !whole) report.fault = whole.error();
   return report;
 }

@@ -36,4 +36,7 @@ struct StoreReport {
 /// With several `readers`, the disk is called from about so many threads.
 Result<StoreReport> check_store(store::Disk& disk, size_t readers = 1);
 
+/// Fails if any record or batch is damaged. The store may be new, or open with its space held.
+Status verify_store(store::Disk& disk);
+
 }  // namespace relaymesh::custody

@@ -1,5 +1,6 @@
 #include "gateway/group.h"
 
+#include "custody/store_check.h"
 #include "io/log.h"
 
 namespace relaymesh::gateway {
@@ -123,6 +124,37 @@ Status Group::open(group::ShardId shard, Runtime& runtime, store::DiskPtr disk) 
   RM_ASSIGN(shards_[shard].custody,
             custody::Custody::open(runtime, std::move(disk), map_for(shard), membership_.credentials(), options_));
   owner_.on_opened(*shards_[shard].custody);
+  if (shards_[shard].verifications > 0) shards_[shard].custody->hold_space([] {});
+  return {};
+}
+
+void Group::verify(group::ShardId shard, store::DiskPtr disk, std::function<void(Status)> done) {
+  ++shards_[shard].verifications;
+  if (shards_[shard].custody) shards_[shard].custody->hold_space([] {});
+  verifications_.push_back({shard, std::move(disk), std::move(done)});
+  if (verifications_.size() == 1) verify_next();
+}
+
+void Group::verify_next() {
+  const auto verified = std::make_shared<Status>();
+  const auto job = [verified, disk = verifications_.front().disk] {
+    // Space that was already on its way out may go during the first reading. That cannot be waited for, since the
+    // store's commits may be waiting for this.
+    if (!custody::verify_store(*disk)) *verified = custody::verify_store(*disk);
+  };
+  loop_.offload(Work::kDisk, job, lifetime_.guard([this, verified] {
+    const Verification ended = std::move(verifications_.front());
+    verifications_.pop_front();
+    Shard& shard = shards_[ended.shard];
+    if (--shard.verifications == 0 && shard.custody) shard.custody->release_space();
+    if (!verifications_.empty()) verify_next();
+    ended.done(*verified);
+  }));
+}
+
+Status Group::condition(group::ShardId shard) const {
+  if (const std::optional<std::string> failure = shards_[shard].custody->disk_stats().failure)
+    return fail("{}", *failure);
   return {};
 }
 

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <deque>
+
 #include "gateway/role.h"
 #include "gateway/settings.h"
 #include "gateway/stores.h"
@@ -61,6 +63,12 @@ class Group final : private group::Host {
     std::unique_ptr<custody::Custody> custody;
     std::optional<uint64_t> term;  ///< Nothing until it is served.
     Instant served_since;
+    size_t verifications = 0;
+  };
+  struct Verification {
+    group::ShardId shard = 0;
+    store::DiskPtr disk;
+    std::function<void(Status)> done;
   };
 
   Group(io::EventLoop& loop, const Settings& settings, node::Membership& membership, Stores& stores, Owner owner);
@@ -70,12 +78,15 @@ class Group final : private group::Host {
   [[nodiscard]] bool is_busy(group::ShardId shard) const override {
     return listener.is_busy && listener.is_busy(shard);
   }
+  void verify(group::ShardId shard, store::DiskPtr disk, std::function<void(Status)> done) override;
+  [[nodiscard]] Status condition(group::ShardId shard) const override;
   void close(group::ShardId shard) override;
   void on_caught_up() override;
   void post(Task task) override { loop_.post(std::move(task)); }
   void on_owners_changed() override;
   void on_event(std::string_view name, std::optional<group::ShardId> shard, const std::string& detail) override;
 
+  void verify_next();
   /// Nothing for a session of two other banks.
   [[nodiscard]] std::optional<NodeId> peer_of(const network::Session& session) const;
   [[nodiscard]] network::MapPtr map_for(group::ShardId shard) const;
@@ -87,12 +98,15 @@ class Group final : private group::Host {
   group::MemberId self_;
   custody::Options options_;
   std::array<Shard, group::kShards> shards_;
+  /// One at a time, so that they leave the disk and its threads to the stores.
+  std::deque<Verification> verifications_;
   bool draining_ = false;
   mutable bool has_been_whole_ = false;
   std::unique_ptr<group::Network> network_;
   node::EtcdRegister* etcd_ = nullptr;
   std::unique_ptr<group::Register> register_;
   std::unique_ptr<group::Member> member_;
+  Lifetime lifetime_;
 };
 
 /// What is wrong with the group, in words.

@@ -99,7 +99,7 @@ void Claim::count_votes() {
     // This disk may be an old one.
     if (!votes_.contains(other)) return;
     const Holding& theirs = votes_.at(other);
-    if (theirs.counts_for(last) && theirs.place.position > own.place.position) {
+    if (theirs.counts_for(last) && !theirs.gives_way_to(own, last) && theirs.place.position > own.place.position) {
       return claimant_.on_lost("the other holder has more");
     }
   }

@@ -51,6 +51,7 @@ class Copy {
 
   Log log;
   bool is_live = false;
+  bool is_damaged = false;
 
  private:
   class Files;

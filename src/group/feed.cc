@@ -9,6 +9,7 @@ namespace {
 constexpr uint64_t kWindowBytes = 8 << 20;
 constexpr uint64_t kFillingWindowBytes = 2 << 20;
 constexpr uint64_t kShipmentBytes = 256 * 1024;
+constexpr Duration kRoomInterval = 3s;
 /// Each shipment wakes four threads, so operations that nothing waits for are gathered for up to this long.
 constexpr Duration kLongestLag = 500ms;
 
@@ -96,7 +97,7 @@ void Feed::pump(Position end, Position keep_from, Adoption wanted) {
   const Term stamp = wanted == Adoption::kAsHolder ? topic_.term : Term{};
   if (wanted == Adoption::kNone || std::exchange(stamp_, stamp) == stamp) return;
   end_fill();
-  ship({.adoption = wanted});
+  ship({.adoption = wanted, .is_damaged = source_.is_damaged});
 }
 
 void Feed::read_part() {
@@ -113,7 +114,9 @@ void Feed::read_part() {
 }
 
 void Feed::nudge() {
-  if (!unapplied_.empty() && stalled_for() >= kHeartbeatInterval) ship({});
+  // A store that finds no room writes nothing, and so would never hear that there is more.
+  const bool may_have_more_room = applied_.is_adopted && context_.now() > last_shipped_ + kRoomInterval;
+  if (unapplied_.empty() ? may_have_more_room : stalled_for() >= kHeartbeatInterval) ship({});
 }
 
 void Feed::on_applied(const Applied& applied) {

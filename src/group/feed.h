@@ -20,13 +20,14 @@ class Feed {
   void pump(Position end, Position keep_from, Adoption wanted);
   /// Whether the operations before `end` can wait to share a shipment with later ones.
   [[nodiscard]] bool can_wait(Position end, Adoption wanted) const;
-  /// Shows the member whether it has missed anything, or asks again what it has applied.
+  /// Shows the member whether it has missed anything, or asks again what it has applied and has room for.
   void nudge();
   void on_applied(const Applied& applied);
 
   [[nodiscard]] uint64_t id() const { return id_; }
   [[nodiscard]] Position shipped() const { return shipped_; }
   [[nodiscard]] const Applied& applied() const { return applied_; }
+  [[nodiscard]] bool awaits_adoption() const { return awaits_adoption_; }
   /// The copy is whole, and no further behind than its window.
   [[nodiscard]] bool is_ready() const;
   /// For how long shipments have waited with no progress.

@@ -74,7 +74,8 @@ class MemberCore final : public Member {
     std::optional<Message> message = parse_message(bytes);
     if (!message || from == context_.self) return;
     if (auto* heartbeat = std::get_if<Heartbeat>(&*message)) return on_heartbeat(from, std::move(*heartbeat));
-    if (context_.others.contains(from)) hear(context_.others.at(from));
+    // One that was taken for dead is back only with a heartbeat, since what is known of its copies is out of date.
+    if (context_.heard(from) != nullptr) hear(context_.others.at(from));
     if (state_ != State::kTakingPart) return;
     const ShardId shard = std::visit(
         []<typename Kind>(const Kind& kind) -> ShardId {

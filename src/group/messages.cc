@@ -6,7 +6,7 @@ namespace relaymesh::group {
 
 BOOST_DESCRIBE_STRUCT(Operation, (), (kind, name, new_name, offset, discarded_bytes, bytes, is_uncached))
 BOOST_DESCRIBE_STRUCT(Place, (), (tenure, position))
-BOOST_DESCRIBE_STRUCT(Holding, (), (exists, is_live, stamp, place))
+BOOST_DESCRIBE_STRUCT(Holding, (), (exists, is_live, stamp, place, is_damaged))
 BOOST_DESCRIBE_STRUCT(Stance, (),
                       (promise, record, holding, is_open, is_serving, is_copying, has_yielded, copies, is_claiming))
 BOOST_DESCRIBE_STRUCT(Life, (), (member, boot))
@@ -21,7 +21,8 @@ BOOST_DESCRIBE_STRUCT(Refused, (), (topic, promise))
 BOOST_DESCRIBE_STRUCT(Check, (), (topic, id))
 BOOST_DESCRIBE_STRUCT(Checked, (), (topic, id))
 BOOST_DESCRIBE_STRUCT(Shipment, (),
-                      (topic, feed, serial, from, tenure, operations, filling, adoption, keep_from, voids_old_copy))
+                      (topic, feed, serial, from, tenure, operations, filling, adoption, keep_from, voids_old_copy,
+                       is_damaged))
 BOOST_DESCRIBE_STRUCT(Applied, (), (topic, feed, shipments, position, is_adopted, stamp, free_bytes))
 BOOST_DESCRIBE_STRUCT(Broken, (), (topic, feed, holding))
 BOOST_DESCRIBE_STRUCT(Release, (), (topic))

@@ -25,7 +25,13 @@ struct Holding {
   bool is_live = false;
   Term stamp;  ///< The last term in which it was a holder's. Zero for a follower's.
   Place place;
+  /// This process has found damage in it, or in the copy that it was made from.
+  bool is_damaged = false;
 
+  /// Its holder should then do as if its disk were empty (rule 11).
+  [[nodiscard]] bool gives_way_to(const Holding& other, const Record& record) const {
+    return is_damaged && !other.is_damaged && other.counts_for(record);
+  }
   /// Rule 7.
   [[nodiscard]] bool counts_for(const Record& record) const { return exists && stamp >= record.term; }
 };
@@ -143,6 +149,8 @@ struct Shipment {
   Position keep_from = 0;  ///< Some other copy has only got this far.
   /// In the first shipment of a new copy: the owner serves without the member, whose old copy can so count for nothing.
   bool voids_old_copy = false;
+  /// With an adoption: the owner's copy has damage, and there was no sound one to be had.
+  bool is_damaged = false;
 };
 
 /// Cumulative.

@@ -62,6 +62,10 @@ class Host {
   virtual void on_serving(ShardId shard, const Term& term) = 0;
   /// Closing the store now would cut off a request that cannot be made again. A move that is in no hurry then waits.
   [[nodiscard]] virtual bool is_busy(ShardId shard) const = 0;
+  /// Reads all of the store, which may be open or not, off the runtime's thread. `done` is told of any damage.
+  virtual void verify(ShardId shard, store::DiskPtr disk, std::function<void(Status)> done) = 0;
+  /// What the open store has found wrong with its disk, if anything.
+  [[nodiscard]] virtual Status condition(ShardId shard) const = 0;
   /// Destroys the store at once. Requests that wait on it are in doubt.
   virtual void close(ShardId shard) = 0;
 

@@ -51,7 +51,7 @@ class Recorder final : public store::Disk, public std::enable_shared_from_this<R
   /// Blocks. A file that has been removed has no bytes.
   store::DiskResult<Part> read_part(const IdentityPtr& file, uint64_t offset, size_t most_bytes);
 
-  /// Later changes fail.
+  /// Later changes fail, and so does the opening of a file.
   void close();
   /// The least that another copy has, which is all that the store may count on.
   void limit_free_bytes(uint64_t bytes);
@@ -61,7 +61,10 @@ class Recorder final : public store::Disk, public std::enable_shared_from_this<R
   [[nodiscard]] std::string path_of(const std::string& name) const override { return disk_->path_of(name); }
   store::DiskResult<std::vector<std::string>> list() override { return disk_->list(); }
   store::DiskResult<store::FilePtr> open(const std::string& name) override { return open(name, false); }
-  store::DiskResult<store::FilePtr> open_to_read(const std::string& name) override { return disk_->open_to_read(name); }
+  store::DiskResult<store::FilePtr> open_to_read(const std::string& name) override {
+    RM_TRY(check_open());
+    return disk_->open_to_read(name);
+  }
   store::DiskResult<uint64_t> free_bytes() override;
   [[nodiscard]] bool is_durable() const override { return disk_->is_durable(); }
   [[nodiscard]] bool is_settled() const override { return is_settled_; }
@@ -72,6 +75,7 @@ class Recorder final : public store::Disk, public std::enable_shared_from_this<R
   store::DiskResult<store::FilePtr> open_uncached(const std::string& name) override { return open(name, true); }
   [[nodiscard]] bool writes_in_place() const override { return disk_->writes_in_place(); }
   store::DiskResult<Buffer> read_once(const std::string& name, uint64_t offset, size_t size) override {
+    RM_TRY(check_open());
     return disk_->read_once(name, offset, size);
   }
 

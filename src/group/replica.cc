@@ -9,7 +9,7 @@ Replica::Replica(Context& context, ShardId shard) : context_(context), shard_(sh
 }
 
 Holding Replica::holding() const {
-  return copy_ ? Holding{true, copy_->is_live, pledge().stamp, copy_->place()} : Holding{};
+  return copy_ ? Holding{true, copy_->is_live, pledge().stamp, copy_->place(), copy_->is_damaged} : Holding{};
 }
 
 bool Replica::begin_feed(MemberId from, const Shipment& first) {
@@ -37,6 +37,7 @@ void Replica::on_shipment(MemberId from, Shipment shipment) {
   inflow_->term = shipment.topic.term;
   Copy& target = inflow_->fresh ? *inflow_->fresh : *copy_;
   target.log.trim(shipment.keep_from);
+  target.is_damaged |= shipment.is_damaged && inflow_->fresh;
   const auto applied = inflow_->lifetime.guard([this, &target, shipments = ++inflow_->shipments] {
     inflow_->applied.shipments = std::max(inflow_->applied.shipments, shipments);
     inflow_->applied.position = target.settled();

@@ -50,6 +50,8 @@ class Shard final : private Claim::Claimant {
   void on_lost(const std::string& reason) override;
   void on_tenure_changed();
   void resign();
+  /// Its copy is damaged, and the other holder's is not known to be.
+  [[nodiscard]] bool gives_way() const;
   void review_feeds();
   void review_term(bool is_calm);
   [[nodiscard]] bool should_take_over() const;

@@ -34,6 +34,12 @@ void Shard::review(const std::vector<MemberId>& order, bool is_calm) {
   if (yielded_ && (now - *yielded_ > kPrecedence || pledge().record.owner != context_.self)) yielded_.reset();
 
   if (tenure_ && tenure_->is_closed()) return on_tenure_changed();
+  if (gives_way()) {
+    problem_ = "its copy is damaged";
+    if (claim_) on_lost(problem_);
+    return resign();
+  }
+  if (tenure_ && holding().is_damaged) tenure_->spread_damage();
   if (tenure_) review_feeds();
   if (tenure_ && tenure_->is_serving()) review_term(is_calm);
   if (tenure_ && !tenure_->is_serving() && !claim_ && now - last_served_ > kLongestSuspension) resign();
@@ -44,6 +50,16 @@ void Shard::review(const std::vector<MemberId>& order, bool is_calm) {
   if (!wants_term || !has_quorum || claim_ || now < next_claim_ || has_rival()) return;
   const bool is_planned = tenure_ ? tenure_->is_open() : owners != nullptr && owners->has_yielded;
   claim_ = std::make_unique<Claim>(context_, id_, static_cast<Claimant&>(*this), highest_refusal_, is_planned);
+}
+
+bool Shard::gives_way() const {
+  const Record& record = pledge().record;
+  const Stance* theirs = holding().is_damaged ? stance_of(record.other_holder(context_.self)) : nullptr;
+  if (theirs == nullptr) return false;
+  // Its last heartbeat may be from before it took the stamp.
+  const bool is_stamped =
+      tenure_ && record_is_chosen() && tenure_->second_is_stamped() && tenure_->term() == record.term;
+  return (is_stamped && !theirs->holding.is_damaged) || holding().gives_way_to(theirs->holding, record);
 }
 
 bool Shard::has_rival() const {
@@ -66,7 +82,7 @@ bool Shard::should_take_over() const {
   if (theirs == nullptr) return own.is_live || other == 0 || context_.is_gone(other);
   // One that has the store open is changing terms, and closes it by itself if that fails.
   if (theirs->is_serving || theirs->is_open || yielded_) return false;
-  if (!theirs->holding.counts_for(record)) return true;
+  if (!theirs->holding.counts_for(record) || theirs->holding.gives_way_to(own, record)) return true;
   if (!own.is_live) {
     return !theirs->holding.is_live && std::pair(own.place.position, context_.self == record.owner) >
                                            std::pair(theirs->holding.place.position, other == record.owner);
@@ -228,7 +244,9 @@ void Shard::on_won() {
   ++context_.terms_begun;
   context_.host.on_event("term_begun", id_,
                          fmt::format("term {}, second holder {}", served_.number, tenure_->second()));
-  if (const Status opened = tenure_->serve(); !opened) context_.on_failure(opened.error());
+  if (const Status opened = tenure_->serve(); !opened) {
+    gives_way() && !tenure_->disk_has_failed() ? resign() : context_.on_failure(opened.error());
+  }
   context_.on_news();
 }
 

@@ -46,7 +46,8 @@ void Tenure::prepare(const Term& term, MemberId second) {
 Status Tenure::serve() {
   is_serving_ = true;
   if (state_ == State::kUnopened) {
-    RM_TRY(context_.host.open(topic_.shard, *this, recorder_));
+    RM_TRY(
+        context_.host.open(topic_.shard, *this, recorder_).or_else([this](const Error& error) { note_damage(error); }));
     state_ = State::kOpening;
     gather();
   }
@@ -117,7 +118,8 @@ void Tenure::advance() {
   for (auto& [member, feed] : feeds_) {
     const Position end = member == second_ ? copy_.log.tip() : followed;
     const Adoption as_follower = is_serving_ ? Adoption::kAsFollower : Adoption::kNone;
-    const Adoption wanted = member == second_ ? Adoption::kAsHolder : as_follower;
+    const bool is_in_doubt = feed.awaits_adoption() && (is_verifying_ || (copy_.is_damaged && !spreads_damage_));
+    const Adoption wanted = is_in_doubt ? Adoption::kNone : member == second_ ? Adoption::kAsHolder : as_follower;
     if (!is_serving_ || !is_open() || !feed.can_wait(end, wanted)) feed.pump(end, slowest, wanted);
   }
   std::erase_if(absences_, [&](const auto& entry) {
@@ -134,13 +136,31 @@ void Tenure::advance() {
 }
 
 bool Tenure::can_continue(const Holding& holding) const {
-  return holding.is_live && copy_.leads_on_from(holding.place);
+  return holding.is_live && (!holding.is_damaged || copy_.is_damaged) && copy_.leads_on_from(holding.place);
+}
+
+void Tenure::verify() {
+  if (std::exchange(is_verifying_, true)) return;
+  context_.host.verify(topic_.shard, recorder_, lifetime_.guard([this](const Status& verified) {
+    if (is_closed()) return;
+    is_verifying_ = false;
+    verified ? void(copy_.is_damaged = false) : note_damage(verified.error());
+    advance();
+  }));
+}
+
+void Tenure::note_damage(const Error& error) {
+  if (std::exchange(copy_.is_damaged, true)) return;
+  spreads_damage_ = false;
+  context_.host.on_event("copy_failed", topic_.shard, error.message);
+  context_.on_news();
 }
 
 void Tenure::feed(MemberId member, const Holding& holding) {
   gather();
   feeds_.erase(member);
   absences_.erase(member);
+  if (!can_continue(holding)) verify();
   feeds_.try_emplace(member, context_, topic_, copy_, recorder_, member,
                      can_continue(holding) ? std::optional(holding.place) : std::nullopt, is_serving_, [this] {
                        gather();
@@ -150,8 +170,7 @@ void Tenure::feed(MemberId member, const Holding& holding) {
 
 void Tenure::drop_feed(MemberId member) {
   const auto dropped = feeds_.extract(member);
-  if (dropped && dropped.mapped().applied().is_adopted)
-    absences_[member] = {dropped.mapped().applied().position, now()};
+  if (dropped && !dropped.mapped().awaits_adoption()) absences_[member] = {dropped.mapped().applied().position, now()};
 }
 
 const Feed* Tenure::feed_of(MemberId member) const {
@@ -182,6 +201,8 @@ void Tenure::on_applied(MemberId from, const Applied& applied) {
 
 void Tenure::tick() {
   gather();
+  if (const Status sound = is_open() ? context_.host.condition(topic_.shard) : Status(); !sound)
+    note_damage(sound.error());
   std::erase_if(feeds_, [&](const auto& feed) {
     const Position applied = feed.second.applied().position;
     return feed.first != second_ && copy_.log.tip() > applied + kMostLogBytes;

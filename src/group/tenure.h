@@ -16,15 +16,17 @@ class Tenure final : public Runtime {
   /// Nothing more is confirmed until `serve`. Shipments carry the new term, and `second` is asked to take its stamp.
   void prepare(const Term& term, MemberId second);
   void suspend() { is_serving_ = false; }
-  /// The term's record is chosen. Opens the store if it is not open.
+  /// The term's record is chosen. Opens the store if it is not open. One that does not open counts as damaged.
   Status serve();
   /// Closes the store. The jobs that are under way end, and the feeds ship what they did.
   void close();
 
   /// Whether that copy can go on from the log.
   [[nodiscard]] bool can_continue(const Holding& holding) const;
-  /// Starts a feed, in place of any that the member has.
+  /// Starts a feed, in place of any that the member has. A whole copy is adopted only once this one has been verified.
   void feed(MemberId member, const Holding& holding);
+  /// No sound copy is to be had, so a damaged one may be passed on.
+  void spread_damage() { spreads_damage_ = true; }
   /// The log is kept for a while from where that copy was, so that a short absence costs no whole copy.
   void drop_feed(MemberId member);
   [[nodiscard]] const Feed* feed_of(MemberId member) const;
@@ -46,6 +48,7 @@ class Tenure final : public Runtime {
   /// Closed, with no job left, so the copy may be put to other use.
   [[nodiscard]] bool is_over() const { return is_closed() && jobs_ == 0; }
   [[nodiscard]] bool second_is_level() const;
+  [[nodiscard]] bool disk_has_failed() const { return recorder_->failure().has_value(); }
 
   [[nodiscard]] Instant now() const override { return context_.now(); }
   [[nodiscard]] WallTime wall_time() const override { return context_.runtime.wall_time(); }
@@ -62,6 +65,8 @@ class Tenure final : public Runtime {
   /// Brings the log level with the recorder.
   void gather();
   void advance();
+  void verify();
+  void note_damage(const Error& error);
   [[nodiscard]] Position confirmed() const;
   void send_check();
   void answer_checks(std::vector<std::function<void(bool)>> checks, bool is_owner);
@@ -74,6 +79,8 @@ class Tenure final : public Runtime {
   MemberId second_ = 0;
   State state_ = State::kUnopened;
   bool is_serving_ = false;
+  bool is_verifying_ = false;
+  bool spreads_damage_ = false;
   std::map<MemberId, Feed> feeds_;
   struct Absence {
     Position position = 0;

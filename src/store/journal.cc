@@ -73,10 +73,15 @@ Result<JournalContents> parse(const Buffer& file, const std::string& path) {
   return contents;
 }
 
+/// A store may be appending. The header is read before the size is taken, so that it never claims more.
 Result<Buffer> read_whole(File& file) {
+  RM_ASSIGN(const uint64_t earlier_size, file.size());
+  Bytes header(std::min<uint64_t>(earlier_size, kSyncedLengthOffset + 2 * sizeof(uint64_t)));
+  RM_TRY(file.read(0, header));
   RM_ASSIGN(const uint64_t size, file.size());
-  Buffer bytes = Buffer::allocate(size);
-  RM_TRY(file.read(0, bytes.writable()));
+  Buffer bytes = Buffer::allocate(std::max(size, earlier_size));
+  std::ranges::copy(header, bytes.writable().begin());
+  RM_TRY(file.read(header.size(), bytes.writable().subspan(header.size())));
   return bytes;
 }
 

@@ -106,5 +106,38 @@ TEST_F(Ailing, MembersWhoseDisksAreOverHalfFullComeBackFromARestart) {
   }
 }
 
+TEST(PausedMember, GoesOnFromTheLogWhicheverOfItsMessagesComesFirst) {
+  for (uint64_t seed = 30; seed < 34; ++seed) {
+    VirtualGroup group{3, seed};
+    const auto copies = [&] {
+      std::vector<std::string> names;
+      for (const auto& [name, bytes] : group.disk(3).snapshot()) {
+        if (name.starts_with(group::key_of(0)) && name.ends_with("position")) names.push_back(name);
+      }
+      return names;
+    };
+    ASSERT_TRUE(group.run_until_whole({1, 2, 3}));
+    group.run_traffic(5s);
+    const std::vector<std::string> before = copies();
+    for (int pause = 0; pause < 4; ++pause) {
+      group.set_paused(3, true);
+      group.run_traffic(3s);
+      group.set_paused(3, false);
+      group.run_traffic(1s);
+    }
+    EXPECT_EQ(copies(), before) << seed;
+  }
+}
+
+TEST_F(Ailing, AnIdleOwnerHearsThatACopyHasRoomAgain) {
+  group.disk(2).set_capacity(100 << 20);
+  group.run_traffic(1s);
+  ASSERT_LT(group.free_bytes_of_store(1, 0), 100 << 20);
+  group.time.run_for(1s);
+  group.disk(2).set_capacity(1 << 30);
+  group.time.run_for(4s);
+  EXPECT_GT(group.free_bytes_of_store(1, 0), 900 << 20);
+}
+
 }  // namespace
 }  // namespace relaymesh::testing

@@ -71,18 +71,24 @@ struct Ledger::Files {
 Ledger::Ledger(Runtime& runtime, std::shared_ptr<Files> files)
     : runtime_(runtime), files_(std::move(files)), entries_(files_->entries) {}
 
-Result<std::unique_ptr<Ledger>> Ledger::open(Runtime& runtime, store::DiskPtr disk) {
-  const auto files = std::make_shared<Files>(Files{std::move(disk)});
-  RM_ASSIGN(const store::JournalContents contents, store::read_journal(*files->disk));
+Result<std::vector<uint64_t>> Ledger::read(store::Disk& disk) {
+  std::vector<uint64_t> entries;
+  RM_ASSIGN(const store::JournalContents contents, store::read_journal(disk));
   for (const Buffer& group : contents.groups) {
     Reader in(group.view());
-    for (size_t left = in.varint(); left > 0; --left) files->entries.push_back(in.varint());
+    for (size_t left = in.varint(); left > 0; --left) entries.push_back(in.varint());
   }
-  const size_t count = files->entries.size();
+  const size_t count = entries.size();
   for (size_t place = count - std::min(count, kKeptEntries); place < count; ++place) {
-    RM_ASSIGN(const Buffer bytes, files->disk->read_once(file_of(place), offset_of(place), kEntryBytes));
-    if (to_bytes(bytes.view()) != bytes_of(files->entries[place])) return fail("entry {} is damaged", place);
+    RM_ASSIGN(const Buffer bytes, disk.read_once(file_of(place), offset_of(place), kEntryBytes));
+    if (to_bytes(bytes.view()) != bytes_of(entries[place])) return fail("entry {} is damaged", place);
   }
+  return entries;
+}
+
+Result<std::unique_ptr<Ledger>> Ledger::open(Runtime& runtime, store::DiskPtr disk) {
+  const auto files = std::make_shared<Files>(Files{std::move(disk)});
+  RM_ASSIGN(files->entries, read(*files->disk));
   if (auto resumed = store::Journal::resume(*files->disk)) files->journal = std::move(*resumed);
   if (!files->journal) RM_TRY(files->rewrite_journal());
   return std::unique_ptr<Ledger>(new Ledger(runtime, files));

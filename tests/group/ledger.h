@@ -12,6 +12,8 @@ class Ledger {
  public:
   /// Blocks. Fails if an entry's bytes are not as they were written.
   static Result<std::unique_ptr<Ledger>> open(Runtime& runtime, store::DiskPtr disk);
+  /// The same, and changes nothing. Returns the entries.
+  static Result<std::vector<uint64_t>> read(store::Disk& disk);
 
   /// `confirmed` is given the entry's place.
   void append(uint64_t entry, std::function<void(size_t)> confirmed);

@@ -24,7 +24,8 @@ class Storm {
                               &Storm::fail_disk, &Storm::drain, &Storm::change_members}) {
       if (random_.below(2) == 0) kinds_.push_back(fault);
     }
-    if (seed >= kFirstAilingSeed) kinds_.insert(kinds_.end(), {&Storm::hang_disk, &Storm::fill_disk, &Storm::unlink});
+    if (seed >= kFirstAilingSeed)
+      kinds_.insert(kinds_.end(), {&Storm::hang_disk, &Storm::fill_disk, &Storm::unlink, &Storm::meet_damage});
   }
 
   std::optional<std::string> run() {
@@ -145,6 +146,17 @@ class Storm {
     group_.note("FAULT the disk of {} is nearly full", id);
     group_.disk(id).set_capacity(32 << 20);
     undo_later([this, id] { group_.disk(id).set_capacity(uint64_t{1} << 40); }, 30s);
+  }
+  /// It counts as a lost disk.
+  void meet_damage() {
+    const MemberId id = any();
+    if (group_.member(id) == nullptr || !std::exchange(may_lose_a_disk_, false)) return;
+    group_.note("FAULT the stores of {} meet damage", id);
+    for (group::ShardId shard = 0; shard < VirtualGroup::kBusyShards; ++shard) {
+      if (group_.member(id)->owner(shard) == id) group_.failed_stores.insert({id, shard});
+    }
+    group_.run_traffic(150ms);
+    group_.failed_stores.clear();
   }
   void unlink() {
     const auto set = [this, id = any()](bool is_linked) {

@@ -42,6 +42,7 @@ class VirtualGroup::Process final : public VirtualProcess, group::Network, group
   void post(Task task) override { VirtualProcess::post(std::move(task)); }
 
   std::unique_ptr<group::Member> member;
+  std::map<ShardId, std::weak_ptr<store::Disk>> store_disks;
 
  private:
   void set_members(const std::vector<group::Listing>& others) override { called_ = others; }
@@ -84,8 +85,9 @@ class VirtualGroup::Process final : public VirtualProcess, group::Network, group
   }
 
   Status open(ShardId shard, Runtime& runtime, store::DiskPtr disk) override {
+    store_disks[shard] = disk;
     auto ledger = Ledger::open(runtime, std::move(disk));
-    if (!ledger && ledger.error().message.find("Input/output error") == std::string::npos) {
+    if (!ledger && !group_.may_be_damaged && ledger.error().message.find("Input/output error") == std::string::npos) {
       group_.violate(fmt::format("durability: shard {} does not open: {}", shard, ledger.error().message));
     }
     RM_ASSIGN(ledgers_[shard], std::move(ledger));
@@ -96,7 +98,20 @@ class VirtualGroup::Process final : public VirtualProcess, group::Network, group
     group_.on_shown(shard, ledgers_.at(shard)->entries(), 0);
   }
   [[nodiscard]] bool is_busy(ShardId /*shard*/) const override { return group_.hosts_are_busy; }
-  void close(ShardId shard) override { ledgers_.erase(shard); }
+  void verify(ShardId /*shard*/, store::DiskPtr disk, std::function<void(Status)> done) override {
+    const auto verified = std::make_shared<Status>();
+    offload(
+        Work::kDisk, [=] { *verified = Ledger::read(*disk).map([](const auto&) {}); },
+        [=, this] { done(group_.no_copy_verifies ? fail("it is damaged") : *verified); });
+  }
+  [[nodiscard]] Status condition(ShardId shard) const override {
+    if (group_.failed_stores.contains({id_, shard})) return fail("a batch fails its checksum");
+    return {};
+  }
+  void close(ShardId shard) override {
+    ledgers_.erase(shard);
+    group_.failed_stores.erase({id_, shard});
+  }
   void on_caught_up() override { group_.note("member {} has caught up", id_); }
   void on_owners_changed() override {}
   void on_event(std::string_view name, std::optional<ShardId> shard, const std::string& detail) override {
@@ -130,6 +145,10 @@ SimulatedDisk& VirtualGroup::disk(MemberId id) {
 
 group::Member* VirtualGroup::member(MemberId id) const {
   return running_.contains(id) ? running_.at(id)->member.get() : nullptr;
+}
+
+uint64_t VirtualGroup::free_bytes_of_store(MemberId id, ShardId shard) const {
+  return running_.at(id)->store_disks.at(shard).lock()->free_bytes().value();
 }
 
 void VirtualGroup::start(MemberId id, group::Member::Origin origin) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "group/ledger.h"
 #include "group/member.h"
@@ -44,6 +45,8 @@ class VirtualGroup {
 
   /// Null unless it is alive.
   [[nodiscard]] group::Member* member(group::MemberId id) const;
+  /// As the store of a shard that the member owns is told.
+  [[nodiscard]] uint64_t free_bytes_of_store(group::MemberId id, group::ShardId shard) const;
   SimulatedDisk& disk(group::MemberId id);
   [[nodiscard]] size_t confirmed(group::ShardId shard) const { return confirmed_[shard].size(); }
   template <typename... Args>
@@ -58,6 +61,12 @@ class VirtualGroup {
   RegisterValues register_values;
   bool register_is_down = false;
   bool hosts_are_busy = false;
+  /// Otherwise a store that does not open is a violation.
+  bool may_be_damaged = false;
+  /// As if all had the same damage, in something that a store needs not to open.
+  bool no_copy_verifies = false;
+  /// Each says that it has met damage, until it is closed.
+  std::set<std::pair<group::MemberId, group::ShardId>> failed_stores;
   Duration register_delay = 1ms;
   Duration most_delay = 1ms;
   Duration disk_delay = 2ms;

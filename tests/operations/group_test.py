@@ -2,6 +2,8 @@
 
 import os
 import re
+import signal
+from pathlib import Path
 
 from fixture import PROGRAM, ROOT, eventually, relaymesh
 from group_site import GroupSite
@@ -57,3 +59,32 @@ class GroupTest(GroupSite):
             return any(row["name"] == "a" and row["bytes"] > 3 * len(batch) for row in rows)
 
         eventually(billed, "a member's bytes were in its bank's bill")
+
+    def test_a_damaged_copy_is_replaced_by_a_sound_one(self) -> None:
+        self.lab.fault("kill", "a")
+        relaymesh("group", "create", self.settings_of(1), *self.first_members)
+        running = {number: self.spawn(PROGRAM, "gateway", self.settings_of(number)) for number in (1, 2, 3)}
+        self.await_members(1, 2, 3)
+        batch = os.urandom(100_000)
+        self.lab.gateway("b").send("a", "payments", batch)
+        self.lab.fault("kill", "b")
+
+        def holding(number: int) -> list[Path]:
+            folder = self.lone.with_name(f"data-{number}" if number > 1 else "data") / "group"
+            return [path for path in folder.glob("*.data-*") if batch in path.read_bytes()]
+
+        def restart_all() -> None:
+            for number in running:
+                running[number] = self.spawn(PROGRAM, "gateway", self.settings_of(number))
+            self.await_members(1, 2, 3)
+
+        for damaged in (1, 2, 3):
+            for process in running.values():
+                process.send_signal(signal.SIGSTOP)
+            for process in running.values():
+                process.kill()
+                process.wait()
+            for path in holding(damaged):
+                path.write_bytes(path.read_bytes().replace(batch, batch[::-1]))
+            restart_all()
+            self.assertEqual(self.apis[damaged].read("b", 1), batch)

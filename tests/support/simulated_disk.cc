@@ -286,6 +286,11 @@ void SimulatedDisk::ignore_syncs(bool ignore) { state_->ignore_syncs = ignore; }
 void SimulatedDisk::set_capacity(uint64_t bytes) { state_->capacity = bytes; }
 void SimulatedDisk::set_has_descriptors(bool has) { state_->has_descriptors = has; }
 void SimulatedDisk::set_read_only(bool is) { state_->is_read_only = is; }
+void SimulatedDisk::flip_a_bit(const std::string& name, size_t offset) {
+  Inode& inode = *state_->names.at(name);
+  inode.seen.at(offset) ^= 1;
+  if (offset < inode.saved.size()) inode.saved[offset] ^= 1;
+}
 uint64_t SimulatedDisk::used_bytes() const { return state_->used_bytes(); }
 uint64_t SimulatedDisk::syncs() const { return state_->syncs; }
 

@@ -36,6 +36,8 @@ class SimulatedDisk {
   void set_has_descriptors(bool has);
   /// While it is, no file can be made, written or opened for writing.
   void set_read_only(bool is);
+  /// In place, as rot does.
+  void flip_a_bit(const std::string& name, size_t offset);
 
   [[nodiscard]] uint64_t used_bytes() const;
   [[nodiscard]] uint64_t syncs() const;

@@ -1,0 +1,120 @@
+// A bit rots in some of the three copies of one shard. All times are virtual.
+
+#include <gmock/gmock.h>
+
+#include "group/virtual_group.h"
+
+namespace relaymesh::testing {
+namespace {
+
+using group::MemberId;
+
+/// The parameter is how the damaged file's name ends.
+class DamagedCopy : public ::testing::TestWithParam<std::string> {
+ protected:
+  static constexpr size_t kOffset = 62;
+
+  void SetUp() override {
+    ASSERT_TRUE(group.run_until_whole(all));
+    group.time.run_for(5s);
+    const group::Record record = group.member(1)->report().shards[kShard].record;
+    owner = record.owner;
+    second = record.second;
+    follower = 6 - owner - second;
+    for (int i = 0; i < 5; ++i) {
+      group.append(owner, kShard);
+      group.time.run_for(1s);
+    }
+    ASSERT_EQ(group.confirmed(kShard), 5);
+    group.may_be_damaged = true;
+  }
+  void TearDown() override { EXPECT_EQ(group.violation, std::nullopt); }
+
+  void damage(MemberId id) {
+    for (const auto& [name, bytes] : group.disk(id).snapshot()) {
+      if (name.starts_with(group::key_of(kShard)) && name.ends_with(GetParam()))
+        group.disk(id).flip_a_bit(name, kOffset);
+    }
+    ASSERT_FALSE(is_sound(id));
+  }
+
+  bool is_sound(MemberId id) {
+    SimulatedDisk::Image files;
+    for (const auto& [name, bytes] : group.disk(id).snapshot()) {
+      const size_t at = name.find(".store.");
+      if (name.starts_with(group::key_of(kShard)) && at != std::string::npos) files[name.substr(at + 7)] = bytes;
+    }
+    SimulatedDisk copy;
+    copy.restore(files);
+    return Ledger::read(*copy.mount()).value_or(std::vector<uint64_t>()).size() == 5;
+  }
+
+  void restart(const group::Members& members) {
+    for (const MemberId id : members) group.kill(id);
+    group.time.run_for(1s);
+    for (const MemberId id : members) group.start(id);
+    settle();
+  }
+  void settle() {
+    group.time.run_for(8s);
+    ASSERT_TRUE(group.is_whole(all));
+  }
+  void expect_three_sound_copies() {
+    for (const MemberId id : all) EXPECT_TRUE(is_sound(id)) << int{id};
+  }
+
+  /// No other traffic goes there.
+  static constexpr group::ShardId kShard = VirtualGroup::kBusyShards;
+  const group::Members all{1, 2, 3};
+  VirtualGroup group{3, 1};
+  MemberId owner = 0;
+  MemberId second = 0;
+  MemberId follower = 0;
+};
+
+TEST_P(DamagedCopy, OfAnyMemberIsMendedByARollingRestart) {
+  for (const MemberId damaged : {owner, second, follower}) {
+    damage(damaged);
+    for (const MemberId id : {follower, second, owner}) restart({id});
+    expect_three_sound_copies();
+  }
+}
+
+TEST_P(DamagedCopy, OfAnyMemberIsMendedByARestartOfAll) {
+  for (const MemberId damaged : {owner, second, follower}) {
+    damage(damaged);
+    restart(all);
+    expect_three_sound_copies();
+  }
+}
+
+TEST_P(DamagedCopy, OfBothHoldersIsMendedFromTheFollowers) {
+  damage(owner);
+  damage(second);
+  group.failed_stores.insert({owner, kShard});
+  settle();
+  expect_three_sound_copies();
+}
+
+TEST_P(DamagedCopy, ThatItsStoreMeetsIsMendedWithNoRestart) {
+  damage(owner);
+  group.failed_stores.insert({owner, kShard});
+  settle();
+  expect_three_sound_copies();
+}
+
+TEST_P(DamagedCopy, OfEveryMemberIsNotPassedRoundForEver) {
+  group.no_copy_verifies = true;
+  for (const group::Members& restarted : {group::Members{follower}, all}) {
+    restart(restarted);
+    settle();
+    const VirtualGroup::RegisterValues before = group.register_values;
+    settle();
+    EXPECT_EQ(group.register_values, before);
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(In, DamagedCopy, ::testing::Values("entries-0", "journal"));
+
+}  // namespace
+}  // namespace relaymesh::testing
