@@ -22,3 +22,5 @@ The third needs no clock, since an incarnation cannot be known before it starts.
 
 The receiver also kept 16 half-open handshakes, which replayed hellos could fill. Slots for each neighbour would still be shared with a bad relay further up. So it keeps
 none: its half follows from the hello and a secret, which it replaces at each confirmation. That is the fence too. The cost is a repeated hello in the first poll.
+
+The count of witnesses later stranded gateways, and gave way to an order of incarnations: see [bugs/old-gateway-ousts-replacement.md](bugs/old-gateway-ousts-replacement.md).

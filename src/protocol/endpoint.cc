@@ -26,6 +26,7 @@ class EndpointCore final : public Endpoint, private Site {
   EndpointCore(Runtime& runtime, wire::Links& links, EndpointOwner& owner, Keyring keyring, EndpointOptions options)
       : exchange_(runtime, links, std::move(keyring), this),
         context_(exchange_.context),
+        started_(links.started().value_or(runtime.wall_time())),
         turns_(runtime),
         start_timer_(runtime, [this] { start_senders(); }),
         review_timer_(runtime, [this] { review(true); }),
@@ -116,7 +117,6 @@ class EndpointCore final : public Endpoint, private Site {
 
   void on_link_up(NodeId neighbour) override {
     exchange_.on_link_up(neighbour);
-    witnesses_.erase(neighbour);
     tester_.hurry({context_.self(), neighbour});
     for (const auto& [peer, sender] : senders_) sender->caller().hurry();
     for (const auto& [peer, receiver] : receivers_) receiver->on_link_up();
@@ -128,7 +128,7 @@ class EndpointCore final : public Endpoint, private Site {
     exchange_.on_link_down(neighbour, loss);
     note_missing_link(neighbour);
     on_uplinks_changed();
-    if (loss == wire::LinkLoss::kSuperseded) hear_displaced(neighbour);
+    if (loss == wire::LinkLoss::kSuperseded) step_down();
   }
 
   void on_link_silent(NodeId neighbour, bool silent) override { exchange_.on_link_silent(neighbour, silent); }
@@ -189,7 +189,7 @@ class EndpointCore final : public Endpoint, private Site {
       const bool sends = session.from == context_.self();
       if ((!sends && session.to != context_.self()) || !serves(session.from, session.to)) continue;
       const NodeId peer = sends ? session.to : session.from;
-      services_.incarnations.try_emplace(peer, static_cast<wire::Incarnation>(context_.runtime.random().next()));
+      services_.incarnations.try_emplace(peer, draw_incarnation());
       inbound += sends ? 0 : 1;
       declared_mbps += sends ? session.mbps : 0;
       if (sends && !senders_.contains(peer)) unstarted_.insert(peer);
@@ -199,6 +199,11 @@ class EndpointCore final : public Endpoint, private Site {
     start_senders();
     attach_timer_.set_after(0ms);
     idle_check_timer_.set_within(kIdleCheckGap);
+  }
+
+  wire::Incarnation draw_incarnation() {
+    Random& random = context_.runtime.random();
+    return context_.member == 0 ? wire::draw_incarnation(started_, random) : wire::draw_member_incarnation(random);
   }
 
   /// The busiest first.
@@ -308,12 +313,9 @@ class EndpointCore final : public Endpoint, private Site {
     tester_.set_wanted(std::move(wanted), is_urgent);
   }
 
-  /// Each witness has shown proof of a second process. It takes several, or one of them could have both processes stop.
-  void hear_displaced(NodeId witness) {
-    witnesses_.insert(witness);
-    const std::vector<NodeId> neighbours = context_.network().neighbours(context_.self());
-    const bool all_agree = std::ranges::includes(witnesses_, neighbours);
-    if (displaced_ || (witnesses_.size() <= health_.most_bad() && !all_agree)) return;
+  /// One proof is enough, since only the newer of two processes signs one.
+  void step_down() {
+    if (displaced_) return;
     displaced_ = true;
     unstarted_.clear();
     end_sessions([](NodeId, NodeId) { return true; });
@@ -331,10 +333,7 @@ class EndpointCore final : public Endpoint, private Site {
       services_.incarnations.erase(own);
       return match_sessions();
     }
-    if (Sender* sender = find(senders_, peer); sender != nullptr && sender->caller().epoch() != nullptr)
-      sender->caller().restart();
-    if (Receiver* receiver = find(receivers_, peer)) receiver->close();
-    hear_displaced(peer);
+    step_down();
   }
 
   void on_news(const News& news) override {
@@ -403,6 +402,7 @@ class EndpointCore final : public Endpoint, private Site {
 
   Exchange exchange_;
   Context& context_;
+  WallTime started_;
   Instant learned_;
 
   PlanningTurns turns_;
@@ -430,7 +430,6 @@ class EndpointCore final : public Endpoint, private Site {
   CreditPool credit_;
   std::map<NodeId, std::unique_ptr<Receiver>> receivers_;
   Refiner refiner_;
-  std::set<NodeId> witnesses_;
   std::map<NodeId, uint64_t> terms_;
   std::map<NodeId, planner::Advice> kept_advice_;
   bool displaced_ = false;

@@ -104,7 +104,7 @@ std::optional<HalfOpen> answer_hello(const Keyring& keyring, NodeId sender, cons
 
 std::optional<crypto::Signature> sign_succession(const Keyring& keyring, wire::Incarnation self,
                                                  wire::Incarnation replaced) {
-  if (replaced == wire::Incarnation{} || replaced == self) return std::nullopt;
+  if (!wire::may_succeed(self, replaced)) return std::nullopt;
   return keyring.identity().sign(kSuccessionPurpose, succession_of(keyring.self(), replaced));
 }
 
@@ -113,10 +113,13 @@ bool is_proven(const Keyring& keyring, const wire::Displaced& displaced) {
   return keyring.signing_key(keyring.self(), kSuccessionPurpose, said, displaced.succession).has_value();
 }
 
-void Retirements::on_confirmed(const Epoch& epoch, const std::optional<crypto::Signature>& succession) {
-  if (current() != wire::Incarnation{} && current() != epoch.peer().incarnation) {
+void Retirements::on_confirmed(const Keyring& keyring, NodeId peer, const Epoch& epoch,
+                               const std::optional<crypto::Signature>& succession) {
+  // One that was refused with no proof would neither stop nor work.
+  if (succession && current() != epoch.peer().incarnation &&
+      keyring.signing_key(peer, kSuccessionPurpose, succession_of(peer, current()), *succession)) {
     if (retired_.size() == kMaxRetirements) retired_.erase(retired_.begin());
-    retired_.push_back({current_.epoch, {current(), succession.value_or(crypto::Signature{})}});
+    retired_.push_back({current_.epoch, {current(), *succession}});
   }
   current_ = {epoch.id(), {epoch.peer().incarnation}};
 }

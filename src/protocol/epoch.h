@@ -70,17 +70,17 @@ struct HalfOpen {
 std::optional<HalfOpen> answer_hello(const Keyring& keyring, NodeId sender, const wire::Hello& hello, Party party,
                                      const crypto::Key& secret);
 
-/// A gateway's word that it has taken the place of another incarnation of itself. Nothing if `replaced` is none, or
-/// is `self`. An incarnation cannot be guessed before it starts, so to that one this proves, with no clock, that a
-/// second process has its key.
+/// A gateway's word that it has taken the place of another incarnation of itself, if it may say so. An incarnation
+/// cannot be guessed before it starts, so to that one this proves that a second process has its key.
 std::optional<crypto::Signature> sign_succession(const Keyring& keyring, wire::Incarnation self,
                                                  wire::Incarnation replaced);
 bool is_proven(const Keyring& keyring, const wire::Displaced& displaced);
 
-/// A peer's present incarnation, and the last few that a confirmed handshake has replaced.
+/// A peer's present incarnation, and the last few whose successors have signed for them.
 class Retirements {
  public:
-  void on_confirmed(const Epoch& epoch, const std::optional<crypto::Signature>& succession);
+  void on_confirmed(const Keyring& keyring, NodeId peer, const Epoch& epoch,
+                    const std::optional<crypto::Signature>& succession);
 
   [[nodiscard]] wire::Incarnation current() const { return current_.notice.retired; }
   /// What to tell an incarnation, or the owner of an epoch, if it is retired.

@@ -78,6 +78,8 @@ class Links {
   virtual void close(NodeId neighbour, std::string_view reason) = 0;
   /// Cheap enough to ask for each frame.
   [[nodiscard]] virtual LinkMeasures measures(NodeId /*neighbour*/) const { return {}; }
+  /// The time that their incarnation was drawn with, if they have one. The core's must be in the same order.
+  [[nodiscard]] virtual std::optional<WallTime> started() const { return std::nullopt; }
 };
 
 /// A protocol core, as its links see it. For each neighbour, up and down alternate.

@@ -6,6 +6,10 @@
 namespace relaymesh::wire {
 namespace {
 
+/// Below this bit, an incarnation is the microsecond of the start and a few random bits.
+constexpr uint64_t kMemberBit = uint64_t{1} << 63;
+constexpr int kRandomBits = 11;
+
 constexpr uint64_t kMaxOffset = 1ULL << 56;
 /// Beyond the year 2200, and well within what a WallTime holds.
 constexpr uint64_t kMaxClockSeconds = 1ULL << 33;
@@ -180,6 +184,17 @@ std::optional<std::variant<Unknown, Known...>> parse_variant(ByteView bytes, std
 }
 
 }  // namespace
+
+Incarnation draw_incarnation(WallTime started, Random& random) {
+  const uint64_t microseconds = std::max<int64_t>(started.time_since_epoch() / 1us, 1);
+  return Incarnation{(microseconds << kRandomBits | random.next() >> (64 - kRandomBits)) & ~kMemberBit};
+}
+
+Incarnation draw_member_incarnation(Random& random) { return Incarnation{random.next() | kMemberBit}; }
+
+bool may_succeed(Incarnation own, Incarnation other) {
+  return other != Incarnation{} && other != own && (other < own || other >= Incarnation{kMemberBit});
+}
 
 Bytes encode(const Message& message) { return encode_variant(message); }
 Bytes encode(const Note& note) { return encode_variant(note); }

@@ -1,5 +1,7 @@
 #pragma once
 
+#include "base/random.h"
+#include "base/time.h"
 #include "wire/frames.h"
 
 // What two gateways say to each other, inside envelopes and generations. Each message and note is its `kKind`, its
@@ -14,8 +16,14 @@ struct Unknown {
   static constexpr uint8_t kKind = 0;
 };
 
-/// Drawn at random each time a gateway starts.
+/// Tells a process from any other that has held its key. It is not zero.
 enum class Incarnation : uint64_t {};
+/// A later start gives a higher one, which is how two processes agree on which of them stops.
+Incarnation draw_incarnation(WallTime started, Random& random);
+/// For one session of a group's member. These have no order, since the group decides between its members.
+Incarnation draw_member_incarnation(Random& random);
+/// Whether `own` may sign that it has taken the place of `other`. Of two lone processes, only one may.
+bool may_succeed(Incarnation own, Incarnation other);
 
 /// The sender opens a handshake.
 struct Hello {

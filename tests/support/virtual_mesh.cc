@@ -162,6 +162,7 @@ VirtualNode::VirtualNode(VirtualMesh& mesh, NodeId id, double clock_rate)
 
 void VirtualNode::start(wire::LinkListener& listener) {
   listener_ = &listener;
+  started_ = wall_time();
   for (const auto& [neighbour, state] : neighbours_) redial(neighbour);
 }
 
@@ -240,8 +241,10 @@ void VirtualNode::redial(NodeId neighbour) {
 bool VirtualNode::admits(VirtualNode& peer) {
   Neighbour& state = neighbours_.at(peer.id());
   if (!state.socket || &state.socket->peer == &peer) return true;
-  VirtualNode& loser = state.retired.contains(&peer) ? peer : state.socket->peer;
-  state.retired.insert(&loser);
+  VirtualNode& standing = state.socket->peer;
+  VirtualNode& loser = peer.started_ < standing.started_ ? peer : standing;
+  // A dead process signs nothing, and its link gives way.
+  if (&loser == &peer && !standing.running()) return true;
   loser.post([&loser, id = id_] { loser.hear_superseded(id); });
   return &loser != &peer;
 }

@@ -53,7 +53,6 @@ class VirtualNode final : public VirtualProcess, public wire::Links, public adve
   struct Neighbour {
     std::shared_ptr<io::LinkAccount> account;
     std::shared_ptr<Socket> socket;
-    std::set<const VirtualNode*> retired;
     bool announced_up = false;
     bool reading_stalled = false;
     bool writing_stalled = false;
@@ -72,6 +71,7 @@ class VirtualNode final : public VirtualProcess, public wire::Links, public adve
   void wake(NodeId neighbour);
 
   VirtualMesh& mesh_;
+  WallTime started_;
   NodeId id_;
   wire::LinkListener* listener_ = nullptr;
   std::map<NodeId, Neighbour> neighbours_;

@@ -25,7 +25,8 @@ class LinkKeeper final : private Dialler::Owner {
 
     /// The process that a new one under this number would displace, if any.
     [[nodiscard]] virtual Process standing(wire::Member member) const = 0;
-    [[nodiscard]] virtual Admission admit(wire::Member member, uint64_t incarnation) const = 0;
+    virtual Admission admit(const Process& process) = 0;
+    virtual void retire(uint64_t incarnation, const crypto::Signature& succession) = 0;
     /// Ends the links whose place the newcomer takes.
     virtual void displace(wire::Member member, const Handshake& newcomer) = 0;
     virtual void on_up(wire::Member member) = 0;
@@ -49,6 +50,8 @@ class LinkKeeper final : private Dialler::Owner {
   void set_dialling(bool dials) { dialler_.set_enabled(dials); }
   /// Ends the link, and tells the owner at once.
   void dismiss(std::string_view reason, const Control::Close& close);
+  /// Has the process at the other end sign that it is newer, and finds out whether it still answers.
+  void ask_for_succession(const Process& older);
 
   [[nodiscard]] bool up() const { return link_ != nullptr; }
   [[nodiscard]] bool silent() const { return announced_silent_; }
@@ -103,6 +106,7 @@ class LinkKeeper final : private Dialler::Owner {
   void send_on_link(const Handshake& said, const crypto::Key& secret);
   /// The greeting, and the succession that answers what the neighbour said.
   Handshake greet(const Handshake& heard, Handshake::Step step, const crypto::Ephemeral& ephemeral);
+  [[nodiscard]] std::optional<crypto::Signature> sign_succession(const Process& other) const;
   void adopt(std::unique_ptr<Path> path, const Handshake& theirs, const crypto::PublicKey& key,
              const crypto::Key& agreed, ByteView transcript);
   void reply(const Flow& flow, const Datagrams& datagram);

@@ -99,12 +99,16 @@ Handshake LinkKeeper::greet(const Handshake& heard, Step step, const crypto::Eph
                   .incarnation = commons_.incarnation,
                   .window_bytes = terms().own_window_bytes,
                   .buffer_bytes = commons_.statistics.receive_buffer_bytes};
-  // Or a neighbour could have one member sign away another, which has the same key.
-  const Process standing = heard.standing;
-  if (standing.incarnation != 0 && standing.incarnation != commons_.incarnation && standing.is_rival_of(own.member)) {
-    own.succession = commons_.keyring.identity().sign(kSuccessionPurpose, succession_of(commons_.self(), standing));
-  }
+  own.succession = sign_succession(heard.standing);
   return own;
+}
+
+std::optional<crypto::Signature> LinkKeeper::sign_succession(const Process& other) const {
+  // Or a neighbour could have two processes sign each other away, or one member another.
+  if (other.incarnation == 0 || other.incarnation >= commons_.incarnation ||
+      !other.is_rival_of(commons_.options.member))
+    return std::nullopt;
+  return commons_.keyring.identity().sign(kSuccessionPurpose, succession_of(commons_.self(), other));
 }
 
 void LinkKeeper::on_hello(const Handshake& hello, const crypto::Key& secret, const Flow& flow) {
@@ -125,7 +129,7 @@ void LinkKeeper::on_hello(const Handshake& hello, const crypto::Key& secret, con
   if (!hellos_.take(now)) return;
   const auto key = commons_.keyring.signing_key(id_, kHelloPurpose, hello.transcript(), hello.signature);
   if (!key) return refuse("its signature is wrong");
-  if (const Owner::Admission admission = owner_.admit(member_, hello.greeting.incarnation); !admission.admitted) {
+  if (const Owner::Admission admission = owner_.admit({hello.greeting.incarnation, member_}); !admission.admitted) {
     Handshake dismissal = hello.reply(Step::kDismissal);
     dismissal.succession = admission.succession;
     return reply(flow, dismissal.encode(secret));
@@ -171,14 +175,27 @@ void LinkKeeper::ask_for_renewal() {
   renewal_.set_after(kAskForRenewalEvery);
 }
 
+void LinkKeeper::ask_for_succession(const Process& older) {
+  const std::vector<crypto::Key>& secrets = commons_.keyring.secrets(id_);
+  if (secrets.empty()) return;
+  send_on_link({.step = Step::kRenew, .from = commons_.self(), .to = id_, .nonce = peer_.nonce, .standing = older},
+               secrets.front());
+  link_->connection().doubt(commons_.loop.now());
+  flush_soon();
+}
+
 void LinkKeeper::on_renew(const Handshake& request, const crypto::Key& secret) {
   if (!link_ || request.nonce != peer_.nonce || !hellos_.take(commons_.loop.now())) return;
   Handshake renewal = request.reply(Step::kRenewal);
   renewal.signature = commons_.keyring.identity().sign(kRenewalPurpose, renewal_of(commons_.self(), peer_.binding));
+  renewal.standing = request.standing;
+  renewal.succession = sign_succession(request.standing);
   send_on_link(renewal, secret);
 }
 
 void LinkKeeper::on_renewal(const Handshake& renewal) {
+  if (link_ && renewal.nonce == peer_.nonce && renewal.succession)
+    owner_.retire(renewal.standing.incarnation, *renewal.succession);
   if (!link_ || !peer_.must_renew_by || !hellos_.take(commons_.loop.now())) return;
   const auto key =
       commons_.keyring.signing_key(id_, kRenewalPurpose, renewal_of(id_, peer_.binding), renewal.signature);

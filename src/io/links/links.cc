@@ -7,6 +7,7 @@
 #include "io/acceptor.h"
 #include "io/links/neighbour.h"
 #include "io/log.h"
+#include "wire/messages.h"
 
 namespace relaymesh::io {
 namespace {
@@ -41,15 +42,18 @@ Result<std::shared_ptr<UdpSocket>> open_listening(const LinkOptions& options, co
 class NodeLinks final : public UdpLinks {
  public:
   NodeLinks(EventLoop& loop, LinkOptions options, protocol::Keyring keyring, std::shared_ptr<UdpSocket> listening)
-      : commons_{.loop = loop,
+      : started_(loop.wall_time()),
+        commons_{.loop = loop,
                  .options = std::move(options),
                  .keyring = std::move(keyring),
-                 .incarnation = loop.random().next() | 1,
+                 .incarnation = static_cast<uint64_t>(wire::draw_incarnation(started_, loop.random())),
                  .listening = std::move(listening),
                  .on_stranger = [this](const Arrival& arrival, const Flow& flow) { on_stranger(arrival, flow); }},
         check_(loop, [this] { check_blocked(); }) {
     commons_.threads.resize(commons_.options.threads);
   }
+
+  [[nodiscard]] std::optional<WallTime> started() const override { return started_; }
 
   void start(wire::LinkListener& listener) override {
     commons_.listener = &listener;
@@ -203,6 +207,7 @@ class NodeLinks final : public UdpLinks {
     check_.set_after(any_up ? kBlockedAfter : kCheckEvery);
   }
 
+  WallTime started_;
   LinkCommons commons_;
   std::optional<Watch> watch_;
   /// Reading a socket's count of drops changes it.

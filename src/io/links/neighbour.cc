@@ -88,16 +88,24 @@ Process Neighbour::standing(wire::Member member) const {
   return found.empty() ? Process{} : found.front()->process();
 }
 
-LinkKeeper::Owner::Admission Neighbour::admit(wire::Member member, uint64_t incarnation) const {
-  const std::vector<LinkKeeper*> found = rivals(member);
+LinkKeeper::Owner::Admission Neighbour::admit(const Process& process) {
+  const std::vector<LinkKeeper*> found = rivals(process.member);
   if (found.empty()) return {.admitted = announced_ < kMostMembersUp};
   // Only while its successor answers. If that has gone, the old process is all there is.
-  const auto answers = [&](const LinkKeeper* rival) {
-    return !rival->silent() && rival->process().incarnation != incarnation;
-  };
-  const auto retired = std::ranges::find(retired_, incarnation, &Retired::incarnation);
-  if (retired == retired_.end() || std::ranges::none_of(found, answers)) return {.admitted = true};
-  return {.succession = retired->succession};
+  const auto successor = std::ranges::find_if(found, [&](const LinkKeeper* rival) {
+    return !rival->silent() && rival->process().incarnation > process.incarnation;
+  });
+  if (successor == found.end()) return {.admitted = true};
+  const auto retired = std::ranges::find(retired_, process.incarnation, &Retired::incarnation);
+  if (retired != retired_.end()) return {.succession = retired->succession};
+  (*successor)->ask_for_succession(process);
+  return {};
+}
+
+void Neighbour::retire(uint64_t incarnation, const crypto::Signature& succession) {
+  std::erase_if(retired_, [&](const Retired& retired) { return retired.incarnation == incarnation; });
+  retired_.push_back({incarnation, succession});
+  if (retired_.size() > kMostRetiredIncarnations) retired_.pop_front();
 }
 
 void Neighbour::displace(wire::Member member, const Handshake& newcomer) {
@@ -107,9 +115,7 @@ void Neighbour::displace(wire::Member member, const Handshake& newcomer) {
       rival->dismiss("a new link replaces it", {});
       continue;
     }
-    std::erase_if(retired_, [&](const Retired& retired) { return retired.incarnation == incarnation; });
-    retired_.push_back({incarnation, newcomer.succession});
-    if (retired_.size() > kMostRetiredIncarnations) retired_.pop_front();
+    if (newcomer.succession) retire(incarnation, *newcomer.succession);
     rival->dismiss("a new process holds its key", {newcomer.succession});
   }
 }

@@ -7,7 +7,7 @@
 namespace relaymesh::io {
 
 /// One neighbour as the core sees it: one link, or one for each member of a bank that has several machines. Members
-/// dial, and are never dialled. A process displaces the one before it under the same member number, and members and a
+/// dial, and are never dialled. A process displaces an older one under the same member number, and members and a
 /// lone process displace each other.
 class Neighbour final : private LinkKeeper::Owner {
  public:
@@ -33,11 +33,12 @@ class Neighbour final : private LinkKeeper::Owner {
  private:
   struct Retired {
     uint64_t incarnation;
-    std::optional<crypto::Signature> succession;
+    crypto::Signature succession;
   };
 
   [[nodiscard]] Process standing(wire::Member member) const override;
-  [[nodiscard]] Admission admit(wire::Member member, uint64_t incarnation) const override;
+  Admission admit(const Process& process) override;
+  void retire(uint64_t incarnation, const crypto::Signature& succession) override;
   void displace(wire::Member member, const Handshake& newcomer) override;
   void on_up(wire::Member member) override;
   void on_down(wire::Member member, wire::LinkLoss loss) override;

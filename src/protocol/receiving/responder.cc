@@ -33,7 +33,7 @@ const HalfOpen* Responder::answer(const wire::Hello& hello, const wire::Route& r
 }
 
 void Responder::confirm(const Epoch& epoch, const std::optional<crypto::Signature>& succession) {
-  retirements_.on_confirmed(epoch, succession);
+  retirements_.on_confirmed(context_.keyring, sender_, epoch, succession);
   secret_ = context_.runtime.random().array<32>();
   last_answer_.reset();
 }

@@ -210,7 +210,7 @@ void Caller::on_sealed(const wire::Sealed& sealed, const wire::Route& route) {
       moves_.end(context_.now());
       moves_.reset();
     }
-    retirements_.on_confirmed(*epoch_, peer_succession_);
+    retirements_.on_confirmed(context_.keyring, peer_, *epoch_, peer_succession_);
     offer_.reset();
     abandoned_handshakes_ = 0;
     listener_.on_connected();

@@ -14,7 +14,7 @@ namespace relaymesh::io {
 /// What each end signs.
 struct Greeting {
   crypto::Ephemeral::Share share{};
-  /// Tells this process from any other that has held the same key. It is not zero.
+  /// Tells this process from any other that has held the same key. It is not zero, and a later start has a higher one.
   uint64_t incarnation = 0;
   uint64_t window_bytes = 0;
   uint64_t buffer_bytes = 0;
@@ -45,14 +45,15 @@ struct Handshake {
   uint64_t nonce = 0;
   /// The acceptor's, from the challenge on.
   crypto::ShortMac cookie{};
-  /// The process with which the sender has a link, and which the reader would displace.
+  /// The process with which the sender has a link, and which the reader would displace. In a renew and its renewal,
+  /// an older process that has dialled.
   Process standing;
 
   /// In a hello and a welcome.
   Greeting greeting;
   /// In those, and in a renewal.
   crypto::Signature signature{};
-  /// In a hello and a welcome, the sender's signature of the `standing` that it was told, if that was another process.
+  /// In a hello, a welcome and a renewal, the sender's signature of the `standing` that it was told, if that is older.
   /// In a dismissal, such a signature of the reader's incarnation.
   std::optional<crypto::Signature> succession;
 
@@ -82,7 +83,7 @@ inline constexpr std::string_view kSuccessionPurpose = "relaymesh link successio
 
 /// What the signature of a welcome covers, and the link's keys depend on.
 Bytes transcript_of(const Handshake& hello, const Handshake& welcome);
-/// What a process signs to say that it has taken the place of another. None signs its own incarnation.
+/// What a process signs to say that it has taken the place of another. It signs only for an older one.
 Bytes succession_of(NodeId node, Process process);
 /// The key for what `sender` sends.
 crypto::Key link_key(const crypto::Key& agreed, ByteView transcript, NodeId sender);

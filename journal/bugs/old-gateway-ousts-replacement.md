@@ -1,0 +1,16 @@
+# A machine that came back stopped its replacement
+
+**Found by** an independent tester (a model), on client histories under faults. A gateway was cut off until its links timed out, and was replaced. When its network
+returned, the replacement said `displaced`, while the old process took batches that never left and denied ones with receipts.
+
+**Cause.** Whoever greeted last counted as newer, and signed the other away. The peers had retired the old process, but they were too few witnesses to stop it.
+
+**Fix.** An incarnation now begins with the time of the start, and a process signs only for a lower one. Two processes can no longer stop each other, so the count of witnesses is gone,
+and one proof is enough. A relay refuses a lower incarnation while the higher answers, and fetches the proof from the higher. A peer refuses only an incarnation whose proof it has checked.
+
+We had turned down a signed start time ([displaced-gateway.md](../displaced-gateway.md)). Its two faults go once the time only *orders* the two, and the proof still
+names a live incarnation: nothing old can be replayed, and a clone with a slow clock is the one that stops.
+
+**Test.** `Succession` in `tests/links/succession_test.cc` and `tests/protocol/succession_test.cc`.
+
+**Cost.** A restart under a clock that reads before the last start waits about a second for its links. A replacement with such a clock yields to the old process, if that returns.
