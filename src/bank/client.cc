@@ -279,8 +279,25 @@ Result<std::vector<Page>> Client::find_sent(std::string_view peer, const std::ve
   return pages;
 }
 
+Result<json::value> Client::fork(std::string_view peer) {
+  json::array in_doubt;
+  for (uint64_t after = 0;;) {
+    RM_ASSIGN(json::value page, get(fmt::format("{}?after={}", peer_path("forks", peer), after), "/forked"));
+    if (!flag_at(page, "/forked")) return page;
+    const uint64_t before = after;
+    for (const json::value& batch : list_at(page, "/in_doubt")) {
+      if (count_at(batch, "/seq") <= after) continue;
+      after = count_at(batch, "/seq");
+      in_doubt.push_back(batch);
+    }
+    if (after > before) continue;
+    page.get_object()["in_doubt"] = std::move(in_doubt);
+    return page;
+  }
+}
+
 Result<std::optional<std::set<std::string>>> Client::in_doubt(std::string_view peer) {
-  RM_ASSIGN(const json::value fork, get(peer_path("forks", peer), "/forked"));
+  RM_ASSIGN(const json::value fork, this->fork(peer));
   if (!flag_at(fork, "/forked")) return std::nullopt;
   std::set<std::string> ids;
   for (const json::value& batch : list_at(fork, "/in_doubt")) ids.insert(text_at(batch, "/id"));

@@ -41,7 +41,7 @@ void print_fork(const std::string& peer, const json::value& fork) {
 
 Status list(const ForkOptions& options) {
   RM_ASSIGN(bank::Client client, options.gateway.client());
-  RM_ASSIGN(const json::value fork, client.get(bank::peer_path("forks", options.peer), "/forked"));
+  RM_ASSIGN(const json::value fork, client.fork(options.peer));
   if (options.json) {
     fmt::print("{}\n", json::serialize(fork));
   } else if (flag_at(fork, "/forked")) {
@@ -54,18 +54,16 @@ Status list(const ForkOptions& options) {
 
 Status resolve(const ForkOptions& options) {
   RM_ASSIGN(bank::Client client, options.gateway.client());
-  const std::string path = bank::peer_path("forks", options.peer);
-  RM_ASSIGN(const json::value fork, client.get(path, "/forked"));
+  RM_ASSIGN(const json::value fork, client.fork(options.peer));
   if (!flag_at(fork, "/forked")) return fail("the session to {} is not forked", options.peer);
 
-  std::set<std::string> resend(options.resend.begin(), options.resend.end());
-  for (const json::value& batch : list_at(fork, "/in_doubt")) {
-    if (options.resend_all && flag_at(batch, "/can_resend")) resend.insert(text_at(batch, "/id"));
-  }
-  RM_TRY(client.post(path + "/resolve", {{"resend", json::array(resend.begin(), resend.end())}}));
+  const std::set<std::string> named(options.resend.begin(), options.resend.end());
+  const json::value resend = options.resend_all ? json::value("all") : json::array(named.begin(), named.end());
+  RM_TRY(client.post(bank::peer_path("forks", options.peer) + "/resolve", {{"resend", resend}}));
   for (const json::value& batch : list_at(fork, "/in_doubt")) {
     const std::string id = text_at(batch, "/id");
-    fmt::print("{}  {}\n", resend.contains(id) ? "resending" : "dropped  ", id);
+    const bool is_resent = flag_at(batch, "/can_resend") && (options.resend_all || named.contains(id));
+    fmt::print("{}  {}\n", is_resent ? "resending" : "dropped  ", id);
   }
   fmt::print("The session goes on from the chain of {}.\n", options.peer);
   return {};

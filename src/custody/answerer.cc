@@ -22,12 +22,28 @@ constexpr uint64_t kTimesInPeriod = 16;
 constexpr uint64_t kLeastAllowanceBytes = 256 * 1024 * 1024;
 constexpr uint64_t kRoughLabelBytes = 100;
 
+/// Of a History or a Chain.
+template <typename Names>
+Bytes answer_from(const Names& chain, uint64_t after, uint64_t through) {
+  constexpr size_t kLabelBytesBesideNames = 44;
+  uint64_t seq = std::max(after, chain.base().seq);
+  NamesAnswer answer{.start = chain.checkpoint(seq)};
+  for (size_t bytes = kMaxRecordBytes; seq < std::min(through, chain.last());) {
+    const Label& label = chain.at(++seq).label;
+    bytes += label.id.size() + label.name.size() + kLabelBytesBesideNames;
+    if (bytes > protocol::kMaxAnswerBytes) break;
+    answer.labels.push_back(label);
+  }
+  return encode(answer);
+}
+
 }  // namespace
 
 Answerer::Answerer(Context& context, const Book& book, const uint64_t& durable)
     : context_(context),
       book_(book),
       durable_(durable),
+      forgotten_(context, book),
       start_timer_(context.runtime, [this] { start_next(); }),
       send_timer_(context.runtime, [this] {
         queue_.front().answer(std::exchange(ready_, {}));
@@ -66,6 +82,7 @@ bool Answerer::is_overdrawn() const { return paid_at_ > context_.runtime.now() +
 void Answerer::clear() {
   recall_ = {};
   if (queue_.empty()) chunks_.clear();
+  forgotten_.clear();
   // The one in hand runs to its end, so that a new channel cannot start a second read beside it.
   if (queue_.size() > 1) queue_.erase(queue_.begin() + 1, queue_.end());
 }
@@ -80,17 +97,15 @@ void Answerer::start_next() {
 }
 
 void Answerer::answer_names(const NamesQuestion& question) {
-  constexpr size_t kLabelBytesBesideNames = 44;
-  const History& chain = book_.chain();
-  uint64_t seq = std::max(std::min(question.after, durable_), chain.base().seq);
-  NamesAnswer answer{.start = chain.checkpoint(seq)};
-  for (size_t bytes = kMaxRecordBytes; seq < std::min(question.through, durable_);) {
-    const Label& label = chain.at(++seq).label;
-    bytes += label.id.size() + label.name.size() + kLabelBytesBesideNames;
-    if (bytes > protocol::kMaxAnswerBytes) break;
-    answer.labels.push_back(label);
-  }
-  finish(encode(answer));
+  const uint64_t after = std::min(question.after, durable_);
+  const uint64_t through = std::min(question.through, durable_);
+  const Duration longer = question.within - context_.options.names_kept_for();
+  if (after >= book_.chain().base().seq || longer <= Duration())
+    return finish(answer_from(book_.chain(), after, through));
+  charge(
+      forgotten_.find(through > after ? after + 1 : after, context_.clock() - longer, [=, this](const Chain* stretch) {
+        finish(stretch != nullptr ? answer_from(*stretch, after, through) : answer_from(book_.chain(), after, through));
+      }));
 }
 
 store::PayloadPtr Answerer::payload_of(uint64_t seq) const {
@@ -171,7 +186,7 @@ void Answerer::finish(Bytes answer) {
 }
 
 void Answerer::charge(uint64_t bytes) {
-  const uint64_t held = book_.bytes().used() + kRoughLabelBytes * book_.names().used();
+  const uint64_t held = book_.bytes().used() + book_.vault().bytes() + kRoughLabelBytes * book_.names().used();
   const double allowance = std::max(kLeastAllowanceBytes, kTimesInPeriod * held);
   paid_at_ =
       std::max(paid_at_, context_.runtime.now()) + from_seconds(to_seconds(kAllowancePeriod) * bytes / allowance);

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "custody/context.h"
+#include "custody/forgotten_names.h"
 #include "custody/messages.h"
 
 namespace relaymesh::custody {
@@ -53,6 +53,7 @@ class Answerer {
   Context& context_;
   const Book& book_;
   const uint64_t& durable_;
+  ForgottenNames forgotten_;
 
   /// The first is in hand.
   std::deque<Asked> queue_;

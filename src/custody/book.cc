@@ -29,6 +29,7 @@ uint64_t Book::receipted() const {
 }
 
 Duration Book::retained_since() const {
+  if (forked_) return Duration(kMaxSeq);
   return std::ranges::upper_bound(collections_, expired(), {}, &Collection::seq)->at;
 }
 
@@ -51,8 +52,9 @@ void Book::copy_marks(const Book& other) {
   for (const Collection& collection : other.collections_) collect(collection.seq, collection.at);
   expire(other.expired());
   if (other.mark_.seq > 0) set_mark(other.mark_);
-  set_collected_ahead(other.collected_ahead_);
   for (const auto& [id, sha256] : other.dropped_) note_dropped(id, sha256, other.dropped_until_);
+  set_forked(other.forked_);
+  set_collected_ahead(other.collected_ahead_, other.ahead_chain_);
 }
 
 void Book::set_firm(Firm firm) {
@@ -180,8 +182,15 @@ void Book::note_dropped(std::string id, const crypto::Digest& sha256, uint64_t u
   if (std::ranges::count(dropped(id), sha256) == 0) dropped_.emplace(std::move(id), sha256);
 }
 
-void Book::set_collected_ahead(uint64_t through) {
-  if (std::exchange(collected_ahead_, through) != through) write_seq(changes_, RecordKind::kCollectAhead, through);
+void Book::set_forked(bool forked) {
+  if (std::exchange(forked_, forked) != forked) write_seq(changes_, RecordKind::kForked, forked ? 1 : 0);
+}
+
+void Book::set_collected_ahead(uint64_t through, const Cursor& chain) {
+  if (through == collected_ahead_ && (through == 0 || chain == ahead_chain_)) return;
+  collected_ahead_ = through;
+  ahead_chain_ = chain;
+  write_ahead(changes_);
 }
 
 void Book::save_part(Part part) {
@@ -199,6 +208,7 @@ void Book::drop_part() {
 }
 
 uint64_t Book::collected_by(Duration time) const {
+  if (forked_) return 0;
   const auto later = std::ranges::upper_bound(collections_, time, {}, &Collection::at);
   return later == collections_.begin() ? 0 : std::prev(later)->seq;
 }

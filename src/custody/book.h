@@ -58,7 +58,7 @@ class Book {
   [[nodiscard]] uint64_t retained_padding() const {
     return std::min(padding(), retained_disk_bytes_ - std::min(retained_disk_bytes_, retained_.amount()));
   }
-  /// When the oldest retained bytes were collected. There are some.
+  /// When the oldest retained bytes were collected. There are some. A forked session has the newest, which go last.
   [[nodiscard]] Duration retained_since() const;
   [[nodiscard]] const Share& names() const { return names_; }
   Share& bytes() { return bytes_; }
@@ -69,6 +69,9 @@ class Book {
   void on_dropping(std::function<void(uint64_t after, uint64_t through)> listener) {
     on_dropping_ = std::move(listener);
   }
+
+  /// Retention waits for as long as the session is forked.
+  [[nodiscard]] bool forked() const { return forked_; }
 
   // For an outbox only.
   [[nodiscard]] const Mark& mark() const { return mark_; }
@@ -87,6 +90,8 @@ class Book {
   [[nodiscard]] uint64_t part_bytes() const { return part_room_.amount(); }
   /// How far the bank has collected batches that this disk lost, and that are still to come again.
   [[nodiscard]] uint64_t collected_ahead() const { return collected_ahead_; }
+  /// A place at or after those, in the chain that they belong to.
+  [[nodiscard]] const Cursor& ahead_chain() const { return ahead_chain_; }
 
   /// Takes all but the entries, their first heads and the part from a book with the same chain.
   void copy_marks(const Book& other);
@@ -106,7 +111,8 @@ class Book {
   /// It is remembered until a name after `until` is forgotten. A client that comes later than that cannot tell what
   /// became of any batch of that time.
   void note_dropped(std::string id, const crypto::Digest& sha256, uint64_t until);
-  void set_collected_ahead(uint64_t through);
+  void set_forked(bool forked);
+  void set_collected_ahead(uint64_t through, const Cursor& chain = {});
   /// If there is a part already, this is a longer one of the same batch.
   void save_part(Part part);
   void drop_part();
@@ -148,6 +154,7 @@ class Book {
   void write_head(Writer& writer, const SignedHead& head) const;
   void write_collection(Writer& writer, const Collection& collection) const;
   void write_mark(Writer& writer) const;
+  void write_ahead(Writer& writer) const;
   void write_part(Writer& writer, size_t first_chunk) const;
   void write_firm(Writer& writer) const;
   void write_dropped(Writer& writer, const std::string& id, const crypto::Digest& sha256) const;
@@ -187,6 +194,7 @@ class Book {
   History history_;
   std::deque<Collection> collections_;
   bool names_held_ = false;
+  bool forked_ = false;
   Vault vault_{number_, changes_};
   std::function<void(uint64_t, uint64_t)> on_dropping_;
 
@@ -198,6 +206,7 @@ class Book {
   std::optional<Part> part_;
   Reservation part_room_{bytes_};
   uint64_t collected_ahead_ = 0;
+  Cursor ahead_chain_;
 };
 
 }  // namespace relaymesh::custody

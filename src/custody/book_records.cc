@@ -8,6 +8,7 @@ namespace {
 
 constexpr uint64_t kAppendNameTag = 1;
 constexpr uint64_t kCheckpointTag = 1;
+constexpr uint64_t kAheadChainTag = 1;
 
 void write_checkpoint_extension(Writer& fields, const Checkpoint& checkpoint) {
   write_extension(fields, kCheckpointTag, [&](Writer& value) { write(value, checkpoint); });
@@ -76,6 +77,13 @@ void Book::write_mark(Writer& writer) const {
   write_own(writer, RecordKind::kMark, [&](Writer& fields) { write(fields.varint(mark_.seq), mark_.collected); });
 }
 
+void Book::write_ahead(Writer& writer) const {
+  write_own(writer, RecordKind::kCollectAhead, [&](Writer& fields) {
+    write_extension(fields.varint(collected_ahead_), kAheadChainTag,
+                    [&](Writer& value) { value.varint(ahead_chain_.seq).raw(ahead_chain_.link); });
+  });
+}
+
 void Book::write_part(Writer& writer, size_t first_chunk) const {
   write_own(writer, RecordKind::kPart, [&](Writer& fields) {
     fields.varint(part_ ? part_->bytes : 0);
@@ -111,7 +119,8 @@ void Book::write_snapshot(Writer& writer) const {
   for (const Collection& collection : collections_) write_collection(writer, collection);
   write_seq(writer, RecordKind::kExpire, expired());
   if (mark_.seq > 0) write_mark(writer);
-  if (collected_ahead_ > 0) write_seq(writer, RecordKind::kCollectAhead, collected_ahead_);
+  if (forked_) write_seq(writer, RecordKind::kForked, 1);
+  if (collected_ahead_ > 0) write_ahead(writer);
   if (part_) write_part(writer, 0);
   for (const auto& [id, sha256] : dropped_) write_dropped(writer, id, sha256);
   vault_.write_snapshot(writer);
@@ -132,13 +141,21 @@ void Book::replay(RecordKind kind, RecordReader& record) {
     }
     case RecordKind::kMark:
       return set_mark({reader.varint(last()), read_signed(reader)});
-    case RecordKind::kCollectAhead:
-      return set_collected_ahead(reader.varint(kMaxSeq));
     case RecordKind::kDropped: {
       std::string id(reader.text(kMaxIdBytes));
       const crypto::Digest sha256 = reader.array<sizeof(crypto::Digest)>();
       return note_dropped(std::move(id), sha256, reader.varint(kMaxSeq));
     }
+    case RecordKind::kCollectAhead: {
+      const uint64_t through = reader.varint(kMaxSeq);
+      Cursor chain;
+      record.read_extensions([&](uint64_t tag, Reader& value) {
+        if (tag == kAheadChainTag) chain = {value.varint(kMaxSeq), value.array<32>()};
+      });
+      return set_collected_ahead(through, chain);
+    }
+    case RecordKind::kForked:
+      return set_forked(reader.varint(1) == 1);
     case RecordKind::kPart:
       return replay_part(reader);
     case RecordKind::kSlice:

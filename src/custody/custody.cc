@@ -151,8 +151,8 @@ class GatewayCustody : public Custody {
               unless_unreadable(std::move(reply)));
   }
 
-  [[nodiscard]] std::optional<Fork> fork(NodeId to) const override {
-    return outboxes_.contains(to) ? outboxes_.at(to).sender().fork() : std::nullopt;
+  [[nodiscard]] std::optional<Fork> fork_page(NodeId to, uint64_t after, size_t most) const override {
+    return outboxes_.contains(to) ? outboxes_.at(to).sender().fork(after, most) : std::nullopt;
   }
 
   void resolve(NodeId to, std::vector<std::string> resend, Reply<void> reply) override {
@@ -280,7 +280,7 @@ class GatewayCustody : public Custody {
   void age() {
     if (is_ageing_) return;
     const Duration retention = context_.options.retention;
-    const Duration name_retention = std::max(retention, context_.options.name_retention);
+    const Duration name_retention = context_.options.names_kept_for();
     const Duration now = context_.clock();
     std::vector<Stretch> stretches;
     for (const Book& book : context_.books->all()) {

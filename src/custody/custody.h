@@ -111,8 +111,10 @@ class Custody {
   virtual void all_receipts(NodeId peer, bool sent, ReceiptCursor after, const ReceiptFilter& filter,
                             Reply<ReceiptPage> reply) = 0;
 
-  /// Nothing unless the session is stopped.
-  [[nodiscard]] virtual std::optional<Fork> fork(NodeId to) const = 0;
+  /// Nothing unless the session is known to be stopped. It has up to `most` of the batches in doubt that follow
+  /// `after`.
+  [[nodiscard]] virtual std::optional<Fork> fork_page(NodeId to, uint64_t after, size_t most) const = 0;
+  [[nodiscard]] std::optional<Fork> fork(NodeId to) const { return fork_page(to, 0, SIZE_MAX); }
   /// Takes the receiver's chain as the truth. The batches in doubt that `resend` names follow it in their old
   /// order, and the others are dropped.
   virtual void resolve(NodeId to, std::vector<std::string> resend, Reply<void> reply) = 0;

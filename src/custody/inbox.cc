@@ -161,7 +161,9 @@ Outcome<std::vector<BatchInfo>> Inbox::list(uint64_t after) const {
 
 Outcome<BatchInfo> Inbox::find(std::string_view id) const {
   const std::optional<uint64_t> seq = book_.find(id);
-  if (seq && *seq <= receiver_.durable()) return book_.chain().info(*seq);
+  // The name may have been used again since an old disk was written.
+  const bool is_newest = receiver_.caught_up() || receiver_.is_stopped() || context_.failed();
+  if (seq && *seq <= receiver_.durable() && is_newest) return book_.chain().info(*seq);
   RM_TRY(check_current());
   return refuse(Code::kUnknownBatch, "no batch from {} that is still remembered has this name", book_.peer());
 }
@@ -193,7 +195,7 @@ Outcome<void> Inbox::check_read(const Cursor& read) {
   if (read.seq <= receiver_.durable()) return {};
   receiver_.note_cursor(read);
   // A refill that has run out of room cannot reach that batch until the bank has collected.
-  if (receiver_.stats().full && read.seq <= receiver_.once_released()) return {};
+  if (receiver_.stats().full && read.seq <= receiver_.once_released().seq) return {};
   RM_TRY(check_current());
   return refuse(Code::kCatchingUp,
                 "the inbox is full before batch {} from {}, so that chain cannot be checked. If this lasts, both "
@@ -202,14 +204,16 @@ Outcome<void> Inbox::check_read(const Cursor& read) {
 }
 
 void Inbox::collect(uint64_t through, Reply<void> reply) {
+  if (context_.displaced) return reply(context_.refuse_catching_up(book_.peer()));
   if (const Outcome<void> writable = context_.check_disk(); !writable) return reply(writable);
-  if (through > std::max(receiver_.durable(), receiver_.once_released())) {
+  if (through > std::max(receiver_.durable(), receiver_.once_released().seq)) {
     if (const Outcome<void> current = check_current(); !current) return reply(current);
     return reply(refuse(Code::kInvalid, "the last batch from {} is {}, so {} cannot have been collected", book_.peer(),
                         receiver_.durable(), through));
   }
   // The bank may have read further before this disk went back, and the refill may need the room of what is here.
-  if (through > book_.last()) book_.set_collected_ahead(std::max(through, book_.collected_ahead()));
+  if (through > book_.last())
+    book_.set_collected_ahead(std::max(through, book_.collected_ahead()), receiver_.once_released());
   book_.collect(std::min(through, book_.last()), context_.clock());
   const Instant now = context_.runtime.now();
   const Duration gap = now - std::exchange(collected_at_, now);

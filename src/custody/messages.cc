@@ -31,10 +31,14 @@ Question read_question(Reader& reader) {
                       .last = reader.varint(kMaxSeq),
                       .receipted = reader.varint(kMaxSeq),
                       .offered = reader.varint(kMaxSeq),
+                      .link = reader.array<32>(),
+                      .has_ahead = reader.varint(1) == 1,
                       .forked = reader.varint(1) == 1,
                       .collected = reader.varint(kMaxSeq)};
     case 2:
-      return NamesQuestion{.after = reader.varint(kMaxSeq), .through = reader.varint(kMaxSeq)};
+      return NamesQuestion{.after = reader.varint(kMaxSeq),
+                           .through = reader.varint(kMaxSeq),
+                           .within = Duration(reader.varint(kMaxSeq))};
     case 3:
       return BytesQuestion{.seq = reader.varint(kMaxSeq), .piece = reader.varint(kMaxBatchBytes / kFetchBytes)};
     case 4:
@@ -139,9 +143,12 @@ Bytes encode(const Question& question) {
   std::visit(Overloaded{[](const HeadQuestion&) {},
                         [&](const Position& position) {
                           writer.varint(position.round).varint(position.last).varint(position.receipted);
-                          writer.varint(position.offered).varint(position.forked ? 1 : 0).varint(position.collected);
+                          writer.varint(position.offered).raw(position.link).varint(position.has_ahead ? 1 : 0);
+                          writer.varint(position.forked ? 1 : 0).varint(position.collected);
                         },
-                        [&](const NamesQuestion& names) { writer.varint(names.after).varint(names.through); },
+                        [&](const NamesQuestion& names) {
+                          writer.varint(names.after).varint(names.through).varint(names.within.count());
+                        },
                         [&](const BytesQuestion& bytes) { writer.varint(bytes.seq).varint(bytes.piece); },
                         [&](const SmallBatchesQuestion& small) { writer.varint(small.first).varint(small.count); },
                         [&](const Recall& recall) { writer.varint(recall.first).varint(recall.last); }},
@@ -165,8 +172,8 @@ Bytes encode(const HeadAnswer& answer) {
   if (answer.part.chunks > 0) {
     write_extension(writer, kPartTag, [&](Writer& value) { value.raw(answer.part.check).varint(answer.part.chunks); });
   }
-  if (answer.collected_ahead > answer.head.seq) {
-    write_extension(writer, kAheadTag, [&](Writer& value) { value.varint(answer.collected_ahead); });
+  if (answer.ahead.seq > 0) {
+    write_extension(writer, kAheadTag, [&](Writer& value) { value.varint(answer.ahead.seq).raw(answer.ahead.link); });
   }
   return writer.take();
 }
@@ -183,7 +190,7 @@ std::optional<HeadAnswer> decode_head_answer(ByteView bytes) {
   read_extensions(reader, [&](uint64_t tag, Reader& value) {
     if (tag == kSentTag) answer.sent = read_signed(value);
     if (tag == kPartTag) answer.part = {value.array<sizeof(LinkCheck)>(), value.varint(kMaxChunks)};
-    if (tag == kAheadTag) answer.collected_ahead = value.varint(kMaxSeq);
+    if (tag == kAheadTag) answer.ahead = {value.varint(kMaxSeq), value.array<32>()};
   });
   return if_finished(reader, answer);
 }

@@ -43,8 +43,8 @@ struct HeadAnswer {
   /// The sender's own signature of the head.
   std::optional<Signed> sent;
   Part part;
-  /// How far its bank has collected, or may collect, batches that it lost and that are to come again.
-  uint64_t collected_ahead = 0;
+  /// A place in the chain whose batches its bank has collected, or may collect, before they come again.
+  Cursor ahead;
 };
 
 inline constexpr size_t kMostHeadAnswerBytes = 1024;
@@ -57,15 +57,25 @@ struct Position {
   uint64_t receipted = 0;
   /// No later batch was signed on an earlier channel, so none can have been released.
   uint64_t offered = 0;
+  /// At the later of those two.
+  crypto::Digest link{};
+  /// Whether the head answer's `ahead` is on this chain. If not, other batches may have those numbers.
+  bool has_ahead = true;
   bool forked = false;
   /// The receiver's own mark, which the stream gives back if the receiver has lost it.
   uint64_t collected = 0;
+
+  [[nodiscard]] Cursor furthest() const { return {std::max(receipted, offered), link}; }
 };
+
+inline constexpr Duration kWithinAnyTime{kMaxSeq};
 
 /// Answered with a NamesAnswer.
 struct NamesQuestion {
   uint64_t after = 0;
   uint64_t through = 0;
+  /// Names that were collected this recently come from the receiver's vault, if it has forgotten them.
+  Duration within{};
 
   bool operator==(const NamesQuestion&) const = default;
 };

@@ -218,12 +218,24 @@ void Outbox::place(Incoming& incoming) {
   const auto owned = submitted_.extract(&incoming);
   if (waits && turning_away_) return incoming.reply(refuse_spool_full(book_.peer()));
   const bool is_new = !knows(id);
-  if (const Outcome<void> numbered = number(incoming); !numbered)
-    return incoming.reply(tl::unexpected(numbered.error()));
-  receipt(id, incoming.deadline, std::move(incoming.reply), is_new);
+  Outcome<Label> label = number(incoming);
+  if (!label) return incoming.reply(tl::unexpected(label.error()));
+  receipt(id, incoming.deadline, std::move(incoming.reply), Put{std::move(*label), is_new});
 }
 
-Outcome<void> Outbox::number(Incoming& incoming) {
+bool Outbox::knows_names() const {
+  return sender_.caught_up() || sender_.forked() || is_cut_off() || context_.failed();
+}
+
+Outcome<void> Outbox::check_same(uint64_t seq, const Label& label) const {
+  const Label& known = book_.chain().at(seq).label;
+  if (known == label) return {};
+  if (!is_cut_off()) RM_TRY(check_current());
+  return refuse(Code::kIdConflict, "batch {} to {} has this name and {}. Give this one a new name", seq, book_.peer(),
+                known.sha256 == label.sha256 ? "another file name" : "other bytes");
+}
+
+Outcome<Label> Outbox::number(Incoming& incoming) {
   if (context_.failed()) return context_.refuse_failed();
   const auto& [id, after, declared_bytes, name, declared_sha256] = incoming.submission;
   Intake& intake = incoming.intake;
@@ -238,20 +250,17 @@ Outcome<void> Outbox::number(Incoming& incoming) {
                   to_hex(*declared_sha256));
   }
   if (const std::optional<uint64_t> seq = book_.find(id)) {
-    if (const Label& known = book_.chain().at(*seq).label; known != label) {
-      return refuse(Code::kIdConflict, "batch {} to {} has this name and {}. Give this one a new name", *seq,
-                    book_.peer(), known.sha256 == label.sha256 ? "another file name" : "other bytes");
-    }
+    RM_TRY(check_same(*seq, label));
     if (intake.payload() && book_.lacks_bytes(*seq)) sender_.supply(*seq, intake.payload());
-    return {};
+    return label;
   }
   RM_TRY(check_open());
   if (!intake.payload()) return refuse(Code::kCatchingUp, "the name was forgotten during the upload. Send it again");
   if (after && !knows(*after)) {
     return refuse(Code::kPredecessorMissing, "no batch to {} is named {:?}. Send that one first", book_.peer(), *after);
   }
-  sender_.append(std::move(label), intake.payload());
-  return {};
+  sender_.append(label, intake.payload());
+  return label;
 }
 
 void Outbox::note_arrival(std::string_view id) {
@@ -266,19 +275,22 @@ void Outbox::wake_successors() {
   }
 }
 
-void Outbox::receipt(const std::string& id, Instant deadline, ReceiptReply reply, bool gave_number) {
+void Outbox::receipt(const std::string& id, Instant deadline, ReceiptReply reply, const std::optional<Put>& put) {
   const std::optional<uint64_t> seq = book_.find(id);
-  if (seq && *seq <= sender_.receipted()) return reply(sender_.notary().receipt(*seq));
+  if (const Outcome<void> same = seq && put ? check_same(*seq, put->label) : Outcome<void>(); !same)
+    return reply(tl::unexpected(same.error()));
+  // A receipt for the very bytes is true whatever has become of their name.
+  if (seq && *seq <= sender_.receipted() && (put || knows_names())) return reply(sender_.notary().receipt(*seq));
   const Outcome<void> open = check_current();
   if (!seq && open) return reply(refuse(Code::kUnknownBatch, "no batch to {} has this name", book_.peer()));
   const bool may_come = seq && (open || (open.error().code == Code::kCatchingUp && !context_.displaced));
   const bool waits = may_come && awaiting_receipt_.may_wait(deadline);
   // Until it has caught up, the disk may lack a receipt that was already given.
-  const bool is_pending = open || (seq && gave_number && !context_.failed()) || (may_come && is_cut_off());
+  const bool is_pending = open || (seq && put && put->gave_number && !context_.failed()) || (may_come && is_cut_off());
   if (!waits && !is_pending) return reply(tl::unexpected(open.error()));
   const bool awaits_sync = *seq > sender_.durable() || *seq <= book_.receipted();
   if (!waits && !awaits_sync) return reply(std::nullopt);
-  Task again = [=, this, reply = std::move(reply)] { receipt(id, deadline, reply, gave_number); };
+  Task again = [=, this, reply = std::move(reply)] { receipt(id, deadline, reply, put); };
   if (waits) return awaiting_receipt_.add(*seq, deadline, std::move(again));
   context_.store->when_durable(std::move(again));
 }

@@ -21,8 +21,13 @@ class Outbox {
   Outcome<std::unique_ptr<Upload>> begin_upload(Submission submission);
   /// The upload is one that some outbox began.
   static void submit(std::unique_ptr<Upload> upload, Instant deadline, ReceiptReply reply);
-  /// The request that gave the batch its number is refused only if the disk fails, since the batch may yet arrive.
-  void receipt(const std::string& id, Instant deadline, ReceiptReply reply, bool gave_number = false);
+  /// A request that brought a batch's bytes.
+  struct Put {
+    Label label;
+    /// It is then refused only if the disk fails, since the batch may yet arrive.
+    bool gave_number = false;
+  };
+  void receipt(const std::string& id, Instant deadline, ReceiptReply reply, const std::optional<Put>& put = {});
 
   [[nodiscard]] Outcome<std::vector<SentBatch>> list(uint64_t after) const;
   [[nodiscard]] Outcome<SentBatch> find(std::string_view id) const;
@@ -45,7 +50,10 @@ class Outbox {
   void note_arrival(std::string_view id);
   void wake_successors();
   void place(Incoming& incoming);
-  Outcome<void> number(Incoming& incoming);
+  Outcome<Label> number(Incoming& incoming);
+  /// Whether no name can have been used again since this disk was written, or waiting would not tell.
+  [[nodiscard]] bool knows_names() const;
+  [[nodiscard]] Outcome<void> check_same(uint64_t seq, const Label& label) const;
   /// Without its session the gateway never will catch up, and what it holds must stay in sight.
   [[nodiscard]] bool is_cut_off() const;
   [[nodiscard]] SentBatch describe(uint64_t seq) const;

@@ -37,16 +37,24 @@ Receipt receipt_of(const Chain& chain, uint64_t seq, Receipt receipt) {
   return receipt;
 }
 
+/// Adds the batches under one signed head to the chain. Returns their proof, or nothing at the end of the run.
+std::optional<Receipt> read_span(Reader& reader, Chain& chain) {
+  const size_t count = reader.count(kMostRunEntries);
+  if (count == 0) return std::nullopt;
+  for (size_t i = 0; i < count; ++i) {
+    Label label = read_without_name(reader);
+    label.name = reader.text(kMaxIdBytes);
+    chain.append(std::move(label));
+  }
+  return read_proof(reader);
+}
+
 void read_run(Reader& reader, uint64_t after, const ReceiptFilter& filter, std::vector<Receipt>& receipts) {
   Chain chain(read_checkpoint(reader));
-  while (const size_t count = reader.count(kMostRunEntries)) {
-    const uint64_t first = std::max(chain.last(), after) + 1;
-    for (size_t i = 0; i < count; ++i) {
-      Label label = read_without_name(reader);
-      label.name = reader.text(kMaxIdBytes);
-      chain.append(std::move(label));
-    }
-    const Receipt proof = read_proof(reader);
+  for (uint64_t before = chain.last(); const std::optional<Receipt> span = read_span(reader, chain);
+       before = chain.last()) {
+    const uint64_t first = std::max(before, after) + 1;
+    const Receipt& proof = *span;
     if (!filter.meets(proof.stored.time, proof.stored.time)) continue;
     for (uint64_t seq = first; seq <= chain.last() && receipts.size() < kMaxPageBatches; ++seq) {
       if (filter.id.empty() || chain.at(seq).label.id == filter.id) receipts.push_back(receipt_of(chain, seq, proof));
@@ -90,6 +98,18 @@ std::optional<std::vector<Receipt>> read_runs(ByteView runs, uint64_t after, con
   }
   if (!reader.ok()) return std::nullopt;
   return receipts;
+}
+
+std::vector<Chain> read_chains(ByteView runs) {
+  std::vector<Chain> chains;
+  for (Reader reader(runs); reader.remaining() > 0;) {
+    Reader fields(reader.blob(reader.remaining()));
+    const Checkpoint start = read_checkpoint(fields);
+    if (chains.empty() || chains.back().head(chains.back().last()) != start.head()) chains.emplace_back(start);
+    while (read_span(fields, chains.back())) continue;
+    if (!reader.ok() || !fields.ok()) return {};
+  }
+  return chains;
 }
 
 }  // namespace relaymesh::custody

@@ -194,14 +194,16 @@ bool Receiver::caught_up() const {
 
 std::optional<uint64_t> Receiver::settled_collection() const {
   if (context_.displaced || !can_sign()) return std::nullopt;
-  // Waiting would then teach it nothing, and the bank must still be able to take its batches.
-  const bool is_stopped = forked() || standing_ == Standing::kRemoved || standing_ == Standing::kStranger;
   const bool is_settled = position_ && durable_collected_ >= std::max(position_->collected, durable_collected_ahead_);
-  return is_stopped || is_settled ? std::optional(durable_collected_) : std::nullopt;
+  return is_stopped() || is_settled ? std::optional(durable_collected_) : std::nullopt;
 }
 
-uint64_t Receiver::once_released() const {
-  return went_back_ && position_ && !forked() ? std::max(position_->receipted, position_->offered) : 0;
+Cursor Receiver::once_released() const {
+  return went_back_ && position_ && !forked() ? position_->furthest() : Cursor{};
+}
+
+bool Receiver::is_stopped() const {
+  return forked() || standing_ == Standing::kRemoved || standing_ == Standing::kStranger;
 }
 
 void Receiver::notice_change() {
@@ -256,7 +258,7 @@ HeadAnswer Receiver::head_answer() {
     answer.sent = head->sent;
   }
   if (const std::optional<Book::Part>& part = book_.part()) answer.part = {part->check, part->chunks};
-  answer.collected_ahead = std::max(book_.collected_ahead(), once_released());
+  answer.ahead = book_.collected_ahead() > 0 ? book_.ahead_chain() : once_released();
   return answer;
 }
 
@@ -265,9 +267,13 @@ void Receiver::take_position(const Position& position) {
   link_->position_round = position.round;
   position_ = position;
   went_back_ |= position.receipted > link_->last_at_open;
+  // Another process with this key has stored them meanwhile.
+  if (position.receipted > durable_) has_all_ = false;
+  if (book_.forked() != position.forked) commit_timer_.set_within(0us);
+  book_.set_forked(position.forked);
   if (book_.collected_ahead() > 0 && !position.forked) {
-    // If the sender has lost those batches too, others will take their numbers.
-    book_.set_collected_ahead(std::min(book_.collected_ahead(), std::max(position.receipted, position.offered)));
+    const Cursor furthest = position.furthest();
+    book_.set_collected_ahead(position.has_ahead ? std::min(book_.collected_ahead(), furthest.seq) : 0, furthest);
     commit_timer_.set_within(0us);
   }
   notice_change();

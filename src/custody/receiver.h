@@ -30,7 +30,9 @@ class Receiver : public protocol::StreamSink {
   /// The last batch that is collected. Nothing while the sender may yet show that the bank had collected more, or less.
   [[nodiscard]] std::optional<uint64_t> settled_collection() const;
   /// If this disk is known to have lost batches, the last that the bank can have read before. Otherwise zero.
-  [[nodiscard]] uint64_t once_released() const;
+  [[nodiscard]] Cursor once_released() const;
+  /// Whether waiting would teach it nothing, so that the bank must be given what is here.
+  [[nodiscard]] bool is_stopped() const;
   [[nodiscard]] const Notary& notary() const { return notary_; }
   [[nodiscard]] InboxStats stats() const;
 

@@ -36,7 +36,8 @@ NameSurvey::NameSurvey(Context& context, protocol::SendChannel& channel, const R
   ask({.after = range.after, .through = std::min(range.through, range.after + kNamesInQuestion)});
 }
 
-void NameSurvey::ask(const NamesQuestion& question) {
+void NameSurvey::ask(NamesQuestion question) {
+  question.within = range_.within;
   open_questions_.insert(question.after);
   asked_through_ = std::max(asked_through_, question.through);
   const size_t answer_bytes =
@@ -83,11 +84,14 @@ void NameSurvey::finish(std::optional<History> theirs) {
   done(std::move(theirs));
 }
 
-Reconciliation::Reconciliation(const Book& ours, History& their)
+Reconciliation::Reconciliation(const Book& ours, History& their, const Kinship& kinship)
     : ours_(ours), theirs_(their), agreed_(last_agreement(ours.chain(), their)) {
-  diverged_ = agreed_ ? *agreed_ < ours.receipted() : their.base().seq <= ours.receipted();
-  const uint64_t settled = std::max(agreed_.value_or(diverged_ ? ours.chain().base().seq : ours.receipted()),
-                                    ours.collected() - std::min(ours.collected(), kMostCollectedInDoubt));
+  diverged_ = agreed_ ? *agreed_ < ours.receipted() : their.base().seq <= ours.receipted() || kinship.differs;
+  // A chain that starts past this one vouches for no batch that was not compared.
+  const uint64_t vouched = diverged_ ? ours.chain().base().seq : std::max(ours.collected(), kinship.same_through);
+  unproven_ = !agreed_ && vouched < ours.receipted();
+  const uint64_t settled =
+      std::max(agreed_.value_or(vouched), ours.collected() - std::min(ours.collected(), kMostCollectedInDoubt));
   for (uint64_t seq = settled + 1; seq <= ours.last(); ++seq) {
     const Entry entry = ours.chain().at(seq);
     std::optional<uint64_t> named = their.find(entry.label.id);
@@ -107,7 +111,7 @@ void Reconciliation::doubt_all() {
 }
 
 std::optional<Fork> Reconciliation::fork() const {
-  Fork fork{.agreed_seq = agreed_.value_or(diverged_ ? 0 : ours_.receipted()), .receiver_seq = theirs_.last()};
+  Fork fork{.agreed_seq = agreed_.value_or(doubts_receipts() ? 0 : ours_.receipted()), .receiver_seq = theirs_.last()};
   for (const Leftover& leftover : leftovers_) {
     if (!leftover.in_doubt) continue;
     fork.in_doubt.push_back({.batch = ours_.chain().info(leftover.seq),
@@ -119,6 +123,9 @@ std::optional<Fork> Reconciliation::fork() const {
     fork.reason = "the receiver has lost batches that have receipts, and their bytes are not here either";
   } else if (diverged_) {
     fork.reason = "the receiver's chain contradicts receipts that this gateway holds";
+  } else if (unproven_) {
+    fork.reason =
+        "batches uncollected here are older than the receiver's oldest name, and its vault does not show them";
   } else if (agreed_) {
     fork.reason = "the receiver has other bytes under the names of batches that are pending here";
   } else {

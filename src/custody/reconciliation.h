@@ -20,6 +20,7 @@ class NameSurvey {
     uint64_t after = 0;
     uint64_t collected = 0;
     uint64_t through = 0;
+    Duration within{};
   };
 
   /// `done` gets the receiver's chain without bytes, or nothing if an answer was not to the question. It may destroy
@@ -28,7 +29,7 @@ class NameSurvey {
              std::function<void(std::optional<History>)> done);
 
  private:
-  void ask(const NamesQuestion& question);
+  void ask(NamesQuestion question);
   void take_page(const NamesQuestion& question, NamesAnswer page);
   void advance();
   void finish(std::optional<History> theirs);
@@ -47,13 +48,20 @@ class NameSurvey {
   Lifetime lifetime_;
 };
 
+/// What the vaults have shown of two chains that may no longer overlap.
+struct Kinship {
+  uint64_t same_through = 0;
+  bool differs = false;
+};
+
 /// Sorts the outbox's batches by what the receiver's chain says of them. Neither may change while this lives.
 class Reconciliation {
  public:
-  Reconciliation(const Book& ours, History& theirs);
+  Reconciliation(const Book& ours, History& theirs, const Kinship& kinship);
 
-  /// Whether the receiver's chain leaves out or contradicts a batch that has a receipt.
-  [[nodiscard]] bool diverged() const { return diverged_; }
+  /// Whether the receiver's chain leaves out or contradicts a batch that has a receipt, or may leave out an uncollected
+  /// one.
+  [[nodiscard]] bool doubts_receipts() const { return diverged_ || unproven_; }
   /// For a chain that this bank did not sign: none of the batches that it lacks is sent again unasked.
   void doubt_all();
   /// Nothing if the outbox can follow the receiver with no decision by an operator.
@@ -78,6 +86,7 @@ class Reconciliation {
   /// The last number at which the chains are the same, if they overlap at one.
   std::optional<uint64_t> agreed_;
   bool diverged_ = false;
+  bool unproven_ = false;
   std::vector<Leftover> leftovers_;
   /// Our bytes of batches that the receiver has too, by its numbers.
   std::map<uint64_t, store::PayloadPtr> delivered_;

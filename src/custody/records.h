@@ -28,6 +28,7 @@ enum class RecordKind : uint8_t {
   kPart = 15,
   kFirm = 16,
   kSlice = 17,
+  kForked = 18,
   kVaultAdd = 19,
   kVolume = 20,
   kVaultExpire = 21,

@@ -132,10 +132,8 @@ void Sender::offer(const Progress& progress) {
 
 void Sender::take_progress() {
   if (!is_streaming()) return;
-  const uint64_t pending_bytes = book_.pending_bytes();
   const Progress& progress = link_->progress;
   if (std::exchange(link_->checked.stored, progress.stored) != progress.stored) take_stored(progress);
-  stats_.receipted_bytes += pending_bytes - book_.pending_bytes();
   if (progress.mark.seq <= book_.receipted() && std::exchange(link_->checked.mark, progress.mark) != progress.mark) {
     take_mark(progress.mark);
   }
@@ -153,6 +151,7 @@ void Sender::take_stored(const Progress& progress) {
     stats_.problem = fmt::format("no key that the map lists for {} signed its head", book_.peer());
     return;
   }
+  stats_.receipted_bytes += book_.chain().sums(std::max(book_.receipted(), learned_through_), seq).bytes;
   auto& sent = link_->sent;
   while (!sent.empty() && sent.front().first < seq) sent.pop_front();
   const bool has_sent = !sent.empty() && sent.front().first == seq;
@@ -184,11 +183,8 @@ Signed Sender::sign(uint64_t seq) {
 }
 
 void Sender::start_stream() {
-  // A collection of batches that this disk has lost too would count for new ones under their numbers. So none is
-  // numbered until the receiver has taken it back for good.
-  link_->awaits_retraction = link_->head.collected_ahead > book_.last();
-  if (link_->awaits_retraction) caught_up_ = false;
   fork_.reset();
+  book_.set_forked(false);
   stats_.problem.clear();
   link_->theirs.reset();
   const HeadAnswer& head = link_->head;
@@ -208,22 +204,21 @@ void Sender::start_stream() {
 }
 
 void Sender::tell_position() {
-  const Position position{.round = ++link_->round,
-                          .last = book_.last(),
-                          .receipted = std::max(book_.receipted(), link_->read_through),
-                          .offered = link_->offered_before,
-                          .forked = fork_.has_value(),
-                          .collected = has_mark() ? book_.collected() : 0};
+  const uint64_t receipted = std::max(book_.receipted(), link_->read_through);
+  const Cursor& ahead = link_->head.ahead;
+  const Position position{
+      .round = ++link_->round,
+      .last = book_.last(),
+      .receipted = receipted,
+      .offered = link_->offered_before,
+      .link = book_.chain().link(std::max(receipted, link_->offered_before)),
+      .has_ahead = ahead.seq == 0 || (book_.chain().has(ahead.seq) && book_.chain().link(ahead.seq) == ahead.link),
+      .forked = fork_.has_value(),
+      .collected = has_mark() ? book_.collected() : 0};
   ++link_->open_positions;
   link_->channel.ask(encode(position), 0, [this](ByteView) {
     --link_->open_positions;
     take_progress();
-    if (!link_->awaits_retraction || !is_streaming() || link_->open_positions > 0) return;
-    // A head is answered only once all before it is synced.
-    ask_head([this](const HeadAnswer&) {
-      link_->awaits_retraction = false;
-      commit();
-    });
   });
 }
 
@@ -238,6 +233,7 @@ void Sender::supply(uint64_t seq, store::PayloadPtr payload, std::shared_ptr<Res
   context_.store->when_durable(numbering_.guard([this, seq, payload = std::move(payload), room = std::move(room)] {
     if (context_.failed() || !book_.lacks_bytes(seq)) return;
     book_.attach(seq, payload);
+    fork_is_stale_ = true;
     cross_off(seq, seq);
     if (link_ && !link_->aborted && link_->theirs && can_stream()) start_stream();
   }));
@@ -271,7 +267,7 @@ void Sender::commit() {
     if (std::exchange(durable_, seq) != seq) send_timer_.set_within(0us);
     const bool has_receipts = std::exchange(receipted_, receipted) < receipted;
     // An old disk has as pending what may have had its receipt since, until it holds the receiver's head.
-    if (!caught_up_ && is_streaming() && !link_->awaits_retraction && receipted >= link_->head.head.seq) {
+    if (!caught_up_ && is_streaming() && receipted >= link_->head.head.seq) {
       caught_up_ = true;
       return on_news_(kMaxSeq);
     }

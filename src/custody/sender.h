@@ -1,6 +1,7 @@
 #pragma once
 
 #include "custody/fetcher.h"
+#include "custody/forgotten_names.h"
 #include "custody/reconciliation.h"
 #include "custody/stream_writer.h"
 #include "custody/waiters.h"
@@ -26,7 +27,8 @@ class Sender : public protocol::StreamSource {
   /// Whether the book is known to be as new as the receiver's, so that a batch may be numbered.
   [[nodiscard]] bool caught_up() const { return caught_up_ && !context_.displaced; }
   [[nodiscard]] bool forked() const { return fork_.has_value(); }
-  [[nodiscard]] std::optional<Fork> fork() const;
+  /// With up to `most` of the batches in doubt that follow `after`.
+  [[nodiscard]] std::optional<Fork> fork(uint64_t after = 0, size_t most = SIZE_MAX) const;
   [[nodiscard]] uint64_t durable() const { return durable_; }
   /// The signed heads through this batch are synced. No later receipt is shown, since a crash could take it back.
   [[nodiscard]] uint64_t receipted() const { return receipted_; }
@@ -83,6 +85,10 @@ class Sender : public protocol::StreamSource {
   /// Whether the receiver's head is on this chain, and all that it lacks can be sent.
   [[nodiscard]] bool can_stream() const;
   void compare();
+  /// Each learns the kinship, and then calls `follow_comparison`.
+  void look_in_own_vault();
+  void ask_for_link(uint64_t seq);
+  void follow_comparison();
   void survey(uint64_t after);
   void reconcile(History theirs, bool is_whole);
   void shed_and_reconcile(bool is_whole);
@@ -102,11 +108,15 @@ class Sender : public protocol::StreamSource {
   bool caught_up_ = false;
   /// The uncollected batches that only the receiver holds.
   std::set<uint64_t> missing_;
-  std::optional<Fork> fork_;
+  mutable std::optional<Fork> fork_;
+  /// The bank has supplied bytes since it was listed.
+  mutable bool fork_is_stale_ = false;
   uint64_t durable_;
   uint64_t receipted_;
   /// The last batch that may ever have been signed.
   uint64_t offered_;
+  /// Batches through this one got their receipts on another disk, which counted their bytes.
+  uint64_t learned_through_ = 0;
   uint64_t largest_batch_ = kMaxBatchBytes;
   /// Renewed when batches are renumbered.
   Lifetime numbering_;
@@ -135,8 +145,9 @@ class Sender : public protocol::StreamSource {
     /// As far as the receiving bank has shown that it read.
     uint64_t read_through = 0;
     size_t open_positions = 0;
-    /// Until the receiver has taken back a collection of batches that neither disk has.
-    bool awaits_retraction = false;
+    /// Nothing while it is being learned.
+    std::optional<Kinship> kinship;
+    std::optional<ForgottenNames> forgotten;
     std::optional<NameSurvey> survey;
     /// Kept while there is a fork, unless this bank never signed it.
     std::optional<History> theirs;

@@ -34,7 +34,7 @@ bool Sender::is_on_our_chain(const Head& head) const {
 
 std::optional<std::string> Sender::obstacle_to_refill() const {
   const Head& head = link_->head.head;
-  const bool skips = head.seq < book_.chain().base().seq;
+  const bool skips = head.seq < book_.chain().base().seq && !link_->kinship.value_or(Kinship{}).differs;
   if (head.seq >= book_.collected() || (!skips && !is_on_our_chain(head))) return std::nullopt;
   if (!has_mark()) {
     return "the receiver has lost batches that were collected, and its signature of that is missing or under a "
@@ -51,18 +51,51 @@ std::optional<std::string> Sender::obstacle_to_refill() const {
 
 bool Sender::can_stream() const {
   const Head& head = link_->head.head;
-  return (head.seq < book_.chain().base().seq || is_on_our_chain(head)) && !obstacle_to_refill() &&
-         !book_.next_without_bytes(head.seq);
+  return link_->kinship && !link_->kinship->differs && (head.seq < book_.chain().base().seq || is_on_our_chain(head)) &&
+         !obstacle_to_refill() && !book_.next_without_bytes(head.seq);
 }
 
 void Sender::compare() {
   const Head& head = link_->head.head;
   std::optional<Signed>& sent = link_->head.sent;
   if (sent && !notary_.is_genuine(Claim::kSent, head, *sent)) sent.reset();
+  if (head.seq > 0 && head.seq < book_.chain().base().seq) return look_in_own_vault();
+  if (sent && head.seq > book_.receipted() && book_.last() > 0 && !is_on_our_chain(head)) {
+    caught_up_ = false;
+    return ask_for_link(book_.last());
+  }
+  link_->kinship.emplace();
+  follow_comparison();
+}
+
+void Sender::look_in_own_vault() {
+  link_->forgotten.emplace(context_, book_).find(link_->head.head.seq, Duration(), [this](const Chain* stretch) {
+    const Head& head = link_->head.head;
+    link_->kinship = {.differs = stretch != nullptr && stretch->has(head.seq) && stretch->head(head.seq) != head};
+    follow_comparison();
+  });
+}
+
+void Sender::ask_for_link(uint64_t seq) {
+  const auto answered = [this, seq](ByteView bytes) {
+    const std::optional<NamesAnswer> answer = decode_names_answer(bytes);
+    const bool is_shown = answer && answer->start.seq == seq && seq >= book_.chain().base().seq;
+    const bool is_same = is_shown && answer->start.links[0] == book_.chain().link(seq);
+    // Pending batches may have got other numbers, or none.
+    if (!is_same && seq > book_.receipted() && book_.receipted() > 0) return ask_for_link(book_.receipted());
+    link_->kinship = {.same_through = is_same ? seq : 0, .differs = is_shown && !is_same && seq <= book_.receipted()};
+    follow_comparison();
+  };
+  link_->channel.ask(encode(NamesQuestion{seq, seq, kWithinAnyTime}), kMaxRecordBytes, answered);
+}
+
+void Sender::follow_comparison() {
+  if (link_->aborted) return;
   if (can_stream()) return start_stream();
   caught_up_ = false;
+  const Head& head = link_->head.head;
   const bool is_empty = head == Checkpoint::first(context_.books->owner(), book_.peer()).head();
-  if (!sent && !is_empty && !is_on_our_chain(head)) return stop_at(fork_of_unsigned_head());
+  if (!link_->head.sent && !is_empty && !is_on_our_chain(head)) return stop_at(fork_of_unsigned_head());
   survey(head.seq > book_.receipted() && head.seq - book_.receipted() <= kMostNamesToCopy ? book_.receipted() : 0);
 }
 
@@ -86,21 +119,23 @@ void Sender::survey(uint64_t after) {
         "the receiver has more uncollected batches than batches.max_names has room for at the sender, or than 16 "
         "million");
   }
-  link_->survey.emplace(context_, link_->channel, NameSurvey::Range{std::max(after, earliest), collected, through},
-                        [this, is_whole = after <= earliest](std::optional<History> theirs) {
-                          link_->survey.reset();
-                          if (!theirs || theirs->head(theirs->last()) != link_->head.head) {
-                            return abort("the receiver's names do not lead to its head");
-                          }
-                          reconcile(std::move(*theirs), is_whole);
-                        });
+  link_->survey.emplace(
+      context_, link_->channel,
+      NameSurvey::Range{std::max(after, earliest), collected, through, context_.options.names_kept_for()},
+      [this, is_whole = after <= earliest](std::optional<History> theirs) {
+        link_->survey.reset();
+        if (!theirs || theirs->head(theirs->last()) != link_->head.head) {
+          return abort("the receiver's names do not lead to its head");
+        }
+        reconcile(std::move(*theirs), is_whole);
+      });
 }
 
 void Sender::reconcile(History theirs, bool is_whole) {
-  Reconciliation reconciliation(book_, link_->theirs.emplace(std::move(theirs)));
+  Reconciliation reconciliation(book_, link_->theirs.emplace(std::move(theirs)), link_->kinship.value_or(Kinship{}));
   if (link_->resolution) return finish_resolution(reconciliation);
   if (can_stream()) return start_stream();
-  if (reconciliation.diverged() && !is_whole) {
+  if (reconciliation.doubts_receipts() && !is_whole) {
     link_->theirs.reset();
     return survey(0);
   }
@@ -123,22 +158,32 @@ void Sender::stop_at(Fork fork) {
     context_.on_event({Event::Level::kError, "session_forked", book_.peer(), fork.reason});
   }
   fork_ = std::move(fork);
+  fork_is_stale_ = false;
+  book_.set_forked(true);
+  commit();
   tell_position();
   on_news_(kMaxSeq);
 }
 
-std::optional<Fork> Sender::fork() const {
-  if (!fork_ || !link_ || !link_->theirs) return fork_;
-  // The bank may have supplied bytes since.
-  Fork fork = Reconciliation(book_, *link_->theirs).fork().value_or(*fork_);
-  fork.reason = fork_->reason;
-  return fork;
+std::optional<Fork> Sender::fork(uint64_t after, size_t most) const {
+  if (!fork_) return std::nullopt;
+  if (link_ && link_->theirs && std::exchange(fork_is_stale_, false)) {
+    const Reconciliation reconciliation(book_, *link_->theirs, link_->kinship.value_or(Kinship{}));
+    if (std::optional<Fork> now = reconciliation.fork()) fork_->in_doubt = std::move(now->in_doubt);
+  }
+  const std::vector<Doubt>& all = fork_->in_doubt;
+  const auto first = std::ranges::upper_bound(all, after, {}, [](const Doubt& doubt) { return doubt.batch.seq; });
+  return Fork{fork_->reason,
+              fork_->agreed_seq,
+              fork_->receiver_seq,
+              {first, first + std::min<size_t>(most, all.end() - first)}};
 }
 
 void Sender::resolve(std::set<std::string> resend, Reply<void> reply) {
   const std::optional<Fork> listed = fork();
+  if (!listed && !caught_up()) return reply(context_.refuse_catching_up(book_.peer()));
   if (!listed) return reply(refuse(Code::kInvalid, "the session to {} has no fork to resolve", book_.peer()));
-  if (!link_ || link_->aborted || !link_->has_head || link_->survey || context_.displaced) {
+  if (!link_ || link_->aborted || !link_->kinship || link_->survey || context_.displaced) {
     return reply(context_.refuse_catching_up(book_.peer()));
   }
   if (const Outcome<void> writable = context_.check_disk(); !writable) return reply(writable);
@@ -147,13 +192,13 @@ void Sender::resolve(std::set<std::string> resend, Reply<void> reply) {
     link_->resolution = {std::move(resend), std::move(reply)};
     return survey(0);
   }
-  adopt(Reconciliation(book_, *link_->theirs), resend);
+  adopt(Reconciliation(book_, *link_->theirs, link_->kinship.value_or(Kinship{})), resend);
   context_.reply_when_durable(std::move(reply));
 }
 
 void Sender::finish_resolution(Reconciliation& reconciliation) {
   Resolution resolution = std::exchange(link_->resolution, std::nullopt).value_or(Resolution{});
-  if (reconciliation.diverged()) {
+  if (reconciliation.doubts_receipts()) {
     stop_at(reconciliation.fork().value_or(Fork{}));
     return resolution.reply(refuse(Code::kForked,
                                    "the chain of {} also contradicts receipts, so more batches are in doubt. List the "
@@ -168,7 +213,8 @@ void Sender::finish_resolution(Reconciliation& reconciliation) {
 void Sender::adopt(const Reconciliation& reconciliation, const std::set<std::string>& resend) {
   durable_ = std::min(durable_, reconciliation.adopt(book_, *context_.store, resend));
   receipted_ = std::min({receipted_, durable_, book_.receipted()});
-  offered_ = link_->offered_before = link_->head.head.seq;
+  offered_ = learned_through_ = link_->offered_before = link_->head.head.seq;
+  link_->kinship.emplace();
   numbering_.renew();
   notary_.renew_epoch();
   start_stream();

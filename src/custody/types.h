@@ -42,6 +42,8 @@ struct Options {
   bool compression = false;
   /// Null for a store that is alone. All that share one are on one thread, and have the same options.
   std::shared_ptr<Commons> commons;
+
+  [[nodiscard]] Duration names_kept_for() const { return std::max(retention, name_retention); }
 };
 
 struct Refusal {

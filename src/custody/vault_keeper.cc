@@ -12,7 +12,23 @@ uint64_t enough_volume_bytes(const Vault& vault) {
 
 ReceiptCursor end_of(const Volume& volume) { return {volume.era, volume.last}; }
 
+/// Reads the chunks that `bytes` still lacks.
+void read_rest(Context& context, const Volume& volume, Bytes bytes, Reply<Bytes> reply) {
+  if (bytes.size() == volume.bytes) return reply(std::move(bytes));
+  context.store->read(volume.payload, bytes.size() / store::kChunkBytes,
+                      [&context, volume, bytes, reply](const store::Pieces& pieces) mutable {
+                        if (pieces.empty()) return reply(context.refuse_failed());
+                        for (const Buffer& piece : pieces)
+                          bytes.insert(bytes.end(), piece.view().begin(), piece.view().end());
+                        read_rest(context, volume, std::move(bytes), reply);
+                      });
+}
+
 }  // namespace
+
+void read_volume(Context& context, const Volume& volume, Reply<Bytes> reply) {
+  context.store->when_durable([&context, volume, reply = std::move(reply)] { read_rest(context, volume, {}, reply); });
+}
 
 void VaultKeeper::keep(uint64_t after, uint64_t through) const {
   if (context_->options.receipt_retention == Duration()) return;
@@ -53,7 +69,7 @@ void VaultKeeper::read(ReceiptCursor after, const ReceiptFilter& filter, uint64_
     const auto parse = [*this, after, end = end_of(*volume), filter, reply](const Outcome<Bytes>& bytes) {
       reply(bytes.and_then([&](const Bytes& runs) { return page_of(runs, after, end, filter); }));
     };
-    return context_->store->when_durable([*this, volume = *volume, parse] { read_volume(volume, {}, parse); });
+    return read_volume(*context_, *volume, parse);
   }
   if (!vault.open_bytes().empty() && is_wanted(vault.open_volume()))
     return reply(page_of(vault.open_bytes(), after, end_of(vault.open_volume()), filter));
@@ -65,17 +81,6 @@ void VaultKeeper::read(ReceiptCursor after, const ReceiptFilter& filter, uint64_
   const ReceiptRun run =
       make_run(*book_, *notary_, after.seq, std::min(last, after.seq + kMostRunEntries), signed_through);
   reply(run.last == after.seq ? ReceiptPage{} : page_of(run.bytes, after, {after.era, run.last}, filter));
-}
-
-void VaultKeeper::read_volume(const Volume& volume, Bytes bytes, Reply<Bytes> reply) const {
-  if (bytes.size() == volume.bytes) return reply(std::move(bytes));
-  context_->store->read(volume.payload, bytes.size() / store::kChunkBytes,
-                        [*this, volume, bytes, reply](const store::Pieces& pieces) mutable {
-                          if (pieces.empty()) return reply(context_->refuse_failed());
-                          for (const Buffer& piece : pieces)
-                            bytes.insert(bytes.end(), piece.view().begin(), piece.view().end());
-                          read_volume(volume, std::move(bytes), reply);
-                        });
 }
 
 Outcome<ReceiptPage> VaultKeeper::page_of(ByteView runs, ReceiptCursor after, ReceiptCursor end,

@@ -5,6 +5,9 @@
 
 namespace relaymesh::custody {
 
+/// For one that is closed, though perhaps not yet synced.
+void read_volume(Context& context, const Volume& volume, Reply<Bytes> reply);
+
 /// Fills one book's vault, and reads its receipts from there and from the names that are still kept. Copies are cheap.
 class VaultKeeper {
  public:
@@ -18,8 +21,6 @@ class VaultKeeper {
 
  private:
   void close_volume() const;
-  /// Reads the chunks that `bytes` still lacks.
-  void read_volume(const Volume& volume, Bytes bytes, Reply<Bytes> reply) const;
   /// `end` is the place of the last receipt in `runs`.
   [[nodiscard]] Outcome<ReceiptPage> page_of(ByteView runs, ReceiptCursor after, ReceiptCursor end,
                                              const ReceiptFilter& filter) const;

@@ -127,7 +127,7 @@ const std::vector<Route>& routes() {
       {"GET", {"v1", "trace", "*", "*"}, with_peer<kEither, trace_batch>, {{kStatus}}},
       {"POST", {"v1", "folders"}, take_folder_report, {{kSend}}},
       {"POST", {"v1", "inbox", "*", "collected"}, with_peer<kInbound, mark_collected>, {{kCollect}, "collect"}},
-      {"GET", {"v1", "forks", "*"}, with_peer<kOutbound, get_fork>, {{kSend, kResolve}}},
+      {"GET", {"v1", "forks", "*"}, with_peer<kOutbound, get_fork>, {{kSend, kResolve}}, {{"after"}}},
       {"POST", {"v1", "forks", "*", "resolve"}, with_peer<kOutbound, resolve_fork>, {{kResolve}, "resolve"}},
       {"GET", {"v1", "sessions"}, get_sessions, {{kStatus}}, {{"peer"}}},
       {"GET", {"v1", "group"}, get_group, {{kStatus, kGroup}}},

@@ -136,7 +136,7 @@ io::HttpResponse FakeGateway::receipt(const std::string& id) const {
 
 io::HttpResponse FakeGateway::fork() const {
   json::array batches;
-  for (const std::string& id : in_doubt) batches.push_back(json::object{{"id", id}});
+  for (const std::string& id : in_doubt) batches.push_back(json::object{{"seq", batches.size() + 1}, {"id", id}});
   return answer(200, {{"forked", !in_doubt.empty()}, {"in_doubt", batches}});
 }
 

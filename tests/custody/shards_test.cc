@@ -25,7 +25,7 @@ TEST(Export, KeepsEveryBatchReceiptAndCollection) {
   banks.restart(banks.alpha, exported(banks.alpha.disk, "beta"));
   banks.restart(banks.beta, exported(banks.beta.disk, "alpha"));
   EXPECT_EQ(banks.inbox(), inbox);
-  EXPECT_EQ(custody::to_json(value_of(banks.receipt("a7"))), receipt);
+  EXPECT_EQ(custody::to_json(value_of(banks.put("a7"))), receipt);
   EXPECT_EQ(custody::to_json(banks.beta->proof(TwoBanks::kAlpha, 7).value()), receipt);
   EXPECT_EQ(banks.beta->inbox_stats(TwoBanks::kAlpha).collected_seq, 20);
   banks.restart(banks.beta, {});
@@ -63,7 +63,7 @@ TEST(Export, InPassesEndsAsTheStoreDoes) {
     banks.restart(banks.alpha, alpha.finish());
     banks.restart(banks.beta, beta.finish());
     EXPECT_EQ(banks.inbox(), inbox);
-    EXPECT_EQ(custody::to_json(value_of(banks.receipt("pending6"))), receipt);
+    EXPECT_EQ(custody::to_json(value_of(banks.put("pending6"))), receipt);
     EXPECT_EQ(banks.beta->inbox_stats(TwoBanks::kAlpha).collected_seq, last - 5);
     banks.connect();
     EXPECT_THAT(banks.receipt("pending7"), HasReceipt(last));

@@ -128,7 +128,9 @@ TEST_P(LaterVersion, OpensWithEveryBatchAndSignatureInItsPlace) {
   EXPECT_THAT(banks.put("expired"), HasReceipt(10));
   const std::string json(as_text(read_file(fixture / "receipt.json", 1 << 20).value()));
   EXPECT_TRUE(custody::verify(custody::parse_receipt(json).value(), *banks.map));
-  EXPECT_EQ(custody::to_json(value_of(banks.receipt("kept"))) + "\n", json);
+  const custody::Receipt kept = custody::parse_receipt(json).value();
+  const auto repeat = banks.put({.id = "kept", .name = kept.name}, TwoBanks::content("kept", kept.bytes));
+  EXPECT_EQ(custody::to_json(value_of(repeat)) + "\n", json);
   EXPECT_EQ(custody::to_json(banks.beta->proof(TwoBanks::kAlpha, 12).value()) + "\n", json);
   banks.restart(banks.beta, {});
   banks.connect();

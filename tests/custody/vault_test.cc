@@ -113,7 +113,9 @@ TEST_F(Vault, AnOldDiskMovesItsReceiptsThereAFewInEachTurn) {
     const uint64_t last = alpha->outbox_stats(kBeta).last_seq;
     forget_through(last);
 
-    bank->options = {};
+    // So that a sender does not learn the names in between from its peer's vault.
+    time.run_for(2h);
+    bank->options = {.retention = 1h, .name_retention = 1h};
     restart(*bank, old);
     const auto names = [&] { return (sends ? alpha->disk_stats().spool_names : beta->disk_stats().inbox_names).used; };
     uint64_t before = names();

@@ -38,8 +38,8 @@ TEST(Succession, AnOlderProcessGetsTheLinkOnceTheNewerIsSilent) {
 
   newer->underlay.dark = newer->underlay.deaf = true;
   old->underlay.dark = old->underlay.deaf = false;
-  ASSERT_TRUE(mesh.until([&] { return old->up[kA]; }));
-  EXPECT_TRUE(mesh.carries(*relay, kB, *old));
+  EXPECT_TRUE(mesh.until([&] { return old->up[kA] && relay->up[kB] && !relay->losses.empty(); }));
+  EXPECT_THAT(old->losses, testing::Not(testing::Contains(LinkLoss::kSuperseded)));
 }
 
 }  // namespace

@@ -1,0 +1,37 @@
+#include "custody/forgotten_names.h"
+
+#include "custody/receipt_run.h"
+#include "custody/vault_keeper.h"
+
+namespace relaymesh::custody {
+
+uint64_t ForgottenNames::find(uint64_t seq, Duration added_since, std::function<void(const Chain*)> found) {
+  const Vault& vault = book_.vault();
+  // An earlier era may be of another chain.
+  const uint64_t era = vault.era_after(book_.chain().base().seq);
+  const auto is_too_early = [&](const Volume& volume) {
+    return volume.era < era || volume.last < seq || volume.added_at < added_since;
+  };
+  const auto closed = std::ranges::partition_point(vault.volumes(), is_too_early);
+  const auto give = [this, seq, found = std::move(found)] {
+    const auto stretch = std::ranges::lower_bound(stretches_, seq, {}, &Chain::last);
+    found(stretch != stretches_.end() ? &*stretch : nullptr);
+  };
+  if (closed == vault.volumes().end()) {
+    stretches_ = read_chains(is_too_early(vault.open_volume()) ? ByteView() : ByteView(vault.open_bytes()));
+    give();
+    return 0;
+  }
+  if (!stretches_.empty() && stretches_.back().last() == closed->last && era == era_) {
+    give();
+    return 0;
+  }
+  read_volume(context_, *closed, lifetime_.guard([this, era, give](const Outcome<Bytes>& runs) {
+    stretches_ = read_chains(runs ? ByteView(*runs) : ByteView());
+    era_ = era;
+    give();
+  }));
+  return closed->bytes;
+}
+
+}  // namespace relaymesh::custody

@@ -1,0 +1,28 @@
+#pragma once
+
+#include "custody/context.h"
+
+namespace relaymesh::custody {
+
+/// Reads the part of a book's chain that only its vault still has.
+class ForgottenNames {
+ public:
+  ForgottenNames(Context& context, const Book& book) : context_(context), book_(book) {}
+
+  /// Gives the first stretch of the chain that ends at or after `seq`, or null if there is none. It may start later
+  /// than `seq`, and lasts until the next call. It leaves out volumes that were last added to before `added_since`. One
+  /// call at a time. Returns the bytes that it has to read.
+  uint64_t find(uint64_t seq, Duration added_since, std::function<void(const Chain*)> found);
+  /// Gives back the memory.
+  void clear() { stretches_.clear(); }
+
+ private:
+  Context& context_;
+  const Book& book_;
+  /// Of the volume that was read last, since the next call is likely to need it too.
+  std::vector<Chain> stretches_;
+  uint64_t era_ = 0;
+  Lifetime lifetime_;
+};
+
+}  // namespace relaymesh::custody

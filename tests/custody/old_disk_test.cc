@@ -1,0 +1,258 @@
+// Disks that come back after names were forgotten, or from another chain.
+
+#include "custody/two_banks.h"
+
+namespace relaymesh::testing {
+namespace {
+
+using ::testing::ElementsAre;
+using ::testing::HasSubstr;
+using ::testing::IsEmpty;
+using Code = custody::Refusal::Code;
+
+const custody::Options kBrief{.retention = 1s, .name_retention = 1s};
+const custody::Options kBriefWithNoVault{.retention = 1s, .name_retention = 1s, .receipt_retention = 0s};
+
+class OldDisk : public ::testing::Test, public TwoBanks {
+ protected:
+  void use(const custody::Options& sender, const custody::Options& receiver) {
+    alpha.options = sender;
+    beta.options = receiver;
+    restart(alpha);
+    restart(beta);
+    connect();
+  }
+
+  SimulatedDisk::Image backup(Bank& bank) {
+    time.run_for(2s);
+    return bank.disk.snapshot();
+  }
+
+  void deliver_and_collect(const std::vector<std::string>& ids) {
+    put_all(ids);
+    ASSERT_TRUE(collect(beta->inbox_stats(kAlpha).last_seq));
+    time.run_for(8s);
+  }
+
+  /// Returns the bank's disk from a trial of 20 batches. Both banks have started afresh since.
+  SimulatedDisk::Image run_trial(Bank& bank) {
+    deliver_and_collect(numbered("trial", 20));
+    SimulatedDisk::Image image = backup(bank);
+    restart(alpha, {});
+    restart(beta, {});
+    connect();
+    return image;
+  }
+
+  /// The sender has "b" and "c" as collected, and the receiver has "x" in their place, collected too.
+  void make_fork_of_collected_batches() {
+    put_all({"b", "c"});
+    ASSERT_TRUE(collect(2));
+    const SimulatedDisk::Image sender = backup(alpha);
+    restart(alpha, {});
+    restart(beta, {});
+    connect();
+    put_all({"x"});
+    ASSERT_TRUE(collect(1));
+    restart(alpha, sender);
+    connect();
+    ASSERT_TRUE(alpha->outbox_stats(kBeta).forked);
+  }
+
+  std::vector<std::string> resendable() {
+    std::vector<std::string> ids;
+    for (const custody::Doubt& doubt : alpha->fork(kBeta).value_or(custody::Fork{}).in_doubt) {
+      if (doubt.can_resend) ids.push_back(doubt.batch.id);
+    }
+    return ids;
+  }
+};
+
+TEST_F(OldDisk, ARestoredSenderKeepsNamesThatOnlyItsPeerHasForgotten) {
+  use({}, kBrief);
+  put_all({"a"});
+  const SimulatedDisk::Image early = backup(alpha);
+  deliver_and_collect({"b", "c", "d"});
+  restart(alpha, early);
+  connect();
+  EXPECT_THAT(put("a"), HasReceipt(1));
+  EXPECT_THAT(put("b"), HasReceipt(2));
+  EXPECT_THAT(put("e"), HasReceipt(5));
+}
+
+TEST_F(OldDisk, AWipedSenderLearnsThemFromSeveralVolumes) {
+  use({}, kBrief);
+  const std::vector<std::string> ids = numbered(std::string(100, 'n'), 2400);
+  for (auto next = ids.begin(); next != ids.end(); next += 300) deliver_and_collect({next, next + 300});
+  restart(alpha, {});
+  connect(20s);
+  for (size_t i = 0; i < ids.size(); i += 7) ASSERT_THAT(put(ids[i]), HasReceipt(i + 1));
+}
+
+TEST_F(OldDisk, AWipedSenderLearnsNoneThatAreLongPastItsOwnRetention) {
+  use({.retention = 1s, .name_retention = 1min}, kBrief);
+  deliver_and_collect({"a", "b"});
+  time.run_for(2min);
+  restart(alpha, {});
+  connect();
+  EXPECT_THAT(put("a"), HasReceipt(3));
+}
+
+TEST_F(OldDisk, PendingBatchesThatWereDeliveredAndForgottenAreNotInDoubt) {
+  use(kBrief, kBrief);
+  channel.reset();
+  ASSERT_THAT(put("p", 0s), IsNotYet());
+  const SimulatedDisk::Image with_pending = backup(alpha);
+  connect();
+  deliver_and_collect({"x", "y"});
+  restart(alpha, with_pending);
+  connect();
+  EXPECT_THAT(put("z"), HasReceipt(4));
+}
+
+TEST_F(OldDisk, AReceiverFromAnEarlierChainErasesNothing) {
+  use(kBrief, kBrief);
+  const SimulatedDisk::Image trial = run_trial(beta);
+  put_all({"a", "b"});
+  restart(beta, trial);
+  connect(1min);
+  EXPECT_THAT(resendable(), ElementsAre("a", "b"));
+  restart(beta, {});
+  connect();
+  EXPECT_THAT(inbox(), ElementsAre("a", "b"));
+}
+
+TEST_F(OldDisk, NorDoesOneThatCannotShowWhichChainItHas) {
+  use(kBriefWithNoVault, kBriefWithNoVault);
+  const SimulatedDisk::Image trial = run_trial(beta);
+  put_all({"a", "b"});
+  restart(beta, trial);
+  connect(1min);
+  EXPECT_THAT(resendable(), ElementsAre("a", "b"));
+  ASSERT_TRUE(resolve({"b"}));
+  EXPECT_THAT(receipt("b"), HasReceipt(21));
+}
+
+TEST_F(OldDisk, ASenderFromAnEarlierChainStaysForkedWhateverIsCollected) {
+  use(kBrief, kBrief);
+  const SimulatedDisk::Image trial = run_trial(alpha);
+  put_all({"a", "b"});
+  restart(alpha, trial);
+  connect();
+  EXPECT_THAT(inbox(), ElementsAre("a", "b"));
+  ASSERT_TRUE(collect(2));
+  connect(1min);
+  EXPECT_THAT(alpha->fork(kBeta).value_or(custody::Fork{}).reason, HasSubstr("contradicts"));
+  ASSERT_TRUE(resolve({}));
+  EXPECT_THAT(put("b"), HasReceipt(2));
+}
+
+TEST_F(OldDisk, AForkStopsRetentionAtBothBanksAcrossRestarts) {
+  use({.retention = 1min, .name_retention = 2min}, {.retention = 1min, .name_retention = 2min});
+  make_fork_of_collected_batches();
+  time.run_for(5min);
+  restart(alpha);
+  restart(beta);
+  time.run_for(5min);
+  connect();
+  EXPECT_THAT(resendable(), ElementsAre("b", "c"));
+  EXPECT_THAT(inbox(), ElementsAre("x"));
+
+  ASSERT_TRUE(resolve({}));
+  time.run_for(5min);
+  EXPECT_THAT(inbox(), IsEmpty());
+}
+
+TEST_F(OldDisk, ANameThatWasUsedAgainIsNotAnsweredForFromAnOldDisk) {
+  use({.retention = 1s, .name_retention = 5s}, {});
+  put_all({"weekly"});
+  const SimulatedDisk::Image early_sender = backup(alpha);
+  const SimulatedDisk::Image early_receiver = backup(beta);
+  deliver_and_collect({"other"});
+  ASSERT_THAT(put_sized("weekly", 50), HasReceipt(3));
+
+  restart(alpha, early_sender);
+  EXPECT_THAT(receipt("weekly", 0s), IsRefused(Code::kCatchingUp));
+  EXPECT_THAT(put_sized("weekly", 50, 0s), IsRefused(Code::kCatchingUp));
+  connect();
+  EXPECT_THAT(receipt("weekly", 0s), HasReceipt(3));
+  restart(beta, early_receiver);
+  EXPECT_THAT(beta->find_received(kAlpha, "weekly"), IsRefused(Code::kCatchingUp));
+}
+
+TEST_F(OldDisk, ARepeatThatWaitsNeverGetsTheReceiptOfOtherBytes) {
+  use({.retention = 1s, .name_retention = 5s}, {});
+  channel.reset();
+  ASSERT_THAT(put("weekly", 0s), IsNotYet());
+  const SimulatedDisk::Image early = backup(alpha);
+  connect();
+  deliver_and_collect({"other"});
+  ASSERT_THAT(put_sized("weekly", 50), HasReceipt(3));
+
+  restart(alpha, early);
+  std::optional<Answer> answer;
+  start_put({.id = "weekly"}, content("weekly"), 60s, [&](const Answer& given) { answer = given; });
+  time.run_for(1s);
+  connect();
+  EXPECT_THAT(answer, ::testing::Optional(IsRefused(Code::kCatchingUp)));
+  EXPECT_THAT(put("weekly"), IsRefused(Code::kIdConflict));
+}
+
+TEST_F(OldDisk, ANameThatIsTwiceInDoubtIsResentOnlyWithItsBytes) {
+  use(kBrief, {});
+  deliver_and_collect({"weekly", "other"});
+  ASSERT_THAT(put_sized("weekly", 50), HasReceipt(3));
+  alpha.options = {};
+  restart(alpha, {});
+  connect();
+  const SimulatedDisk::Image with_both = backup(alpha);
+  restart(alpha, {});
+  restart(beta, {});
+  connect();
+  put_all({"unread"});
+  restart(alpha, with_both);
+  connect();
+  ASSERT_TRUE(resolve({"weekly"}));
+  EXPECT_THAT(receipt("weekly"), HasReceipt(2));
+  EXPECT_THAT(inbox(), ElementsAre("unread", "weekly"));
+  EXPECT_EQ(beta->inbox_stats(kAlpha).collected_seq, 0);
+}
+
+TEST_F(OldDisk, ACollectionAheadOfARefillNeverCountsForTheBatchesOfAnotherDisk) {
+  ASSERT_THAT(put_sized("a", 300'000), HasReceipt(1));
+  channel.reset();
+  for (const char* id : {"x", "y"}) ASSERT_THAT(put(id, 0s), IsNotYet());
+  const SimulatedDisk::Image stranded = backup(alpha);
+  restart(alpha, {});
+  connect();
+  for (const char* id : {"b", "c"}) ASSERT_TRUE(put_sized(id, 300'000));
+  beta.options.inbox_bytes = 400'000;
+  restart(beta, {});
+  connect();
+  ASSERT_EQ(beta->inbox_stats(kAlpha).last_seq, 1);
+  channel.reset();
+  ASSERT_TRUE(collect(3));
+
+  restart(beta);
+  restart(alpha, stranded);
+  connect();
+  EXPECT_THAT(receipt("y"), HasReceipt(3));
+  EXPECT_EQ(beta->inbox_stats(kAlpha).collected_seq, 1);
+}
+
+TEST_F(OldDisk, WhatASenderLearnsIsNotCountedAsPayloadAgain) {
+  put_all({"a", "b"});
+  restart(alpha, {});
+  connect();
+  put_all({"c"});
+  EXPECT_EQ(alpha->outbox_stats(kBeta).receipted_bytes, content("c").size());
+}
+
+TEST_F(OldDisk, ADisplacedGatewayTakesNoCollection) {
+  put_all({"a"});
+  beta->displace();
+  EXPECT_THAT(collect(1), IsRefused(Code::kCatchingUp));
+}
+
+}  // namespace
+}  // namespace relaymesh::testing
