@@ -11,6 +11,12 @@ constexpr Duration kMajorityInterval = 100ms;
 /// A new owner compares chains first. That takes a few round trips, which no client should be refused for.
 constexpr Duration kCatchingUpTime = 2500ms;
 
+/// These refusals are given only for a batch that the store does not have.
+bool shows_batch_is_not_held(const io::HttpResponse& head) {
+  return head.status == 412 || head.status == 422 ||
+         (head.status == 409 && head.body_text().starts_with(R"({"error":"id_conflict")"));
+}
+
 }  // namespace
 
 struct Router::Trip {
@@ -33,6 +39,8 @@ struct Router::Trip {
   bool client_is_gone = false;
   /// An owner was lost after it had the whole body. No write has any effect before that.
   bool is_in_doubt = false;
+  /// And that owner may still be at work on it.
+  bool may_yet_land = false;
   std::list<TripPtr>::iterator place;
 };
 
@@ -120,7 +128,10 @@ void Router::set_out(const TripPtr& trip) {
 
 void Router::on_answer(const TripPtr& trip, io::HttpResponse head, std::optional<io::StreamedBody> body) {
   trip->attempt.reset();
-  if (trip->body.gave_end() && (is_no_owner(head) || head.status == 500)) trip->is_in_doubt = true;
+  if (trip->body.gave_end() && (is_no_owner(head) || head.status == 500)) {
+    trip->is_in_doubt = true;
+    trip->may_yet_land |= !is_owner_closed(head);
+  }
   const Instant now = gateway_.runtime().now();
   if (now > trip->attempt_began + kPatience / 3) trip->deadline = now + kPatience;
   if (is_no_owner(head) && trip->may_repeat() && now < std::max(trip->deadline, patient_until_) &&
@@ -133,7 +144,7 @@ void Router::on_answer(const TripPtr& trip, io::HttpResponse head, std::optional
 
 void Router::finish(const TripPtr& trip, io::HttpResponse head, std::optional<io::StreamedBody> body) {
   // A refusal promises that nothing has changed, which a later try cannot know of an earlier one.
-  if (trip->is_in_doubt && head.status >= 400) {
+  if (trip->is_in_doubt && head.status >= 400 && (trip->may_yet_land || !shows_batch_is_not_held(head))) {
     trip->request.admission->detail = "in_doubt";
     head = io::HttpResponse::error(504, "in_doubt",
                                    "the peer's owner was lost under this request, which may have had its effect: "
@@ -234,7 +245,7 @@ void Router::Visitors::dismiss() {
   const Visitors left = std::exchange(*this, {});
   *left.is_open = false;
   for (const auto& visitor : left.exchanges) {
-    if (const io::HttpExchangePtr exchange = visitor.lock()) exchange->respond(no_owner());
+    if (const io::HttpExchangePtr exchange = visitor.lock()) exchange->respond(owner_closed());
   }
 }
 

@@ -50,6 +50,7 @@ constexpr Duration kPulseInterval = 150ms;
 constexpr Duration kLongestSilence = 2500ms;
 constexpr size_t kMostPartBytes = group::kMaxMessageBytes - 4096;
 constexpr std::string_view kNoOwnerHeader = "No-Owner";
+constexpr std::string_view kOwnerClosedHeader = "Owner-Closed";
 
 std::vector<Field> fields_of(const auto& pairs) {
   std::vector<Field> fields;
@@ -87,6 +88,14 @@ io::HttpResponse no_owner() {
 bool is_no_owner(const io::HttpResponse& response) {
   return response.status == 503 && response.headers.find(kNoOwnerHeader);
 }
+
+io::HttpResponse owner_closed() {
+  io::HttpResponse response = no_owner();
+  response.headers.add(std::string(kOwnerClosedHeader), "1");
+  return response;
+}
+
+bool is_owner_closed(const io::HttpResponse& response) { return response.headers.find(kOwnerClosedHeader).has_value(); }
 
 Tunnels::Tunnels(Runtime& runtime, group::Network& network, std::function<void(Admitted)> serve)
     : runtime_(runtime),

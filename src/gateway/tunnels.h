@@ -20,6 +20,9 @@ std::shared_ptr<node::Admission> holding(std::shared_ptr<node::Admission> admiss
 /// The answer that means "ask whoever owns the peer now".
 io::HttpResponse no_owner();
 bool is_no_owner(const io::HttpResponse& response);
+/// The same from an owner that has closed its store, so that the request can have no further effect.
+io::HttpResponse owner_closed();
+bool is_owner_closed(const io::HttpResponse& response);
 
 /// Carries requests between members, on the connections that the bank's own key has authenticated. So no token
 /// crosses, and no member needs another's API address or certificate.

@@ -111,6 +111,26 @@ class FoundingTest(GroupSite):
             eventually(lambda: self.apis[2].request("GET", f"/v1/outbox/{peer}/batch-1").status == 200, "it was kept")
         self.assertGreaterEqual(self.apis[3].request("GET", "/v1/inbox/b").json()["collected_through"], len(read))
 
+    def test_a_batch_that_waits_in_vain_for_its_predecessor_is_refused_and_not_in_doubt(self) -> None:
+        statuses: list[int] = []
+
+        def send_orphans(name: str) -> None:
+            while not self.stopping.is_set():
+                statuses.append(self.api.request("PUT", f"/v1/outbox/b/{name}", b"1", {"After": "never-sent"}).status)
+
+        self.api.send("b", "first", b"1")
+        self.settings.write_text(self.with_group)
+        with ThreadPoolExecutor() as pool:
+            senders = [pool.submit(send_orphans, name) for name in "xy"]
+            try:
+                eventually(lambda: statuses, "the lone gateway refused one")
+                self.assertEqual(self.create().returncode, 0)
+            finally:
+                self.stopping.set()
+            for sender in senders:
+                sender.result()
+        self.assertEqual(set(statuses), {412})
+
     def test_a_backup_from_before_the_group_does_not_serve_alone(self) -> None:
         self.settings.write_text(self.with_group)
         self.gateway.kill()
