@@ -6,3 +6,5 @@
   case passes.
 - **Test:** `Archive.OlderNamesLeaveTheJournalAndStillAnswerAsBefore` and
   `Archive.ARequestForAnArchivedNameHasItReadOffTheLoopAndNoOtherWaits`. They check the design, not a time or a size.
+- **A lead:** a small batch in a backlog once took 750 bytes of memory. A sender now grew from 87 to 91 MiB between 200,000 and
+  600,000 pending batches.

@@ -100,6 +100,7 @@ Status Gateway::start_as_founder(const node::GroupSettings& group, node::GroupDr
 
 void Gateway::apply_peers() {
   if (!transport_ || !group_) return;
+  if (transport_->coordinator) transport_->coordinator->count();
   transport_->endpoint->set_peers(group_->terms());
   loop_.post(lifetime_.guard([this] {
     if (on_stored) on_stored();

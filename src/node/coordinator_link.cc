@@ -77,7 +77,7 @@ class Link final : public CoordinatorLink {
     Bytes bytes;
   };
 
-  void count() {
+  void count() override {
     // The endpoint hears of a new map first, and may already have used a link that only that one prices.
     std::vector<protocol::LinkUsage> usage;
     std::vector<protocol::LinkUsage> on_new_links;

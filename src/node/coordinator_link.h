@@ -28,6 +28,8 @@ class CoordinatorLink {
   /// Writes the last counts to the ledger.
   virtual ~CoordinatorLink() = default;
 
+  /// Writes the counts so far to the ledger, as it does every second. A store that closes takes its own with it.
+  virtual void count() = 0;
   virtual void write_metrics(io::Metrics& metrics) const = 0;
 };
 

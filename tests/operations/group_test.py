@@ -1,5 +1,6 @@
 """docs/groups.md, step by step: a lone gateway that is stopped becomes a group, and members come and go."""
 
+import datetime
 import os
 import re
 import signal
@@ -88,3 +89,27 @@ class GroupTest(GroupSite):
                 path.write_bytes(path.read_bytes().replace(batch, batch[::-1]))
             restart_all()
             self.assertEqual(self.apis[damaged].read("b", 1), batch)
+
+    def test_a_shard_that_is_handed_on_has_all_its_payload_in_the_statement(self) -> None:
+        self.lab.fault("kill", "a")
+        relaymesh("group", "create", self.settings_of(1), *self.first_members)
+        running = {number: self.spawn(PROGRAM, "gateway", self.settings_of(number)) for number in (1, 2, 3)}
+        self.await_members(1, 2, 3)
+        sent = 0
+        for number, process in running.items():
+            for peer in "bc":
+                self.apis[number].send(peer, f"before-{number}", os.urandom(100_000))
+                sent += 100_000
+            process.terminate()
+            process.wait()
+            self.spawn(PROGRAM, "gateway", self.settings_of(number))
+            self.await_members(1, 2, 3)
+
+        def is_stated() -> bool:
+            url = self.lab.gateway("coordinator").url
+            access = ("--coordinator", url, "--operator-key", self.lab.dir / "operator.pub")
+            yesterday = datetime.datetime.now(datetime.UTC).date() - datetime.timedelta(days=1)
+            words = ("--from", yesterday, "--statement", "--by", "bank", "--accept-incomplete")
+            return f"\na,{sent}," in relaymesh("bill", *access, *words, check=False).stdout
+
+        eventually(is_stated, "every receipt was in the statement")
