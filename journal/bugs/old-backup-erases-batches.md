@@ -14,3 +14,5 @@ Pending batches that the vault shows are no longer in doubt, so `Recovery.Pendin
 **Test.** `OldDisk.AReceiverFromAnEarlierChainErasesNothing`, `NorDoesOneThatCannotShowWhichChainItHas` and `ASenderFromAnEarlierChainStaysForkedWhateverIsCollected`.
 
 **Cost.** One or two more round trips for a sender that is behind. A fork, if its backup is older than the names of a peer that has no vault.
+
+`RandomRestores` takes either gateway or both back to any backup, with short and unequal retention, reused names and forks. 400 seeds passed, and CI runs 40.

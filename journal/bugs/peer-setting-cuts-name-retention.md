@@ -12,4 +12,4 @@ Having the receiver keep names for the sender's time was simpler, but lets one b
 
 **Cost.** One field in the question. A volume is taken whole, so a few names are kept for longer than they need be.
 
-**Still open** if the receiver has also turned its vault off or lost it: the names in the gap then exist nowhere, and the sender's older ones go with them.
+**Still open** if the receiver has also turned its vault off or lost it: the names in the gap then exist nowhere, and the sender's older ones go with them. `OldDisk.ARestoredSenderKeepsItsNamesThoughItsPeerHasNoVault` shows it.

@@ -89,8 +89,10 @@ Record read_fields(Reader& reader, uint64_t kind, std::string_view previous_id, 
       return CheckpointRecord{read_checkpoint(reader)};
     case 4:
       return NameRecord{read_label(reader)};
-    default:
+    case 5:
       return ReturnedRecord{.seq = reader.varint(kMaxSeq), .bytes = reader.varint(kMaxBatchBytes)};
+    default:
+      return OldHeadRecord{read_signed(reader), read_signed(reader)};
   }
 }
 
@@ -226,7 +228,11 @@ void RecordCodec::write(Writer& writer, const Record& record) {
                         },
                         [&](const CheckpointRecord& skip) { custody::write(writer, skip.checkpoint); },
                         [&](const NameRecord& name) { write_label(writer, name.label); },
-                        [&](const ReturnedRecord& returned) { writer.varint(returned.seq).varint(returned.bytes); }},
+                        [&](const ReturnedRecord& returned) { writer.varint(returned.seq).varint(returned.bytes); },
+                        [&](const OldHeadRecord& head) {
+                          custody::write(writer, head.stored);
+                          custody::write(writer, head.sent);
+                        }},
              record);
   if (!extensions.empty()) writer.blob(extensions);
   note(record);

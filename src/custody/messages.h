@@ -157,8 +157,15 @@ struct ReturnedRecord {
   uint64_t bytes = 0;
 };
 
+/// Both banks' signatures of all so far, from before the receiver lost them. They keep its receipts' times true.
+struct OldHeadRecord {
+  Signed stored;
+  Signed sent;
+};
+
 /// Its place is a record's kind on the wire, so new ones go last.
-using Record = std::variant<BatchRecord, SentRecord, CollectedRecord, CheckpointRecord, NameRecord, ReturnedRecord>;
+using Record =
+    std::variant<BatchRecord, SentRecord, CollectedRecord, CheckpointRecord, NameRecord, ReturnedRecord, OldHeadRecord>;
 inline constexpr size_t kMaxRecordBytes = 1024;
 
 /// One stream's records, each of which leaves out what it shares with those before.

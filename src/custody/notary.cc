@@ -26,6 +26,10 @@ bool Notary::is_genuine(Claim claim, const Head& head, const Signed& signed_by) 
   return signer && enrolment(said.bank()).standing(*signer) != network::KeyStanding::kRevoked;
 }
 
+bool Notary::is_known(Claim claim, const Head& head, const Signed& signed_by) const {
+  return statement(claim, head).signer(*context_.map, signed_by).has_value();
+}
+
 bool Notary::is_current(Claim claim, const Head& head, const Signed& signed_by) const {
   return statement(claim, head).is_signed_by(public_key(), signed_by);
 }

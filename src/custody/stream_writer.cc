@@ -52,6 +52,8 @@ StreamWriter::StreamWriter(Context& context, Book& book, protocol::SendChannel& 
       sign_(std::move(sign)),
       abort_(std::move(abort)),
       seq_(start.receiver.head.seq),
+      old_heads_after_(std::max(seq_, book.chain().base().seq)),
+      old_heads_through_(book.receipted()),
       part_(start.receiver.part),
       most_run_weight_(start.receiver.most_run_weight),
       way_back_(context.ways_back[book.peer()]) {
@@ -167,6 +169,11 @@ uint64_t StreamWriter::draw_sample_weight() {
 std::optional<Record> StreamWriter::next_record() {
   const History& chain = book_.chain();
   if (mark_to_restore_) return std::exchange(mark_to_restore_, std::nullopt);
+  if (const std::optional<OldHeadRecord> head = take_old_head()) {
+    // The run ends here, or a head of today would come first for its batches.
+    owes_signature_ = true;
+    return head;
+  }
   if (seq_ < names_through_) {
     owes_signature_ = true;
     if (seq_ >= chain.base().seq) return NameRecord{chain.at(++seq_).label};
@@ -193,6 +200,20 @@ std::optional<Record> StreamWriter::next_record() {
   }
   if (!chain.at(seq_ + 1).payload) return std::nullopt;
   return begin_batch();
+}
+
+std::optional<OldHeadRecord> StreamWriter::take_old_head() {
+  if (seq_ <= old_heads_after_ || seq_ > old_heads_through_) return std::nullopt;
+  old_heads_after_ = seq_;
+  const SignedHead* head = book_.head_over(seq_);
+  if (head == nullptr || head->seq != seq_ || !head->sent) return std::nullopt;
+  const OldHeadRecord record{head->stored, *head->sent};
+  // Each costs the receiver two checks, so a week of names brings one head for each second.
+  const auto second = [](const Signed& stored) { return std::chrono::floor<std::chrono::seconds>(stored.time); };
+  const SignedHead* next = seq_ < names_through_ ? book_.head_over(seq_ + 1) : nullptr;
+  if (next != nullptr && next->seq <= names_through_ && second(next->stored) == second(record.stored))
+    return std::nullopt;
+  return record;
 }
 
 Record StreamWriter::begin_batch() {

@@ -68,6 +68,8 @@ class StreamWriter {
   Part next_part();
   /// Nothing if the book no longer has what must come next.
   std::optional<Record> next_record();
+  /// For the batch that has just gone, if the receiver had signed for it.
+  std::optional<OldHeadRecord> take_old_head();
   Record begin_batch();
   uint64_t draw_sample_weight();
   void write_slot(const Slot& slot);
@@ -84,6 +86,9 @@ class StreamWriter {
   uint64_t allowed_ = 0;
   /// The last batch that has been begun.
   uint64_t seq_;
+  /// The receiver has lost the heads in (after, through].
+  uint64_t old_heads_after_;
+  uint64_t old_heads_through_;
   std::optional<CollectedRecord> mark_to_restore_;
   /// Batches through this one are collected, and go as names alone.
   uint64_t names_through_ = 0;

@@ -11,6 +11,7 @@ Tail::Tail(Context& context, Book& book, Notary& notary, Task on_uncrowded)
       notary_(notary),
       chain_(book.chain().checkpoint(book.last())),
       names_(book.names()),
+      old_heads_after_(book.last()),
       archiver_(context, on_uncrowded),
       shed_timer_(context.runtime, [this, on_uncrowded = std::move(on_uncrowded)] {
         shed_history();
@@ -28,6 +29,7 @@ Status Tail::take(Arrival arrival) {
                  [&](CollectedRecord& collected) { return take_collected(collected); },
                  [&](CheckpointRecord& skip) { return take_checkpoint(skip.checkpoint); },
                  [&](NameRecord& name) { return take_name(std::move(name.label)); },
+                 [&](OldHeadRecord& head) { return take_old_head(head); },
                  [](ReturnedRecord&) -> Status { return fail("a returned batch is no part of this chain"); }},
       arrival.record);
   has_begun_ = true;
@@ -94,6 +96,19 @@ Status Tail::take_name(Label label) {
   return {};
 }
 
+Status Tail::take_old_head(const OldHeadRecord& record) {
+  const Head head = refill_ ? refill_->names.head(refill_->names.last()) : chain_.head(chain_.last());
+  if (head.seq <= std::max(old_heads_after_, book_.last())) return {};
+  // The refill goes on without them, as it must if this map lacks a key.
+  const bool is_signed =
+      notary_.is_known(Claim::kStored, head, record.stored) && notary_.is_known(Claim::kSent, head, record.sent);
+  old_heads_after_ = is_signed ? head.seq : kMaxSeq;
+  if (!is_signed) return {};
+  const SignedHead old{head.seq, record.stored, record.sent};
+  refill_ ? refill_->names.add_head(old) : old_heads_.push_back(old);
+  return {};
+}
+
 Status Tail::check_sent(const Head& head, const Signed& sent) const {
   if (notary_.is_genuine(Claim::kSent, head, sent)) return {};
   return fail("no key that the map lists for {} signed the batches through {}", book_.peer(), head.seq);
@@ -110,6 +125,9 @@ Status Tail::finish_refill(Refill& refill, const Signed& sent) {
     notary_.renew_epoch();
   }
   while (book_.last() < refill.goal.seq) book_.append(refill.names.at(book_.last() + 1).label, nullptr);
+  if (!replaces) {
+    for (const SignedHead& head : refill.names.recent_heads()) book_.add_head(head);
+  }
   book_.collect(book_.last(), context_.clock());
   // So that nothing looks through them for bytes.
   if (replaces) book_.expire(book_.last());
@@ -128,6 +146,8 @@ Status Tail::settle() {
     Entry& entry = chain_.at(book_.last() + 1);
     book_.append(std::move(entry.label), std::move(entry.payload));
   }
+  for (; !old_heads_.empty() && old_heads_.front().seq <= sent.seq; old_heads_.pop_front())
+    book_.add_head(old_heads_.front());
   chain_.forget_through(sent.seq);
   names_.set(chain_.size());
   sign_stored(sent.signed_by);

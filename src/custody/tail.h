@@ -53,6 +53,7 @@ class Tail {
   Status take_collected(const CollectedRecord& record);
   Status take_checkpoint(const Checkpoint& checkpoint);
   Status take_name(Label label);
+  Status take_old_head(const OldHeadRecord& record);
   /// For a refill that will replace the book's history.
   void shed_history();
 
@@ -66,6 +67,10 @@ class Tail {
   /// For each batch in the chain.
   std::deque<std::unique_ptr<Reservation>> rooms_;
   std::optional<Sent> sent_;
+  /// Of batches in the chain.
+  std::deque<SignedHead> old_heads_;
+  /// No old head through this number is looked at, which bounds the checks that a sender can cause.
+  uint64_t old_heads_after_;
   std::optional<Refill> refill_;
   Archiver archiver_;
   Timer shed_timer_;

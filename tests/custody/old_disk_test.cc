@@ -1,6 +1,7 @@
 // Disks that come back after names were forgotten, or from another chain.
 
 #include "custody/two_banks.h"
+#include "support/known_bug.h"
 
 namespace relaymesh::testing {
 namespace {
@@ -240,6 +241,27 @@ TEST_F(OldDisk, ACollectionAheadOfARefillNeverCountsForTheBatchesOfAnotherDisk) 
   EXPECT_EQ(beta->inbox_stats(kAlpha).collected_seq, 1);
 }
 
+TEST_F(OldDisk, ARefilledReceiverHasTheReceiptsThatItGave) {
+  // The larger refill is archived as it comes.
+  for (const size_t days : {5, 80}) {
+    restart(alpha, {});
+    restart(beta, {});
+    connect();
+    std::vector<std::string> receipts;
+    for (const std::string& id : numbered("day", days)) {
+      receipts.push_back(custody::to_json(value_of(put(id))));
+      time.run_for(2s);
+    }
+    ASSERT_TRUE(collect(days - 2));
+    time.run_for(5s);
+    restart(beta, {});
+    connect(10s);
+    restart(beta);
+    for (uint64_t seq = 1; seq <= days; ++seq)
+      ASSERT_EQ(custody::to_json(beta->proof(kAlpha, seq).value()), receipts[seq - 1]);
+  }
+}
+
 TEST_F(OldDisk, WhatASenderLearnsIsNotCountedAsPayloadAgain) {
   put_all({"a", "b"});
   restart(alpha, {});
@@ -252,6 +274,87 @@ TEST_F(OldDisk, ADisplacedGatewayTakesNoCollection) {
   put_all({"a"});
   beta->displace();
   EXPECT_THAT(collect(1), IsRefused(Code::kCatchingUp));
+}
+
+TEST_F(OldDisk, ARefillThatAnOldMapRefusesGoesOnUnderTheNewOne) {
+  use(kBrief, kBrief);
+  deliver_and_collect({"a"});
+  const SimulatedDisk::Image early = backup(beta);
+  const std::shared_ptr<network::Map> old_map = map;
+  replace_key(beta);
+  deliver_and_collect({"b", "c", "d"});
+  put_all({"unread"});
+
+  const std::shared_ptr<network::Map> new_map = std::exchange(map, old_map);
+  beta.key_generation = 0;
+  restart(beta, early);
+  connect();
+  ASSERT_TRUE(channel->aborted) << "the transport then opens another";
+  beta->set_map(new_map, {kBeta, {key_of(kBeta, 1)}});
+  connect();
+  EXPECT_THAT(inbox(), ElementsAre("unread"));
+}
+
+TEST_F(OldDisk, ARestoredReceiverKeepsCollectedBatchesForItsOwnRetention) {
+  use(kBrief, {});
+  deliver_and_collect({"a"});
+  const SimulatedDisk::Image early = backup(beta);
+  deliver_and_collect({"b", "c", "d"});
+  restart(beta, early);
+  ASSERT_TRUE(get(1));
+  connect();
+  known_bug("a checkpoint dropped it", [&] { EXPECT_TRUE(get(1)) << "a checkpoint dropped it"; });
+}
+
+TEST_F(OldDisk, ARestoredSenderKeepsItsNamesThoughItsPeerHasNoVault) {
+  use({}, kBriefWithNoVault);
+  deliver_and_collect({"a"});
+  const SimulatedDisk::Image early = backup(alpha);
+  deliver_and_collect({"b", "c", "d"});
+  restart(alpha, early);
+  connect();
+  known_bug("delivered twice", [&] { EXPECT_THAT(put("a"), HasReceipt(1)) << "delivered twice"; });
+}
+
+TEST_F(OldDisk, ASenderWithUncollectedBatchesGoesOnThoughItsPeerHasNoVault) {
+  use(kBrief, kBriefWithNoVault);
+  put_all({"a"});
+  const SimulatedDisk::Image early = backup(alpha);
+  deliver_and_collect({"b", "c", "d"});
+  restart(alpha, early);
+  connect();
+  known_bug("one disk is sound", [&] { EXPECT_FALSE(alpha->fork(kBeta)) << "forked, though one disk is sound"; });
+}
+
+TEST_F(OldDisk, ARefilledBurstOfUncollectedBatchesKeepsItsTimes) {
+  channel->loses_statuses = true;
+  for (const char* id : {"a", "b"}) ASSERT_THAT(put_sized(id, 700'000, 2s), IsNotYet());
+  connect();
+  const custody::SigningTime stored_at = value_of(receipt("a")).stored.time;
+  time.run_for(1h);
+  restart(beta, {});
+  connect();
+  known_bug("signed anew",
+            [&] { EXPECT_TRUE(beta->proof(kAlpha, 1).value().stored.time <= stored_at) << "signed anew"; });
+}
+
+TEST_F(OldDisk, ABatchThatWasPendingInABackupIsNotCountedAsPayloadAgain) {
+  channel.reset();
+  ASSERT_THAT(put("a", 0s), IsNotYet());
+  const SimulatedDisk::Image early = backup(alpha);
+  connect();
+  ASSERT_GT(alpha->outbox_stats(kBeta).receipted_bytes, 0);
+  restart(alpha, early);
+  connect();
+  known_bug("counted twice", [&] { EXPECT_EQ(alpha->outbox_stats(kBeta).receipted_bytes, 0) << "counted twice"; });
+}
+
+TEST_F(OldDisk, AProcessThatHasNotHeardOfItsCloneDeniesNoBatch) {
+  Bank clone{.id = kBeta, .disk = SimulatedDisk(3)};
+  restart(clone);
+  const FakeChannel to_clone(time, alpha->source_for(kBeta), clone->sink_for(kAlpha));
+  ASSERT_THAT(put("a"), HasReceipt(1));
+  known_bug("nothing newer", [&] { EXPECT_THAT(get(1), IsRefused(Code::kCatchingUp)) << "it said nothing newer"; });
 }
 
 }  // namespace
