@@ -35,6 +35,7 @@ constexpr size_t kRoundingsEachSize = 3;
 constexpr double kTagsForEachLink = 0.3;
 /// A plan with more symbols or links costs CPU, and one more plan costs its own bytes on every link.
 constexpr double kWorthAnotherPlan = 0.998;
+constexpr double kMostOverStripes = 1.05;
 /// The LP's work for all of a network's sessions together, and the limits for one.
 constexpr double kWorkForAll = 70e9;
 constexpr double kLeastWork = 11e6;
@@ -199,6 +200,9 @@ Refinement refine_within(const network::Network& network, const network::Session
 
   advice.plans = std::move(finding->plans);
   drop_unsound(network, session, room, advice.plans);
+  // Plans that win only on small generations can be far dearer than the stripes, and the first is the session's own.
+  if (cost_per_gb(network, advice.plans.front()) > kMostOverStripes * cost_per_gb(network, stripes))
+    advice.plans = {stripes};
   for (const Plan& plan : advice.plans) {
     lower_optimum(advice, cost_per_gb(network, plan), link_bytes(plan), load_of(network, session, plan));
   }
