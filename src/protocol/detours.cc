@@ -32,7 +32,7 @@ std::vector<planner::Route> Detours::to(NodeId peer, const network::Policy& poli
     map_ = keyring_.map();
     drawn_ = runtime_.now();
   }
-  return control_routes(*graph_, policy, {keyring_.self(), peer, kMostDetours, network::FailureUnit::kRelay, true});
+  return every_way(*graph_, policy, {keyring_.self(), peer, kMostDetours, network::FailureUnit::kRelay, true});
 }
 
 Duration turn_of(const Context& context, NodeId peer, NodeId network::Session::*own_end) {
@@ -50,6 +50,16 @@ std::vector<planner::Route> control_routes(const planner::PricedGraph& graph, co
                                            const planner::RouteQuery& query) {
   auto routes = planner::disjoint_routes(*planner::SessionGraph(graph, policy), query);
   std::erase_if(routes, [](const planner::Route& route) { return route.size() > wire::kMaxRouteNodes; });
+  return routes;
+}
+
+std::vector<planner::Route> every_way(const planner::PricedGraph& graph, const network::Policy& policy,
+                                      planner::RouteQuery query) {
+  std::vector<planner::Route> routes = control_routes(graph, policy, query);
+  query.most = 1;
+  for (planner::Route& best : control_routes(graph, policy, query)) {
+    if (std::ranges::count(routes, best) == 0) routes.push_back(std::move(best));
+  }
   return routes;
 }
 

@@ -31,6 +31,11 @@ Duration turn_of(const Context& context, NodeId peer, NodeId network::Session::*
 std::vector<planner::Route> control_routes(const planner::PricedGraph& graph, const network::Policy& policy,
                                            const planner::RouteQuery& query);
 
+/// The same, and the cheapest single route too. A largest set of disjoint routes may have a failure on each, though
+/// one that crosses from route to route is whole.
+std::vector<planner::Route> every_way(const planner::PricedGraph& graph, const network::Policy& policy,
+                                      planner::RouteQuery query);
+
 /// The same conditions, with each closure turned into a surcharge that only a lack of other routes outweighs.
 planner::Conditions soften(const network::Network& network, planner::Conditions conditions);
 

@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "protocol/drawn_network.h"
+#include "support/known_bug.h"
 
 namespace relaymesh::testing {
 namespace {
@@ -155,9 +156,11 @@ TEST(Feasibility, ARefusalReturnsWithThePeerIfTheRelaysAreStillBad) {
   DrawnMesh mesh(kThreeRelays);
   for (const char* relay : {"r1", "r2"}) mesh.misbehave(mesh.id[relay], adversary::Misbehaviour::kFlip);
   trickle(mesh, 8s);
+  const uint64_t generations = mesh.report().generations;
   mesh.kill_all({"b"});
   mesh.start(mesh.session.to);
   trickle(mesh, 3s);
+  EXPECT_EQ(mesh.report().generations, generations);
   EXPECT_EQ(mesh.report().state, SessionState::kInfeasible);
 }
 
@@ -176,18 +179,25 @@ TEST(Feasibility, BatchesAreNotFetchedBackAcrossABrokenCut) {
   EXPECT_TRUE(mesh.mesh.time.run_until([&] { return fetched; }, 2s));
 }
 
-TEST(Feasibility, SlowLinksAreNoFailure) {
-  for (const double mbps : {0.064, 0.128, 0.256}) {
-    const DrawnNetwork drawn(kThreeRelays, mbps);
-    StreamMesh mesh(drawn.network(), at_rate(drawn.session(), mbps / 2), {}, 1, PacketFaults{});
-    mesh.mesh.time.run_for(5s);
-    mesh.sender().states.clear();
-    for (int batch = 0; batch < 3; ++batch) {
-      mesh.offer(300'000);
-      EXPECT_TRUE(mesh.drain(100s)) << mbps;
-    }
-    EXPECT_THAT(mesh.sender().states, IsEmpty()) << mbps;
+/// Those that the session goes through while it keeps three routes of this rate busy.
+std::vector<SessionState> states_on_links_of(double mbps, uint64_t batch_bytes) {
+  const DrawnNetwork drawn(kThreeRelays, mbps);
+  StreamMesh mesh(drawn.network(), at_rate(drawn.session(), mbps / 2), {}, 1, PacketFaults{});
+  mesh.sender().states.clear();
+  for (int batch = 0; batch < 4; ++batch) {
+    mesh.offer(batch_bytes);
+    EXPECT_TRUE(mesh.drain(3000s)) << "on slow links of " << mbps;
   }
+  return mesh.sender().states;
+}
+
+TEST(Feasibility, SlowLinksAreNoFailure) {
+  for (const double mbps : {0.064, 0.128, 0.256}) EXPECT_THAT(states_on_links_of(mbps, 2'000'000), IsEmpty()) << mbps;
+}
+
+TEST(Feasibility, NorAreLinksOfThirtyTwoKilobits) {
+  known_bug("on slow links",
+            [] { EXPECT_EQ(states_on_links_of(0.032, 80'000).size(), 0U) << "changes on slow links"; });
 }
 
 }  // namespace

@@ -2,7 +2,7 @@
 
 #include <gtest/gtest.h>
 
-#include "protocol/endpoint.h"
+#include "protocol/silence.h"
 #include "support/virtual_mesh.h"
 
 namespace relaymesh::protocol {
@@ -38,22 +38,6 @@ network::Network wide_network(size_t peers, FailureUnit unit) {
   }
   return {nodes, links, sessions};
 }
-
-struct Silence : StreamSource, StreamSink, EndpointOwner {
-  void on_open(SendChannel&) override {}
-  void on_open(ReceiveChannel&) override {}
-  void on_close() override {}
-  void on_room() override {}
-  void on_status(ByteView) override {}
-  void on_data(Buffer) override {}
-  void on_question(ByteView, std::function<void(Bytes)>) override {}
-
-  StreamSource& source_for(NodeId) override { return *this; }
-  StreamSink& sink_for(NodeId) override { return *this; }
-  void on_session_state(NodeId, SessionState) override {}
-  void on_replanned(NodeId, Duration) override {}
-  void on_displaced() override {}
-};
 
 /// Counts the most steps that are taken with no millisecond in between for the loop's other work.
 struct Turns : ::testing::Test {

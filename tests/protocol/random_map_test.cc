@@ -6,6 +6,7 @@
 
 #include "node/report_names.h"
 #include "protocol/drawn_network.h"
+#include "support/known_bug.h"
 
 namespace relaymesh::testing {
 namespace {
@@ -34,8 +35,7 @@ class Trial {
       const NodeId victim = any_relay();
       for (const NodeId relay : unit_of(victim)) {
         if (retired_.contains(relay) || !dead.insert(relay).second) continue;
-        story_ += " kill " + network_.node(relay).name;
-        mesh.kill(relay);
+        fail(mesh, relay);
         trickle(mesh, 1s * random_.below(4));
       }
     }
@@ -48,10 +48,11 @@ class Trial {
     trickle(mesh, 8s);
     judge(mesh, dead);
 
-    for (const NodeId relay : dead) mesh.start(relay);
+    for (const Task& repair : repairs_) repair();
     trickle(mesh, 2s);
     EXPECT_NE(mesh.report().state, SessionState::kInfeasible) << "after the repair: " << story_;
-    EXPECT_TRUE(mesh.drain(5s)) << "after the repair: " << story_;
+    // With no handshake, and no link coming up to prompt one, the tries may by now be 30 s apart.
+    EXPECT_TRUE(mesh.drain(mesh.report().connected ? 5s : 35s)) << "after the repair: " << story_;
   }
 
  private:
@@ -104,6 +105,32 @@ class Trial {
     trickle(mesh, 1s);
   }
 
+  void fail(StreamMesh& mesh, NodeId relay) {
+    using enum adversary::Misbehaviour;
+    const auto cut_off = [&mesh, relay](bool is_cut) {
+      for (const NodeId other : mesh.mesh.network().neighbours(relay)) {
+        mesh.mesh.cut(relay, other, is_cut);
+        mesh.mesh.cut(other, relay, is_cut);
+      }
+    };
+    const uint64_t kind = random_.below(6);
+    story_ += fmt::format(" {} {}", std::array{"kill", "kill", "pause", "cut", "drop", "flip"}[kind],
+                          network_.node(relay).name);
+    if (kind < 2) {
+      mesh.kill(relay);
+      repairs_.emplace_back([&mesh, relay] { mesh.start(relay); });
+    } else if (kind == 2) {
+      mesh.process(relay).pause();
+      repairs_.emplace_back([&mesh, relay] { mesh.process(relay).resume(); });
+    } else if (kind == 3) {
+      cut_off(true);
+      repairs_.emplace_back([cut_off] { cut_off(false); });
+    } else {
+      mesh.misbehave(relay, kind == 4 ? kDrop : kFlip);
+      repairs_.emplace_back([&mesh, relay] { mesh.misbehave(relay, std::nullopt); });
+    }
+  }
+
   /// The relays that fail together with this one.
   [[nodiscard]] Relays unit_of(NodeId relay) const {
     Relays unit{relay};
@@ -149,16 +176,23 @@ class Trial {
     for (const NodeId relay : between_the_banks(retired_)) {
       if (dead.contains(relay)) faults.insert(unit_of(relay));
     }
-    const bool delivers = mesh.drain(6s);
+    const bool is_owed = faults.size() <= session_.z || survives(out, session_.z);
+    const auto is_settled = [&] {
+      return mesh.delivered_bytes == mesh.offered_bytes || mesh.report().state == SessionState::kInfeasible;
+    };
+    // A relay that acknowledges and drops can put a refusal off.
+    if (!is_owed) mesh.mesh.time.run_until(is_settled, 40s);
+    const bool delivers = mesh.drain(is_owed ? 3s : 0s);
     const SessionState state = mesh.report().state;
-    if (faults.size() <= session_.z || survives(out, session_.z)) {
+    if (is_owed) {
       EXPECT_TRUE(delivers) << "it owes delivery, and is " << node::name_of(state) << ": " << story_;
       EXPECT_NE(state, SessionState::kInfeasible) << story_;
     } else if (survives(out, 0)) {
       EXPECT_TRUE(delivers || state == SessionState::kInfeasible)
           << "neither, but " << node::name_of(state) << ": " << story_;
     } else {
-      EXPECT_THAT(state, ::testing::AnyOf(SessionState::kInfeasible, SessionState::kPeerDown)) << story_;
+      EXPECT_THAT(state, ::testing::AnyOf(SessionState::kInfeasible, SessionState::kPeerDown))
+          << "no route, but " << node::name_of(state) << ": " << story_;
     }
     std::set<Relays> all_faults;
     for (const NodeId relay : dead) all_faults.insert(unit_of(relay));
@@ -171,6 +205,7 @@ class Trial {
   network::Network network_;
   network::Session session_;
   Relays retired_;
+  std::vector<Task> repairs_;
   std::string story_;
 };
 
@@ -182,6 +217,16 @@ TEST_P(RandomMap, ASessionDeliversWithinZAndOtherwiseDeliversOrRefuses) {
     SCOPED_TRACE(fmt::format("seed {}", seed));
     Trial(seed).run();
   }
+}
+
+TEST(RareMap, TheOneWholeRouteIsFoundThoughItIsInNoLargestSetOfDisjointOnes) { Trial(5481).run(); }
+
+TEST(RareMap, ARefusalIsProvedThoughADeadRelayLiesPartlyBehindAnother) { Trial(2108).run(); }
+
+/// One last relay is dead and the other drops. The peer answers only now and then, by a route that data cannot take.
+TEST(RareMap, ARefusalComesThoughThePeerIsHeardOnlyAgainstOneWayLinks) {
+  known_bug(
+      "no route, but degraded", [] { Trial(17143).run(); }, KnownBug::kByChance);
 }
 
 INSTANTIATE_TEST_SUITE_P(, RandomMap, ::testing::Range<uint64_t>(0, 8));

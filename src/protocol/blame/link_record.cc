@@ -13,8 +13,6 @@ constexpr Duration kProbation = 2s;
 constexpr Duration kLongestProbation = 60s;
 /// Longer than any message that a bank sent before it went down is likely to be on its way.
 constexpr Duration kProofOfLife = 300ms;
-/// Once a bank is back, its links that were down may each wait out a dial's back-off.
-constexpr Duration kReturnTime = 900ms;
 /// A link's end calls it silent only once it has been so for longer than this.
 constexpr Duration kLeastUnacknowledged = 500ms;
 /// How long a link may go on failing after the cause has gone: one that is down must dial, and one that still

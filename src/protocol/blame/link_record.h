@@ -17,6 +17,8 @@ enum class LinkState : uint8_t {
 
 /// A starved machine may answer nothing for this long.
 inline constexpr Duration kLongestStarvation = 20s;
+/// Once a bank is back, its links that were down may each wait out a dial's back-off.
+inline constexpr Duration kReturnTime = 900ms;
 
 inline bool is_outage(std::optional<LinkFault> fault) {
   return fault == LinkFault::kDown || fault == LinkFault::kSilent;

@@ -158,11 +158,7 @@ Standing assess(const planner::PricedGraph& whole, const Situation& situation, c
   const network::Session& session = situation.session;
   const network::Network& network = whole.network();
   const auto serving = without_retired(whole, session, health.conditions());
-  const auto shortfall_of = [&](planner::Conditions failures) {
-    // No test can clear a link into a bank that is down.
-    if (situation.peer_is_down) {
-      for (const LinkId id : network.links_to(session.to)) failures.closed_links.erase(id);
-    }
+  const auto shortfall_of = [&](const planner::Conditions& failures) {
     Shortfall shortfall = shortfall_in(serving ? *serving : whole, session, failures);
     if (shortfall.exceeds_surplus) return shortfall;
     // Each of several failures may explain the shortfall alone, and together they may still let nothing through.
@@ -171,17 +167,36 @@ Standing assess(const planner::PricedGraph& whole, const Situation& situation, c
     shortfall.failures.closed_links.merge(breaking);
     return shortfall;
   };
+  const auto exceeds = [&](const planner::Conditions& failures) {
+    return failures.closed_links.size() > session.z && shortfall_of(failures).exceeds_surplus;
+  };
   Shortfall shortfall = shortfall_of(health.conditions());
   Standing standing{SessionState::kDegraded, false, std::move(shortfall.failures)};
   if (!shortfall.exceeds_surplus) return standing;
   standing.exceeded_since = before.exceeded_since.value_or(now);
-  const auto exceeds = [&](const planner::Conditions& failures) {
-    return failures.closed_links.size() > session.z && shortfall_of(failures).exceeds_surplus;
-  };
+
   const bool refuses = before.state == SessionState::kInfeasible;
-  standing.holds_batches = exceeds(health.tested(refuses ? Instant() : *standing.exceeded_since));
-  if (standing.holds_batches && (refuses || std::ranges::any_of(health.proved(*standing.exceeded_since), exceeds)))
+  const bool was_proved = refuses || before.awaits_peer;
+  planner::Conditions tested = health.tested(was_proved ? Instant() : *standing.exceeded_since);
+  const Shortfall borne_out = tested.closed_links.size() > session.z ? shortfall_of(tested) : Shortfall{};
+  standing.holds_batches = borne_out.exceeds_surplus;
+  if (!standing.holds_batches) return standing;
+  if (situation.peer_is_down) {
+    for (const LinkId id : network.links_to(session.to)) tested.closed_links.erase(id);
+    if (!exceeds(tested)) {
+      standing.awaits_peer = was_proved;
+      if (was_proved) standing.exceeded_since = now;
+      return standing;
+    }
+  }
+  if (refuses || (was_proved && exceeds(health.tested(*standing.exceeded_since + kReturnTime))) ||
+      std::ranges::any_of(health.proved(*standing.exceeded_since), exceeds)) {
     standing.state = SessionState::kInfeasible;
+    return standing;
+  }
+  // Reports may point to links that no test can reach. The proof must come from those that tests have reached.
+  standing.to_restore = merged(std::array{standing.to_restore, borne_out.failures});
+  standing.awaits_peer = before.awaits_peer;
   return standing;
 }
 

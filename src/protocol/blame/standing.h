@@ -23,6 +23,9 @@ struct Standing {
   bool holds_batches = false;
   planner::Conditions to_restore;
   std::optional<Instant> exceeded_since;
+  /// It refused for links into a peer that then went down, so no test could clear them. They hold batches until one
+  /// does, and refuse them again if they still fail once the peer is back.
+  bool awaits_peer = false;
 };
 
 struct Situation {

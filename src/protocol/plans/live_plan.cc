@@ -11,14 +11,18 @@ constexpr Duration kTraceableFor = wire::kGenerationMemory / 2;
 constexpr size_t kMostStripeFrameBytes = 320 << 10;
 /// On slow links a generation is cut to what the plan carries in this time.
 constexpr Duration kLongestGeneration = 60ms;
-constexpr size_t kLeastGenerationBytes = 64 << 10;
+constexpr double kSmallGenerationBytes = 64 << 10;
+/// On the slowest it is smaller still, since polls and traces wait behind each frame and would seem to go unanswered.
+constexpr Duration kLongestSmallGeneration = 200ms;
+constexpr double kLeastGenerationBytes = 4 << 10;
 constexpr size_t kSealingBytes = 64;
 
 }  // namespace
 
 size_t most_generation_bytes(const planner::Plan& plan, double bottleneck_mbps) {
-  const double in_time =
-      std::max(bottleneck_mbps * 1e6 / 8 * to_seconds(kLongestGeneration), double{kLeastGenerationBytes});
+  const auto bytes_in = [&](Duration time) { return bottleneck_mbps * 1e6 / 8 * to_seconds(time); };
+  const double small = std::clamp(bytes_in(kLongestSmallGeneration), kLeastGenerationBytes, kSmallGenerationBytes);
+  const double in_time = std::max(bytes_in(kLongestGeneration), small);
   size_t most = static_cast<size_t>(std::min(in_time, double{kMaxGenerationBytes}));
   for (const planner::Stripe& stripe : plan.stripes) {
     most = std::min(most, kMostStripeFrameBytes * plan.source_symbols / stripe.symbols);

@@ -79,7 +79,7 @@ std::vector<wire::Route> ControlRoutes::for_try(uint32_t tries) const {
   if (tries == 0 && !routes_.empty()) return routes_;
   if (tries % 2 == 0 || routes_.empty()) return services_.detours.to(peer_, policy_);
   const NodeId self = services_.exchange.context.self();
-  return control_routes(services_.outlook.hopeful(usual_cost_), policy_, {self, peer_, wire::kMaxAckRoutes});
+  return every_way(services_.outlook.hopeful(usual_cost_), policy_, {self, peer_, wire::kMaxAckRoutes});
 }
 
 bool ControlRoutes::on_copy(const wire::Route& route, uint64_t nonce) {

@@ -1,0 +1,11 @@
+# Open: overload can thin a surplus, raise the bill and name honest relays
+
+- **Found by.** The project's own lab runs.
+- **How it showed.** A gateway that stalls for over 10 s loses what its links held. A congested one sends only stripes, at 1.9
+  times the optimum on `ocean` with z = 2. Relays with half a percent of a core between them are named.
+- **Cause.** A link is given up after 10 s of silence. Mixers miss their deadlines in a congested mesh, and each top-up is billed.
+  A relay that answers nothing for long looks just like a dead one.
+- **Fix.** None. No batch is lost by any of them.
+- **Test.** Three tests in `tests/protocol/hard_times_test.cc`, expected to fail.
+- **What was tried.** [Admission](../admission.md) and [thin generations](../thin-generations.md) tell of earlier attempts. None
+  was made in this round.

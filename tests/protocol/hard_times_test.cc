@@ -1,0 +1,175 @@
+// Promises 4 and 5 under overload, long stalls and relays that lie. All times are virtual.
+
+#include <gmock/gmock.h>
+
+#include "protocol/drawn_network.h"
+#include "protocol/hand_mesh.h"
+#include "protocol/silence.h"
+#include "protocol/small_mesh.h"
+#include "support/attack_trial.h"
+#include "support/known_bug.h"
+#include "support/virtual_lab.h"
+
+namespace relaymesh::testing {
+namespace {
+
+using adversary::Misbehaviour;
+
+int64_t ms_until_refused(StreamMesh& mesh) {
+  const Instant start = mesh.mesh.time.now();
+  while (mesh.report().state != protocol::SessionState::kInfeasible && mesh.mesh.time.now() < start + 60s)
+    trickle(mesh, 200ms);
+  return (mesh.mesh.time.now() - start) / 1ms;
+}
+
+TEST(HardTimes, AFloodDoesNotPutOffARefusal) {
+  const DrawnNetwork id("a-r0 a-r4 a-r5 r0-r1 r0-r2 r0-r3 r4-r1 r4-r2 r4-r3 r5-r1 r5-r2 r5-r3 r1-b r2-b r3-b", 20);
+  StreamMesh mesh(id.network(), id.session());
+  mesh.misbehave(id["r0"], Misbehaviour::kFlood);
+  trickle(mesh, 8s);
+  for (const char* relay : {"r1", "r2"}) mesh.process(id[relay]).pause();
+  EXPECT_LE(ms_until_refused(mesh), 3000);
+}
+
+TEST(HardTimes, NorDoRelaysThatAcknowledgeAndDrop) {
+  const DrawnNetwork id("a-r1 a-r2 a-r3 r1-b r2-b r3-b");
+  StreamMesh mesh(id.network(), id.session());
+  trickle(mesh, 1s);
+  for (const char* relay : {"r1", "r2"}) mesh.misbehave(id[relay], Misbehaviour::kDrop);
+  const int64_t ms = ms_until_refused(mesh);
+  EXPECT_LE(ms, 6000);
+  known_bug("the refusal is late", [&] { EXPECT_LE(ms, 3000) << "the refusal is late"; });
+}
+
+TEST(HardTimes, AnIdleSessionSendsNothingAcrossACutThatBrokeThreeSecondsAgo) {
+  const DrawnNetwork id("a-r1 a-r2 a-r3 r1-r4 r2-r5 r3-r6 r4-r7 r5-r8 r6-r9 r7-b r8-b r9-b");
+  StreamMesh mesh(id.network(), id.session());
+  trickle(mesh, 1s);
+  mesh.mesh.time.run_for(60s);
+  for (const char* relay : {"r4", "r5"}) mesh.process(id[relay]).pause();
+  mesh.mesh.time.run_for(3s);
+  const uint64_t generations = mesh.report().generations;
+  trickle(mesh, 1s);
+  EXPECT_EQ(mesh.report().generations, generations);
+}
+
+TEST(HardTimes, AnIdleSessionAmongManyLearnsOfABrokenCutInTime) {
+  constexpr std::string_view kPeers = "bcdefghijklmnopq";
+  std::string drawing = "a-r1 a-r2 a-r3";
+  for (const char peer : kPeers) drawing += fmt::format(" r1-{0}1 r2-{0}2 r3-{0}3 {0}1-{0} {0}2-{0} {0}3-{0}", peer);
+  const DrawnNetwork id(drawing);
+  const network::Network drawn = id.network();
+  std::vector<network::Session> sessions;
+  for (const char& peer : kPeers) sessions.push_back({id["a"], id[{&peer, 1}], 1, 1});
+  VirtualMesh mesh({drawn.nodes(), drawn.links(), sessions}, 1, PacketFaults{});
+  protocol::Silence silence;
+  std::vector<std::unique_ptr<protocol::Relay>> relays;
+  std::vector<std::unique_ptr<protocol::Endpoint>> banks;
+  std::vector<VirtualNode*> nodes;
+  for (size_t place = 0; place < drawn.nodes().size(); ++place) {
+    VirtualNode& node = *nodes.emplace_back(&mesh.spawn(static_cast<NodeId>(place)));
+    const network::Credentials& keys = mesh.credentials(node.id());
+    if (drawn.is_relay(node.id())) {
+      node.start(*relays.emplace_back(protocol::Relay::create(node, node, mesh.map(), keys)));
+    } else {
+      node.start(*banks.emplace_back(protocol::Endpoint::create(node, node, silence, mesh.map(), keys)));
+    }
+  }
+  const auto count = [&](protocol::SessionState state) {
+    return static_cast<size_t>(std::ranges::count(banks.front()->sessions(), state, &protocol::SessionReport::state));
+  };
+  mesh.time.run_for(10s);
+  ASSERT_EQ(count(protocol::SessionState::kProtected), kPeers.size());
+  for (const char* relay : {"b1", "b2"}) nodes[index(id[relay])]->pause();
+  mesh.time.run_for(3s);
+  const size_t in_time = count(protocol::SessionState::kInfeasible);
+  mesh.time.run_for(15s);
+  EXPECT_EQ(count(protocol::SessionState::kInfeasible), 1U);
+  known_bug(
+      "the refusal is late", [&] { EXPECT_EQ(in_time, 1U) << "the refusal is late"; }, KnownBug::kByChance);
+  for (VirtualNode* node : nodes) node->kill(true);
+}
+
+TEST(HardTimes, AStandbySessionUnderAttackStaysNearTheOptimum) {
+  network::Session session = small_session(1);
+  session.surplus = network::Surplus::kStandby;
+  const AttackOutcome outcome = run_attack(small_network(), session, {.misbehaviour = Misbehaviour::kFlip});
+  EXPECT_TRUE(outcome.delivered);
+  EXPECT_LE(outcome.bill_ratio, 1.15);
+}
+
+TEST(HardTimes, ACongestedGatewayStaysNearTheOptimum) {
+  const network::Network ocean = network::load_network(RELAYMESH_SOURCE_DIR "/examples/ocean").value();
+  network::Session session = *ocean.find_session(*ocean.find_node("london"), *ocean.find_node("newyork"));
+  session.z = 2;
+  StreamMesh mesh(ocean, session);
+  for (const network::Link& link : ocean.links()) mesh.mesh.set_jitter(link.from, link.to, 400ms);
+  mesh.run_traffic(10s, 5);
+  const double dollars = mesh.dollars;
+  const uint64_t delivered_bytes = mesh.delivered_bytes;
+  mesh.run_traffic(20s, 5);
+  ASSERT_GT(mesh.delivered_bytes, delivered_bytes);
+  const double per_gb = (mesh.dollars - dollars) * 1e9 / static_cast<double>(mesh.delivered_bytes - delivered_bytes);
+  known_bug("the bill is too high",
+            [&] { EXPECT_LE(per_gb / mesh.report().optimum_per_gb, 1.15) << "the bill is too high"; });
+}
+
+TEST(HardTimes, AGatewayThatStallsForFifteenSecondsLosesNoSymbols) {
+  StreamMesh mesh(small_network(), small_session(1));
+  mesh.offer(20'000'000);
+  mesh.mesh.time.run_for(100ms);
+  mesh.receiver().node.pause();
+  mesh.mesh.time.run_for(15s);
+  mesh.receiver().node.resume();
+  EXPECT_TRUE(mesh.drain());
+  // One goes again in any long silence, to find out.
+  known_bug("symbols were lost", [&] { EXPECT_LE(mesh.report().resent_generations, 1U) << "symbols were lost"; });
+}
+
+TEST(HardTimes, RelaysWithAlmostNoProcessorTimeAreNotNamed) {
+  const lab::Workload workload = lab::load_workload(RELAYMESH_SOURCE_DIR "/examples/small", std::nullopt).value();
+  VirtualLab lab(workload, planner::allocate(workload.network), 1);
+  lab.crowd({"london"}, 0.005, true);
+  lab.run(10s);
+  known_bug(
+      "honest relays are named", [&] { EXPECT_EQ(lab.honest_relays_named.size(), 0U) << "honest relays are named"; },
+      KnownBug::kByChance);
+}
+
+/// Of a mixer's four inputs one is prompt, two are late, and one is withheld. Any three would do.
+TEST(HardTimes, AMixerPassesOnEveryLateInputThoughABadRelayWithholdsAnother) {
+  const std::vector<NodeId> ids{NodeId{0}, NodeId{1}, NodeId{2}, NodeId{3}, NodeId{4}, NodeId{5}, NodeId{6}};
+  VirtualMesh mesh(hand_network({"sender", "prompt", "late", "later", "bad", "mixer", "receiver"}, ids[6],
+                                {{ids[0], ids[1]},
+                                 {ids[0], ids[2]},
+                                 {ids[0], ids[3]},
+                                 {ids[0], ids[4]},
+                                 {ids[1], ids[5]},
+                                 {ids[2], ids[5]},
+                                 {ids[3], ids[5]},
+                                 {ids[4], ids[5]},
+                                 {ids[5], ids[6]}}));
+  std::deque<HandNode> nodes;
+  for (const NodeId id : ids) nodes.emplace_back(mesh, id);
+  HandNode& mixer = nodes[5];
+  HandNode& receiver = nodes[6];
+  wire::Plan laid{.source_symbols = 3, .recoded = true, .vertices = ids};
+  for (uint8_t input = 1; input <= 4; ++input) laid.edges.push_back({0, input, 1});
+  for (uint8_t input = 1; input <= 4; ++input) laid.edges.push_back({input, 5, 1, 200});
+  laid.edges.push_back({5, 6, 3, 400});
+  HandPlan plan(nodes[0], laid);
+  plan.send(0);
+  for (size_t input = 1; input <= 3; ++input) {
+    nodes[0].pass_to(nodes[input]);
+    nodes[input].pass_to(mixer);
+    mesh.time.run_for(300ms);
+    mixer.pass_to(receiver);
+    ASSERT_EQ(receiver.top_ups, 1);
+  }
+  mesh.time.run_for(2s);
+  mixer.pass_to(receiver);
+  known_bug("it must be resent", [&] { EXPECT_EQ(receiver.decodable.size(), 1U) << "it must be resent"; });
+}
+
+}  // namespace
+}  // namespace relaymesh::testing
