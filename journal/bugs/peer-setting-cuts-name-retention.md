@@ -5,11 +5,9 @@
 **Cause.** The sender learned only the names that the receiver still kept, and dropped its own if a gap lay between.
 
 **Fix.** The question for names says how long the sender keeps them, and the receiver answers the difference from its vault. They must lead to the sender's own signed head, like any others.
-Having the receiver keep names for the sender's time was simpler, but lets one bank override the other's settings, and would not have helped to compare chains.
+That left a receiver whose vault is off. Such a one now keeps the names themselves for the sender's time, up to a year. We do that only then, since it stretches the receiver's own setting.
 
-**Test.** `OldDisk.ARestoredSenderKeepsNamesThatOnlyItsPeerHasForgotten` and `AWipedSenderLearnsThemFromSeveralVolumes`.
+**Test.** `OldDisk.ARestoredSenderKeepsNamesThatOnlyItsPeerHasForgotten`, `AWipedSenderLearnsThemFromSeveralVolumes` and `ARestoredSenderKeepsItsNamesThoughItsPeerHasNoVault`.
 `Vault.AnOldDiskMovesItsReceiptsThereAFewInEachTurn` now waits until the names are past both retentions, so that it still meets a gap.
 
-**Cost.** One field in the question. A volume is taken whole, so a few names are kept for longer than they need be.
-
-**Still open** if the receiver has also turned its vault off or lost it: the names in the gap then exist nowhere, and the sender's older ones go with them. `OldDisk.ARestoredSenderKeepsItsNamesThoughItsPeerHasNoVault` shows it.
+**Cost.** One field in each of two questions, and record 22. A volume is taken whole, so a few names are kept for longer than they need be.

@@ -54,6 +54,7 @@ void Book::copy_marks(const Book& other) {
   if (other.mark_.seq > 0) set_mark(other.mark_);
   for (const auto& [id, sha256] : other.dropped_) note_dropped(id, sha256, other.dropped_until_);
   set_forked(other.forked_);
+  keep_names_longer(other.names_longer_);
   set_collected_ahead(other.collected_ahead_, other.ahead_chain_);
 }
 
@@ -186,6 +187,10 @@ void Book::set_forked(bool forked) {
   if (std::exchange(forked_, forked) != forked) write_seq(changes_, RecordKind::kForked, forked ? 1 : 0);
 }
 
+void Book::keep_names_longer(Duration by) {
+  if (std::exchange(names_longer_, by) != by) write_seq(changes_, RecordKind::kNamesLonger, by.count());
+}
+
 void Book::set_collected_ahead(uint64_t through, const Cursor& chain) {
   if (through == collected_ahead_ && (through == 0 || chain == ahead_chain_)) return;
   collected_ahead_ = through;
@@ -222,7 +227,7 @@ uint64_t Book::last_forgettable() const {
 bool Book::age(Duration bytes_collected_by, Duration names_collected_by) {
   const uint64_t due = collected_by(bytes_collected_by);
   expire(std::min(due, expired() + kMostExpiredAtOnce));
-  const uint64_t through = std::min({collected_by(names_collected_by), expired(), last_forgettable()});
+  const uint64_t through = std::min({collected_by(names_collected_by - names_longer_), expired(), last_forgettable()});
   const uint64_t base = history_.base().seq;
   if (through > base) forget(history_.checkpoint(std::min(through, base + kMostForgottenAtOnce)));
   return expired() < due || history_.base().seq < through;
@@ -235,7 +240,7 @@ bool Book::locate_ageing(Duration bytes_collected_by, Duration names_collected_b
   history_.locate(expired(), through, stretches);
   const uint64_t base = history_.base().seq;
   const uint64_t names_due =
-      std::min({collected_by(names_collected_by), std::max(through, expired()), last_forgettable()});
+      std::min({collected_by(names_collected_by - names_longer_), std::max(through, expired()), last_forgettable()});
   if (names_due > base)
     history_.locate(base, std::min(names_due, base + kMostForgottenAtOnce) + History::kProofReach, stretches);
   return through < due || names_due > base + kMostForgottenAtOnce;

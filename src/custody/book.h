@@ -112,6 +112,8 @@ class Book {
   /// became of any batch of that time.
   void note_dropped(std::string id, const crypto::Digest& sha256, uint64_t until);
   void set_forked(bool forked);
+  /// Than the retention that `age` is given.
+  void keep_names_longer(Duration by);
   void set_collected_ahead(uint64_t through, const Cursor& chain = {});
   /// If there is a part already, this is a longer one of the same batch.
   void save_part(Part part);
@@ -207,6 +209,7 @@ class Book {
   Reservation part_room_{bytes_};
   uint64_t collected_ahead_ = 0;
   Cursor ahead_chain_;
+  Duration names_longer_{};
 };
 
 }  // namespace relaymesh::custody

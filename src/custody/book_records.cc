@@ -119,6 +119,7 @@ void Book::write_snapshot(Writer& writer) const {
   for (const Collection& collection : collections_) write_collection(writer, collection);
   write_seq(writer, RecordKind::kExpire, expired());
   if (mark_.seq > 0) write_mark(writer);
+  if (names_longer_ > Duration()) write_seq(writer, RecordKind::kNamesLonger, names_longer_.count());
   if (forked_) write_seq(writer, RecordKind::kForked, 1);
   if (collected_ahead_ > 0) write_ahead(writer);
   if (part_) write_part(writer, 0);
@@ -154,6 +155,8 @@ void Book::replay(RecordKind kind, RecordReader& record) {
       });
       return set_collected_ahead(through, chain);
     }
+    case RecordKind::kNamesLonger:
+      return keep_names_longer(Duration(reader.varint(kMaxSeq)));
     case RecordKind::kForked:
       return set_forked(reader.varint(1) == 1);
     case RecordKind::kPart:

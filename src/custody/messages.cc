@@ -46,7 +46,7 @@ Question read_question(Reader& reader) {
     case 5:
       return Recall{.first = reader.varint(kMaxSeq), .last = reader.varint(kMaxSeq)};
     default:
-      return HeadQuestion{};
+      return HeadQuestion{Duration(reader.varint(kMaxSeq))};
   }
 }
 
@@ -142,7 +142,7 @@ std::optional<Progress> decode_progress(ByteView bytes, const Epoch& usual) {
 Bytes encode(const Question& question) {
   Writer writer;
   writer.fixed(kVersion).varint(question.index());
-  std::visit(Overloaded{[](const HeadQuestion&) {},
+  std::visit(Overloaded{[&](const HeadQuestion& head) { writer.varint(head.names_kept_for.count()); },
                         [&](const Position& position) {
                           writer.varint(position.round).varint(position.last).varint(position.receipted);
                           writer.varint(position.offered).raw(position.link).varint(position.has_ahead ? 1 : 0);

@@ -27,7 +27,10 @@ inline constexpr uint64_t kMaxRunWeight = 1024 * 1024;
 constexpr uint64_t run_weight(uint64_t batch_bytes) { return batch_bytes + 2048; }
 
 /// Answered with a HeadAnswer, once all that the receiver has taken in is synced.
-struct HeadQuestion {};
+struct HeadQuestion {
+  /// By the sender, which will need them from here if it loses its disk.
+  Duration names_kept_for{};
+};
 struct HeadAnswer {
   /// What the receiver holds of the batch after its head.
   struct Part {

@@ -9,6 +9,7 @@ namespace {
 /// Bounds the work on signatures that one sender can cause. The store commits far less often than this.
 constexpr Duration kLeastSettleInterval = 2ms;
 constexpr size_t kMostHeadQuestions = 16;
+constexpr Duration kLongestKeptForSender = 366 * 24h;
 constexpr int kMarkRepeats = 2;
 /// A part whose sender has gone should not hold its room for ever.
 constexpr Duration kPartLife = 24h;
@@ -215,7 +216,8 @@ void Receiver::on_question(ByteView bytes, std::function<void(Bytes)> answer) {
   if (!link_ || link_->aborted) return;
   const std::optional<Question> question = decode_question(bytes);
   if (!question) return abort("a question came that this release cannot read");
-  std::visit(Overloaded{[&](const HeadQuestion&) {
+  std::visit(Overloaded{[&](const HeadQuestion& head) {
+                          keep_names_for_sender(head.names_kept_for);
                           if (link_->head_questions.size() >= kMostHeadQuestions) return;
                           link_->head_questions.push_back(std::move(answer));
                           if (!link_->answering_heads) answer_heads();
@@ -230,6 +232,11 @@ void Receiver::on_question(ByteView bytes, std::function<void(Bytes)> answer) {
                         },
                         [&](const auto& wanted) { answerer_.ask(wanted, std::move(answer)); }},
              *question);
+}
+
+void Receiver::keep_names_for_sender(Duration wanted) {
+  const Duration covered = context_.options.names_kept_for() + context_.options.receipt_retention;
+  book_.keep_names_longer(std::max(std::min(wanted, kLongestKeptForSender) - covered, Duration()));
 }
 
 void Receiver::answer_heads() {

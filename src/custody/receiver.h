@@ -55,6 +55,8 @@ class Receiver : public protocol::StreamSink {
   [[nodiscard]] bool can_sign() const { return durable_collected_ >= book_.chain().base().seq; }
   const Progress& progress();
   void send_status();
+  /// For as long as the vault would not.
+  void keep_names_for_sender(Duration wanted);
   void answer_heads();
   [[nodiscard]] HeadAnswer head_answer();
   void take_position(const Position& position);

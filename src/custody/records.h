@@ -32,6 +32,7 @@ enum class RecordKind : uint8_t {
   kVaultAdd = 19,
   kVolume = 20,
   kVaultExpire = 21,
+  kNamesLonger = 22,
   kDropped = 30,
 };
 

@@ -83,7 +83,7 @@ void Sender::set_standing(Standing standing) {
 }
 
 void Sender::ask_head(std::function<void(const HeadAnswer&)> answered) {
-  link_->channel.ask(encode(HeadQuestion{}), kMostHeadAnswerBytes,
+  link_->channel.ask(encode(HeadQuestion{context_.options.names_kept_for()}), kMostHeadAnswerBytes,
                      [this, answered = std::move(answered)](ByteView answer) {
                        if (link_->aborted) return;
                        const std::optional<HeadAnswer> head = decode_head_answer(answer);

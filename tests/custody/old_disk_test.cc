@@ -311,9 +311,12 @@ TEST_F(OldDisk, ARestoredSenderKeepsItsNamesThoughItsPeerHasNoVault) {
   deliver_and_collect({"a"});
   const SimulatedDisk::Image early = backup(alpha);
   deliver_and_collect({"b", "c", "d"});
+  restart(beta);
+  time.run_for(10s);
   restart(alpha, early);
   connect();
-  known_bug("delivered twice", [&] { EXPECT_THAT(put("a"), HasReceipt(1)) << "delivered twice"; });
+  EXPECT_THAT(put("a"), HasReceipt(1));
+  EXPECT_THAT(put("b"), HasReceipt(2));
 }
 
 TEST_F(OldDisk, ASenderWithUncollectedBatchesGoesOnThoughItsPeerHasNoVault) {

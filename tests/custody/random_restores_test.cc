@@ -10,6 +10,7 @@ class Restores : public TwoBanks {
   explicit Restores(uint64_t seed) : TwoBanks(seed), random_(Random::from_seed(seed)), keeps_names_(seed % 2 == 0) {
     alpha.options = {.retention = 1s, .name_retention = keeps_names_ ? Duration(24h) : 6s};
     beta.options = {.retention = 1s, .name_retention = seed % 3 == 0 ? 30s : 2s};
+    if (seed % 5 == 0) beta.options.receipt_retention = 0s;
     restart(alpha);
     restart(beta);
     connect();

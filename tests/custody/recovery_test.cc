@@ -173,6 +173,7 @@ TEST_F(Recovery, ARestoredSenderRenumbersWhatHasNoReceipt) {
 
 TEST_F(Recovery, PendingBatchesOlderThanTheReceiversNamesAreInDoubt) {
   beta.options.receipt_retention = 0s;
+  keep_for(alpha, 1s, 1s);
   keep_for(beta, 1s, 1s);
   const auto with_pending = backup_with_pending({"p", "q"});
   connect();
