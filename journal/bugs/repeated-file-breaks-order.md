@@ -6,6 +6,7 @@
 - **Cause:** each file went `After` its neighbour, and a repeat is known already, under an old number.
 - **Fix:** a new file goes behind the last new or pending one, and `send` puts repeats and new files in separate groups. It says that later files were
   not sent only if each was plainly refused.
-- **Test:** `test_a_repeated_file_lets_no_later_one_pass_an_earlier_one` in `tests/api/sending_test.py`, and
+- **Test:** `test_a_repeated_file_lets_no_later_one_pass_an_earlier_one` and `test_files_that_got_no_answer_are_not_called_unsent`
+  in `tests/api/sending_test.py`, and
   `SendingFaults.NoFileIsPutBehindARepeatThatIsOlderThanTheFileBeforeIt`.
 - **Cost:** a list in which repeats and new files alternate goes one file at a time.

@@ -47,8 +47,18 @@ Writers take_lease(const Descriptor& file) {
 }
 
 /// A marker that is left over from an earlier file, or was made too soon, says nothing of what was written after it.
-bool vouches_for(const FileStamp& marker, const FileStamp& file) {
-  return marker.changed_ns >= std::min(file.written_ns, file.changed_ns);
+bool vouches_for(int64_t marked_ns, const FileStamp& file) {
+  return marked_ns >= std::min(file.written_ns, file.changed_ns);
+}
+
+/// A chmod moves a marker's change time too, so that counts only for one that was seen to come after its file.
+int64_t time_of_marker(const fs::path& path, const FileStamp& marker, bool came_last) {
+  return came_last ? marker.changed_ns : std::min(marker.changed_ns, std::max(marker.written_ns, born_ns(path)));
+}
+
+uint64_t place_in(const RenameWatch::Renames& places, const std::string& name) {
+  const auto found = places.find(name);
+  return found != places.end() ? found->second : 0;
 }
 
 fs::path marker_of(const fs::path& path) { return path.string().append(kMarkerSuffix); }
@@ -81,9 +91,9 @@ Result<std::vector<std::string>> DropFolder::complete(Instant now) {
     Sighting& sighting = seen[name] = {.since = now};
     RM_ASSIGN(sighting.stamp, look_at(folder_ / name));
     sighting.arrived_ns = sighting.stamp.value_or(FileStamp()).changed_ns;
-    if (const auto named = unwritten.find(name); named != unwritten.end()) sighting.naming = named->second;
+    sighting.naming = place_in(unwritten, name);
     sighting.is_renamed = sighting.naming != 0 && renames.contains(name);
-    if (const auto arrived = arrivals.find(name); arrived != arrivals.end()) sighting.arrival = arrived->second;
+    sighting.arrival = place_in(arrivals, name);
     if (const auto found = seen_.find(name); found != seen_.end()) {
       const Sighting& earlier = found->second;
       if (earlier.stamp == sighting.stamp) sighting.since = earlier.since;
@@ -91,10 +101,11 @@ Result<std::vector<std::string>> DropFolder::complete(Instant now) {
       if (is_unwritten && earlier.arrival == sighting.arrival) sighting.arrived_ns = earlier.arrived_ns;
     }
     if (names.contains(marker_of(name))) {
-      RM_ASSIGN(sighting.marker, look_at(marker_of(folder_ / name)));
-    }
-    if (sighting.marker && after.changed_ns != before.changed_ns && sighting.marker->changed_ns > before.changed_ns) {
-      sighting.marker.reset();
+      const fs::path path = marker_of(folder_ / name);
+      RM_ASSIGN(const std::optional<FileStamp> marker, look_at(path));
+      if (marker && (after.changed_ns == before.changed_ns || marker->changed_ns <= before.changed_ns)) {
+        sighting.marked_ns = time_of_marker(path, *marker, place_in(arrivals, marker_of(name)) > sighting.arrival);
+      }
     }
     judge(name, now, sighting);
   }
@@ -114,8 +125,8 @@ std::vector<std::string> DropFolder::complete_in_order() const {
   std::vector<Place> places;
   for (const auto& [name, sighting] : seen_) {
     if (sighting.word == Word::kNone) continue;
-    const bool is_bound = sighting.word == Word::kMarked && sighting.marker && sighting.arrival == 0;
-    places.push_back({std::min(sighting.arrived_ns, is_bound ? sighting.marker->changed_ns : INT64_MAX),
+    const bool is_bound = sighting.word == Word::kMarked && sighting.arrival == 0;
+    places.push_back({std::min(sighting.arrived_ns, is_bound ? sighting.marked_ns.value_or(0) : INT64_MAX),
                       sighting.arrival, name, sighting.word == Word::kSettling});
   }
   std::ranges::sort(places, std::greater(), &Place::arrival);
@@ -133,7 +144,7 @@ std::vector<std::string> DropFolder::complete_in_order() const {
 }
 
 void DropFolder::judge(const std::string& name, Instant now, Sighting& sighting) const {
-  const std::optional<FileStamp>& marker = sighting.marker;
+  const std::optional<int64_t>& marker = sighting.marked_ns;
   std::string& why = sighting.why_it_waits;
   if (is_temporary(name)) {
     if (now - sighting.since >= kWritersPatience) {
@@ -205,7 +216,7 @@ Result<bool> DropFolder::take(const std::string& name, const fs::path& destinati
     return false;
   }
   remove_spent_marker(name);
-  if (!sighting.marker) unmarked_[name] = looked_at_;
+  if (!sighting.marked_ns) unmarked_[name] = looked_at_;
   seen_.erase(name);
   return true;
 }

@@ -23,6 +23,10 @@ int64_t nanoseconds(const Time& time) {
   return time.tv_sec * 1'000'000'000 + time.tv_nsec;
 }
 
+int64_t birth_of(const struct statx& status) {
+  return (status.stx_mask & STATX_BTIME) != 0 ? nanoseconds(status.stx_btime) : 0;
+}
+
 std::optional<FileStamp> stamp_from(const struct stat& status) {
   if (!S_ISREG(status.st_mode)) return std::nullopt;
   return FileStamp{nanoseconds(status.st_ctim), nanoseconds(status.st_mtim), status.st_ino,
@@ -54,14 +58,18 @@ Result<std::optional<FileStamp>> look_at(const fs::path& path) {
   return std::nullopt;
 }
 
+int64_t born_ns(const fs::path& path) {
+  struct statx status {};
+  return ::statx(AT_FDCWD, path.c_str(), AT_SYMLINK_NOFOLLOW, STATX_BTIME, &status) == 0 ? birth_of(status) : 0;
+}
+
 Result<FolderStamp> stamp_of_folder(const fs::path& folder) {
   struct statx status {};
   if (::statx(AT_FDCWD, folder.c_str(), 0, STATX_INO | STATX_BTIME | STATX_CTIME, &status) != 0) {
     return cannot("read", folder);
   }
   // A new folder is likely to get the inode of the one that was just removed.
-  const int64_t born_ns = (status.stx_mask & STATX_BTIME) != 0 ? nanoseconds(status.stx_btime) : 0;
-  return FolderStamp{fmt::format("{}-{}", status.stx_ino, born_ns), nanoseconds(status.stx_ctime)};
+  return FolderStamp{fmt::format("{}-{}", status.stx_ino, birth_of(status)), nanoseconds(status.stx_ctime)};
 }
 
 bool may_read(const fs::path& path) { return ::faccessat(AT_FDCWD, path.c_str(), R_OK, AT_EACCESS) == 0; }

@@ -33,6 +33,9 @@ std::optional<FileStamp> stamp_of(const Descriptor& file);
 /// The same, for a caller that must not take a fault of the disk for a missing file.
 Result<std::optional<FileStamp>> look_at(const std::filesystem::path& path);
 
+/// When the file was made. Zero if the file system does not say.
+int64_t born_ns(const std::filesystem::path& path);
+
 struct FolderStamp {
   /// Differs for a new folder under the same name.
   std::string identity;

@@ -1,10 +1,15 @@
 """`send` and the hot folders, when files are repeated, limits change and sessions fork."""
 
+import os
+import subprocess
+import tempfile
+import threading
 import unittest
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from pathlib import Path
 
 from banks import TwoBanks
-from fixture import eventually
+from fixture import PATIENCE_S, PROGRAM, eventually
 
 
 class SendingTest(TwoBanks):
@@ -71,6 +76,32 @@ class SendingTest(TwoBanks):
         self.await_session()
         self.assertEqual(self.a.curl("PUT", self.a.outbox("x")).outcome, "400 bad_request")
         self.assertEqual(self.send("x", b"")["seq"], 1)
+
+
+class DyingGateway(BaseHTTPRequestHandler):
+    """It knows no batch, and takes each upload without an answer."""
+
+    def do_GET(self) -> None:
+        page = b'{"to": "bank-b", "batches": [], "collected_through": 0, "forked": false}'
+        self.wfile.write(b"HTTP/1.0 200 OK\r\nContent-Length: %d\r\n\r\n%s" % (len(page), page))
+
+    def do_PUT(self) -> None:
+        self.rfile.read(int(self.headers["Content-Length"]))
+
+
+class LostAnswersTest(unittest.TestCase):
+    def test_files_that_got_no_answer_are_not_called_unsent(self) -> None:
+        server = self.enterContext(ThreadingHTTPServer(("127.0.0.1", 0), DyingGateway))
+        threading.Thread(target=server.serve_forever).start()
+        self.addCleanup(server.shutdown)
+        files = [Path(self.enterContext(tempfile.TemporaryDirectory())) / name for name in "ab"]
+        for file in files:
+            file.write_bytes(b"1")
+        access = {"RELAYMESH_GATEWAY": f"http://127.0.0.1:{server.server_port}", "RELAYMESH_TOKEN": "x" * 32}
+        done = subprocess.run([PROGRAM, "send", "bank-b", *files], env={**os.environ, **access}, capture_output=True,
+                              text=True, timeout=PATIENCE_S)
+        self.assertEqual(done.returncode, 1)
+        self.assertIn("from a on may have been accepted", done.stderr)
 
 
 if __name__ == "__main__":

@@ -1,6 +1,7 @@
 #include "bank/drop_folder.h"
 
 #include <gmock/gmock.h>
+#include <sys/time.h>
 #include <unistd.h>
 
 #include <atomic>
@@ -107,6 +108,30 @@ TEST_F(DropFolderTest, AMarkerSaysNothingOfWhatIsWrittenAfterIt) {
   drop("daily", "half");
   EXPECT_THAT(taken(by_default_), IsEmpty());
   EXPECT_THAT(by_default_.waiting(now_).at("daily"), HasSubstr("written after"));
+}
+
+TEST_F(DropFolderTest, NotEvenAfterAChmodOfTheWholeFolder) {
+  drop("daily.ready", "");
+  let_the_clock_tick();
+  drop("daily", "half");
+  let_the_clock_tick();
+  for (const char* name : {"daily", "daily.ready"}) fs::permissions(outbox_ / name, fs::perms::owner_all);
+  EXPECT_THAT(taken(by_default_), IsEmpty());
+  const auto later_watch = RenameWatch::start().value();
+  DropFolder restarted(*later_watch, outbox_, {});
+  EXPECT_THAT(taken(restarted), IsEmpty());
+  EXPECT_THAT(restarted.waiting(now_).at("daily"), HasSubstr("written after"));
+
+  ASSERT_EQ(::utimes((outbox_ / "daily.ready").c_str(), nullptr), 0);
+  EXPECT_THAT(taken(restarted), ElementsAre("daily"));
+}
+
+TEST_F(DropFolderTest, AnOldMarkerThatIsMovedInAfterItsFileVouchesForIt) {
+  drop("marker.tmp", "");
+  let_the_clock_tick();
+  drop("daily");
+  fs::rename(outbox_ / "marker.tmp", outbox_ / "daily.ready");
+  EXPECT_THAT(taken(by_default_), ElementsAre("daily"));
 }
 
 TEST_F(DropFolderTest, GoesOnWhenTheFolderIsTidiedAway) {
