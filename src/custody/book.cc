@@ -34,10 +34,12 @@ Duration Book::retained_since() const {
 }
 
 bool Book::lacks_bytes(uint64_t seq) const {
-  return seq > std::max(collected(), history_.archived()) && !history_.at(seq).payload;
+  return seq > collected() && (unreadable_.contains(seq) || (seq > history_.archived() && !history_.at(seq).payload));
 }
 
 std::optional<uint64_t> Book::next_without_bytes(uint64_t seq, uint64_t through) const {
+  const auto unreadable = unreadable_.upper_bound(std::max(seq, collected()));
+  if (unreadable != unreadable_.end() && *unreadable <= std::min(through, history_.archived())) return *unreadable;
   for (seq = std::max({seq, collected(), history_.archived()}) + 1; seq <= std::min(through, last()); ++seq) {
     if (lacks_bytes(seq)) return seq;
   }
@@ -99,6 +101,7 @@ void Book::replace(History history) {
   history_.expire(last());
   history_ = std::move(history);
   history_.drop_drafts();
+  unreadable_.clear();
   collections_.clear();
   mark_ = {};
   write_history(changes_);
@@ -115,15 +118,39 @@ void Book::append(Label label, store::PayloadPtr payload) {
 }
 
 void Book::attach(uint64_t seq, store::PayloadPtr payload) {
+  const bool replaces = unreadable_.erase(seq) > 0;
+  if (seq <= history_.archived()) unarchive(seq);
   history_.attach(seq, std::move(payload));
-  count_held(history_.at(seq));
   write_attach(changes_, seq);
+  if (!replaces) return count_held(history_.at(seq));
+  history_.drop_drafts();
+  recount();
+}
+
+void Book::unarchive(uint64_t first) {
+  std::vector<Entry> entries;
+  for (uint64_t seq = first; seq <= last(); ++seq) entries.push_back(history_.at(seq));
+  std::vector<SignedHead> heads;
+  for (const SignedHead* head = head_over(first); head != nullptr; head = head_over(heads.back().seq + 1))
+    heads.push_back(*head);
+  // The last number may have been signed twice.
+  if (!heads.empty()) heads.push_back(*newest_head());
+  const Checkpoint before = history_.checkpoint(first - 1);
+  write_cut(changes_, RecordKind::kTruncate, before);
+  history_.keep_through(before);
+  for (Entry& entry : entries)
+    write_append(changes_, history_.append(std::move(entry.label), std::move(entry.payload)));
+  for (const SignedHead& head : heads) {
+    write_head(changes_, head);
+    history_.add_head(head);
+  }
 }
 
 void Book::truncate(const Checkpoint& last) {
   announce_dropping(last.seq, kMaxSeq);
   write_cut(changes_, RecordKind::kTruncate, last);
   history_.keep_through(last);
+  unreadable_.erase(unreadable_.upper_bound(last.seq), unreadable_.end());
   const auto beyond = std::ranges::lower_bound(collections_, last.seq, {}, &Collection::seq);
   if (beyond != collections_.end()) {
     beyond->seq = last.seq;

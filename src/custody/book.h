@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "base/time.h"
 #include "custody/firm.h"
@@ -76,7 +77,7 @@ class Book {
   // For an outbox only.
   [[nodiscard]] const Mark& mark() const { return mark_; }
   [[nodiscard]] uint64_t pending_bytes() const { return pending_bytes_; }
-  /// Whether the batch is not collected, and its bytes are not here. Such a one is never archived.
+  /// Whether the batch is not collected, and its bytes are not here or cannot be read. It is not archived from then on.
   [[nodiscard]] bool lacks_bytes(uint64_t seq) const;
   /// The first such batch after `seq`.
   [[nodiscard]] std::optional<uint64_t> next_without_bytes(uint64_t seq, uint64_t through = kMaxSeq) const;
@@ -103,6 +104,8 @@ class Book {
   void append(Label label, store::PayloadPtr payload);
   /// For an entry that lacks its bytes.
   void attach(uint64_t seq, store::PayloadPtr payload);
+  /// Its bytes stay, and are tried again after a restart: this is not stored.
+  void note_unreadable(uint64_t seq) { unreadable_.insert(seq); }
   void truncate(const Checkpoint& last);
   void add_head(const SignedHead& head);
   void archive(Draft draft);
@@ -170,6 +173,8 @@ class Book {
   void replay_part(Reader& reader);
 
   void recount();
+  /// Brings the entries from this one on, which are not collected, back into memory.
+  void unarchive(uint64_t first);
   void count_held(const Entry& entry);
   void announce_dropping(uint64_t after, uint64_t through) const;
   void forget(const Checkpoint& through);
@@ -202,6 +207,7 @@ class Book {
 
   Mark mark_;
   uint64_t pending_bytes_ = 0;
+  std::set<uint64_t> unreadable_;
   std::multimap<std::string, crypto::Digest, std::less<>> dropped_;
   uint64_t dropped_until_ = 0;
 

@@ -100,7 +100,7 @@ Reconciliation::Reconciliation(const Book& ours, History& their, const Kinship& 
       delivered_[*named] = entry.payload;
       continue;
     }
-    const bool can_resend = entry.payload && !named;
+    const bool can_resend = entry.payload && !ours.lacks_bytes(seq) && !named;
     // With no agreement, it may be among the batches whose names the receiver has forgotten.
     leftovers_.push_back({.seq = seq, .in_doubt = diverged_ || !agreed_ || !can_resend, .can_resend = can_resend});
   }
@@ -126,6 +126,8 @@ std::optional<Fork> Reconciliation::fork() const {
   } else if (unproven_) {
     fork.reason =
         "batches uncollected here are older than the receiver's oldest name, and its vault does not show them";
+  } else if (agreed_ && ours_.next_without_bytes(*agreed_)) {
+    fork.reason = "the bytes of a batch that is pending here cannot be read, or are gone. Send it again";
   } else if (agreed_) {
     fork.reason = "the receiver has other bytes under the names of batches that are pending here";
   } else {

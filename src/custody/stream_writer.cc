@@ -19,11 +19,17 @@ constexpr uint64_t kBytesPerStepOfSampling = 1024 * 1024;
 
 }  // namespace
 
-store::DiskStatus StreamWriter::Load::read(store::Disk& disk) {
+store::DiskStatus StreamWriter::Load::read(store::Disk& disk, bool any_damage_fails) {
   for (Part& part : parts) {
     if (!part.extent || !part.chunk.empty()) continue;
-    RM_ASSIGN(const Buffer bytes, store::read_chunk(disk, *part.extent));
-    part.chunk = {bytes};
+    const store::DiskResult<Buffer> bytes = store::read_chunk(disk, *part.extent);
+    if (!bytes && (any_damage_fails || part.seq == 0 || bytes.error().is_shortage))
+      return tl::unexpected(bytes.error());
+    if (!bytes) {
+      unreadable.emplace(part.seq, bytes.error());
+      break;
+    }
+    part.chunk = {*bytes};
   }
   return {};
 }
@@ -121,13 +127,16 @@ void StreamWriter::start_slot() {
   }
   slot_bytes_ += slot.bytes;
   const auto go_on = lifetime_.guard([this, &slot](bool succeeded = true) {
+    if (const auto& unreadable = slot.load->unreadable) return give_up(unreadable->first, unreadable->second);
     slot.ready = succeeded;
     pump();
   });
   if (reads) {
-    const auto job = [load = slot.load, disk = context_.store->disk(), compress]() -> store::DiskStatus {
-      RM_TRY(load->read(*disk));
-      load->encode(compress);
+    // A member's store fails instead, and another member's copy of it takes over.
+    const bool is_members = context_.options.commons != nullptr;
+    const auto job = [load = slot.load, disk = context_.store->disk(), compress, is_members]() -> store::DiskStatus {
+      RM_TRY(load->read(*disk, is_members));
+      if (!load->unreadable) load->encode(compress);
       return {};
     };
     context_.store->run_read(job, go_on);
@@ -138,6 +147,12 @@ void StreamWriter::start_slot() {
     slot.load->encode(compress);
     slot.ready = true;
   }
+}
+
+void StreamWriter::give_up(uint64_t seq, const Error& cause) {
+  book_.note_unreadable(seq);
+  aborted_ = true;
+  abort_(fmt::format("batch {} cannot be read: {}", seq, cause.message));
 }
 
 StreamWriter::Part StreamWriter::next_part() {

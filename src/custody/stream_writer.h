@@ -50,8 +50,11 @@ class StreamWriter {
     std::vector<Part> parts;
     store::Pieces stream;
 
-    /// Blocks. It may be run again.
-    store::DiskStatus read(store::Disk& disk);
+    /// The first of the book's batches that could not be read, and why.
+    std::optional<std::pair<uint64_t, Error>> unreadable;
+
+    /// Blocks. It may be run again. Unless `any_damage_fails`, damage to the book's own batches is only noted.
+    store::DiskStatus read(store::Disk& disk, bool any_damage_fails);
     void encode(bool compress);
   };
   struct Slot {
@@ -65,6 +68,7 @@ class StreamWriter {
   [[nodiscard]] bool has_more() const;
   void look_for_recalled();
   void start_slot();
+  void give_up(uint64_t seq, const Error& cause);
   Part next_part();
   /// Nothing if the book no longer has what must come next.
   std::optional<Record> next_record();

@@ -4,6 +4,7 @@
 #include "custody/two_banks.h"
 #include "store/journal.h"
 #include "store/segments.h"
+#include "support/known_bug.h"
 
 namespace relaymesh::testing {
 namespace {
@@ -129,6 +130,102 @@ TEST_F(Damage, ACollectedBatchThatHasRottedDoesNotStopARefill) {
   EXPECT_THAT(inbox(), ElementsAre("kept"));
   EXPECT_THAT(put("next"), HasReceipt(3));
 }
+
+TEST_F(Damage, SoundBatchesOutliveALostSegmentAndTheReceiversDisk) {
+  put_all({"lost"});
+  restart(alpha);
+  connect();
+  put_all({"sound"});
+  kill(alpha);
+  SimulatedDisk::Image image = alpha.disk.snapshot();
+  find_batch(image, "lost").first.clear();
+  alpha.disk.restore(image);
+  restart(beta, {});
+  if (start(alpha)) {
+    for (int channels = 0; channels < 2; ++channels) connect();
+    std::ignore = resolve({"sound"});
+    time.run_for(5s);
+  }
+  known_bug("its only copy is out of reach",
+            [&] { EXPECT_THAT(inbox(), ElementsAre("sound")) << "its only copy is out of reach"; });
+}
+
+/// The parameter is how many names stay in memory.
+class RottenSpool : public Damage, public ::testing::WithParamInterface<uint64_t> {
+ protected:
+  RottenSpool() { alpha.recent_names = GetParam(); }
+
+  /// The sender's first channel meets the damage, and its second compares chains.
+  void meet_damage_in(const std::string& id) {
+    time.run_for(5s);
+    SimulatedDisk::Image image = alpha.disk.snapshot();
+    flip_a_bit(image, id);
+    restart(alpha, image);
+    connect();
+    connect();
+    EXPECT_FALSE(alpha->disk_stats().failure);
+  }
+
+  void send_all_and_lose_the_inbox() {
+    restart(alpha);
+    connect();
+    for (const std::string& id : ids) put_all({id});
+    restart(beta, {});
+  }
+
+  custody::Fork fork() { return alpha->fork(kBeta).value_or(custody::Fork{}); }
+
+  const std::vector<std::string> ids = numbered("a", 20);
+};
+
+TEST_P(RottenSpool, ARefillGoesOnOnceTheBankSendsThatBatchAgain) {
+  send_all_and_lose_the_inbox();
+  meet_damage_in("a3");
+  EXPECT_THAT(put("new"), IsRefused(Code::kForked));
+  ASSERT_THAT(put("a3"), HasReceipt(3));
+  time.run_for(5s);
+  EXPECT_EQ(inbox(), ids);
+  EXPECT_EQ(alpha->outbox_stats(kBeta).stored_bytes, 100 * ids.size());
+
+  restart(alpha);
+  connect();
+  for (size_t i = 0; i < ids.size(); ++i) EXPECT_TRUE(custody::verify(value_of(receipt(ids[i])), *map)) << i;
+  restart(beta, {});
+  connect();
+  EXPECT_EQ(inbox(), ids);
+  kill(alpha);
+  EXPECT_TRUE(custody::verify_store(*alpha.disk.mount()));
+}
+
+TEST_P(RottenSpool, IfBothCopiesOfOneBatchAreLostTheOthersCanStillBeDelivered) {
+  send_all_and_lose_the_inbox();
+  meet_damage_in("a3");
+  std::vector<std::string> sound;
+  for (const custody::Doubt& doubt : fork().in_doubt) {
+    EXPECT_EQ(doubt.can_resend, doubt.batch.id != "a3");
+    if (doubt.can_resend) sound.push_back(doubt.batch.id);
+  }
+  ASSERT_TRUE(resolve(sound));
+  time.run_for(5s);
+  std::vector<std::string> expected = ids;
+  std::erase(expected, "a3");
+  EXPECT_EQ(inbox(), expected);
+}
+
+TEST_P(RottenSpool, APendingBatchKeepsItsPlaceUntilTheBankSendsItAgain) {
+  restart(alpha);
+  connect();
+  channel.reset();
+  for (const std::string& id : ids) ASSERT_THAT(put(id, 0s), IsNotYet());
+  meet_damage_in("a3");
+  EXPECT_THAT(fork().reason, HasSubstr("cannot be read"));
+  std::ignore = put("a3");
+  time.run_for(1s);
+  EXPECT_THAT(receipt("a20"), HasReceipt(20));
+  EXPECT_EQ(inbox(), ids);
+}
+
+INSTANTIATE_TEST_SUITE_P(ArchivedOrNot, RottenSpool, ::testing::Values(2, 1000));
 
 }  // namespace
 }  // namespace relaymesh::testing

@@ -89,9 +89,11 @@ TEST_F(DiskFailure, AFlippedBitInTheSpoolIsNeverSent) {
   SimulatedDisk::Image image = alpha.disk.snapshot();
   image[first_segment][50] ^= 4;
   restart(alpha, image);
-  connect();
-  EXPECT_THAT(receipt("a"), IsRefused(Code::kDiskFailed));
-  EXPECT_EQ(channel->stream_bytes, 0);
+  for (int attempt = 0; attempt < 2; ++attempt) {
+    connect();
+    EXPECT_EQ(channel->stream_bytes, 0);
+  }
+  EXPECT_THAT(receipt("a"), IsRefused(Code::kForked));
 }
 
 TEST_F(DiskFailure, AMissingJournalIsNotAFreshStart) {
