@@ -1,6 +1,7 @@
 #include "bank/collector.h"
 
 #include "bank/fields.h"
+#include "bank/file_names.h"
 #include "io/log.h"
 
 namespace relaymesh::bank {
@@ -44,7 +45,7 @@ Collector::Collector(Client& client, std::string peer, fs::path folder, fs::path
 
 Result<std::vector<fs::path>> Collector::collect(Duration wait, const Progress& progress) {
   std::vector<fs::path> shown;
-  bool has_made_room = false;
+  bool has_reported = false;
   for (size_t most_files = kFilesInGroup;; wait = 0s) {
     RM_TRY(prepare(shown));
     if (!shown.empty()) return shown;
@@ -71,9 +72,14 @@ Result<std::vector<fs::path>> Collector::collect(Duration wait, const Progress& 
       RM_TRY(show_staged(shown));
       if (shown.empty()) continue;
     }
-    // A gateway that is catching up may need the room.
-    if (shown.empty() && answer && answer->code() == "catching_up" && !std::exchange(has_made_room, true)) {
+    // The way out of a fork is to remove the cursor.
+    const std::string refusal = answer ? answer->code() : "";
+    if (refusal == "forked") knows_cursor_ = false;
+    // A gateway whose disk went back may not get on until it hears what is collected.
+    if (shown.empty() && (refusal == "catching_up" || refusal == "forked") && !std::exchange(has_reported, true)) {
       (void)report_collected();
+      reported_seq_ = 0;
+      RM_TRY(gateways_mark());
       continue;
     }
     // A fault that follows new files comes up again in the next call.
@@ -132,16 +138,58 @@ Result<Cursor> Collector::starting_cursor() {
 }
 
 Result<Cursor> Collector::gateways_mark() {
-  RM_ASSIGN(const boost::json::value mark, client_.get(peer_path("inbox", peer_) + "/collected", "/chain"));
-  has_heard_mark_ = true;
-  return Cursor{.seq = count_at(mark, "/through"), .chain = text_at(mark, "/chain")};
+  while (true) {
+    RM_ASSIGN(const boost::json::value answer, client_.get(peer_path("inbox", peer_) + "/collected", "/chain"));
+    Cursor mark{.seq = count_at(answer, "/through"), .chain = text_at(answer, "/chain")};
+    const uint64_t awaited = count_at(answer, "/awaited_through");
+    has_heard_mark_ |= awaited <= mark.seq;
+    if (awaited <= mark.seq) return mark;
+    RM_TRY(hold(std::move(mark), awaited));
+  }
+}
+
+Status Collector::hold(Cursor from, uint64_t through) {
+  const fs::path folder = held_folder();
+  RM_TRY(make_folder(folder));
+  const uint64_t first = from.seq + 1;
+  std::vector<fs::path> files;
+  // In groups, so that a run that is cut short has not been for nothing.
+  while (from.seq < through && files.size() < kFilesInGroup) {
+    const Download download = download_of(from.seq + 1, from.chain);
+    const Result<Downloaded> done = client_.download({&download, 1}).front();
+    if (!done || done->answer.status != 200) {
+      std::error_code never_made;
+      fs::remove(download.file, never_made);
+      RM_TRY(done);
+      return done->answer.refusal();
+    }
+    // An earlier try may have left the same batch.
+    const fs::path path = folder / numbered_name(download.seq, file_name_for(done->batch.name));
+    std::error_code absent;
+    const auto is_same = [&](const Content& content) { return to_hex(content.sha256) == done->batch.sha256; };
+    if (hash_file(path).map(is_same).value_or(false)) fs::remove(path, absent);
+    RM_TRY(move_file(download.file, files.emplace_back(free_path(folder, path.filename()))));
+    from = {.seq = download.seq, .chain = done->batch.chain};
+  }
+  RM_TRY(sync_files(files));
+  RM_TRY(sync_folder(folder));
+  RM_TRY(sync_folder(private_folder_));
+  io::log_error("batches_held",
+                {{"peer", peer_},
+                 {"first", first},
+                 {"last", from.seq},
+                 {"folder", folder.string()},
+                 {"reason", "they were uncollected in the gateway's old backup, and probably read after it was made"},
+                 {"action", "take any that the bank has not had, and delete the rest"}});
+  return post_collection(from);
 }
 
 Result<Answer> Collector::refill(size_t most_files, Group& group) {
   // These are asked for by number alone, so the chain is checked first. The way out of a fork is to remove the cursor.
-  if (const Status checked = report_collected(); !checked) {
+  if (!report_collected()) {
     knows_cursor_ = false;
-    return tl::unexpected(checked.error());
+    RM_TRY(gateways_mark());
+    RM_TRY(report_collected());
   }
   SeqSet& missing = group.next.missing;
   RM_ASSIGN(const Page page, client_.list_received(peer_, icl::first(missing) - 1));
@@ -270,16 +318,23 @@ Status Collector::show_staged(std::vector<fs::path>& shown) {
 Status Collector::follow_folder() {
   RM_TRY(make_folder(folder_));
   RM_ASSIGN(const FolderStamp stamp, stamp_of_folder(folder_));
+  if (watch_ != nullptr) {
+    if (const int watched = watch_->watch(folder_); watched != watched_) {
+      taken_ += watch_->end(std::exchange(watched_, watched));
+    }
+  }
   if (stamp.identity == cursor_.folder) return {};
   RM_ASSIGN(const auto files, list_numbered(folder_));
   SeqSet absent = cursor_.unread;
   for (const NumberedFile& file : files) absent -= file.number;
-  if (!absent.empty()) io::log_warning("inbox_vanished", {{"peer", peer_}, {"files_to_fetch", icl::length(absent)}});
   Cursor next = cursor_;
   next.folder = stamp.identity;
   next.unread -= absent;
+  absent -= taken_;
   next.missing += absent;
+  if (!absent.empty()) io::log_warning("inbox_vanished", {{"peer", peer_}, {"files_to_fetch", icl::length(absent)}});
   RM_TRY(commit({std::move(next)}));
+  taken_.clear();
   missed_once_.clear();
   unshown_ -= absent;
   return staging_.discard(cursor_);
@@ -316,18 +371,19 @@ Status Collector::conclude(const Result<Answer>& answer) {
   // The gateway may come back with an older mark.
   reported_seq_ = 0;
   RM_TRY(answer);
-  // The way out of a fork is to remove the cursor.
-  if (answer->code() == "forked") knows_cursor_ = false;
   return answer->refusal();
 }
 
 Status Collector::report_collected() {
   if (cursor_.chain.empty()) return {};
-  const uint64_t through = cursor_.done_through();
-  RM_TRY(client_.post(peer_path("inbox", peer_) + "/collected",
-                      {{"through", through}, {"chain", cursor_.chain}, {"read_through", cursor_.seq}}));
-  reported_seq_ = through;
+  RM_TRY(post_collection(cursor_));
+  reported_seq_ = cursor_.done_through();
   return {};
+}
+
+Status Collector::post_collection(const Cursor& cursor) {
+  return client_.post(peer_path("inbox", peer_) + "/collected",
+                      {{"through", cursor.done_through()}, {"chain", cursor.chain}, {"read_through", cursor.seq}});
 }
 
 }  // namespace relaymesh::bank

@@ -3,6 +3,7 @@
 #include "bank/client.h"
 #include "bank/folder_lock.h"
 #include "bank/staging.h"
+#include "bank/taking_watch.h"
 
 namespace relaymesh::bank {
 
@@ -22,6 +23,9 @@ class Collector {
                                 std::filesystem::path private_folder, Collected when = Collected::kOnceSaved,
                                 Announce announce = {});
 
+  /// With a watch, which outlives this, a file that was taken does not come again though its folder went too.
+  void watch_with(TakingWatch& watch) { watch_ = &watch; }
+
   /// Fetches some of what has arrived, or waits for one batch, and tells the gateway what is collected. Gives the new
   /// files, so call it until it gives none.
   Result<std::vector<std::filesystem::path>> collect(Duration wait, const Progress& progress = {});
@@ -34,6 +38,8 @@ class Collector {
   /// The last batch that was fetched.
   [[nodiscard]] uint64_t seq() const { return cursor_.seq; }
   [[nodiscard]] uint64_t unread_files() const { return boost::icl::length(cursor_.unread); }
+  /// For batches that the bank has probably had, which are neither shown nor dropped.
+  [[nodiscard]] std::filesystem::path held_folder() const { return private_folder_ / "held"; }
   /// The file that holds the mark back, as of the last look.
   [[nodiscard]] const std::string& oldest_unread() const { return oldest_unread_; }
 
@@ -55,6 +61,8 @@ class Collector {
   Result<Cursor> starting_cursor();
   /// A cursor at the last batch that is collected, from a gateway that is sure of it.
   Result<Cursor> gateways_mark();
+  /// Saves and collects the batches of a disk that is too old for anyone to check its chain.
+  Status hold(Cursor from, uint64_t through);
 
   // These give the answer about the group's first batch.
   Result<Answer> refill(size_t most_files, Group& group);
@@ -72,6 +80,7 @@ class Collector {
   Status conclude(const Result<Answer>& answer);
   /// The gateway takes it only if its chain is the cursor's.
   Status report_collected();
+  Status post_collection(const Cursor& cursor);
 
   Client& client_;
   std::string peer_;
@@ -80,6 +89,8 @@ class Collector {
   Collected when_;
   Staging staging_;
   FolderLock lock_;
+  TakingWatch* watch_ = nullptr;
+  int watched_ = -1;
   Cursor cursor_;
   /// False while the file, or its absence, counts for more than `cursor_`.
   bool knows_cursor_ = false;
@@ -88,6 +99,8 @@ class Collector {
   /// Staged by this process, and yet to be shown.
   SeqSet unshown_;
   SeqSet missed_once_;
+  /// From a folder that has gone since the cursor was saved.
+  SeqSet taken_;
   std::string oldest_unread_;
 };
 

@@ -148,11 +148,18 @@ class HotFolders {
               Collector::open(*client, peer, root_ / "inbox" / peer, root_ / kPrivateFolder / "from" / peer,
                               Collected::kOnceRemoved, announce));
     const auto collector = std::make_shared<Collector>(std::move(opened));
+    collector->watch_with(takings_);
     return [this, client, collector, peer, next_look = std::make_shared<Clock::time_point>()]() -> Status {
       if (Clock::now() >= *next_look) {
         RM_ASSIGN(const Duration listing, collector->look_for_removals());
         *next_look = Clock::now() + std::max(kLookInterval, kListingsBetweenLooks * listing);
+        const bool has_held = !list_names(collector->held_folder()).value_or(std::vector<std::string>()).empty();
         const std::lock_guard lock(mutex_);
+        faults_["held from " + peer] = has_held ? fmt::format(
+                                                      "{} has batches from the gateway's old backup: take any that the "
+                                                      "bank has not had, and delete the rest",
+                                                      collector->held_folder().string())
+                                                : "";
         tallies_[peer].unread_files = collector->unread_files();
         tallies_[peer].oldest_unread = collector->oldest_unread();
       }
@@ -209,6 +216,7 @@ class HotFolders {
   fs::path root_;
   DropRules rules_;
   RenameWatch& watch_;
+  TakingWatch takings_;
   Notices strays_;
   std::map<std::string, std::unique_ptr<SendingFolder>> senders_;
   std::map<std::string, std::jthread> jobs_;

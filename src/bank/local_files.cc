@@ -123,15 +123,19 @@ Result<std::vector<std::string>> list_names(const fs::path& folder) {
   return names;
 }
 
+std::optional<NumberedFile> parse_numbered(const std::string& name) {
+  uint64_t number = 0;
+  const auto [rest, error] = std::from_chars(name.data(), name.data() + name.size(), number);
+  if (error != std::errc() || *rest == '\0' || name != numbered_name(number, rest + 1, *rest)) return std::nullopt;
+  return NumberedFile{number, *rest, rest + 1};
+}
+
 Result<std::vector<NumberedFile>> list_numbered(const fs::path& folder) {
   RM_ASSIGN(const auto names, list_names(folder));
   std::vector<NumberedFile> files;
   for (const std::string& name : names) {
-    uint64_t number = 0;
-    const auto [rest, error] = std::from_chars(name.data(), name.data() + name.size(), number);
-    if (error == std::errc() && *rest != '\0' && name == numbered_name(number, rest + 1, *rest)) {
-      files.push_back({number, *rest, rest + 1, folder / name});
-    }
+    if (std::optional<NumberedFile> file = parse_numbered(name))
+      files.emplace_back(std::move(*file)).path = folder / name;
   }
   std::ranges::sort(files, {}, &NumberedFile::number);
   return files;

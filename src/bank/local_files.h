@@ -73,6 +73,8 @@ struct NumberedFile {
   std::filesystem::path path;
 };
 
+/// Nothing unless `numbered_name` could have given it. Its path is left empty.
+std::optional<NumberedFile> parse_numbered(const std::string& name);
 /// The files that `numbered_name` named, with any separator, in order.
 Result<std::vector<NumberedFile>> list_numbered(const std::filesystem::path& folder);
 Result<std::vector<std::string>> list_names(const std::filesystem::path& folder);

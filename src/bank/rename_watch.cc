@@ -8,6 +8,7 @@
 
 #include <array>
 
+#include "bank/folder_events.h"
 #include "base/threads.h"
 #include "io/log.h"
 
@@ -102,33 +103,28 @@ void RenameWatch::follow() {
 
 void RenameWatch::read_events() {
   const uint64_t count_before = count_;
-  alignas(inotify_event) std::array<char, 64 * 1024> block;
-  for (ssize_t size = 0; (size = ::read(events_.get(), block.data(), block.size())) > 0;) {
-    for (const char* next = block.data(); next < block.data() + size;) {
-      const auto& event = *reinterpret_cast<const inotify_event*>(next);
-      next += sizeof(inotify_event) + event.len;
-      if ((event.mask & IN_Q_OVERFLOW) != 0) {
-        // Any of them may have been written to meanwhile.
-        folders_.clear();
-        io::log_error("renames_unseen", {{"action", "raise fs.inotify.max_queued_events"}});
-      } else if ((event.mask & IN_IGNORED) != 0) {
-        folders_.erase(event.wd);
-      } else if (event.len > 0) {
-        Folder& folder = folders_[event.wd];
-        const auto note = [&, place = ++count_](Renames& names, uint32_t events) {
-          if ((event.mask & events) != 0) {
-            names[event.name] = place;
-          } else {
-            names.erase(event.name);
-          }
-        };
-        note(folder.renames, IN_MOVED_TO);
-        note(folder.unwritten, IN_MOVED_TO | IN_CREATE);
-        note(folder.arrivals, IN_MOVED_TO | IN_CREATE | IN_MODIFY);
-        if ((event.mask & IN_MOVED_TO) != 0) folder.has_news = true;
-      }
+  for_each_event(events_, [this](const inotify_event& event) {
+    if ((event.mask & IN_Q_OVERFLOW) != 0) {
+      // Any of them may have been written to meanwhile.
+      folders_.clear();
+      io::log_error("renames_unseen", {{"action", "raise fs.inotify.max_queued_events"}});
+    } else if ((event.mask & IN_IGNORED) != 0) {
+      folders_.erase(event.wd);
+    } else if (event.len > 0) {
+      Folder& folder = folders_[event.wd];
+      const auto note = [&, place = ++count_](Renames& names, uint32_t events) {
+        if ((event.mask & events) != 0) {
+          names[event.name] = place;
+        } else {
+          names.erase(event.name);
+        }
+      };
+      note(folder.renames, IN_MOVED_TO);
+      note(folder.unwritten, IN_MOVED_TO | IN_CREATE);
+      note(folder.arrivals, IN_MOVED_TO | IN_CREATE | IN_MODIFY);
+      if ((event.mask & IN_MOVED_TO) != 0) folder.has_news = true;
     }
-  }
+  });
   if (count_ != count_before) changed_.notify_all();
 }
 

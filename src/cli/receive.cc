@@ -104,16 +104,20 @@ class Receiver {
     return peers;
   }
 
-  /// A peer is visited at the start, for what an earlier run left half done, and then until it has nothing more.
+  /// A peer is visited until it has nothing more. All are visited now and then: for what an earlier run left half
+  /// done, and since only a read compares chains.
   Result<size_t> receive_from_all(Duration wait) {
-    if (collectors_.empty()) {
-      RM_ASSIGN(busy_, inbound_peers());
+    if (Clock::now() >= next_round_) {
+      RM_ASSIGN(std::set<std::string> peers, inbound_peers());
+      busy_.merge(peers);
+      next_round_ = Clock::now() + kLongestPoll;
     }
     wait = !busy_.empty() ? 0s : faults.empty() ? wait : std::min(wait, kRetryInterval);
     Result<std::set<std::string>> news = await_news(wait);
     if (!news) {
       // One peer's fault must not hold up the others, so each is asked in turn.
       std::this_thread::sleep_for(std::min(wait, kRetryInterval));
+      next_round_ = {};
       news = inbound_peers();
     }
     RM_ASSIGN(std::set<std::string> due, std::move(news));
@@ -139,6 +143,7 @@ class Receiver {
   const ReceiveOptions& options_;
   std::map<std::string, bank::Collector> collectors_;
   std::set<std::string> busy_;
+  Clock::time_point next_round_;
   ProgressLine progress_;
 };
 
@@ -196,7 +201,7 @@ void add_receive(CLI::App& app) {
       "Examples:\n"
       "  relaymesh receive bank-01 incoming\n"
       "  relaymesh receive --all incoming\n"
-      "  relaymesh receive bank-01 incoming --follow | while read -r file; do import \"$file\"; done");
+      "  relaymesh receive bank-01 incoming --follow | while IFS= read -r file; do import \"$file\"; done");
   on_run(command, [options] { return receive(*options); });
 }
 

@@ -90,13 +90,13 @@ class GatewayCustody : public Custody {
     return outbox(to).begin_upload(std::move(submission));
   }
 
-  void submit(std::unique_ptr<Upload> upload, Duration wait, ReceiptReply reply) override {
-    Outbox::submit(std::move(upload), context_.runtime.now() + wait, unless_unreadable(std::move(reply)));
+  void submit(std::unique_ptr<Upload> upload, const Wait& wait, ReceiptReply reply) override {
+    Outbox::submit(std::move(upload), wait.from(context_.runtime.now()), unless_unreadable(std::move(reply)));
   }
 
-  void receipt(NodeId to, std::string id, Duration wait, ReceiptReply reply) override {
+  void receipt(NodeId to, std::string id, const Wait& wait, ReceiptReply reply) override {
     if (!outboxes_.contains(to)) return reply(refuse_unknown_peer());
-    outbox(to).receipt(id, context_.runtime.now() + wait, unless_unreadable(std::move(reply)));
+    outbox(to).receipt(id, wait.from(context_.runtime.now()), unless_unreadable(std::move(reply)));
   }
 
   [[nodiscard]] Outcome<std::vector<SentBatch>> list_sent(NodeId to, uint64_t after) const override {
@@ -111,10 +111,10 @@ class GatewayCustody : public Custody {
     return outboxes_.contains(to) ? unless_unreadable(outboxes_.at(to).find(id)) : refuse_unknown_peer();
   }
 
-  void read(NodeId from, uint64_t seq, std::optional<crypto::Digest> previous_chain, Duration wait,
+  void read(NodeId from, uint64_t seq, std::optional<crypto::Digest> previous_chain, const Wait& wait,
             Reply<std::unique_ptr<Download>> reply) override {
     if (!inboxes_.contains(from)) return reply(refuse_unknown_peer());
-    inbox(from).read(seq, previous_chain, context_.runtime.now() + wait, unless_unreadable(std::move(reply)));
+    inbox(from).read(seq, previous_chain, wait.from(context_.runtime.now()), unless_unreadable(std::move(reply)));
   }
 
   Outcome<std::vector<BatchInfo>> list(NodeId from, uint64_t after) override {

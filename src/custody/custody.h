@@ -3,6 +3,7 @@
 #include "base/runtime.h"
 #include "custody/receipt_query.h"
 #include "custody/types.h"
+#include "custody/wait.h"
 #include "protocol/channel.h"
 #include "store/disk.h"
 
@@ -82,8 +83,8 @@ class Custody {
   virtual Outcome<std::unique_ptr<Upload>> begin_upload(NodeId to, Submission submission) = 0;
   /// Numbers and syncs the batch, then waits up to `wait` for its receipt. It waits a second for the batch
   /// named by `after`, and up to `wait` while that one is being uploaded.
-  virtual void submit(std::unique_ptr<Upload> upload, Duration wait, ReceiptReply reply) = 0;
-  virtual void receipt(NodeId to, std::string id, Duration wait, ReceiptReply reply) = 0;
+  virtual void submit(std::unique_ptr<Upload> upload, const Wait& wait, ReceiptReply reply) = 0;
+  virtual void receipt(NodeId to, std::string id, const Wait& wait, ReceiptReply reply) = 0;
   /// Up to kMaxPageBatches of the synced batches whose names are kept. Both are refused until the gateway has caught
   /// up, unless the session has left the map.
   [[nodiscard]] virtual Outcome<std::vector<SentBatch>> list_sent(NodeId to, uint64_t after) const = 0;
@@ -92,7 +93,7 @@ class Custody {
   [[nodiscard]] virtual std::vector<crypto::Digest> dropped(NodeId to, std::string_view id) const = 0;
 
   /// A null download means that there is no such batch yet. `previous_chain` is the chain of `seq - 1`.
-  virtual void read(NodeId from, uint64_t seq, std::optional<crypto::Digest> previous_chain, Duration wait,
+  virtual void read(NodeId from, uint64_t seq, std::optional<crypto::Digest> previous_chain, const Wait& wait,
                     Reply<std::unique_ptr<Download>> reply) = 0;
   /// Up to kMaxPageBatches of the batches that can still be read.
   virtual Outcome<std::vector<BatchInfo>> list(NodeId from, uint64_t after) = 0;

@@ -101,6 +101,12 @@ void Inbox::on_change() {
 Outcome<void> Inbox::check_current() const {
   if (context_.failed()) return context_.refuse_failed();
   if (receiver_.forked()) {
+    if (const uint64_t awaited = receiver_.stats().awaited_seq; awaited > 0) {
+      return refuse(Code::kForked,
+                    "this disk is from a backup too old for {} to compare. The session goes on by itself once the "
+                    "batches through {} are collected, as they probably were after that backup",
+                    book_.peer(), awaited);
+    }
     return refuse(Code::kForked,
                   "{} has stopped this session, because the two chains disagree. Its operator must "
                   "resolve the fork",
@@ -120,7 +126,7 @@ Outcome<void> Inbox::check_previous(uint64_t seq, const crypto::Digest& chain) c
                 book_.peer(), is_here ? "differs from the given one at" : "ends before", seq);
 }
 
-void Inbox::read(uint64_t seq, std::optional<crypto::Digest> previous_chain, Instant deadline,
+void Inbox::read(uint64_t seq, std::optional<crypto::Digest> previous_chain, const Deadline& deadline,
                  Reply<std::unique_ptr<Download>> reply) {
   if (seq == 0) return reply(refuse(Code::kInvalid, "sequence numbers start at 1"));
   if (previous_chain && seq > 1) {
@@ -195,7 +201,8 @@ Outcome<void> Inbox::check_read(const Cursor& read) {
   if (read.seq <= receiver_.durable()) return {};
   receiver_.note_cursor(read);
   // A refill that has run out of room cannot reach that batch until the bank has collected.
-  if (receiver_.stats().full && read.seq <= receiver_.once_released().seq) return {};
+  const Cursor released = receiver_.once_released();
+  if (receiver_.stats().full && (read.seq < released.seq || read == released)) return {};
   RM_TRY(check_current());
   return refuse(Code::kCatchingUp,
                 "the inbox is full before batch {} from {}, so that chain cannot be checked. If this lasts, both "

@@ -14,7 +14,7 @@ class Inbox {
   Receiver& receiver() { return receiver_; }
   [[nodiscard]] const Receiver& receiver() const { return receiver_; }
 
-  void read(uint64_t seq, std::optional<crypto::Digest> previous_chain, Instant deadline,
+  void read(uint64_t seq, std::optional<crypto::Digest> previous_chain, const Deadline& deadline,
             Reply<std::unique_ptr<Download>> reply);
   [[nodiscard]] Outcome<std::vector<BatchInfo>> list(uint64_t after) const;
   [[nodiscard]] Outcome<BatchInfo> find(std::string_view id) const;

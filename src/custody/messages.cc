@@ -34,7 +34,8 @@ Question read_question(Reader& reader) {
                       .link = reader.array<32>(),
                       .has_ahead = reader.varint(1) == 1,
                       .forked = reader.varint(1) == 1,
-                      .collected = reader.varint(kMaxSeq)};
+                      .collected = reader.varint(kMaxSeq),
+                      .awaited = reader.varint(kMaxSeq)};
     case 2:
       return NamesQuestion{.after = reader.varint(kMaxSeq),
                            .through = reader.varint(kMaxSeq),
@@ -146,7 +147,7 @@ Bytes encode(const Question& question) {
                         [&](const Position& position) {
                           writer.varint(position.round).varint(position.last).varint(position.receipted);
                           writer.varint(position.offered).raw(position.link).varint(position.has_ahead ? 1 : 0);
-                          writer.varint(position.forked ? 1 : 0).varint(position.collected);
+                          writer.varint(position.forked ? 1 : 0).varint(position.collected).varint(position.awaited);
                         },
                         [&](const NamesQuestion& names) {
                           writer.varint(names.after).varint(names.through).varint(names.within.count());

@@ -67,6 +67,8 @@ struct Position {
   bool forked = false;
   /// The receiver's own mark, which the stream gives back if the receiver has lost it.
   uint64_t collected = 0;
+  /// If forked only because the receiver's batches are older than any name here, the last of them. Otherwise zero.
+  uint64_t awaited = 0;
 
   [[nodiscard]] Cursor furthest() const { return {std::max(receipted, offered), link}; }
 };

@@ -84,7 +84,7 @@ class Outbox::Incoming : public Upload {
   Intake intake;
   // Once it is submitted.
   Instant submitted_at;
-  Instant deadline;
+  Deadline deadline;
   ReceiptReply reply;
 
  private:
@@ -195,7 +195,7 @@ Outcome<std::unique_ptr<Upload>> Outbox::begin_upload(Submission submission) {
   return incoming;
 }
 
-void Outbox::submit(std::unique_ptr<Upload> upload, Instant deadline, ReceiptReply reply) {
+void Outbox::submit(std::unique_ptr<Upload> upload, const Deadline& deadline, ReceiptReply reply) {
   auto& incoming = static_cast<Incoming&>(*upload);
   incoming.outbox.submitted_.emplace(&incoming, std::move(upload));
   incoming.submitted_at = incoming.outbox.context_.runtime.now();
@@ -210,7 +210,7 @@ void Outbox::place(Incoming& incoming) {
   const bool waits = lacks_predecessor(incoming.submission);
   if (waits && after && !turning_away_) {
     Instant patience = incoming.submitted_at + kLeastPredecessorWait;
-    if (arriving_.contains(*after)) patience = std::max(patience, incoming.deadline);
+    if (arriving_.contains(*after)) patience = std::max(patience, incoming.deadline.at);
     if (awaiting_predecessor_.may_wait(patience)) {
       return awaiting_predecessor_.add(key_of(*after), patience, [this, &incoming] { place(incoming); });
     }
@@ -275,7 +275,8 @@ void Outbox::wake_successors() {
   }
 }
 
-void Outbox::receipt(const std::string& id, Instant deadline, ReceiptReply reply, const std::optional<Put>& put) {
+void Outbox::receipt(const std::string& id, const Deadline& deadline, ReceiptReply reply,
+                     const std::optional<Put>& put) {
   const std::optional<uint64_t> seq = book_.find(id);
   if (const Outcome<void> same = seq && put ? check_same(*seq, put->label) : Outcome<void>(); !same)
     return reply(tl::unexpected(same.error()));

@@ -20,14 +20,14 @@ class Outbox {
 
   Outcome<std::unique_ptr<Upload>> begin_upload(Submission submission);
   /// The upload is one that some outbox began.
-  static void submit(std::unique_ptr<Upload> upload, Instant deadline, ReceiptReply reply);
+  static void submit(std::unique_ptr<Upload> upload, const Deadline& deadline, ReceiptReply reply);
   /// A request that brought a batch's bytes.
   struct Put {
     Label label;
     /// It is then refused only if the disk fails, since the batch may yet arrive.
     bool gave_number = false;
   };
-  void receipt(const std::string& id, Instant deadline, ReceiptReply reply, const std::optional<Put>& put = {});
+  void receipt(const std::string& id, const Deadline& deadline, ReceiptReply reply, const std::optional<Put>& put = {});
 
   [[nodiscard]] Outcome<std::vector<SentBatch>> list(uint64_t after) const;
   [[nodiscard]] Outcome<SentBatch> find(std::string_view id) const;

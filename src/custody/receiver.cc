@@ -196,7 +196,8 @@ bool Receiver::caught_up() const {
 std::optional<uint64_t> Receiver::settled_collection() const {
   if (context_.displaced || !can_sign()) return std::nullopt;
   const bool is_settled = position_ && durable_collected_ >= std::max(position_->collected, durable_collected_ahead_);
-  return is_stopped() || is_settled ? std::optional(durable_collected_) : std::nullopt;
+  const bool will_go_on = awaited() > 0 && awaited() <= durable_collected_;
+  return (is_stopped() && !will_go_on) || is_settled ? std::optional(durable_collected_) : std::nullopt;
 }
 
 Cursor Receiver::once_released() const {
@@ -293,6 +294,7 @@ InboxStats Receiver::stats() const {
   stats.full = full();
   stats.last_seq = durable_;
   stats.collected_seq = std::max(durable_collected_, durable_collected_ahead_);
+  stats.awaited_seq = awaited();
   stats.stored_bytes = book_.bytes().used();
   if (standing_ == Standing::kStranger) stats.problem = stranger_cause(book_.peer());
   if (standing_ == Standing::kRemoved && stats.catching_up) {

@@ -45,6 +45,7 @@ class Receiver : public protocol::StreamSink {
 
  private:
   [[nodiscard]] bool full() const { return link_ && link_->reader.full(); }
+  [[nodiscard]] uint64_t awaited() const { return position_ && forked() ? position_->awaited : 0; }
   void on_taken(const Status& taken);
   void settle();
   /// Marks the batches that the bank collected before they came again, once the sender has said that they are those.

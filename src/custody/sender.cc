@@ -214,7 +214,8 @@ void Sender::tell_position() {
       .link = book_.chain().link(std::max(receipted, link_->offered_before)),
       .has_ahead = ahead.seq == 0 || (book_.chain().has(ahead.seq) && book_.chain().link(ahead.seq) == ahead.link),
       .forked = fork_.has_value(),
-      .collected = has_mark() ? book_.collected() : 0};
+      .collected = has_mark() ? book_.collected() : 0,
+      .awaited = fork_ && awaits_old_batches() ? link_->head.head.seq : 0};
   ++link_->open_positions;
   link_->channel.ask(encode(position), 0, [this](ByteView) {
     --link_->open_positions;

@@ -80,6 +80,8 @@ class Sender : public protocol::StreamSource {
   /// Whether the book has the receiver's genuine signature of all that it counts as collected.
   [[nodiscard]] bool has_mark() const;
   [[nodiscard]] bool is_on_our_chain(const Head& head) const;
+  /// Whether a refill would skip batches that the receiver holds uncollected, and no name here can vouch for.
+  [[nodiscard]] bool awaits_old_batches() const;
   /// Why the receiver cannot be given the batches that it has lost and were collected, if it cannot.
   [[nodiscard]] std::optional<std::string> obstacle_to_refill() const;
   /// Whether the receiver's head is on this chain, and all that it lacks can be sent.

@@ -32,6 +32,12 @@ bool Sender::is_on_our_chain(const Head& head) const {
   return head.seq >= book_.chain().base().seq && head.seq <= book_.last() && book_.chain().head(head.seq) == head;
 }
 
+bool Sender::awaits_old_batches() const {
+  const uint64_t seq = link_->head.head.seq;
+  return seq < book_.chain().base().seq && !link_->kinship.value_or(Kinship{}).differs &&
+         link_->progress.mark.seq < seq && has_mark();
+}
+
 std::optional<std::string> Sender::obstacle_to_refill() const {
   const Head& head = link_->head.head;
   const bool skips = head.seq < book_.chain().base().seq && !link_->kinship.value_or(Kinship{}).differs;
@@ -40,7 +46,7 @@ std::optional<std::string> Sender::obstacle_to_refill() const {
     return "the receiver has lost batches that were collected, and its signature of that is missing or under a "
            "revoked key";
   }
-  if (skips && link_->progress.mark.seq < head.seq) {
+  if (awaits_old_batches()) {
     return fmt::format(
         "the receiver's disk is older than the names kept here, and holds uncollected batches. The session goes on by "
         "itself once the receiving bank has collected through {}",

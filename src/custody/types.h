@@ -168,6 +168,8 @@ struct InboxStats {
   uint64_t last_seq = 0;
   /// It may be past `last_seq` while a disk that went back is refilled.
   uint64_t collected_seq = 0;
+  /// If not zero, the session is stopped until this is collected: the disk is from a backup too old to be compared.
+  uint64_t awaited_seq = 0;
   uint64_t stored_bytes = 0;
   /// Why the session makes no progress, if this gateway knows. Otherwise empty.
   std::string problem;

@@ -68,12 +68,20 @@ custody::Outcome<crypto::Digest> parse_chain(std::string_view text, std::string_
   return custody::refuse(Code::kInvalid, "{} must be the 64 hexadecimal digits of a Chain header", what);
 }
 
-custody::Outcome<Duration> Call::wait(Duration fallback) const {
-  const std::optional<std::string_view> given = request().parameter("wait");
+custody::Outcome<Duration> parse_wait(const io::HttpRequest& request, Duration fallback) {
+  const std::optional<std::string_view> given = request.parameter("wait");
   if (!given) return fallback;
   const std::optional<double> seconds = parse_number<double>(*given);
   if (seconds && *seconds >= 0) return from_seconds(std::min(*seconds, kMaxWaitSeconds));
   return custody::refuse(Code::kInvalid, "wait must be a number of seconds, 0 or more");
+}
+
+custody::Wait Call::while_here(Duration most) const {
+  custody::Wait wait(most);
+  if (most == 0s) return wait;
+  wait.caller = std::make_shared<custody::Caller>();
+  exchange_->on_gone([caller = wait.caller] { caller->leave(); });
+  return wait;
 }
 
 void Call::read_object(std::function<void(const Call&, const json::object&)> then) const {

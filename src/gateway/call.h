@@ -38,6 +38,8 @@ struct ApiState {
 custody::Outcome<uint64_t> parse_seq(std::string_view text, std::string_view what);
 /// The same for the value of a `Chain` header.
 custody::Outcome<crypto::Digest> parse_chain(std::string_view text, std::string_view what);
+/// The `wait` parameter. A longer one than the limit is shortened.
+custody::Outcome<Duration> parse_wait(const io::HttpRequest& request, Duration fallback);
 
 /// An admitted request. Copies are cheap.
 class Call {
@@ -50,8 +52,9 @@ class Call {
   [[nodiscard]] io::HttpExchange& exchange() const { return *exchange_; }
   [[nodiscard]] const io::HttpRequest& request() const { return exchange_->request(); }
 
-  /// The `wait` parameter. A longer one than the limit is shortened.
-  [[nodiscard]] custody::Outcome<Duration> wait(Duration fallback) const;
+  [[nodiscard]] custody::Outcome<Duration> wait(Duration fallback) const { return parse_wait(request(), fallback); }
+  /// A wait that ends early if the client goes. A call has only one.
+  [[nodiscard]] custody::Wait while_here(Duration most) const;
   /// The page that the parameter `after` asks for, or else the one batch or none that `id` does.
   template <typename Item, typename List, typename Find>
   [[nodiscard]] custody::Outcome<std::vector<Item>> page(List list, Find find) const {

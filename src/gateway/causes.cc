@@ -97,6 +97,10 @@ std::optional<Cause> inbound_cause(const Gateway& gateway, const protocol::Inbou
   const custody::Custody& custody = gateway.custody(report.from);
   const custody::InboxStats inbox = custody.inbox_stats(report.from);
   if (auto cause = disk_cause(custody.disk_stats())) return cause;
+  if (inbox.awaited_seq > 0) {
+    return Cause{"forked", fmt::format("this disk is from a backup too old for {} to compare", peer),
+                 fmt::format("start this bank's collector, or collect through batch {}", inbox.awaited_seq)};
+  }
   if (inbox.forked) {
     return Cause{"forked", "the two banks' chains disagree",
                  fmt::format("ask {} to run `relaymesh fork list {}`", peer, gateway.name_of(gateway.self()))};

@@ -142,7 +142,7 @@ void get_batch(const Call& call, NodeId from, const std::string& seq_text) {
   const auto chain = previous_chain(call.request());
   if (!chain) return call.refuse(chain.error());
 
-  call.gateway().custody(from).read(from, *seq, *chain, *wait, [call, from](auto download) {
+  call.gateway().custody(from).read(from, *seq, *chain, call.while_here(*wait), [call, from](auto download) {
     if (!download) return call.refuse(download.error());
     *download ? send_batch(call, from, std::move(*download)) : call.answer_no_content();
   });

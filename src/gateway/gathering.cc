@@ -3,6 +3,8 @@
 #include <boost/json/parse.hpp>
 #include <boost/json/serialize.hpp>
 
+#include "gateway/call.h"
+
 namespace relaymesh::gateway {
 namespace {
 
@@ -12,6 +14,8 @@ constexpr size_t kMostBodyBytes = 4 * 1024 * 1024;
 constexpr Duration kRetryInterval = 100ms;
 /// Once one member has news for a long poll, the others have this long to add theirs.
 constexpr Duration kPollGrace = 5ms;
+/// A long poll asks the members afresh this often, since a peer may have moved to one that was away.
+constexpr Duration kPollRound = 1s;
 
 /// What makes two items of a list the same, since a peer that is moving may be reported by two members.
 std::string identity_of(std::string_view list, const json::value& item) {
@@ -53,9 +57,25 @@ class Gathering : public std::enable_shared_from_this<Gathering> {
         lifetime_(lifetime),
         request_(std::move(request)),
         body_(std::move(body)),
-        deadline_(gateway.runtime().now() + Router::kPatience) {}
+        deadline_(gateway.runtime().now() + Router::kPatience) {
+    const io::HttpRequest& asked = request_.exchange->request();
+    const custody::Outcome<Duration> wait = parse_wait(asked, 0s);
+    if (asked.path.at(1) != "inbox" || !wait) return;
+    poll_ends_ = gateway.runtime().now() + *wait;
+    deadline_ += *wait;
+  }
 
+  void begin() {
+    request_.exchange->on_gone([weak = weak_from_this()] {
+      if (const auto self = weak.lock()) self->finish(no_owner());
+    });
+    ask_all();
+  }
+
+ private:
   void ask_all() {
+    if (finished_) return;
+    if (gateway_.transport() == nullptr) return finish(no_owner());
     merged_ = {};
     refusal_.reset();
     was_lone_ = gateway_.is_lone();
@@ -71,11 +91,10 @@ class Gathering : public std::enable_shared_from_this<Gathering> {
     }
   }
 
- private:
   /// The lone gateway has become a member under it.
   void ask_again() {
     deadline_ = gateway_.runtime().now() + Router::kPatience;
-    if (gateway_.transport() != nullptr) ask_all();
+    ask_all();
   }
 
   void ask(group::MemberId member) {
@@ -83,8 +102,13 @@ class Gathering : public std::enable_shared_from_this<Gathering> {
       runtime.schedule(runtime.now(), [=] { callback(io::BodyPart{body, true}); });
     };
     const auto take = [self = shared_from_this()](const io::HttpResponse& answer, const auto&) { self->take(answer); };
+    io::HttpRequest request = request_.exchange->request();
+    if (poll_ends_) {
+      const Duration left = std::max<Duration>(*poll_ends_ - gateway_.runtime().now(), 0s);
+      request.query["wait"] = fmt::format("{}", to_seconds(was_lone_ ? left : std::min(left, kPollRound)));
+    }
     const auto exchange = std::make_shared<io::RelayedExchange>(
-        gateway_.runtime(), request_.exchange->request(), io::RelayedExchange::Client{read, lifetime_.guard(take)});
+        gateway_.runtime(), std::move(request), io::RelayedExchange::Client{read, lifetime_.guard(take)});
     asked_.push_back(exchange);
     router_.send_to(member, {exchange, std::make_shared<node::Admission>()});
   }
@@ -95,23 +119,38 @@ class Gathering : public std::enable_shared_from_this<Gathering> {
     --unanswered_;
     // A fork is one member's, and the others may still have news.
     if (answer.status / 100 == 4 && answer.status != 409) return finish(answer);
-    if (answer.status != 200) refusal_ = answer;
+    if (answer.status != 200 && !is_no_owner(answer)) refusal_ = answer;
     json::error_code not_json;
     const json::value body = json::parse(answer.body_text(), not_json);
     if (answer.status == 200 && body.is_object()) merge(merged_, body.get_object());
     if (unanswered_ == 0) return conclude();
-    if (const json::value* news = merged_.if_contains("batches"); news != nullptr && !news->as_array().empty()) {
-      after(kPollGrace, &Gathering::conclude);
-    }
+    if (has_news()) after(kPollGrace, &Gathering::conclude);
+  }
+
+  [[nodiscard]] bool has_news() const {
+    const json::value* news = merged_.if_contains("batches");
+    return news != nullptr && !news->as_array().empty();
+  }
+
+  /// Only the owners of all the peers together can say that there is nothing new.
+  void conclude_empty_poll(Instant poll_ends) {
+    const Instant now = gateway_.runtime().now();
+    const json::array& heard = merged_.contains("peers") ? merged_.at("peers").as_array() : json::array();
+    const bool has_all = std::ranges::all_of(gateway_.map().network.sessions(), [&](const network::Session& session) {
+      return session.to != gateway_.self() ||
+             std::ranges::count(heard, json::value(gateway_.name_of(session.from))) > 0;
+    });
+    const bool is_sure = has_all && !merged_.empty();
+    if (now < poll_ends) return after(is_sure ? kPollGrace : kRetryInterval, &Gathering::ask_all);
+    if (is_sure) return finish(io::HttpResponse::json(200, json::serialize(merged_) + "\n"));
+    if (refusal_) return finish(*refusal_);
+    now < deadline_ ? after(kRetryInterval, &Gathering::ask_all) : finish(no_owner());
   }
 
   void conclude() {
     if (finished_) return;
     if (request_.exchange->request().method == "POST") return finish({.status = 204});
-    // Only all the members together can say that there is nothing new.
-    const json::value* news = merged_.if_contains("batches");
-    const bool is_poll = request_.exchange->request().path.at(1) == "inbox";
-    if (refusal_ && is_poll && (news == nullptr || news->as_array().empty())) return finish(*refusal_);
+    if (poll_ends_ && !has_news()) return conclude_empty_poll(*poll_ends_);
     if (merged_.contains("sessions")) {
       if (!has_every_session() && gateway_.runtime().now() < deadline_)
         return after(kRetryInterval, &Gathering::ask_all);
@@ -149,7 +188,10 @@ class Gathering : public std::enable_shared_from_this<Gathering> {
     finished_ = true;
     request_.exchange->respond(std::move(answer));
     for (const auto& asked : asked_) {
-      if (const auto exchange = asked.lock()) exchange->respond(no_owner());
+      const auto exchange = asked.lock();
+      if (!exchange) continue;
+      exchange->leave();
+      exchange->respond(no_owner());
     }
   }
 
@@ -159,6 +201,8 @@ class Gathering : public std::enable_shared_from_this<Gathering> {
   Admitted request_;
   Buffer body_;
   Instant deadline_;
+  /// For `GET /v1/inbox` only.
+  std::optional<Instant> poll_ends_;
   std::vector<std::weak_ptr<io::RelayedExchange>> asked_;
   size_t unanswered_ = 0;
   json::object merged_;
@@ -171,7 +215,7 @@ class Gathering : public std::enable_shared_from_this<Gathering> {
 
 void gather(Gateway& gateway, Router& router, const Lifetime& lifetime, Admitted request) {
   const auto begin = [&gateway, &router, &lifetime, request](Buffer body) {
-    std::make_shared<Gathering>(gateway, router, lifetime, request, std::move(body))->ask_all();
+    std::make_shared<Gathering>(gateway, router, lifetime, request, std::move(body))->begin();
   };
   if (request.exchange->request().method != "POST") return begin({});
   request.exchange->read_whole_body(kMostBodyBytes, lifetime.guard(begin));

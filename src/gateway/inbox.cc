@@ -52,13 +52,16 @@ custody::Outcome<json::array> new_batches(const Gateway& gateway, const Position
   return batches;
 }
 
-void poll_all(const Call& call, const Positions& positions, Instant deadline) {
+void poll_all(const Call& call, const Positions& positions, const custody::Deadline& deadline) {
   custody::Outcome<json::array> batches = new_batches(call.gateway(), positions);
   custody::Waiters& waiters = call.api().inbox_polls;
   if ((!batches || batches->empty()) && waiters.may_wait(deadline)) {
     return waiters.add(0, deadline, [=] { poll_all(call, positions, deadline); });
   }
-  batches ? call.answer(200, {{"batches", std::move(*batches)}}) : call.refuse(batches.error());
+  if (!batches) return call.refuse(batches.error());
+  json::array peers;
+  for (const NodeId from : call.gateway().stores().inbox_peers()) peers.emplace_back(call.gateway().name_of(from));
+  call.answer(200, {{"batches", std::move(*batches)}, {"peers", std::move(peers)}});
 }
 
 struct Collection {
@@ -92,7 +95,7 @@ void list_all_batches(const Call& call) {
   if (!wait) return call.refuse(wait.error());
   const auto positions = parse_positions(call);
   if (!positions) return call.refuse(positions.error());
-  poll_all(call, *positions, call.gateway().runtime().now() + *wait);
+  poll_all(call, *positions, call.while_here(*wait).from(call.gateway().runtime().now()));
 }
 
 void list_batches(const Call& call, NodeId from) {
@@ -118,8 +121,13 @@ void get_proof(const Call& call, NodeId from, const std::string& seq_text) {
 }
 
 void get_collected(const Call& call, NodeId from) {
-  const custody::Outcome<custody::Cursor> last = call.gateway().custody(from).collection(from);
-  last ? call.answer(200, {{"through", last->seq}, {"chain", to_hex(last->link)}}) : call.refuse(last.error());
+  custody::Custody& custody = call.gateway().custody(from);
+  const custody::Outcome<custody::Cursor> last = custody.collection(from);
+  if (!last) return call.refuse(last.error());
+  json::object answer{{"through", last->seq}, {"chain", to_hex(last->link)}};
+  if (const uint64_t awaited = custody.inbox_stats(from).awaited_seq; awaited > last->seq)
+    answer["awaited_through"] = awaited;
+  call.answer(200, std::move(answer));
 }
 
 void mark_collected(const Call& request, NodeId from) {

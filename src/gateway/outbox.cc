@@ -87,7 +87,7 @@ void submit(const Call& call, NodeId to, const std::string& id, std::unique_ptr<
             Duration wait) {
   if (refuse_if_unsendable(call, to, id)) return;
   if (!call.gateway().custody(to).knows(to, id)) call.api().spool_full_at.erase(to);
-  call.gateway().custody(to).submit(std::move(upload), wait, [call, to, id](const auto& receipt) {
+  call.gateway().custody(to).submit(std::move(upload), call.while_here(wait), [call, to, id](const auto& receipt) {
     receipt ? answer_with_receipt(call, to, id, *receipt) : refuse_batch(call, to, id, receipt.error());
   });
 }
@@ -134,7 +134,7 @@ void put_batch(const Call& call, NodeId to, const std::string& id) {
 void get_receipt(const Call& call, NodeId to, const std::string& id) {
   const custody::Outcome<Duration> wait = call.wait(0s);
   if (!wait) return call.refuse(wait.error());
-  call.gateway().custody(to).receipt(to, id, *wait, [call, to, id](const auto& receipt) {
+  call.gateway().custody(to).receipt(to, id, call.while_here(*wait), [call, to, id](const auto& receipt) {
     receipt ? answer_with_receipt(call, to, id, *receipt) : call.refuse(receipt.error());
   });
 }

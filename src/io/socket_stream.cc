@@ -1,7 +1,9 @@
 #include "io/socket_stream.h"
 
+#include <linux/sockios.h>
 #include <netinet/in.h>
 #include <netinet/tcp.h>
+#include <sys/ioctl.h>
 
 #include <array>
 #include <cstring>
@@ -161,6 +163,18 @@ void SocketStream::notify_if_writable() {
 void SocketStream::finish() {
   finishing_ = true;
   if (!blocked_) flush();
+}
+
+std::optional<Duration> SocketStream::stalled_for() const {
+  int queued = 0;
+  tcp_info info{};
+  socklen_t size = sizeof info;
+  if (ioctl(socket_.get(), SIOCOUTQ, &queued) != 0 || (queued == 0 && unsent_.empty()) ||
+      getsockopt(socket_.get(), IPPROTO_TCP, TCP_INFO, &info, &size) != 0) {
+    return std::nullopt;
+  }
+  // A reader that has stopped still acknowledges, and one that has gone is still sent to.
+  return std::chrono::milliseconds(std::max(info.tcpi_last_data_sent, info.tcpi_last_ack_recv));
 }
 
 void SocketStream::flush() {

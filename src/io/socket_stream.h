@@ -31,6 +31,8 @@ class SocketStream final : public Stream {
 
   /// Ends this direction, once all that was written has left.
   void finish();
+  /// How long the other end has taken nothing of what is written. Nothing if it has taken it all.
+  [[nodiscard]] std::optional<Duration> stalled_for() const;
 
  private:
   void dial(Result<std::vector<SocketAddress>> addresses);

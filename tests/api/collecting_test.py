@@ -1,6 +1,7 @@
 """Collecting from real gateways that are stopped, restored and replaced."""
 
 import fcntl
+import http.client
 import json
 import os
 import shutil
@@ -113,6 +114,62 @@ class CollectingTest(TwoBanks):
         self.serve_folders(self.b)
         self.send("new", b"2")
         eventually(lambda: contents_of(inbox) == {f"{2:012}-new": b"2"}, "the new batch came")
+
+    def test_hot_folders_get_a_gateway_past_a_backup_older_than_the_names_and_hold_its_batches(self) -> None:
+        self.a.restart_with(retention_seconds=0, name_retention_seconds=0)
+        self.await_session()
+        self.send("old", b"1")
+        self.b.back_up("old")
+        for name in ("later", "last"):
+            self.send(name, b"2")
+        self.assertEqual(self.collect(through=3), "204")
+        eventually(lambda: self.a.curl("GET", self.a.outbox("later")).status == 404, "the names were forgotten")
+        self.b.kill()
+        self.b.restore("old")
+        self.b.start()
+        eventually(lambda: self.b.curl("GET", "/v1/inbox/bank-a/collected").json.get("awaited_through") == 1,
+                   "the gateway awaited the collection")
+        self.serve_folders(self.b)
+        self.await_session()
+        self.send("new", b"3")
+        root = self.files / "bank-b"
+        eventually(lambda: contents_of(root / "inbox/bank-a") == {f"{4:012}-new": b"3"}, "only the new batch came")
+        self.assertEqual(contents_of(root / ".relaymesh/from/bank-a/held"), {f"{1:012}-old": b"1"})
+        eventually(lambda: "old backup" in self.b.command("status"), "status told of it")
+
+    def test_following_all_peers_tells_of_a_rollback(self) -> None:
+        for bank in (self.a, self.b):
+            bank.back_up("early")
+        self.await_session()
+        self.send("friday", b"1")
+        errors = self.files / "errors"
+        with open(errors, "w") as output:
+            process = self.enterContext(subprocess.Popen(
+                [PROGRAM, "receive", "--all", self.files / "in", "--follow"], env=self.b.environment,
+                stdout=subprocess.DEVNULL, stderr=output))
+        self.addCleanup(process.kill)
+        eventually(lambda: self.collected() == 1, "it was collected")
+        for bank in (self.a, self.b):
+            bank.kill()
+            bank.restore("early")
+        for bank in (self.a, self.b):
+            bank.start()
+        eventually(lambda: "409 forked" in errors.read_text(), "it told of the fork")
+
+    def test_a_long_poll_ends_when_its_client_goes(self) -> None:
+        self.send("stored", b"1")
+        client = http.client.HTTPConnection(self.b.api.removeprefix("http://"), timeout=PATIENCE_S)
+        self.addCleanup(client.close)
+        client.request("GET", "/v1/inbox/bank-a/2?wait=3600", headers={"Authorization": f"Bearer {self.b.token}"})
+        # The poll has begun by the time that a later request has been to the disk.
+        self.assertEqual(self.collect(through=1), "204")
+        client.close()
+        self.assertEqual(self.collect(through=1), "204")
+        self.send("unwanted", b"2")
+        self.assertEqual(self.b.read(1).status, 200)
+        audit = self.b.data_dir / "audit.log"
+        eventually(lambda: audit.exists() and "/v1/inbox/bank-a/1" in audit.read_text(), "the later read was recorded")
+        self.assertNotIn("/v1/inbox/bank-a/2", audit.read_text())
 
     def test_a_waiting_file_whose_name_is_not_utf8_is_in_the_status(self) -> None:
         self.serve_folders(self.a)

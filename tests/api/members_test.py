@@ -110,6 +110,18 @@ class MembersTest(MeshTest):
         eventually(lambda: others[0].curl("GET", owner.outbox("x")).status == 200, "it was delivered")
         self.assertEqual(others[0].curl("GET", owner.outbox("y")).outcome, "404 unknown_batch")
 
+    def test_a_long_poll_follows_a_peer_to_a_member_that_was_away_when_it_began(self) -> None:
+        owner, others = self.owner_and_others(self.b)
+        number = self.b.index(owner) + 1
+        owner.kill()
+        eventually(lambda: self.shard(others[0])["owner"] not in (number, None), "the owner changed")
+        with ThreadPoolExecutor() as pool:
+            poll = pool.submit(others[0].curl, "GET", "/v1/inbox?wait=100")
+            owner.start()
+            eventually(lambda: self.shard(others[0])["owner"] == number, "the peer moved back")
+            eventually(lambda: self.a[0].put("x", b"1").status == 200, "it was stored")
+            self.assertEqual([batch["id"] for batch in poll.result().json["batches"]], ["x"])
+
     def test_commands_move_to_a_member_that_answers(self) -> None:
         files = self.folder()
         (files / "x").write_bytes(b"1")

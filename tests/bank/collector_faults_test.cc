@@ -9,6 +9,7 @@
 #include "bank/fake_gateway.h"
 #include "bank/file_names.h"
 #include "bank/folder_contents.h"
+#include "support/known_bug.h"
 #include "support/scratch_folder.h"
 
 namespace relaymesh::bank {
@@ -48,6 +49,13 @@ class CollectorFaults : public ::testing::Test {
   void share_folder() {
     private_ = inbox_ / fmt::format("{}peer", kCollectorPrefix);
     fs::create_directories(inbox_ / fmt::format("{}other", kCollectorPrefix));
+  }
+
+  /// The new one is made first, so that it cannot get the old one's inode.
+  void replace_inbox() {
+    fs::create_directory(root_ / "new");
+    fs::remove_all(inbox_);
+    fs::rename(root_ / "new", inbox_);
   }
 
   static void write(const fs::path& path, std::string_view text) { ASSERT_TRUE(replace_file(path, as_bytes(text))); }
@@ -214,6 +222,54 @@ TEST_F(CollectorFaults, AFileThatIsShownInANewFolderAndRemovedAtOnceDoesNotComeA
   ASSERT_TRUE(drain(collector));
   EXPECT_THAT(announced_, ElementsAre("000000000001-a"));
   EXPECT_EQ(gateway_.collected, 1);
+}
+
+TEST_F(CollectorFaults, FilesThatWereMovedOrReadDoNotComeAgainThoughTheirFolderGoesWithThem) {
+  when_ = Collected::kOnceRemoved;
+  gateway_.inbox = {{"moved", "1"}, {"read", "2"}, {"unread", "3"}};
+  TakingWatch watch;
+  Collector collector = open().value();
+  collector.watch_with(watch);
+  ASSERT_TRUE(drain(collector));
+  announced_.clear();
+  fs::rename(inbox_ / "000000000001-moved", root_ / "done");
+  text_of(inbox_ / "000000000002-read");
+  replace_inbox();
+  ASSERT_TRUE(drain(collector));
+  EXPECT_THAT(announced_, ElementsAre("000000000003-unread"));
+  EXPECT_EQ(gateway_.collected, 2);
+}
+
+TEST_F(CollectorFaults, NorDoThoseThatWentWithTheirFolderWhileNoCollectorRan) {
+  when_ = Collected::kOnceRemoved;
+  gateway_.inbox = {{"moved", "1"}};
+  ASSERT_EQ(run(), "");
+  fs::rename(inbox_ / "000000000001-moved", root_ / "done");
+  replace_inbox();
+  ASSERT_EQ(run(), "");
+  known_bug("came again", [&] { EXPECT_EQ(announced_.size(), 1) << "the file came again"; });
+}
+
+TEST_F(CollectorFaults, TheUncollectedBatchesOfAVeryOldBackupAreHeldAndCollected) {
+  when_ = Collected::kOnceRemoved;
+  gateway_.inbox = {{"a", "1"}, {"b", "2"}, {"c", "3"}};
+  gateway_.collected = 3;
+  Collector running = open().value();
+  ASSERT_TRUE(drain(running));
+  gateway_.inbox.pop_back();
+  gateway_.awaited = 2;
+
+  gateway_.collected = 1;
+  (void)drain(running);
+  EXPECT_EQ(gateway_.collected, 2);
+  EXPECT_EQ(contents_of(running.held_folder()), (Contents{{"000000000002-b", "2"}}));
+
+  gateway_.collected = 0;
+  private_ = root_ / "new machine";
+  ASSERT_EQ(run(), "");
+  EXPECT_EQ(gateway_.collected, 2);
+  EXPECT_EQ(contents_of(private_ / "held"), (Contents{{"000000000001-a", "1"}, {"000000000002-b", "2"}}));
+  EXPECT_THAT(announced_, IsEmpty());
 }
 
 TEST_F(CollectorFaults, AFolderThatIsSwappedDuringADownloadGetsItsOwnNextBatchesWithTheirOwnBytes) {

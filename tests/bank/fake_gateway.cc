@@ -58,8 +58,9 @@ void FakeGateway::handle(const io::HttpExchangePtr& exchange) {
     return respond(*exchange, path.size() == 3 ? find(request.query.at("id")) : receipt(path[3]));
   if (path.size() == 3) return respond(*exchange, list(std::stoull(request.query.at("after"))));
   if (path[3] != "collected") return read(*exchange, std::stoull(path[3]));
-  exchange->respond(catching_up ? refuse(503, "catching_up")
-                                : answer(200, {{"through", collected}, {"chain", chain(collected)}}));
+  exchange->respond(
+      catching_up ? refuse(503, "catching_up")
+                  : answer(200, {{"through", collected}, {"chain", chain(collected)}, {"awaited_through", awaited}}));
 }
 
 size_t FakeGateway::seq_of(std::string_view id) const {
@@ -142,6 +143,7 @@ io::HttpResponse FakeGateway::fork() const {
 
 void FakeGateway::read(io::HttpExchange& exchange, uint64_t seq) const {
   const auto previous = exchange.request().headers.find("Previous-Chain");
+  if (seq > inbox.size() && awaited > collected) return exchange.respond(refuse(409, "forked"));
   if (seq > inbox.size() && catching_up) return exchange.respond(refuse(503, "catching_up"));
   if (previous && seq > 1 && previous != chain(seq - 1)) return exchange.respond(refuse(409, "forked"));
   if (seq <= expired) return exchange.respond(refuse(410, "expired"));

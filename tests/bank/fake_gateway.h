@@ -45,6 +45,8 @@ class FakeGateway {
   uint64_t collected = 0;
   /// The batches through this one are gone.
   uint64_t expired = 0;
+  /// While this is past `collected`, the session is stopped, as on a backup too old to be compared.
+  uint64_t awaited = 0;
   /// It then says neither that there is nothing newer, nor how far is collected.
   bool catching_up = false;
   /// Part of every chain, so that changing it is a rollback.

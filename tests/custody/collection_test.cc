@@ -40,6 +40,26 @@ TEST_F(Collection, ASessionThatHasLeftTheMapGivesItsMarkAtOnce) {
   EXPECT_EQ(beta->collection(kAlpha).value().seq, 0);
 }
 
+TEST_F(Collection, ABackupOlderThanTheNamesSaysWhatItAwaitsAndThenGivesTheTrueMark) {
+  alpha.options.retention = alpha.options.name_retention = 1s;
+  restart(alpha);
+  connect();
+  put_all({"a"});
+  const auto early = backup(beta);
+  put_all({"b", "c", "d"});
+  ASSERT_TRUE(collect(3));
+  time.run_for(5s);
+  restart(beta, early);
+  connect();
+  EXPECT_EQ(beta->collection(kAlpha).value().seq, 0);
+  EXPECT_EQ(beta->inbox_stats(kAlpha).awaited_seq, 1);
+  ASSERT_TRUE(collect(1));
+  time.run_until([&] { return beta->collection(kAlpha).has_value(); }, 1min);
+  EXPECT_EQ(beta->collection(kAlpha).value().seq, 3);
+  time.run_for(5s);
+  EXPECT_EQ(beta->inbox_stats(kAlpha).awaited_seq, 0);
+}
+
 TEST_F(Collection, OnlyTheChainThatWasReadPasses) {
   put_all({"a"});
   const auto early_alpha = backup(alpha);

@@ -287,6 +287,16 @@ TEST_P(Http, BothSidesGiveUpOnSilence) {
   EXPECT_FALSE(call({.target = "/", .patience = 20ms}));
 }
 
+TEST_P(Http, TakesALineBreakBeforeARequestAndAWholeUrl) {
+  serve([](HttpExchangePtr exchange) {
+    const HttpRequest& request = exchange->request();
+    exchange->respond(HttpResponse::text(200, "text/plain", request.path.at(0) + request.query.at("q")));
+  });
+  for (const std::string start : {"\r\nGET /a?q=1", "GET HTTP://host:80/a?q=1"}) {
+    EXPECT_THAT(send_raw(start + " HTTP/1.1\r\nConnection: close\r\n\r\n"), testing::EndsWith("\r\n\r\na1")) << start;
+  }
+}
+
 TEST_P(Http, ACallOutlivesARestartOfTheServer) {
   serve_echo();
   ASSERT_TRUE(call({.target = "/"}));

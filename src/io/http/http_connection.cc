@@ -1,5 +1,7 @@
 #include "io/http/http_connection.h"
 
+#include <boost/beast/core/string.hpp>
+
 namespace relaymesh::io {
 namespace {
 
@@ -14,9 +16,18 @@ void for_each_part(std::string_view text, char separator, F visit) {
   }
 }
 
+/// A client that takes this server for a proxy names the host too.
+std::string_view without_origin(std::string_view target) {
+  for (const std::string_view scheme : {"http://", "https://"}) {
+    if (!boost::beast::iequals(target.substr(0, scheme.size()), scheme)) continue;
+    return target.substr(std::min(target.find_first_of("/?", scheme.size()), target.size()));
+  }
+  return target;
+}
+
 Result<HttpRequest> decode_request(HttpHead head) {
   HttpRequest request{.method = head.method, .headers = std::move(head.headers), .content_length = head.body_bytes};
-  const std::string_view target = head.target;
+  const std::string_view target = without_origin(head.target);
   const size_t mark = std::min(target.find('?'), target.size());
   bool valid = target.starts_with('/');
   bool repeated = false;
@@ -45,7 +56,7 @@ HttpConnection::HttpConnection(EventLoop& loop, Descriptor socket, const std::op
       patience_(patience),
       stream_(std::make_unique<SocketStream>(loop, std::move(socket))),
       socket_(static_cast<SocketStream*>(stream_.get())),
-      deadline_(loop, [this] { close({"the client was silent for too long"}); }),
+      deadline_(loop, [this] { on_deadline(); }),
       piece_timer_(loop, [this] { give_piece(); }) {
   if (tls) {
     stream_ = std::make_unique<TlsStream>(loop, *tls, TlsSide::kServer, std::move(stream_));
@@ -53,6 +64,13 @@ HttpConnection::HttpConnection(EventLoop& loop, Descriptor socket, const std::op
   }
   stream_->set_listener(*this);
   await_request();
+}
+
+void HttpConnection::on_deadline() {
+  // An answer's end may be queued long before a slow reader has it, and the socket is seldom writable meanwhile.
+  const std::optional<Duration> stalled = socket_->stalled_for();
+  if (stalled && *stalled < patience_) return deadline_.set_after(patience_ - *stalled);
+  close({"the client was silent for too long"});
 }
 
 void HttpConnection::await_request() {

@@ -40,6 +40,7 @@ class HttpConnection final : private StreamListener {
 
   void on_readable() override;
   void on_writable() override;
+  void on_deadline();
   void await_request();
   void read_head();
   void fill_piece();

@@ -113,7 +113,9 @@ Result<std::optional<HttpHead>> HttpReader::read_head(Stream& stream) {
   if (input_.starts_with(kTlsHandshake)) return fault(400, "this is TLS, where plain HTTP was expected");
   RM_ASSIGN(const size_t length, std::move(ended));
   if (length == 0) return std::optional<HttpHead>();
-  const std::string_view text(input_.data(), length);
+  std::string_view text(input_.data(), length);
+  // Some clients end a body with a line break that its length leaves out.
+  if (text.starts_with("\r\n") && text != "\r\n\r\n") text.remove_prefix(2);
   Result<HttpHead> head = HeadParser().parse(text);
   if (!head) return fault(400, "not valid HTTP/1.1: " + head.error().message);
   input_.erase(0, length);

@@ -1,0 +1,44 @@
+#include "bank/taking_watch.h"
+
+#include <sys/inotify.h>
+
+#include "bank/folder_events.h"
+#include "bank/local_files.h"
+
+namespace relaymesh::bank {
+
+TakingWatch::TakingWatch() : events_(::inotify_init1(IN_NONBLOCK | IN_CLOEXEC)) {}
+
+int TakingWatch::watch(const std::filesystem::path& folder) {
+  constexpr uint32_t kEvents = IN_MASK_ADD | IN_OPEN | IN_MOVED_FROM | IN_DELETE | IN_ONLYDIR;
+  const int watched = ::inotify_add_watch(events_.get(), folder.c_str(), kEvents);
+  const std::lock_guard lock(mutex_);
+  folders_.try_emplace(watched);
+  read_events();
+  return watched;
+}
+
+SeqSet TakingWatch::end(int folder) {
+  ::inotify_rm_watch(events_.get(), folder);
+  const std::lock_guard lock(mutex_);
+  read_events();
+  SeqSet taken = std::move(folders_[folder].taken);
+  folders_.erase(folder);
+  return taken;
+}
+
+void TakingWatch::read_events() {
+  for_each_event(events_, [this](const inotify_event& event) {
+    const auto folder = folders_.find(event.wd);
+    const std::optional<NumberedFile> file = event.len > 0 ? parse_numbered(event.name) : std::nullopt;
+    if (folder == folders_.end() || !file) return;
+    auto& [read, taken] = folder->second;
+    if ((event.mask & IN_OPEN) != 0) {
+      read += file->number;
+    } else if ((event.mask & IN_MOVED_FROM) != 0 || boost::icl::contains(read, file->number)) {
+      taken += file->number;
+    }
+  });
+}
+
+}  // namespace relaymesh::bank

@@ -1,0 +1,39 @@
+#pragma once
+
+#include <map>
+#include <mutex>
+
+#include "bank/cursor.h"
+#include "base/descriptor.h"
+
+namespace relaymesh::bank {
+
+/// Knows which numbered files were taken from some folders while it watched: moved away, or read and then deleted.
+/// Once a folder has gone, nothing else tells those from the ones that were lost with it. Any thread may call it.
+///
+/// One inotify instance serves all the folders, since a user may have only 128. What it fails to see is not taken.
+class TakingWatch {
+ public:
+  TakingWatch();
+
+  /// Watches whichever folder has that name now. The result stands for it below. Call it often, since it also empties
+  /// the kernel's queue.
+  int watch(const std::filesystem::path& folder);
+  /// Gives all that were taken.
+  SeqSet end(int folder);
+
+ private:
+  struct Folder {
+    SeqSet read;
+    SeqSet taken;
+  };
+
+  /// With the mutex held.
+  void read_events();
+
+  Descriptor events_;
+  std::mutex mutex_;
+  std::map<int, Folder> folders_;
+};
+
+}  // namespace relaymesh::bank
