@@ -196,8 +196,9 @@ TEST(Feasibility, SlowLinksAreNoFailure) {
 }
 
 TEST(Feasibility, NorAreLinksOfThirtyTwoKilobits) {
-  known_bug("on slow links",
-            [] { EXPECT_EQ(states_on_links_of(0.032, 80'000).size(), 0U) << "changes on slow links"; });
+  known_bug(
+      "on slow links", [] { EXPECT_EQ(states_on_links_of(0.032, 80'000).size(), 0U) << "changes on slow links"; },
+      KnownBug::kByChance);
 }
 
 }  // namespace
