@@ -8,4 +8,5 @@
 - **Fix.** None.
 - **Test.** `RareMap.ARefusalComesThoughThePeerIsHeardOnlyAgainstOneWayLinks` in `tests/protocol/random_map_test.cc`, expected to
   fail.
-- **What was tried.** Nothing yet. Remembering the detour that last answered would keep the peer from seeming down.
+- **What was tried.** Polls kept to the detour that had last answered. That mended three of the four maps and broke two others, so
+  it was not kept.
