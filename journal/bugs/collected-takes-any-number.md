@@ -17,4 +17,5 @@ start would break a program that reads, and collects after a restart of the gate
 **Test.** `tests/api/collecting_test.py`: `test_a_collection_that_names_its_chain_...`,
 `tests/custody/collection_test.cc`, and `tests/bank/collector_faults_test.cc`: `NothingOfAnotherChainIsCollected...`.
 
-**Cost.** A bank's own program is protected only once it sends `chain`.
+**Cost.** A bank's own program is protected only once it sends `chain`. Until then the bug is open for it, and
+`Collection.OneThatNamesNoChainIsRefusedAfterARollbackToo` is expected to fail.
