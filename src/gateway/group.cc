@@ -128,6 +128,12 @@ Status Group::open(group::ShardId shard, Runtime& runtime, store::DiskPtr disk) 
   return {};
 }
 
+bool Group::has_absent_peer(group::ShardId shard) const {
+  const custody::Custody& custody = *shards_[shard].custody;
+  return std::ranges::any_of(custody.outbox_peers(),
+                             [&](NodeId to) { return !custody.outbox_stats(to).catching_up && owner_.is_absent(to); });
+}
+
 void Group::verify(group::ShardId shard, store::DiskPtr disk, std::function<void(Status)> done) {
   ++shards_[shard].verifications;
   if (shards_[shard].custody) shards_[shard].custody->hold_space([] {});

@@ -25,6 +25,8 @@ class Group final : private group::Host {
     /// The transport must have let go of a peer that is no longer in `terms()` when this returns.
     Task on_peers_changed;
     Task on_caught_up;
+    /// For a peer that this member serves.
+    std::function<bool(NodeId)> is_absent;
   };
   /// The API's. Any may be empty.
   struct Listener {
@@ -78,6 +80,7 @@ class Group final : private group::Host {
   [[nodiscard]] bool is_busy(group::ShardId shard) const override {
     return listener.is_busy && listener.is_busy(shard);
   }
+  [[nodiscard]] bool has_absent_peer(group::ShardId shard) const override;
   void verify(group::ShardId shard, store::DiskPtr disk, std::function<void(Status)> done) override;
   [[nodiscard]] Status condition(group::ShardId shard) const override;
   void close(group::ShardId shard) override;

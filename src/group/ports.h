@@ -62,6 +62,8 @@ class Host {
   virtual void on_serving(ShardId shard, const Term& term) = 0;
   /// Closing the store now would cut off a request that cannot be made again. A move that is in no hurry then waits.
   [[nodiscard]] virtual bool is_busy(ShardId shard) const = 0;
+  /// The store takes batches for a peer that is away, which a store that has just opened would not.
+  [[nodiscard]] virtual bool has_absent_peer(ShardId shard) const = 0;
   /// Reads all of the store, which may be open or not, off the runtime's thread. `done` is told of any damage.
   virtual void verify(ShardId shard, store::DiskPtr disk, std::function<void(Status)> done) = 0;
   /// What the open store has found wrong with its disk, if anything.

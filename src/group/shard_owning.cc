@@ -103,7 +103,7 @@ void Shard::review_feeds() {
 
   const std::span wanted(order_.data(), std::min(order_.size(), kCopies));
   for (const MemberId member : wanted) {
-    if (member == context_.self) continue;
+    if (member == context_.self || !context_.is_prompt(member)) continue;
     const Holding& theirs = stance_of(member)->holding;
     if (tenure_->feed_of(member) == nullptr && (context_.fills < kMostFills || tenure_->can_continue(theirs)))
       tenure_->feed(member, theirs);
@@ -166,6 +166,8 @@ void Shard::review_term(bool is_calm) {
   }
   if (!second_will_do || !tenure_->is_open() || !tenure_->feed_of(second)->is_ready()) return;
   if (context_.is_staying(context_.self) && !(is_calm && order_.front() == second)) return due_since_.reset();
+  const bool only_evens_load = context_.is_staying(context_.self) && !context_.health.is_unlinked;
+  if (only_evens_load && context_.host.has_absent_peer(id_)) return due_since_.reset();
   due_since_ = due_since_.value_or(context_.now());
   const bool is_urgent = context_.is_draining || context_.stands_aside(context_.self);
   if (!is_urgent && context_.host.is_busy(id_) && context_.now() - *due_since_ < kLongestDeferral) return;

@@ -80,6 +80,29 @@ TEST_F(Ailing, AMemberThatReachesNoRelayOwnsNothingAndKeepsItsCopies) {
   EXPECT_GT(shards_held_by(1, true), 0);
 }
 
+TEST_F(Ailing, ASecondHolderThatHearsNobodyIsReplacedThoughItIsHeard) {
+  const MemberId deaf = group.member(1)->report().shards[0].record.second;
+  for (const MemberId id : all) group.cut(id, deaf, true);
+  group.longest_gap = {};
+  group.run_traffic(10s);
+  EXPECT_TRUE(confirms_on_every_busy_shard());
+  EXPECT_LT(group.longest_gap[0], 1s);
+  for (const MemberId id : all) group.cut(id, deaf, false);
+  EXPECT_TRUE(group.run_until_whole(all));
+}
+
+TEST_F(Ailing, AShardWhosePeerIsAwayMovesOnlyIfItMust) {
+  const auto owner = [&] { return group.member(1)->owner(0); };
+  const MemberId first = owner().value();
+  group.peers_are_absent = true;
+  for (const MemberId id : all) group.member(id)->set_weights({2, 3});
+  group.time.run_for(90s);
+  EXPECT_EQ(owner(), first);
+  group.member(first)->set_linked(false);
+  group.run_traffic(8s);
+  EXPECT_NE(owner().value(), first);
+}
+
 TEST_F(Ailing, NothingMovesWhenAllLoseTheirRelaysOrFillTheirDisks) {
   const VirtualGroup::RegisterValues before = group.register_values;
   for (const bool is_linked : {false, true}) {

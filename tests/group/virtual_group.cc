@@ -98,6 +98,7 @@ class VirtualGroup::Process final : public VirtualProcess, group::Network, group
     group_.on_shown(shard, ledgers_.at(shard)->entries(), 0);
   }
   [[nodiscard]] bool is_busy(ShardId /*shard*/) const override { return group_.hosts_are_busy; }
+  [[nodiscard]] bool has_absent_peer(ShardId /*shard*/) const override { return group_.peers_are_absent; }
   void verify(ShardId /*shard*/, store::DiskPtr disk, std::function<void(Status)> done) override {
     const auto verified = std::make_shared<Status>();
     offload(

@@ -61,6 +61,7 @@ class VirtualGroup {
   RegisterValues register_values;
   bool register_is_down = false;
   bool hosts_are_busy = false;
+  bool peers_are_absent = false;
   /// Otherwise a store that does not open is a violation.
   bool may_be_damaged = false;
   /// As if all had the same damage, in something that a store needs not to open.
