@@ -220,7 +220,10 @@ void Outbox::place(Incoming& incoming) {
   const bool is_new = !knows(id);
   Outcome<Label> label = number(incoming);
   if (!label) return incoming.reply(tl::unexpected(label.error()));
-  receipt(id, incoming.deadline, std::move(incoming.reply), Put{std::move(*label), is_new});
+  Task answer = [this, id = id, deadline = incoming.deadline, reply = std::move(incoming.reply),
+                 put = Put{std::move(*label), is_new}] { receipt(id, deadline, reply, put); };
+  // Bytes that were lacking count once they are synced, and may then end a fork.
+  !is_new&& incoming.intake.payload() ? context_.store->when_durable(std::move(answer)) : answer();
 }
 
 bool Outbox::knows_names() const {

@@ -219,8 +219,7 @@ TEST_P(RottenSpool, APendingBatchKeepsItsPlaceUntilTheBankSendsItAgain) {
   for (const std::string& id : ids) ASSERT_THAT(put(id, 0s), IsNotYet());
   meet_damage_in("a3");
   EXPECT_THAT(fork().reason, HasSubstr("cannot be read"));
-  std::ignore = put("a3");
-  time.run_for(1s);
+  EXPECT_THAT(put("a3"), HasReceipt(3));
   EXPECT_THAT(receipt("a20"), HasReceipt(20));
   EXPECT_EQ(inbox(), ids);
 }
