@@ -55,6 +55,7 @@ struct Context {
   /// By peer.
   std::map<std::string, WayBack> ways_back;
   bool displaced = false;
+  std::function<bool()> is_isolated = [] { return false; };
   /// Whether the map has a session to this bank, or other stores may have.
   bool receives = false;
 
@@ -77,6 +78,12 @@ struct Context {
       return refuse(Refusal::Code::kCatchingUp, "this gateway's store is waiting: {}. Try again shortly", *shortage);
     }
     return {};
+  }
+  /// Comes before every answer that there is no such batch.
+  [[nodiscard]] Outcome<void> check_in_touch() const {
+    if (!is_isolated()) return {};
+    return refuse(Refusal::Code::kCatchingUp,
+                  "this gateway has no link with any relay, so it cannot tell whether another has taken its place");
   }
   [[nodiscard]] tl::unexpected<Refusal> refuse_catching_up(const std::string& peer) const {
     if (displaced) return refuse(Refusal::Code::kCatchingUp, "another process has taken this gateway's place");

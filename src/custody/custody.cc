@@ -50,6 +50,8 @@ class GatewayCustody : public Custody {
 
   void on_stored(std::function<void(NodeId)> listener) override { on_stored_ = std::move(listener); }
 
+  void set_isolation_test(std::function<bool()> is_isolated) override { context_.is_isolated = std::move(is_isolated); }
+
   protocol::StreamSource& source_for(NodeId to) override { return outbox(to).sender(); }
   protocol::StreamSink& sink_for(NodeId from) override { return inbox(from).receiver(); }
 

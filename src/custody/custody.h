@@ -61,6 +61,8 @@ class Custody {
   virtual void on_event(std::function<void(const Event&)> listener) = 0;
   /// It is told when an inbox has new batches to read, and may read them.
   virtual void on_stored(std::function<void(NodeId from)> listener) = 0;
+  /// While it says so, no batch is denied: the machine may have been replaced, and cannot hear of that.
+  virtual void set_isolation_test(std::function<bool()> is_isolated) = 0;
   virtual protocol::StreamSource& source_for(NodeId to) = 0;
   virtual protocol::StreamSink& sink_for(NodeId from) = 0;
   /// Another process has taken this one's place: it accepts nothing more, and never says "nothing newer".

@@ -113,7 +113,7 @@ Outcome<void> Inbox::check_current() const {
                   book_.peer());
   }
   if (!receiver_.caught_up()) return context_.refuse_catching_up(book_.peer());
-  return {};
+  return context_.check_in_touch();
 }
 
 Outcome<void> Inbox::check_previous(uint64_t seq, const crypto::Digest& chain) const {

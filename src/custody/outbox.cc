@@ -286,7 +286,7 @@ void Outbox::receipt(const std::string& id, const Deadline& deadline, ReceiptRep
   // A receipt for the very bytes is true whatever has become of their name.
   if (seq && *seq <= sender_.receipted() && (put || knows_names())) return reply(sender_.notary().receipt(*seq));
   const Outcome<void> open = check_current();
-  if (!seq && open) return reply(refuse(Code::kUnknownBatch, "no batch to {} has this name", book_.peer()));
+  if (!seq && open) return reply(deny());
   const bool may_come = seq && (open || (open.error().code == Code::kCatchingUp && !context_.displaced));
   const bool waits = may_come && awaiting_receipt_.may_wait(deadline);
   // Until it has caught up, the disk may lack a receipt that was already given.
@@ -318,6 +318,7 @@ Outcome<std::vector<SentBatch>> Outbox::list(uint64_t after) const {
     page.push_back(describe(++seq));
   }
   if (page.empty()) RM_TRY(check_current());
+  if (page.empty()) RM_TRY(context_.check_in_touch());
   return page;
 }
 
@@ -326,6 +327,11 @@ Outcome<SentBatch> Outbox::find(std::string_view id) const {
   const std::optional<uint64_t> seq = book_.find(id);
   if (seq && *seq <= sender_.durable()) return describe(*seq);
   RM_TRY(check_current());
+  return deny();
+}
+
+tl::unexpected<Refusal> Outbox::deny() const {
+  RM_TRY(context_.check_in_touch());
   return refuse(Code::kUnknownBatch, "no batch to {} has this name", book_.peer());
 }
 

@@ -56,6 +56,7 @@ class Outbox {
   [[nodiscard]] Outcome<void> check_same(uint64_t seq, const Label& label) const;
   /// Without its session the gateway never will catch up, and what it holds must stay in sight.
   [[nodiscard]] bool is_cut_off() const;
+  [[nodiscard]] tl::unexpected<Refusal> deny() const;
   [[nodiscard]] SentBatch describe(uint64_t seq) const;
 
   Context& context_;

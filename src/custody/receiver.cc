@@ -290,6 +290,7 @@ void Receiver::take_position(const Position& position) {
 InboxStats Receiver::stats() const {
   InboxStats stats = stats_;
   stats.catching_up = !caught_up();
+  stats.isolated = context_.is_isolated();
   stats.forked = forked();
   stats.full = full();
   stats.last_seq = durable_;

@@ -160,6 +160,8 @@ struct Cursor {
 
 struct InboxStats {
   bool catching_up = true;
+  /// Another process may then have later batches.
+  bool isolated = false;
   bool forked = false;
   /// The last `Previous-Chain` was not in the chain, as when both gateways have gone back, and nothing was collected
   /// since.

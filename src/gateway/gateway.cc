@@ -73,6 +73,7 @@ Status Gateway::start_stores(store::DiskPtr disk, group::Member::Origin origin) 
   RM_ASSIGN(lone_custody_, custody::Custody::open(loop_, lone_disk_, membership_->map(), membership_->credentials(),
                                                   settings_.batches));
   watch(*lone_custody_);
+  lone_custody_->set_isolation_test([this] { return transport_ && !transport_->links->any_up(); });
   stores_.add_whole(*lone_custody_);
   return {};
 }

@@ -109,7 +109,7 @@ void list_batches(const Call& call, NodeId from) {
   const custody::InboxStats inbox = custody.inbox_stats(from);
   json::object answer{{"batches", std::move(batches)}, {"collected_through", inbox.collected_seq}};
   // It says "nothing newer", which an old disk cannot know. The page is still served, so that a full inbox can drain.
-  if (!inbox.catching_up) answer["stored_through"] = inbox.last_seq;
+  if (!inbox.catching_up && !inbox.isolated) answer["stored_through"] = inbox.last_seq;
   call.answer(200, std::move(answer));
 }
 

@@ -72,6 +72,10 @@ class NodeLinks final : public UdpLinks {
     if (commons_.listener != nullptr) follow_map();
   }
 
+  [[nodiscard]] bool any_up() const override {
+    return std::ranges::any_of(ids_, [this](NodeId id) { return neighbours_.find(id)->up(); });
+  }
+
   [[nodiscard]] LinkStatistics statistics() const override {
     LinkStatistics statistics = commons_.statistics;
     for (const NodeId id : ids_) {

@@ -72,6 +72,7 @@ class UdpLinks : public wire::Links {
   virtual void start(wire::LinkListener& listener) = 0;
   /// Give the core a new map first. Links that the new map does not touch stay up.
   virtual void set_map(network::MapPtr map, network::Credentials credentials) = 0;
+  [[nodiscard]] virtual bool any_up() const = 0;
   [[nodiscard]] virtual LinkStatistics statistics() const = 0;
 };
 
