@@ -11,3 +11,4 @@
 - **Cost:** a hang stops the shards of that member for about 7 s. A disk that is only very slow causes a handover.
 - **Left:** a member with between 64 and 128 MiB free is not called full, and its group answers `429`. A backlog leaves just that
   much, and must not cost the third copy.
+  `Ailing.AFollowerThatIsNotQuiteFullDoesNotLimitTheOthers` is expected to fail.

@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "group/virtual_group.h"
+#include "support/known_bug.h"
 
 namespace relaymesh::testing {
 namespace {
@@ -129,6 +130,36 @@ TEST_F(Ailing, MembersWhoseDisksAreOverHalfFullComeBackFromARestart) {
   }
 }
 
+TEST_F(Ailing, AnOwnersFailureSoonAfterAnothersRestartWaitsForNoWholeCopy) {
+  const group::Record record = group.member(1)->report().shards[0].record;
+  const Bytes retained(32 << 20, 1);
+  ASSERT_TRUE(
+      group.disk_of_store(record.owner, 0)->create("retained").value()->write(0, std::array{ByteView(retained)}));
+  group.run_traffic(2s);
+  // With a feed's window, this stands for a slow network.
+  group.most_delay = 200ms;
+  const MemberId follower = 6 - record.owner - record.second;
+  group.kill(follower);
+  group.start(follower);
+  group.run_traffic(2500ms);
+  group.kill(record.owner);
+  group.longest_gap = {};
+  const size_t before = group.confirmed(0);
+  group.run_traffic(15s);
+  ASSERT_GT(group.confirmed(0), before + 10);
+  known_bug("it waited for a whole copy",
+            [&] { EXPECT_LT(to_seconds(group.longest_gap[0]), 3) << "it waited for a whole copy"; });
+}
+
+TEST_F(Ailing, AFollowerThatIsNotQuiteFullDoesNotLimitTheOthers) {
+  const group::Record record = group.member(1)->report().shards[0].record;
+  group.disk(6 - record.owner - record.second).set_capacity(100 << 20);
+  group.run_traffic(10s);
+  const uint64_t free_bytes = group.disk_of_store(group.member(1)->owner(0).value(), 0)->free_bytes().value();
+  // A store takes no batch with less than this.
+  known_bug("the group has no room", [&] { EXPECT_GT(free_bytes, 128 << 20) << "the group has no room"; });
+}
+
 TEST(PausedMember, GoesOnFromTheLogWhicheverOfItsMessagesComesFirst) {
   for (uint64_t seed = 30; seed < 34; ++seed) {
     VirtualGroup group{3, seed};
@@ -155,11 +186,11 @@ TEST(PausedMember, GoesOnFromTheLogWhicheverOfItsMessagesComesFirst) {
 TEST_F(Ailing, AnIdleOwnerHearsThatACopyHasRoomAgain) {
   group.disk(2).set_capacity(100 << 20);
   group.run_traffic(1s);
-  ASSERT_LT(group.free_bytes_of_store(1, 0), 100 << 20);
+  ASSERT_LT(group.disk_of_store(1, 0)->free_bytes().value(), 100 << 20);
   group.time.run_for(1s);
   group.disk(2).set_capacity(1 << 30);
   group.time.run_for(4s);
-  EXPECT_GT(group.free_bytes_of_store(1, 0), 900 << 20);
+  EXPECT_GT(group.disk_of_store(1, 0)->free_bytes().value(), 900 << 20);
 }
 
 }  // namespace

@@ -148,8 +148,8 @@ group::Member* VirtualGroup::member(MemberId id) const {
   return running_.contains(id) ? running_.at(id)->member.get() : nullptr;
 }
 
-uint64_t VirtualGroup::free_bytes_of_store(MemberId id, ShardId shard) const {
-  return running_.at(id)->store_disks.at(shard).lock()->free_bytes().value();
+store::DiskPtr VirtualGroup::disk_of_store(MemberId id, ShardId shard) const {
+  return running_.at(id)->store_disks.at(shard).lock();
 }
 
 void VirtualGroup::start(MemberId id, group::Member::Origin origin) {

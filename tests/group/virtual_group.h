@@ -45,8 +45,8 @@ class VirtualGroup {
 
   /// Null unless it is alive.
   [[nodiscard]] group::Member* member(group::MemberId id) const;
-  /// As the store of a shard that the member owns is told.
-  [[nodiscard]] uint64_t free_bytes_of_store(group::MemberId id, group::ShardId shard) const;
+  /// Of a shard that the member owns.
+  [[nodiscard]] store::DiskPtr disk_of_store(group::MemberId id, group::ShardId shard) const;
   SimulatedDisk& disk(group::MemberId id);
   [[nodiscard]] size_t confirmed(group::ShardId shard) const { return confirmed_[shard].size(); }
   template <typename... Args>
