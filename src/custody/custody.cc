@@ -124,6 +124,11 @@ class GatewayCustody : public Custody {
     return unless_unreadable(inbox(from).list(after));
   }
 
+  [[nodiscard]] Outcome<std::vector<BatchInfo>> list_received(NodeId from, uint64_t after) const override {
+    return inboxes_.contains(from) ? unless_unreadable(inboxes_.at(from).list(after, Inbox::Kept::kNames))
+                                   : refuse_unknown_peer();
+  }
+
   [[nodiscard]] Outcome<BatchInfo> find_received(NodeId from, std::string_view id) const override {
     return inboxes_.contains(from) ? unless_unreadable(inboxes_.at(from).find(id)) : refuse_unknown_peer();
   }

@@ -99,6 +99,8 @@ class Custody {
                     Reply<std::unique_ptr<Download>> reply) = 0;
   /// Up to kMaxPageBatches of the batches that can still be read.
   virtual Outcome<std::vector<BatchInfo>> list(NodeId from, uint64_t after) = 0;
+  /// Up to kMaxPageBatches of the batches whose names are kept, whether or not their bytes are.
+  [[nodiscard]] virtual Outcome<std::vector<BatchInfo>> list_received(NodeId from, uint64_t after) const = 0;
   /// The newest batch with this id, for as long as its name is kept.
   [[nodiscard]] virtual Outcome<BatchInfo> find_received(NodeId from, std::string_view id) const = 0;
   /// The receiver's copy of a batch's receipt, for as long as its name is kept.

@@ -156,10 +156,12 @@ InboxStats Inbox::stats() const {
   return stats;
 }
 
-Outcome<std::vector<BatchInfo>> Inbox::list(uint64_t after) const {
+Outcome<std::vector<BatchInfo>> Inbox::list(uint64_t after, Kept kept) const {
+  const uint64_t gone = kept == Kept::kNames ? book_.chain().base().seq : book_.expired();
   std::vector<BatchInfo> page;
-  for (uint64_t seq = std::max(after, book_.expired()); seq < receiver_.durable() && page.size() < kMaxPageBatches;) {
-    if (book_.chain().at(++seq).payload) page.push_back(book_.chain().info(seq));
+  for (uint64_t seq = std::max(after, gone); seq < receiver_.durable() && page.size() < kMaxPageBatches;) {
+    ++seq;
+    if (kept == Kept::kNames || book_.chain().at(seq).payload) page.push_back(book_.chain().info(seq));
   }
   if (page.empty()) RM_TRY(check_current());
   return page;

@@ -103,7 +103,7 @@ void search_on(const Call& call, Search search) {
     const auto page = custody.list_sent(search.peer, std::exchange(sent.after, sent.last));
     for (const auto& [batch, state] : page.value_or(std::vector<custody::SentBatch>())) sent.look_at(batch, search.id);
   } else if (Namesakes& received = search.received; received.after < received.last) {
-    const auto page = custody.list(search.peer, std::exchange(received.after, received.last));
+    const auto page = custody.list_received(search.peer, std::exchange(received.after, received.last));
     for (const auto& batch : page.value_or(std::vector<custody::BatchInfo>())) received.look_at(batch, search.id);
   } else {
     return answer(call, search);

@@ -54,8 +54,9 @@ class TraceTest(TwoBanks):
     def restart_out_by(self, name: str, role: str, offset: str) -> None:
         self.lab.fault("kill", name)
         library = next(Path("/usr/lib").glob("*/faketime/libfaketimeMT.so.1"))
+        # To time its releases, ASan's allocator reads the clock under a lock, and libfaketime's first call allocates.
         wrong_clock = {"LD_PRELOAD": str(library), "FAKETIME": offset, "FAKETIME_DONT_FAKE_MONOTONIC": "1",
-                       "ASAN_OPTIONS": "verify_asan_link_order=0"}
+                       "ASAN_OPTIONS": "verify_asan_link_order=0:allocator_release_to_os_interval_ms=-1"}
         process = self.enterContext(subprocess.Popen([PROGRAM, role, self.lab.nodes()[name]["settings"]],
                                                      env={**os.environ, **wrong_clock}, stderr=subprocess.DEVNULL))
         self.addCleanup(process.kill)
@@ -91,6 +92,13 @@ class TraceTest(TwoBanks):
                 found = f'^Batch {last} .*"late".*: {state}'
                 eventually(lambda: re.search(found, bank.command("trace", bank.peer, "EOD.csv")), f"it was {state}")
             self.assertEqual(self.b.collect(last).status, 204)
+
+    def test_a_files_name_is_found_after_its_bytes_have_expired(self) -> None:
+        self.b.restart_with(retention_seconds=1)
+        self.send("monday", b"1", "--header", "Batch-Name: EOD.csv")
+        self.assertEqual(self.b.collect(1).status, 204)
+        eventually(lambda: self.b.read(1).status == 410, "its bytes expired")
+        self.assertRegex(self.b.command("trace", self.b.peer, "EOD.csv"), '^Batch 1 .*"monday".*: collected')
 
 
 if __name__ == "__main__":
