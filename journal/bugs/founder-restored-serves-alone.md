@@ -12,3 +12,6 @@
 - **What failed, and what is left:** Moving the store away by itself was rejected: with the prefix of a group that is gone, it
   would hide the only copy of pending batches. The first case still exits with 1, since it wants an answer from the member that
   now refuses to start. No answer in it is wrong.
+- **Open:** A backup that takes the settings back too has no `[group]` table, and still serves alone. So does one that finds etcd
+  emptied and is reached by no member. `test_nor_does_a_backup_of_the_whole_machine_deny_the_groups_batch` is expected to fail.
+  The fix left to try is for relays to refuse a lone process while that bank's members answer them.

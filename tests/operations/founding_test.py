@@ -8,10 +8,12 @@ import threading
 import time
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 from pathlib import Path
 
 from fixture import PATIENCE_S, PROGRAM, Api, eventually, relaymesh
 from group_site import GroupSite
+from known_bug import known_bug
 
 #: Past what a member keeps of a body in order to send it again.
 HUGE = 17_000_000
@@ -131,7 +133,8 @@ class FoundingTest(GroupSite):
                 sender.result()
         self.assertEqual(set(statuses), {412})
 
-    def test_a_backup_from_before_the_group_does_not_serve_alone(self) -> None:
+    def roll_back_to_before_the_group(self) -> None:
+        """The other two members go on, and hold a pending batch."""
         self.settings.write_text(self.with_group)
         self.gateway.kill()
         self.gateway.wait()
@@ -147,6 +150,9 @@ class FoundingTest(GroupSite):
         self.gateway.wait()
         shutil.rmtree(self.data)
         shutil.copytree(backup, self.data)
+
+    def test_a_backup_from_before_the_group_does_not_serve_alone(self) -> None:
+        self.roll_back_to_before_the_group()
         self.assertEqual(self.spawn(PROGRAM, "gateway", self.settings).wait(PATIENCE_S), 1)
         self.assertIn("is from before the group", (self.home / "log").read_text())
         self.settings.write_text(self.with_group + "prefix = 'emptied/'\n")
@@ -159,6 +165,27 @@ class FoundingTest(GroupSite):
         self.await_members(1, 2, 3)
         self.lab.fault("start", "b")
         self.assertEqual(self.lab.gateway("b").read("a", 1), b"1")
+
+    @known_bug("it denied the group's batch", by_chance=True)
+    def test_nor_does_a_backup_of_the_whole_machine_deny_the_groups_batch(self) -> None:
+        self.roll_back_to_before_the_group()
+        self.settings.write_text(self.with_group.partition("[group]")[0])
+        self.spawn(PROGRAM, "gateway", self.settings)
+
+        def listens() -> bool:
+            with suppress(OSError):
+                return self.api.request("GET", "/healthz").status > 0
+            return False
+
+        eventually(listens, "the first machine listened")
+        self.lab.fault("start", "b")
+        # To go on saying 503 would be no wrong answer.
+        deadline = time.monotonic() + PATIENCE_S / 4
+        while (status := self.api.request("GET", "/v1/outbox/b/pending?wait=0").status) == 503:
+            if time.monotonic() > deadline:
+                break
+            time.sleep(0.05)
+        self.assertNotEqual(status, 404, "it denied the group's batch")
 
     def test_a_kill_at_any_step_loses_no_batch(self) -> None:
         self.lab.fault("kill", "b")
