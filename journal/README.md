@@ -1,0 +1,220 @@
+# Journal
+
+One file for each bug, and one for each key decision. The [README](../README.md)'s known issues rank the open bugs and name their tests.
+
+## Open bugs
+
+- [Open: a bad relay and late honest ones can cost a resend within z](bugs/resend-within-z.md)
+- [A checkpoint cuts a restored receiver's own retention (open)](bugs/checkpoint-cuts-own-retention.md)
+- [A process that has not heard of its clone denies a stored batch (open)](bugs/clone-denies-batch.md)
+- [Open: honest relays' top-ups are in no ledger](bugs/top-ups-missing-from-ledger.md)
+- [Open: no refusal when the peer is heard only against one-way links](bugs/refusal-missing-behind-one-way-links.md)
+- [Open: overload can thin a surplus, raise the bill and name honest relays](bugs/overload-thins-and-names.md)
+- [Soon after one member's restart, the owner's failure costs a whole copy (open)](bugs/failover-waits-for-whole-copy.md)
+- [Open: the first start on a store of 0.2.0 fails on a full disk](bugs/upgrade-needs-free-disk.md)
+
+## Bugs with a part still open
+
+- [A file that was renamed over SFTP was never sent](bugs/sftp-rename-never-taken.md)
+- [A founder that went back to before its group served alone, and ousted the group](bugs/founder-restored-serves-alone.md)
+- [A member that reached no relay kept its shards](bugs/member-without-wan.md)
+- [A refilled receiver's receipts carried the day of the refill](bugs/refill-redates-receipts.md)
+- [After both disks rolled back, `collected` took any number](bugs/collected-takes-any-number.md)
+- [`chmod` or a hard link changed the order of files](bugs/chmod-reorders-outbox.md)
+- [Damage to the journal's last block passed for a torn write](bugs/journal-tail-damage-unseen.md)
+- [`infeasible` came late, and batches crossed the broken cut](bugs/late-refusals.md)
+- [On slow links a live bank showed as `peer_down`](bugs/slow-links-show-peer-down.md)
+- [One member's hung or full disk stopped its group](bugs/one-bad-disk-stops-group.md)
+- [One rotten batch stopped a refill, and the advice then lost the sound ones](bugs/collected-damage-blocks-refill.md)
+- [Plans far above the optimum on tight maps](bugs/plan-far-above-optimum.md)
+- [Read files came again if their emptied folder was tidied away](bugs/tidy-doubles-read-files.md)
+- [The hot folders sent again a batch that the operator had dropped](bugs/folders-resend-dropped.md)
+
+## Fixed bugs
+
+- [`422` went on after the relays were mended, while the peer was down](bugs/peer-down-keeps-422.md)
+- [A backlog larger than the free disk delivered nothing](bugs/backlog-wedges-collector.md)
+- [A backup of an earlier chain erased unread batches](bugs/old-backup-erases-batches.md)
+- [A bank could forge its peer's side of the chain](bugs/bank-forges-chain.md)
+- [A batch in doubt was called stored](bugs/doubted-file-filed-as-sent.md)
+- [A batch was pending after its receipt](bugs/pending-after-receipt.md)
+- [A clean-up of old files let a second collector start](bugs/cleanup-unlocks-collector.md)
+- [A collection ahead of a refill counted for other batches](bugs/collection-ahead-of-another-chain.md)
+- [A cut download was saved and collected](bugs/receive-keeps-cut-download.md)
+- [A dead neighbour that a session cannot use stopped it for good](bugs/unrelated-uplink-stalls-session.md)
+- [A dead or remote writer's half file was sent](bugs/shared-folder-sends-half-file.md)
+- [A delivered file was refused after a limit was lowered](bugs/accepted-file-filed-as-failed.md)
+- [A departed or revoked bank's ledger was lost with the coordinator's disk](bugs/departed-bank-ledger.md)
+- [A disk that turned read-only served none of its sound batches](bugs/read-only-disk-hides-batches.md)
+- [A displaced gateway confirmed a collection](bugs/displaced-confirms-collection.md)
+- [A drained relay that had stopped used up z](bugs/retired-relay-uses-up-z.md)
+- [A file that was replaced while it was taken was sent in part](bugs/replaced-file-sent-half-written.md)
+- [A file that was rewritten in `sending/` was sent with no word from its writer](bugs/file-written-after-it-was-taken.md)
+- [A file was sent twice after a stop longer than ids are kept](bugs/folders-double-after-long-stop.md)
+- [A firewall on one member stopped every shard of which it was second holder](bugs/deaf-second-holder-stops-shard.md)
+- [A flag lost to its variable](bugs/flag-loses-to-variable.md)
+- [A full inbox deadlocked with its collector after a kill](bugs/collector-never-reports-after-kill.md)
+- [A gateway that was restored from a backup made `bill` fail for that period for ever](bugs/restore-fails-bill-for-good.md)
+- [A group answered `429` for a minute after a member's disk had room again](bugs/group-stale-free-space.md)
+- [A group whose disks were over half full never came back from a restart](bugs/half-full-group-never-returns.md)
+- [A group's long poll missed a peer that moved during it](bugs/group-poll-misses-batches.md)
+- [A journal could take frames from the blocks of an earlier one](bugs/journal-stale-blocks.md)
+- [A kill or a full disk ate a file's marker](bugs/ready-marker-eaten.md)
+- [A large batch started again at each restart](bugs/big-batch-starts-again.md)
+- [A large fork could be neither listed nor resolved](bugs/big-fork-cannot-be-resolved.md)
+- [A leading line break, or a whole URL, got `400`](bugs/leading-crlf-or-whole-url.md)
+- [A limit on threads aborted a gateway](bugs/thread-limit-aborts-gateway.md)
+- [A log's reader that stalled froze a node, and one that ended killed it](bugs/log-reader-stops-node.md)
+- [A long name in another script lost its extension](bugs/long-name-loses-extension.md)
+- [A lost machine lost the unread files of its hot folders](bugs/collected-once-written.md)
+- [A machine that came back stopped its replacement](bugs/old-gateway-ousts-replacement.md)
+- [A map that replaced a relay billed that relay's last second at $0](bugs/replaced-relay-billed-at-zero.md)
+- [A member that was paused for seconds usually got a whole new copy](bugs/short-pause-costs-whole-copy.md)
+- [A moment without space or descriptors latched `disk_failed`, and a full disk stopped the start](bugs/shortage-latches-disk-failed.md)
+- [A new cursor had no chain, and skipped batches after a rollback](bugs/new-cursor-skips-batches.md)
+- [A new file was filed as sent on an older file's receipt](bugs/old-receipt-for-new-file.md)
+- [A new firm under a departed bank's id read its old batches](bugs/reused-bank-id.md)
+- [A new map made a group refuse batches to a peer that was down](bugs/handover-stops-spooling.md)
+- [A node that held only its second listed key was cut off](bugs/second-listed-key-is-dead.md)
+- [A node that stopped while out of the map never started again, and SIGHUP killed one that was starting](bugs/node-added-back.md)
+- [A plain refusal became `504 in_doubt` while a group was founded](bugs/founding-doubts-a-refusal.md)
+- [A `PUT` with no length was an empty batch](bugs/put-with-no-length.md)
+- [A receiver on a backup older than the sender's names stayed stopped](bugs/old-backup-sticks-hot-folders.md)
+- [A receiver whose folder was deleted went on signing receipts](bugs/deleted-store-gives-receipts.md)
+- [A refill filled the inbox with collected batches, and restarted their retention](bugs/refill-restarts-retention.md)
+- [A refused `collected` still collected, and unread batches were deleted](bugs/refused-collection-deletes.md)
+- [A repeated file let a later one overtake an earlier one](bugs/repeated-file-breaks-order.md)
+- [A replaced machine handed over collected files again](bugs/new-machine-doubles-files.md)
+- [A restart went back to a map in which a revoked key was valid](bugs/restart-forgets-revocation.md)
+- [A restored gateway took a bank that had left, returned and rotated its key for another firm](bugs/returned-bank-is-a-stranger.md)
+- [A restored map refused a refill, and the session hung](bugs/old-map-refuses-checkpoint.md)
+- [A restored sender answered for a name that had been used again](bugs/restored-gateway-refuses-delivered-batch.md)
+- [A restored sender booked its old batches as payload again](bugs/restore-doubles-payload.md)
+- [A restored sender took on its peer's shorter name retention](bugs/peer-setting-cuts-name-retention.md)
+- [A resumed or encoded upload got a receipt for other bytes](bugs/partial-put-is-delivered.md)
+- [A sender at its limit on names answered `429` for ever](bugs/names-never-forgotten.md)
+- [A sender with a lost disk fetched batches back across a broken cut](bugs/infeasible-session-fetches-batches.md)
+- [A session held its batches for good, and never refused](bugs/refusal-never-proved.md)
+- [A session that left the map hid and stranded its batches](bugs/removed-session-hides-batches.md)
+- [A session was refused because its cheapest copies formed a cycle](bugs/carrier-copies-cycle-refused.md)
+- [A shard that was handed on took its last second of payload out of the statement](bugs/handover-drops-payload.md)
+- [A short-lived clone left the original refused, and never `displaced`](bugs/clone-strands-original.md)
+- [A slow reader's download ended short](bugs/slow-download-is-cut.md)
+- [A stopped `receive` never printed files that it had saved](bugs/receive-never-prints-file.md)
+- [A volume that came late, or was away, gave files the wrong bytes](bugs/late-mount.md)
+- [A volume that was away for a second stranded files](bugs/disk-hiccup-strands-files.md)
+- [After a long outage, `422` outlasted the repair by up to 4 s](bugs/long-outage-keeps-422.md)
+- [After the recovery from a stolen operator's key, a bank was another firm for good](bugs/operator-key-recovery-strands-bank.md)
+- [An identical file under a used name was logged as sent](bugs/identical-file-logged-as-sent.md)
+- [An invoice at three times the price was `ok`, if the price had since risen](bugs/invoice-passes-at-later-price.md)
+- [An open fork went on ageing](bugs/fork-ages-while-stopped.md)
+- [An upload that fitted the disk got `429`](bugs/streamed-upload-counts-twice.md)
+- [An upload that was cut short was filed as refused for good](bugs/cut-upload-filed-as-failed.md)
+- [Any `200` passed for a receipt](bugs/any-200-is-a-receipt.md)
+- [Arguments were not taken as typed](bugs/arguments-not-as-typed.md)
+- [At the receiver, `trace` missed a file's name once its bytes had expired](bugs/trace-misses-namesakes.md)
+- [`bill` did not notice that a member's pages were all missing](bugs/bill-misses-a-member.md)
+- [Bugs of sessions and links that the work on 0.3.0 had already fixed](bugs/older-session-bugs.md)
+- [`chmod -R` made a stale marker vouch for a half-written file](bugs/chmod-revives-stale-marker.md)
+- [Commands exited with 0 when their output was lost](bugs/stdout-write-errors.md)
+- [Failures on another session's routes closed an honest relay, and gave `422`](bugs/honest-relay-closed-gives-422.md)
+- [Folders from a backup older than retention never got another batch](bugs/restored-folders-stick-at-410.md)
+- [`fork list` denied a fork after a restart](bugs/fork-denied-after-restart.md)
+- [Frequent restarts stopped the retention clock](bugs/restarts-stop-retention-clock.md)
+- [`GET /v1/inbox` said "no batches" from a disk that had not caught up](bugs/all-inbox-says-nothing.md)
+- [Long polls stayed after their clients had gone](bugs/abandoned-polls.md)
+- [Many names froze a gateway, and under a cap on memory it could not start again](bugs/many-names.md)
+- [Maps, bills and receipts were written open to all, whatever the umask](bugs/outputs-ignore-umask.md)
+- [Mounted keys were refused, a command as PID 1 ignored SIGTERM, the example missed IPv6, and health checks were warnings](bugs/hosts-as-people-run-them.md)
+- [Nodes stayed cut off from the coordinator after its certificate was renewed](bugs/renewed-certificate.md)
+- [One bad bit on one member destroyed all three copies](bugs/damage-spreads-to-all-copies.md)
+- [One dead carrier and a restart stopped a session](bugs/one-dead-carrier-stops-session.md)
+- [One file that could not be moved or read stopped all sending to its peer](bugs/stuck-file-blocks-outbox.md)
+- [One large batch to a stuck peer starved every other](bugs/one-batch-starves-peers.md)
+- [One waiting file with a Latin-1 name stopped the hot folders' reports](bugs/latin1-name-blinds-status.md)
+- [Ordinary titles and totals were refused, and a misspelt carrier was accused of everything](bugs/invoice-forms.md)
+- [`receive --all --follow` said nothing after a rollback](bugs/all-follow-misses-fork.md)
+- [`receive --follow` ended when its gateway restarted](bugs/follow-dies-with-gateway.md)
+- [Resending a name that was twice in doubt marked unread batches as collected](bugs/resend-twin-collects-unread.md)
+- [Retired relays were named as suspects, and accused their honest neighbour](bugs/retired-relays-are-named.md)
+- [Rows that a sort had put above the header vanished](bugs/rows-above-header.md)
+- [`send` delivered a mix of a file that was being written](bugs/send-mixes-a-changing-file.md)
+- [Slow uploads held up other peers](bugs/slow-uploads.md)
+- [Small batches to a stuck peer took nearly the whole disk](bugs/small-batches-starve-peers.md)
+- [`store check` listed nothing once a segment was short or missing](bugs/store-check-stops-at-segment.md)
+- [The etcd test failed whenever a sync took over 200 ms](bugs/etcd-test-fails-on-a-slow-disk.md)
+- [The hot folders overwrote a signed receipt](bugs/folders-overwrite-receipts.md)
+- [The manual's key rotation cut off an owner that got the second map late](bugs/rotation-cuts-off-late-owner.md)
+- [The old map's advice stalled a session, or billed 63 times the optimum](bugs/old-advice-outlives-map.md)
+- [The test of overtaking raced the thread that empties its queue](bugs/overtaking-test-races-its-own-queue.md)
+- [The tests of wrong clocks hung under the sanitizers](bugs/wrong-clock-tests-hang-under-sanitizers.md)
+- [The upgrade guessed which of the keys that 0.2.0 had withdrawn were stolen](bugs/upgrade-misjudges-old-keys.md)
+- [Tidying a hot folder away stopped sending](bugs/removed-folder-stops-sending.md)
+- [Two banks with small disks waited for each other for ever](bugs/disk-room-deadlock.md)
+- [Two dead relays gave neither delivery nor a refusal](bugs/live-route-never-tried.md)
+- [Two `key new` at once lost a key that was printed](bugs/concurrent-key-new.md)
+- [Two peers' batches of one name in one folder: one was lost](bugs/two-peers-one-folder.md)
+- [`X.TMP` and `day.ready` were never sent, with no word](bugs/upper-case-tmp-never-sent.md)
+
+## Decisions and measurements
+
+- [A bank of several machines](groups.md)
+- [A displaced gateway stays up](displaced-gateway.md)
+- [A gateway's planning, in turns](planning-in-turns.md)
+- [A lab whose verdict can be trusted](lab-verdict.md)
+- [A larger field, and no spare symbol](spare-symbol.md)
+- [A ledger that needs no relay's word](ledger.md)
+- [A price for each frame](frames-in-plans.md)
+- [A relay's CPU and memory](relay-cpu.md)
+- [A true lower bound](lower-bound.md)
+- [Both banks sign the chain](signed-chain.md)
+- [Compression](compression.md)
+- [Diagnosis that fed on overload](overload.md)
+- [Field kernels](field-kernels.md)
+- [Finding the bad link](blame.md)
+- [Fitting every check into 90 minutes on two cores](checks.md)
+- [Goals against results](targets.md)
+- [Hot folders: where they run, and when a file is complete](hot-folders.md)
+- [Keeping overload out of the mesh](admission.md)
+- [Link security: a TLS handshake, then only heads are sealed](link-security.md)
+- [Links: paced datagrams in place of TCP](datagram-links.md)
+- [Names on disk](names-on-disk.md)
+- [One controller, and one record for each link](controller.md)
+- [One pair of banks at 10 Gbit/s, within 500 MB](gateway-throughput.md)
+- [Overload costs time, and not surplus](slowest-route.md)
+- [Planning in a quarter of the time](planning-speed.md)
+- [Proving that a cut is broken](proving-a-cut.md)
+- [Reading the protocol as an attacker would](protocol-review.md)
+- [Receipts and recovery](receipts-and-recovery.md)
+- [Refusing a session only on proof](refusals.md)
+- [Replay memory that cannot be flushed, and a share of each node for each bank](replay-and-budgets.md)
+- [Room on a small disk](room.md)
+- [Sharing capacity](sharing.md)
+- [Signed link state](link-state.md)
+- [Slow uploads, the HTTP client, and requests between members](uploads-and-clients.md)
+- [Spilling a burst onto dearer links](spilling.md)
+- [Stripes fast enough for failover](stripes.md)
+- [Tags: the hash, and four bytes in place of eight](tags.md)
+- [The baseline](baseline.md)
+- [The bill, by cause](bill-by-cause.md)
+- [The bill under attack](bill-under-attack.md)
+- [The history checker](history-checker.md)
+- [The lab](lab.md)
+- [The links' cipher](link-cipher.md)
+- [The package, and testing the deployment page](packaging.md)
+- [The recoding LP: cuts, not flows, on a subgraph that the duals grow](recoding-lp.md)
+- [The simulator, and what it found](simulator.md)
+- [The soak](soak.md)
+- [The store: its layout, and how it writes and syncs](store-layout.md)
+- [The wait under attack](waits-under-attack.md)
+- [Three causes of a thin generation](thin-generations.md)
+- [Tight disks, careless banks, and a cut](tight-seeds.md)
+- [Topping up a late mix](top-ups.md)
+- [What the dashboard says](dashboard.md)
+- [What to rent, and commits](suggestions-and-commits.md)
+- [When a mixer stops waiting](deadlines.md)
+- [Where old receipts are kept](receipt-vault.md)
+- [Where the recoding LP runs](where-to-refine.md)
+- [Who gets which part of the map](map-views.md)
+- [Whole symbols, and when recoding pays](recoding-rounding.md)
+- [Why the surplus is z and not 2z](z-against-2z.md)
