@@ -19,6 +19,7 @@ One file for each bug, and one for each key decision. The [README](../README.md)
 - [A founder that went back to before its group served alone, and ousted the group](bugs/founder-restored-serves-alone.md)
 - [A member that reached no relay kept its shards](bugs/member-without-wan.md)
 - [A refilled receiver's receipts carried the day of the refill](bugs/refill-redates-receipts.md)
+- [A restored sender booked its old batches as payload again](bugs/restore-doubles-payload.md)
 - [After both disks rolled back, `collected` took any number](bugs/collected-takes-any-number.md)
 - [`chmod` or a hard link changed the order of files](bugs/chmod-reorders-outbox.md)
 - [Damage to the journal's last block passed for a torn write](bugs/journal-tail-damage-unseen.md)
@@ -89,7 +90,6 @@ One file for each bug, and one for each key decision. The [README](../README.md)
 - [A restored gateway took a bank that had left, returned and rotated its key for another firm](bugs/returned-bank-is-a-stranger.md)
 - [A restored map refused a refill, and the session hung](bugs/old-map-refuses-checkpoint.md)
 - [A restored sender answered for a name that had been used again](bugs/restored-gateway-refuses-delivered-batch.md)
-- [A restored sender booked its old batches as payload again](bugs/restore-doubles-payload.md)
 - [A restored sender took on its peer's shorter name retention](bugs/peer-setting-cuts-name-retention.md)
 - [A resumed or encoded upload got a receipt for other bytes](bugs/partial-put-is-delivered.md)
 - [A sender at its limit on names answered `429` for ever](bugs/names-never-forgotten.md)
