@@ -24,6 +24,7 @@ struct InvoiceRow {
 
 std::string label_of(const Row& row) {
   std::vector<std::string_view> cells;
+  if (!row.line_label().empty()) cells.push_back(row.line_label());
   for (const char* column : {"day", "from", "to", "description"}) {
     if (!row.text(column).empty()) cells.push_back(row.text(column));
   }
@@ -46,10 +47,21 @@ bool names_a_link(const Row& row) {
   return is_node("from") && is_node("to");
 }
 
+/// As "Amount due" and "Sum of links" do, but not "Rent due" or "Lump sum".
+bool names_the_sum(const std::string& label) {
+  std::vector<std::string> words;
+  boost::split(words, label, !boost::is_alpha());
+  const auto first = std::ranges::find_if(words, [](const std::string& word) {
+    return !word.empty() &&
+           !has_word(word, {"amount", "balance", "payment", "invoice", "grand", "net", "gross", "now"});
+  });
+  return first != words.end() && has_word(*first, {"sum", "due"});
+}
+
 /// "Total surcharge" is one more charge.
 bool is_total(const Row& row) {
   const std::string label = label_of(row);
-  return !names_a_link(row) && has_word(label, {"total", "subtotal", "sum", "due"}) &&
+  return !names_a_link(row) && (has_word(label, {"total", "subtotal"}) || names_the_sum(label)) &&
          (has_word(label, {"incl", "including", "excl", "excluding", "before", "after"}) ||
           !has_word(label, {"surcharge", "fee", "tax", "taxe", "vat", "credit", "discount", "extra", "adjustment"}));
 }

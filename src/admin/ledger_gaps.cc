@@ -87,13 +87,16 @@ class Audit {
     const auto earliest = std::ranges::min_element(
         bank_.marks, {}, [](const Mark& mark) { return std::pair(mark.day, mark.place.sequence); });
     const auto is_due = [&](Day day) {
-      if (bank_.seen_by_peers.contains(day)) return true;
       if (!bank_.in_session || !bank_.in_session->has(day)) return false;
       if (earliest == bank_.marks.end()) return true;
       if (day > earliest->day || earliest->place.sequence > 1) return true;
       return earliest->place.sequence == 0 && days_with_pages.contains(day);
     };
-    name_days("it", [&](Day day) { return !accounted_.contains(day) && is_due(day); });
+    name_days("it", [&](Day day) {
+      // A restored backup's word that the gateway was stopped is worth less than a peer's that it ran.
+      if (bank_.seen_by_peers.contains(day)) return std::ranges::count(bank_.marks, day, &Mark::day) == 0;
+      return !accounted_.contains(day) && is_due(day);
+    });
   }
 
   void check_members() {

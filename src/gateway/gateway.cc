@@ -1,6 +1,7 @@
 #include "gateway/gateway.h"
 
 #include "gateway/causes.h"
+#include "gateway/ledger_members.h"
 #include "io/log.h"
 #include "node/api.h"
 #include "node/holdings.h"
@@ -133,7 +134,7 @@ Status Gateway::start_transport() {
   coordinator = node::CoordinatorLink::create(
       loop_, *membership_, *endpoint,
       {[this] { return backlogs(); }, [this](node::NodeStatus& status) { describe(status); }, settings_.group.member,
-       [this] { return group_ ? group_status(group_->report()).listed_members : std::vector<uint32_t>(); }});
+       [this] { return group_ ? members_with_pages(group_->report()) : std::vector<uint32_t>(); }});
   cause_timer_.set_after(kCauseInterval);
   if (group_) link_timer_.set_after(kLinkInterval);
   spreader = std::make_unique<node::KeySpreader>(loop_, *membership_, *links, *endpoint, settings_.group.member);

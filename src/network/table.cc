@@ -83,6 +83,7 @@ Result<Table> Table::parse(std::string name, std::string_view text, const Column
     places.push_back(std::ranges::find(header.words, column) - header.words.begin());
   }
 
+  const size_t numbering = std::ranges::find_if(header.words, numbers_the_rows) - header.words.begin();
   UnknownColumns unknown(header, columns);
   Titles titles(header, columns);
   RecordReader reader(text, header.delimiter);
@@ -99,6 +100,8 @@ Result<Table> Table::parse(std::string name, std::string_view text, const Column
       return fail("{} is over the limit of {} rows", table.name_, columns.most_rows);
     if (const auto cause = unknown.check(cells))
       return fail("{}, line {}: {}", table.name_, reader.line(), printable(*cause));
+    if (numbering < cells.size() && !parse_figure(cells[numbering]))
+      table.line_labels_[table.size()] = cells[numbering];
     table.lines_.push_back(reader.line());
     for (const size_t place : places) table.add_cell(place < cells.size() ? cells[place] : std::string_view());
   }
@@ -190,6 +193,11 @@ Result<size_t> Row::choice(std::string_view column, std::initializer_list<std::s
   const auto* found = std::ranges::find(words, as_word(cell));
   if (found == words.end()) return fault("{} is '{:.40}'; it must be one of: {}", column, cell, fmt::join(words, ", "));
   return found - words.begin();
+}
+
+std::string_view Row::line_label() const {
+  const auto found = table_->line_labels_.find(place_);
+  return found != table_->line_labels_.end() ? found->second : std::string_view();
 }
 
 size_t Row::line() const { return table_->lines_[place_]; }

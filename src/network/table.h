@@ -2,6 +2,7 @@
 
 #include <filesystem>
 #include <initializer_list>
+#include <map>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -47,6 +48,8 @@ class Row {
   [[nodiscard]] Result<size_t> choice(std::string_view column, std::initializer_list<std::string_view> words) const;
 
   [[nodiscard]] size_t line() const;
+  /// What the row has instead of a number, in a column that numbers the rows.
+  [[nodiscard]] std::string_view line_label() const;
 
   /// An error that starts with the file and the line.
   template <typename... Args>
@@ -91,6 +94,7 @@ class Table {
   std::string cell_text_;
   std::vector<uint32_t> cell_starts_{0};  ///< Row by row, and one past the last.
   std::vector<uint32_t> lines_;
+  std::map<size_t, std::string> line_labels_;  ///< By row.
   /// The marks that this file is known to use for decimals, which settles what "1.250" means.
   std::string decimal_marks_;
   bool commas_delimit_ = false;

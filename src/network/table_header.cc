@@ -63,10 +63,6 @@ bool is_note(std::string_view header) {
   return header.starts_with('#') || resembles(std::string(header), "comment") || header == "note" || header == "notes";
 }
 
-bool numbers_the_rows(std::string_view header) {
-  return header == "line" || header == "line_no" || header == "line_number" || header == "row";
-}
-
 /// The first of `names` that the header may be meant for: a misspelling, a plural, a usual other name, or the name
 /// among more words.
 std::optional<std::string> meant_for(std::string_view header, const std::vector<std::string>& names) {
@@ -95,6 +91,10 @@ std::string as_word(std::string_view text) {
   std::string word(text);
   for (char& c : word) c = c == ' ' ? '_' : static_cast<char>(std::tolower(static_cast<unsigned char>(c)));
   return word;
+}
+
+bool numbers_the_rows(std::string_view header) {
+  return header == "line" || header == "line_no" || header == "line_number" || header == "row";
 }
 
 Header find_header(std::string_view text, const Columns& columns) {
@@ -140,7 +140,7 @@ void Titles::learn(const std::vector<std::string>& cells) {
 
 std::optional<size_t> Titles::line_of_data() const {
   for (const auto& [line, cells] : titles_) {
-    if (cells.size() > columns_.size() || cells.size() - std::ranges::count(cells, "") < 2) continue;
+    if (cells.size() - std::ranges::count(cells, "") < 2) continue;
     bool has_a_figure = false;
     bool lacks_a_cell = false;
     for (size_t place = 0; place < columns_.size(); ++place) {

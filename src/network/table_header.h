@@ -10,6 +10,8 @@ namespace relaymesh::network {
 /// Lower case, with underscores for spaces, so that "Price per GB" names `price_per_gb`.
 std::string as_word(std::string_view text);
 
+bool numbers_the_rows(std::string_view header);
+
 struct Header {
   char delimiter = ',';
   size_t line = 1;

@@ -18,7 +18,7 @@ class CoordinatorLink {
     /// Adds the links, the inboxes, and the state of the disk and the group. May be empty.
     std::function<void(NodeStatus&)> describe;
     uint32_t member = 0;  ///< Zero for a bank of one gateway.
-    /// Those that its group lists. Like `backlogs`, it is called once more at the end.
+    /// Those of its group that answer. Like `backlogs`, it is called once more at the end.
     std::function<std::vector<uint32_t>()> members = [] { return std::vector<uint32_t>(); };
   };
 

@@ -19,7 +19,7 @@ class GatewayLedger {
   ~GatewayLedger();
 
   /// Adds to the page of today and of `map`, which the bytes were sent under. `payload` is by peer, and `members` are
-  /// those that the group lists.
+  /// those of the group that answer.
   /// Call it every second or so, also with nothing to add.
   void record(const network::Map& map, const std::vector<protocol::LinkUsage>& usage,
               const std::map<NodeId, uint64_t>& payload, const std::vector<uint32_t>& members);

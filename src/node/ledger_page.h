@@ -54,7 +54,7 @@ struct PagePlace {
   WallTime counted_until;
   /// That of the page before it on this disk. A page that counted for longer was lost with another disk.
   WallTime previous_until;
-  /// All that the group listed while the page was open, each of which has pages of its own.
+  /// All of the group that answered while the page was open, each of which has pages of its own.
   std::set<uint32_t> members;
 };
 

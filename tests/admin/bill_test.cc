@@ -2,6 +2,7 @@
 
 #include "admin/commit_forecast.h"
 #include "admin/served_ledger.h"
+#include "gateway/ledger_members.h"
 #include "network/signed_map.h"
 
 namespace relaymesh::admin {
@@ -213,6 +214,27 @@ TEST_F(BillTest, LacksADayOnWhichAPeerHadItsReceipts) {
   earlier.payload_bytes[kEast] = kGb;
   post(kWest, earlier);
   EXPECT_THAT(lacks(), ElementsAre("east: it has no page for 2027-01-30"));
+}
+
+TEST_F(BillTest, LacksADayOfReceiptsThatARestoredBackupPassesOver) {
+  post_east(1, -3, -3);
+  post_east(2, 0, -3);
+  EXPECT_THAT(lacks(), IsEmpty());
+  node::LedgerPage earlier = page();
+  earlier.day = earlier.place.previous_day = day - days(1);
+  earlier.place.series = 3;
+  earlier.payload_bytes[kEast] = kGb;
+  post(kWest, earlier);
+  EXPECT_THAT(lacks(), ElementsAre("east: it has no page for 2027-01-30"));
+}
+
+TEST_F(BillTest, LacksNoPageOfAListedMemberThatNeverAnswered) {
+  const group::GroupReport report{.self = 1, .members = {{1, "a:1", true}, {2, "b:1", true}, {3, "c:1", false}}};
+  node::LedgerPage counts = page();
+  counts.place.member = 1;
+  for (const uint32_t member : gateway::members_with_pages(report)) counts.place.members.insert(member);
+  post(kEast, counts);
+  EXPECT_THAT(lacks(), ElementsAre("east: member 2 has no page for 2027-01-31"));
 }
 
 TEST_F(BillTest, BillsPagesOfFormatOneAsUnverified) {

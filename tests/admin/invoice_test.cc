@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "admin/served_ledger.h"
+#include "support/known_bug.h"
 
 namespace relaymesh::admin {
 namespace {
@@ -61,6 +62,31 @@ TEST_F(InvoiceTest, TitlesAndTotalsChangeNothing) {
 TEST_F(InvoiceTest, NoChargeIsTakenForATitle) {
   EXPECT_THAT(fault_of(check("east,oak-1,9999\nfrom,to,gb\nelm-1,west,20\n")), HasSubstr("line 1: this row"));
   EXPECT_THAT(fault_of(check("Fee,,,$50\nfrom,to,gb,dollars\nelm-1,west,20,0.2\n")), HasSubstr("line 1: this row"));
+}
+
+TEST_F(InvoiceTest, NoChargeWithACellTooManyIsTakenForATitle) {
+  EXPECT_THAT(fault_of(check("east,oak-1,9999,see note\nfrom,to,gb\nelm-1,west,20\n")), HasSubstr("line 1: this row"));
+}
+
+TEST_F(InvoiceTest, ReadsLabelsUnderTheLineNumbers) {
+  const std::string rows = "line,from,to,gb,dollars\n1,east,oak-1,100,1.00\n2,elm-1,west,20,0.20\n";
+  EXPECT_NEAR(check(rows + "Subtotal,,,,1.20\nVAT,,,,0.30\nTotal,,,,1.50\n").value().invoiced_dollars, 1.5, 1e-9);
+  EXPECT_NEAR(check(rows + "Peak surcharge 100%,,,,1.20\n").value().invoiced_dollars, 2.4, 1e-9);
+}
+
+TEST_F(InvoiceTest, TellsAChargeThatIsDueFromTheAmountDue) {
+  const auto invoiced = [&](const char* label) {
+    return check(fmt::format("from,to,gb,dollars\neast,oak-1,100,1.00\n{},,,1.00\n", label)).value().invoiced_dollars;
+  };
+  for (const char* fee : {"Port rent due", "Lump sum"}) EXPECT_NEAR(invoiced(fee), 2, 1e-9) << fee;
+  for (const char* total : {"Sum", "Sum of links", "Amount due", "Balance now due by 1 March"})
+    EXPECT_NEAR(invoiced(total), 1, 1e-9) << total;
+}
+
+TEST_F(InvoiceTest, DropsNoChargeThatIsCalledATotal) {
+  const auto result = check("from,to,gb,dollars\neast,oak-1,100,1.00\nTotal port rent,,,0.40\n");
+  known_bug("the rent is dropped",
+            [&] { EXPECT_TRUE(!result || result->disputed_lines > 0) << "the rent is dropped"; });
 }
 
 TEST_F(InvoiceTest, ExposesEachKindOfOverBilling) {
@@ -155,10 +181,12 @@ TEST_F(InvoiceTest, AllowsForPacketHeadersOnlyWhereTheCarrierCountsThem) {
   EXPECT_EQ(check("from,to,gb\nfir-1,west,104.5\n", {}, {.meters_ip = false})->disputed_lines, 1);
 }
 
-TEST_F(InvoiceTest, ABanksOwnPricesNeitherCondemnNorClearOne) {
+TEST_F(InvoiceTest, ALineThatPassesAtOnlyOneOfTwoPricesIsUnverified) {
   post(kEast, {day, 2, {{{kFir, kWest, 0, "fir"}, {100 * kGb}}, {{kEast, kFir, 5, "fir"}, {100 * kGb}}}});
-  EXPECT_THAT(check("from,to,gb,dollars\nfir-1,west,100,1.00\neast,fir-1,100,500\n")->csv,
-              AllOf(HasSubstr("fir-1,west,price_unverified"), HasSubstr("east,fir-1,price_unverified")));
+  const Comparison result = check("from,to,gb,dollars\nfir-1,west,100,1.00\neast,fir-1,100,500\n").value();
+  EXPECT_THAT(result.csv, AllOf(HasSubstr("fir-1,west,price_unverified"), HasSubstr("east,fir-1,price_unverified")));
+  EXPECT_NEAR(result.over_billed_dollars, 1, 1e-9)
+      << "what is above the ledger: $1 on the first line, none on the second";
 }
 
 TEST_F(InvoiceTest, TodaysPriceClearsNoTrafficThatWentUnderAnUnknownMap) {

@@ -1,4 +1,5 @@
 #include "coordinator/fixture.h"
+#include "support/known_bug.h"
 
 namespace relaymesh::coordinator {
 namespace {
@@ -18,6 +19,18 @@ TEST_F(CoordinatorTest, OnlyABankSpeaksForItself) {
   EXPECT_TRUE(post(kEast, key(kEast), node::ReportKind::kLedgerPage));
   EXPECT_TRUE(post(kEast, key(kEast), node::ReportKind::kLedgerPage));
   EXPECT_EQ(ledger_total().bytes, 5);
+}
+
+TEST_F(CoordinatorTest, AGatewayThatStopsForGoodPostsItsLastPage) {
+  start();
+  std::optional<Gateway> gateway(std::in_place, loop, east);
+  gateway->endpoint.usage = {{kEast, kOak, 1'000'000'000, 0}};
+  ASSERT_TRUE(ledger_reaches(1'000'000'000));
+  gateway->endpoint.usage = {{kEast, kOak, 5, 0}};
+  gateway.reset();
+  const uint64_t posted = ledger_total().bytes;
+  known_bug("the closed page is not posted",
+            [&] { EXPECT_EQ(posted, 1'000'000'005) << "the closed page is not posted"; });
 }
 
 TEST_F(CoordinatorTest, TheLedgerOutlastsOutagesRestartsAndALostDisk) {
