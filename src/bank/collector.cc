@@ -304,7 +304,10 @@ Status Collector::commit(Group group) {
 
 Status Collector::show_staged(std::vector<fs::path>& shown) {
   RM_TRY(follow_folder());
-  RM_TRY(staging_.show(shown, unshown_));
+  SeqSet compared;
+  const Status all_shown = staging_.show(shown, unshown_, compared);
+  if (watch_ != nullptr && !compared.empty()) watch_->disown_reads(watched_, compared);
+  RM_TRY(all_shown);
   if (unshown_.empty()) return {};
   // The private folder was tidied away with them in it.
   Cursor next = cursor_;

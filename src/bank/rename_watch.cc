@@ -18,8 +18,8 @@ namespace {
 namespace fs = std::filesystem;
 
 /// Without IN_MASK_ADD, watching a folder again clears its mask for an instant, and a rename can go unseen.
-constexpr uint32_t kEvents =
-    IN_MASK_ADD | IN_MOVED_TO | IN_MOVED_FROM | IN_CREATE | IN_DELETE | IN_MODIFY | IN_EXCL_UNLINK | IN_ONLYDIR;
+constexpr uint32_t kEvents = IN_MASK_ADD | IN_MOVED_TO | IN_MOVED_FROM | IN_CREATE | IN_DELETE | IN_MODIFY |
+                             IN_CLOSE_WRITE | IN_EXCL_UNLINK | IN_ONLYDIR;
 
 }  // namespace
 
@@ -110,6 +110,10 @@ void RenameWatch::read_events() {
       io::log_error("renames_unseen", {{"action", "raise fs.inotify.max_queued_events"}});
     } else if ((event.mask & IN_IGNORED) != 0) {
       folders_.erase(event.wd);
+    } else if ((event.mask & IN_CLOSE_WRITE) != 0) {
+      // `io_submit` writes with no event, so only this tells a file that was made here from one that was linked in.
+      Folder& folder = folders_[event.wd];
+      if (event.len > 0 && !folder.renames.contains(event.name)) folder.unwritten.erase(event.name);
     } else if (event.len > 0) {
       Folder& folder = folders_[event.wd];
       const auto note = [&, place = ++count_](Renames& names, uint32_t events) {

@@ -19,7 +19,6 @@ constexpr char kWhole = '-';
 constexpr char kStandIn = '=';
 
 bool have_same_bytes(const fs::path& a, const fs::path& b) {
-  if (!stamp_of(b)) return false;
   const Result<Content> first = hash_file(a);
   return first &&
          hash_file(b).map([&](const Content& second) { return second.sha256 == first->sha256; }).value_or(false);
@@ -62,7 +61,7 @@ Status Staging::discard(const Cursor& cursor) const {
   return {};
 }
 
-Status Staging::show(std::vector<fs::path>& shown, SeqSet& unshown) const {
+Status Staging::show(std::vector<fs::path>& shown, SeqSet& unshown, SeqSet& compared) const {
   RM_ASSIGN(const auto files, list_numbered(private_folder_));
   if (files.empty()) return {};
   for (const NumberedFile& stand_in : files) {
@@ -85,7 +84,10 @@ Status Staging::show(std::vector<fs::path>& shown, SeqSet& unshown) const {
   for (const NumberedFile& file : files) {
     if (file.separator != kWhole) continue;
     // It is there already if the cursor was lost and the folder was not. But another peer's twin is another batch.
-    if (!shared && have_same_bytes(file.path, folder_ / file.path.filename())) {
+    const fs::path twin = folder_ / file.path.filename();
+    const bool has_twin = !shared && stamp_of(twin);
+    if (has_twin) compared += file.number;
+    if (has_twin && have_same_bytes(file.path, twin)) {
       RM_TRY(remove_file(file.path));
       unshown -= file.number;
       continue;

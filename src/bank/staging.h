@@ -24,7 +24,8 @@ class Staging {
   /// Removes the drafts, and the files that the cursor has yet to pass.
   Status discard(const Cursor& cursor) const;
   /// Shows and announces every staged file, in order. Adds the new files to `shown`, and takes from `unshown`.
-  Status show(std::vector<std::filesystem::path>& shown, SeqSet& unshown) const;
+  /// `compared` gains those whose twin in view it has opened.
+  Status show(std::vector<std::filesystem::path>& shown, SeqSet& unshown, SeqSet& compared) const;
 
  private:
   /// Whether another peer's batches come into the same folder.

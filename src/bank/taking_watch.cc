@@ -18,6 +18,12 @@ int TakingWatch::watch(const std::filesystem::path& folder) {
   return watched;
 }
 
+void TakingWatch::disown_reads(int folder, const SeqSet& files) {
+  const std::lock_guard lock(mutex_);
+  read_events();
+  folders_[folder].read -= files;
+}
+
 SeqSet TakingWatch::end(int folder) {
   ::inotify_rm_watch(events_.get(), folder);
   const std::lock_guard lock(mutex_);

@@ -19,6 +19,8 @@ class TakingWatch {
   /// Watches whichever folder has that name now. The result stands for it below. Call it often, since it also empties
   /// the kernel's queue.
   int watch(const std::filesystem::path& folder);
+  /// For files that this process has opened itself, which the kernel does not tell from the bank.
+  void disown_reads(int folder, const SeqSet& files);
   /// Gives all that were taken.
   SeqSet end(int folder);
 

@@ -224,6 +224,22 @@ TEST_F(CollectorFaults, AFileThatIsShownInANewFolderAndRemovedAtOnceDoesNotComeA
   EXPECT_EQ(gateway_.collected, 1);
 }
 
+TEST_F(CollectorFaults, ItsOwnLookAtAFileIsNotTheBanks) {
+  when_ = Collected::kOnceRemoved;
+  gateway_.inbox = {{"unread", "1"}};
+  ASSERT_EQ(run(), "");
+  fs::remove(private_ / "cursor.json");
+  TakingWatch watch;
+  Collector collector = open().value();
+  collector.watch_with(watch);
+  ASSERT_TRUE(drain(collector));
+  announced_.clear();
+  replace_inbox();
+  ASSERT_TRUE(drain(collector));
+  EXPECT_THAT(announced_, ElementsAre("000000000001-unread"));
+  EXPECT_EQ(gateway_.collected, 0);
+}
+
 TEST_F(CollectorFaults, FilesThatWereMovedOrReadDoNotComeAgainThoughTheirFolderGoesWithThem) {
   when_ = Collected::kOnceRemoved;
   gateway_.inbox = {{"moved", "1"}, {"read", "2"}, {"unread", "3"}};

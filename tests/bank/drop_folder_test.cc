@@ -289,6 +289,16 @@ TEST_F(DropFolderTest, EvenForAnEmptyFile) {
   known_bug("waits for a marker", [&] { EXPECT_THAT(names, ElementsAre("nil")) << "it waits for a marker"; });
 }
 
+/// A write by `io_submit` raises no event, so such a file shows only that it was made and then closed.
+TEST_F(DropFolderTest, AFileThatWasOpenForWritingUnderItsOwnNameWasNotLinkedIn) {
+  drop("aio.filepart");
+  fs::create_hard_link(outbox_ / "aio.filepart", outbox_ / "aio");
+  fs::remove(outbox_ / "aio.filepart");
+  rename_in("renamed");
+  for (const char* name : {"aio", "renamed"}) std::ofstream(outbox_ / name, std::ios::app).close();
+  EXPECT_THAT(taken(by_default_), ElementsAre("renamed"));
+}
+
 TEST_F(DropFolderTest, NeverReplacesAFile) {
   std::ofstream(scratch_.path() / "a") << "earlier";
   rename_in("a");
