@@ -81,6 +81,13 @@ TEST_F(Ailing, AMemberThatReachesNoRelayOwnsNothingAndKeepsItsCopies) {
   EXPECT_GT(shards_held_by(1, true), 0);
 }
 
+TEST_F(Ailing, AnUploadDoesNotKeepShardsWithAMemberThatReachesNoRelay) {
+  group.hosts_are_busy = true;
+  group.member(1)->set_linked(false);
+  group.run_traffic(8s);
+  EXPECT_EQ(shards_held_by(1, true), 0);
+}
+
 TEST_F(Ailing, ASecondHolderThatHearsNobodyIsReplacedThoughItIsHeard) {
   const MemberId deaf = group.member(1)->report().shards[0].record.second;
   for (const MemberId id : all) group.cut(id, deaf, true);
