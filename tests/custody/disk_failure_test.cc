@@ -1,6 +1,7 @@
 #include "custody/store_check.h"
 #include "custody/two_banks.h"
 #include "store/segments.h"
+#include "support/known_bug.h"
 
 namespace relaymesh::testing {
 namespace {
@@ -94,6 +95,23 @@ TEST_F(DiskFailure, AFlippedBitInTheSpoolIsNeverSent) {
     EXPECT_EQ(channel->stream_bytes, 0);
   }
   EXPECT_THAT(receipt("a"), IsRefused(Code::kForked));
+}
+
+TEST_F(DiskFailure, AFullSpoolTakesTheBatchThatMendsIt) {
+  alpha.options.spool_bytes = 1'000'000;
+  restart(alpha);
+  connect();
+  channel.reset();
+  ASSERT_THAT(put_sized("a", 700'000, 0s), IsNotYet());
+  SimulatedDisk::Image image = alpha.disk.snapshot();
+  image[first_segment][50'000] ^= 4;
+  restart(alpha, image);
+  connect();
+  connect();
+  ASSERT_THAT(receipt("a"), IsRefused(Code::kForked));
+  const Answer again = put_sized("a", 700'000);
+  known_bug("the spool is full",
+            [&] { EXPECT_THAT(again, ::testing::Not(IsRefused(Code::kSpoolFull))) << "the spool is full"; });
 }
 
 TEST_F(DiskFailure, AMissingJournalIsNotAFreshStart) {

@@ -329,6 +329,17 @@ TEST_F(OldDisk, ASenderWithUncollectedBatchesGoesOnThoughItsPeerHasNoVault) {
   known_bug("one disk is sound", [&] { EXPECT_FALSE(alpha->fork(kBeta)) << "forked, though one disk is sound"; });
 }
 
+TEST_F(OldDisk, AWipedSenderLearnsNoNameThatItHadForgotten) {
+  use({.retention = 1s, .name_retention = 30s}, kBrief);
+  deliver_and_collect({"rent"});
+  for (const std::string& id : numbered("other", 10)) deliver_and_collect({id});
+  ASSERT_FALSE(alpha->knows(kBeta, "rent"));
+  restart(alpha, {});
+  connect();
+  const uint64_t seq = value_of(put("rent")).seq;
+  known_bug("it got the old receipt", [&] { EXPECT_EQ(seq, 12) << "it got the old receipt"; });
+}
+
 TEST_F(OldDisk, ARefilledBurstOfUncollectedBatchesKeepsItsTimes) {
   channel->loses_statuses = true;
   for (const char* id : {"a", "b"}) ASSERT_THAT(put_sized(id, 700'000, 2s), IsNotYet());
