@@ -332,6 +332,8 @@ Status Collector::follow_folder() {
   for (const NumberedFile& file : files) absent -= file.number;
   Cursor next = cursor_;
   next.folder = stamp.identity;
+  // Staged files were never in the folder. They go only so as not to overtake one that is fetched again.
+  if (next.missing.empty() && icl::contains(unshown_ + taken_, absent)) absent -= unshown_;
   next.unread -= absent;
   absent -= taken_;
   next.missing += absent;

@@ -224,6 +224,19 @@ TEST_F(CollectorFaults, AFileThatIsShownInANewFolderAndRemovedAtOnceDoesNotComeA
   EXPECT_EQ(gateway_.collected, 1);
 }
 
+TEST_F(CollectorFaults, ADownloadOutlivesTheEmptyFolderThatIsTidiedAwayMeanwhile) {
+  when_ = Collected::kOnceRemoved;
+  gateway_.inbox = {{"slow", "1"}};
+  Collector collector = open().value();
+  int downloads = 0;
+  gateway_.tamper = [&](const io::HttpRequest& request, io::HttpResponse&) {
+    if (request.path.back() == "1" && ++downloads == 1) fs::rename(inbox_, root_ / "tidied");
+  };
+  ASSERT_TRUE(collector.collect(0s));
+  EXPECT_THAT(announced_, ElementsAre("000000000001-slow"));
+  EXPECT_EQ(downloads, 1);
+}
+
 TEST_F(CollectorFaults, ItsOwnLookAtAFileIsNotTheBanks) {
   when_ = Collected::kOnceRemoved;
   gateway_.inbox = {{"unread", "1"}};

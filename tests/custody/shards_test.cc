@@ -31,6 +31,7 @@ TEST(Export, KeepsEveryBatchReceiptAndCollection) {
   banks.restart(banks.beta, {});
   banks.connect();
   EXPECT_THAT(banks.receipt("pending"), HasReceipt(42));
+  EXPECT_EQ(custody::to_json(value_of(banks.receipt("a7"))), receipt);
   EXPECT_EQ(banks.inbox().size(), 22);
 }
 
@@ -67,6 +68,7 @@ TEST(Export, InPassesEndsAsTheStoreDoes) {
     EXPECT_EQ(banks.beta->inbox_stats(TwoBanks::kAlpha).collected_seq, last - 5);
     banks.connect();
     EXPECT_THAT(banks.receipt("pending7"), HasReceipt(last));
+    EXPECT_EQ(custody::to_json(value_of(banks.receipt("pending6"))), receipt);
   }
 }
 
