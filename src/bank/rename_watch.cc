@@ -1,15 +1,10 @@
 #include "bank/rename_watch.h"
 
 #include <fcntl.h>
-#include <poll.h>
-#include <sys/eventfd.h>
 #include <sys/inotify.h>
 #include <unistd.h>
 
-#include <array>
-
 #include "bank/folder_events.h"
-#include "base/threads.h"
 #include "io/log.h"
 
 namespace relaymesh::bank {
@@ -24,17 +19,15 @@ constexpr uint32_t kEvents = IN_MASK_ADD | IN_MOVED_TO | IN_MOVED_FROM | IN_CREA
 }  // namespace
 
 Result<std::unique_ptr<RenameWatch>> RenameWatch::start() {
-  Descriptor events(::inotify_init1(IN_NONBLOCK | IN_CLOEXEC));
-  Descriptor stop(::eventfd(0, EFD_CLOEXEC));
-  if (!events.valid() || !stop.valid()) return cannot("watch", "the folders (see fs.inotify.max_user_instances)");
-  std::unique_ptr<RenameWatch> watch(new RenameWatch(std::move(events), std::move(stop)));
-  RM_ASSIGN(watch->thread_, start_thread("watching the folders", [self = watch.get()] { self->follow(); }));
+  std::unique_ptr<RenameWatch> watch(new RenameWatch());
+  RM_ASSIGN(watch->follower_, EventFollower::start(watch->events_, [self = watch.get()] {
+              const std::lock_guard lock(self->mutex_);
+              self->read_events();
+            }));
   return watch;
 }
 
-RenameWatch::RenameWatch(Descriptor events, Descriptor stop) : events_(std::move(events)), stop_(std::move(stop)) {}
-
-RenameWatch::~RenameWatch() { ::eventfd_write(stop_.get(), 1); }
+RenameWatch::RenameWatch() : events_(::inotify_init1(IN_NONBLOCK | IN_CLOEXEC)) {}
 
 Result<int> RenameWatch::watch(const fs::path& folder) {
   if (const int watched = ::inotify_add_watch(events_.get(), folder.c_str(), kEvents); watched >= 0) return watched;
@@ -88,17 +81,6 @@ void RenameWatch::disown(int folder, const std::string& name) {
 void RenameWatch::await_rename(int folder, Duration most) {
   std::unique_lock lock(mutex_);
   changed_.wait_for(lock, most, [&] { return folders_[folder].has_news; });
-}
-
-void RenameWatch::follow() {
-  std::array<pollfd, 2> sources{{{events_.get(), POLLIN, 0}, {stop_.get(), POLLIN, 0}}};
-  while (sources[1].revents == 0) {
-    ::poll(sources.data(), sources.size(), -1);
-    // A file that is written in small pieces would otherwise wake this thread for each.
-    std::this_thread::sleep_for(2ms);
-    const std::lock_guard lock(mutex_);
-    read_events();
-  }
 }
 
 void RenameWatch::read_events() {

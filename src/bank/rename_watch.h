@@ -6,7 +6,7 @@
 #include <mutex>
 #include <thread>
 
-#include "base/descriptor.h"
+#include "bank/event_follower.h"
 #include "base/time.h"
 
 namespace relaymesh::bank {
@@ -23,7 +23,6 @@ class RenameWatch {
   static Result<std::unique_ptr<RenameWatch>> start();
   RenameWatch(const RenameWatch&) = delete;
   RenameWatch& operator=(const RenameWatch&) = delete;
-  ~RenameWatch();
 
   /// Makes the folder if it is missing, and watches whichever one has that name now. The result stands for it below.
   Result<int> watch(const std::filesystem::path& folder);
@@ -48,18 +47,16 @@ class RenameWatch {
     bool has_news = false;
   };
 
-  RenameWatch(Descriptor events, Descriptor stop);
-  void follow();
+  RenameWatch();
   /// With the mutex held.
   void read_events();
 
   Descriptor events_;
-  Descriptor stop_;
   std::mutex mutex_;
   std::condition_variable changed_;
   std::map<int, Folder> folders_;
   uint64_t count_ = 0;
-  std::jthread thread_;  ///< Last, so that it ends first.
+  std::unique_ptr<EventFollower> follower_;  ///< Last, so that it ends first.
 };
 
 }  // namespace relaymesh::bank

@@ -4,10 +4,18 @@
 
 #include "bank/folder_events.h"
 #include "bank/local_files.h"
+#include "io/log.h"
 
 namespace relaymesh::bank {
 
-TakingWatch::TakingWatch() : events_(::inotify_init1(IN_NONBLOCK | IN_CLOEXEC)) {}
+TakingWatch::TakingWatch() : events_(::inotify_init1(IN_NONBLOCK | IN_CLOEXEC)) {
+  auto follower = EventFollower::start(events_, [this] {
+    const std::lock_guard lock(mutex_);
+    read_events();
+  });
+  if (!follower) io::log_error("takings_unseen", {{"reason", follower.error().message}});
+  if (follower) follower_ = std::move(*follower);
+}
 
 int TakingWatch::watch(const std::filesystem::path& folder) {
   constexpr uint32_t kEvents = IN_MASK_ADD | IN_OPEN | IN_MOVED_FROM | IN_DELETE | IN_ONLYDIR;
@@ -35,6 +43,8 @@ SeqSet TakingWatch::end(int folder) {
 
 void TakingWatch::read_events() {
   for_each_event(events_, [this](const inotify_event& event) {
+    if ((event.mask & IN_Q_OVERFLOW) != 0)
+      io::log_error("takings_unseen", {{"action", "raise fs.inotify.max_queued_events"}});
     const auto folder = folders_.find(event.wd);
     const std::optional<NumberedFile> file = event.len > 0 ? parse_numbered(event.name) : std::nullopt;
     if (folder == folders_.end() || !file) return;

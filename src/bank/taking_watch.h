@@ -4,7 +4,7 @@
 #include <mutex>
 
 #include "bank/cursor.h"
-#include "base/descriptor.h"
+#include "bank/event_follower.h"
 
 namespace relaymesh::bank {
 
@@ -16,8 +16,7 @@ class TakingWatch {
  public:
   TakingWatch();
 
-  /// Watches whichever folder has that name now. The result stands for it below. Call it often, since it also empties
-  /// the kernel's queue.
+  /// Watches whichever folder has that name now. The result stands for it below.
   int watch(const std::filesystem::path& folder);
   /// For files that this process has opened itself, which the kernel does not tell from the bank.
   void disown_reads(int folder, const SeqSet& files);
@@ -36,6 +35,7 @@ class TakingWatch {
   Descriptor events_;
   std::mutex mutex_;
   std::map<int, Folder> folders_;
+  std::unique_ptr<EventFollower> follower_;  ///< Last, so that it ends first.
 };
 
 }  // namespace relaymesh::bank
