@@ -6,10 +6,14 @@ One file for each bug, and one for each key decision. The [README](../README.md)
 
 - [Open: a bad relay and late honest ones can cost a resend within z](bugs/resend-within-z.md)
 - [A checkpoint cuts a restored receiver's own retention (open)](bugs/checkpoint-cuts-own-retention.md)
+- [Open: a full spool refuses the batch that would mend it](bugs/full-spool-refuses-repair.md)
 - [A process that has not heard of its clone denies a stored batch (open)](bugs/clone-denies-batch.md)
+- [Open: a sender's old backup forks if its peer keeps no receipts](bugs/old-backup-forks-without-vault.md)
+- [Open: a wiped sender learns names that it had forgotten](bugs/wipe-revives-forgotten-names.md)
 - [Open: honest relays' top-ups are in no ledger](bugs/top-ups-missing-from-ledger.md)
 - [Open: no refusal when the peer is heard only against one-way links](bugs/refusal-missing-behind-one-way-links.md)
 - [Open: overload can thin a surplus, raise the bill and name honest relays](bugs/overload-thins-and-names.md)
+- [Removing a member makes `bill` fail for that day (open)](bugs/removed-member-fails-bill.md)
 - [Soon after one member's restart, the owner's failure costs a whole copy (open)](bugs/failover-waits-for-whole-copy.md)
 - [Open: the first start on a store of 0.2.0 fails on a full disk](bugs/upgrade-needs-free-disk.md)
 
@@ -21,6 +25,7 @@ One file for each bug, and one for each key decision. The [README](../README.md)
 - [A refilled receiver's receipts carried the day of the refill](bugs/refill-redates-receipts.md)
 - [A restored sender booked its old batches as payload again](bugs/restore-doubles-payload.md)
 - [After both disks rolled back, `collected` took any number](bugs/collected-takes-any-number.md)
+- [An invoice lost charges, and its totals were counted as fees](bugs/invoice-rows-misread.md)
 - [`chmod` or a hard link changed the order of files](bugs/chmod-reorders-outbox.md)
 - [Damage to the journal's last block passed for a torn write](bugs/journal-tail-damage-unseen.md)
 - [`infeasible` came late, and batches crossed the broken cut](bugs/late-refusals.md)
@@ -44,6 +49,7 @@ One file for each bug, and one for each key decision. The [README](../README.md)
 - [A cut download was saved and collected](bugs/receive-keeps-cut-download.md)
 - [A dead neighbour that a session cannot use stopped it for good](bugs/unrelated-uplink-stalls-session.md)
 - [A dead or remote writer's half file was sent](bugs/shared-folder-sends-half-file.md)
+- [A dead writer's half file was sent, if it wrote by `io_submit`](bugs/dead-aio-writer-half-sent.md)
 - [A delivered file was refused after a limit was lowered](bugs/accepted-file-filed-as-failed.md)
 - [A departed or revoked bank's ledger was lost with the coordinator's disk](bugs/departed-bank-ledger.md)
 - [A disk that turned read-only served none of its sound batches](bugs/read-only-disk-hides-batches.md)
@@ -61,6 +67,7 @@ One file for each bug, and one for each key decision. The [README](../README.md)
 - [A group's long poll missed a peer that moved during it](bugs/group-poll-misses-batches.md)
 - [A journal could take frames from the blocks of an earlier one](bugs/journal-stale-blocks.md)
 - [A kill or a full disk ate a file's marker](bugs/ready-marker-eaten.md)
+- [A large backlog that was moved away came again when the empty inbox was tidied](bugs/backlog-tidy-doubles.md)
 - [A large batch started again at each restart](bugs/big-batch-starts-again.md)
 - [A large fork could be neither listed nor resolved](bugs/big-fork-cannot-be-resolved.md)
 - [A leading line break, or a whole URL, got `400`](bugs/leading-crlf-or-whole-url.md)
@@ -70,6 +77,7 @@ One file for each bug, and one for each key decision. The [README](../README.md)
 - [A lost machine lost the unread files of its hot folders](bugs/collected-once-written.md)
 - [A machine that came back stopped its replacement](bugs/old-gateway-ousts-replacement.md)
 - [A map that replaced a relay billed that relay's last second at $0](bugs/replaced-relay-billed-at-zero.md)
+- [A member that was listed but did not run made `bill` fail for good](bugs/idle-member-fails-bill.md)
 - [A member that was paused for seconds usually got a whole new copy](bugs/short-pause-costs-whole-copy.md)
 - [A moment without space or descriptors latched `disk_failed`, and a full disk stopped the start](bugs/shortage-latches-disk-failed.md)
 - [A new cursor had no chain, and skipped batches after a rollback](bugs/new-cursor-skips-batches.md)
@@ -104,6 +112,7 @@ One file for each bug, and one for each key decision. The [README](../README.md)
 - [A volume that came late, or was away, gave files the wrong bytes](bugs/late-mount.md)
 - [A volume that was away for a second stranded files](bugs/disk-hiccup-strands-files.md)
 - [After a long outage, `422` outlasted the repair by up to 4 s](bugs/long-outage-keeps-422.md)
+- [After a restore, lost days passed for days on which the gateway was stopped](bugs/restored-gateway-hides-lost-days.md)
 - [After the recovery from a stolen operator's key, a bank was another firm for good](bugs/operator-key-recovery-strands-bank.md)
 - [An identical file under a used name was logged as sent](bugs/identical-file-logged-as-sent.md)
 - [An invoice at three times the price was `ok`, if the price had since risen](bugs/invoice-passes-at-later-price.md)
@@ -133,6 +142,7 @@ One file for each bug, and one for each key decision. The [README](../README.md)
 - [One large batch to a stuck peer starved every other](bugs/one-batch-starves-peers.md)
 - [One waiting file with a Latin-1 name stopped the hot folders' reports](bugs/latin1-name-blinds-status.md)
 - [Ordinary titles and totals were refused, and a misspelt carrier was accused of everything](bugs/invoice-forms.md)
+- [Partly open: an owner that had lost its relays kept its shards](bugs/owner-keeps-shard-without-relays.md)
 - [`receive --all --follow` said nothing after a rollback](bugs/all-follow-misses-fork.md)
 - [`receive --follow` ended when its gateway restarted](bugs/follow-dies-with-gateway.md)
 - [Resending a name that was twice in doubt marked unread batches as collected](bugs/resend-twin-collects-unread.md)
@@ -142,6 +152,7 @@ One file for each bug, and one for each key decision. The [README](../README.md)
 - [Slow uploads held up other peers](bugs/slow-uploads.md)
 - [Small batches to a stuck peer took nearly the whole disk](bugs/small-batches-starve-peers.md)
 - [`store check` listed nothing once a segment was short or missing](bugs/store-check-stops-at-segment.md)
+- [The collector took its own look at a file for the bank's, and unread files were lost with their folder](bugs/own-read-loses-unread.md)
 - [The etcd test failed whenever a sync took over 200 ms](bugs/etcd-test-fails-on-a-slow-disk.md)
 - [The hot folders overwrote a signed receipt](bugs/folders-overwrite-receipts.md)
 - [The manual's key rotation cut off an owner that got the second map late](bugs/rotation-cuts-off-late-owner.md)
@@ -150,6 +161,7 @@ One file for each bug, and one for each key decision. The [README](../README.md)
 - [The tests of wrong clocks hung under the sanitizers](bugs/wrong-clock-tests-hang-under-sanitizers.md)
 - [The upgrade guessed which of the keys that 0.2.0 had withdrawn were stolen](bugs/upgrade-misjudges-old-keys.md)
 - [Tidying a hot folder away stopped sending](bugs/removed-folder-stops-sending.md)
+- [Tidying the empty `inbox/PEER` away threw away each download](bugs/tidy-starves-inbox.md)
 - [Two banks with small disks waited for each other for ever](bugs/disk-room-deadlock.md)
 - [Two dead relays gave neither delivery nor a refusal](bugs/live-route-never-tried.md)
 - [Two `key new` at once lost a key that was printed](bugs/concurrent-key-new.md)
@@ -211,6 +223,7 @@ One file for each bug, and one for each key decision. The [README](../README.md)
 - [Tight disks, careless banks, and a cut](tight-seeds.md)
 - [Topping up a late mix](top-ups.md)
 - [What the dashboard says](dashboard.md)
+- [What the fixes of 0.3.0 cost](cost-of-the-fixes.md)
 - [What to rent, and commits](suggestions-and-commits.md)
 - [When a mixer stops waiting](deadlines.md)
 - [Where old receipts are kept](receipt-vault.md)
