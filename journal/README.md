@@ -32,6 +32,7 @@ One file for each bug, and one for each key decision. The [README](../README.md)
 - [On slow links a live bank showed as `peer_down`](bugs/slow-links-show-peer-down.md)
 - [One member's hung or full disk stopped its group](bugs/one-bad-disk-stops-group.md)
 - [One rotten batch stopped a refill, and the advice then lost the sound ones](bugs/collected-damage-blocks-refill.md)
+- [Partly open: an owner that had lost its relays kept its shards](bugs/owner-keeps-shard-without-relays.md)
 - [Plans far above the optimum on tight maps](bugs/plan-far-above-optimum.md)
 - [Read files came again if their emptied folder was tidied away](bugs/tidy-doubles-read-files.md)
 - [The hot folders sent again a batch that the operator had dropped](bugs/folders-resend-dropped.md)
@@ -142,7 +143,6 @@ One file for each bug, and one for each key decision. The [README](../README.md)
 - [One large batch to a stuck peer starved every other](bugs/one-batch-starves-peers.md)
 - [One waiting file with a Latin-1 name stopped the hot folders' reports](bugs/latin1-name-blinds-status.md)
 - [Ordinary titles and totals were refused, and a misspelt carrier was accused of everything](bugs/invoice-forms.md)
-- [Partly open: an owner that had lost its relays kept its shards](bugs/owner-keeps-shard-without-relays.md)
 - [`receive --all --follow` said nothing after a rollback](bugs/all-follow-misses-fork.md)
 - [`receive --follow` ended when its gateway restarted](bugs/follow-dies-with-gateway.md)
 - [Resending a name that was twice in doubt marked unread batches as collected](bugs/resend-twin-collects-unread.md)
