@@ -1,6 +1,6 @@
 # Journal
 
-One file for each bug, and one for each key decision. The [README](../README.md)'s known issues rank the open bugs and name their tests.
+One file for each bug, and one for each key decision. The README's known issues rank the open bugs and name their tests.
 
 ## Open bugs
 
