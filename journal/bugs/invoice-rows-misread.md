@@ -5,8 +5,9 @@
 - **Cause:** Labels under a `line` column were ignored, "due" or "sum" anywhere made a total, and a row above the header with a cell
   too many was always a title.
 - **Fix:** Such labels are read. "Due" and "sum" make a total only at the start, or after words such as "amount". A wide row is judged
-  like any other.
-- **Test:** `InvoiceTest.ReadsLabelsUnderTheLineNumbers`, `TellsAChargeThatIsDueFromTheAmountDue` and
-  `NoChargeWithACellTooManyIsTakenForATitle`.
-- **Cost, and what is left:** An unusual wording of a total shows as a fee. Still open, with no fix tried: a charge called "Total port rent"
-  that is below the whole is dropped (`InvoiceTest.DropsNoChargeThatIsCalledATotal`, expected to fail).
+  like any other. A "total" below the whole that matches no sum, such as "Total port rent", was skipped as harmless: it is now refused
+  by name. The title `From,1 May,To,31 May,Currency,USD` tied with the header and won: of two such rows, the one with fewer cells now wins.
+- **Test:** `InvoiceTest.ReadsLabelsUnderTheLineNumbers`, `TellsAChargeThatIsDueFromTheAmountDue`,
+  `NoChargeWithACellTooManyIsTakenForATitle`, `DropsNoChargeThatIsCalledATotal` and `TitlesAndTotalsChangeNothing`.
+- **Cost, and what is left:** An unusual wording of a total shows as a fee. A summary with a total for each link must be removed
+  first. Counting an unmatched total as a fee was rejected, since it would overstate an honest invoice with such a summary.

@@ -148,8 +148,9 @@ class InvoiceReader {
                           std::min((sum.rows + 1) * rounding, 2 * rounding + 1e-3 * std::abs(sum.*part)) + 1e-9;
   }
 
-  /// A total may cover the rows since the last one, all before it, or all there are.
+  /// A total may cover the rows since the last one, all before it, the links' rows, or all there are.
   Status add_extras() {
+    Sum links;
     Sum whole;
     for (InvoiceRow& read : rows_) {
       // Its label may be in a column that is not read.
@@ -158,12 +159,13 @@ class InvoiceReader {
                                matches(read.dollars, whole, &Sum::dollars, invoice_.rounding_dollars);
       read.is_total = is_total(read.row) || (is_bare_sum && &read == &rows_.back());
       if (!read.is_total) whole.add(read);
+      if (names_a_link(read.row) && read.bytes) links.add(read);
     }
     Sum so_far;
     Sum section;
     for (const InvoiceRow& read : rows_) {
       if (read.is_total) {
-        check_total(read, {std::exchange(section, {}), so_far, whole});
+        RM_TRY(check_total(read, {std::exchange(section, {}), so_far, links, whole}));
         continue;
       }
       so_far.add(read);
@@ -179,17 +181,22 @@ class InvoiceReader {
     return {};
   }
 
-  /// One that matches no sum does harm only if it is above the whole.
-  void check_total(const InvoiceRow& total, const std::array<Sum, 3>& sums) {
+  /// One that matches no sum is false if it is above the whole. Below that it may as well be a charge.
+  Status check_total(const InvoiceRow& total, const std::array<Sum, 4>& sums) {
     const auto excess = [&](std::optional<double> stated, double Sum::*part, double rounding) {
       const auto is_it = [&](const Sum& sum) { return matches(stated, sum, part, rounding); };
       return !stated || std::ranges::any_of(sums, is_it) ? 0 : *stated - sums.back().*part;
     };
     const double dollars = excess(total.dollars, &Sum::dollars, invoice_.rounding_dollars);
     const double bytes = excess(total.bytes, &Sum::bytes, invoice_.rounding_bytes);
-    if (dollars <= 0 && bytes <= 0) return;
-    invoice_.extras.push_back(
-        {InvoiceExtra::Kind::kFalseTotal, describe(total.row), std::max(dollars, 0.0), std::max(bytes, 0.0)});
+    if (dollars > 0 || bytes > 0) {
+      invoice_.extras.push_back(
+          {InvoiceExtra::Kind::kFalseTotal, describe(total.row), std::max(dollars, 0.0), std::max(bytes, 0.0)});
+    } else if (total.dollars ? *total.dollars != 0 && dollars < 0 : total.bytes != 0 && bytes < 0) {
+      return total.row.fault("'{:.60}' is no sum of rows; give it another name if it is a charge, or else remove it",
+                             label_of(total.row));
+    }
+    return {};
   }
 
   static std::string describe(const Row& row) { return fmt::format("line {}: {:.200}", row.line(), label_of(row)); }

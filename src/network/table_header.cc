@@ -100,10 +100,11 @@ bool numbers_the_rows(std::string_view header) {
 Header find_header(std::string_view text, const Columns& columns) {
   const std::vector<std::string>& required = columns.required;
   Header best{.missing = required};
-  // A title such as `From,1 May,To,31 May` has fewer of the optional ones than the header.
+  // A title such as `From,1 May,To,31 May` has fewer of the optional ones than the header, or else more other cells.
   const auto score = [&](const Header& header) {
     const auto is_named = [&](const std::string& name) { return has(header.words, name); };
-    return std::pair(required.size() - header.missing.size(), std::ranges::count_if(columns.optional, is_named));
+    return std::tuple(required.size() - header.missing.size(), std::ranges::count_if(columns.optional, is_named),
+                      std::ranges::count(header.words, "") - std::ssize(header.words));
   };
   for (const char delimiter : {',', ';', '\t'}) {
     RecordReader reader(text, delimiter);

@@ -3,7 +3,6 @@
 #include <gmock/gmock.h>
 
 #include "admin/served_ledger.h"
-#include "support/known_bug.h"
 
 namespace relaymesh::admin {
 namespace {
@@ -47,6 +46,7 @@ TEST_F(InvoiceTest, TitlesAndTotalsChangeNothing) {
   for (const std::string& form : {
            "Oak invoice 4711\nFrom,2027-01-01,To,2027-01-31\n\n" + plain,
            "Invoice,4711\nCustomer,Harrowgate\nFrom:,Oak Ltd,To:,Harrowgate\n" + plain,
+           "From,2027-01-01,To,2027-01-31,Currency,USD\n" + plain,
            plain + "Grand Total,,120\n",
            plain + ",Total,120\n",
            plain + "Grand Total,all links,120\n",
@@ -84,9 +84,17 @@ TEST_F(InvoiceTest, TellsAChargeThatIsDueFromTheAmountDue) {
 }
 
 TEST_F(InvoiceTest, DropsNoChargeThatIsCalledATotal) {
-  const auto result = check("from,to,gb,dollars\neast,oak-1,100,1.00\nTotal port rent,,,0.40\n");
-  known_bug("the rent is dropped",
-            [&] { EXPECT_TRUE(!result || result->disputed_lines > 0) << "the rent is dropped"; });
+  const std::string rows = "from,to,gb,dollars\neast,oak-1,100,1.00\n";
+  for (const char* row : {"Total port rent,,,0.40\n", "Total rebate,,,-0.40\n", "Total burst,,40,\n"})
+    EXPECT_THAT(fault_of(check(rows + row)), AllOf(HasSubstr("line 3"), HasSubstr("is no sum of rows"))) << row;
+}
+
+TEST_F(InvoiceTest, ASummaryMayRepeatTheTrafficAlone) {
+  const auto result = check(
+      "from,to,gb,dollars\neast,oak-1,100,1.00\nVAT,,,0.20\nTotal other,,,0.00\nTotal excl. "
+      "VAT,,,1.00\nTotal,,,1.20\n");
+  ASSERT_TRUE(result) << fault_of(result);
+  EXPECT_NEAR(result->invoiced_dollars, 1.2, 1e-9);
 }
 
 TEST_F(InvoiceTest, ExposesEachKindOfOverBilling) {
