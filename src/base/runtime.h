@@ -13,6 +13,7 @@ using Task = std::function<void()>;
 enum class Work {
   kCompute,     ///< Short, and on the data path.
   kDisk,        ///< May block.
+  kDiskInTurn,  ///< May block, and would only wait for others of its kind, so they share one thread.
   kBackground,  ///< Long, and must not delay the others.
 };
 

@@ -39,11 +39,11 @@ void respond_in_pieces(io::HttpExchange& exchange, std::vector<Buffer> pieces) {
                                            const io::PieceCallback& give) mutable { give(pieces.at(next++)); }});
 }
 
-void answer_from_disk(Runtime& runtime, const io::HttpExchangePtr& exchange,
-                      std::function<Result<HttpResponse>()> job) {
+void answer_from_disk(Runtime& runtime, const io::HttpExchangePtr& exchange, std::function<Result<HttpResponse>()> job,
+                      Work kind) {
   auto result = std::make_shared<Result<HttpResponse>>();
   runtime.offload(
-      Work::kDisk, [result, job = std::move(job)] { *result = job(); },
+      kind, [result, job = std::move(job)] { *result = job(); },
       [result, exchange] {
         if (*result) return exchange->respond(std::move(**result));
         io::log_error("disk_failed", {{"reason", result->error().message}});

@@ -18,6 +18,6 @@ void respond_in_pieces(io::HttpExchange& exchange, std::vector<Buffer> pieces);
 
 /// Answers with what the job gives, or with 507. The job blocks.
 void answer_from_disk(Runtime& runtime, const io::HttpExchangePtr& exchange,
-                      std::function<Result<io::HttpResponse>()> job);
+                      std::function<Result<io::HttpResponse>()> job, Work kind = Work::kDisk);
 
 }  // namespace relaymesh::coordinator

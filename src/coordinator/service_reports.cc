@@ -102,15 +102,16 @@ void Service::post_ledger_page(const Call& call) {
     RM_ASSIGN(node::LedgerPage page, node::decode_ledger_page(report.body));
     const node::Day today = node::day_of(loop_.wall_time());
     RM_TRY(check_page(page, map(), today));
-    answer_from_disk(loop_, exchange,
-                     [ledger = ledger_, bank = report.bank, page = std::move(page), bytes, today,
-                      turn = turns]() -> Result<HttpResponse> {
-                       RM_ASSIGN(const auto outcome, ledger->keep(bank, page, bytes.view(), today));
-                       if (outcome == LedgerStore::Outcome::kStored) return binary({});
-                       return HttpResponse::error(
-                           413, "ledger_full",
-                           fmt::format("this bank's pages for {} fill their room", node::to_text(page.day)));
-                     });
+    answer_from_disk(
+        loop_, exchange,
+        [ledger = ledger_, bank = report.bank, page = std::move(page), bytes, today,
+         turn = turns]() -> Result<HttpResponse> {
+          RM_ASSIGN(const auto outcome, ledger->keep(bank, page, bytes.view(), today));
+          if (outcome == LedgerStore::Outcome::kStored) return binary({});
+          return HttpResponse::error(413, "ledger_full",
+                                     fmt::format("this bank's pages for {} fill their room", node::to_text(page.day)));
+        },
+        Work::kDiskInTurn);
     return {};
   };
   read_report(call, node::ReportKind::kLedgerPage, take);

@@ -241,6 +241,7 @@ struct EventLoop::State {
 
   WorkerPool compute_pool{std::min(usable_cores(), kMostComputeThreads), 0};
   WorkerPool disk_pool{kMostDiskThreads, 0};
+  WorkerPool in_turn_pool{1, 0};
   WorkerPool background_pool{usable_cores(), kBackgroundNiceness};
 };
 
@@ -250,6 +251,7 @@ EventLoop::~EventLoop() {
   for (const auto& [number, task] : state_->signal_tasks) std::signal(number, SIG_DFL);
   // Workers and waiting tasks reach the state through this object, so it stays until they are gone.
   state_->background_pool.close();
+  state_->in_turn_pool.close();
   state_->disk_pool.close();
   state_->compute_pool.close();
   state_->signal_watch.reset();
@@ -260,6 +262,7 @@ void EventLoop::run() {
   while (!state_->stopping) state_->turn();
   state_->compute_pool.drain();
   state_->disk_pool.drain();
+  state_->in_turn_pool.drain();
   state_->stopping = false;
 }
 
@@ -319,10 +322,15 @@ void EventLoop::cancel(TimerId id) { state_->timers.cancel(id); }
 
 void EventLoop::offload(Work kind, Task job, Task done) {
   State::Job both{std::move(job), std::move(done)};
-  if (kind == Work::kCompute) {
-    state_->compute_jobs.push_back(std::move(both));
-  } else {
-    state_->submit(kind == Work::kDisk ? state_->disk_pool : state_->background_pool, std::move(both));
+  switch (kind) {
+    case Work::kCompute:
+      return state_->compute_jobs.push_back(std::move(both));
+    case Work::kDisk:
+      return state_->submit(state_->disk_pool, std::move(both));
+    case Work::kDiskInTurn:
+      return state_->submit(state_->in_turn_pool, std::move(both));
+    case Work::kBackground:
+      return state_->submit(state_->background_pool, std::move(both));
   }
 }
 

@@ -110,6 +110,29 @@ TEST_F(CoordinatorTest, PagesAreNumberedClosedAndNameTheirMap) {
   EXPECT_EQ(counts.ip_bytes, 1'030'000);
 }
 
+TEST_F(CoordinatorTest, PagesThatComeTogetherShareOneThread) {
+  constexpr int kPages = 64;
+  const auto threads = [] { return std::distance(std::filesystem::directory_iterator("/proc/self/task"), {}); };
+  start();
+  EXPECT_EQ(ledger_total().bytes, 0);
+  const auto before = threads();
+  std::vector<std::shared_ptr<io::HttpClient>> clients;
+  int stored = 0;
+  for (uint64_t id = 1; id <= kPages; ++id) {
+    const Bytes page = encode(node::LedgerPage{node::day_of(loop.wall_time()), id, {{{kEast, kOak, 1, "oak"}, {5}}}});
+    clients.push_back(
+        io::HttpClient::create(loop, {.url = east.coordinator.urls[0], .token = std::string(kOperatorToken)}).value());
+    clients.back()->call({.method = "POST",
+                          .target = "/v1/ledger",
+                          .body = Buffer::copy_of(sign_report(node::ReportKind::kLedgerPage, page, kEast, key(kEast)))},
+                         [&](Result<io::HttpResponse> response) { stored += response && response->status == 200; });
+  }
+  ASSERT_TRUE(until([&] { return stored == kPages; }));
+  // The coordinator's other work may have started a few. Each thread keeps free memory of its own.
+  EXPECT_LE(threads(), before + 6);
+  EXPECT_EQ(ledger_total().bytes, 5 * kPages);
+}
+
 TEST_F(CoordinatorTest, AnIdleGatewayStillWritesTheDaysPage) {
   start();
   const Gateway gateway(loop, east);
