@@ -6,5 +6,5 @@
 - **Fix:** A thread reads them as they come, as for the outbox, and an overflow is logged.
 - **Test:** `TakingWatch.SeesMoreFilesTakenThanTheKernelQueuesThoughNobodyCallsIt`.
 - **Cost:** One more thread.
-- **What failed, and what is left:** A process that is paused meanwhile still misses them, like one that is stopped, which is a
-  known issue.
+- **What failed, and what is left:** A process that is paused meanwhile still misses them, like one that is stopped, and they are then
+  [held](tidy-doubles-read-files.md).

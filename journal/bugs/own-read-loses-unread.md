@@ -5,6 +5,6 @@
   collected.
 - **Cause:** With no cursor the collector compares each batch with its twin in the inbox. inotify does not say who opened a file,
   so that counted as a read.
-- **Fix:** The collector tells the watch which files it has opened itself.
-- **Test:** `CollectorFaults.ItsOwnLookAtAFileIsNotTheBanks`.
-- **Cost:** If the bank had read such a twin too, and deletes it with its folder, it comes again.
+- **Fix:** At first the collector told the watch which files it had opened itself. Now [no read counts](tidy-doubles-read-files.md), whoever makes it.
+- **Test:** `InboxGoes.OnlyAFileThatWasSeenToBeMovedAwayCountsAsTakenAndTheOthersAreHeld`.
+- **Cost:** See that entry.

@@ -16,6 +16,10 @@ constexpr size_t kFilesInGroup = 512;
 constexpr uint64_t kBytesInGroup = 64 * 1024 * 1024;
 /// Their sizes are not known beforehand.
 constexpr size_t kFilesInRefill = 32;
+/// How many looks `rm -r` may take: over one file, and over all. The second is the lag behind a reader that never
+/// rests.
+constexpr size_t kLooksForOneDeletion = 5;
+constexpr size_t kLooksForAllDeletions = 60;
 
 /// The bank's other programs, and the cursor, need some of the disk too.
 uint64_t room_for_group(const fs::path& folder) {
@@ -105,11 +109,13 @@ Status Collector::prepare(std::vector<fs::path>& shown) {
 
 Result<bool> Collector::keep_lock() {
   RM_ASSIGN(const bool is_other_folder, lock_.keep());
+  // The held files went with it.
+  if (is_other_folder) unshown_ += cursor_.doubted & cursor_.unread;
   // A volume that is mounted late brings the cursor that belongs with its files.
   if (is_other_folder && stamp_of(private_folder_ / kCursorFile)) {
     knows_cursor_ = false;
     unshown_.clear();
-    missed_once_.clear();
+    missed_.clear();
   }
   return is_other_folder;
 }
@@ -293,6 +299,7 @@ Status Collector::stage(const Download& download, const Batch& batch, Group& gro
 Status Collector::commit(Group group) {
   RM_TRY(sync_files(group.files));
   RM_TRY(sync_folder(private_folder_));
+  group.next.doubted &= group.next.unread + group.next.missing;
   // After a failure the file may hold either cursor.
   knows_cursor_ = false;
   RM_TRY(save_cursor(private_folder_ / kCursorFile, group.next));
@@ -304,10 +311,7 @@ Status Collector::commit(Group group) {
 
 Status Collector::show_staged(std::vector<fs::path>& shown) {
   RM_TRY(follow_folder());
-  SeqSet compared;
-  const Status all_shown = staging_.show(shown, unshown_, compared);
-  if (watch_ != nullptr && !compared.empty()) watch_->disown_reads(watched_, compared);
-  RM_TRY(all_shown);
+  RM_TRY(staging_.show(shown, unshown_, cursor_.doubted));
   if (unshown_.empty()) return {};
   // The private folder was tidied away with them in it.
   Cursor next = cursor_;
@@ -327,22 +331,38 @@ Status Collector::follow_folder() {
     }
   }
   if (stamp.identity == cursor_.folder) return {};
-  RM_ASSIGN(const auto files, list_numbered(folder_));
-  SeqSet absent = cursor_.unread;
+  RM_ASSIGN(const auto files, list_files());
+  RM_ASSIGN(const SeqSet staged, staging_.staged());
+  SeqSet absent = cursor_.unread - staged - unshown_;
   for (const NumberedFile& file : files) absent -= file.number;
   Cursor next = cursor_;
   next.folder = stamp.identity;
-  // Staged files were never in the folder. They go only so as not to overtake one that is fetched again.
-  if (next.missing.empty() && icl::contains(unshown_ + taken_, absent)) absent -= unshown_;
   next.unread -= absent;
   absent -= taken_;
   next.missing += absent;
-  if (!absent.empty()) io::log_warning("inbox_vanished", {{"peer", peer_}, {"files_to_fetch", icl::length(absent)}});
+  next.doubted += absent;
+  if (!absent.empty()) {
+    io::log_error("inbox_vanished", {{"peer", peer_},
+                                     {"files_to_hold", icl::length(absent)},
+                                     {"folder", held_folder().string()},
+                                     {"action", "take any that the bank has not had, and delete the rest"}});
+  }
   RM_TRY(commit({std::move(next)}));
   taken_.clear();
-  missed_once_.clear();
-  unshown_ -= absent;
-  return staging_.discard(cursor_);
+  missed_.clear();
+  return {};
+}
+
+Result<std::vector<NumberedFile>> Collector::list_files() const {
+  // The held ones first, since the bank may be moving them into view.
+  std::vector<NumberedFile> files;
+  if (std::error_code unreadable; fs::exists(held_folder(), unreadable) || unreadable) {
+    RM_ASSIGN(files, list_numbered(held_folder()));
+  }
+  RM_ASSIGN(auto in_view, list_numbered(folder_));
+  std::ranges::move(in_view, std::back_inserter(files));
+  std::ranges::stable_sort(files, {}, &NumberedFile::number);
+  return files;
 }
 
 Result<Duration> Collector::look_for_removals() {
@@ -350,7 +370,7 @@ Result<Duration> Collector::look_for_removals() {
   std::vector<fs::path> shown;
   RM_TRY(prepare(shown));
   const auto began = std::chrono::steady_clock::now();
-  RM_ASSIGN(const auto files, list_numbered(folder_));
+  RM_ASSIGN(const auto files, list_files());
   const auto took = std::chrono::duration_cast<Duration>(std::chrono::steady_clock::now() - began);
   RM_ASSIGN(const FolderStamp stamp, stamp_of_folder(folder_));
   if (stamp.identity != cursor_.folder) return took;
@@ -361,14 +381,22 @@ Result<Duration> Collector::look_for_removals() {
     absent -= file.number;
   }
 
-  SeqSet removed;
-  icl::add_intersection(removed, absent, missed_once_);
-  missed_once_ = absent;
+  SeqSet removed = watch_ != nullptr ? absent & watch_->taken(watched_) : SeqSet();
+  removed += outlasted(absent - removed, files.empty());
   if (removed.empty()) return took;
   Cursor next = cursor_;
   next.unread -= removed;
   RM_TRY(commit({std::move(next)}));
   return took;
+}
+
+SeqSet Collector::outlasted(const SeqSet& absent, bool is_empty) {
+  for (SeqSet& missed : missed_) missed &= absent;
+  missed_.push_front(absent);
+  missed_.resize(kLooksForAllDeletions + 1);
+  // With no file left, the folder would be next.
+  const bool has_stopped = missed_[is_empty ? 1 : kLooksForOneDeletion] == absent;
+  return has_stopped ? absent : missed_.back();
 }
 
 Status Collector::conclude(const Result<Answer>& answer) {

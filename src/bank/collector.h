@@ -1,5 +1,7 @@
 #pragma once
 
+#include <deque>
+
 #include "bank/client.h"
 #include "bank/folder_lock.h"
 #include "bank/staging.h"
@@ -16,6 +18,9 @@ enum class Collected { kOnceSaved, kOnceRemoved };
 /// Batches are synced in a private folder, then the cursor moves past them, and only then are they renamed into
 /// view. So after a crash, a staged file that the cursor no longer wants has not been shown, and any other is fetched
 /// again.
+///
+/// A file that leaves a folder which stays was taken by the bank. Of one that goes with its folder nobody can tell, so
+/// it is held: fetched again, and kept out of view and uncollected until the bank removes it from there.
 class Collector {
  public:
   /// `private_folder` holds the cursor and the staged files. It is on the same file system as `folder`.
@@ -23,23 +28,21 @@ class Collector {
                                 std::filesystem::path private_folder, Collected when = Collected::kOnceSaved,
                                 Announce announce = {});
 
-  /// With a watch, which outlives this, a file that was taken does not come again though its folder went too.
+  /// With a watch, which outlives this, a file that was moved away is not held though its folder went too.
   void watch_with(TakingWatch& watch) { watch_ = &watch; }
 
   /// Fetches some of what has arrived, or waits for one batch, and tells the gateway what is collected. Gives the new
   /// files, so call it until it gives none.
   Result<std::vector<std::filesystem::path>> collect(Duration wait, const Progress& progress = {});
 
-  /// For `kOnceRemoved`. A file counts as removed once two calls have missed it in the same folder, so leave time
-  /// between them: `rm -r` removes the files before the folder. If that has gone, its files are fetched again. Gives
-  /// the time that listing the folder took.
+  /// For `kOnceRemoved`. `rm -r` deletes the files before the folder, so they count as removed only once the folder has
+  /// outlasted the deleting by some calls. Leave time between those. Gives the time that listing the folder took.
   Result<Duration> look_for_removals();
 
   /// The last batch that was fetched.
   [[nodiscard]] uint64_t seq() const { return cursor_.seq; }
   [[nodiscard]] uint64_t unread_files() const { return boost::icl::length(cursor_.unread); }
-  /// For batches that the bank has probably had, which are neither shown nor dropped.
-  [[nodiscard]] std::filesystem::path held_folder() const { return private_folder_ / "held"; }
+  [[nodiscard]] std::filesystem::path held_folder() const { return staging_.held_folder(); }
   /// The file that holds the mark back, as of the last look.
   [[nodiscard]] const std::string& oldest_unread() const { return oldest_unread_; }
 
@@ -74,8 +77,12 @@ class Collector {
   Status stage(const Download& download, const Batch& batch, Group& group) const;
   Status commit(Group group);
   Status show_staged(std::vector<std::filesystem::path>& shown);
-  /// If the folder is a new one, the unread files that it lacks are to be fetched again.
+  /// If the folder is a new one, the unread files that it lacks are to be held.
   Status follow_folder();
+  /// The files that are in view or held, in order.
+  [[nodiscard]] Result<std::vector<NumberedFile>> list_files() const;
+  /// Notes what one look has missed, and gives those of them that no `rm -r` can still be at work on.
+  SeqSet outlasted(const SeqSet& absent, bool is_empty);
   /// After a good answer it reports what is collected. Any other is an error.
   Status conclude(const Result<Answer>& answer);
   /// The gateway takes it only if its chain is the cursor's.
@@ -98,7 +105,8 @@ class Collector {
   uint64_t reported_seq_ = 0;
   /// Staged by this process, and yet to be shown.
   SeqSet unshown_;
-  SeqSet missed_once_;
+  /// What each of the latest looks missed, the last one first.
+  std::deque<SeqSet> missed_;
   /// From a folder that has gone since the cursor was saved.
   SeqSet taken_;
   std::string oldest_unread_;

@@ -49,14 +49,22 @@ Result<std::optional<Cursor>> load_cursor(const std::filesystem::path& path) {
         "collected",
         path.string(), kVersion);
   }
-  return Cursor{count_at(saved, "/seq"), text_at(saved, "/chain"), from_ranges(list_at(saved, "/unread")),
-                text_at(saved, "/folder"), from_ranges(list_at(saved, "/missing"))};
+  return Cursor{count_at(saved, "/seq"),
+                text_at(saved, "/chain"),
+                from_ranges(list_at(saved, "/unread")),
+                text_at(saved, "/folder"),
+                from_ranges(list_at(saved, "/missing")),
+                from_ranges(list_at(saved, "/doubted"))};
 }
 
 Status save_cursor(const std::filesystem::path& path, const Cursor& cursor) {
-  const json::value saved{{"version", kVersion},     {"seq", cursor.seq},
-                          {"chain", cursor.chain},   {"unread", to_ranges(cursor.unread)},
-                          {"folder", cursor.folder}, {"missing", to_ranges(cursor.missing)}};
+  const json::value saved{{"version", kVersion},
+                          {"seq", cursor.seq},
+                          {"chain", cursor.chain},
+                          {"unread", to_ranges(cursor.unread)},
+                          {"folder", cursor.folder},
+                          {"missing", to_ranges(cursor.missing)},
+                          {"doubted", to_ranges(cursor.doubted)}};
   return replace_file(path, as_bytes(json::serialize(saved)));
 }
 

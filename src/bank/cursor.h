@@ -19,8 +19,10 @@ struct Cursor {
   /// Staged or shown, and not yet seen to be removed from the folder with this identity.
   SeqSet unread;
   std::string folder;
-  /// Unread when their folder vanished, and so to be fetched again.
+  /// To be fetched again.
   SeqSet missing;
+  /// Those of both sets that went with their folder. The bank may have had them, so they are held and not shown.
+  SeqSet doubted;
 
   bool operator==(const Cursor&) const = default;
 

@@ -25,6 +25,9 @@ constexpr Duration kLookInterval = 1s;
 constexpr int kListingsBetweenLooks = 30;
 constexpr Duration kPeersInterval = 2s;
 constexpr size_t kMostReportedFiles = 20;
+constexpr std::string_view kHeldBatches =
+    "{} has batches that went with their inbox folder, or come from the gateway's old backup: take any that the bank "
+    "has not had, and delete the rest";
 
 /// Repeats the step for ever, more slowly while it fails. A lasting fault is logged once for each reason.
 [[noreturn]] void repeat(std::string_view job, const std::function<Status()>& step) {
@@ -155,11 +158,7 @@ class HotFolders {
         *next_look = Clock::now() + std::max(kLookInterval, kListingsBetweenLooks * listing);
         const bool has_held = !list_names(collector->held_folder()).value_or(std::vector<std::string>()).empty();
         const std::lock_guard lock(mutex_);
-        faults_["held from " + peer] = has_held ? fmt::format(
-                                                      "{} has batches from the gateway's old backup: take any that the "
-                                                      "bank has not had, and delete the rest",
-                                                      collector->held_folder().string())
-                                                : "";
+        faults_["held from " + peer] = has_held ? fmt::format(kHeldBatches, collector->held_folder().string()) : "";
         tallies_[peer].unread_files = collector->unread_files();
         tallies_[peer].oldest_unread = collector->oldest_unread();
       }

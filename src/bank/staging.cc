@@ -61,7 +61,16 @@ Status Staging::discard(const Cursor& cursor) const {
   return {};
 }
 
-Status Staging::show(std::vector<fs::path>& shown, SeqSet& unshown, SeqSet& compared) const {
+Result<SeqSet> Staging::staged() const {
+  RM_ASSIGN(const auto files, list_numbered(private_folder_));
+  SeqSet staged;
+  for (const NumberedFile& file : files) {
+    if (file.separator == kWhole) staged += file.number;
+  }
+  return staged;
+}
+
+Status Staging::show(std::vector<fs::path>& shown, SeqSet& unshown, const SeqSet& doubted) const {
   RM_ASSIGN(const auto files, list_numbered(private_folder_));
   if (files.empty()) return {};
   for (const NumberedFile& stand_in : files) {
@@ -81,14 +90,23 @@ Status Staging::show(std::vector<fs::path>& shown, SeqSet& unshown, SeqSet& comp
   }
 
   const bool shared = is_shared();
+  bool has_held = false;
   for (const NumberedFile& file : files) {
     if (file.separator != kWhole) continue;
     // It is there already if the cursor was lost and the folder was not. But another peer's twin is another batch.
-    const fs::path twin = folder_ / file.path.filename();
-    const bool has_twin = !shared && stamp_of(twin);
-    if (has_twin) compared += file.number;
-    if (has_twin && have_same_bytes(file.path, twin)) {
+    const auto has_twin_in = [&](const fs::path& folder) {
+      const fs::path twin = folder / file.path.filename();
+      return stamp_of(twin) && have_same_bytes(file.path, twin);
+    };
+    if ((!shared && has_twin_in(folder_)) || has_twin_in(held_folder())) {
       RM_TRY(remove_file(file.path));
+      unshown -= file.number;
+      continue;
+    }
+    if (boost::icl::contains(doubted, file.number)) {
+      RM_TRY(make_folder(held_folder()));
+      RM_TRY(move_file(file.path, free_path(held_folder(), file.path.filename())));
+      has_held = true;
       unshown -= file.number;
       continue;
     }
@@ -96,6 +114,7 @@ Status Staging::show(std::vector<fs::path>& shown, SeqSet& unshown, SeqSet& comp
     unshown -= file.number;
     RM_TRY(announce(stand_in, shown));
   }
+  if (has_held) RM_TRY(sync_folder(held_folder()));
   RM_TRY(sync_folder(folder_));
   return sync_folder(private_folder_);
 }

@@ -24,8 +24,12 @@ class Staging {
   /// Removes the drafts, and the files that the cursor has yet to pass.
   Status discard(const Cursor& cursor) const;
   /// Shows and announces every staged file, in order. Adds the new files to `shown`, and takes from `unshown`.
-  /// `compared` gains those whose twin in view it has opened.
-  Status show(std::vector<std::filesystem::path>& shown, SeqSet& unshown, SeqSet& compared) const;
+  /// The `doubted` ones go to the held folder instead.
+  Status show(std::vector<std::filesystem::path>& shown, SeqSet& unshown, const SeqSet& doubted) const;
+  /// The staged files, which have never been in view.
+  [[nodiscard]] Result<SeqSet> staged() const;
+  /// For batches that the bank may have had, which are neither shown nor dropped.
+  [[nodiscard]] std::filesystem::path held_folder() const { return private_folder_ / "held"; }
 
  private:
   /// Whether another peer's batches come into the same folder.

@@ -18,26 +18,26 @@ TakingWatch::TakingWatch() : events_(::inotify_init1(IN_NONBLOCK | IN_CLOEXEC)) 
 }
 
 int TakingWatch::watch(const std::filesystem::path& folder) {
-  constexpr uint32_t kEvents = IN_MASK_ADD | IN_OPEN | IN_MOVED_FROM | IN_DELETE | IN_ONLYDIR;
+  constexpr uint32_t kEvents = IN_MASK_ADD | IN_MOVED_FROM | IN_MOVED_TO | IN_CREATE | IN_ONLYDIR;
   const int watched = ::inotify_add_watch(events_.get(), folder.c_str(), kEvents);
   const std::lock_guard lock(mutex_);
-  folders_.try_emplace(watched);
+  taken_.try_emplace(watched);
   read_events();
   return watched;
 }
 
-void TakingWatch::disown_reads(int folder, const SeqSet& files) {
+SeqSet TakingWatch::taken(int folder) {
   const std::lock_guard lock(mutex_);
   read_events();
-  folders_[folder].read -= files;
+  return taken_[folder];
 }
 
 SeqSet TakingWatch::end(int folder) {
   ::inotify_rm_watch(events_.get(), folder);
   const std::lock_guard lock(mutex_);
   read_events();
-  SeqSet taken = std::move(folders_[folder].taken);
-  folders_.erase(folder);
+  SeqSet taken = std::move(taken_[folder]);
+  taken_.erase(folder);
   return taken;
 }
 
@@ -45,14 +45,13 @@ void TakingWatch::read_events() {
   for_each_event(events_, [this](const inotify_event& event) {
     if ((event.mask & IN_Q_OVERFLOW) != 0)
       io::log_error("takings_unseen", {{"action", "raise fs.inotify.max_queued_events"}});
-    const auto folder = folders_.find(event.wd);
+    const auto folder = taken_.find(event.wd);
     const std::optional<NumberedFile> file = event.len > 0 ? parse_numbered(event.name) : std::nullopt;
-    if (folder == folders_.end() || !file) return;
-    auto& [read, taken] = folder->second;
-    if ((event.mask & IN_OPEN) != 0) {
-      read += file->number;
-    } else if ((event.mask & IN_MOVED_FROM) != 0 || boost::icl::contains(read, file->number)) {
-      taken += file->number;
+    if (folder == taken_.end() || !file) return;
+    if ((event.mask & IN_MOVED_FROM) != 0) {
+      folder->second += file->number;
+    } else {
+      folder->second -= file->number;
     }
   });
 }

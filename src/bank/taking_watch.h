@@ -8,8 +8,8 @@
 
 namespace relaymesh::bank {
 
-/// Knows which numbered files were taken from some folders while it watched: moved away, or read and then deleted.
-/// Once a folder has gone, nothing else tells those from the ones that were lost with it. Any thread may call it.
+/// Knows which numbered files were moved out of some folders while it watched. Any thread may call it. A deletion says
+/// less, since it may be part of an `rm -r`.
 ///
 /// One inotify instance serves all the folders, since a user may have only 128. What it fails to see is not taken.
 class TakingWatch {
@@ -18,23 +18,18 @@ class TakingWatch {
 
   /// Watches whichever folder has that name now. The result stands for it below.
   int watch(const std::filesystem::path& folder);
-  /// For files that this process has opened itself, which the kernel does not tell from the bank.
-  void disown_reads(int folder, const SeqSet& files);
-  /// Gives all that were taken.
+  /// All that were moved out, and whose number has not come back since.
+  SeqSet taken(int folder);
+  /// Gives the same.
   SeqSet end(int folder);
 
  private:
-  struct Folder {
-    SeqSet read;
-    SeqSet taken;
-  };
-
   /// With the mutex held.
   void read_events();
 
   Descriptor events_;
   std::mutex mutex_;
-  std::map<int, Folder> folders_;
+  std::map<int, SeqSet> taken_;
   std::unique_ptr<EventFollower> follower_;  ///< Last, so that it ends first.
 };
 

@@ -61,7 +61,10 @@ class FoldersTest(TwoBanks):
             (self.files / bank).rename(self.files / f"{bank}.old")
         eventually(self.at("outbox").exists, "the outbox was made again")
         self.drop("d", b"2")
-        self.await_inbox({2: ("b", b"1"), 3: ("c", b"1"), 4: ("d", b"2")})
+        self.await_inbox({4: ("d", b"2")})
+        held = self.files / "bank-b/.relaymesh/from/bank-a/held"
+        self.assertEqual(contents_of(held), {f"{2:012}-b": b"1", f"{3:012}-c": b"1"})
+        eventually(lambda: str(held) in self.b.command("status"), "status named the held files")
         eventually(self.at("sent", "d").exists, "it was filed")
         self.assertEqual(self.collected(), 1)
 

@@ -9,7 +9,6 @@
 #include "bank/fake_gateway.h"
 #include "bank/file_names.h"
 #include "bank/folder_contents.h"
-#include "support/known_bug.h"
 #include "support/scratch_folder.h"
 
 namespace relaymesh::bank {
@@ -237,46 +236,123 @@ TEST_F(CollectorFaults, ADownloadOutlivesTheEmptyFolderThatIsTidiedAwayMeanwhile
   EXPECT_EQ(downloads, 1);
 }
 
-TEST_F(CollectorFaults, ItsOwnLookAtAFileIsNotTheBanks) {
-  when_ = Collected::kOnceRemoved;
-  gateway_.inbox = {{"unread", "1"}};
-  ASSERT_EQ(run(), "");
-  fs::remove(private_ / "cursor.json");
-  TakingWatch watch;
-  Collector collector = open().value();
-  collector.watch_with(watch);
-  ASSERT_TRUE(drain(collector));
-  announced_.clear();
+/// Hot folders, whose `inbox/PEER` the bank does not leave alone.
+class InboxGoes : public CollectorFaults {
+ protected:
+  InboxGoes() { when_ = Collected::kOnceRemoved; }
+
+  void restart() {
+    collector_.reset();
+    watch_ = std::make_unique<TakingWatch>();
+    collector_ = std::make_unique<Collector>(open().value());
+    collector_->watch_with(*watch_);
+    look(1);
+  }
+  void show(size_t batches) {
+    gateway_.inbox.assign(batches, {"pay", "100"});
+    restart();
+    announced_.clear();
+  }
+  void look(int times) {
+    for (int i = 0; i < times; ++i) {
+      ASSERT_TRUE(collector_->look_for_removals());
+      ASSERT_TRUE(drain(*collector_));
+    }
+  }
+  [[nodiscard]] fs::path file(uint64_t seq) const { return inbox_ / numbered_name(seq, "pay"); }
+  [[nodiscard]] std::vector<uint64_t> held() const {
+    std::vector<uint64_t> numbers;
+    for (const NumberedFile& kept : list_numbered(private_ / "held").value_or(std::vector<NumberedFile>())) {
+      EXPECT_EQ(text_of(kept.path), "100");
+      numbers.push_back(kept.number);
+    }
+    return numbers;
+  }
+
+  std::unique_ptr<TakingWatch> watch_;
+  std::unique_ptr<Collector> collector_;
+};
+
+TEST_F(InboxGoes, OnlyAFileThatWasSeenToBeMovedAwayCountsAsTakenAndTheOthersAreHeld) {
+  show(5);
+  fs::rename(file(1), root_ / "moved");
+  text_of(file(2));  // By the bank, or by its virus scanner.
+  fs::create_hard_link(file(3), root_ / "linked");
+  fs::rename(file(4), root_ / "put back");
+  fs::rename(root_ / "put back", file(4));
   replace_inbox();
-  ASSERT_TRUE(drain(collector));
-  EXPECT_THAT(announced_, ElementsAre("000000000001-unread"));
+  look(10);
+  EXPECT_THAT(announced_, IsEmpty());
+  EXPECT_THAT(held(), ElementsAre(2, 3, 4, 5));
+  EXPECT_EQ(gateway_.collected, 1);
+}
+
+TEST_F(InboxGoes, WhileNoCollectorRunsAndItsFilesAreHeldUntilTheBankRemovesThem) {
+  show(2);
+  collector_.reset();
+  fs::rename(file(1), root_ / "moved");
+  replace_inbox();
+  gateway_.inbox.push_back({"later", "200"});
+  restart();
+  look(10);
+  EXPECT_THAT(announced_, ElementsAre("000000000003-later"));
+  ASSERT_THAT(held(), ElementsAre(1, 2));
+  EXPECT_EQ(gateway_.collected, 0);
+
+  fs::remove(private_ / "held" / file(1).filename());
+  fs::rename(private_ / "held" / file(2).filename(), file(2));
+  look(10);
+  EXPECT_EQ(gateway_.collected, 1);
+}
+
+TEST_F(InboxGoes, AndThenTheCursorOrItsFolderButTheHeldFilesStayHeld) {
+  show(1);
+  replace_inbox();
+  look(1);
+  fs::rename(private_, root_ / "tidied");
+  look(10);
+  EXPECT_THAT(held(), ElementsAre(1));
+  fs::remove(private_ / "cursor.json");
+  restart();
+  look(10);
+  EXPECT_THAT(held(), ElementsAre(1));
+  EXPECT_THAT(announced_, IsEmpty());
   EXPECT_EQ(gateway_.collected, 0);
 }
 
-TEST_F(CollectorFaults, FilesThatWereMovedOrReadDoNotComeAgainThoughTheirFolderGoesWithThem) {
-  when_ = Collected::kOnceRemoved;
-  gateway_.inbox = {{"moved", "1"}, {"read", "2"}, {"unread", "3"}};
-  TakingWatch watch;
-  Collector collector = open().value();
-  collector.watch_with(watch);
-  ASSERT_TRUE(drain(collector));
-  announced_.clear();
-  fs::rename(inbox_ / "000000000001-moved", root_ / "done");
-  text_of(inbox_ / "000000000002-read");
+TEST_F(InboxGoes, SlowlyAndNoFileIsCollected) {
+  show(4);
+  for (uint64_t seq = 1; seq <= 4; ++seq) {
+    look(4);
+    fs::remove(file(seq));
+  }
+  look(1);
   replace_inbox();
-  ASSERT_TRUE(drain(collector));
-  EXPECT_THAT(announced_, ElementsAre("000000000003-unread"));
-  EXPECT_EQ(gateway_.collected, 2);
+  look(1);
+  EXPECT_THAT(held(), ElementsAre(1, 2, 3, 4));
+  EXPECT_EQ(gateway_.collected, 0);
 }
 
-TEST_F(CollectorFaults, NorDoThoseThatWentWithTheirFolderWhileNoCollectorRan) {
-  when_ = Collected::kOnceRemoved;
-  gateway_.inbox = {{"moved", "1"}};
-  ASSERT_EQ(run(), "");
-  fs::rename(inbox_ / "000000000001-moved", root_ / "done");
+TEST_F(InboxGoes, NeverAndAReaderThatNeverRestsHasItsFilesCollected) {
+  show(70);
+  for (uint64_t seq = 1; seq <= 65; ++seq) {
+    fs::remove(file(seq));
+    look(1);
+  }
+  EXPECT_EQ(gateway_.collected, 5);
+}
+
+TEST_F(InboxGoes, AfterARollbackAndAnEarlierFileOfTheSameNumberCountsForNothing) {
+  show(1);
+  fs::rename(file(1), root_ / "moved");
+  gateway_.history = "second";
+  ASSERT_FALSE(drain(*collector_));
+  fs::remove(private_ / "cursor.json");
+  look(1);
   replace_inbox();
-  ASSERT_EQ(run(), "");
-  known_bug("came again", [&] { EXPECT_EQ(announced_.size(), 1) << "the file came again"; });
+  look(1);
+  EXPECT_THAT(held(), ElementsAre(1));
+  EXPECT_EQ(gateway_.collected, 0);
 }
 
 TEST_F(CollectorFaults, TheUncollectedBatchesOfAVeryOldBackupAreHeldAndCollected) {

@@ -26,12 +26,11 @@ class CollectorTest : public ::testing::Test {
     }
   }
 
-  /// Twice, as a removal needs.
+  /// As often as a removal needs.
   Status look_and_collect() {
     {
       RM_ASSIGN(Collector collector, open());
-      RM_TRY(collector.look_for_removals());
-      RM_TRY(collector.look_for_removals());
+      for (int look = 0; look < 6; ++look) RM_TRY(collector.look_for_removals());
     }
     return collect_all();
   }
@@ -120,14 +119,17 @@ TEST_F(CollectorTest, UnreadFilesComeBackOnceWhicheverFoldersAreLost) {
   ASSERT_TRUE(collect_all());
   fs::remove(inbox_ / "000000000001-a");
   ASSERT_TRUE(look_and_collect());
-  for (const auto& lost : std::vector<std::vector<fs::path>>{{inbox_}, {private_}, {inbox_, private_}}) {
+  const Contents unread{{"000000000002-b", "two"}};
+  for (const auto& lost : std::vector<std::vector<fs::path>>{{private_}, {inbox_, private_}, {inbox_}}) {
     // A folder is known by its inode and the tick in which it was made.
     std::this_thread::sleep_for(25ms);
     for (const fs::path& folder : lost) fs::remove_all(folder);
     ASSERT_TRUE(look_and_collect());
-    EXPECT_EQ(contents_of(inbox_), (Contents{{"000000000002-b", "two"}}));
+    const bool is_held = lost.back() == inbox_;
+    EXPECT_EQ(contents_of(inbox_), is_held ? Contents() : unread);
     EXPECT_EQ(gateway_.collected, 1);
   }
+  EXPECT_EQ(contents_of(private_ / "held"), unread);
 }
 
 TEST_F(CollectorTest, FilesThatGoJustBeforeTheirFolderAreNotCollected) {
@@ -141,7 +143,7 @@ TEST_F(CollectorTest, FilesThatGoJustBeforeTheirFolderAreNotCollected) {
   fs::remove(inbox_);
   ASSERT_TRUE(collector.look_for_removals());
   ASSERT_TRUE(collector.collect(0s));
-  EXPECT_EQ(contents_of(inbox_), (Contents{{"000000000001-a", "one"}}));
+  EXPECT_EQ(contents_of(collector.held_folder()), (Contents{{"000000000001-a", "one"}}));
   EXPECT_EQ(gateway_.collected, 0);
 }
 
