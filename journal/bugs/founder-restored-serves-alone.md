@@ -12,6 +12,15 @@
 - **What failed, and what is left:** Moving the store away by itself was rejected: with the prefix of a group that is gone, it
   would hide the only copy of pending batches. The first case still exits with 1, since it wants an answer from the member that
   now refuses to start. No answer in it is wrong.
-- **Open:** A backup that takes the settings back too has no `[group]` table, and still serves alone. So does one that finds etcd
-  emptied and is reached by no member. `test_nor_does_a_backup_of_the_whole_machine_deny_the_groups_batch` is expected to fail.
-  The fix left to try is for relays to refuse a lone process while that bank's members answer them.
+
+## With its settings restored too
+
+- **How it showed:** The same. It had no `[group]` table, so nothing on the machine knew of a group.
+- **Cause:** Relays let the newer process win, whether it was a member or a lone gateway.
+- **Fix:** A member outranks a lone gateway, and signs once for all of them that a group holds the key. Each neighbour keeps that
+  on its disk, and answers a lone process with it, which then stops as a replaced one does. This also covers an etcd that was emptied.
+- **Test:** `test_nor_does_a_backup_of_the_whole_machine_deny_the_groups_batch`,
+  `test_nor_while_the_group_is_down_and_every_relay_has_restarted`, and four in `tests/links/members_test.cc`. They replace
+  `Members.TheyAndALoneGatewayDisplaceEachOther`, whose first half asked for the bug.
+- **Cost:** A bank that gives up its group needs a new key. A signature more in each member's handshake, and a small file on each relay.
+- **Rejected:** To refuse a lone process only while members answer. It would still have denied batches while the whole group was down.

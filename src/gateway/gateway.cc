@@ -4,6 +4,7 @@
 #include "gateway/ledger_members.h"
 #include "io/log.h"
 #include "node/api.h"
+#include "node/group_proof_file.h"
 #include "node/holdings.h"
 #include "node/report_names.h"
 #include "node/reporter.h"
@@ -124,8 +125,9 @@ Status Gateway::start_transport() {
   const network::Credentials& credentials = membership_->credentials();
   transport_ = std::make_unique<Transport>();
   auto& [links, endpoint, coordinator, spreader, has_started_links] = *transport_;
-  const io::LinkOptions options{settings_.node.listen, parts_.shaper, settings_.node.link_threads,
-                                settings_.node.udp_offload, settings_.group.member};
+  const io::LinkOptions options{settings_.node.listen,       parts_.shaper,
+                                settings_.node.link_threads, settings_.node.udp_offload,
+                                settings_.group.member,      node::open_group_proofs(loop_, settings_.node.data_dir)};
   RM_ASSIGN(links, io::UdpLinks::listen(loop_, options, map, credentials));
   protocol::EndpointOptions planning = settings_.planning;
   planning.member = settings_.group.member;
@@ -302,7 +304,7 @@ void Gateway::on_replanned(NodeId to, Duration took) {
 }
 
 void Gateway::on_displaced() {
-  io::log_error("displaced", {{"reason", "a newer process runs with this gateway's key"},
+  io::log_error("displaced", {{"reason", "a newer process, or a group, runs with this gateway's key"},
                               {"action", "stop this one, or stop the other and restart this one"}});
   displaced_ = true;
   for (custody::Custody* custody : stores_.all()) custody->displace();

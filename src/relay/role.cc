@@ -6,6 +6,7 @@
 #include "io/log.h"
 #include "io/warm_heap.h"
 #include "node/api.h"
+#include "node/group_proof_file.h"
 #include "node/key_spreader.h"
 #include "node/reporter.h"
 #include "relay/settings.h"
@@ -17,9 +18,9 @@ Status run(io::EventLoop& loop, const std::filesystem::path& settings_file, cons
 
   const io::WarmHeap heap(loop);
   RM_ASSIGN(const auto membership, node::Membership::open(loop, settings, network::NodeKind::kRelay));
-  RM_ASSIGN(const auto links,
-            io::UdpLinks::listen(loop, {settings.listen, parts.shaper, settings.link_threads, settings.udp_offload},
-                                 membership->map(), membership->credentials()));
+  io::LinkOptions options{settings.listen, parts.shaper, settings.link_threads, settings.udp_offload};
+  options.group_proofs = node::open_group_proofs(loop, settings.data_dir);
+  RM_ASSIGN(const auto links, io::UdpLinks::listen(loop, options, membership->map(), membership->credentials()));
   const auto core = parts.make_core(loop, *links, membership->map(), membership->credentials());
   node::KeySpreader spreader(loop, *membership, *links, *core);
   membership->on_change([&] {

@@ -65,16 +65,52 @@ TEST_F(Members, ANewProcessDisplacesOnlyItsOwnNumber) {
   EXPECT_THAT(relay->losses, IsEmpty());
 }
 
-TEST_F(Members, TheyAndALoneGatewayDisplaceEachOther) {
+TEST_F(Members, ALoneGatewayGivesWayToThemThoughItIsNewer) {
   const auto lone = mesh.start(kB);
-  ASSERT_TRUE(mesh.until([&] { return lone->up[kA] && !one->up[kA] && !two->up[kA]; }));
-  run_for(mesh.loop, 300ms);
-  EXPECT_THAT(lone->losses, IsEmpty());
-  EXPECT_TRUE(reaches(0, *lone));
+  ASSERT_TRUE(mesh.until([&] { return !lone->losses.empty() || !one->losses.empty(); }));
+  EXPECT_THAT(lone->losses, ElementsAre(LinkLoss::kSuperseded));
+  EXPECT_TRUE(reaches(1, *one) && reaches(2, *two));
+  EXPECT_THAT(one->losses, IsEmpty());
+  EXPECT_THAT(relay->losses, IsEmpty());
+}
 
+TEST_F(Members, AndWhileTheyAreDownWhicheverEndDials) {
+  one.reset();
   two.reset();
-  one = mesh.start_member(kB, 1);
-  ASSERT_TRUE(mesh.until([&] { return one->up[kA] && !lone->losses.empty(); }));
+  ASSERT_TRUE(mesh.until([&] { return !relay->up[kB]; }));
+  for (const bool relay_dials : {false, true}) {
+    const auto lone = mesh.start(kB);
+    const Handshake::Step lost = relay_dials ? Handshake::Step::kKnock : Handshake::Step::kChallenge;
+    lone->underlay.intercept = [lost](NodeId, const Datagrams& datagrams, const DatagramShaper::Deliver& deliver) {
+      const std::optional<Handshake> said = Handshake::decode(datagrams.bytes.view());
+      if (!said || said->step != lost) deliver(datagrams);
+    };
+    ASSERT_TRUE(mesh.until([&] { return !lone->losses.empty() || relay->up[kB]; }));
+    EXPECT_THAT(lone->losses, ElementsAre(LinkLoss::kSuperseded));
+    EXPECT_FALSE(relay->up[kB]);
+  }
+}
+
+TEST_F(Members, ALoneGatewayWithANewKeyServesOnceTheyAreGone) {
+  one.reset();
+  two.reset();
+  Random random = Random::from_seed(9);
+  const crypto::Identity key = crypto::Identity::generate(random);
+  mesh.map.enrolments[index(kB)].keys.push_back(key.public_key());
+  mesh.publish(*relay, kA);
+  const auto lone = mesh.start(kB, key);
+  ASSERT_TRUE(mesh.until([&] { return lone->up[kA]; }));
+  EXPECT_TRUE(mesh.carries(*lone, kA, *relay));
+}
+
+TEST_F(Members, OneDisplacesALoneGatewayAtARelayThatNeverKnewThem) {
+  relay.reset();
+  one->underlay.dark = two->underlay.dark = true;
+  relay = mesh.start(kA);
+  const auto lone = mesh.start(kB);
+  ASSERT_TRUE(mesh.until([&] { return lone->up[kA] && relay->up[kB]; }));
+  one->underlay.dark = false;
+  ASSERT_TRUE(mesh.until([&] { return one->up[kA] && !lone->losses.empty() && relay->members.contains(1); }));
   EXPECT_THAT(lone->losses, ElementsAre(LinkLoss::kSuperseded));
   EXPECT_TRUE(reaches(1, *one));
 }
@@ -110,8 +146,8 @@ TEST_F(Members, ARelayCannotHaveOneSignAwayAnother) {
 }
 
 TEST_F(Members, ARelayHasNone) {
-  const auto bank = mesh.start(kB);
   relay.reset();
+  const auto bank = mesh.start(kB);
   const auto pretender = mesh.start_member(kA, 1);
   EXPECT_TRUE(mesh.until([&] { return bank->links->statistics().failed_handshakes > 0; }));
   EXPECT_FALSE(pretender->up[kB]);

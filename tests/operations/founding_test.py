@@ -13,7 +13,6 @@ from pathlib import Path
 
 from fixture import PATIENCE_S, PROGRAM, Api, eventually, relaymesh
 from group_site import GroupSite
-from known_bug import known_bug
 
 #: Past what a member keeps of a body in order to send it again.
 HUGE = 17_000_000
@@ -51,8 +50,7 @@ class FoundingTest(GroupSite):
         return relaymesh("group", "create", *self.first_members, *access, check=False)
 
     def start_others(self) -> None:
-        for number in (2, 3):
-            self.spawn(PROGRAM, "gateway", self.settings_of(number))
+        self.others = [self.spawn(PROGRAM, "gateway", self.settings_of(number)) for number in (2, 3)]
 
     def owners(self) -> set[int]:
         return {shard["owner"] for shard in self.api.request("GET", "/v1/group").json()["shards"]}
@@ -166,26 +164,38 @@ class FoundingTest(GroupSite):
         self.lab.fault("start", "b")
         self.assertEqual(self.lab.gateway("b").read("a", 1), b"1")
 
-    @known_bug("it denied the group's batch", by_chance=True)
-    def test_nor_does_a_backup_of_the_whole_machine_deny_the_groups_batch(self) -> None:
-        self.roll_back_to_before_the_group()
+    def see_the_whole_machines_backup_give_way(self) -> None:
+        """Until it says so, it answers nothing but 503."""
         self.settings.write_text(self.with_group.partition("[group]")[0])
         self.spawn(PROGRAM, "gateway", self.settings)
+        self.lab.fault("start", "b")
 
-        def listens() -> bool:
+        def has_given_way() -> bool:
             with suppress(OSError):
-                return self.api.request("GET", "/healthz").status > 0
+                answer = self.api.request("GET", "/v1/outbox/b/pending?wait=0")
+                self.assertEqual(answer.status, 503, "it denied the group's batch")
+                return b"place" in answer.body
             return False
 
-        eventually(listens, "the first machine listened")
-        self.lab.fault("start", "b")
-        # To go on saying 503 would be no wrong answer.
-        deadline = time.monotonic() + PATIENCE_S / 4
-        while (status := self.api.request("GET", "/v1/outbox/b/pending?wait=0").status) == 503:
-            if time.monotonic() > deadline:
-                break
-            time.sleep(0.05)
-        self.assertNotEqual(status, 404, "it denied the group's batch")
+        eventually(has_given_way, "the lone gateway gave way")
+        self.assertIn("its store is from before the group", (self.home / "log").read_text())
+
+    def test_nor_does_a_backup_of_the_whole_machine_deny_the_groups_batch(self) -> None:
+        self.roll_back_to_before_the_group()
+        self.see_the_whole_machines_backup_give_way()
+        self.assertEqual(self.lab.gateway("b").read("a", 1), b"1")
+
+    def test_nor_while_the_group_is_down_and_every_relay_has_restarted(self) -> None:
+        self.roll_back_to_before_the_group()
+        for member in self.others:
+            member.kill()
+            member.wait()
+        for relay in ("r1", "r2", "r3"):
+            proofs = Path(self.lab.nodes()[relay]["data_dir"]) / "group-proofs"
+            eventually(proofs.exists, "the relay wrote down that the bank is a group")
+            self.lab.fault("kill", relay)
+            self.lab.fault("start", relay)
+        self.see_the_whole_machines_backup_give_way()
 
     def test_a_kill_at_any_step_loses_no_batch(self) -> None:
         self.lab.fault("kill", "b")

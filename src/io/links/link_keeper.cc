@@ -153,10 +153,18 @@ void LinkKeeper::drop_link(std::string_view reason, const Control::Close& close)
 }
 
 bool LinkKeeper::step_down(const std::optional<crypto::Signature>& succession) {
-  const Bytes claim = succession_of(commons_.self(), commons_.process());
-  if (!succession || !commons_.keyring.signing_key(commons_.self(), kSuccessionPurpose, claim, *succession))
+  if (!succession) return false;
+  const NodeId self = commons_.self();
+  if (commons_.keyring.signing_key(self, kSuccessionPurpose, succession_of(self, commons_.process()), *succession)) {
+    trouble_ = "a newer process holds this node's key";
+  } else if (commons_.options.member == 0 &&
+             is_proof_of_group(self, commons_.keyring.identity().public_key(), *succession)) {
+    trouble_ =
+        "a group holds this node's key, so its store is from before the group. Start it as a member, or rotate the key "
+        "if the group is gone for good";
+  } else {
     return false;
-  trouble_ = "a newer process holds this node's key";
+  }
   log_error("link_superseded", {{"neighbour", name()}, {"reason", trouble_}});
   dialler_.rest_until(commons_.loop.now() + kSupersededQuiet);
   // The core hears of this only as the loss of a link.

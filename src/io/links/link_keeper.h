@@ -109,6 +109,11 @@ class LinkKeeper final : private Dialler::Owner {
   [[nodiscard]] std::optional<crypto::Signature> sign_succession(const Process& other) const;
   void adopt(std::unique_ptr<Path> path, const Handshake& theirs, const crypto::PublicKey& key,
              const crypto::Key& agreed, ByteView transcript);
+  /// Keeps a member's succession, if it is for every lone process.
+  void note_group(const crypto::PublicKey& key, const std::optional<crypto::Signature>& succession);
+  /// Nothing unless this keeps the link to a lone process, and a member has used that key.
+  [[nodiscard]] std::optional<crypto::Signature> proof_of_group(const crypto::PublicKey& key) const;
+  void open_link(std::unique_ptr<Path> path, const Handshake& theirs, const crypto::Key& agreed, ByteView transcript);
   void reply(const Flow& flow, const Datagrams& datagram);
   void refuse(std::string_view reason);
 

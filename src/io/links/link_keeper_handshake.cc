@@ -14,6 +14,7 @@ constexpr Duration kLastChance = 300ms;
 /// The neighbour may get the map that retires its key later than this node does.
 constexpr Duration kLongestRenewal = 60s;
 constexpr Duration kAskForRenewalEvery = 500ms;
+constexpr std::string_view kKeyIsAGroups = "it is a lone gateway, and a group holds its key";
 
 Bytes renewal_of(NodeId signer, const crypto::Key& binding) {
   return Writer().varint(index(signer)).raw(binding).take();
@@ -104,11 +105,26 @@ Handshake LinkKeeper::greet(const Handshake& heard, Step step, const crypto::Eph
 }
 
 std::optional<crypto::Signature> LinkKeeper::sign_succession(const Process& other) const {
+  const auto sign = [this](const Process& process) {
+    return commons_.keyring.identity().sign(kSuccessionPurpose, succession_of(commons_.self(), process));
+  };
+  const Process own = commons_.process();
+  if (own.member != 0 && other.member == 0) return sign(kEveryLoneProcess);
   // Or a neighbour could have two processes sign each other away, or one member another.
-  if (other.incarnation == 0 || other.incarnation >= commons_.incarnation ||
-      !other.is_rival_of(commons_.options.member))
-    return std::nullopt;
-  return commons_.keyring.identity().sign(kSuccessionPurpose, succession_of(commons_.self(), other));
+  if (other.incarnation == 0 || !own.outranks(other) || !other.is_rival_of(own.member)) return std::nullopt;
+  return sign(other);
+}
+
+void LinkKeeper::note_group(const crypto::PublicKey& key, const std::optional<crypto::Signature>& succession) {
+  GroupProofs& proofs = *commons_.options.group_proofs;
+  if (member_ == 0 || !succession || proofs.find(key) == succession || !is_proof_of_group(id_, key, *succession))
+    return;
+  proofs.by_key[key] = *succession;
+  if (proofs.on_added) proofs.on_added();
+}
+
+std::optional<crypto::Signature> LinkKeeper::proof_of_group(const crypto::PublicKey& key) const {
+  return member_ == 0 ? commons_.options.group_proofs->find(key) : std::nullopt;
 }
 
 void LinkKeeper::on_hello(const Handshake& hello, const crypto::Key& secret, const Flow& flow) {
@@ -129,7 +145,9 @@ void LinkKeeper::on_hello(const Handshake& hello, const crypto::Key& secret, con
   if (!hellos_.take(now)) return;
   const auto key = commons_.keyring.signing_key(id_, kHelloPurpose, hello.transcript(), hello.signature);
   if (!key) return refuse("its signature is wrong");
-  if (const Owner::Admission admission = owner_.admit({hello.greeting.incarnation, member_}); !admission.admitted) {
+  Owner::Admission admission{.succession = proof_of_group(*key)};
+  if (!admission.succession) admission = owner_.admit({hello.greeting.incarnation, member_});
+  if (!admission.admitted) {
     Handshake dismissal = hello.reply(Step::kDismissal);
     dismissal.succession = admission.succession;
     return reply(flow, dismissal.encode(secret));
@@ -159,7 +177,13 @@ void LinkKeeper::on_welcome(const Handshake& welcome, Dialler::Attempt& attempt)
     ++commons_.statistics.failed_handshakes;
     return dialler_.fail("its signature or its share is wrong");
   }
-  adopt(std::move(attempt.path), welcome, *key, *agreed, transcript);
+  const std::optional<crypto::Signature> succession = proof_of_group(*key);
+  if (!succession) return adopt(std::move(attempt.path), welcome, *key, *agreed, transcript);
+  // The other end has the link already, so only its close can carry the proof.
+  std::unique_ptr<Path> path = std::move(attempt.path);
+  dismiss(kKeyIsAGroups, {});
+  open_link(std::move(path), welcome, *agreed, transcript);
+  drop_link(kKeyIsAGroups, {succession});
 }
 
 void LinkKeeper::ask_for_renewal() {
@@ -202,6 +226,7 @@ void LinkKeeper::on_renewal(const Handshake& renewal) {
   if (!key) return;
   peer_.key = *key;
   peer_.must_renew_by.reset();
+  note_group(*key, renewal.succession);
   log_info("link_renewed", {{"neighbour", name()}});
 }
 
@@ -213,13 +238,9 @@ void LinkKeeper::send_on_link(const Handshake& said, const crypto::Key& secret) 
   link_->path().send(datagram);
 }
 
-void LinkKeeper::adopt(std::unique_ptr<Path> path, const Handshake& theirs, const crypto::PublicKey& key,
-                       const crypto::Key& agreed, ByteView transcript) {
-  owner_.displace(member_, theirs);
-  announce_loss(wire::LinkLoss::kClosed);
+void LinkKeeper::open_link(std::unique_ptr<Path> path, const Handshake& theirs, const crypto::Key& agreed,
+                           ByteView transcript) {
   dialler_.stop();
-  dialler_.rest_until({});
-
   LinkTerms agreed_terms = terms();
   agreed_terms.mtu = path->mtu();
   agreed_terms.ip_udp_bytes = path->socket().ip_udp_bytes();
@@ -231,11 +252,20 @@ void LinkKeeper::adopt(std::unique_ptr<Path> path, const Handshake& theirs, cons
                                                  link_key(agreed, transcript, id_), account_, now);
   Path::Listener& listener = *this;
   link_ = std::make_unique<Link>(commons_, id_, listener, std::move(path), std::move(connection));
-  peer_ = {.key = key,
-           .incarnation = theirs.greeting.incarnation,
+  peer_ = {.incarnation = theirs.greeting.incarnation,
            .since = now,
            .nonce = theirs.nonce,
            .binding = crypto::derive_key(agreed, "relaymesh link binding 1", transcript)};
+}
+
+void LinkKeeper::adopt(std::unique_ptr<Path> path, const Handshake& theirs, const crypto::PublicKey& key,
+                       const crypto::Key& agreed, ByteView transcript) {
+  note_group(key, theirs.succession);
+  owner_.displace(member_, theirs);
+  announce_loss(wire::LinkLoss::kClosed);
+  open_link(std::move(path), theirs, agreed, transcript);
+  dialler_.rest_until({});
+  peer_.key = key;
   porter_.void_cookies(commons_.loop.random());
   trouble_.clear();
   refusal_.clear();

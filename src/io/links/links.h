@@ -1,5 +1,7 @@
 #pragma once
 
+#include <map>
+
 #include <memory>
 #include <string>
 
@@ -14,6 +16,18 @@ namespace relaymesh::io {
 /// Asked once, when the links start. It may be empty, or give null.
 using ShaperSource = std::function<DatagramShaper*()>;
 
+/// Members' signatures that a group holds a key. No lone process gets a link under such a key, even while the group is
+/// down, since its store lacks the group's batches.
+struct GroupProofs {
+  std::map<crypto::PublicKey, crypto::Signature> by_key;
+  Task on_added;
+
+  [[nodiscard]] std::optional<crypto::Signature> find(const crypto::PublicKey& key) const {
+    const auto found = by_key.find(key);
+    return found != by_key.end() ? std::optional(found->second) : std::nullopt;
+  }
+};
+
 struct LinkOptions {
   /// `host:port` to listen on. If empty, the node's address in the map.
   std::string listen;
@@ -24,6 +38,7 @@ struct LinkOptions {
   bool offload = true;
   /// Which of its bank's machines this is, if there are several. A member only dials.
   wire::Member member = 0;
+  std::shared_ptr<GroupProofs> group_proofs = std::make_shared<GroupProofs>();
 };
 
 /// One neighbour, as measured and as the map has it.

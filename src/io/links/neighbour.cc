@@ -92,9 +92,8 @@ LinkKeeper::Owner::Admission Neighbour::admit(const Process& process) {
   const std::vector<LinkKeeper*> found = rivals(process.member);
   if (found.empty()) return {.admitted = announced_ < kMostMembersUp};
   // Only while its successor answers. If that has gone, the old process is all there is.
-  const auto successor = std::ranges::find_if(found, [&](const LinkKeeper* rival) {
-    return !rival->silent() && rival->process().incarnation > process.incarnation;
-  });
+  const auto successor = std::ranges::find_if(
+      found, [&](const LinkKeeper* rival) { return !rival->silent() && rival->process().outranks(process); });
   if (successor == found.end()) return {.admitted = true};
   const auto retired = std::ranges::find(retired_, process.incarnation, &Retired::incarnation);
   if (retired != retired_.end()) return {.succession = retired->succession};

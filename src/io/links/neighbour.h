@@ -7,8 +7,8 @@
 namespace relaymesh::io {
 
 /// One neighbour as the core sees it: one link, or one for each member of a bank that has several machines. Members
-/// dial, and are never dialled. A process displaces an older one under the same member number, and members and a
-/// lone process displace each other.
+/// dial, and are never dialled. A process displaces an older one under the same member number, and a member displaces
+/// a lone process.
 class Neighbour final : private LinkKeeper::Owner {
  public:
   /// Dials soon.

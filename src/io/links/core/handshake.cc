@@ -84,6 +84,10 @@ Bytes succession_of(NodeId node, Process process) {
   return Writer().fixed(static_cast<uint16_t>(node)).fixed(process.incarnation).fixed(process.member).take();
 }
 
+bool is_proof_of_group(NodeId node, const crypto::PublicKey& key, const crypto::Signature& succession) {
+  return crypto::verify(key, kSuccessionPurpose, succession_of(node, kEveryLoneProcess), succession);
+}
+
 crypto::Key link_key(const crypto::Key& agreed, ByteView transcript, NodeId sender) {
   return crypto::derive_key(agreed, "relaymesh link key 1", Writer().varint(index(sender)).raw(transcript).view());
 }

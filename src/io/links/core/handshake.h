@@ -25,10 +25,17 @@ struct Process {
   uint64_t incarnation = 0;
   wire::Member member = 0;
 
-  /// Members and a lone gateway of one bank displace each other, and a member displaces no other.
+  /// Members and a lone gateway of one bank never have links at once, and a member displaces no other.
   [[nodiscard]] bool is_rival_of(wire::Member other) const { return member == other || member == 0 || other == 0; }
+  /// Of two rivals, a member goes on however old it is, since a lone store is from before its group. Else the newer.
+  [[nodiscard]] bool outranks(const Process& rival) const {
+    return std::pair(member != 0, incarnation) > std::pair(rival.member != 0, rival.incarnation);
+  }
   bool operator==(const Process&) const = default;
 };
+
+/// What a member signs a succession for, in place of any one lone process. It holds for the key that signed it.
+inline constexpr Process kEveryLoneProcess;
 
 struct Handshake {
   enum class Step : uint8_t { kKnock, kChallenge, kHello, kWelcome, kDismissal, kRenew, kRenewal };
@@ -53,8 +60,8 @@ struct Handshake {
   Greeting greeting;
   /// In those, and in a renewal.
   crypto::Signature signature{};
-  /// In a hello, a welcome and a renewal, the sender's signature of the `standing` that it was told, if that is older.
-  /// In a dismissal, such a signature of the reader's incarnation.
+  /// In a hello, a welcome and a renewal, the sender's signature of the `standing` that it was told, if it outranks
+  /// that. In a dismissal, such a signature of the reader's incarnation.
   std::optional<crypto::Signature> succession;
 
   [[nodiscard]] bool greets() const { return step == Step::kHello || step == Step::kWelcome; }
@@ -85,6 +92,7 @@ inline constexpr std::string_view kSuccessionPurpose = "relaymesh link successio
 Bytes transcript_of(const Handshake& hello, const Handshake& welcome);
 /// What a process signs to say that it has taken the place of another. It signs only for an older one.
 Bytes succession_of(NodeId node, Process process);
+bool is_proof_of_group(NodeId node, const crypto::PublicKey& key, const crypto::Signature& succession);
 /// The key for what `sender` sends.
 crypto::Key link_key(const crypto::Key& agreed, ByteView transcript, NodeId sender);
 
