@@ -1,14 +1,15 @@
-# Open: honest relays' top-ups are in no ledger
+# Honest relays' top-ups were in no ledger
 
 - **Found by:** An independent tester (a model), on maps, the coordinator and bills.
-- **How it showed:** Behind a relay that stalls for 0.25 s in every 1.75 s, links carry about 6% more than the ledger says, so an
-  honest invoice can be `too_many_bytes`.
+- **How it showed:** Behind a relay that stalls for 0.25 s in every 1.75 s, links carried about 6% more than the ledger said, so an
+  honest invoice could be `too_many_bytes`.
 - **Cause:** A gateway counts from its plans. Mixers whose input was late send it on in a second frame, and only they know on
   which links.
-- **Fix:** None yet.
-- **Test:** `Metering.CountsTheTopUpsBehindARelayThatStalls`, which is expected to fail.
-- **Cost:** None.
-- **What failed, and what is left:** Nothing was built. The receiver learns that some mixer promised more, but not which. Counting
-  the most that could have followed, two more frames on every link behind a mixer, would overcharge the bank, and let a relay that
-  only promises raise the ledger. An exact count needs the top-ups to name the links that they crossed, and the acknowledgement to
-  carry that back, which changes the wire and takes a relay's word. That is the fix left to try.
+- **Fix:** Each relay tells the gateway what top-ups it has sent, with its link state, which already comes by z+1 routes under the
+  relay's MAC. The gateway counts that only on the relay's own links, up to two frames for each generation and for each promise
+  that the receiver saw.
+- **Test:** `Metering.CountsTheTopUpsBehindARelayThatStalls`, and `FalseTopUps` for the bounds.
+- **Cost:** One more piece of news from a relay for each 300 ms in which it tops up. A relay that promises top-ups can have them counted
+  on its own links without sending them. A relay that dies loses its last 300 ms of counts.
+- **Wrong guesses:** Counting the most that could follow each promise would overcharge the bank. Having top-ups name the links that they
+  crossed would let a relay speak for those before it, where it can cause nothing, unless each name had a MAC of its own.

@@ -377,6 +377,10 @@ class EndpointCore final : public Endpoint, private Site {
                *message);
   }
 
+  void on_top_ups(NodeId relay, const wire::TopUps& sent) override {
+    // Every member of a bank is told.
+    if (senders_.contains(sent.peer)) meter_.count_top_ups(relay, sent);
+  }
   void on_news_traffic(const wire::Envelope& envelope) override { meter_.count_envelope(context_.self(), envelope); }
 
   void on_decodable(const PlanFacts& plan, uint64_t generation, std::vector<coding::Symbols> symbols) override {

@@ -32,7 +32,7 @@ constexpr std::string_view name(Hold hold) { return kHoldNames[static_cast<size_
 /// Bytes on all links, or their price, by what they were for.
 struct BillParts {
   double payload = 0;   ///< One copy of the stream, on the plan's average route.
-  double surplus = 0;   ///< The rest of the symbols that the cut condition needs.
+  double surplus = 0;   ///< The rest of the symbols that the cut condition needs, and top-ups.
   double rounding = 0;  ///< Sealing and padding.
   double tags = 0;      ///< Coefficients and tags.
   double framing = 0;
@@ -118,7 +118,7 @@ struct HealthReport {
   std::vector<Suspect> suspects;
 };
 
-/// Bytes that this gateway caused one node to send to a neighbour, from its own plans and messages.
+/// Bytes that this gateway caused one node to send to a neighbour.
 struct LinkUsage {
   NodeId from{};
   NodeId to{};

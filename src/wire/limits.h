@@ -22,7 +22,7 @@ inline constexpr size_t kMaxRouteNodes = 128;
 inline constexpr size_t kMaxAckRoutes = 32;
 inline constexpr size_t kMaxNewsRoutes = 8;
 inline constexpr size_t kMaxNewsRouteNodes = 16;
-/// That one piece of news names as down, and as slow.
+/// That one piece of news names as down, as slow, and as topped up.
 inline constexpr size_t kMaxNewsLinks = 1024;
 inline constexpr size_t kMaxClaims = 4096;
 inline constexpr size_t kMaxAckRanges = 64;

@@ -3,6 +3,11 @@
 #include "wire/fields.h"
 
 namespace relaymesh::wire {
+namespace {
+
+constexpr uint64_t kTopUpsTag = 1;
+
+}  // namespace
 
 Bytes encode(const Watch& watch) {
   Writer writer;
@@ -30,7 +35,17 @@ Bytes signed_bytes(const LinkState& state) {
 }
 
 Bytes encode(const SignedLinkState& news) {
-  return Writer().raw(signed_bytes(news.state)).raw(news.signature).varint(news.watch).take();
+  Writer writer;
+  writer.raw(signed_bytes(news.state)).raw(news.signature).varint(news.watch);
+  if (news.top_ups.empty()) return writer.take();
+  write_extension(writer, kTopUpsTag, [&](Writer& value) {
+    value.varint(news.top_ups_serial).varint(news.top_ups.size());
+    for (const TopUps& sent : news.top_ups) {
+      value.fixed(static_cast<uint16_t>(sent.peer)).fixed(static_cast<uint16_t>(sent.neighbour));
+      value.varint(sent.frames).varint(sent.bytes);
+    }
+  });
+  return writer.take();
 }
 
 std::optional<SignedLinkState> parse_link_state(ByteView bytes) {
@@ -42,7 +57,15 @@ std::optional<SignedLinkState> parse_link_state(ByteView bytes) {
     link = {NodeId{reader.fixed<uint16_t>()}, static_cast<uint16_t>(reader.varint(kMaxWaitMs))};
   state.extensions = read_kept_extensions(reader, kMaxExtensionBytes);
   SignedLinkState news{std::move(state), reader.array<64>(), reader.varint()};
-  skip_extensions(reader);
+  read_extensions(reader, [&](uint64_t tag, Reader& value) {
+    if (tag != kTopUpsTag) return;
+    news.top_ups_serial = value.varint();
+    news.top_ups.resize(value.count(kMaxNewsLinks));
+    for (TopUps& sent : news.top_ups) {
+      sent = {NodeId{value.fixed<uint16_t>()}, NodeId{value.fixed<uint16_t>()},
+              static_cast<uint32_t>(value.varint(UINT32_MAX)), value.varint()};
+    }
+  });
   return reader.ok() ? std::optional(std::move(news)) : std::nullopt;
 }
 

@@ -33,12 +33,23 @@ struct LinkState {
   [[nodiscard]] bool is_empty() const { return !draining && down.empty() && slow.empty(); }
 };
 
+/// The top-ups that a relay has sent on one of its links, for one of a gateway's sessions, since it last told of them.
+struct TopUps {
+  NodeId peer{};
+  NodeId neighbour{};
+  uint32_t frames = 0;
+  uint64_t bytes = 0;
+};
+
 /// One signature serves every watcher. The envelope's MAC binds it to the watch that it answers, by which the gateway
 /// tells its age.
 struct SignedLinkState {
   LinkState state;
   crypto::Signature signature{};
   uint64_t watch = 0;
+  /// These two are for the one gateway, and only under the MAC. The serial tells copies apart, and rises within a boot.
+  uint64_t top_ups_serial = 0;
+  std::vector<TopUps> top_ups;
 };
 
 inline constexpr std::string_view kLinkStatePurpose = "relaymesh link state 1";

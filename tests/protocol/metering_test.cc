@@ -1,8 +1,9 @@
 #include <gmock/gmock.h>
 
 #include "network/network_files.h"
-#include "support/known_bug.h"
-#include "support/stream_mesh.h"
+#include "protocol/drawn_network.h"
+#include "protocol/hand_mesh.h"
+#include "protocol/plans/meter.h"
 
 namespace relaymesh::testing {
 namespace {
@@ -49,7 +50,53 @@ TEST_F(Metering, CountsTheTopUpsBehindARelayThatStalls) {
     if (++ticks % 175 == 50) net.process(relay).pause();
     if (ticks % 175 == 75) net.process(relay).resume();
   });
-  known_bug("top-ups are in no ledger", [&] { EXPECT_LT(share, 1.02) << "top-ups are in no ledger"; });
+  EXPECT_NEAR(share, 1, 0.02);
+}
+
+/// A mixer's word on its top-ups, after a hundred generations of which it sent none again.
+struct FalseTopUps : ::testing::Test {
+  FalseTopUps() {
+    const planner::Plan mixed{.kind = planner::PlanKind::kRecoded,
+                              .source_symbols = 2,
+                              .links = {{id["a"], id["r1"], 2}, {id["r1"], id["r2"], 2}, {id["r2"], id["b"], 2}}};
+    const protocol::LivePlan plan(sender.exchange, id.session(), mixed, nullptr);
+    for (int generation = 0; generation < 100; ++generation)
+      meter.count_generation(id["b"], plan, {0, plan.coder->geometry_for(10'000)}, 10'000, protocol::Meter::Use::kData);
+    for (const protocol::LinkUsage& used : meter.take_usage()) {
+      if (used.from == id["r1"]) frame_bytes = used.bytes / 100;
+    }
+  }
+
+  /// In frames of the planned size.
+  uint64_t counted_when_it_claims_all(const char* relay, const char* neighbour) {
+    meter.count_top_ups(id[relay], {id["b"], id[neighbour], UINT32_MAX, UINT64_MAX});
+    uint64_t bytes = 0;
+    for (const protocol::LinkUsage& used : meter.take_usage()) bytes += used.bytes;
+    return bytes / frame_bytes;
+  }
+
+  DrawnNetwork id{"a-r1 r1-r2 r2-b r1-r3 r3-b"};
+  VirtualMesh mesh{id.network()};
+  HandNode sender{mesh, id["a"]};
+  protocol::Health health{mesh.time, sender.exchange.context.keyring, [] {}};
+  protocol::Meter meter{sender.exchange.context.keyring, health};
+  uint64_t frame_bytes = 0;
+};
+
+TEST_F(FalseTopUps, CountOnlyOnThePlansLinksOutOfThatRelay) {
+  meter.on_promises(id["b"], 100);
+  for (const char* neighbour : {"a", "r3", "b"}) EXPECT_EQ(counted_when_it_claims_all("r1", neighbour), 0U);
+  EXPECT_EQ(counted_when_it_claims_all("r2", "r1"), 0U);
+}
+
+TEST_F(FalseTopUps, CountTwoForEachPromiseAndForEachGenerationAtMost) {
+  const uint64_t on_trust = counted_when_it_claims_all("r1", "r2");
+  EXPECT_LE(on_trust, 16U);
+  EXPECT_EQ(counted_when_it_claims_all("r1", "r2"), 0U);
+  meter.on_promises(id["b"], 5);
+  EXPECT_EQ(counted_when_it_claims_all("r1", "r2"), 10U);
+  meter.on_promises(id["b"], UINT64_MAX);
+  EXPECT_EQ(on_trust + 10 + counted_when_it_claims_all("r1", "r2"), 200U);
 }
 
 }  // namespace

@@ -214,6 +214,11 @@ TEST(LinkStates, ComeBackAsTheyWereAndAreRefusedWhenCutShortOrOutOfOrder) {
   expect_exact(again(parse_watch), encode(Watch{70'000, true, {kRoute, kRoute}}));
   SignedLinkState news{{{{5, 6}, 7}, true, {NodeId{1}, NodeId{300}}, {{NodeId{2}, 250}}, {9, 1, 0xab}}, {3}, 70'000};
   expect_exact(again(parse_link_state), encode(news));
+  SignedLinkState topped_up = news;
+  topped_up.top_ups_serial = 300;
+  topped_up.top_ups = {{NodeId{4}, NodeId{300}, 2, 70'000}};
+  EXPECT_EQ(parse_link_state(encode(topped_up))->top_ups.at(0).bytes, 70'000U);
+  EXPECT_EQ(again(parse_link_state)(encode(topped_up)), encode(topped_up));
   std::ranges::reverse(news.state.down);
   EXPECT_FALSE(parse_link_state(encode(news)));
 }

@@ -36,6 +36,8 @@ struct Context {
   OwnClock clock;
   ReplayGuard replays;
   SymbolsObserver observer;  ///< May be empty.
+  /// Hears of each top-up that leaves, with its size.
+  std::function<void(const Flow&, NodeId neighbour, size_t bytes)> on_top_up = [](const Flow&, NodeId, size_t) {};
 };
 
 }  // namespace relaymesh::protocol

@@ -12,7 +12,9 @@ Exchange::Exchange(Runtime& runtime, wire::Links& links, Keyring keyring, Site* 
       reporter(context, courier, links),
       news(context, courier, site),
       links_(links),
-      site_(site) {}
+      site_(site) {
+  context.on_top_up = std::bind_front(&Reporter::on_top_up, &reporter);
+}
 
 void Exchange::set_keyring(Keyring keyring) {
   keyring.learn_from(context.keyring);

@@ -181,6 +181,11 @@ void NewsTable::on_link_state(const wire::Envelope& envelope) {
   if (watch == watched.watches.end() || context_.now() - watch->when >= wire::kWatchLifetime)
     return context_.tally.drop(Drop::kUnasked);
   listener_->on_news_traffic(envelope);
+  if (const std::pair told(watch->serial, news->top_ups_serial);
+      !news->top_ups.empty() && told > watched.top_ups_told) {
+    watched.top_ups_told = told;
+    for (const wire::TopUps& sent : news->top_ups) listener_->on_top_ups(node, sent);
+  }
 
   const auto order = [](uint64_t serial, const wire::Stamp& stamp) {
     return std::tuple(serial, stamp.sent.unix_s, stamp.count);

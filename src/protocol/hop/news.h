@@ -29,6 +29,8 @@ class NewsListener {
 
   /// The table's queries already show it.
   virtual void on_news(const News& /*news*/) {}
+  /// Once for each time that the relay tells of them.
+  virtual void on_top_ups(NodeId /*relay*/, const wire::TopUps& /*sent*/) {}
   /// A watch as it left, or news as it arrived, for the ledger.
   virtual void on_news_traffic(const wire::Envelope& /*envelope*/) {}
 };
@@ -74,7 +76,8 @@ class NewsTable {
     Duration retry_gap{};
     std::deque<Sent> watches;  ///< The last few, oldest first.
     wire::LinkState state;
-    Sent answered;  ///< The watch that `state` came under.
+    Sent answered;                               ///< The watch that `state` came under.
+    std::pair<uint64_t, uint64_t> top_ups_told;  ///< The serials of the watch, and of the last word on top-ups.
     TokenBucket changes{2 * wire::kNewsPerSecond, 4 * wire::kNewsPerSecond};
   };
 

@@ -14,6 +14,8 @@ constexpr Duration kLeastHoldDown = 50ms;
 constexpr Duration kLongestHoldDown = 1s;
 /// Links that fail together go in one piece of news.
 constexpr Duration kGatherFor = 2ms;
+/// Less than a relay that drains stays quiet for before it exits.
+constexpr Duration kGatherTopUpsFor = 300ms;
 /// Round trips drift, so they only ride on news and answers that are sent anyway.
 constexpr Duration kRemeasureAfter = 5s;
 /// But the end of a slow spell is news, since gateways wait longer for every trace across a slow link.
@@ -29,7 +31,8 @@ Reporter::Reporter(Context& context, Courier& courier, const wire::Links& links)
       courier_(courier),
       measured_(links),
       announcements_(wire::kNewsPerSecond, 2 * wire::kNewsPerSecond),
-      timer_(context.runtime, [this] { review(); }) {
+      timer_(context.runtime, [this] { review(); }),
+      top_ups_timer_(context.runtime, [this] { tell_top_ups(); }) {
   on_new_map();
 }
 
@@ -130,6 +133,25 @@ void Reporter::tell(const Watcher& watcher, wire::SignedLinkState news) {
   const Bytes body = wire::encode(news);
   for (const wire::Route& route : watcher.watch.routes) {
     if (context_.queues.connection(route[1]) != 0) courier_.send(route, body, wire::Cargo::kNews, watcher.member);
+  }
+}
+
+void Reporter::on_top_up(const Flow& flow, NodeId neighbour, size_t bytes) {
+  auto& untold = top_ups_[flow.from];
+  wire::TopUps& sent = untold.try_emplace({flow.to, neighbour}, wire::TopUps{flow.to, neighbour}).first->second;
+  ++sent.frames;
+  sent.bytes += bytes;
+  untold.size() < wire::kMaxNewsLinks ? top_ups_timer_.set_within(kGatherTopUpsFor) : tell_top_ups();
+}
+
+void Reporter::tell_top_ups() {
+  for (const auto& [gateway, untold] : std::exchange(top_ups_, {})) {
+    wire::SignedLinkState news = current_state();
+    news.top_ups_serial = ++top_ups_serial_;
+    for (const auto& [key, sent] : untold) news.top_ups.push_back(sent);
+    for (const auto& [key, watcher] : watchers_) {
+      if (key.first == gateway) tell(watcher, news);
+    }
   }
 }
 

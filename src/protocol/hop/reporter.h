@@ -7,7 +7,8 @@
 
 namespace relaymesh::protocol {
 
-/// Tells the gateways that watch this node which of its own links are down or slow, and whether it is draining.
+/// Tells the gateways that watch this node which of its own links are down or slow, whether it is draining, and what
+/// top-ups it has sent for them.
 ///
 /// A failure is told at once. A link that keeps failing is said to be up again only once it has lasted, so a neighbour
 /// that flaps can neither flood the mesh nor crowd out news of another link.
@@ -19,6 +20,7 @@ class Reporter {
   /// A link works while it is up and answers.
   void on_link(NodeId neighbour, bool works);
   void drain();
+  void on_top_up(const Flow& flow, NodeId neighbour, size_t bytes);
   /// The envelope has been admitted, and ends here.
   void on_watch(const wire::Envelope& envelope);
 
@@ -44,6 +46,7 @@ class Reporter {
   /// Signed afresh only if it has changed.
   const wire::SignedLinkState& current_state();
   void tell(const Watcher& watcher, wire::SignedLinkState news);
+  void tell_top_ups();
   void make_room_for(NodeId gateway);
 
   Context& context_;
@@ -56,7 +59,11 @@ class Reporter {
   wire::SignedLinkState signed_;
   std::optional<Instant> signed_at_;
   TokenBucket announcements_;
+  /// Not yet told. By gateway, and then by its peer and this node's neighbour.
+  std::map<NodeId, std::map<std::pair<NodeId, NodeId>, wire::TopUps>> top_ups_;
+  uint64_t top_ups_serial_ = 0;
   Timer timer_;
+  Timer top_ups_timer_;
 };
 
 }  // namespace relaymesh::protocol

@@ -325,7 +325,9 @@ void Station::send(Passage& passage, std::vector<coding::Symbols> outputs) {
     const auto symbols = static_cast<uint8_t>(std::min(outputs[i].count, facts_.source_symbols));
     wire::Frame frame =
         wire::encode(wire::SymbolsFrame{marks, facts_.id, outlet.edge, passage.header, std::move(outputs[i])});
+    const size_t bytes = frame.size();
     auto delivery = context_.queues.send_symbols(outlet.neighbour, outlet.flow, std::move(frame));
+    if (is_top_up && delivery->state != wire::Output::kDown) context_.on_top_up(outlet.flow, outlet.neighbour, bytes);
     if (!is_top_up) passage.departures.push_back({std::move(delivery), symbols});
   }
 }

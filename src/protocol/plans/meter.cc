@@ -9,6 +9,8 @@ constexpr size_t kMostNamedRoutes = 8192;
 /// What the peer's answers to one generation or envelope may count for, several times what they take.
 constexpr size_t kAnswerBytes = 4 << 10;
 constexpr size_t kMostAnswerCredit = 1 << 20;
+/// A relay's word may overtake the acknowledgement that has the promise.
+constexpr uint64_t kTopUpsOnTrust = 16;
 
 /// Sums over a plan's edges, each by some weight.
 struct Sums {
@@ -47,14 +49,14 @@ void add(BillParts& parts, const Sums& sums, const Shape& shape, Meter::Use use)
 
 Meter::Meter(const Keyring& keyring, const Health& health) : keyring_(keyring), health_(health) {}
 
-double Meter::count_link(NodeId peer, NodeId from, NodeId to, size_t bytes, bool rejected) {
+double Meter::count_link(NodeId peer, NodeId from, NodeId to, size_t bytes, bool rejected, size_t frames) {
   // A route may be older than the map.
   const auto link = keyring_.network().link_between(from, to);
   if (!link) return 0;
   const uint64_t key = uint64_t{index(peer)} << 32 | index(from) << 16 | index(to);
   LinkUsage& usage = usage_.try_emplace(key, LinkUsage{.from = from, .to = to, .peer = peer}).first->second;
   usage.bytes += bytes;
-  usage.ip_bytes += wire::ip_bytes(bytes - wire::kLinkOverheadBytes);
+  usage.ip_bytes += frames * wire::ip_bytes(bytes / frames - wire::kLinkOverheadBytes);
   if (rejected) usage.rejected_bytes += bytes;
   return keyring_.network().link(*link).price_per_gb / 1e9;
 }
@@ -96,9 +98,36 @@ void Meter::count_generation(NodeId peer, const LivePlan& plan, const wire::Gene
       sums->edges += weight;
     }
     if (edge.from == 0) shape.symbols_sent += edge.symbols;
+    if (edge.from == 0 || !laid.recoded) continue;
+    TopUpRoom& room = top_up_room_[peer].try_emplace(link, TopUpRoom{kTopUpsOnTrust}).first->second;
+    room.bytes += wire::kMaxTopUps * total;
+    room.largest_frame_bytes = std::max<uint64_t>(room.largest_frame_bytes, total);
   }
   add(accounts_[peer].bytes, bytes, shape, use);
   add(accounts_[peer].dollars, dollars, shape, use);
+}
+
+void Meter::on_promises(NodeId peer, uint64_t count) {
+  for (auto& [link, room] : top_up_room_[peer])
+    room.frames =
+        std::min<uint64_t>(room.frames + wire::kMaxTopUps * std::min<uint64_t>(count, UINT32_MAX), UINT32_MAX);
+}
+
+void Meter::count_top_ups(NodeId relay, const wire::TopUps& sent) {
+  const LinkEnds link{relay, sent.neighbour};
+  const auto found = top_up_room_[sent.peer].find(link);
+  if (found == top_up_room_[sent.peer].end()) return;
+  TopUpRoom& room = found->second;
+  const uint64_t frames = std::min<uint64_t>({sent.frames, room.frames, room.bytes / wire::kLinkOverheadBytes});
+  if (frames == 0) return;
+  const uint64_t overhead_bytes = frames * wire::kLinkOverheadBytes;
+  const uint64_t most_bytes = std::min(room.bytes, frames * room.largest_frame_bytes);
+  const uint64_t bytes = std::min(sent.bytes, most_bytes - overhead_bytes) + overhead_bytes;
+  room.frames -= frames;
+  room.bytes -= bytes;
+  const double price = count_link(sent.peer, link.from, link.to, bytes, health_.is_failing(link), frames);
+  accounts_[sent.peer].bytes.surplus += static_cast<double>(bytes);
+  accounts_[sent.peer].dollars.surplus += static_cast<double>(bytes) * price;
 }
 
 void Meter::name_route(const wire::Route& route) {

@@ -8,8 +8,8 @@
 
 namespace relaymesh::protocol {
 
-/// Counts the bytes that a gateway's sessions put on each link, from its own plans and messages and never from a
-/// relay's word. The sender counts for both ends of a session.
+/// Counts the bytes that a gateway's sessions put on each link, from its own plans and messages. The sender counts
+/// for both ends of a session. Only top-ups rest on a relay's word.
 class Meter {
  public:
   struct Account {
@@ -23,6 +23,12 @@ class Meter {
   void count_plan(NodeId peer, const LivePlan& plan);
   void count_generation(NodeId peer, const LivePlan& plan, const wire::GenerationHeader& header, size_t stream_bytes,
                         Use use);
+  /// The peer has been promised so many more top-ups.
+  void on_promises(NodeId peer, uint64_t count);
+  /// A relay's word counts only on its own links, and only for what it could have sent: two frames of the planned size
+  /// for each promise, and for each generation. Promises take a session off its mixers, so a lie gains no more than
+  /// real top-ups would.
+  void count_top_ups(NodeId relay, const wire::TopUps& sent);
   /// The envelope is as it left here, or as it arrived. One that arrived counts only if this gateway has lately named
   /// its route, and only in proportion to what this gateway has sent. So no peer can run up this bank's bill.
   void count_envelope(NodeId peer, const wire::Envelope& envelope);
@@ -34,8 +40,15 @@ class Meter {
   std::vector<LinkUsage> take_usage();
 
  private:
+  /// What top-ups on one link of a session may still count for.
+  struct TopUpRoom {
+    uint64_t frames = 0;
+    uint64_t bytes = 0;
+    uint64_t largest_frame_bytes = 0;
+  };
+
   /// Returns the price of a byte there.
-  double count_link(NodeId peer, NodeId from, NodeId to, size_t bytes, bool rejected = false);
+  double count_link(NodeId peer, NodeId from, NodeId to, size_t bytes, bool rejected = false, size_t frames = 1);
   void count_control(NodeId peer, NodeId from, NodeId to, size_t bytes);
   [[nodiscard]] bool is_named(const wire::Route& route) const;
   /// Returns what answers from the peer may still count for.
@@ -47,6 +60,7 @@ class Meter {
   boost::unordered_flat_map<uint64_t, LinkUsage> usage_;
   std::array<boost::unordered_flat_set<wire::Route>, 2> named_;  ///< The newer half, and the older.
   std::unordered_map<NodeId, size_t> answer_credit_;
+  std::unordered_map<NodeId, std::map<LinkEnds, TopUpRoom>> top_up_room_;  ///< By peer.
 };
 
 }  // namespace relaymesh::protocol

@@ -319,9 +319,10 @@ void Transmitter::on_ack(const wire::Ack& ack) {
       plans_.audit(arrived->first, arrived->second, queue);
   }
   if (std::exchange(filling_marks_, ack.filling_marks) < ack.filling_marks) rate_.on_filling(now);
-  if (const uint64_t known = std::exchange(top_ups_, ack.top_ups);
-      known < ack.top_ups && session_.services.options.replanning)
-    session_.topped_up.on_promises(ack.top_ups - known, now);
+  if (const uint64_t known = std::exchange(top_ups_, ack.top_ups); known < ack.top_ups) {
+    session_.services.meter.on_promises(session_.peer, ack.top_ups - known);
+    if (session_.services.options.replanning) session_.topped_up.on_promises(ack.top_ups - known, now);
+  }
   for (const wire::Trouble& trouble : ack.troubles) on_trouble(trouble);
 
   // If all is overdue the mesh may only be slow, so the first part alone goes again, to find out.
