@@ -5,7 +5,7 @@
 - **Cause:** Labels under a `line` column were ignored, "due" or "sum" anywhere made a total, and a row above the header with a cell
   too many was always a title.
 - **Fix:** Such labels are read. "Due" and "sum" make a total only at the start, or after words such as "amount". A wide row is judged
-  like any other. A "total" below the whole that matches no sum, such as "Total port rent", was skipped as harmless: it is now refused
+  like any other. A "total" that matches no sum, such as "Total port rent", was skipped if it was below the whole: it is now refused
   by name. The title `From,1 May,To,31 May,Currency,USD` tied with the header and won: of two such rows, the one with fewer cells now wins.
 - **Test:** `InvoiceTest.ReadsLabelsUnderTheLineNumbers`, `TellsAChargeThatIsDueFromTheAmountDue`,
   `NoChargeWithACellTooManyIsTakenForATitle`, `DropsNoChargeThatIsCalledATotal` and `TitlesAndTotalsChangeNothing`.

@@ -98,12 +98,25 @@ void dispute_one_sided_rounding(std::vector<Verdict>& verdicts) {
   }
 }
 
+std::optional<Verdict> false_total(const Invoice& invoice, std::span<const Verdict> lines) {
+  const auto& [description, stated_dollars, bytes] = invoice.above_the_rows;
+  double dollars = stated_dollars;
+  double rounding = 0;
+  for (const Verdict& line : lines) {
+    if (invoice.lines.at(line.key).dollars) continue;
+    dollars -= line.dollars;
+    rounding += line.rounding_dollars + line.dollars * (kPriceSlack - 1);
+  }
+  if (dollars <= rounding) dollars = 0;
+  if (dollars == 0 && bytes == 0) return std::nullopt;
+  return Verdict{.finding = "false_total", .bytes = bytes, .dollars = dollars, .description = description};
+}
+
 void add_extras(const Invoice& invoice, double agreed_fees, std::vector<Verdict>& verdicts) {
   for (const InvoiceExtra& extra : invoice.extras) {
-    Verdict& verdict = verdicts.emplace_back(
-        Verdict{.finding = "credit", .bytes = extra.bytes, .dollars = extra.dollars, .description = extra.description});
-    if (extra.kind == InvoiceExtra::Kind::kFalseTotal) verdict.finding = "false_total";
-    if (extra.kind != InvoiceExtra::Kind::kFee) continue;
+    Verdict& verdict =
+        verdicts.emplace_back(Verdict{.finding = "credit", .dollars = extra.dollars, .description = extra.description});
+    if (extra.dollars < 0) continue;
     verdict.counted.dollars = std::min(extra.dollars, agreed_fees);
     verdict.finding = extra.dollars <= agreed_fees + 1e-9 ? "agreed_fee" : "fee";
     agreed_fees -= verdict.counted.dollars;
@@ -120,7 +133,9 @@ Comparison compare(const Invoice& invoice, const Bill& ledger, const network::Ne
     verdicts.push_back(judge.line(key, line, found != ledger.rows().end() ? found->second : Charge()));
   }
   dispute_one_sided_rounding(verdicts);
+  const std::optional<Verdict> total = false_total(invoice, verdicts);
   add_extras(invoice, terms.agreed_fees, verdicts);
+  if (total) verdicts.push_back(*total);
 
   network::TableWriter table({"day", "from", "to", "finding", "invoiced_bytes", "ledger_bytes", "invoiced_dollars",
                               "ledger_dollars", "over_billed_dollars", "rejected_bytes", "rejected_dollars",

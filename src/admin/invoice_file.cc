@@ -47,23 +47,35 @@ bool names_a_link(const Row& row) {
   return is_node("from") && is_node("to");
 }
 
-/// As "Amount due" and "Sum of links" do, but not "Rent due" or "Lump sum".
-bool names_the_sum(const std::string& label) {
+std::vector<std::string> words_besides(const std::string& label, std::initializer_list<std::string_view> these) {
   std::vector<std::string> words;
   boost::split(words, label, !boost::is_alpha());
-  const auto first = std::ranges::find_if(words, [](const std::string& word) {
-    return !word.empty() &&
-           !has_word(word, {"amount", "balance", "payment", "invoice", "grand", "net", "gross", "now"});
+  std::erase_if(words, [&](const std::string& word) {
+    return word.empty() || has_word(word, these) ||
+           has_word(word, {"amount", "balance", "payment", "invoice", "grand", "net", "gross", "now"});
   });
-  return first != words.end() && has_word(*first, {"sum", "due"});
+  return words;
 }
 
-/// "Total surcharge" is one more charge.
-bool is_total(const Row& row) {
+/// As "Amount due" and "Sum of links" are, but not "Rent due" or "Lump sum".
+bool is_called_a_total(const Row& row) {
   const std::string label = label_of(row);
-  return !names_a_link(row) && (has_word(label, {"total", "subtotal"}) || names_the_sum(label)) &&
-         (has_word(label, {"incl", "including", "excl", "excluding", "before", "after"}) ||
-          !has_word(label, {"surcharge", "fee", "tax", "taxe", "vat", "credit", "discount", "extra", "adjustment"}));
+  const std::vector<std::string> words = words_besides(label, {});
+  return !names_a_link(row) &&
+         (has_word(label, {"total", "subtotal"}) || (!words.empty() && has_word(words.front(), {"sum", "due"})));
+}
+
+/// As "Grand total" can, but not "Total port rent".
+bool can_only_be_a_total(const Row& row) {
+  return words_besides(label_of(row), {"total", "subtotal", "sub", "sum", "due", "payable", "usd"}).empty();
+}
+
+/// As "Total surcharge" does, but not "Total with surcharge".
+bool leaves_out_the_links(const Row& row) {
+  const std::string label = label_of(row);
+  return has_word(label, {"surcharge", "fee", "tax", "taxe", "vat", "credit", "discount", "extra", "adjustment"}) &&
+         !has_word(label, {"inc", "incl", "including", "inclusive", "ex", "excl", "excluding", "exclusive", "before",
+                           "after", "with", "without", "plus", "less", "and", "net"});
 }
 
 class InvoiceReader {
@@ -148,24 +160,39 @@ class InvoiceReader {
                           std::min((sum.rows + 1) * rounding, 2 * rounding + 1e-3 * std::abs(sum.*part)) + 1e-9;
   }
 
-  /// A total may cover the rows since the last one, all before it, the links' rows, or all there are.
-  Status add_extras() {
+  [[nodiscard]] bool is_sum(const InvoiceRow& read, const Sum& sum) const {
+    return matches(read.bytes, sum, &Sum::bytes, invoice_.rounding_bytes) &&
+           matches(read.dollars, sum, &Sum::dollars, invoice_.rounding_dollars);
+  }
+
+  /// Gives the sums of the links' rows, of the other charges, and of both.
+  std::array<Sum, 3> mark_totals() {
     Sum links;
+    Sum extras;
     Sum whole;
     for (InvoiceRow& read : rows_) {
-      // Its label may be in a column that is not read.
-      const bool is_bare_sum = label_of(read.row).empty() && (read.bytes || read.dollars) &&
-                               matches(read.bytes, whole, &Sum::bytes, invoice_.rounding_bytes) &&
-                               matches(read.dollars, whole, &Sum::dollars, invoice_.rounding_dollars);
-      read.is_total = is_total(read.row) || (is_bare_sum && &read == &rows_.back());
-      if (!read.is_total) whole.add(read);
-      if (names_a_link(read.row) && read.bytes) links.add(read);
+      if (is_called_a_total(read.row)) {
+        read.is_total = !leaves_out_the_links(read.row) || is_sum(read, extras);
+      } else {
+        // Its label may be in a column that is not read.
+        read.is_total = &read == &rows_.back() && label_of(read.row).empty() && is_sum(read, whole);
+      }
+      if (read.is_total) continue;
+      whole.add(read);
+      (names_a_link(read.row) && read.bytes ? links : extras).add(read);
     }
+    return {links, extras, whole};
+  }
+
+  /// A total may also cover the rows since the last one, or all before it.
+  Status add_extras() {
+    const auto [links, extras, whole] = mark_totals();
     Sum so_far;
     Sum section;
     for (const InvoiceRow& read : rows_) {
       if (read.is_total) {
-        RM_TRY(check_total(read, {std::exchange(section, {}), so_far, links, whole}));
+        const Sum last_section = std::exchange(section, {});
+        if (!leaves_out_the_links(read.row)) RM_TRY(check_total(read, {last_section, so_far, links, extras, whole}));
         continue;
       }
       so_far.add(read);
@@ -174,28 +201,29 @@ class InvoiceReader {
       if (!read.dollars && names_a_link(read.row))
         return read.row.fault("there is no quantity; give it in a column named gb or bytes");
       if (!read.dollars && read.bytes) return read.row.fault("from and to must name the link's two ends");
+      if (!read.dollars && !read.row.text("price_per_gb").empty())
+        return read.row.fault("there is a price but no quantity; give a flat fee in a column named dollars");
       if (read.dollars.value_or(0) == 0) continue;
-      using enum InvoiceExtra::Kind;
-      invoice_.extras.push_back({*read.dollars > 0 ? kFee : kCredit, describe(read.row), *read.dollars});
+      invoice_.extras.push_back({describe(read.row), *read.dollars});
     }
     return {};
   }
 
-  /// One that matches no sum is false if it is above the whole. Below that it may as well be a charge.
-  Status check_total(const InvoiceRow& total, const std::array<Sum, 4>& sums) {
+  /// Several totals may repeat one overcharge, so only the highest counts.
+  Status check_total(const InvoiceRow& total, const std::array<Sum, 5>& sums) {
     const auto excess = [&](std::optional<double> stated, double Sum::*part, double rounding) {
       const auto is_it = [&](const Sum& sum) { return matches(stated, sum, part, rounding); };
-      return !stated || std::ranges::any_of(sums, is_it) ? 0 : *stated - sums.back().*part;
+      return stated.value_or(0) == 0 || std::ranges::any_of(sums, is_it) ? 0 : *stated - sums.back().*part;
     };
     const double dollars = excess(total.dollars, &Sum::dollars, invoice_.rounding_dollars);
     const double bytes = excess(total.bytes, &Sum::bytes, invoice_.rounding_bytes);
-    if (dollars > 0 || bytes > 0) {
-      invoice_.extras.push_back(
-          {InvoiceExtra::Kind::kFalseTotal, describe(total.row), std::max(dollars, 0.0), std::max(bytes, 0.0)});
-    } else if (total.dollars ? *total.dollars != 0 && dollars < 0 : total.bytes != 0 && bytes < 0) {
-      return total.row.fault("'{:.60}' is no sum of rows; give it another name if it is a charge, or else remove it",
+    if (!can_only_be_a_total(total.row) && (total.dollars ? dollars : bytes) != 0) {
+      return total.row.fault("'{:.60}' is no sum of rows; call it 'Total' if it is one, or else give it another name",
                              label_of(total.row));
     }
+    InvoiceExtra& highest = invoice_.above_the_rows;
+    if (dollars > highest.dollars || bytes > highest.bytes)
+      highest = {describe(total.row), std::max(dollars, highest.dollars), std::max(bytes, highest.bytes)};
     return {};
   }
 

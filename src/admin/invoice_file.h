@@ -16,12 +16,9 @@ struct InvoiceLine {
 
 /// Money that is for no traffic.
 struct InvoiceExtra {
-  enum class Kind : uint8_t { kFee, kCredit, kFalseTotal };
-
-  Kind kind = Kind::kFee;
   std::string description;
-  double dollars = 0;  ///< For a false total, what it has above its rows.
-  double bytes = 0;    ///< Likewise.
+  double dollars = 0;  ///< Negative for a credit.
+  double bytes = 0;
 };
 
 /// A carrier's word.
@@ -29,6 +26,8 @@ struct Invoice {
   bool by_day = false;
   std::map<BillKey, InvoiceLine> lines;
   std::vector<InvoiceExtra> extras;
+  /// What its highest total has above the figures of its rows. Lines with no dollars are still to be taken from this.
+  InvoiceExtra above_the_rows;
   /// Half a unit in the last digit that it shows.
   double rounding_bytes = 0;
   double rounding_dollars = 0;

@@ -189,7 +189,7 @@ bool UnknownColumns::could_be_money(const std::string& cell) const {
   if (columns_.takes_numbers.empty()) return false;
   const bool has_sign = std::ranges::any_of(std::array{"$", "\u20ac", "\u00a3"},
                                             [&](const char* sign) { return cell.find(sign) != std::string::npos; });
-  return has_sign || (!has(header_.words, columns_.takes_numbers) && parse_figure(cell));
+  return has_sign || parse_figure(cell);
 }
 
 std::vector<std::string> UnknownColumns::ignored() const {

@@ -97,6 +97,29 @@ TEST_F(InvoiceTest, ASummaryMayRepeatTheTrafficAlone) {
   EXPECT_NEAR(result->invoiced_dollars, 1.2, 1e-9);
 }
 
+TEST_F(InvoiceTest, NoTotalIsBilledAgain) {
+  const std::string rows = "from,to,gb,dollars\neast,oak-1,100,1.00\n";
+  for (const char* label : {"Total with VAT", "Total (plus tax)", "Total charges and fees", "Total net of credits"})
+    EXPECT_NEAR(check(fmt::format("{}VAT,,,0.20\n{},,,1.20\n", rows, label)).value().invoiced_dollars, 1.2, 1e-9)
+        << label;
+  const std::string fees = rows + "Port fee,,,100\nCross connect,,,50\nTotal fees,,,150\nAmount due,,,151\n";
+  EXPECT_NEAR(check(fees).value().invoiced_dollars, 151, 1e-9);
+  EXPECT_NEAR(check(rows + "Subtotal,,,101\nTotal,,,101\nAmount due,,,101\n").value().over_billed_dollars, 100, 1e-9);
+  EXPECT_THAT(fault_of(check(rows + "Total port rent,,,50\n")), HasSubstr("is no sum of rows"));
+}
+
+TEST_F(InvoiceTest, DollarsInTheTotalAloneAreHeldToTheLedgersPrices) {
+  const std::string rows = "from,to,gb,dollars\neast,oak-1,100,\nelm-1,west,20,\n";
+  EXPECT_EQ(check(rows + "Total,,120,1.20\n").value().disputed_lines, 0);
+  EXPECT_NEAR(check(rows + "Total,,120,5.20\n").value().over_billed_dollars, 4, 1e-9);
+}
+
+TEST_F(InvoiceTest, NoBareFigureIsLeftOut) {
+  EXPECT_THAT(fault_of(check("from,to,gb,dollars,NRC\neast,oak-1,100,1.00,900.00\n")), HasSubstr("NRC"));
+  EXPECT_THAT(fault_of(check("from,to,gb,price_per_gb\neast,oak-1,100,0.01\nPort fee,,,500\n")),
+              HasSubstr("line 3: there is a price but no quantity"));
+}
+
 TEST_F(InvoiceTest, ExposesEachKindOfOverBilling) {
   const Comparison result =
       check(
