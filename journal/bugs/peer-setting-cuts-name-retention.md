@@ -10,4 +10,4 @@ That left a receiver whose vault is off. Such a one now keeps the names themselv
 **Test.** `OldDisk.ARestoredSenderKeepsNamesThatOnlyItsPeerHasForgotten`, `AWipedSenderLearnsThemFromSeveralVolumes` and `ARestoredSenderKeepsItsNamesThoughItsPeerHasNoVault`.
 `Vault.AnOldDiskMovesItsReceiptsThereAFewInEachTurn` now waits until the names are past both retentions, so that it still meets a gap.
 
-**Cost.** One field in each of two questions, and record 22. A volume is taken whole, so a few names are kept for longer than they need be, which is [an open bug](wipe-revives-forgotten-names.md).
+**Cost.** One field in each of two questions, and record 22. A volume is taken whole, which at first [revived forgotten names](wipe-revives-forgotten-names.md).

@@ -23,9 +23,10 @@ constexpr uint64_t kLeastAllowanceBytes = 256 * 1024 * 1024;
 constexpr uint64_t kRoughLabelBytes = 100;
 
 /// Of a History or a Chain.
-template <typename Names>
-Bytes answer_from(const Names& chain, uint64_t after, uint64_t through) {
-  constexpr size_t kLabelBytesBesideNames = 44;
+template <typename Names, typename Collections>
+Bytes answer_from(const Names& chain, const Collections& collections, Duration now, uint64_t after, uint64_t through) {
+  // With a collection of its own.
+  constexpr size_t kLabelBytesBesideNames = 54;
   uint64_t seq = std::max(after, chain.base().seq);
   NamesAnswer answer{.start = chain.checkpoint(seq)};
   for (size_t bytes = kMaxRecordBytes; seq < std::min(through, chain.last());) {
@@ -34,6 +35,8 @@ Bytes answer_from(const Names& chain, uint64_t after, uint64_t through) {
     if (bytes > protocol::kMaxAnswerBytes) break;
     answer.labels.push_back(label);
   }
+  answer.collections = collections_within(collections, answer.start.seq, answer.start.seq + answer.labels.size());
+  for (Collection& collection : answer.collections) collection.at = std::min(collection.at - now, Duration());
   return encode(answer);
 }
 
@@ -100,12 +103,13 @@ void Answerer::answer_names(const NamesQuestion& question) {
   const uint64_t after = std::min(question.after, durable_);
   const uint64_t through = std::min(question.through, durable_);
   const Duration longer = question.within - context_.options.names_kept_for();
-  if (after >= book_.chain().base().seq || longer <= Duration())
-    return finish(answer_from(book_.chain(), after, through));
-  charge(
-      forgotten_.find(through > after ? after + 1 : after, context_.clock() - longer, [=, this](const Chain* stretch) {
-        finish(stretch != nullptr ? answer_from(*stretch, after, through) : answer_from(book_.chain(), after, through));
-      }));
+  const auto answer = [=, this](const Chain* stretch) {
+    const Duration now = context_.clock();
+    finish(stretch != nullptr ? answer_from(*stretch, forgotten_.collections(), now, after, through)
+                              : answer_from(book_.chain(), book_.collections(), now, after, through));
+  };
+  if (after >= book_.chain().base().seq || longer <= Duration()) return answer(nullptr);
+  charge(forgotten_.find(through > after ? after + 1 : after, context_.clock() - longer, answer));
 }
 
 store::PayloadPtr Answerer::payload_of(uint64_t seq) const {

@@ -171,15 +171,15 @@ void Book::archive(Draft draft) {
   write_slice(changes_, history_.archive(std::move(draft)), heads, std::nullopt);
 }
 
-void Book::collect(uint64_t through, Duration now) {
+void Book::collect(uint64_t through, Duration at) {
   if (through <= collected()) return;
   const Sums sums = history_.sums(collected(), through);
   retained_.set(retained_.amount() + sums.held_bytes);
   retained_disk_bytes_ += sums.disk_bytes;
-  if (!collections_.empty() && collections_.back().at / 1s == now / 1s) collections_.pop_back();
-  collections_.push_back({through, now});
+  while (!collections_.empty() && collections_.back().at / 1s >= at / 1s) collections_.pop_back();
+  collections_.push_back({through, at});
   write_collection(changes_, collections_.back());
-  if (collections_.size() > kMostCollections) thin_collections(now);
+  if (collections_.size() > kMostCollections) thin_collections(at);
 }
 
 void Book::thin_collections(Duration now) {
@@ -251,10 +251,14 @@ uint64_t Book::last_forgettable() const {
   return std::min({collected(), last() - 1, side_ == Side::kOutbox ? receipted() : kMaxSeq});
 }
 
+uint64_t Book::last_name_due(Duration time) const {
+  return std::min(collected_by(time - names_longer_), last_forgettable());
+}
+
 bool Book::age(Duration bytes_collected_by, Duration names_collected_by) {
   const uint64_t due = collected_by(bytes_collected_by);
   expire(std::min(due, expired() + kMostExpiredAtOnce));
-  const uint64_t through = std::min({collected_by(names_collected_by - names_longer_), expired(), last_forgettable()});
+  const uint64_t through = std::min(last_name_due(names_collected_by), expired());
   const uint64_t base = history_.base().seq;
   if (through > base) forget(history_.checkpoint(std::min(through, base + kMostForgottenAtOnce)));
   return expired() < due || history_.base().seq < through;
@@ -266,8 +270,7 @@ bool Book::locate_ageing(Duration bytes_collected_by, Duration names_collected_b
   const uint64_t through = std::min(due, expired() + kMostExpiredAtOnce);
   history_.locate(expired(), through, stretches);
   const uint64_t base = history_.base().seq;
-  const uint64_t names_due =
-      std::min({collected_by(names_collected_by - names_longer_), std::max(through, expired()), last_forgettable()});
+  const uint64_t names_due = std::min(last_name_due(names_collected_by), std::max(through, expired()));
   if (names_due > base)
     history_.locate(base, std::min(names_due, base + kMostForgottenAtOnce) + History::kProofReach, stretches);
   return through < due || names_due > base + kMostForgottenAtOnce;

@@ -49,6 +49,9 @@ class Book {
   [[nodiscard]] uint64_t collected() const {
     return collections_.empty() ? history_.base().seq : collections_.back().seq;
   }
+  [[nodiscard]] const std::deque<Collection>& collections() const { return collections_; }
+  /// The last name that `age` would let go of, for names collected by this time, once it had done all.
+  [[nodiscard]] uint64_t last_name_due(Duration time) const;
   [[nodiscard]] Duration last_collected_at() const { return collections_.empty() ? 0us : collections_.back().at; }
   [[nodiscard]] uint64_t expired() const { return history_.expired(); }
   [[nodiscard]] const Share& bytes() const { return bytes_; }
@@ -109,7 +112,8 @@ class Book {
   void truncate(const Checkpoint& last);
   void add_head(const SignedHead& head);
   void archive(Draft draft);
-  void collect(uint64_t through, Duration now);
+  /// Earlier batches count as collected by then too.
+  void collect(uint64_t through, Duration at);
   void set_mark(const Mark& mark);
   /// It is remembered until a name after `until` is forgotten. A client that comes later than that cannot tell what
   /// became of any batch of that time.
@@ -145,11 +149,6 @@ class Book {
   void write_snapshot(Writer& writer) const;
 
  private:
-  struct Collection {
-    uint64_t seq = 0;
-    Duration at{};
-  };
-
   void write_history(Writer& writer) const;
   /// Each writes one record.
   void write_slice(Writer& writer, const Slice& slice, size_t heads, const std::optional<Checkpoint>& end) const;

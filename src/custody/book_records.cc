@@ -197,7 +197,7 @@ void Book::replay_at(uint64_t seq, RecordKind kind, RecordReader& record) {
       if (reader.require(seq >= receipted())) add_head(read_signatures(reader, seq, kind == RecordKind::kOldHead));
       return;
     case RecordKind::kCollect:
-      return collect(seq, Duration(reader.varint(kMaxSeq)));
+      return collect(seq, read_clock(reader));
     case RecordKind::kExpire:
       if (reader.require(seq <= collected())) expire(seq);
       return;

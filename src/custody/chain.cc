@@ -47,6 +47,11 @@ Label read_without_name(Reader& reader) {
           .sha256 = reader.array<32>()};
 }
 
+Duration read_clock(Reader& reader) {
+  const Duration time(static_cast<int64_t>(reader.varint()));
+  return reader.require(time >= -Duration(kMaxSeq) && time <= Duration(kMaxSeq)) ? time : Duration();
+}
+
 Checkpoint read_checkpoint(Reader& reader) {
   Checkpoint checkpoint{.seq = reader.varint(kMaxSeq)};
   for (crypto::Digest& link : checkpoint.links) link = reader.array<32>();

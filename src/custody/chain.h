@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <deque>
 
 #include "base/codec.h"
@@ -46,10 +47,30 @@ struct Checkpoint {
   [[nodiscard]] Head head() const;
 };
 
+/// The batches through `seq` were collected by this time of the books' clock. It is negative for those that a new
+/// disk has learned to be older than itself.
+struct Collection {
+  uint64_t seq = 0;
+  Duration at{};
+};
+
+/// Those of the rising `collections` that date the batches in (after, through], with none past `through`.
+template <typename Collections>
+std::vector<Collection> collections_within(const Collections& collections, uint64_t after, uint64_t through) {
+  std::vector<Collection> within;
+  for (auto next = std::ranges::upper_bound(collections, after, {}, &Collection::seq);
+       next != collections.end() && after < through; after = next++->seq) {
+    within.push_back({std::min(next->seq, through), next->at});
+  }
+  return within;
+}
+
 void write_without_name(Writer& writer, const Label& label);
 void write(Writer& writer, const Checkpoint& checkpoint);
 Label read_without_name(Reader& reader);
 Checkpoint read_checkpoint(Reader& reader);
+/// A time of the books' clock, in two's complement.
+Duration read_clock(Reader& reader);
 
 crypto::Digest batch_digest(uint64_t seq, const Label& label);
 crypto::Digest join(const crypto::Digest& left, const crypto::Digest& right);

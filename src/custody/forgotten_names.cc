@@ -1,6 +1,5 @@
 #include "custody/forgotten_names.h"
 
-#include "custody/receipt_run.h"
 #include "custody/vault_keeper.h"
 
 namespace relaymesh::custody {
@@ -14,20 +13,20 @@ uint64_t ForgottenNames::find(uint64_t seq, Duration added_since, std::function<
   };
   const auto closed = std::ranges::partition_point(vault.volumes(), is_too_early);
   const auto give = [this, seq, found = std::move(found)] {
-    const auto stretch = std::ranges::lower_bound(stretches_, seq, {}, &Chain::last);
-    found(stretch != stretches_.end() ? &*stretch : nullptr);
+    const auto stretch = std::ranges::lower_bound(names_.stretches, seq, {}, &Chain::last);
+    found(stretch != names_.stretches.end() ? &*stretch : nullptr);
   };
   if (closed == vault.volumes().end()) {
-    stretches_ = read_chains(is_too_early(vault.open_volume()) ? ByteView() : ByteView(vault.open_bytes()));
+    names_ = read_names(is_too_early(vault.open_volume()) ? ByteView() : ByteView(vault.open_bytes()));
     give();
     return 0;
   }
-  if (!stretches_.empty() && stretches_.back().last() == closed->last && era == era_) {
+  if (!names_.stretches.empty() && names_.stretches.back().last() == closed->last && era == era_) {
     give();
     return 0;
   }
   read_volume(context_, *closed, lifetime_.guard([this, era, give](const Outcome<Bytes>& runs) {
-    stretches_ = read_chains(runs ? ByteView(*runs) : ByteView());
+    names_ = read_names(runs ? ByteView(*runs) : ByteView());
     era_ = era;
     give();
   }));

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "custody/context.h"
+#include "custody/receipt_run.h"
 
 namespace relaymesh::custody {
 
@@ -13,14 +13,16 @@ class ForgottenNames {
   /// than `seq`, and lasts until the next call. It leaves out volumes that were last added to before `added_since`. One
   /// call at a time. Returns the bytes that it has to read.
   uint64_t find(uint64_t seq, Duration added_since, std::function<void(const Chain*)> found);
+  /// Those that date the stretch that was last found.
+  [[nodiscard]] const std::vector<Collection>& collections() const { return names_.collections; }
   /// Gives back the memory.
-  void clear() { stretches_.clear(); }
+  void clear() { names_ = {}; }
 
  private:
   Context& context_;
   const Book& book_;
   /// Of the volume that was read last, since the next call is likely to need it too.
-  std::vector<Chain> stretches_;
+  RunNames names_;
   uint64_t era_ = 0;
   Lifetime lifetime_;
 };

@@ -14,8 +14,10 @@ constexpr uint8_t kVersion = 2;
 
 enum ProgressTag : uint8_t { kMarkTag = 1, kLargestBatchTag = 2, kFullTag = 3, kCursorTag = 4 };
 enum HeadAnswerTag : uint8_t { kSentTag = 1, kPartTag = 2, kAheadTag = 3 };
+enum NamesAnswerTag : uint8_t { kCollectionsTag = 1 };
 enum BatchTag : uint8_t { kNameTag = 1, kFirstChunkTag = 2 };
 
+constexpr Duration kMostAge = 1000 * 366 * 24h;
 constexpr uint64_t kMaxChunks = kMaxBatchBytes / store::kChunkBytes;
 
 template <typename T>
@@ -202,13 +204,21 @@ Bytes encode(const NamesAnswer& answer) {
   Writer writer;
   write(writer, answer.start);
   write_list(writer, answer.labels, write_label);
+  write_extension(writer, kCollectionsTag, [&](Writer& value) {
+    for (const auto& [seq, at] : answer.collections) value.varint(seq - answer.start.seq).varint(-at.count());
+  });
   return writer.take();
 }
 
 std::optional<NamesAnswer> decode_names_answer(ByteView bytes) {
   Reader reader(bytes);
   NamesAnswer answer{.start = read_checkpoint(reader), .labels = read_list(reader, bytes.size(), read_label)};
-  skip_extensions(reader);
+  read_extensions(reader, [&](uint64_t tag, Reader& value) {
+    while (tag == kCollectionsTag && value.ok() && value.remaining() > 0) {
+      answer.collections.push_back(
+          {answer.start.seq + value.varint(answer.labels.size()), -Duration(value.varint(kMostAge.count()))});
+    }
+  });
   return if_finished(reader, std::move(answer));
 }
 

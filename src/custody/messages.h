@@ -88,6 +88,8 @@ struct NamesQuestion {
 struct NamesAnswer {
   Checkpoint start;
   std::vector<Label> labels;
+  /// Of those that are collected, by a clock that reads zero as this is answered.
+  std::vector<Collection> collections;
 };
 
 inline constexpr size_t kFetchBytes = 32 * 1024;

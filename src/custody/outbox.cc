@@ -111,6 +111,11 @@ Outbox::Outbox(Context& context, Book& book)
       arrival_timer_(context.runtime, [this] { wake_successors(); }),
       sender_(context, book, [this](uint64_t seq) { awaiting_receipt_.wake(0, seq); }) {}
 
+std::optional<uint64_t> Outbox::seq_of(std::string_view id) const {
+  const std::optional<uint64_t> seq = book_.find(id);
+  return seq && *seq > sender_.forgotten() ? seq : std::nullopt;
+}
+
 Outcome<void> Outbox::check_current() const {
   if (context_.failed()) return context_.refuse_failed();
   if (sender_.forked()) {
@@ -148,7 +153,7 @@ Outcome<void> Outbox::check_size(std::string_view id, uint64_t bytes) const {
                                   largest_share_of_spool(context_, context_.options.spool_bytes), kMaxBatchBytes});
   if (bytes <= most) return {};
   // The limit may have been lowered since it was accepted.
-  if (const std::optional<uint64_t> seq = book_.find(id); seq && bytes <= book_.chain().at(*seq).label.bytes) return {};
+  if (const std::optional<uint64_t> seq = seq_of(id); seq && bytes <= book_.chain().at(*seq).label.bytes) return {};
   return refuse(Code::kTooLarge, "a batch may have at most {} bytes. Split this one", most);
 }
 
@@ -181,7 +186,7 @@ Outcome<std::unique_ptr<Upload>> Outbox::begin_upload(Submission submission) {
   if (context_.failed()) return context_.refuse_failed();
   const uint64_t bytes = submission.bytes.value_or(0);
   RM_TRY(check_size(submission.id, bytes));
-  const std::optional<uint64_t> known = book_.find(submission.id);
+  const std::optional<uint64_t> known = seq_of(submission.id);
   if (!known) RM_TRY(check_open());
   if (!known && !book_.names().fits(arriving_.size() + 1, context_.options.max_names)) {
     return refuse(Code::kSpoolFull, "the spool has no room for more batches to {} until older names are forgotten",
@@ -252,7 +257,7 @@ Outcome<Label> Outbox::number(Incoming& incoming) {
     return refuse(Code::kInvalid, "the batch's SHA-256 is {}, not the {} that was declared", to_hex(label.sha256),
                   to_hex(*declared_sha256));
   }
-  if (const std::optional<uint64_t> seq = book_.find(id)) {
+  if (const std::optional<uint64_t> seq = seq_of(id)) {
     RM_TRY(check_same(*seq, label));
     if (intake.payload() && book_.lacks_bytes(*seq)) sender_.supply(*seq, intake.payload());
     return label;
@@ -280,7 +285,7 @@ void Outbox::wake_successors() {
 
 void Outbox::receipt(const std::string& id, const Deadline& deadline, ReceiptReply reply,
                      const std::optional<Put>& put) {
-  const std::optional<uint64_t> seq = book_.find(id);
+  const std::optional<uint64_t> seq = seq_of(id);
   if (const Outcome<void> same = seq && put ? check_same(*seq, put->label) : Outcome<void>(); !same)
     return reply(tl::unexpected(same.error()));
   // A receipt for the very bytes is true whatever has become of their name.
@@ -314,7 +319,7 @@ Outcome<std::vector<SentBatch>> Outbox::list(uint64_t after) const {
   if (!sender_.caught_up() && !is_cut_off()) RM_TRY(check_current());
   std::vector<SentBatch> page;
   const uint64_t last = sender_.durable();
-  for (uint64_t seq = std::max(after, book_.chain().base().seq); seq < last && page.size() < kMaxPageBatches;) {
+  for (uint64_t seq = std::max(after, sender_.forgotten()); seq < last && page.size() < kMaxPageBatches;) {
     page.push_back(describe(++seq));
   }
   if (page.empty()) RM_TRY(check_current());
@@ -324,7 +329,7 @@ Outcome<std::vector<SentBatch>> Outbox::list(uint64_t after) const {
 
 Outcome<SentBatch> Outbox::find(std::string_view id) const {
   if (!sender_.caught_up() && !is_cut_off()) RM_TRY(check_current());
-  const std::optional<uint64_t> seq = book_.find(id);
+  const std::optional<uint64_t> seq = seq_of(id);
   if (seq && *seq <= sender_.durable()) return describe(*seq);
   RM_TRY(check_current());
   return deny();

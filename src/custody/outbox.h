@@ -15,7 +15,7 @@ class Outbox {
 
   Sender& sender() { return sender_; }
   [[nodiscard]] const Sender& sender() const { return sender_; }
-  [[nodiscard]] bool knows(std::string_view id) const { return book_.find(id).has_value(); }
+  [[nodiscard]] bool knows(std::string_view id) const { return seq_of(id).has_value(); }
   [[nodiscard]] std::vector<crypto::Digest> dropped(std::string_view id) const { return book_.dropped(id); }
 
   Outcome<std::unique_ptr<Upload>> begin_upload(Submission submission);
@@ -39,6 +39,7 @@ class Outbox {
  private:
   class Incoming;
 
+  [[nodiscard]] std::optional<uint64_t> seq_of(std::string_view id) const;
   /// Why this gateway cannot say that it has no such batch, or no receipt, if it cannot.
   [[nodiscard]] Outcome<void> check_current() const;
   /// Why no batch can be numbered now, if none can.

@@ -5,6 +5,8 @@
 namespace relaymesh::custody {
 namespace {
 
+constexpr uint64_t kCollectionsTag = 1;
+
 void write_proof(Writer& writer, const Receipt& receipt) {
   write_signatures(writer.varint(receipt.head_seq).varint(receipt.sent ? 0 : 1), {0, receipt.stored, receipt.sent});
   // The steps that make the batch's own link follow from the chain.
@@ -84,7 +86,15 @@ ReceiptRun make_run(const Book& book, const Notary& notary, uint64_t after, uint
     run.earliest = std::min(run.earliest, receipt->stored.time);
     run.latest = std::max(run.latest, receipt->stored.time);
   }
-  run.bytes = Writer().blob(fields.varint(0).view()).take();
+  fields.varint(0);
+  // Only a receiver is ever asked for them.
+  if (book.side() == Side::kInbox) {
+    write_extension(fields, kCollectionsTag, [&](Writer& value) {
+      for (const auto& [seq, at] : collections_within(book.collections(), after, run.last))
+        value.varint(seq - after).varint(at.count());
+    });
+  }
+  run.bytes = Writer().blob(fields.view()).take();
   return run;
 }
 
@@ -100,16 +110,21 @@ std::optional<std::vector<Receipt>> read_runs(ByteView runs, uint64_t after, con
   return receipts;
 }
 
-std::vector<Chain> read_chains(ByteView runs) {
-  std::vector<Chain> chains;
+RunNames read_names(ByteView runs) {
+  RunNames names;
+  std::vector<Chain>& chains = names.stretches;
   for (Reader reader(runs); reader.remaining() > 0;) {
     Reader fields(reader.blob(reader.remaining()));
     const Checkpoint start = read_checkpoint(fields);
     if (chains.empty() || chains.back().head(chains.back().last()) != start.head()) chains.emplace_back(start);
     while (read_span(fields, chains.back())) continue;
+    read_extensions(fields, [&](uint64_t tag, Reader& value) {
+      while (tag == kCollectionsTag && value.ok() && value.remaining() > 0)
+        names.collections.push_back({start.seq + value.varint(kMostRunEntries), read_clock(value)});
+    });
     if (!reader.ok() || !fields.ok()) return {};
   }
-  return chains;
+  return names;
 }
 
 }  // namespace relaymesh::custody

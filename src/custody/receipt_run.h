@@ -26,7 +26,12 @@ ReceiptRun make_run(const Book& book, const Notary& notary, uint64_t after, uint
 /// make no sense.
 std::optional<std::vector<Receipt>> read_runs(ByteView runs, uint64_t after, const ReceiptFilter& filter);
 
-/// The chain that these runs hold, in one stretch for each gap. None if the bytes make no sense.
-std::vector<Chain> read_chains(ByteView runs);
+struct RunNames {
+  /// One for each gap in the chain.
+  std::vector<Chain> stretches;
+  std::vector<Collection> collections;
+};
+/// None if the bytes make no sense.
+RunNames read_names(ByteView runs);
 
 }  // namespace relaymesh::custody

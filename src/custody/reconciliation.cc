@@ -8,6 +8,8 @@ constexpr size_t kMostCheckpointBytes = sizeof(Checkpoint) + 32;
 constexpr size_t kMostLabelBytes = 2 * kMaxIdBytes + 64;
 constexpr size_t kMostOpenQuestions = 12;
 constexpr size_t kMostWaitingPages = 4 * kMostOpenQuestions;
+/// Bounds the collections that a survey keeps. A learned name may outlast its retention by this part of it.
+constexpr int kDatesInRetention = 1024;
 /// A fork lists no more than this of the batches that were collected.
 constexpr uint64_t kMostCollectedInDoubt = 100'000;
 
@@ -27,9 +29,10 @@ std::optional<uint64_t> last_agreement(const History& a, const History& b) {
 
 NameSurvey::NameSurvey(Context& context, protocol::SendChannel& channel, const Range& range,
                        std::function<void(std::optional<History>)> done)
-    : shelf_(context.books->shelf()),
+    : context_(context),
       channel_(channel),
       range_(range),
+      began_at_(context.clock()),
       done_(std::move(done)),
       archiver_(context, [this] { advance(); }) {
   // One question alone at first, since its answer may show that most of the range is forgotten.
@@ -56,17 +59,27 @@ void NameSurvey::take_page(const NamesQuestion& question, NamesAnswer page) {
   const uint64_t end = page.start.seq + page.labels.size();
   if (end < question.through && !page.labels.empty()) ask({.after = end, .through = question.through});
   asked_through_ = std::max(asked_through_, end);
+  for (Collection& collection : page.collections) collection.at += context_.clock();
   pages_.emplace(page.start.seq, std::move(page));
   advance();
+}
+
+void NameSurvey::note_collection(Collection collection) {
+  const Duration step = std::max<Duration>(range_.within / kDatesInRetention, 1s);
+  collection.at = std::max(collection.at, began_at_ - range_.within);
+  const auto step_of = [&](const Collection& of) { return (of.at - began_at_ + range_.within + step - 1us) / step; };
+  while (!collections_.empty() && step_of(collections_.back()) >= step_of(collection)) collections_.pop_back();
+  collections_.push_back(collection);
 }
 
 void NameSurvey::advance() {
   while (!pages_.empty() && (open_questions_.empty() || pages_.begin()->first < *open_questions_.begin())) {
     NamesAnswer page = std::move(pages_.extract(pages_.begin()).mapped());
     // The receiver may have forgotten more while it was being asked.
-    if (!theirs_ || page.start.seq > theirs_->last()) theirs_.emplace(shelf_, page.start);
+    if (!theirs_ || page.start.seq > theirs_->last()) theirs_.emplace(context_.books->shelf(), page.start);
     for (size_t i = theirs_->last() - page.start.seq; i < page.labels.size(); ++i)
       theirs_->append(std::move(page.labels[i]));
+    for (const Collection& collection : page.collections) note_collection(collection);
   }
   if (open_questions_.empty() && asked_through_ >= range_.through) return finish(std::exchange(theirs_, std::nullopt));
   if (theirs_) archiver_.tend(*theirs_, range_.collected);

@@ -28,15 +28,20 @@ class NameSurvey {
   NameSurvey(Context& context, protocol::SendChannel& channel, const Range& range,
              std::function<void(std::optional<History>)> done);
 
+  /// When the names so far were collected, by the receiver's word and this gateway's clock.
+  [[nodiscard]] const std::vector<Collection>& collections() const { return collections_; }
+
  private:
+  void note_collection(Collection collection);
   void ask(NamesQuestion question);
   void take_page(const NamesQuestion& question, NamesAnswer page);
   void advance();
   void finish(std::optional<History> theirs);
 
-  Shelf& shelf_;
+  Context& context_;
   protocol::SendChannel& channel_;
   Range range_;
+  Duration began_at_;
   std::function<void(std::optional<History>)> done_;
   uint64_t asked_through_ = 0;
   /// By where each starts.
@@ -44,6 +49,7 @@ class NameSurvey {
   /// Those that have overtaken another.
   std::multimap<uint64_t, NamesAnswer> pages_;
   std::optional<History> theirs_;
+  std::vector<Collection> collections_;
   Archiver archiver_;
   Lifetime lifetime_;
 };

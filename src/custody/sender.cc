@@ -173,6 +173,7 @@ void Sender::take_mark(const Mark& mark) {
   if (!notary_.is_genuine(Claim::kCollected, book_.chain().head(mark.seq), mark.collected)) return;
   // Its record comes before any that lets go of bytes or names, so a disk never lacks both.
   book_.set_mark(mark);
+  for (const auto& [seq, at] : std::exchange(link_->their_collections, {})) book_.collect(std::min(seq, mark.seq), at);
   book_.collect(mark.seq, context_.clock());
   cross_off(0, mark.seq);
 }
@@ -296,6 +297,11 @@ void Sender::tick() {
   poll();
 }
 
+uint64_t Sender::forgotten() const {
+  const uint64_t due = book_.last_name_due(context_.clock() - context_.options.names_kept_for());
+  return std::max(book_.chain().base().seq, std::min(due, learned_through_));
+}
+
 OutboxStats Sender::stats() const {
   OutboxStats stats = stats_;
   stats.catching_up = !caught_up() && !fork_;
@@ -303,7 +309,7 @@ OutboxStats Sender::stats() const {
   stats.last_seq = book_.last();
   stats.receipted_seq = receipted_;
   stats.collected_seq = std::min(book_.collected(), receipted_);
-  stats.forgotten_seq = book_.chain().base().seq;
+  stats.forgotten_seq = forgotten();
   stats.peer_full = link_ && link_->progress.full && book_.receipted() < book_.last();
   stats.pending_bytes = book_.pending_bytes();
   stats.stored_bytes = book_.bytes().used();

@@ -32,6 +32,8 @@ class Sender : public protocol::StreamSource {
   [[nodiscard]] uint64_t durable() const { return durable_; }
   /// The signed heads through this batch are synced. No later receipt is shown, since a crash could take it back.
   [[nodiscard]] uint64_t receipted() const { return receipted_; }
+  /// Names through this one mean nothing any more. Those that were learned too late may have yet to leave the book.
+  [[nodiscard]] uint64_t forgotten() const;
   /// That the receiver last said its disk could take.
   [[nodiscard]] uint64_t largest_batch() const { return largest_batch_; }
   [[nodiscard]] const Notary& notary() const { return notary_; }
@@ -153,6 +155,8 @@ class Sender : public protocol::StreamSource {
     std::optional<NameSurvey> survey;
     /// Kept while there is a fork, unless this bank never signed it.
     std::optional<History> theirs;
+    /// Of `theirs`, until the book has adopted that and holds its mark.
+    std::vector<Collection> their_collections;
     /// Waits for the survey of a chain that this bank never signed.
     std::optional<Resolution> resolution;
     std::optional<StreamWriter> writer;

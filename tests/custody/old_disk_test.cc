@@ -336,8 +336,37 @@ TEST_F(OldDisk, AWipedSenderLearnsNoNameThatItHadForgotten) {
   ASSERT_FALSE(alpha->knows(kBeta, "rent"));
   restart(alpha, {});
   connect();
-  const uint64_t seq = value_of(put("rent")).seq;
-  known_bug("it got the old receipt", [&] { EXPECT_EQ(seq, 12) << "it got the old receipt"; });
+  EXPECT_THAT(put("rent"), HasReceipt(12));
+  EXPECT_THAT(put("other8"), HasReceipt(9));
+}
+
+TEST_F(OldDisk, NorOneThatItsPeerKeepsForLongerEvenForAMoment) {
+  use({.retention = 1s, .name_retention = 30s}, {});
+  deliver_and_collect(numbered("old", 2000));
+  time.run_for(1min);
+  deliver_and_collect({"recent", "last"});
+  restart(alpha, {});
+  connect(0s);
+  while (alpha->outbox_stats(kBeta).catching_up) {
+    ASSERT_FALSE(alpha->knows(kBeta, "old2000"));
+    time.run_for(1ms);
+  }
+  EXPECT_EQ(alpha->outbox_stats(kBeta).forgotten_seq, 2000);
+  EXPECT_THAT(put("old2000"), HasReceipt(2003));
+  EXPECT_THAT(put("recent"), HasReceipt(2001));
+}
+
+TEST_F(OldDisk, AWipeDoesNotStartANamesRetentionAgain) {
+  use({.retention = 1s, .name_retention = 1min}, {.retention = 1s, .name_retention = 1min});
+  deliver_and_collect({"rent", "last"});
+  time.run_for(30s);
+  restart(alpha, {});
+  connect(5s);
+  restart(alpha);
+  connect();
+  EXPECT_THAT(put("rent"), HasReceipt(1));
+  time.run_for(20s);
+  EXPECT_THAT(put("rent"), HasReceipt(3));
 }
 
 TEST_F(OldDisk, ARefilledBurstOfUncollectedBatchesKeepsItsTimes) {

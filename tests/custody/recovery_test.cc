@@ -186,8 +186,8 @@ TEST_F(Recovery, PendingBatchesOlderThanTheReceiversNamesAreInDoubt) {
   EXPECT_THAT(fork().reason, HasSubstr("oldest name"));
   EXPECT_EQ(beta->inbox_stats(kAlpha).last_seq, 4);
   ASSERT_TRUE(resolve({}));
-  EXPECT_THAT(put("z"), HasReceipt(5));
   EXPECT_THAT(put("y"), HasReceipt(4));
+  EXPECT_THAT(put("z"), HasReceipt(5));
 }
 
 TEST_F(Recovery, AWipedSenderCarriesOnFromTheReceiversOldestName) {
