@@ -84,7 +84,7 @@ def look_up(api: Api, names: int, seconds: float) -> float:
 def collect(api: Api, seconds: float) -> float:
     def ask() -> None:
         stored = api.request("GET", "/v1/inbox/a?id=x").json()["stored_through"]
-        assert api.request("POST", "/v1/inbox/a/collected", b'{"through": %d}' % stored).status == 204
+        assert api.collect("a", stored).status == 204
 
     return slowest_ms(ask, 1, seconds)
 

@@ -66,7 +66,7 @@ void poll_all(const Call& call, const Positions& positions, const custody::Deadl
 
 struct Collection {
   uint64_t through = 0;
-  std::optional<custody::Cursor> read;
+  custody::Cursor read;
 };
 
 custody::Outcome<Collection> parse_collection(const json::object& body) {
@@ -76,13 +76,12 @@ custody::Outcome<Collection> parse_collection(const json::object& body) {
     return body.contains(name) && !error ? std::optional(seq) : std::nullopt;
   };
   const std::optional<uint64_t> through = seq_at("through");
-  if (through && body.size() == 1) return Collection{*through};
   const json::value* chain = body.if_contains("chain");
   const std::optional<uint64_t> read = body.size() == 2 ? through : seq_at("read_through");
   if (!through || !read || *read < *through || chain == nullptr || !chain->is_string() || body.size() > 3) {
     return custody::refuse(Code::kInvalid, "{}",
-                           R"(the body must be {"through": SEQ, "chain": CHAIN}, with "read_through": SEQ if that is )"
-                           R"(the chain of a later batch, or {"through": SEQ})");
+                           R"(the body must be {"through": SEQ, "chain": CHAIN}, where CHAIN is the Chain header )"
+                           R"(of the last batch that you read. Add "read_through": SEQ if that is a later batch)");
   }
   RM_ASSIGN(const crypto::Digest link, parse_chain(chain->get_string(), "chain"));
   return Collection{*through, custody::Cursor{*read, link}};
@@ -135,10 +134,8 @@ void mark_collected(const Call& request, NodeId from) {
     const custody::Outcome<Collection> asked = parse_collection(body);
     if (!asked) return call.refuse(asked.error());
     const auto& [through, read] = *asked;
-    if (read) {
-      const custody::Outcome<void> same = call.gateway().custody(from).check_read(from, *read);
-      if (!same) return call.refuse(same.error());
-    }
+    const custody::Outcome<void> same = call.gateway().custody(from).check_read(from, read);
+    if (!same) return call.refuse(same.error());
     call.note(fmt::format("through {}", through));
     call.gateway().custody(from).collect(from, through, [call](const custody::Outcome<void>& done) {
       done ? call.answer_no_content() : call.refuse(done.error());

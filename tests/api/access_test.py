@@ -104,7 +104,7 @@ class AccessTest(TwoBanks):
         payments.send("bank-a", 'a"\u2028b', b"2")
         importer.read("bank-a", 1)
         importer.request("GET", "/v1/inbox/bank-a/2")
-        importer.request("POST", "/v1/inbox/bank-a/collected", b'{"through": 1}')
+        importer.collect("bank-a", 1)
         importer.put("bank-a", "y", b"3")
         payments.put("bank-a", 'a"\u2028b', b"4")
         Api(self.b.api, secret("guess")).request("GET", "/v1/peers")

@@ -74,8 +74,12 @@ class Bank:
     def read(self, seq: int, *options: str, wait: float = PATIENCE_S) -> Transfer:
         return self.curl("GET", f"/v1/inbox/{self.peer}/{seq}?wait={wait}", *options)
 
-    def collect(self, through: object) -> Transfer:
-        return self.curl("POST", f"/v1/inbox/{self.peer}/collected", "--data", json.dumps({"through": through}))
+    def collect(self, through: int) -> Transfer:
+        chain = self.curl("GET", f"/v1/inbox/{self.peer}/{through}/receipt").json["chain"]
+        return self.post_collection(through=through, chain=chain)
+
+    def post_collection(self, **body: object) -> Transfer:
+        return self.curl("POST", f"/v1/inbox/{self.peer}/collected", "--data", json.dumps(body))
 
     def session(self) -> Any:
         return self.curl("GET", f"/v1/sessions?peer={self.peer}").json["sessions"][0]

@@ -15,7 +15,7 @@ from fixture import PATIENCE_S, PROGRAM, eventually
 
 class CollectingTest(TwoBanks):
     def collect(self, **body: object) -> str:
-        return self.b.curl("POST", "/v1/inbox/bank-a/collected", "--data", json.dumps(body)).outcome
+        return self.b.post_collection(**body).outcome
 
     def collected(self) -> int:
         return int(self.b.curl("GET", "/v1/inbox/bank-a").json["collected_through"])
@@ -38,7 +38,7 @@ class CollectingTest(TwoBanks):
 
         self.assertEqual(self.collect(through=1, chain=friday), "409 forked")
         self.assertEqual(self.collect(through=1, chain=tuesday), "409 forked")
-        wrongs: list[dict[str, object]] = [{"chain": ""}, {"chain": None}, {"read_through": 2},
+        wrongs: list[dict[str, object]] = [{}, {"chain": ""}, {"chain": None}, {"read_through": 2},
                                            {"chain": tuesday, "read_through": 0}, {"chain": tuesday, "other": 2}]
         for wrong in wrongs:
             self.assertEqual(self.collect(through=1, **wrong), "400 bad_request", wrong)
@@ -50,7 +50,7 @@ class CollectingTest(TwoBanks):
     def test_a_replaced_machine_is_sure_of_nothing_until_it_has_met_the_sender(self) -> None:
         self.send("paid", b"1")
         self.b.back_up("old")
-        self.assertEqual(self.collect(through=1), "204")
+        self.assertEqual(self.b.collect(1).status, 204)
         eventually(lambda: self.a.session()["collected_through"] == 1, "the sender heard of it")
         self.send("new", b"2")
         self.lab.fault("pause", self.a.name)
@@ -122,7 +122,7 @@ class CollectingTest(TwoBanks):
         self.b.back_up("old")
         for name in ("later", "last"):
             self.send(name, b"2")
-        self.assertEqual(self.collect(through=3), "204")
+        self.assertEqual(self.b.collect(3).status, 204)
         eventually(lambda: self.a.curl("GET", self.a.outbox("later")).status == 404, "the names were forgotten")
         self.b.kill()
         self.b.restore("old")
@@ -162,9 +162,9 @@ class CollectingTest(TwoBanks):
         self.addCleanup(client.close)
         client.request("GET", "/v1/inbox/bank-a/2?wait=3600", headers={"Authorization": f"Bearer {self.b.token}"})
         # The poll has begun by the time that a later request has been to the disk.
-        self.assertEqual(self.collect(through=1), "204")
+        self.assertEqual(self.b.collect(1).status, 204)
         client.close()
-        self.assertEqual(self.collect(through=1), "204")
+        self.assertEqual(self.b.collect(1).status, 204)
         self.send("unwanted", b"2")
         self.assertEqual(self.b.read(1).status, 200)
         audit = self.b.data_dir / "audit.log"

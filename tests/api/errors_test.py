@@ -88,8 +88,10 @@ class ErrorsTest(TwoBanks):
         for members, outcome in [("1", "400 bad_request"), ('[{"member": 0, "address": "h:1"}]', "400 bad_request"),
                                  ('[{"member": 1, "address": "h:1"}]', "409 group_unchanged")]:
             self.assertEqual(self.a.curl("PUT", "/v1/group", "-d", f'{{"members": {members}}}').outcome, outcome)
-        for through in (-1, 1.5, "1", None, 1):
-            self.assertEqual(self.b.collect(through).outcome, "400 bad_request", through)
+        for through in (-1, 1.5, "1", None):
+            self.assertEqual(self.b.post_collection(through=through, chain="0" * 64).outcome, "400 bad_request")
+        self.assertEqual(self.b.post_collection(through=1).outcome, "400 bad_request")
+        self.assertEqual(self.b.post_collection(through=1, chain="0" * 64).outcome, "409 forked")
         self.assertEqual(self.b.read(2, "--header", "Previous-Chain: 12").outcome, "400 bad_request")
         self.assertEqual(self.a.put("x", b"", "--header", "After: nothing").outcome, "412 predecessor_missing")
         self.assertEqual(self.a.put("x", b"", "--header", "After: %ff").outcome, "412 predecessor_missing")

@@ -45,7 +45,7 @@ class UploadsTest(TwoBanks):
         self.assertEqual(with_trailer.recv(12), b"HTTP/1.1 400")
 
         self.assertEqual(self.send("x", BODY, "--header", "Content-Encoding: identity")["seq"], 1)
-        for body in ('{"through": 1, "dry_run": true}', '{"Through": 1}'):
+        for body in ('{"through": 1, "chain": "%s", "dry_run": true}' % ("0" * 64), '{"Through": 1}'):
             self.assertEqual(self.b.curl("POST", "/v1/inbox/bank-a/collected", "-d", body).outcome, "400 bad_request")
 
     def test_true_digests_are_accepted(self) -> None:

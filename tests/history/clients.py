@@ -227,7 +227,7 @@ class Clients:
                 time.sleep(RETRY_S)
             while seq <= through and (read := self._gateways.read(self._session, seq, 0, previous)).status == 200:
                 seq, previous = seq + 1, read.answer["chain"]
-            if self._gateways.collect(self._session, seq - 1).status == 204:
+            if previous and self._gateways.collect(self._session, seq - 1, previous).status == 204:
                 self._collected = seq - 1
 
     def _audit(self) -> None:
@@ -244,7 +244,7 @@ class Clients:
             old = make_batch(batch_id, after)
             gateways.ask(session, old.label, 0)
             gateways.read(session, seq)
-            gateways.proof(session, seq)
+            chain = gateways.proof(session, seq).answer.get("chain", "0" * 64)
             gateways.outbox(session, max(seq, self._highest_receipt() - 20) - 1)
             gateways.list(session, max(seq, self._highest_receipt() - 200) - 1)
             match chance.randrange(40):
@@ -255,9 +255,11 @@ class Clients:
                 case 7 | 8:
                     gateways.put(session, Batch(f"{self._prefix}bad-{number}", old.body), 0, chance.choice(PUT_FLAWS))
                 case 9:
-                    gateways.collect(session, self._highest_receipt(), "wrong_token")
+                    gateways.collect(session, seq, chain, "wrong_token")
+                case 12:
+                    gateways.collect(session, self._highest_receipt(), chain, "no_chain")
                 case 10 | 11:
-                    gateways.collect(session, self._highest_receipt() + 100_000, "far_ahead")
+                    gateways.collect(session, self._highest_receipt() + 100_000, chain, "far_ahead")
                 # A clone that has not heard of the id would take the other bytes, which is a lawful fork.
                 case 3 | 4 | 5 | 6 if session.sender not in gateways.clones:
                     original = chance.choice(gateways.originals[session.sender])

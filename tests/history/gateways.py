@@ -91,8 +91,8 @@ class Gateways:
         target = f"/v1/inbox/{session.sender}?after={after}"
         return self._make(Exchange("list", session, seq=after), "GET", target, process=process)
 
-    def collect(self, session: Session, through: int, flaw: Flaw = "") -> Exchange:
-        body = json.dumps({"through": through}).encode()
+    def collect(self, session: Session, through: int, chain: str, flaw: Flaw = "") -> Exchange:
+        body = json.dumps({"through": through} | ({} if flaw == "no_chain" else {"chain": chain})).encode()
         exchange = Exchange("collect", session, flaw=flaw, seq=through)
         return self._make(exchange, "POST", f"/v1/inbox/{session.sender}/collected", body)
 

@@ -19,7 +19,8 @@ LAWFUL_ERRORS = {
     "proof": {(404, "unknown_batch")},
 }
 FLAW_ERRORS = {"wrong_hash": (400, "bad_request"), "wrong_token": (401, "unauthorized"),
-               "unknown_parameter": (400, "bad_request"), "far_ahead": (400, "bad_request")}
+               "unknown_parameter": (400, "bad_request"), "far_ahead": (409, "forked"),
+               "no_chain": (400, "bad_request")}
 MAP_ERRORS = {"close": (409, "session_closing"), "remove": (404, "unknown_peer")}
 UNAVAILABLE = {(503, "catching_up"), (503, "displaced")}
 SUCCESSES = {"put": (200, 202), "ask": (200, 202), "outbox": (200,), "read": (200, 204), "proof": (200,),
@@ -205,7 +206,7 @@ def lawful_answers(history: History) -> Findings:
             if exchange.kind == "read" and exchange.seq - 1 > known:
                 lawful.add((409, "forked"))
             if exchange.kind == "collect" and exchange.seq > known:
-                lawful.add((400, "bad_request"))
+                lawful.add((409, "forked"))
         if exchange.status not in (NO_ANSWER, *(() if exchange.flaw else SUCCESSES[exchange.kind])):
             if (exchange.status, exchange.error) not in lawful:
                 yield f"the answer was {exchange.status} {exchange.error}", exchange

@@ -11,7 +11,7 @@ NO_ANSWER = 0
 IN_DOUBT = {(507, "disk_failed"), (504, "in_doubt")}
 Kind = Literal["put", "ask", "outbox", "read", "proof", "list", "collect"]
 # What a client does wrong on purpose.
-Flaw = Literal["", "cut_short", "wrong_hash", "wrong_token", "unknown_parameter", "far_ahead"]
+Flaw = Literal["", "cut_short", "wrong_hash", "wrong_token", "unknown_parameter", "far_ahead", "no_chain"]
 ETCD = "etcd"
 
 

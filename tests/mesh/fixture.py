@@ -143,6 +143,11 @@ class Api:
     def read(self, peer: str, seq: int) -> bytes:
         return self._ok(self.request("GET", f"/v1/inbox/{quote(peer, safe='')}/{seq}?wait={PATIENCE_S}")).body
 
+    def collect(self, peer: str, through: int) -> Answer:
+        inbox = f"/v1/inbox/{quote(peer, safe='')}"
+        chain = self._ok(self.request("GET", f"{inbox}/{through}/receipt")).json()["chain"]
+        return self.request("POST", f"{inbox}/collected", json.dumps({"through": through, "chain": chain}).encode())
+
     def status(self) -> Any:
         return self._ok(self.request("GET", "/v1/sessions")).json()
 

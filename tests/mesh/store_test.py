@@ -59,7 +59,7 @@ class StoreTest(MeshTest):
                     filler.write(bytes(1 << 20))
         sender.put("b", "second", bytes(2_000_000), wait=1)
         sender.put("b", "third", bytes(2_000_000), wait=0)
-        self.assertEqual(receiver.request("POST", "/v1/inbox/a/collected", b'{"through": 1}').status, 204)
+        self.assertEqual(receiver.collect("a", 1).status, 204)
         self.assertEqual(sender.send("b", "third", bytes(2_000_000))["seq"], 3)
 
     def test_a_receipt_verifies_only_as_it_was_signed_and_for_its_own_batch(self) -> None:

@@ -38,7 +38,7 @@ class AuditTest(MeshTest):
         (home / "payments.xml").write_bytes(b"pay")
         receipt = a.send("b", "old", b"pay")
         a.send("b", "next", b"more")
-        b.request("POST", "/v1/inbox/a/collected", b'{"through": 2}')
+        b.collect("a", 2)
         eventually(lambda: a.request("GET", "/v1/outbox/b/old").status == 404, "the sender forgot the name")
         eventually(lambda: b.request("GET", "/v1/inbox/a/1/receipt").status == 410, "the receiver forgot the name")
         early = export_bundle(a, home / "early.bundle")

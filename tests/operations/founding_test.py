@@ -69,7 +69,7 @@ class FoundingTest(GroupSite):
             news = self.api.request("GET", f"/v1/inbox?after={peer}:{len(read)}&wait={2 * PATIENCE_S}")
             self.assertEqual((news.status, news.json()["batches"][0]["seq"]), (200, len(read) + 1))
             read.append(self.api.read(peer, len(read) + 1))
-            mark = self.api.request("POST", f"/v1/inbox/{peer}/collected", b'{"through": %d}' % len(read))
+            mark = self.api.collect(peer, len(read))
             self.assertEqual(mark.status, 204, mark.body)
 
     def test_no_request_is_refused_and_no_batch_is_lost(self) -> None:

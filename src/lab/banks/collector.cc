@@ -72,6 +72,7 @@ void Collector::on_answer(const Result<io::HttpResponse>& answer) {
     compare(*answer, {});
     reading_.exact = reading_.exact && read_bytes_ == context_.workload.batches[reading_.batch].bytes;
     readings_.push_back(reading_);
+    read_ = {next_seq_, std::string(answer->headers.find("Chain").value_or(""))};
     collect_timer_.set_within(kCollectWithin);
   }
   expected_.reset();
@@ -84,7 +85,7 @@ void Collector::on_answer(const Result<io::HttpResponse>& answer) {
 void Collector::collect() {
   io::HttpCall request{.method = "POST", .target = inbox_ + "/collected"};
   request.headers.add("Content-Type", "application/json");
-  request.body = Buffer::copy_of(as_bytes(fmt::format(R"({{"through":{}}})", next_seq_ - 1)));
+  request.body = Buffer::copy_of(as_bytes(fmt::format(R"({{"through":{},"chain":"{}"}})", read_.first, read_.second)));
   context_.gateway.call(std::move(request), [this](const Result<io::HttpResponse>& answer) {
     if (!answer || answer->status != 204) collect_timer_.set_within(kCollectWithin);
   });

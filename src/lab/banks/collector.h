@@ -27,6 +27,8 @@ class Collector {
   std::vector<Reading> readings_;
   uint64_t next_seq_ = 1;
   std::string chain_;
+  /// The number and chain of the last batch that was there to read.
+  std::pair<uint64_t, std::string> read_;
   uint64_t through_seq_ = 0;
   Task on_finished_;
 

@@ -52,7 +52,7 @@ async function main() {
     headers: { Range: `bytes=${file.size - BLOCK_BYTES}-` },
     parseAs: 'text',
   });
-  await markCollected({ client, path, body: { through: 1 } });
+  await markCollected({ client, path, body: { through: 1, chain: end.response.headers.get('Chain')! } });
   console.log(JSON.stringify({ sha256: file.hash.digest('hex'), receipt: sent.data, listed: listed.data, end: end.data }));
 }
 
