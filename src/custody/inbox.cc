@@ -203,13 +203,13 @@ Outcome<void> Inbox::check_read(const Cursor& read) {
   if (read.seq <= receiver_.durable()) return {};
   receiver_.note_cursor(read);
   // A refill that has run out of room cannot reach that batch until the bank has collected.
-  const Cursor released = receiver_.once_released();
-  if (receiver_.stats().full && (read.seq < released.seq || read == released)) return {};
+  if (receiver_.stats().full && receiver_.was_released(read)) return {};
   RM_TRY(check_current());
-  return refuse(Code::kCatchingUp,
-                "the inbox is full before batch {} from {}, so that chain cannot be checked. If this lasts, both "
-                "gateways have lost batches that were read before: compare receipts with the sending bank",
-                read.seq, book_.peer());
+  return refuse(
+      Code::kCatchingUp,
+      "the inbox is full before batch {} from {}, so only the sender can check that chain. If this lasts, both "
+      "gateways have lost batches that were read before: compare receipts with the sending bank",
+      read.seq, book_.peer());
 }
 
 void Inbox::collect(uint64_t through, Reply<void> reply) {

@@ -37,7 +37,8 @@ Question read_question(Reader& reader) {
                       .has_ahead = reader.varint(1) == 1,
                       .forked = reader.varint(1) == 1,
                       .collected = reader.varint(kMaxSeq),
-                      .awaited = reader.varint(kMaxSeq)};
+                      .awaited = reader.varint(kMaxSeq),
+                      .read = {reader.varint(kMaxSeq), reader.array<32>()}};
     case 2:
       return NamesQuestion{.after = reader.varint(kMaxSeq),
                            .through = reader.varint(kMaxSeq),
@@ -150,6 +151,7 @@ Bytes encode(const Question& question) {
                           writer.varint(position.round).varint(position.last).varint(position.receipted);
                           writer.varint(position.offered).raw(position.link).varint(position.has_ahead ? 1 : 0);
                           writer.varint(position.forked ? 1 : 0).varint(position.collected).varint(position.awaited);
+                          writer.varint(position.read.seq).raw(position.read.link);
                         },
                         [&](const NamesQuestion& names) {
                           writer.varint(names.after).varint(names.through).varint(names.within.count());

@@ -69,6 +69,8 @@ struct Position {
   uint64_t collected = 0;
   /// If forked only because the receiver's batches are older than any name here, the last of them. Otherwise zero.
   uint64_t awaited = 0;
+  /// The cursor of the receiver's status, if it is on this chain. Otherwise zero.
+  Cursor read;
 
   [[nodiscard]] Cursor furthest() const { return {std::max(receipted, offered), link}; }
 };

@@ -9,6 +9,7 @@ namespace {
 /// Bounds the work on signatures that one sender can cause. The store commits far less often than this.
 constexpr Duration kLeastSettleInterval = 2ms;
 constexpr size_t kMostHeadQuestions = 16;
+constexpr size_t kMostCheckedCursors = 16;
 constexpr Duration kLongestKeptForSender = 366 * 24h;
 constexpr int kMarkRepeats = 2;
 /// A part whose sender has gone should not hold its room for ever.
@@ -73,7 +74,10 @@ void Receiver::set_standing(Standing standing) {
 }
 
 void Receiver::note_cursor(const Cursor& cursor) {
-  if (full() && !has_all_ && std::exchange(cursor_, cursor) != cursor) status_timer_.set_within(0us);
+  if (!full() || has_all_ || was_released(cursor)) return;
+  cursor_ = cursor;
+  status_is_urgent_ = true;
+  status_timer_.set_within(0us);
 }
 
 void Receiver::retry_if_full() {
@@ -204,6 +208,11 @@ Cursor Receiver::once_released() const {
   return went_back_ && position_ && !forked() ? position_->furthest() : Cursor{};
 }
 
+bool Receiver::was_released(const Cursor& cursor) const {
+  const Cursor last = once_released();
+  return cursor == last || (cursor.seq < last.seq && std::ranges::count(checked_cursors_, cursor) > 0);
+}
+
 bool Receiver::is_stopped() const {
   return forked() || standing_ == Standing::kRemoved || standing_ == Standing::kStranger;
 }
@@ -272,7 +281,9 @@ HeadAnswer Receiver::head_answer() {
 
 void Receiver::take_position(const Position& position) {
   if (position.round <= link_->position_round) return;
-  link_->position_round = position.round;
+  if (std::exchange(link_->position_round, position.round) == 0) checked_cursors_.clear();
+  if (position.read.seq > 0) checked_cursors_.push_back(position.read);
+  if (checked_cursors_.size() > kMostCheckedCursors) checked_cursors_.pop_front();
   position_ = position;
   went_back_ |= position.receipted > link_->last_at_open;
   // Another process with this key has stored them meanwhile.

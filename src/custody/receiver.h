@@ -31,6 +31,8 @@ class Receiver : public protocol::StreamSink {
   [[nodiscard]] std::optional<uint64_t> settled_collection() const;
   /// If this disk is known to have lost batches, the last that the bank can have read before. Otherwise zero.
   [[nodiscard]] Cursor once_released() const;
+  /// Whether the cursor is among those batches, by the sender's word.
+  [[nodiscard]] bool was_released(const Cursor& cursor) const;
   /// Whether waiting would teach it nothing, so that the bank must be given what is here.
   [[nodiscard]] bool is_stopped() const;
   [[nodiscard]] const Notary& notary() const { return notary_; }
@@ -78,6 +80,8 @@ class Receiver : public protocol::StreamSink {
   bool was_full_ = false;
   std::optional<Position> position_;
   Cursor cursor_;
+  /// The last few that the sender of `position_` found on its chain, since a bank may have several readers.
+  std::deque<Cursor> checked_cursors_;
   Answerer answerer_;
   Instant last_data_at_;
 

@@ -162,9 +162,9 @@ void Sender::take_stored(const Progress& progress) {
 }
 
 void Sender::take_cursor(const Cursor& cursor) {
-  const bool is_news = cursor.seq > std::max(link_->read_through, book_.receipted()) && cursor.seq <= book_.last();
-  if (!is_news || link_->open_positions > 0 || book_.chain().link(cursor.seq) != cursor.link) return;
-  link_->read_through = cursor.seq;
+  if (cursor == link_->read || link_->open_positions > 0 || !is_on_our_chain(cursor)) return;
+  link_->read = cursor;
+  link_->read_through = std::max(link_->read_through, cursor.seq);
   tell_position();
 }
 
@@ -207,16 +207,16 @@ void Sender::start_stream() {
 void Sender::tell_position() {
   const uint64_t receipted = std::max(book_.receipted(), link_->read_through);
   const Cursor& ahead = link_->head.ahead;
-  const Position position{
-      .round = ++link_->round,
-      .last = book_.last(),
-      .receipted = receipted,
-      .offered = link_->offered_before,
-      .link = book_.chain().link(std::max(receipted, link_->offered_before)),
-      .has_ahead = ahead.seq == 0 || (book_.chain().has(ahead.seq) && book_.chain().link(ahead.seq) == ahead.link),
-      .forked = fork_.has_value(),
-      .collected = has_mark() ? book_.collected() : 0,
-      .awaited = fork_ && awaits_old_batches() ? link_->head.head.seq : 0};
+  const Position position{.round = ++link_->round,
+                          .last = book_.last(),
+                          .receipted = receipted,
+                          .offered = link_->offered_before,
+                          .link = book_.chain().link(std::max(receipted, link_->offered_before)),
+                          .has_ahead = ahead.seq == 0 || is_on_our_chain(ahead),
+                          .forked = fork_.has_value(),
+                          .collected = has_mark() ? book_.collected() : 0,
+                          .awaited = fork_ && awaits_old_batches() ? link_->head.head.seq : 0,
+                          .read = link_->read};
   ++link_->open_positions;
   link_->channel.ask(encode(position), 0, [this](ByteView) {
     --link_->open_positions;

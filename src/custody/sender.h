@@ -82,6 +82,7 @@ class Sender : public protocol::StreamSource {
   /// Whether the book has the receiver's genuine signature of all that it counts as collected.
   [[nodiscard]] bool has_mark() const;
   [[nodiscard]] bool is_on_our_chain(const Head& head) const;
+  [[nodiscard]] bool is_on_our_chain(const Cursor& cursor) const;
   /// Whether a refill would skip batches that the receiver holds uncollected, and no name here can vouch for.
   [[nodiscard]] bool awaits_old_batches() const;
   /// Why the receiver cannot be given the batches that it has lost and were collected, if it cannot.
@@ -148,6 +149,8 @@ class Sender : public protocol::StreamSource {
     uint64_t offered_before = 0;
     /// As far as the receiving bank has shown that it read.
     uint64_t read_through = 0;
+    /// The last that it showed.
+    Cursor read;
     size_t open_positions = 0;
     /// Nothing while it is being learned.
     std::optional<Kinship> kinship;

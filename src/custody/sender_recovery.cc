@@ -32,6 +32,10 @@ bool Sender::is_on_our_chain(const Head& head) const {
   return head.seq >= book_.chain().base().seq && head.seq <= book_.last() && book_.chain().head(head.seq) == head;
 }
 
+bool Sender::is_on_our_chain(const Cursor& cursor) const {
+  return book_.chain().has(cursor.seq) && book_.chain().link(cursor.seq) == cursor.link;
+}
+
 bool Sender::awaits_old_batches() const {
   const uint64_t seq = link_->head.head.seq;
   return seq < book_.chain().base().seq && !link_->kinship.value_or(Kinship{}).differs &&

@@ -81,5 +81,26 @@ TEST_F(Collection, OnlyTheChainThatWasReadPasses) {
   EXPECT_THAT(beta->check_read(kAlpha, third), IsRefused(Code::kCatchingUp));
 }
 
+TEST_F(Collection, AFullInboxTakesOneAheadOfItsRefillOnlyIfTheSenderHasThatChain) {
+  const auto early_alpha = backup(alpha);
+  put_all({"old1", "old2", "old3"});
+  const custody::Cursor lost = read(3);
+  restart(alpha, early_alpha);
+  restart(beta, {});
+  connect();
+  for (const std::string& id : numbered("new", 5)) ASSERT_TRUE(put_sized(id, 300'000));
+  const std::vector cursors{read(3), read(4)};
+  beta.options.inbox_bytes = 400'000;
+  restart(beta, {});
+  connect();
+  ASSERT_EQ(beta->inbox_stats(kAlpha).last_seq, 1);
+  for (const custody::Cursor& cursor : {lost, cursors[0], cursors[1]}) {
+    std::ignore = beta->check_read(kAlpha, cursor);
+    time.run_for(1s);
+  }
+  EXPECT_THAT(beta->check_read(kAlpha, lost), IsRefused(Code::kCatchingUp));
+  for (const custody::Cursor& cursor : cursors) EXPECT_TRUE(beta->check_read(kAlpha, cursor));
+}
+
 }  // namespace
 }  // namespace relaymesh::testing
