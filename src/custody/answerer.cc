@@ -102,14 +102,13 @@ void Answerer::start_next() {
 void Answerer::answer_names(const NamesQuestion& question) {
   const uint64_t after = std::min(question.after, durable_);
   const uint64_t through = std::min(question.through, durable_);
-  const Duration longer = question.within - context_.options.names_kept_for();
   const auto answer = [=, this](const Chain* stretch) {
     const Duration now = context_.clock();
     finish(stretch != nullptr ? answer_from(*stretch, forgotten_.collections(), now, after, through)
                               : answer_from(book_.chain(), book_.collections(), now, after, through));
   };
-  if (after >= book_.chain().base().seq || longer <= Duration()) return answer(nullptr);
-  charge(forgotten_.find(through > after ? after + 1 : after, context_.clock() - longer, answer));
+  if (after >= book_.chain().base().seq) return answer(nullptr);
+  charge(forgotten_.find(through > after ? after + 1 : after, context_.clock() - question.within, answer));
 }
 
 store::PayloadPtr Answerer::payload_of(uint64_t seq) const {

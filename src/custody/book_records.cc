@@ -166,7 +166,7 @@ void Book::replay(RecordKind kind, RecordReader& record) {
     case RecordKind::kVaultAdd:
     case RecordKind::kVolume:
     case RecordKind::kVaultExpire:
-      return vault_.replay(kind, reader, history_.shelf().segments());
+      return vault_.replay(kind, record, history_.shelf().segments());
     case RecordKind::kFirm: {
       const bool has_left = reader.varint(1) == 1;
       return set_firm({read_list(reader, Firm::kMaxKeys, [](Reader& in) { return in.array<32>(); }), has_left});

@@ -4,12 +4,12 @@
 
 namespace relaymesh::custody {
 
-uint64_t ForgottenNames::find(uint64_t seq, Duration added_since, std::function<void(const Chain*)> found) {
+uint64_t ForgottenNames::find(uint64_t seq, Duration collected_since, std::function<void(const Chain*)> found) {
   const Vault& vault = book_.vault();
   // An earlier era may be of another chain.
   const uint64_t era = vault.era_after(book_.chain().base().seq);
   const auto is_too_early = [&](const Volume& volume) {
-    return volume.era < era || volume.last < seq || volume.added_at < added_since;
+    return volume.era < era || volume.last < seq || volume.collected_at.value_or(volume.added_at) < collected_since;
   };
   const auto closed = std::ranges::partition_point(vault.volumes(), is_too_early);
   const auto give = [this, seq, found = std::move(found)] {

@@ -144,7 +144,10 @@ void leave_room_for_other_stores(Context& context) {
 
 bool make_room_for_inbox_names(Context& context, Book& book, uint64_t names) {
   while (!book.names().fits(names, context.options.max_names)) {
-    const auto forgets = [](Book& other) { return other.side() == Side::kInbox && other.forget_oldest(1); };
+    // A sender that loses its disk needs the names, so they go early only into a vault.
+    const auto forgets = [&](Book& other) {
+      return other.side() == Side::kInbox && context.options.receipt_retention > Duration() && other.forget_oldest(1);
+    };
     const auto any_forgets = [&](Context* store) { return std::ranges::any_of(store->books->all(), forgets); };
     if (!forgets(book) && std::ranges::none_of(context.commons->stores, any_forgets)) {
       // A book always keeps its last name, which must not keep out the next.

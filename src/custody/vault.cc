@@ -5,6 +5,8 @@
 namespace relaymesh::custody {
 namespace {
 
+constexpr uint64_t kCollectedAtTag = 1;
+
 Writer& write_facts(Writer& writer, const Volume& volume) {
   writer.varint(volume.era).varint(volume.last).varint(volume.earliest.time_since_epoch().count());
   return writer.varint(volume.latest.time_since_epoch().count()).varint(volume.added_at.count());
@@ -13,6 +15,17 @@ Writer& write_facts(Writer& writer, const Volume& volume) {
 Volume read_facts(Reader& reader) {
   const auto time = [&] { return SigningTime(std::chrono::milliseconds(reader.varint(INT64_MAX))); };
   return {reader.varint(kMaxSeq), reader.varint(kMaxSeq), time(), time(), Duration(reader.varint(kMaxSeq))};
+}
+
+void write_extensions(Writer& writer, const Volume& volume) {
+  if (const std::optional<Duration> at = volume.collected_at)
+    write_extension(writer, kCollectedAtTag, [&](Writer& value) { value.varint(at->count()); });
+}
+
+void read_extensions(RecordReader& record, Volume& volume) {
+  record.read_extensions([&](uint64_t tag, Reader& value) {
+    if (tag == kCollectedAtTag) volume.collected_at = Duration(value.varint(kMaxSeq));
+  });
 }
 
 }  // namespace
@@ -45,13 +58,15 @@ void Vault::expire(Duration added_by) {
 }
 
 void Vault::write_open(Writer& writer, ByteView bytes) const {
-  write_record(writer, RecordKind::kVaultAdd,
-               [&](Writer& fields) { write_facts(fields.varint(book_number_), open_).blob(bytes); });
+  write_record(writer, RecordKind::kVaultAdd, [&](Writer& fields) {
+    write_extensions(write_facts(fields.varint(book_number_), open_).blob(bytes), open_);
+  });
 }
 
 void Vault::write_closed(Writer& writer, const Volume& volume) const {
   write_record(writer, RecordKind::kVolume, [&](Writer& fields) {
     write_extents(write_facts(fields.varint(book_number_), volume).varint(volume.bytes), volume.payload->extents());
+    write_extensions(fields, volume);
   });
 }
 
@@ -60,12 +75,18 @@ void Vault::write_snapshot(Writer& writer) const {
   if (open_.last > 0) write_open(writer, open_bytes_);
 }
 
-void Vault::replay(RecordKind kind, Reader& reader, const std::shared_ptr<store::Segments>& segments) {
+void Vault::replay(RecordKind kind, RecordReader& record, const std::shared_ptr<store::Segments>& segments) {
+  Reader& reader = record.fields;
   if (kind == RecordKind::kVaultExpire) return expire(Duration(reader.varint(kMaxSeq)));
   Volume volume = read_facts(reader);
-  if (kind == RecordKind::kVaultAdd) return add(volume, reader.blob(reader.remaining()));
+  if (kind == RecordKind::kVaultAdd) {
+    const ByteView runs = reader.blob(reader.remaining());
+    read_extensions(record, volume);
+    return add(volume, runs);
+  }
   volume.bytes = reader.varint(UINT32_MAX);
   const Extents extents = read_extents(reader, volume.bytes);
+  read_extensions(record, volume);
   if (!reader.require(volume.bytes > 0)) return;
   volume.payload = hold(extents, segments);
   close(std::move(volume));

@@ -15,11 +15,13 @@ struct Volume {
   /// Of its receipts' `stored_at`.
   SigningTime earliest = SigningTime::max();
   SigningTime latest;
-  /// The books' clock when it was last added to.
+  /// The books' clock when it was last added to, or when those names were due if they went early.
   Duration added_at{};
   uint64_t bytes = 0;
   /// Null while it is open.
   store::PayloadPtr payload;
+  /// In an inbox, all its batches were collected by this time. Nothing if that is known only to be by `added_at`.
+  std::optional<Duration> collected_at;
 };
 
 /// The receipts of one book's forgotten names. They gather in the journal, in an open volume, until there are enough to
@@ -43,7 +45,7 @@ class Vault {
   /// Drops the volumes that were last added to by this time.
   void expire(Duration added_by);
 
-  void replay(RecordKind kind, Reader& reader, const std::shared_ptr<store::Segments>& segments);
+  void replay(RecordKind kind, RecordReader& record, const std::shared_ptr<store::Segments>& segments);
   void write_snapshot(Writer& writer) const;
 
  private:

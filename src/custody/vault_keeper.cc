@@ -39,9 +39,14 @@ void VaultKeeper::keep(uint64_t after, uint64_t through) const {
     const uint64_t era = vault.era_after(after);
     if (era != vault.open_volume().era) close_volume();
     const Volume& open = vault.open_volume();
-    vault.add(
-        {era, run.last, std::min(open.earliest, run.earliest), std::max(open.latest, run.latest), context_->clock()},
-        run.bytes);
+    Volume longer{era, run.last, std::min(open.earliest, run.earliest), std::max(open.latest, run.latest),
+                  context_->clock()};
+    const std::vector<Collection> last = collections_within(book_->collections(), run.last - 1, run.last);
+    if (book_->side() == Side::kInbox && !last.empty()) {
+      longer.collected_at = last.front().at;
+      longer.added_at = std::max(longer.added_at, last.front().at + context_->options.names_kept_for());
+    }
+    vault.add(longer, run.bytes);
     // On a full disk the journal has room set aside, and the segments have none.
     if (vault.open_bytes().size() >= enough_volume_bytes(vault) && !context_->store->is_full()) close_volume();
     after = run.last;

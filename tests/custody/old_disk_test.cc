@@ -90,6 +90,26 @@ TEST_F(OldDisk, AWipedSenderLearnsThemFromSeveralVolumes) {
   for (size_t i = 0; i < ids.size(); i += 7) ASSERT_THAT(put(ids[i]), HasReceipt(i + 1));
 }
 
+TEST_F(OldDisk, AWipedSenderLearnsThoseThatItsPeerHadNoRoomFor) {
+  use({}, {.receipt_retention = 10s, .max_names = 5});
+  for (const std::string& id : numbered("pay", 10)) deliver_and_collect({id});
+  restart(beta);
+  restart(alpha, {});
+  connect();
+  EXPECT_THAT(put("pay1"), HasReceipt(1));
+}
+
+TEST_F(OldDisk, APeerWithNoVaultMakesItWaitForRoomInstead) {
+  use({.retention = 1s, .name_retention = 2min},
+      {.retention = 1s, .name_retention = 2min, .receipt_retention = 0s, .max_names = 5});
+  uint64_t seq = 0;
+  while (++seq < 10 && put(fmt::format("pay{}", seq), 2s).value()) ASSERT_TRUE(collect(seq));
+  restart(alpha, {});
+  connect();
+  EXPECT_THAT(put("pay1"), HasReceipt(1));
+  EXPECT_THAT(put("next", 3min), HasReceipt(seq));
+}
+
 TEST_F(OldDisk, AWipedSenderLearnsNoneThatAreLongPastItsOwnRetention) {
   use({.retention = 1s, .name_retention = 1min}, kBrief);
   deliver_and_collect({"a", "b"});
