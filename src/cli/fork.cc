@@ -26,6 +26,7 @@ struct ForkOptions {
 void print_fork(const std::string& peer, const json::value& fork) {
   fmt::print("The session to {} is stopped: {}\nThe chains agree through batch {}, and {} has {}.\n\n", peer,
              text_at(fork, "/reason"), count_at(fork, "/agreed_through"), peer, count_at(fork, "/receiver_through"));
+  if (list_at(fork, "/in_doubt").empty()) return fmt::print("No batch is in doubt.\n");
   std::vector<TextRow> rows{{"SEQ", "SIZE", "HAD RECEIPT", "CAN RESEND", "SHA-256", "ID"}};
   for (const json::value& batch : list_at(fork, "/in_doubt")) {
     rows.push_back({std::to_string(count_at(batch, "/seq")), format_bytes(bank::number_at(batch, "/bytes")),

@@ -178,6 +178,7 @@ void Sender::stop_at(Fork fork) {
 
 std::optional<Fork> Sender::fork(uint64_t after, size_t most) const {
   if (!fork_) return std::nullopt;
+  if (link_ && link_->kinship && awaits_old_batches()) return Fork{fork_->reason, 0, fork_->receiver_seq};
   if (link_ && link_->theirs && std::exchange(fork_is_stale_, false)) {
     const Reconciliation reconciliation(book_, *link_->theirs, link_->kinship.value_or(Kinship{}));
     if (std::optional<Fork> now = reconciliation.fork()) fork_->in_doubt = std::move(now->in_doubt);
@@ -197,6 +198,8 @@ void Sender::resolve(std::set<std::string> resend, Reply<void> reply) {
   if (!link_ || link_->aborted || !link_->kinship || link_->survey || context_.displaced) {
     return reply(context_.refuse_catching_up(book_.peer()));
   }
+  // The receiver's own signature shows that its chain went further than it now says.
+  if (awaits_old_batches()) return reply(refuse(Code::kForked, "there is nothing to resolve: {}", listed->reason));
   if (const Outcome<void> writable = context_.check_disk(); !writable) return reply(writable);
   if (const Outcome<void> valid = check_resend(*listed, resend); !valid) return reply(valid);
   if (!link_->theirs) {

@@ -168,6 +168,23 @@ TEST_F(OldDisk, ASenderFromAnEarlierChainStaysForkedWhateverIsCollected) {
   EXPECT_THAT(put("b"), HasReceipt(2));
 }
 
+TEST_F(OldDisk, ASoundSenderCannotBeResolvedBackToItsPeersOldBackup) {
+  use(kBrief, kBrief);
+  put_all({"a"});
+  const SimulatedDisk::Image early = backup(beta);
+  deliver_and_collect({"b", "c"});
+  put_all({"read"});
+  time.run_for(5s);
+  restart(beta, early);
+  connect();
+  EXPECT_THAT(alpha->fork(kBeta).value_or(custody::Fork{.in_doubt = {{}}}).in_doubt, IsEmpty());
+  EXPECT_THAT(resolve({"read"}), IsRefused(Code::kForked));
+  EXPECT_THAT(resolve({}), IsRefused(Code::kForked));
+  ASSERT_TRUE(collect(1));
+  time.run_for(1min);
+  EXPECT_EQ(value_of(get(4)).info.id, "read");
+}
+
 TEST_F(OldDisk, AForkStopsRetentionAtBothBanksAcrossRestarts) {
   use({.retention = 1min, .name_retention = 2min}, {.retention = 1min, .name_retention = 2min});
   make_fork_of_collected_batches();
