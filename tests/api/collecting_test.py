@@ -2,7 +2,6 @@
 
 import fcntl
 import http.client
-import json
 import os
 import shutil
 import signal
