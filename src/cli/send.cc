@@ -119,6 +119,8 @@ class Sender {
   void follow(const std::string& id, const bank::Answer& answer) {
     const uint64_t seq = bank::count_at(answer.body, "/seq");
     if ((seq != 0 && seq < predecessor_seq_) || (answer.status == 200 && predecessor_seq_ == 0)) return;
+    // Nothing says that a pending repeat is behind the batch that the user named.
+    if (!group_is_new_ && predecessor_seq_ == 0 && !options_.after.empty()) return;
     predecessor_ = id;
     predecessor_seq_ = std::max(predecessor_seq_, seq);
   }
@@ -137,10 +139,11 @@ class Sender {
       submission.progress = [&](uint64_t done, uint64_t total) { progress_.show_transfer(submission.id, done, total); };
       bytes += content->stamp.bytes;
     }
-    if (count == 1) return rest.first(1);
+    if (rest.size() == 1) return rest;
     std::vector<std::string> ids;
     for (const bank::Submission& submission : rest.first(count)) ids.push_back(submission.id);
     const Result<std::vector<bank::Page>> pages = client_.find_sent(options_.peer, ids);
+    group_is_new_ = pages && pages->front().batches.empty();
     size_t alike = 0;
     const auto is_alike = [&](const bank::Page& page) {
       if (pages->front().batches.empty()) return page.batches.empty();
@@ -168,6 +171,7 @@ class Sender {
   /// The id that the next new file must follow.
   std::string predecessor_;
   uint64_t predecessor_seq_ = 0;
+  bool group_is_new_ = false;
   std::set<std::string> perhaps_sent_;
 };
 

@@ -52,6 +52,15 @@ class SendingTest(TwoBanks):
         self.a.command("send", "bank-b", self.file("first", b"3"), rates, last)
         self.assertEqual(self.delivered(), ["rates", "first", "last"])
 
+    def test_nor_does_a_pending_one_stand_in_for_the_batch_that_after_names(self) -> None:
+        self.await_session()
+        self.lab.fault("pause", self.b.name)
+        rates, last = self.file("rates", b"1"), self.file("last", b"2")
+        self.a.command("send", "bank-b", rates, "--no-wait")
+        refusal = self.a.command("send", "bank-b", rates, last, "--after", "missing", "--no-wait", status=1)
+        self.assertIn("predecessor", refusal)
+        self.assertEqual(self.a.session()["accepted_through"], 1)
+
     def test_a_batch_in_doubt_is_not_called_stored(self) -> None:
         self.fork_with({"pay": b"100"})
         self.assertIn("pay is in doubt", self.a.command("send", "bank-b", self.file("pay", b"100"), status=1))
