@@ -6,5 +6,6 @@
 - **Fix:** a file that got its name while watched, has bytes though none was written under that name, and has no other link, counts as renamed. The
   lease must show that it has no writer, since a write is reported only as it ends.
 - **Test:** `DropFolderTest.ALinkAndAnUnlinkAreARename`.
-- **Open:** an empty file still waits, with its notice, and `DropFolderTest.EvenForAnEmptyFile` is expected to fail. Its events are those of a file
-  that a writer is just opening. Pairing them with the removal of `NAME.part` would send an empty file for a writer that clears away an old draft.
+- **An empty file** has the events of one that a writer is just opening, so it counts only once `NAME.SUFFIX` has been deleted after it came. That was
+  first rejected, for fear of a writer that clears away an old draft. But that writer still has the file open, or was seen to close it.
+  `EvenForAnEmptyFile` and `ButNotForOneWhoseWriterClearsAwayAnOldDraft` show both. An empty file whose draft had an unrelated name waits, with its notice.

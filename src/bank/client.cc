@@ -304,6 +304,10 @@ Result<std::optional<std::set<std::string>>> Client::in_doubt(std::string_view p
   return ids;
 }
 
+Result<Page> Client::list_sent(std::string_view peer, uint64_t after) {
+  return get(fmt::format("{}?after={}", peer_path("outbox", peer), after), "/batches").and_then(parse_page);
+}
+
 Result<Page> Client::list_received(std::string_view peer, uint64_t after) {
   return get(fmt::format("{}?after={}", peer_path("inbox", peer), after), "/batches").and_then(parse_page);
 }

@@ -71,6 +71,7 @@ class Client {
   Result<boost::json::value> fork(std::string_view peer);
   /// The ids that a fork of the outbox puts in doubt. Nothing if it is not forked.
   Result<std::optional<std::set<std::string>>> in_doubt(std::string_view peer);
+  Result<Page> list_sent(std::string_view peer, uint64_t after);
   Result<Page> list_received(std::string_view peer, uint64_t after);
   /// The answer must have `member`, a JSON pointer.
   Result<boost::json::value> get(const std::string& target, std::string_view member, Duration wait = {});

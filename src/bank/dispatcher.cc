@@ -1,7 +1,5 @@
 #include "bank/dispatcher.h"
 
-#include <boost/json/parse.hpp>
-#include <boost/json/serialize.hpp>
 #include <future>
 #include <set>
 
@@ -31,6 +29,10 @@ std::string Dispatcher::Parcel::id() const {
   return file.separator == kNameIsReused && content ? id_for_reused_name(file.name, content->sha256) : file.name;
 }
 
+void Dispatcher::Parcel::find_content() {
+  if (!content) std::ignore = hash_file(file.path).map([this](const Content& found) { content = found; });
+}
+
 Status Dispatcher::step(Duration wait) {
   if (queue_.empty()) folder_.await_taken(wait);
   RM_TRY(update_queue());
@@ -38,7 +40,7 @@ Status Dispatcher::step(Duration wait) {
   Status gathered;
   if (!queue_.empty()) {
     RM_TRY(folder_.make_folders());
-    if (!position_) RM_TRY(load_position());
+    if (!knows_position_) RM_TRY(find_position());
     const Task send_once = [&, done = false]() mutable {
       if (std::exchange(done, true)) return;
       sent = send_group();
@@ -75,7 +77,7 @@ Status Dispatcher::update_queue() {
       folder_.forget(parcel.file);
     }
     accepted_ = 0;
-    position_.reset();
+    knows_position_ = false;
     misses_file_ = false;
   }
   for (NumberedFile& file : taken.files) {
@@ -94,6 +96,9 @@ Status Dispatcher::send_group() {
   };
   Status sent = send();
   tidy_queue(end);
+  Position position = position_;
+  if (accepted_ > 0) position.accepted = std::max(position.accepted, queue_[accepted_ - 1].file.number);
+  RM_TRY(set_position(position));
   return sent;
 }
 
@@ -141,10 +146,11 @@ Status Dispatcher::identify(const Group& group) {
   }
   if (unknown.empty()) return {};
   RM_ASSIGN(const std::vector<Page> pages, client_.find_sent(folder_.peer(), ids));
-  // Ids are given in order, so if the first file has none, no file has.
+  const auto was_tried = [](const Parcel* parcel) { return parcel->state == State::kPerhapsSent; };
+  if (std::ranges::any_of(unknown, was_tried)) RM_TRY(check_chain(0, UINT64_MAX));
   // After a rollback, the files that are sent again get lower numbers.
   const uint64_t last = pages.front().accepted_through;
-  if (queue_.front().file.separator == kNoIdYet || last < position_) RM_TRY(save_position(last));
+  if (queue_.front().file.separator == kNoIdYet || last < position_.after) RM_TRY(reset_position(last));
   for (size_t i = 0; i < unknown.size(); ++i) {
     Parcel& parcel = *unknown[i];
     if (parcel.state == State::kPerhapsSent) RM_TRY(find_earlier_try(parcel, pages[2 * i], pages[2 * i + 1]));
@@ -165,11 +171,17 @@ Status Dispatcher::find_earlier_try(Parcel& parcel, const Page& by_name, const P
     return file_as_failed(parcel,
                           "it was in doubt after a fork, and `relaymesh fork resolve` dropped it. To send it all the "
                           "same, move it into the outbox again");
-  } else if (page.forgotten_through > position_) {
+  } else if (page.forgotten_through > position_.after) {
     return file_as_failed(
         parcel, fmt::format("held, since it may have been sent already: it was on its way for longer than the gateway "
                             "remembers ids. Ask {} whether it has the file. If not, move it into the outbox again",
                             folder_.peer()));
+  } else if (parcel.file.number <= position_.doubted) {
+    return file_as_failed(
+        parcel,
+        fmt::format("held, since the gateway has lost it, and its chain has gone another way: `relaymesh fork "
+                    "resolve` may have dropped it. If {} lacks it and should have it, move it into the outbox again",
+                    folder_.peer()));
   } else {
     // Another program of this bank may have taken the id.
     parcel.state = page.batches.empty() ? State::kUnsent : State::kHasNoId;
@@ -266,8 +278,7 @@ Status Dispatcher::set_aside_doubts() {
   Status filed;
   for (Parcel& parcel : queue_) {
     if (parcel.state == State::kHasNoId) continue;
-    if (!parcel.content)
-      std::ignore = hash_file(parcel.file.path).map([&](Content content) { parcel.content = content; });
+    parcel.find_content();
     if (filed && in_doubt->contains(parcel.id())) filed = file_as_failed(parcel, why);
   }
   tidy_queue(queue_.size());
@@ -316,6 +327,8 @@ Result<std::vector<json::value>> Dispatcher::fetch_receipts(Duration wait) {
 
 Status Dispatcher::file_as_sent(const std::vector<json::value>& receipts, const Task& meanwhile) {
   if (receipts.empty()) return {};
+  const uint64_t last = count_at(receipts.back(), "/seq");
+  RM_TRY(check_chain(receipts.size(), last));
   const std::vector<Parcel> parcels(queue_.begin(), queue_.begin() + static_cast<ptrdiff_t>(receipts.size()));
   size_t moved = 0;
   // Deferred only if no thread can be had.
@@ -330,7 +343,7 @@ Status Dispatcher::file_as_sent(const std::vector<json::value>& receipts, const 
     misses_file_ = true;
     return {};
   }
-  return save_position(count_at(receipts.back(), "/seq"));
+  return set_position({last, text_at(receipts.back(), "/chain"), position_.accepted, position_.doubted});
 }
 
 Status Dispatcher::write_as_sent(const std::vector<json::value>& receipts, const std::vector<Parcel>& parcels,
@@ -357,23 +370,48 @@ Status Dispatcher::write_as_sent(const std::vector<json::value>& receipts, const
   return {};
 }
 
-Status Dispatcher::load_position() {
-  if (const Result<Bytes> text = read_file(private_folder_ / kPositionFile, 4096)) {
-    json::error_code not_json;
-    position_ = count_at(json::parse(as_text(*text), not_json), "/after");
-    return {};
+Status Dispatcher::find_position() {
+  std::optional<Position> position = load_position(private_folder_ / kPositionFile);
+  if (!position) {
+    // Files are filed in order, so those still here come after the last receipt, unless it is the first one's own.
+    RM_ASSIGN(const auto receipts, list_numbered(folder_.folder("receipts")));
+    const bool is_own = !receipts.empty() && receipts.back().name == queue_.front().file.name + ".json";
+    position = {.after = receipts.empty() ? 0 : receipts.back().number - (is_own ? 1 : 0)};
+    RM_TRY(save_position(private_folder_ / kPositionFile, *position));
   }
-  // Files are filed in order, so those still here come after the last receipt, unless it is the first one's own.
-  RM_ASSIGN(const auto receipts, list_numbered(folder_.folder("receipts")));
-  if (receipts.empty()) return save_position(0);
-  return save_position(receipts.back().number - (receipts.back().name == queue_.front().file.name + ".json" ? 1 : 0));
+  position_ = std::move(*position);
+  knows_position_ = true;
+  return {};
 }
 
-Status Dispatcher::save_position(uint64_t position) {
+Status Dispatcher::check_chain(size_t first, uint64_t through) {
+  if (first >= queue_.size() || queue_[first].file.number > position_.accepted) return {};
+  if (position_.doubted == position_.accepted) return {};
+  std::set<std::string> ids;
+  for (Parcel& parcel : queue_) {
+    if (parcel.file.separator == kNoIdYet) break;
+    if (parcel.file.separator == kNameIsReused) parcel.find_content();
+    ids.insert(parcel.id());
+  }
+  RM_ASSIGN(const bool is_ours, has_only(client_, folder_.peer(), position_, through, ids));
+  if (is_ours) return {};
+  return set_position({position_.after, position_.chain, position_.accepted, position_.accepted});
+}
+
+Status Dispatcher::reset_position(uint64_t last) {
+  // Ids are given in order, so if the first file has none, no file has.
+  Position position = queue_.front().file.separator == kNoIdYet ? Position() : position_;
+  RM_ASSIGN(const Page page, last > 0 ? client_.list_sent(folder_.peer(), last - 1) : Page());
+  position.after = last;
+  position.chain = !page.batches.empty() && page.batches.front().seq == last ? page.batches.front().chain : "";
+  return set_position(position);
+}
+
+Status Dispatcher::set_position(const Position& position) {
   if (position_ == position) return {};
   // No file that the position has passed may come back after a loss of power.
   RM_TRY(sync_folder(folder_.folder("sending")));
-  RM_TRY(replace_file(private_folder_ / kPositionFile, as_bytes(json::serialize(json::object{{"after", position}}))));
+  RM_TRY(save_position(private_folder_ / kPositionFile, position));
   position_ = position;
   return {};
 }

@@ -3,6 +3,7 @@
 #include <deque>
 
 #include "bank/client.h"
+#include "bank/position.h"
 #include "bank/sending_folder.h"
 
 namespace relaymesh::bank {
@@ -12,7 +13,7 @@ namespace relaymesh::bank {
 /// A file is given an id that the gateway does not know, and that choice is durable before the file is submitted. So
 /// whatever the gateway later has under that id is this very file, and a crash loses and doubles nothing. The position
 /// is a batch number that all such files come after: while the gateway has forgotten no id beyond it, a file that it
-/// does not know, and did not drop after a fork, was never sent.
+/// does not know, and cannot have dropped after a fork, was never sent.
 class Dispatcher {
  public:
   /// `private_folder` is on the same file system as the others.
@@ -35,6 +36,8 @@ class Dispatcher {
     bool had_bad_request = false;
 
     [[nodiscard]] std::string id() const;
+    /// Unless it is known, or the file cannot be read.
+    void find_content();
   };
   using Group = std::vector<Parcel*>;
 
@@ -64,8 +67,12 @@ class Dispatcher {
   /// Drops the files that are gone from the part of the queue that ends here, and counts the accepted ones.
   void tidy_queue(size_t end);
 
-  Status load_position();
-  Status save_position(uint64_t position);
+  Status find_position();
+  /// Doubts the accepted files, from this place in the queue on, unless the chain up to `through` has only ours.
+  Status check_chain(size_t first, uint64_t through);
+  /// To the gateway's last batch.
+  Status reset_position(uint64_t last);
+  Status set_position(const Position& position);
 
   Client& client_;
   SendingFolder& folder_;
@@ -75,7 +82,8 @@ class Dispatcher {
   size_t accepted_ = 0;
   /// A file was not where the queue has it. Only a listing tells whether it was withdrawn, or its volume was away.
   bool misses_file_ = false;
-  std::optional<uint64_t> position_;
+  Position position_;
+  bool knows_position_ = false;
   /// One after a refusal, so that a gateway that takes nothing is not offered hundreds of files each second.
   size_t files_to_offer_ = 1;
   size_t receipts_to_ask_ = 1;

@@ -160,9 +160,9 @@ void DropFolder::judge(const std::string& name, Instant now, Sighting& sighting)
     sighting.word = Word::kRenamed;
   } else if (!rules_.require_marker && rules_.settle) {
     sighting.word = now - sighting.since >= *rules_.settle ? Word::kSettled : Word::kSettling;
-  } else if (!rules_.require_marker && sighting.naming != 0 && sighting.stamp->bytes > 0 &&
-             sighting.stamp->links == 1) {
-    // So its bytes were written under another name, which is gone. An empty one may just have been made here.
+  } else if (!rules_.require_marker && sighting.naming != 0 && sighting.stamp->links == 1 &&
+             (sighting.stamp->bytes > 0 || watch_.outlived_draft(watched_, name))) {
+    // So it was written under another name, which is gone. An empty one could otherwise just have been made here.
     sighting.word = Word::kLinked;
   } else if (marker) {
     why = fmt::format("it was written after {}{}: touch that again if the file is complete", name, kMarkerSuffix);

@@ -63,6 +63,11 @@ RenameWatch::Renames RenameWatch::unwritten(int folder) {
   return folders_[folder].unwritten;
 }
 
+bool RenameWatch::outlived_draft(int folder, std::string_view name) {
+  const std::lock_guard lock(mutex_);
+  return folders_[folder].undrafted.contains(name);
+}
+
 bool RenameWatch::is_unwritten(int folder, std::string_view name, uint64_t place) {
   const std::lock_guard lock(mutex_);
   read_events();
@@ -108,6 +113,11 @@ void RenameWatch::read_events() {
       note(folder.renames, IN_MOVED_TO);
       note(folder.unwritten, IN_MOVED_TO | IN_CREATE);
       note(folder.arrivals, IN_MOVED_TO | IN_CREATE | IN_MODIFY);
+      note(folder.undrafted, 0);
+      if ((event.mask & IN_DELETE) != 0) {
+        const auto linked = folder.unwritten.find(fs::path(event.name).stem().string());
+        if (linked != folder.unwritten.end()) folder.undrafted.insert(*linked);
+      }
       if ((event.mask & IN_MOVED_TO) != 0) folder.has_news = true;
     }
   });

@@ -285,8 +285,15 @@ TEST_F(DropFolderTest, EvenForAnEmptyFile) {
   drop("nil.filepart", "");
   fs::create_hard_link(outbox_ / "nil.filepart", outbox_ / "nil");
   fs::remove(outbox_ / "nil.filepart");
-  const std::vector<std::string> names = taken(by_default_);
-  known_bug("waits for a marker", [&] { EXPECT_THAT(names, ElementsAre("nil")) << "it waits for a marker"; });
+  EXPECT_THAT(taken(by_default_), ElementsAre("nil"));
+}
+
+TEST_F(DropFolderTest, ButNotForOneWhoseWriterClearsAwayAnOldDraft) {
+  for (const char* name : {"open.part", "dead.part"}) drop(name);
+  const std::ofstream writer(outbox_ / "open");
+  drop("dead", "");
+  for (const char* name : {"open.part", "dead.part"}) fs::remove(outbox_ / name);
+  EXPECT_THAT(taken(by_default_), IsEmpty());
 }
 
 /// A write by `io_submit` raises no event, so such a file shows only that it was made and then closed.

@@ -54,6 +54,8 @@ void FakeGateway::handle(const io::HttpExchangePtr& exchange) {
     });
   }
   if (path[1] == "forks") return respond(*exchange, fork());
+  if (path[1] == "outbox" && request.query.contains("after"))
+    return respond(*exchange, list_sent(std::stoull(request.query.at("after"))));
   if (path[1] == "outbox")
     return respond(*exchange, path.size() == 3 ? find(request.query.at("id")) : receipt(path[3]));
   if (path.size() == 3) return respond(*exchange, list(std::stoull(request.query.at("after"))));
@@ -84,6 +86,20 @@ io::HttpResponse FakeGateway::find(std::string_view id) const {
                       {"accepted_through", outbox.size()},
                       {"collected_through", forgotten},
                       {"forgotten_through", forgotten}});
+}
+
+crypto::Digest FakeGateway::sent_chain(uint64_t seq) const {
+  std::string ids;
+  for (const Batch& batch : std::span(outbox).first(seq)) ids += batch.id + '/';
+  return crypto::sha256(as_bytes(ids));
+}
+
+io::HttpResponse FakeGateway::list_sent(uint64_t after) const {
+  json::array batches;
+  for (uint64_t seq = std::max<uint64_t>(after, forgotten) + 1; seq <= outbox.size() && batches.size() < 100; ++seq) {
+    batches.emplace_back(view_of(outbox[seq - 1], seq)).get_object()["chain"] = to_hex(sent_chain(seq));
+  }
+  return answer(200, {{"batches", batches}, {"accepted_through", outbox.size()}, {"collected_through", forgotten}});
 }
 
 io::HttpResponse FakeGateway::list(uint64_t after) const {
@@ -127,7 +143,8 @@ io::HttpResponse FakeGateway::receipt(const std::string& id) const {
                                                          .id = id,
                                                          .seq = seq,
                                                          .bytes = bytes.size(),
-                                                         .sha256 = crypto::sha256(as_bytes(bytes))}));
+                                                         .sha256 = crypto::sha256(as_bytes(bytes)),
+                                                         .chain = sent_chain(seq)}));
   }
   json::object pending = view_of(outbox[seq - 1], seq);
   pending["to"] = "peer";

@@ -62,6 +62,8 @@ class FakeGateway {
   /// Zero if it is unknown.
   [[nodiscard]] size_t seq_of(std::string_view id) const;
   [[nodiscard]] io::HttpResponse find(std::string_view id) const;
+  [[nodiscard]] crypto::Digest sent_chain(uint64_t seq) const;
+  [[nodiscard]] io::HttpResponse list_sent(uint64_t after) const;
   [[nodiscard]] io::HttpResponse list(uint64_t after) const;
   io::HttpResponse collect(const boost::json::value& body);
   io::HttpResponse submit(const io::HttpRequest& request, std::string_view bytes);

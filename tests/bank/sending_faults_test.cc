@@ -4,6 +4,7 @@
 #include <unistd.h>
 
 #include "bank/dispatcher_fixture.h"
+#include "support/known_bug.h"
 
 namespace relaymesh::bank {
 namespace {
@@ -201,11 +202,63 @@ TEST_F(SendingFaults, ABatchThatWasDroppedInAForkThatWentUnseenIsNotSentAgain) {
   EXPECT_EQ(gateway_.outbox, (Batches{{"a", "one"}}));
 }
 
+/// The gateway has the receiver's chain again, and no record of what was dropped.
+class DiskLostAfterAFork : public SendingFaults {
+ protected:
+  DiskLostAfterAFork() {
+    gateway_.receipted = 1;
+    for (const char* name : {"filed", "a", "b"}) drop(name, name);
+    EXPECT_TRUE(step());
+  }
+
+  void expect_held(const Batches& chain, const Contents& held) {
+    gateway_.outbox = chain;
+    gateway_.receipted = 99;
+    std::ignore = step();
+    ASSERT_TRUE(step());
+    EXPECT_EQ(gateway_.outbox, chain);
+    ASSERT_EQ(in("failed"), held);
+    EXPECT_THAT(in("reasons").at("b.txt"), HasSubstr("may have dropped it"));
+  }
+};
+
+TEST_F(DiskLostAfterAFork, NoFileIsSentWhosePlaceAnotherBatchHasTaken) {
+  restart();
+  expect_held({{"filed", "filed"}, {"other", ""}}, {{"a", "a"}, {"b", "b"}});
+  drop("b", "b");
+  ASSERT_TRUE(step());
+  EXPECT_EQ(gateway_.outbox.back().id, "b");
+}
+
+TEST_F(DiskLostAfterAFork, NorOneThatFollowedABatchWhichWasLost) { expect_held({}, {{"a", "a"}, {"b", "b"}}); }
+
+TEST_F(DiskLostAfterAFork, NorOneBehindAFileThatWasResent) { expect_held({{"other", ""}, {"a", "a"}}, {{"b", "b"}}); }
+
+TEST_F(DiskLostAfterAFork, ButWithNoForkTheyAreSentAgain) {
+  const Batches all = gateway_.outbox;
+  gateway_.outbox.resize(2);
+  restart();
+  ASSERT_TRUE(step());
+  EXPECT_EQ(gateway_.outbox, all);
+}
+
+TEST_F(SendingFaults, AFileWhoseAnswerWasLostIsNotSentAfterAForkAndALostDisk) {
+  gateway_.tamper = [](const io::HttpRequest& request, io::HttpResponse& answer) {
+    if (request.method == "PUT") answer = io::HttpResponse::error(504, "in_doubt", "lost");
+  };
+  drop("a", "a");
+  ASSERT_FALSE(step());
+  gateway_.tamper = nullptr;
+  gateway_.outbox = {{"other", ""}};
+  restart();
+  ASSERT_TRUE(step());
+  known_bug("dropped file", [&] { EXPECT_EQ(gateway_.outbox.size(), 1) << "the dropped file was sent"; });
+}
+
 TEST_F(SendingFaults, AFileThatGotALowerNumberAfterARollbackIsNotSentTwice) {
   gateway_.receipted = 0;
   gateway_.outbox = {{"x", "x"}, {"y", "y"}};
-  drop("a", "a");
-  ASSERT_TRUE(step());
+  queue_up({"a"});
   gateway_.outbox.clear();
   restart();
   ASSERT_TRUE(step());

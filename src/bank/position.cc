@@ -1,0 +1,45 @@
+#include "bank/position.h"
+
+#include <boost/json/parse.hpp>
+#include <boost/json/serialize.hpp>
+
+#include "bank/fields.h"
+#include "base/files.h"
+
+namespace relaymesh::bank {
+
+namespace json = boost::json;
+
+std::optional<Position> load_position(const std::filesystem::path& path) {
+  const Result<Bytes> text = read_file(path, 4096);
+  if (!text) return std::nullopt;
+  json::error_code not_json;
+  const json::value saved = json::parse(as_text(*text), not_json);
+  return Position{count_at(saved, "/after"), text_at(saved, "/chain"), count_at(saved, "/accepted"),
+                  count_at(saved, "/doubted")};
+}
+
+Status save_position(const std::filesystem::path& path, const Position& position) {
+  const json::value saved{{"after", position.after},
+                          {"chain", position.chain},
+                          {"accepted", position.accepted},
+                          {"doubted", position.doubted}};
+  return replace_file(path, as_bytes(json::serialize(saved)));
+}
+
+Result<bool> has_only(Client& client, std::string_view peer, const Position& position, uint64_t through,
+                      const std::set<std::string>& ids) {
+  for (uint64_t seen = position.after - std::min<uint64_t>(position.after, 1); seen < through;) {
+    RM_ASSIGN(const Page page, client.list_sent(peer, seen));
+    if (page.accepted_through < position.after) return false;
+    if (page.batches.empty() || page.batches.back().seq <= seen) break;
+    for (const Batch& batch : page.batches) {
+      if (batch.seq == position.after && !position.chain.empty() && batch.chain != position.chain) return false;
+      if (batch.seq > position.after && batch.seq <= through && !ids.contains(batch.id)) return false;
+    }
+    seen = page.batches.back().seq;
+  }
+  return true;
+}
+
+}  // namespace relaymesh::bank
