@@ -1,0 +1,353 @@
+"""The bank's tools at both ends, under one fault after another, while a writer and a reader keep their own records.
+
+Every file must be delivered once, exact and in order, or held with its reason. Only some faults may hold one.
+"""
+
+import hashlib
+import json
+import os
+import random
+import shutil
+import signal
+import subprocess
+import sys
+import unittest
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager, suppress
+from pathlib import Path
+
+from banks import Bank, TwoBanks, contents_of
+from fixture import PROGRAM, eventually
+
+IN_NAMESPACE = "RELAYMESH_TEST_HAS_OWN_MOUNTS"
+
+
+def run(*words: str | Path) -> None:
+    subprocess.run(words, check=True)
+
+
+class End:
+    """One bank's tool, and the small volume that it works on."""
+
+    def __init__(self, test: TwoBanks, bank: Bank, command: Callable[[Path], list[str | Path]]) -> None:
+        self._test, self.bank = test, bank
+        self.root, self._log = test.folder(), test.folder() / "log"
+        self._words: list[str | Path] = [PROGRAM, *command(self.root)]
+        self._disk = self._new_disk()
+        self.mount()
+        test.addCleanup(self.unmount)
+        self.start()
+
+    def _new_disk(self) -> Path:
+        disk = self._test.folder()
+        run("mount", "-t", "tmpfs", "-o", "size=32m", "none", disk)
+        self._test.addCleanup(run, "umount", "--lazy", disk)
+        return disk
+
+    def mount(self) -> None:
+        run("mount", "--bind", self._disk, self.root)
+
+    def unmount(self) -> None:
+        if self.root.is_mount():
+            run("umount", "--lazy", self.root)
+
+    def start(self) -> None:
+        with open(self._log, "a") as log:
+            self.process = self._test.enterContext(
+                subprocess.Popen(self._words, env=self.bank.environment, stdout=log, stderr=log))
+        self._test.addCleanup(self.process.kill)
+
+    def kill(self) -> None:
+        self.process.kill()
+        self.process.wait()
+
+    @contextmanager
+    def stopped(self) -> Iterator[None]:
+        self.kill()
+        yield
+        self.start()
+
+    @contextmanager
+    def saying(self, words: str) -> Iterator[None]:
+        """Ends once the tool has said so, which shows that the fault has struck."""
+        start = self._log.stat().st_size
+        yield
+        eventually(lambda: words.encode() in self._log.read_bytes()[start:], f"{self.bank.name} said '{words}'")
+
+    def copy(self) -> Path:
+        """Of the volume, while the tool is stopped."""
+        disk = self._new_disk()
+        run("cp", "--archive", f"{self.root}/.", disk)
+        return disk
+
+    def swap_for(self, disk: Path) -> None:
+        self.unmount()
+        self._disk = disk
+        self.mount()
+
+    @contextmanager
+    def full(self) -> Iterator[None]:
+        with open(self.root / "filler", "wb", buffering=0) as filler, suppress(OSError):
+            while True:
+                filler.write(bytes(1 << 16))
+        yield
+        (self.root / "filler").unlink()
+
+
+@unittest.skipUnless(IN_NAMESPACE in os.environ, "it needs a mount namespace")
+class Ordeal(TwoBanks):
+    inbox: Path
+
+    def setUp(self) -> None:
+        super().setUp()
+        self.random = random.Random(1)
+        #: By their bytes, which no two share, and in order.
+        self.written: dict[bytes, str] = {}
+        self.read: list[bytes] = []
+        self.await_session()
+
+    def new_file(self, name: str = "") -> tuple[str, bytes]:
+        number = len(self.written)
+        body = f"{number}\n".encode() + self.random.randbytes(self.random.choice([0, 100, 5000, 100_000]))
+        self.written[body] = name or f"pay-{number:04}"
+        return self.written[body], body
+
+    def numbers(self, bodies: list[bytes]) -> list[int]:
+        self.assertTrue(all(body in self.written for body in bodies), "a file has bytes that nobody wrote")
+        return [int(body.partition(b"\n")[0]) for body in bodies]
+
+    def read_inbox(self) -> None:
+        """A listing may miss a file and show a later one, so only what an earlier listing reached is read."""
+        last = max(self.inbox.glob("[!.]*"), default=None)
+        for path in sorted(self.inbox.glob("[!.]*")):
+            if last is None or path > last:
+                break
+            self.read.append(path.read_bytes())
+            self.assertEqual(path.name[13:], self.written.get(self.read[-1]), "it has another file's name or bytes")
+            path.unlink()
+        numbers = self.numbers(self.read)
+        self.assertEqual(numbers, sorted(set(numbers)), "a file came twice, or out of order")
+
+    def reading_until(self, condition: Callable[[], object], what: str) -> None:
+        def reached() -> object:
+            self.read_inbox()
+            return condition()
+
+        eventually(reached, what)
+
+    def restart(self, bank: Bank, disk: str | None = None) -> None:
+        """On its own disk, on a backup, or on an `empty` one."""
+        bank.kill()
+        if disk:
+            bank.data_dir.with_name("empty").mkdir(exist_ok=True)
+            bank.restore(disk)
+        bank.start()
+
+
+class HotFoldersOrdeal(Ordeal):
+    def setUp(self) -> None:
+        super().setUp()
+        self.sender, self.receiver = (End(self, bank, lambda root: ["folders", root]) for bank in (self.a, self.b))
+        self.inbox = self.receiver.root / "inbox/bank-a"
+        self.private = self.receiver.root / ".relaymesh/from/bank-a"
+        #: What the operators have found held, at each end.
+        self.rescued: set[bytes] = set()
+        self.failed: set[bytes] = set()
+
+    def at(self, stage: str) -> Path:
+        return self.sender.root / stage / "bank-b"
+
+    def drop(self, count: int = 12, last_name: str = "") -> list[bytes]:
+        """With markers, since the tool may not be watching."""
+        files = [self.new_file(last_name if left == 1 else "") for left in range(count, 0, -1)]
+        self.at("outbox").mkdir(parents=True, exist_ok=True)
+        for name, body in files:
+            (self.sender.root / "draft").write_bytes(body)
+            (self.sender.root / "draft").rename(self.at("outbox") / name)
+            (self.at("outbox") / f"{name}.ready").touch()
+        return [body for _, body in files]
+
+    def is_all_filed(self) -> bool:
+        waiting = [path for path in self.at("outbox").glob("*") if path.suffix != ".ready"]
+        return not waiting and not any(self.at("sending").glob("*"))
+
+    def settle(self, may_hold: bool = False, may_fail: frozenset[bytes] = frozenset()) -> None:
+        """Waits until every file is accounted for and collected, and judges the records."""
+        def is_done() -> bool:
+            self.failed |= set(contents_of(self.at("failed")).values())
+            self.assertEqual(self.numbers(list(self.failed - may_fail)), [], contents_of(self.at("reasons")))
+            if held := contents_of(self.private / "held"):
+                self.assertTrue(may_hold, f"{list(held)} were held")
+                eventually(lambda: str(self.private / "held") in self.b.command("status"), "status told of them")
+                self.rescued |= set(held.values())
+                for name in held:
+                    (self.private / "held" / name).unlink()
+            if {*self.read, *self.rescued, *self.failed} != set(self.written) or not self.is_all_filed():
+                return False
+            session, mark = self.a.session(), self.b.curl("GET", "/v1/inbox/bank-a/collected").json
+            return bool(not session["catching_up"] and mark.get("through") == session["accepted_through"])
+
+        self.reading_until(is_done, "every file was delivered or held")
+        self.assertEqual(self.numbers(list(self.failed & {*self.read, *self.rescued})), [], "failed, and delivered")
+        for name in contents_of(self.at("failed")):
+            self.assertTrue((self.at("reasons") / f"{name}.txt").read_text())
+        sent = list(contents_of(self.at("sent")).values())
+        self.assertEqual(sorted(self.numbers(sent)), sorted(self.numbers(list(self.delivered_by_folders()))))
+        receipts = {json.loads(text)["sha256"] for text in contents_of(self.at("receipts")).values()}
+        self.assertEqual(receipts, {hashlib.sha256(body).hexdigest() for body in sent})
+
+    def delivered_by_folders(self) -> set[bytes]:
+        return {body for body in (*self.read, *self.rescued) if self.written[body] != "by-command"}
+
+    def drop_and_read_some(self) -> None:
+        """So that the next fault finds files at every stage."""
+        first = self.drop()[0]
+        self.reading_until(lambda: first in self.read, "the first of them came")
+        self.drop()
+
+    def test_kills_full_disks_volumes_and_clean_ups(self) -> None:
+        for end in (self.sender, self.receiver) * 3:
+            self.drop_and_read_some()
+            with end.stopped():
+                self.drop(3)
+        for bank in (self.a, self.b):
+            self.drop_and_read_some()
+            self.restart(bank)
+        self.drop(last_name="the daily file")
+        self.settle()
+
+        with self.receiver.full(), self.receiver.saying("No space left"):
+            self.drop()
+        self.sender.process.send_signal(signal.SIGSTOP)
+        self.drop(last_name="the daily file")
+        with self.sender.full(), self.sender.saying("No space left"):
+            self.sender.process.send_signal(signal.SIGCONT)
+        self.settle()
+
+        for end in (self.sender, self.receiver):
+            self.drop_and_read_some()
+            with end.saying("has gone"):
+                end.unmount()
+            end.mount()
+            self.drop_and_read_some()
+            with end.stopped():
+                end.swap_for(end.copy())
+        self.settle(may_hold=True)
+
+        with self.receiver.stopped(), self.sender.stopped():
+            self.drop()
+        eventually(lambda: len(contents_of(self.inbox)) == 12, "they lay unread")
+        shutil.rmtree(self.inbox)
+        self.settle(may_hold=True)
+        self.drop_and_read_some()
+        with self.receiver.stopped():
+            self.read_inbox()
+            self.inbox.rmdir()
+        for end in (self.sender, self.receiver):
+            # It may find that a folder is no longer empty.
+            subprocess.run(["find", end.root, "-mindepth", "1", "(", "-type", "d", "-empty", "-o", "-name", "lock", ")",
+                            "-delete"], stderr=subprocess.DEVNULL)
+        self.drop(last_name="the daily file")
+        self.settle(may_hold=True)
+
+    def test_restores_and_a_fork(self) -> None:
+        self.drop()
+        self.settle()
+        with self.receiver.stopped():
+            old_folders = self.receiver.copy()
+        for bank in (self.a, self.b):
+            bank.back_up("old")
+        for bank, disk in ((self.a, "old"), (self.b, "old"), (self.a, "empty"), (self.b, "empty")):
+            self.drop_and_read_some()
+            self.restart(bank, disk)
+            self.drop(last_name="the daily file")
+            self.settle()
+        with self.receiver.stopped():
+            self.receiver.swap_for(old_folders)
+        self.drop()
+        self.settle()
+
+        for bank in (self.a, self.b):
+            bank.back_up("early")
+        self.drop(2)
+        self.settle()
+        with self.receiver.saying("409 forked"):
+            dropped = self.fork_behind_the_senders_back()
+        (self.private / "cursor.json").unlink()
+        self.drop()
+        self.settle(may_fail=dropped)
+        self.assertEqual(self.failed, dropped)
+
+    def fork_behind_the_senders_back(self) -> frozenset[bytes]:
+        """Of four pending files the operator has one resent. Then the disk that knows of the others is lost."""
+        other = self.new_file("by-command")
+        (self.files / other[0]).write_bytes(other[1])
+        self.lab.fault("pause", self.b.name)
+        resent, *dropped = self.drop(4)
+        last = self.written[dropped[-1]]
+        position = self.sender.root / ".relaymesh/to/bank-b/position.json"
+        # The README's known issues have the case in which the folders never hear that a file was accepted.
+        eventually(lambda: any(self.at("sending").glob(f"{json.loads(position.read_text())['accepted']:012}-{last}")),
+                   "the folders knew that all were accepted")
+        with self.sender.stopped():
+            self.b.kill()
+            self.a.back_up("late")
+            self.a.kill()
+            for bank in (self.a, self.b):
+                bank.restore("early")
+                bank.start()
+            self.await_session()
+            self.a.command("send", "bank-b", self.files / other[0])
+            self.restart(self.a, "late")
+            self.await_session("forked")
+            self.a.command("fork", "resolve", "bank-b", "--resend", self.written[resent])
+            eventually(lambda: self.a.curl("GET", self.a.outbox(self.written[resent])).status == 200, "it was resent")
+            self.restart(self.a, "empty")
+        return frozenset(dropped)
+
+
+class CommandsOrdeal(Ordeal):
+    def test_send_and_receive_are_run_again_after_each_fault(self) -> None:
+        receiver = End(self, self.b, lambda root: ["receive", "bank-a", root / "in", "--follow"])
+        self.inbox = receiver.root / "in"
+
+        @contextmanager
+        def sending() -> Iterator[None]:
+            paths = []
+            for name, body in (self.new_file() for _ in range(20)):
+                paths.append(self.files / name)
+                paths[-1].write_bytes(body)
+            first = self.spawn(self.a, "send", "bank-b", *paths)
+            eventually(lambda: self.a.curl("GET", self.a.outbox(paths[0].name)).status < 300, "one was accepted")
+            first.kill()
+            yield
+            self.await_session()
+            self.a.command("send", "bank-b", *paths)
+
+        def read_all() -> None:
+            self.reading_until(lambda: len(self.read) == len(self.written), "all were read")
+
+        self.b.back_up("old")
+        for bank, disk in ((self.a, "empty"), (self.b, "old")):
+            with sending(), receiver.stopped():
+                self.read_inbox()
+                self.restart(bank, disk)
+            read_all()
+        with sending(), receiver.stopped():
+            receiver.swap_for(receiver.copy())
+        read_all()
+        receiver.kill()
+        with receiver.full(), receiver.saying("No space left"), sending():
+            receiver.start()
+        with receiver.stopped():
+            pass
+        read_all()
+        eventually(lambda: self.a.session()["collected_through"] == len(self.written), "all were collected")
+        self.read_inbox()
+
+
+if __name__ == "__main__":
+    unshare = ["unshare", "--map-root-user", "--mount"]
+    if IN_NAMESPACE not in os.environ and subprocess.run([*unshare, "true"], capture_output=True).returncode == 0:
+        os.execvpe(unshare[0], [*unshare, sys.executable, "-B", *sys.argv], {**os.environ, IN_NAMESPACE: "1"})
+    unittest.main()
