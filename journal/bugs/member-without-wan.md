@@ -9,4 +9,4 @@
 - **Test:** `Ailing.AMemberThatReachesNoRelayOwnsNothingAndKeepsItsCopies` and
   `Ailing.NothingMovesWhenAllLoseTheirRelaysOrFillTheirDisks`.
 - **Cost:** receipts return after about 16 s, most of it for the links to time out.
-- **Left:** a member that reaches some relays, but too few, keeps its shards.
+- **Since:** [owner-keeps-shard-without-relays.md](owner-keeps-shard-without-relays.md) shortened that, and covers a member that reaches too few.

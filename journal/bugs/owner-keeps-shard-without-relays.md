@@ -1,4 +1,4 @@
-# Partly open: an owner that had lost its relays kept its shards
+# An owner that had lost its relays kept its shards
 
 - **Found by:** An independent tester (a model), on sessions and groups.
 - **How it showed:** `422` in both directions, beside two members that reached every relay.
@@ -7,7 +7,17 @@
 - **Fix:** A member with no link hands on at once, whatever is being uploaded.
 - **Test:** `Ailing.AnUploadDoesNotKeepShardsWithAMemberThatReachesNoRelay`.
 - **Cost:** None.
-- **What failed, and what is left:** An owner that reaches too few relays still keeps its shards, and one that loses all of them
-  silently takes 16 s. No test shows these. The fix left to try is to hand on a shard whose sessions are infeasible to a member
-  with more links. The same tester found that a member with 10 to 30 MiB free is not called full, since its ballast counts as
-  free.
+
+## An owner that reached too few, or lost them silently
+
+- **How it showed:** The first kept its shards, and its bank answered `422`. The second took 16 s to hand on.
+- **Cause:** Members told each other only whether any link was up. And the handover waited for a calm, which never comes while a member is absent.
+- **Fix:** Heartbeats carry how many relays answer. A member that has had fewer than another for 3 s hands on, calm or not. From
+  the first moment it holds a new batch and does not refuse it, since the next owner may have the routes. Members ping their links every
+  second, or an idle one would notice a silent relay 6 s after a busy one, and seem better off.
+- **Test:** `test_those_that_reach_too_few_relays_own_nothing_and_no_batch_is_refused` in `tests/operations/lagging_member_test.py`,
+  `Ailing.NorDoesOneThatReachesFewerThanAnother` and `Ailing.ItHandsOnThoughAThirdMemberIsAbsent`.
+- **Cost:** A member that lacks even one relay that another has owns nothing. The pings take about 100 bytes a second of each idle link.
+- **Rejected:** To move only shards whose sessions are infeasible. A member cannot judge a shard that it does not own, so the shard would come back
+  with the next calm, and a receiver does not know that its peer's session is infeasible.
+- **Left:** Members that reach equally many relays count as equal, though they may be different ones.

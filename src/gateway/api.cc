@@ -10,16 +10,19 @@ namespace {
 
 enum class Direction { kOutbound, kInbound, kEither, kEitherOrNone };
 
+void deny_peer(const Call& call, std::string_view message) {
+  call.gateway().knows_all_sessions() ? call.refuse(404, "unknown_peer", message) : call.exchange().respond(no_owner());
+}
+
 /// Refuses the request if the map has no such session.
 std::optional<NodeId> find_peer(const Call& call, std::string_view name, Direction direction) {
   const Gateway& gateway = call.gateway();
   const std::string& self = gateway.name_of(gateway.self());
   const std::optional<NodeId> peer = gateway.map().network.find_node(name);
   if (!peer) {
-    call.refuse(404, "unknown_peer",
-                fmt::format("the map has no such bank, and letter case counts: `relaymesh status` or GET /v1/peers "
-                            "lists the peers of {}",
-                            self));
+    deny_peer(call, fmt::format("the map has no such bank, and letter case counts: `relaymesh status` or GET /v1/peers "
+                                "lists the peers of {}",
+                                self));
     return std::nullopt;
   }
   if (direction == Direction::kEitherOrNone) return peer;
@@ -31,8 +34,7 @@ std::optional<NodeId> find_peer(const Call& call, std::string_view name, Directi
     return peer;
   const auto [from, to] = direction == Direction::kInbound ? std::pair<std::string_view, std::string_view>(name, self)
                                                            : std::pair<std::string_view, std::string_view>(self, name);
-  call.refuse(404, "unknown_peer",
-              fmt::format("the map has no session from {} to {}: ask the operator for one", from, to));
+  deny_peer(call, fmt::format("the map has no session from {} to {}: ask the operator for one", from, to));
   return std::nullopt;
 }
 

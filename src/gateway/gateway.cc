@@ -27,7 +27,7 @@ protocol::InboundReport report_of(NodeId from, const std::vector<protocol::Inbou
 /// A peer that has not answered by then is away, and must not keep the gateway from serving the others.
 constexpr Duration kStartUpTime = 10s;
 constexpr Duration kCauseInterval = 2s;
-constexpr Duration kLinkInterval = 500ms;
+constexpr Duration kLinkInterval = 200ms;
 
 }  // namespace
 
@@ -153,7 +153,7 @@ void Gateway::start_links() {
 void Gateway::tell_group_of_links() {
   if (!transport_) return;
   link_timer_.set_after(kLinkInterval);
-  group_->member().set_linked(!transport_->has_started_links || node::check_linked(transport_->links->statistics()));
+  group_->member().set_reach(transport_->links->statistics().answering);
 }
 
 void Gateway::apply_map() {

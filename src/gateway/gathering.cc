@@ -140,7 +140,7 @@ class Gathering : public std::enable_shared_from_this<Gathering> {
       return session.to != gateway_.self() ||
              std::ranges::count(heard, json::value(gateway_.name_of(session.from))) > 0;
     });
-    const bool is_sure = has_all && !merged_.empty();
+    const bool is_sure = has_all && !merged_.empty() && gateway_.knows_all_sessions();
     if (now < poll_ends) return after(is_sure ? kPollGrace : kRetryInterval, &Gathering::ask_all);
     if (is_sure) return finish(io::HttpResponse::json(200, json::serialize(merged_) + "\n"));
     if (refusal_) return finish(*refusal_);

@@ -4,6 +4,12 @@
 #include "io/log.h"
 
 namespace relaymesh::gateway {
+namespace {
+
+constexpr Duration kMapLookInterval = 200ms;
+constexpr Duration kMapResendInterval = 5s;
+
+}  // namespace
 
 Result<std::unique_ptr<Group>> Group::start(io::EventLoop& loop, const Settings& settings, const Parts& parts,
                                             store::DiskPtr disk, group::Member::Origin origin,
@@ -20,6 +26,8 @@ Result<std::unique_ptr<Group>> Group::start(io::EventLoop& loop, const Settings&
             group::Member::open(loop, std::move(disk), group.self_, *group.network_, *group.register_, group, origin));
 
   const auto on_message = [&group](group::MemberId from, const Buffer& message) {
+    if (!message.empty() && message.view().front() == kMapMessage)
+      return group.membership_.take_view(Buffer::copy_of(message.view().subspan(1)));
     if (message.empty() || message.view().front() != kApiMessage) return group.member_->on_message(from, message);
     if (group.listener.on_message) group.listener.on_message(from, message.slice(1));
   };
@@ -29,6 +37,7 @@ Result<std::unique_ptr<Group>> Group::start(io::EventLoop& loop, const Settings&
   };
   connections.start({on_message, on_hung_up});
   group.apply_map();
+  group.map_timer_.set_after(kMapLookInterval);
   return made;
 }
 
@@ -80,8 +89,21 @@ void Group::apply_map() {
     if (const auto peer = peer_of(session)) weights[group::shard_of(*peer)] += session.mbps;
   }
   member_->set_weights(weights);
+  member_->set_map_version(membership_.map()->version);
   for (group::ShardId shard = 0; shard < group::kShards; ++shard) {
     if (shards_[shard].custody) shards_[shard].custody->set_map(map_for(shard), membership_.credentials());
+  }
+}
+
+void Group::pass_map_on() {
+  map_timer_.set_after(kMapLookInterval);
+  const Buffer& view = membership_.signed_view();
+  if (view.size() >= group::kMaxMessageBytes) return;
+  for (const group::MemberReport& other : member_->report().members) {
+    if (!other.lacks_map) next_map_at_.erase(other.member);
+    if (!other.lacks_map || loop_.now() < next_map_at_[other.member]) continue;
+    next_map_at_[other.member] = loop_.now() + kMapResendInterval;
+    network_->send(other.member, {group::kApiChannel, {Buffer::copy_of(std::array{kMapMessage}), view}});
   }
 }
 

@@ -14,6 +14,8 @@ namespace relaymesh::gateway {
 
 /// The first byte of a message between members that is for the API, and not for the group's core.
 inline constexpr uint8_t kApiMessage = 0x80;
+/// The same for the bank's view of the signed map, which goes to a member that has an earlier one.
+inline constexpr uint8_t kMapMessage = 0x81;
 
 /// A gateway's part in its bank's group. It keeps a custody for each shard that this member owns, and puts those that
 /// are served in `stores`.
@@ -90,6 +92,7 @@ class Group final : private group::Host {
   void on_event(std::string_view name, std::optional<group::ShardId> shard, const std::string& detail) override;
 
   void verify_next();
+  void pass_map_on();
   /// Nothing for a session of two other banks.
   [[nodiscard]] std::optional<NodeId> peer_of(const network::Session& session) const;
   [[nodiscard]] network::MapPtr map_for(group::ShardId shard) const;
@@ -104,6 +107,8 @@ class Group final : private group::Host {
   /// One at a time, so that they leave the disk and its threads to the stores.
   std::deque<Verification> verifications_;
   bool draining_ = false;
+  std::map<group::MemberId, Instant> next_map_at_;
+  Timer map_timer_{loop_, [this] { pass_map_on(); }};
   mutable bool has_been_whole_ = false;
   std::unique_ptr<group::Network> network_;
   node::EtcdRegister* etcd_ = nullptr;

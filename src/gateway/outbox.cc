@@ -23,6 +23,8 @@ bool refuse_if_unsendable(const Call& call, NodeId to, std::string_view id) {
   }
   if (!gateway.sends_to(to)) return false;
   transport->endpoint->start_now(to);
+  // The bank may well have the routes that this member lacks, and the batch will move with its shard.
+  if (gateway.group() != nullptr && gateway.group()->member().is_outreached()) return false;
   if (transport->endpoint->state(to) != protocol::SessionState::kInfeasible || gateway.custody(to).knows(to, id)) {
     return false;
   }

@@ -96,7 +96,11 @@ class MemberCore final : public Member {
     placement_ = place_shards(context_.listed, weights_);
   }
 
-  void set_linked(bool is_linked) override { watch_.set_linked(is_linked); }
+  void set_reach(uint64_t relays) override { reach_ = relays; }
+
+  void set_map_version(uint64_t version) override {
+    if (std::exchange(map_version_, version) != version) context_.on_news();
+  }
 
   void drain(Task done) override {
     context_.is_draining = true;
@@ -130,6 +134,18 @@ class MemberCore final : public Member {
     shards_[shard]->confirm_owner(std::move(done));
   }
 
+  [[nodiscard]] bool is_outreached() const override {
+    return std::ranges::any_of(context_.others, [&](const auto& other) {
+      return context_.is_staying(other.first) && other.second.said.reach > reach_;
+    });
+  }
+
+  [[nodiscard]] bool has_newest_map() const override {
+    return state_ != State::kCatchingUp && hears_majority() &&
+           std::ranges::none_of(context_.others,
+                                [&](const auto& other) { return other.second.said.map_version > map_version_; });
+  }
+
   [[nodiscard]] bool hears_majority() const override {
     return std::ranges::any_of(context_.book.pledges.shards, [&](const Pledge& pledge) {
       return is_majority(pledge.record.roster,
@@ -142,9 +158,10 @@ class MemberCore final : public Member {
     for (const Listing& listing : directory().listings) {
       if (listing.is_removed && !has_a_vote(listing.member)) continue;
       const bool is_self = listing.member == context_.self;
-      report.members.push_back({listing.member, listing.is_removed ? "" : listing.address,
-                                is_self || context_.heard(listing.member) != nullptr,
-                                is_self ? state_ == State::kTakingPart : context_.takes_part(listing.member)});
+      const Heartbeat* said = context_.heard(listing.member);
+      report.members.push_back({listing.member, listing.is_removed ? "" : listing.address, is_self || said != nullptr,
+                                is_self ? state_ == State::kTakingPart : context_.takes_part(listing.member),
+                                said != nullptr && said->map_version < map_version_});
     }
     for (ShardId shard = 0; shard < kShards; ++shard) {
       report.shards[shard] = shards_[shard]->report();
@@ -224,6 +241,7 @@ class MemberCore final : public Member {
   void tick() {
     for (auto& [member, other] : context_.others) other.longest_gap -= other.longest_gap / kGapFading;
     tick_timer_.set_after(kHeartbeatInterval);
+    watch_.set_linked(state_ != State::kTakingPart || !is_outreached());
     note_health(watch_.health());
     if (state_ == State::kTakingPart) {
       for (const auto& shard : shards_) shard->tick();
@@ -234,13 +252,13 @@ class MemberCore final : public Member {
   void note_health(const Health& health) {
     const Health before = std::exchange(context_.health, health);
     if (before == health) return;
-    // An outage of all the relays reaches the members one after another, and should move nothing.
+    // A fault that they all share reaches the members one after another, and should move nothing.
     unsettled_ = context_.now();
     if (health == Health{}) return context_.host.on_event("member_recovered", std::nullopt, "it can hold shards again");
     context_.host.on_event("member_impaired", std::nullopt,
                            health.is_full      ? "its disk is full"
                            : health.is_stalled ? "its disk does not answer"
-                                               : "it reaches no relay");
+                                               : "it reaches fewer relays than another member");
   }
 
   void review_and_tell() {
@@ -248,6 +266,8 @@ class MemberCore final : public Member {
     news_timer_.cancel();
     Heartbeat heartbeat{boot_, {}, state_ == State::kTakingPart, context_.is_draining, directory()};
     heartbeat.health = context_.health;
+    heartbeat.reach = reach_;
+    heartbeat.map_version = map_version_;
     for (const auto& [member, other] : context_.others) {
       if (context_.heard(member) != nullptr) heartbeat.heard.push_back({member, other.said.boot});
     }
@@ -320,6 +340,8 @@ class MemberCore final : public Member {
   State state_ = State::kCatchingUp;
   std::string waits_for_ = "word from the other members";
   Instant unsettled_;
+  uint64_t reach_ = 0;
+  uint64_t map_version_ = 0;
   std::array<double, kShards> weights_{};
   Placement placement_;
   std::vector<Listing> reachable_;

@@ -18,6 +18,7 @@ struct MemberReport {
   std::string address;  ///< Empty if it is no longer listed.
   bool answers = false;
   bool has_caught_up = false;
+  bool lacks_map = false;  ///< It answers, and has an earlier map than this member.
 };
 
 struct GroupReport {
@@ -57,8 +58,10 @@ class Member {
 
   /// The traffic of each shard, by which the members share them out. All should be given the same.
   virtual void set_weights(const std::array<double, kShards>& weights) = 0;
-  /// Whether it reaches any of the bank's relays. While it does not, and another does, it owns no shard.
-  virtual void set_linked(bool is_linked) = 0;
+  /// How many of the bank's relays answer it. Once another member has had more for a while, it owns no shard.
+  virtual void set_reach(uint64_t relays) = 0;
+  /// It only tells the others.
+  virtual void set_map_version(uint64_t version) = 0;
   /// Hands every shard on, before a planned stop. `done` comes when this member holds none, or after a few seconds.
   virtual void drain(Task done) = 0;
   /// Adds a member or changes its address, or with no address removes it. One that is removed while it cannot be
@@ -73,6 +76,10 @@ class Member {
   /// after that moment (rule 2). It waits out a change of the second holder. `false` means that it is not the owner.
   virtual void confirm_owner(ShardId shard, std::function<void(bool)> done) = 0;
 
+  /// Another member that could own its shards reaches more relays just now.
+  [[nodiscard]] virtual bool is_outreached() const = 0;
+  /// It has heard from its group, and no member has told of a later map.
+  [[nodiscard]] virtual bool has_newest_map() const = 0;
   /// Of any shard's roster.
   [[nodiscard]] virtual bool hears_majority() const = 0;
   [[nodiscard]] virtual GroupReport report() const = 0;

@@ -11,7 +11,8 @@ BOOST_DESCRIBE_STRUCT(Stance, (),
                       (promise, record, holding, is_open, is_serving, is_copying, has_yielded, copies, is_claiming))
 BOOST_DESCRIBE_STRUCT(Life, (), (member, boot))
 BOOST_DESCRIBE_STRUCT(Health, (), (is_full, is_stalled, is_unlinked))
-BOOST_DESCRIBE_STRUCT(Heartbeat, (), (boot, heard, has_caught_up, is_draining, directory, shards, health))
+BOOST_DESCRIBE_STRUCT(Heartbeat, (),
+                      (boot, heard, has_caught_up, is_draining, directory, shards, health, reach, map_version))
 BOOST_DESCRIBE_STRUCT(Topic, (), (shard, term))
 BOOST_DESCRIBE_STRUCT(Canvass, (), (topic))
 BOOST_DESCRIBE_STRUCT(Vote, (), (topic, record, holding))

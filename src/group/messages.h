@@ -61,7 +61,7 @@ struct Life {
 struct Health {
   bool is_full = false;
   bool is_stalled = false;   ///< A disk job does not end.
-  bool is_unlinked = false;  ///< It reaches none of the bank's relays.
+  bool is_unlinked = false;  ///< For a while it has reached fewer of the bank's relays than another member.
 
   [[nodiscard]] bool has_bad_disk() const { return is_full || is_stalled; }
   bool operator==(const Health&) const = default;
@@ -77,6 +77,8 @@ struct Heartbeat {
   Directory directory;
   std::array<Stance, kShards> shards;
   Health health;
+  uint64_t reach = 0;  ///< How many of the bank's relays answer it.
+  uint64_t map_version = 0;
 };
 
 /// Every other message is about one term of one shard.

@@ -41,7 +41,8 @@ void Shard::review(const std::vector<MemberId>& order, bool is_calm) {
   }
   if (tenure_ && holding().is_damaged) tenure_->spread_damage();
   if (tenure_) review_feeds();
-  if (tenure_ && tenure_->is_serving()) review_term(is_calm);
+  // No calm comes while a member is absent.
+  if (tenure_ && tenure_->is_serving()) review_term(is_calm || context_.health.is_unlinked);
   if (tenure_ && !tenure_->is_serving() && !claim_ && now - last_served_ > kLongestSuspension) resign();
 
   const bool wants_term = tenure_ ? !tenure_->is_serving() && !tenure_->is_closed() : should_take_over();

@@ -115,6 +115,7 @@ class Member final : public Membership {
   [[nodiscard]] const NodeSettings& settings() const override { return settings_; }
   [[nodiscard]] const network::MapPtr& map() const override { return map_; }
   [[nodiscard]] const Buffer& signed_keys() const override { return later_keys_.empty() ? own_keys_ : later_keys_; }
+  [[nodiscard]] const Buffer& signed_view() const override { return signed_view_; }
   [[nodiscard]] uint64_t keys_version() const override { return keys_version_; }
   [[nodiscard]] const network::Credentials& credentials() const override { return credentials_; }
   [[nodiscard]] const CoordinatorClient::List& coordinators() const override { return coordinators_; }
@@ -168,6 +169,15 @@ class Member final : public Membership {
     ask_afresh();
   }
 
+  void take_view(Buffer signed_view) override {
+    const Result<network::Map> claim = network::inspect_map(signed_view.view());
+    if (claim && claim->version <= view_->version) return;
+    if (const Status taken = offer(std::move(signed_view)); !taken) {
+      ++refusals_;
+      io::log_warning("members_map_refused", {{"reason", taken.error().message}});
+    }
+  }
+
  private:
   Status offer(Buffer bytes) {
     // The answer was for the keys that were proved, and the file may since have gained the one that the map lists.
@@ -195,7 +205,10 @@ class Member final : public Membership {
     const network::MapViews views(map.map, map.bytes);
     const Buffer view = views.joined(credentials_.self);
     writer_.write(kept_map_path(settings_), view);
-    if (!view_->network.is_relay(credentials_.self)) writer_.write(archived_map_path(settings_, view_->version), view);
+    if (!view_->network.is_relay(credentials_.self)) {
+      writer_.write(archived_map_path(settings_, view_->version), view);
+      signed_view_ = view;
+    }
     own_keys_ = views.joined(network::kOutsider);
   }
 
@@ -248,6 +261,7 @@ class Member final : public Membership {
   NodeSettings settings_;
   network::MapPtr view_;  ///< As it was signed.
   network::MapPtr map_;
+  Buffer signed_view_;
   Buffer own_keys_;
   Buffer later_keys_;  ///< Empty unless they are in use.
   uint64_t keys_version_ = 0;

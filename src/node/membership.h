@@ -23,6 +23,8 @@ class Membership {
   [[nodiscard]] virtual uint64_t keys_version() const = 0;
   /// That version as the operator signed it, cut down to the nodes and their keys if its format allows that.
   [[nodiscard]] virtual const Buffer& signed_keys() const = 0;
+  /// A gateway's view of the map, as the operator signed it.
+  [[nodiscard]] virtual const Buffer& signed_view() const = 0;
   /// Only the keys that the map lists, since a withdrawn one may be in a neighbour's hands. If it lists none, one key.
   [[nodiscard]] virtual const network::Credentials& credentials() const = 0;
   [[nodiscard]] virtual const CoordinatorClient::List& coordinators() const = 0;
@@ -33,6 +35,8 @@ class Membership {
   virtual void on_change(std::function<void()> listener) = 0;
   /// Takes a neighbour's `signed_keys` if the operator signed them, and they are newer.
   virtual void take_keys(NodeId neighbour, Buffer signed_keys) = 0;
+  /// Takes the `signed_view` of another member of this bank, as it would a coordinator's.
+  virtual void take_view(Buffer signed_view) = 0;
   /// Reads the key files and `map_file` again, for SIGHUP. The keys are also read with every new map.
   virtual void reload() = 0;
 };

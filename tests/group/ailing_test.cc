@@ -72,18 +72,44 @@ TEST_F(Ailing, AMemberWhoseDiskIsFullGivesUpItsCopiesUntilItHasRoom) {
 }
 
 TEST_F(Ailing, AMemberThatReachesNoRelayOwnsNothingAndKeepsItsCopies) {
-  group.member(1)->set_linked(false);
+  group.member(1)->set_reach(0);
   group.run_traffic(8s);
   EXPECT_EQ(shards_held_by(1, true), 0);
   EXPECT_TRUE(group.is_whole(all));
-  group.member(1)->set_linked(true);
+  group.member(1)->set_reach(VirtualGroup::kRelays);
   group.run_traffic(5s);
   EXPECT_GT(shards_held_by(1, true), 0);
 }
 
+TEST_F(Ailing, NorDoesOneThatReachesFewerThanAnother) {
+  group.member(1)->set_reach(1);
+  group.member(2)->set_reach(2);
+  group.run_traffic(5s);
+  EXPECT_EQ(shards_held_by(1, true) + shards_held_by(2, true), 0);
+  EXPECT_TRUE(group.is_whole(all));
+}
+
+TEST_F(Ailing, ItHandsOnThoughAThirdMemberIsAbsent) {
+  group.kill(3);
+  group.member(1)->set_reach(0);
+  group.run_traffic(5s);
+  EXPECT_EQ(shards_held_by(1, true), 0);
+  EXPECT_TRUE(confirms_on_every_busy_shard());
+}
+
+TEST_F(Ailing, AMemberKnowsThatItsMapIsOldThoughTheOneThatToldItHasDied) {
+  group.member(3)->set_map_version(2);
+  group.run_traffic(100ms);
+  group.kill(3);
+  group.run_traffic(2s);
+  EXPECT_FALSE(group.member(1)->has_newest_map());
+  group.member(1)->set_map_version(2);
+  EXPECT_TRUE(group.member(1)->has_newest_map());
+}
+
 TEST_F(Ailing, AnUploadDoesNotKeepShardsWithAMemberThatReachesNoRelay) {
   group.hosts_are_busy = true;
-  group.member(1)->set_linked(false);
+  group.member(1)->set_reach(0);
   group.run_traffic(8s);
   EXPECT_EQ(shards_held_by(1, true), 0);
 }
@@ -106,7 +132,7 @@ TEST_F(Ailing, AShardWhosePeerIsAwayMovesOnlyIfItMust) {
   for (const MemberId id : all) group.member(id)->set_weights({2, 3});
   group.time.run_for(90s);
   EXPECT_EQ(owner(), first);
-  group.member(first)->set_linked(false);
+  group.member(first)->set_reach(0);
   group.run_traffic(8s);
   EXPECT_NE(owner().value(), first);
 }
@@ -115,7 +141,7 @@ TEST_F(Ailing, NothingMovesWhenAllLoseTheirRelaysOrFillTheirDisks) {
   const VirtualGroup::RegisterValues before = group.register_values;
   for (const bool is_linked : {false, true}) {
     for (const MemberId id : all) {
-      group.member(id)->set_linked(is_linked);
+      group.member(id)->set_reach(is_linked ? VirtualGroup::kRelays : 0);
       group.run_traffic(500ms);
     }
     group.run_traffic(10s);

@@ -160,7 +160,7 @@ class Storm {
   }
   void unlink() {
     const auto set = [this, id = any()](bool is_linked) {
-      if (group::Member* member = group_.member(id)) member->set_linked(is_linked);
+      if (group::Member* member = group_.member(id)) member->set_reach(is_linked ? VirtualGroup::kRelays : 0);
     };
     set(false);
     undo_later([set] { set(true); }, 30s);

@@ -22,6 +22,7 @@ class VirtualGroup::Process final : public VirtualProcess, group::Network, group
     std::array<double, group::kShards> weights{};
     std::fill_n(weights.begin(), kBusyShards, 1);
     member->set_weights(weights);
+    member->set_reach(kRelays);
   }
 
   void end() {

@@ -56,6 +56,8 @@ class VirtualGroup {
   }
 
   static constexpr group::ShardId kBusyShards = 4;
+  /// What each member reaches as it starts.
+  static constexpr uint64_t kRelays = 3;
 
   VirtualTime time;
   RegisterValues register_values;

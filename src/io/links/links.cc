@@ -81,6 +81,7 @@ class NodeLinks final : public UdpLinks {
     for (const NodeId id : ids_) {
       ++statistics.neighbours;
       statistics.up += neighbours_.find(id)->up() ? 1 : 0;
+      statistics.answering += neighbours_.find(id)->answers() ? 1 : 0;
       statistics.links.push_back(neighbours_.find(id)->report());
     }
     statistics.udp_blocked = statistics.udp_blocked && statistics.up == 0;

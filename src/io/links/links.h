@@ -64,6 +64,7 @@ struct LinkReport {
 struct LinkStatistics {
   uint64_t neighbours = 0;  ///< Now.
   uint64_t up = 0;          ///< Now.
+  uint64_t answering = 0;   ///< Up, and not silent.
   uint64_t connections = 0;
   uint64_t failed_handshakes = 0;
   uint64_t malformed_frames = 0;

@@ -23,6 +23,7 @@ class Neighbour final : private LinkKeeper::Owner {
   void leave();
 
   [[nodiscard]] bool up() const;
+  [[nodiscard]] bool answers() const { return up() && !spokesman().silent(); }
   [[nodiscard]] bool writable(wire::Member member);
   [[nodiscard]] bool any_writable();
   void send(wire::Frame frame);

@@ -37,6 +37,7 @@ constexpr Duration kLongestStall = 15s;
 /// Well under the 30 s after which some firewalls forget a flow.
 constexpr Duration kKeepalive = 4s;
 constexpr Duration kFollowerKeepalive = 7s;
+constexpr Duration kWatchfulKeepalive = 500ms;
 constexpr Duration kMeasureEvery = 20s;
 /// A full queue drops pings too. A silence that outlasts this is no overflow.
 constexpr Duration kLongestOverflow = 100ms;
@@ -69,7 +70,10 @@ Connection::Connection(const LinkTerms& terms, const crypto::Key& sending, const
       rate_(kPaceShare * bytes_per_second(terms.mbps)),
       pacer_(rate_.rate(), burst_bytes()),
       mtu_(terms.mtu, terms.ip_udp_bytes),
-      liveness_(terms.leads ? kKeepalive : kFollowerKeepalive, terms.phase, now),
+      liveness_(terms.is_watchful ? kWatchfulKeepalive
+                : terms.leads     ? kKeepalive
+                                  : kFollowerKeepalive,
+                terms.phase, now),
       controls_heard_(kMostControlsPerSecond, kMostControlsPerSecond),
       ack_at_(now) {}
 

@@ -27,6 +27,8 @@ struct LinkTerms {
   bool leads = false;
   /// The same for all of a process's links, so that their acknowledgements leave on one wake-up.
   Duration phase{};
+  /// This end must know within a second or two that an idle link has gone.
+  bool is_watchful = false;
 
   /// Enough to go on sending at this rate while a datagram is lost three times.
   static uint64_t window_for(double mbps, Duration round_trip);

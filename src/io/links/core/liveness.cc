@@ -46,7 +46,7 @@ void Liveness::on_ping(Duration timeout, Instant now) {
 }
 
 Instant Liveness::ping_at() const {
-  return overdue_ ? next_ping_ : next_tick(heard_ + keepalive_, kKeepaliveTick, phase_);
+  return overdue_ ? next_ping_ : next_tick(heard_ + keepalive_, std::min(keepalive_, kKeepaliveTick), phase_);
 }
 
 Duration Liveness::silent_for(Instant now) const {
