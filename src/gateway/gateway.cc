@@ -6,6 +6,7 @@
 #include "node/api.h"
 #include "node/group_proof_file.h"
 #include "node/holdings.h"
+#include "node/last_pages.h"
 #include "node/report_names.h"
 #include "node/reporter.h"
 
@@ -55,6 +56,12 @@ Result<std::unique_ptr<Gateway>> Gateway::start(io::EventLoop& loop, const Setti
 
 // Each shard that closes would otherwise be told to a transport that is half destroyed.
 Gateway::~Gateway() { stop_transport(); }
+
+void Gateway::stop() {
+  stop_transport();
+  group_.reset();
+  node::post_last_pages(settings_.node, map(), membership_->credentials());
+}
 
 void Gateway::stop_transport() {
   if (transport_) transport_->coordinator.reset();

@@ -36,6 +36,9 @@ class Gateway final : private protocol::EndpointOwner {
  public:
   static Result<std::unique_ptr<Gateway>> start(io::EventLoop& loop, const Settings& settings, const Parts& parts);
   ~Gateway() override;
+  /// Once the loop has ended and nothing uses the gateway. Leaves the relays and the group, so that nobody waits
+  /// on it, and then blocks to post the ledger's last page.
+  void stop();
 
   [[nodiscard]] Runtime& runtime() const { return loop_; }
   [[nodiscard]] NodeId self() const { return membership_->credentials().self; }

@@ -1,7 +1,5 @@
 #include "node/gateway_ledger.h"
 
-#include <charconv>
-
 #include "base/files.h"
 #include "io/log.h"
 
@@ -22,14 +20,6 @@ BilledLink billed_link(const network::Network& network, const protocol::LinkUsag
 
 std::string file_name(const LedgerPage& page) {
   return fmt::format("{}-{:016x}.{}.page", to_text(page.day), page.id, page.place.sequence);
-}
-
-/// Zero for a page of format 1, whose name has none.
-uint64_t sequence_in(const Path& path) {
-  const std::string extension = path.stem().extension().string();
-  uint64_t sequence = 0;
-  if (!extension.empty()) std::from_chars(extension.data() + 1, extension.data() + extension.size(), sequence);
-  return sequence;
 }
 
 }  // namespace
@@ -126,7 +116,7 @@ void GatewayLedger::save() {
 
 void GatewayLedger::store(const Path& path, const LedgerPage& page) {
   const Buffer body = Buffer::copy_of(encode(page));
-  writer_.write(path, sign_page(membership_, body.view()));
+  writer_.write(path, sign_page(*membership_.map(), membership_.credentials(), body.view()));
   for (LedgerPoster& poster : posters_) poster.add(path, body);
 }
 

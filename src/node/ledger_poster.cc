@@ -1,13 +1,25 @@
 #include "node/ledger_poster.h"
 
+#include <charconv>
+
 #include "base/files.h"
 #include "io/log.h"
 
 namespace relaymesh::node {
 
-Buffer sign_page(const Membership& membership, ByteView body) {
-  const network::Credentials& own = membership.credentials();
-  return Buffer::copy_of(sign_report(ReportKind::kLedgerPage, body, own.self, own.current(*membership.map())));
+Buffer sign_page(const network::Map& map, const network::Credentials& own, ByteView body) {
+  return Buffer::copy_of(sign_report(ReportKind::kLedgerPage, body, own.self, own.current(map)));
+}
+
+io::HttpCall page_post(Buffer signed_page) {
+  return {.method = "POST", .target = "/v1/ledger", .body = std::move(signed_page), .patience = 15s};
+}
+
+uint64_t sequence_in(const std::filesystem::path& path) {
+  const std::string extension = path.stem().extension().string();
+  uint64_t sequence = 0;
+  if (!extension.empty()) std::from_chars(extension.data() + 1, extension.data() + extension.size(), sequence);
+  return sequence;
 }
 
 Result<Bytes> read_page_body(const std::filesystem::path& path) {
@@ -56,7 +68,7 @@ void LedgerPoster::post_after(const Path& previous) {
 
 void LedgerPoster::send(const Path& path, const Buffer& body) {
   client_.call(
-      {.method = "POST", .target = "/v1/ledger", .body = sign_page(membership_, body.view()), .patience = 15s},
+      page_post(sign_page(*membership_.map(), membership_.credentials(), body.view())),
       lifetime_.guard([this, path, body](Result<io::HttpResponse> response) {
         posting_ = response.has_value();
         if (!posting_) return;

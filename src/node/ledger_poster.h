@@ -6,7 +6,10 @@
 namespace relaymesh::node {
 
 /// With the key that the node has now, since a coordinator takes no withdrawn one.
-Buffer sign_page(const Membership& membership, ByteView body);
+Buffer sign_page(const network::Map& map, const network::Credentials& own, ByteView body);
+io::HttpCall page_post(Buffer signed_page);
+/// Zero for a page of format 1, whose name has none.
+uint64_t sequence_in(const std::filesystem::path& path);
 /// Blocks.
 Result<Bytes> read_page_body(const std::filesystem::path& path);
 

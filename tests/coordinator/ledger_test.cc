@@ -1,5 +1,7 @@
+#include <future>
+
 #include "coordinator/fixture.h"
-#include "support/known_bug.h"
+#include "node/last_pages.h"
 
 namespace relaymesh::coordinator {
 namespace {
@@ -27,10 +29,13 @@ TEST_F(CoordinatorTest, AGatewayThatStopsForGoodPostsItsLastPage) {
   gateway->endpoint.usage = {{kEast, kOak, 1'000'000'000, 0}};
   ASSERT_TRUE(ledger_reaches(1'000'000'000));
   gateway->endpoint.usage = {{kEast, kOak, 5, 0}};
+  const network::MapPtr held = gateway->membership->map();
+  const network::Credentials own = gateway->membership->credentials();
   gateway.reset();
-  const uint64_t posted = ledger_total().bytes;
-  known_bug("the closed page is not posted",
-            [&] { EXPECT_EQ(posted, 1'000'000'005) << "the closed page is not posted"; });
+  // It blocks, and the coordinator is on this thread.
+  const auto posted = std::async(std::launch::async, [&] { node::post_last_pages(east, *held, own); });
+  EXPECT_TRUE(ledger_reaches(1'000'000'005));
+  EXPECT_EQ(pages().back().place.end, node::PageEnd::kClosed);
 }
 
 TEST_F(CoordinatorTest, TheLedgerOutlastsOutagesRestartsAndALostDisk) {

@@ -90,6 +90,13 @@ class GroupTest(GroupSite):
             restart_all()
             self.assertEqual(self.apis[damaged].read("b", 1), batch)
 
+    def has_posted_every_page(self, number: int) -> bool:
+        """Byte for byte, so as it was closed."""
+        kept = Path(self.lab.nodes()["coordinator"]["data_dir"]) / "ledger"
+        posted = b"".join(path.read_bytes() for path in kept.rglob("*") if path.is_file())
+        pages = list((self.lone.with_name(f"data-{number}" if number > 1 else "data") / "ledger").glob("*.page"))
+        return bool(pages) and all(page.read_bytes() in posted for page in pages)
+
     def test_a_shard_that_is_handed_on_has_all_its_payload_in_the_statement(self) -> None:
         self.lab.fault("kill", "a")
         relaymesh("group", "create", self.settings_of(1), *self.first_members)
@@ -102,6 +109,7 @@ class GroupTest(GroupSite):
                 sent += 100_000
             process.terminate()
             process.wait()
+            self.assertTrue(self.has_posted_every_page(number))
             self.spawn(PROGRAM, "gateway", self.settings_of(number))
             self.await_members(1, 2, 3)
 
