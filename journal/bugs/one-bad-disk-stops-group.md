@@ -9,6 +9,12 @@
 - **Test:** `Ailing.AMemberWhoseDiskHangsStandsAsideUntilItAnswers`,
   `Ailing.AMemberWhoseDiskIsFullGivesUpItsCopiesUntilItHasRoom`, and `group_simulator_ailing`.
 - **Cost:** a hang stops the shards of that member for about 7 s. A disk that is only very slow causes a handover.
-- **Left:** a member with between 64 and 128 MiB free is not called full, and its group answers `429`. A backlog leaves just that
-  much, and must not cost the third copy.
-  `Ailing.AFollowerThatIsNotQuiteFullDoesNotLimitTheOthers` is expected to fail.
+
+## A disk that was not quite full
+
+- **Showed:** with between 64 and 128 MiB free, a member was not called full, and its group answered `429`.
+- **Cause:** a backlog leaves just that much, and must not cost the third copy. Free space alone cannot tell the two apart.
+- **Fix:** owners tell how many bytes of batches each store holds. A member is also full once it has had under 192 MiB for 5 s even with those counted as free.
+- **Test:** `Ailing.AFollowerThatIsNotQuiteFullDoesNotLimitTheOthers`, and `Ailing.OneThatABacklogHasFilledKeepsItsCopies`.
+- **Cost:** one more number for each shard in a heartbeat. A member whose copies hold over 64 MiB of names may have room once it has given
+  them up, and so take and lose them again and again. The group serves in between.

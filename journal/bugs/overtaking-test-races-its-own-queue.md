@@ -4,7 +4,7 @@
 - **How it showed:** `MemberNetworkTest.AShortMessageOvertakesAnotherChannelsBulk` saw the short message arrive last, once.
 - **Cause:** The test queued 100 MB from one thread while two others sent and read it. If the first was held up, the bulk had gone
   before the short message was queued, and there was nothing to overtake.
-- **Fix:** The test runs both ends of a `MemberConnection` on its own thread, so nothing is read until all is queued. It now
+- **Fix:** The test reads the far end on its own thread, so nothing is read until all is queued. It sends through `MemberNetwork::send`, which a first fix had bypassed. It now
   demands that the short message be in the first half, where it used to demand only that it not be last.
 - **Test:** The same one.
 - **Cost:** None.

@@ -45,6 +45,7 @@ Result<std::unique_ptr<Gateway>> Gateway::start(io::EventLoop& loop, const Setti
   // The store's lock comes first, so that a second process on the same folder touches nothing.
   RM_ASSIGN(store::DiskPtr disk,
             store::open_directory(data_dir / (member != 0 ? node::kGroupFolder : node::kLoneFolder)));
+  if (member == 0) RM_TRY(node::discard_draft(data_dir));
   RM_ASSIGN(gateway->membership_, node::Membership::open(loop, settings.node, network::NodeKind::kSite));
   node::Membership& membership = *gateway->membership_;
   if (member != settings.group.member) RM_TRY(node::check_no_member_calls(settings.group, membership));

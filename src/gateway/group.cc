@@ -156,6 +156,14 @@ bool Group::has_absent_peer(group::ShardId shard) const {
                              [&](NodeId to) { return !custody.outbox_stats(to).catching_up && owner_.is_absent(to); });
 }
 
+uint64_t Group::batch_bytes(group::ShardId shard) const {
+  const custody::Custody& custody = *shards_[shard].custody;
+  uint64_t bytes = 0;
+  for (const NodeId to : custody.outbox_peers()) bytes += custody.outbox_stats(to).stored_bytes;
+  for (const NodeId from : custody.inbox_peers()) bytes += custody.inbox_stats(from).stored_bytes;
+  return bytes;
+}
+
 void Group::verify(group::ShardId shard, store::DiskPtr disk, std::function<void(Status)> done) {
   ++shards_[shard].verifications;
   if (shards_[shard].custody) shards_[shard].custody->hold_space([] {});

@@ -83,6 +83,7 @@ class Group final : private group::Host {
     return listener.is_busy && listener.is_busy(shard);
   }
   [[nodiscard]] bool has_absent_peer(group::ShardId shard) const override;
+  [[nodiscard]] uint64_t batch_bytes(group::ShardId shard) const override;
   void verify(group::ShardId shard, store::DiskPtr disk, std::function<void(Status)> done) override;
   [[nodiscard]] Status condition(group::ShardId shard) const override;
   void close(group::ShardId shard) override;

@@ -9,6 +9,11 @@ constexpr Duration kSpaceInterval = 1s;
 /// The stores stop taking batches well before this, so as a rule another program has taken the space.
 constexpr uint64_t kFullBelowBytes = 64 << 20;
 constexpr uint64_t kFullUntilBytes = 256 << 20;
+/// The stores keep 128 MiB free. A backlog leaves just that, and must not cost a copy. But a disk that would have
+/// little more even with no batches on it would stop its group for good.
+constexpr uint64_t kCrampedBelowBytes = 192 << 20;
+/// The space of a batch comes back a little after the batch has gone.
+constexpr Duration kLongestTimeCramped = 5s;
 
 }  // namespace
 
@@ -35,12 +40,19 @@ void HealthWatch::offload(Work kind, Task job, Task done) {
   });
 }
 
+void HealthWatch::judge_space(uint64_t free_bytes) {
+  const bool is_cramped = batch_bytes_ && free_bytes + *batch_bytes_ < kCrampedBelowBytes;
+  cramped_since_ = is_cramped ? std::optional(cramped_since_.value_or(now())) : std::nullopt;
+  is_full_ = free_bytes < (is_full_ ? kFullUntilBytes : kFullBelowBytes) ||
+             (cramped_since_ && now() - *cramped_since_ >= kLongestTimeCramped);
+}
+
 void HealthWatch::measure_space() {
   const auto free_bytes = std::make_shared<store::DiskResult<uint64_t>>();
   offload(
       Work::kDisk, [free_bytes, disk = disk_] { *free_bytes = disk->free_bytes(); }, lifetime_.guard([=, this] {
         // The next write reports a disk that has failed.
-        if (*free_bytes) is_full_ = **free_bytes < (is_full_ ? kFullUntilBytes : kFullBelowBytes);
+        if (*free_bytes) judge_space(**free_bytes);
         space_timer_.set_after(kSpaceInterval);
       }));
 }

@@ -16,6 +16,8 @@ class HealthWatch final : public Runtime {
   HealthWatch(Runtime& runtime, store::DiskPtr disk);
 
   void set_linked(bool is_linked);
+  /// In all of this member's copies, if that is known.
+  void set_batch_bytes(std::optional<uint64_t> bytes) { batch_bytes_ = bytes; }
   [[nodiscard]] Health health() const;
 
   [[nodiscard]] Instant now() const override { return runtime_.now(); }
@@ -27,12 +29,15 @@ class HealthWatch final : public Runtime {
 
  private:
   void measure_space();
+  void judge_space(uint64_t free_bytes);
 
   Runtime& runtime_;
   store::DiskPtr disk_;
   /// When each disk job that is under way began. Their ends may come after this is gone.
   std::shared_ptr<std::multiset<Instant>> jobs_ = std::make_shared<std::multiset<Instant>>();
   bool is_full_ = false;
+  std::optional<uint64_t> batch_bytes_;
+  std::optional<Instant> cramped_since_;
   std::optional<Instant> unlinked_since_;
   Timer space_timer_;
   Lifetime lifetime_;

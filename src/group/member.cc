@@ -242,11 +242,22 @@ class MemberCore final : public Member {
     for (auto& [member, other] : context_.others) other.longest_gap -= other.longest_gap / kGapFading;
     tick_timer_.set_after(kHeartbeatInterval);
     watch_.set_linked(state_ != State::kTakingPart || !is_outreached());
+    watch_.set_batch_bytes(batch_bytes());
     note_health(watch_.health());
     if (state_ == State::kTakingPart) {
       for (const auto& shard : shards_) shard->tick();
     }
     review_and_tell();
+  }
+
+  [[nodiscard]] std::optional<uint64_t> batch_bytes() const {
+    uint64_t sum = 0;
+    for (const auto& shard : shards_) {
+      const std::optional<uint64_t> bytes = shard->batch_bytes();
+      if (!bytes) return std::nullopt;
+      sum += *bytes;
+    }
+    return sum;
   }
 
   void note_health(const Health& health) {

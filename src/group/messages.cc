@@ -8,7 +8,8 @@ BOOST_DESCRIBE_STRUCT(Operation, (), (kind, name, new_name, offset, discarded_by
 BOOST_DESCRIBE_STRUCT(Place, (), (tenure, position))
 BOOST_DESCRIBE_STRUCT(Holding, (), (exists, is_live, stamp, place, is_damaged))
 BOOST_DESCRIBE_STRUCT(Stance, (),
-                      (promise, record, holding, is_open, is_serving, is_copying, has_yielded, copies, is_claiming))
+                      (promise, record, holding, is_open, is_serving, is_copying, has_yielded, copies, is_claiming,
+                       batch_bytes))
 BOOST_DESCRIBE_STRUCT(Life, (), (member, boot))
 BOOST_DESCRIBE_STRUCT(Health, (), (is_full, is_stalled, is_unlinked))
 BOOST_DESCRIBE_STRUCT(Heartbeat, (),

@@ -47,6 +47,7 @@ struct Stance {
   bool has_yielded = false;
   uint32_t copies = 0;
   bool is_claiming = false;  ///< With a number, which a new claim would overtake.
+  uint64_t batch_bytes = 0;  ///< While it is open.
 };
 
 /// One start of one member.

@@ -122,6 +122,7 @@ Stance Shard::stance() const {
   stance.has_yielded = yielded_ && !tenure_;
   if (!tenure_) return stance;
   stance.is_open = tenure_->is_open();
+  stance.batch_bytes = stance.is_open ? context_.host.batch_bytes(id_) : 0;
   stance.is_serving = tenure_->is_serving();
   stance.copies = 1;
   for (const MemberId member : tenure_->fed()) stance.copies += tenure_->feed_of(member)->is_ready() ? 1 : 0;
@@ -136,6 +137,13 @@ std::optional<MemberId> Shard::owner() const {
   if (tenure_ && tenure_->is_open()) return context_.self;
   const Stance* theirs = stance_of(pledge().record.owner);
   return theirs != nullptr && theirs->is_open ? std::optional(pledge().record.owner) : std::nullopt;
+}
+
+std::optional<uint64_t> Shard::batch_bytes() const {
+  const std::optional<MemberId> member = owner();
+  if (!holding().exists) return 0;
+  if (!member) return std::nullopt;
+  return *member == context_.self ? context_.host.batch_bytes(id_) : stance_of(*member)->batch_bytes;
 }
 
 ShardReport Shard::report() const {

@@ -95,7 +95,7 @@ Result<std::unique_ptr<GroupDraft>> GroupDraft::begin(const fs::path& data_dir, 
     return fail("{} is already a member's", folder.string());
   if (fs::exists(data_dir / kStoreBeforeGroup, error))
     return fail("{} is from an earlier group: move it away", (data_dir / kStoreBeforeGroup).string());
-  fs::remove_all(draft_of(data_dir), error);
+  RM_TRY(discard_draft(data_dir));
 
   std::unique_ptr<GroupDraft> draft(new GroupDraft(data_dir, self, std::move(directory)));
   RM_ASSIGN(draft->disk_, store::open_directory(draft_of(data_dir)));
@@ -152,6 +152,13 @@ Status finish_founding(const fs::path& data_dir) {
   // A file in the store's place stops a lone gateway, which would take an empty folder for a lost disk.
   RM_TRY(replace_file(lone, as_bytes("This gateway is a member of a group. Its batches are in the folder `group`.\n")));
   return move_folder(draft_of(data_dir), data_dir / kGroupFolder);
+}
+
+Status discard_draft(const fs::path& data_dir) {
+  std::error_code error;
+  const uintmax_t removed = fs::remove_all(draft_of(data_dir), error);
+  if (error) return fail("cannot remove {}: {}", draft_of(data_dir).string(), error.message());
+  return removed > 0 ? sync_folder(data_dir) : Status();
 }
 
 Result<bool> found_group(const NodeSettings& settings, group::MemberId self,

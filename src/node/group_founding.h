@@ -59,6 +59,10 @@ class GroupDraft {
 /// Ends a `put_in_place` that a crash cut short, if there was one.
 Status finish_founding(const std::filesystem::path& data_dir);
 
+/// For a lone gateway that holds its store's lock, before it goes on. A draft that a crash left behind would soon be
+/// stale, and `finish_founding` would take it if the store were ever moved away.
+Status discard_draft(const std::filesystem::path& data_dir);
+
 /// All of a draft's steps, for a gateway that is stopped or has never run. Returns whether it had a store.
 Result<bool> found_group(const NodeSettings& settings, group::MemberId self,
                          const std::vector<group::Listing>& listings);

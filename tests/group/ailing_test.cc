@@ -190,7 +190,16 @@ TEST_F(Ailing, AFollowerThatIsNotQuiteFullDoesNotLimitTheOthers) {
   group.run_traffic(10s);
   const uint64_t free_bytes = group.disk_of_store(group.member(1)->owner(0).value(), 0)->free_bytes().value();
   // A store takes no batch with less than this.
-  known_bug("the group has no room", [&] { EXPECT_GT(free_bytes, 128 << 20) << "the group has no room"; });
+  EXPECT_GT(free_bytes, 128 << 20);
+}
+
+TEST_F(Ailing, OneThatABacklogHasFilledKeepsItsCopies) {
+  const VirtualGroup::RegisterValues before = group.register_values;
+  group.backlog_bytes = 500 << 20;
+  group.disk(2).set_capacity(100 << 20);
+  group.run_traffic(10s);
+  EXPECT_TRUE(group.is_whole(all));
+  EXPECT_EQ(group.register_values, before);
 }
 
 TEST(PausedMember, GoesOnFromTheLogWhicheverOfItsMessagesComesFirst) {

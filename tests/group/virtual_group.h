@@ -64,6 +64,8 @@ class VirtualGroup {
   bool register_is_down = false;
   bool hosts_are_busy = false;
   bool peers_are_absent = false;
+  /// What the first shard's store says that it holds.
+  uint64_t backlog_bytes = 0;
   /// Otherwise a store that does not open is a violation.
   bool may_be_damaged = false;
   /// As if all had the same damage, in something that a store needs not to open.

@@ -68,7 +68,7 @@ TEST_F(MemberNetworkTest, CarriesMessagesOfEverySizeInOrder) {
   EXPECT_TRUE(two->heard == sent);
 }
 
-/// Both ends are on this thread, so that the bulk is still queued when the short message comes.
+/// The far end is read on this thread, so that the bulk is still queued when the short message comes.
 TEST_F(MemberNetworkTest, AShortMessageOvertakesAnotherChannelsBulk) {
   const BankKeys bank{io::TlsContext::for_node(key(kEast)), {key(kEast).public_key()}};
   std::vector<size_t> sizes;
@@ -80,14 +80,14 @@ TEST_F(MemberNetworkTest, AShortMessageOvertakesAnotherChannelsBulk) {
     hearer.emplace(loop, bank, io::TlsSide::kServer,
                    std::make_unique<io::SocketStream>(loop, std::move(socket), io::SocketOptions{}), events);
   });
-  MemberConnection caller(loop, bank, io::TlsSide::kClient,
-                          std::make_unique<io::SocketStream>(loop, acceptor->address(), io::SocketOptions{}), events);
-  ASSERT_TRUE(io::run_until(loop, [&] { return caller.is_secure() && hearer && hearer->is_secure(); }));
+  one->network->set_members({{2, acceptor->address()}});
+  ASSERT_TRUE(io::run_until(loop, [&] { return !sizes.empty(); })) << "no greeting came";
+  sizes.clear();
 
   constexpr size_t kBulkMessages = 400;
   const group::Parcel bulk = parcel_of(Bytes(256 * 1024), group::channel_of(0));
-  for (size_t sent = 0; sent < kBulkMessages; ++sent) caller.send(bulk);
-  caller.send(parcel_of({9}, group::channel_of(1)));
+  for (size_t sent = 0; sent < kBulkMessages; ++sent) one->network->send(2, bulk);
+  one->network->send(2, parcel_of({9}, group::channel_of(1)));
   ASSERT_TRUE(io::run_until(loop, [&] { return sizes.size() == kBulkMessages + 1; }));
   EXPECT_LT(std::ranges::find(sizes, 1U) - sizes.begin(), kBulkMessages / 2);
 }

@@ -197,6 +197,27 @@ class FoundingTest(GroupSite):
             self.lab.fault("start", relay)
         self.see_the_whole_machines_backup_give_way()
 
+    def test_a_draft_that_a_kill_left_behind_is_never_taken_once_the_store_has_gone_on(self) -> None:
+        self.gateway.kill()
+        self.gateway.wait()
+        # As if it had died just before the first rename.
+        backup = shutil.copytree(self.data, self.home / "backup")
+        self.settings.write_text(self.with_group)
+        relaymesh("group", "create", self.settings, *self.first_members)
+        (self.data / "group").rename(backup / "group.new")
+        shutil.rmtree(self.data)
+        shutil.copytree(backup, self.data)
+        self.settings.write_text(self.with_group.partition("[group]")[0])
+        self.gateway = self.start_first()
+        self.api.send("b", "later", b"1")
+
+        self.gateway.kill()
+        self.gateway.wait()
+        shutil.rmtree(self.data / "store")
+        self.start_first()
+        self.assertFalse((self.data / "group").exists())
+        self.assertEqual(self.api.send("b", "later", b"1")["seq"], 1)
+
     def test_a_kill_at_any_step_loses_no_batch(self) -> None:
         self.lab.fault("kill", "b")
         self.settings.write_text(self.with_group)
