@@ -15,8 +15,14 @@ using Mark = BankPages::Mark;
 /// A running gateway signs its page twice a minute. The rest is for clocks that differ.
 constexpr std::chrono::minutes kStaleAfter{5};
 
-std::string time_of(const Mark& mark) {
-  return fmt::format("{:%F %T} UTC", fmt::gmtime(std::chrono::system_clock::to_time_t(mark.place.counted_until)));
+std::string time_of(WallTime time) {
+  return fmt::format("{:%F %T} UTC", fmt::gmtime(std::chrono::system_clock::to_time_t(time)));
+}
+
+/// One that was not closed may have gone on for a while after its last count.
+bool is_of_time(const node::PagePlace& page, WallTime time) {
+  const auto unsaved = page.end == node::PageEnd::kClosed ? 0min : kStaleAfter;
+  return page.counted_from <= time && time - unsaved <= page.counted_until;
 }
 
 /// The pages of one `data_dir`, by sequence. A restored backup may repeat a number.
@@ -37,6 +43,7 @@ class Audit {
       check_order(series);
       check_ends(series);
     }
+    check_lost_disks();
     check_days(days_with_pages);
     check_members();
     return std::move(findings_);
@@ -73,13 +80,27 @@ class Audit {
         return other.place.member == mark.place.member && other.place.previous_until < end &&
                end < other.place.counted_until;
       };
-      const bool is_last = mark.place.sequence == series.back().place.sequence;
+      const bool is_last = std::ranges::none_of(series, [&](const Mark& other) {
+        return other.place.sequence > mark.place.sequence && other.place.counted_until >= end;
+      });
       if (std::ranges::any_of(bank_.marks, passes_it_by)) {
-        findings_.notes.push_back(fmt::format("it lost its disk, and what it had counted after {}", time_of(mark)));
+        findings_.notes.push_back(fmt::format("it lost its disk, and what it had counted after {}", time_of(end)));
       } else if (!is_last || end < now_ - kStaleAfter) {
         findings_.lacks.push_back(
-            fmt::format("page {} has only its counts up to {}", mark.place.sequence, time_of(mark)));
+            fmt::format("page {} has only its counts up to {}", mark.place.sequence, time_of(end)));
       }
+    }
+  }
+
+  void check_lost_disks() {
+    std::set<WallTime> times;
+    for (const Mark& mark : bank_.marks) times.insert(mark.place.lost_disk_ran_at);
+    for (const WallTime time : times) {
+      const auto is_then = [&](const Mark& mark) { return is_of_time(mark.place, time); };
+      if (time == WallTime() || node::day_of(time) < period_.first || std::ranges::any_of(bank_.marks, is_then))
+        continue;
+      findings_.lacks.push_back(
+          fmt::format("it lost a disk that ran at {}, and no page is of that time", time_of(time)));
     }
   }
 

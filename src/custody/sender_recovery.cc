@@ -228,6 +228,10 @@ void Sender::adopt(const Reconciliation& reconciliation, const std::set<std::str
   durable_ = std::min(durable_, reconciliation.adopt(book_, *context_.store, resend));
   receipted_ = std::min({receipted_, durable_, book_.receipted()});
   offered_ = learned_through_ = link_->offered_before = link_->head.head.seq;
+  if (const std::optional<Signed>& sent = link_->head.sent) {
+    stats_.lost_disk_ran_at =
+        std::min(sent->time, std::chrono::floor<SigningTime::duration>(context_.runtime.wall_time()));
+  }
   link_->kinship.emplace();
   numbering_.renew();
   notary_.renew_epoch();

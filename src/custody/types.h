@@ -144,6 +144,8 @@ struct OutboxStats {
   uint64_t accepted_batches = 0;
   uint64_t accepted_bytes = 0;
   uint64_t receipted_bytes = 0;
+  /// When this bank signed the newest head that it had to learn back from the receiver, or zero.
+  WallTime lost_disk_ran_at;
   uint64_t streamed_bytes = 0;  ///< Batches' bytes given to the transport, counted before compression.
   uint64_t compression_saved_bytes = 0;
   /// Of the streamed bytes, while compression is off. Estimated from a sample.

@@ -88,6 +88,7 @@ class Link final : public CoordinatorLink {
     std::map<NodeId, uint64_t> acknowledged;
     for (const Backlog& backlog : facts_.backlogs()) {
       ages_.look(backlog, runtime_.now());
+      ledger_.note_lost_disk(backlog.lost_disk_ran_at);
       const uint64_t before = acknowledged_[backlog.to];
       acknowledged[backlog.to] = backlog.acknowledged_bytes;
       // A store that is opened again counts from zero.

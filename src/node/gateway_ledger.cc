@@ -62,8 +62,8 @@ void GatewayLedger::record(const network::Map& map, const std::vector<protocol::
   const bool is_new_day = day_of(now) != day_of(now_);
   if (day_of(now) == day_of(now_) + std::chrono::days(1)) now_ = day_of(now);
   if (is_new_day || (page_ && page_->map_version != map.version)) close_page();
-  now_ = now;
-  LedgerPage& page = page_ ? *page_ : page_.emplace(next_page(map.version));
+  const WallTime from = std::min(std::exchange(now_, now), now);
+  LedgerPage& page = page_ ? *page_ : page_.emplace(next_page(map.version, from));
   page.place.members.insert(members.begin(), members.end());
 
   // Each insertion moves the lines behind it, so the new ones go in together.
@@ -84,14 +84,21 @@ void GatewayLedger::record(const network::Map& map, const std::vector<protocol::
   save_timer_.set_within(kSaveTrickleWithin);
 }
 
-LedgerPage GatewayLedger::next_page(uint64_t map_version) {
+void GatewayLedger::note_lost_disk(WallTime ran_at) {
+  if (ran_at <= lost_disk_ran_at_) return;
+  lost_disk_ran_at_ = ran_at;
+  save();
+}
+
+LedgerPage GatewayLedger::next_page(uint64_t map_version, WallTime from) {
   return {.day = day_of(now_),
           .id = runtime_.random().next(),
           .place = {.series = last_place_.series,
                     .sequence = last_place_.sequence + 1,
                     .previous_day = last_day_.value_or(day_of(now_)),
                     .member = member_,
-                    .previous_until = last_place_.counted_until},
+                    .previous_until = last_place_.counted_until,
+                    .counted_from = from},
           .map_version = map_version};
 }
 
@@ -108,6 +115,7 @@ void GatewayLedger::save() {
   if (!page_) return;
   unsaved_bytes_ = 0;
   page_->place.counted_until = now_;
+  page_->place.lost_disk_ran_at = lost_disk_ran_at_;
   last_place_ = page_->place;
   last_day_ = page_->day;
   last_path_ = folder_ / file_name(*page_);

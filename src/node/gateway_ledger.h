@@ -24,6 +24,9 @@ class GatewayLedger {
   void record(const network::Map& map, const std::vector<protocol::LinkUsage>& usage,
               const std::map<NodeId, uint64_t>& payload, const std::vector<uint32_t>& members);
 
+  /// The bank sent batches at that time from another disk, whose pages only a coordinator may have.
+  void note_lost_disk(WallTime ran_at);
+
   /// Posts to the membership's coordinator of that place the pages that it lacks, unless that is under way.
   /// A new `run` of it may have lost its disk, and so lacks them all.
   void post(size_t coordinator, const crypto::Digest& run);
@@ -33,7 +36,7 @@ class GatewayLedger {
 
  private:
   void continue_series();
-  LedgerPage next_page(uint64_t map_version);
+  LedgerPage next_page(uint64_t map_version, WallTime from);
   void close_page();
   void save();
   void store(const std::filesystem::path& path, const LedgerPage& page);
@@ -45,6 +48,7 @@ class GatewayLedger {
   std::filesystem::path folder_;
   SteadyCalendar calendar_;
   WallTime now_;
+  WallTime lost_disk_ran_at_;
   /// Of the last page on disk.
   PagePlace last_place_;
   std::optional<Day> last_day_;

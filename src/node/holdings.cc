@@ -10,7 +10,8 @@ Backlog backlog_of(const custody::Custody& custody, NodeId to) {
           .acknowledged_bytes = outbox.receipted_bytes,
           .forked = outbox.forked,
           .receipted_seq = outbox.receipted_seq,
-          .problem = std::move(outbox.problem)};
+          .problem = std::move(outbox.problem),
+          .lost_disk_ran_at = outbox.lost_disk_ran_at};
 }
 
 std::vector<Backlog> backlogs_of(const custody::Custody& custody) {

@@ -64,6 +64,8 @@ void write_place(Writer& out, const PagePlace& place) {
   network::write_seconds(out, place.counted_until);
   network::write_seconds(out, place.previous_until);
   write_list(out, place.members, [](Writer& to, uint32_t member) { to.varint(member); });
+  network::write_seconds(out, place.counted_from);
+  network::write_seconds(out, place.lost_disk_ran_at);
 }
 
 PagePlace read_place(Reader& in) {
@@ -76,6 +78,8 @@ PagePlace read_place(Reader& in) {
                   .previous_until = network::read_seconds(in)};
   for (size_t left = in.count(group::kMaxMembers); left > 0; --left)
     place.members.insert(static_cast<uint32_t>(in.varint(group::kMaxMembers)));
+  place.counted_from = network::read_seconds(in);
+  place.lost_disk_ran_at = network::read_seconds(in);
   return place;
 }
 

@@ -56,6 +56,9 @@ struct PagePlace {
   WallTime previous_until;
   /// All of the group that answered while the page was open, each of which has pages of its own.
   std::set<uint32_t> members;
+  WallTime counted_from;
+  /// The last time at which, by a peer's proof, the bank sent from a disk that this run does not have. Or else zero.
+  WallTime lost_disk_ran_at;
 };
 
 /// What one run of one gateway counted on one day, under one map. Counts only grow, so of two copies the fuller is the

@@ -20,7 +20,8 @@ struct Backlog {
   uint64_t acknowledged_bytes = 0;  ///< Since the gateway started.
   bool forked = false;
   uint64_t receipted_seq = 0;
-  std::string problem;  ///< Why it makes no progress, if the gateway knows.
+  std::string problem;        ///< Why it makes no progress, if the gateway knows.
+  WallTime lost_disk_ran_at;  ///< As in `custody::OutboxStats`. It is for the ledger, and in no report.
 };
 
 /// The same for an incoming one.

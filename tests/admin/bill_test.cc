@@ -216,6 +216,27 @@ TEST_F(BillTest, LacksADayOnWhichAPeerHadItsReceipts) {
   EXPECT_THAT(lacks(), ElementsAre("east: it has no page for 2027-01-30"));
 }
 
+TEST_F(BillTest, LacksNothingOfARestoredGatewaysLivePageThoughTheLostDiskHadHigherNumbers) {
+  for (const uint64_t sequence : {1, 2, 3}) post_east(sequence, 0, 0);
+  node::LedgerPage restored = page();
+  restored.place = {7, 2, day, 0, node::PageEnd::kOpen, WallTime::max() - 1s, day + 1h};
+  post(kEast, restored);
+  EXPECT_THAT(lacks(), IsEmpty());
+}
+
+TEST_F(BillTest, LacksThePagesOfADiskThatAGatewayKnowsItLost) {
+  post_east(1, 0, 0);
+  node::LedgerPage restored = page();
+  restored.place = {7, 2, day, 0, node::PageEnd::kClosed, day + 5h, day + 1h};
+  restored.place.counted_from = day + 4h;
+  restored.place.lost_disk_ran_at = day + 90min;
+  post(kEast, restored);
+  EXPECT_THAT(lacks(),
+              ElementsAre("east: it lost a disk that ran at 2027-01-31 01:30:00 UTC, and no page is of that time"));
+  post_east(2, 0, 0);
+  EXPECT_THAT(lacks(), IsEmpty());
+}
+
 TEST_F(BillTest, LacksADayOfReceiptsThatARestoredBackupPassesOver) {
   post_east(1, -3, -3);
   post_east(2, 0, -3);

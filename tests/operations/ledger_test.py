@@ -4,6 +4,7 @@ import csv
 import datetime
 import json
 import os
+import time
 from collections import Counter
 from contextlib import ExitStack, closing
 from http.client import HTTPConnection
@@ -20,9 +21,12 @@ def access(lab: Lab) -> list[object]:
     return ["--coordinator", lab.gateway("coordinator").url, "--operator-key", lab.dir / "operator.pub"]
 
 
+def yesterday() -> datetime.date:
+    return datetime.datetime.now(datetime.UTC).date() - datetime.timedelta(days=1)
+
+
 def bill(lab: Lab, *options: object) -> list[dict[str, str]]:
-    yesterday = datetime.datetime.now(datetime.UTC).date() - datetime.timedelta(days=1)
-    done = relaymesh("bill", *access(lab), "--from", yesterday, *options)
+    done = relaymesh("bill", *access(lab), "--from", yesterday(), *options)
     return list(csv.DictReader(done.stdout.splitlines()))
 
 
@@ -130,6 +134,20 @@ class LedgerTest(MeshTest):
         self.assertEqual(done.returncode, 1)
         self.assertIn("Missing: a: it has no page for", done.stderr)
         self.assertEqual([row["bank"] for row in bill(lab, "--by", "bank", "--accept-incomplete")], ["b"])
+
+    def test_a_bill_fails_once_both_copies_of_a_page_are_lost(self) -> None:
+        lab = self.start(parallel_paths(3))
+        lab.gateway("a").send("b", "payload", os.urandom(3_000_000))
+        await_posting(lab, ["a", "b"])
+        sent_by = int(time.time())
+        for node in ("a", "coordinator"):
+            lab.fault("wipe", node)
+        # Pages have whole seconds.
+        eventually(lambda: int(time.time()) > sent_by, "the next second began")
+        for node in ("a", "coordinator"):
+            lab.fault("start", node)
+        eventually(lambda: "Missing: a: it lost a disk" in relaymesh("bill", *access(lab), "--from", yesterday(),
+                                                                     check=False).stderr, "the bill lacked those pages")
 
     def test_plan_sets_the_declared_rates_beside_the_ledger(self) -> None:
         network = parallel_paths(3)
