@@ -4,10 +4,24 @@
 - **How it showed.** A refusal took up to 21 s after an earlier pause, and over 30 s beside a flooding relay. It outlasted a heal
   by 6 s, and an idle session sent across a broken cut.
 - **Cause.** Lateness anywhere made every silence need a long proof, and TCP backed off.
-- **Fix.** Already fixed by the work on 0.3.0, wherever a link's end sees the outage. Two parts are open. Relays that acknowledge
-  and then drop take about 5 s to prove, though batches are held sooner. A gateway with many idle sessions checks each only in its
-  turn.
-- **Test.** `tests/protocol/standing_test.cc`, and the first three tests in `tests/protocol/hard_times_test.cc`, of which
-  `NorDoRelaysThatAcknowledgeAndDrop` is expected to fail. `AnIdleSessionAmongManyLearnsOfABrokenCutInTime` is too.
-- **What was tried.** Nothing more. A link that acknowledges may only have a backlog, so a quicker proof would refuse feasible
-  sessions.
+- **Fix.** The work on 0.3.0 fixed it wherever a link's end sees the outage. A gateway with many idle sessions checks each only in its
+  turn, so a session whose last check is over 3 s old now traces its routes before it sends.
+- **Test.** `tests/protocol/standing_test.cc`, `tests/protocol/many_peers_test.cc`, and the first three tests in
+  `tests/protocol/hard_times_test.cc`.
+- **Cost.** Such a first batch waits one round trip, or under a second if a relay on those routes has failed unseen. On quiet `close`, on virtual
+  time, p99 went from 245 to 460 ms, and the bill from 1.0433 to 1.0434 of the optimum.
+- **Wrong guess.** At first it waited 1.5 s whenever no round passed, and after a handshake too. An attacker who moves spoils every round, and 12
+  of 300 such seeds then stalled for over 1.5 s, where none had for over 1 s.
+
+Two parts are open. In both, batches are held, and only the `422` is late.
+
+**An idle session's state** (`ManyPeers.AnIdleSessionLearnsOfABrokenCutInTime`). A relay that goes silent shows only to traffic, and the
+proof takes about 2 s. So a state that is right within 3 s needs a trace of every idle session each second, at a cost that grows with the
+peers and not with the payload.
+With 40 peers that is 20 times the checks of today, in a mesh that may carry nothing. What is left to try is to keep the answer to a first `PUT` back until the check has ended.
+
+**Relays that acknowledge and drop** (`HardTimes.NorDoRelaysThatAcknowledgeAndDrop`) are refused after 4.8 s. A bad relay can act just as
+an honest one does whose link is repairing a backlog, which [has taken 3.5 s](../proving-a-cut.md). Until that time is up, the sender sees
+the same in both cases. A refusal in 3 s would therefore also refuse a session whose one attacker has just moved on. Asking the link's end
+whether it has a backlog does not help, since that end is the dropper. Allowing 1 s for the backlog in place of 3 passes this test, and gave no wrong refusal in 300 seeds of
+a moving attack. It was not kept: the wrong refusals that the 3 s cured came in 17 of 100,800 seeds, and nothing bounds a backlog.

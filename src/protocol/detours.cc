@@ -19,7 +19,7 @@ double dearest_price(const network::Network& network) {
 
 }  // namespace
 
-std::vector<planner::Route> Detours::to(NodeId peer, const network::Policy& policy) {
+const planner::PricedGraph& Detours::graph() {
   if (map_ != keyring_.map() || runtime_.now() - drawn_ > kRedrawAfter) {
     const network::Network& network = keyring_.network();
     planner::Conditions conditions = planner::conditions_of(*keyring_.map());
@@ -32,7 +32,18 @@ std::vector<planner::Route> Detours::to(NodeId peer, const network::Policy& poli
     map_ = keyring_.map();
     drawn_ = runtime_.now();
   }
-  return every_way(*graph_, policy, {keyring_.self(), peer, kMostDetours, network::FailureUnit::kRelay, true});
+  return *graph_;
+}
+
+std::vector<planner::Route> Detours::to(NodeId peer, const network::Policy& policy) {
+  return every_way(graph(), policy, {keyring_.self(), peer, kMostDetours, network::FailureUnit::kRelay, true});
+}
+
+std::optional<planner::Route> Detours::around(NodeId peer, const network::Policy& policy,
+                                              const planner::Conditions& failures) {
+  auto routes =
+      control_routes(graph(), policy, {keyring_.self(), peer, 1, network::FailureUnit::kRelay, true, &failures});
+  return routes.empty() ? std::nullopt : std::optional(std::move(routes.front()));
 }
 
 Duration turn_of(const Context& context, NodeId peer, NodeId network::Session::*own_end) {

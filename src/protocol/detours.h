@@ -15,7 +15,12 @@ class Detours {
   /// of failures blocks every try while a working route remains.
   std::vector<planner::Route> to(NodeId peer, const network::Policy& policy);
 
+  /// One route that crosses none of them, if there is any.
+  std::optional<planner::Route> around(NodeId peer, const network::Policy& policy, const planner::Conditions& failures);
+
  private:
+  const planner::PricedGraph& graph();
+
   Runtime& runtime_;
   const Keyring& keyring_;
   network::MapPtr map_;  ///< The one that the graph refers to.

@@ -19,7 +19,7 @@ enum class SessionState : uint8_t { kProtected, kDegraded, kInfeasible, kPeerDow
 enum class Hold : uint8_t {
   kNone,
   kPeer,      ///< The other gateway does not answer, or no handshake is confirmed yet.
-  kCut,       ///< The cut condition fails, or seems to.
+  kCut,       ///< The cut condition fails, or seems to, or is being checked.
   kReceiver,  ///< The other gateway has not stored what it was sent: its disk is slow, or its inbox is full.
   kPace,      ///< It sends as fast as its plan's links allow, or as their congestion marks do.
   kWindow,    ///< Its answers come late, so it keeps less in the mesh.
@@ -96,7 +96,7 @@ enum class LinkFault : uint8_t {
   kDown,     ///< The sending end has no connection.
   kSilent,   ///< No answer came back across it.
   kLost,     ///< Its ends disagree on how many symbols crossed.
-  kCorrupt,  ///< A tag failed.
+  kCorrupt,  ///< A tag failed, or the MAC of an answer.
   kSlow,     ///< Late but valid. Never an accusation.
 };
 

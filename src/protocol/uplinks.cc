@@ -12,6 +12,7 @@ constexpr Duration kTick = 200ms;
 /// The first tick may come just after a frame, and the second sends the first trace.
 constexpr int kTicksToAsk = 2;
 constexpr int kTicksToSilence = 4;
+constexpr Duration kSlowLinkTime = 1s;
 constexpr Duration kAwakeFor = 30s;
 
 }  // namespace
@@ -38,8 +39,9 @@ void Uplinks::on_tick() {
   for (NodeId relay : context_.network().neighbours(context_.self())) {
     if (context_.queues.connection(relay) == 0) continue;
     Uplink& uplink = uplinks_[relay];
-    if (++uplink.quiet_ticks >= kTicksToAsk) ask(relay);
     const Duration usual = time_across(exchange_, {context_.self(), relay});
+    // On a slow link, a question in every tick would leave no room for the answers.
+    if (++uplink.quiet_ticks >= kTicksToAsk && uplink.quiet_ticks % (1 + usual / kSlowLinkTime) == 0) ask(relay);
     if (uplink.quiet_ticks >= kTicksToSilence + usual / kTick && !std::exchange(uplink.is_silent, true))
       changed_(relay, true);
     any_is_silent = any_is_silent || uplink.is_silent;

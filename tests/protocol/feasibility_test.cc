@@ -10,7 +10,9 @@ namespace {
 
 using network::FailureUnit;
 using protocol::SessionState;
+using ::testing::AnyOf;
 using ::testing::Contains;
+using ::testing::Each;
 using ::testing::IsEmpty;
 using ::testing::Not;
 
@@ -196,9 +198,19 @@ TEST(Feasibility, SlowLinksAreNoFailure) {
 }
 
 TEST(Feasibility, NorAreLinksOfThirtyTwoKilobits) {
-  known_bug(
-      "on slow links", [] { EXPECT_EQ(states_on_links_of(0.032, 80'000).size(), 0U) << "changes on slow links"; },
-      KnownBug::kByChance);
+  for (const double mbps : {0.032, 0.048}) EXPECT_THAT(states_on_links_of(mbps, 80'000), IsEmpty()) << mbps;
+}
+
+TEST(Feasibility, OnLinksOfSixteenKilobitsThePeerIsUpAndNothingIsRefused) {
+  for (const double mbps : {0.016, 0.024}) {
+    EXPECT_THAT(states_on_links_of(mbps, 80'000), Each(AnyOf(SessionState::kProtected, SessionState::kDegraded)))
+        << mbps;
+  }
+}
+
+TEST(Feasibility, LinksOfTenKilobitsAreNoFailure) {
+  const std::vector<SessionState> states = states_on_links_of(0.01, 80'000);
+  known_bug("its state changed", [&] { EXPECT_EQ(states.size(), 0U) << "its state changed"; });
 }
 
 }  // namespace

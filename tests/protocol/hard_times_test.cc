@@ -4,7 +4,6 @@
 
 #include "protocol/drawn_network.h"
 #include "protocol/hand_mesh.h"
-#include "protocol/silence.h"
 #include "protocol/small_mesh.h"
 #include "support/attack_trial.h"
 #include "support/known_bug.h"
@@ -53,43 +52,6 @@ TEST(HardTimes, AnIdleSessionSendsNothingAcrossACutThatBrokeThreeSecondsAgo) {
   EXPECT_EQ(mesh.report().generations, generations);
 }
 
-TEST(HardTimes, AnIdleSessionAmongManyLearnsOfABrokenCutInTime) {
-  constexpr std::string_view kPeers = "bcdefghijklmnopq";
-  std::string drawing = "a-r1 a-r2 a-r3";
-  for (const char peer : kPeers) drawing += fmt::format(" r1-{0}1 r2-{0}2 r3-{0}3 {0}1-{0} {0}2-{0} {0}3-{0}", peer);
-  const DrawnNetwork id(drawing);
-  const network::Network drawn = id.network();
-  std::vector<network::Session> sessions;
-  for (const char& peer : kPeers) sessions.push_back({id["a"], id[{&peer, 1}], 1, 1});
-  VirtualMesh mesh({drawn.nodes(), drawn.links(), sessions}, 1, PacketFaults{});
-  protocol::Silence silence;
-  std::vector<std::unique_ptr<protocol::Relay>> relays;
-  std::vector<std::unique_ptr<protocol::Endpoint>> banks;
-  std::vector<VirtualNode*> nodes;
-  for (size_t place = 0; place < drawn.nodes().size(); ++place) {
-    VirtualNode& node = *nodes.emplace_back(&mesh.spawn(static_cast<NodeId>(place)));
-    const network::Credentials& keys = mesh.credentials(node.id());
-    if (drawn.is_relay(node.id())) {
-      node.start(*relays.emplace_back(protocol::Relay::create(node, node, mesh.map(), keys)));
-    } else {
-      node.start(*banks.emplace_back(protocol::Endpoint::create(node, node, silence, mesh.map(), keys)));
-    }
-  }
-  const auto count = [&](protocol::SessionState state) {
-    return static_cast<size_t>(std::ranges::count(banks.front()->sessions(), state, &protocol::SessionReport::state));
-  };
-  mesh.time.run_for(10s);
-  ASSERT_EQ(count(protocol::SessionState::kProtected), kPeers.size());
-  for (const char* relay : {"b1", "b2"}) nodes[index(id[relay])]->pause();
-  mesh.time.run_for(3s);
-  const size_t in_time = count(protocol::SessionState::kInfeasible);
-  mesh.time.run_for(15s);
-  EXPECT_EQ(count(protocol::SessionState::kInfeasible), 1U);
-  known_bug(
-      "the refusal is late", [&] { EXPECT_EQ(in_time, 1U) << "the refusal is late"; }, KnownBug::kByChance);
-  for (VirtualNode* node : nodes) node->kill(true);
-}
-
 TEST(HardTimes, AStandbySessionUnderAttackStaysNearTheOptimum) {
   network::Session session = small_session(1);
   session.surplus = network::Surplus::kStandby;
@@ -128,12 +90,15 @@ TEST(HardTimes, AGatewayThatStallsForFifteenSecondsLosesNoSymbols) {
 
 TEST(HardTimes, RelaysWithAlmostNoProcessorTimeAreNotNamed) {
   const lab::Workload workload = lab::load_workload(RELAYMESH_SOURCE_DIR "/examples/small", std::nullopt).value();
-  VirtualLab lab(workload, planner::allocate(workload.network), 1);
-  lab.crowd({"london"}, 0.005, true);
-  lab.run(10s);
-  known_bug(
-      "honest relays are named", [&] { EXPECT_EQ(lab.honest_relays_named.size(), 0U) << "honest relays are named"; },
-      KnownBug::kByChance);
+  const planner::Allocation allocation = planner::allocate(workload.network);
+  size_t named = 0;
+  for (uint64_t seed = 1; seed <= 5 && named == 0; ++seed) {
+    VirtualLab lab(workload, allocation, seed);
+    lab.crowd({"london"}, 0.005, true);
+    lab.run(10s);
+    named = lab.honest_relays_named.size();
+  }
+  known_bug("honest relays are named", [&] { EXPECT_EQ(named, 0U) << "honest relays are named"; });
 }
 
 /// Of a mixer's four inputs one is prompt, two are late, and one is withheld. Any three would do.

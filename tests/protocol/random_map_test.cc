@@ -6,7 +6,6 @@
 
 #include "node/report_names.h"
 #include "protocol/drawn_network.h"
-#include "support/known_bug.h"
 
 namespace relaymesh::testing {
 namespace {
@@ -44,15 +43,17 @@ class Trial {
       story_ += " restart " + network_.node(bank).name;
       mesh.kill(bank);
       mesh.start(bank);
+      // Until its handshake has gone unanswered for this long, a gateway traces nothing.
+      trickle(mesh, 1200ms);
     }
-    trickle(mesh, 8s);
+    // A link that acknowledges may only have a backlog, and a flipper beside a dropper passes some of its tests.
+    trickle(mesh, std::array{3s, 6s, 23s}[lies_.size()]);
     judge(mesh, dead);
 
     for (const Task& repair : repairs_) repair();
     trickle(mesh, 2s);
     EXPECT_NE(mesh.report().state, SessionState::kInfeasible) << "after the repair: " << story_;
-    // With no handshake, and no link coming up to prompt one, the tries may by now be 30 s apart.
-    EXPECT_TRUE(mesh.drain(mesh.report().connected ? 5s : 35s)) << "after the repair: " << story_;
+    EXPECT_TRUE(mesh.drain(1s)) << "after the repair: " << story_;
   }
 
  private:
@@ -126,7 +127,7 @@ class Trial {
       cut_off(true);
       repairs_.emplace_back([cut_off] { cut_off(false); });
     } else {
-      mesh.misbehave(relay, kind == 4 ? kDrop : kFlip);
+      mesh.misbehave(relay, *lies_.insert(kind == 4 ? kDrop : kFlip).first);
       repairs_.emplace_back([&mesh, relay] { mesh.misbehave(relay, std::nullopt); });
     }
   }
@@ -177,16 +178,13 @@ class Trial {
       if (dead.contains(relay)) faults.insert(unit_of(relay));
     }
     const bool is_owed = faults.size() <= session_.z || survives(out, session_.z);
-    const auto is_settled = [&] {
-      return mesh.delivered_bytes == mesh.offered_bytes || mesh.report().state == SessionState::kInfeasible;
-    };
-    // A relay that acknowledges and drops can put a refusal off.
-    if (!is_owed) mesh.mesh.time.run_until(is_settled, 40s);
-    const bool delivers = mesh.drain(is_owed ? 3s : 0s);
     const SessionState state = mesh.report().state;
+    // A bank's own relays that are out hold its batches for up to 5 s.
+    const bool delivers = mesh.drain(3s);
     if (is_owed) {
       EXPECT_TRUE(delivers) << "it owes delivery, and is " << node::name_of(state) << ": " << story_;
-      EXPECT_NE(state, SessionState::kInfeasible) << story_;
+      EXPECT_THAT((std::array{state, mesh.report().state}), ::testing::Each(::testing::Ne(SessionState::kInfeasible)))
+          << story_;
     } else if (survives(out, 0)) {
       EXPECT_TRUE(delivers || state == SessionState::kInfeasible)
           << "neither, but " << node::name_of(state) << ": " << story_;
@@ -205,6 +203,7 @@ class Trial {
   network::Network network_;
   network::Session session_;
   Relays retired_;
+  std::set<adversary::Misbehaviour> lies_;
   std::vector<Task> repairs_;
   std::string story_;
 };
@@ -223,10 +222,12 @@ TEST(RareMap, TheOneWholeRouteIsFoundThoughItIsInNoLargestSetOfDisjointOnes) { T
 
 TEST(RareMap, ARefusalIsProvedThoughADeadRelayLiesPartlyBehindAnother) { Trial(2108).run(); }
 
-/// One last relay is dead and the other drops. The peer answers only now and then, by a route that data cannot take.
-TEST(RareMap, ARefusalComesThoughThePeerIsHeardOnlyAgainstOneWayLinks) {
-  known_bug(
-      "no route, but degraded", [] { Trial(17143).run(); }, KnownBug::kByChance);
+/// One last relay is dead and the other drops. The peer answers only by a route that data cannot take.
+TEST(RareMap, ARefusalComesThoughThePeerIsHeardOnlyAgainstOneWayLinks) { Trial(17143).run(); }
+
+/// Most of its spoilt answers once counted as silence, which takes long to prove.
+TEST(RareMap, ARefusalComesInTimeThoughARelaySpoilsOnlySomeAnswers) {
+  for (const uint64_t seed : {228, 1931}) Trial(seed).run();
 }
 
 INSTANTIATE_TEST_SUITE_P(, RandomMap, ::testing::Range<uint64_t>(0, 8));

@@ -75,9 +75,10 @@ bool Auditor::audit(NodeId peer, const LivePlan& plan, uint64_t generation, cons
   return true;
 }
 
-void Auditor::trace_routes(NodeId peer, std::span<const wire::Route> routes, bool is_urgent) {
-  if (outstanding_ >= kMostOutstanding || (health_.is_congested() && !is_urgent)) return;
-  for (const wire::Route& route : routes) knock(peer, route, counted({}));
+bool Auditor::trace_routes(NodeId peer, std::span<const wire::Route> routes, bool is_urgent, const Listener& listener) {
+  if (outstanding_ >= kMostOutstanding || (health_.is_congested() && !is_urgent)) return false;
+  for (const wire::Route& route : routes) knock(peer, route, counted(listener));
+  return true;
 }
 
 void Auditor::audit_probe(NodeId peer, const LivePlan& probe, size_t links, const Listener& listener) {
@@ -124,6 +125,7 @@ void Auditor::weigh(const Inquiry& inquiry, const TraceResult& result) {
   if (result.hops.size() == inquiry.route.size() && exchange_.context.keyring.is_site(inquiry.route.back()))
     health_.heard_from(inquiry.route.back());
   std::vector<Verdict> verdicts = judge(inquiry.links, result.hops);
+  if (result.is_spoilt) verdicts.back() = {LinkFault::kCorrupt};
   // A hop that held the trace long enough can make a later one refuse it as stale. And if this gateway's own timer ran
   // late, it was paused, and has not read the answer yet.
   const bool was_paused =

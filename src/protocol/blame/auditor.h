@@ -19,10 +19,11 @@ class Auditor {
   Auditor(Exchange& exchange, Health& health, Meter& meter, Alarm alarm);
 
   /// These two are for sessions, and do nothing while too many of their traces are out. The first asks every node of
-  /// the plan what became of one generation, and returns whether it did. The second asks only how far routes answer,
-  /// and in a congested mesh only if that is urgent.
+  /// the plan what became of one generation. The second asks only how far routes answer, and in a congested mesh only
+  /// if that is urgent. Each returns whether it did.
   bool audit(NodeId peer, const LivePlan& plan, uint64_t generation, const Listener& listener);
-  void trace_routes(NodeId peer, std::span<const wire::Route> routes, bool is_urgent = false);
+  bool trace_routes(NodeId peer, std::span<const wire::Route> routes, bool is_urgent = false,
+                    const Listener& listener = {});
 
   /// These two are for the tester. The first asks about a probe's first `links` links.
   void audit_probe(NodeId peer, const LivePlan& probe, size_t links, const Listener& listener);

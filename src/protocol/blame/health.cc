@@ -66,6 +66,18 @@ bool Health::is_failing(LinkEnds link) const {
   return record != nullptr && record->is_failing();
 }
 
+planner::Conditions Health::failing_both_ways() const {
+  const network::Network& network = keyring_.network();
+  planner::Conditions failing;
+  for (const auto& [link, record] : records_) {
+    if (!record.is_failing()) continue;
+    for (const auto id : {network.find_link(link.from, link.to), network.find_link(link.to, link.from)}) {
+      if (id) failing.closed_links.insert(*id);
+    }
+  }
+  return failing;
+}
+
 size_t Health::failing_neighbours(NodeId node) const {
   return std::ranges::count_if(keyring_.network().neighbours(node), [&](NodeId other) {
     return is_failing({node, other}) || is_failing({other, node});

@@ -57,6 +57,8 @@ class Health {
   /// Null if nothing is held against it.
   [[nodiscard]] const LinkRecord* find(LinkEnds link) const;
   [[nodiscard]] bool is_failing(LinkEnds link) const;
+  /// Every link that fails, suspect or closed, and the link back.
+  [[nodiscard]] planner::Conditions failing_both_ways() const;
   [[nodiscard]] size_t failing_neighbours(NodeId node) const;
   /// Whether its last test was the first to find that its far end acknowledges nothing, by any link.
   [[nodiscard]] bool is_new_outage(LinkEnds link) const;

@@ -156,6 +156,7 @@ void Tracer::deliver(const Key& key, const Pending& pending, Bytes layers, bool 
     result.hops.push_back(layer->report);
     layers = std::move(layer->inner);
   }
+  result.is_spoilt = !layers.empty() && result.hops.size() < pending.route.size();
   pending.callback(result);
 }
 

@@ -14,6 +14,8 @@ struct TraceResult {
   bool late = false;
   /// The size of the reply that arrived.
   size_t reply_bytes = 0;
+  /// The last of those hops was answered, but with a report that is not authentic.
+  bool is_spoilt = false;
 };
 
 /// Starts traces, and answers those that pass through. Each hop waits a bounded time for the rest, so a reply

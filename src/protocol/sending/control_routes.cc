@@ -10,6 +10,17 @@ constexpr Duration kLagging = 150ms;
 constexpr Duration kLeastGap = 150ms;
 constexpr Duration kWidenFor = 10s;
 constexpr Duration kReturnAfter = 30s;
+/// The least that a generation is cut to. A message may wait behind such a frame on every link.
+constexpr double kBytesAhead = 4 << 10;
+
+Duration time_behind_frames(const network::Network& network, const wire::Route& route) {
+  double seconds = 0;
+  for (size_t hop = 1; hop < route.size(); ++hop) {
+    if (const auto link = network.link_between(route[hop - 1], route[hop]))
+      seconds += kBytesAhead * 8 / 1e6 / network.link(*link).capacity_mbps;
+  }
+  return from_seconds(std::min(seconds, to_seconds(wire::kMaxWait)));
+}
 
 }  // namespace
 
@@ -53,7 +64,8 @@ bool ControlRoutes::review(const network::Session& session, double usual_cost) {
   behind_since_.assign(routes_.size(), {});
   round_trip_ = {};
   for (const wire::Route& route : routes_)
-    round_trip_ = std::max(round_trip_, 2 * latency_of(context.network(), route));
+    round_trip_ =
+        std::max(round_trip_, 2 * latency_of(context.network(), route) + time_behind_frames(context.network(), route));
   return true;
 }
 
@@ -77,9 +89,17 @@ std::vector<wire::Route> ControlRoutes::choose(const planner::RouteQuery& query)
 
 std::vector<wire::Route> ControlRoutes::for_try(uint32_t tries) const {
   if (tries == 0 && !routes_.empty()) return routes_;
-  if (tries % 2 == 0 || routes_.empty()) return services_.detours.to(peer_, policy_);
   const NodeId self = services_.exchange.context.self();
-  return every_way(services_.outlook.hopeful(usual_cost_), policy_, {self, peer_, wire::kMaxAckRoutes});
+  std::vector<wire::Route> routes =
+      tries % 2 == 0 || routes_.empty()
+          ? services_.detours.to(peer_, policy_)
+          : every_way(services_.outlook.hopeful(usual_cost_), policy_, {self, peer_, wire::kMaxAckRoutes});
+  // A peer that answered only now and then would seem to go down and return, which excuses the links into it.
+  const planner::Conditions failing = services_.health.failing_both_ways();
+  if (failing.closed_links.empty()) return routes;
+  const auto whole = services_.detours.around(peer_, policy_, failing);
+  if (whole && std::ranges::count(routes, *whole) == 0) routes.push_back(*whole);
+  return routes;
 }
 
 bool ControlRoutes::on_copy(const wire::Route& route, uint64_t nonce) {

@@ -16,6 +16,14 @@ struct Outbound {
     return book->session().surplus == network::Surplus::kStandby && !full_surplus.is_on(context.now()) &&
            standing.state == SessionState::kProtected;
   }
+  /// An attacker who moves can spoil every check, so the wait is for two rounds of traces. If those find more than z
+  /// failures, it lasts until tests can hold the batches themselves.
+  [[nodiscard]] bool awaits_check() const {
+    constexpr Duration kTwoRounds = 700ms;
+    constexpr Duration kLongest = 1500ms;
+    const Duration wait = standing.exceeded_since ? kLongest : std::min(kTwoRounds + 2 * routes.round_trip(), kLongest);
+    return checking_since && context.now() < *checking_since + wait;
+  }
   [[nodiscard]] double reserved_mbps() const { return book->as_reserved().mbps; }
 
   Services& services;
@@ -27,7 +35,9 @@ struct Outbound {
   BackOff full_surplus{10s, 10min};  ///< Keeps a standby session on its full plan after any trouble.
   TopUpGuard topped_up;
   SessionReport totals;
-  Instant written;  ///< When the source last wrote.
+  Instant written;                        ///< When the source last wrote.
+  std::optional<Instant> checking_since;  ///< Its routes, before it sends after an idle time.
+  Task on_write = [] {};                  ///< Called just before the source writes.
 };
 
 }  // namespace relaymesh::protocol

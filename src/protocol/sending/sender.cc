@@ -21,11 +21,18 @@ Sender::Sender(Services& services, PlanningTurns& turns, const network::Session&
       context_(session_.context),
       turns_(turns),
       caller_(services, session.to, session_.routes, turns, *this),
+      route_check_(session_, [this] { review_for_check(); }),
       review_timer_(context_.runtime, [this] { review(learned_); }),
       word_timer_(context_.runtime, [this] { turns_.run_or_wait(word_timer_, haste(), [this] { seek_word(); }); }),
       survey_timer_(context_.runtime,
                     [this] { turns_.run_or_wait(survey_timer_, Haste::kIdle, [this] { on_survey_timer(); }); }) {
   session_.written = checked_ = context_.now() - kBusyFor;
+  session_.on_write = [this] {
+    if (!is_busy()) route_check_.before_sending();
+  };
+  route_check_.on_passed = [this] {
+    if (transmitter_) transmitter_->wake();
+  };
   on_new_map(session);
 }
 
@@ -194,18 +201,23 @@ void Sender::review_routes() {
   if (!in_use && context_.now() - checked_ > kFollowUpFor) return;
   if (!session_.routes.review(book().session(), book().usual_cost()) || !transmitter_) return;
   caller_.poll();
-  if (!in_use) trace(session_.routes.usual());
+  if (!in_use) route_check_.trace();
 }
 
 bool Sender::check_while_idle() {
   if (!transmitter_ || is_busy() || caller_.peer_is_down() || awaits_its_turn()) return false;
   checked_ = context_.now();
-  if (book().is_stale(checked_)) review_plans(checked_);
+  review_for_check();
+  route_check_.trace();
+  return true;
+}
+
+void Sender::review_for_check() {
+  if (awaits_its_turn()) return;
+  if (book().is_stale(context_.now())) review_plans(context_.now());
   review_standing();
   announce_state();
   if (session_.routes.review(book().session(), book().usual_cost())) caller_.poll();
-  trace(session_.routes.usual());
-  return true;
 }
 
 void Sender::survey() {
@@ -261,6 +273,7 @@ void Sender::on_presence() {
 }
 
 void Sender::on_connected() {
+  route_check_.on_handshake();
   transmitter_.emplace(session_, caller_, turns_, *source_, [this] { review(context_.now()); });
   source_->on_open(*transmitter_);
   announce_state();

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "protocol/sending/route_check.h"
 #include "protocol/sending/transmitter.h"
 
 namespace relaymesh::protocol {
@@ -62,7 +63,7 @@ class Sender final : private Caller::Listener {
   void review_plans(Instant learned);
   void review_routes();
   void review_standing();
-  void trace(std::span<const wire::Route> routes) { session_.services.auditor.trace_routes(session_.peer, routes); }
+  void review_for_check();
   void on_survey_timer();
   void seek_word();
   void announce_state();
@@ -73,6 +74,7 @@ class Sender final : private Caller::Listener {
   StreamSource* source_ = nullptr;
   Caller caller_;
   std::optional<Transmitter> transmitter_;
+  RouteCheck route_check_;
   SessionState announced_ = SessionState::kProtected;
   uint64_t assessed_version_ = 0;
   Instant checked_;

@@ -75,6 +75,7 @@ size_t Transmitter::room() const {
 
 void Transmitter::write(Buffer bytes, uint64_t following) {
   const Instant now = context_.now();
+  session_.on_write();
   const Duration gap = now - std::exchange(session_.written, now);
   if (stream_.following_bytes() == 0)
     linger_.on_batch(gap, stream_.unsent_bytes() > 0 ? now - stream_.unsent_since() : Duration{});
@@ -202,8 +203,8 @@ size_t Transmitter::most_generation_bytes() const {
 }
 
 bool Transmitter::is_cut_off() {
-  if (session_.standing.holds_batches) return true;
   const Instant now = context_.now();
+  if (session_.standing.holds_batches || session_.awaits_check()) return true;
   if (!session_.services.options.replanning ||
       (now >= peer_cut_off_until_ && !session_.services.uplinks.cut_off(session_.book->session())))
     return false;

@@ -20,6 +20,8 @@ constexpr size_t kEthernetBytes = 1500;
 /// What may wait below the core's fair queues.
 constexpr Duration kUnsentTime = 4ms;
 constexpr double kLeastUnsentBytes = 128 * 1024;
+/// On a slow link that many would hide a queue from the core, and keep its control frames waiting for seconds.
+constexpr Duration kLongestUnsentTime = 500ms;
 constexpr size_t kMostBytesPastRoom = 2 * wire::kMaxFrameBytes;
 /// About what a queued piece of a frame costs in memory.
 constexpr size_t kPieceBytes = 128;
@@ -87,6 +89,13 @@ Duration Connection::longest_ack_delay(Instant now) const {
   return 2 * (now < expects_brisk_until_ ? kBriskTick : kLazyTick);
 }
 
+Duration Connection::patience() const {
+  // The round trip is that of small datagrams. A whole one takes longer to cross, and the answer may be behind another.
+  const double seconds =
+      kEthernetBytes / bytes_per_second(terms_.mbps) + kEthernetBytes / bytes_per_second(terms_.incoming_mbps);
+  return round_trip_.patience() + from_seconds(seconds);
+}
+
 double Connection::burst_bytes() const {
   const double bytes = std::min(rate_.rate() * to_seconds(kBurstTime), static_cast<double>(terms_.buffer_bytes) / 3);
   return std::max<double>(bytes, kEthernetBytes);
@@ -98,8 +107,9 @@ size_t Connection::datagram_bytes() const {
 }
 
 bool Connection::writable() const {
+  const double least = std::min(kLeastUnsentBytes, bytes_per_second(terms_.mbps) * to_seconds(kLongestUnsentTime));
   return !ending_ && out_.pieces() < terms_.peer_window_bytes / kPieceBytes &&
-         static_cast<double>(out_.unsent_bytes()) < std::max(kLeastUnsentBytes, rate_.rate() * to_seconds(kUnsentTime));
+         static_cast<double>(out_.unsent_bytes()) < std::max(least, rate_.rate() * to_seconds(kUnsentTime));
 }
 
 void Connection::send(wire::Frame frame) {
@@ -227,8 +237,8 @@ Datagrams Connection::make_control(Instant now, Control control) {
     if (pings_.size() == kMostPings) pings_.pop_front();
     pings_.push_back({controls_sent_, now, sent_bytes_});
     repair_bytes_since_ping_ = 0;
-    liveness_.on_ping(round_trip_.patience(), now);
-    if (liveness_.silent_for(now) > round_trip_.patience() + kLongestOverflow) rate_.on_silence();
+    liveness_.on_ping(patience(), now);
+    if (liveness_.silent_for(now) > patience() + kLongestOverflow) rate_.on_silence();
   }
   const Bytes text = with_acknowledgement(std::move(control)).encode();
   Datagrams made = Datagrams::one(Buffer::allocate(text.size() + kPacketOverheadBytes));
@@ -269,7 +279,7 @@ Datagrams Connection::make_fresh(Instant now) {
   Datagrams made = make_train(range, prompt ? kPromptFlag : 0, mtu_.in_doubt(), now);
   count_sent(made, now);
   out_.note_sent({range, now, sent_bytes_});
-  liveness_.expect(now + round_trip_.patience() + (prompt ? kPromptTick : longest_ack_delay(now)));
+  liveness_.expect(now + patience() + (prompt ? kPromptTick : longest_ack_delay(now)));
 
   // Both ends are awake for the data, so an acknowledgement that goes with it wakes neither.
   if (ack_at_ != Instant::max() && now - control_sent_ >= kLazyTick) ack_at_ = std::min(ack_at_, now);

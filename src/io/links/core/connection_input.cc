@@ -113,7 +113,7 @@ void Connection::on_acknowledgement(const Control& control, Instant arrived) {
 std::optional<Instant> Connection::answer_overdue_at(Instant now) const {
   if (taken() == out_.next()) return mtu_.testing() ? std::optional(now) : std::nullopt;
   // With nothing unseen there are holes, whose repairs have only now left, or a backlog.
-  return out_.unseen_since().value_or(now) + round_trip_.patience() + longest_ack_delay(now);
+  return out_.unseen_since().value_or(now) + patience() + longest_ack_delay(now);
 }
 
 void Connection::on_answer(const Control::Answer& answer, Instant arrived) {

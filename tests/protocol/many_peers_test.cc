@@ -1,0 +1,114 @@
+// A gateway with more idle sessions than it can check in three seconds. All times are virtual.
+
+#include <gmock/gmock.h>
+
+#include "protocol/drawn_network.h"
+#include "protocol/silence.h"
+#include "support/known_bug.h"
+
+namespace relaymesh::testing {
+namespace {
+
+using protocol::SessionState;
+
+constexpr std::string_view kPeers = "bcdefghijklmnopq";
+
+struct Owner : protocol::Silence {
+  void on_open(protocol::SendChannel& channel) override { channels.push_back(&channel); }
+
+  std::vector<protocol::SendChannel*> channels;
+};
+
+/// Each peer has three relays of its own.
+class ManyPeers : public ::testing::Test {
+ protected:
+  ManyPeers() {
+    for (size_t place = 0; place < mesh_.network().nodes().size(); ++place) {
+      VirtualNode& node = *nodes_.emplace_back(&mesh_.spawn(static_cast<NodeId>(place)));
+      const network::Credentials& keys = mesh_.credentials(node.id());
+      if (mesh_.network().is_relay(node.id())) {
+        node.start(*relays_.emplace_back(protocol::Relay::create(node, node, mesh_.map(), keys)));
+      } else {
+        node.start(*banks_.emplace_back(protocol::Endpoint::create(node, node, owner_, mesh_.map(), keys)));
+      }
+    }
+    run_for(10s);
+    EXPECT_EQ(count(SessionState::kProtected), kPeers.size());
+    EXPECT_EQ(owner_.channels.size(), kPeers.size());
+  }
+  ~ManyPeers() override {
+    for (VirtualNode* node : nodes_) node->kill(true);
+  }
+
+  void run_for(Duration time) { mesh_.time.run_for(time); }
+  /// That relay of each of the first `peers` peers.
+  void pause(int relay, size_t peers = kPeers.size()) {
+    for (const char peer : kPeers.substr(0, peers)) nodes_[index(id_[fmt::format("{}{}", peer, relay)])]->pause();
+  }
+  void write_to_each() {
+    for (protocol::SendChannel* channel : owner_.channels) channel->write(Buffer::copy_of(Bytes(3000)), 0);
+  }
+  size_t count(SessionState state) {
+    return std::ranges::count(banks_.front()->sessions(), state, &protocol::SessionReport::state);
+  }
+  size_t sessions_that_have_sent() {
+    return std::ranges::count_if(banks_.front()->sessions(), [](auto& session) { return session.generations > 0; });
+  }
+
+ private:
+  static std::string drawing() {
+    std::string links = "a-r1 a-r2 a-r3";
+    for (const char peer : kPeers) links += fmt::format(" r1-{0}1 r2-{0}2 r3-{0}3 {0}1-{0} {0}2-{0} {0}3-{0}", peer);
+    return links;
+  }
+  [[nodiscard]] network::Network network() const {
+    const network::Network drawn = id_.network();
+    std::vector<network::Session> sessions;
+    for (const char& peer : kPeers) sessions.push_back({id_["a"], id_[{&peer, 1}], 1, 1});
+    return {drawn.nodes(), drawn.links(), sessions};
+  }
+
+  DrawnNetwork id_{drawing()};
+  VirtualMesh mesh_{network(), 1, PacketFaults{}};
+  Owner owner_;
+  std::vector<std::unique_ptr<protocol::Relay>> relays_;
+  std::vector<std::unique_ptr<protocol::Endpoint>> banks_;
+  std::vector<VirtualNode*> nodes_;
+};
+
+TEST_F(ManyPeers, NoFirstBatchCrossesACutThatBrokeThreeSecondsAgo) {
+  constexpr size_t kCutOff = 10;
+  for (const int relay : {1, 2}) pause(relay, kCutOff);
+  run_for(3s);
+  write_to_each();
+  run_for(3s);
+  EXPECT_EQ(sessions_that_have_sent(), kPeers.size() - kCutOff);
+  EXPECT_EQ(count(SessionState::kInfeasible), kCutOff);
+}
+
+TEST_F(ManyPeers, TheCheckCostsAFirstBatchOneRoundTrip) {
+  write_to_each();
+  run_for(30ms);
+  EXPECT_EQ(sessions_that_have_sent(), kPeers.size());
+}
+
+TEST_F(ManyPeers, AndUnderASecondIfARelayHasFailed) {
+  pause(1, 10);
+  run_for(3s);
+  write_to_each();
+  run_for(1s);
+  EXPECT_EQ(sessions_that_have_sent(), kPeers.size());
+}
+
+TEST_F(ManyPeers, AnIdleSessionLearnsOfABrokenCutInTime) {
+  constexpr size_t kCutOff = 10;
+  for (const int relay : {1, 2}) pause(relay, kCutOff);
+  run_for(3s);
+  const size_t in_time = count(SessionState::kInfeasible);
+  run_for(15s);
+  EXPECT_EQ(count(SessionState::kInfeasible), kCutOff);
+  known_bug("the refusal is late", [&] { EXPECT_EQ(in_time, kCutOff) << "the refusal is late"; });
+}
+
+}  // namespace
+}  // namespace relaymesh::testing
