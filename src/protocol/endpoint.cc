@@ -48,6 +48,11 @@ class EndpointCore final : public Endpoint, private Site {
       services_.on_traffic = [this] { refiner_.wake(); };
       services_.mend = std::bind_front(&Refiner::mend, &refiner_);
     }
+    tester_.on_repair = [this] {
+      for (const auto& [peer, sender] : senders_) {
+        if (sender->caller().peer_is_down()) sender->caller().hurry();
+      }
+    };
     exchange_.claim({options.member});
     match_sessions();
     connect_timer_.set_after(kFirstConnectTime);

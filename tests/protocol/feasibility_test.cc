@@ -181,6 +181,18 @@ TEST(Feasibility, BatchesAreNotFetchedBackAcrossABrokenCut) {
   EXPECT_TRUE(mesh.mesh.time.run_until([&] { return fetched; }, 2s));
 }
 
+TEST(Feasibility, AGatewayThatStartedBehindABrokenCutSendsSoonAfterTheRepair) {
+  for (const Duration outage : {60s, 70s}) {
+    DrawnMesh mesh("a-r1 a-r2 r1-r3 r2-r4 r3-r5 r4-r6 r5-r7 r6-r8 r7-b r8-b");
+    mesh.kill_all({"r5", "r6", "a"});
+    mesh.start(mesh.session.from);
+    trickle(mesh, outage);
+    ASSERT_EQ(mesh.report().state, SessionState::kInfeasible);
+    for (const char* relay : {"r5", "r6"}) mesh.start(mesh.id[relay]);
+    EXPECT_TRUE(mesh.drain(2s));
+  }
+}
+
 /// Those that the session goes through while it keeps three routes of this rate busy.
 std::vector<SessionState> states_on_links_of(double mbps, uint64_t batch_bytes) {
   const DrawnNetwork drawn(kThreeRelays, mbps);

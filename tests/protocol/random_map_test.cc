@@ -47,7 +47,11 @@ class Trial {
       trickle(mesh, 1200ms);
     }
     // A link that acknowledges may only have a backlog, and a flipper beside a dropper passes some of its tests.
-    trickle(mesh, std::array{3s, 6s, 23s}[lies_.size()]);
+    trickle(mesh, lies_.empty() ? 3s : 6s);
+    const auto is_settled = [&] {
+      return mesh.delivered_bytes == mesh.offered_bytes || mesh.report().state == SessionState::kInfeasible;
+    };
+    if (lies_.size() > 1) mesh.mesh.time.run_until(is_settled, 17s);
     judge(mesh, dead);
 
     for (const Task& repair : repairs_) repair();
@@ -229,6 +233,8 @@ TEST(RareMap, ARefusalComesThoughThePeerIsHeardOnlyAgainstOneWayLinks) { Trial(1
 TEST(RareMap, ARefusalComesInTimeThoughARelaySpoilsOnlySomeAnswers) {
   for (const uint64_t seed : {228, 1931}) Trial(seed).run();
 }
+
+TEST(RareMap, ResendsDoNotStayBackedOffAfterTheRepair) { Trial(2281).run(); }
 
 INSTANTIATE_TEST_SUITE_P(, RandomMap, ::testing::Range<uint64_t>(0, 8));
 

@@ -220,6 +220,7 @@ void Tester::on_result(LinkEnds link, const Test& test, const std::optional<Verd
   timer_.set_within(2ms);
   if (!verdict || is_outage(verdict->fault)) return;
   if (test.was_failing && !fails_tests(link)) {
+    on_repair();
     // A relay that is back on one link is likely back on all.
     for (auto& [other, sibling] : tests_) {
       if (other.to == link.to || other.from == link.from)

@@ -16,6 +16,9 @@ class Tester {
  public:
   Tester(Exchange& exchange, Outlook& outlook, Auditor& auditor, Meter& meter, PlanningTurns& turns);
 
+  /// Called when a link that had failed a test passes one.
+  Task on_repair = [] {};
+
   /// The link has failed a test, or an audit on the way to `peer`.
   void on_failure(LinkEnds link, NodeId peer);
   /// Tests it soon, if it is failing.

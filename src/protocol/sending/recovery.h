@@ -19,6 +19,8 @@ class Recovery {
   }
   /// A flight was resent though nothing later had arrived. The mesh may only be slow, so the next wait is longer.
   void on_timeout() { ++timeouts_; }
+  /// The failures that caused those are over.
+  void start_afresh() { timeouts_ = 0; }
 
   /// An acknowledgement that comes after this and lacks the flight shows that it is lost. Unless the mesh is
   /// congested, great lateness came from an outage, and says little of the next answer.

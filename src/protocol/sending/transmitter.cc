@@ -108,6 +108,7 @@ void Transmitter::await_status(bool waiting) {
 void Transmitter::start_afresh() {
   started_afresh_ = context_.now();
   rate_.start_afresh(context_.now());
+  recovery_.start_afresh();
   session_.topped_up.end(context_.now());
   wake();
 }
