@@ -8,3 +8,5 @@
   demands that the short message be in the first half, where it used to demand only that it not be last.
 - **Test:** The same one.
 - **Cost:** None.
+- **Wrong guess:** That reading on the test's thread was enough. `send` only hands over to the sending thread, and when that was starved the
+  reader kept its queue empty, in 1 run of 48. The test now waits until that thread has queued everything. 600 runs of 600 then passed under load.

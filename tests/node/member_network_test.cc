@@ -88,6 +88,13 @@ TEST_F(MemberNetworkTest, AShortMessageOvertakesAnotherChannelsBulk) {
   const group::Parcel bulk = parcel_of(Bytes(256 * 1024), group::channel_of(0));
   for (size_t sent = 0; sent < kBulkMessages; ++sent) one->network->send(2, bulk);
   one->network->send(2, parcel_of({9}, group::channel_of(1)));
+  // The sending thread does its tasks in order, so it has queued them all once it dials a further member.
+  io::EventLoop aside;
+  bool dialled = false;
+  const auto further = io::Acceptor::listen(aside, "127.0.0.1:0").value();
+  further->start([&](Descriptor) { dialled = true; });
+  one->network->set_members({{2, acceptor->address()}, {3, further->address()}});
+  ASSERT_TRUE(io::run_until(aside, [&] { return dialled; }));
   ASSERT_TRUE(io::run_until(loop, [&] { return sizes.size() == kBulkMessages + 1; }));
   EXPECT_LT(std::ranges::find(sizes, 1U) - sizes.begin(), kBulkMessages / 2);
 }
