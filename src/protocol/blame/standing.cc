@@ -160,7 +160,8 @@ Standing assess(const planner::PricedGraph& whole, const Situation& situation, c
   const auto serving = without_retired(whole, session, health.conditions());
   const auto shortfall_of = [&](const planner::Conditions& failures) {
     Shortfall shortfall = shortfall_in(serving ? *serving : whole, session, failures);
-    if (shortfall.exceeds_surplus) return shortfall;
+    // Failures that leave z+1 routes may still break a plan that was made for worse ones.
+    if (shortfall.exceeds_surplus || shortfall.failures.closed_links.empty()) return shortfall;
     // Each of several failures may explain the shortfall alone, and together they may still let nothing through.
     std::set<LinkId> breaking = links_that_break(network, situation.plan, failures);
     shortfall.exceeds_surplus = !breaking.empty();
