@@ -7,6 +7,7 @@
   into it, and the dropper's was never closed.
 - **Fix.** Each repeated poll or hello also takes one route that avoids every failing link, suspect ones too, and that may run
   against a link's direction.
-- **Test.** `RareMap.ARefusalComesThoughThePeerIsHeardOnlyAgainstOneWayLinks` in `tests/protocol/random_map_test.cc`.
+- **Test.** `RareMap.ARefusalComesThoughThePeerIsHeardOnlyAgainstOneWayLinks` in `tests/protocol/random_map_test.cc`, and
+  `Feasibility.APeerThatIsHeardOnlyByALongWayRoundIsNotDown`.
 - **Cost.** One more search, and at most one more message, for each repeated try while some link fails.
 - **Wrong guesses.** Polls kept to the detour that had last answered. That mended three of the four maps and broke two others.

@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "protocol/blame/health.h"
 #include "protocol/drawn_network.h"
 #include "support/known_bug.h"
 
@@ -72,6 +73,21 @@ TEST(Feasibility, DeadEndsBehindARelayDoNotCountAgainstIt) {
   mesh.kill_all({"r4", "r5", "r2"});
   mesh.expect_prompt_delivery();
   EXPECT_THAT(mesh.suspects(), Not(Contains("r1")));
+}
+
+TEST(Feasibility, TwoLateAnswersByChanceDoNotNameABadRelaysNeighbour) {
+  const DrawnNetwork id("a-r1 a-r2 r1-r3 r2-r3 r1-b r2-b r3-b");
+  VirtualMesh mesh(id.network());
+  const protocol::Keyring keyring(mesh.map(), mesh.credentials(id["a"]));
+  protocol::Health health(mesh.time, keyring, [] {});
+  for (int round = 0; round <= 15; ++round) {
+    mesh.time.run_for(200ms);
+    health.fail({id["r1"], id["r3"]}, protocol::LinkFault::kCorrupt, mesh.time.now());
+    if (round % 15 != 0) continue;
+    health.fail({id["r2"], id["r3"]}, protocol::LinkFault::kSilent, mesh.time.now());
+    health.answered_late({id["r2"], id["r3"]}, 10ms);
+  }
+  EXPECT_THAT(health.report().suspects, IsEmpty());
 }
 
 /// The relays are revoked, or else drained, and then stopped.
@@ -164,6 +180,34 @@ TEST(Feasibility, ARefusalReturnsWithThePeerIfTheRelaysAreStillBad) {
   trickle(mesh, 3s);
   EXPECT_EQ(mesh.report().generations, generations);
   EXPECT_EQ(mesh.report().state, SessionState::kInfeasible);
+}
+
+TEST(Feasibility, APeerThatReturnsIsNotRefusedForRelaysThatItCanDoWithout) {
+  for (const auto& paused : {std::array{"r1", "r2"}, std::array{"r1", "r3"}, std::array{"r3", "r4"}}) {
+    for (const Duration down : {200ms, 1000ms, 2000ms, 4000ms}) {
+      const DrawnNetwork id("a-r1 a-r2 a-r3 a-r4 r1-b r2-b r3-b r4-b");
+      StreamMesh mesh(id.network(), id.session(), {}, 1, PacketFaults{});
+      trickle(mesh, 1s);
+      for (const char* relay : paused) mesh.process(id[relay]).pause();
+      trickle(mesh, 600ms);
+      mesh.kill(mesh.session.to);
+      trickle(mesh, down);
+      mesh.start(mesh.session.to);
+      trickle(mesh, 3s);
+      EXPECT_THAT(mesh.sender().states, Not(Contains(SessionState::kInfeasible)))
+          << paused[0] << paused[1] << " " << down / 1ms;
+      EXPECT_TRUE(mesh.drain(1s));
+    }
+  }
+}
+
+TEST(Feasibility, APeerThatIsHeardOnlyByALongWayRoundIsNotDown) {
+  DrawnMesh mesh("a-r1 a-r2 r1-b r2-r3 r3-b b>r4 r4>r5 r5>r6 r6>r2");
+  mesh.kill_all({"r1"});
+  mesh.misbehave(mesh.id["r3"], adversary::Misbehaviour::kDrop);
+  trickle(mesh, 6s);
+  EXPECT_EQ(mesh.report().state, SessionState::kInfeasible);
+  EXPECT_THAT(mesh.sender().states, Not(Contains(SessionState::kPeerDown)));
 }
 
 TEST(Feasibility, BatchesAreNotFetchedBackAcrossABrokenCut) {

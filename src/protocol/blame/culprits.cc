@@ -105,7 +105,10 @@ void Suspects::on_new_map(const network::Network& network, NodeId self) {
 void Suspects::on_failure(const network::Map& map, const LinkRecords& records, uint32_t z, Instant now) {
   std::erase_if(spells_, [&](const auto& entry) { return now - entry.second.last > 4 * kNameAfter; });
   const auto is_fresh = [&](LinkEnds, const LinkRecord& record) {
-    return record.state(now) == LinkState::kClosed && record.fails_tests() && now - record.failed() < kTogether;
+    // One late answer on an honest link, beside one bad neighbour, must not make a case.
+    const bool may_be_chance = record.gravest_fault() == LinkFault::kSilent && !record.has_failed_twice();
+    return !may_be_chance && record.state(now) == LinkState::kClosed && record.fails_tests() &&
+           now - record.failed() < kTogether;
   };
   const auto weighs = [&](LinkEnds, const LinkRecord& record) { return record.state(now) >= LinkState::kClosed; };
   const auto fresh = charges(map, records, is_fresh);
