@@ -22,5 +22,5 @@
 - **Test:** `test_nor_does_a_backup_of_the_whole_machine_deny_the_groups_batch`,
   `test_nor_while_the_group_is_down_and_every_relay_has_restarted`, and four in `tests/links/members_test.cc`. They replace
   `Members.TheyAndALoneGatewayDisplaceEachOther`, whose first half asked for the bug.
-- **Cost:** A bank that gives up its group needs a new key. A signature more in each member's handshake, and a small file on each relay.
+- **Cost:** A bank that gives up its group needs a new key (`test_a_bank_goes_back_to_one_gateway_under_a_new_key`). A signature more in each member's handshake, and a small file on each relay.
 - **Rejected:** To refuse a lone process only while members answer. It would still have denied batches while the whole group was down.

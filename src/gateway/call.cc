@@ -121,7 +121,8 @@ void Call::refuse(const custody::Refusal& refusal) const {
 void Call::refuse_as_invalid(std::string message) const { refuse({Code::kInvalid, std::move(message)}); }
 
 void Call::refuse_as_displaced() const {
-  refuse(503, "displaced", "a newer process has taken this gateway's place: use that one, and stop this one");
+  refuse(503, "displaced",
+         "a newer process or a group has taken this gateway's place: use that one, and stop this one");
 }
 
 }  // namespace relaymesh::gateway

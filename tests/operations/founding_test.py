@@ -2,6 +2,7 @@
 
 import itertools
 import random
+import re
 import shutil
 import subprocess
 import threading
@@ -13,6 +14,7 @@ from pathlib import Path
 
 from fixture import PATIENCE_S, PROGRAM, Api, eventually, relaymesh
 from group_site import GroupSite
+from operator_tools import Operator
 
 #: Past what a member keeps of a body in order to send it again.
 HUGE = 17_000_000
@@ -217,6 +219,26 @@ class FoundingTest(GroupSite):
         self.start_first()
         self.assertFalse((self.data / "group").exists())
         self.assertEqual(self.api.send("b", "later", b"1")["seq"], 1)
+
+    def test_a_bank_goes_back_to_one_gateway_under_a_new_key(self) -> None:
+        self.settings.write_text(self.with_group)
+        self.assertEqual(self.create().returncode, 0)
+        self.api.send("b", "first", b"1")
+        self.lab.gateway("b").collect("a", 1)
+        self.gateway.terminate()
+        self.gateway.wait()
+
+        operator = Operator(self.lab, self.folder())
+        enrolment = operator.enrolments["a"]
+        new_key = relaymesh("key", "new", self.lone.with_name("key")).stdout.strip()
+        enrolment["public_keys"] = f"{new_key} {enrolment['public_keys']}"
+        operator.sign()
+        relaymesh("map", "publish", operator.map, "--coordinator", operator.url)
+        shutil.rmtree(self.data)
+        alone = self.with_group.partition("[group]")[0]
+        self.settings.write_text(re.sub(r"(?m)^map_file.*", f"map_file = '{operator.map}'", alone))
+        self.start_first()
+        self.assertEqual(self.api.send("b", "second", b"2")["seq"], 2)
 
     def test_a_kill_at_any_step_loses_no_batch(self) -> None:
         self.lab.fault("kill", "b")
