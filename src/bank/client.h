@@ -69,7 +69,7 @@ class Client {
   Result<std::vector<Page>> find_sent(std::string_view peer, const std::vector<std::string>& ids);
   /// The answer of `GET /v1/forks/PEER`, with every page of its batches.
   Result<boost::json::value> fork(std::string_view peer);
-  /// The ids that a fork of the outbox puts in doubt. Nothing if it is not forked.
+  /// The ids that a fork of the outbox puts in doubt. Nothing if it is not forked, or will go on by itself.
   Result<std::optional<std::set<std::string>>> in_doubt(std::string_view peer);
   Result<Page> list_sent(std::string_view peer, uint64_t after);
   Result<Page> list_received(std::string_view peer, uint64_t after);

@@ -311,7 +311,7 @@ Status Collector::commit(Group group) {
 
 Status Collector::show_staged(std::vector<fs::path>& shown) {
   RM_TRY(follow_folder());
-  RM_TRY(staging_.show(shown, unshown_, cursor_.doubted));
+  RM_TRY(staging_.show(shown, unshown_, cursor_.doubted, [this] { watch_folder(); }));
   if (unshown_.empty()) return {};
   // The private folder was tidied away with them in it.
   Cursor next = cursor_;
@@ -322,14 +322,16 @@ Status Collector::show_staged(std::vector<fs::path>& shown) {
   return {};
 }
 
+void Collector::watch_folder() {
+  if (watch_ == nullptr) return;
+  const int watched = watch_->watch(folder_);
+  if (watched != watched_) taken_ += watch_->end(std::exchange(watched_, watched));
+}
+
 Status Collector::follow_folder() {
   RM_TRY(make_folder(folder_));
   RM_ASSIGN(const FolderStamp stamp, stamp_of_folder(folder_));
-  if (watch_ != nullptr) {
-    if (const int watched = watch_->watch(folder_); watched != watched_) {
-      taken_ += watch_->end(std::exchange(watched_, watched));
-    }
-  }
+  watch_folder();
   if (stamp.identity == cursor_.folder) return {};
   RM_ASSIGN(const auto files, list_files());
   RM_ASSIGN(const SeqSet staged, staging_.staged());
@@ -339,6 +341,7 @@ Status Collector::follow_folder() {
   next.folder = stamp.identity;
   next.unread -= absent;
   absent -= taken_;
+  if (watch_ != nullptr) absent -= watch_->taken(watched_);
   next.missing += absent;
   next.doubted += absent;
   if (!absent.empty()) {

@@ -77,6 +77,7 @@ class Collector {
   Status stage(const Download& download, const Batch& batch, Group& group) const;
   Status commit(Group group);
   Status show_staged(std::vector<std::filesystem::path>& shown);
+  void watch_folder();
   /// If the folder is a new one, the unread files that it lacks are to be held.
   Status follow_folder();
   /// The files that are in view or held, in order.

@@ -139,7 +139,8 @@ Status Dispatcher::identify(const Group& group) {
   Group unknown;
   std::vector<std::string> ids;
   for (Parcel* parcel : group) {
-    if (parcel->state != State::kHasNoId && parcel->state != State::kPerhapsSent) continue;
+    // An unsent one too: `After` would let its successor pass if another program has taken its id meanwhile.
+    if (parcel->state == State::kAccepted || parcel->state == State::kGone) continue;
     unknown.push_back(parcel);
     ids.push_back(parcel->file.name);
     ids.push_back(id_for_reused_name(parcel->file.name, parcel->content.value_or(Content()).sha256));
@@ -153,7 +154,9 @@ Status Dispatcher::identify(const Group& group) {
   if (queue_.front().file.separator == kNoIdYet || last < position_.after) RM_TRY(reset_position(last));
   for (size_t i = 0; i < unknown.size(); ++i) {
     Parcel& parcel = *unknown[i];
-    if (parcel.state == State::kPerhapsSent) RM_TRY(find_earlier_try(parcel, pages[2 * i], pages[2 * i + 1]));
+    const Page& own = pages[2 * i + (parcel.file.separator == kNameIsReused ? 1 : 0)];
+    if (parcel.state == State::kUnsent && !own.batches.empty()) parcel.state = State::kPerhapsSent;
+    if (parcel.state == State::kPerhapsSent) RM_TRY(find_earlier_try(parcel, own));
     const bool is_to_send = parcel.state == State::kHasNoId || parcel.state == State::kUnsent;
     if (is_to_send && folder_.was_written_since_taken(parcel.file, parcel.content.value_or(Content()).stamp)) {
       RM_TRY(give_up(parcel, "it was written to after it was taken, so it may be half written"));
@@ -163,8 +166,7 @@ Status Dispatcher::identify(const Group& group) {
   return {};
 }
 
-Status Dispatcher::find_earlier_try(Parcel& parcel, const Page& by_name, const Page& by_content) {
-  const Page& page = parcel.file.separator == kNameIsReused ? by_content : by_name;
+Status Dispatcher::find_earlier_try(Parcel& parcel, const Page& page) {
   if (has_same_bytes(page, parcel.content.value_or(Content()))) {
     parcel.state = State::kAccepted;
   } else if (page.dropped.contains(to_hex(parcel.content.value_or(Content()).sha256))) {

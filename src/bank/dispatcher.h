@@ -47,7 +47,7 @@ class Dispatcher {
   /// False if the file cannot be in the group.
   Result<bool> read(Parcel& parcel);
   Status identify(const Group& group);
-  Status find_earlier_try(Parcel& parcel, const Page& by_name, const Page& by_content);
+  Status find_earlier_try(Parcel& parcel, const Page& page);
   Status give_id(Parcel& parcel, const Page& by_name, const Page& by_content);
   Status submit(const Group& group);
   [[nodiscard]] Submission submission_of(const Parcel& parcel) const;

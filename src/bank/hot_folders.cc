@@ -60,15 +60,15 @@ class HotFolders {
   }
 
   /// Files that are dropped for the peers of an earlier run are taken even while the gateway is away.
-  Status resume() {
+  void resume() {
     for (const std::string& name : list_names(root_ / "outbox").value_or(std::vector<std::string>())) {
       if (std::error_code error; !fs::is_directory(root_ / "outbox" / name, error) || name.starts_with('.')) continue;
-      RM_TRY(watch_.watch(root_ / "outbox" / name));
+      // A fault comes up again when the peer's jobs start.
+      std::ignore = watch_.watch(root_ / "outbox" / name);
     }
     for (const std::string& name : list_names(root_ / "sending").value_or(std::vector<std::string>())) {
-      if (std::error_code error; fs::is_directory(root_ / "sending" / name, error)) RM_TRY(start_sending(name));
+      if (std::error_code error; fs::is_directory(root_ / "sending" / name, error)) try_sending(name);
     }
-    return {};
   }
 
   Status follow_peers(Client& client) {
@@ -79,8 +79,10 @@ class HotFolders {
         if (refused_.insert(name).second) io::log_error("peer_name_is_no_folder_name", {{"peer", name}});
         continue;
       }
-      if (flag_at(peer, "/outbound")) RM_TRY(start_sending(name));
-      if (flag_at(peer, "/inbound")) RM_TRY(start("receiving from " + name, [this, name] { return receiving(name); }));
+      if (flag_at(peer, "/outbound")) try_sending(name);
+      if (!flag_at(peer, "/inbound")) continue;
+      note("starting to receive from " + name,
+           start("receiving from " + name, [this, name] { return receiving(name); }));
     }
     RM_TRY(point_out_strays());
     return client.post("/v1/folders", report());
@@ -94,6 +96,17 @@ class HotFolders {
     uint64_t unread_files = 0;
     std::string oldest_unread;
   };
+
+  /// One peer's fault stops no other, and is tried again with each list of peers.
+  void note(const std::string& job, const Status& started) {
+    const std::string fault = started ? "" : started.error().message;
+    const std::lock_guard lock(mutex_);
+    if (std::exchange(faults_[job], fault) != fault && !started) {
+      io::log_warning("folders_waiting", {{"job", job}, {"reason", fault}});
+    }
+  }
+
+  void try_sending(const std::string& peer) { note("starting to send to " + peer, start_sending(peer)); }
 
   /// Does nothing if the job runs already.
   Status start(const std::string& job, const std::function<Result<Step>()>& prepare) {
@@ -243,14 +256,14 @@ Status serve_hot_folders(const io::HttpClientOptions& gateway, const fs::path& r
   RM_TRY(make_folder(root / "outbox"));
 
   HotFolders folders(gateway, root, rules, *watch, std::move(lock));
-  Status resumed = folders.resume();
+  folders.resume();
   io::log_info("folders_started", {{"root", root.string()}, {"gateway", gateway.url}});
   repeat("listing peers", [&]() -> Status {
     RM_TRY(folders.keep_lock());
-    if (!resumed) resumed = folders.resume();
+    folders.resume();
     RM_TRY(folders.follow_peers(client));
     std::this_thread::sleep_for(kPeersInterval);
-    return resumed;
+    return {};
   });
 }
 

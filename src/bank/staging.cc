@@ -70,7 +70,8 @@ Result<SeqSet> Staging::staged() const {
   return staged;
 }
 
-Status Staging::show(std::vector<fs::path>& shown, SeqSet& unshown, const SeqSet& doubted) const {
+Status Staging::show(std::vector<fs::path>& shown, SeqSet& unshown, const SeqSet& doubted,
+                     const std::function<void()>& watch) const {
   RM_ASSIGN(const auto files, list_numbered(private_folder_));
   if (files.empty()) return {};
   for (const NumberedFile& stand_in : files) {
@@ -110,7 +111,9 @@ Status Staging::show(std::vector<fs::path>& shown, SeqSet& unshown, const SeqSet
       unshown -= file.number;
       continue;
     }
+    watch();
     RM_ASSIGN(const NumberedFile stand_in, move_into_view(file, shared));
+    watch();
     unshown -= file.number;
     RM_TRY(announce(stand_in, shown));
   }

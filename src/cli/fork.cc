@@ -45,6 +45,8 @@ Status list(const ForkOptions& options) {
   RM_ASSIGN(const json::value fork, client.fork(options.peer));
   if (options.json) {
     fmt::print("{}\n", json::serialize(fork));
+  } else if (flag_at(fork, "/ends_by_itself")) {
+    fmt::print("The session to {} waits: {}.\n", options.peer, text_at(fork, "/reason"));
   } else if (flag_at(fork, "/forked")) {
     print_fork(options.peer, fork);
   } else {

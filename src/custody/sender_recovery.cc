@@ -165,6 +165,7 @@ void Sender::shed_and_reconcile(bool is_whole) {
 
 void Sender::stop_at(Fork fork) {
   fork.reason = obstacle_to_refill().value_or(fork.reason);
+  fork.ends_by_itself = awaits_old_batches();
   if (!fork_ || fork_->reason != fork.reason) {
     context_.on_event({Event::Level::kError, "session_forked", book_.peer(), fork.reason});
   }
@@ -188,7 +189,8 @@ std::optional<Fork> Sender::fork(uint64_t after, size_t most) const {
   return Fork{fork_->reason,
               fork_->agreed_seq,
               fork_->receiver_seq,
-              {first, first + std::min<size_t>(most, all.end() - first)}};
+              {first, first + std::min<size_t>(most, all.end() - first)},
+              fork_->ends_by_itself};
 }
 
 void Sender::resolve(std::set<std::string> resend, Reply<void> reply) {

@@ -118,6 +118,8 @@ struct Fork {
   uint64_t agreed_seq = 0;  ///< The chains are known to agree this far.
   uint64_t receiver_seq = 0;
   std::vector<Doubt> in_doubt;
+  /// Once the receiving bank has collected its old batches. Nothing is then dropped.
+  bool ends_by_itself = false;
 };
 
 struct OutboxStats {

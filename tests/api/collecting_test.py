@@ -136,6 +136,33 @@ class CollectingTest(TwoBanks):
         self.assertEqual(contents_of(root / ".relaymesh/from/bank-a/held"), {f"{1:012}-old": b"1"})
         eventually(lambda: "old backup" in self.b.command("status"), "status told of it")
 
+    def test_the_senders_files_wait_meanwhile_and_are_filed_as_sent(self) -> None:
+        self.a.restart_with(retention_seconds=0, name_retention_seconds=0)
+        self.await_session()
+        self.send("old", b"1")
+        self.b.back_up("old")
+        for name in ("later", "last"):
+            self.send(name, b"2")
+        self.assertEqual(self.b.collect(3).status, 204)
+        eventually(lambda: self.a.curl("GET", self.a.outbox("later")).status == 404, "the names were forgotten")
+        self.serve_folders(self.a)
+        root = self.files / "bank-a"
+        eventually((root / "outbox/bank-b").exists, "the outbox was made")
+        self.lab.fault("pause", self.b.name)
+        for name in ("pay", "pay.ready"):
+            (root / "outbox/bank-b" / name).touch()
+        eventually(lambda: self.a.session()["accepted_through"] == 4, "it was accepted")
+        self.b.kill()
+        self.b.restore("old")
+        self.b.start()
+        self.await_session("forked")
+        eventually(lambda: any("fork" in path.read_text() for path in root.glob("reasons/*/[!.]*.txt")),
+                   "the folders saw the fork")
+        self.assertEqual(list(root.glob("failed/*/*")), [])
+        self.assertNotIn("fork resolve", self.a.command("fork", "list", "bank-b"))
+        self.serve_folders(self.b)
+        eventually((root / "sent/bank-b/pay").exists, "it was filed as sent")
+
     def test_following_all_peers_tells_of_a_rollback(self) -> None:
         for bank in (self.a, self.b):
             bank.back_up("early")

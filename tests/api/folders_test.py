@@ -86,6 +86,17 @@ class FoldersTest(TwoBanks):
         self.assertIn("may have been sent", self.at("reasons", "once.txt").read_text())
         self.assertEqual(self.a.session()["accepted_through"], 2)
 
+    def test_a_file_in_the_place_of_an_outbox_stops_nothing_else_and_is_in_sight(self) -> None:
+        self.receiver.kill()
+        self.receiver.wait()
+        root = self.files / "second"
+        (root / "outbox").mkdir(parents=True)
+        (root / "outbox/bank-a").touch()
+        self.spawn(self.b, "folders", root)
+        self.drop("a", b"1")
+        eventually((root / f"inbox/bank-a/{1:012}-a").exists, "it came")
+        eventually(lambda: str(root / "outbox/bank-a") in self.b.command("status"), "status named the fault")
+
     def test_files_are_taken_while_the_gateway_is_away_and_keep_their_order(self) -> None:
         self.a.kill()
         names = [f"file-{number % 7}-{number}" for number in range(600)]

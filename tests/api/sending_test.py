@@ -7,6 +7,7 @@ import threading
 import unittest
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from pathlib import Path
+from urllib.parse import urlencode
 
 from banks import TwoBanks
 from fixture import PATIENCE_S, PROGRAM, eventually
@@ -80,6 +81,13 @@ class SendingTest(TwoBanks):
         eventually((self.files / "bank-a/sent/bank-b/new").exists, "the last was sent")
         self.assertEqual(self.delivered(), ["agreed", "other", "resent", "new"])
         self.assertIn("dropped it", (self.files / "bank-a/reasons/bank-b/dropped.txt").read_text())
+
+    def test_a_lookup_reads_a_plus_in_its_query_as_a_space(self) -> None:
+        for name in ("EOD 1", "EOD+1"):
+            self.send(name, b"1")
+            for bank, box in ((self.a, "outbox"), (self.b, "inbox")):
+                page = bank.curl("GET", f"/v1/{box}/{bank.peer}?{urlencode({'id': name})}").json
+                self.assertEqual([batch["id"] for batch in page["batches"]], [name])
 
     def test_a_put_that_states_no_length_is_no_empty_batch(self) -> None:
         self.await_session()

@@ -320,6 +320,18 @@ TEST_F(InboxGoes, AndThenTheCursorOrItsFolderButTheHeldFilesStayHeld) {
   EXPECT_EQ(gateway_.collected, 0);
 }
 
+TEST_F(InboxGoes, AndIsMadeAgainBetweenTwoFilesAndNoneThatWasMovedAwayIsHeld) {
+  before_announcing_ = [this]() -> Status {
+    fs::rename(file(announced_.size() + 1), root_ / "moved");
+    if (announced_.size() < 2) replace_inbox();
+    return {};
+  };
+  show(3);
+  look(2);
+  EXPECT_THAT(held(), IsEmpty());
+  EXPECT_EQ(gateway_.collected, 3);
+}
+
 TEST_F(InboxGoes, SlowlyAndNoFileIsCollected) {
   show(4);
   for (uint64_t seq = 1; seq <= 4; ++seq) {

@@ -293,6 +293,16 @@ TEST_F(SendingFaults, NoFileIsPutBehindARepeatThatIsOlderThanTheFileBeforeIt) {
   EXPECT_EQ(gateway_.outbox, (Batches{{"rates", "rates"}, {"first", "first"}}));
 }
 
+TEST_F(SendingFaults, AWaitingFileKeepsItsPlaceThoughAnotherProgramTakesItsId) {
+  drop("warm-up", "");
+  ASSERT_TRUE(step());
+  queue_up({"first", "EOD", "trailer"});
+  gateway_.outbox.push_back({"EOD", "another program's"});
+  ASSERT_TRUE(step());
+  ASSERT_EQ(gateway_.outbox.size(), 5);
+  EXPECT_EQ(gateway_.outbox.back().id, "trailer");
+}
+
 TEST_F(SendingFaults, AnAcceptedFileIsNotFailedByALimitThatWasLoweredSince) {
   gateway_.receipted = 0;
   drop("large", "bytes");

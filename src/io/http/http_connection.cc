@@ -37,7 +37,10 @@ Result<HttpRequest> decode_request(HttpHead head) {
     return std::move(decoded).value_or("");
   };
   if (valid) for_each_part(target.substr(1, mark - 1), '/', [&](auto part) { request.path.push_back(decode(part)); });
-  for_each_part(target.substr(std::min(mark + 1, target.size())), '&', [&](std::string_view pair) {
+  for_each_part(target.substr(std::min(mark + 1, target.size())), '&', [&](std::string_view text) {
+    // As forms and most HTTP libraries write a query.
+    std::string pair(text);
+    std::ranges::replace(pair, '+', ' ');
     const size_t equals = pair.find('=');
     if (pair.empty()) return;
     const std::string value = equals < pair.size() ? decode(pair.substr(equals + 1)) : "";
