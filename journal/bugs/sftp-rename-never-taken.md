@@ -6,6 +6,6 @@
 - **Fix:** a file that got its name while watched, has bytes though none was written under that name, and has no other link, counts as renamed. The
   lease must show that it has no writer, since a write is reported only as it ends.
 - **Test:** `DropFolderTest.ALinkAndAnUnlinkAreARename`.
-- **An empty file** has the events of one that a writer is just opening, so it counts only once `NAME.SUFFIX` has been deleted after it came. That was
-  first rejected, for fear of a writer that clears away an old draft. But that writer still has the file open, or was seen to close it.
-  `EvenForAnEmptyFile` and `ButNotForOneWhoseWriterClearsAwayAnOldDraft` show both. An empty file whose draft had an unrelated name waits, with its notice.
+- **An empty file** counts only if `NAME.SUFFIX` was deleted after it came, and before anyone opened it. One that is made in place is opened as it is made.
+  A first fix looked only for writers, and an independent tester (a model) had it send the empty file that `flock NAME` makes.
+  `EvenForAnEmptyFile` and `ButNotForOneWhoseWriterClearsAwayAnOldDraft` show both sides. An empty file whose draft had an unrelated name waits, with its notice.

@@ -13,7 +13,7 @@ namespace {
 namespace fs = std::filesystem;
 
 /// Without IN_MASK_ADD, watching a folder again clears its mask for an instant, and a rename can go unseen.
-constexpr uint32_t kEvents = IN_MASK_ADD | IN_MOVED_TO | IN_MOVED_FROM | IN_CREATE | IN_DELETE | IN_MODIFY |
+constexpr uint32_t kEvents = IN_MASK_ADD | IN_MOVED_TO | IN_MOVED_FROM | IN_CREATE | IN_DELETE | IN_MODIFY | IN_OPEN |
                              IN_CLOSE_WRITE | IN_EXCL_UNLINK | IN_ONLYDIR;
 
 }  // namespace
@@ -97,6 +97,8 @@ void RenameWatch::read_events() {
       io::log_error("renames_unseen", {{"action", "raise fs.inotify.max_queued_events"}});
     } else if ((event.mask & IN_IGNORED) != 0) {
       folders_.erase(event.wd);
+    } else if ((event.mask & IN_OPEN) != 0) {
+      if (event.len > 0) folders_[event.wd].unopened.erase(event.name);
     } else if ((event.mask & IN_CLOSE_WRITE) != 0) {
       // `io_submit` writes with no event, so only this tells a file that was made here from one that was linked in.
       Folder& folder = folders_[event.wd];
@@ -113,10 +115,11 @@ void RenameWatch::read_events() {
       note(folder.renames, IN_MOVED_TO);
       note(folder.unwritten, IN_MOVED_TO | IN_CREATE);
       note(folder.arrivals, IN_MOVED_TO | IN_CREATE | IN_MODIFY);
+      note(folder.unopened, IN_CREATE);
       note(folder.undrafted, 0);
       if ((event.mask & IN_DELETE) != 0) {
-        const auto linked = folder.unwritten.find(fs::path(event.name).stem().string());
-        if (linked != folder.unwritten.end()) folder.undrafted.insert(*linked);
+        const auto linked = folder.unopened.find(fs::path(event.name).stem().string());
+        if (linked != folder.unopened.end()) folder.undrafted.insert(*linked);
       }
       if ((event.mask & IN_MOVED_TO) != 0) folder.has_news = true;
     }

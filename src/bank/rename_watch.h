@@ -33,7 +33,7 @@ class RenameWatch {
   Renames renames(int folder);
   /// All, by the last time that each was named or written.
   Renames arrivals(int folder);
-  /// Whether `NAME.SUFFIX` was deleted after the file got its name.
+  /// Whether `NAME.SUFFIX` was deleted after the file got its name, and before anyone opened it.
   bool outlived_draft(int folder, std::string_view name);
   bool is_unwritten(int folder, std::string_view name, uint64_t place);
   /// From now on it counts as written.
@@ -46,6 +46,7 @@ class RenameWatch {
     Renames unwritten;
     Renames renames;
     Renames arrivals;
+    Renames unopened;
     Renames undrafted;
     bool has_news = false;
   };

@@ -1,5 +1,6 @@
 #include "bank/drop_folder.h"
 
+#include <fcntl.h>
 #include <gmock/gmock.h>
 #include <sys/time.h>
 #include <unistd.h>
@@ -289,10 +290,12 @@ TEST_F(DropFolderTest, EvenForAnEmptyFile) {
 }
 
 TEST_F(DropFolderTest, ButNotForOneWhoseWriterClearsAwayAnOldDraft) {
-  for (const char* name : {"open.part", "dead.part"}) drop(name);
+  for (const char* name : {"open.part", "dead.part", "lock.part"}) drop(name);
+  // As `flock` makes it.
+  const Descriptor lock(::open((outbox_ / "lock").c_str(), O_RDONLY | O_CREAT | O_CLOEXEC, 0666));
   const std::ofstream writer(outbox_ / "open");
   drop("dead", "");
-  for (const char* name : {"open.part", "dead.part"}) fs::remove(outbox_ / name);
+  for (const char* name : {"open.part", "dead.part", "lock.part"}) fs::remove(outbox_ / name);
   EXPECT_THAT(taken(by_default_), IsEmpty());
 }
 
