@@ -28,3 +28,7 @@ links. Counting all as taken while the cursor survives would lose unread files t
 until someone removes them. A reader that deletes without a rest has its files collected a minute or two late, so a lost
 machine hands that many over again. An `rm -r` that stalls for five looks, or never gets to remove the folder, is the same
 on disk as a reader, and counts as one.
+
+**Open.** A tester showed that a file which arrives during `rm -r` makes it fail with "Directory not empty", so the
+unread files that it deleted are collected. `InboxGoes.AlmostButANewFileKeepsItInPlace` is expected to fail. Pausing
+arrivals at the first deletion would only narrow that, since `rm` has listed the folder by then. It was not built.

@@ -9,6 +9,7 @@
 #include "bank/fake_gateway.h"
 #include "bank/file_names.h"
 #include "bank/folder_contents.h"
+#include "support/known_bug.h"
 #include "support/scratch_folder.h"
 
 namespace relaymesh::bank {
@@ -343,6 +344,18 @@ TEST_F(InboxGoes, SlowlyAndNoFileIsCollected) {
   look(1);
   EXPECT_THAT(held(), ElementsAre(1, 2, 3, 4));
   EXPECT_EQ(gateway_.collected, 0);
+}
+
+TEST_F(InboxGoes, AlmostButANewFileKeepsItInPlace) {
+  show(2);
+  fs::remove(file(1));
+  gateway_.inbox.push_back({"pay", "100"});
+  look(1);
+  fs::remove(file(2));
+  std::error_code not_empty;
+  fs::remove(inbox_, not_empty);
+  look(10);
+  known_bug("were collected", [&] { EXPECT_EQ(gateway_.collected, 0) << "unread files were collected"; });
 }
 
 TEST_F(InboxGoes, NeverAndAReaderThatNeverRestsHasItsFilesCollected) {
