@@ -13,6 +13,20 @@
   `DiskFailure.AFlippedBitInTheSpoolIsNeverSent` still checks that no byte is sent, and now expects `forked` where it expected
   `507`.
 - **Cost:** mending an archived batch brings the names after it into memory until they are archived again.
-- **Left:** damage to an inbox's batch or to archived names still fails the store, which goes on serving what is sound. A damaged
-  journal or a missing segment still stops the start. If the peer has lost its disk too, nothing reads the sound batches out of
-  such a store.
+
+## A lost segment or a damaged journal
+
+- **Showed:** the gateway refused to start. If the peer had lost its disk too, nothing read the sound batches out of the store.
+- **Cause:** any missing or short segment stopped the start, and the journal was the only record of where every batch lies.
+- **Fix:** a lone gateway starts without the segment and logs `store_damaged`. Its spooled batches there count as unreadable, so
+  they are fetched back, or listed in one fork. A part of a batch that lay there is dropped, or the receiver would have signed
+  for bytes that it lacked. The journal is kept in two files, and either will do.
+- **Test:** `Damage.SoundBatchesOutliveALostSegmentAndTheReceiversDisk`, `SoundBatchesOutliveADamagedJournalAndTheReceiversDisk`,
+  `ASenderFetchesBackWhatAMissingSegmentHeld` and `AReceiverResumesNoBatchWhoseStartItHasLost`. The tests that expect a damaged
+  journal to be refused now damage both files. Two that bound the disk's use count the journal once.
+- **Cost:** each commit syncs one more file, at every member of a group too, and the journal takes twice the space.
+- **Not chosen:** reading on past a damaged frame. The first frame is the whole state, and later records depend on earlier ones.
+- **Left:** damage to an inbox's batch still fails the store, which goes on serving what is sound. Damage to both files of the
+  journal, or a lost segment of archived names, still stops the start: `Damage.SoundBatchesOutliveALostSegmentOfArchivedNames`
+  is expected to fail. Names are archived only behind the newest 65,536. Nothing was built for that. Writing each slice twice
+  is the fix left to try.

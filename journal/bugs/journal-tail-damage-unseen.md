@@ -7,6 +7,9 @@
 - **Fix:** the header holds the synced length, written after each sync. The empty frame is gone. Damage to the first block
   destroys the snapshot, which was always noticed.
 - **Test:** `Damage.AJournalThatHasLostItsEndIsNotTakenForATornOne`.
-- **Cost:** the stored format is version 3, and each commit syncs one more page. The length reaches the disk with the next commit
-  or the kernel's next flush, so a power cut *and* damage can still hide the one last commit.
+- **Cost:** the stored format is version 3, and each commit syncs one more page.
+- **Then:** the length reached the disk only with the next commit, so a power cut *and* damage could hide the one last commit.
+  Syncing it would have made that a refusal to start. The same sync now goes to a
+  [second file](collected-damage-blocks-refill.md), and the commit survives. Only a file that is alone syncs its length.
+  The test is `Journal.APowerLossAndThenDamageToItsEndHideNoGroup`.
 - **Not chosen:** the length in the `in-use` file. It costs no page, but lags by 30 s, and has to say which journal it is about.

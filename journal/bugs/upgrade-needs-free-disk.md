@@ -1,11 +1,11 @@
-# Open: the first start on a store of 0.2.0 fails on a full disk
+# The first start on a store of 0.2.0 failed on a full disk
 
 - **Found by:** An independent tester (a model), on upgrades, backups and groups.
 - **How it showed:** "cannot write store/journal.new: No space left on device". Nothing is lost, and it starts once there is room.
 - **Cause:** An old journal must be rewritten before anything is added to it, and the old one must stay until the new one is
   durable.
-- **Fix:** None yet.
-- **Test:** `Version1.StartsOnAFullDisk`, which is expected to fail.
+- **Fix:** The old journal is synced where it lies, and the gateway starts. Its first commit is the new journal, which waits for
+  room as any write does. Meanwhile the bank can read, and changes get `503`.
+- **Test:** `Version1.StartsOnAFullDisk`.
 - **Cost:** None.
-- **What failed, and what is left:** Nothing was built. It could open for reading alone, as on a read-only disk, but could not
-  take the collection that makes room.
+- **Left:** Until the new journal fits, the bank cannot collect to make that room.

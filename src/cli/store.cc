@@ -38,8 +38,12 @@ Status check(const std::filesystem::path& data_dir) {
   RM_ASSIGN(const store::DiskPtr disk, store::open_directory(directory));
   RM_ASSIGN(const custody::StoreReport report, custody::check_store(*disk, kReaders));
   print_report(report);
-  if (report.fault) return tl::unexpected(*report.fault);
+  if (report.fault) return fail("{}. {}", report.fault->message, store::kDamageAdvice);
   if (!report.damage.empty()) return fail("damaged batches: {}. {}", report.damage.size(), store::kDamageAdvice);
+  if (report.journal_damage) {
+    return fail("{}. The journal's other file is sound, so nothing is lost, and the next start mends it",
+                report.journal_damage->message);
+  }
   fmt::print("Every record and every batch is sound.\n");
   return {};
 }

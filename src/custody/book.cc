@@ -127,6 +127,15 @@ void Book::attach(uint64_t seq, store::PayloadPtr payload) {
   recount();
 }
 
+void Book::note_losses(const store::Segments& segments) {
+  if (part_ && segments.has_lost(part_->payload->extents())) drop_part();
+  if (side_ == Side::kInbox) return;
+  for (uint64_t seq = collected() + 1; seq <= last(); ++seq) {
+    const store::PayloadPtr payload = history_.at(seq).payload;
+    if (payload && segments.has_lost(payload->extents())) note_unreadable(seq);
+  }
+}
+
 void Book::unarchive(uint64_t first) {
   std::vector<Entry> entries;
   for (uint64_t seq = first; seq <= last(); ++seq) entries.push_back(history_.at(seq));

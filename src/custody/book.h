@@ -109,6 +109,8 @@ class Book {
   void attach(uint64_t seq, store::PayloadPtr payload);
   /// Its bytes stay, and are tried again after a restart: this is not stored.
   void note_unreadable(uint64_t seq) { unreadable_.insert(seq); }
+  /// Follows a survey that found segments missing or short.
+  void note_losses(const store::Segments& segments);
   void truncate(const Checkpoint& last);
   void add_head(const SignedHead& head);
   void archive(Draft draft);

@@ -27,6 +27,7 @@ Result<std::unique_ptr<Books>> Books::load(store::Disk& disk, const std::shared_
   auto books = std::make_unique<Books>(segments);
   books->totals_ = std::move(totals);
   books->was_torn_ = journal.torn;
+  books->journal_damage_ = journal.damage;
   for (const Buffer& group : journal.groups) {
     Reader reader(group.view());
     while (reader.remaining() > 0) {

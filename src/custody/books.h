@@ -20,6 +20,8 @@ class Books : public store::Journaled {
   /// Comes before the first book is opened and the first snapshot is taken.
   void set_owner(std::string owner) { owner_ = std::move(owner); }
   [[nodiscard]] bool was_torn() const { return was_torn_; }
+  /// What was wrong with one of the journal's files, which the other made good.
+  [[nodiscard]] const std::optional<Error>& journal_damage() const { return journal_damage_; }
 
   /// Opens it if it is new. The reference lasts.
   Book& book(Side side, const std::string& peer);
@@ -44,6 +46,7 @@ class Books : public store::Journaled {
   Shelf shelf_;
   std::string owner_;
   bool was_torn_ = false;
+  std::optional<Error> journal_damage_;
   Duration clock_{};
   Duration clock_at_start_{};
   Writer changes_;

@@ -41,6 +41,7 @@ class GatewayCustody : public Custody {
 
   void on_event(std::function<void(const Event&)> listener) override {
     context_.on_event = std::move(listener);
+    report_damage();
     if (context_.store->disk()->is_durable()) return;
     context_.on_event(
         {.level = Event::Level::kWarning,
@@ -266,6 +267,19 @@ class GatewayCustody : public Custody {
     return session == nullptr ? Standing::kRemoved : session->closing ? Standing::kClosing : Standing::kOpen;
   }
 
+  void report_damage() {
+    if (const std::optional<Error>& damage = context_.books->journal_damage()) {
+      context_.on_event({.level = Event::Level::kWarning,
+                         .name = "store_damaged",
+                         .reason = damage->message + ". The journal's other file is sound, so nothing is lost"});
+    }
+    if (const std::optional<Error>& loss = context_.books->shelf().segments()->loss()) {
+      context_.on_event({.level = Event::Level::kError,
+                         .name = "store_damaged",
+                         .reason = loss->message + ". `relaymesh store check` lists the batches that it held"});
+    }
+  }
+
   void report_trouble() {
     using enum Event::Level;
     const store::Store& store = *context_.store;
@@ -357,6 +371,12 @@ Result<std::unique_ptr<Custody>> Custody::open(Runtime& runtime, store::DiskPtr 
                 books->owner(), name);
   }
   books->set_owner(name);
+  RM_TRY(segments->survey(*disk));
+  if (const std::optional<Error>& loss = segments->loss()) {
+    // Another member's copy of the store takes over.
+    if (options.commons) return fail("{}. {}", loss->message, store::kDamageAdvice);
+    for (Book& book : books->all()) book.note_losses(*segments);
+  }
   const Instant epoch = runtime.now() - books->clock();
   auto custody = std::make_unique<GatewayCustody>(Context{.runtime = runtime,
                                                           .options = options,

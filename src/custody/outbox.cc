@@ -162,9 +162,19 @@ bool Outbox::lacks_predecessor(const Submission& submission) const {
   return after && !knows(submission.id) && !knows(*after) && *after != submission.id;
 }
 
+bool Outbox::mends_fork(std::string_view id, uint64_t bytes) const {
+  const std::optional<uint64_t> seq = sender_.forked() ? book_.find(id) : std::nullopt;
+  return seq && book_.lacks_bytes(*seq) && bytes <= book_.chain().at(*seq).label.bytes;
+}
+
 Outcome<void> Outbox::reserve(Incoming& incoming, uint64_t bytes) {
   RM_TRY(check_disks(bytes, !knows(incoming.submission.id)));
-  Lack lack = make_room(context_, book_, bytes, incoming.room.amount());
+  Lack lack = Lack::kNothing;
+  if (!mends_fork(incoming.submission.id, bytes)) {
+    lack = make_room(context_, book_, bytes, incoming.room.amount());
+  } else if (!make_headroom(context_)) {
+    return refuse_disk_full();
+  }
   if (lack != Lack::kNothing && !lacks_predecessor(incoming.submission)) {
     // Batches that wait for this one could otherwise hold its room for ever, by being repeated.
     turning_away_ = true;

@@ -47,6 +47,8 @@ class Outbox {
   [[nodiscard]] Outcome<void> check_disks(uint64_t bytes, bool is_new) const;
   [[nodiscard]] Outcome<void> check_size(std::string_view id, uint64_t bytes) const;
   [[nodiscard]] bool lacks_predecessor(const Submission& submission) const;
+  /// A forked spool cannot empty, so the bytes that it waits for need no share of it.
+  [[nodiscard]] bool mends_fork(std::string_view id, uint64_t bytes) const;
   [[nodiscard]] Outcome<void> reserve(Incoming& incoming, uint64_t bytes);
   void note_arrival(std::string_view id);
   void wake_successors();

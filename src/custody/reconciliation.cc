@@ -105,6 +105,8 @@ Reconciliation::Reconciliation(const Book& ours, History& their, const Kinship& 
   unproven_ = !agreed_ && vouched < ours.receipted();
   const uint64_t settled =
       std::max(agreed_.value_or(vouched), ours.collected() - std::min(ours.collected(), kMostCollectedInDoubt));
+  // Any batch may have named an earlier one in `After`, and must not go on unasked without it.
+  bool follows_a_lost_one = false;
   for (uint64_t seq = settled + 1; seq <= ours.last(); ++seq) {
     const Entry entry = ours.chain().at(seq);
     std::optional<uint64_t> named = their.find(entry.label.id);
@@ -114,8 +116,10 @@ Reconciliation::Reconciliation(const Book& ours, History& their, const Kinship& 
       continue;
     }
     const bool can_resend = entry.payload && !ours.lacks_bytes(seq) && !named;
+    follows_a_lost_one = follows_a_lost_one || (!can_resend && !named);
     // With no agreement, it may be among the batches whose names the receiver has forgotten.
-    leftovers_.push_back({.seq = seq, .in_doubt = diverged_ || !agreed_ || !can_resend, .can_resend = can_resend});
+    leftovers_.push_back(
+        {.seq = seq, .in_doubt = diverged_ || !agreed_ || !can_resend || follows_a_lost_one, .can_resend = can_resend});
   }
 }
 

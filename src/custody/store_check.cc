@@ -110,7 +110,9 @@ Result<StoreReport> check_store(store::Disk& disk, size_t readers) {
   RM_ASSIGN(const std::unique_ptr<Books> books, Books::load(disk, segments));
   if (books->owner().empty()) return fail("there is no {}. Name a gateway's data directory", disk.path_of("journal"));
   RM_ASSIGN(StoreReport report, check_books(disk, readers, *books));
-  if (const Status whole = segments->survey(disk); !whole) report.fault = whole.error();
+  report.journal_damage = books->journal_damage();
+  const Status surveyed = segments->survey(disk);
+  report.fault = surveyed ? segments->loss() : surveyed.error();
   return report;
 }
 

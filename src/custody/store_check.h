@@ -28,8 +28,10 @@ struct StoreReport {
   bool torn = false;
   std::vector<Session> sessions;
   std::vector<Damage> damage;
-  /// The first segment that is missing or short, for which a gateway would refuse to start.
+  /// The first segment that is missing or short.
   std::optional<Error> fault;
+  /// To one of the journal's files. The other is sound.
+  std::optional<Error> journal_damage;
 };
 
 /// Reads every record and every batch, and changes nothing. Fails if its records or names are damaged.

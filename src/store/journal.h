@@ -4,7 +4,8 @@
 #include "base/time.h"
 #include "store/disk.h"
 
-// The journal is a snapshot followed by groups of changes. A group is kept whole or not at all. These calls block.
+// The journal is a snapshot followed by groups of changes. A group is kept whole or not at all. It is kept in two
+// files with the same bytes, so that damage to one loses nothing. These calls block.
 
 namespace relaymesh::store {
 
@@ -24,9 +25,15 @@ struct JournalContents {
   size_t sound_bytes = 0;
   /// Of its frames' checksums.
   uint64_t salt = 0;
+  /// Of the file that all this is from.
+  std::string name;
+  /// Whether the other file has the same groups.
+  bool has_twin = false;
+  /// Why the other file could not be read, if it should have been.
+  std::optional<Error> damage;
 };
 
-/// Refuses a journal that is damaged, of an unknown version, or missing from a directory that has had one.
+/// Fails if each file is damaged, of an unknown version, or missing from a directory that has had a journal.
 Result<JournalContents> read_journal(Disk& disk);
 
 /// One thread at a time. After a failure that is not a shortage, it must not be used again.
@@ -36,27 +43,35 @@ class Journal {
   /// another snapshot or time, whose blocks some file systems show again after a crash.
   static DiskResult<Journal> create(Disk& disk, ByteView snapshot, WallTime now = {});
   /// Carries on with the directory's journal, which it makes durable where it lies. That needs no more space.
+  /// If its files differ, only the better one is kept.
   static Result<Journal> reuse(Disk& disk);
   /// Carries on with a journal that is durable and needs no mending, and writes nothing. Otherwise it fails.
   static Result<Journal> resume(Disk& disk);
 
+  /// Such a journal takes no group, and must be replaced first.
+  [[nodiscard]] bool is_of_older_version() const { return is_of_older_version_; }
   /// Returns once the group is synced.
   DiskStatus append(ByteView group);
   [[nodiscard]] uint64_t bytes() const { return end_; }
   [[nodiscard]] uint64_t snapshot_bytes() const { return snapshot_bytes_; }
 
  private:
-  Journal(FilePtr file, uint64_t end, uint64_t salt) : file_(std::move(file)), end_(end), salt_(salt) {}
-  Journal(FilePtr file, const JournalContents& contents);
+  Journal(uint64_t end, uint64_t salt) : end_(end), salt_(salt) {}
+  explicit Journal(const JournalContents& contents);
+  DiskStatus open_files(Disk& disk, size_t count);
+  /// Each does the same to every file.
+  DiskStatus write(uint64_t offset, std::span<const ByteView> parts);
+  DiskStatus sync();
   DiskStatus write_frame(ByteView body);
   /// Notes in the header that every frame is synced.
   DiskStatus vouch();
 
-  FilePtr file_;
+  std::vector<FilePtr> files_;
   uint64_t end_;
   uint64_t salt_;
   uint64_t snapshot_bytes_ = 0;
   uint64_t reserved_end_ = 0;
+  bool is_of_older_version_ = false;
 };
 
 }  // namespace relaymesh::store

@@ -4,7 +4,6 @@
 #include <set>
 
 #include "store/checksum.h"
-#include "store/journal.h"
 
 namespace relaymesh::store {
 namespace {
@@ -75,10 +74,19 @@ Status Segments::survey(Disk& disk) {
   }
   for (auto& [number, segment] : segments_) {
     const std::string name = segment_name(number);
-    if (!present.contains(number)) return fail("{} is missing. {}", disk.path_of(name), kDamageAdvice);
+    if (!present.contains(number)) {
+      segment.has_file = false;
+      segment.lost_from = 0;
+      if (!loss_) loss_ = fail("{} is missing", disk.path_of(name)).value();
+      continue;
+    }
     RM_ASSIGN(const FilePtr file, disk.open_to_read(name));
     RM_ASSIGN(const uint64_t size, file->size());
-    if (size < segment.end) return fail("{} is cut short at byte {}. {}", disk.path_of(name), size, kDamageAdvice);
+    if (size < segment.end) {
+      segment.lost_from = size;
+      if (!loss_) loss_ = fail("{} is cut short at byte {}", disk.path_of(name), size).value();
+      continue;
+    }
     segment.holders.resize((std::min<uint64_t>(size, kMaxSegmentBytes) + kBlockBytes - 1) / kBlockBytes);
   }
   for (const uint64_t number : present) {
@@ -88,8 +96,14 @@ Status Segments::survey(Disk& disk) {
     segments_[number].loose_bytes = size;
     loose_bytes_ += size;
   }
-  if (!present.empty()) next_segment_ = *present.rbegin() + 1;
+  if (!segments_.empty()) next_segment_ = segments_.rbegin()->first + 1;
   return {};
+}
+
+bool Segments::has_lost(std::span<const Extent> extents) const {
+  return std::ranges::any_of(extents, [this](const Extent& extent) {
+    return extent.offset + extent.size > segments_.at(extent.segment).lost_from;
+  });
 }
 
 Extent Segments::place(size_t lane, uint32_t size, uint64_t checksum, std::optional<uint32_t> in_page) {
@@ -144,6 +158,10 @@ Garbage Segments::take_garbage(Sweep sweep) {
     auto* const lane = std::ranges::find(open_, number);
     const bool is_open = lane != open_.end();
     const bool is_old = urgent || (sweep == Sweep::kOldHoles && std::exchange(segment.has_seen_a_punching, true));
+    if (!segment.has_file) {
+      loose_bytes_ -= std::exchange(segment.loose_bytes, 0);
+      continue;
+    }
     if (segment.held_chunks == 0 && (!is_open || is_old || segment.end >= kLeastClosedBytes)) {
       if (is_open) lane->reset();
       (segment.end > segment_bytes_ / 2 && !urgent ? garbage.full_segments : garbage.segments).push_back(number);

@@ -64,9 +64,13 @@ class Segments {
  public:
   explicit Segments(uint32_t segment_bytes = kMaxSegmentBytes) : segment_bytes_(segment_bytes) {}
 
-  /// Blocks. Checks that the disk has all that is held, and takes its other segments as garbage. Comes before
+  /// Blocks. Finds what the disk has lost of all that is held, and takes its other segments as garbage. Comes before
   /// the first `place`.
   Status survey(Disk& disk);
+  /// The first segment that was found missing or short.
+  [[nodiscard]] const std::optional<Error>& loss() const { return loss_; }
+  /// Whether any of these chunks, which are held, was lost so.
+  [[nodiscard]] bool has_lost(std::span<const Extent> extents) const;
 
   /// Room for a chunk, after every earlier one of its lane. It is garbage unless it is held at once. It starts
   /// `in_page` bytes into a page, after a gap of less than a page, unless it is the first of its segment.
@@ -98,6 +102,9 @@ class Segments {
     uint64_t loose_bytes = 0;
     /// For each block, how many held chunks touch it, or kLoose or kDiscarded.
     std::vector<uint16_t> holders;
+    /// Where its file ends, if that is too early.
+    uint32_t lost_from = kMaxSegmentBytes;
+    bool has_file = true;
     bool may_have_holes = true;
     bool has_seen_a_punching = false;
   };
@@ -109,6 +116,7 @@ class Segments {
   std::array<std::optional<uint64_t>, kLanes> open_;
   uint64_t next_segment_ = 1;
   uint64_t loose_bytes_ = 0;
+  std::optional<Error> loss_;
 };
 
 /// The stored bytes of one batch, which stay on the disk for as long as this lives.

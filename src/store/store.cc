@@ -14,7 +14,7 @@ constexpr uint64_t kMostUnsyncedBytes = 128 * kMiB;
 constexpr uint64_t kMostRecentBytes = 64 * kMiB;
 /// The rest of a huge batch would only push out its own start, and every other batch.
 constexpr size_t kMostRecentChunksOfBatch = 16 * kMiB / kChunkBytes;
-/// Left free, with the size of the journal, so that a filling disk refuses batches before a write fails.
+/// Left free, so that a filling disk refuses batches before a write fails. Half of it may be needed for a new journal.
 constexpr uint64_t kReserveBytes = 128 * kMiB;
 constexpr uint64_t kLeastJournalWasteBytes = 4 * kMiB;
 /// Its snapshot does not hold up the loop for long.
@@ -63,7 +63,6 @@ DiskResult<Journal> start_journal(Disk& disk, Journaled& state, WallTime now) {
 
 Result<std::unique_ptr<Store>> Store::open(Runtime& runtime, DiskPtr disk, std::shared_ptr<Segments> segments,
                                            Journaled& state, Task on_trouble, std::shared_ptr<uint64_t> recent_bytes) {
-  RM_TRY(segments->survey(*disk));
   DiskResult<Journal> journal = start_journal(*disk, state, runtime.wall_time());
   if (!journal && !journal.error().is_read_only) return tl::unexpected<Error>(journal.error());
   RM_ASSIGN(const uint64_t free_bytes, disk->free_bytes());
@@ -150,7 +149,7 @@ uint64_t Store::unclaimed_bytes() const { return free_bytes_ - std::min(free_byt
 
 uint64_t Store::room_bytes() const {
   const uint64_t bytes = unclaimed_bytes() + returning_bytes();
-  return bytes - std::min(bytes, journal_bytes_ + kReserveBytes);
+  return bytes - std::min(bytes, std::max(kReserveBytes, kReserveBytes / 2 + 2 * journal_bytes_));
 }
 
 void Store::read(PayloadPtr payload, size_t index, std::function<void(Pieces)> done) {
@@ -201,6 +200,7 @@ void Store::step() {
 }
 
 bool Store::wants_snapshot() const {
+  if (journal_->is_of_older_version()) return true;
   if (journal_bytes_ <= kLeastJournalWasteBytes || unclaimed_bytes() <= journal_bytes_) return false;
   const uint64_t rough_bytes = state_.rough_snapshot_bytes();
   // The rough size leaves out the extents of large batches, so the last snapshot's true size counts too, unless most

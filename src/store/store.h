@@ -27,7 +27,7 @@ class Journaled {
 /// No call calls back before it returns.
 class Store {
  public:
-  /// Blocks. `segments` already holds what `state` refers to. `on_trouble` follows a failure, and the start
+  /// Blocks. `segments` holds what `state` refers to, and is surveyed. `on_trouble` follows a failure, and the start
   /// and end of a shortage. Stores that share `recent_bytes` share the memory for chunks that were put lately.
   /// On a read-only disk it opens as a store that has failed, so that what it holds can be read.
   static Result<std::unique_ptr<Store>> open(Runtime& runtime, DiskPtr disk, std::shared_ptr<Segments> segments,

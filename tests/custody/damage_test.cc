@@ -42,6 +42,7 @@ TEST_F(Damage, AJournalThatHasLostItsEndIsNotTakenForATornOne) {
       SimulatedDisk::Image image = sound;
       image["journal"].resize(end);
       if (is_zeroed) image["journal"].resize(size);
+      image["second-journal"] = image["journal"];
       alpha.disk.restore(image);
       ASSERT_FALSE(custody::check_store(*alpha.disk.mount())) << end;
       const Status started = start(alpha);
@@ -141,13 +142,95 @@ TEST_F(Damage, SoundBatchesOutliveALostSegmentAndTheReceiversDisk) {
   find_batch(image, "lost").first.clear();
   alpha.disk.restore(image);
   restart(beta, {});
-  if (start(alpha)) {
-    for (int channels = 0; channels < 2; ++channels) connect();
-    std::ignore = resolve({"sound"});
-    time.run_for(5s);
+  ASSERT_TRUE(start(alpha));
+  connect();
+  ASSERT_TRUE(resolve({"sound"}));
+  time.run_for(5s);
+  EXPECT_THAT(inbox(), ElementsAre("sound"));
+}
+
+TEST_F(Damage, ASenderFetchesBackWhatAMissingSegmentHeld) {
+  const std::vector<std::string> ids = numbered("a", 20);
+  put_all(ids);
+  SimulatedDisk::Image image = alpha.disk.snapshot();
+  image.erase(store::segment_name(1));
+  restart(alpha, image);
+  EXPECT_THAT(alpha.log, ElementsAre("store_damaged"));
+  connect(2min);
+  EXPECT_FALSE(alpha->disk_stats().failure);
+  restart(beta, {});
+  connect();
+  EXPECT_EQ(inbox(), ids);
+  kill(alpha);
+  EXPECT_TRUE(custody::verify_store(*alpha.disk.mount()));
+}
+
+TEST_F(Damage, AReceiverResumesNoBatchWhoseStartItHasLost) {
+  constexpr size_t kBytes = 20'000'000;
+  ASSERT_THAT(put_sized("large", kBytes, 0s), IsNotYet());
+  ASSERT_TRUE(time.run_until([&] { return beta.disk.used_bytes() > kBytes / 4 * 3; }, 1min));
+  channel.reset();
+  time.run_for(2s);
+  ASSERT_EQ(beta->inbox_stats(kAlpha).last_seq, 0);
+  SimulatedDisk::Image image = beta.disk.snapshot();
+  image.erase(store::segment_name(1));
+  restart(beta, image);
+  connect();
+  ASSERT_THAT(receipt("large"), HasReceipt(1));
+  EXPECT_TRUE(value_of(get(1)).bytes == content("large", kBytes));
+}
+
+TEST_F(Damage, SoundBatchesOutliveADamagedJournalAndTheReceiversDisk) {
+  put_all({"a", "b"});
+  restart(alpha);
+  connect();
+  put_all({"c"});
+  const SimulatedDisk::Image sound = alpha.disk.snapshot();
+  for (const char* name : {"journal", "second-journal"}) {
+    for (size_t at = 0; at < sound.at(name).size(); at += 41) {
+      SimulatedDisk::Image image = sound;
+      at % 2 == 0 ? void(image[name][at] ^= 1) : image[name].resize(at);
+      if (at == 0) image.erase(name);
+      restart(alpha, image);
+      restart(beta, {});
+      connect();
+      ASSERT_THAT(inbox(), ElementsAre("a", "b", "c")) << name << at;
+      ASSERT_EQ(alpha.disk.snapshot().at("journal"), alpha.disk.snapshot().at("second-journal"));
+    }
   }
-  known_bug("its only copy is out of reach",
-            [&] { EXPECT_THAT(inbox(), ElementsAre("sound")) << "its only copy is out of reach"; });
+}
+
+TEST_F(Damage, ToOneOfTheJournalsFilesIsReportedAndCostsNothingOnAFullDiskEither) {
+  put_all({"a"});
+  const SimulatedDisk::Image sound = beta.disk.snapshot();
+  for (const char* name : {"journal", "second-journal"}) {
+    kill(beta);
+    beta.log.clear();
+    beta.disk.restore(sound);
+    beta.disk.flip_a_bit(name, 70);
+    EXPECT_TRUE(custody::check_store(*beta.disk.mount()).value().journal_damage);
+    beta.disk.set_capacity(beta.disk.used_bytes());
+    restart(beta);
+    EXPECT_THAT(beta.log, ElementsAre("store_damaged"));
+    ASSERT_TRUE(collect(1));
+    beta.disk.lose_power();
+    restart(beta);
+    EXPECT_THAT(inbox(), ElementsAre("a"));
+    EXPECT_EQ(beta->inbox_stats(kAlpha).collected_seq, 1);
+  }
+}
+
+TEST_F(Damage, SoundBatchesOutliveALostSegmentOfArchivedNames) {
+  for (const std::string& id : numbered("archived", 20)) put_all({id});
+  time.run_for(5s);
+  kill(alpha);
+  SimulatedDisk::Image image = alpha.disk.snapshot();
+  std::erase_if(image, [](const auto& file) {
+    return store::segment_number(file.first) && as_text(file.second).find("archived1") != std::string_view::npos;
+  });
+  alpha.disk.restore(image);
+  const Status started = start(alpha);
+  known_bug("No such file", [&] { EXPECT_TRUE(started) << started.error().message; });
 }
 
 /// The parameter is how many names stay in memory.
@@ -222,6 +305,21 @@ TEST_P(RottenSpool, APendingBatchKeepsItsPlaceUntilTheBankSendsItAgain) {
   EXPECT_THAT(put("a3"), HasReceipt(3));
   EXPECT_THAT(receipt("a20"), HasReceipt(20));
   EXPECT_EQ(inbox(), ids);
+}
+
+TEST_P(RottenSpool, NoBatchGoesOnUnaskedWithoutTheOneThatItMayHaveNamedInAfter) {
+  restart(alpha);
+  connect();
+  channel.reset();
+  ASSERT_THAT(put("first", 0s), IsNotYet());
+  ASSERT_THAT(put({.id = "second", .after = "first"}, content("second"), 0s), IsNotYet());
+  meet_damage_in("first");
+  const custody::Fork listed = fork();
+  ASSERT_EQ(listed.in_doubt.size(), 2);
+  EXPECT_TRUE(listed.in_doubt[1].can_resend);
+  ASSERT_TRUE(resolve({}));
+  time.run_for(5s);
+  EXPECT_THAT(inbox(), ::testing::IsEmpty());
 }
 
 INSTANTIATE_TEST_SUITE_P(ArchivedOrNot, RottenSpool, ::testing::Values(2, 1000));

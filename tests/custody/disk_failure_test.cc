@@ -1,7 +1,6 @@
 #include "custody/store_check.h"
 #include "custody/two_banks.h"
 #include "store/segments.h"
-#include "support/known_bug.h"
 
 namespace relaymesh::testing {
 namespace {
@@ -60,6 +59,7 @@ TEST_F(DiskFailure, NoFlippedBitInTheJournalDropsARecordSilently) {
   for (size_t bit = 0; bit < 8 * used; bit += 3) {
     SimulatedDisk::Image image = sound;
     image["journal"][bit / 8] ^= 1 << (bit % 8);
+    image["second-journal"] = image["journal"];
     if (refusal_to_start(beta, image).starts_with("journal ")) {
       ++refusals;
       continue;
@@ -109,32 +109,43 @@ TEST_F(DiskFailure, AFullSpoolTakesTheBatchThatMendsIt) {
   connect();
   connect();
   ASSERT_THAT(receipt("a"), IsRefused(Code::kForked));
-  const Answer again = put_sized("a", 700'000);
-  known_bug("the spool is full",
-            [&] { EXPECT_THAT(again, ::testing::Not(IsRefused(Code::kSpoolFull))) << "the spool is full"; });
+  EXPECT_THAT(put_sized("a", 700'000), HasReceipt(1));
+  EXPECT_EQ(alpha->outbox_stats(kBeta).stored_bytes, 700'000);
 }
 
 TEST_F(DiskFailure, AMissingJournalIsNotAFreshStart) {
   SimulatedDisk::Image image = alpha.disk.snapshot();
   image.erase("journal");
+  image.erase("second-journal");
   EXPECT_THAT(refusal_to_start(alpha, image), HasSubstr("journal is missing"));
   EXPECT_THAT(refusal_to_start(alpha, {{first_segment, {}}}), HasSubstr("journal is missing"));
   EXPECT_THAT(refusal_to_start(alpha, {{"journal", {}}}), HasSubstr("is not a journal"));
 }
 
-TEST_F(DiskFailure, AMissingOrShortSegmentIsRefused) {
+TEST_F(DiskFailure, AMissingOrShortSegmentIsReportedAndOnlyAMemberRefusesIt) {
   put_all({"a"});
+  restart(beta);
+  connect();
+  put_all({"sound"});
   SimulatedDisk::Image image = beta.disk.snapshot();
   image[first_segment].resize(99);
-  EXPECT_THAT(refusal_to_start(beta, image), HasSubstr("cut short"));
-  image.erase(first_segment);
-  EXPECT_THAT(refusal_to_start(beta, image), HasSubstr("is missing"));
+  for (const char* cause : {"cut short", "is missing"}) {
+    beta.options.commons = custody::make_commons();
+    EXPECT_THAT(refusal_to_start(beta, image), HasSubstr(cause));
+    beta.options.commons = nullptr;
+    beta.log.clear();
+    restart(beta, image);
+    EXPECT_THAT(beta.log, ElementsAre("store_damaged"));
+    EXPECT_THAT(get(1), IsRefused(Code::kDiskFailed));
+    EXPECT_EQ(value_of(get(2)).bytes, content("sound"));
+    image.erase(first_segment);
+  }
 }
 
 TEST_F(DiskFailure, AnotherBanksStoreOrAnotherVersionIsRefused) {
   SimulatedDisk::Image image = beta.disk.snapshot();
   EXPECT_THAT(refusal_to_start(alpha, image), HasSubstr("belongs to beta"));
-  image["journal"][8] = 4;
+  image["journal"][8] = image["second-journal"][8] = 4;
   EXPECT_THAT(refusal_to_start(beta, image), HasSubstr("format version 4"));
 }
 
@@ -182,7 +193,8 @@ TEST_P(FailingStep, TheReceiverConfirmsNothingMore) {
   EXPECT_THAT(inbox(), ElementsAre("a", "b", "c"));
 }
 
-INSTANTIATE_TEST_SUITE_P(DataThenJournal, FailingStep, ::testing::Combine(::testing::Bool(), ::testing::Values(0, 1)));
+INSTANTIATE_TEST_SUITE_P(DataThenJournal, FailingStep,
+                         ::testing::Combine(::testing::Bool(), ::testing::Values(0, 1, 2)));
 
 TEST_F(DiskFailure, AFailureIsLoggedOnce) {
   beta.disk.fail_sync();

@@ -28,7 +28,7 @@ TEST_F(Retention, BytesGoOnlyAfterCollectionAndNamesLater) {
   EXPECT_THAT(inbox(), ElementsAre("a", "b"));
   time.run_for(5s);
   EXPECT_THAT(get(1), IsRefused(Code::kExpired));
-  EXPECT_LT(alpha.disk.used_bytes() + beta.disk.used_bytes(), 10'000);
+  EXPECT_LT(alpha.used_bytes_with_one_journal() + beta.used_bytes_with_one_journal(), 10'000);
   EXPECT_THAT(put_sized("a", 2'000'000), HasReceipt(1));
   time.run_for(100s);
   EXPECT_THAT(receipt("a"), IsRefused(Code::kUnknownBatch));

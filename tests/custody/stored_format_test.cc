@@ -1,7 +1,6 @@
 #include "base/files.h"
 #include "custody/store_check.h"
 #include "custody/two_banks.h"
-#include "support/known_bug.h"
 
 namespace relaymesh::testing {
 namespace {
@@ -72,13 +71,13 @@ TEST_F(Version1, ADiskThatIsLostBeforeFirstContactNeedsItsOperator) {
 
 TEST_F(Version1, AnUpgradeThatIsCutShortAtAnyStepLosesNothing) {
   std::set<uint8_t> versions_left;
-  for (int attempt = 0; attempt < 120; ++attempt) {
+  for (int attempt = 0; attempt < 160; ++attempt) {
     for (const auto& [bank, name] : {std::pair(&alpha, "alpha"), std::pair(&beta, "beta")}) {
       kill(*bank);
       bank->disk.restore(load(name));
-      attempt % 2 == 0 ? bank->disk.fail_write(attempt / 2 % 3) : bank->disk.fail_sync(attempt / 2 % 3);
+      attempt % 2 == 0 ? bank->disk.fail_write(attempt / 2 % 6) : bank->disk.fail_sync(attempt / 2 % 4);
       ASSERT_FALSE(start(*bank));
-      if (attempt >= 6) bank->disk.lose_power();
+      if (attempt >= 12) bank->disk.lose_power();
       versions_left.insert(bank->disk.snapshot().at("journal")[8]);
       restart(*bank);
     }
@@ -94,10 +93,16 @@ TEST_F(Version1, StartsOnAFullDisk) {
   kill(beta);
   beta.disk.restore(load("beta"));
   beta.disk.set_capacity(1);
-  const Status started = start(beta);
-  known_bug("No space left", [&] { EXPECT_TRUE(started) << started.error().message; });
+  ASSERT_TRUE(start(beta));
+  time.run_for(2s);
+  EXPECT_THAT(inbox(), ElementsAre("collected", "kept"));
+  EXPECT_THAT(collect(12), IsRefused(Code::kCatchingUp));
+  EXPECT_EQ(beta.disk.snapshot().at("journal"), load("beta").at("journal"));
 
   beta.disk.set_capacity(1 << 30);
+  time.run_for(2s);
+  EXPECT_TRUE(collect(12));
+  beta.disk.lose_power();
   restart(beta);
   EXPECT_THAT(inbox(), ElementsAre("collected", "kept"));
 }

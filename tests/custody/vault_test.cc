@@ -185,7 +185,7 @@ TEST_F(Vault, TakesTheRoomThatTheManualStates) {
     restart(alpha);
     connect();
     time.run_for(2min);
-    return alpha.disk.used_bytes();
+    return alpha.used_bytes_with_one_journal();
   };
   const uint64_t empty = stored_bytes();
   for (const std::string& id : numbered("alone-", 500)) {

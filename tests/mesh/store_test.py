@@ -31,6 +31,8 @@ class StoreTest(MeshTest):
             segment.write(bytes([batch[300_000] ^ 1]))
         self.assertIn('Batch 1 from a, "payments"', self.refusal("store", "check", data_dir))
         (data_dir / "store" / "journal").unlink()
+        self.assertIn('Batch 1 from a, "payments"', self.refusal("store", "check", data_dir))
+        (data_dir / "store" / "second-journal").unlink()
         self.assertIn("journal is missing", self.refusal("store", "check", data_dir))
 
         shutil.rmtree(data_dir / "store")

@@ -44,11 +44,44 @@ TEST(Journal, AnInterruptedRewriteLeavesTheOldOneOrTheNew) {
   for (uint64_t seed = 0; seed < 60; ++seed) {
     testing::SimulatedDisk disk(seed);
     ASSERT_TRUE(Journal::create(*disk.mount(), as_bytes("old")));
-    disk.fail_sync(seed % 3);
+    disk.fail_sync(seed % 4);
     ASSERT_FALSE(Journal::create(*disk.mount(), as_bytes("new")));
     disk.lose_power();
     EXPECT_THAT(groups_on(*disk.mount()), ::testing::ElementsAre(::testing::AnyOf("old", "new")));
   }
+}
+
+TEST(Journal, APowerLossAndThenDamageToItsEndHideNoGroup) {
+  for (uint64_t seed = 0; seed < 40; ++seed) {
+    testing::SimulatedDisk disk(seed);
+    const DiskPtr mount = disk.mount();
+    Journal journal = Journal::create(*mount, as_bytes(std::string(5000, 'a'))).value();
+    const bool is_alone = seed % 2 == 0;
+    if (is_alone) {
+      std::ignore = mount->remove("second-journal");
+      journal = Journal::reuse(*mount).value();
+    }
+    ASSERT_TRUE(journal.append(as_bytes("confirmed")));
+    disk.lose_power();
+    disk.flip_a_bit("journal", journal.bytes() - 1);
+    const Result<JournalContents> contents = read_journal(*disk.mount());
+    ASSERT_EQ(contents.has_value(), !is_alone) << seed;
+    EXPECT_TRUE(is_alone || contents->groups.size() == 2) << seed;
+  }
+}
+
+TEST(SimulatedDisk, DropsDirectWritesThatWereNotSynced) {
+  std::set<bool> outcomes;
+  for (uint64_t seed = 0; seed < 20; ++seed) {
+    testing::SimulatedDisk disk(seed);
+    const DiskPtr mount = disk.mount();
+    ASSERT_TRUE(mount->create("file") && mount->sync_names());
+    const Bytes page(kPageBytes, 7);
+    ASSERT_TRUE(mount->open_uncached("file").value()->write(0, std::array{ByteView(page)}));
+    disk.lose_power();
+    outcomes.insert(disk.snapshot().at("file") == page);
+  }
+  EXPECT_EQ(outcomes.size(), 2);
 }
 
 TEST(Checksum, DoesNotDependOnHowTheBytesAreCut) {
