@@ -91,7 +91,7 @@ void ForgingSource::write_lie(const custody::HeadAnswer& receiver, const custody
     default:
       // It takes room, and never comes.
       records.emplace_back(
-          custody::BatchRecord{"endless", receiver.progress.largest_batch >> attacker_.random.below(4)});
+          custody::BatchRecord{"endless", receiver.progress.largest_batch.now >> attacker_.random.below(4)});
   }
   Writer stream;
   custody::RecordCodec codec;

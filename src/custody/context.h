@@ -20,7 +20,7 @@ struct Commons {
   /// In every download together.
   uint64_t chunks_ahead = 0;
   /// What each peer that has been heard last said that its disk could take.
-  std::map<std::string, uint64_t> largest_batches;
+  std::map<std::string, LargestBatch> largest_batches;
   /// When the next answer that carries names or bytes may go, to any peer.
   Instant next_answer_at;
 };

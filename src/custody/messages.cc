@@ -120,8 +120,10 @@ Bytes encode(const Progress& progress, const Epoch& usual) {
       write(value.varint(progress.seq - progress.mark.seq), progress.mark.collected, usual);
     });
   }
-  if (progress.largest_batch < kMaxBatchBytes) {
-    write_extension(writer, kLargestBatchTag, [&](Writer& value) { value.varint(progress.largest_batch); });
+  if (progress.largest_batch.now < kMaxBatchBytes) {
+    write_extension(writer, kLargestBatchTag, [&](Writer& value) {
+      value.varint(progress.largest_batch.now).varint(progress.largest_batch.ever);
+    });
   }
   if (progress.full) write_extension(writer, kFullTag, [](Writer&) {});
   if (progress.cursor.seq > 0) {
@@ -136,7 +138,7 @@ std::optional<Progress> decode_progress(ByteView bytes, const Epoch& usual) {
   Progress progress{.seq = reader.varint(kMaxSeq), .stored = read_signed(reader, usual)};
   read_extensions(reader, [&](uint64_t tag, Reader& value) {
     if (tag == kMarkTag) progress.mark = {progress.seq - value.varint(progress.seq), read_signed(value, usual)};
-    if (tag == kLargestBatchTag) progress.largest_batch = value.varint(kMaxBatchBytes);
+    if (tag == kLargestBatchTag) progress.largest_batch = {value.varint(kMaxBatchBytes), value.varint(kMaxBatchBytes)};
     if (tag == kFullTag) progress.full = true;
     if (tag == kCursorTag) progress.cursor = {value.varint(kMaxSeq), value.array<32>()};
   });

@@ -15,8 +15,7 @@ struct Progress {
   Signed stored;
   /// A status leaves it out once it has been told.
   Mark mark;
-  /// That the receiver's disk could ever take.
-  uint64_t largest_batch = kMaxBatchBytes;
+  LargestBatch largest_batch;
   bool full = false;
   Cursor cursor;
 };

@@ -13,7 +13,7 @@ constexpr uint64_t kMostUnhashedUploadBytes = 2 * 1024 * 1024;
 /// A predecessor that was sent first, on another connection, may come a little later.
 constexpr Duration kLeastPredecessorWait = 1s;
 
-/// A disk with less room than this is full. With more, a batch that does not fit is too large.
+/// A disk that could never take more than this is at fault, and not the batch.
 constexpr uint64_t kLeastUsefulRoomBytes = 16 * 1024 * 1024;
 
 tl::unexpected<Refusal> refuse_disk_full() {
@@ -24,12 +24,15 @@ tl::unexpected<Refusal> refuse_spool_full(std::string_view peer) {
   return refuse(Code::kSpoolFull, "the spool has no room for more bytes to {} until older batches are collected", peer);
 }
 
-Outcome<void> check_fits_disk(uint64_t bytes, uint64_t largest, std::string_view whose) {
-  if (bytes <= largest) return {};
-  if (largest < kLeastUsefulRoomBytes) {
-    return refuse(Code::kSpoolFull, "the disk of {} is nearly full. Try again once it has more space", whose);
+Outcome<void> check_fits_disk(uint64_t bytes, const LargestBatch& largest, std::string_view whose) {
+  if (bytes <= largest.now) return {};
+  if (bytes <= largest.ever || largest.ever < kLeastUsefulRoomBytes) {
+    return refuse(Code::kSpoolFull,
+                  "the disk of {} is too full for a batch of over {} bytes. Try again once it has more space", whose,
+                  largest.now);
   }
-  return refuse(Code::kTooLarge, "the disk of {} can take a batch of at most {} bytes. Split this one", whose, largest);
+  return refuse(Code::kTooLarge, "the disk of {} can take a batch of at most {} bytes. Split this one", whose,
+                largest.ever);
 }
 
 uint64_t key_of(std::string_view id) { return std::hash<std::string_view>()(id); }

@@ -96,7 +96,7 @@ void Receiver::tick() {
     on_change_();
   }
   // The sender refuses what could never fit here, so it must learn when much less does.
-  if (progress_ && largest_batch(context_, Side::kInbox) < progress_->largest_batch / 16 * 15) {
+  if (progress_ && largest_batch(context_, Side::kInbox).now < progress_->largest_batch.now / 16 * 15) {
     status_timer_.set_within(0us);
   }
 }
@@ -176,7 +176,7 @@ const Progress& Receiver::progress() {
     next.mark = {durable_collected_, notary_.sign(Claim::kCollected, durable_collected_)};
     link_->mark_repeats = kMarkRepeats;
   }
-  next.largest_batch = std::min(largest_batch(context_, Side::kInbox), kMaxBatchBytes);
+  next.largest_batch = largest_batch(context_, Side::kInbox);
   next.full = full();
   next.cursor = cursor_.seq > durable_ ? cursor_ : Cursor{};
   return progress_.emplace(next);

@@ -33,10 +33,10 @@ uint64_t capacity(const Context& context) {
 
 /// A spool empties only into its peers' inboxes, so banks that send to each other could each wait for the other's to
 /// empty. But the one of them with the largest disk keeps half of it free, and no other's batch is larger than that.
-uint64_t spool_capacity(const Context& context, uint64_t capacity) {
+uint64_t spool_capacity(const Context& context, uint64_t capacity, uint64_t LargestBatch::*when = &LargestBatch::now) {
   if (!context.receives) return capacity;
   uint64_t least = kMaxBatchBytes;
-  for (const auto& [peer, bytes] : context.commons->largest_batches) least = std::min(least, bytes);
+  for (const auto& [peer, largest] : context.commons->largest_batches) least = std::min(least, largest.*when);
   // A peer's largest batch is three quarters of its disk.
   return std::clamp(least / 3 * 2, capacity / 2, capacity);
 }
@@ -162,10 +162,15 @@ uint64_t most_names(const Context& context, const Book& book) {
   return left - left / 5;
 }
 
-uint64_t largest_batch(const Context& context, Side side) {
-  // A little under what an inbox admits, since the journal takes more as it grows.
-  if (side == Side::kInbox) return capacity(context) / 4 * 3;
-  return largest_share_of_spool(context, spool_capacity(context, capacity(context)));
+LargestBatch largest_batch(const Context& context, Side side) {
+  const auto largest = [&](uint64_t disk, uint64_t LargestBatch::*when) {
+    // A little under what an inbox admits, since the journal takes more as it grows.
+    const uint64_t bytes =
+        side == Side::kInbox ? disk / 4 * 3 : largest_share_of_spool(context, spool_capacity(context, disk, when));
+    return std::min(bytes, kMaxBatchBytes);
+  };
+  return {largest(capacity(context), &LargestBatch::now),
+          largest(context.store->most_room_bytes(), &LargestBatch::ever)};
 }
 
 uint64_t largest_share_of_spool(const Context& context, uint64_t limit) {

@@ -24,8 +24,8 @@ bool make_room_for_inbox_names(Context& context, Book& book, uint64_t names);
 /// The most names that the book may hold, beside those of the others.
 uint64_t most_names(const Context& context, const Book& book);
 
-/// The largest batch that this disk could take on one side, once all others are delivered and collected.
-uint64_t largest_batch(const Context& context, Side side);
+/// For one side of this disk.
+LargestBatch largest_batch(const Context& context, Side side);
 
 /// The most that one session may take of a limit on the spool.
 uint64_t largest_share_of_spool(const Context& context, uint64_t limit);

@@ -35,7 +35,7 @@ class Sender : public protocol::StreamSource {
   /// Names through this one mean nothing any more. Those that were learned too late may have yet to leave the book.
   [[nodiscard]] uint64_t forgotten() const;
   /// That the receiver last said its disk could take.
-  [[nodiscard]] uint64_t largest_batch() const { return largest_batch_; }
+  [[nodiscard]] const LargestBatch& largest_batch() const { return largest_batch_; }
   [[nodiscard]] const Notary& notary() const { return notary_; }
   [[nodiscard]] OutboxStats stats() const;
 
@@ -122,7 +122,7 @@ class Sender : public protocol::StreamSource {
   uint64_t offered_;
   /// Batches through this one got their receipts on another disk, which counted their bytes.
   uint64_t learned_through_ = 0;
-  uint64_t largest_batch_ = kMaxBatchBytes;
+  LargestBatch largest_batch_;
   /// Renewed when batches are renumbered.
   Lifetime numbering_;
   /// Gathers all that one sync made durable.

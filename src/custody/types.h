@@ -46,6 +46,14 @@ struct Options {
   [[nodiscard]] Duration names_kept_for() const { return std::max(retention, name_retention); }
 };
 
+/// The largest batch that a disk could take, once all others are delivered and collected.
+struct LargestBatch {
+  /// Beside what other programs hold of it.
+  uint64_t now = kMaxBatchBytes;
+  /// If they held nothing.
+  uint64_t ever = kMaxBatchBytes;
+};
+
 struct Refusal {
   enum class Code {
     kInvalid,             ///< 400: a bad name, size or sequence number.

@@ -21,6 +21,8 @@ class Folder final : public store::Disk {
     return disk_->open_to_read(prefix_ + name);
   }
   store::DiskResult<uint64_t> free_bytes() override { return disk_->free_bytes(); }
+  [[nodiscard]] uint64_t aside_bytes() const override { return disk_->aside_bytes(); }
+  [[nodiscard]] uint64_t size_bytes() const override { return disk_->size_bytes(); }
   [[nodiscard]] bool is_durable() const override { return disk_->is_durable(); }
   store::DiskResult<store::FilePtr> create(const std::string& name) override { return disk_->create(prefix_ + name); }
   store::DiskStatus rename(const std::string& from, const std::string& to) override {

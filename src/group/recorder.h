@@ -66,6 +66,8 @@ class Recorder final : public store::Disk, public std::enable_shared_from_this<R
     return disk_->open_to_read(name);
   }
   store::DiskResult<uint64_t> free_bytes() override;
+  [[nodiscard]] uint64_t aside_bytes() const override { return disk_->aside_bytes(); }
+  [[nodiscard]] uint64_t size_bytes() const override { return disk_->size_bytes(); }
   [[nodiscard]] bool is_durable() const override { return disk_->is_durable(); }
   [[nodiscard]] bool is_settled() const override { return is_settled_; }
   store::DiskResult<store::FilePtr> create(const std::string& name) override;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <memory>
 #include <mutex>
 
@@ -22,11 +23,13 @@ class Ballast {
   /// For a call that has just failed. If that was for lack of space, it gives some back and returns true. Otherwise it
   /// leaves `errno` as it is.
   bool give_way();
+  /// Does not block.
+  [[nodiscard]] uint64_t held_bytes() const { return held_bytes_; }
 
  private:
   std::mutex mutex_;
   Descriptor file_;
-  uint64_t held_bytes_ = 0;
+  std::atomic<uint64_t> held_bytes_ = 0;
 };
 
 }  // namespace relaymesh::store

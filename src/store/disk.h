@@ -59,8 +59,12 @@ class Disk {
   virtual DiskResult<FilePtr> open(const std::string& name) = 0;
   /// Works on a disk that has turned read-only too.
   virtual DiskResult<FilePtr> open_to_read(const std::string& name) = 0;
-  /// Fails if the directory is no longer where a restart would look for it.
+  /// With `aside_bytes`. Fails if the directory is no longer where a restart would look for it.
   virtual DiskResult<uint64_t> free_bytes() = 0;
+  /// What this process holds for its own writes, and the file system counts as used. Does not block.
+  [[nodiscard]] virtual uint64_t aside_bytes() const { return 0; }
+  /// Of the whole file system, when `free_bytes` last looked. Does not block.
+  [[nodiscard]] virtual uint64_t size_bytes() const = 0;
   /// False if the files are kept in memory, so that a reboot loses them.
   [[nodiscard]] virtual bool is_durable() const { return true; }
   /// Whether all that it held when it was handed over is synced, as it cannot be after a kill or a failed sync.

@@ -7,6 +7,7 @@
 #include <sys/uio.h>
 #include <unistd.h>
 
+#include <atomic>
 #include <climits>
 #include <cstring>
 #include <utility>
@@ -244,9 +245,13 @@ class PosixDisk : public Disk {
     RM_TRY(check_in_place(directory_, path_));
     struct statvfs status {};
     if (::fstatvfs(directory_.get(), &status) != 0) return failed_to("measure", path_);
+    size_bytes_ = uint64_t{status.f_blocks - (status.f_bfree - status.f_bavail)} * status.f_frsize;
     const uint64_t bytes = uint64_t{status.f_bavail} * status.f_frsize;
     return in_memory_ && bytes > kAmpleMemoryBytes ? bytes : ballast_->top_up(bytes);
   }
+
+  [[nodiscard]] uint64_t aside_bytes() const override { return ballast_->held_bytes(); }
+  [[nodiscard]] uint64_t size_bytes() const override { return size_bytes_; }
 
   DiskStatus rename(const std::string& from, const std::string& to) override {
     if (::renameat(directory_.get(), from.c_str(), directory_.get(), to.c_str()) != 0)
@@ -287,6 +292,7 @@ class PosixDisk : public Disk {
   Descriptor directory_;
   fs::path path_;
   bool in_memory_;
+  std::atomic<uint64_t> size_bytes_ = 0;
   std::shared_ptr<Ballast> ballast_;
 };
 

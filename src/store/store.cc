@@ -152,6 +152,8 @@ uint64_t Store::room_bytes() const {
   return bytes - std::min(bytes, std::max(kReserveBytes, kReserveBytes / 2 + 2 * journal_bytes_));
 }
 
+uint64_t Store::most_room_bytes() const { return std::max(disk_->size_bytes(), kReserveBytes) - kReserveBytes; }
+
 void Store::read(PayloadPtr payload, size_t index, std::function<void(Pieces)> done) {
   const Extent extent = payload->extents().at(index);
   const auto held = being_read_.insert(being_read_.end(), std::move(payload));

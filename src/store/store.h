@@ -49,6 +49,8 @@ class Store {
   [[nodiscard]] uint64_t room_bytes() const;
   /// Of those, what the file system does not yet show as free.
   [[nodiscard]] uint64_t returning_bytes() const { return segments_->loose_bytes() + bytes_being_removed_; }
+  /// What `room_bytes` would be if nothing else were on the disk.
+  [[nodiscard]] uint64_t most_room_bytes() const;
   /// Whether so little is left that even chunks which were given room should wait.
   [[nodiscard]] bool is_full() const;
 
@@ -71,7 +73,8 @@ class Store {
   /// What some work is waiting for, while any is.
   [[nodiscard]] const std::optional<std::string>& shortage() const { return shortage_; }
   [[nodiscard]] uint64_t journal_bytes() const { return journal_bytes_; }
-  [[nodiscard]] uint64_t free_bytes() const { return free_bytes_; }
+  /// As the file system shows them.
+  [[nodiscard]] uint64_t free_bytes() const { return free_bytes_ - std::min(free_bytes_, disk_->aside_bytes()); }
   [[nodiscard]] uint64_t commits() const { return commits_; }
 
  private:

@@ -193,6 +193,19 @@ TEST_F(Room, ABatchThatThePeersDiskCouldNeverTakeIsRefusedAtOnce) {
   EXPECT_THAT(put_sized("a", 600'000), HasReceipt(2));
 }
 
+TEST_F(Room, ABatchThatWouldFitButForAnotherProgramsFilesOnlyWaits) {
+  uint64_t seq = 0;
+  for (Bank* bank : {&alpha, &beta}) {
+    const std::string id = std::to_string(++seq);
+    bank->disk.set_others_bytes(100'000'000);
+    give_disk(*bank, 30'000'000);
+    EXPECT_THAT(put({.id = id, .bytes = 60'000'000}, content(id)), IsRefused(Code::kSpoolFull));
+    EXPECT_THAT(put({.id = id, .bytes = 140'000'000}, content(id)), IsRefused(Code::kTooLarge));
+    give_disk(*bank, 1'000'000'000);
+    EXPECT_THAT(put(id), HasReceipt(seq));
+  }
+}
+
 TEST_F(Room, ASpoolLeavesAsMuchOfTheDiskAsItTakesIfItsBankReceivesToo) {
   give_disk(alpha, 2'000'000);
   give_disk(beta, 2'000'000);

@@ -2,6 +2,7 @@
 
 import json
 import os
+import re
 import shutil
 import subprocess
 from pathlib import Path
@@ -54,6 +55,12 @@ class StoreTest(MeshTest):
             stderr=subprocess.DEVNULL))
         self.addCleanup(gateway.kill)
         sender.send("b", "first", bytes(100_000_000))
+
+        def shows_the_true_free_space() -> bool:
+            free = shutil.disk_usage(f"/proc/{gateway.pid}/root{node['data_dir']}/store").free
+            shown = re.findall(rb"^\w*disk_free_bytes\S* (\S+)", receiver.request("GET", "/metrics").body, re.M)
+            return abs(float(shown[0]) - free) < 4_000_000
+        eventually(shows_the_true_free_space, "the space that it holds aside counts as used")
 
         with open(f"/proc/{gateway.pid}/root{node['data_dir']}/store/filler", "wb", buffering=0) as filler:
             with self.assertRaisesRegex(OSError, "No space"):

@@ -87,6 +87,7 @@ struct SimulatedDisk::State {
   std::optional<uint64_t> syncs_before_failure;
   bool ignore_syncs = false;
   uint64_t capacity = uint64_t{1} << 40;
+  uint64_t others_bytes = 0;
   bool has_descriptors = true;
   bool is_read_only = false;
   uint64_t syncs = 0;
@@ -186,6 +187,8 @@ class Mount : public store::Disk {
     return state_->capacity - std::min(state_->capacity, state_->used_bytes());
   }
 
+  [[nodiscard]] uint64_t size_bytes() const override { return state_->capacity + state_->others_bytes; }
+
   DiskResult<store::FilePtr> create(const std::string& name) override {
     RM_TRY(state_->check_writable(mount_));
     change_names([name, inode = std::make_shared<Inode>()](Names& names) { names[name] = inode; });
@@ -284,6 +287,7 @@ void SimulatedDisk::fail_write(uint64_t after) { state_->writes_before_failure =
 void SimulatedDisk::fail_sync(uint64_t after) { state_->syncs_before_failure = after; }
 void SimulatedDisk::ignore_syncs(bool ignore) { state_->ignore_syncs = ignore; }
 void SimulatedDisk::set_capacity(uint64_t bytes) { state_->capacity = bytes; }
+void SimulatedDisk::set_others_bytes(uint64_t bytes) { state_->others_bytes = bytes; }
 void SimulatedDisk::set_has_descriptors(bool has) { state_->has_descriptors = has; }
 void SimulatedDisk::set_read_only(bool is) { state_->is_read_only = is; }
 void SimulatedDisk::flip_a_bit(const std::string& name, size_t offset) {

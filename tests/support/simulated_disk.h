@@ -32,6 +32,8 @@ class SimulatedDisk {
   /// While set, a sync reports success and saves nothing: to plant the bug of acknowledging before the sync.
   void ignore_syncs(bool ignore);
   void set_capacity(uint64_t bytes);
+  /// What other programs hold of the file system, beside that capacity.
+  void set_others_bytes(uint64_t bytes);
   /// While it has none, no file can be opened.
   void set_has_descriptors(bool has);
   /// While it is, no file can be made, written or opened for writing.
