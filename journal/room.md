@@ -41,3 +41,10 @@ collections too. A restart lets the bank collect: the journal is then made durab
 
 An empty inbox takes a batch of any size, and that counted against every other session. So a bad bank could announce a batch over the inbox's limit and never
 send it, and each other session then got one batch for each collection. The simulator's seed 2720522 stalled on that.
+
+## Power cuts that drop direct writes
+
+Both gateways ran on ext4, on a loop device whose cache dropped a random part of all unflushed writes at each cut, direct ones too.
+Clients sent, read and collected in both directions, and their record was checked. In two runs of two minutes, with 61 cuts,
+nothing that was confirmed was lost. With a device that ignored most flushes, the same run failed. The simulated disk drops such
+writes too: `SimulatedDisk.DropsDirectWritesThatWereNotSynced`.

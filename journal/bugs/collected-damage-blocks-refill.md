@@ -26,7 +26,8 @@
   journal to be refused now damage both files. Two that bound the disk's use count the journal once.
 - **Cost:** each commit syncs one more file, at every member of a group too, and the journal takes twice the space.
 - **Not chosen:** reading on past a damaged frame. The first frame is the whole state, and later records depend on earlier ones.
-- **Left:** damage to an inbox's batch still fails the store, which goes on serving what is sound. Damage to both files of the
-  journal, or a lost segment of archived names, still stops the start: `Damage.SoundBatchesOutliveALostSegmentOfArchivedNames`
-  is expected to fail. Names are archived only behind the newest 65,536. Nothing was built for that. Writing each slice twice
-  is the fix left to try.
+- **Then:** a lost segment of archived names still stops the start, since ids could be doubled without them, and damage to an
+  inbox's batch still fails the store. `store salvage` copies the sound batches out of either. The test is
+  `Damage.SoundBatchesAreSalvagedWhicheverOtherFileOrPageOfNamesIsDamaged`.
+- **Left:** a batch whose own record is lost cannot be found, though its bytes are sound: segments hold bare chunks. That takes
+  damage to its archived name, or to both files of the journal, and the loss of the peer's disk.

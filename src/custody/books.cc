@@ -21,8 +21,8 @@ void write_clock(Writer& writer, Duration clock) {
 
 }  // namespace
 
-Result<std::unique_ptr<Books>> Books::load(store::Disk& disk, const std::shared_ptr<store::Segments>& segments,
-                                           std::shared_ptr<BothTotals> totals) {
+Result<std::unique_ptr<Books>> Books::load_journal(store::Disk& disk, const std::shared_ptr<store::Segments>& segments,
+                                                   std::shared_ptr<BothTotals> totals) {
   RM_ASSIGN(const store::JournalContents journal, store::read_journal(disk));
   auto books = std::make_unique<Books>(segments);
   books->totals_ = std::move(totals);
@@ -47,6 +47,12 @@ Result<std::unique_ptr<Books>> Books::load(store::Disk& disk, const std::shared_
                   disk.path_of("journal"), store::kDamageAdvice);
     }
   }
+  return books;
+}
+
+Result<std::unique_ptr<Books>> Books::load(store::Disk& disk, const std::shared_ptr<store::Segments>& segments,
+                                           std::shared_ptr<BothTotals> totals) {
+  RM_ASSIGN(std::unique_ptr<Books> books, load_journal(disk, segments, std::move(totals)));
   for (Book& book : books->books_) {
     RM_TRY(book.load_slices(disk));
     books->clock_ = std::max(books->clock_, book.last_collected_at());

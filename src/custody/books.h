@@ -12,6 +12,11 @@ class Books : public store::Journaled {
   static Result<std::unique_ptr<Books>> load(store::Disk& disk, const std::shared_ptr<store::Segments>& segments,
                                              std::shared_ptr<BothTotals> totals = std::make_shared<BothTotals>());
 
+  /// The same without the archived names. Of an archived entry, such books can give nothing but its slice.
+  static Result<std::unique_ptr<Books>> load_journal(
+      store::Disk& disk, const std::shared_ptr<store::Segments>& segments,
+      std::shared_ptr<BothTotals> totals = std::make_shared<BothTotals>());
+
   explicit Books(std::shared_ptr<store::Segments> segments) : shelf_(std::move(segments)) {}
 
   Shelf& shelf() { return shelf_; }

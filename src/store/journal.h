@@ -11,8 +11,9 @@ namespace relaymesh::store {
 
 /// Ends every message about a store that cannot be trusted.
 inline constexpr std::string_view kDamageAdvice =
-    "Keep this store until its batches are back: if a peer has lost its disk too, it has the only copy. Otherwise move "
-    "it aside and start with an empty one, which the peers refill with every uncollected batch that has a receipt";
+    "Keep this store until its batches are back: if a peer has lost its disk too, it has the only copy, which "
+    "`relaymesh store salvage` reads out. Otherwise move it aside and start with an empty one, which the peers refill "
+    "with every uncollected batch that has a receipt";
 
 struct JournalContents {
   /// Of the format of the records.

@@ -1,10 +1,10 @@
 // Damage is noticed, and costs only what is damaged.
 
+#include "custody/salvage.h"
 #include "custody/store_check.h"
 #include "custody/two_banks.h"
 #include "store/journal.h"
 #include "store/segments.h"
-#include "support/known_bug.h"
 
 namespace relaymesh::testing {
 namespace {
@@ -220,17 +220,51 @@ TEST_F(Damage, ToOneOfTheJournalsFilesIsReportedAndCostsNothingOnAFullDiskEither
   }
 }
 
-TEST_F(Damage, SoundBatchesOutliveALostSegmentOfArchivedNames) {
-  for (const std::string& id : numbered("archived", 20)) put_all({id});
-  time.run_for(5s);
+TEST_F(Damage, SoundBatchesAreSalvagedWhicheverOtherFileOrPageOfNamesIsDamaged) {
+  const std::vector<std::string> ids = numbered("batch-", 30);
+  for (size_t i = 0; i < ids.size(); ++i) {
+    put_all({ids[i]});
+    if (i % 10 != 9) continue;
+    time.run_for(5s);
+    restart(alpha);
+    connect();
+  }
+  ASSERT_TRUE(collect(1));
+  time.run_for(15s);
   kill(alpha);
-  SimulatedDisk::Image image = alpha.disk.snapshot();
-  std::erase_if(image, [](const auto& file) {
-    return store::segment_number(file.first) && as_text(file.second).find("archived1") != std::string_view::npos;
-  });
-  alpha.disk.restore(image);
-  const Status started = start(alpha);
-  known_bug("No such file", [&] { EXPECT_TRUE(started) << started.error().message; });
+  const auto count_saved = [&](const SimulatedDisk::Image& image) {
+    SimulatedDisk folder;
+    alpha.disk.restore(image);
+    uint64_t next = 2;
+    std::map<std::string, Bytes> expected;
+    EXPECT_TRUE(custody::salvage(*alpha.disk.mount(), *folder.mount(), [&](const custody::Salvaged& one) {
+      EXPECT_EQ(one.first_seq, std::exchange(next, one.last_seq + 1));
+      if (one.file) expected[*one.file] = content(ids.at(one.first_seq - 1));
+    }));
+    folder.lose_power();
+    EXPECT_EQ(next, 31);
+    EXPECT_EQ(folder.snapshot(), expected);
+    return expected.size();
+  };
+  const SimulatedDisk::Image sound = alpha.disk.snapshot();
+  EXPECT_EQ(count_saved(sound), 29);
+  size_t files_of_names = 0;
+  size_t losses = 0;
+  for (const auto& [name, bytes] : sound) {
+    SimulatedDisk::Image image = sound;
+    image.erase(name);
+    const size_t saved = count_saved(image);
+    losses += 29 - saved;
+    const size_t at = as_text(bytes).find("batch-");
+    if (!store::segment_number(name) || at == std::string_view::npos) continue;
+    ++files_of_names;
+    image = sound;
+    image[name][at] ^= 1;
+    EXPECT_THAT(count_saved(image), ::testing::AllOf(::testing::Gt(saved), ::testing::Lt(29))) << name;
+  }
+  EXPECT_EQ(files_of_names, 3);
+  // Each is lost with the file of its bytes, and with that of its name if that is archived.
+  EXPECT_EQ(losses, 29 + 29 - kRecentNames);
 }
 
 /// The parameter is how many names stay in memory.

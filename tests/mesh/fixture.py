@@ -47,7 +47,9 @@ def eventually(condition: Callable[[], object], what: str) -> None:
 
 def is_running(pid: int) -> bool:
     try:
-        return Path(f"/proc/{pid}/stat").read_text().rpartition(") ")[2][0] != "Z"
+        # A process shows as a zombie while its other threads still hold its files.
+        has_threads = len(list(Path(f"/proc/{pid}/task").iterdir())) > 1
+        return has_threads or Path(f"/proc/{pid}/stat").read_text().rpartition(") ")[2][0] != "Z"
     except OSError:
         return False
 

@@ -27,10 +27,18 @@ class StoreTest(MeshTest):
         eventually(lambda: not is_running(node["pid"]), "the gateway ends")
         self.assertIn("is sound", relaymesh("store", "check", data_dir).stdout)
 
+        saved = self.folder() / "saved"
+        self.assertIn('Batch 1 from a, "payments": saved', relaymesh("store", "salvage", data_dir, saved).stdout)
+        self.assertEqual([file.read_bytes() for file in saved.iterdir()], [batch])
+        self.assertIn("is in the way", self.refusal("store", "salvage", data_dir, saved))
+
         with next((data_dir / "store").glob("data-*")).open("r+b") as segment:
             segment.seek(300_000)
-            segment.write(bytes([batch[300_000] ^ 1]))
+            flipped = bytes([segment.read(1)[0] ^ 1])
+            segment.seek(300_000)
+            segment.write(flipped)
         self.assertIn('Batch 1 from a, "payments"', self.refusal("store", "check", data_dir))
+        self.assertIn("not saved", self.refusal("store", "salvage", data_dir, self.folder() / "damaged"))
         (data_dir / "store" / "journal").unlink()
         self.assertIn('Batch 1 from a, "payments"', self.refusal("store", "check", data_dir))
         (data_dir / "store" / "second-journal").unlink()
