@@ -206,7 +206,7 @@ DiskStatus Journal::append(ByteView group) {
 // for a torn write. It follows the sync, so it never claims too much. It needs a sync of its own only in a file that
 // is alone: otherwise each file is the other's witness.
 DiskStatus Journal::vouch() {
-  const DiskStatus vouched = write(kSyncedLengthOffset, std::array{Writer().fixed(end_).fixed(~end_).view()});
+  DiskStatus vouched = write(kSyncedLengthOffset, std::array{Writer().fixed(end_).fixed(~end_).view()});
   if (!vouched && !vouched.error().is_shortage) return vouched;
   return files_.size() == 1 ? sync() : DiskStatus();
 }
