@@ -101,13 +101,15 @@ void dispute_one_sided_rounding(std::vector<Verdict>& verdicts) {
 std::optional<Verdict> false_total(const Invoice& invoice, std::span<const Verdict> lines) {
   const auto& [description, stated_dollars, bytes] = invoice.above_the_rows;
   double dollars = stated_dollars;
+  double rounded_down = 0;
   double rounding = 0;
   for (const Verdict& line : lines) {
     if (invoice.lines.at(line.key).dollars) continue;
     dollars -= line.dollars;
-    rounding += line.rounding_dollars + line.dollars * (kPriceSlack - 1);
+    rounded_down += std::max(line.due_dollars - line.dollars, 0.0);
+    rounding = std::max(rounding, line.rounding_dollars);
   }
-  if (dollars <= rounding) dollars = 0;
+  if (dollars <= rounded_down + rounding) dollars = 0;
   if (dollars == 0 && bytes == 0) return std::nullopt;
   return Verdict{.finding = "false_total", .bytes = bytes, .dollars = dollars, .description = description};
 }

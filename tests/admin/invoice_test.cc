@@ -112,6 +112,8 @@ TEST_F(InvoiceTest, DollarsInTheTotalAloneAreHeldToTheLedgersPrices) {
   const std::string rows = "from,to,gb,dollars\neast,oak-1,100,\nelm-1,west,20,\n";
   EXPECT_EQ(check(rows + "Total,,120,1.20\n").value().disputed_lines, 0);
   EXPECT_NEAR(check(rows + "Total,,120,5.20\n").value().over_billed_dollars, 4, 1e-9);
+  const std::string idle = "from,to,gb,dollars\nfir-1,west,0,\neast,fir-1,0,\neast,elm-1,0,\noak-1,west,0,\n";
+  EXPECT_THAT(check(idle + "Total,,0,0.02\n").value().csv, HasSubstr("false_total"));
 }
 
 TEST_F(InvoiceTest, NoBareFigureIsLeftOut) {
