@@ -9,5 +9,7 @@
   peer writes on its pages when that head was signed, and `bill` needs a page of that time. That covers an empty disk too.
 - **Test:** `BillTest.LacksNothingOfARestoredGatewaysLivePageThoughTheLostDiskHadHigherNumbers`, `LacksThePagesOfADiskThatAGatewayKnowsItLost`,
   and `test_a_bill_fails_once_both_copies_of_a_page_are_lost` on real processes.
+- **The manual lost pages too:** `install_upkeep` then failed, rightly. It restores a gateway and then the coordinator, which threw away both
+  copies of some pages. The steps now carry the gateway's `ledger` over, and the test is unchanged.
 - **Cost:** Ten bytes a page. The lost counts cannot be had back. A lost disk that sent no batch leaves no proof, so its probes and
   acknowledgements can still go missing unseen.
