@@ -1,12 +1,16 @@
-# A process that has not heard of its clone denies a stored batch (open)
+# A process that had not heard of its clone denied a stored batch
 
-**Found by** the history checker. While two processes run with one key, the one that the peer has left answers `204` or `404` for what the other did.
-
-**What has changed.** One proof now stops a process, so this lasts only until it next hears any relay or peer that knows. One that has lost every link denies nothing (`tests/api/isolation_test.py`), at the cost of a `503` in place of `204` or `404` meanwhile.
-That leaves the 10 s until its links time out, the moment after a pause, and a clone that reaches only other relays. Refusing on a second of silence, or after a pause, would refuse on any busy machine.
-
-**Why it stays.** A gateway whose peer is silent cannot tell a peer that is down from a peer that talks to a clone. So it can be right only by asking the peer after each such request, and answering `503` if that is silent.
-We worked that through, and did not build it. Every `204`, `404`, `412` and list would cost a round trip across the mesh, and a receiver has no way to ask yet. While a peer is down its inbox would say `503`,
-a poll of all inboxes would too, and no batch could be called pending. A lease would save the round trips, but not the rest, and would delay every restart by its length.
-
-**Test.** `OldDisk.AProcessThatHasNotHeardOfItsCloneDeniesNoBatch`, expected to fail.
+- **Found by:** The history checker.
+- **How it showed:** While two processes ran with one key, the one that the peer had left answered `204` or `404` for what the other did. That lasted for
+  the 10 s until its links timed out, for the moment after a pause, or for as long as the clone reached only other relays.
+- **Cause:** Having caught up once, a gateway trusted its disk for ever.
+- **Fix:** A denial is held until the peer has answered on this process's channel, since a peer has one channel at a time. A sender asks for the head. A receiver
+  puts a challenge in its status, and the sender echoes it. If a new channel brought news meanwhile, or the peer is silent for 5 s, the answer is `503`.
+  All that wait share one question. A group's members fence each other, and do not ask.
+- **Test:** `tests/custody/clone_test.cc`, and `tests/api/isolation_test.py` for each kind of denial. Neither judge excuses a clone's denial now.
+- **Cost:** One or two round trips and three small messages for each denial, and for each list. While a peer is down they take 5 s, and a denial gets `503`.
+  No design can avoid that last, since a peer that is down looks like one that talks to a clone.
+- **What we turned down:** Denying after a timeout, since silence is the very case of the bug. A lease, which would delay every restart. Asking the relays, which may lie.
+  Asking for every client: the hot folders poll each second and look up each file's id before they send it, so they would have paid for idle traffic, and stopped spooling
+  while the peer is down. They send `Cache-Control: max-stale`, since they act on no denial but by asking or sending again.
+- **What is left:** A `202` may call a batch pending that the clone has delivered. Refusing that would end spooling for a peer that is down, and its only advice is to ask again.

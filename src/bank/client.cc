@@ -132,6 +132,12 @@ class Arrival {
   uint64_t total_bytes_ = 0;
 };
 
+/// The gateway then answers without asking the peer, and so even while that is down.
+io::HttpCall perhaps_stale(io::HttpCall call, bool accepts_stale = true) {
+  if (accepts_stale) call.headers.add("Cache-Control", "max-stale");
+  return call;
+}
+
 std::string batch_target(const Submission& submission, Duration wait) {
   return fmt::format("{}/{}?wait={}", peer_path("outbox", submission.peer), io::percent_encode(submission.id),
                      to_seconds(wait));
@@ -245,7 +251,7 @@ std::vector<Result<Downloaded>> Client::download(std::span<const Download> downl
   std::vector<std::unique_ptr<Arrival>> arrivals(downloads.size());
   const auto make = [&](size_t place) {
     arrivals[place] = std::make_unique<Arrival>(downloads[place]);
-    return arrivals[place]->call();
+    return perhaps_stale(arrivals[place]->call(), accepts_stale_);
   };
   const auto finish = [this](Arrival& arrival, const Result<io::HttpResponse>& response) -> Result<Downloaded> {
     gateway_is_away_ = false;
@@ -266,7 +272,8 @@ std::vector<Result<Downloaded>> Client::download(std::span<const Download> downl
 
 Result<std::vector<Page>> Client::find_sent(std::string_view peer, const std::vector<std::string>& ids) {
   const auto make = [&](size_t place) {
-    return io::HttpCall{.target = fmt::format("{}?id={}", peer_path("outbox", peer), io::percent_encode(ids[place]))};
+    return perhaps_stale(
+        {.target = fmt::format("{}?id={}", peer_path("outbox", peer), io::percent_encode(ids[place]))});
   };
   std::vector<Page> pages;
   for (const auto& response : ask_all(ids.size(), 0s, make)) {
@@ -309,12 +316,15 @@ Result<Page> Client::list_sent(std::string_view peer, uint64_t after) {
 }
 
 Result<Page> Client::list_received(std::string_view peer, uint64_t after) {
-  return get(fmt::format("{}?after={}", peer_path("inbox", peer), after), "/batches").and_then(parse_page);
+  const auto make = [&](size_t) {
+    return perhaps_stale({.target = fmt::format("{}?after={}", peer_path("inbox", peer), after)});
+  };
+  return success_from(call_all(1, 0s, make).front()).and_then(parse_page);
 }
 
 Result<json::value> Client::get(const std::string& target, std::string_view member, Duration wait) {
-  RM_ASSIGN(json::value body,
-            success_from(call_all(1, wait, [&](size_t) { return io::HttpCall{.target = target}; }).front()));
+  const auto make = [&](size_t) { return perhaps_stale({.target = target}, accepts_stale_); };
+  RM_ASSIGN(json::value body, success_from(call_all(1, wait, make).front()));
   if (!has(body, member)) return not_a_gateway("a gateway's");
   return body;
 }

@@ -65,18 +65,22 @@ class Client {
 
   // For the rest, a refusal is an error too.
 
-  /// For each id, a page with that batch of the outbox, or with none.
+  /// For each id, a page with that batch of the outbox, or with none. It may be stale: only a receipt is final.
   Result<std::vector<Page>> find_sent(std::string_view peer, const std::vector<std::string>& ids);
   /// The answer of `GET /v1/forks/PEER`, with every page of its batches.
   Result<boost::json::value> fork(std::string_view peer);
   /// The ids that a fork of the outbox puts in doubt. Nothing if it is not forked, or will go on by itself.
   Result<std::optional<std::set<std::string>>> in_doubt(std::string_view peer);
   Result<Page> list_sent(std::string_view peer, uint64_t after);
+  /// It may end early, if the gateway has been replaced.
   Result<Page> list_received(std::string_view peer, uint64_t after);
   /// The answer must have `member`, a JSON pointer.
   Result<boost::json::value> get(const std::string& target, std::string_view member, Duration wait = {});
   /// The answer must be 204.
   Status post(const std::string& target, const boost::json::value& body, const std::string& method = "POST");
+
+  /// For a client that polls for ever, and so loses nothing by a stale "nothing newer".
+  void accept_stale_answers() { accepts_stale_ = true; }
 
   /// Whether the last request found the gateway away, or not yet ready, as when it restarts.
   [[nodiscard]] bool gateway_is_away() const { return gateway_is_away_; }
@@ -101,6 +105,7 @@ class Client {
   std::unique_ptr<Client> twin_;
   size_t current_ = 0;
   bool gateway_is_away_ = false;
+  bool accepts_stale_ = false;
 };
 
 /// `/v1/COLLECTION/PEER`.

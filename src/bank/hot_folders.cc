@@ -164,6 +164,7 @@ class HotFolders {
               Collector::open(*client, peer, root_ / "inbox" / peer, root_ / kPrivateFolder / "from" / peer,
                               Collected::kOnceRemoved, announce));
     const auto collector = std::make_shared<Collector>(std::move(opened));
+    client->accept_stale_answers();
     collector->watch_with(takings_);
     return [this, client, collector, peer, next_look = std::make_shared<Clock::time_point>()]() -> Status {
       if (Clock::now() >= *next_look) {

@@ -148,6 +148,7 @@ class Receiver {
 };
 
 Status follow(bank::Client& client, Receiver& receiver) {
+  client.accept_stale_answers();
   for (std::string last_fault;;) {
     const Result<size_t> count = receiver.receive(kLongestPoll);
     RM_TRY(flush_output());

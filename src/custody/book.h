@@ -11,8 +11,6 @@
 
 namespace relaymesh::custody {
 
-enum class Side : uint8_t { kOutbox, kInbox };
-
 /// What all the books of one side hold.
 struct Totals {
   uint64_t bytes = 0;

@@ -8,6 +8,9 @@ namespace relaymesh::custody {
 
 struct Context;
 
+/// How long an answer waits for the peer to confirm it.
+inline constexpr Duration kConfirmationPatience = 5s;
+
 /// What all the stores of one process share.
 struct Commons {
   std::vector<Context*> stores;
@@ -84,6 +87,11 @@ struct Context {
     if (!is_isolated()) return {};
     return refuse(Refusal::Code::kCatchingUp,
                   "this gateway has no link with any relay, so it cannot tell whether another has taken its place");
+  }
+  [[nodiscard]] tl::unexpected<Refusal> refuse_unconfirmed(const std::string& peer) const {
+    return refuse(Refusal::Code::kCatchingUp,
+                  "{} does not answer, so this gateway cannot tell whether another has taken its place and has more",
+                  peer);
   }
   [[nodiscard]] tl::unexpected<Refusal> refuse_catching_up(const std::string& peer) const {
     if (displaced) return refuse(Refusal::Code::kCatchingUp, "another process has taken this gateway's place");

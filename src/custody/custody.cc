@@ -83,6 +83,15 @@ class GatewayCustody : public Custody {
     read_ahead(std::move(stretches), then);
   }
 
+  void confirm(NodeId peer, Side side, Reply<void> reply) override {
+    // A group's members fence each other.
+    if (context_.options.commons) return reply({});
+    if (const Outcome<void> linked = context_.check_in_touch(); !linked) return reply(linked);
+    if (side == Side::kOutbox && outboxes_.contains(peer)) return outbox(peer).sender().confirm(std::move(reply));
+    if (side == Side::kInbox && inboxes_.contains(peer)) return inbox(peer).receiver().confirm(std::move(reply));
+    reply({});
+  }
+
   [[nodiscard]] bool knows(NodeId to, std::string_view id) const override {
     const auto found = outboxes_.find(to);
     return found != outboxes_.end() && found->second.knows(id);

@@ -79,6 +79,10 @@ class Custody {
   /// `then`: at once if there are none.
   virtual void prefetch(NodeId peer, const Lookup& lookup, Task then) = 0;
 
+  /// A gateway cannot tell by itself that a clone has taken its place. So whoever has just been told that there is no
+  /// such batch, or nothing newer, calls this in the same turn. It asks the peer, and is refused unless that was true.
+  virtual void confirm(NodeId peer, Side side, Reply<void> reply) = 0;
+
   /// Whether the name is taken, so that submitting it again would add nothing to the spool.
   [[nodiscard]] virtual bool knows(NodeId to, std::string_view id) const = 0;
   /// A session that is closing, or has left the map, takes only names that it knows.

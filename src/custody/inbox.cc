@@ -120,10 +120,12 @@ Outcome<void> Inbox::check_previous(uint64_t seq, const crypto::Digest& chain) c
   const bool is_here = seq <= receiver_.durable();
   if (is_here && (seq < book_.chain().base().seq || book_.chain().link(seq) == chain)) return {};
   if (!is_here && (!check_current() || !receiver_.has_all())) return {};
-  return refuse(Code::kForked,
-                "the chain from {} {} batch {}. Either the given chain is wrong, or both gateways have "
-                "lost batches that were read before: compare receipts with the sending bank",
-                book_.peer(), is_here ? "differs from the given one at" : "ends before", seq);
+  auto refusal = refuse(Code::kForked,
+                        "the chain from {} {} batch {}. Either the given chain is wrong, or both gateways have "
+                        "lost batches that were read before: compare receipts with the sending bank",
+                        book_.peer(), is_here ? "differs from the given one at" : "ends before", seq);
+  refusal.value().denies = !is_here;
+  return refusal;
 }
 
 void Inbox::read(uint64_t seq, std::optional<crypto::Digest> previous_chain, const Deadline& deadline,
@@ -173,14 +175,14 @@ Outcome<BatchInfo> Inbox::find(std::string_view id) const {
   const bool is_newest = receiver_.caught_up() || receiver_.is_stopped() || context_.failed();
   if (seq && *seq <= receiver_.durable() && is_newest) return book_.chain().info(*seq);
   RM_TRY(check_current());
-  return refuse(Code::kUnknownBatch, "no batch from {} that is still remembered has this name", book_.peer());
+  return deny(Code::kUnknownBatch, "no batch from {} that is still remembered has this name", book_.peer());
 }
 
 Outcome<Receipt> Inbox::proof(uint64_t seq) const {
   if (seq == 0) return refuse(Code::kInvalid, "sequence numbers start at 1");
   if (seq > receiver_.durable()) {
     RM_TRY(check_current());
-    return refuse(Code::kUnknownBatch, "the last batch from {} is {}", book_.peer(), receiver_.durable());
+    return deny(Code::kUnknownBatch, "the last batch from {} is {}", book_.peer(), receiver_.durable());
   }
   if (!book_.chain().has(seq)) {
     return refuse(Code::kExpired, "batch {} from {} was collected, and its name is forgotten", seq, book_.peer());

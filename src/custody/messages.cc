@@ -12,7 +12,7 @@ namespace {
 /// Of everything here. It stands in each question and in the answer that opens a channel.
 constexpr uint8_t kVersion = 2;
 
-enum ProgressTag : uint8_t { kMarkTag = 1, kLargestBatchTag = 2, kFullTag = 3, kCursorTag = 4 };
+enum ProgressTag : uint8_t { kMarkTag = 1, kLargestBatchTag = 2, kFullTag = 3, kCursorTag = 4, kChallengeTag = 5 };
 enum HeadAnswerTag : uint8_t { kSentTag = 1, kPartTag = 2, kAheadTag = 3 };
 enum NamesAnswerTag : uint8_t { kCollectionsTag = 1 };
 enum BatchTag : uint8_t { kNameTag = 1, kFirstChunkTag = 2 };
@@ -49,6 +49,8 @@ Question read_question(Reader& reader) {
       return SmallBatchesQuestion{.first = reader.varint(kMaxSeq), .count = reader.varint(kMaxSmallBatches)};
     case 5:
       return Recall{.first = reader.varint(kMaxSeq), .last = reader.varint(kMaxSeq)};
+    case 6:
+      return Echo{reader.varint()};
     default:
       return HeadQuestion{Duration(reader.varint(kMaxSeq))};
   }
@@ -130,6 +132,8 @@ Bytes encode(const Progress& progress, const Epoch& usual) {
     write_extension(writer, kCursorTag,
                     [&](Writer& value) { value.varint(progress.cursor.seq).raw(progress.cursor.link); });
   }
+  if (progress.challenge > 0)
+    write_extension(writer, kChallengeTag, [&](Writer& value) { value.varint(progress.challenge); });
   return writer.take();
 }
 
@@ -140,6 +144,7 @@ std::optional<Progress> decode_progress(ByteView bytes, const Epoch& usual) {
     if (tag == kMarkTag) progress.mark = {progress.seq - value.varint(progress.seq), read_signed(value, usual)};
     if (tag == kLargestBatchTag) progress.largest_batch = {value.varint(kMaxBatchBytes), value.varint(kMaxBatchBytes)};
     if (tag == kFullTag) progress.full = true;
+    if (tag == kChallengeTag) progress.challenge = value.varint();
     if (tag == kCursorTag) progress.cursor = {value.varint(kMaxSeq), value.array<32>()};
   });
   return if_finished(reader, progress);
@@ -160,7 +165,8 @@ Bytes encode(const Question& question) {
                         },
                         [&](const BytesQuestion& bytes) { writer.varint(bytes.seq).varint(bytes.piece); },
                         [&](const SmallBatchesQuestion& small) { writer.varint(small.first).varint(small.count); },
-                        [&](const Recall& recall) { writer.varint(recall.first).varint(recall.last); }},
+                        [&](const Recall& recall) { writer.varint(recall.first).varint(recall.last); },
+                        [&](const Echo& echo) { writer.varint(echo.challenge); }},
              question);
   return writer.take();
 }

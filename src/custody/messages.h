@@ -18,6 +18,8 @@ struct Progress {
   LargestBatch largest_batch;
   bool full = false;
   Cursor cursor;
+  /// Each new number asks for an Echo.
+  uint64_t challenge = 0;
 };
 
 /// The sender signs after each *run*, and the receiver finds room for a whole run or none of it, so a full inbox
@@ -119,8 +121,14 @@ struct Recall {
   uint64_t last = 0;
 };
 
+/// Shows the receiver that this channel was still the sender's after its challenge. It follows a Position's answer, and
+/// is answered with no bytes.
+struct Echo {
+  uint64_t challenge = 0;
+};
+
 /// Its place is a question's kind on the wire, so new ones go last.
-using Question = std::variant<HeadQuestion, Position, NamesQuestion, BytesQuestion, SmallBatchesQuestion, Recall>;
+using Question = std::variant<HeadQuestion, Position, NamesQuestion, BytesQuestion, SmallBatchesQuestion, Recall, Echo>;
 
 Bytes encode(const Progress& progress, const Epoch& usual = {});
 Bytes encode(const Question& question);

@@ -278,7 +278,8 @@ Outcome<Label> Outbox::number(Incoming& incoming) {
   RM_TRY(check_open());
   if (!intake.payload()) return refuse(Code::kCatchingUp, "the name was forgotten during the upload. Send it again");
   if (after && !knows(*after)) {
-    return refuse(Code::kPredecessorMissing, "no batch to {} is named {:?}. Send that one first", book_.peer(), *after);
+    return custody::deny(Code::kPredecessorMissing, "no batch to {} is named {:?}. Send that one first", book_.peer(),
+                         *after);
   }
   sender_.append(label, intake.payload());
   return label;
@@ -350,7 +351,7 @@ Outcome<SentBatch> Outbox::find(std::string_view id) const {
 
 tl::unexpected<Refusal> Outbox::deny() const {
   RM_TRY(context_.check_in_touch());
-  return refuse(Code::kUnknownBatch, "no batch to {} has this name", book_.peer());
+  return custody::deny(Code::kUnknownBatch, "no batch to {} has this name", book_.peer());
 }
 
 }  // namespace relaymesh::custody

@@ -35,6 +35,7 @@ Receiver::Receiver(Context& context, Book& book, Task on_change)
       durable_collected_ahead_(book.collected_ahead()),
       answerer_(context, book, durable_),
       last_data_at_(context.runtime.now()),
+      awaiting_echo_(context.runtime),
       signing_key_(notary_.public_key()),
       other_keys_through_(book.last()),
       commit_timer_(context.runtime, [this] { commit(); }),
@@ -76,6 +77,36 @@ void Receiver::set_standing(Standing standing) {
 void Receiver::note_cursor(const Cursor& cursor) {
   if (!full() || has_all_ || was_released(cursor)) return;
   cursor_ = cursor;
+  send_status_urgently();
+}
+
+void Receiver::confirm(Reply<void> reply) {
+  // No process can add to a session that is stopped.
+  if (is_stopped()) return reply({});
+  awaiting_echo_.add(challenges_ + 1, context_.runtime.now() + kConfirmationPatience,
+                     [this, challenge = challenges_ + 1, held = durable_, reply = std::move(reply)] {
+                       if (echoed_ < challenge || !position_) return reply(context_.refuse_unconfirmed(book_.peer()));
+                       // Another process can have only what the sender signed on an earlier channel.
+                       const bool stands = held >= (full() ? position_->receipted : position_->furthest().seq);
+                       reply(stands && caught_up() ? Outcome<void>() : context_.refuse_catching_up(book_.peer()));
+                     });
+  challenge();
+}
+
+void Receiver::challenge() {
+  if (awaiting_echo_.empty() || echoed_ < challenges_) return;
+  ++challenges_;
+  send_status_urgently();
+}
+
+void Receiver::take_echo(const Echo& echo) {
+  if (echo.challenge != challenges_ || link_->position_round == 0) return;
+  echoed_ = challenges_;
+  awaiting_echo_.wake(0, echoed_);
+  challenge();
+}
+
+void Receiver::send_status_urgently() {
   status_is_urgent_ = true;
   status_timer_.set_within(0us);
 }
@@ -87,6 +118,8 @@ void Receiver::retry_if_full() {
 void Receiver::tick() {
   if (book_.part() && !link_ && context_.runtime.now() > last_data_at_ + kPartLife) book_.drop_part();
   retry_if_full();
+  // A status may be lost.
+  if (!awaiting_echo_.empty()) send_status_urgently();
   if (was_full_ != full()) {
     was_full_ = full();
     using enum Event::Level;
@@ -178,6 +211,7 @@ const Progress& Receiver::progress() {
   }
   next.largest_batch = largest_batch(context_, Side::kInbox);
   next.full = full();
+  next.challenge = echoed_ < challenges_ ? challenges_ : 0;
   next.cursor = cursor_.seq > durable_ ? cursor_ : Cursor{};
   return progress_.emplace(next);
 }
@@ -239,6 +273,10 @@ void Receiver::on_question(ByteView bytes, std::function<void(Bytes)> answer) {
                         [&](const Recall& recall) {
                           answer({});
                           answerer_.take_recall(recall);
+                        },
+                        [&](const Echo& echo) {
+                          answer({});
+                          take_echo(echo);
                         },
                         [&](const auto& wanted) { answerer_.ask(wanted, std::move(answer)); }},
              *question);

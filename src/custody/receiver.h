@@ -2,6 +2,7 @@
 
 #include "custody/answerer.h"
 #include "custody/stream_reader.h"
+#include "custody/waiters.h"
 
 namespace relaymesh::custody {
 
@@ -42,6 +43,8 @@ class Receiver : public protocol::StreamSink {
   void commit(Duration patience = {});
   /// Has the sender check it, which may show that this disk went back.
   void note_cursor(const Cursor& cursor);
+  /// As `Custody::confirm`.
+  void confirm(Reply<void> reply);
   void retry_if_full();
   void tick();
 
@@ -58,11 +61,14 @@ class Receiver : public protocol::StreamSink {
   [[nodiscard]] bool can_sign() const { return durable_collected_ >= book_.chain().base().seq; }
   const Progress& progress();
   void send_status();
+  void send_status_urgently();
   /// For as long as the vault would not.
   void keep_names_for_sender(Duration wanted);
   void answer_heads();
   [[nodiscard]] HeadAnswer head_answer();
   void take_position(const Position& position);
+  void challenge();
+  void take_echo(const Echo& echo);
   void notice_change();
 
   Context& context_;
@@ -84,6 +90,11 @@ class Receiver : public protocol::StreamSink {
   std::deque<Cursor> checked_cursors_;
   Answerer answerer_;
   Instant last_data_at_;
+
+  /// By the number of the challenge that they wait for. One is open at a time.
+  Waiters awaiting_echo_;
+  uint64_t challenges_ = 0;
+  uint64_t echoed_ = 0;
 
   /// As last signed, with `signing_key_`.
   std::optional<Progress> progress_;

@@ -98,7 +98,23 @@ bool Sender::may_have_news() const {
 void Sender::refresh(Task task) {
   // A question that is already on its way may have been answered before the news.
   awaiting_poll_.add(polls_ + 1, context_.runtime.now() + kLongestRefresh, std::move(task));
-  if (!link_->polling) poll();
+  poll_if_awaited();
+}
+
+void Sender::confirm(Reply<void> reply) {
+  // No process can add to a session that is stopped.
+  if (forked() || standing_ == Standing::kRemoved || standing_ == Standing::kStranger) return reply({});
+  awaiting_poll_.add(polls_ + 1, context_.runtime.now() + kConfirmationPatience,
+                     [this, poll = polls_ + 1, adoptions = adoptions_, reply = std::move(reply)] {
+                       if (answered_poll_ < poll) return reply(context_.refuse_unconfirmed(book_.peer()));
+                       const bool stands = is_streaming() && caught_up() && adoptions_ == adoptions;
+                       reply(stands ? Outcome<void>() : context_.refuse_catching_up(book_.peer()));
+                     });
+  poll_if_awaited();
+}
+
+void Sender::poll_if_awaited() {
+  if (is_streaming() && !link_->polling && !awaiting_poll_.empty()) poll();
 }
 
 void Sender::poll() {
@@ -107,8 +123,9 @@ void Sender::poll() {
     link_->polling = false;
     link_->next_poll = context_.runtime.now() + link_->poll_interval;
     offer(head.progress);
+    answered_poll_ = number;
     awaiting_poll_.wake(0, number);
-    if (!awaiting_poll_.empty() && !link_->polling) poll();
+    poll_if_awaited();
   });
 }
 
@@ -119,6 +136,7 @@ void Sender::offer(const Progress& progress) {
     link_->next_poll = context_.runtime.now() + kFirstPollInterval;
   }
   if (progress.mark.seq >= std::max<uint64_t>(newest.mark.seq, 1)) newest.mark = progress.mark;
+  newest.challenge = std::max(newest.challenge, progress.challenge);
   if (progress.seq >= newest.seq) {
     newest.seq = progress.seq;
     newest.stored = progress.stored;
@@ -138,6 +156,7 @@ void Sender::take_progress() {
     take_mark(progress.mark);
   }
   take_cursor(progress.cursor);
+  take_challenge(progress.challenge);
   await_status();
 }
 
@@ -168,6 +187,16 @@ void Sender::take_cursor(const Cursor& cursor) {
   tell_position();
 }
 
+void Sender::take_challenge(uint64_t challenge) {
+  if (challenge <= link_->echoed || link_->echoing || link_->open_positions > 0) return;
+  link_->echoed = challenge;
+  link_->echoing = true;
+  link_->channel.ask(encode(Echo{challenge}), 0, [this](ByteView) {
+    link_->echoing = false;
+    take_progress();
+  });
+}
+
 void Sender::take_mark(const Mark& mark) {
   if (mark.seq < std::max<uint64_t>(book_.collected(), 1)) return;
   if (!notary_.is_genuine(Claim::kCollected, book_.chain().head(mark.seq), mark.collected)) return;
@@ -196,9 +225,13 @@ void Sender::start_stream() {
       [this](const std::string& cause) { abort(cause); });
   if (head.head.seq > 0 && !(head.sent && notary_.is_current(Claim::kSent, head.head, *head.sent))) writer.sign_again();
   writer.allow(durable_);
+  // No echo may go before the position.
+  ++link_->open_positions;
   take_progress();
+  --link_->open_positions;
   list_missing();
   tell_position();
+  poll_if_awaited();
   link_->fetcher.emplace(context_, book_, link_->channel, std::bind_front(&Sender::supply, this));
   commit();
   on_news_(kMaxSeq);

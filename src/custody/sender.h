@@ -49,6 +49,8 @@ class Sender : public protocol::StreamSource {
   [[nodiscard]] bool may_have_news() const;
   /// Asks it, and runs the task on its answer or after a short wait.
   void refresh(Task task);
+  /// As `Custody::confirm`.
+  void confirm(Reply<void> reply);
   void tick();
 
  private:
@@ -61,11 +63,13 @@ class Sender : public protocol::StreamSource {
   void abort(const std::string& cause);
   void ask_head(std::function<void(const HeadAnswer&)> answered);
   void poll();
+  void poll_if_awaited();
   void offer(const Progress& progress);
   /// Records the newest head and collection, if the map has a key for them.
   void take_progress();
   void take_stored(const Progress& progress);
   void take_cursor(const Cursor& cursor);
+  void take_challenge(uint64_t challenge);
   void take_mark(const Mark& mark);
   Signed sign(uint64_t seq);
   void start_stream();
@@ -130,6 +134,9 @@ class Sender : public protocol::StreamSource {
   /// By the number of the poll that they wait for.
   Waiters awaiting_poll_;
   uint64_t polls_ = 0;
+  uint64_t answered_poll_ = 0;
+  /// How often the book has taken on the receiver's chain.
+  uint64_t adoptions_ = 0;
 
   /// All that lasts only as long as one channel.
   struct Link {
@@ -152,6 +159,8 @@ class Sender : public protocol::StreamSource {
     /// The last that it showed.
     Cursor read;
     size_t open_positions = 0;
+    uint64_t echoed = 0;
+    bool echoing = false;
     /// Nothing while it is being learned.
     std::optional<Kinship> kinship;
     std::optional<ForgottenNames> forgotten;

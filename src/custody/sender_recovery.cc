@@ -236,6 +236,7 @@ void Sender::adopt(const Reconciliation& reconciliation, const std::set<std::str
   }
   link_->kinship.emplace();
   numbering_.renew();
+  ++adoptions_;
   notary_.renew_epoch();
   start_stream();
   // So that nothing looks through names alone for bytes to let go of.

@@ -71,6 +71,8 @@ struct Refusal {
   };
   Code code;
   std::string message;
+  /// It says that there is no such batch, which is sure only after `Custody::confirm`.
+  bool denies = false;
 };
 
 template <typename T>
@@ -82,6 +84,13 @@ template <typename... Args>
 tl::unexpected<Refusal> refuse(Refusal::Code code, fmt::format_string<Args...> format, Args&&... args) {
   return tl::unexpected(Refusal{code, fmt::format(format, std::forward<Args>(args)...)});
 }
+
+template <typename... Args>
+tl::unexpected<Refusal> deny(Refusal::Code code, fmt::format_string<Args...> format, Args&&... args) {
+  return tl::unexpected(Refusal{code, fmt::format(format, std::forward<Args>(args)...), true});
+}
+
+enum class Side : uint8_t { kOutbox, kInbox };
 
 struct Submission {
   std::string id;

@@ -118,6 +118,36 @@ void Call::refuse(const custody::Refusal& refusal) const {
   refuse(status, name, refusal.message);
 }
 
+void Call::refuse(const Session& session, const custody::Refusal& refusal) const {
+  refusal.denies ? once_confirmed({session}, [call = *this, refusal] { call.refuse(refusal); }) : refuse(refusal);
+}
+
+void Call::confirm(const std::vector<Session>& sessions, custody::Reply<void> reply) const {
+  if (sessions.empty() || request().headers.find("Cache-Control") == "max-stale") return reply({});
+  const auto open = std::make_shared<size_t>(sessions.size());
+  for (const auto& [peer, side] : sessions) {
+    gateway().custody(peer).confirm(peer, side, [open, reply](const custody::Outcome<void>& confirmed) {
+      if (*open == 0) return;
+      *open = confirmed ? *open - 1 : 0;
+      if (*open == 0) reply(confirmed);
+    });
+  }
+}
+
+void Call::once_confirmed(const std::vector<Session>& sessions, Task answer) const {
+  confirm(sessions, [call = *this, answer = std::move(answer)](const custody::Outcome<void>& confirmed) {
+    confirmed ? answer() : call.refuse(confirmed.error());
+  });
+}
+
+void Call::answer_with_page(const Session& session, json::object page, std::string_view last) const {
+  confirm({session}, [call = *this, page = std::move(page), last](const custody::Outcome<void>& confirmed) mutable {
+    if (!confirmed && page.at("batches").as_array().empty()) return call.refuse(confirmed.error());
+    if (!confirmed) page.erase(last);
+    call.answer(200, std::move(page));
+  });
+}
+
 void Call::refuse_as_invalid(std::string message) const { refuse({Code::kInvalid, std::move(message)}); }
 
 void Call::refuse_as_displaced() const {

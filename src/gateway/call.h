@@ -41,6 +41,13 @@ custody::Outcome<crypto::Digest> parse_chain(std::string_view text, std::string_
 /// The `wait` parameter. A longer one than the limit is shortened.
 custody::Outcome<Duration> parse_wait(const io::HttpRequest& request, Duration fallback);
 
+struct Session {
+  NodeId peer;
+  custody::Side side;
+};
+inline Session session_to(NodeId peer) { return {peer, custody::Side::kOutbox}; }
+inline Session session_from(NodeId peer) { return {peer, custody::Side::kInbox}; }
+
 /// An admitted request. Copies are cheap.
 class Call {
  public:
@@ -78,6 +85,16 @@ class Call {
   void refuse(int status, std::string_view code, std::string_view message, boost::json::object details = {},
               const io::HttpHeaders& headers = {}) const;
   void refuse(const custody::Refusal& refusal) const;
+  /// The same for one that may deny a batch of this session.
+  void refuse(const Session& session, const custody::Refusal& refusal) const;
+  /// Comes before an answer that these sessions have no such batch, or nothing newer: see `Custody::confirm`. A
+  /// client that only polls spares its peers the question, with `Cache-Control: max-stale`.
+  void confirm(const std::vector<Session>& sessions, custody::Reply<void> reply) const;
+  /// The same, and gives the answer or refuses.
+  void once_confirmed(const std::vector<Session>& sessions, Task answer) const;
+  /// Answers 200 with a page of the session's batches. Its member `last`, a literal, which says that there is nothing
+  /// newer, stays only if it is confirmed, and an empty page must be.
+  void answer_with_page(const Session& session, boost::json::object page, std::string_view last) const;
   void refuse_as_invalid(std::string message) const;
   void refuse_as_displaced() const;
 

@@ -143,8 +143,9 @@ void get_batch(const Call& call, NodeId from, const std::string& seq_text) {
   if (!chain) return call.refuse(chain.error());
 
   call.gateway().custody(from).read(from, *seq, *chain, call.while_here(*wait), [call, from](auto download) {
-    if (!download) return call.refuse(download.error());
-    *download ? send_batch(call, from, std::move(*download)) : call.answer_no_content();
+    if (!download) return call.refuse(session_from(from), download.error());
+    if (*download) return send_batch(call, from, std::move(*download));
+    call.once_confirmed({session_from(from)}, [call] { call.answer_no_content(); });
   });
 }
 

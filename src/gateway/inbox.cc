@@ -60,8 +60,14 @@ void poll_all(const Call& call, const Positions& positions, const custody::Deadl
   }
   if (!batches) return call.refuse(batches.error());
   json::array peers;
-  for (const NodeId from : call.gateway().stores().inbox_peers()) peers.emplace_back(call.gateway().name_of(from));
-  call.answer(200, {{"batches", std::move(*batches)}, {"peers", std::move(peers)}});
+  std::vector<Session> denied;
+  for (const NodeId from : call.gateway().stores().inbox_peers()) {
+    peers.emplace_back(call.gateway().name_of(from));
+    const bool is_left_out = positions.contains(from) && positions.at(from) >= custody::kMaxSeq;
+    if (batches->empty() && !is_left_out) denied.push_back(session_from(from));
+  }
+  const json::object answer{{"batches", std::move(*batches)}, {"peers", std::move(peers)}};
+  call.once_confirmed(denied, [call, answer] { call.answer(200, answer); });
 }
 
 struct Collection {
@@ -108,15 +114,16 @@ void list_batches(const Call& call, NodeId from) {
   const custody::InboxStats inbox = custody.inbox_stats(from);
   json::object answer{{"batches", std::move(batches)}, {"collected_through", inbox.collected_seq}};
   // It says "nothing newer", which an old disk cannot know. The page is still served, so that a full inbox can drain.
-  if (!inbox.catching_up && !inbox.isolated) answer["stored_through"] = inbox.last_seq;
-  call.answer(200, std::move(answer));
+  if (inbox.catching_up) return call.answer(200, std::move(answer));
+  if (!inbox.isolated) answer["stored_through"] = inbox.last_seq;
+  call.answer_with_page(session_from(from), std::move(answer), "stored_through");
 }
 
 void get_proof(const Call& call, NodeId from, const std::string& seq_text) {
   const auto receipt = parse_seq(seq_text, "the sequence number in the path").and_then([&](uint64_t seq) {
     return call.gateway().custody(from).proof(from, seq);
   });
-  receipt ? call.answer_with(*receipt) : call.refuse(receipt.error());
+  receipt ? call.answer_with(*receipt) : call.refuse(session_from(from), receipt.error());
 }
 
 void get_collected(const Call& call, NodeId from) {
@@ -135,7 +142,7 @@ void mark_collected(const Call& request, NodeId from) {
     if (!asked) return call.refuse(asked.error());
     const auto& [through, read] = *asked;
     const custody::Outcome<void> same = call.gateway().custody(from).check_read(from, read);
-    if (!same) return call.refuse(same.error());
+    if (!same) return call.refuse(session_from(from), same.error());
     call.note(fmt::format("through {}", through));
     call.gateway().custody(from).collect(from, through, [call](const custody::Outcome<void>& done) {
       done ? call.answer_no_content() : call.refuse(done.error());

@@ -39,7 +39,7 @@ bool refuse_if_unsendable(const Call& call, NodeId to, std::string_view id) {
 void refuse_batch(const Call& call, NodeId to, std::string_view id, const custody::Refusal& refusal) {
   if (refusal.code == Code::kSpoolFull) call.api().spool_full_at[to] = call.gateway().runtime().now();
   const bool passing = refusal.code == Code::kSpoolFull || refusal.code == Code::kCatchingUp;
-  if (!passing || !refuse_if_unsendable(call, to, id)) call.refuse(refusal);
+  if (!passing || !refuse_if_unsendable(call, to, id)) call.refuse(session_to(to), refusal);
 }
 
 const std::string& recent_problem(const Call& call, NodeId to) {
@@ -137,7 +137,7 @@ void get_receipt(const Call& call, NodeId to, const std::string& id) {
   const custody::Outcome<Duration> wait = call.wait(0s);
   if (!wait) return call.refuse(wait.error());
   call.gateway().custody(to).receipt(to, id, call.while_here(*wait), [call, to, id](const auto& receipt) {
-    receipt ? answer_with_receipt(call, to, id, *receipt) : call.refuse(receipt.error());
+    receipt ? answer_with_receipt(call, to, id, *receipt) : call.refuse(session_to(to), receipt.error());
   });
 }
 
@@ -153,12 +153,13 @@ void list_sent(const Call& call, NodeId to) {
   if (const auto id = call.request().query.find("id"); id != call.request().query.end()) {
     for (const crypto::Digest& sha256 : custody.dropped(to, id->second)) dropped.emplace_back(to_hex(sha256));
   }
-  call.answer(200, {{"to", call.gateway().name_of(to)},
-                    {"batches", std::move(batches)},
-                    {"dropped", std::move(dropped)},
-                    {"accepted_through", outbox.last_seq},
-                    {"collected_through", outbox.collected_seq},
-                    {"forgotten_through", outbox.forgotten_seq}});
+  json::object answer{{"to", call.gateway().name_of(to)},
+                      {"batches", std::move(batches)},
+                      {"dropped", std::move(dropped)},
+                      {"accepted_through", outbox.last_seq},
+                      {"collected_through", outbox.collected_seq},
+                      {"forgotten_through", outbox.forgotten_seq}};
+  call.answer_with_page(session_to(to), std::move(answer), "accepted_through");
 }
 
 }  // namespace relaymesh::gateway

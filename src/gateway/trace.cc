@@ -90,7 +90,10 @@ void answer(const Call& call, const Search& search) {
   if (is_unsure(sent.error()) || is_unsure(received.error())) {
     return call.refuse(503, "catching_up", message + ". It has yet to compare chains with that bank");
   }
-  call.refuse(404, "unknown_batch", message + ". If that bank is the sender, ask it to trace the batch");
+  call.confirm({session_to(peer), session_from(peer)}, [call, message](const custody::Outcome<void>& confirmed) {
+    if (!confirmed) return call.refuse(503, "catching_up", message + ". But " + confirmed.error().message);
+    call.refuse(404, "unknown_batch", message + ". If that bank is the sender, ask it to trace the batch");
+  });
 }
 
 /// A page in each turn of the loop, since there may be millions.

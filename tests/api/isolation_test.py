@@ -1,6 +1,8 @@
-"""A gateway that has lost every link may have been replaced, so it denies no batch."""
+"""A gateway that does not hear its peer may have been replaced, so it denies no batch."""
 
+import json
 import unittest
+from concurrent.futures import ThreadPoolExecutor
 
 from banks import TwoBanks
 from fixture import eventually
@@ -26,6 +28,40 @@ class IsolationTest(TwoBanks):
         for relay in relays:
             self.lab.fault("start", relay)
         eventually(lambda: self.denials() == ["404 unknown_batch"] * 2, "both denied it again")
+
+    def test_nor_does_one_whose_peer_is_silent_as_it_would_be_towards_a_replaced_one(self) -> None:
+        self.send("first", b"1")
+        ahead = "0" * 64
+        for bank, silent, last, denials in [
+            (self.a, self.b, "accepted_through", [
+                ("404 unknown_batch", "GET", "/v1/outbox/bank-b/other"),
+                ("404 unknown_batch", "GET", "/v1/trace/bank-b/other"),
+                ("412 predecessor_missing", "PUT", "/v1/outbox/bank-b/x", "-d", "x", "-H", "After: other"),
+                ("200", "GET", "/v1/outbox/bank-b?id=other"),
+                ("200", "GET", "/v1/outbox/bank-b?after=1")]),
+            (self.b, self.a, "stored_through", [
+                ("204", "GET", "/v1/inbox/bank-a/2"),
+                ("404 unknown_batch", "GET", "/v1/inbox/bank-a/2/receipt"),
+                ("409 forked", "GET", "/v1/inbox/bank-a/3", "-H", f"Previous-Chain: {ahead}"),
+                ("409 forked", "POST", "/v1/inbox/bank-a/collected", "-d", json.dumps({"through": 2, "chain": ahead})),
+                ("200", "GET", "/v1/inbox/bank-a?id=other"),
+                ("200", "GET", "/v1/inbox/bank-a?after=1"),
+                ("200", "GET", "/v1/inbox?after=bank-a:1")]),
+        ]:
+            def outcomes(*options: str) -> list[str]:
+                with ThreadPoolExecutor(len(denials)) as pool:
+                    return list(pool.map(lambda each: bank.curl(*each[1:], *options).outcome, denials))
+
+            usual, listing = [each[0] for each in denials], denials[4][2].split("?")[0]
+            eventually(lambda: outcomes() == usual, "it denied them")
+            self.lab.fault("pause", silent.name)
+            with ThreadPoolExecutor(1) as pool:
+                page = pool.submit(bank.curl, "GET", listing)
+                self.assertEqual(outcomes(), ["503 catching_up"] * len(denials))
+                self.assertEqual(len(page.result().json["batches"]), 1)
+                self.assertNotIn(last, page.result().json)
+            self.assertEqual(outcomes("-H", "Cache-Control: max-stale"), usual)
+            self.lab.fault("resume", silent.name)
 
 
 if __name__ == "__main__":

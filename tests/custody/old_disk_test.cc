@@ -429,13 +429,5 @@ TEST_F(OldDisk, ABatchThatWasPendingInABackupIsNotCountedAsPayloadAgain) {
   known_bug("counted twice", [&] { EXPECT_EQ(alpha->outbox_stats(kBeta).receipted_bytes, 0) << "counted twice"; });
 }
 
-TEST_F(OldDisk, AProcessThatHasNotHeardOfItsCloneDeniesNoBatch) {
-  Bank clone{.id = kBeta, .disk = SimulatedDisk(3)};
-  restart(clone);
-  const FakeChannel to_clone(time, alpha->source_for(kBeta), clone->sink_for(kAlpha));
-  ASSERT_THAT(put("a"), HasReceipt(1));
-  known_bug("nothing newer", [&] { EXPECT_THAT(get(1), IsRefused(Code::kCatchingUp)) << "it said nothing newer"; });
-}
-
 }  // namespace
 }  // namespace relaymesh::testing

@@ -122,12 +122,12 @@ class History:
             for each in self.exchanges)
 
     def horizon(self, exchange: Exchange) -> float:
-        """The answer must reflect all that was confirmed before this. Neither of two clones knows the other's work."""
+        """A batch that is accepted, or called pending, had no receipt before this. A clone may have given one since."""
         return min([exchange.start, *(clone.start for clone in self.clones(exchange))])
 
     def must_know(self, exchange: Exchange, batch_id: str) -> bool:
         """Whether the batch was stored, or was pending on a disk that the sender still has."""
-        return self.stored_at(batch_id) < self.horizon(exchange) or self.accepted_on_this_disk(exchange, batch_id)
+        return self.stored_at(batch_id) < exchange.start or self.accepted_on_this_disk(exchange, batch_id)
 
     def accepted_on_this_disk(self, exchange: Exchange, batch_id: str) -> bool:
         return any(accepted.end < exchange.start and not self.losses(self.session.sender, accepted.start, exchange.end)

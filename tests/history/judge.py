@@ -143,12 +143,13 @@ def never_stale(history: History) -> Findings:
     claims = [(read, read.seq - 1) for read in history.of("read", 204)]
     claims += [(proof, proof.seq - 1) for proof in history.of("proof", 404)
                if not history.may_not_know_peer(proof)]
-    claims += [(page, page.answer["accepted_through"]) for page in history.of("outbox", 200)]
+    claims += [(page, page.answer["accepted_through"]) for page in history.of("outbox", 200)
+               if "accepted_through" in page.answer]
     claims += [(page, page.answer["stored_through"]) for page in pages if "stored_through" in page.answer]
     claims += [(page, max(page.seq, history.collect_begun.before(page.end)))
                for page in pages if not page.answer["batches"]]
     for exchange, claimed in claims:
-        if claimed < (stored := history.stored.before(history.horizon(exchange))):
+        if claimed < (stored := history.stored.before(exchange.start)):
             yield f"nothing newer than {claimed}, when {stored} was stored", exchange
     for pending, label, _ in history.pending_claims():
         if any(receipt.status == 200 and receipt.end < history.horizon(pending)
@@ -200,13 +201,6 @@ def lawful_answers(history: History) -> Findings:
                        if fault.action in MAP_ERRORS and fault.target in ends}
         if history.may_not_know_peer(exchange):
             lawful.add(MAP_ERRORS["remove"])
-        if history.clones(exchange):
-            # The request may name a batch that only the other process has.
-            known = history.stored.before(history.horizon(exchange))
-            if exchange.kind == "read" and exchange.seq - 1 > known:
-                lawful.add((409, "forked"))
-            if exchange.kind == "collect" and exchange.seq > known:
-                lawful.add((409, "forked"))
         if exchange.status not in (NO_ANSWER, *(() if exchange.flaw else SUCCESSES[exchange.kind])):
             if (exchange.status, exchange.error) not in lawful:
                 yield f"the answer was {exchange.status} {exchange.error}", exchange

@@ -210,16 +210,13 @@ class JudgeTest(unittest.TestCase):
         self.expect_of(self.add(60, "list", 200, page(1, 2, stored=2)), "never_stale")
         self.expect_of(self.add(60, "list", 200, {"batches": [], "collected_through": 0}, seq=2), "never_stale")
 
-    def test_a_clone_is_excused_only_what_happened_during_its_life(self) -> None:
+    def test_a_clone_excuses_no_denial(self) -> None:
+        self.fault("clone", "a", 42.7, 48)
+        self.expect_of(self.add(45, "ask", 404, "unknown_batch", label=THREE), "never_lost")
         self.fault("clone", "b", 42.7, 48)
-        self.expect_of(self.add(45, "read", 204, seq=3))
-        self.expect_of(self.add(45, "read", 204, seq=2), "never_stale")
-        self.expect_of(self.add(49, "read", 204, seq=3), "never_stale")
-        self.expect_of(self.add(45, "collect", 409, "forked", seq=3))
-        self.expect_of(self.add(45, "collect", 409, "forked", seq=2), "lawful_answers")
-        self.expect_of(self.add(45, "read", 409, "forked", seq=4))
-        self.expect_of(self.add(45, "read", 409, "forked", seq=3), "lawful_answers")
-        self.expect_of(self.add(49, "read", 409, "forked", seq=4), "lawful_answers")
+        self.expect_of(self.add(45, "read", 204, seq=3), "never_stale")
+        self.expect_of(self.add(45, "collect", 409, "forked", seq=3), "lawful_answers")
+        self.expect_of(self.add(45, "read", 409, "forked", seq=4), "lawful_answers")
 
     def test_a_collection_is_forgotten_or_invented(self) -> None:
         self.expect_of(self.add(60, "list", 200, page(1, 2, 3, collected=1)), "collection_stands")

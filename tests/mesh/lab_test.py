@@ -156,7 +156,8 @@ class FaultTest(MeshTest):
         lab = self.start(parallel_paths(1, z=0))
         lab.fault("cut", "r1>b")
         self.assertEqual(lab.gateway("a").put("b", "held", b"held", wait=0.3).status, 202)
-        self.assertEqual(lab.gateway("b").request("GET", "/v1/inbox/a/1?wait=0").status, 204)
+        own_disk = {"Cache-Control": "max-stale"}
+        self.assertEqual(lab.gateway("b").request("GET", "/v1/inbox/a/1?wait=0", headers=own_disk).status, 204)
         lab.fault("heal", "r1>b")
         self.assertEqual(lab.gateway("b").read("a", 1), b"held")
 

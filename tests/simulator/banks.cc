@@ -78,14 +78,16 @@ void Banks::get() {
   next_get_.set_after(wait + kPatience);
   if (Gateway* gateway = fleet_.gateway(other_bank(history_.from))) {
     const uint64_t seq = read_.seq + 1;
-    gateway->get(seq, read_.chain, wait, [this, gateway, seq, asked = time_.now()](const auto& answer) {
-      if (seq != read_.seq + 1) return;
-      on_got(*gateway, seq, asked, answer);
-      // A number means nothing on another chain. Where there may be one, it is told only to a process that has just
-      // found no fault in this one.
-      const bool same_chain = !history_.may_fork() || answer || answer.error().code == Code::kCatchingUp;
-      if (same_chain && read_.chain && time_.random().below(3) == 0) collect(*gateway);
-    });
+    const bool confirms = wait > 0ms;
+    gateway->get(seq, read_.chain, wait, confirms,
+                 [this, gateway, seq, confirms, asked = time_.now()](const auto& answer) {
+                   if (seq != read_.seq + 1) return;
+                   on_got(*gateway, seq, asked, confirms, answer);
+                   // A number means nothing on another chain. Where there may be one, it is told only to a process that
+                   // has just found no fault in this one.
+                   const bool same_chain = !history_.may_fork() || answer || answer.error().code == Code::kCatchingUp;
+                   if (same_chain && read_.chain && time_.random().below(3) == 0) collect(*gateway);
+                 });
   }
 }
 
@@ -111,12 +113,13 @@ void Banks::be_careless() {
   }
 }
 
-void Banks::on_got(const Gateway& gateway, uint64_t seq, Instant asked,
+void Banks::on_got(const Gateway& gateway, uint64_t seq, Instant asked, bool confirmed,
                    const custody::Outcome<std::optional<Released>>& answer) {
   next_get_.set_after(pause(200ms));
   if (!answer) {
     log_.note("number {} from {} is refused: {}", seq, index(history_.from), answer.error().message);
-    history_.on_get_refused(seq, answer.error(), asked, gateway.custody->inbox_stats(history_.from).last_seq);
+    history_.on_get_refused(seq, answer.error(), asked, confirmed,
+                            gateway.custody->inbox_stats(history_.from).last_seq);
     if (answer.error().code == Code::kForked || answer.error().code == Code::kExpired) start_over();
   } else if (const std::optional<Released>& released = *answer) {
     log_.note("{} is released as number {}", released->info.id, seq);
@@ -126,7 +129,7 @@ void Banks::on_got(const Gateway& gateway, uint64_t seq, Instant asked,
     // A reader that lags leaves batches that only the gateways hold.
     next_get_.set_after(pause(time_.random().below(20) == 0 ? 3000ms : 20ms));
   } else {
-    history_.on_nothing_newer(seq, asked);
+    history_.on_nothing_newer(seq, asked, confirmed);
   }
 }
 

@@ -31,7 +31,7 @@ class Banks {
   void be_careless();
   void put(Batch& batch);
   void get();
-  void on_got(const Gateway& gateway, uint64_t seq, Instant asked,
+  void on_got(const Gateway& gateway, uint64_t seq, Instant asked, bool confirmed,
               const custody::Outcome<std::optional<Released>>& answer);
   Duration pause(Duration most) { return 1ms + Duration(time_.random().below(most.count())); }
 

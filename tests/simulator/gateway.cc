@@ -43,11 +43,18 @@ void Gateway::upload(std::list<Put>::iterator put) {
   });
 }
 
-void Gateway::get(uint64_t seq, std::optional<crypto::Digest> previous_chain, Duration wait,
+void Gateway::get(uint64_t seq, std::optional<crypto::Digest> previous_chain, Duration wait, bool confirms,
                   custody::Reply<std::optional<Released>> reply) {
   process.post([=, this] {
     custody->read(peer, seq, previous_chain, wait,
-                  [this, reply](custody::Outcome<std::unique_ptr<custody::Download>> found) {
+                  [this, confirms, reply](custody::Outcome<std::unique_ptr<custody::Download>> found) {
+                    if (confirms && (found ? !*found : found.error().denies)) {
+                      return custody->confirm(peer, custody::Side::kInbox, [reply, denial = found.map([](auto&) {
+                                                return std::optional<Released>();
+                                              })](const custody::Outcome<void>& confirmed) {
+                        reply(confirmed ? denial : tl::unexpected(confirmed.error()));
+                      });
+                    }
                     if (!found) return reply(tl::unexpected(found.error()));
                     if (!*found) return reply(std::nullopt);
                     download(gets_.insert(gets_.end(), {std::move(*found), {}, reply}));

@@ -25,7 +25,7 @@ class Gateway : private protocol::EndpointOwner {
   void set_map(const network::MapPtr& map, const network::Credentials& credentials);
   void put(custody::Submission submission, Buffer bytes, Duration wait, custody::ReceiptReply reply);
   /// Nothing stands for "nothing newer".
-  void get(uint64_t seq, std::optional<crypto::Digest> previous_chain, Duration wait,
+  void get(uint64_t seq, std::optional<crypto::Digest> previous_chain, Duration wait, bool confirms,
            custody::Reply<std::optional<Released>> reply);
   void collect(uint64_t through, custody::Reply<void> reply);
 

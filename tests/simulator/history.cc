@@ -57,9 +57,9 @@ void History::on_release(uint64_t seq, const Released& released, Instant asked) 
   note_stored(seq, asked);
 }
 
-void History::on_nothing_newer(uint64_t seq, Instant asked) {
-  // A process that has not yet heard of its clone cannot know better.
-  if (may_fork_ || !receiver_.none_since(asked)) return;
+void History::on_nothing_newer(uint64_t seq, Instant asked, bool confirmed) {
+  // A reader that accepts a stale answer may get one from a process that has not yet heard of its clone.
+  if (may_fork_ || (!confirmed && !receiver_.none_since(asked))) return;
   for (const Batch& batch : batches) {
     log_.demand(batch.seq < seq || batch.receipted >= asked, Property::kFence,
                 "the receiver has nothing from number {} on, though {} has a receipt for {}", seq, batch.id(),
@@ -67,11 +67,13 @@ void History::on_nothing_newer(uint64_t seq, Instant asked) {
   }
 }
 
-void History::on_get_refused(uint64_t seq, const custody::Refusal& refusal, Instant asked, uint64_t stored) {
-  // A process that has not yet heard of its clone is right to refuse a chain that was read from that clone.
-  const bool passing = refusal.code == Code::kCatchingUp || refusal.code == Code::kDiskFailed ||
-                       (refusal.code == Code::kUnknownPeer && may_be_removed_ && !must_hold(seq, asked)) ||
-                       (refusal.code == Code::kForked && !receiver_.none_since(asked) && stored < seq - 1);
+void History::on_get_refused(uint64_t seq, const custody::Refusal& refusal, Instant asked, bool confirmed,
+                             uint64_t stored) {
+  // The same goes for a chain that was read from that clone.
+  const bool passing =
+      refusal.code == Code::kCatchingUp || refusal.code == Code::kDiskFailed ||
+      (refusal.code == Code::kUnknownPeer && may_be_removed_ && !must_hold(seq, asked)) ||
+      (refusal.code == Code::kForked && !confirmed && !receiver_.none_since(asked) && stored < seq - 1);
   log_.demand(passing || may_fork_, refusal.code == Code::kForked ? Property::kFence : Property::kDurability,
               "number {} from {} was refused: {}", seq, index(from), refusal.message);
 }

@@ -42,9 +42,9 @@ class History {
   void on_receipt(Batch& batch, const custody::Receipt& receipt);
   void on_put_refused(Batch& batch, const custody::Refusal& refusal, Instant sent);
   void on_release(uint64_t seq, const Released& released, Instant asked);
-  void on_nothing_newer(uint64_t seq, Instant asked);
+  void on_nothing_newer(uint64_t seq, Instant asked, bool confirmed);
   /// `stored` is the last number that the refusing process holds.
-  void on_get_refused(uint64_t seq, const custody::Refusal& refusal, Instant asked, uint64_t stored);
+  void on_get_refused(uint64_t seq, const custody::Refusal& refusal, Instant asked, bool confirmed, uint64_t stored);
   /// The receiving bank has read this far, and is about to say so.
   void on_collecting(uint64_t through) { collected_ = std::max(collected_, through); }
   /// What a live gateway shows must agree with what its bank was told, and said.
