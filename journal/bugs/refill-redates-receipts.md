@@ -10,5 +10,6 @@
 
 **Cost.** A new kind of stream record, of about 200 bytes. A week of busy names adds about a minute of checks to a refill, by arithmetic.
 
-**Still open.** Where over 1 MiB of *uncollected* batches lie between two of the sender's heads, the refill must sign in between, and those batches get the later time.
-Leaving that head out would let a dishonest sender deny the receiver its proof.
+**A burst.** Where over 1 MiB of *uncollected* batches lie between two of the sender's heads, the refill must sign in between, and those batches got the later time.
+Leaving that head out would let a dishonest sender deny the receiver its proof. So it stands until the old head comes, which then takes its place, by record 25.
+A head that was archived meanwhile stays, which takes a burst of more names than memory holds. The test is `OldDisk.ARefilledBurstOfUncollectedBatchesKeepsItsTimes`.

@@ -175,6 +175,16 @@ void Book::add_head(const SignedHead& head) {
   history_.add_head(head);
 }
 
+void Book::restore_head(const SignedHead& head) {
+  if (const size_t count = history_.heads_since(head.stored.time); count > 0) drop_heads(count);
+  add_head(head);
+}
+
+void Book::drop_heads(size_t count) {
+  write_seq(changes_, RecordKind::kDropHeads, count);
+  history_.drop_newest_heads(count);
+}
+
 void Book::archive(Draft draft) {
   const size_t heads = draft.heads;
   write_slice(changes_, history_.archive(std::move(draft)), heads, std::nullopt);

@@ -111,6 +111,8 @@ class Book {
   void note_losses(const store::Segments& segments);
   void truncate(const Checkpoint& last);
   void add_head(const SignedHead& head);
+  /// For an inbox. It takes the place of those that a refill had to sign before it came.
+  void restore_head(const SignedHead& head);
   void archive(Draft draft);
   /// Earlier batches count as collected by then too.
   void collect(uint64_t through, Duration at);
@@ -174,6 +176,7 @@ class Book {
   void recount();
   /// Brings the entries from this one on, which are not collected, back into memory.
   void unarchive(uint64_t first);
+  void drop_heads(size_t count);
   void count_held(const Entry& entry);
   void announce_dropping(uint64_t after, uint64_t through) const;
   void forget(const Checkpoint& through);

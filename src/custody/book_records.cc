@@ -157,6 +157,8 @@ void Book::replay(RecordKind kind, RecordReader& record) {
     }
     case RecordKind::kNamesLonger:
       return keep_names_longer(Duration(reader.varint(kMaxSeq)));
+    case RecordKind::kDropHeads:
+      return drop_heads(reader.varint(history_.recent_heads().size()));
     case RecordKind::kForked:
       return set_forked(reader.varint(1) == 1);
     case RecordKind::kPart:

@@ -123,6 +123,19 @@ void History::add_head(const SignedHead& head) {
   heads_.push_back(head);
 }
 
+size_t History::heads_since(SigningTime time) const {
+  // The one that an archiving left in memory stays.
+  const size_t most = heads_.size() - std::min<size_t>(heads_.size(), slices_.empty() ? 0 : 1);
+  size_t count = 0;
+  while (count < most && heads_[heads_.size() - 1 - count].stored.time > time) ++count;
+  return count;
+}
+
+void History::drop_newest_heads(size_t count) {
+  heads_.resize(heads_.size() - count);
+  drop_drafts();
+}
+
 void History::release(PageInfo& info) {
   if (info.holds && info.sums.held_bytes > 0) {
     for (const store::Extent& range : load(info).ranges) shelf_->segments()->release(range);

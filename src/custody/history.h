@@ -54,6 +54,9 @@ class History {
   void attach(uint64_t seq, store::PayloadPtr payload) { recent_.at(seq).payload = std::move(payload); }
   /// Not before the newest. Of those for one number, the first and the last are kept.
   void add_head(const SignedHead& head);
+  /// How many of the newest heads were stored after this time, and could be dropped.
+  [[nodiscard]] size_t heads_since(SigningTime time) const;
+  void drop_newest_heads(size_t count);
   /// Lets go of the entries' bytes.
   void expire(uint64_t through);
   /// Each drops the entries on one side of one of its checkpoints. Those that are forgotten have no bytes.

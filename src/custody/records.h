@@ -33,6 +33,7 @@ enum class RecordKind : uint8_t {
   kVolume = 20,
   kVaultExpire = 21,
   kNamesLonger = 22,
+  kDropHeads = 25,
   kDropped = 30,
 };
 

@@ -147,7 +147,7 @@ Status Tail::settle() {
     book_.append(std::move(entry.label), std::move(entry.payload));
   }
   for (; !old_heads_.empty() && old_heads_.front().seq <= sent.seq; old_heads_.pop_front())
-    book_.add_head(old_heads_.front());
+    book_.restore_head(old_heads_.front());
   chain_.forget_through(sent.seq);
   names_.set(chain_.size());
   sign_stored(sent.signed_by);

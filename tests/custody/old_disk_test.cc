@@ -408,14 +408,20 @@ TEST_F(OldDisk, AWipeDoesNotStartANamesRetentionAgain) {
 
 TEST_F(OldDisk, ARefilledBurstOfUncollectedBatchesKeepsItsTimes) {
   channel->loses_statuses = true;
-  for (const char* id : {"a", "b"}) ASSERT_THAT(put_sized(id, 700'000, 2s), IsNotYet());
+  for (const char* id : {"a", "b", "c"}) ASSERT_THAT(put_sized(id, 700'000, 2s), IsNotYet());
   connect();
   const custody::SigningTime stored_at = value_of(receipt("a")).stored.time;
   time.run_for(1h);
+  beta.recent_names = 100;
   restart(beta, {});
   connect();
-  known_bug("signed anew",
-            [&] { EXPECT_TRUE(beta->proof(kAlpha, 1).value().stored.time <= stored_at) << "signed anew"; });
+  for (int starts = 0; starts < 3; ++starts) {
+    for (const uint64_t seq : {1, 2, 3}) {
+      const custody::Receipt proof = beta->proof(kAlpha, seq).value();
+      EXPECT_TRUE(proof.stored.time <= stored_at && custody::verify(proof, *map)) << seq;
+    }
+    restart(beta);
+  }
 }
 
 TEST_F(OldDisk, ABatchThatWasPendingInABackupIsNotCountedAsPayloadAgain) {
