@@ -267,7 +267,8 @@ uint64_t Book::collected_by(Duration time) const {
 uint64_t Book::last_forgettable() const {
   if (names_held_ || history_.size() == 0) return 0;
   // The last name stays, so that the next batch can always be put after it.
-  return std::min({collected(), last() - 1, side_ == Side::kOutbox ? receipted() : kMaxSeq});
+  // So does one with no receipt yet for the vault, as in an inbox of version 1.
+  return std::min({collected(), last() - 1, receipted()});
 }
 
 uint64_t Book::last_name_due(Duration time) const {

@@ -55,6 +55,18 @@ TEST_F(Version1, OldBatchesGetBothSignaturesAtFirstContact) {
   EXPECT_THAT(put("new"), HasReceipt(14));
 }
 
+TEST_F(Version1, NoNameIsForgottenBeforeItHasAReceiptForTheVault) {
+  beta.options = {.retention = 1s, .name_retention = 1s};
+  restart(beta);
+  time.run_for(1min);
+  connect(1min);
+  ASSERT_THAT(beta->proof(kAlpha, 11), IsRefused(Code::kExpired));
+  const auto page = await<custody::ReceiptPage>(
+      [&](auto reply) { beta->all_receipts(kAlpha, false, {}, {.id = "collected"}, reply); });
+  ASSERT_EQ(page.value().receipts.size(), 1);
+  EXPECT_TRUE(custody::verify(page->receipts.front(), *map));
+}
+
 TEST_F(Version1, ADiskThatIsLostBeforeFirstContactNeedsItsOperator) {
   restart(alpha, {});
   connect();
