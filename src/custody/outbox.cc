@@ -245,7 +245,7 @@ void Outbox::place(Incoming& incoming) {
 }
 
 bool Outbox::knows_names() const {
-  return sender_.caught_up() || sender_.forked() || is_cut_off() || context_.failed();
+  return sender_.caught_up() || sender_.forked() || is_cut_off() || (context_.failed() && sender_.has_compared());
 }
 
 Outcome<void> Outbox::check_same(uint64_t seq, const Label& label) const {

@@ -26,6 +26,8 @@ class Sender : public protocol::StreamSource {
 
   /// Whether the book is known to be as new as the receiver's, so that a batch may be numbered.
   [[nodiscard]] bool caught_up() const { return caught_up_ && !context_.displaced; }
+  /// The same, though a failed disk may never hold what that showed.
+  [[nodiscard]] bool has_compared() const { return is_streaming(); }
   [[nodiscard]] bool forked() const { return fork_.has_value(); }
   /// With up to `most` of the batches in doubt that follow `after`.
   [[nodiscard]] std::optional<Fork> fork(uint64_t after = 0, size_t most = SIZE_MAX) const;

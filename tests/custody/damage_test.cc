@@ -83,7 +83,9 @@ TEST_F(Damage, ADiskThatTurnsReadOnlyStillServesItsBatchesAndReceipts) {
   restart(alpha);
   connect();
   EXPECT_THAT(inbox(), ElementsAre("a", "b"));
-  EXPECT_THAT(receipt("b"), HasReceipt(2));
+  const auto kept =
+      await<custody::ReceiptPage>([&](auto reply) { alpha->all_receipts(kBeta, true, {}, {.id = "b"}, reply); });
+  EXPECT_EQ(kept.value().receipts.at(0).seq, 2);
   EXPECT_THAT(collect(1), IsRefused(Code::kDiskFailed));
   EXPECT_THAT(put("d"), IsRefused(Code::kDiskFailed));
   EXPECT_EQ(channel->stream_bytes, 0);

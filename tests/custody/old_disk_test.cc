@@ -218,6 +218,32 @@ TEST_F(OldDisk, ANameThatWasUsedAgainIsNotAnsweredForFromAnOldDisk) {
   EXPECT_THAT(beta->find_received(kAlpha, "weekly"), IsRefused(Code::kCatchingUp));
 }
 
+TEST_F(OldDisk, NorFromOneThatIsReadOnly) {
+  use({.retention = 1s, .name_retention = 5s}, {});
+  put_all({"weekly", "once"});
+  const SimulatedDisk::Image early_sender = backup(alpha);
+  const SimulatedDisk::Image early_receiver = backup(beta);
+  deliver_and_collect({"other"});
+  ASSERT_THAT(put_sized("weekly", 50), HasReceipt(4));
+  const SimulatedDisk::Image newest_sender = backup(alpha);
+
+  const auto start_read_only = [&](Bank& bank, const SimulatedDisk::Image& image) {
+    bank.disk.restore(image);
+    bank.disk.set_read_only(true);
+    restart(bank);
+  };
+  start_read_only(alpha, early_sender);
+  EXPECT_THAT(receipt("weekly", 0s), IsRefused(Code::kDiskFailed));
+  connect();
+  EXPECT_THAT(receipt("weekly", 0s), IsRefused(Code::kDiskFailed));
+  start_read_only(alpha, newest_sender);
+  connect();
+  EXPECT_THAT(receipt("weekly", 0s), HasReceipt(4));
+  start_read_only(beta, early_receiver);
+  EXPECT_THAT(beta->find_received(kAlpha, "weekly"), IsRefused(Code::kDiskFailed));
+  EXPECT_THAT(inbox(), ElementsAre("weekly", "once"));
+}
+
 TEST_F(OldDisk, ARepeatThatWaitsNeverGetsTheReceiptOfOtherBytes) {
   use({.retention = 1s, .name_retention = 5s}, {});
   channel.reset();
