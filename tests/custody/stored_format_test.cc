@@ -149,9 +149,17 @@ TEST_P(LaterVersion, OpensWithEveryBatchAndSignatureInItsPlace) {
   const auto repeat = banks.put({.id = "kept", .name = kept.name}, TwoBanks::content("kept", kept.bytes));
   EXPECT_EQ(custody::to_json(value_of(repeat)) + "\n", json);
   EXPECT_EQ(custody::to_json(banks.beta->proof(TwoBanks::kAlpha, 12).value()) + "\n", json);
+  // The second start reads what this release wrote.
+  banks.restart(banks.alpha);
+  banks.restart(banks.beta);
+  banks.connect();
+  EXPECT_THAT(banks.receipt("expired"), HasReceipt(10));
+  EXPECT_EQ(custody::to_json(value_of(banks.receipt("kept"))) + "\n", json);
+  EXPECT_EQ(custody::to_json(banks.beta->proof(TwoBanks::kAlpha, 12).value()) + "\n", json);
   banks.restart(banks.beta, {});
   banks.connect();
   EXPECT_THAT(banks.inbox(), ElementsAre("kept", "newest", "pending"));
+  EXPECT_EQ(custody::to_json(value_of(banks.receipt("kept"))) + "\n", json);
 }
 
 INSTANTIATE_TEST_SUITE_P(Stored, LaterVersion, ::testing::Values("store-v2", "store-v3"));

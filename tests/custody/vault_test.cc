@@ -134,6 +134,24 @@ TEST_F(Vault, AnOldDiskMovesItsReceiptsThereAFewInEachTurn) {
   }
 }
 
+TEST_F(Vault, AnOldSenderAtTheDefaultRetentionHasEveryReceiptOnceAndEveryName) {
+  use({});
+  std::vector<std::string> ids = numbered("a", 3000);
+  put_all(ids);
+  forget_through(3000);
+  const SimulatedDisk::Image old = alpha.disk.snapshot();
+  use({.retention = 1s, .name_retention = 10s});
+  for (const char* id : {"x", "y", "z"}) put_all({ids.emplace_back(id)});
+  forget_through(3003);
+
+  alpha.options = {};
+  restart(alpha, old);
+  connect(1min);
+  for (const size_t i : {0, 1234, 3000, 3001}) EXPECT_THAT(put(ids[i]), HasReceipt(i + 1));
+  EXPECT_THAT(put(ids.emplace_back("next")), HasReceipt(3004));
+  EXPECT_EQ(ids_at(alpha), ids);
+}
+
 TEST_F(Vault, KeepsTheReceiptsThatAForkContradicts) {
   put_all({"a"});
   time.run_for(2s);

@@ -112,14 +112,22 @@ class History:
                    for fault in self.faults(exchange.start, exchange.end))
 
     def may_not_know_peer(self, exchange: Exchange) -> bool:
-        """Whether the answer is `unknown_peer`, out of the map, from a lost disk that has shown no refill since."""
-        lost_at = max((loss.end for loss in self.losses(exchange.bank, -math.inf, exchange.end)), default=None)
-        if exchange.error != "unknown_peer" or lost_at is None or not self.is_out_of_map(exchange):
+        """Whether the answer is `unknown_peer`, out of the map, from a lost disk that may have no batch."""
+        return (exchange.error == "unknown_peer" and self.is_out_of_map(exchange)
+                and bool(self.losses(exchange.bank, -math.inf, exchange.end))
+                and self._may_be_empty(exchange.bank, exchange.start))
+
+    def _may_be_empty(self, bank: str, time: float) -> bool:
+        loss = max(self.losses(bank, -math.inf, time), key=lambda loss: loss.end, default=None)
+        if any(each.bank == bank and (not loss or loss.end < each.start) and each.end < time and each.kind != "collect"
+               and each.status in (200, 202, 204) and (sightings_in(each) or self.stored.before(each.start))
+               for each in self.exchanges):
             return False
-        return not any(
-            each.bank == exchange.bank and lost_at < each.start and each.end < exchange.start and each.kind != "collect"
-            and each.status in (200, 202, 204) and (sightings_in(each) or self.stored.before(each.start))
-            for each in self.exchanges)
+        if not loss or loss.action != "rollback":
+            return True
+        # Backups are made while a gateway is down.
+        return any(self._may_be_empty(bank, outage.start) for outage in self.faults(-math.inf, loss.start)
+                   if outage.target == bank and outage.action in ("kill", "stop"))
 
     def horizon(self, exchange: Exchange) -> float:
         """A batch that is accepted, or called pending, had no receipt before this. A clone may have given one since."""

@@ -338,6 +338,14 @@ class JudgeTest(unittest.TestCase):
         self.add(62, "read", 204, seq=4)
         self.expect_of(self.add(65, "proof", 404, "unknown_peer", seq=1), "lawful_answers", "never_stale")
 
+    def test_a_disk_that_was_rolled_back_is_empty_only_if_a_backup_may_have_been(self) -> None:
+        self.fault("remove", "a>b", 64, 66)
+        self.fault("kill", "b", 57, 58)
+        self.fault("rollback", "b", 60, 61)
+        self.expect_of(self.add(65, "proof", 404, "unknown_peer", seq=1), "lawful_answers", "never_stale")
+        self.fault("kill", "b", 0.1, 0.2)
+        self.expect_of(self.add(65, "proof", 404, "unknown_peer", seq=1))
+
     def test_a_failed_disk_has_no_cause_but_is_no_refusal(self) -> None:
         self.puts[2].status, self.puts[2].answer = 507, {"error": "disk_failed"}
         self.expect("lawful_answers")
