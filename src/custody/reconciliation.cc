@@ -97,9 +97,10 @@ void NameSurvey::finish(std::optional<History> theirs) {
   done(std::move(theirs));
 }
 
-Reconciliation::Reconciliation(const Book& ours, History& their, const Kinship& kinship)
+Reconciliation::Reconciliation(const Book& ours, History& their, uint64_t their_mark, const Kinship& kinship)
     : ours_(ours), theirs_(their), agreed_(last_agreement(ours.chain(), their)) {
   diverged_ = agreed_ ? *agreed_ < ours.receipted() : their.base().seq <= ours.receipted() || kinship.differs;
+  uncollects_ = agreed_ && their_mark < *agreed_ && *agreed_ < ours.collected();
   // A chain that starts past this one vouches for no batch that was not compared.
   const uint64_t vouched = diverged_ ? ours.chain().base().seq : std::max(ours.collected(), kinship.same_through);
   unproven_ = !agreed_ && vouched < ours.receipted();

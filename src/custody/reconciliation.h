@@ -63,7 +63,7 @@ struct Kinship {
 /// Sorts the outbox's batches by what the receiver's chain says of them. Neither may change while this lives.
 class Reconciliation {
  public:
-  Reconciliation(const Book& ours, History& theirs, const Kinship& kinship);
+  Reconciliation(const Book& ours, History& theirs, uint64_t their_mark, const Kinship& kinship);
 
   /// Whether the receiver's chain leaves out or contradicts a batch that has a receipt, or may leave out an uncollected
   /// one.
@@ -74,7 +74,9 @@ class Reconciliation {
   [[nodiscard]] std::optional<Fork> fork() const;
 
   /// Whether `adopt` takes the receiver's history in place of the outbox's, and does not copy from it.
-  [[nodiscard]] bool replaces() const { return !agreed_ || theirs_.last() - *agreed_ > kMostNamesToCopy; }
+  [[nodiscard]] bool replaces() const {
+    return !agreed_ || theirs_.last() - *agreed_ > kMostNamesToCopy || uncollects_;
+  }
   /// Rewrites the outbox as the receiver's chain, followed by the batches that are not in doubt and those that
   /// `resend` names. It may use up the receiver's history. Returns the last number that kept its meaning.
   uint64_t adopt(Book& ours, const store::Store& store, const std::set<std::string>& resend) const;
@@ -93,6 +95,8 @@ class Reconciliation {
   std::optional<uint64_t> agreed_;
   bool diverged_ = false;
   bool unproven_ = false;
+  /// The outbox would lose its mark, and have batches as collected that the receiver no longer signs for.
+  bool uncollects_ = false;
   std::vector<Leftover> leftovers_;
   /// Our bytes of batches that the receiver has too, by its numbers.
   std::map<uint64_t, store::PayloadPtr> delivered_;

@@ -143,7 +143,8 @@ void Sender::survey(uint64_t after) {
 }
 
 void Sender::reconcile(History theirs, bool is_whole) {
-  Reconciliation reconciliation(book_, link_->theirs.emplace(std::move(theirs)), link_->kinship.value_or(Kinship{}));
+  Reconciliation reconciliation(book_, link_->theirs.emplace(std::move(theirs)), link_->progress.mark.seq,
+                                link_->kinship.value_or(Kinship{}));
   if (link_->resolution) return finish_resolution(reconciliation);
   if (can_stream()) return start_stream();
   if (reconciliation.doubts_receipts() && !is_whole) {
@@ -181,7 +182,8 @@ std::optional<Fork> Sender::fork(uint64_t after, size_t most) const {
   if (!fork_) return std::nullopt;
   if (link_ && link_->kinship && awaits_old_batches()) return Fork{fork_->reason, 0, fork_->receiver_seq};
   if (link_ && link_->theirs && std::exchange(fork_is_stale_, false)) {
-    const Reconciliation reconciliation(book_, *link_->theirs, link_->kinship.value_or(Kinship{}));
+    const Reconciliation reconciliation(book_, *link_->theirs, link_->progress.mark.seq,
+                                        link_->kinship.value_or(Kinship{}));
     if (std::optional<Fork> now = reconciliation.fork()) fork_->in_doubt = std::move(now->in_doubt);
   }
   const std::vector<Doubt>& all = fork_->in_doubt;
@@ -208,7 +210,7 @@ void Sender::resolve(std::set<std::string> resend, Reply<void> reply) {
     link_->resolution = {std::move(resend), std::move(reply)};
     return survey(0);
   }
-  adopt(Reconciliation(book_, *link_->theirs, link_->kinship.value_or(Kinship{})), resend);
+  adopt(Reconciliation(book_, *link_->theirs, link_->progress.mark.seq, link_->kinship.value_or(Kinship{})), resend);
   context_.reply_when_durable(std::move(reply));
 }
 

@@ -185,6 +185,38 @@ TEST_F(OldDisk, ASoundSenderCannotBeResolvedBackToItsPeersOldBackup) {
   EXPECT_EQ(value_of(get(4)).info.id, "read");
 }
 
+TEST_F(OldDisk, AResolvedSenderCountsAsCollectedOnlyWhatItsPeerStillSignsFor) {
+  use({.retention = 1s}, {});
+  put_all({"a"});
+  const SimulatedDisk::Image early_sender = backup(alpha);
+  const SimulatedDisk::Image early_receiver = backup(beta);
+  deliver_and_collect({"lost"});
+  const SimulatedDisk::Image later_sender = backup(alpha);
+  restart(alpha, early_sender);
+  restart(beta, early_receiver);
+  connect();
+  put_all({"b"});
+  restart(alpha, later_sender);
+  connect();
+  ASSERT_TRUE(resolve({}));
+  time.run_for(5s);
+  EXPECT_EQ(alpha->outbox_stats(kBeta).collected_seq, 0);
+  restart(beta, {});
+  connect();
+  EXPECT_THAT(inbox(), ElementsAre("a", "b"));
+}
+
+TEST_F(OldDisk, ALongRefillCostsALaterWipedSenderNoName) {
+  deliver_and_collect({"pay"});
+  const SimulatedDisk::Image early = backup(beta);
+  deliver_and_collect(numbered("later", 500));
+  restart(beta, early);
+  connect(10s);
+  restart(alpha, {});
+  connect();
+  EXPECT_THAT(put("pay"), HasReceipt(1));
+}
+
 TEST_F(OldDisk, AForkStopsRetentionAtBothBanksAcrossRestarts) {
   use({.retention = 1min, .name_retention = 2min}, {.retention = 1min, .name_retention = 2min});
   make_fork_of_collected_batches();
