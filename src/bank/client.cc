@@ -311,13 +311,9 @@ Result<std::optional<std::set<std::string>>> Client::in_doubt(std::string_view p
   return ids;
 }
 
-Result<Page> Client::list_sent(std::string_view peer, uint64_t after) {
-  return get(fmt::format("{}?after={}", peer_path("outbox", peer), after), "/batches").and_then(parse_page);
-}
-
-Result<Page> Client::list_received(std::string_view peer, uint64_t after) {
+Result<Page> Client::list(std::string_view collection, std::string_view peer, uint64_t after) {
   const auto make = [&](size_t) {
-    return perhaps_stale({.target = fmt::format("{}?after={}", peer_path("inbox", peer), after)});
+    return perhaps_stale({.target = fmt::format("{}?after={}", peer_path(collection, peer), after)});
   };
   return success_from(call_all(1, 0s, make).front()).and_then(parse_page);
 }

@@ -71,9 +71,9 @@ class Client {
   Result<boost::json::value> fork(std::string_view peer);
   /// The ids that a fork of the outbox puts in doubt. Nothing if it is not forked, or will go on by itself.
   Result<std::optional<std::set<std::string>>> in_doubt(std::string_view peer);
-  Result<Page> list_sent(std::string_view peer, uint64_t after);
-  /// It may end early, if the gateway has been replaced.
-  Result<Page> list_received(std::string_view peer, uint64_t after);
+  /// Either may end early, if the gateway has been replaced.
+  Result<Page> list_sent(std::string_view peer, uint64_t after) { return list("outbox", peer, after); }
+  Result<Page> list_received(std::string_view peer, uint64_t after) { return list("inbox", peer, after); }
   /// The answer must have `member`, a JSON pointer.
   Result<boost::json::value> get(const std::string& target, std::string_view member, Duration wait = {});
   /// The answer must be 204.
@@ -96,6 +96,7 @@ class Client {
                                                  size_t most_at_once = kConnections);
   /// The same for small questions, which cost only processor time. If there are many, a second thread asks half.
   std::vector<Result<io::HttpResponse>> ask_all(size_t count, Duration wait, const MakeCall& make);
+  Result<Page> list(std::string_view collection, std::string_view peer, uint64_t after);
   Result<Answer> answer_from(const Result<io::HttpResponse>& response);
   Result<boost::json::value> success_from(const Result<io::HttpResponse>& response);
 
