@@ -11,7 +11,8 @@ namespace {
 enum class Direction { kOutbound, kInbound, kEither, kEitherOrNone };
 
 void deny_peer(const Call& call, std::string_view message) {
-  call.gateway().knows_all_sessions() ? call.refuse(404, "unknown_peer", message) : call.exchange().respond(no_owner());
+  if (call.gateway().knows_all_sessions()) return call.refuse(404, "unknown_peer", message);
+  call.gateway().group() != nullptr ? call.exchange().respond(no_owner()) : call.refuse(old_map_refusal());
 }
 
 /// Refuses the request if the map has no such session.

@@ -55,6 +55,13 @@ std::pair<int, std::string_view> status_and_name(Code code) {
 
 }  // namespace
 
+custody::Refusal old_map_refusal() {
+  return {
+      Code::kCatchingUp,
+      "this gateway's map may lack sessions: its relays have a later one, or have yet to answer. If this lasts, let "
+      "it reach a coordinator, or give it the newest map"};
+}
+
 custody::Outcome<uint64_t> parse_seq(std::string_view text, std::string_view what) {
   if (const auto seq = parse_number<uint64_t>(text)) return *seq;
   return custody::refuse(Code::kInvalid, "{} must be a whole number", what);

@@ -34,6 +34,8 @@ struct ApiState {
   std::optional<FolderReport> folders;
 };
 
+/// For whatever would deny a session, unless the gateway `knows_all_sessions`.
+custody::Refusal old_map_refusal();
 /// `what` names the number in a refusal.
 custody::Outcome<uint64_t> parse_seq(std::string_view text, std::string_view what);
 /// The same for the value of a `Chain` header.

@@ -198,6 +198,11 @@ Status Gateway::check_ready() const {
   return {};
 }
 
+bool Gateway::knows_all_sessions() const {
+  if (transport() == nullptr || transport_->spreader->is_waiting()) return false;
+  return membership_->keys_version() <= map().version && (!group_ || group_->member().has_newest_map());
+}
+
 std::chrono::seconds Gateway::coordinator_clock_ahead() const {
   for (const auto& coordinator : membership_->coordinators()) {
     if (const std::optional<WallTime> time = coordinator->time()) return protocol::clock_lead(*time, loop_.wall_time());

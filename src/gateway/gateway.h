@@ -66,8 +66,8 @@ class Gateway final : private protocol::EndpointOwner {
 
   /// Why requests should go elsewhere, or wait, if they should.
   [[nodiscard]] Status check_ready() const;
-  /// False for a member whose group may have sessions that its map lacks.
-  [[nodiscard]] bool knows_all_sessions() const { return !group_ || group_->member().has_newest_map(); }
+  /// False if the bank may have sessions that this map lacks, as when it came back with an old disk.
+  [[nodiscard]] bool knows_all_sessions() const;
   /// Zero unless a coordinator has told the time.
   [[nodiscard]] std::chrono::seconds coordinator_clock_ahead() const;
 

@@ -29,6 +29,8 @@ custody::Outcome<Positions> parse_positions(const Call& call) {
 custody::Outcome<json::array> new_batches(const Gateway& gateway, const Positions& positions) {
   json::array batches;
   std::optional<custody::Refusal> doubt;
+  // A group's answer is gathered from its members, and judged there.
+  if (gateway.group() == nullptr && !gateway.knows_all_sessions()) doubt = old_map_refusal();
   const std::vector<NodeId> peers = gateway.stores().inbox_peers();
   for (const NodeId from : peers) {
     custody::Custody& custody = gateway.custody(from);

@@ -24,6 +24,9 @@ class KeySpreader final : public wire::LinkListener {
   KeySpreader(Runtime& runtime, Membership& membership, wire::Links& links, wire::LinkListener& core,
               wire::Member member = 0);
 
+  /// Whether a gateway has yet to hear from its neighbours which map is the newest.
+  [[nodiscard]] bool is_waiting() const { return holding_; }
+
   void on_link_up(NodeId neighbour) override;
   void on_link_down(NodeId neighbour, wire::LinkLoss loss) override;
   void on_member(NodeId neighbour, wire::Member member, wire::MemberLink state) override;

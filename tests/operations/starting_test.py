@@ -1,10 +1,12 @@
 """How roles start: checked first, under a signal, out of the map, and with only their part of it."""
 
 import os
+import shutil
 import signal
 import socket
 import struct
 import subprocess
+from contextlib import suppress
 from pathlib import Path
 
 from fixture import PROGRAM, MeshTest, eventually, parallel_paths, relaymesh
@@ -55,6 +57,38 @@ class StartingTest(MeshTest):
             role.terminate()
             role.communicate()
         self.assertEqual(role.returncode, 0)
+
+    def test_a_gateway_from_a_backup_denies_no_session_that_only_a_later_map_has(self) -> None:
+        data_dir, backup = Path(self.lab.nodes()["a"]["data_dir"]), self.folder() / "backup"
+        self.lab.fault("kill", "a")
+        shutil.copytree(data_dir, backup)
+        self.lab.fault("start", "a")
+        key = relaymesh("key", "new", self.folder() / "d.key").stdout.strip()
+        self.operator.enrolments["d"] = {"id": "d", "address": f"127.0.0.1:{free_port()}", "public_keys": key}
+        self.operator.network.nodes.append(("d", "site", "", "d", 1000))
+        for relay in ("r1", "r2", "r3"):
+            self.operator.network.connect("d", relay)
+        self.operator.network.sessions.append(("d", "a", 1, 1))
+        self.operator.publish()
+        for name in ("coordinator", "a"):
+            self.lab.fault("kill", name)
+        shutil.rmtree(data_dir)
+        backup.rename(data_dir)
+        self.lab.fault("start", "a")
+        gateway = self.lab.gateway("a")
+
+        def knows_that_it_is_behind() -> bool:
+            with suppress(OSError):
+                is_behind = metric(gateway, "map_keys_version") == 2
+                for target in ("/v1/inbox/d/1", "/v1/inbox"):
+                    self.assertEqual(gateway.request("GET", target).status, 503)
+                return is_behind
+            return False
+
+        eventually(knows_that_it_is_behind, "its relays showed it the later map")
+        self.lab.fault("start", "coordinator")
+        eventually(lambda: gateway.request("GET", "/v1/sessions?peer=d").status == 200, "it had that map")
+        self.assertEqual(gateway.request("GET", "/v1/inbox/e/1").status, 404)
 
     def test_a_node_that_stopped_out_of_the_map_starts_once_it_is_back(self) -> None:
         network, enrolment = self.operator.network, self.operator.enrolments.pop("r3")
