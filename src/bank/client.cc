@@ -223,7 +223,7 @@ std::vector<Result<Answer>> Client::submit(std::span<const Submission> submissio
   std::vector<std::unique_ptr<Upload>> uploads(submissions.size());
   const auto make = [&](size_t place) {
     uploads[place] = std::make_unique<Upload>(submissions[place]);
-    return uploads[place]->call(batch_target(submissions[place], 0s));
+    return perhaps_stale(uploads[place]->call(batch_target(submissions[place], 0s)), accepts_stale_);
   };
   std::vector<Result<Answer>> answers;
   static std::atomic<size_t> busy_clients;

@@ -79,7 +79,7 @@ class Client {
   /// The answer must be 204.
   Status post(const std::string& target, const boost::json::value& body, const std::string& method = "POST");
 
-  /// For a client that polls for ever, and so loses nothing by a stale "nothing newer".
+  /// For a client that must not wait for the peer, and loses nothing by a stale denial since it only asks again.
   void accept_stale_answers() { accepts_stale_ = true; }
 
   /// Whether the last request found the gateway away, or not yet ready, as when it restarts.

@@ -139,7 +139,9 @@ class HotFolders {
   }
 
   [[nodiscard]] Result<std::shared_ptr<Client>> new_client() const {
-    return Client::create(gateway_).map([](Client client) { return std::make_shared<Client>(std::move(client)); });
+    RM_ASSIGN(Client client, Client::create(gateway_));
+    client.accept_stale_answers();
+    return std::make_shared<Client>(std::move(client));
   }
 
   Result<Step> sending(SendingFolder& folder) {
@@ -164,7 +166,6 @@ class HotFolders {
               Collector::open(*client, peer, root_ / "inbox" / peer, root_ / kPrivateFolder / "from" / peer,
                               Collected::kOnceRemoved, announce));
     const auto collector = std::make_shared<Collector>(std::move(opened));
-    client->accept_stale_answers();
     collector->watch_with(takings_);
     return [this, client, collector, peer, next_look = std::make_shared<Clock::time_point>()]() -> Status {
       if (Clock::now() >= *next_look) {

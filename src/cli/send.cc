@@ -190,6 +190,7 @@ Status check_none_in_doubt(bank::Client& client, const std::string& peer,
 Status send(const SendOptions& options) {
   RM_ASSIGN(auto submissions, plan_submissions(options));
   RM_ASSIGN(bank::Client client, options.gateway.client());
+  if (options.no_wait) client.accept_stale_answers();
   RM_TRY(check_none_in_doubt(client, options.peer, submissions));
   Sender sender(client, options);
   // The files before one that is refused are on their way, so they get their receipts all the same.
