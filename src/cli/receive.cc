@@ -114,7 +114,8 @@ class Receiver {
     }
     wait = !busy_.empty() ? 0s : faults.empty() ? wait : std::min(wait, kRetryInterval);
     Result<std::set<std::string>> news = await_news(wait);
-    if (!news) {
+    const bool was_refused = !news;
+    if (was_refused) {
       // One peer's fault must not hold up the others, so each is asked in turn.
       std::this_thread::sleep_for(std::min(wait, kRetryInterval));
       next_round_ = {};
@@ -136,6 +137,8 @@ class Receiver {
         fmt::print(stderr, "relaymesh: {}: {}\n", peer, count.error().message);
       }
     }
+    // If no peer was the cause, there may be one that the gateway does not know of.
+    if (was_refused && received == 0 && faults.empty()) RM_TRY(await_news(0s));
     return received;
   }
 

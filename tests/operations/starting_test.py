@@ -86,6 +86,11 @@ class StartingTest(MeshTest):
             return False
 
         eventually(knows_that_it_is_behind, "its relays showed it the later map")
+        eventually(lambda: gateway.request("GET", "/v1/inbox/b/1").status == 204, "its one known peer had answered")
+        (token := self.folder() / "token").write_text(gateway.token)
+        done = relaymesh("receive", "--all", self.folder(), "--gateway", gateway.url, "--token-file", token,
+                         check=False)
+        self.assertEqual((done.returncode, "may lack sessions" in done.stderr), (1, True), done.stderr)
         self.lab.fault("start", "coordinator")
         eventually(lambda: gateway.request("GET", "/v1/sessions?peer=d").status == 200, "it had that map")
         self.assertEqual(gateway.request("GET", "/v1/inbox/e/1").status, 404)
