@@ -152,4 +152,8 @@ A second hour, at `6f72ed6`, had the first and last changes of that table. Every
 | `small`, groups | 4.0% | 1.7% | 0.2% |
 
 **Both still fail.** On `wan` the coordinator's heap in use had risen 0.9 MB by minute 32, and the rest was free memory in 13 threads' arenas. Putting the ledger's jobs on one thread was not tried.
-In the groups, the mean member's disk grew by 7.2%, which is not diagnosed.
+In the groups, the mean member's disk grew by 7.2%.
+
+A later run of 14 minutes, at 99 Mbit/s, listed the members' files every 30 s. It showed no stray copy or file. Nine tenths of a member's disk were segments: each busy shard has one or
+two of up to 64 MB. Their sum rose from about 150 to 210 MB, mostly as the vaults began to fill, swung by a tenth between samples, and fell at the end. The journals crept up by 0.6 MB a minute, and each is
+rewritten only past 4 MiB. Both are bounded and as large as the 7%, so they are the likely cause. No hour has been run to confirm it.

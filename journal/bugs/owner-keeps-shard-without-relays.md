@@ -18,6 +18,8 @@
 - **Test:** `test_those_that_reach_too_few_relays_own_nothing_and_no_batch_is_refused` in `tests/operations/lagging_member_test.py`,
   `Ailing.NorDoesOneThatReachesFewerThanAnother` and `Ailing.ItHandsOnThoughAThirdMemberIsAbsent`.
 - **Cost:** A member that lacks even one relay that another has owns nothing. The pings take about 100 bytes a second of each idle link.
+- **The first fix had a bug,** which an independent tester (a model) found: every such move was urgent, so one relay that ignored each owner in turn cut every upload
+  of over 5 s. A move now waits for an upload, for up to 60 s, unless the member reaches under half as many: `Ailing.OneRelayThatIgnoresAnOwnerCutsNoUpload`.
 - **Rejected:** To move only shards whose sessions are infeasible. A member cannot judge a shard that it does not own, so the shard would come back
   with the next calm, and a receiver does not know that its peer's session is infeasible.
 - **Left:** Members that reach equally many relays count as equal, though they may be different ones.

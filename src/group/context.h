@@ -99,6 +99,8 @@ class Context {
   bool has_just_founded = false;
   bool is_draining = false;
   Health health;
+  /// It is unlinked, and by so much that its sessions are hardly of use. One relay's doing is no reason to hurry.
+  bool is_stranded = false;
   std::string register_problem;
   uint64_t terms_begun = 0;
 

@@ -12,6 +12,8 @@ constexpr uint64_t kFullUntilBytes = 256 << 20;
 /// The stores keep 128 MiB free. A backlog leaves just that, and must not cost a copy. But a disk that would have
 /// little more even with no batches on it would stop its group for good.
 constexpr uint64_t kCrampedBelowBytes = 192 << 20;
+/// No backlog leaves this little.
+constexpr uint64_t kTakenBelowBytes = 112 << 20;
 /// The space of a batch comes back a little after the batch has gone.
 constexpr Duration kLongestTimeCramped = 5s;
 
@@ -41,10 +43,13 @@ void HealthWatch::offload(Work kind, Task job, Task done) {
 }
 
 void HealthWatch::judge_space(uint64_t free_bytes) {
-  const bool is_cramped = batch_bytes_ && free_bytes + *batch_bytes_ < kCrampedBelowBytes;
+  const bool is_cramped =
+      free_bytes < kTakenBelowBytes || (batch_bytes_ && free_bytes + batch_bytes_->held < kCrampedBelowBytes);
   cramped_since_ = is_cramped ? std::optional(cramped_since_.value_or(now())) : std::nullopt;
-  is_full_ = free_bytes < (is_full_ ? kFullUntilBytes : kFullBelowBytes) ||
-             (cramped_since_ && now() - *cramped_since_ >= kLongestTimeCramped);
+  // The room that it made by giving up its copies would only go to them again.
+  const bool stays_full = is_full_ && free_bytes < kFullUntilBytes + batch_bytes_.value_or(Batches{}).lacked;
+  is_full_ =
+      free_bytes < kFullBelowBytes || stays_full || (cramped_since_ && now() - *cramped_since_ >= kLongestTimeCramped);
 }
 
 void HealthWatch::measure_space() {

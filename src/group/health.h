@@ -16,8 +16,13 @@ class HealthWatch final : public Runtime {
   HealthWatch(Runtime& runtime, store::DiskPtr disk);
 
   void set_linked(bool is_linked);
-  /// In all of this member's copies, if that is known.
-  void set_batch_bytes(std::optional<uint64_t> bytes) { batch_bytes_ = bytes; }
+  /// The bytes in the shards that this member has copies of, and in the others.
+  struct Batches {
+    uint64_t held = 0;
+    uint64_t lacked = 0;
+  };
+  /// If they are known.
+  void set_batch_bytes(std::optional<Batches> bytes) { batch_bytes_ = bytes; }
   [[nodiscard]] Health health() const;
 
   [[nodiscard]] Instant now() const override { return runtime_.now(); }
@@ -36,7 +41,7 @@ class HealthWatch final : public Runtime {
   /// When each disk job that is under way began. Their ends may come after this is gone.
   std::shared_ptr<std::multiset<Instant>> jobs_ = std::make_shared<std::multiset<Instant>>();
   bool is_full_ = false;
-  std::optional<uint64_t> batch_bytes_;
+  std::optional<Batches> batch_bytes_;
   std::optional<Instant> cramped_since_;
   std::optional<Instant> unlinked_since_;
   Timer space_timer_;

@@ -134,11 +134,7 @@ class MemberCore final : public Member {
     shards_[shard]->confirm_owner(std::move(done));
   }
 
-  [[nodiscard]] bool is_outreached() const override {
-    return std::ranges::any_of(context_.others, [&](const auto& other) {
-      return context_.is_staying(other.first) && other.second.said.reach > reach_;
-    });
-  }
+  [[nodiscard]] bool is_outreached() const override { return another_reaches_over(reach_); }
 
   [[nodiscard]] bool has_newest_map() const override {
     return state_ != State::kCatchingUp && hears_majority() &&
@@ -244,18 +240,25 @@ class MemberCore final : public Member {
     watch_.set_linked(state_ != State::kTakingPart || !is_outreached());
     watch_.set_batch_bytes(batch_bytes());
     note_health(watch_.health());
+    context_.is_stranded = context_.health.is_unlinked && another_reaches_over(2 * reach_);
     if (state_ == State::kTakingPart) {
       for (const auto& shard : shards_) shard->tick();
     }
     review_and_tell();
   }
 
-  [[nodiscard]] std::optional<uint64_t> batch_bytes() const {
-    uint64_t sum = 0;
+  [[nodiscard]] bool another_reaches_over(uint64_t relays) const {
+    return std::ranges::any_of(context_.others, [&](const auto& other) {
+      return context_.is_staying(other.first) && other.second.said.reach > relays;
+    });
+  }
+
+  [[nodiscard]] std::optional<HealthWatch::Batches> batch_bytes() const {
+    HealthWatch::Batches sum;
     for (const auto& shard : shards_) {
       const std::optional<uint64_t> bytes = shard->batch_bytes();
       if (!bytes) return std::nullopt;
-      sum += *bytes;
+      (shard->stance().holding.exists ? sum.held : sum.lacked) += *bytes;
     }
     return sum;
   }

@@ -141,7 +141,6 @@ std::optional<MemberId> Shard::owner() const {
 
 std::optional<uint64_t> Shard::batch_bytes() const {
   const std::optional<MemberId> member = owner();
-  if (!holding().exists) return 0;
   if (!member) return std::nullopt;
   return *member == context_.self ? context_.host.batch_bytes(id_) : stance_of(*member)->batch_bytes;
 }

@@ -30,7 +30,7 @@ class Shard final : private Claim::Claimant {
     return tenure_ && tenure_->is_open() && tenure_->is_serving() && context_.is_prompt(tenure_->second());
   }
   [[nodiscard]] bool is_held() const { return tenure_ || pledge().record.is_held_by(context_.self); }
-  /// How much of this member's copy is batches. Nothing while no owner can say.
+  /// How much of a copy is batches. Nothing while no owner can say.
   [[nodiscard]] std::optional<uint64_t> batch_bytes() const;
   [[nodiscard]] ShardReport report() const;
 

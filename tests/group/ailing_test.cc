@@ -196,10 +196,34 @@ TEST_F(Ailing, AFollowerThatIsNotQuiteFullDoesNotLimitTheOthers) {
 TEST_F(Ailing, OneThatABacklogHasFilledKeepsItsCopies) {
   const VirtualGroup::RegisterValues before = group.register_values;
   group.backlog_bytes = 500 << 20;
-  group.disk(2).set_capacity(100 << 20);
+  group.disk(2).set_capacity(group.disk(2).used_bytes() + (128 << 20));
   group.run_traffic(10s);
   EXPECT_TRUE(group.is_whole(all));
   EXPECT_EQ(group.register_values, before);
+}
+
+TEST_F(Ailing, ButNotOneThatHasLessRoomThanABacklogLeaves) {
+  group.backlog_bytes = 500 << 20;
+  group.disk(2).set_capacity(80 << 20);
+  group.run_traffic(10s);
+  EXPECT_EQ(shards_held_by(2), 0);
+  // Too little for the backlog.
+  group.disk(2).set_capacity(580 << 20);
+  group.run_traffic(10s);
+  EXPECT_EQ(shards_held_by(2), 0);
+  group.disk(2).set_capacity(1 << 30);
+  EXPECT_TRUE(group.run_until_whole(all));
+}
+
+TEST_F(Ailing, OneRelayThatIgnoresAnOwnerCutsNoUpload) {
+  group.hosts_are_busy = true;
+  const size_t before = shards_held_by(1, true);
+  group.member(1)->set_reach(VirtualGroup::kRelays - 1);
+  group.run_traffic(20s);
+  EXPECT_EQ(shards_held_by(1, true), before);
+  group.hosts_are_busy = false;
+  group.run_traffic(2s);
+  EXPECT_EQ(shards_held_by(1, true), 0);
 }
 
 TEST(PausedMember, GoesOnFromTheLogWhicheverOfItsMessagesComesFirst) {
