@@ -6,5 +6,6 @@
   Every new peak added a thread, up to 16, and glibc keeps an arena with free memory for each.
 - **Fix:** Pages are written in turn, by one thread.
 - **Test:** `CoordinatorTest.PagesThatComeTogetherShareOneThread`.
+- **Rerun:** An hour of `wan` at `4f96c0a` passed, with the coordinator 1.2% smaller at its end.
 - **Cost:** None. The lock had them take turns already.
 - **What failed:** One arena for the whole process made planning `close` take 50 s in place of 2.7 s, in one run of each.

@@ -9,5 +9,5 @@
   lines with no dollars. A label that could be either a charge or a total, and matches no sum, is refused by name. So is any unread figure.
 - **Test:** `InvoiceTest.NoTotalIsBilledAgain`, `DollarsInTheTotalAloneAreHeldToTheLedgersPrices` and `NoBareFigureIsLeftOut`.
 - **Cost:** A column of circuit numbers now needs `--ignore-column`.
-- **A bug in the first fix:** Such a total could gain the rounding of every line, as another tester found. It now gains that of one.
+- **A bug in the first fix:** Such a total could gain the rounding of every line, as another tester found. It now gains that of one. And a plain `Total` that left out a credit passed as the sum of the links.
 - **Wrong guess:** That arithmetic alone could tell. A surcharge of 100% equals the sum above it, so the words still count.

@@ -11,5 +11,7 @@
   and `test_a_bill_fails_once_both_copies_of_a_page_are_lost` on real processes.
 - **The manual lost pages too:** `install_upkeep` then failed, rightly. It restores a gateway and then the coordinator, which threw away both
   copies of some pages. The steps now carry the gateway's `ledger` over, and the test is unchanged.
+- **Members too:** Another tester found that a member on a new disk left no such mark, since its group refills it. Pages now say when each other
+  member first answered (`LacksThePagesOfAMembersEarlierDisk`). Clocks may differ, so a disk that ran for under five minutes goes unseen.
 - **Cost:** Ten bytes a page. The lost counts cannot be had back. A lost disk that sent no batch leaves no proof, so its probes and
   acknowledgements can still go missing unseen.

@@ -184,7 +184,8 @@ class InvoiceReader {
     return {links, extras, whole};
   }
 
-  /// A total may also cover the rows since the last one, or all before it.
+  /// A total covers the rows since the last one, all before it, or all there are. With more words, also those of one
+  /// kind.
   Status add_extras() {
     const auto [links, extras, whole] = mark_totals();
     Sum so_far;
@@ -192,7 +193,9 @@ class InvoiceReader {
     for (const InvoiceRow& read : rows_) {
       if (read.is_total) {
         const Sum last_section = std::exchange(section, {});
-        if (!leaves_out_the_links(read.row)) RM_TRY(check_total(read, {last_section, so_far, links, extras, whole}));
+        std::vector<Sum> sums{last_section, so_far, whole};
+        if (!can_only_be_a_total(read.row)) sums.insert(sums.begin(), {links, extras});
+        if (!leaves_out_the_links(read.row)) RM_TRY(check_total(read, sums));
         continue;
       }
       so_far.add(read);
@@ -210,7 +213,7 @@ class InvoiceReader {
   }
 
   /// Several totals may repeat one overcharge, so only the highest counts.
-  Status check_total(const InvoiceRow& total, const std::array<Sum, 5>& sums) {
+  Status check_total(const InvoiceRow& total, std::span<const Sum> sums) {
     const auto excess = [&](std::optional<double> stated, double Sum::*part, double rounding) {
       const auto is_it = [&](const Sum& sum) { return matches(stated, sum, part, rounding); };
       return stated.value_or(0) == 0 || std::ranges::any_of(sums, is_it) ? 0 : *stated - sums.back().*part;

@@ -180,7 +180,9 @@ Status Ledger::read_bank(NodeId bank, Reading& reading, const Take& take) {
   }
   // A gateway's next page tells what it had before, and for how long it was stopped.
   std::set<uint32_t> awaited;
-  for (const BankPages::Mark& mark : seen.marks) awaited.insert(mark.place.members.begin(), mark.place.members.end());
+  for (const BankPages::Mark& mark : seen.marks) {
+    for (const auto& [member, since] : mark.place.members) awaited.insert(member);
+  }
   const Day furthest = std::min(reading.today, reading.period.last + kLookAhead);
   for (Day day = reading.period.last + days(1); day <= furthest && (seen.in_session || !seen.marks.empty());
        day += days(1)) {

@@ -46,6 +46,7 @@ class Audit {
     check_lost_disks();
     check_days(days_with_pages);
     check_members();
+    check_members_disks();
     return std::move(findings_);
   }
 
@@ -123,11 +124,30 @@ class Audit {
   void check_members() {
     std::map<uint32_t, std::set<Day>> listed;
     for (const Mark& mark : bank_.marks) {
-      for (const uint32_t member : mark.place.members) listed[member].insert(mark.day);
+      for (const auto& [member, since] : mark.place.members) listed[member].insert(mark.day);
     }
     for (const auto& entry : listed) {
       name_days(fmt::format("member {}", entry.first),
                 [&](Day day) { return entry.second.contains(day) && !accounted_.at(day).contains(entry.first); });
+    }
+  }
+
+  /// A member on a new disk is refilled by its group, so only the others know that it ran before.
+  void check_members_disks() {
+    std::map<uint32_t, WallTime> first_heard;
+    std::map<uint32_t, WallTime> first_counted;
+    const auto lower = [](std::map<uint32_t, WallTime>& times, uint32_t member, WallTime time) {
+      WallTime& earliest = times.try_emplace(member, time).first->second;
+      earliest = std::min(earliest, time);
+    };
+    for (const Mark& mark : bank_.marks) {
+      if (!period_.has(mark.day)) continue;
+      lower(first_counted, mark.place.member, mark.place.counted_from);
+      for (const auto& [member, since] : mark.place.members) lower(first_heard, member, since);
+    }
+    for (const auto& [member, heard] : first_heard) {
+      if (first_counted.contains(member) && heard < first_counted[member] - kStaleAfter)
+        findings_.lacks.push_back(fmt::format("member {} ran at {}, before its first page", member, time_of(heard)));
     }
   }
 

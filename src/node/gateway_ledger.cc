@@ -64,7 +64,7 @@ void GatewayLedger::record(const network::Map& map, const std::vector<protocol::
   if (is_new_day || (page_ && page_->map_version != map.version)) close_page();
   const WallTime from = std::min(std::exchange(now_, now), now);
   LedgerPage& page = page_ ? *page_ : page_.emplace(next_page(map.version, from));
-  page.place.members.insert(members.begin(), members.end());
+  for (const uint32_t member : members) page.place.members.try_emplace(member, now);
 
   // Each insertion moves the lines behind it, so the new ones go in together.
   std::map<BilledLink, ByteCounts> new_lines;

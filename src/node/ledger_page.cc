@@ -63,7 +63,8 @@ void write_place(Writer& out, const PagePlace& place) {
   write_enum(out.varint(place.member), place.end);
   network::write_seconds(out, place.counted_until);
   network::write_seconds(out, place.previous_until);
-  write_list(out, place.members, [](Writer& to, uint32_t member) { to.varint(member); });
+  write_list(out, place.members,
+             [](Writer& to, auto member) { network::write_seconds(to.varint(member.first), member.second); });
   network::write_seconds(out, place.counted_from);
   network::write_seconds(out, place.lost_disk_ran_at);
 }
@@ -76,8 +77,10 @@ PagePlace read_place(Reader& in) {
                   .end = read_enum(in, PageEnd::kInterrupted),
                   .counted_until = network::read_seconds(in),
                   .previous_until = network::read_seconds(in)};
-  for (size_t left = in.count(group::kMaxMembers); left > 0; --left)
-    place.members.insert(static_cast<uint32_t>(in.varint(group::kMaxMembers)));
+  for (size_t left = in.count(group::kMaxMembers); left > 0; --left) {
+    const auto member = static_cast<uint32_t>(in.varint(group::kMaxMembers));
+    place.members[member] = network::read_seconds(in);
+  }
   place.counted_from = network::read_seconds(in);
   place.lost_disk_ran_at = network::read_seconds(in);
   return place;

@@ -2,7 +2,6 @@
 
 #include <boost/container/flat_map.hpp>
 #include <map>
-#include <set>
 
 #include "base/bytes.h"
 #include "base/ids.h"
@@ -54,8 +53,8 @@ struct PagePlace {
   WallTime counted_until;
   /// That of the page before it on this disk. A page that counted for longer was lost with another disk.
   WallTime previous_until;
-  /// All of the group that answered while the page was open, each of which has pages of its own.
-  std::set<uint32_t> members;
+  /// All of the group that answered while the page was open, and when each first did. Each has pages of its own.
+  std::map<uint32_t, WallTime> members;
   WallTime counted_from;
   /// The last time at which, by a peer's proof, the bank sent from a disk that this run does not have. Or else zero.
   WallTime lost_disk_ran_at;

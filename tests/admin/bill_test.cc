@@ -194,7 +194,8 @@ TEST_F(BillTest, LacksAMemberThatOnlyTheOthersPagesShow) {
     node::LedgerPage counts = page();
     counts.day = day + days(on);
     counts.id = 100 * uint64_t{member} + sequence;
-    counts.place = {member, sequence, day + days(previous), member, node::PageEnd::kClosed, counts.day, {}, {1, 2, 3}};
+    counts.place = {member, sequence, day + days(previous), member, node::PageEnd::kClosed, counts.day};
+    for (const uint32_t listed : {1, 2, 3}) counts.place.members[listed] = counts.day;
     post(kEast, counts);
   };
   post_member(1, 1, 0, 0);
@@ -253,9 +254,25 @@ TEST_F(BillTest, LacksNoPageOfAListedMemberThatNeverAnswered) {
   const group::GroupReport report{.self = 1, .members = {{1, "a:1", true}, {2, "b:1", true}, {3, "c:1", false}}};
   node::LedgerPage counts = page();
   counts.place.member = 1;
-  for (const uint32_t member : gateway::members_with_pages(report)) counts.place.members.insert(member);
+  for (const uint32_t member : gateway::members_with_pages(report)) counts.place.members[member] = day;
   post(kEast, counts);
   EXPECT_THAT(lacks(), ElementsAre("east: member 2 has no page for 2027-01-31"));
+}
+
+TEST_F(BillTest, LacksThePagesOfAMembersEarlierDisk) {
+  const auto post_member = [&](uint32_t member, uint64_t series, WallTime from) {
+    node::LedgerPage counts = page();
+    counts.id = series;
+    counts.place = {series, 1, day, member, node::PageEnd::kClosed, from + 1h};
+    counts.place.members = {{member == 1 ? 2 : 1, from}};
+    counts.place.counted_from = from;
+    post(kEast, counts);
+  };
+  post_member(1, 1, day + 1h);
+  post_member(2, 2, day + 90min);
+  EXPECT_THAT(lacks(), ElementsAre("east: member 2 ran at 2027-01-31 01:00:00 UTC, before its first page"));
+  post_member(2, 3, day + 61min);
+  EXPECT_THAT(lacks(), IsEmpty());
 }
 
 TEST_F(BillTest, BillsPagesOfFormatOneAsUnverified) {

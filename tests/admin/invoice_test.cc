@@ -105,6 +105,7 @@ TEST_F(InvoiceTest, NoTotalIsBilledAgain) {
   const std::string fees = rows + "Port fee,,,100\nCross connect,,,50\nTotal fees,,,150\nAmount due,,,151\n";
   EXPECT_NEAR(check(fees).value().invoiced_dollars, 151, 1e-9);
   EXPECT_NEAR(check(rows + "Subtotal,,,101\nTotal,,,101\nAmount due,,,101\n").value().over_billed_dollars, 100, 1e-9);
+  EXPECT_NEAR(check(rows + "Outage credit,,,-0.40\nTotal,,,1.00\n").value().over_billed_dollars, 0.4, 1e-9);
   EXPECT_THAT(fault_of(check(rows + "Total port rent,,,50\n")), HasSubstr("is no sum of rows"));
 }
 

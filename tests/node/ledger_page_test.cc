@@ -32,9 +32,21 @@ TEST(LedgerPageTest, RefusesALineThatIsThereTwice) {
 
 TEST(LedgerPageTest, KeepsEveryField) {
   const Day day(std::chrono::days(20'000));
-  LedgerPage page{day, 7,
-                  {},  {8, 9, day - std::chrono::days(2), 3, PageEnd::kClosed, day + 1h, day, {1, 3}},
-                  11,  {{NodeId{1}, 70}}};
+  LedgerPage page{day,
+                  7,
+                  {},
+                  {8,
+                   9,
+                   day - std::chrono::days(2),
+                   3,
+                   PageEnd::kClosed,
+                   day + 1h,
+                   day,
+                   {{1, day + 1s}, {3, day + 2s}},
+                   day + 3s,
+                   day + 4s},
+                  11,
+                  {{NodeId{1}, 70}}};
   for (const uint16_t peer : {1, 4})
     page.lines[{NodeId{0}, NodeId{2}, 0.25, "oak", NodeId{peer}}] = {90, 5, 95U + peer};
   const LedgerPage read = decode_ledger_page(encode(page)).value();
@@ -43,6 +55,7 @@ TEST(LedgerPageTest, KeepsEveryField) {
   EXPECT_EQ(read.payload_bytes, page.payload_bytes);
   EXPECT_EQ(read.map_version, 11);
   const PagePlace& place = read.place;
+  EXPECT_EQ(std::tuple(place.counted_from, place.lost_disk_ran_at), std::tuple(day + 3s, day + 4s));
   EXPECT_EQ(std::tie(place.previous_until, place.members), std::tie(page.place.previous_until, page.place.members));
   EXPECT_EQ(std::tuple(place.series, place.sequence, place.previous_day, place.member, place.end, place.counted_until),
             std::tuple(8, 9, page.place.previous_day, 3, PageEnd::kClosed, day + 1h));
