@@ -212,6 +212,10 @@ void Book::thin_collections(Duration now) {
   collections_ = std::move(kept);
 }
 
+void Book::set_epoch(const Epoch& epoch) {
+  if (std::exchange(epoch_, epoch) != epoch) write_epoch(changes_);
+}
+
 void Book::set_mark(const Mark& mark) {
   mark_ = mark;
   write_mark(changes_);

@@ -77,6 +77,8 @@ class Book {
 
   // For an outbox only.
   [[nodiscard]] const Mark& mark() const { return mark_; }
+  /// Of the last stream that was written from this disk.
+  [[nodiscard]] const std::optional<Epoch>& epoch() const { return epoch_; }
   [[nodiscard]] uint64_t pending_bytes() const { return pending_bytes_; }
   /// Whether the batch is not collected, and its bytes are not here or cannot be read. It is not archived from then on.
   [[nodiscard]] bool lacks_bytes(uint64_t seq) const;
@@ -116,6 +118,7 @@ class Book {
   void archive(Draft draft);
   /// Earlier batches count as collected by then too.
   void collect(uint64_t through, Duration at);
+  void set_epoch(const Epoch& epoch);
   void set_mark(const Mark& mark);
   /// It is remembered until a name after `until` is forgotten. A client that comes later than that cannot tell what
   /// became of any batch of that time.
@@ -160,6 +163,7 @@ class Book {
   void write_head(Writer& writer, const SignedHead& head) const;
   void write_collection(Writer& writer, const Collection& collection) const;
   void write_mark(Writer& writer) const;
+  void write_epoch(Writer& writer) const;
   void write_ahead(Writer& writer) const;
   void write_part(Writer& writer, size_t first_chunk) const;
   void write_firm(Writer& writer) const;
@@ -208,6 +212,7 @@ class Book {
   std::function<void(uint64_t, uint64_t)> on_dropping_;
 
   Mark mark_;
+  std::optional<Epoch> epoch_;
   uint64_t pending_bytes_ = 0;
   std::set<uint64_t> unreadable_;
   std::multimap<std::string, crypto::Digest, std::less<>> dropped_;

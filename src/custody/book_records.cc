@@ -77,6 +77,10 @@ void Book::write_mark(Writer& writer) const {
   write_own(writer, RecordKind::kMark, [&](Writer& fields) { write(fields.varint(mark_.seq), mark_.collected); });
 }
 
+void Book::write_epoch(Writer& writer) const {
+  if (epoch_) write_own(writer, RecordKind::kEpoch, [&](Writer& fields) { fields.raw(epoch_.value_or(Epoch{})); });
+}
+
 void Book::write_ahead(Writer& writer) const {
   write_own(writer, RecordKind::kCollectAhead, [&](Writer& fields) {
     write_extension(fields.varint(collected_ahead_), kAheadChainTag,
@@ -119,6 +123,7 @@ void Book::write_snapshot(Writer& writer) const {
   for (const Collection& collection : collections_) write_collection(writer, collection);
   write_seq(writer, RecordKind::kExpire, expired());
   if (mark_.seq > 0) write_mark(writer);
+  write_epoch(writer);
   if (names_longer_ > Duration()) write_seq(writer, RecordKind::kNamesLonger, names_longer_.count());
   if (forked_) write_seq(writer, RecordKind::kForked, 1);
   if (collected_ahead_ > 0) write_ahead(writer);
@@ -159,6 +164,8 @@ void Book::replay(RecordKind kind, RecordReader& record) {
       return keep_names_longer(Duration(reader.varint(kMaxSeq)));
     case RecordKind::kDropHeads:
       return drop_heads(reader.varint(history_.recent_heads().size()));
+    case RecordKind::kEpoch:
+      return set_epoch(reader.array<sizeof(Epoch)>());
     case RecordKind::kForked:
       return set_forked(reader.varint(1) == 1);
     case RecordKind::kPart:

@@ -34,6 +34,7 @@ enum class RecordKind : uint8_t {
   kVaultExpire = 21,
   kNamesLonger = 22,
   kDropHeads = 25,
+  kEpoch = 26,
   kDropped = 30,
 };
 

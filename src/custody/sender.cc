@@ -218,6 +218,10 @@ void Sender::start_stream() {
   stats_.problem.clear();
   link_->theirs.reset();
   const HeadAnswer& head = link_->head;
+  // A run that this disk never saw delivered them.
+  if (head.sent && head.sent->epoch != book_.epoch().value_or(head.sent->epoch))
+    learned_through_ = std::max(learned_through_, head.head.seq);
+  book_.set_epoch(notary_.epoch());
   if (head.sent) link_->sent.emplace_back(head.head.seq, *head.sent);
   const StreamWriter::Start start{head, book_.collected() > link_->progress.mark.seq && has_mark()};
   StreamWriter& writer = link_->writer.emplace(

@@ -482,6 +482,22 @@ TEST_F(OldDisk, ARefilledBurstOfUncollectedBatchesKeepsItsTimes) {
   }
 }
 
+TEST_F(OldDisk, WhatALaterRunDeliveredIsNotCountedAsPayloadAgain) {
+  channel->loses_statuses = true;
+  ASSERT_THAT(put("unheard", 2s), IsNotYet());
+  channel.reset();
+  ASSERT_THAT(put("unsent", 0s), IsNotYet());
+  const SimulatedDisk::Image early = backup(alpha);
+  restart(alpha);
+  restart(alpha);
+  connect();
+  EXPECT_EQ(alpha->outbox_stats(kBeta).receipted_bytes, 2 * content("").size());
+  restart(alpha, early);
+  connect();
+  EXPECT_THAT(receipt("unsent"), HasReceipt(2));
+  EXPECT_EQ(alpha->outbox_stats(kBeta).receipted_bytes, 0);
+}
+
 TEST_F(OldDisk, ABatchThatWasPendingInABackupIsNotCountedAsPayloadAgain) {
   channel.reset();
   ASSERT_THAT(put("a", 0s), IsNotYet());
