@@ -7,4 +7,6 @@
 - **Fix:** None yet.
 - **Test:** `OldDisk.ASenderWithUncollectedBatchesGoesOnThoughItsPeerHasNoVault`, which is expected to fail.
 - **Cost:** None.
-- **What failed, and what is left:** Nothing was tried.
+- **What failed, and what is left:** Only reasoning. To vouch for batch n, one side needs every name from n to the other's head, or the link at n. The old
+  disk never had the first, and with no vault the receiver has neither: a checkpoint holds only eight links. Keeping each link is a vault by another name.
+  Going on unchecked is the erasure again. So with the vault off, no fix is possible but the fork.
