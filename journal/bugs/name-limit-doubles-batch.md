@@ -7,3 +7,5 @@
 - **Fix:** Each volume says when its batches were collected, and the answer goes by that alone. An early name stays in the vault as if it had gone on time. With the vault off, no name goes early.
 - **Test:** `OldDisk.AWipedSenderLearnsThoseThatItsPeerHadNoRoomFor`, `ALongRefillCostsALaterWipedSenderNoName` and `APeerWithNoVaultMakesItWaitForRoomInstead`.
 - **Cost:** An extension of records 19 and 20. An inbox with no vault that reaches `max_names` is full until its names are due.
+- **The same in a refill:** It dropped the names that did not fit before they reached the book, and so the vault. They now go once it is whole, in one turn of the loop,
+  and until then exceed `max_names`. The test is `OldDisk.NorDoesARefillDropThoseThatItHasNoRoomFor`.

@@ -88,10 +88,6 @@ Status Tail::take_name(Label label) {
     return fail("a name came that no signed collection covers");
   History& names = refill_->names;
   names.append(std::move(label));
-  // They are all collected, so the oldest may go if they do not fit.
-  if (names.size() > 1 && !book_.names().fits(1, context_.options.max_names)) {
-    names.forget_through(names.checkpoint(names.base().seq + 1));
-  }
   archiver_.tend(names, kMaxSeq);
   return {};
 }
@@ -134,6 +130,10 @@ Status Tail::finish_refill(Refill& refill, const Signed& sent) {
   refill_.reset();
   chain_ = Chain(book_.chain().checkpoint(book_.last()));
   sign_stored(sent);
+  // Those that do not fit go only now, since they reach the vault through the book.
+  const uint64_t most = most_names(context_, book_);
+  if (book_.names().used() > most && context_.options.receipt_retention > Duration())
+    book_.forget_oldest(book_.names().used() - most);
   return {};
 }
 

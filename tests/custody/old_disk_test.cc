@@ -99,6 +99,30 @@ TEST_F(OldDisk, AWipedSenderLearnsThoseThatItsPeerHadNoRoomFor) {
   EXPECT_THAT(put("pay1"), HasReceipt(1));
 }
 
+TEST_F(OldDisk, NorDoesARefillDropThoseThatItHasNoRoomFor) {
+  use({}, {.max_names = 5});
+  for (const std::string& id : numbered("pay", 10)) deliver_and_collect({id});
+  restart(beta, {});
+  connect();
+  EXPECT_LE(beta->disk_stats().inbox_names.used, 5);
+  restart(alpha, {});
+  connect();
+  EXPECT_THAT(put("pay1"), HasReceipt(1));
+}
+
+TEST_F(OldDisk, ARefillAndThenAWipeReviveNoName) {
+  use({.retention = 1s, .name_retention = 1min}, {.retention = 1s, .name_retention = 1min});
+  deliver_and_collect({"rent", "last"});
+  time.run_for(30s);
+  restart(beta, {});
+  connect(30s);
+  ASSERT_FALSE(alpha->knows(kBeta, "rent"));
+  restart(alpha, {});
+  connect();
+  const uint64_t seq = value_of(put("rent")).seq;
+  known_bug("it got the old receipt", [&] { EXPECT_EQ(seq, 3) << "it got the old receipt"; });
+}
+
 TEST_F(OldDisk, APeerWithNoVaultMakesItWaitForRoomInstead) {
   use({.retention = 1s, .name_retention = 2min},
       {.retention = 1s, .name_retention = 2min, .receipt_retention = 0s, .max_names = 5});
