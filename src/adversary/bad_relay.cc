@@ -35,6 +35,7 @@ class Wrapper final : public BadRelay, private wire::Links {
 
   void drain(Task drained) override { core_->drain(std::move(drained)); }
   void observe(protocol::SymbolsObserver observer) override { core_->observe(std::move(observer)); }
+  void observe_seized(protocol::SymbolsObserver observer) override { on_seized_ = std::move(observer); }
 
   void on_link_up(NodeId neighbour) override {
     attacker_.connected.insert(neighbour);
@@ -61,6 +62,7 @@ class Wrapper final : public BadRelay, private wire::Links {
     return attacker_.links.measures(neighbour);
   }
   void send(NodeId neighbour, wire::Frame frame) override {
+    if (const auto symbols = tactic_ && on_seized_ ? wire::summarise(frame.head) : std::nullopt) on_seized_(*symbols);
     Outgoing outgoing{neighbour, std::move(frame)};
     attacker_.observe(outgoing);
     tactic_ ? tactic_->on_send(std::move(outgoing)) : attacker_.pass(std::move(outgoing));
@@ -68,6 +70,7 @@ class Wrapper final : public BadRelay, private wire::Links {
 
   Attacker attacker_;
   std::unique_ptr<Tactic> tactic_;
+  protocol::SymbolsObserver on_seized_;
   std::unique_ptr<protocol::Relay> core_;
 };
 

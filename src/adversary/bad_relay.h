@@ -27,6 +27,8 @@ class BadRelay : public protocol::Relay {
 
   /// Nothing makes it honest again.
   virtual void set_misbehaviour(std::optional<Misbehaviour> misbehaviour) = 0;
+  /// Is told of the symbols that leave the core while the relay misbehaves, whatever then becomes of them.
+  virtual void observe_seized(protocol::SymbolsObserver observer) = 0;
 };
 
 }  // namespace relaymesh::adversary

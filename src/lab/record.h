@@ -88,6 +88,12 @@ struct Crossing {
   uint32_t symbols = 0;
 };
 
+/// Symbols of a sampled generation whose turn to cross the edge came while the relay at its start misbehaved.
+struct Seizure {
+  uint64_t sample = 0;
+  uint16_t edge = 0;
+};
+
 /// A frame that went to a relay which its session's policy forbids.
 /// Each node notes only the first, for one session and relay.
 struct Trespass {
@@ -105,6 +111,7 @@ struct Observations {
   std::vector<Accusation> accusations;
   std::vector<Launch> launches;
   std::vector<Crossing> crossings;
+  std::vector<Seizure> seizures;
   std::vector<Trespass> trespasses;
 };
 

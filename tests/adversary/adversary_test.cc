@@ -179,6 +179,15 @@ TEST_F(Adversary, TopUpLosesNothingAndHasItsPromisesBelieved) {
   EXPECT_GT(top_ups, kRounds / 4);
 }
 
+TEST_F(Adversary, SeizesSymbolsOnlyWhileItMisbehaves) {
+  int seized = 0;
+  bad_->observe_seized([&](const wire::SymbolsSummary& /*symbols*/) { ++seized; });
+  run(std::nullopt);
+  EXPECT_EQ(seized, 0);
+  run(Misbehaviour::kDrop);
+  EXPECT_EQ(seized, kRounds);
+}
+
 TEST_F(Adversary, IsHonestOnceItBehaves) {
   for (const Misbehaviour misbehaviour : {Misbehaviour::kStall, Misbehaviour::kDelay, Misbehaviour::kReplay})
     run(misbehaviour);

@@ -197,6 +197,21 @@ TEST_F(ReportTest, AFaultExcusesOnlyItsOwnShareOfTheSurplus) {
   EXPECT_THAT(report().skipped, Contains(HasSubstr("more than z faults")));
 }
 
+TEST_F(ReportTest, ALaterAttackExcusesOnlyTheSymbolsThatItSeized) {
+  record.seen.crossings.pop_back();
+  for (const size_t relay : {1, 3})
+    record.spells.push_back({false, static_cast<uint32_t>(relay_id(relay)), "lie", false, 13'000, 13'500});
+  expect_only({.thin_surplus = 1});
+  // Those of another generation, and some that arrived all the same.
+  record.seen.seizures = {{8, 5}, {7, 3}};
+  expect_only({.thin_surplus = 1});
+  record.seen.seizures.push_back({7, 5});
+  expect_only({});
+  EXPECT_EQ(report().verdict.generations_checked, 1);
+  std::erase_if(record.seen.crossings, [](const Crossing& crossing) { return crossing.edge == 4; });
+  expect_only({.thin_surplus = 1});
+}
+
 TEST_F(ReportTest, CatchesABatchThatWentAsAProbeWould) {
   record.seen.activity.erase(record.seen.activity.begin() + 1);
   expect_only({.thin_surplus = 1});

@@ -4,6 +4,7 @@
 
 #include "planner/refine.h"
 #include "protocol/sending/rate_controller.h"
+#include "support/known_bug.h"
 #include "support/stream_mesh.h"
 
 namespace relaymesh::testing {
@@ -59,6 +60,12 @@ TEST(SlowestRoute, SetsThePaceOfASessionThatAllItsRoutesHoldUnderItsReserve) {
   EXPECT_GT(routes.mbps_for(20s), 0.9 * 120);
   EXPECT_EQ(routes.shed_frames(), 0U);
   EXPECT_LT(routes.mesh.longest_stall, 1s);
+}
+
+TEST(SlowestRoute, LosesNoSymbolsThoughItAloneIsUnderTheReserve) {
+  SlowerThanRented routes(250, {60, kRentedMbps, kRentedMbps});
+  EXPECT_GT(routes.mbps_for(10s), 0.9 * 120);
+  known_bug("symbols were shed", [&] { EXPECT_EQ(routes.shed_frames(), 0U) << "symbols were shed"; });
 }
 
 TEST(SlowestRoute, CannotHoldASessionUnderItsReserveByItself) {

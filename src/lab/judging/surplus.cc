@@ -25,6 +25,10 @@ class Sample {
     symbols = std::min<uint32_t>(symbols + crossing.symbols, plan_.edges[crossing.edge].symbols);
   }
 
+  void add(const Seizure& seizure) {
+    if (seizure.edge < symbols_.size()) seized_edges_.push_back(seizure.edge);
+  }
+
   void judge(SurplusFindings& findings) const {
     const Failures met = faults_met();
     const size_t spent = truth_.cuts().count_units(session_, met);
@@ -60,6 +64,10 @@ class Sample {
       }
       return false;
     });
+    // Symbols can wait in a relay until an attack that begins long after their launch.
+    for (const uint16_t edge : seized_edges_) {
+      if (symbols_[edge] < plan_.edges[edge].symbols) met.relays.insert(from(plan_.edges[edge]));
+    }
     return met;
   }
 
@@ -107,12 +115,15 @@ class Sample {
   const wire::Plan& plan_;
   const network::Session& session_;
   std::vector<uint32_t> symbols_;
+  std::vector<uint16_t> seized_edges_;
 };
 
 void check_samples(const network::Network& network, const Record& record, const Truth& truth,
                    SurplusFindings& findings) {
   std::multimap<uint64_t, const Crossing*> crossings;
   for (const Crossing& crossing : record.seen.crossings) crossings.emplace(crossing.sample, &crossing);
+  std::multimap<uint64_t, const Seizure*> seizures;
+  for (const Seizure& seizure : record.seen.seizures) seizures.emplace(seizure.sample, &seizure);
   std::set<uint64_t> judged;
   for (const Launch& launch : record.seen.launches) {
     if (!judged.insert(launch.sample).second) continue;
@@ -122,6 +133,7 @@ void check_samples(const network::Network& network, const Record& record, const 
     }
     Sample sample(network, truth, launch);
     for (auto [at, end] = crossings.equal_range(launch.sample); at != end; ++at) sample.add(*at->second);
+    for (auto [at, end] = seizures.equal_range(launch.sample); at != end; ++at) sample.add(*at->second);
     sample.judge(findings);
   }
 }

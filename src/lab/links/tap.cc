@@ -97,6 +97,10 @@ void Tap::on_accepted(const wire::SymbolsSummary& symbols) {
     witness_.notes().crossings.push_back({*sample, symbols.edge, symbols.count});
 }
 
+void Tap::on_seized(const wire::SymbolsSummary& symbols) {
+  if (const auto sample = sample_of(symbols)) witness_.notes().seizures.push_back({*sample, symbols.edge});
+}
+
 std::vector<SessionIndex> Tap::take_sending() {
   const std::set<SessionIndex> sending = std::exchange(sending_, {});
   return {sending.begin(), sending.end()};

@@ -27,6 +27,8 @@ class Tap final : public wire::Links {
 
   /// The core has verified these, and taken them. Only then do they count toward a surplus.
   void on_accepted(const wire::SymbolsSummary& symbols);
+  /// The core has sent these, into the hands of its attacker.
+  void on_seized(const wire::SymbolsSummary& symbols);
   /// The sessions whose data has left this sender since the last call.
   std::vector<SessionIndex> take_sending();
 

@@ -83,6 +83,7 @@ class Harness {
       attach(links, map, credentials.self);
       auto relay = adversary::BadRelay::create(runtime, *tap_, *shaper_, std::move(map), std::move(credentials));
       relay->observe(std::bind_front(&Tap::on_accepted, tap_.get()));
+      relay->observe_seized(std::bind_front(&Tap::on_seized, tap_.get()));
       obey([this, &relay = *relay] { relay.set_misbehaviour(slot_->misbehaviour()); });
       announce([&relay = *relay] { return relay.counters(); });
       return relay;
