@@ -305,7 +305,8 @@ Result<json::value> Client::fork(std::string_view peer) {
 
 Result<std::optional<std::set<std::string>>> Client::in_doubt(std::string_view peer) {
   RM_ASSIGN(const json::value fork, this->fork(peer));
-  if (!flag_at(fork, "/forked") || flag_at(fork, "/ends_by_itself")) return std::nullopt;
+  if (!flag_at(fork, "/forked") || flag_at(fork, "/ends_by_itself") || flag_at(fork, "/ends_if_sent_again"))
+    return std::nullopt;
   std::set<std::string> ids;
   for (const json::value& batch : list_at(fork, "/in_doubt")) ids.insert(text_at(batch, "/id"));
   return ids;

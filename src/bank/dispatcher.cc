@@ -151,7 +151,7 @@ Status Dispatcher::identify(const Group& group) {
   if (std::ranges::any_of(unknown, was_tried)) RM_TRY(check_chain(0, UINT64_MAX));
   // After a rollback, the files that are sent again get lower numbers.
   const uint64_t last = pages.front().accepted_through;
-  if (queue_.front().file.separator == kNoIdYet || last < position_.after) RM_TRY(reset_position(last));
+  if (queue_.front().file.separator == kNoIdYet || last < position_.checked) RM_TRY(reset_position(last));
   for (size_t i = 0; i < unknown.size(); ++i) {
     Parcel& parcel = *unknown[i];
     const Page& own = pages[2 * i + (parcel.file.separator == kNameIsReused ? 1 : 0)];
@@ -331,6 +331,9 @@ Status Dispatcher::file_as_sent(const std::vector<json::value>& receipts, const 
   if (receipts.empty()) return {};
   const uint64_t last = count_at(receipts.back(), "/seq");
   RM_TRY(check_chain(receipts.size(), last));
+  // A file that has been moved is no longer known as ours.
+  const std::string chain = text_at(receipts.back(), "/chain");
+  RM_TRY(set_position({position_.after, last, chain, position_.accepted, position_.doubted}));
   const std::vector<Parcel> parcels(queue_.begin(), queue_.begin() + static_cast<ptrdiff_t>(receipts.size()));
   size_t moved = 0;
   // Deferred only if no thread can be had.
@@ -345,7 +348,7 @@ Status Dispatcher::file_as_sent(const std::vector<json::value>& receipts, const 
     misses_file_ = true;
     return {};
   }
-  return set_position({last, text_at(receipts.back(), "/chain"), position_.accepted, position_.doubted});
+  return set_position({last, last, chain, position_.accepted, position_.doubted});
 }
 
 Status Dispatcher::write_as_sent(const std::vector<json::value>& receipts, const std::vector<Parcel>& parcels,
@@ -378,7 +381,8 @@ Status Dispatcher::find_position() {
     // Files are filed in order, so those still here come after the last receipt, unless it is the first one's own.
     RM_ASSIGN(const auto receipts, list_numbered(folder_.folder("receipts")));
     const bool is_own = !receipts.empty() && receipts.back().name == queue_.front().file.name + ".json";
-    position = {.after = receipts.empty() ? 0 : receipts.back().number - (is_own ? 1 : 0)};
+    const uint64_t after = receipts.empty() ? 0 : receipts.back().number - (is_own ? 1 : 0);
+    position = {.after = after, .checked = after};
     RM_TRY(save_position(private_folder_ / kPositionFile, *position));
   }
   position_ = std::move(*position);
@@ -397,14 +401,14 @@ Status Dispatcher::check_chain(size_t first, uint64_t through) {
   }
   RM_ASSIGN(const bool is_ours, has_only(client_, folder_.peer(), position_, through, ids));
   if (is_ours) return {};
-  return set_position({position_.after, position_.chain, position_.accepted, position_.accepted});
+  return set_position({position_.after, position_.checked, position_.chain, position_.accepted, position_.accepted});
 }
 
 Status Dispatcher::reset_position(uint64_t last) {
   // Ids are given in order, so if the first file has none, no file has.
   Position position = queue_.front().file.separator == kNoIdYet ? Position() : position_;
   RM_ASSIGN(const Page page, last > 0 ? client_.list_sent(folder_.peer(), last - 1) : Page());
-  position.after = last;
+  position.after = position.checked = last;
   position.chain = !page.batches.empty() && page.batches.front().seq == last ? page.batches.front().chain : "";
   return set_position(position);
 }

@@ -15,12 +15,13 @@ std::optional<Position> load_position(const std::filesystem::path& path) {
   if (!text) return std::nullopt;
   json::error_code not_json;
   const json::value saved = json::parse(as_text(*text), not_json);
-  return Position{count_at(saved, "/after"), text_at(saved, "/chain"), count_at(saved, "/accepted"),
-                  count_at(saved, "/doubted")};
+  return Position{count_at(saved, "/after"), count_at(saved, "/checked"), text_at(saved, "/chain"),
+                  count_at(saved, "/accepted"), count_at(saved, "/doubted")};
 }
 
 Status save_position(const std::filesystem::path& path, const Position& position) {
   const json::value saved{{"after", position.after},
+                          {"checked", position.checked},
                           {"chain", position.chain},
                           {"accepted", position.accepted},
                           {"doubted", position.doubted}};
@@ -29,13 +30,13 @@ Status save_position(const std::filesystem::path& path, const Position& position
 
 Result<bool> has_only(Client& client, std::string_view peer, const Position& position, uint64_t through,
                       const std::set<std::string>& ids) {
-  for (uint64_t seen = position.after - std::min<uint64_t>(position.after, 1); seen < through;) {
+  for (uint64_t seen = position.checked - std::min<uint64_t>(position.checked, 1); seen < through;) {
     RM_ASSIGN(const Page page, client.list_sent(peer, seen));
-    if (page.accepted_through < position.after) return false;
+    if (page.accepted_through < position.checked) return false;
     if (page.batches.empty() || page.batches.back().seq <= seen) break;
     for (const Batch& batch : page.batches) {
-      if (batch.seq == position.after && !position.chain.empty() && batch.chain != position.chain) return false;
-      if (batch.seq > position.after && batch.seq <= through && !ids.contains(batch.id)) return false;
+      if (batch.seq == position.checked && !position.chain.empty() && batch.chain != position.chain) return false;
+      if (batch.seq > position.checked && batch.seq <= through && !ids.contains(batch.id)) return false;
     }
     seen = page.batches.back().seq;
   }

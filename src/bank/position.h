@@ -12,6 +12,8 @@ namespace relaymesh::bank {
 struct Position {
   /// Every file that has its id comes after this batch.
   uint64_t after = 0;
+  /// The chain has been looked through this far. It runs ahead of `after` while receipts are being filed.
+  uint64_t checked = 0;
   /// Of that batch. Empty if it is not known.
   std::string chain;
   /// The files up to this number were accepted.
@@ -26,7 +28,7 @@ struct Position {
 std::optional<Position> load_position(const std::filesystem::path& path);
 Status save_position(const std::filesystem::path& path, const Position& position);
 
-/// Whether the outbox still has the position's batch, and from there to `through` none but these ids. A fork leaves
+/// Whether the outbox still has the checked batch, and from there to `through` none but these ids. A fork leaves
 /// another batch in the chain, or takes one away, and that outlives the disk that knows what was dropped.
 Result<bool> has_only(Client& client, std::string_view peer, const Position& position, uint64_t through,
                       const std::set<std::string>& ids);

@@ -146,6 +146,7 @@ std::optional<Fork> Reconciliation::fork() const {
         "batches uncollected here are older than the receiver's oldest name, and its vault does not show them";
   } else if (agreed_ && ours_.next_without_bytes(*agreed_)) {
     fork.reason = "the bytes of a batch that is pending here cannot be read, or are gone. Send it again";
+    fork.ends_if_sent_again = true;
   } else if (agreed_) {
     fork.reason = "the receiver has other bytes under the names of batches that are pending here";
   } else {

@@ -188,11 +188,9 @@ std::optional<Fork> Sender::fork(uint64_t after, size_t most) const {
   }
   const std::vector<Doubt>& all = fork_->in_doubt;
   const auto first = std::ranges::upper_bound(all, after, {}, [](const Doubt& doubt) { return doubt.batch.seq; });
-  return Fork{fork_->reason,
-              fork_->agreed_seq,
-              fork_->receiver_seq,
-              {first, first + std::min<size_t>(most, all.end() - first)},
-              fork_->ends_by_itself};
+  return Fork{fork_->reason,         fork_->agreed_seq,
+              fork_->receiver_seq,   {first, first + std::min<size_t>(most, all.end() - first)},
+              fork_->ends_by_itself, fork_->ends_if_sent_again};
 }
 
 void Sender::resolve(std::set<std::string> resend, Reply<void> reply) {

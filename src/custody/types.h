@@ -137,6 +137,8 @@ struct Fork {
   std::vector<Doubt> in_doubt;
   /// Once the receiving bank has collected its old batches. Nothing is then dropped.
   bool ends_by_itself = false;
+  /// The pending batches whose bytes are unreadable, under their ids. Nothing is then dropped either.
+  bool ends_if_sent_again = false;
 };
 
 struct OutboxStats {

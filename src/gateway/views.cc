@@ -167,6 +167,7 @@ json::value fork_view(std::string_view to, const std::optional<custody::Fork>& f
           {"forked", true},
           {"reason", fork->reason},
           {"ends_by_itself", fork->ends_by_itself},
+          {"ends_if_sent_again", fork->ends_if_sent_again},
           {"agreed_through", fork->agreed_seq},
           {"receiver_through", fork->receiver_seq},
           {"in_doubt", std::move(in_doubt)}};

@@ -242,6 +242,42 @@ TEST_F(DiskLostAfterAFork, ButWithNoForkTheyAreSentAgain) {
   EXPECT_EQ(gateway_.outbox, all);
 }
 
+TEST_F(SendingFaults, FilesThatWereFiledJustBeforeAStopAreNoSignOfAFork) {
+  gateway_.receipted = 0;
+  for (const char* name : {"a", "b", "c"}) drop(name, name);
+  ASSERT_TRUE(step());
+  // The filing stops at b, as at a kill.
+  fs::remove(at("sending/peer/000000000002-b"));
+  gateway_.receipted = 2;
+  ASSERT_TRUE(dispatcher_->step(0s));
+  ASSERT_THAT(in("sent"), ElementsAre(Key("a")));
+
+  const Batches all = gateway_.outbox;
+  gateway_.outbox.resize(2);
+  restart();
+  ASSERT_TRUE(step());
+  EXPECT_EQ(gateway_.outbox, all);
+  EXPECT_THAT(in("failed"), IsEmpty());
+}
+
+TEST_F(SendingFaults, FilesWaitWhileSendingOneAgainWouldEndAFork) {
+  gateway_.receipted = 0;
+  for (const char* name : {"a", "b"}) drop(name, name);
+  ASSERT_TRUE(step());
+  gateway_.in_doubt = {"a", "b"};
+  gateway_.tamper = [](const io::HttpRequest& request, io::HttpResponse& answer) {
+    if (request.path.at(1) != "forks") return;
+    answer = io::HttpResponse::json(200, R"({"to": "peer", "forked": true, "ends_if_sent_again": true,
+                                             "in_doubt": [{"seq": 1, "id": "a"}, {"seq": 2, "id": "b"}]})");
+  };
+  EXPECT_FALSE(step());
+  gateway_.tamper = nullptr;
+  gateway_.in_doubt.clear();
+  gateway_.receipted = 2;
+  ASSERT_TRUE(step());
+  EXPECT_THAT(in("sent"), ElementsAre(Key("a"), Key("b")));
+}
+
 TEST_F(SendingFaults, AFileWhoseAnswerWasLostIsNotSentAfterAForkAndALostDisk) {
   gateway_.tamper = [](const io::HttpRequest& request, io::HttpResponse& answer) {
     if (request.method == "PUT") answer = io::HttpResponse::error(504, "in_doubt", "lost");

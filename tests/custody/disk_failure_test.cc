@@ -95,6 +95,7 @@ TEST_F(DiskFailure, AFlippedBitInTheSpoolIsNeverSent) {
     EXPECT_EQ(channel->stream_bytes, 0);
   }
   EXPECT_THAT(receipt("a"), IsRefused(Code::kForked));
+  EXPECT_TRUE(alpha->fork(kBeta).value_or(custody::Fork{}).ends_if_sent_again);
 }
 
 TEST_F(DiskFailure, AFullSpoolTakesTheBatchThatMendsIt) {
