@@ -118,13 +118,15 @@ void Book::append(Label label, store::PayloadPtr payload) {
 }
 
 void Book::attach(uint64_t seq, store::PayloadPtr payload) {
-  const bool replaces = unreadable_.erase(seq) > 0;
+  unreadable_.erase(seq);
   if (seq <= history_.archived()) unarchive(seq);
+  const store::PayloadPtr replaced = history_.at(seq).payload;
   history_.attach(seq, std::move(payload));
   write_attach(changes_, seq);
-  if (!replaces) return count_held(history_.at(seq));
+  if (!replaced) return count_held(history_.at(seq));
   history_.drop_drafts();
-  recount();
+  if (seq <= collected()) return recount();
+  disk_bytes_ += store::disk_bytes_of(history_.at(seq).payload->extents()) - store::disk_bytes_of(replaced->extents());
 }
 
 void Book::note_losses(const store::Segments& segments) {
@@ -153,6 +155,7 @@ void Book::unarchive(uint64_t first) {
     write_head(changes_, head);
     history_.add_head(head);
   }
+  recount();
 }
 
 void Book::truncate(const Checkpoint& last) {

@@ -1,5 +1,7 @@
 // Damage is noticed, and costs only what is damaged.
 
+#include <ctime>
+
 #include "custody/salvage.h"
 #include "custody/store_check.h"
 #include "custody/two_banks.h"
@@ -267,6 +269,32 @@ TEST_F(Damage, SoundBatchesAreSalvagedWhicheverOtherFileOrPageOfNamesIsDamaged) 
   EXPECT_EQ(files_of_names, 3);
   // Each is lost with the file of its bytes, and with that of its name if that is archived.
   EXPECT_EQ(losses, 29 + 29 - kRecentNames);
+}
+
+/// Sending is the yardstick, in this process's own processor time.
+TEST_F(Damage, FetchingALostSegmentBackTakesWorkInProportionToIt) {
+  alpha.recent_names = 256;
+  restart(alpha);
+  connect();
+  const std::vector<std::string> ids = numbered("a", 20'000);
+  const std::clock_t began = std::clock();
+  put_all(ids);
+  time.run_for(5s);
+  const std::clock_t to_send = std::clock() - began;
+  kill(alpha);
+  SimulatedDisk::Image image = alpha.disk.snapshot();
+  const auto [segment, at] = find_batch(image, "a2");
+  segment.resize(at);
+  restart(alpha, image);
+  const std::clock_t restarted = std::clock();
+  connect();
+  time.run_for(60s);
+  EXPECT_LT(std::clock() - restarted, 4 * to_send);
+  EXPECT_EQ(alpha->outbox_stats(kBeta).batches_to_fetch, 0);
+  restart(beta, {});
+  connect();
+  time.run_for(5s);
+  EXPECT_EQ(inbox(), ids);
 }
 
 /// The parameter is how many names stay in memory.
