@@ -211,6 +211,7 @@ struct Copy::Step {
   Task done;
   size_t made = 0;  ///< So that a job that is run again goes on from there.
   uint64_t free_bytes = 0;
+  uint64_t size_bytes = 0;
 };
 
 void Copy::settle(std::vector<Operation> to_make, bool moves_mark, Task done) {
@@ -231,12 +232,14 @@ void Copy::settle(std::vector<Operation> to_make, bool moves_mark, Task done) {
         }
         if (step->moves_mark) RM_TRY(files->mark(step->position));
         RM_ASSIGN(step->free_bytes, files->all.free_bytes());
+        step->size_bytes = files->all.size_bytes();
         return {};
       },
       [this, step] {
         waiting_.reset();
         settled_ = step->position;
         free_bytes_ = step->free_bytes;
+        size_bytes_ = step->size_bytes;
         std::exchange(step->done, nullptr)();
       });
 }

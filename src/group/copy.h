@@ -32,6 +32,7 @@ class Copy {
   /// Every operation up to here has been made, and every sync among them has been followed by that of the position.
   [[nodiscard]] Position settled() const { return settled_; }
   [[nodiscard]] uint64_t free_bytes() const { return free_bytes_; }
+  [[nodiscard]] uint64_t size_bytes() const { return size_bytes_; }
   [[nodiscard]] bool is_idle() const { return queue_.is_idle(); }
 
   /// This process wrote all of it, so `finish` leaves nothing that a power loss could take.
@@ -73,6 +74,7 @@ class Copy {
   std::set<std::string> unsynced_;  ///< Files of the store.
   std::shared_ptr<Step> waiting_;   ///< The last in the queue, if it may yet take more.
   uint64_t free_bytes_ = UINT64_MAX;
+  uint64_t size_bytes_ = UINT64_MAX;
   bool is_sealed_ = false;
   bool is_own_work_ = true;
 };

@@ -25,7 +25,7 @@ BOOST_DESCRIBE_STRUCT(Checked, (), (topic, id))
 BOOST_DESCRIBE_STRUCT(Shipment, (),
                       (topic, feed, serial, from, tenure, operations, filling, adoption, keep_from, voids_old_copy,
                        is_damaged))
-BOOST_DESCRIBE_STRUCT(Applied, (), (topic, feed, shipments, position, is_adopted, stamp, free_bytes))
+BOOST_DESCRIBE_STRUCT(Applied, (), (topic, feed, shipments, position, is_adopted, stamp, free_bytes, size_bytes))
 BOOST_DESCRIBE_STRUCT(Broken, (), (topic, feed, holding))
 BOOST_DESCRIBE_STRUCT(Release, (), (topic))
 

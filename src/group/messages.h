@@ -166,6 +166,7 @@ struct Applied {
   bool is_adopted = false;
   Term stamp;  ///< As it is on disk, if the copy is adopted.
   uint64_t free_bytes = 0;
+  uint64_t size_bytes = UINT64_MAX;
 };
 
 /// The member does not have this feed, or has missed a part of it.

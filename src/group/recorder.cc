@@ -123,9 +123,15 @@ void Recorder::close() {
   is_closed_ = true;
 }
 
-void Recorder::limit_free_bytes(uint64_t bytes) {
+void Recorder::limit_space(uint64_t free_bytes, uint64_t size_bytes) {
   const std::lock_guard lock(mutex_);
-  most_free_bytes_ = bytes;
+  most_free_bytes_ = free_bytes;
+  most_size_bytes_ = size_bytes;
+}
+
+uint64_t Recorder::size_bytes() const {
+  const std::lock_guard lock(mutex_);
+  return std::min(disk_->size_bytes(), most_size_bytes_);
 }
 
 std::optional<Error> Recorder::failure() const {

@@ -54,7 +54,7 @@ class Recorder final : public store::Disk, public std::enable_shared_from_this<R
   /// Later changes fail, and so does the opening of a file.
   void close();
   /// The least that another copy has, which is all that the store may count on.
-  void limit_free_bytes(uint64_t bytes);
+  void limit_space(uint64_t free_bytes, uint64_t size_bytes);
   /// Of a write or a sync, and not a shortage.
   [[nodiscard]] std::optional<Error> failure() const;
 
@@ -67,7 +67,7 @@ class Recorder final : public store::Disk, public std::enable_shared_from_this<R
   }
   store::DiskResult<uint64_t> free_bytes() override;
   [[nodiscard]] uint64_t aside_bytes() const override { return disk_->aside_bytes(); }
-  [[nodiscard]] uint64_t size_bytes() const override { return disk_->size_bytes(); }
+  [[nodiscard]] uint64_t size_bytes() const override;
   [[nodiscard]] bool is_durable() const override { return disk_->is_durable(); }
   [[nodiscard]] bool is_settled() const override { return is_settled_; }
   store::DiskResult<store::FilePtr> create(const std::string& name) override;
@@ -112,6 +112,7 @@ class Recorder final : public store::Disk, public std::enable_shared_from_this<R
   Position taken_;
   std::multiset<Position> syncing_;  ///< Before each sync that is under way, or has failed.
   uint64_t most_free_bytes_ = UINT64_MAX;
+  uint64_t most_size_bytes_ = UINT64_MAX;
   std::optional<Error> failure_;
   bool is_closed_ = false;
 };

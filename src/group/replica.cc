@@ -42,6 +42,7 @@ void Replica::on_shipment(MemberId from, Shipment shipment) {
     inflow_->applied.shipments = std::max(inflow_->applied.shipments, shipments);
     inflow_->applied.position = target.settled();
     inflow_->applied.free_bytes = target.free_bytes();
+    inflow_->applied.size_bytes = target.size_bytes();
     acknowledge();
   });
   if (shipment.adoption != Adoption::kNone) return adopt(shipment.adoption, shipment.topic.term, applied);

@@ -108,11 +108,14 @@ void Tenure::advance() {
   const Feed* second = feed_of(second_);
   Position slowest = copy_.log.tip();
   uint64_t free_bytes = UINT64_MAX;
+  uint64_t size_bytes = UINT64_MAX;
   for (const auto& [member, feed] : feeds_) {
     slowest = std::min(slowest, feed.applied().position);
-    if (feed.applied().is_adopted) free_bytes = std::min(free_bytes, feed.applied().free_bytes);
+    if (!feed.applied().is_adopted) continue;
+    free_bytes = std::min(free_bytes, feed.applied().free_bytes);
+    size_bytes = std::min(size_bytes, feed.applied().size_bytes);
   }
-  recorder_->limit_free_bytes(free_bytes);
+  recorder_->limit_space(free_bytes, size_bytes);
   // A follower is never ahead of the second holder, which can then bring it up from its log if it takes over.
   const Position followed = second != nullptr ? second->applied().position : second_ == 0 ? copy_.log.tip() : 0;
   for (auto& [member, feed] : feeds_) {

@@ -215,6 +215,21 @@ TEST_F(Ailing, ButNotOneThatHasLessRoomThanABacklogLeaves) {
   EXPECT_TRUE(group.run_until_whole(all));
 }
 
+TEST_F(Ailing, TheSmallestHoldersDiskSaysWhatCouldNeverFit) {
+  const group::Record record = group.member(1)->report().shards[0].record;
+  group.disk(6 - record.owner - record.second).set_capacity(400 << 20);
+  group.run_traffic(10s);
+  EXPECT_EQ(group.disk_of_store(group.member(1)->owner(0).value(), 0)->size_bytes(), 400 << 20);
+}
+
+/// Those may be all that lead to one peer.
+TEST_F(Ailing, AnOwnerThatLosesHalfOfItsRelaysWaitsForNoUpload) {
+  group.hosts_are_busy = true;
+  for (const group::MemberId member : {2, 3}) group.member(member)->set_reach(2 * VirtualGroup::kRelays);
+  group.run_traffic(20s);
+  known_bug("it keeps its shards", [&] { EXPECT_EQ(shards_held_by(1, true), 0) << "it keeps its shards"; });
+}
+
 TEST_F(Ailing, OneRelayThatIgnoresAnOwnerCutsNoUpload) {
   group.hosts_are_busy = true;
   const size_t before = shards_held_by(1, true);
