@@ -22,9 +22,23 @@ constexpr uint64_t kTimesInPeriod = 16;
 constexpr uint64_t kLeastAllowanceBytes = 256 * 1024 * 1024;
 constexpr uint64_t kRoughLabelBytes = 100;
 
+/// Dates each batch by the earlier of two lists. A clock that stood still or began late makes no date too early.
+std::vector<Collection> earlier_of(std::vector<Collection> dates, const std::vector<Collection>& others) {
+  dates.insert(dates.end(), others.begin(), others.end());
+  std::ranges::sort(dates, {}, [](const Collection& date) { return std::pair(date.seq, date.at); });
+  std::vector<Collection> earliest;
+  for (const Collection& date : dates) {
+    if (!earliest.empty() && earliest.back().seq == date.seq) continue;
+    while (!earliest.empty() && earliest.back().at >= date.at) earliest.pop_back();
+    earliest.push_back(date);
+  }
+  return earliest;
+}
+
 /// Of a History or a Chain.
 template <typename Names, typename Collections>
-Bytes answer_from(const Names& chain, const Collections& collections, Duration now, uint64_t after, uint64_t through) {
+Bytes answer_from(const Names& chain, const Collections& collections, const std::vector<Collection>& senders_dates,
+                  Duration now, uint64_t after, uint64_t through) {
   // With a collection of its own.
   constexpr size_t kLabelBytesBesideNames = 54;
   uint64_t seq = std::max(after, chain.base().seq);
@@ -35,7 +49,9 @@ Bytes answer_from(const Names& chain, const Collections& collections, Duration n
     if (bytes > protocol::kMaxAnswerBytes) break;
     answer.labels.push_back(label);
   }
-  answer.collections = collections_within(collections, answer.start.seq, answer.start.seq + answer.labels.size());
+  const uint64_t end = answer.start.seq + answer.labels.size();
+  answer.collections = earlier_of(collections_within(collections, answer.start.seq, end),
+                                  collections_within(senders_dates, answer.start.seq, end));
   for (Collection& collection : answer.collections) collection.at = std::min(collection.at - now, Duration());
   return encode(answer);
 }
@@ -104,8 +120,9 @@ void Answerer::answer_names(const NamesQuestion& question) {
   const uint64_t through = std::min(question.through, durable_);
   const auto answer = [=, this](const Chain* stretch) {
     const Duration now = context_.clock();
-    finish(stretch != nullptr ? answer_from(*stretch, forgotten_.collections(), now, after, through)
-                              : answer_from(book_.chain(), book_.collections(), now, after, through));
+    finish(stretch != nullptr
+               ? answer_from(*stretch, forgotten_.collections(), book_.senders_dates(), now, after, through)
+               : answer_from(book_.chain(), book_.collections(), book_.senders_dates(), now, after, through));
   };
   if (after >= book_.chain().base().seq) return answer(nullptr);
   charge(forgotten_.find(through > after ? after + 1 : after, context_.clock() - question.within, answer));

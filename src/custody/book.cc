@@ -57,6 +57,7 @@ void Book::copy_marks(const Book& other) {
   for (const auto& [id, sha256] : other.dropped_) note_dropped(id, sha256, other.dropped_until_);
   set_forked(other.forked_);
   keep_names_longer(other.names_longer_);
+  set_senders_dates(other.senders_dates_);
   set_collected_ahead(other.collected_ahead_, other.ahead_chain_);
 }
 
@@ -249,6 +250,12 @@ void Book::set_collected_ahead(uint64_t through, const Cursor& chain) {
   collected_ahead_ = through;
   ahead_chain_ = chain;
   write_ahead(changes_);
+}
+
+void Book::set_senders_dates(std::vector<Collection> dates) {
+  if (dates == senders_dates_) return;
+  senders_dates_ = std::move(dates);
+  write_senders_dates(changes_);
 }
 
 void Book::save_part(Part part) {

@@ -96,6 +96,8 @@ class Book {
   [[nodiscard]] uint64_t collected_ahead() const { return collected_ahead_; }
   /// A place at or after those, in the chain that they belong to.
   [[nodiscard]] const Cursor& ahead_chain() const { return ahead_chain_; }
+  /// When the sender says that it heard of collections. They are only told back to it, and age nothing here.
+  [[nodiscard]] const std::vector<Collection>& senders_dates() const { return senders_dates_; }
 
   /// Takes all but the entries, their first heads and the part from a book with the same chain.
   void copy_marks(const Book& other);
@@ -127,6 +129,7 @@ class Book {
   /// Than the retention that `age` is given.
   void keep_names_longer(Duration by);
   void set_collected_ahead(uint64_t through, const Cursor& chain = {});
+  void set_senders_dates(std::vector<Collection> dates);
   /// If there is a part already, this is a longer one of the same batch.
   void save_part(Part part);
   void drop_part();
@@ -165,6 +168,7 @@ class Book {
   void write_mark(Writer& writer) const;
   void write_epoch(Writer& writer) const;
   void write_ahead(Writer& writer) const;
+  void write_senders_dates(Writer& writer) const;
   void write_part(Writer& writer, size_t first_chunk) const;
   void write_firm(Writer& writer) const;
   void write_dropped(Writer& writer, const std::string& id, const crypto::Digest& sha256) const;
@@ -223,6 +227,7 @@ class Book {
   uint64_t collected_ahead_ = 0;
   Cursor ahead_chain_;
   Duration names_longer_{};
+  std::vector<Collection> senders_dates_;
 };
 
 }  // namespace relaymesh::custody

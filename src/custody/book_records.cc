@@ -88,6 +88,13 @@ void Book::write_ahead(Writer& writer) const {
   });
 }
 
+void Book::write_senders_dates(Writer& writer) const {
+  write_own(writer, RecordKind::kSendersDates, [&](Writer& fields) {
+    write_list(fields, senders_dates_,
+               [](Writer& out, const Collection& date) { out.varint(date.seq).varint(date.at.count()); });
+  });
+}
+
 void Book::write_part(Writer& writer, size_t first_chunk) const {
   write_own(writer, RecordKind::kPart, [&](Writer& fields) {
     fields.varint(part_ ? part_->bytes : 0);
@@ -125,6 +132,7 @@ void Book::write_snapshot(Writer& writer) const {
   if (mark_.seq > 0) write_mark(writer);
   write_epoch(writer);
   if (names_longer_ > Duration()) write_seq(writer, RecordKind::kNamesLonger, names_longer_.count());
+  if (!senders_dates_.empty()) write_senders_dates(writer);
   if (forked_) write_seq(writer, RecordKind::kForked, 1);
   if (collected_ahead_ > 0) write_ahead(writer);
   if (part_) write_part(writer, 0);
@@ -162,6 +170,10 @@ void Book::replay(RecordKind kind, RecordReader& record) {
     }
     case RecordKind::kNamesLonger:
       return keep_names_longer(Duration(reader.varint(kMaxSeq)));
+    case RecordKind::kSendersDates:
+      return set_senders_dates(read_list(reader, reader.remaining(), [](Reader& in) {
+        return Collection{in.varint(kMaxSeq), read_clock(in)};
+      }));
     case RecordKind::kDropHeads:
       return drop_heads(reader.varint(history_.recent_heads().size()));
     case RecordKind::kEpoch:

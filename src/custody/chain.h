@@ -52,6 +52,8 @@ struct Checkpoint {
 struct Collection {
   uint64_t seq = 0;
   Duration at{};
+
+  bool operator==(const Collection&) const = default;
 };
 
 /// Those of the rising `collections` that date the batches in (after, through], with none past `through`.

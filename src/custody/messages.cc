@@ -26,6 +26,21 @@ std::optional<T> if_finished(const Reader& reader, T value) {
   return value;
 }
 
+void write_dates(Writer& writer, const Dates& dates) {
+  uint64_t seq = 0;
+  write_list(writer, dates.collections, [&](Writer& out, const Collection& next) {
+    out.varint(next.seq - std::exchange(seq, next.seq)).varint(std::clamp(-next.at, Duration(), kMostAge) / 1s);
+  });
+}
+
+Dates read_dates(Reader& reader) {
+  uint64_t seq = 0;
+  return {read_list(reader, kMostDates, [&](Reader& in) {
+    seq += in.varint(kMaxSeq - seq);
+    return Collection{seq, -std::chrono::seconds(in.varint(kMostAge / 1s))};
+  })};
+}
+
 Question read_question(Reader& reader) {
   switch (reader.varint(std::variant_size_v<Question> - 1)) {
     case 1:
@@ -51,6 +66,8 @@ Question read_question(Reader& reader) {
       return Recall{.first = reader.varint(kMaxSeq), .last = reader.varint(kMaxSeq)};
     case 6:
       return Echo{reader.varint()};
+    case 7:
+      return read_dates(reader);
     default:
       return HeadQuestion{Duration(reader.varint(kMaxSeq))};
   }
@@ -166,7 +183,8 @@ Bytes encode(const Question& question) {
                         [&](const BytesQuestion& bytes) { writer.varint(bytes.seq).varint(bytes.piece); },
                         [&](const SmallBatchesQuestion& small) { writer.varint(small.first).varint(small.count); },
                         [&](const Recall& recall) { writer.varint(recall.first).varint(recall.last); },
-                        [&](const Echo& echo) { writer.varint(echo.challenge); }},
+                        [&](const Echo& echo) { writer.varint(echo.challenge); },
+                        [&](const Dates& dates) { write_dates(writer, dates); }},
              question);
   return writer.take();
 }
@@ -215,7 +233,8 @@ Bytes encode(const NamesAnswer& answer) {
   write(writer, answer.start);
   write_list(writer, answer.labels, write_label);
   write_extension(writer, kCollectionsTag, [&](Writer& value) {
-    for (const auto& [seq, at] : answer.collections) value.varint(seq - answer.start.seq).varint(-at.count());
+    for (const auto& [seq, at] : answer.collections)
+      value.varint(seq - answer.start.seq).varint(std::min(-at, kMostAge).count());
   });
   return writer.take();
 }

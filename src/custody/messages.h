@@ -127,8 +127,17 @@ struct Echo {
   uint64_t challenge = 0;
 };
 
+/// When the sender heard of each collection. The receiver's own dates are too late after a refill or a stop, and the
+/// sender will need true ones if it loses its disk. Answered with no bytes.
+struct Dates {
+  /// Rising, by a clock that reads zero as this is asked.
+  std::vector<Collection> collections;
+};
+inline constexpr size_t kMostDates = 2049;
+
 /// Its place is a question's kind on the wire, so new ones go last.
-using Question = std::variant<HeadQuestion, Position, NamesQuestion, BytesQuestion, SmallBatchesQuestion, Recall, Echo>;
+using Question =
+    std::variant<HeadQuestion, Position, NamesQuestion, BytesQuestion, SmallBatchesQuestion, Recall, Echo, Dates>;
 
 Bytes encode(const Progress& progress, const Epoch& usual = {});
 Bytes encode(const Question& question);

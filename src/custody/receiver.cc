@@ -43,6 +43,8 @@ Receiver::Receiver(Context& context, Book& book, Task on_change)
 
 void Receiver::on_open(protocol::ReceiveChannel& channel) {
   link_ = std::make_unique<Link>(*this, channel);
+  // If a refill was cut short, this channel may give its numbers to other batches.
+  book_.set_senders_dates(collections_within(book_.senders_dates(), 0, book_.collected()));
   if (standing_ == Standing::kStranger) abort(stranger_cause(book_.peer()));
 }
 
@@ -278,6 +280,10 @@ void Receiver::on_question(ByteView bytes, std::function<void(Bytes)> answer) {
                           answer({});
                           take_echo(echo);
                         },
+                        [&](const Dates& dates) {
+                          answer({});
+                          take_dates(dates);
+                        },
                         [&](const auto& wanted) { answerer_.ask(wanted, std::move(answer)); }},
              *question);
 }
@@ -285,6 +291,14 @@ void Receiver::on_question(ByteView bytes, std::function<void(Bytes)> answer) {
 void Receiver::keep_names_for_sender(Duration wanted) {
   const Duration covered = context_.options.names_kept_for() + context_.options.receipt_retention;
   book_.keep_names_longer(std::max(std::min(wanted, kLongestKeptForSender) - covered, Duration()));
+}
+
+void Receiver::take_dates(Dates dates) {
+  // Once is all that a sender needs, and bounds what it can have written here.
+  if (std::exchange(link_->has_dates, true)) return;
+  for (Collection& collection : dates.collections) collection.at += context_.clock();
+  book_.set_senders_dates(std::move(dates.collections));
+  commit_timer_.set_within(0us);
 }
 
 void Receiver::answer_heads() {

@@ -64,6 +64,7 @@ class Receiver : public protocol::StreamSink {
   void send_status_urgently();
   /// For as long as the vault would not.
   void keep_names_for_sender(Duration wanted);
+  void take_dates(Dates dates);
   void answer_heads();
   [[nodiscard]] HeadAnswer head_answer();
   void take_position(const Position& position);
@@ -116,6 +117,7 @@ class Receiver : public protocol::StreamSink {
     /// How many more urgent statuses should carry the mark, since any one may be skipped.
     int mark_repeats = 0;
     bool answering_heads = false;
+    bool has_dates = false;
     bool aborted = false;
     Lifetime lifetime;
   };

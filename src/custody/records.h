@@ -35,6 +35,7 @@ enum class RecordKind : uint8_t {
   kNamesLonger = 22,
   kDropHeads = 25,
   kEpoch = 26,
+  kSendersDates = 27,
   kDropped = 30,
 };
 

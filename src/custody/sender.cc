@@ -234,6 +234,7 @@ void Sender::start_stream() {
   take_progress();
   --link_->open_positions;
   list_missing();
+  tell_dates();
   tell_position();
   poll_if_awaited();
   link_->fetcher.emplace(context_, book_, link_->channel, std::bind_front(&Sender::supply, this));
@@ -254,11 +255,24 @@ void Sender::tell_position() {
                           .collected = has_mark() ? book_.collected() : 0,
                           .awaited = fork_ && awaits_old_batches() ? link_->head.head.seq : 0,
                           .read = link_->read};
+  tell(position);
+}
+
+void Sender::tell(const Question& news) {
   ++link_->open_positions;
-  link_->channel.ask(encode(position), 0, [this](ByteView) {
+  link_->channel.ask(encode(news), 0, [this](ByteView) {
     --link_->open_positions;
     take_progress();
   });
+}
+
+void Sender::tell_dates() {
+  if (book_.collected() == 0) return;
+  Dates dates{{{book_.chain().base().seq, -context_.options.names_kept_for()}}};
+  for (const auto& [seq, at] : book_.collections()) {
+    if (dates.collections.size() < kMostDates) dates.collections.push_back({seq, at - context_.clock()});
+  }
+  tell(dates);
 }
 
 void Sender::append(Label label, store::PayloadPtr payload) {

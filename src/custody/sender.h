@@ -76,6 +76,9 @@ class Sender : public protocol::StreamSource {
   Signed sign(uint64_t seq);
   void start_stream();
   void tell_position();
+  void tell_dates();
+  /// Echoes and cursors wait for its answer, which also keeps the open questions few.
+  void tell(const Question& news);
   void list_missing();
   void cross_off(uint64_t first, uint64_t last);
   /// A count of zero tells the operator that two copies exist again, so it falls only once its cause is synced.

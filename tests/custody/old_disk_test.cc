@@ -119,8 +119,38 @@ TEST_F(OldDisk, ARefillAndThenAWipeReviveNoName) {
   ASSERT_FALSE(alpha->knows(kBeta, "rent"));
   restart(alpha, {});
   connect();
-  const uint64_t seq = value_of(put("rent")).seq;
-  known_bug("it got the old receipt", [&] { EXPECT_EQ(seq, 3) << "it got the old receipt"; });
+  EXPECT_THAT(put("rent"), HasReceipt(3));
+}
+
+TEST_F(OldDisk, NorDoesAStopOfTheReceiverAndEachNameLastsItsTime) {
+  use({.retention = 1s, .name_retention = 1min}, {.retention = 1s, .name_retention = 1min});
+  deliver_and_collect({"forgotten"});
+  time.run_for(30s);
+  deliver_and_collect({"rent", "last"});
+  kill(beta);
+  time.run_for(30s);
+  ASSERT_TRUE(start(beta));
+  connect();
+  // It has stored the dates.
+  restart(beta);
+  restart(beta);
+  restart(alpha, {});
+  connect();
+  EXPECT_THAT(put("forgotten"), HasReceipt(4));
+  time.run_for(12s);
+  EXPECT_THAT(put("rent"), HasReceipt(2));
+  time.run_for(12s);
+  EXPECT_THAT(put("rent"), HasReceipt(5));
+}
+
+TEST_F(OldDisk, TheSendersDatesDoNotShortenTheReceiversOwnRetention) {
+  use(kBrief, {.retention = 1min, .name_retention = 1min});
+  deliver_and_collect({"a", "b"});
+  kill(beta);
+  time.run_for(2min);
+  ASSERT_TRUE(start(beta));
+  connect(10s);
+  EXPECT_EQ(value_of(get(1)).bytes, content("a"));
 }
 
 TEST_F(OldDisk, APeerWithNoVaultMakesItWaitForRoomInstead) {
@@ -255,6 +285,30 @@ TEST_F(OldDisk, AForkStopsRetentionAtBothBanksAcrossRestarts) {
   ASSERT_TRUE(resolve({}));
   time.run_for(5min);
   EXPECT_THAT(inbox(), IsEmpty());
+}
+
+TEST_F(OldDisk, NorDoesAMapThatLeavesTheForkedSessionOutLetItAge) {
+  use({.retention = 1min, .name_retention = 2min}, {.retention = 1min, .name_retention = 2min});
+  make_fork_of_collected_batches();
+  channel.reset();
+  set_sessions({});
+  time.run_for(5min);
+  restart(alpha);
+  restart(beta);
+  time.run_for(5min);
+  set_sessions({{.from = kAlpha, .to = kBeta}});
+  connect();
+  EXPECT_THAT(inbox(), ElementsAre("x"));
+  ASSERT_TRUE(resolve({"b", "c"}));
+  EXPECT_THAT(receipt("c"), HasReceipt(3));
+  EXPECT_THAT(inbox(), ElementsAre("x", "b", "c"));
+
+  ASSERT_TRUE(collect(3));
+  time.run_for(15s);
+  channel.reset();
+  set_sessions({});
+  time.run_for(5min);
+  EXPECT_EQ(alpha->outbox_stats(kBeta).stored_bytes + beta->inbox_stats(kAlpha).stored_bytes, 0);
 }
 
 TEST_F(OldDisk, ANameThatWasUsedAgainIsNotAnsweredForFromAnOldDisk) {
