@@ -14,3 +14,4 @@ names a live incarnation: nothing old can be replayed, and a clone with a slow c
 **Test.** `Succession` in `tests/links/succession_test.cc` and `tests/protocol/succession_test.cc`.
 
 **Cost.** A restart under a clock that reads before the last start waits about a second for its links. A replacement with such a clock yields to the old process, if that returns.
+That is open: `Succession.NorDoesItStopAReplacementWhoseClockIsBehind` is expected to fail. An empty disk has nothing but its clock to show that it is the later one, and no other order was tried.

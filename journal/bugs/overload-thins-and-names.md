@@ -6,7 +6,8 @@
 - **Cause.** A link is given up after 10 s of silence. Mixers miss their deadlines in a congested mesh, and each top-up is billed.
   A relay that answers nothing for long looks just like a dead one.
 - **Fix.** None. No batch is lost by any of them.
-- **Test.** Three tests in `tests/protocol/hard_times_test.cc`, expected to fail.
+- **Test.** `HardTimes.AGatewayThatStallsForFifteenSecondsLosesNoSymbols`, `RelaysWithAlmostNoProcessorTimeAreNotNamed` and
+  `ACongestedGatewayStaysNearTheOptimum`, expected to fail.
 - **What was tried.** [Admission](../admission.md) and [thin generations](../thin-generations.md) tell of earlier attempts.
   A congested gateway that goes on recoding, with the most patience, passes the test of the bill. With London on 0.4 and 0.2 of a core
   (`overload_bench examples/close --crowd london`, one run each) it carried about as much, but the longest stall at 0.4 rose from 6.9 to 11.4 s.

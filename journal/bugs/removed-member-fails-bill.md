@@ -8,5 +8,6 @@
 - **Test:** `CoordinatorTest.AGatewayThatStopsForGoodPostsItsLastPage`, and on real processes
   `test_a_shard_that_is_handed_on_has_all_its_payload_in_the_statement`.
 - **Cost:** A stop takes up to 2 s longer when a coordinator is silent. The gateway then logs `ledger_pages_unposted`, and `bill` still names the open page.
-  A gateway that starts again that day, and cannot post, is missed by `bill` only from the next day on.
+- **Open:** A gateway that starts again that day, and cannot post, is missed only by a `bill` that includes the next day, since its last page is closed
+  (`LacksThePageOfAGatewayThatStartedAgainTodayAndCannotPost`, expected to fail). Nothing was tried. Peers' pages could say when they last had its receipts.
 - **Rejected:** Excusing the open page in `bill`, which would hide real gaps.

@@ -4,6 +4,7 @@
 #include "admin/served_ledger.h"
 #include "gateway/ledger_members.h"
 #include "network/signed_map.h"
+#include "support/known_bug.h"
 
 namespace relaymesh::admin {
 namespace {
@@ -257,6 +258,17 @@ TEST_F(BillTest, LacksNoPageOfAListedMemberThatNeverAnswered) {
   for (const uint32_t member : gateway::members_with_pages(report)) counts.place.members[member] = day;
   post(kEast, counts);
   EXPECT_THAT(lacks(), ElementsAre("east: member 2 has no page for 2027-01-31"));
+}
+
+TEST_F(BillTest, LacksThePageOfAGatewayThatStartedAgainTodayAndCannotPost) {
+  post_east(1, 0, 0);
+  node::LedgerPage later = page();
+  later.id = later.place.sequence = 2;
+  later.place.counted_from = day + 2h;
+  later.place.counted_until = day + 3h;
+  later.payload_bytes[kEast] = kGb;
+  post(kWest, later);
+  known_bug("nothing is named", [&] { EXPECT_FALSE(lacks().empty()) << "nothing is named"; });
 }
 
 TEST_F(BillTest, LacksThePagesOfAMembersEarlierDisk) {

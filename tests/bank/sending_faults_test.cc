@@ -278,6 +278,27 @@ TEST_F(SendingFaults, FilesWaitWhileSendingOneAgainWouldEndAFork) {
   EXPECT_THAT(in("sent"), ElementsAre(Key("a"), Key("b")));
 }
 
+TEST_F(SendingFaults, ADroppedFileThatTheBankSubmitsAgainIsNotHeldAfterARestart) {
+  gateway_.dropped = {{"a", "one"}};
+  gateway_.refusals["a"] = {422, "infeasible"};
+  drop("a", "one");
+  ASSERT_FALSE(step());
+  gateway_.refusals.clear();
+  restart();
+  ASSERT_TRUE(step());
+  known_bug("it is held", [&] { EXPECT_THAT(in("failed"), IsEmpty()) << "it is held"; });
+}
+
+/// Version 0.2.0 kept no position, and this bank has moved its receipts away.
+TEST_F(SendingFaults, AFreshFileThatAnUpgradeFindsUnsentIsNotHeld) {
+  gateway_.outbox = {{"last month's", ""}, {"today's", ""}};
+  gateway_.forgotten = 1;
+  std::ofstream(at("sending/peer/000000000001-a")) << "one";
+  restart();
+  ASSERT_TRUE(step());
+  known_bug("it is held", [&] { EXPECT_THAT(in("failed"), IsEmpty()) << "it is held"; });
+}
+
 TEST_F(SendingFaults, AFileWhoseAnswerWasLostIsNotSentAfterAForkAndALostDisk) {
   gateway_.tamper = [](const io::HttpRequest& request, io::HttpResponse& answer) {
     if (request.method == "PUT") answer = io::HttpResponse::error(504, "in_doubt", "lost");

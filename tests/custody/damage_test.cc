@@ -88,6 +88,8 @@ TEST_F(Damage, ADiskThatTurnsReadOnlyStillServesItsBatchesAndReceipts) {
   const auto kept =
       await<custody::ReceiptPage>([&](auto reply) { alpha->all_receipts(kBeta, true, {}, {.id = "b"}, reply); });
   EXPECT_EQ(kept.value().receipts.at(0).seq, 2);
+  EXPECT_TRUE(custody::verify(kept.value().receipts.at(0), *map));
+  EXPECT_THAT(receipt("b", 0s), IsRefused(Code::kDiskFailed));
   EXPECT_THAT(collect(1), IsRefused(Code::kDiskFailed));
   EXPECT_THAT(put("d"), IsRefused(Code::kDiskFailed));
   EXPECT_EQ(channel->stream_bytes, 0);

@@ -542,6 +542,20 @@ TEST_F(OldDisk, AWipeDoesNotStartANamesRetentionAgain) {
   EXPECT_THAT(put("rent"), HasReceipt(3));
 }
 
+TEST_F(OldDisk, ARefilledBurstKeepsItsTimesThoughItsNamesAreArchivedMeanwhile) {
+  channel->loses_statuses = true;
+  for (const std::string& id : numbered("a", 8)) ASSERT_THAT(put_sized(id, 700'000, 2s), IsNotYet());
+  connect();
+  const custody::SigningTime stored_at = value_of(receipt("a1")).stored.time;
+  time.run_for(1h);
+  restart(beta, {});
+  connect(0s);
+  channel->window_bytes = 20'000;
+  time.run_for(1min);
+  for (uint64_t seq = 1; seq <= 8; ++seq)
+    EXPECT_TRUE(beta->proof(kAlpha, seq).value().stored.time <= stored_at) << "signed anew";
+}
+
 TEST_F(OldDisk, ARefilledBurstOfUncollectedBatchesKeepsItsTimes) {
   channel->loses_statuses = true;
   for (const char* id : {"a", "b", "c"}) ASSERT_THAT(put_sized(id, 700'000, 2s), IsNotYet());

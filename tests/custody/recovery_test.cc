@@ -188,6 +188,8 @@ TEST_F(Recovery, PendingBatchesOlderThanTheReceiversNamesAreInDoubt) {
   ASSERT_TRUE(resolve({}));
   EXPECT_THAT(put("y"), HasReceipt(4));
   EXPECT_THAT(put("z"), HasReceipt(5));
+  // It was past its retention, and lasted only as the last name.
+  EXPECT_THAT(put("y"), HasReceipt(6));
 }
 
 TEST_F(Recovery, AWipedSenderCarriesOnFromTheReceiversOldestName) {

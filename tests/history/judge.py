@@ -145,6 +145,8 @@ def never_stale(history: History) -> Findings:
                if not history.may_not_know_peer(proof)]
     claims += [(page, page.answer["accepted_through"]) for page in history.of("outbox", 200)
                if "accepted_through" in page.answer]
+    claims += [(page, page.seq) for page in history.of("outbox", 200)
+               if "accepted_through" not in page.answer and not page.answer["batches"]]
     claims += [(page, page.answer["stored_through"]) for page in pages if "stored_through" in page.answer]
     claims += [(page, max(page.seq, history.collect_begun.before(page.end)))
                for page in pages if not page.answer["batches"]]

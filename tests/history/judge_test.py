@@ -162,6 +162,7 @@ class JudgeTest(unittest.TestCase):
         self.expect_of(self.add(15, "outbox", 200, outbox("pending", "pending")), "refusals_have_no_effect")
         self.expect_of(self.add(60, "outbox", 200, outbox("receipted", "receipted", "pending")), "never_stale")
         self.expect_of(self.add(60, "outbox", 200, outbox("receipted", "receipted")), "never_stale")
+        self.expect_of(self.add(60, "outbox", 200, {"batches": [], "collected_through": 0}, seq=2), "never_stale")
         self.expect_of(self.add(60, "outbox", 200, outbox(*["collected"] * 3, collected=3)), "collection_stands")
 
     def test_a_pending_batch_is_passed_only_if_the_senders_disk_is_lost(self) -> None:

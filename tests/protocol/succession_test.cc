@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "protocol/small_mesh.h"
+#include "support/known_bug.h"
 #include "wire/messages.h"
 
 namespace relaymesh::testing {
@@ -47,6 +48,22 @@ TEST_P(Succession, AMachineThatComesBackStopsAndItsReplacementGoesOn) {
   EXPECT_FALSE(newest().displaced);
   mesh.offer(100'000);
   EXPECT_TRUE(mesh.drain());
+}
+
+TEST_P(Succession, NorDoesItStopAReplacementWhoseClockIsBehind) {
+  StreamMesh::Bank& original = newest();
+  original.node.pause();
+  for (const NodeId relay : mesh.mesh.network().neighbours(bank())) mesh.mesh.reset(bank(), relay);
+  mesh.mesh.time.run_for(20s);
+  mesh.mesh.wall_offset = -1h;
+  mesh.start(bank());
+  mesh.offer(100'000);
+  ASSERT_TRUE(mesh.drain());
+
+  original.node.resume();
+  mesh.mesh.time.run_for(5s);
+  EXPECT_NE(original.displaced, newest().displaced);
+  known_bug("the replacement stopped", [&] { EXPECT_FALSE(newest().displaced) << "the replacement stopped"; });
 }
 
 TEST(Incarnations, OfTwoLoneProcessesOnlyTheLaterMaySignForTheOther) {

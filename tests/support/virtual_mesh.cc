@@ -317,7 +317,9 @@ void VirtualMesh::change_map(const std::function<void(network::Map&)>& change) {
 }
 
 VirtualNode& VirtualMesh::spawn(NodeId id, double clock_rate) {
-  return *processes_[index(id)].emplace_back(std::make_unique<VirtualNode>(*this, id, clock_rate));
+  VirtualNode& process = *processes_[index(id)].emplace_back(std::make_unique<VirtualNode>(*this, id, clock_rate));
+  process.wall_offset = wall_offset;
+  return process;
 }
 
 void VirtualMesh::cut(NodeId from, NodeId to, bool is_cut) {

@@ -103,6 +103,8 @@ class VirtualMesh {
   void set_jitter(NodeId from, NodeId to, Duration most) { jitter_[{from, to}] = most; }
 
   VirtualTime time;
+  /// Of the processes that start from now on.
+  Duration wall_offset{};
   /// Sees every frame that a link takes.
   std::function<void(const VirtualNode& from, NodeId to, const wire::Frame& frame)> on_send;
   /// Sees every frame just before the node at the other end does.
