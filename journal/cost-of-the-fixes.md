@@ -15,3 +15,30 @@ Every lab run acknowledged all 16,325 batches, with no violation. A cell is the 
 
 The likely causes are the sender's commit before each receipt, and the note that is made for each file. They were not measured apart.
 The lab's stores were in memory, so that commit costs more on a disk than this shows.
+
+## The second journal, denials that ask the peer, and idle sessions' checks
+
+`46ddf1d` and `1aebdc2` ran in turn on such a machine, with seeds 911 to 913 and traces of 15 s. Every lab run passed, with every batch acknowledged. The fixes were not measured apart.
+
+| | Before | After |
+|---|---|---|
+| Hostile `close`, 3 Gbit/s: p99, ms | 563 (531 to 776) | 701 (574 to 820) |
+| Its bill, of three copies | 0.492 (0.489 to 0.499) | 0.493 (0.489 to 0.501) |
+| At 6 Gbit/s: p99, s | 7.7 (7.4 to 8.2) | 7.4 (6.3 to 9.4) |
+| Its bill | 0.510 (0.510 to 0.520) | 0.514 (0.511 to 0.521) |
+| `small`, with stores on disk: p50, ms | 44 (38 to 44) | 43 (40 to 45) |
+| Files a second each way, by hot folders | 1,813 (1,807 to 1,901) | 1,657 (1,582 to 1,795) |
+| Files a second, by `send` | 3,887 (3,322 to 3,907) | 3,374 (3,003 to 3,612) |
+| Files a second, by `receive` | 3,360 (3,310 to 3,456) | 2,878 (2,660 to 3,160) |
+
+## Against 0.2.0
+
+Hostile `close` at 6 Gbit/s, in memory, with `1fbb815` and `0456552` in turn on seeds 901 to 905. Every batch was acknowledged, and no honest relay was named.
+One run of the later build had [a thin generation](bugs/thin-at-the-close.md). The bill is in socket bytes, since 0.2.0 counts no others.
+
+| | 0.2.0 | `0456552` |
+|---|---|---|
+| Carried, Gbit/s | 5.93 (5.85 to 6.05) | 5.80 (5.52 to 5.88) |
+| p99, s | 0.49 (0.35 to 4.3) | 2.7 (1.8 to 8.1) |
+| Longest stall, s | 1.1 (1.0 to 1.4) | 6.2 (4.0 to 7.2) |
+| Bill, of three copies | 0.492 (0.490 to 0.497) | 0.486 (0.483 to 0.506) |

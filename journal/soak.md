@@ -156,7 +156,10 @@ In the groups, the mean member's disk grew by 7.2%.
 
 A later run of 14 minutes, at 99 Mbit/s, listed the members' files every 30 s. It showed no stray copy or file. Nine tenths of a member's disk were segments: each busy shard has one or
 two of up to 64 MB. Their sum rose from about 150 to 210 MB, mostly as the vaults began to fill, swung by a tenth between samples, and fell at the end. The journals crept up by 0.6 MB a minute, and each is
-rewritten only past 4 MiB. Both are bounded and as large as the 7%, so they are the likely cause. No hour has been run to confirm it.
+rewritten only past 4 MiB. Both are bounded and as large as the 7%, so they are the likely cause.
 
 At `4f96c0a` the coordinator [writes pages on one thread](bugs/coordinator-memory-grows.md). **An hour of `wan` then passed**, on the same overloaded machine, with 248,159 batches
 and 5,394 fault events. Resident memory grew by 2.4% in relays and 4.2% in gateways, and fell by 1.2% in the coordinator. Descriptors and disks were level.
+
+**An hour of `small` with `--members 3` passed too**, at `49de54c`. A member's disk was 2% smaller at its end, and its memory level. Relays' memory grew by 4.5%, which is near the limit.
+No change was aimed at the members' disks, which fits that likely cause of the earlier 7.2% without proving it. Each of these is one run.

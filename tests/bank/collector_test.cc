@@ -144,6 +144,7 @@ TEST_F(CollectorTest, FilesThatGoJustBeforeTheirFolderAreNotCollected) {
   ASSERT_TRUE(collector.look_for_removals());
   ASSERT_TRUE(collector.collect(0s));
   EXPECT_EQ(contents_of(collector.held_folder()), (Contents{{"000000000001-a", "one"}}));
+  EXPECT_EQ(contents_of(inbox_), Contents());
   EXPECT_EQ(gateway_.collected, 0);
 }
 
