@@ -1,10 +1,21 @@
 # Partly open: a thin generation in the hostile close at 6 Gbit/s
 
-- **Found by:** The lab, on one seed of five at `0456552`, on a quiet machine.
-- **How it showed:** A last hop to the busiest bank carried none of its 5 symbols, in a run with a p99 of 8 s.
-- **Cause:** There are two candidates, and which one that run met is not proven. The judge counted only attacks within 2 s of a launch, though symbols can wait in a relay
-  for longer and be seized then. And a relay that alone carries less than is reserved on it overflows the queue before it, [as was known](../slowest-route.md#the-pause).
-- **Fix:** Of the judge alone. A bad relay now reports the symbols that it seized, and only those that then did not arrive are excused. The window is as it was.
-- **Test:** `ReportTest.ALaterAttackExcusesOnlyTheSymbolsThatItSeized`. `SlowestRoute.LosesNoSymbolsThoughItAloneIsUnderTheReserve` is expected to fail.
-- **What is left:** Slowing down for one slow route would let one bad relay hold a session under its reserve. The longest stall in those five runs was 4 to 7 s,
-  where 0.2.0 has about 1 s, and its cause is not known.
+- **Found by.** The project's own lab runs: one seed of five, on a quiet 32-core machine.
+- **How it showed.** `alder-london-2>bank-01` carried 0 of 5 symbols of a generation launched at 8.1 s. In 18 runs that followed every
+  generation and logged each drop, five had thin ones.
+- **Causes.**
+  1. Symbols waited in a relay until it was attacked, more than 2 s after their launch, and the judge did not count that fault. This is by
+     elimination: in one run they were queued at 9.4 s and never written, shed or lost with the link, and the relay lied from 13.1 s.
+  2. A link stays slow after a `stall` attack has ended. In one run it had spent all its repairs, closed, and then kept 16 to 35 kB in flight
+     and carried under 1 MB/s for 6 s, since its account outlasts the connection. That this is why the symbols of the first case waited is an
+     inference. In another run the same link closed with no fault present, and 50 generations were thin. That close's reason was not logged.
+  3. One honest relay carries less than is reserved on it, and the 32 MB queue before it overflows (three runs).
+  4. Symbols that wait on a link which a later attacker closes are lost with it, and the judge does not count that fault (one run).
+- **Fix.** Only of the first. A relay counts among the z if it misbehaved as those very symbols left it, and their link fell short.
+- **Test.** `ReportTest.ALaterAttackExcusesOnlyTheSymbolsThatItSeized`. For the third, `SlowestRoute.LosesNoSymbolsThoughItAloneIsUnderTheReserve`,
+  and for the second, `Connection.StartsAtItsRateThoughTheOneBeforeSpentAllRepairs`, which gets 6 Mbit/s of 1,000. Both are expected to fail. The fourth has none,
+  since the lab does not record which symbols wait on a link.
+- **The stalls.** In most of those over 2 s, a generation was lost, and the plans had more than z faults. A congested sender waits twice the usual
+  lateness and 2 s more, up to 10 s, before it resends.
+- **What is left.** No fix of the last three was tried. Slowing down for one slow route would let one bad relay hold a session under its reserve. The account outlasts
+  the connection so that a neighbour cannot get fresh repairs by redialling.

@@ -4,6 +4,7 @@
 #include <gtest/gtest.h>
 
 #include "links/two_ends.h"
+#include "support/known_bug.h"
 
 namespace relaymesh::io {
 namespace {
@@ -256,6 +257,15 @@ TEST(Connection, HasRepairsLeftAfterSecondsInWhichOnlySmallDatagramsPass) {
   link.ways[0].tamper = nullptr;
   EXPECT_TRUE(link.drain(300ms));
   EXPECT_LT(link.measures().repair_ip_bytes, 5'000'000);
+}
+
+TEST(Connection, StartsAtItsRateThoughTheOneBeforeSpentAllRepairs) {
+  TwoEnds fresh(1000, 5ms);
+  EXPECT_GT(top_mbps(fresh, 1s), 500);
+  TwoEnds link(1000, 5ms);
+  link.spend_all_repairs();
+  const double mbps = top_mbps(link, 1s);
+  known_bug("it crawls", [&] { EXPECT_GT(mbps, 500) << "it crawls"; });
 }
 
 TEST(Connection, IsSoonBackAtItsRateWhenAPathStopsDroppingMostOfItsData) {

@@ -56,6 +56,9 @@ class TwoEnds {
   uint64_t arrived_frames = 0;
   uint64_t arrived_bytes = 0;
 
+  /// As an earlier connection of the link may have.
+  void spend_all_repairs() { accounts_[0].repairs.spend({}, accounts_[0].repairs.level({})); }
+
  private:
   void carry(size_t from, const Datagrams& datagrams);
   void take_frames(size_t to);
