@@ -8,6 +8,5 @@
 - **Test:** `CoordinatorTest.AGatewayThatStopsForGoodPostsItsLastPage`, and on real processes
   `test_a_shard_that_is_handed_on_has_all_its_payload_in_the_statement`.
 - **Cost:** A stop takes up to 2 s longer when a coordinator is silent. The gateway then logs `ledger_pages_unposted`, and `bill` still names the open page.
-- **Open:** A gateway that starts again that day, and cannot post, is missed only by a `bill` that includes the next day, since its last page is closed
-  (`LacksThePageOfAGatewayThatStartedAgainTodayAndCannotPost`, expected to fail). Nothing was tried. Peers' pages could say when they last had its receipts.
+- **It caused** [another bug](closed-last-page-hides-a-later-run.md).
 - **Rejected:** Excusing the open page in `bill`, which would hide real gaps.

@@ -176,6 +176,8 @@ Status Ledger::read_bank(NodeId bank, Reading& reading, const Take& take) {
       for (const auto& [peer, bytes] : checked.page.payload_bytes) {
         if (bytes > 0) reading.banks[peer].seen_by_peers.insert(day);
       }
+      for (const auto& [peer, time] : checked.page.last_heard.peers) reading.banks[peer].note_heard(0, time);
+      for (const auto& [member, time] : checked.page.last_heard.members) seen.note_heard(member, time);
     }
   }
   // A gateway's next page tells what it had before, and for how long it was stopped.

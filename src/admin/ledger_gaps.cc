@@ -47,6 +47,7 @@ class Audit {
     check_days(days_with_pages);
     check_members();
     check_members_disks();
+    check_last_pages();
     return std::move(findings_);
   }
 
@@ -148,6 +149,21 @@ class Audit {
     for (const auto& [member, heard] : first_heard) {
       if (first_counted.contains(member) && heard < first_counted[member] - kStaleAfter)
         findings_.lacks.push_back(fmt::format("member {} ran at {}, before its first page", member, time_of(heard)));
+    }
+  }
+
+  /// A closed page says nothing of a later run, so only those that heard that run know of it.
+  void check_last_pages() {
+    for (const auto& [member, heard] : bank_.last_heard) {
+      const Mark* last = nullptr;
+      for (const Mark& mark : bank_.marks) {
+        if (member != 0 && mark.place.member != member) continue;
+        if (last == nullptr || mark.place.counted_until > last->place.counted_until) last = &mark;
+      }
+      if (last == nullptr || last->place.end == node::PageEnd::kOpen) continue;
+      if (last->place.counted_until >= heard - kStaleAfter) continue;
+      findings_.lacks.push_back(fmt::format("{} ran at {}, after its last page",
+                                            member == 0 ? "it" : fmt::format("member {}", member), time_of(heard)));
     }
   }
 

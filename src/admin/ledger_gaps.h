@@ -37,6 +37,10 @@ struct BankPages {
   std::optional<Period> in_session;
   /// The days on which other banks had its receipts.
   std::set<node::Day> seen_by_peers;
+  /// When a page of the period last found it at work, by member. Zero stands for the bank as a whole.
+  std::map<uint32_t, WallTime> last_heard;
+
+  void note_heard(uint32_t member, WallTime time) { last_heard[member] = std::max(last_heard[member], time); }
 };
 
 /// What is missing. A day needs a page, or a later page's word that the gateway did not run. Pages of format 1 give no

@@ -96,9 +96,27 @@ class Link final : public CoordinatorLink {
       if (added > 0) payload[backlog.to] = added;
     }
     acknowledged_ = std::move(acknowledged);
-    ledger_.record(*billing_map_, usage, payload, facts_.members());
-    if (!on_new_links.empty()) ledger_.record(*membership_.map(), on_new_links, {}, {});
+    ledger_.record(*billing_map_, usage, payload, peers_at_work(), facts_.members());
+    if (!on_new_links.empty()) ledger_.record(*membership_.map(), on_new_links, {}, {}, {});
     count_timer_.set_after(kCountEvery);
+  }
+
+  /// Those that have stored or sent more since the last call. A time by this clock says nothing of one that is out.
+  std::vector<NodeId> peers_at_work() {
+    std::map<NodeId, uint64_t> progress;
+    std::set<NodeId> out_of_time;
+    const auto add = [&](NodeId peer, uint64_t done, std::chrono::seconds clock_ahead) {
+      progress[peer] += done;
+      if (clock_ahead != 0s) out_of_time.insert(peer);
+    };
+    for (const auto& session : endpoint_.sessions()) add(session.to, session.delivered_bytes, session.peer_clock_ahead);
+    for (const auto& session : endpoint_.inbound()) add(session.from, session.generations, session.peer_clock_ahead);
+    std::vector<NodeId> peers;
+    for (const auto& [peer, done] : progress) {
+      if (done > progress_[peer] && !out_of_time.contains(peer)) peers.push_back(peer);
+    }
+    progress_ = std::move(progress);
+    return peers;
   }
 
   [[nodiscard]] bool has_accused(NodeId relay, protocol::LinkFault fault) const {
@@ -153,8 +171,9 @@ class Link final : public CoordinatorLink {
   Facts facts_;
   /// The map that the uncounted bytes were sent under.
   network::MapPtr billing_map_;
-  /// By peer, at the last count.
+  /// These two are by peer, at the last count.
   std::map<NodeId, uint64_t> acknowledged_;
+  std::map<NodeId, uint64_t> progress_;
   BacklogAges ages_;
   std::multimap<NodeId, SignedAccusation> accusations_;
   AdviceKeeper advice_;

@@ -55,7 +55,8 @@ void GatewayLedger::continue_series() {
 }
 
 void GatewayLedger::record(const network::Map& map, const std::vector<protocol::LinkUsage>& usage,
-                           const std::map<NodeId, uint64_t>& payload, const std::vector<uint32_t>& members) {
+                           const std::map<NodeId, uint64_t>& payload, const std::vector<NodeId>& peers,
+                           const std::vector<uint32_t>& members) {
   std::optional<WallTime> witness;
   for (const auto& coordinator : membership_.coordinators()) witness = witness ? witness : coordinator->time();
   const WallTime now = calendar_.read(runtime_.now(), runtime_.wall_time(), witness);
@@ -64,7 +65,12 @@ void GatewayLedger::record(const network::Map& map, const std::vector<protocol::
   if (is_new_day || (page_ && page_->map_version != map.version)) close_page();
   const WallTime from = std::min(std::exchange(now_, now), now);
   LedgerPage& page = page_ ? *page_ : page_.emplace(next_page(map.version, from));
-  for (const uint32_t member : members) page.place.members.try_emplace(member, now);
+  // What is heard after a pause may have been said at its start.
+  for (const NodeId peer : peers) page.last_heard.peers[peer] = from;
+  for (const uint32_t member : members) {
+    page.place.members.try_emplace(member, now);
+    page.last_heard.members[member] = from;
+  }
 
   // Each insertion moves the lines behind it, so the new ones go in together.
   std::map<BilledLink, ByteCounts> new_lines;

@@ -18,11 +18,12 @@ class GatewayLedger {
   GatewayLedger(Runtime& runtime, const Membership& membership, uint32_t member);
   ~GatewayLedger();
 
-  /// Adds to the page of today and of `map`, which the bytes were sent under. `payload` is by peer, and `members` are
-  /// those of the group that answer.
+  /// Adds to the page of today and of `map`, which the bytes were sent under. `payload` is by peer. `peers` are
+  /// those that were at work since the last call, and `members` those of the group that answer.
   /// Call it every second or so, also with nothing to add.
   void record(const network::Map& map, const std::vector<protocol::LinkUsage>& usage,
-              const std::map<NodeId, uint64_t>& payload, const std::vector<uint32_t>& members);
+              const std::map<NodeId, uint64_t>& payload, const std::vector<NodeId>& peers,
+              const std::vector<uint32_t>& members);
 
   /// The bank sent batches at that time from another disk, whose pages only a coordinator may have.
   void note_lost_disk(WallTime ran_at);

@@ -15,7 +15,7 @@ constexpr uint64_t kLastDay = 2'932'896;  // 9999-12-31
 /// A link's terms are stored once for all its peers, so this bounds what a short page can unfold into.
 constexpr size_t kMaxLines = 500'000;
 
-enum Tag : uint8_t { kPlace = 1, kMapVersion = 2, kLinesByPeer = 3, kPayload = 4 };
+enum Tag : uint8_t { kPlace = 1, kMapVersion = 2, kLinesByPeer = 3, kPayload = 4, kLastHeard = 5 };
 
 using Line = std::pair<BilledLink, ByteCounts>;
 
@@ -58,13 +58,42 @@ void read_lines_by_peer(Reader& in, std::vector<Line>& lines) {
   }
 }
 
+void write_member_times(Writer& out, const std::map<uint32_t, WallTime>& times) {
+  write_list(out, times,
+             [](Writer& to, auto member) { network::write_seconds(to.varint(member.first), member.second); });
+}
+
+std::map<uint32_t, WallTime> read_member_times(Reader& in) {
+  std::map<uint32_t, WallTime> times;
+  for (size_t left = in.count(group::kMaxMembers); left > 0; --left) {
+    const auto member = static_cast<uint32_t>(in.varint(group::kMaxMembers));
+    times[member] = network::read_seconds(in);
+  }
+  return times;
+}
+
+void write_last_heard(Writer& out, const LastHeard& heard) {
+  write_list(out, heard.peers,
+             [](Writer& to, auto peer) { network::write_seconds(to.varint(index(peer.first)), peer.second); });
+  write_member_times(out, heard.members);
+}
+
+LastHeard read_last_heard(Reader& in) {
+  LastHeard heard;
+  for (size_t left = in.count(network::kMaxNodes); left > 0; --left) {
+    const NodeId peer = read_node(in);
+    heard.peers[peer] = network::read_seconds(in);
+  }
+  heard.members = read_member_times(in);
+  return heard;
+}
+
 void write_place(Writer& out, const PagePlace& place) {
   write_day(out.fixed(place.series).varint(place.sequence), place.previous_day);
   write_enum(out.varint(place.member), place.end);
   network::write_seconds(out, place.counted_until);
   network::write_seconds(out, place.previous_until);
-  write_list(out, place.members,
-             [](Writer& to, auto member) { network::write_seconds(to.varint(member.first), member.second); });
+  write_member_times(out, place.members);
   network::write_seconds(out, place.counted_from);
   network::write_seconds(out, place.lost_disk_ran_at);
 }
@@ -76,11 +105,8 @@ PagePlace read_place(Reader& in) {
                   .member = static_cast<uint32_t>(in.varint(UINT32_MAX)),
                   .end = read_enum(in, PageEnd::kInterrupted),
                   .counted_until = network::read_seconds(in),
-                  .previous_until = network::read_seconds(in)};
-  for (size_t left = in.count(group::kMaxMembers); left > 0; --left) {
-    const auto member = static_cast<uint32_t>(in.varint(group::kMaxMembers));
-    place.members[member] = network::read_seconds(in);
-  }
+                  .previous_until = network::read_seconds(in),
+                  .members = read_member_times(in)};
   place.counted_from = network::read_seconds(in);
   place.lost_disk_ran_at = network::read_seconds(in);
   return place;
@@ -119,6 +145,7 @@ Bytes encode(const LedgerPage& page) {
     write_list(list, page.payload_bytes,
                [](Writer& to, auto entry) { to.varint(index(entry.first)).varint(entry.second); });
   });
+  write_extension(out, kLastHeard, [&](Writer& to) { write_last_heard(to, page.last_heard); });
   return out.take();
 }
 
@@ -132,6 +159,7 @@ Result<LedgerPage> decode_ledger_page(ByteView bytes) {
     if (tag == kPlace) page.place = read_place(value);
     if (tag == kMapVersion) page.map_version = value.varint();
     if (tag == kLinesByPeer) read_lines_by_peer(value, lines);
+    if (tag == kLastHeard) page.last_heard = read_last_heard(value);
     if (tag != kPayload) return;
     for (size_t left = value.count(network::kMaxNodes); left > 0; --left) {
       const NodeId peer = read_node(value);

@@ -60,6 +60,15 @@ struct PagePlace {
   WallTime lost_disk_ran_at;
 };
 
+/// When others were last found at work, so that a page shows to be missing though none follows it.
+struct LastHeard {
+  /// Those that sent or stored batches, by a clock that agreed with this one.
+  std::map<NodeId, WallTime> peers;
+  std::map<uint32_t, WallTime> members;
+
+  bool operator==(const LastHeard&) const = default;
+};
+
 /// What one run of one gateway counted on one day, under one map. Counts only grow, so of two copies the fuller is the
 /// later, and posting a page twice or late changes nothing.
 struct LedgerPage {
@@ -71,6 +80,7 @@ struct LedgerPage {
   uint64_t map_version = 0;  ///< Whose prices the lines have. Zero on a page of format 1.
   /// Bytes of batches that got their receipts, by peer.
   std::map<NodeId, uint64_t> payload_bytes;
+  LastHeard last_heard;
 
   [[nodiscard]] uint64_t total_bytes() const;
   /// For two copies of one page.

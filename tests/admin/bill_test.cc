@@ -4,7 +4,6 @@
 #include "admin/served_ledger.h"
 #include "gateway/ledger_members.h"
 #include "network/signed_map.h"
-#include "support/known_bug.h"
 
 namespace relaymesh::admin {
 namespace {
@@ -267,8 +266,27 @@ TEST_F(BillTest, LacksThePageOfAGatewayThatStartedAgainTodayAndCannotPost) {
   later.place.counted_from = day + 2h;
   later.place.counted_until = day + 3h;
   later.payload_bytes[kEast] = kGb;
+  later.last_heard.peers[kEast] = day + 3h;
   post(kWest, later);
-  known_bug("nothing is named", [&] { EXPECT_FALSE(lacks().empty()) << "nothing is named"; });
+  EXPECT_THAT(lacks(), ElementsAre("east: it ran at 2027-01-31 03:00:00 UTC, after its last page"));
+  post_east(2, 0, 0);
+  post_east(3, 0, 0);
+  EXPECT_THAT(lacks(), IsEmpty());
+}
+
+TEST_F(BillTest, AndThatOfAMemberThoughTheOthersPost) {
+  const auto post_member = [&](uint32_t member, uint64_t sequence, WallTime until, WallTime heard) {
+    node::LedgerPage counts = page();
+    counts.id = uint64_t{10} * member + sequence;
+    counts.place = {member, sequence, day, member, node::PageEnd::kClosed, until};
+    counts.last_heard.members[3 - member] = heard;
+    post(kEast, counts);
+  };
+  post_member(1, 1, day + 1h, day + 1h);
+  post_member(2, 1, day + 2h, day + 61min);
+  EXPECT_THAT(lacks(), IsEmpty());
+  post_member(2, 2, day + 4h, day + 3h);
+  EXPECT_THAT(lacks(), ElementsAre("east: member 1 ran at 2027-01-31 03:00:00 UTC, after its last page"));
 }
 
 TEST_F(BillTest, LacksThePagesOfAMembersEarlierDisk) {

@@ -38,6 +38,26 @@ TEST_F(CoordinatorTest, AGatewayThatStopsForGoodPostsItsLastPage) {
   EXPECT_EQ(pages().back().place.end, node::PageEnd::kClosed);
 }
 
+TEST_F(CoordinatorTest, APageSaysWhenAPeerWasAtWorkUnlessItsClockIsOut) {
+  start();
+  Gateway gateway(loop, east);
+  protocol::SessionReport& session = gateway.endpoint.report;
+  session.to = kWest;
+  uint64_t counted = 0;
+  const auto names_the_peer = [&] {
+    gateway.endpoint.usage = {{kEast, kOak, 1'000'000, 0}};
+    EXPECT_TRUE(ledger_reaches(counted += 1'000'000));
+    return std::ranges::any_of(pages(), [&](const auto& page) { return page.last_heard.peers.contains(kWest); });
+  };
+  EXPECT_FALSE(names_the_peer());
+  session.delivered_bytes = 5;
+  session.peer_clock_ahead = -1h;
+  EXPECT_FALSE(names_the_peer());
+  session.delivered_bytes = 10;
+  session.peer_clock_ahead = 0s;
+  EXPECT_TRUE(names_the_peer());
+}
+
 TEST_F(CoordinatorTest, TheLedgerOutlastsOutagesRestartsAndALostDisk) {
   std::optional<Gateway> gateway(std::in_place, loop, east);
   gateway->endpoint.usage = {{kEast, kOak, 1'000'000'000, 5}};
