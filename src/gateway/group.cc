@@ -152,8 +152,14 @@ Status Group::open(group::ShardId shard, Runtime& runtime, store::DiskPtr disk) 
 
 bool Group::has_absent_peer(group::ShardId shard) const {
   const custody::Custody& custody = *shards_[shard].custody;
-  return std::ranges::any_of(custody.outbox_peers(),
-                             [&](NodeId to) { return !custody.outbox_stats(to).catching_up && owner_.is_absent(to); });
+  return std::ranges::any_of(custody.outbox_peers(), [&](NodeId to) {
+    return !custody.outbox_stats(to).catching_up && owner_.is_in_state(to, protocol::SessionState::kPeerDown);
+  });
+}
+
+bool Group::has_cut_off_peer(group::ShardId shard) const {
+  return std::ranges::any_of(shards_[shard].custody->outbox_peers(),
+                             [&](NodeId to) { return owner_.is_in_state(to, protocol::SessionState::kInfeasible); });
 }
 
 uint64_t Group::batch_bytes(group::ShardId shard) const {

@@ -9,6 +9,7 @@
 #include "node/etcd_register.h"
 #include "node/member_network.h"
 #include "node/status.h"
+#include "protocol/reports.h"
 
 namespace relaymesh::gateway {
 
@@ -27,8 +28,8 @@ class Group final : private group::Host {
     /// The transport must have let go of a peer that is no longer in `terms()` when this returns.
     Task on_peers_changed;
     Task on_caught_up;
-    /// For a peer that this member serves.
-    std::function<bool(NodeId)> is_absent;
+    /// Whether the session to a peer that this member serves is in that state.
+    std::function<bool(NodeId, protocol::SessionState)> is_in_state;
   };
   /// The API's. Any may be empty.
   struct Listener {
@@ -83,6 +84,7 @@ class Group final : private group::Host {
     return listener.is_busy && listener.is_busy(shard);
   }
   [[nodiscard]] bool has_absent_peer(group::ShardId shard) const override;
+  [[nodiscard]] bool has_cut_off_peer(group::ShardId shard) const override;
   [[nodiscard]] uint64_t batch_bytes(group::ShardId shard) const override;
   void verify(group::ShardId shard, store::DiskPtr disk, std::function<void(Status)> done) override;
   [[nodiscard]] Status condition(group::ShardId shard) const override;

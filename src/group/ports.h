@@ -64,6 +64,8 @@ class Host {
   [[nodiscard]] virtual bool is_busy(ShardId shard) const = 0;
   /// The store takes batches for a peer that is away, which a store that has just opened would not.
   [[nodiscard]] virtual bool has_absent_peer(ShardId shard) const = 0;
+  /// This member's relays do not meet the cut condition of one of the shard's sessions.
+  [[nodiscard]] virtual bool has_cut_off_peer(ShardId shard) const = 0;
   /// Of the batches in the open store, which will give their space back in time.
   [[nodiscard]] virtual uint64_t batch_bytes(ShardId shard) const = 0;
   /// Reads all of the store, which may be open or not, off the runtime's thread. `done` is told of any damage.

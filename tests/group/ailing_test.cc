@@ -224,10 +224,17 @@ TEST_F(Ailing, TheSmallestHoldersDiskSaysWhatCouldNeverFit) {
 
 /// Those may be all that lead to one peer.
 TEST_F(Ailing, AnOwnerThatLosesHalfOfItsRelaysWaitsForNoUpload) {
-  group.hosts_are_busy = true;
+  group.hosts_are_busy = group.peers_are_cut_off = true;
   for (const group::MemberId member : {2, 3}) group.member(member)->set_reach(2 * VirtualGroup::kRelays);
   group.run_traffic(20s);
-  known_bug("it keeps its shards", [&] { EXPECT_EQ(shards_held_by(1, true), 0) << "it keeps its shards"; });
+  EXPECT_EQ(shards_held_by(1, true), 0);
+}
+
+TEST_F(Ailing, APeerThatIsCutOffFromEveryMemberMovesNothing) {
+  const VirtualGroup::RegisterValues before = group.register_values;
+  group.hosts_are_busy = group.peers_are_cut_off = true;
+  group.run_traffic(20s);
+  EXPECT_EQ(group.register_values, before);
 }
 
 TEST_F(Ailing, OneRelayThatIgnoresAnOwnerCutsNoUpload) {
