@@ -5,8 +5,10 @@
   maps had a plan over 1.15.
 - **Cause.** When no rounding of the recoded optimum fitted, the session fell back to stripes. The work on 0.3.0 mended that case.
   Apart from that, a recoded plan that won only on small generations was put first, though it cost up to 1.76 times the stripes.
-- **Fix.** If the first recoded plan costs over 5% more than the stripes, the stripes alone are advised. It is still open on 19 of
-  9,133 random tight maps, most of which count z in carriers. The worst is 1.33.
+- **Fix.** If the first recoded plan costs over 5% more than the stripes, the stripes alone are advised. If the first plan is 8% over the optimum, every count of
+  symbols is tried, since the guess at which round well knows nothing of room. Of the 7,594 feasible maps of the test's seeds 0 to 9,999, that took those
+  over 1.15 from 17 to 8, and the worst from 1.33 to 1.24.
 - **Test.** `tests/planner/near_optimum_test.cc`. `ARecodedOptimumThatNoWholePlanFitsIsStillApproached` is expected to fail.
-- **Cost.** Such a session sends its small generations on stripes or copies.
-- **What was tried.** The rounding itself was not changed.
+- **Cost.** Such a session sends its small generations on stripes or copies. The plans of `close` are unchanged.
+- **What was tried.** In six of the eight that are left, no count up to 64 fits on the optimum's links at all. Their stripes need 120 symbols to fit, so the
+  session fills its cut, and the optimum leaves no room to round up. What remains is to reserve a few percent less than was declared, which would slow a session that fits.

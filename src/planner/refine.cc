@@ -36,6 +36,7 @@ constexpr double kTagsForEachLink = 0.3;
 /// A plan with more symbols or links costs CPU, and one more plan costs its own bytes on every link.
 constexpr double kWorthAnotherPlan = 0.998;
 constexpr double kMostOverStripes = 1.05;
+constexpr double kMostOverOptimum = 1.08;
 /// The LP's work for all of a network's sessions together, and the limits for one.
 constexpr double kWorkForAll = 70e9;
 constexpr double kLeastWork = 11e6;
@@ -102,10 +103,19 @@ std::vector<Plan> winners(const network::Network& network, const std::vector<Pla
   return plans;
 }
 
+double per_gb_of(const network::Network& network, const recoding::Shares& shares) {
+  double per_gb = 0;
+  for (size_t i = 0; i < shares.links.size(); ++i)
+    per_gb += shares.amounts[i] * network.link(shares.links[i]).price_per_gb;
+  return per_gb;
+}
+
 /// The winners, with the stripes last.
-std::vector<Plan> whole_plans(const recoding::Terrain& terrain, recoding::Shares shares, const Plan& stripes,
+std::vector<Plan> whole_plans(const recoding::Terrain& terrain, const recoding::Shares& optimum, const Plan& stripes,
                               std::span<const Shape> shapes) {
+  const network::Network& network = terrain.network();
   std::vector<Plan> candidates{stripes};
+  recoding::Shares shares = optimum;
   for (const Shape& shape : shapes) {
     const double frame_share = shape.front().frame_worth_bytes / static_cast<double>(shape.front().generation_bytes);
     shares = on_fewer_links(terrain, shares, frame_share / link_bytes(stripes));
@@ -114,7 +124,14 @@ std::vector<Plan> whole_plans(const recoding::Terrain& terrain, recoding::Shares
       if (std::optional<Plan> plan = rounding.plan(count)) candidates.push_back(std::move(*plan));
     }
   }
-  return winners(terrain.network(), candidates, shapes);
+  std::vector<Plan> plans = winners(network, candidates, shapes);
+  if (cost_per_gb(network, plans.front()) <= kMostOverOptimum * per_gb_of(network, optimum)) return plans;
+  // Where room is short, whether a count rounds well depends on what fits, which no guess foresees.
+  recoding::Rounding rounding(terrain, optimum);
+  for (uint32_t count = kFewestSourceSymbols; count <= kMaxRecodedSymbols && !terrain.stopped(); ++count) {
+    if (std::optional<Plan> plan = rounding.plan(count)) candidates.push_back(std::move(*plan));
+  }
+  return winners(network, candidates, shapes);
 }
 
 /// Sets the trail of `refined`.
@@ -159,13 +176,6 @@ std::vector<LinkId> new_hints(const recoding::Terrain& terrain, const Plan& stri
     return false;
   });
   return hints;
-}
-
-double per_gb_of(const network::Network& network, const recoding::Shares& shares) {
-  double per_gb = 0;
-  for (size_t i = 0; i < shares.links.size(); ++i)
-    per_gb += shares.amounts[i] * network.link(shares.links[i]).price_per_gb;
-  return per_gb;
 }
 
 }  // namespace

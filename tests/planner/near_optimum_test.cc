@@ -41,8 +41,12 @@ TEST(NearOptimum, APlanForSmallGenerationsIsNotPutBeforeCheaperStripes) {
   for (const uint64_t seed : {1737, 1883, 2424}) EXPECT_LT(on_a_tight_map(seed), 1.05) << seed;
 }
 
+TEST(NearOptimum, ACountOfSymbolsThatFitsIsFoundThoughItLookedPoor) {
+  for (const uint64_t seed : {362, 3400, 4572, 7058}) EXPECT_LE(on_a_tight_map(seed), 1.15) << seed;
+}
+
 TEST(NearOptimum, ARecodedOptimumThatNoWholePlanFitsIsStillApproached) {
-  const double ratio = on_a_tight_map(362);
+  const double ratio = on_a_tight_map(2094);
   known_bug("the plan is too dear", [&] { EXPECT_LE(ratio, 1.15) << "the plan is too dear"; });
 }
 
