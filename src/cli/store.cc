@@ -1,8 +1,12 @@
+#include <fmt/format.h>
+
 #include "cli/commands.h"
 #include "cli/progress.h"
 #include "cli/text_table.h"
 #include "custody/salvage.h"
 #include "custody/store_check.h"
+#include "group/copy.h"
+#include "node/group_settings.h"
 #include "store/journal.h"
 
 namespace relaymesh::cli {
@@ -16,7 +20,6 @@ std::string session_name(custody::Side side, const std::string& peer) {
 }
 
 void print_report(const custody::StoreReport& report) {
-  fmt::print("The store of {}:\n\n", report.owner);
   std::vector<TextRow> rows{{"session", "last", "receipted", "collected", "batches kept", "bytes kept", "chain"}};
   for (const auto& session : report.sessions) {
     rows.push_back({session_name(session.side, session.peer), std::to_string(session.last_seq),
@@ -33,17 +36,51 @@ void print_report(const custody::StoreReport& report) {
   }
 }
 
-Result<store::DiskPtr> open_store(const std::filesystem::path& data_dir) {
+struct Stored {
+  store::DiskPtr disk;
+  /// Nothing for a lone gateway's.
+  std::optional<group::ShardId> shard;
+  /// A follower's copy is not synced, so it may be torn, and no start relies on it.
+  bool is_followers = false;
+};
+
+/// A lone gateway's store, or a member's copies of its shards' stores.
+Result<std::vector<Stored>> open_stores(const std::filesystem::path& data_dir) {
   std::error_code ignored;
-  return store::open_directory(std::filesystem::is_directory(data_dir / "store", ignored) ? data_dir / "store"
-                                                                                          : data_dir);
+  std::filesystem::path folder = data_dir;
+  for (const std::string_view name : {node::kGroupFolder, node::kLoneFolder}) {
+    if (std::filesystem::is_directory(data_dir / name, ignored)) folder = data_dir / name;
+  }
+  RM_ASSIGN(const store::DiskPtr disk, store::open_directory(folder));
+  if (!std::filesystem::is_regular_file(folder / group::kPledgesName, ignored)) return std::vector<Stored>{{disk}};
+  RM_ASSIGN(const group::Pledges pledges, group::read_pledges(*disk));
+  std::vector<Stored> copies;
+  for (group::ShardId shard = 0; shard < group::kShards; ++shard) {
+    const group::Pledge& pledge = pledges.shards.at(shard);
+    const store::DiskPtr copy = group::Copy::folder(disk, shard, pledge.copy);
+    RM_ASSIGN(const std::vector<std::string> files, copy->list());
+    // A shard with no peer has no store.
+    if (!files.empty()) copies.push_back({copy, shard, pledge.stamp == group::Term{}});
+  }
+  return copies;
+}
+
+/// One shard's failure does not keep the others from being read.
+Status for_each(const std::vector<Stored>& stores, const std::function<Status(const Stored&)>& read) {
+  std::vector<std::string> failures;
+  for (const Stored& stored : stores) {
+    if (const Status done = read(stored); !done) failures.push_back(done.error().message);
+  }
+  return failures.empty() ? Status() : fail("{}", fmt::join(failures, "\n"));
 }
 
 Status salvage(const std::filesystem::path& data_dir, const std::filesystem::path& folder) {
-  RM_ASSIGN(const store::DiskPtr from, open_store(data_dir));
+  RM_ASSIGN(const std::vector<Stored> stores, open_stores(data_dir));
   RM_ASSIGN(const store::DiskPtr to, store::open_directory(folder));
+  RM_ASSIGN(const std::vector<std::string> present, to->list());
+  if (!present.empty()) return fail("{} is in the way. Name a new folder", to->path_of(present.front()));
   uint64_t lost = 0;
-  RM_TRY(custody::salvage(*from, *to, [&](const custody::Salvaged& one) {
+  const auto print = [&](const custody::Salvaged& one) {
     const std::string session = session_name(one.side, one.peer);
     const std::string batches = one.label.id.empty()
                                     ? fmt::format("Batches {} to {} {}", one.first_seq, one.last_seq, session)
@@ -52,15 +89,20 @@ Status salvage(const std::filesystem::path& data_dir, const std::filesystem::pat
     fmt::print("{}{}: {}\n", batches, name,
                one.file ? "saved as " + *one.file : "not saved: " + one.file.error().message);
     if (!one.file) lost += one.last_seq - one.first_seq + 1;
-  }));
+  };
+  RM_TRY(for_each(stores, [&](const Stored& stored) { return custody::salvage(*stored.disk, *to, print); }));
   if (lost > 0)
     return fail("batches that could not be saved: {}. Every other uncollected one is in {}", lost, folder.string());
   return {};
 }
 
-Status check(const std::filesystem::path& data_dir) {
-  RM_ASSIGN(const store::DiskPtr disk, open_store(data_dir));
-  RM_ASSIGN(const custody::StoreReport report, custody::check_store(*disk, kReaders));
+Status check_one(const Stored& stored) {
+  if (stored.shard && stored.is_followers) {
+    fmt::print("Shard {} is left out: this member only followed it, and is sent a new copy.\n\n", *stored.shard);
+    return {};
+  }
+  RM_ASSIGN(const custody::StoreReport report, custody::check_store(*stored.disk, kReaders));
+  fmt::print("The store of {}{}:\n\n", report.owner, stored.shard ? fmt::format(", shard {}", *stored.shard) : "");
   print_report(report);
   if (report.fault) return fail("{}. {}", report.fault->message, store::kDamageAdvice);
   if (!report.damage.empty()) return fail("damaged batches: {}. {}", report.damage.size(), store::kDamageAdvice);
@@ -68,6 +110,12 @@ Status check(const std::filesystem::path& data_dir) {
     return fail("{}. The journal's other file is sound, so nothing is lost, and the next start mends it",
                 report.journal_damage->message);
   }
+  return {};
+}
+
+Status check(const std::filesystem::path& data_dir) {
+  RM_ASSIGN(const std::vector<Stored> stores, open_stores(data_dir));
+  RM_TRY(for_each(stores, check_one));
   fmt::print("Every record and every batch is sound.\n");
   return {};
 }

@@ -348,7 +348,7 @@ class GatewayCustody : public Custody {
     archiver_.tend_books();
     holds_space_ ? context_.store->when_durable([] {}) : context_.store->tidy();
     for (auto& [to, outbox] : outboxes_) outbox.sender().tick();
-    for (auto& [from, inbox] : inboxes_) inbox.receiver().tick();
+    for (auto& [from, inbox] : inboxes_) inbox.tick();
   }
 
   Context context_;

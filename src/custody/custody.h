@@ -59,7 +59,7 @@ class Custody {
   virtual void set_map(network::MapPtr map, network::Credentials credentials) = 0;
   /// It is told at once if the store is not durable. It must not call back.
   virtual void on_event(std::function<void(const Event&)> listener) = 0;
-  /// It is told when an inbox has new batches to read, and may read them.
+  /// It is told when an inbox has new batches to read, or `collection` begins or ceases to answer. It may read them.
   virtual void on_stored(std::function<void(NodeId from)> listener) = 0;
   /// While it says so, no batch is denied: the machine may have been replaced, and cannot hear of that.
   virtual void set_isolation_test(std::function<bool()> is_isolated) = 0;
@@ -109,7 +109,8 @@ class Custody {
   [[nodiscard]] virtual Outcome<BatchInfo> find_received(NodeId from, std::string_view id) const = 0;
   /// The receiver's copy of a batch's receipt, for as long as its name is kept.
   [[nodiscard]] virtual Outcome<Receipt> proof(NodeId from, uint64_t seq) const = 0;
-  /// The last batch that is collected. It is refused until a disk that went back would have been set right.
+  /// The last batch that is collected. It is refused until a disk that went back would have been set right, and while
+  /// the gateway is isolated.
   [[nodiscard]] virtual Outcome<Cursor> collection(NodeId from) = 0;
   /// Refuses unless the batches that the bank has read are this inbox's. It holds for a `collect` in the same turn.
   virtual Outcome<void> check_read(NodeId from, const Cursor& read) = 0;

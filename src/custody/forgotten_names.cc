@@ -4,7 +4,7 @@
 
 namespace relaymesh::custody {
 
-uint64_t ForgottenNames::find(uint64_t seq, Duration collected_since, std::function<void(const Chain*)> found) {
+uint64_t ForgottenNames::find(uint64_t seq, Duration collected_since, const std::function<void(const Chain*)>& found) {
   const Vault& vault = book_.vault();
   // An earlier era may be of another chain.
   const uint64_t era = vault.era_after(book_.chain().base().seq);
@@ -12,7 +12,7 @@ uint64_t ForgottenNames::find(uint64_t seq, Duration collected_since, std::funct
     return volume.era < era || volume.last < seq || volume.collected_at.value_or(volume.added_at) < collected_since;
   };
   const auto closed = std::ranges::partition_point(vault.volumes(), is_too_early);
-  const auto give = [this, seq, found = std::move(found)] {
+  const auto give = [this, seq, found] {
     const auto stretch = std::ranges::lower_bound(names_.stretches, seq, {}, &Chain::last);
     found(stretch != names_.stretches.end() ? &*stretch : nullptr);
   };
@@ -25,8 +25,9 @@ uint64_t ForgottenNames::find(uint64_t seq, Duration collected_since, std::funct
     give();
     return 0;
   }
-  read_volume(context_, *closed, lifetime_.guard([this, era, give](const Outcome<Bytes>& runs) {
-    names_ = read_names(runs ? ByteView(*runs) : ByteView());
+  read_volume(context_, *closed, lifetime_.guard([=, this, last = closed->last](const Outcome<Bytes>& runs) {
+    if (!runs) return void(find(last + 1, collected_since, found));
+    names_ = read_names(*runs);
     era_ = era;
     give();
   }));

@@ -11,8 +11,8 @@ class ForgottenNames {
 
   /// Gives the first stretch of the chain that ends at or after `seq`, or null if there is none. It may start later
   /// than `seq`, and lasts until the next call. It leaves out volumes that were wholly collected before
-  /// `collected_since`. One call at a time. Returns the bytes that it has to read.
-  uint64_t find(uint64_t seq, Duration collected_since, std::function<void(const Chain*)> found);
+  /// `collected_since`, or cannot be read. One call at a time. Returns the bytes that it has to read.
+  uint64_t find(uint64_t seq, Duration collected_since, const std::function<void(const Chain*)>& found);
   /// Those that date the stretch that was last found.
   [[nodiscard]] const std::vector<Collection>& collections() const { return names_.collections; }
   /// Gives back the memory.

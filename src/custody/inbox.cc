@@ -95,7 +95,18 @@ Inbox::Inbox(Context& context, Book& book, Task on_stored)
 
 void Inbox::on_change() {
   wake();
-  if (std::exchange(announced_seq_, receiver_.durable()) < receiver_.durable()) on_stored_();
+  announce();
+}
+
+void Inbox::tick() {
+  receiver_.tick();
+  announce();
+}
+
+void Inbox::announce() {
+  const bool has_batches = std::exchange(announced_seq_, receiver_.durable()) < receiver_.durable();
+  const bool knows_collection = receiver_.settled_collection() && !context_.is_isolated();
+  if (std::exchange(knew_collection_, knows_collection) != knows_collection || has_batches) on_stored_();
 }
 
 Outcome<void> Inbox::check_current() const {
@@ -195,7 +206,7 @@ Outcome<Receipt> Inbox::proof(uint64_t seq) const {
 
 Outcome<Cursor> Inbox::collection() const {
   const std::optional<uint64_t> seq = receiver_.settled_collection();
-  if (seq) return Cursor{*seq, book_.chain().link(*seq)};
+  if (seq) return context_.check_in_touch().map([&] { return Cursor{*seq, book_.chain().link(*seq)}; });
   if (context_.failed()) return context_.refuse_failed();
   return context_.refuse_catching_up(book_.peer());
 }

@@ -26,12 +26,14 @@ class Inbox {
 
   /// Makes every waiting reader look again.
   void wake() { readers_.wake(); }
+  void tick();
 
   [[nodiscard]] InboxStats stats() const;
   [[nodiscard]] const Book& book() const { return book_; }
 
  private:
   void on_change();
+  void announce();
   /// Why this gateway cannot say that there is nothing newer, if it cannot.
   [[nodiscard]] Outcome<void> check_current() const;
   [[nodiscard]] Outcome<void> check_previous(uint64_t seq, const crypto::Digest& chain) const;
@@ -43,6 +45,7 @@ class Inbox {
   Instant collected_at_;
   Task on_stored_;
   uint64_t announced_seq_;
+  bool knew_collection_ = false;
   /// What had been collected when a reader's chain last differed.
   std::optional<uint64_t> reader_forked_at_;
 };

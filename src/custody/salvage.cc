@@ -92,8 +92,6 @@ class Salvager {
 }  // namespace
 
 Status salvage(store::Disk& from, store::Disk& folder, const std::function<void(const Salvaged&)>& report) {
-  RM_ASSIGN(const std::vector<std::string> present, folder.list());
-  if (!present.empty()) return fail("{} is in the way. Name a new folder", folder.path_of(present.front()));
   RM_ASSIGN(const std::unique_ptr<Books> books, Books::load_journal(from, std::make_shared<store::Segments>()));
   if (books->owner().empty()) return fail("there is no {}. Name a gateway's data directory", from.path_of("journal"));
   for (const Book& book : books->all()) RM_TRY(Salvager(from, folder, book, report).run());

@@ -12,22 +12,35 @@ uint64_t enough_volume_bytes(const Vault& vault) {
 
 ReceiptCursor end_of(const Volume& volume) { return {volume.era, volume.last}; }
 
-/// Reads the chunks that `bytes` still lacks.
-void read_rest(Context& context, const Volume& volume, Bytes bytes, Reply<Bytes> reply) {
-  if (bytes.size() == volume.bytes) return reply(std::move(bytes));
-  context.store->read(volume.payload, bytes.size() / store::kChunkBytes,
-                      [&context, volume, bytes, reply](const store::Pieces& pieces) mutable {
-                        if (pieces.empty()) return reply(context.refuse_failed());
-                        for (const Buffer& piece : pieces)
-                          bytes.insert(bytes.end(), piece.view().begin(), piece.view().end());
-                        read_rest(context, volume, std::move(bytes), reply);
-                      });
+store::DiskResult<Bytes> read_chunks(store::Disk& disk, const Extents& extents) {
+  Bytes bytes;
+  for (const store::Extent& extent : extents) {
+    RM_ASSIGN(const Buffer chunk, store::read_chunk(disk, extent));
+    bytes.insert(bytes.end(), chunk.view().begin(), chunk.view().end());
+  }
+  return bytes;
 }
 
 }  // namespace
 
-void read_volume(Context& context, const Volume& volume, Reply<Bytes> reply) {
-  context.store->when_durable([&context, volume, reply = std::move(reply)] { read_rest(context, volume, {}, reply); });
+void read_volume(Context& context, const Volume& volume, const Reply<Bytes>& reply) {
+  const auto runs = std::make_shared<store::DiskResult<Bytes>>();
+  // No batch depends on a volume. Only a member's store fails, since another member's copy of it then takes over.
+  const auto job = [runs, disk = context.store->disk(), extents = volume.payload->extents(),
+                    is_members = context.options.commons != nullptr]() -> store::DiskStatus {
+    *runs = read_chunks(*disk, extents);
+    if (!*runs && (is_members || runs->error().is_shortage)) return tl::unexpected(runs->error());
+    return {};
+  };
+  const auto done = [&context, runs, last = volume.last, reply](bool) {
+    if (*runs) return reply(std::move(**runs));
+    const std::string reason =
+        fmt::format("the old receipts that end with batch {} cannot be read: {}", last, runs->error().message);
+    context.on_event({.level = Event::Level::kError, .name = "store_damaged", .reason = reason});
+    reply(refuse(Refusal::Code::kDiskFailed, "{}", reason));
+  };
+  context.store->when_durable(
+      [&context, payload = volume.payload, job, done] { context.store->run_read(job, done, payload); });
 }
 
 void VaultKeeper::keep(uint64_t after, uint64_t through) const {

@@ -6,7 +6,7 @@
 namespace relaymesh::custody {
 
 /// For one that is closed, though perhaps not yet synced.
-void read_volume(Context& context, const Volume& volume, Reply<Bytes> reply);
+void read_volume(Context& context, const Volume& volume, const Reply<Bytes>& reply);
 
 /// Fills one book's vault, and reads its receipts from there and from the names that are still kept. Copies are cheap.
 class VaultKeeper {

@@ -38,7 +38,9 @@ custody::Outcome<json::array> new_batches(const Gateway& gateway, const Position
     const uint64_t after = positions.contains(from) ? positions.at(from) : inbox.collected_seq;
     // No batch can have such a number, and a session that has left the map brings no more.
     if (after >= custody::kMaxSeq || (inbox.last_seq <= after && !gateway.receives_from(from))) continue;
-    auto listed = custody.list(from, after);
+    // An old disk, or a machine that has been replaced, has batches as uncollected that the bank has dealt with.
+    const auto list = [&](const custody::Cursor&) { return custody.list(from, after); };
+    auto listed = positions.contains(from) ? list({}) : custody.collection(from).and_then(list);
     if (!listed) {
       doubt = listed.error();
       continue;
@@ -55,6 +57,7 @@ custody::Outcome<json::array> new_batches(const Gateway& gateway, const Position
 }
 
 void poll_all(const Call& call, const Positions& positions, const custody::Deadline& deadline) {
+  if (call.gateway().transport() == nullptr) return call.refuse_as_displaced();
   custody::Outcome<json::array> batches = new_batches(call.gateway(), positions);
   custody::Waiters& waiters = call.api().inbox_polls;
   if ((!batches || batches->empty()) && waiters.may_wait(deadline)) {

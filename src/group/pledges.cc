@@ -17,7 +17,7 @@ constexpr std::string_view kMagic = "relaymesh group 1\n";
 }  // namespace
 
 Result<Pledges> read_pledges(store::Disk& disk) {
-  RM_ASSIGN(const store::FilePtr file, disk.open(kPledgesName));
+  RM_ASSIGN(const store::FilePtr file, disk.open_to_read(kPledgesName));
   RM_ASSIGN(const uint64_t size, file->size());
   RM_ASSIGN(const Buffer bytes, disk.read_once(kPledgesName, 0, size));
   Reader in(bytes.view());

@@ -208,7 +208,7 @@ DiskStatus Journal::append(ByteView group) {
 DiskStatus Journal::vouch() {
   DiskStatus vouched = write(kSyncedLengthOffset, std::array{Writer().fixed(end_).fixed(~end_).view()});
   if (!vouched && !vouched.error().is_shortage) return vouched;
-  return files_.size() == 1 ? sync() : DiskStatus();
+  return has_twin() ? DiskStatus() : sync();
 }
 
 DiskStatus Journal::write_frame(ByteView body) {

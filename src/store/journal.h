@@ -51,6 +51,8 @@ class Journal {
 
   /// Such a journal takes no group, and must be replaced first.
   [[nodiscard]] bool is_of_older_version() const { return is_of_older_version_; }
+  /// Only a journal that was reused can lack its second file.
+  [[nodiscard]] bool has_twin() const { return files_.size() > 1; }
   /// Returns once the group is synced.
   DiskStatus append(ByteView group);
   [[nodiscard]] uint64_t bytes() const { return end_; }

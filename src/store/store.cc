@@ -156,23 +156,22 @@ uint64_t Store::most_room_bytes() const { return std::max(disk_->size_bytes(), k
 
 void Store::read(PayloadPtr payload, size_t index, std::function<void(Pieces)> done) {
   const Extent extent = payload->extents().at(index);
-  const auto held = being_read_.insert(being_read_.end(), std::move(payload));
   auto chunk = std::make_shared<Buffer>();
   run_read(
       [chunk, extent, disk = disk_]() -> DiskStatus {
         RM_ASSIGN(*chunk, read_chunk(*disk, extent));
         return {};
       },
-      [this, chunk, held, done = std::move(done)](bool succeeded) {
-        being_read_.erase(held);
-        done(succeeded ? Pieces{*chunk} : Pieces{});
-      });
+      [chunk, done = std::move(done)](bool succeeded) { done(succeeded ? Pieces{*chunk} : Pieces{}); },
+      std::move(payload));
 }
 
-void Store::run_read(std::function<DiskStatus()> job, std::function<void(bool)> done) {
+void Store::run_read(std::function<DiskStatus()> job, std::function<void(bool)> done, PayloadPtr payload) {
+  const auto held = being_read_.insert(being_read_.end(), std::move(payload));
   persist(
       std::make_shared<decltype(job)>(std::move(job)),
-      [this, done = std::move(done)](const DiskStatus& status) {
+      [this, held, done = std::move(done)](const DiskStatus& status) {
+        being_read_.erase(held);
         if (!status) fail_to_read(status.error());
         done(status.has_value());
       },
@@ -203,6 +202,7 @@ void Store::step() {
 
 bool Store::wants_snapshot() const {
   if (journal_->is_of_older_version()) return true;
+  if (!journal_->has_twin() && unclaimed_bytes() > kLeastJournalWasteBytes + 2 * journal_bytes_) return true;
   if (journal_bytes_ <= kLeastJournalWasteBytes || unclaimed_bytes() <= journal_bytes_) return false;
   const uint64_t rough_bytes = state_.rough_snapshot_bytes();
   // The rough size leaves out the extents of large batches, so the last snapshot's true size counts too, unless most

@@ -62,7 +62,8 @@ class Store {
   void read(PayloadPtr payload, size_t index, std::function<void(Pieces)> done);
 
   /// Offloads a job that reads from `disk()`, and that may be run again. `done` is told whether it succeeded.
-  void run_read(std::function<DiskStatus()> job, std::function<void(bool)> done);
+  /// `payload` stays on the disk until then.
+  void run_read(std::function<DiskStatus()> job, std::function<void(bool)> done, PayloadPtr payload = nullptr);
 
   /// Syncs changes that nobody waits for, and gives unused space back. To be called every second or so.
   void tidy();

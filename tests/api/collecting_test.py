@@ -59,6 +59,8 @@ class CollectingTest(TwoBanks):
         incoming = self.files / "incoming"
         self.assertIn("catching_up", self.b.command("receive", "bank-a", incoming, status=1))
         self.assertEqual(self.b.curl("GET", "/v1/inbox?after=bank-a:1").outcome, "503 catching_up")
+        self.assertEqual(self.b.curl("GET", "/v1/inbox").outcome, "503 catching_up")
+        self.assertEqual(self.b.curl("GET", "/v1/inbox?after=bank-a:0").json["batches"][0]["id"], "paid")
         self.assertIn("catching_up", self.b.command("receive", "--all", incoming, status=1))
 
         self.spawn(self.b, "receive", "--all", incoming, "--follow")

@@ -22,11 +22,17 @@ class IsolationTest(TwoBanks):
         eventually(lambda: self.denials() == ["503 catching_up"] * 2, "neither denied it")
         self.assertEqual(self.b.read(2, wait=0).outcome, "503 catching_up")
         self.assertNotIn("stored_through", self.b.curl("GET", "/v1/inbox/bank-a").json)
+        # Its replacement may have collected that batch.
+        for target in ("/v1/inbox", "/v1/inbox/bank-a/collected"):
+            self.assertEqual(self.b.curl("GET", target).outcome, "503 catching_up")
         self.assertEqual(self.b.read(1).body, b"1")
         self.assertEqual(self.a.curl("GET", self.a.outbox("first")).status, 200)
 
-        for relay in relays:
-            self.lab.fault("start", relay)
+        with ThreadPoolExecutor(1) as pool:
+            poll = pool.submit(self.b.curl, "GET", "/v1/inbox?wait=3600")
+            for relay in relays:
+                self.lab.fault("start", relay)
+            self.assertEqual(poll.result().json["batches"][0]["id"], "first")
         eventually(lambda: self.denials() == ["404 unknown_batch"] * 2, "both denied it again")
 
     def test_nor_does_one_whose_peer_is_silent_as_it_would_be_towards_a_replaced_one(self) -> None:

@@ -226,6 +226,23 @@ TEST_F(Damage, ToOneOfTheJournalsFilesIsReportedAndCostsNothingOnAFullDiskEither
   }
 }
 
+TEST_F(Damage, AJournalThatAFullDiskLeftInOneFileHasTwoOnceThereIsRoom) {
+  put_all({"a"});
+  kill(beta);
+  beta.disk.flip_a_bit("second-journal", 70);
+  beta.disk.set_capacity(beta.disk.used_bytes());
+  restart(beta);
+  time.run_for(5s);
+  ASSERT_FALSE(beta.disk.snapshot().contains("second-journal"));
+  ASSERT_TRUE(collect(1));
+  beta.disk.set_capacity(1'000'000'000);
+  time.run_for(5s);
+  kill(beta);
+  beta.disk.flip_a_bit("journal", 70);
+  ASSERT_TRUE(start(beta));
+  EXPECT_EQ(beta->inbox_stats(kAlpha).collected_seq, 1);
+}
+
 TEST_F(Damage, SoundBatchesAreSalvagedWhicheverOtherFileOrPageOfNamesIsDamaged) {
   const std::vector<std::string> ids = numbered("batch-", 30);
   for (size_t i = 0; i < ids.size(); ++i) {

@@ -1,3 +1,4 @@
+#include "custody/books.h"
 #include "custody/exporting.h"
 #include "custody/two_banks.h"
 
@@ -55,6 +56,33 @@ TEST_F(Vault, BothBanksKeepEveryReceiptPastItsNameAndThroughRestarts) {
     EXPECT_EQ(ids_at(*bank), ids);
     EXPECT_THAT(ids_at(*bank, {.id = ids[1499]}), ElementsAre(ids[1499]));
   }
+}
+
+TEST_F(Vault, ADamagedVolumeCostsOnlyItsOwnReceiptsAndNames) {
+  alpha.options = {};
+  restart(alpha);
+  connect();
+  const std::vector<std::string> ids = numbered(std::string(100, 'n'), 1200);
+  for (auto next = ids.begin(); next != ids.end(); next += 300) {
+    put_all({next, next + 300});
+    forget_through(beta->inbox_stats(kAlpha).last_seq);
+  }
+  kill(beta);
+  {
+    const auto books = custody::Books::load(*beta.disk.mount(), std::make_shared<store::Segments>()).value();
+    const store::Extent first = books->all().front().vault().volumes().front().payload->extents().front();
+    beta.disk.flip_a_bit(store::segment_name(first.segment), first.offset);
+  }
+  ASSERT_TRUE(start(beta));
+  EXPECT_THAT(await<custody::ReceiptPage>([&](auto reply) { beta->all_receipts(kAlpha, false, {}, {}, reply); }),
+              IsRefused(custody::Refusal::Code::kDiskFailed));
+  EXPECT_THAT(beta.log, ::testing::Contains("store_damaged"));
+  EXPECT_EQ(beta->disk_stats().failure, std::nullopt);
+
+  restart(alpha, {});
+  connect(20s);
+  EXPECT_THAT(put(ids[700]), HasReceipt(701));
+  EXPECT_THAT(put("next"), HasReceipt(1201));
 }
 
 TEST_F(Vault, AReceiptComesBackAsItWasGiven) {

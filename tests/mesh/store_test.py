@@ -49,6 +49,26 @@ class StoreTest(MeshTest):
         lab.fault("start", "b")
         self.assertEqual(lab.gateway("b").read("a", 1), batch)
 
+    def test_the_folders_of_a_group_are_checked_and_salvaged_too(self) -> None:
+        lab = self.start(parallel_paths(2), "--members", 3)
+        batch = os.urandom(600_000)
+        lab.gateway("a.1").send("b", "payments", batch)
+        members = [node for name, node in lab.nodes().items() if name.startswith("b.")]
+        self.assertIn("in use by another process", self.refusal("store", "check", members[0]["data_dir"]))
+        lab.fault("pause", "b")
+        lab.fault("kill", "b")
+        eventually(lambda: not any(is_running(node["pid"]) for node in members), "the members end")
+        reports = {Path(node["data_dir"]): relaymesh("store", "check", node["data_dir"]).stdout for node in members}
+        holders = [data_dir for data_dir, report in reports.items() if re.search(r"^from a +1 ", report, re.M)]
+        self.assertGreaterEqual(len(holders), 2)
+
+        saved = self.folder() / "saved"
+        self.assertIn('Batch 1 from a, "payments": saved', relaymesh("store", "salvage", holders[0], saved).stdout)
+        self.assertEqual([file.read_bytes() for file in saved.iterdir()], [batch])
+        for segment in (holders[0] / "group").glob("*.data-*"):
+            os.truncate(segment, 1000)
+        self.assertIn('Batch 1 from a, "payments"', self.refusal("store", "check", holders[0]))
+
     def test_a_bank_collects_its_way_out_when_another_program_fills_the_disk_before_a_write(self) -> None:
         unshare = ["unshare", "--map-root-user", "--mount"]
         if subprocess.run([*unshare, "true"], capture_output=True).returncode != 0:
