@@ -96,6 +96,7 @@ class Book {
   [[nodiscard]] uint64_t collected_ahead() const { return collected_ahead_; }
   /// A place at or after those, in the chain that they belong to.
   [[nodiscard]] const Cursor& ahead_chain() const { return ahead_chain_; }
+  [[nodiscard]] Duration names_longer() const { return names_longer_; }
   /// When the sender says that it heard of collections. They are only told back to it, and age nothing here.
   [[nodiscard]] const std::vector<Collection>& senders_dates() const { return senders_dates_; }
 

@@ -158,7 +158,9 @@ bool make_room_for_inbox_names(Context& context, Book& book, uint64_t names) {
 }
 
 uint64_t most_names(const Context& context, const Book& book) {
-  const uint64_t left = less(context.options.max_names, book.names().total() - book.names().used());
+  // A spool's names fitted when they were accepted, whatever the other sessions have taken or learned since.
+  const uint64_t others = book.side() == Side::kInbox ? book.names().total() - book.names().used() : 0;
+  const uint64_t left = less(context.options.max_names, others);
   return left - left / 5;
 }
 

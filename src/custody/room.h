@@ -21,7 +21,7 @@ void leave_room_for_other_stores(Context& context);
 /// An inbox's names only serve recovery and look-ups, so it forgets collected ones early. Returns whether they fit.
 bool make_room_for_inbox_names(Context& context, Book& book, uint64_t names);
 
-/// The most names that the book may hold, beside those of the others.
+/// The most names that the book keeps of those that it gets back from its peer.
 uint64_t most_names(const Context& context, const Book& book);
 
 /// For one side of this disk.

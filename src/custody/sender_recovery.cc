@@ -241,7 +241,7 @@ void Sender::adopt(const Reconciliation& reconciliation, const std::set<std::str
   start_stream();
   // So that nothing looks through names alone for bytes to let go of.
   if (book_.retained_bytes().used() == 0) book_.expire(std::min(book_.collected(), book_.chain().archived()));
-  const uint64_t most = most_names(context_, book_);
+  const uint64_t most = most_names(context_, book_) + (book_.last() - link_->head.head.seq);
   if (book_.names().used() > most) book_.forget_oldest(book_.names().used() - most);
   commit();
 }

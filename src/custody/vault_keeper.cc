@@ -53,11 +53,12 @@ void VaultKeeper::keep(uint64_t after, uint64_t through) const {
     if (era != vault.open_volume().era) close_volume();
     const Volume& open = vault.open_volume();
     Volume longer{era, run.last, std::min(open.earliest, run.earliest), std::max(open.latest, run.latest),
-                  context_->clock()};
+                  std::max(open.added_at, context_->clock())};
     const std::vector<Collection> last = collections_within(book_->collections(), run.last - 1, run.last);
     if (book_->side() == Side::kInbox && !last.empty()) {
       longer.collected_at = last.front().at;
-      longer.added_at = std::max(longer.added_at, last.front().at + context_->options.names_kept_for());
+      const Duration due = last.front().at + context_->options.names_kept_for() + book_->names_longer();
+      longer.added_at = std::max(longer.added_at, due);
     }
     vault.add(longer, run.bytes);
     // On a full disk the journal has room set aside, and the segments have none.

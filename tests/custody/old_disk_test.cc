@@ -99,6 +99,27 @@ TEST_F(OldDisk, AWipedSenderLearnsThoseThatItsPeerHadNoRoomFor) {
   EXPECT_THAT(put("pay1"), HasReceipt(1));
 }
 
+TEST_F(OldDisk, NorDoesAShortVaultLetThemGoBeforeTheSenderWould) {
+  use({}, {.retention = 1s, .name_retention = 1s, .receipt_retention = 2s, .max_names = 5});
+  for (const std::string& id : numbered("pay", 10)) deliver_and_collect({id});
+  restart(alpha, {});
+  connect();
+  EXPECT_THAT(put("pay1"), HasReceipt(1));
+}
+
+TEST_F(OldDisk, NorDoAnOldDisksPendingBatchesPushOutNames) {
+  use({.max_names = 20}, {});
+  channel.reset();
+  for (const std::string& id : numbered("stranded", 5)) ASSERT_THAT(put(id, 0s), IsNotYet());
+  const SimulatedDisk::Image stranded = backup(alpha);
+  restart(alpha, {});
+  connect();
+  deliver_and_collect(numbered("pay", 15));
+  restart(alpha, stranded);
+  connect();
+  EXPECT_THAT(put("pay1"), HasReceipt(1));
+}
+
 TEST_F(OldDisk, NorDoesARefillDropThoseThatItHasNoRoomFor) {
   use({}, {.max_names = 5});
   for (const std::string& id : numbered("pay", 10)) deliver_and_collect({id});

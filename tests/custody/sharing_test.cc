@@ -96,6 +96,19 @@ TEST_F(Sharing, ASpoolThatFilledWithNamesUnderOneHeadTakesBatchesAgain) {
   EXPECT_THAT(put("next"), HasReceipt(taken + 1));
 }
 
+TEST_F(Sharing, AWipedSenderLearnsEveryNameThatItHeldWhicheverSessionFillsFirst) {
+  alpha.options.max_names = 100;
+  restart(alpha);
+  connect();
+  put_all(numbered("pay", 70));
+  ASSERT_TRUE(collect(70));
+  restart(alpha, {});
+  add_stuck_peer();
+  for (const std::string& id : numbered("other", 20)) ASSERT_THAT(put_to_stuck_peer(id, 1), IsNotYet());
+  connect();
+  EXPECT_THAT(put("pay1"), HasReceipt(1));
+}
+
 TEST_F(Sharing, ShortRunsCountTowardsRetention) {
   beta.options.retention = 100s;
   put_all({"a"});
