@@ -148,9 +148,9 @@ Status Dispatcher::identify(const Group& group) {
   if (unknown.empty()) return {};
   RM_ASSIGN(const std::vector<Page> pages, client_.find_sent(folder_.peer(), ids));
   const auto was_tried = [](const Parcel* parcel) { return parcel->state == State::kPerhapsSent; };
-  if (std::ranges::any_of(unknown, was_tried)) RM_TRY(check_chain(0, UINT64_MAX));
-  // After a rollback, the files that are sent again get lower numbers.
+  // After a rollback, the files that are sent again get lower numbers. Only the old position shows the rollback.
   const uint64_t last = pages.front().accepted_through;
+  if (std::ranges::any_of(unknown, was_tried) || last < position_.checked) RM_TRY(check_chain(0, UINT64_MAX));
   if (queue_.front().file.separator == kNoIdYet || last < position_.checked) RM_TRY(reset_position(last));
   for (size_t i = 0; i < unknown.size(); ++i) {
     Parcel& parcel = *unknown[i];

@@ -183,7 +183,7 @@ Outcome<std::vector<BatchInfo>> Inbox::list(uint64_t after, Kept kept) const {
 Outcome<BatchInfo> Inbox::find(std::string_view id) const {
   const std::optional<uint64_t> seq = book_.find(id);
   // The name may have been used again since an old disk was written.
-  const bool is_newest = receiver_.caught_up() || receiver_.is_stopped();
+  const bool is_newest = receiver_.caught_up() || (receiver_.is_stopped() && !receiver_.lacks_receipted());
   if (seq && *seq <= receiver_.durable() && is_newest) return book_.chain().info(*seq);
   RM_TRY(check_current());
   return deny(Code::kUnknownBatch, "no batch from {} that is still remembered has this name", book_.peer());

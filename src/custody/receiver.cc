@@ -339,7 +339,7 @@ void Receiver::take_position(const Position& position) {
   position_ = position;
   went_back_ |= position.receipted > link_->last_at_open;
   // Another process with this key has stored them meanwhile.
-  if (position.receipted > durable_) has_all_ = false;
+  if (lacks_receipted()) has_all_ = false;
   if (book_.forked() != position.forked) commit_timer_.set_within(0us);
   book_.set_forked(position.forked);
   if (book_.collected_ahead() > 0 && !position.forked) {

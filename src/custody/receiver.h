@@ -28,6 +28,8 @@ class Receiver : public protocol::StreamSink {
   /// Whether it may say that there is nothing newer: it has all, or all with a receipt and can take no more.
   [[nodiscard]] bool caught_up() const;
   [[nodiscard]] bool forked() const { return position_ && position_->forked; }
+  /// Whether the sender has receipts for batches past those that are here.
+  [[nodiscard]] bool lacks_receipted() const { return position_ && position_->receipted > durable_; }
   /// The last batch that is collected. Nothing while the sender may yet show that the bank had collected more, or less.
   [[nodiscard]] std::optional<uint64_t> settled_collection() const;
   /// If this disk is known to have lost batches, the last that the bank can have read before. Otherwise zero.

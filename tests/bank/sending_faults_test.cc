@@ -232,6 +232,18 @@ TEST_F(DiskLostAfterAFork, NoFileIsSentWhosePlaceAnotherBatchHasTaken) {
 
 TEST_F(DiskLostAfterAFork, NorOneThatFollowedABatchWhichWasLost) { expect_held({}, {{"a", "a"}, {"b", "b"}}); }
 
+TEST_F(DiskLostAfterAFork, NorOneWhoseLossANewFileIsTheFirstToMeet) {
+  // Just after it has said that "a" is still pending.
+  gateway_.tamper = [this](const io::HttpRequest&, io::HttpResponse&) { gateway_.outbox.clear(); };
+  drop("c", "c");
+  std::ignore = step();
+  gateway_.tamper = nullptr;
+  gateway_.receipted = 99;
+  ASSERT_TRUE(step());
+  EXPECT_EQ(gateway_.outbox, (Batches{{"c", "c"}}));
+  EXPECT_THAT(in("failed"), ElementsAre(Key("a"), Key("b")));
+}
+
 TEST_F(DiskLostAfterAFork, NorOneBehindAFileThatWasResent) { expect_held({{"other", ""}, {"a", "a"}}, {{"b", "b"}}); }
 
 TEST_F(DiskLostAfterAFork, ButWithNoForkTheyAreSentAgain) {

@@ -349,6 +349,20 @@ TEST_F(OldDisk, ANameThatWasUsedAgainIsNotAnsweredForFromAnOldDisk) {
   EXPECT_THAT(beta->find_received(kAlpha, "weekly"), IsRefused(Code::kCatchingUp));
 }
 
+TEST_F(OldDisk, NorFromOneThatWaitsForItsOldBatchesToBeCollected) {
+  use(kBrief, {});
+  put_all({"weekly"});
+  const SimulatedDisk::Image early = backup(beta);
+  deliver_and_collect({"other", "last"});
+  ASSERT_THAT(put_sized("weekly", 50), HasReceipt(4));
+  restart(beta, early);
+  connect();
+  EXPECT_THAT(beta->find_received(kAlpha, "weekly"), IsRefused(Code::kForked));
+  ASSERT_TRUE(collect(1));
+  time.run_for(1min);
+  EXPECT_EQ(beta->find_received(kAlpha, "weekly").value().seq, 4);
+}
+
 TEST_F(OldDisk, NorFromOneThatIsReadOnly) {
   use({.retention = 1s, .name_retention = 5s}, {});
   put_all({"weekly", "once"});
