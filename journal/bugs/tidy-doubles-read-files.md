@@ -29,6 +29,4 @@ until someone removes them. A reader that deletes without a rest has its files c
 machine hands that many over again. An `rm -r` that stalls for five looks, or never gets to remove the folder, is the same
 on disk as a reader, and counts as one.
 
-**Open.** A tester showed that a file which arrives during `rm -r` makes it fail with "Directory not empty", so the
-unread files that it deleted are collected. `InboxGoes.AlmostButANewFileKeepsItInPlace` is expected to fail. Pausing
-arrivals at the first deletion would only narrow that, since `rm` has listed the folder by then. It was not built.
+An `rm -r` that a new file keeps from removing the folder has [its own entry](failed-rm-collects-unread.md).

@@ -311,7 +311,7 @@ Status Collector::commit(Group group) {
 
 Status Collector::show_staged(std::vector<fs::path>& shown) {
   RM_TRY(follow_folder());
-  RM_TRY(staging_.show(shown, unshown_, cursor_.doubted, [this] { watch_folder(); }));
+  RM_TRY(staging_.show(shown, unshown_, cursor_.doubted, [this](const NumberedFile* file) { watch_folder(file); }));
   if (unshown_.empty()) return {};
   // The private folder was tidied away with them in it.
   Cursor next = cursor_;
@@ -322,10 +322,11 @@ Status Collector::show_staged(std::vector<fs::path>& shown) {
   return {};
 }
 
-void Collector::watch_folder() {
+void Collector::watch_folder(const NumberedFile* coming) {
   if (watch_ == nullptr) return;
   const int watched = watch_->watch(folder_);
   if (watched != watched_) taken_ += watch_->end(std::exchange(watched_, watched));
+  if (coming != nullptr) watch_->watch_file(watched_, *coming);
 }
 
 Status Collector::follow_folder() {
@@ -342,18 +343,22 @@ Status Collector::follow_folder() {
   next.unread -= absent;
   absent -= taken_;
   if (watch_ != nullptr) absent -= watch_->taken(watched_);
-  next.missing += absent;
-  next.doubted += absent;
-  if (!absent.empty()) {
-    io::log_error("inbox_vanished", {{"peer", peer_},
-                                     {"files_to_hold", icl::length(absent)},
-                                     {"folder", held_folder().string()},
-                                     {"action", "take any that the bank has not had, and delete the rest"}});
-  }
+  doubt(absent, next);
   RM_TRY(commit({std::move(next)}));
   taken_.clear();
   missed_.clear();
   return {};
+}
+
+void Collector::doubt(const SeqSet& gone, Cursor& next) const {
+  if (gone.empty()) return;
+  next.unread -= gone;
+  next.missing += gone;
+  next.doubted += gone;
+  io::log_error("inbox_vanished", {{"peer", peer_},
+                                   {"files_to_hold", icl::length(gone)},
+                                   {"folder", held_folder().string()},
+                                   {"action", "take any that the bank has not had, and delete the rest"}});
 }
 
 Result<std::vector<NumberedFile>> Collector::list_files() const {
@@ -385,12 +390,26 @@ Result<Duration> Collector::look_for_removals() {
   }
 
   SeqSet removed = watch_ != nullptr ? absent & watch_->taken(watched_) : SeqSet();
+  const SeqSet deleted = absent - removed - cursor_.doubted;
+  const bool is_swept = was_swept(deleted, cursor_.unread - cursor_.doubted - absent);
   removed += outlasted(absent - removed, files.empty());
   if (removed.empty()) return took;
   Cursor next = cursor_;
+  if (is_swept && icl::intersects(removed, deleted)) doubt(deleted, next);
   next.unread -= removed;
   RM_TRY(commit({std::move(next)}));
   return took;
+}
+
+// On disk that is a reader which has deleted all that it listed. But a reader opens its files.
+bool Collector::was_swept(const SeqSet& deleted, const SeqSet& present) {
+  if (watch_ == nullptr) return false;
+  const SeqSet lost = deleted & watch_->lost_unread(watched_, deleted + present);
+  if (deleted.empty()) seq_at_calm_looks_ = {seq_at_calm_looks_.back(), cursor_.seq};
+  if (lost.empty()) return false;
+  // The listing may have come a little before the first deletion.
+  const uint64_t surely_listed = std::max(seq_at_calm_looks_.front(), icl::last(lost));
+  return cursor_.seq > surely_listed && (present.empty() || icl::first(present) > surely_listed);
 }
 
 SeqSet Collector::outlasted(const SeqSet& absent, bool is_empty) {

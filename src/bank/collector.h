@@ -20,7 +20,8 @@ enum class Collected { kOnceSaved, kOnceRemoved };
 /// again.
 ///
 /// A file that leaves a folder which stays was taken by the bank. Of one that goes with its folder nobody can tell, so
-/// it is held: fetched again, and kept out of view and uncollected until the bank removes it from there.
+/// it is held: fetched again, and kept out of view and uncollected until the bank removes it from there. So is
+/// one whose folder stays only because a new file came into it.
 class Collector {
  public:
   /// `private_folder` holds the cursor and the staged files. It is on the same file system as `folder`.
@@ -77,9 +78,13 @@ class Collector {
   Status stage(const Download& download, const Batch& batch, Group& group) const;
   Status commit(Group group);
   Status show_staged(std::vector<std::filesystem::path>& shown);
-  void watch_folder();
+  void watch_folder(const NumberedFile* coming = nullptr);
   /// If the folder is a new one, the unread files that it lacks are to be held.
   Status follow_folder();
+  /// Has these unread files fetched again and held.
+  void doubt(const SeqSet& gone, Cursor& next) const;
+  /// Whether the deleted files may be the work of an `rm -r` that a new file kept from removing the folder.
+  bool was_swept(const SeqSet& deleted, const SeqSet& present);
   /// The files that are in view or held, in order.
   [[nodiscard]] Result<std::vector<NumberedFile>> list_files() const;
   /// Notes what one look has missed, and gives those of them that no `rm -r` can still be at work on.
@@ -108,6 +113,8 @@ class Collector {
   SeqSet unshown_;
   /// What each of the latest looks missed, the last one first.
   std::deque<SeqSet> missed_;
+  /// The last batch at each of the last two looks that found no deletion, the earlier first.
+  std::array<uint64_t, 2> seq_at_calm_looks_{};
   /// From a folder that has gone since the cursor was saved.
   SeqSet taken_;
   std::string oldest_unread_;

@@ -71,7 +71,7 @@ Result<SeqSet> Staging::staged() const {
 }
 
 Status Staging::show(std::vector<fs::path>& shown, SeqSet& unshown, const SeqSet& doubted,
-                     const std::function<void()>& watch) const {
+                     const std::function<void(const NumberedFile*)>& watch) const {
   RM_ASSIGN(const auto files, list_numbered(private_folder_));
   if (files.empty()) return {};
   for (const NumberedFile& stand_in : files) {
@@ -111,9 +111,9 @@ Status Staging::show(std::vector<fs::path>& shown, SeqSet& unshown, const SeqSet
       unshown -= file.number;
       continue;
     }
-    watch();
+    watch(&file);
     RM_ASSIGN(const NumberedFile stand_in, move_into_view(file, shared));
-    watch();
+    watch(nullptr);
     unshown -= file.number;
     RM_TRY(announce(stand_in, shown));
   }

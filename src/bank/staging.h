@@ -25,9 +25,10 @@ class Staging {
   Status discard(const Cursor& cursor) const;
   /// Shows and announces every staged file, in order. Adds the new files to `shown`, and takes from `unshown`.
   /// The `doubted` ones go to the held folder instead.
-  /// `watch` is called on either side of each move into view, since the folder may be made again at any moment.
+  /// `watch` is called on either side of each move into view, since the folder may be made again at any moment: first
+  /// with the staged file, and then with null.
   Status show(std::vector<std::filesystem::path>& shown, SeqSet& unshown, const SeqSet& doubted,
-              const std::function<void()>& watch) const;
+              const std::function<void(const NumberedFile*)>& watch) const;
   /// The staged files, which have never been in view.
   [[nodiscard]] Result<SeqSet> staged() const;
   /// For batches that the bank may have had, which are neither shown nor dropped.

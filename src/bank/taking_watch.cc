@@ -3,10 +3,15 @@
 #include <sys/inotify.h>
 
 #include "bank/folder_events.h"
-#include "bank/local_files.h"
 #include "io/log.h"
 
 namespace relaymesh::bank {
+namespace {
+
+/// In each folder, since a user's watches are limited. An `rm -r` deletes every file, so any one shows it.
+constexpr size_t kMostWatchedFiles = 32;
+
+}  // namespace
 
 TakingWatch::TakingWatch() : events_(::inotify_init1(IN_NONBLOCK | IN_CLOEXEC)) {
   auto follower = EventFollower::start(events_, [this] {
@@ -21,7 +26,7 @@ int TakingWatch::watch(const std::filesystem::path& folder) {
   constexpr uint32_t kEvents = IN_MASK_ADD | IN_MOVED_FROM | IN_MOVED_TO | IN_CREATE | IN_ONLYDIR;
   const int watched = ::inotify_add_watch(events_.get(), folder.c_str(), kEvents);
   const std::lock_guard lock(mutex_);
-  taken_.try_emplace(watched);
+  folders_.try_emplace(watched);
   read_events();
   return watched;
 }
@@ -29,29 +34,56 @@ int TakingWatch::watch(const std::filesystem::path& folder) {
 SeqSet TakingWatch::taken(int folder) {
   const std::lock_guard lock(mutex_);
   read_events();
-  return taken_[folder];
+  return folders_[folder].taken;
 }
 
 SeqSet TakingWatch::end(int folder) {
   ::inotify_rm_watch(events_.get(), folder);
+  lost_unread(folder, {});
+  const std::lock_guard lock(mutex_);
+  SeqSet taken = std::move(folders_[folder].taken);
+  folders_.erase(folder);
+  return taken;
+}
+
+void TakingWatch::watch_file(int folder, const NumberedFile& file) {
+  const std::lock_guard lock(mutex_);
+  Folder& known = folders_[folder];
+  known.lost_unread -= file.number;
+  if (known.unopened.size() >= kMostWatchedFiles) return;
+  const int watched = ::inotify_add_watch(events_.get(), file.path.c_str(), IN_OPEN | IN_DELETE_SELF | IN_ONESHOT);
+  if (watched >= 0) known.unopened[watched] = file.number;
+}
+
+SeqSet TakingWatch::lost_unread(int folder, const SeqSet& among) {
   const std::lock_guard lock(mutex_);
   read_events();
-  SeqSet taken = std::move(taken_[folder]);
-  taken_.erase(folder);
-  return taken;
+  Folder& known = folders_[folder];
+  std::erase_if(known.unopened, [&](const auto& file) {
+    if (boost::icl::contains(among, file.second)) return false;
+    ::inotify_rm_watch(events_.get(), file.first);
+    return true;
+  });
+  return known.lost_unread &= among;
 }
 
 void TakingWatch::read_events() {
   for_each_event(events_, [this](const inotify_event& event) {
     if ((event.mask & IN_Q_OVERFLOW) != 0)
       io::log_error("takings_unseen", {{"action", "raise fs.inotify.max_queued_events"}});
-    const auto folder = taken_.find(event.wd);
+    if ((event.mask & (IN_OPEN | IN_DELETE_SELF)) != 0) {
+      for (auto& [watched, known] : folders_) {
+        const auto file = known.unopened.extract(event.wd);
+        if (file && (event.mask & IN_DELETE_SELF) != 0) known.lost_unread += file.mapped();
+      }
+    }
+    const auto folder = folders_.find(event.wd);
     const std::optional<NumberedFile> file = event.len > 0 ? parse_numbered(event.name) : std::nullopt;
-    if (folder == taken_.end() || !file) return;
+    if (folder == folders_.end() || !file) return;
     if ((event.mask & IN_MOVED_FROM) != 0) {
-      folder->second += file->number;
+      folder->second.taken += file->number;
     } else {
-      folder->second -= file->number;
+      folder->second.taken -= file->number;
     }
   });
 }

@@ -5,11 +5,12 @@
 
 #include "bank/cursor.h"
 #include "bank/event_follower.h"
+#include "bank/local_files.h"
 
 namespace relaymesh::bank {
 
 /// Knows which numbered files were moved out of some folders while it watched. Any thread may call it. A deletion says
-/// less, since it may be part of an `rm -r`.
+/// less, since it may be part of an `rm -r`, unless the file had never been opened and had no other link.
 ///
 /// One inotify instance serves all the folders, since a user may have only 128. What it fails to see is not taken.
 class TakingWatch {
@@ -23,13 +24,25 @@ class TakingWatch {
   /// Gives the same.
   SeqSet end(int folder);
 
+  /// For a file that is about to come into the folder. Only some are watched at a time, until each is first opened.
+  void watch_file(int folder, const NumberedFile& file);
+  /// Those whose bytes went before anyone had opened them. It forgets all that are not `among` these.
+  SeqSet lost_unread(int folder, const SeqSet& among);
+
  private:
+  struct Folder {
+    SeqSet taken;
+    SeqSet lost_unread;
+    /// Each file's number, by its watch.
+    std::map<int, uint64_t> unopened;
+  };
+
   /// With the mutex held.
   void read_events();
 
   Descriptor events_;
   std::mutex mutex_;
-  std::map<int, SeqSet> taken_;
+  std::map<int, Folder> folders_;
   std::unique_ptr<EventFollower> follower_;  ///< Last, so that it ends first.
 };
 

@@ -9,7 +9,6 @@
 #include "bank/fake_gateway.h"
 #include "bank/file_names.h"
 #include "bank/folder_contents.h"
-#include "support/known_bug.h"
 #include "support/scratch_folder.h"
 
 namespace relaymesh::bank {
@@ -355,11 +354,71 @@ TEST_F(InboxGoes, AlmostButANewFileKeepsItInPlace) {
   std::error_code not_empty;
   fs::remove(inbox_, not_empty);
   look(10);
-  known_bug("were collected", [&] { EXPECT_EQ(gateway_.collected, 0) << "unread files were collected"; });
+  EXPECT_EQ(gateway_.collected, 0) << "unread files were collected";
+  ASSERT_THAT(held(), ElementsAre(1, 2));
+
+  fs::remove_all(private_ / "held");
+  look(10);
+  EXPECT_THAT(held(), IsEmpty());
+  EXPECT_EQ(gateway_.collected, 2);
+}
+
+TEST_F(InboxGoes, AlmostWheneverThatFileComesAndThoughABackupHasOpenedSome) {
+  show(0);
+  for (const uint64_t deleted_first : {0, 20, 40}) {
+    const uint64_t before = gateway_.inbox.size();
+    gateway_.inbox.resize(before + 39, {"pay", "100"});
+    look(3);
+    for (uint64_t seq = 1; seq <= 39; ++seq) text_of(file(before + seq));
+    look(1);
+    gateway_.inbox.push_back({"pay", "100"});
+    look(3);
+
+    for (uint64_t seq = 1; seq <= deleted_first; ++seq) fs::remove(file(before + seq));
+    gateway_.inbox.push_back({"pay", "100"});
+    ASSERT_TRUE(drain(*collector_));
+    look(1);
+    for (uint64_t seq = deleted_first + 1; seq <= 40; ++seq) fs::remove(file(before + seq));
+    look(10);
+    EXPECT_EQ(held().size(), 40) << deleted_first;
+    ASSERT_EQ(gateway_.collected, before);
+    fs::remove_all(private_ / "held");
+    fs::rename(file(before + 41), root_ / "moved");
+    look(10);
+  }
+}
+
+TEST_F(InboxGoes, NeverAndReadersThatEmptyItWhileFilesComeHaveNoneHeld) {
+  show(1);
+  const std::vector<std::function<void(uint64_t)>> readers{
+      [&](uint64_t seq) { text_of(file(seq)); },
+      [&](uint64_t seq) { fs::create_hard_link(file(seq), root_ / std::to_string(seq)); },
+      [&](uint64_t seq) { fs::rename(file(seq), root_ / "moved and then deleted"); }};
+  for (uint64_t seq = 1; seq <= 9; ++seq) {
+    readers[seq % readers.size()](seq);
+    gateway_.inbox.push_back({"pay", "100"});
+    look(1);
+    fs::remove(file(seq));
+    fs::remove(root_ / "moved and then deleted");
+  }
+  look(10);
+  EXPECT_THAT(held(), IsEmpty());
+  EXPECT_EQ(gateway_.collected, 9);
+}
+
+TEST_F(InboxGoes, NeverAndAFileThatIsPickedOutAndDeletedUnreadIsCollected) {
+  show(3);
+  look(2);
+  fs::remove(file(1));
+  gateway_.inbox.push_back({"pay", "100"});
+  look(10);
+  EXPECT_THAT(held(), IsEmpty());
+  EXPECT_EQ(gateway_.collected, 1);
 }
 
 TEST_F(InboxGoes, NeverAndAReaderThatNeverRestsHasItsFilesCollected) {
   show(70);
+  look(2);
   for (uint64_t seq = 1; seq <= 65; ++seq) {
     fs::remove(file(seq));
     look(1);

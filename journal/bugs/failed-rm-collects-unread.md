@@ -1,0 +1,17 @@
+# An `rm -r` that failed on a new file collected the unread files
+
+- **Found by:** an independent tester (a model), on the clients.
+- **Showed:** a file arrived during a mistaken `rm -r inbox/PEER`, which then failed with "Directory not empty". The unread files that it had deleted were
+  collected, and expired a day later.
+- **Cause:** only the loss of the folder told an `rm -r` from a reader. On disk, this one is a reader that has deleted all that it listed.
+- **Fix:** a reader opens its files, or gives them another name. Up to 32 unopened files in each inbox have a one-shot watch, set before they come into view,
+  whose first event is either an open or the loss of the last link. Deletions are held, as if the folder had gone, if one such file was lost, no older
+  file is left, and a new one came from two looks before the deleting until its end. The whole run is held, since a backup may have opened the others.
+- **Test:** `InboxGoes.AlmostButANewFileKeepsItInPlace`, `AlmostWheneverThatFileComesAndThoughABackupHasOpenedSome`, and the `NeverAnd...` tests for readers.
+- **Cost:** 32 inotify watches for each peer. A program that deletes some files unopened while others arrive cannot be told from an `rm -r` beside a reader.
+  It gets copies in `held/`, and nothing more is collected until they are removed.
+- **What no fix can tell:** with no event, the disk alone is left. So the files are still collected if the process is stopped or dies before it has counted
+  the deletions, if `rm` runs on another machine, or if every file that came since the process started had been opened.
+- **Options that lost:** pausing arrivals leaves the time between the listing and the first deletion. A hidden file would be imported by programs that list
+  the folder. Opens seen on the folder's watch miss a reader that links and unlinks, as an SFTP server does. Holding every file that is deleted unopened
+  would take away the plain way to discard one.
