@@ -114,6 +114,10 @@ class Explainer {
     }
     if (status().held_by == protocol::Hold::kReceiver)
       return {"receiver", fmt::format("{} does not store what it is sent", to_)};
+    if (status().spool_is_full) {
+      return {"spool_full", fmt::format("{} has no room for more batches. {} must collect, or {} must raise its limits",
+                                        from_, to_, from_)};
+    }
     if (status().state == protocol::SessionState::kDegraded) return of_cut();
     return {"stalled", fmt::format("No progress for {:.0f} s", to_seconds(view_.watched->stalled_for()))};
   }

@@ -134,10 +134,13 @@ Outcome<void> Outbox::check_open() const {
   RM_TRY(context_.check_disk());
   switch (sender_.standing()) {
     case Standing::kClosing:
+      // The peer may have a batch that this disk does not know.
+      RM_TRY(check_current());
+      RM_TRY(context_.check_in_touch());
       return refuse(Code::kClosing, "the session to {} is closing, and takes no new batch", book_.peer());
     case Standing::kRemoved:
-      return refuse(Code::kUnknownPeer, "the map no longer has a session to {}: ask the operator for one",
-                    book_.peer());
+      return custody::deny(Code::kUnknownPeer, "the map no longer has a session to {}: ask the operator for one",
+                           book_.peer());
     case Standing::kStranger:
       return refuse(Code::kClosing, "{}", stranger_cause(book_.peer()));
     case Standing::kOpen:

@@ -54,7 +54,7 @@ void take_folder_report(const Call& request) {
   });
 }
 
-void get_peers(const Call& call) { call.answer(200, peers_view(call.gateway())); }
+void get_peers(const Call& call) { call.answer_for(call.gateway().stores().served(), peers_view(call.gateway())); }
 
 /// A guess will do, since the handler checks the request and reads whatever this leaves out.
 custody::Lookup lookup_of(const io::HttpRequest& request, Direction direction) {

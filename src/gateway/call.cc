@@ -104,6 +104,12 @@ void Call::answer(int status, const json::value& body) const {
   exchange_->respond(io::HttpResponse::json(status, json::serialize(body) + "\n"));
 }
 
+void Call::answer_for(Shards shards, const json::value& body) const {
+  io::HttpResponse response = io::HttpResponse::json(200, json::serialize(body) + "\n");
+  if (gateway().group() != nullptr) response.headers.add(std::string(kShardsHeader), std::to_string(shards.to_ulong()));
+  exchange_->respond(std::move(response));
+}
+
 void Call::answer_with(const custody::Receipt& receipt) const {
   exchange_->respond(io::HttpResponse::json(200, custody::to_json(receipt) + "\n"));
 }
@@ -131,6 +137,9 @@ void Call::refuse(const Session& session, const custody::Refusal& refusal) const
 
 void Call::confirm(const std::vector<Session>& sessions, custody::Reply<void> reply) const {
   if (sessions.empty() || request().headers.find("Cache-Control") == "max-stale") return reply({});
+  for (const auto& [peer, side] : sessions) {
+    if (gateway().may_have_returned(peer, side)) return reply(tl::unexpected(old_map_refusal()));
+  }
   const auto open = std::make_shared<size_t>(sessions.size());
   for (const auto& [peer, side] : sessions) {
     gateway().custody(peer).confirm(peer, side, [open, reply](const custody::Outcome<void>& confirmed) {

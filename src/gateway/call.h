@@ -27,8 +27,6 @@ struct ApiState {
   custody::Waiters inbox_polls{gateway.runtime()};
   /// Between the pages that they search.
   custody::Waiters traces{gateway.runtime()};
-  /// When each peer's spool last had no room for a batch, unless one has been taken since.
-  std::map<NodeId, Instant> spool_full_at;
   /// What stood in each session's way a moment ago. Finding out costs more than a small batch does.
   std::map<NodeId, std::pair<Instant, std::string>> recent_problems;
   std::optional<FolderReport> folders;
@@ -81,6 +79,8 @@ class Call {
   /// For the audit log, before the answer.
   void note(std::string detail) const { admission_->detail = std::move(detail); }
   void answer(int status, const boost::json::value& body) const;
+  /// About all peers. A member says which shards that covers.
+  void answer_for(Shards shards, const boost::json::value& body) const;
   void answer_with(const custody::Receipt& receipt) const;
   void answer_no_content() const { exchange_->respond({.status = 204}); }
   /// `code` is a literal. `details` join the error's members.

@@ -120,8 +120,8 @@ std::string_view standing_refusal(const Gateway& gateway, const protocol::Sessio
   const custody::OutboxStats outbox = custody.outbox_stats(report.to);
   if (custody.disk_stats().failure) return "disk_failed";
   if (!gateway.sends_to(report.to)) return "unknown_peer";
-  if (gateway.is_closing(report.to)) return "session_closing";
   if (outbox.forked) return "forked";
+  if (gateway.is_closing(report.to) && !outbox.catching_up) return "session_closing";
   if (report.state == SessionState::kInfeasible) return "infeasible";
   return outbox.catching_up ? "catching_up" : "";
 }

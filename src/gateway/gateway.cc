@@ -28,6 +28,7 @@ protocol::InboundReport report_of(NodeId from, const std::vector<protocol::Inbou
 /// A peer that has not answered by then is away, and must not keep the gateway from serving the others.
 constexpr Duration kStartUpTime = 10s;
 constexpr Duration kCauseInterval = 2s;
+constexpr Duration kSpoolFullMemory = 10s;
 constexpr Duration kLinkInterval = 200ms;
 
 }  // namespace
@@ -203,6 +204,12 @@ bool Gateway::knows_all_sessions() const {
   return membership_->keys_version() <= map().version && (!group_ || group_->member().has_newest_map());
 }
 
+bool Gateway::may_have_returned(NodeId peer, custody::Side side) const {
+  if (side == custody::Side::kOutbox ? sends_to(peer) : receives_from(peer)) return false;
+  // A bank that has left has no relay to ask, and must still be able to empty its inboxes.
+  return !map().enrolment(self()).has_left() && !knows_all_sessions();
+}
+
 std::chrono::seconds Gateway::coordinator_clock_ahead() const {
   for (const auto& coordinator : membership_->coordinators()) {
     if (const std::optional<WallTime> time = coordinator->time()) return protocol::clock_lead(*time, loop_.wall_time());
@@ -251,6 +258,14 @@ std::string_view Gateway::state_name(NodeId to) const {
   return sends_to(to) ? node::name_of(transport_->endpoint->state(to)) : kRemovedName;
 }
 
+void Gateway::note_spool(NodeId to, bool is_full) {
+  is_full ? void(spool_full_at_[to] = loop_.now()) : void(spool_full_at_.erase(to));
+}
+
+bool Gateway::spool_is_full(NodeId to) const {
+  return spool_full_at_.contains(to) && loop_.now() < spool_full_at_.at(to) + kSpoolFullMemory;
+}
+
 node::Backlog Gateway::backlog(NodeId to) const { return node::backlog_of(custody(to), to); }
 
 std::vector<node::Backlog> Gateway::backlogs() const {
@@ -262,6 +277,7 @@ std::vector<node::Backlog> Gateway::backlogs() const {
 
 void Gateway::describe(node::NodeStatus& status) const {
   status.links = node::link_statuses(transport_->links->statistics());
+  for (node::SessionStatus& session : status.sessions) session.spool_is_full = spool_is_full(session.backlog.to);
   for (const custody::Custody* custody : stores_.all()) node::describe_store(status, *custody);
   if (!group_) return;
   const group::GroupReport report = group_->report();

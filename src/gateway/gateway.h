@@ -68,6 +68,8 @@ class Gateway final : private protocol::EndpointOwner {
   [[nodiscard]] Status check_ready() const;
   /// False if the bank may have sessions that this map lacks, as when it came back with an old disk.
   [[nodiscard]] bool knows_all_sessions() const;
+  /// This map lacks the session, and a later one may have brought it back.
+  [[nodiscard]] bool may_have_returned(NodeId peer, custody::Side side) const;
   /// Zero unless a coordinator has told the time.
   [[nodiscard]] std::chrono::seconds coordinator_clock_ahead() const;
 
@@ -83,6 +85,10 @@ class Gateway final : private protocol::EndpointOwner {
   [[nodiscard]] protocol::InboundReport inbound(NodeId from) const;
   [[nodiscard]] std::vector<protocol::InboundReport> inbound() const;
   [[nodiscard]] std::string_view state_name(NodeId to) const;
+
+  /// A full spool is known only by its refusals, since room depends on a batch's size.
+  void note_spool(NodeId to, bool is_full);
+  [[nodiscard]] bool spool_is_full(NodeId to) const;
 
   [[nodiscard]] node::Backlog backlog(NodeId to) const;
   [[nodiscard]] const Replans& replans(NodeId to) const;
@@ -123,6 +129,8 @@ class Gateway final : private protocol::EndpointOwner {
   Status failure_;
   Instant started_ = loop_.now();
   std::map<NodeId, Replans> replans_;
+  /// When each peer's spool last had no room for a batch, unless one has been taken since.
+  std::map<NodeId, Instant> spool_full_at_;
   /// What was last logged, for each direction and peer.
   std::map<std::pair<std::string_view, NodeId>, std::string> logged_causes_;
   Timer cause_timer_;

@@ -77,6 +77,7 @@ class Gathering : public std::enable_shared_from_this<Gathering> {
     if (finished_) return;
     if (gateway_.transport() == nullptr) return finish(no_owner());
     merged_ = {};
+    covered_.reset();
     refusal_.reset();
     was_lone_ = gateway_.is_lone();
     const group::GroupReport report = was_lone_ ? group::GroupReport() : gateway_.group()->report();
@@ -122,7 +123,11 @@ class Gathering : public std::enable_shared_from_this<Gathering> {
     if (answer.status != 200 && !is_no_owner(answer)) refusal_ = answer;
     json::error_code not_json;
     const json::value body = json::parse(answer.body_text(), not_json);
-    if (answer.status == 200 && body.is_object()) merge(merged_, body.get_object());
+    if (answer.status == 200 && body.is_object()) {
+      merge(merged_, body.get_object());
+      // An answer that names no shards is about none in particular, or from a member of 0.3.0.
+      covered_ |= parse_seq(answer.headers.find(kShardsHeader).value_or(""), "").value_or(UINT64_MAX);
+    }
     if (unanswered_ == 0) return conclude();
     if (has_news()) after(kPollGrace, &Gathering::conclude);
   }
@@ -130,6 +135,16 @@ class Gathering : public std::enable_shared_from_this<Gathering> {
   [[nodiscard]] bool has_news() const {
     const json::value* news = merged_.if_contains("batches");
     return news != nullptr && !news->as_array().empty();
+  }
+
+  /// A bank may have batches here whether or not the map still has its session.
+  [[nodiscard]] bool covers_every_bank() const {
+    const network::Network& network = gateway_.map().network;
+    for (size_t place = 0; place < network.nodes().size(); ++place) {
+      const auto node = static_cast<NodeId>(place);
+      if (node != gateway_.self() && !network.is_relay(node) && !covered_[group::shard_of(node)]) return false;
+    }
+    return true;
   }
 
   /// Only the owners of all the peers together can say that there is nothing new.
@@ -140,7 +155,7 @@ class Gathering : public std::enable_shared_from_this<Gathering> {
       return session.to != gateway_.self() ||
              std::ranges::count(heard, json::value(gateway_.name_of(session.from))) > 0;
     });
-    const bool is_sure = has_all && !merged_.empty() && gateway_.knows_all_sessions();
+    const bool is_sure = has_all && !merged_.empty() && covers_every_bank() && gateway_.knows_all_sessions();
     if (now < poll_ends) return after(is_sure ? kPollGrace : kRetryInterval, &Gathering::ask_all);
     if (is_sure) return finish(io::HttpResponse::json(200, json::serialize(merged_) + "\n"));
     if (refusal_) return finish(*refusal_);
@@ -151,9 +166,10 @@ class Gathering : public std::enable_shared_from_this<Gathering> {
     if (finished_) return;
     if (request_.exchange->request().method == "POST") return finish({.status = 204});
     if (poll_ends_ && !has_news()) return conclude_empty_poll(*poll_ends_);
+    const bool is_whole =
+        merged_.contains("sessions") ? has_every_session() : poll_ends_ || merged_.empty() || covers_every_bank();
+    if (!is_whole && gateway_.runtime().now() < deadline_) return after(kRetryInterval, &Gathering::ask_all);
     if (merged_.contains("sessions")) {
-      if (!has_every_session() && gateway_.runtime().now() < deadline_)
-        return after(kRetryInterval, &Gathering::ask_all);
       sort_by("sessions", "to");
       sort_by("inbound", "from");
     }
@@ -206,6 +222,7 @@ class Gathering : public std::enable_shared_from_this<Gathering> {
   std::vector<std::weak_ptr<io::RelayedExchange>> asked_;
   size_t unanswered_ = 0;
   json::object merged_;
+  Shards covered_;
   std::optional<io::HttpResponse> refusal_;
   bool was_lone_ = false;
   bool finished_ = false;

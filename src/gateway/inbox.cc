@@ -72,7 +72,8 @@ void poll_all(const Call& call, const Positions& positions, const custody::Deadl
     if (batches->empty() && !is_left_out) denied.push_back(session_from(from));
   }
   const json::object answer{{"batches", std::move(*batches)}, {"peers", std::move(peers)}};
-  call.once_confirmed(denied, [call, answer] { call.answer(200, answer); });
+  call.once_confirmed(denied,
+                      [call, answer, shards = call.gateway().stores().served()] { call.answer_for(shards, answer); });
 }
 
 struct Collection {
@@ -132,6 +133,7 @@ void get_proof(const Call& call, NodeId from, const std::string& seq_text) {
 }
 
 void get_collected(const Call& call, NodeId from) {
+  if (call.gateway().may_have_returned(from, custody::Side::kInbox)) return call.refuse(old_map_refusal());
   custody::Custody& custody = call.gateway().custody(from);
   const custody::Outcome<custody::Cursor> last = custody.collection(from);
   if (!last) return call.refuse(last.error());

@@ -37,7 +37,7 @@ bool refuse_if_unsendable(const Call& call, NodeId to, std::string_view id) {
 }
 
 void refuse_batch(const Call& call, NodeId to, std::string_view id, const custody::Refusal& refusal) {
-  if (refusal.code == Code::kSpoolFull) call.api().spool_full_at[to] = call.gateway().runtime().now();
+  if (refusal.code == Code::kSpoolFull) call.gateway().note_spool(to, true);
   const bool passing = refusal.code == Code::kSpoolFull || refusal.code == Code::kCatchingUp;
   if (!passing || !refuse_if_unsendable(call, to, id)) call.refuse(session_to(to), refusal);
 }
@@ -88,7 +88,7 @@ struct Intake : Transfer {
 void submit(const Call& call, NodeId to, const std::string& id, std::unique_ptr<custody::Upload> upload,
             Duration wait) {
   if (refuse_if_unsendable(call, to, id)) return;
-  if (!call.gateway().custody(to).knows(to, id)) call.api().spool_full_at.erase(to);
+  if (!call.gateway().custody(to).knows(to, id)) call.gateway().note_spool(to, false);
   call.gateway().custody(to).submit(std::move(upload), call.while_here(wait), [call, to, id](const auto& receipt) {
     receipt ? answer_with_receipt(call, to, id, *receipt) : refuse_batch(call, to, id, receipt.error());
   });

@@ -177,6 +177,8 @@ void Router::on_owners_changed() {
 void Router::serve(Admitted request) {
   const std::optional<NodeId> peer = api_.peer_of(request.exchange->request());
   if (!peer && group_ == nullptr) lone_gatherers_.add(request.exchange);
+  if (!peer && group_ != nullptr && request.exchange->request().path.at(1) == "inbox")
+    return serve_all_inboxes(request);
   if (!peer) return api_.serve(std::move(request));
   Visitors& visitors = visitors_[group::shard_of(*peer)];
   visitors.add(request.exchange);
@@ -190,6 +192,19 @@ void Router::serve(Admitted request) {
       group::shard_of(*peer), lifetime_.guard([this, request, peer = *peer, is_open = visitors.is_open](bool is_owner) {
         is_owner ? serve_once_caught_up(request, peer, is_open) : request.exchange->respond(no_owner());
       }));
+}
+
+void Router::serve_all_inboxes(const Admitted& request) {
+  const Shards served = gateway_.stores().served();
+  if (served.none()) return api_.serve(request);
+  const auto open = std::make_shared<size_t>(served.count());
+  for (group::ShardId shard = 0; shard < group::kShards; ++shard) {
+    if (!served[shard]) continue;
+    // A shard that has another owner is closed by then, and so left out of the answer.
+    group_->member().confirm_owner(shard, lifetime_.guard([this, request, open](bool /*is_owner*/) {
+      if (--*open == 0) api_.serve(request);
+    }));
+  }
 }
 
 Admitted Router::answered_once_confirmed(const Admitted& request, group::ShardId shard) {

@@ -52,6 +52,7 @@ class Router {
   void check_majority();
 
   void serve(Admitted request);
+  void serve_all_inboxes(const Admitted& request);
   /// An upload need not wait for rule 2, so long as its answer does: what it writes is held back by rule 1.
   Admitted answered_once_confirmed(const Admitted& request, group::ShardId shard);
   void serve_once_caught_up(Admitted request, NodeId peer, std::shared_ptr<bool> is_open);

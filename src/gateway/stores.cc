@@ -8,6 +8,12 @@ void Stores::add_whole(custody::Custody& custody) { by_shard_.fill(&custody); }
 
 void Stores::set(group::ShardId shard, custody::Custody* custody) { by_shard_[shard] = custody; }
 
+Shards Stores::served() const {
+  Shards shards;
+  for (group::ShardId shard = 0; shard < group::kShards; ++shard) shards[shard] = by_shard_[shard] != nullptr;
+  return shards;
+}
+
 custody::Custody& Stores::of(NodeId peer) const {
   RM_CHECK(serves(peer));
   return *by_shard_[group::shard_of(peer)];

@@ -1,9 +1,15 @@
 #pragma once
 
+#include <bitset>
+
 #include "custody/custody.h"
 #include "group/types.h"
 
 namespace relaymesh::gateway {
+
+using Shards = std::bitset<group::kShards>;
+/// In a member's answer about all peers: the number of the `Shards` that it looked at.
+inline constexpr std::string_view kShardsHeader = "Relaymesh-Shards";
 
 /// The custodies that this process serves: one for all peers, or in a group, one for each shard that it owns.
 class Stores {
@@ -13,6 +19,7 @@ class Stores {
   void set(group::ShardId shard, custody::Custody* custody);
 
   [[nodiscard]] bool serves(NodeId peer) const { return by_shard_[group::shard_of(peer)] != nullptr; }
+  [[nodiscard]] Shards served() const;
   /// For a peer that it serves.
   [[nodiscard]] custody::Custody& of(NodeId peer) const;
   [[nodiscard]] std::vector<custody::Custody*> all() const;

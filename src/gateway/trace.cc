@@ -78,17 +78,19 @@ void answer(const Call& call, const Search& search) {
                              {"warnings", json::array(warnings.begin(), warnings.end())}});
   }
 
-  std::string message = fmt::format("this gateway knows no batch {:?} to or from {}", id, gateway.name_of(peer));
-  if (const auto cause = outbound_cause(gateway, gateway.session(peer)))
-    message += ". On the way out, " + cause->text();
-  if (const auto cause = inbound_cause(gateway, gateway.inbound(peer))) message += ". On the way in, " + cause->text();
-  if (const auto clock = peer_clock_warning(gateway, peer)) message += ". Also, " + clock->text();
-  // Until the chains have been compared, the disk may be an old one.
-  const auto is_unsure = [](const custody::Refusal& refusal) {
-    return refusal.code == custody::Refusal::Code::kCatchingUp;
-  };
-  if (is_unsure(sent.error()) || is_unsure(received.error())) {
-    return call.refuse(503, "catching_up", message + ". It has yet to compare chains with that bank");
+  std::string causes;
+  if (const auto cause = outbound_cause(gateway, gateway.session(peer))) causes += ". On the way out, " + cause->text();
+  if (const auto cause = inbound_cause(gateway, gateway.inbound(peer))) causes += ". On the way in, " + cause->text();
+  if (const auto clock = peer_clock_warning(gateway, peer)) causes += ". Also, " + clock->text();
+  const std::string batch = fmt::format("batch {:?} to or from {}", id, gateway.name_of(peer));
+  const std::string message = "this gateway knows no " + batch + causes;
+  for (const custody::Refusal& refusal : {sent.error(), received.error()}) {
+    using enum custody::Refusal::Code;
+    // Until the chains have been compared, the disk may be an old one.
+    if (refusal.code == kCatchingUp)
+      return call.refuse(503, "catching_up", message + ". It has yet to compare chains with that bank");
+    if (refusal.code == kForked || refusal.code == kDiskFailed)
+      return call.refuse({refusal.code, "this gateway cannot tell whether there is a " + batch + causes});
   }
   call.confirm({session_to(peer), session_from(peer)}, [call, message](const custody::Outcome<void>& confirmed) {
     if (!confirmed) return call.refuse(503, "catching_up", message + ". But " + confirmed.error().message);

@@ -9,9 +9,6 @@ namespace {
 
 namespace json = boost::json;
 
-/// A full spool is known only by its refusals, since room depends on a batch's size.
-constexpr Duration kSpoolFullMemory = 10s;
-
 json::value cause_view(const std::optional<Cause>& cause) {
   if (!cause) return nullptr;
   return {{"cause", cause->code}, {"explanation", cause->what}, {"next_step", cause->next_step}};
@@ -207,9 +204,7 @@ json::object cut_view(const Gateway& gateway, const protocol::SessionReport& rep
 
 std::string_view refusal_of_new(const ApiState& api, const protocol::SessionReport& report) {
   if (const std::string_view code = standing_refusal(api.gateway, report); !code.empty()) return code;
-  const auto full = api.spool_full_at.find(report.to);
-  const bool is_full = full != api.spool_full_at.end() && api.gateway.runtime().now() < full->second + kSpoolFullMemory;
-  return is_full ? "spool_full" : "";
+  return api.gateway.spool_is_full(report.to) ? "spool_full" : "";
 }
 
 }  // namespace relaymesh::gateway

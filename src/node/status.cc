@@ -17,6 +17,8 @@ constexpr double kMaxAmount = 1e15;
 constexpr uint64_t kMaxSpan = uint64_t{1} << 52;
 constexpr int64_t kMaxClockLead = int64_t{1} << 40;
 
+enum SessionTag : uint8_t { kSpoolIsFull = 1 };
+
 /// Each item goes inside a length, so that it can grow.
 template <typename Item>
 void write_records(Writer& out, const std::vector<Item>& items, void (*write_item)(Writer&, const Item&)) {
@@ -71,6 +73,7 @@ void write_session(Writer& out, const SessionStatus& session) {
   out.varint(std::clamp<int64_t>(session.peer_clock_ahead.count(), -kMaxClockLead, kMaxClockLead) + kMaxClockLead);
   planner::write_plan(write_problem(out, session.last_abort), session.plan);
   out.varint(session.delivered_bytes).varint(session.resent_generations).real(session.dollars);
+  if (session.spool_is_full) write_extension(out, kSpoolIsFull, [](Writer&) {});
 }
 
 void write_inbox(Writer& out, const Inbox& inbox) {
@@ -124,7 +127,7 @@ struct StatusReader {
   [[nodiscard]] protocol::Suspect suspect(Reader& in) const { return {node(in), evidence(in)}; }
 
   [[nodiscard]] SessionStatus session(Reader& in) const {
-    return {
+    SessionStatus status{
         .backlog = {node(in), in.varint(), in.varint(), in.varint(), read_flag(in), in.varint(), read_text(in)},
         .oldest_pending = read_span(in),
         .state = read_enum(in, protocol::SessionState::kPeerDown),
@@ -142,6 +145,8 @@ struct StatusReader {
         .delivered_bytes = in.varint(),
         .resent_generations = in.varint(),
         .dollars = read_bounded(in)};
+    read_extensions(in, [&](uint64_t tag, Reader&) { status.spool_is_full |= tag == kSpoolIsFull; });
+    return status;
   }
 
   [[nodiscard]] Inbox inbox(Reader& in) const {

@@ -51,6 +51,7 @@ struct SessionStatus {
   uint64_t delivered_bytes = 0;  ///< Of the stream, that the other gateway has acknowledged.
   uint64_t resent_generations = 0;
   double dollars = 0;
+  bool spool_is_full = false;  ///< It has just refused a batch for want of room, and taken none since.
 };
 
 /// One end's word on the link to a neighbour.

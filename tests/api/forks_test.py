@@ -51,6 +51,7 @@ class ForksTest(TwoBanks):
 
         pages = [self.a.curl("GET", f"/v1/forks/bank-b?after={after}").json["in_doubt"] for after in (0, PAGE)]
         self.assertEqual([len(page) for page in pages], [PAGE, len(IDS) + 1 - PAGE])
+        self.assertEqual(self.a.curl("GET", "/v1/trace/bank-b/last").outcome, "409 forked")
         self.assertEqual(self.a.command("fork", "list", "bank-b").count(" batch-"), len(IDS))
         self.assertEqual(self.a.command("fork", "resolve", "bank-b", "--resend-all").count("resending"), len(IDS) + 1)
         self.await_session()

@@ -13,7 +13,8 @@ from concurrent.futures import ThreadPoolExecutor
 from typing import Any
 
 from banks import Bank, contents_of
-from fixture import PROGRAM, MeshTest, eventually, is_running, parallel_paths
+from fixture import PROGRAM, MeshTest, eventually, is_running, parallel_paths, relaymesh
+from operator_tools import Operator, metric
 
 
 class MembersTest(MeshTest):
@@ -121,6 +122,30 @@ class MembersTest(MeshTest):
             eventually(lambda: self.shard(others[0])["owner"] == number, "the peer moved back")
             eventually(lambda: self.a[0].put("x", b"1").status == 200, "it was stored")
             self.assertEqual([batch["id"] for batch in poll.result().json["batches"]], ["x"])
+
+    def test_an_owner_that_was_cut_off_lists_no_batch_that_has_been_collected_since(self) -> None:
+        owner, others = self.owner_and_others(self.b)
+        eventually(lambda: self.a[0].put("x", b"1").status == 200, "it was stored")
+        chain = others[0].curl("GET", "/v1/inbox/a").json["batches"][0]["chain"]
+        self.lab.fault("cut", owner.name)
+        eventually(lambda: others[0].post_collection(through=1, chain=chain).status == 204, "it was collected")
+        self.assertEqual(owner.curl("GET", "/v1/inbox").outcome, "503 no_owner")
+
+    def test_a_change_of_owner_hides_no_batch_of_a_session_that_has_left_the_map(self) -> None:
+        eventually(lambda: self.a[0].put("x", b"1").status == 200, "it was stored")
+        operator = Operator(self.lab, self.folder())
+        operator.network.sessions = [session for session in operator.network.sessions if session[0] != "a"]
+        operator.sign()
+        relaymesh("map", "publish", operator.map, "--coordinator", operator.url)
+        for member in self.b:
+            eventually(lambda: metric(self.lab.gateway(member.name), "map_version") == 2, "it took the map")
+        owner, others = self.owner_and_others(self.b)
+        self.lab.fault("pause", "etcd")
+        owner.kill()
+        self.assertEqual(others[0].curl("GET", "/v1/inbox").outcome, "503 no_owner")
+        self.lab.fault("resume", "etcd")
+        eventually(lambda: others[0].curl("GET", "/v1/inbox").status == 200, "the shard had an owner")
+        self.assertEqual([batch["id"] for batch in others[0].curl("GET", "/v1/inbox").json["batches"]], ["x"])
 
     def test_commands_move_to_a_member_that_answers(self) -> None:
         files = self.folder()

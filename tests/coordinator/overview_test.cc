@@ -117,6 +117,17 @@ TEST_F(OverviewTest, AFullInboxBlocksHoweverMuchIsSubmitted) {
   EXPECT_EQ(cause().code, "inbox_full");
 }
 
+TEST_F(OverviewTest, SoDoesAFullSpoolThoughNothingIsPending) {
+  run(20s, 1000);
+  session.spool_is_full = true;
+  run(2s);
+  EXPECT_EQ(look().outlook, Outlook::kBlocked);
+  EXPECT_EQ(cause().code, "spool_full");
+  session.spool_is_full = false;
+  run(2s);
+  EXPECT_EQ(look().outlook, Outlook::kOnCourse);
+}
+
 TEST_F(OverviewTest, ADeadlineStaysMissedUntilItsBacklogClears) {
   run(2s);
   session.backlog = {kWest, 1, 1'000'000};

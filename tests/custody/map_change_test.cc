@@ -72,6 +72,14 @@ TEST_F(MapChange, AClosingSessionDeliversWhatItHasAndTakesNothingNew) {
   EXPECT_THAT(inbox(), ElementsAre("stored", "pending"));
 }
 
+TEST_F(MapChange, NorDoesItRefuseADeliveredBatchThatAnEmptyDiskDoesNotKnow) {
+  set_sessions({{.from = kAlpha, .to = kBeta, .closing = true}});
+  restart(alpha, {});
+  EXPECT_THAT(put("stored", 0s), IsRefused(Code::kCatchingUp));
+  connect();
+  EXPECT_THAT(put("stored"), HasReceipt(1));
+}
+
 TEST_F(MapChange, AnotherFirmUnderTheReceiversIdIsSentNothing) {
   leave(beta);
   join(beta, 1);

@@ -95,6 +95,39 @@ class StartingTest(MeshTest):
         eventually(lambda: gateway.request("GET", "/v1/sessions?peer=d").status == 200, "it had that map")
         self.assertEqual(gateway.request("GET", "/v1/inbox/e/1").status, 404)
 
+    def test_nor_a_batch_of_a_session_that_a_later_map_brought_back(self) -> None:
+        a, b = self.lab.gateway("a"), self.lab.gateway("b")
+        data_dir, backup = Path(self.lab.nodes()["a"]["data_dir"]), self.folder() / "backup"
+        a.send("b", "first", b"1")
+        b.send("a", "first", b"1")
+        sessions, self.operator.network.sessions = self.operator.network.sessions, []
+        self.operator.publish()
+        self.lab.fault("kill", "a")
+        shutil.copytree(data_dir, backup)
+        self.lab.fault("start", "a")
+        self.operator.network.sessions = sessions
+        self.operator.publish()
+        eventually(lambda: a.put("b", "second", b"2").status == 200, "the session was back")
+        for name in ("coordinator", "a"):
+            self.lab.fault("kill", name)
+        shutil.rmtree(data_dir)
+        backup.rename(data_dir)
+        self.lab.fault("start", "a")
+
+        def knows_that_it_is_behind() -> bool:
+            with suppress(OSError):
+                return metric(a, "map_keys_version") == 3
+            return False
+
+        eventually(knows_that_it_is_behind, "its relays showed it the later map")
+        self.assertEqual(a.put("b", "second", b"2", wait=0).status, 503)
+        self.assertEqual(a.request("GET", "/v1/inbox/b/collected").status, 503)
+        self.assertNotIn("accepted_through", a.request("GET", "/v1/outbox/b").json())
+        self.assertEqual(a.request("GET", "/v1/inbox/b/1").status, 200)
+        self.lab.fault("start", "coordinator")
+        eventually(lambda: a.put("b", "second", b"2").status == 200, "it had that map")
+        self.assertEqual(a.send("b", "second", b"2")["seq"], 2)
+
     def test_a_node_that_stopped_out_of_the_map_starts_once_it_is_back(self) -> None:
         network, enrolment = self.operator.network, self.operator.enrolments.pop("r3")
         nodes, links = network.nodes, network.links
