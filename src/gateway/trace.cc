@@ -90,7 +90,8 @@ void answer(const Call& call, const Search& search) {
     if (refusal.code == kCatchingUp)
       return call.refuse(503, "catching_up", message + ". It has yet to compare chains with that bank");
     if (refusal.code == kForked || refusal.code == kDiskFailed)
-      return call.refuse({refusal.code, "this gateway cannot tell whether there is a " + batch + causes});
+      return call.refuse(
+          {refusal.code, fmt::format("this gateway cannot tell whether there is a {}{}", batch, causes)});
   }
   call.confirm({session_to(peer), session_from(peer)}, [call, message](const custody::Outcome<void>& confirmed) {
     if (!confirmed) return call.refuse(503, "catching_up", message + ". But " + confirmed.error().message);

@@ -63,10 +63,12 @@ DiskStatus Garbage::remove_from(Disk& disk) {
 }
 
 Status Segments::survey(Disk& disk) {
+  // The journal may be kept, and goes on naming the segments that are gone.
+  if (!segments_.empty()) next_segment_ = segments_.rbegin()->first + 1;
   std::erase_if(segments_, [](const auto& item) { return item.second.held_chunks == 0; });
   // What was released while the journal was read has mostly been given back already.
   loose_bytes_ = 0;
-  for (auto& [number, segment] : segments_) segment.loose_bytes = 0;
+  for (auto& [number, segment] : segments_) std::tie(segment.loose_bytes, segment.end) = std::pair(0, segment.held_end);
   std::set<uint64_t> present;
   RM_ASSIGN(const auto names, disk.list());
   for (const std::string& name : names) {
@@ -90,13 +92,13 @@ Status Segments::survey(Disk& disk) {
     segment.holders.resize((std::min<uint64_t>(size, kMaxSegmentBytes) + kBlockBytes - 1) / kBlockBytes);
   }
   for (const uint64_t number : present) {
+    next_segment_ = std::max(next_segment_, number + 1);
     if (segments_.contains(number)) continue;
     RM_ASSIGN(const FilePtr file, disk.open_to_read(segment_name(number)));
     RM_ASSIGN(const uint64_t size, file->size());
     segments_[number].loose_bytes = size;
     loose_bytes_ += size;
   }
-  if (!segments_.empty()) next_segment_ = segments_.rbegin()->first + 1;
   return {};
 }
 
@@ -127,8 +129,8 @@ void Segments::align(size_t lane) {
 
 void Segments::hold(const Extent& extent) {
   Segment& segment = segments_[extent.segment];
-  ++segment.held_chunks;
-  segment.end = std::max(segment.end, extent.offset + extent.size);
+  if (segment.held_chunks++ == 0) segment.held_end = 0;
+  segment.held_end = std::max(segment.held_end, extent.offset + extent.size);
   for (uint16_t& holders : blocks_of(segment.holders, extent)) {
     if (holders == kLoose) {
       const uint64_t counted = std::min<uint64_t>(segment.loose_bytes, kBlockBytes);

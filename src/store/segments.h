@@ -99,6 +99,8 @@ class Segments {
   struct Segment {
     uint64_t held_chunks = 0;
     uint32_t end = 0;
+    /// Of the chunks that were held since it last had none. A journal may tell of an earlier file of this number.
+    uint32_t held_end = 0;
     uint64_t loose_bytes = 0;
     /// For each block, how many held chunks touch it, or kLoose or kDiscarded.
     std::vector<uint16_t> holders;

@@ -70,6 +70,34 @@ TEST(Journal, APowerLossAndThenDamageToItsEndHideNoGroup) {
   }
 }
 
+/// As when a journal is replayed that was not written afresh at the last start.
+TEST(Segments, ANumberThatTheJournalNamesIsNotUsedAgain) {
+  testing::SimulatedDisk disk(1);
+  Segments segments;
+  const Extent expired{.segment = 1, .size = 200'000};
+  segments.hold(expired);
+  segments.release(expired);
+  ASSERT_TRUE(segments.survey(*disk.mount()));
+  EXPECT_EQ(segments.place(0, 5, 0, std::nullopt).segment, 2);
+}
+
+/// 0.3.0 did use one again.
+TEST(Segments, AFileNeedOnlyReachTheChunksOfItsLatestUse) {
+  for (const size_t file_bytes : {5, 4}) {
+    testing::SimulatedDisk disk(1);
+    const DiskPtr mount = disk.mount();
+    const Bytes bytes(file_bytes, 1);
+    ASSERT_TRUE(mount->create(segment_name(1)).value()->write(0, std::array{ByteView(bytes)}));
+    Segments segments;
+    const Extent expired{.segment = 1, .size = 200'000};
+    segments.hold(expired);
+    segments.release(expired);
+    segments.hold({.segment = 1, .size = 5});
+    ASSERT_TRUE(segments.survey(*mount));
+    EXPECT_EQ(segments.loss().has_value(), file_bytes < 5);
+  }
+}
+
 TEST(SimulatedDisk, DropsDirectWritesThatWereNotSynced) {
   std::set<bool> outcomes;
   for (uint64_t seed = 0; seed < 20; ++seed) {
