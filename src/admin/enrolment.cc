@@ -170,7 +170,8 @@ Status keep_one_firm(const Enrolment& before, Enrolment& after) {
              std::ranges::none_of(before.parting_keys, [&](const auto& key) { return has(after.keys, key); })) {
     return fail(
         "names a bank that has left, and whoever has that id can read its batches. Give a new firm a new id. The same "
-        "firm returns with a key that it held when it left");
+        "firm returns with a key that it held when it left. To revoke one, set state to revoked and list it in "
+        "revoked_keys");
   }
   return {};
 }
@@ -219,7 +220,14 @@ Result<Map> build_map(const std::filesystem::path& folder, const Map& previous, 
   std::vector<network::Node> nodes;
   RM_ASSIGN(const std::vector<NodeId> ids, place_nodes(network, previous.network, nodes));
   std::vector<Entry> entries(nodes.size());
-  for (size_t row = 0; row < ids.size(); ++row) entries[index(ids[row])] = std::move(rows[row]);
+  for (size_t row = 0; row < ids.size(); ++row) {
+    Entry& entry = entries[index(ids[row])] = std::move(rows[row]);
+    const bool has_left = previous.network.has(ids[row]) && previous.enrolment(ids[row]).has_left();
+    // A row that only names stolen keys brings nobody back.
+    if (has_left && entry.enrolment.keys.empty() && !entry.revoked.empty() &&
+        network.neighbours(static_cast<NodeId>(row)).empty())
+      entry.enrolment.address.clear();
+  }
 
   Map map{
       .version = previous.version + 1, .mesh = previous.mesh, .signed_at = now, .wire_version = previous.wire_version};

@@ -14,12 +14,16 @@ using network::Row;
 
 constexpr double kLargestFigure = 1e18;
 constexpr int kMostDecimals = 9;
+/// That of three digits, since trailing zeros may have been dropped.
+constexpr double kMostShortening = 0.005;
 
 struct InvoiceRow {
   Row row;
   std::optional<double> bytes;
   std::optional<double> dollars;
   bool is_total = false;
+  /// By how much `bytes` may be out, when a spreadsheet has written it as 1.23457E+11.
+  double shortening = 0;
 };
 
 std::string label_of(const Row& row) {
@@ -95,7 +99,7 @@ class InvoiceReader {
     RM_ASSIGN(Figure figure, row.figure(column));
     if (std::abs(figure.value) > kLargestFigure)
       return row.fault("{} is {:.40}, which is too large", column, row.text(column));
-    figure.decimals = std::clamp(figure.decimals, 0, kMostDecimals);
+    figure.decimals = std::clamp(figure.decimals, column == "bytes" ? -99 : 0, kMostDecimals);
     return figure;
   }
 
@@ -106,10 +110,14 @@ class InvoiceReader {
     RM_ASSIGN(const auto gb, figure_in(row, "gb"));
     RM_ASSIGN(const auto dollars, figure_in(row, "dollars"));
     RM_ASSIGN(const auto price, figure_in(row, "price_per_gb"));
-    if (bytes && gb && std::abs(gb->value - bytes->value / 1e9) > std::pow(10, -gb->decimals) * 0.501) {
+    const double shortening = bytes && bytes->decimals < 0 ? std::min(std::pow(10, -bytes->decimals) / 2,
+                                                                      kMostShortening * std::abs(bytes->value))
+                                                           : 0;
+    if (bytes && gb &&
+        std::abs(gb->value - bytes->value / 1e9) > std::pow(10, -gb->decimals) * 0.501 + shortening / 1e9) {
       return row.fault("gb is {} but bytes is {}; ask the carrier which it means", row.text("gb"), row.text("bytes"));
     }
-    InvoiceRow& read = rows_.emplace_back(InvoiceRow{row});
+    InvoiceRow& read = rows_.emplace_back(InvoiceRow{.row = row, .shortening = shortening});
     if (bytes || gb) read.bytes = bytes ? bytes->value : gb->value * 1e9;
     if (gb && !bytes) gb_decimals_ = std::max(gb_decimals_.value_or(0), gb->decimals);
     if (dollars) dollar_decimals_ = std::max(dollar_decimals_, dollars->decimals);
@@ -149,20 +157,25 @@ class InvoiceReader {
     double bytes = 0;
     double dollars = 0;
     double rows = 0;
+    double shortening = 0;
 
     void add(const InvoiceRow& read) {
-      *this = {bytes + read.bytes.value_or(0), dollars + read.dollars.value_or(0), rows + 1};
+      *this = {bytes + read.bytes.value_or(0), dollars + read.dollars.value_or(0), rows + 1,
+               shortening + read.shortening};
     }
   };
 
-  static bool matches(std::optional<double> stated, const Sum& sum, double Sum::*part, double rounding) {
-    return !stated || std::abs(*stated - sum.*part) <=
-                          std::min((sum.rows + 1) * rounding, 2 * rounding + 1e-3 * std::abs(sum.*part)) + 1e-9;
+  [[nodiscard]] bool matches(const InvoiceRow& total, const Sum& sum, double Sum::*part) const {
+    const bool is_bytes = part == &Sum::bytes;
+    const std::optional<double> stated = is_bytes ? total.bytes : total.dollars;
+    const double rounding = is_bytes ? invoice_.rounding_bytes : invoice_.rounding_dollars;
+    const double slack = std::min((sum.rows + 1) * rounding, 2 * rounding + 1e-3 * std::abs(sum.*part)) +
+                         (is_bytes ? total.shortening + sum.shortening : 0);
+    return !stated || std::abs(*stated - sum.*part) <= slack + 1e-9;
   }
 
   [[nodiscard]] bool is_sum(const InvoiceRow& read, const Sum& sum) const {
-    return matches(read.bytes, sum, &Sum::bytes, invoice_.rounding_bytes) &&
-           matches(read.dollars, sum, &Sum::dollars, invoice_.rounding_dollars);
+    return matches(read, sum, &Sum::bytes) && matches(read, sum, &Sum::dollars);
   }
 
   /// Gives the sums of the links' rows, of the other charges, and of both.
@@ -214,12 +227,12 @@ class InvoiceReader {
 
   /// Several totals may repeat one overcharge, so only the highest counts.
   Status check_total(const InvoiceRow& total, std::span<const Sum> sums) {
-    const auto excess = [&](std::optional<double> stated, double Sum::*part, double rounding) {
-      const auto is_it = [&](const Sum& sum) { return matches(stated, sum, part, rounding); };
+    const auto excess = [&](std::optional<double> stated, double Sum::*part) {
+      const auto is_it = [&](const Sum& sum) { return matches(total, sum, part); };
       return stated.value_or(0) == 0 || std::ranges::any_of(sums, is_it) ? 0 : *stated - sums.back().*part;
     };
-    const double dollars = excess(total.dollars, &Sum::dollars, invoice_.rounding_dollars);
-    const double bytes = excess(total.bytes, &Sum::bytes, invoice_.rounding_bytes);
+    const double dollars = excess(total.dollars, &Sum::dollars);
+    const double bytes = excess(total.bytes, &Sum::bytes);
     if (!can_only_be_a_total(total.row) && (total.dollars ? dollars : bytes) != 0) {
       return total.row.fault("'{:.60}' is no sum of rows; call it 'Total' if it is one, or else give it another name",
                              label_of(total.row));

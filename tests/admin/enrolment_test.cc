@@ -135,6 +135,21 @@ TEST_F(EnrolmentTest, ABanksIdNamesOneFirmForEver) {
   EXPECT_TRUE(build(left));
 }
 
+TEST_F(EnrolmentTest, TheKeyOfABankThatHasLeftCanBeRevoked) {
+  members.push_back({"bank", fresh});
+  const Map joined = build(first).value();
+  const NodeId bank = joined.network.find_node("bank").value();
+  members.pop_back();
+  const Map left = build(joined).value();
+  members.push_back({"bank", "", "revoked", fresh});
+  const Result<Map> revoked = build(left);
+  ASSERT_TRUE(revoked) << fault_of(revoked);
+  EXPECT_EQ(revoked->enrolment(bank).standing(joined.enrolment(bank).keys.front()), network::KeyStanding::kRevoked);
+  EXPECT_THAT(list_changes(left, *revoked), ElementsAre(HasSubstr("REVOKED")));
+  members.back() = {"bank", to_hex(operator_key.public_key())};
+  EXPECT_THAT(fault_of(build(*revoked)), HasSubstr("new id"));
+}
+
 TEST_F(EnrolmentTest, WarnsOfASessionThatIsRemovedWithoutClosing) {
   members[1].state = "closing";
   const Map closing = build(first).value();

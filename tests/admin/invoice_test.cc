@@ -97,6 +97,14 @@ TEST_F(InvoiceTest, ASummaryMayRepeatTheTrafficAlone) {
   EXPECT_NEAR(result->invoiced_dollars, 1.2, 1e-9);
 }
 
+TEST_F(InvoiceTest, ASpreadsheetMayShortenATotalOfBytes) {
+  const std::string rows = "from,to,bytes,dollars\neast,oak-1,99999999999,1.00\nelm-1,west,19998765432,0.20\n";
+  for (const char* total : {"Total,,1.19999E+11,1.20\n", ",,1.19999E+11,1.20\n", "Total,,1.20E+11,1.20\n"})
+    EXPECT_EQ(check(rows + total).value().csv, check(rows).value().csv) << total;
+  for (const char* total : {"Total,,1.20001E+11,1.20\n", "Total,,2E+11,1.20\n"})
+    EXPECT_THAT(check(rows + total).value().csv, HasSubstr("false_total")) << total;
+}
+
 TEST_F(InvoiceTest, NoTotalIsBilledAgain) {
   const std::string rows = "from,to,gb,dollars\neast,oak-1,100,1.00\n";
   for (const char* label : {"Total with VAT", "Total (plus tax)", "Total charges and fees", "Total net of credits"})
