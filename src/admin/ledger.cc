@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "admin/payload_once.h"
 #include "base/codec.h"
 #include "io/http/http.h"
 #include "network/signed_map.h"
@@ -163,8 +164,11 @@ Status Ledger::read_bank(NodeId bank, Reading& reading, const Take& take) {
   std::vector<std::string> faults;
   std::optional<Period> unverified;
   std::optional<Period> outdated;
+  std::vector<std::string> of_another_period;
+  PayloadOnce once(reading.period.first, [&](Day day) { return pages_of(bank, day, of_another_period); });
   for (Day day = reading.period.first; day <= reading.period.last; day += days(1)) {
-    RM_ASSIGN(const std::vector<CheckedPage> pages, pages_of(bank, day, faults));
+    RM_ASSIGN(std::vector<CheckedPage> pages, pages_of(bank, day, faults));
+    RM_TRY(once.trim(pages));
     for (const CheckedPage& checked : pages) {
       take(checked);
       seen.marks.push_back({day, checked.page.place});
@@ -188,7 +192,6 @@ Status Ledger::read_bank(NodeId bank, Reading& reading, const Take& take) {
   const Day furthest = std::min(reading.today, reading.period.last + kLookAhead);
   for (Day day = reading.period.last + days(1); day <= furthest && (seen.in_session || !seen.marks.empty());
        day += days(1)) {
-    std::vector<std::string> of_another_period;
     RM_ASSIGN(const std::vector<CheckedPage> pages, pages_of(bank, day, of_another_period));
     for (const CheckedPage& checked : pages) {
       seen.marks.push_back({day, checked.page.place});

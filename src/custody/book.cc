@@ -54,6 +54,7 @@ void Book::copy_marks(const Book& other) {
   for (const Collection& collection : other.collections_) collect(collection.seq, collection.at);
   expire(other.expired());
   if (other.mark_.seq > 0) set_mark(other.mark_);
+  if (other.epoch_) set_epoch(*other.epoch_, other.tally_);
   for (const auto& [id, sha256] : other.dropped_) note_dropped(id, sha256, other.dropped_until_);
   set_forked(other.forked_);
   keep_names_longer(other.names_longer_);
@@ -216,8 +217,11 @@ void Book::thin_collections(Duration now) {
   collections_ = std::move(kept);
 }
 
-void Book::set_epoch(const Epoch& epoch) {
-  if (std::exchange(epoch_, epoch) != epoch) write_epoch(changes_);
+void Book::set_epoch(const Epoch& epoch, uint64_t tally) {
+  if (epoch_ == epoch && tally_ == tally) return;
+  epoch_ = epoch;
+  tally_ = tally;
+  write_epoch(changes_);
 }
 
 void Book::set_mark(const Mark& mark) {

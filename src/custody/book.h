@@ -79,6 +79,8 @@ class Book {
   [[nodiscard]] const Mark& mark() const { return mark_; }
   /// Of the last stream that was written from this disk.
   [[nodiscard]] const std::optional<Epoch>& epoch() const { return epoch_; }
+  /// The bytes of the batches that got their receipts for what was streamed under it.
+  [[nodiscard]] uint64_t tally() const { return tally_; }
   [[nodiscard]] uint64_t pending_bytes() const { return pending_bytes_; }
   /// Whether the batch is not collected, and its bytes are not here or cannot be read. It is not archived from then on.
   [[nodiscard]] bool lacks_bytes(uint64_t seq) const;
@@ -121,7 +123,7 @@ class Book {
   void archive(Draft draft);
   /// Earlier batches count as collected by then too.
   void collect(uint64_t through, Duration at);
-  void set_epoch(const Epoch& epoch);
+  void set_epoch(const Epoch& epoch, uint64_t tally);
   void set_mark(const Mark& mark);
   /// It is remembered until a name after `until` is forgotten. A client that comes later than that cannot tell what
   /// became of any batch of that time.
@@ -218,6 +220,7 @@ class Book {
 
   Mark mark_;
   std::optional<Epoch> epoch_;
+  uint64_t tally_ = 0;
   uint64_t pending_bytes_ = 0;
   std::set<uint64_t> unreadable_;
   std::multimap<std::string, crypto::Digest, std::less<>> dropped_;

@@ -9,6 +9,7 @@ namespace {
 constexpr uint64_t kAppendNameTag = 1;
 constexpr uint64_t kCheckpointTag = 1;
 constexpr uint64_t kAheadChainTag = 1;
+constexpr uint64_t kTallyTag = 1;
 
 void write_checkpoint_extension(Writer& fields, const Checkpoint& checkpoint) {
   write_extension(fields, kCheckpointTag, [&](Writer& value) { write(value, checkpoint); });
@@ -78,7 +79,10 @@ void Book::write_mark(Writer& writer) const {
 }
 
 void Book::write_epoch(Writer& writer) const {
-  if (epoch_) write_own(writer, RecordKind::kEpoch, [&](Writer& fields) { fields.raw(epoch_.value_or(Epoch{})); });
+  if (!epoch_) return;
+  write_own(writer, RecordKind::kEpoch, [&](Writer& fields) {
+    write_extension(fields.raw(epoch_.value_or(Epoch{})), kTallyTag, [&](Writer& value) { value.varint(tally_); });
+  });
 }
 
 void Book::write_ahead(Writer& writer) const {
@@ -176,8 +180,14 @@ void Book::replay(RecordKind kind, RecordReader& record) {
       }));
     case RecordKind::kDropHeads:
       return drop_heads(reader.varint(history_.recent_heads().size()));
-    case RecordKind::kEpoch:
-      return set_epoch(reader.array<sizeof(Epoch)>());
+    case RecordKind::kEpoch: {
+      const Epoch epoch = reader.array<sizeof(Epoch)>();
+      uint64_t tally = 0;
+      record.read_extensions([&](uint64_t tag, Reader& value) {
+        if (tag == kTallyTag) tally = value.varint();
+      });
+      return set_epoch(epoch, tally);
+    }
     case RecordKind::kForked:
       return set_forked(reader.varint(1) == 1);
     case RecordKind::kPart:

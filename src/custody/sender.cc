@@ -170,7 +170,7 @@ void Sender::take_stored(const Progress& progress) {
     stats_.problem = fmt::format("no key that the map lists for {} signed its head", book_.peer());
     return;
   }
-  stats_.receipted_bytes += book_.chain().sums(std::max(book_.receipted(), learned_through_), seq).bytes;
+  count(book_.chain().sums(std::max(book_.receipted(), learned_through_), seq).bytes);
   auto& sent = link_->sent;
   while (!sent.empty() && sent.front().first < seq) sent.pop_front();
   const bool has_sent = !sent.empty() && sent.front().first == seq;
@@ -178,6 +178,15 @@ void Sender::take_stored(const Progress& progress) {
   if (has_sent) sent.pop_front();
   stats_.problem.clear();
   commit();
+}
+
+void Sender::count(uint64_t bytes) {
+  if (bytes == 0) return;
+  stats_.receipted_bytes += bytes;
+  const Epoch epoch = book_.epoch().value_or(notary_.epoch());
+  Tally& tally = epoch == notary_.epoch() ? stats_.tally : stats_.inherited;
+  tally = {Reader(ByteView(epoch).last(sizeof(uint64_t))).fixed<uint64_t>(), book_.tally(), book_.tally() + bytes};
+  book_.set_epoch(epoch, tally.to);
 }
 
 void Sender::take_cursor(const Cursor& cursor) {
@@ -221,7 +230,6 @@ void Sender::start_stream() {
   // A run that this disk never saw delivered them.
   if (head.sent && head.sent->epoch != book_.epoch().value_or(head.sent->epoch))
     learned_through_ = std::max(learned_through_, head.head.seq);
-  book_.set_epoch(notary_.epoch());
   if (head.sent) link_->sent.emplace_back(head.head.seq, *head.sent);
   const StreamWriter::Start start{head, book_.collected() > link_->progress.mark.seq && has_mark()};
   StreamWriter& writer = link_->writer.emplace(
@@ -233,6 +241,8 @@ void Sender::start_stream() {
   ++link_->open_positions;
   take_progress();
   --link_->open_positions;
+  // Only now, since what the receiver already has belongs to the earlier epoch's tally.
+  if (book_.epoch() != notary_.epoch()) book_.set_epoch(notary_.epoch(), 0);
   list_missing();
   tell_dates();
   tell_position();

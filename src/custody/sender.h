@@ -70,6 +70,8 @@ class Sender : public protocol::StreamSource {
   /// Records the newest head and collection, if the map has a key for them.
   void take_progress();
   void take_stored(const Progress& progress);
+  /// Of batches that have just got their receipts.
+  void count(uint64_t bytes);
   void take_cursor(const Cursor& cursor);
   void take_challenge(uint64_t challenge);
   void take_mark(const Mark& mark);

@@ -141,6 +141,16 @@ struct Fork {
   bool ends_if_sent_again = false;
 };
 
+/// A stretch of the running count of receipted bytes that a sender keeps for each of its epochs. A disk that goes back
+/// counts the same batches again at the same places, so a bill can take each once.
+struct Tally {
+  uint64_t epoch = 0;  ///< Its last bytes.
+  uint64_t from = 0;
+  uint64_t to = 0;
+
+  bool operator==(const Tally&) const = default;
+};
+
 struct OutboxStats {
   bool catching_up = true;
   bool forked = false;
@@ -165,6 +175,10 @@ struct OutboxStats {
   uint64_t accepted_batches = 0;
   uint64_t accepted_bytes = 0;
   uint64_t receipted_bytes = 0;
+  /// The first of those, if an earlier run delivered them. It may have counted them too.
+  Tally inherited;
+  /// The latest of those.
+  Tally tally;
   /// When this bank signed the newest head that it had to learn back from the receiver, or zero.
   WallTime lost_disk_ran_at;
   uint64_t streamed_bytes = 0;  ///< Batches' bytes given to the transport, counted before compression.

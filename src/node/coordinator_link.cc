@@ -84,7 +84,7 @@ class Link final : public CoordinatorLink {
     for (const protocol::LinkUsage& used : endpoint_.take_usage()) {
       (billing_map_->network.link_between(used.from, used.to) ? usage : on_new_links).push_back(used);
     }
-    std::map<NodeId, uint64_t> payload;
+    std::map<NodeId, GatewayLedger::Payload> payload;
     std::map<NodeId, uint64_t> acknowledged;
     for (const Backlog& backlog : facts_.backlogs()) {
       ages_.look(backlog, runtime_.now());
@@ -93,7 +93,8 @@ class Link final : public CoordinatorLink {
       acknowledged[backlog.to] = backlog.acknowledged_bytes;
       // A store that is opened again counts from zero.
       const uint64_t added = backlog.acknowledged_bytes - (backlog.acknowledged_bytes >= before ? before : 0);
-      if (added > 0) payload[backlog.to] = added;
+      const bool is_first = added == backlog.acknowledged_bytes;
+      if (added > 0) payload[backlog.to] = {added, is_first ? backlog.inherited : custody::Tally(), backlog.tally};
     }
     acknowledged_ = std::move(acknowledged);
     ledger_.record(*billing_map_, usage, payload, peers_at_work(), facts_.members());

@@ -55,7 +55,7 @@ void GatewayLedger::continue_series() {
 }
 
 void GatewayLedger::record(const network::Map& map, const std::vector<protocol::LinkUsage>& usage,
-                           const std::map<NodeId, uint64_t>& payload, const std::vector<NodeId>& peers,
+                           const std::map<NodeId, Payload>& payload, const std::vector<NodeId>& peers,
                            const std::vector<uint32_t>& members) {
   std::optional<WallTime> witness;
   for (const auto& coordinator : membership_.coordinators()) witness = witness ? witness : coordinator->time();
@@ -84,7 +84,11 @@ void GatewayLedger::record(const network::Map& map, const std::vector<protocol::
     unsaved_bytes_ += used.bytes;
   }
   page.lines.insert(boost::container::ordered_unique_range, new_lines.begin(), new_lines.end());
-  for (const auto& [peer, bytes] : payload) page.payload_bytes[peer] += bytes;
+  for (const auto& [peer, added] : payload) {
+    page.payload_bytes[peer] += added.bytes;
+    if (added.inherited.to > 0) page.inherited.emplace_back(peer, added.inherited);
+    if (added.own.to > 0) page.tallies[added.own.epoch] = added.own.to;
+  }
   if (unsaved_bytes_ >= kTrickleBytes || last_day_ != page.day) return save();
   // Even with nothing new, so that `bill` can tell an idle gateway from one that is cut off.
   save_timer_.set_within(kSaveTrickleWithin);

@@ -14,6 +14,13 @@ class GatewayLedger {
  public:
   static constexpr std::chrono::days kKeptFor{100};
 
+  struct Payload {
+    uint64_t bytes = 0;
+    /// Each is empty unless it has some of those.
+    custody::Tally inherited;
+    custody::Tally own;
+  };
+
   /// Reads the last page on disk, and closes it if a crash left it open.
   GatewayLedger(Runtime& runtime, const Membership& membership, uint32_t member);
   ~GatewayLedger();
@@ -22,7 +29,7 @@ class GatewayLedger {
   /// those that were at work since the last call, and `members` those of the group that answer.
   /// Call it every second or so, also with nothing to add.
   void record(const network::Map& map, const std::vector<protocol::LinkUsage>& usage,
-              const std::map<NodeId, uint64_t>& payload, const std::vector<NodeId>& peers,
+              const std::map<NodeId, Payload>& payload, const std::vector<NodeId>& peers,
               const std::vector<uint32_t>& members);
 
   /// The bank sent batches at that time from another disk, whose pages only a coordinator may have.

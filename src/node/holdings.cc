@@ -11,7 +11,9 @@ Backlog backlog_of(const custody::Custody& custody, NodeId to) {
           .forked = outbox.forked,
           .receipted_seq = outbox.receipted_seq,
           .problem = std::move(outbox.problem),
-          .lost_disk_ran_at = outbox.lost_disk_ran_at};
+          .lost_disk_ran_at = outbox.lost_disk_ran_at,
+          .inherited = outbox.inherited,
+          .tally = outbox.tally};
 }
 
 std::vector<Backlog> backlogs_of(const custody::Custody& custody) {

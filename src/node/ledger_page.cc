@@ -15,7 +15,7 @@ constexpr uint64_t kLastDay = 2'932'896;  // 9999-12-31
 /// A link's terms are stored once for all its peers, so this bounds what a short page can unfold into.
 constexpr size_t kMaxLines = 500'000;
 
-enum Tag : uint8_t { kPlace = 1, kMapVersion = 2, kLinesByPeer = 3, kPayload = 4, kLastHeard = 5 };
+enum Tag : uint8_t { kPlace = 1, kMapVersion = 2, kLinesByPeer = 3, kPayload = 4, kLastHeard = 5, kTallies = 6 };
 
 using Line = std::pair<BilledLink, ByteCounts>;
 
@@ -112,6 +112,24 @@ PagePlace read_place(Reader& in) {
   return place;
 }
 
+void write_tallies(Writer& out, const LedgerPage& page) {
+  write_list(out, page.tallies, [](Writer& to, auto entry) { to.fixed(entry.first).varint(entry.second); });
+  write_list(out, page.inherited, [](Writer& to, const auto& entry) {
+    const auto& [peer, tally] = entry;
+    to.varint(index(peer)).fixed(tally.epoch).varint(tally.from).varint(tally.to);
+  });
+}
+
+void read_tallies(Reader& in, LedgerPage& page) {
+  for (size_t left = in.count(kMaxLines); left > 0 && in.ok(); --left) {
+    const auto epoch = in.fixed<uint64_t>();
+    page.tallies[epoch] = in.varint();
+  }
+  page.inherited = read_list(in, kMaxLines, [](Reader& from) {
+    return std::pair<NodeId, custody::Tally>{read_node(from), {from.fixed<uint64_t>(), from.varint(), from.varint()}};
+  });
+}
+
 }  // namespace
 
 uint64_t LedgerPage::total_bytes() const {
@@ -146,6 +164,7 @@ Bytes encode(const LedgerPage& page) {
                [](Writer& to, auto entry) { to.varint(index(entry.first)).varint(entry.second); });
   });
   write_extension(out, kLastHeard, [&](Writer& to) { write_last_heard(to, page.last_heard); });
+  write_extension(out, kTallies, [&](Writer& to) { write_tallies(to, page); });
   return out.take();
 }
 
@@ -160,6 +179,7 @@ Result<LedgerPage> decode_ledger_page(ByteView bytes) {
     if (tag == kMapVersion) page.map_version = value.varint();
     if (tag == kLinesByPeer) read_lines_by_peer(value, lines);
     if (tag == kLastHeard) page.last_heard = read_last_heard(value);
+    if (tag == kTallies) read_tallies(value, page);
     if (tag != kPayload) return;
     for (size_t left = value.count(network::kMaxNodes); left > 0; --left) {
       const NodeId peer = read_node(value);

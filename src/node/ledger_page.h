@@ -6,6 +6,7 @@
 #include "base/bytes.h"
 #include "base/ids.h"
 #include "base/result.h"
+#include "custody/types.h"
 #include "node/days.h"
 
 // What a gateway counts for the bill. docs/coordinator.md gives the format.
@@ -81,6 +82,10 @@ struct LedgerPage {
   /// Bytes of batches that got their receipts, by peer.
   std::map<NodeId, uint64_t> payload_bytes;
   LastHeard last_heard;
+  /// How far this run has brought the tally of each of its own epochs.
+  std::map<uint64_t, uint64_t> tallies;
+  /// The parts of a peer's payload that an earlier run delivered, and may have on its own pages.
+  std::vector<std::pair<NodeId, custody::Tally>> inherited;
 
   [[nodiscard]] uint64_t total_bytes() const;
   /// For two copies of one page.

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "base/result.h"
+#include "custody/types.h"
 #include "network/map.h"
 #include "protocol/reports.h"
 
@@ -20,8 +21,11 @@ struct Backlog {
   uint64_t acknowledged_bytes = 0;  ///< Since the gateway started.
   bool forked = false;
   uint64_t receipted_seq = 0;
-  std::string problem;        ///< Why it makes no progress, if the gateway knows.
-  WallTime lost_disk_ran_at;  ///< As in `custody::OutboxStats`. It is for the ledger, and in no report.
+  std::string problem;  ///< Why it makes no progress, if the gateway knows.
+  // As in `custody::OutboxStats`. These are for the ledger, and in no report.
+  WallTime lost_disk_ran_at;
+  custody::Tally inherited;
+  custody::Tally tally;
 };
 
 /// The same for an incoming one.

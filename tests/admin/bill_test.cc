@@ -326,6 +326,30 @@ TEST_F(BillTest, StatesTheSavingAgainstThreeCopies) {
                                HasSubstr("Total,10000000000,93000000000,0.930000000,0.600000000,")));
 }
 
+TEST_F(BillTest, TakesPayloadOnceThoughSeveralRunsCountedIt) {
+  const auto post_run = [this](int on, uint64_t payload, std::map<uint64_t, uint64_t> own, custody::Tally inherited) {
+    node::LedgerPage counts = page();
+    counts.day = day + days(on);
+    counts.id = payload;
+    counts.payload_bytes[kWest] = payload;
+    counts.tallies = std::move(own);
+    counts.inherited = {{kWest, inherited}};
+    post(kEast, counts);
+  };
+  const auto total = [this] {
+    return static_cast<uint64_t>(bill({.bank = true}, {}, true)->rows().at({.bank = "east"}).payload_bytes);
+  };
+  post_run(-1, 50, {}, {7, 50, 100});
+  EXPECT_EQ(total(), 50) << "a crash lost those receipts, and nobody else counted them";
+  post_run(-1, 80, {{7, 80}}, {});
+  EXPECT_EQ(total(), 100);
+  post_run(0, 53, {{8, 3}}, {7, 50, 100});
+  EXPECT_EQ(total(), 103) << "the same backup was restored again";
+  post_run(-20, 1000, {{9, 1000}}, {});
+  post_run(0, 700, {}, {9, 500, 1200});
+  EXPECT_EQ(total(), 303) << "the bill of an earlier period has the rest";
+}
+
 TEST_F(BillTest, ForecastsEachCommit) {
   const network::Network plain = map(1).network;
   const network::Network contracted(plain.nodes(), plain.links(), plain.sessions(), {{"fir", 3}, {"oak", 1}});

@@ -625,15 +625,33 @@ TEST_F(OldDisk, WhatALaterRunDeliveredIsNotCountedAsPayloadAgain) {
   EXPECT_EQ(alpha->outbox_stats(kBeta).receipted_bytes, 0);
 }
 
-TEST_F(OldDisk, ABatchThatWasPendingInABackupIsNotCountedAsPayloadAgain) {
+TEST_F(OldDisk, ABatchThatWasPendingInABackupTakesTheSamePlaceInTheTally) {
+  ASSERT_THAT(put_sized("before", 30), HasReceipt(1));
   channel.reset();
   ASSERT_THAT(put("a", 0s), IsNotYet());
   const SimulatedDisk::Image early = backup(alpha);
   connect();
-  ASSERT_GT(alpha->outbox_stats(kBeta).receipted_bytes, 0);
+  const custody::Tally counted = alpha->outbox_stats(kBeta).tally;
+  ASSERT_EQ(counted, (custody::Tally{counted.epoch, 30, 130}));
   restart(alpha, early);
+  restart(alpha);
   connect();
-  known_bug("counted twice", [&] { EXPECT_EQ(alpha->outbox_stats(kBeta).receipted_bytes, 0) << "counted twice"; });
+  ASSERT_THAT(put_sized("after", 7), HasReceipt(3));
+  const custody::OutboxStats stats = alpha->outbox_stats(kBeta);
+  EXPECT_EQ(stats.receipted_bytes, 107);
+  EXPECT_EQ(stats.inherited, counted);
+  EXPECT_NE(stats.tally.epoch, counted.epoch);
+  EXPECT_EQ(stats.tally.to, 7);
+}
+
+/// As when a member closes its store to hand it over.
+TEST_F(OldDisk, SoDoesOneWhoseReceiptWasCountedAndNotYetSynced) {
+  ASSERT_THAT(put("a", 0s), IsNotYet());
+  ASSERT_TRUE(time.run_until([&] { return alpha->outbox_stats(kBeta).receipted_bytes > 0; }, 1min));
+  const custody::Tally counted = alpha->outbox_stats(kBeta).tally;
+  restart(alpha);
+  connect();
+  EXPECT_EQ(alpha->outbox_stats(kBeta).inherited, counted);
 }
 
 }  // namespace

@@ -4,6 +4,7 @@ import csv
 import datetime
 import json
 import os
+import shutil
 import time
 from collections import Counter
 from contextlib import ExitStack, closing
@@ -11,8 +12,8 @@ from http.client import HTTPConnection
 from pathlib import Path
 from urllib.parse import urlsplit
 
-from fixture import OCEAN, Lab, MeshTest, Workload, eventually, parallel_paths, relaymesh
-from operator_tools import Traffic, restart, samples
+from fixture import OCEAN, Lab, MeshTest, Workload, eventually, is_running, parallel_paths, relaymesh
+from operator_tools import Traffic, metric, restart, samples
 
 TOLERANCE = 0.02
 
@@ -148,6 +149,33 @@ class LedgerTest(MeshTest):
             lab.fault("start", node)
         eventually(lambda: "Missing: a: it lost a disk" in relaymesh("bill", *access(lab), "--from", yesterday(),
                                                                      check=False).stderr, "the bill lacked those pages")
+
+    def test_a_batch_that_was_pending_in_a_snapshot_is_payload_once(self) -> None:
+        lab = self.start(parallel_paths(3))
+        sender, node, snapshot = lab.gateway("a"), lab.nodes()["a"], self.folder() / "store"
+        store, batch = Path(node["data_dir"]) / "store", os.urandom(3_000_000)
+
+        def payload() -> int:
+            rows = bill(lab, "--statement", "--by", "bank", "--accept-incomplete")
+            return sum(int(row["payload_bytes"]) for row in rows if row["bank"] == "a")
+
+        sender.send("b", "before", bytes(1000))
+        lab.fault("pause", "b")
+        self.assertEqual(sender.put("b", "pending", batch, wait=0).status, 202)
+        lab.fault("pause", "a")
+        shutil.copytree(store, snapshot)
+        lab.fault("resume", "a")
+        lab.fault("resume", "b")
+        eventually(lambda: payload() == 3_001_000, "the coordinator had its count")
+        lab.fault("kill", "a")
+        eventually(lambda: not is_running(node["pid"]), "the gateway ends")
+        shutil.rmtree(store)
+        shutil.copytree(snapshot, store)
+        lab.fault("start", "a")
+        eventually(lambda: metric(sender, "outbox_catching_up") == 0, "it caught up")
+        sender.send("b", "after", bytes(100_007))
+        eventually(lambda: payload() % 10 == 7, "it had the next run's too")
+        self.assertEqual(payload(), 3_101_007)
 
     def test_plan_sets_the_declared_rates_beside_the_ledger(self) -> None:
         network = parallel_paths(3)
