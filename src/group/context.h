@@ -19,6 +19,8 @@ struct Acquaintance {
   bool has_hung_up = false;
   /// The longest recent time between two of its messages. It fades.
   Duration longest_gap{};
+  /// The size of its disk, when it last took a shipment from here.
+  uint64_t disk_bytes = UINT64_MAX;
 
   /// It is taken for dead after this silence, which is longer while either machine is too busy to be punctual.
   [[nodiscard]] Duration patience() const { return std::clamp(3 * longest_gap, kLeastPatience, kMostPatience); }
@@ -77,6 +79,15 @@ class Context {
   [[nodiscard]] bool is_staying(MemberId member) const { return is_willing(member) && !stands_aside(member); }
   /// The operator has removed it, and it does not answer, so it is like a member whose disk is lost.
   [[nodiscard]] bool is_gone(MemberId member) const { return !listed.contains(member) && heard(member) == nullptr; }
+
+  /// Of the others that hold copies, or will when they are back.
+  [[nodiscard]] uint64_t smallest_disk_bytes() const {
+    uint64_t least = UINT64_MAX;
+    for (const auto& [member, other] : others) {
+      if (listed.contains(member) && !other.said.health.is_full) least = std::min(least, other.disk_bytes);
+    }
+    return least;
+  }
 
   Runtime& runtime;
   const store::DiskPtr disk;

@@ -108,7 +108,7 @@ void Tenure::advance() {
   const Feed* second = feed_of(second_);
   Position slowest = copy_.log.tip();
   uint64_t free_bytes = UINT64_MAX;
-  uint64_t size_bytes = UINT64_MAX;
+  uint64_t size_bytes = context_.smallest_disk_bytes();
   for (const auto& [member, feed] : feeds_) {
     slowest = std::min(slowest, feed.applied().position);
     if (!feed.applied().is_adopted) continue;
@@ -199,6 +199,7 @@ void Tenure::on_applied(MemberId from, const Applied& applied) {
   const auto feed = feeds_.find(from);
   if (feed == feeds_.end() || feed->second.id() != applied.feed) return;
   feed->second.on_applied(applied);
+  if (applied.size_bytes != UINT64_MAX) context_.others.at(from).disk_bytes = applied.size_bytes;
   advance();
 }
 

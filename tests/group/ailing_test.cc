@@ -222,6 +222,16 @@ TEST_F(Ailing, TheSmallestHoldersDiskSaysWhatCouldNeverFit) {
   EXPECT_EQ(group.disk_of_store(group.member(1)->owner(0).value(), 0)->size_bytes(), 400 << 20);
 }
 
+TEST_F(Ailing, AlsoWhileItIsAway) {
+  const group::Record record = group.member(1)->report().shards[0].record;
+  const MemberId follower = 6 - record.owner - record.second;
+  group.disk(follower).set_capacity(400 << 20);
+  group.run_traffic(10s);
+  group.kill(follower);
+  group.run_traffic(10s);
+  EXPECT_EQ(group.disk_of_store(group.member(record.owner)->owner(0).value(), 0)->size_bytes(), 400 << 20);
+}
+
 /// Those may be all that lead to one peer.
 TEST_F(Ailing, AnOwnerThatLosesHalfOfItsRelaysWaitsForNoUpload) {
   group.hosts_are_busy = group.peers_are_cut_off = true;

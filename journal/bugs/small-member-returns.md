@@ -1,0 +1,10 @@
+# A batch that was accepted while the smallest member was away stopped the session
+
+- **Found by:** An independent tester (a model), on clients' histories.
+- **How it showed:** A member with a 400 MB disk was down, and a batch of 240 MiB got `202`. Once the member was back, that batch and all behind it waited with `inbox_full`.
+- **Cause:** [The limit](small-member-gives-429.md) came from the copies that were being fed, so it rose while one was away.
+- **Fix:** A member remembers the size of each other's disk, and the smallest counts unless that member is removed or full. None restarts while another is absent, so memory is enough.
+- **Test:** `Ailing.AlsoWhileItIsAway`.
+- **Cost:** In a group of over three, a small member also limits the shards that it does not hold.
+- **Wrong guess:** That the size alone would do. A batch was taken if it fitted the free space, so that is now held to the size too.
+- **What is left:** Adding a smaller member while such a batch is pending has the same effect, until that member is removed or stopped.
