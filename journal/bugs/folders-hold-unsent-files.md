@@ -1,9 +1,9 @@
-# Open: hot folders hold two kinds of file that were never sent
+# Open: the upgrade from 0.2.0 can hold files that were never sent
 
-- **Found by:** An independent tester (a model), on the bank's tools, and a developer (a model).
-- **How it showed:** After the upgrade, files that were seconds old went to `failed/` as perhaps sent. So does a dropped file that the bank submitted again, if `folders`
-  restarts before the gateway takes it. Each has its reason, and nothing is lost.
-- **Cause:** After a restart every file in `sending/` may have been sent. With no position and no receipt, any forgotten id may be its own. And the gateway's word
-  that it dropped those bytes does not say which try that was.
-- **Fix:** None was tried. The first needs the gateway to say how old its forgotten ids are. The second needs the file's name in `sending/` to say that it came after the drop.
-- **Test:** `SendingFaults.AFreshFileThatAnUpgradeFindsUnsentIsNotHeld` and `ADroppedFileThatTheBankSubmitsAgainIsNotHeldAfterARestart`, expected to fail.
+- **Found by:** an independent tester (a model), on the bank's tools.
+- **How it showed:** after the upgrade, files that were seconds old went to `failed/` as perhaps sent. Each has its reason, and nothing is lost.
+- **Cause:** 0.2.0 kept no position. With no receipt either, any id that the gateway has forgotten may be the file's own.
+- **Why it stays:** the file of a process that stopped a month ago, just after its upload, differs from a fresh one only in its times. A copy, a restore or a `chown`
+  renews the change time, and the write time is the writer's. Against a date from the gateway they would also rest on two clocks. A wrong guess sends
+  a batch twice, which is worse than holding it, so none is made. Emptying `sending/` before the upgrade avoids it.
+- **Test:** `SendingFaults.AFreshFileThatAnUpgradeFindsUnsentIsNotHeld`, expected to fail.

@@ -12,9 +12,12 @@
   always leaves another batch in the chain, or takes one away. The folders now keep the chain at their position, and which files were accepted. An
   accepted file that the gateway has lost is sent again only if the chain since then has had none but their own. `DiskLostAfterAFork.*` shows it.
 - **Cost:** a new kind of record, and a field in the API. A listing and a synced write for each group of files. Where another program sends to the
-  same peer, or both gateways go back, a lost disk can hold files in `failed` that used to be sent again. A dropped file that is put in the outbox
-  again is held once more if the folders restart before the gateway has accepted it.
-- **Open:** a file whose acceptance the folders never heard of looks like one that was never submitted.
-  `SendingFaults.AFileWhoseAnswerWasLostIsNotSentAfterAForkAndALostDisk` is expected to fail. Doubting those too would hold files after a plain kill,
-  wherever another program sends. Only a record of the drop at the peer would close it, and that is not built.
-- **Tried:** asking more often only narrows the window. Holding every unknown file would end the recovery from a lost disk.
+  same peer, or both gateways go back, a lost disk can hold files in `failed` that used to be sent again.
+- **Third fix:** a file whose acceptance the folders never heard of looked like one that was never submitted, and was sent. The folders now record each try
+  before they make it, with the gateway's epoch, which changes at each start and each time that it takes the peer's chain. In the same epoch, an unknown id
+  was never accepted. In another, the file counts as accepted and lost. `SendingFaults.AFileWhoseAnswerWasLostIsNotSentAfterAForkAndALostDisk` and
+  `AnswerLost.*` show it.
+- **Its cost:** a field in the API, and one more synced write for each group. If the gateway dies during an upload and another program sends to that peer
+  before the folders have looked again, the file is held. Against a gateway of 0.3.0, which gives no epoch, so is any upload that got no answer.
+- **Tried:** asking more often only narrows the window. Holding every unknown file would end the recovery from a lost disk. An identity of the disk would
+  survive in its backups. A record of the drop at the peer would go with the peer's disk, and needs both banks to upgrade.

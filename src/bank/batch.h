@@ -27,6 +27,8 @@ struct Page {
   uint64_t accepted_through = 0;
   uint64_t forgotten_through = 0;
   uint64_t collected_through = 0;
+  /// Of an outbox. While it stays the same, nothing accepted was lost or dropped. A gateway of 0.3.0 gives none.
+  std::string epoch;
   /// Of a lookup in an outbox: the SHA-256 of each batch of that id that was dropped when a fork was resolved.
   std::set<std::string> dropped;
 };

@@ -98,8 +98,18 @@ Status Dispatcher::send_group() {
   tidy_queue(end);
   Position position = position_;
   if (accepted_ > 0) position.accepted = std::max(position.accepted, queue_[accepted_ - 1].file.number);
+  position.tried = std::min(position.tried, last_perhaps_sent());
   RM_TRY(set_position(position));
   return sent;
+}
+
+uint64_t Dispatcher::last_perhaps_sent() const {
+  uint64_t last = 0;
+  for (const Parcel& parcel : queue_) {
+    if (parcel.file.separator == kNoIdYet) break;
+    if (parcel.state == State::kPerhapsSent || parcel.state == State::kAccepted) last = parcel.file.number;
+  }
+  return last;
 }
 
 Result<Dispatcher::Group> Dispatcher::next_group() {
@@ -152,6 +162,7 @@ Status Dispatcher::identify(const Group& group) {
   const uint64_t last = pages.front().accepted_through;
   if (std::ranges::any_of(unknown, was_tried) || last < position_.checked) RM_TRY(check_chain(0, UINT64_MAX));
   if (queue_.front().file.separator == kNoIdYet || last < position_.checked) RM_TRY(reset_position(last));
+  for (const Page& page : pages) RM_TRY(follow_epoch(page.epoch));
   for (size_t i = 0; i < unknown.size(); ++i) {
     Parcel& parcel = *unknown[i];
     const Page& own = pages[2 * i + (parcel.file.separator == kNameIsReused ? 1 : 0)];
@@ -169,7 +180,8 @@ Status Dispatcher::identify(const Group& group) {
 Status Dispatcher::find_earlier_try(Parcel& parcel, const Page& page) {
   if (has_same_bytes(page, parcel.content.value_or(Content()))) {
     parcel.state = State::kAccepted;
-  } else if (page.dropped.contains(to_hex(parcel.content.value_or(Content()).sha256))) {
+  } else if (page.dropped.contains(to_hex(parcel.content.value_or(Content()).sha256)) &&
+             parcel.file.number <= std::max(position_.accepted, position_.inherited)) {
     return file_as_failed(parcel,
                           "it was in doubt after a fork, and `relaymesh fork resolve` dropped it. To send it all the "
                           "same, move it into the outbox again");
@@ -178,10 +190,10 @@ Status Dispatcher::find_earlier_try(Parcel& parcel, const Page& page) {
         parcel, fmt::format("held, since it may have been sent already: it was on its way for longer than the gateway "
                             "remembers ids. Ask {} whether it has the file. If not, move it into the outbox again",
                             folder_.peer()));
-  } else if (parcel.file.number <= position_.doubted) {
+  } else if (parcel.file.number <= std::min(position_.accepted, position_.doubted)) {
     return file_as_failed(
         parcel,
-        fmt::format("held, since the gateway has lost it, and its chain has gone another way: `relaymesh fork "
+        fmt::format("held, since the gateway may have lost it, and its chain has gone another way: `relaymesh fork "
                     "resolve` may have dropped it. If {} lacks it and should have it, move it into the outbox again",
                     folder_.peer()));
   } else {
@@ -230,6 +242,9 @@ Status Dispatcher::submit(const Group& group) {
   }
   if (unsent.empty()) return {};
   RM_TRY(sync_folder(folder_.folder("sending")));
+  Position position = position_;
+  position.tried = std::max(position.tried, unsent.back()->file.number);
+  RM_TRY(set_position(position));
 
   const std::vector<Result<Answer>> answers = client_.submit(submissions);
   for (size_t i = 0; i < answers.size(); ++i) {
@@ -332,8 +347,10 @@ Status Dispatcher::file_as_sent(const std::vector<json::value>& receipts, const 
   const uint64_t last = count_at(receipts.back(), "/seq");
   RM_TRY(check_chain(receipts.size(), last));
   // A file that has been moved is no longer known as ours.
-  const std::string chain = text_at(receipts.back(), "/chain");
-  RM_TRY(set_position({position_.after, last, chain, position_.accepted, position_.doubted}));
+  Position position = position_;
+  position.checked = last;
+  position.chain = text_at(receipts.back(), "/chain");
+  RM_TRY(set_position(position));
   const std::vector<Parcel> parcels(queue_.begin(), queue_.begin() + static_cast<ptrdiff_t>(receipts.size()));
   size_t moved = 0;
   // Deferred only if no thread can be had.
@@ -348,7 +365,11 @@ Status Dispatcher::file_as_sent(const std::vector<json::value>& receipts, const 
     misses_file_ = true;
     return {};
   }
-  return set_position({last, last, chain, position_.accepted, position_.doubted});
+  // The sending has moved the rest of it meanwhile.
+  Position filed = position_;
+  filed.after = filed.checked = last;
+  filed.chain = position.chain;
+  return set_position(filed);
 }
 
 Status Dispatcher::write_as_sent(const std::vector<json::value>& receipts, const std::vector<Parcel>& parcels,
@@ -382,17 +403,20 @@ Status Dispatcher::find_position() {
     RM_ASSIGN(const auto receipts, list_numbered(folder_.folder("receipts")));
     const bool is_own = !receipts.empty() && receipts.back().name == queue_.front().file.name + ".json";
     const uint64_t after = receipts.empty() ? 0 : receipts.back().number - (is_own ? 1 : 0);
-    position = {.after = after, .checked = after};
+    position = {.after = after, .checked = after, .inherited = last_perhaps_sent()};
     RM_TRY(save_position(private_folder_ / kPositionFile, *position));
   }
   position_ = std::move(*position);
+  position_.inherited = std::min(position_.inherited, last_perhaps_sent());
   knows_position_ = true;
   return {};
 }
 
 Status Dispatcher::check_chain(size_t first, uint64_t through) {
-  if (first >= queue_.size() || queue_[first].file.number > position_.accepted) return {};
-  if (position_.doubted == position_.accepted) return {};
+  Position position = position_;
+  position.doubted = std::max(position.accepted, position.tried);
+  if (first >= queue_.size() || queue_[first].file.number > position.doubted) return {};
+  if (position_.doubted >= position.doubted) return {};
   std::set<std::string> ids;
   for (Parcel& parcel : queue_) {
     if (parcel.file.separator == kNoIdYet) break;
@@ -401,12 +425,21 @@ Status Dispatcher::check_chain(size_t first, uint64_t through) {
   }
   RM_ASSIGN(const bool is_ours, has_only(client_, folder_.peer(), position_, through, ids));
   if (is_ours) return {};
-  return set_position({position_.after, position_.checked, position_.chain, position_.accepted, position_.accepted});
+  return set_position(position);
+}
+
+Status Dispatcher::follow_epoch(const std::string& epoch) {
+  if (epoch == position_.epoch && !epoch.empty()) return {};
+  // Only the epoch that had a try can say that it came to nothing.
+  Position position = position_;
+  position.accepted = std::max(position.accepted, position.tried);
+  position.epoch = epoch;
+  return set_position(position);
 }
 
 Status Dispatcher::reset_position(uint64_t last) {
   // Ids are given in order, so if the first file has none, no file has.
-  Position position = queue_.front().file.separator == kNoIdYet ? Position() : position_;
+  Position position = queue_.front().file.separator == kNoIdYet ? Position{.epoch = position_.epoch} : position_;
   RM_ASSIGN(const Page page, last > 0 ? client_.list_sent(folder_.peer(), last - 1) : Page());
   position.after = position.checked = last;
   position.chain = !page.batches.empty() && page.batches.front().seq == last ? page.batches.front().chain : "";

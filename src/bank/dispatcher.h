@@ -43,6 +43,8 @@ class Dispatcher {
 
   Status update_queue();
   Status send_group();
+  /// The number of the last file that the gateway may have, or zero.
+  [[nodiscard]] uint64_t last_perhaps_sent() const;
   Result<Group> next_group();
   /// False if the file cannot be in the group.
   Result<bool> read(Parcel& parcel);
@@ -68,8 +70,9 @@ class Dispatcher {
   void tidy_queue(size_t end);
 
   Status find_position();
-  /// Doubts the accepted files, from this place in the queue on, unless the chain up to `through` has only ours.
+  /// Doubts the files that were tried, from this place in the queue on, unless the chain up to `through` has only ours.
   Status check_chain(size_t first, uint64_t through);
+  Status follow_epoch(const std::string& epoch);
   /// To the gateway's last batch.
   Status reset_position(uint64_t last);
   Status set_position(const Position& position);

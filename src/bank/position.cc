@@ -15,16 +15,20 @@ std::optional<Position> load_position(const std::filesystem::path& path) {
   if (!text) return std::nullopt;
   json::error_code not_json;
   const json::value saved = json::parse(as_text(*text), not_json);
-  return Position{count_at(saved, "/after"), count_at(saved, "/checked"), text_at(saved, "/chain"),
-                  count_at(saved, "/accepted"), count_at(saved, "/doubted")};
+  return Position{.after = count_at(saved, "/after"),
+                  .checked = count_at(saved, "/checked"),
+                  .chain = text_at(saved, "/chain"),
+                  .accepted = count_at(saved, "/accepted"),
+                  .doubted = count_at(saved, "/doubted"),
+                  .tried = count_at(saved, "/tried"),
+                  .epoch = text_at(saved, "/epoch"),
+                  .inherited = has(saved, "/inherited") ? count_at(saved, "/inherited") : UINT64_MAX};
 }
 
 Status save_position(const std::filesystem::path& path, const Position& position) {
-  const json::value saved{{"after", position.after},
-                          {"checked", position.checked},
-                          {"chain", position.chain},
-                          {"accepted", position.accepted},
-                          {"doubted", position.doubted}};
+  const json::value saved{{"after", position.after},       {"checked", position.checked},    {"chain", position.chain},
+                          {"accepted", position.accepted}, {"doubted", position.doubted},    {"tried", position.tried},
+                          {"epoch", position.epoch},       {"inherited", position.inherited}};
   return replace_file(path, as_bytes(json::serialize(saved)));
 }
 

@@ -16,10 +16,15 @@ struct Position {
   uint64_t checked = 0;
   /// Of that batch. Empty if it is not known.
   std::string chain;
-  /// The files up to this number were accepted.
+  /// The files up to this number were accepted, or may have been in an earlier epoch of the gateway.
   uint64_t accepted = 0;
   /// And those up to this one may have been in a fork, since the chain has not been theirs alone.
   uint64_t doubted = 0;
+  /// Those up to this one were submitted, and not refused, since the gateway last gave this epoch.
+  uint64_t tried = 0;
+  std::string epoch;
+  /// Those up to this one had their ids before any record of their tries was kept.
+  uint64_t inherited = 0;
 
   bool operator==(const Position&) const = default;
 };

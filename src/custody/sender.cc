@@ -371,6 +371,7 @@ OutboxStats Sender::stats() const {
   stats.receipted_seq = receipted_;
   stats.collected_seq = std::min(book_.collected(), receipted_);
   stats.forgotten_seq = forgotten();
+  stats.epoch = to_hex(notary_.epoch());
   stats.peer_full = link_ && link_->progress.full && book_.receipted() < book_.last();
   stats.pending_bytes = book_.pending_bytes();
   stats.stored_bytes = book_.bytes().used();

@@ -159,6 +159,8 @@ struct OutboxStats {
   uint64_t collected_seq = 0;
   /// The ids of the batches through this one are no longer known.
   uint64_t forgotten_seq = 0;
+  /// In hexadecimal. While it stays the same, no batch that was accepted has been lost or dropped.
+  std::string epoch;
   /// Whether the receiver says that it has no room for the next batch.
   bool peer_full = false;
   uint64_t pending_bytes = 0;  ///< Of the batches with no receipt.

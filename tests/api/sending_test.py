@@ -21,6 +21,9 @@ class SendingTest(TwoBanks):
     def delivered(self) -> list[str]:
         return [batch["id"] for batch in self.b.curl("GET", "/v1/inbox/bank-a").json["batches"]]
 
+    def epoch(self) -> str:
+        return str(self.a.curl("GET", "/v1/outbox/bank-b?id=agreed").json["epoch"])
+
     def fork_with(self, in_doubt: dict[str, bytes]) -> None:
         """They get receipts, and then the receiver's chain goes another way."""
         self.send("agreed", b"1")
@@ -70,8 +73,12 @@ class SendingTest(TwoBanks):
     def test_folders_that_missed_a_fork_do_not_send_what_was_dropped(self) -> None:
         self.fork_with({"dropped": b"100", "resent": b"200"})
         self.a.command("fork", "resolve", "bank-b", "--resend", "resent")
+        epoch = self.epoch()
+        self.assertEqual(self.epoch(), epoch)
         self.a.kill()
         self.a.start()
+        self.await_session()
+        self.assertNotEqual(self.epoch(), epoch)
         # As they were left by folders that were stopped before the receipts came.
         sending = self.files / "bank-a/sending/bank-b"
         sending.mkdir(parents=True)

@@ -81,6 +81,7 @@ io::HttpResponse FakeGateway::find(std::string_view id) const {
     if (batch.id == id) hashes.push_back(view_of(batch, 0).at("sha256"));
   }
   return answer(200, {{"to", "peer"},
+                      {"epoch", epoch},
                       {"dropped", hashes},
                       {"batches", batches},
                       {"accepted_through", outbox.size()},

@@ -40,6 +40,8 @@ class FakeGateway {
   std::set<std::string> in_doubt;
   /// When a fork was resolved.
   std::vector<Batch> dropped;
+  /// Empty, as from 0.3.0, unless a test sets it.
+  std::string epoch;
 
   std::vector<Batch> inbox;
   uint64_t collected = 0;

@@ -298,7 +298,22 @@ TEST_F(SendingFaults, ADroppedFileThatTheBankSubmitsAgainIsNotHeldAfterARestart)
   gateway_.refusals.clear();
   restart();
   ASSERT_TRUE(step());
-  known_bug("it is held", [&] { EXPECT_THAT(in("failed"), IsEmpty()) << "it is held"; });
+  EXPECT_EQ(in("sent"), (Contents{{"a", "one"}}));
+}
+
+TEST_F(SendingFaults, ButOneIsWhoseTriesThePreviousReleaseDidNotRecord) {
+  gateway_.epoch = "first";
+  gateway_.dropped = {{"b", "b"}};
+  fs::create_directory(at("private"));
+  std::ofstream(at("private/position.json")) << R"({"after":0,"checked":0,"chain":"","accepted":0,"doubted":0})";
+  std::ofstream(at("sending/peer/000000000001-a")) << "a";
+  std::ofstream(at("sending/peer/000000000002-b")) << "b";
+  restart();
+  ASSERT_TRUE(dispatcher_->step(0s));
+  restart();
+  ASSERT_TRUE(step());
+  EXPECT_EQ(gateway_.outbox, (Batches{{"a", "a"}}));
+  EXPECT_THAT(in("reasons").at("b.txt"), HasSubstr("dropped it"));
 }
 
 /// Version 0.2.0 kept no position, and this bank has moved its receipts away.
@@ -321,7 +336,58 @@ TEST_F(SendingFaults, AFileWhoseAnswerWasLostIsNotSentAfterAForkAndALostDisk) {
   gateway_.outbox = {{"other", ""}};
   restart();
   ASSERT_TRUE(step());
-  known_bug("dropped file", [&] { EXPECT_EQ(gateway_.outbox.size(), 1) << "the dropped file was sent"; });
+  EXPECT_EQ(gateway_.outbox.size(), 1) << "the dropped file was sent";
+  EXPECT_THAT(in("reasons").at("a.txt"), HasSubstr("may have dropped it"));
+}
+
+/// Nothing tells the folders whether the gateway took "b".
+class AnswerLost : public SendingFaults {
+ protected:
+  AnswerLost() {
+    gateway_.epoch = "first";
+    gateway_.receipted = 0;
+    drop("a", "a");
+    EXPECT_TRUE(step());
+    gateway_.refusals["b"] = {504, "in_doubt"};
+    drop("b", "b");
+    EXPECT_FALSE(step());
+    gateway_.refusals.clear();
+    gateway_.receipted = 99;
+  }
+};
+
+TEST_F(AnswerLost, TheSameEpochVouchesForTheFileThoughAnotherProgramSends) {
+  gateway_.outbox.push_back({"other", ""});
+  restart();
+  ASSERT_TRUE(step());
+  EXPECT_THAT(in("sent"), ElementsAre(Key("a"), Key("b")));
+}
+
+TEST_F(AnswerLost, SoDoesAChainWithOnlyTheFoldersOwnFiles) {
+  gateway_.epoch = "second";
+  restart();
+  ASSERT_TRUE(step());
+  EXPECT_THAT(in("sent"), ElementsAre(Key("a"), Key("b")));
+}
+
+TEST_F(AnswerLost, WithNeitherItIsHeldThoughAnEarlierFileIsFiledFirst) {
+  gateway_.epoch = "second";
+  gateway_.outbox = {{"other", ""}, {"a", "a"}};
+  drop("c", "c");
+  ASSERT_TRUE(step());
+  EXPECT_THAT(in("sent"), ElementsAre(Key("a"), Key("c")));
+  EXPECT_THAT(in("failed"), ElementsAre(Key("b")));
+}
+
+TEST_F(AnswerLost, ButNotOnceItsOwnEpochHasRefusedIt) {
+  gateway_.refusals["b"] = {422, "infeasible"};
+  ASSERT_FALSE(step());
+  gateway_.refusals.clear();
+  gateway_.epoch = "second";
+  gateway_.outbox.push_back({"other", ""});
+  restart();
+  ASSERT_TRUE(step());
+  EXPECT_THAT(in("sent"), ElementsAre(Key("a"), Key("b")));
 }
 
 TEST_F(SendingFaults, AFileThatGotALowerNumberAfterARollbackIsNotSentTwice) {
