@@ -6,5 +6,5 @@
 - **Fix:** A member remembers the size of each other's disk, and the smallest counts unless that member is removed or full. None restarts while another is absent, so memory is enough.
 - **Test:** `Ailing.AlsoWhileItIsAway`.
 - **Cost:** In a group of over three, a small member also limits the shards that it does not hold.
-- **Wrong guess:** That the size alone would do. A batch was taken if it fitted the free space, so that is now held to the size too.
+- **Wrong guess:** That the size alone would do. A batch was taken if it fitted the free space, so it must now fit the size too. Lowering what the receiver announces as free broke `Room.ABatchThatThePeersDiskCouldNeverTakeIsRefusedAtOnce`.
 - **What is left:** Adding a smaller member while such a batch is pending has the same effect, until that member is removed or stopped.

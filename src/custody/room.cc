@@ -171,9 +171,8 @@ LargestBatch largest_batch(const Context& context, Side side) {
         side == Side::kInbox ? disk / 4 * 3 : largest_share_of_spool(context, spool_capacity(context, disk, when));
     return std::min(bytes, kMaxBatchBytes);
   };
-  const uint64_t ever = largest(context.store->most_room_bytes(), &LargestBatch::ever);
-  // In a group, the smallest disk may be one that is away, and has no say in what is free now.
-  return {std::min(largest(capacity(context), &LargestBatch::now), ever), ever};
+  return {largest(capacity(context), &LargestBatch::now),
+          largest(context.store->most_room_bytes(), &LargestBatch::ever)};
 }
 
 uint64_t largest_share_of_spool(const Context& context, uint64_t limit) {
