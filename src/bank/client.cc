@@ -327,11 +327,16 @@ Result<json::value> Client::get(const std::string& target, std::string_view memb
 }
 
 Status Client::post(const std::string& target, const json::value& body, const std::string& method) {
+  RM_ASSIGN(const Answer answer, offer(target, body, method));
+  return answer.succeeded() ? Status() : answer.refusal();
+}
+
+Result<Answer> Client::offer(const std::string& target, const json::value& body, const std::string& method) {
   const Buffer text = Buffer::copy_of(as_bytes(json::serialize(body)));
   const auto make = [&](size_t) { return io::HttpCall{.method = method, .target = target, .body = text}; };
-  RM_ASSIGN(const Answer answer, answer_from(call_all(1, 0s, make).front()));
-  if (answer.status == 204) return {};
-  return answer.succeeded() ? not_a_gateway("a gateway's") : answer.refusal();
+  RM_ASSIGN(Answer answer, answer_from(call_all(1, 0s, make).front()));
+  if (answer.succeeded() && answer.status != 204) return not_a_gateway("a gateway's");
+  return answer;
 }
 
 Result<Answer> Client::answer_from(const Result<io::HttpResponse>& response) {

@@ -62,6 +62,8 @@ class Client {
   std::vector<Result<Answer>> submit(std::span<const Submission> submissions);
   std::vector<Result<Answer>> receipts(std::span<const Submission> submissions, Duration wait);
   std::vector<Result<Downloaded>> download(std::span<const Download> downloads);
+  /// A success must be 204.
+  Result<Answer> offer(const std::string& target, const boost::json::value& body, const std::string& method = "POST");
 
   // For the rest, a refusal is an error too.
 

@@ -11,6 +11,8 @@ namespace fs = std::filesystem;
 namespace icl = boost::icl;
 
 constexpr std::string_view kCursorFile = "cursor.json";
+/// In place of a folder's identity.
+constexpr std::string_view kNoFolder = "gone";
 /// A group shares its syncs, and none of it is shown until all of it has come.
 constexpr size_t kFilesInGroup = 512;
 constexpr uint64_t kBytesInGroup = 64 * 1024 * 1024;
@@ -31,7 +33,6 @@ uint64_t room_for_group(const fs::path& folder) {
 
 Result<Collector> Collector::open(Client& client, std::string peer, fs::path folder, fs::path private_folder,
                                   Collected when, Announce announce) {
-  RM_TRY(make_folder(folder));
   RM_ASSIGN(FolderLock lock, FolderLock::take(private_folder));
   return Collector(client, std::move(peer), std::move(folder), std::move(private_folder), when, std::move(announce),
                    std::move(lock));
@@ -95,14 +96,18 @@ Result<std::vector<fs::path>> Collector::collect(Duration wait, const Progress& 
 
 Status Collector::prepare(std::vector<fs::path>& shown) {
   RM_TRY(keep_lock());
-  RM_TRY(make_folder(folder_));
+  const fs::path path = private_folder_ / kCursorFile;
+  if (has_failed_to_save_) {
+    RM_ASSIGN(const std::optional<FileStamp> saved, look_at(path));
+    if (saved) knows_cursor_ = false;
+    has_failed_to_save_ = false;
+  }
   if (!knows_cursor_) {
     RM_ASSIGN(cursor_, starting_cursor());
     if (cursor_.folder.empty()) cursor_.folder = stamp_of_folder(folder_).value_or(FolderStamp()).identity;
     knows_cursor_ = true;
   }
   RM_TRY(staging_.discard(cursor_));
-  const fs::path path = private_folder_ / kCursorFile;
   if (!stamp_of(path)) RM_TRY(save_cursor(path, cursor_));
   return show_staged(shown);
 }
@@ -123,6 +128,7 @@ Result<bool> Collector::keep_lock() {
 Result<Cursor> Collector::starting_cursor() {
   const fs::path path = private_folder_ / kCursorFile;
   RM_ASSIGN(std::optional<Cursor> saved, load_cursor(path));
+  if (!saved) RM_TRY(make_folder(folder_));
   if (saved && (saved->seq == 0 || !saved->chain.empty())) return *saved;
   RM_ASSIGN(const Cursor mark, gateways_mark());
   if (!saved) {
@@ -191,9 +197,8 @@ Status Collector::hold(Cursor from, uint64_t through) {
 }
 
 Result<Answer> Collector::refill(size_t most_files, Group& group) {
-  // These are asked for by number alone, so the chain is checked first. The way out of a fork is to remove the cursor.
+  // These are asked for by number alone, so the chain is checked first.
   if (!report_collected()) {
-    knows_cursor_ = false;
     RM_TRY(gateways_mark());
     RM_TRY(report_collected());
   }
@@ -300,9 +305,9 @@ Status Collector::commit(Group group) {
   RM_TRY(sync_files(group.files));
   RM_TRY(sync_folder(private_folder_));
   group.next.doubted &= group.next.unread + group.next.missing;
-  // After a failure the file may hold either cursor.
-  knows_cursor_ = false;
+  has_failed_to_save_ = true;
   RM_TRY(save_cursor(private_folder_ / kCursorFile, group.next));
+  has_failed_to_save_ = false;
   cursor_ = std::move(group.next);
   knows_cursor_ = true;
   unshown_ += group.batches;
@@ -330,13 +335,20 @@ void Collector::watch_folder(const NumberedFile* coming) {
 }
 
 Status Collector::follow_folder() {
+  // Some file systems would give the new one the same identity.
+  if (std::error_code unreadable; !fs::exists(folder_, unreadable) && !unreadable && cursor_.folder != kNoFolder) {
+    Cursor next = cursor_;
+    next.folder = kNoFolder;
+    RM_TRY(commit({std::move(next)}));
+  }
   RM_TRY(make_folder(folder_));
   RM_ASSIGN(const FolderStamp stamp, stamp_of_folder(folder_));
   watch_folder();
   if (stamp.identity == cursor_.folder) return {};
   RM_ASSIGN(const auto files, list_files());
   RM_ASSIGN(const SeqSet staged, staging_.staged());
-  SeqSet absent = cursor_.unread - staged - unshown_;
+  // The cursor of 0.3.0 lacks the handle at the end of an identity.
+  SeqSet absent = stamp.identity.starts_with(cursor_.folder + '-') ? SeqSet() : cursor_.unread - staged - unshown_;
   for (const NumberedFile& file : files) absent -= file.number;
   Cursor next = cursor_;
   next.folder = stamp.identity;
@@ -437,8 +449,12 @@ Status Collector::report_collected() {
 }
 
 Status Collector::post_collection(const Cursor& cursor) {
-  return client_.post(peer_path("inbox", peer_) + "/collected",
-                      {{"through", cursor.done_through()}, {"chain", cursor.chain}, {"read_through", cursor.seq}});
+  const boost::json::value body{
+      {"through", cursor.done_through()}, {"chain", cursor.chain}, {"read_through", cursor.seq}};
+  RM_ASSIGN(const Answer answer, client_.offer(peer_path("inbox", peer_) + "/collected", body));
+  // The way out of a fork is to remove the cursor.
+  if (answer.code() == "forked") knows_cursor_ = false;
+  return answer.succeeded() ? Status() : answer.refusal();
 }
 
 }  // namespace relaymesh::bank

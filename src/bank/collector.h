@@ -107,6 +107,8 @@ class Collector {
   Cursor cursor_;
   /// False while the file, or its absence, counts for more than `cursor_`.
   bool knows_cursor_ = false;
+  /// The file may then hold a later cursor. Its absence says nothing.
+  bool has_failed_to_save_ = false;
   bool has_heard_mark_ = false;
   uint64_t reported_seq_ = 0;
   /// Staged by this process, and yet to be shown.

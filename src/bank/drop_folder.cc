@@ -51,17 +51,21 @@ bool vouches_for(int64_t marked_ns, const FileStamp& file) {
   return marked_ns >= std::min(file.written_ns, file.changed_ns);
 }
 
+fs::path marker_of(const fs::path& path) { return path.string().append(kMarkerSuffix); }
+
 /// A chmod moves a marker's change time too, so that counts only for one that was seen to come after its file.
-int64_t time_of_marker(const fs::path& path, const FileStamp& marker, bool came_last) {
-  return came_last ? marker.changed_ns : std::min(marker.changed_ns, std::max(marker.written_ns, born_ns(path)));
+int64_t time_of_marker(const fs::path& path, const FileStamp& file, const FileStamp& marker, bool came_last) {
+  if (came_last) return marker.changed_ns;
+  // A file that is older than its birth is a copy with the times kept. So may its marker be, whose birth then says
+  // nothing.
+  const bool is_copy = file.written_ns < born_ns(path);
+  return std::min(marker.changed_ns, std::max(marker.written_ns, is_copy ? 0 : born_ns(marker_of(path))));
 }
 
 uint64_t place_in(const RenameWatch::Renames& places, const std::string& name) {
   const auto found = places.find(name);
   return found != places.end() ? found->second : 0;
 }
-
-fs::path marker_of(const fs::path& path) { return path.string().append(kMarkerSuffix); }
 
 }  // namespace
 
@@ -101,10 +105,11 @@ Result<std::vector<std::string>> DropFolder::complete(Instant now) {
       if (is_unwritten && earlier.arrival == sighting.arrival) sighting.arrived_ns = earlier.arrived_ns;
     }
     if (names.contains(marker_of(name))) {
-      const fs::path path = marker_of(folder_ / name);
-      RM_ASSIGN(const std::optional<FileStamp> marker, look_at(path));
+      const fs::path path = folder_ / name;
+      RM_ASSIGN(const std::optional<FileStamp> marker, look_at(marker_of(path)));
       if (marker && (after.changed_ns == before.changed_ns || marker->changed_ns <= before.changed_ns)) {
-        sighting.marked_ns = time_of_marker(path, *marker, place_in(arrivals, marker_of(name)) > sighting.arrival);
+        sighting.marked_ns = time_of_marker(path, sighting.stamp.value_or(FileStamp()), *marker,
+                                            place_in(arrivals, marker_of(name)) > sighting.arrival);
       }
     }
     judge(name, now, sighting);

@@ -53,6 +53,8 @@ std::string file_name_for(std::string_view text, size_t most_bytes) {
   return join_up_to(characters_of(text.substr(0, dot)), most_bytes - extension.size()) + extension;
 }
 
+std::string plain_file_name_for(std::string_view text) { return file_name_for(io::percent_encode(text)); }
+
 std::string as_utf8(std::string_view text) {
   const auto is_invalid = [](utf::code_point point, std::string_view) { return !utf::is_valid_codepoint(point); };
   return join_up_to(characters_of(text, is_invalid), SIZE_MAX);

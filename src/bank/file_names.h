@@ -14,6 +14,8 @@ inline constexpr size_t kMaxArrivingNameBytes = 238;
 /// A peer's text as part of one file name, in whatever script it is. Only what could leave the folder, disguise the
 /// name, or be run by a careless script is percent-encoded. A long name is cut, and keeps its extension.
 std::string file_name_for(std::string_view text, size_t most_bytes = kMaxArrivingNameBytes);
+/// The same for a file system that refuses that name, in ASCII letters, digits and `-_.~%` alone.
+std::string plain_file_name_for(std::string_view text);
 
 /// With each byte that is not part of UTF-8 percent-encoded, so that JSON can hold it.
 std::string as_utf8(std::string_view text);

@@ -5,6 +5,7 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <array>
 #include <atomic>
 #include <charconv>
 #include <future>
@@ -25,6 +26,16 @@ int64_t nanoseconds(const Time& time) {
 
 int64_t birth_of(const struct statx& status) {
   return (status.stx_mask & STATX_BTIME) != 0 ? nanoseconds(status.stx_btime) : 0;
+}
+
+/// It has the inode's generation. Empty if the file system gives none.
+std::string handle_of(const fs::path& path) {
+  alignas(file_handle) std::array<uint8_t, sizeof(file_handle) + MAX_HANDLE_SZ> room{};
+  auto* handle = reinterpret_cast<file_handle*>(room.data());
+  handle->handle_bytes = MAX_HANDLE_SZ;
+  int mount = 0;
+  if (::name_to_handle_at(AT_FDCWD, path.c_str(), handle, &mount, AT_SYMLINK_FOLLOW) != 0) return "";
+  return to_hex(ByteView(room).subspan(sizeof(file_handle), handle->handle_bytes));
 }
 
 std::optional<FileStamp> stamp_from(const struct stat& status) {
@@ -69,7 +80,10 @@ Result<FolderStamp> stamp_of_folder(const fs::path& folder) {
     return cannot("read", folder);
   }
   // A new folder is likely to get the inode of the one that was just removed.
-  return FolderStamp{fmt::format("{}-{}", status.stx_ino, birth_of(status)), nanoseconds(status.stx_ctime)};
+  std::string identity = fmt::format("{}-{}", status.stx_ino, birth_of(status));
+  if (const std::string handle = birth_of(status) == 0 ? handle_of(folder) : ""; !handle.empty())
+    identity += '-' + handle;
+  return FolderStamp{std::move(identity), nanoseconds(status.stx_ctime)};
 }
 
 bool may_read(const fs::path& path) { return ::faccessat(AT_FDCWD, path.c_str(), R_OK, AT_EACCESS) == 0; }

@@ -48,6 +48,10 @@ fs::path Staging::new_draft(uint64_t seq) const {
 
 Result<fs::path> Staging::stage(const fs::path& draft, uint64_t seq, std::string_view name) const {
   fs::path path = private_folder_ / numbered_name(seq, file_name_for(name), kWhole);
+  if (move_file(draft, path)) return path;
+  // These are how SMB, FAT and others refuse a character.
+  if (errno == ENOENT || errno == EINVAL || errno == EILSEQ)
+    path.replace_filename(numbered_name(seq, plain_file_name_for(name), kWhole));
   RM_TRY(move_file(draft, path));
   return path;
 }

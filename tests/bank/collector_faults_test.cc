@@ -1,3 +1,4 @@
+#include <fcntl.h>
 #include <gmock/gmock.h>
 #include <sched.h>
 #include <sys/mount.h>
@@ -9,6 +10,7 @@
 #include "bank/fake_gateway.h"
 #include "bank/file_names.h"
 #include "bank/folder_contents.h"
+#include "bank/poor_file_system.h"
 #include "support/scratch_folder.h"
 
 namespace relaymesh::bank {
@@ -106,6 +108,13 @@ TEST_F(CollectorFaults, TwoCollectorsOfOneFolderReplaceNoFile) {
   collect(gateway_, "peer");
   other.join();
   EXPECT_EQ(list_numbered(inbox_)->size(), 2 * kBatches);
+}
+
+TEST_F(CollectorFaults, ANameThatTheFileSystemRefusesStopsNothing) {
+  const PoorFileSystem poor;
+  gateway_.inbox = {{"März 12:30.csv", "one"}, {"März", "two"}};
+  ASSERT_EQ(run(), "");
+  EXPECT_THAT(announced_, ElementsAre("000000000001-M%C3%A4rz%2012%3A30.csv", "000000000002-März"));
 }
 
 TEST_F(CollectorFaults, TheLockOutlivesACleanUp) {
@@ -330,6 +339,66 @@ TEST_F(InboxGoes, AndIsMadeAgainBetweenTwoFilesAndNoneThatWasMovedAwayIsHeld) {
   look(2);
   EXPECT_THAT(held(), IsEmpty());
   EXPECT_EQ(gateway_.collected, 3);
+}
+
+TEST_F(InboxGoes, AndThenTheCursorsFolderDuringAnOutageButNoFileComesTwice) {
+  show(2);
+  fs::rename(file(2), root_ / "moved");
+  replace_inbox();
+  gateway_.tamper = [](const io::HttpRequest&, io::HttpResponse& answer) {
+    answer = io::HttpResponse::error(502, "bad_gateway", "away");
+  };
+  ASSERT_FALSE(drain(*collector_));
+  fs::rename(private_, root_ / "tidied");
+  gateway_.tamper = nullptr;
+  look(2);
+  EXPECT_THAT(announced_, IsEmpty());
+  EXPECT_THAT(held(), ElementsAre(1));
+}
+
+TEST_F(InboxGoes, NeverButACursorThatCouldNotBeSavedIsRemovedAndNoFileComesTwice) {
+  show(2);
+  fs::rename(file(2), root_ / "moved");
+  gateway_.inbox.push_back({"pay", "100"});
+  const Progress block = [&](uint64_t, uint64_t) {
+    fs::remove(private_ / "cursor.json");
+    fs::create_directory(private_ / "cursor.json");
+  };
+  ASSERT_FALSE(collector_->collect(0s, block));
+  fs::rename(private_, root_ / "tidied");
+  look(2);
+  EXPECT_THAT(announced_, ElementsAre("000000000003-pay"));
+}
+
+TEST_F(InboxGoes, WhereNothingTellsItFromTheOneThatTheCollectorMakes) {
+  const PoorFileSystem poor(PoorFileSystem::Handles::kNone);
+  show(2);
+  fs::remove_all(inbox_);
+  restart();
+  look(10);
+  EXPECT_THAT(held(), ElementsAre(1, 2));
+  EXPECT_EQ(gateway_.collected, 0);
+}
+
+TEST_F(InboxGoes, AndIsMadeAgainByTheBankWhereFoldersHaveNoBirthTimes) {
+  file_handle empty{};
+  int mount = 0;
+  ::name_to_handle_at(AT_FDCWD, scratch_.path().c_str(), &empty, &mount, 0);
+  if (errno != EOVERFLOW) GTEST_SKIP() << "it needs a file system with handles";
+  {
+    // The cursor is then as 0.3.0 left it.
+    const PoorFileSystem poor(PoorFileSystem::Handles::kNone);
+    show(3);
+  }
+  const PoorFileSystem poor;
+  fs::remove(file(1));
+  restart();
+  look(10);
+  ASSERT_EQ(gateway_.collected, 1);
+  replace_inbox();
+  look(10);
+  EXPECT_THAT(held(), ElementsAre(2, 3));
+  EXPECT_EQ(gateway_.collected, 1);
 }
 
 TEST_F(InboxGoes, SlowlyAndNoFileIsCollected) {

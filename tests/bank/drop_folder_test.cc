@@ -127,6 +127,21 @@ TEST_F(DropFolderTest, NotEvenAfterAChmodOfTheWholeFolder) {
   EXPECT_THAT(taken(restarted), ElementsAre("daily"));
 }
 
+TEST_F(DropFolderTest, NorAfterACopyOfItThatKeepsTheTimes) {
+  const auto copy = [&](const std::string& name, std::chrono::hours age) {
+    drop(name);
+    fs::last_write_time(outbox_ / name, fs::file_time_type::clock::now() - age);
+  };
+  copy("half", 2h);
+  copy("half.ready", 3h);
+  copy("whole", 2h);
+  copy("whole.ready", 1h);
+  const auto later_watch = RenameWatch::start().value();
+  DropFolder restarted(*later_watch, outbox_, {});
+  EXPECT_THAT(taken(restarted), ElementsAre("whole"));
+  EXPECT_THAT(restarted.waiting(now_).at("half"), HasSubstr("written after"));
+}
+
 TEST_F(DropFolderTest, AnOldMarkerThatIsMovedInAfterItsFileVouchesForIt) {
   drop("marker.tmp", "");
   let_the_clock_tick();
