@@ -92,6 +92,24 @@ TEST(WrongName, OneCarriersRelaysAreOneAccuserWhereZCountsCarriers) {
   }
 }
 
+TEST(WrongName, AnOutageInACongestedMeshMustOutlastAnyStarvation) {
+  VirtualMesh mesh(ocean(), 1);
+  VirtualNode& node = mesh.spawn(id("london"));
+  const protocol::Keyring keyring(mesh.map(), mesh.credentials(id("london")));
+  protocol::Health health(node, keyring, [] {});
+  const auto suspects_after = [&](Duration time) {
+    for (const Instant until = node.now() + time; node.now() < until; mesh.time.run_for(100ms)) {
+      for (const std::string carrier : {"alder", "birch", "cedar", "elm", "fir"})
+        health.answered_late({id(carrier + "-bude"), id(carrier + "-shirley")}, 500ms);
+    }
+    return health.report().suspects.size();
+  };
+  for (const char* accuser : {"alder-london", "birch-london", "cedar-london"})
+    health.on_report(id(accuser), id("oak-bude"), true);
+  EXPECT_EQ(suspects_after(10s), 0U);
+  EXPECT_EQ(suspects_after(11s), 1U);
+}
+
 TEST(RightRefusal, LastsWhileTwoUplinksStaySilent) {
   for (uint64_t seed = 0; seed < 60; ++seed) {
     StreamMesh mesh(small_network(), small_session(1), {}, seed);

@@ -118,12 +118,20 @@ void Suspects::on_failure(const network::Map& map, const LinkRecords& records, u
 }
 
 std::set<NodeId> Suspects::named(const network::Map& map, const LinkRecords& records, uint32_t z, Instant awake_since,
-                                 Instant now) const {
+                                 bool is_congested, Instant now) const {
   const auto is_closed = [&](LinkEnds, const LinkRecord& record) { return record.state(now) == LinkState::kClosed; };
-  const Neighbours starved =
+  Neighbours starved =
       troubled_neighbours(map, records, [&](LinkEnds, const LinkRecord& record) { return record.may_be_starved(now); });
+  // One that acknowledges datagrams and answers no one is running, and may be too far behind to have answered late.
+  const auto is_ignored = [](LinkEnds, const LinkRecord& record) {
+    return record.gravest_fault() == LinkFault::kSilent && record.unacknowledged_tests() == 0;
+  };
+  for (const auto& [relay, charge] : charges(map, records, is_ignored)) {
+    if (charge.unanswered.size() > z) starved.try_emplace(relay);
+  }
   const auto has_lasted = [&](LinkEnds link, const LinkRecord& record) {
-    const bool may_be_slow = is_outage(record.fault()) && (starved.contains(link.from) || starved.contains(link.to));
+    const bool may_be_slow =
+        is_outage(record.fault()) && (is_congested || starved.contains(link.from) || starved.contains(link.to));
     const Instant since = std::max(record.failing_since(), record.is_proved_wrong() ? Instant() : awake_since);
     const Duration lasted = (record.is_reported() ? now : record.failed()) - since;
     return is_closed(link, record) && lasted >= (may_be_slow ? kLongestStarvation : kNameAfter);

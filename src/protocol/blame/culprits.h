@@ -33,7 +33,7 @@ class Suspects {
   void on_failure(const network::Map& map, const LinkRecords& records, uint32_t z, Instant now);
   /// An outage counts only since `awake_since`, when this gateway last caught up after a pause of its own.
   [[nodiscard]] std::set<NodeId> named(const network::Map& map, const LinkRecords& records, uint32_t z,
-                                       Instant awake_since, Instant now) const;
+                                       Instant awake_since, bool is_congested, Instant now) const;
 
  private:
   /// From the first to the last moment at which more than z neighbours implicated a relay together. An erratic relay

@@ -294,7 +294,8 @@ HealthReport Health::report() const {
       report.failing_links.push_back({link.from, link.to, record.fault(), now - record.failing_since()});
   }
   if (report.failing_links.empty()) return report;
-  for (NodeId relay : suspects_.named(*keyring_.map(), records_, most_bad_, pulse_.awake_since(), now)) {
+  for (NodeId relay :
+       suspects_.named(*keyring_.map(), records_, most_bad_, pulse_.awake_since(), is_congested(), now)) {
     Suspect& suspect = report.suspects.emplace_back(Suspect{relay});
     for (LinkEvidence link : report.failing_links) {
       if (link.from != relay && link.to != relay) continue;
