@@ -65,6 +65,13 @@ TEST(SlowestRoute, SetsThePaceOfASessionThatAllItsRoutesHoldUnderItsReserve) {
 TEST(SlowestRoute, LosesNoSymbolsThoughItAloneIsUnderTheReserve) {
   SlowerThanRented routes(250, {60, kRentedMbps, kRentedMbps});
   EXPECT_GT(routes.mbps_for(10s), 0.9 * 120);
+  EXPECT_EQ(routes.shed_frames(), 0U);
+}
+
+/// Its marks travel with the few frames that it passes, and so come too seldom.
+TEST(SlowestRoute, NorThoughItCarriesATwelfthOfItsShare) {
+  SlowerThanRented routes(250, {10, kRentedMbps, kRentedMbps});
+  EXPECT_GT(routes.mbps_for(5s), 0.9 * 20);
   known_bug("symbols were shed", [&] { EXPECT_EQ(routes.shed_frames(), 0U) << "symbols were shed"; });
 }
 

@@ -40,7 +40,8 @@ bool SignedPlans::is_explained(const LivePlan& plan) const {
 void SignedPlans::audit(wire::PlanId id, uint64_t generation, RateController::Queue queue) {
   const Instant now = session_.context.now();
   const auto plan = plans_.find(id);
-  if (audit_gap_.is_on(now) || plan == plans_.end() || is_explained(*plan->second)) return;
+  BackOff& gap = queue == RateController::Queue::kOverflowing ? overflow_gap_ : audit_gap_;
+  if (gap.is_on(now) || plan == plans_.end() || is_explained(*plan->second)) return;
   const auto listener = lifetime_.guard([this, id, queue](const wire::Route& route, std::span<const Verdict> verdicts) {
     for (size_t hop = 0; hop < verdicts.size(); ++hop) {
       // A forger that has passed one check can pass it again, until the keys change.
@@ -50,7 +51,7 @@ void SignedPlans::audit(wire::PlanId id, uint64_t generation, RateController::Qu
         session_.services.health.slow({route[hop], route[hop + 1]}, queue == RateController::Queue::kOverflowing);
     }
   });
-  if (session_.services.auditor.audit(session_.peer, *plan->second, generation, listener)) audit_gap_.start(now);
+  if (session_.services.auditor.audit(session_.peer, *plan->second, generation, listener)) gap.start(now);
 }
 
 }  // namespace relaymesh::protocol

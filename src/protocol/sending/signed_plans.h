@@ -30,6 +30,8 @@ class SignedPlans {
   const Epoch& epoch_;
   std::map<wire::PlanId, std::shared_ptr<LivePlan>> plans_;
   BackOff audit_gap_{150ms, 800ms};
+  /// A link that overflows must be found while the session can still pause for it, whatever else is being audited.
+  BackOff overflow_gap_{150ms, 150ms};
   Lifetime lifetime_;
 };
 

@@ -1,0 +1,11 @@
+# Partly open: the queue before a slow relay overflowed
+
+- **Found by.** The project's own lab runs, in three of 18 runs of the hostile close at 6 Gbit/s.
+- **How it showed.** On virtual time, a route that carried 60 of its 125 Mbit/s shed 50 frames from 6.7 s on. The session left it at 8.6 s.
+- **Cause.** A link is too narrow once four audits have found it overflowing. Those shared a back-off of 800 ms with the audits of late generations, which took half of the turns.
+  So they took 6 s, and the session can pause for only 0.75 s more.
+- **Fix.** Audits of an overflow have a gap of their own, of 150 ms. The session now leaves at 2.7 s, with the queue a third full.
+- **Test.** `SlowestRoute.LosesNoSymbolsThoughItAloneIsUnderTheReserve`.
+- **Cost.** A relay that fakes filling marks can draw seven audits a second from a busy session.
+- **What is left.** Marks travel with the frames that a link passes, so one that carries under a tenth of its share is heard too seldom.
+  `SlowestRoute.NorThoughItCarriesATwelfthOfItsShare` is expected to fail.
