@@ -46,12 +46,14 @@ struct LinkMeasures {
   std::optional<double> loss;
   /// The rate in IP bytes at which the link sends: the map's, or what was delivered when that proved too much.
   std::optional<double> mbps;
-  /// For how long an answer has been overdue. A link stays up through 10 s of this, in case the neighbour is paused.
+  /// For how long an answer has been overdue. A link stays up through 30 s of this, in case the neighbour is paused.
   Duration silent_for{};
   /// Since the process began, with headers, acknowledgements, repairs and handshakes.
   uint64_t sent_ip_bytes = 0;
   /// The part of those that was sent again.
   uint64_t repair_ip_bytes = 0;
+  /// Of the last frames that were sent, how much the neighbour's core has yet to take.
+  uint64_t held_bytes = 0;
 };
 
 enum class LinkLoss : uint8_t {
@@ -76,6 +78,8 @@ class Links {
   virtual void send(NodeId neighbour, Frame frame) = 0;
   /// Drops the connection after a malformed frame. `on_link_down` follows, and a new connection later.
   virtual void close(NodeId neighbour, std::string_view reason) = 0;
+  /// For the lab: a connection has gone down, and symbols with these heads were still queued for it.
+  virtual void note_unsent(NodeId /*neighbour*/, std::span<const ByteView> /*heads*/) {}
   /// Cheap enough to ask for each frame.
   [[nodiscard]] virtual LinkMeasures measures(NodeId /*neighbour*/) const { return {}; }
   /// The time that their incarnation was drawn with, if they have one. The core's must be in the same order.

@@ -4,7 +4,6 @@
 #include <gtest/gtest.h>
 
 #include "links/two_ends.h"
-#include "support/known_bug.h"
 
 namespace relaymesh::io {
 namespace {
@@ -264,8 +263,18 @@ TEST(Connection, StartsAtItsRateThoughTheOneBeforeSpentAllRepairs) {
   EXPECT_GT(top_mbps(fresh, 1s), 500);
   TwoEnds link(1000, 5ms);
   link.spend_all_repairs();
-  const double mbps = top_mbps(link, 1s);
-  known_bug("it crawls", [&] { EXPECT_GT(mbps, 500) << "it crawls"; });
+  EXPECT_GT(top_mbps(link, 1s), 500);
+}
+
+TEST(Connection, LastsOnANarrowPathThoughTheOneBeforeSpentAllRepairs) {
+  for (const Duration latency : {1ms, 40ms}) {
+    TwoEnds link(1000, latency);
+    link.ways[0] = {.latency = latency, .mbps = 50, .queue = 10ms};
+    link.spend_all_repairs();
+    link.run(6s, 1e5);
+    EXPECT_TRUE(link.drain()) << to_ms(latency);
+    EXPECT_FALSE(link.end(0).ending()) << to_ms(latency);
+  }
 }
 
 TEST(Connection, IsSoonBackAtItsRateWhenAPathStopsDroppingMostOfItsData) {
@@ -349,6 +358,8 @@ TEST(Connection, EndsAtBothEndsWhenEitherDirectionStaysDark) {
     link.run(1s);
     link.ways[dark].loss = 1;
     link.run(25s);
+    EXPECT_FALSE(link.end(0).ending() || link.end(1).ending()) << "what they hold is still of use";
+    link.run(20s);
     EXPECT_TRUE(link.end(0).ending() && link.end(1).ending());
   }
 }

@@ -164,11 +164,36 @@ TEST_P(Links, ASilentNeighbourIsReportedAndKeepsItsFrames) {
   EXPECT_THAT(a->losses, IsEmpty());
 }
 
+/// As when they are starved in turn: each answers a knock sooner than it gets through the link's own backlog.
+TEST_P(Links, EndsThatBothFindALinkSilentKeepItAndItsFrames) {
+  constexpr int kChallenges = 6;
+  std::map<NodeId, int> challenges;
+  for (TestNode* node : {a.get(), b.get()}) {
+    node->underlay.intercept = [&](NodeId to, const Datagrams& datagrams, const DatagramShaper::Deliver& deliver) {
+      const std::optional<Handshake> said = Handshake::decode(datagrams.bytes.view());
+      if (said && said->step == Handshake::Step::kChallenge) ++challenges[to];
+      if (said || to == kC) deliver(datagrams);
+    };
+  }
+  a->links->send(kB, frame_of(noise(100'000, 1), 10));
+  b->links->send(kA, frame_of(noise(100'000, 2), 10));
+  EXPECT_TRUE(until([&] { return !a->losses.empty() || std::min(challenges[kA], challenges[kB]) >= kChallenges; }));
+  a->underlay.intercept = b->underlay.intercept = nullptr;
+  ASSERT_THAT(a->losses, IsEmpty());
+  EXPECT_TRUE(until([&] { return a->frames.size() == 1 && b->frames.size() == 1; }));
+  EXPECT_THAT(a->losses, IsEmpty());
+  EXPECT_THAT(b->losses, IsEmpty());
+}
+
+/// A caller of 0.3.0 does not read which link a challenge names, and so says hello.
 TEST_P(Links, AHelloThatWaitedOutAPauseLeavesAWorkingLinkAlone) {
+  const crypto::Key secret = protocol::Keyring(mesh.snapshot(), mesh.credentials(kA)).secrets(kB).front();
   std::optional<Task> hello;
-  b->underlay.intercept = [&](NodeId, const Datagrams& datagrams, const DatagramShaper::Deliver& deliver) {
-    const std::optional<Handshake> said = Handshake::decode(datagrams.bytes.view());
-    if (said && said->step == Handshake::Step::kChallenge) deliver(datagrams);
+  b->underlay.intercept = [&](NodeId to, const Datagrams& datagrams, const DatagramShaper::Deliver& deliver) {
+    std::optional<Handshake> said = Handshake::decode(datagrams.bytes.view());
+    if (to != kA || !said || said->step != Handshake::Step::kChallenge) return;
+    said->link.reset();
+    deliver(said->encode(secret));
   };
   a->underlay.intercept = [&](NodeId, const Datagrams& datagrams, const DatagramShaper::Deliver& deliver) {
     const std::optional<Handshake> said = Handshake::decode(datagrams.bytes.view());

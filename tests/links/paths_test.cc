@@ -92,11 +92,14 @@ TEST(Paths, ANodeThatOnlyDialsOutAndSendsNothingFindsANewFlowWhenItsOwnIsDropped
   LinkMesh mesh(2);
   Nat nat(mesh);
   for (Nat::Mapping& mapping : nat.mappings) mapping.passes = [](size_t) { return false; };
-  ASSERT_TRUE(mesh.until([&] { return !nat.b->losses.empty() && nat.b->up[kA] && nat.a->up[kB]; }));
+  const size_t flows = nat.mappings.size();
+  ASSERT_TRUE(mesh.until([&] { return nat.mappings.size() > flows && !nat.a->silent[kB]; }));
   EXPECT_TRUE(mesh.carries(*nat.b, kA, *nat.a));
+  EXPECT_THAT(nat.a->losses, IsEmpty());
+  EXPECT_THAT(nat.b->losses, IsEmpty());
 }
 
-/// If its answers are dropped too, the link may fall silent and be replaced.
+/// If its answers are dropped too, the link may fall silent and dial.
 void expect_link_to_leave_policer(size_t spared_bytes) {
   LinkMesh mesh(2, 0, 20);
   Nat nat(mesh);

@@ -83,7 +83,7 @@ TEST_P(CutOff, APauseOfTheGatewayItselfSilencesNoUplink) {
 
 INSTANTIATE_TEST_SUITE_P(, CutOff, ::testing::Combine(::testing::Bool(), ::testing::Bool()));
 
-/// The receiver is cut off for this many ms, on real links that lose packets. Past 10 s they are down, and must dial.
+/// The receiver is cut off for this many ms, on real links that lose packets. Past 30 s they are down, and must dial.
 class ReturningBank : public ::testing::TestWithParam<std::tuple<int, bool>> {
  protected:
   void SetUp() override {
@@ -123,7 +123,8 @@ TEST_P(ReturningBank, GetsNothingAndIsInfeasibleWithinThreeSecondsIfOnlyOneDoes)
 }
 
 INSTANTIATE_TEST_SUITE_P(, ReturningBank,
-                         ::testing::Combine(::testing::Values(700, 1000, 1500, 2200, 3100, 17000), ::testing::Bool()));
+                         ::testing::Combine(::testing::Values(700, 1000, 1500, 2200, 3100, 17000, 37000),
+                                            ::testing::Bool()));
 
 }  // namespace
 }  // namespace relaymesh::testing

@@ -77,15 +77,22 @@ TEST(HardTimes, ACongestedGatewayStaysNearTheOptimum) {
 }
 
 TEST(HardTimes, AGatewayThatStallsForFifteenSecondsLosesNoSymbols) {
-  StreamMesh mesh(small_network(), small_session(1));
-  mesh.offer(20'000'000);
-  mesh.mesh.time.run_for(100ms);
-  mesh.receiver().node.pause();
-  mesh.mesh.time.run_for(15s);
-  mesh.receiver().node.resume();
-  EXPECT_TRUE(mesh.drain());
-  // One goes again in any long silence, to find out.
-  known_bug("symbols were lost", [&] { EXPECT_LE(mesh.report().resent_generations, 1U) << "symbols were lost"; });
+  for (const std::optional<PacketFaults> packets : {std::optional<PacketFaults>(), std::optional(PacketFaults{})}) {
+    SCOPED_TRACE(packets ? "real links" : "ideal links");
+    StreamMesh mesh(small_network(), small_session(1), {}, 1, packets);
+    mesh.offer(20'000'000);
+    mesh.mesh.time.run_for(100ms);
+    mesh.receiver().node.pause();
+    mesh.mesh.time.run_for(15s);
+    mesh.receiver().node.resume();
+    EXPECT_TRUE(mesh.drain());
+    // One goes again in any long silence, to find out.
+    EXPECT_LE(mesh.report().resent_generations, 1U);
+    for (const NodeId relay : mesh.mesh.network().neighbours(mesh.session.to)) {
+      for (const char* cause : {"shed", "link_down"})
+        EXPECT_EQ(mesh.counters(relay).dropped_frames.at(cause), 0U) << cause;
+    }
+  }
 }
 
 TEST(HardTimes, RelaysWithAlmostNoProcessorTimeAreNotNamed) {
@@ -98,7 +105,7 @@ TEST(HardTimes, RelaysWithAlmostNoProcessorTimeAreNotNamed) {
     lab.run(10s);
     named = lab.honest_relays_named.size();
   }
-  known_bug("honest relays are named", [&] { EXPECT_EQ(named, 0U) << "honest relays are named"; });
+  EXPECT_EQ(named, 0U);
 }
 
 /// Of a mixer's four inputs one is prompt, two are late, and one is withheld. Any three would do.

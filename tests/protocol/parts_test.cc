@@ -94,7 +94,7 @@ TEST_F(Queues, ShareALinkByReservedRateAfterControl) {
 
 TEST_F(Queues, KeepWhatIsForAReceiverThatPausesForLonger) {
   const auto last_hop = queues.send_symbols(kStalled, {NodeId{9}, kStalled}, {{9, 0}, Buffer::allocate(1000)});
-  time.run_for(9s);
+  time.run_for(29s);
   EXPECT_EQ(last_hop->state, Output::kQueued);
   time.run_for(2s);
   EXPECT_EQ(last_hop->state, Output::kShed);

@@ -12,7 +12,8 @@ constexpr double kUnsentBytes = 128 * 1024;
 constexpr size_t kUnreadBytes = 512 * 1024;
 constexpr double kMostBytesPastRoom = 2 * wire::kMaxFrameBytes;
 constexpr size_t kReadBytes = 256 * 1024;
-constexpr Duration kBlockedLimit = 10s;
+/// For a neighbour that answers and takes nothing. The real link lasts from 2 to 15 s.
+constexpr Duration kStalledLimit = 10s;
 // The real link's, at their slowest.
 constexpr Duration kAckDelay = 250ms;
 constexpr Duration kPingGap = 200ms;
@@ -115,10 +116,11 @@ class VirtualNode::StreamSocket final : public Socket, public std::enable_shared
     }
     if (!frames_.empty()) {
       const Instant arrival = frames_.front().first;
+      const Instant limit = arrival + (is_stalled() ? kStalledLimit : wire::kLongestLateness);
       if (read_at_ > now) {
         wake_at(read_at_);
-      } else if (now < arrival + kBlockedLimit) {
-        wake_at(now < arrival ? arrival : arrival + kBlockedLimit);
+      } else if (now < limit) {
+        wake_at(now < arrival ? arrival : limit);
       } else if (is_open()) {
         lose_frames();
         return owner_.drop_socket(peer.id());

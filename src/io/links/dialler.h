@@ -27,6 +27,8 @@ class Dialler {
     Handshake said;
     std::optional<crypto::Ephemeral> ephemeral;
     Instant gives_up;
+    /// When a challenge first showed that the neighbour still has this end's link.
+    std::optional<Instant> link_found;
   };
 
   Dialler(LinkCommons& commons, NodeId neighbour, Owner& owner);

@@ -38,9 +38,20 @@ void Link::follow(const Flow& flow) {
     // The neighbour has yet to learn that the link has moved.
     return;
   }
+  switch_to_spare();
+}
+
+void Link::move_to(std::unique_ptr<Path> path) {
+  spare_ = std::move(path);
+  switch_to_spare();
+  path_->send(connection_->ping(commons_.loop.now()));
+}
+
+void Link::switch_to_spare() {
   std::swap(path_, spare_);
   spare_on_trial_ = false;
   connection_->set_mtu(path_->mtu());
+  const Flow& flow = path_->socket().flow();
   log_info("link_moved", {{"neighbour", name()}, {"from", flow.local.text()}, {"to", flow.peer.text()}});
 }
 

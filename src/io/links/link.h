@@ -17,6 +17,8 @@ class Link {
 
   /// The newest datagram came by this flow.
   void follow(const Flow& flow);
+  /// The neighbour has this link too, and answers only by this path. It follows.
+  void move_to(std::unique_ptr<Path> path);
   /// Sends all that is due.
   void transmit();
 
@@ -29,6 +31,7 @@ class Link {
   uint64_t take_drops() { return path_->socket().take_drops(); }
 
  private:
+  void switch_to_spare();
   void heed_socket(Instant now);
   void log_mtu(Instant now);
   void log_rate();

@@ -9,6 +9,7 @@ namespace {
 constexpr Duration kSteadyLink = 5s;
 constexpr Duration kSupersededQuiet = 10min;
 constexpr Duration kUnreachableAfter = 1500ms;
+constexpr Duration kOutOfTouchAfter = 10s;
 constexpr size_t kMostTroublesLogged = 16;
 /// Each takes a quarter of a millisecond of CPU.
 constexpr double kHellosPerSecond = 10;
@@ -40,6 +41,8 @@ std::string LinkKeeper::name() const {
   const std::string& node = commons_.map().network.node(id_).name;
   return member_ == 0 ? node : fmt::format("{}.{}", node, member_);
 }
+
+bool LinkKeeper::in_touch() const { return link_ && measures().silent_for < kOutOfTouchAfter; }
 
 bool LinkKeeper::is_at(const SocketAddress& peer) const {
   return link_ && link_->path().socket().flow().peer.same_host(peer);

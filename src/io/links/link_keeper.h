@@ -54,6 +54,8 @@ class LinkKeeper final : private Dialler::Owner {
   void ask_for_succession(const Process& older);
 
   [[nodiscard]] bool up() const { return link_ != nullptr; }
+  /// A link outlasts this, for the sake of what it holds.
+  [[nodiscard]] bool in_touch() const;
   [[nodiscard]] bool silent() const { return announced_silent_; }
   [[nodiscard]] Process process() const { return {peer_.incarnation, member_}; }
   [[nodiscard]] bool writable();
@@ -97,6 +99,8 @@ class LinkKeeper final : private Dialler::Owner {
 
   void on_handshake(ByteView datagram, const Flow& flow);
   void on_knock(const Handshake& knock, const crypto::Key& secret, const Flow& flow);
+  /// The neighbour still has the silent link, so that moves to the attempt's ports unless it soon answers.
+  void keep_link(Dialler::Attempt& attempt);
   void on_challenge(const Handshake& challenge);
   void on_hello(const Handshake& hello, const crypto::Key& secret, const Flow& flow);
   void on_welcome(const Handshake& welcome, Dialler::Attempt& attempt);

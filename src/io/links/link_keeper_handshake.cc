@@ -45,7 +45,8 @@ void LinkKeeper::on_handshake(ByteView datagram, const Flow& flow) {
   Dialler::Attempt* attempt = dialler_.attempt();
   if (attempt == nullptr || attempt->said.nonce != said->nonce) return;
   if (said->step == Step::kChallenge) {
-    if (!attempt->ephemeral) on_challenge(*said);
+    if (attempt->ephemeral) return;
+    link_ && said->link == peer_.nonce ? keep_link(*attempt) : on_challenge(*said);
   } else if (said->step == Step::kWelcome) {
     on_welcome(*said, *attempt);
   } else if (link_ || !step_down(said->succession)) {
@@ -74,7 +75,18 @@ void LinkKeeper::on_knock(const Handshake& knock, const crypto::Key& secret, con
   Handshake challenge = knock.reply(Step::kChallenge);
   challenge.cookie = porter_.cookie_for(knock.nonce, flow.peer, now);
   challenge.standing = owner_.standing(member_);
+  if (is_at(flow.peer)) challenge.link = peer_.nonce;
   reply(flow, challenge.encode(secret));
+}
+
+// A new link would lose what this one holds, and two ends that are starved in turn both find it silent.
+void LinkKeeper::keep_link(Dialler::Attempt& attempt) {
+  const Instant now = commons_.loop.now();
+  attempt.link_found = attempt.link_found.value_or(now);
+  if (now < *attempt.link_found + kLastChance) return;
+  link_->move_to(std::move(attempt.path));
+  dialler_.stop();
+  dialler_.start_after_backoff();
 }
 
 void LinkKeeper::on_challenge(const Handshake& challenge) {

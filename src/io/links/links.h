@@ -63,7 +63,7 @@ struct LinkReport {
 /// Totals since the start.
 struct LinkStatistics {
   uint64_t neighbours = 0;  ///< Now.
-  uint64_t up = 0;          ///< Now.
+  uint64_t up = 0;          ///< Now, and not silent for 10 s.
   uint64_t answering = 0;   ///< Up, and not silent.
   uint64_t connections = 0;
   uint64_t failed_handshakes = 0;

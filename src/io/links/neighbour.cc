@@ -44,7 +44,7 @@ void Neighbour::leave() {
   for (const auto& [member, keeper] : keepers_) keeper->dismiss("it has left the map", {});
 }
 
-bool Neighbour::up() const { return spokesman().up(); }
+bool Neighbour::up() const { return spokesman().in_touch(); }
 
 bool Neighbour::writable(wire::Member member) {
   const auto keeper = keepers_.find(member);
@@ -71,7 +71,7 @@ LinkReport Neighbour::report() {
 
 LinkKeeper& Neighbour::spokesman() const {
   if (lone_.up()) return lone_;
-  const auto up = std::ranges::find_if(keepers_, [](const auto& entry) { return entry.second->up(); });
+  const auto up = std::ranges::find_if(keepers_, [](const auto& entry) { return entry.second->in_touch(); });
   return up == keepers_.end() ? lone_ : *up->second;
 }
 

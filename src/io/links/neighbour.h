@@ -22,6 +22,7 @@ class Neighbour final : private LinkKeeper::Owner {
   /// Tells the core at once that the links are down.
   void leave();
 
+  /// Not while its links have been silent for long.
   [[nodiscard]] bool up() const;
   [[nodiscard]] bool answers() const { return up() && !spokesman().silent(); }
   [[nodiscard]] bool writable(wire::Member member);
@@ -48,7 +49,7 @@ class Neighbour final : private LinkKeeper::Owner {
   LinkKeeper& add_keeper(wire::Member member);
   /// Those whose links a process under this number would displace.
   [[nodiscard]] std::vector<LinkKeeper*> rivals(wire::Member member) const;
-  /// One whose link is up, if any is.
+  /// One that is in touch, if any is.
   [[nodiscard]] LinkKeeper& spokesman() const;
 
   LinkCommons& commons_;

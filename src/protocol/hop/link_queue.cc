@@ -25,7 +25,7 @@ constexpr double kLeastShareOfLink = 0.04;
 constexpr size_t kLeastFootprintBytes = 256;
 /// A frame that waited this long asks its sender to slow down.
 constexpr Duration kCongestedAfter = 40ms;
-/// A receiver may take nothing for this long. On a slow link, waiting a part of it is as good as filling the queue.
+/// On a slow link, waiting a part of this is as good as filling the queue.
 constexpr Duration kLongWait = 10s;
 /// Stale frames are shed so that a link that comes back is soon of use. What it can send in this time costs little.
 constexpr Duration kCatchUpTime = 300ms;
@@ -46,6 +46,14 @@ LinkQueue::~LinkQueue() {
     take(flows_.begin()).delivery->state = wire::Output::kDown;
     tally_.drop(Drop::kLinkDown);
   }
+}
+
+void LinkQueue::note_unsent() const {
+  std::vector<ByteView> heads;
+  for (const auto& [ends, flow] : flows_) {
+    for (const Waiting& waiting : flow.frames) heads.emplace_back(waiting.frame.head);
+  }
+  links_.note_unsent(connection_.neighbour, heads);
 }
 
 bool LinkQueue::writable() {
@@ -138,11 +146,11 @@ std::optional<Instant> LinkQueue::shed_stale() {
     const auto flow = std::ranges::min_element(flows_, {}, oldest);
     // No surplus makes up for a receiver that pauses: every route would lose the same generations.
     const bool ends_here = flow->first.second == connection_.neighbour;
-    const Instant stalled = std::max(oldest(*flow) + (ends_here ? kLongWait : kShedAfter), served_ + kShedAfter);
+    const Instant stalled = std::max(oldest(*flow), served_) + kShedAfter;
     // A neighbour that is only starved will still pass them on.
     const bool is_shallow = static_cast<double>(bytes_) <= bytes_in(kCatchUpTime, connection_.link_mbps);
     const Instant hopeless = oldest(*flow) + wire::kLongestLateness;
-    const Instant limit = is_shallow ? hopeless : std::min(stalled, hopeless);
+    const Instant limit = ends_here || is_shallow ? hopeless : std::min(stalled, hopeless);
     if (limit > runtime_.now()) return limit;
     shed(flow);
   }

@@ -53,6 +53,8 @@ class LinkQueue {
   void shed();
   /// Drops what has waited too long. Returns when to look again.
   std::optional<Instant> shed_stale();
+  /// The connection has gone down.
+  void note_unsent() const;
   /// This node was not running, and has yet to see what the neighbour took meanwhile.
   void excuse_stall() { served_ = runtime_.now(); }
 

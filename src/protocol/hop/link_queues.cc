@@ -124,6 +124,9 @@ void LinkQueues::on_link_up(NodeId neighbour, double link_mbps) {
 }
 
 void LinkQueues::on_link_down(NodeId neighbour) {
+  if (const Link* link = up_.find(neighbour)) {
+    for (const auto& [number, member] : link->members) member.queue->note_unsent();
+  }
   up_.take(neighbour);
   tally_.link(neighbour).up = false;
 }

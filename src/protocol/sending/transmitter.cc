@@ -303,6 +303,7 @@ void Transmitter::on_ack(const wire::Ack& ack) {
   const uint64_t load = load_bytes();
   if (const auto landing = stream_.acknowledge(ack, now, session_.routes.round_trip() / 2)) {
     const Delay delay{landing->sent, now - landing->expected};
+    landed_ = now;
     recovery_.on_arrival(now - landing->sent, now - landing->first_expected);
     rate_.on_landing(delay, load, now);
     session_.services.health.on_landing(session_.peer, delay.queued > Window::kTarget);
@@ -327,8 +328,9 @@ void Transmitter::on_ack(const wire::Ack& ack) {
   }
   for (const wire::Trouble& trouble : ack.troubles) on_trouble(trouble);
 
-  // If all is overdue the mesh may only be slow, so the first part alone goes again, to find out.
-  const Flight* probe = stream_.lost_bytes() > 0 ? nullptr : stream_.first_flight();
+  // If all is overdue the mesh may only be slow, so the first part alone goes again, to find out. Not while the parts
+  // before it are landing, as they do when a receiver works through a backlog.
+  const Flight* probe = stream_.lost_bytes() > 0 || now < landed_ + Window::kTarget ? nullptr : stream_.first_flight();
   lose_if([&](const Flight& flight) {
     if (!is_given_up(flight) || (&flight != probe && !stream_.is_overtaken(flight))) return false;
     if (!stream_.is_overtaken(flight)) recovery_.on_timeout();

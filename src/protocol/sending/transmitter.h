@@ -87,6 +87,7 @@ class Transmitter final : public SendChannel {
   Spell warned_;  ///< The latest in which there was something to send, and either end seemed cut off.
 
   Instant started_afresh_;
+  Instant landed_;
   Instant troubled_;  ///< When the receiver last said that it had only part of a generation.
 
   Linger linger_;

@@ -130,8 +130,11 @@ uint64_t Connection::flight_bytes() const {
   // their size.
   const double left = account_.repairs.share_left({});
   if (left >= kShortOfRepairs) return usual;
-  return std::min(usual,
-                  static_cast<uint64_t>(std::max(account_.repairs.level({}) * std::max(left, 0.0), kLeastFlightBytes)));
+  const double repairable = std::max(account_.repairs.level({}) * std::max(left, 0.0), kLeastFlightBytes);
+  // Savings that an earlier spell used up say nothing of the path now. This grows by half in each round trip, and so
+  // overshoots by less than it has earned.
+  const uint64_t proven = (out_.whole() - std::min(out_.whole(), clean_from_)) / 2;
+  return std::min(usual, std::max(static_cast<uint64_t>(repairable), proven));
 }
 
 uint64_t Connection::sendable_bytes() const {
@@ -327,7 +330,8 @@ wire::LinkMeasures Connection::measures(Instant now) const {
   wire::LinkMeasures measures{.mbps = rate_.rate() / kPaceShare * 8 / 1e6,
                               .silent_for = liveness_.silent_for(now),
                               .sent_ip_bytes = account_.sent_ip_bytes,
-                              .repair_ip_bytes = account_.repair_ip_bytes};
+                              .repair_ip_bytes = account_.repair_ip_bytes,
+                              .held_bytes = out_.next() + out_.unsent_bytes() - taken()};
   if (round_trip_.measured()) measures.round_trip = round_trip_.smoothed();
   if (recent_fresh_bytes_ > 0) measures.loss = recent_repair_bytes_ / (recent_fresh_bytes_ + recent_repair_bytes_);
   return measures;

@@ -171,6 +171,7 @@ class Connection {
   // What the other end has reported.
   uint64_t next_control_ = 0;
   Instant expects_brisk_until_;
+  uint64_t clean_from_ = 0;  ///< It has asked for no repair since this much of the stream was sent.
   uint64_t peer_received_bytes_ = 0;
   uint64_t peer_backlog_bytes_ = 0;
   std::optional<Duration> peer_clock_;

@@ -97,7 +97,10 @@ void Connection::on_acknowledgement(const Control& control, Instant arrived) {
   if (taken() > taken_before) progressed_ = arrived;
   if (control.answer) on_answer(*control.answer, arrived);
   if (train && control.timing) on_timing(control, *train, arrived);
-  if (!control.holes.empty()) expects_brisk_until_ = arrived + kBriskFor;
+  if (!control.holes.empty()) {
+    expects_brisk_until_ = arrived + kBriskFor;
+    clean_from_ = out_.next();
+  }
   out_.request(control.holes, arrived - round_trip_.timeout());
   const size_t size_before = mtu_.datagram_bytes();
   mtu_.on_acknowledged(control.largest, round_trip_.timeout(), arrived);

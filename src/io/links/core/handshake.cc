@@ -11,7 +11,7 @@ constexpr size_t kSignatureBytes = std::tuple_size_v<crypto::Signature>;
 constexpr uint64_t kLeastBytes = 16 * 1024;
 constexpr uint64_t kMostBytes = 192 << 20;
 
-enum class Field : uint8_t { kSuccession = 1 };
+enum class Field : uint8_t { kSuccession = 1, kLink = 2 };
 
 crypto::ShortMac mac_of(ByteView bytes, const crypto::Key& pair_secret) {
   return crypto::short_mac(crypto::derive_key(pair_secret, "relaymesh link handshake 1"), bytes);
@@ -37,6 +37,7 @@ Datagrams Handshake::encode(const crypto::Key& pair_secret) const {
   out.raw(transcript());
   if (is_signed()) out.raw(signature);
   if (succession) write_extension(out, Field::kSuccession, [&](Writer& value) { value.raw(*succession); });
+  if (link) write_extension(out, Field::kLink, [&](Writer& value) { value.fixed(*link); });
   const crypto::ShortMac mac = mac_of(out.view(), pair_secret);
   return Datagrams::one(Buffer::copy_of(out.raw(mac).view()));
 }
@@ -65,6 +66,7 @@ std::optional<Handshake> Handshake::decode(ByteView datagram) {
   if (said.is_signed()) said.signature = in.array<kSignatureBytes>();
   read_extensions(in, [&](uint64_t tag, Reader& value) {
     if (tag == static_cast<uint64_t>(Field::kSuccession)) said.succession = value.array<kSignatureBytes>();
+    if (tag == static_cast<uint64_t>(Field::kLink)) said.link = value.fixed<uint64_t>();
   });
   if (!in.finished()) return std::nullopt;
   return said;

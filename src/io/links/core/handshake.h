@@ -63,6 +63,8 @@ struct Handshake {
   /// In a hello, a welcome and a renewal, the sender's signature of the `standing` that it was told, if it outranks
   /// that. In a dismissal, such a signature of the reader's incarnation.
   std::optional<crypto::Signature> succession;
+  /// In a challenge, the nonce of the sender's link with the caller's host, which would follow it to the caller's port.
+  std::optional<uint64_t> link;
 
   [[nodiscard]] bool greets() const { return step == Step::kHello || step == Step::kWelcome; }
   [[nodiscard]] bool is_signed() const { return greets() || step == Step::kRenewal; }

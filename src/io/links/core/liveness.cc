@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "io/links/core/timing.h"
+#include "wire/limits.h"
 
 namespace relaymesh::io {
 namespace {
@@ -12,7 +13,6 @@ constexpr Duration kFirstPingGap = 10ms;
 /// So a path that comes back is soon found.
 constexpr Duration kLongestPingGap = 200ms;
 constexpr Duration kSilentAfter = 800ms;
-constexpr Duration kLongestSilence = 10s;
 /// A process that was paused itself has not asked often enough to judge.
 constexpr int kLeastPingsForSilence = 7;
 constexpr int kLeastPingsToGiveUp = 20;
@@ -58,7 +58,8 @@ bool Liveness::silent(Instant now) const { return pings_ >= kLeastPingsForSilenc
 std::optional<std::string_view> Liveness::verdict(Instant now) const {
   if (refusals_ >= 2 && pings_ >= 3 && std::min(now, read_until_) >= refusals_believed_)
     return "nothing listens on its port";
-  if (pings_ >= kLeastPingsToGiveUp && silent_for(now) >= kLongestSilence) return "it has not answered for 10 s";
+  // Until then, what the link holds is still of use to a neighbour that was only paused.
+  if (pings_ >= kLeastPingsToGiveUp && silent_for(now) >= wire::kLongestLateness) return "it has not answered for 30 s";
   return std::nullopt;
 }
 
