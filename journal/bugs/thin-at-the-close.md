@@ -11,11 +11,8 @@
      inference. In another run the same link closed with no fault present, and 50 generations were thin. That close's reason was not logged.
   3. One honest relay carries less than is reserved on it, and the 32 MB queue before it overflows (three runs).
   4. Symbols that wait on a link which a later attacker closes are lost with it, and the judge does not count that fault (one run).
-- **Fix.** Only of the first. A relay counts among the z if it misbehaved as those very symbols left it, and their link fell short.
-- **Test.** `ReportTest.ALaterAttackExcusesOnlyTheSymbolsThatItSeized`. For the third, `SlowestRoute.LosesNoSymbolsThoughItAloneIsUnderTheReserve`,
-  and for the second, `Connection.StartsAtItsRateThoughTheOneBeforeSpentAllRepairs`, which gets 6 Mbit/s of 1,000. Both are expected to fail. The fourth has none,
-  since the lab does not record which symbols wait on a link.
+- **Fix.** For the first, a relay counts among the z if it misbehaved as those very symbols left it, and their link fell short. The others have their own pages:
+  [the crawl](link-crawls-without-repairs.md), [the close with no fault](link-replaced-under-load.md), [the slow relay](slow-route-found-too-late.md) and [the later attacker](thin-after-a-later-fault.md).
+- **Test.** `ReportTest.ALaterAttackExcusesOnlyTheSymbolsThatItSeized`.
 - **The stalls.** In most of those over 2 s, a generation was lost, and the plans had more than z faults. A congested sender waits twice the usual
   lateness and 2 s more, up to 10 s, before it resends.
-- **What is left.** No fix of the last three was tried. Slowing down for one slow route would let one bad relay hold a session under its reserve. The account outlasts
-  the connection so that a neighbour cannot get fresh repairs by redialling.

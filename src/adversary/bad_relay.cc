@@ -58,6 +58,9 @@ class Wrapper final : public BadRelay, private wire::Links {
     return attacker_.links.member_writable(neighbour, member);
   }
   void close(NodeId neighbour, std::string_view reason) override { attacker_.links.close(neighbour, reason); }
+  void note_unsent(NodeId neighbour, std::span<const ByteView> heads) override {
+    attacker_.links.note_unsent(neighbour, heads);
+  }
   [[nodiscard]] wire::LinkMeasures measures(NodeId neighbour) const override {
     return attacker_.links.measures(neighbour);
   }

@@ -32,9 +32,11 @@ BOOST_DESCRIBE_STRUCT(Accusation, (), (at_ms, relay))
 BOOST_DESCRIBE_STRUCT(Launch, (), (at_ms, sample, session, plan, plan_since_ms))
 BOOST_DESCRIBE_STRUCT(Crossing, (), (sample, edge, symbols))
 BOOST_DESCRIBE_STRUCT(Seizure, (), (sample, edge))
+BOOST_DESCRIBE_STRUCT(Stranding, (), (at_ms, sample, edge))
 BOOST_DESCRIBE_STRUCT(Trespass, (), (session, relay, what))
 BOOST_DESCRIBE_STRUCT(Observations, (),
-                      (views, activity, totals, replans, accusations, launches, crossings, seizures, trespasses))
+                      (views, activity, totals, replans, accusations, launches, crossings, seizures, trespasses,
+                       strandings))
 BOOST_DESCRIBE_STRUCT(Submission, (), (batch, attempts, accepted, receipt_ms, receipt_seq, receipt_exact, soundness))
 BOOST_DESCRIBE_STRUCT(Refusal, (), (session, asked_ms, answered_ms))
 BOOST_DESCRIBE_STRUCT(Reading, (), (session, seq, batch, exact))
@@ -92,7 +94,11 @@ void unpack(const json::value& packed, T& value) {
     for (const json::value& item : packed.as_array()) unpack(item, value.emplace_back());
   } else if constexpr (boost::describe::has_describe_members<T>::value) {
     size_t next = 0;
-    boost::mp11::mp_for_each<Members<T>>([&](auto member) { unpack(packed.at(next++), value.*member.pointer); });
+    boost::mp11::mp_for_each<Members<T>>([&](auto member) {
+      // A record of 0.3.0 ends before these.
+      constexpr bool kIsOptional = std::is_same_v<decltype(value.*member.pointer), std::vector<Stranding>&>;
+      if (!kIsOptional || next < packed.as_array().size()) unpack(packed.at(next++), value.*member.pointer);
+    });
   } else {
     value = json::value_to<T>(packed);
   }

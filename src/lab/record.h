@@ -94,6 +94,13 @@ struct Seizure {
   uint16_t edge = 0;
 };
 
+/// Symbols of a sampled generation that were waiting to cross the edge when its link went down.
+struct Stranding {
+  double at_ms = 0;
+  uint64_t sample = 0;
+  uint16_t edge = 0;
+};
+
 /// A frame that went to a relay which its session's policy forbids.
 /// Each node notes only the first, for one session and relay.
 struct Trespass {
@@ -113,6 +120,7 @@ struct Observations {
   std::vector<Crossing> crossings;
   std::vector<Seizure> seizures;
   std::vector<Trespass> trespasses;
+  std::vector<Stranding> strandings;
 };
 
 /// Whether a receipt proves what it says.

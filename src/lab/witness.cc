@@ -17,7 +17,9 @@ Witness::Witness(Runtime& runtime, const Board& board, Descriptor socket)
     : board_(board), socket_(std::move(socket)), timer_(runtime, [this] { flush(); }) {}
 
 Observations& Witness::notes() {
-  if (notes_.launches.size() + notes_.crossings.size() + notes_.seizures.size() >= kMostSampleNotes) flush();
+  if (notes_.launches.size() + notes_.crossings.size() + notes_.seizures.size() + notes_.strandings.size() >=
+      kMostSampleNotes)
+    flush();
   timer_.set_within(kGatherFor);
   return notes_;
 }

@@ -212,6 +212,20 @@ TEST_F(ReportTest, ALaterAttackExcusesOnlyTheSymbolsThatItSeized) {
   expect_only({.thin_surplus = 1});
 }
 
+TEST_F(ReportTest, AClosedLinkExcusesTheSymbolsThatItHeldOnlyIfAFaultClosedIt) {
+  // Those from a to r3, and so those from there to b.
+  std::erase_if(record.seen.crossings, [](const Crossing& crossing) { return crossing.edge % 3 == 2; });
+  record.seen.strandings = {{14'000, 7, 2}};
+  record.spells.push_back({false, static_cast<uint32_t>(relay_id(1)), "selective-drop", false, 13'000, 14'500});
+  expect_only({.thin_surplus = 1});
+  record.spells.push_back({false, static_cast<uint32_t>(relay_id(3)), "selective-drop", false, 13'000, 14'500});
+  expect_only({});
+  EXPECT_EQ(report().verdict.generations_checked, 1);
+  // Before the attack, long after it, of another generation, and some that arrived all the same.
+  record.seen.strandings = {{12'900, 7, 2}, {17'000, 7, 2}, {14'000, 8, 2}, {14'000, 7, 0}};
+  expect_only({.thin_surplus = 1});
+}
+
 TEST_F(ReportTest, CatchesABatchThatWentAsAProbeWould) {
   record.seen.activity.erase(record.seen.activity.begin() + 1);
   expect_only({.thin_surplus = 1});
@@ -394,6 +408,7 @@ TEST_F(ReportTest, AHostsRecordSurvivesItsFileAndMergesOnce) {
 
 TEST_F(ReportTest, RefusesADamagedRecord) {
   EXPECT_FALSE(decode_record(encode(record).substr(0, 200)));
+  EXPECT_TRUE(decode_observations(R"({"lab_record":2,"body":[[],[],[],[],[],[],[],[],[]]})")) << "as 0.3.0 wrote it";
   record.readings[0].batch = 3;
   EXPECT_FALSE(check_belongs(record, workload));
 }

@@ -2,7 +2,9 @@
 
 #include <gtest/gtest.h>
 
+#include "lab/banks/payload.h"
 #include "lab/small_world.h"
+#include "protocol/hop/link_queues.h"
 #include "support/virtual_time.h"
 
 namespace relaymesh::lab {
@@ -10,9 +12,13 @@ namespace {
 
 class Nowhere final : public wire::Links {
  public:
-  bool writable(NodeId) override { return true; }
+  bool writable(NodeId) override { return has_room; }
   void send(NodeId, wire::Frame) override {}
   void close(NodeId, std::string_view) override {}
+  [[nodiscard]] wire::LinkMeasures measures(NodeId) const override { return {.held_bytes = held_bytes}; }
+
+  bool has_room = true;
+  uint64_t held_bytes = 0;
 };
 
 /// The tap in bank a.
@@ -108,6 +114,30 @@ TEST_F(TapTest, SymbolsCountWhereTheyAreAcceptedAndNotWhereTheyAreSent) {
   tap.on_accepted({.plan = plan, .count = 1});
   ASSERT_EQ(witness.notes().crossings.size(), 1);
   EXPECT_EQ(witness.notes().crossings[0].sample, witness.notes().launches[0].sample);
+}
+
+TEST_F(TapTest, NotesTheSymbolsThatALinkHeldAndThoseQueuedForItWhenItGoesDown) {
+  board->header().sample_one_in = 1;
+  const wire::PlanId plan = send_new_plan();
+  protocol::Tally tally;
+  protocol::LinkQueues queues(time, tap, tally);
+  queues.on_link_up(relay_id(1));
+  const auto send = [&](uint64_t number) {
+    const coding::Geometry geometry{1, 100};
+    const wire::Frame frame =
+        wire::encode(wire::SymbolsFrame{.plan = plan, .generation = {number, geometry}, .symbols = {geometry, 1}});
+    queues.send_symbols(relay_id(1), {kA, kB, 1, 100}, frame);
+    links.held_bytes = frame.size();
+    return noise(static_cast<uint64_t>(plan), number);
+  };
+  send(1);
+  std::vector<uint64_t> expected{send(2), send(3)};
+  links.has_room = false;
+  expected.push_back(send(4));
+  queues.on_link_down(relay_id(1));
+  std::vector<uint64_t> stranded;
+  for (const Stranding& stranding : witness.notes().strandings) stranded.push_back(stranding.sample);
+  EXPECT_EQ(stranded, expected);
 }
 
 TEST_F(TapTest, ASmallGenerationOnOnePathIsDataUnlessItsPlanIsAProbes) {

@@ -29,6 +29,10 @@ class Sample {
     if (seizure.edge < symbols_.size()) seized_edges_.push_back(seizure.edge);
   }
 
+  void add(const Stranding& stranding) {
+    if (stranding.edge < symbols_.size()) strandings_.push_back(stranding);
+  }
+
   void judge(SurplusFindings& findings) const {
     const Failures met = faults_met();
     const size_t spent = truth_.cuts().count_units(session_, met);
@@ -67,6 +71,15 @@ class Sample {
     // Symbols can wait in a relay until an attack that begins long after their launch.
     for (const uint16_t edge : seized_edges_) {
       if (symbols_[edge] < plan_.edges[edge].symbols) met.relays.insert(from(plan_.edges[edge]));
+    }
+    // Or on a link until a fault closes it. One that closes by itself excuses nothing.
+    for (const Stranding& stranding : strandings_) {
+      const wire::Edge& edge = plan_.edges[stranding.edge];
+      if (symbols_[stranding.edge] == edge.symbols) continue;
+      truth_.spells().any_during(stranding.at_ms - kGraceMs, stranding.at_ms, [&](const Spell& spell) {
+        if (touches(network_, spell, from(edge), to(edge))) met.add(network_, spell);
+        return false;
+      });
     }
     return met;
   }
@@ -116,6 +129,7 @@ class Sample {
   const network::Session& session_;
   std::vector<uint32_t> symbols_;
   std::vector<uint16_t> seized_edges_;
+  std::vector<Stranding> strandings_;
 };
 
 void check_samples(const network::Network& network, const Record& record, const Truth& truth,
@@ -124,6 +138,8 @@ void check_samples(const network::Network& network, const Record& record, const 
   for (const Crossing& crossing : record.seen.crossings) crossings.emplace(crossing.sample, &crossing);
   std::multimap<uint64_t, const Seizure*> seizures;
   for (const Seizure& seizure : record.seen.seizures) seizures.emplace(seizure.sample, &seizure);
+  std::multimap<uint64_t, const Stranding*> strandings;
+  for (const Stranding& stranding : record.seen.strandings) strandings.emplace(stranding.sample, &stranding);
   std::set<uint64_t> judged;
   for (const Launch& launch : record.seen.launches) {
     if (!judged.insert(launch.sample).second) continue;
@@ -134,6 +150,7 @@ void check_samples(const network::Network& network, const Record& record, const 
     Sample sample(network, truth, launch);
     for (auto [at, end] = crossings.equal_range(launch.sample); at != end; ++at) sample.add(*at->second);
     for (auto [at, end] = seizures.equal_range(launch.sample); at != end; ++at) sample.add(*at->second);
+    for (auto [at, end] = strandings.equal_range(launch.sample); at != end; ++at) sample.add(*at->second);
     sample.judge(findings);
   }
 }

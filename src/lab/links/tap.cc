@@ -36,7 +36,31 @@ void Tap::send(NodeId neighbour, wire::Frame frame) {
     std::atomic<uint64_t>* meter = symbols ? account_for(*symbols, *meters) : &meters->control_bytes;
     if (meter != nullptr) *meter += frame.size() + wire::kLinkOverheadBytes;
   }
+  if (frame.member == 0) note_written(neighbour, frame);
   links_.send(neighbour, std::move(frame));
+}
+
+void Tap::note_written(NodeId neighbour, const wire::Frame& frame) {
+  Written& written = written_.obtain(neighbour);
+  const uint64_t held_bytes = written.by_end.empty() ? 0 : links_.measures(neighbour).held_bytes;
+  while (!written.by_end.empty() && written.by_end.front().first + held_bytes <= written.bytes)
+    written.by_end.pop_front();
+  written.bytes += frame.size();
+  if (const auto symbols = wire::summarise(frame.head); symbols && sample_of(*symbols))
+    written.by_end.emplace_back(written.bytes, *symbols);
+}
+
+void Tap::note_unsent(NodeId neighbour, std::span<const ByteView> heads) {
+  const Written written = std::exchange(written_.obtain(neighbour), {});
+  for (const auto& [end, symbols] : written.by_end) strand(symbols);
+  for (const ByteView head : heads) {
+    if (const auto symbols = wire::summarise(head)) strand(*symbols);
+  }
+}
+
+void Tap::strand(const wire::SymbolsSummary& symbols) {
+  if (const auto sample = sample_of(symbols))
+    witness_.notes().strandings.push_back({witness_.board().now_ms(), *sample, symbols.edge});
 }
 
 void Tap::learn(const wire::Frame& frame) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <boost/unordered/unordered_flat_map.hpp>
+#include <deque>
 #include <limits>
 #include <set>
 
@@ -24,6 +25,7 @@ class Tap final : public wire::Links {
   void send(NodeId neighbour, wire::Frame frame) override;
   [[nodiscard]] wire::LinkMeasures measures(NodeId neighbour) const override { return links_.measures(neighbour); }
   void close(NodeId neighbour, std::string_view reason) override { links_.close(neighbour, reason); }
+  void note_unsent(NodeId neighbour, std::span<const ByteView> heads) override;
 
   /// The core has verified these, and taken them. Only then do they count toward a surplus.
   void on_accepted(const wire::SymbolsSummary& symbols);
@@ -41,6 +43,14 @@ class Tap final : public wire::Links {
     double used_ms = 0;
   };
 
+  /// The sampled symbols that a connection has taken, and may still hold.
+  struct Written {
+    uint64_t bytes = 0;
+    std::deque<std::pair<uint64_t, wire::SymbolsSummary>> by_end;
+  };
+
+  void note_written(NodeId neighbour, const wire::Frame& frame);
+  void strand(const wire::SymbolsSummary& symbols);
   void learn(const wire::Frame& frame);
   [[nodiscard]] std::optional<uint64_t> sample_of(const wire::SymbolsSummary& symbols) const;
   const KnownPlan* find(wire::PlanId id);
@@ -54,6 +64,7 @@ class Tap final : public wire::Links {
   /// A plan is forgotten only once it has gone unused for so long that the node would send it again.
   boost::unordered_flat_map<wire::PlanId, KnownPlan> plans_;
   double sweep_at_ms_ = -std::numeric_limits<double>::infinity();
+  NodeTable<Written> written_;
   std::set<SessionIndex> sending_;
   uint64_t last_launch_ = 0;
 };
