@@ -6,6 +6,8 @@ namespace relaymesh::admin {
 namespace {
 
 constexpr double kPriceSlack = 1.001;
+/// A member's keepalives are more frequent, and come to this many times those of a lone gateway's link.
+constexpr double kUpkeepOfMember = 1.5;
 
 struct Verdict {
   BillKey key;
@@ -37,15 +39,15 @@ std::optional<double> signed_price(const BillKey& key, const Charge& counted, co
 
 class Judge {
  public:
-  Judge(const Invoice& invoice, const network::Network& network, Terms terms)
+  Judge(const Invoice& invoice, const network::Network& network, const Terms& terms)
       : invoice_(invoice), network_(network), terms_(terms) {}
 
   [[nodiscard]] Verdict line(const BillKey& key, const InvoiceLine& line, const Charge& charge) const {
     const std::optional<double> price = signed_price(key, charge, network_);
-    Verdict verdict = at_price(line, charge, price);
+    Verdict verdict = at_price(key, line, charge, price);
     // Neither the bank's word nor a map of another time can settle the price alone.
     if (verdict.finding != "too_many_bytes" && charge.unverified.bytes > 0) {
-      const Verdict claimed = at_price(line, charge, per_byte(charge.sent));
+      const Verdict claimed = at_price(key, line, charge, per_byte(charge.sent));
       const bool they_differ = claimed.is_disputed() != verdict.is_disputed();
       if (!price || (they_differ && verdict.is_disputed())) verdict = claimed;
       if (they_differ) verdict.finding = "price_unverified";
@@ -60,11 +62,19 @@ class Judge {
     return std::min(static_cast<double>(line.rows) * rounding, rounding + ledger * terms_.percent / 100);
   }
 
-  [[nodiscard]] Verdict at_price(const InvoiceLine& line, const Charge& charge, std::optional<double> known) const {
+  [[nodiscard]] double allowance_bytes(const BillKey& key) const {
+    const auto members_of = [&](const std::string& bank) {
+      return terms_.members.contains(bank) ? static_cast<double>(terms_.members.at(bank).size()) : 0;
+    };
+    return terms_.allowance_bytes * std::max(1.0, kUpkeepOfMember * std::max(members_of(key.from), members_of(key.to)));
+  }
+
+  [[nodiscard]] Verdict at_price(const BillKey& key, const InvoiceLine& line, const Charge& charge,
+                                 std::optional<double> known) const {
     const double price = known.value_or(0) * kPriceSlack;
     const Amount& counted = terms_.meters_ip ? charge.on_the_wire : charge.sent;
     const auto counted_bytes = static_cast<double>(counted.bytes);
-    const double honest_bytes = counted_bytes * (1 + terms_.percent / 100) + terms_.allowance_bytes;
+    const double honest_bytes = counted_bytes * (1 + terms_.percent / 100) + allowance_bytes(key);
     const double slack_bytes = slack(line, invoice_.rounding_bytes, counted_bytes);
     Verdict verdict{{},      "ok",           line.bytes, line.dollars.value_or(line.bytes * known.value_or(0)),
                     counted, charge.rejected};
@@ -80,7 +90,7 @@ class Judge {
 
   const Invoice& invoice_;
   const network::Network& network_;
-  Terms terms_;
+  const Terms& terms_;
 };
 
 /// Each line may be rounded up, but not all of them: together they may gain one line's rounding.
@@ -127,7 +137,7 @@ void add_extras(const Invoice& invoice, double agreed_fees, std::vector<Verdict>
 
 }  // namespace
 
-Comparison compare(const Invoice& invoice, const Bill& ledger, const network::Network& network, Terms terms) {
+Comparison compare(const Invoice& invoice, const Bill& ledger, const network::Network& network, const Terms& terms) {
   const Judge judge(invoice, network, terms);
   std::vector<Verdict> verdicts;
   for (const auto& [key, line] : invoice.lines) {

@@ -13,6 +13,8 @@ struct Terms {
   bool meters_ip = true;
   /// Fixed fees are in order up to this sum.
   double agreed_fees = 0;
+  /// As in `Findings`. Each has a connection of its own on each of its bank's links.
+  std::map<std::string, std::set<uint32_t>> members;
 };
 
 struct Comparison {
@@ -27,6 +29,6 @@ struct Comparison {
 };
 
 /// `ledger` is grouped by link, and by day if the invoice is. An invoice with no dollars is priced as the ledger is.
-Comparison compare(const Invoice& invoice, const Bill& ledger, const network::Network& network, Terms terms);
+Comparison compare(const Invoice& invoice, const Bill& ledger, const network::Network& network, const Terms& terms);
 
 }  // namespace relaymesh::admin

@@ -119,6 +119,7 @@ class InvoiceReader {
     }
     InvoiceRow& read = rows_.emplace_back(InvoiceRow{.row = row, .shortening = shortening});
     if (bytes || gb) read.bytes = bytes ? bytes->value : gb->value * 1e9;
+    if (read.bytes == 0 && dollars && dollars->value < 0) read.bytes.reset();
     if (gb && !bytes) gb_decimals_ = std::max(gb_decimals_.value_or(0), gb->decimals);
     if (dollars) dollar_decimals_ = std::max(dollar_decimals_, dollars->decimals);
     if (dollars || (price && read.bytes)) read.dollars = dollars ? dollars->value : price->value * *read.bytes / 1e9;

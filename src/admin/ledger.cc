@@ -147,6 +147,9 @@ Result<std::vector<CheckedPage>> Ledger::pages_of(NodeId bank, Day day, std::vec
     if (sound && !ids.insert(checked->page.id).second) sound = fail("it is there twice");
     if (sound) {
       RM_ASSIGN(checked->map, map_of(checked->page.map_version));
+      // A coordinator that lost the page's map may have taken another of that version.
+      if (checked->map != nullptr && checked->page.map_root.value_or(checked->map->root) != checked->map->root)
+        checked->map = nullptr;
       sound = reprice(checked->page, map().network, checked->map);
     }
     if (sound) {
@@ -160,6 +163,7 @@ Result<std::vector<CheckedPage>> Ledger::pages_of(NodeId bank, Day day, std::vec
 }
 
 Status Ledger::read_bank(NodeId bank, Reading& reading, const Take& take) {
+  const std::string& name = map().network.node(bank).name;
   BankPages& seen = reading.banks[bank];
   std::vector<std::string> faults;
   std::optional<Period> unverified;
@@ -171,6 +175,7 @@ Status Ledger::read_bank(NodeId bank, Reading& reading, const Take& take) {
     RM_TRY(once.trim(pages));
     for (const CheckedPage& checked : pages) {
       take(checked);
+      if (checked.page.place.member != 0) reading.findings.members[name].insert(checked.page.place.member);
       seen.marks.push_back({day, checked.page.place});
       reading.days_with_pages.insert(day);
       if (!checked.verified) widen(unverified, {day, day});
@@ -180,7 +185,7 @@ Status Ledger::read_bank(NodeId bank, Reading& reading, const Take& take) {
       for (const auto& [peer, bytes] : checked.page.payload_bytes) {
         if (bytes > 0) reading.banks[peer].seen_by_peers.insert(day);
       }
-      for (const auto& [peer, time] : checked.page.last_heard.peers) reading.banks[peer].note_heard(0, time);
+      for (const auto& [peer, time] : checked.page.last_heard.peers) reading.banks[peer].note_at_work(time);
       for (const auto& [member, time] : checked.page.last_heard.members) seen.note_heard(member, time);
     }
   }
@@ -205,7 +210,6 @@ Status Ledger::read_bank(NodeId bank, Reading& reading, const Take& take) {
     faults[kMostFaults - 1] = fmt::format("{} more such faults", faults.size() - kMostFaults + 1);
     faults.resize(kMostFaults);
   }
-  const std::string& name = map().network.node(bank).name;
   for (const std::string& fault : faults) reading.findings.lacks.push_back(fmt::format("{}: {}", name, fault));
   if (outdated) {
     reading.findings.notes.push_back(

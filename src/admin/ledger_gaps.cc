@@ -187,6 +187,12 @@ class Audit {
 
 }  // namespace
 
+void BankPages::note_at_work(WallTime time) {
+  note_heard(0, time);
+  // Near midnight the two clocks may give different days.
+  if (node::day_of(time - kStaleAfter) == node::day_of(time + kStaleAfter)) seen_by_peers.insert(node::day_of(time));
+}
+
 std::string to_text(Period period) {
   return node::to_text(period.first) + (period.last > period.first ? " to " + node::to_text(period.last) : "");
 }

@@ -22,6 +22,8 @@ struct Findings {
   std::vector<std::string> lacks;  ///< Each makes the bill too low.
   std::vector<std::string> notes;
   size_t days_with_pages = 0;
+  /// Those that have pages, by the name of their bank.
+  std::map<std::string, std::set<uint32_t>> members;
 };
 
 /// What is known of one bank in a period.
@@ -35,12 +37,14 @@ struct BankPages {
   std::vector<Mark> marks;
   /// When the map gave it a session, so that its gateway should have run.
   std::optional<Period> in_session;
-  /// The days on which other banks had its receipts.
+  /// The days on which other banks had its receipts or its batches.
   std::set<node::Day> seen_by_peers;
   /// When a page of the period last found it at work, by member. Zero stands for the bank as a whole.
   std::map<uint32_t, WallTime> last_heard;
 
   void note_heard(uint32_t member, WallTime time) { last_heard[member] = std::max(last_heard[member], time); }
+  /// By a peer's word.
+  void note_at_work(WallTime time);
 };
 
 /// What is missing. A day needs a page, or a later page's word that the gateway did not run. Pages of format 1 give no

@@ -74,9 +74,9 @@ Status check_invoice(Options& options, Period period) {
             ledger.read(period, wall_time(), [&](const auto& page) { bill.add(page); }));
   RM_TRY(bill.check_carrier());
   const auto days = static_cast<double>(invoice.by_day ? 1 : std::max<size_t>(findings.days_with_pages, 1));
-  const admin::Comparison result = admin::compare(
-      invoice, bill, ledger.map().network,
-      {options.tolerance_percent, options.allowance_mb * 1e6 * days, options.metered == "ip", options.agreed_fees});
+  const admin::Comparison result = admin::compare(invoice, bill, ledger.map().network,
+                                                  {options.tolerance_percent, options.allowance_mb * 1e6 * days,
+                                                   options.metered == "ip", options.agreed_fees, findings.members});
   RM_TRY(write_csv(options, result.csv));
   fmt::print(stderr,
              "From {} to {}: invoiced ${:.4f}, ledger ${:.4f}.\n"

@@ -48,15 +48,28 @@ Result<std::vector<std::string>> list_in(const Row& row, std::string_view column
   return items;
 }
 
+Node in_lower_case(Node node) {
+  boost::to_lower(node.region);
+  for (std::string& tag : node.tags) boost::to_lower(tag);
+  return node;
+}
+
 /// An item that matches no relay is most likely misspelt, and would let the session go where it must not.
 Result<std::vector<std::string>> policy_items_in(const Row& row, std::string_view column, const Network& network,
                                                  std::set<std::string>& known) {
   RM_ASSIGN(std::vector<std::string> items, list_in(row, column));
   for (const std::string& item : items) {
     const auto is_match = [&](const Node& node) { return node.kind == NodeKind::kRelay && matches(node, item); };
-    if (known.insert(item).second && std::ranges::none_of(network.nodes(), is_match)) {
+    if (!known.insert(item).second) continue;
+    if (std::ranges::none_of(network.nodes(), is_match)) {
       return row.fault("{} has '{}', which matches no relay; give a tag of nodes.csv, carrier:NAME or region:NAME",
                        column, item);
+    }
+    for (const Node& node : network.nodes()) {
+      if (node.kind != NodeKind::kRelay || is_match(node) || !matches(in_lower_case(node), boost::to_lower_copy(item)))
+        continue;
+      return row.fault("{} has '{}', which '{}' has in another letter case in nodes.csv; spell it one way", column,
+                       item, node.name);
     }
   }
   return items;

@@ -64,7 +64,7 @@ void GatewayLedger::record(const network::Map& map, const std::vector<protocol::
   if (day_of(now) == day_of(now_) + std::chrono::days(1)) now_ = day_of(now);
   if (is_new_day || (page_ && page_->map_version != map.version)) close_page();
   const WallTime from = std::min(std::exchange(now_, now), now);
-  LedgerPage& page = page_ ? *page_ : page_.emplace(next_page(map.version, from));
+  LedgerPage& page = page_ ? *page_ : page_.emplace(next_page(map, from));
   // What is heard after a pause may have been said at its start.
   for (const NodeId peer : peers) page.last_heard.peers[peer] = from;
   for (const uint32_t member : members) {
@@ -100,7 +100,7 @@ void GatewayLedger::note_lost_disk(WallTime ran_at) {
   save();
 }
 
-LedgerPage GatewayLedger::next_page(uint64_t map_version, WallTime from) {
+LedgerPage GatewayLedger::next_page(const network::Map& map, WallTime from) {
   return {.day = day_of(now_),
           .id = runtime_.random().next(),
           .place = {.series = last_place_.series,
@@ -109,7 +109,8 @@ LedgerPage GatewayLedger::next_page(uint64_t map_version, WallTime from) {
                     .member = member_,
                     .previous_until = last_place_.counted_until,
                     .counted_from = from},
-          .map_version = map_version};
+          .map_version = map.version,
+          .map_root = map.root};
 }
 
 void GatewayLedger::close_page() {

@@ -44,7 +44,7 @@ class GatewayLedger {
 
  private:
   void continue_series();
-  LedgerPage next_page(uint64_t map_version, WallTime from);
+  LedgerPage next_page(const network::Map& map, WallTime from);
   void close_page();
   void save();
   void store(const std::filesystem::path& path, const LedgerPage& page);

@@ -15,7 +15,15 @@ constexpr uint64_t kLastDay = 2'932'896;  // 9999-12-31
 /// A link's terms are stored once for all its peers, so this bounds what a short page can unfold into.
 constexpr size_t kMaxLines = 500'000;
 
-enum Tag : uint8_t { kPlace = 1, kMapVersion = 2, kLinesByPeer = 3, kPayload = 4, kLastHeard = 5, kTallies = 6 };
+enum Tag : uint8_t {
+  kPlace = 1,
+  kMapVersion = 2,
+  kLinesByPeer = 3,
+  kPayload = 4,
+  kLastHeard = 5,
+  kTallies = 6,
+  kMapRoot = 7
+};
 
 using Line = std::pair<BilledLink, ByteCounts>;
 
@@ -165,6 +173,7 @@ Bytes encode(const LedgerPage& page) {
   });
   write_extension(out, kLastHeard, [&](Writer& to) { write_last_heard(to, page.last_heard); });
   write_extension(out, kTallies, [&](Writer& to) { write_tallies(to, page); });
+  if (page.map_root) write_extension(out, kMapRoot, [&](Writer& to) { to.raw(*page.map_root); });
   return out.take();
 }
 
@@ -180,6 +189,7 @@ Result<LedgerPage> decode_ledger_page(ByteView bytes) {
     if (tag == kLinesByPeer) read_lines_by_peer(value, lines);
     if (tag == kLastHeard) page.last_heard = read_last_heard(value);
     if (tag == kTallies) read_tallies(value, page);
+    if (tag == kMapRoot) page.map_root = value.array<sizeof(crypto::Digest)>();
     if (tag != kPayload) return;
     for (size_t left = value.count(network::kMaxNodes); left > 0; --left) {
       const NodeId peer = read_node(value);

@@ -82,6 +82,8 @@ struct LedgerPage {
   /// Bytes of batches that got their receipts, by peer.
   std::map<NodeId, uint64_t> payload_bytes;
   LastHeard last_heard;
+  /// Tells two maps of one version apart. Nothing on a page from before 0.3.1.
+  std::optional<crypto::Digest> map_root;
   /// How far this run has brought the tally of each of its own epochs.
   std::map<uint64_t, uint64_t> tallies;
   /// The parts of a peer's payload that an earlier run delivered, and may have on its own pages.

@@ -3,6 +3,7 @@
 #include "admin/commit_forecast.h"
 #include "admin/served_ledger.h"
 #include "gateway/ledger_members.h"
+#include "network/session_entry.h"
 #include "network/signed_map.h"
 
 namespace relaymesh::admin {
@@ -272,6 +273,30 @@ TEST_F(BillTest, LacksThePageOfAGatewayThatStartedAgainTodayAndCannotPost) {
   post_east(2, 0, 0);
   post_east(3, 0, 0);
   EXPECT_THAT(lacks(), IsEmpty());
+}
+
+TEST_F(BillTest, AndThoseOfASenderThatHasLeftThoughItsMapsAreLost) {
+  network::Map without = map(2);
+  without.network = network::Network(without.network.nodes(), without.network.links(), {});
+  without.entries = network::inherit_entries(map(1), without.network);
+  publish(without);
+  answers.erase("/v1/maps/1");
+  ASSERT_THAT(lacks(), IsEmpty());
+  node::LedgerPage later = page();
+  later.id = later.place.sequence = 2;
+  later.last_heard.peers[kEast] = day + 3h;
+  post(kWest, later);
+  EXPECT_THAT(lacks(), ElementsAre("east: it has no page for 2027-01-31"));
+}
+
+TEST_F(BillTest, AnotherMapOfThePagesVersionDoesNotPriceIt) {
+  node::LedgerPage counted = page();
+  counted.map_root = network::verify_map(answers["/v1/map"], std::vector{operator_key.public_key()}).value().root;
+  post(kEast, counted);
+  EXPECT_EQ(east().unverified.bytes, 0);
+  publish(1, 0.5);
+  EXPECT_NEAR(east().sent.dollars, 0.6, 1e-9);
+  EXPECT_EQ(east().unverified.bytes, 60 * kGb);
 }
 
 TEST_F(BillTest, AndThatOfAMemberThoughTheOthersPost) {

@@ -21,6 +21,7 @@ struct InvoiceTest : ::testing::Test, ServedLedger {
   Result<Comparison> check(std::string_view csv, const InvoiceFormat& format = {}, Terms terms = {}) {
     RM_ASSIGN(const Invoice invoice, read_invoice(write("invoice.csv", csv), period, format));
     RM_ASSIGN(const Bill sum, bill({.day = invoice.by_day, .link = true}));
+    terms.members = findings.members;
     return compare(invoice, sum, ledger->map().network, terms);
   }
 
@@ -103,6 +104,24 @@ TEST_F(InvoiceTest, ASpreadsheetMayShortenATotalOfBytes) {
     EXPECT_EQ(check(rows + total).value().csv, check(rows).value().csv) << total;
   for (const char* total : {"Total,,1.20001E+11,1.20\n", "Total,,2E+11,1.20\n"})
     EXPECT_THAT(check(rows + total).value().csv, HasSubstr("false_total")) << total;
+}
+
+TEST_F(InvoiceTest, EachMemberOfAGroupHasKeepalivesOfItsOwn) {
+  const auto disputed = [&](const char* link) {
+    return check(fmt::format("from,to,bytes\n{},15000000\n", link), {}, {.allowance_bytes = 4e6})
+        .value()
+        .disputed_lines;
+  };
+  EXPECT_EQ(disputed("east,fir-1"), 1);
+  for (const uint32_t member : {1, 2, 3})
+    post(kEast, {day, 10 + member, {}, {10 + member, 1, day, member, node::PageEnd::kClosed, day}, 1});
+  EXPECT_EQ(disputed("east,fir-1"), 0);
+  EXPECT_EQ(disputed("fir-1,west"), 1);
+}
+
+TEST_F(InvoiceTest, ACreditOnALinkWithAQuantityOfZeroExcusesNoOtherRow) {
+  const std::string rows = "from,to,gb,dollars\neast,oak-1,100,1.40\neast,oak-1,";
+  EXPECT_EQ(check(rows + "0,-0.40\n").value().csv, check(rows + ",-0.40\n").value().csv);
 }
 
 TEST_F(InvoiceTest, NoTotalIsBilledAgain) {

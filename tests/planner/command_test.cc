@@ -114,6 +114,12 @@ TEST_F(PlanCommand, WarnsOfAColumnThatItIgnoresAndRefusesOneThatMatters) {
   EXPECT_THAT(plan({}, 1), HasSubstr("line 2: avoid has 'carrier:Oak', which matches no relay"));
 }
 
+TEST_F(PlanCommand, RefusesAPolicyThatMissesARelayByLetterCase) {
+  std::ofstream(folder_.path() / "nodes.csv", std::ios::app) << "x,relay,oak,moscow,100\ny,relay,oak,Moscow,100\n";
+  std::ofstream(folder_.path() / "sessions.csv") << "from,to,mbps,z,avoid\neast,west,10,1,region:moscow\n";
+  EXPECT_THAT(plan({}, 1), HasSubstr("line 2: avoid has 'region:moscow', which 'y' has in another letter case"));
+}
+
 TEST_F(PlanCommand, LosesEachCarrierInTurn) {
   const json::value answer = json::parse(plan({"--json", "--each", "carrier"}));
   const json::value session = json::parse(R"([{"from": "east", "to": "west"}])");
