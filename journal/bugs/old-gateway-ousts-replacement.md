@@ -13,5 +13,20 @@ names a live incarnation: nothing old can be replayed, and a clone with a slow c
 
 **Test.** `Succession` in `tests/links/succession_test.cc` and `tests/protocol/succession_test.cc`.
 
-**Cost.** A restart under a clock that reads before the last start waits about a second for its links. A replacement with such a clock yields to the old process, if that returns.
-That is open: `Succession.NorDoesItStopAReplacementWhoseClockIsBehind` is expected to fail. An empty disk has nothing but its clock to show that it is the later one, and no other order was tried.
+**Cost.** A restart under a clock that reads before the last start waits about a second for its links.
+
+## A replacement whose clock is behind
+
+It counted as the older, and stopped when the old machine returned.
+
+**Fix.** Each handshake already names the incarnation that the peer last spoke to. If at their first meeting that one started in the future, the gateway counts from its start, and redials.
+The order stays total, so two processes still never stop each other. The old process does not answer in kind: it has met its peers, and its replacement's start is in its past.
+Letting the lower sign for the higher would have let both stop.
+
+**Test.** `Succession.NorDoesItStopAReplacementWhoseClockIsBehind`, `Incarnations.OnlyAFirstMeetingWithAStartInTheFutureMovesAProcesssOwn`, and on real processes
+`test_a_machine_that_comes_back_stops_though_its_replacements_clock_is_behind`.
+
+**Cost.** Such a start makes its links twice, and a bad peer can cause that once in a process's life. A start in the future, from a fast clock or a bad peer, passes on to later processes until time or a restart of the peers overtakes it.
+Meanwhile a clone that is started beside a running gateway is the one that stops.
+
+**What it cannot do.** If no peer remembers the old process, an empty disk has nothing but its clock.

@@ -29,6 +29,7 @@ const HalfOpen* Responder::answer(const wire::Hello& hello, const wire::Route& r
     context_.tally.drop(Drop::kBadMac);
     return nullptr;
   }
+  context_.on_met(sender_, hello.last_peer);
   return &last_answer_.emplace(std::move(*answer));
 }
 
