@@ -303,12 +303,13 @@ Result<json::value> Client::fork(std::string_view peer) {
   }
 }
 
-Result<std::optional<std::set<std::string>>> Client::in_doubt(std::string_view peer) {
+Result<std::optional<std::map<std::string, bool>>> Client::in_doubt(std::string_view peer) {
   RM_ASSIGN(const json::value fork, this->fork(peer));
   if (!flag_at(fork, "/forked") || flag_at(fork, "/ends_by_itself") || flag_at(fork, "/ends_if_sent_again"))
     return std::nullopt;
-  std::set<std::string> ids;
-  for (const json::value& batch : list_at(fork, "/in_doubt")) ids.insert(text_at(batch, "/id"));
+  std::map<std::string, bool> ids;
+  for (const json::value& batch : list_at(fork, "/in_doubt"))
+    ids[text_at(batch, "/id")] = flag_at(batch, "/can_resend");
   return ids;
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <set>
 
 #include "bank/batch.h"
@@ -71,8 +72,9 @@ class Client {
   Result<std::vector<Page>> find_sent(std::string_view peer, const std::vector<std::string>& ids);
   /// The answer of `GET /v1/forks/PEER`, with every page of its batches.
   Result<boost::json::value> fork(std::string_view peer);
-  /// The ids that a fork of the outbox puts in doubt. Nothing if it is not forked, or will go on by itself.
-  Result<std::optional<std::set<std::string>>> in_doubt(std::string_view peer);
+  /// The ids that a fork of the outbox puts in doubt, and whether the gateway can resend each. Nothing if it is not
+  /// forked, or will go on by itself.
+  Result<std::optional<std::map<std::string, bool>>> in_doubt(std::string_view peer);
   /// Either may end early, if the gateway has been replaced.
   Result<Page> list_sent(std::string_view peer, uint64_t after) { return list("outbox", peer, after); }
   Result<Page> list_received(std::string_view peer, uint64_t after) { return list("inbox", peer, after); }

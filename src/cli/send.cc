@@ -16,6 +16,8 @@ using Clock = std::chrono::steady_clock;
 constexpr size_t kFilesInGroup = 256;
 constexpr uint64_t kBytesInGroup = 4 * 1024 * 1024;
 constexpr size_t kFilesAskedAbout = 32;
+/// For a fork to end once it has the bytes that it lacked. No answer says whether it will.
+constexpr Duration kMendingPatience = 10s;
 
 struct SendOptions {
   GatewayAccess gateway;
@@ -45,6 +47,11 @@ Result<std::vector<bank::Submission>> plan_submissions(const SendOptions& option
   return submissions;
 }
 
+bool will_pass(const bank::Answer& refusal) {
+  const std::string code = refusal.code();
+  return code == "catching_up" || code == "spool_full" || code == "no_owner" || code == "in_doubt";
+}
+
 class Sender {
  public:
   Sender(bank::Client& client, const SendOptions& options)
@@ -67,11 +74,9 @@ class Sender {
       }
       if (accepted > 0) return accepted;
       RM_ASSIGN(const bank::Answer answer, Result<bank::Answer>(*refused));
-      const std::string code = answer.code();
-      const bool passing = code == "catching_up" || code == "spool_full" || code == "no_owner" || code == "in_doubt";
       const std::string why = answer.refusal().value().message;
       is_in_doubt = is_in_doubt || answer.status == 504 || answer.status == 507;
-      if (!passing || Clock::now() >= deadline) {
+      if (!will_pass(answer) || Clock::now() >= deadline) {
         return fail("{} {}: {}", id, is_in_doubt ? "may have been accepted, so run this again" : "was refused", why);
       }
       progress_.show(fmt::format("{}: trying again: {}", id, why));
@@ -93,7 +98,14 @@ class Sender {
       RM_TRY(flush_output());
       if (printed > 0) return printed;
       RM_ASSIGN(const bank::Answer answer, Result<bank::Answer>(answers.front()));
-      if (!answer.succeeded()) return fail("{}: {}", id, answer.refusal().value().message);
+      if (!answer.succeeded()) {
+        const std::string why = answer.refusal().value().message;
+        if (!will_pass(answer)) return fail("{}: {}", id, why);
+        if (Clock::now() >= deadline) return fail("{}: {}. Keep your copy, and run the same command again", id, why);
+        progress_.show(fmt::format("{}: asking again: {}", id, why));
+        std::this_thread::sleep_for(500ms);
+        continue;
+      }
       const std::string problem = bank::text_at(answer.body, "/problem");
       const std::string state = bank::text_at(answer.body, "/state") + (problem.empty() ? "" : " (" + problem + ")");
       if (Clock::now() >= deadline) {
@@ -175,16 +187,32 @@ class Sender {
   std::set<std::string> perhaps_sent_;
 };
 
-/// A batch in doubt still has its old receipt, though the peer may have lost it.
+/// Gives the gateway the bytes of a batch that it already has under that id, and says whether it took them.
+bool supply(bank::Client& client, bank::Submission submission) {
+  const Result<bank::Content> content = bank::hash_file(submission.file);
+  if (!content) return false;
+  submission.content = *content;
+  const Result<bank::Answer> answer = client.submit({&submission, 1}).front();
+  return answer && answer->succeeded();
+}
+
+/// A batch in doubt still has its old receipt, though the peer may have lost it. But the fork may only lack its bytes.
 Status check_none_in_doubt(bank::Client& client, const std::string& peer,
                            std::span<const bank::Submission> submissions) {
   // If it cannot be asked, the submissions will say why.
-  const std::optional<std::set<std::string>> in_doubt = client.in_doubt(peer).value_or(std::nullopt);
+  auto in_doubt = client.in_doubt(peer).value_or(std::nullopt);
+  const auto is_in_doubt = [&](const bank::Submission& one) { return in_doubt && in_doubt->contains(one.id); };
+  bool has_supplied = false;
   for (const bank::Submission& submission : submissions) {
-    if (!in_doubt || !in_doubt->contains(submission.id)) continue;
-    return fail("{} is in doubt, since the session is forked: see `relaymesh fork list {}`", submission.id, peer);
+    if (in_doubt && is_in_doubt(submission) && !in_doubt->at(submission.id)) has_supplied |= supply(client, submission);
   }
-  return {};
+  for (const auto deadline = Clock::now() + kMendingPatience; has_supplied && in_doubt && Clock::now() < deadline;) {
+    std::this_thread::sleep_for(200ms);
+    in_doubt = client.in_doubt(peer).value_or(in_doubt);
+  }
+  const auto doubted = std::ranges::find_if(submissions, is_in_doubt);
+  if (doubted == submissions.end()) return {};
+  return fail("{} is in doubt, since the session is forked: see `relaymesh fork list {}`", doubted->id, peer);
 }
 
 Status send(const SendOptions& options) {

@@ -1,6 +1,7 @@
 """`send` and the hot folders, when files are repeated, limits change and sessions fork."""
 
 import os
+import shutil
 import subprocess
 import tempfile
 import threading
@@ -65,10 +66,38 @@ class SendingTest(TwoBanks):
         self.assertIn("predecessor", refusal)
         self.assertEqual(self.a.session()["accepted_through"], 1)
 
+    def test_a_repeat_waits_for_a_gateway_that_is_catching_up(self) -> None:
+        pay = self.file("pay", b"1")
+        self.a.command("send", "bank-b", pay)
+        for bank in (self.a, self.b):
+            bank.kill()
+        self.a.start()
+        self.assertIn("run the same command again", self.a.command("send", "bank-b", pay, "--wait", "1", status=1))
+        repeat = self.spawn(self.a, "send", "bank-b", pay)
+        self.b.start()
+        self.assertEqual(repeat.wait(PATIENCE_S), 0)
+
     def test_a_batch_in_doubt_is_not_called_stored(self) -> None:
         self.fork_with({"pay": b"100"})
         self.assertIn("pay is in doubt", self.a.command("send", "bank-b", self.file("pay", b"100"), status=1))
         self.assertIn("as batch 1", self.a.command("send", "bank-b", self.file("agreed", b"1")))
+
+    def test_but_one_whose_bytes_both_banks_lost_can_be_sent_again(self) -> None:
+        lost, sound = self.file("lost", os.urandom(9000)), self.file("sound", b"1")
+        self.a.command("send", "bank-b", lost, sound)
+        for bank in (self.a, self.b):
+            bank.kill()
+        start = lost.read_bytes()[:32]
+        for segment in self.a.data_dir.glob("store/data-*"):
+            segment.write_bytes(segment.read_bytes().replace(start, bytes(32)))
+        shutil.rmtree(self.b.data_dir / "store")
+        for bank in (self.a, self.b):
+            bank.start()
+        self.await_session("forked")
+        self.assertIn("sound is in doubt", self.a.command("send", "bank-b", sound, status=1))
+        self.a.command("send", "bank-b", lost)
+        eventually(lambda: self.b.read(2).body == b"1", "both came")
+        self.assertEqual(self.b.read(1).body, lost.read_bytes())
 
     def test_folders_that_missed_a_fork_do_not_send_what_was_dropped(self) -> None:
         self.fork_with({"dropped": b"100", "resent": b"200"})
