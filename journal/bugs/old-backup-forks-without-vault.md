@@ -4,9 +4,11 @@
 - **How it showed:** The session forks though the receiver's disk is sound. Nothing is lost.
 - **Cause:** The backup has unfinished batches that are older than the peer's names, and with no vault the peer has nothing to
   compare them with. What cannot be shown to agree is a fork.
-- **Fix:** None yet.
-- **Test:** `OldDisk.ASenderWithUncollectedBatchesGoesOnThoughItsPeerHasNoVault`, which is expected to fail.
+- **Fix:** In part. An epoch has one chain, so a head that this bank signed in the backup's own epoch vouches for all that the backup has. That covers a snapshot
+  of a gateway that ran on until its disk was lost.
+- **Test:** `OldDisk.ASenderWithUncollectedBatchesGoesOnThoughItsPeerHasNoVault`. `SoDoesOneThatWasRestartedAfterItsBackup` is expected to fail.
 - **Cost:** None.
-- **What failed, and what is left:** Only reasoning. To vouch for batch n, one side needs every name from n to the other's head, or the link at n. The old
+- **What failed, and what is left:** Only reasoning. After a restart, to vouch for batch n, one side needs every name from n to the other's head, or the link at n. The old
   disk never had the first, and with no vault the receiver has neither: a checkpoint holds only eight links. Keeping each link is a vault by another name.
-  Going on unchecked is the erasure again. So with the vault off, no fix is possible but the fork.
+  Going on unchecked is the erasure again. A mark of descent in the epoch would not do, since two restores of one backup would share it. What is left
+  is for a receiver to keep the last head of each of the sender's epochs, with a new record and a new question.

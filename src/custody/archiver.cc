@@ -48,6 +48,11 @@ bool Archiver::is_behind(const History& history, uint64_t through) const {
   return draft_ && std::min(through, history.last()) > history.archived() + kMostSlicesBehind * slice_entries();
 }
 
+bool Archiver::is_behind(const Book& book) const {
+  return !context_.store->is_full() &&
+         recent_names(book) > context_.options.recent_names + kMostSlicesBehind * slice_entries();
+}
+
 void Archiver::start(const History& history, uint64_t through, std::function<void(Draft)> archive) {
   store::Store& store = *context_.store;
   Draft& draft = draft_.emplace(history.draft(through, page_entries()));

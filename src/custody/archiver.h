@@ -17,6 +17,8 @@ class Archiver {
   void tend(History& history, uint64_t through);
   /// Whether whoever builds that history should wait for `on_idle`.
   [[nodiscard]] bool is_behind(const History& history, uint64_t through) const;
+  /// Whether whoever adds many names to a book should wait for `tend_books`.
+  [[nodiscard]] bool is_behind(const Book& book) const;
   [[nodiscard]] size_t slice_entries() const { return kMostSlicePages * page_entries(); }
 
  private:

@@ -325,7 +325,8 @@ bool Book::shed(uint64_t names_through) {
 
 void Book::expire_oldest() {
   uint64_t seq = expired() + 1;
-  while (seq < collected() && history_.sums(seq - 1, seq).held_bytes == 0) ++seq;
+  while (seq < collected() && history_.sums(seq - 1, seq).held_bytes == 0)
+    seq = std::min(history_.skip_names(seq) + 1, collected());
   expire(seq);
 }
 

@@ -84,6 +84,13 @@ Sums History::sums(uint64_t after, uint64_t through) const {
   return sums;
 }
 
+uint64_t History::skip_names(uint64_t seq) const {
+  // The last such page may end in empty batches, which count no bytes either.
+  for (auto page = page_at(seq); page != pages_.end() && page->sums.bytes > 0 && page->sums.held_bytes == 0; ++page)
+    seq = std::max(seq, page->after);
+  return seq;
+}
+
 void History::locate(uint64_t after, uint64_t through, std::vector<Stretch>& stretches) const {
   for (auto page = page_at(after + 1); after < through && page != pages_.end() && page->after < through; ++page) {
     if (!page->cached.expired()) continue;

@@ -39,6 +39,8 @@ class History {
   [[nodiscard]] std::optional<uint64_t> find(std::string_view id) const;
   /// Of the entries in (after, through]. Their held bytes are right only if none has expired.
   [[nodiscard]] Sums sums(uint64_t after, uint64_t through) const;
+  /// For an entry with no bytes: the same or a later one, with no bytes between them. It reads nothing.
+  [[nodiscard]] uint64_t skip_names(uint64_t seq) const;
   /// Adds where those of them lie that would have to be read.
   void locate(uint64_t after, uint64_t through, std::vector<Stretch>& stretches) const;
   /// The same for `find`.

@@ -174,7 +174,11 @@ Outcome<std::vector<BatchInfo>> Inbox::list(uint64_t after, Kept kept) const {
   std::vector<BatchInfo> page;
   for (uint64_t seq = std::max(after, gone); seq < receiver_.durable() && page.size() < kMaxPageBatches;) {
     ++seq;
-    if (kept == Kept::kNames || book_.chain().at(seq).payload) page.push_back(book_.chain().info(seq));
+    if (kept == Kept::kNames || book_.chain().at(seq).payload) {
+      page.push_back(book_.chain().info(seq));
+    } else {
+      seq = book_.chain().skip_names(seq);
+    }
   }
   if (page.empty()) RM_TRY(check_current());
   return page;

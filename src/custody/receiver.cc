@@ -21,7 +21,11 @@ Receiver::Link::Link(Receiver& receiver, protocol::ReceiveChannel& channel)
     : channel(channel),
       epoch(receiver.notary_.epoch()),
       last_at_open(receiver.book_.last()),
-      tail(receiver.context_, receiver.book_, receiver.notary_, [this] { reader.advance(); }),
+      tail(receiver.context_, receiver.book_, receiver.notary_,
+           [this, &receiver] {
+             receiver.on_taken({});
+             reader.advance();
+           }),
       reader(receiver.context_, receiver.book_, tail, channel,
              [&receiver](const Status& taken) { receiver.on_taken(taken); }) {}
 

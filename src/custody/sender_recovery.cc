@@ -72,7 +72,10 @@ void Sender::compare() {
   if (head.seq > 0 && head.seq < book_.chain().base().seq) return look_in_own_vault();
   if (sent && head.seq > book_.receipted() && book_.last() > 0 && !is_on_our_chain(head)) {
     caught_up_ = false;
-    return ask_for_link(book_.last());
+    // An epoch has one chain, so the run that wrote this disk went on to that head.
+    if (sent->epoch != book_.epoch() || head.seq < book_.last()) return ask_for_link(book_.last());
+    link_->kinship = {.same_through = book_.last()};
+    return follow_comparison();
   }
   link_->kinship.emplace();
   follow_comparison();

@@ -181,7 +181,7 @@ void StreamReader::drop(size_t bytes) {
 }
 
 void StreamReader::deliver_whole() {
-  while (!pending_.empty() && (!pending_.front().intake || pending_.front().intake->done())) {
+  while (!pending_.empty() && !tail_.crowded() && (!pending_.front().intake || pending_.front().intake->done())) {
     Pending whole = std::move(pending_.front());
     pending_.pop_front();
     if (whole.intake) {

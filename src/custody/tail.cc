@@ -13,13 +13,13 @@ Tail::Tail(Context& context, Book& book, Notary& notary, Task on_uncrowded)
       names_(book.names()),
       old_heads_after_(book.last()),
       archiver_(context, on_uncrowded),
-      shed_timer_(context.runtime, [this, on_uncrowded = std::move(on_uncrowded)] {
-        shed_history();
-        if (!shed_timer_.armed()) Task{on_uncrowded}();
+      step_timer_(context.runtime, [this, on_uncrowded = std::move(on_uncrowded)] {
+        refill_ && refill_->sent ? copy_names(*refill_) : shed_history();
+        if (!step_timer_.armed()) Task{on_uncrowded}();
       }) {}
 
 void Tail::shed_history() {
-  if (book_.shed(kMaxSeq)) shed_timer_.set_after(1ms);
+  if (book_.shed(kMaxSeq)) step_timer_.set_after(1ms);
 }
 
 Status Tail::take(Arrival arrival) {
@@ -33,7 +33,7 @@ Status Tail::take(Arrival arrival) {
                  [](ReturnedRecord&) -> Status { return fail("a returned batch is no part of this chain"); }},
       arrival.record);
   has_begun_ = true;
-  names_.set(refill_ ? refill_->names.size() : chain_.size());
+  if (!refill_ || !refill_->sent) names_.set(refill_ ? refill_->names.size() : chain_.size());
   return taken;
 }
 
@@ -63,7 +63,6 @@ Status Tail::take_collected(const CollectedRecord& record) {
   }
   if (head.seq > book_.last()) {
     refill_.emplace(Refill{head, History(context_.books->shelf(), chain_.base())});
-    if (head.seq - book_.last() >= archiver_.slice_entries()) shed_history();
   } else if (head.seq > book_.collected()) {
     if (book_.chain().head(head.seq) != head) return fail("the collection is of another chain");
     book_.collect(head.seq, context_.clock());
@@ -115,26 +114,49 @@ Status Tail::finish_refill(Refill& refill, const Signed& sent) {
   if (names.head(names.last()) != refill.goal)
     return fail("the names do not lead to what this bank signed as collected");
   RM_TRY(check_sent(refill.goal, sent));
-  const bool replaces = names.archived() != book_.last();
-  if (replaces) {
+  // After a checkpoint, or into an empty book, there is nothing to join them to.
+  if (names.base().seq != book_.last() || (book_.last() == 0 && names.archived() > 0)) {
     book_.replace(std::move(names));
+    book_.collect(book_.last(), context_.clock());
+    book_.expire(book_.last());
     notary_.renew_epoch();
   }
-  while (book_.last() < refill.goal.seq) book_.append(refill.names.at(book_.last() + 1).label, nullptr);
-  if (!replaces) {
-    for (const SignedHead& head : refill.names.recent_heads()) book_.add_head(head);
+  refill.sent = sent;
+  copy_names(refill);
+  return {};
+}
+
+// They are proved, so a book that a crash leaves part way is a true one, and the next refill goes on from there.
+void Tail::copy_names(Refill& refill) {
+  if (context_.failed()) return;
+  const uint64_t after = book_.last();
+  const bool has_bytes = book_.expired() < after;
+  if (!archiver_.is_behind(book_)) {
+    const History& names = refill.names;
+    const uint64_t through = std::min(refill.goal.seq, after + archiver_.slice_entries());
+    while (book_.last() < through) book_.append(names.at(book_.last() + 1).label, nullptr);
+    for (uint64_t seq = after; seq < through;) {
+      const SignedHead* head = names.head_over(seq + 1);
+      if (head == nullptr || head->seq > through) break;
+      seq = head->seq;
+      book_.add_head(SignedHead(*head));
+    }
   }
   book_.collect(book_.last(), context_.clock());
   // So that nothing looks through them for bytes.
-  if (replaces) book_.expire(book_.last());
-  refill_.reset();
-  chain_ = Chain(book_.chain().checkpoint(book_.last()));
-  sign_stored(sent);
+  if (!has_bytes) book_.expire(book_.last());
+  names_.set(refill.goal.seq - book_.last());
+  if (book_.last() < refill.goal.seq) {
+    step_timer_.set_after(1ms);
+  } else {
+    chain_ = Chain(book_.chain().checkpoint(book_.last()));
+    sign_stored(refill.sent.value_or(Signed{}));
+    refill_.reset();
+  }
   // Those that do not fit go only now, since they reach the vault through the book.
   const uint64_t most = most_names(context_, book_);
-  if (book_.names().used() > most && context_.options.receipt_retention > Duration())
-    book_.forget_oldest(book_.names().used() - most);
-  return {};
+  if (book_.chain().size() > most && context_.options.receipt_retention > Duration())
+    book_.forget_oldest(book_.chain().size() - most);
 }
 
 Status Tail::settle() {

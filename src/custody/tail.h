@@ -29,9 +29,9 @@ class Tail {
 
   [[nodiscard]] bool empty() const { return chain_.last() == book_.last() && !refill_; }
   [[nodiscard]] bool has_signature() const { return sent_.has_value(); }
-  /// Whether so many names wait to be archived, or to go, that no more should be taken.
+  /// Whether so many names wait to be archived or copied, or to go, that nothing more may be taken.
   [[nodiscard]] bool crowded() const {
-    return shed_timer_.armed() || (refill_ && archiver_.is_behind(refill_->names, kMaxSeq));
+    return step_timer_.armed() || (refill_ && archiver_.is_behind(refill_->names, kMaxSeq));
   }
 
  private:
@@ -43,10 +43,14 @@ class Tail {
   struct Refill {
     Head goal;
     History names;
+    /// Once they have, and are being copied into the book.
+    std::optional<Signed> sent;
   };
 
   Status check_sent(const Head& head, const Signed& sent) const;
   Status finish_refill(Refill& refill, const Signed& sent);
+  /// A slice of them in each turn of the loop.
+  void copy_names(Refill& refill);
   void sign_stored(const Signed& sent);
   Status take_batch(BatchRecord batch, Arrival& arrival);
   Status take_sent(const SentRecord& record);
@@ -73,7 +77,7 @@ class Tail {
   uint64_t old_heads_after_;
   std::optional<Refill> refill_;
   Archiver archiver_;
-  Timer shed_timer_;
+  Timer step_timer_;
   bool has_begun_ = false;
 };
 

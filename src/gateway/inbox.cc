@@ -67,6 +67,8 @@ void poll_all(const Call& call, const Positions& positions, const custody::Deadl
   json::array peers;
   std::vector<Session> denied;
   for (const NodeId from : call.gateway().stores().inbox_peers()) {
+    // Its disk may be an old one, and there is nobody left to ask.
+    if (!call.gateway().receives_from(from) && call.gateway().custody(from).inbox_stats(from).catching_up) continue;
     peers.emplace_back(call.gateway().name_of(from));
     const bool is_left_out = positions.contains(from) && positions.at(from) >= custody::kMaxSeq;
     if (batches->empty() && !is_left_out) denied.push_back(session_from(from));

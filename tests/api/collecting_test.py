@@ -10,6 +10,7 @@ import unittest
 
 from banks import TwoBanks, contents_of
 from fixture import PATIENCE_S, PROGRAM, eventually
+from known_bug import known_bug
 
 
 class CollectingTest(TwoBanks):
@@ -67,6 +68,21 @@ class CollectingTest(TwoBanks):
         self.lab.fault("resume", self.a.name)
         eventually((incoming / "bank-a" / f"{2:012}-new").exists, "the new batch came")
         self.assertEqual(list(contents_of(incoming / "bank-a")), [f"{2:012}-new"])
+
+    @known_bug("it denied a batch")
+    def test_an_old_disk_does_not_deny_the_batches_of_a_session_that_has_left_the_map(self) -> None:
+        self.send("early", b"1")
+        self.b.back_up("old")
+        self.send("late", b"2")
+        self.change_map(lambda operator: setattr(operator.network, "sessions", [("bank-b", "bank-a", 1, 1)]))
+        self.await_session("removed")
+        self.b.kill()
+        self.b.restore("old")
+        self.b.start()
+        eventually(lambda: self.b.curl("GET", "/v1/inbox/nobody").outcome == "404 unknown_peer", "it had the map")
+        news = self.b.curl("GET", "/v1/inbox?after=bank-a:1")
+        self.assertNotIn("bank-a", news.json.get("peers", []))
+        self.assertEqual(news.status, 503, "it denied a batch")
 
     def test_every_path_is_printed_once_though_the_output_fails_or_stalls_and_the_run_is_stopped(self) -> None:
         names = [f"{number:03}{'x' * 200}" for number in range(60)]

@@ -292,6 +292,45 @@ TEST_F(OldDisk, ALongRefillCostsALaterWipedSenderNoName) {
   EXPECT_THAT(put("pay"), HasReceipt(1));
 }
 
+TEST_F(OldDisk, NorDoesOneAtAReceiverWithNoVault) {
+  use({}, {.receipt_retention = 0s});
+  deliver_and_collect({"pay"});
+  const SimulatedDisk::Image early = backup(beta);
+  deliver_and_collect(numbered("later", 500));
+  restart(beta, early);
+  connect(10s);
+  restart(alpha, {});
+  connect();
+  EXPECT_THAT(put("pay"), HasReceipt(1));
+}
+
+TEST_F(OldDisk, ALongRefillKeepsTheOldBatchesWhereverItIsCutShort) {
+  deliver_and_collect({"old"});
+  const SimulatedDisk::Image early = backup(beta);
+  deliver_and_collect(numbered("later", 1000));
+  ASSERT_THAT(put_sized("empty", 0), HasReceipt(1002));
+  put_all({"unread"});
+  bool was_cut_part_way = false;
+  for (Duration cut_after = 50ms; cut_after < 10s; cut_after = cut_after * 3 / 2) {
+    restart(beta, early);
+    connect(cut_after);
+    restart(beta);
+    const uint64_t reached = beta->inbox_stats(kAlpha).last_seq;
+    was_cut_part_way |= reached > 1 && reached < 1001;
+    connect(20s);
+    const std::vector<custody::BatchInfo> page = beta->list(kAlpha, 0).value();
+    std::vector<uint64_t> listed;
+    listed.reserve(page.size());
+    for (const custody::BatchInfo& batch : page) listed.push_back(batch.seq);
+    EXPECT_THAT(listed, ElementsAre(1, 1002, 1003));
+    EXPECT_EQ(value_of(get(1)).bytes, content("old"));
+    EXPECT_EQ(beta->inbox_stats(kAlpha).collected_seq, 1001);
+    EXPECT_EQ(beta->disk_stats().inbox_names.used, 1003);
+    EXPECT_TRUE(custody::verify(beta->proof(kAlpha, 500).value(), *map));
+  }
+  EXPECT_TRUE(was_cut_part_way);
+}
+
 TEST_F(OldDisk, AForkStopsRetentionAtBothBanksAcrossRestarts) {
   use({.retention = 1min, .name_retention = 2min}, {.retention = 1min, .name_retention = 2min});
   make_fork_of_collected_batches();
@@ -531,6 +570,19 @@ TEST_F(OldDisk, ASenderWithUncollectedBatchesGoesOnThoughItsPeerHasNoVault) {
   use(kBrief, kBriefWithNoVault);
   put_all({"a"});
   const SimulatedDisk::Image early = backup(alpha);
+  deliver_and_collect({"b", "c", "d"});
+  restart(alpha, early);
+  connect();
+  EXPECT_FALSE(alpha->fork(kBeta));
+  EXPECT_THAT(put("e"), HasReceipt(5));
+}
+
+TEST_F(OldDisk, SoDoesOneThatWasRestartedAfterItsBackup) {
+  use(kBrief, kBriefWithNoVault);
+  put_all({"a"});
+  const SimulatedDisk::Image early = backup(alpha);
+  restart(alpha);
+  connect();
   deliver_and_collect({"b", "c", "d"});
   restart(alpha, early);
   connect();

@@ -176,6 +176,8 @@ TEST_F(Recovery, PendingBatchesOlderThanTheReceiversNamesAreInDoubt) {
   keep_for(alpha, 1s, 1s);
   keep_for(beta, 1s, 1s);
   const auto with_pending = backup_with_pending({"p", "q"});
+  // A head of the same run would vouch for them.
+  restart(alpha);
   connect();
   put_all({"x", "y"});
   ASSERT_TRUE(collect(4));
