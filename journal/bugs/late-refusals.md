@@ -13,14 +13,14 @@
 - **Wrong guess.** At first it waited 1.5 s whenever no round passed, and after a handshake too. An attacker who moves spoils every round, and 12
   of 300 such seeds then stalled for over 1.5 s, where none had for over 1 s.
 
-Two parts are open. In both, batches are held, and only the `422` is late.
+Two cases were left in which batches were held, but had been accepted: see [the next fix](accepted-across-a-broken-cut.md). In both, the state itself is still late.
 
-**An idle session's state** (`ManyPeers.AnIdleSessionLearnsOfABrokenCutInTime`). A relay that goes silent shows only to traffic, and the
+**An idle session's status** (`ManyPeers.AnIdleSessionLearnsOfABrokenCutInTime`, expected to fail). A relay that goes silent shows only to traffic, and the
 proof takes about 2 s. So a state that is right within 3 s needs a trace of every idle session each second, at a cost that grows with the
 peers and not with the payload.
-With 40 peers that is 20 times the checks of today, in a mesh that may carry nothing. What is left to try is to keep the answer to a first `PUT` back until the check has ended.
+With 40 peers that is 20 times the checks of today, in a mesh that may carry nothing. Keepalives often enough to stand in for them would be seven times as many, on each of the 5,000 links of `close`, and would miss a relay that drops. Neither was built.
 
-**Relays that acknowledge and drop** (`HardTimes.NorDoRelaysThatAcknowledgeAndDrop`) are refused after 4.8 s. A bad relay can act just as
+**Relays that acknowledge and drop** are refused after 4.8 s. A bad relay can act just as
 an honest one does whose link is repairing a backlog, which [has taken 3.5 s](../proving-a-cut.md). Until that time is up, the sender sees
 the same in both cases. A refusal in 3 s would therefore also refuse a session whose one attacker has just moved on. Asking the link's end
 whether it has a backlog does not help, since that end is the dropper. Allowing 1 s for the backlog in place of 3 passes this test, and gave no wrong refusal in 300 seeds of

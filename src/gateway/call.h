@@ -5,6 +5,7 @@
 #include "custody/waiters.h"
 #include "gateway/folder_reports.h"
 #include "gateway/gateway.h"
+#include "gateway/lobby.h"
 #include "gateway/transfers.h"
 #include "gateway/turnstile.h"
 #include "node/access.h"
@@ -24,6 +25,9 @@ struct ApiState {
   Turnstile turnstile{gateway.runtime()};
   uint64_t uploads = 0;
   Transfers transfers;
+  Lobby lobby{gateway.runtime(), [this](NodeId to) {
+                return gateway.transport() != nullptr && gateway.transport()->endpoint->is_in_doubt(to);
+              }};
   custody::Waiters inbox_polls{gateway.runtime()};
   /// Between the pages that they search.
   custody::Waiters traces{gateway.runtime()};

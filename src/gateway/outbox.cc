@@ -79,7 +79,7 @@ void answer_with_receipt(const Call& call, NodeId to, const std::string& id,
   call.answer(202, std::move(body));
 }
 
-/// An upload whose body is being read. The API owns it until that has ended.
+/// An upload that is being read, or waits in the lobby. The API owns it until it is submitted.
 struct Intake : Transfer {
   std::unique_ptr<custody::Upload> upload;
   std::optional<BodyReader> reader;
@@ -92,6 +92,19 @@ void submit(const Call& call, NodeId to, const std::string& id, std::unique_ptr<
   call.gateway().custody(to).submit(std::move(upload), call.while_here(wait), [call, to, id](const auto& receipt) {
     receipt ? answer_with_receipt(call, to, id, *receipt) : refuse_batch(call, to, id, receipt.error());
   });
+}
+
+/// A new batch is neither accepted nor refused on a state that tests may be about to change. The time that this takes
+/// comes out of its `wait`.
+void submit_once_sure(const Call& call, NodeId to, const std::string& id, const std::weak_ptr<Intake>& intake,
+                      Duration wait) {
+  const Task go_on = [=, until = call.gateway().runtime().now() + wait] {
+    const std::shared_ptr<Intake> whole = intake.lock();
+    if (whole == nullptr) return;
+    call.api().transfers.remove(*whole);
+    submit(call, to, id, std::move(whole->upload), std::max<Duration>(until - call.gateway().runtime().now(), 0s));
+  };
+  call.gateway().custody(to).knows(to, id) ? go_on() : call.api().lobby.enter(to, go_on);
 }
 
 }  // namespace
@@ -121,9 +134,10 @@ void put_batch(const Call& call, NodeId to, const std::string& id) {
   intake->upload = std::move(*upload);
   call.api().transfers.add(to, intake);
   const auto on_end = [=, wait = *wait, weak = std::weak_ptr(intake)](const custody::Outcome<void>& read) {
+    if (read) return submit_once_sure(call, to, id, weak, wait);
     const std::shared_ptr<Intake> ended = weak.lock();
     call.api().transfers.remove(*ended);
-    read ? submit(call, to, id, std::move(ended->upload), wait) : refuse_batch(call, to, id, read.error());
+    refuse_batch(call, to, id, read.error());
   };
   // A batch with no room is refused before its client is asked for the body.
   intake->upload->write({}, [=, &begun = *intake, stated = std::make_shared<StatedDigests>(std::move(*digests))](

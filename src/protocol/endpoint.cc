@@ -97,6 +97,11 @@ class EndpointCore final : public Endpoint, private Site {
     if (unstarted_.contains(to)) turns_.run([&] { start_sender(to); });
   }
 
+  bool is_in_doubt(NodeId to) override {
+    Sender* sender = find(senders_, to);
+    return sender != nullptr && sender->is_in_doubt();
+  }
+
   [[nodiscard]] SessionState state(NodeId to) const override {
     const Sender* sender = find(senders_, to);
     if (sender == nullptr) return state_without_sender(to);

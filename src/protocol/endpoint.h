@@ -54,6 +54,10 @@ class Endpoint : public wire::LinkListener {
   /// On a large map sessions are planned in turn, and are `kPeerDown` until then. This one is wanted now.
   virtual void start_now(NodeId /*to*/) {}
 
+  /// Whether a new batch must wait before it is accepted or refused, since tests of the cut condition are under way.
+  /// Asking starts them, if the session's state is too old. A doubt lasts about 6 s at most.
+  virtual bool is_in_doubt(NodeId /*to*/) { return false; }
+
   /// For a session in the map.
   [[nodiscard]] virtual SessionState state(NodeId to) const = 0;
   [[nodiscard]] virtual SessionReport session(NodeId to) const = 0;

@@ -106,6 +106,16 @@ class AttackTest(MeshTest):
         self.assertLess(after["total"]["bytes"] - before["total"]["bytes"], MB / 50)
         self.assertEqual(lab.gateway("a").session("b")["generations"], 0)
 
+    def test_a_batch_that_comes_while_a_broken_cut_is_being_proved_is_refused(self) -> None:
+        lab = self.start(parallel_paths(3))
+        sender = lab.gateway("a")
+        sender.send("b", "before", b"x")
+        for relay in ("r1", "r2"):
+            lab.fault("misbehave", relay, "drop")
+        sender.put("b", "finds-out", b"x", wait=0)
+        eventually(lambda: sender.session("b")["held_by"] == "cut", "the session held its batches")
+        self.assertEqual(sender.put("b", "after", b"x", wait=0).status, 422)
+
     def test_a_whole_carrier_that_rewrites_causes_no_resend(self) -> None:
         network = Workload.network_in(OCEAN)
         network.sessions = [("london", "newyork", 100, 1, "carrier")]

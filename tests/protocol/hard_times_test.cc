@@ -30,14 +30,43 @@ TEST(HardTimes, AFloodDoesNotPutOffARefusal) {
   EXPECT_LE(ms_until_refused(mesh), 3000);
 }
 
-TEST(HardTimes, NorDoRelaysThatAcknowledgeAndDrop) {
+/// Offers batches as a gateway's API would, and returns when the last was accepted.
+Instant accept_until_refused(StreamMesh& mesh) {
+  const Instant start = mesh.mesh.time.now();
+  Instant accepted;
+  while (mesh.report().state != protocol::SessionState::kInfeasible && mesh.mesh.time.now() < start + 60s) {
+    if (!mesh.sender().endpoint->is_in_doubt(mesh.session.to)) {
+      mesh.offer(3000);
+      accepted = mesh.mesh.time.now();
+    }
+    mesh.mesh.time.run_for(20ms);
+  }
+  return accepted;
+}
+
+/// Their proof takes over 3 s, since an honest link that repairs a backlog looks the same for that long.
+TEST(HardTimes, RelaysThatAcknowledgeAndDropGetNoBatchAcceptedAfterThreeSeconds) {
   const DrawnNetwork id("a-r1 a-r2 a-r3 r1-b r2-b r3-b");
+  for (Duration quiet = 0ms; quiet <= 3200ms; quiet += 100ms) {
+    StreamMesh mesh(id.network(), id.session());
+    trickle(mesh, 1s);
+    for (const char* relay : {"r1", "r2"}) mesh.misbehave(id[relay], Misbehaviour::kDrop);
+    const Instant broken = mesh.mesh.time.now();
+    mesh.mesh.time.run_for(quiet);
+    EXPECT_LE(accept_until_refused(mesh), broken + 3s) << quiet / 1ms;
+    EXPECT_LE(mesh.mesh.time.now(), broken + quiet + 6s) << quiet / 1ms;
+  }
+}
+
+TEST(HardTimes, OneSuchRelayKeepsNoBatchWaiting) {
+  const DrawnNetwork id("a-r1 a-r2 r1-b r2-b");
   StreamMesh mesh(id.network(), id.session());
   trickle(mesh, 1s);
-  for (const char* relay : {"r1", "r2"}) mesh.misbehave(id[relay], Misbehaviour::kDrop);
-  const int64_t ms = ms_until_refused(mesh);
-  EXPECT_LE(ms, 6000);
-  known_bug("the refusal is late", [&] { EXPECT_LE(ms, 3000) << "the refusal is late"; });
+  mesh.misbehave(id["r1"], Misbehaviour::kDrop);
+  for (int batch = 0; batch < 50; ++batch) {
+    EXPECT_FALSE(mesh.sender().endpoint->is_in_doubt(mesh.session.to));
+    trickle(mesh, 200ms);
+  }
 }
 
 TEST(HardTimes, AnIdleSessionSendsNothingAcrossACutThatBrokeThreeSecondsAgo) {

@@ -51,6 +51,23 @@ class ManyPeers : public ::testing::Test {
   size_t count(SessionState state) {
     return std::ranges::count(banks_.front()->sessions(), state, &protocol::SessionReport::state);
   }
+  /// Brings each session a batch as a gateway's API would, and waits until each is accepted or refused.
+  size_t batches_refused(Duration limit) {
+    std::set<NodeId> waiting;
+    for (const char& peer : kPeers) waiting.insert(id_[{&peer, 1}]);
+    size_t refused = 0;
+    const auto is_answered = [&](NodeId peer) {
+      if (banks_.front()->is_in_doubt(peer)) return false;
+      refused += banks_.front()->state(peer) == SessionState::kInfeasible ? 1 : 0;
+      return true;
+    };
+    for (Duration waited{}; !waiting.empty() && waited <= limit; waited += 5ms) {
+      std::erase_if(waiting, is_answered);
+      run_for(5ms);
+    }
+    EXPECT_EQ(waiting.size(), 0U);
+    return refused;
+  }
   size_t sessions_that_have_sent() {
     return std::ranges::count_if(banks_.front()->sessions(), [](auto& session) { return session.generations > 0; });
   }
@@ -100,6 +117,26 @@ TEST_F(ManyPeers, AndUnderASecondIfARelayHasFailed) {
   EXPECT_EQ(sessions_that_have_sent(), kPeers.size());
 }
 
+TEST_F(ManyPeers, NoFirstBatchIsAcceptedForACutThatBrokeThreeSecondsAgo) {
+  constexpr size_t kCutOff = 10;
+  for (const int relay : {1, 2}) pause(relay, kCutOff);
+  run_for(3s);
+  EXPECT_EQ(batches_refused(3s), kCutOff);
+}
+
+TEST_F(ManyPeers, AFirstBatchWaitsForOneCheckAndNotTwo) {
+  EXPECT_EQ(batches_refused(30ms), 0U);
+  write_to_each();
+  run_for(1ms);
+  EXPECT_EQ(batches_refused(0ms), 0U);
+}
+
+TEST_F(ManyPeers, AFailureWithinZRefusesNoFirstBatch) {
+  pause(1, 10);
+  run_for(3s);
+  EXPECT_EQ(batches_refused(1s), 0U);
+}
+
 TEST_F(ManyPeers, AnIdleSessionLearnsOfABrokenCutInTime) {
   constexpr size_t kCutOff = 10;
   for (const int relay : {1, 2}) pause(relay, kCutOff);
@@ -107,7 +144,7 @@ TEST_F(ManyPeers, AnIdleSessionLearnsOfABrokenCutInTime) {
   const size_t in_time = count(SessionState::kInfeasible);
   run_for(15s);
   EXPECT_EQ(count(SessionState::kInfeasible), kCutOff);
-  known_bug("the refusal is late", [&] { EXPECT_EQ(in_time, kCutOff) << "the refusal is late"; });
+  known_bug("its status is late", [&] { EXPECT_EQ(in_time, kCutOff) << "its status is late"; });
 }
 
 }  // namespace

@@ -18,12 +18,13 @@ struct Outbound {
   }
   /// An attacker who moves can spoil every check, so the wait is for two rounds of traces. If those find more than z
   /// failures, it lasts until tests can hold the batches themselves.
-  [[nodiscard]] bool awaits_check() const {
+  [[nodiscard]] bool is_checking() const {
     constexpr Duration kTwoRounds = 700ms;
     constexpr Duration kLongest = 1500ms;
     const Duration wait = standing.exceeded_since ? kLongest : std::min(kTwoRounds + 2 * routes.round_trip(), kLongest);
-    return checking_since && context.now() < *checking_since + wait;
+    return check_due && context.now() < *check_due + wait;
   }
+  [[nodiscard]] bool awaits_check() const { return is_checking() && context.now() >= check_due; }
   [[nodiscard]] double reserved_mbps() const { return book->as_reserved().mbps; }
 
   Services& services;
@@ -35,9 +36,9 @@ struct Outbound {
   BackOff full_surplus{10s, 10min};  ///< Keeps a standby session on its full plan after any trouble.
   TopUpGuard topped_up;
   SessionReport totals;
-  Instant written;                        ///< When the source last wrote.
-  std::optional<Instant> checking_since;  ///< Its routes, before it sends after an idle time.
-  Task on_write = [] {};                  ///< Called just before the source writes.
+  Instant written;                   ///< When the source last wrote.
+  std::optional<Instant> check_due;  ///< From when batches wait for the check that follows an idle time.
+  Task on_write = [] {};             ///< Called just before the source writes.
 };
 
 }  // namespace relaymesh::protocol

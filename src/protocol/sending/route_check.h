@@ -14,8 +14,11 @@ class RouteCheck {
   void trace();
   /// It counts as a check. Batches have waited for it already, as when a member has failed.
   void on_handshake() { passed_ = session_.context.now(); }
-  /// Something is to be sent after an idle time. Unless a check has passed lately, the session awaits one.
+  /// Something is to be sent, and nothing is in flight. Unless the session has sent or passed a check lately, one
+  /// begins.
   void before_sending();
+  /// When that last happened.
+  [[nodiscard]] Instant began() const { return began_; }
   /// Called when that hold ends early.
   Task on_passed = [] {};
 
@@ -33,7 +36,8 @@ class RouteCheck {
 
   Outbound& session_;
   Task review_routes_;
-  std::optional<Instant> passed_;
+  Instant passed_;
+  Instant began_;
   Timer timer_;
   Lifetime lifetime_;
 };

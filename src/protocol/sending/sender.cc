@@ -13,6 +13,9 @@ constexpr Duration kBusyFor = 3s;
 /// For this long after an idle check, the session follows up on what it finds.
 constexpr Duration kFollowUpFor = 1500ms;
 constexpr Duration kWordInterval = 320ms;
+/// Long enough to prove a failure of links that still acknowledge. A hold that is never proved must not keep batches
+/// out of the spool.
+constexpr Duration kLongestDoubt = 6s;
 
 }  // namespace
 
@@ -27,9 +30,7 @@ Sender::Sender(Services& services, PlanningTurns& turns, const network::Session&
       survey_timer_(context_.runtime,
                     [this] { turns_.run_or_wait(survey_timer_, Haste::kIdle, [this] { on_survey_timer(); }); }) {
   session_.written = checked_ = context_.now() - kBusyFor;
-  session_.on_write = [this] {
-    if (!is_busy()) route_check_.before_sending();
-  };
+  session_.on_write = [this] { check_if_idle(); };
   route_check_.on_passed = [this] {
     if (transmitter_) transmitter_->wake();
   };
@@ -220,6 +221,18 @@ void Sender::review_for_check() {
   if (session_.routes.review(book().session(), book().usual_cost())) caller_.poll();
 }
 
+void Sender::check_if_idle() {
+  if (!has_work()) route_check_.before_sending();
+}
+
+bool Sender::is_in_doubt() {
+  const Standing& standing = session_.standing;
+  if (!transmitter_ || caller_.peer_is_down() || standing.state == SessionState::kInfeasible) return false;
+  check_if_idle();
+  return session_.awaits_check() ||
+         (standing.holds_batches && standing.exceeded_since > context_.now() - kLongestDoubt);
+}
+
 void Sender::survey() {
   if (is_busy()) survey_timer_.set_by(std::max(context_.now(), surveyed_ + kWordInterval));
 }
@@ -257,7 +270,9 @@ Hold Sender::held_by() const {
   return transmitter_ && !caller_.peer_is_down() ? transmitter_->held_by() : Hold::kPeer;
 }
 
-bool Sender::is_busy() const { return has_work() || context_.now() - session_.written < kBusyFor; }
+bool Sender::is_busy() const {
+  return has_work() || context_.now() - std::max(session_.written, route_check_.began()) < kBusyFor;
+}
 
 void Sender::on_ack(const wire::Ack& ack) {
   transmitter_->on_ack(ack);

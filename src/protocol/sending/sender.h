@@ -33,7 +33,10 @@ class Sender final : private Caller::Listener {
   /// only one at a time.
   void survey();
 
-  /// Whether it has sent lately, so that a failure is its concern at once.
+  /// See `Endpoint::is_in_doubt`.
+  bool is_in_doubt();
+
+  /// Whether it has sent lately or is about to, so that a failure is its concern at once.
   [[nodiscard]] bool is_busy() const;
   [[nodiscard]] uint64_t stream_bytes() const { return session_.totals.stream_bytes; }
   [[nodiscard]] const Standing& standing() const { return session_.standing; }
@@ -64,6 +67,7 @@ class Sender final : private Caller::Listener {
   void review_routes();
   void review_standing();
   void review_for_check();
+  void check_if_idle();
   void on_survey_timer();
   void seek_word();
   void announce_state();
