@@ -237,6 +237,29 @@ TEST(Feasibility, AGatewayThatStartedBehindABrokenCutSendsSoonAfterTheRepair) {
   }
 }
 
+/// Links between them fail a test while one end still lives, and no test can reach them afterwards.
+TEST(Feasibility, ACutIsRefusedThoughItsDeadRelaysAreNeighbours) {
+  for (uint64_t seed = 1; seed <= 2; ++seed) {
+    const DrawnNetwork id(
+        "a-r0$ a-r3 a-r4 a-r5 a-r6$ a-r9 b-r0 b-r2$ b-r4 b-r7$ b-r9 r0-r5 r0-r8 r0-r9 r2-r3$ r2-r5 r2-r7 r2-r8 r2-r9 "
+        "r3-r4 "
+        "r3-r6 r3-r7 r3-r8 r4-r7 r4-r8 r4-r9 r5-r6 r5-r9 r6-r8 r6-r9 r7-r8 r7-r9 r8-r9");
+    network::Session session = id.session();
+    session.z = 2;
+    StreamMesh mesh(id.network(), session, {}, seed, PacketFaults{});
+    for (int round = 0; round < 4; ++round) {
+      trickle(mesh, 2500ms);
+      for (const char* relay : {"r4", "r9", "r7"}) {
+        mesh.kill(id[relay]);
+        trickle(mesh, 2s);
+      }
+      trickle(mesh, 1s);
+      ASSERT_EQ(mesh.report().state, SessionState::kInfeasible) << "seed " << seed << ", round " << round;
+      for (const char* relay : {"r4", "r9", "r7"}) mesh.start(id[relay]);
+    }
+  }
+}
+
 /// Those that the session goes through while it keeps three routes of this rate busy.
 std::vector<SessionState> states_on_links_of(double mbps, uint64_t batch_bytes) {
   const DrawnNetwork drawn(kThreeRelays, mbps);

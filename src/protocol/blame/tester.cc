@@ -115,24 +115,27 @@ void Tester::begin_round() {
   // A congested mesh skips most rounds, except for links that an end sees to be out. That end answers for them at once.
   const bool is_whole = !health_.is_congested() || context_.now() >= last_round_ + kLongestGap / 4;
   if (is_whole) last_round_ = context_.now();
-  // The same links are tested in each round: the oldest failures, of those that tests can still reach.
-  std::vector<std::tuple<bool, Instant, LinkEnds>> links;
+  // The same links are tested in each round: the oldest failures, of those that tests still reach. The rest take turns,
+  // or some that no test can reach would keep the places for ever.
+  std::erase_if(last_turns_, [&](const auto& entry) { return !wanted_.contains(entry.first); });
+  std::vector<std::tuple<bool, Instant, Instant, LinkEnds>> links;
   std::set<NodeId> entered;
   for (const auto& [link, peer] : wanted_) {
     const LinkRecord* record = health_.find(link);
     if (record == nullptr || !(is_whole || record->is_reported() || record->unacknowledged_tests() > 0)) continue;
     entered.insert(link.to);
     const bool is_fresh = record->fails_tests() && context_.now() < record->failed() + 2 * kLeastGap;
-    links.emplace_back(!is_fresh, record->failing_since(), link);
+    links.emplace_back(!is_fresh, is_fresh ? Instant() : last_turns_[link], record->failing_since(), link);
   }
   std::ranges::sort(links);
   std::map<NodeId, uint32_t> tests_into;
   std::set<NodeId> explored;
-  for (const auto& [is_stale, since, link] : links) {
+  for (const auto& [is_stale, last_turn, since, link] : links) {
     // A link out of a dead relay cannot be reached, and a few into it are enough to show that it is. With none
     // into it under test, only those out of it can clear it.
     if (!fails_tests(link) && is_closed(link.from) && entered.contains(link.from)) continue;
     if (is_closed(link.to) && ++tests_into[link.to] > health_.most_bad() + 2) continue;
+    last_turns_[link] = context_.now();
     if (!is_urgent_ && was_probed_lately(link)) continue;
     const NodeId peer = wanted_.at(link);
     schedule(link, {peer, context_.now()});

@@ -70,6 +70,7 @@ class Tester {
   PlanningTurns& turns_;
   std::map<LinkEnds, Test> tests_;  ///< That are yet to be sent.
   std::map<LinkEnds, NodeId> wanted_;
+  std::map<LinkEnds, Instant> last_turns_;  ///< Of the wanted links, in a round.
   std::map<NodeId, BackOff> explored_;
   std::vector<Probe> probes_;  ///< That are yet to be traced.
   size_t outstanding_ = 0;
