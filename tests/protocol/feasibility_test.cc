@@ -4,16 +4,13 @@
 
 #include "protocol/blame/health.h"
 #include "protocol/drawn_network.h"
-#include "support/known_bug.h"
 
 namespace relaymesh::testing {
 namespace {
 
 using network::FailureUnit;
 using protocol::SessionState;
-using ::testing::AnyOf;
 using ::testing::Contains;
-using ::testing::Each;
 using ::testing::IsEmpty;
 using ::testing::Not;
 
@@ -280,16 +277,9 @@ TEST(Feasibility, NorAreLinksOfThirtyTwoKilobits) {
   for (const double mbps : {0.032, 0.048}) EXPECT_THAT(states_on_links_of(mbps, 80'000), IsEmpty()) << mbps;
 }
 
-TEST(Feasibility, OnLinksOfSixteenKilobitsThePeerIsUpAndNothingIsRefused) {
-  for (const double mbps : {0.016, 0.024}) {
-    EXPECT_THAT(states_on_links_of(mbps, 80'000), Each(AnyOf(SessionState::kProtected, SessionState::kDegraded)))
-        << mbps;
-  }
-}
-
 TEST(Feasibility, LinksOfTenKilobitsAreNoFailure) {
-  const std::vector<SessionState> states = states_on_links_of(0.01, 80'000);
-  known_bug("its state changed", [&] { EXPECT_EQ(states.size(), 0U) << "its state changed"; });
+  for (const double mbps : {0.01, 0.012, 0.016, 0.024})
+    EXPECT_THAT(states_on_links_of(mbps, 80'000), IsEmpty()) << mbps;
 }
 
 }  // namespace

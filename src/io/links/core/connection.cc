@@ -13,6 +13,8 @@ namespace {
 constexpr double kPaceShare = 0.98;
 /// The most that leaves at once after a pause. A busy link is woken for two thirds of it.
 constexpr Duration kBurstTime = 3ms;
+/// On a slow link one datagram is a long burst. What follows it waits here, since a queue on the path may not hold it.
+constexpr Duration kLongestBurst = 50ms;
 /// What the kernel cuts up in one call.
 constexpr size_t kMostSegments = 64;
 constexpr size_t kEthernetBytes = 1500;
@@ -149,6 +151,10 @@ Instant Connection::control_at() const {
   return std::max({wanted, control_sent_ + kLeastControlGap, account_.controls.holds_at(0)});
 }
 
+Instant Connection::path_clears_at() const {
+  return pacer_.holds_at(burst_bytes() - bytes_per_second(terms_.mbps) * to_seconds(kLongestBurst));
+}
+
 Instant Connection::wake_at() const {
   if (ending_) return Instant::max();
   Instant when = control_at();
@@ -159,7 +165,7 @@ Instant Connection::wake_at() const {
     when = std::min(when, std::max(paced(repair->range.size()), account_.repairs.holds_at(0)));
   }
   if (const uint64_t bytes = sendable_bytes(); bytes > 0) when = std::min(when, paced(bytes));
-  return when;
+  return std::max(when, path_clears_at());
 }
 
 Instant Connection::needs_input_at() const {
@@ -177,6 +183,7 @@ std::optional<Datagrams> Connection::poll(Instant now) {
   check_progress(now);
   if (ending_) return std::nullopt;
   pacer_.reset(now, rate_.rate(), burst_bytes());
+  if (now < path_clears_at()) return std::nullopt;
   const std::optional<SendWindow::Repair> repair = out_.next_repair();
   // An acknowledgement cannot say which sending of a repair came, so it takes pings to count their loss.
   const bool counts = repair && repair_bytes_since_ping_ >= RateControl::least_count_bytes(datagram_bytes()) &&

@@ -128,6 +128,7 @@ class Connection {
   void end(std::string reason, bool malformed = false);
 
   [[nodiscard]] Instant control_at() const;
+  [[nodiscard]] Instant path_clears_at() const;
   [[nodiscard]] Duration patience() const;
   [[nodiscard]] Duration longest_ack_delay(Instant now) const;
   /// How far the other node has worked through the stream.
