@@ -198,6 +198,19 @@ TEST(Connection, KeepsItsRateAndItsDatagramsAtFifteenPercentLoss) {
   EXPECT_TRUE(link.drain());
 }
 
+TEST(Connection, GoesOnWhenEvenSafeDatagramsSilentlyVanish) {
+  for (const size_t mtu : {576, 1000}) {
+    TwoEnds link(200);
+    link.run(500ms, 5);
+    link.ways[0].mtu = mtu;
+    link.run(3s, 5);
+    EXPECT_TRUE(link.drain(200ms));
+    link.ways[0].mtu = 1500;
+    link.run(10s, 5);
+    EXPECT_EQ(link.end(0).mtu().datagram_bytes(), 1472);
+  }
+}
+
 TEST(Connection, FindsTheNewSizeWhenLargeDatagramsSilentlyVanish) {
   for (const double mbps : {0.5, 100.0}) {
     TwoEnds link(200);

@@ -26,7 +26,7 @@ void PathMtu::set_interface_mtu(size_t mtu) {
 }
 
 void PathMtu::on_lost_twice(size_t bytes, Instant now) {
-  if (bytes > safe_bytes() && bytes <= size_ && now >= trusted_until_) doubted_size_ = std::max(doubted_size_, bytes);
+  if (bytes > kLeastMtu - ip_udp_bytes_ && bytes <= size_ && now >= trusted_until_) doubted_size_ = std::max(doubted_size_, bytes);
 }
 
 void PathMtu::on_acknowledged(size_t largest, Duration timeout, Instant now) {
@@ -38,7 +38,7 @@ void PathMtu::on_acknowledged(size_t largest, Duration timeout, Instant now) {
     if (++failed_tests_ < kTestsToFallBack) return;
     failed_size_ = doubted_size_;
     suspect_until_ = now + kUnsegmentedFor;
-    size_ = safe_bytes();
+    size_ = doubted_size_ > safe_bytes() ? safe_bytes() : kLeastMtu - ip_udp_bytes_;
     search_gap_ = kFirstSearchGap;
     search(now);
   }

@@ -23,7 +23,7 @@ class PathMtu {
 
   [[nodiscard]] size_t datagram_bytes() const { return size_; }
   [[nodiscard]] bool segments(Instant now) const { return size_ < failed_size_ || now >= suspect_until_; }
-  [[nodiscard]] size_t safe_bytes() const { return std::min(kSafeDatagramBytes, ceiling_); }
+  [[nodiscard]] size_t safe_bytes() const { return std::min(kSafeDatagramBytes, size_); }
   /// A test ends only with an acknowledgement.
   [[nodiscard]] bool testing() const { return doubted_size_ > 0; }
   /// Whether data had better go in safe datagrams, one by one, until the tests end.
