@@ -173,7 +173,15 @@ void Health::on_draining(NodeId relay, bool is_draining) {
   on_change();
 }
 
+bool Health::has_been_absent(NodeId bank, Instant since) const {
+  const auto found = banks_.find(bank);
+  return found == banks_.end() || found->second.returned > since ||
+         runtime_.now() - found->second.heard >= kLastingSilence;
+}
+
 void Health::heard_from(NodeId bank) {
+  if (has_been_absent(bank, runtime_.now())) banks_[bank].returned = runtime_.now();
+  banks_[bank].heard = runtime_.now();
   bool has_closed = false;
   for (auto& [link, record] : links_into(records_, bank))
     has_closed = record.on_bank_heard(runtime_.now()) || has_closed;

@@ -35,6 +35,9 @@ class Health {
 
   /// An outage of the last link to a bank is held against that link only once the bank is heard by another way.
   void heard_from(NodeId bank);
+  /// Whether it has gone unheard in every way for a while, up to some moment since then. Bad relays may spoil every
+  /// answer to a poll, and still let traces through.
+  [[nodiscard]] bool has_been_absent(NodeId bank, Instant since) const;
   /// The bank itself was down.
   void excuse_links_to(NodeId bank);
   [[nodiscard]] bool wants_word_from(NodeId bank) const;
@@ -79,6 +82,11 @@ class Health {
     bool stale = true;
   };
 
+  struct Presence {
+    Instant heard;
+    Instant returned;
+  };
+
   /// Null if it is not in service.
   LinkRecord* record_of(LinkEnds link);
   [[nodiscard]] planner::Conditions closures(const LinkFilter& counts) const;
@@ -96,6 +104,7 @@ class Health {
   Task changed_;
   LinkRecords records_;
   std::map<NodeId, Instant> crossed_;
+  std::map<NodeId, Presence> banks_;
   std::set<NodeId> draining_;
   Suspects suspects_;
   Congestion congestion_;

@@ -131,7 +131,8 @@ void Caller::heard() {
   tries_ = 0;
   try_timer_.cancel();
   // If the bank was only cut off from some links, the next audit finds them again.
-  if (peer_is_down_ || (was_silent && !confirmed_)) services_.health.excuse_links_to(peer_);
+  const bool was_away = peer_is_down_ && services_.health.has_been_absent(peer_, first_try_);
+  if (was_away || (was_silent && !confirmed_)) services_.health.excuse_links_to(peer_);
   services_.health.heard_from(peer_);
   if (std::exchange(peer_is_down_, false)) listener_.on_presence();
 }
