@@ -330,8 +330,10 @@ class EndpointCore final : public Endpoint, private Site {
     for (const auto& [peer, sender] : senders_) {
       if (!only_busy || sender->is_busy()) sender->review(only_busy ? learned_ : context_.now());
       if (sender->awaits_its_turn()) idle_review_timer_.set_within(kLateReviewDelay);
-      for (const LinkId id : sender->standing().to_restore.closed_links)
-        wanted.try_emplace({context_.network().link(id).from, context_.network().link(id).to}, peer);
+      for (const auto* links : {&sender->standing().to_restore.closed_links, &sender->standing().to_bear_out}) {
+        for (const LinkId id : *links)
+          wanted.try_emplace({context_.network().link(id).from, context_.network().link(id).to}, peer);
+      }
       is_urgent = is_urgent || sender->standing().exceeded_since;
     }
     tester_.set_wanted(std::move(wanted), is_urgent);

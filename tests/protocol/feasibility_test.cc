@@ -234,6 +234,18 @@ TEST(Feasibility, AGatewayThatStartedBehindABrokenCutSendsSoonAfterTheRepair) {
   }
 }
 
+TEST(Feasibility, ADeadSpareRelayDoesNotHideACut) {
+  for (const char* spares : {"r1-r7$ r7-r4$", "r1-r7$ r7-r4$ r1-r8$ r8-r4$ r2-r8$ r8-r5$"}) {
+    DrawnMesh mesh(DrawnNetwork(std::string("a-r1 a-r2 a-r3 r1-r4 r2-r5 r3-r6 r4-b r5-b r6-b b-r8 ") + spares));
+    mesh.kill_all({"r8", "r7", "r4"});
+    mesh.kill(mesh.id["r5"]);
+    trickle(mesh, 3s);
+    EXPECT_EQ(mesh.report().state, SessionState::kInfeasible) << spares;
+    mesh.start(mesh.id["r4"]);
+    EXPECT_TRUE(mesh.drain(2s)) << spares;
+  }
+}
+
 /// Links between them fail a test while one end still lives, and no test can reach them afterwards.
 TEST(Feasibility, ACutIsRefusedThoughItsDeadRelaysAreNeighbours) {
   for (uint64_t seed = 1; seed <= 2; ++seed) {

@@ -174,6 +174,14 @@ class Trial {
                                }));
   }
 
+  /// Whether the cut condition fails without these relays and some `more` of the faults.
+  [[nodiscard]] bool can_break(const std::set<Relays>& faults, const Relays& out, uint32_t more) const {
+    return !survives(out, session_.z) || (more > 0 && std::ranges::any_of(faults, [&](Relays worse) {
+                                            worse.insert(out.begin(), out.end());
+                                            return can_break(faults, worse, more - 1);
+                                          }));
+  }
+
   void judge(StreamMesh& mesh, const Relays& dead) {
     Relays out = dead;
     out.insert(retired_.begin(), retired_.end());
@@ -190,7 +198,9 @@ class Trial {
       EXPECT_THAT((std::array{state, mesh.report().state}), ::testing::Each(::testing::Ne(SessionState::kInfeasible)))
           << story_;
     } else if (survives(out, 0)) {
-      EXPECT_TRUE(delivers || state == SessionState::kInfeasible)
+      // It may deliver only if z of the faults break the cut by themselves, or liars hide each other.
+      const bool may_deliver = lies_.size() > 1 || can_break(faults, retired_, session_.z);
+      EXPECT_TRUE((delivers && may_deliver) || state == SessionState::kInfeasible)
           << "neither, but " << node::name_of(state) << ": " << story_;
     } else {
       EXPECT_THAT(state, ::testing::AnyOf(SessionState::kInfeasible, SessionState::kPeerDown))

@@ -145,6 +145,25 @@ std::set<LinkId> links_that_break(const network::Network& network, const planner
   return arriving < plan.source_symbols ? links : std::set<LinkId>{};
 }
 
+/// On each route that tests leave open, the first link that seems to fail. A spare may be known to be dead only by
+/// report, and yet be the one way round a link that was tested.
+std::set<LinkId> untested_failures(const planner::PricedGraph& whole, const network::Session& session,
+                                   const planner::Conditions& failures, const planner::Conditions& tested) {
+  const planner::SessionGraph graph(whole, session.policy);
+  planner::RouteQuery query{session.from, session.to, session.z + 1, session.unit};
+  query.heeds_price = false;
+  std::set<LinkId> links;
+  for (const planner::Route& route : disjoint_routes(planner::PricedGraph(*graph, tested), query)) {
+    for (size_t hop = 1; hop < route.size(); ++hop) {
+      const LinkId id = *whole.network().find_link(route[hop - 1], route[hop]);
+      if (!failures.closed_links.contains(id)) continue;
+      links.insert(id);
+      break;
+    }
+  }
+  return links;
+}
+
 }  // namespace
 
 Shortfall find_shortfall(const planner::PricedGraph& whole, const network::Session& session,
@@ -181,7 +200,10 @@ Standing assess(const planner::PricedGraph& whole, const Situation& situation, c
   planner::Conditions tested = health.tested(was_proved ? Instant() : *standing.exceeded_since);
   const Shortfall borne_out = tested.closed_links.size() > session.z ? shortfall_of(tested) : Shortfall{};
   standing.holds_batches = borne_out.exceeds_surplus;
-  if (!standing.holds_batches) return standing;
+  if (!standing.holds_batches) {
+    standing.to_bear_out = untested_failures(serving ? *serving : whole, session, health.conditions(), tested);
+    return standing;
+  }
   if (situation.peer_is_down) {
     for (const LinkId id : network.links_to(session.to)) tested.closed_links.erase(id);
     if (!exceeds(tested)) {

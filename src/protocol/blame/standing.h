@@ -22,6 +22,8 @@ struct Standing {
   SessionState state = SessionState::kProtected;  ///< Never `kPeerDown`.
   bool holds_batches = false;
   planner::Conditions to_restore;
+  /// Other links that seem to fail, without whose tests those of `to_restore` would prove nothing.
+  std::set<LinkId> to_bear_out;
   std::optional<Instant> exceeded_since;
   /// It refused for links into a peer that then went down, so no test could clear them. They hold batches until one
   /// does, and refuse them again if they still fail once the peer is back.

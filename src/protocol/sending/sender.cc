@@ -49,6 +49,7 @@ void Sender::on_new_map(const network::Session& session) {
 /// Links are numbered afresh in each map. A refusal stands until the failures are assessed on this one.
 void Sender::leave_old_map() {
   session_.standing.to_restore = {};
+  session_.standing.to_bear_out = {};
   stage_ = Stage::kPlans;
   assessed_version_ = 0;
 }
