@@ -269,6 +269,22 @@ TEST(Feasibility, ACutIsRefusedThoughItsDeadRelaysAreNeighbours) {
   }
 }
 
+TEST(Feasibility, ASessionCatchesUpSoonByItsFastRouteThoughItsSlowOneStaysOut) {
+  const DrawnNetwork id("a-r1 r1-b a-r2 r2-b");
+  std::vector<network::Link> links = id.network().links();
+  for (network::Link& link : links) link.latency_ms = link.from == id["r2"] || link.to == id["r2"] ? 80 : 5;
+  StreamMesh mesh({id.network().nodes(), links, {}}, id.session());
+  trickle(mesh, 3s);
+  mesh.process(id["r2"]).pause();
+  mesh.kill(id["r1"]);
+  for (int batch = 0; batch < 40; ++batch) {
+    mesh.offer(3000);
+    mesh.mesh.time.run_for(50ms);
+  }
+  mesh.start(id["r1"]);
+  EXPECT_TRUE(mesh.drain(2s));
+}
+
 /// Those that the session goes through while it keeps three routes of this rate busy.
 std::vector<SessionState> states_on_links_of(double mbps, uint64_t batch_bytes) {
   const DrawnNetwork drawn(kThreeRelays, mbps);

@@ -63,9 +63,12 @@ bool ControlRoutes::review(const network::Session& session, double usual_cost) {
   routes_ = std::move(routes);
   behind_since_.assign(routes_.size(), {});
   round_trip_ = {};
-  for (const wire::Route& route : routes_)
-    round_trip_ =
-        std::max(round_trip_, 2 * latency_of(context.network(), route) + time_behind_frames(context.network(), route));
+  least_latency_ = wire::kMaxWait;
+  for (const wire::Route& route : routes_) {
+    const Duration latency = latency_of(context.network(), route);
+    round_trip_ = std::max(round_trip_, 2 * latency + time_behind_frames(context.network(), route));
+    least_latency_ = std::min(least_latency_, latency);
+  }
   return true;
 }
 

@@ -15,7 +15,10 @@ class ControlRoutes {
   /// For the given try, from zero. Later tries use every disjoint route there is: the likeliest, then random ones, by
   /// turns.
   [[nodiscard]] std::vector<wire::Route> for_try(uint32_t tries) const;
+  /// Of the slowest, which may be the only one that works.
   [[nodiscard]] Duration round_trip() const { return round_trip_; }
+  /// Of the fastest, one way.
+  [[nodiscard]] Duration least_latency() const { return least_latency_; }
 
   /// Moves off closed links, and then off doubtful ones too. Returns whether the routes changed.
   bool review(const network::Session& session, double usual_cost);
@@ -35,6 +38,7 @@ class ControlRoutes {
   std::vector<std::optional<Instant>> behind_since_;
   double usual_cost_ = 1;
   Duration round_trip_{};
+  Duration least_latency_{};
   uint64_t newest_nonce_ = 0;
   std::optional<uint64_t> reviewed_version_;
   bool detoured_ = false;

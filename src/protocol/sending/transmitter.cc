@@ -301,7 +301,7 @@ void Transmitter::on_ack(const wire::Ack& ack) {
   const Instant now = context_.now();
   const uint64_t unconsumed = stream_.window_bytes();
   const uint64_t load = load_bytes();
-  if (const auto landing = stream_.acknowledge(ack, now, session_.routes.round_trip() / 2)) {
+  if (const auto landing = stream_.acknowledge(ack, now, session_.routes.least_latency())) {
     const Delay delay{landing->sent, now - landing->expected};
     landed_ = now;
     recovery_.on_arrival(now - landing->sent, now - landing->first_expected);
