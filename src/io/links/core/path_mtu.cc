@@ -26,7 +26,8 @@ void PathMtu::set_interface_mtu(size_t mtu) {
 }
 
 void PathMtu::on_lost_twice(size_t bytes, Instant now) {
-  if (bytes > kLeastMtu - ip_udp_bytes_ && bytes <= size_ && now >= trusted_until_) doubted_size_ = std::max(doubted_size_, bytes);
+  if (bytes > kLeastMtu - ip_udp_bytes_ && bytes <= size_ && now >= trusted_until_)
+    doubted_size_ = std::max(doubted_size_, bytes);
 }
 
 void PathMtu::on_acknowledged(size_t largest, Duration timeout, Instant now) {
