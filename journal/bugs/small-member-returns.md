@@ -7,4 +7,5 @@
 - **Test:** `Ailing.AlsoWhileItIsAway`.
 - **Cost:** In a group of over three, a small member also limits the shards that it does not hold.
 - **Wrong guess:** That the size alone would do. A batch was taken if it fitted the free space, so it must now fit the size too. Lowering what the receiver announces as free broke `Room.ABatchThatThePeersDiskCouldNeverTakeIsRefusedAtOnce`.
+- **A second tester** (a model), on groups, found that this did nothing where the other disks had over 86 GiB free, since the limit was then not sent at all (`LargestBatch.IsToldThoughAnyBatchWouldFitWhatIsFree`).
 - **What is left:** Adding a smaller member while such a batch is pending has the same effect, until that member is removed or stopped.

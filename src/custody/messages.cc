@@ -139,7 +139,7 @@ Bytes encode(const Progress& progress, const Epoch& usual) {
       write(value.varint(progress.seq - progress.mark.seq), progress.mark.collected, usual);
     });
   }
-  if (progress.largest_batch.now < kMaxBatchBytes) {
+  if (progress.largest_batch.fits() < kMaxBatchBytes) {
     write_extension(writer, kLargestBatchTag, [&](Writer& value) {
       value.varint(progress.largest_batch.now).varint(progress.largest_batch.ever);
     });

@@ -25,8 +25,7 @@ tl::unexpected<Refusal> refuse_spool_full(std::string_view peer) {
 }
 
 Outcome<void> check_fits_disk(uint64_t bytes, const LargestBatch& largest, std::string_view whose) {
-  // In a group, the smallest disk may be one that is away, and has no say in what is free now.
-  if (bytes <= std::min(largest.now, largest.ever)) return {};
+  if (bytes <= largest.fits()) return {};
   if (bytes <= largest.ever || largest.ever < kLeastUsefulRoomBytes) {
     return refuse(Code::kSpoolFull,
                   "the disk of {} is too full for a batch of over {} bytes. Try again once it has more space", whose,

@@ -92,7 +92,7 @@ void Sender::ask_head(std::function<void(const HeadAnswer&)> answered) {
 }
 
 bool Sender::may_have_news() const {
-  return is_streaming() && (book_.collected() < book_.last() || largest_batch_.now < kMaxBatchBytes);
+  return is_streaming() && (book_.collected() < book_.last() || largest_batch_.fits() < kMaxBatchBytes);
 }
 
 void Sender::refresh(Task task) {

@@ -52,6 +52,9 @@ struct LargestBatch {
   uint64_t now = kMaxBatchBytes;
   /// If they held nothing.
   uint64_t ever = kMaxBatchBytes;
+
+  /// In a group, the smallest disk may be one that is away, and has no say in what is free now.
+  [[nodiscard]] uint64_t fits() const { return std::min(now, ever); }
 };
 
 struct Refusal {

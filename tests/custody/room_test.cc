@@ -1,3 +1,4 @@
+#include "custody/messages.h"
 #include "custody/two_banks.h"
 
 namespace relaymesh::testing {
@@ -191,6 +192,12 @@ TEST_F(Room, ABatchThatThePeersDiskCouldNeverTakeIsRefusedAtOnce) {
   EXPECT_THAT(put_sized("b", 300'000), HasReceipt(1));
   give_disk(beta, 2'000'000);
   EXPECT_THAT(put_sized("a", 600'000), HasReceipt(2));
+}
+
+/// As when the smallest member of a group is away.
+TEST(LargestBatch, IsToldThoughAnyBatchWouldFitWhatIsFree) {
+  const Bytes told = encode(custody::Progress{.largest_batch = {.ever = 200'000'000}});
+  EXPECT_EQ(custody::decode_progress(told).value().largest_batch.ever, 200'000'000);
 }
 
 TEST_F(Room, ABatchThatWouldFitButForAnotherProgramsFilesOnlyWaits) {
