@@ -42,3 +42,33 @@ One run of the later build had [a thin generation](bugs/thin-at-the-close.md). T
 | p99, s | 0.49 (0.35 to 4.3) | 2.7 (1.8 to 8.1) |
 | Longest stall, s | 1.1 (1.0 to 1.4) | 6.2 (4.0 to 7.2) |
 | Bill, of three copies | 0.492 (0.490 to 0.497) | 0.486 (0.483 to 0.506) |
+
+## Links that keep what they hold
+
+Hostile `close` at 6 Gbit/s for 15 s, in memory, with `97de52a` and `70f35ee` in turn on such a machine. The later one has other fixes too, which were not measured apart.
+Each cell is before, and after. The rate runs to the last receipt. Seeds from 926 ran on a busier host, and the later run of 926 waited 111 s for its processors.
+
+| Seed | Gbit/s | Bill, of three copies | p99, s | Longest stall, s |
+|---|---|---|---|---|
+| 921 | 4.62, 4.71 | 0.518, 0.504 | 10.6, 2.2 | 7.0, 4.2 |
+| 922 | 5.02, 5.10 | 0.515, 0.509 | 4.4, 3.6 | 5.9, 6.8 |
+| 923 | 4.98, 4.67 | 0.525, 0.520 | 4.0, 4.5 | 6.0, 6.9 |
+| 924 | 5.01, 4.40 | 0.517, 0.513 | 4.9, 6.5 | 6.1, 6.8 |
+| 925 | 4.83, 4.71 | 0.509, 0.509 | 3.2, 5.3 | 4.5, 7.0 |
+| 926 | 4.23, 3.61 | 0.525, 0.516 | 12.0, 14.9 | 9.5, 6.6 |
+| 927 | 4.66, 4.21 | 0.522, 0.514 | 9.4, 7.5 | 4.9, 11.8 |
+| 928 | 4.55, 4.69 | 0.516, 0.511 | 8.9, 10.2 | 12.9, 10.6 |
+| 929 | 4.88, 4.42 | 0.516, 0.523 | 7.2, 12.1 | 6.7, 8.5 |
+| 930 | 4.77, 4.61 | 0.527, 0.529 | 10.8, 9.9 | 8.4, 5.0 |
+| 931 | 4.55, 4.79 | 0.526, 0.516 | 11.8, 9.6 | 5.1, 8.4 |
+| 932 | 4.59, 5.01 | 0.518, 0.515 | 9.0, 8.1 | 4.9, 6.5 |
+| 933 | 5.22, 5.26 | 0.518, 0.517 | 8.0, 7.6 | 4.7, 6.9 |
+| 934 | 5.16, 5.33 | 0.515, 0.515 | 2.6, 2.7 | 5.1, 3.7 |
+| 935 | 4.59, 4.74 | 0.509, 0.512 | 6.9, 6.8 | 11.2, 3.4 |
+| **Median** | 4.77, 4.71 | 0.518, 0.515 | 8.0, 7.5 | 6.0, 6.8 |
+
+All 30 runs passed, with every batch acknowledged, no thin generation and no honest relay named. So they show no cost beyond the spread, and cannot show that thin generations have become rarer.
+The stalls are no shorter, so the crawling link was not their main cause. One run of each build closed a link for want of repairs, and two of the later one replaced a link. Whether an attacker was at either end was not recorded.
+
+On four cores of a machine at a load of 400, `close` at 3 Gbit/s carried 15 Mbit/s, and failed. Its links moved 807 times. Once the mesh was up none was replaced, and one closed after 30 s of silence.
+No honest relay was named, but 80 generations were thin, and the lab gave up reading two batches that had receipts, which it calls lost.

@@ -7,5 +7,6 @@
 - **Fix.** Audits of an overflow have a gap of their own, of 150 ms. The session now leaves at 2.7 s, with the queue a third full.
 - **Test.** `SlowestRoute.LosesNoSymbolsThoughItAloneIsUnderTheReserve`.
 - **Cost.** A relay that fakes filling marks can draw seven audits a second from a busy session.
-- **What is left.** Marks travel with the frames that a link passes, so one that carries under a tenth of its share is heard too seldom.
-  `SlowestRoute.NorThoughItCarriesATwelfthOfItsShare` is expected to fail.
+- **What is left.** Marks travel with the frames that a link passes, so one that carries a small part of its share is heard too seldom.
+  `SlowestRoute.NorThoughItCarriesATwelfthOfItsShare` is expected to fail, and no fix was tried. In a sweep of sessions of 50, 250 and 600 Mbit/s, none shed once the route carried 40% of its share.
+  The two larger shed nothing at 20%, and all shed at 8%.

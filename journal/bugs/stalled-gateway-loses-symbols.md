@@ -8,4 +8,5 @@
   Nothing is resent on a timeout within 100 ms of a landing.
 - **Test.** `HardTimes.AGatewayThatStallsForFifteenSecondsLosesNoSymbols`, now on the real link's core too. `Connection.EndsAtBothEndsWhenEitherDirectionStaysDark` and
   `Queues.KeepWhatIsForAReceiverThatPausesForLonger` have the new limit on both sides, and so has the ideal link of virtual time.
+- **Rerun.** With a gateway of `small` paused for 15 s in the lab, five links closed before, and none does now.
 - **Cost.** A dead neighbour's link and queue keep their memory, and send five pings a second, for 20 s more.

@@ -16,3 +16,4 @@
 - **Test.** `ReportTest.ALaterAttackExcusesOnlyTheSymbolsThatItSeized`.
 - **The stalls.** In most of those over 2 s, a generation was lost, and the plans had more than z faults. A congested sender waits twice the usual
   lateness and 2 s more, up to 10 s, before it resends.
+  They are [as long as before](../cost-of-the-fixes.md#links-that-keep-what-they-hold).
