@@ -24,6 +24,7 @@ struct SendOptions {
   std::string peer;
   std::vector<std::string> files;
   std::string id;
+  std::string name;
   std::string after;
   double wait_seconds = 600;
   bool no_wait = false;
@@ -33,6 +34,7 @@ struct SendOptions {
 /// The batches to submit, with every fault found before anything is sent.
 Result<std::vector<bank::Submission>> plan_submissions(const SendOptions& options) {
   if (!options.id.empty() && options.files.size() > 1) return fail("--id names one batch: give it one file");
+  if (!options.name.empty() && options.files.size() > 1) return fail("--name names one batch: give it one file");
   std::vector<bank::Submission> submissions;
   std::set<std::string> ids;
   for (const fs::path file : options.files) {
@@ -42,7 +44,7 @@ Result<std::vector<bank::Submission>> plan_submissions(const SendOptions& option
     }
     const std::string id = options.id.empty() ? file.filename().string() : options.id;
     if (!ids.insert(id).second) return fail("two files are named {}, and a name is a batch's id: rename one", id);
-    submissions.push_back({.peer = options.peer, .id = id, .file = file});
+    submissions.push_back({.peer = options.peer, .id = id, .file = file, .name = options.name});
   }
   return submissions;
 }
@@ -247,6 +249,7 @@ void add_send(CLI::App& app) {
   command.add_option("PEER", options->peer, "The receiving bank")->required();
   command.add_option("FILE", options->files, "Each is one batch, and they arrive in this order")->required();
   command.add_option("--id", options->id, "The batch's id, instead of the file's name");
+  command.add_option("--name", options->name, "What the peer calls the file, instead of the id");
   command.add_option("--after", options->after, "Send only behind the batch with this id")->type_name("ID");
   CLI::Option* wait = command.add_option("--wait", options->wait_seconds, "How long to wait for each receipt")
                           ->check(CLI::Range(0.0, 1e6).description(""))

@@ -3,6 +3,7 @@
 #include "cli/commands.h"
 #include "cli/progress.h"
 #include "cli/text_table.h"
+#include "custody/books.h"
 #include "custody/salvage.h"
 #include "custody/store_check.h"
 #include "group/copy.h"
@@ -44,25 +45,38 @@ struct Stored {
   bool is_followers = false;
 };
 
+struct Stores {
+  std::vector<Stored> copies;
+  /// Those whose copy here is missing or may be behind, by the two members that hold them.
+  std::map<std::pair<group::MemberId, group::MemberId>, std::vector<group::ShardId>> held_by_others;
+};
+
+bool has_no_peer(store::Disk& copy) {
+  const auto books = custody::Books::load_journal(copy, std::make_shared<store::Segments>());
+  return books && !(*books)->owner().empty() && (*books)->all().empty();
+}
+
 /// A lone gateway's store, or a member's copies of its shards' stores.
-Result<std::vector<Stored>> open_stores(const std::filesystem::path& data_dir) {
+Result<Stores> open_stores(const std::filesystem::path& data_dir) {
   std::error_code ignored;
   std::filesystem::path folder = data_dir;
   for (const std::string_view name : {node::kGroupFolder, node::kLoneFolder}) {
     if (std::filesystem::is_directory(data_dir / name, ignored)) folder = data_dir / name;
   }
   RM_ASSIGN(const store::DiskPtr disk, store::open_directory(folder));
-  if (!std::filesystem::is_regular_file(folder / group::kPledgesName, ignored)) return std::vector<Stored>{{disk}};
+  if (!std::filesystem::is_regular_file(folder / group::kPledgesName, ignored)) return Stores{.copies = {{disk}}};
   RM_ASSIGN(const group::Pledges pledges, group::read_pledges(*disk));
-  std::vector<Stored> copies;
+  Stores stores;
   for (group::ShardId shard = 0; shard < group::kShards; ++shard) {
     const group::Pledge& pledge = pledges.shards.at(shard);
     const store::DiskPtr copy = group::Copy::folder(disk, shard, pledge.copy);
     RM_ASSIGN(const std::vector<std::string> files, copy->list());
-    // A shard with no peer has no store.
-    if (!files.empty()) copies.push_back({copy, shard, pledge.stamp == group::Term{}});
+    const bool is_followers = pledge.stamp == group::Term{};
+    if (!files.empty()) stores.copies.push_back({copy, shard, is_followers});
+    if ((is_followers || !pledge.record.is_held_by(pledges.self)) && !has_no_peer(*copy))
+      stores.held_by_others[std::minmax(pledge.record.owner, pledge.record.second)].push_back(shard);
   }
-  return copies;
+  return stores;
 }
 
 /// One shard's failure does not keep the others from being read.
@@ -75,7 +89,7 @@ Status for_each(const std::vector<Stored>& stores, const std::function<Status(co
 }
 
 Status salvage(const std::filesystem::path& data_dir, const std::filesystem::path& folder) {
-  RM_ASSIGN(const std::vector<Stored> stores, open_stores(data_dir));
+  RM_ASSIGN(const Stores stores, open_stores(data_dir));
   RM_ASSIGN(const store::DiskPtr to, store::open_directory(folder));
   RM_ASSIGN(const std::vector<std::string> present, to->list());
   if (!present.empty()) return fail("{} is in the way. Name a new folder", to->path_of(present.front()));
@@ -90,10 +104,22 @@ Status salvage(const std::filesystem::path& data_dir, const std::filesystem::pat
                one.file ? "saved as " + *one.file : "not saved: " + one.file.error().message);
     if (!one.file) lost += one.last_seq - one.first_seq + 1;
   };
-  RM_TRY(for_each(stores, [&](const Stored& stored) { return custody::salvage(*stored.disk, *to, print); }));
-  if (lost > 0)
-    return fail("batches that could not be saved: {}. Every other uncollected one is in {}", lost, folder.string());
-  return {};
+  const Status read =
+      for_each(stores.copies, [&](const Stored& stored) { return custody::salvage(*stored.disk, *to, print); });
+  std::vector<std::string> gaps;
+  if (!read) gaps.push_back(read.error().message);
+  for (const auto& [holders, shards] : stores.held_by_others) {
+    const std::string whose =
+        holders.first == 0 ? "the other members" : fmt::format("members {} and {}", holders.first, holders.second);
+    gaps.push_back(
+        fmt::format("this member may lack batches of shards that it did not hold ({}). Salvage those from {}",
+                    fmt::join(shards, ", "), whose));
+  }
+  if (lost > 0) {
+    const std::string rest = gaps.empty() ? ". Every other uncollected one is in " + folder.string() : "";
+    gaps.push_back(fmt::format("batches that could not be saved: {}{}", lost, rest));
+  }
+  return gaps.empty() ? Status() : fail("{}", fmt::join(gaps, "\n"));
 }
 
 Status check_one(const Stored& stored) {
@@ -114,8 +140,8 @@ Status check_one(const Stored& stored) {
 }
 
 Status check(const std::filesystem::path& data_dir) {
-  RM_ASSIGN(const std::vector<Stored> stores, open_stores(data_dir));
-  RM_TRY(for_each(stores, check_one));
+  RM_ASSIGN(const Stores stores, open_stores(data_dir));
+  RM_TRY(for_each(stores.copies, check_one));
   fmt::print("Every record and every batch is sound.\n");
   return {};
 }
@@ -138,7 +164,7 @@ void add_store(CLI::App& app) {
       *store.add_subcommand("salvage", "Copy the sound, uncollected batches of a damaged store to files");
   saving.footer(
       "It prints each batch's id and file, changes nothing in the store, and exits with status 1 if any is left "
-      "out.\n\n"
+      "out, or may be.\n\n"
       "Example:\n"
       "  relaymesh store salvage /var/lib/relaymesh/gateway saved > saved.txt");
   const auto folder = std::make_shared<std::string>();

@@ -255,8 +255,15 @@ Outcome<void> Outbox::check_same(uint64_t seq, const Label& label) const {
   const Label& known = book_.chain().at(seq).label;
   if (known == label) return {};
   if (!is_cut_off()) RM_TRY(check_current());
-  return refuse(Code::kIdConflict, "batch {} to {} has this name and {}. Give this one a new name", seq, book_.peer(),
-                known.sha256 == label.sha256 ? "another file name" : "other bytes");
+  if (known.sha256 != label.sha256) {
+    return refuse(Code::kIdConflict, "batch {} to {} has this name and other bytes. Give this one a new name", seq,
+                  book_.peer());
+  }
+  return refuse(
+      Code::kIdConflict,
+      "batch {} to {} has this name, these bytes and another file name. If this is that batch, repeat it with {}. "
+      "A new name would deliver the bytes again",
+      seq, book_.peer(), known.name.empty() ? "no file name" : fmt::format("the file name {:?}", known.name));
 }
 
 Outcome<Label> Outbox::number(Incoming& incoming) {

@@ -7,6 +7,12 @@ namespace {
 
 constexpr const char* kDraftName = ".unfinished";
 
+std::string for_file_name(std::string_view peer) {
+  std::string name;
+  for (const char c : peer) name += c == '/' ? "%2F" : c == '%' ? "%25" : std::string(1, c);
+  return name;
+}
+
 /// For one book. Its calls fail only if the folder does.
 class Salvager {
  public:
@@ -77,7 +83,7 @@ class Salvager {
     }
     RM_TRY(draft->sync());
     const std::string name =
-        fmt::format("{}-{}-{:012}", book_.side() == Side::kOutbox ? "to" : "from", book_.peer(), seq);
+        fmt::format("{}-{}-{:012}", book_.side() == Side::kOutbox ? "to" : "from", for_file_name(book_.peer()), seq);
     RM_TRY(folder_.rename(kDraftName, name));
     return end(name);
   }

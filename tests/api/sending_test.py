@@ -77,6 +77,13 @@ class SendingTest(TwoBanks):
         self.b.start()
         self.assertEqual(repeat.wait(PATIENCE_S), 0)
 
+    def test_a_batch_with_a_file_name_can_be_sent_again(self) -> None:
+        self.send("EOD.csv~1", b"pay", "--header", "Batch-Name: EOD%201.csv")
+        again = ["send", "bank-b", str(self.file("saved", b"pay")), "--id", "EOD.csv~1"]
+        self.assertIn('repeat it with the file name "EOD 1.csv"', self.a.command(*again, status=1))
+        self.assertIn("as batch 1", self.a.command(*again, "--name", "EOD 1.csv"))
+        self.assertEqual(self.delivered(), ["EOD.csv~1"])
+
     def test_a_batch_in_doubt_is_not_called_stored(self) -> None:
         self.fork_with({"pay": b"100"})
         self.assertIn("pay is in doubt", self.a.command("send", "bank-b", self.file("pay", b"100"), status=1))

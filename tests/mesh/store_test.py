@@ -55,6 +55,11 @@ class StoreTest(MeshTest):
         lab.gateway("a.1").send("b", "payments", batch)
         members = [node for name, node in lab.nodes().items() if name.startswith("b.")]
         self.assertIn("in use by another process", self.refusal("store", "check", members[0]["data_dir"]))
+
+        def has_every_copy(member: str) -> bool:
+            shards = lab.gateway(member).request("GET", "/v1/group").json()["shards"]
+            return all(shard.get("copies") == 3 for shard in shards)
+        eventually(lambda: all(map(has_every_copy, ("b.1", "b.2", "b.3"))), "each member has a copy of each shard")
         lab.fault("pause", "b")
         lab.fault("kill", "b")
         eventually(lambda: not any(is_running(node["pid"]) for node in members), "the members end")
@@ -65,6 +70,9 @@ class StoreTest(MeshTest):
         saved = self.folder() / "saved"
         self.assertIn('Batch 1 from a, "payments": saved', relaymesh("store", "salvage", holders[0], saved).stdout)
         self.assertEqual([file.read_bytes() for file in saved.iterdir()], [batch])
+        for follower in reports.keys() - holders:
+            self.assertRegex(self.refusal("store", "salvage", follower, self.folder() / "behind"),
+                             r"may lack batches.*members \d and \d")
         for segment in (holders[0] / "group").glob("*.data-*"):
             os.truncate(segment, 1000)
         self.assertIn('Batch 1 from a, "payments"', self.refusal("store", "check", holders[0]))
