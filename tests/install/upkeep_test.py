@@ -21,7 +21,9 @@ class UpkeepTest(PageTest):
             # Every connection to the coordinator is new, so this rests on the new token and authority.
             self.await_whole_mesh()
             self.on("bank-b", "echo late > late.txt; relaymesh send bank-a late.txt --json > /mnt/handover/late.json")
+            self.on("bank-b", "cd /var/lib/relaymesh; mkdir -p gateway.damaged/ledger/of-an-earlier-restore")
             self.follow("backing-up", "Restoring")
+            self.assertNotIn("of-an-earlier-restore", self.on("bank-b", "ls /var/lib/relaymesh/gateway/ledger"))
             self.await_whole_mesh()
 
         with self.under(*FROM_A):
