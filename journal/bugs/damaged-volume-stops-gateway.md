@@ -5,4 +5,4 @@
 - **Cause:** volumes were read as received batches are, whose loss fails the store.
 - **Fix:** only the page of that volume is refused, and the gateway logs `store_damaged`. A peer learns the names of the later volumes. A member's store still fails, so that a sound copy takes over.
 - **Test:** `Vault.ADamagedVolumeCostsOnlyItsOwnReceiptsAndNames`.
-- **Cost:** none. A wiped sender cannot learn the names in that volume or before it, since both disks have then lost them.
+- **Cost:** none. A wiped sender cannot learn the names in that volume or before it, so it [stops as forked](damaged-vault-doubles-repeats.md).

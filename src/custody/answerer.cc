@@ -37,8 +37,8 @@ std::vector<Collection> earlier_of(std::vector<Collection> dates, const std::vec
 
 /// Of a History or a Chain.
 template <typename Names, typename Collections>
-Bytes answer_from(const Names& chain, const Collections& collections, const std::vector<Collection>& senders_dates,
-                  Duration now, uint64_t after, uint64_t through) {
+NamesAnswer answer_from(const Names& chain, const Collections& collections,
+                        const std::vector<Collection>& senders_dates, Duration now, uint64_t after, uint64_t through) {
   // With a collection of its own.
   constexpr size_t kLabelBytesBesideNames = 54;
   uint64_t seq = std::max(after, chain.base().seq);
@@ -53,7 +53,7 @@ Bytes answer_from(const Names& chain, const Collections& collections, const std:
   answer.collections = earlier_of(collections_within(collections, answer.start.seq, end),
                                   collections_within(senders_dates, answer.start.seq, end));
   for (Collection& collection : answer.collections) collection.at = std::min(collection.at - now, Duration());
-  return encode(answer);
+  return answer;
 }
 
 }  // namespace
@@ -118,13 +118,17 @@ void Answerer::start_next() {
 void Answerer::answer_names(const NamesQuestion& question) {
   const uint64_t after = std::min(question.after, durable_);
   const uint64_t through = std::min(question.through, durable_);
+  const bool is_forgotten = after < book_.chain().base().seq;
   const auto answer = [=, this](const Chain* stretch) {
     const Duration now = context_.clock();
-    finish(stretch != nullptr
-               ? answer_from(*stretch, forgotten_.collections(), book_.senders_dates(), now, after, through)
-               : answer_from(book_.chain(), book_.collections(), book_.senders_dates(), now, after, through));
+    NamesAnswer names =
+        stretch != nullptr
+            ? answer_from(*stretch, forgotten_.collections(), book_.senders_dates(), now, after, through)
+            : answer_from(book_.chain(), book_.collections(), book_.senders_dates(), now, after, through);
+    names.follows_damage = is_forgotten && forgotten_.met_damage();
+    finish(encode(names));
   };
-  if (after >= book_.chain().base().seq) return answer(nullptr);
+  if (!is_forgotten) return answer(nullptr);
   charge(forgotten_.find(through > after ? after + 1 : after, context_.clock() - question.within, answer));
 }
 

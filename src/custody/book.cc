@@ -131,13 +131,23 @@ void Book::attach(uint64_t seq, store::PayloadPtr payload) {
   disk_bytes_ += store::disk_bytes_of(history_.at(seq).payload->extents()) - store::disk_bytes_of(replaced->extents());
 }
 
-void Book::note_losses(const store::Segments& segments) {
-  if (part_ && segments.has_lost(part_->payload->extents())) drop_part();
-  if (side_ == Side::kInbox) return;
-  for (uint64_t seq = collected() + 1; seq <= last(); ++seq) {
-    const store::PayloadPtr payload = history_.at(seq).payload;
-    if (payload && segments.has_lost(payload->extents())) note_unreadable(seq);
+bool Book::note_losses(const store::Segments& segments) {
+  bool has_losses = false;
+  const auto is_lost = [&](const store::PayloadPtr& payload) {
+    const bool lost = payload && segments.has_lost(payload->extents());
+    has_losses = has_losses || lost;
+    return lost;
+  };
+  if (part_ && is_lost(part_->payload)) drop_part();
+  for (uint64_t seq = expired() + 1; seq <= last(); ++seq) {
+    if (is_lost(history_.at(seq).payload) && seq > collected()) note_unreadable(seq);
   }
+  return has_losses || std::ranges::any_of(vault_.volumes(), is_lost, &Volume::payload);
+}
+
+std::optional<uint64_t> Book::first_unreadable() const {
+  const auto first = unreadable_.upper_bound(collected());
+  return first != unreadable_.end() ? std::optional(*first) : std::nullopt;
 }
 
 void Book::unarchive(uint64_t first) {

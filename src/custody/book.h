@@ -114,8 +114,10 @@ class Book {
   void attach(uint64_t seq, store::PayloadPtr payload);
   /// Its bytes stay, and are tried again after a restart: this is not stored.
   void note_unreadable(uint64_t seq) { unreadable_.insert(seq); }
-  /// Follows a survey that found segments missing or short.
-  void note_losses(const store::Segments& segments);
+  /// The first such batch that is not collected.
+  [[nodiscard]] std::optional<uint64_t> first_unreadable() const;
+  /// Follows a survey that found segments missing or short. Returns whether they held anything of this book's.
+  bool note_losses(const store::Segments& segments);
   void truncate(const Checkpoint& last);
   void add_head(const SignedHead& head);
   /// For an inbox. It takes the place of those that a refill had to sign before it came.

@@ -259,6 +259,10 @@ void Book::replay_part(Reader& reader) {
   part.check = reader.array<sizeof(LinkCheck)>();
   part.chunks = reader.varint((part.bytes - 1) / store::kChunkBytes);
   part.midstate = reader.array<sizeof(part.midstate)>();
+  // Release 0.3.0 could leave out the drop before a part that starts again, which alone lists all its chunks.
+  Reader whole = reader;
+  read_extents(whole, part.chunks * store::kChunkBytes);
+  if (whole.finished()) drop_part();
   part.payload = part_ ? part_->payload : std::make_shared<store::Payload>(history_.shelf().segments());
   const size_t had = part.payload->extents().size();
   if (!reader.require(part.chunks > had)) return;

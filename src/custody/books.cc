@@ -64,6 +64,27 @@ Result<std::unique_ptr<Books>> Books::load(store::Disk& disk, const std::shared_
   return books;
 }
 
+Status Books::survey(store::Disk& disk) {
+  store::Segments& segments = *shelf_.segments();
+  RM_TRY(segments.survey(disk));
+  if (!segments.loss()) return {};
+  // A page of names holds the places of all its batches, even of those that have since expired or moved.
+  for (Book& book : books_) {
+    if (book.note_losses(segments)) loss_ = segments.loss();
+  }
+  if (shelf_.failure()) loss_ = segments.loss();
+  return {};
+}
+
+uint64_t Books::lasting_bytes() const {
+  uint64_t bytes = 0;
+  for (const Book& book : books_) {
+    bytes += book.vault().bytes();
+    for (const Slice& slice : book.chain().slices()) bytes += slice.bytes;
+  }
+  return bytes;
+}
+
 void Books::replay(RecordKind kind, RecordReader record) {
   Reader& reader = record.fields;
   if (kind == RecordKind::kOwner) {

@@ -28,6 +28,13 @@ class Books : public store::Journaled {
   /// What was wrong with one of the journal's files, which the other made good.
   [[nodiscard]] const std::optional<Error>& journal_damage() const { return journal_damage_; }
 
+  /// Blocks. Surveys the segments, and has each book note what it has lost.
+  Status survey(store::Disk& disk);
+  /// The first segment that was found missing or short, unless nothing was lost with those.
+  [[nodiscard]] const std::optional<Error>& loss() const { return loss_; }
+  /// What the archived names and the vaults take of the segments.
+  [[nodiscard]] uint64_t lasting_bytes() const;
+
   /// Opens it if it is new. The reference lasts.
   Book& book(Side side, const std::string& peer);
   [[nodiscard]] const std::deque<Book>& all() const { return books_; }
@@ -52,6 +59,7 @@ class Books : public store::Journaled {
   std::string owner_;
   bool was_torn_ = false;
   std::optional<Error> journal_damage_;
+  std::optional<Error> loss_;
   Duration clock_{};
   Duration clock_at_start_{};
   Writer changes_;

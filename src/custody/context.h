@@ -61,6 +61,8 @@ struct Context {
   std::function<bool()> is_isolated = [] { return false; };
   /// Whether the map has a session to this bank, or other stores may have.
   bool receives = false;
+  /// The books', as of the last tick.
+  uint64_t lasting_bytes = 0;
 
   [[nodiscard]] Duration clock() const { return runtime.now() - epoch; }
   [[nodiscard]] bool failed() const { return store->failure().has_value(); }

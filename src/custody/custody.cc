@@ -27,6 +27,7 @@ class GatewayCustody : public Custody {
                                   context_.runtime, std::move(disk), std::move(segments), *context_.books,
                                   [this] { report_trouble(); }, context_.commons->recent_bytes));
     context_.commons->stores.push_back(&context_);
+    context_.lasting_bytes = context_.books->lasting_bytes();
     context_.books->shelf().on_failure([this](const Error& error) { context_.store->fail_to_read(error); });
     open_sessions();
     tick_timer_.set_after(kTickInterval);
@@ -282,7 +283,7 @@ class GatewayCustody : public Custody {
                          .name = "store_damaged",
                          .reason = damage->message + ". The journal's other file is sound, so nothing is lost"});
     }
-    if (const std::optional<Error>& loss = context_.books->shelf().segments()->loss()) {
+    if (const std::optional<Error>& loss = context_.books->loss()) {
       context_.on_event({.level = Event::Level::kError,
                          .name = "store_damaged",
                          .reason = loss->message + ". `relaymesh store check` lists the batches that it held"});
@@ -346,6 +347,7 @@ class GatewayCustody : public Custody {
     age();
     if (context_.options.commons) leave_room_for_other_stores(context_);
     archiver_.tend_books();
+    context_.lasting_bytes = context_.books->lasting_bytes();
     holds_space_ ? context_.store->when_durable([] {}) : context_.store->tidy();
     for (auto& [to, outbox] : outboxes_) outbox.sender().tick();
     for (auto& [from, inbox] : inboxes_) inbox.tick();
@@ -380,12 +382,10 @@ Result<std::unique_ptr<Custody>> Custody::open(Runtime& runtime, store::DiskPtr 
                 books->owner(), name);
   }
   books->set_owner(name);
-  RM_TRY(segments->survey(*disk));
-  if (const std::optional<Error>& loss = segments->loss()) {
-    // Another member's copy of the store takes over.
-    if (options.commons) return fail("{}. {}", loss->message, store::kDamageAdvice);
-    for (Book& book : books->all()) book.note_losses(*segments);
-  }
+  RM_TRY(books->survey(*disk));
+  // Another member's copy of the store takes over.
+  if (const std::optional<Error>& loss = books->loss(); loss && options.commons)
+    return fail("{}. {}", loss->message, store::kDamageAdvice);
   const Instant epoch = runtime.now() - books->clock();
   auto custody = std::make_unique<GatewayCustody>(Context{.runtime = runtime,
                                                           .options = options,

@@ -5,6 +5,12 @@
 namespace relaymesh::custody {
 
 uint64_t ForgottenNames::find(uint64_t seq, Duration collected_since, const std::function<void(const Chain*)>& found) {
+  met_damage_ = false;
+  return search(seq, collected_since, found);
+}
+
+uint64_t ForgottenNames::search(uint64_t seq, Duration collected_since,
+                                const std::function<void(const Chain*)>& found) {
   const Vault& vault = book_.vault();
   // An earlier era may be of another chain.
   const uint64_t era = vault.era_after(book_.chain().base().seq);
@@ -26,7 +32,8 @@ uint64_t ForgottenNames::find(uint64_t seq, Duration collected_since, const std:
     return 0;
   }
   read_volume(context_, *closed, lifetime_.guard([=, this, last = closed->last](const Outcome<Bytes>& runs) {
-    if (!runs) return void(find(last + 1, collected_since, found));
+    met_damage_ = met_damage_ || !runs;
+    if (!runs) return void(search(last + 1, collected_since, found));
     names_ = read_names(*runs);
     era_ = era;
     give();

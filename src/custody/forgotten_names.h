@@ -15,15 +15,20 @@ class ForgottenNames {
   uint64_t find(uint64_t seq, Duration collected_since, const std::function<void(const Chain*)>& found);
   /// Those that date the stretch that was last found.
   [[nodiscard]] const std::vector<Collection>& collections() const { return names_.collections; }
+  /// Whether that search passed a volume that cannot be read.
+  [[nodiscard]] bool met_damage() const { return met_damage_; }
   /// Gives back the memory.
   void clear() { names_ = {}; }
 
  private:
+  uint64_t search(uint64_t seq, Duration collected_since, const std::function<void(const Chain*)>& found);
+
   Context& context_;
   const Book& book_;
   /// Of the volume that was read last, since the next call is likely to need it too.
   RunNames names_;
   uint64_t era_ = 0;
+  bool met_damage_ = false;
   Lifetime lifetime_;
 };
 

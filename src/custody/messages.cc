@@ -14,7 +14,7 @@ constexpr uint8_t kVersion = 2;
 
 enum ProgressTag : uint8_t { kMarkTag = 1, kLargestBatchTag = 2, kFullTag = 3, kCursorTag = 4, kChallengeTag = 5 };
 enum HeadAnswerTag : uint8_t { kSentTag = 1, kPartTag = 2, kAheadTag = 3 };
-enum NamesAnswerTag : uint8_t { kCollectionsTag = 1 };
+enum NamesAnswerTag : uint8_t { kCollectionsTag = 1, kFollowsDamageTag = 2 };
 enum BatchTag : uint8_t { kNameTag = 1, kFirstChunkTag = 2 };
 
 constexpr Duration kMostAge = 1000 * 366 * 24h;
@@ -236,6 +236,7 @@ Bytes encode(const NamesAnswer& answer) {
     for (const auto& [seq, at] : answer.collections)
       value.varint(seq - answer.start.seq).varint(std::min(-at, kMostAge).count());
   });
+  if (answer.follows_damage) write_extension(writer, kFollowsDamageTag, [](Writer&) {});
   return writer.take();
 }
 
@@ -243,6 +244,7 @@ std::optional<NamesAnswer> decode_names_answer(ByteView bytes) {
   Reader reader(bytes);
   NamesAnswer answer{.start = read_checkpoint(reader), .labels = read_list(reader, bytes.size(), read_label)};
   read_extensions(reader, [&](uint64_t tag, Reader& value) {
+    if (tag == kFollowsDamageTag) answer.follows_damage = true;
     while (tag == kCollectionsTag && value.ok() && value.remaining() > 0) {
       answer.collections.push_back(
           {answer.start.seq + value.varint(answer.labels.size()), -Duration(value.varint(kMostAge.count()))});

@@ -20,6 +20,9 @@ struct Progress {
   Cursor cursor;
   /// Each new number asks for an Echo.
   uint64_t challenge = 0;
+
+  /// As a receiver does that knows it has lost the bytes of an uncollected batch.
+  [[nodiscard]] bool withholds_receipts() const { return stored == Signed{}; }
 };
 
 /// The sender signs after each *run*, and the receiver finds room for a whole run or none of it, so a full inbox
@@ -93,6 +96,8 @@ struct NamesAnswer {
   std::vector<Label> labels;
   /// Of those that are collected, by a clock that reads zero as this is answered.
   std::vector<Collection> collections;
+  /// It starts later than asked because a volume of the vault cannot be read.
+  bool follows_damage = false;
 };
 
 inline constexpr size_t kFetchBytes = 32 * 1024;

@@ -192,7 +192,7 @@ void Receiver::commit(Duration patience) {
 
 void Receiver::publish(uint64_t seq, uint64_t collected) {
   if (seq <= durable_ && collected <= durable_collected_) return;
-  status_is_urgent_ |= seq > durable_;
+  status_is_urgent_ |= seq > durable_ || (progress_ && progress_->withholds_receipts());
   durable_ = seq;
   durable_collected_ = collected;
   status_timer_.set_within(0us);
@@ -201,7 +201,11 @@ void Receiver::publish(uint64_t seq, uint64_t collected) {
 
 const Progress& Receiver::progress() {
   Progress next = progress_.value_or(Progress{});
-  if (!progress_ || next.seq != durable_) {
+  if (book_.first_unreadable()) {
+    // Any head would vouch for that batch too.
+    next.seq = durable_;
+    next.stored = {};
+  } else if (!progress_ || next.seq != durable_ || next.withholds_receipts()) {
     next.seq = durable_;
     const SignedHead* head = book_.newest_head(durable_);
     const bool is_usable = head != nullptr && head->seq == durable_ &&
@@ -367,6 +371,12 @@ InboxStats Receiver::stats() const {
   if (standing_ == Standing::kStranger) stats.problem = stranger_cause(book_.peer());
   if (standing_ == Standing::kRemoved && stats.catching_up) {
     stats.problem = "the session has left the map, so this gateway cannot learn whether its disk has all that was sent";
+  }
+  if (const std::optional<uint64_t> lost = book_.first_unreadable()) {
+    stats.problem = fmt::format(
+        "this disk has lost the bytes of batch {}, so no receipt is given. Move the store aside for the sender to "
+        "refill, or collect that batch if it was read before",
+        *lost);
   }
   if (stats.full) stats.problem = "the inbox has no room for the next batch. Collect batches, or give it more space";
   return stats;

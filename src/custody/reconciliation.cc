@@ -59,6 +59,7 @@ void NameSurvey::take_page(const NamesQuestion& question, NamesAnswer page) {
   const uint64_t end = page.start.seq + page.labels.size();
   if (end < question.through && !page.labels.empty()) ask({.after = end, .through = question.through});
   asked_through_ = std::max(asked_through_, end);
+  if (page.follows_damage) hidden_through_ = std::max(hidden_through_, page.start.seq);
   for (Collection& collection : page.collections) collection.at += context_.clock();
   pages_.emplace(page.start.seq, std::move(page));
   advance();
@@ -101,6 +102,7 @@ Reconciliation::Reconciliation(const Book& ours, History& their, uint64_t their_
     : ours_(ours), theirs_(their), agreed_(last_agreement(ours.chain(), their)) {
   diverged_ = agreed_ ? *agreed_ < ours.receipted() : their.base().seq <= ours.receipted() || kinship.differs;
   uncollects_ = agreed_ && their_mark < *agreed_ && *agreed_ < ours.collected();
+  hidden_through_ = replaces() ? kinship.hidden_through : 0;
   // A chain that starts past this one vouches for no batch that was not compared.
   const uint64_t vouched = diverged_ ? ours.chain().base().seq : std::max(ours.collected(), kinship.same_through);
   unproven_ = !agreed_ && vouched < ours.receipted();
@@ -136,8 +138,14 @@ std::optional<Fork> Reconciliation::fork() const {
                              .had_receipt = leftover.seq <= ours_.receipted(),
                              .can_resend = leftover.can_resend});
   }
-  if (!diverged_ && fork.in_doubt.empty()) return std::nullopt;
-  if (diverged_ && agreed_ == theirs_.last()) {
+  if (!diverged_ && fork.in_doubt.empty() && hidden_through_ == 0) return std::nullopt;
+  if (!diverged_ && hidden_through_ > 0) {
+    fork.reason = fmt::format(
+        "the receiver's vault is damaged, so the ids of the batches through {} cannot be learned. Once this is "
+        "resolved, "
+        "a repeat of one of those is delivered again",
+        hidden_through_);
+  } else if (diverged_ && agreed_ == theirs_.last()) {
     fork.reason = "the receiver has lost batches that have receipts, and their bytes are not here either";
   } else if (diverged_) {
     fork.reason = "the receiver's chain contradicts receipts that this gateway holds";

@@ -30,6 +30,8 @@ class NameSurvey {
 
   /// When the names so far were collected, by the receiver's word and this gateway's clock.
   [[nodiscard]] const std::vector<Collection>& collections() const { return collections_; }
+  /// The last name that damage to the receiver's vault has kept back, or zero.
+  [[nodiscard]] uint64_t hidden_through() const { return hidden_through_; }
 
  private:
   void note_collection(Collection collection);
@@ -44,6 +46,7 @@ class NameSurvey {
   Duration began_at_;
   std::function<void(std::optional<History>)> done_;
   uint64_t asked_through_ = 0;
+  uint64_t hidden_through_ = 0;
   /// By where each starts.
   std::multiset<uint64_t> open_questions_;
   /// Those that have overtaken another.
@@ -58,6 +61,8 @@ class NameSurvey {
 struct Kinship {
   uint64_t same_through = 0;
   bool differs = false;
+  /// As `NameSurvey::hidden_through`.
+  uint64_t hidden_through = 0;
 };
 
 /// Sorts the outbox's batches by what the receiver's chain says of them. Neither may change while this lives.
@@ -97,6 +102,7 @@ class Reconciliation {
   bool unproven_ = false;
   /// The outbox would lose its mark, and have batches as collected that the receiver no longer signs for.
   bool uncollects_ = false;
+  uint64_t hidden_through_ = 0;
   std::vector<Leftover> leftovers_;
   /// Our bytes of batches that the receiver has too, by its numbers.
   std::map<uint64_t, store::PayloadPtr> delivered_;

@@ -1,10 +1,14 @@
 #include "custody/room.h"
 
+#include <bit>
+
 namespace relaymesh::custody {
 namespace {
 
 /// About what a batch's name and signatures take of the disk.
 constexpr uint64_t kRecordBytes = 256;
+/// Of the disk, for the gateway's files beside its store, such as the ledger, and for the file system's own.
+constexpr uint64_t kPartForOtherFiles = 64;
 
 uint64_t less(uint64_t amount, uint64_t part) { return amount - std::min(amount, part); }
 
@@ -29,6 +33,20 @@ uint64_t capacity(const Context& context) {
                    context.store->room_bytes();
   for (const Context* other : context.commons->stores) bytes += other != &context ? other->store->returning_bytes() : 0;
   return less(bytes, context.commons->promised_bytes);
+}
+
+/// What `capacity` would be if no other program used the disk.
+uint64_t most_capacity(const Context& context, uint64_t capacity) {
+  const uint64_t room = context.store->most_room_bytes();
+  uint64_t own = room / kPartForOtherFiles;
+  for (const Context* store : context.commons->stores) own += store->lasting_bytes + store->store->journal_room_bytes();
+  return std::clamp(capacity, less(room, own), room);
+}
+
+/// A little less, and the same while the journal grows a little.
+uint64_t steady(uint64_t bytes) {
+  const uint64_t step = std::bit_floor(bytes / 256 + 1);
+  return less(bytes / step, 1) * step;
 }
 
 /// A spool empties only into its peers' inboxes, so banks that send to each other could each wait for the other's to
@@ -169,10 +187,11 @@ LargestBatch largest_batch(const Context& context, Side side) {
     // A little under what an inbox admits, since the journal takes more as it grows.
     const uint64_t bytes =
         side == Side::kInbox ? disk / 4 * 3 : largest_share_of_spool(context, spool_capacity(context, disk, when));
-    return std::min(bytes, kMaxBatchBytes);
+    // A refusal names the second, and a batch of that size must then be taken.
+    return std::min(when == &LargestBatch::ever ? steady(bytes) : bytes, kMaxBatchBytes);
   };
-  return {largest(capacity(context), &LargestBatch::now),
-          largest(context.store->most_room_bytes(), &LargestBatch::ever)};
+  const uint64_t disk = capacity(context);
+  return {largest(disk, &LargestBatch::now), largest(most_capacity(context, disk), &LargestBatch::ever)};
 }
 
 uint64_t largest_share_of_spool(const Context& context, uint64_t limit) {

@@ -162,6 +162,7 @@ void Sender::take_progress() {
 
 void Sender::take_stored(const Progress& progress) {
   const uint64_t seq = progress.seq;
+  if (progress.withholds_receipts()) return;
   if (seq < std::max<uint64_t>(book_.receipted(), 1) || seq > std::max(durable_, link_->head.head.seq)) return;
   // A head that is signed again matters only if the one in the book no longer counts.
   const SignedHead* newest = book_.newest_head();
@@ -352,7 +353,8 @@ void Sender::tick() {
     link_->fetcher->advance();
     link_->fetcher->recall();
   }
-  const bool awaits_collection = link_->writer ? book_.collected() < book_.receipted() : forked();
+  const bool awaits_collection =
+      link_->writer ? book_.collected() < book_.receipted() || link_->progress.withholds_receipts() : forked();
   if (!awaits_collection || link_->polling || context_.runtime.now() < link_->next_poll) return;
   link_->poll_interval = std::min(2 * link_->poll_interval, kLongestPollInterval);
   poll();
@@ -375,6 +377,9 @@ OutboxStats Sender::stats() const {
   stats.peer_full = link_ && link_->progress.full && book_.receipted() < book_.last();
   stats.pending_bytes = book_.pending_bytes();
   stats.stored_bytes = book_.bytes().used();
+  if (link_ && link_->progress.seq > book_.receipted() && link_->progress.withholds_receipts())
+    stats.problem =
+        fmt::format("the store of {} has lost a batch, and gives no receipts until that is mended", book_.peer());
   if (standing_ == Standing::kStranger) stats.problem = stranger_cause(book_.peer());
   if (standing_ == Standing::kRemoved && stats.last_seq > stats.receipted_seq) {
     stats.problem = "the session has left the map. Its pending batches are delivered if it returns";

@@ -137,6 +137,7 @@ void Sender::survey(uint64_t after) {
       NameSurvey::Range{std::max(after, earliest), collected, through, context_.options.names_kept_for()},
       [this, is_whole = after <= earliest](std::optional<History> theirs) {
         link_->their_collections = link_->survey->collections();
+        if (link_->kinship) link_->kinship->hidden_through = link_->survey->hidden_through();
         link_->survey.reset();
         if (!theirs || theirs->head(theirs->last()) != link_->head.head) {
           return abort("the receiver's names do not lead to its head");

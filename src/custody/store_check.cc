@@ -106,13 +106,12 @@ Status verify_store(store::Disk& disk) {
 }
 
 Result<StoreReport> check_store(store::Disk& disk, size_t readers) {
-  const auto segments = std::make_shared<store::Segments>();
-  RM_ASSIGN(const std::unique_ptr<Books> books, Books::load(disk, segments));
+  RM_ASSIGN(const std::unique_ptr<Books> books, Books::load(disk, std::make_shared<store::Segments>()));
   if (books->owner().empty()) return fail("there is no {}. Name a gateway's data directory", disk.path_of("journal"));
   RM_ASSIGN(StoreReport report, check_books(disk, readers, *books));
   report.journal_damage = books->journal_damage();
-  const Status surveyed = segments->survey(disk);
-  report.fault = surveyed ? segments->loss() : surveyed.error();
+  const Status surveyed = books->survey(disk);
+  report.fault = surveyed ? books->loss() : surveyed.error();
   return report;
 }
 

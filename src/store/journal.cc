@@ -7,7 +7,7 @@
 namespace relaymesh::store {
 namespace {
 
-/// The second is absent from a store of an older version, and may be after a start on a full disk.
+/// The second is absent from a store of an older version. A start on a full disk may leave it out until there is room.
 constexpr std::array kNames{"journal", "second-journal"};
 constexpr std::array kDraftNames{"journal.new", "second-journal.new"};
 /// An empty file, made after the first journal, so that a lost journal is never taken for a fresh start.
@@ -22,8 +22,6 @@ constexpr uint32_t kFirstSaltedVersion = 3;
 /// After the salt comes the synced length, and its complement.
 constexpr size_t kSyncedLengthOffset = kMagic.size() + sizeof(kVersion) + sizeof(uint64_t);
 constexpr size_t kFrameHeaderBytes = 24;
-/// Kept ready after the journal's end, so that on a full disk the bank can still collect, and so make room.
-constexpr uint64_t kReservedBytes = 1024 * 1024;
 
 /// The body of the sound frame at this offset, if there is one.
 std::optional<Buffer> frame_at(const Buffer& file, size_t offset, uint64_t salt) {
@@ -117,9 +115,13 @@ Result<JournalContents> read_journal(Disk& disk) {
   const auto has = [&](const char* name) { return std::ranges::find(names, name) != names.end(); };
   const auto shows_use = [](const std::string& name) { return name == kMarkerName || segment_number(name); };
   if (!has(kNames[0]) && std::ranges::none_of(names, shows_use)) return JournalContents{};
-  Result<JournalContents> contents = fail("{} is missing from a store that has been used", disk.path_of(kNames[0]));
-  if (has(kNames[0])) contents = read_one(disk, kNames[0]);
-  if (has(kNames[1])) contents = better_of(std::move(contents), read_one(disk, kNames[1]));
+  const auto read = [&](const char* name) -> Result<JournalContents> {
+    return has(name) ? read_one(disk, name) : fail("{} is missing from a store that has been used", disk.path_of(name));
+  };
+  Result<JournalContents> contents = read(kNames[0]);
+  // A crash may come between the two renames of the first journal of this version.
+  const bool had_second = contents && contents->version == kVersion && has(kMarkerName) && !has(kDraftNames[1]);
+  if (has(kNames[1]) || had_second) contents = better_of(std::move(contents), read(kNames[1]));
   if (!contents) return fail("{}. {}", contents.error().message, kDamageAdvice);
   return contents;
 }

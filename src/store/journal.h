@@ -40,6 +40,9 @@ Result<JournalContents> read_journal(Disk& disk);
 /// One thread at a time. After a failure that is not a shortage, it must not be used again.
 class Journal {
  public:
+  /// Kept ready after each file's end, so that on a full disk the bank can still collect, and so make room.
+  static constexpr uint64_t kReservedBytes = 1024 * 1024;
+
   /// Durably replaces the directory's journal. A crash leaves the old one or the new. It takes no frame from one with
   /// another snapshot or time, whose blocks some file systems show again after a crash.
   static DiskResult<Journal> create(Disk& disk, ByteView snapshot, WallTime now = {});

@@ -37,6 +37,10 @@ std::optional<uint32_t> best_start_in_page(const Pieces& chunk) {
   return (offset_in_page(longest->data()) - size_of({chunk.begin(), longest})) % kPageBytes;
 }
 
+uint64_t reserve_bytes(uint64_t journal_bytes) {
+  return std::max(kReserveBytes, kReserveBytes / 2 + 2 * journal_bytes);
+}
+
 void run_all(std::vector<Task>& tasks) {
   for (const Task& task : std::exchange(tasks, {})) task();
 }
@@ -51,8 +55,9 @@ DiskResult<Journal> start_journal(Disk& disk, Journaled& state, WallTime now) {
   if (Result<Journal> resumed = Journal::resume(disk)) return std::move(*resumed);
   // What was just read may be in the kernel's memory only, after a kill or a failed sync. Writing it again is the
   // one sure way to make it durable.
-  state.take_changes();
   DiskResult<Journal> fresh = Journal::create(disk, state.snapshot(), now);
+  // The old journal still needs the changes that were made since it was read.
+  if (fresh) state.take_changes();
   if (!fresh && fresh.error().is_shortage) {
     if (Result<Journal> old = Journal::reuse(disk)) return std::move(*old);
   }
@@ -149,7 +154,11 @@ uint64_t Store::unclaimed_bytes() const { return free_bytes_ - std::min(free_byt
 
 uint64_t Store::room_bytes() const {
   const uint64_t bytes = unclaimed_bytes() + returning_bytes();
-  return bytes - std::min(bytes, std::max(kReserveBytes, kReserveBytes / 2 + 2 * journal_bytes_));
+  return bytes - std::min(bytes, reserve_bytes(journal_bytes_));
+}
+
+uint64_t Store::journal_room_bytes() const {
+  return 2 * (journal_bytes_ + Journal::kReservedBytes) + reserve_bytes(journal_bytes_) - kReserveBytes;
 }
 
 uint64_t Store::most_room_bytes() const { return std::max(disk_->size_bytes(), kReserveBytes) - kReserveBytes; }

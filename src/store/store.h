@@ -49,8 +49,10 @@ class Store {
   [[nodiscard]] uint64_t room_bytes() const;
   /// Of those, what the file system does not yet show as free.
   [[nodiscard]] uint64_t returning_bytes() const { return segments_->loose_bytes() + bytes_being_removed_; }
-  /// What `room_bytes` would be if nothing else were on the disk.
+  /// What `room_bytes` would be if the disk were empty.
   [[nodiscard]] uint64_t most_room_bytes() const;
+  /// What the journal takes of that.
+  [[nodiscard]] uint64_t journal_room_bytes() const;
   /// Whether so little is left that even chunks which were given room should wait.
   [[nodiscard]] bool is_full() const;
 

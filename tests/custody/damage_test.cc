@@ -2,6 +2,7 @@
 
 #include <ctime>
 
+#include "custody/books.h"
 #include "custody/salvage.h"
 #include "custody/store_check.h"
 #include "custody/two_banks.h"
@@ -29,6 +30,21 @@ class Damage : public ::testing::Test, public TwoBanks {
   static void flip_a_bit(SimulatedDisk::Image& image, const std::string& id) {
     const auto [segment, at] = find_batch(image, id);
     segment[at] ^= 1;
+  }
+
+  static constexpr size_t kLargeBytes = 20'000'000;
+
+  void deliver_most_of_a_large_batch() {
+    ASSERT_THAT(put_sized("large", kLargeBytes, 0s), IsNotYet());
+    ASSERT_TRUE(time.run_until([&] { return beta.disk.used_bytes() > kLargeBytes / 4 * 3; }, 1min));
+    channel.reset();
+    time.run_for(2s);
+    ASSERT_EQ(beta->inbox_stats(kAlpha).last_seq, 0);
+  }
+
+  void expect_the_large_batch() {
+    ASSERT_THAT(receipt("large"), HasReceipt(1));
+    EXPECT_TRUE(value_of(get(1)).bytes == content("large", kLargeBytes));
   }
 };
 
@@ -172,18 +188,130 @@ TEST_F(Damage, ASenderFetchesBackWhatAMissingSegmentHeld) {
 }
 
 TEST_F(Damage, AReceiverResumesNoBatchWhoseStartItHasLost) {
-  constexpr size_t kBytes = 20'000'000;
-  ASSERT_THAT(put_sized("large", kBytes, 0s), IsNotYet());
-  ASSERT_TRUE(time.run_until([&] { return beta.disk.used_bytes() > kBytes / 4 * 3; }, 1min));
-  channel.reset();
-  time.run_for(2s);
-  ASSERT_EQ(beta->inbox_stats(kAlpha).last_seq, 0);
+  deliver_most_of_a_large_batch();
   SimulatedDisk::Image image = beta.disk.snapshot();
   image.erase(store::segment_name(1));
   restart(beta, image);
   connect();
+  expect_the_large_batch();
+}
+
+TEST_F(Damage, APartThatIsDroppedAtAStartOnAFullDiskIsDroppedInTheJournalToo) {
+  deliver_most_of_a_large_batch();
+  SimulatedDisk::Image image = beta.disk.snapshot();
+  image.erase(store::segment_name(1));
+  beta.disk.restore(image);
+  beta.disk.set_capacity(beta.disk.used_bytes());
+  restart(beta);
+  beta.disk.set_capacity(1'000'000'000);
+  time.run_for(2s);
+  SimulatedDisk copy;
+  copy.restore(beta.disk.snapshot());
+  EXPECT_FALSE(custody::check_store(*copy.mount()).value().fault);
+  connect(5s);
   ASSERT_THAT(receipt("large"), HasReceipt(1));
-  EXPECT_TRUE(value_of(get(1)).bytes == content("large", kBytes));
+  restart(beta);
+  expect_the_large_batch();
+}
+
+TEST_F(Damage, AJournalOpensThoughItLacksTheDropOfAPart) {
+  deliver_most_of_a_large_batch();
+  kill(beta);
+  const SimulatedDisk::Image sound = beta.disk.snapshot();
+  for (const bool was_shorter : {false, true}) {
+    beta.disk.restore(sound);
+    const store::DiskPtr disk = beta.disk.mount();
+    const auto books = custody::Books::load(*disk, std::make_shared<store::Segments>()).value();
+    store::Journal journal = store::Journal::reuse(*disk).value();
+    custody::Book& book = books->all().front();
+    const custody::Book::Part part = book.part().value_or(custody::Book::Part{});
+    custody::Book::Part earlier = part;
+    if (was_shorter) earlier.chunks = 2;
+    book.drop_part();
+    book.save_part(earlier);
+    ASSERT_TRUE(journal.append(books->take_changes()));
+    book.drop_part();
+    books->take_changes();
+    book.save_part(part);
+    ASSERT_TRUE(journal.append(books->take_changes()));
+    ASSERT_TRUE(start(beta));
+    kill(beta);
+  }
+  restart(beta);
+  connect();
+  expect_the_large_batch();
+  EXPECT_LT(channel->stream_bytes, kLargeBytes / 2);
+}
+
+TEST_F(Damage, AReceiverGivesNoReceiptWhileItKnowsThatItHasLostAnUncollectedBatch) {
+  channel->loses_statuses = true;
+  ASSERT_THAT(put("lost", 1s), IsNotYet());
+  SimulatedDisk::Image image = beta.disk.snapshot();
+  find_batch(image, "lost").first.clear();
+  restart(beta, image);
+  connect();
+  EXPECT_THAT(beta->inbox_stats(kAlpha).problem, HasSubstr("has lost the bytes of batch 1"));
+  EXPECT_THAT(alpha->outbox_stats(kBeta).problem, HasSubstr("gives no receipts"));
+  // Its receipt would vouch for the one before.
+  EXPECT_THAT(put("later", 5s), IsNotYet());
+  EXPECT_THAT(receipt("lost", 0s), IsNotYet());
+
+  // The bank may have read it before the loss.
+  ASSERT_TRUE(collect(1));
+  EXPECT_THAT(receipt("later"), HasReceipt(2));
+  EXPECT_EQ(beta->inbox_stats(kAlpha).problem + alpha->outbox_stats(kBeta).problem, "");
+}
+
+TEST_F(Damage, AStoreIsSoundAgainOnceItsArchivedBatchesAreFetchedBack) {
+  put_all({"sound"});
+  restart(alpha);
+  connect();
+  put_all(numbered("a", 20));
+  time.run_for(5s);
+  SimulatedDisk::Image image = alpha.disk.snapshot();
+  const Bytes* lost = &find_batch(image, "a1").first;
+  std::erase_if(image, [&](const auto& file) { return &file.second == lost; });
+  restart(alpha, image);
+  connect(2min);
+  kill(alpha);
+  const custody::StoreReport report = custody::check_store(*alpha.disk.mount()).value();
+  EXPECT_THAT(report.damage, ::testing::IsEmpty());
+  EXPECT_EQ(report.fault.value_or(Error{}).message, "");
+  alpha.log.clear();
+  restart(alpha);
+  EXPECT_THAT(alpha.log, ::testing::IsEmpty());
+}
+
+TEST_F(Damage, EitherOfTheJournalsFilesIsMissed) {
+  put_all({"a"});
+  const SimulatedDisk::Image sound = beta.disk.snapshot();
+  for (const char* name : {"journal", "second-journal"}) {
+    SimulatedDisk::Image image = sound;
+    image.erase(name);
+    kill(beta);
+    beta.disk.restore(image);
+    EXPECT_THAT(custody::check_store(*beta.disk.mount()).value().journal_damage.value_or(Error{}).message,
+                HasSubstr(fmt::format("{} is missing", name)));
+    beta.log.clear();
+    restart(beta);
+    restart(beta);
+    EXPECT_THAT(beta.log, ElementsAre("store_damaged"));
+  }
+}
+
+TEST_F(Damage, BatchesAreSalvagedWhateverThePeersAreCalled) {
+  SimulatedDisk disk;
+  const auto segments = std::make_shared<store::Segments>();
+  const auto books = custody::Books::load(*disk.mount(), segments).value();
+  books->set_owner("alpha");
+  for (const char* peer : {"Nord A/S", "Nord A%2FS"}) {
+    books->book(custody::Side::kOutbox, peer).append({.id = "empty"}, std::make_shared<store::Payload>(segments));
+  }
+  SimulatedDisk folder;
+  ASSERT_TRUE(store::Journal::create(*disk.mount(), books->snapshot()));
+  ASSERT_TRUE(custody::salvage(*disk.mount(), *folder.mount(), [](const custody::Salvaged&) {}));
+  EXPECT_THAT(folder.snapshot(), ElementsAre(::testing::Key("to-Nord A%252FS-000000000001"),
+                                             ::testing::Key("to-Nord A%2FS-000000000001")));
 }
 
 TEST_F(Damage, SoundBatchesOutliveADamagedJournalAndTheReceiversDisk) {

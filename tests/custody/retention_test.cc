@@ -28,7 +28,10 @@ TEST_F(Retention, BytesGoOnlyAfterCollectionAndNamesLater) {
   EXPECT_THAT(inbox(), ElementsAre("a", "b"));
   time.run_for(5s);
   EXPECT_THAT(get(1), IsRefused(Code::kExpired));
-  EXPECT_LT(alpha.used_bytes_with_one_journal() + beta.used_bytes_with_one_journal(), 10'000);
+  // Nothing is left but the journals, two at each bank.
+  for (const Bank* bank : {&alpha, &beta})
+    EXPECT_EQ(bank->disk.used_bytes(), 2 * bank->disk.snapshot().at("journal").size());
+  EXPECT_LT(alpha.disk.used_bytes() + beta.disk.used_bytes(), 13'000);
   EXPECT_THAT(put_sized("a", 2'000'000), HasReceipt(1));
   time.run_for(100s);
   EXPECT_THAT(receipt("a"), IsRefused(Code::kUnknownBatch));

@@ -200,6 +200,39 @@ TEST(LargestBatch, IsToldThoughAnyBatchWouldFitWhatIsFree) {
   EXPECT_EQ(custody::decode_progress(told).value().largest_batch.ever, 200'000'000);
 }
 
+TEST_F(Room, ABatchOfTheSizeThatARefusalNamesFitsADiskThatNoOtherProgramUses) {
+  use({.retention = 1s});
+  uint64_t seq = 0;
+  for (Bank* bank : {&alpha, &beta}) {
+    // What the rest of its data directory takes.
+    bank->disk.set_others_bytes(100'000);
+    give_disk(*bank, 30'000'000);
+    const std::string id = std::to_string(++seq);
+    const Answer refused = put({.id = id, .bytes = 40'000'000}, content(id));
+    ASSERT_THAT(refused, IsRefused(Code::kTooLarge));
+    const std::string& message = refused.error().message;
+    const uint64_t most = std::stoull(message.substr(message.find("at most ") + 8));
+    EXPECT_GT(most, 20'000'000);
+    ASSERT_THAT(put_sized(id, most), HasReceipt(seq));
+    ASSERT_TRUE(collect(seq));
+    give_disk(*bank, 1'000'000'000);
+  }
+}
+
+TEST_F(Room, NorDoItsOwnNamesAndReceiptsMakeThatSizeTooLarge) {
+  use({.retention = 1s, .name_retention = 10s});
+  give_disk(beta, 30'000'000);
+  put_all(numbered(std::string(240, 'n'), 12'000));
+  ASSERT_TRUE(collect(6'000));
+  time.run_for(2min);
+  ASSERT_TRUE(collect(12'000));
+  time.run_for(5s);
+  const Answer refused = put({.id = "a", .bytes = 40'000'000}, content("a"));
+  ASSERT_THAT(refused, IsRefused(Code::kTooLarge));
+  const std::string& message = refused.error().message;
+  EXPECT_THAT(put_sized("a", std::stoull(message.substr(message.find("at most ") + 8))), HasReceipt(12'001));
+}
+
 TEST_F(Room, ABatchThatWouldFitButForAnotherProgramsFilesOnlyWaits) {
   uint64_t seq = 0;
   for (Bank* bank : {&alpha, &beta}) {

@@ -28,11 +28,6 @@ class TwoBanks {
     /// The names of its events.
     std::vector<std::string> log;
 
-    [[nodiscard]] uint64_t used_bytes_with_one_journal() const {
-      const SimulatedDisk::Image image = disk.snapshot();
-      RM_CHECK(image.at("journal") == image.at("second-journal"));
-      return disk.used_bytes() - image.at("journal").size();
-    }
     custody::Custody* operator->() const { return custody.get(); }
   };
   struct Batch {

@@ -81,8 +81,42 @@ TEST_F(Vault, ADamagedVolumeCostsOnlyItsOwnReceiptsAndNames) {
 
   restart(alpha, {});
   connect(20s);
+  // The sender cannot tell that this is a repeat, so only its operator can let it go on.
+  EXPECT_THAT(put(ids[0]), IsRefused(custody::Refusal::Code::kForked));
+  ASSERT_TRUE(resolve({}));
   EXPECT_THAT(put(ids[700]), HasReceipt(701));
   EXPECT_THAT(put("next"), HasReceipt(1201));
+}
+
+TEST_F(Vault, ASenderThatCannotLearnTheNamesBeforeADamagedVolumeRepeatsNoneOfThem) {
+  alpha.options = {};
+  restart(alpha);
+  connect();
+  const std::vector<std::string> ids = numbered(std::string(100, 'n'), 1200);
+  for (auto next = ids.begin(); next != ids.end(); next += 300) {
+    put_all({next, next + 300});
+    forget_through(beta->inbox_stats(kAlpha).last_seq);
+  }
+  const SimulatedDisk::Image sender = alpha.disk.snapshot();
+  put_all({"last"});
+  const SimulatedDisk::Image receiver = beta.disk.snapshot();
+  kill(beta);
+  const auto books = custody::Books::load(*beta.disk.mount(), std::make_shared<store::Segments>()).value();
+  ASSERT_GE(books->all().front().vault().volumes().size(), 3);
+  for (const custody::Volume& volume : books->all().front().vault().volumes()) {
+    SimulatedDisk::Image image = receiver;
+    const store::Extent extent = volume.payload->extents().front();
+    image[store::segment_name(extent.segment)][extent.offset] ^= 1;
+    restart(beta, image);
+    restart(alpha, {});
+    connect(20s);
+    EXPECT_THAT(put(ids[0]), IsRefused(custody::Refusal::Code::kForked)) << volume.last;
+    // One that has those names itself needs no operator.
+    restart(alpha, sender);
+    connect(20s);
+    EXPECT_THAT(put(ids[0]), HasReceipt(1));
+    EXPECT_THAT(put("next"), HasReceipt(1202));
+  }
 }
 
 TEST_F(Vault, AReceiptComesBackAsItWasGiven) {
@@ -231,17 +265,17 @@ TEST_F(Vault, TakesTheRoomThatTheManualStates) {
     restart(alpha);
     connect();
     time.run_for(2min);
-    return alpha.used_bytes_with_one_journal();
+    return alpha.disk.used_bytes();
   };
   const uint64_t empty = stored_bytes();
   for (const std::string& id : numbered("alone-", 500)) {
     forget_through(value_of(put(id)).seq);
   }
   const uint64_t after_lone_batches = stored_bytes();
-  EXPECT_LT((after_lone_batches - empty) / 500, 650);
+  EXPECT_LT((after_lone_batches - empty) / 500, 680);
   put_all(numbered("stream-", 5000));
   forget_through(5500);
-  EXPECT_LT((stored_bytes() - after_lone_batches) / 5000, 60);
+  EXPECT_LT((stored_bytes() - after_lone_batches) / 5000, 55);
 }
 
 TEST_F(Vault, LetsGoAfterItsOwnRetention) {

@@ -1,0 +1,8 @@
+# A batch of the size that `413` named got `429` for ever
+
+- **Found by:** an independent tester (a model), on the upgrade, backups and damage.
+- **Showed:** on an empty disk of the gateway's own, "at most 102961152 bytes" was followed by "Try again once it has more space".
+- **Cause:** that size came from the whole disk, as if the gateway's journals, names, vault and ledger were another program's, and would go.
+- **Fix:** the journals, names and vault are counted, and a 64th of the disk is allowed for its other files. The size is rounded down, so that it stands while the journal grows.
+- **Test:** `Room.ABatchOfTheSizeThatARefusalNamesFitsADiskThatNoOtherProgramUses` and `Room.NorDoItsOwnNamesAndReceiptsMakeThatSizeTooLarge`.
+- **Cost:** the largest batch is under 1% smaller, and up to 3% on a shared disk. The ledger, maps and audit log are not measured: beyond that 64th they count as other files, and give `429`.
