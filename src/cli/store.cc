@@ -49,6 +49,8 @@ struct Stores {
   std::vector<Stored> copies;
   /// Those whose copy here is missing or may be behind, by the two members that hold them.
   std::map<std::pair<group::MemberId, group::MemberId>, std::vector<group::ShardId>> held_by_others;
+  /// Those of them that it held, and whose files are all gone.
+  std::vector<group::ShardId> lost;
 };
 
 bool has_no_peer(store::Disk& copy) {
@@ -72,8 +74,10 @@ Result<Stores> open_stores(const std::filesystem::path& data_dir) {
     const store::DiskPtr copy = group::Copy::folder(disk, shard, pledge.copy);
     RM_ASSIGN(const std::vector<std::string> files, copy->list());
     const bool is_followers = pledge.stamp == group::Term{};
+    const bool is_lost = group::Copy::has_lost_its_store(disk, shard, pledge.copy);
     if (!files.empty()) stores.copies.push_back({copy, shard, is_followers});
-    if ((is_followers || !pledge.record.is_held_by(pledges.self)) && !has_no_peer(*copy))
+    if (is_lost && !is_followers) stores.lost.push_back(shard);
+    if ((is_followers || is_lost || !pledge.record.is_held_by(pledges.self)) && !has_no_peer(*copy))
       stores.held_by_others[std::minmax(pledge.record.owner, pledge.record.second)].push_back(shard);
   }
   return stores;
@@ -142,6 +146,10 @@ Status check_one(const Stored& stored) {
 Status check(const std::filesystem::path& data_dir) {
   RM_ASSIGN(const Stores stores, open_stores(data_dir));
   RM_TRY(for_each(stores.copies, check_one));
+  if (!stores.lost.empty()) {
+    return fail("the stores of these shards are missing: {}. Start the member, and another's copies replace them",
+                fmt::join(stores.lost, ", "));
+  }
   fmt::print("Every record and every batch is sound.\n");
   return {};
 }

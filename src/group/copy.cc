@@ -18,6 +18,16 @@ constexpr size_t kMostOpenFiles = 8;
 /// A follower syncs its files once there are more than these, so that it can become a holder quickly.
 constexpr size_t kMostUnsyncedFiles = 6;
 
+std::array<std::optional<Position>, 2> read_marks(store::Disk& disk, const std::string& prefix) {
+  std::array<std::optional<Position>, 2> marks;
+  for (size_t slot = 0; slot < marks.size(); ++slot) {
+    const auto bytes = disk.read_once(prefix + kMarkName, slot * kMarkSpacing, kMarkBytes);
+    Reader in(bytes ? bytes->view() : ByteView());
+    if (const auto position = in.fixed<Position>(); in.fixed<Position>() == ~position) marks[slot] = position;
+  }
+  return marks;
+}
+
 }  // namespace
 
 class Copy::Files {
@@ -67,6 +77,9 @@ class Copy::Files {
     if (!mark_) {
       RM_ASSIGN(mark_, all.open(kMarkName));
     }
+    // So that no power loss leaves a position with no files, which would pass for a store that was removed.
+    if (!has_synced_a_name_) RM_TRY(all.sync_names());
+    has_synced_a_name_ = position > 0;
     RM_TRY(mark_->write(next_mark * kMarkSpacing, std::array{Writer().fixed(position).fixed(~position).view()}));
     RM_TRY(mark_->sync());
     next_mark = 1 - next_mark;
@@ -82,7 +95,7 @@ class Copy::Files {
       RM_ASSIGN(mark_, all.create(kMarkName));
     }
     has_mark = true;
-    RM_TRY(all.sync_names());
+    has_synced_a_name_ = false;
     return mark(position);
   }
 
@@ -113,6 +126,7 @@ class Copy::Files {
 
   std::map<std::pair<std::string, bool>, store::FilePtr> open_;
   store::FilePtr mark_;
+  bool has_synced_a_name_ = false;
 };
 
 std::string Copy::prefix(ShardId shard, uint64_t id) { return fmt::format("shard-{:02}-{:016x}.", shard, id); }
@@ -141,15 +155,15 @@ Copy::Copy(Context& context, ShardId shard, uint64_t id, Position position)
 Copy::Copy(Context& context, ShardId shard, Position position)
     : Copy(context, shard, context.runtime.random().next() | 1, position) {}
 
+bool Copy::has_lost_its_store(const store::DiskPtr& disk, ShardId shard, uint64_t id) {
+  const auto names = folder(disk, shard, id)->list();
+  return names && names->empty() && std::ranges::max(read_marks(*disk, prefix(shard, id))) > Position{0};
+}
+
 std::unique_ptr<Copy> Copy::find(Context& context, ShardId shard, uint64_t id) {
-  std::array<std::optional<Position>, 2> marks;
-  for (size_t slot = 0; slot < marks.size(); ++slot) {
-    const auto bytes = context.disk->read_once(prefix(shard, id) + kMarkName, slot * kMarkSpacing, kMarkBytes);
-    Reader in(bytes ? bytes->view() : ByteView());
-    if (const auto position = in.fixed<Position>(); in.fixed<Position>() == ~position) marks[slot] = position;
-  }
-  const std::optional<Position> latest = std::max(marks[0], marks[1]);
-  if (!latest) return nullptr;
+  const auto marks = read_marks(*context.disk, prefix(shard, id));
+  const std::optional<Position> latest = std::ranges::max(marks);
+  if (!latest || has_lost_its_store(context.disk, shard, id)) return nullptr;
   std::unique_ptr<Copy> copy(new Copy(context, shard, id, *latest));
   copy->files_->next_mark = latest == marks[0] ? 1 : 0;
   copy->files_->has_mark = true;

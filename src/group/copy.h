@@ -13,8 +13,11 @@ class Copy {
  public:
   /// A new and empty one.
   Copy(Context& context, ShardId shard, Position position);
-  /// One that an earlier process left. Blocks. Null if its position is missing.
+  /// One that an earlier process left. Blocks. Null if its position or its store is missing.
   static std::unique_ptr<Copy> find(Context& context, ShardId shard, uint64_t id);
+
+  /// Blocks. Whether it has a position, and none of the files that were written up to there.
+  static bool has_lost_its_store(const store::DiskPtr& disk, ShardId shard, uint64_t id);
 
   /// Every file of a copy starts with this.
   static std::string prefix(ShardId shard, uint64_t id);

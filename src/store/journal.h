@@ -13,7 +13,8 @@ namespace relaymesh::store {
 inline constexpr std::string_view kDamageAdvice =
     "Keep this store until its batches are back: if a peer has lost its disk too, it has the only copy, which "
     "`relaymesh store salvage` reads out. Otherwise move it aside and start with an empty one, which the peers refill "
-    "with every uncollected batch that has a receipt";
+    "with every uncollected batch that has a receipt. But start a member of a group as it is: a sound copy replaces "
+    "its own";
 
 struct JournalContents {
   /// Of the format of the records.

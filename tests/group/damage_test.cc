@@ -88,6 +88,19 @@ TEST_P(DamagedCopy, OfAnyMemberIsMendedByARestartOfAll) {
   }
 }
 
+TEST_P(DamagedCopy, ThatIsMovedAsideIsNotTakenForAnEmptyStore) {
+  for (const MemberId id : all) group.kill(id);
+  damage(owner);
+  SimulatedDisk::Image rest = group.disk(owner).snapshot();
+  std::erase_if(rest, [](const auto& file) {
+    return file.first.starts_with(group::key_of(kShard)) && file.first.find(".store.") != std::string::npos;
+  });
+  group.disk(owner).restore(rest);
+  for (const MemberId id : all) group.start(id);
+  settle();
+  expect_three_sound_copies();
+}
+
 TEST_P(DamagedCopy, OfBothHoldersIsMendedFromTheFollowers) {
   damage(owner);
   damage(second);

@@ -76,6 +76,9 @@ class StoreTest(MeshTest):
         for segment in (holders[0] / "group").glob("*.data-*"):
             os.truncate(segment, 1000)
         self.assertIn('Batch 1 from a, "payments"', self.refusal("store", "check", holders[0]))
+        for file in (holders[0] / "group").glob("*.store.*"):
+            file.unlink()
+        self.assertIn("are missing", self.refusal("store", "check", holders[0]))
 
     def test_a_bank_collects_its_way_out_when_another_program_fills_the_disk_before_a_write(self) -> None:
         unshare = ["unshare", "--map-root-user", "--mount"]
