@@ -4,6 +4,7 @@
 
 #include "planner/stripes.h"
 #include "protocol/blame/health.h"
+#include "protocol/drawn_network.h"
 #include "protocol/small_mesh.h"
 
 namespace relaymesh::testing {
@@ -32,6 +33,22 @@ TEST(WrongRefusal, AnUplinkThatReturnsIsReopenedThoughTwoOfItsNeighboursStayDead
   mesh.offer(1000);
   EXPECT_TRUE(mesh.drain(600s));
   EXPECT_EQ(mesh.report().state, SessionState::kProtected);
+}
+
+TEST(WrongRefusal, ARelayWhoseNeighboursAreDeadIsNotTakenForDeadItself) {
+  DrawnNetwork drawn("a-r1 r1-r2 r1-r3 r1-r4 r1-r5 r1-r6 r1-r7 r1-r8$ r2-b r3-b r4-b r5-b r6-b r7-b r8-b$");
+  std::vector<network::Link> links = drawn.network().links();
+  for (network::Link& link : links) link.latency_ms = 60;
+  network::Session session = drawn.session();
+  session.z = 0;
+  for (uint64_t seed = 1; seed <= 10; ++seed) {
+    StreamMesh mesh({drawn.network().nodes(), links, {}}, session, {}, seed);
+    trickle(mesh, 2s);
+    for (const char* relay : {"r2", "r3", "r4", "r5", "r6", "r7"}) mesh.process(drawn[relay]).pause();
+    trickle(mesh, 8s);
+    EXPECT_THAT(mesh.sender().states, ::testing::Each(::testing::Ne(SessionState::kInfeasible))) << seed;
+    EXPECT_TRUE(mesh.drain(2s)) << seed;
+  }
 }
 
 /// Dead cables and honest uplinks accuse each other alike, so the first guess at who is dead is often wrong.

@@ -212,7 +212,8 @@ planner::Conditions Health::closures(const LinkFilter& counts) const {
 }
 
 planner::Conditions Health::tested(Instant since) const {
-  return closures([&](LinkEnds, const LinkRecord& record) { return record.fails_tests() && record.failed() >= since; });
+  return without_guesses(
+      closures([&](LinkEnds, const LinkRecord& record) { return record.fails_tests() && record.failed() >= since; }));
 }
 
 Instant Health::failing_since(NodeId node) const {
@@ -221,6 +222,18 @@ Instant Health::failing_since(NodeId node) const {
     if (record.is_failing()) since = std::min(since, record.out_since());
   }
   return since;
+}
+
+planner::Conditions Health::without_guesses(planner::Conditions closed) const {
+  std::multiset<NodeId> charged;
+  for (const LinkId id : closed.closed_links) {
+    const network::Link& link = keyring_.network().link(id);
+    const LinkRecord& record = records_.at({link.from, link.to});
+    if (record.is_proved_wrong() || record.unacknowledged_tests() == 0) charged.insert(link.from);
+    charged.insert(link.to);
+  }
+  std::erase_if(closed.closed_relays, [&](NodeId relay) { return charged.count(relay) <= most_bad_; });
+  return closed;
 }
 
 std::vector<planner::Conditions> Health::proved(Instant since) const {
@@ -241,7 +254,7 @@ std::vector<planner::Conditions> Health::proved(Instant since) const {
   bool has_grown = false;
   for (const auto& [when, ends, changed] : changes) {
     if (std::exchange(has_grown, !ends) && ends)
-      sets.push_back(closures([&](LinkEnds link, const LinkRecord&) { return failing.contains(link); }));
+      sets.push_back(without_guesses(closures([&](LinkEnds link, auto&) { return failing.contains(link); })));
     ends ? void(failing.erase(failing.find(changed))) : void(failing.insert(changed));
   }
   return sets;

@@ -90,6 +90,8 @@ class Health {
   /// Null if it is not in service.
   LinkRecord* record_of(LinkEnds link);
   [[nodiscard]] planner::Conditions closures(const LinkFilter& counts) const;
+  /// A relay that says that its neighbours are out may be right. Those links then prove nothing of its others.
+  [[nodiscard]] planner::Conditions without_guesses(planner::Conditions closed) const;
   /// The oldest failure of a link into it.
   [[nodiscard]] Instant failing_since(NodeId node) const;
   [[nodiscard]] uint32_t lagging_culprits() const;
