@@ -155,3 +155,14 @@ A sweep of 100,000 new seeds at 2bc4ec8 then failed three.
 |---|---|---|
 | `cut_timing`: 873478, 2868390 | The simulator's own. Its ideal link looked for silence only after a write, and a full window allows none | It keeps looking behind a backlog, as the real link does. It still finds silence some 110 ms sooner than that. The sweep was not repeated |
 | `surplus`: 3952880 | A mixer holds its last top-up until all that were promised have come. A bad relay withheld, so two never came, and a late honest symbol was not passed on | **None.** A longer wait at the sender broke the limit on stalls. Not waiting for promised top-ups passes this seed, but drops honest ones that are only late |
+
+## The checks that had been widened
+
+Four checks were widened after they failed. Two are strict again, since later work on the pace and on room removed their causes.
+
+| Check | Had allowed | Now |
+|---|---|---|
+| `stall` | A batch's time at the reserved rate, after a liar or beside a bad bank | A receipt every 2 s, always. Of 2,900 runs of the attacks and the bad bank, none stalled for 1.25 s |
+| `progress` | Over 60 s to recover, with a small spool or inbox | 60 s always, and still no 30 s without a batch. All of 1,300 `tight` runs pass |
+| `surplus` | One generation in a run that the wiretap proves short by chance | The same. Two mixers cannot see each other's weights, so in any finite field they sometimes lose a rank between them. No relay can remove that chance |
+| `containment` | Two top-ups after a frame that promised them | The same. They carry only symbols that the first frame lacked, and every tag and quota is still checked. Without them a late input [thins the cut](top-ups.md) |

@@ -7,4 +7,8 @@
 - **Fix.** None. The resend delivers.
 - **Test.** `AMixerPassesOnEveryLateInputThoughABadRelayWithholdsAnother` in `tests/protocol/hard_times_test.cc`, expected to
   fail.
-- **What was tried.** See [the simulator's journal](../simulator.md). Nothing more was tried.
+- **What was tried.** See [the simulator's journal](../simulator.md). Three more ways were weighed, and none was built.
+  A mixer cannot tell a withheld input from a late one, so with a fixed number of top-ups it must guess when to spend the last. A deadline for that helps only if it is
+  under the 300 ms after which the sender resends, and then loses honest inputs in plain overload, with no attacker. Sending once the mixer has full rank would
+  pass the test, but not the cases in which it has less. A top-up for every late input would cure it, but 0.3.0 refuses a third, and each one more is one more
+  that a bad relay can have billed.

@@ -98,7 +98,6 @@ void Fleet::misbehave(NodeId relay, std::optional<adversary::Misbehaviour> misbe
   testing::VirtualNode* running = process(relay);
   if (running == nullptr) return;
   if (misbehaviour) ever_bad_.insert(relay);
-  had_a_liar_ |= misbehaviour == adversary::Misbehaviour::kLie;
   running->post([core = relays_.at(relay).core.get(), misbehaviour] { core->set_misbehaviour(misbehaviour); });
 }
 

@@ -62,8 +62,6 @@ class Fleet {
   Site& site(NodeId bank) { return sites_[index(bank)]; }
   History& history(NodeId from) { return histories_[index(from)]; }
   [[nodiscard]] bool was_ever_bad(NodeId node) const { return ever_bad_.contains(node) || node == world_.rogue; }
-  /// A liar, or a bank that fills the links, may hold a session to its reserved rate.
-  [[nodiscard]] bool may_be_slowed() const { return had_a_liar_ || world_.rogue; }
 
  private:
   struct Relay {
@@ -85,7 +83,6 @@ class Fleet {
   std::vector<network::MapPtr> maps_;
   std::map<NodeId, Duration> wall_offsets_;
   std::set<NodeId> ever_bad_;
-  bool had_a_liar_ = false;
 };
 
 }  // namespace relaymesh::simulator

@@ -11,7 +11,7 @@ constexpr Duration kTick = 50ms;
 constexpr Duration kLongestStall = 2s;
 /// In the calm, between one batch getting through and the next, and from the last to full health.
 constexpr Duration kLongestWait = 30s;
-/// From the calm to full health, unless a small spool or inbox lets only a few batches through at a time.
+/// From the calm to full health.
 constexpr Duration kLongestRecovery = 60s;
 constexpr uint64_t kSmallRoomBytes = 400'000;
 /// A store keeps the first part free.
@@ -168,28 +168,14 @@ class Simulation {
     }
   }
 
-  /// A session that has something to do must get receipts. A liar may slow it to its reserved rate, but not stop it.
+  /// A session that has something to do must get receipts.
   void check_stall(const Gateway& gateway) {
     const custody::OutboxStats outbox = gateway.custody->outbox_stats(gateway.peer);
-    const protocol::SessionReport session = gateway.endpoint->session(gateway.peer);
     const bool idle = !outbox.catching_up && outbox.receipted_seq == outbox.last_seq;
-    const Duration no_receipt = receipts_[gateway.peer].still_for(outbox.receipted_seq, idle, log_.now());
-    const Duration no_bytes =
-        acknowledged_[gateway.peer].still_for(session.stream_bytes - session.in_flight_bytes, idle, log_.now());
-    const Duration if_slowed = std::max(no_bytes, no_receipt - longest_sending(gateway.process.id()));
-    const Duration stall = fleet_.may_be_slowed() ? std::min(no_receipt, if_slowed) : no_receipt;
+    const Duration stall = receipts_[gateway.peer].still_for(outbox.receipted_seq, idle, log_.now());
     longest_stall_ = std::max(longest_stall_, stall);
     log_.demand(stall <= kLongestStall, Property::kStall, "the session to {} has had no receipt for {} s",
                 index(gateway.peer), kLongestStall / 1s);
-  }
-
-  /// Of the largest batch that has no receipt, at the reserved rate.
-  Duration longest_sending(NodeId bank) {
-    size_t largest_bytes = 0;
-    for (const Batch& batch : fleet_.history(bank).batches) {
-      if (!batch.has_receipt()) largest_bytes = std::max(largest_bytes, batch.bytes.size());
-    }
-    return from_seconds(static_cast<double>(largest_bytes) * 8e-6 / world_.network.sessions().front().mbps);
   }
 
   void check_surplus(const Gateway& gateway) {
@@ -211,13 +197,10 @@ class Simulation {
       banks.submit(false);
     }
     const Instant calm = log_.now();
-    const custody::Options& room = fleet_.settings().custody;
-    const bool cramped =
-        std::min(room.spool_bytes, room.inbox_bytes) == kSmallRoomBytes || fleet_.settings().disk_bytes;
     while (!log_.violation() && !(recovered(kBanks[0]) && recovered(kBanks[1]))) {
       for (const NodeId bank : kBanks) {
         const bool overdue = log_.now() > std::max(calm, fleet_.history(bank).last_news()) + kLongestWait ||
-                             (!cramped && log_.now() > calm + kLongestRecovery);
+                             log_.now() > calm + kLongestRecovery;
         if (overdue && !recovered(bank)) log_.demand(false, Property::kProgress, "{}", describe(bank));
         if (scenario_ == Scenario::kLostDisks) resolve_fork(*fleet_.gateway(bank));
       }
@@ -268,7 +251,6 @@ class Simulation {
   std::optional<Rogue> rogue_;
   std::deque<Banks> banks_;
   std::map<NodeId, Movement> receipts_;
-  std::map<NodeId, Movement> acknowledged_;
   Duration longest_stall_{};
   bool was_unlucky_ = false;
 };
