@@ -13,20 +13,15 @@ names a live incarnation: nothing old can be replayed, and a clone with a slow c
 
 **Test.** `Succession` in `tests/links/succession_test.cc` and `tests/protocol/succession_test.cc`.
 
-**Cost.** A restart under a clock that reads before the last start waits about a second for its links.
+**Cost.** A restart under a clock that reads before the last start waits about a second for its links. A replacement with such a clock yields to the old process, if that returns.
+That is open: `Succession.NorDoesItStopAReplacementWhoseClockIsBehind` is expected to fail.
 
-## A replacement whose clock is behind
+**Tried, and undone.** Each handshake names the incarnation that the peer last spoke to. A gateway that heard of a start in its own future took the next microsecond as its start, once, and redialled.
+That passed the test, and the same case on real processes. An independent tester (a model) then showed that it was worse than the bug:
 
-It counted as the older, and stopped when the old machine returned.
+- One run under a fast clock handed its start on to every later process, so a replacement lost though both clocks were true.
+- Two processes that heard of the same run got the same start. Their random bits then differed between links and peers, and both stopped.
+- The first peer may remember an earlier process than the last, or none.
 
-**Fix.** Each handshake already names the incarnation that the peer last spoke to. If at their first meeting that one started in the future, the gateway counts from its start, and redials.
-The order stays total, so two processes still never stop each other. The old process does not answer in kind: it has met its peers, and its replacement's start is in its past.
-Letting the lower sign for the higher would have let both stop.
-
-**Test.** `Succession.NorDoesItStopAReplacementWhoseClockIsBehind`, `Incarnations.OnlyAFirstMeetingWithAStartInTheFutureMovesAProcesssOwn`, and on real processes
-`test_a_machine_that_comes_back_stops_though_its_replacements_clock_is_behind`.
-
-**Cost.** Such a start makes its links twice, and a bad peer can cause that once in a process's life. A start in the future, from a fast clock or a bad peer, passes on to later processes until time or a restart of the peers overtakes it.
-Meanwhile a clone that is started beside a running gateway is the one that stops.
-
-**What it cannot do.** If no peer remembers the old process, an empty disk has nothing but its clock.
+**Left to try.** Put the peer's present time in the signed handshake, and move to that only if the predecessor started before it. Draw the random bits once for a process.
+A bad peer could still set that time, so it needs several that agree.

@@ -1,7 +1,6 @@
 #include "protocol/endpoint.h"
 
 #include "base/overloaded.h"
-#include "protocol/birth.h"
 #include "protocol/blame/tester.h"
 #include "protocol/key_finder.h"
 #include "protocol/receiving/receiver.h"
@@ -27,8 +26,7 @@ class EndpointCore final : public Endpoint, private Site {
   EndpointCore(Runtime& runtime, wire::Links& links, EndpointOwner& owner, Keyring keyring, EndpointOptions options)
       : exchange_(runtime, links, std::move(keyring), this),
         context_(exchange_.context),
-        birth_(runtime, links.started().value_or(runtime.wall_time())),
-        rebirth_timer_(runtime, [this, &links] { start_again(links); }),
+        started_(links.started().value_or(runtime.wall_time())),
         turns_(runtime),
         start_timer_(runtime, [this] { start_senders(); }),
         review_timer_(runtime, [this] { review(true); }),
@@ -54,9 +52,6 @@ class EndpointCore final : public Endpoint, private Site {
       for (const auto& [peer, sender] : senders_) {
         if (sender->caller().peer_is_down()) sender->caller().hurry();
       }
-    };
-    context_.on_met = [this](NodeId peer, wire::Incarnation last) {
-      if (context_.member == 0 && birth_.meet(peer, last)) rebirth_timer_.set_within(0us);
     };
     exchange_.claim({options.member});
     match_sessions();
@@ -218,16 +213,7 @@ class EndpointCore final : public Endpoint, private Site {
 
   wire::Incarnation draw_incarnation() {
     Random& random = context_.runtime.random();
-    return context_.member == 0 ? wire::draw_incarnation(birth_.started(), random)
-                                : wire::draw_member_incarnation(random);
-  }
-
-  void start_again(wire::Links& links) {
-    if (displaced_) return;
-    links.start_again(birth_.started());
-    end_sessions([](NodeId, NodeId) { return true; });
-    services_.incarnations.clear();
-    match_sessions();
+    return context_.member == 0 ? wire::draw_incarnation(started_, random) : wire::draw_member_incarnation(random);
   }
 
   /// The busiest first.
@@ -432,8 +418,7 @@ class EndpointCore final : public Endpoint, private Site {
 
   Exchange exchange_;
   Context& context_;
-  Birth birth_;
-  Timer rebirth_timer_;
+  WallTime started_;
   Instant learned_;
 
   PlanningTurns turns_;

@@ -84,8 +84,6 @@ class Links {
   [[nodiscard]] virtual LinkMeasures measures(NodeId /*neighbour*/) const { return {}; }
   /// The time that their incarnation was drawn with, if they have one. The core's must be in the same order.
   [[nodiscard]] virtual std::optional<WallTime> started() const { return std::nullopt; }
-  /// Makes every connection again, under an incarnation of that time.
-  virtual void start_again(WallTime /*started*/) {}
 };
 
 /// A protocol core, as its links see it. For each neighbour, up and down alternate.

@@ -190,11 +190,6 @@ Incarnation draw_incarnation(WallTime started, Random& random) {
   return Incarnation{(microseconds << kRandomBits | random.next() >> (64 - kRandomBits)) & ~kMemberBit};
 }
 
-std::optional<WallTime> start_of(Incarnation incarnation) {
-  if (incarnation >= Incarnation{kMemberBit}) return std::nullopt;
-  return WallTime(Duration(static_cast<uint64_t>(incarnation) >> kRandomBits));
-}
-
 Incarnation draw_member_incarnation(Random& random) { return Incarnation{random.next() | kMemberBit}; }
 
 bool may_succeed(Incarnation own, Incarnation other) {

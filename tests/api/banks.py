@@ -20,14 +20,6 @@ def contents_of(folder: Path) -> dict[str, bytes]:
     return {path.name: path.read_bytes() for path in sorted(folder.glob("[!.]*"))}
 
 
-def with_clock_out_by(offset: str) -> dict[str, str]:
-    """The environment for such a process."""
-    library = next(Path("/usr/lib").glob("*/faketime/libfaketimeMT.so.1"))
-    # To time its releases, ASan's allocator reads the clock under a lock, and libfaketime's first call allocates.
-    return {**os.environ, "LD_PRELOAD": str(library), "FAKETIME": offset, "FAKETIME_DONT_FAKE_MONOTONIC": "1",
-            "ASAN_OPTIONS": "verify_asan_link_order=0:allocator_release_to_os_interval_ms=-1"}
-
-
 @dataclass
 class Transfer:
     status: int

@@ -1,6 +1,5 @@
 """Draws every error that docs/openapi.json describes from a running gateway, and uses every operation."""
 
-import copy
 import http.client
 import random
 import re
@@ -10,11 +9,10 @@ import subprocess
 import sys
 import time
 import unittest
-from pathlib import Path
 from urllib.parse import urlsplit
 
 import contract
-from banks import TwoBanks, with_clock_out_by
+from banks import TwoBanks
 from fixture import PATIENCE_S, PROGRAM, eventually
 
 LARGE = bytes(3_000_000)
@@ -262,30 +260,14 @@ class ErrorsTest(TwoBanks):
         self.send("new", b"5")
         self.assertEqual([self.b.read(seq).body for seq in range(1, 5)], [b"1", b"4", b"2", b"5"])
 
-    def start_clone(self, environment: dict[str, str] | None = None) -> Path:
-        """Returns its log."""
+    def start_clone(self) -> None:
         clone = self.a.settings_file.parent.with_name("clone")
         shutil.copytree(self.a.settings_file.parent, clone)
         settings = clone / self.a.settings_file.name
         with_own_api = re.sub(r'listen = ".*"', 'listen = "127.0.0.1:0"', settings.read_text())
         settings.write_text(f'listen = "127.0.0.1:0"\n{with_own_api}')
-        with open(self.files / "clone.log", "wb") as log:
-            process = self.enterContext(subprocess.Popen([PROGRAM, "gateway", settings], env=environment, stderr=log))
+        process = self.enterContext(subprocess.Popen([PROGRAM, "gateway", settings], stderr=subprocess.DEVNULL))
         self.addCleanup(process.terminate)
-        return Path(log.name)
-
-    def test_a_machine_that_comes_back_stops_though_its_replacements_clock_is_behind(self) -> None:
-        self.send("x", b"1")
-        self.lab.fault("pause", self.a.name)
-        log = self.start_clone(with_clock_out_by("-1h"))
-        eventually(lambda: "map_version=" in log.read_text(), "the replacement started")
-        clone = copy.copy(self.a)
-        clone.api = "http://" + re.findall(r"api=(\S+)", log.read_text())[0]
-        eventually(lambda: clone.put("y", b"2").status == 200, "it delivered a batch")
-        self.lab.fault("resume", self.a.name)
-        eventually(lambda: any(bank.curl("GET", "/v1/peers").status == 503 for bank in (self.a, clone)), "one stopped")
-        self.assertEqual(self.a.curl("GET", "/v1/peers").outcome, "503 displaced")
-        eventually(lambda: clone.put("z", b"3").status == 200, "the replacement went on")
 
     def test_a_displaced_gateway_stops_and_reports(self) -> None:
         self.send("x", b"1")

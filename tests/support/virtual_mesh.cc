@@ -199,11 +199,6 @@ void VirtualNode::send(NodeId neighbour, wire::Frame frame) {
 
 void VirtualNode::close(NodeId neighbour, std::string_view /*reason*/) { drop_socket(neighbour); }
 
-void VirtualNode::start_again(WallTime started) {
-  started_ = started;
-  for (const auto& [neighbour, state] : neighbours_) drop_socket(neighbour);
-}
-
 wire::LinkMeasures VirtualNode::measures(NodeId neighbour) const {
   const auto found = neighbours_.find(neighbour);
   return found != neighbours_.end() && found->second.socket ? found->second.socket->measures() : wire::LinkMeasures{};

@@ -36,7 +36,6 @@ class VirtualNode final : public VirtualProcess, public wire::Links, public adve
   bool writable(NodeId neighbour) override;
   void send(NodeId neighbour, wire::Frame frame) override;
   void close(NodeId neighbour, std::string_view reason) override;
-  void start_again(WallTime started) override;
   [[nodiscard]] wire::LinkMeasures measures(NodeId neighbour) const override;
 
   void stall_reading(NodeId neighbour, bool stalled) override;

@@ -49,17 +49,11 @@ class NodeLinks final : public UdpLinks {
                  .incarnation = static_cast<uint64_t>(wire::draw_incarnation(started_, loop.random())),
                  .listening = std::move(listening),
                  .on_stranger = [this](const Arrival& arrival, const Flow& flow) { on_stranger(arrival, flow); }},
-        check_(loop, [this] { check_blocked(); }),
-        start_again_(loop, [this] { take_new_incarnation(); }) {
+        check_(loop, [this] { check_blocked(); }) {
     commons_.threads.resize(commons_.options.threads);
   }
 
   [[nodiscard]] std::optional<WallTime> started() const override { return started_; }
-
-  void start_again(WallTime started) override {
-    started_ = started;
-    start_again_.set_within(0us);
-  }
 
   void start(wire::LinkListener& listener) override {
     commons_.listener = &listener;
@@ -171,23 +165,13 @@ class NodeLinks final : public UdpLinks {
       if (std::ranges::binary_search(wanted, id)) {
         neighbours_.find(id)->on_new_map();
       } else {
-        drop(id, "it has left the map");
+        std::erase(ids_, id);
+        neighbours_.find(id)->leave();
+        neighbours_.take(id);
       }
     }
     for (const NodeId id : wanted) neighbours_.obtain(id, commons_, id);
     ids_ = std::move(wanted);
-  }
-
-  void drop(NodeId id, std::string_view reason) {
-    std::erase(ids_, id);
-    neighbours_.find(id)->leave(reason);
-    neighbours_.take(id);
-  }
-
-  void take_new_incarnation() {
-    for (const NodeId id : neighbours_.nodes()) drop(id, "the process before this one had a later clock");
-    commons_.incarnation = static_cast<uint64_t>(wire::draw_incarnation(started_, commons_.loop.random()));
-    follow_map();
   }
 
   void on_stranger(const Arrival& arrival, const Flow& flow) {
@@ -238,7 +222,6 @@ class NodeLinks final : public UdpLinks {
   std::set<std::string> refusals_;
   Instant forget_refusals_at_;
   Timer check_;
-  Timer start_again_;
 };
 
 }  // namespace

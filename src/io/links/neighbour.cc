@@ -40,8 +40,8 @@ void Neighbour::on_new_map() {
   for (const auto& [member, keeper] : keepers_) keeper->on_new_map();
 }
 
-void Neighbour::leave(std::string_view reason) {
-  for (const auto& [member, keeper] : keepers_) keeper->dismiss(reason, {});
+void Neighbour::leave() {
+  for (const auto& [member, keeper] : keepers_) keeper->dismiss("it has left the map", {});
 }
 
 bool Neighbour::up() const { return spokesman().in_touch(); }

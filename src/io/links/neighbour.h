@@ -20,7 +20,7 @@ class Neighbour final : private LinkKeeper::Owner {
   bool try_take(const Arrival& arrival, const Flow& flow, protocol::TokenBucket& tries);
   void on_new_map();
   /// Tells the core at once that the links are down.
-  void leave(std::string_view reason);
+  void leave();
 
   /// Not while its links have been silent for long.
   [[nodiscard]] bool up() const;

@@ -34,9 +34,6 @@ class Tap final : public wire::Links {
   /// The sessions whose data has left this sender since the last call.
   std::vector<SessionIndex> take_sending();
 
-  [[nodiscard]] std::optional<WallTime> started() const override { return links_.started(); }
-  void start_again(WallTime started) override { links_.start_again(started); }
-
  private:
   struct KnownPlan {
     wire::Plan plan;

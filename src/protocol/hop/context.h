@@ -5,7 +5,6 @@
 #include "protocol/hop/link_queues.h"
 #include "protocol/hop/own_clock.h"
 #include "protocol/hop/replay_guard.h"
-#include "wire/messages.h"
 
 namespace relaymesh::protocol {
 
@@ -37,8 +36,6 @@ struct Context {
   OwnClock clock;
   ReplayGuard replays;
   SymbolsObserver observer;  ///< May be empty.
-  /// Hears, at each handshake, which of this bank's processes the peer last spoke to.
-  std::function<void(NodeId peer, wire::Incarnation last)> on_met = [](NodeId, wire::Incarnation) {};
   /// Hears of each top-up that leaves, with its size.
   std::function<void(const Flow&, NodeId neighbour, size_t bytes)> on_top_up = [](const Flow&, NodeId, size_t) {};
 };

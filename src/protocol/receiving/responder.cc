@@ -29,7 +29,6 @@ const HalfOpen* Responder::answer(const wire::Hello& hello, const wire::Route& r
     context_.tally.drop(Drop::kBadMac);
     return nullptr;
   }
-  context_.on_met(sender_, hello.last_peer);
   return &last_answer_.emplace(std::move(*answer));
 }
 

@@ -166,7 +166,6 @@ void Caller::on_welcome(const wire::Welcome& welcome, const wire::Route& route) 
   if (!offer_ || epoch_) return;
   epoch_ = offer_->accept(context_.keyring, welcome);
   if (!epoch_) return context_.tally.drop(Drop::kBadMac);
-  context_.on_met(peer_, welcome.last_peer);
   own_succession_ = sign_succession(context_.keyring, services_.incarnations.at(peer_), welcome.last_peer);
   peer_succession_ = welcome.succession;
   ack_nonce_ = status_nonce_ = 0;
