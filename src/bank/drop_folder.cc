@@ -125,6 +125,13 @@ Result<std::vector<std::string>> DropFolder::complete(Instant now) {
       if (marker && (after.changed_ns == before.changed_ns || marker->changed_ns <= before.changed_ns)) {
         sighting.marked_ns =
             time_of_marker(path, stamp, *marker, place_in(arrivals, marker_of(name)) > sighting.arrival);
+        // A change after the folder's last was no move.
+        const bool may_have_moved = marker->changed_ns <= after.changed_ns + kClockTickNs;
+        const int64_t marker_arrived_ns =
+            may_have_moved ? marker->changed_ns
+                           : std::min(marker->changed_ns, std::max(marker->written_ns, born_ns(marker_of(path))));
+        if (sighting.arrival == 0 && vouches_for(*sighting.marked_ns, stamp))
+          sighting.arrived_ns = std::min(sighting.arrived_ns, marker_arrived_ns);
       }
     }
     judge(name, now, sighting);
@@ -145,9 +152,7 @@ std::vector<std::string> DropFolder::complete_in_order() const {
   std::vector<Place> places;
   for (const auto& [name, sighting] : seen_) {
     if (sighting.word == Word::kNone) continue;
-    const bool is_bound = sighting.word == Word::kMarked && sighting.arrival == 0;
-    places.push_back({std::min(sighting.arrived_ns, is_bound ? sighting.marked_ns.value_or(0) : INT64_MAX),
-                      sighting.arrival, name, sighting.word == Word::kSettling});
+    places.push_back({sighting.arrived_ns, sighting.arrival, name, sighting.word == Word::kSettling});
   }
   std::ranges::sort(places, std::greater(), &Place::arrival);
   for (size_t i = 1; i < places.size() && places[i].arrival != 0; ++i) {

@@ -238,6 +238,22 @@ TEST_F(DropFolderTest, NorDoesItForMarkedFilesThatCameUnseen) {
   EXPECT_THAT(taken(restarted), ElementsAre("z", "a"));
 }
 
+TEST_F(DropFolderTest, AnOldFileThatCameUnseenWithItsOldMarkerOvertakesNone) {
+  for (const char* name : {"../moved", "../moved.ready", "written", "written.ready"}) {
+    drop(name);
+    let_the_clock_tick();
+  }
+  for (const char* name : {"copied", "copied.ready"}) {
+    drop(name);
+    fs::last_write_time(outbox_ / name, fs::file_time_type::clock::now() - 1h);
+  }
+  let_the_clock_tick();
+  for (const char* name : {"moved", "moved.ready"}) fs::rename(scratch_.path() / name, outbox_ / name);
+  const auto later_watch = RenameWatch::start().value();
+  DropFolder restarted(*later_watch, outbox_, {});
+  EXPECT_THAT(taken(restarted), ElementsAre("written", "copied", "moved"));
+}
+
 TEST_F(DropFolderTest, NorDoesItForUnmarkedFilesThatCameUnseen) {
   for (const char* name : {"z", "a"}) {
     drop(name);
