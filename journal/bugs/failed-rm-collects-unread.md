@@ -8,10 +8,12 @@
   whose first event is either an open or the loss of the last link. Deletions are held, as if the folder had gone, if one such file was lost, no older
   file is left, and a new one came from two looks before the deleting until its end. The whole run is held, since a backup may have opened the others.
 - **Test:** `InboxGoes.AlmostButANewFileKeepsItInPlace`, `AlmostWheneverThatFileComesAndThoughABackupHasOpenedSome`, and the `NeverAnd...` tests for readers.
-- **Cost:** 32 inotify watches for each peer. A program that deletes some files unopened while others arrive cannot be told from an `rm -r` beside a reader.
-  It gets copies in `held/`, and nothing more is collected until they are removed.
+- **Second fix:** a tester showed that a backlog had no watch left once its first 32 files were read, or after a restart. Each look now fills up to 64 watches with
+  the newest files that were not seen to be opened, and whose access time shows no read. `AlmostAfterARestartOrWhileAReaderIsPartWayThroughABacklog` shows it.
+- **Cost:** 64 inotify watches for each peer. A program that deletes some files unopened while others arrive cannot be told from an `rm -r` beside a reader.
+  It gets copies in `held/`, and nothing more is collected until they are removed. Under `noatime`, so can a reader that read a file before a restart and deletes it after.
 - **What no fix can tell:** with no event, the disk alone is left. So the files are still collected if the process is stopped or dies before it has counted
-  the deletions, if `rm` runs on another machine, or if every file that came since the process started had been opened.
+  the deletions, if `rm` runs on another machine, or if every file had been opened.
 - **Options that lost:** pausing arrivals leaves the time between the listing and the first deletion. A hidden file would be imported by programs that list
   the folder. Opens seen on the folder's watch miss a reader that links and unlinks, as an SFTP server does. Holding every file that is deleted unopened
   would take away the plain way to discard one.

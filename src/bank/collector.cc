@@ -396,10 +396,14 @@ Result<Duration> Collector::look_for_removals() {
   if (stamp.identity != cursor_.folder) return took;
   SeqSet absent = cursor_.unread;
   oldest_unread_.clear();
+  std::vector<NumberedFile> shown_files;
   for (const NumberedFile& file : files) {
-    if (oldest_unread_.empty() && icl::contains(absent, file.number)) oldest_unread_ = file.path.filename();
+    if (!icl::contains(absent, file.number)) continue;
+    if (oldest_unread_.empty()) oldest_unread_ = file.path.filename();
+    if (!icl::contains(cursor_.doubted, file.number)) shown_files.push_back(file);
     absent -= file.number;
   }
+  if (watch_ != nullptr) watch_->watch_newest(watched_, shown_files);
 
   SeqSet removed = watch_ != nullptr ? absent & watch_->taken(watched_) : SeqSet();
   const SeqSet deleted = absent - removed - cursor_.doubted;

@@ -74,6 +74,11 @@ int64_t born_ns(const fs::path& path) {
   return ::statx(AT_FDCWD, path.c_str(), AT_SYMLINK_NOFOLLOW, STATX_BTIME, &status) == 0 ? birth_of(status) : 0;
 }
 
+bool seems_read(const fs::path& path) {
+  struct stat status {};
+  return ::lstat(path.c_str(), &status) == 0 && nanoseconds(status.st_atim) > nanoseconds(status.st_mtim);
+}
+
 Result<FolderStamp> stamp_of_folder(const fs::path& folder) {
   struct statx status {};
   if (::statx(AT_FDCWD, folder.c_str(), 0, STATX_INO | STATX_BTIME | STATX_CTIME, &status) != 0) {

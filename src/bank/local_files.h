@@ -36,6 +36,9 @@ Result<std::optional<FileStamp>> look_at(const std::filesystem::path& path);
 /// When the file was made. Zero if the file system does not say.
 int64_t born_ns(const std::filesystem::path& path);
 
+/// By its access time, where the file system keeps one.
+bool seems_read(const std::filesystem::path& path);
+
 struct FolderStamp {
   /// Differs for a new folder under the same name.
   std::string identity;

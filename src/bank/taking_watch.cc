@@ -8,7 +8,8 @@
 namespace relaymesh::bank {
 namespace {
 
-/// In each folder, since a user's watches are limited. An `rm -r` deletes every file, so any one shows it.
+/// In each folder, since a user's watches are limited. An `rm -r` deletes every file, so any one shows it. As many
+/// again are for the newest at each look, since a reader may be about to open all the others.
 constexpr size_t kMostWatchedFiles = 32;
 
 }  // namespace
@@ -23,7 +24,7 @@ TakingWatch::TakingWatch() : events_(::inotify_init1(IN_NONBLOCK | IN_CLOEXEC)) 
 }
 
 int TakingWatch::watch(const std::filesystem::path& folder) {
-  constexpr uint32_t kEvents = IN_MASK_ADD | IN_MOVED_FROM | IN_MOVED_TO | IN_CREATE | IN_ONLYDIR;
+  constexpr uint32_t kEvents = IN_MASK_ADD | IN_MOVED_FROM | IN_MOVED_TO | IN_CREATE | IN_OPEN | IN_ONLYDIR;
   const int watched = ::inotify_add_watch(events_.get(), folder.c_str(), kEvents);
   const std::lock_guard lock(mutex_);
   folders_.try_emplace(watched);
@@ -50,9 +51,31 @@ void TakingWatch::watch_file(int folder, const NumberedFile& file) {
   const std::lock_guard lock(mutex_);
   Folder& known = folders_[folder];
   known.lost_unread -= file.number;
-  if (known.unopened.size() >= kMostWatchedFiles) return;
+  known.opened -= file.number;
+  if (known.unopened.size() < kMostWatchedFiles) add_file(known, file);
+}
+
+void TakingWatch::watch_newest(int folder, std::span<const NumberedFile> files) {
+  for (auto file = files.rbegin(); file != files.rend(); ++file) {
+    std::unique_lock lock(mutex_);
+    Folder& known = folders_[folder];
+    if (known.unopened.size() >= 2 * kMostWatchedFiles) return;
+    if (boost::icl::contains(known.opened, file->number)) continue;
+    lock.unlock();
+    // It may have been opened before this process began.
+    const bool is_read = seems_read(file->path);
+    lock.lock();
+    if (is_read) {
+      known.opened += file->number;
+    } else {
+      add_file(known, *file);
+    }
+  }
+}
+
+void TakingWatch::add_file(Folder& folder, const NumberedFile& file) {
   const int watched = ::inotify_add_watch(events_.get(), file.path.c_str(), IN_OPEN | IN_DELETE_SELF | IN_ONESHOT);
-  if (watched >= 0) known.unopened[watched] = file.number;
+  if (watched >= 0) folder.unopened[watched] = file.number;
 }
 
 SeqSet TakingWatch::lost_unread(int folder, const SeqSet& among) {
@@ -64,7 +87,9 @@ SeqSet TakingWatch::lost_unread(int folder, const SeqSet& among) {
     ::inotify_rm_watch(events_.get(), file.first);
     return true;
   });
-  return known.lost_unread &= among;
+  known.opened &= among;
+  known.lost_unread &= among;
+  return known.lost_unread - known.opened;
 }
 
 void TakingWatch::read_events() {
@@ -74,13 +99,15 @@ void TakingWatch::read_events() {
     if ((event.mask & (IN_OPEN | IN_DELETE_SELF)) != 0) {
       for (auto& [watched, known] : folders_) {
         const auto file = known.unopened.extract(event.wd);
-        if (file && (event.mask & IN_DELETE_SELF) != 0) known.lost_unread += file.mapped();
+        if (file) ((event.mask & IN_OPEN) != 0 ? known.opened : known.lost_unread) += file.mapped();
       }
     }
     const auto folder = folders_.find(event.wd);
     const std::optional<NumberedFile> file = event.len > 0 ? parse_numbered(event.name) : std::nullopt;
     if (folder == folders_.end() || !file) return;
-    if ((event.mask & IN_MOVED_FROM) != 0) {
+    if ((event.mask & IN_OPEN) != 0) {
+      folder->second.opened += file->number;
+    } else if ((event.mask & IN_MOVED_FROM) != 0) {
       folder->second.taken += file->number;
     } else {
       folder->second.taken -= file->number;

@@ -26,18 +26,22 @@ class TakingWatch {
 
   /// For a file that is about to come into the folder. Only some are watched at a time, until each is first opened.
   void watch_file(int folder, const NumberedFile& file);
+  /// Watches some more of the folder's files, which are in order: the newest that nobody seems to have opened.
+  void watch_newest(int folder, std::span<const NumberedFile> files);
   /// Those whose bytes went before anyone had opened them. It forgets all that are not `among` these.
   SeqSet lost_unread(int folder, const SeqSet& among);
 
  private:
   struct Folder {
     SeqSet taken;
+    SeqSet opened;
     SeqSet lost_unread;
     /// Each file's number, by its watch.
     std::map<int, uint64_t> unopened;
   };
 
-  /// With the mutex held.
+  /// Both with the mutex held.
+  void add_file(Folder& folder, const NumberedFile& file);
   void read_events();
 
   Descriptor events_;

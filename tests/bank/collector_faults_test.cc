@@ -457,6 +457,41 @@ TEST_F(InboxGoes, AlmostWheneverThatFileComesAndThoughABackupHasOpenedSome) {
   }
 }
 
+TEST_F(InboxGoes, AlmostAfterARestartOrWhileAReaderIsPartWayThroughABacklog) {
+  show(0);
+  for (const uint64_t read : {0, 80}) {
+    const uint64_t before = gateway_.inbox.size();
+    gateway_.inbox.resize(before + 100, {"pay", "100"});
+    look(1);
+    if (read == 0) restart();
+    for (uint64_t seq = 1; seq <= read; ++seq) {
+      text_of(file(before + seq));
+      fs::remove(file(before + seq));
+    }
+    look(10);
+    gateway_.inbox.push_back({"pay", "100"});
+    ASSERT_TRUE(drain(*collector_));
+    for (uint64_t seq = read + 1; seq <= 100; ++seq) fs::remove(file(before + seq));
+    look(10);
+    EXPECT_EQ(held().size(), 100 - read);
+    ASSERT_EQ(gateway_.collected, before + read);
+    fs::remove_all(private_ / "held");
+    fs::rename(file(before + 101), root_ / "moved");
+    look(10);
+  }
+}
+
+TEST_F(InboxGoes, NeverAndAReaderThatDeletesLongAfterItHasReadHasNoneHeld) {
+  show(100);
+  for (uint64_t seq = 1; seq <= 100; ++seq) text_of(file(seq));
+  look(3);
+  gateway_.inbox.push_back({"pay", "100"});
+  look(1);
+  for (uint64_t seq = 1; seq <= 100; ++seq) fs::remove(file(seq));
+  look(10);
+  EXPECT_EQ(gateway_.collected, 100);
+}
+
 TEST_F(InboxGoes, NeverAndReadersThatEmptyItWhileFilesComeHaveNoneHeld) {
   show(1);
   const std::vector<std::function<void(uint64_t)>> readers{
