@@ -17,7 +17,9 @@
   before they make it, with the gateway's epoch, which changes at each start and each time that it takes the peer's chain. In the same epoch, an unknown id
   was never accepted. In another, the file counts as accepted and lost. `SendingFaults.AFileWhoseAnswerWasLostIsNotSentAfterAForkAndALostDisk` and
   `AnswerLost.*` show it.
-- **Its cost:** a field in the API, and one more synced write for each group. If the gateway dies during an upload and another program sends to that peer
-  before the folders have looked again, the file is held. Against a gateway of 0.3.0, which gives no epoch, so is any upload that got no answer.
+- **Its cost:** a field in the API, and one more synced write for each group. Where another program sends to that peer, such a file is
+  held if the gateway restarts twice before the folders look again. Against a gateway of 0.3.0, which gives no epoch, so is any upload that got no answer.
+- **It first held too much:** an independent tester (a model) restarted the gateway six times while `send` also sent, and 371 of 4,915 files were held. A gateway
+  now also gives the epoch that its disk ran before, unless it has had to take the peer's chain, and that counts as the same. `AnswerLost.SoDoesTheNextOnTheSameDisk` shows it.
 - **Tried:** asking more often only narrows the window. Holding every unknown file would end the recovery from a lost disk. An identity of the disk would
   survive in its backups. A record of the drop at the peer would go with the peer's disk, and needs both banks to upgrade.

@@ -29,6 +29,8 @@ struct Page {
   uint64_t collected_through = 0;
   /// Of an outbox. While it stays the same, nothing accepted was lost or dropped. A gateway of 0.3.0 gives none.
   std::string epoch;
+  /// The one that it carries on from, on the same disk. Empty if there is none.
+  std::string previous_epoch;
   /// Of a lookup in an outbox: the SHA-256 of each batch of that id that was dropped when a fork was resolved.
   std::set<std::string> dropped;
 };

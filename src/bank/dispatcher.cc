@@ -162,7 +162,7 @@ Status Dispatcher::identify(const Group& group) {
   const uint64_t last = pages.front().accepted_through;
   if (std::ranges::any_of(unknown, was_tried) || last < position_.checked) RM_TRY(check_chain(0, UINT64_MAX));
   if (queue_.front().file.separator == kNoIdYet || last < position_.checked) RM_TRY(reset_position(last));
-  for (const Page& page : pages) RM_TRY(follow_epoch(page.epoch));
+  for (const Page& page : pages) RM_TRY(follow_epoch(page));
   for (size_t i = 0; i < unknown.size(); ++i) {
     Parcel& parcel = *unknown[i];
     const Page& own = pages[2 * i + (parcel.file.separator == kNameIsReused ? 1 : 0)];
@@ -428,12 +428,13 @@ Status Dispatcher::check_chain(size_t first, uint64_t through) {
   return set_position(position);
 }
 
-Status Dispatcher::follow_epoch(const std::string& epoch) {
-  if (epoch == position_.epoch && !epoch.empty()) return {};
-  // Only the epoch that had a try can say that it came to nothing.
+Status Dispatcher::follow_epoch(const Page& page) {
+  // Only the epoch that had a try, or one that carries it on, can say that it came to nothing.
   Position position = position_;
-  position.accepted = std::max(position.accepted, position.tried);
-  position.epoch = epoch;
+  if (position.epoch.empty() || (position.epoch != page.epoch && position.epoch != page.previous_epoch)) {
+    position.accepted = std::max(position.accepted, position.tried);
+  }
+  position.epoch = page.epoch;
   return set_position(position);
 }
 

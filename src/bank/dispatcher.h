@@ -72,7 +72,7 @@ class Dispatcher {
   Status find_position();
   /// Doubts the files that were tried, from this place in the queue on, unless the chain up to `through` has only ours.
   Status check_chain(size_t first, uint64_t through);
-  Status follow_epoch(const std::string& epoch);
+  Status follow_epoch(const Page& page);
   /// To the gateway's last batch.
   Status reset_position(uint64_t last);
   Status set_position(const Position& position);

@@ -54,6 +54,34 @@ bool will_pass(const bank::Answer& refusal) {
   return code == "catching_up" || code == "spool_full" || code == "no_owner" || code == "in_doubt";
 }
 
+/// Gives the gateway the bytes of a batch that it already has under that id, and says whether it took them.
+bool supply(bank::Client& client, bank::Submission submission) {
+  const Result<bank::Content> content = bank::hash_file(submission.file);
+  if (!content) return false;
+  submission.content = *content;
+  const Result<bank::Answer> answer = client.submit({&submission, 1}).front();
+  return answer && answer->succeeded();
+}
+
+/// A batch in doubt still has its old receipt, though the peer may have lost it. But the fork may only lack its bytes.
+Status check_none_in_doubt(bank::Client& client, const std::string& peer,
+                           std::span<const bank::Submission> submissions) {
+  // If it cannot be asked, the submissions will say why.
+  auto in_doubt = client.in_doubt(peer).value_or(std::nullopt);
+  const auto is_in_doubt = [&](const bank::Submission& one) { return in_doubt && in_doubt->contains(one.id); };
+  bool has_supplied = false;
+  for (const bank::Submission& submission : submissions) {
+    if (in_doubt && is_in_doubt(submission) && !in_doubt->at(submission.id)) has_supplied |= supply(client, submission);
+  }
+  for (const auto deadline = Clock::now() + kMendingPatience; has_supplied && in_doubt && Clock::now() < deadline;) {
+    std::this_thread::sleep_for(200ms);
+    in_doubt = client.in_doubt(peer).value_or(in_doubt);
+  }
+  const auto doubted = std::ranges::find_if(submissions, is_in_doubt);
+  if (doubted == submissions.end()) return {};
+  return fail("{} is in doubt, since the session is forked: see `relaymesh fork list {}`", doubted->id, peer);
+}
+
 class Sender {
  public:
   Sender(bank::Client& client, const SendOptions& options)
@@ -92,11 +120,13 @@ class Sender {
     const size_t at_once = std::min(rest.size(), kFilesAskedAbout);
     for (const auto deadline = next_deadline();;) {
       const auto answers = client_.receipts(rest.first(at_once), options_.no_wait ? 0ms : 500ms);
-      size_t printed = 0;
-      for (const Result<bank::Answer>& answer : answers) {
-        if (!answer || !answer->succeeded() || (answer->status != 200 && !options_.no_wait)) break;
-        print(rest[printed++].id, *answer);
-      }
+      const auto is_final = [&](const Result<bank::Answer>& answer) {
+        return answer && answer->succeeded() && (answer->status == 200 || options_.no_wait);
+      };
+      const size_t printed = std::ranges::find_if_not(answers, is_final) - answers.begin();
+      // A gateway that was catching up has only now been able to tell.
+      if (printed > 0) RM_TRY(check_none_in_doubt(client_, options_.peer, rest.first(printed)));
+      for (size_t i = 0; i < printed; ++i) print(rest[i].id, *answers[i]);
       RM_TRY(flush_output());
       if (printed > 0) return printed;
       RM_ASSIGN(const bank::Answer answer, Result<bank::Answer>(answers.front()));
@@ -188,34 +218,6 @@ class Sender {
   bool group_is_new_ = false;
   std::set<std::string> perhaps_sent_;
 };
-
-/// Gives the gateway the bytes of a batch that it already has under that id, and says whether it took them.
-bool supply(bank::Client& client, bank::Submission submission) {
-  const Result<bank::Content> content = bank::hash_file(submission.file);
-  if (!content) return false;
-  submission.content = *content;
-  const Result<bank::Answer> answer = client.submit({&submission, 1}).front();
-  return answer && answer->succeeded();
-}
-
-/// A batch in doubt still has its old receipt, though the peer may have lost it. But the fork may only lack its bytes.
-Status check_none_in_doubt(bank::Client& client, const std::string& peer,
-                           std::span<const bank::Submission> submissions) {
-  // If it cannot be asked, the submissions will say why.
-  auto in_doubt = client.in_doubt(peer).value_or(std::nullopt);
-  const auto is_in_doubt = [&](const bank::Submission& one) { return in_doubt && in_doubt->contains(one.id); };
-  bool has_supplied = false;
-  for (const bank::Submission& submission : submissions) {
-    if (in_doubt && is_in_doubt(submission) && !in_doubt->at(submission.id)) has_supplied |= supply(client, submission);
-  }
-  for (const auto deadline = Clock::now() + kMendingPatience; has_supplied && in_doubt && Clock::now() < deadline;) {
-    std::this_thread::sleep_for(200ms);
-    in_doubt = client.in_doubt(peer).value_or(in_doubt);
-  }
-  const auto doubted = std::ranges::find_if(submissions, is_in_doubt);
-  if (doubted == submissions.end()) return {};
-  return fail("{} is in doubt, since the session is forked: see `relaymesh fork list {}`", doubted->id, peer);
-}
 
 Status send(const SendOptions& options) {
   RM_ASSIGN(auto submissions, plan_submissions(options));

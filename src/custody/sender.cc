@@ -374,6 +374,7 @@ OutboxStats Sender::stats() const {
   stats.collected_seq = std::min(book_.collected(), receipted_);
   stats.forgotten_seq = forgotten();
   stats.epoch = to_hex(notary_.epoch());
+  if (previous_epoch_) stats.previous_epoch = to_hex(*previous_epoch_);
   stats.peer_full = link_ && link_->progress.full && book_.receipted() < book_.last();
   stats.pending_bytes = book_.pending_bytes();
   stats.stored_bytes = book_.bytes().used();

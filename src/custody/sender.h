@@ -117,6 +117,7 @@ class Sender : public protocol::StreamSource {
   Book& book_;
   std::function<void(uint64_t)> on_news_;
   Notary notary_;
+  std::optional<Epoch> previous_epoch_ = book_.epoch();
   crypto::PublicKey signing_key_;
   OutboxStats stats_;
   Standing standing_ = Standing::kOpen;

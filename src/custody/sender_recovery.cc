@@ -242,6 +242,7 @@ void Sender::adopt(const Reconciliation& reconciliation, const std::set<std::str
   numbering_.renew();
   ++adoptions_;
   notary_.renew_epoch();
+  previous_epoch_.reset();
   start_stream();
   // So that nothing looks through names alone for bytes to let go of.
   if (book_.retained_bytes().used() == 0) book_.expire(std::min(book_.collected(), book_.chain().archived()));

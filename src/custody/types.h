@@ -164,6 +164,8 @@ struct OutboxStats {
   uint64_t forgotten_seq = 0;
   /// In hexadecimal. While it stays the same, no batch that was accepted has been lost or dropped.
   std::string epoch;
+  /// The one that this disk ran before the start, unless the gateway has had to take the peer's chain since.
+  std::string previous_epoch;
   /// Whether the receiver says that it has no room for the next batch.
   bool peer_full = false;
   uint64_t pending_bytes = 0;  ///< Of the batches with no receipt.

@@ -170,6 +170,7 @@ void list_sent(const Call& call, NodeId to) {
   json::object answer{{"to", call.gateway().name_of(to)},
                       {"batches", std::move(batches)},
                       {"epoch", outbox.epoch},
+                      {"previous_epoch", outbox.previous_epoch},
                       {"dropped", std::move(dropped)},
                       {"accepted_through", outbox.last_seq},
                       {"collected_through", outbox.collected_seq},

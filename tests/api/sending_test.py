@@ -22,8 +22,8 @@ class SendingTest(TwoBanks):
     def delivered(self) -> list[str]:
         return [batch["id"] for batch in self.b.curl("GET", "/v1/inbox/bank-a").json["batches"]]
 
-    def epoch(self) -> str:
-        return str(self.a.curl("GET", "/v1/outbox/bank-b?id=agreed").json["epoch"])
+    def epoch(self, which: str = "epoch") -> str:
+        return str(self.a.curl("GET", "/v1/outbox/bank-b?id=agreed").json.get(which, ""))
 
     def fork_with(self, in_doubt: dict[str, bytes]) -> None:
         """They get receipts, and then the receiver's chain goes another way."""
@@ -89,6 +89,20 @@ class SendingTest(TwoBanks):
         self.assertIn("pay is in doubt", self.a.command("send", "bank-b", self.file("pay", b"100"), status=1))
         self.assertIn("as batch 1", self.a.command("send", "bank-b", self.file("agreed", b"1")))
 
+    def test_nor_is_one_whose_fork_shows_only_while_send_waits(self) -> None:
+        self.fork_with({"pay": b"100"})
+        for bank in (self.a, self.b):
+            bank.kill()
+        self.a.start()
+        send = self.enterContext(subprocess.Popen([PROGRAM, "send", "bank-b", self.file("pay", b"100")], text=True,
+                                                  env=self.a.environment, stderr=subprocess.PIPE))
+        self.addCleanup(send.kill)
+        assert send.stderr
+        self.assertIn("catching_up", send.stderr.readline())
+        self.b.start()
+        self.assertIn("pay is in doubt", send.stderr.read())
+        self.assertEqual(send.wait(PATIENCE_S), 1)
+
     def test_but_one_whose_bytes_both_banks_lost_can_be_sent_again(self) -> None:
         lost, sound = self.file("lost", os.urandom(9000)), self.file("sound", b"1")
         self.a.command("send", "bank-b", lost, sound)
@@ -111,10 +125,12 @@ class SendingTest(TwoBanks):
         self.a.command("fork", "resolve", "bank-b", "--resend", "resent")
         epoch = self.epoch()
         self.assertEqual(self.epoch(), epoch)
+        self.assertEqual(self.epoch("previous_epoch"), "")
         self.a.kill()
         self.a.start()
         self.await_session()
         self.assertNotEqual(self.epoch(), epoch)
+        self.assertEqual(self.epoch("previous_epoch"), epoch)
         # As they were left by folders that were stopped before the receipts came.
         sending = self.files / "bank-a/sending/bank-b"
         sending.mkdir(parents=True)

@@ -82,6 +82,7 @@ io::HttpResponse FakeGateway::find(std::string_view id) const {
   }
   return answer(200, {{"to", "peer"},
                       {"epoch", epoch},
+                      {"previous_epoch", previous_epoch},
                       {"dropped", hashes},
                       {"batches", batches},
                       {"accepted_through", outbox.size()},

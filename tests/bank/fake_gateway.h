@@ -42,6 +42,7 @@ class FakeGateway {
   std::vector<Batch> dropped;
   /// Empty, as from 0.3.0, unless a test sets it.
   std::string epoch;
+  std::string previous_epoch;
 
   std::vector<Batch> inbox;
   uint64_t collected = 0;

@@ -363,6 +363,13 @@ TEST_F(AnswerLost, TheSameEpochVouchesForTheFileThoughAnotherProgramSends) {
   EXPECT_THAT(in("sent"), ElementsAre(Key("a"), Key("b")));
 }
 
+TEST_F(AnswerLost, SoDoesTheNextOnTheSameDisk) {
+  gateway_.previous_epoch = std::exchange(gateway_.epoch, "second");
+  gateway_.outbox.push_back({"other", ""});
+  ASSERT_TRUE(step());
+  EXPECT_THAT(in("sent"), ElementsAre(Key("a"), Key("b")));
+}
+
 TEST_F(AnswerLost, SoDoesAChainWithOnlyTheFoldersOwnFiles) {
   gateway_.epoch = "second";
   restart();
