@@ -64,11 +64,6 @@ int64_t time_of_marker(const fs::path& path, const FileStamp& file, const FileSt
   return std::min(marker.changed_ns, std::max(marker.written_ns, is_copy ? 0 : born_ns(marker_of(path))));
 }
 
-/// A copy is older than its birth, and was given its times as it ended.
-int64_t time_of_last_write(const fs::path& path, const FileStamp& file) {
-  return file.written_ns < born_ns(path) ? file.changed_ns : std::min(file.written_ns, file.changed_ns);
-}
-
 uint64_t place_in(const RenameWatch::Renames& places, const std::string& name) {
   const auto found = places.find(name);
   return found != places.end() ? found->second : 0;
@@ -95,12 +90,6 @@ Result<std::vector<std::string>> DropFolder::complete(Instant now) {
     return has_marker || names.contains(taken.first) || now - taken.second > kWritersPatience;
   });
 
-  // If the folder's last change made a file, a later change to one is a chmod or a link, and follows no late move.
-  const auto is_last_change = [&](const std::string& name) {
-    return !seen_.contains(name) && born_ns(folder_ / name) + kClockTickNs >= after.changed_ns;
-  };
-  const bool ends_with_birth = rules_.settle && std::ranges::any_of(names, is_last_change);
-
   std::map<std::string, Sighting> seen;
   for (const std::string& name : names) {
     if (name.starts_with('.')) continue;
@@ -111,8 +100,7 @@ Result<std::vector<std::string>> DropFolder::complete(Instant now) {
     sighting.is_renamed = sighting.naming != 0 && renames.contains(name);
     sighting.arrival = place_in(arrivals, name);
     const FileStamp stamp = sighting.stamp.value_or(FileStamp());
-    const bool is_no_move = sighting.arrival == 0 && ends_with_birth && stamp.changed_ns > after.changed_ns;
-    sighting.arrived_ns = is_no_move ? time_of_last_write(folder_ / name, stamp) : stamp.changed_ns;
+    sighting.arrived_ns = stamp.changed_ns;
     if (const auto found = seen_.find(name); found != seen_.end()) {
       const Sighting& earlier = found->second;
       if (earlier.stamp == sighting.stamp) sighting.since = earlier.since;
