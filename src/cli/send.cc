@@ -219,10 +219,19 @@ class Sender {
   std::set<std::string> perhaps_sent_;
 };
 
+/// The bytes that a fork lacks count only under the batch's own file name, as the hot folders give a daily file.
+void take_name_from_fork(bank::Client& client, bank::Submission& submission) {
+  const boost::json::value fork = client.fork(submission.peer).value_or(nullptr);
+  for (const boost::json::value& batch : bank::list_at(fork, "/in_doubt")) {
+    if (bank::text_at(batch, "/id") == submission.id) submission.name = bank::text_at(batch, "/name");
+  }
+}
+
 Status send(const SendOptions& options) {
   RM_ASSIGN(auto submissions, plan_submissions(options));
   RM_ASSIGN(bank::Client client, options.gateway.client());
   if (options.no_wait) client.accept_stale_answers();
+  if (!options.id.empty() && submissions.front().name.empty()) take_name_from_fork(client, submissions.front());
   RM_TRY(check_none_in_doubt(client, options.peer, submissions));
   Sender sender(client, options);
   // The files before one that is refused are on their way, so they get their receipts all the same.

@@ -105,7 +105,8 @@ class SendingTest(TwoBanks):
 
     def test_but_one_whose_bytes_both_banks_lost_can_be_sent_again(self) -> None:
         lost, sound = self.file("lost", os.urandom(9000)), self.file("sound", b"1")
-        self.a.command("send", "bank-b", lost, sound)
+        self.send("lost~1", lost.read_bytes(), "--header", "Batch-Name: lost")
+        self.a.command("send", "bank-b", sound)
         for bank in (self.a, self.b):
             bank.kill()
         start = lost.read_bytes()[:32]
@@ -116,7 +117,7 @@ class SendingTest(TwoBanks):
             bank.start()
         self.await_session("forked")
         self.assertIn("sound is in doubt", self.a.command("send", "bank-b", sound, status=1))
-        self.a.command("send", "bank-b", lost)
+        self.a.command("send", "bank-b", lost, "--id", "lost~1")
         eventually(lambda: self.b.read(2).body == b"1", "both came")
         self.assertEqual(self.b.read(1).body, lost.read_bytes())
 
