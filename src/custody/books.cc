@@ -73,6 +73,8 @@ Status Books::survey(store::Disk& disk) {
     if (book.note_losses(segments)) loss_ = segments.loss();
   }
   if (shelf_.failure()) loss_ = segments.loss();
+  // Nothing was shown or signed from a damaged page. The store fails when one is needed.
+  shelf_.forget_failure();
   return {};
 }
 

@@ -104,6 +104,11 @@ class Shelf {
   /// Entries through `expired` get no bytes. It lasts until some hundreds of other pages have been asked for.
   Page& page(const PageInfo& info, uint64_t expired);
   void drop_cache() { cache_.clear(); }
+  /// The blank entries go too.
+  void forget_failure() {
+    drop_cache();
+    failure_.reset();
+  }
 
  private:
   std::shared_ptr<store::Segments> segments_;

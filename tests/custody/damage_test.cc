@@ -418,6 +418,26 @@ TEST_F(Damage, SoundBatchesAreSalvagedWhicheverOtherFileOrPageOfNamesIsDamaged) 
   EXPECT_EQ(losses, 29 + 29 - kRecentNames);
 }
 
+TEST_F(Damage, ToAPageOfNamesCostsNothingUntilItIsNeededThoughALostSegmentHasItRead) {
+  put_all({"first"});
+  ASSERT_TRUE(collect(1));
+  restart(beta);
+  connect();
+  put_all(numbered("batch-", 30));
+  time.run_for(5s);
+  kill(beta);
+  SimulatedDisk::Image image = beta.disk.snapshot();
+  ASSERT_EQ(image.erase(store::segment_name(1)), 1);
+  for (auto& [name, bytes] : image) {
+    const size_t at = as_text(bytes).find("batch-10");
+    if (store::segment_number(name) && at != std::string_view::npos) bytes[at] ^= 1;
+  }
+  restart(beta, image);
+  EXPECT_TRUE(get(31));
+  EXPECT_THAT(get(11), IsRefused(custody::Refusal::Code::kDiskFailed));
+  EXPECT_TRUE(beta->disk_stats().failure);
+}
+
 /// Sending is the yardstick, in this process's own processor time.
 TEST_F(Damage, FetchingALostSegmentBackTakesWorkInProportionToIt) {
   alpha.recent_names = 256;
