@@ -88,6 +88,13 @@ void print_report(const custody::BundleReport& report) {
              report.map_signed_at == WallTime() ? "" : ", of " + node::to_text(report.map_signed_at));
 }
 
+std::string describe_time(const custody::Receipt& receipt) {
+  if (!receipt.sent) return "";
+  if (!receipt.first_stored_at) return ", stored at " + custody::to_text(receipt.stored.time);
+  return fmt::format(", stored at {} by the exporting bank's word, and signed again at {} after a revocation",
+                     custody::to_text(*receipt.first_stored_at), custody::to_text(receipt.stored.time));
+}
+
 Status verify(const Options& options) {
   RM_ASSIGN(const auto operator_keys, node::read_public_keys(options.operator_key_file));
   std::optional<network::Map> later_map;
@@ -109,8 +116,7 @@ Status verify(const Options& options) {
       custody::verify_bundle(lines, operator_keys, later_map ? &*later_map : nullptr, [&](const auto& receipt) {
         if (receipt.sha256 != batch) return;
         matches += fmt::format("{} is batch {} from {} to {}, named {:?}{}.\n", options.batch_file, receipt.seq,
-                               receipt.from, receipt.to, receipt.id,
-                               receipt.sent ? ", stored at " + custody::to_text(receipt.stored.time) : "");
+                               receipt.from, receipt.to, receipt.id, describe_time(receipt));
       });
   if (!report) return fail("{}: {}", options.file, report.error().message);
   print_report(*report);

@@ -53,6 +53,10 @@ Status verify_receipt(const Options& options) {
   } else {
     fmt::print("It is a receipt of version 1, which holds no time and no signature of {}.\n", receipt.from);
   }
+  if (receipt.first_stored_at) {
+    fmt::print("It says that it replaces one of {} under a revoked key. No signature covers that.\n",
+               custody::to_text(*receipt.first_stored_at));
+  }
   return {};
 }
 

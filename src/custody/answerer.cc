@@ -35,22 +35,32 @@ std::vector<Collection> earlier_of(std::vector<Collection> dates, const std::vec
   return earliest;
 }
 
-/// Of a History or a Chain.
-template <typename Names, typename Collections>
-NamesAnswer answer_from(const Names& chain, const Collections& collections,
-                        const std::vector<Collection>& senders_dates, Duration now, uint64_t after, uint64_t through) {
+/// `chain` is a History or a Chain. `source` has its collections and heads.
+template <typename Names, typename Source>
+NamesAnswer answer_from(const Names& chain, const Source& source, const std::vector<Collection>& senders_dates,
+                        Duration now, const NamesQuestion& question) {
   // With a collection of its own.
   constexpr size_t kLabelBytesBesideNames = 54;
-  uint64_t seq = std::max(after, chain.base().seq);
+  const auto head_over = [&](uint64_t seq) {
+    const SignedHead* head = question.wants_heads ? source.head_over(seq) : nullptr;
+    return head != nullptr ? *head : SignedHead{};
+  };
+  uint64_t seq = std::max(question.after, chain.base().seq);
   NamesAnswer answer{.start = chain.checkpoint(seq)};
-  for (size_t bytes = kMaxRecordBytes; seq < std::min(through, chain.last());) {
+  SignedHead next = head_over(seq + 1);
+  for (size_t bytes = kMaxRecordBytes; seq < std::min(question.through, chain.last());) {
     const Label& label = chain.at(++seq).label;
     bytes += label.id.size() + label.name.size() + kLabelBytesBesideNames;
     if (bytes > protocol::kMaxAnswerBytes) break;
     answer.labels.push_back(label);
+    if (next.seq != seq) continue;
+    const SignedHead head = std::exchange(next, head_over(seq + 1));
+    if (!head.sent || (next.sent && stored_in_one_second(head, next))) continue;
+    answer.heads.push_back(head);
+    bytes += kMostHeadBytes;
   }
   const uint64_t end = answer.start.seq + answer.labels.size();
-  answer.collections = earlier_of(collections_within(collections, answer.start.seq, end),
+  answer.collections = earlier_of(collections_within(source.collections(), answer.start.seq, end),
                                   collections_within(senders_dates, answer.start.seq, end));
   for (Collection& collection : answer.collections) collection.at = std::min(collection.at - now, Duration());
   return answer;
@@ -115,16 +125,14 @@ void Answerer::start_next() {
              Wanted(queue_.front().wanted));
 }
 
-void Answerer::answer_names(const NamesQuestion& question) {
-  const uint64_t after = std::min(question.after, durable_);
-  const uint64_t through = std::min(question.through, durable_);
+void Answerer::answer_names(NamesQuestion question) {
+  const uint64_t after = question.after = std::min(question.after, durable_);
+  const uint64_t through = question.through = std::min(question.through, durable_);
   const bool is_forgotten = after < book_.chain().base().seq;
   const auto answer = [=, this](const Chain* stretch) {
     const Duration now = context_.clock();
-    NamesAnswer names =
-        stretch != nullptr
-            ? answer_from(*stretch, forgotten_.collections(), book_.senders_dates(), now, after, through)
-            : answer_from(book_.chain(), book_.collections(), book_.senders_dates(), now, after, through);
+    NamesAnswer names = stretch != nullptr ? answer_from(*stretch, forgotten_, book_.senders_dates(), now, question)
+                                           : answer_from(book_.chain(), book_, book_.senders_dates(), now, question);
     names.follows_damage = is_forgotten && forgotten_.met_damage();
     finish(encode(names));
   };

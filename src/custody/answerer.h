@@ -40,7 +40,7 @@ class Answerer {
   };
 
   void start_next();
-  void answer_names(const NamesQuestion& question);
+  void answer_names(NamesQuestion question);
   void answer_piece(const BytesQuestion& question);
   void answer_small_batches(const SmallBatchesQuestion& question);
   [[nodiscard]] store::PayloadPtr payload_of(uint64_t seq) const;

@@ -14,7 +14,8 @@ constexpr uint8_t kVersion = 2;
 
 enum ProgressTag : uint8_t { kMarkTag = 1, kLargestBatchTag = 2, kFullTag = 3, kCursorTag = 4, kChallengeTag = 5 };
 enum HeadAnswerTag : uint8_t { kSentTag = 1, kPartTag = 2, kAheadTag = 3 };
-enum NamesAnswerTag : uint8_t { kCollectionsTag = 1, kFollowsDamageTag = 2 };
+enum NamesQuestionTag : uint8_t { kWantsHeadsTag = 1 };
+enum NamesAnswerTag : uint8_t { kCollectionsTag = 1, kFollowsDamageTag = 2, kHeadsTag = 3 };
 enum BatchTag : uint8_t { kNameTag = 1, kFirstChunkTag = 2 };
 
 constexpr Duration kMostAge = 1000 * 366 * 24h;
@@ -71,6 +72,26 @@ Question read_question(Reader& reader) {
     default:
       return HeadQuestion{Duration(reader.varint(kMaxSeq))};
   }
+}
+
+void write_heads(Writer& writer, const std::vector<SignedHead>& heads, uint64_t after) {
+  SignedHead before{.seq = after};
+  for (const SignedHead& head : heads) {
+    write(writer.varint(head.seq - before.seq), head.stored, before.stored.epoch);
+    write(writer, head.sent.value_or(Signed{}), before.sent.value_or(Signed{}).epoch);
+    before = head;
+  }
+}
+
+/// Within (after, through].
+std::vector<SignedHead> read_heads(Reader& reader, uint64_t after, uint64_t through) {
+  std::vector<SignedHead> heads;
+  for (SignedHead before{.seq = after}; reader.ok() && reader.remaining() > 0; before = heads.back()) {
+    heads.push_back({before.seq + reader.varint(through - before.seq), read_signed(reader, before.stored.epoch),
+                     read_signed(reader, before.sent.value_or(Signed{}).epoch)});
+    reader.require(heads.back().seq > before.seq);
+  }
+  return heads;
 }
 
 void write_label(Writer& writer, const Label& label) {
@@ -179,6 +200,7 @@ Bytes encode(const Question& question) {
                         },
                         [&](const NamesQuestion& names) {
                           writer.varint(names.after).varint(names.through).varint(names.within.count());
+                          if (names.wants_heads) write_extension(writer, kWantsHeadsTag, [](Writer&) {});
                         },
                         [&](const BytesQuestion& bytes) { writer.varint(bytes.seq).varint(bytes.piece); },
                         [&](const SmallBatchesQuestion& small) { writer.varint(small.first).varint(small.count); },
@@ -192,8 +214,10 @@ Bytes encode(const Question& question) {
 std::optional<Question> decode_question(ByteView bytes) {
   Reader reader(bytes);
   reader.require(reader.fixed<uint8_t>() == kVersion);
-  const Question question = read_question(reader);
-  skip_extensions(reader);
+  Question question = read_question(reader);
+  read_extensions(reader, [names = std::get_if<NamesQuestion>(&question)](uint64_t tag, Reader&) {
+    if (names != nullptr && tag == kWantsHeadsTag) names->wants_heads = true;
+  });
   return if_finished(reader, question);
 }
 
@@ -237,6 +261,8 @@ Bytes encode(const NamesAnswer& answer) {
       value.varint(seq - answer.start.seq).varint(std::min(-at, kMostAge).count());
   });
   if (answer.follows_damage) write_extension(writer, kFollowsDamageTag, [](Writer&) {});
+  if (!answer.heads.empty())
+    write_extension(writer, kHeadsTag, [&](Writer& value) { write_heads(value, answer.heads, answer.start.seq); });
   return writer.take();
 }
 
@@ -249,6 +275,7 @@ std::optional<NamesAnswer> decode_names_answer(ByteView bytes) {
       answer.collections.push_back(
           {answer.start.seq + value.varint(answer.labels.size()), -Duration(value.varint(kMostAge.count()))});
     }
+    if (tag == kHeadsTag) answer.heads = read_heads(value, answer.start.seq, answer.start.seq + answer.labels.size());
   });
   return if_finished(reader, std::move(answer));
 }

@@ -87,6 +87,7 @@ struct NamesQuestion {
   uint64_t through = 0;
   /// Names that were collected this recently come from the receiver's vault, if it has forgotten them.
   Duration within{};
+  bool wants_heads = false;
 
   bool operator==(const NamesQuestion&) const = default;
 };
@@ -98,7 +99,10 @@ struct NamesAnswer {
   std::vector<Collection> collections;
   /// It starts later than asked because a volume of the vault cannot be read.
   bool follows_damage = false;
+  /// The first signed heads over those names, by rising number, each with its `sent`. They date the receipts.
+  std::vector<SignedHead> heads;
 };
+inline constexpr size_t kMostHeadBytes = 2 * sizeof(Signed) + 4;
 
 inline constexpr size_t kFetchBytes = 32 * 1024;
 /// Answered with kFetchBytes of the batch, or its rest, or no bytes if they are gone.

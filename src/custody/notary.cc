@@ -26,8 +26,9 @@ bool Notary::is_genuine(Claim claim, const Head& head, const Signed& signed_by) 
   return signer && enrolment(said.bank()).standing(*signer) != network::KeyStanding::kRevoked;
 }
 
-bool Notary::is_known(Claim claim, const Head& head, const Signed& signed_by) const {
-  return statement(claim, head).signer(*context_.map, signed_by).has_value();
+bool Notary::is_known(const Head& head, const SignedHead& signatures) const {
+  return signatures.sent && statement(Claim::kStored, head).signer(*context_.map, signatures.stored) &&
+         statement(Claim::kSent, head).signer(*context_.map, *signatures.sent);
 }
 
 bool Notary::is_current(Claim claim, const Head& head, const Signed& signed_by) const {
@@ -46,7 +47,10 @@ std::optional<Receipt> Notary::receipt(uint64_t seq, uint64_t through) const {
   // The first head over a batch has the truest times, but the newest is signed again after a change of keys.
   const bool may_be_revoked =
       !enrolment(book_.peer()).revocations.empty() || !enrolment(context_.books->owner()).revocations.empty();
-  if (may_be_revoked && !is_genuine(*head)) head = book_.newest_head(through);
+  std::optional<SigningTime> first_stored_at;
+  const SignedHead* newest = may_be_revoked ? book_.newest_head(through) : nullptr;
+  if (newest != nullptr && !is_genuine(*head) && is_genuine(*newest))
+    first_stored_at = std::exchange(head, newest)->stored.time;
   const Statement said = statement(Claim::kStored, book_.chain().head(head->seq));
   const Entry& entry = book_.chain().at(seq);
   return Receipt{.from = std::string(said.from),
@@ -61,7 +65,8 @@ std::optional<Receipt> Notary::receipt(uint64_t seq, uint64_t through) const {
                  .head_seq = head->seq,
                  .other_links = said.head.other_links,
                  .stored = head->stored,
-                 .sent = head->sent};
+                 .sent = head->sent,
+                 .first_stored_at = first_stored_at};
 }
 
 }  // namespace relaymesh::custody

@@ -18,8 +18,8 @@ class Notary {
   [[nodiscard]] Signed sign(Claim claim, uint64_t seq) const;
   /// Whether the bank that the claim belongs to made it, with a key that is not revoked.
   [[nodiscard]] bool is_genuine(Claim claim, const Head& head, const Signed& signed_by) const;
-  /// The same, though the key may since have been revoked.
-  [[nodiscard]] bool is_known(Claim claim, const Head& head, const Signed& signed_by) const;
+  /// Whether both banks signed it, though their keys may since have been revoked.
+  [[nodiscard]] bool is_known(const Head& head, const SignedHead& signatures) const;
   /// Whether this bank made it with the key that it signs with now.
   [[nodiscard]] bool is_current(Claim claim, const Head& head, const Signed& signed_by) const;
   [[nodiscard]] bool is_genuine(const SignedHead& head) const;

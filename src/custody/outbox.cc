@@ -256,10 +256,10 @@ Outcome<void> Outbox::check_same(uint64_t seq, const Label& label) const {
   if (known == label) return {};
   if (!is_cut_off()) RM_TRY(check_current());
   if (known.sha256 != label.sha256) {
-    return refuse(Code::kIdConflict, "batch {} to {} has this name and other bytes. Give this one a new name", seq,
-                  book_.peer());
+    return custody::deny(Code::kIdConflict, "batch {} to {} has this name and other bytes. Give this one a new name",
+                         seq, book_.peer());
   }
-  return refuse(
+  return custody::deny(
       Code::kIdConflict,
       "batch {} to {} has this name, these bytes and another file name. If this is that batch, repeat it with {}. "
       "A new name would deliver the bytes again",

@@ -111,6 +111,8 @@ std::string to_json(const Receipt& receipt) {
                    to_hex(receipt.other_links), to_text(receipt.stored.time), to_hex(receipt.stored.epoch),
                    to_text(receipt.sent->time), to_hex(receipt.sent->epoch), to_hex(receipt.sent->signature));
   }
+  if (receipt.first_stored_at && *receipt.first_stored_at > SigningTime())
+    fmt::format_to(fmt::appender(text), R"("first_stored_at":"{}",)", to_text(*receipt.first_stored_at));
   text.append(std::string_view(R"("proof":[)"));
   for (const ProofStep& step : receipt.proof) {
     fmt::format_to(fmt::appender(text), R"({}{{"{}":"{}"}})", &step == receipt.proof.data() ? "" : ",",
@@ -137,6 +139,9 @@ Result<Receipt> parse_receipt(std::string_view text) {
     RM_ASSIGN(receipt.other_links, hex_in<32>(object, "other_links"));
     RM_ASSIGN(receipt.stored, signed_in(object, "stored", "signature"));
     RM_ASSIGN(receipt.sent, signed_in(object, "sent", "sent_signature"));
+  }
+  if (object.contains("first_stored_at")) {
+    RM_ASSIGN(receipt.first_stored_at, time_in(object, "first_stored_at"));
   }
   if (object.contains("name")) {
     RM_ASSIGN(receipt.name, text_in(object, "name"));

@@ -29,6 +29,11 @@ struct Receipt {
   Signed stored;
   /// Nothing in version 1, which has no `other_links` either, and only the signature of `stored`.
   std::optional<Signed> sent;
+  /// If it was signed again after a revocation, the time in the first one. No signature covers that.
+  std::optional<SigningTime> first_stored_at;
+
+  /// Which period it belongs to.
+  [[nodiscard]] SigningTime filed_at() const { return first_stored_at.value_or(stored.time); }
 };
 
 /// One JSON object, as the API serves it.

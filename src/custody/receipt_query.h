@@ -15,7 +15,7 @@ struct ReceiptCursor {
 struct ReceiptFilter {
   /// Empty for any.
   std::string id;
-  /// Of `stored_at`, which is zero in a receipt of version 1. The end is left out.
+  /// Of `Receipt::filed_at`, which is zero in a receipt of version 1. The end is left out.
   SigningTime from;
   SigningTime until = SigningTime::max();
 

@@ -30,6 +30,8 @@ struct RunNames {
   /// One for each gap in the chain.
   std::vector<Chain> stretches;
   std::vector<Collection> collections;
+  /// The first for each number that has one.
+  std::vector<SignedHead> heads;
 };
 /// None if the bytes make no sense.
 RunNames read_names(ByteView runs);

@@ -379,6 +379,12 @@ InboxStats Receiver::stats() const {
         *lost);
   }
   if (stats.full) stats.problem = "the inbox has no room for the next batch. Collect batches, or give it more space";
+  stats.full_of_kept_names = link_ && link_->reader.full_of_names() && context_.options.receipt_retention == Duration();
+  if (stats.full_of_kept_names) {
+    stats.problem =
+        "the inbox is full of names, which it must keep for their sender. Raise batches.max_names, or set "
+        "batches.receipt_retention_seconds above 0";
+  }
   return stats;
 }
 

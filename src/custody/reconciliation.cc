@@ -5,7 +5,7 @@ namespace {
 
 constexpr uint64_t kNamesInQuestion = 400;
 constexpr size_t kMostCheckpointBytes = sizeof(Checkpoint) + 32;
-constexpr size_t kMostLabelBytes = 2 * kMaxIdBytes + 64;
+constexpr size_t kMostLabelBytes = 2 * kMaxIdBytes + 64 + kMostHeadBytes;
 constexpr size_t kMostOpenQuestions = 12;
 constexpr size_t kMostWaitingPages = 4 * kMostOpenQuestions;
 /// Bounds the collections that a survey keeps. A learned name may outlast its retention by this part of it.
@@ -25,11 +25,20 @@ std::optional<uint64_t> last_agreement(const History& a, const History& b) {
   return agreed;
 }
 
+void drop_unsigned_heads(NamesAnswer& page, const Notary& notary) {
+  Chain chain(page.start);
+  std::erase_if(page.heads, [&](const SignedHead& head) {
+    while (chain.last() < head.seq) chain.append(page.labels[chain.size()]);
+    return !notary.is_known(chain.head(head.seq), head);
+  });
+}
+
 }  // namespace
 
-NameSurvey::NameSurvey(Context& context, protocol::SendChannel& channel, const Range& range,
+NameSurvey::NameSurvey(Context& context, const Notary& notary, protocol::SendChannel& channel, const Range& range,
                        std::function<void(std::optional<History>)> done)
     : context_(context),
+      notary_(notary),
       channel_(channel),
       range_(range),
       began_at_(context.clock()),
@@ -41,6 +50,7 @@ NameSurvey::NameSurvey(Context& context, protocol::SendChannel& channel, const R
 
 void NameSurvey::ask(NamesQuestion question) {
   question.within = range_.within;
+  question.wants_heads = true;
   open_questions_.insert(question.after);
   asked_through_ = std::max(asked_through_, question.through);
   const size_t answer_bytes =
@@ -61,6 +71,7 @@ void NameSurvey::take_page(const NamesQuestion& question, NamesAnswer page) {
   asked_through_ = std::max(asked_through_, end);
   if (page.follows_damage) hidden_through_ = std::max(hidden_through_, page.start.seq);
   for (Collection& collection : page.collections) collection.at += context_.clock();
+  drop_unsigned_heads(page, notary_);
   pages_.emplace(page.start.seq, std::move(page));
   advance();
 }
@@ -78,8 +89,13 @@ void NameSurvey::advance() {
     NamesAnswer page = std::move(pages_.extract(pages_.begin()).mapped());
     // The receiver may have forgotten more while it was being asked.
     if (!theirs_ || page.start.seq > theirs_->last()) theirs_.emplace(context_.books->shelf(), page.start);
-    for (size_t i = theirs_->last() - page.start.seq; i < page.labels.size(); ++i)
-      theirs_->append(std::move(page.labels[i]));
+    const uint64_t known = theirs_->last();
+    // A head was checked against its own page, which might be of another chain.
+    const bool continues = theirs_->head(known) == page.start.head();
+    for (size_t i = known - page.start.seq; i < page.labels.size(); ++i) theirs_->append(std::move(page.labels[i]));
+    for (const SignedHead& head : page.heads) {
+      if (continues) theirs_->add_head(head);
+    }
     for (const Collection& collection : page.collections) note_collection(collection);
   }
   if (open_questions_.empty() && asked_through_ >= range_.through) return finish(std::exchange(theirs_, std::nullopt));

@@ -4,6 +4,7 @@
 
 #include "custody/archiver.h"
 #include "custody/messages.h"
+#include "custody/notary.h"
 #include "protocol/channel.h"
 
 // What a sender does when the receiver's head is not on its own chain, or it cannot refill the receiver.
@@ -23,9 +24,9 @@ class NameSurvey {
     Duration within{};
   };
 
-  /// `done` gets the receiver's chain without bytes, or nothing if an answer was not to the question. It may destroy
-  /// the survey.
-  NameSurvey(Context& context, protocol::SendChannel& channel, const Range& range,
+  /// `done` gets the receiver's chain without bytes, with those of its heads that both banks signed, or nothing if an
+  /// answer was not to the question. It may destroy the survey.
+  NameSurvey(Context& context, const Notary& notary, protocol::SendChannel& channel, const Range& range,
              std::function<void(std::optional<History>)> done);
 
   /// When the names so far were collected, by the receiver's word and this gateway's clock.
@@ -41,6 +42,7 @@ class NameSurvey {
   void finish(std::optional<History> theirs);
 
   Context& context_;
+  const Notary& notary_;
   protocol::SendChannel& channel_;
   Range range_;
   Duration began_at_;

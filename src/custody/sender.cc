@@ -172,6 +172,9 @@ void Sender::take_stored(const Progress& progress) {
     return;
   }
   count(book_.chain().sums(std::max(book_.receipted(), learned_through_), seq).bytes);
+  for (const SignedHead& old : std::exchange(link_->old_heads, {})) {
+    if (old.seq > book_.receipted()) book_.add_head(old);
+  }
   auto& sent = link_->sent;
   while (!sent.empty() && sent.front().first < seq) sent.pop_front();
   const bool has_sent = !sent.empty() && sent.front().first == seq;
@@ -226,6 +229,7 @@ void Sender::start_stream() {
   fork_.reset();
   book_.set_forked(false);
   stats_.problem.clear();
+  if (link_->theirs) note_old_heads(*link_->theirs);
   link_->theirs.reset();
   const HeadAnswer& head = link_->head;
   // A run that this disk never saw delivered them.
@@ -369,7 +373,7 @@ OutboxStats Sender::stats() const {
   OutboxStats stats = stats_;
   stats.catching_up = !caught_up() && !fork_;
   stats.forked = fork_.has_value();
-  stats.last_seq = book_.last();
+  stats.last_seq = durable_;
   stats.receipted_seq = receipted_;
   stats.collected_seq = std::min(book_.collected(), receipted_);
   stats.forgotten_seq = forgotten();

@@ -105,6 +105,10 @@ class Sender : public protocol::StreamSource {
   void look_in_own_vault();
   void ask_for_link(uint64_t seq);
   void follow_comparison();
+  /// Whether an earlier run may have given receipts for batches that are pending here, which must keep their times.
+  [[nodiscard]] bool lacks_old_heads() const;
+  void ask_for_old_heads();
+  void note_old_heads(const History& theirs);
   void survey(uint64_t after);
   void reconcile(History theirs, bool is_whole);
   void shed_and_reconcile(bool is_whole);
@@ -177,6 +181,9 @@ class Sender : public protocol::StreamSource {
     std::optional<History> theirs;
     /// Of `theirs`, until the book has adopted that and holds its mark.
     std::vector<Collection> their_collections;
+    bool asked_for_old_heads = false;
+    /// Those that the book lacks, up to where the stream begins. They go in just before the receiver's newest.
+    std::vector<SignedHead> old_heads;
     /// Waits for the survey of a chain that this bank never signed.
     std::optional<Resolution> resolution;
     std::optional<StreamWriter> writer;

@@ -104,12 +104,37 @@ void Sender::ask_for_link(uint64_t seq) {
 
 void Sender::follow_comparison() {
   if (link_->aborted) return;
-  if (can_stream()) return start_stream();
+  if (can_stream()) return lacks_old_heads() ? ask_for_old_heads() : start_stream();
   caught_up_ = false;
   const Head& head = link_->head.head;
   const bool is_empty = head == Checkpoint::first(context_.books->owner(), book_.peer()).head();
   if (!link_->head.sent && !is_empty && !is_on_our_chain(head)) return stop_at(fork_of_unsigned_head());
   survey(head.seq > book_.receipted() && head.seq - book_.receipted() <= kMostNamesToCopy ? book_.receipted() : 0);
+}
+
+bool Sender::lacks_old_heads() const {
+  const HeadAnswer& head = link_->head;
+  return !link_->asked_for_old_heads && head.head.seq > book_.receipted() && head.sent &&
+         head.sent->epoch != notary_.epoch();
+}
+
+void Sender::ask_for_old_heads() {
+  link_->asked_for_old_heads = true;
+  const Head& head = link_->head.head;
+  link_->survey.emplace(context_, notary_, link_->channel,
+                        NameSurvey::Range{book_.receipted(), head.seq, head.seq, kWithinAnyTime},
+                        [this](const std::optional<History>& theirs) {
+                          link_->survey.reset();
+                          if (theirs) note_old_heads(*theirs);
+                          follow_comparison();
+                        });
+}
+
+void Sender::note_old_heads(const History& theirs) {
+  if (theirs.head(theirs.last()) != link_->head.head) return;
+  const uint64_t first = std::max(book_.receipted(), theirs.base().seq) + 1;
+  for (const SignedHead* head = theirs.head_over(first); head != nullptr; head = theirs.head_over(head->seq + 1))
+    link_->old_heads.push_back(*head);
 }
 
 Fork Sender::fork_of_unsigned_head() const {
@@ -133,7 +158,7 @@ void Sender::survey(uint64_t after) {
         "million");
   }
   link_->survey.emplace(
-      context_, link_->channel,
+      context_, notary_, link_->channel,
       NameSurvey::Range{std::max(after, earliest), collected, through, context_.options.names_kept_for()},
       [this, is_whole = after <= earliest](std::optional<History> theirs) {
         link_->their_collections = link_->survey->collections();
@@ -184,7 +209,8 @@ void Sender::stop_at(Fork fork) {
 
 std::optional<Fork> Sender::fork(uint64_t after, size_t most) const {
   if (!fork_) return std::nullopt;
-  if (link_ && link_->kinship && awaits_old_batches()) return Fork{fork_->reason, 0, fork_->receiver_seq};
+  if (link_ && link_->kinship && awaits_old_batches())
+    return Fork{.reason = fork_->reason, .receiver_seq = fork_->receiver_seq, .ends_by_itself = true};
   if (link_ && link_->theirs && std::exchange(fork_is_stale_, false)) {
     const Reconciliation reconciliation(book_, *link_->theirs, link_->progress.mark.seq,
                                         link_->kinship.value_or(Kinship{}));
@@ -231,7 +257,9 @@ void Sender::finish_resolution(Reconciliation& reconciliation) {
 }
 
 void Sender::adopt(const Reconciliation& reconciliation, const std::set<std::string>& resend) {
+  const bool uses_up_theirs = reconciliation.replaces();
   durable_ = std::min(durable_, reconciliation.adopt(book_, *context_.store, resend));
+  if (uses_up_theirs) link_->theirs.reset();
   receipted_ = std::min({receipted_, durable_, book_.receipted()});
   offered_ = learned_through_ = link_->offered_before = link_->head.head.seq;
   if (const std::optional<Signed>& sent = link_->head.sent) {

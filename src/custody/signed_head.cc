@@ -34,6 +34,11 @@ std::optional<crypto::PublicKey> find_key(const network::Map& map, std::string_v
 
 }  // namespace
 
+bool stored_in_one_second(const SignedHead& a, const SignedHead& b) {
+  using std::chrono::floor, std::chrono::seconds;
+  return floor<seconds>(a.stored.time) == floor<seconds>(b.stored.time);
+}
+
 void write(Writer& writer, const Signed& signed_by, const Epoch& usual) {
   const bool unusual = signed_by.epoch != usual;
   writer.varint(2 * signed_by.time.time_since_epoch().count() + (unusual ? 1 : 0));

@@ -42,6 +42,9 @@ struct SignedHead {
   std::optional<Signed> sent;
 };
 
+/// Each costs two checks, so a bank that lost its heads gets back only the last of each second.
+bool stored_in_one_second(const SignedHead& a, const SignedHead& b);
+
 /// The receiver's word that its bank has collected through `seq`. Zero stands for no word.
 struct Mark {
   uint64_t seq = 0;

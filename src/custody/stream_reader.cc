@@ -89,8 +89,8 @@ bool StreamReader::begin_batch(const BatchRecord& batch, Pending& pending) {
   if (!resumes && !has_read_a_batch_) book_.drop_part();
   const uint64_t kept_bytes = batch.first_chunk * store::kChunkBytes;
   if (run_weight_ == 0) {
-    full_ = !make_room_for_inbox_names(context_, book_, pending_.size() + 1) ||
-            make_room(context_, book_, batch.bytes, kept_bytes) != Lack::kNothing;
+    lacks_names_ = !make_room_for_inbox_names(context_, book_, pending_.size() + 1);
+    full_ = lacks_names_ || make_room(context_, book_, batch.bytes, kept_bytes) != Lack::kNothing;
     if (full_) return false;
   } else if (run_weight_ + run_weight(batch.bytes) > most_run_weight(context_.options)) {
     return refuse_stream(fail("too many batches came without the sender's signature"));

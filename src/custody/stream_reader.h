@@ -23,6 +23,7 @@ class StreamReader {
   void stop();
   /// Whether it waits for room.
   [[nodiscard]] bool full() const { return full_; }
+  [[nodiscard]] bool full_of_names() const { return full_ && lacks_names_; }
 
  private:
   struct Pending {
@@ -75,6 +76,7 @@ class StreamReader {
   bool has_read_a_batch_ = false;
   bool awaits_store_ = false;
   bool full_ = false;
+  bool lacks_names_ = false;
   bool stopped_ = false;
   Lifetime lifetime_;
 };

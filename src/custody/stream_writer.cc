@@ -222,12 +222,10 @@ std::optional<OldHeadRecord> StreamWriter::take_old_head() {
   old_heads_after_ = seq_;
   const SignedHead* head = book_.head_over(seq_);
   if (head == nullptr || head->seq != seq_ || !head->sent) return std::nullopt;
+  const SignedHead own = *head;
   const OldHeadRecord record{head->stored, *head->sent};
-  // Each costs the receiver two checks, so a week of names brings one head for each second.
-  const auto second = [](const Signed& stored) { return std::chrono::floor<std::chrono::seconds>(stored.time); };
   const SignedHead* next = seq_ < names_through_ ? book_.head_over(seq_ + 1) : nullptr;
-  if (next != nullptr && next->seq <= names_through_ && second(next->stored) == second(record.stored))
-    return std::nullopt;
+  if (next != nullptr && next->seq <= names_through_ && stored_in_one_second(own, *next)) return std::nullopt;
   return record;
 }
 

@@ -95,11 +95,10 @@ Status Tail::take_old_head(const OldHeadRecord& record) {
   const Head head = refill_ ? refill_->names.head(refill_->names.last()) : chain_.head(chain_.last());
   if (head.seq <= std::max(old_heads_after_, book_.last())) return {};
   // The refill goes on without them, as it must if this map lacks a key.
-  const bool is_signed =
-      notary_.is_known(Claim::kStored, head, record.stored) && notary_.is_known(Claim::kSent, head, record.sent);
+  const SignedHead old{head.seq, record.stored, record.sent};
+  const bool is_signed = notary_.is_known(head, old);
   old_heads_after_ = is_signed ? head.seq : kMaxSeq;
   if (!is_signed) return {};
-  const SignedHead old{head.seq, record.stored, record.sent};
   refill_ ? refill_->names.add_head(old) : old_heads_.push_back(old);
   return {};
 }

@@ -211,6 +211,8 @@ struct InboxStats {
   /// since.
   bool reader_forked = false;
   bool full = false;
+  /// With no vault, collecting makes no room for names until they are due.
+  bool full_of_kept_names = false;
   uint64_t last_seq = 0;
   /// It may be past `last_seq` while a disk that went back is refilled.
   uint64_t collected_seq = 0;

@@ -12,7 +12,7 @@ struct Volume {
   /// Within an era the numbers rise. A new one starts when the chain has been cut back or replaced.
   uint64_t era = 0;
   uint64_t last = 0;
-  /// Of its receipts' `stored_at`.
+  /// Of its receipts' `filed_at`.
   SigningTime earliest = SigningTime::max();
   SigningTime latest;
   /// The books' clock when it was last added to, or when those names were due if they went early.

@@ -82,7 +82,8 @@ std::optional<Cause> outbound_cause(const Gateway& gateway, const protocol::Sess
     return Cause{"peer_down", fmt::format("the gateway of {} does not answer", peer), "ask that bank to start it"};
   }
   if (outbox.peer_full) {
-    return Cause{"inbox_full", fmt::format("the inbox at {} is full", peer), "ask that bank to collect its batches"};
+    return Cause{"inbox_full", fmt::format("the inbox at {} is full", peer),
+                 "ask that bank to collect its batches, or to see its `relaymesh status`"};
   }
   if (!outbox.problem.empty()) return Cause{"stream", outbox.problem, "see both gateways' logs"};
   if (report.state == SessionState::kDegraded && !report.connected && report.aborts.count > 0) {
@@ -110,6 +111,10 @@ std::optional<Cause> inbound_cause(const Gateway& gateway, const protocol::Inbou
                  "compare its files with the inbox, and then remove its cursor.json"};
   }
   if (!gateway.receives_from(report.from)) return std::nullopt;
+  if (inbox.full_of_kept_names) {
+    return Cause{"inbox_full", "the inbox is full of names",
+                 "raise batches.max_names, or set batches.receipt_retention_seconds above 0"};
+  }
   if (inbox.full) return Cause{"inbox_full", "the inbox is full", "collect the batches in it"};
   if (!inbox.problem.empty()) return Cause{"stream", inbox.problem, "see both gateways' logs"};
   return std::nullopt;

@@ -44,7 +44,8 @@ class IsolationTest(TwoBanks):
                 ("404 unknown_batch", "GET", "/v1/trace/bank-b/other"),
                 ("412 predecessor_missing", "PUT", "/v1/outbox/bank-b/x", "-d", "x", "-H", "After: other"),
                 ("200", "GET", "/v1/outbox/bank-b?id=other"),
-                ("200", "GET", "/v1/outbox/bank-b?after=1")]),
+                ("200", "GET", "/v1/outbox/bank-b?after=1"),
+                ("409 id_conflict", "PUT", "/v1/outbox/bank-b/first", "-d", "2")]),
             (self.b, self.a, "stored_through", [
                 ("204", "GET", "/v1/inbox/bank-a/2"),
                 ("404 unknown_batch", "GET", "/v1/inbox/bank-a/2/receipt"),

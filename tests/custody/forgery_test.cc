@@ -220,6 +220,7 @@ class ForgingReceiver : public Forgery, protocol::StreamSink {
 
   HeadAnswer answer;
   Chain names = truth;
+  std::vector<SignedHead> old_heads;
   size_t names_questions = 0;
   bool gives_all_names = false;
 
@@ -235,6 +236,7 @@ class ForgingReceiver : public Forgery, protocol::StreamSink {
     const uint64_t after = gives_all_names ? 0 : range->after;
     NamesAnswer page{.start = names.checkpoint(after)};
     for (uint64_t seq = after + 1; seq <= range->through; ++seq) page.labels.push_back(names.at(seq).label);
+    page.heads = old_heads;
     give(encode(page));
   }
 };
@@ -274,6 +276,17 @@ TEST_F(ForgingReceiver, CannotGiveAWipedSenderOtherNames) {
   reopen();
   EXPECT_THAT(channel->aborted, Optional(HasSubstr("do not lead")));
   EXPECT_EQ(alpha->outbox_stats(kBeta).last_seq, 0);
+}
+
+TEST_F(ForgingReceiver, NorOldHeadsThatWouldSpoilItsReceipts) {
+  const auto by = [this](uint64_t seq, NodeId receiver, NodeId sender) {
+    return SignedHead{seq, sign(Claim::kStored, truth.head(seq), receiver),
+                      sign(Claim::kSent, truth.head(seq), sender)};
+  };
+  old_heads = {by(1, kBeta, kBeta), by(2, kAlpha, kAlpha)};
+  restart(alpha, {});
+  show(truth, kept());
+  for (const char* id : {"a", "b"}) EXPECT_TRUE(verify(value_of(receipt(id)), *map));
 }
 
 TEST_F(ForgingReceiver, CannotUseTheSendersRevokedKey) {

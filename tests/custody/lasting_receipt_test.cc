@@ -54,6 +54,14 @@ TEST_F(LastingReceipt, SoDoesOneThatOnlyTheStatusCounted) {
   EXPECT_EQ(alpha->outbox_stats(kBeta).receipted_seq, 1);
 }
 
+TEST_F(LastingReceipt, NorDoesTheStatusCountABatchAsAcceptedBeforeItIsSynced) {
+  channel.reset();
+  start_put({.id = "a"}, content("a"), 0s, [](const Answer&) {});
+  ASSERT_TRUE(time.run_until([&] { return alpha->outbox_stats(kBeta).last_seq == 1; }, 1min));
+  lose_power_and_receiver();
+  EXPECT_TRUE(alpha->knows(kBeta, "a"));
+}
+
 TEST_F(LastingReceipt, AnOldDiskHasItAgainBeforeItHasCaughtUp) {
   restart(alpha, disk_before_receipt());
   connect(0s);

@@ -566,6 +566,17 @@ TEST_F(OldDisk, ARestoredSenderKeepsItsNamesThoughItsPeerHasNoVault) {
   EXPECT_THAT(put("b"), HasReceipt(2));
 }
 
+TEST_F(OldDisk, AnInboxThatIsFullOfTheNamesKeptForThatSaysSo) {
+  use({}, {.receipt_retention = 0s, .max_names = 10});
+  for (const std::string& id : numbered("a", 12)) {
+    if (put(id, 2s).value()) deliver_and_collect({});
+  }
+  const custody::InboxStats stats = beta->inbox_stats(kAlpha);
+  ASSERT_TRUE(stats.full);
+  ASSERT_EQ(stats.collected_seq, stats.last_seq);
+  EXPECT_THAT(stats.problem, HasSubstr("batches.max_names"));
+}
+
 TEST_F(OldDisk, ASenderWithUncollectedBatchesGoesOnThoughItsPeerHasNoVault) {
   use(kBrief, kBriefWithNoVault);
   put_all({"a"});

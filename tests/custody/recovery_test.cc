@@ -287,6 +287,7 @@ TEST_F(Recovery, ACheckpointNeverSkipsBatchesThatTheReceiverHoldsUncollected) {
   restart(beta, early_beta);
   connect();
   EXPECT_THAT(fork().reason, HasSubstr("collected through 1"));
+  EXPECT_TRUE(fork().ends_by_itself);
   EXPECT_THAT(inbox(), ElementsAre("a"));
   ASSERT_TRUE(collect(1));
   time.run_for(5s);

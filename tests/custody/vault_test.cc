@@ -40,6 +40,23 @@ class Vault : public ::testing::Test, public TwoBanks {
     ASSERT_TRUE(collect(seq));
     time.run_for(2min);
   }
+
+  /// Each is stored in a period of its own, which is added to `periods`.
+  void put_apart(const std::vector<std::string>& ids) {
+    for (const std::string& id : ids) {
+      const custody::SigningTime at = value_of(put(id)).stored.time;
+      periods[id] = {.from = at, .until = at + 1s};
+      time.run_for(2s);
+    }
+  }
+
+  void expect_each_in_its_period() {
+    for (Bank* bank : {&alpha, &beta}) {
+      for (const auto& [id, period] : periods) ASSERT_THAT(ids_at(*bank, period), ElementsAre(id));
+    }
+  }
+
+  std::map<std::string, custody::ReceiptFilter> periods;
 };
 
 TEST_F(Vault, BothBanksKeepEveryReceiptPastItsNameAndThroughRestarts) {
@@ -56,6 +73,65 @@ TEST_F(Vault, BothBanksKeepEveryReceiptPastItsNameAndThroughRestarts) {
     EXPECT_EQ(ids_at(*bank), ids);
     EXPECT_THAT(ids_at(*bank, {.id = ids[1499]}), ElementsAre(ids[1499]));
   }
+}
+
+TEST_F(Vault, ARestoredOrWipedSenderFilesReceiptsUnderTheirOwnTimes) {
+  use({});
+  put_apart({"before"});
+  const SimulatedDisk::Image backup = alpha.disk.snapshot();
+  // So many that they are archived as they come.
+  put_apart(numbered("day", 150));
+  ASSERT_TRUE(collect(140));
+  for (const SimulatedDisk::Image& image : {backup, SimulatedDisk::Image()}) {
+    restart(alpha, image);
+    connect(10s);
+    restart(alpha);
+    expect_each_in_its_period();
+  }
+}
+
+TEST_F(Vault, SoItDoesWhereOnlyThePeersVaultHasThem) {
+  alpha.options = {};
+  restart(alpha);
+  connect();
+  put_apart(numbered("day", 10));
+  forget_through(9);
+  restart(alpha, {});
+  connect(10s);
+  expect_each_in_its_period();
+}
+
+TEST_F(Vault, AndWhereItsBackupHasThemAllAsPending) {
+  channel.reset();
+  ASSERT_THAT(put("a", 0s), IsNotYet());
+  ASSERT_THAT(put_sized("large", 2'000'000, 0s), IsNotYet());
+  const SimulatedDisk::Image backup = alpha.disk.snapshot();
+  connect(0s);
+  const custody::Receipt first = value_of(receipt("a"));
+  channel.reset();
+  time.run_for(5s);
+  connect();
+  ASSERT_GT(value_of(receipt("large")).stored.time, first.stored.time + 1s);
+  restart(alpha, backup);
+  connect();
+  EXPECT_EQ(custody::to_json(value_of(receipt("a"))), custody::to_json(first));
+}
+
+TEST_F(Vault, AReceiptThatIsSignedAgainAfterARevocationStaysInItsPeriod) {
+  for (Bank* bank : {&alpha, &beta}) {
+    put_apart(numbered(bank == &alpha ? "early" : "late", 3));
+    replace_key(*bank);
+    revoke_former_keys(*bank);
+    connect();
+    expect_each_in_its_period();
+  }
+  put_all({"last"});
+  forget_through(7);
+  expect_each_in_its_period();
+  alpha.options = {};
+  restart(alpha, {});
+  connect(10s);
+  expect_each_in_its_period();
 }
 
 TEST_F(Vault, ADamagedVolumeCostsOnlyItsOwnReceiptsAndNames) {

@@ -62,7 +62,7 @@ std::vector<Bytes> message_seeds() {
           encode(wire::TraceQuery{{100, 50}, {0, 1}}),
           encode(custody::Question(custody::NamesQuestion{1, 2})),
           encode(custody::HeadAnswer{}),
-          encode(custody::NamesAnswer{.labels = {{.id = "batch"}}})};
+          encode(custody::NamesAnswer{.labels = {{.id = "batch"}}, .heads = {{.seq = 1}}})};
 }
 
 /// A plan that the certifier passes is used as a gateway would use it.
