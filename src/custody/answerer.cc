@@ -134,6 +134,9 @@ void Answerer::answer_names(NamesQuestion question) {
     NamesAnswer names = stretch != nullptr ? answer_from(*stretch, forgotten_, book_.senders_dates(), now, question)
                                            : answer_from(book_.chain(), book_, book_.senders_dates(), now, question);
     names.follows_damage = is_forgotten && forgotten_.met_damage();
+    // Any later head would vouch for a batch that is lost.
+    const uint64_t lost = book_.first_unreadable().value_or(UINT64_MAX);
+    std::erase_if(names.heads, [lost](const SignedHead& head) { return head.seq >= lost; });
     finish(encode(names));
   };
   if (!is_forgotten) return answer(nullptr);

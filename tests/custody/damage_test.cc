@@ -262,6 +262,24 @@ TEST_F(Damage, AReceiverGivesNoReceiptWhileItKnowsThatItHasLostAnUncollectedBatc
   EXPECT_EQ(beta->inbox_stats(kAlpha).problem + alpha->outbox_stats(kBeta).problem, "");
 }
 
+TEST_F(Damage, NorDoesItGiveAWipedSenderTheOldOne) {
+  alpha.options = beta.options = {.retention = 1s, .name_retention = 1s};
+  restart(alpha);
+  restart(beta);
+  connect();
+  put_all({"forgotten", "last"});
+  ASSERT_TRUE(collect(2));
+  put_all({"lost"});
+  time.run_for(10s);
+  SimulatedDisk::Image image = beta.disk.snapshot();
+  const auto [segment, at] = find_batch(image, "lost");
+  segment.resize(at);
+  restart(beta, image);
+  restart(alpha, {});
+  connect();
+  EXPECT_THAT(receipt("lost", 0s), IsRefused(Code::kCatchingUp));
+}
+
 TEST_F(Damage, AStoreIsSoundAgainOnceItsArchivedBatchesAreFetchedBack) {
   put_all({"sound"});
   restart(alpha);
