@@ -365,6 +365,27 @@ TEST(Connection, DoesNotTakeItsOwnPauseForTheOthersSilence) {
   EXPECT_TRUE(link.drain() && !link.end(0).ending());
 }
 
+TEST(Connection, NorForAStall) {
+  TwoEnds link;
+  link.run(1s);
+  std::vector<Bytes> unread;
+  link.ways[1].tamper = [&](Bytes& datagram) {
+    unread.push_back(datagram);
+    return false;
+  };
+  link.send(1000);
+  while (unread.empty()) link.run(1ms);
+  link.send(1000);
+  std::ignore = link.end(0).poll(link.now);
+  const Instant paused = link.now;
+  link.end(0).set_read_until(paused);
+  link.now += 18s;
+  std::ignore = link.end(0).poll(link.now);
+  for (const Bytes& datagram : unread) ASSERT_TRUE(link.end(0).receive(datagram, paused));
+  std::ignore = link.end(0).poll(link.now);
+  EXPECT_FALSE(link.end(0).ending());
+}
+
 TEST(Connection, EndsAtBothEndsWhenEitherDirectionStaysDark) {
   for (size_t dark = 0; dark < 2; ++dark) {
     TwoEnds link;

@@ -27,6 +27,23 @@ TEST(Succession, AProcessThatComesBackIsSupersededAndItsReplacementNoticesNothin
   EXPECT_TRUE(mesh.carries(*relay, kB, *replacement));
 }
 
+TEST(Succession, AlsoWhileItStillHasItsOldLink) {
+  LinkMesh mesh(2);
+  const auto relay = mesh.start(kA);
+  // It dials, so the relay's port stays open and no ICMP ends its link.
+  const auto old = mesh.start(kB, {}, "127.0.0.1:0");
+  ASSERT_TRUE(mesh.until([&] { return old->up[kA] && relay->up[kB]; }));
+  ASSERT_TRUE(mesh.carries(*old, kA, *relay));
+  old->underlay.dark = old->underlay.deaf = true;
+  const auto replacement = mesh.start(kB, {}, "127.0.0.1:0");
+  ASSERT_TRUE(mesh.until([&] { return replacement->up[kA] && old->silent[kA]; }));
+
+  old->underlay.dark = old->underlay.deaf = false;
+  ASSERT_TRUE(mesh.until([&] { return !old->losses.empty(); }));
+  EXPECT_THAT(old->losses, testing::ElementsAre(LinkLoss::kSuperseded));
+  EXPECT_TRUE(mesh.carries(*relay, kB, *replacement));
+}
+
 TEST(Succession, AnOlderProcessGetsTheLinkOnceTheNewerIsSilent) {
   LinkMesh mesh(2);
   const auto old = mesh.start(kB);

@@ -168,6 +168,7 @@ bool LinkKeeper::step_down(const std::optional<crypto::Signature>& succession) {
   } else {
     return false;
   }
+  if (link_) drop_link(std::string(trouble_));
   log_error("link_superseded", {{"neighbour", name()}, {"reason", trouble_}});
   dialler_.rest_until(commons_.loop.now() + kSupersededQuiet);
   // The core hears of this only as the loss of a link.

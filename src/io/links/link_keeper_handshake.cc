@@ -49,7 +49,7 @@ void LinkKeeper::on_handshake(ByteView datagram, const Flow& flow) {
     link_ && said->link == peer_.nonce ? keep_link(*attempt) : on_challenge(*said);
   } else if (said->step == Step::kWelcome) {
     on_welcome(*said, *attempt);
-  } else if (link_ || !step_down(said->succession)) {
+  } else if (!step_down(said->succession)) {
     dialler_.fail("it has a link with another process that holds this node's key");
   }
 }

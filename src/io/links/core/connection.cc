@@ -208,7 +208,9 @@ void Connection::check_progress(Instant now) {
   if (starved_since_ && now - *starved_since_ > kLongestStarvation + 4 * round_trip_.smoothed()) {
     end("it asks for more repairs than a link may send");
   }
-  if (taken() == out_.next() || liveness_.silent_for(now) > 1s) progressed_ = now;
+  // Keepalives alone bring it here more often than this.
+  const bool was_paused = now - std::exchange(checked_, now) > kLongestStall / 2;
+  if (was_paused || taken() == out_.next() || liveness_.silent_for(now) > 1s) progressed_ = now;
   if (now - progressed_ > kLongestStall) end("it answers, and takes nothing");
 }
 

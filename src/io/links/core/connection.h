@@ -164,6 +164,7 @@ class Connection {
   std::deque<Ping> pings_;  ///< Unanswered.
   size_t repair_bytes_since_ping_ = 0;
   Instant progressed_;
+  Instant checked_;
   std::optional<Instant> starved_since_;
   double recent_fresh_bytes_ = 0;
   double recent_repair_bytes_ = 0;

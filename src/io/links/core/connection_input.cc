@@ -94,7 +94,7 @@ void Connection::on_acknowledgement(const Control& control, Instant arrived) {
   const uint64_t taken_before = taken();
   const std::optional<SendWindow::Train> train = out_.acknowledge(control.whole, control.newest);
   peer_backlog_bytes_ = std::min(control.backlog_bytes, out_.whole());
-  if (taken() > taken_before) progressed_ = arrived;
+  if (taken() > taken_before) progressed_ = std::max(progressed_, arrived);
   if (control.answer) on_answer(*control.answer, arrived);
   if (train && control.timing) on_timing(control, *train, arrived);
   if (!control.holes.empty()) {
