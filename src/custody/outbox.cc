@@ -119,14 +119,14 @@ std::optional<uint64_t> Outbox::seq_of(std::string_view id) const {
   return seq && *seq > sender_.forgotten() ? seq : std::nullopt;
 }
 
-Outcome<void> Outbox::check_current() const {
+Outcome<void> Outbox::check_current(uint64_t seq) const {
   if (context_.failed()) return context_.refuse_failed();
   if (sender_.forked()) {
     return refuse(Code::kForked,
                   "the session to {} is stopped, with batches in doubt. An operator must run `relaymesh fork`",
                   book_.peer());
   }
-  if (!sender_.caught_up()) return context_.refuse_catching_up(book_.peer());
+  if (!sender_.caught_up() || sender_.may_have_had_receipt(seq)) return context_.refuse_catching_up(book_.peer());
   return {};
 }
 
@@ -248,7 +248,8 @@ void Outbox::place(Incoming& incoming) {
 }
 
 bool Outbox::knows_names() const {
-  return sender_.caught_up() || sender_.forked() || is_cut_off() || (context_.failed() && sender_.has_compared());
+  return sender_.caught_up() || (sender_.forked() && !sender_.forked_behind()) || is_cut_off() ||
+         (context_.failed() && sender_.has_compared());
 }
 
 Outcome<void> Outbox::check_same(uint64_t seq, const Label& label) const {
@@ -314,7 +315,7 @@ void Outbox::receipt(const std::string& id, const Deadline& deadline, ReceiptRep
     return reply(tl::unexpected(same.error()));
   // A receipt for the very bytes is true whatever has become of their name.
   if (seq && *seq <= sender_.receipted() && (put || knows_names())) return reply(sender_.notary().receipt(*seq));
-  const Outcome<void> open = check_current();
+  const Outcome<void> open = check_current(seq.value_or(0));
   if (!seq && open) return reply(deny());
   const bool may_come = seq && (open || (open.error().code == Code::kCatchingUp && !context_.displaced));
   const bool waits = may_come && awaiting_receipt_.may_wait(deadline);
@@ -344,7 +345,11 @@ Outcome<std::vector<SentBatch>> Outbox::list(uint64_t after) const {
   std::vector<SentBatch> page;
   const uint64_t last = sender_.durable();
   for (uint64_t seq = std::max(after, sender_.forgotten()); seq < last && page.size() < kMaxPageBatches;) {
-    page.push_back(describe(++seq));
+    if (sender_.may_have_had_receipt(++seq)) {
+      if (page.empty()) RM_TRY(check_current(seq));
+      break;
+    }
+    page.push_back(describe(seq));
   }
   if (page.empty()) RM_TRY(check_current());
   if (page.empty()) RM_TRY(context_.check_in_touch());
@@ -354,8 +359,8 @@ Outcome<std::vector<SentBatch>> Outbox::list(uint64_t after) const {
 Outcome<SentBatch> Outbox::find(std::string_view id) const {
   if (!sender_.caught_up() && !is_cut_off()) RM_TRY(check_current());
   const std::optional<uint64_t> seq = seq_of(id);
-  if (seq && *seq <= sender_.durable()) return describe(*seq);
-  RM_TRY(check_current());
+  if (seq && *seq <= sender_.durable() && !sender_.may_have_had_receipt(*seq)) return describe(*seq);
+  RM_TRY(check_current(seq.value_or(0)));
   return deny();
 }
 

@@ -41,7 +41,8 @@ class Outbox {
 
   [[nodiscard]] std::optional<uint64_t> seq_of(std::string_view id) const;
   /// Why this gateway cannot say that it has no such batch, or no receipt, if it cannot.
-  [[nodiscard]] Outcome<void> check_current() const;
+  /// With a `seq`, also that this batch's state is known.
+  [[nodiscard]] Outcome<void> check_current(uint64_t seq = 0) const;
   /// Why no batch can be numbered now, if none can.
   [[nodiscard]] Outcome<void> check_open() const;
   [[nodiscard]] Outcome<void> check_disks(uint64_t bytes, bool is_new) const;

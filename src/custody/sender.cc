@@ -335,8 +335,11 @@ void Sender::commit() {
     if (std::exchange(durable_, seq) != seq) send_timer_.set_within(0us);
     const bool has_receipts = std::exchange(receipted_, receipted) < receipted;
     // An old disk has as pending what may have had its receipt since, until it holds the receiver's head.
-    if (!caught_up_ && is_streaming() && receipted >= link_->head.head.seq) {
+    if (!caught_up_ && is_streaming() &&
+        (receipted >= link_->head.head.seq ||
+         (seq >= link_->head.head.seq && link_->progress.seq > 0 && link_->progress.withholds_receipts()))) {
       caught_up_ = true;
+      withheld_through_ = receipted < link_->head.head.seq ? link_->head.head.seq : 0;
       return on_news_(kMaxSeq);
     }
     if (has_receipts) on_news_(receipted);

@@ -29,6 +29,10 @@ class Sender : public protocol::StreamSource {
   /// The same, though a failed disk may never hold what that showed.
   [[nodiscard]] bool has_compared() const { return is_streaming(); }
   [[nodiscard]] bool forked() const { return fork_.has_value(); }
+  /// The receiver has batches past this book's last, which may have used its ids again.
+  [[nodiscard]] bool forked_behind() const { return fork_ && fork_->receiver_seq > book_.last(); }
+  /// The receiver had it at the start and withholds its receipt, which an earlier run may have shown.
+  [[nodiscard]] bool may_have_had_receipt(uint64_t seq) const { return seq > receipted_ && seq <= withheld_through_; }
   /// With up to `most` of the batches in doubt that follow `after`.
   [[nodiscard]] std::optional<Fork> fork(uint64_t after = 0, size_t most = SIZE_MAX) const;
   [[nodiscard]] uint64_t durable() const { return durable_; }
@@ -127,6 +131,7 @@ class Sender : public protocol::StreamSource {
   Standing standing_ = Standing::kOpen;
 
   bool caught_up_ = false;
+  uint64_t withheld_through_ = 0;
   /// The uncollected batches that only the receiver holds.
   std::set<uint64_t> missing_;
   mutable std::optional<Fork> fork_;

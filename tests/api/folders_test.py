@@ -37,8 +37,9 @@ class FoldersTest(TwoBanks):
         self.await_inbox({1: ("決済 EOD.csv", b"monday"), 2: ("決済 EOD.csv", b"tuesday")})
         eventually(self.at("reasons", "half.csv.waiting.txt").exists, "the file said why it waits")
         eventually(lambda: "half.csv waits" in self.a.command("status"), "status named it")
+        eventually(lambda: b'folders_failed_files{peer="bank-b"} 1' in self.a.curl("GET", "/metrics").body,
+                   "the duplicate was counted")
         self.assertIn("duplicate", self.at("reasons", "決済 EOD.csv.txt").read_text())
-        self.assertIn(b'folders_failed_files{peer="bank-b"} 1', self.a.curl("GET", "/metrics").body)
         self.assertEqual(self.a.command("trace", "bank-b", "決済 EOD.csv").count("not_collected"), 2)
         self.at("outbox", "half.csv.ready").touch()
         eventually(self.at("sent", "half.csv").exists, "it was sent")

@@ -262,6 +262,29 @@ TEST_F(Damage, AReceiverGivesNoReceiptWhileItKnowsThatItHasLostAnUncollectedBatc
   EXPECT_EQ(beta->inbox_stats(kAlpha).problem + alpha->outbox_stats(kBeta).problem, "");
 }
 
+TEST_F(Damage, ASenderThatStartsMeanwhileStillTakesBatches) {
+  put_all({"collected"});
+  ASSERT_TRUE(collect(1));
+  channel->loses_statuses = true;
+  ASSERT_THAT(put("lost", 1s), IsNotYet());
+  SimulatedDisk::Image image = beta.disk.snapshot();
+  const auto [segment, at] = find_batch(image, "lost");
+  segment.resize(at);
+  restart(beta, image);
+  restart(alpha);
+  connect();
+  EXPECT_THAT(put("later", 1s), IsNotYet());
+  EXPECT_THAT(receipt("collected"), HasReceipt(1));
+  // This disk cannot show that it is not one from before that receipt.
+  EXPECT_THAT(receipt("lost", 0s), IsRefused(Code::kCatchingUp));
+  EXPECT_FALSE(alpha->find_sent(kBeta, "lost"));
+  EXPECT_EQ(alpha->list_sent(kBeta, 0).value().size(), 1);
+  EXPECT_FALSE(alpha->list_sent(kBeta, 1));
+  ASSERT_TRUE(collect(2));
+  EXPECT_THAT(receipt("lost"), HasReceipt(2));
+  EXPECT_THAT(receipt("later"), HasReceipt(3));
+}
+
 TEST_F(Damage, NorDoesItGiveAWipedSenderTheOldOne) {
   alpha.options = beta.options = {.retention = 1s, .name_retention = 1s};
   restart(alpha);

@@ -600,6 +600,20 @@ TEST_F(OldDisk, SoDoesOneThatWasRestartedAfterItsBackup) {
   known_bug("one disk is sound", [&] { EXPECT_FALSE(alpha->fork(kBeta)) << "forked, though one disk is sound"; });
 }
 
+TEST_F(OldDisk, InThatForkItGivesNoReceiptForAnIdThatMayHaveBeenUsedSince) {
+  use(kBrief, kBriefWithNoVault);
+  put_all({"a"});
+  const SimulatedDisk::Image early = backup(alpha);
+  restart(alpha);
+  connect();
+  deliver_and_collect({"b", "c", "d"});
+  ASSERT_THAT(put({.id = "a"}, content("other")), HasReceipt(5));
+  restart(alpha, early);
+  connect();
+  ASSERT_TRUE(alpha->fork(kBeta));
+  EXPECT_THAT(receipt("a", 0s), IsRefused(Code::kForked));
+}
+
 TEST_F(OldDisk, AWipedSenderLearnsNoNameThatItHadForgotten) {
   use({.retention = 1s, .name_retention = 30s}, kBrief);
   deliver_and_collect({"rent"});
