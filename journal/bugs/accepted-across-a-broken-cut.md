@@ -8,7 +8,7 @@
   proof as before, so none is added within z. A session that had been quiet for just under 3 s also trusted its routes until traffic showed the cut,
   half a second too late. It now begins the check at 2 s, and waits for it from 3 s.
 - **Test.** `ManyPeers.NoFirstBatchIsAcceptedForACutThatBrokeThreeSecondsAgo`, `HardTimes.RelaysThatAcknowledgeAndDropGetNoBatchAcceptedAfterThreeSeconds`, and on real
-  processes `test_a_batch_that_comes_while_a_broken_cut_is_being_proved_is_refused`. The second replaces a test that demanded the state `infeasible` within 3 s, which
-  [no gateway can know](late-refusals.md). It keeps that test's other limit, of 6 s.
+  processes `test_a_batch_that_comes_while_a_broken_cut_is_being_proved_is_refused`. The state `infeasible` itself [is still late](late-refusals.md), so
+  `HardTimes.NorDoRelaysThatAcknowledgeAndDrop` is expected to fail.
 - **Cost.** A first `202` takes a round trip longer, and the batch's write to disk no longer overlaps the check. Beyond z, a `PUT` can take about 6 s
   whatever its `wait`. A hold that lasts longer with no proof accepts batches again, as a starved mesh must.

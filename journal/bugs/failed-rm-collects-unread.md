@@ -14,6 +14,9 @@
   It gets copies in `held/`, and nothing more is collected until they are removed. Under `noatime`, so can a reader that read a file before a restart and deletes it after.
 - **What no fix can tell:** with no event, the disk alone is left. So the files are still collected if the process is stopped or dies before it has counted
   the deletions, if `rm` runs on another machine, or if every file had been opened.
+- **Still open:** the case of a stopped process, which `InboxGoes.AlmostWhileNoCollectorRunsAndNoUnreadFileIsCollected` shows and is expected to fail. No exact fix is possible while a
+  deletion means collection: a deleted file takes its access time with it, so `rm` and a reader leave the same disk. A cautious fix is possible, and was not tried. It would hold every file
+  that went unseen and was not known to have been opened. A bank that reads while `folders` is stopped would then get copies in `held/` of files that it has imported.
 - **Options that lost:** pausing arrivals leaves the time between the listing and the first deletion. A hidden file would be imported by programs that list
   the folder. Opens seen on the folder's watch miss a reader that links and unlinks, as an SFTP server does. Holding every file that is deleted unopened
   would take away the plain way to discard one.

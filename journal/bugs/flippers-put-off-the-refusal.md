@@ -7,4 +7,5 @@
 - **Fix.** A return excuses them only if the bank went unheard in every way. One that answered traces meanwhile was not down.
 - **Test.** That one.
 - **Cost.** None. About one run in ten on that map is still late, since the traces are spoilt too: see [the limits](../../docs/limits.md).
+- **Still open.** `RareMap.RelaysThatPassSomeTestsDoNotPutOffARefusal` runs seeds up to the first that is late, and is expected to fail.
 - **Not kept.** Also giving no excuse for an absence that ends at the next poll left 2 of 60. But a bank's own short pause could then count against its links.

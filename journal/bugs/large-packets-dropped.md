@@ -8,4 +8,6 @@
 - **Test.** `Connection.GoesOnWhenEvenSafeDatagramsSilentlyVanish`.
 - **Cost.** Headers are 7% of such packets, and not 3%. A relay that drops all data puts its links there too, until the next search for a larger size.
 - **Not built.** Padding the handshake, as QUIC does, would keep down a link that cannot carry even that. But two such datagrams take as long at 10 kbit/s as a dial
-  may. A path under 576 bytes is a [stated limit](../../docs/limits.md).
+  may.
+- **Still open.** 576 bytes is what every IPv4 host must reassemble, but a link may carry as few as 68 (RFC 791), and these packets may not be fragmented. At 552 the session delivers
+  nothing, and goes between `infeasible` and `peer_down`. `Feasibility.PathsThatCarryOnlyTinyPacketsDeliverOrStayRefused` is expected to fail.

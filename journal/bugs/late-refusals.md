@@ -6,7 +6,7 @@
 - **Cause.** Lateness anywhere made every silence need a long proof, and TCP backed off.
 - **Fix.** The work on 0.3.0 fixed it wherever a link's end sees the outage. A gateway with many idle sessions checks each only in its
   turn, so a session whose last check is over 3 s old now traces its routes before it sends.
-- **Test.** `tests/protocol/standing_test.cc`, `tests/protocol/many_peers_test.cc`, and the first three tests in
+- **Test.** `tests/protocol/standing_test.cc`, `tests/protocol/many_peers_test.cc`, and the tests of refusals in
   `tests/protocol/hard_times_test.cc`.
 - **Cost.** Such a first batch waits one round trip, or under a second if a relay on those routes has failed unseen. On quiet `close`, on virtual
   time, p99 went from 245 to 460 ms, and the bill from 1.0433 to 1.0434 of the optimum.
@@ -20,7 +20,7 @@ proof takes about 2 s. So a state that is right within 3 s needs a trace of ever
 peers and not with the payload.
 With 40 peers that is 20 times the checks of today, in a mesh that may carry nothing. Keepalives often enough to stand in for them would be seven times as many, on each of the 5,000 links of `close`, and would miss a relay that drops. Neither was built.
 
-**Relays that acknowledge and drop** are refused after 4.8 s. A bad relay can act just as
+**Relays that acknowledge and drop** (`HardTimes.NorDoRelaysThatAcknowledgeAndDrop`, expected to fail) are refused after 4.8 s. A bad relay can act just as
 an honest one does whose link is repairing a backlog, which [has taken 3.5 s](../proving-a-cut.md). Until that time is up, the sender sees
 the same in both cases. A refusal in 3 s would therefore also refuse a session whose one attacker has just moved on. Asking the link's end
 whether it has a backlog does not help, since that end is the dropper. Allowing 1 s for the backlog in place of 3 passes this test, and gave no wrong refusal in 300 seeds of

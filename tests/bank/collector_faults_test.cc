@@ -11,6 +11,7 @@
 #include "bank/file_names.h"
 #include "bank/folder_contents.h"
 #include "bank/poor_file_system.h"
+#include "support/known_bug.h"
 #include "support/scratch_folder.h"
 
 namespace relaymesh::bank {
@@ -479,6 +480,20 @@ TEST_F(InboxGoes, AlmostAfterARestartOrWhileAReaderIsPartWayThroughABacklog) {
     fs::rename(file(before + 101), root_ / "moved");
     look(10);
   }
+}
+
+TEST_F(InboxGoes, AlmostWhileNoCollectorRunsAndNoUnreadFileIsCollected) {
+  show(2);
+  // `rm` has listed these two.
+  gateway_.inbox.push_back({"pay", "100"});
+  look(1);
+  collector_.reset();
+  for (const uint64_t seq : {1, 2}) fs::remove(file(seq));
+  std::error_code not_empty;
+  ASSERT_FALSE(fs::remove(inbox_, not_empty));
+  restart();
+  look(10);
+  known_bug("unread files were collected", [&] { EXPECT_EQ(gateway_.collected, 0) << "unread files were collected"; });
 }
 
 TEST_F(InboxGoes, NeverAndAReaderThatDeletesLongAfterItHasReadHasNoneHeld) {

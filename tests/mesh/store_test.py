@@ -8,6 +8,7 @@ import subprocess
 from pathlib import Path
 
 from fixture import PROGRAM, MeshTest, eventually, is_running, parallel_paths, relaymesh
+from known_bug import known_bug
 
 
 class StoreTest(MeshTest):
@@ -109,6 +110,40 @@ class StoreTest(MeshTest):
         sender.put("b", "third", bytes(2_000_000), wait=0)
         self.assertEqual(receiver.collect("a", 1).status, 204)
         self.assertEqual(sender.send("b", "third", bytes(2_000_000))["seq"], 3)
+
+    @known_bug("the size that it named has no room")
+    def test_a_batch_of_the_size_that_413_names_fits_beside_a_large_ledger(self) -> None:
+        unshare = ["unshare", "--map-root-user", "--mount"]
+        if subprocess.run([*unshare, "true"], capture_output=True).returncode != 0:
+            self.skipTest("it needs a mount namespace")
+        lab = self.start(parallel_paths(2))
+        node, sender = lab.nodes()["a"], lab.gateway("a")
+        lab.fault("kill", "a")
+        eventually(lambda: not is_running(node["pid"]), "the gateway ends")
+        ledger = Path(node["data_dir"]) / "ledger"
+        ledger.mkdir(exist_ok=True)
+        # It stands for the pages of many days.
+        (ledger / "filler").write_bytes(bytes(10_000_000))
+        on_its_own_disk = 'cd "$0" && mount -t tmpfs -o size=170m none "$0" && cp -a . "$0" && exec "$1" gateway "$2"'
+        gateway = self.enterContext(subprocess.Popen(
+            [*unshare, "sh", "-c", on_its_own_disk, node["data_dir"], PROGRAM, node["settings"]],
+            stderr=subprocess.DEVNULL))
+        self.addCleanup(gateway.kill)
+
+        def delivers() -> bool:
+            try:
+                return sender.put("b", "first", b"pay 100").status == 200
+            except ConnectionError:
+                return False
+        eventually(delivers, "the gateway delivers")
+        self.assertEqual(lab.gateway("b").collect("a", 1).status, 204)
+
+        refused = sender.put("b", "large", bytes(50_000_000), wait=0)
+        self.assertEqual(refused.status, 413)
+        most = int(re.findall(rb"at most (\d+) bytes", refused.body)[0])
+        answer = sender.put("b", "large", bytes(most), wait=0)
+        self.assertIn(answer.status, (200, 202, 429))
+        self.assertNotEqual(answer.status, 429, f"the size that it named has no room: {answer.body!r}")
 
     def test_a_receipt_verifies_only_as_it_was_signed_and_for_its_own_batch(self) -> None:
         lab = self.start(parallel_paths(2))

@@ -4,6 +4,7 @@
 
 #include "protocol/blame/health.h"
 #include "protocol/drawn_network.h"
+#include "support/known_bug.h"
 
 namespace relaymesh::testing {
 namespace {
@@ -308,6 +309,34 @@ TEST(Feasibility, NorAreLinksOfThirtyTwoKilobits) {
 TEST(Feasibility, LinksOfTenKilobitsAreNoFailure) {
   for (const double mbps : {0.01, 0.012, 0.016, 0.024})
     EXPECT_THAT(states_on_links_of(mbps, 80'000), IsEmpty()) << mbps;
+}
+
+TEST(Feasibility, TwoCarriersThatBreakTheCutOnlyTogetherGiveARefusal) {
+  const auto state_without = [](const std::vector<std::string>& dead) {
+    // Each two of the last three routes share a carrier, but none is on all three.
+    DrawnMesh mesh("a-p1 p1-b a-x1 x1-y1 y1-b a-y2 y2-w2 w2-b a-w3 w3-x3 x3-b", FailureUnit::kCarrier);
+    mesh.kill_all(dead);
+    trickle(mesh, 3s);
+    return mesh.report().state;
+  };
+  EXPECT_EQ(state_without({"p1"}), SessionState::kProtected);
+  EXPECT_EQ(state_without({"x1", "x3"}), SessionState::kProtected);
+  const SessionState state = state_without({"p1", "x1", "x3"});
+  known_bug("it is not refused", [&] { EXPECT_EQ(state, SessionState::kInfeasible) << "it is not refused"; });
+}
+
+TEST(Feasibility, PathsThatCarryOnlyTinyPacketsDeliverOrStayRefused) {
+  const DrawnNetwork drawn(kThreeRelays);
+  const auto is_settled_at = [&](size_t mtu) {
+    StreamMesh mesh(drawn.network(), drawn.session(), {}, 1, PacketFaults{.mtu = mtu});
+    mesh.offer(3000);
+    if (mesh.drain(30s)) return true;
+    mesh.sender().states.clear();
+    mesh.mesh.time.run_for(40s);
+    return mesh.report().state == SessionState::kInfeasible && mesh.sender().states.empty();
+  };
+  EXPECT_TRUE(is_settled_at(576));
+  known_bug("it does neither", [&] { EXPECT_TRUE(is_settled_at(552)) << "it does neither"; });
 }
 
 }  // namespace

@@ -30,6 +30,16 @@ TEST(HardTimes, AFloodDoesNotPutOffARefusal) {
   EXPECT_LE(ms_until_refused(mesh), 3000);
 }
 
+TEST(HardTimes, NorDoRelaysThatAcknowledgeAndDrop) {
+  const DrawnNetwork id("a-r1 a-r2 a-r3 r1-b r2-b r3-b");
+  StreamMesh mesh(id.network(), id.session());
+  trickle(mesh, 1s);
+  for (const char* relay : {"r1", "r2"}) mesh.misbehave(id[relay], Misbehaviour::kDrop);
+  const int64_t ms = ms_until_refused(mesh);
+  EXPECT_LE(ms, 6000);
+  known_bug("the refusal is late", [&] { EXPECT_LE(ms, 3000) << "the refusal is late"; });
+}
+
 /// Offers batches as a gateway's API would, and returns when the last was accepted.
 Instant accept_until_refused(StreamMesh& mesh) {
   const Instant start = mesh.mesh.time.now();

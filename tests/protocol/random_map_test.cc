@@ -6,6 +6,7 @@
 
 #include "node/report_names.h"
 #include "protocol/drawn_network.h"
+#include "support/known_bug.h"
 
 namespace relaymesh::testing {
 namespace {
@@ -25,8 +26,9 @@ class Trial {
     while (!survives(retired_, session_.z));
   }
 
-  void run() {
-    StreamMesh mesh(network_, session_, {}, random_.next());
+  /// Each `variant` has the same map and faults, and another seed for the mesh. Returns the state that was judged.
+  SessionState run(uint64_t variant = 0) {
+    StreamMesh mesh(network_, session_, {}, random_.next() + variant);
     trickle(mesh, 1s);
     retire(mesh);
     Relays dead;
@@ -52,12 +54,14 @@ class Trial {
       return mesh.delivered_bytes == mesh.offered_bytes || mesh.report().state == SessionState::kInfeasible;
     };
     if (lies_.size() > 1) mesh.mesh.time.run_until(is_settled, 17s);
+    const SessionState judged = mesh.report().state;
     judge(mesh, dead);
 
     for (const Task& repair : repairs_) repair();
     trickle(mesh, 2s);
     EXPECT_NE(mesh.report().state, SessionState::kInfeasible) << "after the repair: " << story_;
     EXPECT_TRUE(mesh.drain(1s)) << "after the repair: " << story_;
+    return judged;
   }
 
  private:
@@ -245,6 +249,15 @@ TEST(RareMap, ARefusalComesInTimeThoughARelaySpoilsOnlySomeAnswers) {
 }
 
 TEST(RareMap, ResendsDoNotStayBackedOffAfterTheRepair) { Trial(2281).run(); }
+
+/// About one variant in seven fails, as 5 does. Any change to the protocol's timing picks others, so it seeks one.
+TEST(RareMap, RelaysThatPassSomeTestsDoNotPutOffARefusal) {
+  known_bug("no route, but degraded", [] {
+    for (uint64_t variant = 5; variant < 65; ++variant) {
+      if (Trial(2281).run(variant) == SessionState::kDegraded) return;
+    }
+  });
+}
 
 INSTANTIATE_TEST_SUITE_P(, RandomMap, ::testing::Range<uint64_t>(0, 8));
 

@@ -18,6 +18,8 @@ struct PacketFaults {
   double loss = 0;
   double duplicates = 0;
   double reordered = 0;
+  /// Not a share: every larger IP packet vanishes.
+  size_t mtu = SIZE_MAX;
 };
 
 /// One start of one node: the runtime and the links for its core. The links keep the rules of io::UdpLinks on

@@ -88,6 +88,7 @@ class VirtualNode::PacketSocket final : public Socket, public std::enable_shared
       const Buffer datagram = datagrams.at(i);
       if (mesh_.is_cut(owner_.id(), peer.id()) || busy_until_ - mesh_.time.now() > kLongestQueue) continue;
       last_arrival_ = std::max(last_arrival_, carry(datagram.size() + io::kIpv4UdpBytes));
+      if (datagram.size() + io::kIpv4UdpBytes > faults.mtu) continue;
       if (random.fraction() < faults.loss || (is_stalled() && datagram.size() > kLargestChatterBytes)) continue;
       for (int copies = random.fraction() < faults.duplicates ? 2 : 1; copies > 0; --copies) {
         const Duration late(random.fraction() < faults.reordered ? random.below(kLongestReordering.count()) : 0);
