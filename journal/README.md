@@ -6,21 +6,16 @@ One file for each bug, and one for each key decision. The README's known issues 
 
 - [A checkpoint cuts a restored receiver's own retention (open)](bugs/checkpoint-cuts-own-retention.md)
 - [A machine that came back stopped its replacement](bugs/old-gateway-ousts-replacement.md)
-- [A restored sender booked its old batches as payload again](bugs/restore-doubles-payload.md)
 - [`chmod` or a hard link changed the order of files](bugs/chmod-reorders-outbox.md)
 - [`infeasible` came late, and batches crossed the broken cut](bugs/late-refusals.md)
-- [On slow links a live bank showed as `peer_down`](bugs/slow-links-show-peer-down.md)
 - [Open: a bad relay and late honest ones can cost a resend within z](bugs/resend-within-z.md)
+- [Open: a restored receiver says that a removed session has no batches](bugs/old-disk-hides-removed-session.md)
 - [Open: a sender's old backup forks if its peer keeps no receipts](bugs/old-backup-forks-without-vault.md)
-- [Open: an owner with no route to a peer keeps the shard while a long upload lasts](bugs/owner-waits-for-upload.md)
-- [Open: hot folders hold two kinds of file that were never sent](bugs/folders-hold-unsent-files.md)
-- [Open: overload can thin a surplus, raise the bill and name honest relays](bugs/overload-thins-and-names.md)
-- [Partly open: a thin generation in the hostile close at 6 Gbit/s](bugs/thin-at-the-close.md)
+- [Open: overload can raise the bill](bugs/overload-thins-and-names.md)
+- [Open: the upgrade from 0.2.0 can hold files that were never sent](bugs/folders-hold-unsent-files.md)
+- [Partly open: the queue before a slow relay overflowed](bugs/slow-route-found-too-late.md)
 - [Plans far above the optimum on tight maps](bugs/plan-far-above-optimum.md)
-- [Read files came again if their emptied folder was tidied away](bugs/tidy-doubles-read-files.md)
-- [Removing a member made `bill` fail for that day](bugs/removed-member-fails-bill.md)
 - [Soon after one member's restart, the owner's failure costs a whole copy (open)](bugs/failover-waits-for-whole-copy.md)
-- [The hot folders sent again a batch that the operator had dropped](bugs/folders-resend-dropped.md)
 
 ## Fixed bugs
 
@@ -30,19 +25,33 @@ One file for each bug, and one for each key decision. The README's known issues 
 - [A bank could forge its peer's side of the chain](bugs/bank-forges-chain.md)
 - [A batch in doubt was called stored](bugs/doubted-file-filed-as-sent.md)
 - [A batch larger than one member's whole disk got `429` for ever](bugs/small-member-gives-429.md)
+- [A batch of the size that `413` named got `429` for ever](bugs/429-for-ever-under-413-limit.md)
+- [A batch that was accepted while the smallest member was away stopped the session](bugs/small-member-returns.md)
 - [A batch was pending after its receipt](bugs/pending-after-receipt.md)
+- [A busy link closed with no fault present](bugs/link-replaced-under-load.md)
+- [A change of owner hid the batches of a removed session](bugs/failover-hides-removed-session.md)
 - [A clean-up of old files let a second collector start](bugs/cleanup-unlocks-collector.md)
+- [A closed last page hid a later run from `bill`](bugs/closed-last-page-hides-a-later-run.md)
 - [A collection ahead of a refill counted for other batches](bugs/collection-ahead-of-another-chain.md)
+- [A copy of the outbox renewed a stale marker](bugs/copy-renews-marker.md)
+- [A credit with a quantity of zero hid an overcharge](bugs/credit-with-zero-quantity.md)
 - [A cut download was saved and collected](bugs/receive-keeps-cut-download.md)
+- [A damaged page of names that the start met left a gateway dead, and ready](bugs/damaged-page-at-start-looks-ready.md)
+- [A damaged volume of the vault let a wiped sender deliver repeats twice](bugs/damaged-vault-doubles-repeats.md)
 - [A dead neighbour that a session cannot use stopped it for good](bugs/unrelated-uplink-stalls-session.md)
 - [A dead or remote writer's half file was sent](bugs/shared-folder-sends-half-file.md)
+- [A dead spare relay hid a broken cut](bugs/dead-spare-hides-the-cut.md)
 - [A dead writer's half file was sent, if it wrote by `io_submit`](bugs/dead-aio-writer-half-sent.md)
 - [A delivered file was refused after a limit was lowered](bugs/accepted-file-filed-as-failed.md)
 - [A departed or revoked bank's ledger was lost with the coordinator's disk](bugs/departed-bank-ledger.md)
+- [A departed sender's traffic left the bill without a word](bugs/departed-sender-vanishes-from-bill.md)
+- [A deposed owner listed batches that had been collected since](bugs/deposed-owner-lists-collected-batches.md)
 - [A disk that turned read-only served none of its sound batches](bugs/read-only-disk-hides-batches.md)
 - [A displaced gateway confirmed a collection](bugs/displaced-confirms-collection.md)
 - [A drained relay that had stopped used up z](bugs/retired-relay-uses-up-z.md)
+- [A dropped file that the bank submitted again was held again after a restart](bugs/folders-hold-resubmitted.md)
 - [A feasible session got `422` as its peer came back](bugs/peer-return-gives-wrong-422.md)
+- [A file that came unseen with an old marker overtook earlier files](bugs/old-marker-overtakes.md)
 - [A file that was renamed over SFTP was never sent](bugs/sftp-rename-never-taken.md)
 - [A file that was replaced while it was taken was sent in part](bugs/replaced-file-sent-half-written.md)
 - [A file that was rewritten in `sending/` was sent with no word from its writer](bugs/file-written-after-it-was-taken.md)
@@ -53,19 +62,24 @@ One file for each bug, and one for each key decision. The README's known issues 
 - [A full inbox deadlocked with its collector after a kill](bugs/collector-never-reports-after-kill.md)
 - [A full inbox took a collection of another chain](bugs/full-inbox-takes-any-chain.md)
 - [A full spool refused the batch that would mend it](bugs/full-spool-refuses-repair.md)
+- [A gateway that may have been replaced gave `id_conflict` unasked](bugs/conflict-without-asking.md)
+- [A gateway that stalled for over 10 s lost what its links held](bugs/stalled-gateway-loses-symbols.md)
 - [A gateway that was restored from a backup made `bill` fail for that period for ever](bugs/restore-fails-bill-for-good.md)
 - [A group answered `429` for a minute after a member's disk had room again](bugs/group-stale-free-space.md)
 - [A group whose disks were over half full never came back from a restart](bugs/half-full-group-never-returns.md)
 - [A group's long poll missed a peer that moved during it](bugs/group-poll-misses-batches.md)
 - [A journal could take frames from the blocks of an earlier one](bugs/journal-stale-blocks.md)
+- [A journal that a full disk left in one file stayed so](bugs/second-journal-never-returns.md)
 - [A kill or a full disk ate a file's marker](bugs/ready-marker-eaten.md)
 - [A large backlog that was moved away came again when the empty inbox was tidied](bugs/backlog-tidy-doubles.md)
 - [A large batch started again at each restart](bugs/big-batch-starts-again.md)
 - [A large fork could be neither listed nor resolved](bugs/big-fork-cannot-be-resolved.md)
 - [A leading line break, or a whole URL, got `400`](bugs/leading-crlf-or-whole-url.md)
 - [A limit on threads aborted a gateway](bugs/thread-limit-aborts-gateway.md)
+- [A link crawled once its repairs were spent](bugs/link-crawls-without-repairs.md)
 - [A log's reader that stalled froze a node, and one that ended killed it](bugs/log-reader-stops-node.md)
 - [A long name in another script lost its extension](bugs/long-name-loses-extension.md)
+- [A long refill dropped a restored receiver's own batches and names](bugs/long-refill-drops-old-batches.md)
 - [A lookup by `?id=` denied a batch whose id has a space](bugs/lookup-misses-spaces.md)
 - [A lost machine lost the unread files of its hot folders](bugs/collected-once-written.md)
 - [A map that replaced a relay billed that relay's last second at $0](bugs/replaced-relay-billed-at-zero.md)
@@ -73,19 +87,26 @@ One file for each bug, and one for each key decision. The README's known issues 
 - [A member that reached no relay kept its shards](bugs/member-without-wan.md)
 - [A member that was listed but did not run made `bill` fail for good](bugs/idle-member-fails-bill.md)
 - [A member that was paused for seconds usually got a whole new copy](bugs/short-pause-costs-whole-copy.md)
+- [A member whose shard store was moved aside wrote an empty one over the sound copies](bugs/missing-shard-store-wipes-copies.md)
+- [A missing `second-journal` passed `store check`, and was not logged](bugs/missing-second-journal-unseen.md)
 - [A moment without space or descriptors latched `disk_failed`, and a full disk stopped the start](bugs/shortage-latches-disk-failed.md)
+- [A name that the file system refused stopped the inbox](bugs/refused-name-stops-inbox.md)
 - [A new cursor had no chain, and skipped batches after a rollback](bugs/new-cursor-skips-batches.md)
+- [A new file hid a rollback from the hot folders](bugs/new-file-hides-rollback.md)
 - [A new file was filed as sent on an older file's receipt](bugs/old-receipt-for-new-file.md)
 - [A new firm under a departed bank's id read its old batches](bugs/reused-bank-id.md)
 - [A new map made a group refuse batches to a peer that was down](bugs/handover-stops-spooling.md)
 - [A node that held only its second listed key was cut off](bugs/second-listed-key-is-dead.md)
 - [A node that stopped while out of the map never started again, and SIGHUP killed one that was starting](bugs/node-added-back.md)
+- [A node that woke from a pause closed its own links](bugs/paused-node-closes-its-links.md)
 - [A passing shortage of disk space gave `413`, which is final](bugs/passing-shortage-gives-413.md)
 - [A peer's old backup put files in `failed` that were then delivered](bugs/peers-restore-fails-delivered-files.md)
 - [A plain refusal became `504 in_doubt` while a group was founded](bugs/founding-doubts-a-refusal.md)
+- [A policy missed a relay whose region was spelt in another case](bugs/policy-misses-relay-by-case.md)
 - [A process that had not heard of its clone denied a stored batch](bugs/clone-denies-batch.md)
 - [A `PUT` with no length was an empty batch](bugs/put-with-no-length.md)
 - [A reader that kept removing and making `inbox/PEER` got files twice](bugs/remade-inbox-doubles-files.md)
+- [A receiver gave a receipt for a batch that it knew it had lost](bugs/receipt-for-batch-known-lost.md)
 - [A receiver on a backup older than the sender's names stayed stopped](bugs/old-backup-sticks-hot-folders.md)
 - [A receiver whose folder was deleted went on signing receipts](bugs/deleted-store-gives-receipts.md)
 - [A receiver's limit on names made a wiped sender deliver a repeat twice](bugs/name-limit-doubles-batch.md)
@@ -94,43 +115,67 @@ One file for each bug, and one for each key decision. The README's known issues 
 - [A refilled receiver's receipts carried the day of the refill](bugs/refill-redates-receipts.md)
 - [A refused `collected` still collected, and unread batches were deleted](bugs/refused-collection-deletes.md)
 - [A relay that spoilt some answers put a refusal off](bugs/spoilt-answers-put-off-refusal.md)
+- [A relay with dead neighbours was closed, and a feasible session got `422`](bugs/refused-on-a-guess.md)
 - [A repeated file let a later one overtake an earlier one](bugs/repeated-file-breaks-order.md)
+- [A repeated `send` failed at once after its gateway's restart](bugs/send-repeat-fails-after-restart.md)
 - [A replaced machine handed over collected files again](bugs/new-machine-doubles-files.md)
+- [A replaced machine that returned ignored the proof of its replacement](bugs/replaced-gateway-ignores-dismissal.md)
 - [A restart went back to a map in which a revoked key was valid](bugs/restart-forgets-revocation.md)
+- [A restore or a revocation moved receipts out of their period](bugs/restored-sender-misdates-receipts.md)
 - [A restored gateway denied the sessions that its old map lacked](bugs/restored-map-denies-session.md)
 - [A restored gateway took a bank that had left, returned and rotated its key for another firm](bugs/returned-bank-is-a-stranger.md)
+- [A restored gateway trusted an old map that a session had left](bugs/old-map-denies-returned-session.md)
 - [A restored map refused a refill, and the session hung](bugs/old-map-refuses-checkpoint.md)
+- [A restored receiver answered a look-up with an id's older use](bugs/old-inbox-gives-older-use-of-id.md)
 - [A restored sender answered for a name that had been used again](bugs/restored-gateway-refuses-delivered-batch.md)
+- [A restored sender booked its old batches as payload again](bugs/restore-doubles-payload.md)
+- [A restored sender refused a delivered batch as `session_closing`](bugs/closing-refuses-delivered-batch.md)
+- [A restored sender that had forked gave the receipt of an id's older use](bugs/forked-sender-gives-older-use-of-id.md)
 - [A restored sender took on its peer's shorter name retention](bugs/peer-setting-cuts-name-retention.md)
 - [A resumed or encoded upload got a receipt for other bytes](bugs/partial-put-is-delivered.md)
+- [A salvaged batch with a file name could not be sent again](bugs/salvaged-named-batch-cannot-be-sent.md)
+- [A second map of one version repriced past traffic](bugs/twin-map-reprices-ledger.md)
+- [A second restore copied the first one's ledger](bugs/second-restore-copies-old-ledger.md)
 - [A sender at its limit on names answered `429` for ever](bugs/names-never-forgotten.md)
+- [A sender that started while its receiver withheld receipts never caught up](bugs/withheld-receipts-stop-sender.md)
 - [A sender that started without a segment froze for every peer](bugs/lost-segment-freezes-gateway.md)
 - [A sender with a lost disk fetched batches back across a broken cut](bugs/infeasible-session-fetches-batches.md)
 - [A session held its batches for good, and never refused](bugs/refusal-never-proved.md)
 - [A session that left the map hid and stranded its batches](bugs/removed-session-hides-batches.md)
 - [A session was refused because its cheapest copies formed a cycle](bugs/carrier-copies-cycle-refused.md)
 - [A shard that was handed on took its last second of payload out of the statement](bugs/handover-drops-payload.md)
+- [A short vault let go of names that the sender still needed](bugs/short-vault-drops-early-names.md)
 - [A short-lived clone left the original refused, and never `displaced`](bugs/clone-strands-original.md)
 - [A slow reader's download ended short](bugs/slow-download-is-cut.md)
 - [A stale draft of a group took the place of a lone store](bugs/stale-draft-becomes-group.md)
+- [A start on a full disk without a segment ruined the journal](bugs/dropped-part-ruins-journal.md)
 - [A stopped `receive` never printed files that it had saved](bugs/receive-never-prints-file.md)
+- [A store whose lost batches were fetched back was still called damaged](bugs/mended-store-still-called-damaged.md)
+- [A thin generation in the hostile close at 6 Gbit/s](bugs/thin-at-the-close.md)
+- [A total of bytes that a spreadsheet had shortened was called false](bugs/shortened-total-of-bytes.md)
 - [A volume that came late, or was away, gave files the wrong bytes](bugs/late-mount.md)
 - [A volume that was away for a second stranded files](bugs/disk-hiccup-strands-files.md)
 - [A waiting file was overtaken, if another program took its id](bugs/taken-id-breaks-order.md)
+- [A wiped sender dropped names that had fitted its limit](bugs/wipe-forgets-names-that-fit.md)
 - [A wiped sender learned names that it had forgotten](bugs/wipe-revives-forgotten-names.md)
+- [`accepted_through` counted batches that were not yet synced](bugs/accepted-through-before-sync.md)
 - [After a crash, hot folders held their own files as if a fork had dropped them](bugs/folders-fail-own-files.md)
 - [After a fork was resolved, a session reported two copies and had one](bugs/resolve-leaves-unsigned-collection.md)
 - [After a gateway's restore, `bill` failed with nothing missing, or passed with most of it missing](bugs/two-lost-disks-lower-bill.md)
 - [After a long outage, `422` outlasted the repair by up to 4 s](bugs/long-outage-keeps-422.md)
 - [After a restore, lost days passed for days on which the gateway was stopped](bugs/restored-gateway-hides-lost-days.md)
+- [After an outage, a session with uneven routes crawled for 10 s](bugs/uneven-routes-crawl.md)
 - [After both disks rolled back, `collected` took any number](bugs/collected-takes-any-number.md)
 - [After the recovery from a stolen operator's key, a bank was another firm for good](bugs/operator-key-recovery-strands-bank.md)
 - [An identical file under a used name was logged as sent](bugs/identical-file-logged-as-sent.md)
+- [An inbox that was full of names told its bank to collect](bugs/full-of-names-says-collect.md)
 - [An invoice at three times the price was `ok`, if the price had since risen](bugs/invoice-passes-at-later-price.md)
 - [An invoice lost charges, and its totals were counted as fees](bugs/invoice-rows-misread.md)
 - [An old backup on a read-only disk answered look-ups by name](bugs/read-only-backup-answers-by-name.md)
 - [An open fork went on ageing](bugs/fork-ages-while-stopped.md)
 - [An owner that had lost its relays kept its shards](bugs/owner-keeps-shard-without-relays.md)
+- [An owner with no route to a peer kept the shard while a long upload lasted](bugs/owner-waits-for-upload.md)
+- [An `rm -r` that failed on a new file collected the unread files](bugs/failed-rm-collects-unread.md)
 - [An upgraded receiver forgot names before it had their receipts](bugs/upgraded-inbox-loses-receipts.md)
 - [An upload that fitted the disk got `429`](bugs/streamed-upload-counts-twice.md)
 - [An upload that was cut short was filed as refused for good](bugs/cut-upload-filed-as-failed.md)
@@ -138,27 +183,36 @@ One file for each bug, and one for each key decision. The README's known issues 
 - [Arguments were not taken as typed](bugs/arguments-not-as-typed.md)
 - [At the receiver, `trace` missed a file's name once its bytes had expired](bugs/trace-misses-namesakes.md)
 - [Batches waited out a back-off after the cut was repaired](bugs/back-offs-outlast-repair.md)
+- [Batches were accepted long after the cut had broken](bugs/accepted-across-a-broken-cut.md)
 - [`bill` did not notice that a member's pages were all missing](bugs/bill-misses-a-member.md)
 - [Bugs of sessions and links that the work on 0.3.0 had already fixed](bugs/older-session-bugs.md)
 - [`chmod -R` made a stale marker vouch for a half-written file](bugs/chmod-revives-stale-marker.md)
 - [Commands exited with 0 when their output was lost](bugs/stdout-write-errors.md)
 - [Damage to the journal's last block passed for a torn write](bugs/journal-tail-damage-unseen.md)
+- [Dead relays that were neighbours gave neither delivery nor `422`](bugs/dead-neighbours-hide-the-cut.md)
+- [`ends_by_itself` was false in the very state that it names](bugs/ends-by-itself-was-false.md)
 - [Failures on another session's routes closed an honest relay, and gave `422`](bugs/honest-relay-closed-gives-422.md)
+- [Files came twice if the cursor was removed during an outage](bugs/cursor-forgotten-in-outage.md)
 - [Folders from a backup older than retention never got another batch](bugs/restored-folders-stick-at-410.md)
 - [`fork list` denied a fork after a restart](bugs/fork-denied-after-restart.md)
 - [Frequent restarts stopped the retention clock](bugs/restarts-stop-retention-clock.md)
+- [`GET /v1/inbox` listed collected batches as uncollected](bugs/inbox-news-lists-collected-batches.md)
 - [`GET /v1/inbox` said "no batches" from a disk that had not caught up](bugs/all-inbox-says-nothing.md)
 - [Going back to 0.2.0 stranded files in `sending/`](bugs/way-back-strands-files.md)
+- [Honest invoices for a group's quiet links were disputed](bugs/group-keepalives-dispute-invoice.md)
 - [Honest relays' top-ups were in no ledger](bugs/top-ups-missing-from-ledger.md)
 - [Honest totals were billed again, and bare figures were left out](bugs/invoice-totals-billed-again.md)
+- [In a fork, `trace` denied every batch](bugs/trace-denies-forked-batches.md)
 - [Long polls stayed after their clients had gone](bugs/abandoned-polls.md)
 - [Many names froze a gateway, and under a cap on memory it could not start again](bugs/many-names.md)
 - [Maps, bills and receipts were written open to all, whatever the umask](bugs/outputs-ignore-umask.md)
 - [Mounted keys were refused, a command as PID 1 ignored SIGTERM, the example missed IPv6, and health checks were warnings](bugs/hosts-as-people-run-them.md)
 - [No refusal came when the peer was heard only against one-way links](bugs/refusal-missing-behind-one-way-links.md)
 - [Nodes stayed cut off from the coordinator after its certificate was renewed](bugs/renewed-certificate.md)
+- [On slow links a live bank showed as `peer_down`](bugs/slow-links-show-peer-down.md)
 - [One bad bit on one member destroyed all three copies](bugs/damage-spreads-to-all-copies.md)
 - [One bad byte sent every later file to `failed/`, and they were then delivered](bugs/mended-fork-fails-files.md)
+- [One damaged volume of old receipts stopped the whole gateway](bugs/damaged-volume-stops-gateway.md)
 - [One dead carrier and a restart stopped a session](bugs/one-dead-carrier-stops-session.md)
 - [One file that could not be moved or read stopped all sending to its peer](bugs/stuck-file-blocks-outbox.md)
 - [One large batch to a stuck peer starved every other](bugs/one-batch-starves-peers.md)
@@ -167,22 +221,35 @@ One file for each bug, and one for each key decision. The README's known issues 
 - [One rotten batch stopped a refill, and the advice then lost the sound ones](bugs/collected-damage-blocks-refill.md)
 - [One waiting file with a Latin-1 name stopped the hot folders' reports](bugs/latin1-name-blinds-status.md)
 - [Ordinary titles and totals were refused, and a misspelt carrier was accused of everything](bugs/invoice-forms.md)
+- [Read files came again if their emptied folder was tidied away](bugs/tidy-doubles-read-files.md)
 - [`receive --all --follow` said nothing after a rollback](bugs/all-follow-misses-fork.md)
 - [`receive --follow` ended when its gateway restarted](bugs/follow-dies-with-gateway.md)
+- [Relays that spoil some answers could put off a refusal for ever](bugs/flippers-put-off-the-refusal.md)
+- [Relays that were only starved were named](bugs/starved-relays-named.md)
+- [Removing a member made `bill` fail for that day](bugs/removed-member-fails-bill.md)
 - [Resending a name that was twice in doubt marked unread batches as collected](bugs/resend-twin-collects-unread.md)
 - [Resolving rewound a sound sender to its peer's old backup](bugs/resolve-rewinds-sound-sender.md)
 - [Retired relays were named as suspects, and accused their honest neighbour](bugs/retired-relays-are-named.md)
 - [Rows that a sort had put above the header vanished](bugs/rows-above-header.md)
+- [Salvage of a follower left out confirmed batches, and exited with 0](bugs/salvage-of-follower-omits-batches.md)
+- [Salvage stopped at a peer whose name has a slash](bugs/salvage-stops-at-slash-in-peer.md)
 - [`send --after` let a file pass, if a pending repeat came before it](bugs/pending-repeat-displaces-after.md)
 - [`send` delivered a mix of a file that was being written](bugs/send-mixes-a-changing-file.md)
+- [`send` refused the batch whose bytes would end a fork](bugs/send-refuses-to-mend-fork.md)
 - [Slow uploads held up other peers](bugs/slow-uploads.md)
 - [Small batches to a stuck peer took nearly the whole disk](bugs/small-batches-starve-peers.md)
+- [`store check` and `store salvage` did not read a member's folder](bugs/store-check-refuses-member.md)
 - [`store check` listed nothing once a segment was short or missing](bugs/store-check-stops-at-segment.md)
 - [The collector took its own look at a file for the bank's, and unread files were lost with their folder](bugs/own-read-loses-unread.md)
 - [The coordinator's memory grew for hours](bugs/coordinator-memory-grows.md)
+- [The dashboard said "on course" while a session refused every batch](bugs/dashboard-on-course-with-full-spool.md)
 - [The etcd test failed whenever a sync took over 200 ms](bugs/etcd-test-fails-on-a-slow-disk.md)
 - [The first start on a store of 0.2.0 failed on a full disk](bugs/upgrade-needs-free-disk.md)
 - [The hot folders overwrote a signed receipt](bugs/folders-overwrite-receipts.md)
+- [The hot folders sent again a batch that the operator had dropped](bugs/folders-resend-dropped.md)
+- [The key of a bank that had left could not be revoked](bugs/departed-key-cannot-be-revoked.md)
+- [The lab called a surplus thin that a later attacker had thinned](bugs/thin-after-a-later-fault.md)
+- [The manual and two tests counted one of the journal's two files](bugs/manual-counts-one-journal.md)
 - [The manual's key rotation cut off an owner that got the second map late](bugs/rotation-cuts-off-late-owner.md)
 - [The old map's advice stalled a session, or billed 63 times the optimum](bugs/old-advice-outlives-map.md)
 - [The space that a gateway holds aside was shown as free](bugs/ballast-counted-as-free.md)
@@ -193,10 +260,13 @@ One file for each bug, and one for each key decision. The README's known issues 
 - [Tidying a hot folder away stopped sending](bugs/removed-folder-stops-sending.md)
 - [Tidying the empty `inbox/PEER` away threw away each download](bugs/tidy-starves-inbox.md)
 - [Two banks with small disks waited for each other for ever](bugs/disk-room-deadlock.md)
+- [Two changes of owner after a quiet day made a shard "damaged" on every member](bugs/reused-segment-number.md)
 - [Two dead relays gave neither delivery nor a refusal](bugs/live-route-never-tried.md)
 - [Two `key new` at once lost a key that was printed](bugs/concurrent-key-new.md)
 - [Two late answers by chance named an honest relay](bugs/chance-silences-name-a-relay.md)
 - [Two peers' batches of one name in one folder: one was lost](bugs/two-peers-one-folder.md)
+- [With large packets dropped, a session kept accepting batches and delivered none](bugs/large-packets-dropped.md)
+- [With no birth times, a removed inbox passed for an emptied one](bugs/inbox-without-birth-time.md)
 - [`X.TMP` and `day.ready` were never sent, with no word](bugs/upper-case-tmp-never-sent.md)
 
 ## Decisions and measurements

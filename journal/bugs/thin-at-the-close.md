@@ -1,4 +1,4 @@
-# Partly open: a thin generation in the hostile close at 6 Gbit/s
+# A thin generation in the hostile close at 6 Gbit/s
 
 - **Found by.** The project's own lab runs: one seed of five, on a quiet 32-core machine.
 - **How it showed.** `alder-london-2>bank-01` carried 0 of 5 symbols of a generation launched at 8.1 s. In 18 runs that followed every
