@@ -321,8 +321,7 @@ TEST(Feasibility, TwoCarriersThatBreakTheCutOnlyTogetherGiveARefusal) {
   };
   EXPECT_EQ(state_without({"p1"}), SessionState::kProtected);
   EXPECT_EQ(state_without({"x1", "x3"}), SessionState::kProtected);
-  const SessionState state = state_without({"p1", "x1", "x3"});
-  known_bug("it is not refused", [&] { EXPECT_EQ(state, SessionState::kInfeasible) << "it is not refused"; });
+  EXPECT_EQ(state_without({"p1", "x1", "x3"}), SessionState::kInfeasible);
 }
 
 TEST(Feasibility, PathsThatCarryOnlyTinyPacketsDeliverOrStayRefused) {

@@ -248,6 +248,8 @@ TEST(RareMap, ARefusalComesInTimeThoughARelaySpoilsOnlySomeAnswers) {
   for (const uint64_t seed : {228, 1931}) Trial(seed).run();
 }
 
+TEST(RareMap, RoutesThatShareCarriersHideNoBrokenCut) { Trial(3354).run(); }
+
 TEST(RareMap, ResendsDoNotStayBackedOffAfterTheRepair) { Trial(2281).run(); }
 
 /// About one variant in seven fails, as 5 does. Any change to the protocol's timing picks others, so it seeks one.

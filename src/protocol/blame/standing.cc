@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <bit>
 
+#include "planner/carrier_lanes.h"
 #include "planner/failure_units.h"
 #include "planner/routes.h"
 #include "planner/stripes.h"
@@ -12,6 +13,38 @@ namespace {
 
 /// The search for culprits takes up to two to this power steps.
 constexpr uint32_t kMostSearchedCulprits = 8;
+constexpr int64_t kStepsForCover = 4'000'000;
+
+struct Connectivity {
+  /// It takes this many relays, or carriers, to separate the banks. Too low only if the search ran out of steps.
+  size_t units = 0;
+  /// No fewer can break all of these.
+  std::vector<planner::Route> routes;
+};
+
+/// Counts up to `most`.
+Connectivity connectivity(const planner::PricedGraph& graph, const network::Session& session,
+                          const planner::Conditions& closed, size_t most) {
+  planner::RouteQuery query{session.from, session.to, most, session.unit};
+  query.heeds_price = false;
+  if (session.unit == network::FailureUnit::kRelay) {
+    query.avoiding = &closed;
+    std::vector<planner::Route> routes = disjoint_routes(graph, query);
+    return {routes.size(), std::move(routes)};
+  }
+  const planner::PricedGraph open(graph, closed);
+  Connectivity found{.routes = disjoint_routes(open, query)};
+  // Three routes may share a carrier in each pair, and yet survive any one.
+  planner::Budget budget(kStepsForCover);
+  planner::CarrierLanes search(open, session.from, session.to, {.budget = &budget});
+  for (found.units = found.routes.size(); found.units < std::min(most, search.most_lanes()); ++found.units) {
+    auto cover = search.cover(found.units);
+    if (!cover) break;
+    found.routes.clear();
+    for (planner::Stripe& stripe : cover->stripes) found.routes.push_back(std::move(stripe.route));
+  }
+  return found;
+}
 
 /// Whether some `culprits` units between them have an end of every link.
 bool can_explain(const network::Network& network, const std::vector<NodeId>& unit_of, const std::set<LinkId>& links,
@@ -68,27 +101,21 @@ planner::Conditions merged(std::span<const planner::Conditions> shares) {
 Shortfall shortfall_in(const planner::PricedGraph& whole, const network::Session& session,
                        const planner::Conditions& failures) {
   const planner::SessionGraph graph(whole, session.policy);
-  const auto routes_despite = [&](std::span<const planner::Conditions> shares, size_t most) {
-    const planner::Conditions closed = merged(shares);
-    planner::RouteQuery query{session.from, session.to, most, session.unit};
-    query.heeds_price = false;
-    if (session.unit != network::FailureUnit::kRelay)
-      return disjoint_routes(planner::PricedGraph(*graph, closed), query).size();
-    query.avoiding = &closed;
-    return disjoint_routes(*graph, query).size();
+  const auto cut_despite = [&](std::span<const planner::Conditions> shares, size_t most) {
+    return connectivity(*graph, session, merged(shares), most).units;
   };
   const std::vector<NodeId> unit_of = planner::failure_unit_of(whole.network(), session.unit);
   std::vector<planner::Conditions> shares = by_culprit(whole.network(), unit_of, failures);
   if (shares.empty()) return {};
-  const size_t routes = routes_despite(shares, session.z + 1);
-  if (routes > session.z) return {};
+  const size_t cut = cut_despite(shares, session.z + 1);
+  if (cut > session.z) return {};
 
   // Leave out each culprit that the shortfall does not need, many at a time at first.
   for (size_t step = std::bit_floor(shares.size()); step > 0; step /= 2) {
     for (size_t first = 0; first < shares.size();) {
       std::vector<planner::Conditions> fewer = shares;
       fewer.erase(fewer.begin() + first, fewer.begin() + std::min(first + step, shares.size()));
-      if (routes_despite(fewer, routes + 1) == routes) {
+      if (cut_despite(fewer, cut + 1) == cut) {
         shares = std::move(fewer);
       } else {
         first += step;
@@ -150,10 +177,9 @@ std::set<LinkId> links_that_break(const network::Network& network, const planner
 std::set<LinkId> untested_failures(const planner::PricedGraph& whole, const network::Session& session,
                                    const planner::Conditions& failures, const planner::Conditions& tested) {
   const planner::SessionGraph graph(whole, session.policy);
-  planner::RouteQuery query{session.from, session.to, session.z + 1, session.unit};
-  query.heeds_price = false;
+  const Connectivity open = connectivity(*graph, session, tested, session.z + 1);
   std::set<LinkId> links;
-  for (const planner::Route& route : disjoint_routes(planner::PricedGraph(*graph, tested), query)) {
+  for (const planner::Route& route : open.routes) {
     for (size_t hop = 1; hop < route.size(); ++hop) {
       const LinkId id = *whole.network().find_link(route[hop - 1], route[hop]);
       if (!failures.closed_links.contains(id)) continue;
