@@ -322,6 +322,16 @@ TEST(Feasibility, TwoCarriersThatBreakTheCutOnlyTogetherGiveARefusal) {
   EXPECT_EQ(state_without({"p1"}), SessionState::kProtected);
   EXPECT_EQ(state_without({"x1", "x3"}), SessionState::kProtected);
   EXPECT_EQ(state_without({"p1", "x1", "x3"}), SessionState::kInfeasible);
+  EXPECT_EQ(state_without({"x1", "x3", "p1"}), SessionState::kInfeasible);
+}
+
+TEST(Feasibility, OneCarrierGivesNoRefusalThoughEachTwoRoutesShareOne) {
+  for (const auto& [first, second] : {std::pair("x1", "x3"), std::pair("y1", "y2"), std::pair("w2", "w3")}) {
+    SCOPED_TRACE(first);
+    DrawnMesh mesh("a-x1 x1-y1 y1-b a-y2 y2-w2 w2-b a-w3 w3-x3 x3-b a-r1 r1-c", FailureUnit::kCarrier);
+    mesh.kill_all({"r1", first, second});
+    mesh.expect_prompt_delivery();
+  }
 }
 
 TEST(Feasibility, PathsThatCarryOnlyTinyPacketsDeliverOrStayRefused) {
