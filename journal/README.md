@@ -4,8 +4,11 @@ One file for each bug, and one for each key decision. The README's known issues 
 
 ## Bugs that are open, in whole or in part
 
+- [A batch of the size that `413` named got `429` for ever](bugs/429-for-ever-under-413-limit.md)
 - [A checkpoint cuts a restored receiver's own retention (open)](bugs/checkpoint-cuts-own-retention.md)
 - [A machine that came back stopped its replacement](bugs/old-gateway-ousts-replacement.md)
+- [An `rm -r` that failed on a new file collected the unread files](bugs/failed-rm-collects-unread.md)
+- [Batches were accepted long after the cut had broken](bugs/accepted-across-a-broken-cut.md)
 - [`chmod` or a hard link changed the order of files](bugs/chmod-reorders-outbox.md)
 - [`infeasible` came late, and batches crossed the broken cut](bugs/late-refusals.md)
 - [Open: a bad relay and late honest ones can cost a resend within z](bugs/resend-within-z.md)
@@ -15,7 +18,9 @@ One file for each bug, and one for each key decision. The README's known issues 
 - [Open: the upgrade from 0.2.0 can hold files that were never sent](bugs/folders-hold-unsent-files.md)
 - [Partly open: the queue before a slow relay overflowed](bugs/slow-route-found-too-late.md)
 - [Plans far above the optimum on tight maps](bugs/plan-far-above-optimum.md)
+- [Relays that spoil some answers could put off a refusal for ever](bugs/flippers-put-off-the-refusal.md)
 - [Soon after one member's restart, the owner's failure costs a whole copy (open)](bugs/failover-waits-for-whole-copy.md)
+- [With large packets dropped, a session kept accepting batches and delivered none](bugs/large-packets-dropped.md)
 
 ## Fixed bugs
 
@@ -25,7 +30,6 @@ One file for each bug, and one for each key decision. The README's known issues 
 - [A bank could forge its peer's side of the chain](bugs/bank-forges-chain.md)
 - [A batch in doubt was called stored](bugs/doubted-file-filed-as-sent.md)
 - [A batch larger than one member's whole disk got `429` for ever](bugs/small-member-gives-429.md)
-- [A batch of the size that `413` named got `429` for ever](bugs/429-for-ever-under-413-limit.md)
 - [A batch that was accepted while the smallest member was away stopped the session](bugs/small-member-returns.md)
 - [A batch was pending after its receipt](bugs/pending-after-receipt.md)
 - [A busy link closed with no fault present](bugs/link-replaced-under-load.md)
@@ -175,15 +179,14 @@ One file for each bug, and one for each key decision. The README's known issues 
 - [An open fork went on ageing](bugs/fork-ages-while-stopped.md)
 - [An owner that had lost its relays kept its shards](bugs/owner-keeps-shard-without-relays.md)
 - [An owner with no route to a peer kept the shard while a long upload lasted](bugs/owner-waits-for-upload.md)
-- [An `rm -r` that failed on a new file collected the unread files](bugs/failed-rm-collects-unread.md)
 - [An upgraded receiver forgot names before it had their receipts](bugs/upgraded-inbox-loses-receipts.md)
 - [An upload that fitted the disk got `429`](bugs/streamed-upload-counts-twice.md)
 - [An upload that was cut short was filed as refused for good](bugs/cut-upload-filed-as-failed.md)
 - [Any `200` passed for a receipt](bugs/any-200-is-a-receipt.md)
+- [`api_folders` read a report too early](bugs/folders-test-reads-report-early.md)
 - [Arguments were not taken as typed](bugs/arguments-not-as-typed.md)
 - [At the receiver, `trace` missed a file's name once its bytes had expired](bugs/trace-misses-namesakes.md)
 - [Batches waited out a back-off after the cut was repaired](bugs/back-offs-outlast-repair.md)
-- [Batches were accepted long after the cut had broken](bugs/accepted-across-a-broken-cut.md)
 - [`bill` did not notice that a member's pages were all missing](bugs/bill-misses-a-member.md)
 - [Bugs of sessions and links that the work on 0.3.0 had already fixed](bugs/older-session-bugs.md)
 - [`chmod -R` made a stale marker vouch for a half-written file](bugs/chmod-revives-stale-marker.md)
@@ -224,12 +227,12 @@ One file for each bug, and one for each key decision. The README's known issues 
 - [Read files came again if their emptied folder was tidied away](bugs/tidy-doubles-read-files.md)
 - [`receive --all --follow` said nothing after a rollback](bugs/all-follow-misses-fork.md)
 - [`receive --follow` ended when its gateway restarted](bugs/follow-dies-with-gateway.md)
-- [Relays that spoil some answers could put off a refusal for ever](bugs/flippers-put-off-the-refusal.md)
 - [Relays that were only starved were named](bugs/starved-relays-named.md)
 - [Removing a member made `bill` fail for that day](bugs/removed-member-fails-bill.md)
 - [Resending a name that was twice in doubt marked unread batches as collected](bugs/resend-twin-collects-unread.md)
 - [Resolving rewound a sound sender to its peer's old backup](bugs/resolve-rewinds-sound-sender.md)
 - [Retired relays were named as suspects, and accused their honest neighbour](bugs/retired-relays-are-named.md)
+- [Routes that share carriers hid a broken cut](bugs/overlapping-carriers-hide-the-cut.md)
 - [Rows that a sort had put above the header vanished](bugs/rows-above-header.md)
 - [Salvage of a follower left out confirmed batches, and exited with 0](bugs/salvage-of-follower-omits-batches.md)
 - [Salvage stopped at a peer whose name has a slash](bugs/salvage-stops-at-slash-in-peer.md)
@@ -265,7 +268,6 @@ One file for each bug, and one for each key decision. The README's known issues 
 - [Two `key new` at once lost a key that was printed](bugs/concurrent-key-new.md)
 - [Two late answers by chance named an honest relay](bugs/chance-silences-name-a-relay.md)
 - [Two peers' batches of one name in one folder: one was lost](bugs/two-peers-one-folder.md)
-- [With large packets dropped, a session kept accepting batches and delivered none](bugs/large-packets-dropped.md)
 - [With no birth times, a removed inbox passed for an emptied one](bugs/inbox-without-birth-time.md)
 - [`X.TMP` and `day.ready` were never sent, with no word](bugs/upper-case-tmp-never-sent.md)
 

@@ -72,3 +72,18 @@ The stalls are no shorter, so the crawling link was not their main cause. One ru
 
 On four cores of a machine at a load of 400, `close` at 3 Gbit/s carried 15 Mbit/s, and failed. Its links moved 807 times. Once the mesh was up none was replaced, and one closed after 30 s of silence.
 No honest relay was named, but 80 generations were thin, and the lab gave up reading two batches that had receipts, which it calls lost.
+
+## Batches that wait for a test of the cut, and the rest of 0.3.1
+
+The same runs, with `97de52a` and `6d8ed91` in turn. The fixes were not measured apart. All ten passed, with every batch acknowledged, no thin generation and no honest relay named.
+
+| Seed | Gbit/s | Bill, of three copies | p99, s | Longest stall, s |
+|---|---|---|---|---|
+| 941 | 4.68, 4.88 | 0.520, 0.505 | 9.6, 5.9 | 8.0, 9.9 |
+| 942 | 5.18, 5.07 | 0.513, 0.499 | 6.1, 2.6 | 6.9, 10.2 |
+| 943 | 5.53, 4.90 | 0.522, 0.515 | 3.6, 5.9 | 5.1, 4.4 |
+| 944 | 5.57, 5.65 | 0.500, 0.506 | 2.3, 1.9 | 4.1, 2.9 |
+| 945 | 5.52, 5.40 | 0.510, 0.503 | 3.0, 2.5 | 6.8, 4.9 |
+| **Median** | 5.52, 5.07 | 0.513, 0.505 | 3.6, 2.6 | 6.8, 4.9 |
+
+The median rate is 8% lower, which is within the spread of either build.
