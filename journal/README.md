@@ -190,6 +190,7 @@ One file for each bug, and one for each key decision. The README's known issues 
 - [`bill` did not notice that a member's pages were all missing](bugs/bill-misses-a-member.md)
 - [Bugs of sessions and links that the work on 0.3.0 had already fixed](bugs/older-session-bugs.md)
 - [`chmod -R` made a stale marker vouch for a half-written file](bugs/chmod-revives-stale-marker.md)
+- [`chown -R` reordered marked files](bugs/chown-reorders-marked-files.md)
 - [Commands exited with 0 when their output was lost](bugs/stdout-write-errors.md)
 - [Damage to the journal's last block passed for a torn write](bugs/journal-tail-damage-unseen.md)
 - [Dead relays that were neighbours gave neither delivery nor `422`](bugs/dead-neighbours-hide-the-cut.md)
@@ -268,6 +269,7 @@ One file for each bug, and one for each key decision. The README's known issues 
 - [Two `key new` at once lost a key that was printed](bugs/concurrent-key-new.md)
 - [Two late answers by chance named an honest relay](bugs/chance-silences-name-a-relay.md)
 - [Two peers' batches of one name in one folder: one was lost](bugs/two-peers-one-folder.md)
+- [Uploads that waited for one session's tests held up those to other peers](bugs/lobby-holds-up-other-peers.md)
 - [With no birth times, a removed inbox passed for an emptied one](bugs/inbox-without-birth-time.md)
 - [`X.TMP` and `day.ready` were never sent, with no word](bugs/upper-case-tmp-never-sent.md)
 

@@ -113,8 +113,8 @@ Result<std::vector<std::string>> DropFolder::complete(Instant now) {
       if (marker && (after.changed_ns == before.changed_ns || marker->changed_ns <= before.changed_ns)) {
         sighting.marked_ns =
             time_of_marker(path, stamp, *marker, place_in(arrivals, marker_of(name)) > sighting.arrival);
-        // A change after the folder's last was no move.
-        const bool may_have_moved = marker->changed_ns <= after.changed_ns + kClockTickNs;
+        // A change after the last one of the folder's names was no move.
+        const bool may_have_moved = marker->changed_ns <= after.written_ns + kClockTickNs;
         const int64_t marker_arrived_ns =
             may_have_moved ? marker->changed_ns
                            : std::min(marker->changed_ns, std::max(marker->written_ns, born_ns(marker_of(path))));

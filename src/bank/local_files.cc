@@ -81,14 +81,14 @@ bool seems_read(const fs::path& path) {
 
 Result<FolderStamp> stamp_of_folder(const fs::path& folder) {
   struct statx status {};
-  if (::statx(AT_FDCWD, folder.c_str(), 0, STATX_INO | STATX_BTIME | STATX_CTIME, &status) != 0) {
+  if (::statx(AT_FDCWD, folder.c_str(), 0, STATX_INO | STATX_BTIME | STATX_CTIME | STATX_MTIME, &status) != 0) {
     return cannot("read", folder);
   }
   // A new folder is likely to get the inode of the one that was just removed.
   std::string identity = fmt::format("{}-{}", status.stx_ino, birth_of(status));
   if (const std::string handle = birth_of(status) == 0 ? handle_of(folder) : ""; !handle.empty())
     identity += '-' + handle;
-  return FolderStamp{std::move(identity), nanoseconds(status.stx_ctime)};
+  return FolderStamp{std::move(identity), nanoseconds(status.stx_ctime), nanoseconds(status.stx_mtime)};
 }
 
 bool may_read(const fs::path& path) { return ::faccessat(AT_FDCWD, path.c_str(), R_OK, AT_EACCESS) == 0; }

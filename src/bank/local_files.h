@@ -42,8 +42,10 @@ bool seems_read(const std::filesystem::path& path);
 struct FolderStamp {
   /// Differs for a new folder under the same name.
   std::string identity;
-  /// When an entry was last added or removed, by the file system's clock.
+  /// When an entry was last added or removed, or the folder's mode or owner was set, by the file system's clock.
   int64_t changed_ns = 0;
+  /// The same of entries alone, but a program can set it back.
+  int64_t written_ns = 0;
 };
 
 Result<FolderStamp> stamp_of_folder(const std::filesystem::path& folder);

@@ -29,8 +29,10 @@ class Sender : public protocol::StreamSource {
   /// The same, though a failed disk may never hold what that showed.
   [[nodiscard]] bool has_compared() const { return is_streaming(); }
   [[nodiscard]] bool forked() const { return fork_.has_value(); }
-  /// The receiver has batches past this book's last, which may have used its ids again.
-  [[nodiscard]] bool forked_behind() const { return fork_ && fork_->receiver_seq > book_.last(); }
+  /// The receiver has later batches that this book lacks, which may have used its ids again.
+  [[nodiscard]] bool forked_behind() const {
+    return fork_ && fork_->receiver_seq > std::max(fork_->agreed_seq, book_.receipted());
+  }
   /// The receiver had it at the start and withholds its receipt, which an earlier run may have shown.
   [[nodiscard]] bool may_have_had_receipt(uint64_t seq) const { return seq > receipted_ && seq <= withheld_through_; }
   /// With up to `most` of the batches in doubt that follow `after`.

@@ -98,7 +98,11 @@ void BodyReader::go_on() {
   });
 }
 
-void BodyReader::finish(const custody::Outcome<void>& outcome) { std::exchange(done_, nullptr)(outcome); }
+void BodyReader::finish(const custody::Outcome<void>& outcome) {
+  // The upload may yet wait for its session, and other peers must not wait with it.
+  ticket_.reset();
+  std::exchange(done_, nullptr)(outcome);
+}
 
 void BodyReader::fail_for_room(const Error& error) {
   finish(custody::refuse(Code::kSpoolFull, "there is no room for so many slow uploads: {}", error.message));

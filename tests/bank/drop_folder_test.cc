@@ -238,6 +238,21 @@ TEST_F(DropFolderTest, NorDoesItForMarkedFilesThatCameUnseen) {
   EXPECT_THAT(taken(restarted), ElementsAre("z", "a"));
 }
 
+TEST_F(DropFolderTest, NorDoesAChangeOfModeThatEndsWithTheFolder) {
+  for (const char* name : {"z", "z.ready", "a", "a.ready"}) {
+    drop(name);
+    let_the_clock_tick();
+  }
+  for (int tick = 0; tick < 3; ++tick) let_the_clock_tick();
+  for (const char* name : {"a", "a.ready", "z", "z.ready", "."}) {
+    fs::permissions(outbox_ / name, fs::perms::group_write, fs::perm_options::add);
+    let_the_clock_tick();
+  }
+  const auto later_watch = RenameWatch::start().value();
+  DropFolder restarted(*later_watch, outbox_, {});
+  EXPECT_THAT(taken(restarted), ElementsAre("z", "a"));
+}
+
 TEST_F(DropFolderTest, AnOldFileThatCameUnseenWithItsOldMarkerOvertakesNone) {
   for (const char* name : {"../moved", "../moved.ready", "written", "written.ready"}) {
     drop(name);

@@ -614,6 +614,21 @@ TEST_F(OldDisk, InThatForkItGivesNoReceiptForAnIdThatMayHaveBeenUsedSince) {
   EXPECT_THAT(receipt("a", 0s), IsRefused(Code::kForked));
 }
 
+TEST_F(OldDisk, NorThoughItsPendingBatchesOutnumberThePeers) {
+  use(kBrief, kBriefWithNoVault);
+  put_all({"a"});
+  channel.reset();
+  for (const std::string& id : numbered("pending", 6)) ASSERT_THAT(put(id, 0s), IsNotYet());
+  const SimulatedDisk::Image early = backup(alpha);
+  restart(alpha, {});
+  connect();
+  deliver_and_collect({"b", "c", "d"});
+  ASSERT_THAT(put({.id = "a"}, content("other")), HasReceipt(5));
+  restart(alpha, early);
+  connect();
+  EXPECT_THAT(receipt("a", 0s), IsRefused(Code::kForked));
+}
+
 TEST_F(OldDisk, AWipedSenderLearnsNoNameThatItHadForgotten) {
   use({.retention = 1s, .name_retention = 30s}, kBrief);
   deliver_and_collect({"rent"});
