@@ -8,5 +8,9 @@
 - **Test:** `BillTest.LacksThePageOfAGatewayThatStartedAgainTodayAndCannotPost`, `AndThatOfAMemberThoughTheOthersPost` and
   `CoordinatorTest.APageSaysWhenAPeerWasAtWorkUnlessItsClockIsOut`. The first was given the new field, which its peer's page now has.
 - **Cost:** A new extension of the page, of about 7 bytes for each peer. Older readers skip it.
-- **What is left:** A run that ends within those five minutes, or that exchanges no batch, still shows only by the bank's next page.
+- **Still open:** A run that ends within those five minutes shows only by the bank's next page. `BillTest.AlsoIfThatRunWasShort` is expected to fail.
+  So does a run that exchanges no batch, which costs only its probes.
+- **Considered, and not built:** The peer's own clock reading would need no slack, but pages are dated by a calendar that ignores steps, so a step would fail a sound bill for good.
+  Calling every last closed page incomplete would fail each bill that is run while a gateway is stopped. An exact fix would put the page's series and number in polls and heartbeats,
+  beside the present rule for older peers.
 - **Rejected:** Using the payload alone. It shows that a receiver ran, but the dear case is a sender.

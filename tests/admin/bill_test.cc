@@ -5,6 +5,7 @@
 #include "gateway/ledger_members.h"
 #include "network/session_entry.h"
 #include "network/signed_map.h"
+#include "support/known_bug.h"
 
 namespace relaymesh::admin {
 namespace {
@@ -273,6 +274,15 @@ TEST_F(BillTest, LacksThePageOfAGatewayThatStartedAgainTodayAndCannotPost) {
   post_east(2, 0, 0);
   post_east(3, 0, 0);
   EXPECT_THAT(lacks(), IsEmpty());
+}
+
+TEST_F(BillTest, AlsoIfThatRunWasShort) {
+  post_east(1, 0, 0);
+  node::LedgerPage later = page();
+  later.id = later.place.sequence = 2;
+  later.place.counted_until = later.last_heard.peers[kEast] = day + 1h + 4min;
+  post(kWest, later);
+  known_bug("no page was missed", [&] { EXPECT_THAT(lacks(), ::testing::SizeIs(1)) << "no page was missed"; });
 }
 
 TEST_F(BillTest, AndThoseOfASenderThatHasLeftThoughItsMapsAreLost) {
