@@ -23,12 +23,12 @@ bool refuse_if_unsendable(const Call& call, NodeId to, std::string_view id) {
   }
   if (!gateway.sends_to(to)) return false;
   transport->endpoint->start_now(to);
-  // The bank may well have the routes that this member lacks, and the batch will move with its shard.
-  if (gateway.group() != nullptr && gateway.group()->member().is_outreached()) return false;
   if (transport->endpoint->state(to) != protocol::SessionState::kInfeasible || gateway.custody(to).knows(to, id)) {
     return false;
   }
   const protocol::SessionReport report = gateway.session(to);
+  // The bank may well have the routes that this member lacks, and the batch will move with its shard.
+  if (report.cut_has_failed && gateway.group() != nullptr && gateway.group()->member().is_outreached()) return false;
   const Cause cause = outbound_cause(gateway, report).value_or(cut_cause(gateway, report));
   call.refuse(422, "infeasible",
               fmt::format("{}. Nothing was sent: try again later, or {}", cause.what, cause.next_step),

@@ -57,7 +57,7 @@ class LaggingMemberTest(GroupSite):
         eventually(knows_the_peer, "the member knew the new peer")
         self.assertEqual(metric(self.apis[2], "map_version"), 2)
 
-    def test_those_that_reach_too_few_relays_own_nothing_and_no_batch_is_refused(self) -> None:
+    def start_with_members_astray(self, *numbers: int) -> None:
         # Under the same version, so that it is not replaced. Nothing answers on these ports.
         true_addresses = {relay: self.operator.enrolments[relay]["address"] for relay in ("r1", "r2")}
         for relay in true_addresses:
@@ -68,17 +68,38 @@ class LaggingMemberTest(GroupSite):
         for relay, address in true_addresses.items():
             self.operator.enrolments[relay]["address"] = address
         self.publish()
-        self.spawn(PROGRAM, "gateway", self.settings_of(1))
-        for number in (2, 3):
-            self.start_on_its_own_map(number, astray)
+        for number in (1, 2, 3):
+            if number in numbers:
+                self.start_on_its_own_map(number, astray)
+            else:
+                self.spawn(PROGRAM, "gateway", self.settings_of(number))
         self.await_members(1, 2, 3)
+
+    def is_the_only_owner(self, number: int) -> bool:
+        shards = self.apis[number].request("GET", "/v1/group").json()["shards"]
+        impaired = (self.home / "log").read_text().count("reaches fewer relays")
+        return impaired >= 2 and {shard["owner"] for shard in shards} == {number}
+
+    def test_those_that_reach_too_few_relays_own_nothing_and_no_batch_is_refused(self) -> None:
+        self.start_with_members_astray(2, 3)
         names = itertools.count()
 
         def have_handed_on() -> bool:
             for peer in "bc":
                 self.apis[2].send(peer, f"batch-{next(names)}", b"1")
-            shards = self.apis[1].request("GET", "/v1/group").json()["shards"]
-            impaired = (self.home / "log").read_text().count("reaches fewer relays")
-            return impaired >= 2 and {shard["owner"] for shard in shards} == {1}
+            return self.is_the_only_owner(1)
+
+        eventually(have_handed_on, "only the member that reaches every relay owned shards")
+
+    def test_but_they_accept_none_for_a_session_that_the_map_cannot_protect(self) -> None:
+        self.operator.network.sessions = [(*session[:3], 3) for session in self.operator.network.sessions]
+        self.operator.sign_options = ["--accept-infeasible"]
+        self.start_with_members_astray(1, 2)
+        names = itertools.count()
+
+        def have_handed_on() -> bool:
+            answer = self.apis[3].put("c", f"batch-{next(names)}", b"1", wait=0)
+            self.assertIn(answer.status, (422, 503), answer.body)
+            return answer.status == 422 and self.is_the_only_owner(3)
 
         eventually(have_handed_on, "only the member that reaches every relay owned shards")

@@ -125,6 +125,7 @@ class Operator:
 
     def __init__(self, lab: Lab, folder: Path) -> None:
         self.lab = lab
+        self.sign_options: list[str] = []
         self.folder = folder
         self.map = folder / "map.signed"
         self.url = lab.gateway("coordinator").url
@@ -141,7 +142,8 @@ class Operator:
             table.writeheader()
             table.writerows(self.enrolments.values())
         words = ("map", "sign", self.folder, "--previous", self.map, "--key", key or self.lab.dir / "operator.key")
-        return relaymesh(*words, "--operator-key", self.lab.dir / "operator.pub", "-o", self.map, check=check)
+        return relaymesh(*words, *self.sign_options, "--operator-key", self.lab.dir / "operator.pub", "-o", self.map,
+                         check=check)
 
     def publish(self) -> str:
         """Returns what signing printed, once every node has the map."""
