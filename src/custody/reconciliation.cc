@@ -118,7 +118,7 @@ Reconciliation::Reconciliation(const Book& ours, History& their, uint64_t their_
     : ours_(ours), theirs_(their), agreed_(last_agreement(ours.chain(), their)) {
   diverged_ = agreed_ ? *agreed_ < ours.receipted() : their.base().seq <= ours.receipted() || kinship.differs;
   uncollects_ = agreed_ && their_mark < *agreed_ && *agreed_ < ours.collected();
-  hidden_through_ = replaces() ? kinship.hidden_through : 0;
+  hides_names_ = replaces() && kinship.hidden_through > 0;
   // A chain that starts past this one vouches for no batch that was not compared.
   const uint64_t vouched = diverged_ ? ours.chain().base().seq : std::max(ours.collected(), kinship.same_through);
   unproven_ = !agreed_ && vouched < ours.receipted();
@@ -154,14 +154,9 @@ std::optional<Fork> Reconciliation::fork() const {
                              .had_receipt = leftover.seq <= ours_.receipted(),
                              .can_resend = leftover.can_resend});
   }
-  if (!diverged_ && fork.in_doubt.empty() && hidden_through_ == 0) return std::nullopt;
-  if (!diverged_ && hidden_through_ > 0) {
-    fork.reason = fmt::format(
-        "the receiver's vault is damaged, so the ids of the batches through {} cannot be learned. Once this is "
-        "resolved, "
-        "a repeat of one of those is delivered again",
-        hidden_through_);
-  } else if (diverged_ && agreed_ == theirs_.last()) {
+  fork.ends_by_itself = !diverged_ && fork.in_doubt.empty();
+  if (fork.ends_by_itself) return hides_names_ ? std::optional(fork) : std::nullopt;
+  if (diverged_ && agreed_ == theirs_.last()) {
     fork.reason = "the receiver has lost batches that have receipts, and their bytes are not here either";
   } else if (diverged_) {
     fork.reason = "the receiver's chain contradicts receipts that this gateway holds";

@@ -75,9 +75,12 @@ class Reconciliation {
   /// Whether the receiver's chain leaves out or contradicts a batch that has a receipt, or may leave out an uncollected
   /// one.
   [[nodiscard]] bool doubts_receipts() const { return diverged_ || unproven_; }
+  /// Whether `adopt` would leave the outbox without names that are within its retention, so that a repeat of one would
+  /// be delivered again.
+  [[nodiscard]] bool hides_names() const { return hides_names_; }
   /// For a chain that this bank did not sign: none of the batches that it lacks is sent again unasked.
   void doubt_all();
-  /// Nothing if the outbox can follow the receiver with no decision by an operator.
+  /// Nothing if the outbox can follow the receiver now, with no decision by an operator.
   [[nodiscard]] std::optional<Fork> fork() const;
 
   /// Whether `adopt` takes the receiver's history in place of the outbox's, and does not copy from it.
@@ -104,7 +107,7 @@ class Reconciliation {
   bool unproven_ = false;
   /// The outbox would lose its mark, and have batches as collected that the receiver no longer signs for.
   bool uncollects_ = false;
-  uint64_t hidden_through_ = 0;
+  bool hides_names_ = false;
   std::vector<Leftover> leftovers_;
   /// Our bytes of batches that the receiver has too, by its numbers.
   std::map<uint64_t, store::PayloadPtr> delivered_;

@@ -356,6 +356,7 @@ void Sender::await_status() { link_->channel.await_status(link_->progress.seq < 
 
 void Sender::tick() {
   if (!link_ || link_->aborted || !link_->has_head) return;
+  survey_again_if_due();
   if (link_->fetcher) {
     link_->fetcher->advance();
     link_->fetcher->recall();

@@ -117,6 +117,11 @@ class Sender : public protocol::StreamSource {
   void note_old_heads(const History& theirs);
   void survey(uint64_t after);
   void reconcile(History theirs, bool is_whole);
+  /// These are about the names that a damaged vault kept from the last survey.
+  [[nodiscard]] Duration hidden_collected_by() const;
+  [[nodiscard]] std::string hidden_cause() const;
+  [[nodiscard]] tl::unexpected<Refusal> refuse_hidden() const;
+  void survey_again_if_due();
   void shed_and_reconcile(bool is_whole);
   void stop_at(Fork fork);
   [[nodiscard]] Fork fork_of_unsigned_head() const;
@@ -184,6 +189,9 @@ class Sender : public protocol::StreamSource {
     std::optional<Kinship> kinship;
     std::optional<ForgottenNames> forgotten;
     std::optional<NameSurvey> survey;
+    /// By the books' clock. The next is due once the names that this one could not learn are past their retention.
+    Duration surveyed_at{};
+    Duration survey_again_at = Duration::max();
     /// Kept while there is a fork, unless this bank never signed it.
     std::optional<History> theirs;
     /// Of `theirs`, until the book has adopted that and holds its mark.

@@ -1,6 +1,7 @@
 // How a sender comes to agree with its receiver at the start of a channel. It takes over no history but what its own
 // signature covers, unless its operator says so.
 
+#include "custody/receipt.h"
 #include "custody/room.h"
 #include "custody/sender.h"
 
@@ -11,6 +12,8 @@ using Code = Refusal::Code;
 
 /// Until their bytes are fetched back they are in memory whole.
 constexpr uint64_t kMostUncollectedNames = 16'000'000;
+/// The receiver's clock may run a little slower than this one.
+constexpr Duration kLeastSurveyInterval = 10s;
 
 Outcome<void> check_resend(const Fork& fork, std::set<std::string> resend) {
   for (const Doubt& doubt : fork.in_doubt) {
@@ -157,6 +160,8 @@ void Sender::survey(uint64_t after) {
         "the receiver has more uncollected batches than batches.max_names has room for at the sender, or than 16 "
         "million");
   }
+  link_->survey_again_at = Duration::max();
+  link_->surveyed_at = context_.clock();
   link_->survey.emplace(
       context_, notary_, link_->channel,
       NameSurvey::Range{std::max(after, earliest), collected, through, context_.options.names_kept_for()},
@@ -180,9 +185,42 @@ void Sender::reconcile(History theirs, bool is_whole) {
     link_->theirs.reset();
     return survey(0);
   }
-  if (const std::optional<Fork> fork = reconciliation.fork()) return stop_at(*fork);
+  if (std::optional<Fork> fork = reconciliation.fork()) {
+    if (!reconciliation.hides_names()) return stop_at(*fork);
+    const Duration due = hidden_collected_by() + context_.options.names_kept_for();
+    link_->survey_again_at = std::max(due, context_.clock() + kLeastSurveyInterval);
+    fork->reason += (fork->reason.empty() ? "" : ". Also, ") + hidden_cause();
+    return stop_at(*fork);
+  }
   if (reconciliation.replaces() && book_.shed(link_->theirs->base().seq)) return shed_and_reconcile(is_whole);
   adopt(reconciliation, {});
+}
+
+Duration Sender::hidden_collected_by() const {
+  const std::vector<Collection>& dates = link_->their_collections;
+  const auto next =
+      std::ranges::lower_bound(dates, link_->kinship.value_or(Kinship{}).hidden_through, {}, &Collection::seq);
+  return next != dates.end() ? next->at : link_->surveyed_at;
+}
+
+std::string Sender::hidden_cause() const {
+  const WallTime collected_by = context_.runtime.wall_time() - (context_.clock() - hidden_collected_by());
+  return fmt::format(
+      "the receiver's vault is damaged, so the ids of the batches through {} cannot be learned, and a repeat of one "
+      "could not be told from a new batch. They were collected by {}, and the session waits until they are past "
+      "batches.name_retention_seconds here",
+      link_->kinship.value_or(Kinship{}).hidden_through,
+      to_text(std::chrono::ceil<std::chrono::seconds>(collected_by)));
+}
+
+tl::unexpected<Refusal> Sender::refuse_hidden() const {
+  return refuse(Code::kForked, "the fork cannot be resolved yet: {}", hidden_cause());
+}
+
+void Sender::survey_again_if_due() {
+  if (context_.clock() < link_->survey_again_at || link_->survey || link_->writer) return;
+  link_->theirs.reset();
+  survey(0);
 }
 
 void Sender::shed_and_reconcile(bool is_whole) {
@@ -195,7 +233,7 @@ void Sender::shed_and_reconcile(bool is_whole) {
 
 void Sender::stop_at(Fork fork) {
   fork.reason = obstacle_to_refill().value_or(fork.reason);
-  fork.ends_by_itself = awaits_old_batches();
+  fork.ends_by_itself |= awaits_old_batches();
   if (!fork_ || fork_->reason != fork.reason) {
     context_.on_event({Event::Level::kError, "session_forked", book_.peer(), fork.reason});
   }
@@ -238,12 +276,19 @@ void Sender::resolve(std::set<std::string> resend, Reply<void> reply) {
     link_->resolution = {std::move(resend), std::move(reply)};
     return survey(0);
   }
-  adopt(Reconciliation(book_, *link_->theirs, link_->progress.mark.seq, link_->kinship.value_or(Kinship{})), resend);
+  const Reconciliation reconciliation(book_, *link_->theirs, link_->progress.mark.seq,
+                                      link_->kinship.value_or(Kinship{}));
+  if (reconciliation.hides_names()) return reply(refuse_hidden());
+  adopt(reconciliation, resend);
   context_.reply_when_durable(std::move(reply));
 }
 
 void Sender::finish_resolution(Reconciliation& reconciliation) {
   Resolution resolution = std::exchange(link_->resolution, std::nullopt).value_or(Resolution{});
+  if (reconciliation.hides_names()) {
+    link_->theirs.reset();
+    return resolution.reply(refuse_hidden());
+  }
   if (reconciliation.doubts_receipts()) {
     stop_at(reconciliation.fork().value_or(Fork{}));
     return resolution.reply(refuse(Code::kForked,

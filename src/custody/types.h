@@ -138,7 +138,8 @@ struct Fork {
   uint64_t agreed_seq = 0;  ///< The chains are known to agree this far.
   uint64_t receiver_seq = 0;
   std::vector<Doubt> in_doubt;
-  /// Once the receiving bank has collected its old batches. Nothing is then dropped.
+  /// Once the receiving bank has collected its old batches, or names that cannot be learned are past their retention.
+  /// Nothing is then dropped.
   bool ends_by_itself = false;
   /// The pending batches whose bytes are unreadable, under their ids. Nothing is then dropped either.
   bool ends_if_sent_again = false;

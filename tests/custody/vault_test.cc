@@ -56,6 +56,29 @@ class Vault : public ::testing::Test, public TwoBanks {
     }
   }
 
+  /// Returns the ids that the receiver's vault has, in several volumes. The first of those cannot be read.
+  std::vector<std::string> damage_first_volume() {
+    std::vector<std::string> ids = numbered(std::string(100, 'n'), 1200);
+    for (auto next = ids.begin(); next != ids.end(); next += 300) {
+      put_all({next, next + 300});
+      forget_through(beta->inbox_stats(kAlpha).last_seq);
+    }
+    kill(beta);
+    {
+      const auto books = custody::Books::load(*beta.disk.mount(), std::make_shared<store::Segments>()).value();
+      const store::Extent first = books->all().front().vault().volumes().front().payload->extents().front();
+      beta.disk.flip_a_bit(store::segment_name(first.segment), first.offset);
+    }
+    EXPECT_TRUE(start(beta));
+    return ids;
+  }
+
+  void keep_senders_names_for(Duration time) {
+    alpha.options = {.retention = 1s, .name_retention = time};
+    restart(alpha);
+    connect(20s);
+  }
+
   std::map<std::string, custody::ReceiptFilter> periods;
 };
 
@@ -135,21 +158,8 @@ TEST_F(Vault, AReceiptThatIsSignedAgainAfterARevocationStaysInItsPeriod) {
 }
 
 TEST_F(Vault, ADamagedVolumeCostsOnlyItsOwnReceiptsAndNames) {
-  alpha.options = {};
-  restart(alpha);
-  connect();
-  const std::vector<std::string> ids = numbered(std::string(100, 'n'), 1200);
-  for (auto next = ids.begin(); next != ids.end(); next += 300) {
-    put_all({next, next + 300});
-    forget_through(beta->inbox_stats(kAlpha).last_seq);
-  }
-  kill(beta);
-  {
-    const auto books = custody::Books::load(*beta.disk.mount(), std::make_shared<store::Segments>()).value();
-    const store::Extent first = books->all().front().vault().volumes().front().payload->extents().front();
-    beta.disk.flip_a_bit(store::segment_name(first.segment), first.offset);
-  }
-  ASSERT_TRUE(start(beta));
+  keep_senders_names_for(1h);
+  const std::vector<std::string> ids = damage_first_volume();
   EXPECT_THAT(await<custody::ReceiptPage>([&](auto reply) { beta->all_receipts(kAlpha, false, {}, {}, reply); }),
               IsRefused(custody::Refusal::Code::kDiskFailed));
   EXPECT_THAT(beta.log, ::testing::Contains("store_damaged"));
@@ -157,10 +167,52 @@ TEST_F(Vault, ADamagedVolumeCostsOnlyItsOwnReceiptsAndNames) {
 
   restart(alpha, {});
   connect(20s);
-  // The sender cannot tell that this is a repeat, so only its operator can let it go on.
+  // The sender cannot tell that this is a repeat, and nor could its operator.
   EXPECT_THAT(put(ids[0]), IsRefused(custody::Refusal::Code::kForked));
-  ASSERT_TRUE(resolve({}));
+  EXPECT_THAT(resolve({}), IsRefused(custody::Refusal::Code::kForked));
+  EXPECT_TRUE(alpha->fork(kBeta).value_or(custody::Fork{}).ends_by_itself);
+  // The first 300 were collected over 8 min ago, and each later 300 about 2 min after those before.
+  time.run_for(50min);
+  EXPECT_THAT(put(ids[0]), IsRefused(custody::Refusal::Code::kForked));
+  EXPECT_TRUE(time.run_until([&] { return !alpha->fork(kBeta); }, 5min));
+  time.run_for(2s);
   EXPECT_THAT(put(ids[700]), HasReceipt(701));
+  EXPECT_THAT(put("next"), HasReceipt(1201));
+}
+
+TEST_F(Vault, ASenderThatKeepsNamesForLessTimeNeedNotWaitForThose) {
+  keep_senders_names_for(1h);
+  const std::vector<std::string> ids = damage_first_volume();
+  restart(alpha, {});
+  connect(20s);
+  ASSERT_TRUE(alpha->fork(kBeta));
+  keep_senders_names_for(7min);
+  EXPECT_THAT(put(ids[700]), HasReceipt(701));
+  EXPECT_THAT(put("next"), HasReceipt(1201));
+}
+
+TEST_F(Vault, NoOtherForkIsResolvedPastThemEither) {
+  keep_senders_names_for(1h);
+  put_all({"of another chain"});
+  const SimulatedDisk::Image stranger = alpha.disk.snapshot();
+  restart(alpha, {});
+  restart(beta, {});
+  connect();
+  const std::vector<std::string> ids = damage_first_volume();
+  for (const bool is_signed : {true, false}) {
+    if (!is_signed) {
+      replace_key(alpha);
+      revoke_former_keys(alpha);
+    }
+    restart(alpha, stranger);
+    connect(20s);
+    EXPECT_FALSE(alpha->fork(kBeta).value_or(custody::Fork{.ends_by_itself = true}).ends_by_itself);
+    for (int tries = 0; tries < 2; ++tries) EXPECT_THAT(resolve({}), IsRefused(custody::Refusal::Code::kForked));
+    EXPECT_THAT(put(ids[0]), IsRefused(custody::Refusal::Code::kForked));
+  }
+  time.run_for(1h);
+  // The first answer lists the batch whose receipt the chain contradicts.
+  EXPECT_TRUE(resolve({}) || resolve({}));
   EXPECT_THAT(put("next"), HasReceipt(1201));
 }
 
