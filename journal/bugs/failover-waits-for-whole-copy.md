@@ -5,5 +5,5 @@
   Receipts resumed after 13.6 s. Nothing was lost.
 - **Cause:** a restarted member's copy counts for nothing, and a shard is served only once two members hold all of it.
 - **Not tried:** a copy that reuses the segments which the member already has and can verify. It changes what rules 7 and 8 and
-  their model rest on, which was too much for one session.
+  their model rest on, which is a large change.
 - **Test:** `Ailing.AnOwnersFailureSoonAfterAnothersRestartWaitsForNoWholeCopy`, expected to fail.
