@@ -18,10 +18,6 @@ constexpr size_t kFilesInGroup = 512;
 constexpr uint64_t kBytesInGroup = 64 * 1024 * 1024;
 /// Their sizes are not known beforehand.
 constexpr size_t kFilesInRefill = 32;
-/// How many looks `rm -r` may take: over one file, and over all. The second is the lag behind a reader that never
-/// rests.
-constexpr size_t kLooksForOneDeletion = 5;
-constexpr size_t kLooksForAllDeletions = 60;
 
 /// The bank's other programs, and the cursor, need some of the disk too.
 uint64_t room_for_group(const fs::path& folder) {
@@ -66,6 +62,8 @@ Result<std::vector<fs::path>> Collector::collect(Duration wait, const Progress& 
     RM_TRY(staging_.discard(group.next));
     if (group.next != cursor_) {
       const size_t files = group.files.size();
+      if (watch_ != nullptr && files > 0)
+        group.next.sweep = deletions_.sweep(cursor_.sweep, cursor_.shown(), takings(), group.next.seq);
       if (const Status committed = commit(std::move(group)); !committed) {
         // It gives back the room of the files, unless the cursor has passed them after all.
         RM_TRY(prepare(shown));
@@ -105,6 +103,7 @@ Status Collector::prepare(std::vector<fs::path>& shown) {
   if (!knows_cursor_) {
     RM_ASSIGN(cursor_, starting_cursor());
     if (cursor_.folder.empty()) cursor_.folder = stamp_of_folder(folder_).value_or(FolderStamp()).identity;
+    if (!deletions_.has_looked()) RM_TRY(resume_sweep());
     knows_cursor_ = true;
   }
   RM_TRY(staging_.discard(cursor_));
@@ -120,7 +119,7 @@ Result<bool> Collector::keep_lock() {
   if (is_other_folder && stamp_of(private_folder_ / kCursorFile)) {
     knows_cursor_ = false;
     unshown_.clear();
-    missed_.clear();
+    deletions_.forget();
   }
   return is_other_folder;
 }
@@ -353,12 +352,12 @@ Status Collector::follow_folder() {
   Cursor next = cursor_;
   next.folder = stamp.identity;
   next.unread -= absent;
-  absent -= taken_;
-  if (watch_ != nullptr) absent -= watch_->taken(watched_);
+  next.sweep = {};
+  absent -= taken_ + takings().taken;
   doubt(absent, next);
   RM_TRY(commit({std::move(next)}));
   taken_.clear();
-  missed_.clear();
+  deletions_.forget();
   return {};
 }
 
@@ -405,37 +404,39 @@ Result<Duration> Collector::look_for_removals() {
   }
   if (watch_ != nullptr) watch_->watch_newest(watched_, shown_files);
 
-  SeqSet removed = watch_ != nullptr ? absent & watch_->taken(watched_) : SeqSet();
+  const Takings seen = takings();
+  SeqSet removed = absent & seen.taken;
   const SeqSet deleted = absent - removed - cursor_.doubted;
-  const bool is_swept = was_swept(deleted, cursor_.unread - cursor_.doubted - absent);
-  removed += outlasted(absent - removed, files.empty());
-  if (removed.empty()) return took;
+  removed += deletions_.outlasted(absent - removed, files.empty());
+  if (deleted.empty()) deletions_.note_calm(cursor_.seq);
   Cursor next = cursor_;
-  if (is_swept && icl::intersects(removed, deleted)) doubt(deleted, next);
+  next.sweep = deletions_.sweep(cursor_.sweep, cursor_.shown(), seen, cursor_.seq);
+  // A look sees no arrival.
+  if (next.sweep.sign == Sweep::Sign::kArrival && cursor_.sweep == Sweep()) next.sweep = {};
+  if (icl::intersects(removed, deleted)) {
+    if (deletions_.has_failed(next.sweep, cursor_.shown() - absent, seen, cursor_.seq)) doubt(deleted, next);
+    next.sweep = {};
+  }
   next.unread -= removed;
-  RM_TRY(commit({std::move(next)}));
+  if (next != cursor_) RM_TRY(commit({std::move(next)}));
   return took;
 }
 
-// On disk that is a reader which has deleted all that it listed. But a reader opens its files.
-bool Collector::was_swept(const SeqSet& deleted, const SeqSet& present) {
-  if (watch_ == nullptr) return false;
-  const SeqSet lost = deleted & watch_->lost_unread(watched_, deleted + present);
-  if (deleted.empty()) seq_at_calm_looks_ = {seq_at_calm_looks_.back(), cursor_.seq};
-  if (lost.empty()) return false;
-  // The listing may have come a little before the first deletion.
-  const uint64_t surely_listed = std::max(seq_at_calm_looks_.front(), icl::last(lost));
-  return cursor_.seq > surely_listed && (present.empty() || icl::first(present) > surely_listed);
+Status Collector::resume_sweep() {
+  if (cursor_.sweep.sign != Sweep::Sign::kArrival) return {};
+  RM_ASSIGN(const SeqSet staged, staging_.staged());
+  const SeqSet unread = cursor_.shown() - staged;
+  SeqSet present;
+  // If the folder has gone, its files are held anyway.
+  if (std::error_code unreadable; fs::exists(folder_, unreadable) || unreadable) {
+    RM_ASSIGN(const auto files, list_numbered(folder_));
+    for (const NumberedFile& file : files) present += file.number;
+  }
+  cursor_.sweep = Deletions::resume(cursor_.sweep, unread, present & unread);
+  return {};
 }
 
-SeqSet Collector::outlasted(const SeqSet& absent, bool is_empty) {
-  for (SeqSet& missed : missed_) missed &= absent;
-  missed_.push_front(absent);
-  missed_.resize(kLooksForAllDeletions + 1);
-  // With no file left, the folder would be next.
-  const bool has_stopped = missed_[is_empty ? 1 : kLooksForOneDeletion] == absent;
-  return has_stopped ? absent : missed_.back();
-}
+Takings Collector::takings() const { return watch_ != nullptr ? watch_->seen(watched_, cursor_.shown()) : Takings(); }
 
 Status Collector::conclude(const Result<Answer>& answer) {
   if (answer && answer->succeeded()) return cursor_.done_through() > reported_seq_ ? report_collected() : Status();

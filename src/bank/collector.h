@@ -1,8 +1,7 @@
 #pragma once
 
-#include <deque>
-
 #include "bank/client.h"
+#include "bank/deletions.h"
 #include "bank/folder_lock.h"
 #include "bank/staging.h"
 #include "bank/taking_watch.h"
@@ -83,12 +82,11 @@ class Collector {
   Status follow_folder();
   /// Has these unread files fetched again and held.
   void doubt(const SeqSet& gone, Cursor& next) const;
-  /// Whether the deleted files may be the work of an `rm -r` that a new file kept from removing the folder.
-  bool was_swept(const SeqSet& deleted, const SeqSet& present);
+  /// Judges what was deleted while no collector ran. Call it before any staged file is shown.
+  Status resume_sweep();
+  [[nodiscard]] Takings takings() const;
   /// The files that are in view or held, in order.
   [[nodiscard]] Result<std::vector<NumberedFile>> list_files() const;
-  /// Notes what one look has missed, and gives those of them that no `rm -r` can still be at work on.
-  SeqSet outlasted(const SeqSet& absent, bool is_empty);
   /// After a good answer it reports what is collected. Any other is an error.
   Status conclude(const Result<Answer>& answer);
   /// The gateway takes it only if its chain is the cursor's.
@@ -113,10 +111,7 @@ class Collector {
   uint64_t reported_seq_ = 0;
   /// Staged by this process, and yet to be shown.
   SeqSet unshown_;
-  /// What each of the latest looks missed, the last one first.
-  std::deque<SeqSet> missed_;
-  /// The last batch at each of the last two looks that found no deletion, the earlier first.
-  std::array<uint64_t, 2> seq_at_calm_looks_{};
+  Deletions deletions_;
   /// From a folder that has gone since the cursor was saved.
   SeqSet taken_;
   std::string oldest_unread_;

@@ -54,17 +54,20 @@ Result<std::optional<Cursor>> load_cursor(const std::filesystem::path& path) {
                 from_ranges(list_at(saved, "/unread")),
                 text_at(saved, "/folder"),
                 from_ranges(list_at(saved, "/missing")),
-                from_ranges(list_at(saved, "/doubted"))};
+                from_ranges(list_at(saved, "/doubted")),
+                {static_cast<Sweep::Sign>(count_at(saved, "/sweep/sign")), count_at(saved, "/sweep/listed_through")}};
 }
 
 Status save_cursor(const std::filesystem::path& path, const Cursor& cursor) {
-  const json::value saved{{"version", kVersion},
-                          {"seq", cursor.seq},
-                          {"chain", cursor.chain},
-                          {"unread", to_ranges(cursor.unread)},
-                          {"folder", cursor.folder},
-                          {"missing", to_ranges(cursor.missing)},
-                          {"doubted", to_ranges(cursor.doubted)}};
+  const json::value saved{
+      {"version", kVersion},
+      {"seq", cursor.seq},
+      {"chain", cursor.chain},
+      {"unread", to_ranges(cursor.unread)},
+      {"folder", cursor.folder},
+      {"missing", to_ranges(cursor.missing)},
+      {"doubted", to_ranges(cursor.doubted)},
+      {"sweep", {{"sign", static_cast<int>(cursor.sweep.sign)}, {"listed_through", cursor.sweep.listed_through}}}};
   return replace_file(path, as_bytes(json::serialize(saved)));
 }
 

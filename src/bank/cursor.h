@@ -10,6 +10,23 @@ namespace relaymesh::bank {
 
 using SeqSet = boost::icl::interval_set<uint64_t>;
 
+/// An `rm -r` that may be at work on the unread files. It is saved before each new file that could make it fail.
+struct Sweep {
+  /// These are stored.
+  enum class Sign : uint8_t {
+    kNone = 0,
+    kArrival = 1,       ///< A new file has just come, beside files that no reader is at.
+    kOnlyNewFiles = 2,  ///< The run ended then, and the older files went before the next. No reader has come since.
+    kLoss = 3,          ///< A file went unopened.
+  };
+
+  Sign sign = Sign::kNone;
+  /// It has listed every file up to this one.
+  uint64_t listed_through = 0;
+
+  bool operator==(const Sweep&) const = default;
+};
+
 /// How far a collector has come.
 struct Cursor {
   /// The last batch that was staged, or passed because it was collected.
@@ -23,10 +40,13 @@ struct Cursor {
   SeqSet missing;
   /// Those of both sets that went with their folder. The bank may have had them, so they are held and not shown.
   SeqSet doubted;
+  Sweep sweep;
 
   bool operator==(const Cursor&) const = default;
 
   [[nodiscard]] bool wants(uint64_t batch) const { return batch > seq || boost::icl::contains(missing, batch); }
+  /// The unread files that are not held.
+  [[nodiscard]] SeqSet shown() const { return unread - doubted; }
   /// The bank is done with every batch up to this one.
   [[nodiscard]] uint64_t done_through() const;
 };

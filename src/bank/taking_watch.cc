@@ -11,6 +11,8 @@ namespace {
 /// In each folder, since a user's watches are limited. An `rm -r` deletes every file, so any one shows it. As many
 /// again are for the newest at each look, since a reader may be about to open all the others.
 constexpr size_t kMostWatchedFiles = 32;
+/// A reader deletes a file within this many looks of opening it. The open counts for up to twice as long.
+constexpr uint64_t kLooksForOneImport = 300;
 
 }  // namespace
 
@@ -32,15 +34,9 @@ int TakingWatch::watch(const std::filesystem::path& folder) {
   return watched;
 }
 
-SeqSet TakingWatch::taken(int folder) {
-  const std::lock_guard lock(mutex_);
-  read_events();
-  return folders_[folder].taken;
-}
-
 SeqSet TakingWatch::end(int folder) {
   ::inotify_rm_watch(events_.get(), folder);
-  lost_unread(folder, {});
+  seen(folder, {});
   const std::lock_guard lock(mutex_);
   SeqSet taken = std::move(folders_[folder].taken);
   folders_.erase(folder);
@@ -52,18 +48,22 @@ void TakingWatch::watch_file(int folder, const NumberedFile& file) {
   Folder& known = folders_[folder];
   known.lost_unread -= file.number;
   known.opened -= file.number;
+  known.opened_lately -= file.number;
   if (known.unopened.size() < kMostWatchedFiles) add_file(known, file);
 }
 
 void TakingWatch::watch_newest(int folder, std::span<const NumberedFile> files) {
+  std::unique_lock lock(mutex_);
+  // Only this folder's own caller ends it.
+  Folder& known = folders_[folder];
+  if (++known.looks % kLooksForOneImport == 0) known.opened = std::exchange(known.opened_lately, {});
+  const bool is_new = known.looks < kLooksForOneImport;
   for (auto file = files.rbegin(); file != files.rend(); ++file) {
-    std::unique_lock lock(mutex_);
-    Folder& known = folders_[folder];
     if (known.unopened.size() >= 2 * kMostWatchedFiles) return;
     if (boost::icl::contains(known.opened, file->number)) continue;
     lock.unlock();
     // It may have been opened before this process began.
-    const bool is_read = seems_read(file->path);
+    const bool is_read = is_new && seems_read(file->path);
     lock.lock();
     if (is_read) {
       known.opened += file->number;
@@ -78,7 +78,7 @@ void TakingWatch::add_file(Folder& folder, const NumberedFile& file) {
   if (watched >= 0) folder.unopened[watched] = file.number;
 }
 
-SeqSet TakingWatch::lost_unread(int folder, const SeqSet& among) {
+Takings TakingWatch::seen(int folder, const SeqSet& among) {
   const std::lock_guard lock(mutex_);
   read_events();
   Folder& known = folders_[folder];
@@ -88,8 +88,9 @@ SeqSet TakingWatch::lost_unread(int folder, const SeqSet& among) {
     return true;
   });
   known.opened &= among;
+  known.opened_lately &= among;
   known.lost_unread &= among;
-  return known.lost_unread - known.opened;
+  return {known.taken, known.opened, known.lost_unread - known.opened - known.taken};
 }
 
 void TakingWatch::read_events() {
@@ -99,14 +100,15 @@ void TakingWatch::read_events() {
     if ((event.mask & (IN_OPEN | IN_DELETE_SELF)) != 0) {
       for (auto& [watched, known] : folders_) {
         const auto file = known.unopened.extract(event.wd);
-        if (file) ((event.mask & IN_OPEN) != 0 ? known.opened : known.lost_unread) += file.mapped();
+        if (file && (event.mask & IN_OPEN) != 0) known.note_open(file.mapped());
+        if (file && (event.mask & IN_OPEN) == 0) known.lost_unread += file.mapped();
       }
     }
     const auto folder = folders_.find(event.wd);
     const std::optional<NumberedFile> file = event.len > 0 ? parse_numbered(event.name) : std::nullopt;
     if (folder == folders_.end() || !file) return;
     if ((event.mask & IN_OPEN) != 0) {
-      folder->second.opened += file->number;
+      folder->second.note_open(file->number);
     } else if ((event.mask & IN_MOVED_FROM) != 0) {
       folder->second.taken += file->number;
     } else {

@@ -9,8 +9,18 @@
 
 namespace relaymesh::bank {
 
+/// What was seen to happen to one folder's files.
+struct Takings {
+  /// Moved out, and the number has not come back since.
+  SeqSet taken;
+  /// In the last five to ten minutes. An earlier open may as well have been a backup's.
+  SeqSet opened;
+  /// Their bytes went with neither.
+  SeqSet lost_unread;
+};
+
 /// Knows which numbered files were moved out of some folders while it watched. Any thread may call it. A deletion says
-/// less, since it may be part of an `rm -r`, unless the file had never been opened and had no other link.
+/// less, since it may be part of an `rm -r`, unless the file had not been opened and had no other link.
 ///
 /// One inotify instance serves all the folders, since a user may have only 128. What it fails to see is not taken.
 class TakingWatch {
@@ -19,25 +29,29 @@ class TakingWatch {
 
   /// Watches whichever folder has that name now. The result stands for it below.
   int watch(const std::filesystem::path& folder);
-  /// All that were moved out, and whose number has not come back since.
-  SeqSet taken(int folder);
-  /// Gives the same.
+  /// It forgets the opens and losses of all that are not `among` these.
+  Takings seen(int folder, const SeqSet& among);
+  /// Gives those that were taken.
   SeqSet end(int folder);
 
   /// For a file that is about to come into the folder. Only some are watched at a time, until each is first opened.
   void watch_file(int folder, const NumberedFile& file);
   /// Watches some more of the folder's files, which are in order: the newest that nobody seems to have opened.
+  /// Call it at each look, since opens age by these calls.
   void watch_newest(int folder, std::span<const NumberedFile> files);
-  /// Those whose bytes went before anyone had opened them. It forgets all that are not `among` these.
-  SeqSet lost_unread(int folder, const SeqSet& among);
 
  private:
-  struct Folder {
-    SeqSet taken;
-    SeqSet opened;
-    SeqSet lost_unread;
+  struct Folder : Takings {
+    /// Since the opens last aged.
+    SeqSet opened_lately;
+    uint64_t looks = 0;
     /// Each file's number, by its watch.
     std::map<int, uint64_t> unopened;
+
+    void note_open(uint64_t number) {
+      opened += number;
+      opened_lately += number;
+    }
   };
 
   /// Both with the mutex held.

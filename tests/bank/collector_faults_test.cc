@@ -493,7 +493,159 @@ TEST_F(InboxGoes, AlmostWhileNoCollectorRunsAndNoUnreadFileIsCollected) {
   ASSERT_FALSE(fs::remove(inbox_, not_empty));
   restart();
   look(10);
+  EXPECT_EQ(gateway_.collected, 0) << "unread files were collected";
+  EXPECT_THAT(held(), ElementsAre(1, 2));
+}
+
+TEST_F(InboxGoes, AlmostAndTheCollectorStopsBeforeItHasCountedThoughAReaderThenTakesTheNewFile) {
+  show(0);
+  for (const bool deletes_first : {true, false}) {
+    const uint64_t before = gateway_.inbox.size();
+    gateway_.inbox.resize(before + 2, {"pay", "100"});
+    look(4);
+    if (deletes_first) fs::remove(file(before + 2));
+    gateway_.inbox.push_back({"pay", "100"});
+    ASSERT_TRUE(drain(*collector_));
+    for (const uint64_t seq : {1, 2}) fs::remove(file(before + seq));
+    if (!deletes_first) look(1);
+    collector_.reset();
+    fs::remove(file(before + 3));
+    for (int stop = 0; stop < 2; ++stop) restart();
+    look(10);
+    EXPECT_EQ(held().size(), 3);
+    ASSERT_EQ(gateway_.collected, before);
+    fs::remove_all(private_ / "held");
+    look(10);
+  }
+}
+
+TEST_F(InboxGoes, AlmostThoughABackupOpenedEveryFileAWhileAgo) {
+  show(0);
+  for (const bool restarts : {false, true}) {
+    const uint64_t before = gateway_.inbox.size();
+    gateway_.inbox.resize(before + 2, {"pay", "100"});
+    look(1);
+    for (const uint64_t seq : {1, 2}) {
+      fs::last_write_time(file(before + seq), fs::file_time_type::clock::now() - 1h);
+      text_of(file(before + seq));
+    }
+    if (restarts) restart();
+    for (int idle = 0; idle < 600; ++idle) ASSERT_TRUE(collector_->look_for_removals());
+    gateway_.inbox.push_back({"pay", "100"});
+    look(1);
+    for (const uint64_t seq : {1, 2}) fs::remove(file(before + seq));
+    look(10);
+    EXPECT_EQ(held().size(), 2);
+    ASSERT_EQ(gateway_.collected, before);
+    fs::remove_all(private_ / "held");
+    fs::rename(file(before + 3), root_ / "moved");
+    look(10);
+  }
+}
+
+/// `NeverAndAReaderThatDeletesLongAfterItHasReadHasNoneHeld` makes the same calls.
+TEST_F(InboxGoes, AlmostThoughABackupHasJustOpenedEveryFile) {
+  show(2);
+  for (const uint64_t seq : {1, 2}) text_of(file(seq));
+  gateway_.inbox.push_back({"pay", "100"});
+  look(1);
+  for (const uint64_t seq : {1, 2}) fs::remove(file(seq));
+  std::error_code not_empty;
+  ASSERT_FALSE(fs::remove(inbox_, not_empty));
+  look(10);
   known_bug("unread files were collected", [&] { EXPECT_EQ(gateway_.collected, 0) << "unread files were collected"; });
+}
+
+/// As over NFS, where another machine's calls raise no events.
+TEST_F(InboxGoes, AlmostThoughNoWatchSeesIt) {
+  gateway_.inbox.assign(2, {"pay", "100"});
+  collector_ = std::make_unique<Collector>(open().value());
+  look(4);
+  gateway_.inbox.push_back({"pay", "100"});
+  look(1);
+  for (const uint64_t seq : {1, 2}) fs::remove(file(seq));
+  std::error_code not_empty;
+  ASSERT_FALSE(fs::remove(inbox_, not_empty));
+  look(10);
+  known_bug("unread files were collected", [&] { EXPECT_EQ(gateway_.collected, 0) << "unread files were collected"; });
+}
+
+TEST_F(InboxGoes, AlmostWhileNoCollectorRunsThoughAReaderThenTakesTheNewFile) {
+  show(2);
+  gateway_.inbox.push_back({"pay", "100"});
+  look(1);
+  collector_.reset();
+  for (const uint64_t seq : {1, 2}) fs::remove(file(seq));
+  std::error_code not_empty;
+  ASSERT_FALSE(fs::remove(inbox_, not_empty));
+  fs::rename(file(3), root_ / "moved");
+  restart();
+  look(10);
+  known_bug("unread files were collected", [&] { EXPECT_EQ(gateway_.collected, 0) << "unread files were collected"; });
+}
+
+/// In each case a new file comes beside two older ones, which the reader has removed by the restart.
+TEST_F(InboxGoes, NeverAndReadersThatWorkWhileNoCollectorRunsHaveNoneHeld) {
+  uint64_t before = 0;
+  const auto arrive = [&] {
+    gateway_.inbox.push_back({"pay", "100"});
+    ASSERT_TRUE(drain(*collector_));
+  };
+  const std::map<std::string, std::function<void()>> before_the_stop{
+      {"the new file came long before the stop", [&] { arrive(), look(2); }},
+      {"a reader was at work as it came", [&] { text_of(file(before + 1)), arrive(); }},
+      {"one that moves files was", [&] { fs::rename(file(before + 1), root_ / "moved"), arrive(); }},
+      {"one that links and unlinks was",
+       [&] {
+         fs::create_hard_link(file(before + 2), root_ / "linked");
+         fs::remove(file(before + 2));
+         look(1), arrive();
+       }},
+      {"a reader began after it came", [&] { arrive(), text_of(file(before + 1)), look(1); }},
+      {"the reader took it too", [&] { arrive(), fs::remove(file(before + 3)); }},
+      {"it was not yet in view",
+       [&] { arrive(), fs::rename(file(before + 3), private_ / file(before + 3).filename()); }}};
+  show(0);
+  for (const auto& [when, act] : before_the_stop) {
+    before = gateway_.inbox.size();
+    gateway_.inbox.resize(before + 2, {"pay", "100"});
+    look(4);
+    act();
+    collector_.reset();
+    for (const uint64_t seq : {1, 2}) fs::remove(file(before + seq));
+    restart();
+    look(10);
+    ASSERT_GE(gateway_.collected, before + 2) << when;
+    std::error_code taken;
+    fs::rename(file(before + 3), root_ / "moved", taken);
+    look(1);
+  }
+}
+
+TEST_F(InboxGoes, NeverAndNorHasOneThatIsPartWayThroughThemAtTheRestart) {
+  show(2);
+  gateway_.inbox.push_back({"pay", "100"});
+  look(1);
+  collector_.reset();
+  for (const uint64_t seq : {1, 2}) fs::rename(file(seq), root_ / "moved");
+  restart();
+  look(3);
+  fs::rename(file(3), root_ / "moved");
+  look(10);
+  EXPECT_EQ(gateway_.collected, 3);
+}
+
+TEST_F(InboxGoes, NeverAndAReaderThatComesLongAfterABackupHasNoneHeld) {
+  show(2);
+  for (const uint64_t seq : {1, 2}) text_of(file(seq));
+  for (int idle = 0; idle < 800; ++idle) ASSERT_TRUE(collector_->look_for_removals());
+  for (const uint64_t seq : {1, 2}) text_of(file(seq));
+  for (int importing = 0; importing < 290; ++importing) ASSERT_TRUE(collector_->look_for_removals());
+  gateway_.inbox.push_back({"pay", "100"});
+  look(1);
+  for (const uint64_t seq : {1, 2}) fs::remove(file(seq));
+  look(10);
+  EXPECT_EQ(gateway_.collected, 2);
 }
 
 TEST_F(InboxGoes, NeverAndAReaderThatDeletesLongAfterItHasReadHasNoneHeld) {
@@ -537,7 +689,6 @@ TEST_F(InboxGoes, NeverAndAFileThatIsPickedOutAndDeletedUnreadIsCollected) {
 
 TEST_F(InboxGoes, NeverAndAReaderThatNeverRestsHasItsFilesCollected) {
   show(70);
-  look(2);
   for (uint64_t seq = 1; seq <= 65; ++seq) {
     fs::remove(file(seq));
     look(1);
