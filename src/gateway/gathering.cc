@@ -12,7 +12,9 @@ namespace json = boost::json;
 
 constexpr size_t kMostBodyBytes = 4 * 1024 * 1024;
 constexpr Duration kRetryInterval = 100ms;
-/// Once one member has news for a long poll, the others have this long to add theirs.
+/// A poll first asks every member for what it has now, and waits this long for one that may have failed.
+constexpr Duration kFirstRound = 300ms;
+/// Once one member has had news during a long poll, the others have this long to add theirs.
 constexpr Duration kPollGrace = 5ms;
 /// A long poll asks the members afresh this often, since a peer may have moved to one that was away.
 constexpr Duration kPollRound = 1s;
@@ -70,11 +72,22 @@ class Gathering : public std::enable_shared_from_this<Gathering> {
       if (const auto self = weak.lock()) self->finish(no_owner());
     });
     ask_all();
+    if (is_first_round()) after(kFirstRound, &Gathering::end_first_round);
   }
 
  private:
+  [[nodiscard]] bool is_first_round() const { return poll_ends_ && round_ == 1 && !was_lone_; }
+
+  void end_first_round() {
+    if (round_ > 1 || unanswered_ == 0) return;
+    is_patient_ = false;
+    if (has_news() || gateway_.runtime().now() < poll_ends_) conclude();
+  }
+
   void ask_all() {
     if (finished_) return;
+    ++round_;
+    leave_members();
     if (gateway_.transport() == nullptr) return finish(no_owner());
     merged_ = {};
     covered_.reset();
@@ -86,7 +99,6 @@ class Gathering : public std::enable_shared_from_this<Gathering> {
       if (other.answers && other.member != members.front()) members.push_back(other.member);
     }
     unanswered_ = members.size();
-    asked_.clear();
     for (const group::MemberId member : members) {
       if (!finished_) ask(member);
     }
@@ -102,11 +114,14 @@ class Gathering : public std::enable_shared_from_this<Gathering> {
     const auto read = [&runtime = gateway_.runtime(), body = body_](io::BodyWant, const io::PartCallback& callback) {
       runtime.schedule(runtime.now(), [=] { callback(io::BodyPart{body, true}); });
     };
-    const auto take = [self = shared_from_this()](const io::HttpResponse& answer, const auto&) { self->take(answer); };
+    const auto take = [self = shared_from_this(), round = round_](const io::HttpResponse& answer, const auto&) {
+      if (round == self->round_) self->take(answer);
+    };
     io::HttpRequest request = request_.exchange->request();
     if (poll_ends_) {
       const Duration left = std::max<Duration>(*poll_ends_ - gateway_.runtime().now(), 0s);
-      request.query["wait"] = fmt::format("{}", to_seconds(was_lone_ ? left : std::min(left, kPollRound)));
+      const Duration most = was_lone_ ? left : is_first_round() ? 0s : kPollRound;
+      request.query["wait"] = fmt::format("{}", to_seconds(std::min(left, most)));
     }
     const auto exchange = std::make_shared<io::RelayedExchange>(
         gateway_.runtime(), std::move(request), io::RelayedExchange::Client{read, lifetime_.guard(take)});
@@ -129,7 +144,7 @@ class Gathering : public std::enable_shared_from_this<Gathering> {
       covered_ |= parse_seq(answer.headers.find(kShardsHeader).value_or(""), "").value_or(UINT64_MAX);
     }
     if (unanswered_ == 0) return conclude();
-    if (has_news()) after(kPollGrace, &Gathering::conclude);
+    if (has_news() && !(is_first_round() && is_patient_)) after(kPollGrace, &Gathering::conclude);
   }
 
   [[nodiscard]] bool has_news() const {
@@ -156,7 +171,7 @@ class Gathering : public std::enable_shared_from_this<Gathering> {
              std::ranges::count(heard, json::value(gateway_.name_of(session.from))) > 0;
     });
     const bool is_sure = has_all && !merged_.empty() && covers_every_bank() && gateway_.knows_all_sessions();
-    if (now < poll_ends) return after(is_sure ? kPollGrace : kRetryInterval, &Gathering::ask_all);
+    if (now < poll_ends) return after(is_sure || is_first_round() ? kPollGrace : kRetryInterval, &Gathering::ask_all);
     if (is_sure) return finish(io::HttpResponse::json(200, json::serialize(merged_) + "\n"));
     if (refusal_) return finish(*refusal_);
     now < deadline_ ? after(kRetryInterval, &Gathering::ask_all) : finish(no_owner());
@@ -203,7 +218,11 @@ class Gathering : public std::enable_shared_from_this<Gathering> {
   void finish(io::HttpResponse answer) {
     finished_ = true;
     request_.exchange->respond(std::move(answer));
-    for (const auto& asked : asked_) {
+    leave_members();
+  }
+
+  void leave_members() {
+    for (const auto& asked : std::exchange(asked_, {})) {
       const auto exchange = asked.lock();
       if (!exchange) continue;
       exchange->leave();
@@ -220,6 +239,8 @@ class Gathering : public std::enable_shared_from_this<Gathering> {
   /// For `GET /v1/inbox` only.
   std::optional<Instant> poll_ends_;
   std::vector<std::weak_ptr<io::RelayedExchange>> asked_;
+  uint64_t round_ = 0;
+  bool is_patient_ = true;
   size_t unanswered_ = 0;
   json::object merged_;
   Shards covered_;
