@@ -6,4 +6,4 @@
 - **Fix:** It catches up first, and must have a link.
 - **Test:** `MapChange.NorDoesItRefuseADeliveredBatchThatAnEmptyDiskDoesNotKnow`.
 - **Cost:** After a start, a new batch gets `503` until the peer answers.
-- **Rejected:** Asking the peer before each refusal. A closing bank is often down, and `api_errors` holds the refusal to be `409` then too.
+- **Rejected at first:** Asking the peer before each refusal, since a closing bank is often down. That left [a replaced gateway](closing-refusal-unconfirmed.md) with the same bug.

@@ -137,7 +137,7 @@ Outcome<void> Outbox::check_open() const {
       // The peer may have a batch that this disk does not know.
       RM_TRY(check_current());
       RM_TRY(context_.check_in_touch());
-      return refuse(Code::kClosing, "the session to {} is closing, and takes no new batch", book_.peer());
+      return custody::deny(Code::kClosing, "the session to {} is closing, and takes no new batch", book_.peer());
     case Standing::kRemoved:
       return custody::deny(Code::kUnknownPeer, "the map no longer has a session to {}: ask the operator for one",
                            book_.peer());

@@ -139,7 +139,7 @@ class ErrorsTest(TwoBanks):
         self.assertEqual(self.a.put("pending", b"2", wait=0).status, 202)
         self.change_map(lambda operator: operator.enrolments["bank-b"].update(state="closing"))
         eventually(lambda: self.a.session()["closing"], "the session was closing")
-        self.assertEqual(self.a.put("new", b"3").outcome, "409 session_closing")
+        self.assertEqual(self.a.put("new", b"3", "-H", "Cache-Control: max-stale").outcome, "409 session_closing")
         self.change_map(lambda operator: setattr(operator.network, "sessions", [("bank-b", "bank-a", 1, 1)]))
         self.b.start()
         self.await_session("removed")

@@ -35,6 +35,14 @@ class IsolationTest(TwoBanks):
             self.assertEqual(poll.result().json["batches"][0]["id"], "first")
         eventually(lambda: self.denials() == ["404 unknown_batch"] * 2, "both denied it again")
 
+    def test_nor_does_it_refuse_for_a_closing_session_what_a_replacement_may_have_delivered(self) -> None:
+        self.send("first", b"1")
+        self.change_map(lambda operator: operator.enrolments["bank-b"].update(state="closing"))
+        eventually(lambda: self.a.session()["closing"], "the session was closing")
+        eventually(lambda: self.a.put("other", b"2").outcome == "409 session_closing", "it was refused")
+        self.lab.fault("pause", self.b.name)
+        self.assertEqual(self.a.put("other", b"2").outcome, "503 catching_up")
+
     def test_nor_does_one_whose_peer_is_silent_as_it_would_be_towards_a_replaced_one(self) -> None:
         self.send("first", b"1")
         ahead = "0" * 64
