@@ -2,6 +2,7 @@
 
 #include "custody/books.h"
 #include "custody/packer.h"
+#include "custody/vault_keeper.h"
 
 namespace relaymesh::custody {
 namespace {
@@ -16,6 +17,19 @@ Result<store::PayloadPtr> copy_payload(store::Disk& from, const store::PayloadPt
   return copy;
 }
 
+/// No batch depends on a volume, so a damaged one does not stop the copy. Its readers must still learn that it is lost.
+Result<Volume> copy_volume(store::Disk& from, Volume volume, Packer& packer) {
+  const store::DiskResult<Bytes> runs = read_chunks(from, volume.payload->extents());
+  if (!runs && runs.error().is_shortage) return tl::unexpected(runs.error());
+  const ByteView bytes = runs ? ByteView(*runs) : ByteView(kLostVolume);
+  const auto copy = std::make_shared<store::Payload>(packer.segments());
+  for (size_t offset = 0; offset < bytes.size(); offset += store::kChunkBytes)
+    RM_TRY(packer.put(0, *copy, bytes.subspan(offset, std::min(store::kChunkBytes, bytes.size() - offset))));
+  volume.bytes = bytes.size();
+  volume.payload = copy;
+  return volume;
+}
+
 /// Whether the book has only grown and aged since the copy was level with it.
 bool goes_on_from(const Book& book, const Book& copy) {
   return book.chain().base().seq <= copy.last() && copy.last() <= book.last() &&
@@ -26,9 +40,9 @@ bool goes_on_from(const Book& book, const Book& copy) {
 /// The vault is copied only here. Names that the book forgets later stay in the copy, which will forget them itself.
 Status begin_book(store::Disk& from, const Book& book, Book& copy, Packer& packer) {
   copy.rebase(book.chain().base());
-  for (Volume volume : book.vault().volumes()) {
-    RM_ASSIGN(volume.payload, copy_payload(from, volume.payload, packer));
-    copy.vault().close(std::move(volume));
+  for (const Volume& volume : book.vault().volumes()) {
+    RM_ASSIGN(Volume copied, copy_volume(from, volume, packer));
+    copy.vault().close(std::move(copied));
   }
   copy.vault().add(book.vault().open_volume(), book.vault().open_bytes());
   return {};

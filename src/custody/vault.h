@@ -24,6 +24,9 @@ struct Volume {
   std::optional<Duration> collected_at;
 };
 
+/// Stands in for a volume that could not be read when its store was copied. It is an empty run, which no other has.
+inline constexpr std::array<uint8_t, 1> kLostVolume{0};
+
 /// The receipts of one book's forgotten names. They gather in the journal, in an open volume, until there are enough to
 /// store as a batch's bytes are. Every change also writes its record to `changes`.
 class Vault {

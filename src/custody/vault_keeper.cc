@@ -12,6 +12,8 @@ uint64_t enough_volume_bytes(const Vault& vault) {
 
 ReceiptCursor end_of(const Volume& volume) { return {volume.era, volume.last}; }
 
+}  // namespace
+
 store::DiskResult<Bytes> read_chunks(store::Disk& disk, const Extents& extents) {
   Bytes bytes;
   for (const store::Extent& extent : extents) {
@@ -21,8 +23,6 @@ store::DiskResult<Bytes> read_chunks(store::Disk& disk, const Extents& extents) 
   return bytes;
 }
 
-}  // namespace
-
 void read_volume(Context& context, const Volume& volume, const Reply<Bytes>& reply) {
   const auto runs = std::make_shared<store::DiskResult<Bytes>>();
   // No batch depends on a volume. Only a member's store fails, since another member's copy of it then takes over.
@@ -30,6 +30,8 @@ void read_volume(Context& context, const Volume& volume, const Reply<Bytes>& rep
                     is_members = context.options.commons != nullptr]() -> store::DiskStatus {
     *runs = read_chunks(*disk, extents);
     if (!*runs && (is_members || runs->error().is_shortage)) return tl::unexpected(runs->error());
+    if (*runs && std::ranges::equal(**runs, kLostVolume))
+      *runs = tl::unexpected<store::DiskError>(Error{"they were damaged before the group was made"});
     return {};
   };
   const auto done = [&context, runs, last = volume.last, reply](bool) {

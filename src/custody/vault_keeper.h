@@ -5,6 +5,8 @@
 
 namespace relaymesh::custody {
 
+/// Blocks.
+store::DiskResult<Bytes> read_chunks(store::Disk& disk, const Extents& extents);
 /// For one that is closed, though perhaps not yet synced.
 void read_volume(Context& context, const Volume& volume, const Reply<Bytes>& reply);
 

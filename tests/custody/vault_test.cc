@@ -180,6 +180,23 @@ TEST_F(Vault, ADamagedVolumeCostsOnlyItsOwnReceiptsAndNames) {
   EXPECT_THAT(put("next"), HasReceipt(1201));
 }
 
+TEST_F(Vault, AStoreWithOneCanBecomeAGroupsAndStillTellsOfIt) {
+  keep_senders_names_for(1h);
+  const std::vector<std::string> ids = damage_first_volume();
+  beta.options.commons = custody::make_commons();
+  restart(beta, exported(beta.disk, "alpha"));
+  const auto page_after = [&](uint64_t seq) {
+    return await<custody::ReceiptPage>([&](auto reply) { beta->all_receipts(kAlpha, false, {0, seq}, {}, reply); });
+  };
+  EXPECT_THAT(page_after(0), IsRefused(custody::Refusal::Code::kDiskFailed));
+  EXPECT_THAT(beta.log, ::testing::Contains("store_damaged"));
+  EXPECT_EQ(page_after(700).value().receipts.at(0).id, ids[700]);
+  restart(alpha, {});
+  connect(20s);
+  EXPECT_THAT(put(ids[0]), IsRefused(custody::Refusal::Code::kForked));
+  EXPECT_EQ(beta->disk_stats().failure, std::nullopt);
+}
+
 TEST_F(Vault, ASenderThatKeepsNamesForLessTimeNeedNotWaitForThose) {
   keep_senders_names_for(1h);
   const std::vector<std::string> ids = damage_first_volume();
