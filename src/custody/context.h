@@ -18,6 +18,8 @@ struct Commons {
   std::shared_ptr<uint64_t> recent_bytes = std::make_shared<uint64_t>();
   /// Given room and not yet put in a store, in every intake together.
   uint64_t promised_bytes = 0;
+  /// As in `Custody::set_lasting_file_bytes`.
+  uint64_t lasting_file_bytes = 0;
   /// In every intake together.
   uint64_t unhashed_bytes = 0;
   /// In every download together.

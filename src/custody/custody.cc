@@ -68,6 +68,7 @@ class GatewayCustody : public Custody {
     context_.store->when_durable(std::move(held));
   }
   void release_space() override { holds_space_ = false; }
+  void set_lasting_file_bytes(uint64_t bytes) override { context_.commons->lasting_file_bytes = bytes; }
 
   [[nodiscard]] std::vector<NodeId> outbox_peers() const override { return outbox_peers_; }
   [[nodiscard]] std::vector<NodeId> inbox_peers() const override { return inbox_peers_; }

@@ -70,6 +70,8 @@ class Custody {
   /// From `held` until `release_space`, no file loses a byte that the journal refers to, so an `Export` may read them.
   virtual void hold_space(Task held) = 0;
   virtual void release_space() = 0;
+  /// What this process keeps for good on the same disk, outside its stores. No batch will ever have that room.
+  virtual void set_lasting_file_bytes(uint64_t bytes) = 0;
 
   /// The peers of the sessions in the map, and of those that have left it and once carried a batch. Ascending.
   [[nodiscard]] virtual std::vector<NodeId> outbox_peers() const = 0;

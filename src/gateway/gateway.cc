@@ -1,6 +1,7 @@
 #include "gateway/gateway.h"
 
 #include "gateway/causes.h"
+#include "gateway/lasting_files.h"
 #include "gateway/ledger_members.h"
 #include "io/log.h"
 #include "node/api.h"
@@ -30,6 +31,7 @@ constexpr Duration kStartUpTime = 10s;
 constexpr Duration kCauseInterval = 2s;
 constexpr Duration kSpoolFullMemory = 10s;
 constexpr Duration kLinkInterval = 200ms;
+constexpr Duration kFileInterval = 1min;
 
 }  // namespace
 
@@ -53,6 +55,7 @@ Result<std::unique_ptr<Gateway>> Gateway::start(io::EventLoop& loop, const Setti
   RM_TRY(gateway->start_stores(std::move(disk)));
   membership.on_change([self = gateway.get()] { self->apply_map(); });
   RM_TRY(gateway->start_transport());
+  gateway->measure_files();
   return gateway;
 }
 
@@ -124,6 +127,7 @@ void Gateway::apply_peers() {
 
 void Gateway::watch(custody::Custody& custody) {
   custody.on_event(log_event);
+  custody.set_lasting_file_bytes(lasting_file_bytes_);
   custody.on_stored([this](NodeId) {
     if (on_stored) on_stored();
   });
@@ -163,6 +167,18 @@ void Gateway::tell_group_of_links() {
   if (!transport_) return;
   link_timer_.set_after(kLinkInterval);
   group_->member().set_reach(transport_->links->statistics().answering);
+}
+
+void Gateway::measure_files() {
+  const auto bytes = std::make_shared<uint64_t>();
+  const auto measure = [bytes, settings = settings_.node, folder = is_lone() ? node::kLoneFolder : node::kGroupFolder] {
+    *bytes = lasting_file_bytes(settings, settings.data_dir / folder);
+  };
+  loop_.offload(Work::kDisk, measure, lifetime_.guard([this, bytes] {
+    lasting_file_bytes_ = *bytes;
+    for (custody::Custody* custody : stores_.all()) custody->set_lasting_file_bytes(*bytes);
+    file_timer_.set_after(kFileInterval);
+  }));
 }
 
 void Gateway::apply_map() {

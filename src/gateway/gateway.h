@@ -102,7 +102,8 @@ class Gateway final : private protocol::EndpointOwner {
         settings_(std::move(settings)),
         parts_(std::move(parts)),
         cause_timer_(loop, [this] { log_causes(); }),
-        link_timer_(loop, [this] { tell_group_of_links(); }) {}
+        link_timer_(loop, [this] { tell_group_of_links(); }),
+        file_timer_(loop, [this] { measure_files(); }) {}
 
   Status start_transport();
   void start_links();
@@ -116,6 +117,7 @@ class Gateway final : private protocol::EndpointOwner {
   void describe(node::NodeStatus& status) const;
   void log_causes();
   void tell_group_of_links();
+  void measure_files();
 
   protocol::StreamSource& source_for(NodeId to) override { return custody(to).source_for(to); }
   protocol::StreamSink& sink_for(NodeId from) override { return custody(from).sink_for(from); }
@@ -135,6 +137,8 @@ class Gateway final : private protocol::EndpointOwner {
   std::map<std::pair<std::string_view, NodeId>, std::string> logged_causes_;
   Timer cause_timer_;
   Timer link_timer_;
+  Timer file_timer_;
+  uint64_t lasting_file_bytes_ = 0;
   std::unique_ptr<node::Membership> membership_;
   store::DiskPtr lone_disk_;
   std::unique_ptr<custody::Custody> lone_custody_;

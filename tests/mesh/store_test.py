@@ -8,7 +8,6 @@ import subprocess
 from pathlib import Path
 
 from fixture import PROGRAM, MeshTest, eventually, is_running, parallel_paths, relaymesh
-from known_bug import known_bug
 
 
 class StoreTest(MeshTest):
@@ -111,7 +110,6 @@ class StoreTest(MeshTest):
         self.assertEqual(receiver.collect("a", 1).status, 204)
         self.assertEqual(sender.send("b", "third", bytes(2_000_000))["seq"], 3)
 
-    @known_bug("the size that it named has no room")
     def test_a_batch_of_the_size_that_413_names_fits_beside_a_large_ledger(self) -> None:
         unshare = ["unshare", "--map-root-user", "--mount"]
         if subprocess.run([*unshare, "true"], capture_output=True).returncode != 0:
