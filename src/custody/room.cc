@@ -7,7 +7,7 @@ namespace {
 
 /// About what a batch's name and signatures take of the disk.
 constexpr uint64_t kRecordBytes = 256;
-/// Of the disk, for the gateway's files beside its store, such as the ledger, and for the file system's own.
+/// Of the disk, for the gateway's files that are not measured, or not yet, and for the file system's own.
 constexpr uint64_t kPartForOtherFiles = 64;
 
 uint64_t less(uint64_t amount, uint64_t part) { return amount - std::min(amount, part); }
@@ -38,7 +38,7 @@ uint64_t capacity(const Context& context) {
 /// What `capacity` would be if no other program used the disk.
 uint64_t most_capacity(const Context& context, uint64_t capacity) {
   const uint64_t room = context.store->most_room_bytes();
-  uint64_t own = room / kPartForOtherFiles;
+  uint64_t own = room / kPartForOtherFiles + context.commons->lasting_file_bytes;
   for (const Context* store : context.commons->stores) own += store->lasting_bytes + store->store->journal_room_bytes();
   return std::clamp(capacity, less(room, own), room);
 }
@@ -154,7 +154,8 @@ void leave_room_for_other_stores(Context& context) {
   constexpr uint64_t kFreeBytesPerRetained = 4;
   const auto retained = [&] {
     uint64_t bytes = 0;
-    for (const Book& book : context.books->all()) bytes += book.retained_bytes().used();
+    // A forked session's copies may be the only ones.
+    for (const Book& book : context.books->all()) bytes += book.forked() ? 0 : book.retained_bytes().used();
     return bytes;
   };
   while (retained() > context.store->room_bytes() / kFreeBytesPerRetained) expire_oldest_copy(std::array{&context});

@@ -144,6 +144,8 @@ class Sender : public protocol::StreamSource {
   mutable std::optional<Fork> fork_;
   /// The bank has supplied bytes since it was listed.
   mutable bool fork_is_stale_ = false;
+  /// The book's `expired` as it was listed. Collected copies may give way to other sessions' batches.
+  mutable uint64_t fork_expired_ = 0;
   uint64_t durable_;
   uint64_t receipted_;
   /// The last batch that may ever have been signed.

@@ -239,6 +239,7 @@ void Sender::stop_at(Fork fork) {
   }
   fork_ = std::move(fork);
   fork_is_stale_ = false;
+  fork_expired_ = book_.expired();
   book_.set_forked(true);
   commit();
   tell_position();
@@ -249,7 +250,9 @@ std::optional<Fork> Sender::fork(uint64_t after, size_t most) const {
   if (!fork_) return std::nullopt;
   if (link_ && link_->kinship && awaits_old_batches())
     return Fork{.reason = fork_->reason, .receiver_seq = fork_->receiver_seq, .ends_by_itself = true};
-  if (link_ && link_->theirs && std::exchange(fork_is_stale_, false)) {
+  if (link_ && link_->theirs && (fork_is_stale_ || fork_expired_ != book_.expired())) {
+    fork_is_stale_ = false;
+    fork_expired_ = book_.expired();
     const Reconciliation reconciliation(book_, *link_->theirs, link_->progress.mark.seq,
                                         link_->kinship.value_or(Kinship{}));
     if (std::optional<Fork> now = reconciliation.fork()) fork_->in_doubt = std::move(now->in_doubt);

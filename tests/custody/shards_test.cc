@@ -2,6 +2,7 @@
 
 #include "custody/exporting.h"
 #include "custody/two_banks.h"
+#include "support/known_bug.h"
 
 namespace relaymesh::testing {
 namespace {
@@ -122,6 +123,60 @@ TEST(Commons, RetainedCopiesLeaveRoomForOtherMachinesStores) {
   ASSERT_TRUE(banks.collect(6));
   banks.time.run_for(5s);
   EXPECT_THAT(banks.inbox(), ElementsAre("a5", "a6"));
+}
+
+/// The sender has the only copies of six collected batches.
+void fork_after_collections(TwoBanks& banks) {
+  for (const std::string& id : numbered("a", 6)) ASSERT_TRUE(banks.put_sized(id, 300'000));
+  ASSERT_TRUE(banks.collect(6));
+  banks.time.run_for(2s);
+  const SimulatedDisk::Image sender = banks.alpha.disk.snapshot();
+  banks.restart(banks.alpha, {});
+  banks.restart(banks.beta, {});
+  banks.connect();
+  banks.put_all({"of another chain"});
+  banks.restart(banks.alpha, sender);
+  banks.connect();
+}
+
+TEST(Commons, ButNotThoseOfAForkedSessionWhichMayBeTheOnlyOnes) {
+  TwoBanks banks;
+  fork_after_collections(banks);
+  banks.alpha.options.commons = custody::make_commons();
+  banks.alpha.disk.set_capacity((128 << 20) + 4'000'000);
+  banks.restart(banks.alpha);
+  banks.connect(5s);
+  ASSERT_TRUE(banks.resolve(numbered("a", 6)));
+  EXPECT_THAT(banks.receipt("a6"), HasReceipt(7));
+}
+
+TEST(Commons, OneThatHasGivenWayToANewBatchIsNotOfferedToBeSentAgain) {
+  const custody::Options options{.spool_bytes = 2'500'000, .commons = custody::make_commons()};
+  TwoBanks forked;
+  TwoBanks other;
+  fork_after_collections(forked);
+  for (TwoBanks* banks : {&forked, &other}) {
+    banks->alpha.options = options;
+    banks->restart(banks->alpha);
+    banks->connect();
+  }
+  ASSERT_THAT(other.put_sized("b", 1'000'000), HasReceipt(1));
+  EXPECT_FALSE(forked.alpha->fork(TwoBanks::kBeta).value_or(custody::Fork{}).in_doubt.at(0).can_resend);
+  ASSERT_THAT(forked.resolve({"a1", "a6"}), IsRefused(Code::kInvalid));
+  ASSERT_TRUE(forked.resolve({"a6"}));
+  EXPECT_THAT(forked.receipt("a6"), HasReceipt(2));
+}
+
+TEST(Commons, NoCopyGoesWhileNoBatchNeedsTheRoom) {
+  TwoBanks banks;
+  banks.beta.options.commons = custody::make_commons();
+  banks.beta.disk.set_capacity((128 << 20) + 20'000'000);
+  banks.restart(banks.beta);
+  banks.connect();
+  ASSERT_TRUE(banks.put_sized("a", 5'000'000));
+  ASSERT_TRUE(banks.collect(1));
+  banks.time.run_for(5s);
+  known_bug("most of the room is free", [&] { EXPECT_TRUE(banks.get(1)) << "gone, though most of the room is free"; });
 }
 
 TEST(Commons, AStoreCanBeClosedAtAnyMomentOfItsWork) {
