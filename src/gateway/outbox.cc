@@ -26,6 +26,7 @@ bool refuse_if_unsendable(const Call& call, NodeId to, std::string_view id) {
   if (transport->endpoint->state(to) != protocol::SessionState::kInfeasible || gateway.custody(to).knows(to, id)) {
     return false;
   }
+  if (transport->endpoint->is_in_doubt(to)) return false;
   const protocol::SessionReport report = gateway.session(to);
   // The bank may well have the routes that this member lacks, and the batch will move with its shard.
   if (report.cut_has_failed && gateway.group() != nullptr && gateway.group()->member().is_outreached()) return false;

@@ -1,6 +1,7 @@
 #include "protocol/endpoint.h"
 
 #include "base/overloaded.h"
+#include "protocol/blame/test_routes.h"
 #include "protocol/blame/tester.h"
 #include "protocol/key_finder.h"
 #include "protocol/receiving/receiver.h"
@@ -100,9 +101,7 @@ class EndpointCore final : public Endpoint, private Site {
   [[nodiscard]] SessionState state(NodeId to) const override {
     const Sender* sender = find(senders_, to);
     if (sender == nullptr) return state_without_sender(to);
-    // The failures may have ended during the pause. Batches are still held back.
-    const bool is_old_news = sender->book().falls_short() && health_.just_resumed();
-    return sender->state() == SessionState::kInfeasible && is_old_news ? SessionState::kDegraded : sender->state();
+    return sender->refusal_is_old() ? SessionState::kDegraded : sender->state();
   }
   [[nodiscard]] SessionReport session(NodeId to) const override {
     const Sender* sender = find(senders_, to);
@@ -269,8 +268,8 @@ class EndpointCore final : public Endpoint, private Site {
 
   void note_missing_link(NodeId neighbour, LinkFault fault = LinkFault::kDown) {
     const LinkEnds link{context_.self(), neighbour};
-    if (!senders_.empty() && health_.fail(link, fault, context_.now()))
-      tester_.on_failure(link, senders_.begin()->first);
+    const std::optional<NodeId> peer = peer_that_may_test(context_.network(), context_.self(), link);
+    if (!senders_.empty() && peer && health_.fail(link, fault, context_.now())) tester_.on_failure(link, *peer);
   }
 
   void on_uplink_silent(NodeId relay, bool is_silent) {

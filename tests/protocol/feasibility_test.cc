@@ -334,6 +334,62 @@ TEST(Feasibility, OneCarrierGivesNoRefusalThoughEachTwoRoutesShareOne) {
   }
 }
 
+TEST(Feasibility, AnIdleSessionChecksEveryRouteIfEachTwoShareACarrier) {
+  for (const char* relay : {"y1", "w2", "x3"}) {
+    SCOPED_TRACE(relay);
+    DrawnMesh mesh("a-x1 x1-y1 y1-b a-y2 y2-w2 w2-b a-w3 w3-x3 x3-b", FailureUnit::kCarrier);
+    mesh.mesh.time.run_for(20s);
+    const auto is_answered = [&] { return !mesh.sender().endpoint->is_in_doubt(mesh.session.to); };
+    EXPECT_TRUE(mesh.mesh.time.run_until(is_answered, 50ms));
+    mesh.mesh.time.run_for(20s);
+    mesh.process(mesh.id[relay]).pause();
+    mesh.mesh.time.run_for(3s);
+    EXPECT_EQ(mesh.report().state, SessionState::kDegraded);
+  }
+}
+
+/// The other session is to the peer that comes first in the map.
+class BarredUplink : public ::testing::Test {
+ protected:
+  void add_session_that_avoids_r1() {
+    mesh.publish([&](network::Map& map) {
+      network::Session other = mesh.session;
+      other.to = mesh.id["c"];
+      other.policy.avoid = {"carrier:r1"};
+      map.network = {map.network.nodes(), map.network.links(), {other, mesh.session}};
+    });
+    trickle(mesh, 3s);
+  }
+  bool r1_seems_to_fail() {
+    const std::vector<protocol::LinkEvidence> links = mesh.sender().endpoint->health().failing_links;
+    return std::ranges::count(links, mesh.id["r1"], &protocol::LinkEvidence::to) > 0;
+  }
+
+  DrawnMesh mesh{"a-r1 a-r2 a-r3$ r2-c r3-c r1-b r2-b r3-b$"};
+};
+
+TEST_F(BarredUplink, IsReopenedForTheSessionsThatMayUseIt) {
+  add_session_that_avoids_r1();
+  mesh.kill_all({"r1"});
+  ASSERT_TRUE(r1_seems_to_fail());
+  mesh.start(mesh.id["r1"]);
+  trickle(mesh, 5s);
+  EXPECT_FALSE(r1_seems_to_fail());
+  EXPECT_TRUE(mesh.plan_uses(mesh.id["r1"]));
+}
+
+TEST_F(BarredUplink, DoesNotSeemToFailForEverIfNoneMay) {
+  mesh.publish([&](network::Map& map) {
+    network::Session barred = mesh.session;
+    barred.policy.avoid = {"carrier:r1"};
+    map.network = {map.network.nodes(), map.network.links(), {barred}};
+  });
+  mesh.kill_all({"r1"});
+  mesh.start(mesh.id["r1"]);
+  trickle(mesh, 5s);
+  EXPECT_FALSE(r1_seems_to_fail());
+}
+
 TEST(Feasibility, PathsThatCarryOnlyTinyPacketsDeliverOrStayRefused) {
   const DrawnNetwork drawn(kThreeRelays);
   const auto is_settled_at = [&](size_t mtu) {

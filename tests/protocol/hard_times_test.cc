@@ -91,6 +91,22 @@ TEST(HardTimes, AnIdleSessionSendsNothingAcrossACutThatBrokeThreeSecondsAgo) {
   EXPECT_EQ(mesh.report().generations, generations);
 }
 
+TEST(HardTimes, NoBatchIsAcceptedAcrossAnOldCutJustAfterTheSenderStartsOrResumes) {
+  const DrawnNetwork id("a-r1 a-r2 a-r3 r1-r4 r2-r5 r3-r6 r4-r7 r5-r8 r6-r9 r7-b r8-b r9-b");
+  for (const bool restarts : {true, false}) {
+    StreamMesh mesh(id.network(), id.session());
+    for (const char* relay : {"r4", "r5"}) mesh.process(id[relay]).pause();
+    trickle(mesh, 4s);
+    restarts ? mesh.kill(id["a"]) : mesh.sender().node.pause();
+    mesh.mesh.time.run_for(3s);
+    restarts ? mesh.start(id["a"]) : mesh.sender().node.resume();
+    protocol::Endpoint& sender = *mesh.sender().endpoint;
+    const auto is_answered = [&] { return mesh.channel() != nullptr && !sender.is_in_doubt(id["b"]); };
+    ASSERT_TRUE(mesh.mesh.time.run_until(is_answered, 6s));
+    EXPECT_EQ(sender.state(id["b"]), protocol::SessionState::kInfeasible) << restarts;
+  }
+}
+
 TEST(HardTimes, AStandbySessionUnderAttackStaysNearTheOptimum) {
   network::Session session = small_session(1);
   session.surplus = network::Surplus::kStandby;

@@ -13,10 +13,16 @@ using protocol::SessionState;
 
 constexpr std::string_view kPeers = "bcdefghijklmnopq";
 
-struct Owner : protocol::Silence {
-  void on_open(protocol::SendChannel& channel) override { channels.push_back(&channel); }
+struct Source : protocol::Silence {
+  void on_open(protocol::SendChannel& opened) override { channel = &opened; }
 
-  std::vector<protocol::SendChannel*> channels;
+  protocol::SendChannel* channel = nullptr;
+};
+
+struct Owner : protocol::Silence {
+  protocol::StreamSource& source_for(NodeId to) override { return sources[to]; }
+
+  std::map<NodeId, Source> sources;
 };
 
 /// Each peer has three relays of its own.
@@ -34,7 +40,7 @@ class ManyPeers : public ::testing::Test {
     }
     run_for(10s);
     EXPECT_EQ(count(SessionState::kProtected), kPeers.size());
-    EXPECT_EQ(owner_.channels.size(), kPeers.size());
+    EXPECT_EQ(std::ranges::count_if(owner_.sources, [](auto& entry) { return entry.second.channel; }), kPeers.size());
   }
   ~ManyPeers() override {
     for (VirtualNode* node : nodes_) node->kill(true);
@@ -46,7 +52,16 @@ class ManyPeers : public ::testing::Test {
     for (const char peer : kPeers.substr(0, peers)) nodes_[index(id_[fmt::format("{}{}", peer, relay)])]->pause();
   }
   void write_to_each() {
-    for (protocol::SendChannel* channel : owner_.channels) channel->write(Buffer::copy_of(Bytes(3000)), 0);
+    for (const char peer : kPeers) write_to(peer);
+  }
+  void write_to(char peer) { owner_.sources[id_[{&peer, 1}]].channel->write(Buffer::copy_of(Bytes(3000)), 0); }
+  /// The last session is kept busy, while all that comes back to the sender is late.
+  void run_congested_for(Duration time) {
+    for (const char* relay : {"r1", "r2", "r3"}) mesh_.set_jitter(id_[relay], id_["a"], 600ms);
+    for (Duration done{}; done < time; done += 100ms) {
+      write_to(kPeers.back());
+      run_for(100ms);
+    }
   }
   size_t count(SessionState state) {
     return std::ranges::count(banks_.front()->sessions(), state, &protocol::SessionReport::state);
@@ -122,6 +137,24 @@ TEST_F(ManyPeers, NoFirstBatchIsAcceptedForACutThatBrokeThreeSecondsAgo) {
   for (const int relay : {1, 2}) pause(relay, kCutOff);
   run_for(3s);
   EXPECT_EQ(batches_refused(3s), kCutOff);
+}
+
+TEST_F(ManyPeers, NorByACongestedGateway) {
+  constexpr size_t kCutOff = 10;
+  run_congested_for(10s);
+  for (const int relay : {1, 2}) pause(relay, kCutOff);
+  run_congested_for(3s);
+  EXPECT_EQ(batches_refused(6s), kCutOff);
+}
+
+TEST_F(ManyPeers, NorDoesOneSendItAcross) {
+  constexpr size_t kCutOff = 10;
+  run_congested_for(10s);
+  for (const int relay : {1, 2}) pause(relay, kCutOff);
+  run_congested_for(3s);
+  write_to_each();
+  run_congested_for(10s);
+  EXPECT_EQ(sessions_that_have_sent(), kPeers.size() - kCutOff);
 }
 
 TEST_F(ManyPeers, AFirstBatchWaitsForOneCheckAndNotTwo) {

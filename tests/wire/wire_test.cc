@@ -210,6 +210,16 @@ TEST(Traces, ComeBackAsTheyWereAndAreRefusedWhenCutShort) {
   expect_exact(again(parse_layer), encode(layer), 5);
 }
 
+TEST(Traces, AStarvedNeighbourIsAnOverdueOneToANodeThatSkipsTheExtension) {
+  Layer layer = layer_of({.next = NextLink::kStarved, .held_ms = UINT32_MAX}, {});
+  EXPECT_LE(encode(layer).size(), kMaxLayerBytes);
+  EXPECT_EQ(parse_layer(encode(layer))->report.next, NextLink::kStarved);
+  Layer as_read_there = layer;
+  as_read_there.report.next = NextLink::kOverdue;
+  EXPECT_EQ(encode(as_read_there), encode(layer));
+  EXPECT_EQ(authenticated_bytes({}, as_read_there), authenticated_bytes({}, layer));
+}
+
 TEST(LinkStates, ComeBackAsTheyWereAndAreRefusedWhenCutShortOrOutOfOrder) {
   expect_exact(again(parse_watch), encode(Watch{70'000, true, {kRoute, kRoute}}));
   SignedLinkState news{{{{5, 6}, 7}, true, {NodeId{1}, NodeId{300}}, {{NodeId{2}, 250}}, {9, 1, 0xab}}, {3}, 70'000};

@@ -3,6 +3,8 @@
 #include <boost/range/iterator_range_core.hpp>
 #include <utility>
 
+#include "protocol/blame/test_routes.h"
+
 namespace relaymesh::protocol {
 namespace {
 
@@ -41,7 +43,10 @@ void Health::on_new_map() {
   most_bad_ = 1;
   for (const network::Session& session : keyring_.network().sessions()) most_bad_ = std::max(most_bad_, session.z);
   suspects_.on_new_map(keyring_.network(), keyring_.self());
-  std::erase_if(records_, [&](auto& entry) { return !is_in_service(entry.first); });
+  std::erase_if(records_, [&](auto& entry) {
+    return !is_in_service(entry.first) ||
+           (entry.second.fails_tests() && !peer_that_may_test(keyring_.network(), keyring_.self(), entry.first));
+  });
   on_change();
 }
 
@@ -214,6 +219,11 @@ planner::Conditions Health::closures(const LinkFilter& counts) const {
 planner::Conditions Health::tested(Instant since) const {
   return without_guesses(
       closures([&](LinkEnds, const LinkRecord& record) { return record.fails_tests() && record.failed() >= since; }));
+}
+
+planner::Conditions Health::tested_and_not_starved() const {
+  return without_guesses(
+      closures([](LinkEnds, const LinkRecord& record) { return record.fails_tests() && !record.is_starved(); }));
 }
 
 Instant Health::failing_since(NodeId node) const {

@@ -52,6 +52,8 @@ class Health {
   [[nodiscard]] const planner::Conditions& conditions() const { return digest().conditions; }
   /// The closures that this gateway's own tests bear out, counting only those that were sent since then.
   [[nodiscard]] planner::Conditions tested(Instant since) const;
+  /// The same at any time, without the links whose far ends are starved.
+  [[nodiscard]] planner::Conditions tested_and_not_starved() const;
   /// Each largest set of closures that tests prove to have been failing at one and the same moment since then.
   [[nodiscard]] std::vector<planner::Conditions> proved(Instant since) const;
 

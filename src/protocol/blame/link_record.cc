@@ -56,6 +56,7 @@ bool LinkRecord::on_failure(LinkFault fault, wire::NextLink seen, Instant sent, 
   if (!is_outage(fault)) awaits_bank_since_.reset();
   if (!fails_tests_) {
     proof_.reset();
+    seen_starved_ = false;
     failing_ = witnessed_ = std::nullopt;
   }
   if (!is_outage(fault) && proof_ != LinkFault::kCorrupt) proof_ = fault;
@@ -64,6 +65,7 @@ bool LinkRecord::on_failure(LinkFault fault, wire::NextLink seen, Instant sent, 
     spell = {std::min(spell.value_or(found).first, found.first), found.last};
   };
   const bool is_silent = seen == wire::NextLink::kSilent;
+  seen_starved_ = seen == wire::NextLink::kStarved || (seen_starved_ && fault == LinkFault::kSilent && !is_silent);
   if (is_silent) found_silent_since_ = std::min(found_silent_since_, now - kLeastUnacknowledged);
   extend(failing_, {now, sent});
   if (fault != LinkFault::kSilent || is_silent) {

@@ -87,8 +87,12 @@ class LinkRecord {
   [[nodiscard]] uint32_t strikes() const { return strikes_; }
   /// How late it is answering, up to a cap. Zero soon after its last late answer.
   [[nodiscard]] Duration lag(Instant now) const;
-  /// It has answered late, so its far end may be starved and further behind still.
-  [[nodiscard]] bool may_be_starved(Instant now) const { return now < answered_late_ + kLongestStarvation; }
+  /// It is silent, and its sending end has seen the other run by fits and starts.
+  [[nodiscard]] bool is_starved() const { return fails_tests_ && !proof_ && seen_starved_; }
+  /// That, or it has answered late, so its far end may be starved and further behind still.
+  [[nodiscard]] bool may_be_starved(Instant now) const {
+    return is_starved() || now < answered_late_ + kLongestStarvation;
+  }
   /// When its state next changes by itself, or it may be forgotten.
   [[nodiscard]] Instant next_change(Instant now) const;
   [[nodiscard]] bool is_forgotten(Instant now) const { return !is_failing() && next_change(now) <= now; }
@@ -100,6 +104,7 @@ class LinkRecord {
   bool ends_at_a_bank_;
   bool fails_tests_ = false;
   bool has_failed_twice_ = false;
+  bool seen_starved_ = false;
   bool reported_by_from_ = false;
   bool reported_by_to_ = false;
   std::optional<LinkFault> proof_;

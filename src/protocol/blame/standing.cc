@@ -14,6 +14,8 @@ namespace {
 /// The search for culprits takes up to two to this power steps.
 constexpr uint32_t kMostSearchedCulprits = 8;
 constexpr int64_t kStepsForCover = 4'000'000;
+/// What is left of the 3 s in which a broken cut must be refused, once traffic has shown the first of its failures.
+constexpr Duration kLongestStall = 2200ms;
 
 struct Connectivity {
   /// It takes this many relays, or carriers, to separate the banks. Too low only if the search ran out of steps.
@@ -190,6 +192,16 @@ std::set<LinkId> untested_failures(const planner::PricedGraph& whole, const netw
   return links;
 }
 
+/// When the oldest silence among the failures has outlasted a stall. Long ago if there is none.
+Instant stall_ends(const network::Network& network, const Health& health, const planner::Conditions& failures) {
+  Instant first = Instant::max();
+  for (const LinkId id : failures.closed_links) {
+    const LinkRecord& record = *health.find({network.link(id).from, network.link(id).to});
+    if (record.gravest_fault() == LinkFault::kSilent) first = std::min(first, record.out_since());
+  }
+  return first == Instant::max() ? Instant() : first + kLongestStall;
+}
+
 }  // namespace
 
 Shortfall find_shortfall(const planner::PricedGraph& whole, const network::Session& session,
@@ -238,9 +250,12 @@ Standing assess(const planner::PricedGraph& whole, const Situation& situation, c
       return standing;
     }
   }
-  if (refuses || (was_proved && exceeds(health.tested(*standing.exceeded_since + kReturnTime))) ||
-      std::ranges::any_of(health.proved(*standing.exceeded_since), exceeds)) {
+  // Starved relays each run now and then, and may never do so at one moment.
+  const bool stands = (refuses || (was_proved && exceeds(health.tested(*standing.exceeded_since + kReturnTime)))) &&
+                      exceeds(health.tested_and_not_starved());
+  if (stands || std::ranges::any_of(health.proved(*standing.exceeded_since), exceeds)) {
     standing.state = SessionState::kInfeasible;
+    standing.refuses_from = was_proved ? before.refuses_from : stall_ends(network, health, borne_out.failures);
     return standing;
   }
   // Reports may point to links that no test can reach. The proof must come from those that tests have reached.

@@ -28,6 +28,8 @@ struct Standing {
   /// It refused for links into a peer that then went down, so no test could clear them. They hold batches until one
   /// does, and refuse them again if they still fail once the peer is back.
   bool awaits_peer = false;
+  /// It is infeasible for a silence that may yet turn out to be a stall. New batches wait for their answer until then.
+  Instant refuses_from;
 };
 
 struct Situation {

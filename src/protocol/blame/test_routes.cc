@@ -23,6 +23,13 @@ bool may_cross(const network::Network& network, NodeId self, NodeId peer, std::s
          std::ranges::all_of(nodes, [&](NodeId node) { return session->policy.allows(network.node(node)); });
 }
 
+std::optional<NodeId> peer_that_may_test(const network::Network& network, NodeId self, LinkEnds link) {
+  for (const network::Session& session : network.sessions()) {
+    if (session.from == self && may_cross(network, self, session.to, std::array{link.from, link.to})) return session.to;
+  }
+  return std::nullopt;
+}
+
 std::optional<planner::Route> route_through(Outlook& outlook, NodeId self, NodeId peer, LinkEnds link) {
   const network::Network& network = outlook.network();
   if (!network.is_relay(link.to)) peer = link.to;

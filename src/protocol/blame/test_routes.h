@@ -11,6 +11,9 @@ std::optional<planner::Route> route_through(Outlook& outlook, NodeId self, NodeI
 /// Whether that policy lets a test cross these nodes.
 bool may_cross(const network::Network& network, NodeId self, NodeId peer, std::span<const NodeId> nodes);
 
+/// The first peer whose session's policy allows the link.
+std::optional<NodeId> peer_that_may_test(const network::Network& network, NodeId self, LinkEnds link);
+
 /// The fewest further hops to any peer of the gateway at which the route starts. None if it ends at a bank. The whole
 /// obeys that peer's policy, and the policy of the session with `peer`, whose test it is.
 planner::Route onward_to_a_peer(Outlook& outlook, NodeId peer, const planner::Route& route);

@@ -171,6 +171,9 @@ void Tester::send(LinkEnds link, bool can_wait) {
   const bool is_needed =
       !can_wait || tests_.at(link).explores || (fails_tests(link) && !health_.find(link)->is_reported());
   Test test = tests_.extract(link).mapped();
+  // A later map may have barred the link to the session that found the failure.
+  if (!may_cross(context_.network(), context_.self(), test.peer, std::array{link.from, link.to}))
+    test.peer = peer_that_may_test(context_.network(), context_.self(), link).value_or(test.peer);
   auto route = is_needed ? route_through(outlook_, context_.self(), test.peer, link) : std::nullopt;
   // The policy of the session that found the failure must not keep the link from one that wants it.
   if (!route && !can_wait && wanted_.at(link) != test.peer) {

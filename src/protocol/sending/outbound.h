@@ -16,15 +16,7 @@ struct Outbound {
     return book->session().surplus == network::Surplus::kStandby && !full_surplus.is_on(context.now()) &&
            standing.state == SessionState::kProtected;
   }
-  /// An attacker who moves can spoil every check, so the wait is for two rounds of traces. If those find more than z
-  /// failures, it lasts until tests can hold the batches themselves.
-  [[nodiscard]] bool is_checking() const {
-    constexpr Duration kTwoRounds = 700ms;
-    constexpr Duration kLongest = 1500ms;
-    const Duration wait = standing.exceeded_since ? kLongest : std::min(kTwoRounds + 2 * routes.round_trip(), kLongest);
-    return check_due && context.now() < *check_due + wait;
-  }
-  [[nodiscard]] bool awaits_check() const { return is_checking() && context.now() >= check_due; }
+  [[nodiscard]] bool awaits_check() const { return check_due && context.now() >= *check_due; }
   [[nodiscard]] double reserved_mbps() const { return book->as_reserved().mbps; }
 
   Services& services;
@@ -36,9 +28,10 @@ struct Outbound {
   BackOff full_surplus{10s, 10min};  ///< Keeps a standby session on its full plan after any trouble.
   TopUpGuard topped_up;
   SessionReport totals;
-  Instant written;                   ///< When the source last wrote.
-  std::optional<Instant> check_due;  ///< From when batches wait for the check that follows an idle time.
-  Task on_write = [] {};             ///< Called just before the source writes.
+  Instant written;  ///< When the source last wrote.
+  std::optional<Instant>
+      check_due;          ///< From when batches wait for the check that follows an idle time, while it lasts.
+  Task on_write = [] {};  ///< Called just before the source writes.
 };
 
 }  // namespace relaymesh::protocol

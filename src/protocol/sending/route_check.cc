@@ -8,6 +8,12 @@ constexpr Duration kGoodFor = 3s;
 /// Traffic takes this long to show one. So traffic that begins any nearer to the end of that time needs a check too.
 constexpr Duration kTimeToNotice = 1s;
 constexpr Duration kRoundGap = 150ms;
+/// An attacker who moves can spoil every check, so the wait is for two rounds of traces. If those find more than z
+/// failures, it lasts until tests can hold the batches themselves.
+constexpr Duration kTwoRounds = 700ms;
+constexpr Duration kUntilTested = 1500ms;
+/// It is longer by the time for which no trace could leave, and by this much in a congested mesh.
+constexpr Duration kMostDelay = 4500ms;
 
 }  // namespace
 
@@ -16,34 +22,62 @@ RouteCheck::RouteCheck(Outbound& session, Task review_routes)
       review_routes_(std::move(review_routes)),
       passed_(session.context.now() - kGoodFor),
       began_(passed_),
-      timer_(session.context.runtime, [this] { try_again(); }) {}
+      connected_(passed_),
+      timer_(session.context.runtime, [this] { try_again(); }),
+      limit_timer_(session.context.runtime, [this] { end_if_overdue(); }) {}
 
 void RouteCheck::before_sending() {
   const Instant now = session_.context.now();
   const Instant good_until = std::max({passed_, began_, session_.written}) + kGoodFor;
-  // In a congested mesh silence proves little, and traces would add to the queues.
-  if (now < good_until - kTimeToNotice || session_.services.health.is_congested() ||
-      !session_.services.options.replanning)
-    return;
+  if (now < good_until - kTimeToNotice || session_.check_due || !session_.services.options.replanning) return;
   began_ = now;
-  session_.check_due = std::max(now, good_until);
+  delay_ = {};
+  due_ = std::max(now, good_until);
+  session_.check_due = std::max(due_, connected_ + kGoodFor);
   timer_.set_within(0s);
+  end_if_overdue();
+}
+
+void RouteCheck::end_if_overdue() {
+  if (!session_.check_due) return;
+  if (session_.services.health.is_congested()) delay_ = kMostDelay;
+  const Duration wait = session_.standing.exceeded_since
+                            ? kUntilTested
+                            : std::min(kTwoRounds + 2 * session_.routes.round_trip(), kUntilTested);
+  const Instant limit = due_ + wait + delay_;
+  const Instant now = session_.context.now();
+  now < limit ? limit_timer_.set(std::min(limit, now + kRoundGap)) : end();
+}
+
+void RouteCheck::end() {
+  session_.check_due.reset();
+  on_ended();
 }
 
 void RouteCheck::try_again() {
-  if (!session_.is_checking()) return;
+  if (!session_.check_due) return;
   review_routes_();
   trace();
 }
 
 void RouteCheck::trace() {
-  const std::vector<wire::Route> routes = session_.routes.usual();
-  const auto round = std::make_shared<Round>(Round{session_.context.now(), routes.size()});
+  std::vector<wire::Route> routes = session_.routes.usual();
+  size_t needed = session_.book->session().z + 1;
+  // Where each two routes share a carrier, it takes all those of a plan to survive any z.
+  if (routes.size() < needed && !session_.book->usable().empty()) {
+    routes.clear();
+    for (const planner::Stripe& stripe : session_.book->plainest(kMaxGenerationBytes).plan.stripes)
+      routes.push_back(stripe.route);
+    needed = std::max(needed, routes.size());
+  }
+  const auto round = std::make_shared<Round>(Round{session_.context.now(), routes.size(), needed});
   const auto listener = lifetime_.guard([this, round](const wire::Route& route, std::span<const Verdict> verdicts) {
     on_result(*round, route, verdicts);
   });
-  if (!session_.services.auditor.trace_routes(session_.peer, routes, false, listener) && session_.is_checking())
-    timer_.set_within(kRoundGap);
+  const bool is_urgent = session_.check_due.has_value();
+  if (session_.services.auditor.trace_routes(session_.peer, routes, is_urgent, listener) || !is_urgent) return;
+  delay_ = std::min(delay_ + kRoundGap, kMostDelay);
+  timer_.set_within(kRoundGap);
 }
 
 void RouteCheck::on_result(Round& round, const wire::Route& route, std::span<const Verdict> verdicts) {
@@ -53,15 +87,13 @@ void RouteCheck::on_result(Round& round, const wire::Route& route, std::span<con
   } else if (verdicts.size() + 1 == route.size()) {
     ++round.answered;
   }
-  const bool is_protected = round.answered > session_.book->session().z;
+  const bool is_protected = round.answered >= round.needed;
   if (++round.ended < round.routes && !is_protected) return;
   const bool is_degraded = round.answered > 0 && round.answered + round.explained == round.routes &&
                            session_.book->falls_short() && !session_.standing.exceeded_since;
   if (is_protected || is_degraded) passed_ = std::max(passed_, round.began);
-  if (!session_.is_checking()) return;
-  if (!is_protected && !is_degraded) return timer_.set_within(kRoundGap);
-  session_.check_due.reset();
-  on_passed();
+  if (!session_.check_due) return;
+  is_protected || is_degraded ? end() : timer_.set_within(kRoundGap);
 }
 
 }  // namespace relaymesh::protocol

@@ -12,20 +12,23 @@ class RouteCheck {
   RouteCheck(Outbound& session, Task review_routes);
 
   void trace();
-  /// It counts as a check. Batches have waited for it already, as when a member has failed.
-  void on_handshake() { passed_ = session_.context.now(); }
+  /// It shows only one route. But batches that were accepted have waited for it already, so no check holds them again.
+  void on_handshake() { connected_ = session_.context.now(); }
+  /// Whether a new batch must wait for its answer.
+  [[nodiscard]] bool is_awaited() const { return session_.check_due && session_.context.now() >= due_; }
   /// Something is to be sent, and nothing is in flight. Unless the session has sent or passed a check lately, one
   /// begins.
   void before_sending();
   /// When that last happened.
   [[nodiscard]] Instant began() const { return began_; }
-  /// Called when that hold ends early.
-  Task on_passed = [] {};
+  /// Called when that hold ends.
+  Task on_ended = [] {};
 
  private:
   struct Round {
     Instant began;
     size_t routes = 0;
+    size_t needed = 0;
     size_t answered = 0;
     size_t explained = 0;  ///< By failures that were known before.
     size_t ended = 0;
@@ -33,12 +36,18 @@ class RouteCheck {
 
   void on_result(Round& round, const wire::Route& route, std::span<const Verdict> verdicts);
   void try_again();
+  void end_if_overdue();
+  void end();
 
   Outbound& session_;
   Task review_routes_;
   Instant passed_;
   Instant began_;
+  Instant connected_;
+  Instant due_;  ///< From when new batches wait for the check, while it lasts.
+  Duration delay_{};
   Timer timer_;
+  Timer limit_timer_;
   Lifetime lifetime_;
 };
 

@@ -30,8 +30,9 @@ Sender::Sender(Services& services, PlanningTurns& turns, const network::Session&
       survey_timer_(context_.runtime,
                     [this] { turns_.run_or_wait(survey_timer_, Haste::kIdle, [this] { on_survey_timer(); }); }) {
   session_.written = checked_ = context_.now() - kBusyFor;
+  resumed_ = context_.now() - 2 * kLongestDoubt;
   session_.on_write = [this] { check_if_idle(); };
-  route_check_.on_passed = [this] {
+  route_check_.on_ended = [this] {
     if (transmitter_) transmitter_->wake();
   };
   on_new_map(session);
@@ -226,12 +227,22 @@ void Sender::check_if_idle() {
   if (!has_work()) route_check_.before_sending();
 }
 
+bool Sender::refusal_is_old() const {
+  return state() == SessionState::kInfeasible && book().falls_short() && session_.services.health.just_resumed();
+}
+
 bool Sender::is_in_doubt() {
   const Standing& standing = session_.standing;
-  if (!transmitter_ || caller_.peer_is_down() || standing.state == SessionState::kInfeasible) return false;
+  const Instant now = context_.now();
+  if (refusal_is_old()) {
+    // A gateway that keeps being paused must still answer.
+    if (now > resumed_ + 2 * kLongestDoubt) resumed_ = now;
+    return now < resumed_ + kLongestDoubt;
+  }
+  if (standing.state == SessionState::kInfeasible) return now < standing.refuses_from;
+  if (!transmitter_ || caller_.peer_is_down()) return false;
   check_if_idle();
-  return session_.awaits_check() ||
-         (standing.holds_batches && standing.exceeded_since > context_.now() - kLongestDoubt);
+  return route_check_.is_awaited() || (standing.holds_batches && standing.exceeded_since > now - kLongestDoubt);
 }
 
 void Sender::survey() {

@@ -35,6 +35,8 @@ class Sender final : private Caller::Listener {
 
   /// See `Endpoint::is_in_doubt`.
   bool is_in_doubt();
+  /// The gateway was paused, and the failures may have ended meanwhile. Batches are still held back.
+  [[nodiscard]] bool refusal_is_old() const;
 
   /// Whether it has sent lately or is about to, so that a failure is its concern at once.
   [[nodiscard]] bool is_busy() const;
@@ -83,6 +85,7 @@ class Sender final : private Caller::Listener {
   uint64_t assessed_version_ = 0;
   Instant checked_;
   Instant surveyed_;
+  Instant resumed_;  ///< When a batch first waited because a refusal was old.
   /// The ends of the links that must be restored, to which there is no other way.
   std::set<NodeId> lost_relays_;
   bool is_carried_over_ = false;

@@ -20,7 +20,7 @@ class Liveness {
   void set_read_until(Instant time) { read_until_ = time; }
   void on_heard(Instant now) { heard_ = now; }
   /// The neighbour has had something from this end. `overdue` is for what it has yet to answer, if anything.
-  void on_answer(std::optional<Instant> overdue, Instant now);
+  void on_answer(std::optional<Instant> overdue, bool path_was_slow, Instant now);
   /// ICMP says that nothing listens. Anyone can say that, so it only shortens the wait for an answer.
   void on_refused(Duration timeout, Instant now);
   void on_ping(Duration timeout, Instant now);
@@ -29,10 +29,14 @@ class Liveness {
   [[nodiscard]] Duration silent_for(Instant now) const;
   /// Whether the link's owner should look for another way.
   [[nodiscard]] bool silent(Instant now) const;
+  /// Whether the neighbour has stalled, and has not run steadily since, as when it gets a processor only now and then.
+  [[nodiscard]] bool stutters() const { return steady_at_.has_value(); }
   /// Why the link is lost, if it is. That is only ever just after `ping_at()`.
   [[nodiscard]] std::optional<std::string_view> verdict(Instant now) const;
 
  private:
+  void on_stall_ended(Instant now);
+
   Duration keepalive_;
   Duration phase_;
   Instant heard_;
@@ -42,6 +46,10 @@ class Liveness {
   int pings_ = 0;
   int refusals_ = 0;
   Instant refusals_believed_;
+  std::optional<Instant> steady_at_;  ///< If it answers until then with no stall.
+  Duration steady_after_{};
+  Instant stall_ended_;
+  Instant steady_ping_ = Instant::max();
 };
 
 }  // namespace relaymesh::io

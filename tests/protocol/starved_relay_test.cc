@@ -1,0 +1,123 @@
+// Honest relays that get a processor only now and then. All times are virtual.
+
+#include <gmock/gmock.h>
+
+#include "protocol/drawn_network.h"
+#include "support/known_bug.h"
+
+namespace relaymesh::testing {
+namespace {
+
+using protocol::SessionState;
+
+constexpr const char* kOneTier = "a-r1 a-r2 a-r3 r1-b r2-b r3-b";
+constexpr const char* kThreeTiers =
+    "a-r4 a-r5 a-r6 r4-r1 r4-r2 r5-r2 r5-r3 r6-r3 r6-r1 r1-r7 r2-r8 r3-r9 r7-b r8-b r9-b";
+
+/// A bank that offers five batches a second, as a gateway's API would, while r1, r2 and r3 are starved.
+class Starvation {
+ public:
+  Starvation(const char* drawing, uint64_t seed)
+      : id_(drawing), mesh_(id_.network(), id_.session(), {}, seed, PacketFaults{}), random_(Random::from_seed(seed)) {
+    refusals_in(1s);
+  }
+
+  /// From now on each runs for 3 ms at a time, after gaps of up to this. With none it runs freely.
+  void set_longest_gap(Duration gap) {
+    if (std::exchange(longest_gap_, gap) > 0s) return;
+    for (const char* relay : {"r1", "r2", "r3"}) stall(id_[relay]);
+  }
+  void set_paused(bool paused) {
+    for (const char* relay : {"r1", "r2"})
+      paused ? mesh_.process(id_[relay]).pause() : mesh_.process(id_[relay]).resume();
+  }
+
+  size_t refusals_in(Duration time) {
+    size_t refused = 0;
+    for (Duration done{}; done < time; done += 10ms) {
+      waiting_ += done % 200ms == 0ms ? 1 : 0;
+      for (; waiting_ > 0 && !mesh_.sender().endpoint->is_in_doubt(mesh_.session.to); --waiting_) {
+        const bool refuses = mesh_.sender().endpoint->state(mesh_.session.to) == SessionState::kInfeasible;
+        refuses ? void(++refused) : mesh_.offer(3000);
+      }
+      mesh_.mesh.time.run_for(10ms);
+    }
+    return refused;
+  }
+  bool delivers_once_fed() {
+    longest_gap_ = {};
+    return mesh_.drain(60s);
+  }
+
+ private:
+  void stall(NodeId relay) {
+    if (longest_gap_ == 0s) return;
+    VirtualTime& time = mesh_.mesh.time;
+    mesh_.process(relay).pause();
+    const Instant turn = time.now() + from_seconds(to_seconds(longest_gap_) * (0.25 + 0.75 * random_.fraction()));
+    time.schedule(turn, [this, relay] { mesh_.process(relay).resume(); });
+    time.schedule(turn + 3ms, [this, relay] { stall(relay); });
+  }
+
+  DrawnNetwork id_;
+  StreamMesh mesh_;
+  Random random_;
+  Duration longest_gap_{};
+  size_t waiting_ = 0;
+};
+
+class StarvedRelays : public ::testing::TestWithParam<const char*> {};
+
+TEST_P(StarvedRelays, ThatBeginWithGapsOfTwoSecondsRefuseNoBatchHoweverMuchWorseTheyGet) {
+  for (uint64_t seed = 1; seed <= 8; ++seed) {
+    Starvation mesh(GetParam(), seed);
+    for (const Duration gap : {2200ms, 5000ms, 12'000ms}) {
+      mesh.set_longest_gap(gap);
+      EXPECT_EQ(mesh.refusals_in(20s), 0U) << "seed " << seed << ", gaps of " << gap / 1ms;
+    }
+    EXPECT_TRUE(mesh.delivers_once_fed()) << seed;
+  }
+}
+
+TEST_P(StarvedRelays, ThatBeginWithLongerOnesRefuseNoneOnceTheyHaveRun) {
+  for (uint64_t seed = 1; seed <= 8; ++seed) {
+    Starvation mesh(GetParam(), seed);
+    mesh.set_longest_gap(6s);
+    mesh.refusals_in(6500ms);
+    EXPECT_EQ(mesh.refusals_in(30s), 0U) << seed;
+  }
+}
+
+TEST_P(StarvedRelays, AreNotOnesThatArePausedAgainAndAgain) {
+  Starvation mesh(GetParam(), 1);
+  for (const Duration more : {0s, 5s, 0s, 0s, 2s, 0s}) {
+    mesh.set_paused(true);
+    mesh.refusals_in(2800ms);
+    EXPECT_GT(mesh.refusals_in(200ms), 0U);
+    mesh.refusals_in(more);
+    mesh.set_paused(false);
+    mesh.refusals_in(200ms);
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(, StarvedRelays, ::testing::Values(kOneTier, kThreeTiers));
+
+/// Until it ends, the first gap is a pause, and that must be refused within 3 s.
+TEST(StarvedRelay, AFirstGapOfFourSecondsRefusesNoBatch) {
+  Starvation mesh(kOneTier, 1);
+  mesh.set_longest_gap(16s);
+  known_bug("it is refused", [&] { EXPECT_EQ(mesh.refusals_in(4s), 0U) << "it is refused"; });
+}
+
+TEST(StarvedRelay, OnesThatThenStopAreRefusedInTime) {
+  Starvation mesh(kOneTier, 1);
+  mesh.set_longest_gap(2s);
+  mesh.refusals_in(5s);
+  mesh.set_longest_gap(1h);
+  const size_t in_time = mesh.refusals_in(5s);
+  EXPECT_GT(mesh.refusals_in(20s), 0U);
+  known_bug("the refusal is late", [&] { EXPECT_GT(in_time, 0U) << "the refusal is late"; });
+}
+
+}  // namespace
+}  // namespace relaymesh::testing
