@@ -115,6 +115,26 @@ TEST(HardTimes, AStandbySessionUnderAttackStaysNearTheOptimum) {
   EXPECT_LE(outcome.bill_ratio, 1.15);
 }
 
+/// Each relay takes in a whole generation before it passes it on, and a link that is cold or lossy is slower still.
+TEST(HardTimes, AStandbySessionKeepsToALongSlowRouteThatHasNoFault) {
+  for (const auto& [mbps, loss] : {std::pair{25.0, 0.0}, {100.0, 0.001}}) {
+    const DrawnNetwork id("a-x1 x1-x2 x2-b a-y1 y1-y2 y2-b a-z1 z1-z2 z2-b", mbps);
+    std::vector<network::Link> links = id.network().links();
+    for (network::Link& link : links) link.latency_ms = 40;
+    const network::Session session{id["a"], id["b"], 20, 1, network::FailureUnit::kRelay, network::Surplus::kStandby};
+    for (uint64_t seed = 1; seed <= 4; ++seed) {
+      StreamMesh mesh({id.network().nodes(), links, {}}, session, {}, seed, PacketFaults{.loss = loss});
+      for (int batch = 0; batch < 15; ++batch) {
+        mesh.offer(1'000'000);
+        mesh.mesh.time.run_for(400ms);
+      }
+      EXPECT_TRUE(mesh.drain());
+      EXPECT_EQ(mesh.report().resent_generations, 0U) << mbps << " Mbit/s, seed " << seed;
+      EXPECT_TRUE(mesh.report().standing_by);
+    }
+  }
+}
+
 TEST(HardTimes, ACongestedGatewayStaysNearTheOptimum) {
   const network::Network ocean = network::load_network(RELAYMESH_SOURCE_DIR "/examples/ocean").value();
   network::Session session = *ocean.find_session(*ocean.find_node("london"), *ocean.find_node("newyork"));

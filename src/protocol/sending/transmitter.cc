@@ -407,12 +407,16 @@ void Transmitter::update() {
 }
 
 void Transmitter::on_probe_timeout() {
+  const Flight* first = stream_.first_flight();
+  // Round trips of small messages say little of how long a generation takes to cross.
+  if (session_.stands_by() && first != nullptr && Recovery::first_due(*first) > context_.now())
+    return probe_timer_.set(Recovery::first_due(*first));
   ++fruitless_polls_;
   if (session_.stands_by()) {
     // One route has no surplus, so its silence is enough.
     lose_if([](const Flight&) { return true; });
     wake();
-  } else if (const Flight* first = stream_.first_flight()) {
+  } else if (first != nullptr) {
     plans_.audit(first->plan, first->generation);
     update();
   }
