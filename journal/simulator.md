@@ -165,4 +165,4 @@ Four checks were widened after they failed. Two are strict again, since later wo
 | `stall` | A batch's time at the reserved rate, after a liar or beside a bad bank | A receipt every 2 s, always. Of 2,900 runs of the attacks and the bad bank, none stalled for 1.25 s |
 | `progress` | Over 60 s to recover, with a small spool or inbox | 60 s always, and still no 30 s without a batch. All of 1,300 `tight` runs pass |
 | `surplus` | One generation in a run that the wiretap proves short by chance | The same. Two mixers cannot see each other's weights, so in any finite field they sometimes lose a rank between them. No relay can remove that chance |
-| `containment` | Two top-ups after a frame that promised them | The same. They carry only symbols that the first frame lacked, and every tag and quota is still checked. Without them a late input [thins the cut](top-ups.md) |
+| `containment` | Two top-ups after a frame that promised them | Two at most, and a mixer sends no more frames of a generation on a link than have reached it. They carry only symbols that the first frame lacked, and every tag and quota is still checked. Without them a late input [thins the cut](top-ups.md) |

@@ -7,7 +7,6 @@ namespace relaymesh::simulator {
 
 Wiretap::Wiretap(testing::VirtualMesh& mesh, const Fleet& fleet, Log& log) : mesh_(mesh), fleet_(fleet), log_(log) {
   mesh.on_send = [this](const auto& from, NodeId to, const wire::Frame& frame) { on_send(from, to, frame); };
-  if (fleet.settings().endpoint.replanning) return;
   mesh.on_arrival = [this](NodeId from, const Buffer& frame) { on_arrival(from, frame); };
 }
 
@@ -17,10 +16,14 @@ Wiretap::~Wiretap() {
 }
 
 void Wiretap::on_arrival(NodeId from, const Buffer& frame) {
-  if (fleet_.was_ever_bad(from) || log_.violation()) return;
-  const wire::ParsedFrame parsed = wire::parse_frame(frame).value();
-  const auto* symbols = std::get_if<wire::SymbolsFrame>(&parsed);
-  if (symbols != nullptr) bad_luck.on_arrived(plans_.at(symbols->plan), *symbols);
+  if (log_.violation() || !wire::summarise(frame.view())) return;
+  const auto parsed = wire::parse_frame(frame);
+  if (!parsed) return;
+  const auto& symbols = std::get<wire::SymbolsFrame>(*parsed);
+  const auto plan = plans_.find(symbols.plan);
+  if (plan == plans_.end() || symbols.edge >= plan->second.edges.size()) return;
+  ++inputs_[{symbols.plan, plan->second.edges[symbols.edge].to, symbols.generation.number}];
+  if (!fleet_.settings().endpoint.replanning && !fleet_.was_ever_bad(from)) bad_luck.on_arrived(plan->second, symbols);
 }
 
 void Wiretap::on_send(const testing::VirtualNode& from, NodeId to, const wire::Frame& frame) {
@@ -47,14 +50,15 @@ void Wiretap::check_symbols(const testing::VirtualNode& from, const wire::Symbol
   const bool valid = frame.symbols.count <= edge.symbols &&
                      key_for(frame.plan, edge.to).verify(wire::tagged_bytes(frame.generation), frame.symbols);
   log_.demand(valid, Property::kContainment, "{} passed on spoilt symbols", index(from.id()));
-  // A mixer that said it might may top up, twice at most, and nothing else goes again.
-  const bool is_mixed = plan->second.recoded && plan->second.edges[frame.edge].from != 0;
-  int& left = frames_left_.try_emplace({&from, frame.plan, frame.edge, frame.generation.number}, 3).first->second;
-  const bool may_send = left > 0;
-  left = is_mixed && (frame.marks & wire::kMarkMore) != 0 ? left - 1 : 0;
+  // A mixer that said it might may top up, twice at most, and no more often than inputs came. Nothing else goes again.
+  const bool is_mixed = plan->second.recoded && edge.from != 0;
+  const int inputs = inputs_[{frame.plan, edge.from, frame.generation.number}];
+  Sendings& sendings = sendings_[{&from, frame.plan, frame.edge, frame.generation.number}];
+  const bool may_send = sendings.frames == 0 || (sendings.promised_more && sendings.frames < std::min(inputs, 3));
+  sendings = {sendings.frames + 1, is_mixed && (frame.marks & wire::kMarkMore) != 0};
   log_.demand(may_send, Property::kContainment, "{} sent generation {} twice", index(from.id()),
               frame.generation.number);
-  if (mesh_.on_arrival) bad_luck.on_sent(plan->second, frame);
+  if (!fleet_.settings().endpoint.replanning) bad_luck.on_sent(plan->second, frame);
   if (frame.edge != 0) return;
   log_.note("{} {} generation {} of plan {:04x}, {} x {} bytes", index(from.id()),
             frame.generation.resent ? "resends" : "sends", frame.generation.number, static_cast<uint16_t>(frame.plan),

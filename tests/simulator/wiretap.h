@@ -23,6 +23,12 @@ class Wiretap {
   uint64_t resent_generations = 0;
 
  private:
+  /// Of one generation on one edge.
+  struct Sendings {
+    int frames = 0;
+    bool promised_more = false;
+  };
+
   void on_send(const testing::VirtualNode& from, NodeId to, const wire::Frame& frame);
   void on_arrival(NodeId from, const Buffer& frame);
   void check_symbols(const testing::VirtualNode& from, const wire::SymbolsFrame& frame);
@@ -35,7 +41,9 @@ class Wiretap {
   std::map<wire::PlanId, wire::Plan> plans_;
   std::map<std::pair<NodeId, NodeId>, crypto::Key> secrets_;
   std::map<std::pair<wire::PlanId, size_t>, coding::TagKey> keys_;
-  std::map<std::tuple<const testing::VirtualNode*, wire::PlanId, uint16_t, uint64_t>, int> frames_left_;
+  std::map<std::tuple<const testing::VirtualNode*, wire::PlanId, uint16_t, uint64_t>, Sendings> sendings_;
+  /// How many frames of a generation have reached each vertex.
+  std::map<std::tuple<wire::PlanId, uint8_t, uint64_t>, int> inputs_;
 };
 
 }  // namespace relaymesh::simulator
