@@ -40,6 +40,7 @@ BOOST_DESCRIBE_STRUCT(Observations, (),
 BOOST_DESCRIBE_STRUCT(Submission, (), (batch, attempts, accepted, receipt_ms, receipt_seq, receipt_exact, soundness))
 BOOST_DESCRIBE_STRUCT(Refusal, (), (session, asked_ms, answered_ms))
 BOOST_DESCRIBE_STRUCT(Reading, (), (session, seq, batch, exact))
+BOOST_DESCRIBE_STRUCT(Unread, (), (session, from_seq))
 BOOST_DESCRIBE_STRUCT(LinkTotals, (),
                       (bytes, rejected_bytes, recoded_bytes, repair_bytes, control_bytes, dollars, wire_bytes,
                        wire_dollars, junk_wire_bytes, junk_wire_dollars))
@@ -53,7 +54,7 @@ BOOST_DESCRIBE_STRUCT(HostTotals, (),
                        crashes, meter_readings, closed_while_sending))
 BOOST_DESCRIBE_STRUCT(Optimum, (), (feasible, per_gb, link_bytes))
 BOOST_DESCRIBE_STRUCT(Setup, (), (workload_digest, hosts, compressible, copies, surplus))
-BOOST_DESCRIBE_STRUCT(Record, (), (setup, optima, hosts, spells, submissions, refusals, readings, seen))
+BOOST_DESCRIBE_STRUCT(Record, (), (setup, optima, hosts, spells, submissions, refusals, readings, seen, unread))
 
 namespace {
 
@@ -95,8 +96,10 @@ void unpack(const json::value& packed, T& value) {
   } else if constexpr (boost::describe::has_describe_members<T>::value) {
     size_t next = 0;
     boost::mp11::mp_for_each<Members<T>>([&](auto member) {
-      // A record of 0.3.0 ends before these.
-      constexpr bool kIsOptional = std::is_same_v<decltype(value.*member.pointer), std::vector<Stranding>&>;
+      // A record of an earlier release ends before these.
+      using Member = std::remove_reference_t<decltype(value.*member.pointer)>;
+      constexpr bool kIsOptional =
+          std::is_same_v<Member, std::vector<Stranding>> || std::is_same_v<Member, std::vector<Unread>>;
       if (!kIsOptional || next < packed.as_array().size()) unpack(packed.at(next++), value.*member.pointer);
     });
   } else {
@@ -161,6 +164,7 @@ Result<Record> merge(std::vector<Record> parts) {
     append(whole.refusals, std::move(part.refusals));
     append(whole.readings, std::move(part.readings));
     append(whole.seen, std::move(part.seen));
+    append(whole.unread, std::move(part.unread));
   }
   std::ranges::sort(whole.hosts, {}, &HostTotals::host);
   for (uint32_t host = 0; host < whole.setup.hosts; ++host) {
@@ -190,7 +194,7 @@ Status check_belongs(const Record& record, const Workload& workload) {
   const bool fits =
       record.optima.size() == network.sessions().size() && record.setup.surplus.size() == record.optima.size() &&
       !record.hosts.empty() && all(record.refusals, of_session) && all(record.seen.views, of_session) &&
-      all(record.seen.launches, is_launch) &&
+      all(record.seen.launches, is_launch) && all(record.unread, of_session) &&
       all(record.spells, [&](const Spell& s) { return !s.on_link || s.place < network.links().size(); }) &&
       all(record.submissions, [&](const Submission& s) { return s.batch < batches; }) &&
       all(record.readings,

@@ -156,6 +156,12 @@ struct Reading {
   bool exact = false;
 };
 
+/// Where the receiving bank gave up on a gateway that had neither served nor denied the entry.
+struct Unread {
+  SessionIndex session = 0;
+  uint64_t from_seq = 0;
+};
+
 struct LinkTotals {
   uint64_t bytes = 0;  ///< Without the rejected ones.
   uint64_t rejected_bytes = 0;
@@ -250,6 +256,7 @@ struct Record {
   std::vector<Refusal> refusals;
   std::vector<Reading> readings;  ///< In the order of each inbox.
   Observations seen;
+  std::vector<Unread> unread;
 };
 
 template <typename T>

@@ -95,6 +95,16 @@ TEST_F(ReportTest, CatchesALostBatch) {
   expect_only({.lost = 1});
 }
 
+TEST_F(ReportTest, ABatchThatItsReceiverNeverServedOrDeniedFailsTheRunAndIsNotCalledLost) {
+  record.readings.pop_back();
+  record.unread = {{0, 3}};
+  record = decode_record(encode(record)).value();
+  EXPECT_EQ(report().verdict.violations, Violations{});
+  EXPECT_THAT(report().failures, ElementsAre(HasSubstr("1 could not be read in time")));
+  record.readings.pop_back();
+  EXPECT_EQ(report().verdict.violations.lost, 1);
+}
+
 TEST_F(ReportTest, CatchesADuplicate) {
   record.readings.push_back({0, 4, 2, true});
   expect_only({.duplicates = 1});
@@ -308,6 +318,14 @@ TEST_F(ReportTest, ABadBanksOwnSessionsAreNotJudged) {
   EXPECT_THAT(report().skipped, Contains(HasSubstr("1 violations in sessions from or to a bad bank")));
 }
 
+TEST_F(ReportTest, RetriesWithABadBankAreCountedApart) {
+  record.submissions[0].attempts = 2;
+  EXPECT_EQ(report().verdict.batches.retried, 1);
+  record.spells = {{false, static_cast<uint32_t>(index(kB)), "forge-history", false, 50}};
+  EXPECT_EQ(report().verdict.batches.retried, 0);
+  EXPECT_EQ(report().verdict.batches.retried_with_bad_banks, 1);
+}
+
 TEST_F(ReportTest, AMembersFaultIsTimedAndExcusesTheHandOverAfterIt) {
   record.spells = {{false, static_cast<uint32_t>(index(kB)), "cut", true, 4500, 7000, 2}};
   record.submissions[1].receipt_ms = 6200;
@@ -409,6 +427,9 @@ TEST_F(ReportTest, AHostsRecordSurvivesItsFileAndMergesOnce) {
 TEST_F(ReportTest, RefusesADamagedRecord) {
   EXPECT_FALSE(decode_record(encode(record).substr(0, 200)));
   EXPECT_TRUE(decode_observations(R"({"lab_record":2,"body":[[],[],[],[],[],[],[],[],[]]})")) << "as 0.3.0 wrote it";
+  const std::string whole = encode(record);
+  ASSERT_THAT(whole, ::testing::EndsWith(",[]]}"));
+  EXPECT_TRUE(decode_record(whole.substr(0, whole.size() - 5) + "]}")) << "as 0.3.1 wrote it";
   record.readings[0].batch = 3;
   EXPECT_FALSE(check_belongs(record, workload));
 }

@@ -38,6 +38,12 @@ class BystanderTest(MeshTest):
         parts = report["bill_parts"]["bytes"]
         self.assertLess(parts["total"] - parts["control"], 1.05 * report["relay_bytes"]["optimum"])
 
+    def test_nor_does_one_that_forges_while_batches_for_it_are_pending(self) -> None:
+        workload = with_a_third_bank(2000)
+        workload.faults = [(0, "misbehave", "rogue", "forge-history"), (SPELL_MS, "behave", "rogue", "")]
+        batches = self.replay(workload)["batches"]
+        self.assertEqual((batches["acknowledged"], batches["retried"]), (len(workload.trace), 0))
+
     def test_a_bad_bank_runs_up_no_honest_banks_account_and_fills_no_nodes_memory(self) -> None:
         lab = self.start(with_a_third_bank(0))
         began = time.monotonic()

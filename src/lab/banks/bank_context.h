@@ -12,7 +12,7 @@ namespace relaymesh::lab {
 /// How far the replay has come. Any thread may read it.
 struct Progress {
   std::atomic<uint64_t> acknowledged = 0;
-  std::atomic<uint64_t> read = 0;
+  std::atomic<uint64_t> read = 0;  ///< Entries, and pieces of them.
 };
 
 /// What all the banks are to play.

@@ -25,10 +25,18 @@ Collector::Collector(const BankContext& context, SessionIndex session)
 void Collector::finish(uint64_t through_seq, Task done) {
   through_seq_ = through_seq;
   on_finished_ = std::move(done);
-  if (at_end_of_trace() || next_seq_ > through_seq) read_next();
+  // A long poll would not say in time that its batch is missing.
+  if (!expected_) read_next();
+}
+
+void Collector::write_to(Record& record) const {
+  append(record.readings, readings_);
+  if (!denied_ && !at_end_of_trace()) record.unread.push_back({session_, next_seq_});
 }
 
 void Collector::read_next() {
+  const uint64_t question = ++questions_;
+  read_timer_.cancel();
   if (!at_end_of_trace()) {
     if (on_finished_ && next_seq_ > through_seq_) return std::exchange(on_finished_, {})();
     const BatchIndex batch = context_.workload.by_session[session_][next_seq_ - 1];
@@ -38,15 +46,19 @@ void Collector::read_next() {
     return;
   }
   reading_ = {session_, next_seq_};
-  expected_.reset();
   read_bytes_ = 0;
-  io::HttpCall request{.target = fmt::format("{}/{}?wait={}", inbox_, next_seq_, at_end_of_trace() ? 0 : kWaitSeconds)};
+  const bool is_finishing = static_cast<bool>(on_finished_);
+  io::HttpCall request{.target = fmt::format("{}/{}?wait={}", inbox_, next_seq_, is_finishing ? 0 : kWaitSeconds)};
   if (!chain_.empty()) request.headers.add("Previous-Chain", chain_);
-  request.on_body = [this](const io::HttpResponse& head, ByteView piece) {
-    compare(head, piece);
+  request.on_body = [this, question](const io::HttpResponse& head, ByteView piece) {
+    if (question == questions_) compare(head, piece);
     return Status();
   };
-  context_.gateway.call(std::move(request), [this](const Result<io::HttpResponse>& answer) { on_answer(answer); });
+  context_.gateway.call(std::move(request), [this, question, is_finishing](const Result<io::HttpResponse>& answer) {
+    if (question != questions_) return;
+    denied_ = is_finishing && answer && answer->status == 204;
+    on_answer(answer);
+  });
 }
 
 void Collector::compare(const io::HttpResponse& head, ByteView piece) {
@@ -60,11 +72,13 @@ void Collector::compare(const io::HttpResponse& head, ByteView piece) {
   }
   reading_.exact = reading_.exact && expected_->matches(read_bytes_, piece);
   read_bytes_ += piece.size();
+  ++context_.progress.read;
 }
 
 void Collector::on_answer(const Result<io::HttpResponse>& answer) {
   const int status = answer ? answer->status : 0;
   if (status != 200 && status != 410) {
+    expected_.reset();
     if (at_end_of_trace()) return std::exchange(on_finished_, {})();
     return read_timer_.set_after(kRetryAfter);
   }

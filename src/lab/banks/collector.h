@@ -12,7 +12,7 @@ class Collector {
   /// Calls back once it has read this far. At the end of the trace it first looks for more, which would be duplicates.
   void finish(uint64_t through_seq, Task done);
   /// Adds what it has seen so far.
-  void write_to(Record& record) const { append(record.readings, readings_); }
+  void write_to(Record& record) const;
 
  private:
   [[nodiscard]] bool at_end_of_trace() const { return next_seq_ > context_.workload.by_session[session_].size(); }
@@ -31,6 +31,10 @@ class Collector {
   std::pair<uint64_t, std::string> read_;
   uint64_t through_seq_ = 0;
   Task on_finished_;
+  /// Only the last question counts.
+  uint64_t questions_ = 0;
+  /// The gateway has said that it lacks the next entry, though asked after the last receipt.
+  bool denied_ = false;
 
   /// Of the answer that is coming in.
   Reading reading_;

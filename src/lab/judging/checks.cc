@@ -49,9 +49,14 @@ class Judge {
   }
 
  private:
+  [[nodiscard]] bool has_bad_bank(SessionIndex index) const {
+    const network::Session& session = network_.sessions()[index];
+    return bad_banks_.contains(session.from) || bad_banks_.contains(session.to);
+  }
+
   void note(uint64_t& count, SessionIndex index, const std::string& what) {
     const network::Session& session = network_.sessions()[index];
-    if (bad_banks_.contains(session.from) || bad_banks_.contains(session.to)) {
+    if (has_bad_bank(index)) {
       ++faults_with_bad_banks_;
       return;
     }
@@ -75,7 +80,7 @@ class Judge {
     for (const Submission& submission : record_.submissions) {
       const SessionIndex session = workload_.batches[submission.batch].session;
       ++counts.submitted;
-      counts.retried += submission.attempts > 1 ? 1 : 0;
+      if (submission.attempts > 1) ++(has_bad_bank(session) ? counts.retried_with_bad_banks : counts.retried);
       if (submission.receipt_ms != kNever) {
         ++counts.acknowledged;
       } else if (submission.accepted) {
@@ -90,6 +95,11 @@ class Judge {
           note(counts.never_served, session, fmt::format("batch {} was never accepted", submission.batch));
       }
     }
+  }
+
+  [[nodiscard]] bool is_unread(SessionIndex session, uint64_t seq) const {
+    const auto unread = std::ranges::find(record_.unread, session, &Unread::session);
+    return unread != record_.unread.end() && seq >= unread->from_seq;
   }
 
   /// Each batch was submitted behind its predecessor, so its place in the trace is its sequence number.
@@ -114,8 +124,11 @@ class Judge {
       const SessionIndex session = workload_.batches[sent.batch].session;
       if (!sent.receipt_exact) {
         note(found.wrong_bytes, session, fmt::format("the receipt for batch {} is of another", sent.batch));
+      } else if (read_at[sent.batch] == 0 && is_unread(session, sent.receipt_seq)) {
+        note(verdict_.batches.unread, session,
+             fmt::format("batch {} has a receipt, and its receiver neither served nor denied it", sent.batch));
       } else if (read_at[sent.batch] == 0) {
-        note(found.lost, session, fmt::format("batch {} has a receipt and could not be read", sent.batch));
+        note(found.lost, session, fmt::format("batch {} has a receipt and is not in the inbox", sent.batch));
       } else if (read_at[sent.batch] != sent.receipt_seq) {
         note(found.out_of_order, session,
              fmt::format("batch {} is at {}, and its receipt says {}", sent.batch, read_at[sent.batch],

@@ -12,6 +12,10 @@ struct BatchCounts {
   uint64_t refused = 0;
   uint64_t unacknowledged = 0;
   uint64_t retried = 0;
+  /// Not in `retried`. A gateway rightly stops its session to a bank that forges history.
+  uint64_t retried_with_bad_banks = 0;
+  /// With a receipt, at a gateway that neither served nor denied them.
+  uint64_t unread = 0;
   /// The part of `refused` whose session was surely feasible when the banks gave up.
   uint64_t never_served = 0;
 };

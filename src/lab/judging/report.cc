@@ -26,6 +26,8 @@ std::vector<std::string> failures_in(const Report& report) {
   check(4, found.sent_while_infeasible, "sendings while infeasible");
   check(4, found.thin_surplus, "generations with a thin surplus");
 
+  if (batches.unread > 0)
+    failures.push_back(fmt::format("promises 1 to 3 are unproven: {} could not be read in time", batches.unread));
   if (found.against_policy > 0) failures.push_back(fmt::format("a policy was broken {} times", found.against_policy));
   if (found.wrongly_named > 0) failures.push_back(fmt::format("{} honest relays were named", found.wrongly_named));
 

@@ -37,11 +37,10 @@ void add_verdict(json::object& out, const Report& report) {
   out["failures"] = array_of(report.failures);
   out["skipped"] = array_of(report.skipped);
   out["examples"] = array_of(report.verdict.examples);
-  out["batches"] = {{"submitted", batches.submitted},
-                    {"acknowledged", batches.acknowledged},
-                    {"refused", batches.refused},
-                    {"unacknowledged", batches.unacknowledged},
-                    {"retried", batches.retried}};
+  out["batches"] = {{"submitted", batches.submitted}, {"acknowledged", batches.acknowledged},
+                    {"refused", batches.refused},     {"unacknowledged", batches.unacknowledged},
+                    {"retried", batches.retried},     {"retried_with_bad_banks", batches.retried_with_bad_banks},
+                    {"unread", batches.unread}};
   out["violations"] = {
       {"wrong_bytes", found.wrong_bytes},         {"lost", found.lost},
       {"out_of_order", found.out_of_order},       {"duplicates", found.duplicates},

@@ -19,7 +19,7 @@ constexpr double kQuietMs = 750;
 constexpr double kCrossings = 3;
 constexpr double kLongestSettleMs = 20'000;
 constexpr Duration kSettleBeforeIdle = 5s;
-constexpr double kReadingPatienceMs = 5000;
+constexpr double kLeastReadingPatienceMs = 5000;
 /// With one a minute, an hour's samples would drift slowly through the heaps' trims, and show a trend that is not
 /// there.
 constexpr double kMostResourceSamples = 600;
@@ -125,15 +125,16 @@ class Replay {
     return {};
   }
 
-  /// A receiver that is down now may be back before the deadline, and what it holds is not lost.
+  /// A receiver that is slow or down gets as much patience as a sender did, afresh with each piece that it serves.
   Status finish_reading() {
     banks_->finish_reading(workload_, record_);
     uint64_t read = 0;
-    double give_up_ms = std::max(deadline_ms_, mesh_.board().now_ms() + kReadingPatienceMs);
+    const double patience_ms = std::max(kLeastReadingPatienceMs, options_.patience_seconds * 1e3);
+    double give_up_ms = std::max(deadline_ms_, mesh_.board().now_ms() + patience_ms);
     RM_TRY(mesh_.run_until([&] {
       const double now_ms = mesh_.board().now_ms();
       if (const uint64_t count = banks_->read_count(); std::exchange(read, count) != count) {
-        give_up_ms = std::max(give_up_ms, now_ms + kReadingPatienceMs);
+        give_up_ms = std::max(give_up_ms, now_ms + patience_ms);
       }
       return banks_->finished_reading() || now_ms >= give_up_ms;
     }));
