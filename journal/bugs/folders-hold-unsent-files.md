@@ -6,4 +6,5 @@
 - **Why it stays:** the file of a process that stopped a month ago, just after its upload, differs from a fresh one only in its times. A copy, a restore or a `chown`
   renews the change time, and the write time is the writer's. Against a date from the gateway they would also rest on two clocks. A wrong guess sends
   a batch twice, which is worse than holding it, so none is made. Emptying `sending/` before the upgrade avoids it.
+  No fix is possible: `cp -r` of such a month-old folder, with `sent/` and `receipts/` moved away, gives the very state that the test sets up, and the gateway has forgotten the id either way.
 - **Test:** `SendingFaults.AFreshFileThatAnUpgradeFindsUnsentIsNotHeld`, expected to fail.

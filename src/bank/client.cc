@@ -192,7 +192,10 @@ std::vector<Result<io::HttpResponse>> Client::call_all(size_t count, Duration wa
       call.patience = wait + (members_.size() > 1 ? kMemberPatience : call.patience);
     }
     auto answers = members_[current_].call_all(std::move(calls), most_at_once);
-    for (size_t i = 0; i < places.size(); ++i) responses[places[i]] = std::move(answers[i]);
+    for (size_t i = 0; i < places.size(); ++i) {
+      // A dead member must not hide that another has said to wait.
+      if (tried == 0 || answers[i] || !responses[places[i]]) responses[places[i]] = std::move(answers[i]);
+    }
     std::erase_if(places, [&](size_t place) {
       return responses[place] && responses[place]->status != 503 && responses[place]->status != 504;
     });
@@ -220,6 +223,24 @@ std::vector<Result<io::HttpResponse>> Client::ask_all(size_t count, Duration wai
 }
 
 std::vector<Result<Answer>> Client::submit(std::span<const Submission> submissions) {
+  std::vector<Result<Answer>> answers;
+  while (answers.size() < submissions.size()) {
+    const size_t first = answers.size();
+    const size_t count = std::min(window_, submissions.size() - first);
+    std::ranges::move(submit_together(submissions.subspan(first, count)), std::back_inserter(answers));
+    const auto together = std::span(answers).subspan(first);
+    const auto refused = std::ranges::find_if(together, [](const auto& one) { return !one || !one->succeeded(); });
+    if (refused != together.end()) {
+      const bool came_too_soon = refused != together.begin() && *refused && (*refused)->code() == "predecessor_missing";
+      if (came_too_soon) window_ = std::max<size_t>(1, count / 4);
+      break;
+    }
+    if (count == window_) window_ += window_ / 8 + 1;
+  }
+  return answers;
+}
+
+std::vector<Result<Answer>> Client::submit_together(std::span<const Submission> submissions) {
   std::vector<std::unique_ptr<Upload>> uploads(submissions.size());
   const auto make = [&](size_t place) {
     uploads[place] = std::make_unique<Upload>(submissions[place]);
@@ -342,12 +363,14 @@ Result<Answer> Client::offer(const std::string& target, const json::value& body,
 
 Result<Answer> Client::answer_from(const Result<io::HttpResponse>& response) {
   gateway_is_away_ = true;
+  gateway_catches_up_ = false;
   if (!response) return fail("no answer from the gateway at {}", response.error().message);
   json::error_code not_json;
   Answer answer{response->status, json::parse(response->body_text(), not_json)};
   // A proxy then answers in its place.
   const bool is_gateways = answer.status == 204 || answer.body.is_object() || response->headers.find("Chain");
   gateway_is_away_ = !is_gateways || (answer.status >= 502 && answer.status <= 504);
+  gateway_catches_up_ = answer.code() == "catching_up";
   return answer;
 }
 

@@ -60,6 +60,7 @@ class Client {
   static Result<Client> create(io::HttpClientOptions options);
 
   /// Each is answered 200 or 202 as soon as it is spooled. A file that changes meanwhile is never delivered.
+  /// The answers may end early, after one that is no success: the rest were not sent.
   std::vector<Result<Answer>> submit(std::span<const Submission> submissions);
   std::vector<Result<Answer>> receipts(std::span<const Submission> submissions, Duration wait);
   std::vector<Result<Downloaded>> download(std::span<const Download> downloads);
@@ -88,6 +89,8 @@ class Client {
 
   /// Whether the last request found the gateway away, or not yet ready, as when it restarts.
   [[nodiscard]] bool gateway_is_away() const { return gateway_is_away_; }
+  /// Whether that was its own word: it has yet to compare chains with the peer.
+  [[nodiscard]] bool gateway_catches_up() const { return gateway_is_away_ && gateway_catches_up_; }
 
  private:
   static constexpr size_t kConnections = 64;
@@ -100,6 +103,7 @@ class Client {
                                                  size_t most_at_once = kConnections);
   /// The same for small questions, which cost only processor time. If there are many, a second thread asks half.
   std::vector<Result<io::HttpResponse>> ask_all(size_t count, Duration wait, const MakeCall& make);
+  std::vector<Result<Answer>> submit_together(std::span<const Submission> submissions);
   Result<Page> list(std::string_view collection, std::string_view peer, uint64_t after);
   Result<Answer> answer_from(const Result<io::HttpResponse>& response);
   Result<boost::json::value> success_from(const Result<io::HttpResponse>& response);
@@ -109,7 +113,10 @@ class Client {
   /// For that thread.
   std::unique_ptr<Client> twin_;
   size_t current_ = 0;
+  /// How many files go together. Each waits only a second for the one before, so a slow link takes few.
+  size_t window_ = 1024;
   bool gateway_is_away_ = false;
+  bool gateway_catches_up_ = false;
   bool accepts_stale_ = false;
 };
 

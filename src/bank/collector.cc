@@ -1,7 +1,6 @@
 #include "bank/collector.h"
 
 #include "bank/fields.h"
-#include "bank/file_names.h"
 #include "io/log.h"
 
 namespace relaymesh::bank {
@@ -174,12 +173,7 @@ Status Collector::hold(Cursor from, uint64_t through) {
       RM_TRY(done);
       return done->answer.refusal();
     }
-    // An earlier try may have left the same batch.
-    const fs::path path = folder / numbered_name(download.seq, file_name_for(done->batch.name));
-    std::error_code absent;
-    const auto is_same = [&](const Content& content) { return to_hex(content.sha256) == done->batch.sha256; };
-    if (hash_file(path).map(is_same).value_or(false)) fs::remove(path, absent);
-    RM_TRY(move_file(download.file, files.emplace_back(free_path(folder, path.filename()))));
+    RM_ASSIGN(files.emplace_back(), staging_.hold(download.file, download.seq, done->batch.name));
     from = {.seq = download.seq, .chain = done->batch.chain};
   }
   RM_TRY(sync_files(files));
@@ -353,7 +347,8 @@ Status Collector::follow_folder() {
   next.folder = stamp.identity;
   next.unread -= absent;
   next.sweep = {};
-  absent -= taken_ + takings().taken;
+  // A held file that had gone before the folder did was never in it.
+  absent -= taken_ + takings().taken + (cursor_.doubted & deletions_.last_missed());
   doubt(absent, next);
   RM_TRY(commit({std::move(next)}));
   taken_.clear();
@@ -395,10 +390,13 @@ Result<Duration> Collector::look_for_removals() {
   if (stamp.identity != cursor_.folder) return took;
   SeqSet absent = cursor_.unread;
   oldest_unread_.clear();
+  Cursor next = cursor_;
   std::vector<NumberedFile> shown_files;
   for (const NumberedFile& file : files) {
     if (!icl::contains(absent, file.number)) continue;
     if (oldest_unread_.empty()) oldest_unread_ = file.path.filename();
+    // One that the bank has moved into view is like any other from now on.
+    if (icl::contains(next.doubted, file.number) && file.path.parent_path() == folder_) next.doubted -= file.number;
     if (!icl::contains(cursor_.doubted, file.number)) shown_files.push_back(file);
     absent -= file.number;
   }
@@ -409,7 +407,6 @@ Result<Duration> Collector::look_for_removals() {
   const SeqSet deleted = absent - removed - cursor_.doubted;
   removed += deletions_.outlasted(absent - removed, files.empty());
   if (deleted.empty()) deletions_.note_calm(cursor_.seq);
-  Cursor next = cursor_;
   next.sweep = deletions_.sweep(cursor_.sweep, cursor_.shown(), seen, cursor_.seq);
   // A look sees no arrival.
   if (next.sweep.sign == Sweep::Sign::kArrival && cursor_.sweep == Sweep()) next.sweep = {};

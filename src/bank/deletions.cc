@@ -26,7 +26,7 @@ Sweep Deletions::sweep(const Sweep& saved, const SeqSet& unread, const Takings& 
   // The listing may have come a little before the first deletion.
   const uint64_t listed = std::max(seq_at_calm_looks_.front(), saved.sign == kArrival ? 0 : saved.listed_through);
   if (!seen.lost_unread.empty()) return {kLoss, std::max(listed, icl::last(seen.lost_unread))};
-  const SeqSet gone = (seen.taken + (has_looked() ? missed_.front() : SeqSet())) & unread;
+  const SeqSet gone = (seen.taken + last_missed()) & unread;
   // Files that were put back end it.
   if (saved.sign > kArrival && gone.empty() && has_looked()) return {};
   if (saved.sign == kLoss) return saved;

@@ -22,6 +22,7 @@ class Deletions {
   /// For another folder.
   void forget() { missed_.clear(); }
   [[nodiscard]] bool has_looked() const { return !missed_.empty(); }
+  [[nodiscard]] SeqSet last_missed() const { return has_looked() ? missed_.front() : SeqSet(); }
 
   /// What to save of these unread files, while `seq` is the last batch or is about to be.
   [[nodiscard]] Sweep sweep(const Sweep& saved, const SeqSet& unread, const Takings& seen, uint64_t seq) const;

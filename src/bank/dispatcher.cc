@@ -290,7 +290,7 @@ Status Dispatcher::set_aside_doubts() {
   doubt_accepted();
   const std::string why = fmt::format(
       "in doubt after a fork: `relaymesh fork list {}` shows it, and `relaymesh fork resolve` decides whether it is "
-      "sent",
+      "sent. It stays here even if it is, or if the fork is mended: `relaymesh trace` then tells",
       folder_.peer());
   Status filed;
   for (Parcel& parcel : queue_) {

@@ -48,9 +48,14 @@ Writers take_lease(const Descriptor& file) {
   return errno == EAGAIN ? Writers::kSome : Writers::kHidden;
 }
 
+/// `rsync --partial` renames in what it has when it is interrupted, and tells so only by this date.
+bool is_dated_as_partial(const FileStamp& file) { return file.written_ns / 1'000'000'000 == 0; }
+
 /// A marker that is left over from an earlier file, or was made too soon, says nothing of what was written after it.
-bool vouches_for(int64_t marked_ns, const FileStamp& file) {
-  return marked_ns >= std::min(file.written_ns, file.changed_ns);
+/// `was_written_later` is the watch's word, which holds whatever date the writer has given the file.
+bool vouches_for(int64_t marked_ns, const FileStamp& file, bool was_written_later) {
+  const bool trusts_date = !was_written_later && !is_dated_as_partial(file);
+  return marked_ns >= (trusts_date ? std::min(file.written_ns, file.changed_ns) : file.changed_ns);
 }
 
 fs::path marker_of(const fs::path& path) { return path.string().append(kMarkerSuffix); }
@@ -73,8 +78,9 @@ uint64_t place_in(const RenameWatch::Renames& places, const std::string& name) {
 
 Result<std::vector<std::string>> DropFolder::complete(Instant now) {
   // A listing can miss a file that arrives meanwhile and still show a later one, which must not overtake it. So only
-  // what was there before the listing counts.
+  // a word from before one moment counts, of whatever kind, and that is before the listing.
   RM_ASSIGN(watched_, watch_.watch(folder_));
+  const uint64_t last_place = watch_.begin_look(watched_);
   const RenameWatch::Renames unwritten = watch_.unwritten(watched_);
   const RenameWatch::Renames renames = watch_.renames(watched_);
   RM_ASSIGN(const FolderStamp before, stamp_of_folder(folder_));
@@ -97,6 +103,7 @@ Result<std::vector<std::string>> DropFolder::complete(Instant now) {
     Sighting& sighting = seen[name] = {.since = now};
     RM_ASSIGN(sighting.stamp, look_at(folder_ / name));
     sighting.naming = place_in(unwritten, name);
+    if (sighting.naming > last_place) sighting.naming = 0;
     sighting.is_renamed = sighting.naming != 0 && renames.contains(name);
     sighting.arrival = place_in(arrivals, name);
     const FileStamp stamp = sighting.stamp.value_or(FileStamp());
@@ -107,18 +114,20 @@ Result<std::vector<std::string>> DropFolder::complete(Instant now) {
       const bool is_unwritten = earlier.stamp && sighting.stamp && earlier.stamp->has_same_writes(*sighting.stamp);
       if (is_unwritten && earlier.arrival == sighting.arrival) sighting.arrived_ns = earlier.arrived_ns;
     }
-    if (names.contains(marker_of(name))) {
+    const uint64_t marker_arrival = place_in(arrivals, marker_of(name));
+    if (names.contains(marker_of(name)) && std::max(sighting.arrival, marker_arrival) <= last_place) {
       const fs::path path = folder_ / name;
       RM_ASSIGN(const std::optional<FileStamp> marker, look_at(marker_of(path)));
       if (marker && (after.changed_ns == before.changed_ns || marker->changed_ns <= before.changed_ns)) {
-        sighting.marked_ns =
-            time_of_marker(path, stamp, *marker, place_in(arrivals, marker_of(name)) > sighting.arrival);
+        sighting.has_marker = true;
+        sighting.is_vouched_for = vouches_for(time_of_marker(path, stamp, *marker, marker_arrival > sighting.arrival),
+                                              stamp, sighting.arrival > marker_arrival && sighting.naming == 0);
         // A change after the last one of the folder's names was no move.
         const bool may_have_moved = marker->changed_ns <= after.written_ns + kClockTickNs;
         const int64_t marker_arrived_ns =
             may_have_moved ? marker->changed_ns
                            : std::min(marker->changed_ns, std::max(marker->written_ns, born_ns(marker_of(path))));
-        if (sighting.arrival == 0 && vouches_for(*sighting.marked_ns, stamp))
+        if (sighting.arrival == 0 && sighting.is_vouched_for)
           sighting.arrived_ns = std::min(sighting.arrived_ns, marker_arrived_ns);
       }
     }
@@ -157,7 +166,7 @@ std::vector<std::string> DropFolder::complete_in_order() const {
 }
 
 void DropFolder::judge(const std::string& name, Instant now, Sighting& sighting) const {
-  const std::optional<int64_t>& marker = sighting.marked_ns;
+  const bool marker = sighting.has_marker;
   std::string& why = sighting.why_it_waits;
   if (is_temporary(name)) {
     if (now - sighting.since >= kWritersPatience) {
@@ -165,8 +174,13 @@ void DropFolder::judge(const std::string& name, Instant now, Sighting& sighting)
     }
   } else if (!sighting.stamp) {
     why = "it is not a regular file";
-  } else if (marker && vouches_for(*marker, *sighting.stamp)) {
+  } else if (sighting.is_vouched_for) {
     sighting.word = Word::kMarked;
+  } else if (is_dated_as_partial(*sighting.stamp)) {
+    why = fmt::format(
+        "it is dated 1970, as an interrupted `rsync --partial` leaves half a file. Copy it again, or if it is "
+        "complete, touch {}{}",
+        name, kMarkerSuffix);
   } else if (rules_.require_marker && !marker) {
     why = fmt::format("create {}{} beside it when it is complete", name, kMarkerSuffix);
   } else if (!rules_.require_marker && sighting.is_renamed) {
@@ -229,7 +243,7 @@ Result<bool> DropFolder::take(const std::string& name, const fs::path& destinati
     return false;
   }
   remove_spent_marker(name);
-  if (!sighting.marked_ns) unmarked_[name] = looked_at_;
+  if (!sighting.has_marker) unmarked_[name] = looked_at_;
   seen_.erase(name);
   return true;
 }

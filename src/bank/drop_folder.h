@@ -50,8 +50,8 @@ class DropFolder {
     int64_t arrived_ns = 0;
     /// Its place in the watch's order. Zero if it came unseen.
     uint64_t arrival = 0;
-    /// When its marker was made, touched or moved in, if it has one.
-    std::optional<int64_t> marked_ns;
+    bool has_marker = false;
+    bool is_vouched_for = false;
     Word word = Word::kNone;
     bool is_renamed = false;
     /// Its place in the watch's order, if it has not been written under this name.

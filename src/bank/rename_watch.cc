@@ -44,10 +44,16 @@ Result<int> RenameWatch::watch(const fs::path& folder) {
   return cannot("watch", folder);
 }
 
-RenameWatch::Renames RenameWatch::renames(int folder) {
+uint64_t RenameWatch::begin_look(int folder) {
   const std::lock_guard lock(mutex_);
   read_events();
   folders_[folder].has_news = false;
+  return count_;
+}
+
+RenameWatch::Renames RenameWatch::renames(int folder) {
+  const std::lock_guard lock(mutex_);
+  read_events();
   return folders_[folder].renames;
 }
 

@@ -27,6 +27,8 @@ class RenameWatch {
   /// Makes the folder if it is missing, and watches whichever one has that name now. The result stands for it below.
   Result<int> watch(const std::filesystem::path& folder);
 
+  /// The place of the latest event so far.
+  uint64_t begin_look(int folder);
   /// Those that got their names in any way, by `link` or `open` too, and were not written since.
   Renames unwritten(int folder);
   /// Those of them that were renamed in.
@@ -38,7 +40,7 @@ class RenameWatch {
   bool is_unwritten(int folder, std::string_view name, uint64_t place);
   /// From now on it counts as written.
   void disown(int folder, const std::string& name);
-  /// Returns early if a file has been renamed in since `renames` was last called.
+  /// Returns early if a file has been renamed in since `begin_look` was last called.
   void await_rename(int folder, Duration most);
 
  private:

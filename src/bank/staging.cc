@@ -29,6 +29,18 @@ Status remove_file(const fs::path& path) {
   return {};
 }
 
+/// Moves a batch's draft to the path that `place` gives for its file's name.
+Result<fs::path> name_draft(const fs::path& draft, uint64_t seq, std::string_view name,
+                            const std::function<fs::path(const std::string&)>& place) {
+  fs::path path = place(numbered_name(seq, file_name_for(name), kWhole));
+  if (move_file(draft, path)) return path;
+  // These are how SMB, FAT and others refuse a character.
+  if (errno == ENOENT || errno == EINVAL || errno == EILSEQ)
+    path = place(numbered_name(seq, plain_file_name_for(name), kWhole));
+  RM_TRY(move_file(draft, path));
+  return path;
+}
+
 /// NFS cannot rename without replacing, so the collectors of one folder take turns to choose a name.
 Result<Descriptor> await_turn(const fs::path& folder) {
   const fs::path path = folder / ".relaymesh-turn";
@@ -47,13 +59,15 @@ fs::path Staging::new_draft(uint64_t seq) const {
 }
 
 Result<fs::path> Staging::stage(const fs::path& draft, uint64_t seq, std::string_view name) const {
-  fs::path path = private_folder_ / numbered_name(seq, file_name_for(name), kWhole);
-  if (move_file(draft, path)) return path;
-  // These are how SMB, FAT and others refuse a character.
-  if (errno == ENOENT || errno == EINVAL || errno == EILSEQ)
-    path.replace_filename(numbered_name(seq, plain_file_name_for(name), kWhole));
-  RM_TRY(move_file(draft, path));
-  return path;
+  return name_draft(draft, seq, name, [&](const std::string& file) { return private_folder_ / file; });
+}
+
+Result<fs::path> Staging::hold(const fs::path& draft, uint64_t seq, std::string_view name) const {
+  return name_draft(draft, seq, name, [&](const std::string& file) {
+    // An earlier try may have left the same batch.
+    if (std::error_code absent; have_same_bytes(held_folder() / file, draft)) fs::remove(held_folder() / file, absent);
+    return free_path(held_folder(), file);
+  });
 }
 
 Status Staging::discard(const Cursor& cursor) const {

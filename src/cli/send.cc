@@ -64,10 +64,8 @@ bool supply(bank::Client& client, bank::Submission submission) {
 }
 
 /// A batch in doubt still has its old receipt, though the peer may have lost it. But the fork may only lack its bytes.
-Status check_none_in_doubt(bank::Client& client, const std::string& peer,
-                           std::span<const bank::Submission> submissions) {
-  // If it cannot be asked, the submissions will say why.
-  auto in_doubt = client.in_doubt(peer).value_or(std::nullopt);
+Status check_none_in_doubt(bank::Client& client, const std::string& peer, std::span<const bank::Submission> submissions,
+                           std::optional<std::map<std::string, bool>> in_doubt) {
   const auto is_in_doubt = [&](const bank::Submission& one) { return in_doubt && in_doubt->contains(one.id); };
   bool has_supplied = false;
   for (const bank::Submission& submission : submissions) {
@@ -105,9 +103,12 @@ class Sender {
       if (accepted > 0) return accepted;
       RM_ASSIGN(const bank::Answer answer, Result<bank::Answer>(*refused));
       const std::string why = answer.refusal().value().message;
-      is_in_doubt = is_in_doubt || answer.status == 504 || answer.status == 507;
+      // A proxy may answer for a gateway that has taken the batch, and a 503 may follow another member's silence.
+      const bool is_unsure = answer.status / 100 == 5;
+      is_in_doubt = is_in_doubt || (is_unsure && (answer.status != 503 || answer.code().empty()));
       if (!will_pass(answer) || Clock::now() >= deadline) {
-        return fail("{} {}: {}", id, is_in_doubt ? "may have been accepted, so run this again" : "was refused", why);
+        return fail("{} {}: {}", id,
+                    is_in_doubt || is_unsure ? "may have been accepted, so run this again" : "was refused", why);
       }
       progress_.show(fmt::format("{}: trying again: {}", id, why));
       group = group.first(1);
@@ -118,14 +119,24 @@ class Sender {
   Result<size_t> await_receipts(std::span<const bank::Submission> rest) {
     const std::string& id = rest.front().id;
     const size_t at_once = std::min(rest.size(), kFilesAskedAbout);
+    bool was_catching_up = false;
     for (const auto deadline = next_deadline();;) {
       const auto answers = client_.receipts(rest.first(at_once), options_.no_wait ? 0ms : 500ms);
       const auto is_final = [&](const Result<bank::Answer>& answer) {
         return answer && answer->succeeded() && (answer->status == 200 || options_.no_wait);
       };
       const size_t printed = std::ranges::find_if_not(answers, is_final) - answers.begin();
-      // A gateway that was catching up has only now been able to tell.
-      if (printed > 0) RM_TRY(check_none_in_doubt(client_, options_.peer, rest.first(printed)));
+      if (std::ranges::any_of(std::span(answers).first(printed), [](const auto& one) { return one->status == 200; })) {
+        // A gateway that was catching up has only now been able to tell.
+        const auto in_doubt = client_.in_doubt(options_.peer);
+        // One that gives receipts and stays so has a session that has left the map, and never learns of a fork.
+        const bool stays_so = client_.gateway_catches_up() && std::exchange(was_catching_up, true);
+        if (!in_doubt && !stays_so) {
+          RM_TRY(pause_to_ask_again(id, in_doubt.error().message, deadline));
+          continue;
+        }
+        RM_TRY(check_none_in_doubt(client_, options_.peer, rest.first(printed), in_doubt.value_or(std::nullopt)));
+      }
       for (size_t i = 0; i < printed; ++i) print(rest[i].id, *answers[i]);
       RM_TRY(flush_output());
       if (printed > 0) return printed;
@@ -133,9 +144,7 @@ class Sender {
       if (!answer.succeeded()) {
         const std::string why = answer.refusal().value().message;
         if (!will_pass(answer)) return fail("{}: {}", id, why);
-        if (Clock::now() >= deadline) return fail("{}: {}. Keep your copy, and run the same command again", id, why);
-        progress_.show(fmt::format("{}: asking again: {}", id, why));
-        std::this_thread::sleep_for(500ms);
+        RM_TRY(pause_to_ask_again(id, why, deadline));
         continue;
       }
       const std::string problem = bank::text_at(answer.body, "/problem");
@@ -159,6 +168,13 @@ class Sender {
   }
 
  private:
+  Status pause_to_ask_again(const std::string& id, const std::string& why, Clock::time_point deadline) {
+    if (Clock::now() >= deadline) return fail("{}: {}. Keep your copy, and run the same command again", id, why);
+    progress_.show(fmt::format("{}: asking again: {}", id, why));
+    std::this_thread::sleep_for(500ms);
+    return {};
+  }
+
   /// A repeated file keeps its old number, so it would not hold the next one behind those before it.
   void follow(const std::string& id, const bank::Answer& answer) {
     const uint64_t seq = bank::count_at(answer.body, "/seq");
@@ -232,7 +248,8 @@ Status send(const SendOptions& options) {
   RM_ASSIGN(bank::Client client, options.gateway.client());
   if (options.no_wait) client.accept_stale_answers();
   if (!options.id.empty() && submissions.front().name.empty()) take_name_from_fork(client, submissions.front());
-  RM_TRY(check_none_in_doubt(client, options.peer, submissions));
+  // If it cannot be asked, the submissions will say why.
+  RM_TRY(check_none_in_doubt(client, options.peer, submissions, client.in_doubt(options.peer).value_or(std::nullopt)));
   Sender sender(client, options);
   // The files before one that is refused are on their way, so they get their receipts all the same.
   Status submitted;

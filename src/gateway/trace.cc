@@ -42,6 +42,11 @@ struct Search {
   Namesakes received;
 };
 
+bool is_unsure(const custody::Refusal& refusal) {
+  using enum custody::Refusal::Code;
+  return refusal.code == kCatchingUp || refusal.code == kForked || refusal.code == kDiskFailed;
+}
+
 void answer(const Call& call, const Search& search) {
   const NodeId peer = search.peer;
   const std::string& id = search.id;
@@ -70,8 +75,15 @@ void answer(const Call& call, const Search& search) {
   for (const std::string& other : search.received.ids) {
     if (const auto batch = custody.find_received(peer, other)) add_received(*batch);
   }
-  if (!found.empty()) {
+  // The peer's file of the same name must not stand in for one that is in doubt.
+  const auto is_named = [&](const custody::Doubt& doubt) { return doubt.batch.id == id || doubt.batch.name == id; };
+  const std::optional<custody::Fork> fork = sent || found.empty() ? std::nullopt : custody.fork(peer);
+  if (!found.empty() && !(fork && std::ranges::any_of(fork->in_doubt, is_named))) {
     std::vector<std::string> warnings = gateway_problems(gateway);
+    if (!sent && is_unsure(sent.error()))
+      warnings.push_back("this gateway cannot tell whether it sent one: " + sent.error().message);
+    if (!received && is_unsure(received.error()))
+      warnings.push_back("this gateway cannot tell whether it received one: " + received.error().message);
     if (const auto clock = peer_clock_warning(gateway, peer)) warnings.push_back(clock->text());
     return call.answer(200, {{"peer", gateway.name_of(peer)},
                              {"batches", std::move(found)},
@@ -84,14 +96,13 @@ void answer(const Call& call, const Search& search) {
   if (const auto clock = peer_clock_warning(gateway, peer)) causes += ". Also, " + clock->text();
   const std::string batch = fmt::format("batch {:?} to or from {}", id, gateway.name_of(peer));
   const std::string message = "this gateway knows no " + batch + causes;
-  for (const custody::Refusal& refusal : {sent.error(), received.error()}) {
-    using enum custody::Refusal::Code;
+  for (const custody::Outcome<void>& sought : {sent.map([](const auto&) {}), received.map([](const auto&) {})}) {
+    if (sought || !is_unsure(sought.error())) continue;
+    const custody::Refusal::Code code = sought.error().code;
     // Until the chains have been compared, the disk may be an old one.
-    if (refusal.code == kCatchingUp)
+    if (code == custody::Refusal::Code::kCatchingUp)
       return call.refuse(503, "catching_up", message + ". It has yet to compare chains with that bank");
-    if (refusal.code == kForked || refusal.code == kDiskFailed)
-      return call.refuse(
-          {refusal.code, fmt::format("this gateway cannot tell whether there is a {}{}", batch, causes)});
+    return call.refuse({code, fmt::format("this gateway cannot tell whether there is a {}{}", batch, causes)});
   }
   call.confirm({session_to(peer), session_from(peer)}, [call, message](const custody::Outcome<void>& confirmed) {
     if (!confirmed) return call.refuse(503, "catching_up", message + ". But " + confirmed.error().message);

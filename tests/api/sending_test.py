@@ -1,7 +1,9 @@
 """`send` and the hot folders, when files are repeated, limits change and sessions fork."""
 
+import itertools
 import os
 import shutil
+import socket
 import subprocess
 import tempfile
 import threading
@@ -12,6 +14,13 @@ from urllib.parse import urlencode
 
 from banks import TwoBanks
 from fixture import PATIENCE_S, PROGRAM, eventually
+
+
+def serve(test: unittest.TestCase, handler: type[BaseHTTPRequestHandler]) -> str:
+    server = test.enterContext(ThreadingHTTPServer(("127.0.0.1", 0), handler))
+    threading.Thread(target=server.serve_forever).start()
+    test.addCleanup(server.shutdown)
+    return f"http://127.0.0.1:{server.server_port}"
 
 
 class SendingTest(TwoBanks):
@@ -77,6 +86,16 @@ class SendingTest(TwoBanks):
         self.b.start()
         self.assertEqual(repeat.wait(PATIENCE_S), 0)
 
+    def test_even_if_the_last_member_in_the_list_is_dead(self) -> None:
+        for bank in (self.a, self.b):
+            bank.kill()
+        self.a.start()
+        dead = self.enterContext(socket.socket())
+        dead.bind(("127.0.0.1", 0))
+        members = f"{self.a.api},http://127.0.0.1:{dead.getsockname()[1]}"
+        said = self.a.command("send", "bank-b", self.file("pay", b"1"), "--gateway", members, "--wait", "1", status=1)
+        self.assertRegex(said, "may have been accepted.*catching_up")
+
     def test_a_batch_with_a_file_name_can_be_sent_again(self) -> None:
         self.send("EOD.csv~1", b"pay", "--header", "Batch-Name: EOD%201.csv")
         again = ["send", "bank-b", str(self.file("saved", b"pay")), "--id", "EOD.csv~1"]
@@ -88,6 +107,13 @@ class SendingTest(TwoBanks):
         self.fork_with({"pay": b"100"})
         self.assertIn("pay is in doubt", self.a.command("send", "bank-b", self.file("pay", b"100"), status=1))
         self.assertIn("as batch 1", self.a.command("send", "bank-b", self.file("agreed", b"1")))
+
+    def test_nor_does_trace_show_the_peers_file_of_that_name_in_its_place(self) -> None:
+        self.fork_with({"pay": b"100"})
+        for name in ("pay", "reply"):
+            eventually(lambda: self.b.put(name, b"1").status == 200, "the other way worked")
+        self.assertIn("409 forked", self.a.command("trace", "bank-b", "pay", status=1))
+        self.assertRegex(self.a.command("trace", "bank-b", "reply"), "(?s)Batch 2 from.*Warning: .*cannot tell")
 
     def test_nor_is_one_whose_fork_shows_only_while_send_waits(self) -> None:
         self.fork_with({"pay": b"100"})
@@ -102,6 +128,23 @@ class SendingTest(TwoBanks):
         self.b.start()
         self.assertIn("pay is in doubt", send.stderr.read())
         self.assertEqual(send.wait(PATIENCE_S), 1)
+
+    def test_nor_one_whose_fork_cannot_be_asked_about_at_first(self) -> None:
+        self.fork_with({"pay": b"100"})
+        bank, questions = self.a, itertools.count()
+
+        class Faulty(BaseHTTPRequestHandler):
+            def do_GET(self) -> None:
+                self.rfile.read(int(self.headers.get("Content-Length", 0)))
+                if "/forks/" in self.path and next(questions) < 3:
+                    return self.send_error(502)
+                answer = bank.put("pay", b"100") if self.command == "PUT" else bank.curl("GET", self.path)
+                self.wfile.write(b"HTTP/1.0 %d OK\r\n\r\n%s" % (answer.status, answer.body))
+
+            do_PUT = do_GET
+
+        refusal = self.a.command("send", "bank-b", self.file("pay", b"100"), "--gateway", serve(self, Faulty), status=1)
+        self.assertIn("pay is in doubt", refusal)
 
     def test_but_one_whose_bytes_both_banks_lost_can_be_sent_again(self) -> None:
         lost, sound = self.file("lost", os.urandom(9000)), self.file("sound", b"1")
@@ -166,19 +209,30 @@ class DyingGateway(BaseHTTPRequestHandler):
         self.rfile.read(int(self.headers["Content-Length"]))
 
 
+class Proxy(DyingGateway):
+    """Its gateway dies under each upload."""
+
+    def do_PUT(self) -> None:
+        super().do_PUT()
+        self.wfile.write(b"HTTP/1.0 502 Bad Gateway\r\nContent-Length: 0\r\n\r\n")
+
+
 class LostAnswersTest(unittest.TestCase):
-    def test_files_that_got_no_answer_are_not_called_unsent(self) -> None:
-        server = self.enterContext(ThreadingHTTPServer(("127.0.0.1", 0), DyingGateway))
-        threading.Thread(target=server.serve_forever).start()
-        self.addCleanup(server.shutdown)
-        files = [Path(self.enterContext(tempfile.TemporaryDirectory())) / name for name in "ab"]
+    def send(self, gateway: type[DyingGateway], names: str) -> str:
+        files = [Path(self.enterContext(tempfile.TemporaryDirectory())) / name for name in names]
         for file in files:
             file.write_bytes(b"1")
-        access = {"RELAYMESH_GATEWAY": f"http://127.0.0.1:{server.server_port}", "RELAYMESH_TOKEN": "x" * 32}
+        access = {"RELAYMESH_GATEWAY": serve(self, gateway), "RELAYMESH_TOKEN": "x" * 32}
         done = subprocess.run([PROGRAM, "send", "bank-b", *files], env={**os.environ, **access}, capture_output=True,
                               text=True, timeout=PATIENCE_S)
         self.assertEqual(done.returncode, 1)
-        self.assertIn("from a on may have been accepted", done.stderr)
+        return done.stderr
+
+    def test_files_that_got_no_answer_are_not_called_unsent(self) -> None:
+        self.assertIn("from a on may have been accepted", self.send(DyingGateway, "ab"))
+
+    def test_nor_is_one_that_a_proxy_answered_for_called_refused(self) -> None:
+        self.assertIn("a may have been accepted", self.send(Proxy, "a"))
 
 
 if __name__ == "__main__":

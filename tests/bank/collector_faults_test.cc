@@ -330,6 +330,38 @@ TEST_F(InboxGoes, AndThenTheCursorOrItsFolderButTheHeldFilesStayHeld) {
   EXPECT_EQ(gateway_.collected, 0);
 }
 
+TEST_F(InboxGoes, AgainAndAgainButAHeldFileThatTheBankHasRemovedIsNotHeldAgain) {
+  show(1);
+  replace_inbox();
+  look(1);
+  ASSERT_TRUE(fs::remove(private_ / "held" / file(1).filename()));
+  for (int tidy = 0; tidy < 3; ++tidy) {
+    look(1);
+    replace_inbox();
+  }
+  look(1);
+  EXPECT_THAT(held(), IsEmpty());
+  EXPECT_EQ(gateway_.collected, 1);
+}
+
+TEST_F(InboxGoes, AgainOrAlmostAndAHeldFileThatWasMovedIntoItIsHeldAgain) {
+  show(1);
+  replace_inbox();
+  look(1);
+  for (const bool goes : {false, true}) {
+    fs::rename(private_ / "held" / file(1).filename(), file(1));
+    look(3);
+    if (!goes) gateway_.inbox.push_back({"pay", "100"});
+    fs::remove(file(1));
+    look(1);
+    if (goes) replace_inbox();
+    look(10);
+    ASSERT_THAT(held(), ElementsAre(1)) << goes;
+    if (!goes) fs::rename(file(2), root_ / "moved");
+  }
+  EXPECT_EQ(gateway_.collected, 0);
+}
+
 TEST_F(InboxGoes, AndIsMadeAgainBetweenTwoFilesAndNoneThatWasMovedAwayIsHeld) {
   before_announcing_ = [this]() -> Status {
     fs::rename(file(announced_.size() + 1), root_ / "moved");
@@ -729,6 +761,18 @@ TEST_F(CollectorFaults, TheUncollectedBatchesOfAVeryOldBackupAreHeldAndCollected
   EXPECT_EQ(gateway_.collected, 2);
   EXPECT_EQ(contents_of(private_ / "held"), (Contents{{"000000000001-a", "1"}, {"000000000002-b", "2"}}));
   EXPECT_THAT(announced_, IsEmpty());
+}
+
+TEST_F(CollectorFaults, EvenOneWhoseNameTheFileSystemRefuses) {
+  const PoorFileSystem poor;
+  gateway_.inbox = {{"12:30", "1"}};
+  gateway_.awaited = 1;
+  for (int again = 0; again < 2; ++again) {
+    gateway_.collected = 0;
+    fs::remove(private_ / "cursor.json");
+    ASSERT_EQ(run(), "");
+    EXPECT_EQ(contents_of(private_ / "held"), (Contents{{"000000000001-12%3A30", "1"}}));
+  }
 }
 
 TEST_F(CollectorFaults, AFolderThatIsSwappedDuringADownloadGetsItsOwnNextBatchesWithTheirOwnBytes) {

@@ -9,6 +9,7 @@
 #include <fstream>
 #include <thread>
 
+#include "bank/poor_file_system.h"
 #include "support/known_bug.h"
 #include "support/scratch_folder.h"
 #include "support/thread_shortage.h"
@@ -68,6 +69,15 @@ TEST_F(DropFolderTest, TakesFilesInTheOrderOfTheirArrival) {
   EXPECT_TRUE(fs::is_empty(outbox_));
 }
 
+TEST_F(DropFolderTest, AMarkedFilePassesNoneThatWasRenamedInAsTheLookBegan) {
+  before_next_statx = [this] {
+    rename_in("z");
+    for (const char* name : {"a", "a.ready"}) drop(name);
+  };
+  EXPECT_THAT(by_default_.complete(now_).value(), IsEmpty());
+  EXPECT_THAT(taken(by_default_), ElementsAre("z", "a"));
+}
+
 TEST_F(DropFolderTest, ByDefaultAFileNeedsItsWritersWordAndSaysSo) {
   drop("dead", "half");
   for (const char* name : {"z", "a", "appended"}) rename_in(name);
@@ -76,6 +86,23 @@ TEST_F(DropFolderTest, ByDefaultAFileNeedsItsWritersWordAndSaysSo) {
   EXPECT_THAT(by_default_.waiting(now_), ElementsAre(Key("appended"), Pair("dead", HasSubstr("dead.ready"))));
   drop("dead.ready", "");
   EXPECT_THAT(taken(by_default_), ElementsAre("dead"));
+}
+
+TEST_F(DropFolderTest, NorIsTheRenameOfAnInterruptedRsyncWhichDatesItsPartIn1970) {
+  drop("stale.ready", "");
+  let_the_clock_tick();
+  for (const char* name : {"pay", "stale"}) {
+    drop(".draft", "half");
+    const std::array<timeval, 2> times{timeval{0, 5}, timeval{0, 5}};
+    ASSERT_EQ(::utimes((outbox_ / ".draft").c_str(), times.data()), 0);
+    fs::rename(outbox_ / ".draft", outbox_ / name);
+  }
+  EXPECT_THAT(taken(by_default_), IsEmpty());
+  EXPECT_THAT(taken(folder_), IsEmpty());
+  EXPECT_THAT(by_default_.waiting(now_), ElementsAre(Pair("pay", HasSubstr("rsync")), Key("stale")));
+  rename_in("stale");
+  drop("pay.ready", "");
+  EXPECT_THAT(taken(by_default_), ElementsAre("pay", "stale"));
 }
 
 TEST_F(DropFolderTest, ARenameThatWentUnseenIsNoWord) {
@@ -109,6 +136,16 @@ TEST_F(DropFolderTest, AMarkerSaysNothingOfWhatIsWrittenAfterIt) {
   drop("daily", "half");
   EXPECT_THAT(taken(by_default_), IsEmpty());
   EXPECT_THAT(by_default_.waiting(now_).at("daily"), HasSubstr("written after"));
+}
+
+TEST_F(DropFolderTest, NotEvenIfItsWriterThenDatesItBack) {
+  drop("daily.ready", "");
+  let_the_clock_tick();
+  drop("daily", "half");
+  fs::last_write_time(outbox_ / "daily", fs::file_time_type::clock::now() - 1h);
+  EXPECT_THAT(taken(by_default_), IsEmpty());
+  ASSERT_EQ(::utimes((outbox_ / "daily.ready").c_str(), nullptr), 0);
+  EXPECT_THAT(taken(by_default_), ElementsAre("daily"));
 }
 
 TEST_F(DropFolderTest, NotEvenAfterAChmodOfTheWholeFolder) {

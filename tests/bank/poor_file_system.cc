@@ -9,6 +9,7 @@
 #include <cerrno>
 #include <cstdio>
 #include <cstring>
+#include <utility>
 
 namespace {
 
@@ -37,6 +38,7 @@ PoorFileSystem::~PoorFileSystem() { is_poor = lacks_handles = false; }
 // NOLINTBEGIN(readability-inconsistent-declaration-parameter-name)
 
 int statx(int folder, const char* path, int flags, unsigned mask, struct statx* status) noexcept {
+  if (const auto meanwhile = std::exchange(relaymesh::bank::before_next_statx, nullptr)) meanwhile();
   const long result = ::syscall(SYS_statx, folder, path, flags, mask, status);
   if (result == 0 && is_poor) {
     status->stx_mask &= ~STATX_BTIME;

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <functional>
+
 namespace relaymesh::bank {
 
 /// While one lasts, every file system of this process has the faults of a poor one. It keeps no birth times, as NFS,
@@ -13,5 +15,8 @@ class PoorFileSystem {
   PoorFileSystem& operator=(const PoorFileSystem&) = delete;
   ~PoorFileSystem();
 };
+
+/// Runs once, as if this thread were held up before its next `statx`.
+inline thread_local std::function<void()> before_next_statx;
 
 }  // namespace relaymesh::bank

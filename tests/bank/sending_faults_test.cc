@@ -187,6 +187,25 @@ TEST_F(SendingFaults, AnUploadThatWasCutShortIsNotRefusedForGood) {
   EXPECT_EQ(gateway_.outbox, (Batches{{"a", "a"}, {"b", "b"}}));
 }
 
+/// As over a slow link, where an upload can lag for longer than the gateway lets the next one wait.
+TEST_F(SendingFaults, FilesThatOftenComeTooSoonAreNotUploadedOverAndOver) {
+  std::vector<Submission> files;
+  for (size_t i = 0; i < 200; ++i) {
+    const std::string id = std::to_string(i);
+    std::ofstream(at(id)) << id;
+    files.push_back({"peer", id, at(id), hash_file(at(id)).value(), i == 0 ? "" : files.back().id});
+    if (i % 10 == 9) gateway_.refusals[id] = {412, "predecessor_missing"};
+  }
+  size_t uploads = 0;
+  gateway_.tamper = [&](const io::HttpRequest& request, io::HttpResponse&) {
+    ++uploads;
+    if (request.path.back() == std::to_string(gateway_.outbox.size())) gateway_.refusals.erase(request.path.back());
+  };
+  while (gateway_.outbox.size() < files.size() && uploads < 5 * files.size())
+    client_.submit(std::span(files).subspan(gateway_.outbox.size()));
+  EXPECT_EQ(gateway_.outbox.size(), files.size());
+}
+
 TEST_F(SendingFaults, ABatchThatWasDroppedInAForkThatWentUnseenIsNotSentAgain) {
   gateway_.receipted = 0;
   drop("a", "one");
