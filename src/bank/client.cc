@@ -116,6 +116,11 @@ class Arrival {
       RM_ASSIGN(file_, open_to_write(download_.file));
       const std::string_view length = head.headers.find("Content-Length").value_or("");
       std::from_chars(length.data(), length.data() + length.size(), total_bytes_);
+      // Each try would otherwise fill the disk that the bank's other programs use.
+      if (total_bytes_ > piece.size() && lacks_room(file_, total_bytes_)) {
+        return fail("No space left in {} for the {} bytes of batch {}", download_.file.parent_path().string(),
+                    total_bytes_, download_.seq);
+      }
     }
     if (!write_all(file_, piece)) return cannot("write", download_.file);
     sha256_.update(piece);

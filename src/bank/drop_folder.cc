@@ -31,17 +31,18 @@ bool is_temporary(std::string_view name) {
          std::ranges::any_of(kSuffixes, [&](std::string_view suffix) { return boost::iends_with(name, suffix); });
 }
 
+bool is_remote(const struct statfs& system) {
+  static constexpr std::array<uint32_t, 3> kRemote{NFS_SUPER_MAGIC, CIFS_SUPER_MAGIC, SMB2_SUPER_MAGIC};
+  return std::ranges::count(kRemote, static_cast<uint32_t>(system.f_type)) > 0;
+}
+
 enum class Writers { kNone, kSome, kRemote, kHidden };
 
 /// The kernel grants a read lease only while nobody has the file open for writing, and then makes a new writer
 /// wait until the descriptor is closed. It grants one only to the file's owner, or with CAP_LEASE.
 Writers take_lease(const Descriptor& file) {
   // NFS and SMB clients refuse every lease that the server has not delegated, as if there were a writer.
-  static constexpr std::array<uint32_t, 3> kRemote{NFS_SUPER_MAGIC, CIFS_SUPER_MAGIC, SMB2_SUPER_MAGIC};
-  struct statfs system {};
-  if (::fstatfs(file.get(), &system) == 0 && std::ranges::count(kRemote, static_cast<uint32_t>(system.f_type)) > 0) {
-    return Writers::kRemote;
-  }
+  if (struct statfs system{}; ::fstatfs(file.get(), &system) == 0 && is_remote(system)) return Writers::kRemote;
   // A waiting writer raises SIGIO, which would end the process. SIGURG is ignored.
   if (::fcntl(file.get(), F_SETSIG, SIGURG) == 0 && ::fcntl(file.get(), F_SETLEASE, F_RDLCK) == 0)
     return Writers::kNone;
@@ -89,6 +90,10 @@ Result<std::vector<std::string>> DropFolder::complete(Instant now) {
   const std::set<std::string> names(listed.begin(), listed.end());
   const RenameWatch::Renames arrivals = watch_.arrivals(watched_);
 
+  // Another machine may write without changing a file's size or date, and only the change time then shows it.
+  struct statfs system {};
+  const bool sees_writes = ::statfs(folder_.c_str(), &system) == 0 && !is_remote(system);
+
   looked_at_ = now;
   std::erase_if(unmarked_, [&](const auto& taken) {
     const bool has_marker = names.contains(marker_of(taken.first));
@@ -110,9 +115,10 @@ Result<std::vector<std::string>> DropFolder::complete(Instant now) {
     sighting.arrived_ns = stamp.changed_ns;
     if (const auto found = seen_.find(name); found != seen_.end()) {
       const Sighting& earlier = found->second;
-      if (earlier.stamp == sighting.stamp) sighting.since = earlier.since;
-      const bool is_unwritten = earlier.stamp && sighting.stamp && earlier.stamp->has_same_writes(*sighting.stamp);
-      if (is_unwritten && earlier.arrival == sighting.arrival) sighting.arrived_ns = earlier.arrived_ns;
+      const bool is_unwritten = earlier.stamp && sighting.stamp && earlier.stamp->has_same_writes(*sighting.stamp) &&
+                                earlier.arrival == sighting.arrival;
+      if (earlier.stamp == sighting.stamp || (is_unwritten && sees_writes)) sighting.since = earlier.since;
+      if (is_unwritten) sighting.arrived_ns = earlier.arrived_ns;
     }
     const uint64_t marker_arrival = place_in(arrivals, marker_of(name));
     if (names.contains(marker_of(name)) && std::max(sighting.arrival, marker_arrival) <= last_place) {

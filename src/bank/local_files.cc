@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <sys/stat.h>
+#include <sys/statvfs.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -105,6 +106,12 @@ Result<Descriptor> open_to_write(const fs::path& path) {
   Descriptor file(::open(path.c_str(), O_WRONLY | O_CREAT | O_TRUNC | O_NOFOLLOW | O_CLOEXEC, 0666));
   if (!file.valid()) return cannot("write", path);
   return file;
+}
+
+bool lacks_room(const Descriptor& file, uint64_t bytes) {
+  struct statvfs system {};
+  if (::fstatvfs(file.get(), &system) != 0 || system.f_blocks == 0) return false;
+  return (::geteuid() == 0 ? system.f_bfree : system.f_bavail) * system.f_frsize < bytes;
 }
 
 Result<Content> hash_file(const fs::path& path) {

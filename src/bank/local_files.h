@@ -66,6 +66,8 @@ bool may_read(const std::filesystem::path& path);
 /// Refuses any but a regular file.
 Result<OpenFile> open_to_read(const std::filesystem::path& path);
 Result<Descriptor> open_to_write(const std::filesystem::path& path);
+/// False unless its file system says so.
+bool lacks_room(const Descriptor& file, uint64_t bytes);
 Result<Content> hash_file(const std::filesystem::path& path);
 
 /// `NUMBER-NAME`, which sorts by number.

@@ -74,6 +74,18 @@ void take_values_as_typed(CLI::App& command) {
   for (CLI::App* child : command.get_subcommands({})) take_values_as_typed(*child);
 }
 
+/// CLI11 passes over an empty variable, so the default would take its place.
+void refuse_empty_variables(const CLI::App& command) {
+  for (const CLI::Option* option : command.get_options()) {
+    const char* value = option->get_envname().empty() ? nullptr : std::getenv(option->get_envname().c_str());
+    if (option->count() == 0 && value != nullptr && *value == '\0')
+      throw CLI::ValidationError(option->get_envname(), "the value is empty");
+  }
+  for (const CLI::App* child : command.get_subcommands({})) {
+    if (const bool is_option_group = child->get_name().empty(); is_option_group) refuse_empty_variables(*child);
+  }
+}
+
 /// The next file to be opened would take a closed stream's number, and the output with it. Writes to these fail.
 void occupy_closed_streams() {
   for (const int stream : {STDIN_FILENO, STDOUT_FILENO, STDERR_FILENO}) {
@@ -115,7 +127,8 @@ Status flush_output() {
 }
 
 void on_run(CLI::App& command, std::function<Status()> action) {
-  command.callback([action = std::move(action)] {
+  command.callback([&command, action = std::move(action)] {
+    refuse_empty_variables(command);
     if (report(action()) != 0) throw CLI::RuntimeError(1);
   });
 }

@@ -45,9 +45,9 @@ class ValuesTest(MeshTest):
         self.addCleanup(server.shutdown)
         self.url, self.posted = f"http://127.0.0.1:{server.server_port}", posted
 
-    def command(self, *words: str) -> "subprocess.CompletedProcess[str]":
+    def command(self, *words: str, **variables: str) -> "subprocess.CompletedProcess[str]":
         environment = {**os.environ, "RELAYMESH_GATEWAY": self.url, "RELAYMESH_COORDINATOR": self.url,
-                       "RELAYMESH_TOKEN": "token"}
+                       "RELAYMESH_TOKEN": "token", **variables}
         return subprocess.run([PROGRAM, *words], cwd=self.folder(), env=environment, capture_output=True, text=True,
                               timeout=PATIENCE_S)
 
@@ -65,6 +65,12 @@ class ValuesTest(MeshTest):
         self.assertIn((("receipt", "verify"), "--batch"), options)
         for command, name in options:
             self.assertIn(f"{name}: the value is empty", self.refusal(*command, name, ""), command)
+
+    def test_nor_from_its_variable_unless_a_flag_wins(self) -> None:
+        resolve = ("fork", "resolve", "peer", "--resend", "7")
+        self.assertIn("RELAYMESH_CA_FILE: the value is empty", self.command(*resolve, RELAYMESH_CA_FILE="").stderr)
+        self.assertEqual(self.posted, [])
+        self.command(*resolve, "--gateway", self.url, RELAYMESH_GATEWAY="").check_returncode()
 
     def test_nor_after_an_equals_sign_nor_in_place_of_a_name(self) -> None:
         self.assertIn("--id: the value is empty", self.refusal("send", "--id=", "peer"))

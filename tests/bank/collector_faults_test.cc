@@ -839,6 +839,15 @@ TEST_F(CollectorVolume, ABatchThatDoesNotFitHoldsBackNoneBeforeItAndLeavesTheDis
   });
 }
 
+TEST_F(CollectorVolume, NorDoesItFillTheDiskMeanwhile) {
+  on_volume("size=1m", [this] {
+    gateway_.inbox = {{"large", std::string(2'000'000, 'x')}};
+    uint64_t written = 0;
+    EXPECT_FALSE(open()->collect(0s, [&](uint64_t done, uint64_t) { written = done; }));
+    EXPECT_EQ(written, 0);
+  });
+}
+
 TEST_F(CollectorVolume, NothingIsSavedOnTheMountPointOfAVolumeThatHasGone) {
   on_volume("", [this] {
     Collector collector = open().value();

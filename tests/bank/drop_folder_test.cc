@@ -213,6 +213,22 @@ TEST_F(DropFolderTest, WaitsAgainAfterEachWrite) {
   EXPECT_THAT(taken(folder_), ElementsAre("growing"));
 }
 
+TEST_F(DropFolderTest, EvenOneThatKeepsItsSizeAndDateButNotAfterAChmod) {
+  drop("legacy");
+  const fs::file_time_type date = fs::last_write_time(outbox_ / "legacy");
+  for (const bool writes : {true, true, false}) {
+    EXPECT_THAT(folder_.complete(now_).value(), IsEmpty());
+    now_ += 1h;
+    let_the_clock_tick();
+    if (writes) {
+      std::ofstream(outbox_ / "legacy") << "other";
+      fs::last_write_time(outbox_ / "legacy", date);
+    }
+    fs::permissions(outbox_ / "legacy", fs::perms::owner_all);
+  }
+  EXPECT_THAT(folder_.complete(now_).value(), ElementsAre("legacy"));
+}
+
 TEST_F(DropFolderTest, LeavesAFileThatChangesBetweenTheLookAndTheMove) {
   drop("late");
   ASSERT_TRUE(folder_.complete(now_));
