@@ -66,6 +66,14 @@ io::HttpHeaders headers_of(const std::vector<Field>& fields) {
   return headers;
 }
 
+io::StreamedBody in_pieces(Buffer bytes) {
+  return {bytes.size(), [rest = bytes](const io::PieceCallback& give) mutable {
+            const Buffer piece = rest.slice(0, std::min(rest.size(), kMostPartBytes));
+            rest = rest.slice(piece.size());
+            give(piece);
+          }};
+}
+
 group::Parcel encode(const Tunnels::Message& message) {
   return {group::kApiChannel, group::encode_pieces(kApiMessage, message)};
 }
@@ -242,12 +250,14 @@ void Tunnels::give_part(const Key& key, Tunnel& tunnel, const Message& message) 
 
 void Tunnels::send_answer(const Key& key, const io::HttpResponse& head, std::optional<io::StreamedBody> body,
                           const std::string& detail, bool is_head) {
+  const bool fits = head.body.size() <= kMostPartBytes;
+  if (!fits) body = in_pieces(head.body);
   send(key, {.kind = Kind::kAnswer,
              .text = detail,
              .headers = fields_of(head.headers.fields),
              .maybe_length = body ? body->bytes + 1 : 0,
              .status = head.status,
-             .bytes = head.body});
+             .bytes = fits ? head.body : Buffer()});
   const auto found = tunnels_.find(key);
   if (found == tunnels_.end()) return;
   if (body && !is_head) {
