@@ -42,6 +42,7 @@ custody::Refusal old_map_refusal();
 custody::Outcome<uint64_t> parse_seq(std::string_view text, std::string_view what);
 /// The same for the value of a `Chain` header.
 custody::Outcome<crypto::Digest> parse_chain(std::string_view text, std::string_view what);
+inline constexpr Duration kDefaultPutWait = 60s;
 /// The `wait` parameter. A longer one than the limit is shortened.
 custody::Outcome<Duration> parse_wait(const io::HttpRequest& request, Duration fallback);
 

@@ -9,7 +9,6 @@ namespace {
 namespace json = boost::json;
 using Code = custody::Refusal::Code;
 
-constexpr Duration kDefaultPutWait = 60s;
 constexpr Duration kProblemLife = 100ms;
 
 /// Refuses any batch once the gateway is displaced, and a new one while its session is infeasible. One that was

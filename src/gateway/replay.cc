@@ -3,7 +3,8 @@
 namespace relaymesh::gateway {
 
 Replay::Replay(Runtime& runtime, io::HttpExchangePtr exchange, std::shared_ptr<uint64_t> kept_by_all)
-    : exchange_(std::move(exchange)),
+    : runtime_(runtime),
+      exchange_(std::move(exchange)),
       kept_by_all_(std::move(kept_by_all)),
       forgets_(exchange_->request().content_length.value_or(0) > kMostBytes),
       timer_(runtime, [this] { serve(); }) {}
@@ -45,6 +46,7 @@ void Replay::serve() {
   const Buffer bytes = flatten(pieces);
   keep(bytes);
   gave_end_ = ended_ && ungiven_.empty();
+  if (gave_end_ && !first_gave_end_at_) first_gave_end_at_ = runtime_.now();
   std::exchange(callback_, nullptr)(io::BodyPart{bytes, gave_end_});
 }
 

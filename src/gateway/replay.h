@@ -25,12 +25,15 @@ class Replay {
   [[nodiscard]] bool can_rewind() const { return !forgets_ || !has_given_; }
   /// Whether the present reader has had all of it.
   [[nodiscard]] bool gave_end() const { return gave_end_; }
+  /// When the first reader had all of it.
+  [[nodiscard]] std::optional<Instant> first_gave_end_at() const { return first_gave_end_at_; }
 
  private:
   void serve();
   void keep(const Buffer& bytes);
   void take(Result<io::BodyPart> part);
 
+  Runtime& runtime_;
   io::HttpExchangePtr exchange_;
   std::shared_ptr<uint64_t> kept_by_all_;
   /// What the present reader has had, unless `forgets_`.
@@ -41,6 +44,7 @@ class Replay {
   bool has_given_ = false;
   bool ended_ = false;
   bool gave_end_ = false;
+  std::optional<Instant> first_gave_end_at_;
   std::optional<Error> error_;
 
   bool fetching_ = false;

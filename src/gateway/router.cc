@@ -1,5 +1,6 @@
 #include "gateway/router.h"
 
+#include "gateway/call.h"
 #include "gateway/replay.h"
 
 namespace relaymesh::gateway {
@@ -21,15 +22,30 @@ bool shows_batch_is_not_held(const io::HttpResponse& head) {
 
 struct Router::Trip {
   Trip(Runtime& runtime, Admitted given, group::ShardId shard, std::shared_ptr<uint64_t> replay_bytes)
-      : request(std::move(given)), shard(shard), body(runtime, request.exchange, std::move(replay_bytes)) {}
+      : request(std::move(given)),
+        shard(shard),
+        began(runtime.now()),
+        body(runtime, request.exchange, std::move(replay_bytes)) {}
 
   /// A fork that was resolved is gone, so a second try would be refused though the first had its effect.
   [[nodiscard]] bool may_repeat() const {
     return request.exchange->request().path.back() != "resolve" || request.exchange->request().method != "POST";
   }
 
+  /// With what is left of its `wait`, which for an upload begins at the end of its body.
+  [[nodiscard]] io::HttpRequest as_of(Instant now) const {
+    io::HttpRequest asked = request.exchange->request();
+    const bool is_upload = asked.method == "PUT";
+    const Duration waited = now - (is_upload ? body.first_gave_end_at().value_or(now) : began);
+    const Duration wait = parse_wait(asked, is_upload ? kDefaultPutWait : 0s).value_or(0s);
+    if (wait > 0s && waited >= kRetryInterval)
+      asked.query["wait"] = fmt::format("{}", to_seconds(std::max<Duration>(wait - waited, 0s)));
+    return asked;
+  }
+
   Admitted request;
   group::ShardId shard;
+  Instant began;
   Replay body;
   /// When it stops looking for an owner.
   Instant deadline;
@@ -118,7 +134,7 @@ void Router::set_out(const TripPtr& trip) {
   const auto take = [this, weak](io::HttpResponse head, std::optional<io::StreamedBody> body) {
     if (const TripPtr going = weak.lock()) on_answer(going, std::move(head), std::move(body));
   };
-  const auto attempt = std::make_shared<io::RelayedExchange>(gateway_.runtime(), trip->request.exchange->request(),
+  const auto attempt = std::make_shared<io::RelayedExchange>(gateway_.runtime(), trip->as_of(gateway_.runtime().now()),
                                                              io::RelayedExchange::Client{read, lifetime_.guard(take)});
   trip->attempt = attempt;
   trip->attempt_began = gateway_.runtime().now();

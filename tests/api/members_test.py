@@ -123,6 +123,17 @@ class MembersTest(MeshTest):
             eventually(lambda: self.a[0].put("x", b"1").status == 200, "it was stored")
             self.assertEqual([batch["id"] for batch in poll.result().json["batches"]], ["x"])
 
+    def test_a_wait_does_not_start_again_with_another_owner(self) -> None:
+        owner, (asked, _) = self.owner_and_others(self.b)
+        eventually(lambda: asked.read(1, wait=0).status == 204, "the inbox was served")
+        with ThreadPoolExecutor() as pool:
+            early = pool.submit(asked.read, 1, wait=4)
+            asked.read(1, wait=3)
+            owner.kill()
+            eventually(lambda: asked.read(1, wait=0).status == 204, "another member served it")
+            asked.read(1, wait=3)
+            self.assertTrue(early.done(), "it outlasted a read that began later and had longer to go")
+
     def test_an_owner_that_was_cut_off_lists_no_batch_that_has_been_collected_since(self) -> None:
         owner, others = self.owner_and_others(self.b)
         eventually(lambda: self.a[0].put("x", b"1").status == 200, "it was stored")
