@@ -194,6 +194,23 @@ TEST_F(Recovery, PendingBatchesOlderThanTheReceiversNamesAreInDoubt) {
   EXPECT_THAT(put("y"), HasReceipt(6));
 }
 
+TEST_F(Recovery, UnlessTheSameRunWentOnToDeliverThem) {
+  beta.options.receipt_retention = 0s;
+  keep_for(alpha, 1s, 1s);
+  keep_for(beta, 1s, 1s);
+  const auto with_pending = backup_with_pending({"p", "q"});
+  connect();
+  put_all({"x", "y"});
+  ASSERT_TRUE(collect(4));
+  time.run_for(5s);
+  restart(alpha, with_pending);
+  connect();
+  EXPECT_FALSE(alpha->fork(kBeta));
+  EXPECT_THAT(put("y"), HasReceipt(4));
+  EXPECT_THAT(put("z"), HasReceipt(5));
+  EXPECT_THAT(inbox(), ElementsAre("z"));
+}
+
 TEST_F(Recovery, AWipedSenderCarriesOnFromTheReceiversOldestName) {
   keep_for(beta, 1s, 1s);
   put_all(numbered("a", 1000));
