@@ -51,7 +51,7 @@ class Receiver : public protocol::StreamSink {
   void tick();
 
  private:
-  [[nodiscard]] bool full() const { return link_ && link_->reader.full(); }
+  [[nodiscard]] bool full() const { return link_ && (link_->reader.full() || link_->tail.lacks_room()); }
   [[nodiscard]] uint64_t awaited() const { return position_ && forked() ? position_->awaited : 0; }
   void on_taken(const Status& taken);
   void settle();

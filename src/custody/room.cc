@@ -149,6 +149,11 @@ bool make_headroom(Context& context) {
   return true;
 }
 
+bool make_room_for_learned_names(Context& context, uint64_t names) {
+  constexpr uint64_t kMostOnFullDisk = 512;
+  return names <= kMostOnFullDisk || make_headroom(context);
+}
+
 void leave_room_for_other_stores(Context& context) {
   // Then a seventh of the disk stays free even if 24 stores retain all that they may.
   constexpr uint64_t kFreeBytesPerRetained = 4;

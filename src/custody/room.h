@@ -15,6 +15,11 @@ Lack make_room(Context& context, Book& book, uint64_t bytes, uint64_t counted = 
 /// For batches that were given room, which other programs may have taken since. Returns whether they may go on.
 bool make_headroom(Context& context);
 
+/// For names that come back from a peer, which would otherwise take what the journal sets aside for collections.
+/// Returns whether they may be written.
+bool make_room_for_learned_names(Context& context, uint64_t names);
+inline constexpr Duration kRoomRetryInterval = 1s;
+
 /// For a store that shares its disk with copies of other machines' stores, which cannot ask it for room.
 void leave_room_for_other_stores(Context& context);
 

@@ -193,6 +193,14 @@ void Sender::reconcile(History theirs, bool is_whole) {
     return stop_at(*fork);
   }
   if (reconciliation.replaces() && book_.shed(link_->theirs->base().seq)) return shed_and_reconcile(is_whole);
+  if (!make_room_for_learned_names(context_, link_->theirs->size())) {
+    stats_.problem =
+        fmt::format("the disk is too full for the names that this gateway must learn from {}", book_.peer());
+    context_.runtime.schedule(context_.runtime.now() + kRoomRetryInterval, link_->lifetime.guard([this, is_whole] {
+      if (!link_->aborted && link_->theirs) reconcile(std::move(*link_->theirs), is_whole);
+    }));
+    return;
+  }
   adopt(reconciliation, {});
 }
 

@@ -109,17 +109,10 @@ Status Tail::check_sent(const Head& head, const Signed& sent) const {
 }
 
 Status Tail::finish_refill(Refill& refill, const Signed& sent) {
-  History& names = refill.names;
+  const History& names = refill.names;
   if (names.head(names.last()) != refill.goal)
     return fail("the names do not lead to what this bank signed as collected");
   RM_TRY(check_sent(refill.goal, sent));
-  // After a checkpoint, or into an empty book, there is nothing to join them to.
-  if (names.base().seq != book_.last() || (book_.last() == 0 && names.archived() > 0)) {
-    book_.replace(std::move(names));
-    book_.collect(book_.last(), context_.clock());
-    book_.expire(book_.last());
-    notary_.renew_epoch();
-  }
   refill.sent = sent;
   copy_names(refill);
   return {};
@@ -128,14 +121,25 @@ Status Tail::finish_refill(Refill& refill, const Signed& sent) {
 // They are proved, so a book that a crash leaves part way is a true one, and the next refill goes on from there.
 void Tail::copy_names(Refill& refill) {
   if (context_.failed()) return;
+  // Their collection covers all that is here, which may be what fills the disk.
+  book_.collect(book_.last(), context_.clock());
+  const uint64_t count = refill.goal.seq - std::max(book_.last(), refill.names.base().seq);
+  refill.lacks_room = !make_room_for_learned_names(context_, count);
+  if (refill.lacks_room) return step_timer_.set_after(kRoomRetryInterval);
+  // After a checkpoint, or into an empty book, there is nothing to join them to.
+  if (refill.names.base().seq > book_.last() || (book_.last() == 0 && refill.names.archived() > 0)) {
+    book_.replace(std::move(refill.names));
+    book_.collect(book_.last(), context_.clock());
+    book_.expire(book_.last());
+    notary_.renew_epoch();
+  }
   const uint64_t after = book_.last();
   const bool has_bytes = book_.expired() < after;
   if (!archiver_.is_behind(book_)) {
-    const History& names = refill.names;
     const uint64_t through = std::min(refill.goal.seq, after + archiver_.slice_entries());
-    while (book_.last() < through) book_.append(names.at(book_.last() + 1).label, nullptr);
+    while (book_.last() < through) book_.append(refill.names.at(book_.last() + 1).label, nullptr);
     for (uint64_t seq = after; seq < through;) {
-      const SignedHead* head = names.head_over(seq + 1);
+      const SignedHead* head = refill.names.head_over(seq + 1);
       if (head == nullptr || head->seq > through) break;
       seq = head->seq;
       book_.add_head(SignedHead(*head));

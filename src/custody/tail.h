@@ -29,6 +29,8 @@ class Tail {
 
   [[nodiscard]] bool empty() const { return chain_.last() == book_.last() && !refill_; }
   [[nodiscard]] bool has_signature() const { return sent_.has_value(); }
+  /// Whether the names of a refill wait for room on the disk.
+  [[nodiscard]] bool lacks_room() const { return refill_ && refill_->lacks_room; }
   /// Whether so many names wait to be archived or copied, or to go, that nothing more may be taken.
   [[nodiscard]] bool crowded() const {
     return step_timer_.armed() || (refill_ && archiver_.is_behind(refill_->names, kMaxSeq));
@@ -45,6 +47,7 @@ class Tail {
     History names;
     /// Once they have, and are being copied into the book.
     std::optional<Signed> sent;
+    bool lacks_room = false;
   };
 
   Status check_sent(const Head& head, const Signed& sent) const;

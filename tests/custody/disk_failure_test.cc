@@ -245,6 +245,58 @@ TEST_F(DiskFailure, AGatewayStartsOnAFullDiskAndItsBankCanMakeRoom) {
   EXPECT_EQ(beta->inbox_stats(kAlpha).collected_seq, 1);
 }
 
+TEST_F(DiskFailure, ALongRefillWaitsForRoomAndDoesNotStopTheStore) {
+  const std::vector<std::string> ids = numbered(std::string(240, 'n'), 5000);
+  put_all({"first"});
+  time.run_for(2s);
+  const SimulatedDisk::Image early = beta.disk.snapshot();
+  put_all(ids);
+  ASSERT_TRUE(collect(5001));
+  time.run_for(2s);
+  for (const bool skips : {false, true}) {
+    if (skips) {
+      // It learns only the last 4,000 names, so the refill skips to a checkpoint.
+      alpha.options.max_names = 5000;
+      restart(alpha, {});
+      connect(20s);
+      ASSERT_GT(alpha->outbox_stats(kBeta).forgotten_seq, 1);
+    }
+    restart(beta, early);
+    ASSERT_TRUE(collect(1));
+    kill(beta);
+    beta.disk.set_capacity(beta.disk.used_bytes() + (1 << 20));
+    ASSERT_TRUE(start(beta));
+    connect(20s);
+    EXPECT_EQ(beta->disk_stats().shortage, std::nullopt);
+    EXPECT_TRUE(collect(1));
+    EXPECT_TRUE(beta->inbox_stats(kAlpha).full);
+
+    beta.disk.set_capacity(1 << 30);
+    time.run_for(20s);
+    EXPECT_FALSE(beta->inbox_stats(kAlpha).full);
+    EXPECT_EQ(beta->find_received(kAlpha, ids[2000]).value().seq, 2002);
+  }
+}
+
+TEST_F(DiskFailure, SoDoTheNamesThatAnOldSenderLearns) {
+  put_all({"first"});
+  const SimulatedDisk::Image early = alpha.disk.snapshot();
+  const std::vector<std::string> ids = numbered(std::string(240, 'n'), 5000);
+  put_all(ids);
+  ASSERT_TRUE(collect(5001));
+  restart(alpha, early);
+  kill(alpha);
+  alpha.disk.set_capacity(alpha.disk.used_bytes() + (1 << 20));
+  ASSERT_TRUE(start(alpha));
+  connect(20s);
+  EXPECT_EQ(alpha->disk_stats().shortage, std::nullopt);
+  EXPECT_THAT(alpha->outbox_stats(kBeta).problem, ::testing::HasSubstr("too full"));
+
+  alpha.disk.set_capacity(1 << 30);
+  time.run_for(20s);
+  EXPECT_THAT(put(ids[0]), HasReceipt(2));
+}
+
 TEST_F(DiskFailure, AFillingDiskRefusesBatchesBeforeAWriteFails) {
   alpha.disk.set_capacity((128 << 20) + 1'000'000);
   time.run_for(2s);
