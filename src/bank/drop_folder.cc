@@ -70,6 +70,15 @@ int64_t time_of_marker(const fs::path& path, const FileStamp& file, const FileSt
   return std::min(marker.changed_ns, std::max(marker.written_ns, is_copy ? 0 : born_ns(marker_of(path))));
 }
 
+/// When the folder's names last changed. `cp -a` and `rsync` set its date back, which shows in the files born since.
+int64_t time_of_last_naming(const fs::path& folder, const FolderStamp& stamp, const std::set<std::string>& names) {
+  const auto is_born_since = [&](const std::string& name) {
+    return born_ns(folder / name) > stamp.written_ns + kClockTickNs;
+  };
+  const bool is_set_back = stamp.changed_ns > stamp.written_ns && std::ranges::any_of(names, is_born_since);
+  return is_set_back ? stamp.changed_ns : stamp.written_ns;
+}
+
 uint64_t place_in(const RenameWatch::Renames& places, const std::string& name) {
   const auto found = places.find(name);
   return found != places.end() ? found->second : 0;
@@ -93,6 +102,7 @@ Result<std::vector<std::string>> DropFolder::complete(Instant now) {
   // Another machine may write without changing a file's size or date, and only the change time then shows it.
   struct statfs system {};
   const bool sees_writes = ::statfs(folder_.c_str(), &system) == 0 && !is_remote(system);
+  const int64_t named_ns = time_of_last_naming(folder_, after, names);
 
   looked_at_ = now;
   std::erase_if(unmarked_, [&](const auto& taken) {
@@ -129,7 +139,7 @@ Result<std::vector<std::string>> DropFolder::complete(Instant now) {
         sighting.is_vouched_for = vouches_for(time_of_marker(path, stamp, *marker, marker_arrival > sighting.arrival),
                                               stamp, sighting.arrival > marker_arrival && sighting.naming == 0);
         // A change after the last one of the folder's names was no move.
-        const bool may_have_moved = marker->changed_ns <= after.written_ns + kClockTickNs;
+        const bool may_have_moved = marker->changed_ns <= named_ns + kClockTickNs;
         const int64_t marker_arrived_ns =
             may_have_moved ? marker->changed_ns
                            : std::min(marker->changed_ns, std::max(marker->written_ns, born_ns(marker_of(path))));

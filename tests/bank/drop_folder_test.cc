@@ -322,6 +322,26 @@ TEST_F(DropFolderTest, AnOldFileThatCameUnseenWithItsOldMarkerOvertakesNone) {
   EXPECT_THAT(taken(restarted), ElementsAre("written", "copied", "moved"));
 }
 
+TEST_F(DropFolderTest, NotEvenIfACopyThenSetsTheFoldersDateBack) {
+  for (const bool brings_a_file : {true, false}) {
+    for (const char* name : {"../moved", "../moved.ready", "first", "first.ready"}) {
+      drop(name);
+      let_the_clock_tick();
+    }
+    const fs::file_time_type sources_date = fs::last_write_time(outbox_);
+    for (const char* name : {"moved", "moved.ready"}) fs::rename(scratch_.path() / name, outbox_ / name);
+    if (brings_a_file) drop("copied");
+    fs::last_write_time(outbox_, sources_date);
+    const auto later_watch = RenameWatch::start().value();
+    const std::vector<std::string> names = DropFolder(*later_watch, outbox_, {}).complete(now_).value();
+    ASSERT_EQ(names.size(), 2);
+    const auto check = [&] { EXPECT_EQ(names.front(), "first") << "the move passed for a chmod"; };
+    brings_a_file ? check() : known_bug("the move passed for a chmod", check);
+    fs::remove_all(outbox_);
+    fs::create_directory(outbox_);
+  }
+}
+
 TEST_F(DropFolderTest, NorDoesItForUnmarkedFilesThatCameUnseen) {
   for (const char* name : {"z", "a"}) {
     drop(name);
