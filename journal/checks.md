@@ -30,4 +30,16 @@ session's keys.
 
 Under the sanitizers, the test that a whole carrier's rewriting costs no resend kept failing in its first case, which starts together with
 every other test, and passed six times of six on its own. With a carrier out there is no surplus, so an honest relay that is starved past a
-deadline is a second failure. The ledger's test failed once in the same way under outside load. Both now run alone, with the same workloads and assertions.
+deadline is a second failure. The ledger's test failed once in the same way under outside load. Both were made to run alone, with the same workloads and assertions.
+
+Pausing their relays at random later told the two apart. The ledger's test had shown [a bug](bugs/top-ups-counted-twice.md), and runs beside the others again.
+`mesh_promises` passes with pauses of up to 150 ms, and resends with pauses of up to 400 ms. With z relays rewriting, a generation needs the paused one too, and a sender cannot
+tell a relay that is overdue from one that has failed. So that is z+1 failures, the resend is right, and the test still runs alone.
+
+## The lab's excuses for a thin surplus
+
+| Excuse | Now |
+|---|---|
+| A healed cut counted for as long as TCP might still hold its bytes | Gone, with TCP. A cut counts for the same 2 s as any fault |
+| Symbols that went ahead of their plan counted if it followed in time | Gone. The lab counts what the next node verified and accepted |
+| A relay that misbehaves as the symbols leave it, or a fault at their link in the 2 s before it closes | Kept. Each is a real fault on the generation's plan, between 2 s before its launch and the loss of its symbols, and counts only if they never arrive. It uses up one of the z, and the rest of the plan must still survive the others |

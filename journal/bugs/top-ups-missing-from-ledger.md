@@ -10,8 +10,8 @@
   that the receiver saw.
 - **Test:** `Metering.CountsTheTopUpsBehindARelayThatStalls`, and `FalseTopUps` for the bounds.
 - **Cost:** One more piece of news from a relay for each 300 ms in which it tops up. A relay that promises top-ups can have them counted
-  on its own links without sending them. A relay that dies loses its last 300 ms of counts. A mix that leaves short is still
-  counted as planned, so on real processes behind a stalling relay the whole ledger is now 2.4% to 2.8% over the links' meters, where it was 0.4% to 0.8%.
+  on its own links without sending them. A relay that dies loses its last 300 ms of counts. A mix that left short was still
+  counted as planned, so on real processes behind a stalling relay the whole ledger was 2.4% to 2.8% over the links' meters, where it had been 0.4% to 0.8%. That is [fixed](top-ups-counted-twice.md).
   Those runs, three of each, disputed no line before the fix either. Only the test on virtual time shows the difference.
 - **Wrong guesses:** Counting the most that could follow each promise would overcharge the bank. Having top-ups name the links that they
   crossed would let a relay speak for those before it, where it can cause nothing, unless each name had a MAC of its own.

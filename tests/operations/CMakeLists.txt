@@ -8,5 +8,3 @@ foreach(name ${names})
   set_tests_properties(operations_${name} PROPERTIES PROCESSORS 2 TIMEOUT 900
     ENVIRONMENT "RELAYMESH=$<TARGET_FILE:relaymesh>;PYTHONPATH=${PROJECT_SOURCE_DIR}/tests/mesh")
 endforeach()
-# The ledger counts planned bytes, so it matches each link's meter only while no relay is starved into missing a deadline.
-set_tests_properties(operations_ledger PROPERTIES RUN_SERIAL TRUE)

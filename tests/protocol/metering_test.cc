@@ -10,7 +10,7 @@ namespace {
 
 /// What the gateways count for each link, against what the link carried.
 struct Metering : ::testing::Test {
-  /// The most that any busy link carried, as a share of its count. `tick` is called every 10 ms.
+  /// What a busy link carried as a share of its count, where that is furthest from 1. `tick` is called every 10 ms.
   double worst_share(const Task& tick) {
     std::map<std::pair<NodeId, NodeId>, double> carried;
     std::map<std::pair<NodeId, NodeId>, double> counted;
@@ -30,10 +30,11 @@ struct Metering : ::testing::Test {
     net.mesh.time.run_for(1s);
     net.mesh.on_send = nullptr;
     count();
-    double worst = 0;
+    double worst = 1;
     for (const auto& [link, bytes] : carried) {
-      if (bytes > 1e6) worst = std::max(worst, bytes / counted[link]);
+      if (bytes > 1e6 && std::abs(bytes / counted[link] - 1) > std::abs(worst - 1)) worst = bytes / counted[link];
     }
+    EXPECT_NE(worst, 1) << "no link was busy";
     return worst;
   }
 
@@ -49,6 +50,24 @@ TEST_F(Metering, CountsTheTopUpsBehindARelayThatStalls) {
   const double share = worst_share([&] {
     if (++ticks % 175 == 50) net.process(relay).pause();
     if (ticks % 175 == 75) net.process(relay).resume();
+  });
+  EXPECT_NEAR(share, 1, 0.02);
+}
+
+/// A mix that leaves without an input can have fewer symbols than planned, which its top-up then makes up.
+TEST_F(Metering, CountsNoSymbolBothAsPlannedAndAsATopUp) {
+  std::vector<NodeId> relays;
+  const protocol::SessionReport report = net.report();
+  for (const planner::PlanLink& link : report.plan.links) {
+    if (link.from == net.session.from) relays.push_back(link.to);
+  }
+  ASSERT_FALSE(relays.empty());
+  size_t ticks = 0;
+  const double share = worst_share([&] {
+    const size_t tick = ticks++ % 100;
+    VirtualNode& relay = net.process(relays[ticks / 100 % relays.size()]);
+    if (tick == 50) relay.pause();
+    if (tick == 75) relay.resume();
   });
   EXPECT_NEAR(share, 1, 0.02);
 }

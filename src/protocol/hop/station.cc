@@ -37,6 +37,11 @@ std::vector<uint16_t> tag_places(const std::vector<std::vector<uint16_t>>& reach
   return places;
 }
 
+size_t bytes_of_each(const coding::Symbols& symbols) {
+  const coding::Geometry& geometry = symbols.geometry;
+  return geometry.symbol_bytes + geometry.coefficient_bytes() + size_t{symbols.tags_per_symbol} * coding::kTagBytes;
+}
+
 }  // namespace
 
 Station::Station(Context& context, const PlanFacts& facts, const wire::Plan& plan,
@@ -323,12 +328,21 @@ void Station::send(Passage& passage, std::vector<coding::Symbols> outputs) {
     Outlet& outlet = outlets_[i];
     outlet.may_ask = true;
     const auto symbols = static_cast<uint8_t>(std::min(outputs[i].count, facts_.source_symbols));
+    const size_t symbol_bytes = bytes_of_each(outputs[i]);
     wire::Frame frame =
         wire::encode(wire::SymbolsFrame{marks, facts_.id, outlet.edge, passage.header, std::move(outputs[i])});
     const size_t bytes = frame.size();
     auto delivery = context_.queues.send_symbols(outlet.neighbour, outlet.flow, std::move(frame));
-    if (is_top_up && delivery->state != wire::Output::kDown) context_.on_top_up(outlet.flow, outlet.neighbour, bytes);
-    if (!is_top_up) passage.departures.push_back({std::move(delivery), symbols});
+    if (!is_top_up) {
+      const auto planned = static_cast<uint8_t>(std::min(outputs_[i].count, facts_.source_symbols));
+      passage.departures.push_back({std::move(delivery), symbols, static_cast<uint8_t>(planned - symbols)});
+    } else if (delivery->state != wire::Output::kDown) {
+      // The sender has already counted all that it planned.
+      uint8_t& short_by = passage.departures[i].short_by;
+      const uint8_t made_up = std::min(short_by, symbols);
+      short_by -= made_up;
+      context_.on_top_up(outlet.flow, outlet.neighbour, bytes - made_up * symbol_bytes);
+    }
   }
 }
 

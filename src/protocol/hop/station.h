@@ -107,6 +107,7 @@ class Station {
   struct Departure {
     std::shared_ptr<const Delivery> delivery;
     uint8_t symbols = 0;
+    uint8_t short_by = 0;  ///< Planned symbols that no frame has yet carried.
   };
   /// One generation's way through this station.
   struct Passage {
