@@ -6,3 +6,4 @@
 - **Fix.** A link is tested under any session that may cross it, also if a later map changes which. Nothing is held against one that none may cross, since nothing could clear it.
 - **Test.** `BarredUplink.*`. The tester's case now gives 1.00.
 - **Cost.** None.
+- **The same mistake** also [kept a session at `422`](other-policy-keeps-422.md).

@@ -348,6 +348,21 @@ TEST(Feasibility, AnIdleSessionChecksEveryRouteIfEachTwoShareACarrier) {
   }
 }
 
+/// It is back so soon that no relay reports it.
+TEST(Feasibility, AReportDoesNotOutliveThePeerThatMadeIt) {
+  DrawnMesh mesh("a-r1 a-r2 a-r3$ r1-b r2-b r3-b$");
+  mesh.run_traffic(3s, 10);
+  mesh.kill(mesh.id["r1"]);
+  mesh.run_traffic(2s, 10);
+  mesh.receiver().node.kill(true);
+  mesh.start(mesh.id["b"]);
+  mesh.run_traffic(3s, 10);
+  mesh.start(mesh.id["r1"]);
+  mesh.run_traffic(5s, 10);
+  EXPECT_THAT(mesh.sender().endpoint->health().failing_links, IsEmpty());
+  EXPECT_TRUE(mesh.plan_uses(mesh.id["r1"]));
+}
+
 /// The other session is to the peer that comes first in the map.
 class BarredUplink : public ::testing::Test {
  protected:

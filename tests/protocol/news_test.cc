@@ -212,6 +212,18 @@ TEST_F(LinkState, ARelayThatDrainsAndRestartsIsWatchedAgain) {
   EXPECT_TRUE(news().is_down(kReporter, kFar));
 }
 
+TEST_F(LinkState, SoIsOneThatRestartsUnseenWithTheNeighbourThatItReported) {
+  const auto held = watch(kReporter);
+  set_link(kReporter, kLeft, false);
+  set_link(kGateway, kLeft, false);
+  run_for(1s);
+  ASSERT_TRUE(news().is_down(kReporter, kLeft));
+  start(kReporter);
+  set_link(kGateway, kLeft, true);
+  run_for(3s);
+  EXPECT_FALSE(news().is_down(kReporter, kLeft));
+}
+
 TEST_F(LinkState, AWatchThatNoOneHoldsEnds) {
   watch(kReporter);
   run_for(2 * wire::kWatchLifetime, 100ms);

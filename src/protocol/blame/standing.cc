@@ -35,17 +35,22 @@ Connectivity connectivity(const planner::PricedGraph& graph, const network::Sess
     return {routes.size(), std::move(routes)};
   }
   const planner::PricedGraph open(graph, closed);
-  Connectivity found{.routes = disjoint_routes(open, query)};
-  // Three routes may share a carrier in each pair, and yet survive any one.
   planner::Budget budget(kStepsForCover);
   planner::CarrierLanes search(open, session.from, session.to, {.budget = &budget});
-  for (found.units = found.routes.size(); found.units < std::min(most, search.most_lanes()); ++found.units) {
+  most = std::min(most, search.most_lanes());
+  std::vector<planner::Stripe> stripes = search.greedy(most).stripes;
+  Connectivity found{stripes.size()};
+  // Three routes may share a carrier in each pair, and yet survive any one.
+  for (; found.units < most; ++found.units) {
     auto cover = search.cover(found.units);
     if (!cover) break;
-    found.routes.clear();
-    for (planner::Stripe& stripe : cover->stripes) found.routes.push_back(std::move(stripe.route));
+    stripes = std::move(cover->stripes);
   }
-  return found;
+  for (planner::Stripe& stripe : stripes) found.routes.push_back(std::move(stripe.route));
+  if (!budget.spent()) return found;
+  // This search is long whenever the cut is broken, but may still succeed where z is large.
+  std::vector<planner::Route> apart = disjoint_routes(open, query);
+  return apart.size() > found.units ? Connectivity{apart.size(), std::move(apart)} : found;
 }
 
 /// Whether some `culprits` units between them have an end of every link.
@@ -215,7 +220,7 @@ Standing assess(const planner::PricedGraph& whole, const Situation& situation, c
   const network::Session& session = situation.session;
   const network::Network& network = whole.network();
   const auto serving = without_retired(whole, session, health.conditions());
-  const auto shortfall_of = [&](const planner::Conditions& failures) {
+  const auto find_anew = [&](const planner::Conditions& failures) {
     Shortfall shortfall = shortfall_in(serving ? *serving : whole, session, failures);
     // Failures that leave z+1 routes may still break a plan that was made for worse ones.
     if (shortfall.exceeds_surplus || shortfall.failures.closed_links.empty()) return shortfall;
@@ -224,6 +229,12 @@ Standing assess(const planner::PricedGraph& whole, const Situation& situation, c
     shortfall.exceeds_surplus = !breaking.empty();
     shortfall.failures.closed_links.merge(breaking);
     return shortfall;
+  };
+  // Once tests have caught up, every kind of evidence gives the same failures.
+  std::vector<std::pair<planner::Conditions, Shortfall>> known;
+  const auto shortfall_of = [&](const planner::Conditions& failures) {
+    const auto found = std::ranges::find(known, failures, &decltype(known)::value_type::first);
+    return found != known.end() ? found->second : known.emplace_back(failures, find_anew(failures)).second;
   };
   const auto exceeds = [&](const planner::Conditions& failures) {
     return failures.closed_links.size() > session.z && shortfall_of(failures).exceeds_surplus;

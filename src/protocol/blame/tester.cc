@@ -166,20 +166,33 @@ void Tester::on_timer() {
   if (!wanted_.empty()) timer_.set_by(next_round_);
 }
 
+std::optional<planner::Route> Tester::route_for(LinkEnds link, NodeId& peer) {
+  const auto reaches_it = [&](const std::optional<planner::Route>& route) {
+    const auto fails = [&](NodeId from, NodeId to) { return to != link.to && health_.is_failing({from, to}); };
+    return route && std::ranges::adjacent_find(*route, fails) == route->end();
+  };
+  auto route = route_through(outlook_, context_.self(), peer, link);
+  const network::Session* own = context_.network().find_session(context_.self(), peer);
+  if (own == nullptr || own->policy.empty() || !context_.network().is_relay(link.to)) return route;
+  std::vector<network::Policy> tried{own->policy};
+  for (const network::Session& other : context_.network().sessions()) {
+    if (reaches_it(route)) break;
+    if (other.from != context_.self() || std::ranges::count(tried, other.policy) > 0) continue;
+    tried.push_back(other.policy);
+    auto better = route_through(outlook_, context_.self(), other.to, link);
+    if (!better || (route && !reaches_it(better))) continue;
+    route = std::move(better);
+    peer = other.to;
+  }
+  return route;
+}
+
 void Tester::send(LinkEnds link, bool can_wait) {
   // While an end says that the link is down, it will also say when it is not.
   const bool is_needed =
       !can_wait || tests_.at(link).explores || (fails_tests(link) && !health_.find(link)->is_reported());
   Test test = tests_.extract(link).mapped();
-  // A later map may have barred the link to the session that found the failure.
-  if (!may_cross(context_.network(), context_.self(), test.peer, std::array{link.from, link.to}))
-    test.peer = peer_that_may_test(context_.network(), context_.self(), link).value_or(test.peer);
-  auto route = is_needed ? route_through(outlook_, context_.self(), test.peer, link) : std::nullopt;
-  // The policy of the session that found the failure must not keep the link from one that wants it.
-  if (!route && !can_wait && wanted_.at(link) != test.peer) {
-    test.peer = wanted_.at(link);
-    route = route_through(outlook_, context_.self(), test.peer, link);
-  }
+  auto route = is_needed ? route_for(link, test.peer) : std::nullopt;
   if (fails_tests(link)) schedule_retest(link, test.peer);
   if (route) launch(link, std::move(*route), test);
 }

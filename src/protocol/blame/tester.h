@@ -54,6 +54,8 @@ class Tester {
   void try_other_links(NodeId end, LinkEnds link, NodeId peer);
   /// Tries up to `count` links that meet the relay from the same side as `link` does.
   void explore(NodeId relay, LinkEnds link, NodeId peer, size_t count);
+  /// Changes `peer` if only another session's policy allows a way to the link that works.
+  std::optional<planner::Route> route_for(LinkEnds link, NodeId& peer);
   void send(LinkEnds link, bool can_wait);
   void launch(LinkEnds link, planner::Route route, Test test);
   void probe(planner::Route route, size_t traced_links, NodeId peer, const Auditor::Listener& listener);

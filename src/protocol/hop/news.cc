@@ -14,6 +14,8 @@ constexpr Duration kRenewAfter = wire::kWatchLifetime * 2 / 5;
 constexpr Duration kFirstRetryGap = 100ms;
 /// A node that has drained says nothing when it is back, unless it is asked.
 constexpr Duration kAskDrainingEvery = 5s;
+/// For a dial and a hold-down. A node that still says that a neighbour is down may have restarted, and tell no one.
+constexpr Duration kTimeToTakeBack = 2s;
 constexpr size_t kWatchesRemembered = 8;
 /// Each needs a search for routes, and a burst's first plans name many nodes at once.
 constexpr int kWatchesAtOnce = 4;
@@ -168,6 +170,11 @@ void NewsTable::retry(Watched& watched) {
 
 void NewsTable::on_back(NodeId node) {
   if (const auto found = watched_.find(node); found != watched_.end()) retry(found->second);
+  for (auto& [reporter, watched] : watched_) {
+    if (watched.owes_news_by || !std::ranges::binary_search(watched.state.down, node)) continue;
+    watched.owes_news_by = context_.now() + kTimeToTakeBack;
+    timer_.set_by(*watched.owes_news_by);
+  }
 }
 
 void NewsTable::on_link_state(const wire::Envelope& envelope) {
@@ -205,6 +212,7 @@ void NewsTable::adopt(NodeId node, Watched& watched, wire::LinkState state) {
   // A node's word counts only against its own links.
   std::erase_if(state.down, [&](NodeId neighbour) { return !context_.network().link_between(node, neighbour); });
   state.draining = state.draining && context_.network().is_relay(node);
+  watched.owes_news_by.reset();
   const wire::LinkState old = std::exchange(watched.state, state);
   for (const NodeId neighbour : state.down) {
     if (!std::ranges::binary_search(old.down, neighbour)) listener_->on_news({node, neighbour, News::Kind::kDown});
@@ -229,6 +237,11 @@ void NewsTable::on_timer() {
     auto& [node, watched] = *entry;
     const Instant lapses = watched.answered.when + wire::kWatchLifetime;
     if (!watched.state.is_empty() && lapses <= now) adopt(node, watched, {});
+    if (watched.owes_news_by && *watched.owes_news_by <= now) {
+      watched.owes_news_by.reset();
+      retry(watched);
+    }
+    if (watched.owes_news_by) timer_.set_by(*watched.owes_news_by);
     const bool is_wanted = !watched.holder.expired() || now < watched.wanted_until;
     if (watched.due <= now && !is_wanted && watched.state.is_empty()) {
       entry = watched_.erase(entry);

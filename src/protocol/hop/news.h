@@ -57,7 +57,7 @@ class NewsTable {
 
   /// The envelope has been admitted, and ends here.
   void on_link_state(const wire::Envelope& envelope);
-  /// A link of this node is back, so the node may have restarted and forgotten its watchers.
+  /// A link or session of this node is back, so the node may have restarted and forgotten its watchers.
   void on_back(NodeId node);
 
  private:
@@ -74,7 +74,8 @@ class NewsTable {
     Instant wanted_until;
     Instant due;
     Duration retry_gap{};
-    std::deque<Sent> watches;  ///< The last few, oldest first.
+    std::optional<Instant> owes_news_by;  ///< A neighbour that it says is down seems to be back.
+    std::deque<Sent> watches;             ///< The last few, oldest first.
     wire::LinkState state;
     Sent answered;                               ///< The watch that `state` came under.
     std::pair<uint64_t, uint64_t> top_ups_told;  ///< The serials of the watch, and of the last word on top-ups.

@@ -3,6 +3,7 @@
 #include <cmath>
 #include <utility>
 
+#include "planner/carrier_lanes.h"
 #include "planner/certifier.h"
 
 namespace relaymesh::protocol {
@@ -11,6 +12,7 @@ namespace {
 /// Stripes that still work are not improved upon more often than this, so a flapping relay causes no storm.
 constexpr Duration kLeastRepairGap = 2s;
 constexpr size_t kMaxAdvisedPlans = 16;
+constexpr int64_t kStepsForCut = 1'000'000;
 /// How much dearer later maps may make advice, beside stripes.
 constexpr double kMostDrift = 1.02;
 /// A session that falls short is dear to assess, and its plan already has every route there is.
@@ -263,6 +265,14 @@ bool PlanBook::review(Instant now) {
 
 tl::expected<planner::Plan, planner::Refusal> PlanBook::working_stripes() const {
   const planner::PricedGraph& graph = outlook_.working(doubt_cost_);
+  // The planner looks for this proof last, after searches that all run to their limits if the cut is broken.
+  if (session_.unit == network::FailureUnit::kCarrier) {
+    planner::Budget budget(kStepsForCut);
+    const planner::SessionGraph allowed(graph, session_.policy);
+    const auto cover =
+        planner::CarrierLanes(*allowed, session_.from, session_.to, {.budget = &budget}).cover(session_.z);
+    if (!cover && cover.error().reason == planner::RefusalReason::kCut) return tl::unexpected(cover.error());
+  }
   if (advice_ && advice_->unreserved) {
     if (auto stripes = planner::plan_stripes(graph, as_reserved(), room())) return stripes;
   }

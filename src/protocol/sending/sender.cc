@@ -301,6 +301,7 @@ void Sender::on_presence() {
 
 void Sender::on_connected() {
   route_check_.on_handshake();
+  session_.services.exchange.news.on_back(session_.peer);
   transmitter_.emplace(session_, caller_, turns_, *source_, [this] { review(context_.now()); });
   source_->on_open(*transmitter_);
   announce_state();

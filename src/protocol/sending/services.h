@@ -13,6 +13,10 @@
 
 namespace relaymesh::protocol {
 
+/// However much fails, re-planning leaves most of the thread to the batches. But a refusal takes several rounds of it,
+/// and cannot wait long for each.
+inline DutyLimit planning_duty() { return {6, 40ms, 150ms}; }
+
 /// What the sessions that one gateway sends share.
 struct Services {
   Exchange& exchange;
@@ -30,8 +34,7 @@ struct Services {
   TokenBucket retries{60, 120};
   /// For sessions that have lost a plan. One dead relay takes many off theirs, and a few of them can look for more.
   TokenBucket surveys{1, 4};
-  /// However much fails, re-planning leaves most of the thread to the batches.
-  DutyLimit planning{6, 40ms};
+  DutyLimit planning = planning_duty();
   Admission admission;
   FramePrice frame_price;
   SpillAllowance spill{options.spill_share};
