@@ -25,3 +25,10 @@ That passed the test, and the same case on real processes. An independent tester
 
 **Left to try.** Put the peer's present time in the signed handshake, and move to that only if the predecessor started before it. Draw the random bits once for a process.
 A bad peer could still set that time, so it needs several that agree.
+
+**Weighed, and not built.** Both of these leave the choice to one of the two processes, so that they cannot both stop.
+
+- The higher one yields if it was cut off and then meets an incarnation that it has never heard of. But nothing proves that this one is alive, so a relay or a peer could
+  name a dead one after any outage, and leave the bank with no gateway.
+- They compare their uptimes, in a challenge and an answer that both sign. That needs no wall clock, but new messages at relays and peers. One of an earlier release that has
+  checked the old process's proof refuses the replacement for good, so it would be safe only once all have upgraded.
