@@ -6,4 +6,5 @@
   Each relay takes in a whole generation before it passes it on, which takes far longer.
 - **Fix.** The silence must also outlast the plan's own worst case for the first generation in flight, as on a full plan. The two cases now bill 1.04 and 1.03.
 - **Test.** `HardTimes.AStandbySessionKeepsToALongSlowRouteThatHasNoFault`.
-- **Cost.** A route that does fail silently is left later by as much as that worst case exceeds the round trip: about 100 ms on the small test network, and more on long, slow routes.
+- **Cost.** A route that does fail silently is left later by as much as that worst case exceeds the round trip. With a relay that drops on those 40 ms links, the longest stall went from 830 to 900 ms at 25 Mbit/s,
+  and from 680 to 780 ms at 1 Gbit/s, in one run each.
