@@ -1,6 +1,7 @@
 #include "base/files.h"
 #include "custody/store_check.h"
 #include "custody/two_banks.h"
+#include "support/known_bug.h"
 
 namespace relaymesh::testing {
 namespace {
@@ -117,6 +118,16 @@ TEST_F(Version1, StartsOnAFullDisk) {
   beta.disk.lose_power();
   restart(beta);
   EXPECT_THAT(inbox(), ElementsAre("collected", "kept"));
+}
+
+TEST_F(Version1, AndItsBankCanCollectToMakeRoom) {
+  kill(beta);
+  beta.disk.restore(load("beta"));
+  beta.disk.set_capacity(beta.disk.used_bytes());
+  ASSERT_TRUE(start(beta));
+  time.run_for(2s);
+  const custody::Outcome<void> collected = collect(12);
+  known_bug("No space", [&] { EXPECT_TRUE(collected) << collected.error().message; });
 }
 
 TEST_F(Version1, PassesTheOfflineCheck) {
