@@ -94,6 +94,8 @@ class GatewayCustody : public Custody {
     reply({});
   }
 
+  bool may_lack_sender(NodeId from) override { return inbox(from).receiver().may_lack_sender(); }
+
   [[nodiscard]] bool knows(NodeId to, std::string_view id) const override {
     const auto found = outboxes_.find(to);
     return found != outboxes_.end() && found->second.knows(id);

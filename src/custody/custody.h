@@ -84,6 +84,8 @@ class Custody {
   /// A gateway cannot tell by itself that a clone has taken its place. So whoever has just been told that there is no
   /// such batch, or nothing newer, calls this in the same turn. It asks the peer, and is refused unless that was true.
   virtual void confirm(NodeId peer, Side side, Reply<void> reply) = 0;
+  /// An idle inbox hears nothing, so this asks its sender, and is true until that has answered. Call it again soon.
+  virtual bool may_lack_sender(NodeId from) = 0;
 
   /// Whether the name is taken, so that submitting it again would add nothing to the spool.
   [[nodiscard]] virtual bool knows(NodeId to, std::string_view id) const = 0;

@@ -12,6 +12,7 @@ constexpr size_t kMostHeadQuestions = 16;
 constexpr size_t kMostCheckedCursors = 16;
 constexpr Duration kLongestKeptForSender = 366 * 24h;
 constexpr int kMarkRepeats = 2;
+constexpr Duration kEchoInterval = 1s;
 /// A part whose sender has gone should not hold its room for ever.
 constexpr Duration kPartLife = 24h;
 
@@ -99,6 +100,13 @@ void Receiver::confirm(Reply<void> reply) {
   challenge();
 }
 
+bool Receiver::may_lack_sender() {
+  if (is_stopped()) return false;
+  const Instant now = context_.runtime.now();
+  if (echoed_at_ < now - kEchoInterval && awaiting_echo_.empty()) confirm([](const Outcome<void>&) {});
+  return echoed_at_ < now - kConfirmationPatience;
+}
+
 void Receiver::challenge() {
   if (awaiting_echo_.empty() || echoed_ < challenges_) return;
   ++challenges_;
@@ -108,6 +116,7 @@ void Receiver::challenge() {
 void Receiver::take_echo(const Echo& echo) {
   if (echo.challenge != challenges_ || link_->position_round == 0) return;
   echoed_ = challenges_;
+  echoed_at_ = context_.runtime.now();
   awaiting_echo_.wake(0, echoed_);
   challenge();
 }

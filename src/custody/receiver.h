@@ -47,6 +47,8 @@ class Receiver : public protocol::StreamSink {
   void note_cursor(const Cursor& cursor);
   /// As `Custody::confirm`.
   void confirm(Reply<void> reply);
+  /// As `Custody::may_lack_sender`.
+  bool may_lack_sender();
   void retry_if_full();
   void tick();
 
@@ -98,6 +100,7 @@ class Receiver : public protocol::StreamSink {
   Waiters awaiting_echo_;
   uint64_t challenges_ = 0;
   uint64_t echoed_ = 0;
+  Instant echoed_at_ = Instant::min();
 
   /// As last signed, with `signing_key_`.
   std::optional<Progress> progress_;

@@ -62,7 +62,7 @@ class Host {
   virtual void on_serving(ShardId shard, const Term& term) = 0;
   /// Closing the store now would cut off a request that cannot be made again. A move that is in no hurry then waits.
   [[nodiscard]] virtual bool is_busy(ShardId shard) const = 0;
-  /// The store takes batches for a peer that is away, which a store that has just opened would not.
+  /// The store takes or lists batches for a peer that is away, which a store that has just opened would not.
   [[nodiscard]] virtual bool has_absent_peer(ShardId shard) const = 0;
   /// This member's relays do not meet the cut condition of one of the shard's sessions.
   [[nodiscard]] virtual bool has_cut_off_peer(ShardId shard) const = 0;

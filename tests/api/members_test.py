@@ -188,5 +188,38 @@ class MembersTest(MeshTest):
         self.assertIn("not served", self.a[0].command("status"))
 
 
+class OneWayTest(MeshTest):
+    def test_a_shard_whose_sender_is_away_is_not_moved_to_even_the_load(self) -> None:
+        network = parallel_paths(2)
+        network.nodes.append(("c", "site", "", "c", 100_000))
+        for relay in ("r1", "r2"):
+            network.connect("c", relay)
+        # The first is so light beside the second that its owner has other shards too.
+        network.sessions = [("a", "b", 0.001, 1), ("c", "b", 1, 1)]
+        lab = self.start(network, "--members", 3)
+        members = [Bank(lab, f"b.{number}", "a") for number in (1, 2, 3)]
+
+        def shards(asked: Bank) -> Any:
+            return asked.curl("GET", "/v1/group").json["shards"]
+
+        def is_whole(asked: Bank) -> bool:
+            return all(shard.get("copies") == 3 for shard in shards(asked))
+
+        eventually(lambda: is_whole(members[0]), "every member had a copy")
+        eventually(lambda: lab.gateway("a.1").put("b", "x", b"1").status == 200, "it was stored")
+        home = next(shard["owner"] for shard in shards(members[0]) if "a" in shard["peers"])
+        others = [place for place, shard in enumerate(shards(members[0]))
+                  if shard["owner"] == home and not shard["peers"]]
+        self.assertTrue(others)
+        asked = members[home % 3]
+        members[home - 1].kill()
+        eventually(lambda: asked.read(2, wait=0).status == 204, "another member had caught up")
+        lab.fault("kill", "a")
+        members[home - 1].start()
+        eventually(lambda: is_whole(asked) and all(shards(asked)[place]["owner"] == home for place in others),
+                   "the other shards moved back")
+        self.assertEqual([batch["id"] for batch in asked.curl("GET", "/v1/inbox").json.get("batches", [])], ["x"])
+
+
 if __name__ == "__main__":
     unittest.main()
