@@ -33,6 +33,8 @@ void Claim::enter(Phase phase) {
 bool Claim::heed(const Status& from_register) {
   context_.register_problem = from_register ? "" : from_register.error().message;
   skips_register_ = !from_register;
+  awaits_register_ = false;
+  enter(phase_);
   if (from_register || is_planned_) return true;
   claimant_.on_lost(from_register.error().message);
   return false;
@@ -60,6 +62,7 @@ void Claim::take_number(Register::Value found, uint64_t least) {
 void Claim::swap_entry(const Entry& entry, Task done) {
   if (skips_register_) return context_.post(lifetime_.guard(std::move(done)));
   Bytes value = encode_fields(entry);
+  awaits_register_ = true;
   context_.shared.swap(key_, in_register_, value,
                        lifetime_.guard([this, value, done = std::move(done)](const Result<bool>& swapped) {
                          if (!heed(swapped.map([](bool) {}))) return;
@@ -135,6 +138,7 @@ void Claim::count_notes() {
 }
 
 void Claim::tick() {
+  if (awaits_register_) return;
   // A whole store may take long to copy. The shard watches that feed.
   if (!is_copying() && context_.now() - entered_ > kLongestPhase) return claimant_.on_lost("too few members answered");
   ask_the_rest();

@@ -62,6 +62,8 @@ class Claim {
   std::string key_;
   bool is_planned_;
   bool skips_register_ = false;
+  /// The register ends each call in its own time.
+  bool awaits_register_ = true;
   Phase phase_ = Phase::kNumbering;
   Instant entered_;
   Register::Value in_register_;

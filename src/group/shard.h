@@ -76,6 +76,8 @@ class Shard final : private Claim::Claimant {
   std::vector<MemberId> order_;
   Term served_;     ///< The last term that this member won.
   Term own_stamp_;  ///< The last that it stamped its own copy with, on disk.
+  /// The last that its owner chose to end, however many claims it takes to follow it.
+  std::optional<Term> ended_by_owner_;
   uint64_t highest_refusal_ = 0;
   Instant last_served_;  ///< By anyone, as far as it has heard.
   Instant next_claim_;

@@ -45,11 +45,13 @@ void Shard::review(const std::vector<MemberId>& order, bool is_calm) {
   if (tenure_ && tenure_->is_serving()) review_term(is_calm || context_.health.is_unlinked);
   if (tenure_ && !tenure_->is_serving() && !claim_ && now - last_served_ > kLongestSuspension) resign();
 
+  if (tenure_ ? tenure_->is_open() && !tenure_->is_serving() : owners != nullptr && owners->has_yielded)
+    ended_by_owner_ = pledge().record.term;
   const bool wants_term = tenure_ ? !tenure_->is_serving() && !tenure_->is_closed() : should_take_over();
   const bool has_quorum =
       is_majority(pledge().record.roster, [&](MemberId voter) { return context_.takes_part(voter); });
   if (!wants_term || !has_quorum || claim_ || now < next_claim_ || has_rival()) return;
-  const bool is_planned = tenure_ ? tenure_->is_open() : owners != nullptr && owners->has_yielded;
+  const bool is_planned = ended_by_owner_ == pledge().record.term;
   claim_ = std::make_unique<Claim>(context_, id_, static_cast<Claimant&>(*this), highest_refusal_, is_planned);
 }
 
@@ -176,6 +178,7 @@ void Shard::review_term(bool is_calm) {
   due_since_.reset();
   context_.host.on_event("shard_handed_on", id_, fmt::format("to member {}", second));
   yielded_ = context_.now();
+  ended_by_owner_ = pledge().record.term;
   tenure_->close();
   on_tenure_changed();
 }

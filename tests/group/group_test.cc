@@ -223,6 +223,25 @@ TEST(PlannedMove, EndsThoughTheRegisterFailsAtAnyMomentOfIt) {
   }
 }
 
+TEST(PlannedMove, AlsoIfTheRegisterHangs) {
+  for (const Duration patience : {1500ms, 1700ms, 3000ms}) {
+    for (Duration into = 0ms; into < 60ms; into += 12ms) {
+      VirtualGroup group{3, 1};
+      ASSERT_TRUE(group.run_until_whole({1, 2, 3}));
+      group.run_traffic(4s);
+      group.register_patience = patience;
+      group.member(group.member(1)->owner(0).value())->drain([] {});
+      group.time.run_for(into);
+      group.register_is_down = true;
+      group.run_traffic(5 * patience);
+      const auto shards = group.member(1)->report().shards;
+      EXPECT_TRUE(std::ranges::all_of(shards, &group::ShardReport::is_served))
+          << patience.count() << " " << into.count();
+      EXPECT_EQ(group.violation, std::nullopt);
+    }
+  }
+}
+
 /// A claim then outlasts the owner's precedence, so both holders want the next term.
 TEST(SlowGroup, LetsOneOfTwoClaimantsFinish) {
   for (uint64_t seed = 1; seed <= 3; ++seed) {

@@ -60,7 +60,7 @@ class VirtualGroup::Process final : public VirtualProcess, group::Network, group
   void call_register(std::function<T()> effect, std::function<void(Result<T>)> done) {
     const auto is_reachable = [this] { return !group_.register_is_down && !group_.isolated_.contains(id_); };
     const auto time_out = [this, done] {
-      schedule(now() + 500ms, [done] { done(fail("the register does not answer")); });
+      schedule(now() + group_.register_patience, [done] { done(fail("the register does not answer")); });
     };
     if (!is_reachable()) return time_out();
     const Duration delay = group_.register_delay + Duration(random().below(5 * group_.most_delay.count()));

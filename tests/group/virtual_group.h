@@ -74,6 +74,8 @@ class VirtualGroup {
   /// Each says that it has met damage, until it is closed.
   std::set<std::pair<group::MemberId, group::ShardId>> failed_stores;
   Duration register_delay = 1ms;
+  /// After which a call to one that is down fails.
+  Duration register_patience = 500ms;
   Duration most_delay = 1ms;
   Duration disk_delay = 2ms;
   /// The first wrong answer.
