@@ -13,6 +13,7 @@ inline constexpr Duration kConfirmationPatience = 5s;
 
 /// What all the stores of one process share.
 struct Commons {
+  std::optional<Sharers> sharers;
   std::vector<Context*> stores;
   std::shared_ptr<BothTotals> totals = std::make_shared<BothTotals>();
   std::shared_ptr<uint64_t> recent_bytes = std::make_shared<uint64_t>();

@@ -372,7 +372,9 @@ class GatewayCustody : public Custody {
 
 }  // namespace
 
-std::shared_ptr<Commons> make_commons() { return std::make_shared<Commons>(); }
+std::shared_ptr<Commons> make_commons(std::optional<Sharers> sharers) {
+  return std::make_shared<Commons>(Commons{.sharers = std::move(sharers)});
+}
 
 Result<std::unique_ptr<Custody>> Custody::open(Runtime& runtime, store::DiskPtr disk, network::MapPtr map,
                                                network::Credentials credentials, Options options) {

@@ -34,7 +34,7 @@ Intake::Intake(Context& context, bool keep, Task on_progress)
 
 Intake::~Intake() {
   context_.commons->unhashed_bytes -= unhashed_bytes_;
-  context_.commons->promised_bytes -= promised_bytes_;
+  expect(0);
 }
 
 void Intake::resume(const Book::Part& part) {
@@ -50,6 +50,7 @@ void Intake::expect(uint64_t bytes) {
   context_.commons->promised_bytes -= promised_bytes_;
   promised_bytes_ = bytes - std::min(bytes, stored_bytes_);
   context_.commons->promised_bytes += promised_bytes_;
+  if (const auto& sharers = context_.commons->sharers) sharers->tell(context_.commons->promised_bytes);
 }
 
 void Intake::add(Buffer bytes) {

@@ -29,6 +29,7 @@ class Intake {
   void end();
 
   [[nodiscard]] uint64_t bytes() const { return bytes_; }
+  [[nodiscard]] uint64_t promised_bytes() const { return promised_bytes_; }
   [[nodiscard]] uint64_t unhashed_bytes() const { return unhashed_bytes_; }
   /// Whether so much waits to be hashed in this gateway that the owner should wait for `on_progress`.
   [[nodiscard]] bool crowded() const;

@@ -96,7 +96,7 @@ class Outbox::Incoming : public Upload {
     RM_TRY(outbox.check_size(submission.id, bytes));
     if (!intake.payload()) return {};
     if (bytes > room.amount()) return outbox.reserve(*this, bytes);
-    if (!make_headroom(outbox.context_)) return refuse_disk_full();
+    if (!make_headroom(outbox.context_, intake.promised_bytes())) return refuse_disk_full();
     return {};
   }
 

@@ -27,12 +27,27 @@ uint64_t sum_over_books(const Context& context, std::optional<Side> side, Amount
   return sum;
 }
 
+/// Whoever it is promised to.
+uint64_t unfilled_room(const Context& context) {
+  uint64_t bytes = context.store->room_bytes();
+  for (const Context* other : context.commons->stores) bytes += other != &context ? other->store->returning_bytes() : 0;
+  return bytes;
+}
+
 /// The bytes of the disk that batches hold or may still take.
 uint64_t capacity(const Context& context) {
-  uint64_t bytes = on_both_sides(context, &Totals::bytes) + sum_over_books(context, {}, &Book::padding) +
-                   context.store->room_bytes();
-  for (const Context* other : context.commons->stores) bytes += other != &context ? other->store->returning_bytes() : 0;
-  return less(bytes, context.commons->promised_bytes);
+  const Commons& commons = *context.commons;
+  const uint64_t held = on_both_sides(context, &Totals::bytes) + sum_over_books(context, {}, &Book::padding);
+  return less(held + unfilled_room(context),
+              commons.promised_bytes + (commons.sharers ? commons.sharers->promised_by_all() : 0));
+}
+
+bool fits_beside_sharers(const Context& context, uint64_t bytes_left) {
+  // The first may go into the reserve, by as much as the others wrote before they heard of it.
+  constexpr uint64_t kOverlapBytes = 64 << 20;
+  if (!context.commons->sharers || bytes_left == 0) return true;
+  const uint64_t ahead = context.commons->sharers->promised_by_seniors();
+  return unfilled_room(context) + (ahead == 0 ? kOverlapBytes : 0) >= ahead + bytes_left;
 }
 
 /// What `capacity` would be if no other program used the disk.
@@ -142,9 +157,12 @@ Lack make_room(Context& context, Book& book, uint64_t bytes, uint64_t counted) {
   }
 }
 
-bool make_headroom(Context& context) {
+bool make_headroom(Context& context, uint64_t bytes_left) {
   while (context.store->is_full()) {
     if (!expire_oldest_copy(std::array{&context})) return false;
+  }
+  while (!fits_beside_sharers(context, bytes_left)) {
+    if (!expire_oldest_copy(context.commons->stores)) return false;
   }
   return true;
 }

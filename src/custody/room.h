@@ -13,7 +13,8 @@ enum class Lack { kNothing, kDisk, kShare };
 Lack make_room(Context& context, Book& book, uint64_t bytes, uint64_t counted = 0);
 
 /// For batches that were given room, which other programs may have taken since. Returns whether they may go on.
-bool make_headroom(Context& context);
+/// On a disk that other machines fill too, the rest of one, `bytes_left`, must fit beside those that go first.
+bool make_headroom(Context& context, uint64_t bytes_left = 0);
 
 /// For names that come back from a peer, which would otherwise take what the journal sets aside for collections.
 /// Returns whether they may be written.

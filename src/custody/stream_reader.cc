@@ -59,7 +59,7 @@ bool StreamReader::may_read() {
     }));
     return false;
   }
-  full_ = batch_bytes_left_ > 0 && !make_headroom(context_);
+  full_ = batch_bytes_left_ > 0 && !make_headroom(context_, batch_bytes_left_);
   return !full_;
 }
 

@@ -83,12 +83,20 @@ void get(Reader& in, const Buffer& whole, T& value) {
   }
 }
 
+/// A type that has extensions specialises this.
+template <typename T>
+struct Extensions {
+  static void write(Writer& /*out*/, const T& /*value*/) {}
+  static void read(Reader& in, T& /*value*/) { skip_extensions(in); }
+};
+
 /// The first byte is `kind`.
 template <typename T>
 std::vector<Buffer> encode_pieces(uint8_t kind, const T& value) {
   PieceWriter out;
   out.fixed(kind);
   put(out, value);
+  Extensions<T>::write(out, value);
   return out.take_pieces();
 }
 
@@ -96,6 +104,7 @@ template <typename T>
 Bytes encode_fields(const T& value) {
   PieceWriter out;
   put(out, value);
+  Extensions<T>::write(out, value);
   return to_bytes(flatten(out.take_pieces()).view());
 }
 
@@ -104,7 +113,7 @@ std::optional<T> decode_fields(const Buffer& bytes) {
   Reader in(bytes.view());
   T value{};
   get(in, bytes, value);
-  skip_extensions(in);
+  Extensions<T>::read(in, value);
   return in.ok() ? std::optional(std::move(value)) : std::nullopt;
 }
 

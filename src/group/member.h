@@ -60,6 +60,10 @@ class Member {
   virtual void set_weights(const std::array<double, kShards>& weights) = 0;
   /// How many of the bank's relays answer it. Once another member has had more for a while, it owns no shard.
   virtual void set_reach(uint64_t relays) = 0;
+  /// The room that its stores have given to batches which have yet to fill it. Their copies take as much.
+  virtual void set_promised(uint64_t bytes) = 0;
+  /// What the other members with a number below `end` have lately said of that.
+  [[nodiscard]] virtual uint64_t promised_below(MemberId end) const = 0;
   /// It only tells the others.
   virtual void set_map_version(uint64_t version) = 0;
   /// Hands every shard on, before a planned stop. `done` comes when this member holds none, or after a few seconds.

@@ -29,6 +29,20 @@ BOOST_DESCRIBE_STRUCT(Applied, (), (topic, feed, shipments, position, is_adopted
 BOOST_DESCRIBE_STRUCT(Broken, (), (topic, feed, holding))
 BOOST_DESCRIBE_STRUCT(Release, (), (topic))
 
+template <>
+struct Extensions<Heartbeat> {
+  static constexpr uint64_t kPromised = 1;
+
+  static void write(Writer& out, const Heartbeat& heartbeat) {
+    write_extension(out, kPromised, [&](Writer& value) { value.varint(heartbeat.promised_bytes); });
+  }
+  static void read(Reader& in, Heartbeat& heartbeat) {
+    read_extensions(in, [&](uint64_t tag, Reader& value) {
+      if (tag == kPromised) heartbeat.promised_bytes = value.varint();
+    });
+  }
+};
+
 namespace {
 
 template <typename Kind>

@@ -80,6 +80,8 @@ struct Heartbeat {
   Health health;
   uint64_t reach = 0;  ///< How many of the bank's relays answer it.
   uint64_t map_version = 0;
+  /// See `Member::set_promised`. It is an extension, and zero from a member of 0.3.1.
+  uint64_t promised_bytes = 0;
 };
 
 /// Every other message is about one term of one shard.
