@@ -204,7 +204,7 @@ Outcome<std::unique_ptr<Upload>> Outbox::begin_upload(Submission submission) {
   RM_TRY(check_size(submission.id, bytes));
   const std::optional<uint64_t> known = seq_of(submission.id);
   if (!known) RM_TRY(check_open());
-  if (!known && !book_.names().fits(arriving_.size() + 1, context_.options.max_names)) {
+  if (!known && !names_fit(context_, book_, arriving_.size() + 1)) {
     return refuse(Code::kSpoolFull, "the spool has no room for more batches to {} until older names are forgotten",
                   book_.peer());
   }

@@ -74,10 +74,12 @@ uint64_t spool_capacity(const Context& context, uint64_t capacity, uint64_t Larg
   return std::clamp(least / 3 * 2, capacity / 2, capacity);
 }
 
-/// Otherwise there is no other session to leave room for.
-bool spool_is_shared(const Context& context) {
-  return sum_over_books(context, Side::kOutbox, [](const Book&) { return 1; }) > 1;
+uint64_t sessions_on(const Context& context, Side side) {
+  return sum_over_books(context, side, [](const Book&) { return 1; });
 }
+
+/// Otherwise there is no other session to leave room for.
+bool spool_is_shared(const Context& context) { return sessions_on(context, Side::kOutbox) > 1; }
 
 /// An inbox takes one batch of any size from each session, which a bad peer need only announce. So a large one of those
 /// does not count against the other sessions.
@@ -93,6 +95,12 @@ uint64_t large_first_batches(const Context& context, const Book& beside) {
     }
   }
   return bytes;
+}
+
+/// Each member of a group hands out the whole of a limit, so shards that move to one may bring more than all of it.
+/// Every session therefore keeps a part that no other can take.
+bool is_within_own_part(const Context& context, Side side, uint64_t amount, uint64_t limit) {
+  return context.commons->sharers && amount <= limit / 5 / std::max<uint64_t>(sessions_on(context, side), 1);
 }
 
 Lack find_lack(const Context& context, const Book& book, uint64_t bytes, uint64_t counted, bool without_retained) {
@@ -115,7 +123,8 @@ Lack find_lack(const Context& context, const Book& book, uint64_t bytes, uint64_
   };
   const uint64_t on_disk = used + padding(book);
   const uint64_t limit = is_inbox ? context.options.inbox_bytes : context.options.spool_bytes;
-  if (!fits(used, total, limit) && !(is_inbox && fits(used, total - large_first_batches(context, book), limit)))
+  if (!fits(used, total, limit) && !(is_inbox && fits(used, total - large_first_batches(context, book), limit)) &&
+      !is_within_own_part(context, book.side(), used + bytes, limit))
     return Lack::kShare;
   if (!is_inbox &&
       !fits(on_disk, total + sum_over_books(context, Side::kOutbox, padding), spool_capacity(context, disk)))
@@ -184,8 +193,13 @@ void leave_room_for_other_stores(Context& context) {
   while (retained() > context.store->room_bytes() / kFreeBytesPerRetained) expire_oldest_copy(std::array{&context});
 }
 
+bool names_fit(const Context& context, const Book& book, uint64_t names) {
+  return book.names().fits(names, context.options.max_names) ||
+         is_within_own_part(context, book.side(), book.names().used() + names, context.options.max_names);
+}
+
 bool make_room_for_inbox_names(Context& context, Book& book, uint64_t names) {
-  while (!book.names().fits(names, context.options.max_names)) {
+  while (!names_fit(context, book, names)) {
     // A sender that loses its disk needs the names, so they go early only into a vault.
     const auto forgets = [&](Book& other) {
       return other.side() == Side::kInbox && context.options.receipt_retention > Duration() && other.forget_oldest(1);

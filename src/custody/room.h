@@ -24,6 +24,9 @@ inline constexpr Duration kRoomRetryInterval = 1s;
 /// For a store that shares its disk with copies of other machines' stores, which cannot ask it for room.
 void leave_room_for_other_stores(Context& context);
 
+/// Beside those that the book has.
+bool names_fit(const Context& context, const Book& book, uint64_t names);
+
 /// An inbox's names only serve recovery and look-ups, so it forgets collected ones early. Returns whether they fit.
 bool make_room_for_inbox_names(Context& context, Book& book, uint64_t names);
 

@@ -52,11 +52,14 @@ class Context {
     if (other == others.end() || other->second.has_hung_up) return nullptr;
     return as_of - other->second.heard <= other->second.patience() ? &other->second.said : nullptr;
   }
+  /// Each hears the other.
+  [[nodiscard]] bool is_in_touch(MemberId member) const {
+    return heard(member) != nullptr && std::ranges::count(heard(member)->heard, self, &Life::member) > 0;
+  }
   /// It has been silent for under half of that time, and hears this one. A second holder that is not prompt is replaced
   /// by a follower.
   [[nodiscard]] bool is_prompt(MemberId member) const {
-    return heard(member) != nullptr && std::ranges::count(heard(member)->heard, self, &Life::member) > 0 &&
-           as_of - others.at(member).heard <= others.at(member).patience() / 2;
+    return is_in_touch(member) && as_of - others.at(member).heard <= others.at(member).patience() / 2;
   }
   /// It is alive, and has caught up.
   [[nodiscard]] bool takes_part(MemberId member) const {

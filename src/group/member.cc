@@ -55,6 +55,13 @@ Result<Directory> changed(Directory directory, MemberId member, const std::optio
   return directory;
 }
 
+std::string stranger_problem(MemberId member) {
+  return fmt::format(
+      "member {} is of another group than this one. Keep the group that `relaymesh group create` made last: stop all "
+      "members of the other, and empty their data_dir",
+      member);
+}
+
 class MemberCore final : public Member {
  public:
   MemberCore(Runtime& runtime, const store::DiskPtr& disk, Pledges pledges, Network& network, Register& shared,
@@ -77,7 +84,10 @@ class MemberCore final : public Member {
   void on_message(MemberId from, const Buffer& bytes) override {
     std::optional<Message> message = parse_message(bytes);
     if (!message || from == context_.self) return;
-    if (auto* heartbeat = std::get_if<Heartbeat>(&*message)) return on_heartbeat(from, std::move(*heartbeat));
+    auto* heartbeat = std::get_if<Heartbeat>(&*message);
+    if (heartbeat != nullptr) note_group_of(from, heartbeat->directory);
+    if (strangers_.contains(from)) return;
+    if (heartbeat != nullptr) return on_heartbeat(from, std::move(*heartbeat));
     // One that was taken for dead is back only with a heartbeat, since what is known of its copies is out of date.
     if (context_.heard(from) != nullptr) hear(context_.others.at(from));
     if (state_ != State::kTakingPart) return;
@@ -144,7 +154,9 @@ class MemberCore final : public Member {
   }
 
   [[nodiscard]] std::optional<MemberId> owner(ShardId shard) const override {
-    return state_ == State::kTakingPart ? shards_[shard]->owner() : heard_owner(shard);
+    const std::optional<MemberId> owner = state_ == State::kTakingPart ? shards_[shard]->owner() : heard_owner(shard);
+    // No request would reach one that is heard, but does not hear this member.
+    return owner && (*owner == context_.self || context_.is_in_touch(*owner)) ? owner : std::nullopt;
   }
   [[nodiscard]] bool serves_in_touch(ShardId shard) const override { return shards_[shard]->serves_in_touch(); }
   void confirm_owner(ShardId shard, std::function<void(bool)> done) override {
@@ -200,6 +212,7 @@ class MemberCore final : public Member {
   }
 
   void adopt(const Directory& heard) {
+    if (directory().is_of_another_group(heard)) return;
     Directory both = merged(directory(), heard);
     if (both == directory()) return;
     context_.book.pledges.directory = std::move(both);
@@ -235,6 +248,13 @@ class MemberCore final : public Member {
     const Duration gap = now - std::exchange(other.heard, now);
     // A longer one was an outage, which says nothing of how busy it is.
     if (!other.has_hung_up && gap < 2 * kMostPatience) other.longest_gap = std::max(other.longest_gap, gap);
+  }
+
+  /// An earlier group's terms would outrank a new one's, and its copies would replace the founder's.
+  void note_group_of(MemberId member, const Directory& theirs) {
+    if (!directory().is_of_another_group(theirs)) return void(strangers_.erase(member));
+    if (!strangers_.insert(member).second) return;
+    context_.host.on_event("member_call_failed", std::nullopt, stranger_problem(member));
   }
 
   void on_heartbeat(MemberId from, Heartbeat heartbeat) {
@@ -342,7 +362,11 @@ class MemberCore final : public Member {
 
   void try_to_catch_up() {
     const Status caught_up = catch_up(context_, boot_);
-    if (!caught_up) return void(waits_for_ = caught_up.error().message);
+    if (!caught_up) {
+      waits_for_ = caught_up.error().message;
+      if (!strangers_.empty()) waits_for_ += ", but " + stranger_problem(*strangers_.begin());
+      return;
+    }
     state_ = State::kSavingWhatItHeard;
     context_.book.save([this] {
       if (state_ == State::kFailed) return;
@@ -379,6 +403,7 @@ class MemberCore final : public Member {
   std::array<double, kShards> weights_{};
   Placement placement_;
   std::vector<Listing> reachable_;
+  Members strangers_;
   std::array<std::optional<MemberId>, kShards> owners_;
   std::optional<std::pair<Instant, Task>> drained_;
   Timer tick_timer_;
@@ -418,6 +443,7 @@ store::DiskPtr Member::first_store(const store::DiskPtr& disk, ShardId shard) {
 }
 
 Status Member::found(const store::DiskPtr& disk, MemberId self, Directory directory, Random& random) {
+  listing_of(directory, 0) = {0, to_hex(random.array<16>()), true, 1};
   Pledges pledges{self, std::move(directory)};
   RM_ASSIGN(const std::vector<std::string> names, disk->list());
   if (std::ranges::count(names, kPledgesName) > 0) return fail("{} is already a member's", disk->path_of(kPledgesName));

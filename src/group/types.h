@@ -72,6 +72,15 @@ struct Directory {
     }
     return all;
   }
+  /// Tells one group of a bank from another. It is the address of a removed member zero, so that a member of 0.3.1
+  /// keeps it too. Empty for a group that such a member founded.
+  [[nodiscard]] std::string_view identity() const {
+    return !listings.empty() && listings.front().member == 0 ? listings.front().address : std::string_view();
+  }
+  /// One that is empty may join any group.
+  [[nodiscard]] bool is_of_another_group(const Directory& other) const {
+    return !listings.empty() && !other.listings.empty() && identity() != other.identity();
+  }
   auto operator<=>(const Directory&) const = default;
 };
 

@@ -242,6 +242,49 @@ TEST(PlannedMove, AlsoIfTheRegisterHangs) {
   }
 }
 
+TEST(NewGroup, IsNotTakenOverByTheDisksOfAnEarlierOne) {
+  VirtualGroup earlier{3, 1};
+  ASSERT_TRUE(earlier.run_until_whole({1, 2, 3}));
+  earlier.run_traffic(4s);
+  for (const MemberId id : {2, 3}) earlier.kill(id);
+
+  VirtualGroup group{3, 4};
+  for (const MemberId id : {2, 3}) {
+    group.kill(id);
+    group.disk(id).restore(earlier.disk(id).snapshot());
+  }
+  group.run_traffic(1s);
+  ASSERT_GT(group.confirmed(0), 0);
+  for (const MemberId id : {2, 3}) group.start(id);
+  group.run_traffic(10s);
+  EXPECT_EQ(group.violation, std::nullopt);
+  EXPECT_EQ(group.member(1)->owner(0), 1);
+  EXPECT_THAT(group.member(2)->report().waits_for, HasSubstr("member 1 is of another group"));
+
+  for (const MemberId id : {2, 3}) {
+    group.kill(id);
+    group.disk(id).restore({});
+  }
+  for (const MemberId id : {2, 3}) group.start(id);
+  EXPECT_TRUE(group.run_until_whole({1, 2, 3}));
+  group.run_traffic(1s);
+  EXPECT_EQ(group.violation, std::nullopt);
+}
+
+TEST(UnheardMember, NamesNoOwnerThatARequestWouldNotReach) {
+  VirtualGroup group{3, 1};
+  ASSERT_TRUE(group.run_until_whole({1, 2, 3}));
+  for (const MemberId other : {2, 3}) group.cut(1, other, true);
+  group.run_traffic(10s);
+  for (group::ShardId shard = 0; shard < group::kShards; ++shard) {
+    EXPECT_TRUE(group.member(2)->owner(shard));
+    EXPECT_EQ(group.member(1)->owner(shard), std::nullopt);
+  }
+  for (const MemberId other : {2, 3}) group.cut(1, other, false);
+  group.run_traffic(1s);
+  EXPECT_TRUE(group.member(1)->owner(0));
+}
+
 /// A claim then outlasts the owner's precedence, so both holders want the next term.
 TEST(SlowGroup, LetsOneOfTwoClaimantsFinish) {
   for (uint64_t seed = 1; seed <= 3; ++seed) {
