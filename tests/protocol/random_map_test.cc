@@ -27,7 +27,7 @@ class Trial {
   }
 
   /// Each `variant` has the same map and faults, and another seed for the mesh. Returns the state that was judged.
-  SessionState run(uint64_t variant = 0) {
+  SessionState run(uint64_t variant = 0, Duration for_mixed_lies = 17s) {
     StreamMesh mesh(network_, session_, {}, random_.next() + variant);
     trickle(mesh, 1s);
     retire(mesh);
@@ -53,7 +53,7 @@ class Trial {
     const auto is_settled = [&] {
       return mesh.delivered_bytes == mesh.offered_bytes || mesh.report().state == SessionState::kInfeasible;
     };
-    if (lies_.size() > 1) mesh.mesh.time.run_until(is_settled, 17s);
+    if (lies_.size() > 1) mesh.mesh.time.run_until(is_settled, for_mixed_lies);
     const SessionState judged = mesh.report().state;
     judge(mesh, dead);
 
@@ -252,11 +252,16 @@ TEST(RareMap, RoutesThatShareCarriersHideNoBrokenCut) { Trial(3354).run(); }
 
 TEST(RareMap, ResendsDoNotStayBackedOffAfterTheRepair) { Trial(2281).run(); }
 
-/// About one variant in seven fails, as 5 does. Any change to the protocol's timing picks others, so it seeks one.
+/// The peer is heard only through flippers, so it seems to come and go. One variant in six was never refused.
 TEST(RareMap, RelaysThatPassSomeTestsDoNotPutOffARefusal) {
+  for (uint64_t variant = 5; variant < 15; ++variant) Trial(2281).run(variant);
+}
+
+/// Any change to the protocol's timing picks other variants, so it seeks one.
+TEST(RareMap, NorDoTheyPutItOffBeyondSixSeconds) {
   known_bug("no route, but degraded", [] {
     for (uint64_t variant = 5; variant < 65; ++variant) {
-      if (Trial(2281).run(variant) == SessionState::kDegraded) return;
+      if (Trial(2281).run(variant, 0s) == SessionState::kDegraded) return;
     }
   });
 }

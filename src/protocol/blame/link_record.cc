@@ -91,7 +91,7 @@ bool LinkRecord::on_answer(Instant sent, Instant now) {
 
 std::vector<Spell> LinkRecord::proved(bool is_congested) const {
   std::vector<Spell> spells;
-  if (!fails_tests_) return spells;
+  if (!fails_tests_ || (!proof_ && failed_ < must_fail_after_)) return spells;
   if (witnessed_) spells.push_back(*witnessed_);
   if (failing_) {
     const bool may_be_slow = is_congested || may_be_starved(failing_->last);
@@ -158,6 +158,12 @@ bool LinkRecord::on_bank_heard(Instant now) {
 
 void LinkRecord::excuse(Instant now) {
   if (is_proved_wrong()) return;
+  // It failed while the bank was heard, and its sending end says that the bank has gone on acknowledging. So the bank
+  // may only have been out of reach. The proof stands if the link still fails.
+  if (fails_tests_ && unacknowledged_tests_ == 0 && failing_ && failing_->first != Instant::max()) {
+    must_fail_after_ = now + kReturnTime;
+    return;
+  }
   fails_tests_ = false;
   strikes_ = 0;
   probation_until_ = {};

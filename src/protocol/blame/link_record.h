@@ -116,6 +116,7 @@ class LinkRecord {
   Instant found_silent_since_ = Instant::max();
   std::optional<Instant> awaits_bank_since_;
   Instant excused_until_;
+  Instant must_fail_after_;
   /// Of tests that it failed in any way, and of those whose cause one of its ends saw. Where the bank may be the
   /// cause, a spell begins when that is next heard.
   std::optional<Spell> failing_;
