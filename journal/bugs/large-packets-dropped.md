@@ -7,7 +7,8 @@
 - **Fix.** If datagrams of the safe size vanish too, the link falls back to 576 bytes, which every IPv4 host must take. The session then delivers.
 - **Test.** `Connection.GoesOnWhenEvenSafeDatagramsSilentlyVanish`.
 - **Cost.** Headers are 7% of such packets, and not 3%. A relay that drops all data puts its links there too, until the next search for a larger size.
-- **Not built.** Padding the handshake, as QUIC does, would keep down a link that cannot carry even that. But two such datagrams take as long at 10 kbit/s as a dial
-  may.
-- **Still open.** 576 bytes is what every IPv4 host must reassemble, but a link may carry as few as 68 (RFC 791), and these packets may not be fragmented. At 552 the session delivers
-  nothing, and goes between `infeasible` and `peer_down`. `Feasibility.PathsThatCarryOnlyTinyPacketsDeliverOrStayRefused` is expected to fail.
+- **Second fix.** A link may carry less than 576 bytes (RFC 791), and at 552 the session delivered nothing, and went between `infeasible` and `peer_down`. A link now falls back once more, to a packet
+  of 256 bytes. Greetings are padded to that size, so a path that carries less gets no link and stays refused. Holes that have waited 3 s are asked for 20 at a time, so that the request fits too.
+  `Feasibility.PathsThatCarryOnlyTinyPacketsDeliverOrStayRefused` fails without this, and `Connection.GoesOnOverAnyPathThatCarriesAGreeting` ties the two sizes together.
+  It costs about 75 bytes for each greeting, and headers are 16% of such packets. It was run over virtual packets only.
+- **Not built.** Padding the handshake to 576 bytes. Two such datagrams take as long at 10 kbit/s as a dial may.

@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 #include <gtest/gtest.h>
 
+#include "io/links/core/handshake.h"
 #include "links/two_ends.h"
 
 namespace relaymesh::io {
@@ -207,6 +208,21 @@ TEST(Connection, GoesOnWhenEvenSafeDatagramsSilentlyVanish) {
     EXPECT_TRUE(link.drain(200ms));
     link.ways[0].mtu = 1500;
     link.run(10s, 5);
+    EXPECT_EQ(link.end(0).mtu().datagram_bytes(), 1472);
+  }
+}
+
+TEST(Connection, GoesOnOverAnyPathThatCarriesAGreeting) {
+  const size_t greeting_bytes = Handshake{.step = Handshake::Step::kHello}.encode({}).bytes.size();
+  for (const size_t mtu : {greeting_bytes + kIpv4UdpBytes, size_t{552}}) {
+    TwoEnds link(200);
+    link.run(500ms, 5);
+    link.ways[0].mtu = link.ways[1].mtu = mtu;
+    link.ways[0].loss = 0.02;
+    link.run(5s, 5);
+    EXPECT_TRUE(link.drain()) << mtu;
+    link.ways[0].mtu = link.ways[1].mtu = 1500;
+    link.run(20s, 5);
     EXPECT_EQ(link.end(0).mtu().datagram_bytes(), 1472);
   }
 }

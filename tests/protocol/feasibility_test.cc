@@ -4,7 +4,6 @@
 
 #include "protocol/blame/health.h"
 #include "protocol/drawn_network.h"
-#include "support/known_bug.h"
 
 namespace relaymesh::testing {
 namespace {
@@ -348,6 +347,23 @@ TEST(Feasibility, AnIdleSessionChecksEveryRouteIfEachTwoShareACarrier) {
   }
 }
 
+/// The way into r7 is open for all that tests know, and its only failing input comes from the other closed relay.
+TEST(Feasibility, ARelayThatStopsBesideDeadOnesHidesNoBrokenCut) {
+  const DrawnNetwork id("a-r6 r6-r5 r5-b a-r8$ r8-r7$ r7-r6 r7>r5$ a-r3$ r3-r4$ r4-r6 r4-r8 a-r1$ r1-b$ a-r2$ r2-b$");
+  for (uint64_t seed = 1; seed <= 3; ++seed) {
+    StreamMesh mesh(id.network(), id.session(), {}, seed);
+    trickle(mesh, 2s);
+    mesh.process(id["r4"]).pause();
+    mesh.kill(id["r7"]);
+    trickle(mesh, 6s);
+    mesh.begin_draining(id["r6"]);
+    trickle(mesh, 600ms);
+    for (const char* relay : {"r6", "r2"}) mesh.kill(id[relay]);
+    trickle(mesh, 3s);
+    EXPECT_EQ(mesh.report().state, SessionState::kInfeasible) << seed;
+  }
+}
+
 /// It is back so soon that no relay reports it.
 TEST(Feasibility, AReportDoesNotOutliveThePeerThatMadeIt) {
   DrawnMesh mesh("a-r1 a-r2 a-r3$ r1-b r2-b r3-b$");
@@ -415,8 +431,8 @@ TEST(Feasibility, PathsThatCarryOnlyTinyPacketsDeliverOrStayRefused) {
     mesh.mesh.time.run_for(40s);
     return mesh.report().state == SessionState::kInfeasible && mesh.sender().states.empty();
   };
-  EXPECT_TRUE(is_settled_at(576));
-  known_bug("it does neither", [&] { EXPECT_TRUE(is_settled_at(552)) << "it does neither"; });
+  // A smaller one carries no greeting.
+  for (const size_t mtu : {576, 552, 296, 256}) EXPECT_TRUE(is_settled_at(mtu)) << mtu;
 }
 
 }  // namespace

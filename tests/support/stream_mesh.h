@@ -68,6 +68,10 @@ class StreamMesh {
 
   void misbehave(NodeId relay, std::optional<adversary::Misbehaviour> misbehaviour);
   void kill(NodeId node);
+  /// As SIGTERM begins to.
+  void begin_draining(NodeId relay) {
+    relays_.at(relay).core->drain([] {});
+  }
   /// Any process that the node has lives on as a clone.
   void start(NodeId node);
   /// Every process that lives gets the changed map at once, with no new advice.

@@ -119,11 +119,12 @@ void Tester::begin_round() {
   // or some that no test can reach would keep the places for ever.
   std::erase_if(last_turns_, [&](const auto& entry) { return !wanted_.contains(entry.first); });
   std::vector<std::tuple<bool, Instant, Instant, LinkEnds>> links;
+  const auto may_be_unreachable = [&](LinkEnds link) { return !fails_tests(link) && is_closed(link.from); };
   std::set<NodeId> entered;
   for (const auto& [link, peer] : wanted_) {
     const LinkRecord* record = health_.find(link);
     if (record == nullptr || !(is_whole || record->is_reported() || record->unacknowledged_tests() > 0)) continue;
-    entered.insert(link.to);
+    if (!may_be_unreachable(link)) entered.insert(link.to);
     const bool is_fresh = record->fails_tests() && context_.now() < record->failed() + 2 * kLeastGap;
     links.emplace_back(!is_fresh, is_fresh ? Instant() : last_turns_[link], record->failing_since(), link);
   }
@@ -133,7 +134,7 @@ void Tester::begin_round() {
   for (const auto& [is_stale, last_turn, since, link] : links) {
     // A link out of a dead relay cannot be reached, and a few into it are enough to show that it is. With none
     // into it under test, only those out of it can clear it.
-    if (!fails_tests(link) && is_closed(link.from) && entered.contains(link.from)) continue;
+    if (may_be_unreachable(link) && entered.contains(link.from)) continue;
     if (is_closed(link.to) && ++tests_into[link.to] > health_.most_bad() + 2) continue;
     last_turns_[link] = context_.now();
     if (!is_urgent_ && was_probed_lately(link)) continue;

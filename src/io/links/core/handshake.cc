@@ -11,7 +11,7 @@ constexpr size_t kSignatureBytes = std::tuple_size_v<crypto::Signature>;
 constexpr uint64_t kLeastBytes = 16 * 1024;
 constexpr uint64_t kMostBytes = 192 << 20;
 
-enum class Field : uint8_t { kSuccession = 1, kLink = 2 };
+enum class Field : uint8_t { kSuccession = 1, kLink = 2, kPadding = 127 };
 
 crypto::ShortMac mac_of(ByteView bytes, const crypto::Key& pair_secret) {
   return crypto::short_mac(crypto::derive_key(pair_secret, "relaymesh link handshake 1"), bytes);
@@ -38,6 +38,10 @@ Datagrams Handshake::encode(const crypto::Key& pair_secret) const {
   if (is_signed()) out.raw(signature);
   if (succession) write_extension(out, Field::kSuccession, [&](Writer& value) { value.raw(*succession); });
   if (link) write_extension(out, Field::kLink, [&](Writer& value) { value.fixed(*link); });
+  if (const size_t size = out.view().size() + 2 + kMacBytes; greets() && size < kLeastDatagramBytes + 2) {
+    const Bytes padding(kLeastDatagramBytes - std::min(size, kLeastDatagramBytes));
+    write_extension(out, Field::kPadding, [&](Writer& value) { value.raw(padding); });
+  }
   const crypto::ShortMac mac = mac_of(out.view(), pair_secret);
   return Datagrams::one(Buffer::copy_of(out.raw(mac).view()));
 }

@@ -14,7 +14,11 @@ namespace relaymesh::io {
 
 /// Any path is taken to carry this much.
 inline constexpr size_t kSafeDatagramBytes = 1200;
+/// A link falls back to this at the worst. Greetings are padded to it, so a path that carries less gets no link.
+inline constexpr size_t kLeastDatagramBytes = 228;
 inline constexpr size_t kMostHolesInAnAck = 128;
+/// So many fit the least datagram.
+inline constexpr size_t kMostHolesInASmallAck = 20;
 
 /// The low three bits of a datagram's first byte. The odd values are kinds, and the even ones are data with flags.
 inline constexpr uint8_t kKindBits = 7;

@@ -7,8 +7,9 @@ namespace {
 constexpr int kTestsToFallBack = 4;
 constexpr Duration kTrustAfterTest = 1s;
 constexpr size_t kDatagramsInATest = 3;
-constexpr std::array<size_t, 8> kUsualMtus = {1280, 1360, 1400, 1420, 1450, 1492, 1500, 9000};
-constexpr size_t kLeastMtu = 576;
+constexpr std::array<size_t, 10> kUsualMtus = {508, 576, 1280, 1360, 1400, 1420, 1450, 1492, 1500, 9000};
+/// What every IPv4 host must take.
+constexpr size_t kSmallMtu = 576;
 constexpr Duration kFirstSearchGap = 250ms;
 constexpr Duration kLongestSearchGap = 60s;
 constexpr Duration kUnsegmentedFor = 10min;
@@ -21,12 +22,12 @@ PathMtu::PathMtu(size_t interface_mtu, size_t ip_udp_bytes) : ip_udp_bytes_(ip_u
 
 void PathMtu::set_interface_mtu(size_t mtu) {
   const bool trusted = size_ == ceiling_;
-  ceiling_ = std::min(std::max(mtu, kLeastMtu) - ip_udp_bytes_, kMaxDatagramBytes);
+  ceiling_ = std::min(std::max(mtu, kLeastDatagramBytes + ip_udp_bytes_) - ip_udp_bytes_, kMaxDatagramBytes);
   size_ = trusted ? ceiling_ : std::min(size_, ceiling_);
 }
 
 void PathMtu::on_lost_twice(size_t bytes, Instant now) {
-  if (bytes > kLeastMtu - ip_udp_bytes_ && bytes <= size_ && now >= trusted_until_)
+  if (bytes > kLeastDatagramBytes && bytes <= size_ && now >= trusted_until_)
     doubted_size_ = std::max(doubted_size_, bytes);
 }
 
@@ -39,7 +40,8 @@ void PathMtu::on_acknowledged(size_t largest, Duration timeout, Instant now) {
     if (++failed_tests_ < kTestsToFallBack) return;
     failed_size_ = doubted_size_;
     suspect_until_ = now + kUnsegmentedFor;
-    size_ = doubted_size_ > safe_bytes() ? safe_bytes() : kLeastMtu - ip_udp_bytes_;
+    const size_t small = kSmallMtu - ip_udp_bytes_;
+    size_ = doubted_size_ > safe_bytes() ? safe_bytes() : doubted_size_ > small ? small : kLeastDatagramBytes;
     search_gap_ = kFirstSearchGap;
     search(now);
   }

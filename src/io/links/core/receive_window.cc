@@ -4,6 +4,7 @@ namespace relaymesh::io {
 namespace {
 
 constexpr size_t kMostHoles = 16 * 1024;
+constexpr Duration kLongUnanswered = 3s;
 /// A piece that waits takes at least this much of the window, so tiny ones cannot take more memory than full ones.
 constexpr size_t kLeastPieceBytes = 512;
 /// Past this, bytes wait in the pieces that they came in. Cut up, they could be millions of tiny frames.
@@ -93,8 +94,11 @@ std::vector<Range> ReceiveWindow::ask(Instant now, const RoundTrip& round_trip) 
   std::vector<Range> asked;
   if (ask_at() > now) return asked;
   ask_at_ = Instant::max();
+  size_t most = kMostHolesInAnAck;
   for (auto& [begin, hole] : holes_) {
-    if (hole.due <= now && asked.size() < kMostHolesInAnAck) {
+    // A request that goes unanswered for long may be too large for the path.
+    if (hole.due <= now && now - hole.since > kLongUnanswered) most = kMostHolesInASmallAck;
+    if (hole.due <= now && asked.size() < most) {
       asked.push_back({begin, hole.end});
       // Twice at once, in case one request is lost. Then often, once the repair is overdue.
       const Duration often = std::max({kSecondAskAfter, round_trip.smoothed() / 8, (now - hole.since) / 16});
