@@ -166,3 +166,7 @@ Four checks were widened after they failed. Two are strict again, since later wo
 | `progress` | Over 60 s to recover, with a small spool or inbox | 60 s always, and still no 30 s without a batch. All of 1,300 `tight` runs pass |
 | `surplus` | One generation in a run that the wiretap proves short by chance | The same. Two mixers cannot see each other's weights, so in any finite field they sometimes lose a rank between them. No relay can remove that chance |
 | `containment` | Two top-ups after a frame that promised them | Two at most, and a mixer sends no more frames of a generation on a link than have reached it. They carry only symbols that the first frame lacked, and every tag and quota is still checked. Without them a late input [thins the cut](top-ups.md) |
+
+The strict `progress` can fail a sound run, as it did seed 2600044. That had 9.9 MB to pass through a spool of 400 kB after the calm, and all but two batches were collected at 60 s.
+The simulated reader slept for 21 s of those, and collects after only one read in three. A refused writer waits up to 1.5 s. In a run of nearly the same course, a collection reached
+the sender in 0.09 s at the median and 0.76 s at most. So the time was the banks', and the check is left as it is.
