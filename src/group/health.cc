@@ -19,8 +19,12 @@ constexpr Duration kLongestTimeCramped = 5s;
 
 }  // namespace
 
-HealthWatch::HealthWatch(Runtime& runtime, store::DiskPtr disk)
-    : runtime_(runtime), disk_(std::move(disk)), space_timer_(runtime, [this] { measure_space(); }) {
+HealthWatch::HealthWatch(Runtime& runtime, store::DiskPtr disk, bool was_full)
+    : runtime_(runtime),
+      disk_(std::move(disk)),
+      is_full_(was_full),
+      space_timer_(runtime, [this] { measure_space(); }) {
+  if (was_full) judge_space(disk_->free_bytes().value_or(0));
   space_timer_.set_after(kSpaceInterval);
 }
 

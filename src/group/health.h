@@ -13,7 +13,8 @@ namespace relaymesh::group {
 /// through it as its runtime, so that it sees a disk job that does not end.
 class HealthWatch final : public Runtime {
  public:
-  HealthWatch(Runtime& runtime, store::DiskPtr disk);
+  /// Blocks if it `was_full`, to see whether it still is.
+  HealthWatch(Runtime& runtime, store::DiskPtr disk, bool was_full);
 
   void set_linked(bool is_linked);
   /// The bytes in the shards that this member has copies of, and in the others.

@@ -66,7 +66,7 @@ class MemberCore final : public Member {
  public:
   MemberCore(Runtime& runtime, const store::DiskPtr& disk, Pledges pledges, Network& network, Register& shared,
              Host& host, Origin origin)
-      : watch_(runtime, disk),
+      : watch_(runtime, disk, pledges.has_given_up_its_copies()),
         context_(
             watch_, disk, std::move(pledges), network, shared, host,
             [this](const Error& error) { context_.post([this, error] { fail_for_good(error); }); },

@@ -20,6 +20,10 @@ struct Pledges {
 
   /// It has never caught up, or has lost its disk since.
   [[nodiscard]] bool is_empty() const { return shards.front().record.term == Term{}; }
+  /// As one whose disk is full does.
+  [[nodiscard]] bool has_given_up_its_copies() const {
+    return !is_empty() && std::ranges::all_of(shards, [](const Pledge& pledge) { return pledge.copy == 0; });
+  }
 };
 
 inline const std::string kPledgesName = "group";

@@ -16,7 +16,7 @@ bool Replica::begin_feed(MemberId from, const Shipment& first) {
   const bool is_afresh = first.from.tenure == 0;
   if (first.serial != 0 || (!is_afresh && (!holding().is_live || holding().place != first.from))) return false;
   // A disk that is over half full has no room for both. A holder's must stay until the new one is whole (rule 8).
-  is_afresh && (first.voids_old_copy || pledge().stamp == Term{}) ? release() : end_feed();
+  is_afresh && (first.voids_old_copy || !holding().counts_for(pledge().record)) ? release() : end_feed();
   inflow_.emplace(Inflow{.from = from, .applied = {.feed = first.feed, .is_adopted = !is_afresh}});
   if (is_afresh) inflow_->fresh = std::make_unique<Copy>(context_, shard_, first.from.position);
   (is_afresh ? inflow_->fresh : copy_)->begin_tenure(first.tenure);

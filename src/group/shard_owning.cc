@@ -98,7 +98,8 @@ void Shard::review_feeds() {
   for (const MemberId member : tenure_->fed()) {
     if (context_.takes_part(member) && tenure_->feed_of(member)->stalled_for() < kLongestStall) continue;
     // While it is the only one to be had, a slow second holder is better than none.
-    if (member == tenure_->second() && context_.takes_part(member) && best_ready(pledge().record.roster) == member)
+    if (member == tenure_->second() && context_.takes_part(member) && best_ready(pledge().record.roster) == member &&
+        (tenure_->is_serving() || !context_.stands_aside(member)))
       continue;
     on_broken(member, {.feed = tenure_->feed_of(member)->id(), .holding = {}});
   }
@@ -195,14 +196,16 @@ Result<Record> Shard::propose(const Term& term, const std::map<MemberId, Holding
   const auto holding_of = [&](MemberId member) {
     return votes.contains(member) ? votes.at(member) : stance_of(member)->holding;
   };
-  // Best is one that needs only the log's tail, then one that answers, then one that stays, then the order. A whole
-  // copy is best made for a follower, which can first give up its old one, and so needs no room for two.
+  // Best is one whose disk answers and that needs only the log's tail, then one that answers, then one that stays, then
+  // the order. A vote has been synced, so it shows a disk that hangs before its member does. A whole copy is best made
+  // for one that is no holder, which can first give up its old one, and so needs no room for two.
   const auto merit = [&](MemberId member) {
     const Feed* feed = tenure_->feed_of(member);
     const bool is_quick = feed != nullptr ? feed->is_ready() && feed->stalled_for() < kLongestStall
                                           : tenure_->can_continue(holding_of(member));
-    const bool has_room = is_quick || (context_.is_staying(member) && holding_of(member).stamp == Term{});
-    return std::tuple(is_quick, context_.is_prompt(member), has_room, order_.end() - std::ranges::find(order_, member));
+    const bool has_room = is_quick || (context_.is_staying(member) && !holding_of(member).counts_for(pledge().record));
+    return std::tuple(!context_.health_of(member).is_stalled, is_quick, context_.is_prompt(member), has_room,
+                      votes.contains(member), order_.end() - std::ranges::find(order_, member));
   };
   for (const MemberId member : record.roster) {
     if (stance_of(member) != nullptr && (record.second == 0 || merit(member) > merit(record.second)))

@@ -61,6 +61,35 @@ TEST_F(Ailing, AMemberWhoseDiskHangsStandsAsideUntilItAnswers) {
   }
 }
 
+TEST_F(Ailing, ASecondHolderWhoseDiskHangsIsNotChosenAgain) {
+  for (const MemberId id : all) {
+    const auto before = group.member(id)->report().shards;
+    group.set_disk_hangs(id, true);
+    group.longest_gap = {};
+    group.run_traffic(12s);
+    for (group::ShardId shard = 0; shard < VirtualGroup::kBusyShards; ++shard) {
+      if (before[shard].record.second != id) continue;
+      EXPECT_LT(to_seconds(group.longest_gap[shard]), 4) << int{id};
+    }
+    group.set_disk_hangs(id, false);
+    ASSERT_TRUE(group.run_until_whole(all));
+    group.run_traffic(5s);
+  }
+}
+
+TEST_F(Ailing, AFullMemberThatRestartsIsStillFull) {
+  group.disk(1).set_capacity(100 << 20);
+  group.run_traffic(10s);
+  ASSERT_EQ(shards_held_by(1), 0);
+  group.kill(1);
+  group.start(1);
+  for (int look = 0; look < 50; ++look) {
+    group.run_traffic(200ms);
+    // A store takes no batch with less than this.
+    ASSERT_GT(group.disk_of_store(group.member(2)->owner(0).value(), 0)->free_bytes().value(), 128 << 20) << look;
+  }
+}
+
 TEST_F(Ailing, AMemberWhoseDiskIsFullGivesUpItsCopiesUntilItHasRoom) {
   group.disk(1).set_capacity(32 << 20);
   group.run_traffic(4s);
@@ -161,6 +190,21 @@ TEST_F(Ailing, MembersWhoseDisksAreOverHalfFullComeBackFromARestart) {
     ASSERT_TRUE(becomes_whole()) << restarted.size();
     group.time.run_for(5s);
   }
+}
+
+TEST_F(Ailing, AlsoFromTwoInTurn) {
+  const group::Record record = group.member(1)->report().shards[0].record;
+  const Bytes uncollected(32 << 20, 1);
+  ASSERT_TRUE(
+      group.disk_of_store(record.owner, 0)->create("large").value()->write(0, std::array{ByteView(uncollected)}));
+  group.run_traffic(3s);
+  leave_no_room_for_a_second_copy();
+  group.kill(record.owner);
+  group.time.run_for(3s);
+  const MemberId second = group.member(record.second)->report().shards[0].record.second;
+  group.kill(second);
+  for (const MemberId id : {record.owner, second}) group.start(id);
+  EXPECT_TRUE(becomes_whole());
 }
 
 TEST_F(Ailing, AnOwnersFailureSoonAfterAnothersRestartWaitsForNoWholeCopy) {
