@@ -13,6 +13,8 @@
 - **Wrong guess.** At first it waited 1.5 s whenever no round passed, and after a handshake too. An attacker who moves spoils every round, and 12
   of 300 such seeds then stalled for over 1.5 s, where none had for over 1 s.
 
+The two random maps on real processes that had been late by seconds, seeds 1012 and 1024, each passed one run after [the later fixes](accepted-without-a-check.md). Their cause was not traced.
+
 Two cases were left in which batches were held, but had been accepted: see [the next fix](accepted-across-a-broken-cut.md). In both, the state itself is still late.
 
 **An idle session's status** (`ManyPeers.AnIdleSessionLearnsOfABrokenCutInTime`, expected to fail). A relay that goes silent shows only to traffic, and the

@@ -8,4 +8,4 @@
 - **Test.** `ManyCarriers.*`. One session's steps fell from 6.2 to 2.6 million. The tester's case took 1.6 s at z = 1, 2.6 s at z = 2, and 2.6 and 2.8 s at z = 3, at loads of 55 to 105 on 32 cores.
 - **Cost.** Where a round takes over 70 ms, re-planning can have more than a sixth of the thread while failures keep changing. It still yields every 20 ms.
 - **Not enough.** The quicker searches alone left z = 3 at 5.4 and 6.1 s, since one long round still bought a long wait.
-- **What stays.** The time grows with the sessions and the map, and falls with the processor's speed. No larger case was run.
+- **What stays.** The time grows with the sessions and the map, and falls with the processor's speed. On 600 relays it was 2.6 s at z = 1 and 2.5 s at z = 2, one run each, so little margin is left.

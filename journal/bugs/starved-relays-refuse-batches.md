@@ -8,7 +8,8 @@
 - **Fix.** A link that comes back from a stall pings until the neighbour has run steadily. If it stalls again first, the hop tells traces that it is starved. Such
   a silence proves nothing for 20 s, and keeps up no refusal. For the first stall, a new batch waits for its answer until the silence was found 2.2 s ago.
 - **Test.** `StarvedRelays.*`. Two of the three fail without the fix, and the third guards the 3 s for relays that are paused repeatedly. Of 12 runs on real processes as
-  above, 9 refused wrongly before, with 1,930 refusals. With it, 2 did, with 90.
+  above, 9 refused wrongly before, with 1,930 refusals. With it, 1 did, with 114, in a first gap of over 6 s. Two earlier forms of the fix gave 1 and 2 of 12.
+  The sanitizer runs at a load of 290 were not repeated.
 - **Cost.** A `422` for silent relays comes after about 2.6 s and not 1.7 s. The state is no later. Starved relays that then stop are refused after 20 s, and a bad relay can put
   off the proof against its own next link by as much. A hop's report has a new extension, which 0.3.1 skips.
 - **Wrong guess.** To ask for 0.4 s of steady answers after any stall. In 3 of 2,200 simulator seeds a relay was paused again within that time, and its refusal was late.
