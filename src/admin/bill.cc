@@ -31,7 +31,7 @@ Amount& Amount::operator+=(const Amount& other) {
 
 Charge& Charge::operator+=(const Charge& other) {
   for (const auto part : {&Charge::sent, &Charge::rejected, &Charge::unverified, &Charge::on_the_wire,
-                          &Charge::of_unknown_payload, &Charge::three_copies}) {
+                          &Charge::unverified_on_the_wire, &Charge::of_unknown_payload, &Charge::three_copies}) {
     this->*part += other.*part;
   }
   payload_bytes += other.payload_bytes;
@@ -58,6 +58,7 @@ void Bill::add(const CheckedPage& checked) {
                     .rejected = at_price(counts.rejected_bytes, link.price_per_gb),
                     .unverified = at_price(checked.verified ? 0 : counts.bytes, link.price_per_gb),
                     .on_the_wire = on_the_wire,
+                    .unverified_on_the_wire = checked.verified ? Amount() : on_the_wire,
                     .of_unknown_payload = checked.page.place.sequence == 0 ? on_the_wire : Amount()};
   }
 }

@@ -42,7 +42,8 @@ struct Charge {
   Amount rejected;     ///< A part of `sent`.
   Amount unverified;   ///< A part of `sent`.
   Amount on_the_wire;  ///< `sent` in IP bytes.
-  /// The part of that from pages of format 1, whose payload is not known.
+  Amount unverified_on_the_wire;
+  /// The part of `on_the_wire` from pages of format 1, whose payload is not known.
   Amount of_unknown_payload;
   /// What the payload would have taken as three copies.
   Amount three_copies;

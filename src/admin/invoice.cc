@@ -27,9 +27,9 @@ struct Verdict {
 double per_byte(const Amount& amount) { return amount.dollars / static_cast<double>(amount.bytes); }
 
 /// By the signed maps of the time, or else by today's. Nothing for a link that none of them has.
-std::optional<double> signed_price(const BillKey& key, const Charge& counted, const network::Network& network) {
-  const Amount verified{counted.sent.bytes - counted.unverified.bytes,
-                        counted.sent.dollars - counted.unverified.dollars};
+std::optional<double> signed_price(const BillKey& key, const Amount& counted, const Amount& unverified,
+                                   const network::Network& network) {
+  const Amount verified{counted.bytes - unverified.bytes, counted.dollars - unverified.dollars};
   if (verified.bytes > 0) return per_byte(verified);
   const std::optional<NodeId> from = network.find_node(key.from);
   const std::optional<NodeId> to = network.find_node(key.to);
@@ -43,11 +43,12 @@ class Judge {
       : invoice_(invoice), network_(network), terms_(terms) {}
 
   [[nodiscard]] Verdict line(const BillKey& key, const InvoiceLine& line, const Charge& charge) const {
-    const std::optional<double> price = signed_price(key, charge, network_);
+    const Amount& unverified = terms_.meters_ip ? charge.unverified_on_the_wire : charge.unverified;
+    const std::optional<double> price = signed_price(key, metered(charge), unverified, network_);
     Verdict verdict = at_price(key, line, charge, price);
     // Neither the bank's word nor a map of another time can settle the price alone.
-    if (verdict.finding != "too_many_bytes" && charge.unverified.bytes > 0) {
-      const Verdict claimed = at_price(key, line, charge, per_byte(charge.sent));
+    if (verdict.finding != "too_many_bytes" && unverified.bytes > 0) {
+      const Verdict claimed = at_price(key, line, charge, per_byte(metered(charge)));
       const bool they_differ = claimed.is_disputed() != verdict.is_disputed();
       if (!price || (they_differ && verdict.is_disputed())) verdict = claimed;
       if (they_differ) verdict.finding = "price_unverified";
@@ -57,6 +58,10 @@ class Judge {
   }
 
  private:
+  [[nodiscard]] const Amount& metered(const Charge& charge) const {
+    return terms_.meters_ip ? charge.on_the_wire : charge.sent;
+  }
+
   /// The rounding of many rows mostly cancels. So it never adds more than one row's and the tolerance.
   [[nodiscard]] double slack(const InvoiceLine& line, double rounding, double ledger) const {
     return std::min(static_cast<double>(line.rows) * rounding, rounding + ledger * terms_.percent / 100);
@@ -72,7 +77,7 @@ class Judge {
   [[nodiscard]] Verdict at_price(const BillKey& key, const InvoiceLine& line, const Charge& charge,
                                  std::optional<double> known) const {
     const double price = known.value_or(0) * kPriceSlack;
-    const Amount& counted = terms_.meters_ip ? charge.on_the_wire : charge.sent;
+    const Amount& counted = metered(charge);
     const auto counted_bytes = static_cast<double>(counted.bytes);
     const double honest_bytes = counted_bytes * (1 + terms_.percent / 100) + allowance_bytes(key);
     const double slack_bytes = slack(line, invoice_.rounding_bytes, counted_bytes);

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <boost/algorithm/string.hpp>
 #include <cmath>
+#include <set>
 
 namespace relaymesh::admin {
 namespace {
@@ -51,6 +52,11 @@ bool names_a_link(const Row& row) {
   return is_node("from") && is_node("to");
 }
 
+/// A credit may give the quantity that it is for, which is no more traffic. A negative quantity corrects the link's.
+bool is_traffic(const InvoiceRow& read) {
+  return names_a_link(read.row) && read.bytes && (*read.bytes < 0 || read.dollars.value_or(0) >= 0);
+}
+
 std::vector<std::string> words_besides(const std::string& label, std::initializer_list<std::string_view> these) {
   std::vector<std::string> words;
   boost::split(words, label, !boost::is_alpha());
@@ -62,11 +68,9 @@ std::vector<std::string> words_besides(const std::string& label, std::initialize
 }
 
 /// As "Amount due" and "Sum of links" are, but not "Rent due" or "Lump sum".
-bool is_called_a_total(const Row& row) {
-  const std::string label = label_of(row);
+bool is_called_a_total(const std::string& label) {
   const std::vector<std::string> words = words_besides(label, {});
-  return !names_a_link(row) &&
-         (has_word(label, {"total", "subtotal"}) || (!words.empty() && has_word(words.front(), {"sum", "due"})));
+  return has_word(label, {"total", "subtotal"}) || (!words.empty() && has_word(words.front(), {"sum", "due"}));
 }
 
 /// As "Grand total" can, but not "Total port rent".
@@ -75,8 +79,7 @@ bool can_only_be_a_total(const Row& row) {
 }
 
 /// As "Total surcharge" does, but not "Total with surcharge".
-bool leaves_out_the_links(const Row& row) {
-  const std::string label = label_of(row);
+bool leaves_out_the_links(const std::string& label) {
   return has_word(label, {"surcharge", "fee", "tax", "taxe", "vat", "credit", "discount", "extra", "adjustment"}) &&
          !has_word(label, {"inc", "incl", "including", "inclusive", "ex", "excl", "excluding", "exclusive", "before",
                            "after", "with", "without", "plus", "less", "and", "net"});
@@ -119,7 +122,6 @@ class InvoiceReader {
     }
     InvoiceRow& read = rows_.emplace_back(InvoiceRow{.row = row, .shortening = shortening});
     if (bytes || gb) read.bytes = bytes ? bytes->value : gb->value * 1e9;
-    if (read.bytes == 0 && dollars && dollars->value < 0) read.bytes.reset();
     if (gb && !bytes) gb_decimals_ = std::max(gb_decimals_.value_or(0), gb->decimals);
     if (dollars) dollar_decimals_ = std::max(dollar_decimals_, dollars->decimals);
     if (dollars || (price && read.bytes)) read.dollars = dollars ? dollars->value : price->value * *read.bytes / 1e9;
@@ -130,8 +132,9 @@ class InvoiceReader {
     std::vector<const InvoiceRow*> traffic;
     std::vector<Row> dated;
     for (const InvoiceRow& read : rows_) {
-      if (!names_a_link(read.row) || !read.bytes) continue;
+      if (!is_traffic(read)) continue;
       traffic.push_back(&read);
+      for (const char* column : {"day", "from", "to"}) names_.emplace(read.row.text(column));
       if (read.row.text("day").empty() != traffic.front()->row.text("day").empty())
         return read.row.fault("give a day on every row, or on none");
       if (read.dollars.has_value() != traffic.front()->dollars.has_value())
@@ -179,21 +182,33 @@ class InvoiceReader {
     return matches(read, sum, &Sum::bytes) && matches(read, sum, &Sum::dollars);
   }
 
+  /// A subtotal bears the name of its node or day at one end, as "r1 Sum" does. Such a name is no word of the label.
+  [[nodiscard]] std::string wording_of(const Row& row) const {
+    const std::string label = label_of(row);
+    const std::string_view text = label;
+    for (size_t at = text.find(' '); at != std::string::npos; at = text.find(' ', at + 1)) {
+      if (names_.contains(text.substr(0, at))) return label.substr(at + 1);
+      if (names_.contains(text.substr(at + 1))) return label.substr(0, at);
+    }
+    return label_of(row);
+  }
+
   /// Gives the sums of the links' rows, of the other charges, and of both.
   std::array<Sum, 3> mark_totals() {
     Sum links;
     Sum extras;
     Sum whole;
     for (InvoiceRow& read : rows_) {
-      if (is_called_a_total(read.row)) {
-        read.is_total = !leaves_out_the_links(read.row) || is_sum(read, extras);
+      const std::string wording = wording_of(read.row);
+      if (!names_a_link(read.row) && is_called_a_total(wording)) {
+        read.is_total = !leaves_out_the_links(wording) || is_sum(read, extras);
       } else {
         // Its label may be in a column that is not read.
         read.is_total = &read == &rows_.back() && label_of(read.row).empty() && is_sum(read, whole);
       }
       if (read.is_total) continue;
       whole.add(read);
-      (names_a_link(read.row) && read.bytes ? links : extras).add(read);
+      (is_traffic(read) ? links : extras).add(read);
     }
     return {links, extras, whole};
   }
@@ -209,12 +224,12 @@ class InvoiceReader {
         const Sum last_section = std::exchange(section, {});
         std::vector<Sum> sums{last_section, so_far, whole};
         if (!can_only_be_a_total(read.row)) sums.insert(sums.begin(), {links, extras});
-        if (!leaves_out_the_links(read.row)) RM_TRY(check_total(read, sums));
+        if (!leaves_out_the_links(wording_of(read.row))) RM_TRY(check_total(read, sums));
         continue;
       }
       so_far.add(read);
       section.add(read);
-      if (names_a_link(read.row) && read.bytes) continue;
+      if (is_traffic(read)) continue;
       if (!read.dollars && names_a_link(read.row))
         return read.row.fault("there is no quantity; give it in a column named gb or bytes");
       if (!read.dollars && read.bytes) return read.row.fault("from and to must name the link's two ends");
@@ -247,6 +262,8 @@ class InvoiceReader {
   static std::string describe(const Row& row) { return fmt::format("line {}: {:.200}", row.line(), label_of(row)); }
 
   std::vector<InvoiceRow> rows_;
+  /// The nodes and days of the rows of traffic.
+  std::set<std::string_view> names_;
   std::optional<int> gb_decimals_;
   int dollar_decimals_ = 2;
   Invoice invoice_;

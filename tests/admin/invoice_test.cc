@@ -124,6 +124,25 @@ TEST_F(InvoiceTest, ACreditOnALinkWithAQuantityOfZeroExcusesNoOtherRow) {
   EXPECT_EQ(check(rows + "0,-0.40\n").value().csv, check(rows + ",-0.40\n").value().csv);
 }
 
+TEST_F(InvoiceTest, TheQuantityOfACreditIsNoMoreTraffic) {
+  const std::string rows = "from,to,gb,dollars\neast,oak-1,100,1.00\neast,oak-1,";
+  for (const char* total : {"", "Total,,140,0.60\n", "Total,,100,0.60\n", ",,140,0.60\n"})
+    EXPECT_EQ(check(rows + "40,-0.40\n" + total).value().csv, check(rows + ",-0.40\n").value().csv) << total;
+}
+
+TEST_F(InvoiceTest, ASubtotalMayBearTheNameOfItsRows) {
+  const std::string first = "from,to,gb,dollars\ncredit-nord,oak-1,100,1.00\n";
+  const std::string second = "elm-1,west,20,0.20\n";
+  for (const char* form : {"{} Sum", "{} Total", "Total for {}"}) {
+    const auto label = [&](const char* name) { return fmt::format(fmt::runtime(form), name); };
+    const auto result = check(fmt::format("{}{},,100,1.00\n{}{},,20,0.20\nGrand Sum,,120,1.20\n", first,
+                                          label("credit-nord"), second, label("elm-1")));
+    EXPECT_EQ(result ? result->csv : fault_of(result), check(first + second).value().csv) << form;
+  }
+  EXPECT_NEAR(check(first + "credit-nord Total surcharge,,,1.00\n").value().invoiced_dollars, 2, 1e-9);
+  EXPECT_THAT(fault_of(check(first + "oak-1 Sum,,,0.40\n")), HasSubstr("is no sum of rows"));
+}
+
 TEST_F(InvoiceTest, NoTotalIsBilledAgain) {
   const std::string rows = "from,to,gb,dollars\neast,oak-1,100,1.00\n";
   for (const char* label : {"Total with VAT", "Total (plus tax)", "Total charges and fees", "Total net of credits"})
@@ -240,6 +259,22 @@ TEST_F(InvoiceTest, AllowsForPacketHeadersOnlyWhereTheCarrierCountsThem) {
   post(kEast, counts);
   EXPECT_EQ(check("from,to,gb\nfir-1,west,104.5\n")->disputed_lines, 0);
   EXPECT_EQ(check("from,to,gb\nfir-1,west,104.5\n", {}, {.meters_ip = false})->disputed_lines, 1);
+}
+
+TEST_F(InvoiceTest, TwoPricesAreWeighedByTheBytesThatTheCarrierMeters) {
+  publish(2, 0.03);
+  for (const uint64_t version : {1, 2}) {
+    node::LedgerPage counts = page();
+    counts.id = 1 + version;
+    counts.map_version = version;
+    counts.lines = {{{kFir, kWest}, {100 * kGb, 0, (version == 1 ? 200 : 100) * kGb}},
+                    {{kEast, kFir}, {100 * kGb, 0, (version == 1 ? 100 : 200) * kGb}}};
+    post(kEast, counts);
+  }
+  const std::string header = "from,to,gb,dollars\n";
+  EXPECT_EQ(check(header + "fir-1,west,300,5.00\neast,fir-1,300,7.00\n")->disputed_lines, 0);
+  EXPECT_THAT(check(header + "fir-1,west,300,5.90\n")->csv, HasSubstr("price_too_high"));
+  EXPECT_EQ(check(header + "fir-1,west,200,4.00\neast,fir-1,200,4.00\n", {}, {.meters_ip = false})->disputed_lines, 0);
 }
 
 TEST_F(InvoiceTest, ALineThatPassesAtOnlyOneOfTwoPricesIsUnverified) {
