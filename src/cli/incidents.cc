@@ -2,6 +2,7 @@
 #include "base/files.h"
 #include "cli/coordinator_access.h"
 #include "cli/period_options.h"
+#include "node/coordinator_client.h"
 #include "node/key_file.h"
 
 namespace relaymesh::cli {
@@ -19,13 +20,24 @@ Status export_incidents(Options& options) {
   RM_ASSIGN(const admin::Period period, options.period.resolve());
   RM_ASSIGN(const auto operator_keys, node::read_public_keys(options.operator_key_file));
   RM_ASSIGN(const Buffer map, options.coordinator.call({.target = "/v1/map"}));
-  RM_ASSIGN(auto incidents, admin::IncidentExport::start(map, operator_keys, options.carrier));
+  const auto get_map = [&](uint64_t version) -> Result<std::optional<Buffer>> {
+    auto answer = options.coordinator.ask(
+        {.target = fmt::format("/v1/maps/{}", version), .max_gathered_bytes = admin::kMaxIncidentFileBytes});
+    if (answer && answer->status == 404) return std::nullopt;
+    return node::successful_body(std::move(answer));
+  };
+  RM_ASSIGN(auto incidents, admin::IncidentExport::start(map, operator_keys, options.carrier, get_map));
   for (node::Day day = period.first; day <= period.last; ++day) {
     RM_ASSIGN(const Buffer bytes, options.coordinator.call({.target = "/v1/incidents/" + node::to_text(day),
                                                             .max_gathered_bytes = admin::kMaxIncidentFileBytes}));
     RM_TRY(incidents.add_day(bytes.view()));
   }
+  RM_TRY(incidents.check_carrier());
   RM_TRY(replace_file(options.file, incidents.file()));
+  if (incidents.unattributed() > 0) {
+    fmt::print(stderr, "Note: no carrier is named for {} of them, since the map of that time cannot be shown.\n",
+               incidents.unattributed());
+  }
   fmt::print("Saved {} accusation{} as {}.\n", incidents.size(), incidents.size() == 1 ? "" : "s", options.file);
   return {};
 }

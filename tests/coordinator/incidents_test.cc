@@ -1,0 +1,65 @@
+#include <future>
+
+#include "admin/incident_file.h"
+#include "cli/run.h"
+#include "coordinator/fixture.h"
+
+namespace relaymesh::coordinator {
+namespace {
+
+using ::testing::AllOf;
+using ::testing::HasSubstr;
+using ::testing::Not;
+
+/// Oak's only relay is accused, and the next map gives its id to elm.
+struct IncidentsTest : CoordinatorTest {
+  void SetUp() override {
+    start();
+    std::optional<Gateway> gateway(std::in_place, loop, east);
+    gateway->endpoint.findings.suspects = {{kOak, {{kEast, kOak, protocol::LinkFault::kCorrupt}}}};
+    ASSERT_TRUE(until([&] {
+      const auto paths = list_files(settings.data_dir / "incidents", ".incidents");
+      return paths && !paths->empty() && file_size(paths->front()) > 0;
+    }));
+    gateway.reset();
+    network::Map next = map(2);
+    std::vector<network::Node> nodes = next.network.nodes();
+    nodes[index(kOak)].carrier = "elm";
+    next.network = network::Network(nodes, next.network.links(), next.network.sessions());
+    ASSERT_TRUE(publish(sign(next)));
+  }
+
+  /// What `verify` makes of the carrier's export.
+  std::string evidence(const std::string& carrier) {
+    const std::filesystem::path file = folder.path() / "exported";
+    std::vector<std::string> words{"relaymesh", "incidents", "export", "--carrier", carrier, "-o", file};
+    words.insert(words.end(), {"--coordinator", east.coordinator.urls[0], "--operator-key", east.operator_key_file,
+                               "--token-file", write("token", kOperatorToken)});
+    words.insert(words.end(), {"--from", first_day, "--to", node::to_text(node::day_of(loop.wall_time()))});
+    std::vector<char*> argv(words.size());
+    std::ranges::transform(words, argv.begin(), [](std::string& word) { return word.data(); });
+    // It blocks, and the coordinator is on this thread.
+    auto status = std::async(std::launch::async, [&] { return cli::run(static_cast<int>(argv.size()), argv.data()); });
+    while (status.wait_for(0s) != std::future_status::ready) io::run_for(loop, 10ms);
+    if (status.get() != 0) return "refused";
+    return admin::verify_incident_file(read_file(file, 1 << 20).value(),
+                                       std::vector<crypto::PublicKey>{operator_key.public_key()})
+        .value();
+  }
+
+  std::string first_day = node::to_text(node::day_of(loop.wall_time()));
+};
+
+TEST_F(IncidentsTest, EvidenceStaysWithTheCarrierOfItsTime) {
+  EXPECT_THAT(evidence("oak"), HasSubstr(",oak-1,oak,east,"));
+  EXPECT_THAT(evidence("elm"), AllOf(HasSubstr("carrier"), Not(HasSubstr("oak-1"))));
+  EXPECT_EQ(evidence("Oak"), "refused");
+}
+
+TEST_F(IncidentsTest, NoCarrierIsNamedWithoutTheMapOfThatTime) {
+  std::filesystem::remove(node::archived_map_path(settings, 1));
+  EXPECT_THAT(evidence("elm"), HasSubstr(",oak-1,,east,"));
+}
+
+}  // namespace
+}  // namespace relaymesh::coordinator
