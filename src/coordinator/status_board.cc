@@ -75,18 +75,22 @@ void StatusBoard::take(NodeId node, bool is_relay, node::NodeStatus status, Inst
   const auto [entry, is_first] = watched.members.try_emplace(member);
   WatchedProcess& process = entry->second;
   const bool restarted = !is_first && (status.uptime < process.status.uptime || now - status.uptime > process.heard);
+  const bool from_its_start = !is_first || now - status.uptime >= started_;
+  if (restarted) process.totals.clear();
 
   std::set<NodeId> receivers;
   for (node::SessionStatus& session : std::exchange(status.sessions, {})) {
     const NodeId to = session.backlog.to;
     receivers.insert(to);
+    const SessionTotals totals = SessionTotals::of(session);
+    const SessionTotals earlier = std::exchange(process.totals[to], totals);
     const auto before = watched.sessions.find(to);
     if (before == watched.sessions.end()) {
-      watched.sessions.try_emplace(to, std::move(session), now, !is_first || now - status.uptime >= started_,
-                                   prices(to));
+      watched.sessions.try_emplace(to, std::move(session), now, from_its_start, prices(to));
     } else {
-      const bool counts_afresh = restarted || !process.receivers.contains(to);
-      before->second.follow(std::move(session), now, counts_afresh, stores_nothing(node, to, now), prices(to));
+      const bool is_new_here = restarted || !process.receivers.contains(to);
+      before->second.follow(std::move(session), from_its_start ? earlier : totals, now, is_new_here,
+                            stores_nothing(node, to, now), prices(to));
     }
   }
   // What a member no longer reports has gone to another, and stays in sight until that one speaks.
@@ -97,7 +101,9 @@ void StatusBoard::take(NodeId node, bool is_relay, node::NodeStatus status, Inst
   for (const node::LinkStatus& link : status.links) {
     if (link.up) note_running(link.neighbour, now);
   }
-  process = {now, std::move(status), std::move(receivers)};
+  process.heard = now;
+  process.status = std::move(status);
+  process.receivers = std::move(receivers);
   std::erase_if(watched.members, [&](const auto& other) { return (other.first == 0) != (member == 0); });
   watched.heard = now;
   watched.is_relay = is_relay;

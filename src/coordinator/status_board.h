@@ -12,6 +12,8 @@ struct WatchedProcess {
   Instant heard;
   node::NodeStatus status;  ///< Without its sessions.
   std::set<NodeId> receivers;
+  /// By receiver, also for the sessions that this run no longer reports.
+  std::map<NodeId, SessionTotals> totals;
 };
 
 struct WatchedNode {

@@ -35,18 +35,18 @@ WatchedSession::WatchedSession(node::SessionStatus status, Instant now, bool fro
   if (from_its_start) spend(static_cast<double>(status_.delivered_bytes) / 1e9, status_.dollars, 0, prices);
 }
 
-void WatchedSession::follow(node::SessionStatus status, Instant now, bool restarted, bool stores_nothing,
-                            const Prices& prices) {
-  // A total starts again with its gateway, or with its session's return to the map.
-  const auto growth = [&](auto before, auto after) {
-    return static_cast<double>(restarted || after < before ? after : after - before);
+void WatchedSession::follow(node::SessionStatus status, const SessionTotals& earlier, Instant now, bool restarted,
+                            bool stores_nothing, const Prices& prices) {
+  // A total may start again with its session's return to the map, or to a member.
+  const auto growth = [](auto before, auto after) {
+    return static_cast<double>(after < before ? after : after - before);
   };
   const node::Backlog& was = status_.backlog;
   const node::Backlog& is = status.backlog;
   const double seconds = to_seconds(std::max<Duration>(now - heard_, 1ms));
-  const double delivered = growth(status_.delivered_bytes, status.delivered_bytes);
-  const double acknowledged = growth(was.acknowledged_bytes, is.acknowledged_bytes);
-  spend(delivered / 1e9, growth(status_.dollars, status.dollars), seconds, prices);
+  const double delivered = growth(earlier.delivered_bytes, status.delivered_bytes);
+  const double acknowledged = growth(earlier.acknowledged_bytes, is.acknowledged_bytes);
+  spend(delivered / 1e9, growth(earlier.dollars, status.dollars), seconds, prices);
 
   if (restarted) ahead_of_receipts_ = 0;
   const double moved = count_progress(stores_nothing ? 0 : delivered, acknowledged);

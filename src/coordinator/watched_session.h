@@ -20,6 +20,17 @@ struct Prices {
   std::optional<double> three_copies;
 };
 
+/// One process's running totals for a session.
+struct SessionTotals {
+  uint64_t delivered_bytes = 0;
+  uint64_t acknowledged_bytes = 0;
+  double dollars = 0;
+
+  static SessionTotals of(const node::SessionStatus& status) {
+    return {status.delivered_bytes, status.backlog.acknowledged_bytes, status.dollars};
+  }
+};
+
 /// A session's last status, and how it has been changing.
 class WatchedSession {
  public:
@@ -28,8 +39,10 @@ class WatchedSession {
   /// Unless `from_its_start`, the totals in the status are of an unknown time, and do not count as recent.
   WatchedSession(node::SessionStatus status, Instant now, bool from_its_start, const Prices& prices);
 
+  /// `earlier` are the totals that the same process last gave, since each member of a group has its own.
   /// While the other bank `stores_nothing`, what its gateway takes into memory is no progress.
-  void follow(node::SessionStatus status, Instant now, bool restarted, bool stores_nothing, const Prices& prices);
+  void follow(node::SessionStatus status, const SessionTotals& earlier, Instant now, bool restarted,
+              bool stores_nothing, const Prices& prices);
 
   [[nodiscard]] const node::SessionStatus& status() const { return status_; }
   [[nodiscard]] Instant heard() const { return heard_; }

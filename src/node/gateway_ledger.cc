@@ -11,6 +11,8 @@ using Path = std::filesystem::path;
 /// An idle gateway's probes are a trickle, and not worth a sync each second.
 constexpr uint64_t kTrickleBytes = 64 * 1024;
 constexpr Duration kSaveTrickleWithin = 30s;
+/// `bill` calls a run missing if others heard it five minutes after the last page. The rest is for clocks that differ.
+constexpr Duration kRunNeedsAPageAfter = 3min;
 
 BilledLink billed_link(const network::Network& network, const protocol::LinkUsage& usage) {
   const std::optional<LinkId> id = network.link_between(usage.from, usage.to);
@@ -62,7 +64,7 @@ void GatewayLedger::record(const network::Map& map, const std::vector<protocol::
   const WallTime now = calendar_.read(runtime_.now(), runtime_.wall_time(), witness);
   const bool is_new_day = day_of(now) != day_of(now_);
   if (day_of(now) == day_of(now_) + std::chrono::days(1)) now_ = day_of(now);
-  if (is_new_day || (page_ && page_->map_version != map.version)) close_page();
+  if (is_new_day || (page_ && (page_->map_version != map.version || page_->map_root != map.root))) close_page();
   const WallTime from = std::min(std::exchange(now_, now), now);
   LedgerPage& page = page_ ? *page_ : page_.emplace(next_page(map, from));
   // What is heard after a pause may have been said at its start.
@@ -89,7 +91,8 @@ void GatewayLedger::record(const network::Map& map, const std::vector<protocol::
     if (added.inherited.to > 0) page.inherited.emplace_back(peer, added.inherited);
     if (added.own.to > 0) page.tallies[added.own.epoch] = added.own.to;
   }
-  if (unsaved_bytes_ >= kTrickleBytes || last_day_ != page.day) return save();
+  const bool is_overdue = last_day_ != page.day || now - kRunNeedsAPageAfter > last_place_.counted_until;
+  if (unsaved_bytes_ >= kTrickleBytes || is_overdue) return save();
   // Even with nothing new, so that `bill` can tell an idle gateway from one that is cut off.
   save_timer_.set_within(kSaveTrickleWithin);
 }

@@ -1,6 +1,7 @@
 #include <future>
 
 #include "coordinator/fixture.h"
+#include "node/gateway_ledger.h"
 #include "node/last_pages.h"
 
 namespace relaymesh::coordinator {
@@ -162,6 +163,41 @@ TEST_F(CoordinatorTest, AnIdleGatewayStillWritesTheDaysPage) {
   start();
   const Gateway gateway(loop, east);
   EXPECT_TRUE(until([&] { return !pages().empty(); }));
+}
+
+std::vector<node::LedgerPage> pages_on_disk(const node::NodeSettings& settings) {
+  const auto paths = list_files(settings.data_dir / "ledger", ".page").value();
+  std::vector<node::LedgerPage> found;
+  found.reserve(paths.size());
+  for (const auto& path : paths) found.push_back(node::read_page_body(path).and_then(node::decode_ledger_page).value());
+  std::ranges::sort(found, {}, [](const node::LedgerPage& page) { return page.place.sequence; });
+  return found;
+}
+
+TEST_F(CoordinatorTest, AShortIdleRunLongAfterTheLastPageHasItsOwn) {
+  const auto membership = node::Membership::open(loop, east, network::NodeKind::kSite).value();
+  const auto run = [&] { node::GatewayLedger(loop, *membership, 2).record(*membership->map(), {}, {}, {}, {}); };
+  run();
+  node::LedgerPage earlier = pages_on_disk(east).at(0);
+  earlier.place.counted_until -= 4min;
+  ASSERT_TRUE(replace_file(list_files(east.data_dir / "ledger", ".page").value().at(0),
+                           node::sign_page(*membership->map(), membership->credentials(), encode(earlier)).view()));
+  run();
+  ASSERT_EQ(pages_on_disk(east).size(), 2);
+  EXPECT_EQ(pages_on_disk(east)[1].place.end, node::PageEnd::kClosed);
+}
+
+TEST_F(CoordinatorTest, AnotherMapOfTheSameVersionStartsANewPage) {
+  const auto membership = node::Membership::open(loop, east, network::NodeKind::kSite).value();
+  const network::Map stolen = network::inspect_map(sign(map(2, 0.001)).view()).value();
+  const network::Map honest = network::inspect_map(sign(map(2)).view()).value();
+  {
+    node::GatewayLedger ledger(loop, *membership, 0);
+    ledger.record(stolen, {{kEast, kOak, 5, 0}}, {}, {}, {});
+    ledger.record(honest, {{kEast, kOak, 7, 0}}, {}, {}, {});
+  }
+  EXPECT_EQ(pages_on_disk(east).back().map_root, honest.root);
+  EXPECT_EQ(pages_on_disk(east).back().total_bytes(), 7);
 }
 
 TEST_F(CoordinatorTest, APageThatAWildClockDatedIsStillBilled) {

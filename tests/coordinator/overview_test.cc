@@ -296,6 +296,30 @@ TEST_F(OverviewTest, AGroupsMembersAddUpToOneBank) {
   EXPECT_EQ(cause().code, "no_owner");
 }
 
+TEST_F(OverviewTest, AMemberThatOwnsASessionAgainAddsOnlyWhatIsNew) {
+  const auto says = [&](uint32_t member, std::optional<uint64_t> megabytes) {
+    now += 100ms;
+    session.delivered_bytes = megabytes.value_or(0) * 1'000'000;
+    session.dollars = static_cast<double>(megabytes.value_or(0));
+    report(kEast, {.group = {member, {1, 2, 3}},
+                   .sessions = megabytes ? std::vector{session} : std::vector<node::SessionStatus>()});
+  };
+  says(1, 0);
+  says(2, {});
+  says(1, 20);
+  says(2, 0);
+  says(1, 20);
+  says(1, {});
+  says(2, 3);
+  says(1, 21);
+  EXPECT_NEAR(look().costs.gb, 0.024, 0.0001);
+  EXPECT_NEAR(look().costs.billed, 24, 0.1);
+  board = StatusBoard(now);
+  says(1, 21);
+  says(2, 3);
+  EXPECT_EQ(look().costs.gb, 0) << "a total of unknown age is not recent";
+}
+
 TEST_F(OverviewTest, DrawsAThinPlanButNotAMalformedOne) {
   const auto page_of = [&](planner::Route route) {
     session.plan = planner::plan_of_stripes(1, {{std::move(route), 1}});
