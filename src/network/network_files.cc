@@ -48,12 +48,6 @@ Result<std::vector<std::string>> list_in(const Row& row, std::string_view column
   return items;
 }
 
-Node in_lower_case(Node node) {
-  boost::to_lower(node.region);
-  for (std::string& tag : node.tags) boost::to_lower(tag);
-  return node;
-}
-
 /// An item that matches no relay is most likely misspelt, and would let the session go where it must not.
 Result<std::vector<std::string>> policy_items_in(const Row& row, std::string_view column, const Network& network,
                                                  std::set<std::string>& known) {
@@ -66,8 +60,7 @@ Result<std::vector<std::string>> policy_items_in(const Row& row, std::string_vie
                        column, item);
     }
     for (const Node& node : network.nodes()) {
-      if (node.kind != NodeKind::kRelay || is_match(node) || !matches(in_lower_case(node), boost::to_lower_copy(item)))
-        continue;
+      if (node.kind != NodeKind::kRelay || is_match(node) || !matches_in_any_case(node, item)) continue;
       return row.fault("{} has '{}', which '{}' has in another letter case in nodes.csv; spell it one way", column,
                        item, node.name);
     }
@@ -239,6 +232,13 @@ Result<Candidates> load_candidates(const std::filesystem::path& path, const std:
     pair.dollars_per_month += fee;
   }
   return candidates;
+}
+
+bool matches_in_any_case(Node node, std::string_view item) {
+  boost::to_lower(node.carrier);
+  boost::to_lower(node.region);
+  for (std::string& tag : node.tags) boost::to_lower(tag);
+  return matches(node, boost::to_lower_copy(std::string(item)));
 }
 
 bool is_absent(const std::filesystem::path& path) {

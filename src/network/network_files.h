@@ -40,6 +40,8 @@ Result<Candidates> load_candidates(const std::filesystem::path& path, const std:
 /// False too if that cannot be told, so that reading it names the cause.
 bool is_absent(const std::filesystem::path& path);
 std::set<std::string, std::less<>> carriers_of(const Network& network);
+/// As `matches`, for names that people typed.
+bool matches_in_any_case(Node node, std::string_view item);
 
 /// The node that a cell of any table names.
 Result<NodeId> node_in(const Row& row, std::string_view column, const Network& network);

@@ -1,7 +1,9 @@
 #include "planner/losses.h"
 
 #include <algorithm>
+#include <boost/algorithm/string/case_conv.hpp>
 
+#include "network/network_files.h"
 #include "planner/parallel.h"
 #include "planner/thinnest_cut.h"
 
@@ -18,7 +20,7 @@ bool close_named(const Network& network, std::string_view name, Conditions& cond
   bool found = false;
   for (size_t at = 0; at < network.nodes().size(); ++at) {
     const auto node = static_cast<NodeId>(at);
-    if (!network.is_relay(node) || !matches(network.node(node), item)) continue;
+    if (!network.is_relay(node) || !matches_in_any_case(network.node(node), item)) continue;
     conditions.closed_relays.insert(node);
     found = true;
   }
@@ -47,10 +49,12 @@ bool stalls(const Network& network, const network::Session& session, const Plan&
 std::vector<Loss> each_loss(const Network& network, const AllocationOptions& options, const Allocation& allocation,
                             LossKind kind) {
   std::map<std::string, std::set<NodeId>> groups;
+  std::map<std::string, std::string> first_spellings;
   for (size_t at = 0; at < network.nodes().size(); ++at) {
     const network::Node& node = network.nodes()[at];
     if (node.kind != network::NodeKind::kRelay) continue;
-    const std::string& group = kind == LossKind::kCarrier ? node.carrier : node.region;
+    const std::string& spelt = kind == LossKind::kCarrier ? node.carrier : node.region;
+    const std::string& group = first_spellings.try_emplace(boost::to_lower_copy(spelt), spelt).first->second;
     const char* prefix = kind == LossKind::kCarrier ? "carrier:" : "region:";
     groups[group.empty() ? node.name : prefix + group].insert(static_cast<NodeId>(at));
   }

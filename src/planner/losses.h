@@ -7,7 +7,7 @@
 namespace relaymesh::planner {
 
 /// Closes what the name stands for: a node, a link `FROM>TO`, `carrier:NAME`, `region:NAME` or `tag:NAME`. The last
-/// three are relays only. Returns whether it stands for anything.
+/// three are relays only, in any letter case. Returns whether it stands for anything.
 bool close_named(const network::Network& network, std::string_view name, Conditions& conditions);
 
 /// Whether too few symbols arrive past the closures to decode a generation, until the session re-plans.

@@ -5,6 +5,7 @@
 
 #include "base/files.h"
 #include "cli/run.h"
+#include "support/known_bug.h"
 #include "support/scratch_folder.h"
 
 namespace relaymesh::cli {
@@ -118,6 +119,51 @@ TEST_F(PlanCommand, RefusesAPolicyThatMissesARelayByLetterCase) {
   std::ofstream(folder_.path() / "nodes.csv", std::ios::app) << "x,relay,oak,moscow,100\ny,relay,oak,Moscow,100\n";
   std::ofstream(folder_.path() / "sessions.csv") << "from,to,mbps,z,avoid\neast,west,10,1,region:moscow\n";
   EXPECT_THAT(plan({}, 1), HasSubstr("line 2: avoid has 'region:moscow', which 'y' has in another letter case"));
+}
+
+TEST_F(PlanCommand, ALossTakesItsRelaysInAnyLetterCase) {
+  std::ofstream(folder_.path() / "nodes.csv")
+      << "id,kind,carrier,region,capacity_mbps,tags\neast,site,,,1000,\nwest,site,,,1000,\nisle,site,,,1000,\n"
+         "oak-1,relay,oak,london,1000,old\noak-2,relay,oak,London,1000,OLD\n<b>&elm,relay,elm,paris,1000,\n";
+  for (const char* lost : {"region:london", "region:London", "tag:old"}) {
+    EXPECT_EQ(json::parse(plan({"--json", "--without", lost})).at_pointer("/sessions/0/status"), "infeasible") << lost;
+  }
+  EXPECT_THAT(plan({"--each", "region"}), AllOf(HasSubstr("region:london"), Not(HasSubstr("region:London"))));
+}
+
+/// Two sessions of one bank at z = 1, behind uplinks of 100 Mbit/s.
+class SharedUplinks : public PlanCommand {
+ protected:
+  json::array sessions(int uplinks, int mbps, std::string_view surplus) {
+    std::string nodes = "id,kind,carrier,region,capacity_mbps\na,site,,,10000\nb,site,,,10000\nc,site,,,10000\n";
+    std::string links = "from,to,price_per_gb,capacity_mbps,latency_ms\n";
+    for (int relay = 0; relay < uplinks; ++relay) {
+      nodes += fmt::format("r{},relay,,,10000\n", relay);
+      links += fmt::format("a,r{0},0.0{1},100,1\nr{0},b,0.0{1},1000,1\nr{0},c,0.0{1},1000,1\n", relay, relay + 1);
+    }
+    std::ofstream(folder_.path() / "nodes.csv") << nodes;
+    std::ofstream(folder_.path() / "links.csv") << links;
+    std::ofstream(folder_.path() / "sessions.csv")
+        << fmt::format("from,to,mbps,z,surplus\na,b,{0},1,{1}\na,c,{0},1,{1}\n", mbps, surplus);
+    return json::parse(plan({"--json"})).at("sessions").as_array();
+  }
+  static double mbps_of(const json::value& session) { return session.at("mbps").to_number<double>(); }
+};
+
+TEST_F(SharedUplinks, ADrainingOneIsUsedRatherThanSlowTheSessions) {
+  std::ofstream(folder_.path() / "enrolments.csv") << "id,address,public_keys,state\nr2,,,draining\n";
+  for (const json::value& session : sessions(3, 90, "full")) EXPECT_EQ(mbps_of(session), 90);
+  EXPECT_THAT(plan({}), HasSubstr("still needs the draining r2"));
+  for (const json::value& session : sessions(3, 150, "full")) EXPECT_NEAR(mbps_of(session), 100, 5);
+  for (const json::value& session : sessions(3, 50, "full")) EXPECT_EQ(mbps_of(session), 50);
+  EXPECT_THAT(plan({}), Not(HasSubstr("still needs")));
+}
+
+TEST_F(SharedUplinks, SessionsOnStandbyAreNotSlowedWhereBothFit) {
+  const json::array planned = sessions(4, 90, "standby");
+  known_bug("slowed", [&] {
+    for (const json::value& session : planned) EXPECT_EQ(mbps_of(session), 90) << "slowed";
+  });
 }
 
 TEST_F(PlanCommand, LosesEachCarrierInTurn) {

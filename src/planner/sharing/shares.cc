@@ -17,6 +17,8 @@ using network::Session;
 constexpr double kHeadroomPrice = 0.02;
 constexpr std::array kOverrunPenalties{0.25, 2.0, 30.0};
 constexpr double kLevelReward = 1e4;
+/// Above any detour, and far below the reward for a higher level.
+constexpr double kDrainingToll = 30;
 
 /// The search for options stops when they could save no more than this share of the objective.
 constexpr double kGap = 5e-4;
@@ -32,12 +34,6 @@ double congestion(const Load& load, const Prices& prices) {
   return per_gb;
 }
 
-Option option_of(const network::Network& network, size_t number, const Session& session, Plan plan) {
-  Load load = load_of(network, at_rate(session, 1), plan);
-  const double cost = cost_per_gb(network, plan);
-  return {number, std::move(plan), std::move(load), cost};
-}
-
 /// Column generation: the LP prices the full places, and each session answers with its cheapest stripes at those
 /// prices, until none has a better answer.
 class Market {
@@ -50,19 +46,20 @@ class Market {
         threads_(threads),
         stop_(std::move(stop)),
         capacity_(idle_room(network)) {
+    mean_per_gb_ = mean_cost_per_gb(network, demands);
+    for (const NodeId relay : closed.draining_relays) tolls_[relay] = kDrainingToll * mean_per_gb_;
     std::vector<double> declared_mbps;
     for (size_t session = 0; session < demands.size(); ++session) {
-      cheapest_.push_back(option_of(network_, session, demands[session].session, demands[session].cheapest));
+      cheapest_.push_back(option_of(session, demands[session].cheapest));
       declared_mbps.push_back(demands[session].session.mbps);
       total_mbps_ += declared_mbps.back();
     }
-    mean_per_gb_ = mean_cost_per_gb(network, demands);
     for (const double mbps : declared_mbps) shares_.of_sessions.push_back({.mbps = mbps});
     lp_ = std::make_unique<MixLp>(capacity_, std::move(declared_mbps), kHeadroomPrice * mean_per_gb_, stop_);
     std::vector<Option> options = cheapest_;
     for (size_t at = 0; at < demands.size(); ++at) {
       const Demand& demand = demands[at];
-      if (demand.alone != demand.cheapest) options.push_back(option_of(network_, at, demand.session, demand.alone));
+      if (demand.alone != demand.cheapest) options.push_back(option_of(at, demand.alone));
     }
     lp_->add(std::move(options));
   }
@@ -81,7 +78,7 @@ class Market {
   }
 
   std::optional<std::pair<double, std::optional<Place>>> first_level() && {
-    lp_->free_level(kLevelReward * mean_per_gb_ * total_mbps_);
+    free_level();
     if (!settle()) return std::nullopt;
     const Prices prices = lp_->prices();
     const auto worth = [&](const auto& price) { return price.second * capacity_[price.first]; };
@@ -90,12 +87,31 @@ class Market {
   }
 
  private:
+  [[nodiscard]] Option option_of(size_t session, Plan plan) const {
+    Load load = load_of(network_, at_rate(demands_[session].session, 1), plan);
+    const double cost = cost_per_gb(network_, plan) + congestion(load, tolls_);
+    return {session, std::move(plan), std::move(load), cost};
+  }
+
+  /// Until now the answers spared the draining relays at any price. To be slowed is worse than to pay their toll.
+  void free_level() {
+    closed_.draining_relays.clear();
+    lp_->free_level(kLevelReward * mean_per_gb_ * total_mbps_);
+  }
+
+  [[nodiscard]] PricedGraph graph_with_tolls(Prices prices) const {
+    for (const auto& [relay, toll] : tolls_) {
+      if (closed_.draining_relays.empty()) prices[relay] += toll;
+    }
+    return graph_at(network_, closed_, prices);
+  }
+
   /// Nothing if the cheapest option on an idle network is still the cheapest.
   [[nodiscard]] std::optional<Option> answer(size_t session, const PricedGraph& graph, const Prices& prices) const {
     if (congestion(cheapest_[session].load_per_mbps, prices) == 0) return std::nullopt;
     auto plan = plan_stripes(graph, at_rate(demands_[session].session, 0));
     if (!plan) return std::nullopt;
-    return option_of(network_, session, demands_[session].session, std::move(*plan));
+    return option_of(session, std::move(*plan));
   }
 
   /// False if the solver gave up.
@@ -104,7 +120,7 @@ class Market {
       if (stop_.stop_requested()) return false;
       if (round == kMaxPricingRounds) return true;
       const Prices prices = lp_->prices();
-      const PricedGraph graph = graph_at(network_, closed_, prices);
+      const PricedGraph graph = graph_with_tolls(prices);
       std::vector<std::optional<Option>> answers(demands_.size());
       parallel_for(answers.size(), threads_, [&](size_t session) {
         if (!stop_.stop_requested()) answers[session] = answer(session, graph, prices);
@@ -128,7 +144,7 @@ class Market {
   /// Progressive filling: raise every session's share together, and freeze those that meet a full place.
   /// False if the solver gave up before every share was known.
   bool slow_fairly() {
-    lp_->free_level(kLevelReward * mean_per_gb_ * total_mbps_);
+    free_level();
     std::vector<size_t> rising(demands_.size());
     std::iota(rising.begin(), rising.end(), 0);
     for (int levels = 1; !rising.empty(); ++levels) {
@@ -181,12 +197,14 @@ class Market {
       }
       if (mbps == 0 || share.mbps == 0) continue;
       for (const auto& [place, per_mbps] : option.load_per_mbps) share.load[place] += per_mbps * mbps;
-      share.cost_per_gb += option.cost_per_gb * mbps / share.mbps;
+      share.cost_per_gb += (option.cost_per_gb - congestion(option.load_per_mbps, tolls_)) * mbps / share.mbps;
     }
   }
 
   const network::Network& network_;
-  const Conditions& closed_;
+  Conditions closed_;
+  /// In the cost of each option that crosses a draining relay.
+  Prices tolls_;
   std::span<const Demand> demands_;
   size_t threads_;
   std::stop_token stop_;
