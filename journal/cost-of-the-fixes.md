@@ -87,3 +87,18 @@ The same runs, with `97de52a` and `6d8ed91` in turn. The fixes were not measured
 | **Median** | 5.52, 5.07 | 0.513, 0.505 | 3.6, 2.6 | 6.8, 4.9 |
 
 The median rate is 8% lower, which is within the spread of either build.
+
+## The fixes of 0.3.2
+
+The same runs, with `cbd5997` and `2841153` in turn, and `bench/gateway/files.py --files 5000` after each. The fixes were not measured apart. All ten passed, with every batch acknowledged, no thin generation and no honest relay named.
+
+| Seed | Gbit/s | Bill, of three copies | p99, s | Longest stall, s | Files a second, by hot folders |
+|---|---|---|---|---|---|
+| 951 | 4.75, 5.34 | 0.525, 0.518 | 11.4, 9.0 | 11.6, 9.4 | 1,759, 1,592 |
+| 952 | 5.25, 5.32 | 0.516, 0.518 | 10.1, 10.9 | 7.3, 8.2 | 1,738, 1,390 |
+| 953 | 5.14, 4.90 | 0.516, 0.519 | 10.5, 11.2 | 5.2, 9.6 | 1,382, 1,340 |
+| 954 | 5.82, 5.68 | 0.504, 0.516 | 7.8, 5.0 | 5.3, 6.4 | 1,434, 1,442 |
+| 955 | 5.65, 5.94 | 0.517, 0.508 | 7.6, 2.3 | 6.6, 5.3 | 1,629, 1,550 |
+| **Median** | 5.25, 5.34 | 0.516, 0.518 | 10.1, 9.0 | 6.6, 8.2 | 1,629, 1,442 |
+
+The hot folders' median is 11% lower, and they now write the cursor once more. That and the longer stalls are within the spread.

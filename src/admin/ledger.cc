@@ -218,8 +218,9 @@ Status Ledger::read_bank(NodeId bank, Reading& reading, const Take& take) {
   }
   if (unverified) {
     reading.findings.notes.push_back(
-        fmt::format("{}: pages of {} are unverified, since their map was not kept or a revoked key signed them", name,
-                    to_text(*unverified)));
+        fmt::format("{}: pages of {} are unverified, since their map was not kept, the operator's key that signed it "
+                    "is not in the key file, or a revoked key signed them",
+                    name, to_text(*unverified)));
   }
   return {};
 }

@@ -253,7 +253,7 @@ void StreamWriter::write_slot(const Slot& slot) {
     if (context_.options.compression) {
       stats_.compression_saved_bytes += part.saved_bytes;
     } else {
-      stats_.compression_would_save_bytes += part.saved_bytes * part.sample_weight;
+      stats_.note_sample(part.sample_weight, part.extent ? part.extent->size : 0, part.saved_bytes);
     }
   }
   uint64_t following = size_of(slot.load->stream) + bytes_to_come();

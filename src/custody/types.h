@@ -203,6 +203,17 @@ struct OutboxStats {
   uint64_t compression_saved_bytes = 0;
   /// Of the streamed bytes, while compression is off. Estimated from a sample.
   uint64_t compression_would_save_bytes = 0;
+  /// The sampled chunks and their savings, each times its weight.
+  double sampled_bytes = 0;
+  double sampled_saving = 0;
+
+  /// The sample gives only the share that is saved, so the luck of the draw cannot make that more than was sent.
+  void note_sample(uint64_t weight, uint64_t bytes, uint64_t saved_bytes) {
+    sampled_bytes += static_cast<double>(weight * bytes);
+    sampled_saving += static_cast<double>(weight * saved_bytes);
+    const double saving = static_cast<double>(streamed_bytes) * sampled_saving / std::max(sampled_bytes, 1.0);
+    compression_would_save_bytes = std::max(compression_would_save_bytes, static_cast<uint64_t>(saving));
+  }
 };
 
 /// Where the receiving bank has read to. Only one that has can know the link.

@@ -41,8 +41,16 @@ Access::Access(Runtime& runtime, ApiSettings settings, std::vector<std::string_v
 }
 
 Status Access::reload() {
+  former_tokens_ = tokens_;
   RM_ASSIGN(tokens_, load_tokens(settings_, scopes_));
   return {};
+}
+
+bool Access::was_withdrawn(const io::HttpRequest& request) const {
+  const Token* former = find_token(former_tokens_, request.bearer());
+  const Token* token = find_token(tokens_, request.bearer());
+  const auto is_lost = [&](std::string_view scope) { return token == nullptr || !token->opens(scope); };
+  return former != nullptr && std::ranges::any_of(former->scopes, is_lost);
 }
 
 bool Access::allows(const io::HttpRequest& request, const Permission& permission) const {

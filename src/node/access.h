@@ -39,6 +39,8 @@ class Access {
   [[nodiscard]] bool allows(const io::HttpRequest& request, const Permission& permission) const;
   /// Reads the tokens' files again. After an error the old tokens stay.
   Status reload();
+  /// The last reload took its token away, or one of that token's scopes.
+  [[nodiscard]] bool was_withdrawn(const io::HttpRequest& request) const;
 
   [[nodiscard]] const ApiSettings& settings() const { return settings_; }
   [[nodiscard]] uint64_t lost_audit_lines() const { return audit_.lost_lines(); }
@@ -50,6 +52,7 @@ class Access {
   ApiSettings settings_;
   std::vector<std::string_view> scopes_;
   std::vector<Token> tokens_;
+  std::vector<Token> former_tokens_;
   AuditLog audit_;
   /// So that callers with no token cannot push the record out of the files that are kept.
   protocol::TokenBucket strangers_lines_{1, 100};

@@ -24,6 +24,8 @@ void ApiServer::reload() {
     reload_failed_ = true;
     io::log_error("credentials_not_reloaded", {{"reason", loaded.error().message}});
   }
+  // A 401 would promise that nothing has changed, and an upload may have been accepted.
+  http_->hang_up_on(std::bind_front(&Access::was_withdrawn, &access_));
   if (!reload_failed_) io::log_info("credentials_reloaded");
 }
 

@@ -1,5 +1,6 @@
 """Tokens open only their scopes, credentials change with no restart, and the audit log says who did what."""
 
+import http.client
 import json
 import os
 import signal
@@ -7,11 +8,13 @@ import ssl
 import subprocess
 import time
 import unittest
+from contextlib import suppress
 from pathlib import Path
 from typing import Any
+from urllib.parse import urlsplit
 
 from banks import TwoBanks
-from fixture import Api, eventually, relaymesh
+from fixture import PATIENCE_S, Api, eventually, relaymesh
 
 GATEWAY_ROUTES = {
     ("PUT", "/v1/outbox/bank-b/x?wait=0"): {"send"},
@@ -96,6 +99,26 @@ class AccessTest(TwoBanks):
         self.reload("bank-a")
         eventually(lambda: not opens("old"), "the old token was withdrawn")
         self.assertTrue(opens("new"))
+
+    def test_a_withdrawn_token_ends_its_open_requests_and_no_others(self) -> None:
+        file = self.give_tokens("bank-b", [f"{word} read {secret(word)}" for word in ("stolen", "kept")])
+
+        def open_poll(word: str) -> http.client.HTTPConnection:
+            connection = http.client.HTTPConnection(urlsplit(self.b.api).netloc, timeout=PATIENCE_S)
+            self.addCleanup(connection.close)
+            connection.request("GET", "/v1/inbox/bank-a/1?wait=600", headers={"Authorization": f"Bearer {secret(word)}"})
+            return connection
+
+        stolen, kept = open_poll("stolen"), open_poll("kept")
+        self.assertEqual(self.b.curl("GET", "/v1/peers", token=secret("stolen")).status, 200)
+        file.write_text(f"kept read {secret('kept')}\n")
+        self.reload("bank-b")
+        eventually(lambda: self.b.curl("GET", "/v1/peers", token=secret("stolen")).status == 401, "it was withdrawn")
+        self.send("later", b"pay 100")
+        self.assertEqual(kept.getresponse().read(), b"pay 100")
+        # Under load, the reload may come before the poll has been read.
+        with suppress(ConnectionError):
+            self.assertEqual(stolen.getresponse().status, 401)
 
     def test_the_audit_log_names_who_did_what_and_no_secret(self) -> None:
         self.send("x", b"1")

@@ -173,6 +173,15 @@ TEST_F(Delivery, TextIsCompressedOnlyIfTheBankTurnsThatOn) {
   EXPECT_TRUE(value_of(get(2)).bytes == mixed);
 }
 
+TEST_F(Delivery, CompressionWouldSaveNoMoreThanWasSent) {
+  for (uint64_t seq = 1; seq <= 40; ++seq) {
+    ASSERT_THAT(put({.id = std::to_string(seq)}, Bytes(500'000, 'x')), HasReceipt(seq));
+    const custody::OutboxStats stats = alpha->outbox_stats(kBeta);
+    ASSERT_LE(stats.compression_would_save_bytes, stats.streamed_bytes);
+    ASSERT_GT(stats.compression_would_save_bytes, stats.streamed_bytes * 95 / 100);
+  }
+}
+
 TEST_F(Delivery, ABankIsToldWhatCompressionWouldSave) {
   for (size_t i = 0; i < 2000; ++i) {
     const std::string id = std::to_string(i);

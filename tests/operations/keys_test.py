@@ -1,8 +1,13 @@
-"""Commands that change one key file at once."""
+"""Commands that change one key file at once, and a rotation that a node misses."""
 
+import subprocess
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
+from pathlib import Path
 
-from fixture import MeshTest, relaymesh
+from fixture import PROGRAM, MeshTest, eventually, is_running, parallel_paths, relaymesh
+from known_bug import known_bug
+from operator_tools import Operator, metric
 
 
 class KeysTest(MeshTest):
@@ -17,3 +22,29 @@ class KeysTest(MeshTest):
             commands = [words for key in first[1:] for words in (("new", link), ("forget", file, key))]
             later = "".join(pool.map(lambda words: relaymesh("key", *words).stdout, commands)).split()
         self.assertCountEqual(relaymesh("key", "show", file).stdout.split(), [first[0], *later])
+
+    @known_bug("it stayed out")
+    def test_a_gateway_that_missed_the_end_of_its_rotation_needs_no_coordinator(self) -> None:
+        lab = self.start(parallel_paths(2))
+        operator, node, sender = Operator(lab, self.folder()), lab.nodes()["a"], lab.gateway("a")
+        new = relaymesh("key", "new", Path(node["settings"]).with_name("key")).stdout.strip()
+        operator.enrolments["a"]["public_keys"] += f" {new}"
+        operator.publish()
+        sender.send("b", "before", b"1")
+        lab.fault("kill", "a")
+        eventually(lambda: not is_running(node["pid"]), "the gateway ends")
+        operator.enrolments["a"]["public_keys"] = new
+        operator.sign()
+        relaymesh("map", "publish", operator.map, "--coordinator", operator.url)
+        eventually(lambda: all(metric(lab.gateway(name), "map_version") == 3 for name in ("r1", "r2")), "it spread")
+        lab.fault("kill", "coordinator")
+        gateway = self.enterContext(subprocess.Popen([PROGRAM, "gateway", node["settings"]], stderr=subprocess.DEVNULL))
+        self.addCleanup(gateway.kill)
+
+        def answers() -> bool:
+            with suppress(ConnectionError):
+                return bool(sender.status())
+            return False
+
+        eventually(answers, "the gateway starts")
+        self.assertEqual(sender.put("b", "after", b"2", wait=10).status, 200, "it stayed out")

@@ -97,6 +97,7 @@ class Server final : public HttpServer {
     RM_ASSIGN(tls_, TlsContext::for_server(options.certificate_file, options.key_file));
     return {};
   }
+  void hang_up_on(const std::function<bool(const HttpRequest&)>& condition) override;
   [[nodiscard]] std::optional<WallTime> certificate_expiry() const override {
     return tls_ ? std::optional(tls_->expiry()) : std::nullopt;
   }
@@ -377,6 +378,15 @@ void Server::admit(Descriptor socket) {
   post_to_shard(id, [this, id, owned, tls = tls_](Shard& shard, EventLoop& loop) {
     shard.connections.try_emplace(id, *this, id, loop, std::move(*owned), tls);
   });
+}
+
+void Server::hang_up_on(const std::function<bool(const HttpRequest&)>& condition) {
+  std::vector<ConnectionId> ids;
+  for (const auto& [id, client] : clients_) {
+    if (const auto exchange = client.latest.lock(); exchange && condition(exchange->request())) ids.push_back(id);
+  }
+  for (const ConnectionId id : ids)
+    tell_connection(id, [](HttpConnection& connection) { connection.close({"the server hung up"}); });
 }
 
 void Server::note_idle(ConnectionId id) {

@@ -105,6 +105,8 @@ class HttpServer {
   [[nodiscard]] virtual std::string address() const = 0;
   /// Reads the certificate and its key again, for the connections to come. After an error the old ones stay.
   virtual Status reload_certificate() = 0;
+  /// Closes each connection whose request is under way and meets the condition.
+  virtual void hang_up_on(const std::function<bool(const HttpRequest&)>& condition) = 0;
   /// Nothing without TLS.
   [[nodiscard]] virtual std::optional<WallTime> certificate_expiry() const = 0;
 };
