@@ -1,6 +1,7 @@
 """Commands that change one key file at once, and a rotation that a node misses."""
 
 import subprocess
+import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from pathlib import Path
@@ -41,10 +42,13 @@ class KeysTest(MeshTest):
         gateway = self.enterContext(subprocess.Popen([PROGRAM, "gateway", node["settings"]], stderr=subprocess.DEVNULL))
         self.addCleanup(gateway.kill)
 
-        def answers() -> bool:
+        def delivers() -> bool:
             with suppress(ConnectionError):
-                return bool(sender.status())
+                return sender.put("b", "after", b"2", wait=1).status == 200
             return False
 
-        eventually(answers, "the gateway starts")
-        self.assertEqual(sender.put("b", "after", b"2", wait=10).status, 200, "it stayed out")
+        # Nothing marks the moment at which it has given up.
+        deadline = time.monotonic() + 10
+        eventually(lambda: delivers() or time.monotonic() > deadline, "it delivered, or had tried for long")
+        self.assertIsNone(gateway.poll())
+        self.assertTrue(delivers(), "it stayed out")
