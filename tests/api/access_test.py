@@ -106,7 +106,8 @@ class AccessTest(TwoBanks):
         def open_poll(word: str) -> http.client.HTTPConnection:
             connection = http.client.HTTPConnection(urlsplit(self.b.api).netloc, timeout=PATIENCE_S)
             self.addCleanup(connection.close)
-            connection.request("GET", "/v1/inbox/bank-a/1?wait=600", headers={"Authorization": f"Bearer {secret(word)}"})
+            headers = {"Authorization": f"Bearer {secret(word)}"}
+            connection.request("GET", "/v1/inbox/bank-a/1?wait=600", headers=headers)
             return connection
 
         stolen, kept = open_poll("stolen"), open_poll("kept")
