@@ -36,6 +36,16 @@ bool is_remote(const struct statfs& system) {
   return std::ranges::count(kRemote, static_cast<uint32_t>(system.f_type)) > 0;
 }
 
+/// Whether the watch hears of every write there. A file system of any other kind may be shared with other machines.
+bool is_surely_local(const fs::path& folder) {
+  constexpr uint32_t kZfsMagic = 0x2fc12fc1;
+  static constexpr std::array<uint32_t, 7> kLocal{EXT4_SUPER_MAGIC,     XFS_SUPER_MAGIC, BTRFS_SUPER_MAGIC,
+                                                  F2FS_SUPER_MAGIC,     kZfsMagic,       TMPFS_MAGIC,
+                                                  OVERLAYFS_SUPER_MAGIC};
+  struct statfs system {};
+  return ::statfs(folder.c_str(), &system) == 0 && std::ranges::count(kLocal, static_cast<uint32_t>(system.f_type)) > 0;
+}
+
 enum class Writers { kNone, kSome, kRemote, kHidden };
 
 /// The kernel grants a read lease only while nobody has the file open for writing, and then makes a new writer
@@ -61,22 +71,24 @@ bool vouches_for(int64_t marked_ns, const FileStamp& file, bool was_written_late
 
 fs::path marker_of(const fs::path& path) { return path.string().append(kMarkerSuffix); }
 
+/// Whether it was given its original's date, as by `tar` or `cp -p`.
+bool has_kept_date(const fs::path& path, const FileStamp& stamp) { return stamp.written_ns < born_ns(path); }
+
 /// A chmod moves a marker's change time too, so that counts only for one that was seen to come after its file.
 int64_t time_of_marker(const fs::path& path, const FileStamp& file, const FileStamp& marker, bool came_last) {
   if (came_last) return marker.changed_ns;
-  // A file that is older than its birth is a copy with the times kept. So may its marker be, whose birth then says
-  // nothing.
-  const bool is_copy = file.written_ns < born_ns(path);
+  // A copy's marker may be a copy too. Its birth then says nothing, unless it is all there is: some archives date
+  // everything 1970.
+  const bool is_copy = has_kept_date(path, file) && !(is_dated_as_partial(file) && is_dated_as_partial(marker));
   return std::min(marker.changed_ns, std::max(marker.written_ns, is_copy ? 0 : born_ns(marker_of(path))));
 }
 
 /// When the folder's names last changed. `cp -a` and `rsync` set its date back, which shows in the files born since.
 int64_t time_of_last_naming(const fs::path& folder, const FolderStamp& stamp, const std::set<std::string>& names) {
-  const auto is_born_since = [&](const std::string& name) {
-    return born_ns(folder / name) > stamp.written_ns + kClockTickNs;
-  };
-  const bool is_set_back = stamp.changed_ns > stamp.written_ns && std::ranges::any_of(names, is_born_since);
-  return is_set_back ? stamp.changed_ns : stamp.written_ns;
+  int64_t named_ns = stamp.written_ns;
+  if (stamp.changed_ns == stamp.written_ns) return named_ns;
+  for (const std::string& name : names) named_ns = std::max(named_ns, born_ns(folder / name));
+  return named_ns;
 }
 
 uint64_t place_in(const RenameWatch::Renames& places, const std::string& name) {
@@ -100,8 +112,7 @@ Result<std::vector<std::string>> DropFolder::complete(Instant now) {
   const RenameWatch::Renames arrivals = watch_.arrivals(watched_);
 
   // Another machine may write without changing a file's size or date, and only the change time then shows it.
-  struct statfs system {};
-  const bool sees_writes = ::statfs(folder_.c_str(), &system) == 0 && !is_remote(system);
+  const bool sees_writes = is_surely_local(folder_);
   const int64_t named_ns = time_of_last_naming(folder_, after, names);
 
   looked_at_ = now;
@@ -134,10 +145,15 @@ Result<std::vector<std::string>> DropFolder::complete(Instant now) {
     if (names.contains(marker_of(name)) && std::max(sighting.arrival, marker_arrival) <= last_place) {
       const fs::path path = folder_ / name;
       RM_ASSIGN(const std::optional<FileStamp> marker, look_at(marker_of(path)));
-      if (marker && (after.changed_ns == before.changed_ns || marker->changed_ns <= before.changed_ns)) {
+      if (marker) {
         sighting.has_marker = true;
+        sighting.marker_may_be_new =
+            marker_arrival == 0 && after.changed_ns != before.changed_ns && marker->changed_ns > before.changed_ns;
+        // An archive brings the two in any order, and their dates tell which was made first.
+        const bool was_written_later =
+            sighting.arrival > marker_arrival && sighting.naming == 0 && !has_kept_date(marker_of(path), *marker);
         sighting.is_vouched_for = vouches_for(time_of_marker(path, stamp, *marker, marker_arrival > sighting.arrival),
-                                              stamp, sighting.arrival > marker_arrival && sighting.naming == 0);
+                                              stamp, was_written_later);
         // A change after the last one of the folder's names was no move.
         const bool may_have_moved = marker->changed_ns <= named_ns + kClockTickNs;
         const int64_t marker_arrived_ns =
@@ -191,7 +207,7 @@ void DropFolder::judge(const std::string& name, Instant now, Sighting& sighting)
   } else if (!sighting.stamp) {
     why = "it is not a regular file";
   } else if (sighting.is_vouched_for) {
-    sighting.word = Word::kMarked;
+    sighting.word = sighting.marker_may_be_new ? Word::kSettling : Word::kMarked;
   } else if (is_dated_as_partial(*sighting.stamp)) {
     why = fmt::format(
         "it is dated 1970, as an interrupted `rsync --partial` leaves half a file. Copy it again, or if it is "

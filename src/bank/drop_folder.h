@@ -51,6 +51,8 @@ class DropFolder {
     /// Its place in the watch's order. Zero if it came unseen.
     uint64_t arrival = 0;
     bool has_marker = false;
+    /// It came unseen, and changed during the listing. That may be a chmod, so the file waits a look in its place.
+    bool marker_may_be_new = false;
     bool is_vouched_for = false;
     Word word = Word::kNone;
     bool is_renamed = false;

@@ -27,6 +27,7 @@ using ::testing::Pair;
 class DropFolderTest : public ::testing::Test {
  protected:
   DropFolderTest() { EXPECT_TRUE(folder_.complete(now_)); }
+  ~DropFolderTest() override { is_on_fuse = false; }
 
   void drop(const std::string& name, std::string_view text = "bytes") {
     std::ofstream(outbox_ / name, std::ios::app) << text;
@@ -78,6 +79,29 @@ TEST_F(DropFolderTest, AMarkedFilePassesNoneThatWasRenamedInAsTheLookBegan) {
   EXPECT_THAT(taken(by_default_), ElementsAre("z", "a"));
 }
 
+TEST_F(DropFolderTest, NorOneWhoseMarkerGetsAChmodDuringABusyLook) {
+  const auto unseeing_watch = RenameWatch::start().value();
+  DropFolder restarted(*unseeing_watch, outbox_, {});
+  for (const char* name : {"z", "z.ready", "a", "a.ready"}) {
+    drop(name);
+    let_the_clock_tick();
+  }
+  const auto look = [&](DropFolder& folder) {
+    // The folder is stamped before the listing and after it.
+    before_next_statx = [this] {
+      before_next_statx = [this] {
+        let_the_clock_tick();
+        rename_in(".other");
+        fs::permissions(outbox_ / "z.ready", fs::perms::owner_all);
+      };
+    };
+    return folder.complete(now_).value();
+  };
+  EXPECT_THAT(look(by_default_), ElementsAre("z", "a"));
+  EXPECT_THAT(look(restarted), IsEmpty());
+  EXPECT_THAT(taken(restarted), ElementsAre("z", "a"));
+}
+
 TEST_F(DropFolderTest, ByDefaultAFileNeedsItsWritersWordAndSaysSo) {
   drop("dead", "half");
   for (const char* name : {"z", "a", "appended"}) rename_in(name);
@@ -103,6 +127,15 @@ TEST_F(DropFolderTest, NorIsTheRenameOfAnInterruptedRsyncWhichDatesItsPartIn1970
   rename_in("stale");
   drop("pay.ready", "");
   EXPECT_THAT(taken(by_default_), ElementsAre("pay", "stale"));
+}
+
+/// These are the calls of an interrupted `rsync -P`.
+TEST_F(DropFolderTest, NorOfOneThatKeepsNoTimes) {
+  drop(".pay.Xq3b7Z", "half");
+  fs::permissions(outbox_ / ".pay.Xq3b7Z", fs::perms::owner_read | fs::perms::owner_write);
+  fs::rename(outbox_ / ".pay.Xq3b7Z", outbox_ / "pay");
+  const std::vector<std::string> names = taken(by_default_);
+  known_bug("half a file was taken", [&] { EXPECT_THAT(names, IsEmpty()) << "half a file was taken"; });
 }
 
 TEST_F(DropFolderTest, ARenameThatWentUnseenIsNoWord) {
@@ -179,6 +212,32 @@ TEST_F(DropFolderTest, NorAfterACopyOfItThatKeepsTheTimes) {
   EXPECT_THAT(restarted.waiting(now_).at("half"), HasSubstr("written after"));
 }
 
+TEST_F(DropFolderTest, AnArchiveMayBringAMarkerBeforeItsFile) {
+  const fs::file_time_type date = fs::file_time_type::clock::now() - 1h;
+  const auto unpack = [&](const std::string& name, std::chrono::seconds later) {
+    drop(name);
+    fs::last_write_time(outbox_ / name, date + later);
+    let_the_clock_tick();
+  };
+  for (const char* name : {"whole.ready", "rewritten.ready", "cut-short.ready"}) unpack(name, 0s);
+  unpack("whole", 0s);
+  unpack("rewritten", 1s);
+  drop("cut-short", "half");
+  EXPECT_THAT(taken(by_default_), ElementsAre("whole"));
+}
+
+TEST_F(DropFolderTest, OneWithNoDatesMustBringItAfter) {
+  for (const char* name : {"stale.ready", "stale", "whole", "whole.ready"}) {
+    drop(name);
+    const std::array<timeval, 2> times{};
+    ASSERT_EQ(::utimes((outbox_ / name).c_str(), times.data()), 0);
+    let_the_clock_tick();
+  }
+  const auto later_watch = RenameWatch::start().value();
+  DropFolder restarted(*later_watch, outbox_, {});
+  EXPECT_THAT(taken(restarted), ElementsAre("whole"));
+}
+
 TEST_F(DropFolderTest, AnOldMarkerThatIsMovedInAfterItsFileVouchesForIt) {
   drop("marker.tmp", "");
   let_the_clock_tick();
@@ -227,6 +286,33 @@ TEST_F(DropFolderTest, EvenOneThatKeepsItsSizeAndDateButNotAfterAChmod) {
     fs::permissions(outbox_ / "legacy", fs::perms::owner_all);
   }
   EXPECT_THAT(folder_.complete(now_).value(), ElementsAre("legacy"));
+}
+
+TEST_F(DropFolderTest, AndOneFromTheFarSideOfASharedFileSystem) {
+  is_on_fuse = true;
+  drop("legacy");
+  const fs::path far = scratch_.path() / "far";
+  fs::create_hard_link(outbox_ / "legacy", far);
+  const fs::file_time_type date = fs::last_write_time(far);
+  for (int write = 0; write < 3; ++write) {
+    let_the_clock_tick();
+    std::ofstream(far) << "other";
+    fs::last_write_time(far, date);
+    now_ += 1h;
+    EXPECT_THAT(folder_.complete(now_).value(), IsEmpty());
+  }
+  EXPECT_THAT(taken(folder_), ElementsAre("legacy"));
+}
+
+TEST_F(DropFolderTest, WhereAChmodStillHoldsBackNoFile) {
+  is_on_fuse = true;
+  drop("legacy");
+  rename_in("renamed");
+  ASSERT_THAT(folder_.complete(now_).value(), IsEmpty());
+  let_the_clock_tick();
+  fs::permissions(outbox_ / "legacy", fs::perms::owner_all);
+  const std::vector<std::string> names = folder_.complete(now_ + 1h).value();
+  known_bug("chmod passed for a write", [&] { EXPECT_EQ(names.size(), 2) << "chmod passed for a write"; });
 }
 
 TEST_F(DropFolderTest, LeavesAFileThatChangesBetweenTheLookAndTheMove) {
@@ -300,6 +386,21 @@ TEST_F(DropFolderTest, NorDoesAChangeOfModeThatEndsWithTheFolder) {
   for (const char* name : {"a", "a.ready", "z", "z.ready", "."}) {
     fs::permissions(outbox_ / name, fs::perms::group_write, fs::perm_options::add);
     let_the_clock_tick();
+  }
+  const auto later_watch = RenameWatch::start().value();
+  DropFolder restarted(*later_watch, outbox_, {});
+  EXPECT_THAT(taken(restarted), ElementsAre("z", "a"));
+}
+
+TEST_F(DropFolderTest, NorOneThatFollowsACopyWhichSetTheFoldersDateBack) {
+  for (const char* name : {"z", "z.ready", "a", "a.ready"}) {
+    drop(name);
+    let_the_clock_tick();
+  }
+  fs::last_write_time(outbox_, fs::file_time_type::clock::now() - 1h);
+  for (const char* name : {"a", "a.ready", "z", "z.ready", "."}) {
+    let_the_clock_tick();
+    fs::permissions(outbox_ / name, fs::perms::group_write, fs::perm_options::add);
   }
   const auto later_watch = RenameWatch::start().value();
   DropFolder restarted(*later_watch, outbox_, {});

@@ -1,8 +1,10 @@
 #include "bank/poor_file_system.h"
 
 #include <fcntl.h>
+#include <linux/magic.h>
 #include <sys/stat.h>
 #include <sys/syscall.h>
+#include <sys/vfs.h>
 #include <unistd.h>
 
 #include <atomic>
@@ -44,6 +46,12 @@ int statx(int folder, const char* path, int flags, unsigned mask, struct statx* 
     status->stx_mask &= ~STATX_BTIME;
     status->stx_ino = 7;
   }
+  return static_cast<int>(result);
+}
+
+int statfs(const char* path, struct statfs* system) noexcept {
+  const long result = ::syscall(SYS_statfs, path, system);
+  if (result == 0 && relaymesh::bank::is_on_fuse) system->f_type = FUSE_SUPER_MAGIC;
   return static_cast<int>(result);
 }
 

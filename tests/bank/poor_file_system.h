@@ -19,4 +19,7 @@ class PoorFileSystem {
 /// Runs once, as if this thread were held up before its next `statx`.
 inline thread_local std::function<void()> before_next_statx;
 
+/// While it is set, every file system seems to this thread to be served by FUSE, as one that others share may be.
+inline thread_local bool is_on_fuse = false;
+
 }  // namespace relaymesh::bank
