@@ -34,7 +34,9 @@ Sweep Deletions::sweep(const Sweep& saved, const SeqSet& unread, const Takings& 
     const SeqSet touched = gone + seen.opened;
     return touched.empty() || icl::last(touched) <= saved.listed_through ? saved : Sweep();
   }
-  if (unread.empty() || seq <= listed || !gone.empty() || icl::contains(seen.opened, icl::first(unread))) return {};
+  // An unwatched file that went unopened shows neither a reader nor an `rm -r`.
+  const bool has_reader = icl::intersects(gone, seen.taken + seen.opened + seen.watched);
+  if (unread.empty() || seq <= listed || has_reader || icl::contains(seen.opened, icl::first(unread))) return {};
   return {kArrival, std::max(listed, icl::first(unread))};
 }
 

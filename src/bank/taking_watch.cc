@@ -90,7 +90,9 @@ Takings TakingWatch::seen(int folder, const SeqSet& among) {
   known.opened &= among;
   known.opened_lately &= among;
   known.lost_unread &= among;
-  return {known.taken, known.opened, known.lost_unread - known.opened - known.taken};
+  SeqSet watched;
+  for (const auto& [watch, number] : known.unopened) watched += number;
+  return {known.taken, known.opened, known.lost_unread - known.opened - known.taken, std::move(watched)};
 }
 
 void TakingWatch::read_events() {

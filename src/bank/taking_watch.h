@@ -17,6 +17,8 @@ struct Takings {
   SeqSet opened;
   /// Their bytes went with neither.
   SeqSet lost_unread;
+  /// Their loss would show, so one that has gone has another link.
+  SeqSet watched;
 };
 
 /// Knows which numbered files were moved out of some folders while it watched. Any thread may call it. A deletion says

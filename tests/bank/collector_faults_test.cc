@@ -551,6 +551,29 @@ TEST_F(InboxGoes, AlmostAndTheCollectorStopsBeforeItHasCountedThoughAReaderThenT
   }
 }
 
+TEST_F(InboxGoes, AlmostAndTheCollectorStopsWhenOnlyAnUnwatchedFileHasGone) {
+  show(0);
+  for (const bool deletes_first : {false, true}) {
+    const uint64_t before = gateway_.inbox.size();
+    gateway_.inbox.resize(before + 100, {"pay", "100"});
+    look(4);
+    if (deletes_first) fs::remove(file(before + 50)), look(1);
+    gateway_.inbox.push_back({"pay", "100"});
+    ASSERT_TRUE(drain(*collector_));
+    fs::remove(file(before + 50));
+    look(2);
+    collector_.reset();
+    for (uint64_t seq = 1; seq <= 100; ++seq) fs::remove(file(before + seq));
+    restart();
+    look(10);
+    EXPECT_EQ(held().size(), 100) << deletes_first;
+    ASSERT_EQ(gateway_.collected, before);
+    fs::remove_all(private_ / "held");
+    fs::rename(file(before + 101), root_ / "moved");
+    look(10);
+  }
+}
+
 TEST_F(InboxGoes, AlmostThoughABackupOpenedEveryFileAWhileAgo) {
   show(0);
   for (const bool restarts : {false, true}) {
