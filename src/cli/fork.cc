@@ -55,19 +55,57 @@ Status list(const ForkOptions& options) {
   return {};
 }
 
+/// A batch in doubt, and what is to become of it.
+struct Decision {
+  std::string id;
+  std::string sha256;
+  bool is_resent = false;
+};
+
+/// Whether the outbox has the batches that were to be resent, and none of the others.
+Result<bool> is_carried_out(bank::Client& client, const std::string& peer, const std::vector<Decision>& decisions) {
+  std::vector<std::string> ids;
+  ids.reserve(decisions.size());
+  for (const Decision& decision : decisions) ids.push_back(decision.id);
+  RM_ASSIGN(const std::vector<bank::Page> pages, client.find_sent(peer, ids));
+  return std::ranges::equal(decisions, pages, [](const Decision& decision, const bank::Page& page) {
+    return decision.is_resent == (!page.batches.empty() && page.batches.front().sha256 == decision.sha256);
+  });
+}
+
+/// The client repeats a request whose answer is lost, so a refusal may be of the repeat. The gateway's state tells.
+Status carry_out(bank::Client& client, const std::string& peer, const json::value& resend,
+                 const std::vector<Decision>& decisions) {
+  const Result<bank::Answer> answer = client.offer(bank::peer_path("forks", peer) + "/resolve", {{"resend", resend}});
+  if (answer && answer->succeeded()) return {};
+  if (answer && answer->status / 100 == 4 && !answer->code().empty()) {
+    const Result<json::value> fork = client.fork(peer);
+    if (fork && flag_at(*fork, "/forked")) return answer->refusal();
+    if (fork && is_carried_out(client, peer, decisions).value_or(false)) return {};
+  }
+  for (const Decision& decision : decisions) fmt::print("in doubt   {}\n", decision.id);
+  return fail(
+      "{0}. The fork may have been resolved all the same. If `relaymesh fork list {1}` no longer shows it, "
+      "`relaymesh trace {1} ID` tells which of these batches are sent",
+      answer ? answer->refusal().value().message : answer.error().message, peer);
+}
+
 Status resolve(const ForkOptions& options) {
   RM_ASSIGN(bank::Client client, options.gateway.client());
   RM_ASSIGN(const json::value fork, client.fork(options.peer));
   if (!flag_at(fork, "/forked")) return fail("the session to {} is not forked", options.peer);
 
   const std::set<std::string> named(options.resend.begin(), options.resend.end());
-  const json::value resend = options.resend_all ? json::value("all") : json::array(named.begin(), named.end());
-  RM_TRY(client.post(bank::peer_path("forks", options.peer) + "/resolve", {{"resend", resend}}));
+  std::vector<Decision> decisions;
   for (const json::value& batch : list_at(fork, "/in_doubt")) {
     const std::string id = text_at(batch, "/id");
     const bool is_resent = flag_at(batch, "/can_resend") && (options.resend_all || named.contains(id));
-    fmt::print("{}  {}\n", is_resent ? "resending" : "dropped  ", id);
+    decisions.push_back({id, text_at(batch, "/sha256"), is_resent});
   }
+  const json::value resend = options.resend_all ? json::value("all") : json::array(named.begin(), named.end());
+  RM_TRY(carry_out(client, options.peer, resend, decisions));
+  for (const Decision& decision : decisions)
+    fmt::print("{}  {}\n", decision.is_resent ? "resending" : "dropped  ", decision.id);
   fmt::print("The session goes on from the chain of {}.\n", options.peer);
   return {};
 }

@@ -47,6 +47,34 @@ bool is_unsure(const custody::Refusal& refusal) {
   return refusal.code == kCatchingUp || refusal.code == kForked || refusal.code == kDiskFailed;
 }
 
+/// What holds up a later file of the same name, which is no batch here yet. Yesterday's must not pass for it.
+std::vector<std::string> hold_ups(const Call& call, const Search& search, const json::array& found) {
+  const Gateway& gateway = call.gateway();
+  const std::string& peer = gateway.name_of(search.peer);
+  std::vector<std::string> warnings;
+  const auto add = [&](std::string_view way, const std::optional<Cause>& cause) {
+    const auto says_it = [&](const json::value& batch) { return batch.at("explanation").as_string() == cause->what; };
+    if (cause && std::ranges::none_of(found, says_it))
+      warnings.push_back(fmt::format("a later file {} {} may be held up, since {}", way, peer, cause->text()));
+  };
+  add("to", outbound_cause(gateway, gateway.session(search.peer)));
+  add("from", inbound_cause(gateway, gateway.inbound(search.peer)));
+
+  const std::optional<FolderReport>& folders = call.api().folders;
+  if (!folders || !folders->peers.contains(peer)) return warnings;
+  const std::string prefix = fmt::format("{}/{} waits: ", peer, search.id);
+  for (const std::string& problem : folders->problems) {
+    if (problem.starts_with(prefix)) warnings.push_back("in the hot folders, " + problem);
+  }
+  // The report names only some of them.
+  if (const auto [waiting, sending, failed, unread] = folders->peers.at(peer).counts; waiting + failed > 0) {
+    warnings.push_back(fmt::format(
+        "of the hot folders' files for {0}, {1} wait and {2} have failed: see whether reasons/{0} names a later one",
+        peer, waiting, failed));
+  }
+  return warnings;
+}
+
 void answer(const Call& call, const Search& search) {
   const NodeId peer = search.peer;
   const std::string& id = search.id;
@@ -80,6 +108,7 @@ void answer(const Call& call, const Search& search) {
   const std::optional<custody::Fork> fork = sent || found.empty() ? std::nullopt : custody.fork(peer);
   if (!found.empty() && !(fork && std::ranges::any_of(fork->in_doubt, is_named))) {
     std::vector<std::string> warnings = gateway_problems(gateway);
+    std::ranges::move(hold_ups(call, search, found), std::back_inserter(warnings));
     if (!sent && is_unsure(sent.error()))
       warnings.push_back("this gateway cannot tell whether it sent one: " + sent.error().message);
     if (!received && is_unsure(received.error()))

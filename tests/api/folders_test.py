@@ -5,7 +5,9 @@ import unittest
 from pathlib import Path
 
 from banks import TwoBanks, contents_of
-from fixture import eventually
+from fixture import eventually, relaymesh
+from known_bug import known_bug
+from operator_tools import Operator
 
 
 class FoldersTest(TwoBanks):
@@ -110,6 +112,38 @@ class FoldersTest(TwoBanks):
         self.serve_folders(self.a)
         self.a.start()
         self.await_inbox({seq: (name, name.encode()) for seq, name in enumerate(names, 1)})
+
+
+class NewcomerTest(TwoBanks):
+    @known_bug("the newcomer was sent the file")
+    def test_a_file_that_waits_for_a_bank_does_not_go_to_another_firm_with_its_id(self) -> None:
+        root = self.files / "bank-a"
+        (root / "sending/bank-b").mkdir(parents=True)
+        (root / "sending/bank-b/000000000001-secret").write_bytes(b"for the old firm")
+        self.await_session()
+        self.b.kill()
+        shutil.rmtree(self.b.data_dir)
+        key = self.b.settings_file.with_name("key")
+        key.unlink()
+        operator = Operator(self.lab, self.folder())
+        old, new = operator.enrolments["bank-b"]["public_keys"], relaymesh("key", "new", key).stdout.strip()
+        enrolments = operator.folder / "enrolments.csv"
+        enrolments.write_text(enrolments.read_text().replace(old, new))
+        # Signed from scratch, the map knows nothing of the old firm.
+        operator.map.unlink()
+        for start in (("--mesh", "lab"), ("--previous", operator.map)):
+            relaymesh("map", "sign", operator.folder, *start, "--key", self.lab.dir / "operator.key", "-o",
+                      operator.map)
+        relaymesh("map", "publish", operator.map, "--coordinator", operator.url)
+        self.b.start()
+        self.serve_folders(self.a)
+
+        def outcome() -> bool:
+            is_refused = any("session_closing" in note.read_text() for note in root.glob("reasons/bank-b/*"))
+            return is_refused or any(root.glob("sent/bank-b/*")) or any(root.glob("failed/bank-b/*"))
+
+        eventually(outcome, "the file was sent or held")
+        self.assertFalse(contents_of(root / "sent/bank-b"), "the newcomer was sent the file")
 
 
 if __name__ == "__main__":

@@ -36,6 +36,14 @@ class MembersTest(MeshTest):
         owner = members[self.shard(members[0])["owner"] - 1]
         return owner, [member for member in members if member is not owner]
 
+    def test_trace_warns_of_a_waiting_file_that_the_folders_reported_to_another_member(self) -> None:
+        _, (asked, _) = self.owner_and_others(self.a)
+        self.assertEqual(asked.put("EOD.csv", b"yesterday").status, 200)
+        counts: dict[str, Any] = {"waiting_files": 1, "sending_files": 0, "failed_files": 0, "unread_files": 0}
+        report = {"peers": [{"peer": "b", "oldest_unread": "", **counts}], "problems": ["b/EOD.csv waits: no marker"]}
+        self.assertEqual(asked.curl("POST", "/v1/folders", "-d", json.dumps(report)).status, 204)
+        self.assertIn("EOD.csv waits", asked.command("trace", "b", "EOD.csv"))
+
     def test_any_member_answers_any_request(self) -> None:
         bodies = [random.Random(size).randbytes(size) for size in (0, 900, 20_000_000)]
         for sender in self.a:

@@ -1,6 +1,7 @@
 """`send` and the hot folders, when files are repeated, limits change and sessions fork."""
 
 import itertools
+import json
 import os
 import shutil
 import socket
@@ -145,6 +146,30 @@ class SendingTest(TwoBanks):
 
         refusal = self.a.command("send", "bank-b", self.file("pay", b"100"), "--gateway", serve(self, Faulty), status=1)
         self.assertIn("pay is in doubt", refusal)
+
+    def resolve_with_a_lost_answer(self, *resent_there: str, status: int) -> str:
+        """The command asks to resend `keep`. Its first request resends these."""
+        self.fork_with({"keep": b"1", "drop": b"2"})
+        bank, posts = self.a, itertools.count()
+
+        class Lossy(BaseHTTPRequestHandler):
+            def do_GET(self) -> None:
+                self.rfile.read(int(self.headers.get("Content-Length", 0)))
+                body = ["--data", json.dumps({"resend": resent_there})] if self.command == "POST" else []
+                answer = bank.curl(self.command, self.path, *body)
+                if not body or next(posts) > 0:
+                    self.wfile.write(b"HTTP/1.0 %d OK\r\n\r\n%s" % (answer.status, answer.body))
+
+            do_POST = do_GET
+
+        members = f"{serve(self, Lossy)},{serve(self, Lossy)}"
+        return self.a.command("fork", "resolve", "bank-b", "--resend", "keep", "--gateway", members, status=status)
+
+    def test_a_resolution_whose_answer_is_lost_is_not_called_refused(self) -> None:
+        self.assertRegex(self.resolve_with_a_lost_answer("keep", status=0), "resending +keep\ndropped +drop\n")
+
+    def test_nor_is_another_resolution_taken_for_it(self) -> None:
+        self.assertIn("may have been resolved", self.resolve_with_a_lost_answer("drop", status=1))
 
     def test_but_one_whose_bytes_both_banks_lost_can_be_sent_again(self) -> None:
         lost, sound = self.file("lost", os.urandom(9000)), self.file("sound", b"1")

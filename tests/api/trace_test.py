@@ -43,6 +43,30 @@ class TraceTest(TwoBanks):
         self.await_trace("second", "inbox at bank-b is full", "collect")
         self.assertIn("is full", self.a.curl("GET", self.a.outbox("second")).json["problem"])
 
+    def test_an_earlier_file_of_that_name_hides_no_hold_up(self) -> None:
+        def await_warning(bank: Bank, text: str) -> None:
+            eventually(lambda: re.search(f"Warning: .*{text}", bank.command("trace", bank.peer, "EOD.csv")), text)
+
+        self.b.restart_with(max_inbox_bytes=2_000_000)
+        self.await_session()
+        self.send("EOD.csv", bytes(1_200_000))
+        self.assertNotIn("held up", self.a.command("trace", "bank-b", "EOD.csv"))
+        self.assertEqual(self.a.put("today", bytes(1_200_000), "--header", "Batch-Name: EOD.csv", wait=0).status, 202)
+        await_warning(self.b, "from bank-a may be held up, since the inbox is full")
+
+        outbox = self.files / "bank-a" / "outbox" / "bank-b"
+        outbox.mkdir(parents=True)
+        (outbox / "EOD.csv").write_bytes(b"with no marker")
+        self.serve_folders(self.a)
+        await_warning(self.a, "bank-b/EOD.csv waits: ")
+
+    def test_nor_a_broken_cut_that_keeps_the_next_from_being_accepted(self) -> None:
+        self.send("EOD.csv", b"yesterday")
+        for relay in ("relay-1", "relay-2"):
+            self.lab.fault("kill", relay)
+        self.await_session("infeasible")
+        self.assertRegex(self.a.command("trace", "bank-b", "EOD.csv"), "Warning: .*too few routes.*restore")
+
     def test_a_large_batch_ahead(self) -> None:
         self.a = Bank(self.start(parallel_paths(2, mbps=2)), "a", "b")
         self.assertEqual(self.a.put("large", random.Random(1).randbytes(60_000_000), wait=0).status, 202)

@@ -389,6 +389,16 @@ TEST_F(AnswerLost, SoDoesTheNextOnTheSameDisk) {
   EXPECT_THAT(in("sent"), ElementsAre(Key("a"), Key("b")));
 }
 
+TEST_F(AnswerLost, ButNotASnapshotFromBeforeTheTryIfAForkHasDroppedTheFile) {
+  // The try was accepted and then dropped. The snapshot has neither, and names the epoch that it was taken in.
+  gateway_.previous_epoch = std::exchange(gateway_.epoch, "restored");
+  gateway_.outbox.push_back({"other", ""});
+  restart();
+  ASSERT_TRUE(step());
+  known_bug("the dropped file was sent",
+            [&] { EXPECT_FALSE(in("sent").contains("b")) << "the dropped file was sent"; });
+}
+
 TEST_F(AnswerLost, SoDoesAChainWithOnlyTheFoldersOwnFiles) {
   gateway_.epoch = "second";
   restart();
