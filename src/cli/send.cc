@@ -132,7 +132,9 @@ class Sender {
         // One that gives receipts and stays so has a session that has left the map, and never learns of a fork.
         const bool stays_so = client_.gateway_catches_up() && std::exchange(was_catching_up, true);
         if (!in_doubt && !stays_so) {
-          RM_TRY(pause_to_ask_again(id, in_doubt.error().message, deadline));
+          // Only a second look tells that, so it is made however short the wait.
+          const auto until = client_.gateway_catches_up() ? Clock::time_point::max() : deadline;
+          RM_TRY(pause_to_ask_again(id, in_doubt.error().message, until));
           continue;
         }
         RM_TRY(check_none_in_doubt(client_, options_.peer, rest.first(printed), in_doubt.value_or(std::nullopt)));

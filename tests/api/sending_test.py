@@ -147,6 +147,15 @@ class SendingTest(TwoBanks):
         refusal = self.a.command("send", "bank-b", self.file("pay", b"100"), "--gateway", serve(self, Faulty), status=1)
         self.assertIn("pay is in doubt", refusal)
 
+    def test_a_session_that_has_left_the_map_gives_its_receipt_with_no_wait(self) -> None:
+        self.send("pay", b"1")
+        self.change_map(lambda operator: setattr(operator.network, "sessions", [("bank-b", "bank-a", 1, 1)]))
+        self.await_session("removed")
+        self.a.kill()
+        self.a.start()
+        self.await_session("removed")
+        self.assertIn("as batch 1", self.a.command("send", "bank-b", self.file("pay", b"1"), "--wait", "0"))
+
     def resolve_with_a_lost_answer(self, *resent_there: str, status: int) -> str:
         """The command asks to resend `keep`. Its first request resends these."""
         self.fork_with({"keep": b"1", "drop": b"2"})
