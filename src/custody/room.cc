@@ -36,16 +36,20 @@ uint64_t unfilled_room(const Context& context) {
 
 /// The bytes of the disk that batches hold or may still take.
 uint64_t capacity(const Context& context) {
-  const Commons& commons = *context.commons;
   const uint64_t held = on_both_sides(context, &Totals::bytes) + sum_over_books(context, {}, &Book::padding);
-  return less(held + unfilled_room(context),
-              commons.promised_bytes + (commons.sharers ? commons.sharers->promised_by_all() : 0));
+  return less(held + unfilled_room(context), context.commons->promised_bytes);
+}
+
+/// Their promises may count twice, or be of room that they are about to give back. The reserve can take a small batch.
+bool minds_sharers(const Context& context, uint64_t bytes) {
+  constexpr uint64_t kSmallBatchBytes = 2 << 20;
+  return context.commons->sharers && bytes > kSmallBatchBytes;
 }
 
 bool fits_beside_sharers(const Context& context, uint64_t bytes_left) {
   // The first may go into the reserve, by as much as the others wrote before they heard of it.
   constexpr uint64_t kOverlapBytes = 64 << 20;
-  if (!context.commons->sharers || bytes_left == 0) return true;
+  if (!minds_sharers(context, bytes_left)) return true;
   const uint64_t ahead = context.commons->sharers->promised_by_seniors();
   return unfilled_room(context) + (ahead == 0 ? kOverlapBytes : 0) >= ahead + bytes_left;
 }
@@ -112,7 +116,8 @@ Lack find_lack(const Context& context, const Book& book, uint64_t bytes, uint64_
   const uint64_t free =
       less(disk, held(on_both_sides(context, &Totals::bytes), on_both_sides(context, &Totals::retained_bytes)) +
                      sum_over_books(context, {}, padding));
-  if (bytes >= free) return Lack::kDisk;
+  if (bytes + (minds_sharers(context, bytes) ? context.commons->sharers->lately_promised() : 0) >= free)
+    return Lack::kDisk;
   const bool is_inbox = book.side() == Side::kInbox;
   // An empty inbox takes a batch whatever its limit, or a large one would stop its session for good.
   if (is_inbox && used == 0) return bytes <= disk / 5 * 4 ? Lack::kNothing : Lack::kShare;

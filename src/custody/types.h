@@ -21,7 +21,8 @@ inline constexpr size_t kMaxPageBatches = 1000;
 struct Sharers {
   /// Of this process's promises, at each change.
   std::function<void(uint64_t bytes)> tell;
-  std::function<uint64_t()> promised_by_all;
+  /// With what they have filled so lately that the last measure of the disk may lack it.
+  std::function<uint64_t()> lately_promised;
   /// Two may promise the same room before either hears of the other. These then go first.
   std::function<uint64_t()> promised_by_seniors;
 };

@@ -49,11 +49,10 @@ Group::Group(io::EventLoop& loop, const Settings& settings, node::Membership& me
       self_(settings.group.member),
       options_(settings.batches) {
   // Stores open and close while there is no member: as it starts, and as it ends.
-  const auto promised_below = [this](group::MemberId end) { return member_ ? member_->promised_below(end) : 0; };
   options_.commons = custody::make_commons(
       custody::Sharers{.tell = [this](uint64_t bytes) { member_ ? member_->set_promised(bytes) : void(); },
-                       .promised_by_all = [promised_below] { return promised_below(group::kMaxMembers + 1); },
-                       .promised_by_seniors = [this, promised_below] { return promised_below(self_); }});
+                       .lately_promised = [this] { return member_ ? member_->lately_promised() : 0; },
+                       .promised_by_seniors = [this] { return member_ ? member_->promised_by_seniors() : 0; }});
 }
 
 // The member closes its shards as it ends, which needs the rest of this.

@@ -5,6 +5,7 @@
 #include "group/messages.h"
 #include "group/pledges.h"
 #include "group/ports.h"
+#include "group/recent_peak.h"
 
 namespace relaymesh::group {
 
@@ -21,6 +22,8 @@ struct Acquaintance {
   Duration longest_gap{};
   /// The size of its disk, when it last took a shipment from here.
   uint64_t disk_bytes = UINT64_MAX;
+  /// An idle store measures the disk once a second, so bytes that filled a promise may not show there yet.
+  RecentPeak promised{2s};
 
   /// It is taken for dead after this silence, which is longer while either machine is too busy to be punctual.
   [[nodiscard]] Duration patience() const { return std::clamp(3 * longest_gap, kLeastPatience, kMostPatience); }

@@ -6,7 +6,6 @@
 #include "group/codec.h"
 #include "group/health.h"
 #include "group/placement.h"
-#include "group/recent_peak.h"
 #include "group/shard.h"
 
 namespace relaymesh::group {
@@ -18,8 +17,6 @@ constexpr Duration kLongestDrain = 3s;
 /// With each tick, a gap counts for this part less. So it halves in about 2 s.
 constexpr int kGapFading = 30;
 constexpr size_t kLeastMembers = 3;
-/// An idle store measures the disk once a second, so a promise must count until its bytes show there.
-constexpr Duration kPromiseLingers = 2s;
 constexpr uint64_t kLeastUrgentPromiseBytes = 8 << 20;
 constexpr uint64_t kFirstCopy = 1;
 const std::string kDirectoryKey = "members";
@@ -113,14 +110,22 @@ class MemberCore final : public Member {
   void set_reach(uint64_t relays) override { reach_ = relays; }
 
   void set_promised(uint64_t bytes) override {
-    promised_.set(bytes, context_.now());
+    promised_ = bytes;
     if (bytes > told_promised_ + kLeastUrgentPromiseBytes) context_.on_news();
   }
 
-  [[nodiscard]] uint64_t promised_below(MemberId end) const override {
+  [[nodiscard]] uint64_t promised_by_seniors() const override {
     uint64_t bytes = 0;
     for (const auto& [member, other] : context_.others) {
-      if (member < end && context_.heard(member) != nullptr) bytes += other.said.promised_bytes;
+      if (member < context_.self && context_.heard(member) != nullptr) bytes += other.said.promised_bytes;
+    }
+    return bytes;
+  }
+
+  [[nodiscard]] uint64_t lately_promised() const override {
+    uint64_t bytes = 0;
+    for (const auto& [member, other] : context_.others) {
+      if (context_.heard(member) != nullptr) bytes += other.promised.peak();
     }
     return bytes;
   }
@@ -263,6 +268,7 @@ class MemberCore final : public Member {
     Acquaintance& other = context_.others.try_emplace(from, Acquaintance{.heard = context_.now()}).first->second;
     hear(other);
     if (other.said.health != heartbeat.health) unsettled_ = context_.now();
+    other.promised.set(heartbeat.promised_bytes, context_.now());
     other.said = std::move(heartbeat);
     other.has_hung_up = false;
     if (state_ == State::kTakingPart) {
@@ -319,7 +325,7 @@ class MemberCore final : public Member {
     heartbeat.health = context_.health;
     heartbeat.reach = reach_;
     heartbeat.map_version = map_version_;
-    heartbeat.promised_bytes = told_promised_ = promised_.peak(context_.now());
+    heartbeat.promised_bytes = told_promised_ = promised_;
     for (const auto& [member, other] : context_.others) {
       if (context_.heard(member) != nullptr) heartbeat.heard.push_back({member, other.said.boot});
     }
@@ -398,7 +404,7 @@ class MemberCore final : public Member {
   Instant unsettled_;
   uint64_t reach_ = 0;
   uint64_t map_version_ = 0;
-  RecentPeak promised_{kPromiseLingers};
+  uint64_t promised_ = 0;
   uint64_t told_promised_ = 0;
   std::array<double, kShards> weights_{};
   Placement placement_;

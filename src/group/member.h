@@ -62,8 +62,10 @@ class Member {
   virtual void set_reach(uint64_t relays) = 0;
   /// The room that its stores have given to batches which have yet to fill it. Their copies take as much.
   virtual void set_promised(uint64_t bytes) = 0;
-  /// What the other members with a number below `end` have lately said of that.
-  [[nodiscard]] virtual uint64_t promised_below(MemberId end) const = 0;
+  /// What the members with lower numbers last said of that.
+  [[nodiscard]] virtual uint64_t promised_by_seniors() const = 0;
+  /// The most that each other member has said in the last few seconds, summed.
+  [[nodiscard]] virtual uint64_t lately_promised() const = 0;
   /// It only tells the others.
   virtual void set_map_version(uint64_t version) = 0;
   /// Hands every shard on, before a planned stop. `done` comes when this member holds none, or after a few seconds.

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <algorithm>
+#include <utility>
 
 #include "base/time.h"
 
@@ -12,27 +13,19 @@ class RecentPeak {
   explicit RecentPeak(Duration span) : span_(span) {}
 
   void set(uint64_t amount, Instant now) {
-    turn(now);
-    amount_ = amount;
+    if (now >= turned_ + span_) {
+      earlier_ = std::exchange(latest_, 0);
+      turned_ = now;
+    }
     latest_ = std::max(latest_, amount);
   }
 
-  uint64_t peak(Instant now) {
-    turn(now);
-    return std::max(latest_, earlier_);
-  }
+  /// As of the last `set`.
+  [[nodiscard]] uint64_t peak() const { return std::max(latest_, earlier_); }
 
  private:
-  void turn(Instant now) {
-    if (now < turned_ + span_) return;
-    earlier_ = latest_;
-    latest_ = amount_;
-    turned_ = now;
-  }
-
   Duration span_;
   Instant turned_;
-  uint64_t amount_ = 0;
   uint64_t latest_ = 0;
   uint64_t earlier_ = 0;
 };

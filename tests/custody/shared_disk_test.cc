@@ -1,6 +1,7 @@
 // Members of a group fill the same disks, and each hands out the same limits.
 
 #include "custody/two_banks.h"
+#include "support/known_bug.h"
 
 namespace relaymesh::testing {
 namespace {
@@ -34,6 +35,29 @@ TEST_F(SharedDisk, RoomThatAnotherMachineHasPromisedIsNotGiven) {
   EXPECT_EQ(most_told, 3'000'000);
 }
 
+TEST_F(SharedDisk, ButASmallBatchIsNotHeldUp) {
+  share(banks.beta);
+  before = seniors = 8'000'000;
+  EXPECT_THAT(banks.put_sized("small", 1'000'000, 5s), HasReceipt(1));
+}
+
+/// The other members see only what is free, and refuse every batch while that is under the reserve.
+TEST_F(SharedDisk, ABatchWaitsUntilTheRoomOfTheLastHasComeBack) {
+  share(banks.beta);
+  ASSERT_THAT(banks.put_sized("first", 3'500'000), HasReceipt(1));
+  ASSERT_TRUE(banks.collect(1));
+  bool has_receipt = false;
+  banks.start_put({.id = "second"}, TwoBanks::content("second", 3'500'000), 60s,
+                  [&](const TwoBanks::Answer& answer) { has_receipt = answer && *answer; });
+  uint64_t most_used = 0;
+  const auto is_over = [&] {
+    most_used = std::max(most_used, banks.beta.disk.used_bytes());
+    return has_receipt;
+  };
+  ASSERT_TRUE(banks.time.run_until(is_over, 60s));
+  known_bug("it took the reserve", [&] { EXPECT_LE(most_used, 6'000'000) << "it took the reserve"; });
+}
+
 TEST_F(SharedDisk, OfTwoThatPromisedItAtOnceTheJuniorWaits) {
   share(banks.beta);
   seniors = 4'000'000;
@@ -46,9 +70,9 @@ TEST_F(SharedDisk, OfTwoThatPromisedItAtOnceTheJuniorWaits) {
 TEST_F(SharedDisk, OrRefusesItsUpload) {
   share(banks.alpha);
   seniors = 5'000'000;
-  EXPECT_THAT(banks.put_sized("large", 2'000'000), IsRefused(Code::kSpoolFull));
+  EXPECT_THAT(banks.put_sized("large", 3'000'000), IsRefused(Code::kSpoolFull));
   seniors = 0;
-  EXPECT_THAT(banks.put_sized("large", 2'000'000), HasReceipt(1));
+  EXPECT_THAT(banks.put_sized("large", 3'000'000), HasReceipt(1));
 }
 
 TEST(Commons, BacklogsThatMeetAtOneMemberDoNotStarveItsOtherPeers) {

@@ -284,6 +284,13 @@ TEST_F(Ailing, AnOwnerThatLosesHalfOfItsRelaysWaitsForNoUpload) {
   EXPECT_EQ(shards_held_by(1, true), 0);
 }
 
+TEST_F(Ailing, AnOwnerThatLacksARelayWaitsForNoPeerThatSeemsAbsent) {
+  group.peers_are_absent = true;
+  group.member(1)->set_reach(VirtualGroup::kRelays - 1);
+  group.run_traffic(10s);
+  EXPECT_EQ(shards_held_by(1, true), 0);
+}
+
 TEST_F(Ailing, APeerThatIsCutOffFromEveryMemberMovesNothing) {
   const VirtualGroup::RegisterValues before = group.register_values;
   group.hosts_are_busy = group.peers_are_cut_off = true;
