@@ -107,6 +107,81 @@ TEST(HardTimes, NoBatchIsAcceptedAcrossAnOldCutJustAfterTheSenderStartsOrResumes
   }
 }
 
+/// What a batch that is offered now is told, once it has waited.
+bool next_batch_is_refused(StreamMesh& mesh) {
+  const auto is_answered = [&] {
+    return mesh.channel() != nullptr && !mesh.sender().endpoint->is_in_doubt(mesh.session.to);
+  };
+  EXPECT_TRUE(mesh.mesh.time.run_until(is_answered, 10s));
+  return mesh.sender().endpoint->state(mesh.session.to) == protocol::SessionState::kInfeasible;
+}
+
+void pause_sender(StreamMesh& mesh) {
+  mesh.sender().node.pause();
+  mesh.mesh.time.run_for(700ms);
+  mesh.sender().node.resume();
+}
+
+TEST(HardTimes, NorAfterASecondPause) {
+  const DrawnNetwork id("a-r1 a-r2 a-r3 r1-b r2-b r3-b");
+  StreamMesh mesh(id.network(), id.session());
+  for (const char* relay : {"r1", "r2"}) mesh.kill(id[relay]);
+  trickle(mesh, 4s);
+  for (const Duration gap : {0s, 7s, 3s, 10s}) {
+    mesh.mesh.time.run_for(gap);
+    pause_sender(mesh);
+    EXPECT_TRUE(next_batch_is_refused(mesh)) << gap / 1s;
+  }
+}
+
+TEST(HardTimes, NorWhileTheSenderKeepsBeingPaused) {
+  const DrawnNetwork id("a-r1 a-r2 a-r3 r1-b r2-b r3-b");
+  StreamMesh mesh(id.network(), id.session());
+  for (const char* relay : {"r1", "r2"}) mesh.kill(id[relay]);
+  trickle(mesh, 4s);
+  protocol::Endpoint& sender = *mesh.sender().endpoint;
+  for (int pauses = 0; pauses < 20; ++pauses) {
+    pause_sender(mesh);
+    mesh.mesh.time.run_for(100ms);
+    if (!sender.is_in_doubt(id["b"])) break;
+  }
+  ASSERT_FALSE(sender.is_in_doubt(id["b"]));
+  known_bug("it is accepted",
+            [&] { EXPECT_EQ(sender.state(id["b"]), protocol::SessionState::kInfeasible) << "it is accepted"; });
+}
+
+TEST(HardTimes, NorAfterAStartIfOneOfTheFailuresIsALastLink) {
+  const DrawnNetwork id("a-r1 a-r2 a-r3 r1-r4 r2-r5 r3-r6 r4-b r5-b r6-b a-r7 r7-r8 r8-b");
+  for (const uint32_t z : {1, 2}) {
+    network::Session session = id.session();
+    session.z = z;
+    StreamMesh mesh(id.network(), session, {}, 1, PacketFaults{});
+    trickle(mesh, 2s);
+    mesh.kill(id["r7"]);
+    mesh.process(id["r5"]).pause();
+    mesh.mesh.cut(id["r4"], id["b"]);
+    mesh.mesh.cut(id["b"], id["r4"]);
+    trickle(mesh, 6s);
+    mesh.kill(id["a"]);
+    mesh.mesh.time.run_for(100ms);
+    mesh.start(id["a"]);
+    EXPECT_TRUE(next_batch_is_refused(mesh)) << z;
+  }
+}
+
+TEST(HardTimes, NorWhileTheSenderOnlyAwaitsAStatus) {
+  const DrawnNetwork id("a-r1 a-r2 a-r3 r1-r4 r2-r5 r3-r6 r4-b r5-b r6-b");
+  StreamMesh mesh(id.network(), id.session());
+  for (const char* relay : {"r4", "r5"}) mesh.process(id[relay]).pause();
+  trickle(mesh, 4s);
+  mesh.kill(id["a"]);
+  mesh.offered_bytes = mesh.delivered_bytes;
+  mesh.start(id["a"]);
+  ASSERT_TRUE(mesh.mesh.time.run_until([&] { return mesh.channel() != nullptr; }, 5s));
+  mesh.channel()->await_status(true);
+  EXPECT_TRUE(next_batch_is_refused(mesh));
+}
+
 TEST(HardTimes, AStandbySessionUnderAttackStaysNearTheOptimum) {
   network::Session session = small_session(1);
   session.surplus = network::Surplus::kStandby;

@@ -63,6 +63,14 @@ class ManyPeers : public ::testing::Test {
       run_for(100ms);
     }
   }
+  /// From now on it runs for only a moment after each gap.
+  void starve(const char* relay, Duration gap) {
+    VirtualNode* node = nodes_[index(id_[relay])];
+    node->pause();
+    mesh_.time.schedule(mesh_.time.now() + gap, [node] { node->resume(); });
+    mesh_.time.schedule(mesh_.time.now() + gap + 1ms, [=, this] { starve(relay, gap); });
+  }
+  bool first_is_in_doubt() { return banks_.front()->is_in_doubt(id_["b"]); }
   size_t count(SessionState state) {
     return std::ranges::count(banks_.front()->sessions(), state, &protocol::SessionReport::state);
   }
@@ -155,6 +163,19 @@ TEST_F(ManyPeers, NorDoesOneSendItAcross) {
   write_to_each();
   run_congested_for(10s);
   EXPECT_EQ(sessions_that_have_sent(), kPeers.size() - kCutOff);
+}
+
+TEST_F(ManyPeers, ACheckThatGivesUpInCongestionLetsItsBatchThrough) {
+  run_congested_for(10s);
+  // No check passes, and no refusal is proved.
+  starve("b1", 5s);
+  starve("b2", 5s);
+  for (int batch = 0; batch < 4; ++batch) {
+    run_congested_for(7s);
+    Duration waited{};
+    for (; waited < 30s && first_is_in_doubt(); waited += 100ms) run_congested_for(100ms);
+    EXPECT_LE(waited, 6s + 6s) << "for one check, and then for tests: batch " << batch;
+  }
 }
 
 TEST_F(ManyPeers, AFirstBatchWaitsForOneCheckAndNotTwo) {

@@ -22,13 +22,14 @@ RouteCheck::RouteCheck(Outbound& session, Task review_routes)
       review_routes_(std::move(review_routes)),
       passed_(session.context.now() - kGoodFor),
       began_(passed_),
+      ended_(passed_),
       connected_(passed_),
       timer_(session.context.runtime, [this] { try_again(); }),
       limit_timer_(session.context.runtime, [this] { end_if_overdue(); }) {}
 
 void RouteCheck::before_sending() {
   const Instant now = session_.context.now();
-  const Instant good_until = std::max({passed_, began_, session_.written}) + kGoodFor;
+  const Instant good_until = std::max({passed_, ended_, session_.written}) + kGoodFor;
   if (now < good_until - kTimeToNotice || session_.check_due || !session_.services.options.replanning) return;
   began_ = now;
   delay_ = {};
@@ -38,18 +39,23 @@ void RouteCheck::before_sending() {
   end_if_overdue();
 }
 
-void RouteCheck::end_if_overdue() {
-  if (!session_.check_due) return;
-  if (session_.services.health.is_congested()) delay_ = kMostDelay;
+Instant RouteCheck::limit() const {
   const Duration wait = session_.standing.exceeded_since
                             ? kUntilTested
                             : std::min(kTwoRounds + 2 * session_.routes.round_trip(), kUntilTested);
-  const Instant limit = due_ + wait + delay_;
+  return due_ + wait + delay_;
+}
+
+void RouteCheck::end_if_overdue() {
+  if (!session_.check_due) return;
+  if (session_.services.health.is_congested()) delay_ = kMostDelay;
   const Instant now = session_.context.now();
-  now < limit ? limit_timer_.set(std::min(limit, now + kRoundGap)) : end();
+  now < limit() ? limit_timer_.set(std::min(limit(), now + kRoundGap)) : end();
 }
 
 void RouteCheck::end() {
+  // Its batches must get through before the next begins, however long it took. A pause of the gateway adds nothing.
+  ended_ = std::max(ended_, std::min(session_.context.now(), limit()));
   session_.check_due.reset();
   on_ended();
 }
@@ -71,6 +77,7 @@ void RouteCheck::trace() {
     needed = std::max(needed, routes.size());
   }
   const auto round = std::make_shared<Round>(Round{session_.context.now(), routes.size(), needed});
+  round->closed = session_.services.health.conditions().closed_links;
   const auto listener = lifetime_.guard([this, round](const wire::Route& route, std::span<const Verdict> verdicts) {
     on_result(*round, route, verdicts);
   });
@@ -82,8 +89,8 @@ void RouteCheck::trace() {
 
 void RouteCheck::on_result(Round& round, const wire::Route& route, std::span<const Verdict> verdicts) {
   if (!verdicts.empty() && verdicts.back().fault.value_or(LinkFault::kSlow) != LinkFault::kSlow) {
-    const LinkRecord* record = session_.services.health.find({route[verdicts.size() - 1], route[verdicts.size()]});
-    round.explained += record != nullptr && record->is_failing() && record->failing_since() < round.began ? 1 : 0;
+    const auto link = session_.context.network().find_link(route[verdicts.size() - 1], route[verdicts.size()]);
+    round.explained += link && round.closed.contains(*link) ? 1 : 0;
   } else if (verdicts.size() + 1 == route.size()) {
     ++round.answered;
   }

@@ -14,9 +14,11 @@ class RouteCheck {
   void trace();
   /// It shows only one route. But batches that were accepted have waited for it already, so no check holds them again.
   void on_handshake() { connected_ = session_.context.now(); }
+  /// That counts as a check, or a batch could wait for the two in turn for ever.
+  void on_wait_for_tests() { ended_ = session_.context.now(); }
   /// Whether a new batch must wait for its answer.
   [[nodiscard]] bool is_awaited() const { return session_.check_due && session_.context.now() >= due_; }
-  /// Something is to be sent, and nothing is in flight. Unless the session has sent or passed a check lately, one
+  /// Something is to be sent, and nothing is in flight. Unless the session has sent or ended a check lately, one
   /// begins.
   void before_sending();
   /// When that last happened.
@@ -30,12 +32,15 @@ class RouteCheck {
     size_t routes = 0;
     size_t needed = 0;
     size_t answered = 0;
-    size_t explained = 0;  ///< By failures that were known before.
+    size_t explained = 0;  ///< By those below.
     size_t ended = 0;
+    /// When it began. A last link that is only suspect is not among them, since the standing does not count it.
+    std::set<LinkId> closed;
   };
 
   void on_result(Round& round, const wire::Route& route, std::span<const Verdict> verdicts);
   void try_again();
+  [[nodiscard]] Instant limit() const;
   void end_if_overdue();
   void end();
 
@@ -43,6 +48,7 @@ class RouteCheck {
   Task review_routes_;
   Instant passed_;
   Instant began_;
+  Instant ended_;
   Instant connected_;
   Instant due_;  ///< From when new batches wait for the check, while it lasts.
   Duration delay_{};

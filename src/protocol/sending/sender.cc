@@ -30,7 +30,6 @@ Sender::Sender(Services& services, PlanningTurns& turns, const network::Session&
       survey_timer_(context_.runtime,
                     [this] { turns_.run_or_wait(survey_timer_, Haste::kIdle, [this] { on_survey_timer(); }); }) {
   session_.written = checked_ = context_.now() - kBusyFor;
-  resumed_ = context_.now() - 2 * kLongestDoubt;
   session_.on_write = [this] { check_if_idle(); };
   route_check_.on_ended = [this] {
     if (transmitter_) transmitter_->wake();
@@ -224,7 +223,8 @@ void Sender::review_for_check() {
 }
 
 void Sender::check_if_idle() {
-  if (!has_work()) route_check_.before_sending();
+  // Polls for a status show only one route.
+  if (!transmitter_->has_traffic()) route_check_.before_sending();
 }
 
 bool Sender::refusal_is_old() const {
@@ -236,13 +236,16 @@ bool Sender::is_in_doubt() {
   const Instant now = context_.now();
   if (refusal_is_old()) {
     // A gateway that keeps being paused must still answer.
-    if (now > resumed_ + 2 * kLongestDoubt) resumed_ = now;
-    return now < resumed_ + kLongestDoubt;
+    if (!resumed_ || now > *resumed_ + 2 * kLongestDoubt) resumed_ = now;
+    return now < *resumed_ + kLongestDoubt;
   }
+  resumed_.reset();
   if (standing.state == SessionState::kInfeasible) return now < standing.refuses_from;
   if (!transmitter_ || caller_.peer_is_down()) return false;
   check_if_idle();
-  return route_check_.is_awaited() || (standing.holds_batches && standing.exceeded_since > now - kLongestDoubt);
+  const bool awaits_tests = standing.holds_batches && standing.exceeded_since > now - kLongestDoubt;
+  if (awaits_tests) route_check_.on_wait_for_tests();
+  return awaits_tests || route_check_.is_awaited();
 }
 
 void Sender::survey() {

@@ -85,7 +85,7 @@ class Sender final : private Caller::Listener {
   uint64_t assessed_version_ = 0;
   Instant checked_;
   Instant surveyed_;
-  Instant resumed_;  ///< When a batch first waited because a refusal was old.
+  std::optional<Instant> resumed_;  ///< Since when every batch has found the refusal old.
   /// The ends of the links that must be restored, to which there is no other way.
   std::set<NodeId> lost_relays_;
   bool is_carried_over_ = false;

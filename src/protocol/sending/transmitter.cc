@@ -64,9 +64,9 @@ Transmitter::Transmitter(Outbound& session, Caller& caller, PlanningTurns& turns
   rate_.window().set_least_bytes(kGenerationLoadBytes);
 }
 
-bool Transmitter::has_work() const {
-  return awaits_status_ || stream_.unsent_bytes() > 0 || stream_.window_bytes() > 0;
-}
+bool Transmitter::has_work() const { return awaits_status_ || has_traffic(); }
+
+bool Transmitter::has_traffic() const { return stream_.unsent_bytes() > 0 || stream_.window_bytes() > 0; }
 
 size_t Transmitter::room() const {
   const uint64_t most = std::min<uint64_t>(kMostAheadBytes, unsent_.most_bytes());

@@ -25,6 +25,7 @@ class Transmitter final : public SendChannel {
   SignedPlans& plans() { return plans_; }
 
   [[nodiscard]] bool has_work() const;
+  [[nodiscard]] bool has_traffic() const;
   [[nodiscard]] Hold held_by() const { return held_by_; }
   [[nodiscard]] uint64_t in_flight_bytes() const { return stream_.window_bytes(); }
   [[nodiscard]] Duration round_trip() const { return recovery_.round_trip(); }

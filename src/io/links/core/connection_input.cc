@@ -110,7 +110,10 @@ void Connection::on_acknowledgement(const Control& control, Instant arrived) {
                                             : arrived - pings_.front().time > kPingMemory)) {
     pings_.pop_front();
   }
-  liveness_.on_answer(answer_overdue_at(arrived), round_trip_.was_slow_at(arrived), arrived);
+  const Liveness::Answer answer = round_trip_.was_slow_at(arrived) ? Liveness::Answer::kOverASlowPath
+                                  : control.answer                 ? Liveness::Answer::kToAPing
+                                                                   : Liveness::Answer::kOfAnyAge;
+  liveness_.on_answer(answer_overdue_at(arrived), answer, arrived);
 }
 
 std::optional<Instant> Connection::answer_overdue_at(Instant now) const {

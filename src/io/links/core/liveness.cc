@@ -34,15 +34,17 @@ void Liveness::expect(Instant overdue) {
   overdue_ = next_ping_ = overdue;
 }
 
-void Liveness::on_stall_ended(Instant now) {
-  const bool is_one_of_several = silent_for(now) < kBriefStall && now < stall_ended_ + kStallMemory;
+void Liveness::on_stall_ended(Duration lasted, Instant now) {
+  const bool is_one_of_several = lasted < kBriefStall && now < stall_ended_ + kStallMemory;
   steady_after_ = std::clamp((stutters() ? 8 : is_one_of_several ? 2 : 0) * steady_after_, kLeastSteady, kMostSteady);
   steady_at_ = now + steady_after_;
   stall_ended_ = now;
 }
 
-void Liveness::on_answer(std::optional<Instant> overdue, bool path_was_slow, Instant now) {
-  if (pings_ >= kLeastPingsForStall && !path_was_slow) on_stall_ended(now);
+void Liveness::on_answer(std::optional<Instant> overdue, Answer answer, Instant now) {
+  if (pings_ >= kLeastPingsForStall) stall_ = silent_for(now);
+  if (stall_ && answer == Answer::kToAPing) on_stall_ended(*stall_, now);
+  if (answer != Answer::kOfAnyAge) stall_.reset();
   if (pings_ == 0 && steady_at_ <= now) steady_at_.reset();
   steady_ping_ = stutters() ? std::min(steady_ping_, now + std::min(kSteadyPingGap, steady_after_)) : Instant::max();
   pings_ = refusals_ = 0;

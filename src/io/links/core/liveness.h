@@ -11,6 +11,12 @@ namespace relaymesh::io {
 /// hears this end, so a path that works one way is silent at both.
 class Liveness {
  public:
+  enum class Answer {
+    kOfAnyAge,  ///< It may report bytes that crossed before the path was cut, so it ends no stall.
+    kToAPing,
+    kOverASlowPath,  ///< The path held it up, and not the neighbour.
+  };
+
   /// `keepalive` is how long the link may be idle, give or take a tick of the node's `phase`.
   Liveness(Duration keepalive, Duration phase, Instant now) : keepalive_(keepalive), phase_(phase), heard_(now) {}
 
@@ -20,7 +26,7 @@ class Liveness {
   void set_read_until(Instant time) { read_until_ = time; }
   void on_heard(Instant now) { heard_ = now; }
   /// The neighbour has had something from this end. `overdue` is for what it has yet to answer, if anything.
-  void on_answer(std::optional<Instant> overdue, bool path_was_slow, Instant now);
+  void on_answer(std::optional<Instant> overdue, Answer answer, Instant now);
   /// ICMP says that nothing listens. Anyone can say that, so it only shortens the wait for an answer.
   void on_refused(Duration timeout, Instant now);
   void on_ping(Duration timeout, Instant now);
@@ -35,7 +41,7 @@ class Liveness {
   [[nodiscard]] std::optional<std::string_view> verdict(Instant now) const;
 
  private:
-  void on_stall_ended(Instant now);
+  void on_stall_ended(Duration lasted, Instant now);
 
   Duration keepalive_;
   Duration phase_;
@@ -46,6 +52,7 @@ class Liveness {
   int pings_ = 0;
   int refusals_ = 0;
   Instant refusals_believed_;
+  std::optional<Duration> stall_;     ///< How long one lasted, until the answer to a ping shows that it is over.
   std::optional<Instant> steady_at_;  ///< If it answers until then with no stall.
   Duration steady_after_{};
   Instant stall_ended_;
