@@ -4,14 +4,25 @@ One file for each bug, and one for each key decision. The README's known issues 
 
 ## Bugs that are open, in whole or in part
 
-- [A batch of the size that `413` named got `429` for ever](bugs/429-for-ever-under-413-limit.md)
+- [A batch that was accepted while the smallest member was away stopped the session](bugs/small-member-returns.md)
 - [A checkpoint cuts a restored receiver's own retention (open)](bugs/checkpoint-cuts-own-retention.md)
+- [A closed last page hid a later run from `bill`](bugs/closed-last-page-hides-a-later-run.md)
+- [A gateway that was paused twice accepted batches for a broken cut](bugs/second-pause-accepts-for-a-broken-cut.md)
+- [A large batch fills room that has yet to come back, and the other members refuse (open)](bugs/large-batch-outruns-returning-room.md)
 - [A machine that came back stopped its replacement](bugs/old-gateway-ousts-replacement.md)
+- [A node that is down for the end of its rotation stays out while there is no coordinator (open)](bugs/missed-rotation-keeps-a-node-out.md)
+- [After a snapshot is restored, hot folders send a file that `fork resolve` dropped (open)](bugs/snapshot-vouches-for-a-dropped-file.md)
+- [An interrupted `rsync -P` with no `-t` has half a file delivered](bugs/rsync-without-times-sends-half-file.md)
 - [An `rm -r` that failed on a new file collected the unread files](bugs/failed-rm-collects-unread.md)
+- [An `rm -rf` of all the hot folders collects the files that were just being held (open)](bugs/rm-rf-collects-held-files.md)
 - [Batches were accepted long after the cut had broken](bugs/accepted-across-a-broken-cut.md)
 - [`chmod` or a hard link changed the order of files](bugs/chmod-reorders-outbox.md)
+- [`cp -a` into the outbox made a moved file overtake](bugs/cp-a-reorders-moved-files.md)
+- [Honest relays that were starved gave wrong `422`s](bugs/starved-relays-refuse-batches.md)
+- [Hot folders send a departed bank's waiting file to another firm that gets its id (open)](bugs/waiting-files-go-to-a-newcomer.md)
 - [`infeasible` came late, and batches crossed the broken cut](bugs/late-refusals.md)
 - [Open: a bad relay and late honest ones can cost a resend within z](bugs/resend-within-z.md)
+- [Open: a group lets go of collected batches though no batch needs the room](bugs/group-retention-ends-early.md)
 - [Open: a restored receiver says that a removed session has no batches](bugs/old-disk-hides-removed-session.md)
 - [Open: a sender's old backup forks if its peer keeps no receipts](bugs/old-backup-forks-without-vault.md)
 - [Open: overload can raise the bill](bugs/overload-thins-and-names.md)
@@ -19,8 +30,11 @@ One file for each bug, and one for each key decision. The README's known issues 
 - [Partly open: the queue before a slow relay overflowed](bugs/slow-route-found-too-late.md)
 - [Plans far above the optimum on tight maps](bugs/plan-far-above-optimum.md)
 - [Relays that spoil some answers could put off a refusal for ever](bugs/flippers-put-off-the-refusal.md)
+- [Sessions on standby are slowed, and unequally, where all would fit (open)](bugs/standby-sessions-slowed-where-both-fit.md)
 - [Soon after one member's restart, the owner's failure costs a whole copy (open)](bugs/failover-waits-for-whole-copy.md)
-- [With large packets dropped, a session kept accepting batches and delivered none](bugs/large-packets-dropped.md)
+- [The bystander test's bill can pass its limit on an overloaded machine (open)](bugs/bystanders-bill-under-load.md)
+- [The first start on a store of 0.2.0 failed on a full disk](bugs/upgrade-needs-free-disk.md)
+- [With `--settle` on FUSE, a live writer's half file was sent](bugs/settle-on-fuse-takes-live-file.md)
 
 ## Fixed bugs
 
@@ -30,18 +44,22 @@ One file for each bug, and one for each key decision. The README's known issues 
 - [A bank could forge its peer's side of the chain](bugs/bank-forges-chain.md)
 - [A batch in doubt was called stored](bugs/doubted-file-filed-as-sent.md)
 - [A batch larger than one member's whole disk got `429` for ever](bugs/small-member-gives-429.md)
-- [A batch that was accepted while the smallest member was away stopped the session](bugs/small-member-returns.md)
+- [A batch of the size that `413` named got `429` for ever](bugs/429-for-ever-under-413-limit.md)
+- [A batch that did not fit filled the disk every second](bugs/unfitting-batch-fills-disk.md)
+- [A batch was accepted for a broken cut, with no check of its routes](bugs/accepted-without-a-check.md)
 - [A batch was pending after its receipt](bugs/pending-after-receipt.md)
 - [A busy link closed with no fault present](bugs/link-replaced-under-load.md)
 - [A change of owner hid the batches of a removed session](bugs/failover-hides-removed-session.md)
+- [A `chmod -R` after a `cp -a` reordered marked files](bugs/chmod-after-cp-a-reorders.md)
+- [A `chmod -R` beside a busy writer reordered marked files](bugs/chmod-job-reorders-marked-files.md)
 - [A clean-up of old files let a second collector start](bugs/cleanup-unlocks-collector.md)
-- [A closed last page hid a later run from `bill`](bugs/closed-last-page-hides-a-later-run.md)
 - [A collection ahead of a refill counted for other batches](bugs/collection-ahead-of-another-chain.md)
 - [A copy of the outbox renewed a stale marker](bugs/copy-renews-marker.md)
 - [A credit with a quantity of zero hid an overcharge](bugs/credit-with-zero-quantity.md)
 - [A cut download was saved and collected](bugs/receive-keeps-cut-download.md)
 - [A damaged page of names that the start met left a gateway dead, and ready](bugs/damaged-page-at-start-looks-ready.md)
 - [A damaged volume of the vault let a wiped sender deliver repeats twice](bugs/damaged-vault-doubles-repeats.md)
+- [A dead last member made `send` give up at once](bugs/dead-last-member-ends-send.md)
 - [A dead neighbour that a session cannot use stopped it for good](bugs/unrelated-uplink-stalls-session.md)
 - [A dead or remote writer's half file was sent](bugs/shared-folder-sends-half-file.md)
 - [A dead spare relay hid a broken cut](bugs/dead-spare-hides-the-cut.md)
@@ -67,11 +85,13 @@ One file for each bug, and one for each key decision. The README's known issues 
 - [A full inbox took a collection of another chain](bugs/full-inbox-takes-any-chain.md)
 - [A full spool refused the batch that would mend it](bugs/full-spool-refuses-repair.md)
 - [A gateway that may have been replaced gave `id_conflict` unasked](bugs/conflict-without-asking.md)
+- [A gateway that may have been replaced gave `session_closing` unasked](bugs/closing-refusal-unconfirmed.md)
 - [A gateway that stalled for over 10 s lost what its links held](bugs/stalled-gateway-loses-symbols.md)
 - [A gateway that was restored from a backup made `bill` fail for that period for ever](bugs/restore-fails-bill-for-good.md)
 - [A group answered `429` for a minute after a member's disk had room again](bugs/group-stale-free-space.md)
 - [A group whose disks were over half full never came back from a restart](bugs/half-full-group-never-returns.md)
 - [A group's long poll missed a peer that moved during it](bugs/group-poll-misses-batches.md)
+- [A group's owners each promised the same free space](bugs/owners-overfill-the-disks.md)
 - [A journal could take frames from the blocks of an earlier one](bugs/journal-stale-blocks.md)
 - [A journal that a full disk left in one file stayed so](bugs/second-journal-never-returns.md)
 - [A kill or a full disk ate a file's marker](bugs/ready-marker-eaten.md)
@@ -81,19 +101,27 @@ One file for each bug, and one for each key decision. The README's known issues 
 - [A leading line break, or a whole URL, got `400`](bugs/leading-crlf-or-whole-url.md)
 - [A limit on threads aborted a gateway](bugs/thread-limit-aborts-gateway.md)
 - [A link crawled once its repairs were spent](bugs/link-crawls-without-repairs.md)
+- [A link stayed closed on the word of a process that was gone](bugs/report-outlives-its-process.md)
+- [A link that was cut one way counted as starved](bugs/one-way-cut-counts-as-starved.md)
 - [A log's reader that stalled froze a node, and one that ended killed it](bugs/log-reader-stops-node.md)
+- [A long list of a fork, asked for at another member, aborted the owner](bugs/long-fork-list-aborts-owner.md)
 - [A long name in another script lost its extension](bugs/long-name-loses-extension.md)
 - [A long refill dropped a restored receiver's own batches and names](bugs/long-refill-drops-old-batches.md)
+- [A long refill onto a full disk stopped every session's collections](bugs/long-refill-stops-full-store.md)
 - [A lookup by `?id=` denied a batch whose id has a space](bugs/lookup-misses-spaces.md)
 - [A lost machine lost the unread files of its hot folders](bugs/collected-once-written.md)
 - [A map that replaced a relay billed that relay's last second at $0](bugs/replaced-relay-billed-at-zero.md)
+- [A marked file passed one that was renamed in before it](bugs/marked-file-passes-renamed.md)
 - [A member on an old map took a shard, and its whole group denied receipted batches](bugs/member-on-old-map-denies-batches.md)
+- [A member that could not reach the others never answered](bugs/unheard-member-never-answers.md)
+- [A member that lacked a relay accepted batches that the map could not protect](bugs/member-accepts-against-the-map.md)
 - [A member that reached no relay kept its shards](bugs/member-without-wan.md)
 - [A member that was listed but did not run made `bill` fail for good](bugs/idle-member-fails-bill.md)
 - [A member that was paused for seconds usually got a whole new copy](bugs/short-pause-costs-whole-copy.md)
 - [A member whose shard store was moved aside wrote an empty one over the sound copies](bugs/missing-shard-store-wipes-copies.md)
 - [A missing `second-journal` passed `store check`, and was not logged](bugs/missing-second-journal-unseen.md)
 - [A moment without space or descriptors latched `disk_failed`, and a full disk stopped the start](bugs/shortage-latches-disk-failed.md)
+- [A move to even the load hid an absent sender's batches from `GET /v1/inbox`](bugs/planned-move-hides-absent-senders-batches.md)
 - [A name that the file system refused stopped the inbox](bugs/refused-name-stops-inbox.md)
 - [A new cursor had no chain, and skipped batches after a rollback](bugs/new-cursor-skips-batches.md)
 - [A new file hid a rollback from the hot folders](bugs/new-file-hides-rollback.md)
@@ -119,6 +147,7 @@ One file for each bug, and one for each key decision. The README's known issues 
 - [A refilled receiver's receipts carried the day of the refill](bugs/refill-redates-receipts.md)
 - [A refused `collected` still collected, and unread batches were deleted](bugs/refused-collection-deletes.md)
 - [A relay that spoilt some answers put a refusal off](bugs/spoilt-answers-put-off-refusal.md)
+- [A relay that stopped beside dead neighbours hid a broken cut](bugs/stopped-relay-hides-the-cut.md)
 - [A relay with dead neighbours was closed, and a feasible session got `422`](bugs/refused-on-a-guess.md)
 - [A repeated file let a later one overtake an earlier one](bugs/repeated-file-breaks-order.md)
 - [A repeated `send` failed at once after its gateway's restart](bugs/send-repeat-fails-after-restart.md)
@@ -151,6 +180,7 @@ One file for each bug, and one for each key decision. The README's known issues 
 - [A short vault let go of names that the sender still needed](bugs/short-vault-drops-early-names.md)
 - [A short-lived clone left the original refused, and never `displaced`](bugs/clone-strands-original.md)
 - [A slow reader's download ended short](bugs/slow-download-is-cut.md)
+- [A slow `rm -r` of many files passed for a reader](bugs/slow-rm-passes-for-a-reader.md)
 - [A stale draft of a group took the place of a lone store](bugs/stale-draft-becomes-group.md)
 - [A start on a full disk without a segment ruined the journal](bugs/dropped-part-ruins-journal.md)
 - [A stopped `receive` never printed files that it had saved](bugs/receive-never-prints-file.md)
@@ -160,33 +190,47 @@ One file for each bug, and one for each key decision. The README's known issues 
 - [A volume that came late, or was away, gave files the wrong bytes](bugs/late-mount.md)
 - [A volume that was away for a second stranded files](bugs/disk-hiccup-strands-files.md)
 - [A waiting file was overtaken, if another program took its id](bugs/taken-id-breaks-order.md)
+- [A what-if spared a relay whose region was spelt in another letter case](bugs/what-if-misses-relay-by-case.md)
 - [A wiped sender dropped names that had fitted its limit](bugs/wipe-forgets-names-that-fit.md)
 - [A wiped sender learned names that it had forgotten](bugs/wipe-revives-forgotten-names.md)
+- [A withdrawn token was still given batches](bugs/withdrawn-token-keeps-open-requests.md)
 - [`accepted_through` counted batches that were not yet synced](bugs/accepted-through-before-sync.md)
 - [After a crash, hot folders held their own files as if a fork had dropped them](bugs/folders-fail-own-files.md)
 - [After a fork was resolved, a session reported two copies and had one](bugs/resolve-leaves-unsigned-collection.md)
 - [After a gateway's restore, `bill` failed with nothing missing, or passed with most of it missing](bugs/two-lost-disks-lower-bill.md)
+- [After a group's owner was paused, the dashboard counted its traffic again](bugs/dashboard-counts-a-members-past-again.md)
 - [After a long outage, `422` outlasted the repair by up to 4 s](bugs/long-outage-keeps-422.md)
+- [After a price change, the ledger's own figures were `price_too_high`](bugs/price-change-disputes-ledgers-figures.md)
 - [After a restore, lost days passed for days on which the gateway was stopped](bugs/restored-gateway-hides-lost-days.md)
 - [After an outage, a session with uneven routes crawled for 10 s](bugs/uneven-routes-crawl.md)
 - [After both disks rolled back, `collected` took any number](bugs/collected-takes-any-number.md)
+- [After recovery from a stolen key, honest traffic stayed on the thief's ledger page](bugs/recovery-map-on-the-thiefs-page.md)
 - [After the recovery from a stolen operator's key, a bank was another firm for good](bugs/operator-key-recovery-strands-bank.md)
+- [An empty `RELAYMESH_GATEWAY` meant the default gateway](bugs/empty-variable-means-default.md)
 - [An identical file under a used name was logged as sent](bugs/identical-file-logged-as-sent.md)
 - [An inbox that was full of names told its bank to collect](bugs/full-of-names-says-collect.md)
+- [An interrupted `rsync -aP` had half a file delivered](bugs/interrupted-rsync-sends-half-file.md)
 - [An invoice at three times the price was `ok`, if the price had since risen](bugs/invoice-passes-at-later-price.md)
 - [An invoice lost charges, and its totals were counted as fees](bugs/invoice-rows-misread.md)
 - [An old backup on a read-only disk answered look-ups by name](bugs/read-only-backup-answers-by-name.md)
 - [An open fork went on ageing](bugs/fork-ages-while-stopped.md)
+- [An owner that had lost a sender's relays kept its shard for good](bugs/cut-off-owner-waits-for-absent-sender.md)
 - [An owner that had lost its relays kept its shards](bugs/owner-keeps-shard-without-relays.md)
 - [An owner with no route to a peer kept the shard while a long upload lasted](bugs/owner-waits-for-upload.md)
 - [An upgraded receiver forgot names before it had their receipts](bugs/upgraded-inbox-loses-receipts.md)
 - [An upload that fitted the disk got `429`](bugs/streamed-upload-counts-twice.md)
 - [An upload that was cut short was filed as refused for good](bugs/cut-upload-filed-as-failed.md)
+- [Another session's policy kept a feasible session at `422`](bugs/other-policy-keeps-422.md)
 - [Any `200` passed for a receipt](bugs/any-200-is-a-receipt.md)
 - [`api_folders` read a report too early](bugs/folders-test-reads-report-early.md)
 - [Arguments were not taken as typed](bugs/arguments-not-as-typed.md)
+- [At a group, one peer's batches hid another's from `GET /v1/inbox`](bugs/group-poll-hides-a-peer.md)
+- [At a group, `wait` started again with each owner](bugs/wait-starts-again-at-handover.md)
 - [At the receiver, `trace` missed a file's name once its bytes had expired](bugs/trace-misses-namesakes.md)
+- [Backlogs that met at one member starved its other peers](bugs/moved-shards-starve-a-peer.md)
 - [Batches waited out a back-off after the cut was repaired](bugs/back-offs-outlast-repair.md)
+- [Behind a proxy, `send` called a delivered batch refused](bugs/send-says-refused-after-502.md)
+- [`bill` called an idle member's short last run missing](bugs/idle-members-last-run-called-missing.md)
 - [`bill` did not notice that a member's pages were all missing](bugs/bill-misses-a-member.md)
 - [Bugs of sessions and links that the work on 0.3.0 had already fixed](bugs/older-session-bugs.md)
 - [`chmod -R` made a stale marker vouch for a half-written file](bugs/chmod-revives-stale-marker.md)
@@ -194,19 +238,26 @@ One file for each bug, and one for each key decision. The README's known issues 
 - [Commands exited with 0 when their output was lost](bugs/stdout-write-errors.md)
 - [Damage to the journal's last block passed for a torn write](bugs/journal-tail-damage-unseen.md)
 - [Dead relays that were neighbours gave neither delivery nor `422`](bugs/dead-neighbours-hide-the-cut.md)
+- [Draining slowed sessions that the draining relay would have carried](bugs/drain-slows-sessions-that-share.md)
+- [Each restart of a full member made the bank answer `429` for 7 s](bugs/full-member-restart-stops-bank.md)
 - [`ends_by_itself` was false in the very state that it names](bugs/ends-by-itself-was-false.md)
 - [Failures on another session's routes closed an honest relay, and gave `422`](bugs/honest-relay-closed-gives-422.md)
 - [Files came twice if the cursor was removed during an outage](bugs/cursor-forgotten-in-outage.md)
 - [Folders from a backup older than retention never got another batch](bugs/restored-folders-stick-at-410.md)
 - [`fork list` denied a fork after a restart](bugs/fork-denied-after-restart.md)
+- [`fork resolve` said "no fork to resolve" after it had resolved the fork](bugs/resolve-says-refused-after-it-resolved.md)
 - [Frequent restarts stopped the retention clock](bugs/restarts-stop-retention-clock.md)
 - [`GET /v1/inbox` listed collected batches as uncollected](bugs/inbox-news-lists-collected-batches.md)
 - [`GET /v1/inbox` said "no batches" from a disk that had not caught up](bugs/all-inbox-says-nothing.md)
 - [Going back to 0.2.0 stranded files in `sending/`](bugs/way-back-strands-files.md)
+- [Held files that the bank had removed were held again](bugs/held-files-held-again.md)
 - [Honest invoices for a group's quiet links were disputed](bugs/group-keepalives-dispute-invoice.md)
 - [Honest relays' top-ups were in no ledger](bugs/top-ups-missing-from-ledger.md)
+- [Honest subtotals and credits were disputed](bugs/subtotals-and-credits-disputed.md)
 - [Honest totals were billed again, and bare figures were left out](bugs/invoice-totals-billed-again.md)
 - [In a fork, `trace` denied every batch](bugs/trace-denies-forked-batches.md)
+- [`incidents` pinned old evidence on the carrier that has the relay's id now](bugs/incidents-blame-the-later-carrier.md)
+- [Just after a start, batches were accepted for an old broken cut](bugs/accepted-just-after-a-start.md)
 - [Long polls stayed after their clients had gone](bugs/abandoned-polls.md)
 - [Many names froze a gateway, and under a cap on memory it could not start again](bugs/many-names.md)
 - [Maps, bills and receipts were written open to all, whatever the umask](bugs/outputs-ignore-umask.md)
@@ -216,21 +267,27 @@ One file for each bug, and one for each key decision. The README's known issues 
 - [On slow links a live bank showed as `peer_down`](bugs/slow-links-show-peer-down.md)
 - [One bad bit on one member destroyed all three copies](bugs/damage-spreads-to-all-copies.md)
 - [One bad byte sent every later file to `failed/`, and they were then delivered](bugs/mended-fork-fails-files.md)
+- [One damaged volume of old receipts stopped `group create`](bugs/damaged-volume-blocks-founding.md)
 - [One damaged volume of old receipts stopped the whole gateway](bugs/damaged-volume-stops-gateway.md)
 - [One dead carrier and a restart stopped a session](bugs/one-dead-carrier-stops-session.md)
 - [One file that could not be moved or read stopped all sending to its peer](bugs/stuck-file-blocks-outbox.md)
 - [One large batch to a stuck peer starved every other](bugs/one-batch-starves-peers.md)
+- [One member's hung disk stopped shards that the others owned](bugs/hung-second-holder-chosen-again.md)
 - [One member's hung or full disk stopped its group](bugs/one-bad-disk-stops-group.md)
 - [One peer's unusable folder stopped every later peer](bugs/one-peers-folder-stops-others.md)
 - [One rotten batch stopped a refill, and the advice then lost the sound ones](bugs/collected-damage-blocks-refill.md)
+- [One session's policy kept a restarted uplink closed for the others](bugs/policy-keeps-uplink-closed.md)
 - [One waiting file with a Latin-1 name stopped the hot folders' reports](bugs/latin1-name-blinds-status.md)
 - [Ordinary titles and totals were refused, and a misspelt carrier was accused of everything](bugs/invoice-forms.md)
+- [Over a slow link, each file was uploaded 14 to 28 times](bugs/slow-link-repeats-uploads.md)
 - [Read files came again if their emptied folder was tidied away](bugs/tidy-doubles-read-files.md)
 - [`receive --all --follow` said nothing after a rollback](bugs/all-follow-misses-fork.md)
 - [`receive --follow` ended when its gateway restarted](bugs/follow-dies-with-gateway.md)
 - [Relays that were only starved were named](bugs/starved-relays-named.md)
 - [Removing a member made `bill` fail for that day](bugs/removed-member-fails-bill.md)
 - [Resending a name that was twice in doubt marked unread batches as collected](bugs/resend-twin-collects-unread.md)
+- [Resolving a damaged vault's fork let repeats be delivered twice](bugs/resolved-vault-fork-doubles.md)
+- [Resolving a fork dropped batches that the operator had named](bugs/fork-drops-batch-named-for-resending.md)
 - [Resolving rewound a sound sender to its peer's old backup](bugs/resolve-rewinds-sound-sender.md)
 - [Retired relays were named as suspects, and accused their honest neighbour](bugs/retired-relays-are-named.md)
 - [Routes that share carriers hid a broken cut](bugs/overlapping-carriers-hide-the-cut.md)
@@ -238,24 +295,33 @@ One file for each bug, and one for each key decision. The README's known issues 
 - [Salvage of a follower left out confirmed batches, and exited with 0](bugs/salvage-of-follower-omits-batches.md)
 - [Salvage stopped at a peer whose name has a slash](bugs/salvage-stops-at-slash-in-peer.md)
 - [`send --after` let a file pass, if a pending repeat came before it](bugs/pending-repeat-displaces-after.md)
+- [`send --wait 0` failed for a stored batch of a session that had left the map](bugs/send-with-no-wait-misses-a-removed-sessions-receipt.md)
+- [`send` called a batch in doubt stored if it could not ask about forks](bugs/send-ignores-failed-fork-query.md)
 - [`send` delivered a mix of a file that was being written](bugs/send-mixes-a-changing-file.md)
 - [`send` refused the batch whose bytes would end a fork](bugs/send-refuses-to-mend-fork.md)
 - [Slow uploads held up other peers](bugs/slow-uploads.md)
 - [Small batches to a stuck peer took nearly the whole disk](bugs/small-batches-starve-peers.md)
+- [`status` said that compression would have saved 130%](bugs/compression-saves-over-everything.md)
 - [`store check` and `store salvage` did not read a member's folder](bugs/store-check-refuses-member.md)
 - [`store check` listed nothing once a segment was short or missing](bugs/store-check-stops-at-segment.md)
+- [`tar` stranded marked files](bugs/tar-strands-marked-files.md)
+- [The bystander test failed when the bad bank's own sessions were slow to start](bugs/bystander-test-counts-the-bad-banks-retries.md)
 - [The collector took its own look at a file for the bank's, and unread files were lost with their folder](bugs/own-read-loses-unread.md)
 - [The coordinator's memory grew for hours](bugs/coordinator-memory-grows.md)
 - [The dashboard said "on course" while a session refused every batch](bugs/dashboard-on-course-with-full-spool.md)
 - [The etcd test failed whenever a sync took over 200 ms](bugs/etcd-test-fails-on-a-slow-disk.md)
-- [The first start on a store of 0.2.0 failed on a full disk](bugs/upgrade-needs-free-disk.md)
+- [The folders of an earlier group took over a new one](bugs/earlier-group-takes-over.md)
 - [The hot folders overwrote a signed receipt](bugs/folders-overwrite-receipts.md)
 - [The hot folders sent again a batch that the operator had dropped](bugs/folders-resend-dropped.md)
 - [The key of a bank that had left could not be revoked](bugs/departed-key-cannot-be-revoked.md)
 - [The lab called a surplus thin that a later attacker had thinned](bugs/thin-after-a-later-fault.md)
+- [The lab called batches lost that it had only not read](bugs/lab-calls-unread-batches-lost.md)
+- [The ledger counted late symbols twice](bugs/top-ups-counted-twice.md)
 - [The manual and two tests counted one of the journal's two files](bugs/manual-counts-one-journal.md)
 - [The manual's key rotation cut off an owner that got the second map late](bugs/rotation-cuts-off-late-owner.md)
+- [The manual's rotation of the operator's key made the ledger unverified](bugs/rotation-unverifies-the-ledger.md)
 - [The old map's advice stalled a session, or billed 63 times the optimum](bugs/old-advice-outlives-map.md)
+- [The route check began again as it ended, so a batch got no answer](bugs/route-check-begins-again.md)
 - [The space that a gateway holds aside was shown as free](bugs/ballast-counted-as-free.md)
 - [The test of overtaking raced the thread that empties its queue](bugs/overtaking-test-races-its-own-queue.md)
 - [The tests of wrong clocks hung under the sanitizers](bugs/wrong-clock-tests-hang-under-sanitizers.md)
@@ -263,14 +329,22 @@ One file for each bug, and one for each key decision. The README's known issues 
 - [The upgrade held files that 0.2.0 had never sent](bugs/upgrade-holds-unsent-files.md)
 - [Tidying a hot folder away stopped sending](bugs/removed-folder-stops-sending.md)
 - [Tidying the empty `inbox/PEER` away threw away each download](bugs/tidy-starves-inbox.md)
+- [`trace` showed the peer's file in place of one in doubt](bugs/trace-hides-fork-behind-namesake.md)
+- [`trace` showed yesterday's file, with no word of what held up today's](bugs/trace-shows-yesterdays-file.md)
 - [Two banks with small disks waited for each other for ever](bugs/disk-room-deadlock.md)
 - [Two changes of owner after a quiet day made a shard "damaged" on every member](bugs/reused-segment-number.md)
 - [Two dead relays gave neither delivery nor a refusal](bugs/live-route-never-tried.md)
 - [Two `key new` at once lost a key that was printed](bugs/concurrent-key-new.md)
 - [Two late answers by chance named an honest relay](bugs/chance-silences-name-a-relay.md)
 - [Two peers' batches of one name in one folder: one was lost](bugs/two-peers-one-folder.md)
+- [Two restarts left a shard unserved when the disks were over half full](bugs/two-restarts-wedge-half-full-group.md)
 - [Uploads that waited for one session's tests held up those to other peers](bugs/lobby-holds-up-other-peers.md)
+- [While etcd hung, a planned move left a shard with no owner](bugs/hung-etcd-strands-planned-move.md)
+- [With `--settle`, a periodic `chmod -R` stopped an outbox](bugs/chmod-job-stops-settling.md)
+- [With 39 busy sessions that count carriers, batches crossed a broken cut](bugs/many-carrier-sessions-refuse-late.md)
+- [With large packets dropped, a session kept accepting batches and delivered none](bugs/large-packets-dropped.md)
 - [With no birth times, a removed inbox passed for an emptied one](bugs/inbox-without-birth-time.md)
+- [With no fault, a standby session resent and paid the full surplus for 10 s](bugs/standby-leaves-a-sound-route.md)
 - [`X.TMP` and `day.ready` were never sent, with no word](bugs/upper-case-tmp-never-sent.md)
 
 ## Decisions and measurements

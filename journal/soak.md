@@ -163,3 +163,9 @@ and 5,394 fault events. Resident memory grew by 2.4% in relays and 4.2% in gatew
 
 **An hour of `small` with `--members 3` passed too**, at `49de54c`. A member's disk was 2% smaller at its end, and its memory level. Relays' memory grew by 4.5%, which is near the limit.
 No change was aimed at the members' disks, which fits that likely cause of the earlier 7.2% without proving it. Each of these is one run.
+
+## An hour of 0.3.1
+
+An hour of `wan` at `825b031`, on a machine whose load went from 15 to 190, had 147,037 batches and 5,394 fault events. Every promise held, and memory and disks were level.
+**It failed on the gateways' descriptors**, which grew by 2.65 from a level of 38. They rose in steps, and were level for the last quarter.
+A second run counted them by kind each minute. Only the TCP connections moved: about 175 in all, and up to 202 while the load was over 100. So the lab's own connections are the likely cause.

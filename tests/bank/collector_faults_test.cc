@@ -612,6 +612,25 @@ TEST_F(InboxGoes, AlmostThoughABackupHasJustOpenedEveryFile) {
 }
 
 /// As over NFS, where another machine's calls raise no events.
+TEST_F(InboxGoes, AndSoAlmostDoesTheFolderOfHeldFilesWhileItIsFilled) {
+  show(5);
+  replace_inbox();
+  // It stands for a refill that takes its time.
+  gateway_.tamper = [](const io::HttpRequest& request, io::HttpResponse& response) {
+    if (request.path.back() == "4") response = io::HttpResponse::error(503, "catching_up", "try again");
+  };
+  ASSERT_TRUE(collector_->look_for_removals());
+  std::ignore = collector_->collect(0s);
+  ASSERT_THAT(held(), ElementsAre(1, 2, 3));
+  for (const uint64_t seq : held()) fs::remove(private_ / "held" / numbered_name(seq, "pay"));
+  gateway_.tamper = nullptr;
+  ASSERT_TRUE(drain(*collector_));
+  std::error_code not_empty;
+  ASSERT_FALSE(fs::remove(private_ / "held", not_empty));
+  look(10);
+  known_bug("unread files were collected", [&] { EXPECT_EQ(gateway_.collected, 0) << "unread files were collected"; });
+}
+
 TEST_F(InboxGoes, AlmostThoughNoWatchSeesIt) {
   gateway_.inbox.assign(2, {"pay", "100"});
   collector_ = std::make_unique<Collector>(open().value());
