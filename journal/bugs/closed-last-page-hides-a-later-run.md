@@ -8,9 +8,12 @@
 - **Test:** `BillTest.LacksThePageOfAGatewayThatStartedAgainTodayAndCannotPost`, `AndThatOfAMemberThoughTheOthersPost` and
   `CoordinatorTest.APageSaysWhenAPeerWasAtWorkUnlessItsClockIsOut`. The first was given the new field, which its peer's page now has.
 - **Cost:** A new extension of the page, of about 7 bytes for each peer. Older readers skip it.
-- **Still open:** A run that ends within those five minutes shows only by the bank's next page. `BillTest.AlsoIfThatRunWasShort` is expected to fail.
-  So does a run that exchanges no batch, which costs only its probes.
+- **A short run:** One that ended within those five minutes still went unseen. A lone gateway's handshake already holds the microsecond of its start, so each page
+  now names its own run's start, and those of the peers at work. Both are by the one bank's clock, and need no slack. `BillTest.AlsoIfThatRunWasShort` was given the new
+  fields, and `test_a_bill_lacks_a_short_run_that_never_reached_the_coordinator` fails on 0.3.2. That costs about 10 more bytes for each peer.
+- **Still open:** A member's short run, since its incarnations are random and its heartbeats carry no start. `BillTest.AlsoIfTheShortRunWasAMembers` is expected to fail.
+  A run that exchanges no batch goes unseen too, and costs only its probes.
 - **Considered, and not built:** The peer's own clock reading would need no slack, but pages are dated by a calendar that ignores steps, so a step would fail a sound bill for good.
-  Calling every last closed page incomplete would fail each bill that is run while a gateway is stopped. An exact fix would put the page's series and number in polls and heartbeats,
-  beside the present rule for older peers.
+  Calling every last closed page incomplete would fail each bill that is run while a gateway is stopped. Members could name their starts in heartbeats, but an idle member's short run
+  saves no page, so it would fail a sound bill unless each start wrote one.
 - **Rejected:** Using the payload alone. It shows that a receiver ran, but the dear case is a sender.

@@ -161,10 +161,17 @@ class Audit {
         if (last == nullptr || mark.place.counted_until > last->place.counted_until) last = &mark;
       }
       if (last == nullptr || last->place.end == node::PageEnd::kOpen) continue;
-      if (last->place.counted_until >= heard - kStaleAfter) continue;
+      if (last->place.counted_until >= heard - kStaleAfter && (member != 0 || !lacks_last_run(*last))) continue;
       findings_.lacks.push_back(fmt::format("{} ran at {}, after its last page",
                                             member == 0 ? "it" : fmt::format("member {}", member), time_of(heard)));
     }
+  }
+
+  /// Starts are all by the bank's own clock, so they need no slack. A run has as long to post as an open page has.
+  [[nodiscard]] bool lacks_last_run(const Mark& last) const {
+    const auto is_earlier = [&](const Mark& mark) { return mark.place.run_started < bank_.last_run; };
+    return last.place.run_started != WallTime() && bank_.last_run < now_ - kStaleAfter &&
+           std::ranges::all_of(bank_.marks, is_earlier);
   }
 
   void name_days(const std::string& who, const std::function<bool(Day)>& is_lacking) {

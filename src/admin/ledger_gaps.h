@@ -41,10 +41,13 @@ struct BankPages {
   std::set<node::Day> seen_by_peers;
   /// When a page of the period last found it at work, by member. Zero stands for the bank as a whole.
   std::map<uint32_t, WallTime> last_heard;
+  /// The start of the last run that a peer found at work, by the bank's own clock.
+  WallTime last_run;
 
   void note_heard(uint32_t member, WallTime time) { last_heard[member] = std::max(last_heard[member], time); }
   /// By a peer's word.
   void note_at_work(WallTime time);
+  void note_run(WallTime started) { last_run = std::max(last_run, started); }
 };
 
 /// What is missing. A day needs a page, or a later page's word that the gateway did not run. Pages of format 1 give no

@@ -38,7 +38,7 @@ class Link final : public CoordinatorLink {
         facts_(std::move(facts)),
         billing_map_(membership.map()),
         advice_(loop, membership, endpoint, [this] { reporter_.hurry(); }),
-        ledger_(loop, membership, facts_.member),
+        ledger_(loop, membership, facts_.member, facts_.started),
         reporter_(loop, membership,
                   {Reporter::kGatewayEvery, std::bind_front(&Link::describe, this),
                    std::bind_front(&GatewayLedger::post, &ledger_)}),
@@ -102,19 +102,21 @@ class Link final : public CoordinatorLink {
     count_timer_.set_after(kCountEvery);
   }
 
-  /// Those that have stored or sent more since the last call. A time by this clock says nothing of one that is out.
-  std::vector<NodeId> peers_at_work() {
+  /// Those that have stored or sent more since the last call, and when each started. A time by this clock says nothing
+  /// of one that is out.
+  std::map<NodeId, WallTime> peers_at_work() {
     std::map<NodeId, uint64_t> progress;
+    std::map<NodeId, WallTime> peers;
     std::set<NodeId> out_of_time;
-    const auto add = [&](NodeId peer, uint64_t done, std::chrono::seconds clock_ahead) {
+    const auto add = [&](NodeId peer, uint64_t done, const auto& session) {
       progress[peer] += done;
-      if (clock_ahead != 0s) out_of_time.insert(peer);
+      peers[peer] = std::max(peers[peer], session.peer_started);
+      if (session.peer_clock_ahead != 0s) out_of_time.insert(peer);
     };
-    for (const auto& session : endpoint_.sessions()) add(session.to, session.delivered_bytes, session.peer_clock_ahead);
-    for (const auto& session : endpoint_.inbound()) add(session.from, session.generations, session.peer_clock_ahead);
-    std::vector<NodeId> peers;
+    for (const auto& session : endpoint_.sessions()) add(session.to, session.delivered_bytes, session);
+    for (const auto& session : endpoint_.inbound()) add(session.from, session.generations, session);
     for (const auto& [peer, done] : progress) {
-      if (done > progress_[peer] && !out_of_time.contains(peer)) peers.push_back(peer);
+      if (done <= progress_[peer] || out_of_time.contains(peer)) peers.erase(peer);
     }
     progress_ = std::move(progress);
     return peers;

@@ -20,6 +20,7 @@ class CoordinatorLink {
     uint32_t member = 0;  ///< Zero for a bank of one gateway.
     /// Those of its group that answer. Like `backlogs`, it is called once more at the end.
     std::function<std::vector<uint32_t>()> members = [] { return std::vector<uint32_t>(); };
+    WallTime started;  ///< What its incarnations were drawn with.
   };
 
   /// Call it after giving `membership` the listener that calls `Endpoint::set_map`. The arguments outlive the result.

@@ -26,10 +26,11 @@ std::string file_name(const LedgerPage& page) {
 
 }  // namespace
 
-GatewayLedger::GatewayLedger(Runtime& runtime, const Membership& membership, uint32_t member)
+GatewayLedger::GatewayLedger(Runtime& runtime, const Membership& membership, uint32_t member, WallTime started)
     : runtime_(runtime),
       membership_(membership),
       member_(member),
+      started_(started),
       folder_(membership.settings().data_dir / kLedgerFolder),
       now_(calendar_.read(runtime.now(), runtime.wall_time(), std::nullopt)),
       writer_(runtime),
@@ -57,7 +58,7 @@ void GatewayLedger::continue_series() {
 }
 
 void GatewayLedger::record(const network::Map& map, const std::vector<protocol::LinkUsage>& usage,
-                           const std::map<NodeId, Payload>& payload, const std::vector<NodeId>& peers,
+                           const std::map<NodeId, Payload>& payload, const std::map<NodeId, WallTime>& peers,
                            const std::vector<uint32_t>& members) {
   std::optional<WallTime> witness;
   for (const auto& coordinator : membership_.coordinators()) witness = witness ? witness : coordinator->time();
@@ -68,7 +69,10 @@ void GatewayLedger::record(const network::Map& map, const std::vector<protocol::
   const WallTime from = std::min(std::exchange(now_, now), now);
   LedgerPage& page = page_ ? *page_ : page_.emplace(next_page(map, from));
   // What is heard after a pause may have been said at its start.
-  for (const NodeId peer : peers) page.last_heard.peers[peer] = from;
+  for (const auto& [peer, started] : peers) {
+    page.last_heard.peers[peer] = from;
+    if (started != WallTime()) page.last_heard.runs[peer] = started;
+  }
   for (const uint32_t member : members) {
     page.place.members.try_emplace(member, now);
     page.last_heard.members[member] = from;
@@ -111,7 +115,8 @@ LedgerPage GatewayLedger::next_page(const network::Map& map, WallTime from) {
                     .previous_day = last_day_.value_or(day_of(now_)),
                     .member = member_,
                     .previous_until = last_place_.counted_until,
-                    .counted_from = from},
+                    .counted_from = from,
+                    .run_started = started_},
           .map_version = map.version,
           .map_root = map.root};
 }

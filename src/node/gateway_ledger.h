@@ -22,14 +22,14 @@ class GatewayLedger {
   };
 
   /// Reads the last page on disk, and closes it if a crash left it open.
-  GatewayLedger(Runtime& runtime, const Membership& membership, uint32_t member);
+  GatewayLedger(Runtime& runtime, const Membership& membership, uint32_t member, WallTime started = {});
   ~GatewayLedger();
 
   /// Adds to the page of today and of `map`, which the bytes were sent under. `payload` is by peer. `peers` are
-  /// those that were at work since the last call, and `members` those of the group that answer.
+  /// those that were at work since the last call, with their starts, and `members` those of the group that answer.
   /// Call it every second or so, also with nothing to add.
   void record(const network::Map& map, const std::vector<protocol::LinkUsage>& usage,
-              const std::map<NodeId, Payload>& payload, const std::vector<NodeId>& peers,
+              const std::map<NodeId, Payload>& payload, const std::map<NodeId, WallTime>& peers,
               const std::vector<uint32_t>& members);
 
   /// The bank sent batches at that time from another disk, whose pages only a coordinator may have.
@@ -53,6 +53,7 @@ class GatewayLedger {
   Runtime& runtime_;
   const Membership& membership_;
   uint32_t member_;
+  WallTime started_;
   std::filesystem::path folder_;
   SteadyCalendar calendar_;
   WallTime now_;

@@ -12,6 +12,8 @@ namespace {
 /// More than any link carries in a day.
 constexpr uint64_t kMaxLineBytes = uint64_t{1} << 52;
 constexpr uint64_t kLastDay = 2'932'896;  // 9999-12-31
+/// In microseconds, as many as an incarnation holds.
+constexpr int64_t kLastStart = int64_t{1} << 52;
 /// A link's terms are stored once for all its peers, so this bounds what a short page can unfold into.
 constexpr size_t kMaxLines = 500'000;
 
@@ -22,7 +24,8 @@ enum Tag : uint8_t {
   kPayload = 4,
   kLastHeard = 5,
   kTallies = 6,
-  kMapRoot = 7
+  kMapRoot = 7,
+  kRuns = 8
 };
 
 using Line = std::pair<BilledLink, ByteCounts>;
@@ -120,6 +123,24 @@ PagePlace read_place(Reader& in) {
   return place;
 }
 
+Writer& write_start(Writer& out, WallTime time) {
+  return out.varint(std::clamp<int64_t>(time.time_since_epoch() / 1us, 0, kLastStart));
+}
+WallTime read_start(Reader& in) { return WallTime(std::chrono::microseconds(in.varint(kLastStart))); }
+
+void write_runs(Writer& out, const LedgerPage& page) {
+  write_list(write_start(out, page.place.run_started), page.last_heard.runs,
+             [](Writer& to, auto run) { write_start(to.varint(index(run.first)), run.second); });
+}
+
+void read_runs(Reader& in, LedgerPage& page) {
+  page.place.run_started = read_start(in);
+  for (size_t left = in.count(network::kMaxNodes); left > 0; --left) {
+    const NodeId peer = read_node(in);
+    page.last_heard.runs[peer] = read_start(in);
+  }
+}
+
 void write_tallies(Writer& out, const LedgerPage& page) {
   write_list(out, page.tallies, [](Writer& to, auto entry) { to.fixed(entry.first).varint(entry.second); });
   write_list(out, page.inherited, [](Writer& to, const auto& entry) {
@@ -174,6 +195,7 @@ Bytes encode(const LedgerPage& page) {
   write_extension(out, kLastHeard, [&](Writer& to) { write_last_heard(to, page.last_heard); });
   write_extension(out, kTallies, [&](Writer& to) { write_tallies(to, page); });
   if (page.map_root) write_extension(out, kMapRoot, [&](Writer& to) { to.raw(*page.map_root); });
+  if (page.place.run_started != WallTime()) write_extension(out, kRuns, [&](Writer& to) { write_runs(to, page); });
   return out.take();
 }
 
@@ -190,6 +212,7 @@ Result<LedgerPage> decode_ledger_page(ByteView bytes) {
     if (tag == kLastHeard) page.last_heard = read_last_heard(value);
     if (tag == kTallies) read_tallies(value, page);
     if (tag == kMapRoot) page.map_root = value.array<sizeof(crypto::Digest)>();
+    if (tag == kRuns) read_runs(value, page);
     if (tag != kPayload) return;
     for (size_t left = value.count(network::kMaxNodes); left > 0; --left) {
       const NodeId peer = read_node(value);

@@ -59,6 +59,8 @@ struct PagePlace {
   WallTime counted_from;
   /// The last time at which, by a peer's proof, the bank sent from a disk that this run does not have. Or else zero.
   WallTime lost_disk_ran_at;
+  /// When this run began, as its handshakes tell its peers. Zero on a page from before 0.3.3.
+  WallTime run_started;
 };
 
 /// When others were last found at work, so that a page shows to be missing though none follows it.
@@ -66,6 +68,8 @@ struct LastHeard {
   /// Those that sent or stored batches, by a clock that agreed with this one.
   std::map<NodeId, WallTime> peers;
   std::map<uint32_t, WallTime> members;
+  /// The `run_started` of those peers that are lone gateways.
+  std::map<NodeId, WallTime> runs;
 
   bool operator==(const LastHeard&) const = default;
 };

@@ -81,6 +81,7 @@ struct SessionReport {
   BillParts dollars;
   Aborts aborts;
   std::chrono::seconds peer_clock_ahead{};
+  WallTime peer_started;  ///< By its own clock. Zero before a handshake, and for a group.
 };
 
 struct InboundReport {
@@ -90,6 +91,7 @@ struct InboundReport {
   uint64_t undecodable = 0;
   Aborts aborts;
   std::chrono::seconds peer_clock_ahead{};
+  WallTime peer_started;  ///< By its own clock. Zero before a handshake, and for a group.
 };
 
 enum class LinkFault : uint8_t {

@@ -190,6 +190,11 @@ Incarnation draw_incarnation(WallTime started, Random& random) {
   return Incarnation{(microseconds << kRandomBits | random.next() >> (64 - kRandomBits)) & ~kMemberBit};
 }
 
+WallTime start_of(Incarnation incarnation) {
+  const auto number = static_cast<uint64_t>(incarnation);
+  return WallTime(std::chrono::microseconds(number < kMemberBit ? number >> kRandomBits : 0));
+}
+
 Incarnation draw_member_incarnation(Random& random) { return Incarnation{random.next() | kMemberBit}; }
 
 bool may_succeed(Incarnation own, Incarnation other) {

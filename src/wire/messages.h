@@ -20,6 +20,8 @@ struct Unknown {
 enum class Incarnation : uint64_t {};
 /// A later start gives a higher one, which is how two processes agree on which of them stops.
 Incarnation draw_incarnation(WallTime started, Random& random);
+/// The time that it was drawn with, to the microsecond. Zero for a member's.
+WallTime start_of(Incarnation incarnation);
 /// For one session of a group's member. These have no order, since the group decides between its members.
 Incarnation draw_member_incarnation(Random& random);
 /// Whether `own` may sign that it has taken the place of `other`. Of two lone processes, only one may.

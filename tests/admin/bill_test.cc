@@ -277,11 +277,46 @@ TEST_F(BillTest, LacksThePageOfAGatewayThatStartedAgainTodayAndCannotPost) {
 }
 
 TEST_F(BillTest, AlsoIfThatRunWasShort) {
-  post_east(1, 0, 0);
+  const auto post_run = [&](uint64_t sequence, WallTime started) {
+    node::LedgerPage counts = page();
+    counts.id = sequence;
+    counts.place = {7, sequence, day, 0, node::PageEnd::kClosed, day + 1h};
+    counts.place.run_started = started;
+    post(kEast, counts);
+  };
+  post_run(1, day + 1min);
   node::LedgerPage later = page();
   later.id = later.place.sequence = 2;
   later.place.counted_until = later.last_heard.peers[kEast] = day + 1h + 4min;
+  later.place.run_started = later.last_heard.runs[kEast] = day + 1min;
   post(kWest, later);
+  EXPECT_THAT(lacks(), IsEmpty());
+  later.id = later.place.sequence = 3;
+  later.last_heard.runs[kEast] = day + 1h + 1us;
+  post(kWest, later);
+  EXPECT_THAT(lacks(), ElementsAre("east: it ran at 2027-01-31 01:04:00 UTC, after its last page"));
+  post_run(2, day + 1h + 1us);
+  EXPECT_THAT(lacks(), IsEmpty());
+}
+
+TEST_F(BillTest, ButNotIfItsPagesAreTooOldToNameTheirRun) {
+  post_east(1, 0, 0);
+  node::LedgerPage later = page();
+  later.id = later.place.sequence = 2;
+  later.place.counted_until = later.last_heard.peers[kEast] = day + 1h;
+  later.place.run_started = later.last_heard.runs[kEast] = day + 1min;
+  post(kWest, later);
+  EXPECT_THAT(lacks(), IsEmpty());
+}
+
+TEST_F(BillTest, AlsoIfTheShortRunWasAMembers) {
+  for (const uint32_t member : {1, 2}) {
+    node::LedgerPage counts = page();
+    counts.id = member;
+    counts.place = {member, 1, day, member, node::PageEnd::kClosed, day + member * 1h};
+    counts.last_heard.members[3 - member] = member == 1 ? day + 1h : day + 1h + 4min;
+    post(kEast, counts);
+  }
   known_bug("no page was missed", [&] { EXPECT_THAT(lacks(), ::testing::SizeIs(1)) << "no page was missed"; });
 }
 

@@ -1,15 +1,13 @@
 """For a batch that is held up, `relaymesh trace` names the cause and the next step."""
 
-import os
 import random
 import re
 import subprocess
 import unittest
 from concurrent.futures import ThreadPoolExecutor
-from pathlib import Path
 
 from banks import Bank, TwoBanks
-from fixture import PROGRAM, eventually, parallel_paths
+from fixture import PROGRAM, eventually, parallel_paths, wrong_clock
 
 
 class TraceTest(TwoBanks):
@@ -77,12 +75,8 @@ class TraceTest(TwoBanks):
 
     def restart_out_by(self, name: str, role: str, offset: str) -> None:
         self.lab.fault("kill", name)
-        library = next(Path("/usr/lib").glob("*/faketime/libfaketimeMT.so.1"))
-        # To time its releases, ASan's allocator reads the clock under a lock, and libfaketime's first call allocates.
-        wrong_clock = {"LD_PRELOAD": str(library), "FAKETIME": offset, "FAKETIME_DONT_FAKE_MONOTONIC": "1",
-                       "ASAN_OPTIONS": "verify_asan_link_order=0:allocator_release_to_os_interval_ms=-1"}
         process = self.enterContext(subprocess.Popen([PROGRAM, role, self.lab.nodes()[name]["settings"]],
-                                                     env={**os.environ, **wrong_clock}, stderr=subprocess.DEVNULL))
+                                                     env=wrong_clock(offset), stderr=subprocess.DEVNULL))
         self.addCleanup(process.kill)
 
     def test_a_wrong_clock_at_the_receiver_is_named_and_holds_up_nothing(self) -> None:

@@ -37,6 +37,14 @@ def relaymesh(*words: object, check: bool = True) -> subprocess.CompletedProcess
     return done
 
 
+def wrong_clock(offset: str) -> dict[str, str]:
+    """The environment of a process whose clock is out by that much, such as `+2d`."""
+    library = next(Path("/usr/lib").glob("*/faketime/libfaketimeMT.so.1"))
+    # To time its releases, ASan's allocator reads the clock under a lock, and libfaketime's first call allocates.
+    return {**os.environ, "LD_PRELOAD": str(library), "FAKETIME": offset, "FAKETIME_DONT_FAKE_MONOTONIC": "1",
+            "ASAN_OPTIONS": "verify_asan_link_order=0:allocator_release_to_os_interval_ms=-1"}
+
+
 def eventually(condition: Callable[[], object], what: str) -> None:
     deadline = time.monotonic() + PATIENCE_S
     while not condition():

@@ -5,6 +5,8 @@ import datetime
 import json
 import os
 import shutil
+import signal
+import subprocess
 import time
 from collections import Counter
 from contextlib import ExitStack, closing
@@ -12,7 +14,8 @@ from http.client import HTTPConnection
 from pathlib import Path
 from urllib.parse import urlsplit
 
-from fixture import OCEAN, Lab, MeshTest, Workload, eventually, is_running, parallel_paths, relaymesh
+from fixture import (OCEAN, PROGRAM, Lab, MeshTest, Workload, eventually, is_running, parallel_paths, relaymesh,
+                     wrong_clock)
 from operator_tools import Traffic, metric, restart, samples
 
 TOLERANCE = 0.02
@@ -149,6 +152,29 @@ class LedgerTest(MeshTest):
             lab.fault("start", node)
         eventually(lambda: "Missing: a: it lost a disk" in relaymesh("bill", *access(lab), "--from", yesterday(),
                                                                      check=False).stderr, "the bill lacked those pages")
+
+    def test_a_bill_lacks_a_short_run_that_never_reached_the_coordinator(self) -> None:
+        lab = self.start(parallel_paths(3))
+
+        def stop(name: str) -> None:
+            pid = lab.nodes()[name]["pid"]
+            os.kill(pid, signal.SIGTERM)
+            eventually(lambda: not is_running(pid) and not lab.nodes()[name]["running"], f"{name} ends")
+
+        def names_a_later_run() -> bool:
+            words = [PROGRAM, "bill", *access(lab), "--from", yesterday()]
+            done = subprocess.run(list(map(str, words)), env=wrong_clock("+6m"), capture_output=True, text=True)
+            return "Missing: a: " in done.stderr
+
+        await_posting(lab, ["a", "b"])
+        stop("a")
+        stop("coordinator")
+        lab.fault("start", "a")
+        eventually(lambda: metric(lab.gateway("a"), "outbox_catching_up") == 0, "a caught up")
+        await_saving(lab, "b", "a")
+        stop("a")
+        lab.fault("start", "coordinator")
+        eventually(names_a_later_run, "the bill lacked that run")
 
     def test_a_batch_that_was_pending_in_a_snapshot_is_payload_once(self) -> None:
         lab = self.start(parallel_paths(3))

@@ -287,6 +287,7 @@ InboundReport Receiver::report() const {
   InboundReport report = totals_;
   report.from = peer_;
   report.connected = stream_ && !stream_->aborted;
+  report.peer_started = wire::start_of(responder_.retirements().current());
   return report;
 }
 

@@ -33,6 +33,7 @@ class Caller {
   [[nodiscard]] bool is_aborted() const { return aborted_.is_on(context_.now()); }
   [[nodiscard]] const Aborts& aborts() const { return aborts_; }
   [[nodiscard]] std::chrono::seconds peer_clock_ahead() const { return peer_clock_ahead_; }
+  [[nodiscard]] WallTime peer_started() const { return wire::start_of(retirements_.current()); }
 
   /// Asks for an acknowledgement, or for a handshake if there is none, unless it is already asking.
   void poll();

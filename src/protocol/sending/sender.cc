@@ -345,6 +345,7 @@ SessionReport Sender::report() const {
   report.standing_by = session_.stands_by();
   report.aborts = caller_.aborts();
   report.peer_clock_ahead = caller_.peer_clock_ahead();
+  report.peer_started = caller_.peer_started();
   if (session_.standing.state != SessionState::kInfeasible) report.plan = book().choose(kMaxGenerationBytes).plan;
   describe_cut(report);
   report.reserved_mbps = session_.reserved_mbps();
