@@ -44,7 +44,7 @@ void Claim::take_number(Register::Value found, uint64_t least) {
   Entry entry = (found ? decode_fields<Entry>(Buffer::copy_of(*found)) : std::nullopt).value_or(Entry{});
   in_register_ = std::move(found);
   if (entry.record.term > claimant_.pledge().record.term) return claimant_.learn(entry.record);
-  entry.latest = {std::max({entry.latest.number, claimant_.pledge().promise.number, least}) + 1,
+  entry.latest = {std::max({entry.latest.number, claimant_.pledge().promise.number, least, kLeastTermNumber}) + 1,
                   context_.runtime.random().array<16>()};
   swap_entry(entry, [this, term = entry.latest] {
     if (term < claimant_.pledge().promise) return claimant_.on_lost("another member has a later term");

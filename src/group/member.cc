@@ -52,6 +52,14 @@ Result<Directory> changed(Directory directory, MemberId member, const std::optio
   return directory;
 }
 
+/// A member of 0.3.1 copies the identity of any group that calls it, but keeps the terms of its own.
+bool is_older_than_its_identity(const Heartbeat& said) {
+  const auto is_older = [&](const Term& term) { return term != Term{} && term.number < said.directory.first_term(); };
+  return std::ranges::any_of(said.shards, [&](const Stance& stance) {
+    return is_older(stance.record.term) || is_older(stance.holding.stamp);
+  });
+}
+
 std::string stranger_problem(MemberId member) {
   return fmt::format(
       "member {} is of another group than this one. Keep the group that `relaymesh group create` made last: stop all "
@@ -82,7 +90,7 @@ class MemberCore final : public Member {
     std::optional<Message> message = parse_message(bytes);
     if (!message || from == context_.self) return;
     auto* heartbeat = std::get_if<Heartbeat>(&*message);
-    if (heartbeat != nullptr) note_group_of(from, heartbeat->directory);
+    if (heartbeat != nullptr) note_group_of(from, *heartbeat);
     if (strangers_.contains(from)) return;
     if (heartbeat != nullptr) return on_heartbeat(from, std::move(*heartbeat));
     // One that was taken for dead is back only with a heartbeat, since what is known of its copies is out of date.
@@ -143,9 +151,11 @@ class MemberCore final : public Member {
   void change_member(MemberId member, std::optional<std::string> address, std::function<void(Status)> done) override {
     context_.shared.get(kDirectoryKey, lifetime_.guard([=, this](const Result<Register::Value>& found) {
       if (!found) return done(tl::unexpected(found.error()));
+      // The register's list may be an earlier group's, which an empty member could not tell.
+      if (directory().listings.empty())
+        return done(fail("this member has not yet heard from its group. Ask another member"));
       if (const auto stored = *found ? decode_fields<Directory>(Buffer::copy_of(**found)) : std::nullopt)
         adopt(*stored);
-      if (directory().listings.empty()) return done(fail("this member has not yet heard from its group"));
       const Result<Directory> next = changed(directory(), member, address);
       if (!next) return done(tl::unexpected(next.error()));
       context_.shared.swap(kDirectoryKey, *found, encode_fields(*next),
@@ -255,9 +265,10 @@ class MemberCore final : public Member {
     if (!other.has_hung_up && gap < 2 * kMostPatience) other.longest_gap = std::max(other.longest_gap, gap);
   }
 
-  /// An earlier group's terms would outrank a new one's, and its copies would replace the founder's.
-  void note_group_of(MemberId member, const Directory& theirs) {
-    if (!directory().is_of_another_group(theirs)) return void(strangers_.erase(member));
+  /// Otherwise the group with the higher terms would replace the other's copies.
+  void note_group_of(MemberId member, const Heartbeat& said) {
+    if (!directory().is_of_another_group(said.directory) && !is_older_than_its_identity(said))
+      return void(strangers_.erase(member));
     if (!strangers_.insert(member).second) return;
     context_.host.on_event("member_call_failed", std::nullopt, stranger_problem(member));
   }
@@ -448,13 +459,14 @@ store::DiskPtr Member::first_store(const store::DiskPtr& disk, ShardId shard) {
   return Copy::folder(disk, shard, kFirstCopy);
 }
 
-Status Member::found(const store::DiskPtr& disk, MemberId self, Directory directory, Random& random) {
-  listing_of(directory, 0) = {0, to_hex(random.array<16>()), true, 1};
+Status Member::found(const store::DiskPtr& disk, MemberId self, Directory directory, Random& random, WallTime now) {
+  const uint64_t first_term = kLeastTermNumber + now.time_since_epoch() / 1ms;
+  listing_of(directory, 0) = {0, to_hex(random.array<16>()), true, first_term};
   Pledges pledges{self, std::move(directory)};
   RM_ASSIGN(const std::vector<std::string> names, disk->list());
   if (std::ranges::count(names, kPledgesName) > 0) return fail("{} is already a member's", disk->path_of(kPledgesName));
   for (ShardId shard = 0; shard < kShards; ++shard) {
-    const Term first{1, random.array<16>()};
+    const Term first{first_term, random.array<16>()};
     pledges.shards[shard] = {first, {first, self, 0, {self}, {self}}, first, kFirstCopy};
     RM_TRY(Copy::seal(disk, shard, kFirstCopy, 0));
   }

@@ -40,8 +40,9 @@ class Member {
   static Result<Directory> first_directory(MemberId self, const std::vector<Listing>& listings);
   /// Where on the founder's disk a shard's store may be put before `found`.
   static store::DiskPtr first_store(const store::DiskPtr& disk, ShardId shard);
-  /// Makes a new group, blocking. `self` then holds every shard, and the others join as they start.
-  static Status found(const store::DiskPtr& disk, MemberId self, Directory directory, Random& random);
+  /// Makes a new group, blocking. `self` then holds every shard, and the others join as they start. Its terms
+  /// count on from the time, so that they outrank whatever an earlier group has left on a disk or in the register.
+  static Status found(const store::DiskPtr& disk, MemberId self, Directory directory, Random& random, WallTime now);
 
   /// One that this very process has founded cannot be an old disk, and nobody has anything to tell it. So it serves at
   /// once, and does not wait for the others as rule 5 has a restarted member do.

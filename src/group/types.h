@@ -36,6 +36,9 @@ struct Term {
   auto operator<=>(const Term&) const = default;
 };
 
+/// Releases before 0.3.3 counted from 1. A claim skips to this, so that nothing left of their groups outranks it.
+inline constexpr uint64_t kLeastTermNumber = 1'000'000'000;
+
 /// Who holds a shard in a term, and who votes on the next. Term zero is no record.
 struct Record {
   Term term;
@@ -77,6 +80,8 @@ struct Directory {
   [[nodiscard]] std::string_view identity() const {
     return !listings.empty() && listings.front().member == 0 ? listings.front().address : std::string_view();
   }
+  /// The number of the term in which the group was founded, which is member zero's version.
+  [[nodiscard]] uint64_t first_term() const { return identity().empty() ? 0 : listings.front().version; }
   /// One that is empty may join any group.
   [[nodiscard]] bool is_of_another_group(const Directory& other) const {
     return !listings.empty() && !other.listings.empty() && identity() != other.identity();

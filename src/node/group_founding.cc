@@ -132,7 +132,8 @@ Status GroupDraft::complete() {
   RM_CHECK(export_.has_value());
   RM_TRY(export_->finish());
   Random random = Random::from_system();
-  return group::Member::found(disk_, self_, directory_, random);
+  const auto now = std::chrono::time_point_cast<Duration>(std::chrono::system_clock::now());
+  return group::Member::found(disk_, self_, directory_, random, now);
 }
 
 Status GroupDraft::put_in_place() {

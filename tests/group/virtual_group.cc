@@ -128,11 +128,11 @@ class VirtualGroup::Process final : public VirtualProcess, group::Network, group
   std::map<ShardId, std::unique_ptr<Ledger>> ledgers_;
 };
 
-VirtualGroup::VirtualGroup(MemberId count, uint64_t seed, bool verbose) : time(seed), verbose_(verbose) {
+VirtualGroup::VirtualGroup(MemberId count, uint64_t seed, bool verbose, Duration age) : time(seed), verbose_(verbose) {
   std::vector<group::Listing> listings;
   for (MemberId id = 1; id <= count; ++id) listings.push_back({id, "anywhere"});
-  RM_CHECK(group::Member::found(disk(1).mount(), 1, group::Member::first_directory(1, listings).value(), time.random())
-               .has_value());
+  const group::Directory directory = group::Member::first_directory(1, listings).value();
+  RM_CHECK(group::Member::found(disk(1).mount(), 1, directory, time.random(), time.wall_time() - age).has_value());
   if (seed % 4 < 2) start(1, group::Member::Origin::kJustFounded);
   for (MemberId id = 1; id <= count; ++id) start(id);
   last_confirmed_.fill(time.now());

@@ -16,8 +16,8 @@ class VirtualGroup {
   class Process;
   using RegisterValues = std::map<std::string, Bytes>;
 
-  /// Members 1 to `count` have started, and the first has founded the group.
-  VirtualGroup(group::MemberId count, uint64_t seed, bool verbose = false);
+  /// Members 1 to `count` have started, and the first has founded the group, `age` ago.
+  VirtualGroup(group::MemberId count, uint64_t seed, bool verbose = false, Duration age = {});
   ~VirtualGroup();
 
   /// Does nothing to one that is alive.
