@@ -7,4 +7,4 @@
 - **Test:** `NewGroup.IsNotTakenOverByTheDisksOfAnEarlierOne`.
 - **Cost:** An empty member follows the first group that calls it, so it may have to be emptied again. Two groups that were both founded before 0.3.2 cannot be told apart.
 - **Rejected:** A new field in the `group` file and the heartbeat. A member of 0.3.1 would drop it, and be a stranger after its upgrade. So the identity is the address of a removed member zero, which that release keeps.
-- **What it cannot reach:** An independent tester (a model) showed that an earlier member which still runs 0.3.1 copies the new identity beside its old terms, and takes over as before. So each machine must be upgraded or emptied first.
+- **What it did not reach:** [A member of 0.3.1](old-release-copies-the-identity.md), and [etcd](earlier-group-in-etcd.md).
