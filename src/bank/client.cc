@@ -44,6 +44,7 @@ class Upload {
     if (bytes > kPieceBytes) put.headers.add("Expect", "100-continue");
     if (!submission_.after.empty()) put.headers.add("After", io::percent_encode(submission_.after));
     if (!submission_.name.empty()) put.headers.add("Batch-Name", io::percent_encode(submission_.name));
+    if (!submission_.peer_keys.empty()) put.headers.add("Peer-Keys", submission_.peer_keys);
     return put;
   }
 

@@ -33,6 +33,8 @@ struct Submission {
   std::string after;
   /// If not empty, what the peer should call the file instead of the id.
   std::string name;
+  /// If not empty, the batch is accepted only while the map knows one of these as the peer's. They have commas between.
+  std::string peer_keys;
   Progress progress;
 };
 

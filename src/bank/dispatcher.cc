@@ -5,6 +5,7 @@
 
 #include "bank/fields.h"
 #include "bank/file_names.h"
+#include "bank/peer_keys.h"
 #include "base/files.h"
 #include "io/log.h"
 
@@ -241,6 +242,8 @@ Status Dispatcher::submit(const Group& group) {
     submissions.emplace_back(submission_of(*parcel)).after = after;
   }
   if (unsent.empty()) return {};
+  RM_ASSIGN(const std::string peer_keys, load_peer_keys(folder_.root(), folder_.peer()));
+  for (Submission& submission : submissions) submission.peer_keys = peer_keys;
   RM_TRY(sync_folder(folder_.folder("sending")));
   Position position = position_;
   position.tried = std::max(position.tried, unsent.back()->file.number);

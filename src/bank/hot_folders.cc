@@ -8,6 +8,7 @@
 #include "bank/dispatcher.h"
 #include "bank/fields.h"
 #include "bank/file_names.h"
+#include "bank/peer_keys.h"
 #include "base/threads.h"
 #include "io/log.h"
 
@@ -79,7 +80,12 @@ class HotFolders {
         if (refused_.insert(name).second) io::log_error("peer_name_is_no_folder_name", {{"peer", name}});
         continue;
       }
-      if (flag_at(peer, "/outbound")) try_sending(name);
+      if (flag_at(peer, "/outbound")) {
+        std::vector<std::string> keys;
+        for (const json::value& key : list_at(peer, "/keys")) keys.push_back(text_at(key, ""));
+        note("keeping the keys of " + name, keep_lock().and_then([&] { return follow_peer_keys(root_, name, keys); }));
+        try_sending(name);
+      }
       if (!flag_at(peer, "/inbound")) continue;
       note("starting to receive from " + name,
            start("receiving from " + name, [this, name] { return receiving(name); }));

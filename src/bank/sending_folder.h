@@ -48,6 +48,7 @@ class SendingFolder {
   Status file_as_sent(const NumberedFile& file, uint64_t seq) const;
   Status file_as_failed(const NumberedFile& file, std::string_view why) const;
 
+  [[nodiscard]] const std::filesystem::path& root() const { return root_; }
   [[nodiscard]] const std::string& peer() const { return peer_; }
   [[nodiscard]] std::filesystem::path folder(std::string_view stage) const { return root_ / stage / peer_; }
   /// The bank may have tidied any of them away.

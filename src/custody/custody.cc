@@ -270,8 +270,9 @@ class GatewayCustody : public Custody {
     Book& own = book(side, peer);
     own.on_dropping(std::bind_front(&VaultKeeper::keep, vault_keeper(side, peer)));
     if (session != nullptr || own.last() > 0) (sends ? outbox_peers_ : inbox_peers_).push_back(peer);
-    // A book that never held a batch has nothing to keep from a newcomer.
-    const std::optional<Firm> firm = (own.last() > 0 ? own.firm() : Firm{}).follow(context_.map->enrolment(peer));
+    // An inbox that never held a batch has nothing to keep from a newcomer. Batches may wait outside an outbox.
+    const Firm known = sends || own.last() > 0 ? own.firm() : Firm{};
+    const std::optional<Firm> firm = known.follow(context_.map->enrolment(peer));
     if (!firm) {
       context_.on_event({Event::Level::kError, "peer_is_another_firm", own.peer(), stranger_cause(own.peer())});
       return Standing::kStranger;

@@ -112,7 +112,7 @@ const std::vector<Route>& routes() {
        {"v1", "outbox", "*", "*"},
        with_peer<kOutbound, put_batch>,
        {{kSend}, "submit"},
-       {{"wait"}, {"After", "Batch-Name"}, true}},
+       {{"wait"}, {"After", "Batch-Name", "Peer-Keys"}, true}},
       {"GET", {"v1", "outbox", "*", "*"}, with_peer<kOutbound, get_receipt>, {{kSend}}, {{"wait"}}},
       {"GET", {"v1", "inbox", "*", "collected"}, with_peer<kInbound, get_collected>, {{kRead}}},
       {"GET",

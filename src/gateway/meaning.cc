@@ -44,6 +44,7 @@ constexpr auto kRules = std::to_array<Rule>({
     {"Previous-Chain", "", kNotHere},
     {"Batch-Id", "", "the id is in the path"},
     {"Batch-Name", "", kNotHere},
+    {"Peer-Keys", "", kNotHere},
 });
 
 bool has_body(const io::HttpRequest& request) { return request.method == "PUT" || request.method == "POST"; }

@@ -11,13 +11,31 @@ using Code = custody::Refusal::Code;
 
 constexpr Duration kProblemLife = 100ms;
 
-/// Refuses any batch once the gateway is displaced, and a new one while its session is infeasible. One that was
-/// accepted before is then held, and may be repeated.
+/// By the header `Peer-Keys`.
+bool is_for_another_firm(const Call& call, NodeId to) {
+  const std::optional<std::string_view> stated = call.request().headers.find("Peer-Keys");
+  if (!stated) return false;
+  const network::Enrolment& peer = call.gateway().map().enrolment(to);
+  const auto is_stated = [&](const crypto::PublicKey& key) { return stated->find(to_hex(key)) != std::string::npos; };
+  return std::ranges::none_of(peer.keys, is_stated) && std::ranges::none_of(peer.former_keys, is_stated) &&
+         std::ranges::none_of(peer.revocations, is_stated, &network::Revocation::key);
+}
+
+/// Refuses any batch once the gateway is displaced or if it is for another firm, and a new one while its session is
+/// infeasible. One that was accepted before is then held, and may be repeated.
 bool refuse_if_unsendable(const Call& call, NodeId to, std::string_view id) {
   const Gateway& gateway = call.gateway();
   const Transport* transport = gateway.transport();
   if (transport == nullptr) {
     call.refuse_as_displaced();
+    return true;
+  }
+  if (is_for_another_firm(call, to)) {
+    call.refuse(409, "session_closing",
+                fmt::format("the map knows none of the keys that {} had when this batch was made, so another firm may "
+                            "have that id now: ask the operator. Hot folders take it for the peer once no file has "
+                            "been in its outbox and sending folders for some seconds",
+                            gateway.name_of(to)));
     return true;
   }
   if (!gateway.sends_to(to)) return false;

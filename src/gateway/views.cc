@@ -106,6 +106,16 @@ json::array evidence_view(const Gateway& gateway, std::span<const protocol::Link
   return view;
 }
 
+/// The current ones and then the latest former ones, few enough for a header.
+json::array keys_view(const network::Enrolment& enrolment) {
+  constexpr size_t kMostKeys = 16;
+  std::vector<crypto::PublicKey> keys = enrolment.keys;
+  keys.insert(keys.end(), enrolment.former_keys.rbegin(), enrolment.former_keys.rend());
+  json::array view;
+  for (size_t i = 0; i < std::min(keys.size(), kMostKeys); ++i) view.emplace_back(to_hex(keys[i]));
+  return view;
+}
+
 }  // namespace
 
 json::value sessions_view(const ApiState& api, std::optional<NodeId> peer) {
@@ -145,8 +155,11 @@ json::value peers_view(const Gateway& gateway) {
     const auto peer = static_cast<NodeId>(i);
     const bool outbound = gateway.sends_to(peer);
     const bool inbound = gateway.receives_from(peer) || std::ranges::count(uncollected, peer) > 0;
-    if (outbound || inbound)
-      peers.push_back({{"name", gateway.name_of(peer)}, {"outbound", outbound}, {"inbound", inbound}});
+    if (!outbound && !inbound) continue;
+    peers.push_back({{"name", gateway.name_of(peer)},
+                     {"outbound", outbound},
+                     {"inbound", inbound},
+                     {"keys", keys_view(gateway.map().enrolment(peer))}});
   }
   return {{"gateway", gateway.name_of(gateway.self())}, {"peers", std::move(peers)}};
 }

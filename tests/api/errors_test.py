@@ -14,6 +14,7 @@ from urllib.parse import urlsplit
 import contract
 from banks import TwoBanks
 from fixture import PATIENCE_S, PROGRAM, eventually
+from operator_tools import Operator
 
 LARGE = bytes(3_000_000)
 # The tests of groups draw these.
@@ -101,8 +102,11 @@ class ErrorsTest(TwoBanks):
         self.assertEqual(self.send("y", b"two", "--header", "After: x")["seq"], 2)
         self.assertEqual(self.a.curl("GET", self.a.outbox("x")).json["seq"], 1)
         self.assertEqual(self.b.read(2, "--header", "Previous-Chain: " + "0" * 64).outcome, "409 forked")
+        key = Operator(self.lab, self.folder()).enrolments["bank-b"]["public_keys"]
         self.assertEqual(self.a.curl("GET", "/v1/peers").json["peers"],
-                         [{"name": "bank-b", "outbound": True, "inbound": True}])
+                         [{"name": "bank-b", "outbound": True, "inbound": True, "keys": [key]}])
+        self.assertEqual(self.a.put("z", b"3", "--header", f"Peer-Keys: {'0' * 64}").outcome, "409 session_closing")
+        self.assertEqual(self.send("z", b"3", "--header", f"Peer-Keys: {'0' * 64},{key}")["seq"], 3)
 
     def test_lists_lookups_and_parts_of_a_batch(self) -> None:
         body = random.Random(1).randbytes(700_000)

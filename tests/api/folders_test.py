@@ -2,11 +2,11 @@
 
 import shutil
 import unittest
+from contextlib import suppress
 from pathlib import Path
 
 from banks import TwoBanks, contents_of
-from fixture import eventually, relaymesh
-from known_bug import known_bug
+from fixture import Workload, eventually, relaymesh
 from operator_tools import Operator
 
 
@@ -115,12 +115,10 @@ class FoldersTest(TwoBanks):
 
 
 class NewcomerTest(TwoBanks):
-    @known_bug("the newcomer was sent the file")
-    def test_a_file_that_waits_for_a_bank_does_not_go_to_another_firm_with_its_id(self) -> None:
-        root = self.files / "bank-a"
-        (root / "sending/bank-b").mkdir(parents=True)
-        (root / "sending/bank-b/000000000001-secret").write_bytes(b"for the old firm")
-        self.await_session()
+    def at(self, stage: str, name: str = "") -> Path:
+        return self.files / "bank-a" / stage / "bank-b" / name
+
+    def give_id_to_another_firm(self) -> Path:
         self.b.kill()
         shutil.rmtree(self.b.data_dir)
         key = self.b.settings_file.with_name("key")
@@ -136,14 +134,81 @@ class NewcomerTest(TwoBanks):
                       operator.map)
         relaymesh("map", "publish", operator.map, "--coordinator", operator.url)
         self.b.start()
-        self.serve_folders(self.a)
+        return operator.map
 
+    def assert_none_is_sent(self) -> None:
         def outcome() -> bool:
-            is_refused = any("session_closing" in note.read_text() for note in root.glob("reasons/bank-b/*"))
-            return is_refused or any(root.glob("sent/bank-b/*")) or any(root.glob("failed/bank-b/*"))
+            with suppress(FileNotFoundError):
+                if any("session_closing" in note.read_text() for note in self.at("reasons").glob("*")):
+                    return True
+            return any(self.at("sent").glob("*")) or any(self.at("failed").glob("*"))
 
         eventually(outcome, "the file was sent or held")
-        self.assertFalse(contents_of(root / "sent/bank-b"), "the newcomer was sent the file")
+        self.assertFalse(contents_of(self.at("sent")), "the newcomer was sent the file")
+
+    def drop(self, name: str) -> None:
+        self.at("outbox", name).write_text(name)
+        self.at("outbox", f"{name}.ready").touch()
+
+    def leave_files_waiting(self) -> None:
+        """One in `sending` and one in `outbox`. The folders and their gateway end, and its disk is lost."""
+        folders = self.serve_folders(self.a)
+        eventually(self.at("outbox").exists, "the outbox was made")
+        self.a.kill()
+        self.drop("taken")
+        eventually(lambda: not any(self.at("outbox").iterdir()), "it was taken")
+        folders.kill()
+        folders.wait()
+        self.drop("untaken")
+        shutil.rmtree(self.a.data_dir)
+
+    def start_knowing_only(self, signed_map: Path) -> None:
+        self.a.settings_file.write_text(self.a.settings_file.read_text().replace('"../../map"', f'"{signed_map}"'))
+        self.a.start()
+        self.await_session()
+
+    def test_a_file_that_waits_for_a_bank_does_not_go_to_another_firm_with_its_id(self) -> None:
+        self.at("sending").mkdir(parents=True)
+        self.at("sending", "000000000001-secret").write_bytes(b"for the old firm")
+        self.await_session()
+        self.give_id_to_another_firm()
+        self.serve_folders(self.a)
+        self.assert_none_is_sent()
+
+    def test_nor_after_the_gateway_has_lost_its_disk_though_later_files_may(self) -> None:
+        self.leave_files_waiting()
+        self.start_knowing_only(self.give_id_to_another_firm())
+        self.serve_folders(self.a)
+        self.assert_none_is_sent()
+
+        keys = self.files / "bank-a/.relaymesh/to/bank-b/keys"
+        old = keys.read_text()
+        eventually(lambda: not any(self.at("outbox").iterdir()), "both were taken")
+        self.at("sending").rename(self.files / "for the old firm")
+        eventually(lambda: keys.read_text() != old, "the folders took the newcomer for their peer")
+        self.drop("welcome")
+        eventually(self.at("sent", "welcome").exists, "a new file was sent")
+        self.assertEqual(self.b.read(1).body, b"welcome")
+
+    def test_but_it_goes_to_a_bank_that_has_left_returned_and_changed_its_key_unseen(self) -> None:
+        self.leave_files_waiting()
+        self.b.kill()
+        operator = Operator(self.lab, self.folder())
+        whole, enrolment = operator.network, operator.enrolments.pop("bank-b")
+        operator.network = Workload(*([row for row in rows if "bank-b" not in row[:2]]
+                                      for rows in (whole.nodes, whole.links, whole.sessions)))
+        operator.sign()
+        operator.network, operator.enrolments["bank-b"] = whole, enrolment
+        operator.sign()
+        new = relaymesh("key", "new", self.b.settings_file.with_name("key")).stdout.strip()
+        for keys in (f"{enrolment['public_keys']} {new}", new):
+            enrolment["public_keys"] = keys
+            operator.sign()
+        relaymesh("map", "publish", operator.map, "--coordinator", operator.url)
+        self.b.start()
+        self.start_knowing_only(operator.map)
+        self.serve_folders(self.a)
+        eventually(lambda: len(contents_of(self.at("sent"))) == 2, "both were sent")
 
 
 if __name__ == "__main__":

@@ -1,0 +1,17 @@
+#pragma once
+
+#include "bank/local_files.h"
+
+// A map that is signed from scratch can give a peer's id to another firm, and a gateway's memory of the old one goes
+// with its disk. So the hot folders keep the keys of the firm that their files are for, and state them in each upload.
+
+namespace relaymesh::bank {
+
+/// As the header `Peer-Keys` has them. Empty if no gateway has listed any.
+Result<std::string> load_peer_keys(const std::filesystem::path& root, const std::string& peer);
+
+/// Keeps the keys that the gateway lists now, unless they are another firm's and a file waits for the old one.
+Status follow_peer_keys(const std::filesystem::path& root, const std::string& peer,
+                        const std::vector<std::string>& listed);
+
+}  // namespace relaymesh::bank
