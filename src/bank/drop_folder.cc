@@ -83,6 +83,31 @@ int64_t time_of_marker(const fs::path& path, const FileStamp& file, const FileSt
   return std::min(marker.changed_ns, std::max(marker.written_ns, is_copy ? 0 : born_ns(marker_of(path))));
 }
 
+/// Places in the watch's order, as in a sighting.
+struct Arrivals {
+  uint64_t file = 0;
+  uint64_t marker = 0;
+  uint64_t naming = 0;
+};
+
+/// `sftp -p` and `tar` date a file that they have cut short as the whole one. Their buffers and a full disk all end at
+/// a multiple of 512 bytes, and nothing else shows it.
+bool may_be_cut_short(const FileStamp& file) { return file.bytes % 512 == 0; }
+
+bool is_marked(const fs::path& path, const FileStamp& file, const FileStamp& marker, const Arrivals& arrivals) {
+  bool was_written_later = arrivals.file > arrivals.marker && arrivals.naming == 0;
+  if (arrivals.file == 0 && arrivals.marker == 0 && may_be_cut_short(file) && has_kept_date(marker_of(path), marker)) {
+    const int64_t marker_born_ns = born_ns(marker_of(path));
+    was_written_later = marker_born_ns < file.changed_ns && marker_born_ns <= born_ns(path);
+  } else if (was_written_later && !may_be_cut_short(file) && has_kept_date(marker_of(path), marker)) {
+    // An archive brings the two in any order, and their dates tell which was made first. Some date both 1970. What
+    // rsync dates so is renamed in, and this file was not.
+    if (arrivals.marker != 0 && is_dated_as_partial(file) && is_dated_as_partial(marker)) return true;
+    was_written_later = false;
+  }
+  return vouches_for(time_of_marker(path, file, marker, arrivals.marker > arrivals.file), file, was_written_later);
+}
+
 /// When the folder's names last changed. `cp -a` and `rsync` set its date back, which shows in the files born since.
 int64_t time_of_last_naming(const fs::path& folder, const FolderStamp& stamp, const std::set<std::string>& names) {
   int64_t named_ns = stamp.written_ns;
@@ -149,11 +174,8 @@ Result<std::vector<std::string>> DropFolder::complete(Instant now) {
         sighting.has_marker = true;
         sighting.marker_may_be_new =
             marker_arrival == 0 && after.changed_ns != before.changed_ns && marker->changed_ns > before.changed_ns;
-        // An archive brings the two in any order, and their dates tell which was made first.
-        const bool was_written_later =
-            sighting.arrival > marker_arrival && sighting.naming == 0 && !has_kept_date(marker_of(path), *marker);
-        sighting.is_vouched_for = vouches_for(time_of_marker(path, stamp, *marker, marker_arrival > sighting.arrival),
-                                              stamp, was_written_later);
+        sighting.is_vouched_for = is_marked(
+            path, stamp, *marker, {.file = sighting.arrival, .marker = marker_arrival, .naming = sighting.naming});
         // A change after the last one of the folder's names was no move.
         const bool may_have_moved = marker->changed_ns <= named_ns + kClockTickNs;
         const int64_t marker_arrived_ns =

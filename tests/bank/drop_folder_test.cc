@@ -226,6 +226,88 @@ TEST_F(DropFolderTest, AnArchiveMayBringAMarkerBeforeItsFile) {
   EXPECT_THAT(taken(by_default_), ElementsAre("whole"));
 }
 
+/// `sftp put -p` after Ctrl-C, and `tar` on a full disk, give what they have written the whole file's date.
+class CopyIsCutShort : public DropFolderTest {
+ protected:
+  void copy(const std::string& name, size_t bytes, time_t date = 1'000'000'000) {
+    drop(name, std::string(bytes, 'x'));
+    const std::array<timeval, 2> times{timeval{date, 0}, timeval{date, 0}};
+    ASSERT_EQ(::utimes((outbox_ / name).c_str(), times.data()), 0);
+  }
+
+  void copy_with_markers_first_and_last() {
+    for (const auto& [name, bytes] : {std::pair<std::string, size_t>{"by-sftp", 261'120}, {"by-tar", 0}}) {
+      copy(name + ".ready", 0);
+      let_the_clock_tick();
+      copy(name, bytes);
+    }
+    copy("undated.ready", 0, 0);
+    let_the_clock_tick();
+    copy("undated", 4096, 0);
+    copy("whole", 4096);
+    copy("whole.ready", 0);
+  }
+};
+
+TEST_F(CopyIsCutShort, AMarkerThatCameFirstDoesNotVouchForIt) {
+  copy_with_markers_first_and_last();
+  EXPECT_THAT(taken(by_default_), ElementsAre("whole"));
+  EXPECT_THAT(by_default_.waiting(now_).at("by-sftp"), HasSubstr("written after"));
+  ASSERT_EQ(::utimes((outbox_ / "by-tar.ready").c_str(), nullptr), 0);
+  EXPECT_THAT(taken(by_default_), ElementsAre("by-tar"));
+}
+
+TEST_F(CopyIsCutShort, NorIfBothCameUnseen) {
+  copy_with_markers_first_and_last();
+  const auto later_watch = RenameWatch::start().value();
+  DropFolder restarted(*later_watch, outbox_, {});
+  EXPECT_THAT(taken(restarted), ElementsAre("whole"));
+}
+
+/// As by `sftp -B 1000`.
+TEST_F(CopyIsCutShort, NorIfItEndsWithinABlock) {
+  copy("half.ready", 0);
+  let_the_clock_tick();
+  copy("half", 3000);
+  const std::vector<std::string> names = taken(by_default_);
+  known_bug("half a file was taken", [&] { EXPECT_THAT(names, IsEmpty()) << "half a file was taken"; });
+}
+
+TEST_F(CopyIsCutShort, ButAWholeFileOfWholeBlocksIsNotTakenForOne) {
+  copy("whole.ready", 0);
+  let_the_clock_tick();
+  copy("whole", 4096);
+  const std::vector<std::string> names = taken(by_default_);
+  known_bug("the file waits", [&] { EXPECT_THAT(names, ElementsAre("whole")) << "the file waits"; });
+}
+
+/// These are the calls of `tar`, for an archive that was made with `--mtime=@0`, and of an interrupted `rsync -aP`.
+TEST_F(DropFolderTest, SoMayOneWithNoDatesThatIsSeenToBeUnpacked) {
+  drop("dated.ready", "");
+  for (const char* name : {"whole.ready", "half.ready", "cut-short.ready", "whole", ".half.Xq3b7Z", "dated"}) {
+    let_the_clock_tick();
+    drop(name);
+    const std::array<timeval, 2> times{};
+    ASSERT_EQ(::utimes((outbox_ / name).c_str(), times.data()), 0);
+  }
+  fs::rename(outbox_ / ".half.Xq3b7Z", outbox_ / "half");
+  drop("cut-short", "half");
+  EXPECT_THAT(taken(by_default_), ElementsAre("whole"));
+}
+
+TEST_F(DropFolderTest, OrOneThatIsUnpackedUnseen) {
+  for (const char* name : {"whole.ready", "whole"}) {
+    drop(name);
+    const std::array<timeval, 2> times{};
+    ASSERT_EQ(::utimes((outbox_ / name).c_str(), times.data()), 0);
+    let_the_clock_tick();
+  }
+  const auto later_watch = RenameWatch::start().value();
+  DropFolder restarted(*later_watch, outbox_, {});
+  const std::vector<std::string> names = taken(restarted);
+  known_bug("the file waits", [&] { EXPECT_THAT(names, ElementsAre("whole")) << "the file waits"; });
+}
+
 TEST_F(DropFolderTest, OneWithNoDatesMustBringItAfter) {
   for (const char* name : {"stale.ready", "stale", "whole", "whole.ready"}) {
     drop(name);
