@@ -4,6 +4,15 @@
 - **Showed:** a file was accepted, its answer was lost, and the folders stopped. Its pending bytes went bad, and `--drop-all` dropped it. The gateway was then restored
   from a live snapshot of the same run, from before the upload. The folders sent the file, which was delivered once.
 - **Cause:** `Dispatcher::follow_epoch` takes a gateway whose previous epoch had the try as proof that the try came to nothing. A snapshot from the middle of that epoch says the same.
-- **No fix has been tried.** The snapshot is the very disk that a crash before the upload leaves, and the peer never had the batch, so no answer can tell the two apart.
-  The cautious way is to trust no previous epoch. Then a plain crash under an upload holds that file in `failed/` whenever another program sends too, and later files pass it.
+- **Tried, and undone:** two builds, each run on real processes through this case and through a plain crash of the gateway under an upload.
+
+  | Build | After the drop and the restore | After the plain crash |
+  |---|---|---|
+  | As released | Sent | Sent |
+  | No previous epoch vouches | Sent: the drop of an unreadable batch leaves no other batch in the chain, so the chain vouches | Sent |
+  | Nor does the chain | Held | Held in `failed/`, and later files pass it. So is every pending file after a lost disk. Six tests fail |
+
+- **Why it stays:** the snapshot is the very disk that a crash before the upload leaves, and the folders were stopped throughout. The peer never had the batch, and no message
+  tells it of a drop. So whatever holds this file holds those of every crash, which is worse. Only a record of each drop at the peer could tell them apart. That needs a new
+  message and a new stored record at both banks, and was not built.
 - **Test:** `AnswerLost.ButNotASnapshotFromBeforeTheTryIfAForkHasDroppedTheFile`, which is expected to fail. Its gateway answers as that of `SoDoesTheNextOnTheSameDisk` does.

@@ -172,6 +172,8 @@ class NewcomerTest(TwoBanks):
         self.at("sending", "000000000001-secret").write_bytes(b"for the old firm")
         self.await_session()
         self.give_id_to_another_firm()
+        new = Operator(self.lab, self.folder()).enrolments["bank-b"]["public_keys"]
+        eventually(lambda: self.a.curl("GET", "/v1/peers").json["peers"][0]["keys"] == [new], "the gateway had the map")
         self.serve_folders(self.a)
         self.assert_none_is_sent()
 
