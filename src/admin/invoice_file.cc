@@ -44,6 +44,13 @@ bool has_word(const std::string& text, std::initializer_list<std::string_view> a
   });
 }
 
+/// As "Total" and "r1 Subtotal" do.
+bool ends_in_total(std::string_view cell) {
+  const std::string_view last = cell.substr(cell.rfind(' ') + 1);
+  return std::ranges::any_of(std::array{"total", "totals", "subtotal", "sub-total"},
+                             [&](const char* word) { return boost::iequals(last, word); });
+}
+
 bool names_a_link(const Row& row) {
   const auto is_node = [&](const char* column) {
     return std::ranges::none_of(std::array{"", "total", "totals", "subtotal", "sub-total", "grand total"},
@@ -91,6 +98,7 @@ class InvoiceReader {
     for (const Row& row : rows) RM_TRY(read_figures(row));
     invoice_.rounding_bytes = gb_decimals_ ? 1e9 * std::pow(10, -*gb_decimals_) / 2 : 0;
     invoice_.rounding_dollars = std::pow(10, -dollar_decimals_) / 2;
+    drop_subtotals_of_links();
     RM_TRY(add_traffic(period, order));
     RM_TRY(add_extras());
     return std::move(invoice_);
@@ -182,6 +190,25 @@ class InvoiceReader {
     return matches(read, sum, &Sum::bytes) && matches(read, sum, &Sum::dollars);
   }
 
+  /// A row that names a link is traffic, unless it is called a total and is the sum of that link's rows above it.
+  void drop_subtotals_of_links() {
+    std::vector<InvoiceRow> kept;
+    Sum link;
+    for (const InvoiceRow& read : rows_) {
+      const auto is_as_above = [&](const char* column) {
+        const std::string_view cell = read.row.text(column);
+        const std::string_view above = kept.back().row.text(column);
+        return cell == above || (ends_in_total(cell) && cell.substr(0, cell.rfind(' ')) == above);
+      };
+      if (kept.empty() || !is_as_above("from") || !is_as_above("to")) link = {};
+      const bool is_called_so = ends_in_total(label_of(read.row));
+      if (!is_called_so || !names_a_link(read.row) || link.rows == 0 || !is_sum(read, link)) kept.push_back(read);
+      link.add(read);
+      if (is_called_so) link = {};
+    }
+    rows_ = std::move(kept);
+  }
+
   /// A subtotal bears the name of its node or day at one end, as "r1 Sum" does. Such a name is no word of the label.
   [[nodiscard]] std::string wording_of(const Row& row) const {
     const std::string label = label_of(row);
@@ -219,14 +246,27 @@ class InvoiceReader {
     const auto [links, extras, whole] = mark_totals();
     Sum so_far;
     Sum section;
+    const bool has_dollars = invoice_.lines.begin()->second.dollars.has_value();
+    double sections_dollars = 0;
+    std::vector<const InvoiceRow*> closing;
     for (const InvoiceRow& read : rows_) {
       if (read.is_total) {
         const Sum last_section = std::exchange(section, {});
         std::vector<Sum> sums{last_section, so_far, whole};
         if (!can_only_be_a_total(read.row)) sums.insert(sums.begin(), {links, extras});
-        if (!leaves_out_the_links(wording_of(read.row))) RM_TRY(check_total(read, sums));
+        if (leaves_out_the_links(wording_of(read.row))) continue;
+        // A credit below a subtotal is no part of it.
+        RM_TRY(check_total(read, sums,
+                           {whole.bytes, so_far.rows > 0 ? std::max(so_far.dollars, whole.dollars) : whole.dollars}));
+        if (!has_dollars && read.dollars && read.bytes && last_section.rows > 0 &&
+            matches(read, last_section, &Sum::bytes)) {
+          sections_dollars += *read.dollars - last_section.dollars;
+          note_excess(read, sections_dollars, 0);
+        }
+        if (!is_subtotal(read.row)) closing.push_back(&read);
         continue;
       }
+      if (read.dollars) closing.clear();
       so_far.add(read);
       section.add(read);
       if (is_traffic(read)) continue;
@@ -238,14 +278,33 @@ class InvoiceReader {
       if (read.dollars.value_or(0) == 0) continue;
       invoice_.extras.push_back({describe(read.row), *read.dollars});
     }
+    return has_dollars ? check_closing(closing, whole) : Status();
+  }
+
+  [[nodiscard]] bool is_subtotal(const Row& row) const {
+    return has_word(label_of(row), {"subtotal", "sub"}) || wording_of(row) != label_of(row);
+  }
+
+  /// One of the totals below the last row is what is due, so they cannot all leave out a credit.
+  Status check_closing(std::span<const InvoiceRow* const> totals, const Sum& whole) {
+    const auto is_above = [&](const InvoiceRow* total) {
+      return total->dollars > whole.dollars && !matches(*total, whole, &Sum::dollars);
+    };
+    if (totals.empty() || !std::ranges::all_of(totals, is_above)) return {};
+    const InvoiceRow& last = *totals.back();
+    if (!can_only_be_a_total(last.row)) {
+      return last.row.fault(
+          "'{:.60}' is above the sum of all rows; call it 'Total' if it is what is due, or else add that row",
+          label_of(last.row));
+    }
+    note_excess(last, last.dollars.value_or(0) - whole.dollars, 0);
     return {};
   }
 
-  /// Several totals may repeat one overcharge, so only the highest counts.
-  Status check_total(const InvoiceRow& total, std::span<const Sum> sums) {
+  Status check_total(const InvoiceRow& total, std::span<const Sum> sums, const Sum& most) {
     const auto excess = [&](std::optional<double> stated, double Sum::*part) {
       const auto is_it = [&](const Sum& sum) { return matches(total, sum, part); };
-      return stated.value_or(0) == 0 || std::ranges::any_of(sums, is_it) ? 0 : *stated - sums.back().*part;
+      return stated.value_or(0) == 0 || std::ranges::any_of(sums, is_it) ? 0 : *stated - most.*part;
     };
     const double dollars = excess(total.dollars, &Sum::dollars);
     const double bytes = excess(total.bytes, &Sum::bytes);
@@ -253,10 +312,15 @@ class InvoiceReader {
       return total.row.fault("'{:.60}' is no sum of rows; call it 'Total' if it is one, or else give it another name",
                              label_of(total.row));
     }
+    note_excess(total, dollars, bytes);
+    return {};
+  }
+
+  /// Several totals may repeat one overcharge, so only the highest counts.
+  void note_excess(const InvoiceRow& total, double dollars, double bytes) {
     InvoiceExtra& highest = invoice_.above_the_rows;
     if (dollars > highest.dollars || bytes > highest.bytes)
       highest = {describe(total.row), std::max(dollars, highest.dollars), std::max(bytes, highest.bytes)};
-    return {};
   }
 
   static std::string describe(const Row& row) { return fmt::format("line {}: {:.200}", row.line(), label_of(row)); }

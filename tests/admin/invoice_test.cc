@@ -143,6 +143,42 @@ TEST_F(InvoiceTest, ASubtotalMayBearTheNameOfItsRows) {
   EXPECT_THAT(fault_of(check(first + "oak-1 Sum,,,0.40\n")), HasSubstr("is no sum of rows"));
 }
 
+TEST_F(InvoiceTest, ALinksOwnSubtotalIsNoMoreTraffic) {
+  const std::string rows = "from,to,gb,dollars,description\neast,oak-1,60,0.60,peak\neast,oak-1,40,0.40,off-peak\n";
+  for (const char* total : {"east,oak-1 Total,100,1.00,\n", "east,oak-1,100,1.00,Subtotal\n"})
+    EXPECT_EQ(check(rows + total + "Grand Total,,100,1.00,\n").value().csv, check(rows).value().csv) << total;
+  EXPECT_NEAR(check(rows + "east,oak-1,90,0.90,Subtotal\n").value().invoiced_dollars, 1.9, 1e-9);
+  const std::string half = "east,oak-1,50,0.50,Daily total\n";
+  EXPECT_NEAR(check("from,to,gb,dollars,description\n" + half + half).value().invoiced_dollars, 1, 1e-9);
+}
+
+TEST_F(InvoiceTest, ACreditBelowASubtotalIsNoPartOfIt) {
+  const std::string rows = "from,to,gb,dollars\neast,oak-1,100,\nSubtotal,,,1.00\nCredit,,,-0.50\n";
+  EXPECT_EQ(check(rows + "Total,,,0.50\n").value().disputed_lines, 0);
+  EXPECT_NEAR(check(rows + "Total,,,1.00\n").value().over_billed_dollars, 0.5, 1e-9);
+}
+
+TEST_F(InvoiceTest, WhatIsDueLeavesOutNoCredit) {
+  const std::string head = "from,to,gb,dollars\n";
+  const std::string link = "east,oak-1,100,1.00\n";
+  const std::string credit = "Credit,,,-0.50\nSubtotal,,,-0.50\n";
+  EXPECT_NEAR(check(head + credit + link + "Amount due,,,1.00\n").value().over_billed_dollars, 0.5, 1e-9);
+  EXPECT_THAT(fault_of(check(head + link + credit + "Total to pay,,,1.00\n")), HasSubstr("above the sum of all rows"));
+  for (const char* end : {"Subtotal,,,1.00\n", "east Total,,,1.00\n", "Total to pay,,,0.50\nTotal traffic,,,1.00\n"})
+    EXPECT_EQ(check(head + credit + link + end).value().disputed_lines, 0) << end;
+}
+
+TEST_F(InvoiceTest, DollarsInSubtotalsAloneAreAddedUp) {
+  const auto with = [&](const char* first, const char* second) {
+    return check(fmt::format("from,to,gb,dollars\neast,oak-1,100,\nSubtotal,,100,{}\nelm-1,west,20,\nSubtotal,,20,{}\n",
+                             first, second))
+        .value()
+        .over_billed_dollars;
+  };
+  EXPECT_EQ(with("1.00", "0.20"), 0);
+  EXPECT_NEAR(with("1.10", "1.10"), 1, 1e-9);
+}
+
 TEST_F(InvoiceTest, NoTotalIsBilledAgain) {
   const std::string rows = "from,to,gb,dollars\neast,oak-1,100,1.00\n";
   for (const char* label : {"Total with VAT", "Total (plus tax)", "Total charges and fees", "Total net of credits"})
