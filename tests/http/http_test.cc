@@ -1,12 +1,15 @@
 #include <gmock/gmock.h>
 
+#include <atomic>
 #include <deque>
+#include <fstream>
 
 #include "http/raw_client.h"
 #include "io/http/http_client.h"
 #include "io/http/http_server.h"
 #include "io/run_until.h"
 #include "support/certificate_file.h"
+#include "support/scratch_folder.h"
 
 namespace relaymesh::io {
 namespace {
@@ -86,6 +89,22 @@ TEST_P(Http, DecodesTheTargetAndChecksTheToken) {
   for (const char* wrong : {"", "secre", "secrets", "SECRET"}) EXPECT_FALSE(seen.bears(wrong));
   EXPECT_EQ(response.status, 204);
   EXPECT_FALSE(response.headers.find("Forged"));
+}
+
+TEST_P(Http, RepeatsACallWhoseTokenWasReplacedWhileItWaited) {
+  const ScratchFolder tokens;
+  const std::string file = tokens.path() / "token";
+  std::ofstream(file) << "secret\n";
+  std::atomic<int> calls = 0;
+  serve([&](HttpExchangePtr exchange) {
+    if (++calls == 1) std::ofstream(file) << "newer\n";
+    exchange->respond({.status = calls == 2 && exchange->request().bears("newer") ? 204 : 401});
+  });
+  client =
+      HttpClient::create(loop, {.url = "http://" + server->address(), .token = "secret", .token_file = file}).value();
+  EXPECT_EQ(call({.target = "/"}).value().status, 204);
+  EXPECT_EQ(call({.target = "/"}).value().status, 401);
+  EXPECT_EQ(calls, 3);
 }
 
 TEST_P(Http, CarriesBodiesOfEverySizeOnOneConnection) {

@@ -152,21 +152,34 @@ class Client final : public HttpClient {
  private:
   void dispatch() {
     for (; !waiting_.empty() && running_ < options_.max_connections; waiting_.pop_front()) {
-      renew_token();
+      if (loop_.now() >= token_read_ + kTokenLife) renew_token();
+      auto& [call, done] = waiting_.front();
+      if (!options_.token_file.empty() && !call.streamed_body) done = repeat_with_newer_token(call, std::move(done));
       const auto free = std::ranges::find_if(pools_, &Pool::has_room);
       Pool& pool = free != pools_.end() ? *free : pools_.emplace_back(loop_);
       ++running_;
-      pool.start(options_, std::move(waiting_.front().first),
-                 [this, done = std::move(waiting_.front().second)](Result<HttpResponse> outcome) {
-                   --running_;
-                   dispatch();
-                   done(outcome ? std::move(outcome) : fail("{}: {}", options_.url, outcome.error().message));
-                 });
+      pool.start(options_, std::move(call), [this, done = std::move(done)](Result<HttpResponse> outcome) {
+        --running_;
+        dispatch();
+        done(outcome ? std::move(outcome) : fail("{}: {}", options_.url, outcome.error().message));
+      });
     }
   }
 
+  /// A server hangs up on the calls of a token that is withdrawn, and libcurl then repeats them with that token.
+  Callback repeat_with_newer_token(HttpCall again, Callback done) {
+    return
+        [this, used = options_.token, again = std::move(again), done = std::move(done)](Result<HttpResponse> outcome) {
+          if (outcome && outcome->status == 401) {
+            renew_token();
+            if (options_.token != used) return call(again, done);
+          }
+          done(std::move(outcome));
+        };
+  }
+
   void renew_token() {
-    if (options_.token_file.empty() || loop_.now() < token_read_ + kTokenLife) return;
+    if (options_.token_file.empty()) return;
     token_read_ = loop_.now();
     // A pipe can be read only once.
     if (std::error_code error; !std::filesystem::is_regular_file(options_.token_file, error)) return;
