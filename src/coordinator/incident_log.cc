@@ -75,7 +75,7 @@ IncidentLog::IncidentLog(Runtime& runtime, Path folder, const network::Map& map)
       const WallTime time = std::min(incident->accusation.time, runtime.wall_time());
       last_[{incident->bank, incident->accusation.suspect.relay}].note(crypto::sha256(bytes));
       if (day == day_) bytes_today_[incident->bank] += bytes.size();
-      remember(*incident, time);
+      remember(*incident, time, map);
     }
   }
 }
@@ -102,7 +102,7 @@ void IncidentLog::take(NodeId bank, const std::vector<Bytes>& accusations, const
       return abs(now - seen.faults[link.fault]) < kLeastGap;
     });
     if (is_repeat || board.excuses(suspect.relay, suspect.evidence, runtime_.now())) continue;
-    remember(*incident, now);
+    remember(*incident, now, map);
     io::log_warning("relay_accused", {{"relay", map.network.node(suspect.relay).name},
                                       {"carrier", map.network.node(suspect.relay).carrier},
                                       {"bank", map.network.node(bank).name},
@@ -123,23 +123,27 @@ void IncidentLog::merge(node::Day day, Buffer accusations, network::MapPtr map) 
   const auto added = std::make_shared<Result<std::vector<node::Incident>>>();
   runtime_.offload(
       Work::kDisk,
-      [added, path = path_of(folder_, day), accusations = std::move(accusations), map = std::move(map),
-       writing = writing_] {
+      [added, path = path_of(folder_, day), accusations = std::move(accusations), map, writing = writing_] {
         const std::lock_guard lock(*writing);
         *added = add_missing(path, accusations.view(), *map);
       },
-      lifetime_.guard([this, added] {
+      lifetime_.guard([this, added, map] {
         if (!*added) return io::log_error("write_failed", {{"reason", added->error().message}});
         const WallTime now = runtime_.wall_time();
         for (const node::Incident& incident : **added) {
-          if (now - incident.accusation.time < kRecent) remember(incident, std::min(incident.accusation.time, now));
+          if (now - incident.accusation.time < kRecent)
+            remember(incident, std::min(incident.accusation.time, now), *map);
         }
       }));
 }
 
-void IncidentLog::remember(const node::Incident& incident, WallTime time) {
+void IncidentLog::remember(const node::Incident& incident, WallTime time, const network::Map& map) {
   History& history = histories_[incident.accusation.suspect.relay];
-  if (time - history.last >= kRecent) history = {time};
+  const bool is_of_this_map = incident.accusation.map_version == map.version;
+  const std::string carrier = is_of_this_map ? map.network.node(incident.accusation.suspect.relay).carrier : "";
+  const bool has_changed_hands = is_of_this_map && !history.carrier.empty() && history.carrier != carrier;
+  if (time - history.last >= kRecent || has_changed_hands) history = {time};
+  if (is_of_this_map) history.carrier = carrier;
   history.first = std::min(history.first, time);
   history.last = std::max(history.last, time);
   history.banks.insert(incident.bank);

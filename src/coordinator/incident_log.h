@@ -25,6 +25,8 @@ class IncidentLog {
     WallTime last;
     std::set<NodeId> banks;
     std::set<protocol::LinkFault> faults;
+    /// That of the time. Empty if every accusation was read under a later map than its own.
+    std::string carrier;
   };
 
   /// Reads the last two days.
@@ -50,7 +52,7 @@ class IncidentLog {
     void note(const crypto::Digest& digest);
   };
 
-  void remember(const node::Incident& incident, WallTime time);
+  void remember(const node::Incident& incident, WallTime time, const network::Map& map);
 
   Runtime& runtime_;
   std::filesystem::path folder_;

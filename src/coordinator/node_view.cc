@@ -102,7 +102,7 @@ json::object accused_row(const Network& network, NodeId relay, const Accused& ac
 }
 
 json::object history_row(const Network& network, NodeId relay, const IncidentLog::History& history) {
-  return {{"relay", network.node(relay).name},      {"carrier", network.node(relay).carrier},
+  return {{"relay", network.node(relay).name},      {"carrier", history.carrier},
           {"banks", names(network, history.banks)}, {"faults", fault_names(history.faults)},
           {"first", node::to_text(history.first)},  {"last", node::to_text(history.last)}};
 }

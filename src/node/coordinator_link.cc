@@ -48,6 +48,7 @@ class Link final : public CoordinatorLink {
         }) {
     membership.on_change(lifetime_.guard([this] {
       count();
+      note_new_carriers(billing_map_->network, membership_.map()->network);
       billing_map_ = membership_.map();
       advice_.on_map_changed();
     }));
@@ -122,6 +123,13 @@ class Link final : public CoordinatorLink {
     return peers;
   }
 
+  void note_new_carriers(const network::Network& before, const network::Network& after) {
+    for (size_t place = 0; place < std::min(before.nodes().size(), after.nodes().size()); ++place) {
+      if (before.nodes()[place].carrier != after.nodes()[place].carrier)
+        changed_hands_[static_cast<NodeId>(place)] = runtime_.now();
+    }
+  }
+
   [[nodiscard]] bool has_accused(NodeId relay, protocol::LinkFault fault) const {
     const auto [first, end] = accusations_.equal_range(relay);
     return std::any_of(first, end, [&](const auto& entry) { return entry.second.faults.contains(fault); });
@@ -135,6 +143,9 @@ class Link final : public CoordinatorLink {
     const network::Map& map = *membership_.map();
     const network::Credentials& own = membership_.credentials();
     for (protocol::Suspect& suspect : endpoint_.health().suspects) {
+      // An accusation counts against the carrier of its map, which did not cause a failure that began before its time.
+      if (const auto since = changed_hands_.find(suspect.relay); since != changed_hands_.end())
+        std::erase_if(suspect.evidence, [&](const auto& link) { return now - link.age < since->second; });
       const auto is_new = [&](const protocol::LinkEvidence& link) { return !has_accused(suspect.relay, link.fault); };
       // What is new comes first, and a proof of forgery first of all, in case some must be left out.
       std::ranges::stable_sort(suspect.evidence, std::greater(), [&](const protocol::LinkEvidence& link) {
@@ -179,6 +190,8 @@ class Link final : public CoordinatorLink {
   std::map<NodeId, uint64_t> progress_;
   BacklogAges ages_;
   std::multimap<NodeId, SignedAccusation> accusations_;
+  /// When each relay passed to another carrier.
+  std::map<NodeId, Instant> changed_hands_;
   AdviceKeeper advice_;
   GatewayLedger ledger_;
   Reporter reporter_;

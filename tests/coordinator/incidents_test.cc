@@ -15,13 +15,13 @@ using ::testing::Not;
 struct IncidentsTest : CoordinatorTest {
   void SetUp() override {
     start();
-    std::optional<Gateway> gateway(std::in_place, loop, east);
+    gateway.emplace(loop, east);
     gateway->endpoint.findings.suspects = {{kOak, {{kEast, kOak, protocol::LinkFault::kCorrupt}}}};
     ASSERT_TRUE(until([&] {
       const auto paths = list_files(settings.data_dir / "incidents", ".incidents");
       return paths && !paths->empty() && file_size(paths->front()) > 0;
     }));
-    gateway.reset();
+    gateway->endpoint.findings.suspects.clear();
     network::Map next = map(2);
     std::vector<network::Node> nodes = next.network.nodes();
     nodes[index(kOak)].carrier = "elm";
@@ -47,6 +47,7 @@ struct IncidentsTest : CoordinatorTest {
         .value();
   }
 
+  std::optional<Gateway> gateway;
   std::string first_day = node::to_text(node::day_of(loop.wall_time()));
 };
 
@@ -54,6 +55,19 @@ TEST_F(IncidentsTest, EvidenceStaysWithTheCarrierOfItsTime) {
   EXPECT_THAT(evidence("oak"), HasSubstr(",oak-1,oak,east,"));
   EXPECT_THAT(evidence("elm"), AllOf(HasSubstr("carrier"), Not(HasSubstr("oak-1"))));
   EXPECT_EQ(evidence("Oak"), "refused");
+}
+
+TEST_F(IncidentsTest, SoDoesTheDashboardsHistory) {
+  EXPECT_THAT(text("/v1/nodes/oak-1"), HasSubstr(R"("history":{"relay":"oak-1","carrier":"oak")"));
+}
+
+TEST_F(IncidentsTest, AFailureThatBeganBeforeIsNotSignedAgainstTheNextCarrier) {
+  ASSERT_TRUE(until([&] { return gateway->endpoint.map->version == 2; }));
+  gateway->endpoint.findings.suspects = {
+      {kOak, {{kEast, kOak, protocol::LinkFault::kLost, 1h}, {kOak, kWest, protocol::LinkFault::kSilent}}}};
+  const std::string history = R"("history":{"relay":"oak-1","carrier":"elm")";
+  ASSERT_TRUE(until([&] { return text("/v1/nodes/oak-1").find(history) != std::string::npos; }));
+  EXPECT_THAT(text("/v1/nodes/oak-1"), HasSubstr(history + R"(,"banks":["east"],"faults":["silent"])"));
 }
 
 TEST_F(IncidentsTest, NoCarrierIsNamedWithoutTheMapOfThatTime) {

@@ -141,7 +141,7 @@ function suspectList({suspects, unconfirmed}) {
 function historyList(recent) {
   if (recent.length === 0) return make('p.faint', 'None.');
   return recent.sort((a, b) => b.last.localeCompare(a.last)).map((past) =>
-    keyed(past.relay, make('p', nodeLink(past.relay), make('span.faint', ` of ${past.carrier || 'no carrier'}, ${historyWords(past)}`))));
+    keyed(past.relay, make('p', nodeLink(past.relay), make('span.faint', `${past.carrier && ` of ${past.carrier}`}, ${historyWords(past)}`))));
 }
 
 /** What is wrong with a link, or else what was measured. */
