@@ -165,7 +165,7 @@ TEST_F(InvoiceTest, WhatIsDueLeavesOutNoCredit) {
   EXPECT_NEAR(check(head + credit + link + "Amount due,,,1.00\n").value().over_billed_dollars, 0.5, 1e-9);
   EXPECT_THAT(fault_of(check(head + link + credit + "Total to pay,,,1.00\n")), HasSubstr("above the sum of all rows"));
   for (const char* end : {"Subtotal,,,1.00\n", "east Total,,,1.00\n", "Total to pay,,,0.50\nTotal traffic,,,1.00\n"})
-    EXPECT_EQ(check(head + credit + link + end).value().disputed_lines, 0) << end;
+    EXPECT_EQ(check(fmt::format("{}{}{}{}", head, credit, link, end)).value().disputed_lines, 0) << end;
 }
 
 TEST_F(InvoiceTest, DollarsInSubtotalsAloneAreAddedUp) {
