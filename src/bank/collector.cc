@@ -106,14 +106,17 @@ Status Collector::prepare(std::vector<fs::path>& shown) {
     knows_cursor_ = true;
   }
   RM_TRY(staging_.discard(cursor_));
-  if (!stamp_of(path)) RM_TRY(save_cursor(path, cursor_));
+  if (lock_.has_made_file() || !stamp_of(path)) {
+    if (!cursor_.doubted.empty()) held_deletions_.note_lost_own_file(cursor_.held_sweep);
+    if (!cursor_.doubted.empty() || !stamp_of(path)) RM_TRY(save_cursor(path, cursor_));
+  }
   return show_staged(shown);
 }
 
 Result<bool> Collector::keep_lock() {
   RM_ASSIGN(const bool is_other_folder, lock_.keep());
   // The held files went with it.
-  if (is_other_folder) unshown_ += cursor_.doubted & cursor_.unread;
+  if (is_other_folder) unshown_ += cursor_.held();
   // A volume that is mounted late brings the cursor that belongs with its files.
   if (is_other_folder && stamp_of(private_folder_ / kCursorFile)) {
     knows_cursor_ = false;
@@ -298,6 +301,7 @@ Status Collector::commit(Group group) {
   RM_TRY(sync_files(group.files));
   RM_TRY(sync_folder(private_folder_));
   group.next.doubted &= group.next.unread + group.next.missing;
+  held_deletions_.note_arrivals(group.batches & group.next.doubted, group.next.held_sweep);
   has_failed_to_save_ = true;
   RM_TRY(save_cursor(private_folder_ / kCursorFile, group.next));
   has_failed_to_save_ = false;
@@ -310,6 +314,7 @@ Status Collector::commit(Group group) {
 Status Collector::show_staged(std::vector<fs::path>& shown) {
   RM_TRY(follow_folder());
   RM_TRY(staging_.show(shown, unshown_, cursor_.doubted, [this](const NumberedFile* file) { watch_folder(file); }));
+  watch_held();
   if (unshown_.empty()) return {};
   // The private folder was tidied away with them in it.
   Cursor next = cursor_;
@@ -325,6 +330,13 @@ void Collector::watch_folder(const NumberedFile* coming) {
   const int watched = watch_->watch(folder_);
   if (watched != watched_) taken_ += watch_->end(std::exchange(watched_, watched));
   if (coming != nullptr) watch_->watch_file(watched_, *coming);
+}
+
+SeqSet Collector::watch_held() {
+  const int watched = watch_ != nullptr && !cursor_.doubted.empty() ? watch_->watch(held_folder()) : -1;
+  if (watched < 0) return {};
+  if (const int old = std::exchange(watched_held_, watched); old >= 0 && old != watched) watch_->end(old);
+  return watch_->seen(watched, {}).taken;
 }
 
 Status Collector::follow_folder() {
@@ -343,12 +355,13 @@ Status Collector::follow_folder() {
   // The cursor of 0.3.0 lacks the handle at the end of an identity.
   SeqSet absent = stamp.identity.starts_with(cursor_.folder + '-') ? SeqSet() : cursor_.unread - staged - unshown_;
   for (const NumberedFile& file : files) absent -= file.number;
+  // A held file that had gone before the folder did was never in it.
+  absent -= cursor_.doubted & held_deletions_.last_missed();
   Cursor next = cursor_;
   next.folder = stamp.identity;
   next.unread -= absent;
   next.sweep = {};
-  // A held file that had gone before the folder did was never in it.
-  absent -= taken_ + takings().taken + (cursor_.doubted & deletions_.last_missed());
+  absent -= taken_ + takings().taken;
   doubt(absent, next);
   RM_TRY(commit({std::move(next)}));
   taken_.clear();
@@ -395,28 +408,48 @@ Result<Duration> Collector::look_for_removals() {
   for (const NumberedFile& file : files) {
     if (!icl::contains(absent, file.number)) continue;
     if (oldest_unread_.empty()) oldest_unread_ = file.path.filename();
-    // One that the bank has moved into view is like any other from now on.
-    if (icl::contains(next.doubted, file.number) && file.path.parent_path() == folder_) next.doubted -= file.number;
-    if (!icl::contains(cursor_.doubted, file.number)) shown_files.push_back(file);
+    // Its place decides, since the bank may have moved it into view, or removed the cursor that knew it as held.
+    if (file.path.parent_path() == folder_) {
+      next.doubted -= file.number;
+      shown_files.push_back(file);
+    } else {
+      next.doubted += file.number;
+    }
     absent -= file.number;
   }
-  if (watch_ != nullptr) watch_->watch_newest(watched_, shown_files);
-
-  const Takings seen = takings();
-  SeqSet removed = absent & seen.taken;
-  const SeqSet deleted = absent - removed - cursor_.doubted;
-  removed += deletions_.outlasted(absent - removed, files.empty());
-  if (deleted.empty()) deletions_.note_calm(cursor_.seq);
-  next.sweep = deletions_.sweep(cursor_.sweep, cursor_.shown(), seen, cursor_.seq);
-  // A look sees no arrival.
-  if (next.sweep.sign == Sweep::Sign::kArrival && cursor_.sweep == Sweep()) next.sweep = {};
-  if (icl::intersects(removed, deleted)) {
-    if (deletions_.has_failed(next.sweep, cursor_.shown() - absent, seen, cursor_.seq)) doubt(deleted, next);
-    next.sweep = {};
+  Takings seen;
+  if (watch_ != nullptr) {
+    next.doubted -= watch_->passed_through(watched_, absent, cursor_.held());
+    watch_->watch_newest(watched_, shown_files);
+    seen = watch_->seen(watched_, next.shown());
   }
-  next.unread -= removed;
+
+  const SeqSet held_absent = (absent & next.doubted) - seen.taken;
+  judge_shown(absent - held_absent, seen, files.empty(), next);
+  judge_held(held_absent, files.empty(), next);
   if (next != cursor_) RM_TRY(commit({std::move(next)}));
   return took;
+}
+
+void Collector::judge_shown(const SeqSet& absent, const Takings& seen, bool is_empty, Cursor& next) {
+  const SeqSet deleted = absent - seen.taken;
+  const SeqSet outlasted = deletions_.outlasted(deleted, is_empty);
+  if (deleted.empty()) deletions_.note_calm(cursor_.seq);
+  next.sweep = deletions_.sweep(cursor_.sweep, next.shown(), seen, cursor_.seq);
+  // A look sees no arrival.
+  if (next.sweep.sign == Sweep::Sign::kArrival && cursor_.sweep == Sweep()) next.sweep = {};
+  if (!outlasted.empty()) {
+    if (deletions_.has_failed(next.sweep, next.shown() - absent, seen, cursor_.seq)) doubt(deleted, next);
+    next.sweep = {};
+  }
+  next.unread -= outlasted + (absent & seen.taken);
+}
+
+void Collector::judge_held(const SeqSet& absent, bool is_empty, Cursor& next) {
+  using enum HeldDeletions::Verdict;
+  const auto verdict = held_deletions_.judge(absent, next.held() - absent, is_empty, next.held_sweep);
+  if (verdict == kSwept) doubt(absent - watch_held(), next);
+  if (verdict != kNotYet) next.unread -= absent;
 }
 
 Status Collector::resume_sweep() {

@@ -78,10 +78,15 @@ class Collector {
   Status commit(Group group);
   Status show_staged(std::vector<std::filesystem::path>& shown);
   void watch_folder(const NumberedFile* coming = nullptr);
+  /// Gives the files that were seen to be moved out of the held folder.
+  SeqSet watch_held();
   /// If the folder is a new one, the unread files that it lacks are to be held.
   Status follow_folder();
   /// Has these unread files fetched again and held.
   void doubt(const SeqSet& gone, Cursor& next) const;
+  /// These two take from the unread files of `next` those that count as removed, or are to be held again.
+  void judge_shown(const SeqSet& absent, const Takings& seen, bool is_empty, Cursor& next);
+  void judge_held(const SeqSet& absent, bool is_empty, Cursor& next);
   /// Judges what was deleted while no collector ran. Call it before any staged file is shown.
   Status resume_sweep();
   [[nodiscard]] Takings takings() const;
@@ -102,6 +107,7 @@ class Collector {
   FolderLock lock_;
   TakingWatch* watch_ = nullptr;
   int watched_ = -1;
+  int watched_held_ = -1;
   Cursor cursor_;
   /// False while the file, or its absence, counts for more than `cursor_`.
   bool knows_cursor_ = false;
@@ -112,6 +118,7 @@ class Collector {
   /// Staged by this process, and yet to be shown.
   SeqSet unshown_;
   Deletions deletions_;
+  HeldDeletions held_deletions_;
   /// From a folder that has gone since the cursor was saved.
   SeqSet taken_;
   std::string oldest_unread_;

@@ -55,7 +55,8 @@ Result<std::optional<Cursor>> load_cursor(const std::filesystem::path& path) {
                 text_at(saved, "/folder"),
                 from_ranges(list_at(saved, "/missing")),
                 from_ranges(list_at(saved, "/doubted")),
-                {static_cast<Sweep::Sign>(count_at(saved, "/sweep/sign")), count_at(saved, "/sweep/listed_through")}};
+                {static_cast<Sweep::Sign>(count_at(saved, "/sweep/sign")), count_at(saved, "/sweep/listed_through")},
+                {from_ranges(list_at(saved, "/held_sweep/fresh")), flag_at(saved, "/held_sweep/has_lost_own_file")}};
 }
 
 Status save_cursor(const std::filesystem::path& path, const Cursor& cursor) {
@@ -67,7 +68,9 @@ Status save_cursor(const std::filesystem::path& path, const Cursor& cursor) {
       {"folder", cursor.folder},
       {"missing", to_ranges(cursor.missing)},
       {"doubted", to_ranges(cursor.doubted)},
-      {"sweep", {{"sign", static_cast<int>(cursor.sweep.sign)}, {"listed_through", cursor.sweep.listed_through}}}};
+      {"sweep", {{"sign", static_cast<int>(cursor.sweep.sign)}, {"listed_through", cursor.sweep.listed_through}}},
+      {"held_sweep",
+       {{"fresh", to_ranges(cursor.held_sweep.fresh)}, {"has_lost_own_file", cursor.held_sweep.has_lost_own_file}}}};
   return replace_file(path, as_bytes(json::serialize(saved)));
 }
 

@@ -27,6 +27,16 @@ struct Sweep {
   bool operator==(const Sweep&) const = default;
 };
 
+/// What could make an `rm -r` of the private folder fail, and so pass for the bank's removal of the held files.
+struct HeldSweep {
+  /// Held files that came too late to be sure that it has listed them.
+  SeqSet fresh;
+  /// The lock or the cursor has just been deleted, and made again.
+  bool has_lost_own_file = false;
+
+  bool operator==(const HeldSweep&) const = default;
+};
+
 /// How far a collector has come.
 struct Cursor {
   /// The last batch that was staged, or passed because it was collected.
@@ -41,12 +51,14 @@ struct Cursor {
   /// Those of both sets that went with their folder. The bank may have had them, so they are held and not shown.
   SeqSet doubted;
   Sweep sweep;
+  HeldSweep held_sweep;
 
   bool operator==(const Cursor&) const = default;
 
   [[nodiscard]] bool wants(uint64_t batch) const { return batch > seq || boost::icl::contains(missing, batch); }
   /// The unread files that are not held.
   [[nodiscard]] SeqSet shown() const { return unread - doubted; }
+  [[nodiscard]] SeqSet held() const { return unread & doubted; }
   /// The bank is done with every batch up to this one.
   [[nodiscard]] uint64_t done_through() const;
 };

@@ -10,6 +10,8 @@ using enum Sweep::Sign;
 /// rests.
 constexpr size_t kLooksForOneDeletion = 5;
 constexpr size_t kLooksForAllDeletions = 60;
+/// From its listing to its first deletion.
+constexpr size_t kLooksForListing = 2;
 
 }  // namespace
 
@@ -52,6 +54,34 @@ bool Deletions::has_failed(const Sweep& sweep, const SeqSet& present, const Taki
   const bool goes_on = icl::intersects(seen.lost_unread, missed_[0] - missed_[1]);
   return sweep.sign > kArrival && !goes_on && seq > sweep.listed_through &&
          (present.empty() || icl::first(present) > sweep.listed_through);
+}
+
+void HeldDeletions::note_arrivals(const SeqSet& files, HeldSweep& sweep) {
+  // Files that come only once the deleting has begun may have been waiting for the room.
+  const bool is_beside_deleting = looks_since_deletion_ == 0 && !sweep.fresh.empty();
+  if (files.empty() || !(missed_.empty() || is_beside_deleting)) return;
+  sweep.fresh += files;
+  looks_since_arrival_ = 0;
+}
+
+void HeldDeletions::note_lost_own_file(HeldSweep& sweep) {
+  sweep.has_lost_own_file = true;
+  looks_since_deletion_ = 0;
+}
+
+HeldDeletions::Verdict HeldDeletions::judge(const SeqSet& absent, const SeqSet& present, bool is_empty,
+                                            HeldSweep& sweep) {
+  looks_since_deletion_ = icl::contains(missed_, absent) || absent.empty() ? looks_since_deletion_ + 1 : 0;
+  missed_ = absent;
+  if (absent.empty()) {
+    if (++looks_since_arrival_ > kLooksForListing) sweep.fresh.clear();
+    if (looks_since_deletion_ > kLooksForOneDeletion) sweep.has_lost_own_file = false;
+    return Verdict::kNotYet;
+  }
+  if (looks_since_deletion_ < (is_empty ? 1 : kLooksForOneDeletion)) return Verdict::kNotYet;
+  missed_.clear();
+  const bool has_left_fresh = icl::intersects(std::exchange(sweep.fresh, {}), present);
+  return sweep.has_lost_own_file || has_left_fresh ? Verdict::kSwept : Verdict::kRemoved;
 }
 
 }  // namespace relaymesh::bank

@@ -12,7 +12,7 @@ namespace relaymesh::bank {
 ///
 /// An `rm -r` deletes the files before the folder, so deletions count only once the folder has outlasted them. One that
 /// a new file makes fail leaves the disk as a reader does that has deleted all that it listed. But a reader opens its
-/// files. The sets here leave out held files, but for `absent`.
+/// files. The sets here leave out held files.
 class Deletions {
  public:
   /// Notes what one look has missed, and gives those that no `rm -r` can still be at work on.
@@ -36,6 +36,27 @@ class Deletions {
   std::deque<SeqSet> missed_;
   /// The last batch at each of the last two looks that found no deletion, the earlier first.
   std::array<uint64_t, 2> seq_at_calm_looks_{};
+};
+
+/// The same for held files, which the bank may well delete unopened. It does no I/O.
+///
+/// An `rm -r` that removes the private folder has them fetched again. It fails only on a file that the collector makes
+/// meanwhile: another held one, or the lock or cursor that it has just deleted.
+class HeldDeletions {
+ public:
+  enum class Verdict { kNotYet, kRemoved, kSwept };
+
+  /// For files that are about to be held.
+  void note_arrivals(const SeqSet& files, HeldSweep& sweep);
+  void note_lost_own_file(HeldSweep& sweep);
+  /// Notes what one look has missed and found, and judges all that it has missed.
+  Verdict judge(const SeqSet& absent, const SeqSet& present, bool is_empty, HeldSweep& sweep);
+  [[nodiscard]] const SeqSet& last_missed() const { return missed_; }
+
+ private:
+  SeqSet missed_;
+  size_t looks_since_deletion_ = 0;
+  size_t looks_since_arrival_ = 0;
 };
 
 }  // namespace relaymesh::bank

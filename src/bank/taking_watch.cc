@@ -34,6 +34,15 @@ int TakingWatch::watch(const std::filesystem::path& folder) {
   return watched;
 }
 
+SeqSet TakingWatch::passed_through(int folder, const SeqSet& gone, const SeqSet& among) {
+  const std::lock_guard lock(mutex_);
+  read_events();
+  Folder& known = folders_[folder];
+  known.came &= among;
+  known.lost_unread += known.came & gone;
+  return known.came & gone;
+}
+
 SeqSet TakingWatch::end(int folder) {
   ::inotify_rm_watch(events_.get(), folder);
   seen(folder, {});
@@ -87,8 +96,8 @@ Takings TakingWatch::seen(int folder, const SeqSet& among) {
     ::inotify_rm_watch(events_.get(), file.first);
     return true;
   });
-  known.opened &= among;
-  known.opened_lately &= among;
+  known.opened &= among + known.came;
+  known.opened_lately &= among + known.came;
   known.lost_unread &= among;
   SeqSet watched;
   for (const auto& [watch, number] : known.unopened) watched += number;
@@ -113,8 +122,10 @@ void TakingWatch::read_events() {
       folder->second.note_open(file->number);
     } else if ((event.mask & IN_MOVED_FROM) != 0) {
       folder->second.taken += file->number;
+      folder->second.came -= file->number;
     } else {
       folder->second.taken -= file->number;
+      folder->second.came += file->number;
     }
   });
 }

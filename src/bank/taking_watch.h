@@ -33,6 +33,9 @@ class TakingWatch {
   int watch(const std::filesystem::path& folder);
   /// It forgets the opens and losses of all that are not `among` these.
   Takings seen(int folder, const SeqSet& among);
+  /// Gives those of the `gone` files that came into the folder, and so were deleted there before they could be watched.
+  /// It forgets the coming of all that are not `among` these.
+  SeqSet passed_through(int folder, const SeqSet& gone, const SeqSet& among);
   /// Gives those that were taken.
   SeqSet end(int folder);
 
@@ -46,6 +49,8 @@ class TakingWatch {
   struct Folder : Takings {
     /// Since the opens last aged.
     SeqSet opened_lately;
+    /// And have not been moved out since.
+    SeqSet came;
     uint64_t looks = 0;
     /// Each file's number, by its watch.
     std::map<int, uint64_t> unopened;

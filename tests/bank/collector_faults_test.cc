@@ -611,7 +611,6 @@ TEST_F(InboxGoes, AlmostThoughABackupHasJustOpenedEveryFile) {
   known_bug("unread files were collected", [&] { EXPECT_EQ(gateway_.collected, 0) << "unread files were collected"; });
 }
 
-/// As over NFS, where another machine's calls raise no events.
 TEST_F(InboxGoes, AndSoAlmostDoesTheFolderOfHeldFilesWhileItIsFilled) {
   show(5);
   replace_inbox();
@@ -628,9 +627,116 @@ TEST_F(InboxGoes, AndSoAlmostDoesTheFolderOfHeldFilesWhileItIsFilled) {
   std::error_code not_empty;
   ASSERT_FALSE(fs::remove(private_ / "held", not_empty));
   look(10);
-  known_bug("unread files were collected", [&] { EXPECT_EQ(gateway_.collected, 0) << "unread files were collected"; });
+  EXPECT_EQ(gateway_.collected, 0) << "unread files were collected";
+  EXPECT_THAT(held(), ElementsAre(1, 2, 3, 4, 5));
 }
 
+TEST_F(InboxGoes, AndSoAlmostDoesThePrivateFolderSlowlyInAnyOrder) {
+  show(0);
+  for (const std::string_view order : {"lhc", "chl", "hlc", "lHc"}) {
+    const uint64_t before = gateway_.inbox.size();
+    gateway_.inbox.resize(before + 20, {"pay", "100"});
+    look(1);
+    replace_inbox();
+    look(10);
+    for (const char entry : order) {
+      if (entry == 'l' || entry == 'c') {
+        ASSERT_TRUE(fs::remove(private_ / (entry == 'l' ? "lock" : "cursor.json")));
+        look(1);
+        continue;
+      }
+      for (const uint64_t seq : held()) {
+        look(4);
+        if (entry == 'H' && seq == before + 10) restart();
+        fs::remove(private_ / "held" / file(seq).filename());
+      }
+      look(1);
+    }
+    look(10);
+    ASSERT_EQ(gateway_.collected, before) << order;
+    EXPECT_EQ(held().size(), 20);
+    fs::remove_all(private_ / "held");
+    look(10);
+    ASSERT_EQ(gateway_.collected, before + 20) << order;
+  }
+}
+
+TEST_F(InboxGoes, AgainOrAlmostJustAfterAHeldFileWasMovedIntoItAndDeleted) {
+  show(1);
+  replace_inbox();
+  look(10);
+  for (const bool goes : {true, false}) {
+    fs::rename(private_ / "held" / file(1).filename(), file(1));
+    fs::remove(file(1));
+    if (!goes) gateway_.inbox.push_back({"pay", "100"});
+    look(1);
+    if (goes) replace_inbox();
+    look(10);
+    ASSERT_THAT(held(), ElementsAre(1)) << goes;
+  }
+  EXPECT_EQ(gateway_.collected, 0);
+}
+
+TEST_F(InboxGoes, AndAReaderTakesTheHeldFilesAsSoonAsTheyAreMovedIntoViewThoughANewFileComes) {
+  show(2);
+  replace_inbox();
+  look(10);
+  for (const uint64_t seq : held()) fs::rename(private_ / "held" / file(seq).filename(), file(seq));
+  text_of(file(1));
+  gateway_.inbox.push_back({"pay", "100"});
+  ASSERT_TRUE(drain(*collector_));
+  fs::remove(file(1));
+  fs::rename(file(2), root_ / "moved");
+  look(10);
+  EXPECT_THAT(held(), IsEmpty());
+  EXPECT_EQ(gateway_.collected, 2);
+}
+
+TEST_F(InboxGoes, AndThenTheCursorAndThenItsFolderButTheHeldFilesStayHeld) {
+  show(1);
+  replace_inbox();
+  look(1);
+  fs::remove(private_ / "cursor.json");
+  restart();
+  look(10);
+  fs::rename(private_, root_ / "tidied");
+  look(10);
+  EXPECT_THAT(held(), ElementsAre(1));
+  EXPECT_EQ(gateway_.collected, 0);
+}
+
+TEST_F(InboxGoes, AndAJobThatSortsHeldFilesAsTheyComeGetsNoneAgainThatItMovedAndTheOthersOnce) {
+  show(3);
+  replace_inbox();
+  look(1);
+  fs::rename(private_ / "held" / file(1).filename(), root_ / "moved");
+  for (int pass = 0; pass < 20; ++pass) {
+    fs::remove(private_ / "held" / file(2).filename());
+    look(1);
+  }
+  EXPECT_THAT(held(), ElementsAre(3));
+  EXPECT_EQ(gateway_.collected, 2);
+}
+
+TEST_F(InboxGoes, AndHeldFilesThatAreDeletedToMakeRoomForTheRestAreNotHeldAgain) {
+  show(5);
+  replace_inbox();
+  gateway_.tamper = [](const io::HttpRequest& request, io::HttpResponse& response) {
+    if (request.path.back() == "4") response = io::HttpResponse::error(503, "catching_up", "try again");
+  };
+  for (int stalled = 0; stalled < 4; ++stalled) {
+    ASSERT_TRUE(collector_->look_for_removals());
+    std::ignore = collector_->collect(0s);
+  }
+  ASSERT_THAT(held(), ElementsAre(1, 2, 3));
+  fs::remove_all(private_ / "held");
+  gateway_.tamper = nullptr;
+  look(10);
+  EXPECT_THAT(held(), ElementsAre(4, 5));
+  EXPECT_EQ(gateway_.collected, 3);
+}
+
+/// As over NFS, where another machine's calls raise no events.
 TEST_F(InboxGoes, AlmostThoughNoWatchSeesIt) {
   gateway_.inbox.assign(2, {"pay", "100"});
   collector_ = std::make_unique<Collector>(open().value());
