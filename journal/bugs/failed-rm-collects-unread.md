@@ -39,6 +39,9 @@
   The hidden folder is the one that would close all three cases, and it needs no watch on files. But the manual has always said that `inbox/PEER` holds the peer's batches, and
   an independent tester's reader died on it too. Every such program would stop at the upgrade, on plain use, to guard against a mistaken command that needs two coincidences,
   reports its own failure, and leaves a day to read the batches over HTTP. It suits a release that may change the folders' layout.
+- **One rule for the whole class** was sought again, on paper. In each open case a reader that follows the manual makes the same events and disk, so no rule can tell them afterwards.
+  One would have to keep the `rm -r` from failing, and both ways break readers. If no file comes into a folder that is not empty, one unread file stops all later ones, and an hourly
+  reader gets one group an hour. If each arrival swaps in a new folder, every program that has the old one open, watched or mounted goes blind.
 - **Options that lost:** pausing arrivals leaves the time between the listing and the first deletion. A hidden file would be imported by programs that list
   the folder. Opens seen on the folder's watch miss a reader that links and unlinks, as an SFTP server does. Holding every file that is deleted unopened
   would take away the plain way to discard one.

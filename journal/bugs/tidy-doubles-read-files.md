@@ -14,7 +14,7 @@ looks the same after `rm -r` of unread files as after a tidy of read ones, so ei
 only spares the files that it saw moved out, and forgets a number that comes back, as after a fork.
 
 A slow `rm -r` had its first files collected before the folder went. Deletions now count once none has followed for
-five looks, or for one if the folder is empty, or after 60 looks.
+five looks, or after 60 looks. An empty folder [once needed only one](rm-that-pauses-before-the-folder.md).
 
 **Wrong guesses.** The first fix showed the absent files again, unless inotify had seen them moved, or opened and
 deleted. That doubled them when the process was stopped, over NFS, and for a reader that links and unlinks. It lost

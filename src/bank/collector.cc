@@ -365,6 +365,7 @@ Status Collector::follow_folder() {
   doubt(absent, next);
   RM_TRY(commit({std::move(next)}));
   taken_.clear();
+  held_deletions_.note_inbox_gone();
   deletions_.forget();
   return {};
 }
@@ -425,15 +426,15 @@ Result<Duration> Collector::look_for_removals() {
   }
 
   const SeqSet held_absent = (absent & next.doubted) - seen.taken;
-  judge_shown(absent - held_absent, seen, files.empty(), next);
-  judge_held(held_absent, files.empty(), next);
+  judge_shown(absent - held_absent, seen, next);
+  judge_held(held_absent, next);
   if (next != cursor_) RM_TRY(commit({std::move(next)}));
   return took;
 }
 
-void Collector::judge_shown(const SeqSet& absent, const Takings& seen, bool is_empty, Cursor& next) {
+void Collector::judge_shown(const SeqSet& absent, const Takings& seen, Cursor& next) {
   const SeqSet deleted = absent - seen.taken;
-  const SeqSet outlasted = deletions_.outlasted(deleted, is_empty);
+  const SeqSet outlasted = deletions_.outlasted(deleted);
   if (deleted.empty()) deletions_.note_calm(cursor_.seq);
   next.sweep = deletions_.sweep(cursor_.sweep, next.shown(), seen, cursor_.seq);
   // A look sees no arrival.
@@ -445,9 +446,9 @@ void Collector::judge_shown(const SeqSet& absent, const Takings& seen, bool is_e
   next.unread -= outlasted + (absent & seen.taken);
 }
 
-void Collector::judge_held(const SeqSet& absent, bool is_empty, Cursor& next) {
+void Collector::judge_held(const SeqSet& absent, Cursor& next) {
   using enum HeldDeletions::Verdict;
-  const auto verdict = held_deletions_.judge(absent, next.held() - absent, is_empty, next.held_sweep);
+  const auto verdict = held_deletions_.judge(absent, next.held() - absent, next.held_sweep);
   if (verdict == kSwept) doubt(absent - watch_held(), next);
   if (verdict != kNotYet) next.unread -= absent;
 }

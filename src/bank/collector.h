@@ -85,8 +85,8 @@ class Collector {
   /// Has these unread files fetched again and held.
   void doubt(const SeqSet& gone, Cursor& next) const;
   /// These two take from the unread files of `next` those that count as removed, or are to be held again.
-  void judge_shown(const SeqSet& absent, const Takings& seen, bool is_empty, Cursor& next);
-  void judge_held(const SeqSet& absent, bool is_empty, Cursor& next);
+  void judge_shown(const SeqSet& absent, const Takings& seen, Cursor& next);
+  void judge_held(const SeqSet& absent, Cursor& next);
   /// Judges what was deleted while no collector ran. Call it before any staged file is shown.
   Status resume_sweep();
   [[nodiscard]] Takings takings() const;

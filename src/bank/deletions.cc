@@ -6,8 +6,8 @@ namespace {
 namespace icl = boost::icl;
 using enum Sweep::Sign;
 
-/// How many looks `rm -r` may take: over one file, and over all. The second is the lag behind a reader that never
-/// rests.
+/// How many looks `rm -r` may take: over one file or the folder itself, and over all. The second is the lag behind a
+/// reader that never rests.
 constexpr size_t kLooksForOneDeletion = 5;
 constexpr size_t kLooksForAllDeletions = 60;
 /// From its listing to its first deletion.
@@ -15,12 +15,11 @@ constexpr size_t kLooksForListing = 2;
 
 }  // namespace
 
-SeqSet Deletions::outlasted(const SeqSet& absent, bool is_empty) {
+SeqSet Deletions::outlasted(const SeqSet& absent) {
   for (SeqSet& missed : missed_) missed &= absent;
   missed_.push_front(absent);
   missed_.resize(kLooksForAllDeletions + 1);
-  // With no file left, the folder would be next.
-  const bool has_stopped = missed_[is_empty ? 1 : kLooksForOneDeletion] == absent;
+  const bool has_stopped = missed_[kLooksForOneDeletion] == absent;
   return has_stopped ? absent : missed_.back();
 }
 
@@ -69,8 +68,11 @@ void HeldDeletions::note_lost_own_file(HeldSweep& sweep) {
   looks_since_deletion_ = 0;
 }
 
-HeldDeletions::Verdict HeldDeletions::judge(const SeqSet& absent, const SeqSet& present, bool is_empty,
-                                            HeldSweep& sweep) {
+void HeldDeletions::note_inbox_gone() {
+  if (!missed_.empty()) looks_since_deletion_ = kLooksForOneDeletion;
+}
+
+HeldDeletions::Verdict HeldDeletions::judge(const SeqSet& absent, const SeqSet& present, HeldSweep& sweep) {
   looks_since_deletion_ = icl::contains(missed_, absent) || absent.empty() ? looks_since_deletion_ + 1 : 0;
   missed_ = absent;
   if (absent.empty()) {
@@ -78,7 +80,7 @@ HeldDeletions::Verdict HeldDeletions::judge(const SeqSet& absent, const SeqSet& 
     if (looks_since_deletion_ > kLooksForOneDeletion) sweep.has_lost_own_file = false;
     return Verdict::kNotYet;
   }
-  if (looks_since_deletion_ < (is_empty ? 1 : kLooksForOneDeletion)) return Verdict::kNotYet;
+  if (looks_since_deletion_ < kLooksForOneDeletion) return Verdict::kNotYet;
   missed_.clear();
   const bool has_left_fresh = icl::intersects(std::exchange(sweep.fresh, {}), present);
   return sweep.has_lost_own_file || has_left_fresh ? Verdict::kSwept : Verdict::kRemoved;

@@ -16,7 +16,7 @@ namespace relaymesh::bank {
 class Deletions {
  public:
   /// Notes what one look has missed, and gives those that no `rm -r` can still be at work on.
-  SeqSet outlasted(const SeqSet& absent, bool is_empty);
+  SeqSet outlasted(const SeqSet& absent);
   /// For a look that found no deletion, with the last batch at that time.
   void note_calm(uint64_t seq) { seq_at_calm_looks_ = {seq_at_calm_looks_.back(), seq}; }
   /// For another folder.
@@ -49,8 +49,10 @@ class HeldDeletions {
   /// For files that are about to be held.
   void note_arrivals(const SeqSet& files, HeldSweep& sweep);
   void note_lost_own_file(HeldSweep& sweep);
+  /// An `rm -r` that has got to the inbox is done with the held files that it had begun on.
+  void note_inbox_gone();
   /// Notes what one look has missed and found, and judges all that it has missed.
-  Verdict judge(const SeqSet& absent, const SeqSet& present, bool is_empty, HeldSweep& sweep);
+  Verdict judge(const SeqSet& absent, const SeqSet& present, HeldSweep& sweep);
   [[nodiscard]] const SeqSet& last_missed() const { return missed_; }
 
  private:

@@ -227,10 +227,12 @@ TEST_F(CollectorFaults, AFileThatIsShownInANewFolderAndRemovedAtOnceDoesNotComeA
   gateway_.inbox = {{"a", "one"}};
   ASSERT_TRUE(drain(collector));
   fs::remove(inbox_ / "000000000001-a");
-  for (int look = 0; look < 2; ++look) ASSERT_TRUE(collector.look_for_removals());
-  ASSERT_TRUE(drain(collector));
-  EXPECT_THAT(announced_, ElementsAre("000000000001-a"));
-  EXPECT_EQ(gateway_.collected, 1);
+  for (int look = 1; look <= 6; ++look) {
+    ASSERT_TRUE(collector.look_for_removals());
+    ASSERT_TRUE(drain(collector));
+    EXPECT_THAT(announced_, ElementsAre("000000000001-a"));
+    EXPECT_EQ(gateway_.collected, look == 6 ? 1 : 0);
+  }
 }
 
 TEST_F(CollectorFaults, ADownloadOutlivesTheEmptyFolderThatIsTidiedAwayMeanwhile) {
@@ -444,6 +446,23 @@ TEST_F(InboxGoes, SlowlyAndNoFileIsCollected) {
   replace_inbox();
   look(1);
   EXPECT_THAT(held(), ElementsAre(1, 2, 3, 4));
+  EXPECT_EQ(gateway_.collected, 0);
+}
+
+TEST_F(InboxGoes, OnlyAWhileAfterItsLastFileAndSoDoesThePrivateFolder) {
+  show(2);
+  text_of(file(1));
+  for (const uint64_t seq : {1, 2}) fs::remove(file(seq));
+  look(5);
+  replace_inbox();
+  look(10);
+  ASSERT_THAT(held(), ElementsAre(1, 2));
+
+  fs::remove_all(private_ / "held");
+  look(5);
+  fs::rename(private_, root_ / "tidied");
+  look(10);
+  EXPECT_THAT(held(), ElementsAre(1, 2));
   EXPECT_EQ(gateway_.collected, 0);
 }
 
