@@ -82,7 +82,9 @@ void StatusBoard::take(NodeId node, bool is_relay, node::NodeStatus status, Inst
   for (node::SessionStatus& session : std::exchange(status.sessions, {})) {
     const NodeId to = session.backlog.to;
     receivers.insert(to);
-    const SessionTotals totals = SessionTotals::of(session);
+    SessionTotals totals = SessionTotals::of(session);
+    // A session that is out of the map is reported with no dollars, and has them all again on its return.
+    if (totals.dollars == 0) totals.dollars = process.totals[to].dollars;
     const SessionTotals earlier = std::exchange(process.totals[to], totals);
     const auto before = watched.sessions.find(to);
     if (before == watched.sessions.end()) {

@@ -23,7 +23,7 @@ bool opens(const Token& token, const Permission& permission) {
 }
 
 std::string_view outcome_of(int status) {
-  if (status == 504 || status == 507) return "in_doubt";
+  if (status == io::HttpExchange::kNoAnswer || status == 504 || status == 507) return "in_doubt";
   return status < 400 ? "done" : "refused";
 }
 
@@ -66,7 +66,7 @@ std::shared_ptr<Admission> Access::admit(io::HttpExchange& exchange, const Permi
   if (token != nullptr ? opens(*token, permission) : allows(request, permission)) {
     if (permission.action.empty()) return admission;
     exchange.on_answer(lifetime_.guard([this, &request, admission, action = permission.action](int status) {
-      const bool found_nothing = status == 204 && request.method == "GET";
+      const bool found_nothing = (status == 204 || status == io::HttpExchange::kNoAnswer) && request.method == "GET";
       if (!found_nothing) record(request, *admission, action, status);
     }));
     return admission;

@@ -14,7 +14,8 @@ from typing import Any
 from urllib.parse import urlsplit
 
 from banks import TwoBanks
-from fixture import PATIENCE_S, Api, eventually, relaymesh
+from fixture import PATIENCE_S, Api, eventually, is_running, relaymesh
+from known_bug import known_bug
 
 GATEWAY_ROUTES = {
     ("PUT", "/v1/outbox/bank-b/x?wait=0"): {"send"},
@@ -143,6 +144,31 @@ class AccessTest(TwoBanks):
             ("importer", "submit", 403, ""), ("payments", "submit", 409, "id_conflict"), ("", "ask", 401, "")])
         self.assertEqual(lines()[0]["path"], "/v1/outbox/bank-a/a%22%E2%80%A8b")
         self.assertNotIn("0123456789abcdef", log.read_text())
+
+    def audit_after_stopping_with(self, stop: signal.Signals) -> list[tuple[str, int]]:
+        """The lines of a submission that was waiting for its receipt."""
+        self.send("first", b"1")
+        self.lab.fault("pause", "bank-b")
+        waiting = http.client.HTTPConnection(urlsplit(self.a.api).netloc, timeout=PATIENCE_S)
+        self.addCleanup(waiting.close)
+        waiting.request("PUT", "/v1/outbox/bank-b/waiting?wait=600", b"2", {"Authorization": f"Bearer {self.a.token}"})
+        eventually(lambda: self.a.curl("GET", self.a.outbox("waiting")).status == 202, "it was accepted")
+        Api(self.a.api, secret("guess")).request("GET", "/v1/peers")
+        log = self.a.data_dir / "audit.log"
+        eventually(lambda: log.exists() and '"status":401' in log.read_text(), "a later line was written")
+        pid = self.lab.nodes()["bank-a"]["pid"]
+        os.kill(pid, stop)
+        eventually(lambda: not is_running(pid), "the gateway ends")
+        lines = [json.loads(line) for line in log.read_text().splitlines()]
+        return [(line["outcome"], line["status"]) for line in lines
+                if line["action"] == "submit" and line["path"].endswith("/waiting")]
+
+    def test_a_stop_leaves_no_waiting_submission_out_of_the_audit_log(self) -> None:
+        self.assertEqual(self.audit_after_stopping_with(signal.SIGTERM), [("in_doubt", 0)])
+
+    @known_bug("it has no line")
+    def test_nor_does_a_crash(self) -> None:
+        self.assertTrue(self.audit_after_stopping_with(signal.SIGKILL), "it has no line")
 
     def test_a_certificate_is_renewed_with_no_restart(self) -> None:
         certificate, key, authority = self.files / "api.crt", self.files / "api.key", self.files / "authority.crt"

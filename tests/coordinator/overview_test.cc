@@ -320,6 +320,15 @@ TEST_F(OverviewTest, AMemberThatOwnsASessionAgainAddsOnlyWhatIsNew) {
   EXPECT_EQ(look().costs.gb, 0) << "a total of unknown age is not recent";
 }
 
+TEST_F(OverviewTest, NorDoesASessionThatReturnsToTheMap) {
+  for (const double dollars : {0, 20, 0, 0, 21}) {
+    now += 100ms;
+    session.dollars = dollars;
+    report(kEast, {.sessions = {session}});
+  }
+  EXPECT_NEAR(look().costs.billed, 21, 0.1);
+}
+
 TEST_F(OverviewTest, DrawsAThinPlanButNotAMalformedOne) {
   const auto page_of = [&](planner::Route route) {
     session.plan = planner::plan_of_stripes(1, {{std::move(route), 1}});

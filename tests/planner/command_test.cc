@@ -131,6 +131,14 @@ TEST_F(PlanCommand, ALossTakesItsRelaysInAnyLetterCase) {
   EXPECT_THAT(plan({"--each", "region"}), AllOf(HasSubstr("region:london"), Not(HasSubstr("region:London"))));
 }
 
+TEST_F(PlanCommand, AlsoBeyondAToZ) {
+  std::ofstream(folder_.path() / "nodes.csv")
+      << "id,kind,carrier,region,capacity_mbps\neast,site,,,1000\nwest,site,,,1000\nisle,site,,,1000\n"
+         "oak-1,relay,oak,Zürich,1000\noak-2,relay,oak,ZÜRICH,1000\n<b>&elm,relay,elm,paris,1000\n";
+  EXPECT_EQ(json::parse(plan({"--json", "--without", "region:Zürich"})).at_pointer("/sessions/0/status"), "infeasible");
+  EXPECT_THAT(plan({"--each", "region"}), AllOf(HasSubstr("region:Zürich"), Not(HasSubstr("region:ZÜRICH"))));
+}
+
 /// Two sessions of one bank at z = 1, behind uplinks of 100 Mbit/s.
 class SharedUplinks : public PlanCommand {
  protected:

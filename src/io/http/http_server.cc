@@ -227,13 +227,12 @@ class Exchange final : public HttpExchange, public std::enable_shared_from_this<
     if (on_gone_) std::exchange(on_gone_, nullptr)();
   }
 
-  /// For when the server goes: no callback runs.
+  /// For when the server goes: no callback runs but the observer.
   void abandon() {
     server_ = nullptr;
     streaming_self_.reset();
     body_ = {};
-    on_answer_ = nullptr;
-    answer(0, {});
+    answer(0, {.status = kNoAnswer});
   }
 
  private:

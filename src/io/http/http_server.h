@@ -63,6 +63,8 @@ class HttpExchange {
 
   /// Runs the task if the client goes away before the answer is given.
   virtual void on_gone(Task task) = 0;
+  /// The status that an observer gets if the server goes first.
+  static constexpr int kNoAnswer = 0;
   /// Tells of the answer, inside the call that gives it, whether or not the client is still there.
   virtual void on_answer(std::function<void(int status)> observer) = 0;
 

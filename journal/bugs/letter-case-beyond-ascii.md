@@ -1,0 +1,8 @@
+# A what-if took `Zürich` and `ZÜRICH` for two regions
+
+- **Found by:** An independent tester (a model), on the operator's tools.
+- **How it showed:** `plan --without region:Zürich` lost one of two relays, and found no session infeasible.
+- **Cause:** Letters were lowered byte by byte.
+- **Fix:** They are lowered as Unicode. So are carriers' names and policies' items, where two spellings are refused.
+- **Test:** `PlanCommand.AlsoBeyondAToZ`.
+- **Cost:** Network files with two such spellings of a carrier are now refused.
