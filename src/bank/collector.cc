@@ -61,6 +61,7 @@ Result<std::vector<fs::path>> Collector::collect(Duration wait, const Progress& 
     RM_TRY(staging_.discard(group.next));
     if (group.next != cursor_) {
       const size_t files = group.files.size();
+      if (watch_ != nullptr && group.next.seq > cursor_.seq) deletions_.note_arrival(cursor_.seq);
       if (watch_ != nullptr && files > 0)
         group.next.sweep = deletions_.sweep(cursor_.sweep, cursor_.shown(), takings(), group.next.seq);
       if (const Status committed = commit(std::move(group)); !committed) {

@@ -23,10 +23,26 @@ SeqSet Deletions::outlasted(const SeqSet& absent) {
   return has_stopped ? absent : missed_.back();
 }
 
+void Deletions::note_calm(uint64_t seq) {
+  seq_at_calm_looks_ = {seq_at_calm_looks_.back(), seq};
+  seqs_before_arrivals_.emplace_front();
+  seqs_before_arrivals_.resize(kLooksForOneDeletion + 1);
+}
+
+void Deletions::note_arrival(uint64_t seq) {
+  if (last_missed().empty()) seqs_before_arrivals_.front() += seq;
+}
+
 Sweep Deletions::sweep(const Sweep& saved, const SeqSet& unread, const Takings& seen, uint64_t seq) const {
   // The listing may have come a little before the first deletion.
   const uint64_t listed = std::max(seq_at_calm_looks_.front(), saved.sign == kArrival ? 0 : saved.listed_through);
-  if (!seen.lost_unread.empty()) return {kLoss, std::max(listed, icl::last(seen.lost_unread))};
+  if (!seen.lost_unread.empty()) {
+    // Or as long before as one deletion may take, if it ended just where later files began to come.
+    const uint64_t lost = std::max(icl::last(seen.lost_unread), saved.sign == kArrival ? 0 : saved.listed_through);
+    SeqSet ends(std::max(listed, lost));
+    for (const SeqSet& seqs : seqs_before_arrivals_) ends += seqs;
+    return {kLoss, icl::first(ends - SeqSet::interval_type::right_open(0, lost))};
+  }
   const SeqSet gone = (seen.taken + last_missed()) & unread;
   // Files that were put back end it.
   if (saved.sign > kArrival && gone.empty() && has_looked()) return {};

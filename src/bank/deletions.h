@@ -18,7 +18,9 @@ class Deletions {
   /// Notes what one look has missed, and gives those that no `rm -r` can still be at work on.
   SeqSet outlasted(const SeqSet& absent);
   /// For a look that found no deletion, with the last batch at that time.
-  void note_calm(uint64_t seq) { seq_at_calm_looks_ = {seq_at_calm_looks_.back(), seq}; }
+  void note_calm(uint64_t seq);
+  /// For files that are about to come after this batch.
+  void note_arrival(uint64_t seq);
   /// For another folder.
   void forget() { missed_.clear(); }
   [[nodiscard]] bool has_looked() const { return !missed_.empty(); }
@@ -36,6 +38,8 @@ class Deletions {
   std::deque<SeqSet> missed_;
   /// The last batch at each of the last two looks that found no deletion, the earlier first.
   std::array<uint64_t, 2> seq_at_calm_looks_{};
+  /// Where a listing could have ended, since each of the latest such looks, the last one first.
+  std::deque<SeqSet> seqs_before_arrivals_{SeqSet()};
 };
 
 /// The same for held files, which the bank may well delete unopened. It does no I/O.

@@ -484,6 +484,26 @@ TEST_F(InboxGoes, AlmostButANewFileKeepsItInPlace) {
   EXPECT_EQ(gateway_.collected, 2);
 }
 
+TEST_F(InboxGoes, AlmostThoughTheDeletingBeginsAWhileAfterThatFileCame) {
+  show(0);
+  for (const int pause : {2, 5, 6}) {
+    const uint64_t before = gateway_.inbox.size();
+    gateway_.inbox.resize(before + 3, {"pay", "100"});
+    look(3);
+    gateway_.inbox.push_back({"pay", "100"});
+    ASSERT_TRUE(drain(*collector_));
+    look(pause);
+    for (const uint64_t seq : {2, 1, 3}) fs::remove(file(before + seq)), look(1);
+    look(10);
+    // The last is someone who discards them on purpose.
+    EXPECT_EQ(held().size(), pause <= 5 ? 3 : 0) << pause;
+    ASSERT_EQ(gateway_.collected, pause <= 5 ? before : before + 3);
+    fs::remove_all(private_ / "held");
+    fs::rename(file(before + 4), root_ / "moved");
+    look(10);
+  }
+}
+
 TEST_F(InboxGoes, AlmostWheneverThatFileComesAndThoughABackupHasOpenedSome) {
   show(0);
   for (const uint64_t deleted_first : {0, 20, 40}) {
