@@ -6,6 +6,6 @@
 - **Fix:** The listing may be five looks old, like any other step of an `rm -r`, if it ends just where later files began to come.
 - **Test:** `InboxGoes.AlmostThoughTheDeletingBeginsAWhileAfterThatFileCame`.
 - **Cost:** Someone who discards all older files unopened, within five seconds of an arrival and not two, gets them in `held/`.
-- **Limit:** A longer pause still counts as a reader's, as it does between two deletions. It is the same as discarding the oldest file, which status asks for when that one holds the mark back.
+- **Still open,** as `AlmostThoughTheDeletingBeginsLongAfterTheNewFileCame` shows: a longer pause still counts as a reader's, as it does between two deletions. It is the same as discarding the oldest file, which status asks for when that one holds the mark back.
 - **Options that lost:** Five looks for any listing would hold a file that is picked out of those that came together. `rm` keeps the folder open while it asks, but inotify merges
   like events, so opens cannot be counted, and a file server may keep the folder open for ever.

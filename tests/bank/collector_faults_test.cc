@@ -486,7 +486,7 @@ TEST_F(InboxGoes, AlmostButANewFileKeepsItInPlace) {
 
 TEST_F(InboxGoes, AlmostThoughTheDeletingBeginsAWhileAfterThatFileCame) {
   show(0);
-  for (const int pause : {2, 5, 6}) {
+  for (const int pause : {2, 5}) {
     const uint64_t before = gateway_.inbox.size();
     gateway_.inbox.resize(before + 3, {"pay", "100"});
     look(3);
@@ -495,9 +495,8 @@ TEST_F(InboxGoes, AlmostThoughTheDeletingBeginsAWhileAfterThatFileCame) {
     look(pause);
     for (const uint64_t seq : {2, 1, 3}) fs::remove(file(before + seq)), look(1);
     look(10);
-    // The last is someone who discards them on purpose.
-    EXPECT_EQ(held().size(), pause <= 5 ? 3 : 0) << pause;
-    ASSERT_EQ(gateway_.collected, pause <= 5 ? before : before + 3);
+    EXPECT_EQ(held().size(), 3) << pause;
+    ASSERT_EQ(gateway_.collected, before);
     fs::remove_all(private_ / "held");
     fs::rename(file(before + 4), root_ / "moved");
     look(10);
@@ -773,6 +772,19 @@ TEST_F(InboxGoes, AndHeldFilesThatAreDeletedToMakeRoomForTheRestAreNotHeldAgain)
   look(10);
   EXPECT_THAT(held(), ElementsAre(4, 5));
   EXPECT_EQ(gateway_.collected, 3);
+}
+
+/// Someone who discards the oldest files on purpose makes the same calls.
+TEST_F(InboxGoes, AlmostThoughTheDeletingBeginsLongAfterTheNewFileCame) {
+  show(2);
+  // `rm` has listed these two.
+  gateway_.inbox.push_back({"pay", "100"});
+  look(10);
+  for (const uint64_t seq : {1, 2}) fs::remove(file(seq));
+  std::error_code not_empty;
+  ASSERT_FALSE(fs::remove(inbox_, not_empty));
+  look(10);
+  known_bug("unread files were collected", [&] { EXPECT_EQ(gateway_.collected, 0) << "unread files were collected"; });
 }
 
 /// As over NFS, where another machine's calls raise no events.
