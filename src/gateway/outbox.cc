@@ -23,7 +23,7 @@ bool is_for_another_firm(const Call& call, NodeId to) {
 
 /// Refuses any batch once the gateway is displaced or if it is for another firm, and a new one while its session is
 /// infeasible. One that was accepted before is then held, and may be repeated.
-bool refuse_if_unsendable(const Call& call, NodeId to, std::string_view id) {
+bool refuse_if_unsendable(const Call& call, NodeId to, std::string_view id, Instant offered) {
   const Gateway& gateway = call.gateway();
   const Transport* transport = gateway.transport();
   if (transport == nullptr) {
@@ -43,7 +43,7 @@ bool refuse_if_unsendable(const Call& call, NodeId to, std::string_view id) {
   if (transport->endpoint->state(to) != protocol::SessionState::kInfeasible || gateway.custody(to).knows(to, id)) {
     return false;
   }
-  if (transport->endpoint->is_in_doubt(to)) return false;
+  if (transport->endpoint->is_in_doubt(to, offered)) return false;
   const protocol::SessionReport report = gateway.session(to);
   // The bank may well have the routes that this member lacks, and the batch will move with its shard.
   if (report.cut_has_failed && gateway.group() != nullptr && gateway.group()->member().is_outreached()) return false;
@@ -57,7 +57,8 @@ bool refuse_if_unsendable(const Call& call, NodeId to, std::string_view id) {
 void refuse_batch(const Call& call, NodeId to, std::string_view id, const custody::Refusal& refusal) {
   if (refusal.code == Code::kSpoolFull) call.gateway().note_spool(to, true);
   const bool passing = refusal.code == Code::kSpoolFull || refusal.code == Code::kCatchingUp;
-  if (!passing || !refuse_if_unsendable(call, to, id)) call.refuse(session_to(to), refusal);
+  if (!passing || !refuse_if_unsendable(call, to, id, call.gateway().runtime().now()))
+    call.refuse(session_to(to), refusal);
 }
 
 const std::string& recent_problem(const Call& call, NodeId to) {
@@ -104,8 +105,8 @@ struct Intake : Transfer {
 };
 
 void submit(const Call& call, NodeId to, const std::string& id, std::unique_ptr<custody::Upload> upload,
-            Duration wait) {
-  if (refuse_if_unsendable(call, to, id)) return;
+            Instant offered, Duration wait) {
+  if (refuse_if_unsendable(call, to, id, offered)) return;
   if (!call.gateway().custody(to).knows(to, id)) call.gateway().note_spool(to, false);
   call.gateway().custody(to).submit(std::move(upload), call.while_here(wait), [call, to, id](const auto& receipt) {
     receipt ? answer_with_receipt(call, to, id, *receipt) : refuse_batch(call, to, id, receipt.error());
@@ -116,13 +117,15 @@ void submit(const Call& call, NodeId to, const std::string& id, std::unique_ptr<
 /// comes out of its `wait`.
 void submit_once_sure(const Call& call, NodeId to, const std::string& id, const std::weak_ptr<Intake>& intake,
                       Duration wait) {
-  const Task go_on = [=, until = call.gateway().runtime().now() + wait] {
+  const Instant offered = call.gateway().runtime().now();
+  const Task go_on = [=, until = offered + wait] {
     const std::shared_ptr<Intake> whole = intake.lock();
     if (whole == nullptr) return;
     call.api().transfers.remove(*whole);
-    submit(call, to, id, std::move(whole->upload), std::max<Duration>(until - call.gateway().runtime().now(), 0s));
+    submit(call, to, id, std::move(whole->upload), offered,
+           std::max<Duration>(until - call.gateway().runtime().now(), 0s));
   };
-  call.gateway().custody(to).knows(to, id) ? go_on() : call.api().lobby.enter(to, go_on);
+  call.gateway().custody(to).knows(to, id) ? go_on() : call.api().lobby.enter(to, offered, go_on);
 }
 
 }  // namespace
@@ -144,7 +147,7 @@ void put_batch(const Call& call, NodeId to, const std::string& id) {
 
   auto upload = call.gateway().custody(to).begin_upload(to, std::move(submission));
   if (!upload) return refuse_batch(call, to, id, upload.error());
-  if (refuse_if_unsendable(call, to, id)) return;
+  if (refuse_if_unsendable(call, to, id, call.gateway().runtime().now())) return;
   if (call.request().content_length && !call.request().headers.find("Content-Length")) {
     return call.refuse_as_invalid("no batch came with this request: give a Content-Length, even of 0, or send chunks");
   }

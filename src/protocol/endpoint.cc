@@ -93,9 +93,9 @@ class EndpointCore final : public Endpoint, private Site {
     if (unstarted_.contains(to)) turns_.run([&] { start_sender(to); });
   }
 
-  bool is_in_doubt(NodeId to) override {
+  bool is_in_doubt(NodeId to, Instant offered) override {
     Sender* sender = find(senders_, to);
-    return sender != nullptr && sender->is_in_doubt();
+    return sender != nullptr && sender->is_in_doubt(offered);
   }
 
   [[nodiscard]] SessionState state(NodeId to) const override {

@@ -55,8 +55,9 @@ class Endpoint : public wire::LinkListener {
   virtual void start_now(NodeId /*to*/) {}
 
   /// Whether a new batch must wait before it is accepted or refused, since tests of the cut condition are under way.
-  /// Asking starts them, if the session's state is too old. A doubt lasts about 6 s at most.
-  virtual bool is_in_doubt(NodeId /*to*/) { return false; }
+  /// Asking starts them, if the session's state is too old. A doubt lasts about 6 s at most, of the time for which the
+  /// process runs. After a pause, no batch is refused on what was known before it was `offered`.
+  virtual bool is_in_doubt(NodeId /*to*/, Instant /*offered*/ = {}) { return false; }
 
   /// For a session in the map.
   [[nodiscard]] virtual SessionState state(NodeId to) const = 0;

@@ -24,7 +24,7 @@ class DoubtingEndpoint final : public protocol::Endpoint {
   DoubtingEndpoint(std::unique_ptr<Endpoint> real, const std::set<NodeId>& doubted)
       : real_(std::move(real)), doubted_(doubted) {}
 
-  bool is_in_doubt(NodeId to) override { return doubted_.contains(to); }
+  bool is_in_doubt(NodeId to, Instant) override { return doubted_.contains(to); }
   [[nodiscard]] protocol::SessionState state(NodeId) const override { return protocol::SessionState::kProtected; }
 
   void on_link_up(NodeId neighbour) override { real_->on_link_up(neighbour); }

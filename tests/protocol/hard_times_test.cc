@@ -146,8 +146,7 @@ TEST(HardTimes, NorWhileTheSenderKeepsBeingPaused) {
     if (!sender.is_in_doubt(id["b"])) break;
   }
   ASSERT_FALSE(sender.is_in_doubt(id["b"]));
-  known_bug("it is accepted",
-            [&] { EXPECT_EQ(sender.state(id["b"]), protocol::SessionState::kInfeasible) << "it is accepted"; });
+  EXPECT_EQ(sender.state(id["b"]), protocol::SessionState::kInfeasible);
 }
 
 TEST(HardTimes, NorAfterAStartIfOneOfTheFailuresIsALastLink) {

@@ -70,8 +70,8 @@ class Health {
   [[nodiscard]] Duration lag(LinkEnds link) const;
   [[nodiscard]] std::vector<LinkEnds> lagging_links() const;
   [[nodiscard]] bool is_congested() const { return congestion_.is_on(runtime_.now()); }
-  /// This gateway was paused a moment ago, so the failures that it knows of may have ended.
-  [[nodiscard]] bool just_resumed() const { return runtime_.now() < pulse_.awake_since(); }
+  /// This gateway was paused a moment ago, so the failures that it knows of may have ended before `wanted`.
+  [[nodiscard]] bool is_behind(Instant wanted) const { return pulse_.is_behind(wanted); }
   /// The most bad relays that any of the gateway's sessions allows for, and at least one.
   [[nodiscard]] uint32_t most_bad() const { return most_bad_; }
   [[nodiscard]] HealthReport report() const;

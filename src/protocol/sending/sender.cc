@@ -227,19 +227,14 @@ void Sender::check_if_idle() {
   if (!transmitter_->has_traffic()) route_check_.before_sending();
 }
 
-bool Sender::refusal_is_old() const {
-  return state() == SessionState::kInfeasible && book().falls_short() && session_.services.health.just_resumed();
+bool Sender::refusal_is_old(Instant offered) const {
+  return state() == SessionState::kInfeasible && book().falls_short() && session_.services.health.is_behind(offered);
 }
 
-bool Sender::is_in_doubt() {
+bool Sender::is_in_doubt(Instant offered) {
   const Standing& standing = session_.standing;
   const Instant now = context_.now();
-  if (refusal_is_old()) {
-    // A gateway that keeps being paused must still answer.
-    if (!resumed_ || now > *resumed_ + 2 * kLongestDoubt) resumed_ = now;
-    return now < *resumed_ + kLongestDoubt;
-  }
-  resumed_.reset();
+  if (refusal_is_old(offered)) return true;
   if (standing.state == SessionState::kInfeasible) return now < standing.refuses_from;
   if (!transmitter_ || caller_.peer_is_down()) return false;
   check_if_idle();

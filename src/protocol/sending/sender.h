@@ -34,9 +34,9 @@ class Sender final : private Caller::Listener {
   void survey();
 
   /// See `Endpoint::is_in_doubt`.
-  bool is_in_doubt();
+  bool is_in_doubt(Instant offered);
   /// The gateway was paused, and the failures may have ended meanwhile. Batches are still held back.
-  [[nodiscard]] bool refusal_is_old() const;
+  [[nodiscard]] bool refusal_is_old(Instant offered = {}) const;
 
   /// Whether it has sent lately or is about to, so that a failure is its concern at once.
   [[nodiscard]] bool is_busy() const;
@@ -85,7 +85,6 @@ class Sender final : private Caller::Listener {
   uint64_t assessed_version_ = 0;
   Instant checked_;
   Instant surveyed_;
-  std::optional<Instant> resumed_;  ///< Since when every batch has found the refusal old.
   /// The ends of the links that must be restored, to which there is no other way.
   std::set<NodeId> lost_relays_;
   bool is_carried_over_ = false;

@@ -1,0 +1,65 @@
+// A sender that is never awake for long enough to catch up in one go. All times are virtual.
+
+#include <gtest/gtest.h>
+
+#include "protocol/drawn_network.h"
+
+namespace relaymesh::testing {
+namespace {
+
+using protocol::SessionState;
+
+/// Each pause, and each run between two.
+class StarvedSender : public ::testing::TestWithParam<std::pair<Duration, Duration>> {
+ protected:
+  StarvedSender() { trickle(mesh, 1s); }
+
+  void take_turn() {
+    mesh.sender().node.pause();
+    mesh.mesh.time.run_for(GetParam().first);
+    mesh.sender().node.resume();
+    mesh.mesh.time.run_for(GetParam().second);
+  }
+  /// What a batch that is offered now is told, once it has waited.
+  bool next_batch_is_refused() {
+    protocol::Endpoint& sender = *mesh.sender().endpoint;
+    const Instant offered = mesh.sender().node.now();
+    for (int turns = 0; turns < 13 && sender.is_in_doubt(id["b"], offered); ++turns) take_turn();
+    EXPECT_FALSE(sender.is_in_doubt(id["b"], offered));
+    return sender.state(id["b"]) == SessionState::kInfeasible;
+  }
+
+  const DrawnNetwork id{"a-r1 a-r2 a-r3 r1-r4 r2-r5 r3-r6 r4-b r5-b r6-b"};
+  StreamMesh mesh{id.network(), id.session(), {}, 1, PacketFaults{}};
+};
+
+TEST_P(StarvedSender, RefusesEveryBatchWhileTheCutIsBrokenAndNoneOnceItIsMended) {
+  for (const char* relay : {"r1", "r5"}) mesh.kill(id[relay]);
+  trickle(mesh, 4s);
+  for (int batch = 0; batch < 4; ++batch) {
+    take_turn();
+    EXPECT_TRUE(next_batch_is_refused()) << batch;
+  }
+  mesh.sender().node.pause();
+  for (const char* relay : {"r1", "r5"}) mesh.start(id[relay]);
+  take_turn();
+  EXPECT_FALSE(next_batch_is_refused());
+}
+
+TEST_P(StarvedSender, RefusesNoneIfTheCutIsSound) {
+  mesh.kill(id["r1"]);
+  trickle(mesh, 1s);
+  for (int batch = 0; batch < 20; ++batch) {
+    take_turn();
+    EXPECT_FALSE(next_batch_is_refused()) << batch;
+    mesh.offer(3000);
+  }
+  EXPECT_TRUE(mesh.drain());
+}
+
+INSTANTIATE_TEST_SUITE_P(, StarvedSender,
+                         ::testing::Values(std::pair(700ms, 100ms), std::pair(700ms, 1ms), std::pair(3000ms, 20ms),
+                                           std::pair(8000ms, 400ms)));
+
+}  // namespace
+}  // namespace relaymesh::testing
