@@ -1,8 +1,13 @@
-# The bystander test's bill can pass its limit on an overloaded machine (open)
+# Sessions paid for full copies whenever a relay was late
 
 - **Found by:** CI, once, under the sanitizers and a load near 100.
-- **How it showed:** `test_a_bad_bank_costs_the_others_nothing` had a bill of 1.059 of the optimum, against its limit of 1.05. Reruns at such loads gave 1.01 to 1.07. Starved on two cores, 0.3.1 gave up to 1.042 in the 11 of 24 runs that it finished, and this release up to 1.072 in 23.
-- **Cause:** Not traced. Nearly all the excess is surplus. One guess is that a late relay is left for a while, so that the other two carry full copies.
-- **Fix:** None yet. The test is unchanged.
-- **Test:** None forces it.
-- **Cost:** None.
+- **How it showed:** `test_a_bad_bank_costs_the_others_nothing` had a bill of 1.059 of the optimum, against its limit of 1.05. Reruns at such loads gave 1.01 to 1.07. Nearly all the excess was surplus.
+- **Cause:** On a starved machine each relay in turn misses a trace's timeout. That closed its link until a late answer or a probe opened it, 0.1 to 1 s later. Meanwhile the other two of three
+  routes carried full copies, at 1.33 times the price. Every generation was logged to see this.
+- **Fix:** A session keeps to its own stripes through a new silence at a relay that has been late, if their other routes decode and leaving would cost more. The link is closed and tested
+  as before, so refusals and names are unchanged.
+- **Test:** `LateRelay.*`. The bystander test is unchanged. Under the sanitizers, with the old and the new build side by side on one core, 18 runs of its workload each gave
+  bills of up to 1.063 before and 1.026 after.
+- **Cost:** If a relay that was late in the last 20 s then stops, such a session restores its surplus only when a neighbour reports the link, after about 1 s, or else after 3 s. A second failure in that time costs a resend.
+- **Wrong guess:** That a congested gateway's stripes were the cause. This map has nothing to recode.
+- **What is left:** The first silence of a relay that was prompt still moves the session, and a starved mesh still causes a few needless resends.

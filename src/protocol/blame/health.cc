@@ -89,6 +89,17 @@ size_t Health::failing_neighbours(NodeId node) const {
   });
 }
 
+bool Health::is_late_at_worst(NodeId relay) const {
+  const Instant now = runtime_.now();
+  bool has_been_late = is_congested();
+  for (const auto& [link, record] : records_) {
+    if (link.from != relay && link.to != relay) continue;
+    if (record.state(now) == LinkState::kClosed && !record.is_newly_silent(now)) return false;
+    has_been_late = has_been_late || record.may_be_starved(now);
+  }
+  return has_been_late && !draining_.contains(relay);
+}
+
 bool Health::is_new_outage(LinkEnds link) const {
   const auto is_another = [&](const auto& entry) {
     return entry.first != link && entry.second.unacknowledged_tests() > 0;

@@ -65,6 +65,9 @@ class Health {
   /// Every link that fails, suspect or closed, and the link back.
   [[nodiscard]] planner::Conditions failing_both_ways() const;
   [[nodiscard]] size_t failing_neighbours(NodeId node) const;
+  /// Whether all that closes it, or any of its links, is a new silence, and it or the whole mesh has been answering
+  /// late.
+  [[nodiscard]] bool is_late_at_worst(NodeId relay) const;
   /// Whether its last test was the first to find that its far end acknowledges nothing, by any link.
   [[nodiscard]] bool is_new_outage(LinkEnds link) const;
   [[nodiscard]] Duration lag(LinkEnds link) const;

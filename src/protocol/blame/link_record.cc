@@ -36,6 +36,10 @@ Duration LinkRecord::lag(Instant now) const { return now < answered_late_ + kMos
 
 bool LinkRecord::is_overflowing(Instant now) const { return is_too_narrow() && now - overflowed_ < kSlowMostGap; }
 
+bool LinkRecord::is_newly_silent(Instant now) const {
+  return gravest_fault() == LinkFault::kSilent && !is_reported() && now < since_ + kTimeToCatchUp;
+}
+
 void LinkRecord::begin_failing(Instant since, Instant now) {
   if (is_failing()) return;
   since_ = since;

@@ -93,6 +93,8 @@ class LinkRecord {
   [[nodiscard]] bool may_be_starved(Instant now) const {
     return is_starved() || now < answered_late_ + kLongestStarvation;
   }
+  /// It has been silent only for as long as a backlog may take, and neither end has reported it.
+  [[nodiscard]] bool is_newly_silent(Instant now) const;
   /// When its state next changes by itself, or it may be forgotten.
   [[nodiscard]] Instant next_change(Instant now) const;
   [[nodiscard]] bool is_forgotten(Instant now) const { return !is_failing() && next_change(now) <= now; }

@@ -85,21 +85,44 @@ bool Outlook::map_allows(const planner::Plan& plan) const { return !crosses(plan
 
 bool Outlook::drains(const planner::Plan& plan) const { return crosses(plan, by_map_.draining_relays); }
 
-std::optional<double> Outlook::exposure(const planner::Plan& plan) const {
-  if (!map_allows(plan)) return std::nullopt;
-  const planner::Conditions& conditions = doubts_;
+bool Outlook::is_closed(NodeId from, NodeId to) const {
+  if (!has_doubts() || !in_doubt_[index(to)]) return false;
+  return doubts_.closed_relays.contains(to) ||
+         (in_doubt_[index(from)] && doubts_.closed_links.contains(*network().find_link(from, to)));
+}
+
+double Outlook::surcharge(const planner::Plan& plan) const {
   if (!has_doubts()) return 0;
   double sum = 0;
   for (const planner::PlanLink& link : plan.links) {
     if (!in_doubt_[index(link.to)]) continue;
-    if (conditions.closed_relays.contains(link.to)) return std::nullopt;
-    sum += link.symbols * surcharge_at(conditions.relay_surcharges, link.to);
+    sum += link.symbols * surcharge_at(doubts_.relay_surcharges, link.to);
     if (!in_doubt_[index(link.from)]) continue;
-    const LinkId id = planner::link_id(network(), link);
-    if (conditions.closed_links.contains(id)) return std::nullopt;
-    sum += link.symbols * surcharge_at(conditions.link_surcharges, id);
+    sum += link.symbols * surcharge_at(doubts_.link_surcharges, planner::link_id(network(), link));
   }
   return sum / plan.source_symbols;
+}
+
+std::optional<double> Outlook::exposure(const planner::Plan& plan) const {
+  const auto is_out = [&](const planner::PlanLink& link) { return is_closed(link.from, link.to); };
+  if (!map_allows(plan) || std::ranges::any_of(plan.links, is_out)) return std::nullopt;
+  return surcharge(plan);
+}
+
+bool Outlook::is_only_late(const planner::Plan& stripes) const {
+  uint32_t prompt_symbols = 0;
+  for (const planner::Stripe& stripe : stripes.stripes) {
+    const planner::Route& route = stripe.route;
+    bool is_open = true;
+    for (size_t hop = 1; hop < route.size(); ++hop) {
+      if (!is_closed(route[hop - 1], route[hop])) continue;
+      is_open = false;
+      const NodeId relay = network().is_relay(route[hop]) ? route[hop] : route[hop - 1];
+      if (!health_.is_late_at_worst(relay)) return false;
+    }
+    prompt_symbols += is_open ? stripe.symbols : 0;
+  }
+  return prompt_symbols >= stripes.source_symbols && map_allows(stripes);
 }
 
 }  // namespace relaymesh::protocol

@@ -40,10 +40,15 @@ class Outlook {
   /// Whether none of its relays is revoked.
   [[nodiscard]] bool map_allows(const planner::Plan& plan) const;
   [[nodiscard]] bool drains(const planner::Plan& plan) const;
-  /// What the plan's doubtful links and relays add, as a share of the usual cost. Nothing if it uses a closed one.
+  /// What the plan's doubtful links and relays add, as a share of the usual cost.
+  [[nodiscard]] double surcharge(const planner::Plan& plan) const;
+  /// The same, but nothing if it uses a closed one.
   [[nodiscard]] std::optional<double> exposure(const planner::Plan& plan) const;
+  /// Whether the stripes that are open decode by themselves, and the others may only be late.
+  [[nodiscard]] bool is_only_late(const planner::Plan& stripes) const;
 
  private:
+  [[nodiscard]] bool is_closed(NodeId from, NodeId to) const;
   const planner::PricedGraph& graph(double usual_cost, bool hopeful);
 
   const Keyring& keyring_;

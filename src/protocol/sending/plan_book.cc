@@ -322,10 +322,20 @@ double PlanBook::price_with_frames(const Candidate& candidate, const Backlog& ba
          install / backlog.uses;
 }
 
+Candidate* PlanBook::late_stripes(const Candidate& open, const Backlog& backlog) {
+  const auto own = std::ranges::find_if(preferred_, is_stripes);
+  if (falls_short_ || own == preferred_.end() || std::ranges::count(usable_, *own) > 0) return nullptr;
+  Candidate& stripes = **own;
+  if (!outlook_.is_only_late(stripes.plan)) return nullptr;
+  stripes.exposure = outlook_.surcharge(stripes.plan);
+  return price_with_frames(stripes, backlog) < price_with_frames(open, backlog) ? &stripes : nullptr;
+}
+
 Candidate& PlanBook::pick(const Backlog& backlog) {
   Candidate& best = **std::ranges::min_element(usable_, {}, [&](const auto& candidate) {
     return std::pair(!backlog.may_recode && !is_stripes(candidate), price_with_frames(*candidate, backlog));
   });
+  if (Candidate* late = late_stripes(best, backlog)) return *late;
   const bool may_copy = copies_ && !falls_short_;
   Candidate* copies = may_copy ? copies_->instead_of(best, backlog.bytes, doubt_cost_) : nullptr;
   const bool pays = copies != nullptr && price_with_frames(*copies, backlog) < price_with_frames(best, backlog);

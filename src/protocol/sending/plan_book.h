@@ -87,7 +87,7 @@ class PlanBook {
 
   /// The plan that bills least for a generation of this size. There is one unless `usable()` is empty.
   [[nodiscard]] Candidate& choose(size_t generation_bytes) const;
-  /// The same with its frames priced too, which may be short copies.
+  /// The same with its frames priced too, which may be short copies, or stripes that have a late route.
   Candidate& pick(const Backlog& backlog);
   void note_sent(const Candidate& candidate, size_t generation_bytes);
   /// The best stripes, which have no deadlines to miss. A recoded plan only if there are none.
@@ -108,6 +108,9 @@ class PlanBook {
   [[nodiscard]] Result<Candidates> certified(const planner::Advice& advice) const;
   [[nodiscard]] double price_of(const Candidate& candidate, size_t generation_bytes) const;
   [[nodiscard]] double price_with_frames(const Candidate& candidate, const Backlog& backlog) const;
+  /// The session's own stripes, if only lateness has closed them and going round it would cost more. Every node of a
+  /// starved mesh is late in turn, and the surplus is there to cover one.
+  Candidate* late_stripes(const Candidate& open, const Backlog& backlog);
   [[nodiscard]] double cost_of_standing_in(const Candidate& candidate, size_t bytes) const;
   [[nodiscard]] Candidates all() const;
   [[nodiscard]] bool is_reserved(const Candidate& candidate) const;
