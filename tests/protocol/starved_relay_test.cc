@@ -31,6 +31,7 @@ class Starvation {
     for (const char* relay : {"r1", "r2"})
       paused ? mesh_.process(id_[relay]).pause() : mesh_.process(id_[relay]).resume();
   }
+  void cut(const char* from, const char* to) { mesh_.mesh.cut(id_[from], id_[to]); }
 
   size_t refusals_in(Duration time) {
     size_t refused = 0;
@@ -101,6 +102,19 @@ TEST_P(StarvedRelays, AreNotOnesThatArePausedAgainAndAgain) {
 }
 
 INSTANTIATE_TEST_SUITE_P(, StarvedRelays, ::testing::Values(kOneTier, kThreeTiers));
+
+/// They answer the pings that were waiting in their sockets, and no later ones.
+TEST(StarvedRelay, IsNotOneThatWasCutOffOneWayWhileItWasPaused) {
+  Starvation mesh("a-r4 a-r5 a-r6 r4-r1 r5-r2 r6-r3 r1-b r2-b r3-b", 1);
+  mesh.set_paused(true);
+  ASSERT_GT(mesh.refusals_in(3s), 0U);
+  mesh.cut("r4", "r1");
+  mesh.cut("r5", "r2");
+  mesh.refusals_in(1s);
+  mesh.set_paused(false);
+  mesh.refusals_in(3s);
+  EXPECT_EQ(mesh.refusals_in(10s), 50U);
+}
 
 /// Until it ends, the first gap is a pause, and that must be refused within 3 s.
 TEST(StarvedRelay, AFirstGapOfFourSecondsRefusesNoBatch) {

@@ -1,6 +1,7 @@
 #include "io/links/core/liveness.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "io/links/core/timing.h"
 #include "wire/limits.h"
@@ -26,12 +27,20 @@ constexpr Duration kLeastSteady = 30ms;
 constexpr Duration kMostSteady = 1s;
 constexpr Duration kBriefStall = 2s;
 constexpr Duration kStallMemory = 20s;
+/// A neighbour that runs, and gets no answer, pings more often than this.
+constexpr Duration kLongestRunningGap = 300ms;
 
 }  // namespace
 
 void Liveness::expect(Instant overdue) {
   if (overdue_) return;
   overdue_ = next_ping_ = overdue;
+}
+
+void Liveness::on_heard(Instant now) {
+  if (now - std::exchange(heard_, now) > kLongestRunningGap) running_since_ = now;
+  // It is not short of a processor, so the path to it is cut.
+  if (now - running_since_ >= kMostSteady) steady_at_.reset();
 }
 
 void Liveness::on_stall_ended(Duration lasted, Instant now) {
@@ -48,6 +57,7 @@ void Liveness::on_answer(std::optional<Instant> overdue, Answer answer, Instant 
   if (pings_ == 0 && steady_at_ <= now) steady_at_.reset();
   steady_ping_ = stutters() ? std::min(steady_ping_, now + std::min(kSteadyPingGap, steady_after_)) : Instant::max();
   pings_ = refusals_ = 0;
+  running_since_ = now;
   overdue_.reset();
   if (overdue) expect(std::max(*overdue, now + kFirstPingGap));
 }

@@ -24,7 +24,7 @@ class Liveness {
   void expect(Instant overdue);
   /// Answers that came after this may wait unread in this end's own socket.
   void set_read_until(Instant time) { read_until_ = time; }
-  void on_heard(Instant now) { heard_ = now; }
+  void on_heard(Instant now);
   /// The neighbour has had something from this end. `overdue` is for what it has yet to answer, if anything.
   void on_answer(std::optional<Instant> overdue, Answer answer, Instant now);
   /// ICMP says that nothing listens. Anyone can say that, so it only shortens the wait for an answer.
@@ -46,6 +46,7 @@ class Liveness {
   Duration keepalive_;
   Duration phase_;
   Instant heard_;
+  Instant running_since_;  ///< It has been heard with no long gap since then, and has answered nothing.
   Instant read_until_ = Instant::max();
   std::optional<Instant> overdue_;
   Instant next_ping_;
