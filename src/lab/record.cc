@@ -33,7 +33,7 @@ BOOST_DESCRIBE_STRUCT(Launch, (), (at_ms, sample, session, plan, plan_since_ms))
 BOOST_DESCRIBE_STRUCT(Crossing, (), (sample, edge, symbols))
 BOOST_DESCRIBE_STRUCT(Seizure, (), (sample, edge))
 BOOST_DESCRIBE_STRUCT(Stranding, (), (at_ms, sample, edge))
-BOOST_DESCRIBE_STRUCT(Trespass, (), (session, relay, what))
+BOOST_DESCRIBE_STRUCT(Trespass, (), (session, relay, what, reporter))
 BOOST_DESCRIBE_STRUCT(Observations, (),
                       (views, activity, totals, replans, accusations, launches, crossings, seizures, trespasses,
                        strandings))
@@ -74,6 +74,8 @@ template <typename T>
 json::value pack(const T& value) {
   if constexpr (std::is_enum_v<T>) {
     return static_cast<uint64_t>(value);
+  } else if constexpr (std::is_same_v<T, std::optional<NodeId>>) {
+    return value ? pack(*value) : json::value();
   } else if constexpr (kIsVector<T>) {
     json::array items;
     for (const auto& item : value) items.push_back(pack(item));
@@ -91,6 +93,8 @@ template <typename T>
 void unpack(const json::value& packed, T& value) {
   if constexpr (std::is_enum_v<T>) {
     value = static_cast<T>(packed.to_number<std::underlying_type_t<T>>());
+  } else if constexpr (std::is_same_v<T, std::optional<NodeId>>) {
+    if (!packed.is_null()) unpack(packed, value.emplace());
   } else if constexpr (kIsVector<T>) {
     for (const json::value& item : packed.as_array()) unpack(item, value.emplace_back());
   } else if constexpr (boost::describe::has_describe_members<T>::value) {
@@ -98,8 +102,9 @@ void unpack(const json::value& packed, T& value) {
     boost::mp11::mp_for_each<Members<T>>([&](auto member) {
       // A record of an earlier release ends before these.
       using Member = std::remove_reference_t<decltype(value.*member.pointer)>;
-      constexpr bool kIsOptional =
-          std::is_same_v<Member, std::vector<Stranding>> || std::is_same_v<Member, std::vector<Unread>>;
+      constexpr bool kIsOptional = std::is_same_v<Member, std::vector<Stranding>> ||
+                                   std::is_same_v<Member, std::vector<Unread>> ||
+                                   std::is_same_v<Member, std::optional<NodeId>>;
       if (!kIsOptional || next < packed.as_array().size()) unpack(packed.at(next++), value.*member.pointer);
     });
   } else {

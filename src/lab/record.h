@@ -102,11 +102,12 @@ struct Stranding {
 };
 
 /// A frame that went to a relay which its session's policy forbids.
-/// Each node notes only the first, for one session and relay.
+/// Each node notes only the first, for one session, relay and reporter.
 struct Trespass {
   SessionIndex session = 0;
   NodeId relay{};
   std::string what;
+  std::optional<NodeId> reporter;  ///< Of link state. That node chose the route.
 };
 
 /// What the lab sees from inside the nodes.

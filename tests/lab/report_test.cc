@@ -300,6 +300,14 @@ TEST_F(ReportTest, AFrameAgainstAPolicyFailsTheRun) {
   expect_only({.against_policy = 1});
 }
 
+TEST_F(ReportTest, SoDoesLinkStateUnlessABadRelayMadeIt) {
+  record.spells = {{false, static_cast<uint32_t>(index(relay_id(1))), "rumour", false, 0, 2000}};
+  kill(2, 3000, 4000);
+  record.seen.trespasses = {{0, relay_id(3), "link state", relay_id(1)}, {0, relay_id(3), "link state", relay_id(2)}};
+  record = decode_record(encode(record)).value();
+  expect_only({.against_policy = 1});
+}
+
 TEST_F(ReportTest, ExcusesANameThatMoreThanZBadLinksExplain) {
   record.seen.accusations = {{3000, relay_id(1)}};
   record.spells = {{true, 0, "cut", true, 0, 2000}};

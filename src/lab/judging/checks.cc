@@ -175,10 +175,22 @@ class Judge {
   }
 
   void check_policies() {
-    for (const auto& [session, relay, what] : record_.seen.trespasses) {
+    uint64_t by_liars = 0;
+    for (const auto& [session, relay, what, reporter] : record_.seen.trespasses) {
+      if (reporter && has_misbehaved(*reporter)) {
+        ++by_liars;
+        continue;
+      }
       note(verdict_.violations.against_policy, session,
            fmt::format("{} went to {}, which its policy forbids", what, network_.node(relay).name));
     }
+    skip(by_liars, "routes against a policy, which a bad node chose for its own link state");
+  }
+
+  [[nodiscard]] bool has_misbehaved(NodeId node) const {
+    return std::ranges::any_of(record_.spells, [&](const Spell& spell) {
+      return !spell.on_link && spell.place == index(node) && adversary::parse_misbehaviour(spell.name);
+    });
   }
 
   void add_surplus(const SurplusFindings& found) {

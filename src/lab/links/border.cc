@@ -34,20 +34,21 @@ void Border::check(const wire::Frame& frame, NodeId neighbour) {
   if (envelope == nullptr) return;
   std::vector<SessionIndex> owners = sessions_between(envelope->route.front(), envelope->route.back());
   const std::vector<SessionIndex> backward = sessions_between(envelope->route.back(), envelope->route.front());
-  if (envelope->cargo == wire::Cargo::kNews) return check(backward, neighbour, "link state");
+  if (envelope->cargo == wire::Cargo::kNews) return check(backward, neighbour, "link state", envelope->route.front());
   if (envelope->cargo != wire::Cargo::kMessage) return check(owners, neighbour, "a trace or a watch");
   // It is sealed, so it may be the sender's of one session or the receiver's of the other.
   owners.insert(owners.end(), backward.begin(), backward.end());
   check(owners, neighbour, "a message");
 }
 
-void Border::check(const std::vector<SessionIndex>& owners, NodeId neighbour, std::string_view what) {
+void Border::check(const std::vector<SessionIndex>& owners, NodeId neighbour, std::string_view what,
+                   std::optional<NodeId> reporter) {
   if (owners.empty() || !network_.has(neighbour) || !network_.is_relay(neighbour)) return;
   const auto may_use = [&](SessionIndex owner) {
     return network_.sessions()[owner].policy.allows(network_.node(neighbour));
   };
-  if (std::ranges::any_of(owners, may_use) || !noted_.emplace(owners.front(), neighbour).second) return;
-  witness_.notes().trespasses.push_back({owners.front(), neighbour, std::string(what)});
+  if (std::ranges::any_of(owners, may_use) || !noted_.emplace(owners.front(), neighbour, reporter).second) return;
+  witness_.notes().trespasses.push_back({owners.front(), neighbour, std::string(what), reporter});
 }
 
 }  // namespace relaymesh::lab

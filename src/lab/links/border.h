@@ -20,12 +20,13 @@ class Border {
   /// The bank's sessions that may have business with that node, or with any.
   [[nodiscard]] std::vector<SessionIndex> sessions_between(NodeId bank, std::optional<NodeId> node) const;
   /// A frame that several sessions could own is in order if one of them may use the relay.
-  void check(const std::vector<SessionIndex>& owners, NodeId neighbour, std::string_view what);
+  void check(const std::vector<SessionIndex>& owners, NodeId neighbour, std::string_view what,
+             std::optional<NodeId> reporter = {});
 
   const network::Network& network_;
   Witness& witness_;
   bool has_policies_;
-  std::set<std::pair<SessionIndex, NodeId>> noted_;
+  std::set<std::tuple<SessionIndex, NodeId, std::optional<NodeId>>> noted_;
 };
 
 }  // namespace relaymesh::lab
