@@ -91,6 +91,9 @@ Status carry_out(bank::Client& client, const std::string& peer, const json::valu
 }
 
 Status resolve(const ForkOptions& options) {
+  // The parser counts a flag that is set to false as a decision.
+  if (options.resend.empty() && !options.resend_all && !options.drop_all)
+    return fail("give one of --resend, --resend-all and --drop-all");
   RM_ASSIGN(bank::Client client, options.gateway.client());
   RM_ASSIGN(const json::value fork, client.fork(options.peer));
   if (!flag_at(fork, "/forked")) return fail("the session to {} is not forked", options.peer);

@@ -123,22 +123,39 @@ class Receiver {
     }
     RM_ASSIGN(std::set<std::string> due, std::move(news));
     due.merge(std::exchange(busy_, {}));
-    for (const auto& [peer, fault] : faults) due.insert(peer);
+    std::set<std::string> faulty;
+    for (const auto& [peer, fault] : faults) {
+      due.erase(peer);
+      faulty.insert(peer);
+    }
 
+    RM_ASSIGN(size_t received, visit(due));
+    // A sure answer waits for a silent peer, which must not come between every two groups of another's batches.
+    if (options_.follow || received == 0 || Clock::now() >= next_retry_) {
+      RM_ASSIGN(const size_t more, visit(faulty));
+      received += more;
+    }
+    // If no peer was the cause, there may be one that the gateway does not know of.
+    if (was_refused && received == 0 && faults.empty()) RM_TRY(await_news(0s));
+    return received;
+  }
+
+  Result<size_t> visit(const std::set<std::string>& peers) {
     size_t received = 0;
-    for (const std::string& peer : due) {
+    for (const std::string& peer : peers) {
       const Result<size_t> count = receive_from(peer, fs::path(options_.folder) / bank::file_name_for(peer), 0s);
       RM_TRY(flush_output());
       received += count.value_or(0);
       if (count.value_or(0) > 0) busy_.insert(peer);
       if (count) {
         faults.erase(peer);
-      } else if (std::exchange(faults[peer], count.error().message) != count.error().message) {
+        continue;
+      }
+      next_retry_ = Clock::now() + kLongestPoll;
+      if (std::exchange(faults[peer], count.error().message) != count.error().message) {
         fmt::print(stderr, "relaymesh: {}: {}\n", peer, count.error().message);
       }
     }
-    // If no peer was the cause, there may be one that the gateway does not know of.
-    if (was_refused && received == 0 && faults.empty()) RM_TRY(await_news(0s));
     return received;
   }
 
@@ -147,6 +164,8 @@ class Receiver {
   std::map<std::string, bank::Collector> collectors_;
   std::set<std::string> busy_;
   Clock::time_point next_round_;
+  /// Of the peers with faults, while others have batches.
+  Clock::time_point next_retry_;
   ProgressLine progress_;
 };
 

@@ -10,6 +10,8 @@ namespace relaymesh::gateway {
 
 /// What the bank's hot folders last said of themselves. They run elsewhere, and this is where monitoring looks.
 struct FolderReport {
+  /// Folders that run report several times within this.
+  static constexpr Duration kLife = 10s;
   /// With their help texts, as metrics.
   static constexpr std::array<std::pair<std::string_view, std::string_view>, 4> kCounts{{
       {"waiting_files", "Files that the hot folders cannot take or send."},

@@ -61,7 +61,14 @@ std::vector<std::string> hold_ups(const Call& call, const Search& search, const 
   add("from", inbound_cause(gateway, gateway.inbound(search.peer)));
 
   const std::optional<FolderReport>& folders = call.api().folders;
-  if (!folders || !folders->peers.contains(peer)) return warnings;
+  if (!folders) return warnings;
+  if (const Duration age = gateway.runtime().now() - folders->time; age > FolderReport::kLife) {
+    warnings.push_back(
+        fmt::format("the hot folders last reported {:.0f} s ago, and may have stopped: look in outbox/{} "
+                    "and sending/{} for a later file",
+                    to_seconds(age), peer, peer));
+  }
+  if (!folders->peers.contains(peer)) return warnings;
   const std::string prefix = fmt::format("{}/{} waits: ", peer, search.id);
   for (const std::string& problem : folders->problems) {
     if (problem.starts_with(prefix)) warnings.push_back("in the hot folders, " + problem);

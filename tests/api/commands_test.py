@@ -2,14 +2,18 @@
 
 import json
 import random
+import re
 import shutil
 import subprocess
 import tempfile
+import threading
+import time
 import unittest
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from pathlib import Path
 
 from banks import TwoBanks, contents_of
-from fixture import PROGRAM, eventually
+from fixture import PROGRAM, Api, eventually
 
 
 class CommandsTest(TwoBanks):
@@ -43,6 +47,44 @@ class CommandsTest(TwoBanks):
             done = subprocess.run([PROGRAM, "send", "bank-b", self.write("x", b"1"), "--json"], env=self.a.environment,
                                   stdout=full, stderr=subprocess.PIPE, text=True)
         self.assertEqual((done.returncode, "cannot write" in done.stderr), (1, True))
+
+    def test_a_peer_that_is_down_is_not_waited_for_between_the_batches_of_another(self) -> None:
+        """Each question about it would take five seconds."""
+        count, gateway = 1100, Api(self.b.api, self.b.token)
+        self.a.command("send", "bank-b", *(self.write(str(number), b"1") for number in range(count)))
+        incoming = self.files / "incoming"
+        saved_at_questions = set()
+
+        class WithSilentPeer(BaseHTTPRequestHandler):
+            def do_GET(self) -> None:
+                body = self.rfile.read(int(self.headers.get("Content-Length", 0)))
+                if self.path.startswith("/v1/inbox/silent"):
+                    saved_at_questions.add(len(list(incoming.glob("bank-a/0*"))))
+                    return self.answer(503, {}, b'{"error": "catching_up", "message": "it is silent"}')
+                answer = gateway.request(self.command, re.sub(r"silent%3A\d+%2C", "", self.path), body or None)
+                if self.path == "/v1/peers":
+                    answer.body = answer.body.replace(b'"peers":[', b'"peers":[{"name":"silent","inbound":true},')
+                self.answer(answer.status, dict(answer.headers), answer.body)
+
+            def answer(self, status: int, headers: dict[str, str], body: bytes) -> None:
+                fields = {**headers, "Content-Length": str(len(body)), "Connection": "close"}
+                head = "".join(f"{name}: {value}\r\n" for name, value in fields.items())
+                self.wfile.write(f"HTTP/1.0 {status} OK\r\n{head}\r\n".encode() + body)
+
+            do_POST = do_GET
+
+        class Server(ThreadingHTTPServer):
+            request_queue_size = 256
+
+        server = self.enterContext(Server(("127.0.0.1", 0), WithSilentPeer))
+        threading.Thread(target=server.serve_forever).start()
+        self.addCleanup(server.shutdown)
+        began = time.monotonic()
+        errors = self.b.command("receive", "--all", incoming, "--gateway", f"http://127.0.0.1:{server.server_port}",
+                                status=1)
+        self.assertIn("there may be more from silent", errors)
+        self.assertIn(count, saved_at_questions)
+        self.assertLessEqual(len(saved_at_questions - {count}), 1 + (time.monotonic() - began) // 30)
 
     def test_following_one_peer_or_all_outlives_a_restart_of_the_gateway(self) -> None:
         self.spawn(self.b, "receive", "--all", self.files / "all", "--follow")

@@ -56,6 +56,12 @@ class SendingTest(TwoBanks):
         self.a.start()
         self.await_session("forked")
 
+    def test_a_flag_that_is_set_to_false_decides_no_fork(self) -> None:
+        self.fork_with({"pay": b"1"})
+        for flag in ("--drop-all=false", "--resend-all=false"):
+            self.assertIn("--drop-all", self.a.command("fork", "resolve", "bank-b", flag, status=1))
+        self.assertTrue(self.a.curl("GET", "/v1/forks/bank-b").json["forked"])
+
     def test_a_repeated_file_lets_no_later_one_pass_an_earlier_one(self) -> None:
         self.a.restart_with(max_batch_bytes=1000)
         self.await_session()

@@ -55,8 +55,10 @@ class TraceTest(TwoBanks):
         outbox = self.files / "bank-a" / "outbox" / "bank-b"
         outbox.mkdir(parents=True)
         (outbox / "EOD.csv").write_bytes(b"with no marker")
-        self.serve_folders(self.a)
+        folders = self.serve_folders(self.a)
         await_warning(self.a, "bank-b/EOD.csv waits: ")
+        folders.kill()
+        await_warning(self.a, "hot folders last reported .* may have stopped")
 
     def test_nor_a_broken_cut_that_keeps_the_next_from_being_accepted(self) -> None:
         self.send("EOD.csv", b"yesterday")
