@@ -48,6 +48,9 @@ class Upload {
     return put;
   }
 
+  /// No gateway accepts it before that.
+  [[nodiscard]] bool gave_all() const { return read_bytes_ == submission_.content.stamp.bytes; }
+
   std::optional<Error> fault;
 
  private:
@@ -149,6 +152,14 @@ std::string batch_target(const Submission& submission, Duration wait) {
                      to_seconds(wait));
 }
 
+/// A gateway's own 503 has had no effect, but a proxy's may have.
+bool may_hide_effect(const Result<io::HttpResponse>& response) {
+  if (!response) return true;
+  if (response->status != 503) return response->status / 100 == 5;
+  json::error_code not_json;
+  return text_at(json::parse(response->body_text(), not_json), "/error").empty();
+}
+
 /// A success must be a whole receipt, or word of a pending batch, for exactly this file.
 Result<Answer> check_against(const Submission& submission, Result<Answer> answer) {
   if (!answer || !answer->succeeded()) return answer;
@@ -187,7 +198,7 @@ Result<Client> Client::create(io::HttpClientOptions options) {
 }
 
 std::vector<Result<io::HttpResponse>> Client::call_all(size_t count, Duration wait, const MakeCall& make,
-                                                       size_t most_at_once) {
+                                                       size_t most_at_once, const SeeTry& see) {
   std::vector<Result<io::HttpResponse>> responses(count);
   std::vector<size_t> places(count);
   std::iota(places.begin(), places.end(), 0);
@@ -199,6 +210,7 @@ std::vector<Result<io::HttpResponse>> Client::call_all(size_t count, Duration wa
     }
     auto answers = members_[current_].call_all(std::move(calls), most_at_once);
     for (size_t i = 0; i < places.size(); ++i) {
+      if (see) see(places[i], answers[i]);
       // A dead member must not hide that another has said to wait.
       if (tried == 0 || answers[i] || !responses[places[i]]) responses[places[i]] = std::move(answers[i]);
     }
@@ -255,12 +267,17 @@ std::vector<Result<Answer>> Client::submit_together(std::span<const Submission> 
   std::vector<Result<Answer>> answers;
   static std::atomic<size_t> busy_clients;
   const size_t at_once = std::clamp(kSharedSubmissions / ++busy_clients, kConnections, kMostSubmissions);
-  const auto responses = call_all(submissions.size(), 0s, make, at_once);
+  std::vector<bool> is_unsure(submissions.size());
+  const auto see = [&](size_t place, const Result<io::HttpResponse>& response) {
+    if (uploads[place]->gave_all() && may_hide_effect(response)) is_unsure[place] = true;
+  };
+  const auto responses = call_all(submissions.size(), 0s, make, at_once, see);
   --busy_clients;
   for (const auto& response : responses) {
     const std::optional<Error>& fault = uploads[answers.size()]->fault;
     answers.push_back(fault ? tl::unexpected(*fault)
                             : check_against(submissions[answers.size()], answer_from(response)));
+    if (answers.back()) answers.back()->follows_unsure_try = is_unsure[answers.size() - 1];
   }
   return answers;
 }

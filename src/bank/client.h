@@ -13,6 +13,8 @@ namespace relaymesh::bank {
 struct Answer {
   int status = 0;
   boost::json::value body;  ///< Null unless it is JSON.
+  /// Of a submission: a member had all of it and did not say what came of it. No other's refusal rules out its effect.
+  bool follows_unsure_try = false;
 
   [[nodiscard]] bool succeeded() const { return status / 100 == 2; }
   /// The `error` code of a refusal.
@@ -97,12 +99,13 @@ class Client {
  private:
   static constexpr size_t kConnections = 64;
   using MakeCall = std::function<io::HttpCall(size_t place)>;
+  using SeeTry = std::function<void(size_t place, const Result<io::HttpResponse>&)>;
 
   Client(io::HttpClientOptions options, std::vector<io::BlockingHttpClient> members)
       : options_(std::move(options)), members_(std::move(members)) {}
   /// A call is made afresh for each member that is tried. The gateway may take `wait` to answer it.
   std::vector<Result<io::HttpResponse>> call_all(size_t count, Duration wait, const MakeCall& make,
-                                                 size_t most_at_once = kConnections);
+                                                 size_t most_at_once = kConnections, const SeeTry& see = nullptr);
   /// The same for small questions, which cost only processor time. If there are many, a second thread asks half.
   std::vector<Result<io::HttpResponse>> ask_all(size_t count, Duration wait, const MakeCall& make);
   std::vector<Result<Answer>> submit_together(std::span<const Submission> submissions);

@@ -252,7 +252,8 @@ Status Dispatcher::submit(const Group& group) {
   const std::vector<Result<Answer>> answers = client_.submit(submissions);
   for (size_t i = 0; i < answers.size(); ++i) {
     // A failed disk may have taken the batch, and so may a gateway whose proxy gave up on it.
-    const bool is_refused = answers[i] && answers[i]->status / 100 == 4 && !answers[i]->code().empty();
+    const bool is_refused =
+        answers[i] && answers[i]->status / 100 == 4 && !answers[i]->code().empty() && !answers[i]->follows_unsure_try;
     const bool is_accepted = answers[i] && answers[i]->succeeded();
     unsent[i]->state = is_accepted ? State::kAccepted : is_refused ? State::kUnsent : State::kPerhapsSent;
   }

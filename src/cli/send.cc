@@ -90,7 +90,6 @@ class Sender {
     RM_ASSIGN(std::span<bank::Submission> group, next_group(rest));
     const std::string& id = group.front().id;
     for (size_t i = 0; i < group.size(); ++i) group[i].after = i == 0 ? predecessor_ : group[i - 1].id;
-    bool is_in_doubt = false;
     for (const auto deadline = next_deadline();; std::this_thread::sleep_for(500ms)) {
       const std::vector<Result<bank::Answer>> answers = client_.submit(group);
       const auto refused =
@@ -98,17 +97,16 @@ class Sender {
       const size_t accepted = refused - answers.begin();
       for (size_t i = 0; i < accepted; ++i) follow(group[i].id, *answers[i]);
       for (size_t i = accepted; i < answers.size(); ++i) {
-        if (!answers[i] || answers[i]->status / 100 != 4) perhaps_sent_.insert(group[i].id);
+        if (!answers[i] || answers[i]->follows_unsure_try) in_doubt_.insert(group[i].id);
+        if (in_doubt_.contains(group[i].id) || answers[i]->status / 100 != 4) perhaps_sent_.insert(group[i].id);
       }
       if (accepted > 0) return accepted;
       RM_ASSIGN(const bank::Answer answer, Result<bank::Answer>(*refused));
       const std::string why = answer.refusal().value().message;
-      // A proxy may answer for a gateway that has taken the batch, and a 503 may follow another member's silence.
-      const bool is_unsure = answer.status / 100 == 5;
-      is_in_doubt = is_in_doubt || (is_unsure && (answer.status != 503 || answer.code().empty()));
+      // A proxy may answer for a gateway that has taken the batch.
+      const bool is_unsure = answer.status / 100 == 5 || in_doubt_.contains(id);
       if (!will_pass(answer) || Clock::now() >= deadline) {
-        return fail("{} {}: {}", id,
-                    is_in_doubt || is_unsure ? "may have been accepted, so run this again" : "was refused", why);
+        return fail("{} {}: {}", id, is_unsure ? "may have been accepted, so run this again" : "was refused", why);
       }
       progress_.show(fmt::format("{}: trying again: {}", id, why));
       group = group.first(1);
@@ -235,6 +233,8 @@ class Sender {
   uint64_t predecessor_seq_ = 0;
   bool group_is_new_ = false;
   std::set<std::string> perhaps_sent_;
+  /// Those of them that no later refusal can clear.
+  std::set<std::string> in_doubt_;
 };
 
 /// The bytes that a fork lacks count only under the batch's own file name, as the hot folders give a daily file.

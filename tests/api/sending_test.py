@@ -257,12 +257,22 @@ class Proxy(DyingGateway):
         self.wfile.write(b"HTTP/1.0 502 Bad Gateway\r\nContent-Length: 0\r\n\r\n")
 
 
+class RefusingGateway(DyingGateway):
+    status, code = 422, b"infeasible"
+
+    def do_PUT(self) -> None:
+        super().do_PUT()
+        refusal = b'{"error": "%s", "message": "refused"}' % self.code
+        self.wfile.write(b"HTTP/1.0 %d No\r\nContent-Length: %d\r\n\r\n%s" % (self.status, len(refusal), refusal))
+
+
 class LostAnswersTest(unittest.TestCase):
-    def send(self, gateway: type[DyingGateway], names: str) -> str:
+    def send(self, gateway: type[DyingGateway], names: str, then: str = "") -> str:
+        """`then` is the rest of the list of members."""
         files = [Path(self.enterContext(tempfile.TemporaryDirectory())) / name for name in names]
         for file in files:
             file.write_bytes(b"1")
-        access = {"RELAYMESH_GATEWAY": serve(self, gateway), "RELAYMESH_TOKEN": "x" * 32}
+        access = {"RELAYMESH_GATEWAY": serve(self, gateway) + then, "RELAYMESH_TOKEN": "x" * 32}
         done = subprocess.run([PROGRAM, "send", "bank-b", *files], env={**os.environ, **access}, capture_output=True,
                               text=True, timeout=PATIENCE_S)
         self.assertEqual(done.returncode, 1)
@@ -273,6 +283,18 @@ class LostAnswersTest(unittest.TestCase):
 
     def test_nor_is_one_that_a_proxy_answered_for_called_refused(self) -> None:
         self.assertIn("a may have been accepted", self.send(Proxy, "a"))
+
+    def test_nor_is_one_that_a_member_refused_after_another_had_it_and_was_silent(self) -> None:
+        self.assertIn("a may have been accepted", self.send(DyingGateway, "a", f",{serve(self, RefusingGateway)}"))
+
+    def test_but_a_member_that_is_down_or_has_no_owner_puts_no_refusal_in_doubt(self) -> None:
+        class Ownerless(RefusingGateway):
+            status, code = 503, b"no_owner"
+
+        down = self.enterContext(socket.socket())
+        down.bind(("127.0.0.1", 0))
+        others = f",http://127.0.0.1:{down.getsockname()[1]},{serve(self, RefusingGateway)}"
+        self.assertIn("a was refused", self.send(Ownerless, "a", others))
 
 
 if __name__ == "__main__":
