@@ -11,4 +11,6 @@
 - **Cost:** a field and a header in the API, and a small read for each group of files. A bank that gets new keys in a map from scratch is refused by peers that never sent
   to it too, until the map lists a key that it had, as it was by those that did. So it is by an empty disk whose `map_file` has only its old key.
 - **Limit:** the folders cannot know a firm that left before they were upgraded, nor tell a newcomer in a map of format 1, which keeps the old firm's keys. The book covers both, unless its disk is lost as well.
+- **Wrong guess:** the folders first replaced their keys with the newcomer's. An independent tester (a model) then undid a thief's map, and files for the real peer waited for good.
+  The oldest 16 keys now stay, so the first firm can always be sent to: `SendingFaults.AFileStillGoesToTheFirstFirmOnceAWrongMapIsUndone`.
 - **Rejected:** to hold every file that gets `404 unknown_peer` would miss folders that were stopped meanwhile, and would fail files whose session returns.

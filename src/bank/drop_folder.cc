@@ -97,8 +97,7 @@ bool may_be_cut_short(const FileStamp& file) { return file.bytes % 512 == 0; }
 bool is_marked(const fs::path& path, const FileStamp& file, const FileStamp& marker, const Arrivals& arrivals) {
   bool was_written_later = arrivals.file > arrivals.marker && arrivals.naming == 0;
   if (arrivals.file == 0 && arrivals.marker == 0 && may_be_cut_short(file) && has_kept_date(marker_of(path), marker)) {
-    const int64_t marker_born_ns = born_ns(marker_of(path));
-    was_written_later = marker_born_ns < file.changed_ns && marker_born_ns <= born_ns(path);
+    was_written_later = marker.changed_ns < born_ns(path);
   } else if (was_written_later && !may_be_cut_short(file) && has_kept_date(marker_of(path), marker)) {
     // An archive brings the two in any order, and their dates tell which was made first. Some date both 1970. What
     // rsync dates so is renamed in, and this file was not.

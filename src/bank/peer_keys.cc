@@ -1,7 +1,5 @@
 #include "bank/peer_keys.h"
 
-#include <fmt/format.h>
-
 #include "bank/sending_folder.h"
 #include "base/files.h"
 
@@ -11,6 +9,8 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr size_t kMostKeysBytes = 8192;
+/// The oldest stay, since the operator may undo the maps that a thief signed. Each has 64 digits, and commas between.
+constexpr size_t kLastingKeysBytes = 16 * 65 - 1;
 
 fs::path path_of(const fs::path& root, const std::string& peer) { return root / kPrivateFolder / "to" / peer / "keys"; }
 
@@ -40,13 +40,16 @@ Result<std::string> load_peer_keys(const fs::path& root, const std::string& peer
 }
 
 Status follow_peer_keys(const fs::path& root, const std::string& peer, const std::vector<std::string>& listed) {
-  const std::string keys = fmt::to_string(fmt::join(listed, ","));
   RM_ASSIGN(const std::string saved, load_peer_keys(root, peer));
-  if (listed.empty() || keys == saved) return {};
   const auto is_saved = [&](const std::string& key) { return saved.find(key) != std::string::npos; };
+  if (std::ranges::all_of(listed, is_saved)) return {};
   if (!saved.empty() && std::ranges::none_of(listed, is_saved)) {
     RM_ASSIGN(const bool waits, has_waiting_file(root, peer));
     if (waits) return {};
+  }
+  std::string keys = saved.substr(0, kLastingKeysBytes);
+  for (const std::string& key : listed) {
+    if (keys.find(key) == std::string::npos) keys += (keys.empty() ? "" : ",") + key;
   }
   return replace_file(path_of(root, peer), as_bytes(keys + "\n"));
 }

@@ -264,6 +264,28 @@ TEST_F(CopyIsCutShort, NorIfBothCameUnseen) {
   EXPECT_THAT(taken(restarted), ElementsAre("whole"));
 }
 
+TEST_F(CopyIsCutShort, ButOneThatCameLastDoesThoughTheFilesModeThenChanged) {
+  // Some of them are born in the same tick as their markers.
+  constexpr size_t kFiles = 20;
+  for (size_t i = 0; i < kFiles; ++i) {
+    copy(std::to_string(i), 4096);
+    copy(std::to_string(i) + ".ready", 0);
+  }
+  let_the_clock_tick();
+  for (size_t i = 0; i < kFiles; ++i) fs::permissions(outbox_ / std::to_string(i), fs::perms::owner_all);
+  const auto later_watch = RenameWatch::start().value();
+  DropFolder restarted(*later_watch, outbox_, {});
+  EXPECT_EQ(taken(restarted).size(), kFiles);
+}
+
+/// As `tar` does after a write error.
+TEST_F(CopyIsCutShort, AndGoesOnToBringTheMarker) {
+  copy("half", 4096);
+  copy("half.ready", 0);
+  const std::vector<std::string> names = taken(by_default_);
+  known_bug("half a file was taken", [&] { EXPECT_THAT(names, IsEmpty()) << "half a file was taken"; });
+}
+
 /// As by `sftp -B 1000`.
 TEST_F(CopyIsCutShort, NorIfItEndsWithinABlock) {
   copy("half.ready", 0);

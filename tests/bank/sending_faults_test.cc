@@ -4,6 +4,7 @@
 #include <unistd.h>
 
 #include "bank/dispatcher_fixture.h"
+#include "bank/peer_keys.h"
 #include "support/known_bug.h"
 
 namespace relaymesh::bank {
@@ -333,6 +334,20 @@ TEST_F(SendingFaults, ButOneIsWhoseTriesThePreviousReleaseDidNotRecord) {
   ASSERT_TRUE(step());
   EXPECT_EQ(gateway_.outbox, (Batches{{"a", "a"}}));
   EXPECT_THAT(in("reasons").at("b.txt"), HasSubstr("dropped it"));
+}
+
+TEST_F(SendingFaults, AFileStillGoesToTheFirstFirmOnceAWrongMapIsUndone) {
+  const std::string own(64, 'a');
+  const std::string thiefs(64, 'b');
+  for (const std::string& key : {own, thiefs}) ASSERT_TRUE(follow_peer_keys(root_.path(), "peer", {key}));
+  drop("a", "a");
+  ASSERT_TRUE(follow_peer_keys(root_.path(), "peer", {own}));
+  std::string stated;
+  gateway_.tamper = [&](const io::HttpRequest& request, io::HttpResponse&) {
+    if (request.method == "PUT") stated = request.headers.find("Peer-Keys").value_or("");
+  };
+  ASSERT_TRUE(step());
+  EXPECT_THAT(stated, HasSubstr(own));
 }
 
 /// Version 0.2.0 kept no position, and this bank has moved its receipts away.
