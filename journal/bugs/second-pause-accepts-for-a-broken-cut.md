@@ -16,3 +16,5 @@
 - **Test.** `HardTimes.NorWhileTheSenderKeepsBeingPaused` and `StarvedSender.*`. In 1,296 runs on virtual time, with pauses of 0.45 to 20 s, turns of 1 to 400 ms, and
   relays that were killed, paused or dropping, no batch was accepted for a broken cut or refused for a mended one. A repair was found within 6 turns.
 - **Cost.** While such a gateway refuses, each answer takes up to 12 turns: 8 s at one turn in 0.7 s. A session that was not refusing waits no longer than before.
+- **Still open.** If the pauses began before the refusal, no spell is ever proved, and batches are accepted after 6 s. `HardTimes.NorIfThePausesBeganBeforeTheCutBroke` is expected to fail.
+  Counting turns toward a first proof was not built: where a gateway and its relays starve together, its own pauses are all that keeps it from refusing wrongly.

@@ -149,6 +149,39 @@ TEST(HardTimes, NorWhileTheSenderKeepsBeingPaused) {
   EXPECT_EQ(sender.state(id["b"]), protocol::SessionState::kInfeasible);
 }
 
+TEST(HardTimes, NorIfThePausesBeganBeforeTheCutBroke) {
+  const DrawnNetwork id("a-r1 a-r2 a-r3 r1-b r2-b r3-b");
+  StreamMesh mesh(id.network(), id.session());
+  trickle(mesh, 1s);
+  for (const char* relay : {"r1", "r2"}) mesh.kill(id[relay]);
+  protocol::Endpoint& sender = *mesh.sender().endpoint;
+  for (int pauses = 0; pauses < 40; ++pauses) {
+    pause_sender(mesh);
+    mesh.mesh.time.run_for(100ms);
+    if (pauses >= 10 && !sender.is_in_doubt(id["b"])) break;
+  }
+  ASSERT_FALSE(sender.is_in_doubt(id["b"]));
+  known_bug("it is accepted",
+            [&] { EXPECT_EQ(sender.state(id["b"]), protocol::SessionState::kInfeasible) << "it is accepted"; });
+}
+
+TEST(HardTimes, NorAfterThePauseOfASenderWithABacklog) {
+  const DrawnNetwork id("a-r1 a-r2 a-r3 r1-r4 r2-r5 r3-r6 r4-b r5-b r6-b", 20);
+  for (const bool breaks : {true, false}) {
+    StreamMesh mesh(id.network(), id.session(), {}, 1, PacketFaults{});
+    mesh.offer(30'000'000);
+    mesh.mesh.time.run_for(500ms);
+    mesh.sender().node.pause();
+    mesh.mesh.time.run_for(1s);
+    if (breaks) {
+      for (const char* relay : {"r4", "r5"}) mesh.process(id[relay]).pause();
+    }
+    mesh.mesh.time.run_for(6s);
+    mesh.sender().node.resume();
+    EXPECT_EQ(next_batch_is_refused(mesh), breaks);
+  }
+}
+
 TEST(HardTimes, NorAfterAStartIfOneOfTheFailuresIsALastLink) {
   const DrawnNetwork id("a-r1 a-r2 a-r3 r1-r4 r2-r5 r3-r6 r4-b r5-b r6-b a-r7 r7-r8 r8-b");
   for (const uint32_t z : {1, 2}) {

@@ -31,6 +31,14 @@ class Starvation {
     for (const char* relay : {"r1", "r2"})
       paused ? mesh_.process(id_[relay]).pause() : mesh_.process(id_[relay]).resume();
   }
+  /// From `first` on, it runs for 0.2 s after each stall of 2.1 s.
+  void stall_regularly(const char* relay, Duration first) {
+    VirtualTime& time = mesh_.mesh.time;
+    for (Instant start = time.now() + first; start < time.now() + 20s; start += 2300ms) {
+      time.schedule(start, [this, relay] { mesh_.process(id_[relay]).pause(); });
+      time.schedule(start + 2100ms, [this, relay] { mesh_.process(id_[relay]).resume(); });
+    }
+  }
   void cut(const char* from, const char* to) { mesh_.mesh.cut(id_[from], id_[to]); }
 
   size_t refusals_in(Duration time) {
@@ -121,6 +129,13 @@ TEST(StarvedRelay, AFirstGapOfFourSecondsRefusesNoBatch) {
   Starvation mesh(kOneTier, 1);
   mesh.set_longest_gap(16s);
   known_bug("it is refused", [&] { EXPECT_EQ(mesh.refusals_in(4s), 0U) << "it is refused"; });
+}
+
+TEST(StarvedRelay, NorDoShorterOnesOfRelaysInSeries) {
+  Starvation mesh("a-r1 a-r2 a-r3 r1-r4 r2-r5 r3-r6 r4-b r5-b r6-b", 1);
+  Duration first{};
+  for (const char* relay : {"r4", "r5", "r1", "r2"}) mesh.stall_regularly(relay, std::exchange(first, first + 300ms));
+  known_bug("it is refused", [&] { EXPECT_EQ(mesh.refusals_in(20s), 0U) << "it is refused"; });
 }
 
 TEST(StarvedRelay, OnesThatThenStopAreRefusedInTime) {

@@ -57,9 +57,16 @@ TEST_P(StarvedSender, RefusesNoneIfTheCutIsSound) {
   EXPECT_TRUE(mesh.drain());
 }
 
+TEST_P(StarvedSender, GetsItsBacklogAcross) {
+  mesh.offer(5'000'000);
+  mesh.mesh.time.run_for(1ms);
+  for (int turns = 0; turns < 400 && mesh.delivered_bytes < mesh.offered_bytes; ++turns) take_turn();
+  EXPECT_EQ(mesh.delivered_bytes, mesh.offered_bytes);
+}
+
 INSTANTIATE_TEST_SUITE_P(, StarvedSender,
                          ::testing::Values(std::pair(700ms, 100ms), std::pair(700ms, 1ms), std::pair(3000ms, 20ms),
-                                           std::pair(8000ms, 400ms)));
+                                           std::pair(8000ms, 400ms), std::pair(4000ms, 1ms)));
 
 }  // namespace
 }  // namespace relaymesh::testing

@@ -18,8 +18,8 @@ class RouteCheck {
   void on_wait_for_tests() { ended_ = session_.context.now(); }
   /// Whether a new batch must wait for its answer.
   [[nodiscard]] bool is_awaited() const { return session_.check_due && session_.context.now() >= due_; }
-  /// Something is to be sent, and nothing is in flight. Unless the session has sent or ended a check lately, one
-  /// begins.
+  /// Something is to be sent, and nothing in flight would show a failure. Unless the session has sent or ended a
+  /// check lately, one begins.
   void before_sending();
   /// When that last happened.
   [[nodiscard]] Instant began() const { return began_; }

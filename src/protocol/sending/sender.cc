@@ -16,6 +16,9 @@ constexpr Duration kWordInterval = 320ms;
 /// Long enough to prove a failure of links that still acknowledge. A hold that is never proved must not keep batches
 /// out of the spool.
 constexpr Duration kLongestDoubt = 6s;
+/// A session with traffic looks at the time this often, and takes a much longer gap for a pause of its gateway.
+constexpr Duration kLookEvery = 500ms;
+constexpr Duration kLongPause = 2s;
 
 }  // namespace
 
@@ -25,6 +28,10 @@ Sender::Sender(Services& services, PlanningTurns& turns, const network::Session&
       turns_(turns),
       caller_(services, session.to, session_.routes, turns, *this),
       route_check_(session_, [this] { review_for_check(); }),
+      look_timer_(context_.runtime,
+                  [this] {
+                    if (transmitter_ && transmitter_->has_traffic()) check_if_idle();
+                  }),
       review_timer_(context_.runtime, [this] { review(learned_); }),
       word_timer_(context_.runtime, [this] { turns_.run_or_wait(word_timer_, haste(), [this] { seek_word(); }); }),
       survey_timer_(context_.runtime,
@@ -223,8 +230,13 @@ void Sender::review_for_check() {
 }
 
 void Sender::check_if_idle() {
+  const Instant now = context_.now();
+  const Instant looked = std::exchange(looked_, now);
+  look_timer_.set_within(kLookEvery);
   // Polls for a status show only one route.
-  if (!transmitter_->has_traffic()) route_check_.before_sending();
+  if (!transmitter_->has_traffic()) return route_check_.before_sending();
+  // Traffic from before a pause shows nothing. But a check at each turn would keep a starved gateway from sending.
+  if (now - looked > kLongPause && looked - std::exchange(resumed_, now) >= kLookEvery) route_check_.before_sending();
 }
 
 bool Sender::refusal_is_old(Instant offered) const {

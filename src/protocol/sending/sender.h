@@ -85,11 +85,14 @@ class Sender final : private Caller::Listener {
   uint64_t assessed_version_ = 0;
   Instant checked_;
   Instant surveyed_;
+  Instant looked_;
+  Instant resumed_;  ///< From the last pause that it had traffic in.
   /// The ends of the links that must be restored, to which there is no other way.
   std::set<NodeId> lost_relays_;
   bool is_carried_over_ = false;
   Stage stage_ = Stage::kPlans;  ///< Where the next review starts.
   Instant learned_;              ///< For the review that is due.
+  Timer look_timer_;
   Timer review_timer_;
   Timer word_timer_;
   Timer survey_timer_;
