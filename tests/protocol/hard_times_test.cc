@@ -214,6 +214,22 @@ TEST(HardTimes, NorWhileTheSenderOnlyAwaitsAStatus) {
   EXPECT_TRUE(next_batch_is_refused(mesh));
 }
 
+/// The receiver counts r4 as a second failure, and the sender, whose only way to it has been drained, does not.
+TEST(HardTimes, AWarningThatTestsDoNotBearOutHoldsBatchesOnlyOnce) {
+  const DrawnNetwork id("a-r1 a-r2 a-r3 r1-r4 r2-r5 r3-r6 r4-b r5-b r6-b");
+  StreamMesh mesh(id.network(), id.session());
+  mesh.publish([&](network::Map& map) { map.enrolments[index(id["r1"])].draining = true; });
+  trickle(mesh, 1s);
+  for (const char* relay : {"r4", "r5"}) mesh.kill(id[relay]);
+  mesh.mesh.time.run_for(3s);
+  for (int batch = 0; batch < 10; ++batch) {
+    mesh.offer(1000);
+    EXPECT_TRUE(mesh.drain(batch < 2 ? 6s : 1s)) << batch;
+    mesh.mesh.time.run_for(1500ms);
+  }
+  EXPECT_EQ(mesh.report().state, protocol::SessionState::kDegraded);
+}
+
 TEST(HardTimes, AStandbySessionUnderAttackStaysNearTheOptimum) {
   network::Session session = small_session(1);
   session.surplus = network::Surplus::kStandby;

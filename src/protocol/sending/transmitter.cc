@@ -209,9 +209,13 @@ bool Transmitter::is_cut_off() {
   if (!session_.services.options.replanning ||
       (now >= peer_cut_off_until_ && !session_.services.uplinks.cut_off(session_.book->session())))
     return false;
+  const uint64_t version = session_.services.outlook.version();
+  if (session_.book->falls_short() && outlasted_version_ == version) return false;
   if (now > warned_.last + kWarningsApart) warned_.first = now;
   warned_.last = now;
-  return now < warned_.first + kMostHoldOnWarning;
+  if (now < warned_.first + kMostHoldOnWarning) return true;
+  outlasted_version_ = version;
+  return false;
 }
 
 Instant Transmitter::ripe_at(size_t generation_bytes, size_t most_bytes) const {

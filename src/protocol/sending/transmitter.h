@@ -86,6 +86,8 @@ class Transmitter final : public SendChannel {
   std::vector<wire::Partial> partials_;
   Instant peer_cut_off_until_;
   Spell warned_;  ///< The latest in which there was something to send, and either end seemed cut off.
+  /// The outlook's, when a warning last ran out. Tests have judged those failures, so they hold no more batches.
+  std::optional<uint64_t> outlasted_version_;
 
   Instant started_afresh_;
   Instant landed_;
