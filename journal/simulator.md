@@ -170,3 +170,6 @@ Four checks were widened after they failed. Two are strict again, since later wo
 The strict `progress` can fail a sound run, as it did seed 2600044. That had 9.9 MB to pass through a spool of 400 kB after the calm, and all but two batches were collected at 60 s.
 The simulated reader slept for 21 s of those, and collects after only one read in three. A refused writer waits up to 1.5 s. In a run of nearly the same course, a collection reached
 the sender in 0.09 s at the median and 0.76 s at most. So the time was the banks', and the check is left as it is.
+
+The banks now hurry once the calm has lasted 20 s: the reader no longer sleeps, and collects after each read. At d3000af that seed fails at 60 s, and with this change alone it has every batch
+after 42 s and every receipt after 51 s. Later fixes have changed its course, so it now passes either way. A run that recovers within 20 s is the same as before.

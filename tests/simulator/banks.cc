@@ -86,7 +86,7 @@ void Banks::get() {
                    // A number means nothing on another chain. Where there may be one, it is told only to a process that
                    // has just found no fault in this one.
                    const bool same_chain = !history_.may_fork() || answer || answer.error().code == Code::kCatchingUp;
-                   if (same_chain && read_.chain && time_.random().below(3) == 0) collect(*gateway);
+                   if (same_chain && read_.chain && (time_.random().below(3) == 0 || hurries())) collect(*gateway);
                  });
   }
 }
@@ -127,7 +127,7 @@ void Banks::on_got(const Gateway& gateway, uint64_t seq, Instant asked, bool con
     read_.seq = seq;
     read_.chain = released->info.chain;
     // A reader that lags leaves batches that only the gateways hold.
-    next_get_.set_after(pause(time_.random().below(20) == 0 ? 3000ms : 20ms));
+    next_get_.set_after(pause(time_.random().below(20) == 0 && !hurries() ? 3000ms : 20ms));
   } else {
     history_.on_nothing_newer(seq, asked, confirmed);
   }

@@ -17,6 +17,8 @@ class Banks {
   [[nodiscard]] bool settled() const;
   /// Where there may have been a fork, the reader takes up the chain that its gateway now holds.
   void start_over();
+  /// From then on the reader never lags, and collects after each read.
+  void hurry_from(Instant time) { hurries_from_ = time; }
 
  private:
   /// How far the receiving bank has read, and the chain there.
@@ -34,6 +36,7 @@ class Banks {
   void on_got(const Gateway& gateway, uint64_t seq, Instant asked, bool confirmed,
               const custody::Outcome<std::optional<Released>>& answer);
   Duration pause(Duration most) { return 1ms + Duration(time_.random().below(most.count())); }
+  [[nodiscard]] bool hurries() const { return time_.now() >= hurries_from_; }
 
   testing::VirtualTime& time_;
   Fleet& fleet_;
@@ -42,6 +45,7 @@ class Banks {
   std::map<const Batch*, Timer> retries_;
   Cursor read_;
   Cursor collected_;  ///< Where a collector that crashes starts again.
+  Instant hurries_from_ = Instant::max();
   Timer next_slip_{time_, [this] { be_careless(); }};
   Timer next_get_{time_, [this] { get(); }};
 };

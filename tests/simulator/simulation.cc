@@ -13,6 +13,8 @@ constexpr Duration kLongestStall = 2s;
 constexpr Duration kLongestWait = 30s;
 /// From the calm to full health.
 constexpr Duration kLongestRecovery = 60s;
+/// A backlog may need many turns of a small spool, and banks that dawdle at each would use that time up themselves.
+constexpr Duration kBanksHurryAfter = 20s;
 constexpr uint64_t kSmallRoomBytes = 400'000;
 /// A store keeps the first part free.
 constexpr uint64_t kSmallDiskBytes = (128 << 20) + 1'500'000;
@@ -194,6 +196,7 @@ class Simulation {
     if (rogue_) rogue_->calm();
     for (Banks& banks : banks_) {
       banks.start_over();
+      banks.hurry_from(mesh_.time.now() + kBanksHurryAfter);
       banks.submit(false);
     }
     const Instant calm = log_.now();
