@@ -6,8 +6,9 @@
   routes carried full copies, at 1.33 times the price. Every generation was logged to see this.
 - **Fix:** A session keeps to its own stripes through a new silence at a relay that has been late, if their other routes decode and leaving would cost more. The link is closed and tested
   as before, so refusals and names are unchanged.
-- **Test:** `LateRelay.*`. The bystander test is unchanged. Under the sanitizers, with the old and the new build side by side on one core, 18 runs of its workload each gave
-  bills of up to 1.063 before and 1.026 after.
+- **Test:** `LateRelay.*`. The bystander test is unchanged. Under the sanitizers, with the old and the new build side by side on one core, each ran its workload 36 times.
+  Before, three bills were over 1.05, and the worst was 1.063. After, the worst was 1.026, but for the run below, at 1.042.
 - **Cost:** If a relay that was late in the last 20 s then stops, such a session restores its surplus only when a neighbour reports the link, after about 1 s, or else after 3 s. A second failure in that time costs a resend.
 - **Wrong guess:** That a congested gateway's stripes were the cause. This map has nothing to recode.
 - **What is left:** The first silence of a relay that was prompt still moves the session, and a starved mesh still causes a few needless resends.
+  One run of each build had wrong `422`s, when relays stalled for 2 to 3 s. That is [the open bug of starved relays](starved-relays-refuse-batches.md).
