@@ -4,13 +4,13 @@
 - **Showed:** a bank left, and a file waited in `sending/`. A map that was signed from scratch gave the id to another firm, which then got the file.
   `map sign --previous` refuses such a map.
 - **Cause:** only the store's book remembered the firm, and only once it had held a batch. A lost disk forgot it. The folders kept no identity of the peer.
-- **Fix:** an outbox's book remembers the firm though it is empty. For a lost disk, the folders keep the peer's keys from `GET /v1/peers`, and state them in each upload
+- **Fix:** an outbox's book remembers a firm that it has reached, though it is empty. For a lost disk, the folders keep the peer's keys from `GET /v1/peers`, and state them in each upload
   as `Peer-Keys`. The gateway takes the batch only if the map knows one of them, as current, former or revoked, so a rotation or a return needs nobody. It checks
   again as it accepts the batch, so no change of map fits in between. The folders take up unrelated keys only while no file waits.
 - **Test:** `NewcomerTest` in `tests/api/folders_test.py`: on the same disk, on an empty one, and for a bank that left, returned and rotated its key unseen.
 - **Cost:** a field and a header in the API, and a small read for each group of files. A bank that gets new keys in a map from scratch is refused by peers that never sent
-  to it too, until the map lists a key that it had, as it was by those that did. So it is by an empty disk whose `map_file` has only its old key.
+  to it too, until the map lists a key that it had, as it was by those that did.
 - **Limit:** the folders cannot know a firm that left before they were upgraded, nor tell a newcomer in a map of format 1, which keeps the old firm's keys. The book covers both, unless its disk is lost as well.
-- **Wrong guess:** the folders first replaced their keys with the newcomer's. An independent tester (a model) then undid a thief's map, and files for the real peer waited for good.
+- **Wrong guesses:** an empty outbox first kept the keys of any map. A new disk with an old `map_file` then refused its real peer, as an independent tester (a model) showed. And the folders first replaced their keys with the newcomer's. An independent tester (a model) then undid a thief's map, and files for the real peer waited for good.
   The oldest 16 keys now stay, so the first firm can always be sent to: `SendingFaults.AFileStillGoesToTheFirstFirmOnceAWrongMapIsUndone`.
 - **Rejected:** to hold every file that gets `404 unknown_peer` would miss folders that were stopped meanwhile, and would fail files whose session returns.

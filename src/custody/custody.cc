@@ -270,8 +270,9 @@ class GatewayCustody : public Custody {
     Book& own = book(side, peer);
     own.on_dropping(std::bind_front(&VaultKeeper::keep, vault_keeper(side, peer)));
     if (session != nullptr || own.last() > 0) (sends ? outbox_peers_ : inbox_peers_).push_back(peer);
-    // An inbox that never held a batch has nothing to keep from a newcomer. Batches may wait outside an outbox.
-    const Firm known = sends || own.last() > 0 ? own.firm() : Firm{};
+    // An empty book has nothing to keep from a newcomer, but files may wait for a peer that an outbox has reached. One
+    // that never has may have its keys from a stale map.
+    const Firm known = own.last() > 0 || (sends && own.epoch()) ? own.firm() : Firm{};
     const std::optional<Firm> firm = known.follow(context_.map->enrolment(peer));
     if (!firm) {
       context_.on_event({Event::Level::kError, "peer_is_another_firm", own.peer(), stranger_cause(own.peer())});

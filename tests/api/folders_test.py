@@ -136,6 +136,10 @@ class NewcomerTest(TwoBanks):
         self.b.start()
         return operator.map
 
+    def await_latest_keys(self) -> None:
+        new = Operator(self.lab, self.folder()).enrolments["bank-b"]["public_keys"]
+        eventually(lambda: self.a.curl("GET", "/v1/peers").json["peers"][0]["keys"] == [new], "the gateway had the map")
+
     def assert_none_is_sent(self) -> None:
         def outcome() -> bool:
             with suppress(FileNotFoundError):
@@ -172,8 +176,7 @@ class NewcomerTest(TwoBanks):
         self.at("sending", "000000000001-secret").write_bytes(b"for the old firm")
         self.await_session()
         self.give_id_to_another_firm()
-        new = Operator(self.lab, self.folder()).enrolments["bank-b"]["public_keys"]
-        eventually(lambda: self.a.curl("GET", "/v1/peers").json["peers"][0]["keys"] == [new], "the gateway had the map")
+        self.await_latest_keys()
         self.serve_folders(self.a)
         self.assert_none_is_sent()
 
@@ -191,6 +194,16 @@ class NewcomerTest(TwoBanks):
         self.drop("welcome")
         eventually(self.at("sent", "welcome").exists, "a new file was sent")
         self.assertEqual(self.b.read(1).body, b"welcome")
+
+    def test_an_empty_disk_is_not_bound_by_a_key_that_only_its_old_map_file_has(self) -> None:
+        self.a.kill()
+        shutil.rmtree(self.a.data_dir)
+        self.give_id_to_another_firm()
+        self.a.start()
+        self.await_latest_keys()
+        eventually(lambda: (outcome := self.a.put("pay", b"1").outcome) == "200" or outcome.startswith("409"),
+                   "the gateway had caught up")
+        self.send("pay", b"1")
 
     def test_but_it_goes_to_a_bank_that_has_left_returned_and_changed_its_key_unseen(self) -> None:
         self.leave_files_waiting()
