@@ -94,10 +94,19 @@ struct Arrivals {
 /// a multiple of 512 bytes, and nothing else shows it.
 bool may_be_cut_short(const FileStamp& file) { return file.bytes % 512 == 0; }
 
+/// For two that came unseen. A small file and the marker after it are often born in one tick, and a chmod of the file
+/// then looks like a write. Within a tick, inodes are mostly given out in order.
+bool seems_marked_first(const fs::path& path, const FileStamp& file, const FileStamp& marker) {
+  constexpr uint64_t kSmallFileBytes = 64 * 1024;
+  const int64_t begun_ns = born_ns(path);
+  if (marker.changed_ns != begun_ns) return marker.changed_ns < begun_ns;
+  return file.bytes > kSmallFileBytes && (file.changed_ns > begun_ns || marker.inode < file.inode);
+}
+
 bool is_marked(const fs::path& path, const FileStamp& file, const FileStamp& marker, const Arrivals& arrivals) {
   bool was_written_later = arrivals.file > arrivals.marker && arrivals.naming == 0;
   if (arrivals.file == 0 && arrivals.marker == 0 && may_be_cut_short(file) && has_kept_date(marker_of(path), marker)) {
-    was_written_later = marker.changed_ns < born_ns(path);
+    was_written_later = seems_marked_first(path, file, marker);
   } else if (was_written_later && !may_be_cut_short(file) && has_kept_date(marker_of(path), marker)) {
     // An archive brings the two in any order, and their dates tell which was made first. Some date both 1970. What
     // rsync dates so is renamed in, and this file was not.

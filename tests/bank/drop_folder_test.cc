@@ -264,6 +264,18 @@ TEST_F(CopyIsCutShort, NorIfBothCameUnseen) {
   EXPECT_THAT(taken(restarted), ElementsAre("whole"));
 }
 
+TEST_F(CopyIsCutShort, NorIfTheFileWasBegunInItsMarkersTick) {
+  for (const std::string name : {"a", "b", "c", "d"}) {
+    copy(name + ".ready", 0);
+    drop(name, "");
+    let_the_clock_tick();
+    copy(name, 261'120);
+  }
+  const auto later_watch = RenameWatch::start().value();
+  DropFolder restarted(*later_watch, outbox_, {});
+  EXPECT_THAT(taken(restarted), IsEmpty());
+}
+
 TEST_F(CopyIsCutShort, ButOneThatCameLastDoesThoughTheFilesModeThenChanged) {
   // Some of them are born in the same tick as their markers.
   constexpr size_t kFiles = 20;
