@@ -5,5 +5,6 @@
 - **Cause:** The history was by relay alone, and a link's failure outlives the map.
 - **Fix:** The history keeps the carrier of the accusation's own map, and starts again with another. A gateway signs no failure that began before the carrier changed.
 - **Test:** `IncidentsTest.SoDoesTheDashboardsHistory` and `AFailureThatBeganBeforeIsNotSignedAgainstTheNextCarrier`.
-- **Cost:** A coordinator that restarts names no carrier in the history for accusations of earlier maps. A failure that goes on unbroken under the new carrier is shown live, but not signed.
+- **Cost:** A coordinator reads an earlier map for the accusations that name it. A failure that goes on unbroken under the new carrier is shown live, but not signed.
 - **Tried and undone:** Forgetting the links' records at such a map. They also hold the neighbours' reports, which come only with a change, so a broken cut could have looked sound.
+- **A first form forgot the carrier at a restart,** since it knew only the newest map. Another independent tester (a model) found that.

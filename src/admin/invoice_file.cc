@@ -81,9 +81,11 @@ bool is_called_a_total(const std::string& label) {
 }
 
 /// As "Grand total" can, but not "Total port rent".
-bool can_only_be_a_total(const Row& row) {
-  return words_besides(label_of(row), {"total", "subtotal", "sub", "sum", "due", "payable", "usd"}).empty();
+bool says_only_total(std::string_view label) {
+  return words_besides(std::string(label), {"total", "subtotal", "sub", "sum", "due", "payable", "usd"}).empty();
 }
+
+bool can_only_be_a_total(const Row& row) { return says_only_total(label_of(row)); }
 
 /// As "Total surcharge" does, but not "Total with surcharge".
 bool leaves_out_the_links(const std::string& label) {
@@ -200,9 +202,11 @@ class InvoiceReader {
         const std::string_view above = kept.back().row.text(column);
         return cell == above || (ends_in_total(cell) && cell.substr(0, cell.rfind(' ')) == above);
       };
-      if (kept.empty() || !is_as_above("from") || !is_as_above("to")) link = {};
-      const bool is_called_so = ends_in_total(label_of(read.row));
-      if (!is_called_so || !names_a_link(read.row) || link.rows == 0 || !is_sum(read, link)) kept.push_back(read);
+      const bool is_of_another_day = !kept.empty() && !read.row.text("day").empty() && !is_as_above("day");
+      if (kept.empty() || !is_as_above("from") || !is_as_above("to") || is_of_another_day) link = {};
+      const bool is_called_so = ends_in_total(label_of(read.row)) && says_only_total(read.row.text("description"));
+      const bool may_be_sum = is_called_so && names_a_link(read.row) && read.bytes && link.rows > 0;
+      if (!may_be_sum || !is_sum(read, link)) kept.push_back(read);
       link.add(read);
       if (is_called_so) link = {};
     }
@@ -247,26 +251,15 @@ class InvoiceReader {
     Sum so_far;
     Sum section;
     const bool has_dollars = invoice_.lines.begin()->second.dollars.has_value();
-    double sections_dollars = 0;
-    std::vector<const InvoiceRow*> closing;
     for (const InvoiceRow& read : rows_) {
       if (read.is_total) {
-        const Sum last_section = std::exchange(section, {});
-        std::vector<Sum> sums{last_section, so_far, whole};
+        std::vector<Sum> sums{std::exchange(section, {}), so_far, whole};
         if (!can_only_be_a_total(read.row)) sums.insert(sums.begin(), {links, extras});
-        if (leaves_out_the_links(wording_of(read.row))) continue;
-        // A credit below a subtotal is no part of it.
-        RM_TRY(check_total(read, sums,
-                           {whole.bytes, so_far.rows > 0 ? std::max(so_far.dollars, whole.dollars) : whole.dollars}));
-        if (!has_dollars && read.dollars && read.bytes && last_section.rows > 0 &&
-            matches(read, last_section, &Sum::bytes)) {
-          sections_dollars += *read.dollars - last_section.dollars;
-          note_excess(read, sections_dollars, 0);
-        }
-        if (!is_subtotal(read.row)) closing.push_back(&read);
+        // Where the ledger must price the rows, a credit below a total is no part of it.
+        const double most = has_dollars || so_far.rows == 0 ? whole.dollars : std::max(so_far.dollars, whole.dollars);
+        if (!leaves_out_the_links(wording_of(read.row))) RM_TRY(check_total(read, sums, {whole.bytes, most}));
         continue;
       }
-      if (read.dollars) closing.clear();
       so_far.add(read);
       section.add(read);
       if (is_traffic(read)) continue;
@@ -278,26 +271,48 @@ class InvoiceReader {
       if (read.dollars.value_or(0) == 0) continue;
       invoice_.extras.push_back({describe(read.row), *read.dollars});
     }
-    return has_dollars ? check_closing(closing, whole) : Status();
+    if (has_dollars) return check_what_is_due(whole);
+    add_up_sections();
+    return {};
   }
 
-  [[nodiscard]] bool is_subtotal(const Row& row) const {
-    return has_word(label_of(row), {"subtotal", "sub"}) || wording_of(row) != label_of(row);
-  }
-
-  /// One of the totals below the last row is what is due, so they cannot all leave out a credit.
-  Status check_closing(std::span<const InvoiceRow* const> totals, const Sum& whole) {
-    const auto is_above = [&](const InvoiceRow* total) {
-      return total->dollars > whole.dollars && !matches(*total, whole, &Sum::dollars);
-    };
-    if (totals.empty() || !std::ranges::all_of(totals, is_above)) return {};
-    const InvoiceRow& last = *totals.back();
-    if (!can_only_be_a_total(last.row)) {
-      return last.row.fault(
-          "'{:.60}' is above the sum of all rows; call it 'Total' if it is what is due, or else add that row",
-          label_of(last.row));
+  /// For rows with no dollars, where each section of traffic may have its own.
+  void add_up_sections() {
+    Sum traffic;
+    double extras = 0;
+    double dollars = 0;
+    for (const InvoiceRow& read : rows_) {
+      if (!read.is_total) {
+        is_traffic(read) ? traffic.add(read) : void(extras += read.dollars.value_or(0));
+        continue;
+      }
+      if (read.dollars && read.bytes > 0 && traffic.rows > 0 && matches(read, traffic, &Sum::bytes))
+        note_excess(read, dollars += *read.dollars - extras, 0);
+      traffic = {};
+      extras = 0;
     }
-    note_excess(last, last.dollars.value_or(0) - whole.dollars, 0);
+  }
+
+  /// Unless some total is that of all rows, one below the last of them is what is due, and may leave out no credit.
+  Status check_what_is_due(const Sum& whole) {
+    const InvoiceRow* due = nullptr;
+    for (const InvoiceRow& read : rows_) {
+      if (!read.dollars) continue;
+      if (!read.is_total && *read.dollars != 0) due = nullptr;
+      if (!read.is_total) continue;
+      if (matches(read, whole, &Sum::dollars)) return {};
+      const std::string wording = wording_of(read.row);
+      const bool is_subtotal =
+          has_word(wording, {"subtotal", "sub"}) || wording != label_of(read.row) || leaves_out_the_links(wording);
+      if (!is_subtotal && *read.dollars > whole.dollars) due = &read;
+    }
+    if (due == nullptr) return {};
+    if (!can_only_be_a_total(due->row)) {
+      return due->row.fault(
+          "'{:.60}' is above the sum of all rows; call it 'Total' if it is what is due, or else add that row",
+          label_of(due->row));
+    }
+    note_excess(*due, due->dollars.value_or(0) - whole.dollars, 0);
     return {};
   }
 

@@ -6,6 +6,7 @@
 #include "base/codec.h"
 #include "base/files.h"
 #include "io/log.h"
+#include "network/signed_map.h"
 
 namespace relaymesh::coordinator {
 namespace {
@@ -66,8 +67,11 @@ void IncidentLog::Seen::note(const crypto::Digest& digest) {
   digests.push_back(digest);
 }
 
-IncidentLog::IncidentLog(Runtime& runtime, Path folder, const network::Map& map)
-    : runtime_(runtime), folder_(std::move(folder)), day_(node::day_of(runtime.wall_time())) {
+IncidentLog::IncidentLog(Runtime& runtime, const node::MapSettings& settings, const network::Map& map)
+    : runtime_(runtime),
+      settings_(settings),
+      folder_(settings.data_dir / "incidents"),
+      day_(node::day_of(runtime.wall_time())) {
   for (const node::Day day : {day_ - std::chrono::days(1), day_}) {
     for (const Bytes& bytes : read_day(path_of(folder_, day)).value_or(std::vector<Bytes>())) {
       const Result<node::Incident> incident = node::open_incident(bytes, map);
@@ -137,13 +141,24 @@ void IncidentLog::merge(node::Day day, Buffer accusations, network::MapPtr map) 
       }));
 }
 
+std::string IncidentLog::carrier_of(const node::Accusation& accusation, const network::Map& map) {
+  const uint64_t version = accusation.map_version;
+  if (version != map.version && version != earlier_.version) {
+    earlier_ = read_file(node::archived_map_path(settings_, version), network::kMaxSignedMapBytes)
+                   .and_then(network::inspect_map)
+                   .value_or(network::Map());
+    earlier_.version = version;
+  }
+  const network::Network& then = (version == map.version ? map : earlier_).network;
+  return then.has(accusation.suspect.relay) ? then.node(accusation.suspect.relay).carrier : "";
+}
+
 void IncidentLog::remember(const node::Incident& incident, WallTime time, const network::Map& map) {
   History& history = histories_[incident.accusation.suspect.relay];
-  const bool is_of_this_map = incident.accusation.map_version == map.version;
-  const std::string carrier = is_of_this_map ? map.network.node(incident.accusation.suspect.relay).carrier : "";
-  const bool has_changed_hands = is_of_this_map && !history.carrier.empty() && history.carrier != carrier;
+  const std::string carrier = carrier_of(incident.accusation, map);
+  const bool has_changed_hands = !carrier.empty() && !history.carrier.empty() && history.carrier != carrier;
   if (time - history.last >= kRecent || has_changed_hands) history = {time};
-  if (is_of_this_map) history.carrier = carrier;
+  if (!carrier.empty()) history.carrier = carrier;
   history.first = std::min(history.first, time);
   history.last = std::max(history.last, time);
   history.banks.insert(incident.bank);

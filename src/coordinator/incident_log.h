@@ -8,6 +8,7 @@
 #include "base/runtime.h"
 #include "coordinator/status_board.h"
 #include "node/incident.h"
+#include "node/map_files.h"
 
 namespace relaymesh::coordinator {
 
@@ -25,12 +26,12 @@ class IncidentLog {
     WallTime last;
     std::set<NodeId> banks;
     std::set<protocol::LinkFault> faults;
-    /// That of the time. Empty if every accusation was read under a later map than its own.
+    /// That of the time. Empty if no map of that time was kept.
     std::string carrier;
   };
 
   /// Reads the last two days.
-  IncidentLog(Runtime& runtime, std::filesystem::path folder, const network::Map& map);
+  IncidentLog(Runtime& runtime, const node::MapSettings& settings, const network::Map& map);
 
   /// Takes those that are the bank's own and new, unless the relay has only just joined.
   void take(NodeId bank, const std::vector<Bytes>& accusations, const network::Map& map, const StatusBoard& board);
@@ -52,10 +53,14 @@ class IncidentLog {
     void note(const crypto::Digest& digest);
   };
 
+  std::string carrier_of(const node::Accusation& accusation, const network::Map& map);
   void remember(const node::Incident& incident, WallTime time, const network::Map& map);
 
   Runtime& runtime_;
+  const node::MapSettings& settings_;
   std::filesystem::path folder_;
+  /// The last earlier map that was asked for. It has no nodes if it was not kept.
+  network::Map earlier_;
   std::map<std::pair<NodeId, NodeId>, Seen> last_;  ///< By bank and relay.
   node::Day day_;
   std::map<NodeId, size_t> bytes_today_;

@@ -29,7 +29,7 @@ Service::Service(io::EventLoop& loop, Settings settings, node::SignedMap map)
       run_name_(to_hex(loop.random().array<16>())),
       ledger_(std::make_shared<LedgerStore>(settings_.data_dir / node::kLedgerFolder)),
       board_(loop.now()),
-      incidents_(loop, settings_.data_dir / "incidents", *map.map),
+      incidents_(loop, settings_, *map.map),
       waiters_(loop),
       adviser_(loop, settings_.planning, [this] { waiters_.wake(); }),
       keep_timer_(loop, [this] { keep_current_map(); }) {

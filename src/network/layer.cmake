@@ -1,2 +1,3 @@
 find_library(SHARED_CSV csv REQUIRED)
-target_link_libraries(relaymesh_network PRIVATE ${SHARED_CSV})
+find_library(SHARED_UNISTRING unistring REQUIRED)
+target_link_libraries(relaymesh_network PRIVATE ${SHARED_CSV} ${SHARED_UNISTRING})

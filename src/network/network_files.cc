@@ -6,7 +6,7 @@
 #include <set>
 #include <sstream>
 
-#include "base/letter_case.h"
+#include "network/letter_case.h"
 #include "network/price_sheet.h"
 #include "network/records.h"
 
@@ -85,7 +85,7 @@ Result<std::vector<Node>> read_nodes(const std::filesystem::path& path) {
     node.kind = static_cast<NodeKind>(kind);
     RM_ASSIGN(node.carrier, name_in(row, "carrier"));
     // Two spellings would count as two carriers, which fail apart.
-    const std::string& spelt = carriers.try_emplace(in_lower_case(node.carrier), node.carrier).first->second;
+    const std::string& spelt = carriers.try_emplace(case_folded(node.carrier), node.carrier).first->second;
     if (spelt != node.carrier)
       return row.fault("carrier is '{}', but '{}' further up; spell it one way", node.carrier, spelt);
     RM_ASSIGN(node.region, name_in(row, "region"));
@@ -236,10 +236,10 @@ Result<Candidates> load_candidates(const std::filesystem::path& path, const std:
 }
 
 bool matches_in_any_case(Node node, std::string_view item) {
-  node.carrier = in_lower_case(node.carrier);
-  node.region = in_lower_case(node.region);
-  for (std::string& tag : node.tags) tag = in_lower_case(tag);
-  return matches(node, in_lower_case(item));
+  node.carrier = case_folded(node.carrier);
+  node.region = case_folded(node.region);
+  for (std::string& tag : node.tags) tag = case_folded(tag);
+  return matches(node, case_folded(item));
 }
 
 bool is_absent(const std::filesystem::path& path) {

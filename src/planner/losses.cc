@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "base/letter_case.h"
+#include "network/letter_case.h"
 #include "network/network_files.h"
 #include "planner/parallel.h"
 #include "planner/thinnest_cut.h"
@@ -54,7 +54,7 @@ std::vector<Loss> each_loss(const Network& network, const AllocationOptions& opt
     const network::Node& node = network.nodes()[at];
     if (node.kind != network::NodeKind::kRelay) continue;
     const std::string& spelt = kind == LossKind::kCarrier ? node.carrier : node.region;
-    const std::string& group = first_spellings.try_emplace(in_lower_case(spelt), spelt).first->second;
+    const std::string& group = first_spellings.try_emplace(network::case_folded(spelt), spelt).first->second;
     const char* prefix = kind == LossKind::kCarrier ? "carrier:" : "region:";
     groups[group.empty() ? node.name : prefix + group].insert(static_cast<NodeId>(at));
   }

@@ -152,6 +152,13 @@ TEST_F(InvoiceTest, ALinksOwnSubtotalIsNoMoreTraffic) {
   EXPECT_NEAR(check("from,to,gb,dollars,description\n" + half + half).value().invoiced_dollars, 1, 1e-9);
 }
 
+TEST_F(InvoiceTest, ButAnotherChargeOrDayIs) {
+  const std::string rows = "day,from,to,gb,dollars,description\n2027-01-31,east,oak-1,100,1.00,\n";
+  for (const char* row : {"2027-01-31,east,oak-1,,1.00,Port fee total\n",
+                          "2027-01-31,east,oak-1,100,1.00,Surcharge total\n", "2027-01-30,east,oak-1,100,1.00,Total\n"})
+    EXPECT_NEAR(check(rows + row).value().invoiced_dollars, 2, 1e-9) << row;
+}
+
 TEST_F(InvoiceTest, ACreditBelowASubtotalIsNoPartOfIt) {
   const std::string rows = "from,to,gb,dollars\neast,oak-1,100,\nSubtotal,,,1.00\nCredit,,,-0.50\n";
   EXPECT_EQ(check(rows + "Total,,,0.50\n").value().disputed_lines, 0);
@@ -166,6 +173,25 @@ TEST_F(InvoiceTest, WhatIsDueLeavesOutNoCredit) {
   EXPECT_THAT(fault_of(check(head + link + credit + "Total to pay,,,1.00\n")), HasSubstr("above the sum of all rows"));
   for (const char* end : {"Subtotal,,,1.00\n", "east Total,,,1.00\n", "Total to pay,,,0.50\nTotal traffic,,,1.00\n"})
     EXPECT_EQ(check(fmt::format("{}{}{}{}", head, credit, link, end)).value().disputed_lines, 0) << end;
+}
+
+TEST_F(InvoiceTest, WhereverThatStands) {
+  const std::string head = "from,to,gb,dollars\n";
+  const std::string rows = "Credit,,,-0.50\neast,oak-1,100,1.00\n";
+  EXPECT_EQ(check(head + "Amount due,,,0.50\n" + rows + "Total traffic,,100,1.00\n").value().disputed_lines, 0);
+  for (const char* end : {"Total GB,,100,\n", "VAT,,,0.00\n", "Total refunds,,,-0.50\n"}) {
+    EXPECT_THAT(fault_of(check(fmt::format("{}{}Total to pay,,,1.00\n{}", head, rows, end))),
+                HasSubstr("above the sum"))
+        << end;
+  }
+  EXPECT_THAT(check(head + "east,oak-1,100,1.00\nAmount due,,,0.90\nCredit,,,-0.50\n").value().csv,
+              HasSubstr("false_total"));
+}
+
+TEST_F(InvoiceTest, AGrandTotalIsNoFurtherSection) {
+  const std::string rows = "from,to,gb,dollars\neast,oak-1,100,\nSubtotal,,100,1.00\n";
+  for (const char* end : {"Energy surcharge,,100,0.10\nTotal,,100,1.10\n", "Port fee,,0,0.10\nAmount due,,0,1.10\n"})
+    EXPECT_NEAR(check(rows + end).value().invoiced_dollars, 1.1, 1e-9) << end;
 }
 
 TEST_F(InvoiceTest, DollarsInSubtotalsAloneAreAddedUp) {

@@ -59,6 +59,9 @@ TEST_F(IncidentsTest, EvidenceStaysWithTheCarrierOfItsTime) {
 
 TEST_F(IncidentsTest, SoDoesTheDashboardsHistory) {
   EXPECT_THAT(text("/v1/nodes/oak-1"), HasSubstr(R"("history":{"relay":"oak-1","carrier":"oak")"));
+  service.reset();
+  start();
+  EXPECT_THAT(text("/v1/nodes/oak-1"), HasSubstr(R"("history":{"relay":"oak-1","carrier":"oak")"));
 }
 
 TEST_F(IncidentsTest, AFailureThatBeganBeforeIsNotSignedAgainstTheNextCarrier) {

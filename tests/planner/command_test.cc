@@ -5,6 +5,7 @@
 
 #include "base/files.h"
 #include "cli/run.h"
+#include "network/letter_case.h"
 #include "support/known_bug.h"
 #include "support/scratch_folder.h"
 
@@ -137,6 +138,7 @@ TEST_F(PlanCommand, AlsoBeyondAToZ) {
          "oak-1,relay,oak,Zürich,1000\noak-2,relay,oak,ZÜRICH,1000\n<b>&elm,relay,elm,paris,1000\n";
   EXPECT_EQ(json::parse(plan({"--json", "--without", "region:Zürich"})).at_pointer("/sessions/0/status"), "infeasible");
   EXPECT_THAT(plan({"--each", "region"}), AllOf(HasSubstr("region:Zürich"), Not(HasSubstr("region:ZÜRICH"))));
+  EXPECT_EQ(network::case_folded("Gießen Βόλος Zu\u0308rich"), network::case_folded("GIESSEN ΒΌΛΟΣ ZÜRICH"));
 }
 
 /// Two sessions of one bank at z = 1, behind uplinks of 100 Mbit/s.
