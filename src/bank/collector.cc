@@ -108,8 +108,10 @@ Status Collector::prepare(std::vector<fs::path>& shown) {
   }
   RM_TRY(staging_.discard(cursor_));
   if (lock_.has_made_file() || !stamp_of(path)) {
-    if (!cursor_.doubted.empty()) held_deletions_.note_lost_own_file(cursor_.held_sweep);
-    if (!cursor_.doubted.empty() || !stamp_of(path)) RM_TRY(save_cursor(path, cursor_));
+    // No `rm -r` is at work on those that have gone with the whole folder.
+    const bool has_held = !(cursor_.doubted - unshown_).empty();
+    if (has_held) held_deletions_.note_lost_own_file(cursor_.held_sweep);
+    if (has_held || !stamp_of(path)) RM_TRY(save_cursor(path, cursor_));
   }
   return show_staged(shown);
 }

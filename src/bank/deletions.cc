@@ -98,8 +98,9 @@ HeldDeletions::Verdict HeldDeletions::judge(const SeqSet& absent, const SeqSet& 
   }
   if (looks_since_deletion_ < kLooksForOneDeletion) return Verdict::kNotYet;
   missed_.clear();
-  const bool has_left_fresh = icl::intersects(std::exchange(sweep.fresh, {}), present);
-  return sweep.has_lost_own_file || has_left_fresh ? Verdict::kSwept : Verdict::kRemoved;
+  // The signs are spent, or files that go as soon as they are held again would come for ever.
+  const HeldSweep signs = std::exchange(sweep, {});
+  return signs.has_lost_own_file || icl::intersects(signs.fresh, present) ? Verdict::kSwept : Verdict::kRemoved;
 }
 
 }  // namespace relaymesh::bank

@@ -756,6 +756,24 @@ TEST_F(InboxGoes, AndAJobThatSortsHeldFilesAsTheyComeGetsNoneAgainThatItMovedAnd
   EXPECT_EQ(gateway_.collected, 2);
 }
 
+TEST_F(InboxGoes, AndAJobThatEmptiesTheHeldFolderAtOnceGetsNoFileForEver) {
+  show(0);
+  for (const bool loses_folder : {false, true}) {
+    gateway_.inbox.push_back({"pay", "100"});
+    look(1);
+    replace_inbox();
+    look(10);
+    fs::rename(loses_folder ? private_ : private_ / "lock", root_ / (loses_folder ? "tidied" : "lock"));
+    int times = 0;
+    for (int pass = 0; pass < 30; ++pass) {
+      times += fs::remove(private_ / "held" / file(gateway_.inbox.size()).filename()) ? 1 : 0;
+      look(1);
+    }
+    EXPECT_EQ(times, loses_folder ? 1 : 2);
+    ASSERT_EQ(gateway_.collected, gateway_.inbox.size());
+  }
+}
+
 TEST_F(InboxGoes, AndHeldFilesThatAreDeletedToMakeRoomForTheRestAreNotHeldAgain) {
   show(5);
   replace_inbox();
