@@ -439,11 +439,13 @@ void Collector::judge_shown(const SeqSet& absent, const Takings& seen, Cursor& n
   const SeqSet deleted = absent - seen.taken;
   const SeqSet outlasted = deletions_.outlasted(deleted);
   if (deleted.empty()) deletions_.note_calm(cursor_.seq);
+  moved_in_ = deleted.empty() ? SeqSet() : moved_in_ + (cursor_.doubted - next.doubted);
   next.sweep = deletions_.sweep(cursor_.sweep, next.shown(), seen, cursor_.seq);
   // A look sees no arrival.
   if (next.sweep.sign == Sweep::Sign::kArrival && cursor_.sweep == Sweep()) next.sweep = {};
   if (!outlasted.empty()) {
-    if (deletions_.has_failed(next.sweep, next.shown() - absent, seen, cursor_.seq)) doubt(deleted, next);
+    const SeqSet spared = next.shown() - absent - moved_in_;
+    if (deletions_.has_failed(next.sweep, spared, seen, cursor_.seq)) doubt(deleted, next);
     next.sweep = {};
   }
   next.unread -= outlasted + (absent & seen.taken);

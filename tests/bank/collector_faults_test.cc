@@ -715,6 +715,20 @@ TEST_F(InboxGoes, AgainOrAlmostJustAfterAHeldFileWasMovedIntoItAndDeleted) {
   EXPECT_EQ(gateway_.collected, 0);
 }
 
+TEST_F(InboxGoes, AlmostAndAnOlderHeldFileIsThenMovedIntoIt) {
+  show(1);
+  replace_inbox();
+  gateway_.inbox.resize(3, {"pay", "100"});
+  look(10);
+  gateway_.inbox.push_back({"pay", "100"});
+  look(1);
+  for (const uint64_t seq : {2, 3}) fs::remove(file(seq));
+  look(2);
+  fs::rename(private_ / "held" / file(1).filename(), file(1));
+  look(10);
+  EXPECT_THAT(held(), ElementsAre(2, 3));
+}
+
 TEST_F(InboxGoes, AndAReaderTakesTheHeldFilesAsSoonAsTheyAreMovedIntoViewThoughANewFileComes) {
   show(2);
   replace_inbox();
