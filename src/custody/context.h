@@ -11,6 +11,9 @@ struct Context;
 /// How long an answer waits for the peer to confirm it.
 inline constexpr Duration kConfirmationPatience = 5s;
 
+/// One that is no larger may be taken into room that another machine has promised.
+inline constexpr uint64_t kSmallBatchBytes = 2 << 20;
+
 /// What all the stores of one process share.
 struct Commons {
   std::optional<Sharers> sharers;
@@ -19,6 +22,8 @@ struct Commons {
   std::shared_ptr<uint64_t> recent_bytes = std::make_shared<uint64_t>();
   /// Given room and not yet put in a store, in every intake together.
   uint64_t promised_bytes = 0;
+  /// Given to small batches, since the disk last had room for all that any machine had promised.
+  uint64_t small_batch_bytes = 0;
   /// As in `Custody::set_lasting_file_bytes`.
   uint64_t lasting_file_bytes = 0;
   /// In every intake together.

@@ -46,6 +46,8 @@ void Intake::resume(const Book::Part& part) {
 }
 
 void Intake::expect(uint64_t bytes) {
+  if (bytes <= kSmallBatchBytes && bytes > expected_bytes_)
+    context_.commons->small_batch_bytes += bytes - expected_bytes_;
   expected_bytes_ = bytes;
   context_.commons->promised_bytes -= promised_bytes_;
   promised_bytes_ = bytes - std::min(bytes, stored_bytes_);

@@ -72,10 +72,9 @@ class Outbox::Incoming : public Upload {
   void advance() {
     if (intake.done()) return outbox.place(*this);
     if (!ready_ || intake.crowded() || intake.unhashed_bytes() > kMostUnhashedUploadBytes) return;
-    store::Store& store = *outbox.context_.store;
-    if (!store.crowded()) return std::exchange(ready_, nullptr)({});
+    if (!must_wait_for_store(outbox.context_, intake.promised_bytes())) return std::exchange(ready_, nullptr)({});
     if (std::exchange(awaits_store_, true)) return;
-    store.when_uncrowded(lifetime_.guard([this] {
+    outbox.context_.store->when_uncrowded(lifetime_.guard([this] {
       awaits_store_ = false;
       if (ready_) advance();
     }));

@@ -40,16 +40,18 @@ uint64_t capacity(const Context& context) {
   return less(held + unfilled_room(context), context.commons->promised_bytes);
 }
 
-/// Their promises may count twice, or be of room that they are about to give back. The reserve can take a small batch.
+/// Their promises may count twice, or be of room that they are about to give back. The reserve can take a few small
+/// batches.
 bool minds_sharers(const Context& context, uint64_t bytes) {
-  constexpr uint64_t kSmallBatchBytes = 2 << 20;
-  return context.commons->sharers && bytes > kSmallBatchBytes;
+  constexpr uint64_t kMostUnmindfulBytes = 2 * kSmallBatchBytes;
+  return context.commons->sharers &&
+         (bytes > kSmallBatchBytes || context.commons->small_batch_bytes > kMostUnmindfulBytes);
 }
 
 bool fits_beside_sharers(const Context& context, uint64_t bytes_left) {
   // The first may go into the reserve, by as much as the others wrote before they heard of it.
   constexpr uint64_t kOverlapBytes = 64 << 20;
-  if (!minds_sharers(context, bytes_left)) return true;
+  if (!context.commons->sharers || bytes_left <= kSmallBatchBytes) return true;
   const uint64_t ahead = context.commons->sharers->promised_by_seniors();
   return unfilled_room(context) + (ahead == 0 ? kOverlapBytes : 0) >= ahead + bytes_left;
 }
@@ -156,6 +158,9 @@ bool expire_oldest_copy(std::span<Context* const> stores, std::optional<Side> si
 }  // namespace
 
 Lack make_room(Context& context, Book& book, uint64_t bytes, uint64_t counted) {
+  Commons& commons = *context.commons;
+  if (commons.sharers && unfilled_room(context) > commons.promised_bytes + commons.sharers->lately_promised())
+    commons.small_batch_bytes = 0;
   if (const Lack lack = find_lack(context, book, bytes, counted, true); lack != Lack::kNothing) return lack;
   for (;;) {
     const Lack lack = find_lack(context, book, bytes, counted, false);
@@ -179,6 +184,22 @@ bool make_headroom(Context& context, uint64_t bytes_left) {
     if (!expire_oldest_copy(context.commons->stores)) return false;
   }
   return true;
+}
+
+bool must_wait_for_store(const Context& context, uint64_t bytes_left) {
+  constexpr uint64_t kMiB = 1 << 20;
+  const store::Store& store = *context.store;
+  if (store.crowded()) return true;
+  if (!context.commons->sharers || bytes_left == 0 || context.failed()) return false;
+  // The margin is for chunks that are on their way to the disk, here and at other machines.
+  const uint64_t margin = bytes_left > store::kChunkBytes ? 64 * kMiB : 0;
+  const uint64_t promised = margin > 0 ? context.commons->sharers->lately_promised() : 0;
+  if (store.returning_bytes() >= 4 * kMiB && store.is_near_reserve(margin + promised)) return true;
+  // Half of it, so that another store which keeps giving space back stops first, and cannot keep this one waiting.
+  return bytes_left > kSmallBatchBytes && store.is_near_reserve(margin / 2) &&
+         std::ranges::any_of(context.commons->stores, [&](const Context* other) {
+           return !other->failed() && other->store->returning_bytes() >= margin / 2;
+         });
 }
 
 bool make_room_for_learned_names(Context& context, uint64_t names) {

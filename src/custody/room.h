@@ -16,6 +16,10 @@ Lack make_room(Context& context, Book& book, uint64_t bytes, uint64_t counted = 
 /// On a disk that other machines fill too, the rest of one, `bytes_left`, must fit beside those that go first.
 bool make_headroom(Context& context, uint64_t bytes_left = 0);
 
+/// Whether a batch that has `bytes_left` to come must wait for the store's `when_uncrowded` first. Other machines see
+/// only what is free, so on a shared disk it does not fill the reserve ahead of space that is on its way back.
+bool must_wait_for_store(const Context& context, uint64_t bytes_left);
+
 /// For names that come back from a peer, which would otherwise take what the journal sets aside for collections.
 /// Returns whether they may be written.
 bool make_room_for_learned_names(Context& context, uint64_t names);

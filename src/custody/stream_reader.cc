@@ -51,7 +51,7 @@ void StreamReader::stop() {
 bool StreamReader::may_read() {
   if (stopped_ || unread_.empty() || context_.failed() || pending_.size() >= kMostPendingRecords) return false;
   if (tail_.crowded() || (!pending_.empty() && pending_.front().intake->crowded())) return false;
-  if (context_.store->crowded()) {
+  if (must_wait_for_store(context_, batch_bytes_left_)) {
     if (std::exchange(awaits_store_, true)) return false;
     context_.store->when_uncrowded(lifetime_.guard([this] {
       awaits_store_ = false;

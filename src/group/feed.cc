@@ -126,7 +126,11 @@ void Feed::on_applied(const Applied& applied) {
   applied_ = applied;
 }
 
-bool Feed::is_ready() const { return applied_.is_adopted && source_.log.tip() - applied_.position <= 4 * kWindowBytes; }
+bool Feed::is_ready() const { return applied_.is_adopted && lag() <= 4 * kWindowBytes; }
+
+uint64_t Feed::lag() const { return source_.log.tip() - std::min(source_.log.tip(), applied_.position); }
+
+uint64_t Feed::free_bytes() const { return applied_.free_bytes - std::min(applied_.free_bytes, lag()); }
 
 Duration Feed::stalled_for() const { return unapplied_.empty() ? Duration() : context_.now() - progressed_; }
 

@@ -30,6 +30,10 @@ class Feed {
   [[nodiscard]] bool awaits_adoption() const { return awaits_adoption_; }
   /// The copy is whole, and no further behind than its window.
   [[nodiscard]] bool is_ready() const;
+  /// The length of the operations that the member has yet to apply.
+  [[nodiscard]] uint64_t lag() const;
+  /// Of the member's disk, once it has applied them.
+  [[nodiscard]] uint64_t free_bytes() const;
   /// For how long shipments have waited with no progress.
   [[nodiscard]] Duration stalled_for() const;
 

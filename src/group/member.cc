@@ -317,6 +317,13 @@ class MemberCore final : public Member {
     return sum;
   }
 
+  /// No other member's measure of its disk shows these yet. In whole MiB, since a little is always on its way.
+  [[nodiscard]] uint64_t unapplied_bytes() const {
+    uint64_t bytes = 0;
+    for (const auto& shard : shards_) bytes += shard->unapplied_bytes();
+    return bytes >> 20 << 20;
+  }
+
   void note_health(const Health& health) {
     const Health before = std::exchange(context_.health, health);
     if (before == health) return;
@@ -336,7 +343,8 @@ class MemberCore final : public Member {
     heartbeat.health = context_.health;
     heartbeat.reach = reach_;
     heartbeat.map_version = map_version_;
-    heartbeat.promised_bytes = told_promised_ = promised_;
+    told_promised_ = promised_;
+    heartbeat.promised_bytes = promised_ + unapplied_bytes();
     for (const auto& [member, other] : context_.others) {
       if (context_.heard(member) != nullptr) heartbeat.heard.push_back({member, other.said.boot});
     }

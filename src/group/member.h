@@ -61,7 +61,8 @@ class Member {
   virtual void set_weights(const std::array<double, kShards>& weights) = 0;
   /// How many of the bank's relays answer it. Once another member has had more for a while, it owns no shard.
   virtual void set_reach(uint64_t relays) = 0;
-  /// The room that its stores have given to batches which have yet to fill it. Their copies take as much.
+  /// The room that its stores have given to batches which have yet to fill it. Their copies take as much. It tells
+  /// the others of that, and of what is filled here and not yet in the copies.
   virtual void set_promised(uint64_t bytes) = 0;
   /// What the members with lower numbers last said of that.
   [[nodiscard]] virtual uint64_t promised_by_seniors() const = 0;

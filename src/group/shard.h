@@ -32,6 +32,7 @@ class Shard final : private Claim::Claimant {
   [[nodiscard]] bool is_held() const { return tenure_ || pledge().record.is_held_by(context_.self); }
   /// How much of a copy is batches. Nothing while no owner can say.
   [[nodiscard]] std::optional<uint64_t> batch_bytes() const;
+  [[nodiscard]] uint64_t unapplied_bytes() const { return tenure_ ? tenure_->unapplied_bytes() : 0; }
   [[nodiscard]] ShardReport report() const;
 
  private:

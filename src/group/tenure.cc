@@ -112,7 +112,7 @@ void Tenure::advance() {
   for (const auto& [member, feed] : feeds_) {
     slowest = std::min(slowest, feed.applied().position);
     if (!feed.applied().is_adopted) continue;
-    free_bytes = std::min(free_bytes, feed.applied().free_bytes);
+    free_bytes = std::min(free_bytes, feed.free_bytes());
     size_bytes = std::min(size_bytes, feed.applied().size_bytes);
   }
   recorder_->limit_space(free_bytes, size_bytes);
@@ -189,6 +189,12 @@ Members Tenure::fed() const {
 
 bool Tenure::second_is_stamped() const {
   return second_ == 0 || (feeds_.contains(second_) && feeds_.at(second_).applied().stamp == topic_.term);
+}
+
+uint64_t Tenure::unapplied_bytes() const {
+  uint64_t most = 0;
+  for (const auto& [member, feed] : feeds_) most = std::max(most, feed.applied().is_adopted ? feed.lag() : 0);
+  return most;
 }
 
 bool Tenure::second_is_level() const {

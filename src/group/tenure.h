@@ -48,6 +48,8 @@ class Tenure final : public Runtime {
   /// Closed, with no job left, so the copy may be put to other use.
   [[nodiscard]] bool is_over() const { return is_closed() && jobs_ == 0; }
   [[nodiscard]] bool second_is_level() const;
+  /// What the store has written, and its slowest copy has not.
+  [[nodiscard]] uint64_t unapplied_bytes() const;
   [[nodiscard]] bool disk_has_failed() const { return recorder_->failure().has_value(); }
 
   [[nodiscard]] Instant now() const override { return context_.now(); }

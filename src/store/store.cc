@@ -150,6 +150,8 @@ bool Store::crowded() const {
 
 bool Store::is_full() const { return unclaimed_bytes() + returning_bytes() < kReserveBytes / 2; }
 
+bool Store::is_near_reserve(uint64_t bytes) const { return unclaimed_bytes() < reserve_bytes(journal_bytes_) + bytes; }
+
 uint64_t Store::unclaimed_bytes() const { return free_bytes_ - std::min(free_bytes_, put_bytes_ - written_bytes_); }
 
 uint64_t Store::room_bytes() const {

@@ -55,6 +55,8 @@ class Store {
   [[nodiscard]] uint64_t journal_room_bytes() const;
   /// Whether so little is left that even chunks which were given room should wait.
   [[nodiscard]] bool is_full() const;
+  /// Whether that many more would touch the reserve, while released chunks are still on the disk.
+  [[nodiscard]] bool is_near_reserve(uint64_t bytes) const;
 
   /// A chunk that was put lately is still in memory for its first reader. Otherwise this is empty, and a job
   /// reads the chunk from `disk()`.

@@ -8,11 +8,11 @@ namespace {
 using Code = custody::Refusal::Code;
 
 struct SharedDisk : ::testing::Test {
-  void share(TwoBanks::Bank& bank) {
+  void share(TwoBanks::Bank& bank, uint64_t room_bytes = 6'000'000) {
     bank.options.commons = custody::make_commons(custody::Sharers{
         [this](uint64_t bytes) { most_told = std::max(most_told, bytes); },
         [this] { return most_told > 0 ? seniors : before; }, [this] { return most_told > 0 ? seniors : 0; }});
-    bank.disk.set_capacity((128 << 20) + 6'000'000);
+    bank.disk.set_capacity((128 << 20) + room_bytes);
     banks.restart(bank);
     banks.connect();
   }
@@ -56,6 +56,39 @@ TEST_F(SharedDisk, OrRefusesItsUpload) {
   seniors = 0;
   EXPECT_THAT(banks.put_sized("large", 3'000'000), HasReceipt(1));
 }
+
+/// A batch has just been collected, and its space is slow to come back. The other machines see only what is free.
+struct ReturningRoom : SharedDisk, ::testing::WithParamInterface<TwoBanks::Bank TwoBanks::*> {
+  static constexpr uint64_t kRoomBytes = 75'000'000;
+  static constexpr uint64_t kBatchBytes = 40'000'000;
+
+  void SetUp() override {
+    bank.options.retention = 0s;
+    share(bank, kRoomBytes);
+    banks.channel->window_bytes = 4'000'000;
+    ASSERT_THAT(banks.put_sized("first", kBatchBytes), HasReceipt(1));
+    bank->hold_space([] {});
+    ASSERT_TRUE(banks.collect(1));
+    banks.time.run_for(10s);
+  }
+
+  TwoBanks::Bank& bank = banks.*GetParam();
+};
+
+TEST_P(ReturningRoom, IsAwaitedBeforeALargeBatchTakesTheReserve) {
+  uint64_t used_bytes = 0;
+  banks.time.schedule(banks.time.now() + 5s, [&] {
+    used_bytes = bank.disk.used_bytes();
+    bank->release_space();
+  });
+  EXPECT_THAT(banks.put_sized("second", kBatchBytes), HasReceipt(2));
+  banks.time.run_for(5s);
+  EXPECT_LT(used_bytes, kRoomBytes);
+}
+
+TEST_P(ReturningRoom, ButNotByASmallOne) { EXPECT_THAT(banks.put_sized("small", 100'000, 1s), HasReceipt(2)); }
+
+INSTANTIATE_TEST_SUITE_P(InASpoolAndAnInbox, ReturningRoom, ::testing::Values(&TwoBanks::alpha, &TwoBanks::beta));
 
 TEST(Commons, BacklogsThatMeetAtOneMemberDoNotStarveItsOtherPeers) {
   const auto member = [] {
