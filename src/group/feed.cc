@@ -10,6 +10,9 @@ constexpr uint64_t kWindowBytes = 8 << 20;
 constexpr uint64_t kFillingWindowBytes = 2 << 20;
 constexpr uint64_t kShipmentBytes = 256 * 1024;
 constexpr Duration kRoomInterval = 3s;
+/// Other owners' promises are remembered for 2 s, and by then a store's measure must show what they have filled.
+constexpr Duration kTightRoomInterval = 500ms;
+constexpr uint64_t kTightBytes = 1 << 30;
 /// Each shipment wakes four threads, so operations that nothing waits for are gathered for up to this long.
 constexpr Duration kLongestLag = 500ms;
 
@@ -115,8 +118,9 @@ void Feed::read_part() {
 
 void Feed::nudge() {
   // A store that finds no room writes nothing, and so would never hear that there is more.
-  const bool may_have_more_room = applied_.is_adopted && context_.now() > last_shipped_ + kRoomInterval;
-  if (unapplied_.empty() ? may_have_more_room : stalled_for() >= kHeartbeatInterval) ship({});
+  const Duration interval = applied_.free_bytes < kTightBytes ? kTightRoomInterval : kRoomInterval;
+  const bool may_have_other_room = applied_.is_adopted && context_.now() > last_shipped_ + interval;
+  if (unapplied_.empty() ? may_have_other_room : stalled_for() >= kHeartbeatInterval) ship({});
 }
 
 void Feed::on_applied(const Applied& applied) {

@@ -40,6 +40,17 @@ TEST_F(SharedDisk, ButASmallBatchIsNotHeldUp) {
   EXPECT_THAT(banks.put_sized("small", 1'000'000, 5s), HasReceipt(1));
 }
 
+TEST_F(SharedDisk, ThoughABacklogOfThemIs) {
+  share(banks.beta, 40'000'000);
+  before = seniors = 50'000'000;
+  for (const std::string& id : numbered("small", 10)) ASSERT_TRUE(banks.put_sized(id, 1'500'000, 5s));
+  EXPECT_LT(banks.beta.disk.used_bytes(), 8'000'000);
+  before = seniors = 0;
+  EXPECT_THAT(banks.put_sized("last", 1'500'000), HasReceipt(11));
+  before = seniors = 50'000'000;
+  EXPECT_THAT(banks.put_sized("one more", 1000, 5s), HasReceipt(12));
+}
+
 TEST_F(SharedDisk, OfTwoThatPromisedItAtOnceTheJuniorWaits) {
   share(banks.beta);
   seniors = 4'000'000;

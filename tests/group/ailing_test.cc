@@ -332,6 +332,30 @@ TEST(PausedMember, GoesOnFromTheLogWhicheverOfItsMessagesComesFirst) {
   }
 }
 
+TEST_F(Ailing, WhatACopyHasYetToWriteIsNotTakenForFreeSpace) {
+  constexpr uint64_t kBytes = 6 << 20;
+  group.disk(3).set_capacity(500 << 20);
+  group.run_traffic(4s);
+  group.time.run_for(1s);
+  const store::DiskPtr disk = group.disk_of_store(1, 0);
+  const uint64_t before = disk->free_bytes().value();
+  group.set_disk_hangs(3, true);
+  const Bytes bytes(kBytes);
+  ASSERT_TRUE(disk->create("bulk").value()->write(0, std::array{ByteView(bytes)}));
+  group.time.run_for(300ms);
+  EXPECT_LE(disk->free_bytes().value(), before - kBytes);
+  EXPECT_GE(group.member(2)->lately_promised(), kBytes);
+}
+
+TEST_F(Ailing, AnIdleOwnerHearsThatATightDiskHasFilledBeforeItForgetsThePromise) {
+  group.disk(2).set_capacity(500 << 20);
+  group.run_traffic(4s);
+  group.time.run_for(600ms);
+  group.disk(2).set_capacity(300 << 20);
+  group.time.run_for(1s);
+  EXPECT_LT(group.disk_of_store(1, 0)->free_bytes().value(), 300 << 20);
+}
+
 TEST_F(Ailing, AnIdleOwnerHearsThatACopyHasRoomAgain) {
   group.disk(2).set_capacity(100 << 20);
   group.run_traffic(1s);
