@@ -1,8 +1,8 @@
-# A large batch fills room that has yet to come back, and the other members refuse (open)
+# A group filled room that had yet to come back
 
-- **Found by:** An independent tester (a model), on the latest fixes to groups.
-- **How it showed:** Batches of 250 MB came one after another to disks of 600 MB, and each was collected at once. The disks fell to 14 MB free, and other members gave `429` for batches of one byte, for up to 4 s. 0.3.1 does it too.
-- **Cause:** Not traced. One guess: an owner counts the space of collected batches as room before it is removed, and writes down to 32 MiB meanwhile. The other members see only what is free.
-- **Fix:** None was tried. In short runs it showed 3 times in 5, and 1 in 4 on 0.3.1.
-- **Test:** None yet. One store on a simulated disk gave its room back first, so it did not show there.
-- **Cost:** None.
+- **Found by:** An independent tester (a model), on the latest fixes to groups. Another, on clients' histories, found the stop.
+- **How it showed:** Batches of 250 MB came one after another to disks of 600 MB, and other members gave `429` for batches of one byte. With three senders and a full inbox, a collection took every disk to 0 bytes, and the group stopped for good.
+- **Cause:** Each owner counted the space of collected batches as room before it was removed, and wrote down to 32 MiB meanwhile. The others see only what is free, and removing needs a commit.
+- **Fix:** Near the reserve of a shared disk, a batch waits until that space is back.
+- **Test:** `ReturningRoom.IsAwaitedBeforeALargeBatchTakesTheReserve`. On real members, 120 of 228 small batches got `429` before, and none after.
+- **Cost:** On such a disk a batch waits for up to a second, or for as long as its store is being verified for a new copy.

@@ -6,6 +6,20 @@ namespace relaymesh::group {
 
 BOOST_DESCRIBE_STRUCT(Entry, (), (latest, record))
 
+template <>
+struct Extensions<Entry> {
+  static constexpr uint64_t kIdentity = 1;
+
+  static void write(Writer& out, const Entry& entry) {
+    write_extension(out, kIdentity, [&](Writer& value) { value.text(entry.identity); });
+  }
+  static void read(Reader& in, Entry& entry) {
+    read_extensions(in, [&](uint64_t tag, Reader& value) {
+      if (tag == kIdentity) entry.identity = value.text(value.remaining());
+    });
+  }
+};
+
 namespace {
 
 constexpr Duration kLongestPhase = 1500ms;
@@ -42,6 +56,8 @@ bool Claim::heed(const Status& from_register) {
 
 void Claim::take_number(Register::Value found, uint64_t least) {
   Entry entry = (found ? decode_fields<Entry>(Buffer::copy_of(*found)) : std::nullopt).value_or(Entry{});
+  // Another group's is as good as none.
+  if (!entry.identity.empty() && entry.identity != context_.book.pledges.directory.identity()) entry = {};
   in_register_ = std::move(found);
   if (entry.record.term > claimant_.pledge().record.term) return claimant_.learn(entry.record);
   entry.latest = {std::max({entry.latest.number, claimant_.pledge().promise.number, least, kLeastTermNumber}) + 1,
@@ -59,8 +75,9 @@ void Claim::take_number(Register::Value found, uint64_t least) {
   });
 }
 
-void Claim::swap_entry(const Entry& entry, Task done) {
+void Claim::swap_entry(Entry entry, Task done) {
   if (skips_register_) return context_.post(lifetime_.guard(std::move(done)));
+  entry.identity = context_.book.pledges.directory.identity();
   Bytes value = encode_fields(entry);
   awaits_register_ = true;
   context_.shared.swap(key_, in_register_, value,

@@ -8,6 +8,7 @@ namespace relaymesh::group {
 struct Entry {
   Term latest;
   Record record;
+  std::string identity;  ///< Of the group that wrote it. An extension, which releases before 0.3.3 leave out.
 };
 
 /// One try at a new term for a shard, by rules 3 and 6 to 9. Only a holder tries, and only from its own copy.
@@ -50,7 +51,7 @@ class Claim {
 
   void enter(Phase phase);
   void take_number(Register::Value found, uint64_t least);
-  void swap_entry(const Entry& entry, Task done);
+  void swap_entry(Entry entry, Task done);
   bool heed(const Status& from_register);
   void ask_the_rest();
   void count_votes();

@@ -291,6 +291,14 @@ TEST_F(Ailing, AnOwnerThatLacksARelayWaitsForNoPeerThatSeemsAbsent) {
   EXPECT_EQ(shards_held_by(1, true), 0);
 }
 
+TEST_F(Ailing, ButABriefLossOfOneRelayMovesNoShardThatSpoolsForAnAbsentPeer) {
+  const size_t before = shards_held_by(1, true);
+  group.peers_are_absent = true;
+  group.member(1)->set_reach(VirtualGroup::kRelays - 1);
+  group.run_traffic(5s);
+  known_bug("it was handed on", [&] { EXPECT_EQ(shards_held_by(1, true), before) << "it was handed on"; });
+}
+
 TEST_F(Ailing, APeerThatIsCutOffFromEveryMemberMovesNothing) {
   const VirtualGroup::RegisterValues before = group.register_values;
   group.hosts_are_busy = group.peers_are_cut_off = true;

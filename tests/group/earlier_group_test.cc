@@ -109,6 +109,15 @@ TEST_F(EarlierGroup, NorThroughABackupOfItsRegister) {
   EXPECT_EQ(group.violation, std::nullopt);
 }
 
+TEST_F(EarlierGroup, ServesAgainThoughALaterOneHasUsedItsRegister) {
+  ASSERT_TRUE(group.run_until_whole({1, 2, 3}));
+  earlier.kill(1);
+  earlier.register_values = group.register_values;
+  for (const MemberId id : {1, 2, 3}) earlier.start(id);
+  EXPECT_TRUE(earlier.run_until_whole({1, 2, 3}));
+  EXPECT_EQ(earlier.violation, std::nullopt);
+}
+
 TEST_F(EarlierGroup, DoesNotGiveItsIdentityToAnEmptyMemberThroughTheRegister) {
   ASSERT_TRUE(group.run_until_whole({1, 2, 3}));
   group.register_values["members"] = earlier.register_values.at("members");
