@@ -5,5 +5,4 @@
 - **Cause:** A claimant follows etcd's record if that is later than its own, and an earlier group's terms were higher. An empty member took etcd's list of members, identity and all.
 - **Fix:** A new group's terms [outrank an earlier one's](old-release-copies-the-identity.md). An empty member refuses a change of members before it reads that list.
 - **Test:** `EarlierGroup.NorThroughABackupOfItsRegister` and `DoesNotGiveItsIdentityToAnEmptyMemberThroughTheRegister`.
-- **Cost:** A new machine's address must be given to another member. `group add` does not try the next address by itself (open).
-- **What failed:** An independent tester (a model) showed that the order of terms is not enough: a wrong clock, or going back to the first group's disks, stopped the group. So an entry now names its group, and another group's counts as none (`ServesAgainThoughALaterOneHasUsedItsRegister`).
+- **Cost:** A new machine's address must be given to another member. The first part needed the founder's clock to be later than it was at the earlier founding, until [entries named their group](another-groups-entry-in-etcd.md).

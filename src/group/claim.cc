@@ -11,7 +11,7 @@ struct Extensions<Entry> {
   static constexpr uint64_t kIdentity = 1;
 
   static void write(Writer& out, const Entry& entry) {
-    write_extension(out, kIdentity, [&](Writer& value) { value.text(entry.identity); });
+    if (entry.identity) write_extension(out, kIdentity, [&](Writer& value) { value.text(*entry.identity); });
   }
   static void read(Reader& in, Entry& entry) {
     read_extensions(in, [&](uint64_t tag, Reader& value) {
@@ -56,9 +56,9 @@ bool Claim::heed(const Status& from_register) {
 
 void Claim::take_number(Register::Value found, uint64_t least) {
   Entry entry = (found ? decode_fields<Entry>(Buffer::copy_of(*found)) : std::nullopt).value_or(Entry{});
-  // Another group's is as good as none.
-  if (!entry.identity.empty() && entry.identity != context_.book.pledges.directory.identity()) entry = {};
   in_register_ = std::move(found);
+  // Another group's record names copies that no member here has. An emptied register is safe.
+  if (entry.identity && *entry.identity != context_.book.pledges.directory.identity()) entry = {};
   if (entry.record.term > claimant_.pledge().record.term) return claimant_.learn(entry.record);
   entry.latest = {std::max({entry.latest.number, claimant_.pledge().promise.number, least, kLeastTermNumber}) + 1,
                   context_.runtime.random().array<16>()};

@@ -8,7 +8,8 @@ namespace relaymesh::group {
 struct Entry {
   Term latest;
   Record record;
-  std::string identity;  ///< Of the group that wrote it. An extension, which releases before 0.3.3 leave out.
+  /// Of the group that wrote it. Releases before 0.3.3 neither write nor read it.
+  std::optional<std::string> identity;
 };
 
 /// One try at a new term for a shard, by rules 3 and 6 to 9. Only a holder tries, and only from its own copy.

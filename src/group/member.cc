@@ -53,11 +53,21 @@ Result<Directory> changed(Directory directory, MemberId member, const std::optio
 }
 
 /// A member of 0.3.1 copies the identity of any group that calls it, but keeps the terms of its own.
-bool is_older_than_its_identity(const Heartbeat& said) {
-  const auto is_older = [&](const Term& term) { return term != Term{} && term.number < said.directory.first_term(); };
+bool is_older_than_its_identity(const Heartbeat& said, const Directory& own) {
+  const uint64_t first_term = std::max(own.first_term(), said.directory.first_term());
+  const auto is_older = [&](const Term& term) { return term != Term{} && term.number < first_term; };
   return std::ranges::any_of(said.shards, [&](const Stance& stance) {
     return is_older(stance.record.term) || is_older(stance.holding.stamp);
   });
+}
+
+/// Enough for an empty member to call back. One of 0.3.1 follows any group's terms, so this names none.
+Heartbeat greeting(Heartbeat whole) {
+  whole.directory.listings.front().version = 1;
+  whole.heard.clear();
+  whole.has_caught_up = false;
+  whole.shards = {};
+  return whole;
 }
 
 std::string stranger_problem(MemberId member) {
@@ -267,7 +277,7 @@ class MemberCore final : public Member {
 
   /// Otherwise the group with the higher terms would replace the other's copies.
   void note_group_of(MemberId member, const Heartbeat& said) {
-    if (!directory().is_of_another_group(said.directory) && !is_older_than_its_identity(said))
+    if (!directory().is_of_another_group(said.directory) && !is_older_than_its_identity(said, directory()))
       return void(strangers_.erase(member));
     if (!strangers_.insert(member).second) return;
     context_.host.on_event("member_call_failed", std::nullopt, stranger_problem(member));
@@ -350,8 +360,12 @@ class MemberCore final : public Member {
     }
     for (ShardId shard = 0; shard < kShards; ++shard) heartbeat.shards[shard] = shards_[shard]->stance();
     const Parcel parcel = encode(heartbeat);
+    // Terms that count from the founding would outrank a stranger's own. Lower ones must show, to tell a stranger by.
+    const bool outranks = directory().first_term() > 1 && !is_older_than_its_identity(heartbeat, directory());
     for (const Listing& listing : reachable_) {
-      if (listing.member != context_.self) context_.network.send(listing.member, parcel);
+      if (listing.member == context_.self) continue;
+      const bool is_of_this_group = context_.others.contains(listing.member) && !strangers_.contains(listing.member);
+      context_.network.send(listing.member, outranks && !is_of_this_group ? encode(greeting(heartbeat)) : parcel);
     }
   }
 

@@ -178,6 +178,23 @@ class MembersTest(MeshTest):
                                           capture_output=True).returncode == 0, "it was received")
         self.assertEqual(contents_of(files / "in/a"), {"000000000001-x": b"1"})
 
+    def test_a_change_of_members_passes_over_one_that_is_empty(self) -> None:
+        self.owner_and_others(self.a)
+        empty, other, _ = self.a
+        address = other.curl("GET", "/v1/group").json["members"][0]["address"]
+        reserved = self.enterContext(socket.socket())
+        reserved.bind(("127.0.0.1", 0))
+        nowhere = f"127.0.0.1:{reserved.getsockname()[1]}"
+        self.lab.fault("wipe", empty.name)
+        other.command("group", "add", f"1={nowhere}")
+        eventually(lambda: nowhere in self.a[2].curl("GET", "/v1/group").body.decode(), "nobody called it")
+        self.lab.fault("start", empty.name)
+        asked = empty.curl("PUT", "/v1/group/members/1", "-d", json.dumps({"address": address}))
+        self.assertEqual(asked.outcome, "503 catching_up")
+        empty.environment["RELAYMESH_GATEWAY"] = ",".join(member.api for member in self.a)
+        empty.command("group", "add", f"1={address}")
+        eventually(lambda: empty.curl("GET", "/v1/group").json["waits_for"] == "", "it caught up")
+
     def test_a_member_alone_says_so_and_the_roster_can_be_changed(self) -> None:
         self.owner_and_others(self.a)
         members = "/v1/group/members"

@@ -3,6 +3,7 @@
 
 #include "group/pledges.h"
 #include "group/virtual_group.h"
+#include "support/known_bug.h"
 
 namespace relaymesh::testing {
 namespace {
@@ -116,6 +117,38 @@ TEST_F(EarlierGroup, ServesAgainThoughALaterOneHasUsedItsRegister) {
   for (const MemberId id : {1, 2, 3}) earlier.start(id);
   EXPECT_TRUE(earlier.run_until_whole({1, 2, 3}));
   EXPECT_EQ(earlier.violation, std::nullopt);
+}
+
+/// Here `earlier` has the real data, and `group` was founded by mistake.
+using LaterGroup = EarlierGroup;
+
+TEST_F(LaterGroup, DoesNotStopTheFirstThroughEntriesThatNameNoGroup) {
+  ASSERT_TRUE(group.run_until_whole({1, 2, 3}));
+  // As an earlier release writes and reads them: without the tag, two lengths and 32 digits.
+  for (auto& [key, value] : group.register_values) value.resize(value.size() - 35);
+  earlier.kill(1);
+  earlier.register_values = group.register_values;
+  for (const MemberId id : {1, 2, 3}) earlier.start(id);
+  known_bug("it serves no more", [&] { EXPECT_TRUE(earlier.run_until_whole({1, 2, 3})) << "it serves no more"; });
+}
+
+TEST_F(LaterGroup, DoesNotReplaceTheRecordsOfMembersThatCopyItsIdentity) {
+  const auto pledges_of = [&](MemberId id) {
+    SimulatedDisk copy;
+    copy.restore(group.disk(id).snapshot());
+    return group::read_pledges(*copy.mount()).value();
+  };
+  for (const MemberId id : {2, 3}) {
+    give_disk_of_old_release(id);
+    rewrite(group.disk(id), [](Pledges& pledges) { pledges.directory.listings.front().version = 1; });
+    group.start(id);
+  }
+  group.run_traffic(5s);
+  for (const MemberId id : {2, 3}) {
+    EXPECT_EQ(pledges_of(id).directory.first_term(), 1);
+    EXPECT_LT(pledges_of(id).shards.front().record.term.number, group::kLeastTermNumber);
+  }
+  EXPECT_EQ(group.violation, std::nullopt);
 }
 
 TEST_F(EarlierGroup, DoesNotGiveItsIdentityToAnEmptyMemberThroughTheRegister) {
