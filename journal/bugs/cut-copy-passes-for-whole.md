@@ -14,3 +14,5 @@
 - **Wrong guesses,** all shown by an independent tester (a model), and in no release: the manual advised `tar --sort=name`, which is that very order. And equal births counted as marker first, so after a `chmod`
   whole files waited whose markers had come last. `ButOneThatCameLastDoesThoughTheFilesModeThenChanged` guards against that.
   Then every tie counted as marker last, and a restart sent seven of eight half files that had waited: `NorIfTheFileWasBegunInItsMarkersTick`.
+- **Kept, though it made a stall:** with that last rule, a sorted `tar` and a `chmod` during a stop left 18 of 20 whole files of 100 KiB waiting. Without it half files are sent, which is worse.
+  `AndSoForLargerFiles` is expected to fail. Deciding by the inodes alone was not tried.

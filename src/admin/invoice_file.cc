@@ -196,18 +196,25 @@ class InvoiceReader {
   void drop_subtotals_of_links() {
     std::vector<InvoiceRow> kept;
     Sum link;
+    Sum day;
     for (const InvoiceRow& read : rows_) {
       const auto is_as_above = [&](const char* column) {
         const std::string_view cell = read.row.text(column);
         const std::string_view above = kept.back().row.text(column);
         return cell == above || (ends_in_total(cell) && cell.substr(0, cell.rfind(' ')) == above);
       };
-      const bool is_of_another_day = !kept.empty() && !read.row.text("day").empty() && !is_as_above("day");
-      if (kept.empty() || !is_as_above("from") || !is_as_above("to") || is_of_another_day) link = {};
+      if (kept.empty() || !is_as_above("from") || !is_as_above("to")) link = {};
+      if (link.rows == 0 || !is_as_above("day")) day = {};
+      const Sum& above = read.row.text("day").empty() ? link : day;
       const bool is_called_so = ends_in_total(label_of(read.row)) && says_only_total(read.row.text("description"));
-      const bool may_be_sum = is_called_so && names_a_link(read.row) && read.bytes && link.rows > 0;
-      if (!may_be_sum || !is_sum(read, link)) kept.push_back(read);
+      if (is_called_so && names_a_link(read.row) && read.bytes && above.rows > 0 && is_sum(read, above)) {
+        day = {};
+        if (read.row.text("day").empty()) link = {};
+        continue;
+      }
+      kept.push_back(read);
       link.add(read);
+      day.add(read);
       if (is_called_so) link = {};
     }
     rows_ = std::move(kept);

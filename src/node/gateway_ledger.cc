@@ -92,6 +92,7 @@ void GatewayLedger::record(const network::Map& map, const std::vector<protocol::
   page.lines.insert(boost::container::ordered_unique_range, new_lines.begin(), new_lines.end());
   for (const auto& [peer, added] : payload) {
     page.payload_bytes[peer] += added.bytes;
+    unsaved_bytes_ += added.bytes;
     if (added.inherited.to > 0) page.inherited.emplace_back(peer, added.inherited);
     if (added.own.to > 0) page.tallies[added.own.epoch] = added.own.to;
   }

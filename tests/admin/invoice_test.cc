@@ -152,6 +152,14 @@ TEST_F(InvoiceTest, ALinksOwnSubtotalIsNoMoreTraffic) {
   EXPECT_NEAR(check("from,to,gb,dollars,description\n" + half + half).value().invoiced_dollars, 1, 1e-9);
 }
 
+TEST_F(InvoiceTest, NorIsOneOverSeveralDays) {
+  const std::string first = "day,from,to,gb,dollars,description\n2027-01-30,east,oak-1,0.001,0.01,\n";
+  const std::string second = "2027-01-31,east,oak-1,100,1.00,\n";
+  const std::string totals = "2027-01-31,east,oak-1,100,1.00,Subtotal\n,east,oak-1,100.001,1.01,Total\n";
+  const auto result = check(first + second + totals);
+  EXPECT_EQ(result ? result->csv : fault_of(result), check(first + second).value().csv);
+}
+
 TEST_F(InvoiceTest, ButAnotherChargeOrDayIs) {
   const std::string rows = "day,from,to,gb,dollars,description\n2027-01-31,east,oak-1,100,1.00,\n";
   for (const char* row : {"2027-01-31,east,oak-1,,1.00,Port fee total\n",

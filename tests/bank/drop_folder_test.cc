@@ -307,6 +307,21 @@ TEST_F(CopyIsCutShort, NorIfItEndsWithinABlock) {
   known_bug("half a file was taken", [&] { EXPECT_THAT(names, IsEmpty()) << "half a file was taken"; });
 }
 
+TEST_F(CopyIsCutShort, AndSoForLargerFiles) {
+  constexpr size_t kFiles = 20;
+  for (size_t i = 0; i < kFiles; ++i) {
+    copy(std::to_string(i), 102'400);
+    copy(std::to_string(i) + ".ready", 0);
+  }
+  let_the_clock_tick();
+  for (size_t i = 0; i < kFiles; ++i) fs::permissions(outbox_ / std::to_string(i), fs::perms::owner_all);
+  const auto later_watch = RenameWatch::start().value();
+  DropFolder restarted(*later_watch, outbox_, {});
+  const size_t sent = taken(restarted).size();
+  known_bug(
+      "whole files wait", [&] { EXPECT_EQ(sent, kFiles) << "whole files wait"; }, KnownBug::kByChance);
+}
+
 TEST_F(CopyIsCutShort, ButAWholeFileOfWholeBlocksIsNotTakenForOne) {
   copy("whole.ready", 0);
   let_the_clock_tick();

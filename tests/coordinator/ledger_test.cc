@@ -187,6 +187,20 @@ TEST_F(CoordinatorTest, AShortIdleRunLongAfterTheLastPageHasItsOwn) {
   EXPECT_EQ(pages_on_disk(east)[1].place.end, node::PageEnd::kClosed);
 }
 
+TEST_F(CoordinatorTest, AReceiptForALargeBatchIsNoTrickle) {
+  const auto membership = node::Membership::open(loop, east, network::NodeKind::kSite).value();
+  node::GatewayLedger ledger(loop, *membership, 0);
+  ledger.record(*membership->map(), {{kEast, kOak, 1'000'000, 0}}, {}, {}, {});
+  ledger.record(*membership->map(), {}, {{kWest, {500'000}}}, {}, {});
+  // This saves nothing itself, so a page that has it was saved by the timer.
+  ledger.record(*membership->map(), {{kEast, kOak, 1, 0}}, {}, {}, {});
+  ASSERT_TRUE(until([&] {
+    const auto pages = exists(east.data_dir / "ledger") ? pages_on_disk(east) : std::vector<node::LedgerPage>();
+    return !pages.empty() && !pages.back().payload_bytes.empty();
+  }));
+  EXPECT_EQ(pages_on_disk(east).back().total_bytes(), 1'000'000);
+}
+
 TEST_F(CoordinatorTest, AnotherMapOfTheSameVersionStartsANewPage) {
   const auto membership = node::Membership::open(loop, east, network::NodeKind::kSite).value();
   const network::Map stolen = network::inspect_map(sign(map(2, 0.001)).view()).value();
