@@ -11,7 +11,7 @@ namespace relaymesh::testing {
 /// as dear. A name of one letter is a bank's. A relay named "x1" is carrier x's, and one named "r1" is its own carrier.
 class DrawnNetwork {
  public:
-  explicit DrawnNetwork(const std::string& drawing, double capacity_mbps = 1000) {
+  explicit DrawnNetwork(const std::string& drawing, double capacity_mbps = 1000, double latency_ms = 1) {
     std::istringstream words(drawing);
     for (std::string word; words >> word;) {
       const double price = word.ends_with('$') ? 0.02 : 0.01;
@@ -19,8 +19,8 @@ class DrawnNetwork {
       const size_t sign = word.find_first_of("->");
       const NodeId from = add(word.substr(0, sign));
       const NodeId to = add(word.substr(sign + 1));
-      links_.push_back({from, to, price, capacity_mbps, 1});
-      if (word[sign] == '-') links_.push_back({to, from, price, capacity_mbps, 1});
+      links_.push_back({from, to, price, capacity_mbps, latency_ms});
+      if (word[sign] == '-') links_.push_back({to, from, price, capacity_mbps, latency_ms});
     }
   }
 

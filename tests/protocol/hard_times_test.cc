@@ -182,6 +182,27 @@ TEST(HardTimes, NorAfterThePauseOfASenderWithABacklog) {
   }
 }
 
+TEST(HardTimes, NorAfterTheSecondOfTwoSuchPauses) {
+  const auto is_refused_after_a_turn_of = [](Duration turn) {
+    const DrawnNetwork id("a-r1 a-r2 a-r3 r1-r4 r2-r5 r3-r6 r4-b r5-b r6-b", 20);
+    StreamMesh mesh(id.network(), id.session(), {}, 1, PacketFaults{});
+    mesh.offer(30'000'000);
+    mesh.mesh.time.run_for(500ms);
+    mesh.sender().node.pause();
+    mesh.mesh.time.run_for(3s);
+    mesh.sender().node.resume();
+    mesh.mesh.time.run_for(turn);
+    mesh.sender().node.pause();
+    mesh.mesh.time.run_for(1s);
+    for (const char* relay : {"r4", "r5"}) mesh.process(id[relay]).pause();
+    mesh.mesh.time.run_for(6s);
+    mesh.sender().node.resume();
+    return next_batch_is_refused(mesh);
+  };
+  EXPECT_TRUE(is_refused_after_a_turn_of(700ms));
+  known_bug("it is accepted", [&] { EXPECT_TRUE(is_refused_after_a_turn_of(300ms)) << "it is accepted"; });
+}
+
 TEST(HardTimes, NorAfterAStartIfOneOfTheFailuresIsALastLink) {
   const DrawnNetwork id("a-r1 a-r2 a-r3 r1-r4 r2-r5 r3-r6 r4-b r5-b r6-b a-r7 r7-r8 r8-b");
   for (const uint32_t z : {1, 2}) {

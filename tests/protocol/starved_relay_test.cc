@@ -17,8 +17,10 @@ constexpr const char* kThreeTiers =
 /// A bank that offers five batches a second, as a gateway's API would, while r1, r2 and r3 are starved.
 class Starvation {
  public:
-  Starvation(const char* drawing, uint64_t seed)
-      : id_(drawing), mesh_(id_.network(), id_.session(), {}, seed, PacketFaults{}), random_(Random::from_seed(seed)) {
+  Starvation(const char* drawing, uint64_t seed, double latency_ms = 1)
+      : id_(drawing, 1000, latency_ms),
+        mesh_(id_.network(), id_.session(), {}, seed, PacketFaults{}),
+        random_(Random::from_seed(seed)) {
     refusals_in(1s);
   }
 
@@ -37,6 +39,14 @@ class Starvation {
     for (Instant start = time.now() + first; start < time.now() + 20s; start += 2300ms) {
       time.schedule(start, [this, relay] { mesh_.process(id_[relay]).pause(); });
       time.schedule(start + 2100ms, [this, relay] { mesh_.process(id_[relay]).resume(); });
+    }
+  }
+  /// It stalls that often from now on, and runs for `turn` after each.
+  void stall_repeatedly(const char* relay, int stalls, Duration stall, Duration turn) {
+    VirtualTime& time = mesh_.mesh.time;
+    for (Instant start = time.now(); stalls-- > 0; start += stall + turn) {
+      time.schedule(start, [this, relay] { mesh_.process(id_[relay]).pause(); });
+      time.schedule(start + stall, [this, relay] { mesh_.process(id_[relay]).resume(); });
     }
   }
   void cut(const char* from, const char* to) { mesh_.mesh.cut(id_[from], id_[to]); }
@@ -136,6 +146,17 @@ TEST(StarvedRelay, NorDoShorterOnesOfRelaysInSeries) {
   Duration first{};
   for (const char* relay : {"r4", "r5", "r1", "r2"}) mesh.stall_regularly(relay, std::exchange(first, first + 300ms));
   known_bug("it is refused", [&] { EXPECT_EQ(mesh.refusals_in(20s), 0U) << "it is refused"; });
+}
+
+TEST(StarvedRelay, NorOnesThatRecurAfterJustOverASecond) {
+  const auto refusals_with_turns_of = [](Duration turn) {
+    constexpr int kStalls = 10;
+    Starvation mesh("a-r1 a-r2 a-r3 r1-r4 r2-r5 r3-r6 r4-r7 r5-r8 r6-r9 r7-b r8-b r9-b", 1, 40);
+    for (const char* relay : {"r4", "r8"}) mesh.stall_repeatedly(relay, kStalls, 2s, turn);
+    return mesh.refusals_in(kStalls * (2s + turn));
+  };
+  for (const Duration turn : {900ms, 2000ms}) EXPECT_EQ(refusals_with_turns_of(turn), 0U) << turn / 1ms;
+  known_bug("it is refused", [&] { EXPECT_EQ(refusals_with_turns_of(1200ms), 0U) << "it is refused"; });
 }
 
 TEST(StarvedRelay, OnesThatThenStopAreRefusedInTime) {
