@@ -11,5 +11,5 @@
 - **Test:** `InboxGoes.AndSoAlmostDoesTheFolderOfHeldFilesWhileItIsFilled`, `AndSoAlmostDoesThePrivateFolderSlowlyInAnyOrder` and `AndThenTheCursorAndThenItsFolder...`.
   `AndAJobThatSortsHeldFiles...` and `AndHeldFilesThatAreDeletedToMakeRoom...` guard plain use.
 - **Cost:** Someone who deletes some held files while others are coming, or within five seconds of removing the cursor, must delete them again. One more inotify watch for a peer
-  that has had held files, and one more key in the cursor, which older releases ignore. An `rm -r` that is interrupted before it reaches the lock or cursor still looks like the bank's own.
+  that has had held files, and one more key in the cursor, which older releases ignore. An `rm -r` that is interrupted before it reaches the lock or cursor [still looks like the bank's own](interrupted-rm-collects-held-files.md).
 - **Options that lost:** Counting no deletion that overlaps a refill never ends beside a job that empties `held/`, or on a disk too small for all the files.

@@ -729,6 +729,64 @@ TEST_F(InboxGoes, AlmostAndAnOlderHeldFileIsThenMovedIntoIt) {
   EXPECT_THAT(held(), ElementsAre(2, 3));
 }
 
+TEST_F(InboxGoes, AlmostThoughAHeldFileIsMovedIntoItBeforeTheDeletingOrARestart) {
+  show(0);
+  for (const bool restarts : {false, true}) {
+    const uint64_t older = gateway_.inbox.size() + 1;
+    gateway_.inbox.push_back({"pay", "100"});
+    look(1);
+    replace_inbox();
+    gateway_.inbox.resize(older + 2, {"pay", "100"});
+    look(10);
+    ASSERT_THAT(held(), ElementsAre(older));
+    const auto move_in = [&] { fs::rename(private_ / "held" / file(older).filename(), file(older)); };
+
+    // `rm` has listed the two in the inbox.
+    gateway_.inbox.push_back({"pay", "100"});
+    if (!restarts) move_in();
+    look(1);
+    for (const uint64_t seq : {1, 2}) fs::remove(file(older + seq));
+    look(2);
+    if (restarts) move_in(), look(1), restart();
+    look(10);
+    fs::rename(file(older), root_ / "moved");
+    look(10);
+    known_bug("unread files were collected",
+              [&] { EXPECT_EQ(gateway_.collected, older) << "unread files were collected"; });
+    fs::rename(file(older + 3), root_ / "moved");
+    look(10);
+  }
+}
+
+/// As over NFS, where another machine's calls raise no events.
+TEST_F(InboxGoes, AgainJustAfterAHeldFileWasMovedIntoItUnseenAndDeleted) {
+  show(1);
+  replace_inbox();
+  collector_.reset();
+  collector_ = std::make_unique<Collector>(open().value());
+  look(10);
+  ASSERT_THAT(held(), ElementsAre(1));
+  fs::rename(private_ / "held" / file(1).filename(), file(1));
+  fs::remove(file(1));
+  look(1);
+  replace_inbox();
+  look(10);
+  known_bug("an unread file was collected",
+            [&] { EXPECT_EQ(gateway_.collected, 0) << "an unread file was collected"; });
+}
+
+/// Someone who has had that file, and deletes it as status asks, makes the same calls.
+TEST_F(InboxGoes, AndAnRmOfThePrivateFolderIsInterruptedAmongTheHeldFiles) {
+  show(2);
+  replace_inbox();
+  look(10);
+  ASSERT_THAT(held(), ElementsAre(1, 2));
+  fs::remove(private_ / "held" / file(1).filename());
+  look(10);
+  known_bug("an unread file was collected",
+            [&] { EXPECT_EQ(gateway_.collected, 0) << "an unread file was collected"; });
+}
+
 TEST_F(InboxGoes, AndAReaderTakesTheHeldFilesAsSoonAsTheyAreMovedIntoViewThoughANewFileComes) {
   show(2);
   replace_inbox();

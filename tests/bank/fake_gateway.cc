@@ -127,6 +127,8 @@ io::HttpResponse FakeGateway::submit(const io::HttpRequest& request, std::string
     return io::percent_decode(request.headers.find(name).value_or("")).value_or("");
   };
   if (!in_doubt.empty()) return refuse(409, "forked");
+  if (!header("Peer-Keys").empty() && header("Peer-Keys").find(peer_key) == std::string::npos)
+    return refuse(409, "session_closing");
   if (refusals.contains(id)) return refuse(refusals[id].status, refusals[id].code);
   if (!header("After").empty() && seq_of(header("After")) == 0) return refuse(412, "predecessor_missing");
   const size_t known = seq_of(id);

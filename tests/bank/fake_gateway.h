@@ -36,6 +36,8 @@ class FakeGateway {
   size_t forgotten = 0;
   /// By id, for submissions.
   std::map<std::string, Refusal> refusals;
+  /// The only one that the map knows, if a test sets it. No earlier firm is remembered, as on an empty disk.
+  std::string peer_key;
   /// If there are any, the session is forked.
   std::set<std::string> in_doubt;
   /// When a fork was resolved.

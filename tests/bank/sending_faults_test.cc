@@ -350,6 +350,59 @@ TEST_F(SendingFaults, AFileStillGoesToTheFirstFirmOnceAWrongMapIsUndone) {
   EXPECT_THAT(stated, HasSubstr(own));
 }
 
+class MapFromScratch : public SendingFaults {
+ protected:
+  /// The gateway gets a map that knows only this key of the peer's, and the folders see it listed.
+  void list_key(char digit) {
+    gateway_.peer_key = std::string(64, digit);
+    ASSERT_TRUE(follow_peer_keys(root_.path(), "peer", {gateway_.peer_key}));
+  }
+};
+
+TEST_F(MapFromScratch, AFileForTheSecondFirmDoesNotGoToTheFirst) {
+  list_key('a');
+  list_key('b');
+  drop("pay", "100");
+  list_key('c');
+  ASSERT_FALSE(step());
+  ASSERT_THAT(gateway_.outbox, IsEmpty());
+
+  list_key('a');
+  std::ignore = step();
+  known_bug("another firm got it", [&] { EXPECT_THAT(gateway_.outbox, IsEmpty()) << "another firm got it"; });
+}
+
+TEST_F(MapFromScratch, AFileDoesNotGoToANewcomerThoughTheKeysWereTidiedAway) {
+  list_key('a');
+  drop("pay", "100");
+  list_key('b');
+  ASSERT_FALSE(step());
+  ASSERT_THAT(gateway_.outbox, IsEmpty());
+
+  ASSERT_TRUE(fs::remove(at(".relaymesh/to/peer/keys")));
+  list_key('b');
+  std::ignore = step();
+  known_bug("another firm got it", [&] { EXPECT_THAT(gateway_.outbox, IsEmpty()) << "another firm got it"; });
+}
+
+/// Both keys are one firm's, and the gateway never reached it under the first. The folders are told neither, so a
+/// newcomer makes the same calls.
+TEST_F(MapFromScratch, AFileThatCameUnderAnOldMapFileGoesToTheSameFirm) {
+  list_key('a');
+  drop("pay", "100");
+  list_key('b');
+  std::ignore = step();
+  known_bug("it waits", [&] { EXPECT_EQ(gateway_.outbox.size(), 1) << "it waits"; });
+
+  // The manual's way out.
+  const std::vector<std::string> waiting = list_names(at("sending/peer")).value();
+  for (const std::string& name : waiting) fs::rename(at("sending/peer") / name, elsewhere_.path() / name);
+  list_key('b');
+  drop("pay", "100");
+  ASSERT_TRUE(step());
+  EXPECT_EQ(gateway_.outbox, (Batches{{"pay", "100"}}));
+}
+
 /// Version 0.2.0 kept no position, and this bank has moved its receipts away.
 TEST_F(SendingFaults, AFreshFileThatAnUpgradeFindsUnsentIsNotHeld) {
   gateway_.outbox = {{"last month's", ""}, {"today's", ""}};
