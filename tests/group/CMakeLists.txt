@@ -2,7 +2,7 @@ add_library(virtual_group STATIC ledger.cc virtual_group.cc)
 target_link_libraries(virtual_group PUBLIC test_support)
 
 file(GLOB tests CONFIGURE_DEPENDS *_test.cc)
-add_executable(group_test ${tests})
+add_executable(group_test ${tests} ../custody/fake_channel.cc ../custody/two_banks.cc)
 target_link_libraries(group_test PRIVATE virtual_group GTest::gmock GTest::gtest_main)
 add_test(NAME group COMMAND group_test)
 

@@ -85,8 +85,14 @@ class VirtualGroup::Process final : public VirtualProcess, group::Network, group
         std::move(done));
   }
 
+  [[nodiscard]] bool has_ledger(ShardId shard) const { return shard != 0 || !group_.open_first_store; }
+
   Status open(ShardId shard, Runtime& runtime, store::DiskPtr disk) override {
     store_disks[shard] = disk;
+    if (!has_ledger(shard)) {
+      first_store_ = group_.open_first_store(runtime, std::move(disk));
+      return {};
+    }
     auto ledger = Ledger::open(runtime, std::move(disk));
     if (!ledger && !group_.may_be_damaged && ledger.error().message.find("Input/output error") == std::string::npos) {
       group_.violate(fmt::format("durability: shard {} does not open: {}", shard, ledger.error().message));
@@ -96,13 +102,14 @@ class VirtualGroup::Process final : public VirtualProcess, group::Network, group
   }
   void on_serving(ShardId shard, const group::Term& /*term*/) override {
     // The transport would now send what the store holds.
-    group_.on_shown(shard, ledgers_.at(shard)->entries(), 0);
+    if (has_ledger(shard)) group_.on_shown(shard, ledgers_.at(shard)->entries(), 0);
   }
   [[nodiscard]] bool is_busy(ShardId /*shard*/) const override { return group_.hosts_are_busy; }
   [[nodiscard]] bool has_absent_peer(ShardId /*shard*/) const override { return group_.peers_are_absent; }
   [[nodiscard]] bool has_cut_off_peer(ShardId /*shard*/) const override { return group_.peers_are_cut_off; }
   [[nodiscard]] uint64_t batch_bytes(ShardId shard) const override { return shard == 0 ? group_.backlog_bytes : 0; }
-  void verify(ShardId /*shard*/, store::DiskPtr disk, std::function<void(Status)> done) override {
+  void verify(ShardId shard, store::DiskPtr disk, std::function<void(Status)> done) override {
+    if (!has_ledger(shard)) return post([done] { done({}); });
     const auto verified = std::make_shared<Status>();
     offload(
         Work::kDisk, [=] { *verified = Ledger::read(*disk).map([](const auto&) {}); },
@@ -114,6 +121,7 @@ class VirtualGroup::Process final : public VirtualProcess, group::Network, group
   }
   void close(ShardId shard) override {
     ledgers_.erase(shard);
+    if (shard == 0) first_store_.reset();
     group_.failed_stores.erase({id_, shard});
   }
   void on_caught_up() override { group_.note("member {} has caught up", id_); }
@@ -126,6 +134,7 @@ class VirtualGroup::Process final : public VirtualProcess, group::Network, group
   MemberId id_;
   std::vector<group::Listing> called_;
   std::map<ShardId, std::unique_ptr<Ledger>> ledgers_;
+  std::shared_ptr<void> first_store_;
 };
 
 VirtualGroup::VirtualGroup(MemberId count, uint64_t seed, bool verbose, Duration age) : time(seed), verbose_(verbose) {

@@ -61,6 +61,9 @@ class VirtualGroup {
 
   VirtualTime time;
   RegisterValues register_values;
+  /// If set before time runs, it opens the first shard's store in place of a Ledger. The result is let go of as the
+  /// shard closes. That store is not judged, and takes no traffic.
+  std::function<std::shared_ptr<void>(Runtime&, store::DiskPtr)> open_first_store;
   bool register_is_down = false;
   bool hosts_are_busy = false;
   bool peers_are_absent = false;
