@@ -11,9 +11,11 @@
 - **A short run:** One that ended within those five minutes still went unseen. A lone gateway's handshake already holds the microsecond of its start, so each page
   now names its own run's start, and those of the peers at work. Both are by the one bank's clock, and need no slack. `BillTest.AlsoIfThatRunWasShort` was given the new
   fields, and `test_a_bill_lacks_a_short_run_that_never_reached_the_coordinator` fails on 0.3.2. That costs about 10 more bytes for each peer.
-- **Still open:** A member's short run, since its incarnations are random and its heartbeats carry no start. `BillTest.AlsoIfTheShortRunWasAMembers` is expected to fail.
-  A run that exchanges no batch goes unseen too, and costs only its probes.
+- **A member's short run:** Its incarnations are random, but its heartbeats already carry a random number for each start. A page now has the last that each member answered with,
+  and `bill` names a member whose last heard start has no page. `BillTest.AlsoIfTheShortRunWasAMembers` was given the new field, and
+  `test_a_bill_lacks_a_members_short_run_that_never_reached_the_coordinator` fails on 0.3.2. That costs 9 bytes for each member. An idle member that crashes within 30 s
+  of a start and never returns is named too, though only its probes are missing.
+- **Limit:** A lone gateway's run that exchanges no batch goes unseen, and costs only its probes.
 - **Considered, and not built:** The peer's own clock reading would need no slack, but pages are dated by a calendar that ignores steps, so a step would fail a sound bill for good.
-  Calling every last closed page incomplete would fail each bill that is run while a gateway is stopped. Members could name their starts in heartbeats, but an idle member's short run
-  saves no page, so it would fail a sound bill unless each start wrote one.
+  Calling every last closed page incomplete would fail each bill that is run while a gateway is stopped.
 - **Rejected:** Using the payload alone. It shows that a receiver ran, but the dear case is a sender.

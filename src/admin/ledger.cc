@@ -187,7 +187,7 @@ Status Ledger::read_bank(NodeId bank, Reading& reading, const Take& take) {
       }
       for (const auto& [peer, time] : checked.page.last_heard.peers) reading.banks[peer].note_at_work(time);
       for (const auto& [peer, started] : checked.page.last_heard.runs) reading.banks[peer].note_run(started);
-      for (const auto& [member, time] : checked.page.last_heard.members) seen.note_heard(member, time);
+      seen.note_members(checked.page);
     }
   }
   // A gateway's next page tells what it had before, and for how long it was stopped.

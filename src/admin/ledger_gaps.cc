@@ -161,7 +161,8 @@ class Audit {
         if (last == nullptr || mark.place.counted_until > last->place.counted_until) last = &mark;
       }
       if (last == nullptr || last->place.end == node::PageEnd::kOpen) continue;
-      if (last->place.counted_until >= heard - kStaleAfter && (member != 0 || !lacks_last_run(*last))) continue;
+      const bool lacks_short_run = member == 0 ? lacks_last_run(*last) : lacks_last_boot(*last, heard);
+      if (last->place.counted_until >= heard - kStaleAfter && !lacks_short_run) continue;
       findings_.lacks.push_back(fmt::format("{} ran at {}, after its last page",
                                             member == 0 ? "it" : fmt::format("member {}", member), time_of(heard)));
     }
@@ -172,6 +173,19 @@ class Audit {
     const auto is_earlier = [&](const Mark& mark) { return mark.place.run_started < bank_.last_run; };
     return last.place.run_started != WallTime() && bank_.last_run < now_ - kStaleAfter &&
            std::ranges::all_of(bank_.marks, is_earlier);
+  }
+
+  /// Boots have no order, so a page from well after `heard` is taken for a later run's, which would show a gap itself.
+  [[nodiscard]] bool lacks_last_boot(const Mark& last, WallTime heard) const {
+    const uint32_t member = last.place.member;
+    const auto boot = bank_.last_boots.find(member);
+    if (boot == bank_.last_boots.end() || !last.place.boots.contains(member)) return false;
+    const auto is_its_page = [&](const Mark& mark) {
+      const node::Boots& boots = mark.place.boots;
+      return mark.place.member == member && boots.contains(member) && boots.at(member) == boot->second;
+    };
+    return heard < now_ - kStaleAfter && last.place.counted_until < heard + kStaleAfter &&
+           std::ranges::none_of(bank_.marks, is_its_page);
   }
 
   void name_days(const std::string& who, const std::function<bool(Day)>& is_lacking) {
@@ -194,8 +208,17 @@ class Audit {
 
 }  // namespace
 
+void BankPages::note_members(const node::LedgerPage& page) {
+  for (const auto& [member, time] : page.last_heard.members) {
+    if (time < last_heard[member]) continue;
+    last_heard[member] = time;
+    last_boots.erase(member);
+    if (page.place.boots.contains(member)) last_boots[member] = page.place.boots.at(member);
+  }
+}
+
 void BankPages::note_at_work(WallTime time) {
-  note_heard(0, time);
+  last_heard[0] = std::max(last_heard[0], time);
   // Near midnight the two clocks may give different days.
   if (node::day_of(time - kStaleAfter) == node::day_of(time + kStaleAfter)) seen_by_peers.insert(node::day_of(time));
 }

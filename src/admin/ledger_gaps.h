@@ -43,8 +43,10 @@ struct BankPages {
   std::map<uint32_t, WallTime> last_heard;
   /// The start of the last run that a peer found at work, by the bank's own clock.
   WallTime last_run;
+  /// What each member answered with when it was last heard, if that page says.
+  node::Boots last_boots;
 
-  void note_heard(uint32_t member, WallTime time) { last_heard[member] = std::max(last_heard[member], time); }
+  void note_members(const node::LedgerPage& page);
   /// By a peer's word.
   void note_at_work(WallTime time);
   void note_run(WallTime started) { last_run = std::max(last_run, started); }

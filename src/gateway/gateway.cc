@@ -149,7 +149,7 @@ Status Gateway::start_transport() {
   coordinator = node::CoordinatorLink::create(
       loop_, *membership_, *endpoint,
       {[this] { return backlogs(); }, [this](node::NodeStatus& status) { describe(status); }, settings_.group.member,
-       [this] { return group_ ? members_with_pages(group_->report()) : std::vector<uint32_t>(); },
+       [this] { return group_ ? members_with_pages(group_->report()) : node::Boots(); },
        links->started().value_or(WallTime())});
   cause_timer_.set_after(kCauseInterval);
   if (group_) link_timer_.set_after(kLinkInterval);

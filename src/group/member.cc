@@ -209,9 +209,10 @@ class MemberCore final : public Member {
       if (listing.is_removed && !has_a_vote(listing.member)) continue;
       const bool is_self = listing.member == context_.self;
       const Heartbeat* said = context_.heard(listing.member);
+      const uint64_t heard_boot = said != nullptr ? said->boot : 0;
       report.members.push_back({listing.member, listing.is_removed ? "" : listing.address, is_self || said != nullptr,
                                 is_self ? state_ == State::kTakingPart : context_.takes_part(listing.member),
-                                said != nullptr && said->map_version < map_version_});
+                                said != nullptr && said->map_version < map_version_, is_self ? boot_ : heard_boot});
     }
     for (ShardId shard = 0; shard < kShards; ++shard) {
       report.shards[shard] = shards_[shard]->report();

@@ -19,6 +19,7 @@ struct MemberReport {
   bool answers = false;
   bool has_caught_up = false;
   bool lacks_map = false;  ///< It answers, and has an earlier map than this member.
+  uint64_t boot = 0;       ///< Random, for each start of one that answers.
 };
 
 struct GroupReport {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "node/ledger_page.h"
 #include "node/membership.h"
 #include "node/messages.h"
 #include "protocol/endpoint.h"
@@ -19,7 +20,7 @@ class CoordinatorLink {
     std::function<void(NodeStatus&)> describe;
     uint32_t member = 0;  ///< Zero for a bank of one gateway.
     /// Those of its group that answer. Like `backlogs`, it is called once more at the end.
-    std::function<std::vector<uint32_t>()> members = [] { return std::vector<uint32_t>(); };
+    std::function<Boots()> members = [] { return Boots(); };
     WallTime started;  ///< What its incarnations were drawn with.
   };
 

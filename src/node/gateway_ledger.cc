@@ -59,7 +59,7 @@ void GatewayLedger::continue_series() {
 
 void GatewayLedger::record(const network::Map& map, const std::vector<protocol::LinkUsage>& usage,
                            const std::map<NodeId, Payload>& payload, const std::map<NodeId, WallTime>& peers,
-                           const std::vector<uint32_t>& members) {
+                           const Boots& members) {
   std::optional<WallTime> witness;
   for (const auto& coordinator : membership_.coordinators()) witness = witness ? witness : coordinator->time();
   const WallTime now = calendar_.read(runtime_.now(), runtime_.wall_time(), witness);
@@ -73,7 +73,8 @@ void GatewayLedger::record(const network::Map& map, const std::vector<protocol::
     page.last_heard.peers[peer] = from;
     if (started != WallTime()) page.last_heard.runs[peer] = started;
   }
-  for (const uint32_t member : members) {
+  for (const auto& [member, boot] : members) {
+    page.place.boots[member] = boot;
     page.place.members.try_emplace(member, now);
     page.last_heard.members[member] = from;
   }

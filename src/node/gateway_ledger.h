@@ -29,8 +29,7 @@ class GatewayLedger {
   /// those that were at work since the last call, with their starts, and `members` those of the group that answer.
   /// Call it every second or so, also with nothing to add.
   void record(const network::Map& map, const std::vector<protocol::LinkUsage>& usage,
-              const std::map<NodeId, Payload>& payload, const std::map<NodeId, WallTime>& peers,
-              const std::vector<uint32_t>& members);
+              const std::map<NodeId, Payload>& payload, const std::map<NodeId, WallTime>& peers, const Boots& members);
 
   /// The bank sent batches at that time from another disk, whose pages only a coordinator may have.
   void note_lost_disk(WallTime ran_at);

@@ -25,7 +25,8 @@ enum Tag : uint8_t {
   kLastHeard = 5,
   kTallies = 6,
   kMapRoot = 7,
-  kRuns = 8
+  kRuns = 8,
+  kBoots = 9
 };
 
 using Line = std::pair<BilledLink, ByteCounts>;
@@ -141,6 +142,19 @@ void read_runs(Reader& in, LedgerPage& page) {
   }
 }
 
+void write_boots(Writer& out, const Boots& boots) {
+  write_list(out, boots, [](Writer& to, auto entry) { to.varint(entry.first).fixed(entry.second); });
+}
+
+Boots read_boots(Reader& in) {
+  Boots boots;
+  for (size_t left = in.count(group::kMaxMembers); left > 0; --left) {
+    const auto member = static_cast<uint32_t>(in.varint(group::kMaxMembers));
+    boots[member] = in.fixed<uint64_t>();
+  }
+  return boots;
+}
+
 void write_tallies(Writer& out, const LedgerPage& page) {
   write_list(out, page.tallies, [](Writer& to, auto entry) { to.fixed(entry.first).varint(entry.second); });
   write_list(out, page.inherited, [](Writer& to, const auto& entry) {
@@ -196,6 +210,7 @@ Bytes encode(const LedgerPage& page) {
   write_extension(out, kTallies, [&](Writer& to) { write_tallies(to, page); });
   if (page.map_root) write_extension(out, kMapRoot, [&](Writer& to) { to.raw(*page.map_root); });
   if (page.place.run_started != WallTime()) write_extension(out, kRuns, [&](Writer& to) { write_runs(to, page); });
+  if (!page.place.boots.empty()) write_extension(out, kBoots, [&](Writer& to) { write_boots(to, page.place.boots); });
   return out.take();
 }
 
@@ -213,6 +228,7 @@ Result<LedgerPage> decode_ledger_page(ByteView bytes) {
     if (tag == kTallies) read_tallies(value, page);
     if (tag == kMapRoot) page.map_root = value.array<sizeof(crypto::Digest)>();
     if (tag == kRuns) read_runs(value, page);
+    if (tag == kBoots) page.place.boots = read_boots(value);
     if (tag != kPayload) return;
     for (size_t left = value.count(network::kMaxNodes); left > 0; --left) {
       const NodeId peer = read_node(value);

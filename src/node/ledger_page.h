@@ -43,6 +43,9 @@ enum class PageEnd : uint8_t {
   kInterrupted,  ///< Closed by the next run, after a crash that may have lost the last second.
 };
 
+/// By member of a group: the random number that tells one start of it from another.
+using Boots = std::map<uint32_t, uint64_t>;
+
 /// Where a page stands among its gateway's, so that a missing one shows. A running gateway has a page for each day,
 /// however idle it is.
 struct PagePlace {
@@ -61,6 +64,8 @@ struct PagePlace {
   WallTime lost_disk_ran_at;
   /// When this run began, as its handshakes tell its peers. Zero on a page from before 0.3.3.
   WallTime run_started;
+  /// The last that each of `members` answered with, its own too. Empty on a page from before 0.3.3.
+  Boots boots;
 };
 
 /// When others were last found at work, so that a page shows to be missing though none follows it.

@@ -256,7 +256,7 @@ TEST_F(BillTest, LacksNoPageOfAListedMemberThatNeverAnswered) {
   const group::GroupReport report{.self = 1, .members = {{1, "a:1", true}, {2, "b:1", true}, {3, "c:1", false}}};
   node::LedgerPage counts = page();
   counts.place.member = 1;
-  for (const uint32_t member : gateway::members_with_pages(report)) counts.place.members[member] = day;
+  for (const auto& [member, boot] : gateway::members_with_pages(report)) counts.place.members[member] = day;
   post(kEast, counts);
   EXPECT_THAT(lacks(), ElementsAre("east: member 2 has no page for 2027-01-31"));
 }
@@ -310,14 +310,21 @@ TEST_F(BillTest, ButNotIfItsPagesAreTooOldToNameTheirRun) {
 }
 
 TEST_F(BillTest, AlsoIfTheShortRunWasAMembers) {
-  for (const uint32_t member : {1, 2}) {
+  const auto post_run = [&](uint32_t member, uint64_t sequence, WallTime until, const node::Boots& boots) {
     node::LedgerPage counts = page();
-    counts.id = member;
-    counts.place = {member, 1, day, member, node::PageEnd::kClosed, day + member * 1h};
-    counts.last_heard.members[3 - member] = member == 1 ? day + 1h : day + 1h + 4min;
+    counts.id = uint64_t{10} * member + sequence;
+    counts.place = {member, sequence, day, member, node::PageEnd::kClosed, until};
+    counts.place.boots = boots;
+    for (const auto& [heard, boot] : boots) counts.last_heard.members[heard] = until;
     post(kEast, counts);
-  }
-  known_bug("no page was missed", [&] { EXPECT_THAT(lacks(), ::testing::SizeIs(1)) << "no page was missed"; });
+  };
+  post_run(1, 1, day + 1h, {{1, 11}, {2, 21}});
+  post_run(2, 1, day + 1h + 1min, {{1, 11}, {2, 21}});
+  EXPECT_THAT(lacks(), IsEmpty());
+  post_run(2, 2, day + 1h + 4min, {{1, 12}, {2, 21}});
+  EXPECT_THAT(lacks(), ElementsAre("east: member 1 ran at 2027-01-31 01:04:00 UTC, after its last page"));
+  post_run(1, 2, day + 1h + 3min, {{1, 12}, {2, 21}});
+  EXPECT_THAT(lacks(), IsEmpty());
 }
 
 TEST_F(BillTest, AndThoseOfASenderThatHasLeftThoughItsMapsAreLost) {

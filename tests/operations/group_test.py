@@ -4,9 +4,10 @@ import datetime
 import os
 import re
 import signal
+import subprocess
 from pathlib import Path
 
-from fixture import PROGRAM, ROOT, eventually, relaymesh
+from fixture import PROGRAM, ROOT, eventually, relaymesh, wrong_clock
 from group_site import GroupSite
 from operator_tools import export_bundle, samples
 
@@ -90,6 +91,11 @@ class GroupTest(GroupSite):
             restart_all()
             self.assertEqual(self.apis[damaged].read("b", 1), batch)
 
+    def bill_command(self) -> list[str]:
+        yesterday = datetime.datetime.now(datetime.UTC).date() - datetime.timedelta(days=1)
+        return ["bill", "--coordinator", self.lab.gateway("coordinator").url, "--operator-key",
+                str(self.lab.dir / "operator.pub"), "--from", str(yesterday)]
+
     def has_posted_every_page(self, number: int) -> bool:
         """Byte for byte, so as it was closed."""
         kept = Path(self.lab.nodes()["coordinator"]["data_dir"]) / "ledger"
@@ -114,10 +120,37 @@ class GroupTest(GroupSite):
             self.await_members(1, 2, 3)
 
         def is_stated() -> bool:
-            url = self.lab.gateway("coordinator").url
-            access = ("--coordinator", url, "--operator-key", self.lab.dir / "operator.pub")
-            yesterday = datetime.datetime.now(datetime.UTC).date() - datetime.timedelta(days=1)
-            words = ("--from", yesterday, "--statement", "--by", "bank", "--accept-incomplete")
-            return f"\na,{sent}," in relaymesh("bill", *access, *words, check=False).stdout
+            words = ("--statement", "--by", "bank", "--accept-incomplete")
+            return f"\na,{sent}," in relaymesh(*self.bill_command(), *words, check=False).stdout
 
         eventually(is_stated, "every receipt was in the statement")
+
+    def test_a_bill_lacks_a_members_short_run_that_never_reached_the_coordinator(self) -> None:
+        self.lab.fault("kill", "a")
+        relaymesh("group", "create", self.settings_of(1), *self.first_members)
+        running = {number: self.spawn(PROGRAM, "gateway", self.settings_of(number)) for number in (1, 2, 3)}
+        self.await_members(1, 2, 3)
+
+        def stop(number: int) -> None:
+            running[number].terminate()
+            running[number].wait()
+
+        def names_a_later_run() -> bool:
+            done = subprocess.run([PROGRAM, *self.bill_command()], env=wrong_clock("+6m"), capture_output=True,
+                                  text=True)
+            return "Missing: a: member 1 ran at " in done.stderr
+
+        self.apis[1].send("b", "before", b"1")
+        stop(1)
+        self.assertTrue(self.has_posted_every_page(1))
+        self.lab.fault("kill", "coordinator")
+        running[1] = self.spawn(PROGRAM, "gateway", self.settings_of(1))
+        self.await_members(1, 2, 3)
+        eventually(lambda: self.apis[2].request("GET", "/v1/group").json()["members"][0]["answers"], "2 heard it")
+        stop(2)
+        stop(1)
+        self.lab.fault("start", "coordinator")
+        running[2] = self.spawn(PROGRAM, "gateway", self.settings_of(2))
+        eventually(names_a_later_run, "the bill lacked that run")
+        running[1] = self.spawn(PROGRAM, "gateway", self.settings_of(1))
+        eventually(lambda: not names_a_later_run(), "the bill had that run")
