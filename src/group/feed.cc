@@ -50,6 +50,7 @@ void Feed::ship(Shipment shipment) {
   shipment.topic = topic_;
   shipment.feed = id_;
   shipment.serial = serial_++;
+  if (!shipment.operations.empty()) last_carried_ = context_.now();
   Parcel parcel = encode(std::move(shipment));
   last_shipped_ = context_.now();
   if (unapplied_.empty()) progressed_ = last_shipped_;
@@ -67,7 +68,7 @@ bool Feed::can_wait(Position end, Adoption wanted) const {
   const bool is_holder = wanted == Adoption::kAsHolder;
   if (stamp_ != (is_holder ? topic_.term : Term{}) || (is_holder && source_.log.last_mark() > shipped_)) return false;
   return end < shipped_ + (is_holder ? kShipmentBytes / 4 : kShipmentBytes) &&
-         context_.now() < last_shipped_ + kLongestLag;
+         context_.now() < last_carried_ + kLongestLag;
 }
 
 uint64_t Feed::unapplied_bytes() const { return std::accumulate(unapplied_.begin(), unapplied_.end(), uint64_t{0}); }

@@ -56,6 +56,8 @@ class Feed {
   Applied applied_;
   Instant progressed_;
   Instant last_shipped_;
+  /// Of the last shipment with operations. A nudge must not put off those that wait.
+  Instant last_carried_;
 
   std::deque<Recorder::IdentityPtr> unfilled_;
   uint64_t filled_bytes_ = 0;  ///< Of the first of those.

@@ -364,6 +364,21 @@ TEST_F(Ailing, AnIdleOwnerHearsThatATightDiskHasFilledBeforeItForgetsThePromise)
   EXPECT_LT(group.disk_of_store(1, 0)->free_bytes().value(), 300 << 20);
 }
 
+TEST_F(Ailing, AskingATightDiskForItsRoomHoldsBackNoRemoval) {
+  constexpr uint64_t kBytes = 6 << 20;
+  for (const MemberId member : {1, 2, 3}) group.disk(member).set_capacity(500 << 20);
+  group.run_traffic(4s);
+  const store::DiskPtr disk = group.disk_of_store(1, 0);
+  const Bytes bytes(kBytes);
+  ASSERT_TRUE(disk->create("bulk").value()->write(0, std::array{ByteView(bytes)}));
+  group.time.run_for(3s);
+  const std::array before{group.disk(2).used_bytes(), group.disk(3).used_bytes()};
+  ASSERT_TRUE(disk->remove("bulk"));
+  group.time.run_for(3s);
+  EXPECT_LT(group.disk(2).used_bytes(), before[0] - kBytes / 2);
+  EXPECT_LT(group.disk(3).used_bytes(), before[1] - kBytes / 2);
+}
+
 TEST_F(Ailing, AnIdleOwnerHearsThatACopyHasRoomAgain) {
   group.disk(2).set_capacity(100 << 20);
   group.run_traffic(1s);
