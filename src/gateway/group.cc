@@ -160,9 +160,14 @@ bool Group::has_absent_peer(group::ShardId shard) const {
   const auto absent_senders = std::ranges::count_if(custody.inbox_peers(), [&](NodeId from) {
     return !custody.inbox_stats(from).catching_up && custody.may_lack_sender(from);
   });
-  return absent_senders > 0 || std::ranges::any_of(custody.outbox_peers(), [&](NodeId to) {
-           return !custody.outbox_stats(to).catching_up && owner_.is_in_state(to, protocol::SessionState::kPeerDown);
-         });
+  return absent_senders > 0 || has_down_peer(shard);
+}
+
+bool Group::has_down_peer(group::ShardId shard) const {
+  const custody::Custody& custody = *shards_[shard].custody;
+  return std::ranges::any_of(custody.outbox_peers(), [&](NodeId to) {
+    return !custody.outbox_stats(to).catching_up && owner_.is_in_state(to, protocol::SessionState::kPeerDown);
+  });
 }
 
 bool Group::has_cut_off_peer(group::ShardId shard) const {

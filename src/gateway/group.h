@@ -84,6 +84,7 @@ class Group final : private group::Host {
     return listener.is_busy && listener.is_busy(shard);
   }
   [[nodiscard]] bool has_absent_peer(group::ShardId shard) const override;
+  [[nodiscard]] bool has_down_peer(group::ShardId shard) const override;
   [[nodiscard]] bool has_cut_off_peer(group::ShardId shard) const override;
   [[nodiscard]] uint64_t batch_bytes(group::ShardId shard) const override;
   void verify(group::ShardId shard, store::DiskPtr disk, std::function<void(Status)> done) override;

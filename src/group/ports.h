@@ -64,6 +64,8 @@ class Host {
   [[nodiscard]] virtual bool is_busy(ShardId shard) const = 0;
   /// The store takes or lists batches for a peer that is away, which a store that has just opened would not.
   [[nodiscard]] virtual bool has_absent_peer(ShardId shard) const = 0;
+  /// It has such a peer, and sends to it. One that this member's own links cut off is not among these.
+  [[nodiscard]] virtual bool has_down_peer(ShardId shard) const = 0;
   /// This member's relays do not meet the cut condition of one of the shard's sessions.
   [[nodiscard]] virtual bool has_cut_off_peer(ShardId shard) const = 0;
   /// Of the batches in the open store, which will give their space back in time.

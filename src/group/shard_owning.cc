@@ -176,7 +176,9 @@ void Shard::review_term(bool is_calm) {
   if (only_evens_load && context_.host.has_absent_peer(id_)) return due_since_.reset();
   due_since_ = due_since_.value_or(context_.now());
   const bool is_urgent = context_.is_draining || is_stranded || context_.stands_aside(context_.self);
-  if (!is_urgent && context_.host.is_busy(id_) && context_.now() - *due_since_ < kLongestDeferral) return;
+  // The lost relay may soon be back. But the peer may have lost all its others, so this wait too must end.
+  const bool spools = context_.is_staying(context_.self) && context_.host.has_down_peer(id_);
+  if (!is_urgent && (spools || context_.host.is_busy(id_)) && context_.now() - *due_since_ < kLongestDeferral) return;
   due_since_.reset();
   context_.host.on_event("shard_handed_on", id_, fmt::format("to member {}", second));
   yielded_ = context_.now();

@@ -293,10 +293,40 @@ TEST_F(Ailing, AnOwnerThatLacksARelayWaitsForNoPeerThatSeemsAbsent) {
 
 TEST_F(Ailing, ButABriefLossOfOneRelayMovesNoShardThatSpoolsForAnAbsentPeer) {
   const size_t before = shards_held_by(1, true);
+  group.peers_are_absent = group.peers_are_down = true;
+  for (int loss = 0; loss < 3; ++loss) {
+    for (const Duration lasts : {5s, 50s}) {
+      group.member(1)->set_reach(VirtualGroup::kRelays - 1);
+      group.time.run_for(lasts);
+      EXPECT_EQ(shards_held_by(1, true), before);
+      group.member(1)->set_reach(VirtualGroup::kRelays);
+      group.run_traffic(5s);
+      EXPECT_EQ(shards_held_by(1, true), before);
+    }
+  }
+}
+
+TEST_F(Ailing, NorOneWhoseAbsentPeerOnlySends) {
+  const size_t before = shards_held_by(1, true);
   group.peers_are_absent = true;
   group.member(1)->set_reach(VirtualGroup::kRelays - 1);
   group.run_traffic(5s);
   known_bug("it was handed on", [&] { EXPECT_EQ(shards_held_by(1, true), before) << "it was handed on"; });
+}
+
+/// The others may reach it through that relay.
+TEST_F(Ailing, APeerThatIsDownHoldsItsShardForAMinuteAtMost) {
+  group.peers_are_absent = group.peers_are_down = true;
+  group.member(1)->set_reach(VirtualGroup::kRelays - 1);
+  group.time.run_for(70s);
+  EXPECT_EQ(shards_held_by(1, true), 0);
+}
+
+TEST_F(Ailing, AndNotAtAllIfAnotherOfItsPeersIsCutOff) {
+  group.peers_are_absent = group.peers_are_down = group.peers_are_cut_off = true;
+  group.member(1)->set_reach(VirtualGroup::kRelays - 1);
+  group.run_traffic(8s);
+  EXPECT_EQ(shards_held_by(1, true), 0);
 }
 
 TEST_F(Ailing, APeerThatIsCutOffFromEveryMemberMovesNothing) {

@@ -106,6 +106,7 @@ class VirtualGroup::Process final : public VirtualProcess, group::Network, group
   }
   [[nodiscard]] bool is_busy(ShardId /*shard*/) const override { return group_.hosts_are_busy; }
   [[nodiscard]] bool has_absent_peer(ShardId /*shard*/) const override { return group_.peers_are_absent; }
+  [[nodiscard]] bool has_down_peer(ShardId /*shard*/) const override { return group_.peers_are_down; }
   [[nodiscard]] bool has_cut_off_peer(ShardId /*shard*/) const override { return group_.peers_are_cut_off; }
   [[nodiscard]] uint64_t batch_bytes(ShardId shard) const override { return shard == 0 ? group_.backlog_bytes : 0; }
   void verify(ShardId shard, store::DiskPtr disk, std::function<void(Status)> done) override {

@@ -67,6 +67,7 @@ class VirtualGroup {
   bool register_is_down = false;
   bool hosts_are_busy = false;
   bool peers_are_absent = false;
+  bool peers_are_down = false;
   bool peers_are_cut_off = false;
   /// What the first shard's store says that it holds.
   uint64_t backlog_bytes = 0;
