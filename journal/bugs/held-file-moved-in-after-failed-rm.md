@@ -5,4 +5,4 @@
 - **Cause:** Its number was low, so it counted as a file that the deleting had spared, which shows a reader.
 - **Fix:** Held files that come into view once the deleting has begun do not count as spared.
 - **Test:** `InboxGoes.AlmostAndAnOlderHeldFileIsThenMovedIntoIt`.
-- **Cost:** None. One that is moved in between the listing and the first deletion, or just before a restart, [still counts as spared](held-file-moved-in-before-the-deleting.md).
+- **Cost:** None. One that is moved in between the listing and the first deletion, or just before a restart, [was fixed later](held-file-moved-in-before-the-deleting.md).

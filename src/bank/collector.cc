@@ -439,13 +439,12 @@ void Collector::judge_shown(const SeqSet& absent, const Takings& seen, Cursor& n
   const SeqSet deleted = absent - seen.taken;
   const SeqSet outlasted = deletions_.outlasted(deleted);
   if (deleted.empty()) deletions_.note_calm(cursor_.seq);
-  moved_in_ = deleted.empty() ? SeqSet() : moved_in_ + (cursor_.doubted - next.doubted);
+  next.moved_in = deletions_.unlisted(cursor_.moved_in, cursor_.doubted - next.doubted) & next.shown();
   next.sweep = deletions_.sweep(cursor_.sweep, next.shown(), seen, cursor_.seq);
   // A look sees no arrival.
   if (next.sweep.sign == Sweep::Sign::kArrival && cursor_.sweep == Sweep()) next.sweep = {};
   if (!outlasted.empty()) {
-    const SeqSet spared = next.shown() - absent - moved_in_;
-    if (deletions_.has_failed(next.sweep, spared, seen, cursor_.seq)) doubt(deleted, next);
+    if (deletions_.has_failed(next, next.shown() - absent, seen)) doubt(deleted, next);
     next.sweep = {};
   }
   next.unread -= outlasted + (absent & seen.taken);
@@ -468,7 +467,8 @@ Status Collector::resume_sweep() {
     RM_ASSIGN(const auto files, list_numbered(folder_));
     for (const NumberedFile& file : files) present += file.number;
   }
-  cursor_.sweep = Deletions::resume(cursor_.sweep, unread, present & unread);
+  const SeqSet listed = unread - (cursor_.moved_in & present);
+  cursor_.sweep = Deletions::resume(cursor_.sweep, listed, present & listed);
   return {};
 }
 

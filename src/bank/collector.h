@@ -119,8 +119,6 @@ class Collector {
   SeqSet unshown_;
   Deletions deletions_;
   HeldDeletions held_deletions_;
-  /// Held files that came into view since the deleting there began, so that an `rm -r` has not listed them.
-  SeqSet moved_in_;
   /// From a folder that has gone since the cursor was saved.
   SeqSet taken_;
   std::string oldest_unread_;

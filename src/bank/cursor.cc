@@ -56,7 +56,8 @@ Result<std::optional<Cursor>> load_cursor(const std::filesystem::path& path) {
                 from_ranges(list_at(saved, "/missing")),
                 from_ranges(list_at(saved, "/doubted")),
                 {static_cast<Sweep::Sign>(count_at(saved, "/sweep/sign")), count_at(saved, "/sweep/listed_through")},
-                {from_ranges(list_at(saved, "/held_sweep/fresh")), flag_at(saved, "/held_sweep/has_lost_own_file")}};
+                {from_ranges(list_at(saved, "/held_sweep/fresh")), flag_at(saved, "/held_sweep/has_lost_own_file")},
+                from_ranges(list_at(saved, "/moved_in"))};
 }
 
 Status save_cursor(const std::filesystem::path& path, const Cursor& cursor) {
@@ -70,7 +71,8 @@ Status save_cursor(const std::filesystem::path& path, const Cursor& cursor) {
       {"doubted", to_ranges(cursor.doubted)},
       {"sweep", {{"sign", static_cast<int>(cursor.sweep.sign)}, {"listed_through", cursor.sweep.listed_through}}},
       {"held_sweep",
-       {{"fresh", to_ranges(cursor.held_sweep.fresh)}, {"has_lost_own_file", cursor.held_sweep.has_lost_own_file}}}};
+       {{"fresh", to_ranges(cursor.held_sweep.fresh)}, {"has_lost_own_file", cursor.held_sweep.has_lost_own_file}}},
+      {"moved_in", to_ranges(cursor.moved_in)}};
   return replace_file(path, as_bytes(json::serialize(saved)));
 }
 

@@ -52,6 +52,8 @@ struct Cursor {
   SeqSet doubted;
   Sweep sweep;
   HeldSweep held_sweep;
+  /// Held files that the bank has moved into view so lately that an `rm -r` may not have listed them.
+  SeqSet moved_in;
 
   bool operator==(const Cursor&) const = default;
 

@@ -33,6 +33,11 @@ void Deletions::note_arrival(uint64_t seq) {
   if (last_missed().empty()) seqs_before_arrivals_.front() += seq;
 }
 
+SeqSet Deletions::unlisted(const SeqSet& earlier, const SeqSet& moved_in) {
+  looks_since_move_ = moved_in.empty() ? looks_since_move_ + 1 : 0;
+  return last_missed().empty() && looks_since_move_ >= kLooksForOneDeletion ? SeqSet() : earlier + moved_in;
+}
+
 Sweep Deletions::sweep(const Sweep& saved, const SeqSet& unread, const Takings& seen, uint64_t seq) const {
   // The listing may have come a little before the first deletion.
   const uint64_t listed = std::max(seq_at_calm_looks_.front(), saved.sign == kArrival ? 0 : saved.listed_through);
@@ -65,10 +70,14 @@ Sweep Deletions::resume(const Sweep& saved, const SeqSet& unread, const SeqSet& 
   return {kOnlyNewFiles, icl::last(gone)};
 }
 
-bool Deletions::has_failed(const Sweep& sweep, const SeqSet& present, const Takings& seen, uint64_t seq) const {
+bool Deletions::has_failed(const Cursor& cursor, const SeqSet& present, const Takings& seen) const {
+  const Sweep& sweep = cursor.sweep;
   const bool goes_on = icl::intersects(seen.lost_unread, missed_[0] - missed_[1]);
-  return sweep.sign > kArrival && !goes_on && seq > sweep.listed_through &&
-         (present.empty() || icl::first(present) > sweep.listed_through);
+  // Whoever deletes a file that was just moved in has listed the folder since.
+  const bool has_met_move = icl::intersects(cursor.moved_in, present) && !icl::intersects(cursor.moved_in, missed_[0]);
+  const SeqSet spared = present - cursor.moved_in;
+  return sweep.sign > kArrival && !goes_on && (cursor.seq > sweep.listed_through || has_met_move) &&
+         (spared.empty() || icl::first(spared) > sweep.listed_through);
 }
 
 void HeldDeletions::note_arrivals(const SeqSet& files, HeldSweep& sweep) {

@@ -21,6 +21,9 @@ class Deletions {
   void note_calm(uint64_t seq);
   /// For files that are about to come after this batch.
   void note_arrival(uint64_t seq);
+  /// Notes the held files that the last look was the first to find in view. Gives those, of them and of the `earlier`
+  /// ones, that may have come after a listing.
+  SeqSet unlisted(const SeqSet& earlier, const SeqSet& moved_in);
   /// For another folder.
   void forget() { missed_.clear(); }
   [[nodiscard]] bool has_looked() const { return !missed_.empty(); }
@@ -30,8 +33,8 @@ class Deletions {
   [[nodiscard]] Sweep sweep(const Sweep& saved, const SeqSet& unread, const Takings& seen, uint64_t seq) const;
   /// What to make of the last run's sweep, whose end nobody saw. `present` are those of `unread` that are in view.
   [[nodiscard]] static Sweep resume(const Sweep& saved, const SeqSet& unread, const SeqSet& present);
-  /// Whether it has ended as a failed `rm -r` does, as of the last look.
-  [[nodiscard]] bool has_failed(const Sweep& sweep, const SeqSet& present, const Takings& seen, uint64_t seq) const;
+  /// Whether the cursor's sweep has ended as a failed `rm -r` does, as of the last look.
+  [[nodiscard]] bool has_failed(const Cursor& cursor, const SeqSet& present, const Takings& seen) const;
 
  private:
   /// What each of the latest looks missed, the last one first.
@@ -40,6 +43,7 @@ class Deletions {
   std::array<uint64_t, 2> seq_at_calm_looks_{};
   /// Where a listing could have ended, since each of the latest such looks, the last one first.
   std::deque<SeqSet> seqs_before_arrivals_{SeqSet()};
+  size_t looks_since_move_ = 0;
 };
 
 /// The same for held files, which the bank may well delete unopened. It does no I/O.

@@ -751,11 +751,95 @@ TEST_F(InboxGoes, AlmostThoughAHeldFileIsMovedIntoItBeforeTheDeletingOrARestart)
     look(10);
     fs::rename(file(older), root_ / "moved");
     look(10);
-    known_bug("unread files were collected",
-              [&] { EXPECT_EQ(gateway_.collected, older) << "unread files were collected"; });
+    EXPECT_EQ(gateway_.collected, older) << "unread files were collected";
+    EXPECT_THAT(held(), ElementsAre(older + 1, older + 2));
+    fs::remove_all(private_ / "held");
     fs::rename(file(older + 3), root_ / "moved");
     look(10);
   }
+}
+
+/// One file is held, and two later ones are in view.
+class HeldFileMovesIn : public InboxGoes {
+ protected:
+  HeldFileMovesIn() {
+    show(1);
+    replace_inbox();
+    gateway_.inbox.resize(3, {"pay", "100"});
+    look(10);
+  }
+
+  void move_in() { fs::rename(private_ / "held" / file(1).filename(), file(1)); }
+  void delete_later_files() {
+    for (const uint64_t seq : {2, 3}) fs::remove(file(seq));
+  }
+};
+
+TEST_F(HeldFileMovesIn, AndAloneMakesASlowRmFail) {
+  move_in();
+  look(5);
+  delete_later_files();
+  look(10);
+  EXPECT_THAT(held(), ElementsAre(2, 3));
+}
+
+TEST_F(HeldFileMovesIn, BesideANewOneAndAnRmFailsWhileNoCollectorRuns) {
+  move_in();
+  gateway_.inbox.push_back({"pay", "100"});
+  look(1);
+  collector_.reset();
+  delete_later_files();
+  restart();
+  look(10);
+  EXPECT_THAT(held(), ElementsAre(2, 3));
+}
+
+TEST_F(HeldFileMovesIn, AndAWhileLaterShowsThatFilesWerePickedOut) {
+  move_in();
+  look(7);
+  gateway_.inbox.push_back({"pay", "100"});
+  look(1);
+  delete_later_files();
+  look(10);
+  EXPECT_THAT(held(), IsEmpty());
+}
+
+TEST_F(HeldFileMovesIn, AndAReaderOfTheOthersHasNoneHeld) {
+  move_in();
+  gateway_.inbox.push_back({"pay", "100"});
+  look(1);
+  for (const uint64_t seq : {2, 3}) text_of(file(seq));
+  delete_later_files();
+  look(10);
+  EXPECT_THAT(held(), IsEmpty());
+}
+
+TEST_F(InboxGoes, AndOneOfTheHeldFilesIsDiscardedJustAfterAllWereMovedIntoView) {
+  show(2);
+  replace_inbox();
+  look(10);
+  for (const uint64_t seq : held()) fs::rename(private_ / "held" / file(seq).filename(), file(seq));
+  look(1);
+  fs::remove(file(1));
+  look(10);
+  EXPECT_THAT(held(), IsEmpty());
+  EXPECT_EQ(gateway_.collected, 1);
+}
+
+/// The test above makes the same calls.
+TEST_F(InboxGoes, AlmostThoughItIsListedBetweenTheMovesOfTwoHeldFiles) {
+  show(2);
+  replace_inbox();
+  look(10);
+  // `rm` lists only the first.
+  for (const uint64_t seq : held()) fs::rename(private_ / "held" / file(seq).filename(), file(seq));
+  look(1);
+  fs::remove(file(1));
+  std::error_code not_empty;
+  ASSERT_FALSE(fs::remove(inbox_, not_empty));
+  look(10);
+  known_bug("an unread file was collected",
+            [&] { EXPECT_EQ(gateway_.collected, 0) << "an unread file was collected"; });
 }
 
 /// As over NFS, where another machine's calls raise no events.
