@@ -5,4 +5,4 @@
 - **Cause:** No look had found them in the inbox, so they counted as deleted from `held/`.
 - **Fix:** The inbox's watch notes which numbers come in. Such a file is judged with the inbox's own, as lost unread unless it was opened or moved out.
 - **Test:** `InboxGoes.AgainOrAlmostJustAfterAHeldFileWasMovedIntoItAndDeleted`. `AndAReaderTakesTheHeldFilesAsSoonAs...` guards readers.
-- **Cost:** A reader that links and unlinks such a file within that second, as a new one comes, gets it in `held/` again. The watch sees [no move from another machine](held-file-moved-in-unseen.md).
+- **Cost:** A reader that links and unlinks such a file within that second, as a new one comes, gets it in `held/` again. A [move from another machine](held-file-moved-in-unseen.md) was fixed later.

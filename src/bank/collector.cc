@@ -358,8 +358,8 @@ Status Collector::follow_folder() {
   // The cursor of 0.3.0 lacks the handle at the end of an identity.
   SeqSet absent = stamp.identity.starts_with(cursor_.folder + '-') ? SeqSet() : cursor_.unread - staged - unshown_;
   for (const NumberedFile& file : files) absent -= file.number;
-  // A held file that had gone before the folder did was never in it.
-  absent -= cursor_.doubted & held_deletions_.last_missed();
+  // A held file that had gone before the folder did was never in it, if anything shows that.
+  absent -= (cursor_.doubted & held_deletions_.last_missed()) - maybe_shown_;
   Cursor next = cursor_;
   next.folder = stamp.identity;
   next.unread -= absent;
@@ -368,6 +368,7 @@ Status Collector::follow_folder() {
   doubt(absent, next);
   RM_TRY(commit({std::move(next)}));
   taken_.clear();
+  listed_stamp_ = stamp;
   held_deletions_.note_inbox_gone();
   deletions_.forget();
   return {};
@@ -400,6 +401,7 @@ Result<Duration> Collector::look_for_removals() {
   // A file that is still staged would seem to have been removed.
   std::vector<fs::path> shown;
   RM_TRY(prepare(shown));
+  RM_ASSIGN(const FolderStamp before, stamp_of_folder(folder_));
   const auto began = std::chrono::steady_clock::now();
   RM_ASSIGN(const auto files, list_files());
   const auto took = std::chrono::duration_cast<Duration>(std::chrono::steady_clock::now() - began);
@@ -429,6 +431,10 @@ Result<Duration> Collector::look_for_removals() {
   }
 
   const SeqSet held_absent = (absent & next.doubted) - seen.taken;
+  if (stamp != listed_stamp_) maybe_shown_ += held_absent - held_deletions_.last_missed();
+  maybe_shown_ &= held_absent;
+  if (watch_ != nullptr) maybe_shown_ -= watch_->seen_to_go(watched_held_, maybe_shown_);
+  listed_stamp_ = before;
   judge_shown(absent - held_absent, seen, next);
   judge_held(held_absent, next);
   if (next != cursor_) RM_TRY(commit({std::move(next)}));

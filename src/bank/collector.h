@@ -119,6 +119,10 @@ class Collector {
   SeqSet unshown_;
   Deletions deletions_;
   HeldDeletions held_deletions_;
+  /// The folder's, from before the last listing.
+  FolderStamp listed_stamp_;
+  /// Held files that went unseen while the folder changed, and so may have been moved into it and deleted there.
+  SeqSet maybe_shown_;
   /// From a folder that has gone since the cursor was saved.
   SeqSet taken_;
   std::string oldest_unread_;

@@ -46,6 +46,8 @@ struct FolderStamp {
   int64_t changed_ns = 0;
   /// The same of entries alone, but a program can set it back.
   int64_t written_ns = 0;
+
+  bool operator==(const FolderStamp&) const = default;
 };
 
 Result<FolderStamp> stamp_of_folder(const std::filesystem::path& folder);

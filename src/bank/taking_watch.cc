@@ -26,7 +26,7 @@ TakingWatch::TakingWatch() : events_(::inotify_init1(IN_NONBLOCK | IN_CLOEXEC)) 
 }
 
 int TakingWatch::watch(const std::filesystem::path& folder) {
-  constexpr uint32_t kEvents = IN_MASK_ADD | IN_MOVED_FROM | IN_MOVED_TO | IN_CREATE | IN_OPEN | IN_ONLYDIR;
+  constexpr uint32_t kEvents = IN_MASK_ADD | IN_MOVED_FROM | IN_MOVED_TO | IN_CREATE | IN_DELETE | IN_OPEN | IN_ONLYDIR;
   const int watched = ::inotify_add_watch(events_.get(), folder.c_str(), kEvents);
   const std::lock_guard lock(mutex_);
   folders_.try_emplace(watched);
@@ -39,8 +39,16 @@ SeqSet TakingWatch::passed_through(int folder, const SeqSet& gone, const SeqSet&
   read_events();
   Folder& known = folders_[folder];
   known.came &= among;
+  known.deleted.clear();
   known.lost_unread += known.came & gone;
   return known.came & gone;
+}
+
+SeqSet TakingWatch::seen_to_go(int folder, const SeqSet& gone) {
+  const std::lock_guard lock(mutex_);
+  read_events();
+  Folder& known = folders_[folder];
+  return (known.taken + known.deleted) & gone;
 }
 
 SeqSet TakingWatch::end(int folder) {
@@ -123,7 +131,12 @@ void TakingWatch::read_events() {
     } else if ((event.mask & IN_MOVED_FROM) != 0) {
       folder->second.taken += file->number;
       folder->second.came -= file->number;
+    } else if ((event.mask & IN_DELETE) != 0) {
+      folder->second.deleted += file->number;
+      // Another machine may have moved it in.
+      folder->second.came += file->number;
     } else {
+      folder->second.deleted -= file->number;
       folder->second.taken -= file->number;
       folder->second.came += file->number;
     }

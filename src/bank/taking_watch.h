@@ -36,6 +36,8 @@ class TakingWatch {
   /// Gives those of the `gone` files that came into the folder, and so were deleted there before they could be watched.
   /// It forgets the coming of all that are not `among` these.
   SeqSet passed_through(int folder, const SeqSet& gone, const SeqSet& among);
+  /// Gives those of the `gone` files that were seen to be moved out or deleted.
+  SeqSet seen_to_go(int folder, const SeqSet& gone);
   /// Gives those that were taken.
   SeqSet end(int folder);
 
@@ -51,6 +53,8 @@ class TakingWatch {
     SeqSet opened_lately;
     /// And have not been moved out since.
     SeqSet came;
+    /// And have not come again since.
+    SeqSet deleted;
     uint64_t looks = 0;
     /// Each file's number, by its watch.
     std::map<int, uint64_t> unopened;

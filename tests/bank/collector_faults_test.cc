@@ -271,6 +271,8 @@ class InboxGoes : public CollectorFaults {
       ASSERT_TRUE(drain(*collector_));
     }
   }
+  /// Real looks are a second apart, which is longer than a tick of the file system's clock.
+  static void let_the_clock_tick() { std::this_thread::sleep_for(25ms); }
   [[nodiscard]] fs::path file(uint64_t seq) const { return inbox_ / numbered_name(seq, "pay"); }
   [[nodiscard]] std::vector<uint64_t> held() const {
     std::vector<uint64_t> numbers;
@@ -850,13 +852,51 @@ TEST_F(InboxGoes, AgainJustAfterAHeldFileWasMovedIntoItUnseenAndDeleted) {
   collector_ = std::make_unique<Collector>(open().value());
   look(10);
   ASSERT_THAT(held(), ElementsAre(1));
+  let_the_clock_tick();
   fs::rename(private_ / "held" / file(1).filename(), file(1));
   fs::remove(file(1));
   look(1);
   replace_inbox();
   look(10);
-  known_bug("an unread file was collected",
-            [&] { EXPECT_EQ(gateway_.collected, 0) << "an unread file was collected"; });
+  EXPECT_EQ(gateway_.collected, 0) << "an unread file was collected";
+  EXPECT_THAT(held(), ElementsAre(1));
+}
+
+TEST_F(InboxGoes, AlmostJustAfterAHeldFileWasMovedIntoItUnseenAndDeletedOnThisMachine) {
+  show(1);
+  replace_inbox();
+  look(10);
+  collector_.reset();
+  fs::rename(private_ / "held" / file(1).filename(), file(1));
+  watch_ = std::make_unique<TakingWatch>();
+  collector_ = std::make_unique<Collector>(open().value());
+  collector_->watch_with(*watch_);
+  gateway_.inbox.push_back({"pay", "100"});
+  ASSERT_TRUE(drain(*collector_));
+  fs::remove(file(1));
+  look(10);
+  EXPECT_THAT(held(), ElementsAre(1));
+  EXPECT_EQ(gateway_.collected, 0);
+}
+
+TEST_F(InboxGoes, AgainButAHeldFileIsNotHeldAgainIfItsRemovalWasSeenOrTheInboxWasQuiet) {
+  show(0);
+  for (const std::string_view removal : {"deleted", "moved", "unseen"}) {
+    if (removal == "unseen") collector_.reset(), collector_ = std::make_unique<Collector>(open().value());
+    gateway_.inbox.push_back({"pay", "100"});
+    look(1);
+    replace_inbox();
+    look(1);
+    let_the_clock_tick();
+    if (removal != "unseen") write(inbox_ / "notes", "busy");
+    const fs::path kept = private_ / "held" / file(gateway_.inbox.size()).filename();
+    if (removal == "moved") fs::rename(kept, root_ / "moved");
+    ASSERT_EQ(fs::remove(kept), removal != "moved");
+    look(2);
+    replace_inbox();
+    look(10);
+    ASSERT_EQ(gateway_.collected, gateway_.inbox.size()) << removal;
+  }
 }
 
 /// Someone who has had that file, and deletes it as status asks, makes the same calls.
