@@ -39,6 +39,14 @@
   The hidden folder is the one that would close all three cases, and it needs no watch on files. But the manual has always said that `inbox/PEER` holds the peer's batches, and
   an independent tester's reader died on it too. Every such program would stop at the upgrade, on plain use, to guard against a mistaken command that needs two coincidences,
   reports its own failure, and leaves a day to read the batches over HTTP. It suits a release that may change the folders' layout.
+- **Also built, and undone:** one small rule for each open case. Each made its own test pass, and held a plain reader's files in the unit tests.
+
+  | Case | Rule | Who gets copies in `held/` |
+  |---|---|---|
+  | A backup has just opened every file | An open does not count as a read | Every reader that reads and deletes while files come: `NeverAndReadersThatEmptyItWhileFilesCome...` and six more tests fail |
+  | No watch sees it | A file that goes unwatched counts as lost unread | Readers that work during a stop, and so any over NFS: `NeverAndNorHasOneThatIsPartWayThroughThem...` and three more fail |
+  | A stop, and a reader takes the new file | After a stop just behind an arrival, an inbox that was emptied is held | A reader that empties it during a restart: `NeverAndReadersThatWorkWhileNoCollectorRuns...` fails |
+
 - **One rule for the whole class** was sought again, on paper. In each open case a reader that follows the manual makes the same events and disk, so no rule can tell them afterwards.
   One would have to keep the `rm -r` from failing, and both ways break readers. If no file comes into a folder that is not empty, one unread file stops all later ones, and an hourly
   reader gets one group an hour. If each arrival swaps in a new folder, every program that has the old one open, watched or mounted goes blind.

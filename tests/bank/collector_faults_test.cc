@@ -820,7 +820,7 @@ TEST_F(InboxGoes, AndOneOfTheHeldFilesIsDiscardedJustAfterAllWereMovedIntoView) 
   show(2);
   replace_inbox();
   look(10);
-  for (const uint64_t seq : held()) fs::rename(private_ / "held" / file(seq).filename(), file(seq));
+  for (const uint64_t seq : {1, 2}) fs::rename(private_ / "held" / file(seq).filename(), file(seq));
   look(1);
   fs::remove(file(1));
   look(10);
@@ -834,7 +834,7 @@ TEST_F(InboxGoes, AlmostThoughItIsListedBetweenTheMovesOfTwoHeldFiles) {
   replace_inbox();
   look(10);
   // `rm` lists only the first.
-  for (const uint64_t seq : held()) fs::rename(private_ / "held" / file(seq).filename(), file(seq));
+  for (const uint64_t seq : {1, 2}) fs::rename(private_ / "held" / file(seq).filename(), file(seq));
   look(1);
   fs::remove(file(1));
   std::error_code not_empty;
