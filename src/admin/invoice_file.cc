@@ -44,10 +44,10 @@ bool has_word(const std::string& text, std::initializer_list<std::string_view> a
   });
 }
 
-/// As "Total" and "r1 Subtotal" do.
+/// As "Total" and "r1 Sum" do.
 bool ends_in_total(std::string_view cell) {
   const std::string_view last = cell.substr(cell.rfind(' ') + 1);
-  return std::ranges::any_of(std::array{"total", "totals", "subtotal", "sub-total"},
+  return std::ranges::any_of(std::array{"total", "totals", "subtotal", "sub-total", "sum"},
                              [&](const char* word) { return boost::iequals(last, word); });
 }
 
@@ -86,6 +86,18 @@ bool says_only_total(std::string_view label) {
 }
 
 bool can_only_be_a_total(const Row& row) { return says_only_total(label_of(row)); }
+
+/// A node may be named "sum-1", so a name counts only with such a word after it.
+bool is_called_its_links_total(const Row& row) {
+  const std::string said = fmt::format("{} {}", row.line_label(), row.text("description"));
+  const auto is_marked = [&](const char* column) {
+    return row.text(column).find(' ') != std::string_view::npos && ends_in_total(row.text(column));
+  };
+  return says_only_total(boost::ireplace_all_copy(std::string(row.text("description")), "link", "")) &&
+         (has_word(said, {"total", "subtotal", "sum"}) || is_marked("from") || is_marked("to"));
+}
+
+bool is_called_a_subtotal(const std::string& wording) { return has_word(wording, {"subtotal", "sub"}); }
 
 /// As "Total surcharge" does, but not "Total with surcharge".
 bool leaves_out_the_links(const std::string& label) {
@@ -206,8 +218,12 @@ class InvoiceReader {
       if (kept.empty() || !is_as_above("from") || !is_as_above("to")) link = {};
       if (link.rows == 0 || !is_as_above("day")) day = {};
       const Sum& above = read.row.text("day").empty() ? link : day;
-      const bool is_called_so = ends_in_total(label_of(read.row)) && says_only_total(read.row.text("description"));
-      if (is_called_so && names_a_link(read.row) && read.bytes && above.rows > 0 && is_sum(read, above)) {
+      const bool is_called_so = is_called_its_links_total(read.row);
+      // It is charged only through its rows, so each of them may be rounded.
+      const bool is_sum_above =
+          matches(read, above, &Sum::bytes) && std::abs(read.dollars.value_or(above.dollars) - above.dollars) <=
+                                                   (above.rows + 1) * invoice_.rounding_dollars + 1e-9;
+      if (is_called_so && names_a_link(read.row) && above.rows > 0 && is_sum_above) {
         day = {};
         if (read.row.text("day").empty()) link = {};
         continue;
@@ -263,7 +279,9 @@ class InvoiceReader {
         std::vector<Sum> sums{std::exchange(section, {}), so_far, whole};
         if (!can_only_be_a_total(read.row)) sums.insert(sums.begin(), {links, extras});
         // Where the ledger must price the rows, a credit below a total is no part of it.
-        const double most = has_dollars || so_far.rows == 0 ? whole.dollars : std::max(so_far.dollars, whole.dollars);
+        double most = has_dollars || so_far.rows == 0 ? whole.dollars : std::max(so_far.dollars, whole.dollars);
+        // Nor need one above a subtotal be.
+        if (!has_dollars && is_called_a_subtotal(wording_of(read.row))) most = std::max(most, 0.0);
         if (!leaves_out_the_links(wording_of(read.row))) RM_TRY(check_total(read, sums, {whole.bytes, most}));
         continue;
       }
@@ -293,8 +311,13 @@ class InvoiceReader {
         is_traffic(read) ? traffic.add(read) : void(extras += read.dollars.value_or(0));
         continue;
       }
-      if (read.dollars && read.bytes > 0 && traffic.rows > 0 && matches(read, traffic, &Sum::bytes))
-        note_excess(read, dollars += *read.dollars - extras, 0);
+      const bool is_of_section = read.bytes ? read.bytes > 0 && matches(read, traffic, &Sum::bytes)
+                                            : is_called_a_subtotal(wording_of(read.row));
+      if (read.dollars && traffic.rows > 0 && is_of_section) {
+        // It may have the section's other rows in it or not, so the reading that charges less for traffic counts.
+        dollars += *read.dollars - (extras > 0 && extras <= *read.dollars ? extras : 0);
+        note_excess(read, dollars, 0);
+      }
       traffic = {};
       extras = 0;
     }
@@ -309,8 +332,8 @@ class InvoiceReader {
       if (!read.is_total) continue;
       if (matches(read, whole, &Sum::dollars)) return {};
       const std::string wording = wording_of(read.row);
-      const bool is_subtotal =
-          has_word(wording, {"subtotal", "sub"}) || wording != label_of(read.row) || leaves_out_the_links(wording);
+      const bool is_of_a_name = wording != label_of(read.row) && !has_word(wording, {"due", "payable", "grand"});
+      const bool is_subtotal = is_called_a_subtotal(wording) || is_of_a_name || leaves_out_the_links(wording);
       if (!is_subtotal && *read.dollars > whole.dollars) due = &read;
     }
     if (due == nullptr) return {};

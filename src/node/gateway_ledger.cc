@@ -126,8 +126,10 @@ LedgerPage GatewayLedger::next_page(const network::Map& map, WallTime from) {
 void GatewayLedger::close_page() {
   if (!page_) return;
   page_->place.end = PageEnd::kClosed;
-  // An empty page that was never saved takes no number, so restarts alone do not fill the day.
-  if (!page_->lines.empty() || !page_->payload_bytes.empty() || page_->place.sequence == last_place_.sequence) save();
+  // An empty page that was never saved takes no number, so restarts alone do not fill the day. But `bill` looks for
+  // one of a member's, which the others hear though it is idle.
+  const bool is_empty = page_->lines.empty() && page_->payload_bytes.empty();
+  if (!is_empty || member_ != 0 || page_->place.sequence == last_place_.sequence) save();
   page_.reset();
 }
 

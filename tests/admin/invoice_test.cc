@@ -160,6 +160,46 @@ TEST_F(InvoiceTest, NorIsOneOverSeveralDays) {
   EXPECT_EQ(result ? result->csv : fault_of(result), check(first + second).value().csv);
 }
 
+TEST_F(InvoiceTest, NorIsOneUnderAnotherLabel) {
+  const std::string rows = "line,from,to,gb,dollars,description\n1,east,oak-1,60,0.60,\n2,east,oak-1,40,0.40,\n";
+  for (const char* row :
+       {"Subtotal,east,oak-1,100,1.00,\n", ",east,oak-1 Sum,100,1.00,\n", ",east Total,oak-1,100,1.00,\n",
+        ",east,oak-1,,1.00,Subtotal\n", ",east,oak-1,100,1.00,Sum\n", ",east,oak-1,100,1.00,Total USD\n",
+        ",east,oak-1,100,1.00,Subtotal:\n", ",east,oak-1,100,1.00,Link total\n"}) {
+    const auto result = check(rows + row);
+    EXPECT_EQ(result ? result->csv : fault_of(result), check(rows).value().csv) << row;
+  }
+}
+
+TEST_F(InvoiceTest, NorIsOneThatSumsItsRowsBeforeTheyWereRounded) {
+  const std::string rows = "from,to,gb,dollars,description\n" + times(40, "east,oak-1,2.4,0.02,\n");
+  EXPECT_EQ(check(rows + "east,oak-1,96,0.96,Subtotal\n").value().csv, check(rows).value().csv);
+}
+
+TEST_F(InvoiceTest, ASubtotalNeedNotHaveTheCreditAboveIt) {
+  const std::string head = "from,to,gb,dollars\n";
+  const std::string first = "east,oak-1,100,\nSubtotal,,100,1.00\n";
+  const std::string second = "elm-1,west,20,\nSubtotal,,20,0.20\n";
+  const std::string credit = "Credit,,,-0.50\n";
+  const std::string total = "Total,,,0.70\n";
+  EXPECT_EQ(check(head + first + credit + second + total).value().disputed_lines, 0);
+  EXPECT_EQ(check(head + credit + first + second + total).value().disputed_lines, 0);
+}
+
+TEST_F(InvoiceTest, SubtotalsThatAreTooHighTogetherNeedNoQuantityAndNoFeeHidesThem) {
+  for (const char* rows : {"east,oak-1,100,\nSubtotal,,,1.20\nelm-1,west,20,\nSubtotal,,,1.20\n",
+                           "Port fee,,,50\neast,oak-1,100,\nSubtotal,,100,1.20\nelm-1,west,20,\nSubtotal,,20,1.20\n"}) {
+    EXPECT_THAT(check(std::string("from,to,gb,dollars\n") + rows).value().csv, HasSubstr("false_total")) << rows;
+  }
+}
+
+TEST_F(InvoiceTest, AnAmountDueIsNoDaysSubtotalThoughItIsDated) {
+  const auto result = check(
+      "day,from,to,gb,dollars\n,Credit,,,-0.50\n,Subtotal,,,-0.50\n2027-01-31,east,oak-1,100,1.00\n"
+      "2027-01-31,Amount due,,100,1.00\n");
+  EXPECT_THAT(result.value().csv, HasSubstr("false_total"));
+}
+
 TEST_F(InvoiceTest, ButAnotherChargeOrDayIs) {
   const std::string rows = "day,from,to,gb,dollars,description\n2027-01-31,east,oak-1,100,1.00,\n";
   for (const char* row : {"2027-01-31,east,oak-1,,1.00,Port fee total\n",

@@ -176,7 +176,7 @@ std::vector<node::LedgerPage> pages_on_disk(const node::NodeSettings& settings) 
 
 TEST_F(CoordinatorTest, AShortIdleRunLongAfterTheLastPageHasItsOwn) {
   const auto membership = node::Membership::open(loop, east, network::NodeKind::kSite).value();
-  const auto run = [&] { node::GatewayLedger(loop, *membership, 2).record(*membership->map(), {}, {}, {}, {}); };
+  const auto run = [&] { node::GatewayLedger(loop, *membership, 0).record(*membership->map(), {}, {}, {}, {}); };
   run();
   node::LedgerPage earlier = pages_on_disk(east).at(0);
   earlier.place.counted_until -= 4min;
@@ -185,6 +185,14 @@ TEST_F(CoordinatorTest, AShortIdleRunLongAfterTheLastPageHasItsOwn) {
   run();
   ASSERT_EQ(pages_on_disk(east).size(), 2);
   EXPECT_EQ(pages_on_disk(east)[1].place.end, node::PageEnd::kClosed);
+}
+
+TEST_F(CoordinatorTest, AndSoHasAMembersSoonAfterItSinceTheOthersMayHaveHeardIt) {
+  const auto membership = node::Membership::open(loop, east, network::NodeKind::kSite).value();
+  for (const uint64_t boot : {1, 2})
+    node::GatewayLedger(loop, *membership, 2).record(*membership->map(), {}, {}, {}, {{2, boot}});
+  ASSERT_EQ(pages_on_disk(east).size(), 2);
+  EXPECT_EQ(pages_on_disk(east)[1].place.boots.at(2), 2);
 }
 
 TEST_F(CoordinatorTest, AReceiptForALargeBatchIsNoTrickle) {

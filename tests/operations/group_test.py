@@ -3,12 +3,14 @@
 import datetime
 import os
 import re
+import shutil
 import signal
 import subprocess
 from pathlib import Path
 
 from fixture import PROGRAM, ROOT, eventually, relaymesh, wrong_clock
 from group_site import GroupSite
+from known_bug import known_bug
 from operator_tools import export_bundle, samples
 
 RULES = ROOT / "packaging" / "prometheus" / "alerts.yml"
@@ -125,7 +127,12 @@ class GroupTest(GroupSite):
 
         eventually(is_stated, "every receipt was in the statement")
 
-    def test_a_bill_lacks_a_members_short_run_that_never_reached_the_coordinator(self) -> None:
+    def names_a_run_of_the_first(self) -> bool:
+        done = subprocess.run([PROGRAM, *self.bill_command()], env=wrong_clock("+6m"), capture_output=True, text=True)
+        return "Missing: a: member 1 ran at " in done.stderr
+
+    def lose_a_short_run_of_the_first(self) -> "list[subprocess.Popen[bytes]]":
+        """Leaves it stopped, and returns the others."""
         self.lab.fault("kill", "a")
         relaymesh("group", "create", self.settings_of(1), *self.first_members)
         running = {number: self.spawn(PROGRAM, "gateway", self.settings_of(number)) for number in (1, 2, 3)}
@@ -134,11 +141,6 @@ class GroupTest(GroupSite):
         def stop(number: int) -> None:
             running[number].terminate()
             running[number].wait()
-
-        def names_a_later_run() -> bool:
-            done = subprocess.run([PROGRAM, *self.bill_command()], env=wrong_clock("+6m"), capture_output=True,
-                                  text=True)
-            return "Missing: a: member 1 ran at " in done.stderr
 
         self.apis[1].send("b", "before", b"1")
         stop(1)
@@ -151,6 +153,21 @@ class GroupTest(GroupSite):
         stop(1)
         self.lab.fault("start", "coordinator")
         running[2] = self.spawn(PROGRAM, "gateway", self.settings_of(2))
-        eventually(names_a_later_run, "the bill lacked that run")
-        running[1] = self.spawn(PROGRAM, "gateway", self.settings_of(1))
-        eventually(lambda: not names_a_later_run(), "the bill had that run")
+        eventually(self.names_a_run_of_the_first, "the bill lacked that run")
+        return [running[2], running[3]]
+
+    def test_a_bill_lacks_a_members_short_run_that_never_reached_the_coordinator(self) -> None:
+        self.lose_a_short_run_of_the_first()
+        self.spawn(PROGRAM, "gateway", self.settings_of(1))
+        eventually(lambda: not self.names_a_run_of_the_first(), "the bill had that run")
+
+    @known_bug("the run was forgotten")
+    def test_a_bill_still_lacks_that_run_once_the_member_has_an_empty_disk(self) -> None:
+        others = self.lose_a_short_run_of_the_first()
+        shutil.rmtree(self.lone.with_name("data"))
+        member = self.spawn(PROGRAM, "gateway", self.settings_of(1))
+        self.await_members(1, 2, 3)
+        for process in (member, *others):
+            process.terminate()
+            process.wait()
+        self.assertTrue(self.names_a_run_of_the_first(), "the run was forgotten")

@@ -161,20 +161,21 @@ class LedgerTest(MeshTest):
             os.kill(pid, signal.SIGTERM)
             eventually(lambda: not is_running(pid) and not lab.nodes()[name]["running"], f"{name} ends")
 
-        def names_a_later_run() -> bool:
+        def complaints() -> str:
             words = [PROGRAM, "bill", *access(lab), "--from", yesterday()]
             done = subprocess.run(list(map(str, words)), env=wrong_clock("+6m"), capture_output=True, text=True)
-            return "Missing: a: " in done.stderr
+            return done.stderr
 
         await_posting(lab, ["a", "b"])
         stop("a")
+        self.assertNotIn("Missing: a: it ran at", complaints())
         stop("coordinator")
         lab.fault("start", "a")
         eventually(lambda: metric(lab.gateway("a"), "outbox_catching_up") == 0, "a caught up")
         await_saving(lab, "b", "a")
         stop("a")
         lab.fault("start", "coordinator")
-        eventually(names_a_later_run, "the bill lacked that run")
+        eventually(lambda: "Missing: a: " in complaints(), "the bill lacked that run")
 
     def test_a_batch_that_was_pending_in_a_snapshot_is_payload_once(self) -> None:
         lab = self.start(parallel_paths(3))

@@ -24,6 +24,7 @@ class Tap final : public wire::Links {
   }
   void send(NodeId neighbour, wire::Frame frame) override;
   [[nodiscard]] wire::LinkMeasures measures(NodeId neighbour) const override { return links_.measures(neighbour); }
+  [[nodiscard]] std::optional<WallTime> started() const override { return links_.started(); }
   void close(NodeId neighbour, std::string_view reason) override { links_.close(neighbour, reason); }
   void note_unsent(NodeId neighbour, std::span<const ByteView> heads) override;
 
