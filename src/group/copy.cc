@@ -276,6 +276,8 @@ void Copy::erase(std::unique_ptr<Copy> copy) {
   Copy& doomed = *copy;
   Context& context = doomed.context_;
   context.doomed.push_back(std::move(copy));
+  // A write may be waiting for the very room that this frees.
+  doomed.queue_.abandon();
   doomed.queue_.add([files = doomed.files_] { return files->erase(); },
                     [&context, &doomed] {
                       std::erase_if(context.doomed, [&](const auto& entry) { return entry.get() == &doomed; });

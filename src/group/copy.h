@@ -50,7 +50,7 @@ class Copy {
   void finish(bool is_open, Task done);
   /// Only once its stamp on disk is none.
   void stop_syncing() { is_sealed_ = false; }
-  /// Removes its files, after the jobs that are under way.
+  /// Removes its files, after the job that is running. The others are dropped.
   static void erase(std::unique_ptr<Copy> copy);
 
   Log log;

@@ -20,6 +20,12 @@ class DiskQueue {
     jobs_.emplace_back(std::move(job), std::move(done));
     if (jobs_.size() == 1) run_first();
   }
+  /// No job so far is begun, tried again or reported as done. Later ones still wait for one that is running.
+  void abandon() {
+    if (jobs_.empty()) return;
+    jobs_.resize(1);
+    jobs_.front() = {[] { return store::DiskStatus(); }, [] {}};
+  }
   [[nodiscard]] bool is_idle() const { return jobs_.empty(); }
 
  private:

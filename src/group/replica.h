@@ -19,6 +19,7 @@ class Replica {
   void on_shipment(MemberId from, Shipment shipment);
   /// Takes no more of the feed, and gives up a copy that is not yet whole.
   void end_feed();
+  [[nodiscard]] bool is_being_filled() const { return inflow_ && inflow_->fresh; }
   /// Stamps the copy as it is, if the term is still the promise by then. `done` comes once that is on disk.
   void stamp(const Term& term, bool is_open, Task done);
   void release();

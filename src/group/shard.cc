@@ -102,6 +102,10 @@ void Shard::on_broken(MemberId from, const Broken& broken) {
 void Shard::tick() {
   if (claim_) claim_->tick();
   if (tenure_) tenure_->tick();
+  // An owner that serves without this member stops feeding it, and knows of no copy to release until one is whole.
+  const Stance* owners = stance_of(pledge().record.owner);
+  const bool is_spared = owners != nullptr && owners->is_serving && !is_held() && context_.stands_aside(context_.self);
+  if (is_spared && context_.health.is_full && replica_.is_being_filled()) replica_.end_feed();
 }
 
 void Shard::stop() {

@@ -100,6 +100,32 @@ TEST_F(Ailing, AMemberWhoseDiskIsFullGivesUpItsCopiesUntilItHasRoom) {
   EXPECT_TRUE(group.run_until_whole(all));
 }
 
+/// The first shard grows while member 3 is away, and that returns to a disk that it will soon find full.
+class Refilled : public Ailing {
+ protected:
+  void expect_no_copy_to_stay_on_a_disk_of(uint64_t bytes) {
+    group.kill(3);
+    group.run_traffic(3s);
+    const Bytes backlog(32 << 20, 1);
+    const store::DiskPtr disk = group.disk_of_store(group.member(1)->owner(0).value(), 0);
+    ASSERT_TRUE(disk->create("backlog").value()->write(0, std::array{ByteView(backlog)}));
+    group.run_traffic(3s);
+    group.most_delay = bytes > backlog.size() ? 100ms : 1ms;
+    group.disk(3).set_capacity(bytes);
+    group.start(3);
+    ASSERT_TRUE(group.time.run_until([&] { return group.disk(3).used_bytes() > (4 << 20); }, 2s));
+    group.run_traffic(10s);
+    EXPECT_LT(group.disk(3).used_bytes(), 64 << 10);
+    group.most_delay = 1ms;
+    group.disk(3).set_capacity(1 << 30);
+    EXPECT_TRUE(group.run_until_whole(all));
+  }
+};
+
+TEST_F(Refilled, AMemberGivesUpANewCopyThatHasTakenItsLastByte) { expect_no_copy_to_stay_on_a_disk_of(8 << 20); }
+
+TEST_F(Refilled, AndOneThatItsOwnerHasStoppedMaking) { expect_no_copy_to_stay_on_a_disk_of(60 << 20); }
+
 TEST_F(Ailing, AMemberThatReachesNoRelayOwnsNothingAndKeepsItsCopies) {
   group.member(1)->set_reach(0);
   group.run_traffic(8s);
