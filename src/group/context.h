@@ -24,6 +24,8 @@ struct Acquaintance {
   uint64_t disk_bytes = UINT64_MAX;
   /// An idle store measures the disk once a second, so bytes that filled a promise may not show there yet.
   RecentPeak promised{2s};
+  /// All the copies that it should hold and lacks would fit on its disk.
+  bool has_room = true;
 
   /// It is taken for dead after this silence, which is longer while either machine is too busy to be punctual.
   [[nodiscard]] Duration patience() const { return std::clamp(3 * longest_gap, kLeastPatience, kMostPatience); }

@@ -1,5 +1,6 @@
 #include "group/feed.h"
 
+#include <cstring>
 #include <numeric>
 #include <utility>
 
@@ -15,6 +16,26 @@ constexpr Duration kTightRoomInterval = 500ms;
 constexpr uint64_t kTightBytes = 1 << 30;
 /// Each shipment wakes four threads, so operations that nothing waits for are gathered for up to this long.
 constexpr Duration kLongestLag = 500ms;
+
+/// The pages that are not all zero, so that holes stay holes. A file's last page is kept too, as it gives the size.
+std::vector<Operation> without_holes(const Recorder::Part& part) {
+  const Buffer& bytes = part.write.bytes;
+  std::vector<Operation> writes;
+  for (size_t begin = 0, at = 0; at < bytes.size();) {
+    const size_t size = std::min<size_t>(store::kPageBytes, bytes.size() - at);
+    const bool is_zero = std::memcmp(bytes.data() + at, store::kZeroPage.data(), size) == 0;
+    const bool ends_file = part.is_last && at + size == bytes.size();
+    const bool begins_run = begin == at;
+    at += size;
+    if (is_zero && !ends_file) {
+      begin = at;
+      continue;
+    }
+    if (begins_run) writes.emplace_back(part.write).offset += begin;
+    writes.back().bytes = bytes.slice(begin, at - begin);
+  }
+  return writes;
+}
 
 }  // namespace
 
@@ -83,12 +104,9 @@ void Feed::pump(Position end, Position keep_from, Adoption wanted) {
   if (shipped_ < end) return;
   if (part_) {
     const std::shared_ptr<Recorder::Part> part = std::exchange(part_, nullptr);
-    const ByteView bytes = part->write.bytes.view();
-    filled_bytes_ = part->is_last ? 0 : filled_bytes_ + bytes.size();
+    filled_bytes_ = part->is_last ? 0 : filled_bytes_ + part->write.bytes.size();
     if (part->is_last) unfilled_.pop_front();
-    // Holes stay holes.
-    const bool is_hole = !part->is_last && std::ranges::all_of(bytes, [](uint8_t byte) { return byte == 0; });
-    if (!bytes.empty() && !is_hole) ship({.filling = {part->write}});
+    if (std::vector<Operation> writes = without_holes(*part); !writes.empty()) ship({.filling = std::move(writes)});
     progressed_ = context_.now();
     return pump(end, keep_from, wanted);
   }

@@ -47,6 +47,7 @@ void HealthWatch::offload(Work kind, Task job, Task done) {
 }
 
 void HealthWatch::judge_space(uint64_t free_bytes) {
+  free_bytes_ = free_bytes;
   const bool is_cramped =
       free_bytes < kTakenBelowBytes || (batch_bytes_ && free_bytes + batch_bytes_->held < kCrampedBelowBytes);
   cramped_since_ = is_cramped ? std::optional(cramped_since_.value_or(now())) : std::nullopt;

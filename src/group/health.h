@@ -25,6 +25,8 @@ class HealthWatch final : public Runtime {
   /// If they are known.
   void set_batch_bytes(std::optional<Batches> bytes) { batch_bytes_ = bytes; }
   [[nodiscard]] Health health() const;
+  /// When it last looked. Zero before that.
+  [[nodiscard]] uint64_t free_bytes() const { return free_bytes_; }
 
   [[nodiscard]] Instant now() const override { return runtime_.now(); }
   [[nodiscard]] WallTime wall_time() const override { return runtime_.wall_time(); }
@@ -41,6 +43,7 @@ class HealthWatch final : public Runtime {
   store::DiskPtr disk_;
   /// When each disk job that is under way began. Their ends may come after this is gone.
   std::shared_ptr<std::multiset<Instant>> jobs_ = std::make_shared<std::multiset<Instant>>();
+  uint64_t free_bytes_ = 0;
   bool is_full_ = false;
   std::optional<Batches> batch_bytes_;
   std::optional<Instant> cramped_since_;

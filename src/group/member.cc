@@ -18,6 +18,8 @@ constexpr Duration kLongestDrain = 3s;
 constexpr int kGapFading = 30;
 constexpr size_t kLeastMembers = 3;
 constexpr uint64_t kLeastUrgentPromiseBytes = 8 << 20;
+/// Twice what the stores keep free, since batches go on arriving while the copies are made.
+constexpr uint64_t kLeastRoomAfterCopies = 256 << 20;
 constexpr uint64_t kFirstCopy = 1;
 const std::string kDirectoryKey = "members";
 
@@ -170,8 +172,8 @@ class MemberCore final : public Member {
       if (!next) return done(tl::unexpected(next.error()));
       context_.shared.swap(kDirectoryKey, *found, encode_fields(*next),
                            lifetime_.guard([=, this](const Result<bool>& swapped) {
-                             if (!swapped) return done(tl::unexpected(swapped.error()));
-                             if (!*swapped) return done(fail("another change came first. Try again"));
+                             // With no answer it may yet be written, so it stands, as if the register had been emptied.
+                             if (swapped && !*swapped) return done(fail("another change came first. Try again"));
                              adopt(*next);
                              done({});
                            }));
@@ -352,6 +354,7 @@ class MemberCore final : public Member {
     news_timer_.cancel();
     Heartbeat heartbeat{boot_, {}, state_ == State::kTakingPart, context_.is_draining, directory()};
     heartbeat.health = context_.health;
+    heartbeat.free_bytes = watch_.free_bytes();
     heartbeat.reach = reach_;
     heartbeat.map_version = map_version_;
     told_promised_ = promised_;
@@ -379,15 +382,25 @@ class MemberCore final : public Member {
     keep_connections();
     if (state_ == State::kCatchingUp) try_to_catch_up();
     if (!is_in_full_touch()) unsettled_ = context_.now();
+    if (state_ == State::kTakingPart) arrange_shards();
     std::array<std::optional<MemberId>, kShards> owners;
     for (ShardId shard = 0; shard < kShards; ++shard) {
-      if (state_ == State::kTakingPart)
-        shards_[shard]->review(placement_[shard], context_.now() - unsettled_ > kCalmAfter);
+      if (state_ == State::kTakingPart) shards_[shard]->review(context_.now() - unsettled_ > kCalmAfter);
       owners[shard] = owner(shard);
     }
     if (std::exchange(owners_, owners) != owners) context_.host.on_owners_changed();
     if (drained_ && (context_.now() > drained_->first || std::ranges::none_of(shards_, &Shard::is_held))) {
       context_.post(std::exchange(drained_, std::nullopt)->second);
+    }
+  }
+
+  /// Every owner counts the others' shards too, since all would begin their copies at once.
+  void arrange_shards() {
+    for (ShardId shard = 0; shard < kShards; ++shard) shards_[shard]->arrange(placement_[shard]);
+    for (auto& [member, other] : context_.others) {
+      uint64_t lacked = 0;
+      for (const auto& shard : shards_) lacked += shard->bytes_lacked_by(member);
+      other.has_room = lacked == 0 || other.said.free_bytes >= lacked + kLeastRoomAfterCopies;
     }
   }
 

@@ -32,13 +32,16 @@ BOOST_DESCRIBE_STRUCT(Release, (), (topic))
 template <>
 struct Extensions<Heartbeat> {
   static constexpr uint64_t kPromised = 1;
+  static constexpr uint64_t kFree = 2;
 
   static void write(Writer& out, const Heartbeat& heartbeat) {
     write_extension(out, kPromised, [&](Writer& value) { value.varint(heartbeat.promised_bytes); });
+    write_extension(out, kFree, [&](Writer& value) { value.varint(heartbeat.free_bytes); });
   }
   static void read(Reader& in, Heartbeat& heartbeat) {
     read_extensions(in, [&](uint64_t tag, Reader& value) {
       if (tag == kPromised) heartbeat.promised_bytes = value.varint();
+      if (tag == kFree) heartbeat.free_bytes = value.varint();
     });
   }
 };

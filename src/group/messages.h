@@ -82,6 +82,8 @@ struct Heartbeat {
   uint64_t map_version = 0;
   /// See `Member::set_promised`. It is an extension, and zero from a member of 0.3.1.
   uint64_t promised_bytes = 0;
+  /// On its disk. It is an extension too, which a member before 0.3.3 leaves out.
+  uint64_t free_bytes = UINT64_MAX;
 };
 
 /// Every other message is about one term of one shard.

@@ -18,8 +18,10 @@ class Shard final : private Claim::Claimant {
   void learn(const Record& record) override;
   /// Repeats what may have been lost.
   void tick();
-  /// `order` is the members' order for this shard. Only in a calm is a shard moved to even the load.
-  void review(const std::vector<MemberId>& order, bool is_calm);
+  /// Before each review. `order` is the members' order for this shard.
+  void arrange(const std::vector<MemberId>& order);
+  /// Only in a calm is a shard moved to even the load.
+  void review(bool is_calm);
   /// For good, as the disk has failed.
   void stop();
 
@@ -32,6 +34,8 @@ class Shard final : private Claim::Claimant {
   [[nodiscard]] bool is_held() const { return tenure_ || pledge().record.is_held_by(context_.self); }
   /// How much of a copy is batches. Nothing while no owner can say.
   [[nodiscard]] std::optional<uint64_t> batch_bytes() const;
+  /// Of the batches, if that member should have a copy and has none.
+  [[nodiscard]] uint64_t bytes_lacked_by(MemberId member) const;
   [[nodiscard]] uint64_t unapplied_bytes() const { return tenure_ ? tenure_->unapplied_bytes() : 0; }
   [[nodiscard]] ShardReport report() const;
 
@@ -75,6 +79,8 @@ class Shard final : private Claim::Claimant {
   std::unique_ptr<Tenure> tenure_;
   std::unique_ptr<Claim> claim_;
   std::vector<MemberId> order_;
+  MemberId stand_in_ = 0;  ///< The third of the order, if it is there only while another ails or is absent.
+  uint64_t last_batch_bytes_ = 0;
   Term served_;     ///< The last term that this member won.
   Term own_stamp_;  ///< The last that it stamped its own copy with, on disk.
   /// The last that its owner chose to end, however many claims it takes to follow it.

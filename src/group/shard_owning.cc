@@ -23,11 +23,24 @@ constexpr Duration kLongestLevellingStall = 1s;
 
 }  // namespace
 
-void Shard::review(const std::vector<MemberId>& order, bool is_calm) {
+void Shard::arrange(const std::vector<MemberId>& order) {
   order_ = order;
   std::erase_if(order_, [&](MemberId member) { return !context_.is_staying(member); });
   std::stable_partition(order_.begin(), order_.end(),
                         [&](MemberId member) { return !context_.health_of(member).is_unlinked; });
+  const bool stands_in =
+      order_.size() >= kCopies && std::ranges::count(std::span(order).first(kCopies), order_[kCopies - 1]) == 0;
+  stand_in_ = stands_in ? order_[kCopies - 1] : 0;
+  last_batch_bytes_ = batch_bytes().value_or(last_batch_bytes_);
+}
+
+uint64_t Shard::bytes_lacked_by(MemberId member) const {
+  const Stance* theirs = stance_of(member);
+  const std::span wanted(order_.data(), std::min(order_.size(), kCopies));
+  return theirs != nullptr && !theirs->holding.exists && std::ranges::count(wanted, member) > 0 ? last_batch_bytes_ : 0;
+}
+
+void Shard::review(bool is_calm) {
   const Instant now = context_.now();
   const Stance* owners = stance_of(pledge().record.owner);
   if ((tenure_ && tenure_->is_serving()) || (owners != nullptr && owners->is_serving)) last_served_ = now;
@@ -109,6 +122,8 @@ void Shard::review_feeds() {
   for (const MemberId member : wanted) {
     if (member == context_.self || !context_.is_prompt(member)) continue;
     const Holding& theirs = stance_of(member)->holding;
+    // Two copies are better than a third that fills the disk, and so costs that member all of its others.
+    if (member == stand_in_ && !theirs.exists && !context_.others.at(member).has_room) continue;
     if (tenure_->feed_of(member) == nullptr && (context_.fills < kMostFills || tenure_->can_continue(theirs)))
       tenure_->feed(member, theirs);
   }

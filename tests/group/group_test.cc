@@ -331,6 +331,30 @@ TEST(RealClock, NoMemberIsBothAliveAndDeadInOneReview) {
   EXPECT_EQ(group.violation, std::nullopt);
 }
 
+TEST_F(Group, RefusesOnlyAChangeThatEtcdCannotHaveTaken) {
+  group.register_delay = 100ms;
+  const auto change = [&](const std::string& address, Duration etcd_answers_for) {
+    std::optional<Status> outcome;
+    group.register_is_down = etcd_answers_for == 0ms;
+    group.member(1)->change_member(2, address, [&](const Status& status) { outcome = status; });
+    group.run_traffic(etcd_answers_for);
+    group.register_is_down = true;
+    group.run_traffic(2s);
+    group.register_is_down = false;
+    return outcome.value().has_value();
+  };
+  const auto address_after_another_change = [&] {
+    group.member(3)->change_member(3, "anywhere", [](const Status& status) { EXPECT_TRUE(status); });
+    group.run_traffic(1s);
+    return group.member(3)->report().members.at(1).address;
+  };
+  EXPECT_FALSE(change("never read", 0ms));
+  EXPECT_EQ(address_after_another_change(), "anywhere");
+  EXPECT_TRUE(change("written with no answer", 150ms));
+  EXPECT_EQ(group.member(2)->report().members.at(1).address, "written with no answer");
+  EXPECT_EQ(address_after_another_change(), "written with no answer");
+}
+
 TEST_F(Group, KeepsBothOfTwoChangesThatWereMadeApart) {
   const auto add = [&](MemberId asked, MemberId added) {
     group.start(added);

@@ -50,6 +50,7 @@ class VirtualGroup::Process final : public VirtualProcess, group::Network, group
   void send(MemberId to, group::Parcel message) override {
     RM_CHECK(size_of(message.pieces) <= group::kMaxMessageBytes);
     if (!alive() || std::ranges::count(called_, to, &group::Listing::member) == 0) return;
+    group_.sent_bytes[message.channel] += size_of(message.pieces);
     group_.carry(id_, to, message.channel, [from = id_, bytes = flatten(message.pieces)](group::Member& other) {
       other.on_message(from, bytes);
     });

@@ -82,6 +82,7 @@ class VirtualGroup {
   Duration register_patience = 500ms;
   Duration most_delay = 1ms;
   Duration disk_delay = 2ms;
+  std::map<group::Channel, uint64_t> sent_bytes;
   /// The first wrong answer.
   std::optional<std::string> violation;
   /// For each shard, the longest time between two confirmations.
