@@ -25,7 +25,7 @@ void change_member(const Call& call, std::optional<std::string> address) {
     return call.refuse_as_invalid(fmt::format("a member's number is from 1 to {}", int{group::kMaxMembers}));
   }
   call.note(address.value_or(""));
-  if (group->report().members.empty())
+  if (!group->member().knows_its_group())
     return call.refuse(503, "catching_up", "this member has not yet heard from its group. Ask another member");
   group->member().change_member(static_cast<group::MemberId>(member), std::move(address), [call](const Status& done) {
     done ? call.answer_no_content() : call.refuse(409, "group_unchanged", done.error().message);

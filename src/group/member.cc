@@ -164,8 +164,7 @@ class MemberCore final : public Member {
     context_.shared.get(kDirectoryKey, lifetime_.guard([=, this](const Result<Register::Value>& found) {
       if (!found) return done(tl::unexpected(found.error()));
       // The register's list may be an earlier group's, which an empty member could not tell.
-      if (directory().listings.empty())
-        return done(fail("this member has not yet heard from its group. Ask another member"));
+      if (!knows_its_group()) return done(fail("this member has not yet heard from its group. Ask another member"));
       if (const auto stored = *found ? decode_fields<Directory>(Buffer::copy_of(**found)) : std::nullopt)
         adopt(*stored);
       const Result<Directory> next = changed(directory(), member, address);
@@ -203,6 +202,10 @@ class MemberCore final : public Member {
       return is_majority(pledge.record.roster,
                          [&](MemberId member) { return member == context_.self || context_.heard(member) != nullptr; });
     });
+  }
+
+  [[nodiscard]] bool knows_its_group() const override {
+    return !directory().listings.empty() && (strangers_.empty() || hears_majority());
   }
 
   [[nodiscard]] GroupReport report() const override {

@@ -73,6 +73,8 @@ class Member {
   virtual void set_map_version(uint64_t version) = 0;
   /// Hands every shard on, before a planned stop. `done` comes when this member holds none, or after a few seconds.
   virtual void drain(Task done) = 0;
+  /// Not while it is empty, or hears another group and too few of its own. It then takes no change of members.
+  [[nodiscard]] virtual bool knows_its_group() const = 0;
   /// Adds a member or changes its address, or with no address removes it. One that is removed while it cannot be
   /// reached must never start again on its old disk.
   virtual void change_member(MemberId member, std::optional<std::string> address, std::function<void(Status)> done) = 0;

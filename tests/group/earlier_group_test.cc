@@ -166,5 +166,20 @@ TEST_F(EarlierGroup, DoesNotGiveItsIdentityToAnEmptyMemberThroughTheRegister) {
   EXPECT_TRUE(group.run_until_whole({1, 2, 3}));
 }
 
+TEST_F(EarlierGroup, ItsMemberTakesNoChangeThatTheNewGroupWouldNeverHearOf) {
+  ASSERT_TRUE(group.run_until_whole({1, 2, 3}));
+  group.kill(3);
+  group.disk(3).restore(earlier.disk(3).snapshot());
+  group.start(3);
+  group.run_traffic(2s);
+  std::vector<bool> answers;
+  for (const MemberId asked : {3, 2}) {
+    group.member(asked)->change_member(4, "there",
+                                       [&](const Status& status) { answers.push_back(status.has_value()); });
+    group.run_traffic(1s);
+  }
+  EXPECT_EQ(answers, (std::vector{false, true}));
+}
+
 }  // namespace
 }  // namespace relaymesh::testing
