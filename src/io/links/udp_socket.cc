@@ -226,6 +226,10 @@ bool UdpSocket::read(const std::function<Instant()>& now, const Taker& take) {
     }
     const auto wall_time = std::chrono::system_clock::now().time_since_epoch();
     const Instant read_at = now();
+    // Stamps are by the wall clock, so those that were made before it stepped forward seem older by the step.
+    const Duration lead = std::chrono::duration_cast<Duration>(wall_time) - read_at.time_since_epoch();
+    const Duration step = std::max(lead - lead_when_empty_.value_or(lead), Duration::zero());
+    if (static_cast<size_t>(count) < kBatch) lead_when_empty_ = lead;
     for (int i = 0; i < count; ++i) {
       msghdr& message = slots.messages[i].msg_hdr;
       const size_t size = slots.messages[i].msg_len;
@@ -234,7 +238,7 @@ bool UdpSocket::read(const std::function<Instant()>& now, const Taker& take) {
       // The time spent in the socket is this host's, and must not be taken for a queue on the path.
       if (const auto stamp = ancillary<timespec>(message, SOL_SOCKET, SCM_TIMESTAMPNS)) {
         const auto age = std::chrono::duration_cast<Duration>(wall_time - stamp->tv_sec * 1s - stamp->tv_nsec * 1ns);
-        if (age > 0s && age < kOldestArrival) arrival.time -= age;
+        if (age > step && age < kOldestArrival) arrival.time -= age - step;
       }
       if (const auto drops = ancillary<uint32_t>(message, SOL_SOCKET, SO_RXQ_OVFL)) {
         drops_ += *drops - std::exchange(kernel_drops_, *drops);

@@ -74,6 +74,8 @@ class UdpSocket {
   bool offload_;
   bool connected_ = false;
   uint32_t kernel_drops_ = 0;
+  /// Of the wall clock over that of arrivals.
+  std::optional<Duration> lead_when_empty_;
   std::atomic<bool> segments_;
   std::atomic<bool> troubled_ = false;
   std::atomic<int> error_ = 0;
