@@ -1,9 +1,10 @@
-# A file that waits for an id's second firm goes to the first, if the id returns to it (open)
+# A file that waited for an id's second firm went to the first, if the id returned to it
 
 - **Found by:** An independent tester (a model), on the hot folders' latest fixes. 0.3.2 does it too.
 - **How it showed:** Maps that were signed from scratch gave an id to firm A, then B, then A, and the sender's gateway had an empty disk at each. A file that waited for B went to A.
-- **Cause:** `follow_peer_keys` keeps both firms' keys, so that [a thief's map can be undone](waiting-files-go-to-a-newcomer.md), and `Peer-Keys` passes on any one of them.
-  For the same reason `keys` does not change when the id returns.
-- **Tried:** Nothing new. Keeping only the latest firm's keys was the first design, and files for the real peer then waited for good once a thief's map was undone.
-  The folders see the same keys in both cases.
-- **Test:** `MapFromScratch.AFileForTheSecondFirmDoesNotGoToTheFirst`, which is expected to fail. It first checks that a third firm gets nothing.
+- **Cause:** `follow_peer_keys` kept both firms' keys, so that [a thief's map could be undone](waiting-files-go-to-a-newcomer.md), and `Peer-Keys` passes on any one of them.
+- **Fix:** Another firm's keys replace the old one's. The folders do not take them up while the gateway lists that peer as `another_firm`, as it does under a thief's map.
+- **Test:** `MapFromScratch.AFileForTheSecondFirmDoesNotGoToTheFirst`. The test of the thief's map made the same calls and wanted the opposite, so it is now on real processes:
+  `test_a_file_still_goes_to_the_first_firm_once_a_wrong_map_is_undone`.
+- **Cost:** One field in `GET /v1/peers`. Only a group's owner of that peer knows it, so files can wait there after such a map is undone, until they are moved out and back.
+- **Wrong guess:** That nothing tells the two cases apart. The folders see the same keys, but the gateway knows.

@@ -83,6 +83,8 @@ class HotFolders {
       if (flag_at(peer, "/outbound")) {
         std::vector<std::string> keys;
         for (const json::value& key : list_at(peer, "/keys")) keys.push_back(text_at(key, ""));
+        // The gateway will send nothing to that firm, and the operator may undo the map that named it.
+        if (flag_at(peer, "/another_firm")) keys.clear();
         note("keeping the keys of " + name, keep_lock().and_then([&] { return follow_peer_keys(root_, name, keys); }));
         try_sending(name);
       }

@@ -43,11 +43,12 @@ Status follow_peer_keys(const fs::path& root, const std::string& peer, const std
   RM_ASSIGN(const std::string saved, load_peer_keys(root, peer));
   const auto is_saved = [&](const std::string& key) { return saved.find(key) != std::string::npos; };
   if (std::ranges::all_of(listed, is_saved)) return {};
-  if (!saved.empty() && std::ranges::none_of(listed, is_saved)) {
+  const bool is_another_firm = !saved.empty() && std::ranges::none_of(listed, is_saved);
+  if (is_another_firm) {
     RM_ASSIGN(const bool waits, has_waiting_file(root, peer));
     if (waits) return {};
   }
-  std::string keys = saved.substr(0, kLastingKeysBytes);
+  std::string keys = saved.substr(0, is_another_firm ? 0 : kLastingKeysBytes);
   for (const std::string& key : listed) {
     if (keys.find(key) == std::string::npos) keys += (keys.empty() ? "" : ",") + key;
   }

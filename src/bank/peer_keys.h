@@ -10,7 +10,7 @@ namespace relaymesh::bank {
 /// As the header `Peer-Keys` has them. Empty if no gateway has listed any.
 Result<std::string> load_peer_keys(const std::filesystem::path& root, const std::string& peer);
 
-/// Adds the keys that the gateway lists now, unless they are another firm's and a file waits for the old one.
+/// Adds the keys that the gateway lists now. Another firm's replace the old one's, once no file waits for that.
 Status follow_peer_keys(const std::filesystem::path& root, const std::string& peer,
                         const std::vector<std::string>& listed);
 

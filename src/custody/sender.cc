@@ -389,7 +389,8 @@ OutboxStats Sender::stats() const {
   if (link_ && link_->progress.seq > book_.receipted() && link_->progress.withholds_receipts())
     stats.problem =
         fmt::format("the store of {} has lost a batch, and gives no receipts until that is mended", book_.peer());
-  if (standing_ == Standing::kStranger) stats.problem = stranger_cause(book_.peer());
+  stats.peer_is_stranger = standing_ == Standing::kStranger;
+  if (stats.peer_is_stranger) stats.problem = stranger_cause(book_.peer());
   if (standing_ == Standing::kRemoved && stats.last_seq > stats.receipted_seq) {
     stats.problem = "the session has left the map. Its pending batches are delivered if it returns";
   }

@@ -180,6 +180,8 @@ struct OutboxStats {
   std::string previous_epoch;
   /// Whether the receiver says that it has no room for the next batch.
   bool peer_full = false;
+  /// The map gives the id of the firm that this outbox was for to another.
+  bool peer_is_stranger = false;
   uint64_t pending_bytes = 0;  ///< Of the batches with no receipt.
   uint64_t stored_bytes = 0;
   /// Batches that only the receiver holds, still to be fetched back.

@@ -160,6 +160,8 @@ json::value peers_view(const Gateway& gateway) {
                      {"outbound", outbound},
                      {"inbound", inbound},
                      {"keys", keys_view(gateway.map().enrolment(peer))}});
+    if (gateway.stores().serves(peer) && gateway.custody(peer).outbox_stats(peer).peer_is_stranger)
+      peers.back().as_object()["another_firm"] = true;
   }
   return {{"gateway", gateway.name_of(gateway.self())}, {"peers", std::move(peers)}};
 }

@@ -195,6 +195,38 @@ class NewcomerTest(TwoBanks):
         eventually(self.at("sent", "welcome").exists, "a new file was sent")
         self.assertEqual(self.b.read(1).body, b"welcome")
 
+    def test_a_file_still_goes_to_the_first_firm_once_a_wrong_map_is_undone(self) -> None:
+        folders = self.serve_folders(self.a)
+        eventually(self.at("outbox").exists, "the outbox was made")
+        self.drop("before")
+        eventually(self.at("sent", "before").exists, "the first firm was reached")
+        folders.kill()
+        folders.wait()
+        self.at("outbox").rmdir()
+        self.b.kill()
+        right = Operator(self.lab, self.folder())
+        kept = self.folder()
+        key = self.b.settings_file.with_name("key")
+        shutil.copy(key, kept / "key")
+        shutil.copytree(self.b.data_dir, kept / "data")
+        self.b.start()
+        self.give_id_to_another_firm()
+        self.await_latest_keys()
+        self.serve_folders(self.a)
+        eventually(self.at("outbox").exists, "the folders had seen that map")
+        self.drop("during")
+
+        self.b.kill()
+        shutil.copy(kept / "key", key)
+        shutil.rmtree(self.b.data_dir)
+        shutil.copytree(kept / "data", self.b.data_dir)
+        right.sign_options = ["--mesh", "lab"]
+        for _ in range(2):
+            right.sign()
+        relaymesh("map", "publish", right.map, "--coordinator", right.url)
+        self.b.start()
+        eventually(self.at("sent", "during").exists, "the file was sent")
+
     def test_an_empty_disk_is_not_bound_by_a_key_that_only_its_old_map_file_has(self) -> None:
         self.a.kill()
         shutil.rmtree(self.a.data_dir)

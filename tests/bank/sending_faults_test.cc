@@ -336,20 +336,6 @@ TEST_F(SendingFaults, ButOneIsWhoseTriesThePreviousReleaseDidNotRecord) {
   EXPECT_THAT(in("reasons").at("b.txt"), HasSubstr("dropped it"));
 }
 
-TEST_F(SendingFaults, AFileStillGoesToTheFirstFirmOnceAWrongMapIsUndone) {
-  const std::string own(64, 'a');
-  const std::string thiefs(64, 'b');
-  for (const std::string& key : {own, thiefs}) ASSERT_TRUE(follow_peer_keys(root_.path(), "peer", {key}));
-  drop("a", "a");
-  ASSERT_TRUE(follow_peer_keys(root_.path(), "peer", {own}));
-  std::string stated;
-  gateway_.tamper = [&](const io::HttpRequest& request, io::HttpResponse&) {
-    if (request.method == "PUT") stated = request.headers.find("Peer-Keys").value_or("");
-  };
-  ASSERT_TRUE(step());
-  EXPECT_THAT(stated, HasSubstr(own));
-}
-
 class MapFromScratch : public SendingFaults {
  protected:
   /// The gateway gets a map that knows only this key of the peer's, and the folders see it listed.
@@ -368,8 +354,12 @@ TEST_F(MapFromScratch, AFileForTheSecondFirmDoesNotGoToTheFirst) {
   ASSERT_THAT(gateway_.outbox, IsEmpty());
 
   list_key('a');
-  std::ignore = step();
-  known_bug("another firm got it", [&] { EXPECT_THAT(gateway_.outbox, IsEmpty()) << "another firm got it"; });
+  ASSERT_FALSE(step());
+  EXPECT_THAT(gateway_.outbox, IsEmpty());
+
+  list_key('b');
+  ASSERT_TRUE(step());
+  EXPECT_EQ(gateway_.outbox, (Batches{{"pay", "100"}}));
 }
 
 TEST_F(MapFromScratch, AFileDoesNotGoToANewcomerThoughTheKeysWereTidiedAway) {
