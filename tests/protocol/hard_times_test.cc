@@ -199,8 +199,8 @@ TEST(HardTimes, NorAfterTheSecondOfTwoSuchPauses) {
     mesh.sender().node.resume();
     return next_batch_is_refused(mesh);
   };
-  EXPECT_TRUE(is_refused_after_a_turn_of(700ms));
-  known_bug("it is accepted", [&] { EXPECT_TRUE(is_refused_after_a_turn_of(300ms)) << "it is accepted"; });
+  for (const Duration turn : {1ms, 20ms, 100ms, 200ms, 300ms, 450ms, 700ms})
+    EXPECT_TRUE(is_refused_after_a_turn_of(turn)) << to_seconds(turn);
 }
 
 TEST(HardTimes, NorAfterAStartIfOneOfTheFailuresIsALastLink) {

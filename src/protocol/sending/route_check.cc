@@ -27,14 +27,14 @@ RouteCheck::RouteCheck(Outbound& session, Task review_routes)
       timer_(session.context.runtime, [this] { try_again(); }),
       limit_timer_(session.context.runtime, [this] { end_if_overdue(); }) {}
 
-void RouteCheck::before_sending() {
+void RouteCheck::before_sending(bool holds_backlog) {
   const Instant now = session_.context.now();
   const Instant good_until = std::max({passed_, ended_, session_.written}) + kGoodFor;
   if (now < good_until - kTimeToNotice || session_.check_due || !session_.services.options.replanning) return;
   began_ = now;
   delay_ = {};
   due_ = std::max(now, good_until);
-  session_.check_due = std::max(due_, connected_ + kGoodFor);
+  session_.check_due = holds_backlog ? std::max(due_, connected_ + kGoodFor) : Instant::max();
   timer_.set_within(0s);
   end_if_overdue();
 }

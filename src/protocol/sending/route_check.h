@@ -19,8 +19,8 @@ class RouteCheck {
   /// Whether a new batch must wait for its answer.
   [[nodiscard]] bool is_awaited() const { return session_.check_due && session_.context.now() >= due_; }
   /// Something is to be sent, and nothing in flight would show a failure. Unless the session has sent or ended a
-  /// check lately, one begins.
-  void before_sending();
+  /// check lately, one begins. New batches wait for it in any case.
+  void before_sending(bool holds_backlog = true);
   /// When that last happened.
   [[nodiscard]] Instant began() const { return began_; }
   /// Called when that hold ends.

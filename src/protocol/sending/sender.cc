@@ -235,8 +235,8 @@ void Sender::check_if_idle() {
   look_timer_.set_within(kLookEvery);
   // Polls for a status show only one route.
   if (!transmitter_->has_traffic()) return route_check_.before_sending();
-  // Traffic from before a pause shows nothing. But a check at each turn would keep a starved gateway from sending.
-  if (now - looked > kLongPause && looked - std::exchange(resumed_, now) >= kLookEvery) route_check_.before_sending();
+  // Traffic from before a pause shows nothing. But a hold at each turn would keep a starved gateway from sending.
+  if (now - looked > kLongPause) route_check_.before_sending(looked - std::exchange(resumed_, now) >= kLookEvery);
 }
 
 bool Sender::refusal_is_old(Instant offered) const {
