@@ -1,8 +1,10 @@
-# Stalls of 2 s give `422` if they recur after just over 1 s (open)
+# Stalls of 2 s gave `422` if they recurred after just over 1 s (partly open)
 
 - **Found by.** An independent tester (a model), on sessions and links.
 - **How it showed.** On links of 40 ms, one relay on each of two routes of three stalled for 2.2 s and ran for 1.1 s, again and again. From about the seventh stall, most gave `422` for 0.6 to 1 s. 0.3.2 does it as often.
-- **Cause.** Not traced. A run of over 1 s clears *starved*, so each stall is judged as a first one. The wait of 2.2 s should cover that, so it may be counting from a failure in the stall before.
-- **Fix.** None was tried.
-- **Test.** `StarvedRelay.NorOnesThatRecurAfterJustOverASecond` is expected to fail with runs of 1.2 s. Its controls, with 0.9 and 2 s, pass.
-  On virtual time, with three seeds, stalls of 2 and 2.2 s showed it with runs of 1.1 and 1.2 s, from the seventh or eighth. Stalls of 1.7 s, runs of 1.5 s and links of 1 ms never did.
+- **Cause.** The wait for a stall to end counted from when the failed test was sent. After several stalls that was 0.7 s before the stall began, probably because the test waited behind the last one's backlog.
+- **Fix.** It counts from at most 0.4 s before the silence that the link's sending end reports.
+- **Test.** `StarvedRelay.NorOnesThatRecurAfterJustOverASecond`. On virtual time, 54 runs of 20 stalls of 1.7 to 2.2 s, with 0.9 to 2 s in between, had 659 refusals before and 6 after.
+- **Cost.** None was measured. Two paused relays were refused as soon as before, in 2.4 to 3.0 s, on four networks with links of 1 to 80 ms.
+- **Tried.** Counting from the reported silence itself put off every refusal by 0.4 s, and one to 3.2 s, past the promise.
+- **Still open.** Those 6, with stalls of 2.2 s and runs of 1.2 s. `StarvedRelay.NorIfTheyAreALittleLonger` is expected to fail.

@@ -148,15 +148,20 @@ TEST(StarvedRelay, NorDoShorterOnesOfRelaysInSeries) {
   known_bug("it is refused", [&] { EXPECT_EQ(mesh.refusals_in(20s), 0U) << "it is refused"; });
 }
 
+size_t refusals_over_long_links(int stalls, Duration stall, Duration turn) {
+  Starvation mesh("a-r1 a-r2 a-r3 r1-r4 r2-r5 r3-r6 r4-r7 r5-r8 r6-r9 r7-b r8-b r9-b", 1, 40);
+  for (const char* relay : {"r4", "r8"}) mesh.stall_repeatedly(relay, stalls, stall, turn);
+  return mesh.refusals_in(stalls * (stall + turn));
+}
+
 TEST(StarvedRelay, NorOnesThatRecurAfterJustOverASecond) {
-  const auto refusals_with_turns_of = [](Duration turn) {
-    constexpr int kStalls = 10;
-    Starvation mesh("a-r1 a-r2 a-r3 r1-r4 r2-r5 r3-r6 r4-r7 r5-r8 r6-r9 r7-b r8-b r9-b", 1, 40);
-    for (const char* relay : {"r4", "r8"}) mesh.stall_repeatedly(relay, kStalls, 2s, turn);
-    return mesh.refusals_in(kStalls * (2s + turn));
-  };
-  for (const Duration turn : {900ms, 2000ms}) EXPECT_EQ(refusals_with_turns_of(turn), 0U) << turn / 1ms;
-  known_bug("it is refused", [&] { EXPECT_EQ(refusals_with_turns_of(1200ms), 0U) << "it is refused"; });
+  for (const Duration turn : {900ms, 1100ms, 1200ms, 1300ms, 2000ms})
+    EXPECT_EQ(refusals_over_long_links(10, 2s, turn), 0U) << turn / 1ms;
+}
+
+TEST(StarvedRelay, NorIfTheyAreALittleLonger) {
+  EXPECT_EQ(refusals_over_long_links(20, 2200ms, 1100ms), 0U);
+  known_bug("it is refused", [&] { EXPECT_EQ(refusals_over_long_links(20, 2200ms, 1200ms), 0U) << "it is refused"; });
 }
 
 TEST(StarvedRelay, OnesThatThenStopAreRefusedInTime) {

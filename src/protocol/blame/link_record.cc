@@ -15,6 +15,8 @@ constexpr Duration kLongestProbation = 60s;
 constexpr Duration kProofOfLife = 300ms;
 /// A link's end calls it silent only once it has been so for longer than this.
 constexpr Duration kLeastUnacknowledged = 500ms;
+/// And it takes up to this much longer for that word to come.
+constexpr Duration kTimeToReportSilence = 400ms;
 /// How long a link may go on failing after the cause has gone: one that is down must dial, and one that still
 /// acknowledges may have a backlog to repair.
 constexpr Duration kTimeToDial = 300ms;
@@ -38,6 +40,11 @@ bool LinkRecord::is_overflowing(Instant now) const { return is_too_narrow() && n
 
 bool LinkRecord::is_newly_silent(Instant now) const {
   return gravest_fault() == LinkFault::kSilent && !is_reported() && now < since_ + kTimeToCatchUp;
+}
+
+Instant LinkRecord::silent_since() const {
+  if (found_silent_since_ == Instant::max()) return since_;
+  return std::max(out_since(), found_silent_since_ - kTimeToReportSilence);
 }
 
 void LinkRecord::begin_failing(Instant since, Instant now) {

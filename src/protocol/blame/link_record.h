@@ -73,6 +73,8 @@ class LinkRecord {
   [[nodiscard]] Instant failing_since() const { return since_; }
   /// The same, or earlier if it was already silent when it was found.
   [[nodiscard]] Instant out_since() const { return std::min(since_, found_silent_since_); }
+  /// The same, but not long before its sending end said so. The test that failed may have waited there meanwhile.
+  [[nodiscard]] Instant silent_since() const;
   /// The last test that it failed.
   [[nodiscard]] Instant failed() const { return failed_; }
   [[nodiscard]] bool has_failed_twice() const { return has_failed_twice_; }

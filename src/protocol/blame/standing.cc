@@ -202,7 +202,7 @@ Instant stall_ends(const network::Network& network, const Health& health, const 
   Instant first = Instant::max();
   for (const LinkId id : failures.closed_links) {
     const LinkRecord& record = *health.find({network.link(id).from, network.link(id).to});
-    if (record.gravest_fault() == LinkFault::kSilent) first = std::min(first, record.out_since());
+    if (record.gravest_fault() == LinkFault::kSilent) first = std::min(first, record.silent_since());
   }
   return first == Instant::max() ? Instant() : first + kLongestStall;
 }
