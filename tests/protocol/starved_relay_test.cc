@@ -148,8 +148,8 @@ TEST(StarvedRelay, NorDoShorterOnesOfRelaysInSeries) {
   known_bug("it is refused", [&] { EXPECT_EQ(mesh.refusals_in(20s), 0U) << "it is refused"; });
 }
 
-size_t refusals_over_long_links(int stalls, Duration stall, Duration turn) {
-  Starvation mesh("a-r1 a-r2 a-r3 r1-r4 r2-r5 r3-r6 r4-r7 r5-r8 r6-r9 r7-b r8-b r9-b", 1, 40);
+size_t refusals_over_long_links(int stalls, Duration stall, Duration turn, uint64_t seed = 1) {
+  Starvation mesh("a-r1 a-r2 a-r3 r1-r4 r2-r5 r3-r6 r4-r7 r5-r8 r6-r9 r7-b r8-b r9-b", seed, 40);
   for (const char* relay : {"r4", "r8"}) mesh.stall_repeatedly(relay, stalls, stall, turn);
   return mesh.refusals_in(stalls * (stall + turn));
 }
@@ -161,7 +161,10 @@ TEST(StarvedRelay, NorOnesThatRecurAfterJustOverASecond) {
 
 TEST(StarvedRelay, NorIfTheyAreALittleLonger) {
   EXPECT_EQ(refusals_over_long_links(20, 2200ms, 1100ms), 0U);
-  known_bug("it is refused", [&] { EXPECT_EQ(refusals_over_long_links(20, 2200ms, 1200ms), 0U) << "it is refused"; });
+  size_t refusals = 0;
+  for (const uint64_t seed : {1, 2, 3}) refusals += refusals_over_long_links(20, 2200ms, 1200ms, seed);
+  known_bug(
+      "it is refused", [&] { EXPECT_EQ(refusals, 0U) << "it is refused"; }, KnownBug::kByChance);
 }
 
 TEST(StarvedRelay, OnesThatThenStopAreRefusedInTime) {
