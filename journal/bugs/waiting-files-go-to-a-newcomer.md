@@ -11,10 +11,8 @@
 - **Cost:** a field and a header in the API, and a small read for each group of files. A bank that gets new keys in a map from scratch is refused by peers that never sent
   to it too, until the map lists a key that it had, as it was by those that did.
 - **Limit:** the folders cannot know a firm that left before they were upgraded, nor tell a newcomer in a map of format 1, which keeps the old firm's keys. The book covers both, unless its disk is lost as well.
-- **Still open:** if `keys` is absent or tidied away, the folders take up the newcomer's keys though a file waits, and a gateway on an empty disk sends it.
-  `MapFromScratch.AFileDoesNotGoToANewcomerThoughTheKeysWereTidiedAway` is expected to fail. No record of the old firm is then left, on the gateway, in the map or in the folders. They are just as
-  new or upgraded folders with a waiting file are, and holding those would stop every first start. Only a second copy of the keys would help, until that is deleted too.
-  Also open: [new folders on an old map](new-folders-keep-an-old-maps-key.md).
+- **Later fixed:** [a `keys` file that was tidied away](tidied-keys-let-a-file-go.md).
+- **Still open:** [folders with no copy of the keys](folders-without-keys-trust-a-newcomer.md), and [new folders on an old map](new-folders-keep-an-old-maps-key.md).
 - **Wrong guesses:** an empty outbox first kept the keys of any map. A new disk with an old `map_file` then refused its real peer, as an independent tester (a model) showed. And the folders first replaced their keys with the newcomer's. An independent tester (a model) then undid a thief's map, and files for the real peer waited for good.
   Keeping both firms' keys then let [the first get the second's file](second-firms-file-goes-to-the-first.md).
 - **Rejected:** to hold every file that gets `404 unknown_peer` would miss folders that were stopped meanwhile, and would fail files whose session returns.

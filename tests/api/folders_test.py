@@ -1,5 +1,6 @@
 """The hot folders with their default rules, as a bank's staff and programs treat them."""
 
+import os
 import shutil
 import unittest
 from contextlib import suppress
@@ -194,6 +195,17 @@ class NewcomerTest(TwoBanks):
         self.drop("welcome")
         eventually(self.at("sent", "welcome").exists, "a new file was sent")
         self.assertEqual(self.b.read(1).body, b"welcome")
+
+    def test_nor_if_the_folders_own_files_were_tidied_away_too(self) -> None:
+        try:
+            os.setxattr(self.folder(), "user.probe", b"1")
+        except OSError:
+            self.skipTest("this file system has no extended attributes")
+        self.leave_files_waiting()
+        shutil.rmtree(self.files / "bank-a/.relaymesh")
+        self.start_knowing_only(self.give_id_to_another_firm())
+        self.serve_folders(self.a)
+        self.assert_none_is_sent()
 
     def test_a_file_still_goes_to_the_first_firm_once_a_wrong_map_is_undone(self) -> None:
         folders = self.serve_folders(self.a)

@@ -1,6 +1,7 @@
 // What the hot folders do when the bank's own disk, its other programs or a restored gateway get in their way.
 
 #include <sys/fsuid.h>
+#include <sys/xattr.h>
 #include <unistd.h>
 
 #include "bank/dispatcher_fixture.h"
@@ -343,6 +344,7 @@ class MapFromScratch : public SendingFaults {
     gateway_.peer_key = std::string(64, digit);
     ASSERT_TRUE(follow_peer_keys(root_.path(), "peer", {gateway_.peer_key}));
   }
+  bool keeps_attributes() { return ::setxattr(elsewhere_.path().c_str(), "user.probe", "1", 1, 0) == 0; }
 };
 
 TEST_F(MapFromScratch, AFileForTheSecondFirmDoesNotGoToTheFirst) {
@@ -369,10 +371,50 @@ TEST_F(MapFromScratch, AFileDoesNotGoToANewcomerThoughTheKeysWereTidiedAway) {
   ASSERT_FALSE(step());
   ASSERT_THAT(gateway_.outbox, IsEmpty());
 
+  if (!keeps_attributes()) GTEST_SKIP() << "this file system has no extended attributes";
   ASSERT_TRUE(fs::remove(at(".relaymesh/to/peer/keys")));
   list_key('b');
   std::ignore = step();
+  EXPECT_THAT(gateway_.outbox, IsEmpty()) << "another firm got it";
+
+  fs::remove_all(at(".relaymesh"));
+  restart();
+  std::ignore = step();
+  list_key('b');
+  std::ignore = step();
+  EXPECT_THAT(gateway_.outbox, IsEmpty()) << "another firm got it";
+
+  list_key('a');
+  ASSERT_TRUE(step());
+  EXPECT_EQ(gateway_.outbox, (Batches{{"pay", "100"}}));
+}
+
+/// That leaves what folders of 0.3.2 leave, whose waiting files must go.
+TEST_F(MapFromScratch, NorThoughItsFolderWasCopiedWithoutThem) {
+  list_key('a');
+  drop("pay", "100");
+  list_key('b');
+  ASSERT_FALSE(step());
+  ASSERT_THAT(gateway_.outbox, IsEmpty());
+
+  ASSERT_TRUE(fs::remove(at(".relaymesh/to/peer/keys")));
+  fs::rename(at("sending/peer"), elsewhere_.path() / "peer");
+  fs::copy(elsewhere_.path() / "peer", at("sending/peer"));
+  restart();
+  list_key('b');
+  std::ignore = step();
   known_bug("another firm got it", [&] { EXPECT_THAT(gateway_.outbox, IsEmpty()) << "another firm got it"; });
+}
+
+TEST_F(MapFromScratch, LostKeysAreSavedAgainAndHoldBackNoLaterFile) {
+  list_key('a');
+  for (const char digit : {'a', 'b'}) {
+    ASSERT_TRUE(fs::remove(at(".relaymesh/to/peer/keys")));
+    list_key(digit);
+    drop({digit}, "100");
+    ASSERT_TRUE(step());
+  }
+  EXPECT_THAT(in("sent"), ElementsAre(Key("a"), Key("b")));
 }
 
 /// Both keys are one firm's, and the gateway never reached it under the first. The folders are told neither, so a
