@@ -193,7 +193,7 @@ TEST(Connection, KeepsItsRateAndItsDatagramsAtFifteenPercentLoss) {
   for (int second = 0; second < 10; ++second) {
     link.run(1s, 1e5);
     EXPECT_EQ(link.end(0).mtu().datagram_bytes(), 1472);
-    EXPECT_TRUE(link.end(0).mtu().segments(link.now));
+    EXPECT_TRUE(link.end(0).mtu().segments());
   }
   EXPECT_GT(top_mbps(link, 5s), 65);
   EXPECT_TRUE(link.drain());
@@ -235,7 +235,7 @@ TEST(Connection, FindsTheNewSizeWhenLargeDatagramsSilentlyVanish) {
     link.run(1s, mbps);
     EXPECT_TRUE(link.drain(200ms));
     EXPECT_EQ(link.end(0).mtu().datagram_bytes(), 1280 - kIpv4UdpBytes);
-    EXPECT_TRUE(link.end(0).mtu().segments(link.now));
+    EXPECT_TRUE(link.end(0).mtu().segments());
     link.ways[0].mtu = 1500;
     link.run(5s, mbps);
     EXPECT_EQ(link.end(0).mtu().datagram_bytes(), 1472);
@@ -249,7 +249,28 @@ TEST(Connection, GoesOnOneByOneWhenTrainsSilentlyVanish) {
   link.run(1500ms, 100);
   EXPECT_TRUE(link.drain(200ms));
   EXPECT_EQ(link.end(0).mtu().datagram_bytes(), 1472);
-  EXPECT_FALSE(link.end(0).mtu().segments(link.now));
+  EXPECT_FALSE(link.end(0).mtu().segments());
+  link.run(3s, 5);
+  EXPECT_TRUE(link.end(0).mtu().blames_segmenting());
+  link.ways[0].loses_trains = false;
+  link.run(6s, 5);
+  EXPECT_TRUE(link.end(0).mtu().segments());
+}
+
+TEST(Connection, SendsTrainsAgainAsSoonAsABlackHoleHasMended) {
+  for (const size_t mtu : {300, 1280}) {
+    TwoEnds link(200, 5ms);
+    link.run(500ms, 20);
+    link.ways[0].mtu = mtu;
+    link.run(4s, 20);
+    ASSERT_LT(link.end(0).mtu().datagram_bytes(), mtu);
+    link.ways[0].mtu = 1500;
+    for (int ms = 0; ms < 5000 && link.end(0).mtu().datagram_bytes() < 1472; ms += 20) link.run(20ms, 20);
+    EXPECT_FALSE(link.end(0).mtu().blames_segmenting());
+    link.run(100ms, 20);
+    EXPECT_EQ(link.end(0).mtu().datagram_bytes(), 1472);
+    EXPECT_TRUE(link.end(0).mtu().segments());
+  }
 }
 
 TEST(Connection, IsNeverQuietForLongAndCostsLittleWhenIdle) {

@@ -82,7 +82,7 @@ void Link::transmit() {
     path_->send(*datagrams);
     heed_socket(now);
   }
-  log_mtu(now);
+  log_mtu();
   log_rate();
 }
 
@@ -106,12 +106,12 @@ void Link::log_rate() {
                {"reason", connection_->policed() ? "it loses what is sent faster" : "a queue stands on it"}});
 }
 
-void Link::log_mtu(Instant now) {
+void Link::log_mtu() {
   const PathMtu& mtu = connection_->mtu();
   if (std::exchange(logged_size_, mtu.datagram_bytes()) != mtu.datagram_bytes()) {
     log_info("link_mtu", {{"neighbour", name()}, {"bytes", logged_size_ + path_->socket().ip_udp_bytes()}});
   }
-  if (std::exchange(logged_segments_, mtu.segments(now)) && !logged_segments_) {
+  if (!std::exchange(logged_unsegmented_, mtu.blames_segmenting()) && logged_unsegmented_) {
     log_warning("link_unsegmented",
                 {{"neighbour", name()}, {"reason", "datagrams vanish when they are sent with GSO"}});
   }

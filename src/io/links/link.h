@@ -33,7 +33,7 @@ class Link {
  private:
   void switch_to_spare();
   void heed_socket(Instant now);
-  void log_mtu(Instant now);
+  void log_mtu();
   void log_rate();
   [[nodiscard]] const std::string& name() const { return commons_.map().network.node(neighbour_).name; }
 
@@ -49,7 +49,7 @@ class Link {
   Duration trial_gap_;
   protocol::TokenBucket moves_;
   size_t logged_size_;
-  bool logged_segments_ = true;
+  bool logged_unsegmented_ = false;
   double logged_share_ = 1;
 };
 

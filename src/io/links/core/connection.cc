@@ -309,7 +309,7 @@ Datagrams Connection::make_train(Range& range, uint8_t kind, bool cautious, Inst
   const size_t payload = each - kPacketOverheadBytes;
   const auto affordable =
       static_cast<size_t>(std::ceil(pacer_.level(now) / static_cast<double>(each + terms_.ip_udp_bytes)));
-  const size_t most = !cautious && mtu_.segments(now) ? std::min(kMostSegments, kMaxDatagramBytes / each) : 1;
+  const size_t most = !cautious && mtu_.segments() ? std::min(kMostSegments, kMaxDatagramBytes / each) : 1;
   const size_t count = std::min({(range.size() + payload - 1) / payload, affordable, most});
   range.end = std::min(range.end, range.begin + count * payload);
 

@@ -12,13 +12,18 @@ constexpr std::array<size_t, 10> kUsualMtus = {508, 576, 1280, 1360, 1400, 1420,
 constexpr size_t kSmallMtu = 576;
 constexpr Duration kFirstSearchGap = 250ms;
 constexpr Duration kLongestSearchGap = 60s;
-constexpr Duration kUnsegmentedFor = 10min;
+constexpr Duration kFirstTrainGap = 10ms;
+constexpr Duration kLongestTrainGap = 5s;
+/// No lone probe is this much under the link's size, so a report of that size shows that a train has passed.
+constexpr size_t kTrainShortfall = 3;
 
 }  // namespace
 
 PathMtu::PathMtu(size_t interface_mtu, size_t ip_udp_bytes) : ip_udp_bytes_(ip_udp_bytes) {
   set_interface_mtu(interface_mtu);
 }
+
+bool PathMtu::blames_segmenting() const { return !segments() && train_gap_ == kLongestTrainGap; }
 
 void PathMtu::set_interface_mtu(size_t mtu) {
   const bool trusted = size_ == ceiling_;
@@ -33,13 +38,15 @@ void PathMtu::on_lost_twice(size_t bytes, Instant now) {
 
 void PathMtu::on_acknowledged(size_t largest, Duration timeout, Instant now) {
   size_ = std::clamp(largest, size_, ceiling_);
+  if (!segments() && largest == size_ - kTrainShortfall) failed_size_ = SIZE_MAX;
   if (doubted_size_ == 0) return;
   if (largest < std::min(doubted_size_, size_)) {
     if (!tested_ || now < *tested_ + timeout) return;
     tested_.reset();
     if (++failed_tests_ < kTestsToFallBack) return;
     failed_size_ = doubted_size_;
-    suspect_until_ = now + kUnsegmentedFor;
+    train_at_ = now;
+    train_gap_ = kFirstTrainGap;
     const size_t small = kSmallMtu - ip_udp_bytes_;
     size_ = doubted_size_ > safe_bytes() ? safe_bytes() : doubted_size_ > small ? small : kLeastDatagramBytes;
     search_gap_ = kFirstSearchGap;
@@ -63,7 +70,11 @@ std::optional<PathMtu::Probe> PathMtu::take_probe(bool has_data, Instant now) {
   if (doubted_size_ > 0 && !tested_) {
     tested_ = now;
     const size_t bytes = std::min(doubted_size_, size_);
-    return Probe{bytes, segments(now) ? std::min(kDatagramsInATest, kMaxDatagramBytes / bytes) : 1};
+    return Probe{bytes, segments() ? std::min(kDatagramsInATest, kMaxDatagramBytes / bytes) : 1};
+  }
+  if (has_data && !segments() && now >= train_at_) {
+    train_at_ = now + std::exchange(train_gap_, std::min(2 * train_gap_, kLongestTrainGap));
+    return Probe{size_ - kTrainShortfall, std::min(kDatagramsInATest, kMaxDatagramBytes / size_)};
   }
   if (has_data && size_ < ceiling_ && now >= search_at_) search(now);
   if (probes_.empty()) return std::nullopt;

@@ -8,8 +8,8 @@ namespace relaymesh::io {
 
 /// How large a link's datagrams are, and whether several may go to the kernel at once. It trusts the interface until a
 /// repair is lost too. Then it tests that size. If the tests vanish while acknowledgements
-/// still come, it tries the usual sizes one by one. If the old size passes alone, the fault was in sending them
-/// together.
+/// still come, it tries the usual sizes one by one. If the old size then passes alone, either the path has mended or
+/// the fault is in sending them together. So they go one by one until a train of probes passes.
 class PathMtu {
  public:
   /// Padded datagrams that leave together.
@@ -22,7 +22,9 @@ class PathMtu {
   PathMtu(size_t interface_mtu, size_t ip_udp_bytes);
 
   [[nodiscard]] size_t datagram_bytes() const { return size_; }
-  [[nodiscard]] bool segments(Instant now) const { return size_ < failed_size_ || now >= suspect_until_; }
+  [[nodiscard]] bool segments() const { return size_ < failed_size_; }
+  /// Whether trains have gone on vanishing for seconds while their datagrams pass alone.
+  [[nodiscard]] bool blames_segmenting() const;
   [[nodiscard]] size_t safe_bytes() const { return std::min(kSafeDatagramBytes, size_); }
   /// A test ends only with an acknowledgement.
   [[nodiscard]] bool testing() const { return doubted_size_ > 0; }
@@ -50,8 +52,9 @@ class PathMtu {
   int failed_tests_ = 0;
   Instant trusted_until_;
 
-  size_t failed_size_ = 0;
-  Instant suspect_until_;
+  size_t failed_size_ = SIZE_MAX;  ///< No train of this size has passed since one failed.
+  Instant train_at_;
+  Duration train_gap_{};
   std::vector<size_t> probes_;
   Instant search_at_;
   Duration search_gap_{};
