@@ -21,7 +21,6 @@ One file for each bug, and one for each key decision. The README's known issues 
 - [Honest relays that were starved gave wrong `422`s](bugs/starved-relays-refuse-batches.md)
 - [Hot folders send a departed bank's waiting file to another firm that gets its id (open)](bugs/waiting-files-go-to-a-newcomer.md)
 - [`infeasible` came late, and batches crossed the broken cut](bugs/late-refusals.md)
-- [Open: a bad relay and late honest ones can cost a resend within z](bugs/resend-within-z.md)
 - [Open: a group lets go of collected batches though no batch needs the room](bugs/group-retention-ends-early.md)
 - [Open: a restored receiver says that a removed session has no batches](bugs/old-disk-hides-removed-session.md)
 - [Open: a sender's old backup forks if its peer keeps no receipts](bugs/old-backup-forks-without-vault.md)
@@ -38,6 +37,7 @@ One file for each bug, and one for each key decision. The README's known issues 
 
 ## Fixed bugs
 
+- [A bad relay and late honest ones cost a resend within z](bugs/resend-within-z.md)
 - [`422` went on after the relays were mended, while the peer was down](bugs/peer-down-keeps-422.md)
 - [A backlog larger than the free disk delivered nothing](bugs/backlog-wedges-collector.md)
 - [A backup of an earlier chain erased unread batches](bugs/old-backup-erases-batches.md)

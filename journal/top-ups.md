@@ -39,5 +39,5 @@ and was wrong twice.
   before anything is seen: 1.41 times the optimum over 20 s. The receiver now reports the promise, and the worst is 1.19. The attack is
   `top-up`, among the misbehaviours.
 
-One gap stays. A bad input can spend a mixer's first top-up and keep promising, so that an honest input which is also late never leaves. That
-takes an attack and a delay together, and costs a resend.
+One gap stayed. A bad input could spend a mixer's first top-up and keep promising, so that an honest input which was also late never left.
+The limit of two frames has since become [a limit on rank](bugs/resend-within-z.md).

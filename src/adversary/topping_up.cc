@@ -5,7 +5,7 @@ namespace relaymesh::adversary {
 namespace {
 
 /// Forwards everything in time, but says that more will follow. Its top-ups repeat the first frame, so their tags are
-/// right and honest relays pass them on.
+/// right.
 class FalseTopper final : public PhasedTactic {
  public:
   using PhasedTactic::PhasedTactic;

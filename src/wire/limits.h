@@ -28,7 +28,7 @@ inline constexpr size_t kMaxClaims = 4096;
 inline constexpr size_t kMaxAckRanges = 64;
 inline constexpr size_t kMaxTroubles = 8;
 inline constexpr size_t kMaxPartials = 32;
-/// Of one generation on one edge.
+/// The most that a ledger believes, for each generation on each edge.
 inline constexpr uint8_t kMaxTopUps = 2;
 inline constexpr size_t kMaxControlBytes = 33 * 1024;
 /// Of a plan, an envelope or a piece of news.

@@ -359,7 +359,7 @@ TEST(HardTimes, AMixerPassesOnEveryLateInputThoughABadRelayWithholdsAnother) {
   }
   mesh.time.run_for(2s);
   mixer.pass_to(receiver);
-  known_bug("it must be resent", [&] { EXPECT_EQ(receiver.decodable.size(), 1U) << "it must be resent"; });
+  EXPECT_EQ(receiver.decodable.size(), 1U);
 }
 
 }  // namespace

@@ -124,10 +124,23 @@ TEST_F(TopUp, IsNotSentForWhatIsLongPast) {
   EXPECT_THAT(symbols_in(mixer.take(kNext)), IsEmpty());
 }
 
-TEST_F(TopUp, LetsABadRelayRepeatItselfOnlyTwice) {
+TEST_F(TopUp, PassesOnOneSymbolOfAllThatABadRelayRepeats) {
   for (int copy = 0; copy < 5; ++copy) next.hear(kMixer, first.back());
-  EXPECT_EQ(symbols_in(next.take(kReceiver)).size(), 2U);
-  EXPECT_EQ(next.dropped("replayed"), 3U);
+  const std::vector<wire::SymbolsFrame> sent = symbols_in(next.take(kReceiver));
+  ASSERT_EQ(sent.size(), 1U);
+  EXPECT_EQ(sent[0].symbols.count, 1U);
+  EXPECT_EQ(next.dropped("late"), 3U);
+  EXPECT_EQ(next.dropped("replayed"), 1U);
+}
+
+TEST_F(TopUp, EndsWithOneSymbolIfNothingIsNew) {
+  wire::SymbolsFrame last = symbols_in(first).at(0);
+  last.marks = 0;
+  next.hear(kMixer, wire::encode(last));
+  const std::vector<wire::SymbolsFrame> sent = symbols_in(next.take(kReceiver));
+  ASSERT_EQ(sent.size(), 1U);
+  EXPECT_EQ(sent[0].symbols.count, 1U);
+  EXPECT_EQ(sent[0].marks & wire::kMarkMore, 0);
 }
 
 TEST_F(TopUp, DoesNotWaitForAnInputThatNeverCompletes) {

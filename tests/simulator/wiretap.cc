@@ -50,12 +50,15 @@ void Wiretap::check_symbols(const testing::VirtualNode& from, const wire::Symbol
   const bool valid = frame.symbols.count <= edge.symbols &&
                      key_for(frame.plan, edge.to).verify(wire::tagged_bytes(frame.generation), frame.symbols);
   log_.demand(valid, Property::kContainment, "{} passed on spoilt symbols", index(from.id()));
-  // A mixer that said it might may top up, twice at most, and no more often than inputs came. Nothing else goes again.
+  // A mixer that said it might may top up, with one generation in all, and no more often than inputs came. Nothing else
+  // goes again.
   const bool is_mixed = plan->second.recoded && edge.from != 0;
   const int inputs = inputs_[{frame.plan, edge.from, frame.generation.number}];
   Sendings& sendings = sendings_[{&from, frame.plan, frame.edge, frame.generation.number}];
-  const bool may_send = sendings.frames == 0 || (sendings.promised_more && sendings.frames < std::min(inputs, 3));
-  sendings = {sendings.frames + 1, is_mixed && (frame.marks & wire::kMarkMore) != 0};
+  const uint32_t topped_up = sendings.frames == 0 ? 0 : sendings.topped_up_symbols + frame.symbols.count;
+  const bool may_send = sendings.frames == 0 || (sendings.promised_more && sendings.frames < inputs &&
+                                                 topped_up <= plan->second.source_symbols);
+  sendings = {sendings.frames + 1, topped_up, is_mixed && (frame.marks & wire::kMarkMore) != 0};
   log_.demand(may_send, Property::kContainment, "{} sent generation {} twice", index(from.id()),
               frame.generation.number);
   if (!fleet_.settings().endpoint.replanning) bad_luck.on_sent(plan->second, frame);

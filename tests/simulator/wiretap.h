@@ -26,6 +26,7 @@ class Wiretap {
   /// Of one generation on one edge.
   struct Sendings {
     int frames = 0;
+    uint32_t topped_up_symbols = 0;
     bool promised_more = false;
   };
 

@@ -73,8 +73,7 @@ Station::Station(Context& context, const PlanFacts& facts, const wire::Plan& pla
 }
 
 Station::~Station() {
-  for (auto& [number, passage] : passages_) release(passage);
-  bank_record_bytes_ -= passages_.size() * record_bytes();
+  while (!passages_.empty()) forget_oldest();
 }
 
 bool Station::has_input(uint16_t edge, NodeId neighbour) const {
@@ -160,7 +159,7 @@ void Station::accept(size_t inlet, Passage& passage, const wire::SymbolsFrame& f
   const bool has_left = passage.done && !outlets_.empty();
   const bool is_top_up = arrival.state != wire::Input::kMissing;
   arrival.top_ups += is_top_up ? 1 : 0;
-  arrival.owes_more = facts_.recoded && arrival.top_ups < wire::kMaxTopUps && (frame.marks & wire::kMarkMore) != 0;
+  arrival.owes_more = facts_.recoded && arrival.top_ups < facts_.source_symbols && (frame.marks & wire::kMarkMore) != 0;
   if (!is_top_up) {
     arrival.state = passage.overdue || has_left ? wire::Input::kLate : wire::Input::kArrived;
     arrival.symbols = frame.symbols.count == 1 ? 1 : coding::rank({&frame.symbols, 1});
@@ -173,6 +172,9 @@ void Station::accept(size_t inlet, Passage& passage, const wire::SymbolsFrame& f
   if (has_left) {
     if (!passage.owes_more) return context_.tally.drop(Drop::kLate);
     passage.late_marks |= marks & (wire::kMarkCongested | wire::kMarkFilling);
+    const uint32_t news = learn(passage, frame.symbols);
+    if (news == 0 && expects(passage, true)) return context_.tally.drop(Drop::kLate);
+    passage.news += news;
     hold(inlet, passage, frame.symbols, bytes);
     return top_up(passage);
   }
@@ -226,13 +228,22 @@ void Station::advance(Passage& passage) {
   stop_waiting(passage);
   passage.done = true;
   passage.owes_more = facts_.recoded && expects(passage, true);
-  if (passage.owes_more) passage.marks |= wire::kMarkMore;
+  if (passage.owes_more) {
+    passage.marks |= wire::kMarkMore;
+    for (const coding::Symbols& input : passage.held) learn(passage, input);
+  }
   mix(passage);
+}
+
+uint32_t Station::learn(Passage& passage, const coding::Symbols& symbols) {
+  bank_record_bytes_ -= passage.known.bytes();
+  const uint32_t news = passage.known.add(symbols);
+  bank_record_bytes_ += passage.known.bytes();
+  return news;
 }
 
 void Station::top_up(Passage& passage) {
   const bool is_last = !expects(passage, true);
-  if (!is_last && passage.top_ups + 1 == wire::kMaxTopUps) return;
   if (!is_last && inlets_.size() > 1 && !passage.deadline) {
     passage.deadline = context_.now() + kGatherTopUpFor;
     waiting_.push_back(passage.header.number);
@@ -240,7 +251,6 @@ void Station::top_up(Passage& passage) {
   }
   if (!is_last && passage.deadline > context_.now()) return;
   stop_waiting(passage);
-  ++passage.top_ups;
   passage.owes_more = !is_last;
   mix(passage);
 }
@@ -253,9 +263,15 @@ void Station::stop_waiting(Passage& passage) {
 
 void Station::mix(Passage& passage) {
   std::vector<coding::Symbols> inputs = release(passage);
-  const bool forwards = inlets_.size() == 1 && outlets_.size() == 1 && inlets_[0].quota == outputs_[0].count;
+  const bool is_top_up = !passage.departures.empty();
+  // So all the top-ups on a link hold one generation at most, whatever a bad relay repeats.
+  const uint32_t most = is_top_up ? std::max(std::exchange(passage.news, 0), 1U) : UINT32_MAX;
+  std::vector<coding::Output> fewer = is_top_up ? outputs_ : std::vector<coding::Output>();
+  for (coding::Output& output : fewer) output.count = std::min(output.count, most);
+  const bool forwards =
+      inlets_.size() == 1 && outlets_.size() == 1 && inlets_[0].quota == outputs_[0].count && inputs[0].count <= most;
   std::vector<coding::Symbols> outputs =
-      forwards ? std::move(inputs) : coding::recode(inputs, outputs_, context_.runtime.random());
+      forwards ? std::move(inputs) : coding::recode(inputs, is_top_up ? fewer : outputs_, context_.runtime.random());
   NodeCounters& totals = context_.tally.totals();
   for (const coding::Symbols& output : outputs) {
     (forwards ? totals.forwarded_bytes : totals.recoded_bytes) += output.payload.size();
@@ -364,7 +380,7 @@ void Station::resend_plan_to(NodeId neighbour) {
 void Station::forget_oldest() {
   auto oldest = passages_.extract(passages_.begin());
   release(oldest.mapped());
-  bank_record_bytes_ -= record_bytes();
+  bank_record_bytes_ -= record_bytes() + oldest.mapped().known.bytes();
   std::erase(waiting_, oldest.key());
   floor_ = std::max(floor_, oldest.key() + 1);
 }

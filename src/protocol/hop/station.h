@@ -3,6 +3,7 @@
 #include <boost/container/small_vector.hpp>
 #include <map>
 
+#include "coding/subspace.h"
 #include "coding/tags.h"
 #include "protocol/hop/context.h"
 #include "protocol/hop/deadline_clock.h"
@@ -43,8 +44,8 @@ class Terminus {
 /// for each generation. For a few seconds it remembers what became of each, to answer traces.
 ///
 /// A mix that leaves before all its inputs are in is topped up with mixes of the late ones alone. Together they span
-/// all that one complete mix would have, so lateness alone costs bytes and thins no cut. The first top-up goes soon, in
-/// case an input never comes, and the last once all are in.
+/// all that one complete mix would have, so lateness alone costs bytes and thins no cut. Whatever is new goes on soon,
+/// since another input may never come. The last top-up goes once all are in, with one symbol if nothing is new.
 class Station {
  public:
   /// Generations below `floor` have been here before. A relay has no terminus.
@@ -121,8 +122,9 @@ class Station {
     uint8_t late_marks = 0;  ///< Of inputs that came after it left. Its top-ups carry them.
     bool done = false;       ///< Sent on, decoded or given up.
     bool overdue = false;
-    uint8_t top_ups = 0;
     bool owes_more = false;
+    coding::Subspace known;  ///< Of all that has come, once it has left owing more.
+    uint32_t news = 0;       ///< By how much that has grown since the last frame left.
   };
 
   [[nodiscard]] size_t record_bytes() const;
@@ -140,6 +142,7 @@ class Station {
   }
   [[nodiscard]] bool is_short(const Passage& passage) const;
   void advance(Passage& passage);
+  uint32_t learn(Passage& passage, const coding::Symbols& symbols);
   void top_up(Passage& passage);
   void stop_waiting(Passage& passage);
   void mix(Passage& passage);
