@@ -23,20 +23,23 @@ namespace relaymesh::lab {
 
 BOOST_DESCRIBE_STRUCT(Spell, (), (on_link, place, name, total, from_ms, until_ms, member))
 BOOST_DESCRIBE_STRUCT(SessionView, (), (at_ms, session, state, plan))
-BOOST_DESCRIBE_STRUCT(Activity, (), (from_ms, until_ms, sending, advancing))
+BOOST_DESCRIBE_STRUCT(Activity, (), (from_ms, until_ms, sending, advancing, launched_bytes))
+BOOST_DESCRIBE_STRUCT(Hold, (), (at_ms, session, by))
+BOOST_DESCRIBE_STRUCT(Drops, (), (from_ms, until_ms, node, reason, frames))
 BOOST_DESCRIBE_STRUCT(GatewayTotals, (),
                       (process, before_trace, stream_bytes, generations, recoded_generations, resent_generations,
                        undecodable, bytes, dollars))
 BOOST_DESCRIBE_STRUCT(Replan, (), (at_ms, took_ms))
 BOOST_DESCRIBE_STRUCT(Accusation, (), (at_ms, relay))
 BOOST_DESCRIBE_STRUCT(Launch, (), (at_ms, sample, session, plan, plan_since_ms))
-BOOST_DESCRIBE_STRUCT(Crossing, (), (sample, edge, symbols))
+BOOST_DESCRIBE_STRUCT(Crossing, (), (sample, edge, symbols, at_ms))
+BOOST_DESCRIBE_STRUCT(Sighting, (), (at_ms, sample, edge, where))
 BOOST_DESCRIBE_STRUCT(Seizure, (), (sample, edge))
 BOOST_DESCRIBE_STRUCT(Stranding, (), (at_ms, sample, edge))
 BOOST_DESCRIBE_STRUCT(Trespass, (), (session, relay, what, reporter))
 BOOST_DESCRIBE_STRUCT(Observations, (),
                       (views, activity, totals, replans, accusations, launches, crossings, seizures, trespasses,
-                       strandings))
+                       strandings, sightings, holds, drops))
 BOOST_DESCRIBE_STRUCT(Submission, (), (batch, attempts, accepted, receipt_ms, receipt_seq, receipt_exact, soundness))
 BOOST_DESCRIBE_STRUCT(Refusal, (), (session, asked_ms, answered_ms))
 BOOST_DESCRIBE_STRUCT(Reading, (), (session, seq, batch, exact))
@@ -69,6 +72,20 @@ constexpr bool kIsVector = false;
 template <typename T>
 constexpr bool kIsVector<std::vector<T>> = true;
 
+/// A record of an earlier release lacks the members after so many.
+template <typename T>
+constexpr size_t kFirstMembers = SIZE_MAX;
+template <>
+constexpr size_t kFirstMembers<Activity> = 4;
+template <>
+constexpr size_t kFirstMembers<Crossing> = 3;
+template <>
+constexpr size_t kFirstMembers<Trespass> = 3;
+template <>
+constexpr size_t kFirstMembers<Observations> = 9;
+template <>
+constexpr size_t kFirstMembers<Record> = 8;
+
 /// A struct is the array of its members, which keeps a million batches small.
 template <typename T>
 json::value pack(const T& value) {
@@ -100,12 +117,7 @@ void unpack(const json::value& packed, T& value) {
   } else if constexpr (boost::describe::has_describe_members<T>::value) {
     size_t next = 0;
     boost::mp11::mp_for_each<Members<T>>([&](auto member) {
-      // A record of an earlier release ends before these.
-      using Member = std::remove_reference_t<decltype(value.*member.pointer)>;
-      constexpr bool kIsOptional = std::is_same_v<Member, std::vector<Stranding>> ||
-                                   std::is_same_v<Member, std::vector<Unread>> ||
-                                   std::is_same_v<Member, std::optional<NodeId>>;
-      if (!kIsOptional || next < packed.as_array().size()) unpack(packed.at(next++), value.*member.pointer);
+      if (next < kFirstMembers<T> || next < packed.as_array().size()) unpack(packed.at(next++), value.*member.pointer);
     });
   } else {
     value = json::value_to<T>(packed);
@@ -207,6 +219,7 @@ Status check_belongs(const Record& record, const Workload& workload) {
       all(record.seen.activity,
           [&](const Activity& a) { return all(a.sending, is_session) && all(a.advancing, is_session); }) &&
       all(record.seen.trespasses, [&](const Trespass& t) { return of_session(t) && is_node(t.relay); }) &&
+      all(record.seen.drops, [&](const Drops& d) { return is_node(d.node); }) &&
       all(record.seen.accusations, [&](const Accusation& a) { return is_node(a.relay); });
   if (!fits) return fail("it is damaged: it names a session, node, link or batch that the workload lacks");
   return {};

@@ -19,6 +19,11 @@ inline constexpr double kGraceMs = 2000;
 /// After a fault, how long it may take to be back on its cheapest plans, and its shards with their usual members.
 inline constexpr double kRecoveryMs = 5000;
 
+/// How often a node notes the sampled symbols that are still waiting in it.
+inline constexpr Duration kSightEvery = 250ms;
+/// The time of a note in a record that does not have it.
+inline constexpr double kUntimed = -kNever;
+
 /// A time in which one process or link had a fault.
 struct Spell {
   bool on_link = false;
@@ -44,6 +49,24 @@ struct Activity {
   double until_ms = 0;
   std::vector<SessionIndex> sending;    ///< Symbols of their data left.
   std::vector<SessionIndex> advancing;  ///< More of their stream was acknowledged.
+  /// For each of `sending`, the size of the generations that left for the first time.
+  std::vector<uint64_t> launched_bytes;
+};
+
+/// What holds a session back, from now until its next such note. docs/lab.md has the words.
+struct Hold {
+  double at_ms = 0;
+  SessionIndex session = 0;
+  std::string by;
+};
+
+/// Frames that a node's core dropped in that time, for one reason.
+struct Drops {
+  double from_ms = 0;
+  double until_ms = 0;
+  NodeId node{};
+  std::string reason;
+  uint64_t frames = 0;
 };
 
 /// What one process's sessions count, since it started.
@@ -86,6 +109,22 @@ struct Crossing {
   uint64_t sample = 0;
   uint16_t edge = 0;
   uint32_t symbols = 0;
+  double at_ms = kUntimed;
+};
+
+enum class Whereabouts : uint8_t {
+  kQueued,   ///< The core still has them.
+  kDropped,  ///< It no longer has, and never sent them.
+  kWritten,  ///< The link takes them now.
+  kOnLink,   ///< The next node's core has yet to take them.
+};
+
+/// Where the node at the edge's start saw symbols of a sampled generation that were to cross it.
+struct Sighting {
+  double at_ms = 0;
+  uint64_t sample = 0;
+  uint16_t edge = 0;
+  Whereabouts where = Whereabouts::kQueued;
 };
 
 /// Symbols of a sampled generation whose turn to cross the edge came while the relay at its start misbehaved.
@@ -122,6 +161,9 @@ struct Observations {
   std::vector<Seizure> seizures;
   std::vector<Trespass> trespasses;
   std::vector<Stranding> strandings;
+  std::vector<Sighting> sightings;
+  std::vector<Hold> holds;
+  std::vector<Drops> drops;
 };
 
 /// Whether a receipt proves what it says.

@@ -8,8 +8,9 @@ namespace relaymesh::lab {
 namespace {
 
 constexpr Duration kGatherFor = 50ms;
-/// Keeps a message well within a socket's buffer.
-constexpr size_t kMostSampleNotes = 16;
+/// These keep a message well within a socket's buffer.
+constexpr size_t kMostLaunches = 16;
+constexpr size_t kMostSmallNotes = 256;
 
 }  // namespace
 
@@ -17,9 +18,9 @@ Witness::Witness(Runtime& runtime, const Board& board, Descriptor socket)
     : board_(board), socket_(std::move(socket)), timer_(runtime, [this] { flush(); }) {}
 
 Observations& Witness::notes() {
-  if (notes_.launches.size() + notes_.crossings.size() + notes_.seizures.size() + notes_.strandings.size() >=
-      kMostSampleNotes)
-    flush();
+  const size_t small_notes = notes_.crossings.size() + notes_.seizures.size() + notes_.strandings.size() +
+                             notes_.sightings.size() + notes_.holds.size();
+  if (notes_.launches.size() >= kMostLaunches || small_notes >= kMostSmallNotes) flush();
   timer_.set_within(kGatherFor);
   return notes_;
 }

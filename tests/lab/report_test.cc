@@ -32,7 +32,8 @@ class ReportTest : public ::testing::Test {
       record.submissions.push_back(
           {batch, 1, true, workload.batches[batch].due_ms + 100, batch + 1U, true, Soundness::kSound});
       record.readings.push_back({0, batch + 1U, batch, true});
-      record.seen.activity.push_back({workload.batches[batch].due_ms - 100, workload.batches[batch].due_ms, {0}});
+      record.seen.activity.push_back(
+          {workload.batches[batch].due_ms - 100, workload.batches[batch].due_ms, {0}, {}, {kBatchBytes}});
     }
     record.seen.views = {{-1000, 0, protocol::SessionState::kProtected, stripes_through({1, 2, 3})}};
     wire::Plan plan{.source_symbols = 2, .vertices = {kA, relay_id(1), relay_id(2), relay_id(3), kB}};
@@ -47,12 +48,17 @@ class ReportTest : public ::testing::Test {
     readings.clear();
     MeterReading reading;
     for (BatchIndex batch = 0; batch < 3; ++batch) {
-      reading.at_ms = workload.batches[batch].due_ms;
+      reading.at_ms = workload.batches[batch].due_ms - 100;
       readings.push_back(reading);
-      reading = {reading.at_ms + 100, reading.wire_bytes + 3 * kBatchBytes,
+      reading = {reading.at_ms + 200, reading.wire_bytes + 3 * kBatchBytes,
                  reading.wire_dollars + shares[batch] * 0.0006};
       readings.push_back(reading);
     }
+  }
+
+  void double_batches(std::initializer_list<BatchIndex> batches) {
+    for (const BatchIndex batch : batches)
+      record.seen.activity[batch].launched_bytes = {workload.batches[batch].bytes *= 2};
   }
 
   void kill(size_t relay, double from_ms, double until_ms = kNever) {
@@ -245,7 +251,8 @@ TEST_F(ReportTest, AThinSurplusNamesItsCutAndTheLinksThatFellShort) {
   std::erase_if(record.seen.crossings, [](const Crossing& crossing) { return crossing.edge % 3 == 2; });
   EXPECT_THAT(report().verdict.examples,
               ElementsAre("a to b: a striped generation at 10000 ms had 1 of 2 symbols without [r1]. "
-                          "Short links: a>r3 0 of 1, r3>b 0 of 1"));
+                          "Short links: a>r3 0 of 1, r3>b 0 of 1. "
+                          "Those for a>r3 were ready at 10000 ms, and were not seen again"));
   record.seen.launches[0].plan.source_symbols = 3;
   record.seen.crossings.insert(record.seen.crossings.end(), {{7, 2, 1}, {7, 5, 1}});
   EXPECT_THAT(report().verdict.examples, ElementsAre(HasSubstr("Every link carried what was planned")));
@@ -269,7 +276,7 @@ TEST_F(ReportTest, JudgesTheBillBetweenFaults) {
   record.spells = {{false, static_cast<uint32_t>(coordinator_slot(workload.network)), "pause", true, 0}};
   EXPECT_TRUE(fails());
 
-  workload.batches[0].bytes = workload.batches[2].bytes = 2 * kBatchBytes;
+  double_batches({0, 2});
   kill(1, 4000, 4010);
   bill_each_batch({2.2, 5, 2.2});
   EXPECT_THAT(report().failures, IsEmpty());
@@ -279,6 +286,14 @@ TEST_F(ReportTest, JudgesTheBillBetweenFaults) {
   kill(1, 0);
   EXPECT_THAT(report().failures, IsEmpty());
   EXPECT_THAT(report().skipped, ElementsAre(HasSubstr("promise 5, since only 0.0 MB")));
+}
+
+TEST_F(ReportTest, ABatchThatLeftDuringAFaultDoesNotLowerTheBillOfTheCalmThatItsWaitTouches) {
+  double_batches({0, 1, 2});
+  kill(1, 4000, 4010);
+  bill_each_batch({2.4, 2.4, 2.4});
+  record.submissions[1].receipt_ms = 10'050;
+  EXPECT_THAT(report().failures, ElementsAre(HasSubstr("1.200 in dollars")));
 }
 
 TEST_F(ReportTest, JudgesStandbyAgainstOnePath) {
@@ -378,6 +393,44 @@ TEST_F(ReportTest, AStallIsTheLongestTimeWithoutProgressWhileABatchIsPending) {
   for (const double at_ms : {4000, 5500, 6000, 7700, 8000})
     record.seen.activity.push_back({at_ms - 100, at_ms, {}, {0}});
   EXPECT_DOUBLE_EQ(report().timings.waits.longest_stall_ms, 1700);
+}
+
+TEST_F(ReportTest, SaysWhatHeldTheWorstStallAndTheSlowestBatch) {
+  record.submissions[1].receipt_ms = 9000;
+  record.seen.activity.push_back({5900, 6000, {}, {0}});
+  record.seen.holds = {{100, 0, "peer"}, {4000, 0, "pace"}, {6500, 0, "window"}, {9500, 0, "cut"}};
+  kill(2, 5500, 5600);
+  EXPECT_THAT(summarise(report()),
+              HasSubstr("a>b for 3000 ms from 6000; held by window 2500, pace 500; 1 faults: kill r2 at 5500"));
+  EXPECT_THAT(summarise(report()),
+              HasSubstr("a>b for 4000 ms from 5000, 20000000 bytes in 1 attempts; held by window 2500, pace 1500"));
+}
+
+TEST_F(ReportTest, TimesTheLastStripeAndNamesWhereItWaited) {
+  for (Crossing& crossing : record.seen.crossings) crossing.at_ms = crossing.edge < 3 ? 10'010 : 10'020;
+  record.seen.sightings = {{13'010, 7, 5, Whereabouts::kWritten}};
+  record.seen.crossings[5].at_ms = 13'500;
+  EXPECT_DOUBLE_EQ(report().timings.last_stripe_without_faults.max, 3500);
+  EXPECT_THAT(summarise(report()), HasSubstr("3000 ms in the queue for r3>b and 490 ms on that link"));
+  kill(3, 12'000, 12'001);
+  EXPECT_DOUBLE_EQ(report().timings.last_stripe.max, 3500);
+  EXPECT_EQ(report().timings.last_stripe_without_faults.count, 0);
+}
+
+TEST_F(ReportTest, SaysWhereAndWhyAThinGenerationLostItsSymbols) {
+  record.seen.crossings.pop_back();
+  record.seen.crossings[2].at_ms = 10'010;
+  record.seen.sightings = {{10'260, 7, 5, Whereabouts::kQueued}, {10'510, 7, 5, Whereabouts::kDropped}};
+  record.seen.drops = {{8000, 9000, relay_id(3), "late", 1},
+                       {10'000, 11'000, relay_id(3), "shed", 1},
+                       {10'000, 11'000, kB, "over_budget", 1}};
+  record = decode_record(encode(record)).value();
+  EXPECT_THAT(report().verdict.examples,
+              ElementsAre(HasSubstr("Those for r3>b were ready at 10010 ms, and were gone by 10510 ms, unsent, while "
+                                    "r3 dropped frames as shed")));
+  record.seen.sightings.back().where = Whereabouts::kWritten;
+  EXPECT_THAT(report().verdict.examples,
+              ElementsAre(HasSubstr("on the link at 10510 ms, while b dropped frames as over_budget")));
 }
 
 /// It is large enough that a check which went through all the faults for each batch would be felt.

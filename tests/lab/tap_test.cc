@@ -44,6 +44,22 @@ class TapTest : public ::testing::Test {
     return !tap.take_sending().empty();
   }
 
+  void send_generation(wire::PlanId plan, uint64_t number, uint16_t edge, bool resent = false) {
+    const coding::Geometry geometry{1, 100};
+    tap.send(relay_id(1 + edge),
+             wire::encode(wire::SymbolsFrame{
+                 .plan = plan, .edge = edge, .generation = {number, geometry, 0, resent}, .symbols = {geometry, 1}}));
+  }
+
+  /// Where the first generation's symbols for r2 have just been seen.
+  std::vector<Whereabouts> take_sightings(wire::PlanId plan) {
+    std::vector<Whereabouts> places;
+    for (const Sighting& seen : std::exchange(witness.notes().sightings, {})) {
+      if (seen.edge == 1 && seen.sample == noise(static_cast<uint64_t>(plan), 0)) places.push_back(seen.where);
+    }
+    return places;
+  }
+
   /// Other plans keep coming meanwhile.
   void let_pass(Duration duration) {
     for (Duration passed{}; passed < duration; passed += 1s) {
@@ -58,7 +74,7 @@ class TapTest : public ::testing::Test {
   Nowhere links;
   Shaper shaper{time, *board, network, kA};
   Witness witness{time, *board, Descriptor()};
-  Tap tap{links, shaper, witness, network};
+  Tap tap{time, links, shaper, witness, network};
   uint32_t plans = 0;
 };
 
@@ -75,7 +91,7 @@ TEST_F(TapTest, NotesEveryKindOfFrameThatGoesToAForbiddenRelay) {
         envelope(wire::Cargo::kMessage, {kB, forbidden, kA}), envelope(wire::Cargo::kTrace, {kA, forbidden, kB}),
         envelope(wire::Cargo::kWatch, {kA, forbidden, relay_id(1)}),
         envelope(wire::Cargo::kNews, {relay_id(1), forbidden, kA}), wire::encode(wire::TraceReply{.origin = kA})}) {
-    Tap fresh(links, shaper, witness, bordered);
+    Tap fresh(time, links, shaper, witness, bordered);
     fresh.send(relay_id(1), frame);
     EXPECT_TRUE(witness.notes().trespasses.empty());
     fresh.send(forbidden, frame);
@@ -138,6 +154,31 @@ TEST_F(TapTest, NotesTheSymbolsThatALinkHeldAndThoseQueuedForItWhenItGoesDown) {
   std::vector<uint64_t> stranded;
   for (const Stranding& stranding : witness.notes().strandings) stranded.push_back(stranding.sample);
   EXPECT_EQ(stranded, expected);
+}
+
+TEST_F(TapTest, CountsEachNewGenerationOnceInWhateverOrderItsFramesLeave) {
+  const wire::PlanId plan = send_new_plan();
+  for (const uint16_t edge : {0, 1}) {
+    for (const uint64_t number : {1, 0, 2}) send_generation(plan, number, edge, number == 2);
+  }
+  EXPECT_EQ(tap.take_sending().at(0), 200);
+}
+
+TEST_F(TapTest, SymbolsAreWaitingOnlyUntilTheirLinkIsIdleOrLaterOnesPassThem) {
+  board->header().sample_one_in = 1;
+  for (const bool is_passed : {false, true}) {
+    const wire::PlanId plan = send_new_plan();
+    send_generation(plan, 0, 0);
+    links.held_bytes = 1;
+    time.run_for(kSightEvery);
+    EXPECT_EQ(take_sightings(plan), std::vector{Whereabouts::kQueued});
+    is_passed ? send_generation(plan, 1, 1) : void(links.held_bytes = 0);
+    time.run_for(is_passed ? 0s : kSightEvery);
+    EXPECT_EQ(take_sightings(plan), std::vector{Whereabouts::kDropped});
+    links.held_bytes = 1;
+    time.run_for(kSightEvery);
+    EXPECT_TRUE(take_sightings(plan).empty());
+  }
 }
 
 TEST_F(TapTest, ASmallGenerationOnOnePathIsDataUnlessItsPlanIsAProbes) {

@@ -86,6 +86,7 @@ Report Report::of(const Workload& workload, const Record& record) {
   const double busy_ms = std::max(0.0, report.timings.last_receipt_ms - first_ms);
   report.goodput_mbps = ratio(static_cast<double>(report.bill.payload_bytes) * 8 / 1e3, busy_ms);
   report.goodput_during_trace_mbps = lab::goodput_during_trace_mbps(workload, record);
+  for (const Drops& drops : record.seen.drops) report.dropped_frames[drops.reason] += drops.frames;
   report.failures = failures_in(report);
   report.skipped = skipped_in(report);
   return report;

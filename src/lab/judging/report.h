@@ -20,6 +20,8 @@ struct Report {
   double goodput_mbps = 0;
   /// Until the last batch was due. It leaves out the draining of a backlog, which ends at one session's pace.
   double goodput_during_trace_mbps = 0;
+  /// What the nodes' cores dropped, by reason.
+  std::map<std::string, uint64_t> dropped_frames;
   /// The promises that broke, and the nodes that crashed. Empty if the run passes.
   std::vector<std::string> failures;
   /// What was not judged, and why.

@@ -30,6 +30,23 @@ json::object object_of(const protocol::BillParts& parts) {
 
 json::array array_of(const std::vector<std::string>& lines) { return json::value_from(lines).as_array(); }
 
+json::array array_of(const std::vector<Episode>& episodes) {
+  json::array items;
+  for (const Episode& episode : episodes) {
+    json::object held_by;
+    for (const auto& [by, ms] : episode.held_by_ms) held_by[by] = ms;
+    items.push_back({{"from", episode.sender},
+                     {"to", episode.receiver},
+                     {"at_ms", episode.from_ms},
+                     {"ms", episode.ms},
+                     {"what", episode.what},
+                     {"held_by", std::move(held_by)},
+                     {"plan_changes", episode.plan_changes},
+                     {"faults", array_of(episode.faults)}});
+  }
+  return items;
+}
+
 void add_verdict(json::object& out, const Report& report) {
   const BatchCounts& batches = report.verdict.batches;
   const Violations& found = report.verdict.violations;
@@ -48,6 +65,7 @@ void add_verdict(json::object& out, const Report& report) {
       {"thin_surplus", found.thin_surplus},       {"unsound_receipts", found.unsound_receipts},
       {"wrongly_named", found.wrongly_named},     {"against_policy", found.against_policy}};
   out["honest_relays_named"] = report.verdict.honest_relays_named;
+  out["dropped_frames"] = json::value_from(report.dropped_frames);
   const GatewayTotals& claimed = report.bill.claimed;
   out["generations"] = {{"sent", claimed.generations},
                         {"recoded", claimed.recoded_generations},
@@ -95,6 +113,11 @@ void add_timings(json::object& out, const Timings& timings) {
   out["ack_ms_within_z"] = object_of(timings.waits_within_z);
   out["longest_stall_ms"] = timings.waits.longest_stall_ms;
   out["longest_stall_ms_within_z"] = timings.waits_within_z.longest_stall_ms;
+  out["last_stripe_ms"] = object_of(timings.last_stripe);
+  out["last_stripe_ms_without_faults"] = object_of(timings.last_stripe_without_faults);
+  out["worst"] = {{"stalls", array_of(timings.worst_stalls)},
+                  {"batches", array_of(timings.slowest_batches)},
+                  {"stripes", array_of(timings.latest_stripes)}};
   out["replan_ms"] = object_of(timings.replans);
   out["leave_ms"] = {{"dead_relay", object_of(timings.leaving_dead)},
                      {"silent_relay", object_of(timings.leaving_silent)}};

@@ -79,6 +79,27 @@ void add_responses(std::string& text, const Report& report) {
   }
 }
 
+void add_slowness(std::string& text, const Report& report) {
+  constexpr size_t kMostShown = 4;
+  constexpr double kLeastShownMs = 1000;
+  const Timings& timings = report.timings;
+  if (const Spread& all = timings.last_stripe; all.count > 0) {
+    row(text, "Last stripes", "p50 {:.0f} ms, p99 {:.0f}, max {:.0f}; without faults p99 {:.0f}, max {:.0f}", all.p50,
+        all.p99, all.max, timings.last_stripe_without_faults.p99, timings.last_stripe_without_faults.max);
+  }
+  for (const auto& [label, episodes] :
+       {std::pair("Stall", &timings.worst_stalls), std::pair("Slow batch", &timings.slowest_batches),
+        std::pair("Late stripe", &timings.latest_stripes)}) {
+    for (const Episode& episode : std::span(*episodes).first(std::min(episodes->size(), kMostShown))) {
+      if (episode.ms >= kLeastShownMs) row(text, label, "{}", describe(episode));
+    }
+  }
+  std::vector<std::string> drops;
+  drops.reserve(report.dropped_frames.size());
+  for (const auto& [reason, frames] : report.dropped_frames) drops.push_back(fmt::format("{} {}", frames, reason));
+  if (!drops.empty()) row(text, "Dropped frames", "{}", fmt::join(drops, ", "));
+}
+
 void add_usage(std::string& text, const HostTotals& all) {
   const double seconds = all.window_ms / 1e3;
   row(text, "Cores", "{:.2f} for relays, {:.2f} for gateways and {:.2f} for the lab, over {:.1f} s and {} processes",
@@ -105,6 +126,7 @@ std::string summarise(const Report& report) {
   }
   add_waits(text, "Receipts", report.timings.waits);
   add_responses(text, report);
+  add_slowness(text, report);
   add_usage(text, report.all_hosts());
   for (const std::string& example : report.verdict.examples) row(text, "Seen", "{}", example);
   for (const std::string& skipped : report.skipped) row(text, "Not judged", "{}", skipped);

@@ -1,13 +1,15 @@
 #include "lab/judging/steady.h"
 
 #include <algorithm>
+#include <cmath>
 
 #include "lab/judging/bill.h"
+#include "lab/judging/departures.h"
 
 namespace relaymesh::lab {
 namespace {
 
-/// A shorter time is mostly edges: batches that count in full, and whose bytes do not.
+/// A shorter time is mostly edges: symbols that leave within it and cross their links after it.
 constexpr double kShortestCalmMs = 2000;
 
 struct Calm {
@@ -57,19 +59,21 @@ SteadyState measure_steady_state(const Workload& workload, const Record& record)
     steady.ms += std::max(0.0, std::min(calm.until_ms, closed_ms) - std::max(calm.from_ms, 0.0));
     for (const HostTotals& host : record.hosts) add_meters(steady, calm, host.meter_readings);
   }
-  std::map<SessionIndex, uint64_t> payload_bytes;
-  for (const Submission& sent : record.submissions) {
-    const Batch& batch = workload.batches[sent.batch];
-    const auto calm = std::ranges::lower_bound(calms, batch.due_ms, {}, &Calm::until_ms);
-    if (!sent.accepted || calm == calms.end() || calm->from_ms > sent.receipt_ms) continue;
-    payload_bytes[batch.session] += batch.bytes;
+  std::vector<Optimum> optima(record.optima.size());
+  for (SessionIndex session = 0; session < optima.size(); ++session)
+    optima[session] = optimum_of(workload.network, record, session);
+  double payload_bytes = 0;
+  for (const Departure& departure : departures_in(workload, record)) {
+    const Optimum optimum = optima[departure.session];
+    auto calm = std::ranges::lower_bound(calms, departure.from_ms, {}, &Calm::until_ms);
+    for (; calm != calms.end() && calm->from_ms < departure.until_ms; ++calm) {
+      const double bytes = departure.bytes_during(calm->from_ms, calm->until_ms);
+      payload_bytes += bytes;
+      steady.optimum_bytes += bytes * optimum.link_bytes;
+      steady.optimum_dollars += bytes / 1e9 * optimum.per_gb;
+    }
   }
-  for (const auto& [session, bytes] : payload_bytes) {
-    const Optimum optimum = optimum_of(workload.network, record, session);
-    steady.payload_bytes += bytes;
-    steady.optimum_bytes += static_cast<double>(bytes) * optimum.link_bytes;
-    steady.optimum_dollars += static_cast<double>(bytes) / 1e9 * optimum.per_gb;
-  }
+  steady.payload_bytes = std::llround(payload_bytes);
   return steady;
 }
 

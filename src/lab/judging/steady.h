@@ -7,7 +7,7 @@ namespace relaymesh::lab {
 /// The times between faults, all together. A fault of the coordinator is none, since that is off the data path.
 struct SteadyState {
   double ms = 0;
-  /// Of the batches that were on their way, to a receipt or to none, at any moment of those times.
+  /// What left its sender in those times.
   uint64_t payload_bytes = 0;
   double optimum_bytes = 0;
   double optimum_dollars = 0;

@@ -4,34 +4,21 @@
 
 #include <algorithm>
 
+#include "lab/judging/journey.h"
+
 namespace relaymesh::lab {
 namespace {
 
-/// One sampled generation, and the symbols that crossed each edge of its plan.
+/// Judges one sampled generation.
 class Sample {
  public:
-  Sample(const network::Network& network, const Truth& truth, const Launch& launch)
+  Sample(const network::Network& network, const Truth& truth, const Journey& journey)
       : network_(network),
         truth_(truth),
-        launch_(launch),
-        plan_(launch.plan),
-        session_(network.sessions()[launch.session]),
-        symbols_(plan_.edges.size()) {}
-
-  void add(const Crossing& crossing) {
-    if (crossing.edge >= symbols_.size()) return;
-    // A top-up completes a link's share, and cannot make up for another's.
-    uint32_t& symbols = symbols_[crossing.edge];
-    symbols = std::min<uint32_t>(symbols + crossing.symbols, plan_.edges[crossing.edge].symbols);
-  }
-
-  void add(const Seizure& seizure) {
-    if (seizure.edge < symbols_.size()) seized_edges_.push_back(seizure.edge);
-  }
-
-  void add(const Stranding& stranding) {
-    if (stranding.edge < symbols_.size()) strandings_.push_back(stranding);
-  }
+        journey_(journey),
+        launch_(journey.launch()),
+        plan_(journey.plan()),
+        session_(network.sessions()[launch_.session]) {}
 
   void judge(SurplusFindings& findings) const {
     const Failures met = faults_met();
@@ -53,35 +40,32 @@ class Sample {
   }
 
  private:
-  [[nodiscard]] NodeId from(const wire::Edge& edge) const { return plan_.vertices[edge.from]; }
-  [[nodiscard]] NodeId to(const wire::Edge& edge) const { return plan_.vertices[edge.to]; }
-
   [[nodiscard]] Failures faults_met() const {
     Failures met;
     const double from_ms = launch_.at_ms - kGraceMs;
     // A bad tag closes its link for as long as the plan lasts.
     const double lasting_from_ms = std::min(from_ms, launch_.plan_since_ms - kGraceMs);
     truth_.spells().any_during(lasting_from_ms, launch_.at_ms + kGraceMs, [&](const Spell& spell) {
-      const auto is_hit = [&](const wire::Edge& edge) { return touches(network_, spell, from(edge), to(edge)); };
-      if ((!spell.total || spell.until_ms >= from_ms) && std::ranges::any_of(plan_.edges, is_hit)) {
-        met.add(network_, spell);
-      }
+      if ((!spell.total || spell.until_ms >= from_ms) && touches(network_, spell, plan_)) met.add(network_, spell);
       return false;
     });
-    // Symbols can wait in a relay until an attack that begins long after their launch.
-    for (const uint16_t edge : seized_edges_) {
-      if (symbols_[edge] < plan_.edges[edge].symbols) met.relays.insert(from(plan_.edges[edge]));
+    for (size_t edge = 0; edge < plan_.edges.size(); ++edge) {
+      if (journey_.is_short(edge)) add_later_faults(edge, met);
     }
-    // Or on a link until a fault closes it. One that closes by itself excuses nothing.
-    for (const Stranding& stranding : strandings_) {
-      const wire::Edge& edge = plan_.edges[stranding.edge];
-      if (symbols_[stranding.edge] == edge.symbols) continue;
-      truth_.spells().any_during(stranding.at_ms - kGraceMs, stranding.at_ms, [&](const Spell& spell) {
-        if (touches(network_, spell, from(edge), to(edge))) met.add(network_, spell);
+    return met;
+  }
+
+  /// Symbols can wait until a fault that begins long after their launch.
+  void add_later_faults(size_t edge, Failures& met) const {
+    const Leg& leg = journey_.legs()[edge];
+    if (leg.seized) met.relays.insert(journey_.from(edge));
+    // A link that closes by itself excuses nothing.
+    for (const double at_ms : leg.stranded_ms) {
+      truth_.spells().any_during(at_ms - kGraceMs, at_ms, [&](const Spell& spell) {
+        if (touches(network_, spell, journey_.from(edge), journey_.to(edge))) met.add(network_, spell);
         return false;
       });
     }
-    return met;
   }
 
   /// Vertex n of the plan is an arc from 2n to 2n + 1. Stripes share no vertex, so none can lend another its symbols.
@@ -94,64 +78,41 @@ class Sample {
     for (size_t i = 0; i < plan_.edges.size(); ++i) {
       const wire::Edge& edge = plan_.edges[i];
       const auto is_this = [&](LinkId id) {
-        return id == network_.find_link(from(edge), to(edge)) || id == network_.find_link(to(edge), from(edge));
+        return id == network_.find_link(journey_.from(i), journey_.to(i)) ||
+               id == network_.find_link(journey_.to(i), journey_.from(i));
       };
-      if (std::ranges::none_of(links, is_this)) graph.add_arc(2 * edge.from + 1, 2 * edge.to, symbols_[i]);
+      if (std::ranges::none_of(links, is_this))
+        graph.add_arc(2 * edge.from + 1, 2 * edge.to, journey_.legs()[i].symbols);
     }
     return graph;
   }
 
-  /// Names the cut, and the links that fell short from the sender onward, so that a cause comes ahead of its effects.
   [[nodiscard]] std::string describe(const std::set<FlowGraph::Unit>& failed, double symbols_left) const {
     std::set<std::string_view> relays;
-    std::vector<std::string> short_links;
-    for (size_t vertex = 0; vertex + 1 < plan_.vertices.size(); ++vertex) {
-      const NodeId node = plan_.vertices[vertex];
+    for (const NodeId node : plan_.vertices) {
       if (failed.contains(truth_.cuts().unit_of(session_, node))) relays.insert(network_.node(node).name);
-      for (size_t i = 0; i < plan_.edges.size(); ++i) {
-        const wire::Edge& edge = plan_.edges[i];
-        if (edge.from != vertex || symbols_[i] >= edge.symbols) continue;
-        short_links.push_back(fmt::format("{}>{} {} of {}", network_.node(node).name, network_.node(to(edge)).name,
-                                          symbols_[i], edge.symbols));
-      }
     }
-    const std::string cause = short_links.empty() ? "Every link carried what was planned"
-                                                  : fmt::format("Short links: {}", fmt::join(short_links, ", "));
     return fmt::format("a {} generation at {:.0f} ms had {:.0f} of {} symbols without [{}]. {}",
                        plan_.recoded ? "recoded" : "striped", launch_.at_ms, symbols_left, plan_.source_symbols,
-                       fmt::join(relays, ", "), cause);
+                       fmt::join(relays, ", "), journey_.describe_losses());
   }
 
   const network::Network& network_;
   const Truth& truth_;
+  const Journey& journey_;
   const Launch& launch_;
   const wire::Plan& plan_;
   const network::Session& session_;
-  std::vector<uint32_t> symbols_;
-  std::vector<uint16_t> seized_edges_;
-  std::vector<Stranding> strandings_;
 };
 
 void check_samples(const network::Network& network, const Record& record, const Truth& truth,
                    SurplusFindings& findings) {
-  std::multimap<uint64_t, const Crossing*> crossings;
-  for (const Crossing& crossing : record.seen.crossings) crossings.emplace(crossing.sample, &crossing);
-  std::multimap<uint64_t, const Seizure*> seizures;
-  for (const Seizure& seizure : record.seen.seizures) seizures.emplace(seizure.sample, &seizure);
-  std::multimap<uint64_t, const Stranding*> strandings;
-  for (const Stranding& stranding : record.seen.strandings) strandings.emplace(stranding.sample, &stranding);
-  std::set<uint64_t> judged;
-  for (const Launch& launch : record.seen.launches) {
-    if (!judged.insert(launch.sample).second) continue;
-    if (launch.at_ms > record.hosts.front().closed_ms) {
+  for (const Journey& journey : Journey::all_in(network, record)) {
+    if (journey.launch().at_ms > record.hosts.front().closed_ms) {
       ++findings.too_late;
-      continue;
+    } else {
+      Sample(network, truth, journey).judge(findings);
     }
-    Sample sample(network, truth, launch);
-    for (auto [at, end] = crossings.equal_range(launch.sample); at != end; ++at) sample.add(*at->second);
-    for (auto [at, end] = seizures.equal_range(launch.sample); at != end; ++at) sample.add(*at->second);
-    for (auto [at, end] = strandings.equal_range(launch.sample); at != end; ++at) sample.add(*at->second);
-    sample.judge(findings);
   }
 }
 

@@ -4,6 +4,8 @@
 #include <cmath>
 #include <set>
 
+#include "lab/judging/journey.h"
+
 namespace relaymesh::lab {
 namespace {
 
@@ -33,6 +35,13 @@ struct History {
     const size_t end = std::ranges::lower_bound(progress_ms, until_ms) - progress_ms.begin();
     if (first >= end) return std::max(0.0, until_ms - from_ms);
     return std::max({progress_ms[first] - from_ms, gaps_ms.highest(first, end - 1), until_ms - progress_ms[end - 1]});
+  }
+
+  /// When the first gap of that length began.
+  [[nodiscard]] double start_of_gap(double from_ms, double length_ms) const {
+    auto next = std::ranges::upper_bound(progress_ms, from_ms);
+    while (next != progress_ms.end() && *next - from_ms < length_ms) from_ms = *next++;
+    return from_ms;
   }
 };
 
@@ -84,12 +93,13 @@ bool is_within_z(const Workload& workload, Truth& truth, const History& history,
   return !truth.more_faults_than(z, batch.session, plans, batch.due_ms, until_ms);
 }
 
-void measure_waits(const Workload& workload, const Record& record, const std::vector<History>& histories,
+void measure_waits(const Workload& workload, const Record& record, const std::vector<History>& histories, Truth& truth,
                    Timings& timings) {
-  Truth truth(workload.network, record);
   const double closed_ms = record.hosts.front().closed_ms;
   WaitList all;
   WaitList within_z;
+  WorstEpisodes stalls;
+  WorstEpisodes batches;
   for (const History& history : histories) {
     for (const Submission* submission : history.accepted) {
       const Batch& batch = workload.batches[submission->batch];
@@ -99,6 +109,12 @@ void measure_waits(const Workload& workload, const Record& record, const std::ve
       const double stall_ms = history.longest_gap(batch.due_ms, until_ms);
       if (acknowledged) timings.last_receipt_ms = std::max(timings.last_receipt_ms, until_ms);
       all.add(batch.bytes, wait_ms, stall_ms);
+      if (stalls.would_keep(batch.session, stall_ms))
+        stalls.offer({batch.session, history.start_of_gap(batch.due_ms, stall_ms), stall_ms});
+      if (batches.would_keep(batch.session, wait_ms)) {
+        batches.offer({batch.session, batch.due_ms, wait_ms,
+                       fmt::format("{} bytes in {} attempts", batch.bytes, submission->attempts)});
+      }
       if (is_within_z(workload, truth, history, batch, until_ms)) within_z.add(batch.bytes, wait_ms, stall_ms);
     }
     for (const Submission* submission : history.refused) {
@@ -109,6 +125,27 @@ void measure_waits(const Workload& workload, const Record& record, const std::ve
   }
   timings.waits = all.waits();
   timings.waits_within_z = within_z.waits();
+  timings.worst_stalls = stalls.explain(workload.network, record, truth.spells());
+  timings.slowest_batches = batches.explain(workload.network, record, truth.spells());
+}
+
+void measure_stripes(const network::Network& network, const Record& record, const Spells& spells, Timings& timings) {
+  std::vector<double> all_ms;
+  std::vector<double> without_faults_ms;
+  WorstEpisodes latest;
+  for (const Journey& journey : Journey::all_in(network, record)) {
+    const std::optional<double> delay_ms = journey.delay_ms();
+    if (!delay_ms) continue;
+    const Launch& launch = journey.launch();
+    all_ms.push_back(*delay_ms);
+    const auto is_met = [&](const Spell& spell) { return touches(network, spell, launch.plan); };
+    if (!spells.any_during(launch.at_ms - kGraceMs, launch.at_ms + *delay_ms, is_met))
+      without_faults_ms.push_back(*delay_ms);
+    latest.offer({launch.session, launch.at_ms, *delay_ms, journey.describe_slowest_leg()});
+  }
+  timings.last_stripe = Spread::of(std::move(all_ms));
+  timings.last_stripe_without_faults = Spread::of(std::move(without_faults_ms));
+  timings.latest_stripes = latest.explain(network, record, spells);
 }
 
 /// Each relay that was named and when, in that order.
@@ -227,7 +264,9 @@ Timings measure_timings(const Workload& workload, const Record& record) {
   const std::vector<History> histories = histories_of(workload, record);
   Timings timings{.resuming = measure_resuming(workload, record, histories)};
   measure_responses(workload, record, histories, timings);
-  measure_waits(workload, record, histories, timings);
+  Truth truth(workload.network, record);
+  measure_waits(workload, record, histories, truth, timings);
+  measure_stripes(workload.network, record, truth.spells(), timings);
   std::vector<double> replans_ms;
   for (const Replan& replan : record.seen.replans) {
     if (replan.at_ms >= 0) replans_ms.push_back(replan.took_ms);

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "lab/judging/episodes.h"
 #include "lab/judging/truth.h"
 
 namespace relaymesh::lab {
@@ -49,6 +50,12 @@ struct Timings {
   /// pending in its first second.
   std::map<std::string, Spread> resuming;
   double last_receipt_ms = 0;
+  /// From a sampled generation's launch until the last of its symbols that reached the receiver.
+  Spread last_stripe;
+  Spread last_stripe_without_faults;  ///< On its plan, in that time or the grace before.
+  std::vector<Episode> worst_stalls;
+  std::vector<Episode> slowest_batches;
+  std::vector<Episode> latest_stripes;
 };
 
 Timings measure_timings(const Workload& workload, const Record& record);

@@ -26,6 +26,12 @@ bool touches(const network::Network& network, const Spell& spell, const planner:
       plan.links, [&](const planner::PlanLink& link) { return touches(network, spell, link.from, link.to); });
 }
 
+bool touches(const network::Network& network, const Spell& spell, const wire::Plan& plan) {
+  return std::ranges::any_of(plan.edges, [&](const wire::Edge& edge) {
+    return touches(network, spell, plan.vertices[edge.from], plan.vertices[edge.to]);
+  });
+}
+
 Truth::Truth(const network::Network& network, const Record& record)
     : network_(network), record_(record), spells_(record.spells), cuts_(network), known_(network.sessions().size()) {}
 

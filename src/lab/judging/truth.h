@@ -53,5 +53,6 @@ class Truth {
 bool touches(const network::Network& network, const Spell& spell, NodeId one, NodeId other);
 /// Whether the spell is on one of the plan's nodes or links.
 bool touches(const network::Network& network, const Spell& spell, const planner::Plan& plan);
+bool touches(const network::Network& network, const Spell& spell, const wire::Plan& plan);
 
 }  // namespace relaymesh::lab

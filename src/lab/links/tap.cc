@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include "lab/banks/payload.h"
-
 namespace relaymesh::lab {
 namespace {
 
@@ -28,39 +26,16 @@ std::vector<bool> mixing_vertices(const wire::Plan& plan) {
 void Tap::send(NodeId neighbour, wire::Frame frame) {
   // An unplanned frame is already down as rejected, and is part of no generation.
   LinkSlot* meters = shaper_.take_unplanned() ? nullptr : shaper_.meters(neighbour);
+  const auto symbols = wire::summarise(frame.head);
   if (meters != nullptr) {
     if (wire::is_plan(frame.head)) learn(frame);
-    const auto symbols = wire::summarise(frame.head);
     if (!symbols) border_.check(frame, neighbour);
     if (const KnownPlan* known = symbols ? find(symbols->plan) : nullptr) border_.check(known->plan, neighbour);
     std::atomic<uint64_t>* meter = symbols ? account_for(*symbols, *meters) : &meters->control_bytes;
     if (meter != nullptr) *meter += frame.size() + wire::kLinkOverheadBytes;
   }
-  if (frame.member == 0) note_written(neighbour, frame);
+  trail_.on_written(neighbour, frame, symbols);
   links_.send(neighbour, std::move(frame));
-}
-
-void Tap::note_written(NodeId neighbour, const wire::Frame& frame) {
-  Written& written = written_.obtain(neighbour);
-  const uint64_t held_bytes = written.by_end.empty() ? 0 : links_.measures(neighbour).held_bytes;
-  while (!written.by_end.empty() && written.by_end.front().first + held_bytes <= written.bytes)
-    written.by_end.pop_front();
-  written.bytes += frame.size();
-  if (const auto symbols = wire::summarise(frame.head); symbols && sample_of(*symbols))
-    written.by_end.emplace_back(written.bytes, *symbols);
-}
-
-void Tap::note_unsent(NodeId neighbour, std::span<const ByteView> heads) {
-  const Written written = std::exchange(written_.obtain(neighbour), {});
-  for (const auto& [end, symbols] : written.by_end) strand(symbols);
-  for (const ByteView head : heads) {
-    if (const auto symbols = wire::summarise(head)) strand(*symbols);
-  }
-}
-
-void Tap::strand(const wire::SymbolsSummary& symbols) {
-  if (const auto sample = sample_of(symbols))
-    witness_.notes().strandings.push_back({witness_.board().now_ms(), *sample, symbols.edge});
 }
 
 void Tap::learn(const wire::Frame& frame) {
@@ -81,7 +56,7 @@ void Tap::learn(const wire::Frame& frame) {
                 now_ms, now_ms};
 }
 
-const Tap::KnownPlan* Tap::find(wire::PlanId id) {
+Tap::KnownPlan* Tap::find(wire::PlanId id) {
   const auto found = plans_.find(id);
   if (found == plans_.end()) return nullptr;
   found->second.used_ms = witness_.board().now_ms();
@@ -89,45 +64,44 @@ const Tap::KnownPlan* Tap::find(wire::PlanId id) {
 }
 
 std::atomic<uint64_t>* Tap::account_for(const wire::SymbolsSummary& symbols, LinkSlot& meters) {
-  const KnownPlan* known = find(symbols.plan);
+  KnownPlan* known = find(symbols.plan);
   if (known == nullptr || symbols.edge >= known->plan.edges.size()) return nullptr;
   if (!known->session || known->plan.lifetime == wire::kProbeLifetime) return &meters.control_bytes;
-  const SessionIndex index = *known->session;
-  const network::Session& session = network_.sessions()[index];
-  const bool full_surplus = session.z > 0 && session.surplus == network::Surplus::kFull;
-
   const uint8_t vertex = known->plan.edges[symbols.edge].from;
-  if (vertex == 0) sending_.insert(index);
+  if (vertex == 0) note_launch(*known, *known->session, symbols);
   const Board& board = witness_.board();
   if (const NodeId self = known->plan.vertices[vertex]; network_.has(self)) {
     board.node(self).sent_data_at = board.instant(known->used_ms);
-  }
-  if (const auto sample = sample_of(symbols);
-      sample && full_surplus && vertex == 0 && std::exchange(last_launch_, *sample) != *sample) {
-    witness_.notes().launches.push_back({known->used_ms, *sample, index, known->plan, known->since_ms});
   }
   if (symbols.generation.resent) return &meters.repair_bytes;
   return known->mixes[vertex] ? &meters.recoded_bytes : nullptr;
 }
 
-std::optional<uint64_t> Tap::sample_of(const wire::SymbolsSummary& symbols) const {
-  const uint32_t one_in = witness_.board().header().sample_one_in;
-  const uint64_t id = noise(static_cast<uint64_t>(symbols.plan), symbols.generation.number);
-  return one_in != 0 && id % one_in == 0 ? std::optional(id) : std::nullopt;
+void Tap::note_launch(KnownPlan& known, SessionIndex index, const wire::SymbolsSummary& symbols) {
+  const wire::GenerationHeader& generation = symbols.generation;
+  uint64_t& launched_bytes = sending_[index];
+  if (!known.launched.insert(generation.number).second) return;
+  if (!generation.resent)
+    launched_bytes += uint64_t{generation.geometry.source_symbols} * generation.geometry.symbol_bytes;
+  const network::Session& session = network_.sessions()[index];
+  const auto sample = trail_.sample_of(symbols);
+  if (!sample || session.z == 0 || session.surplus != network::Surplus::kFull) return;
+  witness_.notes().launches.push_back({known.used_ms, *sample, index, known.plan, known.since_ms});
+  trail_.expect(known.plan, 0, false, symbols);
 }
 
 void Tap::on_accepted(const wire::SymbolsSummary& symbols) {
-  if (const auto sample = sample_of(symbols))
-    witness_.notes().crossings.push_back({*sample, symbols.edge, symbols.count});
+  const auto sample = trail_.sample_of(symbols);
+  if (!sample) return;
+  witness_.notes().crossings.push_back({*sample, symbols.edge, symbols.count, witness_.board().now_ms()});
+  if (const KnownPlan* known = find(symbols.plan); known != nullptr && symbols.edge < known->plan.edges.size()) {
+    const uint8_t vertex = known->plan.edges[symbols.edge].to;
+    trail_.expect(known->plan, vertex, known->mixes[vertex], symbols);
+  }
 }
 
 void Tap::on_seized(const wire::SymbolsSummary& symbols) {
-  if (const auto sample = sample_of(symbols)) witness_.notes().seizures.push_back({*sample, symbols.edge});
-}
-
-std::vector<SessionIndex> Tap::take_sending() {
-  const std::set<SessionIndex> sending = std::exchange(sending_, {});
-  return {sending.begin(), sending.end()};
+  if (const auto sample = trail_.sample_of(symbols)) witness_.notes().seizures.push_back({*sample, symbols.edge});
 }
 
 }  // namespace relaymesh::lab

@@ -1,13 +1,13 @@
 #pragma once
 
 #include <boost/unordered/unordered_flat_map.hpp>
-#include <deque>
+#include <boost/unordered/unordered_flat_set.hpp>
 #include <limits>
-#include <set>
+#include <map>
 
 #include "lab/links/border.h"
 #include "lab/links/shaper.h"
-#include "lab/witness.h"
+#include "lab/links/trail.h"
 
 namespace relaymesh::lab {
 
@@ -15,8 +15,8 @@ namespace relaymesh::lab {
 /// sampled generations.
 class Tap final : public wire::Links {
  public:
-  Tap(wire::Links& links, Shaper& shaper, Witness& witness, const network::Network& network)
-      : links_(links), shaper_(shaper), witness_(witness), network_(network) {}
+  Tap(Runtime& runtime, wire::Links& links, Shaper& shaper, Witness& witness, const network::Network& network)
+      : links_(links), shaper_(shaper), witness_(witness), network_(network), trail_(runtime, links, witness) {}
 
   bool writable(NodeId neighbour) override { return links_.writable(neighbour); }
   bool member_writable(NodeId neighbour, wire::Member member) override {
@@ -26,14 +26,16 @@ class Tap final : public wire::Links {
   [[nodiscard]] wire::LinkMeasures measures(NodeId neighbour) const override { return links_.measures(neighbour); }
   [[nodiscard]] std::optional<WallTime> started() const override { return links_.started(); }
   void close(NodeId neighbour, std::string_view reason) override { links_.close(neighbour, reason); }
-  void note_unsent(NodeId neighbour, std::span<const ByteView> heads) override;
+  void note_unsent(NodeId neighbour, std::span<const ByteView> heads) override {
+    trail_.on_link_down(neighbour, heads);
+  }
 
   /// The core has verified these, and taken them. Only then do they count toward a surplus.
   void on_accepted(const wire::SymbolsSummary& symbols);
   /// The core has sent these, into the hands of its attacker.
   void on_seized(const wire::SymbolsSummary& symbols);
-  /// The sessions whose data has left this sender since the last call.
-  std::vector<SessionIndex> take_sending();
+  /// The sessions whose data has left this sender since the last call, and the size of their new generations.
+  std::map<SessionIndex, uint64_t> take_sending() { return std::exchange(sending_, {}); }
 
  private:
   struct KnownPlan {
@@ -42,19 +44,12 @@ class Tap final : public wire::Links {
     std::vector<bool> mixes;  ///< For each vertex.
     double since_ms = 0;
     double used_ms = 0;
+    boost::unordered_flat_set<uint64_t> launched;  ///< At its sender. Generations leave in any order.
   };
 
-  /// The sampled symbols that a connection has taken, and may still hold.
-  struct Written {
-    uint64_t bytes = 0;
-    std::deque<std::pair<uint64_t, wire::SymbolsSummary>> by_end;
-  };
-
-  void note_written(NodeId neighbour, const wire::Frame& frame);
-  void strand(const wire::SymbolsSummary& symbols);
   void learn(const wire::Frame& frame);
-  [[nodiscard]] std::optional<uint64_t> sample_of(const wire::SymbolsSummary& symbols) const;
-  const KnownPlan* find(wire::PlanId id);
+  void note_launch(KnownPlan& known, SessionIndex index, const wire::SymbolsSummary& symbols);
+  KnownPlan* find(wire::PlanId id);
   std::atomic<uint64_t>* account_for(const wire::SymbolsSummary& symbols, LinkSlot& meters);
 
   wire::Links& links_;
@@ -65,9 +60,8 @@ class Tap final : public wire::Links {
   /// A plan is forgotten only once it has gone unused for so long that the node would send it again.
   boost::unordered_flat_map<wire::PlanId, KnownPlan> plans_;
   double sweep_at_ms_ = -std::numeric_limits<double>::infinity();
-  NodeTable<Written> written_;
-  std::set<SessionIndex> sending_;
-  uint64_t last_launch_ = 0;
+  Trail trail_;
+  std::map<SessionIndex, uint64_t> sending_;
 };
 
 }  // namespace relaymesh::lab

@@ -6,6 +6,13 @@ namespace {
 constexpr Duration kLookEvery = 100ms;
 /// Long enough for all the sessions that one failure touches to change.
 constexpr Duration kLookSoon = 5ms;
+/// A look that is this late shows that the gateway's loop was not turning.
+constexpr double kLapseMs = 200;
+
+std::string_view hold_of(const protocol::SessionReport& report) {
+  if (report.held_by != protocol::Hold::kNone) return protocol::name(report.held_by);
+  return report.in_flight_bytes > 0 ? "in_flight" : "nothing_to_send";
+}
 
 }  // namespace
 
@@ -45,7 +52,11 @@ void GatewayWatch::look() {
   if (displaced()) return;
   timer_.set_after(kLookEvery);
   const double now_ms = witness_.board().now_ms();
-  Activity activity{std::max(std::exchange(looked_ms_, now_ms), 0.0), now_ms, tap_.take_sending()};
+  Activity activity{std::max(std::exchange(looked_ms_, now_ms), 0.0), now_ms};
+  for (const auto& [session, bytes] : tap_.take_sending()) {
+    activity.sending.push_back(session);
+    activity.launched_bytes.push_back(bytes);
+  }
   // Before the trace, relays on other hosts may not have started. A name that outlasts that counts afresh.
   if (activity.from_ms < kGraceMs && now_ms >= kGraceMs) suspects_.clear();
   const std::vector<protocol::SessionReport> reports = endpoint_->sessions();
@@ -64,6 +75,13 @@ void GatewayWatch::look_at_session(const protocol::SessionReport& report, Activi
   if (!running_.contains(report.to)) known = {};
   if (report.delivered_bytes > known.acknowledged_bytes) activity.advancing.push_back(*session);
   known.acknowledged_bytes = report.delivered_bytes;
+
+  const auto note_hold = [&](double at_ms, std::string_view by) {
+    if (std::exchange(known.held_by, by) != by) witness_.notes().holds.push_back({at_ms, *session, std::string(by)});
+  };
+  const double due_ms = activity.from_ms + to_ms(kLookEvery);
+  if (activity.until_ms > due_ms + kLapseMs) note_hold(due_ms, "stopped_loop");
+  note_hold(activity.until_ms, hold_of(report));
 
   if (known.view && known.view->state == report.state && known.view->plan == report.plan) return;
   known.view = {activity.until_ms, *session, report.state, report.plan};

@@ -26,6 +26,7 @@ class GatewayWatch final : public protocol::EndpointOwner {
   struct Known {
     std::optional<SessionView> view;
     uint64_t acknowledged_bytes = 0;
+    std::string_view held_by;
   };
 
   void look();

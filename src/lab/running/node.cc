@@ -31,6 +31,7 @@ constexpr size_t kCrowdedNodesPerCore = 8;
 
 constexpr Duration kLinkCheckInterval = 100ms;
 constexpr Duration kWeighHeapEvery = 10s;
+constexpr Duration kCountDropsEvery = 1s;
 
 /// Full copies are stripes of one source symbol.
 planner::Advice advise_copies(const network::Network& network, const network::Session& session, uint32_t copies) {
@@ -75,7 +76,8 @@ class Harness {
         timers_(std::move(timers)),
         witness_(loop, board, Descriptor(Board::kInheritedSocket)),
         link_check_(loop, [this] { check_links(); }),
-        heap_check_(loop, [this] { weigh_heap(); }) {}
+        heap_check_(loop, [this] { weigh_heap(); }),
+        drop_check_(loop, [this] { count_drops(); }) {}
 
   Status run_relay() {
     const auto make_core = [this](Runtime& runtime, wire::Links& links, network::MapPtr map,
@@ -128,12 +130,13 @@ class Harness {
     const bool same = map->version == first->version && map->network.sessions() == first->network.sessions() &&
                       map->network.links().size() == first->network.links().size();
     first_map_ = same ? map : std::make_shared<network::Map>(std::move(*first));
+    self_ = self;
     unlinked_ = first_map_->network.neighbours(self);
     if (options_.slot == self)
       doorbell_ = std::make_unique<Doorbell>(loop_, board_, first_map_->network, self, timers_);
     timers_.clear();
     shaper_ = std::make_unique<Shaper>(loop_, board_, first_map_->network, self, options_.slot, doorbell_.get());
-    tap_ = std::make_unique<Tap>(links, *shaper_, witness_, first_map_->network);
+    tap_ = std::make_unique<Tap>(loop_, links, *shaper_, witness_, first_map_->network);
   }
 
   /// The supervisor signals each change.
@@ -149,7 +152,19 @@ class Harness {
       slot_->stage = Stage::kServing;
       check_links();
       weigh_heap();
+      count_drops();
     });
+  }
+
+  void count_drops() {
+    if (watch_ && watch_->displaced()) return;
+    const double from_ms = std::exchange(drops_counted_ms_, board_.now_ms());
+    for (const auto& [reason, frames] : counters_().dropped_frames) {
+      const uint64_t before = std::exchange(dropped_frames_[reason], frames);
+      if (frames > before && drops_counted_ms_ > 0)
+        witness_.notes().drops.push_back({from_ms, drops_counted_ms_, self_, reason, frames - before});
+    }
+    drop_check_.set_after(kCountDropsEvery);
   }
 
   void weigh_heap() {
@@ -192,8 +207,12 @@ class Harness {
   std::unique_ptr<adversary::BadBank> bad_bank_;
   std::unique_ptr<GatewayWatch> watch_;
   std::function<protocol::NodeCounters()> counters_;
+  NodeId self_{};
+  std::map<std::string, uint64_t> dropped_frames_;
+  double drops_counted_ms_ = board_.now_ms();
   Timer link_check_;
   Timer heap_check_;
+  Timer drop_check_;
 };
 
 }  // namespace
