@@ -32,6 +32,8 @@ struct Outbound {
   std::optional<Instant>
       check_due;          ///< From when batches wait for the check that follows an idle time, while it lasts.
   Task on_write = [] {};  ///< Called just before the source writes.
+  /// Whether no batch's bytes may leave just now, since the cut condition fails, or seems to, or is being checked.
+  std::function<bool()> holds_batches = [] { return false; };
 };
 
 }  // namespace relaymesh::protocol

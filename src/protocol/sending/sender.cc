@@ -19,6 +19,10 @@ constexpr Duration kLongestDoubt = 6s;
 /// A session with traffic looks at the time this often, and takes a much longer gap for a pause of its gateway.
 constexpr Duration kLookEvery = 500ms;
 constexpr Duration kLongPause = 2s;
+/// What either end sees of its own relays holds batches only until the gateway's tests have had time to bear it out.
+/// They may never, and the session would then neither send nor refuse.
+constexpr Duration kMostHoldOnWarning = 5s;
+constexpr Duration kWarningsApart = 1s;
 
 }  // namespace
 
@@ -38,6 +42,7 @@ Sender::Sender(Services& services, PlanningTurns& turns, const network::Session&
                     [this] { turns_.run_or_wait(survey_timer_, Haste::kIdle, [this] { on_survey_timer(); }); }) {
   session_.written = checked_ = context_.now() - kBusyFor;
   session_.on_write = [this] { check_if_idle(); };
+  session_.holds_batches = [this] { return holds_batches(); };
   route_check_.on_ended = [this] {
     if (transmitter_) transmitter_->wake();
   };
@@ -239,6 +244,21 @@ void Sender::check_if_idle() {
   if (now - looked > kLongPause) route_check_.before_sending(looked - std::exchange(resumed_, now) >= kLookEvery);
 }
 
+bool Sender::holds_batches() {
+  const Instant now = context_.now();
+  if (session_.standing.holds_batches || session_.awaits_check()) return true;
+  if (!session_.services.options.replanning ||
+      (now >= peer_cut_off_until_ && !session_.services.uplinks.cut_off(book().session())))
+    return false;
+  const uint64_t version = session_.services.outlook.version();
+  if (book().falls_short() && outlasted_version_ == version) return false;
+  if (now > warned_.last + kWarningsApart) warned_.first = now;
+  warned_.last = now;
+  if (now < warned_.first + kMostHoldOnWarning) return true;
+  outlasted_version_ = version;
+  return false;
+}
+
 bool Sender::refusal_is_old(Instant offered) const {
   return state() == SessionState::kInfeasible && book().falls_short() && session_.services.health.is_behind(offered);
 }
@@ -297,6 +317,7 @@ bool Sender::is_busy() const {
 }
 
 void Sender::on_ack(const wire::Ack& ack) {
+  peer_cut_off_until_ = ack.cut_off ? context_.now() + wire::kCutOffFor : Instant();
   transmitter_->on_ack(ack);
   // The receiver's word holds the batches back, but it takes this gateway's own evidence to refuse them.
   if (ack.cut_off && !book().falls_short()) survey();
@@ -311,6 +332,9 @@ void Sender::on_presence() {
 
 void Sender::on_connected() {
   route_check_.on_handshake();
+  peer_cut_off_until_ = {};
+  warned_ = {};
+  outlasted_version_.reset();
   session_.services.exchange.news.on_back(session_.peer);
   transmitter_.emplace(session_, caller_, turns_, *source_, [this] { review(context_.now()); });
   source_->on_open(*transmitter_);

@@ -59,6 +59,7 @@ class Sender final : private Caller::Listener {
     return is_busy() ? PlanningTurns::Haste::kBusy : PlanningTurns::Haste::kIdle;
   }
   [[nodiscard]] Hold held_by() const;
+  bool holds_batches();
   void describe_cut(SessionReport& report) const;
   void find_lost_relays();
   void leave_old_map();
@@ -87,6 +88,10 @@ class Sender final : private Caller::Listener {
   Instant surveyed_;
   Instant looked_;
   Instant resumed_;  ///< From the last pause that it had traffic in.
+  Instant peer_cut_off_until_;
+  Spell warned_;  ///< The latest in which there was something to send, and either end seemed cut off.
+  /// The outlook's, when a warning last ran out. Tests have judged those failures, so they hold no more batches.
+  std::optional<uint64_t> outlasted_version_;
   /// The ends of the links that must be restored, to which there is no other way.
   std::set<NodeId> lost_relays_;
   bool is_carried_over_ = false;

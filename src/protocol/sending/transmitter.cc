@@ -28,10 +28,6 @@ constexpr Duration kUnexplainedWait = 1s;
 /// Nothing follows a generation until its time at the session's pace is over, so a slow session sends small ones.
 constexpr Duration kLongestSlot = 500ms;
 constexpr uint8_t kMostPatience = 32;
-/// What either end sees of its own relays holds batches only until the gateway's tests have had time to bear it out.
-/// They may never, and the session would then neither send nor refuse.
-constexpr Duration kMostHoldOnWarning = 5s;
-constexpr Duration kWarningsApart = 1s;
 
 /// The size of each of the fewest equal parts that are no larger than `most`.
 size_t even_part(uint64_t total, size_t most) {
@@ -96,7 +92,7 @@ void Transmitter::ask(Bytes question, size_t answer_bytes, std::function<void(By
 void Transmitter::fetch(Bytes question, size_t answer_bytes, std::function<void(ByteView)> answered) {
   RM_CHECK(question.size() <= kMaxQuestionBytes);
   // The caller drops its questions before this goes.
-  caller_.ask(std::move(question), answer_bytes, std::move(answered), [this] { return is_cut_off(); });
+  caller_.ask(std::move(question), answer_bytes, std::move(answered), [this] { return session_.holds_batches(); });
 }
 
 void Transmitter::await_status(bool waiting) {
@@ -153,7 +149,7 @@ std::optional<Hold> Transmitter::send_next() {
   if (lost == 0 && stream_.unsent_bytes() == 0) return Hold::kNone;
   PlanBook& book = *session_.book;
   if (book.usable().empty()) return Hold::kCut;
-  if (is_cut_off()) return wait_until(now + Window::kTarget / 2, Hold::kCut);
+  if (session_.holds_batches()) return wait_until(now + Window::kTarget / 2, Hold::kCut);
   if (rate_.paused_until() > now) return wait_until(rate_.paused_until(), Hold::kPace);
 
   const uint64_t total = lost > 0 ? lost : stream_.unsent_bytes() + stream_.following_bytes();
@@ -201,21 +197,6 @@ size_t Transmitter::most_generation_bytes() const {
   const double in_window = std::clamp<double>(rate_.window().bytes(), 4 * kGenerationLoadBytes, kMaxGenerationBytes);
   const double in_slot = std::max<double>(rate_.bytes_in(kLongestSlot), kGenerationLoadBytes);
   return static_cast<size_t>(std::min(in_window, in_slot));
-}
-
-bool Transmitter::is_cut_off() {
-  const Instant now = context_.now();
-  if (session_.standing.holds_batches || session_.awaits_check()) return true;
-  if (!session_.services.options.replanning ||
-      (now >= peer_cut_off_until_ && !session_.services.uplinks.cut_off(session_.book->session())))
-    return false;
-  const uint64_t version = session_.services.outlook.version();
-  if (session_.book->falls_short() && outlasted_version_ == version) return false;
-  if (now > warned_.last + kWarningsApart) warned_.first = now;
-  warned_.last = now;
-  if (now < warned_.first + kMostHoldOnWarning) return true;
-  outlasted_version_ = version;
-  return false;
 }
 
 Instant Transmitter::ripe_at(size_t generation_bytes, size_t most_bytes) const {
@@ -317,7 +298,6 @@ void Transmitter::on_ack(const wire::Ack& ack) {
   if (stream_.window_bytes() < unconsumed) fruitless_polls_ = 0;
   credit_bytes_ = ack.credit;
   partials_ = ack.partials;
-  peer_cut_off_until_ = ack.cut_off ? now + wire::kCutOffFor : Instant();
 
   if (std::exchange(congestion_marks_, ack.congestion_marks) < ack.congestion_marks) {
     const RateController::Queue queue = rate_.on_marks(recovery_.round_trip(), now);

@@ -43,7 +43,6 @@ class Transmitter final : public SendChannel {
   std::optional<Hold> send_next();
   Hold wait_until(Instant when, Hold hold);
   [[nodiscard]] size_t most_generation_bytes() const;
-  bool is_cut_off();
   [[nodiscard]] Instant ripe_at(size_t generation_bytes, size_t most_bytes) const;
   [[nodiscard]] bool uplinks_are_backed_up(const LivePlan& plan) const;
   /// For bytes that are sent for the first time.
@@ -84,10 +83,6 @@ class Transmitter final : public SendChannel {
   uint64_t filling_marks_ = 0;
   uint64_t top_ups_ = 0;
   std::vector<wire::Partial> partials_;
-  Instant peer_cut_off_until_;
-  Spell warned_;  ///< The latest in which there was something to send, and either end seemed cut off.
-  /// The outlook's, when a warning last ran out. Tests have judged those failures, so they hold no more batches.
-  std::optional<uint64_t> outlasted_version_;
 
   Instant started_afresh_;
   Instant landed_;

@@ -2,5 +2,5 @@
 set(checker restraint)
 set(scenario crashes)
 set(source src/protocol/sending/transmitter.cc)
-set(right [[if (is_cut_off())]])
+set(right [[if (session_.holds_batches())]])
 set(wrong [[if (false)]])
