@@ -17,8 +17,6 @@ namespace {
 using network::Session;
 
 constexpr int kMaxRecodingPasses = 3;
-/// Gateways are told of the places where more than this is reserved.
-constexpr double kBusyShare = 0.5;
 /// Typical of the generations that are too small to recode.
 constexpr double kStripeFrameBytes = 50'000;
 
@@ -248,7 +246,8 @@ class Allocator {
   }
 
   void tell_what_is_unreserved() {
-    const std::map<Place, double> busy = reservations_.places_over(kBusyShare);
+    std::map<Place, double> busy = reservations_.places_over(kFitTolerance - 1);
+    std::erase_if(busy, [](auto& at) { return std::holds_alternative<LinkId>(at.first) && at.second <= kListedShare; });
     std::vector<std::pair<Place, double>> fullest(busy.begin(), busy.end());
     std::ranges::stable_sort(fullest, std::greater(), &std::pair<Place, double>::second);
     fullest.resize(std::min(fullest.size(), kMaxBusyPlaces));

@@ -86,6 +86,9 @@ using Place = std::variant<LinkId, NodeId>;
 /// Mbit/s at each place that is used.
 using Load = std::map<Place, double>;
 
+/// Advice lists the nodes in use and the links where more than this is reserved, or the fullest `kMaxBusyPlaces` of
+/// them.
+inline constexpr double kListedShare = 0.01;
 inline constexpr size_t kMaxBusyPlaces = 4096;
 
 /// What the allocator advises for one session.
@@ -98,7 +101,7 @@ struct Advice {
   /// The plan for full-size generations, then any with fewer symbols, which suit smaller ones. The sender
   /// picks among them by their bills and their frames.
   std::vector<Plan> plans;
-  /// What no session has reserved at the fullest places. One list serves all sessions, and is null if it is empty.
+  /// What no session has reserved at the listed places. One list serves all sessions, and is null if it is empty.
   std::shared_ptr<const Load> unreserved;
 };
 

@@ -38,20 +38,6 @@ Room idle_room(const network::Network& network) {
   return room;
 }
 
-Room room_left(const network::Network& network, const network::Session& session, const Advice& advice) {
-  Room room = idle_room(network);
-  if (!advice.unreserved) return room;
-  Load held;
-  for (const Plan& plan : advice.plans) cover(held, load_of(network, session, plan));
-  for (const auto& [place, mbps] : *advice.unreserved) {
-    // Advice may outlive its map.
-    const size_t places = std::holds_alternative<LinkId>(place) ? room.link_mbps.size() : room.node_mbps.size();
-    if (std::visit([](auto id) -> size_t { return index(id); }, place) >= places) continue;
-    room[place] = std::min(room[place], mbps + held[place]);
-  }
-  return room;
-}
-
 Load load_of(const network::Network& network, const network::Session& session, const Plan& plan) {
   Load load = load_at(network, plan, session.mbps);
   if (session.surplus == network::Surplus::kStandby && plan.kind == PlanKind::kStripes) {

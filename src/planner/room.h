@@ -28,10 +28,6 @@ std::string name_of(const network::Network& network, Place place);
 /// The whole capacity of every link and node.
 Room idle_room(const network::Network& network);
 
-/// Where a session can go without crowding others: what it holds itself, and what nobody does. The advice's plans
-/// are certified.
-Room room_left(const network::Network& network, const network::Session& session, const Advice& advice);
-
 /// What a plan takes at the session's rate. On standby that includes the whole rate along the standby route.
 Load load_of(const network::Network& network, const network::Session& session, const Plan& plan);
 

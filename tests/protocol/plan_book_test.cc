@@ -104,6 +104,27 @@ TEST_F(Book, KeepsItsOwnPlansOffLinksThatOthersHaveFilled) {
   }
 }
 
+TEST_F(Book, ARepairTakesOnlyItsShareOfTheSpare) {
+  const planner::PlanLink broken = stripes.links[1];
+  const LinkId closed = planner::link_id(mesh.network(), broken);
+  const planner::Load held = planner::load_of(mesh.network(), session, stripes);
+  const planner::Load wanted = planner::load_of(
+      mesh.network(), session, planner::plan_stripes(mesh.network(), session, {.closed_links = {closed}}).value());
+  const auto [place, mbps] = *std::ranges::find_if(wanted, [&](auto& at) { return !held.contains(at.first); });
+  const LinkId detour = std::get<LinkId>(place);
+  // The detour has room for this session, but the failure displaces three more like it.
+  planner::Load unreserved{{detour, 1.5 * mbps + planner::kHeadroom * mesh.network().link(detour).capacity_mbps}};
+  for (const NodeId relay : {broken.from, broken.to})
+    unreserved[relay] = mesh.network().node(relay).capacity_mbps - 4 * held.at(relay);
+  ASSERT_TRUE(book.advise(
+      {session.from, session.to, session.mbps, 0, 0, {stripes}, std::make_shared<planner::Load>(unreserved)}));
+  EXPECT_EQ(book.assured_mbps(detour), 0);
+
+  fail(broken);
+  EXPECT_NEAR(book.assured_mbps(detour), 1.5 * mbps / 4, 1e-6);
+  EXPECT_LE(planner::load_of(mesh.network(), session, send(1'000'000).plan)[detour], book.assured_mbps(detour));
+}
+
 TEST_F(Book, AvoidsOneDoubtfulRelayButNotEveryRelayThatAnAttackerHasLeft) {
   const auto uplink = [&](size_t stripe) { return planner::PlanLink{session.from, stripes.stripes[stripe].route[1]}; };
   fail(uplink(0));

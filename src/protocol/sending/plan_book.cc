@@ -1,5 +1,6 @@
 #include "protocol/sending/plan_book.h"
 
+#include <array>
 #include <cmath>
 #include <utility>
 
@@ -23,6 +24,8 @@ constexpr size_t kMostRefinedPlans = 12;
 constexpr double kInstallFrames = 0.5;
 /// Mending at z = 1 takes as long as relays take over forty frames, and wins back half of what stripes cost.
 constexpr double kMendingWorthBytes = 2 * 40 * 2000;
+/// A session that does not fit in its share of the spare takes more, since not all that are displaced go its way.
+constexpr std::array<std::optional<double>, 3> kSharesToTry{1, 4, std::nullopt};
 
 bool is_stripes(const std::shared_ptr<Candidate>& candidate) {
   return candidate->plan.kind == planner::PlanKind::kStripes;
@@ -43,6 +46,7 @@ PlanBook::PlanBook(Outlook& outlook, const network::Session& session, bool recod
   doubt_cost_ = usual_cost_;
   link_price_per_gb_ = usual_cost_ / planner::link_bytes(*stripes);
   copies_.emplace(outlook, session, link_price_per_gb_, [this] { return room(); });
+  claim_ = planner::Claim(outlook.network(), session, {&*stripes, 1}, nullptr);
   usable_ = preferred_ = {own_candidate(std::move(*stripes))};
 }
 
@@ -93,6 +97,7 @@ Result<PlanBook::Candidates> PlanBook::certified(const planner::Advice& advice) 
 Status PlanBook::advise(const planner::Advice& advice) {
   RM_ASSIGN(Candidates candidates, certified(advice));
   advice_ = advice;
+  claim_ = planner::Claim(outlook_.network(), as_reserved(), advice.plans, advice.unreserved);
   advice_per_gb_ = advice.plans.empty() ? 0 : planner::cost_per_gb(outlook_.network(), advice.plans.front());
   advice_share_of_stripes_ = advice_per_gb_ / usual_cost_;
   // Where capacity binds, the allocator can fit what stripes alone cannot. Advice for another map may not.
@@ -169,8 +174,8 @@ network::Session PlanBook::as_reserved() const {
   return at_rate(session_, is_slowed ? advice_->reserved_mbps : session_.mbps);
 }
 
-planner::Room PlanBook::room() const {
-  return advice_ ? planner::room_left(outlook_.network(), as_reserved(), *advice_) : outlook_.whole().capacity();
+planner::Room PlanBook::fair_room() const {
+  return advice_ && shares_ ? claim_.room(outlook_.network(), *shares_) : room();
 }
 
 bool PlanBook::is_reserved(const Candidate& candidate) const {
@@ -238,6 +243,7 @@ bool PlanBook::review(Instant now) {
   reviewed_version_ = outlook_.version();
   const Candidates before = std::exchange(usable_, {});
   doubt_cost_ = usual_cost_ * credence();
+  claim_.displace(outlook_.network(), outlook_.doubts());
   add_open(preferred_);
   const bool has_clean_stripes = std::ranges::any_of(
       usable_, [](const auto& candidate) { return is_stripes(candidate) && candidate->exposure == 0; });
@@ -246,6 +252,7 @@ bool PlanBook::review(Instant now) {
   if (!advice_ || is_touched) add_open(refined_);
   if (has_clean_stripes || (!is_touched && !usable_.empty())) {
     repair_.reset();
+    shares_ = 1;
   } else {
     repair(now);
   }
@@ -263,7 +270,7 @@ bool PlanBook::review(Instant now) {
   return lost_a_plan && !falls_short_;
 }
 
-tl::expected<planner::Plan, planner::Refusal> PlanBook::working_stripes() const {
+tl::expected<planner::Plan, planner::Refusal> PlanBook::working_stripes() {
   const planner::PricedGraph& graph = outlook_.working(doubt_cost_);
   // The planner looks for this proof last, after searches that all run to their limits if the cut is broken.
   if (session_.unit == network::FailureUnit::kCarrier) {
@@ -274,8 +281,14 @@ tl::expected<planner::Plan, planner::Refusal> PlanBook::working_stripes() const 
     if (!cover && cover.error().reason == planner::RefusalReason::kCut) return tl::unexpected(cover.error());
   }
   if (advice_ && advice_->unreserved) {
-    if (auto stripes = planner::plan_stripes(graph, as_reserved(), room())) return stripes;
+    for (const std::optional<double> shares : kSharesToTry) {
+      shares_ = shares;
+      auto stripes = planner::plan_stripes(graph, as_reserved(), fair_room());
+      if (stripes) return stripes;
+      if (stripes.error().reason == planner::RefusalReason::kCut) break;
+    }
   }
+  shares_.reset();
   auto stripes = planner::plan_stripes(graph, session_);
   if (stripes || stripes.error().reason != planner::RefusalReason::kCapacity) return stripes;
   // The session slows down rather than thin its surplus.

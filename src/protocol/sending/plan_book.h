@@ -1,6 +1,7 @@
 #pragma once
 
 #include "base/result.h"
+#include "planner/claim.h"
 #include "planner/stripes.h"
 #include "protocol/sending/short_copies.h"
 
@@ -59,9 +60,15 @@ class PlanBook {
   [[nodiscard]] const planner::Plan& advised_plan() const { return preferred_.front()->plan; }
   /// What to plan around, as far as this session heeds it.
   [[nodiscard]] planner::Conditions conditions() const { return outlook_.conditions(doubt_cost_); }
-  /// The session at the rate that is reserved for it, and where that fits beside the others.
+  /// The session at the rate that is reserved for it.
   [[nodiscard]] network::Session as_reserved() const;
-  [[nodiscard]] planner::Room room() const;
+  /// What it may count on at a link: its reservation and its share of the spare. Cheap. It may use more while others
+  /// do not, and has none where it neither holds the link nor is displaced.
+  [[nodiscard]] double assured_mbps(LinkId link) const { return claim_.mbps(outlook_.network(), link); }
+  /// Where plans that stand in may go: that share, or as many times it as the stripes needed.
+  [[nodiscard]] planner::Room fair_room() const;
+  /// What it holds and all that nobody does, for what is brief or small.
+  [[nodiscard]] planner::Room room() const { return claim_.whole_room(outlook_.network()); }
   [[nodiscard]] bool heeds_every_doubt() const { return doubt_cost_ == usual_cost_; }
 
   /// The rate that marks cannot take the session below on this plan: what is reserved for it, if the plan's links have
@@ -118,7 +125,7 @@ class PlanBook {
   /// attacker is on the move, and most of them are honest again.
   [[nodiscard]] double credence() const;
   void add_open(const Candidates& candidates);
-  [[nodiscard]] tl::expected<planner::Plan, planner::Refusal> working_stripes() const;
+  [[nodiscard]] tl::expected<planner::Plan, planner::Refusal> working_stripes();
   void repair(Instant now);
   void fall_short();
 
@@ -133,6 +140,8 @@ class PlanBook {
   std::optional<planner::Advice> advice_;
   double advice_per_gb_ = 0;
   double advice_share_of_stripes_ = 0;  ///< On the map that it was made for.
+  planner::Claim claim_;
+  std::optional<double> shares_ = 1;  ///< Of the spare, that `repair_` needed. None if it needed the whole room.
 
   Candidates preferred_;  ///< The advice, or else stripes on the whole map.
   Candidates refined_;

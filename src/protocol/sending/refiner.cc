@@ -54,7 +54,7 @@ void Refiner::refine(NodeId peer) {
     if (book.heeds_every_doubt() && std::ranges::count(record.stand_in->links, relay, &planner::PlanLink::to) == 0)
       conditions.closed_relays.insert(relay);
   }
-  solve(peer, [map = outlook_.map(), session = book.as_reserved(), conditions, room = book.room()] {
+  solve(peer, [map = outlook_.map(), session = book.as_reserved(), conditions, room = book.fair_room()] {
     const auto stripes = planner::plan_stripes(planner::PricedGraph(map->network, conditions), session, room);
     if (!stripes) return std::vector<planner::Plan>();
     return planner::refine_within(map->network, session, *stripes, conditions, room).plans;
@@ -71,7 +71,7 @@ bool Refiner::mend(NodeId peer, double stake) {
   const PlanBook& book = senders_.at(peer)->book();
   solve(peer, [map = outlook_.map(), session = book.as_reserved(), broken = book.advised_plan(),
                conditions = book.conditions(),
-               room = book.room()] { return planner::mend(map->network, session, broken, conditions, room); });
+               room = book.fair_room()] { return planner::mend(map->network, session, broken, conditions, room); });
   return true;
 }
 

@@ -44,7 +44,10 @@ void Spillway::make() {
   planner::Load held = planner::load_of(outlook.network(), spilling, book.advised_plan());
   planner::cover(held, planner::load_of(outlook.network(), spilling, own.plan));
   // A plan on links that have room is as fast as a dearer one.
-  if (std::ranges::none_of(held, [&](const auto& at) { return book.advice()->unreserved->contains(at.first); })) return;
+  const auto is_busy = [&](const auto& at) {
+    return room[at.first] - at.second < outlook.whole().capacity()[at.first] / 2;
+  };
+  if (std::ranges::none_of(held, is_busy)) return;
   for (const auto& [place, mbps] : held) room[place] = std::max(0.0, room[place] - mbps);
   const double wanted_mbps = std::max(kLeastMbps, kShareOfBottleneck * own.bottleneck_mbps);
   for (const double mbps : {wanted_mbps, wanted_mbps / 2, wanted_mbps / 4}) {
