@@ -4,6 +4,8 @@ One file for each bug, and one for each key decision. The README's known issues 
 
 ## Bugs that are open, in whole or in part
 
+- [A removal was taken though too few members answered, and stopped the shards that still served](bugs/removal-stops-shards.md)
+- [A write to etcd was sent twice, and lost to itself](bugs/etcd-swap-loses-to-itself.md)
 - [A batch that was accepted while the smallest member was away stopped the session](bugs/small-member-returns.md)
 - [A checkpoint cuts a restored receiver's own retention (open)](bugs/checkpoint-cuts-own-retention.md)
 - [A closed last page hid a later run from `bill`](bugs/closed-last-page-hides-a-later-run.md)

@@ -127,10 +127,4 @@ class Context {
   Lifetime lifetime_;
 };
 
-/// Whether the condition holds for more than half of them.
-template <typename Condition>
-bool is_majority(const Members& roster, Condition condition) {
-  return 2 * static_cast<size_t>(std::ranges::count_if(roster, condition)) > roster.size();
-}
-
 }  // namespace relaymesh::group

@@ -22,9 +22,10 @@ constexpr Duration kLongestTimeCramped = 5s;
 HealthWatch::HealthWatch(Runtime& runtime, store::DiskPtr disk, bool was_full)
     : runtime_(runtime),
       disk_(std::move(disk)),
+      free_bytes_(disk_->free_bytes().value_or(0)),
       is_full_(was_full),
       space_timer_(runtime, [this] { measure_space(); }) {
-  if (was_full) judge_space(disk_->free_bytes().value_or(0));
+  if (was_full) judge_space(free_bytes_);
   space_timer_.set_after(kSpaceInterval);
 }
 

@@ -13,7 +13,7 @@ namespace relaymesh::group {
 /// through it as its runtime, so that it sees a disk job that does not end.
 class HealthWatch final : public Runtime {
  public:
-  /// Blocks if it `was_full`, to see whether it still is.
+  /// Blocks, to measure the disk.
   HealthWatch(Runtime& runtime, store::DiskPtr disk, bool was_full);
 
   void set_linked(bool is_linked);
@@ -25,7 +25,7 @@ class HealthWatch final : public Runtime {
   /// If they are known.
   void set_batch_bytes(std::optional<Batches> bytes) { batch_bytes_ = bytes; }
   [[nodiscard]] Health health() const;
-  /// When it last looked. Zero before that.
+  /// When it last looked.
   [[nodiscard]] uint64_t free_bytes() const { return free_bytes_; }
 
   [[nodiscard]] Instant now() const override { return runtime_.now(); }

@@ -1,9 +1,10 @@
 #include "group/member.h"
 
+#include <list>
 #include <utility>
 
 #include "group/catch_up.h"
-#include "group/codec.h"
+#include "group/change.h"
 #include "group/health.h"
 #include "group/placement.h"
 #include "group/shard.h"
@@ -16,43 +17,8 @@ constexpr Duration kCalmAfter = 2s;
 constexpr Duration kLongestDrain = 3s;
 /// With each tick, a gap counts for this part less. So it halves in about 2 s.
 constexpr int kGapFading = 30;
-constexpr size_t kLeastMembers = 3;
 constexpr uint64_t kLeastUrgentPromiseBytes = 8 << 20;
-/// Twice what the stores keep free, since batches go on arriving while the copies are made.
-constexpr uint64_t kLeastRoomAfterCopies = 256 << 20;
 constexpr uint64_t kFirstCopy = 1;
-const std::string kDirectoryKey = "members";
-
-/// Adds one of version zero if there is none.
-Listing& listing_of(Directory& directory, MemberId member) {
-  const auto found = std::ranges::lower_bound(directory.listings, member, {}, &Listing::member);
-  return found != directory.listings.end() && found->member == member ? *found
-                                                                      : *directory.listings.insert(found, {member});
-}
-
-Directory merged(Directory directory, const Directory& other) {
-  for (const Listing& theirs : other.listings) {
-    Listing& own = listing_of(directory, theirs.member);
-    if (std::tie(own.version, own) < std::tie(theirs.version, theirs)) own = theirs;
-  }
-  return directory;
-}
-
-Result<Directory> changed(Directory directory, MemberId member, const std::optional<std::string>& address) {
-  if (member == 0 || member > kMaxMembers) return fail("members are numbered from 1 to {}", kMaxMembers);
-  Listing& listing = listing_of(directory, member);
-  if (address) {
-    listing = {member, *address, false, listing.version};
-  } else if (listing.version == 0 || listing.is_removed) {
-    return fail("the group has no member {}", member);
-  } else if (directory.members().size() <= kLeastMembers) {
-    return fail("a group keeps {} members or more. Add another first", kLeastMembers);
-  } else {
-    listing.is_removed = true;
-  }
-  ++listing.version;
-  return directory;
-}
 
 /// A member of 0.3.1 copies the identity of any group that calls it, but keeps the terms of its own.
 bool is_older_than_its_identity(const Heartbeat& said, const Directory& own) {
@@ -161,22 +127,16 @@ class MemberCore final : public Member {
   }
 
   void change_member(MemberId member, std::optional<std::string> address, std::function<void(Status)> done) override {
-    context_.shared.get(kDirectoryKey, lifetime_.guard([=, this](const Result<Register::Value>& found) {
-      if (!found) return done(tl::unexpected(found.error()));
-      // The register's list may be an earlier group's, which an empty member could not tell.
-      if (!knows_its_group()) return done(fail("this member has not yet heard from its group. Ask another member"));
-      if (const auto stored = *found ? decode_fields<Directory>(Buffer::copy_of(**found)) : std::nullopt)
-        adopt(*stored);
-      const Result<Directory> next = changed(directory(), member, address);
-      if (!next) return done(tl::unexpected(next.error()));
-      context_.shared.swap(kDirectoryKey, *found, encode_fields(*next),
-                           lifetime_.guard([=, this](const Result<bool>& swapped) {
-                             // With no answer it may yet be written, so it stands, as if the register had been emptied.
-                             if (swapped && !*swapped) return done(fail("another change came first. Try again"));
-                             adopt(*next);
-                             done({});
-                           }));
-    }));
+    // The register's list may be an earlier group's, which an empty member could not tell.
+    if (!knows_its_group())
+      return context_.post([done] { done(fail("this member has not yet heard from its group. Ask another member")); });
+    const auto change = changes_.emplace(changes_.end());
+    const auto end = [this, change, done](Status outcome) {
+      changes_.erase(change);
+      done(std::move(outcome));
+    };
+    change->emplace(context_, member, std::move(address),
+                    Change::Hooks{[this] { return census(); }, std::bind_front(&MemberCore::adopt, this), end});
   }
 
   [[nodiscard]] std::optional<MemberId> owner(ShardId shard) const override {
@@ -242,6 +202,29 @@ class MemberCore final : public Member {
     return std::nullopt;
   }
 
+  [[nodiscard]] Census census() const {
+    Census census{.weights = weights_};
+    std::map<MemberId, Heartbeat> present{{context_.self, heartbeat()}};
+    for (const auto& [member, other] : context_.others) {
+      if (context_.heard(member) != nullptr) present.emplace(member, other.said);
+    }
+    for (const auto& [member, said] : present)
+      census.present[member] = {said.has_caught_up, said.health.is_full, said.free_bytes};
+    for (ShardId shard = 0; shard < kShards; ++shard) {
+      Record& record = census.records[shard];
+      census.batch_bytes[shard] = shards_[shard]->last_batch_bytes();
+      for (const auto& [member, said] : present) {
+        if (said.shards[shard].record.term > record.term) record = said.shards[shard].record;
+        census.batch_bytes[shard] = std::max(census.batch_bytes[shard], said.shards[shard].batch_bytes);
+      }
+      for (const auto& [member, said] : present) {
+        census.present[member].copies[shard] = said.shards[shard].holding.exists;
+        census.present[member].counted_copies[shard] = said.shards[shard].holding.counts_for(record);
+      }
+    }
+    return census;
+  }
+
   void adopt(const Directory& heard) {
     if (directory().is_of_another_group(heard)) return;
     Directory both = merged(directory(), heard);
@@ -269,6 +252,11 @@ class MemberCore final : public Member {
     std::erase_if(reachable, [&](const Listing& listing) {
       return listing.is_removed && context_.heard(listing.member) == nullptr && !has_a_vote(listing.member);
     });
+    for (const std::optional<Change>& change : changes_) {
+      const std::optional<Listing> newcomer = change ? change->newcomer() : std::nullopt;
+      if (newcomer && std::ranges::count(reachable, newcomer->member, &Listing::member) == 0)
+        reachable.push_back(*newcomer);
+    }
     if (std::exchange(reachable_, reachable) == reachable) return;
     std::erase_if(reachable, [&](const Listing& listing) { return listing.member == context_.self; });
     context_.network.set_members(reachable);
@@ -352,20 +340,25 @@ class MemberCore final : public Member {
                                                : "it reaches fewer relays than another member");
   }
 
-  void review_and_tell() {
-    review();
-    news_timer_.cancel();
+  [[nodiscard]] Heartbeat heartbeat() const {
     Heartbeat heartbeat{boot_, {}, state_ == State::kTakingPart, context_.is_draining, directory()};
     heartbeat.health = context_.health;
     heartbeat.free_bytes = watch_.free_bytes();
     heartbeat.reach = reach_;
     heartbeat.map_version = map_version_;
-    told_promised_ = promised_;
     heartbeat.promised_bytes = promised_ + unapplied_bytes();
     for (const auto& [member, other] : context_.others) {
       if (context_.heard(member) != nullptr) heartbeat.heard.push_back({member, other.said.boot});
     }
     for (ShardId shard = 0; shard < kShards; ++shard) heartbeat.shards[shard] = shards_[shard]->stance();
+    return heartbeat;
+  }
+
+  void review_and_tell() {
+    review();
+    news_timer_.cancel();
+    told_promised_ = promised_;
+    const Heartbeat heartbeat = this->heartbeat();
     const Parcel parcel = encode(heartbeat);
     // Terms that count from the founding would outrank a stranger's own. Lower ones must show, to tell a stranger by.
     const bool outranks = directory().first_term() > 1 && !is_older_than_its_identity(heartbeat, directory());
@@ -403,7 +396,7 @@ class MemberCore final : public Member {
     for (auto& [member, other] : context_.others) {
       uint64_t lacked = 0;
       for (const auto& shard : shards_) lacked += shard->bytes_lacked_by(member);
-      other.has_room = lacked == 0 || other.said.free_bytes >= lacked + kLeastRoomAfterCopies;
+      other.has_room = has_room_for_copies(other.said.free_bytes, lacked);
     }
   }
 
@@ -465,7 +458,7 @@ class MemberCore final : public Member {
   Timer tick_timer_;
   Timer news_timer_;
   std::vector<std::unique_ptr<Shard>> shards_;
-  Lifetime lifetime_;
+  std::list<std::optional<Change>> changes_;
 };
 
 /// Removes the files of copies that were not yet whole, or no longer wanted, when an earlier process ended.
@@ -488,8 +481,8 @@ Result<Directory> Member::first_directory(MemberId self, const std::vector<Listi
     if (directory.members().contains(listing.member)) return fail("member {} is named twice", listing.member);
     RM_ASSIGN(directory, changed(directory, listing.member, listing.address));
   }
-  if (!directory.members().contains(self) || listings.size() < kLeastMembers) {
-    return fail("name {} members or more, and member {} among them", kLeastMembers, self);
+  if (!directory.members().contains(self) || listings.size() < kCopies) {
+    return fail("name {} members or more, and member {} among them", kCopies, self);
   }
   return directory;
 }

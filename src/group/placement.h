@@ -1,5 +1,7 @@
 #pragma once
 
+#include <span>
+
 #include "group/types.h"
 
 namespace relaymesh::group {
@@ -9,5 +11,17 @@ namespace relaymesh::group {
 using Placement = std::array<std::vector<MemberId>, kShards>;
 
 Placement place_shards(const Members& members, const std::array<double, kShards>& weights);
+
+/// Those of a shard's order who should have a copy.
+inline std::span<const MemberId> copy_keepers(const std::vector<MemberId>& order) {
+  return {order.data(), std::min(order.size(), kCopies)};
+}
+
+/// Twice what the stores keep free, since batches go on arriving while the copies are made.
+inline constexpr uint64_t kLeastRoomAfterCopies = 256 << 20;
+
+constexpr bool has_room_for_copies(uint64_t free_bytes, uint64_t batch_bytes) {
+  return batch_bytes == 0 || free_bytes >= batch_bytes + kLeastRoomAfterCopies;
+}
 
 }  // namespace relaymesh::group

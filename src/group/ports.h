@@ -45,7 +45,8 @@ class Register {
   virtual ~Register() = default;
 
   virtual void get(std::string key, std::function<void(Result<Value>)> done) = 0;
-  /// Puts the value only if the key still has the expected one, and says whether it did.
+  /// Puts the value only if the key still has the expected one. Says whether the key then has the value, so that a
+  /// request which is repeated on its way does not lose to itself.
   virtual void swap(std::string key, Value expected, Bytes value, std::function<void(Result<bool>)> done) = 0;
 };
 

@@ -34,6 +34,7 @@ class Shard final : private Claim::Claimant {
   [[nodiscard]] bool is_held() const { return tenure_ || pledge().record.is_held_by(context_.self); }
   /// How much of a copy is batches. Nothing while no owner can say.
   [[nodiscard]] std::optional<uint64_t> batch_bytes() const;
+  [[nodiscard]] uint64_t last_batch_bytes() const { return last_batch_bytes_; }
   /// Of the batches, if that member should have a copy and has none.
   [[nodiscard]] uint64_t bytes_lacked_by(MemberId member) const;
   [[nodiscard]] uint64_t unapplied_bytes() const { return tenure_ ? tenure_->unapplied_bytes() : 0; }

@@ -1,13 +1,12 @@
 // When a member claims a shard, whom it feeds, and when it hands the shard on.
 #include <utility>
 
+#include "group/placement.h"
 #include "group/shard.h"
 
 namespace relaymesh::group {
 namespace {
 
-/// The owner, the second holder, and a follower that can take the place of either at once.
-constexpr size_t kCopies = 3;
 /// Whole copies that a member makes at once for followers. More would be no quicker, and would crowd out live writes.
 constexpr size_t kMostFills = 2;
 /// How long one holder leaves the claim to the other, which is alive and better placed.
@@ -36,7 +35,7 @@ void Shard::arrange(const std::vector<MemberId>& order) {
 
 uint64_t Shard::bytes_lacked_by(MemberId member) const {
   const Stance* theirs = stance_of(member);
-  const std::span wanted(order_.data(), std::min(order_.size(), kCopies));
+  const std::span wanted = copy_keepers(order_);
   return theirs != nullptr && !theirs->holding.exists && std::ranges::count(wanted, member) > 0 ? last_batch_bytes_ : 0;
 }
 
@@ -54,15 +53,15 @@ void Shard::review(bool is_calm) {
   }
   if (tenure_ && holding().is_damaged) tenure_->spread_damage();
   if (tenure_) review_feeds();
-  // No calm comes while a member is absent.
-  if (tenure_ && tenure_->is_serving()) review_term(is_calm || context_.health.is_unlinked);
+  const auto takes_part = [&](MemberId voter) { return context_.takes_part(voter); };
+  const bool has_quorum = is_majority(pledge().record.roster, takes_part);
+  // An owner ends no term that none could follow. No calm comes while a member is absent.
+  if (tenure_ && tenure_->is_serving() && has_quorum) review_term(is_calm || context_.health.is_unlinked);
   if (tenure_ && !tenure_->is_serving() && !claim_ && now - last_served_ > kLongestSuspension) resign();
 
   if (tenure_ ? tenure_->is_open() && !tenure_->is_serving() : owners != nullptr && owners->has_yielded)
     ended_by_owner_ = pledge().record.term;
   const bool wants_term = tenure_ ? !tenure_->is_serving() && !tenure_->is_closed() : should_take_over();
-  const bool has_quorum =
-      is_majority(pledge().record.roster, [&](MemberId voter) { return context_.takes_part(voter); });
   if (!wants_term || !has_quorum || claim_ || now < next_claim_ || has_rival()) return;
   const bool is_planned = ended_by_owner_ == pledge().record.term;
   claim_ = std::make_unique<Claim>(context_, id_, static_cast<Claimant&>(*this), highest_refusal_, is_planned);
@@ -118,7 +117,7 @@ void Shard::review_feeds() {
   }
   if (!tenure_->is_serving()) return;
 
-  const std::span wanted(order_.data(), std::min(order_.size(), kCopies));
+  const std::span wanted = copy_keepers(order_);
   for (const MemberId member : wanted) {
     if (member == context_.self || !context_.is_prompt(member)) continue;
     const Holding& theirs = stance_of(member)->holding;
@@ -167,8 +166,9 @@ Members Shard::next_roster() const {
     if (roster.size() <= kCopies || context_.listed.contains(member) || pledge().record.is_held_by(member)) continue;
     // Until another has taken its place, its copy may be the only one that could take a holder's at once.
     if (tenure_->feed_of(member) != nullptr && order_.size() >= kCopies && !has_wanted_copies()) continue;
-    roster.erase(member);
-    break;
+    Members rest = roster;
+    rest.erase(member);
+    if (is_majority(rest, [&](MemberId voter) { return context_.takes_part(voter); })) return rest;
   }
   return roster;
 }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <boost/container/flat_set.hpp>
 #include <boost/container/small_vector.hpp>
@@ -19,6 +20,15 @@ using MemberId = uint8_t;
 inline constexpr MemberId kMaxMembers = 32;
 /// Every heartbeat has 48, so the usual ones take no allocation.
 using Members = boost::container::small_flat_set<MemberId, 8>;
+
+/// The owner, the second holder, and a follower that can take the place of either at once. No group is smaller.
+inline constexpr size_t kCopies = 3;
+
+/// Whether the condition holds for more than half of them.
+template <typename Condition>
+bool is_majority(const Members& roster, Condition condition) {
+  return 2 * static_cast<size_t>(std::ranges::count_if(roster, condition)) > roster.size();
+}
 
 /// The sessions with some peers, in both directions. A shard has one store, one owner and one term at a time.
 using ShardId = uint8_t;

@@ -4,8 +4,8 @@
 #include <map>
 
 #include "base/base64.h"
-#include "io/http/http_client.h"
 #include "io/log.h"
+#include "node/etcd_endpoint.h"
 
 namespace relaymesh::node {
 namespace {
@@ -15,8 +15,6 @@ using Value = group::Register::Value;
 
 constexpr Duration kTryNextAfter = 200ms;
 constexpr Duration kLookEvery = 5s;
-constexpr std::string_view kAlarms = "/v3/maintenance/alarm";
-constexpr size_t kMostAnswerBytes = 1024 * 1024;
 
 const json::value* find(const json::value& document, std::string_view pointer) {
   json::error_code error;
@@ -38,25 +36,10 @@ Result<Value> value_in(const json::value* range) {
   return decoded(find(*pair, "/value"));
 }
 
-/// Only the answer about alarms has no header, in etcd 3.4.
-Result<json::value> answer_in(Result<io::HttpResponse> response, std::string_view target) {
-  RM_ASSIGN(const io::HttpResponse answer, std::move(response));
-  json::error_code error;
-  json::value body = json::parse(answer.body_text(), error);
-  if (answer.status == 200 && body.is_object() && (target == kAlarms || find(body, "/header") != nullptr)) return body;
-  const json::value* message = find(body, "/message");
-  if (message != nullptr && message->is_string()) return fail("{:.200}", message->get_string().c_str());
-  return fail("it answered {}, and not as etcd 3.4 or later does", answer.status);
-}
-
 class Etcd final : public EtcdRegister {
  public:
-  struct Endpoint {
-    std::string url;
-    std::unique_ptr<io::HttpClient> client;
-  };
-
-  Etcd(Runtime& runtime, std::string prefix, std::vector<Endpoint> endpoints, Duration give_up_after)
+  Etcd(Runtime& runtime, std::string prefix, std::vector<std::unique_ptr<EtcdEndpoint>> endpoints,
+       Duration give_up_after)
       : runtime_(runtime),
         give_up_after_(give_up_after),
         prefix_(std::move(prefix)),
@@ -66,7 +49,7 @@ class Etcd final : public EtcdRegister {
   }
 
   void get(std::string key, std::function<void(Result<Value>)> done) override {
-    call("/v3/kv/range", {{"key", full_key(key)}}, [done = std::move(done)](const Result<json::value>& answer, size_t) {
+    call("/v3/kv/range", {{"key", full_key(key)}}, [done = std::move(done)](const Result<json::value>& answer) {
       done(answer.and_then([](const json::value& range) { return value_in(&range); }));
     });
   }
@@ -82,15 +65,14 @@ class Etcd final : public EtcdRegister {
         {"success", list_of({{"request_put", json::object{{"key", name}, {"value", to_base64(value)}}}})},
         {"failure", list_of({{"request_range", json::object{{"key", name}}}})}};
     call("/v3/kv/txn", transaction,
-         [value = std::move(value), done = std::move(done)](const Result<json::value>& answer, size_t tries) {
+         [value = std::move(value), done = std::move(done)](const Result<json::value>& answer) {
            done(answer.and_then([&](const json::value& outcome) -> Result<bool> {
              const json::value* succeeded = find(outcome, "/succeeded");
              if (succeeded != nullptr && *succeeded == true) return true;
-             if (tries == 1) return false;
-             // It may have lost to the same request, sent to another endpoint.
+             // It may have lost to itself: this sends it to other endpoints too, and libcurl again if a connection
+             // breaks.
              RM_ASSIGN(const Value held, value_in(find(outcome, "/responses/0/response_range")));
-             if (held == value) return true;
-             return fail("etcd was slow, and has since taken another value");
+             return held == value;
            }));
          });
   }
@@ -98,8 +80,7 @@ class Etcd final : public EtcdRegister {
   [[nodiscard]] const std::string& problem() const override { return problem_; }
 
  private:
-  /// With the number of endpoints that the request went to.
-  using Done = std::function<void(const Result<json::value>& answer, size_t tries)>;
+  using Done = EtcdEndpoint::Done;
 
   struct Call {
     std::string target;
@@ -130,42 +111,30 @@ class Etcd final : public EtcdRegister {
     }
     const size_t place = (call.first + call.tries++) % endpoints_.size();
     call.timer->set(call.tries == endpoints_.size() ? call.deadline : runtime_.now() + kTryNextAfter);
-    io::HttpCall request{.method = "POST",
-                         .target = call.target,
-                         .body = call.body,
-                         .max_gathered_bytes = kMostAnswerBytes,
-                         .patience = give_up_after_};
-    // An etcd member that is cut off from its peers then refuses at once, and does not wait for a leader.
-    request.headers.add("Grpc-Metadata-hasleader", "true").add("Content-Type", "application/json");
-    endpoints_[place].client->call(std::move(request), [this, id, place](Result<io::HttpResponse> response) {
-      on_answer(id, place, std::move(response));
-    });
+    endpoints_[place]->call(call.target, call.body, std::bind_front(&Etcd::on_answer, this, id, place));
   }
 
-  void on_answer(uint64_t id, size_t place, Result<io::HttpResponse> response) {
+  void on_answer(uint64_t id, size_t place, const Result<json::value>& answer) {
     const auto found = calls_.find(id);
     if (found == calls_.end()) return;
     Call& call = found->second;
-    // The client's own errors name the URL.
-    const std::string source = response ? endpoints_[place].url + ": " : "";
-    const Result<json::value> answer = answer_in(std::move(response), call.target);
     if (answer) {
       preferred_ = place;
       return finish(id, answer);
     }
-    call.faults += fmt::format("; {}{}", source, answer.error().message);
+    call.faults += "; " + answer.error().message;
     if (++call.failures == endpoints_.size()) return finish(id, fail("etcd cannot be used{}", call.faults));
     if (call.tries < endpoints_.size()) try_next(id);
   }
 
   void finish(uint64_t id, const Result<json::value>& answer) {
     const Call call = std::move(calls_.extract(id).mapped());
-    call.done(answer, call.tries);
+    call.done(answer);
   }
 
   /// Asking for the alarms goes through etcd's log, and so proves that it has a quorum, but adds no revision.
   void look_for_alarms() {
-    call(std::string(kAlarms), {{"action", "GET"}}, [this](const Result<json::value>& answer, size_t) {
+    call(std::string(kEtcdAlarms), {{"action", "GET"}}, [this](const Result<json::value>& answer) {
       std::string problem = answer ? "" : answer.error().message;
       if (const json::value* alarm = answer ? find(*answer, "/alarms/0/alarm") : nullptr) {
         problem = fmt::format("etcd has the alarm {}, and takes no write", json::serialize(*alarm));
@@ -181,7 +150,7 @@ class Etcd final : public EtcdRegister {
   Duration give_up_after_;
   std::string prefix_;
   std::map<uint64_t, Call> calls_;
-  std::vector<Endpoint> endpoints_;
+  std::vector<std::unique_ptr<EtcdEndpoint>> endpoints_;
   size_t preferred_ = 0;
   uint64_t last_id_ = 0;
   std::string problem_;
@@ -193,13 +162,9 @@ class Etcd final : public EtcdRegister {
 Result<std::unique_ptr<EtcdRegister>> EtcdRegister::create(io::EventLoop& loop, Runtime& clock,
                                                            const EtcdSettings& settings, Duration give_up_after) {
   if (settings.urls.empty()) return fail("`group.etcd` lists no URL");
-  std::vector<Etcd::Endpoint> endpoints;
+  std::vector<std::unique_ptr<EtcdEndpoint>> endpoints;
   for (const std::string& url : settings.urls) {
-    RM_ASSIGN(auto client, io::HttpClient::create(loop, {.url = url,
-                                                         .ca_file = settings.ca_file,
-                                                         .certificate_file = settings.certificate_file,
-                                                         .key_file = settings.key_file}));
-    endpoints.push_back({url, std::move(client)});
+    RM_ASSIGN(endpoints.emplace_back(), EtcdEndpoint::create(loop, settings, url, give_up_after));
   }
   return std::make_unique<Etcd>(clock, settings.prefix, std::move(endpoints), give_up_after);
 }

@@ -15,7 +15,9 @@ GroupSettings read_group_settings(SettingsFile& file, std::string_view bank) {
                .prefix = file.text("group.prefix", fmt::format("relaymesh/{}/", bank)),
                .ca_file = file.path("group.etcd_ca_file", ""),
                .certificate_file = file.path("group.etcd_certificate_file", ""),
-               .key_file = file.path("group.etcd_key_file", "")}};
+               .key_file = file.path("group.etcd_key_file", ""),
+               .user = file.text("group.etcd_user", ""),
+               .password_file = file.path("group.etcd_password_file", "")}};
   if (group.member == 0 && group.listen.empty() && group.etcd.urls.empty()) return {};
   if (group.member == 0)
     file.reject("group.member", fmt::format("must be this machine's number, from 1 to {}", group::kMaxMembers));
@@ -25,6 +27,8 @@ GroupSettings read_group_settings(SettingsFile& file, std::string_view bank) {
   if (group.etcd.certificate_file.empty() != group.etcd.key_file.empty()) {
     file.reject("group", "needs both `etcd_certificate_file` and `etcd_key_file`, or neither");
   }
+  if (group.etcd.user.empty() != group.etcd.password_file.empty())
+    file.reject("group", "needs both `etcd_user` and `etcd_password_file`, or neither");
   return group;
 }
 

@@ -16,6 +16,8 @@ struct EtcdSettings {
   std::filesystem::path ca_file;
   std::filesystem::path certificate_file;
   std::filesystem::path key_file;
+  std::string user;  ///< Empty unless etcd has users and roles.
+  std::filesystem::path password_file;
 };
 
 /// The `[group]` table of a gateway.

@@ -4,7 +4,6 @@
 
 #include "group/placement.h"
 #include "group/virtual_group.h"
-#include "support/known_bug.h"
 
 namespace relaymesh::testing {
 namespace {
@@ -105,10 +104,14 @@ TEST_F(FourthMember, AnOwnerThatLacksRelaysHandsOnThoughItHasNoRoom) {
 
 TEST_F(FourthMember, NorIsItOverfilledByARemoval) {
   leave_free(200 << 20);
-  group.member(spare)->change_member(order[2], std::nullopt, [](const Status& changed) { EXPECT_TRUE(changed); });
+  EXPECT_THAT(group.refusal_of_change(spare, order[2], std::nullopt), ::testing::HasSubstr("would need 757 MiB"));
   group.run_traffic(3s);
-  known_bug("it has no room for that copy",
-            [&] { EXPECT_TRUE(written_on(group, spare).empty()) << "it has no room for that copy"; });
+  EXPECT_TRUE(written_on(group, spare).empty());
+  EXPECT_TRUE(group.is_whole(all));
+  leave_free(800 << 20);
+  EXPECT_EQ(group.refusal_of_change(order[0], order[2], std::nullopt), "");
+  group.run_traffic(3s);
+  EXPECT_EQ(written_on(group, spare).size(), 1);
 }
 
 }  // namespace

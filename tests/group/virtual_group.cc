@@ -276,6 +276,14 @@ bool VirtualGroup::is_whole(const group::Members& members) const {
   });
 }
 
+std::string VirtualGroup::refusal_of_change(MemberId asked, MemberId id, std::optional<std::string> address) {
+  const auto refusal = std::make_shared<std::optional<std::string>>();
+  member(asked)->change_member(id, std::move(address),
+                               [refusal](const Status& outcome) { *refusal = outcome ? "" : outcome.error().message; });
+  for (const Instant end = time.now() + 10s; !*refusal && time.now() < end && !violation;) run_traffic(20ms);
+  return refusal->value_or("no answer");
+}
+
 bool VirtualGroup::run_until_whole(const group::Members& members, Duration limit) {
   for (const Instant end = time.now() + limit; time.now() < end && !violation; run_traffic(100ms)) {
     if (is_whole(members)) return true;

@@ -42,6 +42,8 @@ class VirtualGroup {
   /// Every listed member has caught up, and each shard is served by them with three copies. `members` are those listed.
   [[nodiscard]] bool is_whole(const group::Members& members) const;
   bool run_until_whole(const group::Members& members, Duration limit = 30s);
+  /// Runs traffic until the member has answered. Empty if it has taken the change.
+  std::string refusal_of_change(group::MemberId asked, group::MemberId id, std::optional<std::string> address);
 
   /// Null unless it is alive.
   [[nodiscard]] group::Member* member(group::MemberId id) const;

@@ -6,6 +6,7 @@
 #include <sys/wait.h>
 
 #include <csignal>
+#include <fstream>
 
 #include "base/files.h"
 #include "io/acceptor.h"
@@ -23,37 +24,54 @@ using Value = group::Register::Value;
 /// Debian's etcd, alone on loopback, with a tiny quota.
 struct EtcdRegisterTest : ::testing::Test {
   void SetUp() override {
-    const std::string peer = unused_url();
-    std::vector<std::string> words{"etcd",
-                                   "--data-dir=" + (folder.path() / "etcd").string(),
-                                   "--listen-client-urls=" + url,
-                                   "--advertise-client-urls=" + url,
-                                   "--listen-peer-urls=" + peer,
-                                   "--initial-advertise-peer-urls=" + peer,
-                                   "--initial-cluster=default=" + peer,
-                                   "--quota-backend-bytes=1000000"};
+    start();
+    use({url});
+    ASSERT_TRUE(eventually([&] { return get("ready").has_value(); })) << as_text(read_file(log, 1 << 20).value());
+  }
+  void TearDown() override { stop(); }
+
+  pid_t spawn(std::vector<std::string> words) const {
     std::vector<char*> arguments(words.size() + 1);
     std::ranges::transform(words, arguments.begin(), [](std::string& word) { return word.data(); });
     posix_spawn_file_actions_t quiet;
     posix_spawn_file_actions_init(&quiet);
-    posix_spawn_file_actions_addopen(&quiet, STDERR_FILENO, log.c_str(), O_WRONLY | O_CREAT, 0600);
-    const int error = posix_spawnp(&pid, "etcd", &quiet, nullptr, arguments.data(), environ);
+    for (const int output : {STDOUT_FILENO, STDERR_FILENO})
+      posix_spawn_file_actions_addopen(&quiet, output, log.c_str(), O_WRONLY | O_CREAT | O_APPEND, 0600);
+    pid_t child = 0;
+    EXPECT_EQ(posix_spawnp(&child, arguments[0], &quiet, nullptr, arguments.data(), environ), 0)
+        << "install etcd-server and etcd-client";
     posix_spawn_file_actions_destroy(&quiet);
-    ASSERT_EQ(error, 0) << "install etcd-server";
-    use({url});
-    ASSERT_TRUE(io::run_until(loop, [&] {
-      io::run_for(loop, 20ms);
-      return get("ready").has_value();
-    })) << as_text(read_file(log, 1 << 20).value());
+    return child;
   }
-  void TearDown() override {
+  void start(bool has_gateway = true) {
+    pid =
+        spawn({"etcd", "--data-dir=" + (folder.path() / "etcd").string(), "--listen-client-urls=" + url,
+               "--advertise-client-urls=" + url, "--listen-peer-urls=" + peer, "--initial-advertise-peer-urls=" + peer,
+               "--initial-cluster=default=" + peer, "--quota-backend-bytes=1000000", "--bcrypt-cost=4",
+               fmt::format("--enable-grpc-gateway={}", has_gateway)});
+  }
+  void stop() const {
     if (pid > 0 && ::kill(pid, SIGKILL) == 0) ::waitpid(pid, nullptr, 0);
+  }
+  void etcdctl(std::vector<std::string> words) const {
+    words.insert(words.begin(), {"etcdctl", "--endpoints=" + url, "--dial-timeout=50s", "--command-timeout=50s"});
+    int status = -1;
+    if (const pid_t child = spawn(std::move(words))) ::waitpid(child, &status, 0);
+    EXPECT_EQ(status, 0) << as_text(read_file(log, 1 << 20).value());
+  }
+  bool eventually(const std::function<bool()>& holds) {
+    return io::run_until(loop, [&] {
+      io::run_for(loop, 20ms);
+      return holds();
+    });
   }
 
   std::string unused_url() { return "http://" + ports.emplace_back().address(); }
   /// How fast etcd answers is the business of its disk and processor, so it is given as long as it needs.
   void use(std::vector<std::string> urls, std::string prefix = "east/", Duration give_up_after = 50s) {
-    shared = EtcdRegister::create(loop, clock, {std::move(urls), std::move(prefix)}, give_up_after).value();
+    const EtcdSettings settings{
+        .urls = std::move(urls), .prefix = std::move(prefix), .user = user, .password_file = password_file};
+    shared = EtcdRegister::create(loop, clock, settings, give_up_after).value();
   }
   template <typename T, typename Start>
   Result<T> await(Start start) {
@@ -82,6 +100,9 @@ struct EtcdRegisterTest : ::testing::Test {
   std::filesystem::path log = folder.path() / "etcd.log";
   std::vector<ReservedPort> ports;
   std::string url = unused_url();
+  std::string peer = unused_url();
+  std::string user;
+  std::filesystem::path password_file = folder.path() / "password";
   pid_t pid = 0;
   std::unique_ptr<EtcdRegister> shared;
 };
@@ -91,7 +112,8 @@ TEST_F(EtcdRegisterTest, SwapsOnlyWhatIsExpected) {
   EXPECT_EQ(get("key").value(), Value());
   EXPECT_FALSE(swap(Bytes(), first).value());
   EXPECT_TRUE(swap(std::nullopt, first).value());
-  EXPECT_FALSE(swap(std::nullopt, first).value());
+  EXPECT_TRUE(swap(std::nullopt, first).value()) << "a request that was sent twice lost to itself";
+  EXPECT_FALSE(swap(std::nullopt, {1}).value());
   EXPECT_FALSE(swap(Bytes{1}, {2}).value());
   EXPECT_EQ(get("key").value(), first);
   EXPECT_TRUE(swap(first, {}).value());
@@ -106,15 +128,49 @@ TEST_F(EtcdRegisterTest, MovesOnFromADeadEndpointAndFromOneThatOnlyAccepts) {
   const std::vector<std::string> urls{unused_url(), "http://" + mute->address(), url};
   use(urls);
   EXPECT_TRUE(swap(std::nullopt, {1}).value());
-  // A request that went to several endpoints cannot know that none of them took it.
   use(urls);
-  EXPECT_THAT(testing::fault_of(swap(std::nullopt, {2})), HasSubstr("another value"));
+  EXPECT_FALSE(swap(std::nullopt, {2}).value());
   // The next goes to the endpoint that answered, and to no other unless that one is slow, which here it cannot be.
   clock_runs = false;
   EXPECT_FALSE(swap(std::nullopt, {2}).value());
   clock_runs = true;
   use({urls[0], urls[1]}, "east/", 1500ms);
   EXPECT_THAT(testing::fault_of(get("key")), HasSubstr(urls[0]));
+}
+
+TEST_F(EtcdRegisterTest, LogsInWheneverItMustAndSaysWhatIsLacking) {
+  std::ofstream(password_file) << "\xEF\xBB\xBFopen \"sesame\"\r\n";
+  user = "bank";
+  use({url});
+  EXPECT_TRUE(swap(std::nullopt, {1}).value());
+
+  etcdctl({"user", "add", "root:secret"});
+  etcdctl({"user", "add", "bank:open \"sesame\""});
+  etcdctl({"role", "add", "mesh"});
+  etcdctl({"role", "grant-permission", "mesh", "--prefix", "readwrite", "east/"});
+  etcdctl({"user", "grant-role", "bank", "mesh"});
+  etcdctl({"auth", "enable"});
+  EXPECT_TRUE(swap(Bytes{1}, {2}).value());
+
+  // That ends the user's tokens.
+  etcdctl({"--user=root:secret", "user", "delete", "bank"});
+  etcdctl({"--user=root:secret", "user", "add", "bank:another"});
+  EXPECT_THAT(testing::fault_of(get("key")), HasSubstr("invalid user ID or password"));
+  std::ofstream(password_file) << "another";
+  EXPECT_THAT(testing::fault_of(get("key")), HasSubstr("needs a role"));
+  etcdctl({"--user=root:secret", "user", "grant-role", "bank", "mesh"});
+  EXPECT_EQ(get("key").value(), Bytes{2});
+
+  user.clear();
+  use({url});
+  EXPECT_THAT(testing::fault_of(get("key")), HasSubstr("set `group.etcd_user`"));
+}
+
+TEST_F(EtcdRegisterTest, NamesTheSettingThatTurnsItsGatewayOn) {
+  stop();
+  start(false);
+  EXPECT_TRUE(
+      eventually([&] { return testing::fault_of(get("key")).find("enable-grpc-gateway") != std::string::npos; }));
 }
 
 TEST_F(EtcdRegisterTest, NamesAFullQuotaBeforeAWriteNeedsRoom) {
