@@ -4,9 +4,10 @@ namespace relaymesh::adversary {
 namespace {
 
 /// In the order of Misbehaviour.
-constexpr std::array kTactics{make_flipper, make_forger,      make_replayer, make_dropper, make_selective_dropper,
-                              make_delayer, make_staller,     make_flooder,  make_liar,    make_false_topper,
-                              make_hoarder, make_rumourmonger};
+constexpr std::array kTactics{make_flipper,   make_forger,       make_replayer, make_dropper, make_selective_dropper,
+                              make_delayer,   make_staller,      make_flooder,  make_liar,    make_false_topper,
+                              make_hoarder,   make_rumourmonger, make_marker,   make_lagger,  make_trickler,
+                              make_withholder};
 static_assert(kTactics.size() == static_cast<size_t>(Misbehaviour::kExhaust));
 
 class Wrapper final : public BadRelay, private wire::Links {

@@ -21,6 +21,10 @@ enum class Misbehaviour : uint8_t {
   kTopUp,
   kHoard,
   kRumour,
+  kMark,
+  kLag,
+  kTrickle,
+  kWithhold,
   // Only a bank can do these.
   kExhaust,
   kHog,
@@ -29,9 +33,9 @@ enum class Misbehaviour : uint8_t {
 };
 
 /// As a fault file spells them, in the order above.
-inline constexpr std::array<std::string_view, 16> kAllMisbehaviourNames{
-    "flip", "forge",  "replay", "drop",   "selective-drop", "delay", "stall",  "flood",
-    "lie",  "top-up", "hoard",  "rumour", "exhaust",        "hog",   "pester", "forge-history"};
+inline constexpr std::array<std::string_view, 20> kAllMisbehaviourNames{
+    "flip",  "forge",  "replay", "drop", "selective-drop", "delay",    "stall",   "flood", "lie",    "top-up",
+    "hoard", "rumour", "mark",   "lag",  "trickle",        "withhold", "exhaust", "hog",   "pester", "forge-history"};
 /// Those that act on the frames of data. Seeded tests draw from these, so one more would change what each seed means.
 inline constexpr auto kMisbehaviourNames = std::span(kAllMisbehaviourNames).first<10>();
 

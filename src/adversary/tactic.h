@@ -4,6 +4,9 @@
 
 namespace relaymesh::adversary {
 
+/// Symbols of no more bytes may be a probe.
+inline constexpr size_t kMostProbeBytes = 2048;
+
 /// One misbehaviour at work. It decides the fate of every frame that the honest core sends.
 class Tactic {
  public:
@@ -43,5 +46,9 @@ std::unique_ptr<Tactic> make_liar(Attacker& attacker);
 std::unique_ptr<Tactic> make_false_topper(Attacker& attacker);
 std::unique_ptr<Tactic> make_hoarder(Attacker& attacker);
 std::unique_ptr<Tactic> make_rumourmonger(Attacker& attacker);
+std::unique_ptr<Tactic> make_marker(Attacker& attacker);
+std::unique_ptr<Tactic> make_lagger(Attacker& attacker);
+std::unique_ptr<Tactic> make_trickler(Attacker& attacker);
+std::unique_ptr<Tactic> make_withholder(Attacker& attacker);
 
 }  // namespace relaymesh::adversary

@@ -56,7 +56,6 @@ class SelectiveDropper final : public PhasedTactic {
   }
 
   bool drops(const Outgoing& outgoing, const wire::SymbolsSummary& summary) {
-    constexpr size_t kMostProbeBytes = 2048;
     const wire::Plan* plan = attacker_.plan(summary.plan);
     switch (victim_) {
       case Victim::kSymbols:
