@@ -1,4 +1,4 @@
-file(GLOB sources CONFIGURE_DEPENDS *.cc)
+file(GLOB sources CONFIGURE_DEPENDS *.cc load/*.cc)
 add_library(simulator_objects OBJECT ${sources})
 target_link_libraries(simulator_objects PUBLIC test_support)
 
@@ -15,6 +15,7 @@ add_test(NAME simulator COMMAND simulator 1 300 --cut)
 add_test(NAME simulator_packets COMMAND simulator 3000001 40 --twice --cut)
 add_test(NAME simulator_tight COMMAND simulator 1000001 40 --cut)
 add_test(NAME simulator_bad_bank COMMAND simulator 2000000 44 --cut)
+add_test(NAME simulator_overload COMMAND simulator 100000000 100 --scenario full --twice)
 add_test(NAME simulator_repeats COMMAND simulator 301 16 --twice)
 
 include(../planted_bugs.cmake)

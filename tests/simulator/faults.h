@@ -13,9 +13,16 @@ enum class Scenario : uint8_t {
   kTight,         ///< One lost disk, with little room, careless banks and sessions that leave the map.
   kHoarding,      ///< The gateways restart again and again, while z relays replay all that they ever carried.
   kBadBank,       ///< A third bank does its worst, at times with z relays to help. The two are bystanders.
+  // In the rest, several banks overload the links that they share.
+  kFull,     ///< Nothing else goes wrong.
+  kNarrow,   ///< Links carry less than the map says, and those of z relays far less.
+  kStarved,  ///< Processors are slow, and run in gaps.
+  kLiars,    ///< z relays misbehave, mostly to slow the sessions.
+  kClose,    ///< Relays stop and return, beside bad ones, narrow links and slow processors.
 };
-inline constexpr std::array<std::string_view, 8> kScenarioNames{"attack",     "moving-attack", "crashes",  "lost-disk",
-                                                                "lost-disks", "tight",         "hoarding", "bad-bank"};
+inline constexpr std::array<std::string_view, 13> kScenarioNames{
+    "attack",   "moving-attack", "crashes", "lost-disk", "lost-disks", "tight", "hoarding",
+    "bad-bank", "full",          "narrow",  "starved",   "liars",      "close"};
 
 constexpr bool is_within_z(Scenario scenario) {
   return scenario <= Scenario::kMovingAttack || scenario == Scenario::kBadBank;

@@ -21,34 +21,47 @@ enum class Property : uint8_t {
   kRefusal,
   kSight,
   kCutTiming,
-  kBystander
+  kBystander,
+  kCarriage,
+  kMemory,
+  kReserve,
+  kThroughput
 };
-inline constexpr std::array<std::string_view, 14> kPropertyNames{
-    "exactness", "durability", "order",    "fence",   "containment", "blame",      "stall",
-    "surplus",   "restraint",  "progress", "refusal", "sight",       "cut_timing", "bystander"};
+inline constexpr std::array<std::string_view, 18> kPropertyNames{
+    "exactness", "durability", "order", "fence",      "containment", "blame",    "stall",  "surplus", "restraint",
+    "progress",  "refusal",    "sight", "cut_timing", "bystander",   "carriage", "memory", "reserve", "throughput"};
 
 struct Violation {
   Property property;
   std::string message;
 };
 
+/// What is wanted of a run's log.
+struct Reading {
+  bool verbose = false;
+  /// If not empty, the one checker that counts.
+  std::string only;
+};
+
 /// The story of one run, and the first thing that went wrong in it.
 class Log {
  public:
-  Log(const Runtime& time, bool verbose) : time_(time), start_(time.now()), verbose_(verbose) {}
+  Log(const Runtime& time, Reading reading) : time_(time), start_(time.now()), reading_(std::move(reading)) {}
 
   [[nodiscard]] Instant now() const { return time_.now(); }
+  [[nodiscard]] bool is_verbose() const { return reading_.verbose; }
   [[nodiscard]] const std::optional<Violation>& violation() const { return violation_; }
 
   template <typename... Args>
   void note(fmt::format_string<Args...> format, Args&&... args) const {
-    if (verbose_)
+    if (reading_.verbose)
       fmt::print("{:9.4f} {}\n", to_seconds(now() - start_), fmt::format(format, std::forward<Args>(args)...));
   }
 
   template <typename... Args>
   void demand(bool holds, Property property, fmt::format_string<Args...> format, Args&&... args) {
     if (holds || violation_) return;
+    if (!reading_.only.empty() && reading_.only != kPropertyNames[static_cast<size_t>(property)]) return;
     const std::string what = fmt::format(format, std::forward<Args>(args)...);
     violation_ = {property, fmt::format("at {:.3f} s, {}", to_seconds(now() - start_), what)};
   }
@@ -56,7 +69,7 @@ class Log {
  private:
   const Runtime& time_;
   Instant start_;
-  bool verbose_;
+  Reading reading_;
   std::optional<Violation> violation_;
 };
 

@@ -10,6 +10,7 @@
 #include <utility>
 
 #include "simulator/simulation.h"
+#include "support/stream_pattern.h"
 
 namespace relaymesh::simulator {
 namespace {
@@ -22,7 +23,7 @@ struct Options {
   uint64_t first = 1;
   uint64_t count = 1;
   unsigned jobs = std::max(1U, std::thread::hardware_concurrency());
-  bool verbose = false;
+  Reading reading;
   bool twice = false;
   bool cut = false;
   std::string scenario;
@@ -35,7 +36,7 @@ struct Options {
 /// does.
 class Margin {
  public:
-  explicit Margin(Duration limit) : limit_(limit) {}
+  explicit Margin(Duration limit, Duration step = 250ms) : limit_(limit), step_(step) {}
 
   void add(Duration time) {
     for (size_t step = 0; step < over_.size(); ++step) over_[step] += time > threshold(step) ? 1 : 0;
@@ -49,10 +50,11 @@ class Margin {
 
  private:
   [[nodiscard]] Duration threshold(size_t step) const {
-    return limit_ - 250ms * static_cast<int>(over_.size() - 1 - step);
+    return limit_ - step_ * static_cast<int>(over_.size() - 1 - step);
   }
 
   Duration limit_;
+  Duration step_;
   std::array<std::atomic<uint64_t>, 8> over_{};
 };
 
@@ -64,6 +66,10 @@ struct Tally {
   std::atomic<uint64_t> resent_generations;
   Margin stalls{2s};
   Margin refusals{3s};
+  Margin waits{16s, 2s};
+  Margin arrears{3s};
+  std::atomic<uint64_t> overloads;
+  std::atomic<double> shares_carried;
   std::atomic<uint64_t> unlucky;
   std::atomic<uint64_t> chances;
   std::atomic<uint64_t> failures;
@@ -75,13 +81,17 @@ std::string_view scenario_name(uint64_t seed) { return kScenarioNames[static_cas
 void run_seed(uint64_t seed, const Options& options, Tally& tally) {
   constexpr rlimit kCpuSeconds{120, 121};
   setrlimit(RLIMIT_CPU, &kCpuSeconds);
-  const Outcome outcome = simulate(seed, options.cut, options.verbose);
+  const Outcome outcome = simulate(seed, options.cut, options.reading);
   tally.batches += outcome.totals.batches;
   tally.generations += outcome.totals.generations;
   tally.recoded_generations += outcome.totals.recoded_generations;
   tally.resent_generations += outcome.totals.resent_generations;
   tally.stalls.add(outcome.longest_stall);
   tally.refusals.add(outcome.time_to_refuse);
+  tally.waits.add(outcome.longest_wait);
+  tally.arrears.add(outcome.most_behind);
+  tally.overloads += outcome.share_carried ? 1 : 0;
+  tally.shares_carried += outcome.share_carried.value_or(0);
   if (to_seconds(outcome.time_to_refuse) > options.noted_refusal_s) {
     fmt::print("seed {} ({}) refused after {} ms\n", seed, scenario_name(seed), outcome.time_to_refuse / 1ms);
   }
@@ -98,7 +108,8 @@ void run_seed(uint64_t seed, const Options& options, Tally& tally) {
     fmt::print("seed {} ({}) broke {}: {}\n", seed, scenario_name(seed), property, outcome.violation->message);
     ++tally.failures;
     if (property == options.expected) tally.caught = true;
-  } else if (options.twice && simulate(seed, options.cut).fingerprint != outcome.fingerprint) {
+  } else if (options.twice &&
+             simulate(seed, options.cut, {.only = options.reading.only}).fingerprint != outcome.fingerprint) {
     fmt::print("seed {} ran differently the second time\n", seed);
     ++tally.failures;
   }
@@ -139,18 +150,22 @@ int main(int argc, char** argv) {
   app.add_option("first", options.first, "The first seed")->required();
   app.add_option("count", options.count, "How many seeds")->check(CLI::PositiveNumber);
   app.add_option("-j,--jobs", options.jobs, "How many seeds at a time")->check(CLI::PositiveNumber);
-  app.add_flag("-v,--verbose", options.verbose, "Print every fault and answer");
+  app.add_flag("-v,--verbose", options.reading.verbose, "Print every fault and answer");
   app.add_flag("--cut", options.cut, "End each run by breaking and healing the cut");
   app.add_flag("--twice", options.twice, "Run each seed twice, and demand the same frames at the same times");
   app.add_option("--scenario", options.scenario, "Skip the seeds of other scenarios")
       ->check(CLI::IsMember(std::vector<std::string>(kScenarioNames.begin(), kScenarioNames.end())));
+  app.add_option("--only", options.reading.only, "Heed no other checker")
+      ->check(CLI::IsMember(std::vector<std::string>(kPropertyNames.begin(), kPropertyNames.end())));
   app.add_option("--expect", options.expected, "Succeed as soon as this checker fails, and only then");
   app.add_option("--note-stalls", options.noted_stall_s, "Name the seeds that stall for more seconds than this");
   app.add_option("--note-refusals", options.noted_refusal_s, "And those that take longer than this to refuse the cut");
   CLI11_PARSE(app, argc, argv);
 
   std::setvbuf(stdout, nullptr, _IOLBF, 0);
-  worlds();
+  // Each run inherits these.
+  if (scenario_of(options.first) < Scenario::kFull) worlds();
+  relaymesh::testing::stream_at(0, 1);
   void* shared = mmap(nullptr, sizeof(Tally), PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0);
   RM_CHECK(shared != MAP_FAILED);
   Tally& tally = *new (shared) Tally{};
@@ -161,6 +176,13 @@ int main(int argc, char** argv) {
     tally.failures += tally.unlucky;
   }
   tally.stalls.print("a stall within z of");
+  if (scenario_of(options.first) >= Scenario::kFull) {
+    tally.waits.print("symbols that waited at a node for");
+    tally.arrears.print("a session behind its reserve by");
+  }
+  if (tally.overloads > 0)
+    fmt::print("overloaded meshes carried {:.3f} of what they could\n",
+               tally.shares_carried / static_cast<double>(tally.overloads));
   if (options.cut) tally.refusals.print("a cut refused after");
   fmt::print("{} of {} seeds failed; {} batches; {} generations, {} recoded, {} resent\n", tally.failures.load(), seeds,
              tally.batches.load(), tally.generations.load(), tally.recoded_generations.load(),

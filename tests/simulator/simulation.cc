@@ -1,6 +1,7 @@
 #include "simulator/simulation.h"
 
 #include "simulator/cut_trial.h"
+#include "simulator/load/overload.h"
 #include "simulator/rogue.h"
 #include "simulator/wiretap.h"
 
@@ -21,6 +22,8 @@ constexpr uint64_t kSmallDiskBytes = (128 << 20) + 1'500'000;
 /// Later seeds draw from the scenarios of the second and third series, so that earlier ones keep their runs.
 constexpr uint64_t kSeriesSeeds = 1'000'000;
 constexpr uint64_t kSeries = 4;
+/// Those four take turns up to here.
+constexpr uint64_t kFirstOverloadSeed = 100'000'000;
 
 /// One of the disk, the spool and the inbox has room for only a few batches. What is collected may be retained for
 /// ever.
@@ -97,11 +100,11 @@ class Movement {
 
 class Simulation {
  public:
-  Simulation(uint64_t seed, bool verbose)
+  Simulation(uint64_t seed, const Reading& reading)
       : scenario_(scenario_of(seed)),
         world_(world_of(seed)),
         mesh_(world_.network, seed, packets_of(seed)),
-        log_(mesh_.time, verbose),
+        log_(mesh_.time, reading),
         fleet_(mesh_, world_, draw_settings(scenario_, world_, mesh_.time.random()), log_),
         wiretap_(mesh_, fleet_, log_),
         faults_(mesh_, fleet_, scenario_, log_) {
@@ -262,6 +265,7 @@ class Simulation {
 
 Scenario scenario_of(uint64_t seed) {
   using enum Scenario;
+  if (seed >= kFirstOverloadSeed) return std::array{kFull, kNarrow, kStarved, kLiars, kClose}[seed % 5];
   constexpr std::array kMix{kAttack, kCrashes, kLostDisk, kMovingAttack, kCrashes, kLostDisk, kAttack, kLostDisks};
   const uint64_t series =
       packets_of(seed) ? std::array{0, 0, 0, 1, 2}[seed / kMix.size() % 5] : seed / kSeriesSeeds % kSeries;
@@ -270,6 +274,8 @@ Scenario scenario_of(uint64_t seed) {
   return kMix[seed % kMix.size()];
 }
 
-Outcome simulate(uint64_t seed, bool with_cut, bool verbose) { return Simulation(seed, verbose).run(with_cut); }
+Outcome simulate(uint64_t seed, bool with_cut, const Reading& reading) {
+  return seed >= kFirstOverloadSeed ? simulate_overload(seed, reading) : Simulation(seed, reading).run(with_cut);
+}
 
 }  // namespace relaymesh::simulator

@@ -24,11 +24,15 @@ struct Outcome {
   bool was_unlucky = false;
   /// The recoded generations among which one could have been.
   uint64_t chances = 0;
+  // Under overload:
+  Duration longest_wait{};              ///< Of symbols at one node.
+  Duration most_behind{};               ///< Of a session, behind its reserved rate.
+  std::optional<double> share_carried;  ///< Of what the mesh could.
 };
 
 Scenario scenario_of(uint64_t seed);
 
 /// One run: traffic under faults, then a calm in which everything must be delivered. The seed decides all of it.
-Outcome simulate(uint64_t seed, bool with_cut, bool verbose = false);
+Outcome simulate(uint64_t seed, bool with_cut, const Reading& reading = {});
 
 }  // namespace relaymesh::simulator

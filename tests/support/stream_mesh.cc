@@ -1,33 +1,13 @@
 #include "support/stream_mesh.h"
 
 #include <cmath>
-#include <cstring>
 #include <utility>
 
 #include "planner/refine.h"
 #include "planner/thinnest_cut.h"
+#include "support/stream_pattern.h"
 
 namespace relaymesh::testing {
-namespace {
-
-/// The stream repeats this many random bytes. It is prime, so a misplaced piece does not match.
-constexpr size_t kPatternBytes = 1'000'003;
-
-const Buffer& pattern() {
-  static const Buffer twice = [] {
-    Buffer bytes = Buffer::allocate(2 * kPatternBytes);
-    Random::from_seed(0).fill(bytes.writable().first(kPatternBytes));
-    std::memcpy(bytes.writable().data() + kPatternBytes, bytes.data(), kPatternBytes);
-    return bytes;
-  }();
-  return twice;
-}
-
-Buffer stream_at(uint64_t offset, uint64_t most) {
-  return pattern().slice(offset % kPatternBytes, std::min<uint64_t>(most, kPatternBytes));
-}
-
-}  // namespace
 
 StreamMesh::Bank::Bank(StreamMesh& owner, NodeId id) : node(owner.mesh.spawn(id)), source_(owner), sink_(owner) {
   endpoint =
@@ -50,11 +30,7 @@ void StreamMesh::Bank::Source::on_room() {
 }
 
 void StreamMesh::Bank::Sink::on_data(Buffer bytes) {
-  for (size_t done = 0; done < bytes.size();) {
-    const Buffer expected = stream_at(mesh.delivered_bytes + done, bytes.size() - done);
-    if (std::memcmp(expected.data(), bytes.data() + done, expected.size()) != 0) ++mesh.wrong_pieces;
-    done += expected.size();
-  }
+  if (!is_stream_at(mesh.delivered_bytes, bytes.view())) ++mesh.wrong_pieces;
   mesh.delivered_bytes += bytes.size();
   mesh.longest_stall = std::max(mesh.longest_stall, mesh.mesh.time.now() - mesh.progressed_);
   mesh.progressed_ = mesh.mesh.time.now();

@@ -90,6 +90,8 @@ class VirtualMesh {
   [[nodiscard]] const network::Network& network() const { return map_->network; }
   [[nodiscard]] const network::Credentials& credentials(NodeId id) const { return credentials_[index(id)]; }
 
+  [[nodiscard]] bool has_packets() const { return packets_.has_value(); }
+
   /// For processes that start from now on. The new map has the same nodes and neighbours.
   void change_map(const std::function<void(network::Map&)>& change);
   void set_keys(NodeId id, std::vector<crypto::Identity> keys) { credentials_[index(id)].keys = std::move(keys); }
@@ -103,6 +105,8 @@ class VirtualMesh {
   void reset(NodeId a, NodeId b);
   /// Each frame from `from` to `to` takes up to this much longer.
   void set_jitter(NodeId from, NodeId to, Duration most) { jitter_[{from, to}] = most; }
+  /// The link from `from` to `to` carries only this share of what the map says.
+  void set_width(NodeId from, NodeId to, double share) { widths_[{from, to}] = share; }
 
   VirtualTime time;
   /// Of the processes that start from now on.
@@ -122,6 +126,7 @@ class VirtualMesh {
   std::vector<std::vector<std::unique_ptr<VirtualNode>>> processes_;  ///< By node, oldest first.
   std::set<std::pair<NodeId, NodeId>> cuts_;
   std::map<std::pair<NodeId, NodeId>, Duration> jitter_;
+  std::map<std::pair<NodeId, NodeId>, double> widths_;
 };
 
 }  // namespace relaymesh::testing

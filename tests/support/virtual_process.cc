@@ -9,7 +9,6 @@ namespace {
 
 // About what a relay takes, in or out.
 constexpr double kSecondsPerFrame = 15e-6;
-constexpr double kSecondsPerByte = 0.5e-9;
 constexpr double kSecondsToWake = 30e-6;
 
 }  // namespace
@@ -70,7 +69,7 @@ Instant VirtualProcess::work_on(size_t bytes) {
   for (const VirtualProcess* other : machine_->processes)
     others += other != this && other->busy_until_ > now ? other->threads_ : 0;
   double seconds = busy_until_ < now ? kSecondsToWake : 0;
-  if (bytes > 0) seconds += kSecondsPerFrame + kSecondsPerByte * static_cast<double>(bytes);
+  if (bytes > 0) seconds += kSecondsPerFrame + machine_->seconds_per_byte * static_cast<double>(bytes);
   return busy_until_ =
              std::max(busy_until_, now) + from_seconds(seconds * std::max(1.0, (others + threads_) / machine_->cores));
 }

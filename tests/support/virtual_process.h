@@ -11,6 +11,8 @@ class VirtualProcess;
 /// Processors that some processes share evenly. A process that is on none takes no time at all.
 struct VirtualMachine {
   double cores = 1;
+  /// About what a relay takes, in or out.
+  double seconds_per_byte = 0.5e-9;
   std::vector<const VirtualProcess*> processes;
 };
 

@@ -32,10 +32,14 @@ class VirtualNode::Socket {
   [[nodiscard]] bool is_stalled() const {
     return peer.neighbours_[owner_.id()].reading_stalled || owner_.neighbours_[peer.id()].writing_stalled;
   }
+  [[nodiscard]] double true_bytes_per_second() const {
+    const auto width = mesh_.widths_.find({owner_.id(), peer.id()});
+    return width == mesh_.widths_.end() ? bytes_per_second_ : bytes_per_second_ * width->second;
+  }
   /// When these bytes, sent now, reach the other end.
   Instant carry(size_t bytes) {
     busy_until_ =
-        std::max(busy_until_, mesh_.time.now()) + from_seconds(static_cast<double>(bytes) / bytes_per_second_);
+        std::max(busy_until_, mesh_.time.now()) + from_seconds(static_cast<double>(bytes) / true_bytes_per_second());
     const auto jitter = mesh_.jitter_.find({owner_.id(), peer.id()});
     if (jitter == mesh_.jitter_.end()) return busy_until_ + latency_;
     return busy_until_ + latency_ + Duration(mesh_.time.random().below(jitter->second.count() + 1));
