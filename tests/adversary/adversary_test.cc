@@ -179,6 +179,31 @@ TEST_F(Adversary, TopUpLosesNothingAndHasItsPromisesBelieved) {
   EXPECT_GT(top_ups, kRounds / 4);
 }
 
+TEST_F(Adversary, MarkAndLagLoseNothingAndHoldNoMessage) {
+  for (const Misbehaviour misbehaviour : {Misbehaviour::kMark, Misbehaviour::kLag}) {
+    const Seen seen = run(misbehaviour);
+    EXPECT_EQ(std::tuple(seen.generations, seen.messages, seen.late_messages), std::tuple(kRounds, kRounds, 0));
+    EXPECT_LT(seen.clean_traces, kRounds * 19 / 20);
+  }
+}
+
+TEST_F(Adversary, TrickleFallsBehindAndLosesNothing) {
+  int clean_traces = 0;
+  for (int spell = 0; spell < 10; ++spell) {
+    const Seen seen = run(Misbehaviour::kTrickle);
+    EXPECT_EQ(seen.generations, kRounds);
+    clean_traces += seen.clean_traces;
+  }
+  EXPECT_LT(clean_traces, 10 * kRounds - kRounds / 4);
+}
+
+TEST_F(Adversary, WithholdLosesOnlySymbols) {
+  const Seen seen = run(Misbehaviour::kWithhold);
+  EXPECT_GT(seen.generations, 0);
+  EXPECT_LT(seen.generations, kRounds * 2 / 3);
+  EXPECT_EQ(seen.messages, kRounds);
+}
+
 TEST_F(Adversary, SeizesSymbolsOnlyWhileItMisbehaves) {
   int seized = 0;
   bad_->observe_seized([&](const wire::SymbolsSummary& /*symbols*/) { ++seized; });
