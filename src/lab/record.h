@@ -33,6 +33,8 @@ struct Spell {
   double from_ms = 0;
   double until_ms = kNever;
   uint32_t member = 0;  ///< If it was on one member of the bank at `place`.
+
+  [[nodiscard]] bool is_death() const { return name == "kill" || name == "wipe"; }
 };
 
 /// A sender's account of a session, from now until its next.
@@ -288,6 +290,7 @@ struct Setup {
   bool compressible = false;
   uint32_t copies = 0;
   std::vector<network::Surplus> surplus;  ///< For each session.
+  bool recoding = true;
 };
 
 struct Record {

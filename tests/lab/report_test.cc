@@ -76,7 +76,7 @@ class ReportTest : public ::testing::Test {
 
 TEST_F(ReportTest, PassesAFaultlessRun) {
   expect_only({});
-  EXPECT_TRUE(report().steady);
+  EXPECT_TRUE(report().steady.between_faults.is_judged);
   EXPECT_THAT(report().skipped, IsEmpty());
   EXPECT_EQ(report().verdict.generations_checked, 1);
   EXPECT_DOUBLE_EQ(report().bill.optimum_dollars, 0.0018);
@@ -133,7 +133,7 @@ TEST_F(ReportTest, FailsABatchThatIsAcceptedAndNeverAcknowledged) {
   EXPECT_THAT(report().failures, ::testing::Contains(HasSubstr("never acknowledged")));
   EXPECT_DOUBLE_EQ(report().timings.waits.longest_stall_ms, 10'000);
   EXPECT_DOUBLE_EQ(report().timings.waits.all.p99, 10'000);
-  EXPECT_EQ(report().between_faults.payload_bytes, 3 * kBatchBytes);
+  EXPECT_EQ(report().steady.between_faults.payload_bytes, 3 * kBatchBytes);
 }
 
 TEST_F(ReportTest, CatchesAReceiptThatProvesNothing) {
@@ -242,6 +242,54 @@ TEST_F(ReportTest, AClosedLinkExcusesTheSymbolsThatItHeldOnlyIfAFaultClosedIt) {
   expect_only({.thin_surplus = 1});
 }
 
+TEST_F(ReportTest, ALaterKillExcusesOnlyTheSymbolsThatWereStillWaitingAtItsRelay) {
+  // Those from r3 to b.
+  record.seen.crossings.pop_back();
+  record.seen.crossings[2].at_ms = 10'010;
+  kill(3, 15'000, 16'000);
+  expect_only({.thin_surplus = 1});
+  for (const Whereabouts where : {Whereabouts::kQueued, Whereabouts::kWritten, Whereabouts::kOnLink}) {
+    record.seen.sightings = {{14'800, 7, 5, where}};
+    expect_only({});
+    EXPECT_EQ(report().verdict.generations_checked, 1);
+    // Lost sight of long before, of another generation, and some that arrived all the same.
+    record.seen.sightings = {{13'900, 7, 5, where}, {14'800, 8, 5, where}, {14'800, 7, 2, where}};
+    expect_only({.thin_surplus = 1});
+  }
+  record.seen.sightings = {{14'600, 7, 5, Whereabouts::kQueued}, {14'800, 7, 5, Whereabouts::kDropped}};
+  expect_only({.thin_surplus = 1});
+
+  record.seen.sightings.pop_back();
+  record.spells.back().name = "pause";
+  expect_only({.thin_surplus = 1});
+  record.spells.back().name = "wipe";
+  expect_only({});
+  std::erase_if(record.seen.crossings, [](const Crossing& crossing) { return crossing.edge == 4; });
+  expect_only({.thin_surplus = 1});
+}
+
+TEST_F(ReportTest, SymbolsThatWereDroppedForWantOfADeadRelayHaveMetItsFault) {
+  std::erase_if(record.seen.crossings, [](const Crossing& crossing) { return crossing.edge % 3 == 2; });
+  record.seen.sightings = {{14'000, 7, 2, Whereabouts::kDropped}};
+  kill(1, 13'000, 16'000);
+  expect_only({.thin_surplus = 1});
+  kill(3, 13'000, 16'000);
+  expect_only({});
+  record.seen.sightings[0].at_ms = 18'100;
+  expect_only({.thin_surplus = 1});
+}
+
+TEST_F(ReportTest, ARouteThatASessionWritesOffIsExcusedOnlyByAFaultOnIt) {
+  record.seen.views[0].state = protocol::SessionState::kDegraded;
+  std::erase_if(record.seen.crossings, [](const Crossing& crossing) { return crossing.edge % 3 == 2; });
+  record.seen.sightings = {{10'250, 7, 2, Whereabouts::kDropped}};
+  expect_only({.thin_surplus = 1});
+  record.spells = {{false, static_cast<uint32_t>(relay_id(1)), "delay", false, 5000}};
+  expect_only({.thin_surplus = 1});
+  record.spells[0].place = static_cast<uint32_t>(relay_id(3));
+  expect_only({});
+}
+
 TEST_F(ReportTest, CatchesABatchThatWentAsAProbeWould) {
   record.seen.activity.erase(record.seen.activity.begin() + 1);
   expect_only({.thin_surplus = 1});
@@ -285,7 +333,7 @@ TEST_F(ReportTest, JudgesTheBillBetweenFaults) {
   EXPECT_TRUE(fails());
   kill(1, 0);
   EXPECT_THAT(report().failures, IsEmpty());
-  EXPECT_THAT(report().skipped, ElementsAre(HasSubstr("promise 5, since only 0.0 MB")));
+  EXPECT_THAT(report().skipped, ElementsAre(HasSubstr("promise 5, since only 40.0 MB")));
 }
 
 TEST_F(ReportTest, ABatchThatLeftDuringAFaultDoesNotLowerTheBillOfTheCalmThatItsWaitTouches) {
@@ -294,6 +342,51 @@ TEST_F(ReportTest, ABatchThatLeftDuringAFaultDoesNotLowerTheBillOfTheCalmThatIts
   bill_each_batch({2.4, 2.4, 2.4});
   record.submissions[1].receipt_ms = 10'050;
   EXPECT_THAT(report().failures, ElementsAre(HasSubstr("1.200 in dollars")));
+}
+
+TEST_F(ReportTest, JudgesTheBillUnderALastingFaultAgainstTheRelaysThatStillWork) {
+  // Two full copies cost four thirds of three stripes.
+  kill(1, -6000);
+  bill_each_batch({1.52, 1.52, 1.52});
+  EXPECT_THAT(report().failures, IsEmpty());
+  EXPECT_THAT(report().skipped, IsEmpty());
+  bill_each_batch({1.56, 1.56, 1.56});
+  EXPECT_THAT(
+      report().failures,
+      ElementsAre("promise 5 broke under lasting faults: 0.750 times the optimum in IP bytes, 1.170 in dollars"));
+  bill_each_batch({1, 1, 1});
+  for (MeterReading& reading : record.hosts[0].meter_readings) reading.wire_bytes *= 2;
+  EXPECT_THAT(report().failures, ElementsAre(HasSubstr("1.500 times the optimum in IP bytes")));
+}
+
+TEST_F(ReportTest, ASessionThatCannotDoWithoutTheFailedRelaysKeepsItsOptimum) {
+  for (const size_t relay : {1, 2})
+    record.spells.push_back({false, static_cast<uint32_t>(relay_id(relay)), "lie", false, -6000});
+  EXPECT_NEAR(report().steady.under_lasting_faults.dollars_of_optimum(), 1.05, 1e-9);
+}
+
+TEST_F(ReportTest, UnderChurnEachMomentsOptimumIsWeightedByItsTraffic) {
+  double_batches({1});
+  kill(1, 4000, 6000);
+  bill_each_batch({1.3, 1.3 * 2 * 4 / 3, 1.3});
+  EXPECT_THAT(report().failures, IsEmpty());
+  EXPECT_NEAR(report().steady.whole_run.dollars_of_optimum(), 1.3, 1e-6);
+}
+
+TEST_F(ReportTest, TimesTheBatchesOutsideARushApart) {
+  EXPECT_THAT(report().timings.rush_seconds, IsEmpty());
+  std::vector<Batch> batches;
+  record.submissions.clear();
+  for (const uint64_t bytes : {10, 30, 10, 30, 30, 30, 10, 10, 10}) {
+    const double due_ms = 1000.0 * static_cast<double>(batches.size());
+    record.submissions.push_back(
+        {static_cast<BatchIndex>(batches.size()), 1, true, due_ms + (due_ms == 5000 ? 900 : 100)});
+    batches.push_back({due_ms, 0, bytes});
+  }
+  const Timings timings = measure_timings({three_paths(), batches, {}}, record);
+  EXPECT_THAT(timings.rush_seconds, ElementsAre(3, 4, 5));
+  EXPECT_DOUBLE_EQ(timings.waits_in_rush.all.p99, 900);
+  EXPECT_DOUBLE_EQ(timings.waits_outside_rush.all.p99, 100);
 }
 
 TEST_F(ReportTest, JudgesStandbyAgainstOnePath) {

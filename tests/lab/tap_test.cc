@@ -181,6 +181,18 @@ TEST_F(TapTest, SymbolsAreWaitingOnlyUntilTheirLinkIsIdleOrLaterOnesPassThem) {
   }
 }
 
+TEST_F(TapTest, SymbolsOfTheSessionsNextPlanPassThemToo) {
+  board->header().sample_one_in = 1;
+  const wire::PlanId earlier = send_new_plan();
+  const wire::PlanId plan = send_new_plan();
+  send_generation(plan, 0, 0);
+  let_pass(1s);
+  send_generation(earlier, 5, 1);
+  EXPECT_TRUE(take_sightings(plan).empty());
+  send_generation(send_new_plan(), 0, 1);
+  EXPECT_EQ(take_sightings(plan), std::vector{Whereabouts::kDropped});
+}
+
 TEST_F(TapTest, ASmallGenerationOnOnePathIsDataUnlessItsPlanIsAProbes) {
   for (const auto lifetime : {wire::kPlanLifetime, wire::kProbeLifetime}) {
     const wire::Plan plan{

@@ -197,6 +197,19 @@ class VerdictTest(MeshTest):
         self.assertGreater(report["dollars"]["billed"], report["dollars"]["optimum"])
         self.assertGreater(report["dollars"]["on_the_wire"], 1.02 * report["dollars"]["billed"])
 
+    def test_symbols_that_never_arrive_are_thin_unless_the_lab_killed_the_relay_that_held_them(self) -> None:
+        workload = parallel_paths(3)
+        workload.trace = [(0, "a", "b", 2_000_000), (4500, "a", "b", 1)]
+        for relay, passes in (("r1", False), ("r3", True)):
+            with self.subTest(relay):
+                workload.faults = [(4000, "kill", relay, "")]
+                folder = workload.write(self.folder())
+                (folder / "real_links.csv").write_text("from,to,capacity_mbps\nr3,b,0.1\n")
+                done = relaymesh("lab", "run", folder, "--dir", folder / "run", "--no-replanning", check=passes)
+                if not passes:
+                    self.assertIn("with a thin surplus", done.stderr)
+                    self.assertRegex(done.stdout, "Those for r3>b were ready at .* ms, and were last seen")
+
     def test_bad_input_is_named_before_anything_starts(self) -> None:
         workload, folder = parallel_paths(2), self.folder()
         workload.faults = [(0, "kill", "r1", ""), (1, "kill", "r9", "")]

@@ -14,7 +14,7 @@ struct Failures {
 
   /// A spell on a gateway or the coordinator adds nothing.
   void add(const network::Network& network, const Spell& spell);
-  bool operator==(const Failures&) const = default;
+  auto operator<=>(const Failures&) const = default;
 };
 
 /// Asks whether a session meets the cut condition on a network, or what is left of it.

@@ -48,6 +48,11 @@ std::optional<double> Journey::reached_ms(size_t vertex) const {
   return last_ms > kUntimed ? last_ms : std::nullopt;
 }
 
+std::optional<double> Journey::last_seen_ms(size_t edge) const {
+  const std::optional<Sighting>& sighting = legs_[edge].last_sighting;
+  return std::max(reached_ms(plan().edges[edge].from), sighting ? std::optional(sighting->at_ms) : std::nullopt);
+}
+
 std::optional<double> Journey::delay_ms() const {
   const std::optional<double> last_ms = reached_ms(plan().vertices.size() - 1);
   return last_ms ? std::optional(*last_ms - launch_->at_ms) : std::nullopt;
@@ -90,20 +95,22 @@ std::string Journey::describe_loss(size_t edge) const {
   } else if (leg.last_sighting) {
     const double at_ms = leg.last_sighting->at_ms;
     if (leg.last_sighting->where == Whereabouts::kDropped) {
-      fate = fmt::format("were gone by {:.0f} ms, unsent{}", at_ms, describe_drops(from(edge), *had_ms, at_ms));
+      fate = fmt::format("were gone by {:.0f} ms, unsent{}", at_ms, describe_drops(edge, true, *had_ms, at_ms));
     } else if (leg.last_sighting->where == Whereabouts::kQueued) {
       fate = fmt::format("were last seen in its queue at {:.0f} ms", at_ms);
     } else {
       fate = fmt::format("were last seen on the link at {:.0f} ms{}", at_ms,
-                         describe_drops(to(edge), at_ms, at_ms + kGraceMs));
+                         describe_drops(edge, false, at_ms, at_ms + kGraceMs));
     }
   }
   return fmt::format(". Those for {} were ready at {:.0f} ms, and {}", name_of(edge), *had_ms, fate);
 }
 
-std::string Journey::describe_drops(NodeId node, double from_ms, double until_ms) const {
+std::string Journey::describe_drops(size_t edge, bool unsent, double from_ms, double until_ms) const {
+  const NodeId node = unsent ? from(edge) : to(edge);
   std::set<std::string_view> reasons;
   for (const Drops& drops : record_->seen.drops) {
+    if (unsent != (drops.reason == "shed" || drops.reason == "link_down")) continue;
     if (drops.node == node && drops.from_ms <= until_ms && drops.until_ms >= from_ms) reasons.insert(drops.reason);
   }
   if (reasons.empty()) return {};

@@ -30,6 +30,8 @@ class Journey {
 
   /// When the last symbols reached the vertex, or were launched from it.
   [[nodiscard]] std::optional<double> reached_ms(size_t vertex) const;
+  /// When the node at the edge's start last had, or gave up, symbols for it.
+  [[nodiscard]] std::optional<double> last_seen_ms(size_t edge) const;
   /// From the launch until the last symbols that ever reached the receiver.
   [[nodiscard]] std::optional<double> delay_ms() const;
 
@@ -44,7 +46,8 @@ class Journey {
   [[nodiscard]] std::string name_of(size_t edge) const;
   [[nodiscard]] bool has_short_input(size_t vertex) const;
   [[nodiscard]] std::string describe_loss(size_t edge) const;
-  [[nodiscard]] std::string describe_drops(NodeId node, double from_ms, double until_ms) const;
+  /// What the node at the edge's start left `unsent`, or else what the one at its end refused.
+  [[nodiscard]] std::string describe_drops(size_t edge, bool unsent, double from_ms, double until_ms) const;
 
   const network::Network* network_;
   const Record* record_;

@@ -6,7 +6,6 @@ namespace relaymesh::lab {
 namespace {
 
 constexpr double kMostOverOptimum = 1.15;
-constexpr uint64_t kLeastSteadyBytes = 50'000'000;
 
 std::vector<std::string> failures_in(const Report& report) {
   std::vector<std::string> failures;
@@ -31,12 +30,13 @@ std::vector<std::string> failures_in(const Report& report) {
   if (found.against_policy > 0) failures.push_back(fmt::format("a policy was broken {} times", found.against_policy));
   if (found.wrongly_named > 0) failures.push_back(fmt::format("{} honest relays were named", found.wrongly_named));
 
-  const SteadyState& steady = report.between_faults;
-  const double bytes = ratio(steady.wire_bytes, steady.optimum_bytes);
-  const double dollars = ratio(steady.wire_dollars, steady.optimum_dollars);
-  if (report.steady && std::max(bytes, dollars) > kMostOverOptimum) {
-    failures.push_back(
-        fmt::format("promise 5 broke: {:.3f} times the optimum in IP bytes, {:.3f} in dollars", bytes, dollars));
+  for (const auto& [when, spending] : {std::pair("", report.steady.between_faults),
+                                       std::pair(" under lasting faults", report.steady.under_lasting_faults)}) {
+    const double bytes = spending.bytes_of_optimum();
+    const double dollars = spending.dollars_of_optimum();
+    if (!spending.is_judged || std::max(bytes, dollars) <= kMostOverOptimum) continue;
+    failures.push_back(fmt::format("promise 5 broke{}: {:.3f} times the optimum in IP bytes, {:.3f} in dollars", when,
+                                   bytes, dollars));
   }
   for (const HostTotals& host : report.hosts) append(failures, host.crashes);
   return failures;
@@ -46,15 +46,21 @@ std::vector<std::string> skipped_in(const Report& report) {
   std::vector<std::string> skipped;
   if (report.verdict.batches.acknowledged == 0) skipped.emplace_back("promises 1 to 3, since no batch was delivered");
   append(skipped, report.verdict.skipped);
-  const double steady_mb = static_cast<double>(report.between_faults.payload_bytes) / 1e6;
+  double most_steady_bytes = 0;
+  double judged_bytes = 0;
+  for (const Spending& spending : {report.steady.between_faults, report.steady.under_lasting_faults}) {
+    most_steady_bytes = std::max(most_steady_bytes, spending.payload_bytes);
+    if (spending.is_judged) judged_bytes += spending.payload_bytes;
+  }
   if (report.setup.copies != 0) {
     skipped.emplace_back("promise 5, since --copies replaces the mesh's plans");
-  } else if (!report.steady) {
-    skipped.push_back(fmt::format("promise 5, since only {:.1f} MB of the {} MB that it needs went with no fault",
-                                  steady_mb, kLeastSteadyBytes / 1'000'000));
-  } else if (report.between_faults.payload_bytes < report.bill.payload_bytes) {
-    skipped.push_back(fmt::format("promise 5 for {:.1f} MB, which went during faults or the {:.0f} s after them",
-                                  static_cast<double>(report.bill.payload_bytes) / 1e6 - steady_mb, kRecoveryMs / 1e3));
+  } else if (judged_bytes == 0) {
+    skipped.push_back(fmt::format("promise 5, since only {:.1f} MB of the {} MB that it needs went in a steady state",
+                                  most_steady_bytes / 1e6, kLeastSteadyBytes / 1e6));
+  } else if (const double rest = report.steady.whole_run.payload_bytes - judged_bytes; rest > 0) {
+    skipped.push_back(fmt::format(
+        "promise 5 for {:.1f} MB, which went within {:.0f} s of a change in the faults, or in too short a steady state",
+        rest / 1e6, kRecoveryMs / 1e3));
   }
   if (std::ranges::any_of(report.hosts, &HostTotals::closed_while_sending)) {
     skipped.emplace_back("the last bytes of the bill, since nodes were still sending when the meters closed");
@@ -81,7 +87,6 @@ Report Report::of(const Workload& workload, const Record& record) {
                 measure_timings(workload, record),
                 draw_up_bill(workload, record),
                 measure_steady_state(workload, record)};
-  report.steady = record.setup.copies == 0 && report.between_faults.payload_bytes >= kLeastSteadyBytes;
   const double first_ms = workload.batches.empty() ? 0 : workload.batches.front().due_ms;
   const double busy_ms = std::max(0.0, report.timings.last_receipt_ms - first_ms);
   report.goodput_mbps = ratio(static_cast<double>(report.bill.payload_bytes) * 8 / 1e3, busy_ms);

@@ -14,9 +14,7 @@ struct Report {
   Verdict verdict;
   Timings timings;
   Bill bill;
-  SteadyState between_faults;
-  /// Whether promise 5 applies to that: the mesh's own plans, and enough traffic to drown the fixed costs.
-  bool steady = false;
+  SteadyState steady;
   double goodput_mbps = 0;
   /// Until the last batch was due. It leaves out the draining of a backlog, which ends at one session's pace.
   double goodput_during_trace_mbps = 0;

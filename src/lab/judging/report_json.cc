@@ -28,6 +28,13 @@ json::object object_of(const protocol::BillParts& parts) {
   return object;
 }
 
+json::object object_of(const Spending& spending) {
+  return {{"seconds", spending.ms / 1e3},
+          {"payload_bytes", std::llround(spending.payload_bytes)},
+          {"bytes_of_optimum", spending.bytes_of_optimum()},
+          {"dollars_of_optimum", spending.dollars_of_optimum()}};
+}
+
 json::array array_of(const std::vector<std::string>& lines) { return json::value_from(lines).as_array(); }
 
 json::array array_of(const std::vector<Episode>& episodes) {
@@ -79,7 +86,7 @@ void add_bill(json::object& out, const Report& report) {
   out["payload_bytes"] = bill.payload_bytes;
   out["goodput_mbps"] = report.goodput_mbps;
   out["goodput_during_trace_mbps"] = report.goodput_during_trace_mbps;
-  out["steady_state"] = report.steady;
+  out["steady_state"] = report.steady.between_faults.is_judged;
   out["relay_bytes"] = {{"total", bill.metered.bytes},
                         {"optimum", std::llround(bill.optimum_bytes)},
                         {"recoded", bill.metered.recoded_bytes},
@@ -97,11 +104,10 @@ void add_bill(json::object& out, const Report& report) {
                     {"one_path", bill.one_path_dollars}};
   out["on_the_wire"] = {{"of_optimum", ratio(bill.metered.wire_dollars, bill.optimum_dollars)},
                         {"of_three_copies", ratio(bill.metered.wire_dollars, bill.three_copies_dollars)}};
-  const SteadyState& steady = report.between_faults;
-  out["between_faults"] = {{"seconds", steady.ms / 1e3},
-                           {"payload_bytes", steady.payload_bytes},
-                           {"bytes_of_optimum", ratio(steady.wire_bytes, steady.optimum_bytes)},
-                           {"dollars_of_optimum", ratio(steady.wire_dollars, steady.optimum_dollars)}};
+  out["between_faults"] = object_of(report.steady.between_faults);
+  out["under_lasting_faults"] = object_of(report.steady.under_lasting_faults);
+  out["under_lasting_faults"].as_object()["judged"] = report.steady.under_lasting_faults.is_judged;
+  out["whole_run"] = object_of(report.steady.whole_run);
   out["bill_parts"] = {{"bytes", object_of(bill.claimed.bytes)}, {"dollars", object_of(bill.claimed.dollars)}};
   out["kernel"] = {{"bytes", bill.kernel_bytes}, {"meters_over_kernel", bill.meters_over_kernel()}};
   out["compression"] = {{"stream_bytes", bill.claimed.stream_bytes},
@@ -113,6 +119,11 @@ void add_timings(json::object& out, const Timings& timings) {
   out["ack_ms_within_z"] = object_of(timings.waits_within_z);
   out["longest_stall_ms"] = timings.waits.longest_stall_ms;
   out["longest_stall_ms_within_z"] = timings.waits_within_z.longest_stall_ms;
+  if (!timings.rush_seconds.empty()) {
+    out["rush"] = {{"seconds", json::value_from(timings.rush_seconds)},
+                   {"ack_ms_during", object_of(timings.waits_in_rush)},
+                   {"ack_ms_outside", object_of(timings.waits_outside_rush)}};
+  }
   out["last_stripe_ms"] = object_of(timings.last_stripe);
   out["last_stripe_ms_without_faults"] = object_of(timings.last_stripe_without_faults);
   out["worst"] = {{"stalls", array_of(timings.worst_stalls)},

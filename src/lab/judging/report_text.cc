@@ -48,6 +48,18 @@ void add_bill(std::string& text, const Bill& bill) {
       mb(metered.recoded_bytes), mb(metered.repair_bytes), mb(metered.control_bytes), mb(metered.rejected_bytes));
 }
 
+void add_steady_state(std::string& text, const SteadyState& steady) {
+  const auto add = [&](std::string_view label, const Spending& spending, std::string_view whose) {
+    row(text, label, "{:.1f} s and {:.1f} MB: {:.3f} of the {}optimum in IP bytes, {:.3f} in dollars",
+        spending.ms / 1e3, spending.payload_bytes / 1e6, spending.bytes_of_optimum(), whose,
+        spending.dollars_of_optimum());
+  };
+  if (steady.between_faults.is_judged) add("Between faults", steady.between_faults, "");
+  if (steady.under_lasting_faults.is_judged) add("Lasting faults", steady.under_lasting_faults, "working relays' ");
+  if (steady.whole_run.payload_bytes > steady.between_faults.payload_bytes)
+    add("Whole run", steady.whole_run, "working relays' ");
+}
+
 void add_waits(std::string& text, std::string_view label, const Waits& waits) {
   row(text, label,
       "p50 {:.0f} ms, p99 {:.0f} (under 64 kB {:.0f}, under 1 MB {:.0f}, larger {:.0f}), max {:.0f}; stall {:.0f}",
@@ -119,12 +131,12 @@ std::string summarise(const Report& report) {
   std::string text;
   add_traffic(text, report);
   add_bill(text, report.bill);
-  if (const SteadyState& steady = report.between_faults; report.steady) {
-    row(text, "Between faults", "{:.1f} s and {:.1f} MB: {:.3f} of the optimum in IP bytes, {:.3f} in dollars",
-        steady.ms / 1e3, mb(steady.payload_bytes), ratio(steady.wire_bytes, steady.optimum_bytes),
-        ratio(steady.wire_dollars, steady.optimum_dollars));
-  }
+  add_steady_state(text, report.steady);
   add_waits(text, "Receipts", report.timings.waits);
+  if (!report.timings.rush_seconds.empty()) {
+    add_waits(text, "  in the rush", report.timings.waits_in_rush);
+    add_waits(text, "  outside it", report.timings.waits_outside_rush);
+  }
   add_responses(text, report);
   add_slowness(text, report);
   add_usage(text, report.all_hosts());

@@ -9,6 +9,9 @@
 namespace relaymesh::lab {
 namespace {
 
+/// A node notes waiting symbols only so often, and its last notes die with it.
+constexpr double kUnseenMs = 4 * to_ms(kSightEvery);
+
 /// Judges one sampled generation.
 class Sample {
  public:
@@ -59,10 +62,20 @@ class Sample {
   void add_later_faults(size_t edge, Failures& met) const {
     const Leg& leg = journey_.legs()[edge];
     if (leg.seized) met.relays.insert(journey_.from(edge));
+    const auto is_at_edge = [&](const Spell& spell) {
+      return touches(network_, spell, journey_.from(edge), journey_.to(edge));
+    };
+    if (const std::optional<double> seen_ms = journey_.last_seen_ms(edge)) {
+      const bool were_gone = leg.last_sighting && leg.last_sighting->where == Whereabouts::kDropped;
+      truth_.spells().any_during(*seen_ms - kGraceMs, *seen_ms + (were_gone ? 0 : kUnseenMs), [&](const Spell& spell) {
+        if (spell.is_death() && is_at_edge(spell)) met.add(network_, spell);
+        return false;
+      });
+    }
     // A link that closes by itself excuses nothing.
     for (const double at_ms : leg.stranded_ms) {
       truth_.spells().any_during(at_ms - kGraceMs, at_ms, [&](const Spell& spell) {
-        if (touches(network_, spell, journey_.from(edge), journey_.to(edge))) met.add(network_, spell);
+        if (is_at_edge(spell)) met.add(network_, spell);
         return false;
       });
     }

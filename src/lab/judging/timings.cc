@@ -5,6 +5,7 @@
 #include <set>
 
 #include "lab/judging/journey.h"
+#include "lab/judging/rush.h"
 
 namespace relaymesh::lab {
 namespace {
@@ -98,6 +99,13 @@ void measure_waits(const Workload& workload, const Record& record, const std::ve
   const double closed_ms = record.hosts.front().closed_ms;
   WaitList all;
   WaitList within_z;
+  WaitList in_rush;
+  WaitList outside_rush;
+  timings.rush_seconds = rush_seconds(workload);
+  const auto add = [&](const Batch& batch, double wait_ms, double stall_ms) {
+    all.add(batch.bytes, wait_ms, stall_ms);
+    (timings.rush_seconds.contains(second_of(batch)) ? in_rush : outside_rush).add(batch.bytes, wait_ms, stall_ms);
+  };
   WorstEpisodes stalls;
   WorstEpisodes batches;
   for (const History& history : histories) {
@@ -108,7 +116,7 @@ void measure_waits(const Workload& workload, const Record& record, const std::ve
       const double wait_ms = until_ms - batch.due_ms;
       const double stall_ms = history.longest_gap(batch.due_ms, until_ms);
       if (acknowledged) timings.last_receipt_ms = std::max(timings.last_receipt_ms, until_ms);
-      all.add(batch.bytes, wait_ms, stall_ms);
+      add(batch, wait_ms, stall_ms);
       if (stalls.would_keep(batch.session, stall_ms))
         stalls.offer({batch.session, history.start_of_gap(batch.due_ms, stall_ms), stall_ms});
       if (batches.would_keep(batch.session, wait_ms)) {
@@ -119,12 +127,13 @@ void measure_waits(const Workload& workload, const Record& record, const std::ve
     }
     for (const Submission* submission : history.refused) {
       const Batch& batch = workload.batches[submission->batch];
-      if (!truth.surely_infeasible(batch.session, closed_ms, closed_ms))
-        all.add(batch.bytes, closed_ms - batch.due_ms, 0);
+      if (!truth.surely_infeasible(batch.session, closed_ms, closed_ms)) add(batch, closed_ms - batch.due_ms, 0);
     }
   }
   timings.waits = all.waits();
   timings.waits_within_z = within_z.waits();
+  timings.waits_in_rush = in_rush.waits();
+  timings.waits_outside_rush = outside_rush.waits();
   timings.worst_stalls = stalls.explain(workload.network, record, truth.spells());
   timings.slowest_batches = batches.explain(workload.network, record, truth.spells());
 }

@@ -41,6 +41,10 @@ struct Timings {
   Waits waits;
   /// Only the batches whose session had at most z faults on its plans while they were pending.
   Waits waits_within_z;
+  /// Batches count by the second in which they were due.
+  std::set<size_t> rush_seconds;
+  Waits waits_in_rush;
+  Waits waits_outside_rush;
   Spread replans;
   std::map<std::string, Response> responses;  ///< By action or misbehaviour.
   /// `rerouted` again, for relays that were killed or wiped, and for those that were paused, cut off or dropped all.

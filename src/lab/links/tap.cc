@@ -30,7 +30,10 @@ void Tap::send(NodeId neighbour, wire::Frame frame) {
   if (meters != nullptr) {
     if (wire::is_plan(frame.head)) learn(frame);
     if (!symbols) border_.check(frame, neighbour);
-    if (const KnownPlan* known = symbols ? find(symbols->plan) : nullptr) border_.check(known->plan, neighbour);
+    if (const KnownPlan* known = symbols ? find(symbols->plan) : nullptr) {
+      border_.check(known->plan, neighbour);
+      trail_.on_passing(neighbour, known->plan, known->since_ms, *symbols);
+    }
     std::atomic<uint64_t>* meter = symbols ? account_for(*symbols, *meters) : &meters->control_bytes;
     if (meter != nullptr) *meter += frame.size() + wire::kLinkOverheadBytes;
   }

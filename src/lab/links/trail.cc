@@ -5,6 +5,15 @@
 #include "lab/banks/payload.h"
 
 namespace relaymesh::lab {
+namespace {
+
+std::pair<NodeId, NodeId> banks_of(const wire::Plan& plan) { return {plan.vertices.front(), plan.vertices.back()}; }
+
+bool is_on_same_edge(const wire::SymbolsSummary& one, const wire::SymbolsSummary& other) {
+  return one.plan == other.plan && one.edge == other.edge;
+}
+
+}  // namespace
 
 std::optional<uint64_t> Trail::sample_of(const wire::SymbolsSummary& symbols) const {
   const uint32_t one_in = witness_.board().header().sample_one_in;
@@ -26,7 +35,8 @@ void Trail::expect(const wire::Plan& plan, uint8_t vertex, bool mixes, wire::Sym
   for (size_t edge = 0; edge < plan.edges.size(); ++edge) {
     if (plan.edges[edge].from != vertex) continue;
     symbols.edge = edge;
-    outlets_.obtain(plan.vertices[plan.edges[edge].to]).owed.push_back({symbols, runtime_.now() + wait});
+    outlets_.obtain(plan.vertices[plan.edges[edge].to])
+        .owed.push_back({symbols, banks_of(plan), witness_.board().now_ms(), runtime_.now() + wait});
   }
   timer_.set_within(kSightEvery);
 }
@@ -41,11 +51,18 @@ void Trail::on_written(NodeId neighbour, const wire::Frame& frame, const std::op
   if (!symbols) return;
   note(*symbols, Whereabouts::kWritten);
   std::erase_if(outlet.owed, [&](const Owed& owed) {
-    if (owed.symbols.plan != symbols->plan || owed.symbols.edge != symbols->edge) return false;
-    const uint64_t number = owed.symbols.generation.number;
-    const bool is_passed = number < symbols->generation.number && owed.mixed_by <= runtime_.now();
-    if (is_passed) note(owed.symbols, Whereabouts::kDropped);
-    return is_passed || number == symbols->generation.number;
+    return is_on_same_edge(owed.symbols, *symbols) && owed.symbols.generation.number == symbols->generation.number;
+  });
+}
+
+void Trail::on_passing(NodeId neighbour, const wire::Plan& plan, double since_ms, const wire::SymbolsSummary& symbols) {
+  std::erase_if(outlets_.obtain(neighbour).owed, [&](const Owed& owed) {
+    const bool came_later = is_on_same_edge(owed.symbols, symbols)
+                                ? owed.symbols.generation.number < symbols.generation.number
+                                : owed.banks == banks_of(plan) && owed.since_ms < since_ms;
+    if (!came_later || owed.mixed_by > runtime_.now()) return false;
+    note(owed.symbols, Whereabouts::kDropped);
+    return true;
   });
 }
 

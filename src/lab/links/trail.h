@@ -21,11 +21,15 @@ class Trail {
   void expect(const wire::Plan& plan, uint8_t vertex, bool mixes, wire::SymbolsSummary symbols);
   /// For every frame, before the link takes it.
   void on_written(NodeId neighbour, const wire::Frame& frame, const std::optional<wire::SymbolsSummary>& symbols);
+  /// Symbols are leaving on a plan that the node has known since then. A link keeps each session's frames in order.
+  void on_passing(NodeId neighbour, const wire::Plan& plan, double since_ms, const wire::SymbolsSummary& symbols);
   void on_link_down(NodeId neighbour, std::span<const ByteView> queued_heads);
 
  private:
   struct Owed {
     wire::SymbolsSummary symbols;
+    std::pair<NodeId, NodeId> banks;
+    double since_ms;
     Instant mixed_by;  ///< Until then it may be waiting for other inputs.
   };
   struct Outlet {

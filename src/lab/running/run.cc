@@ -175,7 +175,8 @@ Result<Record> play(const Workload& workload, MeshOptions mesh_options, const Ru
   Record record{.setup = {.workload_digest = workload.digest(),
                           .hosts = static_cast<uint32_t>(mesh_options.hosts.size()),
                           .compressible = options.payload == PayloadKind::kXml,
-                          .copies = mesh_options.copies}};
+                          .copies = mesh_options.copies,
+                          .recoding = mesh_options.recoding}};
   for (const network::Session& session : workload.network.sessions()) record.setup.surplus.push_back(session.surplus);
   if (!mesh_options.retention_seconds) mesh_options.retention_seconds = kRetentionSeconds;
 
