@@ -5,6 +5,8 @@
 #include <netdb.h>
 
 #include "io/acceptor.h"
+#include "io/http/http_client.h"
+#include "io/http/http_server.h"
 #include "io/links/udp_socket.h"
 #include "io/socket_stream.h"
 #include "links/link_mesh.h"
@@ -56,6 +58,27 @@ TEST(ANamesSecondAddress, TakesAStreamWhenTheFirstRefuses) {
   acceptor->start([&](Descriptor) { called = true; });
   const SocketStream stream(loop, with_host(kName, acceptor->address()));
   EXPECT_TRUE(run_until(loop, [&] { return called; }));
+}
+
+TEST(ANamesSecondAddress, TakesAnHttpCallWhenTheFirstIsSilent) {
+  EventLoop loop;
+  const auto answer = [](const HttpExchangePtr& exchange) { exchange->respond({.status = 204}); };
+  const auto server = HttpServer::listen(loop, {.listen = "127.0.0.1:0"}, answer).value();
+  // A listener whose queue is full ignores whoever dials it.
+  const SocketAddress dead = address_of(with_host(kDeadHost, server->address()));
+  const Descriptor silent(socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0));
+  const Descriptor queued(socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0));
+  ASSERT_EQ(bind(silent.get(), dead.get(), dead.size), 0);
+  ASSERT_EQ(listen(silent.get(), 0), 0);
+  ASSERT_EQ(connect(queued.get(), dead.get(), dead.size), 0);
+
+  const auto client = HttpClient::create(loop, {.url = "http://" + with_host(kName, server->address())}).value();
+  std::string outcome;
+  client->call({.target = "/", .patience = 6s}, [&](const Result<HttpResponse>& response) {
+    outcome = response ? std::to_string(response->status) : response.error().message;
+  });
+  ASSERT_TRUE(run_until(loop, [&] { return !outcome.empty(); }));
+  EXPECT_EQ(outcome, "204");
 }
 
 }  // namespace

@@ -10,6 +10,9 @@ namespace {
 
 /// Under the server's patience, so that no call begins on a connection that is about to be closed.
 constexpr long kIdleSeconds = 30;
+/// For the lookup, TCP and TLS together. libcurl gives each of a name's addresses but the last half of what is left.
+constexpr Duration kLongestConnect = 15s;
+constexpr Duration kConnectStep = 250ms;
 /// A server that does not know `Expect` says nothing.
 constexpr long kContinueWaitMs = 5000;
 /// libcurl allocates its buffers for each call, so a small call gets small ones.
@@ -61,7 +64,7 @@ CurlTransfer::CurlTransfer(Runtime& runtime, const HttpClientOptions& server, Ht
         if (!taken) self.error_ = taken.error();
         return taken ? size * count : 0;
       });
-  patience_timer_.set_after(call_.patience);
+  patience_timer_.set_after(std::min(call_.patience, kConnectStep));
 }
 
 void CurlTransfer::set_connection(const HttpClientOptions& server) {
@@ -70,6 +73,7 @@ void CurlTransfer::set_connection(const HttpClientOptions& server) {
   set(CURLOPT_NOSIGNAL, 1L);
   // Or giving up a call would wait, on the loop, for its name lookup to end.
   set(CURLOPT_QUICK_EXIT, 1L);
+  set(CURLOPT_CONNECTTIMEOUT_MS, long{std::min(call_.patience, kLongestConnect) / 1ms});
   set(CURLOPT_MAXAGE_CONN, kIdleSeconds);
   set(CURLOPT_EXPECT_100_TIMEOUT_MS, kContinueWaitMs);
   if (!server.url.starts_with("https:")) return;
@@ -171,9 +175,15 @@ Status CurlTransfer::take_body(ByteView piece) {
 }
 
 void CurlTransfer::check_patience() {
-  if (runtime_.now() < last_moved_ + call_.patience) return patience_timer_.set(last_moved_ + call_.patience);
-  error_ = Error{"no answer in time"};
-  Task{on_stuck_}();
+  const Instant deadline = last_moved_ + call_.patience;
+  if (runtime_.now() >= deadline) return Task{on_stuck_}();
+  curl_off_t connected_after = 0;
+  curl_easy_getinfo(handle(), CURLINFO_PRETRANSFER_TIME_T, &connected_after);
+  if (connected_after > 0) return patience_timer_.set(deadline);
+  // Having given up one address, libcurl 7.88 asks for no turn in which to dial the next. A pause's end gives it one.
+  curl_easy_pause(handle(), CURLPAUSE_RECV);
+  curl_easy_pause(handle(), CURLPAUSE_CONT);
+  patience_timer_.set(std::min(deadline, runtime_.now() + kConnectStep));
 }
 
 Result<HttpResponse> CurlTransfer::outcome(CURLcode code) {
@@ -182,7 +192,8 @@ Result<HttpResponse> CurlTransfer::outcome(CURLcode code) {
     response_.body = Buffer::copy_of(gathered_);
     return std::move(response_);
   }
-  // libcurl's own words for this have the time taken, and so would never be the same reason twice.
+  // libcurl's own words for these have the time taken, and so would never be the same reason twice.
+  if (code == CURLE_OPERATION_TIMEDOUT) return fail("no answer in time");
   long system_error = 0;
   curl_easy_getinfo(handle(), CURLINFO_OS_ERRNO, &system_error);
   if (code == CURLE_COULDNT_CONNECT) return fail("{}", std::generic_category().message(static_cast<int>(system_error)));
