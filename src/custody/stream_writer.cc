@@ -16,6 +16,8 @@ constexpr uint64_t kLookAheadBatches = 512;
 /// While compression is off, some chunks are compressed to see what it would save: all at first, and then ever fewer.
 constexpr uint64_t kMostChunksPerSample = 128;
 constexpr uint64_t kBytesPerStepOfSampling = 1024 * 1024;
+/// New batches wait behind them, for about 20 s. Copies that the bank has collected are worth no longer.
+constexpr uint64_t kMostBridgedNames = 1'000'000;
 
 }  // namespace
 
@@ -58,7 +60,7 @@ StreamWriter::StreamWriter(Context& context, Book& book, protocol::SendChannel& 
       sign_(std::move(sign)),
       abort_(std::move(abort)),
       seq_(start.receiver.head.seq),
-      old_heads_after_(std::max(seq_, book.chain().base().seq)),
+      old_heads_after_(seq_),
       old_heads_through_(book.receipted()),
       part_(start.receiver.part),
       most_run_weight_(start.receiver.most_run_weight),
@@ -70,6 +72,9 @@ StreamWriter::StreamWriter(Context& context, Book& book, protocol::SendChannel& 
   names_through_ = mark.seq;
   if (seq_ < names_through_) part_ = {};
   book_.hold_names(seq_ < names_through_);
+  const uint64_t base = book.chain().base().seq;
+  if (seq_ > 0 && seq_ < base && base - seq_ <= kMostBridgedNames)
+    bridge_.reset(new Bridge{{context, book}, start.receiver.head});
 }
 
 StreamWriter::~StreamWriter() {
@@ -84,14 +89,40 @@ void StreamWriter::allow(uint64_t seq) {
 }
 
 bool StreamWriter::has_more() const {
-  return !aborted_ && (payload_ || recalled_ || mark_to_restore_ || owes_signature_ || run_weight_ > 0 ||
-                       seq_ < std::max(allowed_, names_through_));
+  return !aborted_ && !awaits_vault() &&
+         (payload_ || recalled_ || mark_to_restore_ || owes_signature_ || run_weight_ > 0 ||
+          seq_ < std::max(allowed_, names_through_));
 }
 
 void StreamWriter::look_for_recalled() {
   if (recalled_ || way_back_.answerer == nullptr) return;
   recalled_ = way_back_.answerer->take_recalled(recalled_seq_);
   if (recalled_) recalled_seq_ = recalled_->record.seq;
+}
+
+bool StreamWriter::awaits_vault() const {
+  if (!bridge_ || bridge_->end.seq == 0 || seq_ >= book_.chain().base().seq) return false;
+  return !bridge_->is_whole || (seq_ == bridge_->end.seq && !old_head_);
+}
+
+void StreamWriter::look_in_vault() {
+  bridge_->is_looking = true;
+  bridge_->names.find(bridge_->end.seq + 1, Duration(), [this](const Chain* stretch) {
+    bridge_->is_looking = false;
+    const uint64_t seq = bridge_->end.seq;
+    if (stretch == nullptr || !stretch->has(seq + 1) || stretch->head(seq) != bridge_->end) {
+      aborted_ = bridge_->is_whole;
+      if (aborted_) return abort_(fmt::format("the vault has lost the name of batch {} during a refill", seq + 1));
+      bridge_->end = {};
+    } else if (bridge_->is_whole) {
+      bridge_->stretch = stretch;
+      bridge_->end = stretch->head(stretch->last());
+    } else {
+      bridge_->is_whole = stretch->head(stretch->last()) == book_.chain().base().head();
+      bridge_->end = bridge_->is_whole ? bridge_->start : stretch->head(stretch->last());
+    }
+    pump();
+  });
 }
 
 void StreamWriter::pump() {
@@ -103,6 +134,8 @@ void StreamWriter::pump() {
       slots_.pop_front();
     } else if (has_more() && slots_.size() < kMostSlots && channel_.room() > slot_bytes_) {
       start_slot();
+    } else if (!aborted_ && awaits_vault() && !bridge_->is_looking) {
+      return look_in_vault();
     } else {
       return;
     }
@@ -161,6 +194,7 @@ StreamWriter::Part StreamWriter::next_part() {
     const std::optional<Record> record = next_record();
     aborted_ = !record;
     record ? codec_.write(part.records, *record) : abort_("the receiver collected batches that it did not have");
+    old_head_ = take_old_head();
   }
   if (payload_) {
     const store::Extent& extent = payload_->extents()[next_chunk_];
@@ -184,15 +218,16 @@ uint64_t StreamWriter::draw_sample_weight() {
 std::optional<Record> StreamWriter::next_record() {
   const History& chain = book_.chain();
   if (mark_to_restore_) return std::exchange(mark_to_restore_, std::nullopt);
-  if (const std::optional<OldHeadRecord> head = take_old_head()) {
+  if (old_head_) {
     // The run ends here, or a head of today would come first for its batches.
     owes_signature_ = true;
-    return head;
+    return std::exchange(old_head_, std::nullopt);
   }
   if (seq_ < names_through_) {
     owes_signature_ = true;
     if (seq_ >= chain.base().seq) return NameRecord{chain.at(++seq_).label};
-    seq_ = chain.base().seq;
+    if (bridge_ && bridge_->is_whole) return NameRecord{bridge_->stretch->at(++seq_).label};
+    old_heads_after_ = seq_ = chain.base().seq;
     return CheckpointRecord{chain.base()};
   }
   if (seq_ < chain.base().seq) return std::nullopt;
@@ -220,11 +255,14 @@ std::optional<Record> StreamWriter::next_record() {
 std::optional<OldHeadRecord> StreamWriter::take_old_head() {
   if (seq_ <= old_heads_after_ || seq_ > old_heads_through_) return std::nullopt;
   old_heads_after_ = seq_;
-  const SignedHead* head = book_.head_over(seq_);
+  const auto head_over = [this](uint64_t seq) {
+    return book_.chain().has(seq) || !bridge_ ? book_.head_over(seq) : bridge_->names.head_over(seq);
+  };
+  const SignedHead* head = head_over(seq_);
   if (head == nullptr || head->seq != seq_ || !head->sent) return std::nullopt;
   const SignedHead own = *head;
   const OldHeadRecord record{head->stored, *head->sent};
-  const SignedHead* next = seq_ < names_through_ ? book_.head_over(seq_ + 1) : nullptr;
+  const SignedHead* next = seq_ < names_through_ ? head_over(seq_ + 1) : nullptr;
   if (next != nullptr && next->seq <= names_through_ && stored_in_one_second(own, *next)) return std::nullopt;
   return record;
 }

@@ -67,12 +67,15 @@ class StreamWriter {
 
   [[nodiscard]] bool has_more() const;
   void look_for_recalled();
+  /// Whether the next name is to come from a part of the vault that is not in hand.
+  [[nodiscard]] bool awaits_vault() const;
+  void look_in_vault();
   void start_slot();
   void give_up(uint64_t seq, const Error& cause);
   Part next_part();
   /// Nothing if the book no longer has what must come next.
   std::optional<Record> next_record();
-  /// For the batch that has just gone, if the receiver had signed for it.
+  /// For the batch that has just been begun, if the receiver had signed for it.
   std::optional<OldHeadRecord> take_old_head();
   Record begin_batch();
   uint64_t draw_sample_weight();
@@ -93,9 +96,26 @@ class StreamWriter {
   /// The receiver has lost the heads in (after, through].
   uint64_t old_heads_after_;
   uint64_t old_heads_through_;
+  /// The next record, if there is one.
+  std::optional<OldHeadRecord> old_head_;
   std::optional<CollectedRecord> mark_to_restore_;
   /// Batches through this one are collected, and go as names alone.
   uint64_t names_through_ = 0;
+  /// The forgotten names between an old receiver's head and the book's. A checkpoint could skip them, but the receiver
+  /// must then drop its collected batches, since nothing shows that they are of this chain.
+  struct Bridge {
+    ForgottenNames names;
+    /// The receiver's.
+    Head start;
+    /// Of the stretch in hand. Zero if the vault has a gap.
+    Head end = start;
+    /// Null during a first pass, which sends nothing and finds whether the vault has them all. A receiver takes a
+    /// checkpoint only before the first name.
+    const Chain* stretch = nullptr;
+    bool is_whole = false;
+    bool is_looking = false;
+  };
+  std::unique_ptr<Bridge> bridge_;
   HeadAnswer::Part part_;
   uint64_t most_run_weight_;
   uint64_t run_weight_ = 0;

@@ -550,7 +550,7 @@ TEST_F(OldDisk, ARestoredReceiverKeepsCollectedBatchesForItsOwnRetention) {
   restart(beta, early);
   ASSERT_TRUE(get(1));
   connect();
-  known_bug("a checkpoint dropped it", [&] { EXPECT_TRUE(get(1)) << "a checkpoint dropped it"; });
+  EXPECT_TRUE(get(1)) << "a checkpoint dropped it";
 }
 
 TEST_F(OldDisk, ARestoredSenderKeepsItsNamesThoughItsPeerHasNoVault) {

@@ -308,7 +308,8 @@ TEST_F(Recovery, ACheckpointNeverSkipsBatchesThatTheReceiverHoldsUncollected) {
   EXPECT_THAT(inbox(), ElementsAre("a"));
   ASSERT_TRUE(collect(1));
   time.run_for(5s);
-  EXPECT_THAT(inbox(), ElementsAre("d"));
+  EXPECT_THAT(inbox(), ElementsAre("a", "d"));
+  EXPECT_EQ(beta->inbox_stats(kAlpha).collected_seq, 3);
   EXPECT_THAT(put("e"), HasReceipt(5));
 }
 

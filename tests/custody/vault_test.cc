@@ -19,6 +19,13 @@ class Vault : public ::testing::Test, public TwoBanks {
     connect();
   }
 
+  /// A refill then skips the names that it has forgotten.
+  void turn_off_senders_vault() {
+    alpha.options.receipt_retention = 0s;
+    restart(alpha);
+    connect();
+  }
+
   /// Expects each one's receipt to verify.
   std::vector<std::string> ids_at(Bank& bank, const custody::ReceiptFilter& filter = {}) {
     std::vector<std::string> ids;
@@ -180,6 +187,40 @@ TEST_F(Vault, ADamagedVolumeCostsOnlyItsOwnReceiptsAndNames) {
   EXPECT_THAT(put("next"), HasReceipt(1201));
 }
 
+TEST_F(Vault, ASendersVolumesJoinAnOldInboxToItsChainUnlessOneIsDamaged) {
+  beta.options = {};
+  restart(beta);
+  connect();
+  put_all({"kept"});
+  forget_through(1);
+  const SimulatedDisk::Image receiver = beta.disk.snapshot();
+  const std::vector<std::string> ids = numbered(std::string(100, 'n'), 1200);
+  for (auto next = ids.begin(); next != ids.end(); next += 300) {
+    put_all({next, next + 300});
+    forget_through(beta->inbox_stats(kAlpha).last_seq);
+  }
+  const custody::SigningTime stored_at = beta->proof(kAlpha, 700).value().stored.time;
+  restart(beta, receiver);
+  connect(20s);
+  EXPECT_THAT(inbox(), ElementsAre("kept"));
+  EXPECT_LE(beta->proof(kAlpha, 700).value().stored.time - stored_at, 1s);
+
+  kill(alpha);
+  const SimulatedDisk::Image sender = alpha.disk.snapshot();
+  const auto books = custody::Books::load(*alpha.disk.mount(), std::make_shared<store::Segments>()).value();
+  ASSERT_GE(books->all().front().vault().volumes().size(), 3);
+  for (const custody::Volume& volume : books->all().front().vault().volumes()) {
+    SimulatedDisk::Image image = sender;
+    const store::Extent extent = volume.payload->extents().front();
+    image[store::segment_name(extent.segment)][extent.offset] ^= 1;
+    restart(alpha, image);
+    restart(beta, receiver);
+    connect(20s);
+    EXPECT_THAT(put("next"), HasReceipt(1202)) << volume.last;
+    EXPECT_THAT(get(1), IsRefused(custody::Refusal::Code::kExpired)) << "nothing shows that it is of this chain";
+  }
+}
+
 TEST_F(Vault, AStoreWithOneCanBecomeAGroupsAndStillTellsOfIt) {
   keep_senders_names_for(1h);
   const std::vector<std::string> ids = damage_first_volume();
@@ -294,6 +335,7 @@ TEST_F(Vault, KeepsWhatAFullInboxForgetsEarly) {
 }
 
 TEST_F(Vault, AnOldDiskKeepsItsReceiptsWhenItsChainSkipsAhead) {
+  turn_off_senders_vault();
   put_all({"a", "b"});
   ASSERT_TRUE(collect(2));
   const SimulatedDisk::Image old = beta.disk.snapshot();
@@ -304,7 +346,18 @@ TEST_F(Vault, AnOldDiskKeepsItsReceiptsWhenItsChainSkipsAhead) {
   ASSERT_THAT(put("f"), HasReceipt(6));
   ASSERT_THAT(beta->proof(kAlpha, 1), IsRefused(custody::Refusal::Code::kExpired));
   EXPECT_THAT(ids_at(beta), ElementsAre("a", "b", "e", "f"));
-  EXPECT_THAT(ids_at(alpha), ElementsAre("a", "b", "c", "d", "e", "f"));
+}
+
+TEST_F(Vault, AndGetsThoseInBetweenBackFromItsSenders) {
+  put_all({"a", "b"});
+  ASSERT_TRUE(collect(2));
+  const SimulatedDisk::Image old = beta.disk.snapshot();
+  put_all({"c", "d", "e"});
+  forget_through(5);
+  restart(beta, old);
+  connect(10s);
+  ASSERT_THAT(put("f"), HasReceipt(6));
+  for (Bank* bank : {&alpha, &beta}) EXPECT_THAT(ids_at(*bank), ElementsAre("a", "b", "c", "d", "e", "f"));
 }
 
 TEST_F(Vault, AnOldDiskMovesItsReceiptsThereAFewInEachTurn) {
@@ -316,6 +369,7 @@ TEST_F(Vault, AnOldDiskMovesItsReceiptsThereAFewInEachTurn) {
     forget_through(alpha->outbox_stats(kBeta).last_seq);
     const SimulatedDisk::Image old = bank->disk.snapshot();
     use({.retention = 1s, .name_retention = 10s});
+    if (!sends) turn_off_senders_vault();
     for (const char* id : {"x", "y", "z"}) put_all({ids.back() + id});
     const uint64_t last = alpha->outbox_stats(kBeta).last_seq;
     forget_through(last);
