@@ -7,7 +7,6 @@ One file for each bug, and one for each key decision. The README's known issues 
 - [A removal was taken though too few members answered, and stopped the shards that still served](bugs/removal-stops-shards.md)
 - [A write to etcd was sent twice, and lost to itself](bugs/etcd-swap-loses-to-itself.md)
 - [A batch that was accepted while the smallest member was away stopped the session](bugs/small-member-returns.md)
-- [A checkpoint cuts a restored receiver's own retention (open)](bugs/checkpoint-cuts-own-retention.md)
 - [A closed last page hid a later run from `bill`](bugs/closed-last-page-hides-a-later-run.md)
 - [A gateway that was paused twice accepted batches for a broken cut](bugs/second-pause-accepts-for-a-broken-cut.md)
 - [A large batch fills room that has yet to come back, and the other members refuse (open)](bugs/large-batch-outruns-returning-room.md)
@@ -24,7 +23,6 @@ One file for each bug, and one for each key decision. The README's known issues 
 - [Hot folders send a departed bank's waiting file to another firm that gets its id (open)](bugs/waiting-files-go-to-a-newcomer.md)
 - [`infeasible` came late, and batches crossed the broken cut](bugs/late-refusals.md)
 - [Open: a group lets go of collected batches though no batch needs the room](bugs/group-retention-ends-early.md)
-- [Open: a restored receiver says that a removed session has no batches](bugs/old-disk-hides-removed-session.md)
 - [Open: a sender's old backup forks if its peer keeps no receipts](bugs/old-backup-forks-without-vault.md)
 - [Open: overload can raise the bill](bugs/overload-thins-and-names.md)
 - [Open: the upgrade from 0.2.0 can hold files that were never sent](bugs/folders-hold-unsent-files.md)
@@ -52,6 +50,7 @@ One file for each bug, and one for each key decision. The README's known issues 
 - [A batch was pending after its receipt](bugs/pending-after-receipt.md)
 - [A busy link closed with no fault present](bugs/link-replaced-under-load.md)
 - [A change of owner hid the batches of a removed session](bugs/failover-hides-removed-session.md)
+- [A checkpoint cut a restored receiver's own retention](bugs/checkpoint-cuts-own-retention.md)
 - [A `chmod -R` after a `cp -a` reordered marked files](bugs/chmod-after-cp-a-reorders.md)
 - [A `chmod -R` beside a busy writer reordered marked files](bugs/chmod-job-reorders-marked-files.md)
 - [A clean-up of old files let a second collector start](bugs/cleanup-unlocks-collector.md)
@@ -130,6 +129,7 @@ One file for each bug, and one for each key decision. The README's known issues 
 - [A new file was filed as sent on an older file's receipt](bugs/old-receipt-for-new-file.md)
 - [A new firm under a departed bank's id read its old batches](bugs/reused-bank-id.md)
 - [A new map made a group refuse batches to a peer that was down](bugs/handover-stops-spooling.md)
+- [A node never tried its coordinator's second address](bugs/http-tries-one-address.md)
 - [A node that held only its second listed key was cut off](bugs/second-listed-key-is-dead.md)
 - [A node that stopped while out of the map never started again, and SIGHUP killed one that was starting](bugs/node-added-back.md)
 - [A node that woke from a pause closed its own links](bugs/paused-node-closes-its-links.md)
@@ -162,6 +162,7 @@ One file for each bug, and one for each key decision. The README's known issues 
 - [A restored gateway trusted an old map that a session had left](bugs/old-map-denies-returned-session.md)
 - [A restored map refused a refill, and the session hung](bugs/old-map-refuses-checkpoint.md)
 - [A restored receiver answered a look-up with an id's older use](bugs/old-inbox-gives-older-use-of-id.md)
+- [A restored receiver said that a removed session had no batches](bugs/old-disk-hides-removed-session.md)
 - [A restored sender answered for a name that had been used again](bugs/restored-gateway-refuses-delivered-batch.md)
 - [A restored sender booked its old batches as payload again](bugs/restore-doubles-payload.md)
 - [A restored sender refused a delivered batch as `session_closing`](bugs/closing-refuses-delivered-batch.md)

@@ -101,6 +101,8 @@ class Receiver {
     for (const boost::json::value& peer : bank::list_at(listed, "/peers")) {
       if (bank::flag_at(peer, "/inbound")) peers.insert(bank::text_at(peer, "/name"));
     }
+    // To ask about a session that has left the map would be refused for ever.
+    std::erase_if(collectors_, [&](const auto& known) { return !peers.contains(known.first); });
     return peers;
   }
 

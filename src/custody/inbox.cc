@@ -123,7 +123,13 @@ Outcome<void> Inbox::check_current() const {
                   "resolve the fork",
                   book_.peer());
   }
-  if (!receiver_.caught_up()) return context_.refuse_catching_up(book_.peer());
+  if (!receiver_.caught_up()) {
+    if (!receiver_.has_left_the_map() || context_.displaced) return context_.refuse_catching_up(book_.peer());
+    return refuse(Code::kCatchingUp,
+                  "the session from {} has left the map, so this gateway cannot learn whether its disk has all that "
+                  "was sent. Compare receipts with that bank, or ask the operator to bring the session back",
+                  book_.peer());
+  }
   return context_.check_in_touch();
 }
 

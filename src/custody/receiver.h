@@ -38,6 +38,7 @@ class Receiver : public protocol::StreamSink {
   [[nodiscard]] bool was_released(const Cursor& cursor) const;
   /// Whether waiting would teach it nothing, so that the bank must be given what is here.
   [[nodiscard]] bool is_stopped() const;
+  [[nodiscard]] bool has_left_the_map() const { return standing_ == Standing::kRemoved; }
   [[nodiscard]] const Notary& notary() const { return notary_; }
   [[nodiscard]] InboxStats stats() const;
 

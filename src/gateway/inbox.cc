@@ -36,8 +36,10 @@ custody::Outcome<json::array> new_batches(const Gateway& gateway, const Position
     custody::Custody& custody = gateway.custody(from);
     const custody::InboxStats inbox = custody.inbox_stats(from);
     const uint64_t after = positions.contains(from) ? positions.at(from) : inbox.collected_seq;
-    // No batch can have such a number, and a session that has left the map brings no more.
-    if (after >= custody::kMaxSeq || (inbox.last_seq <= after && !gateway.receives_from(from))) continue;
+    // No batch can have such a number.
+    if (after >= custody::kMaxSeq) continue;
+    // The doubt about a session that has left the map never ends, so it refuses only those who ask about that bank.
+    if (inbox.last_seq <= after && !gateway.receives_from(from) && !positions.contains(from)) continue;
     // An old disk, or a machine that has been replaced, has batches as uncollected that the bank has dealt with.
     const auto list = [&](const custody::Cursor&) { return custody.list(from, after); };
     auto listed = positions.contains(from) ? list({}) : custody.collection(from).and_then(list);
@@ -65,15 +67,20 @@ void poll_all(const Call& call, const Positions& positions, const custody::Deadl
   }
   if (!batches) return call.refuse(batches.error());
   json::array peers;
+  json::array unconfirmed;
   std::vector<Session> denied;
   for (const NodeId from : call.gateway().stores().inbox_peers()) {
     // Its disk may be an old one, and there is nobody left to ask.
-    if (!call.gateway().receives_from(from) && call.gateway().custody(from).inbox_stats(from).catching_up) continue;
+    if (!call.gateway().receives_from(from) && call.gateway().custody(from).inbox_stats(from).catching_up) {
+      unconfirmed.emplace_back(call.gateway().name_of(from));
+      continue;
+    }
     peers.emplace_back(call.gateway().name_of(from));
     const bool is_left_out = positions.contains(from) && positions.at(from) >= custody::kMaxSeq;
     if (batches->empty() && !is_left_out) denied.push_back(session_from(from));
   }
-  const json::object answer{{"batches", std::move(*batches)}, {"peers", std::move(peers)}};
+  json::object answer{{"batches", std::move(*batches)}, {"peers", std::move(peers)}};
+  if (!unconfirmed.empty()) answer["unconfirmed"] = std::move(unconfirmed);
   call.once_confirmed(denied,
                       [call, answer, shards = call.gateway().stores().served()] { call.answer_for(shards, answer); });
 }

@@ -10,7 +10,6 @@ import unittest
 
 from banks import TwoBanks, contents_of
 from fixture import PATIENCE_S, PROGRAM, eventually
-from known_bug import known_bug
 
 
 class CollectingTest(TwoBanks):
@@ -69,7 +68,6 @@ class CollectingTest(TwoBanks):
         eventually((incoming / "bank-a" / f"{2:012}-new").exists, "the new batch came")
         self.assertEqual(list(contents_of(incoming / "bank-a")), [f"{2:012}-new"])
 
-    @known_bug("it denied a batch")
     def test_an_old_disk_does_not_deny_the_batches_of_a_session_that_has_left_the_map(self) -> None:
         self.send("early", b"1")
         self.b.back_up("old")
@@ -83,6 +81,11 @@ class CollectingTest(TwoBanks):
         news = self.b.curl("GET", "/v1/inbox?after=bank-a:1")
         self.assertNotIn("bank-a", news.json.get("peers", []))
         self.assertEqual(news.status, 503, "it denied a batch")
+        self.assertIn("left the map", news.json["message"])
+        self.assertEqual(self.b.collect(1).status, 204)
+        eventually(lambda: self.b.curl("GET", "/v1/inbox").status == 200, "it was sure of the map's sessions")
+        self.assertEqual(self.b.curl("GET", "/v1/inbox").json, {"batches": [], "peers": [], "unconfirmed": ["bank-a"]})
+        self.b.command("receive", "--all", self.files / "incoming")
 
     def test_every_path_is_printed_once_though_the_output_fails_or_stalls_and_the_run_is_stopped(self) -> None:
         names = [f"{number:03}{'x' * 200}" for number in range(60)]
