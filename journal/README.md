@@ -353,6 +353,7 @@ One file for each bug, and one for each key decision. The README's known issues 
 ## Decisions and measurements
 
 - [A bank of several machines](groups.md)
+- [A new owner goes on for a peer that is down](briefings.md)
 - [A displaced gateway stays up](displaced-gateway.md)
 - [A gateway's planning, in turns](planning-in-turns.md)
 - [A lab whose verdict can be trusted](lab-verdict.md)

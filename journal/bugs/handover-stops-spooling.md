@@ -7,3 +7,4 @@
 - **Test:** `Ailing.AShardWhosePeerIsAwayMovesOnlyIfItMust`.
 - **Cost:** the load may stay uneven while a peer is down.
 - **Left:** after a failover or a restart, the new owner waits for that peer, as a lone gateway does after its own restart.
+  [Briefings](../briefings.md) ended that, and replaced this rule and its test.

@@ -94,7 +94,25 @@ class GatewayCustody : public Custody {
     reply({});
   }
 
-  bool may_lack_sender(NodeId from) override { return inbox(from).receiver().may_lack_sender(); }
+  [[nodiscard]] Briefing briefing() const override {
+    Briefing briefing;
+    for (const auto& [to, outbox] : outboxes_) {
+      if (outbox.sender().is_settled()) briefing.outboxes[to] = outbox.sender().largest_batch();
+    }
+    for (const auto& [from, inbox] : inboxes_) {
+      if (inbox.receiver().is_settled()) briefing.inboxes.insert(from);
+    }
+    return briefing;
+  }
+
+  void take_briefing(const Briefing& briefing) override {
+    for (auto& [to, outbox] : outboxes_) {
+      if (briefing.outboxes.contains(to)) outbox.sender().take_as_settled(briefing.outboxes.at(to));
+    }
+    for (auto& [from, inbox] : inboxes_) {
+      if (briefing.inboxes.contains(from)) inbox.receiver().take_as_settled();
+    }
+  }
 
   [[nodiscard]] bool knows(NodeId to, std::string_view id) const override {
     const auto found = outboxes_.find(to);

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "base/runtime.h"
+#include "custody/briefing.h"
 #include "custody/receipt_query.h"
 #include "custody/types.h"
 #include "custody/wait.h"
@@ -84,8 +85,10 @@ class Custody {
   /// A gateway cannot tell by itself that a clone has taken its place. So whoever has just been told that there is no
   /// such batch, or nothing newer, calls this in the same turn. It asks the peer, and is refused unless that was true.
   virtual void confirm(NodeId peer, Side side, Reply<void> reply) = 0;
-  /// An idle inbox hears nothing, so this asks its sender, and is true until that has answered. Call it again soon.
-  virtual bool may_lack_sender(NodeId from) = 0;
+  /// For the member of a group that takes this store over.
+  [[nodiscard]] virtual Briefing briefing() const = 0;
+  /// Those sessions count as caught up. Only as the store opens, and if it lacks nothing that its forerunner showed.
+  virtual void take_briefing(const Briefing& briefing) = 0;
 
   /// Whether the name is taken, so that submitting it again would add nothing to the spool.
   [[nodiscard]] virtual bool knows(NodeId to, std::string_view id) const = 0;

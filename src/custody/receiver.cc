@@ -12,7 +12,6 @@ constexpr size_t kMostHeadQuestions = 16;
 constexpr size_t kMostCheckedCursors = 16;
 constexpr Duration kLongestKeptForSender = 366 * 24h;
 constexpr int kMarkRepeats = 2;
-constexpr Duration kEchoInterval = 1s;
 /// A part whose sender has gone should not hold its room for ever.
 constexpr Duration kPartLife = 24h;
 
@@ -100,13 +99,6 @@ void Receiver::confirm(Reply<void> reply) {
   challenge();
 }
 
-bool Receiver::may_lack_sender() {
-  if (is_stopped()) return false;
-  const Instant now = context_.runtime.now();
-  if (echoed_at_ < now - kEchoInterval && awaiting_echo_.empty()) confirm([](const Outcome<void>&) {});
-  return echoed_at_ < now - kConfirmationPatience;
-}
-
 void Receiver::challenge() {
   if (awaiting_echo_.empty() || echoed_ < challenges_) return;
   ++challenges_;
@@ -116,7 +108,6 @@ void Receiver::challenge() {
 void Receiver::take_echo(const Echo& echo) {
   if (echo.challenge != challenges_ || link_->position_round == 0) return;
   echoed_ = challenges_;
-  echoed_at_ = context_.runtime.now();
   awaiting_echo_.wake(0, echoed_);
   challenge();
 }
@@ -250,11 +241,16 @@ bool Receiver::caught_up() const {
   return has_all_ || has_all_it_can;
 }
 
+bool Receiver::knows_collection() const {
+  // With no position, only a briefing can have told it that it has all.
+  if (!position_) return has_all_ && durable_collected_ >= durable_collected_ahead_;
+  return durable_collected_ >= std::max(position_->collected, durable_collected_ahead_);
+}
+
 std::optional<uint64_t> Receiver::settled_collection() const {
   if (context_.displaced || !can_sign()) return std::nullopt;
-  const bool is_settled = position_ && durable_collected_ >= std::max(position_->collected, durable_collected_ahead_);
   const bool will_go_on = awaited() > 0 && awaited() <= durable_collected_;
-  return (is_stopped() && !will_go_on) || is_settled ? std::optional(durable_collected_) : std::nullopt;
+  return (is_stopped() && !will_go_on) || knows_collection() ? std::optional(durable_collected_) : std::nullopt;
 }
 
 Cursor Receiver::once_released() const {

@@ -27,6 +27,9 @@ class Receiver : public protocol::StreamSink {
   [[nodiscard]] bool has_all() const { return has_all_ && !context_.displaced; }
   /// Whether it may say that there is nothing newer: it has all, or all with a receipt and can take no more.
   [[nodiscard]] bool caught_up() const;
+  /// It has all, and knows how far its bank has collected.
+  [[nodiscard]] bool is_settled() const { return has_all() && !forked() && knows_collection(); }
+  void take_as_settled() { has_all_ = !book_.forked(); }
   [[nodiscard]] bool forked() const { return position_ && position_->forked; }
   /// Whether the sender has receipts for batches past those that are here.
   [[nodiscard]] bool lacks_receipted() const { return position_ && position_->receipted > durable_; }
@@ -48,14 +51,13 @@ class Receiver : public protocol::StreamSink {
   void note_cursor(const Cursor& cursor);
   /// As `Custody::confirm`.
   void confirm(Reply<void> reply);
-  /// As `Custody::may_lack_sender`.
-  bool may_lack_sender();
   void retry_if_full();
   void tick();
 
  private:
   [[nodiscard]] bool full() const { return link_ && (link_->reader.full() || link_->tail.lacks_room()); }
   [[nodiscard]] uint64_t awaited() const { return position_ && forked() ? position_->awaited : 0; }
+  [[nodiscard]] bool knows_collection() const;
   void on_taken(const Status& taken);
   void settle();
   /// Marks the batches that the bank collected before they came again, once the sender has said that they are those.
@@ -101,7 +103,6 @@ class Receiver : public protocol::StreamSink {
   Waiters awaiting_echo_;
   uint64_t challenges_ = 0;
   uint64_t echoed_ = 0;
-  Instant echoed_at_ = Instant::min();
 
   /// As last signed, with `signing_key_`.
   std::optional<Progress> progress_;

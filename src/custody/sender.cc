@@ -82,6 +82,11 @@ void Sender::set_standing(Standing standing) {
   on_news_(kMaxSeq);
 }
 
+void Sender::take_as_settled(const LargestBatch& largest) {
+  caught_up_ = !book_.forked();
+  context_.commons->largest_batches[book_.peer()] = largest_batch_ = largest;
+}
+
 void Sender::ask_head(std::function<void(const HeadAnswer&)> answered) {
   link_->channel.ask(encode(HeadQuestion{context_.options.names_kept_for()}), kMostHeadAnswerBytes,
                      [this, answered = std::move(answered)](ByteView answer) {

@@ -26,7 +26,10 @@ class Sender : public protocol::StreamSource {
 
   /// Whether the book is known to be as new as the receiver's, so that a batch may be numbered.
   [[nodiscard]] bool caught_up() const { return caught_up_ && !context_.displaced; }
-  /// The same, though a failed disk may never hold what that showed.
+  /// It has caught up, and the book holds all else that the comparison showed, but for `largest_batch`.
+  [[nodiscard]] bool is_settled() const { return caught_up() && !forked() && withheld_through_ <= receipted_; }
+  void take_as_settled(const LargestBatch& largest);
+  /// As `caught_up`, though a failed disk may never hold what that showed.
   [[nodiscard]] bool has_compared() const { return is_streaming(); }
   [[nodiscard]] bool forked() const { return fork_.has_value(); }
   /// The receiver has later batches that this book lacks, which may have used its ids again.

@@ -146,29 +146,16 @@ Status Group::check_ready() const {
   return {};
 }
 
-Status Group::open(group::ShardId shard, Runtime& runtime, store::DiskPtr disk) {
+Status Group::open(group::ShardId shard, Runtime& runtime, store::DiskPtr disk, ByteView briefing) {
   RM_ASSIGN(shards_[shard].custody,
             custody::Custody::open(runtime, std::move(disk), map_for(shard), membership_.credentials(), options_));
+  shards_[shard].custody->take_briefing(custody::decode_briefing(briefing));
   owner_.on_opened(*shards_[shard].custody);
   if (shards_[shard].verifications > 0) shards_[shard].custody->hold_space([] {});
   return {};
 }
 
-bool Group::has_absent_peer(group::ShardId shard) const {
-  custody::Custody& custody = *shards_[shard].custody;
-  // Every sender is asked at once.
-  const auto absent_senders = std::ranges::count_if(custody.inbox_peers(), [&](NodeId from) {
-    return !custody.inbox_stats(from).catching_up && custody.may_lack_sender(from);
-  });
-  return absent_senders > 0 || has_down_peer(shard);
-}
-
-bool Group::has_down_peer(group::ShardId shard) const {
-  const custody::Custody& custody = *shards_[shard].custody;
-  return std::ranges::any_of(custody.outbox_peers(), [&](NodeId to) {
-    return !custody.outbox_stats(to).catching_up && owner_.is_in_state(to, protocol::SessionState::kPeerDown);
-  });
-}
+Bytes Group::briefing(group::ShardId shard) const { return encode(shards_[shard].custody->briefing()); }
 
 bool Group::has_cut_off_peer(group::ShardId shard) const {
   return std::ranges::any_of(shards_[shard].custody->outbox_peers(),

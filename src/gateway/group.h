@@ -78,13 +78,12 @@ class Group final : private group::Host {
 
   Group(io::EventLoop& loop, const Settings& settings, node::Membership& membership, Stores& stores, Owner owner);
 
-  Status open(group::ShardId shard, Runtime& runtime, store::DiskPtr disk) override;
+  Status open(group::ShardId shard, Runtime& runtime, store::DiskPtr disk, ByteView briefing) override;
   void on_serving(group::ShardId shard, const group::Term& term) override;
   [[nodiscard]] bool is_busy(group::ShardId shard) const override {
     return listener.is_busy && listener.is_busy(shard);
   }
-  [[nodiscard]] bool has_absent_peer(group::ShardId shard) const override;
-  [[nodiscard]] bool has_down_peer(group::ShardId shard) const override;
+  [[nodiscard]] Bytes briefing(group::ShardId shard) const override;
   [[nodiscard]] bool has_cut_off_peer(group::ShardId shard) const override;
   [[nodiscard]] uint64_t batch_bytes(group::ShardId shard) const override;
   void verify(group::ShardId shard, store::DiskPtr disk, std::function<void(Status)> done) override;

@@ -56,6 +56,7 @@ class Copy {
   Log log;
   bool is_live = false;
   bool is_damaged = false;
+  Bytes briefing;  ///< From the store's latest owner. It is never on disk (rule 12).
 
  private:
   class Files;

@@ -71,6 +71,7 @@ void Feed::ship(Shipment shipment) {
   shipment.topic = topic_;
   shipment.feed = id_;
   shipment.serial = serial_++;
+  if (briefing_ != source_.briefing) shipment.briefing = briefing_ = source_.briefing;
   if (!shipment.operations.empty()) last_carried_ = context_.now();
   Parcel parcel = encode(std::move(shipment));
   last_shipped_ = context_.now();
@@ -133,6 +134,10 @@ void Feed::read_part() {
         part_ = part;
         on_part_read_();
       });
+}
+
+void Feed::brief() {
+  if (briefing_ != source_.briefing) ship({});
 }
 
 void Feed::nudge() {

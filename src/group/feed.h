@@ -20,6 +20,8 @@ class Feed {
   void pump(Position end, Position keep_from, Adoption wanted);
   /// Whether the operations before `end` can wait to share a shipment with later ones.
   [[nodiscard]] bool can_wait(Position end, Adoption wanted) const;
+  /// Ships the briefing if it has changed.
+  void brief();
   /// Shows the member whether it has missed anything, or asks again what it has applied and has room for.
   void nudge();
   void on_applied(const Applied& applied);
@@ -54,6 +56,7 @@ class Feed {
   uint64_t serial_ = 0;
   std::deque<uint64_t> unapplied_;  ///< The bytes of each shipment that waits.
   Applied applied_;
+  Bytes briefing_;  ///< As last shipped.
   Instant progressed_;
   Instant last_shipped_;
   /// Of the last shipment with operations. A nudge must not put off those that wait.

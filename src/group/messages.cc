@@ -46,6 +46,20 @@ struct Extensions<Heartbeat> {
   }
 };
 
+template <>
+struct Extensions<Shipment> {
+  static constexpr uint64_t kBriefing = 1;
+
+  static void write(Writer& out, const Shipment& shipment) {
+    if (shipment.briefing) write_extension(out, kBriefing, [&](Writer& value) { value.raw(*shipment.briefing); });
+  }
+  static void read(Reader& in, Shipment& shipment) {
+    read_extensions(in, [&](uint64_t tag, Reader& value) {
+      if (tag == kBriefing) shipment.briefing = to_bytes(value.raw(value.remaining()));
+    });
+  }
+};
+
 namespace {
 
 template <typename Kind>

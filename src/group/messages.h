@@ -158,6 +158,8 @@ struct Shipment {
   bool voids_old_copy = false;
   /// With an adoption: the owner's copy has damage, and there was no sound one to be had.
   bool is_damaged = false;
+  /// When it has changed, from none at the feed's start. It is an extension, which a member of 0.3.3 leaves out.
+  std::optional<Bytes> briefing;
 };
 
 /// Cumulative.

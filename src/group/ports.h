@@ -57,16 +57,15 @@ class Host {
 
   /// Opens the shard's store, blocking, and shows nothing of it yet. The store must use this runtime and this disk
   /// alone, and `offload` all its later disk work as Work::kDisk. A job that syncs is then done only once both
-  /// holders have synced, so the store needs no other rule. Both last until `close`.
-  virtual Status open(ShardId shard, Runtime& runtime, store::DiskPtr disk) = 0;
+  /// holders have synced, so the store needs no other rule. Both last until `close`. `briefing` is the last owner's,
+  /// or empty.
+  virtual Status open(ShardId shard, Runtime& runtime, store::DiskPtr disk, ByteView briefing) = 0;
   /// The open store may be used. This comes again with each new term that keeps the store open.
   virtual void on_serving(ShardId shard, const Term& term) = 0;
   /// Closing the store now would cut off a request that cannot be made again. A move that is in no hurry then waits.
   [[nodiscard]] virtual bool is_busy(ShardId shard) const = 0;
-  /// The store takes or lists batches for a peer that is away, which a store that has just opened would not.
-  [[nodiscard]] virtual bool has_absent_peer(ShardId shard) const = 0;
-  /// It has such a peer, and sends to it. One that this member's own links cut off is not among these.
-  [[nodiscard]] virtual bool has_down_peer(ShardId shard) const = 0;
+  /// What the open store has learned from its peers, and its next owner should know (rule 12).
+  [[nodiscard]] virtual Bytes briefing(ShardId shard) const = 0;
   /// This member's relays do not meet the cut condition of one of the shard's sessions.
   [[nodiscard]] virtual bool has_cut_off_peer(ShardId shard) const = 0;
   /// Of the batches in the open store, which will give their space back in time.

@@ -36,6 +36,7 @@ void Replica::on_shipment(MemberId from, Shipment shipment) {
   }
   inflow_->term = shipment.topic.term;
   Copy& target = inflow_->fresh ? *inflow_->fresh : *copy_;
+  if (shipment.briefing || shipment.serial == 0) target.briefing = shipment.briefing.value_or(Bytes());
   target.log.trim(shipment.keep_from);
   target.is_damaged |= shipment.is_damaged && inflow_->fresh;
   const auto applied = inflow_->lifetime.guard([this, &target, shipments = ++inflow_->shipments] {

@@ -186,14 +186,9 @@ void Shard::review_term(bool is_calm) {
   if (!second_will_do || !tenure_->is_open() || !tenure_->feed_of(second)->is_ready()) return;
   if (context_.is_staying(context_.self) && !(is_calm && order_.front() == second)) return due_since_.reset();
   const bool is_stranded = context_.is_stranded || (context_.health.is_unlinked && context_.host.has_cut_off_peer(id_));
-  // A member that lacks relays cannot tell a peer that is away from one that only the others reach.
-  const bool only_evens_load = context_.is_staying(context_.self) && !context_.health.is_unlinked;
-  if (only_evens_load && context_.host.has_absent_peer(id_)) return due_since_.reset();
   due_since_ = due_since_.value_or(context_.now());
   const bool is_urgent = context_.is_draining || is_stranded || context_.stands_aside(context_.self);
-  // The lost relay may soon be back. But the peer may have lost all its others, so this wait too must end.
-  const bool spools = context_.is_staying(context_.self) && context_.host.has_down_peer(id_);
-  if (!is_urgent && (spools || context_.host.is_busy(id_)) && context_.now() - *due_since_ < kLongestDeferral) return;
+  if (!is_urgent && context_.host.is_busy(id_) && context_.now() - *due_since_ < kLongestDeferral) return;
   due_since_.reset();
   context_.host.on_event("shard_handed_on", id_, fmt::format("to member {}", second));
   yielded_ = context_.now();

@@ -46,8 +46,10 @@ void Tenure::prepare(const Term& term, MemberId second) {
 Status Tenure::serve() {
   is_serving_ = true;
   if (state_ == State::kUnopened) {
-    RM_TRY(
-        context_.host.open(topic_.shard, *this, recorder_).or_else([this](const Error& error) { note_damage(error); }));
+    if (copy_.is_damaged) copy_.briefing.clear();
+    RM_TRY(context_.host.open(topic_.shard, *this, recorder_, copy_.briefing).or_else([this](const Error& error) {
+      note_damage(error);
+    }));
     state_ = State::kOpening;
     gather();
   }
@@ -65,6 +67,7 @@ Status Tenure::serve() {
 }
 
 void Tenure::close() {
+  brief();
   const State was = std::exchange(state_, State::kClosed);
   if (was == State::kClosed) return;
   is_serving_ = false;
@@ -90,6 +93,7 @@ void Tenure::on_job_ended(Position synced, Task done) {
   --jobs_;
   gather();
   if (const std::optional<Error> failure = recorder_->failure()) return context_.on_failure(*failure);
+  if (synced > 0) brief();
   const Position tip = copy_.log.tip();
   if (!is_closed()) held_.emplace(std::max(synced, tip - std::min(tip, kMostUnconfirmedBytes)), std::move(done));
   advance();
@@ -98,6 +102,12 @@ void Tenure::on_job_ended(Position synced, Task done) {
 void Tenure::gather() {
   Recorder::Taken taken = recorder_->take();
   copy_.note(std::move(taken.operations), taken.made, lifetime_.guard([this] { advance(); }));
+}
+
+void Tenure::brief() {
+  if (!is_open()) return;
+  copy_.briefing = context_.host.briefing(topic_.shard);
+  for (auto& [member, feed] : feeds_) feed.brief();
 }
 
 Position Tenure::confirmed() const {
@@ -210,6 +220,7 @@ void Tenure::on_applied(MemberId from, const Applied& applied) {
 }
 
 void Tenure::tick() {
+  brief();
   gather();
   if (const Status sound = is_open() ? context_.host.condition(topic_.shard) : Status(); !sound)
     note_damage(sound.error());

@@ -66,6 +66,8 @@ class Tenure final : public Runtime {
   void on_job_ended(Position synced, Task done);
   /// Brings the log level with the recorder.
   void gather();
+  /// Keeps the other copies' briefings up with the store's.
+  void brief();
   void advance();
   void verify();
   void note_damage(const Error& error);

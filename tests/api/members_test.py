@@ -119,6 +119,23 @@ class MembersTest(MeshTest):
         eventually(lambda: others[0].curl("GET", owner.outbox("x")).status == 200, "it was delivered")
         self.assertEqual(others[0].curl("GET", owner.outbox("y")).outcome, "404 unknown_batch")
 
+    def test_a_new_owner_goes_on_spooling_for_a_peer_that_is_down(self) -> None:
+        owner, (asked, _) = self.owner_and_others(self.a)
+        eventually(lambda: asked.put("old", b"1").status == 200, "it had a receipt")
+        eventually(lambda: asked.curl("GET", "/v1/inbox").status == 200, "the inbox had caught up")
+        for member in self.b:
+            member.kill()
+        self.assertEqual(asked.put("before", b"2", wait=0).status, 202)
+        pid = self.lab.nodes()[owner.name]["pid"]
+        os.kill(pid, signal.SIGTERM)
+        eventually(lambda: not is_running(pid), "it stopped")
+        eventually(lambda: asked.put("after", b"3", wait=0).status == 202, "the new owner spooled")
+        self.assertEqual([asked.curl("GET", asked.outbox(name)).status for name in ("old", "before")], [200, 202])
+        self.assertEqual(asked.curl("GET", "/v1/inbox").status, 200)
+        for member in self.b:
+            self.lab.fault("start", member.name)
+        eventually(lambda: asked.curl("GET", asked.outbox("after")).json.get("seq") == 3, "all was delivered")
+
     def test_a_long_poll_follows_a_peer_to_a_member_that_was_away_when_it_began(self) -> None:
         owner, others = self.owner_and_others(self.b)
         number = self.b.index(owner) + 1

@@ -67,18 +67,6 @@ TEST_P(Clone, ItOutlastsANewChannelAndALostStatus) {
   EXPECT_TRUE(await_confirmation());
 }
 
-TEST(IdleInbox, FindsOutWhetherItsSenderIsThere) {
-  TwoBanks banks;
-  const auto lacks = [&] { return banks.beta->may_lack_sender(TwoBanks::kAlpha); };
-  EXPECT_TRUE(banks.time.run_until([&] { return !lacks(); }, 1s));
-  EXPECT_FALSE(banks.time.run_until(lacks, 1min));
-  banks.channel.reset();
-  EXPECT_TRUE(banks.time.run_until(lacks, 10s));
-  EXPECT_FALSE(banks.time.run_until([&] { return !lacks(); }, 1min));
-  banks.connect();
-  EXPECT_TRUE(banks.time.run_until([&] { return !lacks(); }, 1s));
-}
-
 INSTANTIATE_TEST_SUITE_P(EitherSide, Clone, ::testing::Values(Side::kOutbox, Side::kInbox));
 
 }  // namespace

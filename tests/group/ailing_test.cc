@@ -180,18 +180,6 @@ TEST_F(Ailing, ASecondHolderThatHearsNobodyIsReplacedThoughItIsHeard) {
   EXPECT_TRUE(group.run_until_whole(all));
 }
 
-TEST_F(Ailing, AShardWhosePeerIsAwayMovesOnlyIfItMust) {
-  const auto owner = [&] { return group.member(1)->owner(0); };
-  const MemberId first = owner().value();
-  group.peers_are_absent = true;
-  for (const MemberId id : all) group.member(id)->set_weights({2, 3});
-  group.time.run_for(90s);
-  EXPECT_EQ(owner(), first);
-  group.member(first)->set_reach(0);
-  group.run_traffic(8s);
-  EXPECT_NE(owner().value(), first);
-}
-
 TEST_F(Ailing, NothingMovesWhenAllLoseTheirRelaysOrFillTheirDisks) {
   const VirtualGroup::RegisterValues before = group.register_values;
   for (const bool is_linked : {false, true}) {
@@ -307,51 +295,6 @@ TEST_F(Ailing, AnOwnerThatLosesHalfOfItsRelaysWaitsForNoUpload) {
   group.hosts_are_busy = group.peers_are_cut_off = true;
   for (const group::MemberId member : {2, 3}) group.member(member)->set_reach(2 * VirtualGroup::kRelays);
   group.run_traffic(20s);
-  EXPECT_EQ(shards_held_by(1, true), 0);
-}
-
-TEST_F(Ailing, AnOwnerThatLacksARelayWaitsForNoPeerThatSeemsAbsent) {
-  group.peers_are_absent = true;
-  group.member(1)->set_reach(VirtualGroup::kRelays - 1);
-  group.run_traffic(10s);
-  EXPECT_EQ(shards_held_by(1, true), 0);
-}
-
-TEST_F(Ailing, ButABriefLossOfOneRelayMovesNoShardThatSpoolsForAnAbsentPeer) {
-  const size_t before = shards_held_by(1, true);
-  group.peers_are_absent = group.peers_are_down = true;
-  for (int loss = 0; loss < 3; ++loss) {
-    for (const Duration lasts : {5s, 50s}) {
-      group.member(1)->set_reach(VirtualGroup::kRelays - 1);
-      group.time.run_for(lasts);
-      EXPECT_EQ(shards_held_by(1, true), before);
-      group.member(1)->set_reach(VirtualGroup::kRelays);
-      group.run_traffic(5s);
-      EXPECT_EQ(shards_held_by(1, true), before);
-    }
-  }
-}
-
-TEST_F(Ailing, NorOneWhoseAbsentPeerOnlySends) {
-  const size_t before = shards_held_by(1, true);
-  group.peers_are_absent = true;
-  group.member(1)->set_reach(VirtualGroup::kRelays - 1);
-  group.run_traffic(5s);
-  known_bug("it was handed on", [&] { EXPECT_EQ(shards_held_by(1, true), before) << "it was handed on"; });
-}
-
-/// The others may reach it through that relay.
-TEST_F(Ailing, APeerThatIsDownHoldsItsShardForAMinuteAtMost) {
-  group.peers_are_absent = group.peers_are_down = true;
-  group.member(1)->set_reach(VirtualGroup::kRelays - 1);
-  group.time.run_for(70s);
-  EXPECT_EQ(shards_held_by(1, true), 0);
-}
-
-TEST_F(Ailing, AndNotAtAllIfAnotherOfItsPeersIsCutOff) {
-  group.peers_are_absent = group.peers_are_down = group.peers_are_cut_off = true;
-  group.member(1)->set_reach(VirtualGroup::kRelays - 1);
-  group.run_traffic(8s);
   EXPECT_EQ(shards_held_by(1, true), 0);
 }
 

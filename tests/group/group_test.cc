@@ -193,6 +193,54 @@ TEST_F(Group, AMoveThatEvensTheLoadWaitsUpToAMinuteForABusyShard) {
   EXPECT_NE(record().owner, first);
 }
 
+TEST_F(Group, ABriefingPassesToEveryNewOwnerUntilAllRestart) {
+  const Bytes briefing{1, 2, 3};
+  group.briefing(record().owner, 0) = briefing;
+  group.run_traffic(100ms);
+  const std::vector<std::function<void(MemberId)>> moves{
+      [&](MemberId owner) { group.member(owner)->drain([] {}); }, [&](MemberId owner) { group.kill(owner, true); },
+      [&](MemberId owner) { group.member(owner)->set_reach(VirtualGroup::kRelays - 1); },
+      [&](MemberId owner) {
+        const MemberId second = record().second;
+        group.kill(second);
+        group.start(second);
+        group.run_traffic(1s);
+        group.kill(owner);
+      }};
+  for (const auto& move : moves) {
+    const MemberId first = record().owner;
+    move(first);
+    group.run_traffic(6s);
+    const MemberId next = record(first % 3 + 1).owner;
+    ASSERT_NE(next, first);
+    EXPECT_EQ(group.briefing(next, 0), briefing);
+    group.kill(first);
+    group.start(first);
+    group.run_traffic(6s);
+    ASSERT_EQ(record().owner, first);
+    EXPECT_EQ(group.briefing(first, 0), briefing);
+  }
+  for (const MemberId id : all) group.kill(id);
+  for (const MemberId id : all) group.start(id);
+  ASSERT_TRUE(group.run_until_whole(all));
+  EXPECT_EQ(group.briefing(record().owner, 0), Bytes());
+}
+
+TEST_F(Group, ABriefingThatWasWithdrawnDoesNotComeBackWithAMemberThatMissedThat) {
+  const group::Record held = record();
+  group.briefing(held.owner, 0) = {1};
+  group.run_traffic(100ms);
+  group.isolate(held.second, true);
+  group.briefing(held.owner, 0).clear();
+  group.run_traffic(2s);
+  group.isolate(held.second, false);
+  group.run_traffic(5s);
+  group.kill(held.owner);
+  group.run_traffic(2s);
+  ASSERT_EQ(record(held.second).owner, held.second);
+  EXPECT_EQ(group.briefing(held.second, 0), Bytes());
+}
+
 TEST_F(Group, AFollowerMakesFewSyncs) {
   group.run_traffic(1s);
   const group::Record held = record();

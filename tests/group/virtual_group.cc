@@ -44,6 +44,8 @@ class VirtualGroup::Process final : public VirtualProcess, group::Network, group
 
   std::unique_ptr<group::Member> member;
   std::map<ShardId, std::weak_ptr<store::Disk>> store_disks;
+  /// Each store starts with the one that it is given.
+  std::map<ShardId, Bytes> briefings;
 
  private:
   void set_members(const std::vector<group::Listing>& others) override { called_ = others; }
@@ -88,7 +90,8 @@ class VirtualGroup::Process final : public VirtualProcess, group::Network, group
 
   [[nodiscard]] bool has_ledger(ShardId shard) const { return shard != 0 || !group_.open_first_store; }
 
-  Status open(ShardId shard, Runtime& runtime, store::DiskPtr disk) override {
+  Status open(ShardId shard, Runtime& runtime, store::DiskPtr disk, ByteView briefing) override {
+    briefings[shard] = to_bytes(briefing);
     store_disks[shard] = disk;
     if (!has_ledger(shard)) {
       first_store_ = group_.open_first_store(runtime, std::move(disk));
@@ -106,8 +109,7 @@ class VirtualGroup::Process final : public VirtualProcess, group::Network, group
     if (has_ledger(shard)) group_.on_shown(shard, ledgers_.at(shard)->entries(), 0);
   }
   [[nodiscard]] bool is_busy(ShardId /*shard*/) const override { return group_.hosts_are_busy; }
-  [[nodiscard]] bool has_absent_peer(ShardId /*shard*/) const override { return group_.peers_are_absent; }
-  [[nodiscard]] bool has_down_peer(ShardId /*shard*/) const override { return group_.peers_are_down; }
+  [[nodiscard]] Bytes briefing(ShardId shard) const override { return briefings.at(shard); }
   [[nodiscard]] bool has_cut_off_peer(ShardId /*shard*/) const override { return group_.peers_are_cut_off; }
   [[nodiscard]] uint64_t batch_bytes(ShardId shard) const override { return shard == 0 ? group_.backlog_bytes : 0; }
   void verify(ShardId shard, store::DiskPtr disk, std::function<void(Status)> done) override {
@@ -165,6 +167,8 @@ group::Member* VirtualGroup::member(MemberId id) const {
 store::DiskPtr VirtualGroup::disk_of_store(MemberId id, ShardId shard) const {
   return running_.at(id)->store_disks.at(shard).lock();
 }
+
+Bytes& VirtualGroup::briefing(MemberId id, ShardId shard) { return running_.at(id)->briefings.at(shard); }
 
 void VirtualGroup::start(MemberId id, group::Member::Origin origin) {
   if (running_.contains(id)) return;

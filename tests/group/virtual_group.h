@@ -49,6 +49,7 @@ class VirtualGroup {
   [[nodiscard]] group::Member* member(group::MemberId id) const;
   /// Of a shard that the member owns.
   [[nodiscard]] store::DiskPtr disk_of_store(group::MemberId id, group::ShardId shard) const;
+  Bytes& briefing(group::MemberId id, group::ShardId shard);
   SimulatedDisk& disk(group::MemberId id);
   [[nodiscard]] size_t confirmed(group::ShardId shard) const { return confirmed_[shard].size(); }
   template <typename... Args>
@@ -68,8 +69,6 @@ class VirtualGroup {
   std::function<std::shared_ptr<void>(Runtime&, store::DiskPtr)> open_first_store;
   bool register_is_down = false;
   bool hosts_are_busy = false;
-  bool peers_are_absent = false;
-  bool peers_are_down = false;
   bool peers_are_cut_off = false;
   /// What the first shard's store says that it holds.
   uint64_t backlog_bytes = 0;

@@ -1,0 +1,22 @@
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "base/ids.h"
+#include "custody/types.h"
+
+namespace relaymesh::custody {
+
+/// What an open store has learned from its peers, and no disk may keep, since a disk can go back in time.
+struct Briefing {
+  /// The sessions that have caught up.
+  std::map<NodeId, LargestBatch> outboxes;
+  std::set<NodeId> inboxes;
+};
+
+Bytes encode(const Briefing& briefing);
+/// Anything that cannot be read says nothing.
+Briefing decode_briefing(ByteView bytes);
+
+}  // namespace relaymesh::custody
