@@ -11,7 +11,6 @@ namespace {
 constexpr double kUnsentBytes = 128 * 1024;
 constexpr size_t kUnreadBytes = 512 * 1024;
 constexpr double kMostBytesPastRoom = 2 * wire::kMaxFrameBytes;
-constexpr size_t kReadBytes = 256 * 1024;
 /// For a neighbour that answers and takes nothing. The real link lasts from 2 to 15 s.
 constexpr Duration kStalledLimit = 10s;
 // The real link's, at their slowest.
@@ -95,7 +94,7 @@ class VirtualNode::StreamSocket final : public Socket, public std::enable_shared
   void take_turn() {
     size_t bytes = 0;
     for (const auto& [arrival, frame] : frames_) {
-      if (arrival > mesh_.time.now() || bytes >= kReadBytes) break;
+      if (arrival > mesh_.time.now() || bytes >= peer.bytes_of_a_turn()) break;
       bytes += frame.size();
       read_at_ = peer.work_on(frame.size());
       ++frames_in_turn_;

@@ -74,6 +74,12 @@ Instant VirtualProcess::work_on(size_t bytes) {
              std::max(busy_until_, now) + from_seconds(seconds * std::max(1.0, (others + threads_) / machine_->cores));
 }
 
+size_t VirtualProcess::bytes_of_a_turn() const {
+  constexpr double kUsualBytes = 256 * 1024;
+  const double speed = machine_ == nullptr ? 1 : VirtualMachine().seconds_per_byte / machine_->seconds_per_byte;
+  return static_cast<size_t>(std::ceil(kUsualBytes * speed));
+}
+
 void VirtualProcess::run_in_turn(TimerId id) {
   if (machine_ == nullptr) return run(id);
   tasks_.at(id).first = time_.schedule(work_on(0), [this, id] { run(id); });

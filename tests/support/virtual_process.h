@@ -43,6 +43,8 @@ class VirtualProcess : public Runtime {
   void move_to(VirtualMachine& machine, int threads = 1);
   /// Queues the handling of a frame of this size, or of a task. Returns the true time at which that is done.
   Instant work_on(size_t bytes);
+  /// It goes on to the next link once it has read this much from one. A turn takes as long on any machine.
+  [[nodiscard]] size_t bytes_of_a_turn() const;
 
   Duration wall_offset{};
   /// Each reading of the steady clock is later than the last by this, as on a real machine. True time stands still

@@ -7,6 +7,7 @@ void Carriage::on_link(NodeId node, NodeId neighbour, bool up) {
   log_.demand(bad_.contains(node) || bad_.contains(neighbour) || may_end_.contains(std::minmax(node, neighbour)),
               Property::kCarriage, "{} lost its connection to {} through load alone", index(node), index(neighbour));
   up_since_.erase({node, neighbour});
+  resumed_[{node, neighbour}].clear();
   const auto ends = [&](const auto& entry) { return entry.second.node == node && entry.second.neighbour == neighbour; };
   std::erase_if(debts_, ends);
   std::erase_if(untaken_, ends);
@@ -28,6 +29,8 @@ void Carriage::on_send(NodeId node, const wire::Frame& frame) {
               generation.geometry.source_symbols, generation.geometry.symbol_bytes);
     owe(sent->plan, generation.number, 0);
   }
+  if (const auto link = resumed_.find({node, plan.vertices[plan.edges[sent->edge].to]}); link != resumed_.end())
+    link->second.try_emplace(sent->plan, generation.number);
   if (const auto debt = debts_.extract({sent->plan, generation.number, sent->edge})) {
     longest_wait = std::max(longest_wait, log_.now() - debt.mapped().since);
     paid_.insert(debt.key());
@@ -56,12 +59,17 @@ void Carriage::on_taken(const wire::SymbolsSummary& frame) {
     owe(frame.plan, frame.generation.number, vertex);
 }
 
+bool Carriage::was_up_for(const Debt& debt, wire::PlanId id, uint64_t generation) const {
+  const auto link = resumed_.find({debt.node, debt.neighbour});
+  return link == resumed_.end() || (link->second.contains(id) && link->second.at(id) <= generation);
+}
+
 void Carriage::owe(wire::PlanId id, uint64_t generation, size_t vertex) {
   const wire::Plan& plan = plans_.at(id);
   for (size_t edge = 0; edge < plan.edges.size(); ++edge) {
     const Debt debt{plan.vertices[vertex], plan.vertices[plan.edges[edge].to], log_.now()};
     if (plan.edges[edge].from == vertex && !bad_.contains(debt.neighbour) &&
-        up_since_.contains({debt.node, debt.neighbour}))
+        up_since_.contains({debt.node, debt.neighbour}) && (vertex > 0 || was_up_for(debt, id, generation)))
       debts_.try_emplace({id, generation, edge}, debt);
   }
 }

@@ -53,6 +53,8 @@ class Carriage {
     coding::Subspace known;
   };
 
+  /// Whether the sender's link was surely up when it made the generation, which may have queued ever since.
+  [[nodiscard]] bool was_up_for(const Debt& debt, wire::PlanId id, uint64_t generation) const;
   void owe(wire::PlanId id, uint64_t generation, size_t vertex);
 
   std::set<NodeId> bad_;
@@ -60,6 +62,8 @@ class Carriage {
   std::map<wire::PlanId, wire::Plan> plans_;
   std::map<std::pair<NodeId, NodeId>, Instant> up_since_;
   std::set<std::pair<NodeId, NodeId>> may_end_;
+  /// For a link that has been down: each plan's first generation since.
+  std::map<std::pair<NodeId, NodeId>, std::map<wire::PlanId, uint64_t>> resumed_;
   std::map<Spot, Passage> passages_;  ///< By vertex. The rest are by edge.
   std::map<Spot, Debt> debts_;
   std::set<Spot> paid_;
