@@ -16,7 +16,7 @@ constexpr Duration kLongestRecovery = 200s;
 constexpr Duration kQueueTime = 2s;
 constexpr double kQueueBytesOfASession = 2 << 20;
 /// After this long with no traffic, the heap has grown by at most so much for each node.
-constexpr Duration kTimeToForget = 35s;
+constexpr Duration kTimeToForget = 2 * wire::kPlanIdleTime;
 constexpr size_t kKeptBytesOfANode = 256 << 10;
 
 size_t heap_bytes() {
@@ -142,12 +142,13 @@ class Overload {
   }
 
   void check_heap(size_t before) {
-    mesh_.time.run_for(kTimeToForget);
-    carriage_.forget();
-    const size_t kept = std::max(heap_bytes(), before) - before;
-    log_.note("{} kB more are in use than before the traffic", kept / 1000);
-    log_.demand(kept <= kKeptBytesOfANode * crowd_.network.nodes().size(), Property::kMemory,
-                "{} kB more are in use than before the traffic", kept / 1000);
+    const size_t most = before + kKeptBytesOfANode * crowd_.network.nodes().size();
+    for (const Instant end = log_.now() + kTimeToForget; log_.now() < end && heap_bytes() > most;) {
+      mesh_.time.run_for(10s);
+      carriage_.forget();
+    }
+    log_.demand(heap_bytes() <= most, Property::kMemory, "{} kB more are in use than before the traffic",
+                (heap_bytes() - before) / 1000);
   }
 
   Outcome outcome() {
