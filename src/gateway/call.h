@@ -25,9 +25,7 @@ struct ApiState {
   Turnstile turnstile{gateway.runtime()};
   uint64_t uploads = 0;
   Transfers transfers;
-  Lobby lobby{gateway.runtime(), [this](NodeId to, Instant offered) {
-                return gateway.transport() != nullptr && gateway.transport()->endpoint->is_in_doubt(to, offered);
-              }};
+  Lobby lobby{gateway.runtime(), [this](NodeId to) { return gateway.intake(to); }};
   custody::Waiters inbox_polls{gateway.runtime()};
   /// Between the pages that they search.
   custody::Waiters traces{gateway.runtime()};

@@ -57,11 +57,13 @@ Cause cut_cause(const Gateway& gateway, const protocol::SessionReport& report) {
   const network::Session* session = gateway.map().network.find_session(gateway.self(), report.to);
   const bool has_policy = session != nullptr && !session->policy.empty();
   if (has_policy) step += ", or to widen the session's `only` or `avoid`";
-  return {"cut",
-          fmt::format("too few routes {}work to carry {} Mbit/s to {} with z = {}",
-                      has_policy ? "that the session's policy allows " : "", session != nullptr ? session->mbps : 0,
-                      gateway.name_of(report.to), session != nullptr ? session->z : 0),
-          std::move(step)};
+  return {
+      report.checking_routes ? "checking_routes" : "cut",
+      fmt::format("too few routes {}{} to carry {} Mbit/s to {} with z = {}",
+                  has_policy ? "that the session's policy allows " : "",
+                  report.checking_routes ? "pass their tests just now" : "work", session != nullptr ? session->mbps : 0,
+                  gateway.name_of(report.to), session != nullptr ? session->z : 0),
+      std::move(step)};
 }
 
 std::optional<Cause> outbound_cause(const Gateway& gateway, const protocol::SessionReport& report) {
@@ -77,7 +79,7 @@ std::optional<Cause> outbound_cause(const Gateway& gateway, const protocol::Sess
     return Cause{"removed", "the session has left the map",
                  "ask the operator to restore it, and its batches are then delivered"};
   }
-  if (report.state == SessionState::kInfeasible) return cut_cause(gateway, report);
+  if (report.state == SessionState::kInfeasible || report.checking_routes) return cut_cause(gateway, report);
   if (report.state == SessionState::kPeerDown) {
     return Cause{"peer_down", fmt::format("the gateway of {} does not answer", peer), "ask that bank to start it"};
   }
@@ -128,6 +130,7 @@ std::string_view standing_refusal(const Gateway& gateway, const protocol::Sessio
   if (outbox.forked) return "forked";
   if (gateway.is_closing(report.to) && !outbox.catching_up) return "session_closing";
   if (report.state == SessionState::kInfeasible) return "infeasible";
+  if (report.checking_routes) return "checking_routes";
   return outbox.catching_up ? "catching_up" : "";
 }
 

@@ -79,7 +79,8 @@ Status Gateway::start_stores(store::DiskPtr disk, group::Member::Origin origin) 
                              [this] { start_links(); },
                              [this](NodeId to, protocol::SessionState state) {
                                return transport_ && sends_to(to) && transport_->endpoint->state(to) == state;
-                             }};
+                             },
+                             [this](NodeId to) { return transport_ && session(to).checking_routes; }};
     RM_ASSIGN(group_, Group::start(loop_, settings_, parts_, std::move(disk), origin, *membership_, stores_, owner));
     return {};
   }
@@ -255,6 +256,17 @@ std::vector<NodeId> Gateway::inbound_peers() const {
     return !receives_from(from) && inbox.collected_seq >= inbox.last_seq;
   });
   return peers;
+}
+
+protocol::Intake Gateway::intake(NodeId to) {
+  using enum protocol::Intake;
+  if (transport() == nullptr || !sends_to(to)) return kOpen;
+  transport()->endpoint->start_now(to);
+  const protocol::Intake intake = transport()->endpoint->intake(to);
+  // The bank may well have the routes that this member lacks, and the shard is about to move.
+  const bool may_be_ours_alone =
+      intake == kRefusing && group() != nullptr && group()->member().is_outreached() && session(to).cut_has_failed;
+  return may_be_ours_alone ? kChecking : intake;
 }
 
 protocol::SessionReport Gateway::session(NodeId to) const {

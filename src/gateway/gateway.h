@@ -81,6 +81,8 @@ class Gateway final : private protocol::EndpointOwner {
   [[nodiscard]] std::vector<NodeId> inbound_peers() const;
 
   // These need a transport. A session that has left the map has a blank report.
+  /// As `Endpoint::intake`, for any peer.
+  protocol::Intake intake(NodeId to);
   [[nodiscard]] protocol::SessionReport session(NodeId to) const;
   [[nodiscard]] protocol::InboundReport inbound(NodeId from) const;
   [[nodiscard]] std::vector<protocol::InboundReport> inbound() const;

@@ -158,8 +158,9 @@ Status Group::open(group::ShardId shard, Runtime& runtime, store::DiskPtr disk, 
 Bytes Group::briefing(group::ShardId shard) const { return encode(shards_[shard].custody->briefing()); }
 
 bool Group::has_cut_off_peer(group::ShardId shard) const {
-  return std::ranges::any_of(shards_[shard].custody->outbox_peers(),
-                             [&](NodeId to) { return owner_.is_in_state(to, protocol::SessionState::kInfeasible); });
+  return std::ranges::any_of(shards_[shard].custody->outbox_peers(), [&](NodeId to) {
+    return owner_.is_in_state(to, protocol::SessionState::kInfeasible) || owner_.is_checking_routes(to);
+  });
 }
 
 uint64_t Group::batch_bytes(group::ShardId shard) const {

@@ -30,6 +30,7 @@ class Group final : private group::Host {
     Task on_caught_up;
     /// Whether the session to a peer that this member serves is in that state.
     std::function<bool(NodeId, protocol::SessionState)> is_in_state;
+    std::function<bool(NodeId)> is_checking_routes;
   };
   /// The API's. Any may be empty.
   struct Listener {

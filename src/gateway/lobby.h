@@ -1,49 +1,56 @@
 #pragma once
 
-#include <deque>
+#include <list>
 #include <map>
 
-#include "base/ids.h"
 #include "base/runtime.h"
+#include "protocol/reports.h"
 
 namespace relaymesh::gateway {
 
-/// Where whole uploads wait while it is in doubt whether their session can send. Each peer's leave in the order that
-/// they came.
+/// Where whole uploads wait while it is not known whether their session can send. Each peer's leave in the order that
+/// they came, but for those that give up.
 class Lobby {
  public:
-  Lobby(Runtime& runtime, std::function<bool(NodeId, Instant offered)> is_in_doubt)
-      : is_in_doubt_(std::move(is_in_doubt)), timer_(runtime, [this] { look_again(); }) {}
+  using Intake = protocol::Intake;
 
-  /// `go_on` runs once, and inside this call if there is no doubt.
-  void enter(NodeId peer, Instant offered, Task go_on) {
-    lines_[peer].push_back({offered, std::move(go_on)});
+  struct Guest {
+    /// Asked only while the cut is in doubt. Nobody gives up on a routine check.
+    std::function<bool()> gives_up;
+    /// Runs once, and never with `kWaiting`. That may be inside `enter`.
+    std::function<void(Intake)> go_on;
+  };
+
+  Lobby(Runtime& runtime, std::function<Intake(NodeId)> intake)
+      : intake_(std::move(intake)), timer_(runtime, [this] { look_again(); }) {}
+
+  void enter(NodeId peer, Guest guest) {
+    lines_[peer].push_back(std::move(guest));
     let_through(peer);
   }
 
  private:
   static constexpr Duration kLookAgain = 5ms;
 
-  struct Waiting {
-    Instant offered;
-    Task go_on;
-  };
-
   void look_again() {
     for (const auto& [peer, line] : lines_) let_through(peer);
   }
   void let_through(NodeId peer) {
-    std::deque<Waiting>& line = lines_[peer];
+    std::list<Guest>& line = lines_[peer];
     while (!line.empty()) {
-      if (is_in_doubt_(peer, line.front().offered)) return timer_.set_within(kLookAgain);
-      const Task go_on = std::move(line.front().go_on);
-      line.pop_front();
-      go_on();
+      const Intake intake = intake_(peer);
+      const auto next = intake == Intake::kChecking
+                            ? std::ranges::find_if(line, [](const Guest& guest) { return guest.gives_up(); })
+                            : line.begin();
+      if (intake == Intake::kWaiting || next == line.end()) return timer_.set_within(kLookAgain);
+      const Guest guest = std::move(*next);
+      line.erase(next);
+      guest.go_on(intake);
     }
   }
 
-  std::function<bool(NodeId, Instant)> is_in_doubt_;
-  std::map<NodeId, std::deque<Waiting>> lines_;
+  std::function<Intake(NodeId)> intake_;
+  std::map<NodeId, std::list<Guest>> lines_;
   Timer timer_;
 };
 

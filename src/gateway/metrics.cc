@@ -59,6 +59,9 @@ void write_session(io::Metrics& metrics, const ApiState& api, const protocol::Se
                   report.dollars.total());
   session.gauge("session_round_trip_seconds", "From sending a generation to its acknowledgement.",
                 to_seconds(report.round_trip));
+  session.counter("session_doubts_total", "Times that tests have put the cut condition in doubt.", report.doubts);
+  session.counter("session_doubt_seconds_total", "For how long it has been in doubt, or broken by failures.",
+                  to_seconds(report.time_in_doubt));
   session.counter("session_generations_total", "Generations sent.", report.generations);
   session.counter("session_resent_generations_total", "Generations sent again.", report.resent_generations);
   session.counter("session_replans_total", "Plans made because of a failure.", replans.count);

@@ -8,6 +8,7 @@ namespace {
 
 namespace json = boost::json;
 using Code = custody::Refusal::Code;
+using protocol::Intake;
 
 constexpr Duration kProblemLife = 100ms;
 
@@ -22,11 +23,10 @@ bool is_for_another_firm(const Call& call, NodeId to) {
 }
 
 /// Refuses any batch once the gateway is displaced or if it is for another firm, and a new one while its session is
-/// infeasible. One that was accepted before is then held, and may be repeated.
-bool refuse_if_unsendable(const Call& call, NodeId to, std::string_view id, Instant offered) {
+/// infeasible or in doubt. One that was accepted before is then held, and may be repeated.
+bool refuse_if_unsendable(const Call& call, NodeId to, std::string_view id, Intake intake) {
   const Gateway& gateway = call.gateway();
-  const Transport* transport = gateway.transport();
-  if (transport == nullptr) {
+  if (gateway.transport() == nullptr) {
     call.refuse_as_displaced();
     return true;
   }
@@ -38,17 +38,11 @@ bool refuse_if_unsendable(const Call& call, NodeId to, std::string_view id, Inst
                             gateway.name_of(to)));
     return true;
   }
-  if (!gateway.sends_to(to)) return false;
-  transport->endpoint->start_now(to);
-  if (transport->endpoint->state(to) != protocol::SessionState::kInfeasible || gateway.custody(to).knows(to, id)) {
-    return false;
-  }
-  if (transport->endpoint->is_in_doubt(to, offered)) return false;
+  const bool is_infeasible = intake == Intake::kRefusing;
+  if ((!is_infeasible && intake != Intake::kChecking) || gateway.custody(to).knows(to, id)) return false;
   const protocol::SessionReport report = gateway.session(to);
-  // The bank may well have the routes that this member lacks, and the batch will move with its shard.
-  if (report.cut_has_failed && gateway.group() != nullptr && gateway.group()->member().is_outreached()) return false;
   const Cause cause = outbound_cause(gateway, report).value_or(cut_cause(gateway, report));
-  call.refuse(422, "infeasible",
+  call.refuse(is_infeasible ? 422 : 503, is_infeasible ? "infeasible" : "checking_routes",
               fmt::format("{}. Nothing was sent: try again later, or {}", cause.what, cause.next_step),
               cut_view(gateway, report));
   return true;
@@ -57,8 +51,7 @@ bool refuse_if_unsendable(const Call& call, NodeId to, std::string_view id, Inst
 void refuse_batch(const Call& call, NodeId to, std::string_view id, const custody::Refusal& refusal) {
   if (refusal.code == Code::kSpoolFull) call.gateway().note_spool(to, true);
   const bool passing = refusal.code == Code::kSpoolFull || refusal.code == Code::kCatchingUp;
-  if (!passing || !refuse_if_unsendable(call, to, id, call.gateway().runtime().now()))
-    call.refuse(session_to(to), refusal);
+  if (!passing || !refuse_if_unsendable(call, to, id, call.gateway().intake(to))) call.refuse(session_to(to), refusal);
 }
 
 const std::string& recent_problem(const Call& call, NodeId to) {
@@ -99,14 +92,14 @@ void answer_with_receipt(const Call& call, NodeId to, const std::string& id,
 }
 
 /// An upload that is being read, or waits in the lobby. The API owns it until it is submitted.
-struct Intake : Transfer {
+struct Arrival : Transfer {
   std::unique_ptr<custody::Upload> upload;
   std::optional<BodyReader> reader;
 };
 
-void submit(const Call& call, NodeId to, const std::string& id, std::unique_ptr<custody::Upload> upload,
-            Instant offered, Duration wait) {
-  if (refuse_if_unsendable(call, to, id, offered)) return;
+void submit(const Call& call, NodeId to, const std::string& id, std::unique_ptr<custody::Upload> upload, Intake intake,
+            Duration wait) {
+  if (refuse_if_unsendable(call, to, id, intake)) return;
   if (!call.gateway().custody(to).knows(to, id)) call.gateway().note_spool(to, false);
   call.gateway().custody(to).submit(std::move(upload), call.while_here(wait), [call, to, id](const auto& receipt) {
     receipt ? answer_with_receipt(call, to, id, *receipt) : refuse_batch(call, to, id, receipt.error());
@@ -115,17 +108,19 @@ void submit(const Call& call, NodeId to, const std::string& id, std::unique_ptr<
 
 /// A new batch is neither accepted nor refused on a state that tests may be about to change. The time that this takes
 /// comes out of its `wait`.
-void submit_once_sure(const Call& call, NodeId to, const std::string& id, const std::weak_ptr<Intake>& intake,
+void submit_once_sure(const Call& call, NodeId to, const std::string& id, const std::weak_ptr<Arrival>& arrival,
                       Duration wait) {
-  const Instant offered = call.gateway().runtime().now();
-  const Task go_on = [=, until = offered + wait] {
-    const std::shared_ptr<Intake> whole = intake.lock();
+  Runtime& runtime = call.gateway().runtime();
+  const auto until = std::make_shared<Instant>(runtime.now() + wait);
+  const auto go_on = [=, &runtime](Intake intake) {
+    const std::shared_ptr<Arrival> whole = arrival.lock();
     if (whole == nullptr) return;
     call.api().transfers.remove(*whole);
-    submit(call, to, id, std::move(whole->upload), offered,
-           std::max<Duration>(until - call.gateway().runtime().now(), 0s));
+    submit(call, to, id, std::move(whole->upload), intake, std::max<Duration>(*until - runtime.now(), 0s));
   };
-  call.gateway().custody(to).knows(to, id) ? go_on() : call.api().lobby.enter(to, offered, go_on);
+  if (call.gateway().custody(to).knows(to, id)) return go_on(Intake::kOpen);
+  call.exchange().on_gone([until] { *until = {}; });
+  call.api().lobby.enter(to, {[until, &runtime] { return runtime.now() >= *until; }, go_on});
 }
 
 }  // namespace
@@ -147,22 +142,23 @@ void put_batch(const Call& call, NodeId to, const std::string& id) {
 
   auto upload = call.gateway().custody(to).begin_upload(to, std::move(submission));
   if (!upload) return refuse_batch(call, to, id, upload.error());
-  if (refuse_if_unsendable(call, to, id, call.gateway().runtime().now())) return;
+  const Intake intake = call.gateway().intake(to);
+  if (refuse_if_unsendable(call, to, id, intake == Intake::kChecking && *wait > 0s ? Intake::kWaiting : intake)) return;
   if (call.request().content_length && !call.request().headers.find("Content-Length")) {
     return call.refuse_as_invalid("no batch came with this request: give a Content-Length, even of 0, or send chunks");
   }
-  const auto intake = std::make_shared<Intake>();
-  intake->upload = std::move(*upload);
-  call.api().transfers.add(to, intake);
-  const auto on_end = [=, wait = *wait, weak = std::weak_ptr(intake)](const custody::Outcome<void>& read) {
+  const auto arrival = std::make_shared<Arrival>();
+  arrival->upload = std::move(*upload);
+  call.api().transfers.add(to, arrival);
+  const auto on_end = [=, wait = *wait, weak = std::weak_ptr(arrival)](const custody::Outcome<void>& read) {
     if (read) return submit_once_sure(call, to, id, weak, wait);
-    const std::shared_ptr<Intake> ended = weak.lock();
+    const std::shared_ptr<Arrival> ended = weak.lock();
     call.api().transfers.remove(*ended);
     refuse_batch(call, to, id, read.error());
   };
   // A batch with no room is refused before its client is asked for the body.
-  intake->upload->write({}, [=, &begun = *intake, stated = std::make_shared<StatedDigests>(std::move(*digests))](
-                                const custody::Outcome<void>& has_room) {
+  arrival->upload->write({}, [=, &begun = *arrival, stated = std::make_shared<StatedDigests>(std::move(*digests))](
+                                 const custody::Outcome<void>& has_room) {
     if (!has_room) return on_end(has_room);
     begun.reader.emplace(call, to, *begun.upload, std::move(*stated), on_end);
   });

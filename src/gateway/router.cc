@@ -15,6 +15,7 @@ constexpr Duration kCatchingUpTime = 2500ms;
 /// These refusals are given only for a batch that the store does not have.
 bool shows_batch_is_not_held(const io::HttpResponse& head) {
   return head.status == 412 || head.status == 422 ||
+         (head.status == 503 && head.body_text().starts_with(R"({"error":"checking_routes")")) ||
          (head.status == 409 && head.body_text().starts_with(R"({"error":"id_conflict")"));
 }
 

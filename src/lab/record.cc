@@ -41,7 +41,7 @@ BOOST_DESCRIBE_STRUCT(Observations, (),
                       (views, activity, totals, replans, accusations, launches, crossings, seizures, trespasses,
                        strandings, sightings, holds, drops))
 BOOST_DESCRIBE_STRUCT(Submission, (), (batch, attempts, accepted, receipt_ms, receipt_seq, receipt_exact, soundness))
-BOOST_DESCRIBE_STRUCT(Refusal, (), (session, asked_ms, answered_ms))
+BOOST_DESCRIBE_STRUCT(Refusal, (), (session, asked_ms, answered_ms, in_doubt))
 BOOST_DESCRIBE_STRUCT(Reading, (), (session, seq, batch, exact))
 BOOST_DESCRIBE_STRUCT(Unread, (), (session, from_seq))
 BOOST_DESCRIBE_STRUCT(LinkTotals, (),

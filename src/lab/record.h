@@ -184,11 +184,12 @@ struct Submission {
   Sha256 receipt_sha256{};  ///< Not in the record's file, since it is checked before that is written.
 };
 
-/// An answer of 422.
+/// An answer of `422 infeasible` or `503 checking_routes`.
 struct Refusal {
   SessionIndex session = 0;
   double asked_ms = 0;
   double answered_ms = 0;
+  bool in_doubt = false;  ///< It was the 503.
 };
 
 /// One entry of an inbox, as the receiving bank read it.

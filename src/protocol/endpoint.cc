@@ -93,15 +93,14 @@ class EndpointCore final : public Endpoint, private Site {
     if (unstarted_.contains(to)) turns_.run([&] { start_sender(to); });
   }
 
-  bool is_in_doubt(NodeId to, Instant offered) override {
-    Sender* sender = find(senders_, to);
-    return sender != nullptr && sender->is_in_doubt(offered);
+  Intake intake(NodeId to) override {
+    if (Sender* sender = find(senders_, to)) return sender->intake();
+    return state_without_sender(to) == SessionState::kInfeasible ? Intake::kRefusing : Intake::kOpen;
   }
 
   [[nodiscard]] SessionState state(NodeId to) const override {
     const Sender* sender = find(senders_, to);
-    if (sender == nullptr) return state_without_sender(to);
-    return sender->refusal_is_old() ? SessionState::kDegraded : sender->state();
+    return sender != nullptr ? sender->state() : state_without_sender(to);
   }
   [[nodiscard]] SessionReport session(NodeId to) const override {
     const Sender* sender = find(senders_, to);

@@ -54,10 +54,8 @@ class Endpoint : public wire::LinkListener {
   /// On a large map sessions are planned in turn, and are `kPeerDown` until then. This one is wanted now.
   virtual void start_now(NodeId /*to*/) {}
 
-  /// Whether a new batch must wait before it is accepted or refused, since tests of the cut condition are under way.
-  /// Asking starts them, if the session's state is too old. A doubt lasts about 6 s at most, of the time for which the
-  /// process runs. After a pause, no batch is refused on what was known before it was `offered`.
-  virtual bool is_in_doubt(NodeId /*to*/, Instant /*offered*/ = {}) { return false; }
+  /// Asking starts a check of the routes, if what is known of them is too old.
+  virtual Intake intake(NodeId to) = 0;
 
   /// For a session in the map.
   [[nodiscard]] virtual SessionState state(NodeId to) const = 0;

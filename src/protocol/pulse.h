@@ -1,8 +1,5 @@
 #pragma once
 
-#include <algorithm>
-#include <array>
-
 #include "base/runtime.h"
 
 namespace relaymesh::protocol {
@@ -21,43 +18,28 @@ class Pulse {
   /// Since when what it knows is not from before a pause. That may be in the future, also before the timer has had its
   /// turn.
   [[nodiscard]] Instant awake_since() const {
-    return timer_.armed() && is_overdue() ? runtime_.now() + kTimeToCatchUp : resumed_until_;
-  }
-
-  /// Whether what it knows may still be older than `wanted`, or than the first of its latest pauses. One that keeps
-  /// being paused is never awake for long, and catches up by turns: in each it reads what has come, and tests again.
-  [[nodiscard]] bool is_behind(Instant wanted) const {
-    if (runtime_.now() >= awake_since()) return false;
-    return had_caught_up() || turns_.front() < std::max(wanted, first_resumed_);
+    return timer_.armed() && is_overdue() ? runtime_.now() + kTimeToCatchUp : awake_since_;
   }
 
  private:
   static constexpr Duration kInterval = 100ms;
   static constexpr Duration kLeastPause = 400ms;
-  /// For a round of tests, and its answers.
-  static constexpr Duration kTimeToCatchUp = 600ms;
-  /// For a link to dial, and for its tests, if each round trip takes a turn.
-  static constexpr size_t kTurnsToCatchUp = 12;
+  /// To read what has come meanwhile, and for its links to dial.
+  static constexpr Duration kTimeToCatchUp = 400ms;
 
-  [[nodiscard]] bool had_caught_up() const { return turns_.back() >= resumed_until_; }
-  [[nodiscard]] bool is_overdue() const { return runtime_.now() - turns_.back() > kLeastPause; }
+  [[nodiscard]] bool is_overdue() const { return runtime_.now() - beaten_ > kLeastPause; }
   void beat() {
-    std::shift_left(turns_.begin(), turns_.end(), 1);
-    turns_.back() = runtime_.now();
+    beaten_ = runtime_.now();
     timer_.set_after(kInterval);
   }
   void on_timer() {
-    if (is_overdue()) {
-      if (had_caught_up()) first_resumed_ = runtime_.now();
-      resumed_until_ = runtime_.now() + kTimeToCatchUp;
-    }
+    if (is_overdue()) awake_since_ = runtime_.now() + kTimeToCatchUp;
     beat();
   }
 
   Runtime& runtime_;
-  std::array<Instant, kTurnsToCatchUp> turns_;  ///< The latest beats, oldest first.
-  Instant first_resumed_;
-  Instant resumed_until_;
+  Instant beaten_;
+  Instant awake_since_;
   Timer timer_;
 };
 

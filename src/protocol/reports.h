@@ -15,6 +15,14 @@ namespace relaymesh::protocol {
 /// `forked` is not here, since only the custody of batches can tell.
 enum class SessionState : uint8_t { kProtected, kDegraded, kInfeasible, kPeerDown };
 
+/// What becomes of a batch that is offered now.
+enum class Intake : uint8_t {
+  kOpen,
+  kWaiting,   ///< For a routine check, or for a doubt that has only just arisen. Either soon ends.
+  kChecking,  ///< The cut is in doubt, and may stay so.
+  kRefusing,  ///< The session is infeasible.
+};
+
 /// What keeps a session from sending the bytes that wait, faster than it does.
 enum class Hold : uint8_t {
   kNone,
@@ -57,9 +65,10 @@ inline std::chrono::seconds clock_lead(WallTime peer, WallTime own) {
 struct SessionReport {
   NodeId to{};
   SessionState state = SessionState::kProtected;
-  bool connected = false;    ///< A handshake is confirmed.
-  bool advised = false;      ///< It holds certified advice for this map.
-  bool standing_by = false;  ///< Only the single path carries data.
+  bool connected = false;        ///< A handshake is confirmed.
+  bool advised = false;          ///< It holds certified advice for this map.
+  bool standing_by = false;      ///< Only the single path carries data.
+  bool checking_routes = false;  ///< Its intake is `kChecking`.
   Hold held_by = Hold::kNone;
   /// Why it is infeasible or degraded. If `cut_has_failed`, these are the failed relays to restore, and `cut_links`
   /// are failed links that no one relay explains. Otherwise the map is too thin, and these relays limit it.
@@ -70,6 +79,8 @@ struct SessionReport {
   double reserved_mbps = 0;
   double optimum_per_gb = 0;
   uint64_t plan_changes = 0;
+  uint64_t doubts = 0;       ///< How often the cut has come into doubt, however briefly.
+  Duration time_in_doubt{};  ///< Or infeasible for failures.
   uint64_t stream_bytes = 0;
   uint64_t delivered_bytes = 0;  ///< Of the stream, that the peer has stored.
   uint64_t in_flight_bytes = 0;

@@ -191,6 +191,21 @@ class ErrorsTest(TwoBanks):
         eventually(lambda: self.a.put("small", b"").outcome == "422 infeasible", "it was refused as infeasible")
         self.assertTrue(self.a.session()["catching_up"])
 
+    def test_a_stall_beyond_z_puts_the_routes_in_doubt(self) -> None:
+        self.send("first", b"1")
+        for relay in ("relay-1", "relay-2"):
+            self.lab.fault("pause", relay)
+        eventually(lambda: self.a.session()["refusing"] == "checking_routes", "the routes were in doubt")
+        refused = self.a.put("second", LARGE, wait=0)
+        self.assertEqual((refused.outcome, refused.uploaded_bytes), ("503 checking_routes", 0))
+        self.assertEqual((refused.json["cut"], refused.json["cut_has_failed"]), (["relay-1", "relay-2"], True))
+        self.assertEqual(self.send("first", b"1")["seq"], 1)
+        session = self.a.session()
+        self.assertEqual((session["state"], session["problem"]["cause"]), ("degraded", "checking_routes"))
+        self.assertRegex(self.a.curl("GET", "/metrics").body, b'session_problem{.*"checking_routes"} 1')
+        self.lab.fault("resume", "relay-1")
+        self.assertEqual(self.send("third", b"3")["seq"], 2)
+
     def test_a_restarted_gateway_says_nothing_new_until_it_has_met_its_peer(self) -> None:
         self.b.kill()
         self.a.kill()

@@ -13,6 +13,8 @@
 namespace relaymesh::gateway {
 namespace {
 
+using protocol::Intake;
+
 constexpr NodeId kA{0};
 constexpr NodeId kB{1};
 constexpr NodeId kC{2};
@@ -21,10 +23,10 @@ constexpr NodeId kRelay{3};
 /// A real doubt ends by itself within seconds, so only a time would show what it held up.
 class DoubtingEndpoint final : public protocol::Endpoint {
  public:
-  DoubtingEndpoint(std::unique_ptr<Endpoint> real, const std::set<NodeId>& doubted)
+  DoubtingEndpoint(std::unique_ptr<Endpoint> real, const std::map<NodeId, Intake>& doubted)
       : real_(std::move(real)), doubted_(doubted) {}
 
-  bool is_in_doubt(NodeId to, Instant) override { return doubted_.contains(to); }
+  Intake intake(NodeId to) override { return doubted_.contains(to) ? doubted_.at(to) : Intake::kOpen; }
   [[nodiscard]] protocol::SessionState state(NodeId) const override { return protocol::SessionState::kProtected; }
 
   void on_link_up(NodeId neighbour) override { real_->on_link_up(neighbour); }
@@ -47,7 +49,7 @@ class DoubtingEndpoint final : public protocol::Endpoint {
 
  private:
   std::unique_ptr<Endpoint> real_;
-  const std::set<NodeId>& doubted_;
+  const std::map<NodeId, Intake>& doubted_;
 };
 
 network::Network three_banks() {
@@ -105,7 +107,7 @@ class LobbyTest : public ::testing::Test {
     }));
   }
 
-  void put(const std::string& peer, const std::string& id, const Buffer& body) {
+  void put(const std::string& peer, const std::string& id, const Buffer& body, const std::string& wait = "0") {
     const auto read = [this, body, offset = std::make_shared<size_t>()](io::BodyWant want,
                                                                         const io::PartCallback& callback) {
       const Buffer part = body.slice(*offset, std::min(want.most_bytes, body.size() - *offset));
@@ -117,14 +119,14 @@ class LobbyTest : public ::testing::Test {
       statuses_[peer].push_back(answer.status);
     };
     io::HttpRequest request{
-        .method = "PUT", .path = {"v1", "outbox", peer, id}, .query = {{"wait", "0"}}, .content_length = body.size()};
+        .method = "PUT", .path = {"v1", "outbox", peer, id}, .query = {{"wait", wait}}, .content_length = body.size()};
     request.headers.add("Host", "127.0.0.1");
     request.headers.add("Content-Length", std::to_string(body.size()));
     api_->handle(
         std::make_shared<io::RelayedExchange>(loop_, std::move(request), io::RelayedExchange::Client{read, take}));
   }
 
-  std::set<NodeId> doubted_;
+  std::map<NodeId, Intake> doubted_;
   std::map<std::string, std::vector<int>> statuses_;
   uint64_t read_bytes_ = 0;
   testing::EnrolledNetwork files_;
@@ -139,7 +141,7 @@ TEST_F(LobbyTest, UploadsThatWaitForOneSessionHoldUpNoneToAnotherPeer) {
   const Buffer body = io::noise(1 << 20, 1);
   const size_t count = Turnstile::kTurnBytes / body.size() + 1;
   const auto is_accepted = ::testing::AnyOf(200, 202);
-  doubted_ = {kB};
+  doubted_ = {{kB, Intake::kWaiting}};
   for (size_t number = 0; number < count; ++number) put("b", std::to_string(number), body);
   ASSERT_TRUE(io::run_until(loop_, [&] { return read_bytes_ >= Turnstile::kTurnBytes || !statuses_.empty(); }));
 
@@ -151,6 +153,38 @@ TEST_F(LobbyTest, UploadsThatWaitForOneSessionHoldUpNoneToAnotherPeer) {
   doubted_.clear();
   ASSERT_TRUE(io::run_until(loop_, [&] { return statuses_["b"].size() == count; }));
   EXPECT_THAT(statuses_["b"], ::testing::Each(is_accepted));
+}
+
+TEST_F(LobbyTest, ABatchInDoubtIsTurnedAwayWhenItsOwnWaitEnds) {
+  const Buffer body = io::noise(1000, 1);
+  doubted_ = {{kB, Intake::kChecking}};
+  put("b", "patient", body, "600");
+  ASSERT_TRUE(io::run_until(loop_, [&] { return read_bytes_ == body.size(); }));
+  put("b", "hasty", body);
+  put("b", "brief", body, "0.05");
+  ASSERT_TRUE(io::run_until(loop_, [&] { return statuses_["b"].size() == 2; }));
+  EXPECT_EQ(read_bytes_, 2 * body.size()) << "one with no wait is not asked for its bytes";
+
+  doubted_.clear();
+  ASSERT_TRUE(io::run_until(loop_, [&] { return statuses_["b"].size() == 3; }));
+  EXPECT_THAT(statuses_["b"], ::testing::ElementsAre(503, 503, 200));
+  EXPECT_EQ(gateways_.front()->custody(kB).outbox_stats(kB).last_seq, 1U);
+}
+
+TEST_F(LobbyTest, OneThatWaitsIsRefusedOnceTheCutIsProvedButOneThatWasAcceptedNeverIs) {
+  const Buffer body = io::noise(1000, 1);
+  const auto await_answers = [&](size_t count) {
+    ASSERT_TRUE(io::run_until(loop_, [&] { return statuses_["b"].size() == count; }));
+  };
+  put("b", "old", body, "600");
+  await_answers(1);
+  doubted_ = {{kB, Intake::kChecking}};
+  put("b", "new", body, "600");
+  put("b", "old", body);
+  await_answers(2);
+  doubted_ = {{kB, Intake::kRefusing}};
+  await_answers(3);
+  EXPECT_THAT(statuses_["b"], ::testing::ElementsAre(200, 200, 422));
 }
 
 }  // namespace

@@ -13,7 +13,8 @@ from timing import GRACE_S, calm_waits, p99, pauses, resumptions, spared_waits
 
 Findings = Iterator[tuple[str, Exchange]]
 LAWFUL_ERRORS = {
-    "put": {(409, "id_conflict"), (412, "predecessor_missing"), (422, "infeasible"), (429, "spool_full")},
+    "put": {(409, "id_conflict"), (412, "predecessor_missing"), (422, "infeasible"), (429, "spool_full"),
+            (503, "checking_routes")},
     "ask": {(404, "unknown_batch")},
     "read": {(410, "expired")},
     "proof": {(404, "unknown_batch")},
@@ -215,14 +216,19 @@ def lawful_answers(history: History) -> Findings:
 
 def rightly_infeasible(history: History) -> Findings:
     for put, label in history.about_batches():
-        if put.error != "infeasible":
+        if put.error not in ("infeasible", "checking_routes"):
             continue
         if history.accepted_on_this_disk(put, label.id):
-            yield f"{label.id} is refused as infeasible, and was accepted", put
+            yield f"{label.id} is refused as {put.error}, and was accepted", put
         faults = history.faults(put.start - GRACE_S, put.end)
+        # A gateway's links return one by one.
+        gateways = {name for bank in (history.session.sender, history.session.receiver)
+                    for name in (bank, *history.bank(bank).members)}
+        if put.status == 503 and any(fault.target in gateways for fault in faults):
+            continue
         if history.routes and not explains_refusal(history.routes, faults):
             causes = ", ".join(f"{fault.action} {fault.target}" for fault in faults) or "no fault"
-            yield f"{label.id} is refused as infeasible, after {causes}", put
+            yield f"{label.id} is refused as {put.error}, after {causes}", put
 
 
 def fencing(history: History) -> Findings:

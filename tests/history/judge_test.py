@@ -384,6 +384,14 @@ class JudgeTest(unittest.TestCase):
         for at, checks in ((55, ("rightly_infeasible",)), (56, ()), (61.9, ()), (62.1, ("rightly_infeasible",))):
             self.expect_of(self.add(at, "put", 422, "infeasible", label=FOUR), *checks)
 
+    def test_routes_are_in_doubt_only_beyond_z_or_around_a_gateways_fault(self) -> None:
+        self.record.routes.append(Routes(SESSION, 1, MESH))
+        self.fault("pause", "q", 55, 70)
+        self.fault("pause", "r", 57, 58)
+        self.fault("cut", "b", 65, 66)
+        for at, checks in ((56, ("rightly_infeasible",)), (57.5, ()), (62, ("rightly_infeasible",)), (67, ())):
+            self.expect_of(self.add(at, "put", 503, "checking_routes", label=FOUR), *checks)
+
     def test_an_accepted_batch_is_refused_as_infeasible_only_if_its_disk_is_lost(self) -> None:
         self.add(15, "put", 422, "infeasible", label=ONE)
         self.fault("kill", "a", 12, 13)

@@ -187,6 +187,22 @@ TEST_F(ReportTest, ARefusalIsRightBeyondZAndForTheGraceAfter) {
   expect_only({.wrongly_refused = 1});
 }
 
+TEST_F(ReportTest, ADoubtIsWrongWithinZ) {
+  kill(1, 0);
+  record.refusals = {{0, 5000, 5001, true}};
+  expect_only({.wrongly_refused = 1});
+}
+
+TEST_F(ReportTest, AStallExplainsADoubtButNoRefusalBeforeTenSeconds) {
+  kill(1, 0);
+  kill(2, 8000);
+  record.spells.back().name = "pause";
+  record.refusals = {{0, 9000, 9001, true}, {0, 9000, 18'001}};
+  expect_only({});
+  record.refusals.push_back({0, 9000, 17'999});
+  expect_only({.wrongly_refused = 1});
+}
+
 TEST_F(ReportTest, SendingIsWrongBeyondZOnceTheGraceIsOver) {
   kill(1, 0);
   kill(2, 8000);

@@ -1,6 +1,6 @@
 """Banks of three members each, on real processes and a real etcd."""
 
-from fixture import MeshTest, parallel_paths, relaymesh
+from fixture import MeshTest, eventually, parallel_paths, relaymesh
 
 
 class MembersTest(MeshTest):
@@ -12,6 +12,24 @@ class MembersTest(MeshTest):
             self.assertEqual(lab.gateway(f"b.{4 - number}").read("a", receipt["seq"]), b"x" * number)
         self.assertEqual(lab.fault("pause", "b"), ["b.1", "b.2", "b.3"])
         self.assertIn("unknown target", relaymesh("lab", "fault", "--dir", lab.dir, "kill", "a.4", check=False).stderr)
+
+    def test_any_member_says_that_the_routes_are_in_doubt_and_then_refuses(self) -> None:
+        lab = self.start(parallel_paths(3), "--members", 3)
+        members = [lab.gateway(f"a.{number}") for number in (1, 2, 3)]
+        members[0].send("b", "before", b"x")
+        for relay in ("r1", "r2"):
+            lab.fault("pause", relay)
+        eventually(lambda: members[0].session("b")["refusing"] == "checking_routes", "the routes were in doubt")
+        for member in members:
+            answer = member.put("b", "during", b"x", wait=0.1)
+            self.assertEqual((answer.status, answer.json()["error"], answer.json()["cut"]),
+                             (503, "checking_routes", ["r1", "r2"]))
+            self.assertEqual(answer.headers["Retry-After"], "1")
+        for member in members:
+            self.assertEqual(member.put("b", "during", b"x").status, 422)
+        lab.fault("resume", "r1")
+        eventually(lambda: members[0].session("b")["refusing"] is None, "the session accepted batches")
+        self.assertEqual(members[1].send("b", "after", b"x")["seq"], 2)
 
     def test_no_fault_of_one_member_loses_a_batch(self) -> None:
         workload = parallel_paths(3)

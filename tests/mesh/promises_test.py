@@ -114,7 +114,7 @@ class AttackTest(MeshTest):
             lab.fault("misbehave", relay, "drop")
         sender.put("b", "finds-out", b"x", wait=0)
         eventually(lambda: sender.session("b")["held_by"] == "cut", "the session held its batches")
-        self.assertEqual(sender.put("b", "after", b"x", wait=0).status, 422)
+        self.assertEqual(sender.put("b", "after", b"x").status, 422)
 
     def test_a_whole_carrier_that_rewrites_causes_no_resend(self) -> None:
         network = Workload.network_in(OCEAN)

@@ -34,7 +34,7 @@ TEST_P(CutOff, NothingIsSentSoonAfterASecondUplinkFallsSilent) {
   const uint64_t generations = mesh.report().generations;
   mesh.run_traffic(3s, 20);
   EXPECT_EQ(mesh.report().generations, generations);
-  EXPECT_EQ(mesh.report().state, SessionState::kInfeasible);
+  EXPECT_TRUE(mesh.report().checking_routes);
 
   mesh.process(uplinks[1]).resume();
   EXPECT_TRUE(mesh.drain(3s));
@@ -110,14 +110,14 @@ TEST_P(ReturningBank, CostsNoRefusalWhileItsLinksComeBackOneByOne) {
   EXPECT_THAT(mesh.sender().states, ::testing::Not(::testing::Contains(SessionState::kInfeasible)));
 }
 
-TEST_P(ReturningBank, GetsNothingAndIsInfeasibleWithinThreeSecondsIfOnlyOneDoes) {
+TEST_P(ReturningBank, GetsNothingAndIsInDoubtWithinThreeSecondsIfOnlyOneDoes) {
   cut_both_ways(uplinks[0], false);
   mesh.offer(1000);
   mesh.run_traffic(2s, 20);
   const uint64_t generations = mesh.report().generations;
   mesh.run_traffic(1s, 20);
-  EXPECT_EQ(mesh.report().state, SessionState::kInfeasible);
-  mesh.run_traffic(4s, 20);
+  EXPECT_TRUE(mesh.turns_batches_away());
+  mesh.run_traffic(10s, 8, [&] { EXPECT_TRUE(mesh.turns_batches_away()); });
   EXPECT_EQ(mesh.report().generations, generations);
   EXPECT_EQ(mesh.report().state, SessionState::kInfeasible);
 }

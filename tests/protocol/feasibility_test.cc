@@ -202,7 +202,9 @@ TEST(Feasibility, APeerThatIsHeardOnlyByALongWayRoundIsNotDown) {
   DrawnMesh mesh("a-r1 a-r2 r1-b r2-r3 r3-b b>r4 r4>r5 r5>r6 r6>r2");
   mesh.kill_all({"r1"});
   mesh.misbehave(mesh.id["r3"], adversary::Misbehaviour::kDrop);
-  trickle(mesh, 6s);
+  trickle(mesh, 3s);
+  EXPECT_TRUE(mesh.turns_batches_away());
+  trickle(mesh, 10s);
   EXPECT_EQ(mesh.report().state, SessionState::kInfeasible);
   EXPECT_THAT(mesh.sender().states, Not(Contains(SessionState::kPeerDown)));
 }
@@ -338,7 +340,7 @@ TEST(Feasibility, AnIdleSessionChecksEveryRouteIfEachTwoShareACarrier) {
     SCOPED_TRACE(relay);
     DrawnMesh mesh("a-x1 x1-y1 y1-b a-y2 y2-w2 w2-b a-w3 w3-x3 x3-b", FailureUnit::kCarrier);
     mesh.mesh.time.run_for(20s);
-    const auto is_answered = [&] { return !mesh.sender().endpoint->is_in_doubt(mesh.session.to); };
+    const auto is_answered = [&] { return mesh.intake() == protocol::Intake::kOpen; };
     EXPECT_TRUE(mesh.mesh.time.run_until(is_answered, 50ms));
     mesh.mesh.time.run_for(20s);
     mesh.process(mesh.id[relay]).pause();
@@ -360,6 +362,8 @@ TEST(Feasibility, ARelayThatStopsBesideDeadOnesHidesNoBrokenCut) {
     trickle(mesh, 600ms);
     for (const char* relay : {"r6", "r2"}) mesh.kill(id[relay]);
     trickle(mesh, 3s);
+    EXPECT_TRUE(mesh.turns_batches_away()) << seed;
+    trickle(mesh, 10s);
     EXPECT_EQ(mesh.report().state, SessionState::kInfeasible) << seed;
   }
 }

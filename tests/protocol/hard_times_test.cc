@@ -13,12 +13,21 @@ namespace relaymesh::testing {
 namespace {
 
 using adversary::Misbehaviour;
+using protocol::Intake;
+using ::testing::AllOf;
+using ::testing::Gt;
+using ::testing::Le;
 
-int64_t ms_until_refused(StreamMesh& mesh) {
+int64_t ms_until(StreamMesh& mesh, Intake intake) {
   const Instant start = mesh.mesh.time.now();
-  while (mesh.report().state != protocol::SessionState::kInfeasible && mesh.mesh.time.now() < start + 60s)
-    trickle(mesh, 200ms);
+  while (mesh.intake() != intake && mesh.mesh.time.now() < start + 60s) trickle(mesh, 200ms);
   return (mesh.mesh.time.now() - start) / 1ms;
+}
+
+void expect_doubt_and_then_refusal(StreamMesh& mesh) {
+  const int64_t to_doubt = ms_until(mesh, Intake::kChecking);
+  EXPECT_LE(to_doubt, 3000);
+  EXPECT_THAT(to_doubt + ms_until(mesh, Intake::kRefusing), AllOf(Gt(10'000), Le(13'000)));
 }
 
 TEST(HardTimes, AFloodDoesNotPutOffARefusal) {
@@ -27,7 +36,7 @@ TEST(HardTimes, AFloodDoesNotPutOffARefusal) {
   mesh.misbehave(id["r0"], Misbehaviour::kFlood);
   trickle(mesh, 8s);
   for (const char* relay : {"r1", "r2"}) mesh.process(id[relay]).pause();
-  EXPECT_LE(ms_until_refused(mesh), 3000);
+  expect_doubt_and_then_refusal(mesh);
 }
 
 TEST(HardTimes, NorDoRelaysThatAcknowledgeAndDrop) {
@@ -35,17 +44,28 @@ TEST(HardTimes, NorDoRelaysThatAcknowledgeAndDrop) {
   StreamMesh mesh(id.network(), id.session());
   trickle(mesh, 1s);
   for (const char* relay : {"r1", "r2"}) mesh.misbehave(id[relay], Misbehaviour::kDrop);
-  const int64_t ms = ms_until_refused(mesh);
-  EXPECT_LE(ms, 6000);
-  known_bug("the refusal is late", [&] { EXPECT_LE(ms, 3000) << "the refusal is late"; });
+  expect_doubt_and_then_refusal(mesh);
+}
+
+TEST(HardTimes, NorIfTheyHaveAnsweredLateBefore) {
+  const DrawnNetwork id("a-r1 a-r2 a-r3 r1-b r2-b r3-b");
+  StreamMesh mesh(id.network(), id.session());
+  for (const char* relay : {"r1", "r2"}) {
+    mesh.misbehave(id[relay], Misbehaviour::kDelay);
+    trickle(mesh, 3s);
+    mesh.misbehave(id[relay], std::nullopt);
+    trickle(mesh, 2s);
+  }
+  for (const char* relay : {"r1", "r2"}) mesh.misbehave(id[relay], Misbehaviour::kDrop);
+  expect_doubt_and_then_refusal(mesh);
 }
 
 /// Offers batches as a gateway's API would, and returns when the last was accepted.
-Instant accept_until_refused(StreamMesh& mesh) {
+Instant accept_until_turned_away(StreamMesh& mesh) {
   const Instant start = mesh.mesh.time.now();
   Instant accepted;
-  while (mesh.report().state != protocol::SessionState::kInfeasible && mesh.mesh.time.now() < start + 60s) {
-    if (!mesh.sender().endpoint->is_in_doubt(mesh.session.to)) {
+  while (!mesh.turns_batches_away() && mesh.mesh.time.now() < start + 60s) {
+    if (mesh.intake() == Intake::kOpen) {
       mesh.offer(3000);
       accepted = mesh.mesh.time.now();
     }
@@ -54,7 +74,6 @@ Instant accept_until_refused(StreamMesh& mesh) {
   return accepted;
 }
 
-/// Their proof takes over 3 s, since an honest link that repairs a backlog looks the same for that long.
 TEST(HardTimes, RelaysThatAcknowledgeAndDropGetNoBatchAcceptedAfterThreeSeconds) {
   const DrawnNetwork id("a-r1 a-r2 a-r3 r1-b r2-b r3-b");
   for (Duration quiet = 0ms; quiet <= 3200ms; quiet += 100ms) {
@@ -63,8 +82,8 @@ TEST(HardTimes, RelaysThatAcknowledgeAndDropGetNoBatchAcceptedAfterThreeSeconds)
     for (const char* relay : {"r1", "r2"}) mesh.misbehave(id[relay], Misbehaviour::kDrop);
     const Instant broken = mesh.mesh.time.now();
     mesh.mesh.time.run_for(quiet);
-    EXPECT_LE(accept_until_refused(mesh), broken + 3s) << quiet / 1ms;
-    EXPECT_LE(mesh.mesh.time.now(), broken + quiet + 6s) << quiet / 1ms;
+    EXPECT_LE(accept_until_turned_away(mesh), broken + 3s) << quiet / 1ms;
+    EXPECT_LE(mesh.mesh.time.now(), broken + quiet + 3s) << quiet / 1ms;
   }
 }
 
@@ -74,7 +93,7 @@ TEST(HardTimes, OneSuchRelayKeepsNoBatchWaiting) {
   trickle(mesh, 1s);
   mesh.misbehave(id["r1"], Misbehaviour::kDrop);
   for (int batch = 0; batch < 50; ++batch) {
-    EXPECT_FALSE(mesh.sender().endpoint->is_in_doubt(mesh.session.to));
+    EXPECT_EQ(mesh.intake(), Intake::kOpen);
     trickle(mesh, 200ms);
   }
 }
@@ -91,6 +110,20 @@ TEST(HardTimes, AnIdleSessionSendsNothingAcrossACutThatBrokeThreeSecondsAgo) {
   EXPECT_EQ(mesh.report().generations, generations);
 }
 
+/// What a batch that is offered now, with no wait, is told.
+Intake next_answer(StreamMesh& mesh) {
+  const auto is_answered = [&] { return mesh.channel() != nullptr && mesh.intake() != Intake::kWaiting; };
+  EXPECT_TRUE(mesh.mesh.time.run_until(is_answered, 6s));
+  return mesh.intake();
+}
+
+/// The same for one that waits for as long as it takes.
+bool next_batch_is_refused(StreamMesh& mesh) {
+  if (next_answer(mesh) == Intake::kOpen) return false;
+  EXPECT_TRUE(mesh.mesh.time.run_until([&] { return mesh.intake() != Intake::kChecking; }, 12s));
+  return mesh.intake() == Intake::kRefusing;
+}
+
 TEST(HardTimes, NoBatchIsAcceptedAcrossAnOldCutJustAfterTheSenderStartsOrResumes) {
   const DrawnNetwork id("a-r1 a-r2 a-r3 r1-r4 r2-r5 r3-r6 r4-r7 r5-r8 r6-r9 r7-b r8-b r9-b");
   for (const bool restarts : {true, false}) {
@@ -100,20 +133,8 @@ TEST(HardTimes, NoBatchIsAcceptedAcrossAnOldCutJustAfterTheSenderStartsOrResumes
     restarts ? mesh.kill(id["a"]) : mesh.sender().node.pause();
     mesh.mesh.time.run_for(3s);
     restarts ? mesh.start(id["a"]) : mesh.sender().node.resume();
-    protocol::Endpoint& sender = *mesh.sender().endpoint;
-    const auto is_answered = [&] { return mesh.channel() != nullptr && !sender.is_in_doubt(id["b"]); };
-    ASSERT_TRUE(mesh.mesh.time.run_until(is_answered, 6s));
-    EXPECT_EQ(sender.state(id["b"]), protocol::SessionState::kInfeasible) << restarts;
+    EXPECT_TRUE(next_batch_is_refused(mesh)) << restarts;
   }
-}
-
-/// What a batch that is offered now is told, once it has waited.
-bool next_batch_is_refused(StreamMesh& mesh) {
-  const auto is_answered = [&] {
-    return mesh.channel() != nullptr && !mesh.sender().endpoint->is_in_doubt(mesh.session.to);
-  };
-  EXPECT_TRUE(mesh.mesh.time.run_until(is_answered, 10s));
-  return mesh.sender().endpoint->state(mesh.session.to) == protocol::SessionState::kInfeasible;
 }
 
 void pause_sender(StreamMesh& mesh) {
@@ -134,19 +155,23 @@ TEST(HardTimes, NorAfterASecondPause) {
   }
 }
 
+/// It never runs for long enough to tell a dead relay from one that has yet to be dialled.
+void expect_doubt_through_pauses(StreamMesh& mesh) {
+  for (int pauses = 0; pauses < 40; ++pauses) {
+    pause_sender(mesh);
+    ASSERT_EQ(mesh.intake(), Intake::kChecking) << pauses;
+    mesh.mesh.time.run_for(100ms);
+    ASSERT_EQ(mesh.intake(), Intake::kChecking) << pauses;
+  }
+  EXPECT_LE(ms_until(mesh, Intake::kRefusing), 1000);
+}
+
 TEST(HardTimes, NorWhileTheSenderKeepsBeingPaused) {
   const DrawnNetwork id("a-r1 a-r2 a-r3 r1-b r2-b r3-b");
   StreamMesh mesh(id.network(), id.session());
   for (const char* relay : {"r1", "r2"}) mesh.kill(id[relay]);
   trickle(mesh, 4s);
-  protocol::Endpoint& sender = *mesh.sender().endpoint;
-  for (int pauses = 0; pauses < 20; ++pauses) {
-    pause_sender(mesh);
-    mesh.mesh.time.run_for(100ms);
-    if (!sender.is_in_doubt(id["b"])) break;
-  }
-  ASSERT_FALSE(sender.is_in_doubt(id["b"]));
-  EXPECT_EQ(sender.state(id["b"]), protocol::SessionState::kInfeasible);
+  expect_doubt_through_pauses(mesh);
 }
 
 TEST(HardTimes, NorIfThePausesBeganBeforeTheCutBroke) {
@@ -154,15 +179,11 @@ TEST(HardTimes, NorIfThePausesBeganBeforeTheCutBroke) {
   StreamMesh mesh(id.network(), id.session());
   trickle(mesh, 1s);
   for (const char* relay : {"r1", "r2"}) mesh.kill(id[relay]);
-  protocol::Endpoint& sender = *mesh.sender().endpoint;
-  for (int pauses = 0; pauses < 40; ++pauses) {
+  for (int pauses = 0; pauses < 2; ++pauses) {
     pause_sender(mesh);
     mesh.mesh.time.run_for(100ms);
-    if (pauses >= 10 && !sender.is_in_doubt(id["b"])) break;
   }
-  ASSERT_FALSE(sender.is_in_doubt(id["b"]));
-  known_bug("it is accepted",
-            [&] { EXPECT_EQ(sender.state(id["b"]), protocol::SessionState::kInfeasible) << "it is accepted"; });
+  expect_doubt_through_pauses(mesh);
 }
 
 TEST(HardTimes, NorAfterThePauseOfASenderWithABacklog) {

@@ -9,6 +9,7 @@
 namespace relaymesh::testing {
 namespace {
 
+using protocol::Intake;
 using protocol::SessionState;
 
 constexpr std::string_view kPeers = "bcdefghijklmnopq";
@@ -70,18 +71,19 @@ class ManyPeers : public ::testing::Test {
     mesh_.time.schedule(mesh_.time.now() + gap, [node] { node->resume(); });
     mesh_.time.schedule(mesh_.time.now() + gap + 1ms, [=, this] { starve(relay, gap); });
   }
-  bool first_is_in_doubt() { return banks_.front()->is_in_doubt(id_["b"]); }
+  bool first_is_waiting() { return banks_.front()->intake(id_["b"]) == Intake::kWaiting; }
   size_t count(SessionState state) {
     return std::ranges::count(banks_.front()->sessions(), state, &protocol::SessionReport::state);
   }
-  /// Brings each session a batch as a gateway's API would, and waits until each is accepted or refused.
+  /// Brings each session a batch with no wait, and counts those that get 422 or 503.
   size_t batches_refused(Duration limit) {
     std::set<NodeId> waiting;
     for (const char& peer : kPeers) waiting.insert(id_[{&peer, 1}]);
     size_t refused = 0;
     const auto is_answered = [&](NodeId peer) {
-      if (banks_.front()->is_in_doubt(peer)) return false;
-      refused += banks_.front()->state(peer) == SessionState::kInfeasible ? 1 : 0;
+      const Intake intake = banks_.front()->intake(peer);
+      if (intake == Intake::kWaiting) return false;
+      refused += intake != Intake::kOpen ? 1 : 0;
       return true;
     };
     for (Duration waited{}; !waiting.empty() && waited <= limit; waited += 5ms) {
@@ -123,6 +125,8 @@ TEST_F(ManyPeers, NoFirstBatchCrossesACutThatBrokeThreeSecondsAgo) {
   write_to_each();
   run_for(3s);
   EXPECT_EQ(sessions_that_have_sent(), kPeers.size() - kCutOff);
+  EXPECT_EQ(batches_refused(30ms), kCutOff);
+  run_for(10s);
   EXPECT_EQ(count(SessionState::kInfeasible), kCutOff);
 }
 
@@ -165,7 +169,7 @@ TEST_F(ManyPeers, NorDoesOneSendItAcross) {
   EXPECT_EQ(sessions_that_have_sent(), kPeers.size() - kCutOff);
 }
 
-TEST_F(ManyPeers, ACheckThatGivesUpInCongestionLetsItsBatchThrough) {
+TEST_F(ManyPeers, ABatchGetsAnAnswerThoughNoCheckPassesInCongestion) {
   run_congested_for(10s);
   // No check passes, and no refusal is proved.
   starve("b1", 5s);
@@ -173,8 +177,8 @@ TEST_F(ManyPeers, ACheckThatGivesUpInCongestionLetsItsBatchThrough) {
   for (int batch = 0; batch < 4; ++batch) {
     run_congested_for(7s);
     Duration waited{};
-    for (; waited < 30s && first_is_in_doubt(); waited += 100ms) run_congested_for(100ms);
-    EXPECT_LE(waited, 6s + 6s) << "for one check, and then for tests: batch " << batch;
+    for (; waited < 30s && first_is_waiting(); waited += 100ms) run_congested_for(100ms);
+    EXPECT_LE(waited, 6500ms) << "for one check, and then for a new doubt: batch " << batch;
   }
 }
 
@@ -194,7 +198,7 @@ TEST_F(ManyPeers, AFailureWithinZRefusesNoFirstBatch) {
 TEST_F(ManyPeers, AnIdleSessionLearnsOfABrokenCutInTime) {
   constexpr size_t kCutOff = 10;
   for (const int relay : {1, 2}) pause(relay, kCutOff);
-  run_for(3s);
+  run_for(13s);
   const size_t in_time = count(SessionState::kInfeasible);
   run_for(15s);
   EXPECT_EQ(count(SessionState::kInfeasible), kCutOff);

@@ -91,7 +91,7 @@ TEST(CutFarFromBothBanks, HoldsBatchesWhileTheSilenceIsTooYoungToRefuseThem) {
   const uint64_t generations = mesh.report().generations;
   mesh.run_traffic(3s, 20);
   EXPECT_EQ(mesh.report().generations, generations);
-  EXPECT_EQ(mesh.report().state, SessionState::kInfeasible);
+  EXPECT_TRUE(mesh.report().checking_routes);
 
   mesh.process(chains.relay(0, 1)).resume();
   EXPECT_TRUE(mesh.drain());

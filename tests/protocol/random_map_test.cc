@@ -6,12 +6,12 @@
 
 #include "node/report_names.h"
 #include "protocol/drawn_network.h"
-#include "support/known_bug.h"
 
 namespace relaymesh::testing {
 namespace {
 
 using network::FailureUnit;
+using protocol::Intake;
 using protocol::SessionState;
 using Relays = std::set<NodeId>;
 
@@ -26,8 +26,8 @@ class Trial {
     while (!survives(retired_, session_.z));
   }
 
-  /// Each `variant` has the same map and faults, and another seed for the mesh. Returns the state that was judged.
-  SessionState run(uint64_t variant = 0, Duration for_mixed_lies = 17s) {
+  /// Each `variant` has the same map and faults, and another seed for the mesh.
+  void run(uint64_t variant = 0) {
     StreamMesh mesh(network_, session_, {}, random_.next() + variant);
     trickle(mesh, 1s);
     retire(mesh);
@@ -48,20 +48,15 @@ class Trial {
       // Until its handshake has gone unanswered for this long, a gateway traces nothing.
       trickle(mesh, 1200ms);
     }
-    // A link that acknowledges may only have a backlog, and a flipper beside a dropper passes some of its tests.
-    trickle(mesh, lies_.empty() ? 3s : 6s);
-    const auto is_settled = [&] {
-      return mesh.delivered_bytes == mesh.offered_bytes || mesh.report().state == SessionState::kInfeasible;
-    };
-    if (lies_.size() > 1) mesh.mesh.time.run_until(is_settled, for_mixed_lies);
-    const SessionState judged = mesh.report().state;
-    judge(mesh, dead);
+    trickle(mesh, 3s);
+    judge(mesh, dead, Intake::kChecking);
+    trickle(mesh, 10s);
+    judge(mesh, dead, Intake::kRefusing);
 
     for (const Task& repair : repairs_) repair();
     trickle(mesh, 2s);
-    EXPECT_NE(mesh.report().state, SessionState::kInfeasible) << "after the repair: " << story_;
+    EXPECT_FALSE(mesh.turns_batches_away()) << "after the repair: " << story_;
     EXPECT_TRUE(mesh.drain(1s)) << "after the repair: " << story_;
-    return judged;
   }
 
  private:
@@ -186,7 +181,8 @@ class Trial {
                                           }));
   }
 
-  void judge(StreamMesh& mesh, const Relays& dead) {
+  /// By now, a broken cut must be answered with at least this.
+  void judge(StreamMesh& mesh, const Relays& dead, Intake due) {
     Relays out = dead;
     out.insert(retired_.begin(), retired_.end());
     std::set<Relays> faults;
@@ -194,20 +190,24 @@ class Trial {
       if (dead.contains(relay)) faults.insert(unit_of(relay));
     }
     const bool is_owed = faults.size() <= session_.z || survives(out, session_.z);
+    EXPECT_TRUE(mesh.mesh.time.run_until([&] { return mesh.intake() != Intake::kWaiting; }, 1s)) << story_;
+    const Intake intake = mesh.intake();
     const SessionState state = mesh.report().state;
+    SCOPED_TRACE(fmt::format("its intake is {}, and {} is due", fmt::underlying(intake), fmt::underlying(due)));
     // A bank's own relays that are out hold its batches for up to 5 s.
     const bool delivers = mesh.drain(3s);
     if (is_owed) {
       EXPECT_TRUE(delivers) << "it owes delivery, and is " << node::name_of(state) << ": " << story_;
-      EXPECT_THAT((std::array{state, mesh.report().state}), ::testing::Each(::testing::Ne(SessionState::kInfeasible)))
-          << story_;
+      EXPECT_TRUE(intake == Intake::kOpen && !mesh.turns_batches_away()) << story_;
     } else if (survives(out, 0)) {
       // It may deliver only if z of the faults break the cut by themselves, or liars hide each other.
       const bool may_deliver = lies_.size() > 1 || can_break(faults, retired_, session_.z);
-      EXPECT_TRUE((delivers && may_deliver) || state == SessionState::kInfeasible)
+      EXPECT_TRUE((delivers && may_deliver) || intake >= due)
           << "neither, but " << node::name_of(state) << ": " << story_;
     } else {
-      EXPECT_THAT(state, ::testing::AnyOf(SessionState::kInfeasible, SessionState::kPeerDown))
+      // Each time that the peer is heard again, the links into it get a moment to come back.
+      const bool peer_comes_and_goes = std::ranges::count(mesh.sender().states, SessionState::kPeerDown) > 0;
+      EXPECT_TRUE(intake >= (peer_comes_and_goes ? Intake::kChecking : due) || state == SessionState::kPeerDown)
           << "no route, but " << node::name_of(state) << ": " << story_;
     }
     std::set<Relays> all_faults;
@@ -252,18 +252,12 @@ TEST(RareMap, RoutesThatShareCarriersHideNoBrokenCut) { Trial(3354).run(); }
 
 TEST(RareMap, ResendsDoNotStayBackedOffAfterTheRepair) { Trial(2281).run(); }
 
-/// The peer is heard only through flippers, so it seems to come and go. One variant in six was never refused.
-TEST(RareMap, RelaysThatPassSomeTestsDoNotPutOffARefusal) {
-  for (uint64_t variant = 5; variant < 15; ++variant) Trial(2281).run(variant);
-}
-
-/// Any change to the protocol's timing picks other variants, so it seeks one.
-TEST(RareMap, NorDoTheyPutItOffBeyondSixSeconds) {
-  known_bug("no route, but degraded", [] {
-    for (uint64_t variant = 5; variant < 65; ++variant) {
-      if (Trial(2281).run(variant, 0s) == SessionState::kDegraded) return;
-    }
-  });
+/// The peer is heard only through flippers, so it seems to come and go.
+TEST(RareMap, RelaysThatPassSomeTestsPutOffNeitherAnswer) {
+  for (const uint64_t variant : {5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15, 26, 37}) {
+    SCOPED_TRACE(fmt::format("variant {}", variant));
+    Trial(2281).run(variant);
+  }
 }
 
 INSTANTIATE_TEST_SUITE_P(, RandomMap, ::testing::Range<uint64_t>(0, 8));

@@ -10,7 +10,10 @@ namespace {
 
 using protocol::Hold;
 using protocol::SessionState;
+using ::testing::AllOf;
+using ::testing::Gt;
 using ::testing::IsEmpty;
+using ::testing::Lt;
 using ::testing::UnorderedElementsAre;
 using ::testing::UnorderedElementsAreArray;
 
@@ -27,6 +30,12 @@ class Standing : public ::testing::Test {
   }
   Duration time_until(SessionState state) {
     return time_until([&] { return mesh.report().state == state; });
+  }
+
+  void expect_doubt_and_then_refusal() {
+    const Duration to_doubt = time_until([&] { return mesh.report().checking_routes; });
+    EXPECT_LT(to_doubt, 3s);
+    EXPECT_THAT(to_doubt + time_until(SessionState::kInfeasible), AllOf(Gt(10s), Lt(13s)));
   }
 
   StreamMesh mesh{small_network(), small_session(1)};
@@ -54,7 +63,7 @@ TEST_F(Standing, ASenderWithNoRelayLeftNamesThemAll) {
 TEST_F(Standing, ARefusalForCutLinksNamesThemAndNoRelay) {
   mesh.run_traffic(1s, 20);
   for (const size_t place : {0, 1}) mesh.mesh.cut(last_relays[place], mesh.session.to);
-  EXPECT_LT(time_until(SessionState::kInfeasible), 3s);
+  expect_doubt_and_then_refusal();
   EXPECT_THAT(mesh.report().cut, IsEmpty());
   EXPECT_THAT(mesh.report().cut_links, UnorderedElementsAre(protocol::LinkEnds{last_relays[0], mesh.session.to},
                                                             protocol::LinkEnds{last_relays[1], mesh.session.to}));
@@ -64,7 +73,7 @@ TEST_F(Standing, NorAreTheyRefusedLaterAfterALull) {
   mesh.run_traffic(1s, 20);
   mesh.mesh.time.run_for(20s);
   for (const size_t place : {0, 1}) mesh.mesh.cut(last_relays[place], mesh.session.to);
-  EXPECT_LT(time_until(SessionState::kInfeasible), 3s);
+  expect_doubt_and_then_refusal();
 }
 
 TEST_F(Standing, ACutIsRefusedInTimeJustAfterEveryLinkHasAnsweredLate) {
@@ -75,14 +84,14 @@ TEST_F(Standing, ACutIsRefusedInTimeJustAfterEveryLinkHasAnsweredLate) {
   mesh.run_traffic(6s, 5);
   set_jitter(0ms);
   for (const size_t place : {0, 1}) mesh.process(last_relays[place]).pause();
-  EXPECT_LT(time_until(SessionState::kInfeasible), 3s);
+  expect_doubt_and_then_refusal();
 }
 
 TEST_F(Standing, ARelayThatAnswersLateCannotPutOffARefusal) {
   mesh.misbehave(last_relays[0], adversary::Misbehaviour::kDelay);
   mesh.run_traffic(8s, 5);
   for (const size_t place : {0, 1}) mesh.process(last_relays[place]).pause();
-  EXPECT_LT(time_until(SessionState::kInfeasible), 3s);
+  expect_doubt_and_then_refusal();
   mesh.run_traffic(7s, 1);
   mesh.process(last_relays[1]).resume();
   EXPECT_LT(time_until([&] { return mesh.report().state != SessionState::kInfeasible; }), 2s);
@@ -92,7 +101,7 @@ TEST_F(Standing, NorHideSilentLastLinksFromFurtherBack) {
   mesh.misbehave(mesh.mesh.network().neighbours(mesh.session.from).front(), adversary::Misbehaviour::kDelay);
   mesh.run_traffic(8s, 5);
   for (const size_t place : {0, 1}) mesh.mesh.cut(last_relays[place], mesh.session.to);
-  EXPECT_LT(time_until(SessionState::kInfeasible), 3s);
+  expect_doubt_and_then_refusal();
 }
 
 TEST_F(Standing, ASessionThatSendsOnlySmallBatchesLeavesEveryDeadRelayOfItsPlanAtOnce) {
@@ -156,7 +165,7 @@ class Evidence : public ::testing::Test {
 TEST_F(Evidence, AReportClosesALinkButBearsOutNoRefusal) {
   health.on_report(link.from, link.to, true);
   EXPECT_TRUE(is_closed());
-  EXPECT_THAT(health.tested({}).closed_links, IsEmpty());
+  EXPECT_THAT(health.tested(), IsEmpty());
 }
 
 /// Tests of `link` fail in every round.
@@ -172,60 +181,46 @@ class Proof : public Evidence {
     for (const Instant end = node.now() + duration; node.now() < end; mesh.time.run_for(200ms))
       health.fail(failing, fault, later() - 5ms, seen);
   }
-  [[nodiscard]] size_t most_at_once() const {
-    size_t most = 0;
-    for (const planner::Conditions& set : health.proved({})) most = std::max(most, set.closed_links.size());
-    return most;
-  }
+  [[nodiscard]] bool is_proved() const { return health.proved().contains(link); }
 };
 
-TEST_F(Proof, OfASilenceIsQuickOnlyIfTheLinksEndHearsNothingEither) {
-  fail_for(2s, link, protocol::LinkFault::kSilent);
-  EXPECT_EQ(most_at_once(), 0U);
-  fail_for(200ms, link, protocol::LinkFault::kSilent, wire::NextLink::kSilent);
-  EXPECT_EQ(most_at_once(), 1U);
-}
-
-TEST_F(Proof, OfASilenceCountsTheTimeBeforeItWasFound) {
-  fail_for(600ms, link, protocol::LinkFault::kSilent, wire::NextLink::kSilent);
-  EXPECT_EQ(most_at_once(), 0U);
-  fail_for(200ms, link, protocol::LinkFault::kSilent, wire::NextLink::kSilent);
-  EXPECT_EQ(most_at_once(), 1U);
-}
-
-TEST_F(Proof, OfASilenceEndsWithAnAnswerThoughTheLinkStaysClosed) {
-  fail_for(5s, link, protocol::LinkFault::kSilent);
-  EXPECT_EQ(most_at_once(), 1U);
-  health.answered(link, later());
-  EXPECT_EQ(most_at_once(), 0U);
-  EXPECT_TRUE(is_closed());
-}
-
-TEST_F(Proof, TakesLongerForALinkThatHasAnsweredLate) {
-  health.answered_late(link, 1s);
-  fail_for(15s, link, protocol::LinkFault::kSilent);
-  EXPECT_EQ(most_at_once(), 0U);
-  fail_for(7s, link, protocol::LinkFault::kSilent);
-  EXPECT_EQ(most_at_once(), 1U);
-}
-
-TEST_F(Proof, NeedsTheFailuresToOverlap) {
-  fail_for(1s, link, protocol::LinkFault::kLost);
-  fail_for(1s, {self, link.from}, protocol::LinkFault::kLost);
-  EXPECT_EQ(most_at_once(), 1U);
+TEST_F(Proof, OfLostSymbolsTakesOneTest) {
   fail_for(200ms, link, protocol::LinkFault::kLost);
-  EXPECT_EQ(most_at_once(), 2U);
+  EXPECT_TRUE(is_proved());
 }
 
-TEST_F(Proof, DoesNotOutlastAPauseOfTheGateway) {
-  fail_for(2s, link, protocol::LinkFault::kSilent, wire::NextLink::kSilent);
-  node.pause();
-  mesh.time.run_for(3s);
-  node.resume();
-  fail_for(400ms, link, protocol::LinkFault::kSilent, wire::NextLink::kSilent);
-  EXPECT_EQ(most_at_once(), 0U);
-  fail_for(600ms, link, protocol::LinkFault::kSilent, wire::NextLink::kSilent);
-  EXPECT_EQ(most_at_once(), 1U);
+TEST_F(Proof, OfASilenceTakesTenSecondsWhateverTheLinksEndSaysAndHoweverLateItHasBeen) {
+  for (const wire::NextLink seen : {wire::NextLink::kUp, wire::NextLink::kSilent, wire::NextLink::kOverdue}) {
+    health.answered_late(link, 1s);
+    fail_for(10s, link, protocol::LinkFault::kSilent, seen);
+    EXPECT_FALSE(is_proved());
+    fail_for(400ms, link, protocol::LinkFault::kSilent, seen);
+    EXPECT_TRUE(is_proved());
+  }
+}
+
+TEST_F(Proof, OfASilenceEndsWithAnyAnswerThoughTheLinkStaysClosed) {
+  const Instant long_ago = later();
+  fail_for(11s, link, protocol::LinkFault::kSilent);
+  ASSERT_TRUE(is_proved());
+  health.answered(link, long_ago);
+  EXPECT_TRUE(is_closed());
+  fail_for(9s, link, protocol::LinkFault::kSilent);
+  EXPECT_FALSE(is_proved());
+}
+
+TEST_F(Proof, OfASilenceBeginsAgainAfterAGapInItsTests) {
+  fail_for(8s, link, protocol::LinkFault::kSilent);
+  mesh.time.run_for(5s);
+  fail_for(9s, link, protocol::LinkFault::kSilent);
+  EXPECT_FALSE(is_proved());
+}
+
+TEST_F(Proof, OfAForgeryIsNotRenewedByAShortSilence) {
+  fail_for(200ms, link, protocol::LinkFault::kCorrupt);
+  const Instant forged = node.now();
+  fail_for(5s, link, protocol::LinkFault::kSilent);
+  EXPECT_LT(health.proved().at(link), forged);
 }
 
 TEST_F(Evidence, ALaterSilenceDoesNotHideAForgery) {

@@ -3,18 +3,17 @@
 #include <gmock/gmock.h>
 
 #include "protocol/drawn_network.h"
-#include "support/known_bug.h"
 
 namespace relaymesh::testing {
 namespace {
 
-using protocol::SessionState;
+using protocol::Intake;
 
 constexpr const char* kOneTier = "a-r1 a-r2 a-r3 r1-b r2-b r3-b";
 constexpr const char* kThreeTiers =
     "a-r4 a-r5 a-r6 r4-r1 r4-r2 r5-r2 r5-r3 r6-r3 r6-r1 r1-r7 r2-r8 r3-r9 r7-b r8-b r9-b";
 
-/// A bank that offers five batches a second, as a gateway's API would, while r1, r2 and r3 are starved.
+/// A bank that offers five batches a second, with no wait, while r1, r2 and r3 are starved.
 class Starvation {
  public:
   Starvation(const char* drawing, uint64_t seed, double latency_ms = 1)
@@ -55,13 +54,18 @@ class Starvation {
     size_t refused = 0;
     for (Duration done{}; done < time; done += 10ms) {
       waiting_ += done % 200ms == 0ms ? 1 : 0;
-      for (; waiting_ > 0 && !mesh_.sender().endpoint->is_in_doubt(mesh_.session.to); --waiting_) {
-        const bool refuses = mesh_.sender().endpoint->state(mesh_.session.to) == SessionState::kInfeasible;
-        refuses ? void(++refused) : mesh_.offer(3000);
+      for (; waiting_ > 0 && mesh_.intake() != Intake::kWaiting; --waiting_) {
+        refused += mesh_.intake() == Intake::kRefusing ? 1 : 0;
+        if (mesh_.intake() == Intake::kOpen) mesh_.offer(3000);
       }
       mesh_.mesh.time.run_for(10ms);
     }
     return refused;
+  }
+  bool accepts_any_in(Duration time) {
+    const uint64_t before = mesh_.offered_bytes;
+    refusals_in(time);
+    return mesh_.offered_bytes > before;
   }
   bool delivers_once_fed() {
     longest_gap_ = {};
@@ -87,10 +91,10 @@ class Starvation {
 
 class StarvedRelays : public ::testing::TestWithParam<const char*> {};
 
-TEST_P(StarvedRelays, ThatBeginWithGapsOfTwoSecondsRefuseNoBatchHoweverMuchWorseTheyGet) {
+TEST_P(StarvedRelays, RefuseNoBatchThoughTheirGapsGrowToTenSeconds) {
   for (uint64_t seed = 1; seed <= 8; ++seed) {
     Starvation mesh(GetParam(), seed);
-    for (const Duration gap : {2200ms, 5000ms, 12'000ms}) {
+    for (const Duration gap : {2200ms, 5000ms, 10'000ms}) {
       mesh.set_longest_gap(gap);
       EXPECT_EQ(mesh.refusals_in(20s), 0U) << "seed " << seed << ", gaps of " << gap / 1ms;
     }
@@ -98,22 +102,20 @@ TEST_P(StarvedRelays, ThatBeginWithGapsOfTwoSecondsRefuseNoBatchHoweverMuchWorse
   }
 }
 
-TEST_P(StarvedRelays, ThatBeginWithLongerOnesRefuseNoneOnceTheyHaveRun) {
+TEST_P(StarvedRelays, NorIfTheyBeginWithLongOnes) {
   for (uint64_t seed = 1; seed <= 8; ++seed) {
     Starvation mesh(GetParam(), seed);
     mesh.set_longest_gap(6s);
-    mesh.refusals_in(6500ms);
-    EXPECT_EQ(mesh.refusals_in(30s), 0U) << seed;
+    EXPECT_EQ(mesh.refusals_in(37s), 0U) << seed;
   }
 }
 
-TEST_P(StarvedRelays, AreNotOnesThatArePausedAgainAndAgain) {
+TEST_P(StarvedRelays, GetNoBatchAcceptedThreeSecondsIntoAnyOfTheirPauses) {
   Starvation mesh(GetParam(), 1);
   for (const Duration more : {0s, 5s, 0s, 0s, 2s, 0s}) {
     mesh.set_paused(true);
     mesh.refusals_in(2800ms);
-    EXPECT_GT(mesh.refusals_in(200ms), 0U);
-    mesh.refusals_in(more);
+    EXPECT_FALSE(mesh.accepts_any_in(200ms + more));
     mesh.set_paused(false);
     mesh.refusals_in(200ms);
   }
@@ -125,27 +127,29 @@ INSTANTIATE_TEST_SUITE_P(, StarvedRelays, ::testing::Values(kOneTier, kThreeTier
 TEST(StarvedRelay, IsNotOneThatWasCutOffOneWayWhileItWasPaused) {
   Starvation mesh("a-r4 a-r5 a-r6 r4-r1 r5-r2 r6-r3 r1-b r2-b r3-b", 1);
   mesh.set_paused(true);
-  ASSERT_GT(mesh.refusals_in(3s), 0U);
+  mesh.refusals_in(3s);
   mesh.cut("r4", "r1");
   mesh.cut("r5", "r2");
   mesh.refusals_in(1s);
   mesh.set_paused(false);
   mesh.refusals_in(3s);
+  EXPECT_FALSE(mesh.accepts_any_in(10s));
   EXPECT_EQ(mesh.refusals_in(10s), 50U);
 }
 
-/// Until it ends, the first gap is a pause, and that must be refused within 3 s.
-TEST(StarvedRelay, AFirstGapOfFourSecondsRefusesNoBatch) {
-  Starvation mesh(kOneTier, 1);
-  mesh.set_longest_gap(16s);
-  known_bug("it is refused", [&] { EXPECT_EQ(mesh.refusals_in(4s), 0U) << "it is refused"; });
+TEST(StarvedRelay, AFirstGapOfTenSecondsRefusesNoBatch) {
+  for (const char* drawing : {kOneTier, kThreeTiers}) {
+    Starvation mesh(drawing, 1);
+    for (const char* relay : {"r1", "r2"}) mesh.stall_repeatedly(relay, 1, 10s, 0s);
+    EXPECT_EQ(mesh.refusals_in(15s), 0U);
+  }
 }
 
 TEST(StarvedRelay, NorDoShorterOnesOfRelaysInSeries) {
   Starvation mesh("a-r1 a-r2 a-r3 r1-r4 r2-r5 r3-r6 r4-b r5-b r6-b", 1);
   Duration first{};
   for (const char* relay : {"r4", "r5", "r1", "r2"}) mesh.stall_regularly(relay, std::exchange(first, first + 300ms));
-  known_bug("it is refused", [&] { EXPECT_EQ(mesh.refusals_in(20s), 0U) << "it is refused"; });
+  EXPECT_EQ(mesh.refusals_in(20s), 0U);
 }
 
 size_t refusals_over_long_links(int stalls, Duration stall, Duration turn, uint64_t seed = 1) {
@@ -161,10 +165,8 @@ TEST(StarvedRelay, NorOnesThatRecurAfterJustOverASecond) {
 
 TEST(StarvedRelay, NorIfTheyAreALittleLonger) {
   EXPECT_EQ(refusals_over_long_links(20, 2200ms, 1100ms), 0U);
-  size_t refusals = 0;
-  for (const uint64_t seed : {1, 2, 3}) refusals += refusals_over_long_links(20, 2200ms, 1200ms, seed);
-  known_bug(
-      "it is refused", [&] { EXPECT_EQ(refusals, 0U) << "it is refused"; }, KnownBug::kByChance);
+  for (const uint64_t seed : {1, 2, 3}) EXPECT_EQ(refusals_over_long_links(20, 2200ms, 1200ms, seed), 0U);
+  for (const Duration turn : {3ms, 200ms}) EXPECT_EQ(refusals_over_long_links(6, 9500ms, turn), 0U) << turn / 1ms;
 }
 
 TEST(StarvedRelay, OnesThatThenStopAreRefusedInTime) {
@@ -172,9 +174,9 @@ TEST(StarvedRelay, OnesThatThenStopAreRefusedInTime) {
   mesh.set_longest_gap(2s);
   mesh.refusals_in(5s);
   mesh.set_longest_gap(1h);
-  const size_t in_time = mesh.refusals_in(5s);
-  EXPECT_GT(mesh.refusals_in(20s), 0U);
-  known_bug("the refusal is late", [&] { EXPECT_GT(in_time, 0U) << "the refusal is late"; });
+  mesh.refusals_in(5s);
+  EXPECT_FALSE(mesh.accepts_any_in(10s));
+  EXPECT_EQ(mesh.refusals_in(10s), 50U);
 }
 
 }  // namespace

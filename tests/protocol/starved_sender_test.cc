@@ -7,7 +7,7 @@
 namespace relaymesh::testing {
 namespace {
 
-using protocol::SessionState;
+using protocol::Intake;
 
 /// Each pause, and each run between two.
 class StarvedSender : public ::testing::TestWithParam<std::pair<Duration, Duration>> {
@@ -20,30 +20,27 @@ class StarvedSender : public ::testing::TestWithParam<std::pair<Duration, Durati
     mesh.sender().node.resume();
     mesh.mesh.time.run_for(GetParam().second);
   }
-  /// What a batch that is offered now is told, once it has waited.
-  bool next_batch_is_refused() {
-    protocol::Endpoint& sender = *mesh.sender().endpoint;
-    const Instant offered = mesh.sender().node.now();
-    for (int turns = 0; turns < 13 && sender.is_in_doubt(id["b"], offered); ++turns) take_turn();
-    EXPECT_FALSE(sender.is_in_doubt(id["b"], offered));
-    return sender.state(id["b"]) == SessionState::kInfeasible;
+  /// A batch waits for as long as the intake is one of these, and is then told this.
+  Intake answer_after(const std::set<Intake>& waits) {
+    for (int turns = 0; turns < 13 && waits.contains(mesh.intake()); ++turns) take_turn();
+    return mesh.intake();
   }
 
   const DrawnNetwork id{"a-r1 a-r2 a-r3 r1-r4 r2-r5 r3-r6 r4-b r5-b r6-b"};
   StreamMesh mesh{id.network(), id.session(), {}, 1, PacketFaults{}};
 };
 
-TEST_P(StarvedSender, RefusesEveryBatchWhileTheCutIsBrokenAndNoneOnceItIsMended) {
+TEST_P(StarvedSender, AcceptsNoBatchWhileTheCutIsBrokenAndRefusesNoneOnceItIsMended) {
   for (const char* relay : {"r1", "r5"}) mesh.kill(id[relay]);
   trickle(mesh, 4s);
   for (int batch = 0; batch < 4; ++batch) {
     take_turn();
-    EXPECT_TRUE(next_batch_is_refused()) << batch;
+    EXPECT_GE(mesh.intake(), Intake::kChecking) << batch;
   }
   mesh.sender().node.pause();
   for (const char* relay : {"r1", "r5"}) mesh.start(id[relay]);
   take_turn();
-  EXPECT_FALSE(next_batch_is_refused());
+  EXPECT_EQ(answer_after({Intake::kWaiting, Intake::kChecking}), Intake::kOpen);
 }
 
 TEST_P(StarvedSender, RefusesNoneIfTheCutIsSound) {
@@ -51,7 +48,7 @@ TEST_P(StarvedSender, RefusesNoneIfTheCutIsSound) {
   trickle(mesh, 1s);
   for (int batch = 0; batch < 20; ++batch) {
     take_turn();
-    EXPECT_FALSE(next_batch_is_refused()) << batch;
+    EXPECT_EQ(answer_after({Intake::kWaiting}), Intake::kOpen) << batch;
     mesh.offer(3000);
   }
   EXPECT_TRUE(mesh.drain());

@@ -31,7 +31,7 @@ class TwoPolicies : public ::testing::Test {
   /// These two return the state of the second session, some time later.
   SessionState after_pausing(std::initializer_list<const char*> relays) {
     for (const char* relay : relays) nodes_[index(id_[relay])]->pause();
-    mesh_.time.run_for(4s);
+    mesh_.time.run_for(14s);
     return banks_.front()->state(id_["c"]);
   }
   SessionState after_resuming(const char* relay) {

@@ -135,7 +135,7 @@ TEST(RightRefusal, LastsWhileTwoUplinksStaySilent) {
       mesh.process(uplinks[place % uplinks.size()]).pause();
       mesh.run_traffic(900ms, 0);
     }
-    mesh.run_traffic(8s, 0.5);
+    mesh.run_traffic(18s, 0.2);
     const std::vector<SessionState>& states = mesh.sender().states;
     EXPECT_EQ(std::ranges::count(states, SessionState::kInfeasible), 1) << seed;
     EXPECT_EQ(mesh.report().state, SessionState::kInfeasible) << seed;
@@ -182,7 +182,7 @@ TEST(RightRefusal, ComesTooWhenTheRelaysAcknowledgeAllAndPassNothingOn) {
   for (const char* relay : {"alder-london", "birch-london"}) mesh.misbehave(id(relay), adversary::Misbehaviour::kDrop);
   mesh.run_traffic(2s, 5);
   const uint64_t generations = mesh.report().generations;
-  mesh.run_traffic(4s, 5);
+  mesh.run_traffic(11s, 5);
   EXPECT_EQ(mesh.report().generations, generations);
   EXPECT_EQ(mesh.report().state, SessionState::kInfeasible);
 }

@@ -3,9 +3,12 @@
 namespace relaymesh::simulator {
 namespace {
 
+using protocol::Intake;
+
 constexpr Duration kBatchGap = 100ms;
 constexpr size_t kBatchBytes = 3000;
-constexpr Duration kLongestToRefuse = 3s;
+constexpr Duration kLongestToNotice = 3s;
+constexpr Duration kLongestStall = 10s;
 constexpr Duration kLongestToAccept = 2s;
 
 enum class Outage : uint8_t { kPause, kCut, kKill, kPowerLoss };
@@ -31,12 +34,23 @@ class CutTrial {
 
     for (const NodeId relay : tier) set_outage(relay, outage, true);
     const Instant broken = log_.now();
-    trickle(kLongestToRefuse, true);
-    const Duration to_refuse = log_.now() - broken;
-    trickle(random.below(2) == 0 ? 0s : Duration(random.below(12'000'000)), std::nullopt);
+    await(kLongestToNotice, outage == Outage::kKill ? Intake::kRefusing : Intake::kChecking, Intake::kRefusing);
+    const Duration to_notice = log_.now() - broken;
+    if (outage != Outage::kKill) {
+      const bool is_stall = random.below(2) == 0;
+      // A gateway times the silence by its own clock.
+      const double drift = fleet_.settings().clock_drift;
+      const Duration soonest = from_seconds(to_seconds(kLongestStall) / (1 + drift));
+      const Duration latest = from_seconds(to_seconds(kLongestStall) / (1 - drift)) + kLongestToNotice;
+      const Duration silence = is_stall ? Duration(random.below(soonest.count())) : soonest;
+      keep(broken + silence - log_.now(), Intake::kChecking);
+      if (!is_stall) await(latest - soonest, Intake::kRefusing, Intake::kRefusing);
+    }
+    if (intake(kBanks[0]) == Intake::kRefusing && random.below(2) == 0)
+      keep(Duration(random.below(12'000'000)), Intake::kRefusing);
     for (const NodeId relay : tier) set_outage(relay, outage, false);
-    trickle(kLongestToAccept, false);
-    return to_refuse;
+    await(kLongestToAccept, Intake::kOpen, Intake::kOpen);
+    return to_notice;
   }
 
  private:
@@ -50,25 +64,46 @@ class CutTrial {
     }
   }
 
-  bool refuses(NodeId bank) {
+  Intake intake(NodeId bank) {
     const Gateway& gateway = *fleet_.gateway(bank);
-    return gateway.endpoint->state(gateway.peer) == protocol::SessionState::kInfeasible;
+    return gateway.endpoint->intake(gateway.peer);
   }
 
-  /// Runs until both sessions refuse, or accept, as they `must` by the limit. Without a demand it runs to the limit.
-  void trickle(Duration limit, std::optional<bool> must_refuse) {
+  /// Runs until both sessions' intakes are in that range, as they must be by the limit.
+  void await(Duration limit, Intake least, Intake most) {
     const Instant end = log_.now() + limit;
-    const auto is_done = [&](NodeId bank) { return refuses(bank) == must_refuse; };
-    while (log_.now() < end && !log_.violation() && !std::ranges::all_of(kBanks, is_done)) {
-      for (const NodeId bank : kBanks) {
-        if (!refuses(bank)) banks_[index(bank)].submit_small(kBatchBytes);
-      }
-      mesh_.time.run_for(std::min(kBatchGap, end - log_.now()));
+    while (log_.now() < end && !log_.violation() && outside(least, most)) trickle(end);
+    demand(least, most, fmt::format("after {} s", limit / 1s));
+  }
+
+  void keep(Duration time, Intake same) {
+    for (const Instant end = log_.now() + time; log_.now() < end && !log_.violation();) {
+      trickle(end);
+      demand(same, same, "though nothing has changed");
     }
+  }
+
+  void trickle(Instant end) {
     for (const NodeId bank : kBanks) {
-      log_.demand(!must_refuse || is_done(bank), Property::kCutTiming, "the session from {} still {} after {} s",
-                  index(bank), refuses(bank) ? "refuses a healed cut" : "accepts across a broken cut", limit / 1s);
+      if (intake(bank) == Intake::kOpen) banks_[index(bank)].submit_small(kBatchBytes);
     }
+    mesh_.time.run_for(std::min(kBatchGap, end - log_.now()));
+    for (const NodeId bank : kBanks) fleet_.gateway(bank)->check_restraint();
+  }
+
+  std::optional<NodeId> outside(Intake least, Intake most) {
+    for (const NodeId bank : kBanks) {
+      if (intake(bank) < least || intake(bank) > most) return bank;
+    }
+    return std::nullopt;
+  }
+
+  void demand(Intake least, Intake most, std::string_view when) {
+    constexpr std::array<std::string_view, 4> kAnswers{"202", "no answer", "503", "422"};
+    const std::optional<NodeId> bank = outside(least, most);
+    if (!bank) return;
+    log_.demand(false, Property::kCutTiming, "the session from {} gives {} and not {}, {}", index(*bank),
+                kAnswers[static_cast<size_t>(intake(*bank))], kAnswers[static_cast<size_t>(least)], when);
   }
 
   testing::VirtualMesh& mesh_;

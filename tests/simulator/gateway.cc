@@ -15,7 +15,9 @@ void Gateway::set_map(const network::MapPtr& map, const network::Credentials& cr
   custody->set_map(map, credentials);
   endpoint->set_map(map, credentials);
   // If the session returns, it counts from zero.
-  if (map->network.find_session(process.id(), peer) == nullptr) generations_when_infeasible_.reset();
+  if (map->network.find_session(process.id(), peer) != nullptr) return;
+  generations_when_infeasible_.reset();
+  in_doubt_.reset();
 }
 
 void Gateway::put(custody::Submission submission, Buffer bytes, Duration wait, custody::ReceiptReply reply) {
@@ -80,6 +82,14 @@ void Gateway::download(std::list<Get>::iterator get) {
 
 void Gateway::collect(uint64_t through, custody::Reply<void> reply) {
   process.post([this, through, reply = std::move(reply)] { custody->collect(peer, through, reply); });
+}
+
+void Gateway::check_restraint() {
+  const protocol::SessionReport now = endpoint->session(peer);
+  const bool has_lasted = in_doubt_ && now.checking_routes && now.doubts == in_doubt_->doubts;
+  log_.demand(!has_lasted || now.generations == in_doubt_->generations, Property::kRestraint,
+              "{} sent data while the cut was in doubt", index(process.id()));
+  in_doubt_ = now.checking_routes ? std::optional(now) : std::nullopt;
 }
 
 void Gateway::on_session_state(NodeId to, protocol::SessionState state) {

@@ -28,6 +28,8 @@ class Gateway : private protocol::EndpointOwner {
   void get(uint64_t seq, std::optional<crypto::Digest> previous_chain, Duration wait, bool confirms,
            custody::Reply<std::optional<Released>> reply);
   void collect(uint64_t through, custody::Reply<void> reply);
+  /// No data may have left since the last call, if one and the same doubt has lasted.
+  void check_restraint();
 
   testing::VirtualNode& process;
   const NodeId peer;
@@ -59,6 +61,7 @@ class Gateway : private protocol::EndpointOwner {
 
   Log& log_;
   std::optional<uint64_t> generations_when_infeasible_;
+  std::optional<protocol::SessionReport> in_doubt_;
   std::list<Put> puts_;
   std::list<Get> gets_;
 };

@@ -159,7 +159,7 @@ int main(int argc, char** argv) {
       ->check(CLI::IsMember(std::vector<std::string>(kPropertyNames.begin(), kPropertyNames.end())));
   app.add_option("--expect", options.expected, "Succeed as soon as this checker fails, and only then");
   app.add_option("--note-stalls", options.noted_stall_s, "Name the seeds that stall for more seconds than this");
-  app.add_option("--note-refusals", options.noted_refusal_s, "And those that take longer than this to refuse the cut");
+  app.add_option("--note-refusals", options.noted_refusal_s, "And those that take longer than this to notice the cut");
   CLI11_PARSE(app, argc, argv);
 
   std::setvbuf(stdout, nullptr, _IOLBF, 0);
@@ -183,7 +183,7 @@ int main(int argc, char** argv) {
   if (tally.overloads > 0)
     fmt::print("overloaded meshes carried {:.3f} of what they could\n",
                tally.shares_carried / static_cast<double>(tally.overloads));
-  if (options.cut) tally.refusals.print("a cut refused after");
+  if (options.cut) tally.refusals.print("a cut noticed after");
   fmt::print("{} of {} seeds failed; {} batches; {} generations, {} recoded, {} resent\n", tally.failures.load(), seeds,
              tally.batches.load(), tally.generations.load(), tally.recoded_generations.load(),
              tally.resent_generations.load());

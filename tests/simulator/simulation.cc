@@ -147,6 +147,7 @@ class Simulation {
     for (const NodeId bank : kBanks) {
       for (const Fleet::Machine& machine : fleet_.site(bank).machines) {
         if (!machine.gateway) continue;
+        machine.gateway->check_restraint();
         fleet_.history(bank).check_sender(*machine.gateway->custody);
         fleet_.history(other_bank(bank)).check_receiver(*machine.gateway->custody);
       }
@@ -163,6 +164,8 @@ class Simulation {
   void check_blame(const Gateway& gateway) {
     log_.demand(gateway.endpoint->state(gateway.peer) != protocol::SessionState::kInfeasible, Property::kBlame,
                 "the session to {} is infeasible with only z bad relays", index(gateway.peer));
+    log_.demand(!gateway.endpoint->session(gateway.peer).checking_routes, Property::kBlame,
+                "the session to {} is in doubt with only z bad relays", index(gateway.peer));
     for (const protocol::Suspect& suspect : gateway.endpoint->health().suspects) {
       std::string evidence;
       for (const protocol::LinkEvidence& link : suspect.evidence) {

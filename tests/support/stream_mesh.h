@@ -84,6 +84,13 @@ class StreamMesh {
   [[nodiscard]] protocol::SendChannel* channel() { return sender().source_.channel; }
   [[nodiscard]] protocol::ReceiveChannel* receive_channel() { return receiver().sink_.channel; }
   [[nodiscard]] protocol::SessionReport report() { return sender().endpoint->session(session.to); }
+  /// As when a batch is offered.
+  protocol::Intake intake() { return sender().endpoint->intake(session.to); }
+  /// Whether new batches get 422 or 503.
+  [[nodiscard]] bool turns_batches_away() {
+    const protocol::SessionReport now = report();
+    return now.checking_routes || now.state == protocol::SessionState::kInfeasible;
+  }
   [[nodiscard]] bool plan_uses(NodeId relay);
   /// The z relays whose loss leaves the present plan the least.
   [[nodiscard]] std::vector<NodeId> thinnest_cut();

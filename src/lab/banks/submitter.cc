@@ -98,7 +98,8 @@ void Submitter::on_answer(size_t place, double asked_ms, const Result<io::HttpRe
   submissions_[place].accepted |= status == 200 || status == 202;
   if (status == 200) return on_receipt(place, answer->body_text());
   if (status == 202) return await_receipt(place);
-  if (status == 422) refusals_.push_back({session_, asked_ms, context_.board.now_ms()});
+  const bool in_doubt = status == 503 && answer->body_text().starts_with(R"({"error":"checking_routes")");
+  if (status == 422 || in_doubt) refusals_.push_back({session_, asked_ms, context_.board.now_ms(), in_doubt});
   to_put_.insert(place);
   if (std::exchange(failing_, true)) return;
   retry_at_ = context_.runtime.now() + kRetryAfter;

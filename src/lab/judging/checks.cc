@@ -9,6 +9,8 @@
 namespace relaymesh::lab {
 namespace {
 
+/// No shorter pause or cut may bring a 422.
+constexpr double kLongestStallMs = 10'000;
 constexpr uint64_t kExamplesOfEachKind = 3;
 
 /// How far back the evidence for a name may lie.
@@ -152,16 +154,16 @@ class Judge {
   }
 
   void check_refusals() {
-    uint64_t in_doubt = 0;
-    for (const auto& [session, asked_ms, answered_ms] : record_.refusals) {
-      if (truth_.surely_feasible(session, asked_ms - kGraceMs, answered_ms)) {
+    uint64_t unjudged = 0;
+    for (const auto& [session, asked_ms, answered_ms, in_doubt] : record_.refusals) {
+      if (truth_.surely_feasible(session, asked_ms - kGraceMs, answered_ms, in_doubt ? 0 : kLongestStallMs)) {
         note(verdict_.violations.wrongly_refused, session,
-             fmt::format("refused as infeasible at {:.0f} ms", answered_ms));
+             fmt::format("refused as {} at {:.0f} ms", in_doubt ? "in doubt" : "infeasible", answered_ms));
       } else if (!truth_.surely_infeasible(session, asked_ms, answered_ms)) {
-        ++in_doubt;
+        ++unjudged;
       }
     }
-    skip(in_doubt, "refusals, which the map and the faults prove neither right nor wrong");
+    skip(unjudged, "refusals, which the map and the faults prove neither right nor wrong");
   }
 
   void check_sending() {

@@ -66,13 +66,22 @@ bool Truth::more_faults_than(size_t most, SessionIndex index, std::span<const pl
   });
 }
 
-bool Truth::surely_feasible(SessionIndex index, double from_ms, double until_ms) {
+bool Truth::surely_feasible(SessionIndex index, double from_ms, double until_ms, double stall_ms) {
   const network::Session& session = network_.sessions()[index];
   if (on_map(index) != OnMap::kFeasible) return false;
+  const auto is_a_stall = [&](const Spell& spell) {
+    const double end_ms = std::min(spell.until_ms, until_ms);
+    // A process that starts meanwhile gets no connection, and cannot tell that from a dead neighbour.
+    const auto starts = [&](const Spell& other) {
+      return (other.name == "kill" || other.name == "wipe") && other.until_ms <= end_ms;
+    };
+    return (spell.name == "pause" || spell.name == "cut") && end_ms - spell.from_ms < stall_ms &&
+           !spells_.any_during(spell.from_ms - kRecoveryMs, end_ms, starts);
+  };
   // Faults that follow one another are taken as simultaneous, which errs toward doubt.
   Failures failed;
   const bool sender_had_fault = spells_.any_during(from_ms, until_ms, [&](const Spell& spell) {
-    failed.add(network_, spell);
+    if (!is_a_stall(spell)) failed.add(network_, spell);
     return !spell.on_link && spell.place == relaymesh::index(session.from);
   });
   // A sender that is cut off cannot tell that from the loss of all its relays.

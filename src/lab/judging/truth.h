@@ -17,8 +17,9 @@ class Truth {
   /// Where the lab's own flows leave it open, a session that the planner accepts is held to that.
   OnMap on_map(SessionIndex session);
 
-  /// Whether it was protected or degraded all through that time.
-  bool surely_feasible(SessionIndex session, double from_ms, double until_ms);
+  /// Whether it was protected or degraded all through that time, but for pauses and cuts that were shorter than
+  /// `stall_ms` by its end.
+  bool surely_feasible(SessionIndex session, double from_ms, double until_ms, double stall_ms = 0);
   bool surely_infeasible(SessionIndex session, double from_ms, double until_ms);
 
   /// Whether more than `most` of the session's units of failure had a fault on any of these plans in that time. A

@@ -7,7 +7,7 @@
 namespace relaymesh::protocol {
 namespace {
 
-/// A stalled process answers within this, so only a failure that outlasts it can name a relay.
+/// Most stalls end within this, so only a failure that outlasts it can name a relay.
 constexpr Duration kNameAfter = 2500ms;
 /// Links fail together if each was tested within this.
 constexpr Duration kTogether = 700ms;
@@ -103,7 +103,7 @@ void Suspects::on_new_map(const network::Network& network, NodeId self) {
 }
 
 void Suspects::on_failure(const network::Map& map, const LinkRecords& records, uint32_t z, Instant now) {
-  std::erase_if(spells_, [&](const auto& entry) { return now - entry.second.last > 4 * kNameAfter; });
+  std::erase_if(implicated_, [&](const auto& entry) { return now - entry.second.last > 4 * kNameAfter; });
   const auto is_fresh = [&](LinkEnds, const LinkRecord& record) {
     // One late answer on an honest link, beside one bad neighbour, must not make a case.
     const bool may_be_chance = record.gravest_fault() == LinkFault::kSilent && !record.has_failed_twice();
@@ -114,34 +114,34 @@ void Suspects::on_failure(const network::Map& map, const LinkRecords& records, u
   const auto fresh = charges(map, records, is_fresh);
   if (std::ranges::none_of(fresh, [&](const auto& entry) { return entry.second.accusers.size() > z; })) return;
   for (NodeId relay : credibly_accused(fresh, troubled_neighbours(map, records, weighs), z, unit_of_))
-    spells_.try_emplace(relay, Spell{now}).first->second.last = now;
+    implicated_.try_emplace(relay, Implicated{now}).first->second.last = now;
 }
 
 std::set<NodeId> Suspects::named(const network::Map& map, const LinkRecords& records, uint32_t z, Instant awake_since,
                                  bool is_congested, Instant now) const {
   const auto is_closed = [&](LinkEnds, const LinkRecord& record) { return record.state(now) == LinkState::kClosed; };
-  Neighbours starved =
-      troubled_neighbours(map, records, [&](LinkEnds, const LinkRecord& record) { return record.may_be_starved(now); });
+  Neighbours behind =
+      troubled_neighbours(map, records, [&](LinkEnds, const LinkRecord& record) { return record.has_been_late(now); });
   // One that acknowledges datagrams and answers no one is running, and may be too far behind to have answered late.
   const auto is_ignored = [](LinkEnds, const LinkRecord& record) {
     return record.gravest_fault() == LinkFault::kSilent && record.unacknowledged_tests() == 0;
   };
   for (const auto& [relay, charge] : charges(map, records, is_ignored)) {
-    if (charge.unanswered.size() > z) starved.try_emplace(relay);
+    if (charge.unanswered.size() > z) behind.try_emplace(relay);
   }
   const auto has_lasted = [&](LinkEnds link, const LinkRecord& record) {
     const bool may_be_slow =
-        is_outage(record.fault()) && (is_congested || starved.contains(link.from) || starved.contains(link.to));
+        is_outage(record.fault()) && (is_congested || behind.contains(link.from) || behind.contains(link.to));
     const Instant since = std::max(record.failing_since(), record.is_proved_wrong() ? Instant() : awake_since);
     const Duration lasted = (record.is_reported() ? now : record.failed()) - since;
-    return is_closed(link, record) && lasted >= (may_be_slow ? kLongestStarvation : kNameAfter);
+    return is_closed(link, record) && lasted >= (may_be_slow ? kLongestBacklog : kNameAfter);
   };
   std::set<NodeId> relays =
       credibly_accused(charges(map, records, has_lasted), troubled_neighbours(map, records, is_closed), z, unit_of_);
   const Neighbours wronged =
       troubled_neighbours(map, records, [](LinkEnds, const LinkRecord& record) { return record.is_proved_wrong(); });
-  for (const auto& [relay, spell] : spells_) {
-    if (spell.last - spell.first >= kNameAfter && wronged.contains(relay)) relays.insert(relay);
+  for (const auto& [relay, when] : implicated_) {
+    if (when.last - when.first >= kNameAfter && wronged.contains(relay)) relays.insert(relay);
   }
   std::erase_if(relays, [&](NodeId relay) { return map.enrolment(relay).draining && !wronged.contains(relay); });
   return relays;

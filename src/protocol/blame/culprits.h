@@ -36,9 +36,14 @@ class Suspects {
                                        Instant awake_since, bool is_congested, Instant now) const;
 
  private:
-  /// From the first to the last moment at which more than z neighbours implicated a relay together. An erratic relay
-  /// lets each link pass now and then, so for it this is what must last.
-  std::map<NodeId, Spell> spells_;
+  /// The first and the last moment at which more than z neighbours implicated a relay together. An erratic relay lets
+  /// each link pass now and then, so for it this is what must last.
+  struct Implicated {
+    Instant first;
+    Instant last;
+  };
+
+  std::map<NodeId, Implicated> implicated_;
   std::vector<NodeId> unit_of_;
 };
 

@@ -8,7 +8,7 @@
 namespace relaymesh::protocol {
 namespace {
 
-/// A process that stalls for less than this costs no refusal.
+/// A bank that goes unheard for this long has been absent.
 constexpr Duration kLastingSilence = 1100ms;
 
 /// Evidence comes in bursts, and no state changes by itself this soon after it.
@@ -95,7 +95,7 @@ bool Health::is_late_at_worst(NodeId relay) const {
   for (const auto& [link, record] : records_) {
     if (link.from != relay && link.to != relay) continue;
     if (record.state(now) == LinkState::kClosed && !record.is_newly_silent(now)) return false;
-    has_been_late = has_been_late || record.may_be_starved(now);
+    has_been_late = has_been_late || record.has_been_late(now);
   }
   return has_been_late && !draining_.contains(relay);
 }
@@ -227,25 +227,25 @@ planner::Conditions Health::closures(const LinkFilter& counts) const {
   return conditions;
 }
 
-planner::Conditions Health::tested(Instant since) const {
-  return without_guesses(
-      closures([&](LinkEnds, const LinkRecord& record) { return record.fails_tests() && record.failed() >= since; }));
-}
-
-planner::Conditions Health::tested_and_not_starved() const {
-  return without_guesses(
-      closures([](LinkEnds, const LinkRecord& record) { return record.fails_tests() && !record.is_starved(); }));
-}
-
-Instant Health::failing_since(NodeId node) const {
-  Instant since = runtime_.now();
-  for (const auto& [link, record] : links_into(records_, node)) {
-    if (record.is_failing()) since = std::min(since, record.out_since());
+Findings Health::tested() const {
+  Findings findings;
+  for (const auto& [link, record] : records_) {
+    if (record.fails_tests() && record.state(runtime_.now()) == LinkState::kClosed) findings[link] = record.failed();
   }
-  return since;
+  return findings;
 }
 
-planner::Conditions Health::without_guesses(planner::Conditions closed) const {
+Findings Health::proved() const {
+  Findings findings;
+  for (const auto& [link, failed] : tested()) {
+    if (const std::optional<Instant> moment = records_.at(link).proved()) findings[link] = *moment;
+  }
+  return findings;
+}
+
+planner::Conditions Health::closures_for(const LinkSet& links) const {
+  planner::Conditions closed = closures([&](LinkEnds link, const LinkRecord&) { return links.contains(link); });
+  // A relay that says that its neighbours are out may be right. Those links then prove nothing of its others.
   std::multiset<NodeId> charged;
   for (const LinkId id : closed.closed_links) {
     const network::Link& link = keyring_.network().link(id);
@@ -255,30 +255,6 @@ planner::Conditions Health::without_guesses(planner::Conditions closed) const {
   }
   std::erase_if(closed.closed_relays, [&](NodeId relay) { return charged.count(relay) <= most_bad_; });
   return closed;
-}
-
-std::vector<planner::Conditions> Health::proved(Instant since) const {
-  // Each spell's start and end in order of time. A set is largest just before an end that follows a start.
-  std::vector<std::tuple<Instant, bool, LinkEnds>> changes;
-  const bool congested = is_congested();
-  for (const auto& [link, record] : records_) {
-    for (const Spell& spell : record.proved(congested)) {
-      Instant first = std::max({spell.first, since, pulse_.awake_since()});
-      if (record.gravest_fault() == LinkFault::kSilent)
-        first = std::max(first, failing_since(link.to) + kLastingSilence);
-      if (first <= spell.last) changes.insert(changes.end(), {{first, false, link}, {spell.last, true, link}});
-    }
-  }
-  std::ranges::sort(changes);
-  std::vector<planner::Conditions> sets;
-  std::multiset<LinkEnds> failing;
-  bool has_grown = false;
-  for (const auto& [when, ends, changed] : changes) {
-    if (std::exchange(has_grown, !ends) && ends)
-      sets.push_back(without_guesses(closures([&](LinkEnds link, auto&) { return failing.contains(link); })));
-    ends ? void(failing.erase(failing.find(changed))) : void(failing.insert(changed));
-  }
-  return sets;
 }
 
 void Health::on_change() {

@@ -4,6 +4,7 @@
 #include "planner/conditions.h"
 #include "protocol/blame/congestion.h"
 #include "protocol/blame/culprits.h"
+#include "protocol/blame/rounds.h"
 #include "protocol/hop/keyring.h"
 #include "protocol/pulse.h"
 
@@ -50,12 +51,12 @@ class Health {
   [[nodiscard]] uint64_t evidence_version() const { return evidence_version_; }
   /// What to plan around. The surcharges are in units of the session's usual cost.
   [[nodiscard]] const planner::Conditions& conditions() const { return digest().conditions; }
-  /// The closures that this gateway's own tests bear out, counting only those that were sent since then.
-  [[nodiscard]] planner::Conditions tested(Instant since) const;
-  /// The same at any time, without the links whose far ends are starved.
-  [[nodiscard]] planner::Conditions tested_and_not_starved() const;
-  /// Each largest set of closures that tests prove to have been failing at one and the same moment since then.
-  [[nodiscard]] std::vector<planner::Conditions> proved(Instant since) const;
+  /// The closed links that this gateway's own tests find failing.
+  [[nodiscard]] Findings tested() const;
+  /// Those of them that are not merely slow.
+  [[nodiscard]] Findings proved() const;
+  /// Some of those links, and the relays that they leave no doubt of.
+  [[nodiscard]] planner::Conditions closures_for(const LinkSet& links) const;
 
   /// Whether the map has the link, and has revoked neither end.
   [[nodiscard]] bool is_in_service(LinkEnds link) const;
@@ -73,8 +74,8 @@ class Health {
   [[nodiscard]] Duration lag(LinkEnds link) const;
   [[nodiscard]] std::vector<LinkEnds> lagging_links() const;
   [[nodiscard]] bool is_congested() const { return congestion_.is_on(runtime_.now()); }
-  /// This gateway was paused a moment ago, so the failures that it knows of may have ended before `wanted`.
-  [[nodiscard]] bool is_behind(Instant wanted) const { return pulse_.is_behind(wanted); }
+  /// What this gateway found before then may be from before a pause of its own.
+  [[nodiscard]] Instant awake_since() const { return pulse_.awake_since(); }
   /// The most bad relays that any of the gateway's sessions allows for, and at least one.
   [[nodiscard]] uint32_t most_bad() const { return most_bad_; }
   [[nodiscard]] HealthReport report() const;
@@ -95,10 +96,6 @@ class Health {
   /// Null if it is not in service.
   LinkRecord* record_of(LinkEnds link);
   [[nodiscard]] planner::Conditions closures(const LinkFilter& counts) const;
-  /// A relay that says that its neighbours are out may be right. Those links then prove nothing of its others.
-  [[nodiscard]] planner::Conditions without_guesses(planner::Conditions closed) const;
-  /// The oldest failure of a link into it.
-  [[nodiscard]] Instant failing_since(NodeId node) const;
   [[nodiscard]] uint32_t lagging_culprits() const;
   void on_change();
   /// The same, if the conditions cannot have changed.

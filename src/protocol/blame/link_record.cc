@@ -13,10 +13,12 @@ constexpr Duration kProbation = 2s;
 constexpr Duration kLongestProbation = 60s;
 /// Longer than any message that a bank sent before it went down is likely to be on its way.
 constexpr Duration kProofOfLife = 300ms;
-/// A link's end calls it silent only once it has been so for longer than this.
-constexpr Duration kLeastUnacknowledged = 500ms;
-/// And it takes up to this much longer for that word to come.
-constexpr Duration kTimeToReportSilence = 400ms;
+/// Once a bank is back, its links that were down may each wait out a dial's back-off.
+constexpr Duration kReturnTime = 900ms;
+/// A process may get no processor for this long, so a shorter silence proves nothing.
+constexpr Duration kLongestStall = 10s;
+/// Between tests that are further apart it may have worked unseen, since hops pass on late answers only for so long.
+constexpr Duration kMostTestGap = 4s;
 /// How long a link may go on failing after the cause has gone: one that is down must dial, and one that still
 /// acknowledges may have a backlog to repair.
 constexpr Duration kTimeToDial = 300ms;
@@ -42,15 +44,9 @@ bool LinkRecord::is_newly_silent(Instant now) const {
   return gravest_fault() == LinkFault::kSilent && !is_reported() && now < since_ + kTimeToCatchUp;
 }
 
-Instant LinkRecord::silent_since() const {
-  if (found_silent_since_ == Instant::max()) return since_;
-  return std::max(out_since(), found_silent_since_ - kTimeToReportSilence);
-}
-
 void LinkRecord::begin_failing(Instant since, Instant now) {
   if (is_failing()) return;
   since_ = since;
-  found_silent_since_ = Instant::max();
   awaits_bank_since_ = ends_at_a_bank_ ? std::optional(now) : std::nullopt;
   ++strikes_;
 }
@@ -66,25 +62,16 @@ bool LinkRecord::on_failure(LinkFault fault, wire::NextLink seen, Instant sent, 
   since_ = std::min(since_, sent);
   if (!is_outage(fault)) awaits_bank_since_.reset();
   if (!fails_tests_) {
-    proof_.reset();
-    seen_starved_ = false;
-    failing_ = witnessed_ = std::nullopt;
+    wrong_.reset();
+    unanswered_since_ = proved_ = std::nullopt;
   }
-  if (!is_outage(fault) && proof_ != LinkFault::kCorrupt) proof_ = fault;
-  const auto extend = [&](std::optional<Spell>& spell, Spell found) {
-    if (ends_at_a_bank_ && !proof_) found.first = Instant::max();
-    spell = {std::min(spell.value_or(found).first, found.first), found.last};
-  };
-  const bool is_silent = seen == wire::NextLink::kSilent;
-  seen_starved_ = seen == wire::NextLink::kStarved || (seen_starved_ && fault == LinkFault::kSilent && !is_silent);
-  if (is_silent) found_silent_since_ = std::min(found_silent_since_, now - kLeastUnacknowledged);
-  extend(failing_, {now, sent});
-  if (fault != LinkFault::kSilent || is_silent) {
-    extend(witnessed_,
-           {is_silent ? now - kLeastUnacknowledged : now, fault == LinkFault::kDown ? sent - kTimeToDial : sent});
-  } else if (!proof_) {
-    witnessed_.reset();
-  }
+  if (!is_outage(fault) && wrong_ != LinkFault::kCorrupt) wrong_ = fault;
+  if (!unanswered_since_ || sent > failed_ + kMostTestGap) unanswered_since_ = now;
+  const Instant moment = fault == LinkFault::kDown ? sent - kTimeToDial : sent;
+  const bool may_be_stall = fault == LinkFault::kSilent && sent < *unanswered_since_ + kLongestStall;
+  const bool may_be_bank = is_outage(fault) && (awaits_bank_since_ || moment < excused_until_);
+  if (!may_be_stall && !may_be_bank) proved_ = moment;
+  seen_out_ = fault == LinkFault::kDown || seen == wire::NextLink::kSilent;
   unacknowledged_tests_ = seen == wire::NextLink::kUp && fault != LinkFault::kDown ? 0 : unacknowledged_tests() + 1;
   failed_ = sent;
   has_failed_twice_ = fails_tests_;
@@ -95,22 +82,10 @@ bool LinkRecord::on_failure(LinkFault fault, wire::NextLink seen, Instant sent, 
 }
 
 bool LinkRecord::on_answer(Instant sent, Instant now) {
-  if (!fails_tests_ || proof_ || sent < failed_) return false;
-  failing_.reset();
-  return std::exchange(witnessed_, std::nullopt) && on_pass(sent, now);
-}
-
-std::vector<Spell> LinkRecord::proved(bool is_congested) const {
-  std::vector<Spell> spells;
-  if (!fails_tests_ || (!proof_ && failed_ < must_fail_after_)) return spells;
-  if (witnessed_) spells.push_back(*witnessed_);
-  if (failing_) {
-    const bool may_be_slow = is_congested || may_be_starved(failing_->last);
-    spells.push_back({failing_->first, failing_->last - (may_be_slow ? kLongestStarvation : kTimeToCatchUp)});
-  }
-  if (proof_) return spells;
-  for (Spell& spell : spells) spell.first = std::max(spell.first, excused_until_);
-  return spells;
+  unanswered_since_.reset();
+  if (!fails_tests_ || wrong_) return false;
+  const bool was_proved = std::exchange(proved_, std::nullopt).has_value();
+  return (seen_out_ && on_pass(sent, now)) || was_proved;
 }
 
 bool LinkRecord::on_pass(Instant sent, Instant now) {
@@ -151,35 +126,27 @@ void LinkRecord::on_report(bool by_sending_end, bool is_down, Instant now) {
   if (is_down) {
     begin_failing(now, now);
     reported_ = now;
-    found_silent_since_ = std::min(found_silent_since_, now - kLeastUnacknowledged);
   }
   (by_sending_end ? reported_by_from_ : reported_by_to_) = is_down;
   if (was_closed && !is_failing()) put_on_probation(kProbationAfterOutage, now);
 }
 
 bool LinkRecord::on_bank_heard(Instant now) {
-  if (!is_failing() || (awaits_bank_since_ && now < *awaits_bank_since_ + kProofOfLife)) return false;
-  for (std::optional<Spell>* spell : {&failing_, &witnessed_}) {
-    if (*spell) (*spell)->first = std::min((*spell)->first, now);
-  }
-  if (!std::exchange(awaits_bank_since_, std::nullopt)) return false;
+  if (!is_failing() || !awaits_bank_since_ || now < *awaits_bank_since_ + kProofOfLife) return false;
+  awaits_bank_since_.reset();
+  unanswered_since_.reset();
   excused_until_ = now + kReturnTime;
   return true;
 }
 
 void LinkRecord::excuse(Instant now) {
-  if (is_proved_wrong()) return;
-  // It failed while the bank was heard, and its sending end says that the bank has gone on acknowledging. So the bank
-  // may only have been out of reach. The proof stands if the link still fails.
-  if (fails_tests_ && unacknowledged_tests_ == 0 && failing_ && failing_->first != Instant::max()) {
-    must_fail_after_ = now + kReturnTime;
-    return;
-  }
+  excused_until_ = now + kReturnTime;
+  // If its sending end says that the bank has gone on acknowledging, the bank may only have been out of reach.
+  if (is_proved_wrong() || (fails_tests_ && unacknowledged_tests_ == 0)) return;
   fails_tests_ = false;
   strikes_ = 0;
   probation_until_ = {};
   since_ = tested_ = now;
-  found_silent_since_ = Instant::max();
   awaits_bank_since_ = now;
 }
 

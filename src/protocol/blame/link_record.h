@@ -1,7 +1,6 @@
 #pragma once
 
 #include <map>
-#include <vector>
 
 #include "protocol/reports.h"
 #include "wire/trace.h"
@@ -15,20 +14,12 @@ enum class LinkState : uint8_t {
   kProbation,  ///< It failed or was slow lately, and costs more.
 };
 
-/// A starved machine may answer nothing for this long.
-inline constexpr Duration kLongestStarvation = 20s;
-/// Once a bank is back, its links that were down may each wait out a dial's back-off.
-inline constexpr Duration kReturnTime = 900ms;
+/// A machine that is short of processors may fall this far behind.
+inline constexpr Duration kLongestBacklog = 20s;
 
 inline bool is_outage(std::optional<LinkFault> fault) {
   return fault == LinkFault::kDown || fault == LinkFault::kSilent;
 }
-
-/// From when a link was first known to fail until it last was, with no sign between that it works.
-struct Spell {
-  Instant first;
-  Instant last;
-};
 
 /// What a gateway holds against one link. It has two sources: its own tests, and what the link's ends report. Either
 /// closes the link. A passed test opens it, but an end can take back only its own report. Tests are dated by when they
@@ -63,25 +54,21 @@ class LinkRecord {
   }
   [[nodiscard]] LinkFault fault() const { return fails_tests_ ? fault_ : LinkFault::kDown; }
   /// Symbols were lost or corrupt since it began to fail, which no slowness explains.
-  [[nodiscard]] bool is_proved_wrong() const { return fails_tests_ && proof_; }
+  [[nodiscard]] bool is_proved_wrong() const { return fails_tests_ && wrong_; }
   /// Whether tests show that symbols which left then may be gone, and not just late. It may have passed one since.
   [[nodiscard]] bool may_have_lost(Instant sent) const {
     return lost_ >= sent || is_proved_wrong() || (fails_tests_ && fault_ == LinkFault::kDown);
   }
   /// The worst since it began to fail. A forger spoils traces too, so its latest fault is most often a silence.
-  [[nodiscard]] LinkFault gravest_fault() const { return is_proved_wrong() ? *proof_ : fault(); }
+  [[nodiscard]] LinkFault gravest_fault() const { return is_proved_wrong() ? *wrong_ : fault(); }
   [[nodiscard]] Instant failing_since() const { return since_; }
-  /// The same, or earlier if it was already silent when it was found.
-  [[nodiscard]] Instant out_since() const { return std::min(since_, found_silent_since_); }
-  /// The same, but not long before its sending end said so. The test that failed may have waited there meanwhile.
-  [[nodiscard]] Instant silent_since() const;
   /// The last test that it failed.
   [[nodiscard]] Instant failed() const { return failed_; }
   [[nodiscard]] bool has_failed_twice() const { return has_failed_twice_; }
   /// How many tests in a row have found that the far end acknowledges nothing.
   [[nodiscard]] uint32_t unacknowledged_tests() const { return fails_tests_ ? unacknowledged_tests_ : 0; }
-  /// When tests prove that it was failing, and was not slow or still recovering. Two spells may overlap.
-  [[nodiscard]] std::vector<Spell> proved(bool is_congested) const;
+  /// The last moment at which tests prove that it was out or wrong, and not just slow or still recovering.
+  [[nodiscard]] std::optional<Instant> proved() const { return fails_tests_ ? proved_ : std::nullopt; }
   /// It has queued at the reserved rate for longer than bursts that meet would explain.
   [[nodiscard]] bool is_too_narrow() const { return overflows_ >= 4; }
   /// And it still does.
@@ -89,12 +76,8 @@ class LinkRecord {
   [[nodiscard]] uint32_t strikes() const { return strikes_; }
   /// How late it is answering, up to a cap. Zero soon after its last late answer.
   [[nodiscard]] Duration lag(Instant now) const;
-  /// It is silent, and its sending end has seen the other run by fits and starts.
-  [[nodiscard]] bool is_starved() const { return fails_tests_ && !proof_ && seen_starved_; }
-  /// That, or it has answered late, so its far end may be starved and further behind still.
-  [[nodiscard]] bool may_be_starved(Instant now) const {
-    return is_starved() || now < answered_late_ + kLongestStarvation;
-  }
+  /// It has answered late, so its far end may be further behind still.
+  [[nodiscard]] bool has_been_late(Instant now) const { return now < answered_late_ + kLongestBacklog; }
   /// It has been silent only for as long as a backlog may take, and neither end has reported it.
   [[nodiscard]] bool is_newly_silent(Instant now) const;
   /// When its state next changes by itself, or it may be forgotten.
@@ -108,23 +91,19 @@ class LinkRecord {
   bool ends_at_a_bank_;
   bool fails_tests_ = false;
   bool has_failed_twice_ = false;
-  bool seen_starved_ = false;
+  bool seen_out_ = false;  ///< In the last test that it failed, its sending end said that it was down or silent.
   bool reported_by_from_ = false;
   bool reported_by_to_ = false;
-  std::optional<LinkFault> proof_;
+  std::optional<LinkFault> wrong_;
   LinkFault fault_ = LinkFault::kSlow;
   uint32_t strikes_ = 0;
   uint32_t unacknowledged_tests_ = 0;
   uint32_t overflows_ = 0;  ///< Sightings in a row.
   Instant since_;
-  Instant found_silent_since_ = Instant::max();
   std::optional<Instant> awaits_bank_since_;
   Instant excused_until_;
-  Instant must_fail_after_;
-  /// Of tests that it failed in any way, and of those whose cause one of its ends saw. Where the bank may be the
-  /// cause, a spell begins when that is next heard.
-  std::optional<Spell> failing_;
-  std::optional<Spell> witnessed_;
+  std::optional<Instant> unanswered_since_;  ///< It has failed test after test since then, and nothing has crossed it.
+  std::optional<Instant> proved_;
   Instant reported_;
   Instant tested_;  ///< The newest evidence, either way.
   Instant failed_;

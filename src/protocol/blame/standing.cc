@@ -14,8 +14,6 @@ namespace {
 /// The search for culprits takes up to two to this power steps.
 constexpr uint32_t kMostSearchedCulprits = 8;
 constexpr int64_t kStepsForCover = 4'000'000;
-/// What is left of the 3 s in which a broken cut must be refused, once traffic has shown the first of its failures.
-constexpr Duration kLongestStall = 2200ms;
 
 struct Connectivity {
   /// It takes this many relays, or carriers, to separate the banks. Too low only if the search ran out of steps.
@@ -197,16 +195,6 @@ std::set<LinkId> untested_failures(const planner::PricedGraph& whole, const netw
   return links;
 }
 
-/// When the oldest silence among the failures has outlasted a stall. Long ago if there is none.
-Instant stall_ends(const network::Network& network, const Health& health, const planner::Conditions& failures) {
-  Instant first = Instant::max();
-  for (const LinkId id : failures.closed_links) {
-    const LinkRecord& record = *health.find({network.link(id).from, network.link(id).to});
-    if (record.gravest_fault() == LinkFault::kSilent) first = std::min(first, record.silent_since());
-  }
-  return first == Instant::max() ? Instant() : first + kLongestStall;
-}
-
 }  // namespace
 
 Shortfall find_shortfall(const planner::PricedGraph& whole, const network::Session& session,
@@ -236,42 +224,34 @@ Standing assess(const planner::PricedGraph& whole, const Situation& situation, c
     const auto found = std::ranges::find(known, failures, &decltype(known)::value_type::first);
     return found != known.end() ? found->second : known.emplace_back(failures, find_anew(failures)).second;
   };
-  const auto exceeds = [&](const planner::Conditions& failures) {
-    return failures.closed_links.size() > session.z && shortfall_of(failures).exceeds_surplus;
+  const auto breaks_cut = [&](LinkSet links) {
+    // No test could clear a link into a peer that is down.
+    if (situation.peer_is_down) std::erase_if(links, [&](LinkEnds link) { return link.to == session.to; });
+    return links.size() > session.z && shortfall_of(health.closures_for(links)).exceeds_surplus;
   };
   Shortfall shortfall = shortfall_of(health.conditions());
   Standing standing{SessionState::kDegraded, false, std::move(shortfall.failures)};
   if (!shortfall.exceeds_surplus) return standing;
   standing.exceeded_since = before.exceeded_since.value_or(now);
 
-  const bool refuses = before.state == SessionState::kInfeasible;
-  const bool was_proved = refuses || before.awaits_peer;
-  planner::Conditions tested = health.tested(was_proved ? Instant() : *standing.exceeded_since);
-  const Shortfall borne_out = tested.closed_links.size() > session.z ? shortfall_of(tested) : Shortfall{};
+  const LinkSet retested = failed_since(health.tested(), *standing.exceeded_since);
+  const planner::Conditions tested = health.closures_for(retested);
+  const Shortfall borne_out = retested.size() > session.z ? shortfall_of(tested) : Shortfall{};
   standing.holds_batches = borne_out.exceeds_surplus;
   if (!standing.holds_batches) {
     standing.to_bear_out = untested_failures(serving ? *serving : whole, session, health.conditions(), tested);
     return standing;
   }
-  if (situation.peer_is_down) {
-    for (const LinkId id : network.links_to(session.to)) tested.closed_links.erase(id);
-    if (!exceeds(tested)) {
-      standing.awaits_peer = was_proved;
-      if (was_proved) standing.exceeded_since = now;
-      return standing;
-    }
-  }
-  // Starved relays each run now and then, and may never do so at one moment.
-  const bool stands = (refuses || (was_proved && exceeds(health.tested(*standing.exceeded_since + kReturnTime)))) &&
-                      exceeds(health.tested_and_not_starved());
-  if (stands || std::ranges::any_of(health.proved(*standing.exceeded_since), exceeds)) {
-    standing.state = SessionState::kInfeasible;
-    standing.refuses_from = was_proved ? before.refuses_from : stall_ends(network, health, borne_out.failures);
-    return standing;
-  }
+  if (!breaks_cut(retested)) return standing;
+  standing.in_doubt_since = before.in_doubt_since.value_or(now);
+  const Findings proved = health.proved();
+  standing.rounds = before.rounds;
+  standing.rounds.advance(proved, breaks_cut, health.awake_since(), now);
+  if (standing.rounds.has_failed(health.awake_since())) standing.state = SessionState::kInfeasible;
   // Reports may point to links that no test can reach. The proof must come from those that tests have reached.
-  standing.to_restore = merged(std::array{standing.to_restore, borne_out.failures});
-  standing.awaits_peer = before.awaits_peer;
+  const LinkSet sure = failed_since(proved, Instant::min());
+  standing.to_bear_out = borne_out.failures.closed_links;
+  if (breaks_cut(sure)) standing.to_bear_out.merge(shortfall_of(health.closures_for(sure)).failures.closed_links);
   return standing;
 }
 

@@ -24,12 +24,12 @@ struct Standing {
   planner::Conditions to_restore;
   /// Other links that seem to fail, without whose tests those of `to_restore` would prove nothing.
   std::set<LinkId> to_bear_out;
+  /// Since when more than z failures have seemed to break the cut, on any evidence.
   std::optional<Instant> exceeded_since;
-  /// It refused for links into a peer that then went down, so no test could clear them. They hold batches until one
-  /// does, and refuse them again if they still fail once the peer is back.
-  bool awaits_peer = false;
-  /// It is infeasible for a silence that may yet turn out to be a stall. New batches wait for their answer until then.
-  Instant refuses_from;
+  /// Since when the gateway's own tests have agreed, without the links into a peer that is down.
+  std::optional<Instant> in_doubt_since;
+  /// Of the links that are proved not to be merely slow. The session is infeasible once one has failed.
+  Rounds rounds;
 };
 
 struct Situation {
@@ -39,9 +39,8 @@ struct Situation {
 };
 
 /// The standing of a session that the failures leave no plan for. Old evidence may be of one attacker on the move, and
-/// reports may be lies. So from the moment that they exceed the surplus, one round of the gateway's own tests holds
-/// the batches, and proof that they all failed at once refuses them. A refusal ends as soon as tests no longer bear it
-/// out.
+/// reports may be lies. So once they exceed the surplus, it takes new tests by the gateway itself to put the cut in
+/// doubt, and a failed round to refuse. Either ends as soon as tests no longer bear it out.
 Standing assess(const planner::PricedGraph& whole, const Situation& situation, const Health& health,
                 const Standing& before, Instant now);
 

@@ -13,16 +13,11 @@ constexpr Duration kBusyFor = 3s;
 /// For this long after an idle check, the session follows up on what it finds.
 constexpr Duration kFollowUpFor = 1500ms;
 constexpr Duration kWordInterval = 320ms;
-/// Long enough to prove a failure of links that still acknowledge. A hold that is never proved must not keep batches
-/// out of the spool.
-constexpr Duration kLongestDoubt = 6s;
+/// A test may meet an attacker that is just leaving, or a relay that stalls for a moment. The next ones show that.
+constexpr Duration kPassingDoubt = 500ms;
 /// A session with traffic looks at the time this often, and takes a much longer gap for a pause of its gateway.
 constexpr Duration kLookEvery = 500ms;
 constexpr Duration kLongPause = 2s;
-/// What either end sees of its own relays holds batches only until the gateway's tests have had time to bear it out.
-/// They may never, and the session would then neither send nor refuse.
-constexpr Duration kMostHoldOnWarning = 5s;
-constexpr Duration kWarningsApart = 1s;
 
 }  // namespace
 
@@ -42,7 +37,9 @@ Sender::Sender(Services& services, PlanningTurns& turns, const network::Session&
                     [this] { turns_.run_or_wait(survey_timer_, Haste::kIdle, [this] { on_survey_timer(); }); }) {
   session_.written = checked_ = context_.now() - kBusyFor;
   session_.on_write = [this] { check_if_idle(); };
-  session_.holds_batches = [this] { return holds_batches(); };
+  session_.holds_batches = [this] {
+    return session_.standing.holds_batches || session_.awaits_check() || warning_.holds(session_);
+  };
   route_check_.on_ended = [this] {
     if (transmitter_) transmitter_->wake();
   };
@@ -182,12 +179,12 @@ void Sender::review_plans(Instant learned) {
 void Sender::review_standing() {
   Outlook& outlook = session_.services.outlook;
   if (!book().falls_short()) {
-    session_.standing = book().map_is_feasible() ? Standing{} : Standing{SessionState::kInfeasible, true};
+    set_standing(book().map_is_feasible() ? Standing{} : Standing{SessionState::kInfeasible, true});
     assessed_version_ = 0;
   } else if (std::exchange(assessed_version_, outlook.evidence_version()) != outlook.evidence_version()) {
     const bool was_broken = !session_.standing.to_restore.closed_links.empty();
     const Situation situation{book().session(), book().plainest(kMaxGenerationBytes).plan, caller_.peer_is_down()};
-    session_.standing = assess(outlook.whole(), situation, outlook.health(), session_.standing, context_.now());
+    set_standing(assess(outlook.whole(), situation, outlook.health(), session_.standing, context_.now()));
     find_lost_relays();
     if (!was_broken || !session_.standing.to_restore.closed_links.empty()) return;
     // The batches that were held must not leave on the plan that leant on the failures.
@@ -195,6 +192,13 @@ void Sender::review_standing() {
     review_plans(context_.now());
     review_standing();
   }
+}
+
+void Sender::set_standing(Standing standing) {
+  const std::optional<Instant> since = session_.standing.in_doubt_since;
+  if (!since && standing.in_doubt_since) ++session_.totals.doubts;
+  if (since && !standing.in_doubt_since) session_.totals.time_in_doubt += context_.now() - *since;
+  session_.standing = std::move(standing);
 }
 
 void Sender::find_lost_relays() {
@@ -244,35 +248,24 @@ void Sender::check_if_idle() {
   if (now - looked > kLongPause) route_check_.before_sending(looked - std::exchange(resumed_, now) >= kLookEvery);
 }
 
-bool Sender::holds_batches() {
-  const Instant now = context_.now();
-  if (session_.standing.holds_batches || session_.awaits_check()) return true;
-  if (!session_.services.options.replanning ||
-      (now >= peer_cut_off_until_ && !session_.services.uplinks.cut_off(book().session())))
-    return false;
-  const uint64_t version = session_.services.outlook.version();
-  if (book().falls_short() && outlasted_version_ == version) return false;
-  if (now > warned_.last + kWarningsApart) warned_.first = now;
-  warned_.last = now;
-  if (now < warned_.first + kMostHoldOnWarning) return true;
-  outlasted_version_ = version;
-  return false;
+bool Sender::refuses() const {
+  return !book().map_is_feasible() || session_.standing.rounds.has_failed(session_.services.health.awake_since());
 }
 
-bool Sender::refusal_is_old(Instant offered) const {
-  return state() == SessionState::kInfeasible && book().falls_short() && session_.services.health.is_behind(offered);
+bool Sender::is_checking_routes() const {
+  const std::optional<Instant>& since = session_.standing.in_doubt_since;
+  return since && context_.now() >= *since + kPassingDoubt && !refuses();
 }
 
-bool Sender::is_in_doubt(Instant offered) {
-  const Standing& standing = session_.standing;
-  const Instant now = context_.now();
-  if (refusal_is_old(offered)) return true;
-  if (standing.state == SessionState::kInfeasible) return now < standing.refuses_from;
-  if (!transmitter_ || caller_.peer_is_down()) return false;
+Intake Sender::intake() {
+  if (refuses()) return Intake::kRefusing;
+  if (session_.standing.in_doubt_since) {
+    route_check_.on_wait_for_tests();
+    return is_checking_routes() ? Intake::kChecking : Intake::kWaiting;
+  }
+  if (!transmitter_ || caller_.peer_is_down()) return Intake::kOpen;
   check_if_idle();
-  const bool awaits_tests = standing.holds_batches && standing.exceeded_since > now - kLongestDoubt;
-  if (awaits_tests) route_check_.on_wait_for_tests();
-  return awaits_tests || route_check_.is_awaited();
+  return route_check_.is_awaited() ? Intake::kWaiting : Intake::kOpen;
 }
 
 void Sender::survey() {
@@ -302,13 +295,16 @@ void Sender::announce_state() {
 }
 
 SessionState Sender::state() const {
-  const SessionState state = session_.standing.state;
-  if (state == SessionState::kProtected && caller_.is_aborted()) return SessionState::kDegraded;
-  return state != SessionState::kInfeasible && caller_.peer_is_down() ? SessionState::kPeerDown : state;
+  if (refuses()) return SessionState::kInfeasible;
+  const bool is_protected = session_.standing.state == SessionState::kProtected;
+  // A cut that is in doubt explains why the peer does not answer.
+  if (session_.standing.in_doubt_since || (is_protected && caller_.is_aborted())) return SessionState::kDegraded;
+  if (caller_.peer_is_down()) return SessionState::kPeerDown;
+  return is_protected ? SessionState::kProtected : SessionState::kDegraded;
 }
 
 Hold Sender::held_by() const {
-  if (state() == SessionState::kInfeasible) return Hold::kCut;
+  if (refuses() || session_.standing.in_doubt_since) return Hold::kCut;
   return transmitter_ && !caller_.peer_is_down() ? transmitter_->held_by() : Hold::kPeer;
 }
 
@@ -317,7 +313,7 @@ bool Sender::is_busy() const {
 }
 
 void Sender::on_ack(const wire::Ack& ack) {
-  peer_cut_off_until_ = ack.cut_off ? context_.now() + wire::kCutOffFor : Instant();
+  warning_.on_ack(ack, context_.now());
   transmitter_->on_ack(ack);
   // The receiver's word holds the batches back, but it takes this gateway's own evidence to refuse them.
   if (ack.cut_off && !book().falls_short()) survey();
@@ -332,9 +328,7 @@ void Sender::on_presence() {
 
 void Sender::on_connected() {
   route_check_.on_handshake();
-  peer_cut_off_until_ = {};
-  warned_ = {};
-  outlasted_version_.reset();
+  warning_ = {};
   session_.services.exchange.news.on_back(session_.peer);
   transmitter_.emplace(session_, caller_, turns_, *source_, [this] { review(context_.now()); });
   source_->on_open(*transmitter_);
@@ -374,6 +368,8 @@ SessionReport Sender::report() const {
   report.state = state();
   report.connected = transmitter_.has_value();
   report.standing_by = session_.stands_by();
+  report.checking_routes = is_checking_routes();
+  if (const auto& since = session_.standing.in_doubt_since) report.time_in_doubt += context_.now() - *since;
   report.aborts = caller_.aborts();
   report.peer_clock_ahead = caller_.peer_clock_ahead();
   report.peer_started = caller_.peer_started();

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "protocol/sending/cut_warning.h"
 #include "protocol/sending/route_check.h"
 #include "protocol/sending/transmitter.h"
 
@@ -33,10 +34,8 @@ class Sender final : private Caller::Listener {
   /// only one at a time.
   void survey();
 
-  /// See `Endpoint::is_in_doubt`.
-  bool is_in_doubt(Instant offered);
-  /// The gateway was paused, and the failures may have ended meanwhile. Batches are still held back.
-  [[nodiscard]] bool refusal_is_old(Instant offered = {}) const;
+  /// See `Endpoint::intake`.
+  Intake intake();
 
   /// Whether it has sent lately or is about to, so that a failure is its concern at once.
   [[nodiscard]] bool is_busy() const;
@@ -59,7 +58,10 @@ class Sender final : private Caller::Listener {
     return is_busy() ? PlanningTurns::Haste::kBusy : PlanningTurns::Haste::kIdle;
   }
   [[nodiscard]] Hold held_by() const;
-  bool holds_batches();
+  /// A refusal does not outlast a pause of the gateway, in which the failures may have ended.
+  [[nodiscard]] bool refuses() const;
+  [[nodiscard]] bool is_checking_routes() const;
+  void set_standing(Standing standing);
   void describe_cut(SessionReport& report) const;
   void find_lost_relays();
   void leave_old_map();
@@ -82,16 +84,13 @@ class Sender final : private Caller::Listener {
   Caller caller_;
   std::optional<Transmitter> transmitter_;
   RouteCheck route_check_;
+  CutWarning warning_;
   SessionState announced_ = SessionState::kProtected;
   uint64_t assessed_version_ = 0;
   Instant checked_;
   Instant surveyed_;
   Instant looked_;
   Instant resumed_;  ///< From the last pause that it had traffic in.
-  Instant peer_cut_off_until_;
-  Spell warned_;  ///< The latest in which there was something to send, and either end seemed cut off.
-  /// The outlook's, when a warning last ran out. Tests have judged those failures, so they hold no more batches.
-  std::optional<uint64_t> outlasted_version_;
   /// The ends of the links that must be restored, to which there is no other way.
   std::set<NodeId> lost_relays_;
   bool is_carried_over_ = false;
