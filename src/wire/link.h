@@ -48,8 +48,6 @@ struct LinkMeasures {
   std::optional<double> mbps;
   /// For how long an answer has been overdue. A link stays up through 30 s of this, in case the neighbour is paused.
   Duration silent_for{};
-  /// The neighbour has come back from a stall, and has not run steadily since.
-  bool stutters = false;
   /// Since the process began, with headers, acknowledgements, repairs and handshakes.
   uint64_t sent_ip_bytes = 0;
   /// The part of those that was sent again.

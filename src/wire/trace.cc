@@ -5,13 +5,10 @@
 namespace relaymesh::wire {
 namespace {
 
-constexpr uint64_t kStarvedTag = 1;
-
 void write_report(Writer& writer, const HopReport& report) {
-  const NextLink next = std::min(report.next, NextLink::kOverdue);
   writer.varint(static_cast<uint8_t>(report.input)).fixed(report.input_symbols).fixed(report.input_marks);
   writer.varint(static_cast<uint8_t>(report.output)).fixed(report.output_symbols).fixed(report.output_marks);
-  writer.varint(report.output_waited).varint(static_cast<uint8_t>(next)).varint(report.held_ms);
+  writer.varint(report.output_waited).varint(static_cast<uint8_t>(report.next)).varint(report.held_ms);
 }
 
 HopReport read_report(Reader& reader) {
@@ -27,12 +24,6 @@ HopReport read_report(Reader& reader) {
 }
 
 }  // namespace
-
-Layer layer_of(const HopReport& report, Bytes inner) {
-  Writer extensions;
-  if (report.next == NextLink::kStarved) write_extension(extensions, kStarvedTag, [](Writer&) {});
-  return {report, {}, std::move(inner), extensions.take()};
-}
 
 Bytes encode(const TraceQuery& query) {
   Writer writer;
@@ -76,10 +67,6 @@ std::optional<Layer> parse_layer(ByteView bytes) {
   Reader reader(bytes);
   Layer layer{read_report(reader)};
   layer.extensions = read_kept_extensions(reader, kMaxLayerBytes);
-  Reader extensions(layer.extensions);
-  read_extensions(extensions, [&](uint64_t tag, Reader&) {
-    if (tag == kStarvedTag && layer.report.next == NextLink::kOverdue) layer.report.next = NextLink::kStarved;
-  });
   layer.mac = reader.array<8>();
   layer.inner = to_bytes(reader.rest());
   return reader.ok() ? std::optional(std::move(layer)) : std::nullopt;

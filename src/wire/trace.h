@@ -38,9 +38,6 @@ enum class NextLink : uint8_t {
   kDown,
   kSilent,   ///< When the trace came, the neighbour had already acknowledged nothing for about a second.
   kOverdue,  ///< When the wait for it ended, the neighbour's acknowledgement was overdue too.
-  /// Either of those, but the neighbour has been running by fits and starts. It is written as `kOverdue` with an
-  /// extension.
-  kStarved,
 };
 
 /// One hop's word on the link before it and the link after it. Counts are of independent symbols.
@@ -64,9 +61,6 @@ struct Layer {
   Bytes inner;
   Bytes extensions;  ///< Of the report, as they came.
 };
-
-/// All but its MAC.
-Layer layer_of(const HopReport& report, Bytes inner);
 
 Bytes encode(const TraceQuery& query);
 Bytes encode(const Layer& layer);

@@ -423,22 +423,6 @@ TEST(Connection, NorForAStall) {
   EXPECT_FALSE(link.end(0).ending());
 }
 
-TEST(Connection, TakesNoLateReportOfOldBytesForTheEndOfAStall) {
-  TwoEnds link;
-  link.run(1s);
-  // The last to cross is the answer to a ping, which end 1 reports only with its keepalive.
-  link.end(1).doubt(link.now);
-  link.run(100ms);
-  link.ways[0].loss = 1;
-  link.send(100);
-  link.run(15s);
-  EXPECT_FALSE(link.measures().stutters);
-
-  link.ways[0].loss = 0;
-  for (int i = 0; i < 1000 && !link.measures().stutters; ++i) link.run(1ms);
-  EXPECT_TRUE(link.measures().stutters);
-}
-
 TEST(Connection, EndsAtBothEndsWhenEitherDirectionStaysDark) {
   for (size_t dark = 0; dark < 2; ++dark) {
     TwoEnds link;

@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 
 #include "base/codec.h"
+#include "wire/fields.h"
 #include "wire/link_state.h"
 #include "wire/messages.h"
 #include "wire/trace.h"
@@ -210,14 +211,14 @@ TEST(Traces, ComeBackAsTheyWereAndAreRefusedWhenCutShort) {
   expect_exact(again(parse_layer), encode(layer), 5);
 }
 
-TEST(Traces, AStarvedNeighbourIsAnOverdueOneToANodeThatSkipsTheExtension) {
-  Layer layer = layer_of({.next = NextLink::kStarved, .held_ms = UINT32_MAX}, {});
+TEST(Traces, AReportKeepsItsMacThoughItHasAnExtensionThatIsSkipped) {
+  Writer extensions;
+  write_extension(extensions, 1, [](Writer&) {});
+  const Layer layer{.report = {.next = NextLink::kOverdue, .held_ms = UINT32_MAX}, .extensions = extensions.take()};
   EXPECT_LE(encode(layer).size(), kMaxLayerBytes);
-  EXPECT_EQ(parse_layer(encode(layer))->report.next, NextLink::kStarved);
-  Layer as_read_there = layer;
-  as_read_there.report.next = NextLink::kOverdue;
-  EXPECT_EQ(encode(as_read_there), encode(layer));
-  EXPECT_EQ(authenticated_bytes({}, as_read_there), authenticated_bytes({}, layer));
+  const Layer read = parse_layer(encode(layer)).value();
+  EXPECT_EQ(read.report.next, NextLink::kOverdue);
+  EXPECT_EQ(authenticated_bytes({}, read), authenticated_bytes({}, layer));
 }
 
 TEST(LinkStates, ComeBackAsTheyWereAndAreRefusedWhenCutShortOrOutOfOrder) {

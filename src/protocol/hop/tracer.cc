@@ -93,11 +93,7 @@ void Tracer::on_timeout(const Key& key) {
     if (!is_overdue && context_.now() < pending.gives_up) return pending.timer->set(pending.gives_up);
     if (is_overdue) pending.report.next = wire::NextLink::kOverdue;
   }
-  const bool is_down = pending.report.next == wire::NextLink::kDown;
-  if (!is_down && pending.report.next != wire::NextLink::kUp &&
-      links_.measures(pending.route[pending.place + 1]).stutters)
-    pending.report.next = wire::NextLink::kStarved;
-  forget(pending, !is_down);
+  forget(pending, pending.report.next != wire::NextLink::kDown);
   answer(key, pending, {});
 }
 
@@ -142,7 +138,7 @@ void Tracer::answer(const Key& key, Pending& pending, const Bytes& inner) {
 
   // Each hop allows for the layers that the hops before it will add, so no honest reply is ever too long.
   const size_t most_inner = (pending.route.size() - pending.place - 1) * wire::kMaxLayerBytes;
-  wire::Layer layer = wire::layer_of(pending.report, inner.size() <= most_inner ? inner : Bytes{});
+  wire::Layer layer{pending.report, {}, inner.size() <= most_inner ? inner : Bytes{}};
   layer.mac = context_.keyring.mac(key.first, wire::authenticated_bytes(key.second, layer));
   wire::Frame reply = wire::encode(wire::TraceReply{key.first, key.second, wire::encode(layer)});
   if (pending.place == 1) reply.member = pending.member;

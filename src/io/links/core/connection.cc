@@ -338,7 +338,6 @@ size_t Connection::count_sent(const Datagrams& datagrams, Instant now) {
 wire::LinkMeasures Connection::measures(Instant now) const {
   wire::LinkMeasures measures{.mbps = rate_.rate() / kPaceShare * 8 / 1e6,
                               .silent_for = liveness_.silent_for(now),
-                              .stutters = liveness_.stutters(),
                               .sent_ip_bytes = account_.sent_ip_bytes,
                               .repair_ip_bytes = account_.repair_ip_bytes,
                               .held_bytes = out_.next() + out_.unsent_bytes() - taken()};

@@ -110,10 +110,7 @@ void Connection::on_acknowledgement(const Control& control, Instant arrived) {
                                             : arrived - pings_.front().time > kPingMemory)) {
     pings_.pop_front();
   }
-  const Liveness::Answer answer = round_trip_.was_slow_at(arrived) ? Liveness::Answer::kOverASlowPath
-                                  : control.answer                 ? Liveness::Answer::kToAPing
-                                                                   : Liveness::Answer::kOfAnyAge;
-  liveness_.on_answer(answer_overdue_at(arrived), answer, arrived);
+  liveness_.on_answer(answer_overdue_at(arrived), arrived);
 }
 
 std::optional<Instant> Connection::answer_overdue_at(Instant now) const {

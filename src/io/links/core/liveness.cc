@@ -1,7 +1,6 @@
 #include "io/links/core/liveness.h"
 
 #include <algorithm>
-#include <utility>
 
 #include "io/links/core/timing.h"
 #include "wire/limits.h"
@@ -18,17 +17,6 @@ constexpr Duration kSilentAfter = 800ms;
 constexpr int kLeastPingsForSilence = 7;
 constexpr int kLeastPingsToGiveUp = 20;
 constexpr Duration kRefusalSlack = 50ms;
-/// No chance loss takes so many, which span 0.3 s.
-constexpr int kLeastPingsForStall = 6;
-/// After a stall the neighbour is asked this often, until it has answered for long enough: at first, for longer than a
-/// time slice. That grows with each stall that comes before it is up, and more slowly with others that are brief.
-constexpr Duration kSteadyPingGap = 100ms;
-constexpr Duration kLeastSteady = 30ms;
-constexpr Duration kMostSteady = 1s;
-constexpr Duration kBriefStall = 2s;
-constexpr Duration kStallMemory = 20s;
-/// A neighbour that runs, and gets no answer, pings more often than this.
-constexpr Duration kLongestRunningGap = 300ms;
 
 }  // namespace
 
@@ -37,27 +25,8 @@ void Liveness::expect(Instant overdue) {
   overdue_ = next_ping_ = overdue;
 }
 
-void Liveness::on_heard(Instant now) {
-  if (now - std::exchange(heard_, now) > kLongestRunningGap) running_since_ = now;
-  // It is not short of a processor, so the path to it is cut.
-  if (now - running_since_ >= kMostSteady) steady_at_.reset();
-}
-
-void Liveness::on_stall_ended(Duration lasted, Instant now) {
-  const bool is_one_of_several = lasted < kBriefStall && now < stall_ended_ + kStallMemory;
-  steady_after_ = std::clamp((stutters() ? 8 : is_one_of_several ? 2 : 0) * steady_after_, kLeastSteady, kMostSteady);
-  steady_at_ = now + steady_after_;
-  stall_ended_ = now;
-}
-
-void Liveness::on_answer(std::optional<Instant> overdue, Answer answer, Instant now) {
-  if (pings_ >= kLeastPingsForStall) stall_ = silent_for(now);
-  if (stall_ && answer == Answer::kToAPing) on_stall_ended(*stall_, now);
-  if (answer != Answer::kOfAnyAge) stall_.reset();
-  if (pings_ == 0 && steady_at_ <= now) steady_at_.reset();
-  steady_ping_ = stutters() ? std::min(steady_ping_, now + std::min(kSteadyPingGap, steady_after_)) : Instant::max();
+void Liveness::on_answer(std::optional<Instant> overdue, Instant now) {
   pings_ = refusals_ = 0;
-  running_since_ = now;
   overdue_.reset();
   if (overdue) expect(std::max(*overdue, now + kFirstPingGap));
 }
@@ -70,7 +39,6 @@ void Liveness::on_refused(Duration timeout, Instant now) {
 }
 
 void Liveness::on_ping(Duration timeout, Instant now) {
-  if (now >= steady_ping_) steady_ping_ = Instant::max();
   if (!overdue_) return expect(now + timeout + kFirstPingGap);
   if (now < next_ping_) return;
   next_ping_ = now + std::min(kFirstPingGap * (1 << std::min(pings_++, 8)), kLongestPingGap);
@@ -79,7 +47,7 @@ void Liveness::on_ping(Duration timeout, Instant now) {
 
 Instant Liveness::ping_at() const {
   const Instant keepalive = next_tick(heard_ + keepalive_, std::min(keepalive_, kKeepaliveTick), phase_);
-  return std::min(steady_ping_, overdue_ ? next_ping_ : keepalive);
+  return overdue_ ? next_ping_ : keepalive;
 }
 
 Duration Liveness::silent_for(Instant now) const {

@@ -11,12 +11,6 @@ namespace relaymesh::io {
 /// hears this end, so a path that works one way is silent at both.
 class Liveness {
  public:
-  enum class Answer {
-    kOfAnyAge,  ///< It may report bytes that crossed before the path was cut, so it ends no stall.
-    kToAPing,
-    kOverASlowPath,  ///< The path held it up, and not the neighbour.
-  };
-
   /// `keepalive` is how long the link may be idle, give or take a tick of the node's `phase`.
   Liveness(Duration keepalive, Duration phase, Instant now) : keepalive_(keepalive), phase_(phase), heard_(now) {}
 
@@ -24,9 +18,9 @@ class Liveness {
   void expect(Instant overdue);
   /// Answers that came after this may wait unread in this end's own socket.
   void set_read_until(Instant time) { read_until_ = time; }
-  void on_heard(Instant now);
+  void on_heard(Instant now) { heard_ = now; }
   /// The neighbour has had something from this end. `overdue` is for what it has yet to answer, if anything.
-  void on_answer(std::optional<Instant> overdue, Answer answer, Instant now);
+  void on_answer(std::optional<Instant> overdue, Instant now);
   /// ICMP says that nothing listens. Anyone can say that, so it only shortens the wait for an answer.
   void on_refused(Duration timeout, Instant now);
   void on_ping(Duration timeout, Instant now);
@@ -35,29 +29,19 @@ class Liveness {
   [[nodiscard]] Duration silent_for(Instant now) const;
   /// Whether the link's owner should look for another way.
   [[nodiscard]] bool silent(Instant now) const;
-  /// Whether the neighbour has stalled, and has not run steadily since, as when it gets a processor only now and then.
-  [[nodiscard]] bool stutters() const { return steady_at_.has_value(); }
   /// Why the link is lost, if it is. That is only ever just after `ping_at()`.
   [[nodiscard]] std::optional<std::string_view> verdict(Instant now) const;
 
  private:
-  void on_stall_ended(Duration lasted, Instant now);
-
   Duration keepalive_;
   Duration phase_;
   Instant heard_;
-  Instant running_since_;  ///< It has been heard with no long gap since then, and has answered nothing.
   Instant read_until_ = Instant::max();
   std::optional<Instant> overdue_;
   Instant next_ping_;
   int pings_ = 0;
   int refusals_ = 0;
   Instant refusals_believed_;
-  std::optional<Duration> stall_;     ///< How long one lasted, until the answer to a ping shows that it is over.
-  std::optional<Instant> steady_at_;  ///< If it answers until then with no stall.
-  Duration steady_after_{};
-  Instant stall_ended_;
-  Instant steady_ping_ = Instant::max();
 };
 
 }  // namespace relaymesh::io

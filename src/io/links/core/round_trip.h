@@ -20,7 +20,6 @@ class RoundTrip {
     variation_ += (std::chrono::abs(sample - smoothed_) - variation_) / 4;
     smoothed_ += (sample - smoothed_) / 8;
     least_ = std::min(least_, sample);
-    latest_ = sample;
     measured_at_ = now;
   }
 
@@ -31,10 +30,6 @@ class RoundTrip {
   [[nodiscard]] Duration timeout() const { return smoothed_ + std::max<Duration>(4 * variation_, 3ms); }
   /// The same for judging silence. An idle link takes few samples, so its timeout remembers a slow spell for minutes.
   [[nodiscard]] Duration patience() const { return std::min(timeout(), 2 * least_ + kMostSlowness); }
-  /// Whether the path itself held up the answer that came at this time.
-  [[nodiscard]] bool was_slow_at(Instant time) const {
-    return measured_at_ == time && latest_ > least_ + kMostSlowness / 2;
-  }
 
  private:
   static constexpr Duration kLongest = 2s;
@@ -43,7 +38,6 @@ class RoundTrip {
   Duration smoothed_;
   Duration variation_;
   Duration least_;
-  Duration latest_{};
   Instant measured_at_ = Instant::min();
 };
 
