@@ -354,6 +354,7 @@ One file for each bug, and one for each key decision. The README's known issues 
 
 - [A bank of several machines](groups.md)
 - [A new owner goes on for a peer that is down](briefings.md)
+- [A slow member](slow-members.md)
 - [A displaced gateway stays up](displaced-gateway.md)
 - [A gateway's planning, in turns](planning-in-turns.md)
 - [A lab whose verdict can be trusted](lab-verdict.md)

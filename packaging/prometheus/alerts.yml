@@ -154,6 +154,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} does not hear member {{ $labels.member }} of its group."
+      - alert: MemberImpaired
+        expr: relaymesh_group_member_impaired == 1
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "Member {{ $labels.member }} of the group of {{ $labels.instance }} leaves its shards to the others."
       - alert: GroupStopped
         expr: relaymesh_group_unserved_shards > 0
         for: 15s

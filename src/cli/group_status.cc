@@ -55,6 +55,10 @@ void print_troubles(const json::value& group) {
   if (const std::string problem = text(group, "register_problem"); !problem.empty()) {
     fmt::print("No shard can change its owner: {}\n", problem);
   }
+  for (const json::value& member : group.at("members").as_array()) {
+    if (member.as_object().contains("problem") && !text(member, "problem").empty())
+      fmt::print("Member {} is impaired: {}\n", number(member, "member"), text(member, "problem"));
+  }
   for (const auto& [trouble, where] : troubles) {
     fmt::print("{} shards, {}. Their peers: {}\n", where.first, trouble,
                where.second.empty() ? "none" : fmt::format("{}", fmt::join(where.second, ", ")));

@@ -240,6 +240,10 @@ std::vector<std::string> group_problems(const group::GroupReport& report) {
   if (!report.register_problem.empty()) problems.push_back("no shard can change its owner: " + report.register_problem);
   const auto* unserved = std::ranges::find(report.shards, false, &group::ShardReport::is_served);
   if (unserved != report.shards.end()) problems.push_back("some peers are not served: " + unserved->problem);
+  for (const group::MemberReport& member : report.members) {
+    if (!member.problem.empty())
+      problems.push_back(fmt::format("member {} is impaired: {}", member.member, member.problem));
+  }
   return problems;
 }
 

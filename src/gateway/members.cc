@@ -92,7 +92,8 @@ void get_group(const Call& call) {
     members.push_back({{"member", member.member},
                        {"address", member.address},
                        {"answers", member.answers},
-                       {"has_caught_up", member.has_caught_up}});
+                       {"has_caught_up", member.has_caught_up},
+                       {"problem", member.problem}});
   }
   json::array shards;
   for (group::ShardId shard = 0; shard < group::kShards; ++shard) {

@@ -154,10 +154,18 @@ void Claim::count_notes() {
   if (is_majority(record_.former, has_noted) && is_majority(record_.roster, has_noted)) claimant_.on_won();
 }
 
+Duration Claim::patience() const {
+  Duration longest_save{};
+  for (const MemberId member : claimant_.pledge().record.roster)
+    longest_save = std::max(longest_save, context_.save_time_of(member));
+  // A promise may wait for the write before its own.
+  return kLongestPhase + 2 * longest_save;
+}
+
 void Claim::tick() {
   if (awaits_register_) return;
   // A whole store may take long to copy. The shard watches that feed.
-  if (!is_copying() && context_.now() - entered_ > kLongestPhase) return claimant_.on_lost("too few members answered");
+  if (!is_copying() && context_.now() - entered_ > patience()) return claimant_.on_lost("too few members answered");
   ask_the_rest();
   if (phase_ == Phase::kCanvassing) count_votes();
 }

@@ -57,6 +57,8 @@ class Claim {
   void ask_the_rest();
   void count_votes();
   void count_notes();
+  /// For one phase.
+  [[nodiscard]] Duration patience() const;
 
   Context& context_;
   Claimant& claimant_;

@@ -73,6 +73,12 @@ class Context {
   [[nodiscard]] Health health_of(MemberId member) const {
     return member == self ? health : heard(member) != nullptr ? heard(member)->health : Health{};
   }
+  [[nodiscard]] bool is_slow(MemberId member) const { return health_of(member).slowness != Slowness::kNone; }
+  /// What to allow for each write of its pledges. Nothing for a disk that does not answer.
+  [[nodiscard]] Duration save_time_of(MemberId member) const {
+    if (!takes_part(member) || health_of(member).has_bad_disk()) return {};
+    return member == self ? book.save_time() : heard(member)->save_time;
+  }
   /// It takes part, and is neither removed nor about to stop.
   [[nodiscard]] bool is_willing(MemberId member) const {
     return takes_part(member) && listed.contains(member) &&

@@ -19,6 +19,14 @@ constexpr Duration kLongestTimeCramped = 5s;
 
 }  // namespace
 
+std::string describe(const Health& health) {
+  if (health.is_full) return "its disk is full";
+  if (health.is_stalled) return "its disk does not answer";
+  if (health.slowness == Slowness::kDisk) return "its disk has been far slower than the others'";
+  if (health.slowness == Slowness::kNetwork) return "its network has been too slow for the copies";
+  return health.goes_last ? "it reaches fewer relays than another member" : "";
+}
+
 HealthWatch::HealthWatch(Runtime& runtime, store::DiskPtr disk, bool was_full)
     : runtime_(runtime),
       disk_(std::move(disk)),
@@ -33,10 +41,12 @@ void HealthWatch::set_linked(bool is_linked) {
   unlinked_since_ = is_linked ? std::nullopt : std::optional(unlinked_since_.value_or(now()));
 }
 
-Health HealthWatch::health() const {
+Health HealthWatch::health(Slowness slowness) const {
+  const bool is_unlinked = unlinked_since_ && now() - *unlinked_since_ > kLongestTimeUnlinked;
   return {.is_full = is_full_,
-          .is_stalled = !jobs_->empty() && now() - *jobs_->begin() > kLongestDiskJob,
-          .is_unlinked = unlinked_since_ && now() - *unlinked_since_ > kLongestTimeUnlinked};
+          .is_stalled = oldest_job() > kLongestDiskJob,
+          .goes_last = is_unlinked || slowness != Slowness::kNone,
+          .slowness = slowness};
 }
 
 void HealthWatch::offload(Work kind, Task job, Task done) {

@@ -9,6 +9,9 @@
 
 namespace relaymesh::group {
 
+/// Empty if nothing is wrong.
+std::string describe(const Health& health);
+
 /// Finds the faults that leave a member's process alive, and its heartbeats punctual. All the member's work goes
 /// through it as its runtime, so that it sees a disk job that does not end.
 class HealthWatch final : public Runtime {
@@ -24,7 +27,9 @@ class HealthWatch final : public Runtime {
   };
   /// If they are known.
   void set_batch_bytes(std::optional<Batches> bytes) { batch_bytes_ = bytes; }
-  [[nodiscard]] Health health() const;
+  [[nodiscard]] Health health(Slowness slowness) const;
+  /// The age of the oldest disk job under way.
+  [[nodiscard]] Duration oldest_job() const { return jobs_->empty() ? Duration() : now() - *jobs_->begin(); }
   /// When it last looked.
   [[nodiscard]] uint64_t free_bytes() const { return free_bytes_; }
 

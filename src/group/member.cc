@@ -8,6 +8,7 @@
 #include "group/health.h"
 #include "group/placement.h"
 #include "group/shard.h"
+#include "group/slowness.h"
 
 namespace relaymesh::group {
 namespace {
@@ -177,7 +178,8 @@ class MemberCore final : public Member {
       const uint64_t heard_boot = said != nullptr ? said->boot : 0;
       report.members.push_back({listing.member, listing.is_removed ? "" : listing.address, is_self || said != nullptr,
                                 is_self ? state_ == State::kTakingPart : context_.takes_part(listing.member),
-                                said != nullptr && said->map_version < map_version_, is_self ? boot_ : heard_boot});
+                                said != nullptr && said->map_version < map_version_, is_self ? boot_ : heard_boot,
+                                describe(context_.health_of(listing.member))});
     }
     for (ShardId shard = 0; shard < kShards; ++shard) {
       report.shards[shard] = shards_[shard]->report();
@@ -297,8 +299,8 @@ class MemberCore final : public Member {
     tick_timer_.set_after(kHeartbeatInterval);
     watch_.set_linked(state_ != State::kTakingPart || !is_outreached());
     watch_.set_batch_bytes(batch_bytes());
-    note_health(watch_.health());
-    context_.is_stranded = context_.health.is_unlinked && another_reaches_over(2 * reach_);
+    note_health(watch_.health(state_ == State::kTakingPart ? slowness_.judge(watch_.oldest_job()) : Slowness::kNone));
+    context_.is_stranded = context_.health.goes_last && another_reaches_over(2 * reach_);
     if (state_ == State::kTakingPart) {
       for (const auto& shard : shards_) shard->tick();
     }
@@ -334,16 +336,15 @@ class MemberCore final : public Member {
     // A fault that they all share reaches the members one after another, and should move nothing.
     unsettled_ = context_.now();
     if (health == Health{}) return context_.host.on_event("member_recovered", std::nullopt, "it can hold shards again");
-    context_.host.on_event("member_impaired", std::nullopt,
-                           health.is_full      ? "its disk is full"
-                           : health.is_stalled ? "its disk does not answer"
-                                               : "it reaches fewer relays than another member");
+    context_.host.on_event("member_impaired", std::nullopt, describe(health));
   }
 
   [[nodiscard]] Heartbeat heartbeat() const {
     Heartbeat heartbeat{boot_, {}, state_ == State::kTakingPart, context_.is_draining, directory()};
     heartbeat.health = context_.health;
     heartbeat.free_bytes = watch_.free_bytes();
+    heartbeat.save_time = context_.book.save_time();
+    heartbeat.clogged = slowness_.clogged();
     heartbeat.reach = reach_;
     heartbeat.map_version = map_version_;
     heartbeat.promised_bytes = promised_ + unapplied_bytes();
@@ -441,6 +442,7 @@ class MemberCore final : public Member {
 
   HealthWatch watch_;
   Context context_;
+  SlownessWatch slowness_{context_};
   uint64_t boot_;
   State state_ = State::kCatchingUp;
   std::string waits_for_ = "word from the other members";

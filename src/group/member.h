@@ -20,6 +20,7 @@ struct MemberReport {
   bool has_caught_up = false;
   bool lacks_map = false;  ///< It answers, and has an earlier map than this member.
   uint64_t boot = 0;       ///< Random, for each start of one that answers.
+  std::string problem;     ///< Why it leaves its shards to the others, if it does.
 };
 
 struct GroupReport {

@@ -11,7 +11,7 @@ BOOST_DESCRIBE_STRUCT(Stance, (),
                       (promise, record, holding, is_open, is_serving, is_copying, has_yielded, copies, is_claiming,
                        batch_bytes))
 BOOST_DESCRIBE_STRUCT(Life, (), (member, boot))
-BOOST_DESCRIBE_STRUCT(Health, (), (is_full, is_stalled, is_unlinked))
+BOOST_DESCRIBE_STRUCT(Health, (), (is_full, is_stalled, goes_last))
 BOOST_DESCRIBE_STRUCT(Heartbeat, (),
                       (boot, heard, has_caught_up, is_draining, directory, shards, health, reach, map_version))
 BOOST_DESCRIBE_STRUCT(Topic, (), (shard, term))
@@ -33,15 +33,26 @@ template <>
 struct Extensions<Heartbeat> {
   static constexpr uint64_t kPromised = 1;
   static constexpr uint64_t kFree = 2;
+  static constexpr uint64_t kPace = 3;
 
   static void write(Writer& out, const Heartbeat& heartbeat) {
     write_extension(out, kPromised, [&](Writer& value) { value.varint(heartbeat.promised_bytes); });
     write_extension(out, kFree, [&](Writer& value) { value.varint(heartbeat.free_bytes); });
+    write_extension(out, kPace, [&](Writer& value) {
+      value.varint(static_cast<uint8_t>(heartbeat.health.slowness)).varint(heartbeat.save_time / 1ms);
+      value.varint(heartbeat.clogged.size());
+      for (const MemberId member : heartbeat.clogged) value.varint(member);
+    });
   }
   static void read(Reader& in, Heartbeat& heartbeat) {
     read_extensions(in, [&](uint64_t tag, Reader& value) {
       if (tag == kPromised) heartbeat.promised_bytes = value.varint();
       if (tag == kFree) heartbeat.free_bytes = value.varint();
+      if (tag != kPace) return;
+      heartbeat.health.slowness = static_cast<Slowness>(value.varint());
+      heartbeat.save_time = static_cast<int64_t>(value.varint()) * 1ms;
+      for (size_t left = value.count(kMaxMembers); left > 0; --left)
+        heartbeat.clogged.insert(static_cast<MemberId>(value.varint()));
     });
   }
 };

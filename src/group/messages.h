@@ -58,11 +58,15 @@ struct Life {
   bool operator==(const Life&) const = default;
 };
 
+enum class Slowness : uint8_t { kNone = 0, kDisk = 1, kNetwork = 2 };
+
 /// What is wrong with a member whose process runs well.
 struct Health {
   bool is_full = false;
-  bool is_stalled = false;   ///< A disk job does not end.
-  bool is_unlinked = false;  ///< For a while it has reached fewer of the bank's relays than another member.
+  bool is_stalled = false;  ///< A disk job does not end.
+  /// In every shard's order. It is slow, or for a while has reached fewer of the bank's relays than another member.
+  bool goes_last = false;
+  Slowness slowness = Slowness::kNone;  ///< An extension of the heartbeat.
 
   [[nodiscard]] bool has_bad_disk() const { return is_full || is_stalled; }
   bool operator==(const Health&) const = default;
@@ -84,6 +88,9 @@ struct Heartbeat {
   uint64_t promised_bytes = 0;
   /// On its disk. It is an extension too, which a member before 0.3.3 leaves out.
   uint64_t free_bytes = UINT64_MAX;
+  /// These two are extensions that a member of 0.3.3 leaves out.
+  Duration save_time{};  ///< As `PledgeBook::save_time`.
+  Members clogged;       ///< As `SlownessWatch::clogged`.
 };
 
 /// Every other message is about one term of one shard.

@@ -47,8 +47,10 @@ void PledgeBook::save(Task done) {
 }
 
 void PledgeBook::write() {
+  began_ = runtime_.now();
   queue_.add([disk = disk_, saved = pledges] { return write_pledges(*disk, saved); },
              [this, served = std::exchange(waiting_, {})] {
+               took_ = runtime_.now() - began_;
                if (!waiting_.empty()) write();
                for (const Task& done : served) done();
              });

@@ -36,19 +36,28 @@ store::DiskStatus write_pledges(store::Disk& disk, const Pledges& pledges);
 class PledgeBook {
  public:
   PledgeBook(Runtime& runtime, store::DiskPtr disk, Pledges pledges, std::function<void(const Error&)> on_failure)
-      : pledges(std::move(pledges)), disk_(std::move(disk)), queue_(runtime, std::move(on_failure)) {}
+      : pledges(std::move(pledges)),
+        runtime_(runtime),
+        disk_(std::move(disk)),
+        queue_(runtime, std::move(on_failure)) {}
 
   /// `done` comes once the pledges, as they are now or later, are on disk.
   void save(Task done = [] {});
+  [[nodiscard]] bool is_idle() const { return queue_.is_idle(); }
+  /// What the last write took, with its two syncs, or the one under way if that is longer.
+  [[nodiscard]] Duration save_time() const { return is_idle() ? took_ : std::max(took_, runtime_.now() - began_); }
 
   Pledges pledges;
 
  private:
   void write();
 
+  Runtime& runtime_;
   store::DiskPtr disk_;
   DiskQueue queue_;
   std::vector<Task> waiting_;
+  Instant began_;
+  Duration took_{};
 };
 
 }  // namespace relaymesh::group

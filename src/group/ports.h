@@ -34,6 +34,9 @@ class Network {
   virtual void set_members(const std::vector<Listing>& others) = 0;
   /// Takes the message whatever is queued, since the caller bounds that, or drops it if there is no connection.
   virtual void send(MemberId to, Parcel message) = 0;
+  /// For how long the oldest message to that member has been waiting for room in its connection. It may be as of
+  /// the last call.
+  [[nodiscard]] virtual Duration wait_to_send(MemberId to) const = 0;
 };
 
 /// A store of small values that all members share, such as etcd. It orders rivals, and nothing is lost if it goes back

@@ -17,6 +17,7 @@ constexpr Duration kMostBackOff = 150ms;
 constexpr Duration kLongestSuspension = 2s;
 /// A member that is alive and applies nothing for this long is passed over.
 constexpr Duration kLongestStall = 3s;
+constexpr int kSavesPerAdoption = 8;
 constexpr Duration kLongestDeferral = 60s;
 constexpr Duration kLongestLevellingStall = 1s;
 
@@ -26,7 +27,7 @@ void Shard::arrange(const std::vector<MemberId>& order) {
   order_ = order;
   std::erase_if(order_, [&](MemberId member) { return !context_.is_staying(member); });
   std::stable_partition(order_.begin(), order_.end(),
-                        [&](MemberId member) { return !context_.health_of(member).is_unlinked; });
+                        [&](MemberId member) { return !context_.health_of(member).goes_last; });
   const bool stands_in =
       order_.size() >= kCopies && std::ranges::count(std::span(order).first(kCopies), order_[kCopies - 1]) == 0;
   stand_in_ = stands_in ? order_[kCopies - 1] : 0;
@@ -56,7 +57,7 @@ void Shard::review(bool is_calm) {
   const auto takes_part = [&](MemberId voter) { return context_.takes_part(voter); };
   const bool has_quorum = is_majority(pledge().record.roster, takes_part);
   // An owner ends no term that none could follow. No calm comes while a member is absent.
-  if (tenure_ && tenure_->is_serving() && has_quorum) review_term(is_calm || context_.health.is_unlinked);
+  if (tenure_ && tenure_->is_serving() && has_quorum) review_term(is_calm || context_.health.goes_last);
   if (tenure_ && !tenure_->is_serving() && !claim_ && now - last_served_ > kLongestSuspension) resign();
 
   if (tenure_ ? tenure_->is_open() && !tenure_->is_serving() : owners != nullptr && owners->has_yielded)
@@ -108,7 +109,9 @@ bool Shard::should_take_over() const {
 
 void Shard::review_feeds() {
   for (const MemberId member : tenure_->fed()) {
-    if (context_.takes_part(member) && tenure_->feed_of(member)->stalled_for() < kLongestStall) continue;
+    // Nothing waits for a follower, so a slow disk is given the time that it needs to adopt its copy.
+    const Duration grace = member == tenure_->second() ? Duration() : kSavesPerAdoption * context_.save_time_of(member);
+    if (context_.takes_part(member) && tenure_->feed_of(member)->stalled_for() < kLongestStall + grace) continue;
     // While it is the only one to be had, a slow second holder is better than none.
     if (member == tenure_->second() && context_.takes_part(member) && best_ready(pledge().record.roster) == member &&
         (tenure_->is_serving() || !context_.stands_aside(member)))
@@ -180,14 +183,19 @@ void Shard::review_term(bool is_calm) {
                               tenure_->feed_of(second)->stalled_for() < kLongestStall;
   // The term after a change of roster ends the wait for the former one.
   if (next_roster() != pledge().record.roster || pledge().record.former != pledge().record.roster ||
-      (best != second && (is_calm || !second_will_do))) {
+      (best != second && (is_calm || !second_will_do || context_.is_slow(second)))) {
     return tenure_->suspend();
   }
   if (!second_will_do || !tenure_->is_open() || !tenure_->feed_of(second)->is_ready()) return;
-  if (context_.is_staying(context_.self) && !(is_calm && order_.front() == second)) return due_since_.reset();
-  const bool is_stranded = context_.is_stranded || (context_.health.is_unlinked && context_.host.has_cut_off_peer(id_));
+  const bool second_is_better = (is_calm && order_.front() == second) ||
+                                (context_.is_slow(context_.self) && !context_.health_of(second).goes_last);
+  if (context_.is_staying(context_.self) && !second_is_better) return due_since_.reset();
+  const bool is_stranded = context_.is_stranded || (context_.health.goes_last && context_.host.has_cut_off_peer(id_));
   due_since_ = due_since_.value_or(context_.now());
-  const bool is_urgent = context_.is_draining || is_stranded || context_.stands_aside(context_.self);
+  const bool is_urgent = context_.is_draining || is_stranded || context_.stands_aside(context_.self) ||
+                         context_.health.slowness == Slowness::kDisk;
+  // The next owner's network may be no quicker, and an upload that was cut at each might never end.
+  if (context_.health.slowness == Slowness::kNetwork) due_since_ = context_.now();
   if (!is_urgent && context_.host.is_busy(id_) && context_.now() - *due_since_ < kLongestDeferral) return;
   due_since_.reset();
   context_.host.on_event("shard_handed_on", id_, fmt::format("to member {}", second));
@@ -217,8 +225,9 @@ Result<Record> Shard::propose(const Term& term, const std::map<MemberId, Holding
     const bool is_quick = feed != nullptr ? feed->is_ready() && feed->stalled_for() < kLongestStall
                                           : tenure_->can_continue(holding_of(member));
     const bool has_room = is_quick || (context_.is_staying(member) && !holding_of(member).counts_for(pledge().record));
-    return std::tuple(!context_.health_of(member).is_stalled, is_quick, context_.is_prompt(member), has_room,
-                      votes.contains(member), order_.end() - std::ranges::find(order_, member));
+    return std::tuple(!context_.health_of(member).is_stalled, is_quick, !context_.is_slow(member),
+                      context_.is_prompt(member), has_room, votes.contains(member),
+                      order_.end() - std::ranges::find(order_, member));
   };
   for (const MemberId member : record.roster) {
     if (stance_of(member) != nullptr && (record.second == 0 || merit(member) > merit(record.second)))

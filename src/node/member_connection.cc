@@ -15,7 +15,8 @@ constexpr int kMostReadsInTurn = 64;
 
 MemberConnection::MemberConnection(io::EventLoop& loop, const BankKeys& keys, io::TlsSide side,
                                    std::unique_ptr<io::Stream> socket, Events events)
-    : keys_(keys),
+    : loop_(loop),
+      keys_(keys),
       events_(std::move(events)),
       stream_(loop, keys.own, side, std::move(socket)),
       handshake_timer_(loop, [closed = events_.closed] { closed("it did not answer in time"); }) {
@@ -26,15 +27,20 @@ MemberConnection::MemberConnection(io::EventLoop& loop, const BankKeys& keys, io
 void MemberConnection::send(group::Parcel message) {
   uint64_t& end = channel_ends_[message.channel];
   end = std::max(end, last_end_) + size_of(message.pieces);
-  unsent_.emplace(end, std::move(message.pieces));
+  unsent_.emplace(end, Unsent{std::move(message.pieces), loop_.now()});
   on_writable();
+}
+
+std::optional<Instant> MemberConnection::waiting_since() const {
+  const auto oldest = std::ranges::min_element(unsent_, {}, [](const auto& entry) { return entry.second.since; });
+  return oldest == unsent_.end() ? std::nullopt : std::optional(oldest->second.since);
 }
 
 void MemberConnection::on_writable() {
   while (!unsent_.empty() && stream_.writable()) {
     const auto next = unsent_.extract(unsent_.begin());
     last_end_ = next.key();
-    const std::vector<Buffer>& pieces = next.mapped();
+    const std::vector<Buffer>& pieces = next.mapped().pieces;
     Writer head;
     head.fixed(static_cast<uint32_t>(size_of(pieces)));
     // Each write is a record of TLS, and most messages are one short piece.

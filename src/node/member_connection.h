@@ -35,9 +35,15 @@ class MemberConnection final : private io::StreamListener {
   [[nodiscard]] bool is_revoked() const { return peer_key_ && std::ranges::count(keys_.revoked, *peer_key_) > 0; }
   /// Only once it is secure.
   void send(group::Parcel message);
+  /// When the oldest message that has yet to go was handed over.
+  [[nodiscard]] std::optional<Instant> waiting_since() const;
 
  private:
   static constexpr size_t kLengthBytes = 4;
+  struct Unsent {
+    std::vector<Buffer> pieces;
+    Instant since;
+  };
 
   void on_readable() override;
   void on_writable() override;
@@ -45,12 +51,13 @@ class MemberConnection final : private io::StreamListener {
   Result<bool> secure();
   Result<bool> read_some();
 
+  io::EventLoop& loop_;
   const BankKeys& keys_;
   Events events_;
   io::TlsStream stream_;
   std::optional<crypto::PublicKey> peer_key_;
   /// Messages wait here and not in the socket, by where each would end if the channels were sent side by side.
-  std::multimap<uint64_t, std::vector<Buffer>> unsent_;
+  std::multimap<uint64_t, Unsent> unsent_;
   std::map<group::Channel, uint64_t> channel_ends_;
   uint64_t last_end_ = 0;
   /// What is being filled: a length, or the message after it.

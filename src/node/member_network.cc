@@ -1,5 +1,7 @@
 #include "node/member_network.h"
 
+#include <atomic>
+
 #include "base/codec.h"
 #include "base/extensions.h"
 #include "io/acceptor.h"
@@ -41,6 +43,10 @@ class Dialler {
   [[nodiscard]] const group::Listing& listing() const { return other_; }
   void send(group::Parcel message) {
     if (connection_ && connection_->is_secure()) connection_->send(std::move(message));
+  }
+  [[nodiscard]] Duration wait_to_send() const {
+    const std::optional<Instant> since = connection_ ? connection_->waiting_since() : std::nullopt;
+    return since ? loop_.now() - *since : Duration();
   }
   void on_keys_changed() {
     if (connection_ && connection_->is_revoked()) on_closed("its key is revoked");
@@ -222,6 +228,15 @@ class ThreadedNetwork final : public MemberNetwork {
     });
   }
 
+  /// It gives the last call's reading, so that the loop never waits for the sending thread.
+  [[nodiscard]] Duration wait_to_send(MemberId to) const override {
+    sending_thread_->loop().post([this, to] {
+      const auto found = sending_->diallers.find(to);
+      waits_to_send_.at(to) = found != sending_->diallers.end() ? found->second.wait_to_send() : Duration();
+    });
+    return waits_to_send_.at(to);
+  }
+
  private:
   void set_keys(const BankKeys& keys) {
     sending_thread_->loop().post([this, keys] {
@@ -235,6 +250,7 @@ class ThreadedNetwork final : public MemberNetwork {
   MemberId self_;
   std::string address_;
   Listener listener_;
+  mutable std::array<std::atomic<Duration>, group::kMaxMembers + 1> waits_to_send_{};
   std::unique_ptr<io::LoopThread> sending_thread_;
   std::unique_ptr<io::LoopThread> hearing_thread_;
   /// Each is used only on its thread.

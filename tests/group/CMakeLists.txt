@@ -16,6 +16,7 @@ if(RELAYMESH_SANITIZE)
 endif()
 add_test(NAME group_simulator COMMAND group_simulator 1 200)
 add_test(NAME group_simulator_ailing COMMAND group_simulator 1000000 60)
+add_test(NAME group_simulator_slow COMMAND group_simulator 2000000 40)
 
 include(../planted_bugs.cmake)
 file(GLOB bugs CONFIGURE_DEPENDS bugs/*.cmake)

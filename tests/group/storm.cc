@@ -11,6 +11,8 @@ using group::MemberId;
 
 /// From this one on, members also ail while their processes run.
 constexpr uint64_t kFirstAilingSeed = 1'000'000;
+/// And from this one on, they are slow too.
+constexpr uint64_t kFirstSlowSeed = 2'000'000;
 
 class Storm {
  public:
@@ -26,6 +28,7 @@ class Storm {
     }
     if (seed >= kFirstAilingSeed)
       kinds_.insert(kinds_.end(), {&Storm::hang_disk, &Storm::fill_disk, &Storm::unlink, &Storm::meet_damage});
+    if (seed >= kFirstSlowSeed) kinds_.insert(kinds_.end(), {&Storm::slow_disk, &Storm::slow_port});
   }
 
   std::optional<std::string> run() {
@@ -140,6 +143,17 @@ class Storm {
     const MemberId id = any();
     group_.set_disk_hangs(id, true);
     undo_later([this, id] { group_.set_disk_hangs(id, false); }, 30s);
+  }
+  void slow_disk() {
+    const MemberId id = any();
+    group_.set_disk_delay(id, 200ms + Duration(random_.below(4'000'000)));
+    undo_later([this, id] { group_.set_disk_delay(id, group_.disk_delay); }, 30s);
+  }
+  void slow_port() {
+    const MemberId id = any();
+    group_.note("FAULT the port of {} is slow", id);
+    group_.port_mbps[id] = 0.2 + random_.fraction();
+    undo_later([this, id] { group_.port_mbps.erase(id); }, 30s);
   }
   void fill_disk() {
     const MemberId id = any();

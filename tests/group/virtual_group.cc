@@ -53,9 +53,14 @@ class VirtualGroup::Process final : public VirtualProcess, group::Network, group
     RM_CHECK(size_of(message.pieces) <= group::kMaxMessageBytes);
     if (!alive() || std::ranges::count(called_, to, &group::Listing::member) == 0) return;
     group_.sent_bytes[message.channel] += size_of(message.pieces);
-    group_.carry(id_, to, message.channel, [from = id_, bytes = flatten(message.pieces)](group::Member& other) {
-      other.on_message(from, bytes);
-    });
+    group_.carry(
+        id_, to, message.channel, size_of(message.pieces),
+        [from = id_, bytes = flatten(message.pieces)](group::Member& other) { other.on_message(from, bytes); });
+  }
+
+  [[nodiscard]] Duration wait_to_send(MemberId to) const override {
+    const auto& unsent = group_.connection(id_, to).unsent;
+    return unsent.empty() ? Duration() : group_.time.now() - unsent.front().first;
   }
 
   /// A call that fails may have had its effect, even late.
@@ -185,7 +190,8 @@ void VirtualGroup::kill(MemberId id, bool loses_power) {
   loses_power ? disk(id).lose_power() : void(disk(id).mount());
   running_.extract(id).mapped()->end();
   for (const auto& [other, process] : running_) {
-    if (!loses_power) carry(id, other, group::kPromptChannel, [id](group::Member& member) { member.on_hung_up(id); });
+    if (!loses_power)
+      carry(id, other, group::kPromptChannel, 0, [id](group::Member& member) { member.on_hung_up(id); });
   }
 }
 
@@ -197,6 +203,11 @@ void VirtualGroup::set_paused(MemberId id, bool is_paused) {
 void VirtualGroup::set_disk_hangs(MemberId id, bool hangs) {
   note("FAULT {}'s disk {}", id, hangs ? "hangs" : "answers");
   if (running_.contains(id)) running_.at(id)->set_disk_hangs(hangs);
+}
+
+void VirtualGroup::set_disk_delay(MemberId id, Duration delay) {
+  note("FAULT {}'s disk takes up to {} ms", id, delay / 1ms);
+  if (running_.contains(id)) running_.at(id)->disk_delay = delay;
 }
 
 void VirtualGroup::cut(MemberId from, MemberId to, bool is_cut) {
@@ -214,12 +225,28 @@ void VirtualGroup::set_clock_creep(Duration creep) {
   for (const auto& process : processes_) process->clock_creep = creep;
 }
 
-void VirtualGroup::carry(MemberId from, MemberId to, group::Channel channel,
+VirtualGroup::Connection& VirtualGroup::connection(MemberId from, MemberId to) {
+  Connection& found = connections_[{from, to}];
+  while (!found.unsent.empty() && found.unsent.front().second <= time.now()) found.unsent.pop_front();
+  return found;
+}
+
+Instant VirtualGroup::enqueue(MemberId from, MemberId to, size_t bytes) {
+  const auto port = port_mbps.find(port_mbps.contains(from) ? from : to);
+  if (port == port_mbps.end()) return time.now();
+  auto& unsent = connection(from, to).unsent;
+  const Instant begins = unsent.empty() ? time.now() : unsent.back().second;
+  return unsent.emplace_back(time.now(), begins + from_seconds(8e-6 * static_cast<double>(bytes) / port->second))
+      .second;
+}
+
+void VirtualGroup::carry(MemberId from, MemberId to, group::Channel channel, size_t bytes,
                          std::function<void(group::Member&)> deliver) {
   Connection& connection = connections_[{from, to}];
   if (connection.is_cut || isolated_.contains(from) || isolated_.contains(to)) return;
   Instant& last_arrival = connection.last_arrivals[channel];
-  last_arrival = std::max(last_arrival, time.now() + 50us + Duration(time.random().below(most_delay.count())));
+  const Instant leaves = channel == group::kPromptChannel ? time.now() : enqueue(from, to, bytes);
+  last_arrival = std::max(last_arrival, leaves + 50us + Duration(time.random().below(most_delay.count())));
   // It goes to whichever process runs by then.
   time.schedule(last_arrival, [=, this, &connection, resets = connection.resets] {
     if (connection.resets != resets || member(to) == nullptr) return;

@@ -26,6 +26,8 @@ class VirtualGroup {
   void kill(group::MemberId id, bool loses_power = false);
   void set_paused(group::MemberId id, bool is_paused);
   void set_disk_hangs(group::MemberId id, bool hangs);
+  /// The longest that each of its disk jobs waits, until it restarts.
+  void set_disk_delay(group::MemberId id, Duration delay);
   void cut(group::MemberId from, group::MemberId to, bool is_cut);
   /// From the other members both ways, and from the register.
   void isolate(group::MemberId id, bool is_cut);
@@ -83,6 +85,8 @@ class VirtualGroup {
   Duration register_patience = 500ms;
   Duration most_delay = 1ms;
   Duration disk_delay = 2ms;
+  /// Of each connection to or from these members. The prompt channel does not wait for it.
+  std::map<group::MemberId, double> port_mbps;
   std::map<group::Channel, uint64_t> sent_bytes;
   /// The first wrong answer.
   std::optional<std::string> violation;
@@ -92,11 +96,17 @@ class VirtualGroup {
  private:
   struct Connection {
     std::map<group::Channel, Instant> last_arrivals;
+    /// When each message that waits was sent, and when it will leave.
+    std::deque<std::pair<Instant, Instant>> unsent;
     uint64_t resets = 0;
     bool is_cut = false;
   };
 
-  void carry(group::MemberId from, group::MemberId to, group::Channel channel,
+  /// Without the messages that have left by now.
+  Connection& connection(group::MemberId from, group::MemberId to);
+  /// Returns when they will have left.
+  Instant enqueue(group::MemberId from, group::MemberId to, size_t bytes);
+  void carry(group::MemberId from, group::MemberId to, group::Channel channel, size_t bytes,
              std::function<void(group::Member&)> deliver);
   /// The entries may be shown, so they must agree with all that ever was, and hold at least `least` of them.
   void on_shown(group::ShardId shard, const std::vector<uint64_t>& entries, size_t least);

@@ -15,6 +15,7 @@ class CutNetwork final : public group::Network {
     const bool is_cut = self_.cut || (to - 1U < members_.size() && members_[to - 1].cut);
     if (!is_cut) network_->send(to, std::move(message));
   }
+  [[nodiscard]] Duration wait_to_send(group::MemberId to) const override { return network_->wait_to_send(to); }
 
  private:
   std::unique_ptr<group::Network> network_;

@@ -1,0 +1,42 @@
+#pragma once
+
+#include "group/context.h"
+
+namespace relaymesh::group {
+
+/// A fault that counts once it has lasted. It counts for a while after it has ended too, since relief from its load
+/// may be all that ended it, and for longer with each relapse.
+class Complaint {
+ public:
+  void note(bool is_seen, Instant now);
+  [[nodiscard]] bool stands() const { return stands_; }
+
+ private:
+  bool stands_ = false;
+  std::optional<Instant> seen_since_;
+  Instant last_upheld_;
+  Duration probation_{};
+};
+
+/// Finds out whether this member's disk or network is far slower than the others'. A wrong verdict only moves shards.
+class SlownessWatch {
+ public:
+  explicit SlownessWatch(Context& context) : context_(context) {}
+
+  /// Comes with each heartbeat. `oldest_job` is the age of the oldest disk job under way.
+  Slowness judge(Duration oldest_job);
+  /// The members whose connection cannot carry what this one sends them.
+  [[nodiscard]] Members clogged() const;
+
+ private:
+  void watch_disk(Duration oldest_job);
+  void watch_connections();
+  [[nodiscard]] bool has_slow_network() const;
+
+  Context& context_;
+  Complaint disk_;
+  std::map<MemberId, Complaint> connections_;
+  Instant next_probe_;
+};
+
+}  // namespace relaymesh::group
