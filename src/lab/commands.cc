@@ -44,7 +44,8 @@ void add_real_link_options(CLI::App& command, RealLinkOptions& options) {
   add("--latency-factor", options.latency_factor, "Every link's real latency over the map's", 0, 1000);
   command
       .add_option("--mtu", options.mtu,
-                  "Every link's largest IP packet. By default 1500 with loss, jitter or reordering, or else 65535")
+                  "Every link's largest IP packet. Larger ones take less CPU, and meet fewer losses")
+      ->capture_default_str()
       ->check(CLI::Range(kLeastMtu, kLargestMtu));
 }
 

@@ -11,6 +11,7 @@ namespace relaymesh::lab {
 
 inline constexpr double kLongestDelayMs = 60'000;
 inline constexpr double kLongestBurst = 1e6;
+inline constexpr uint32_t kEthernetMtu = 1500;
 
 /// How the real links differ from the map's. All but `latency_factor` and `mtu` spare links of under 1 ms.
 struct RealLinkOptions {
@@ -20,7 +21,7 @@ struct RealLinkOptions {
   double loss_percent = 0;
   double loss_burst = 1;
   double reorder_percent = 0;
-  std::optional<uint32_t> mtu;
+  uint32_t mtu = kEthernetMtu;
   /// It says the same link by link, and need not exist.
   std::filesystem::path file;
 };

@@ -31,7 +31,7 @@ RealLink with_options(const network::Link& link, const RealLinkOptions& options)
             options.jitter_ms,  options.loss_percent,
             options.loss_burst, options.reorder_percent};
   }
-  real.mtu = options.mtu.value_or(0);
+  real.mtu = options.mtu;
   return real;
 }
 
@@ -70,11 +70,6 @@ Result<RealNetwork> load_real_network(const network::Network& network, const Rea
     for (const Column& column : kColumns) columns.optional.emplace_back(column.name);
     RM_ASSIGN(const auto table, network::Table::read(options.file, columns));
     for (const network::Row& row : table.rows()) RM_TRY(apply_row(row, network, real));
-  }
-  for (RealLink& link : real.links) {
-    // Large datagrams spare the processor, but each stands for 45 packets, so they would meet 45 times fewer mishaps.
-    const bool has_mishaps = link.loss_percent > 0 || link.reorder_percent > 0 || link.jitter_ms > 0;
-    if (link.mtu == 0) link.mtu = has_mishaps ? kEthernetMtu : kLargestMtu;
   }
   return real;
 }

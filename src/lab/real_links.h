@@ -5,7 +5,6 @@
 
 namespace relaymesh::lab {
 
-inline constexpr uint32_t kEthernetMtu = 1500;
 inline constexpr uint32_t kLeastMtu = 1280;
 inline constexpr uint32_t kLargestMtu = 65535;
 

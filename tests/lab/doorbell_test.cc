@@ -54,6 +54,15 @@ TEST_F(DoorbellTest, EachLinkIsReadOnceWhenItsDatagramsAreDueAndNoSooner) {
   EXPECT_TRUE(reads[relay_id(3)].empty());
 }
 
+TEST_F(DoorbellTest, ATrainOnALossyLinkIsReadWhenItWouldArriveIfNothingBefellIt) {
+  board->describe(load_real_network(network, {.jitter_ms = kLongestDelayMs, .loss_percent = 100}).value());
+  ASSERT_TRUE(listen(kB, relay_id(1)));
+  const Instant start = loop.now();
+  bell(relay_id(1)).ring(kB, 30'000, start + 1h);
+  EXPECT_GE(board->node(kB).bell.load(), start + 1h + 13ms);
+  EXPECT_LE(board->node(kB).bell.load(), start + 1h + 15ms);
+}
+
 TEST_F(DoorbellTest, ASocketThatIsFillingIsReadWhateverIsDue) {
   ASSERT_TRUE(listen(kB, relay_id(1)));
   for (int i = 0; i < 2; ++i) bell(relay_id(1)).ring(kB, 60'000, loop.now() + 1h);

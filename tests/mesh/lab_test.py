@@ -193,7 +193,7 @@ class VerdictTest(MeshTest):
         workload = parallel_paths(2)
         workload.links = [(*link[:4], 600 if "r2" in link else 1) for link in workload.links]
         workload.trace = [(0, "a", "b", 2_000_000)]
-        report = self.replay(workload)
+        report = self.replay(workload, "--mtu", 65535)
         self.assertGreater(report["dollars"]["billed"], report["dollars"]["optimum"])
         self.assertGreater(report["dollars"]["on_the_wire"], 1.02 * report["dollars"]["billed"])
 

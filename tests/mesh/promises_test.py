@@ -32,8 +32,8 @@ class BillTest(MeshTest):
     def test_lost_packets_are_repaired_and_paid_for(self) -> None:
         workload = parallel_paths(3, mbps=200, latency_ms=10)
         workload.trace = steady_trace("a", "b", 20, MB // 2)
-        large = self.replay(workload)["on_the_wire"]["of_optimum"]
-        self.assertAlmostEqual(self.replay(workload, "--mtu", 1500)["on_the_wire"]["of_optimum"], large, delta=0.01)
+        large = self.replay(workload, "--mtu", 65535)["on_the_wire"]["of_optimum"]
+        self.assertAlmostEqual(self.replay(workload)["on_the_wire"]["of_optimum"], large, delta=0.01)
         mishaps = ("--loss-percent", 2, "--loss-burst", 2, "--jitter-ms", 2, "--reorder-percent", 1)
         lossy = self.replay(workload, *mishaps)
         self.assertEqual(lossy["batches"]["acknowledged"], 20)

@@ -8,17 +8,17 @@
 namespace relaymesh::lab {
 namespace {
 
-/// A datagram of this size is seldom the end of a frame, so it may wait for the rest.
-constexpr size_t kFullBytes = 65'000;
+/// So much in one call is seldom the end of a frame, so it may wait for the rest.
+constexpr size_t kFullBytes = 64'700;
 constexpr Duration kWaitForTheRest = 2ms;
 /// A bell that is this overdue may never have been set: its ringer can be killed or paused at any point.
 constexpr Duration kOverdue = 3ms;
 
-/// A link that loses or reorders has small packets, and one that is short needs only one wake-up as it is.
+/// A short link needs only one wake-up as it is.
 bool has_bell(const Board& board, const network::Network& network, LinkId id) {
   const network::Link& link = network.link(id);
   const RealLink& real = board.link(id).real;
-  return board.header().has_every_node && network.is_relay(link.from) && is_perfect(real) && real.mtu == kLargestMtu &&
+  return board.header().has_every_node && network.is_relay(link.from) &&
          from_ms(real.latency_ms) >= lead_of(board, network, link.to);
 }
 

@@ -30,7 +30,8 @@ class Doorbell {
     NodeSlot& node;
     Descriptor timer;
     Duration lead;
-    Line line{link.real};
+    /// With none of the mishaps, which the receiver draws, and which can only delay a datagram.
+    Line line{{.latency_ms = link.real.latency_ms, .capacity_mbps = link.real.capacity_mbps, .mtu = UINT32_MAX}};
   };
   struct Incoming {
     NodeId neighbour;
