@@ -5,6 +5,7 @@
 """
 
 import argparse
+import hashlib
 import json
 import os
 import subprocess
@@ -39,13 +40,16 @@ def time_folders(given: argparse.Namespace, work: Path, banks: Environments, sta
     for bank, peer in pairs:
         (work / f"drafts-{bank}").mkdir()
         for number in range(given.files):
-            (work / f"drafts-{bank}" / str(number)).write_bytes(os.urandom(given.bytes))
+            body = os.urandom(given.bytes)
+            (work / f"drafts-{bank}" / str(number)).write_bytes(body)
+            (work / f"drafts-{bank}" / f"{number}.sha256").write_text(hashlib.sha256(body).hexdigest())
     began = time.monotonic()
     for number in range(given.files):
         if (early := began + number / given.rate - time.monotonic()) > 0:
             time.sleep(early)
         for bank, peer in pairs:
-            os.rename(f"{work}/drafts-{bank}/{number}", f"{work}/{bank}/outbox/{peer}/file-{number}")
+            for suffix in ("", ".sha256"):
+                os.rename(f"{work}/drafts-{bank}/{number}{suffix}", f"{work}/{bank}/outbox/{peer}/{number:09}{suffix}")
     dropped = time.monotonic() - began
     ends = []
     for stage in ("inbox", "sent"):

@@ -115,6 +115,21 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $value }} files for {{ $labels.peer }} wait in the hot folders."
+      - alert: FilesVanished
+        expr: relaymesh_folders_vanished_files > 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} files have vanished from inbox/{{ $labels.peer }}."
+      # A gateway that restarts forgets the last report, and in a group any one member may get them.
+      - alert: FoldersSilent
+        expr: |
+          count by (bank) (last_over_time(relaymesh_folders_report_age_seconds[7d]))
+            unless on (bank) relaymesh_folders_report_age_seconds < 60
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: "The hot folders of {{ $labels.bank }} have stopped reporting."
       - alert: StoreNearLimit
         expr: relaymesh_store_limit_used / relaymesh_store_limit > 0.6
         for: 10m

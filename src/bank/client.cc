@@ -3,7 +3,6 @@
 #include <unistd.h>
 
 #include <atomic>
-#include <boost/json/parse.hpp>
 #include <boost/json/serialize.hpp>
 #include <charconv>
 #include <future>
@@ -156,8 +155,7 @@ std::string batch_target(const Submission& submission, Duration wait) {
 bool may_hide_effect(const Result<io::HttpResponse>& response) {
   if (!response) return true;
   if (response->status != 503) return response->status / 100 == 5;
-  json::error_code not_json;
-  return text_at(json::parse(response->body_text(), not_json), "/error").empty();
+  return text_at(parse_json(response->body_text()), "/error").empty();
 }
 
 /// A success must be a whole receipt, or word of a pending batch, for exactly this file.
@@ -177,6 +175,10 @@ Result<Answer> check_against(const Submission& submission, Result<Answer> answer
 }  // namespace
 
 std::string Answer::code() const { return text_at(body, "/error"); }
+
+bool Answer::had_no_effect() const {
+  return !follows_unsure_try && ((status / 100 == 4 && !code().empty()) || code() == "checking_routes");
+}
 
 tl::unexpected<Error> Answer::refusal() const {
   if (code().empty()) return fail("the server answered {}: check that the URL is a gateway's", status);
@@ -388,8 +390,7 @@ Result<Answer> Client::answer_from(const Result<io::HttpResponse>& response) {
   gateway_is_away_ = true;
   gateway_catches_up_ = false;
   if (!response) return fail("no answer from the gateway at {}", response.error().message);
-  json::error_code not_json;
-  Answer answer{response->status, json::parse(response->body_text(), not_json)};
+  Answer answer{response->status, parse_json(response->body_text())};
   // A proxy then answers in its place.
   const bool is_gateways = answer.status == 204 || answer.body.is_object() || response->headers.find("Chain");
   gateway_is_away_ = !is_gateways || (answer.status >= 502 && answer.status <= 504);

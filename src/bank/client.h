@@ -19,6 +19,8 @@ struct Answer {
   [[nodiscard]] bool succeeded() const { return status / 100 == 2; }
   /// The `error` code of a refusal.
   [[nodiscard]] std::string code() const;
+  /// Of a submission. A failed disk may have taken the batch, and so may a gateway whose proxy gave up on it.
+  [[nodiscard]] bool had_no_effect() const;
   /// The refusal in words.
   [[nodiscard]] tl::unexpected<Error> refusal() const;
 };

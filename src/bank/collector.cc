@@ -1,6 +1,7 @@
 #include "bank/collector.h"
 
 #include "bank/fields.h"
+#include "bank/file_names.h"
 #include "io/log.h"
 
 namespace relaymesh::bank {
@@ -9,9 +10,6 @@ namespace {
 namespace fs = std::filesystem;
 namespace icl = boost::icl;
 
-constexpr std::string_view kCursorFile = "cursor.json";
-/// In place of a folder's identity.
-constexpr std::string_view kNoFolder = "gone";
 /// A group shares its syncs, and none of it is shown until all of it has come.
 constexpr size_t kFilesInGroup = 512;
 constexpr uint64_t kBytesInGroup = 64 * 1024 * 1024;
@@ -26,21 +24,17 @@ uint64_t room_for_group(const fs::path& folder) {
 
 }  // namespace
 
-Result<Collector> Collector::open(Client& client, std::string peer, fs::path folder, fs::path private_folder,
-                                  Collected when, Announce announce) {
-  RM_ASSIGN(FolderLock lock, FolderLock::take(private_folder));
-  return Collector(client, std::move(peer), std::move(folder), std::move(private_folder), when, std::move(announce),
-                   std::move(lock));
+Result<Collector> Collector::open(Client& client, std::string peer, Inbox inbox, Collected when, Announce announce) {
+  RM_ASSIGN(FolderLock lock, FolderLock::take(inbox.own));
+  return Collector(client, std::move(peer), std::move(inbox), when, std::move(announce), std::move(lock));
 }
 
-Collector::Collector(Client& client, std::string peer, fs::path folder, fs::path private_folder, Collected when,
-                     Announce announce, FolderLock lock)
+Collector::Collector(Client& client, std::string peer, Inbox inbox, Collected when, Announce announce, FolderLock lock)
     : client_(client),
       peer_(std::move(peer)),
-      folder_(std::move(folder)),
-      private_folder_(std::move(private_folder)),
+      inbox_(std::move(inbox)),
       when_(when),
-      staging_(private_folder_, folder_, std::move(announce)),
+      staging_(inbox_, std::move(announce)),
       lock_(std::move(lock)) {}
 
 Result<std::vector<fs::path>> Collector::collect(Duration wait, const Progress& progress) {
@@ -51,7 +45,7 @@ Result<std::vector<fs::path>> Collector::collect(Duration wait, const Progress& 
     if (!shown.empty()) return shown;
 
     // The gateway may have come back from a backup with these folders, and know no better than they do.
-    if (when_ == Collected::kOnceRemoved && !has_heard_mark_) RM_TRY(gateways_mark());
+    if (when_ != Collected::kOnceSaved && !heard_mark_) RM_TRY(gateways_mark());
     Group group{.next = cursor_};
     const Result<Answer> answer =
         cursor_.missing.empty() ? fetch_new(wait, progress, most_files, group) : refill(most_files, group);
@@ -61,9 +55,6 @@ Result<std::vector<fs::path>> Collector::collect(Duration wait, const Progress& 
     RM_TRY(staging_.discard(group.next));
     if (group.next != cursor_) {
       const size_t files = group.files.size();
-      if (watch_ != nullptr && group.next.seq > cursor_.seq) deletions_.note_arrival(cursor_.seq);
-      if (watch_ != nullptr && files > 0)
-        group.next.sweep = deletions_.sweep(cursor_.sweep, cursor_.shown(), takings(), group.next.seq);
       if (const Status committed = commit(std::move(group)); !committed) {
         // It gives back the room of the files, unless the cursor has passed them after all.
         RM_TRY(prepare(shown));
@@ -94,7 +85,7 @@ Result<std::vector<fs::path>> Collector::collect(Duration wait, const Progress& 
 
 Status Collector::prepare(std::vector<fs::path>& shown) {
   RM_TRY(keep_lock());
-  const fs::path path = private_folder_ / kCursorFile;
+  const fs::path path = inbox_.cursor();
   if (has_failed_to_save_) {
     RM_ASSIGN(const std::optional<FileStamp> saved, look_at(path));
     if (saved) knows_cursor_ = false;
@@ -102,42 +93,35 @@ Status Collector::prepare(std::vector<fs::path>& shown) {
   }
   if (!knows_cursor_) {
     RM_ASSIGN(cursor_, starting_cursor());
-    if (cursor_.folder.empty()) cursor_.folder = stamp_of_folder(folder_).value_or(FolderStamp()).identity;
-    if (!deletions_.has_looked()) RM_TRY(resume_sweep());
+    RM_ASSIGN(done_ahead_, is_absent(inbox_.done) ? std::vector<NumberedFile>() : list_numbered(inbox_.done));
+    std::erase_if(done_ahead_, [this](const NumberedFile& file) { return !cursor_.wants(file.number); });
     knows_cursor_ = true;
   }
   RM_TRY(staging_.discard(cursor_));
-  if (lock_.has_made_file() || !stamp_of(path)) {
-    // No `rm -r` is at work on those that have gone with the whole folder.
-    const bool has_held = !(cursor_.doubted - unshown_).empty();
-    if (has_held) held_deletions_.note_lost_own_file(cursor_.held_sweep);
-    if (has_held || !stamp_of(path)) RM_TRY(save_cursor(path, cursor_));
-  }
+  if (!stamp_of(path)) RM_TRY(save_cursor(path, cursor_));
   return show_staged(shown);
 }
 
 Result<bool> Collector::keep_lock() {
   RM_ASSIGN(const bool is_other_folder, lock_.keep());
-  // The held files went with it.
-  if (is_other_folder) unshown_ += cursor_.held();
   // A volume that is mounted late brings the cursor that belongs with its files.
-  if (is_other_folder && stamp_of(private_folder_ / kCursorFile)) {
+  if (is_other_folder && stamp_of(inbox_.cursor())) {
     knows_cursor_ = false;
     unshown_.clear();
-    deletions_.forget();
   }
   return is_other_folder;
 }
 
 Result<Cursor> Collector::starting_cursor() {
-  const fs::path path = private_folder_ / kCursorFile;
+  const fs::path path = inbox_.cursor();
   RM_ASSIGN(std::optional<Cursor> saved, load_cursor(path));
-  if (!saved) RM_TRY(make_folder(folder_));
+  if (!saved) RM_TRY(make_folder(inbox_.view));
   if (saved && (saved->seq == 0 || !saved->chain.empty())) return *saved;
-  RM_ASSIGN(const Cursor mark, gateways_mark());
+  RM_ASSIGN(Cursor mark, gateways_mark());
   if (!saved) {
     // Files staged under an earlier cursor, which someone has removed, are fetched again.
     RM_TRY(staging_.discard(Cursor()));
+    mark.tidied = mark.seq;
     return mark;
   }
   if (mark.seq < saved->seq) {
@@ -158,14 +142,14 @@ Result<Cursor> Collector::gateways_mark() {
     RM_ASSIGN(const boost::json::value answer, client_.get(peer_path("inbox", peer_) + "/collected", "/chain"));
     Cursor mark{.seq = count_at(answer, "/through"), .chain = text_at(answer, "/chain")};
     const uint64_t awaited = count_at(answer, "/awaited_through");
-    has_heard_mark_ |= awaited <= mark.seq;
+    if (awaited <= mark.seq) heard_mark_ = mark.seq;
     if (awaited <= mark.seq) return mark;
     RM_TRY(hold(std::move(mark), awaited));
   }
 }
 
 Status Collector::hold(Cursor from, uint64_t through) {
-  const fs::path folder = held_folder();
+  const fs::path folder = inbox_.held();
   RM_TRY(make_folder(folder));
   const uint64_t first = from.seq + 1;
   std::vector<fs::path> files;
@@ -184,7 +168,7 @@ Status Collector::hold(Cursor from, uint64_t through) {
   }
   RM_TRY(sync_files(files));
   RM_TRY(sync_folder(folder));
-  RM_TRY(sync_folder(private_folder_));
+  RM_TRY(sync_folder(inbox_.own));
   io::log_error("batches_held",
                 {{"peer", peer_},
                  {"first", first},
@@ -203,7 +187,7 @@ Result<Answer> Collector::refill(size_t most_files, Group& group) {
   }
   SeqSet& missing = group.next.missing;
   RM_ASSIGN(const Page page, client_.list_received(peer_, icl::first(missing) - 1));
-  if (when_ == Collected::kOnceRemoved && page.collected_through >= icl::first(missing)) {
+  if (when_ != Collected::kOnceSaved && page.collected_through >= icl::first(missing)) {
     RM_TRY(pass_collected(group.next));
     if (group.next != cursor_) return Answer{204};
   }
@@ -242,7 +226,7 @@ Result<Answer> Collector::fetch_new(Duration wait, const Progress& progress, siz
   if (done.answer.status != 200 && !is_gone) return done.answer;
   RM_ASSIGN(const Page page, client_.list_received(peer_, next.seq));
   // The bank has removed such a file once already, and these folders have come back from a backup.
-  if (is_gone || (when_ == Collected::kOnceRemoved && page.collected_through > next.seq)) {
+  if (is_gone || (when_ != Collected::kOnceSaved && page.collected_through > next.seq)) {
     RM_TRY(pass_collected(next));
     if (is_gone || next != cursor_) return done.answer;
   }
@@ -251,7 +235,7 @@ Result<Answer> Collector::fetch_new(Duration wait, const Progress& progress, siz
   // A later fault ends the group early, and comes up again at the start of the next.
   std::vector<Download> downloads;
   uint64_t bytes = done.batch.bytes;
-  const uint64_t most_bytes = room_for_group(private_folder_);
+  const uint64_t most_bytes = room_for_group(inbox_.own);
   std::string chain = next.chain;
   for (const Batch& batch : page.batches) {
     if (batch.seq == first.seq) continue;
@@ -290,23 +274,39 @@ Download Collector::download_of(uint64_t seq, std::string previous_chain) const 
   return {peer_, seq, std::move(previous_chain), staging_.new_draft(seq)};
 }
 
-Status Collector::stage(const Download& download, const Batch& batch, Group& group) const {
-  RM_ASSIGN(fs::path file, staging_.stage(download.file, batch.seq, batch.name));
-  group.files.push_back(std::move(file));
-  group.batches += batch.seq;
+Status Collector::stage(const Download& download, const Batch& batch, Group& group) {
   Cursor& next = group.next;
-  if (when_ == Collected::kOnceRemoved) next.unread += batch.seq;
+  RM_ASSIGN(const bool is_done, is_done_already(batch));
+  if (!is_done) {
+    RM_ASSIGN(fs::path file, staging_.stage(download.file, batch.seq, batch.name));
+    group.files.push_back(std::move(file));
+    group.batches += batch.seq;
+    if (when_ != Collected::kOnceSaved) next.unread += batch.seq;
+  }
   if (batch.seq > next.seq) std::tie(next.seq, next.chain) = std::pair(batch.seq, batch.chain);
   return {};
 }
 
+Result<bool> Collector::is_done_already(const Batch& batch) {
+  const auto first = std::ranges::lower_bound(done_ahead_, batch.seq, {}, &NumberedFile::number);
+  for (const NumberedFile& file : std::span(first, done_ahead_.end())) {
+    if (file.number != batch.seq) break;
+    if (!stamp_of(file.path)) continue;
+    RM_ASSIGN(const Content content, hash_file(file.path));
+    const bool has_name =
+        file.name.starts_with(file_name_for(batch.name)) || file.name == plain_file_name_for(batch.name);
+    if (has_name && to_hex(content.sha256) == batch.sha256) return true;
+    RM_TRY(move_file(file.path, free_path(inbox_.done, numbered_name(file.number, file.name, '~'))));
+  }
+  return false;
+}
+
 Status Collector::commit(Group group) {
   RM_TRY(sync_files(group.files));
-  RM_TRY(sync_folder(private_folder_));
-  group.next.doubted &= group.next.unread + group.next.missing;
-  held_deletions_.note_arrivals(group.batches & group.next.doubted, group.next.held_sweep);
+  RM_TRY(sync_folder(inbox_.own));
+  group.next.doubted &= group.next.unread;
   has_failed_to_save_ = true;
-  RM_TRY(save_cursor(private_folder_ / kCursorFile, group.next));
+  RM_TRY(save_cursor(inbox_.cursor(), group.next));
   has_failed_to_save_ = false;
   cursor_ = std::move(group.next);
   knows_cursor_ = true;
@@ -316,8 +316,7 @@ Status Collector::commit(Group group) {
 
 Status Collector::show_staged(std::vector<fs::path>& shown) {
   RM_TRY(follow_folder());
-  RM_TRY(staging_.show(shown, unshown_, cursor_.doubted, [this](const NumberedFile* file) { watch_folder(file); }));
-  watch_held();
+  RM_TRY(staging_.show(shown, unshown_));
   if (unshown_.empty()) return {};
   // The private folder was tidied away with them in it.
   Cursor next = cursor_;
@@ -328,157 +327,49 @@ Status Collector::show_staged(std::vector<fs::path>& shown) {
   return {};
 }
 
-void Collector::watch_folder(const NumberedFile* coming) {
-  if (watch_ == nullptr) return;
-  const int watched = watch_->watch(folder_);
-  if (watched != watched_) taken_ += watch_->end(std::exchange(watched_, watched));
-  if (coming != nullptr) watch_->watch_file(watched_, *coming);
-}
-
-SeqSet Collector::watch_held() {
-  const int watched = watch_ != nullptr && !cursor_.doubted.empty() ? watch_->watch(held_folder()) : -1;
-  if (watched < 0) return {};
-  if (const int old = std::exchange(watched_held_, watched); old >= 0 && old != watched) watch_->end(old);
-  return watch_->seen(watched, {}).taken;
-}
-
 Status Collector::follow_folder() {
-  // Some file systems would give the new one the same identity.
-  if (std::error_code unreadable; !fs::exists(folder_, unreadable) && !unreadable && cursor_.folder != kNoFolder) {
-    Cursor next = cursor_;
-    next.folder = kNoFolder;
-    RM_TRY(commit({std::move(next)}));
-  }
-  RM_TRY(make_folder(folder_));
-  RM_ASSIGN(const FolderStamp stamp, stamp_of_folder(folder_));
-  watch_folder();
-  if (stamp.identity == cursor_.folder) return {};
-  RM_ASSIGN(const auto files, list_files());
-  RM_ASSIGN(const SeqSet staged, staging_.staged());
-  // The cursor of 0.3.0 lacks the handle at the end of an identity.
-  SeqSet absent = stamp.identity.starts_with(cursor_.folder + '-') ? SeqSet() : cursor_.unread - staged - unshown_;
-  for (const NumberedFile& file : files) absent -= file.number;
-  // A held file that had gone before the folder did was never in it, if anything shows that.
-  absent -= (cursor_.doubted & held_deletions_.last_missed()) - maybe_shown_;
+  const std::string identity = identity_of_folder(inbox_.view).value_or("");
+  if (!identity.empty() && identity == cursor_.folder) return {};
   Cursor next = cursor_;
-  next.folder = stamp.identity;
-  next.unread -= absent;
-  next.sweep = {};
-  absent -= taken_ + takings().taken;
-  doubt(absent, next);
-  RM_TRY(commit({std::move(next)}));
-  taken_.clear();
-  listed_stamp_ = stamp;
-  held_deletions_.note_inbox_gone();
-  deletions_.forget();
-  return {};
+  // The cursor of 0.3.0 lacks the handle at the end of an identity.
+  if (!identity.starts_with(cursor_.folder + '-')) next.doubted += next.unread - unshown_;
+  // This is saved first, since some file systems give a new folder the old one's identity.
+  if (next != cursor_) RM_TRY(commit({next}));
+  RM_TRY(make_folder(inbox_.view));
+  RM_ASSIGN(next.folder, identity_of_folder(inbox_.view));
+  return commit({std::move(next)});
 }
 
-void Collector::doubt(const SeqSet& gone, Cursor& next) const {
-  if (gone.empty()) return;
-  next.unread -= gone;
-  next.missing += gone;
-  next.doubted += gone;
-  io::log_error("inbox_vanished", {{"peer", peer_},
-                                   {"files_to_hold", icl::length(gone)},
-                                   {"folder", held_folder().string()},
-                                   {"action", "take any that the bank has not had, and delete the rest"}});
-}
-
-Result<std::vector<NumberedFile>> Collector::list_files() const {
-  // The held ones first, since the bank may be moving them into view.
-  std::vector<NumberedFile> files;
-  if (std::error_code unreadable; fs::exists(held_folder(), unreadable) || unreadable) {
-    RM_ASSIGN(files, list_numbered(held_folder()));
-  }
-  RM_ASSIGN(auto in_view, list_numbered(folder_));
-  std::ranges::move(in_view, std::back_inserter(files));
-  std::ranges::stable_sort(files, {}, &NumberedFile::number);
-  return files;
-}
-
-Result<Duration> Collector::look_for_removals() {
-  // A file that is still staged would seem to have been removed.
+Result<Inbox::Survey> Collector::look(std::time_t now) {
   std::vector<fs::path> shown;
   RM_TRY(prepare(shown));
-  RM_ASSIGN(const FolderStamp before, stamp_of_folder(folder_));
-  const auto began = std::chrono::steady_clock::now();
-  RM_ASSIGN(const auto files, list_files());
-  const auto took = std::chrono::duration_cast<Duration>(std::chrono::steady_clock::now() - began);
-  RM_ASSIGN(const FolderStamp stamp, stamp_of_folder(folder_));
-  if (stamp.identity != cursor_.folder) return took;
-  SeqSet absent = cursor_.unread;
-  oldest_unread_.clear();
+  RM_TRY(make_folder(inbox_.done));
+  RM_ASSIGN(auto requests, list_numbered(inbox_.own));
+  std::erase_if(requests, [](const NumberedFile& file) { return file.separator != kRequest; });
+  RM_ASSIGN(Inbox::Survey survey, inbox_.survey(cursor_.unread));
+  RM_TRY(follow_folder());
+
   Cursor next = cursor_;
-  std::vector<NumberedFile> shown_files;
-  for (const NumberedFile& file : files) {
-    if (!icl::contains(absent, file.number)) continue;
-    if (oldest_unread_.empty()) oldest_unread_ = file.path.filename();
-    // Its place decides, since the bank may have moved it into view, or removed the cursor that knew it as held.
-    if (file.path.parent_path() == folder_) {
-      next.doubted -= file.number;
-      shown_files.push_back(file);
-    } else {
-      next.doubted += file.number;
-    }
-    absent -= file.number;
+  next.doubted = next.doubted + survey.held - survey.in_view;
+  next.unread -= survey.done;
+  if (when_ == Collected::kOnceRemoved) next.unread -= survey.absent - next.doubted;
+  // This cursor is from a backup, and they were collected since.
+  next.unread -= survey.absent & SeqSet::interval_type::closed(0, heard_mark_.value_or(0));
+  for (const NumberedFile& request : requests) {
+    if (!icl::contains(survey.absent, request.number) || !icl::contains(next.unread, request.number)) continue;
+    io::log_info("vanished_file_settled", {{"peer", peer_}, {"seq", request.number}, {"asked", request.name}});
+    next.unread -= request.number;
+    if (request.name != kMarkDone) next.missing += request.number;
   }
-  Takings seen;
-  if (watch_ != nullptr) {
-    next.doubted -= watch_->passed_through(watched_, absent, cursor_.held());
-    watch_->watch_newest(watched_, shown_files);
-    seen = watch_->seen(watched_, next.shown());
-  }
-
-  const SeqSet held_absent = (absent & next.doubted) - seen.taken;
-  if (stamp != listed_stamp_) maybe_shown_ += held_absent - held_deletions_.last_missed();
-  maybe_shown_ &= held_absent;
-  if (watch_ != nullptr) maybe_shown_ -= watch_->seen_to_go(watched_held_, maybe_shown_);
-  listed_stamp_ = before;
-  judge_shown(absent - held_absent, seen, next);
-  judge_held(held_absent, next);
+  survey.absent &= next.unread;
+  if (when_ == Collected::kOnceDone) RM_TRY(inbox_.tidy(next, reported_seq_, now));
+  if (when_ == Collected::kOnceRemoved) next.tidied = next.done_through();
+  // Or a loss of power could put a collected file back in view.
+  if (!survey.done.empty()) RM_TRY(sync_folder(inbox_.done));
   if (next != cursor_) RM_TRY(commit({std::move(next)}));
-  return took;
+  for (const NumberedFile& request : requests) RM_TRY(remove_file(request.path));
+  return survey;
 }
-
-void Collector::judge_shown(const SeqSet& absent, const Takings& seen, Cursor& next) {
-  const SeqSet deleted = absent - seen.taken;
-  const SeqSet outlasted = deletions_.outlasted(deleted);
-  if (deleted.empty()) deletions_.note_calm(cursor_.seq);
-  next.moved_in = deletions_.unlisted(cursor_.moved_in, cursor_.doubted - next.doubted) & next.shown();
-  next.sweep = deletions_.sweep(cursor_.sweep, next.shown(), seen, cursor_.seq);
-  // A look sees no arrival.
-  if (next.sweep.sign == Sweep::Sign::kArrival && cursor_.sweep == Sweep()) next.sweep = {};
-  if (!outlasted.empty()) {
-    if (deletions_.has_failed(next, next.shown() - absent, seen)) doubt(deleted, next);
-    next.sweep = {};
-  }
-  next.unread -= outlasted + (absent & seen.taken);
-}
-
-void Collector::judge_held(const SeqSet& absent, Cursor& next) {
-  using enum HeldDeletions::Verdict;
-  const auto verdict = held_deletions_.judge(absent, next.held() - absent, next.held_sweep);
-  if (verdict == kSwept) doubt(absent - watch_held(), next);
-  if (verdict != kNotYet) next.unread -= absent;
-}
-
-Status Collector::resume_sweep() {
-  if (cursor_.sweep.sign != Sweep::Sign::kArrival) return {};
-  RM_ASSIGN(const SeqSet staged, staging_.staged());
-  const SeqSet unread = cursor_.shown() - staged;
-  SeqSet present;
-  // If the folder has gone, its files are held anyway.
-  if (std::error_code unreadable; fs::exists(folder_, unreadable) || unreadable) {
-    RM_ASSIGN(const auto files, list_numbered(folder_));
-    for (const NumberedFile& file : files) present += file.number;
-  }
-  const SeqSet listed = unread - (cursor_.moved_in & present);
-  cursor_.sweep = Deletions::resume(cursor_.sweep, listed, present & listed);
-  return {};
-}
-
-Takings Collector::takings() const { return watch_ != nullptr ? watch_->seen(watched_, cursor_.shown()) : Takings(); }
 
 Status Collector::conclude(const Result<Answer>& answer) {
   if (answer && answer->succeeded()) return cursor_.done_through() > reported_seq_ ? report_collected() : Status();

@@ -1,7 +1,7 @@
 #include "bank/cursor.h"
 
-#include <boost/json/parse.hpp>
 #include <boost/json/serialize.hpp>
+#include <boost/json/value_from.hpp>
 
 #include "bank/fields.h"
 #include "base/files.h"
@@ -41,38 +41,39 @@ uint64_t Cursor::done_through() const {
 Result<std::optional<Cursor>> load_cursor(const std::filesystem::path& path) {
   if (std::error_code unreadable; !std::filesystem::exists(path, unreadable) && !unreadable) return std::nullopt;
   RM_ASSIGN(const Bytes text, read_file(path, kMaxCursorBytes));
-  json::error_code not_json;
-  const json::value saved = json::parse(as_text(text), not_json);
+  const json::value saved = parse_json(as_text(text));
   if (count_at(saved, "/version") != kVersion) {
     return fail(
         "{} is not a cursor of version {}: remove it to go on from the last batch that the gateway has as "
         "collected",
         path.string(), kVersion);
   }
-  return Cursor{count_at(saved, "/seq"),
-                text_at(saved, "/chain"),
-                from_ranges(list_at(saved, "/unread")),
-                text_at(saved, "/folder"),
-                from_ranges(list_at(saved, "/missing")),
-                from_ranges(list_at(saved, "/doubted")),
-                {static_cast<Sweep::Sign>(count_at(saved, "/sweep/sign")), count_at(saved, "/sweep/listed_through")},
-                {from_ranges(list_at(saved, "/held_sweep/fresh")), flag_at(saved, "/held_sweep/has_lost_own_file")},
-                from_ranges(list_at(saved, "/moved_in"))};
+  Cursor cursor{.seq = count_at(saved, "/seq"),
+                .chain = text_at(saved, "/chain"),
+                .unread = from_ranges(list_at(saved, "/unread")),
+                .folder = text_at(saved, "/folder"),
+                .missing = from_ranges(list_at(saved, "/missing")),
+                .doubted = from_ranges(list_at(saved, "/doubted"))};
+  // Up to 0.3.3, doubted files were fetched again unasked, and a sweep was the suspicion of an `rm -r`.
+  cursor.unread += cursor.missing & cursor.doubted;
+  cursor.missing -= cursor.doubted;
+  if (count_at(saved, "/sweep/sign") != 0) cursor.doubted = cursor.unread;
+  cursor.tidied = has(saved, "/tidied") ? count_at(saved, "/tidied") : cursor.done_through();
+  for (const json::value& mark : list_at(saved, "/marks_by_hour"))
+    cursor.marks_by_hour[count_at(mark, "/0")] = count_at(mark, "/1");
+  return cursor;
 }
 
 Status save_cursor(const std::filesystem::path& path, const Cursor& cursor) {
-  const json::value saved{
-      {"version", kVersion},
-      {"seq", cursor.seq},
-      {"chain", cursor.chain},
-      {"unread", to_ranges(cursor.unread)},
-      {"folder", cursor.folder},
-      {"missing", to_ranges(cursor.missing)},
-      {"doubted", to_ranges(cursor.doubted)},
-      {"sweep", {{"sign", static_cast<int>(cursor.sweep.sign)}, {"listed_through", cursor.sweep.listed_through}}},
-      {"held_sweep",
-       {{"fresh", to_ranges(cursor.held_sweep.fresh)}, {"has_lost_own_file", cursor.held_sweep.has_lost_own_file}}},
-      {"moved_in", to_ranges(cursor.moved_in)}};
+  const json::value saved{{"version", kVersion},
+                          {"seq", cursor.seq},
+                          {"chain", cursor.chain},
+                          {"unread", to_ranges(cursor.unread)},
+                          {"folder", cursor.folder},
+                          {"missing", to_ranges(cursor.missing)},
+                          {"doubted", to_ranges(cursor.doubted)},
+                          {"tidied", cursor.tidied},
+                          {"marks_by_hour", json::value_from(cursor.marks_by_hour)}};
   return replace_file(path, as_bytes(json::serialize(saved)));
 }
 

@@ -18,6 +18,7 @@ namespace json = boost::json;
 constexpr size_t kFilesInGroup = 512;
 /// A file waits at the gateway for only a second for the one before it, so a group ends with any large file.
 constexpr uint64_t kBytesInGroup = 4 * 1024 * 1024;
+constexpr size_t kFilesSoughtInStep = 32;
 constexpr std::string_view kPositionFile = "position.json";
 
 bool has_same_bytes(const Page& page, const Content& content) {
@@ -66,17 +67,13 @@ Status Dispatcher::step(Duration wait) {
 }
 
 Status Dispatcher::update_queue() {
+  // An accepted file that is withdrawn would otherwise be missed only once its receipt has come.
+  for (size_t i = 0; i < std::min(queue_.size(), kFilesSoughtInStep); ++i)
+    misses_file_ |= is_absent(queue_[next_to_seek_++ % queue_.size()].file.path);
   RM_ASSIGN(SendingFolder::Taken taken, folder_.fetch_taken(queue_.empty() || misses_file_));
   if (taken.are_all) {
     // From here on it is as after a restart.
-    for (const Parcel& parcel : std::exchange(queue_, {})) {
-      if (std::ranges::binary_search(taken.files, parcel.file.number, {}, &NumberedFile::number)) continue;
-      io::log_warning("file_withdrawn",
-                      {{"peer", folder_.peer()},
-                       {"file", parcel.file.name},
-                       {"perhaps_sent", parcel.state != State::kHasNoId && parcel.state != State::kUnsent}});
-      folder_.forget(parcel.file);
-    }
+    queue_.clear();
     accepted_ = 0;
     knows_position_ = false;
     misses_file_ = false;
@@ -170,7 +167,7 @@ Status Dispatcher::identify(const Group& group) {
     if (parcel.state == State::kUnsent && !own.batches.empty()) parcel.state = State::kPerhapsSent;
     if (parcel.state == State::kPerhapsSent) RM_TRY(find_earlier_try(parcel, own));
     const bool is_to_send = parcel.state == State::kHasNoId || parcel.state == State::kUnsent;
-    if (is_to_send && folder_.was_written_since_taken(parcel.file, parcel.content.value_or(Content()).stamp)) {
+    if (is_to_send && folder_.was_written_since_taken(parcel.file, parcel.content.value_or(Content()))) {
       RM_TRY(give_up(parcel, "it was written to after it was taken, so it may be half written"));
     }
     if (parcel.state == State::kHasNoId) RM_TRY(give_id(parcel, pages[2 * i], pages[2 * i + 1]));
@@ -243,6 +240,12 @@ Status Dispatcher::submit(const Group& group) {
   }
   if (unsent.empty()) return {};
   RM_ASSIGN(const std::string peer_keys, load_peer_keys(folder_.root(), folder_.peer()));
+  if (peer_keys.empty()) {
+    return fail(
+        "nothing records which firm had the id {0} when these files came. If they are for the one that has it "
+        "now, run `relaymesh files release {1} {0}`",
+        folder_.peer(), folder_.root().string());
+  }
   for (Submission& submission : submissions) submission.peer_keys = peer_keys;
   RM_TRY(sync_folder(folder_.folder("sending")));
   Position position = position_;
@@ -251,9 +254,7 @@ Status Dispatcher::submit(const Group& group) {
 
   const std::vector<Result<Answer>> answers = client_.submit(submissions);
   for (size_t i = 0; i < answers.size(); ++i) {
-    // A failed disk may have taken the batch, and so may a gateway whose proxy gave up on it.
-    const bool is_refused =
-        answers[i] && answers[i]->status / 100 == 4 && !answers[i]->code().empty() && !answers[i]->follows_unsure_try;
+    const bool is_refused = answers[i] && answers[i]->had_no_effect();
     const bool is_accepted = answers[i] && answers[i]->succeeded();
     unsent[i]->state = is_accepted ? State::kAccepted : is_refused ? State::kUnsent : State::kPerhapsSent;
   }
@@ -382,20 +383,9 @@ Status Dispatcher::write_as_sent(const std::vector<json::value>& receipts, const
   files.reserve(parcels.size());
   for (const Parcel& parcel : parcels) files.push_back(parcel.file);
   RM_TRY(folder_.file_receipts(receipts, files));
-  for (; moved < parcels.size(); ++moved) {
-    const NumberedFile& file = files[moved];
+  for (; moved < parcels.size() && !is_absent(files[moved].path); ++moved) {
     const Content sent = parcels[moved].content.value_or(Content());
-    const uint64_t seq = count_at(receipts[moved], "/seq");
-    RM_ASSIGN(const std::optional<FileStamp> stamp, look_at(file.path));
-    if (!stamp) break;
-    const auto has_sent_bytes = [&](const Content& now) { return now.sha256 == sent.sha256; };
-    if (stamp->has_same_writes(sent.stamp) || hash_file(file.path).map(has_sent_bytes).value_or(false)) {
-      RM_TRY(folder_.file_as_sent(file, seq));
-    } else {
-      RM_TRY(folder_.file_as_failed(file, fmt::format("it was written to after it was sent. {} has the {} bytes that "
-                                                      "it had before, as batch {}, whose receipt is filed",
-                                                      folder_.peer(), sent.stamp.bytes, seq)));
-    }
+    RM_TRY(folder_.file_as_sent(files[moved], sent, count_at(receipts[moved], "/seq")));
   }
   return {};
 }
@@ -433,9 +423,12 @@ Status Dispatcher::check_chain(size_t first, uint64_t through) {
 }
 
 Status Dispatcher::follow_epoch(const Page& page) {
-  // Only the epoch that had a try, or one that carries it on, can say that it came to nothing.
+  // Only the epoch that had a try, or one that carries it on, can say that it came to nothing. A snapshot from before
+  // the try says that it carries on too, so that counts only if this process has run throughout, and seen no fork.
   Position position = position_;
-  if (position.epoch.empty() || (position.epoch != page.epoch && position.epoch != page.previous_epoch)) {
+  const bool carries_on =
+      std::exchange(heard_epoch_, page.epoch) == position.epoch && position.epoch == page.previous_epoch;
+  if (position.epoch.empty() || (position.epoch != page.epoch && !carries_on)) {
     position.accepted = std::max(position.accepted, position.tried);
   }
   position.epoch = page.epoch;

@@ -85,7 +85,10 @@ class Dispatcher {
   size_t accepted_ = 0;
   /// A file was not where the queue has it. Only a listing tells whether it was withdrawn, or its volume was away.
   bool misses_file_ = false;
+  size_t next_to_seek_ = 0;
   Position position_;
+  /// The last epoch that this process has heard of.
+  std::string heard_epoch_;
   bool knows_position_ = false;
   /// One after a refusal, so that a gateway that takes nothing is not offered hundreds of files each second.
   size_t files_to_offer_ = 1;

@@ -1,14 +1,14 @@
 #include "bank/drop_folder.h"
 
 #include <fcntl.h>
-#include <linux/magic.h>
-#include <sys/vfs.h>
 #include <unistd.h>
 
 #include <algorithm>
 #include <boost/algorithm/string/predicate.hpp>
 #include <csignal>
-#include <set>
+#include <thread>
+
+#include "bank/checksum.h"
 
 namespace relaymesh::bank {
 namespace {
@@ -16,312 +16,179 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr std::string_view kMarkerSuffix = ".ready";
-/// A writer's marker may follow its file by a moment.
+/// A checksum may follow its file by a moment.
 constexpr Duration kQuietBeforeNotice = 1s;
-/// How long a writer may take over its rename, or over its marker after that.
+/// How long a writer may take over its rename, or over the file that follows a checksum.
 constexpr Duration kWritersPatience = 60s;
-/// The longest step of the kernel's clock for files.
-constexpr int64_t kClockTickNs = 10'000'000;
 
-/// The names under which editors, browsers, rsync and SFTP clients write.
-bool is_temporary(std::string_view name) {
-  static constexpr std::array<std::string_view, 7> kSuffixes{".part", ".partial",    ".filepart",  ".tmp",
-                                                             "~",     ".crdownload", kMarkerSuffix};
-  return name.starts_with('.') || name.starts_with("~$") ||
+/// Checksums, markers, and the names under which editors, browsers and SFTP clients write.
+bool is_no_batch(std::string_view name) {
+  static constexpr std::array<std::string_view, 8> kSuffixes{".part", ".partial",    ".filepart",   ".tmp",
+                                                             "~",     ".crdownload", kMarkerSuffix, kChecksumSuffix};
+  return name.starts_with("~$") ||
          std::ranges::any_of(kSuffixes, [&](std::string_view suffix) { return boost::iends_with(name, suffix); });
 }
 
-bool is_remote(const struct statfs& system) {
-  static constexpr std::array<uint32_t, 3> kRemote{NFS_SUPER_MAGIC, CIFS_SUPER_MAGIC, SMB2_SUPER_MAGIC};
-  return std::ranges::count(kRemote, static_cast<uint32_t>(system.f_type)) > 0;
+sigset_t wake_signal() {
+  sigset_t signals;
+  ::sigemptyset(&signals);
+  ::sigaddset(&signals, SIGURG);
+  return signals;
 }
 
-/// Whether the watch hears of every write there. A file system of any other kind may be shared with other machines.
-bool is_surely_local(const fs::path& folder) {
-  constexpr uint32_t kZfsMagic = 0x2fc12fc1;
-  static constexpr std::array<uint32_t, 7> kLocal{EXT4_SUPER_MAGIC,     XFS_SUPER_MAGIC, BTRFS_SUPER_MAGIC,
-                                                  F2FS_SUPER_MAGIC,     kZfsMagic,       TMPFS_MAGIC,
-                                                  OVERLAYFS_SUPER_MAGIC};
-  struct statfs system {};
-  return ::statfs(folder.c_str(), &system) == 0 && std::ranges::count(kLocal, static_cast<uint32_t>(system.f_type)) > 0;
-}
-
-enum class Writers { kNone, kSome, kRemote, kHidden };
-
-/// The kernel grants a read lease only while nobody has the file open for writing, and then makes a new writer
-/// wait until the descriptor is closed. It grants one only to the file's owner, or with CAP_LEASE.
-Writers take_lease(const Descriptor& file) {
-  // NFS and SMB clients refuse every lease that the server has not delegated, as if there were a writer.
-  if (struct statfs system{}; ::fstatfs(file.get(), &system) == 0 && is_remote(system)) return Writers::kRemote;
-  // A waiting writer raises SIGIO, which would end the process. SIGURG is ignored.
-  if (::fcntl(file.get(), F_SETSIG, SIGURG) == 0 && ::fcntl(file.get(), F_SETLEASE, F_RDLCK) == 0)
-    return Writers::kNone;
-  return errno == EAGAIN ? Writers::kSome : Writers::kHidden;
-}
-
-/// `rsync --partial` renames in what it has when it is interrupted, and tells so only by this date.
-bool is_dated_as_partial(const FileStamp& file) { return file.written_ns / 1'000'000'000 == 0; }
-
-/// A marker that is left over from an earlier file, or was made too soon, says nothing of what was written after it.
-/// `was_written_later` is the watch's word, which holds whatever date the writer has given the file.
-bool vouches_for(int64_t marked_ns, const FileStamp& file, bool was_written_later) {
-  const bool trusts_date = !was_written_later && !is_dated_as_partial(file);
-  return marked_ns >= (trusts_date ? std::min(file.written_ns, file.changed_ns) : file.changed_ns);
-}
-
-fs::path marker_of(const fs::path& path) { return path.string().append(kMarkerSuffix); }
-
-/// Whether it was given its original's date, as by `tar` or `cp -p`.
-bool has_kept_date(const fs::path& path, const FileStamp& stamp) { return stamp.written_ns < born_ns(path); }
-
-/// A chmod moves a marker's change time too, so that counts only for one that was seen to come after its file.
-int64_t time_of_marker(const fs::path& path, const FileStamp& file, const FileStamp& marker, bool came_last) {
-  if (came_last) return marker.changed_ns;
-  // A copy's marker may be a copy too. Its birth then says nothing, unless it is all there is: some archives date
-  // everything 1970.
-  const bool is_copy = has_kept_date(path, file) && !(is_dated_as_partial(file) && is_dated_as_partial(marker));
-  return std::min(marker.changed_ns, std::max(marker.written_ns, is_copy ? 0 : born_ns(marker_of(path))));
-}
-
-/// Places in the watch's order, as in a sighting.
-struct Arrivals {
-  uint64_t file = 0;
-  uint64_t marker = 0;
-  uint64_t naming = 0;
-};
-
-/// `sftp -p` and `tar` date a file that they have cut short as the whole one. Their buffers and a full disk all end at
-/// a multiple of 512 bytes, and nothing else shows it.
-bool may_be_cut_short(const FileStamp& file) { return file.bytes % 512 == 0; }
-
-/// For two that came unseen. A small file and the marker after it are often born in one tick, and a chmod of the file
-/// then looks like a write. Within a tick, inodes are mostly given out in order.
-bool seems_marked_first(const fs::path& path, const FileStamp& file, const FileStamp& marker) {
-  constexpr uint64_t kSmallFileBytes = 64 * 1024;
-  const int64_t begun_ns = born_ns(path);
-  if (marker.changed_ns != begun_ns) return marker.changed_ns < begun_ns;
-  return file.bytes > kSmallFileBytes && (file.changed_ns > begun_ns || marker.inode < file.inode);
-}
-
-bool is_marked(const fs::path& path, const FileStamp& file, const FileStamp& marker, const Arrivals& arrivals) {
-  bool was_written_later = arrivals.file > arrivals.marker && arrivals.naming == 0;
-  if (arrivals.file == 0 && arrivals.marker == 0 && may_be_cut_short(file) && has_kept_date(marker_of(path), marker)) {
-    was_written_later = seems_marked_first(path, file, marker);
-  } else if (was_written_later && !may_be_cut_short(file) && has_kept_date(marker_of(path), marker)) {
-    // An archive brings the two in any order, and their dates tell which was made first. Some date both 1970. What
-    // rsync dates so is renamed in, and this file was not.
-    if (arrivals.marker != 0 && is_dated_as_partial(file) && is_dated_as_partial(marker)) return true;
-    was_written_later = false;
-  }
-  return vouches_for(time_of_marker(path, file, marker, arrivals.marker > arrivals.file), file, was_written_later);
-}
-
-/// When the folder's names last changed. `cp -a` and `rsync` set its date back, which shows in the files born since.
-int64_t time_of_last_naming(const fs::path& folder, const FolderStamp& stamp, const std::set<std::string>& names) {
-  int64_t named_ns = stamp.written_ns;
-  if (stamp.changed_ns == stamp.written_ns) return named_ns;
-  for (const std::string& name : names) named_ns = std::max(named_ns, born_ns(folder / name));
-  return named_ns;
-}
-
-uint64_t place_in(const RenameWatch::Renames& places, const std::string& name) {
-  const auto found = places.find(name);
-  return found != places.end() ? found->second : 0;
+/// The folder's next new name leaves this thread a signal. Unlike inotify, that has no limit for each user to share
+/// among a thousand peers. If it fails, files only wait for the next look.
+Descriptor watch(const fs::path& folder) {
+  const sigset_t signals = wake_signal();
+  ::pthread_sigmask(SIG_BLOCK, &signals, nullptr);
+  Descriptor watched(::open(folder.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  const f_owner_ex owner{F_OWNER_TID, ::gettid()};
+  if (::fcntl(watched.get(), F_SETSIG, SIGURG) == 0 && ::fcntl(watched.get(), F_SETOWN_EX, &owner) == 0)
+    ::fcntl(watched.get(), F_NOTIFY, DN_CREATE);
+  return watched;
 }
 
 }  // namespace
 
-Result<std::vector<std::string>> DropFolder::complete(Instant now) {
-  // A listing can miss a file that arrives meanwhile and still show a later one, which must not overtake it. So only
-  // a word from before one moment counts, of whatever kind, and that is before the listing.
-  RM_ASSIGN(watched_, watch_.watch(folder_));
-  const uint64_t last_place = watch_.begin_look(watched_);
-  const RenameWatch::Renames unwritten = watch_.unwritten(watched_);
-  const RenameWatch::Renames renames = watch_.renames(watched_);
-  RM_ASSIGN(const FolderStamp before, stamp_of_folder(folder_));
-  RM_ASSIGN(const auto listed, list_names(folder_));
-  RM_ASSIGN(const FolderStamp after, stamp_of_folder(folder_));
-  const std::set<std::string> names(listed.begin(), listed.end());
-  const RenameWatch::Renames arrivals = watch_.arrivals(watched_);
+void DropFolder::await_change(Duration most) {
+  const sigset_t signals = wake_signal();
+  const timespec limit{most / 1s, (most % 1s) / 1ns};
+  // A checksum that has just been made is still empty.
+  if (::sigtimedwait(&signals, nullptr, &limit) > 0) std::this_thread::sleep_for(2ms);
+}
 
-  // Another machine may write without changing a file's size or date, and only the change time then shows it.
-  const bool sees_writes = is_surely_local(folder_);
-  const int64_t named_ns = time_of_last_naming(folder_, after, names);
+Result<std::vector<std::string>> DropFolder::ready(Instant now) {
+  now_ = now;
+  RM_TRY(make_folder(folder_));
+  watch_ = watch(folder_);
+  // A look is no snapshot: it can find a file ready, and miss one that was so earlier. The next look cannot miss that.
+  RM_TRY(look());
+  if (std::ranges::any_of(seen_, [&](const auto& file) { return file.second.ready_since == looks_; })) RM_TRY(look());
 
-  looked_at_ = now;
-  std::erase_if(unmarked_, [&](const auto& taken) {
-    const bool has_marker = names.contains(marker_of(taken.first));
-    if (has_marker) remove_spent_marker(taken.first);
-    return has_marker || names.contains(taken.first) || now - taken.second > kWritersPatience;
-  });
+  std::vector<std::tuple<int64_t, std::string_view, uint64_t>> order;
+  for (const auto& [name, file] : seen_) {
+    const int64_t came_ns = std::min(file.stamp.value_or(FileStamp()).changed_ns, rules_.upgraded_ns);
+    if (file.ready_since != 0) order.emplace_back(came_ns, name, file.ready_since);
+  }
+  std::ranges::sort(order);
+  // So a file stays until a look has followed, and while a lower one stays that may have been ready before it.
+  uint64_t first_to_stay = looks_ + 1;
+  std::vector<std::string> names;
+  for (const auto& [came_ns, name, ready_since] : order) {
+    if (ready_since + 1 < first_to_stay) {
+      names.emplace_back(name);
+    } else {
+      first_to_stay = std::min(first_to_stay, ready_since);
+    }
+  }
+  return names;
+}
 
+Status DropFolder::look() {
+  ++looks_;
+  RM_ASSIGN(auto names, list_names(folder_));
+  std::ranges::sort(names);
   std::map<std::string, Sighting> seen;
   for (const std::string& name : names) {
-    if (name.starts_with('.')) continue;
-    if (name.ends_with(kMarkerSuffix) && names.contains(name.substr(0, name.size() - kMarkerSuffix.size()))) continue;
-    Sighting& sighting = seen[name] = {.since = now};
-    RM_ASSIGN(sighting.stamp, look_at(folder_ / name));
-    sighting.naming = place_in(unwritten, name);
-    if (sighting.naming > last_place) sighting.naming = 0;
-    sighting.is_renamed = sighting.naming != 0 && renames.contains(name);
-    sighting.arrival = place_in(arrivals, name);
-    const FileStamp stamp = sighting.stamp.value_or(FileStamp());
-    sighting.arrived_ns = stamp.changed_ns;
-    if (const auto found = seen_.find(name); found != seen_.end()) {
-      const Sighting& earlier = found->second;
-      const bool is_unwritten = earlier.stamp && sighting.stamp && earlier.stamp->has_same_writes(*sighting.stamp) &&
-                                earlier.arrival == sighting.arrival;
-      if (earlier.stamp == sighting.stamp || (is_unwritten && sees_writes)) sighting.since = earlier.since;
-      if (is_unwritten) sighting.arrived_ns = earlier.arrived_ns;
+    const auto stem = seen.find(name.substr(0, name.rfind('.')));
+    if (stem != seen.end() && boost::iends_with(name, kChecksumSuffix)) {
+      stem->second.checksum = name;
+    } else if (!name.starts_with('.') && (stem == seen.end() || !name.ends_with(kMarkerSuffix))) {
+      seen.insert(seen_.extract(name));
+      seen.try_emplace(name, Sighting{.since = now_}).first->second.checksum.clear();
     }
-    const uint64_t marker_arrival = place_in(arrivals, marker_of(name));
-    if (names.contains(marker_of(name)) && std::max(sighting.arrival, marker_arrival) <= last_place) {
-      const fs::path path = folder_ / name;
-      RM_ASSIGN(const std::optional<FileStamp> marker, look_at(marker_of(path)));
-      if (marker) {
-        sighting.has_marker = true;
-        sighting.marker_may_be_new =
-            marker_arrival == 0 && after.changed_ns != before.changed_ns && marker->changed_ns > before.changed_ns;
-        sighting.is_vouched_for = is_marked(
-            path, stamp, *marker, {.file = sighting.arrival, .marker = marker_arrival, .naming = sighting.naming});
-        // A change after the last one of the folder's names was no move.
-        const bool may_have_moved = marker->changed_ns <= named_ns + kClockTickNs;
-        const int64_t marker_arrived_ns =
-            may_have_moved ? marker->changed_ns
-                           : std::min(marker->changed_ns, std::max(marker->written_ns, born_ns(marker_of(path))));
-        if (sighting.arrival == 0 && sighting.is_vouched_for)
-          sighting.arrived_ns = std::min(sighting.arrived_ns, marker_arrived_ns);
-      }
-    }
-    judge(name, now, sighting);
   }
   seen_ = std::move(seen);
-  return complete_in_order();
+  for (auto& [name, file] : seen_) {
+    RM_ASSIGN(const bool is_ready, judge(name, file));
+    if (!is_ready || file.ready_since == 0) file.ready_since = is_ready ? looks_ : 0;
+  }
+  return {};
 }
 
-// A file's change time is that of its arrival, or of a later chmod or link. So it is only a bound, and so are the times
-// of its marker and of each file that the watch saw come after it.
-std::vector<std::string> DropFolder::complete_in_order() const {
-  struct Place {
-    int64_t arrived_ns;
-    uint64_t arrival;
-    std::string_view name;
-    bool is_settling;
-  };
-  std::vector<Place> places;
-  for (const auto& [name, sighting] : seen_) {
-    if (sighting.word == Word::kNone) continue;
-    places.push_back({sighting.arrived_ns, sighting.arrival, name, sighting.word == Word::kSettling});
-  }
-  std::ranges::sort(places, std::greater(), &Place::arrival);
-  for (size_t i = 1; i < places.size() && places[i].arrival != 0; ++i) {
-    places[i].arrived_ns = std::min(places[i].arrived_ns, places[i - 1].arrived_ns);
-  }
-  std::ranges::sort(places, {},
-                    [](const Place& place) { return std::tie(place.arrived_ns, place.arrival, place.name); });
-  std::vector<std::string> complete;
-  for (const Place& place : places) {
-    if (place.is_settling) break;
-    complete.emplace_back(place.name);
-  }
-  return complete;
-}
-
-void DropFolder::judge(const std::string& name, Instant now, Sighting& sighting) const {
-  const bool marker = sighting.has_marker;
-  std::string& why = sighting.why_it_waits;
-  if (is_temporary(name)) {
-    if (now - sighting.since >= kWritersPatience) {
-      why = "its name is that of a temporary file, or of a marker. If it is a complete batch, give it another name";
-    }
-  } else if (!sighting.stamp) {
-    why = "it is not a regular file";
-  } else if (sighting.is_vouched_for) {
-    sighting.word = sighting.marker_may_be_new ? Word::kSettling : Word::kMarked;
-  } else if (is_dated_as_partial(*sighting.stamp)) {
-    why = fmt::format(
-        "it is dated 1970, as an interrupted `rsync --partial` leaves half a file. Copy it again, or if it is "
-        "complete, touch {}{}",
-        name, kMarkerSuffix);
-  } else if (rules_.require_marker && !marker) {
-    why = fmt::format("create {}{} beside it when it is complete", name, kMarkerSuffix);
-  } else if (!rules_.require_marker && sighting.is_renamed) {
-    sighting.word = Word::kRenamed;
-  } else if (!rules_.require_marker && rules_.settle) {
-    sighting.word = now - sighting.since >= *rules_.settle ? Word::kSettled : Word::kSettling;
-  } else if (!rules_.require_marker && sighting.naming != 0 && sighting.stamp->links == 1 &&
-             (sighting.stamp->bytes > 0 || watch_.outlived_draft(watched_, name))) {
-    // So it was written under another name, which is gone. An empty one could otherwise just have been made here.
-    sighting.word = Word::kLinked;
-  } else if (marker) {
-    why = fmt::format("it was written after {}{}: touch that again if the file is complete", name, kMarkerSuffix);
-  } else {
-    why = fmt::format(
-        "it was not seen to be renamed into the folder, so it may be half written. If it is complete, create {}{} "
-        "beside it. Next time, write it as {}.part and then rename it",
-        name, kMarkerSuffix, name);
-  }
-}
-
-Result<bool> DropFolder::take(const std::string& name, const fs::path& destination) {
-  Sighting& sighting = seen_.at(name);
-  const auto leave = [&](std::string why) {
-    sighting.why_it_waits = std::move(why);
+Result<bool> DropFolder::judge(const std::string& name, Sighting& file) const {
+  using enum SendRule::Kind;
+  if (now_ < file.move_again_at) return false;
+  file.why_it_waits.clear();
+  const auto waits = [&](std::string why) {
+    file.why_it_waits = std::move(why);
     return false;
   };
   const fs::path path = folder_ / name;
-  const Descriptor file(::open(path.c_str(), O_RDONLY | O_NOFOLLOW | O_NONBLOCK | O_CLOEXEC));
-  if (!file.valid()) {
-    const bool is_its_own = errno == EACCES || errno == EPERM || errno == ENOENT || errno == ELOOP || errno == EAGAIN;
-    const auto fault = cannot("read", path);
-    return is_its_own ? Result<bool>(leave(fault.value().message)) : fault;
+  const std::optional<FileStamp> before = file.stamp;
+  RM_ASSIGN(file.stamp, look_at(path));
+  if (!file.stamp) return waits("it is not a regular file");
+  const FileStamp stamp = *file.stamp;
+  const bool was_written = !before || !before->has_same_writes(stamp);
+  if (was_written) file.since = now_;
+  if (is_no_batch(name)) {
+    if (now_ - file.since < kWritersPatience) return false;
+    return waits("it is named as a temporary file is, or as a checksum or marker with no file. Rename or delete it");
   }
-  const Writers writers = take_lease(file);
-  if (writers == Writers::kSome) return leave("a process has it open for writing");
-  // A write is reported only as it ends, so a file that seems to be linked in may be in the middle of its first.
-  if ((writers == Writers::kHidden && sighting.word == Word::kSettled) ||
-      (writers != Writers::kNone && sighting.word == Word::kLinked)) {
-    return leave(fmt::format("cannot tell whether it is still being written: create {}{} beside it when it is complete",
-                             name, kMarkerSuffix));
+  const SendRule rule = rules_.rule_for(name);
+  if (rule.kind == kChecksum && file.checksum.empty()) {
+    return waits(fmt::format("it has no checksum: run `sha256sum` on the original, into {}{}", name, kChecksumSuffix));
   }
-  const std::optional<FileStamp> stamp = stamp_of(file);
-  if (!stamp) return fail("cannot read {}, or it is no longer a regular file", path.string());
-  if (!stamp->has_same_writes(this->stamp(name))) return false;
-  const bool is_watched = sighting.word == Word::kRenamed || sighting.word == Word::kLinked;
-  if (is_watched && !watch_.is_unwritten(watched_, name, sighting.naming)) return false;
+  if (rule.kind == kMarker) {
+    RM_ASSIGN(const auto marker, look_at(path.string().append(kMarkerSuffix)));
+    if (!marker || marker->changed_ns < std::min(stamp.written_ns, stamp.changed_ns))
+      return waits(fmt::format("it has no {}{} from after its last write: touch that", name, kMarkerSuffix));
+  }
+  if (!may_read(path)) return waits(cannot("read", path).value().message);
+  if (rule.kind != kChecksum && has_writer(path)) return waits("a process has it open for writing");
+  RM_ASSIGN(const bool is_hashed, hash(name, file));
+  if (!is_hashed) return false;
+  if (!file.checksum.empty()) {
+    if (!stamp_of(folder_ / file.checksum)) return waits("its checksum is not a regular file");
+    const Result<std::string> wanted = read_checksum(folder_ / file.checksum, name);
+    if (!wanted) return waits(wanted.error().message);
+    if (*wanted != to_hex(file.content.value_or(Content()).sha256))
+      return waits(fmt::format("it does not match {}, so it may be half written: copy both again", file.checksum));
+  }
+  return now_ - file.since >= rule.settle;
+}
 
-  if (const Status moved = move_file(path, destination); !moved) {
-    // It is immutable, or another user's in a sticky folder, or a mount point, or open elsewhere over SMB.
-    if (errno != EPERM && errno != EBUSY) return tl::unexpected(moved.error());
-    return leave(moved.error().message + ". Let this user move it, or remove it");
-  }
-  RM_ASSIGN(const std::optional<FileStamp> moved, look_at(destination));
-  if (moved.value_or(FileStamp()).inode != stamp->inode ||
-      (writers == Writers::kNone && ::fcntl(file.get(), F_GETLEASE) != F_RDLCK)) {
-    // A writer opened or replaced it just before the move.
-    const fs::path back = free_path(folder_, name);
-    RM_TRY(move_file(destination, back));
-    watch_.disown(watched_, back.filename());
-    return false;
-  }
-  remove_spent_marker(name);
-  if (!sighting.has_marker) unmarked_[name] = looked_at_;
-  seen_.erase(name);
+Result<bool> DropFolder::hash(const std::string& name, Sighting& file) const {
+  // A stamp can miss a write, within one tick or through a mapping. So a file that stays is read ever more rarely.
+  if (file.content && file.content->stamp == file.stamp && now_ < file.hash_again_at) return true;
+  const Result<Content> content = hash_file(folder_ / name);
+  const FileStamp after = content ? content->stamp : stamp_of(folder_ / name).value_or(FileStamp());
+  if (!after.has_same_writes(file.stamp.value_or(FileStamp()))) return false;
+  RM_TRY(content);
+  if (file.content && file.content->sha256 != content->sha256) file.since = now_;
+  file.content = *content;
+  file.hash_again_at = now_ + std::max<Duration>(1s, now_ - file.since);
   return true;
 }
 
-void DropFolder::remove_spent_marker(const std::string& name) const {
-  // A marker follows its file, so they are looked for in the other order.
-  const fs::path marker = marker_of(folder_ / name);
-  if (stamp_of(marker) && !look_at(folder_ / name).value_or(FileStamp())) ::unlink(marker.c_str());
+Result<bool> DropFolder::take(const std::string& name, const fs::path& to, const fs::path& checksum_to) {
+  Sighting& file = seen_.at(name);
+  const fs::path path = folder_ / name;
+  const Content content = file.content.value_or(Content());
+  if (!content.stamp.has_same_writes(stamp_of(path).value_or(FileStamp())))
+    return fail("{} changed just as it was to be taken", path.string());
+  // The checksum goes first, so that it never meets the next file of this name.
+  Status moved = file.checksum.empty() ? write_text(checksum_to, to_hex(content.sha256))
+                                       : move_file(folder_ / file.checksum, checksum_to);
+  if (moved) moved = move_file(path, to);
+  if (moved) {
+    ::unlink(path.string().append(kMarkerSuffix).c_str());
+    seen_.erase(name);
+    return true;
+  }
+  // It is immutable, or another user's in a sticky folder, or a mount point, or open elsewhere over SMB.
+  const bool is_own_fault = errno == EPERM || errno == EBUSY;
+  if (file.checksum.empty() || !move_file(checksum_to, folder_ / file.checksum)) ::unlink(checksum_to.c_str());
+  if (!is_own_fault) return tl::unexpected(moved.error());
+  file.why_it_waits = "this user cannot move it, or its checksum. Allow that, or remove it";
+  file.move_again_at = now_ + 1s;
+  return false;
 }
 
-Notices::Reasons DropFolder::waiting(Instant now) const {
+Notices::Reasons DropFolder::waiting() const {
   Notices::Reasons reasons;
-  for (const auto& [name, sighting] : seen_) {
-    if (!sighting.why_it_waits.empty() && now - sighting.since >= kQuietBeforeNotice) {
-      reasons[name] = sighting.why_it_waits;
-    }
+  for (const auto& [name, file] : seen_) {
+    if (!file.why_it_waits.empty() && now_ - file.since >= kQuietBeforeNotice) reasons[name] = file.why_it_waits;
   }
   return reasons;
 }

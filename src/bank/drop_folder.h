@@ -2,77 +2,71 @@
 
 #include "bank/local_files.h"
 #include "bank/notices.h"
-#include "bank/rename_watch.h"
+#include "base/time.h"
 
 namespace relaymesh::bank {
 
-struct DropRules {
-  /// If set, a file that is written in place is taken once it has been unchanged for this long. That suits writers that
-  /// cannot be changed, but a writer that dies then has half its file sent. See journal/hot-folders.md.
-  std::optional<Duration> settle;
-  /// Whether every file waits for its marker, `NAME.ready`.
-  bool require_marker = false;
+/// What shows that a file is complete. A wrong checksum holds it back under any rule.
+struct SendRule {
+  /// The last two suit writers that cannot be changed. They are off by default, since a copy that fails can then have
+  /// half its file sent. See journal/explicit-hot-folders.md.
+  enum class Kind : uint8_t { kChecksum, kMarker, kSettle };
+
+  Kind kind = Kind::kChecksum;
+  Duration settle{};
 };
 
-/// A folder that other programs write files into. It finds those that are complete, and their order.
-///
-/// A file is complete on its writer's word: it was seen to be renamed in, or has a marker, and was not written since.
-/// A `link` and an `unlink`, as an SFTP server does it, count as a rename.
-/// Even then it waits while the kernel knows of a process that has it open for writing.
+struct DropRules {
+  std::function<SendRule(const std::string& name)> rule_for = [](const std::string&) { return SendRule(); };
+  /// Files that came before this Unix time go first, in the order of their coming, as earlier releases promised.
+  int64_t upgraded_ns = 0;
+};
+
+/// A folder that other programs write files into. It finds those that are ready, and their order.
 class DropFolder {
  public:
-  DropFolder(RenameWatch& watch, std::filesystem::path folder, DropRules rules)
-      : watch_(watch), folder_(std::move(folder)), rules_(rules) {}
+  DropFolder(std::filesystem::path folder, DropRules rules) : folder_(std::move(folder)), rules_(std::move(rules)) {}
 
-  /// The files that seem complete at `now`, in the order in which they were last written or moved here. It makes the
-  /// folder if that is missing.
-  Result<std::vector<std::string>> complete(Instant now);
-  /// Of one of them.
-  [[nodiscard]] FileStamp stamp(const std::string& name) const { return seen_.at(name).stamp.value_or(FileStamp()); }
-  /// Moves one of them away, and removes its marker. Sync it first. False if it is not complete after all, or has a
-  /// fault of its own. After an error no later file may be taken.
-  Result<bool> take(const std::string& name, const std::filesystem::path& destination);
-  /// For a file that was taken: removes a marker that outlived it or came late, unless a new file has the name.
-  void remove_spent_marker(const std::string& name) const;
+  /// In the order of their names. It leaves out no file that was ready before one with a higher name that it gives.
+  Result<std::vector<std::string>> ready(Instant now);
+  /// Moves one of them away, and before that its checksum, which it writes if there is none. Sync the file first.
+  /// False if it has a fault of its own. After an error no later file may be taken.
+  Result<bool> take(const std::string& name, const std::filesystem::path& to, const std::filesystem::path& checksum_to);
 
   /// Why the files that have lain unchanged for a while are still here.
-  [[nodiscard]] Notices::Reasons waiting(Instant now) const;
-  void await_change(Duration most) { watch_.await_rename(watched_, most); }
+  [[nodiscard]] Notices::Reasons waiting() const;
+  /// It may end early, if a name has come since this thread last asked which files are ready.
+  static void await_change(Duration most);
   [[nodiscard]] const std::filesystem::path& path() const { return folder_; }
+  [[nodiscard]] const DropRules& rules() const { return rules_; }
 
  private:
-  enum class Word : uint8_t { kNone, kSettling, kSettled, kRenamed, kLinked, kMarked };
-
   struct Sighting {
     std::optional<FileStamp> stamp;
+    /// Its bytes are not known to have changed since.
     Instant since;
-    /// No later than this, by the file system's clock.
-    int64_t arrived_ns = 0;
-    /// Its place in the watch's order. Zero if it came unseen.
-    uint64_t arrival = 0;
-    bool has_marker = false;
-    /// It came unseen, and changed during the listing. That may be a chmod, so the file waits a look in its place.
-    bool marker_may_be_new = false;
-    bool is_vouched_for = false;
-    Word word = Word::kNone;
-    bool is_renamed = false;
-    /// Its place in the watch's order, if it has not been written under this name.
-    uint64_t naming = 0;
+    std::optional<Content> content;
+    Instant hash_again_at;
+    Instant move_again_at;
+    /// The name of its checksum, if it has one.
+    std::string checksum;
+    /// The look since which it has been ready, or zero.
+    uint64_t ready_since = 0;
     std::string why_it_waits;
   };
 
-  /// Sets the word, or the reason for the lack of one.
-  void judge(const std::string& name, Instant now, Sighting& sighting) const;
-  [[nodiscard]] std::vector<std::string> complete_in_order() const;
+  Status look();
+  /// Whether it is ready. If not, it may have set the reason.
+  Result<bool> judge(const std::string& name, Sighting& file) const;
+  /// False if the file is being written.
+  Result<bool> hash(const std::string& name, Sighting& file) const;
 
-  RenameWatch& watch_;
-  int watched_ = -1;
   std::filesystem::path folder_;
   DropRules rules_;
+  Descriptor watch_;
   std::map<std::string, Sighting> seen_;
-  /// The files that were lately taken with no marker, which their writers may yet make.
-  std::map<std::string, Instant> unmarked_;
-  Instant looked_at_;
+  uint64_t looks_ = 0;
+  Instant now_;
 };
 
 }  // namespace relaymesh::bank

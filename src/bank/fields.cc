@@ -1,5 +1,7 @@
 #include "bank/fields.h"
 
+#include <boost/json/parse.hpp>
+
 namespace relaymesh::bank {
 namespace {
 
@@ -20,6 +22,11 @@ Number number_or_zero(const json::value& value) {
 }
 
 }  // namespace
+
+json::value parse_json(std::string_view text) {
+  json::error_code not_json;
+  return json::parse(text, not_json);
+}
 
 bool has(const json::value& object, std::string_view pointer) { return !member(object, pointer).is_null(); }
 

@@ -8,6 +8,8 @@
 
 namespace relaymesh::bank {
 
+/// Null unless it is JSON.
+boost::json::value parse_json(std::string_view text);
 bool has(const boost::json::value& object, std::string_view pointer);
 std::string text_at(const boost::json::value& object, std::string_view pointer);
 uint64_t count_at(const boost::json::value& object, std::string_view pointer);

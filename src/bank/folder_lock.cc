@@ -67,7 +67,6 @@ Result<bool> FolderLock::keep() {
   }
   const fs::path path = folder_ / "lock";
   if (is_at(on_file_, path)) return is_other;
-  has_made_file_ |= ::access(path.c_str(), F_OK) != 0;
   // After a failure below, the next call starts afresh.
   Descriptor folder = std::move(on_folder_);
   Descriptor file(::open(path.c_str(), O_RDWR | O_CREAT | O_NOFOLLOW | O_CLOEXEC, 0666));

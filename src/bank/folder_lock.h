@@ -16,8 +16,6 @@ class FolderLock {
   /// Says whether the folder has been removed or replaced since the last call, and then locks the one that has its
   /// name. It fails while the folder's volume is not mounted, and makes nothing on the bare mount point.
   Result<bool> keep();
-  /// Whether the lock's file has had to be made since the last call, as when the folder is being deleted.
-  bool has_made_file() { return std::exchange(has_made_file_, false); }
 
  private:
   explicit FolderLock(std::filesystem::path folder) : folder_(std::move(folder)) {}
@@ -28,7 +26,6 @@ class FolderLock {
   Descriptor on_folder_;
   /// Only this one reaches other machines over NFS.
   Descriptor on_file_;
-  bool has_made_file_ = false;
 };
 
 }  // namespace relaymesh::bank

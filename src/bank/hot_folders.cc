@@ -1,10 +1,10 @@
 #include "bank/hot_folders.h"
 
+#include <fmt/format.h>
 #include <sys/resource.h>
 
 #include <set>
 
-#include "bank/collector.h"
 #include "bank/dispatcher.h"
 #include "bank/fields.h"
 #include "bank/file_names.h"
@@ -22,13 +22,14 @@ using Clock = std::chrono::steady_clock;
 constexpr Duration kScanInterval = 250ms;
 constexpr Duration kRetryInterval = 1s;
 constexpr Duration kLookInterval = 1s;
-/// Removing a folder's files takes some times longer than listing them, and must fit between two looks.
-constexpr int kListingsBetweenLooks = 30;
+/// So that a large `done` takes little of the time.
+constexpr int kLooksBetweenLooks = 10;
 constexpr Duration kPeersInterval = 2s;
 constexpr size_t kMostReportedFiles = 20;
+constexpr size_t kMostNamedFiles = 5;
 constexpr std::string_view kHeldBatches =
-    "{} has batches that went with their inbox folder, or come from the gateway's old backup: take any that the bank "
-    "has not had, and delete the rest";
+    "{} has batches that the bank may have had, as from the gateway's old backup: import any that it has not, and move "
+    "them all to {}";
 
 /// Repeats the step for ever, more slowly while it fails. A lasting fault is logged once for each reason.
 [[noreturn]] void repeat(std::string_view job, const std::function<Status()>& step) {
@@ -46,28 +47,18 @@ constexpr std::string_view kHeldBatches =
 /// Threads for each peer and direction, so that a large file or a stalled session delays no other.
 class HotFolders {
  public:
-  HotFolders(io::HttpClientOptions gateway, fs::path root, DropRules rules, RenameWatch& watch, FolderLock lock)
-      : gateway_(std::move(gateway)),
-        root_(std::move(root)),
-        rules_(rules),
-        watch_(watch),
-        strays_(root_ / "reasons"),
-        lock_(std::move(lock)) {}
+  HotFolders(io::HttpClientOptions gateway, fs::path root, FolderRules rules, FolderLock lock)
+      : gateway_(std::move(gateway)), root_(std::move(root)), rules_(std::move(rules)), lock_(std::move(lock)) {}
 
   /// No job takes a step without it, so none works beside another process, or on the mount point of an absent volume.
   Status keep_lock() {
     const std::lock_guard turn(lock_mutex_);
-    return lock_.keep().map([](bool /*is_other_folder*/) {});
+    return lock_.keep().map([this](bool /*is_other_folder*/) { rules_.keep_root(); });
   }
 
   /// Files that are dropped for the peers of an earlier run are taken even while the gateway is away.
   void resume() {
-    for (const std::string& name : list_names(root_ / "outbox").value_or(std::vector<std::string>())) {
-      if (std::error_code error; !fs::is_directory(root_ / "outbox" / name, error) || name.starts_with('.')) continue;
-      // A fault comes up again when the peer's jobs start.
-      std::ignore = watch_.watch(root_ / "outbox" / name);
-    }
-    for (const std::string& name : list_names(root_ / "sending").value_or(std::vector<std::string>())) {
+    for (const std::string& name : names_in(root_ / "sending")) {
       if (std::error_code error; fs::is_directory(root_ / "sending" / name, error)) try_sending(name);
     }
   }
@@ -85,7 +76,8 @@ class HotFolders {
         for (const json::value& key : list_at(peer, "/keys")) keys.push_back(text_at(key, ""));
         // The gateway will send nothing to that firm, and the operator may undo the map that named it.
         if (flag_at(peer, "/another_firm")) keys.clear();
-        note("keeping the keys of " + name, keep_lock().and_then([&] { return follow_peer_keys(root_, name, keys); }));
+        const auto follow = [&] { return follow_peer_keys(root_, name, keys, peer_keys_[name]); };
+        note("keeping the keys of " + name, keep_lock().and_then(follow));
         try_sending(name);
       }
       if (!flag_at(peer, "/inbound")) continue;
@@ -102,6 +94,7 @@ class HotFolders {
   struct Tally {
     uint64_t sending_files = 0;
     uint64_t unread_files = 0;
+    uint64_t vanished_files = 0;
     std::string oldest_unread;
   };
 
@@ -132,14 +125,14 @@ class HotFolders {
 
   Status start_sending(const std::string& peer) {
     if (!senders_.contains(peer)) {
-      RM_ASSIGN(auto opened, SendingFolder::open(watch_, root_, peer, rules_));
+      RM_ASSIGN(auto opened, SendingFolder::open(root_, peer, rules_.sending(peer)));
       senders_[peer] = std::move(opened);
     }
     SendingFolder& folder = *senders_[peer];
     RM_TRY(start("taking files for " + peer, [&folder]() -> Step {
       return [&folder]() -> Status {
         RM_TRY(folder.take_files(std::chrono::time_point_cast<Duration>(Clock::now())));
-        folder.await_files(kScanInterval);
+        DropFolder::await_change(kScanInterval);
         return {};
       };
     }));
@@ -156,10 +149,11 @@ class HotFolders {
     RM_ASSIGN(const auto client, new_client());
     const auto dispatcher =
         std::make_shared<Dispatcher>(*client, folder, root_ / kPrivateFolder / "to" / folder.peer());
-    return [this, client, dispatcher, peer = folder.peer()] {
+    return [this, client, dispatcher, &folder] {
+      folder.check_sent(std::chrono::time_point_cast<Duration>(Clock::now()));
       Status stepped = dispatcher->step(kScanInterval);
       const std::lock_guard lock(mutex_);
-      tallies_[peer].sending_files = dispatcher->files_on_their_way();
+      tallies_[folder.peer()].sending_files = dispatcher->files_on_their_way();
       return stepped;
     };
   }
@@ -171,23 +165,36 @@ class HotFolders {
       return record();
     };
     RM_ASSIGN(Collector opened,
-              Collector::open(*client, peer, root_ / "inbox" / peer, root_ / kPrivateFolder / "from" / peer,
-                              Collected::kOnceRemoved, announce));
+              Collector::open(*client, peer, Inbox::of_hot_folders(root_, peer), rules_.collecting(peer), announce));
     const auto collector = std::make_shared<Collector>(std::move(opened));
-    collector->watch_with(takings_);
     return [this, client, collector, peer, next_look = std::make_shared<Clock::time_point>()]() -> Status {
-      if (Clock::now() >= *next_look) {
-        RM_ASSIGN(const Duration listing, collector->look_for_removals());
-        *next_look = Clock::now() + std::max(kLookInterval, kListingsBetweenLooks * listing);
-        const bool has_held = !list_names(collector->held_folder()).value_or(std::vector<std::string>()).empty();
-        const std::lock_guard lock(mutex_);
-        faults_["held from " + peer] = has_held ? fmt::format(kHeldBatches, collector->held_folder().string()) : "";
-        tallies_[peer].unread_files = collector->unread_files();
-        tallies_[peer].oldest_unread = collector->oldest_unread();
+      if (const Clock::time_point began = Clock::now(); began >= *next_look) {
+        RM_ASSIGN(const Inbox::Survey survey, collector->look(std::time(nullptr)));
+        *next_look =
+            Clock::now() + std::max<Clock::duration>(kLookInterval, kLooksBetweenLooks * (Clock::now() - began));
+        tally_inbox(peer, survey, name_files(*client, peer, survey.absent, kMostNamedFiles));
       }
       RM_TRY(collector->collect(kLookInterval));
       return {};
     };
+  }
+
+  void tally_inbox(const std::string& peer, const Inbox::Survey& survey, const std::vector<std::string>& vanished) {
+    const Inbox inbox = Inbox::of_hot_folders(root_, peer);
+    const bool has_held = !names_in(inbox.held()).empty();
+    const SeqSet present = survey.in_view + survey.held;
+    const std::lock_guard lock(mutex_);
+    Tally& tally = tallies_[peer];
+    tally.unread_files = boost::icl::length(present);
+    tally.vanished_files = boost::icl::length(survey.absent);
+    tally.oldest_unread =
+        !vanished.empty() && (present.empty() || survey.absent < present) ? vanished[0] : survey.oldest;
+    faults_["held from " + peer] =
+        has_held ? fmt::format(kHeldBatches, inbox.held().string(), inbox.done.string()) : "";
+    faults_["vanished from inbox/" + peer] =
+        vanished.empty() ? ""
+                         : fmt::format("{}{}: see `relaymesh files vanished {} {}`", fmt::join(vanished, ", "),
+                                       tally.vanished_files > vanished.size() ? " and more" : "", root_.string(), peer);
   }
 
   Status point_out_strays() {
@@ -223,12 +230,18 @@ class HotFolders {
     json::array peers;
     for (const auto& [peer, tally] : tallies) {
       const auto sender = senders_.find(peer);
+      for (const std::string& name : names_in(root_ / "reasons" / peer)) {
+        if (!name.ends_with(kWithdrawnSuffix) || problems.size() >= kMostReportedFiles) continue;
+        problems.emplace_back(as_utf8(
+            fmt::format("a withdrawn file may still be delivered: read reasons/{}/{}, and delete that", peer, name)));
+      }
       peers.push_back(
           {{"peer", peer},
            {"waiting_files", sender != senders_.end() ? describe(peer, sender->second->notices().all()) : 0},
            {"sending_files", tally.sending_files},
-           {"failed_files", list_names(root_ / "failed" / peer).value_or(std::vector<std::string>()).size()},
+           {"failed_files", names_in(root_ / "failed" / peer).size()},
            {"unread_files", tally.unread_files},
+           {"vanished_files", tally.vanished_files},
            {"oldest_unread", as_utf8(tally.oldest_unread)}});
     }
     return {{"peers", std::move(peers)}, {"problems", std::move(problems)}};
@@ -236,10 +249,9 @@ class HotFolders {
 
   io::HttpClientOptions gateway_;
   fs::path root_;
-  DropRules rules_;
-  RenameWatch& watch_;
-  TakingWatch takings_;
-  Notices strays_;
+  FolderRules rules_;
+  Notices strays_{root_ / "reasons"};
+  std::map<std::string, std::string> peer_keys_;
   std::map<std::string, std::unique_ptr<SendingFolder>> senders_;
   std::map<std::string, std::jthread> jobs_;
   std::set<std::string> refused_;
@@ -254,7 +266,7 @@ class HotFolders {
 
 }  // namespace
 
-Status serve_hot_folders(const io::HttpClientOptions& gateway, const fs::path& root, DropRules rules) {
+Status serve_hot_folders(const io::HttpClientOptions& gateway, const fs::path& root, FolderRules rules) {
   // Each busy peer has dozens of connections.
   if (rlimit limit{}; ::getrlimit(RLIMIT_NOFILE, &limit) == 0) {
     limit.rlim_cur = limit.rlim_max;
@@ -262,10 +274,10 @@ Status serve_hot_folders(const io::HttpClientOptions& gateway, const fs::path& r
   }
   RM_ASSIGN(Client client, Client::create(gateway));
   RM_ASSIGN(FolderLock lock, FolderLock::take(root / kPrivateFolder));
-  RM_ASSIGN(const auto watch, RenameWatch::start());
+  rules.keep_root();
   RM_TRY(make_folder(root / "outbox"));
 
-  HotFolders folders(gateway, root, rules, *watch, std::move(lock));
+  HotFolders folders(gateway, root, std::move(rules), std::move(lock));
   folders.resume();
   io::log_info("folders_started", {{"root", root.string()}, {"gateway", gateway.url}});
   repeat("listing peers", [&]() -> Status {

@@ -1,14 +1,17 @@
 #include "bank/local_files.h"
 
 #include <fcntl.h>
+#include <linux/magic.h>
 #include <sys/stat.h>
 #include <sys/statvfs.h>
+#include <sys/vfs.h>
 #include <unistd.h>
 
 #include <algorithm>
 #include <array>
 #include <atomic>
 #include <charconv>
+#include <csignal>
 #include <future>
 
 namespace relaymesh::bank {
@@ -25,10 +28,6 @@ int64_t nanoseconds(const Time& time) {
   return time.tv_sec * 1'000'000'000 + time.tv_nsec;
 }
 
-int64_t birth_of(const struct statx& status) {
-  return (status.stx_mask & STATX_BTIME) != 0 ? nanoseconds(status.stx_btime) : 0;
-}
-
 /// It has the inode's generation. Empty if the file system gives none.
 std::string handle_of(const fs::path& path) {
   alignas(file_handle) std::array<uint8_t, sizeof(file_handle) + MAX_HANDLE_SZ> room{};
@@ -42,7 +41,7 @@ std::string handle_of(const fs::path& path) {
 std::optional<FileStamp> stamp_from(const struct stat& status) {
   if (!S_ISREG(status.st_mode)) return std::nullopt;
   return FileStamp{nanoseconds(status.st_ctim), nanoseconds(status.st_mtim), status.st_ino,
-                   static_cast<uint64_t>(status.st_size), status.st_nlink};
+                   static_cast<uint64_t>(status.st_size)};
 }
 
 Status sync_file(const fs::path& path) {
@@ -70,26 +69,26 @@ Result<std::optional<FileStamp>> look_at(const fs::path& path) {
   return std::nullopt;
 }
 
-int64_t born_ns(const fs::path& path) {
-  struct statx status {};
-  return ::statx(AT_FDCWD, path.c_str(), AT_SYMLINK_NOFOLLOW, STATX_BTIME, &status) == 0 ? birth_of(status) : 0;
-}
+bool is_absent(const fs::path& path) { return ::access(path.c_str(), F_OK) != 0 && errno == ENOENT; }
 
-bool seems_read(const fs::path& path) {
-  struct stat status {};
-  return ::lstat(path.c_str(), &status) == 0 && nanoseconds(status.st_atim) > nanoseconds(status.st_mtim);
-}
-
-Result<FolderStamp> stamp_of_folder(const fs::path& folder) {
+Result<std::string> identity_of_folder(const fs::path& folder) {
   struct statx status {};
-  if (::statx(AT_FDCWD, folder.c_str(), 0, STATX_INO | STATX_BTIME | STATX_CTIME | STATX_MTIME, &status) != 0) {
-    return cannot("read", folder);
-  }
+  if (::statx(AT_FDCWD, folder.c_str(), 0, STATX_INO | STATX_BTIME, &status) != 0) return cannot("read", folder);
   // A new folder is likely to get the inode of the one that was just removed.
-  std::string identity = fmt::format("{}-{}", status.stx_ino, birth_of(status));
-  if (const std::string handle = birth_of(status) == 0 ? handle_of(folder) : ""; !handle.empty())
-    identity += '-' + handle;
-  return FolderStamp{std::move(identity), nanoseconds(status.stx_ctime), nanoseconds(status.stx_mtime)};
+  const int64_t born_ns = (status.stx_mask & STATX_BTIME) != 0 ? nanoseconds(status.stx_btime) : 0;
+  const std::string handle = born_ns == 0 ? handle_of(folder) : "";
+  return fmt::format("{}-{}{}{}", status.stx_ino, born_ns, handle.empty() ? "" : "-", handle);
+}
+
+bool has_writer(const fs::path& path) {
+  // NFS and SMB clients refuse every lease that the server has not delegated, as if there were a writer.
+  static constexpr std::array<uint32_t, 3> kRemote{NFS_SUPER_MAGIC, CIFS_SUPER_MAGIC, SMB2_SUPER_MAGIC};
+  const Descriptor file(::open(path.c_str(), O_RDONLY | O_NOFOLLOW | O_NONBLOCK | O_CLOEXEC));
+  struct statfs system {};
+  if (::fstatfs(file.get(), &system) != 0 || std::ranges::count(kRemote, static_cast<uint32_t>(system.f_type)) > 0)
+    return false;
+  // A writer that came during the lease would raise SIGIO, and end the process. SIGURG is ignored.
+  return ::fcntl(file.get(), F_SETSIG, SIGURG) == 0 && ::fcntl(file.get(), F_SETLEASE, F_RDLCK) != 0 && errno == EAGAIN;
 }
 
 bool may_read(const fs::path& path) { return ::faccessat(AT_FDCWD, path.c_str(), R_OK, AT_EACCESS) == 0; }
@@ -106,6 +105,15 @@ Result<Descriptor> open_to_write(const fs::path& path) {
   Descriptor file(::open(path.c_str(), O_WRONLY | O_CREAT | O_TRUNC | O_NOFOLLOW | O_CLOEXEC, 0666));
   if (!file.valid()) return cannot("write", path);
   return file;
+}
+
+Status write_text(const fs::path& path, const std::string& text) {
+  RM_ASSIGN(const Descriptor file, open_to_write(path));
+  return write_all(file, as_bytes(text + "\n")) ? Status() : cannot("write", path);
+}
+
+Status remove_file(const fs::path& path) {
+  return ::unlink(path.c_str()) == 0 || errno == ENOENT ? Status() : cannot("remove", path);
 }
 
 bool lacks_room(const Descriptor& file, uint64_t bytes) {
@@ -147,6 +155,10 @@ Result<std::vector<std::string>> list_names(const fs::path& folder) {
   }
   if (error) return fail("cannot list {}: {}", folder.string(), error.message());
   return names;
+}
+
+std::vector<std::string> names_in(const fs::path& folder) {
+  return list_names(folder).value_or(std::vector<std::string>());
 }
 
 std::optional<NumberedFile> parse_numbered(const std::string& name) {

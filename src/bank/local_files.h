@@ -18,7 +18,6 @@ struct FileStamp {
   int64_t written_ns = 0;
   uint64_t inode = 0;
   uint64_t bytes = 0;
-  uint64_t links = 0;
 
   bool operator==(const FileStamp&) const = default;
   /// Whether it is the same file, not written between the two. It may have been moved, linked or given a new mode.
@@ -33,24 +32,10 @@ std::optional<FileStamp> stamp_of(const Descriptor& file);
 /// The same, for a caller that must not take a fault of the disk for a missing file.
 Result<std::optional<FileStamp>> look_at(const std::filesystem::path& path);
 
-/// When the file was made. Zero if the file system does not say.
-int64_t born_ns(const std::filesystem::path& path);
-
-/// By its access time, where the file system keeps one.
-bool seems_read(const std::filesystem::path& path);
-
-struct FolderStamp {
-  /// Differs for a new folder under the same name.
-  std::string identity;
-  /// When an entry was last added or removed, or the folder's mode or owner was set, by the file system's clock.
-  int64_t changed_ns = 0;
-  /// The same of entries alone, but a program can set it back.
-  int64_t written_ns = 0;
-
-  bool operator==(const FolderStamp&) const = default;
-};
-
-Result<FolderStamp> stamp_of_folder(const std::filesystem::path& folder);
+/// False after a fault of the disk, which the next call will then meet.
+bool is_absent(const std::filesystem::path& path);
+/// Differs for a new folder under the same name.
+Result<std::string> identity_of_folder(const std::filesystem::path& folder);
 
 /// What a file held when it was read.
 struct Content {
@@ -65,9 +50,15 @@ struct OpenFile {
 
 /// If not, `errno` says why.
 bool may_read(const std::filesystem::path& path);
+/// False unless the kernel says so, which it does of a local file, to its owner or with CAP_LEASE.
+bool has_writer(const std::filesystem::path& path);
 /// Refuses any but a regular file.
 Result<OpenFile> open_to_read(const std::filesystem::path& path);
 Result<Descriptor> open_to_write(const std::filesystem::path& path);
+/// With a newline, in place, and not synced.
+Status write_text(const std::filesystem::path& path, const std::string& text);
+/// It may be gone already.
+Status remove_file(const std::filesystem::path& path);
 /// False unless its file system says so.
 bool lacks_room(const Descriptor& file, uint64_t bytes);
 Result<Content> hash_file(const std::filesystem::path& path);
@@ -87,6 +78,8 @@ std::optional<NumberedFile> parse_numbered(const std::string& name);
 /// The files that `numbered_name` named, with any separator, in order.
 Result<std::vector<NumberedFile>> list_numbered(const std::filesystem::path& folder);
 Result<std::vector<std::string>> list_names(const std::filesystem::path& folder);
+/// None if it cannot be listed.
+std::vector<std::string> names_in(const std::filesystem::path& folder);
 
 /// `folder/name`, or if that is taken, a free one of `name.2`, `name.3` and so on.
 /// A name that `is_reserved` counts as taken.

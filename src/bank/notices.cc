@@ -14,7 +14,7 @@ constexpr std::string_view kSuffix = ".waiting.txt";
 }  // namespace
 
 Notices::Notices(std::filesystem::path folder) : folder_(std::move(folder)) {
-  for (const std::string& name : list_names(folder_).value_or(std::vector<std::string>())) {
+  for (const std::string& name : names_in(folder_)) {
     if (name.ends_with(kSuffix)) ::unlink((folder_ / name).c_str());
   }
 }
@@ -34,7 +34,7 @@ void Notices::post(Stage stage, Reasons reasons) {
       io::log_warning("file_waits", {{"file", name}, {"reason", reason}, {"notice", path_of(name).string()}});
     if (!is_news && stamp_of(path_of(name))) continue;
     (void)make_folder(folder_);
-    if (const Result<Descriptor> file = open_to_write(path_of(name))) write_all(*file, as_bytes(reason + "\n"));
+    (void)write_text(path_of(name), reason);
   }
 }
 

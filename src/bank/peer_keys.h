@@ -7,11 +7,13 @@
 
 namespace relaymesh::bank {
 
-/// As the header `Peer-Keys` has them. Empty if no gateway has listed any.
+/// As the header `Peer-Keys` has them. Empty if there is no record, and no file may then be sent.
 Result<std::string> load_peer_keys(const std::filesystem::path& root, const std::string& peer);
+Status save_peer_keys(const std::filesystem::path& root, const std::string& peer, const std::string& keys);
 
-/// Adds the keys that the gateway lists now. Another firm's replace the old one's, once no file waits for that.
+/// Adds the keys that the gateway lists now, but those of an unknown firm only once no file waits that may be for
+/// another. It restores a lost record from `remembered`, which it keeps up to date.
 Status follow_peer_keys(const std::filesystem::path& root, const std::string& peer,
-                        const std::vector<std::string>& listed);
+                        const std::vector<std::string>& listed, std::string& remembered);
 
 }  // namespace relaymesh::bank

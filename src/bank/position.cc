@@ -1,6 +1,5 @@
 #include "bank/position.h"
 
-#include <boost/json/parse.hpp>
 #include <boost/json/serialize.hpp>
 
 #include "bank/fields.h"
@@ -13,8 +12,7 @@ namespace json = boost::json;
 std::optional<Position> load_position(const std::filesystem::path& path) {
   const Result<Bytes> text = read_file(path, 4096);
   if (!text) return std::nullopt;
-  json::error_code not_json;
-  const json::value saved = json::parse(as_text(*text), not_json);
+  const json::value saved = parse_json(as_text(*text));
   return Position{.after = count_at(saved, "/after"),
                   .checked = count_at(saved, "/checked"),
                   .chain = text_at(saved, "/chain"),

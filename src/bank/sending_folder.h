@@ -16,18 +16,19 @@ inline constexpr char kNoIdYet = '_';
 inline constexpr char kNameIsId = '-';
 inline constexpr char kNameIsReused = '+';
 
+/// Ends the name of a warning in `reasons/PEER`, which status shows until the bank deletes it.
+inline constexpr std::string_view kWithdrawnSuffix = ".withdrawn.txt";
+
 /// One peer's folders on the way out, and the files that have been taken from its outbox.
 ///
-/// Taking needs no gateway, and has a thread of its own: that a file was renamed in is forgotten with the process, so
-/// it must not wait for an upload. The other calls are for the thread that sends.
+/// Taking needs no gateway, and has a thread of its own, since it fixes the order and must not wait for an upload. The
+/// other calls are for the thread that sends. Each taken file's checksum waits in the private folder until it leaves.
 class SendingFolder {
  public:
-  static Result<std::unique_ptr<SendingFolder>> open(RenameWatch& watch, std::filesystem::path root, std::string peer,
-                                                     DropRules rules);
+  static Result<std::unique_ptr<SendingFolder>> open(std::filesystem::path root, std::string peer, DropRules rules);
 
-  /// Moves the complete files from `outbox/PEER` to `sending/PEER`, under numbers that fix their order.
+  /// Moves the ready files from `outbox/PEER` to `sending/PEER`, under numbers that fix their order.
   Status take_files(Instant now);
-  void await_files(Duration most) { outbox_.await_change(most); }
 
   struct Taken {
     /// Whether these are all that `sending/PEER` holds, or only those that have come since the last call.
@@ -38,14 +39,15 @@ class SendingFolder {
   /// or has come back.
   Result<Taken> fetch_taken(bool all);
   void await_taken(Duration most);
-  /// Through another link, or by a writer that the kernel did not know of. No writer's word covers such bytes.
-  [[nodiscard]] bool was_written_since_taken(const NumberedFile& file, const FileStamp& now) const;
-  /// For one that has left the folder.
-  void forget(const NumberedFile& file) const;
+  /// As through another link.
+  [[nodiscard]] bool was_written_since_taken(const NumberedFile& file, const Content& now) const;
+  /// Fails the files that only seemed to have settled, and have grown in their first day in `sent/PEER`.
+  void check_sent(Instant now);
 
   /// Durably, each beside any receipt that another batch of its number and name has there.
   Status file_receipts(std::span<const boost::json::value> receipts, std::span<const NumberedFile> files) const;
-  Status file_as_sent(const NumberedFile& file, uint64_t seq) const;
+  /// Or as failed, if it no longer has that content.
+  Status file_as_sent(const NumberedFile& file, const Content& content, uint64_t seq) const;
   Status file_as_failed(const NumberedFile& file, std::string_view why) const;
 
   [[nodiscard]] const std::filesystem::path& root() const { return root_; }
@@ -56,24 +58,27 @@ class SendingFolder {
   Notices& notices() { return notices_; }
 
  private:
-  SendingFolder(RenameWatch& watch, std::filesystem::path root, std::string peer, DropRules rules);
+  SendingFolder(std::filesystem::path root, std::string peer, DropRules rules);
   Status take_group(std::span<const std::string> names);
-  /// These three are called with the mutex held.
+  /// These four are called with the mutex held.
   Status take(const std::string& name);
   [[nodiscard]] bool is_other_folder() const;
   Result<std::vector<NumberedFile>> list_sending();
+  /// Deals with the checksums that have none of these files.
+  Status clear_checksums(const std::vector<NumberedFile>& files) const;
 
+  Status file_as_outgrown(const NumberedFile& file, uint64_t sent_bytes, uint64_t seq) const;
   /// Gives the path in `failed/PEER` that the reason is for.
   [[nodiscard]] Result<std::filesystem::path> write_reason(const std::string& name, std::string_view why) const;
   [[nodiscard]] std::filesystem::path reason_of(const std::string& name) const;
   [[nodiscard]] std::filesystem::path private_folder() const { return root_ / kPrivateFolder / "to" / peer_; }
-  /// Holds the file's stamp from when it was taken. It is not synced, and may be missing.
-  [[nodiscard]] std::filesystem::path note_of(uint64_t number) const;
+  [[nodiscard]] std::filesystem::path checksum_of(const NumberedFile& file) const;
 
   std::filesystem::path root_;
   std::string peer_;
   DropFolder outbox_;
   Notices notices_;
+  Instant next_check_of_sent_;
 
   std::mutex mutex_;
   std::condition_variable taken_changed_;

@@ -24,11 +24,6 @@ bool have_same_bytes(const fs::path& a, const fs::path& b) {
          hash_file(b).map([&](const Content& second) { return second.sha256 == first->sha256; }).value_or(false);
 }
 
-Status remove_file(const fs::path& path) {
-  if (::unlink(path.c_str()) != 0 && errno != ENOENT) return cannot("remove", path);
-  return {};
-}
-
 /// Moves a batch's draft to the path that `place` gives for its file's name.
 Result<fs::path> name_draft(const fs::path& draft, uint64_t seq, std::string_view name,
                             const std::function<fs::path(const std::string&)>& place) {
@@ -55,23 +50,23 @@ Result<Descriptor> await_turn(const fs::path& folder) {
 
 fs::path Staging::new_draft(uint64_t seq) const {
   thread_local std::mt19937_64 random(std::random_device{}());
-  return private_folder_ / numbered_name(seq, fmt::format("{:016x}", random()), kDraft);
+  return inbox_.own / numbered_name(seq, fmt::format("{:016x}", random()), kDraft);
 }
 
 Result<fs::path> Staging::stage(const fs::path& draft, uint64_t seq, std::string_view name) const {
-  return name_draft(draft, seq, name, [&](const std::string& file) { return private_folder_ / file; });
+  return name_draft(draft, seq, name, [&](const std::string& file) { return inbox_.own / file; });
 }
 
 Result<fs::path> Staging::hold(const fs::path& draft, uint64_t seq, std::string_view name) const {
   return name_draft(draft, seq, name, [&](const std::string& file) {
     // An earlier try may have left the same batch.
-    if (std::error_code absent; have_same_bytes(held_folder() / file, draft)) fs::remove(held_folder() / file, absent);
-    return free_path(held_folder(), file);
+    if (std::error_code absent; have_same_bytes(inbox_.held() / file, draft)) fs::remove(inbox_.held() / file, absent);
+    return free_path(inbox_.held(), file);
   });
 }
 
 Status Staging::discard(const Cursor& cursor) const {
-  RM_ASSIGN(const auto files, list_numbered(private_folder_));
+  RM_ASSIGN(const auto files, list_numbered(inbox_.own));
   for (const NumberedFile& file : files) {
     if (file.separator == kDraft || (file.separator == kWhole && cursor.wants(file.number)))
       RM_TRY(remove_file(file.path));
@@ -79,25 +74,15 @@ Status Staging::discard(const Cursor& cursor) const {
   return {};
 }
 
-Result<SeqSet> Staging::staged() const {
-  RM_ASSIGN(const auto files, list_numbered(private_folder_));
-  SeqSet staged;
-  for (const NumberedFile& file : files) {
-    if (file.separator == kWhole) staged += file.number;
-  }
-  return staged;
-}
-
-Status Staging::show(std::vector<fs::path>& shown, SeqSet& unshown, const SeqSet& doubted,
-                     const std::function<void(const NumberedFile*)>& watch) const {
-  RM_ASSIGN(const auto files, list_numbered(private_folder_));
+Status Staging::show(std::vector<fs::path>& shown, SeqSet& unshown) const {
+  RM_ASSIGN(const auto files, list_numbered(inbox_.own));
   if (files.empty()) return {};
   for (const NumberedFile& stand_in : files) {
     if (stand_in.separator != kStandIn) continue;
     const auto is_unmoved = [&](const NumberedFile& file) {
       return file.number == stand_in.number && file.separator == kWhole;
     };
-    const fs::path path = folder_ / numbered_name(stand_in.number, stand_in.name);
+    const fs::path path = inbox_.view / numbered_name(stand_in.number, stand_in.name);
     RM_ASSIGN(const auto in_view, look_at(path));
     if (!in_view || std::ranges::any_of(files, is_unmoved)) {
       RM_TRY(remove_file(stand_in.path));
@@ -109,7 +94,6 @@ Status Staging::show(std::vector<fs::path>& shown, SeqSet& unshown, const SeqSet
   }
 
   const bool shared = is_shared();
-  bool has_held = false;
   for (const NumberedFile& file : files) {
     if (file.separator != kWhole) continue;
     // It is there already if the cursor was lost and the folder was not. But another peer's twin is another batch.
@@ -117,33 +101,23 @@ Status Staging::show(std::vector<fs::path>& shown, SeqSet& unshown, const SeqSet
       const fs::path twin = folder / file.path.filename();
       return stamp_of(twin) && have_same_bytes(file.path, twin);
     };
-    if ((!shared && has_twin_in(folder_)) || has_twin_in(held_folder())) {
+    if ((!shared && has_twin_in(inbox_.view)) || has_twin_in(inbox_.held())) {
       RM_TRY(remove_file(file.path));
       unshown -= file.number;
       continue;
     }
-    if (boost::icl::contains(doubted, file.number)) {
-      RM_TRY(make_folder(held_folder()));
-      RM_TRY(move_file(file.path, free_path(held_folder(), file.path.filename())));
-      has_held = true;
-      unshown -= file.number;
-      continue;
-    }
-    watch(&file);
     RM_ASSIGN(const NumberedFile stand_in, move_into_view(file, shared));
-    watch(nullptr);
     unshown -= file.number;
     RM_TRY(announce(stand_in, shown));
   }
-  if (has_held) RM_TRY(sync_folder(held_folder()));
-  RM_TRY(sync_folder(folder_));
-  return sync_folder(private_folder_);
+  RM_TRY(sync_folder(inbox_.view));
+  return sync_folder(inbox_.own);
 }
 
 bool Staging::is_shared() const {
-  const std::string own = private_folder_.filename();
+  const std::string own = inbox_.own.filename();
   if (!own.starts_with(kCollectorPrefix)) return false;
-  return list_names(folder_)
+  return list_names(inbox_.view)
       .map([&](const std::vector<std::string>& names) {
         return std::ranges::any_of(names,
                                    [&](const auto& name) { return name.starts_with(kCollectorPrefix) && name != own; });
@@ -152,12 +126,12 @@ bool Staging::is_shared() const {
 }
 
 Result<NumberedFile> Staging::move_into_view(const NumberedFile& file, bool shared) const {
-  RM_ASSIGN(const Descriptor turn, shared ? await_turn(folder_) : Descriptor());
+  RM_ASSIGN(const Descriptor turn, shared ? await_turn(inbox_.view) : Descriptor());
   const size_t number_bytes = numbered_name(file.number, "").size();
   while (true) {
-    const fs::path free = free_path(folder_, file.path.filename());
+    const fs::path free = free_path(inbox_.view, file.path.filename());
     NumberedFile stand_in{file.number, kStandIn, free.filename().string().substr(number_bytes)};
-    stand_in.path = private_folder_ / numbered_name(file.number, stand_in.name, kStandIn);
+    stand_in.path = inbox_.own / numbered_name(file.number, stand_in.name, kStandIn);
     RM_TRY(open_to_write(stand_in.path));
     const Status moved = move_file(file.path, free);
     if (moved) return stand_in;
@@ -168,7 +142,7 @@ Result<NumberedFile> Staging::move_into_view(const NumberedFile& file, bool shar
 }
 
 Status Staging::announce(const NumberedFile& stand_in, std::vector<fs::path>& shown) const {
-  const fs::path& path = shown.emplace_back(folder_ / numbered_name(stand_in.number, stand_in.name));
+  const fs::path& path = shown.emplace_back(inbox_.view / numbered_name(stand_in.number, stand_in.name));
   const auto record = [&] { return remove_file(stand_in.path); };
   return announce_ ? announce_(path, record) : record();
 }

@@ -1,7 +1,6 @@
 #pragma once
 
-#include "bank/cursor.h"
-#include "bank/local_files.h"
+#include "bank/inbox.h"
 
 namespace relaymesh::bank {
 
@@ -15,8 +14,7 @@ using Announce = std::function<Status(const std::filesystem::path& file, const s
 /// it is whole, `SEQ-NAME`. An empty `SEQ=NAME` stands for it from just before its move until it is announced.
 class Staging {
  public:
-  Staging(std::filesystem::path private_folder, std::filesystem::path folder, Announce announce)
-      : private_folder_(std::move(private_folder)), folder_(std::move(folder)), announce_(std::move(announce)) {}
+  Staging(Inbox inbox, Announce announce) : inbox_(std::move(inbox)), announce_(std::move(announce)) {}
 
   /// No other draft has had this name, so one that an earlier run left half written cannot be taken for it.
   [[nodiscard]] std::filesystem::path new_draft(uint64_t seq) const;
@@ -26,15 +24,7 @@ class Staging {
   /// Removes the drafts, and the files that the cursor has yet to pass.
   Status discard(const Cursor& cursor) const;
   /// Shows and announces every staged file, in order. Adds the new files to `shown`, and takes from `unshown`.
-  /// The `doubted` ones go to the held folder instead.
-  /// `watch` is called on either side of each move into view, since the folder may be made again at any moment: first
-  /// with the staged file, and then with null.
-  Status show(std::vector<std::filesystem::path>& shown, SeqSet& unshown, const SeqSet& doubted,
-              const std::function<void(const NumberedFile*)>& watch) const;
-  /// The staged files, which have never been in view.
-  [[nodiscard]] Result<SeqSet> staged() const;
-  /// For batches that the bank may have had, which are neither shown nor dropped.
-  [[nodiscard]] std::filesystem::path held_folder() const { return private_folder_ / "held"; }
+  Status show(std::vector<std::filesystem::path>& shown, SeqSet& unshown) const;
 
  private:
   /// Whether another peer's batches come into the same folder.
@@ -43,8 +33,7 @@ class Staging {
   [[nodiscard]] Result<NumberedFile> move_into_view(const NumberedFile& file, bool shared) const;
   Status announce(const NumberedFile& stand_in, std::vector<std::filesystem::path>& shown) const;
 
-  std::filesystem::path private_folder_;
-  std::filesystem::path folder_;
+  Inbox inbox_;
   Announce announce_;
 };
 

@@ -22,6 +22,7 @@ void add_receive(CLI::App& app);
 void add_status(CLI::App& app);
 void add_trace(CLI::App& app);
 void add_folders(CLI::App& app);
+void add_files(CLI::App& app);
 void add_fork(CLI::App& app);
 void add_group(CLI::App& app);
 void add_roles(CLI::App& app);

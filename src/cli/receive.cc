@@ -72,7 +72,7 @@ class Receiver {
         return print_once(file, record);
       };
       const fs::path own = folder / fmt::format("{}{}", bank::kCollectorPrefix, io::percent_encode(peer));
-      RM_ASSIGN(auto opened, bank::Collector::open(client_, peer, folder, own, bank::Collected::kOnceSaved, print));
+      RM_ASSIGN(auto opened, bank::Collector::open(client_, peer, {folder, own}, bank::Collected::kOnceSaved, print));
       collectors_.emplace(peer, std::move(opened));
     }
     const auto show = [&](uint64_t done, uint64_t total) { progress_.show_transfer("receiving", done, total); };

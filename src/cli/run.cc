@@ -162,6 +162,7 @@ int run(int argc, char** argv) {
   add_status(app);
   add_trace(app);
   add_folders(app);
+  add_files(app);
   add_fork(app);
   add_group(app);
   add_lab(app);

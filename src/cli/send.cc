@@ -51,8 +51,12 @@ Result<std::vector<bank::Submission>> plan_submissions(const SendOptions& option
 
 bool will_pass(const bank::Answer& refusal) {
   const std::string code = refusal.code();
-  return code == "catching_up" || code == "spool_full" || code == "no_owner" || code == "in_doubt";
+  return code == "catching_up" || code == "checking_routes" || code == "spool_full" || code == "no_owner" ||
+         code == "in_doubt";
 }
+
+/// A proxy may answer for a gateway that has taken the batch.
+bool is_unsure(const bank::Answer& answer) { return answer.status / 100 != 4 && !answer.had_no_effect(); }
 
 /// Gives the gateway the bytes of a batch that it already has under that id, and says whether it took them.
 bool supply(bank::Client& client, bank::Submission submission) {
@@ -98,15 +102,14 @@ class Sender {
       for (size_t i = 0; i < accepted; ++i) follow(group[i].id, *answers[i]);
       for (size_t i = accepted; i < answers.size(); ++i) {
         if (!answers[i] || answers[i]->follows_unsure_try) in_doubt_.insert(group[i].id);
-        if (in_doubt_.contains(group[i].id) || answers[i]->status / 100 != 4) perhaps_sent_.insert(group[i].id);
+        if (in_doubt_.contains(group[i].id) || is_unsure(*answers[i])) perhaps_sent_.insert(group[i].id);
       }
       if (accepted > 0) return accepted;
       RM_ASSIGN(const bank::Answer answer, Result<bank::Answer>(*refused));
       const std::string why = answer.refusal().value().message;
-      // A proxy may answer for a gateway that has taken the batch.
-      const bool is_unsure = answer.status / 100 == 5 || in_doubt_.contains(id);
+      const bool may_be_sent = (answer.status / 100 == 5 && is_unsure(answer)) || in_doubt_.contains(id);
       if (!will_pass(answer) || Clock::now() >= deadline) {
-        return fail("{} {}: {}", id, is_unsure ? "may have been accepted, so run this again" : "was refused", why);
+        return fail("{} {}: {}", id, may_be_sent ? "may have been accepted, so run this again" : "was refused", why);
       }
       progress_.show(fmt::format("{}: trying again: {}", id, why));
       group = group.first(1);

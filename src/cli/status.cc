@@ -80,14 +80,15 @@ void print_compression(const json::array& sessions) {
 
 void print_folders(const json::value& view) {
   if (!bank::has(view, "/hot_folders")) return;
-  std::vector<TextRow> rows{{"HOT FOLDERS", "WAITING", "SENDING", "FAILED", "UNREAD", ""}};
+  std::vector<TextRow> rows{{"HOT FOLDERS", "WAITING", "SENDING", "FAILED", "UNREAD", "VANISHED", ""}};
   for (const json::value& peer : list_at(view, "/hot_folders/peers")) {
     TextRow& row = rows.emplace_back(TextRow{text_at(peer, "/peer")});
-    for (const char* count : {"/waiting_files", "/sending_files", "/failed_files", "/unread_files"}) {
+    for (const char* count :
+         {"/waiting_files", "/sending_files", "/failed_files", "/unread_files", "/vanished_files"}) {
       row.push_back(std::to_string(count_at(peer, count)));
     }
     const std::string oldest = text_at(peer, "/oldest_unread");
-    row.push_back(oldest.empty() ? "" : fmt::format("nothing more is collected until {} is removed", oldest));
+    row.push_back(oldest.empty() ? "" : fmt::format("nothing more is collected before {}", oldest));
   }
   fmt::print("\n");
   print_table(rows);

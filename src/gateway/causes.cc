@@ -171,8 +171,8 @@ Cause received_batch_cause(const Gateway& gateway, NodeId from, const custody::B
   if (batch.seq <= collected) return {"collected", "this bank has collected it", "the audit log says who did"};
   return {"not_collected",
           fmt::format("it is stored here, and this bank has collected only through batch {}", collected),
-          fmt::format("run `relaymesh receive {}`, or with hot folders, empty inbox/{}", gateway.name_of(from),
-                      gateway.name_of(from))};
+          fmt::format("run `relaymesh receive {}`, or with hot folders, move its files to done/{}",
+                      gateway.name_of(from), gateway.name_of(from))};
 }
 
 std::optional<Cause> peer_clock_warning(const Gateway& gateway, NodeId peer) {

@@ -26,7 +26,12 @@ Result<FolderReport> FolderReport::parse(const json::object& body, Instant now) 
   try {
     for (const json::value& given : body.at("peers").as_array()) {
       Peer& peer = report.peers[plain_text(given.at("peer"))];
-      for (size_t i = 0; i < kCounts.size(); ++i) peer.counts[i] = given.at(kCounts[i].first).to_number<uint64_t>();
+      for (size_t i = 0; i < kCounts.size(); ++i) {
+        const std::string_view count = kCounts[i].first;
+        // The hot folders of 0.3.3 lack this one.
+        if (count == "vanished_files" && !given.as_object().contains(count)) continue;
+        peer.counts[i] = given.at(count).to_number<uint64_t>();
+      }
       peer.oldest_unread = plain_text(given.at("oldest_unread"));
     }
     for (const json::value& problem : body.at("problems").as_array()) report.problems.push_back(plain_text(problem));

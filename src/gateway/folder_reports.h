@@ -13,11 +13,12 @@ struct FolderReport {
   /// Folders that run report several times within this.
   static constexpr Duration kLife = 10s;
   /// With their help texts, as metrics.
-  static constexpr std::array<std::pair<std::string_view, std::string_view>, 4> kCounts{{
+  static constexpr std::array<std::pair<std::string_view, std::string_view>, 5> kCounts{{
       {"waiting_files", "Files that the hot folders cannot take or send."},
       {"sending_files", "Files in sending/."},
       {"failed_files", "Files in failed/."},
-      {"unread_files", "Files in inbox/, which are not collected until they are removed."},
+      {"unread_files", "Files in inbox/, which the bank has yet to collect."},
+      {"vanished_files", "Files that have left inbox/ without being collected."},
   }};
 
   struct Peer {

@@ -103,8 +103,10 @@ void write_inbox(io::Metrics& metrics, const Gateway& gateway, const protocol::I
   inbox.counter("inbox_undecodable_generations_total", "Generations refused and reported.", report.undecodable);
 }
 
-void write_folders(io::Metrics& metrics, const FolderReport& report, Instant now) {
-  metrics.gauge("folders_report_age_seconds", "Since the hot folders last reported.", to_seconds(now - report.time));
+void write_folders(io::Metrics& metrics, const FolderReport& report, const std::string& bank, Instant now) {
+  // They report to any one member of a group, so an alert must know which members belong together.
+  metrics.gauge("folders_report_age_seconds", "Since the hot folders last reported.", to_seconds(now - report.time),
+                {{"bank", bank}});
   for (const auto& [name, peer] : report.peers) {
     for (size_t i = 0; i < FolderReport::kCounts.size(); ++i) {
       const auto& [count, help] = FolderReport::kCounts[i];
@@ -174,7 +176,7 @@ void write_metrics(io::Metrics& metrics, const ApiState& api) {
   const Transport* transport = gateway.transport();
   metrics.gauge("gateway_displaced", "1 once a newer process has taken this gateway's place.", transport == nullptr);
   if (transport != nullptr) write_transport(metrics, api, *transport);
-  if (api.folders) write_folders(metrics, *api.folders, gateway.runtime().now());
+  if (api.folders) write_folders(metrics, *api.folders, gateway.name_of(gateway.self()), gateway.runtime().now());
 
   if (gateway.group() != nullptr) write_group(metrics, gateway.group()->report());
   if (!gateway.stores().all().empty()) write_disk(metrics, gateway.stores().disk_stats());

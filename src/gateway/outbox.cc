@@ -33,8 +33,8 @@ bool refuse_if_unsendable(const Call& call, NodeId to, std::string_view id, Inta
   if (is_for_another_firm(call, to)) {
     call.refuse(409, "session_closing",
                 fmt::format("the map knows none of the keys that {} had when this batch was made, so another firm may "
-                            "have that id now: ask the operator. Hot folders take it for the peer once no file has "
-                            "been in its outbox and sending folders for some seconds",
+                            "have that id now: ask the operator. `relaymesh files release` sends the "
+                            "hot folders' files to that firm",
                             gateway.name_of(to)));
     return true;
   }

@@ -47,6 +47,35 @@ bool is_unsure(const custody::Refusal& refusal) {
   return refusal.code == kCatchingUp || refusal.code == kForked || refusal.code == kDiskFailed;
 }
 
+/// What the hot folders have said that may be about this file.
+std::vector<std::string> in_hot_folders(const Call& call, const Search& search, bool knows_a_batch) {
+  const std::string& peer = call.gateway().name_of(search.peer);
+  const std::optional<FolderReport>& folders = call.api().folders;
+  std::vector<std::string> warnings;
+  if (!folders) return warnings;
+  if (const Duration age = call.gateway().runtime().now() - folders->time; age > FolderReport::kLife) {
+    warnings.push_back(
+        fmt::format("the hot folders last reported {:.0f} s ago, and may have stopped: look in outbox/{} "
+                    "and sending/{} for a later file",
+                    to_seconds(age), peer, peer));
+  }
+  if (!folders->peers.contains(peer)) return warnings;
+  const std::string prefix = fmt::format("{}/{} waits: ", peer, search.id);
+  for (const std::string& problem : folders->problems) {
+    if (problem.starts_with(prefix)) warnings.push_back("in the hot folders, " + problem);
+  }
+  // The report names only some of them.
+  const auto [waiting, sending, failed, unread, vanished] = folders->peers.at(peer).counts;
+  if (waiting + failed > 0) {
+    warnings.push_back(fmt::format(
+        "of the hot folders' files for {0}, {1} wait and {2} have failed: see whether reasons/{0} has this name", peer,
+        waiting, failed));
+  }
+  if (sending > 0 && !knows_a_batch)
+    warnings.push_back(fmt::format("it may be among the {} in sending/{}", sending, peer));
+  return warnings;
+}
+
 /// What holds up a later file of the same name, which is no batch here yet. Yesterday's must not pass for it.
 std::vector<std::string> hold_ups(const Call& call, const Search& search, const json::array& found) {
   const Gateway& gateway = call.gateway();
@@ -60,25 +89,7 @@ std::vector<std::string> hold_ups(const Call& call, const Search& search, const 
   add("to", outbound_cause(gateway, gateway.session(search.peer)));
   add("from", inbound_cause(gateway, gateway.inbound(search.peer)));
 
-  const std::optional<FolderReport>& folders = call.api().folders;
-  if (!folders) return warnings;
-  if (const Duration age = gateway.runtime().now() - folders->time; age > FolderReport::kLife) {
-    warnings.push_back(
-        fmt::format("the hot folders last reported {:.0f} s ago, and may have stopped: look in outbox/{} "
-                    "and sending/{} for a later file",
-                    to_seconds(age), peer, peer));
-  }
-  if (!folders->peers.contains(peer)) return warnings;
-  const std::string prefix = fmt::format("{}/{} waits: ", peer, search.id);
-  for (const std::string& problem : folders->problems) {
-    if (problem.starts_with(prefix)) warnings.push_back("in the hot folders, " + problem);
-  }
-  // The report names only some of them.
-  if (const auto [waiting, sending, failed, unread] = folders->peers.at(peer).counts; waiting + failed > 0) {
-    warnings.push_back(fmt::format(
-        "of the hot folders' files for {0}, {1} wait and {2} have failed: see whether reasons/{0} names a later one",
-        peer, waiting, failed));
-  }
+  std::ranges::move(in_hot_folders(call, search, true), std::back_inserter(warnings));
   return warnings;
 }
 
@@ -130,6 +141,7 @@ void answer(const Call& call, const Search& search) {
   if (const auto cause = outbound_cause(gateway, gateway.session(peer))) causes += ". On the way out, " + cause->text();
   if (const auto cause = inbound_cause(gateway, gateway.inbound(peer))) causes += ". On the way in, " + cause->text();
   if (const auto clock = peer_clock_warning(gateway, peer)) causes += ". Also, " + clock->text();
+  for (const std::string& warning : in_hot_folders(call, search, false)) causes += ". Also, " + warning;
   const std::string batch = fmt::format("batch {:?} to or from {}", id, gateway.name_of(peer));
   const std::string message = "this gateway knows no " + batch + causes;
   for (const custody::Outcome<void>& sought : {sent.map([](const auto&) {}), received.map([](const auto&) {})}) {

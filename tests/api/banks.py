@@ -1,5 +1,6 @@
 """Two banks on the example network, as their own programs see them: through curl and the commands."""
 
+import hashlib
 import json
 import os
 import shutil
@@ -18,6 +19,18 @@ from operator_tools import Operator
 
 def contents_of(folder: Path) -> dict[str, bytes]:
     return {path.name: path.read_bytes() for path in sorted(folder.glob("[!.]*"))}
+
+
+def drop_file(path: Path, body: bytes) -> None:
+    path.write_bytes(body)
+    Path(f"{path}.sha256").write_text(hashlib.sha256(body).hexdigest())
+
+
+def mark_done(path: Path) -> None:
+    """For a file in `ROOT/inbox/PEER`."""
+    done = path.parents[2] / "done" / path.parent.name
+    done.mkdir(parents=True, exist_ok=True)
+    path.rename(done / path.name)
 
 
 @dataclass

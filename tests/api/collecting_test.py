@@ -8,7 +8,7 @@ import signal
 import subprocess
 import unittest
 
-from banks import TwoBanks, contents_of
+from banks import TwoBanks, contents_of, drop_file, mark_done
 from fixture import PATIENCE_S, PROGRAM, eventually
 
 
@@ -126,7 +126,7 @@ class CollectingTest(TwoBanks):
         shutil.copy(cursor, self.files / "backup")
         self.send("paid", b"1")
         eventually((inbox / f"{1:012}-paid").exists, "it came")
-        (inbox / f"{1:012}-paid").unlink()
+        mark_done(inbox / f"{1:012}-paid")
         eventually(lambda: self.b.read(1).outcome == "410 expired", "it expired")
         folders.kill()
         folders.wait()
@@ -170,8 +170,7 @@ class CollectingTest(TwoBanks):
         root = self.files / "bank-a"
         eventually((root / "outbox/bank-b").exists, "the outbox was made")
         self.lab.fault("pause", self.b.name)
-        for name in ("pay", "pay.ready"):
-            (root / "outbox/bank-b" / name).touch()
+        drop_file(root / "outbox/bank-b/pay", b"")
         eventually(lambda: self.a.session()["accepted_through"] == 4, "it was accepted")
         self.b.kill()
         self.b.restore("old")

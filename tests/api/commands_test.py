@@ -155,7 +155,8 @@ class CommandsTest(TwoBanks):
 
     def test_hot_folders_lose_and_double_nothing_while_everything_is_killed(self) -> None:
         chance = random.Random(7)
-        servers = {bank: self.serve_folders(bank, "--settle", "0.1") for bank in (self.a, self.b)}
+        rules = ("--settle", "0.1", "--collect", "removed")
+        servers = {bank: self.serve_folders(bank, *rules) for bank in (self.a, self.b)}
         outbox, inbox = self.files / "bank-a/outbox/bank-b", self.files / "bank-b/inbox/bank-a"
         eventually(outbox.exists, "the outbox was made")
         sent: dict[str, bytes] = {}
@@ -178,7 +179,7 @@ class CommandsTest(TwoBanks):
             if turn % 4 < 2:
                 servers[bank].kill()
                 servers[bank].wait()
-                servers[bank] = self.serve_folders(bank, "--settle", "0.1")
+                servers[bank] = self.serve_folders(bank, *rules)
             else:
                 bank.kill()
                 bank.start()

@@ -1,12 +1,11 @@
 """The hot folders with their default rules, as a bank's staff and programs treat them."""
 
-import os
 import shutil
 import unittest
 from contextlib import suppress
 from pathlib import Path
 
-from banks import TwoBanks, contents_of
+from banks import TwoBanks, contents_of, drop_file, mark_done
 from fixture import Workload, eventually, relaymesh
 from operator_tools import Operator
 
@@ -22,8 +21,7 @@ class FoldersTest(TwoBanks):
         return self.files / "bank-a" / stage / "bank-b" / name
 
     def drop(self, name: str, body: bytes) -> None:
-        (self.files / "draft").write_bytes(body)
-        (self.files / "draft").rename(self.at("outbox", name))
+        drop_file(self.at("outbox", name), body)
         eventually(lambda: not self.at("outbox", name).exists(), f"{name} was taken")
 
     def await_inbox(self, files: dict[int, tuple[str, bytes]]) -> None:
@@ -44,15 +42,15 @@ class FoldersTest(TwoBanks):
                    "the duplicate was counted")
         self.assertIn("duplicate", self.at("reasons", "決済 EOD.csv.txt").read_text())
         self.assertEqual(self.a.command("trace", "bank-b", "決済 EOD.csv").count("not_collected"), 2)
-        self.at("outbox", "half.csv.ready").touch()
+        drop_file(self.at("outbox", "half.csv"), b"12")
         eventually(self.at("sent", "half.csv").exists, "it was sent")
 
     def test_unread_files_outlive_their_machine_and_any_folder_can_be_tidied_away(self) -> None:
         for name in "abc":
             self.drop(name, b"1")
         self.await_inbox({1: ("a", b"1"), 2: ("b", b"1"), 3: ("c", b"1")})
-        (self.inbox / f"{1:012}-a").unlink()
-        eventually(lambda: f"until {2:012}-b is removed" in self.b.command("status"), "status named the file")
+        mark_done(self.inbox / f"{1:012}-a")
+        eventually(lambda: f"before {2:012}-b" in self.b.command("status"), "status named the file")
         eventually(lambda: self.collected() == 1, "the first was collected")
         eventually(lambda: len(contents_of(self.at("sent"))) == 3, "all were filed")
 
@@ -66,11 +64,27 @@ class FoldersTest(TwoBanks):
         eventually(self.at("outbox").exists, "the outbox was made again")
         self.drop("d", b"2")
         self.await_inbox({4: ("d", b"2")})
-        held = self.files / "bank-b/.relaymesh/from/bank-a/held"
-        self.assertEqual(contents_of(held), {f"{2:012}-b": b"1", f"{3:012}-c": b"1"})
-        eventually(lambda: str(held) in self.b.command("status"), "status named the held files")
+        eventually(lambda: f"{2:012}-b, {3:012}-c" in self.b.command("status"), "status named the vanished files")
+        self.assertIn(b'folders_vanished_files{peer="bank-a"} 2', self.b.curl("GET", "/metrics").body)
         eventually(self.at("sent", "d").exists, "it was filed")
         self.assertEqual(self.collected(), 1)
+
+        place = (self.files / "bank-b", "bank-a")
+        for other in ("4", "2-b", "b"):
+            self.assertIn("nothing was done", self.b.command("files", "done", *place, "3", other, status=1))
+        self.assertEqual(self.b.command("files", "vanished", *place), f"{2:012}-b\n{3:012}-c\n")
+        self.b.command("files", "done", *place, "2")
+        self.b.command("files", "fetch", *place, f"{3:012}-c")
+        self.await_inbox({3: ("c", b"1"), 4: ("d", b"2")})
+        eventually(lambda: self.collected() == 2, "the second was collected")
+
+    def test_status_warns_of_a_file_that_was_withdrawn_too_late(self) -> None:
+        self.await_session()
+        self.b.kill()
+        self.drop("mistake", b"1")
+        eventually(lambda: self.a.session()["accepted_through"] == 1, "it was accepted")
+        self.at("sending", f"{1:012}-mistake").unlink()
+        eventually(lambda: "mistake.withdrawn.txt" in self.a.command("status"), "status warned")
 
     def test_a_file_is_held_if_the_folders_were_stopped_for_longer_than_ids_are_kept(self) -> None:
         self.a.restart_with(retention_seconds=0, name_retention_seconds=0)
@@ -82,7 +96,7 @@ class FoldersTest(TwoBanks):
         self.sender.wait()
         self.b.start()
         self.await_inbox({1: ("once", b"1")})
-        (self.inbox / f"{1:012}-once").unlink()
+        mark_done(self.inbox / f"{1:012}-once")
         self.send("later", b"2")  # The last id is never forgotten.
         eventually(lambda: self.a.curl("GET", self.a.outbox("once")).status == 404, "the id was forgotten")
         self.serve_folders(self.a)
@@ -103,10 +117,9 @@ class FoldersTest(TwoBanks):
 
     def test_files_are_taken_while_the_gateway_is_away_and_keep_their_order(self) -> None:
         self.a.kill()
-        names = [f"file-{number % 7}-{number}" for number in range(600)]
+        names = [f"file-{number:03}" for number in range(600)]
         for name in names:
-            (self.files / "draft").write_text(name)
-            (self.files / "draft").rename(self.at("outbox", name))
+            drop_file(self.at("outbox", name), name.encode())
         eventually(lambda: not any(self.at("outbox").iterdir()), "all were taken")
         self.sender.kill()
         self.sender.wait()
@@ -141,10 +154,10 @@ class NewcomerTest(TwoBanks):
         new = Operator(self.lab, self.folder()).enrolments["bank-b"]["public_keys"]
         eventually(lambda: self.a.curl("GET", "/v1/peers").json["peers"][0]["keys"] == [new], "the gateway had the map")
 
-    def assert_none_is_sent(self) -> None:
+    def assert_none_is_sent(self, why: str = "session_closing") -> None:
         def outcome() -> bool:
             with suppress(FileNotFoundError):
-                if any("session_closing" in note.read_text() for note in self.at("reasons").glob("*")):
+                if any(why in note.read_text() for note in self.at("reasons").glob("*")):
                     return True
             return any(self.at("sent").glob("*")) or any(self.at("failed").glob("*"))
 
@@ -152,8 +165,7 @@ class NewcomerTest(TwoBanks):
         self.assertFalse(contents_of(self.at("sent")), "the newcomer was sent the file")
 
     def drop(self, name: str) -> None:
-        self.at("outbox", name).write_text(name)
-        self.at("outbox", f"{name}.ready").touch()
+        drop_file(self.at("outbox", name), name.encode())
 
     def leave_files_waiting(self) -> None:
         """One in `sending` and one in `outbox`. The folders and their gateway end, and its disk is lost."""
@@ -179,7 +191,9 @@ class NewcomerTest(TwoBanks):
         self.give_id_to_another_firm()
         self.await_latest_keys()
         self.serve_folders(self.a)
-        self.assert_none_is_sent()
+        self.assert_none_is_sent("nothing records which firm")
+        self.assertIn("another firm", self.a.command("files", "release", self.files / "bank-a", "bank-b", status=1))
+        self.assertEqual(self.a.put("by-hand", b"1").outcome, "409 session_closing")
 
     def test_nor_after_the_gateway_has_lost_its_disk_though_later_files_may(self) -> None:
         self.leave_files_waiting()
@@ -197,15 +211,13 @@ class NewcomerTest(TwoBanks):
         self.assertEqual(self.b.read(1).body, b"welcome")
 
     def test_nor_if_the_folders_own_files_were_tidied_away_too(self) -> None:
-        try:
-            os.setxattr(self.folder(), "user.probe", b"1")
-        except OSError:
-            self.skipTest("this file system has no extended attributes")
         self.leave_files_waiting()
         shutil.rmtree(self.files / "bank-a/.relaymesh")
         self.start_knowing_only(self.give_id_to_another_firm())
         self.serve_folders(self.a)
-        self.assert_none_is_sent()
+        self.assert_none_is_sent("nothing records which firm")
+        self.a.command("files", "release", self.files / "bank-a", "bank-b")
+        self.assertEqual([self.b.read(seq).body for seq in (1, 2)], [b"taken", b"untaken"])
 
     def test_a_file_still_goes_to_the_first_firm_once_a_wrong_map_is_undone(self) -> None:
         folders = self.serve_folders(self.a)

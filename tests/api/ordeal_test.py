@@ -16,7 +16,7 @@ from collections.abc import Callable, Iterator
 from contextlib import contextmanager, suppress
 from pathlib import Path
 
-from banks import Bank, TwoBanks, contents_of
+from banks import Bank, TwoBanks, contents_of, drop_file, mark_done
 from fixture import PROGRAM, eventually
 
 IN_NAMESPACE = "RELAYMESH_TEST_HAS_OWN_MOUNTS"
@@ -124,9 +124,12 @@ class Ordeal(TwoBanks):
                 break
             self.read.append(path.read_bytes())
             self.assertEqual(path.name[13:], self.written.get(self.read[-1]), "it has another file's name or bytes")
-            path.unlink()
+            self.finish(path)
         numbers = self.numbers(self.read)
         self.assertEqual(numbers, sorted(set(numbers)), "a file came twice, or out of order")
+
+    def finish(self, path: Path) -> None:
+        path.unlink()
 
     def reading_until(self, condition: Callable[[], object], what: str) -> None:
         def reached() -> object:
@@ -150,38 +153,34 @@ class HotFoldersOrdeal(Ordeal):
         self.sender, self.receiver = (End(self, bank, lambda root: ["folders", root]) for bank in (self.a, self.b))
         self.inbox = self.receiver.root / "inbox/bank-a"
         self.private = self.receiver.root / ".relaymesh/from/bank-a"
-        #: What the operators have found held, at each end.
+        #: What the operators have found vanished at one end, and failed at the other.
         self.rescued: set[bytes] = set()
         self.failed: set[bytes] = set()
+
+    def finish(self, path: Path) -> None:
+        mark_done(path)
 
     def at(self, stage: str) -> Path:
         return self.sender.root / stage / "bank-b"
 
     def drop(self, count: int = 12, last_name: str = "") -> list[bytes]:
-        """With markers, since the tool may not be watching."""
         files = [self.new_file(last_name if left == 1 else "") for left in range(count, 0, -1)]
         self.at("outbox").mkdir(parents=True, exist_ok=True)
         for name, body in files:
-            (self.sender.root / "draft").write_bytes(body)
-            (self.sender.root / "draft").rename(self.at("outbox") / name)
-            (self.at("outbox") / f"{name}.ready").touch()
+            drop_file(self.at("outbox") / name, body)
         return [body for _, body in files]
 
     def is_all_filed(self) -> bool:
-        waiting = [path for path in self.at("outbox").glob("*") if path.suffix != ".ready"]
-        return not waiting and not any(self.at("sending").glob("*"))
+        return not any(self.at("outbox").glob("*")) and not any(self.at("sending").glob("*"))
 
-    def settle(self, may_hold: bool = False, may_fail: frozenset[bytes] = frozenset()) -> None:
+    def settle(self, may_vanish: bool = False, may_fail: frozenset[bytes] = frozenset()) -> None:
         """Waits until every file is accounted for and collected, and judges the records."""
         def is_done() -> bool:
             self.failed |= set(contents_of(self.at("failed")).values())
             self.assertEqual(self.numbers(list(self.failed - may_fail)), [], contents_of(self.at("reasons")))
-            if held := contents_of(self.private / "held"):
-                self.assertTrue(may_hold, f"{list(held)} were held")
-                eventually(lambda: str(self.private / "held") in self.b.command("status"), "status told of them")
-                self.rescued |= set(held.values())
-                for name in held:
-                    (self.private / "held" / name).unlink()
+            self.assertEqual(contents_of(self.private / "held"), {})
+            if (self.private / "cursor.json").exists():
+                self.rescue(may_vanish)
             if {*self.read, *self.rescued, *self.failed} != set(self.written) or not self.is_all_filed():
                 return False
             session, mark = self.a.session(), self.b.curl("GET", "/v1/inbox/bank-a/collected").json
@@ -195,6 +194,13 @@ class HotFoldersOrdeal(Ordeal):
         self.assertEqual(sorted(self.numbers(sent)), sorted(self.numbers(list(self.delivered_by_folders()))))
         receipts = {json.loads(text)["sha256"] for text in contents_of(self.at("receipts")).values()}
         self.assertEqual(receipts, {hashlib.sha256(body).hexdigest() for body in sent})
+
+    def rescue(self, may_vanish: bool) -> None:
+        place = (self.receiver.root, "bank-a")
+        for name in self.b.command("files", "vanished", *place).splitlines():
+            self.assertTrue(may_vanish, f"{name} vanished")
+            self.rescued.add(self.b.read(int(name[:12])).body)
+            self.b.command("files", "done", *place, name)
 
     def delivered_by_folders(self) -> set[bytes]:
         return {body for body in (*self.read, *self.rescued) if self.written[body] != "by-command"}
@@ -232,13 +238,13 @@ class HotFoldersOrdeal(Ordeal):
             self.drop_and_read_some()
             with end.stopped():
                 end.swap_for(end.copy())
-        self.settle(may_hold=True)
+        self.settle(may_vanish=True)
 
         with self.receiver.stopped(), self.sender.stopped():
             self.drop()
         eventually(lambda: len(contents_of(self.inbox)) == 12, "they lay unread")
         shutil.rmtree(self.inbox)
-        self.settle(may_hold=True)
+        self.settle(may_vanish=True)
         self.drop_and_read_some()
         with self.receiver.stopped():
             self.read_inbox()
@@ -248,7 +254,7 @@ class HotFoldersOrdeal(Ordeal):
             subprocess.run(["find", end.root, "-mindepth", "1", "(", "-type", "d", "-empty", "-o", "-name", "lock", ")",
                             "-delete"], stderr=subprocess.DEVNULL)
         self.drop(last_name="the daily file")
-        self.settle(may_hold=True)
+        self.settle(may_vanish=True)
 
     def test_restores_and_a_fork(self) -> None:
         self.drop()
@@ -346,8 +352,12 @@ class CommandsOrdeal(Ordeal):
         self.read_inbox()
 
 
-if __name__ == "__main__":
+def main() -> None:
     unshare = ["unshare", "--map-root-user", "--mount"]
     if IN_NAMESPACE not in os.environ and subprocess.run([*unshare, "true"], capture_output=True).returncode == 0:
         os.execvpe(unshare[0], [*unshare, sys.executable, "-B", *sys.argv], {**os.environ, IN_NAMESPACE: "1"})
     unittest.main()
+
+
+if __name__ == "__main__":
+    main()

@@ -1,5 +1,6 @@
 """`send` and the hot folders, when files are repeated, limits change and sessions fork."""
 
+import hashlib
 import itertools
 import json
 import os
@@ -102,6 +103,25 @@ class SendingTest(TwoBanks):
         members = f"{self.a.api},http://127.0.0.1:{dead.getsockname()[1]}"
         said = self.a.command("send", "bank-b", self.file("pay", b"1"), "--gateway", members, "--wait", "1", status=1)
         self.assertRegex(said, "may have been accepted.*catching_up")
+
+    def test_a_file_is_offered_again_while_routes_are_being_checked(self) -> None:
+        tries = itertools.count(1)
+        pending = {"to": "bank-b", "id": "pay", "bytes": 1, "sha256": hashlib.sha256(b"1").hexdigest(),
+                   "state": "protected"}
+
+        class Gateway(BaseHTTPRequestHandler):
+            def do_GET(self, status: int = 202) -> None:
+                self.send_response_only(status)
+                self.end_headers()
+                self.wfile.write(json.dumps(pending if status == 202 else {"error": "checking_routes"}).encode())
+
+            def do_PUT(self) -> None:
+                self.rfile.read(1)
+                self.do_GET(503 if next(tries) <= 3 else 202)
+
+        words = ("send", "bank-b", str(self.file("pay", b"1")), "--gateway", serve(self, Gateway))
+        self.assertRegex(self.a.command(*words, "--wait", "0", status=1), "was refused.*checking_routes")
+        self.assertIn("spooled", self.a.command(*words, "--no-wait"))
 
     def test_a_batch_with_a_file_name_can_be_sent_again(self) -> None:
         self.send("EOD.csv~1", b"pay", "--header", "Batch-Name: EOD%201.csv")
@@ -220,7 +240,8 @@ class SendingTest(TwoBanks):
         sending.mkdir(parents=True)
         for number, (name, body) in enumerate((("dropped", b"100"), ("resent", b"200"), ("new", b"300")), 1):
             (sending / f"{number:012}-{name}").write_bytes(body)
-        self.serve_folders(self.a)
+        self.a.command("files", "release", self.files / "bank-a", "bank-b")
+        self.serve_folders(self.a, "--require-checksum", "--collect", "done")
         eventually((self.files / "bank-a/sent/bank-b/new").exists, "the last was sent")
         self.assertEqual(self.delivered(), ["agreed", "other", "resent", "new"])
         self.assertIn("dropped it", (self.files / "bank-a/reasons/bank-b/dropped.txt").read_text())

@@ -4,6 +4,7 @@
 #include <sys/mount.h>
 
 #include <barrier>
+#include <random>
 #include <thread>
 
 #include "bank/collector.h"
@@ -11,7 +12,6 @@
 #include "bank/file_names.h"
 #include "bank/folder_contents.h"
 #include "bank/poor_file_system.h"
-#include "support/known_bug.h"
 #include "support/scratch_folder.h"
 
 namespace relaymesh::bank {
@@ -30,7 +30,7 @@ class CollectorFaults : public ::testing::Test {
       announced_.push_back(file.filename());
       return record();
     };
-    return Collector::open(client_, "peer", inbox_, private_, when_, announce);
+    return Collector::open(client_, "peer", {inbox_, private_, done_}, when_, announce);
   }
 
   static Status drain(Collector& collector) {
@@ -68,6 +68,7 @@ class CollectorFaults : public ::testing::Test {
   fs::path root_ = scratch_.path() / "root";
   fs::path inbox_ = root_ / "inbox";
   fs::path private_ = root_ / "private";
+  fs::path done_ = root_ / "done";
   FakeGateway gateway_;
   Client client_ = gateway_.client();
   std::function<Status()> before_announcing_;
@@ -101,7 +102,7 @@ TEST_F(CollectorFaults, TwoCollectorsOfOneFolderReplaceNoFile) {
   const auto collect = [&](const FakeGateway& gateway, std::string_view name) {
     Client client = gateway.client();
     const fs::path own = inbox_ / fmt::format("{}{}", kCollectorPrefix, name);
-    Collector collector = Collector::open(client, "peer", inbox_, own, when_, announce).value();
+    Collector collector = Collector::open(client, "peer", {inbox_, own}, when_, announce).value();
     EXPECT_TRUE(drain(collector));
     together.arrive_and_drop();
   };
@@ -227,12 +228,10 @@ TEST_F(CollectorFaults, AFileThatIsShownInANewFolderAndRemovedAtOnceDoesNotComeA
   gateway_.inbox = {{"a", "one"}};
   ASSERT_TRUE(drain(collector));
   fs::remove(inbox_ / "000000000001-a");
-  for (int look = 1; look <= 6; ++look) {
-    ASSERT_TRUE(collector.look_for_removals());
-    ASSERT_TRUE(drain(collector));
-    EXPECT_THAT(announced_, ElementsAre("000000000001-a"));
-    EXPECT_EQ(gateway_.collected, look == 6 ? 1 : 0);
-  }
+  ASSERT_TRUE(collector.look(0));
+  ASSERT_TRUE(drain(collector));
+  EXPECT_THAT(announced_, ElementsAre("000000000001-a"));
+  EXPECT_EQ(gateway_.collected, 1);
 }
 
 TEST_F(CollectorFaults, ADownloadOutlivesTheEmptyFolderThatIsTidiedAwayMeanwhile) {
@@ -251,146 +250,170 @@ TEST_F(CollectorFaults, ADownloadOutlivesTheEmptyFolderThatIsTidiedAwayMeanwhile
 /// Hot folders, whose `inbox/PEER` the bank does not leave alone.
 class InboxGoes : public CollectorFaults {
  protected:
-  InboxGoes() { when_ = Collected::kOnceRemoved; }
+  InboxGoes() { when_ = Collected::kOnceDone; }
 
   void restart() {
     collector_.reset();
-    watch_ = std::make_unique<TakingWatch>();
     collector_ = std::make_unique<Collector>(open().value());
-    collector_->watch_with(*watch_);
-    look(1);
+    look();
   }
   void show(size_t batches) {
     gateway_.inbox.assign(batches, {"pay", "100"});
     restart();
     announced_.clear();
   }
-  void look(int times) {
-    for (int i = 0; i < times; ++i) {
-      ASSERT_TRUE(collector_->look_for_removals());
-      ASSERT_TRUE(drain(*collector_));
-    }
+  /// Gives the files that have vanished.
+  std::vector<uint64_t> look() {
+    const SeqSet vanished = collector_->look(now_).value().absent;
+    EXPECT_TRUE(drain(*collector_));
+    return {boost::icl::elements_begin(vanished), boost::icl::elements_end(vanished)};
   }
-  /// Real looks are a second apart, which is longer than a tick of the file system's clock.
-  static void let_the_clock_tick() { std::this_thread::sleep_for(25ms); }
   [[nodiscard]] fs::path file(uint64_t seq) const { return inbox_ / numbered_name(seq, "pay"); }
-  [[nodiscard]] std::vector<uint64_t> held() const {
-    std::vector<uint64_t> numbers;
-    for (const NumberedFile& kept : list_numbered(private_ / "held").value_or(std::vector<NumberedFile>())) {
-      EXPECT_EQ(text_of(kept.path), "100");
-      numbers.push_back(kept.number);
-    }
-    return numbers;
+  void finish(uint64_t seq) const { fs::rename(file(seq), done_ / file(seq).filename()); }
+  void ask(std::string_view request, uint64_t seq) const {
+    write(private_ / numbered_name(seq, request, kRequest), "");
   }
 
-  std::unique_ptr<TakingWatch> watch_;
   std::unique_ptr<Collector> collector_;
+  std::time_t now_ = 1'800'000'000;
 };
 
-TEST_F(InboxGoes, OnlyAFileThatWasSeenToBeMovedAwayCountsAsTakenAndTheOthersAreHeld) {
-  show(5);
-  fs::rename(file(1), root_ / "moved");
-  text_of(file(2));  // By the bank, or by its virus scanner.
-  fs::create_hard_link(file(3), root_ / "linked");
-  fs::rename(file(4), root_ / "put back");
-  fs::rename(root_ / "put back", file(4));
-  replace_inbox();
-  look(10);
-  EXPECT_THAT(announced_, IsEmpty());
-  EXPECT_THAT(held(), ElementsAre(2, 3, 4, 5));
+TEST_F(InboxGoes, NeverAndTheMarkCoversOnlyAnUnbrokenRunOfDoneFiles) {
+  show(4);
+  finish(1);
+  fs::copy(file(2), done_);
+  finish(3);
+  look();
   EXPECT_EQ(gateway_.collected, 1);
-}
-
-TEST_F(InboxGoes, WhileNoCollectorRunsAndItsFilesAreHeldUntilTheBankRemovesThem) {
-  show(2);
-  collector_.reset();
-  fs::rename(file(1), root_ / "moved");
-  replace_inbox();
-  gateway_.inbox.push_back({"later", "200"});
-  restart();
-  look(10);
-  EXPECT_THAT(announced_, ElementsAre("000000000003-later"));
-  ASSERT_THAT(held(), ElementsAre(1, 2));
-  EXPECT_EQ(gateway_.collected, 0);
-
-  fs::remove(private_ / "held" / file(1).filename());
-  fs::rename(private_ / "held" / file(2).filename(), file(2));
-  look(10);
-  EXPECT_EQ(gateway_.collected, 1);
-}
-
-TEST_F(InboxGoes, AndThenTheCursorOrItsFolderButTheHeldFilesStayHeld) {
-  show(1);
-  replace_inbox();
-  look(1);
-  fs::rename(private_, root_ / "tidied");
-  look(10);
-  EXPECT_THAT(held(), ElementsAre(1));
-  fs::remove(private_ / "cursor.json");
-  restart();
-  look(10);
-  EXPECT_THAT(held(), ElementsAre(1));
-  EXPECT_THAT(announced_, IsEmpty());
-  EXPECT_EQ(gateway_.collected, 0);
-}
-
-TEST_F(InboxGoes, AgainAndAgainButAHeldFileThatTheBankHasRemovedIsNotHeldAgain) {
-  show(1);
-  replace_inbox();
-  look(1);
-  ASSERT_TRUE(fs::remove(private_ / "held" / file(1).filename()));
-  for (int tidy = 0; tidy < 3; ++tidy) {
-    look(1);
-    replace_inbox();
-  }
-  look(1);
-  EXPECT_THAT(held(), IsEmpty());
-  EXPECT_EQ(gateway_.collected, 1);
-}
-
-TEST_F(InboxGoes, AgainOrAlmostAndAHeldFileThatWasMovedIntoItIsHeldAgain) {
-  show(1);
-  replace_inbox();
-  look(1);
-  for (const bool goes : {false, true}) {
-    fs::rename(private_ / "held" / file(1).filename(), file(1));
-    look(3);
-    if (!goes) gateway_.inbox.push_back({"pay", "100"});
-    fs::remove(file(1));
-    look(1);
-    if (goes) replace_inbox();
-    look(10);
-    ASSERT_THAT(held(), ElementsAre(1)) << goes;
-    if (!goes) fs::rename(file(2), root_ / "moved");
-  }
-  EXPECT_EQ(gateway_.collected, 0);
-}
-
-TEST_F(InboxGoes, AndIsMadeAgainBetweenTwoFilesAndNoneThatWasMovedAwayIsHeld) {
-  before_announcing_ = [this]() -> Status {
-    fs::rename(file(announced_.size() + 1), root_ / "moved");
-    if (announced_.size() < 2) replace_inbox();
-    return {};
-  };
-  show(3);
-  look(2);
-  EXPECT_THAT(held(), IsEmpty());
+  fs::remove(file(2));
+  fs::remove(done_ / file(3).filename());
+  EXPECT_THAT(look(), IsEmpty());
   EXPECT_EQ(gateway_.collected, 3);
+}
+
+TEST_F(InboxGoes, OrItsFilesDoAndNoneIsCollectedOrComesBackUntilTheBankAsks) {
+  show(4);
+  fs::remove(file(1));
+  fs::rename(file(2), root_ / "moved");
+  EXPECT_THAT(look(), ElementsAre(1, 2));
+  ask(kMarkDone, 3);
+  look();
+  fs::remove_all(inbox_);
+  gateway_.inbox.push_back({"pay", "100"});
+  restart();
+  EXPECT_THAT(look(), ElementsAre(1, 2, 3, 4));
+  EXPECT_THAT(std::exchange(announced_, {}), ElementsAre("000000000005-pay"));
+  EXPECT_EQ(gateway_.collected, 0);
+
+  ask(kMarkDone, 1);
+  ask(kFetchAgain, 2);
+  EXPECT_THAT(look(), ElementsAre(3, 4));
+  EXPECT_EQ(text_of(file(2)), "100");
+  fs::remove(file(2));
+  EXPECT_THAT(look(), ElementsAre(2, 3, 4));
+  EXPECT_THAT(announced_, ElementsAre("000000000002-pay"));
+  EXPECT_EQ(gateway_.collected, 1);
+}
+
+/// Any `rm -r`, however slow, interrupted or failed, is some of these deletions.
+TEST_F(InboxGoes, BitByBitWithAnyOtherFolderAmongArrivalsReadsAndRestarts) {
+  std::mt19937 random(1);
+  std::set<uint64_t> imported;
+  show(0);
+  for (int turn = 0; turn < 400; ++turn) {
+    if (random() % 2 == 0) gateway_.inbox.push_back({"pay", "100"});
+    const std::vector<NumberedFile> in_view = list_numbered(inbox_).value();
+    for (const NumberedFile& one : in_view) {
+      if (random() % 4 != 0) continue;
+      ASSERT_TRUE(imported.insert(one.number).second) << "it came twice";
+      finish(one.number);
+    }
+    const bool restarts = random() % 5 == 0;
+    // A collector that loses both its cursor and its memory is a new one.
+    const fs::path folder = std::array{inbox_, done_, private_}[random() % (restarts ? 2 : 3)];
+    const std::set<fs::path> entries{fs::directory_iterator(folder), {}};
+    for (const fs::path& path : entries) {
+      if (random() % 3 == 0) fs::remove(path);
+    }
+    if (random() % 8 == 0) fs::remove_all(folder);
+    if (restarts) restart();
+    for (const uint64_t seq : look()) {
+      if (random() % 3 == 0) ask(imported.contains(seq) ? kMarkDone : kFetchAgain, seq);
+    }
+    ASSERT_EQ(std::distance(imported.begin(), imported.upper_bound(gateway_.collected)), gateway_.collected)
+        << "an unread file was collected";
+  }
+  EXPECT_GT(gateway_.collected, 100);
+}
+
+TEST_F(InboxGoes, NeverAndDoneLosesOnlyFilesThatThisCursorCollectedADayAgo) {
+  constexpr std::time_t kHour = 3600;
+  gateway_.collected = 1;
+  write(done_ / file(1).filename(), "the bank's own archive");
+  write(done_ / "notes", "");
+  show(4);
+  for (const uint64_t seq : {2, 4}) finish(seq);
+  const auto files_after = [&](std::time_t hours) {
+    for (const std::time_t passed : {0L, 0L, hours}) {
+      now_ += passed * kHour;
+      passed == 0 ? void(look()) : restart();
+    }
+    return names_in(done_).size();
+  };
+  EXPECT_EQ(files_after(24), 4);
+  EXPECT_EQ(files_after(1), 3);
+  finish(3);
+  EXPECT_EQ(files_after(24), 4);
+  EXPECT_EQ(files_after(1), 2);
+  EXPECT_TRUE(fs::exists(done_ / file(1).filename()));
+}
+
+TEST_F(InboxGoes, NeverButTheCursorDoesAndADoneFileDoesNotComeAgain) {
+  show(2);
+  finish(2);
+  collector_.reset();
+  fs::remove_all(private_);
+  restart();
+  EXPECT_THAT(announced_, IsEmpty());
+  finish(1);
+  look();
+  EXPECT_EQ(gateway_.collected, 2);
+}
+
+TEST_F(InboxGoes, AfterARollbackAndAnEarlierFileOfTheSameNumberCountsForNothing) {
+  show(2);
+  for (const uint64_t seq : {1, 2}) finish(seq);
+  gateway_.history = "second";
+  gateway_.inbox = {{"pay", "250"}, {"other", "100"}};
+  ASSERT_FALSE(drain(*collector_));
+  fs::remove(private_ / "cursor.json");
+  look();
+  replace_inbox();
+  EXPECT_THAT(look(), ElementsAre(1, 2));
+  EXPECT_EQ(gateway_.collected, 0);
+}
+
+TEST_F(InboxGoes, BackToABackupAndFilesThatWereCollectedSinceHaveNotVanished) {
+  show(2);
+  replace_inbox();
+  gateway_.collected = 1;
+  restart();
+  EXPECT_THAT(look(), ElementsAre(2));
 }
 
 TEST_F(InboxGoes, AndThenTheCursorsFolderDuringAnOutageButNoFileComesTwice) {
   show(2);
-  fs::rename(file(2), root_ / "moved");
+  finish(2);
   replace_inbox();
+  gateway_.inbox.push_back({"pay", "100"});
   gateway_.tamper = [](const io::HttpRequest&, io::HttpResponse& answer) {
     answer = io::HttpResponse::error(502, "bad_gateway", "away");
   };
   ASSERT_FALSE(drain(*collector_));
   fs::rename(private_, root_ / "tidied");
   gateway_.tamper = nullptr;
-  look(2);
-  EXPECT_THAT(announced_, IsEmpty());
-  EXPECT_THAT(held(), ElementsAre(1));
+  EXPECT_THAT(look(), ElementsAre(1));
+  EXPECT_THAT(announced_, ElementsAre("000000000003-pay"));
 }
 
 TEST_F(InboxGoes, NeverButACursorThatCouldNotBeSavedIsRemovedAndNoFileComesTwice) {
@@ -403,21 +426,42 @@ TEST_F(InboxGoes, NeverButACursorThatCouldNotBeSavedIsRemovedAndNoFileComesTwice
   };
   ASSERT_FALSE(collector_->collect(0s, block));
   fs::rename(private_, root_ / "tidied");
-  look(2);
+  look();
   EXPECT_THAT(announced_, ElementsAre("000000000003-pay"));
 }
 
-TEST_F(InboxGoes, WhereNothingTellsItFromTheOneThatTheCollectorMakes) {
+/// As 0.3.3 left them: the first is held, the second was yet to be, and the third went in a suspected `rm -r`.
+TEST_F(InboxGoes, BeforeAnUpgradeAndNoRuleCollectsOrShowsItsFiles) {
+  gateway_.inbox.assign(3, {"pay", "100"});
+  fs::create_directories(inbox_);
+  write(private_ / "held" / file(1).filename(), "100");
+  for (const Collected when : {Collected::kOnceDone, Collected::kOnceRemoved}) {
+    write(private_ / "cursor.json", R"({"version":1,"seq":3,"chain":"first3","unread":[[1,1],[3,3]],"missing":[[2,2]],)"
+                                    R"("doubted":[[1,2]],"sweep":{"sign":3,"listed_through":3},"folder":")" +
+                                        identity_of_folder(inbox_).value() + R"("})");
+    when_ = when;
+    restart();
+    EXPECT_THAT(look(), ElementsAre(2, 3));
+    EXPECT_THAT(announced_, IsEmpty());
+    EXPECT_EQ(gateway_.collected, 0);
+  }
+  fs::rename(private_ / "held" / file(1).filename(), done_ / file(1).filename());
+  look();
+  EXPECT_EQ(gateway_.collected, 1);
+}
+
+TEST_F(InboxGoes, WholeWhereRemovingCollectsAndNothingTellsItFromTheOneThatTheCollectorMakes) {
+  when_ = Collected::kOnceRemoved;
   const PoorFileSystem poor(PoorFileSystem::Handles::kNone);
   show(2);
   fs::remove_all(inbox_);
   restart();
-  look(10);
-  EXPECT_THAT(held(), ElementsAre(1, 2));
+  EXPECT_THAT(look(), ElementsAre(1, 2));
   EXPECT_EQ(gateway_.collected, 0);
 }
 
-TEST_F(InboxGoes, AndIsMadeAgainByTheBankWhereFoldersHaveNoBirthTimes) {
+TEST_F(InboxGoes, OrItIsMadeAgainByTheBankWhereFoldersHaveNoBirthTimes) {
+  when_ = Collected::kOnceRemoved;
   file_handle empty{};
   int mount = 0;
   ::name_to_handle_at(AT_FDCWD, scratch_.path().c_str(), &empty, &mount, 0);
@@ -430,728 +474,10 @@ TEST_F(InboxGoes, AndIsMadeAgainByTheBankWhereFoldersHaveNoBirthTimes) {
   const PoorFileSystem poor;
   fs::remove(file(1));
   restart();
-  look(10);
   ASSERT_EQ(gateway_.collected, 1);
   replace_inbox();
-  look(10);
-  EXPECT_THAT(held(), ElementsAre(2, 3));
+  EXPECT_THAT(look(), ElementsAre(2, 3));
   EXPECT_EQ(gateway_.collected, 1);
-}
-
-TEST_F(InboxGoes, SlowlyAndNoFileIsCollected) {
-  show(4);
-  for (uint64_t seq = 1; seq <= 4; ++seq) {
-    look(4);
-    fs::remove(file(seq));
-  }
-  look(1);
-  replace_inbox();
-  look(1);
-  EXPECT_THAT(held(), ElementsAre(1, 2, 3, 4));
-  EXPECT_EQ(gateway_.collected, 0);
-}
-
-TEST_F(InboxGoes, OnlyAWhileAfterItsLastFileAndSoDoesThePrivateFolder) {
-  show(2);
-  text_of(file(1));
-  for (const uint64_t seq : {1, 2}) fs::remove(file(seq));
-  look(5);
-  replace_inbox();
-  look(10);
-  ASSERT_THAT(held(), ElementsAre(1, 2));
-
-  fs::remove_all(private_ / "held");
-  look(5);
-  fs::rename(private_, root_ / "tidied");
-  look(10);
-  EXPECT_THAT(held(), ElementsAre(1, 2));
-  EXPECT_EQ(gateway_.collected, 0);
-}
-
-TEST_F(InboxGoes, AlmostButANewFileKeepsItInPlace) {
-  show(2);
-  fs::remove(file(1));
-  gateway_.inbox.push_back({"pay", "100"});
-  look(1);
-  fs::remove(file(2));
-  std::error_code not_empty;
-  fs::remove(inbox_, not_empty);
-  look(10);
-  EXPECT_EQ(gateway_.collected, 0) << "unread files were collected";
-  ASSERT_THAT(held(), ElementsAre(1, 2));
-
-  fs::remove_all(private_ / "held");
-  look(10);
-  EXPECT_THAT(held(), IsEmpty());
-  EXPECT_EQ(gateway_.collected, 2);
-}
-
-TEST_F(InboxGoes, AlmostThoughTheDeletingBeginsAWhileAfterThatFileCame) {
-  show(0);
-  for (const int pause : {2, 5}) {
-    const uint64_t before = gateway_.inbox.size();
-    gateway_.inbox.resize(before + 3, {"pay", "100"});
-    look(3);
-    gateway_.inbox.push_back({"pay", "100"});
-    ASSERT_TRUE(drain(*collector_));
-    look(pause);
-    for (const uint64_t seq : {2, 1, 3}) fs::remove(file(before + seq)), look(1);
-    look(10);
-    EXPECT_EQ(held().size(), 3) << pause;
-    ASSERT_EQ(gateway_.collected, before);
-    fs::remove_all(private_ / "held");
-    fs::rename(file(before + 4), root_ / "moved");
-    look(10);
-  }
-}
-
-TEST_F(InboxGoes, AlmostWheneverThatFileComesAndThoughABackupHasOpenedSome) {
-  show(0);
-  for (const uint64_t deleted_first : {0, 20, 40}) {
-    const uint64_t before = gateway_.inbox.size();
-    gateway_.inbox.resize(before + 39, {"pay", "100"});
-    look(3);
-    for (uint64_t seq = 1; seq <= 39; ++seq) text_of(file(before + seq));
-    look(1);
-    gateway_.inbox.push_back({"pay", "100"});
-    look(3);
-
-    for (uint64_t seq = 1; seq <= deleted_first; ++seq) fs::remove(file(before + seq));
-    gateway_.inbox.push_back({"pay", "100"});
-    ASSERT_TRUE(drain(*collector_));
-    look(1);
-    for (uint64_t seq = deleted_first + 1; seq <= 40; ++seq) fs::remove(file(before + seq));
-    look(10);
-    EXPECT_EQ(held().size(), 40) << deleted_first;
-    ASSERT_EQ(gateway_.collected, before);
-    fs::remove_all(private_ / "held");
-    fs::rename(file(before + 41), root_ / "moved");
-    look(10);
-  }
-}
-
-TEST_F(InboxGoes, AlmostAfterARestartOrWhileAReaderIsPartWayThroughABacklog) {
-  show(0);
-  for (const uint64_t read : {0, 80}) {
-    const uint64_t before = gateway_.inbox.size();
-    gateway_.inbox.resize(before + 100, {"pay", "100"});
-    look(1);
-    if (read == 0) restart();
-    for (uint64_t seq = 1; seq <= read; ++seq) {
-      text_of(file(before + seq));
-      fs::remove(file(before + seq));
-    }
-    look(10);
-    gateway_.inbox.push_back({"pay", "100"});
-    ASSERT_TRUE(drain(*collector_));
-    for (uint64_t seq = read + 1; seq <= 100; ++seq) fs::remove(file(before + seq));
-    look(10);
-    EXPECT_EQ(held().size(), 100 - read);
-    ASSERT_EQ(gateway_.collected, before + read);
-    fs::remove_all(private_ / "held");
-    fs::rename(file(before + 101), root_ / "moved");
-    look(10);
-  }
-}
-
-TEST_F(InboxGoes, AlmostWhileNoCollectorRunsAndNoUnreadFileIsCollected) {
-  show(2);
-  // `rm` has listed these two.
-  gateway_.inbox.push_back({"pay", "100"});
-  look(1);
-  collector_.reset();
-  for (const uint64_t seq : {1, 2}) fs::remove(file(seq));
-  std::error_code not_empty;
-  ASSERT_FALSE(fs::remove(inbox_, not_empty));
-  restart();
-  look(10);
-  EXPECT_EQ(gateway_.collected, 0) << "unread files were collected";
-  EXPECT_THAT(held(), ElementsAre(1, 2));
-}
-
-TEST_F(InboxGoes, AlmostAndTheCollectorStopsBeforeItHasCountedThoughAReaderThenTakesTheNewFile) {
-  show(0);
-  for (const bool deletes_first : {true, false}) {
-    const uint64_t before = gateway_.inbox.size();
-    gateway_.inbox.resize(before + 2, {"pay", "100"});
-    look(4);
-    if (deletes_first) fs::remove(file(before + 2));
-    gateway_.inbox.push_back({"pay", "100"});
-    ASSERT_TRUE(drain(*collector_));
-    for (const uint64_t seq : {1, 2}) fs::remove(file(before + seq));
-    if (!deletes_first) look(1);
-    collector_.reset();
-    fs::remove(file(before + 3));
-    for (int stop = 0; stop < 2; ++stop) restart();
-    look(10);
-    EXPECT_EQ(held().size(), 3);
-    ASSERT_EQ(gateway_.collected, before);
-    fs::remove_all(private_ / "held");
-    look(10);
-  }
-}
-
-TEST_F(InboxGoes, AlmostAndTheCollectorStopsWhenOnlyAnUnwatchedFileHasGone) {
-  show(0);
-  for (const bool deletes_first : {false, true}) {
-    const uint64_t before = gateway_.inbox.size();
-    gateway_.inbox.resize(before + 100, {"pay", "100"});
-    look(4);
-    if (deletes_first) fs::remove(file(before + 50)), look(1);
-    gateway_.inbox.push_back({"pay", "100"});
-    ASSERT_TRUE(drain(*collector_));
-    fs::remove(file(before + 50));
-    look(2);
-    collector_.reset();
-    for (uint64_t seq = 1; seq <= 100; ++seq) fs::remove(file(before + seq));
-    restart();
-    look(10);
-    EXPECT_EQ(held().size(), 100) << deletes_first;
-    ASSERT_EQ(gateway_.collected, before);
-    fs::remove_all(private_ / "held");
-    fs::rename(file(before + 101), root_ / "moved");
-    look(10);
-  }
-}
-
-TEST_F(InboxGoes, AlmostThoughABackupOpenedEveryFileAWhileAgo) {
-  show(0);
-  for (const bool restarts : {false, true}) {
-    const uint64_t before = gateway_.inbox.size();
-    gateway_.inbox.resize(before + 2, {"pay", "100"});
-    look(1);
-    for (const uint64_t seq : {1, 2}) {
-      fs::last_write_time(file(before + seq), fs::file_time_type::clock::now() - 1h);
-      text_of(file(before + seq));
-    }
-    if (restarts) restart();
-    for (int idle = 0; idle < 600; ++idle) ASSERT_TRUE(collector_->look_for_removals());
-    gateway_.inbox.push_back({"pay", "100"});
-    look(1);
-    for (const uint64_t seq : {1, 2}) fs::remove(file(before + seq));
-    look(10);
-    EXPECT_EQ(held().size(), 2);
-    ASSERT_EQ(gateway_.collected, before);
-    fs::remove_all(private_ / "held");
-    fs::rename(file(before + 3), root_ / "moved");
-    look(10);
-  }
-}
-
-/// `NeverAndAReaderThatDeletesLongAfterItHasReadHasNoneHeld` makes the same calls.
-TEST_F(InboxGoes, AlmostThoughABackupHasJustOpenedEveryFile) {
-  show(2);
-  for (const uint64_t seq : {1, 2}) text_of(file(seq));
-  gateway_.inbox.push_back({"pay", "100"});
-  look(1);
-  for (const uint64_t seq : {1, 2}) fs::remove(file(seq));
-  std::error_code not_empty;
-  ASSERT_FALSE(fs::remove(inbox_, not_empty));
-  look(10);
-  known_bug("unread files were collected", [&] { EXPECT_EQ(gateway_.collected, 0) << "unread files were collected"; });
-}
-
-TEST_F(InboxGoes, AndSoAlmostDoesTheFolderOfHeldFilesWhileItIsFilled) {
-  show(5);
-  replace_inbox();
-  // It stands for a refill that takes its time.
-  gateway_.tamper = [](const io::HttpRequest& request, io::HttpResponse& response) {
-    if (request.path.back() == "4") response = io::HttpResponse::error(503, "catching_up", "try again");
-  };
-  ASSERT_TRUE(collector_->look_for_removals());
-  std::ignore = collector_->collect(0s);
-  ASSERT_THAT(held(), ElementsAre(1, 2, 3));
-  for (const uint64_t seq : held()) fs::remove(private_ / "held" / numbered_name(seq, "pay"));
-  gateway_.tamper = nullptr;
-  ASSERT_TRUE(drain(*collector_));
-  std::error_code not_empty;
-  ASSERT_FALSE(fs::remove(private_ / "held", not_empty));
-  look(10);
-  EXPECT_EQ(gateway_.collected, 0) << "unread files were collected";
-  EXPECT_THAT(held(), ElementsAre(1, 2, 3, 4, 5));
-}
-
-TEST_F(InboxGoes, AndSoAlmostDoesThePrivateFolderSlowlyInAnyOrder) {
-  show(0);
-  for (const std::string_view order : {"lhc", "chl", "hlc", "lHc"}) {
-    const uint64_t before = gateway_.inbox.size();
-    gateway_.inbox.resize(before + 20, {"pay", "100"});
-    look(1);
-    replace_inbox();
-    look(10);
-    for (const char entry : order) {
-      if (entry == 'l' || entry == 'c') {
-        ASSERT_TRUE(fs::remove(private_ / (entry == 'l' ? "lock" : "cursor.json")));
-        look(1);
-        continue;
-      }
-      for (const uint64_t seq : held()) {
-        look(4);
-        if (entry == 'H' && seq == before + 10) restart();
-        fs::remove(private_ / "held" / file(seq).filename());
-      }
-      look(1);
-    }
-    look(10);
-    ASSERT_EQ(gateway_.collected, before) << order;
-    EXPECT_EQ(held().size(), 20);
-    fs::remove_all(private_ / "held");
-    look(10);
-    ASSERT_EQ(gateway_.collected, before + 20) << order;
-  }
-}
-
-TEST_F(InboxGoes, AgainOrAlmostJustAfterAHeldFileWasMovedIntoItAndDeleted) {
-  show(1);
-  replace_inbox();
-  look(10);
-  for (const bool goes : {true, false}) {
-    fs::rename(private_ / "held" / file(1).filename(), file(1));
-    fs::remove(file(1));
-    if (!goes) gateway_.inbox.push_back({"pay", "100"});
-    look(1);
-    if (goes) replace_inbox();
-    look(10);
-    ASSERT_THAT(held(), ElementsAre(1)) << goes;
-  }
-  EXPECT_EQ(gateway_.collected, 0);
-}
-
-TEST_F(InboxGoes, AlmostAndAnOlderHeldFileIsThenMovedIntoIt) {
-  show(1);
-  replace_inbox();
-  gateway_.inbox.resize(3, {"pay", "100"});
-  look(10);
-  gateway_.inbox.push_back({"pay", "100"});
-  look(1);
-  for (const uint64_t seq : {2, 3}) fs::remove(file(seq));
-  look(2);
-  fs::rename(private_ / "held" / file(1).filename(), file(1));
-  look(10);
-  EXPECT_THAT(held(), ElementsAre(2, 3));
-}
-
-TEST_F(InboxGoes, AlmostThoughAHeldFileIsMovedIntoItBeforeTheDeletingOrARestart) {
-  show(0);
-  for (const bool restarts : {false, true}) {
-    const uint64_t older = gateway_.inbox.size() + 1;
-    gateway_.inbox.push_back({"pay", "100"});
-    look(1);
-    replace_inbox();
-    gateway_.inbox.resize(older + 2, {"pay", "100"});
-    look(10);
-    ASSERT_THAT(held(), ElementsAre(older));
-    const auto move_in = [&] { fs::rename(private_ / "held" / file(older).filename(), file(older)); };
-
-    // `rm` has listed the two in the inbox.
-    gateway_.inbox.push_back({"pay", "100"});
-    if (!restarts) move_in();
-    look(1);
-    for (const uint64_t seq : {1, 2}) fs::remove(file(older + seq));
-    look(2);
-    if (restarts) move_in(), look(1), restart();
-    look(10);
-    fs::rename(file(older), root_ / "moved");
-    look(10);
-    EXPECT_EQ(gateway_.collected, older) << "unread files were collected";
-    EXPECT_THAT(held(), ElementsAre(older + 1, older + 2));
-    fs::remove_all(private_ / "held");
-    fs::rename(file(older + 3), root_ / "moved");
-    look(10);
-  }
-}
-
-/// One file is held, and two later ones are in view.
-class HeldFileMovesIn : public InboxGoes {
- protected:
-  HeldFileMovesIn() {
-    show(1);
-    replace_inbox();
-    gateway_.inbox.resize(3, {"pay", "100"});
-    look(10);
-  }
-
-  void move_in() { fs::rename(private_ / "held" / file(1).filename(), file(1)); }
-  void delete_later_files() {
-    for (const uint64_t seq : {2, 3}) fs::remove(file(seq));
-  }
-};
-
-TEST_F(HeldFileMovesIn, AndAloneMakesASlowRmFail) {
-  move_in();
-  look(5);
-  delete_later_files();
-  look(10);
-  EXPECT_THAT(held(), ElementsAre(2, 3));
-}
-
-TEST_F(HeldFileMovesIn, BesideANewOneAndAnRmFailsWhileNoCollectorRuns) {
-  move_in();
-  gateway_.inbox.push_back({"pay", "100"});
-  look(1);
-  collector_.reset();
-  delete_later_files();
-  restart();
-  look(10);
-  EXPECT_THAT(held(), ElementsAre(2, 3));
-}
-
-TEST_F(HeldFileMovesIn, AndAWhileLaterShowsThatFilesWerePickedOut) {
-  move_in();
-  look(7);
-  gateway_.inbox.push_back({"pay", "100"});
-  look(1);
-  delete_later_files();
-  look(10);
-  EXPECT_THAT(held(), IsEmpty());
-}
-
-TEST_F(HeldFileMovesIn, AndAReaderOfTheOthersHasNoneHeld) {
-  move_in();
-  gateway_.inbox.push_back({"pay", "100"});
-  look(1);
-  for (const uint64_t seq : {2, 3}) text_of(file(seq));
-  delete_later_files();
-  look(10);
-  EXPECT_THAT(held(), IsEmpty());
-}
-
-TEST_F(InboxGoes, AndOneOfTheHeldFilesIsDiscardedJustAfterAllWereMovedIntoView) {
-  show(2);
-  replace_inbox();
-  look(10);
-  for (const uint64_t seq : {1, 2}) fs::rename(private_ / "held" / file(seq).filename(), file(seq));
-  look(1);
-  fs::remove(file(1));
-  look(10);
-  EXPECT_THAT(held(), IsEmpty());
-  EXPECT_EQ(gateway_.collected, 1);
-}
-
-/// The test above makes the same calls.
-TEST_F(InboxGoes, AlmostThoughItIsListedBetweenTheMovesOfTwoHeldFiles) {
-  show(2);
-  replace_inbox();
-  look(10);
-  // `rm` lists only the first.
-  for (const uint64_t seq : {1, 2}) fs::rename(private_ / "held" / file(seq).filename(), file(seq));
-  look(1);
-  fs::remove(file(1));
-  std::error_code not_empty;
-  ASSERT_FALSE(fs::remove(inbox_, not_empty));
-  look(10);
-  known_bug("an unread file was collected",
-            [&] { EXPECT_EQ(gateway_.collected, 0) << "an unread file was collected"; });
-}
-
-/// As over NFS, where another machine's calls raise no events.
-TEST_F(InboxGoes, AgainJustAfterAHeldFileWasMovedIntoItUnseenAndDeleted) {
-  show(1);
-  replace_inbox();
-  collector_.reset();
-  collector_ = std::make_unique<Collector>(open().value());
-  look(10);
-  ASSERT_THAT(held(), ElementsAre(1));
-  let_the_clock_tick();
-  fs::rename(private_ / "held" / file(1).filename(), file(1));
-  fs::remove(file(1));
-  look(1);
-  replace_inbox();
-  look(10);
-  EXPECT_EQ(gateway_.collected, 0) << "an unread file was collected";
-  EXPECT_THAT(held(), ElementsAre(1));
-}
-
-TEST_F(InboxGoes, AlmostJustAfterAHeldFileWasMovedIntoItUnseenAndDeletedOnThisMachine) {
-  show(1);
-  replace_inbox();
-  look(10);
-  collector_.reset();
-  fs::rename(private_ / "held" / file(1).filename(), file(1));
-  watch_ = std::make_unique<TakingWatch>();
-  collector_ = std::make_unique<Collector>(open().value());
-  collector_->watch_with(*watch_);
-  gateway_.inbox.push_back({"pay", "100"});
-  ASSERT_TRUE(drain(*collector_));
-  fs::remove(file(1));
-  look(10);
-  EXPECT_THAT(held(), ElementsAre(1));
-  EXPECT_EQ(gateway_.collected, 0);
-}
-
-TEST_F(InboxGoes, AgainButAHeldFileIsNotHeldAgainIfItsRemovalWasSeenOrTheInboxWasQuiet) {
-  show(0);
-  for (const std::string_view removal : {"deleted", "moved", "unseen"}) {
-    if (removal == "unseen") collector_.reset(), collector_ = std::make_unique<Collector>(open().value());
-    gateway_.inbox.push_back({"pay", "100"});
-    look(1);
-    replace_inbox();
-    look(1);
-    let_the_clock_tick();
-    if (removal != "unseen") write(inbox_ / "notes", "busy");
-    const fs::path kept = private_ / "held" / file(gateway_.inbox.size()).filename();
-    if (removal == "moved") fs::rename(kept, root_ / "moved");
-    ASSERT_EQ(fs::remove(kept), removal != "moved");
-    look(2);
-    replace_inbox();
-    look(10);
-    ASSERT_EQ(gateway_.collected, gateway_.inbox.size()) << removal;
-  }
-}
-
-/// Someone who has had that file, and deletes it as status asks, makes the same calls.
-TEST_F(InboxGoes, AndAnRmOfThePrivateFolderIsInterruptedAmongTheHeldFiles) {
-  show(2);
-  replace_inbox();
-  look(10);
-  ASSERT_THAT(held(), ElementsAre(1, 2));
-  fs::remove(private_ / "held" / file(1).filename());
-  look(10);
-  known_bug("an unread file was collected",
-            [&] { EXPECT_EQ(gateway_.collected, 0) << "an unread file was collected"; });
-}
-
-TEST_F(InboxGoes, AndAReaderTakesTheHeldFilesAsSoonAsTheyAreMovedIntoViewThoughANewFileComes) {
-  show(2);
-  replace_inbox();
-  look(10);
-  for (const uint64_t seq : held()) fs::rename(private_ / "held" / file(seq).filename(), file(seq));
-  text_of(file(1));
-  gateway_.inbox.push_back({"pay", "100"});
-  ASSERT_TRUE(drain(*collector_));
-  fs::remove(file(1));
-  fs::rename(file(2), root_ / "moved");
-  look(10);
-  EXPECT_THAT(held(), IsEmpty());
-  EXPECT_EQ(gateway_.collected, 2);
-}
-
-TEST_F(InboxGoes, AndThenTheCursorAndThenItsFolderButTheHeldFilesStayHeld) {
-  show(1);
-  replace_inbox();
-  look(1);
-  fs::remove(private_ / "cursor.json");
-  restart();
-  look(10);
-  fs::rename(private_, root_ / "tidied");
-  look(10);
-  EXPECT_THAT(held(), ElementsAre(1));
-  EXPECT_EQ(gateway_.collected, 0);
-}
-
-TEST_F(InboxGoes, AndAJobThatSortsHeldFilesAsTheyComeGetsNoneAgainThatItMovedAndTheOthersOnce) {
-  show(3);
-  replace_inbox();
-  look(1);
-  fs::rename(private_ / "held" / file(1).filename(), root_ / "moved");
-  for (int pass = 0; pass < 20; ++pass) {
-    fs::remove(private_ / "held" / file(2).filename());
-    look(1);
-  }
-  EXPECT_THAT(held(), ElementsAre(3));
-  EXPECT_EQ(gateway_.collected, 2);
-}
-
-TEST_F(InboxGoes, AndAJobThatEmptiesTheHeldFolderAtOnceGetsNoFileForEver) {
-  show(0);
-  for (const bool loses_folder : {false, true}) {
-    gateway_.inbox.push_back({"pay", "100"});
-    look(1);
-    replace_inbox();
-    look(10);
-    fs::rename(loses_folder ? private_ : private_ / "lock", root_ / (loses_folder ? "tidied" : "lock"));
-    int times = 0;
-    for (int pass = 0; pass < 30; ++pass) {
-      times += fs::remove(private_ / "held" / file(gateway_.inbox.size()).filename()) ? 1 : 0;
-      look(1);
-    }
-    EXPECT_EQ(times, loses_folder ? 1 : 2);
-    ASSERT_EQ(gateway_.collected, gateway_.inbox.size());
-  }
-}
-
-TEST_F(InboxGoes, AndHeldFilesThatAreDeletedToMakeRoomForTheRestAreNotHeldAgain) {
-  show(5);
-  replace_inbox();
-  gateway_.tamper = [](const io::HttpRequest& request, io::HttpResponse& response) {
-    if (request.path.back() == "4") response = io::HttpResponse::error(503, "catching_up", "try again");
-  };
-  for (int stalled = 0; stalled < 4; ++stalled) {
-    ASSERT_TRUE(collector_->look_for_removals());
-    std::ignore = collector_->collect(0s);
-  }
-  ASSERT_THAT(held(), ElementsAre(1, 2, 3));
-  fs::remove_all(private_ / "held");
-  gateway_.tamper = nullptr;
-  look(10);
-  EXPECT_THAT(held(), ElementsAre(4, 5));
-  EXPECT_EQ(gateway_.collected, 3);
-}
-
-/// Someone who discards the oldest files on purpose makes the same calls.
-TEST_F(InboxGoes, AlmostThoughTheDeletingBeginsLongAfterTheNewFileCame) {
-  show(2);
-  // `rm` has listed these two.
-  gateway_.inbox.push_back({"pay", "100"});
-  look(10);
-  for (const uint64_t seq : {1, 2}) fs::remove(file(seq));
-  std::error_code not_empty;
-  ASSERT_FALSE(fs::remove(inbox_, not_empty));
-  look(10);
-  known_bug("unread files were collected", [&] { EXPECT_EQ(gateway_.collected, 0) << "unread files were collected"; });
-}
-
-/// As over NFS, where another machine's calls raise no events.
-TEST_F(InboxGoes, AlmostThoughNoWatchSeesIt) {
-  gateway_.inbox.assign(2, {"pay", "100"});
-  collector_ = std::make_unique<Collector>(open().value());
-  look(4);
-  gateway_.inbox.push_back({"pay", "100"});
-  look(1);
-  for (const uint64_t seq : {1, 2}) fs::remove(file(seq));
-  std::error_code not_empty;
-  ASSERT_FALSE(fs::remove(inbox_, not_empty));
-  look(10);
-  known_bug("unread files were collected", [&] { EXPECT_EQ(gateway_.collected, 0) << "unread files were collected"; });
-}
-
-TEST_F(InboxGoes, AlmostWhileNoCollectorRunsThoughAReaderThenTakesTheNewFile) {
-  show(2);
-  gateway_.inbox.push_back({"pay", "100"});
-  look(1);
-  collector_.reset();
-  for (const uint64_t seq : {1, 2}) fs::remove(file(seq));
-  std::error_code not_empty;
-  ASSERT_FALSE(fs::remove(inbox_, not_empty));
-  fs::rename(file(3), root_ / "moved");
-  restart();
-  look(10);
-  known_bug("unread files were collected", [&] { EXPECT_EQ(gateway_.collected, 0) << "unread files were collected"; });
-}
-
-/// In each case a new file comes beside two older ones, which the reader has removed by the restart.
-TEST_F(InboxGoes, NeverAndReadersThatWorkWhileNoCollectorRunsHaveNoneHeld) {
-  uint64_t before = 0;
-  const auto arrive = [&] {
-    gateway_.inbox.push_back({"pay", "100"});
-    ASSERT_TRUE(drain(*collector_));
-  };
-  const std::map<std::string, std::function<void()>> before_the_stop{
-      {"the new file came long before the stop", [&] { arrive(), look(2); }},
-      {"a reader was at work as it came", [&] { text_of(file(before + 1)), arrive(); }},
-      {"one that moves files was", [&] { fs::rename(file(before + 1), root_ / "moved"), arrive(); }},
-      {"one that links and unlinks was",
-       [&] {
-         fs::create_hard_link(file(before + 2), root_ / "linked");
-         fs::remove(file(before + 2));
-         look(1), arrive();
-       }},
-      {"a reader began after it came", [&] { arrive(), text_of(file(before + 1)), look(1); }},
-      {"the reader took it too", [&] { arrive(), fs::remove(file(before + 3)); }},
-      {"it was not yet in view",
-       [&] { arrive(), fs::rename(file(before + 3), private_ / file(before + 3).filename()); }}};
-  show(0);
-  for (const auto& [when, act] : before_the_stop) {
-    before = gateway_.inbox.size();
-    gateway_.inbox.resize(before + 2, {"pay", "100"});
-    look(4);
-    act();
-    collector_.reset();
-    for (const uint64_t seq : {1, 2}) fs::remove(file(before + seq));
-    restart();
-    look(10);
-    ASSERT_GE(gateway_.collected, before + 2) << when;
-    std::error_code taken;
-    fs::rename(file(before + 3), root_ / "moved", taken);
-    look(1);
-  }
-}
-
-TEST_F(InboxGoes, NeverAndNorHasOneThatIsPartWayThroughThemAtTheRestart) {
-  show(2);
-  gateway_.inbox.push_back({"pay", "100"});
-  look(1);
-  collector_.reset();
-  for (const uint64_t seq : {1, 2}) fs::rename(file(seq), root_ / "moved");
-  restart();
-  look(3);
-  fs::rename(file(3), root_ / "moved");
-  look(10);
-  EXPECT_EQ(gateway_.collected, 3);
-}
-
-TEST_F(InboxGoes, NeverAndAReaderThatComesLongAfterABackupHasNoneHeld) {
-  show(2);
-  for (const uint64_t seq : {1, 2}) text_of(file(seq));
-  for (int idle = 0; idle < 800; ++idle) ASSERT_TRUE(collector_->look_for_removals());
-  for (const uint64_t seq : {1, 2}) text_of(file(seq));
-  for (int importing = 0; importing < 290; ++importing) ASSERT_TRUE(collector_->look_for_removals());
-  gateway_.inbox.push_back({"pay", "100"});
-  look(1);
-  for (const uint64_t seq : {1, 2}) fs::remove(file(seq));
-  look(10);
-  EXPECT_EQ(gateway_.collected, 2);
-}
-
-TEST_F(InboxGoes, NeverAndAReaderThatDeletesLongAfterItHasReadHasNoneHeld) {
-  show(100);
-  for (uint64_t seq = 1; seq <= 100; ++seq) text_of(file(seq));
-  look(3);
-  gateway_.inbox.push_back({"pay", "100"});
-  look(1);
-  for (uint64_t seq = 1; seq <= 100; ++seq) fs::remove(file(seq));
-  look(10);
-  EXPECT_EQ(gateway_.collected, 100);
-}
-
-TEST_F(InboxGoes, NeverAndReadersThatEmptyItWhileFilesComeHaveNoneHeld) {
-  show(1);
-  const std::vector<std::function<void(uint64_t)>> readers{
-      [&](uint64_t seq) { text_of(file(seq)); },
-      [&](uint64_t seq) { fs::create_hard_link(file(seq), root_ / std::to_string(seq)); },
-      [&](uint64_t seq) { fs::rename(file(seq), root_ / "moved and then deleted"); }};
-  for (uint64_t seq = 1; seq <= 9; ++seq) {
-    readers[seq % readers.size()](seq);
-    gateway_.inbox.push_back({"pay", "100"});
-    look(1);
-    fs::remove(file(seq));
-    fs::remove(root_ / "moved and then deleted");
-  }
-  look(10);
-  EXPECT_THAT(held(), IsEmpty());
-  EXPECT_EQ(gateway_.collected, 9);
-}
-
-TEST_F(InboxGoes, NeverAndAFileThatIsPickedOutAndDeletedUnreadIsCollected) {
-  show(3);
-  look(2);
-  fs::remove(file(1));
-  gateway_.inbox.push_back({"pay", "100"});
-  look(10);
-  EXPECT_THAT(held(), IsEmpty());
-  EXPECT_EQ(gateway_.collected, 1);
-}
-
-TEST_F(InboxGoes, NeverAndAReaderThatNeverRestsHasItsFilesCollected) {
-  show(70);
-  for (uint64_t seq = 1; seq <= 65; ++seq) {
-    fs::remove(file(seq));
-    look(1);
-  }
-  EXPECT_EQ(gateway_.collected, 5);
-}
-
-TEST_F(InboxGoes, AfterARollbackAndAnEarlierFileOfTheSameNumberCountsForNothing) {
-  show(1);
-  fs::rename(file(1), root_ / "moved");
-  gateway_.history = "second";
-  ASSERT_FALSE(drain(*collector_));
-  fs::remove(private_ / "cursor.json");
-  look(1);
-  replace_inbox();
-  look(1);
-  EXPECT_THAT(held(), ElementsAre(1));
-  EXPECT_EQ(gateway_.collected, 0);
 }
 
 TEST_F(CollectorFaults, TheUncollectedBatchesOfAVeryOldBackupAreHeldAndCollected) {
@@ -1166,7 +492,7 @@ TEST_F(CollectorFaults, TheUncollectedBatchesOfAVeryOldBackupAreHeldAndCollected
   gateway_.collected = 1;
   (void)drain(running);
   EXPECT_EQ(gateway_.collected, 2);
-  EXPECT_EQ(contents_of(running.held_folder()), (Contents{{"000000000002-b", "2"}}));
+  EXPECT_EQ(contents_of(private_ / "held"), (Contents{{"000000000002-b", "2"}}));
 
   gateway_.collected = 0;
   private_ = root_ / "new machine";

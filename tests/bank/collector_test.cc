@@ -15,7 +15,7 @@ using ::testing::HasSubstr;
 
 class CollectorTest : public ::testing::Test {
  protected:
-  Result<Collector> open() { return Collector::open(client_, "peer", inbox_, private_, when_); }
+  Result<Collector> open() { return Collector::open(client_, "peer", {inbox_, private_, done_}, when_); }
 
   /// With a new collector, as after a restart.
   Status collect_all() {
@@ -26,11 +26,10 @@ class CollectorTest : public ::testing::Test {
     }
   }
 
-  /// As often as a removal needs.
   Status look_and_collect() {
     {
       RM_ASSIGN(Collector collector, open());
-      for (int look = 0; look < 6; ++look) RM_TRY(collector.look_for_removals());
+      RM_TRY(collector.look(0));
     }
     return collect_all();
   }
@@ -39,6 +38,7 @@ class CollectorTest : public ::testing::Test {
   ScratchFolder scratch_;
   fs::path inbox_ = scratch_.path() / "inbox";
   fs::path private_ = scratch_.path() / "private";
+  fs::path done_ = scratch_.path() / "done";
   FakeGateway gateway_;
   Client client_ = gateway_.client();
 };
@@ -105,15 +105,14 @@ TEST_F(CollectorTest, AHotFoldersFileIsCollectedOnlyOnceItAndAllBeforeItAreRemov
   EXPECT_EQ(gateway_.collected, 1);
   {
     Collector collector = open().value();
-    ASSERT_TRUE(collector.look_for_removals());
-    EXPECT_EQ(collector.oldest_unread(), "000000000002-b");
+    EXPECT_EQ(collector.look(0).value().oldest, "000000000002-b");
   }
   fs::remove(inbox_ / "000000000002-b");
   ASSERT_TRUE(look_and_collect());
   EXPECT_EQ(gateway_.collected, 3);
 }
 
-TEST_F(CollectorTest, UnreadFilesComeBackOnceWhicheverFoldersAreLost) {
+TEST_F(CollectorTest, UnreadFilesStayUncollectedWhicheverFoldersAreLost) {
   when_ = Collected::kOnceRemoved;
   gateway_.inbox = {{"a", "one"}, {"b", "two"}};
   ASSERT_TRUE(collect_all());
@@ -125,27 +124,11 @@ TEST_F(CollectorTest, UnreadFilesComeBackOnceWhicheverFoldersAreLost) {
     std::this_thread::sleep_for(25ms);
     for (const fs::path& folder : lost) fs::remove_all(folder);
     ASSERT_TRUE(look_and_collect());
-    const bool is_held = lost.back() == inbox_;
-    EXPECT_EQ(contents_of(inbox_), is_held ? Contents() : unread);
+    const bool has_vanished = lost.back() == inbox_;
+    EXPECT_EQ(contents_of(inbox_), has_vanished ? Contents() : unread);
     EXPECT_EQ(gateway_.collected, 1);
   }
-  EXPECT_EQ(contents_of(private_ / "held"), unread);
-}
-
-TEST_F(CollectorTest, FilesThatGoJustBeforeTheirFolderAreNotCollected) {
-  when_ = Collected::kOnceRemoved;
-  gateway_.inbox = {{"a", "one"}};
-  Collector collector = open().value();
-  ASSERT_TRUE(collector.collect(0s));
-  fs::remove(inbox_ / "000000000001-a");
-  ASSERT_TRUE(collector.look_for_removals());
-  std::this_thread::sleep_for(25ms);
-  fs::remove(inbox_);
-  ASSERT_TRUE(collector.look_for_removals());
-  ASSERT_TRUE(collector.collect(0s));
-  EXPECT_EQ(contents_of(collector.held_folder()), (Contents{{"000000000001-a", "one"}}));
-  EXPECT_EQ(contents_of(inbox_), Contents());
-  EXPECT_EQ(gateway_.collected, 0);
+  EXPECT_EQ(open()->look(0).value().absent, SeqSet(2));
 }
 
 TEST_F(CollectorTest, NeverShowsHalfABatchOrPassesIt) {

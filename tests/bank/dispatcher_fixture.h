@@ -7,17 +7,28 @@
 #include "bank/dispatcher.h"
 #include "bank/fake_gateway.h"
 #include "bank/folder_contents.h"
+#include "bank/peer_keys.h"
 #include "support/scratch_folder.h"
 
 namespace relaymesh::bank {
 
 class DispatcherTest : public ::testing::Test {
  protected:
-  DispatcherTest() { restart(); }
+  DispatcherTest() {
+    list_key('a');
+    restart();
+  }
+
+  /// The gateway gets a map that knows only this key of the peer's, and the folders see it listed.
+  void list_key(char digit) {
+    gateway_.peer_key = std::string(64, digit);
+    ASSERT_TRUE(follow_peer_keys(root_.path(), "peer", {gateway_.peer_key}, remembered_keys_));
+  }
 
   void restart() {
     dispatcher_.reset();
-    folder_ = SendingFolder::open(*watch_, root_.path(), "peer", {}).value();
+    remembered_keys_.clear();
+    folder_ = SendingFolder::open(root_.path(), "peer", rules_).value();
     dispatcher_ = std::make_unique<Dispatcher>(client_, *folder_, root_.path() / "private");
   }
   /// Often enough for every file, though each group may have only one.
@@ -27,15 +38,16 @@ class DispatcherTest : public ::testing::Test {
     return {};
   }
   void drop(const std::string& name, std::string_view text) {
-    std::ofstream(root_.path() / "draft") << text;
-    std::filesystem::rename(root_.path() / "draft", root_.path() / "outbox/peer" / name);
+    std::ofstream(root_.path() / "outbox/peer" / name) << text;
+    write_checksum(root_.path() / "outbox/peer" / name, text);
   }
   Contents in(std::string_view stage) { return contents_of(root_.path() / stage / "peer"); }
 
   ScratchFolder root_;
   FakeGateway gateway_;
   Client client_ = gateway_.client();
-  std::unique_ptr<RenameWatch> watch_ = RenameWatch::start().value();
+  std::string remembered_keys_;
+  DropRules rules_;
   std::unique_ptr<SendingFolder> folder_;
   std::unique_ptr<Dispatcher> dispatcher_;
 };

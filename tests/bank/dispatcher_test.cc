@@ -120,7 +120,7 @@ TEST_F(DispatcherTest, OnlyAReceiptForTheseBytesCounts) {
 }
 
 TEST_F(DispatcherTest, ANameThatIsTooLongFails) {
-  drop(std::string(255, 'n'), "bytes");
+  drop(std::string(248, 'n'), "bytes");
   ASSERT_TRUE(step());
   EXPECT_THAT(in("failed"), ElementsAre(Key(std::string(kMaxNameBytes, 'n'))));
   EXPECT_THAT(gateway_.outbox, IsEmpty());

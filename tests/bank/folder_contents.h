@@ -1,5 +1,6 @@
 #pragma once
 
+#include <fstream>
 #include <map>
 
 #include "bank/local_files.h"
@@ -16,6 +17,11 @@ inline Contents contents_of(const std::filesystem::path& folder) {
     contents[name] = as_text(read_file(folder / name, 4096).value());
   }
   return contents;
+}
+
+/// Beside the file, as `sha256sum` writes it of an original with that text.
+inline void write_checksum(const std::filesystem::path& file, std::string_view text) {
+  std::ofstream(file.string() + ".sha256") << to_hex(crypto::sha256(as_bytes(text))) << "  " << file.string() << '\n';
 }
 
 }  // namespace relaymesh::bank

@@ -1,17 +1,14 @@
 #include "bank/poor_file_system.h"
 
 #include <fcntl.h>
-#include <linux/magic.h>
 #include <sys/stat.h>
 #include <sys/syscall.h>
-#include <sys/vfs.h>
 #include <unistd.h>
 
 #include <atomic>
 #include <cerrno>
 #include <cstdio>
 #include <cstring>
-#include <utility>
 
 namespace {
 
@@ -40,18 +37,11 @@ PoorFileSystem::~PoorFileSystem() { is_poor = lacks_handles = false; }
 // NOLINTBEGIN(readability-inconsistent-declaration-parameter-name)
 
 int statx(int folder, const char* path, int flags, unsigned mask, struct statx* status) noexcept {
-  if (const auto meanwhile = std::exchange(relaymesh::bank::before_next_statx, nullptr)) meanwhile();
   const long result = ::syscall(SYS_statx, folder, path, flags, mask, status);
   if (result == 0 && is_poor) {
     status->stx_mask &= ~STATX_BTIME;
     status->stx_ino = 7;
   }
-  return static_cast<int>(result);
-}
-
-int statfs(const char* path, struct statfs* system) noexcept {
-  const long result = ::syscall(SYS_statfs, path, system);
-  if (result == 0 && relaymesh::bank::is_on_fuse) system->f_type = FUSE_SUPER_MAGIC;
   return static_cast<int>(result);
 }
 

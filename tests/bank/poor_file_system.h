@@ -1,7 +1,5 @@
 #pragma once
 
-#include <functional>
-
 namespace relaymesh::bank {
 
 /// While one lasts, every file system of this process has the faults of a poor one. It keeps no birth times, as NFS,
@@ -15,11 +13,5 @@ class PoorFileSystem {
   PoorFileSystem& operator=(const PoorFileSystem&) = delete;
   ~PoorFileSystem();
 };
-
-/// Runs once, as if this thread were held up before its next `statx`.
-inline thread_local std::function<void()> before_next_statx;
-
-/// While it is set, every file system seems to this thread to be served by FUSE, as one that others share may be.
-inline thread_local bool is_on_fuse = false;
 
 }  // namespace relaymesh::bank

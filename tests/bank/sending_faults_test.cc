@@ -1,12 +1,10 @@
 // What the hot folders do when the bank's own disk, its other programs or a restored gateway get in their way.
 
 #include <sys/fsuid.h>
-#include <sys/xattr.h>
 #include <unistd.h>
 
 #include "bank/dispatcher_fixture.h"
 #include "bank/peer_keys.h"
-#include "support/known_bug.h"
 
 namespace relaymesh::bank {
 namespace {
@@ -104,11 +102,55 @@ TEST_F(SendingFaults, NorDoesOneThatCanNoLongerBeRead) {
   EXPECT_THAT(in("reasons").at("a.txt"), HasSubstr("not sent"));
 }
 
-TEST_F(SendingFaults, AMarkerThatAKillLeftBehindIsRemoved) {
-  std::ofstream(at("sending/peer/000000000001_a")) << "a";
-  std::ofstream(at("outbox/peer/a.ready")) << "";
+TEST_F(SendingFaults, AFileKeepsItsPlaceThoughAKillCameJustAfterItsChecksumWasTaken) {
+  for (const char* name : {"a", "b"}) drop(name, name);
+  fs::rename(at("outbox/peer/a.sha256"), at(".relaymesh/to/peer/000000000001#a"));
   restart();
+  ASSERT_TRUE(step());
+  EXPECT_EQ(gateway_.outbox, (Batches{{"a", "a"}, {"b", "b"}}));
   EXPECT_THAT(in("outbox"), IsEmpty());
+  EXPECT_THAT(in("reasons"), IsEmpty());
+}
+
+TEST_F(SendingFaults, AFileThatIsWithdrawnTooLateLeavesAWarningWhetherOrNotTheFoldersRan) {
+  gateway_.receipted = 0;
+  for (const char* name : {"a", "b", "c"}) drop(name, name);
+  ASSERT_TRUE(step());
+  fs::remove(at("sending/peer/000000000002-b"));
+  ASSERT_TRUE(step());
+  EXPECT_THAT(in("reasons"), ElementsAre(Pair("b.withdrawn.txt", HasSubstr("delivered all the same"))));
+  fs::remove(at("sending/peer/000000000003-c"));
+  restart();
+  EXPECT_THAT(in("reasons"), ElementsAre(Key("b.withdrawn.txt"), Key("c.withdrawn.txt")));
+}
+
+TEST_F(SendingFaults, ASettledFileThatGrowsAfterItsReceiptDoesNotStayInSent) {
+  rules_.rule_for = [](const std::string&) { return SendRule{SendRule::Kind::kSettle}; };
+  restart();
+  for (const char* name : {"grown", "touched"}) std::ofstream(at("outbox/peer") / name) << "half";
+  ASSERT_TRUE(step());
+  folder_->check_sent({});
+  ASSERT_EQ(in("sent").size(), 2);
+  std::ofstream(at("sent/peer/grown"), std::ios::app) << " and half";
+  fs::last_write_time(at("sent/peer/touched"), fs::file_time_type::clock::now() - 1h);
+  restart();
+  folder_->check_sent({});
+  EXPECT_THAT(in("sent"), ElementsAre(Key("touched")));
+  EXPECT_THAT(in("failed"), ElementsAre(Key("grown")));
+  EXPECT_THAT(in("reasons").at("grown.txt"), HasSubstr("peer has the 4 bytes that it had before, as batch 1"));
+}
+
+TEST_F(SendingFaults, FilesThatWereRefusedWhileRoutesWereCheckedGoInOrderAndAreInNoDoubt) {
+  gateway_.epoch = "first";
+  gateway_.refusals["a"] = {503, "checking_routes"};
+  for (const char* name : {"a", "b"}) drop(name, name);
+  ASSERT_FALSE(step());
+  EXPECT_THAT(in("reasons").at("a.waiting.txt"), HasSubstr("checking_routes"));
+  gateway_.refusals.clear();
+  gateway_.epoch = "second";
+  gateway_.outbox = {{"other", ""}};
+  ASSERT_TRUE(step());
+  EXPECT_EQ(gateway_.outbox, (Batches{{"other", ""}, {"a", "a"}, {"b", "b"}}));
 }
 
 TEST_F(SendingFaults, AFileThatIsWrittenAfterItWasTakenIsNotSent) {
@@ -228,7 +270,10 @@ class DiskLostAfterAFork : public SendingFaults {
  protected:
   DiskLostAfterAFork() {
     gateway_.receipted = 1;
-    for (const char* name : {"filed", "a", "b"}) drop(name, name);
+    for (const char* name : {"filed", "a", "b"}) {
+      drop(name, name);
+      EXPECT_TRUE(folder_->take_files({}));
+    }
     EXPECT_TRUE(step());
   }
 
@@ -280,7 +325,9 @@ TEST_F(SendingFaults, FilesThatWereFiledJustBeforeAStopAreNoSignOfAFork) {
   for (const char* name : {"a", "b", "c"}) drop(name, name);
   ASSERT_TRUE(step());
   // The filing stops at b, as at a kill.
-  fs::remove(at("sending/peer/000000000002-b"));
+  gateway_.tamper = [this](const io::HttpRequest&, io::HttpResponse&) {
+    fs::remove(at("sending/peer/000000000002-b"));
+  };
   gateway_.receipted = 2;
   ASSERT_TRUE(dispatcher_->step(0s));
   ASSERT_THAT(in("sent"), ElementsAre(Key("a")));
@@ -337,15 +384,7 @@ TEST_F(SendingFaults, ButOneIsWhoseTriesThePreviousReleaseDidNotRecord) {
   EXPECT_THAT(in("reasons").at("b.txt"), HasSubstr("dropped it"));
 }
 
-class MapFromScratch : public SendingFaults {
- protected:
-  /// The gateway gets a map that knows only this key of the peer's, and the folders see it listed.
-  void list_key(char digit) {
-    gateway_.peer_key = std::string(64, digit);
-    ASSERT_TRUE(follow_peer_keys(root_.path(), "peer", {gateway_.peer_key}));
-  }
-  bool keeps_attributes() { return ::setxattr(elsewhere_.path().c_str(), "user.probe", "1", 1, 0) == 0; }
-};
+using MapFromScratch = SendingFaults;
 
 TEST_F(MapFromScratch, AFileForTheSecondFirmDoesNotGoToTheFirst) {
   list_key('a');
@@ -371,7 +410,6 @@ TEST_F(MapFromScratch, AFileDoesNotGoToANewcomerThoughTheKeysWereTidiedAway) {
   ASSERT_FALSE(step());
   ASSERT_THAT(gateway_.outbox, IsEmpty());
 
-  if (!keeps_attributes()) GTEST_SKIP() << "this file system has no extended attributes";
   ASSERT_TRUE(fs::remove(at(".relaymesh/to/peer/keys")));
   list_key('b');
   std::ignore = step();
@@ -385,11 +423,11 @@ TEST_F(MapFromScratch, AFileDoesNotGoToANewcomerThoughTheKeysWereTidiedAway) {
   EXPECT_THAT(gateway_.outbox, IsEmpty()) << "another firm got it";
 
   list_key('a');
+  ASSERT_TRUE(save_peer_keys(root_.path(), "peer", gateway_.peer_key));
   ASSERT_TRUE(step());
   EXPECT_EQ(gateway_.outbox, (Batches{{"pay", "100"}}));
 }
 
-/// That leaves what folders of 0.3.2 leave, whose waiting files must go.
 TEST_F(MapFromScratch, NorThoughItsFolderWasCopiedWithoutThem) {
   list_key('a');
   drop("pay", "100");
@@ -403,7 +441,17 @@ TEST_F(MapFromScratch, NorThoughItsFolderWasCopiedWithoutThem) {
   restart();
   list_key('b');
   std::ignore = step();
-  known_bug("another firm got it", [&] { EXPECT_THAT(gateway_.outbox, IsEmpty()) << "another firm got it"; });
+  EXPECT_THAT(gateway_.outbox, IsEmpty()) << "another firm got it";
+  EXPECT_THAT(in("reasons").at("pay.waiting.txt"), HasSubstr("relaymesh files release"));
+}
+
+TEST_F(MapFromScratch, NorOneThatCameWhileTheFoldersWereStoppedAndHadNoKeys) {
+  fs::remove_all(at(".relaymesh"));
+  drop("pay", "100");
+  restart();
+  list_key('b');
+  EXPECT_FALSE(step());
+  EXPECT_THAT(gateway_.outbox, IsEmpty());
 }
 
 TEST_F(MapFromScratch, LostKeysAreSavedAgainAndHoldBackNoLaterFile) {
@@ -419,30 +467,27 @@ TEST_F(MapFromScratch, LostKeysAreSavedAgainAndHoldBackNoLaterFile) {
 
 /// Both keys are one firm's, and the gateway never reached it under the first. The folders are told neither, so a
 /// newcomer makes the same calls.
-TEST_F(MapFromScratch, AFileThatCameUnderAnOldMapFileGoesToTheSameFirm) {
+TEST_F(MapFromScratch, AFileThatCameUnderAnOldMapFileWaitsInItsPlaceUntilItIsReleased) {
   list_key('a');
   drop("pay", "100");
   list_key('b');
   std::ignore = step();
-  known_bug("it waits", [&] { EXPECT_EQ(gateway_.outbox.size(), 1) << "it waits"; });
-
-  // The manual's way out.
-  const std::vector<std::string> waiting = list_names(at("sending/peer")).value();
-  for (const std::string& name : waiting) fs::rename(at("sending/peer") / name, elsewhere_.path() / name);
+  EXPECT_THAT(gateway_.outbox, IsEmpty());
+  ASSERT_TRUE(save_peer_keys(root_.path(), "peer", gateway_.peer_key));
   list_key('b');
-  drop("pay", "100");
   ASSERT_TRUE(step());
   EXPECT_EQ(gateway_.outbox, (Batches{{"pay", "100"}}));
 }
 
-/// Version 0.2.0 kept no position, and this bank has moved its receipts away.
-TEST_F(SendingFaults, AFreshFileThatAnUpgradeFindsUnsentIsNotHeld) {
+/// Version 0.2.0 kept no position, and this bank has moved its receipts away. The forgotten batch may be this file.
+TEST_F(SendingFaults, AFileThatNothingShowsToBeUnsentIsHeld) {
   gateway_.outbox = {{"last month's", ""}, {"today's", ""}};
   gateway_.forgotten = 1;
   std::ofstream(at("sending/peer/000000000001-a")) << "one";
   restart();
   ASSERT_TRUE(step());
-  known_bug("it is held", [&] { EXPECT_THAT(in("failed"), IsEmpty()) << "it is held"; });
+  EXPECT_EQ(gateway_.outbox.size(), 2);
+  EXPECT_THAT(in("reasons").at("a.txt"), HasSubstr("may have been sent already"));
 }
 
 TEST_F(SendingFaults, AFileWhoseAnswerWasLostIsNotSentAfterAForkAndALostDisk) {
@@ -495,8 +540,8 @@ TEST_F(AnswerLost, ButNotASnapshotFromBeforeTheTryIfAForkHasDroppedTheFile) {
   gateway_.outbox.push_back({"other", ""});
   restart();
   ASSERT_TRUE(step());
-  known_bug("the dropped file was sent",
-            [&] { EXPECT_FALSE(in("sent").contains("b")) << "the dropped file was sent"; });
+  EXPECT_THAT(in("sent"), ElementsAre(Key("a"))) << "the dropped file was sent";
+  EXPECT_THAT(in("reasons").at("b.txt"), HasSubstr("may have dropped it"));
 }
 
 TEST_F(AnswerLost, SoDoesAChainWithOnlyTheFoldersOwnFiles) {

@@ -10,7 +10,7 @@ class GroupsTest(PageTest):
     def test_a_lone_gateway_becomes_a_group_that_outlives_a_machine(self) -> None:
         self.deploy()
         self.on("gw1", "hostname gw1")
-        with self.under(Load("marker", "bank-a"), Load("curl", "bank-b")):
+        with self.under(Load("folder", "bank-a"), Load("curl", "bank-b")):
             *founding, new_address = steps_of("groups", "Setting one up")
             with self.under(Load("curl", "bank-a")):
                 self.take(founding)

@@ -48,21 +48,19 @@ WAYS = {
       -H "Authorization: Bearer $(cat /etc/relaymesh/gateway.token)" http://127.0.0.1:7480/v1/outbox/$peer/ |
       grep '^200$' > /dev/null || { relaymesh status; relaymesh trace $peer $file; exit 1; }""",
     "send": "relaymesh send $peer $file > /dev/null",
-    "marker": "cp $file /srv/relaymesh/outbox/$peer/; touch /srv/relaymesh/outbox/$peer/$file.ready",
-    "folder": """cp $file /srv/relaymesh/outbox/$peer/.draft
-      mv /srv/relaymesh/outbox/$peer/.draft /srv/relaymesh/outbox/$peer/$file""",
+    "folder": "sha256sum $file > $file.sha256; cp $file $file.sha256 /srv/relaymesh/outbox/$peer/",
 }
 LOAD = """
 mkdir -p load; cd load
 peer={peer} count=0
 until [ -e /mnt/handover/stop-{tag} ]; do
-  count=$((count + 1)) file={tag}-$count
+  file=$(printf {tag}-%05d $((count + 1))) count=$((count + 1))
   head -c {size} /dev/urandom > $file
   {way}
   touch /mnt/handover/begun-{tag}
   sleep 0.1
 done
-for file in $(seq -f {tag}-%.0f $count); do sha256sum $file; done
+for file in $(seq -f {tag}-%05.0f $count); do sha256sum $file; done
 """
 
 

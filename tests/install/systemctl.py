@@ -31,7 +31,7 @@ def environment_of(unit: str) -> dict[str, str]:
         if name == "Environment":
             variables.update(assignments(value))
         elif name == "EnvironmentFile" and (file := Path(value.removeprefix("-"))).exists():
-            variables.update(assignments(file.read_text()))
+            variables.update((key, text.strip('"')) for key, text in assignments(file.read_text()))
     return variables
 
 

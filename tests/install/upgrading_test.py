@@ -23,7 +23,7 @@ class UpgradingTest(PageTest):
         self.upgrade_from_0_2_0()
 
         self.hand_over_a_later_release()
-        with self.under(Load("marker", "bank-a"), Load("marker", "bank-b")):
+        with self.under(Load("folder", "bank-a"), Load("folder", "bank-b")):
             *servers, banks, desk = steps_of("upgrading", "From 0.3.0 on")
             with self.under(Load("curl", "bank-a"), Load("curl", "bank-b")):
                 self.take(servers)
@@ -60,6 +60,8 @@ class UpgradingTest(PageTest):
         self.take([("On each bank and relay", "cp /mnt/handover/coordinator.crt /etc/relaymesh/")])
 
     def upgrade_from_0_2_0(self) -> None:
+        reinstall = "dpkg --install /mnt/handover/relaymesh_*.deb 2>&1"
+        self.assertIn("--collect done or", self.on("bank-a", reinstall))
         self.follow("upgrading", "From 0.2.0")
         self.await_whole_mesh()
         self.check_the_batches()

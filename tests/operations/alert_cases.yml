@@ -42,3 +42,17 @@ tests:
           - {labels: 'ALERTS{alertname="MapBehind",alertstate="firing",severity="warning",instance="behind"}', value: 1}
           - {labels: 'ALERTS{alertname="RelaySuspect",alertstate="firing",severity="warning",relay="oak-1",carrier="oak"}', value: 1}
           - {labels: 'ALERTS{alertname="CoordinatorRefused",alertstate="firing",severity="warning",instance="lied-to"}', value: 1}
+  - input_series:
+      - {series: 'relaymesh_folders_report_age_seconds{bank="stopped"}', values: 1+60x10}
+      - {series: 'relaymesh_folders_report_age_seconds{bank="restarted"}', values: 1 1 stale}
+      - {series: 'relaymesh_folders_report_age_seconds{bank="group",instance="1"}', values: 1+60x10}
+      - {series: 'relaymesh_folders_report_age_seconds{bank="group",instance="2"}', values: 1x10}
+      - {series: 'relaymesh_folders_vanished_files{peer="b"}', values: 1x10}
+    interval: 1m
+    promql_expr_test:
+      - expr: ALERTS{alertstate="firing"}
+        eval_time: 10m
+        exp_samples:
+          - {labels: 'ALERTS{alertname="FoldersSilent",alertstate="firing",severity="critical",bank="stopped"}', value: 1}
+          - {labels: 'ALERTS{alertname="FoldersSilent",alertstate="firing",severity="critical",bank="restarted"}', value: 1}
+          - {labels: 'ALERTS{alertname="FilesVanished",alertstate="firing",severity="warning",peer="b"}', value: 1}

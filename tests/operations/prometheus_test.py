@@ -14,7 +14,8 @@ RULES = ROOT / "packaging" / "prometheus" / "alerts.yml"
 SOMETIMES_ABSENT = {f"relaymesh_mesh_{name}" for name in ("suspect_accusers", "silent_members", "unserved_shards")}
 SOMETIMES_ABSENT |= {f"relaymesh_group_{name}" for name in ("member_answers", "unserved_shards", "register_failing")}
 # And these only with hot folders, or TLS.
-SOMETIMES_ABSENT |= {f"relaymesh_folders_{name}_files" for name in ("failed", "waiting")}
+SOMETIMES_ABSENT |= {f"relaymesh_folders_{name}_files" for name in ("failed", "waiting", "vanished")}
+SOMETIMES_ABSENT.add("relaymesh_folders_report_age_seconds")
 SOMETIMES_ABSENT.add("relaymesh_certificate_expiry_timestamp_seconds")
 
 

@@ -1,0 +1,59 @@
+#include "bank/inbox.h"
+
+#include "bank/file_names.h"
+#include "bank/sending_folder.h"
+
+namespace relaymesh::bank {
+
+namespace fs = std::filesystem;
+namespace icl = boost::icl;
+
+Inbox Inbox::of_hot_folders(const fs::path& root, const std::string& peer) {
+  return {root / "inbox" / peer, root / kPrivateFolder / "from" / peer, root / "done" / peer};
+}
+
+Result<Inbox::Survey> Inbox::survey(const SeqSet& unread) const {
+  Survey survey{.absent = unread};
+  SeqSet staged;
+  // In the order in which files move, so that none slips between two listings.
+  for (const auto& [folder, found] :
+       {std::pair(own, &staged), {held(), &survey.held}, {view, &survey.in_view}, {done, &survey.done}}) {
+    if (survey.absent.empty() || is_absent(folder)) continue;
+    RM_ASSIGN(const auto files, list_numbered(folder));
+    for (const NumberedFile& file : files) {
+      if ((file.separator != '-' && folder != view) || !icl::contains(survey.absent, file.number)) continue;
+      if (survey.in_view.empty() && survey.held.empty() && folder != done) survey.oldest = file.path.filename();
+      *found += file.number;
+      survey.absent -= file.number;
+    }
+  }
+  return survey;
+}
+
+Status Inbox::tidy(Cursor& cursor, uint64_t collected, std::time_t now) const {
+  constexpr uint64_t kHoursKept = 24;
+  const uint64_t hour = now * 1s / 1h;
+  auto& marks = cursor.marks_by_hour;
+  if (collected > (marks.empty() ? cursor.tidied : marks.rbegin()->second)) marks[hour] = collected;
+  if (marks.empty() || marks.begin()->first + kHoursKept >= hour) return {};
+  RM_ASSIGN(const auto files, list_numbered(done));
+  for (const NumberedFile& file : files) {
+    if (file.number > cursor.tidied && file.number <= marks.begin()->second) std::ignore = remove_file(file.path);
+  }
+  cursor.tidied = std::max(cursor.tidied, marks.extract(marks.begin()).mapped());
+  return {};
+}
+
+std::vector<std::string> name_files(Client& client, const std::string& peer, const SeqSet& batches, size_t most) {
+  std::vector<std::string> names;
+  std::vector<Batch> page;
+  for (auto seq = icl::elements_begin(batches); seq != icl::elements_end(batches) && names.size() < most; ++seq) {
+    if (names.empty() || (!page.empty() && page.back().seq < *seq))
+      page = client.list_received(peer, *seq - 1).value_or(Page()).batches;
+    const auto batch = std::ranges::find(page, *seq, &Batch::seq);
+    names.push_back(numbered_name(*seq, batch != page.end() ? file_name_for(batch->name) : ""));
+  }
+  return names;
+}
+
+}  // namespace relaymesh::bank
