@@ -190,7 +190,6 @@ class EndpointCore final : public Endpoint, private Site {
     end_sessions([&](NodeId from, NodeId to) { return !serves(from, to); });
     if (context_.member != 0)
       std::erase_if(services_.incarnations, [&](auto& entry) { return !terms_.contains(entry.first); });
-    double declared_mbps = 0;
     size_t inbound = 0;
     unstarted_.clear();
     for (const network::Session& session : context_.network().sessions()) {
@@ -199,11 +198,9 @@ class EndpointCore final : public Endpoint, private Site {
       const NodeId peer = sends ? session.to : session.from;
       services_.incarnations.try_emplace(peer, draw_incarnation());
       inbound += sends ? 0 : 1;
-      declared_mbps += sends ? session.mbps : 0;
       if (sends && !senders_.contains(peer)) unstarted_.insert(peer);
     }
     credit_.set_senders(inbound);
-    services_.admission.set_declared_mbps(declared_mbps);
     start_senders();
     attach_timer_.set_after(0ms);
     idle_check_timer_.set_within(kIdleCheckGap);
@@ -393,7 +390,8 @@ class EndpointCore final : public Endpoint, private Site {
   }
   void on_news_traffic(const wire::Envelope& envelope) override { meter_.count_envelope(context_.self(), envelope); }
 
-  void on_decodable(const PlanFacts& plan, uint64_t generation, std::vector<coding::Symbols> symbols) override {
+  void on_decodable(const PlanFacts& plan, const wire::GenerationHeader& generation,
+                    std::vector<coding::Symbols> symbols) override {
     uplinks_.on_traffic();
     if (Receiver* receiver = find(receivers_, plan.flow.from))
       receiver->on_decodable(plan, generation, std::move(symbols));
@@ -407,8 +405,8 @@ class EndpointCore final : public Endpoint, private Site {
   void on_congestion(const PlanFacts& plan) override {
     if (Receiver* receiver = find(receivers_, plan.flow.from)) receiver->on_congestion(plan);
   }
-  void on_filling(const PlanFacts& plan) override {
-    if (Receiver* receiver = find(receivers_, plan.flow.from)) receiver->on_filling(plan);
+  void on_landed(const PlanFacts& plan, const wire::GenerationHeader& generation) override {
+    if (Receiver* receiver = find(receivers_, plan.flow.from)) receiver->on_landed(plan, generation);
   }
   void on_top_up(const PlanFacts& plan) override {
     if (Receiver* receiver = find(receivers_, plan.flow.from)) receiver->on_top_up(plan);

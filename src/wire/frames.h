@@ -96,7 +96,7 @@ enum Mark : uint8_t {
   kMarkShort = 1,      ///< A mixer lacked some of its input.
   kMarkCongested = 2,  ///< The symbols waited in a queue.
   kMarkMore = 4,       ///< They left before all their inputs were in, so a top-up may follow on this edge.
-  kMarkFilling = 8,    ///< They waited in a queue, or for other inputs, where room is running out.
+  // 0.3.3 may raise 8, which nothing here heeds.
 };
 
 /// What one edge carries of one generation, or a top-up to that.

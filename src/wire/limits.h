@@ -28,6 +28,7 @@ inline constexpr size_t kMaxClaims = 4096;
 inline constexpr size_t kMaxAckRanges = 64;
 inline constexpr size_t kMaxTroubles = 8;
 inline constexpr size_t kMaxPartials = 32;
+inline constexpr size_t kMaxLanded = 8;
 /// The most that a ledger believes, for each generation on each edge.
 inline constexpr uint8_t kMaxTopUps = 2;
 inline constexpr size_t kMaxControlBytes = 33 * 1024;

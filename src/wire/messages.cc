@@ -15,7 +15,15 @@ constexpr uint64_t kMaxOffset = 1ULL << 56;
 constexpr uint64_t kMaxClockSeconds = 1ULL << 33;
 
 enum PollTag : uint8_t { kPollClock = 1, kPollSuccession = 2 };
-enum AckTag : uint8_t { kAckStatus = 1, kAckClock = 2, kAckAbort = 3, kAckFilling = 4, kAckPartials = 5 };
+/// 0.3.3 also sends 4.
+enum AckTag : uint8_t {
+  kAckStatus = 1,
+  kAckClock = 2,
+  kAckAbort = 3,
+  kAckPartials = 5,
+  kAckLanded = 6,
+  kAckNeedless = 7
+};
 
 Writer& write(Writer& writer, Incarnation incarnation) { return writer.fixed(static_cast<uint64_t>(incarnation)); }
 Incarnation read_incarnation(Reader& reader) { return static_cast<Incarnation>(reader.fixed<uint64_t>()); }
@@ -101,6 +109,31 @@ void read(Reader& reader, Poll& poll) {
   });
 }
 
+void write(Writer& writer, const std::vector<Partial>& partials) {
+  writer.varint(partials.size());
+  for (const Partial& partial : partials) {
+    write_plan_id(writer, partial.plan);
+    writer.varint(partial.generation).varint(partial.lacking);
+  }
+}
+void read(Reader& reader, std::vector<Partial>& partials) {
+  partials.resize(reader.count(kMaxPartials));
+  for (Partial& partial : partials)
+    partial = {read_plan_id(reader), reader.varint(), static_cast<uint32_t>(reader.varint(coding::kMaxSourceSymbols))};
+}
+
+void write(Writer& writer, const std::vector<Landed>& all) {
+  writer.varint(all.size());
+  for (const Landed& landed : all) {
+    write_plan_id(writer, landed.plan);
+    writer.varint(landed.generation);
+  }
+}
+void read(Reader& reader, std::vector<Landed>& all) {
+  all.resize(reader.count(kMaxLanded));
+  for (Landed& landed : all) landed = {read_plan_id(reader), reader.varint()};
+}
+
 void write(Writer& writer, const Ack& ack) {
   writer.varint(ack.consumed)
       .varint(ack.received - ack.consumed)
@@ -122,16 +155,10 @@ void write(Writer& writer, const Ack& ack) {
   if (ack.status) write_extension(writer, kAckStatus, [&](Writer& value) { value.raw(*ack.status); });
   write_clock(writer, kAckClock, ack.clock);
   if (ack.aborted) write_extension(writer, kAckAbort, [&](Writer& value) { value.text(*ack.aborted); });
-  if (ack.filling_marks > 0)
-    write_extension(writer, kAckFilling, [&](Writer& value) { value.varint(ack.filling_marks); });
-  if (ack.partials.empty()) return;
-  write_extension(writer, kAckPartials, [&](Writer& value) {
-    value.varint(ack.partials.size());
-    for (const Partial& partial : ack.partials) {
-      write_plan_id(value, partial.plan);
-      value.varint(partial.generation).varint(partial.lacking);
-    }
-  });
+  if (!ack.partials.empty()) write_extension(writer, kAckPartials, [&](Writer& value) { write(value, ack.partials); });
+  if (ack.landed) write_extension(writer, kAckLanded, [&](Writer& value) { write(value, *ack.landed); });
+  if (ack.needless_resends > 0)
+    write_extension(writer, kAckNeedless, [&](Writer& value) { value.varint(ack.needless_resends); });
 }
 void read(Reader& reader, Ack& ack) {
   ack.consumed = reader.varint(kMaxOffset);
@@ -151,12 +178,10 @@ void read(Reader& reader, Ack& ack) {
   read_extensions(reader, [&](uint64_t tag, Reader& value) {
     if (tag == kAckStatus) ack.status = to_bytes(value.rest());
     if (tag == kAckClock) ack.clock = read_clock(value);
-    if (tag == kAckFilling) ack.filling_marks = value.varint();
     if (tag == kAckAbort) ack.aborted = printable_cause(value.text(kMaxCauseBytes));
-    if (tag != kAckPartials) return;
-    ack.partials.resize(value.count(kMaxPartials));
-    for (Partial& partial : ack.partials)
-      partial = {read_plan_id(value), value.varint(), static_cast<uint32_t>(value.varint(coding::kMaxSourceSymbols))};
+    if (tag == kAckPartials) read(value, ack.partials);
+    if (tag == kAckLanded) read(value, ack.landed.emplace());
+    if (tag == kAckNeedless) ack.needless_resends = value.varint();
   });
 }
 

@@ -112,6 +112,12 @@ struct Partial {
   uint32_t lacking = 0;
 };
 
+/// The newest generation of a plan of which nothing more will come.
+struct Landed {
+  PlanId plan{};
+  uint64_t generation = 0;
+};
+
 /// Cumulative, apart from the troubles.
 struct Ack {
   static constexpr uint8_t kKind = 2;
@@ -126,8 +132,10 @@ struct Ack {
   bool cut_off = false;                ///< More than z of the receiver's own relays are out, and too few are left.
   std::optional<WallTime> clock;       ///< In the answer to a poll.
   std::optional<std::string> aborted;  ///< Why the receiver takes no more of this stream.
-  uint64_t filling_marks = 0;
   std::vector<Partial> partials;
+  /// The answer to a poll has this, if only empty, unless its release tells of no landings.
+  std::optional<std::vector<Landed>> landed;
+  uint64_t needless_resends = 0;  ///< Those that brought nothing new.
 };
 
 struct Question {

@@ -95,7 +95,7 @@ class Adversary : public ::testing::Test, private protocol::Site {
         });
   }
 
-  void on_decodable(const protocol::PlanFacts&, uint64_t, std::vector<coding::Symbols>) override {
+  void on_decodable(const protocol::PlanFacts&, const wire::GenerationHeader&, std::vector<coding::Symbols>) override {
     ++seen_.generations;
   }
   void on_trouble(const protocol::PlanFacts&, uint64_t, bool) override {}

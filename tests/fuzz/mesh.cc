@@ -192,7 +192,7 @@ class RogueBank final : protocol::Site {
   }
 
   void on_message(const wire::Envelope& /*envelope*/) override {}
-  void on_decodable(const protocol::PlanFacts&, uint64_t, std::vector<coding::Symbols>) override {}
+  void on_decodable(const protocol::PlanFacts&, const wire::GenerationHeader&, std::vector<coding::Symbols>) override {}
   void on_trouble(const protocol::PlanFacts&, uint64_t, bool) override {}
   void on_congestion(const protocol::PlanFacts&) override {}
   void on_top_up(const protocol::PlanFacts&) override {}

@@ -69,9 +69,9 @@ class HandNode final : private wire::Links, private protocol::Site {
 
   void on_news(const protocol::News& item) override { news.push_back(item); }
   void on_message(const wire::Envelope& envelope) override { messages.push_back(envelope); }
-  void on_decodable(const protocol::PlanFacts& /*plan*/, uint64_t generation,
+  void on_decodable(const protocol::PlanFacts& /*plan*/, const wire::GenerationHeader& generation,
                     std::vector<coding::Symbols> /*symbols*/) override {
-    decodable.push_back(generation);
+    decodable.push_back(generation.number);
   }
   void on_trouble(const protocol::PlanFacts& /*plan*/, uint64_t /*generation*/, bool /*undecodable*/) override {}
   void on_congestion(const protocol::PlanFacts& /*plan*/) override {}

@@ -92,23 +92,15 @@ TEST_F(Queues, ShareALinkByReservedRateAfterControl) {
   EXPECT_NEAR(std::ranges::count(sent, 1), 60, 1);
 }
 
-TEST_F(Queues, KeepWhatIsForAReceiverThatPausesForLonger) {
-  const auto last_hop = queues.send_symbols(kStalled, {NodeId{9}, kStalled}, {{9, 0}, Buffer::allocate(1000)});
-  time.run_for(29s);
-  EXPECT_EQ(last_hop->state, Output::kQueued);
-  time.run_for(2s);
-  EXPECT_EQ(last_hop->state, Output::kShed);
-}
-
 TEST_F(Queues, AStalledNeighbourLosesOnlyItsOwnAndWithinBounds) {
   const auto modest = put(kStalled, 2, 1);
   for (int frame = 0; frame < 100; ++frame) put(kStalled, 1, 1, 1 << 20);
-  EXPECT_LT(tally.link(kStalled).queued_bytes, 40U << 20);
+  EXPECT_LT(tally.link(kStalled).queued_bytes, 2 * kBurstBytes + (2U << 20));
   EXPECT_EQ(modest->state, Output::kQueued) << "the longest queue is shed first";
   room = 1;
   EXPECT_EQ(put(kFast, 1, 1)->state, Output::kWritten);
-  time.run_for(2s);
-  EXPECT_EQ(modest->state, Output::kShed);
+  queues.on_link_down(kStalled);
+  EXPECT_EQ(modest->state, Output::kDown);
   EXPECT_EQ(tally.link(kStalled).queued_bytes, 0U);
 }
 

@@ -18,13 +18,6 @@ TEST(Reservation, IsAFloorThatMarksCannotBreak) {
   Instant now{1h};
   protocol::RateController reserved;
   EXPECT_NEAR(mbps_under_marks(reserved, 40, now), 40, 1);
-  EXPECT_EQ(reserved.on_marks(100ms, now), protocol::RateController::Queue::kPassing);
-  for (int report = 0; report < 100; ++report) {
-    if (reserved.paused_until() <= (now += 20ms)) reserved.on_sent(100'000, 100ms, now);
-    reserved.on_filling(now);
-    reserved.on_marks(100ms, now);
-  }
-  EXPECT_EQ(reserved.on_marks(100ms, now), protocol::RateController::Queue::kOverflowing);
   protocol::RateController unreserved;
   EXPECT_LT(mbps_under_marks(unreserved, 0, now), 5);
 }

@@ -33,73 +33,59 @@ class SlowLink : public ::testing::Test, private wire::Links {
 
 class Shedding : public SlowLink {
  protected:
-  std::shared_ptr<const Delivery> put(double link_mbps) {
-    return queues.send_symbols(kNeighbour, {NodeId{2}, NodeId{3}, 1, link_mbps}, {{0, 0}, megabyte});
+  using Deliveries = std::vector<std::shared_ptr<const Delivery>>;
+
+  Deliveries put(const Flow& flow, uint64_t bytes) {
+    Deliveries all(bytes / megabyte.size());
+    for (auto& delivery : all) delivery = queues.send_symbols(kNeighbour, flow, {{0, 0}, megabyte});
+    return all;
   }
+  uint64_t shed() { return tally.snapshot().dropped_frames.at("shed"); }
 
   Buffer megabyte = Buffer::allocate(1'000'000);
 };
 
-TEST_F(Shedding, ANodesOwnPauseIsNotHeldAgainstItsNeighbour) {
-  const auto waiting = put(1000);
-  process.pause();
-  time.run_for(3s);
-  process.resume();
-  time.run_for(1s);
-  EXPECT_EQ(waiting->state, wire::Output::kQueued);
-  time.run_for(1s);
-  EXPECT_EQ(waiting->state, wire::Output::kShed);
-}
-
-TEST_F(Shedding, AFastLinkQueuesMoreUpToABound) {
-  for (int frame = 0; frame < 300; ++frame) put(8'000);
-  EXPECT_NEAR(static_cast<double>(tally.link(kNeighbour).queued_bytes), 125e6, 2e6);
-  for (int frame = 0; frame < 300; ++frame) put(400'000);
-  EXPECT_LE(tally.link(kNeighbour).queued_bytes, 192U << 20);
-}
-
-TEST_F(Shedding, AStarvedNeighbourIsWaitedForWhileTheLinkCouldSoonCatchUp) {
-  queues.on_link_up(kNeighbour, 1000);
-  const auto waiting = put(1000);
-  time.run_for(wire::kLongestLateness - 1s);
-  EXPECT_EQ(waiting->state, wire::Output::kQueued);
-  time.run_for(2s);
-  EXPECT_EQ(waiting->state, wire::Output::kShed);
-}
-
-TEST_F(Shedding, ALinkThatIsSlowLosesNothingThatFits) {
-  for (int frame = 0; frame < 19; ++frame) put(10);
-  const auto last = put(10);
+TEST_F(Shedding, NothingGoesForItsAgeWhileTheConnectionLasts) {
+  const auto last = put({NodeId{2}, NodeId{3}, 1, 10}, 20'000'000).back();
+  time.run_for(10min);
+  EXPECT_EQ(last->state, wire::Output::kQueued);
   for (int frame = 0; frame < 20; ++frame) {
     time.run_for(1s);
     take_one();
   }
   EXPECT_EQ(last->state, wire::Output::kWritten);
-  EXPECT_EQ(tally.snapshot().dropped_frames.at("shed"), 0U);
+  EXPECT_EQ(shed(), 0U);
 }
 
-TEST_F(Shedding, AQueueIsFillingAtAThirdOfItsRoomForAsLongAsItMoves) {
-  for (int frame = 0; frame < 11; ++frame) put(100);
-  take_one();
-  EXPECT_FALSE(queues.is_filling(kNeighbour));
-  for (int frame = 0; frame < 2; ++frame) put(100);
-  EXPECT_TRUE(queues.is_filling(kNeighbour));
-  time.run_for(2s);
-  EXPECT_FALSE(queues.is_filling(kNeighbour));
+TEST_F(Shedding, AllGoesWhenItEnds) {
+  const auto last = put({NodeId{2}, NodeId{3}, 1, 10}, 20'000'000).back();
+  queues.on_link_down(kNeighbour);
+  EXPECT_EQ(last->state, wire::Output::kDown);
+  EXPECT_EQ(tally.link(kNeighbour).queued_bytes, 0U);
 }
 
-TEST_F(Shedding, AStalledLinkKeepsNoMoreThanItCouldSoonSend) {
-  queues.on_link_up(kNeighbour, 100);
-  for (int frame = 0; frame < 20; ++frame) put(100);
-  time.run_for(2s);
-  EXPECT_LT(tally.link(kNeighbour).queued_bytes, 4e6);
+TEST_F(Shedding, EveryBankMayQueueAllItsAllowancesOverdraftsAndBurstsAtOnce) {
+  for (uint16_t bank = 10; bank < 20; ++bank) {
+    for (const uint16_t mbps : {1, 30, 750})
+      put({NodeId{bank}, NodeId{mbps}, static_cast<double>(mbps), 1000},
+          allowance_bytes(mbps) + bytes_in(kOverdraftTime, mbps));
+    put({NodeId{bank}, NodeId{1}, 1, 1000}, kBurstBytes);
+  }
+  EXPECT_EQ(shed(), 0U);
 }
 
-TEST_F(Shedding, ASessionMayQueueASecondOfItsDeclaredRateBesideASmallOne) {
-  for (int frame = 0; frame < 90; ++frame)
-    queues.send_symbols(kNeighbour, {NodeId{4}, NodeId{3}, 750, 1000}, {{0, 0}, megabyte});
-  put(1000);
-  EXPECT_GT(tally.link(kNeighbour).queued_bytes, 91e6);
+TEST_F(Shedding, OnlyTheSessionThatExceedsItsBanksRoomLosesAnyHoweverFastTheLink) {
+  const auto other_bank = put({NodeId{4}, NodeId{3}, 1, 400'000}, 1'000'000).front();
+  const auto same_bank = put({NodeId{2}, NodeId{5}, 1, 400'000}, 1'000'000).front();
+  put({NodeId{2}, NodeId{3}, 1, 400'000}, 300'000'000);
+  EXPECT_NEAR(static_cast<double>(tally.link(kNeighbour).queued_bytes), 2 * kBurstBytes + 3e6, 1e6);
+  EXPECT_EQ(other_bank->state, wire::Output::kQueued);
+  EXPECT_EQ(same_bank->state, wire::Output::kQueued);
+}
+
+TEST_F(Shedding, RoutesThatAreNoSessionsAddNoRoom) {
+  for (uint16_t node = 10; node < 310; ++node) put({NodeId{2}, NodeId{node}, 0, 1000}, 1'000'000);
+  EXPECT_LE(tally.link(kNeighbour).queued_bytes, 2 * kBurstBytes);
 }
 
 class Fairness : public SlowLink {
@@ -122,29 +108,12 @@ TEST_F(Fairness, ASessionThatQueuesOneFrameAtATimeGetsNoMoreThanItsShare) {
 }
 
 TEST_F(Fairness, ASessionOwesNothingForFramesThatWereShed) {
-  std::shared_ptr<const Delivery> last;
-  for (int frame = 0; frame < 100; ++frame) last = put(10);
-  time.run_for(1s);
   for (int frame = 0; frame < 100; ++frame) put(11);
-  time.run_for(1s);
-  ASSERT_EQ(last->state, wire::Output::kShed);
-  const auto next = put(10);
+  std::vector<std::shared_ptr<const Delivery>> own{put(10)};
+  while (own.size() <= 100 || own[99]->state != wire::Output::kShed) own.push_back(put(10));
   take_one();
   take_one();
-  EXPECT_EQ(next->state, wire::Output::kWritten);
-}
-
-TEST_F(Fairness, NorIfItWentOnSendingMeanwhile) {
-  std::shared_ptr<const Delivery> last;
-  for (int frame = 0; frame < 100; ++frame) last = put(10);
-  time.run_for(1s);
-  for (int frame = 0; frame < 100; ++frame) put(11);
-  const auto next = put(10);
-  time.run_for(1s);
-  ASSERT_EQ(last->state, wire::Output::kShed);
-  take_one();
-  take_one();
-  EXPECT_EQ(next->state, wire::Output::kWritten);
+  EXPECT_EQ(own[100]->state, wire::Output::kWritten);
 }
 
 }  // namespace

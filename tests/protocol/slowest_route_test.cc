@@ -3,8 +3,6 @@
 #include <gtest/gtest.h>
 
 #include "planner/refine.h"
-#include "protocol/sending/rate_controller.h"
-#include "support/known_bug.h"
 #include "support/stream_mesh.h"
 
 namespace relaymesh::testing {
@@ -72,15 +70,14 @@ TEST(SlowestRoute, LosesNoSymbolsThoughItAloneIsUnderTheReserve) {
 TEST(SlowestRoute, NorThoughItCarriesATwelfthOfItsShare) {
   SlowerThanRented routes(250, {10, kRentedMbps, kRentedMbps});
   EXPECT_GT(routes.mbps_for(5s), 0.9 * 20);
-  known_bug("symbols were shed", [&] { EXPECT_EQ(routes.shed_frames(), 0U) << "symbols were shed"; });
+  EXPECT_EQ(routes.shed_frames(), 0U);
 }
 
 TEST(SlowestRoute, CannotHoldASessionUnderItsReserveByItself) {
   const network::Session session{kSender, kReceiver, 100, 1};
   StreamMesh mesh(network_of(session, {kRentedMbps, kRentedMbps, kRentedMbps}), session);
   mesh.mesh.on_arrival = [](NodeId from, Buffer frame) {
-    if (from == kRelays[0] && wire::summarise(frame.view()))
-      frame.writable()[1] |= wire::kMarkCongested | wire::kMarkFilling;
+    if (from == kRelays[0] && wire::summarise(frame.view())) frame.writable()[1] |= wire::kMarkCongested;
   };
   constexpr Duration kTime = 20s;
   mesh.offer(10'000'000'000);
@@ -102,41 +99,6 @@ TEST(SlowestRoute, ASessionThatIsHeldToASmallReserveStillDeliversOften) {
   mesh.mesh.time.run_for(10s);
   EXPECT_LT(mesh.longest_stall, 600ms);
   EXPECT_GE(8e-6 * static_cast<double>(mesh.delivered_bytes - before), 9 * session.mbps);
-}
-
-/// A liar that never stops reporting, against a session that always has bytes. Returns how far that falls behind.
-Duration behind_the_floor(Duration slot, Duration time) {
-  protocol::Pause pause;
-  const Instant start(1h);
-  Instant next = start;
-  Duration sent{};
-  for (Instant now = start; now < start + time; now += 1ms) {
-    if (now >= std::max(next, pause.until())) {
-      pause.on_sent(slot, now);
-      sent += slot;
-      next = now + slot;
-    }
-    pause.on_filling(now);
-  }
-  return time - sent;
-}
-
-TEST(Pause, NeverPutsASessionFurtherBehindItsFloorThanItHasSaved) {
-  for (const Duration slot : {1ms, 20ms, 300ms, 2000ms})
-    EXPECT_LE(behind_the_floor(slot, 5min), protocol::Pause::kMostSaved) << slot / 1ms;
-  EXPECT_GT(behind_the_floor(1ms, 5min), protocol::Pause::kMostSaved - 10ms);
-}
-
-TEST(Pace, FallsToItsFloorThoughAFullLinkPassesItsMarksSeldom) {
-  Instant now(1h);
-  protocol::RateController rate;
-  rate.set_rates({.floor_mbps = 2, .bottleneck_mbps = 40});
-  for (int generation = 0; generation < 15; ++generation) {
-    rate.on_marks(100ms, now);
-    rate.on_filling(now);
-    rate.on_sent(200'000, 100ms, now += 1s);
-  }
-  EXPECT_LT(rate.bytes_in(1s) * 8e-6, 2.5);
 }
 
 TEST(LongLink, WhatItReleasesAfterARepairIsHeldAtTheReceiver) {

@@ -111,11 +111,9 @@ TEST_F(TopUp, CrossesAMachineThatIsStarvedForLongerThanGenerationsAreUsuallyReme
 
 TEST_F(TopUp, CarriesTheMarksOfTheQueueThatMadeItLate) {
   wire::add_mark(held.back(), wire::kMarkCongested);
-  wire::add_mark(held.back(), wire::kMarkFilling);
   deliver_late_input();
   const uint8_t marks = symbols_in(mixer.take(kNext)).at(0).marks;
   EXPECT_NE(marks & wire::kMarkCongested, 0);
-  EXPECT_NE(marks & wire::kMarkFilling, 0);
 }
 
 TEST_F(TopUp, IsNotSentForWhatIsLongPast) {

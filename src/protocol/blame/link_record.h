@@ -70,7 +70,7 @@ class LinkRecord {
   /// The last moment at which tests prove that it was out or wrong, and not just slow or still recovering.
   [[nodiscard]] std::optional<Instant> proved() const { return fails_tests_ ? proved_ : std::nullopt; }
   /// It has queued at the reserved rate for longer than bursts that meet would explain.
-  [[nodiscard]] bool is_too_narrow() const { return overflows_ >= 4; }
+  [[nodiscard]] bool is_too_narrow() const { return overflows_ >= 2; }
   /// And it still does.
   [[nodiscard]] bool is_overflowing(Instant now) const;
   [[nodiscard]] uint32_t strikes() const { return strikes_; }

@@ -1,6 +1,5 @@
 #pragma once
 
-#include "protocol/hop/holdings.h"
 #include "protocol/hop/keyring.h"
 #include "protocol/hop/link_queues.h"
 #include "protocol/hop/own_clock.h"
@@ -31,7 +30,10 @@ struct Context {
   Keyring keyring;
   Tally tally;
   LinkQueues queues;
-  Holdings holdings;
+  /// Verified symbols that wait for the rest of their generation, by the link that they came on.
+  NodeTable<Room> holdings;
+  /// The size of the records of each bank's recent generations, which its stations keep current.
+  NodeTable<size_t> record_bytes;
   wire::Member member = 0;  ///< Of a bank of several.
   OwnClock clock;
   ReplayGuard replays;

@@ -1,15 +1,8 @@
 #include "protocol/hop/link_queue.h"
 
-#include "protocol/hop/room.h"
-
 namespace relaymesh::protocol {
 namespace {
 
-constexpr double kSymbolQueueBytes = 32 << 20;
-/// All of a bank's senders can be sending when it slows, and they stop only when their answers are overdue.
-constexpr double kLastHopQueueBytes = 96 << 20;
-/// A faster link's queue holds what it carries in this time, which a busy neighbour can be away for.
-constexpr Duration kLeastQueueTime = 125ms;
 constexpr size_t kMaxControlQueueBytes = 1 << 20;
 /// Beyond that, for plans alone: the symbols behind a plan are of no use without it.
 constexpr size_t kPlanReserveBytes = 512 << 10;
@@ -25,16 +18,10 @@ constexpr double kLeastShareOfLink = 0.04;
 constexpr size_t kLeastFootprintBytes = 256;
 /// A frame that waited this long asks its sender to slow down.
 constexpr Duration kCongestedAfter = 40ms;
-/// On a slow link, waiting a part of this is as good as filling the queue.
-constexpr Duration kLongWait = 10s;
-/// Stale frames are shed so that a link that comes back is soon of use. What it can send in this time costs little.
-constexpr Duration kCatchUpTime = 300ms;
 /// How many flows with nothing queued a busy link remembers.
 constexpr size_t kMostIdleFlows = 1024;
 
 size_t footprint(const wire::Frame& frame) { return std::max(frame.size(), kLeastFootprintBytes); }
-
-double bytes_in(Duration time, double mbps) { return mbps * 1e6 / 8 * to_seconds(time); }
 
 }  // namespace
 
@@ -88,10 +75,6 @@ void LinkQueue::send_symbols(const Flow& flow, wire::Frame frame, std::shared_pt
     return write(std::move(frame));
   }
 
-  const double least_room = std::max(flow.to == connection_.neighbour ? kLastHopQueueBytes : kSymbolQueueBytes,
-                                     bytes_in(kLeastQueueTime, flow.link_mbps));
-  room_bytes_ = std::max(flows_.empty() ? 0 : room_bytes_, room_for(flow.declared_mbps, least_room));
-
   // Start-time fair queueing.
   if (finishes_.size() > flows_.size() + kMostIdleFlows)
     std::erase_if(finishes_, [&](const auto& entry) { return !flows_.contains(entry.first); });
@@ -103,16 +86,17 @@ void LinkQueue::send_symbols(const Flow& flow, wire::Frame frame, std::shared_pt
   const size_t bytes = footprint(frame);
   const double cost = static_cast<double>(bytes) / std::max(flow.declared_mbps, least_mbps);
   own.frames.push_back({std::move(frame), runtime_.now(), cost, std::move(delivery)});
-  own.bytes += bytes;
+  room_.add(flow, bytes);
   bytes_ += bytes;
   tally_.link(connection_.neighbour).queued_bytes += bytes;
+  while (room_.is_exceeded_by(flow.from)) shed(flow.from);
 }
 
 LinkQueue::Waiting LinkQueue::take(Flows::iterator flow) {
   Waiting next = std::move(flow->second.frames.front());
   flow->second.frames.pop_front();
   const size_t bytes = footprint(next.frame);
-  flow->second.bytes -= bytes;
+  room_.remove(flow->first, bytes);
   bytes_ -= bytes;
   tally_.link(connection_.neighbour).queued_bytes -= bytes;
   if (flow->second.frames.empty()) flows_.erase(flow);
@@ -120,41 +104,12 @@ LinkQueue::Waiting LinkQueue::take(Flows::iterator flow) {
   return next;
 }
 
-void LinkQueue::shed(Flows::iterator flow) {
-  take(flow).delivery->state = wire::Output::kShed;
+void LinkQueue::shed(NodeId bank) {
+  const auto excess = [&](const auto& entry) { return room_.excess_bytes(entry.first); };
+  take(std::ranges::max_element(flows_.lower_bound({bank, NodeId{0}}), flows_.upper_bound({bank, NodeId{UINT16_MAX}}),
+                                {}, excess))
+      .delivery->state = wire::Output::kShed;
   tally_.drop(Drop::kShed);
-}
-
-void LinkQueue::shed() {
-  auto worst = flows_.begin();
-  size_t worst_bytes = 0;
-  for (auto flow = flows_.begin(); flow != flows_.end();) {
-    auto longest = flow;
-    size_t bank_bytes = 0;
-    for (; flow != flows_.end() && flow->first.first == longest->first.first; ++flow) {
-      bank_bytes += flow->second.bytes;
-      if (flow->second.bytes > longest->second.bytes) longest = flow;
-    }
-    if (bank_bytes > worst_bytes) std::tie(worst, worst_bytes) = std::pair(longest, bank_bytes);
-  }
-  shed(worst);
-}
-
-std::optional<Instant> LinkQueue::shed_stale() {
-  const auto oldest = [](auto& entry) { return entry.second.frames.front().since; };
-  while (!flows_.empty()) {
-    const auto flow = std::ranges::min_element(flows_, {}, oldest);
-    // No surplus makes up for a receiver that pauses: every route would lose the same generations.
-    const bool ends_here = flow->first.second == connection_.neighbour;
-    const Instant stalled = std::max(oldest(*flow), served_) + kShedAfter;
-    // A neighbour that is only starved will still pass them on.
-    const bool is_shallow = static_cast<double>(bytes_) <= bytes_in(kCatchUpTime, connection_.link_mbps);
-    const Instant hopeless = oldest(*flow) + wire::kLongestLateness;
-    const Instant limit = ends_here || is_shallow ? hopeless : std::min(stalled, hopeless);
-    if (limit > runtime_.now()) return limit;
-    shed(flow);
-  }
-  return std::nullopt;
 }
 
 void LinkQueue::flush() {
@@ -189,12 +144,7 @@ void LinkQueue::write_symbols() {
   served_ = runtime_.now();
   next.delivery->state = wire::Output::kWritten;
   next.delivery->waited = runtime_.now() - next.since > kCongestedAfter;
-  if (next.delivery->waited) {
-    wire::add_mark(next.frame, wire::kMarkCongested);
-    const double fullness =
-        std::max(static_cast<double>(bytes_) / room_bytes_, to_seconds(served_ - next.since) / to_seconds(kLongWait));
-    if (fullness > kFillingShare) wire::add_mark(next.frame, wire::kMarkFilling);
-  }
+  if (next.delivery->waited) wire::add_mark(next.frame, wire::kMarkCongested);
   write(std::move(next.frame));
 }
 

@@ -3,22 +3,12 @@
 #include <deque>
 #include <map>
 
+#include "protocol/hop/room.h"
 #include "protocol/hop/tally.h"
 #include "protocol/hop/token_bucket.h"
 #include "wire/trace.h"
 
 namespace relaymesh::protocol {
-
-/// The bank that a frame is from, and the one that it is for.
-using Ends = std::pair<NodeId, NodeId>;
-
-/// A session, as a queue sees it.
-struct Flow {
-  NodeId from{};
-  NodeId to{};
-  double declared_mbps = 0;  ///< On this link, by the map. Its share of a busy link is in proportion to this.
-  double link_mbps = 0;
-};
 
 /// What became of one symbols frame. The queue keeps it current.
 struct Delivery {
@@ -28,7 +18,7 @@ struct Delivery {
 };
 
 /// What waits for one connection. Control frames go first, within a ration for each bank, and sessions share the rest
-/// by their declared rates. It lasts as long as the connection, and what is left then is lost.
+/// by their declared rates. Symbols wait for as long as the connection lasts, unless their bank exceeds its `Room`.
 class LinkQueue {
  public:
   struct Connection {
@@ -44,30 +34,18 @@ class LinkQueue {
   ~LinkQueue();
 
   void send_control(wire::Frame frame, Ends owner);
-  /// The caller bounds the queue, with `shed`.
   void send_symbols(const Flow& flow, wire::Frame frame, std::shared_ptr<Delivery> delivery);
   /// Writes all that the connection will take.
   void flush();
 
-  /// Drops one frame, of the bank that has the most queued.
-  void shed();
-  /// Drops what has waited too long. Returns when to look again.
-  std::optional<Instant> shed_stale();
   /// The connection has gone down.
   void note_unsent() const;
-  /// This node was not running, and has yet to see what the neighbour took meanwhile.
-  void excuse_stall() { served_ = runtime_.now(); }
 
   [[nodiscard]] uint64_t connection() const { return connection_.number; }
   /// Of symbols.
   [[nodiscard]] size_t bytes() const { return bytes_; }
-  /// What its sessions since it was last empty entitle it to.
-  [[nodiscard]] size_t room_bytes() const { return static_cast<size_t>(room_bytes_); }
   /// When symbols last left.
   [[nodiscard]] Instant served() const { return served_; }
-
-  /// No frame is stale sooner than this.
-  static constexpr Duration kShedAfter = 1500ms;
 
  private:
   struct Waiting {
@@ -79,7 +57,6 @@ class LinkQueue {
   struct FlowQueue {
     std::deque<Waiting> frames;
     double start = 0;  ///< Of the first frame. Only a frame that is sent moves it, so one that is shed costs nothing.
-    size_t bytes = 0;
   };
   using Flows = std::map<Ends, FlowQueue>;
   struct ControlQueue {
@@ -93,7 +70,8 @@ class LinkQueue {
   size_t write_control(ControlQueue& control);
   void write_symbols();
   Waiting take(Flows::iterator flow);
-  void shed(Flows::iterator flow);
+  /// Drops the oldest frame of the bank's session that is furthest over its own room.
+  void shed(NodeId bank);
 
   Runtime& runtime_;
   wire::Links& links_;
@@ -109,7 +87,7 @@ class LinkQueue {
   /// time would always go first.
   std::map<Ends, double> finishes_;
   size_t bytes_ = 0;
-  double room_bytes_ = 0;
+  Room room_;
   double virtual_time_ = 0;
   Instant served_;
 };

@@ -1,19 +1,9 @@
 #include "protocol/hop/link_queues.h"
 
-#include "protocol/hop/room.h"
-
 namespace relaymesh::protocol {
-namespace {
-
-/// A timer this late means that this node was not running either.
-constexpr Duration kOwnPause = 100ms;
-constexpr size_t kDeepQueueBytes = 6 << 20;
-constexpr Duration kStillReading = 300ms;
-
-}  // namespace
 
 LinkQueues::LinkQueues(Runtime& runtime, wire::Links& links, Tally& tally)
-    : runtime_(runtime), links_(links), tally_(tally), stale_timer_(runtime, [this] { shed_stale(); }) {}
+    : runtime_(runtime), links_(links), tally_(tally) {}
 
 LinkQueue* LinkQueues::queue_for(NodeId neighbour, NodeId from, wire::Member member) const {
   const Link* link = up_.find(neighbour);
@@ -47,18 +37,6 @@ bool LinkQueues::a_member_answers(NodeId neighbour) const {
   return link != nullptr && std::ranges::any_of(link->members, [](auto& entry) { return !entry.second.is_silent; });
 }
 
-bool LinkQueues::is_backed_up(NodeId neighbour) const {
-  const LinkQueue* queue = queue_for(neighbour, neighbour);
-  return queue != nullptr && queue->bytes() > kDeepQueueBytes && runtime_.now() - queue->served() < kStillReading;
-}
-
-bool LinkQueues::is_filling(NodeId neighbour) const {
-  const LinkQueue* queue = queue_for(neighbour, neighbour);
-  return queue != nullptr &&
-         runtime_.now() - queue->served()<LinkQueue::kShedAfter&& static_cast<double>(queue->bytes())> kFillingShare *
-                              static_cast<double>(queue->room_bytes());
-}
-
 bool LinkQueues::have_been_idle_for(Duration time) const {
   for (const NodeId neighbour : up_.nodes()) {
     for (const auto& [number, member] : up_.find(neighbour)->members) {
@@ -88,28 +66,7 @@ std::shared_ptr<const Delivery> LinkQueues::send_symbols(NodeId neighbour, const
     return delivery;
   }
   queue->send_symbols(flow, std::move(frame), delivery);
-  if (queue->bytes() == 0) return delivery;
-  const auto queued = [](auto& entry) { return entry.second.queue->bytes(); };
-  while (tally_.link(neighbour).queued_bytes > queue->room_bytes())
-    std::ranges::max_element(up_.find(neighbour)->members, {}, queued)->second.queue->shed();
-  check_stale_by(runtime_.now() + LinkQueue::kShedAfter);
   return delivery;
-}
-
-void LinkQueues::check_stale_by(Instant when) {
-  if (stale_timer_.armed() && stale_check_due_ <= when) return;
-  stale_check_due_ = when;
-  stale_timer_.set(when);
-}
-
-void LinkQueues::shed_stale() {
-  const bool was_paused = runtime_.now() - stale_check_due_ > kOwnPause;
-  for (const NodeId neighbour : up_.nodes()) {
-    for (const auto& [number, member] : up_.find(neighbour)->members) {
-      if (was_paused) member.queue->excuse_stall();
-      if (const auto next = member.queue->shed_stale()) check_stale_by(*next);
-    }
-  }
 }
 
 void LinkQueues::connect(NodeId neighbour, Link& link, wire::Member member) {

@@ -6,7 +6,7 @@
 
 namespace relaymesh::protocol {
 
-/// The bounded queues in front of a node's links. A neighbour that stops reading loses only its own.
+/// The bounded queues in front of a node's links. A neighbour that stops reading holds up only its own.
 ///
 /// A bank of several members is still one neighbour, with a connection and a queue for each. What comes from a peer
 /// goes to the connected member that claims that peer under the highest term, and is dropped if none does.
@@ -19,10 +19,6 @@ class LinkQueues {
   void send_to_each_member(NodeId neighbour, const wire::Frame& frame);
   std::shared_ptr<const Delivery> send_symbols(NodeId neighbour, const Flow& flow, wire::Frame frame);
 
-  /// Whether a deep queue waits for this neighbour, which is still reading.
-  [[nodiscard]] bool is_backed_up(NodeId neighbour) const;
-  /// Whether its room is running short, though it still moves.
-  [[nodiscard]] bool is_filling(NodeId neighbour) const;
   /// Whether no symbols are queued, and none has left for this long.
   [[nodiscard]] bool have_been_idle_for(Duration time) const;
   /// Differs each time that the link comes up, and is zero while it is down.
@@ -52,16 +48,12 @@ class LinkQueues {
 
   void connect(NodeId neighbour, Link& link, wire::Member member);
   [[nodiscard]] LinkQueue* queue_for(NodeId neighbour, NodeId from, wire::Member member = 0) const;
-  void check_stale_by(Instant when);
-  void shed_stale();
 
   Runtime& runtime_;
   wire::Links& links_;
   Tally& tally_;
   NodeTable<Link> up_;
   uint64_t connections_ = 0;
-  Instant stale_check_due_;
-  Timer stale_timer_;
 };
 
 }  // namespace relaymesh::protocol

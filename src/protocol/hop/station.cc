@@ -14,18 +14,23 @@ constexpr size_t kMaxWaiting = 2048;
 constexpr size_t kBankRecordBytes = 32 << 20;
 constexpr size_t kLeastPassages = 8;
 /// How long after its deadline a receiver still waits for a generation that it cannot yet decode.
-constexpr Duration kGiveUpAfter = 3s;
+constexpr Duration kGiveUpAfter = 10s;
 constexpr Duration kGatherTopUpFor = 40ms;
 /// After a bad tag. It limits a forger's tries, and is short so that the link serves again once the forger has left.
 constexpr Duration kDeafFor = 250ms;
 /// For this much longer nothing waits for the link. A forger that stays renews it with every generation.
 constexpr Duration kWrittenOffFor = 1s;
 
-/// A session's declared rate puts no more than itself on one edge, whatever its plan says.
+/// A session's declared rate puts no more than itself on one link, whatever its plan says.
 Flow flow_on(const network::Network& network, Flow session, const wire::Plan& plan, const wire::Edge& edge) {
   const auto link = network.link_between(plan.vertices[edge.from], plan.vertices[edge.to]);
   session.link_mbps = link ? network.link(*link).capacity_mbps : 0;
-  session.declared_mbps *= std::min(1.0, static_cast<double>(edge.symbols) / plan.source_symbols);
+  double symbols = 0;
+  for (const wire::Edge& other : plan.edges) {
+    if (plan.vertices[other.from] == plan.vertices[edge.from] && plan.vertices[other.to] == plan.vertices[edge.to])
+      symbols += other.symbols;
+  }
+  session.declared_mbps *= std::min(1.0, symbols / plan.source_symbols);
   return session;
 }
 
@@ -51,7 +56,7 @@ Station::Station(Context& context, const PlanFacts& facts, const wire::Plan& pla
       terminus_(terminus),
       tags_per_symbol_(reach[vertex].size() + 1),
       floor_(floor),
-      bank_record_bytes_(context.holdings.records(facts.flow.from)),
+      bank_record_bytes_(context.record_bytes.obtain(facts.flow.from)),
       deadline_timer_(context.runtime, [this] { on_deadline(); }),
       tidy_timer_(context.runtime, [this] { tidy(); }) {
   for (size_t number = 0; number < plan.edges.size(); ++number) {
@@ -60,7 +65,7 @@ Station::Station(Context& context, const PlanFacts& facts, const wire::Plan& pla
     if (edge.to != vertex && edge.from != vertex) continue;
     const Flow flow = flow_on(context.network(), facts.flow, plan, edge);
     if (edge.to == vertex) {
-      inlets_.push_back({id, plan.vertices[edge.from], edge.symbols, edge.wait_ms * 1ms, flow.declared_mbps});
+      inlets_.push_back({id, plan.vertices[edge.from], edge.symbols, edge.wait_ms * 1ms, flow});
       continue;
     }
     outlets_.push_back({id, plan.vertices[edge.to], flow});
@@ -102,14 +107,12 @@ void Station::on_symbols(const wire::SymbolsFrame& frame, size_t bytes) {
   // Only here, so that a generation cannot come to wait for a link after it was given no deadline.
   for (Inlet& other : inlets_)
     other.written_off = other.written_off && context_.now() < other.deaf_until + kWrittenOffFor;
-  const double fullness = context_.holdings.fullness(inlet->neighbour, facts_.flow.from, inlet->declared_mbps, bytes);
-  if (fullness > 1) return reject(Drop::kOverBudget);
+  if (context_.holdings.obtain(inlet->neighbour).is_exceeded_by(facts_.flow.from)) return reject(Drop::kOverBudget);
   // The oldest would have to make way, and this is older still.
   if (known == passages_.end() && is_full() && frame.generation.number < passages_.begin()->first)
     return reject(Drop::kOverBudget);
   if (context_.observer) context_.observer({frame.plan, frame.edge, frame.generation, frame.symbols.count});
-  const uint8_t marks = frame.marks | (fullness > kFillingShare && inlets_.size() > 1 ? wire::kMarkFilling : 0);
-  accept(place, known != passages_.end() ? known->second : open(frame.generation), frame, marks, bytes);
+  accept(place, known != passages_.end() ? known->second : open(frame.generation), frame, bytes);
 }
 
 bool Station::verify(const Inlet& inlet, const wire::SymbolsFrame& frame) {
@@ -153,7 +156,8 @@ Station::Passage& Station::open(const wire::GenerationHeader& header) {
   return passages_.emplace_hint(passages_.end(), header.number, std::move(passage))->second;
 }
 
-void Station::accept(size_t inlet, Passage& passage, const wire::SymbolsFrame& frame, uint8_t marks, size_t bytes) {
+void Station::accept(size_t inlet, Passage& passage, const wire::SymbolsFrame& frame, size_t bytes) {
+  const uint8_t marks = frame.marks;
   Arrival& arrival = passage.arrivals[inlet];
   // A mix may leave before its deadline too, without a link that was down.
   const bool has_left = passage.done && !outlets_.empty();
@@ -168,10 +172,10 @@ void Station::accept(size_t inlet, Passage& passage, const wire::SymbolsFrame& f
   // A bad relay can hold its top-ups back for seconds, and every generation until then would be billed for them.
   if (terminus_ != nullptr && arrival.owes_more && !is_top_up) terminus_->on_top_up(facts_);
   if (terminus_ != nullptr && (marks & ~passage.marks & wire::kMarkCongested) != 0) terminus_->on_congestion(facts_);
-  if (terminus_ != nullptr && (marks & ~passage.marks & wire::kMarkFilling) != 0) terminus_->on_filling(facts_);
+  if (terminus_ != nullptr && !expects(passage, true)) terminus_->on_landed(facts_, passage.header);
   if (has_left) {
     if (!passage.owes_more) return context_.tally.drop(Drop::kLate);
-    passage.late_marks |= marks & (wire::kMarkCongested | wire::kMarkFilling);
+    passage.late_marks |= marks & wire::kMarkCongested;
     const uint32_t news = learn(passage, frame.symbols);
     if (news == 0 && expects(passage, true)) return context_.tally.drop(Drop::kLate);
     passage.news += news;
@@ -186,7 +190,7 @@ void Station::accept(size_t inlet, Passage& passage, const wire::SymbolsFrame& f
 
 void Station::hold(size_t inlet, Passage& passage, const coding::Symbols& symbols, size_t bytes) {
   passage.arrivals[inlet].held_bytes += bytes;
-  context_.holdings.add(inlets_[inlet].neighbour, facts_.flow.from, bytes);
+  context_.holdings.obtain(inlets_[inlet].neighbour).add(inlets_[inlet].flow, bytes);
   passage.held.push_back(outlets_.empty() ? symbols : coding::strip_own_tag(symbols));
 }
 
@@ -288,7 +292,7 @@ void Station::conclude(Passage& passage) {
   if (!passage.done && symbols >= facts_.source_symbols && coding::rank(passage.held) == facts_.source_symbols) {
     passage.done = true;
     std::vector<coding::Symbols> held = release(passage);
-    if (terminus_ != nullptr) terminus_->on_decodable(facts_, number, std::move(held));
+    if (terminus_ != nullptr) terminus_->on_decodable(facts_, passage.header, std::move(held));
   }
   const bool more = expects_more(passage);
   const bool late = passage.deadline && *passage.deadline <= context_.now();
@@ -365,7 +369,9 @@ void Station::send(Passage& passage, std::vector<coding::Symbols> outputs) {
 std::vector<coding::Symbols> Station::release(Passage& passage) {
   for (size_t i = 0; i < inlets_.size(); ++i) {
     size_t& bytes = passage.arrivals[i].held_bytes;
-    if (bytes > 0) context_.holdings.remove(inlets_[i].neighbour, facts_.flow.from, std::exchange(bytes, 0));
+    if (bytes > 0)
+      context_.holdings.obtain(inlets_[i].neighbour)
+          .remove({facts_.flow.from, facts_.flow.to}, std::exchange(bytes, 0));
   }
   return std::exchange(passage.held, {});
 }

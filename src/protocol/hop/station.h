@@ -29,13 +29,15 @@ class Terminus {
   virtual ~Terminus() = default;
 
   /// Enough of the verified symbols are independent. Called once for each generation.
-  virtual void on_decodable(const PlanFacts& plan, uint64_t generation, std::vector<coding::Symbols> symbols) = 0;
+  virtual void on_decodable(const PlanFacts& plan, const wire::GenerationHeader& generation,
+                            std::vector<coding::Symbols> symbols) = 0;
   /// Too few are, by its deadline or with all that will come. Its trouble follows, and it may still be decodable later.
   virtual void on_partial(const PlanFacts& /*plan*/, uint64_t /*generation*/,
                           const std::vector<coding::Symbols>& /*symbols*/) {}
   virtual void on_trouble(const PlanFacts& plan, uint64_t generation, bool undecodable) = 0;
   virtual void on_congestion(const PlanFacts& plan) = 0;
-  virtual void on_filling(const PlanFacts& /*plan*/) {}
+  /// Every input of the generation is in, with its top-ups, or will not come.
+  virtual void on_landed(const PlanFacts& /*plan*/, const wire::GenerationHeader& /*generation*/) {}
   /// One has been promised.
   virtual void on_top_up(const PlanFacts& plan) = 0;
 };
@@ -84,7 +86,7 @@ class Station {
     NodeId neighbour{};
     uint32_t quota = 0;
     Duration wait{};
-    double declared_mbps = 0;
+    Flow flow;
     bool muted = false;        ///< Its last tag was bad.
     bool written_off = false;  ///< That was lately, so nothing waits for it.
     Instant deaf_until;
@@ -132,7 +134,7 @@ class Station {
   Passage& open(const wire::GenerationHeader& header);
   bool verify(const Inlet& inlet, const wire::SymbolsFrame& frame);
   void mute(Inlet& inlet, uint64_t generation);
-  void accept(size_t inlet, Passage& passage, const wire::SymbolsFrame& frame, uint8_t marks, size_t bytes);
+  void accept(size_t inlet, Passage& passage, const wire::SymbolsFrame& frame, size_t bytes);
   void hold(size_t inlet, Passage& passage, const coding::Symbols& symbols, size_t bytes);
   void set_deadline(const Inlet& inlet, Passage& passage);
   [[nodiscard]] bool expects(const Passage& passage, bool top_ups) const;

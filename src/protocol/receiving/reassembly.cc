@@ -21,6 +21,7 @@ std::vector<Buffer> Reassembly::add(wire::Segment segment) {
   while (at < end) {
     const uint64_t gap_end = next == waiting_.end() ? end : std::min(end, next->first);
     if (at < gap_end) waiting_.emplace(at, part_of(segment.bytes, at - segment.offset, gap_end - at));
+    distinct_bytes_ += gap_end - std::min(at, gap_end);
     if (next == waiting_.end()) break;
     at = next->first + next->second.size();
     ++next;

@@ -149,6 +149,7 @@ void Receiver::on_poll(const wire::Poll& poll, uint64_t nonce, const wire::Route
   }
   wire::Ack ack = make_ack(true);
   ack.clock = context_.runtime.wall_time();
+  ack.landed = stream_->landings.all();
   send(back, seal(ack));
 }
 
@@ -156,11 +157,12 @@ bool Receiver::is_current(const PlanFacts& plan) {
   return stream_ && !stream_->aborted && stream_->epoch.tag_for(plan.nonce) == plan.epoch_tag;
 }
 
-void Receiver::on_decodable(const PlanFacts& plan, uint64_t generation, std::vector<coding::Symbols> symbols) {
+void Receiver::on_decodable(const PlanFacts& plan, const wire::GenerationHeader& generation,
+                            std::vector<coding::Symbols> symbols) {
   // Anything else is a probe, or was sealed for an earlier handshake.
   if (!is_current(plan)) return;
-  stream_->partials.take(plan.id, generation);
-  decode(plan.hash, generation, std::move(symbols), {plan.id, generation, true});
+  stream_->partials.take(plan.id, generation.number);
+  decode(plan.hash, generation.number, std::move(symbols), {plan.id, generation.number, true}, generation.resent);
 }
 
 void Receiver::on_partial(const PlanFacts& plan, uint64_t generation, const std::vector<coding::Symbols>& symbols) {
@@ -168,36 +170,41 @@ void Receiver::on_partial(const PlanFacts& plan, uint64_t generation, const std:
 }
 
 void Receiver::decode(const crypto::Digest& plan_hash, uint64_t generation, std::vector<coding::Symbols> symbols,
-                      wire::Trouble trouble) {
+                      wire::Trouble trouble, bool resent) {
   const size_t source_bytes = symbols.front().geometry.source_bytes();
   run_coding(
       context_.runtime, source_bytes,
       [symbols = std::move(symbols), cipher = stream_->epoch.cipher_for(plan_hash), generation] {
         return decode_and_open(symbols, cipher, generation);
       },
-      stream_->lifetime.guard(
-          [this, trouble](const std::optional<wire::Segment>& segment) { on_opened(trouble, segment); }));
+      stream_->lifetime.guard([this, trouble, resent](const std::optional<wire::Segment>& segment) {
+        on_opened(trouble, resent, segment);
+      }));
 }
 
 void Receiver::fill_in(const wire::Segment& segment, wire::Trouble trouble) {
   // It is gone if the rest came after all, or if it was kept too long. The sender's timer then decides.
   auto partial = stream_->partials.take(segment.fills_in->first, segment.fills_in->second);
-  if (!partial) return;
+  if (!partial) return void(++stream_->needless_resends);
   auto further = coding::fill_in_symbols(partial->symbols.front().geometry, segment.bytes);
   if (!further) return note_trouble(trouble);
   partial->symbols.push_back(std::move(*further));
-  decode(partial->plan_hash, partial->name.generation, std::move(partial->symbols), trouble);
+  decode(partial->plan_hash, partial->name.generation, std::move(partial->symbols), trouble, true);
 }
 
-void Receiver::on_opened(wire::Trouble trouble, const std::optional<wire::Segment>& segment) {
+void Receiver::on_opened(wire::Trouble trouble, bool resent, const std::optional<wire::Segment>& segment) {
   if (!segment) return note_trouble(trouble);
   if (segment->fills_in) return fill_in(*segment, trouble);
+  if (segment->bytes.empty()) stream_->landings.on_marker();
   ++totals_.generations;
   const uint64_t end = segment->offset + segment->bytes.size();
   stream_->credit.on_backlog(end + segment->backlog);
   acknowledge_within(stream_->credit.covers_backlog() ? kAckDelay : 0ms);
   if (!stream_->credit.covers(end)) return context_.tally.drop(Drop::kOverBudget);
-  for (Buffer& bytes : stream_->reassembly.add(*segment)) {
+  const uint64_t known_bytes = stream_->reassembly.distinct_bytes();
+  std::vector<Buffer> ready = stream_->reassembly.add(*segment);
+  if (resent && stream_->reassembly.distinct_bytes() == known_bytes) ++stream_->needless_resends;
+  for (Buffer& bytes : ready) {
     if (stream_ && !stream_->aborted) sink_.on_data(std::move(bytes));
   }
 }
@@ -220,10 +227,10 @@ void Receiver::on_congestion(const PlanFacts& plan) {
   acknowledge_within(kAckDelay);
 }
 
-void Receiver::on_filling(const PlanFacts& plan) {
+void Receiver::on_landed(const PlanFacts& plan, const wire::GenerationHeader& generation) {
   if (!is_current(plan)) return;
-  ++stream_->filling_marks;
-  acknowledge_within(0ms);
+  stream_->landings.add({plan.id, generation.number}, weight_of(generation.geometry.source_bytes()));
+  if (stream_->landings.are_awaited()) acknowledge_within(kAckDelay);
 }
 
 void Receiver::on_top_up(const PlanFacts& plan) {
@@ -269,13 +276,16 @@ wire::Ack Receiver::make_ack(bool with_status) {
           stream_->cut_off,
           std::nullopt,
           stream_->aborted,
-          stream_->filling_marks,
-          stream_->partials.names()};
+          stream_->partials.names(),
+          std::nullopt,
+          stream_->needless_resends};
 }
 
 void Receiver::acknowledge(std::span<const wire::Route> routes) {
-  const wire::Message ack = seal(make_ack(stream_->status_is_news));
-  for (const wire::Route& route : routes) send(route, ack);
+  wire::Ack ack = make_ack(stream_->status_is_news);
+  ack.landed = stream_->landings.take_news();
+  const wire::Message sealed = seal(ack);
+  for (const wire::Route& route : routes) send(route, sealed);
   acknowledged_ = context_.now();
   if (!stream_->troubles.empty()) trouble_told_ = acknowledged_;
   stream_->troubles.clear();

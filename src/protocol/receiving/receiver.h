@@ -4,6 +4,7 @@
 #include "protocol/detours.h"
 #include "protocol/hop/exchange.h"
 #include "protocol/planning_turns.h"
+#include "protocol/receiving/landings.h"
 #include "protocol/receiving/partials.h"
 #include "protocol/receiving/reassembly.h"
 #include "protocol/receiving/responder.h"
@@ -22,11 +23,12 @@ class Receiver final : public ReceiveChannel {
   void on_hello(const wire::Hello& hello, const wire::Route& back);
   void on_confirm(const wire::Confirm& confirm, const wire::Route& back);
   void on_sealed(const wire::Sealed& sealed, const wire::Route& back);
-  void on_decodable(const PlanFacts& plan, uint64_t generation, std::vector<coding::Symbols> symbols);
+  void on_decodable(const PlanFacts& plan, const wire::GenerationHeader& generation,
+                    std::vector<coding::Symbols> symbols);
   void on_partial(const PlanFacts& plan, uint64_t generation, const std::vector<coding::Symbols>& symbols);
   void on_trouble(const PlanFacts& plan, uint64_t generation, bool undecodable);
   void on_congestion(const PlanFacts& plan);
-  void on_filling(const PlanFacts& plan);
+  void on_landed(const PlanFacts& plan, const wire::GenerationHeader& generation);
   void on_top_up(const PlanFacts& plan);
   void on_uplinks_changed() { warning_timer_.set_within(0ms); }
   void on_link_up();
@@ -54,8 +56,9 @@ class Receiver final : public ReceiveChannel {
     uint64_t consumed = 0;
     uint64_t consumed_told = 0;
     uint64_t congestion_marks = 0;
-    uint64_t filling_marks = 0;
+    Landings landings;
     uint64_t top_ups = 0;
+    uint64_t needless_resends = 0;
     bool cut_off = false;
     std::vector<wire::Trouble> troubles;
     std::optional<Bytes> status;
@@ -69,9 +72,9 @@ class Receiver final : public ReceiveChannel {
   void on_poll(const wire::Poll& poll, uint64_t nonce, const wire::Route& back);
   /// `trouble` is told if the symbols do not give a segment.
   void decode(const crypto::Digest& plan_hash, uint64_t generation, std::vector<coding::Symbols> symbols,
-              wire::Trouble trouble);
+              wire::Trouble trouble, bool resent);
   void fill_in(const wire::Segment& segment, wire::Trouble trouble);
-  void on_opened(wire::Trouble trouble, const std::optional<wire::Segment>& segment);
+  void on_opened(wire::Trouble trouble, bool resent, const std::optional<wire::Segment>& segment);
   void note_trouble(wire::Trouble trouble);
   [[nodiscard]] bool is_current(const PlanFacts& plan);
   [[nodiscard]] wire::Ack make_ack(bool with_status);

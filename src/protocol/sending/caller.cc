@@ -79,8 +79,8 @@ Duration Caller::interval(uint32_t tries) const {
   return doubled(first, tries / 3, longest) * (services_.health.is_congested() ? 4 : 1);
 }
 
-void Caller::poll() {
-  if (tries_ == 0) return epoch_ ? send_try() : try_timer_.set_within(kLeastTryGap);
+void Caller::poll(bool by_every_way) {
+  if (tries_ == 0) return epoch_ ? send_try(by_every_way) : try_timer_.set_within(kLeastTryGap);
   try_timer_.set_by(last_try_ + interval(tries_));
 }
 
@@ -95,12 +95,12 @@ void Caller::send_poll(std::span<const wire::Route> routes) {
   send(routes, wire::Confirm{offer_->hello(), epoch_->seal(poll, context_.runtime.random())});
 }
 
-void Caller::send_try() {
+void Caller::send_try(bool by_every_way) {
   if (is_aborted()) return try_timer_.set(aborted_.until());
   if (tries_ == 0) first_try_ = context_.now();
   last_try_ = context_.now();
   if (std::exchange(is_prompted_, false)) pay(prompts_paid_until_, last_try_);
-  const std::vector<wire::Route> routes = routes_.for_try(tries_);
+  const std::vector<wire::Route> routes = routes_.for_try(by_every_way ? ControlRoutes::kTryByDetours : tries_);
   if (epoch_) {
     send_poll(routes);
   } else {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "protocol/back_off.h"
 #include "protocol/planning_turns.h"
 #include "protocol/sending/control_routes.h"
 
@@ -36,7 +37,8 @@ class Caller {
   [[nodiscard]] WallTime peer_started() const { return wire::start_of(retirements_.current()); }
 
   /// Asks for an acknowledgement, or for a handshake if there is none, unless it is already asking.
-  void poll();
+  /// The first try takes the usual routes, or every way if those are in doubt.
+  void poll(bool by_every_way = false);
   /// Something has changed that may let a try succeed, so the next comes soon.
   void hurry();
   /// The question is not sent while `must_wait`, if there is one.
@@ -72,7 +74,7 @@ class Caller {
   void try_again();
   void send_notice(const wire::Route& route, const wire::Message& notice);
   void expect_replies(size_t count, size_t bytes);
-  void send_try();
+  void send_try(bool by_every_way = false);
   void send_poll(std::span<const wire::Route> routes);
   void heard();
   void on_ack(const wire::Ack& ack, uint64_t nonce, const wire::Route& route);

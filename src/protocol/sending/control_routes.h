@@ -8,6 +8,9 @@ namespace relaymesh::protocol {
 /// loses acknowledgements.
 class ControlRoutes {
  public:
+  /// The first try that takes every disjoint route of the map.
+  static constexpr uint32_t kTryByDetours = 2;
+
   ControlRoutes(Services& services, NodeId peer);
 
   /// Routes from the sender. None if the map has none.

@@ -44,9 +44,9 @@ std::pair<const uint64_t, Flight>& SendStream::launch(size_t bytes) {
   return flight;
 }
 
-std::optional<Landing> SendStream::acknowledge(const wire::Ack& ack, Instant now, Duration least_round_trip) {
+std::optional<Arrival> SendStream::acknowledge(const wire::Ack& ack, Instant now, Duration least_round_trip) {
   consumed_ = std::clamp(ack.consumed, consumed_, sent_);
-  std::optional<Landing> newest;
+  std::optional<Arrival> newest;
   const auto settle = [&](std::map<uint64_t, Flight>& parts, wire::Range range) {
     auto part = parts.lower_bound(range.begin);
     while (part != parts.end() && part->first + part->second.bytes.size() <= range.end) {
@@ -71,7 +71,7 @@ std::optional<Landing> SendStream::acknowledge(const wire::Ack& ack, Instant now
   return newest;
 }
 
-void SendStream::lose_if(const std::function<bool(const Flight&)>& is_lost) {
+void SendStream::lose_if(const std::function<bool(Flight&)>& is_lost) {
   for (auto flight = flights_.begin(); flight != flights_.end();) {
     const auto current = flight++;
     if (!is_lost(current->second)) continue;

@@ -40,10 +40,11 @@ struct Flight {
   wire::PlanId plan{};
   std::weak_ptr<const LivePlan> live;
   uint64_t generation = 0;
+  bool wants_copies = false;  ///< See `Hedge`.
 };
 
 /// The times of the flights that one acknowledgement covers, of those that were sent only once.
-struct Landing {
+struct Arrival {
   Instant sent;  ///< These two are the newest's.
   Instant expected;
   Instant first_expected;
@@ -85,9 +86,9 @@ class SendStream {
 
   /// Puts this many bytes in flight, from the first lost part if there is one. The caller fills in the rest.
   std::pair<const uint64_t, Flight>& launch(size_t bytes);
-  std::optional<Landing> acknowledge(const wire::Ack& ack, Instant now, Duration least_round_trip);
+  std::optional<Arrival> acknowledge(const wire::Ack& ack, Instant now, Duration least_round_trip);
   /// Marks the flights for which the test holds as lost.
-  void lose_if(const std::function<bool(const Flight&)>& is_lost);
+  void lose_if(const std::function<bool(Flight&)>& is_lost);
 
  private:
   Rope unsent_;

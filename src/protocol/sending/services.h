@@ -4,9 +4,9 @@
 #include "protocol/blame/outlook.h"
 #include "protocol/detours.h"
 #include "protocol/endpoint.h"
-#include "protocol/sending/admission.h"
 #include "protocol/sending/duty_limit.h"
 #include "protocol/sending/frame_price.h"
+#include "protocol/sending/hedge_policy.h"
 #include "protocol/sending/spill_allowance.h"
 #include "protocol/shared_budget.h"
 #include "protocol/uplinks.h"
@@ -35,9 +35,11 @@ struct Services {
   /// For sessions that have lost a plan. One dead relay takes many off theirs, and a few of them can look for more.
   TokenBucket surveys{1, 4};
   DutyLimit planning = planning_duty();
-  Admission admission;
   FramePrice frame_price;
+  HedgePolicy hedging;
   SpillAllowance spill{options.spill_share};
+  /// The members of a bank share its room at each node.
+  SharedBudget bursts{options.member == 0 ? kBurstBytes : kBurstBytes / 2, 0};
   SharedBudget unsent{32 << 20, kMaxGenerationBytes};
   SharedBudget unconsumed{600 << 20, 2 * kMaxGenerationBytes};
   /// Called whenever a session is given bytes to send.

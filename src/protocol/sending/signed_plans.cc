@@ -30,25 +30,27 @@ void SignedPlans::renew(wire::PlanId id, Duration least_age) {
     session_.book->renew(*plan->second);
 }
 
-bool SignedPlans::is_explained(const LivePlan& plan) const {
-  const wire::Plan& laid = plan.layout.plan;
-  return !session_.book->uses(plan) && std::ranges::any_of(laid.edges, [&](const wire::Edge& edge) {
+bool SignedPlans::has_failed(wire::PlanId id) const {
+  const auto plan = plans_.find(id);
+  if (plan == plans_.end()) return false;
+  const wire::Plan& laid = plan->second->layout.plan;
+  return std::ranges::any_of(laid.edges, [&](const wire::Edge& edge) {
     return session_.services.health.is_failing({laid.vertices[edge.from], laid.vertices[edge.to]});
   });
 }
 
-void SignedPlans::audit(wire::PlanId id, uint64_t generation, RateController::Queue queue) {
+void SignedPlans::audit(wire::PlanId id, uint64_t generation, Queue queue) {
   const Instant now = session_.context.now();
   const auto plan = plans_.find(id);
-  BackOff& gap = queue == RateController::Queue::kOverflowing ? overflow_gap_ : audit_gap_;
-  if (gap.is_on(now) || plan == plans_.end() || is_explained(*plan->second)) return;
+  BackOff& gap = queue == Queue::kNarrow ? narrow_gap_ : audit_gap_;
+  if (gap.is_on(now) || plan == plans_.end() || (!session_.book->uses(*plan->second) && has_failed(id))) return;
   const auto listener = lifetime_.guard([this, id, queue](const wire::Route& route, std::span<const Verdict> verdicts) {
     for (size_t hop = 0; hop < verdicts.size(); ++hop) {
       // A forger that has passed one check can pass it again, until the keys change.
       if (verdicts[hop].fault == LinkFault::kCorrupt) renew(id, 0s);
       // Any burst queues for a while, so a queue raises a link's price only if it has held the session down.
-      if (verdicts[hop].congested && queue != RateController::Queue::kPassing)
-        session_.services.health.slow({route[hop], route[hop + 1]}, queue == RateController::Queue::kOverflowing);
+      if (verdicts[hop].congested && queue != Queue::kPassing)
+        session_.services.health.slow({route[hop], route[hop + 1]}, queue == Queue::kNarrow);
     }
   });
   if (session_.services.auditor.audit(session_.peer, *plan->second, generation, listener)) gap.start(now);

@@ -20,18 +20,26 @@ class SignedPlans {
   /// Their links may be gone.
   void on_new_map() { plans_.clear(); }
 
+  [[nodiscard]] bool has(wire::PlanId id) const { return plans_.contains(id); }
+  /// Whether it crosses a link that is known to fail.
+  [[nodiscard]] bool has_failed(wire::PlanId id) const;
+
+  /// What a queue that an audit finds has done to the session.
+  enum class Queue : uint8_t {
+    kPassing,
+    kStanding,  ///< It has held the pace well down for a while.
+    kNarrow,    ///< It grows at the reserved rate, so only another plan can keep it from overflowing.
+  };
   /// Does nothing if the last audit was too recent, or a known failure explains the trouble.
-  void audit(wire::PlanId id, uint64_t generation, RateController::Queue queue = RateController::Queue::kPassing);
+  void audit(wire::PlanId id, uint64_t generation, Queue queue = Queue::kPassing);
 
  private:
-  [[nodiscard]] bool is_explained(const LivePlan& plan) const;
-
   Outbound& session_;
   const Epoch& epoch_;
   std::map<wire::PlanId, std::shared_ptr<LivePlan>> plans_;
   BackOff audit_gap_{150ms, 800ms};
-  /// A link that overflows must be found while the session can still pause for it, whatever else is being audited.
-  BackOff overflow_gap_{150ms, 150ms};
+  /// A narrow link must be found while its queue has room, whatever else is being audited.
+  BackOff narrow_gap_{300ms, 300ms};
   Lifetime lifetime_;
 };
 

@@ -3,8 +3,6 @@
 #include <utility>
 
 #include "protocol/receiving/credit.h"
-#include "protocol/sending/draft.h"
-#include "protocol/work.h"
 
 namespace relaymesh::protocol {
 namespace {
@@ -14,8 +12,11 @@ constexpr Duration kMostWaitForDisk = 100ms;
 constexpr Duration kMostWaitForMending = 20ms;
 /// What a session reads ahead, and what other threads may be coding. More would burst onto the links together.
 constexpr size_t kMostAheadBytes = 4 * kMaxGenerationBytes;
-/// The frames of a generation cost the mesh as much processor time as this many bytes do.
-constexpr uint64_t kGenerationLoadBytes = 128 << 10;
+/// Beyond the latest that z relays can make it, a generation that takes this much longer to decode is late.
+constexpr Duration kLateAfter = 100ms;
+/// A window holds what its plan's bottleneck carries in a round trip and this much more, for acknowledgements that are
+/// held back and processors that are busy.
+constexpr Duration kWindowSlack = 400ms;
 /// A session is expected to use a new plan once for this many generations that it has sent so far.
 constexpr double kGenerationsPerUse = 16;
 /// Each new nonce costs every relay a signature check, so a plan must be this old.
@@ -27,7 +28,10 @@ constexpr uint32_t kMostHurriedSendings = 2;
 constexpr Duration kUnexplainedWait = 1s;
 /// Nothing follows a generation until its time at the session's pace is over, so a slow session sends small ones.
 constexpr Duration kLongestSlot = 500ms;
+constexpr double kLeastSlotBytes = 128 << 10;
 constexpr uint8_t kMostPatience = 32;
+/// What a congested gateway pays to spare its mixers. With headers, that is still within 15% of the optimum.
+constexpr double kMostForStripes = 1.1;
 
 /// The size of each of the fewest equal parts that are no larger than `most`.
 size_t even_part(uint64_t total, size_t most) {
@@ -50,15 +54,15 @@ Transmitter::Transmitter(Outbound& session, Caller& caller, PlanningTurns& turns
       review_(std::move(review)),
       plans_(session, *caller.epoch()),
       spillway_(session, turns),
-      seat_(session.services.admission, [this] { wake(); }),
+      window_(session.services.bursts),
+      launcher_(session),
+      hedge_(session),
       unsent_(session.services.unsent),
       unconsumed_(session.services.unconsumed),
       credit_bytes_(CreditPool::kLeastBaseBytes),
       pump_timer_(context_.runtime, [this] { pump(); }),
-      probe_timer_(context_.runtime, [this] { on_probe_timeout(); }) {
-  // Any less would allow the same one generation, and take longer to widen again.
-  rate_.window().set_least_bytes(kGenerationLoadBytes);
-}
+      probe_timer_(context_.runtime, [this] { on_probe_timeout(); }),
+      marker_timer_(context_.runtime, [this] { send_marker(); }) {}
 
 bool Transmitter::has_work() const { return awaits_status_ || has_traffic(); }
 
@@ -110,8 +114,11 @@ void Transmitter::start_afresh() {
 }
 
 void Transmitter::on_plan_lost() {
+  write_off_failures();
   start_afresh();
-  if (const Flight* first = stream_.first_flight(); first != nullptr && due(*first) <= context_.now()) caller_.poll();
+  hedge();
+  if (const Flight* first = stream_.first_flight(); first != nullptr && probe_at(*first) <= context_.now())
+    caller_.poll();
   const Flight* first = stream_.oldest_unanswered();
   if (first == nullptr || stream_.lost_bytes() > 0 || session_.services.health.is_congested()) return;
   if (first->sendings > 1 && first->sendings <= kMostHurriedSendings + 1)
@@ -121,17 +128,14 @@ void Transmitter::on_plan_lost() {
 void Transmitter::pump() {
   review_();
   // An answer that is overdue shows a queue sooner than one that has come, and a swamped receiver sends none.
-  if (const Flight* oldest = stream_.oldest_unanswered()) {
-    const Delay delay{oldest->first_sent, context_.now() - oldest->first_expected};
-    if (delay.queued > Window::kTarget) {
-      rate_.window().on_delay(delay, load_bytes(), context_.now());
-      if (session_.services.health.is_congested()) session_.services.health.on_landing(session_.peer, true);
-    }
+  const Flight* oldest = stream_.oldest_unanswered();
+  if (oldest != nullptr && context_.now() > oldest->first_expected + kLateAfter) {
+    window_.on_late(context_.now());
+    if (session_.services.health.is_congested()) session_.services.health.on_landing(session_.peer, true);
   }
   std::optional<Hold> hold;
   while (!hold) hold = send_next();
   held_by_ = *hold;
-  if (held_by_ != Hold::kGateway) seat_.leave_queue();
   update();
   if (!source_waits_ || stream_.unsent_bytes() >= std::min<uint64_t>(kMostAheadBytes, unsent_.most_bytes())) return;
   source_waits_ = false;
@@ -149,40 +153,39 @@ std::optional<Hold> Transmitter::send_next() {
   if (lost == 0 && stream_.unsent_bytes() == 0) return Hold::kNone;
   PlanBook& book = *session_.book;
   if (book.usable().empty()) return Hold::kCut;
-  if (session_.holds_batches()) return wait_until(now + Window::kTarget / 2, Hold::kCut);
-  if (rate_.paused_until() > now) return wait_until(rate_.paused_until(), Hold::kPace);
+  if (session_.holds_batches()) return wait_until(now + kLateAfter / 2, Hold::kCut);
 
   const uint64_t total = lost > 0 ? lost : stream_.unsent_bytes() + stream_.following_bytes();
   const bool single_route = lost == 0 && session_.stands_by();
   Candidate* spill = nullptr;
-  if (rate_.next_sending() > now) {
+  // All that follows a lost part waits for it, so it may take the next slot early.
+  if (rate_.next_sending() > now + (lost > 0 ? kLongestSlot : 0s)) {
     pump_timer_.set_by(rate_.next_sending());
     if (lost == 0 && !single_route) spill = spillway_.beside(rate_.time_for(total));
     if (spill == nullptr) return Hold::kPace;
     if (spillway_.next_sending() > now) return wait_until(spillway_.next_sending(), Hold::kPace);
   }
   const Backlog backlog{total, most_generation_bytes(),
-                        1 + static_cast<double>(session_.totals.generations) / kGenerationsPerUse,
-                        // Where timing is poor mixers miss their deadlines, and each top-up is billed.
-                        !session_.topped_up.is_on(now) && !session_.services.health.is_congested(),
+                        1 + static_cast<double>(session_.totals.generations) / kGenerationsPerUse, may_recode(),
                         session_.services.frame_price.worth_bytes()};
   Candidate& usual = single_route ? book.standby() : lost > 0 ? book.plainest(total) : book.pick(backlog);
-  Candidate& candidate = spill != nullptr ? *spill : usual;
+  Candidate* copies = lost > 0 && stream_.first_lost()->wants_copies ? hedge_.copies() : nullptr;
+  Candidate& candidate = spill != nullptr ? *spill : copies != nullptr ? *copies : usual;
   const size_t most = std::min(candidate.most_bytes, backlog.most_generation_bytes);
   size_t bytes = even_part(total, most);
+  rate_.set_rates({book.floor_mbps(usual), usual.bottleneck_mbps});
   if (lost == 0) {
     const double stake = single_route || spill != nullptr ? 0 : book.stake_in_mending(candidate, backlog);
     if (stake > 0 && session_.services.mend(session_.peer, stake) && now < stream_.unsent_since() + kMostWaitForMending)
       return wait_until(now + kLookAgain, Hold::kNone);
     if (const Instant ripe = ripe_at(bytes, most); ripe > now) return wait_until(ripe, Hold::kNone);
-    bytes = std::min(bytes, stream_.unsent_bytes());
-    if (const Hold hold = window_hold(bytes); hold != Hold::kNone) return hold;
+    const Window::Opening opening = opening_on(candidate);
+    bytes = std::min({bytes, stream_.unsent_bytes(), opening.most_bytes});
+    if (const Hold hold = memory_hold(bytes); hold != Hold::kNone) return hold;
+    if (opening.from > now) return wait_until(opening.from, Hold::kWindow);
   }
+  if (launcher_.coding_bytes() >= kMostAheadBytes) return wait_until(now + kLookAgain, Hold::kPace);
   const std::shared_ptr<LivePlan> plan = plans_.signed_form(candidate);
-  rate_.set_rates({book.floor_mbps(usual), usual.bottleneck_mbps});
-  if (coding_bytes_ >= kMostAheadBytes || uplinks_are_backed_up(*plan))
-    return wait_until(now + kLookAgain, Hold::kPace);
-  if (!seat_.take_turn()) return Hold::kGateway;
   // The full plan waits at every relay for when it is needed.
   if (single_route) plans_.signed_form(book.plainest(total));
   const uint32_t fill_in = lost > 0 ? symbols_to_fill_in(*stream_.first_lost(), partials_, candidate.most_bytes) : 0;
@@ -190,13 +193,21 @@ std::optional<Hold> Transmitter::send_next() {
   if (spill == nullptr) rate_.on_sent(bytes, recovery_.round_trip(), now);
   spillway_.on_sent(candidate, usual, bytes);
   book.note_sent(usual, bytes);
+  if (lost == 0) session_.services.hedging.earn(bytes);
   return std::nullopt;
 }
 
 size_t Transmitter::most_generation_bytes() const {
-  const double in_window = std::clamp<double>(rate_.window().bytes(), 4 * kGenerationLoadBytes, kMaxGenerationBytes);
-  const double in_slot = std::max<double>(rate_.bytes_in(kLongestSlot), kGenerationLoadBytes);
-  return static_cast<size_t>(std::min(in_window, in_slot));
+  return static_cast<size_t>(std::clamp<double>(rate_.bytes_in(kLongestSlot), kLeastSlotBytes, kMaxGenerationBytes));
+}
+
+bool Transmitter::may_recode() const {
+  if (session_.topped_up.is_on(context_.now())) return false;
+  if (!session_.services.health.is_congested()) return true;
+  // Mixers take processor time that is short, and miss their deadlines.
+  const auto dollars = [](const Candidate& candidate) { return candidate.tariff.dollars(kMaxGenerationBytes); };
+  return dollars(session_.book->plainest(kMaxGenerationBytes)) >
+         kMostForStripes * dollars(session_.book->choose(kMaxGenerationBytes));
 }
 
 Instant Transmitter::ripe_at(size_t generation_bytes, size_t most_bytes) const {
@@ -205,26 +216,15 @@ Instant Transmitter::ripe_at(size_t generation_bytes, size_t most_bytes) const {
   return stream_.unsent_since() + (awaits_disk ? kMostWaitForDisk : wants_company ? linger_.wait() : 0ms);
 }
 
-bool Transmitter::uplinks_are_backed_up(const LivePlan& plan) const {
-  const wire::Plan& laid = plan.layout.plan;
-  // Uplinks share a narrow network unevenly, and what many sessions send between their pauses would fill the slowest.
-  const auto is_filling = [&](const wire::Edge& edge) {
-    return edge.from == 0 && context_.queues.is_filling(laid.vertices[edge.to]);
-  };
-  if (session_.services.admission.has_limit() && std::ranges::any_of(laid.edges, is_filling)) return true;
-  const auto backed_up = std::ranges::count_if(laid.edges, [&](const wire::Edge& edge) {
-    return edge.from == 0 && context_.queues.is_backed_up(laid.vertices[edge.to]);
-  });
-  return backed_up > (rate_.is_within_floor(context_.now()) ? session_.book->session().z : 0);
+Window::Opening Transmitter::opening_on(const Candidate& candidate) {
+  window_.set_declared_mbps(session_.book->session().mbps);
+  return window_.opening({candidate.live ? std::optional(candidate.live->id()) : std::nullopt, rate_.least_mbps(),
+                          bytes_in(session_.routes.round_trip() + kWindowSlack, candidate.bottleneck_mbps)});
 }
 
-Hold Transmitter::window_hold(size_t bytes) const {
+Hold Transmitter::memory_hold(size_t bytes) const {
   const uint64_t unconsumed = stream_.window_bytes();
   if (unconsumed <= kMaxKeptBytes && stream_.flights().empty()) return Hold::kNone;
-  // The window narrows only once lateness is borne out, so nothing new goes meanwhile.
-  const Flight* oldest = stream_.oldest_unanswered();
-  if (oldest != nullptr && context_.now() > oldest->first_expected + 2 * Window::kTarget) return Hold::kWindow;
-  if (static_cast<double>(load_bytes()) >= rate_.window().bytes()) return Hold::kWindow;
   if (unconsumed + bytes > credit_bytes_) return Hold::kReceiver;
   return unconsumed + bytes > unconsumed_.most_bytes() ? Hold::kGateway : Hold::kNone;
 }
@@ -236,7 +236,6 @@ size_t Transmitter::launch(const std::shared_ptr<LivePlan>& plan, size_t stream_
   const bool recoded = plan->layout.plan.recoded;
   flight.plan = plan->id();
   flight.live = plan;
-  flight.generation = plan->take_number(now);
   flight.sent = now;
   flight.expected =
       now + wire::stretch(plan->layout.worst_delay, patience_of(flight)) + session_.routes.round_trip() / 2;
@@ -247,30 +246,12 @@ size_t Transmitter::launch(const std::shared_ptr<LivePlan>& plan, size_t stream_
   Bytes prefix = partial ? wire::encode_fill_in_header(partial->plan, partial->header.number, bytes)
                          : wire::encode_segment_header({offset, offset + bytes},
                                                        stream_.unsent_bytes() + stream_.following_bytes());
-  // Stripes wait for nothing. Patience only keeps the receiver from giving up on each one that a queue holds.
-  const uint8_t patience = !recoded && session_.services.health.is_congested() ? kMostPatience : patience_of(flight);
-  const wire::GenerationHeader header{flight.generation, plan->coder->geometry_for(prefix.size() + bytes), patience,
-                                      resent, static_cast<uint32_t>(recoded ? (now - plan->signed_at) / 1ms : 0)};
-  session_.services.meter.count_generation(session_.peer, *plan, header, bytes,
-                                           resent ? Meter::Use::kResend : Meter::Use::kData);
-  auto random = std::make_shared<Random>(context_.runtime.random().fork());
-  const auto draft = std::make_shared<const Draft>(
-      Draft{plan->coder, plan->id(), header, crypto::SaltedAead::draw_salt(*random), std::move(prefix), bytes});
+  const uint8_t patience = patience_of(flight);
+  const auto draft = launcher_.launch(plan, {std::move(prefix), flight.bytes, patience, resent, partial, fill_in});
+  flight.generation = draft->header.number;
   if (!partial) flight.draft = draft;
-  coding_bytes_ += bytes;
-  const auto coding = coding_.insert(coding_.end(), plan);
-  run_coding(
-      context_.runtime, stream_bytes,
-      [draft, partial, fill_in, rope = flight.bytes, random] {
-        return draft->code(partial ? partial->fill_in(rope, fill_in) : rope, *random);
-      },
-      lifetime_.guard([this, header, bytes, coding](std::vector<coding::Symbols> outputs) {
-        coding_bytes_ -= bytes;
-        (*coding)->station().emit(header, std::move(outputs));
-        coding_.erase(coding);
-      }));
 
-  seat_.set_load(load_bytes());
+  window_.on_sent(plan->id(), draft->header, now);
   caller_.on_generation();
   linger_.on_generation();
   session_.services.frame_price.on_generation(bytes);
@@ -282,30 +263,56 @@ size_t Transmitter::launch(const std::shared_ptr<LivePlan>& plan, size_t stream_
   return bytes;
 }
 
+void Transmitter::send_marker() {
+  const Instant now = context_.now();
+  if (!window_.has_a_loan() || has_traffic()) return;
+  review_();
+  marker_gap_.start(now);
+  marker_timer_.set(marker_gap_.until());
+  if (session_.book->usable().empty() || session_.holds_batches()) return;
+  const auto plan = plans_.signed_form(session_.book->plainest(0));
+  window_.on_sent(plan->id(), launcher_.launch(plan, {wire::encode_segment_header({}, 0)})->header, now);
+  caller_.on_generation();
+}
+
+void Transmitter::write_off_failures() {
+  window_.write_off([&](wire::PlanId plan) { return !hears_of_landings_ || plans_.has_failed(plan); });
+}
+
+void Transmitter::on_landings(const wire::Ack& ack) {
+  if (ack.landed) {
+    hears_of_landings_ = true;
+    for (const wire::Landed& landed : *ack.landed) window_.on_landed(landed);
+  }
+  write_off_failures();
+  window_.forget([&](wire::PlanId plan) { return !plans_.has(plan); });
+}
+
 void Transmitter::on_ack(const wire::Ack& ack) {
   const Instant now = context_.now();
   const uint64_t unconsumed = stream_.window_bytes();
-  const uint64_t load = load_bytes();
-  if (const auto landing = stream_.acknowledge(ack, now, session_.routes.least_latency())) {
-    const Delay delay{landing->sent, now - landing->expected};
-    landed_ = now;
-    recovery_.on_arrival(now - landing->sent, now - landing->first_expected);
-    rate_.on_landing(delay, load, now);
-    session_.services.health.on_landing(session_.peer, delay.queued > Window::kTarget);
-    session_.services.admission.on_delay(session_.peer, delay, now);
+  if (const auto arrival = stream_.acknowledge(ack, now, session_.routes.least_latency())) {
+    const bool is_late = now > arrival->expected + kLateAfter;
+    arrived_ = now;
+    hedge_.on_arrival(now - arrival->expected);
+    recovery_.on_arrival(now - arrival->sent, now - arrival->first_expected);
+    if (is_late) window_.on_late(now);
+    session_.services.health.on_landing(session_.peer, is_late);
   }
+  on_landings(ack);
+  hedge_.on_needless_resends(ack.needless_resends);
   session_.totals.delivered_bytes += unconsumed - stream_.window_bytes();
   if (stream_.window_bytes() < unconsumed) fruitless_polls_ = 0;
   credit_bytes_ = ack.credit;
   partials_ = ack.partials;
 
-  if (std::exchange(congestion_marks_, ack.congestion_marks) < ack.congestion_marks) {
-    const RateController::Queue queue = rate_.on_marks(recovery_.round_trip(), now);
-    // What has arrived has gone the whole way, so every hop can speak of it.
-    if (const auto& arrived = stream_.newest_arrived(); arrived && queue != RateController::Queue::kPassing)
-      plans_.audit(arrived->first, arrived->second, queue);
+  const bool queue_stands = std::exchange(congestion_marks_, ack.congestion_marks) < ack.congestion_marks &&
+                            rate_.on_marks(recovery_.round_trip(), now);
+  // What has been decoded has been sent long enough ago for every hop to speak of it.
+  if (const auto& arrived = stream_.newest_arrived(); arrived && (queue_stands || window_.is_overdrawn())) {
+    using enum SignedPlans::Queue;
+    plans_.audit(arrived->first, arrived->second, window_.is_overdrawn() ? kNarrow : kStanding);
   }
-  if (std::exchange(filling_marks_, ack.filling_marks) < ack.filling_marks) rate_.on_filling(now);
   if (const uint64_t known = std::exchange(top_ups_, ack.top_ups); known < ack.top_ups) {
     session_.services.meter.on_promises(session_.peer, ack.top_ups - known);
     if (session_.services.options.replanning) session_.topped_up.on_promises(ack.top_ups - known, now);
@@ -313,15 +320,26 @@ void Transmitter::on_ack(const wire::Ack& ack) {
   for (const wire::Trouble& trouble : ack.troubles) on_trouble(trouble);
 
   // If all is overdue the mesh may only be slow, so the first part alone goes again, to find out. Not while the parts
-  // before it are landing, as they do when a receiver works through a backlog.
-  const Flight* probe = stream_.lost_bytes() > 0 || now < landed_ + Window::kTarget ? nullptr : stream_.first_flight();
+  // before it are arriving, as they do when a receiver works through a backlog.
+  const Flight* probe = stream_.lost_bytes() > 0 || now < arrived_ + kLateAfter ? nullptr : stream_.first_flight();
   lose_if([&](const Flight& flight) {
     if (!is_given_up(flight) || (&flight != probe && !stream_.is_overtaken(flight))) return false;
     if (!stream_.is_overtaken(flight)) recovery_.on_timeout();
     return true;
   });
+  acknowledged_ = now;
+  hedge();
   probe_timer_.cancel();
   pump();
+}
+
+void Transmitter::hedge() {
+  lose_if([&](Flight& flight) {
+    return context_.now() >= hedge_.suspect_from(flight) &&
+           hedge_.gives_up(
+               flight, {acknowledged_, flight.sendings == 1 ? symbols_to_fill_in(flight, partials_, SIZE_MAX) : 0,
+                        stream_.is_overtaken(flight), flight.sent < started_afresh_ && plans_.has_failed(flight.plan)});
+  });
 }
 
 void Transmitter::on_trouble(const wire::Trouble& trouble) {
@@ -337,8 +355,8 @@ void Transmitter::on_trouble(const wire::Trouble& trouble) {
   });
 }
 
-void Transmitter::lose_if(const std::function<bool(const Flight&)>& is_lost) {
-  stream_.lose_if([&](const Flight& flight) {
+void Transmitter::lose_if(const std::function<bool(Flight&)>& is_lost) {
+  stream_.lose_if([&](Flight& flight) {
     if (!is_lost(flight)) return false;
     plans_.audit(flight.plan, flight.generation);
     // The plan may be spoilt, with the one report of it lost and the generation too old to trace.
@@ -364,30 +382,31 @@ bool Transmitter::is_given_up(const Flight& flight) const {
   });
 }
 
-uint64_t Transmitter::load_bytes() const {
-  return stream_.flight_bytes() + stream_.flights().size() * kGenerationLoadBytes;
-}
-
 void Transmitter::update() {
   const Instant now = context_.now();
   const Flight* first = stream_.first_flight();
-  const bool is_overdue = first != nullptr && due(*first) <= now;
+  const bool is_overdue = first != nullptr && probe_at(*first) <= now;
   unsent_.hold(stream_.unsent_bytes());
   unconsumed_.hold(stream_.window_bytes());
-  // A peer that has stopped answering must not keep the other sessions out.
-  seat_.set_load(is_overdue ? 0 : load_bytes());
+  window_.set_undecoded(stream_.flight_bytes());
+  if (window_.has_a_loan() && !has_traffic()) marker_timer_.set_by(std::max(marker_gap_.until(), now + kOverdraftTime));
 
   // Only an acknowledgement can show a loss, so one is asked for as soon as it would. With nothing in flight the
   // session waits on the receiver's disk, which may take long.
-  const Duration gap = std::max(recovery_.round_trip(), session_.routes.round_trip()) + 2 * Window::kTarget;
+  const Duration gap = std::max(recovery_.round_trip(), session_.routes.round_trip()) + 2 * kLateAfter;
   if (first != nullptr && !is_overdue && !session_.stands_by()) {
-    const bool is_prompt = Recovery::first_due(*first) > now && !session_.services.health.is_congested();
-    probe_timer_.set(is_prompt ? Recovery::first_due(*first) : due(*first));
+    probe_timer_.set(probe_at(*first));
   } else if (stream_.window_bytes() > 0 || (awaits_status_ && held_by_ != Hold::kGateway)) {
     probe_timer_.set_within(doubled(std::min<Duration>(gap, 1s), first != nullptr ? 0 : fruitless_polls_, 2s));
   } else {
     probe_timer_.cancel();
   }
+}
+
+Instant Transmitter::probe_at(const Flight& flight) const {
+  const Instant patient = session_.services.health.is_congested() ? due(flight) : Recovery::first_due(flight);
+  if (!session_.services.hedging.has_savings()) return patient;
+  return std::min(patient, hedge_.suspect_from(flight) + (partials_.empty() ? kLateAfter / 2 : Duration{}));
 }
 
 void Transmitter::on_probe_timeout() {
@@ -402,9 +421,14 @@ void Transmitter::on_probe_timeout() {
     wake();
   } else if (first != nullptr) {
     plans_.audit(first->plan, first->generation);
-    update();
+    hedge();
+    wake();
+    if (stream_.lost_bytes() > 0) return;
   }
-  caller_.poll();
+  // Whatever holds up a generation may hold up all z+1 acknowledgements too.
+  const bool by_every_way = first != nullptr && session_.services.hedging.has_savings();
+  if (by_every_way) session_.services.hedging.spend(0);
+  caller_.poll(by_every_way);
 }
 
 }  // namespace relaymesh::protocol

@@ -1,10 +1,14 @@
 #pragma once
 
 #include "protocol/sending/caller.h"
+#include "protocol/sending/hedge.h"
+#include "protocol/sending/launcher.h"
 #include "protocol/sending/linger.h"
+#include "protocol/sending/rate_controller.h"
 #include "protocol/sending/recovery.h"
 #include "protocol/sending/signed_plans.h"
 #include "protocol/sending/spillway.h"
+#include "protocol/sending/window.h"
 
 namespace relaymesh::protocol {
 
@@ -43,23 +47,29 @@ class Transmitter final : public SendChannel {
   std::optional<Hold> send_next();
   Hold wait_until(Instant when, Hold hold);
   [[nodiscard]] size_t most_generation_bytes() const;
+  [[nodiscard]] bool may_recode() const;
   [[nodiscard]] Instant ripe_at(size_t generation_bytes, size_t most_bytes) const;
-  [[nodiscard]] bool uplinks_are_backed_up(const LivePlan& plan) const;
-  /// For bytes that are sent for the first time.
-  [[nodiscard]] Hold window_hold(size_t bytes) const;
+  /// These two are for bytes that are sent for the first time.
+  Window::Opening opening_on(const Candidate& candidate);
+  [[nodiscard]] Hold memory_hold(size_t bytes) const;
   /// Sends that much of the stream, or only `fill_in` symbols that complete it. Returns the bytes that it took.
   size_t launch(const std::shared_ptr<LivePlan>& plan, size_t stream_bytes, uint32_t fill_in);
+  /// An empty generation, whose landing would end a loan that lost symbols keep up.
+  void send_marker();
 
+  void on_landings(const wire::Ack& ack);
+  void write_off_failures();
   void on_trouble(const wire::Trouble& trouble);
-  void lose_if(const std::function<bool(const Flight&)>& is_lost);
+  void lose_if(const std::function<bool(Flight&)>& is_lost);
+  void hedge();
   [[nodiscard]] Instant due(const Flight& flight) const {
     return recovery_.due(flight, stream_.is_overtaken(flight), session_.services.health.is_congested());
   }
   [[nodiscard]] bool is_given_up(const Flight& flight) const;
-  /// What is in flight, with each generation's frames counted as the bytes that cost the mesh as much.
-  [[nodiscard]] uint64_t load_bytes() const;
   /// Called whenever the stream has changed.
   void update();
+  /// When to ask what has become of it.
+  [[nodiscard]] Instant probe_at(const Flight& flight) const;
   void on_probe_timeout();
 
   Outbound& session_;
@@ -72,7 +82,9 @@ class Transmitter final : public SendChannel {
   RateController rate_;
   Spillway spillway_;
   Recovery recovery_;
-  Admission::Seat seat_;
+  Window window_;
+  Launcher launcher_;
+  Hedge hedge_;
   SharedBudget::Share unsent_;
   SharedBudget::Share unconsumed_;
   Hold held_by_ = Hold::kNone;
@@ -80,25 +92,23 @@ class Transmitter final : public SendChannel {
   /// As of the newest acknowledgement.
   uint64_t credit_bytes_;
   uint64_t congestion_marks_ = 0;
-  uint64_t filling_marks_ = 0;
   uint64_t top_ups_ = 0;
   std::vector<wire::Partial> partials_;
+  bool hears_of_landings_ = false;  ///< Not from a receiver of 0.3.3, so there decoding stands for landing.
 
   Instant started_afresh_;
-  Instant landed_;
+  Instant acknowledged_;
+  Instant arrived_;
   Instant troubled_;  ///< When the receiver last said that it had only part of a generation.
 
   Linger linger_;
-  size_t coding_bytes_ = 0;
-  /// The plan of each generation that is being coded. A task in the runtime must not own one, since it can outlive the
-  /// table that the plan is installed in.
-  std::list<std::shared_ptr<LivePlan>> coding_;
   uint32_t fruitless_polls_ = 0;
   bool awaits_status_ = false;
   bool source_waits_ = false;  ///< It has been left with no room.
   Timer pump_timer_;
   Timer probe_timer_;
-  Lifetime lifetime_;
+  Timer marker_timer_;
+  BackOff marker_gap_{1s, 1min};
 };
 
 }  // namespace relaymesh::protocol

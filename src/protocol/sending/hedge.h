@@ -1,0 +1,50 @@
+#pragma once
+
+#include "protocol/sending/draft.h"
+#include "protocol/sending/outbound.h"
+
+namespace relaymesh::protocol {
+
+/// Resends one session's generations that more than z relays seem to hold up, long before `Recovery` would call them
+/// lost. The gateway's `HedgePolicy` bounds what a wrong guess costs.
+class Hedge {
+ public:
+  /// What is known of a flight that no acknowledgement has shown to be decoded.
+  struct Signs {
+    Instant last_ack;
+    uint32_t lacking = 0;  ///< Symbols, if the receiver holds the rest.
+    bool is_overtaken = false;
+    bool is_explained = false;  ///< A failure has since taken the session off its plan.
+  };
+
+  explicit Hedge(Outbound& session) : session_(session), policy_(session.services.hedging) {}
+
+  /// Of a generation that was sent only once.
+  void on_arrival(Duration late_by);
+  /// As the receiver counts them.
+  void on_needless_resends(uint64_t total);
+
+  [[nodiscard]] Instant suspect_from(const Flight& flight) const;
+  /// If so, pays for the resend, and says in the flight whether that should take `copies`.
+  bool gives_up(Flight& flight, const Signs& signs);
+
+  /// Whole copies on z+2 disjoint routes. While no one knows which relays are at fault, the session's own plan would
+  /// most likely fail again. Null if too few routes work.
+  Candidate* copies();
+
+ private:
+  void make_copies();
+
+  Outbound& session_;
+  HedgePolicy& policy_;
+  uint64_t needless_resends_ = 0;
+  bool has_hedged_ =
+      false;             ///< Since that last rose. Otherwise a bad receiver could slow other sessions' hedges at will.
+  Duration lateness_{};  ///< The last that was seen, which holds for what is sent until `late_until_`.
+  Instant late_until_;
+  std::optional<Candidate> copies_;
+  network::MapPtr map_;  ///< These two are of the last search for copies.
+  uint64_t version_ = 0;
+};
+
+}  // namespace relaymesh::protocol
