@@ -190,6 +190,7 @@ class EndpointCore final : public Endpoint, private Site {
     end_sessions([&](NodeId from, NodeId to) { return !serves(from, to); });
     if (context_.member != 0)
       std::erase_if(services_.incarnations, [&](auto& entry) { return !terms_.contains(entry.first); });
+    double declared_mbps = 0;
     size_t inbound = 0;
     unstarted_.clear();
     for (const network::Session& session : context_.network().sessions()) {
@@ -198,9 +199,11 @@ class EndpointCore final : public Endpoint, private Site {
       const NodeId peer = sends ? session.to : session.from;
       services_.incarnations.try_emplace(peer, draw_incarnation());
       inbound += sends ? 0 : 1;
+      declared_mbps += sends ? session.mbps : 0;
       if (sends && !senders_.contains(peer)) unstarted_.insert(peer);
     }
     credit_.set_senders(inbound);
+    services_.admission.set_declared_mbps(declared_mbps);
     start_senders();
     attach_timer_.set_after(0ms);
     idle_check_timer_.set_within(kIdleCheckGap);

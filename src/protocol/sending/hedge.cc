@@ -29,7 +29,7 @@ Instant Hedge::suspect_from(const Flight& flight) const {
 }
 
 bool Hedge::gives_up(Flight& flight, const Signs& signs) {
-  if (!session_.services.options.replanning || !policy_.has_savings()) return false;
+  if (!is_on()) return false;
   // A receiver that holds a part says at once if the rest comes. Otherwise only its word shows that nothing has.
   const Instant missing_at = signs.lacking > 0 ? session_.context.now() : signs.last_ack;
   if (missing_at < suspect_from(flight) || (signs.lacking == 0 && !signs.is_overtaken && !signs.is_explained))

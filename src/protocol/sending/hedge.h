@@ -24,6 +24,7 @@ class Hedge {
   /// As the receiver counts them.
   void on_needless_resends(uint64_t total);
 
+  [[nodiscard]] bool is_on() const { return session_.services.options.replanning && policy_.has_savings(); }
   [[nodiscard]] Instant suspect_from(const Flight& flight) const;
   /// If so, pays for the resend, and says in the flight whether that should take `copies`.
   bool gives_up(Flight& flight, const Signs& signs);

@@ -53,7 +53,7 @@ std::optional<Arrival> SendStream::acknowledge(const wire::Ack& ack, Instant now
       const Flight& flight = part->second;
       if (flight.sendings == 1) {
         const Instant first_expected = newest ? std::min(newest->first_expected, flight.expected) : flight.expected;
-        if (!newest || newest->sent < flight.sent) newest = {flight.sent, flight.expected};
+        if (!newest || newest->sent < flight.sent) newest = {flight.sent, flight.expected, flight.load};
         newest->first_expected = first_expected;
       }
       newest_arrived_ = {flight.plan, flight.generation};

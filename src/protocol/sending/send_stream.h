@@ -26,6 +26,12 @@ class Rope {
   size_t size_ = 0;
 };
 
+/// What was undecoded when a generation left, with itself.
+struct Load {
+  uint64_t session_bytes = 0;
+  uint64_t gateway_bytes = 0;
+};
+
 /// A part of the stream that the receiver has not been heard to have.
 struct Flight {
   Rope bytes;
@@ -40,13 +46,15 @@ struct Flight {
   wire::PlanId plan{};
   std::weak_ptr<const LivePlan> live;
   uint64_t generation = 0;
+  Load load;
   bool wants_copies = false;  ///< See `Hedge`.
 };
 
 /// The times of the flights that one acknowledgement covers, of those that were sent only once.
 struct Arrival {
-  Instant sent;  ///< These two are the newest's.
+  Instant sent;  ///< These three are the newest's.
   Instant expected;
+  Load load;
   Instant first_expected;
 };
 

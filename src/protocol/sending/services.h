@@ -4,6 +4,7 @@
 #include "protocol/blame/outlook.h"
 #include "protocol/detours.h"
 #include "protocol/endpoint.h"
+#include "protocol/sending/admission.h"
 #include "protocol/sending/duty_limit.h"
 #include "protocol/sending/frame_price.h"
 #include "protocol/sending/hedge_policy.h"
@@ -35,6 +36,7 @@ struct Services {
   /// For sessions that have lost a plan. One dead relay takes many off theirs, and a few of them can look for more.
   TokenBucket surveys{1, 4};
   DutyLimit planning = planning_duty();
+  Admission admission{exchange.context.runtime};
   FramePrice frame_price;
   HedgePolicy hedging;
   SpillAllowance spill{options.spill_share};

@@ -17,6 +17,8 @@ constexpr Duration kLateAfter = 100ms;
 /// A window holds what its plan's bottleneck carries in a round trip and this much more, for acknowledgements that are
 /// held back and processors that are busy.
 constexpr Duration kWindowSlack = 400ms;
+/// The frames of a generation cost the mesh as much processor time as this many bytes do.
+constexpr uint64_t kGenerationLoadBytes = 128 << 10;
 /// A session is expected to use a new plan once for this many generations that it has sent so far.
 constexpr double kGenerationsPerUse = 16;
 /// Each new nonce costs every relay a signature check, so a plan must be this old.
@@ -28,7 +30,6 @@ constexpr uint32_t kMostHurriedSendings = 2;
 constexpr Duration kUnexplainedWait = 1s;
 /// Nothing follows a generation until its time at the session's pace is over, so a slow session sends small ones.
 constexpr Duration kLongestSlot = 500ms;
-constexpr double kLeastSlotBytes = 128 << 10;
 constexpr uint8_t kMostPatience = 32;
 /// What a congested gateway pays to spare its mixers. With headers, that is still within 15% of the optimum.
 constexpr double kMostForStripes = 1.1;
@@ -55,6 +56,7 @@ Transmitter::Transmitter(Outbound& session, Caller& caller, PlanningTurns& turns
       plans_(session, *caller.epoch()),
       spillway_(session, turns),
       window_(session.services.bursts),
+      seat_(session.services.admission, [this] { wake(); }),
       launcher_(session),
       hedge_(session),
       unsent_(session.services.unsent),
@@ -131,11 +133,13 @@ void Transmitter::pump() {
   const Flight* oldest = stream_.oldest_unanswered();
   if (oldest != nullptr && context_.now() > oldest->first_expected + kLateAfter) {
     window_.on_late(context_.now());
+    throttle_.on_transit({oldest->first_sent, oldest->first_expected, context_.now(), load_bytes()});
     if (session_.services.health.is_congested()) session_.services.health.on_landing(session_.peer, true);
   }
   std::optional<Hold> hold;
   while (!hold) hold = send_next();
   held_by_ = *hold;
+  if (held_by_ != Hold::kGateway) seat_.leave_queue();
   update();
   if (!source_waits_ || stream_.unsent_bytes() >= std::min<uint64_t>(kMostAheadBytes, unsent_.most_bytes())) return;
   source_waits_ = false;
@@ -181,10 +185,12 @@ std::optional<Hold> Transmitter::send_next() {
     if (const Instant ripe = ripe_at(bytes, most); ripe > now) return wait_until(ripe, Hold::kNone);
     const Window::Opening opening = opening_on(candidate);
     bytes = std::min({bytes, stream_.unsent_bytes(), opening.most_bytes});
+    if (is_throttled()) return Hold::kWindow;
     if (const Hold hold = memory_hold(bytes); hold != Hold::kNone) return hold;
     if (opening.from > now) return wait_until(opening.from, Hold::kWindow);
   }
   if (launcher_.coding_bytes() >= kMostAheadBytes) return wait_until(now + kLookAgain, Hold::kPace);
+  if (!seat_.take_turn()) return Hold::kGateway;
   const std::shared_ptr<LivePlan> plan = plans_.signed_form(candidate);
   // The full plan waits at every relay for when it is needed.
   if (single_route) plans_.signed_form(book.plainest(total));
@@ -198,7 +204,9 @@ std::optional<Hold> Transmitter::send_next() {
 }
 
 size_t Transmitter::most_generation_bytes() const {
-  return static_cast<size_t>(std::clamp<double>(rate_.bytes_in(kLongestSlot), kLeastSlotBytes, kMaxGenerationBytes));
+  const double throttled =
+      std::clamp<double>(throttle_.bytes(context_.now()), 4 * kGenerationLoadBytes, kMaxGenerationBytes);
+  return static_cast<size_t>(std::min(throttled, std::max<double>(rate_.bytes_in(kLongestSlot), kGenerationLoadBytes)));
 }
 
 bool Transmitter::may_recode() const {
@@ -222,6 +230,12 @@ Window::Opening Transmitter::opening_on(const Candidate& candidate) {
                           bytes_in(session_.routes.round_trip() + kWindowSlack, candidate.bottleneck_mbps)});
 }
 
+bool Transmitter::is_throttled() const {
+  const Flight* oldest = stream_.oldest_unanswered();
+  if (oldest != nullptr && context_.now() > oldest->first_expected + Throttle::kTarget) return true;
+  return static_cast<double>(load_bytes()) > throttle_.bytes(context_.now());
+}
+
 Hold Transmitter::memory_hold(size_t bytes) const {
   const uint64_t unconsumed = stream_.window_bytes();
   if (unconsumed <= kMaxKeptBytes && stream_.flights().empty()) return Hold::kNone;
@@ -237,6 +251,8 @@ size_t Transmitter::launch(const std::shared_ptr<LivePlan>& plan, size_t stream_
   flight.plan = plan->id();
   flight.live = plan;
   flight.sent = now;
+  seat_.set_load(load_bytes());
+  flight.load = {load_bytes(), session_.services.admission.load_bytes()};
   flight.expected =
       now + wire::stretch(plan->layout.worst_delay, patience_of(flight)) + session_.routes.round_trip() / 2;
   if (!resent) std::tie(flight.first_sent, flight.first_expected) = std::pair(now, flight.expected);
@@ -296,6 +312,9 @@ void Transmitter::on_ack(const wire::Ack& ack) {
     arrived_ = now;
     hedge_.on_arrival(now - arrival->expected);
     recovery_.on_arrival(now - arrival->sent, now - arrival->first_expected);
+    throttle_.on_transit({arrival->sent, arrival->expected, now, arrival->load.session_bytes});
+    session_.services.admission.on_transit(session_.peer,
+                                           {arrival->sent, arrival->expected, now, arrival->load.gateway_bytes});
     if (is_late) window_.on_late(now);
     session_.services.health.on_landing(session_.peer, is_late);
   }
@@ -382,12 +401,18 @@ bool Transmitter::is_given_up(const Flight& flight) const {
   });
 }
 
+uint64_t Transmitter::load_bytes() const {
+  return stream_.flight_bytes() + stream_.flights().size() * kGenerationLoadBytes;
+}
+
 void Transmitter::update() {
   const Instant now = context_.now();
   const Flight* first = stream_.first_flight();
   const bool is_overdue = first != nullptr && probe_at(*first) <= now;
   unsent_.hold(stream_.unsent_bytes());
   unconsumed_.hold(stream_.window_bytes());
+  // A peer that has stopped answering must not keep the other sessions out.
+  seat_.set_load(first != nullptr && due(*first) <= now ? 0 : load_bytes());
   window_.set_undecoded(stream_.flight_bytes());
   if (window_.has_a_loan() && !has_traffic()) marker_timer_.set_by(std::max(marker_gap_.until(), now + kOverdraftTime));
 
@@ -405,7 +430,7 @@ void Transmitter::update() {
 
 Instant Transmitter::probe_at(const Flight& flight) const {
   const Instant patient = session_.services.health.is_congested() ? due(flight) : Recovery::first_due(flight);
-  if (!session_.services.hedging.has_savings()) return patient;
+  if (!hedge_.is_on()) return patient;
   return std::min(patient, hedge_.suspect_from(flight) + (partials_.empty() ? kLateAfter / 2 : Duration{}));
 }
 
@@ -426,7 +451,7 @@ void Transmitter::on_probe_timeout() {
     if (stream_.lost_bytes() > 0) return;
   }
   // Whatever holds up a generation may hold up all z+1 acknowledgements too.
-  const bool by_every_way = first != nullptr && session_.services.hedging.has_savings();
+  const bool by_every_way = first != nullptr && hedge_.is_on();
   if (by_every_way) session_.services.hedging.spend(0);
   caller_.poll(by_every_way);
 }

@@ -8,6 +8,7 @@
 #include "protocol/sending/recovery.h"
 #include "protocol/sending/signed_plans.h"
 #include "protocol/sending/spillway.h"
+#include "protocol/sending/throttle.h"
 #include "protocol/sending/window.h"
 
 namespace relaymesh::protocol {
@@ -49,8 +50,9 @@ class Transmitter final : public SendChannel {
   [[nodiscard]] size_t most_generation_bytes() const;
   [[nodiscard]] bool may_recode() const;
   [[nodiscard]] Instant ripe_at(size_t generation_bytes, size_t most_bytes) const;
-  /// These two are for bytes that are sent for the first time.
+  /// These three are for bytes that are sent for the first time.
   Window::Opening opening_on(const Candidate& candidate);
+  [[nodiscard]] bool is_throttled() const;
   [[nodiscard]] Hold memory_hold(size_t bytes) const;
   /// Sends that much of the stream, or only `fill_in` symbols that complete it. Returns the bytes that it took.
   size_t launch(const std::shared_ptr<LivePlan>& plan, size_t stream_bytes, uint32_t fill_in);
@@ -66,6 +68,8 @@ class Transmitter final : public SendChannel {
     return recovery_.due(flight, stream_.is_overtaken(flight), session_.services.health.is_congested());
   }
   [[nodiscard]] bool is_given_up(const Flight& flight) const;
+  /// What is undecoded, with each generation's frames counted as the bytes that cost the mesh as much.
+  [[nodiscard]] uint64_t load_bytes() const;
   /// Called whenever the stream has changed.
   void update();
   /// When to ask what has become of it.
@@ -83,6 +87,8 @@ class Transmitter final : public SendChannel {
   Spillway spillway_;
   Recovery recovery_;
   Window window_;
+  Throttle throttle_;
+  Admission::Seat seat_;
   Launcher launcher_;
   Hedge hedge_;
   SharedBudget::Share unsent_;

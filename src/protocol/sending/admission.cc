@@ -1,0 +1,60 @@
+#include "protocol/sending/admission.h"
+
+#include <algorithm>
+#include <utility>
+#include <vector>
+
+namespace relaymesh::protocol {
+namespace {
+
+/// With fewer, one slow peer could hold back the rest. Each session has a throttle of its own for that.
+constexpr size_t kLeastPeers = 3;
+constexpr size_t kMostPeers = 9;
+constexpr Duration kMemory = 4s;
+/// It always admits what the declared rate sends in this time, and one generation.
+constexpr Duration kLeastWindow = 100ms;
+constexpr double kLeastWindowBytes = 512 << 10;
+
+}  // namespace
+
+bool Admission::Seat::take_turn() {
+  std::list<Seat*>& queue = admission_.queue_;
+  if (admission_.has_room() && (queue.empty() || queue.front() == this)) {
+    leave_queue();
+    return true;
+  }
+  if (std::ranges::count(queue, this) == 0) queue.push_back(this);
+  return false;
+}
+
+void Admission::Seat::leave_queue() {
+  if (admission_.queue_.remove(this) > 0) admission_.call_next();
+}
+
+void Admission::Seat::set_load(uint64_t bytes) {
+  admission_.load_bytes_ += bytes - std::exchange(load_bytes_, bytes);
+  admission_.call_next();
+}
+
+void Admission::set_declared_mbps(double mbps) {
+  least_bytes_ = std::max(kLeastWindowBytes, mbps * 1e6 / 8 * to_seconds(kLeastWindow));
+}
+
+void Admission::call_next() {
+  if (!queue_.empty() && has_room()) queue_.front()->on_turn_();
+}
+
+void Admission::on_transit(NodeId peer, const Transit& transit) {
+  std::erase_if(samples_,
+                [&](const Sample& old) { return old.peer == peer || old.transit.ended + kMemory < transit.sent; });
+  if (samples_.size() == kMostPeers) samples_.pop_front();
+  samples_.push_back({peer, transit});
+  if (samples_.size() < kLeastPeers) return;
+  std::vector current(samples_.begin(), samples_.end());
+  const auto typical = current.begin() + static_cast<ptrdiff_t>(current.size() / 2);
+  std::ranges::nth_element(current, typical, {},
+                           [](const Sample& sample) { return Throttle::headroom(sample.transit); });
+  throttle_.on_transit(typical->transit);
+}
+
+}  // namespace relaymesh::protocol
