@@ -9,17 +9,6 @@
 namespace relaymesh::io {
 namespace {
 
-double bill(const TwoEnds& link) {
-  return static_cast<double>(link.ways[0].ip_bytes + link.ways[1].ip_bytes) / static_cast<double>(link.sent_bytes);
-}
-
-/// What arrives while the link is offered more than it can take.
-double top_mbps(TwoEnds& link, Duration time) {
-  const uint64_t before = link.arrived_bytes;
-  link.run(time, 1e5);
-  return static_cast<double>(link.arrived_bytes - before) * 8 / 1e6 / to_seconds(time);
-}
-
 TEST(Connection, CarriesFramesOfEverySizeInOrderThroughLossDuplicatesAndReordering) {
   TwoEnds link;
   for (Way& way : link.ways) way = {.loss = 0.05, .duplicates = 0.05, .reordered = 0.05};
@@ -79,7 +68,7 @@ TEST(Connection, CostsWhatPlansArePricedFor) {
     TwoEnds link;
     link.run(3s, frame_bytes * 8e-6 * 150, frame_bytes);
     ASSERT_TRUE(link.drain());
-    EXPECT_NEAR(bill(link) * link.sent_bytes / link.modelled_bytes, 1, 0.01) << frame_bytes;
+    EXPECT_NEAR(link.bill() * link.sent_bytes / link.modelled_bytes, 1, 0.01) << frame_bytes;
     EXPECT_EQ(link.measures().sent_ip_bytes, link.ways[0].ip_bytes);
   }
 }
@@ -88,9 +77,9 @@ TEST(Connection, FillsALongLinkThatLosesOnePercent) {
   TwoEnds link(200, 118ms);
   for (Way& way : link.ways) way.loss = 0.01;
   link.run(1s, 1e5);
-  EXPECT_GT(top_mbps(link, 5s), 175);
+  EXPECT_GT(link.carried_mbps(5s), 175);
   ASSERT_TRUE(link.drain());
-  EXPECT_LT(bill(link), 1.045);
+  EXPECT_LT(link.bill(), 1.045);
   EXPECT_NEAR(link.measures().loss.value_or(0), 0.01, 0.004);
   EXPECT_NEAR(to_ms(link.measures().round_trip.value_or(0s)), 236, 4);
 }
@@ -129,13 +118,13 @@ TEST(Connection, FallsBackToWhatANarrowLinkDeliversAndRecoversWhenItWidens) {
   TwoEnds link(400);
   link.ways[0].mbps = 100;
   link.run(1s, 1e5);
-  EXPECT_GT(top_mbps(link, 4s), 90);
+  EXPECT_GT(link.carried_mbps(4s), 90);
   EXPECT_NEAR(link.measures().mbps.value_or(0), 100, 15);
   ASSERT_TRUE(link.drain());
-  EXPECT_LT(bill(link), 1.09);
+  EXPECT_LT(link.bill(), 1.09);
   link.ways[0].mbps = 400;
   link.run(1500ms, 1e5);
-  EXPECT_GT(top_mbps(link, 500ms), 370);
+  EXPECT_GT(link.carried_mbps(500ms), 370);
 }
 
 /// The burst is over before any of it is answered, so only repairs can show how narrow the path is.
@@ -170,7 +159,7 @@ TEST(Connection, LastsThroughShortBurstsThatEachOverflowANarrowQueue) {
     }
     EXPECT_TRUE(link.drain(1s));
     EXPECT_GT(link.arrived_frames, 570);
-    EXPECT_LT(bill(link), 1.15);
+    EXPECT_LT(link.bill(), 1.15);
   }
 }
 
@@ -178,9 +167,9 @@ TEST(Connection, PaysLittleToAPolicerAtATenthOfTheRentedRate) {
   TwoEnds link(500);
   link.ways[0] = {.mbps = 50, .queue = 5ms, .polices = true};
   link.run(2s, 1e5);
-  EXPECT_GT(top_mbps(link, 20s), 40);
+  EXPECT_GT(link.carried_mbps(20s), 40);
   ASSERT_TRUE(link.drain());
-  EXPECT_LT(bill(link), 1.12);
+  EXPECT_LT(link.bill(), 1.12);
   EXPECT_TRUE(link.end(0).policed());
   // A burst of 3 ms, and that millisecond's own.
   for (const auto& [ms, bytes] : link.ways[0].bytes_by_ms) ASSERT_LT(bytes, 500e6 / 8 * 0.0041);
@@ -195,7 +184,7 @@ TEST(Connection, KeepsItsRateAndItsDatagramsAtFifteenPercentLoss) {
     EXPECT_EQ(link.end(0).mtu().datagram_bytes(), 1472);
     EXPECT_TRUE(link.end(0).mtu().segments());
   }
-  EXPECT_GT(top_mbps(link, 5s), 65);
+  EXPECT_GT(link.carried_mbps(5s), 65);
   EXPECT_TRUE(link.drain());
 }
 
@@ -310,10 +299,10 @@ TEST(Connection, HasRepairsLeftAfterSecondsInWhichOnlySmallDatagramsPass) {
 
 TEST(Connection, StartsAtItsRateThoughTheOneBeforeSpentAllRepairs) {
   TwoEnds fresh(1000, 5ms);
-  EXPECT_GT(top_mbps(fresh, 1s), 500);
+  EXPECT_GT(fresh.carried_mbps(1s), 500);
   TwoEnds link(1000, 5ms);
   link.spend_all_repairs();
-  EXPECT_GT(top_mbps(link, 1s), 500);
+  EXPECT_GT(link.carried_mbps(1s), 500);
 }
 
 TEST(Connection, LastsOnANarrowPathThoughTheOneBeforeSpentAllRepairs) {
@@ -360,7 +349,7 @@ TEST(Connection, ANodeThatIsSlowToTakeFramesHoldsTheSenderBackAndLosesNothing) {
     link.taken_mbps = 100;
     link.ways[1].loss = 0.2;
     link.run(2s, 1e5);
-    EXPECT_NEAR(top_mbps(link, 4s), 100, 3);
+    EXPECT_NEAR(link.carried_mbps(4s), 100, 3);
     EXPECT_LT(link.sent_bytes - link.arrived_bytes, 5e6 + 1.25 * 50e6 * to_seconds(2 * latency));
     EXPECT_EQ(link.measures().repair_ip_bytes, 0);
     EXPECT_FALSE(link.end(0).silent(link.now));

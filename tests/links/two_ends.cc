@@ -50,6 +50,30 @@ void TwoEnds::take_frames(size_t to) {
   }
 }
 
+std::optional<Instant> TwoEnds::cross(Way& way, size_t ip_bytes) {
+  if (way.free_at - now > way.queue) return std::nullopt;
+  // Rounded at random, or a clock of whole microseconds would make a fast link faster.
+  way.free_at =
+      std::max(way.free_at, now) + Duration(static_cast<int64_t>(ip_bytes * 8 / way.mbps + random.fraction()));
+  if (random.fraction() < way.loss) return std::nullopt;
+  const Instant due = (way.polices ? now : way.free_at) + way.latency;
+  if (way.jitter == 0s) return due;
+  return way.last_due = std::max(way.last_due, due + Duration(random.below(way.jitter.count())));
+}
+
+Instant TwoEnds::run_end(size_t which) {
+  Process& process = processes_[which];
+  if (waits_for_processor > 0s && now > process.runs_until) {
+    process.runs_from = now + Duration(random.below(waits_for_processor.count()));
+    process.runs_until = process.runs_from + Duration(random.below(waits_for_processor.count() / 10));
+  }
+  if (now < process.runs_from) return process.runs_from;
+  while (const std::optional<Datagrams> datagrams = end(which).poll(now)) carry(which, *datagrams);
+  if (end(which).ending() && !std::exchange(closed_[which], true)) carry(which, end(which).close(now));
+  EXPECT_GT(end(which).wake_at(), now) << "it would spin";
+  return end(which).wake_at();
+}
+
 void TwoEnds::carry(size_t from, const Datagrams& datagrams) {
   Way& way = ways[from];
   for (size_t i = 0; i < datagrams.count(); ++i) {
@@ -57,12 +81,10 @@ void TwoEnds::carry(size_t from, const Datagrams& datagrams) {
     const size_t size = bytes.size() + kIpv4UdpBytes;
     way.ip_bytes += size;
     way.bytes_by_ms[now.time_since_epoch() / 1ms] += size;
-    if (size > way.mtu || (way.loses_trains && datagrams.count() > 1) || way.free_at - now > way.queue) continue;
-    // Rounded at random, or a clock of whole microseconds would make a fast link faster.
-    way.free_at = std::max(way.free_at, now) + Duration(static_cast<int64_t>(size * 8 / way.mbps + random.fraction()));
-    if (random.fraction() < way.loss || (way.tamper && !way.tamper(bytes))) continue;
-    const Instant due =
-        (way.polices ? now : way.free_at) + way.latency + (random.fraction() < way.reordered ? 3ms : 0ms);
+    if (size > way.mtu || (way.loses_trains && datagrams.count() > 1)) continue;
+    const std::optional<Instant> crossed = cross(way, size);
+    if (!crossed || (way.tamper && !way.tamper(bytes))) continue;
+    const Instant due = *crossed + (random.fraction() < way.reordered ? way.late : 0ms);
     if (random.fraction() < way.duplicates) flying_.emplace(due + 1ms, std::pair(1 - from, bytes));
     flying_.emplace(due, std::pair(1 - from, std::move(bytes)));
   }
@@ -72,22 +94,41 @@ void TwoEnds::run(Duration time, double mbps, size_t frame_bytes) {
   const Instant until = now + time;
   Instant offer_at = mbps > 0 ? now : Instant::max();
   while (now < until) {
+    for (size_t i = 0; i < 2; ++i) {
+      if (now < processes_[i].runs_from) continue;
+      for (const auto& [arrived, datagram] : std::exchange(processes_[i].unread, {})) end(i).receive(datagram, arrived);
+    }
     for (; !flying_.empty() && flying_.begin()->first <= now; flying_.erase(flying_.begin())) {
-      inject(flying_.begin()->second.first, flying_.begin()->second.second);
+      const auto& [to, datagram] = flying_.begin()->second;
+      now < processes_[to].runs_from ? void(processes_[to].unread.emplace_back(now, datagram)) : inject(to, datagram);
     }
     take_frames(1);
     for (; offer_at <= now && end(0).writable(); offer_at += from_seconds(frame_bytes * 8 / (mbps * 1e6)))
       send(frame_bytes);
     Instant next = std::min(until, offer_at > now ? offer_at : now + 200us);
     if (end(1).has_frames()) next = std::min(next, takes_at_);
-    for (size_t i = 0; i < 2; ++i) {
-      while (const std::optional<Datagrams> datagrams = end(i).poll(now)) carry(i, *datagrams);
-      if (end(i).ending() && !std::exchange(closed_[i], true)) carry(i, end(i).close(now));
-      ASSERT_GT(end(i).wake_at(), now) << "it would spin";
-      next = std::min(next, end(i).wake_at());
+    for (size_t i = 0; i < 2; ++i) next = std::min(next, run_end(i));
+    ASSERT_GT(next, now);
+    for (TcpFlow& download : downloads) {
+      download.run(now, [&] {
+        const std::optional<Instant> due = cross(ways[0], 1500);
+        // With no chance in it, one flow can keep step with the queue and never lose a packet.
+        return due ? std::optional(*due + ways[1].latency + Duration(random.below(500))) : due;
+      });
+      next = std::min(next, download.wake_at());
     }
     now = flying_.empty() ? next : std::min(next, flying_.begin()->first);
   }
+}
+
+double TwoEnds::carried_mbps(Duration time, double mbps, size_t frame_bytes) {
+  const uint64_t before = arrived_bytes;
+  run(time, mbps, frame_bytes);
+  return static_cast<double>(arrived_bytes - before) * 8 / 1e6 / to_seconds(time);
+}
+
+double TwoEnds::bill() const {
+  return static_cast<double>(ways[0].ip_bytes + ways[1].ip_bytes) / static_cast<double>(sent_bytes);
 }
 
 bool TwoEnds::drain(Duration limit) {
