@@ -23,7 +23,7 @@ void FrameCutter::add_in_place(size_t size) {
   filled_ = 0;
 }
 
-void FrameCutter::add(const Buffer& bytes) {
+void FrameCutter::add(const Buffer& bytes, Sharing sharing) {
   for (size_t at = 0; at < bytes.size() && !malformed_;) {
     if (!frame_.empty()) {
       const size_t size = std::min(bytes.size() - at, frame_.size() - filled_);
@@ -32,7 +32,7 @@ void FrameCutter::add(const Buffer& bytes) {
       at += size;
     } else if (const std::optional<size_t> length = add_length_byte(bytes.data()[at++])) {
       // A frame is shared and not copied only if it keeps little else alive.
-      if (*length <= bytes.size() - at && *length >= bytes.size() - bytes.size() / 4) {
+      if (sharing == Sharing::kAllowed && *length <= bytes.size() - at && *length >= bytes.size() - bytes.size() / 4) {
         finish(bytes.slice(at, *length));
         at += *length;
       } else {

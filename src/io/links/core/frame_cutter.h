@@ -10,12 +10,14 @@ namespace relaymesh::io {
 /// Cuts a stream into its frames: a length, then that many bytes. It is of no use once it is `malformed()`.
 class FrameCutter {
  public:
+  /// Whether a frame may keep the bytes that it came in alive. If so, they are most of their allocation.
+  enum class Sharing : uint8_t { kAllowed, kNever };
+
   /// Where the stream's next `size` bytes belong, if they all lie within the frame that has begun. Else empty.
   [[nodiscard]] MutableBytes room_for(size_t size);
   /// That room has been filled.
   void add_in_place(size_t size);
-  /// `bytes` is the whole of its allocation, or most of it.
-  void add(const Buffer& bytes);
+  void add(const Buffer& bytes, Sharing sharing);
   /// The oldest whole frame. Empty if there is none.
   Buffer take();
 

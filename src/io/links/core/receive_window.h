@@ -46,6 +46,10 @@ class ReceiveWindow {
     uint32_t asked = 0;
   };
 
+  /// Nothing past this is taken.
+  [[nodiscard]] uint64_t limit() const;
+  void add_in_place(Range range);
+  void note_late(Duration by, Instant now);
   void fill_holes(Range range, const Buffer& bytes, bool is_repair, Instant now);
   /// The part was missing, and lies within `range`, which the bytes are of.
   void keep(Range part, Range range, const Buffer& bytes);
@@ -58,8 +62,11 @@ class ReceiveWindow {
   // Together these cover all from `cut_` to `newest_`, by where each begins.
   std::map<uint64_t, Hole> holes_;
   std::map<uint64_t, Buffer> early_;
-  /// How late a datagram has been seen to come.
+  Buffer slab_;
+  size_t slab_used_ = 0;
+  /// How late a datagram has been seen to come, and when one last came nearly so late.
   Duration reordering_{};
+  Instant reordered_at_;
   Instant ask_at_ = Instant::max();
   FrameCutter cutter_;
 };
