@@ -474,46 +474,6 @@ TEST(Connection, TwoCopiesOfOneEndShareNoKeyStream) {
   EXPECT_LT(same, 30);
 }
 
-TEST(RateControl, TakesNoQueueFromAWaitThatAFastClockTimed) {
-  constexpr double kRate = 10e6;
-  RateControl rate(kRate);
-  const Instant start(1000s);
-  uint64_t bytes = 0;
-  const auto acknowledge = [&](Duration sent, Duration held) {
-    const auto by_its_clock = [](Duration time) { return time * 11 / 10; };
-    bytes += 50'000;
-    rate.on_sample({.sent = start + sent,
-                    .arrived = by_its_clock(sent + 1ms),
-                    .round_trip = 2ms + held - by_its_clock(held),
-                    .held = by_its_clock(held),
-                    .received_bytes = bytes},
-                   start + sent + held + 2ms);
-  };
-  acknowledge(0s, 250ms);
-  for (Duration sent = 1s; sent < 2s; sent += 5ms) acknowledge(sent, 1ms);
-  EXPECT_EQ(rate.rate(), kRate);
-}
-
-TEST(RateControl, SoonStopsCrawlingAfterAQueueThoughOneCountWasHigh) {
-  RateControl rate(10e6);
-  Instant now(1000s);
-  uint64_t bytes = 0;
-  for (int i = 0; i < 20; ++i, now += 60ms) {
-    const Duration delay = i == 0 ? 1ms : 200ms;
-    rate.on_sample({now, now.time_since_epoch() + delay, delay + 1ms, {}, bytes += 1500}, now);
-  }
-  ASSERT_LT(rate.rate(), 40e3);
-  rate.on_sample({now, now.time_since_epoch() + 1ms, 2ms, {}, bytes}, now);
-  rate.on_count({now, bytes, bytes}, 2ms, 1500, now);
-  bytes += 40'000;
-  for (int round = 0; round < 8; ++round, bytes += 1500) {
-    now += 20ms;
-    rate.on_limited(10'000);
-    rate.on_count({now, bytes, bytes - 8000}, 2ms, 1500, now);
-  }
-  EXPECT_GT(rate.rate(), 360e3);
-}
-
 TEST(ReceiveWindow, CutsNoMoreTinyFramesThanItsMemoryAllowsAndLosesNone) {
   ReceiveWindow window(1 << 20);
   const Buffer frames = Buffer::copy_of(Bytes(1024, 1));

@@ -83,8 +83,12 @@ Connection::Connection(const LinkTerms& terms, const crypto::Key& sending, const
 
 void Connection::set_mbps(double mbps, double incoming_mbps) {
   terms_.incoming_mbps = incoming_mbps;
-  if (std::exchange(terms_.mbps, mbps) == mbps) return;
-  rate_ = RateControl(kPaceShare * bytes_per_second(mbps));
+  if (std::exchange(terms_.mbps, mbps) != mbps) forget_path();
+}
+
+void Connection::forget_path() {
+  meter_.discard_count();
+  rate_ = RateControl(kPaceShare * bytes_per_second(terms_.mbps));
 }
 
 Duration Connection::longest_ack_delay(Instant now) const {
@@ -101,6 +105,10 @@ Duration Connection::patience() const {
 double Connection::burst_bytes() const {
   const double bytes = std::min(rate_.rate() * to_seconds(kBurstTime), static_cast<double>(terms_.buffer_bytes) / 3);
   return std::max<double>(bytes, kEthernetBytes);
+}
+
+double Connection::burst_for(uint64_t waiting_bytes) const {
+  return std::min(static_cast<double>(waiting_bytes), 2 * burst_bytes() / 3);
 }
 
 size_t Connection::datagram_bytes() const {
@@ -126,7 +134,7 @@ void Connection::send(wire::Frame frame) {
 
 uint64_t Connection::flight_bytes() const {
   // What the path holds, and half of the socket's buffer. So a receiver that is paused loses little.
-  const double path = 1.25 * rate_.rate() * to_seconds(rate_.without_queues(round_trip_.smoothed()));
+  const double path = 1.25 * rate_.rate() * to_seconds(round_trip_.without_queues());
   const uint64_t usual = static_cast<uint64_t>(path) + terms_.buffer_bytes / 2;
   // No more than it could repair several times over. Short bursts into a shared queue give no rate, but this finds
   // their size.
@@ -158,13 +166,11 @@ Instant Connection::path_clears_at() const {
 Instant Connection::wake_at() const {
   if (ending_) return Instant::max();
   Instant when = control_at();
-  const auto paced = [&](uint64_t bytes) {
-    return pacer_.holds_at(std::min(static_cast<double>(bytes), 2 * burst_bytes() / 3));
-  };
-  if (const auto repair = out_.next_repair()) {
-    when = std::min(when, std::max(paced(repair->range.size()), account_.repairs.holds_at(0)));
-  }
-  if (const uint64_t bytes = sendable_bytes(); bytes > 0) when = std::min(when, paced(bytes));
+  const auto paced = [&](uint64_t bytes) { return pacer_.holds_at(burst_for(bytes)); };
+  const std::optional<SendWindow::Repair> repair = out_.next_repair();
+  const uint64_t repair_bytes = repair ? repair->range.size() : 0;
+  if (repair) when = std::min(when, std::max(paced(repair_bytes), account_.repairs.holds_at(0)));
+  if (const uint64_t bytes = sendable_bytes(); bytes > 0) when = std::min(when, paced(std::max(bytes, repair_bytes)));
   return std::max(when, path_clears_at());
 }
 
@@ -186,7 +192,7 @@ std::optional<Datagrams> Connection::poll(Instant now) {
   if (now < path_clears_at()) return std::nullopt;
   const std::optional<SendWindow::Repair> repair = out_.next_repair();
   // An acknowledgement cannot say which sending of a repair came, so it takes pings to count their loss.
-  const bool counts = repair && repair_bytes_since_ping_ >= RateControl::least_count_bytes(datagram_bytes()) &&
+  const bool counts = repair && repair_bytes_since_ping_ >= Count::full_bytes(datagram_bytes()) &&
                       now >= control_sent_ + kLeastControlGap &&
                       (pings_.empty() || now >= pings_.back().time + kPromptTick);
   if (counts && account_.controls.level(now) > 0) return ping(now);
@@ -199,7 +205,10 @@ std::optional<Datagrams> Connection::poll(Instant now) {
   if (repair && !may_repair && !starved_since_) starved_since_ = now;
   const bool has_data = (repair && may_repair) || sendable_bytes() > 0;
   if (const auto probe = may_repair ? mtu_.take_probe(has_data, now) : std::nullopt) return make_probe(*probe, now);
-  if (!has_data || pacer_.level(now) <= 0) return std::nullopt;
+  if (!has_data) return std::nullopt;
+  // One send takes long enough to earn a datagram or two, so a link that spent all it had would spin on tiny trains.
+  const uint64_t wanted = repair && may_repair ? repair->range.size() : sendable_bytes();
+  if (pacer_.level(now) < burst_for(std::min<uint64_t>(wanted, kMaxDatagramBytes))) return std::nullopt;
   return repair && may_repair ? make_repair(*repair, now) : make_fresh(now);
 }
 
@@ -250,7 +259,7 @@ Datagrams Connection::make_control(Instant now, Control control) {
     pings_.push_back({controls_sent_, now, sent_bytes_});
     repair_bytes_since_ping_ = 0;
     liveness_.on_ping(patience(), now);
-    if (liveness_.silent_for(now) > patience() + kLongestOverflow) rate_.on_silence();
+    if (liveness_.silent_for(now) > patience() + kLongestOverflow) meter_.discard_count();
   }
   const Bytes text = with_acknowledgement(std::move(control)).encode();
   Datagrams made = Datagrams::one(Buffer::allocate(text.size() + kPacketOverheadBytes));
@@ -272,7 +281,7 @@ Datagrams Connection::make_probe(PathMtu::Probe probe, Instant now) {
 Datagrams Connection::make_repair(const SendWindow::Repair& repair, Instant now) {
   Range range = repair.range;
   // After a deep cut, it would be long before any repair had its second turn.
-  if (repair.lost_before || rate_.judges_cut())
+  if (repair.lost_before || policed())
     mtu_.on_lost_twice(std::min(datagram_bytes(), range.size() + kPacketOverheadBytes), now);
   Datagrams made = make_train(range, kRepairFlag | kPromptFlag, repair.lost_before || mtu_.in_doubt(), now);
   out_.note_repaired(range.end, now);
@@ -286,7 +295,7 @@ Datagrams Connection::make_repair(const SendWindow::Repair& repair, Instant now)
 
 Datagrams Connection::make_fresh(Instant now) {
   Range range{out_.next(), out_.next() + sendable_bytes()};
-  const bool prompt = static_cast<double>(out_.unsent_bytes()) > pacer_.level(now) || policed() ||
+  const bool prompt = static_cast<double>(out_.unsent_bytes()) > pacer_.level(now) || rate_.share() < 1 ||
                       account_.repairs.share_left(now) < kShortOfRepairs;
   Datagrams made = make_train(range, prompt ? kPromptFlag : 0, mtu_.in_doubt(), now);
   count_sent(made, now);
@@ -327,7 +336,7 @@ size_t Connection::count_sent(const Datagrams& datagrams, Instant now) {
   const size_t bytes = datagrams.bytes.size() + datagrams.count() * terms_.ip_udp_bytes;
   // A pacer that has not had time to fill is what holds the link back.
   if (pacer_.level(now) < 0.75 * burst_bytes() || static_cast<double>(out_.unsent_bytes()) > burst_bytes()) {
-    rate_.on_limited(bytes);
+    meter_.on_paced(bytes);
   }
   pacer_.spend(now, static_cast<double>(bytes));
   sent_bytes_ += bytes;

@@ -93,6 +93,8 @@ class Connection {
   /// What came after this is still in the socket, so no silence is judged past it. `Instant::max()` if nothing is.
   void set_read_until(Instant time) { liveness_.set_read_until(time); }
   void set_mtu(size_t mtu) { mtu_.set_interface_mtu(mtu); }
+  /// What it has learnt of the rate no longer holds.
+  void forget_path();
   void set_mbps(double mbps, double incoming_mbps);
 
   /// Once there is one, the connection does nothing more.
@@ -111,7 +113,7 @@ class Connection {
   bool receive_control(PacketHead head, ByteView datagram, Instant arrived);
   void on_acknowledgement(const Control& control, Instant arrived);
   void on_answer(const Control::Answer& answer, Instant arrived);
-  void on_count(const RateControl::Count& count, Instant arrived);
+  void on_sample(const PathMeter::Sample& sample, Instant arrived);
   void on_timing(const Control& control, const SendWindow::Train& train, Instant arrived);
 
   void check_progress(Instant now);
@@ -136,6 +138,8 @@ class Connection {
   [[nodiscard]] uint64_t flight_bytes() const;
   [[nodiscard]] uint64_t sendable_bytes() const;
   [[nodiscard]] double burst_bytes() const;
+  /// What the pacer must hold before any of so much leaves.
+  [[nodiscard]] double burst_for(uint64_t waiting_bytes) const;
   [[nodiscard]] size_t datagram_bytes() const;
   [[nodiscard]] std::optional<Instant> answer_overdue_at(Instant now) const;
 
@@ -146,6 +150,7 @@ class Connection {
   SendWindow out_;
   ReceiveWindow in_;
   RoundTrip round_trip_;
+  PathMeter meter_;
   RateControl rate_;
   Allowance pacer_;
   PathMtu mtu_;

@@ -95,16 +95,18 @@ void Connection::on_acknowledgement(const Control& control, Instant arrived) {
   const std::optional<SendWindow::Train> train = out_.acknowledge(control.whole, control.newest);
   peer_backlog_bytes_ = std::min(control.backlog_bytes, out_.whole());
   if (taken() > taken_before) progressed_ = std::max(progressed_, arrived);
+  const bool has_new_hole = out_.request(control.holes, arrived - round_trip_.timeout());
+  meter_.on_holes(out_.asked_bytes(), has_new_hole);
   if (control.answer) on_answer(*control.answer, arrived);
   if (train && control.timing) on_timing(control, *train, arrived);
   if (!control.holes.empty()) {
     expects_brisk_until_ = arrived + kBriskFor;
     clean_from_ = out_.next();
   }
-  out_.request(control.holes, arrived - round_trip_.timeout());
   const size_t size_before = mtu_.datagram_bytes();
   mtu_.on_acknowledged(control.largest, round_trip_.timeout(), arrived);
-  if (mtu_.datagram_bytes() < size_before) rate_.on_loss_explained(arrived);
+  // It was their size that lost the datagrams, and not their rate.
+  if (mtu_.datagram_bytes() < size_before) forget_path();
   if (news == 0) return;
   while (!pings_.empty() && (control.answer ? pings_.front().number <= control.answer->ping
                                             : arrived - pings_.front().time > kPingMemory)) {
@@ -122,30 +124,38 @@ std::optional<Instant> Connection::answer_overdue_at(Instant now) const {
 void Connection::on_answer(const Control::Answer& answer, Instant arrived) {
   const auto ping = std::ranges::find(pings_, answer.ping, &Ping::number);
   if (ping == pings_.end()) return;
-  round_trip_.add(arrived - ping->time - answer.held, arrived);
   const uint32_t since = static_cast<uint32_t>(peer_received_bytes_) - answer.received_bytes;
-  on_count({ping->time, ping->ip_bytes, peer_received_bytes_ - since}, arrived);
+  on_sample({.sent = ping->time,
+             .round_trip = arrived - ping->time - answer.held,
+             .held = answer.held,
+             .sent_bytes = ping->ip_bytes,
+             .received_bytes = peer_received_bytes_ - since},
+            arrived);
 }
 
-void Connection::on_count(const RateControl::Count& count, Instant arrived) {
-  if (account_.repairs.share_left(arrived) < kShortOfRepairs) rate_.tolerate_no_loss();
-  rate_.on_count(count, round_trip_.smoothed(), datagram_bytes(), arrived);
+void Connection::on_sample(const PathMeter::Sample& sample, Instant arrived) {
+  round_trip_.add(sample.round_trip, arrived);
+  if (const std::optional<Count> count = meter_.add(sample, datagram_bytes())) {
+    // A cut acts on what leaves from now on, however long the acknowledgement has waited to be read.
+    rate_.on_count(*count, account_.repairs.share_left(arrived) >= kShortOfRepairs, std::max(arrived, checked_));
+  }
 }
 
 void Connection::on_timing(const Control& control, const SendWindow::Train& train, Instant arrived) {
   const Control::Timing timing = control.timing.value_or(Control::Timing{});
   const Duration round_trip = arrived - train.sent - timing.held;
-  round_trip_.add(round_trip, arrived);
   const Duration clock = peer_clock_.value_or(Duration(timing.arrived_us));
   peer_clock_ = clock + Duration(static_cast<int32_t>(timing.arrived_us - static_cast<uint32_t>(clock.count())));
-  const uint64_t sent_bytes = train.total_ip_bytes - (train.range.end - control.newest);
-  const RateControl::Sample sample{.sent = train.sent,
-                                   .arrived = *peer_clock_,
-                                   .round_trip = round_trip,
-                                   .held = timing.held,
-                                   .received_bytes = peer_received_bytes_};
-  rate_.on_sample(sample, arrived);
-  on_count({sample.sent, sent_bytes, sample.received_bytes}, arrived);
+  const uint64_t rest = train.range.end - control.newest;
+  const size_t payload = datagram_bytes() - kPacketOverheadBytes;
+  const uint64_t headers = (rest + payload - 1) / payload * (kPacketOverheadBytes + terms_.ip_udp_bytes);
+  on_sample({.sent = train.sent,
+             .arrived = peer_clock_,
+             .round_trip = round_trip,
+             .held = timing.held,
+             .sent_bytes = train.total_ip_bytes - std::min(rest + headers, train.total_ip_bytes),
+             .received_bytes = peer_received_bytes_},
+            arrived);
 }
 
 }  // namespace relaymesh::io

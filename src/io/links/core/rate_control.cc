@@ -1,217 +1,181 @@
 #include "io/links/core/rate_control.h"
 
-#include <algorithm>
 #include <cmath>
 #include <utility>
 
 namespace relaymesh::io {
 namespace {
 
-constexpr double kLeastRate = 32e3;
-/// Above what jitter and the pacer's own bursts add.
-constexpr Duration kStandingQueue = 7ms;
-constexpr Duration kJitter = 4ms;
-constexpr Duration kDelayPeriod = 10s;
-/// A delivered rate is measured over at least so much.
-constexpr Duration kLeastSpan = 10ms;
-constexpr uint64_t kLeastSpanBytes = 30'000;
-/// A little under what is delivered, so that the queue drains.
-constexpr double kDrain = 0.95;
-constexpr double kGrowth = 0.05;
-/// So many steps with no strain show that the limit has gone, and later ones are larger.
-constexpr int kCarefulGrowths = 4;
-constexpr Duration kLeastRound = 20ms;
-constexpr Duration kLongestRound = 500ms;
+// RFC 9438's constants, for segments of this size.
+constexpr double kSegmentBytes = 1500;
+constexpr double kBeta = 0.7;
+constexpr double kCubic = 0.4 * kSegmentBytes;
+constexpr double kRenoGrowth = 3 * (1 - kBeta) / (1 + kBeta) * kSegmentBytes;
 
-/// Loss is judged as soon as chance cannot explain it, and at the latest over so many datagrams.
-constexpr double kFullCount = 400;
-/// Fewer in a row may be bursts of loss, or a receiver that paused. Heavy loss is too dear to watch for so long.
-constexpr int kHighCountsToCut = 4;
-constexpr int kHeavyCountsToCut = 2;
-constexpr double kHeavyLoss = 0.5;
+constexpr double kLeastWindow = 4 * kSegmentBytes;
+/// Added to each round trip, or on a short path the pacer's own bursts would swing the rate.
+constexpr Duration kRoundTripSlack = 5ms;
+/// A change of rate takes a round trip and this long to show in a count.
+constexpr Duration kCountLag = 10ms;
+/// More than one of the pacer's bursts makes.
+constexpr Duration kQueue = 4ms;
+
+/// A step in the delay stretches one count, and a queue that fills stretches each by this share.
+constexpr double kSwelling = 0.2;
+constexpr int kCountsToCut = 3;
+/// Loss is high when it has passed this share, over the path's own, by so many datagrams.
 constexpr double kToleratedLoss = 0.03;
-/// More than this is never taken for the path's own, since repairs could not keep up with it.
-constexpr double kMostBackgroundLoss = 0.25;
-/// A cut leaves enough for a count in a tenth of a second, or else a tenth of the rate.
-constexpr double kProbingRate = 360e3;
-constexpr double kDeepestSlowCut = 0.1;
-constexpr Duration kLimitMemory = 30s;
-constexpr double kQuickGrowth = 4;
+constexpr double kExcessDatagrams = 8;
+/// Repairs could not keep up with more.
+constexpr double kMostOwnLoss = 0.25;
+/// Windows this many times apart would not meet the same loss or delay, if they caused it.
+constexpr double kFarApart = 2.5;
 
-double least_probe(double rate_before) { return std::clamp(rate_before * kDeepestSlowCut, kLeastRate, kProbingRate); }
+/// With no queue, growth doubles in each round, until after so many the window itself does.
+constexpr double kRoundsToSlowStart = 14;
+/// After so long with no cut it is back at the rented rate, busy or not.
+constexpr Duration kOutageMemory = 5s;
+constexpr Duration kLimitMemory = 10min;
 
 }  // namespace
 
-void RateControl::on_count(const Count& count, Duration round_trip, size_t datagram_bytes, Instant now) {
-  if (follow_loss(count, datagram_bytes, now) || queue_began_) {
-    limited_bytes_ = 0;
-    growths_ = 0;
-  } else {
-    grow(round_trip, now);
+void RateControl::Run::add(const Count& count) {
+  sent_bytes += count.sent_bytes;
+  lost_bytes += count.lost_bytes;
+  sent_over += count.sent_over;
+  arrived_over += count.arrived_over;
+}
+
+double RateControl::rate() const {
+  return phase_ == Phase::kRented ? most_ : std::min(most_, window_ / to_seconds(round_trip_));
+}
+
+void RateControl::on_count(const Count& count, bool can_repair, Instant now) {
+  round_trip_ = std::clamp<Duration>(count.round_trip, 0s, 2s) + kRoundTripSlack;
+  if (now - cut_at_ > (phase_ == Phase::kCubic ? kLimitMemory : kOutageMemory)) phase_ = Phase::kRented;
+  if (phase_ == Phase::kRented) window_ = window_at(most_);
+  if (!can_repair) own_loss_ = 0;
+  if (count.began <= cut_at_) return;
+
+  learn_own_delay(count);
+  const bool queued = count.most_delay > own_delay_ + kQueue;
+  full_delay_ = std::max(full_delay_, count.least_delay);
+  const bool overflows =
+      queued && count.has_new_hole && count.most_delay > full_delay_ - (full_delay_ - own_delay_) / 4;
+  if (queue_swells(count)) {
+    cut_for_swelling(now);
+  } else if (loss_is_high(count) && (queued || lossy_.sent_over > round_trip_ / 4)) {
+    full_delay_ = count.most_delay;
+    cut_for_high_loss(queued, can_repair, now);
+  } else if (phase_ != Phase::kRented && overflows) {
+    // Fast convergence: a window that has not regained its top makes room for a newcomer.
+    const double top = window_ < cut_top_ ? window_ * (1 + kBeta) / 2 : window_;
+    cut(top, kBeta * window_ / top, true, now);
+  } else if (phase_ != Phase::kRented && excess_loss(count) <= 0) {
+    grow(count, queued);
   }
 }
 
-void RateControl::on_silence() {
-  count_began_.reset();
-  high_counts_ = 0;
-}
-
-void RateControl::on_loss_explained(Instant now) {
-  on_silence();
-  limit_met_.reset();
-  limit_met_twice_ = false;
-  // A path that is out gets its rate back with the first clean count.
-  if (!cut_by_loss_ || (cut_ && cut_->cured_nothing)) return;
-  cut_.reset();
-  set(most_, now);
-}
-
-void RateControl::tolerate_no_loss() {
-  background_loss_ = 0;
-  tolerates_loss_ = false;
-}
-
-Duration RateControl::without_queues(Duration round_trip) const {
-  // A neighbour can claim to have held its answer for longer than the round trip took.
-  return 2 * std::max(std::min({round_trip / 2, least_.round_trip, earlier_least_.round_trip}), Duration::zero());
-}
-
-Duration RateControl::queue_of(const Sample& sample) {
-  if (sample.sent - period_began_ > kDelayPeriod) {
-    const bool was_idle = sample.sent - period_began_ > 2 * kDelayPeriod;
-    earlier_least_ = was_idle ? Least{} : least_;
-    least_ = {};
-    period_began_ = sample.sent;
-  }
-  const Duration one_way = sample.arrived - sample.sent.time_since_epoch();
-  // The wait was timed by another clock. One round trip that seemed too short would make a queue of all that follow.
-  const Duration doubt = sample.held / 4;
-  least_ = {std::min(least_.one_way, one_way), std::min(least_.round_trip, sample.round_trip + doubt)};
-  // The first alone would count the drift of two clocks, and the second a queue on the way back.
-  return std::min(one_way - std::min(least_.one_way, earlier_least_.one_way),
-                  sample.round_trip - doubt - std::min(least_.round_trip, earlier_least_.round_trip));
-}
-
-void RateControl::on_sample(const Sample& sample, Instant now) {
-  const Duration queue = queue_of(sample);
-  // Only a bottleneck that never ran dry delivers at its own rate.
-  const bool ran_dry = sample.sent - std::exchange(last_sent_, sample.sent) > last_queue_ - kJitter;
-  last_queue_ = queue;
-  if (queue <= kStandingQueue) {
-    queue_began_.reset();
-    return;
-  }
-  if (!queue_began_ || ran_dry) queue_began_ = sample;
-  const Duration span = sample.arrived - queue_began_->arrived;
-  const uint64_t bytes = sample.received_bytes - queue_began_->received_bytes;
-  const bool is_slow_link = span > 10 * kLeastSpan && bytes > 0;
-  if (span < kLeastSpan || (bytes < kLeastSpanBytes && !is_slow_link)) return;
-
-  // One slow measure may be a pause on the way, so it takes two in a row.
-  const double delivered = static_cast<double>(bytes) / to_seconds(span);
-  if (now - last_delivered_at_ < 10 * kLeastSpan + span) {
-    set(kDrain * std::max(delivered, last_delivered_), now);
-    on_silence();
-    cut_by_loss_ = false;
-    cut_.reset();
-  }
-  last_delivered_ = delivered;
-  last_delivered_at_ = now;
-  queue_began_ = sample;
-}
-
-bool RateControl::follow_loss(const Count& count, size_t datagram_bytes, Instant now) {
-  const bool sent_before_cut = cut_ && count.sent <= cut_->time;
-  if (!count_began_ || (cut_ && !sent_before_cut && count_began_->sent <= cut_->time)) count_began_ = count;
-  const double sent = static_cast<double>(count.sent_bytes) - static_cast<double>(count_began_->sent_bytes);
-  if (sent >= static_cast<double>(least_count_bytes(datagram_bytes))) {
-    const double datagrams = sent / static_cast<double>(datagram_bytes);
-    const double received =
-        static_cast<double>(count.received_bytes) - static_cast<double>(count_began_->received_bytes);
-    const Loss loss{1 - received / sent, datagrams, sent / to_seconds(count.sent - count_began_->sent + 1us)};
-    if (cut_ ? judge_cut(loss, sent_before_cut, now) : judge_loss(loss, now)) count_began_ = count;
-  }
-  // At such a rate the count that would clear it takes many seconds.
-  return (high_counts_ > 0 && !crawls()) || cut_;
-}
-
-bool RateControl::crawls() const { return !cut_by_loss_ && rate_ < std::min(kProbingRate, most_ * kDeepestSlowCut); }
-
-bool RateControl::is_high(const Loss& loss) const {
-  const double usual = background_loss_ + kToleratedLoss;
-  return loss.share > usual + 3 * std::sqrt(usual / loss.datagrams);
-}
-
-bool RateControl::judge_loss(const Loss& loss, Instant now) {
-  if (!is_high(loss)) {
-    // A short count cannot rule out light loss, but it does heavy.
-    if (last_high_loss_ > kHeavyLoss || loss.datagrams >= kFullCount) high_counts_ = 0;
-    if (loss.datagrams < kFullCount) return false;
-    background_loss_ += (std::clamp(loss.share, 0.0, background_loss_) - background_loss_) / 16;
-    return true;
-  }
-  const double lesser = std::min(loss.share, std::exchange(last_high_loss_, loss.share));
-  if (++high_counts_ >= (lesser > kHeavyLoss ? kHeavyCountsToCut : kHighCountsToCut)) cut(lesser, rate_, now);
-  return true;
-}
-
-void RateControl::cut(double loss, double rate_before, Instant now) {
-  cut_ = Cut{now, loss, rate_before};
-  set(std::max(rate_ * kDrain * (1 - loss), least_probe(rate_before)), now);
-  cut_by_loss_ = tolerates_loss_ = true;
-  high_counts_ = 0;
-}
-
-bool RateControl::judge_cut(const Loss& loss, bool sent_before_it, Instant now) {
-  const Cut cut = cut_.value_or(Cut{});
-  if (sent_before_it) {
-    if (loss.datagrams < kFullCount) return false;
-    // It ended by itself, before the cut could have had any effect.
-    if (loss.share < kToleratedLoss && loss.sent_per_second > cut.rate_before / 2) undo_cut(now);
-    return true;
-  }
-  const bool is_heavy = loss.share > kMostBackgroundLoss && is_high(loss);
-  const bool was_heavy = cut.loss > kHeavyLoss;
-  if (cut.cured_nothing) {
-    if (!is_heavy) undo_cut(now);
-  } else if (is_heavy && rate_ <= least_probe(cut.rate_before)) {
-    cut_ = Cut{cut.time, cut.loss, cut.rate_before, true};
-  } else if (is_heavy) {
-    this->cut(loss.share, cut.rate_before, now);
-  } else if (!was_heavy && loss.datagrams < kFullCount) {
+bool RateControl::queue_swells(const Count& count) {
+  if (!count.is_full() || to_seconds(count.sent_over) > (1 - kSwelling) * to_seconds(count.arrived_over)) {
+    swelling_ = {};
     return false;
-  } else if (!was_heavy && tolerates_loss_ && loss.share > kToleratedLoss + cut.loss / 4) {
-    background_loss_ = loss.share;
-    undo_cut(now);
+  }
+  swelling_.add(count);
+  return ++swelling_.counts >= kCountsToCut;
+}
+
+double RateControl::excess_loss(const Count& count) const {
+  return count.lost_bytes - (1.5 * own_loss_ + kToleratedLoss) * count.sent_bytes;
+}
+
+// Page's cumulative sum. One burst of loss does not last for several counts.
+bool RateControl::loss_is_high(const Count& count) {
+  const double excess = excess_loss(count);
+  // The path's own loss is forgotten over some thousands of datagrams that show less.
+  const double memory_bytes = 2000 * static_cast<double>(count.datagram_bytes) + count.sent_bytes;
+  if (own_loss_ > 0 && excess < 0)
+    own_loss_ = std::max(0.0, own_loss_ + (count.lost_bytes - own_loss_ * count.sent_bytes) / memory_bytes);
+  const double enough = kExcessDatagrams * static_cast<double>(count.datagram_bytes);
+  excess_loss_bytes_ = std::clamp(excess_loss_bytes_ + excess, 0.0, enough);
+  if (excess_loss_bytes_ == 0) {
+    lossy_ = {};
+    return false;
+  }
+  lossy_.add(count);
+  return excess > 0 && ++lossy_.counts >= kCountsToCut && excess_loss_bytes_ == enough;
+}
+
+void RateControl::learn_own_delay(const Count& count) {
+  own_delay_ = std::min(own_delay_, count.most_delay);
+  if (phase_ == Phase::kRented || std::chrono::abs(count.most_delay - delay_seen_.measure) > kQueue) {
+    delay_seen_ = {window_, count.most_delay};
+  } else if (window_ > kFarApart * delay_seen_.window || delay_seen_.window > kFarApart * window_) {
+    own_delay_ = std::max(delay_seen_.measure, count.most_delay);
+    if (delay_seen_.window > window_) set_window(delay_seen_.window, 1);
+    delay_seen_.window = window_;
+  }
+}
+
+double RateControl::carried_rate(const Run& run) const {
+  const double sent = run.sent_bytes / to_seconds(run.sent_over + 1us);
+  const double delivered = run.sent_bytes * (1 - run.loss()) / to_seconds(run.arrived_over);
+  // A link that sends in bursts has a mean rate far under the one that the path refused.
+  const double offered = std::clamp(2 * sent, rate() / 4, rate());
+  return std::min(rate(), delivered * std::max(1.0, offered / sent));
+}
+
+void RateControl::cut_for_swelling(Instant now) {
+  const Duration before = std::max(round_trip_ - (swelling_.arrived_over - swelling_.sent_over), kRoundTripSlack);
+  cut(carried_rate(swelling_) * to_seconds(before), 1, true, now);
+  delay_seen_.window = window_;
+}
+
+void RateControl::cut_for_high_loss(bool queued, bool can_repair, Instant now) {
+  const double loss = lossy_.loss();
+  if (window_ > loss_seen_.window || loss < loss_seen_.measure / 2) loss_seen_ = {window_, loss};
+  if (can_repair && loss < kMostOwnLoss && loss_seen_.window > kFarApart * window_) {
+    own_loss_ = std::min(loss, loss_seen_.measure);
+    cut(std::exchange(loss_seen_, {}).window, 1, queued, now);
   } else {
-    limit_met_twice_ = limit_met_ && now - *limit_met_ < kLimitMemory;
-    limit_met_ = now;
-    cut_.reset();
+    cut(window_at(carried_rate(lossy_)), kBeta, queued, now);
   }
-  return true;
+  delay_seen_.window = window_;
 }
 
-void RateControl::undo_cut(Instant now) { set(std::exchange(cut_, std::nullopt).value_or(Cut{}).rate_before, now); }
-
-void RateControl::grow(Duration round_trip, Instant now) {
-  const Duration round = std::max(round_trip, kLeastRound);
-  if (rate_ >= most_ || now - changed_ < round || limited_bytes_ < rate_ * to_seconds(round)) return;
-  if (cut_by_loss_ && !limit_met_twice_) {
-    // The second round is for the loss to show.
-    if (now - changed_ >= round + round_trip) set(rate_ * kQuickGrowth, now);
-    return;
-  }
-  // Past a policer's rate, only a full count shows the loss.
-  const double counted_bytes = std::min(2 * kFullCount * 1500, rate_ * to_seconds(kLongestRound));
-  if (cut_by_loss_ && growths_ < kCarefulGrowths && limited_bytes_ < counted_bytes) return;
-  const int steps = std::clamp(++growths_ - kCarefulGrowths + 1, 1, 5);
-  set(rate_ * (steps > 1 && crawls() ? 2 : 1 + kGrowth * steps), now);
+void RateControl::cut(double top, double kept, bool queued, Instant now) {
+  const bool is_first_spell = phase_ == Phase::kRented || (phase_ == Phase::kSlowStart && window_ <= cut_top_);
+  phase_ = is_first_spell && !queued ? Phase::kSlowStart : Phase::kCubic;
+  set_window(top, kept);
+  cut_top_ = top_;
+  cut_rate_ = top_ / to_seconds(round_trip_);
+  cut_at_ = now;
+  cut_for_queue_ = queued;
+  rounds_without_queue_ = excess_loss_bytes_ = 0;
+  swelling_ = lossy_ = {};
 }
 
-void RateControl::set(double rate, Instant now) {
-  rate_ = std::min(std::max(rate, kLeastRate), most_);
-  changed_ = now;
-  limited_bytes_ = 0;
+void RateControl::set_window(double top, double kept) {
+  top_ = std::max(top, kLeastWindow / kept);
+  reno_window_ = window_ = top_ * kept;
+  seconds_to_top_ = std::cbrt((top_ - window_) / kCubic);
+}
+
+void RateControl::grow(const Count& count, bool queued) {
+  const double busy_seconds = std::min(count.paced_bytes / rate(), to_seconds(count.arrived_over));
+  const double rounds = std::min(busy_seconds / to_seconds(round_trip_ + kCountLag), 1.0);
+  // Up to the rate of the cut, the room that it finds may be what a neighbouring flow has just given up.
+  rounds_without_queue_ = queued || rate() < cut_rate_ ? 0 : rounds_without_queue_ + rounds;
+  if (!queued) {
+    const double rounds_left = phase_ == Phase::kSlowStart ? 0 : kRoundsToSlowStart - rounds_without_queue_;
+    const double more = window_ * (std::pow(1 + std::exp2(-std::max(rounds_left, 0.0)), rounds) - 1);
+    top_ += more;
+    reno_window_ += more;
+  }
+  seconds_to_top_ -= busy_seconds;
+  reno_window_ += kRenoGrowth * busy_seconds / to_seconds(round_trip_);
+  window_ = std::min(std::max(top_ - kCubic * std::pow(seconds_to_top_, 3), reno_window_), window_at(most_));
+  if (!queued && window_ >= window_at(most_)) phase_ = Phase::kRented;
 }
 
 }  // namespace relaymesh::io

@@ -1,116 +1,84 @@
 #pragma once
 
-#include <algorithm>
-#include <optional>
-
-#include "base/time.h"
+#include "io/links/core/path_meter.h"
 
 namespace relaymesh::io {
 
-/// The rate at which a link sends, in IP bytes a second. It starts at what was rented and never passes that. It falls
-/// to what is delivered when a queue stands or loss stays high, and grows back while the link is kept busy. A cut for
-/// loss is an experiment: it stands only if it was what cured the loss.
+/// A link's congestion control. It sends at the rented rate until the path fails to carry that, and from then on by
+/// CUBIC (RFC 9438), with the window paced over the round trip. docs/links.md has the model.
 class RateControl {
  public:
-  /// Loss is judged over at least so many bytes, which on any usual path are 24 datagrams.
-  static size_t least_count_bytes(size_t datagram_bytes) { return std::min<size_t>(24 * datagram_bytes, 200'000); }
+  /// Rates are in IP bytes a second.
+  explicit RateControl(double most) : most_(most) {}
 
-  /// What an acknowledgement says of the newest datagram to arrive.
-  struct Sample {
-    Instant sent;
-    Duration arrived{};  ///< On the receiver's clock.
-    Duration round_trip{};
-    Duration held{};  ///< The receiver's word for how long it waited, which `round_trip` leaves out.
-    uint64_t received_bytes = 0;
-  };
-  /// All that had been sent by the time that some datagram left, and received by the time that it came.
-  struct Count {
-    Instant sent;
-    uint64_t sent_bytes = 0;
-    uint64_t received_bytes = 0;
-  };
-
-  explicit RateControl(double most) : most_(most), rate_(most) {}
-
-  [[nodiscard]] double rate() const { return rate_; }
-  [[nodiscard]] double share() const { return rate_ / most_; }
+  [[nodiscard]] double rate() const;
+  [[nodiscard]] double share() const { return rate() / most_; }
   /// Whether loss, with no queue, holds it under half of what was rented.
-  [[nodiscard]] bool policed() const { return cut_by_loss_ && rate_ < most_ / 2; }
-  /// Whether it has cut the rate for loss, and has yet to see that cure it.
-  [[nodiscard]] bool judges_cut() const { return cut_.has_value(); }
-  /// The round trip, but for what a long queue or a busy host has added to it.
-  [[nodiscard]] Duration without_queues(Duration round_trip) const;
+  [[nodiscard]] bool policed() const { return !cut_for_queue_ && rate() < most_ / 2; }
 
-  /// These bytes left while others waited for the pacer.
-  void on_limited(size_t bytes) { limited_bytes_ += static_cast<double>(bytes); }
-  /// Follows a queue if there is one. A full queue drops too, but what it delivers is the better measure.
-  void on_sample(const Sample& sample, Instant now);
-  void on_count(const Count& count, Duration round_trip, size_t datagram_bytes, Instant now);
-  /// What was lost while nothing came back says nothing of the rate.
-  void on_silence();
-  /// It was the size of the datagrams that lost them, and not their rate.
-  void on_loss_explained(Instant now);
-  /// Repairs are running short, so whatever is lost now is taken for overload.
-  void tolerate_no_loss();
+  /// A link that is short of repairs takes no loss for the path's own.
+  void on_count(const Count& count, bool can_repair, Instant now);
 
  private:
-  /// One count's outcome.
-  struct Loss {
-    double share;
-    double datagrams;
-    double sent_per_second;
+  enum class Phase : uint8_t {
+    kRented,
+    kSlowStart,  ///< One spell of loss with no queue may have been an outage, so it looks for the limit again.
+    kCubic,
+  };
+  /// Counts in a row.
+  struct Run {
+    void add(const Count& count);
+    [[nodiscard]] double loss() const { return std::clamp(lost_bytes / sent_bytes, 0.0, 1.0); }
+
+    int counts = 0;
+    double sent_bytes = 0;
+    double lost_bytes = 0;
+    Duration sent_over{};
+    Duration arrived_over{};
+  };
+  /// What a window met. If one far from it meets the same, that is the path's own.
+  template <typename Measure>
+  struct Seen {
+    double window = 0;
+    Measure measure{};
   };
 
-  /// Returns whether the path shows strain.
-  bool follow_loss(const Count& count, size_t datagram_bytes, Instant now);
-  /// These return whether the count is over.
-  bool judge_loss(const Loss& loss, Instant now);
-  bool judge_cut(const Loss& loss, bool sent_before_it, Instant now);
-  [[nodiscard]] bool is_high(const Loss& loss) const;
-  /// Whether a queue has left it next to nothing, as a spell of jitter can on a link with little traffic.
-  [[nodiscard]] bool crawls() const;
-  void cut(double loss, double rate_before, Instant now);
-  void undo_cut(Instant now);
-  Duration queue_of(const Sample& sample);
-  void grow(Duration round_trip, Instant now);
-  void set(double rate, Instant now);
+  bool queue_swells(const Count& count);
+  bool loss_is_high(const Count& count);
+  void learn_own_delay(const Count& count);
+  void cut_for_swelling(Instant now);
+  void cut_for_high_loss(bool queued, bool can_repair, Instant now);
+  /// `top` is the window that the path holds.
+  void cut(double top, double kept, bool queued, Instant now);
+  void set_window(double top, double kept);
+  void grow(const Count& count, bool queued);
+  [[nodiscard]] double carried_rate(const Run& run) const;
+  [[nodiscard]] double excess_loss(const Count& count) const;
+  [[nodiscard]] double window_at(double rate) const { return rate * to_seconds(round_trip_); }
 
   double most_;
-  double rate_;
-  Instant changed_;
-  double limited_bytes_ = 0;
-  int growths_ = 0;
+  Phase phase_ = Phase::kRented;
+  Duration round_trip_{};
+  double window_ = 0;
+  Instant cut_at_;
+  double cut_top_ = 0;  ///< What the path held then.
+  double cut_rate_ = 0;
+  bool cut_for_queue_ = false;
 
-  // The least delays of this period and the last, since clocks drift and routes change.
-  struct Least {
-    Duration one_way = Duration::max();
-    Duration round_trip = Duration::max();
-  };
-  Least least_;
-  Least earlier_least_;
-  Instant period_began_;
-  Instant last_sent_;
-  Duration last_queue_{};
-  std::optional<Sample> queue_began_;
-  double last_delivered_ = 0;
-  Instant last_delivered_at_;
+  // CUBIC's curve, in the time for which the link has been busy since the cut.
+  double top_ = 0;
+  double reno_window_ = 0;
+  double seconds_to_top_ = 0;
+  double rounds_without_queue_ = 0;
 
-  std::optional<Count> count_began_;
-  int high_counts_ = 0;  ///< In a row.
-  double last_high_loss_ = 0;
-  struct Cut {
-    Instant time;
-    double loss;
-    double rate_before;
-    bool cured_nothing = false;  ///< Even the deepest cut has left the loss too heavy to repair: the path is out.
-  };
-  std::optional<Cut> cut_;  ///< Until counts show whether it stands.
-  double background_loss_ = 0;
-  bool tolerates_loss_ = true;
-  bool cut_by_loss_ = false;
-  /// When a cut last stood. One alone may have coincided with the end of the loss, so it takes two to slow the growth.
-  std::optional<Instant> limit_met_;
-  bool limit_met_twice_ = false;
+  Run swelling_;
+  Run lossy_;
+  double excess_loss_bytes_ = 0;
+  double own_loss_ = 0;
+  Duration own_delay_{};
+  Duration full_delay_{};  ///< Of a full queue. A loss at under three quarters of it is no overflow.
+  Seen<double> loss_seen_;
+  Seen<Duration> delay_seen_;
 };
 
 }  // namespace relaymesh::io

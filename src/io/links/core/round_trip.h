@@ -26,6 +26,8 @@ class RoundTrip {
   [[nodiscard]] bool measured() const { return measured_at_ != Instant::min(); }
   [[nodiscard]] Instant measured_at() const { return measured_at_; }
   [[nodiscard]] Duration smoothed() const { return smoothed_; }
+  /// But for what a long queue has added.
+  [[nodiscard]] Duration without_queues() const { return std::min(smoothed_, 2 * least_ + kMostSlowness); }
   /// An answer that is sent at once is overdue after this.
   [[nodiscard]] Duration timeout() const { return smoothed_ + std::max<Duration>(4 * variation_, 3ms); }
   /// The same for judging silence. An idle link takes few samples, so its timeout remembers a slow spell for minutes.

@@ -43,7 +43,9 @@ void SendWindow::note_sent(const Train& train) {
 std::optional<SendWindow::Train> SendWindow::acknowledge(uint64_t whole, uint64_t newest) {
   whole_ = std::max(whole_, whole);
   while (!pieces_.empty() && pieces_.front().begin + pieces_.front().bytes.size() <= whole_) pieces_.pop_front();
-  while (!losses_.empty() && losses_.begin()->second.end <= whole_) losses_.erase(losses_.begin());
+  for (; !losses_.empty() && losses_.begin()->second.end <= whole_; losses_.erase(losses_.begin())) {
+    asked_bytes_ -= losses_.begin()->second.end - losses_.begin()->first;
+  }
   drop_stale_repairs();
   if (newest <= seen_) return std::nullopt;
   seen_ = newest;
@@ -59,18 +61,20 @@ SendWindow::Losses::iterator SendWindow::split(Losses::iterator loss, uint64_t a
   return second;
 }
 
-void SendWindow::request(std::span<const Range> holes, Instant overdue) {
+bool SendWindow::request(std::span<const Range> holes, Instant overdue) {
+  const uint64_t asked_before = asked_bytes_;
   int steps = 0;
   for (const Range& hole : holes) {
     uint64_t at = std::max(hole.begin, whole_);
     while (at < hole.end && ++steps <= kMostStepsForARequest) {
       // The first missing byte is always repaired, so the stream moves on.
-      if (losses_.size() >= kMostLosses && at != whole_) return;
+      if (losses_.size() >= kMostLosses && at != whole_) return asked_bytes_ > asked_before;
       auto loss = losses_.upper_bound(at);
       if (loss != losses_.begin() && std::prev(loss)->second.end > at) {
         --loss;
       } else {
         loss = losses_.emplace_hint(loss, at, Loss{loss == losses_.end() ? hole.end : std::min(hole.end, loss->first)});
+        asked_bytes_ += loss->second.end - at;
       }
       // Repairs that keep failing slow down, or a path that drops all data for a second would use up the allowance.
       const std::optional<Instant> repaired = loss->second.repaired;
@@ -85,6 +89,7 @@ void SendWindow::request(std::span<const Range> holes, Instant overdue) {
       at = loss->second.end;
     }
   }
+  return asked_bytes_ > asked_before;
 }
 
 std::optional<SendWindow::Repair> SendWindow::next_repair() const {

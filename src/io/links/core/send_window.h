@@ -32,6 +32,8 @@ class SendWindow {
   [[nodiscard]] uint64_t seen() const { return seen_; }
   [[nodiscard]] uint64_t next() const { return next_; }
   [[nodiscard]] uint64_t unsent_bytes() const { return end_ - next_; }
+  /// Of what is not yet whole, how much the receiver has asked for.
+  [[nodiscard]] uint64_t asked_bytes() const { return asked_bytes_; }
   /// Each costs memory, however short it is.
   [[nodiscard]] size_t pieces() const { return pieces_.size(); }
   /// When the first byte that is not yet `seen()` left.
@@ -43,8 +45,8 @@ class SendWindow {
   std::optional<Train> acknowledge(uint64_t whole, uint64_t newest);
 
   /// Queues what the holes cover, but for what is queued already or was sent again after `overdue`. Its work is
-  /// bounded.
-  void request(std::span<const Range> holes, Instant overdue);
+  /// bounded. Returns whether any had not been asked for before.
+  bool request(std::span<const Range> holes, Instant overdue);
   /// The next bytes to send again.
   [[nodiscard]] std::optional<Repair> next_repair() const;
   /// They have left, up to `end`.
@@ -72,6 +74,7 @@ class SendWindow {
   std::deque<Train> unseen_;
   Losses losses_;               ///< Disjoint, by where they begin.
   std::deque<uint64_t> queue_;  ///< The ends of the queued losses. The first is never stale.
+  uint64_t asked_bytes_ = 0;
   uint64_t whole_ = 0;
   uint64_t seen_ = 0;
   uint64_t next_ = 0;
