@@ -1,50 +1,181 @@
 #include "io/links/core/rate_control.h"
 
 #include <cmath>
+#include <utility>
 
 namespace relaymesh::io {
 namespace {
 
-constexpr std::array<double, 8> kGains = {1, 1, 1, 1, 1, 1, 1.25, 0.75};
-constexpr double kLeastRate = 32e3;
-constexpr double kToleratedLoss = 0.02;
+// RFC 9438's constants, for segments of this size.
+constexpr double kSegmentBytes = 1500;
+constexpr double kBeta = 0.7;
+constexpr double kCubic = 0.4 * kSegmentBytes;
+constexpr double kRenoGrowth = 3 * (1 - kBeta) / (1 + kBeta) * kSegmentBytes;
+
+constexpr double kLeastWindow = 4 * kSegmentBytes;
+/// Added to each round trip, or on a short path the pacer's own bursts would swing the rate.
+constexpr Duration kRoundTripSlack = 5ms;
+/// A change of rate takes a round trip and this long to show in a count.
+constexpr Duration kCountLag = 10ms;
+/// More than one of the pacer's bursts makes.
+constexpr Duration kQueue = 4ms;
+
+/// A step in the delay stretches one count, and a queue that fills stretches each by this share.
+constexpr double kSwelling = 0.2;
+constexpr int kCountsToCut = 3;
+/// Loss is high when it has passed this share, over the path's own, by so many datagrams.
+constexpr double kToleratedLoss = 0.03;
+constexpr double kExcessDatagrams = 8;
+/// Repairs could not keep up with more.
+constexpr double kMostOwnLoss = 0.25;
+/// Windows this many times apart would not meet the same loss or delay, if they caused it.
+constexpr double kFarApart = 2.5;
+
+/// With no queue, growth doubles in each round, until after so many the window itself does.
+constexpr double kRoundsToSlowStart = 14;
+/// After so long with no cut it is back at the rented rate, busy or not.
+constexpr Duration kOutageMemory = 5s;
+constexpr Duration kLimitMemory = 10min;
 
 }  // namespace
 
+void RateControl::Run::add(const Count& count) {
+  sent_bytes += count.sent_bytes;
+  lost_bytes += count.lost_bytes;
+  sent_over += count.sent_over;
+  arrived_over += count.arrived_over;
+}
+
 double RateControl::rate() const {
-  const double flight_gain = 2 * to_seconds(std::ranges::min(least_round_trips_)) / to_seconds(round_trip_);
-  const double wanted = std::ranges::max(delivered_) * std::min(kGains[rounds_ % kGains.size()], flight_gain);
-  return std::min(std::max(std::min(wanted, bound_), kLeastRate), most_);
+  return phase_ == Phase::kRented ? most_ : std::min(most_, window_ / to_seconds(round_trip_));
 }
 
-void RateControl::on_count(const Count& count, bool /*can_repair*/, Instant now) {
-  round_trip_ = std::clamp<Duration>(count.round_trip, 0s, 2s) + 5ms;
-  if (now - period_began_ > 5s) {
-    least_round_trips_ = {round_trip_, least_round_trips_[0]};
-    period_began_ = now;
+void RateControl::on_count(const Count& count, bool can_repair, Instant now) {
+  round_trip_ = std::clamp<Duration>(count.round_trip, 0s, 2s) + kRoundTripSlack;
+  if (now - cut_at_ > (phase_ == Phase::kCubic ? kLimitMemory : kOutageMemory)) phase_ = Phase::kRented;
+  if (phase_ == Phase::kRented) window_ = window_at(most_);
+  if (!can_repair) own_loss_ = 0;
+  if (count.began <= cut_at_) return;
+
+  learn_own_delay(count);
+  const bool queued = count.most_delay > own_delay_ + kQueue;
+  full_delay_ = std::max(full_delay_, count.least_delay);
+  const bool overflows =
+      queued && count.has_new_hole && count.most_delay > full_delay_ - (full_delay_ - own_delay_) / 4;
+  if (queue_swells(count)) {
+    cut_for_swelling(now);
+  } else if (loss_is_high(count) && (queued || lossy_.sent_over > round_trip_ / 4)) {
+    full_delay_ = count.most_delay;
+    cut_for_high_loss(queued, can_repair, now);
+  } else if (phase_ != Phase::kRented && overflows) {
+    // Fast convergence: a window that has not regained its top makes room for a newcomer.
+    const double top = window_ < cut_top_ ? window_ * (1 + kBeta) / 2 : window_;
+    cut(top, kBeta * window_ / top, true, now);
+  } else if (phase_ != Phase::kRented && excess_loss(count) <= 0) {
+    grow(count, queued);
   }
-  least_round_trips_[0] = std::min(least_round_trips_[0], round_trip_);
-  if (count.began <= bounded_at_) return;
-  round_.sent_bytes += count.sent_bytes;
-  round_.lost_bytes += count.lost_bytes;
-  round_.paced_bytes += count.paced_bytes;
-  round_.arrived_over += count.arrived_over;
-  if (round_.arrived_over >= round_trip_ || round_.lost_bytes > 1e6) end_round(now);
 }
 
-void RateControl::end_round(Instant now) {
-  const double seconds = to_seconds(round_.arrived_over);
-  const double delivered = (round_.sent_bytes - round_.lost_bytes) / seconds;
-  const bool is_lossy = round_.lost_bytes > kToleratedLoss * round_.sent_bytes + 8 * 1500;
-  if (is_lossy) {
-    bound_ = std::max(delivered, rate() * (1 - round_.lost_bytes / round_.sent_bytes)) * 0.85;
-    bounded_at_ = now;
-    clean_rounds_ = 0;
+bool RateControl::queue_swells(const Count& count) {
+  if (!count.is_full() || to_seconds(count.sent_over) > (1 - kSwelling) * to_seconds(count.arrived_over)) {
+    swelling_ = {};
+    return false;
+  }
+  swelling_.add(count);
+  return ++swelling_.counts >= kCountsToCut;
+}
+
+double RateControl::excess_loss(const Count& count) const {
+  return count.lost_bytes - (1.5 * own_loss_ + kToleratedLoss) * count.sent_bytes;
+}
+
+// Page's cumulative sum. One burst of loss does not last for several counts.
+bool RateControl::loss_is_high(const Count& count) {
+  const double excess = excess_loss(count);
+  // The path's own loss is forgotten over some thousands of datagrams that show less.
+  const double memory_bytes = 2000 * static_cast<double>(count.datagram_bytes) + count.sent_bytes;
+  if (own_loss_ > 0 && excess < 0)
+    own_loss_ = std::max(0.0, own_loss_ + (count.lost_bytes - own_loss_ * count.sent_bytes) / memory_bytes);
+  const double enough = kExcessDatagrams * static_cast<double>(count.datagram_bytes);
+  excess_loss_bytes_ = std::clamp(excess_loss_bytes_ + excess, 0.0, enough);
+  if (excess_loss_bytes_ == 0) {
+    lossy_ = {};
+    return false;
+  }
+  lossy_.add(count);
+  return excess > 0 && ++lossy_.counts >= kCountsToCut && excess_loss_bytes_ == enough;
+}
+
+void RateControl::learn_own_delay(const Count& count) {
+  own_delay_ = std::min(own_delay_, count.most_delay);
+  if (phase_ == Phase::kRented || std::chrono::abs(count.most_delay - delay_seen_.measure) > kQueue) {
+    delay_seen_ = {window_, count.most_delay};
+  } else if (window_ > kFarApart * delay_seen_.window || delay_seen_.window > kFarApart * window_) {
+    own_delay_ = std::max(delay_seen_.measure, count.most_delay);
+    if (delay_seen_.window > window_) set_window(delay_seen_.window, 1);
+    delay_seen_.window = window_;
+  }
+}
+
+double RateControl::carried_rate(const Run& run) const {
+  const double sent = run.sent_bytes / to_seconds(run.sent_over + 1us);
+  const double delivered = run.sent_bytes * (1 - run.loss()) / to_seconds(run.arrived_over);
+  // A link that sends in bursts has a mean rate far under the one that the path refused.
+  const double offered = std::clamp(2 * sent, rate() / 4, rate());
+  return std::min(rate(), delivered * std::max(1.0, offered / sent));
+}
+
+void RateControl::cut_for_swelling(Instant now) {
+  const Duration before = std::max(round_trip_ - (swelling_.arrived_over - swelling_.sent_over), kRoundTripSlack);
+  cut(carried_rate(swelling_) * to_seconds(before), 1, true, now);
+  delay_seen_.window = window_;
+}
+
+void RateControl::cut_for_high_loss(bool queued, bool can_repair, Instant now) {
+  const double loss = lossy_.loss();
+  if (window_ > loss_seen_.window || loss < loss_seen_.measure / 2) loss_seen_ = {window_, loss};
+  if (can_repair && loss < kMostOwnLoss && loss_seen_.window > kFarApart * window_) {
+    own_loss_ = std::min(loss, loss_seen_.measure);
+    cut(std::exchange(loss_seen_, {}).window, 1, queued, now);
   } else {
-    bound_ = std::min(most_, bound_ * (1 + std::exp2(std::min(++clean_rounds_ - 10, 0))));
+    cut(window_at(carried_rate(lossy_)), kBeta, queued, now);
   }
-  if (is_lossy || round_.paced_bytes > 0.7 * rate() * seconds) delivered_[++rounds_ % delivered_.size()] = delivered;
-  round_ = {};
+  delay_seen_.window = window_;
+}
+
+void RateControl::cut(double top, double kept, bool queued, Instant now) {
+  const bool is_first_spell = phase_ == Phase::kRented || (phase_ == Phase::kSlowStart && window_ <= cut_top_);
+  phase_ = is_first_spell && !queued ? Phase::kSlowStart : Phase::kCubic;
+  set_window(top, kept);
+  cut_top_ = top_;
+  cut_rate_ = top_ / to_seconds(round_trip_);
+  cut_at_ = now;
+  cut_for_queue_ = queued;
+  rounds_without_queue_ = excess_loss_bytes_ = 0;
+  swelling_ = lossy_ = {};
+}
+
+void RateControl::set_window(double top, double kept) {
+  top_ = std::max(top, kLeastWindow / kept);
+  reno_window_ = window_ = top_ * kept;
+  seconds_to_top_ = std::cbrt((top_ - window_) / kCubic);
+}
+
+void RateControl::grow(const Count& count, bool queued) {
+  const double busy_seconds = std::min(count.paced_bytes / rate(), to_seconds(count.arrived_over));
+  const double rounds = std::min(busy_seconds / to_seconds(round_trip_ + kCountLag), 1.0);
+  // Up to the rate of the cut, the room that it finds may be what a neighbouring flow has just given up.
+  rounds_without_queue_ = queued || rate() < cut_rate_ ? 0 : rounds_without_queue_ + rounds;
+  if (!queued) {
+    const double rounds_left = phase_ == Phase::kSlowStart ? 0 : kRoundsToSlowStart - rounds_without_queue_;
+    const double more = window_ * (std::pow(1 + std::exp2(-std::max(rounds_left, 0.0)), rounds) - 1);
+    top_ += more;
+    reno_window_ += more;
+  }
+  seconds_to_top_ -= busy_seconds;
+  reno_window_ += kRenoGrowth * busy_seconds / to_seconds(round_trip_);
+  window_ = std::min(std::max(top_ - kCubic * std::pow(seconds_to_top_, 3), reno_window_), window_at(most_));
+  if (!queued && window_ >= window_at(most_)) phase_ = Phase::kRented;
 }
 
 }  // namespace relaymesh::io
