@@ -40,6 +40,12 @@ std::string_view describe(protocol::Hold hold) {
   return hold == kGateway ? ", in turn with this gateway's other sessions" : "";
 }
 
+/// A relay that has stopped says so, or its host does by ICMP. Silence from all of them points to this end.
+bool hears_no_relay(const Gateway& gateway) {
+  const io::LinkStatistics links = gateway.transport()->links->statistics();
+  return links.udp_blocked || (links.up > 0 && links.answering == 0);
+}
+
 }  // namespace
 
 Cause cut_cause(const Gateway& gateway, const protocol::SessionReport& report) {
@@ -54,6 +60,8 @@ Cause cut_cause(const Gateway& gateway, const protocol::SessionReport& report) {
     step = report.cut_has_failed ? fmt::format("ask the operator to restore {}", fmt::join(names, ", "))
                                  : fmt::format("{}, for all cross {}", step, fmt::join(names, " or "));
   }
+  if (hears_no_relay(gateway))
+    step = "check that this bank's line and firewalls pass UDP both ways, since no relay answers, or " + step;
   const network::Session* session = gateway.map().network.find_session(gateway.self(), report.to);
   const bool has_policy = session != nullptr && !session->policy.empty();
   if (has_policy) step += ", or to widen the session's `only` or `avoid`";

@@ -77,6 +77,7 @@ static void write_link_measures(io::Metrics& metrics, std::string_view neighbour
                   labels);
   metrics.counter("link_repair_ip_bytes_total", "IP bytes sent again after a loss.", measured.repair_ip_bytes, labels);
   metrics.counter("link_own_drops_total", "Datagrams that found a buffer of this host full.", link.own_drops, labels);
+  metrics.counter("link_false_datagrams_total", "Datagrams received with a false tag.", link.false_datagrams, labels);
   if (!measured.mbps) return;
   metrics.gauge("link_mbps", "The rate at which the link sends.", *measured.mbps, labels);
   metrics.gauge("link_map_mbps", "The link's capacity in the map.", link.map_mbps, labels);

@@ -224,7 +224,7 @@ TEST_F(Sockets, AnInterfaceThatRefusesTrainsGetsTheirDatagramsOneByOne) {
   set_option(*writer, SO_NO_CHECK, 1);
   writer->send(train);
   expect_whole_train();
-  EXPECT_TRUE(writer->take_trouble().stopped_segmenting);
+  EXPECT_TRUE(writer->take_trouble().refuses_trains);
 }
 
 TEST_F(Sockets, WithOffloadOffNoTrainIsTried) {
@@ -232,7 +232,7 @@ TEST_F(Sockets, WithOffloadOffNoTrainIsTried) {
   set_option(*writer, SO_NO_CHECK, 1);
   writer->send(train);
   expect_whole_train();
-  EXPECT_FALSE(writer->take_trouble().stopped_segmenting);
+  EXPECT_FALSE(writer->take_trouble().refuses_trains);
 }
 
 TEST_F(Sockets, DatagramsDoNotWaitForALinkThreadThatHasNoProcessor) {

@@ -9,6 +9,8 @@ constexpr Duration kFirstTrialGap = 5s;
 constexpr Duration kLongestTrialGap = 10min;
 /// Each takes a socket, and a neighbour could send every datagram from a new port.
 constexpr double kMovesPerSecond = 10;
+/// The kernel forgets what ICMP said of the path, and routes change.
+constexpr Duration kReadMtuEvery = 10s;
 constexpr int kPingsOnTrial = 3;
 /// So that a fast link cannot keep the loop from the others.
 constexpr size_t kMostBytesInATurn = 1 << 20;
@@ -16,12 +18,13 @@ constexpr size_t kMostBytesInATurn = 1 << 20;
 }  // namespace
 
 Link::Link(LinkCommons& commons, NodeId neighbour, Path::Listener& listener, std::unique_ptr<Path> path,
-           std::unique_ptr<Connection> connection)
+           std::unique_ptr<Connection> connection, bool dialled)
     : commons_(commons),
       neighbour_(neighbour),
       listener_(listener),
       connection_(std::move(connection)),
       path_(std::move(path)),
+      dialled_(dialled),
       policed_since_(commons.loop.now()),
       trial_gap_(kFirstTrialGap),
       moves_(kMovesPerSecond, kMovesPerSecond),
@@ -57,14 +60,21 @@ void Link::switch_to_spare() {
 
 bool Link::wants_new_path() {
   const Instant now = commons_.loop.now();
+  if (connection_->take_request_to_move() && now >= tried_at_ + kFirstTrialGap) return true;
   if (!connection_->policed()) policed_since_ = now;
-  return now - policed_since_ >= trial_gap_;
+  if (connection_->share_of_rented_rate() == 1 && now - tried_at_ > kLongestTrialGap) trial_gap_ = kFirstTrialGap;
+  if (now - policed_since_ < trial_gap_) return false;
+  policed_since_ = tried_at_ = now;
+  trial_gap_ = std::min(2 * trial_gap_, kLongestTrialGap);
+  if (dialled_) return true;
+  // Only the end that dialled is known to get through from a new port.
+  for (int i = 0; i < kPingsOnTrial; ++i) path_->send(connection_->ask_to_move(now));
+  return false;
 }
 
 void Link::try_path(Result<std::shared_ptr<UdpSocket>> socket) {
   const Instant now = commons_.loop.now();
-  policed_since_ = now;
-  trial_gap_ = std::min(2 * trial_gap_, kLongestTrialGap);
+  tried_at_ = now;
   if (!socket) return;
   spare_ = std::make_unique<Path>(commons_, neighbour_, std::move(*socket), listener_);
   spare_on_trial_ = true;
@@ -89,8 +99,11 @@ void Link::transmit() {
 void Link::heed_socket(Instant now) {
   const UdpSocket::Trouble trouble = path_->socket().take_trouble();
   if (trouble.error == ECONNREFUSED) connection_->on_refused(now);
-  if (trouble.too_large) connection_->set_mtu(path_->mtu());
-  if (trouble.stopped_segmenting) {
+  if (trouble.too_large || now >= reads_mtu_at_) {
+    connection_->set_mtu(path_->mtu());
+    reads_mtu_at_ = now + kReadMtuEvery;
+  }
+  if (trouble.refuses_trains) {
     log_warning("link_unsegmented", {{"neighbour", name()}, {"reason", "the interface refuses GSO"}});
   }
 }

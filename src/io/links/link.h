@@ -10,7 +10,7 @@ class Link {
  public:
   /// The listener is that of every path.
   Link(LinkCommons& commons, NodeId neighbour, Path::Listener& listener, std::unique_ptr<Path> path,
-       std::unique_ptr<Connection> connection);
+       std::unique_ptr<Connection> connection, bool dialled);
 
   [[nodiscard]] Connection& connection() const { return *connection_; }
   [[nodiscard]] Path& path() const { return *path_; }
@@ -22,7 +22,8 @@ class Link {
   /// Sends all that is due.
   void transmit();
 
-  /// Whether a policer holds the link back, and it is time to see whether another pair of ports does better.
+  /// Whether a policer holds either direction back, and it is time for this end to see whether another pair of ports
+  /// does better. If that is for the other end, it is asked.
   [[nodiscard]] bool wants_new_path();
   /// The link moves there if the neighbour answers there.
   void try_path(Result<std::shared_ptr<UdpSocket>> socket);
@@ -45,7 +46,10 @@ class Link {
   /// One that is on trial, or else the last one, which is still read.
   std::unique_ptr<Path> spare_;
   bool spare_on_trial_ = false;
+  bool dialled_;
   Instant policed_since_;
+  Instant tried_at_;
+  Instant reads_mtu_at_;
   Duration trial_gap_;
   protocol::TokenBucket moves_;
   size_t logged_size_;

@@ -218,6 +218,7 @@ LinkReport LinkKeeper::report() const {
           .map_round_trip = rented.round_trip,
           .map_mbps = rented.mbps,
           .mtu = link_ ? link_->connection().mtu().datagram_bytes() + link_->path().socket().ip_udp_bytes() : 0,
+          .false_datagrams = account_.false_datagrams,
           .trouble = trouble_};
 }
 

@@ -101,7 +101,7 @@ class LinkKeeper final : private Dialler::Owner {
   void on_knock(const Handshake& knock, const crypto::Key& secret, const Flow& flow);
   /// The neighbour still has the silent link, so that moves to the attempt's ports unless it soon answers.
   void keep_link(Dialler::Attempt& attempt);
-  void on_challenge(const Handshake& challenge);
+  void on_challenge(const Handshake& challenge, const Dialler::Attempt& attempt);
   void on_hello(const Handshake& hello, const crypto::Key& secret, const Flow& flow);
   void on_welcome(const Handshake& welcome, Dialler::Attempt& attempt);
   void ask_for_renewal();

@@ -20,6 +20,11 @@ Bytes renewal_of(NodeId signer, const crypto::Key& binding) {
   return Writer().varint(index(signer)).raw(binding).take();
 }
 
+crypto::ShortMac digest_of(const SocketAddress& address, const crypto::Key& secret) {
+  return crypto::short_mac(crypto::derive_key(secret, "relaymesh link address 1"),
+                           Writer().raw(address.host()).fixed(address.port()).view());
+}
+
 /// Not from the process's own stream, which a machine that is restored from a snapshot would repeat.
 crypto::Ephemeral fresh_ephemeral(Random& random) {
   crypto::Key key{};
@@ -46,7 +51,7 @@ void LinkKeeper::on_handshake(ByteView datagram, const Flow& flow) {
   if (attempt == nullptr || attempt->said.nonce != said->nonce) return;
   if (said->step == Step::kChallenge) {
     if (attempt->ephemeral) return;
-    link_ && said->link == peer_.nonce ? keep_link(*attempt) : on_challenge(*said);
+    link_ && said->link == peer_.nonce ? keep_link(*attempt) : on_challenge(*said, *attempt);
   } else if (said->step == Step::kWelcome) {
     on_welcome(*said, *attempt);
   } else if (!step_down(said->succession)) {
@@ -75,6 +80,7 @@ void LinkKeeper::on_knock(const Handshake& knock, const crypto::Key& secret, con
   Handshake challenge = knock.reply(Step::kChallenge);
   challenge.cookie = porter_.cookie_for(knock.nonce, flow.peer, now);
   challenge.standing = owner_.standing(member_);
+  challenge.seen_at = digest_of(flow.peer, secret);
   if (is_at(flow.peer)) challenge.link = peer_.nonce;
   reply(flow, challenge.encode(secret));
 }
@@ -89,7 +95,7 @@ void LinkKeeper::keep_link(Dialler::Attempt& attempt) {
   dialler_.start_after_backoff();
 }
 
-void LinkKeeper::on_challenge(const Handshake& challenge) {
+void LinkKeeper::on_challenge(const Handshake& challenge, const Dialler::Attempt& attempt) {
   if (!challenge.speaks_our_version()) {
     ++commons_.statistics.failed_handshakes;
     return dialler_.fail(fmt::format("it speaks wire versions {} to {}, and this node {} to {}",
@@ -98,6 +104,8 @@ void LinkKeeper::on_challenge(const Handshake& challenge) {
   }
   const crypto::Ephemeral ephemeral = fresh_ephemeral(commons_.loop.random());
   Handshake hello = greet(challenge, Step::kHello, ephemeral);
+  hello.is_behind_nat =
+      challenge.seen_at && challenge.seen_at != digest_of(attempt.path->socket().flow().local, attempt.secret);
   hello.signature = commons_.keyring.identity().sign(kHelloPurpose, hello.transcript());
   // A new link loses what is in flight. So one that both ends still have gets the time to answer after all.
   const bool both_have_link = link_ && challenge.standing == commons_.process();
@@ -254,6 +262,7 @@ void LinkKeeper::open_link(std::unique_ptr<Path> path, const Handshake& theirs, 
                            ByteView transcript) {
   dialler_.stop();
   LinkTerms agreed_terms = terms();
+  agreed_terms.peer_is_behind_nat = theirs.is_behind_nat;
   agreed_terms.mtu = path->mtu();
   agreed_terms.ip_udp_bytes = path->socket().ip_udp_bytes();
   agreed_terms.peer_window_bytes = std::min(agreed_terms.peer_window_bytes, theirs.greeting.window_bytes);
@@ -263,7 +272,8 @@ void LinkKeeper::open_link(std::unique_ptr<Path> path, const Handshake& theirs, 
   auto connection = std::make_unique<Connection>(agreed_terms, link_key(agreed, transcript, commons_.self()),
                                                  link_key(agreed, transcript, id_), account_, now);
   Path::Listener& listener = *this;
-  link_ = std::make_unique<Link>(commons_, id_, listener, std::move(path), std::move(connection));
+  link_ = std::make_unique<Link>(commons_, id_, listener, std::move(path), std::move(connection),
+                                 theirs.step == Step::kWelcome);
   peer_ = {.incarnation = theirs.greeting.incarnation,
            .since = now,
            .nonce = theirs.nonce,

@@ -200,16 +200,16 @@ class NodeLinks final : public UdpLinks {
 
   void check_blocked() {
     const Instant now = commons_.loop.now();
-    const bool any_up = std::ranges::any_of(ids_, [this](NodeId id) { return neighbours_.find(id)->up(); });
-    if (any_up || ids_.empty()) commons_.heard = now;
-    const bool blocked = now - commons_.heard >= kBlockedAfter;
-    if (blocked && !commons_.statistics.udp_blocked) {
+    const bool any_answers = std::ranges::any_of(ids_, [this](NodeId id) { return neighbours_.find(id)->answers(); });
+    if (any_answers || ids_.empty()) commons_.heard = now;
+    commons_.statistics.udp_blocked = now - commons_.heard >= kBlockedAfter;
+    const bool blocked = commons_.statistics.udp_blocked && !any_up();
+    if (!std::exchange(logged_blocked_, blocked) && blocked) {
       log_error("udp_blocked",
                 {{"port", commons_.listening->flow().local.port()},
                  {"reason", "no neighbour answers: links need UDP to each node's port, and its replies"}});
     }
-    commons_.statistics.udp_blocked = blocked;
-    check_.set_after(any_up ? kBlockedAfter : kCheckEvery);
+    check_.set_after(any_answers ? kBlockedAfter : kCheckEvery);
   }
 
   WallTime started_;
@@ -221,6 +221,7 @@ class NodeLinks final : public UdpLinks {
   protocol::TokenBucket trials_{kTrialsPerSecond, kTrialsPerSecond};
   std::set<std::string> refusals_;
   Instant forget_refusals_at_;
+  bool logged_blocked_ = false;
   Timer check_;
 };
 

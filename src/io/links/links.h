@@ -49,8 +49,10 @@ struct LinkReport {
   double map_mbps = 0;
   /// The largest IP packet that the link sends. Zero while it is down.
   size_t mtu = 0;
-  /// Datagrams that this host dropped, because a socket's buffer was full.
+  /// Datagrams that this host dropped, because a socket's buffer or the interface's queue was full.
   uint64_t own_drops = 0;
+  /// Datagrams from the neighbour's address whose tag was wrong.
+  uint64_t false_datagrams = 0;
   /// Why it is down, if that is known.
   std::string trouble;
 

@@ -137,6 +137,10 @@ Status UdpSocket::connect(const SocketAddress& peer) {
   if (::connect(socket_.get(), peer.get(), peer.size) != 0) return system_error();
   flow_.peer = peer;
   connected_ = true;
+  // Without these, a send that this host's own queue drops seems to succeed.
+  set_option(socket_, IPPROTO_IP, IP_RECVERR, 1);
+  set_option(socket_, IPPROTO_IPV6, IPV6_RECVERR, 1);
+  (void)mtu();
   getsockname(socket_.get(), flow_.local.get(), &flow_.local.size);
   return {};
 }
@@ -149,39 +153,42 @@ int UdpSocket::option(int level, int name) const {
 }
 
 size_t UdpSocket::mtu() const {
-  return flow_.local.family() == AF_INET ? option(IPPROTO_IP, IP_MTU) : option(IPPROTO_IPV6, IPV6_MTU);
+  const int known = flow_.peer.family() == AF_INET ? option(IPPROTO_IP, IP_MTU) : option(IPPROTO_IPV6, IPV6_MTU);
+  if (known > 0) mtu_ = known;
+  return mtu_;
 }
 
 size_t UdpSocket::receive_buffer_bytes() const { return option(SOL_SOCKET, SO_RCVBUF); }
 
 size_t UdpSocket::send_buffer_bytes() const { return option(SOL_SOCKET, SO_SNDBUF); }
 
-int UdpSocket::send_once(ByteView bytes, size_t each) const {
+int UdpSocket::send_once(ByteView bytes, size_t each) {
   iovec vector{const_cast<uint8_t*>(bytes.data()), bytes.size()};
   msghdr message{.msg_iov = &vector, .msg_iovlen = 1};
   Ancillary note;
   if (each < bytes.size()) note.attach(message, SOL_UDP, UDP_SEGMENT, static_cast<uint16_t>(each));
+  if (sendmsg(socket_.get(), &message, 0) >= 0) return 0;
+  const int error = errno;
+  if (error != ECONNREFUSED && error != EHOSTUNREACH && error != ENETUNREACH) return error;
+  // That may be ICMP's word on an earlier datagram, and these have not left.
+  note_error(error, 0);
   return sendmsg(socket_.get(), &message, 0) < 0 ? errno : 0;
 }
 
 void UdpSocket::send(const Datagrams& datagrams) {
-  const ByteView bytes = datagrams.bytes.view();
-  if (datagrams.count() > 1 && segments_) {
-    int error = send_once(bytes, datagrams.each);
+  const bool is_train = datagrams.count() > 1 && segments_;
+  if (is_train) {
+    int error = send_once(datagrams.bytes.view(), datagrams.each);
     // Some kernels say this of segments that are too large.
     if (error == EINVAL && datagrams.each + ip_udp_bytes() > mtu()) error = EMSGSIZE;
     if (error != EINVAL && error != EIO) return note_error(error, datagrams.count());
-    segments_ = false;
-    troubled_ = stopped_segmenting_ = true;
   }
-  for (size_t i = 0; i < datagrams.count(); ++i) send_alone(datagrams.at(i).view());
-}
-
-void UdpSocket::send_alone(ByteView datagram) {
-  const int error = send_once(datagram, datagram.size());
-  note_error(error, 1);
-  // That was ICMP's word on an earlier datagram, and this one has not left.
-  if (error == ECONNREFUSED) note_error(send_once(datagram, datagram.size()), 1);
+  for (size_t i = 0; i < datagrams.count(); ++i) {
+    const int error = send_once(datagrams.at(i).view(), datagrams.each);
+    note_error(error, 1);
+    // A blackhole route refuses a train in the same words, but each datagram too.
+    if (is_train && i == 0 && error == 0 && !has_refused_train_.exchange(true)) troubled_ = refuses_trains_ = true;
+  }
 }
 
 void UdpSocket::note_error(int error, size_t datagrams) {
@@ -190,13 +197,16 @@ void UdpSocket::note_error(int error, size_t datagrams) {
     drops_ += datagrams;
     return;
   }
+  // The kernel keeps a note of each such error too, and the socket is ready until they have all been read.
+  msghdr note{};
+  for (size_t i = 0; connected_ && i < kMostReadsInATurn && recvmsg(socket_.get(), &note, MSG_ERRQUEUE) >= 0;) ++i;
   error == EMSGSIZE ? void(too_large_ = true) : void(error_ = error);
   troubled_ = true;
 }
 
 UdpSocket::Trouble UdpSocket::take_trouble() {
   if (!troubled_ || !troubled_.exchange(false)) return {};
-  return {error_.exchange(0), too_large_.exchange(false), stopped_segmenting_.exchange(false)};
+  return {error_.exchange(0), too_large_.exchange(false), refuses_trains_.exchange(false)};
 }
 
 void UdpSocket::reply(const Flow& flow, ByteView datagram) const {

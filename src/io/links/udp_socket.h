@@ -23,9 +23,10 @@ class UdpSocket {
 
   /// What has gone wrong since the last look.
   struct Trouble {
-    int error = 0;                    ///< `errno`, from ICMP or from this host's firewall or routes.
-    bool too_large = false;           ///< The path's MTU has shrunk.
-    bool stopped_segmenting = false;  ///< The interface refused several datagrams at once, so they now go one by one.
+    int error = 0;           ///< `errno`, from ICMP or from this host's firewall or routes.
+    bool too_large = false;  ///< The path's MTU has shrunk.
+    bool refuses_trains =
+        false;  ///< For the first time, datagrams that the interface refused together left one by one.
   };
   using Taker = std::function<void(const Arrival&, const Flow&)>;
 
@@ -51,7 +52,7 @@ class UdpSocket {
   /// The peer of a listening socket is empty.
   [[nodiscard]] const Flow& flow() const { return flow_; }
   [[nodiscard]] size_t ip_udp_bytes() const { return flow_.peer.host().size() == 4 ? kIpv4UdpBytes : kIpv6UdpBytes; }
-  /// As far as the kernel knows.
+  /// As far as the kernel knows, or last knew if it has no route just now.
   [[nodiscard]] size_t mtu() const;
   [[nodiscard]] size_t receive_buffer_bytes() const;
   [[nodiscard]] size_t send_buffer_bytes() const;
@@ -65,8 +66,7 @@ class UdpSocket {
   Status connect(const SocketAddress& peer);
   [[nodiscard]] int option(int level, int name) const;
   /// Returns `errno`.
-  [[nodiscard]] int send_once(ByteView bytes, size_t each) const;
-  void send_alone(ByteView datagram);
+  [[nodiscard]] int send_once(ByteView bytes, size_t each);
   void note_error(int error, size_t datagrams);
 
   Descriptor socket_;
@@ -76,11 +76,13 @@ class UdpSocket {
   uint32_t kernel_drops_ = 0;
   /// Of the wall clock over that of arrivals.
   std::optional<Duration> lead_when_empty_;
-  std::atomic<bool> segments_;
+  bool segments_;
   std::atomic<bool> troubled_ = false;
   std::atomic<int> error_ = 0;
   std::atomic<bool> too_large_ = false;
-  std::atomic<bool> stopped_segmenting_ = false;
+  std::atomic<bool> refuses_trains_ = false;
+  std::atomic<bool> has_refused_train_ = false;
+  mutable std::atomic<int> mtu_ = 0;
   std::atomic<uint64_t> drops_ = 0;
 };
 

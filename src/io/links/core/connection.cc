@@ -86,6 +86,11 @@ void Connection::set_mbps(double mbps, double incoming_mbps) {
   if (std::exchange(terms_.mbps, mbps) != mbps) forget_path();
 }
 
+void Connection::on_refused(Instant now) {
+  // A NAT says so of a flow that it has forgotten, whose next datagram will come from a new port.
+  terms_.peer_is_behind_nat ? doubt(now) : liveness_.on_refused(round_trip_.timeout(), now);
+}
+
 void Connection::forget_path() {
   meter_.discard_count();
   rate_ = RateControl(kPaceShare * bytes_per_second(terms_.mbps));

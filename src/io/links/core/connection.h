@@ -29,6 +29,7 @@ struct LinkTerms {
   Duration phase{};
   /// This end must know within a second or two that an idle link has gone.
   bool is_watchful = false;
+  bool peer_is_behind_nat = false;
 
   /// Enough to go on sending at this rate while a datagram is lost three times.
   static uint64_t window_for(double mbps, Duration round_trip);
@@ -42,6 +43,7 @@ struct LinkAccount {
   Allowance controls;
   uint64_t sent_ip_bytes = 0;
   uint64_t repair_ip_bytes = 0;
+  uint64_t false_datagrams = 0;  ///< Those received whose tag was wrong.
 };
 
 /// One end of a link, from its handshake to its end: frames in order over paced, sealed datagrams. It has no socket and
@@ -84,12 +86,14 @@ class Connection {
 
   /// A datagram that asks for an answer, for trying a path.
   Datagrams ping(Instant now) { return make_control(now, {.ping = out_.next()}); }
+  Datagrams ask_to_move(Instant now) { return make_control(now, {.move = true}); }
+  bool take_request_to_move() { return std::exchange(asked_to_move_, false); }
   /// The last datagram to send.
   Datagrams close(Instant now, const Control::Close& close = {}) { return make_control(now, {.close = close}); }
   /// Finds out soon whether the other end still hears this one.
   void doubt(Instant now) { liveness_.expect(now); }
   /// ICMP says that the other end's port is closed.
-  void on_refused(Instant now) { liveness_.on_refused(round_trip_.timeout(), now); }
+  void on_refused(Instant now);
   /// What came after this is still in the socket, so no silence is judged past it. `Instant::max()` if nothing is.
   void set_read_until(Instant time) { liveness_.set_read_until(time); }
   void set_mtu(size_t mtu) { mtu_.set_interface_mtu(mtu); }
@@ -109,6 +113,7 @@ class Connection {
   /// With less than this share of its allowance of repairs, a link takes care to lose nothing.
   static constexpr double kShortOfRepairs = 0.5;
 
+  bool open(PacketHead head, ByteView datagram, MutableBytes out);
   bool receive_data(PacketHead head, ByteView datagram, Instant arrived);
   bool receive_control(PacketHead head, ByteView datagram, Instant arrived);
   void on_acknowledgement(const Control& control, Instant arrived);
@@ -182,6 +187,7 @@ class Connection {
   uint64_t peer_received_bytes_ = 0;
   uint64_t peer_backlog_bytes_ = 0;
   std::optional<Duration> peer_clock_;
+  bool asked_to_move_ = false;
   Allowance controls_heard_;
 
   // What this end has to report.

@@ -32,6 +32,12 @@ bool Connection::recognises(ByteView datagram) {
   return head && opener_.open(*head, datagram, Buffer::allocate(datagram.size() - kPacketOverheadBytes).writable());
 }
 
+bool Connection::open(PacketHead head, ByteView datagram, MutableBytes out) {
+  const bool is_true = opener_.open(head, datagram, out);
+  if (!is_true) ++account_.false_datagrams;
+  return is_true;
+}
+
 bool Connection::receive_data(PacketHead head, ByteView datagram, Instant arrived) {
   const Range range{head.number, head.number + datagram.size() - kPacketOverheadBytes};
   const auto ip_bytes = static_cast<uint32_t>(datagram.size() + terms_.ip_udp_bytes);
@@ -39,7 +45,7 @@ bool Connection::receive_data(PacketHead head, ByteView datagram, Instant arrive
   if (!in_.wants(range)) return false;
   const MutableBytes room = in_.room_for(range);
   Buffer bytes = room.empty() ? Buffer::allocate(range.size()) : Buffer();
-  if (!opener_.open(head, datagram, room.empty() ? bytes.writable() : room)) return false;
+  if (!open(head, datagram, room.empty() ? bytes.writable() : room)) return false;
 
   received_bytes_ += ip_bytes;
   data_arrived_ = arrived;
@@ -64,7 +70,7 @@ bool Connection::receive_control(PacketHead head, ByteView datagram, Instant arr
   // A later one has said all that matters.
   if (head.number < next_control_) return false;
   Buffer bytes = Buffer::allocate(datagram.size() - kPacketOverheadBytes);
-  if (!opener_.open(head, datagram, bytes.writable()) || controls_heard_.level(arrived) < 1) return false;
+  if (!open(head, datagram, bytes.writable()) || controls_heard_.level(arrived) < 1) return false;
   controls_heard_.spend(arrived, 1);
   next_control_ = head.number + 1;
   const uint32_t received_before =

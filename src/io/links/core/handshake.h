@@ -65,6 +65,10 @@ struct Handshake {
   std::optional<crypto::Signature> succession;
   /// In a challenge, the nonce of the sender's link with the caller's host, which would follow it to the caller's port.
   std::optional<uint64_t> link;
+  /// In a challenge, a digest of the address that the knock came from.
+  std::optional<crypto::ShortMac> seen_at;
+  /// In a hello: that was not the dialler's own.
+  bool is_behind_nat = false;
 
   [[nodiscard]] bool greets() const { return step == Step::kHello || step == Step::kWelcome; }
   [[nodiscard]] bool is_signed() const { return greets() || step == Step::kRenewal; }

@@ -17,7 +17,7 @@ constexpr int kEraBits = 36;
 constexpr uint64_t kMostOffset = uint64_t{1} << 62;
 constexpr uint64_t kMostHeldUs = 60'000'000;
 
-enum class Field : uint8_t { kPing = 1, kAnswer = 2, kClose = 3, kPadding = 127 };
+enum class Field : uint8_t { kPing = 1, kAnswer = 2, kClose = 3, kMove = 4, kPadding = 127 };
 
 crypto::Siv era_cipher(const crypto::Key& secret, uint64_t era) {
   return crypto::Siv(crypto::derive_key(secret, "relaymesh link era 1", Writer().varint(era).view()));
@@ -84,6 +84,7 @@ Bytes Control::encode(size_t least_bytes) const {
     write_extension(out, Field::kClose,
                     [&](Writer& value) { value.blob(close->succession ? ByteView(*close->succession) : ByteView()); });
   }
+  if (move) write_extension(out, Field::kMove, [](Writer&) {});
   if (const size_t size = out.view().size(); least_bytes > size + 4) {
     const size_t room = least_bytes - size - 2;
     const size_t padding = room - (room > 0x4000 ? 2 : room >= 0x80 ? 1 : 0);
@@ -113,6 +114,7 @@ std::optional<Control> Control::decode(ByteView bytes) {
     if (tag == static_cast<uint64_t>(Field::kPing)) control.ping = value.varint(kMostOffset);
     if (tag == static_cast<uint64_t>(Field::kAnswer))
       control.answer = {value.varint(), Duration(value.varint(kMostHeldUs)), value.fixed<uint32_t>()};
+    if (tag == static_cast<uint64_t>(Field::kMove)) control.move = true;
     if (tag == static_cast<uint64_t>(Field::kClose)) {
       constexpr size_t kSignatureBytes = std::tuple_size_v<crypto::Signature>;
       Reader proof(value.blob(kSignatureBytes));

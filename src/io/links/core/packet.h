@@ -102,6 +102,7 @@ struct Control {
   std::optional<uint64_t> ping;
   std::optional<Answer> answer;
   std::optional<Close> close;
+  bool move = false;  ///< Asks the reader to try a new port.
 
   /// Padded to about `least_bytes`, and never past it by padding.
   [[nodiscard]] Bytes encode(size_t least_bytes = 0) const;
