@@ -33,6 +33,17 @@ TEST(Connection, SendsAColdBurstAtTheRentedRate) {
   EXPECT_EQ(link.measures().repair_ip_bytes, 0);
 }
 
+TEST(Connection, SendsWholeTrainsThoughEachSendTakesTime) {
+  TwoEnds link(1000, 1ms);
+  link.run(1s);
+  link.send(2'000'000);
+  size_t sends = 0;
+  for (const Instant until = link.now + 20ms; link.now < until; link.now += 15us) {
+    if (link.end(0).poll(link.now).value_or(Datagrams{}).bytes.size() > 1000) ++sends;
+  }
+  EXPECT_NEAR(sends, 2e6 / 64e3, 4);
+}
+
 TEST(Connection, NeedsNoInputUntilAFrameCanBeWholeOrItHasAHole) {
   TwoEnds link;
   link.run(1s);
@@ -434,6 +445,22 @@ TEST(Connection, BelievesIcmpOnlyWhenItsPingsGoUnanswered) {
   link.ways[0].loss = 1;
   refuse_for(200ms);
   EXPECT_TRUE(link.end(0).ending());
+}
+
+TEST(Connection, CountsDatagramsWithAFalseTag) {
+  TwoEnds link;
+  uint64_t flipped = 0;
+  link.ways[0].tamper = [&](Bytes& datagram) {
+    if (link.random.below(20) > 0) return true;
+    datagram.back() ^= 1;
+    ++flipped;
+    return true;
+  };
+  link.run(1s, 10);
+  link.run(1s);
+  EXPECT_GT(flipped, 20);
+  EXPECT_EQ(link.account(1).false_datagrams, flipped);
+  EXPECT_EQ(link.account(0).false_datagrams, 0);
 }
 
 TEST(Connection, OpensOnlyWhatWasSealedForThatPlaceInTheStream) {

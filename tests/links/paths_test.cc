@@ -88,6 +88,19 @@ TEST(Paths, ALinkFollowsANatToEachNewPort) {
   EXPECT_THAT(nat.b->losses, IsEmpty());
 }
 
+TEST(Paths, ANatsIcmpForAPortThatItHasForgottenClosesNoLink) {
+  LinkMesh mesh(2);
+  Nat nat(mesh);
+  ASSERT_TRUE(mesh.carries(*nat.b, kA, *nat.a));
+  Nat::Mapping& mapping = nat.mappings.back();
+  nat.rebind(mapping);
+  // A says nothing from its new port until B has had refusals for a while.
+  mapping.passes = [&, has_waited = false](size_t) mutable { return has_waited = has_waited || nat.b->silent[kA]; };
+  nat.a->links->send(kB, frame_of(noise(100, 1), 40));
+  EXPECT_TRUE(mesh.carries(*nat.b, kA, *nat.a));
+  EXPECT_THAT(nat.b->losses, IsEmpty());
+}
+
 TEST(Paths, ANodeThatOnlyDialsOutAndSendsNothingFindsANewFlowWhenItsOwnIsDropped) {
   LinkMesh mesh(2);
   Nat nat(mesh);
@@ -100,7 +113,7 @@ TEST(Paths, ANodeThatOnlyDialsOutAndSendsNothingFindsANewFlowWhenItsOwnIsDropped
 }
 
 /// If its answers are dropped too, the link may fall silent and dial.
-void expect_link_to_leave_policer(size_t spared_bytes) {
+void expect_link_to_leave_policer(size_t spared_bytes, NodeId to = kB) {
   LinkMesh mesh(2, 0, 20);
   Nat nat(mesh);
   Allowance policer(250e3, 20e3);
@@ -111,14 +124,17 @@ void expect_link_to_leave_policer(size_t spared_bytes) {
   };
   const size_t flows = nat.mappings.size();
   const Buffer bytes = noise(20'000, 1);
+  const TestNode& sender = to == kB ? *nat.a : *nat.b;
   EXPECT_TRUE(mesh.until([&] {
-    if (nat.a->links->writable(kB)) nat.a->links->send(kB, frame_of(bytes, 40));
-    return nat.mappings.size() > flows && nat.a->links->measures(kB).mbps > 15;
+    if (sender.links->writable(to)) sender.links->send(to, frame_of(bytes, 40));
+    return nat.mappings.size() > flows && sender.links->measures(to).mbps > 15;
   }));
   EXPECT_TRUE(spared_bytes == 0 || nat.a->losses.empty());
 }
 
 TEST(Paths, ALinkLeavesAPairOfPortsThatIsPoliced) { expect_link_to_leave_policer(300); }
+
+TEST(Paths, AlsoIfOnlyTheReceiverCanDial) { expect_link_to_leave_policer(300, kA); }
 
 TEST(Paths, ALinkLeavesAPairOfPortsWhoseAnswersArePolicedToo) { expect_link_to_leave_policer(0); }
 

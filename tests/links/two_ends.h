@@ -50,6 +50,7 @@ class TwoEnds {
   void inject(size_t to, ByteView datagram);
 
   [[nodiscard]] Connection& end(size_t which) { return *ends_[which]; }
+  [[nodiscard]] const LinkAccount& account(size_t which) const { return accounts_[which]; }
   /// IP bytes both ways, for each byte of a frame.
   [[nodiscard]] double bill() const;
   [[nodiscard]] wire::LinkMeasures measures() const { return ends_[0]->measures(now); }

@@ -12,11 +12,15 @@ constexpr double kBeta = 0.7;
 constexpr double kCubic = 0.4 * kSegmentBytes;
 constexpr double kRenoGrowth = 3 * (1 - kBeta) / (1 + kBeta) * kSegmentBytes;
 
-constexpr double kLeastWindow = 4 * kSegmentBytes;
+constexpr double kLeastRate = 32e3;
+/// In an outage a link sends enough to see the end of it in a tenth of a second, for as long as it can repair that.
+constexpr double kOutageRate = 400e3;
 /// Added to each round trip, or on a short path the pacer's own bursts would swing the rate.
-constexpr Duration kRoundTripSlack = 5ms;
+constexpr Duration kLeastSlack = 5ms;
+/// A window of a few segments would outgrow the path within one count. So a slow link adds more, up to this in all.
+constexpr Duration kLongestSlackRoundTrip = 200ms;
 /// A change of rate takes a round trip and this long to show in a count.
-constexpr Duration kCountLag = 10ms;
+constexpr Duration kCountLag = 15ms;
 /// More than one of the pacer's bursts makes.
 constexpr Duration kQueue = 4ms;
 
@@ -46,14 +50,11 @@ void RateControl::Run::add(const Count& count) {
   arrived_over += count.arrived_over;
 }
 
-double RateControl::rate() const {
-  return phase_ == Phase::kRented ? most_ : std::min(most_, window_ / to_seconds(round_trip_));
-}
+double RateControl::rate() const { return phase_ == Phase::kRented ? most_ : std::min(most_, window_ / window_at(1)); }
 
 void RateControl::on_count(const Count& count, bool can_repair, Instant now) {
-  round_trip_ = std::clamp<Duration>(count.round_trip, 0s, 2s) + kRoundTripSlack;
+  round_trip_ = std::clamp<Duration>(count.round_trip, 0s, 2s);
   if (now - cut_at_ > (phase_ == Phase::kCubic ? kLimitMemory : kOutageMemory)) phase_ = Phase::kRented;
-  if (phase_ == Phase::kRented) window_ = window_at(most_);
   if (!can_repair) own_loss_ = 0;
   if (count.began <= cut_at_) return;
 
@@ -69,8 +70,8 @@ void RateControl::on_count(const Count& count, bool can_repair, Instant now) {
     cut_for_high_loss(queued, can_repair, now);
   } else if (phase_ != Phase::kRented && overflows) {
     // Fast convergence: a window that has not regained its top makes room for a newcomer.
-    const double top = window_ < cut_top_ ? window_ * (1 + kBeta) / 2 : window_;
-    cut(top, kBeta * window_ / top, true, now);
+    const double limit = rate() < limit_ ? rate() * (1 + kBeta) / 2 : rate();
+    cut(limit, kBeta * rate(), true, now);
   } else if (phase_ != Phase::kRented && excess_loss(count) <= 0) {
     grow(count, queued);
   }
@@ -109,11 +110,11 @@ bool RateControl::loss_is_high(const Count& count) {
 void RateControl::learn_own_delay(const Count& count) {
   own_delay_ = std::min(own_delay_, count.most_delay);
   if (phase_ == Phase::kRented || std::chrono::abs(count.most_delay - delay_seen_.measure) > kQueue) {
-    delay_seen_ = {window_, count.most_delay};
-  } else if (window_ > kFarApart * delay_seen_.window || delay_seen_.window > kFarApart * window_) {
+    delay_seen_ = {rate(), count.most_delay};
+  } else if (rate() > kFarApart * delay_seen_.rate || delay_seen_.rate > kFarApart * rate()) {
     own_delay_ = std::max(delay_seen_.measure, count.most_delay);
-    if (delay_seen_.window > window_) set_window(delay_seen_.window, 1);
-    delay_seen_.window = window_;
+    if (delay_seen_.rate > rate()) start_curve(delay_seen_.rate, delay_seen_.rate);
+    delay_seen_.rate = rate();
   }
 }
 
@@ -126,46 +127,57 @@ double RateControl::carried_rate(const Run& run) const {
 }
 
 void RateControl::cut_for_swelling(Instant now) {
-  const Duration before = std::max(round_trip_ - (swelling_.arrived_over - swelling_.sent_over), kRoundTripSlack);
-  cut(carried_rate(swelling_) * to_seconds(before), 1, true, now);
-  delay_seen_.window = window_;
+  // The window leaves out what the queue has gained, so that drains.
+  const double gained = to_seconds(std::min(swelling_.arrived_over - swelling_.sent_over, round_trip_));
+  const double limit = carried_rate(swelling_) * (1 - gained / to_seconds(round_trip_ + std::max(slack_, kLeastSlack)));
+  cut(limit, limit, true, now);
+  delay_seen_.rate = rate();
 }
 
 void RateControl::cut_for_high_loss(bool queued, bool can_repair, Instant now) {
   const double loss = lossy_.loss();
-  if (window_ > loss_seen_.window || loss < loss_seen_.measure / 2) loss_seen_ = {window_, loss};
-  if (can_repair && loss < kMostOwnLoss && loss_seen_.window > kFarApart * window_) {
+  const double carried = carried_rate(lossy_);
+  const double outage_rate = std::min({kOutageRate, most_ / 10, rate()});
+  if (rate() > loss_seen_.rate || loss < loss_seen_.measure / 2) loss_seen_ = {rate(), loss};
+  if (can_repair && loss < kMostOwnLoss && loss_seen_.rate > kFarApart * rate()) {
     own_loss_ = std::min(loss, loss_seen_.measure);
-    cut(std::exchange(loss_seen_, {}).window, 1, queued, now);
+    cut(loss_seen_.rate, loss_seen_.rate, queued, now);
+    loss_seen_ = {};
+  } else if (can_repair && loss >= kMostOwnLoss && !queued && kBeta * carried < outage_rate) {
+    cut(outage_rate, outage_rate, false, now);
+    if (carried < kBeta * outage_rate) phase_ = Phase::kSlowStart;
   } else {
-    cut(window_at(carried_rate(lossy_)), kBeta, queued, now);
+    cut(carried, kBeta * carried, queued, now);
   }
-  delay_seen_.window = window_;
+  delay_seen_.rate = rate();
 }
 
-void RateControl::cut(double top, double kept, bool queued, Instant now) {
-  const bool is_first_spell = phase_ == Phase::kRented || (phase_ == Phase::kSlowStart && window_ <= cut_top_);
-  phase_ = is_first_spell && !queued ? Phase::kSlowStart : Phase::kCubic;
-  set_window(top, kept);
-  cut_top_ = top_;
-  cut_rate_ = top_ / to_seconds(round_trip_);
+void RateControl::cut(double limit, double to, bool queued, Instant now) {
+  const bool is_new_limit =
+      phase_ == Phase::kRented || limit < limit_ / 2 || (phase_ == Phase::kSlowStart && rate() <= limit_);
+  phase_ = is_new_limit && !queued ? Phase::kSlowStart : Phase::kCubic;
+  start_curve(std::max(limit, kLeastRate), std::max(to, kLeastRate));
+  limit_ = limit;
   cut_at_ = now;
   cut_for_queue_ = queued;
   rounds_without_queue_ = excess_loss_bytes_ = 0;
   swelling_ = lossy_ = {};
 }
 
-void RateControl::set_window(double top, double kept) {
-  top_ = std::max(top, kLeastWindow / kept);
-  reno_window_ = window_ = top_ * kept;
+void RateControl::start_curve(double limit, double rate) {
+  const Duration count_takes = from_seconds(Count::kFullDatagrams * kSegmentBytes / rate);
+  slack_ = std::max(kLeastSlack, std::min(count_takes, kLongestSlackRoundTrip) - round_trip_);
+  top_ = window_at(limit);
+  reno_window_ = window_ = window_at(rate);
   seconds_to_top_ = std::cbrt((top_ - window_) / kCubic);
 }
 
 void RateControl::grow(const Count& count, bool queued) {
   const double busy_seconds = std::min(count.paced_bytes / rate(), to_seconds(count.arrived_over));
-  const double rounds = std::min(busy_seconds / to_seconds(round_trip_ + kCountLag), 1.0);
+  const double rounds =
+      std::min(busy_seconds / to_seconds(round_trip_ + kCountLag), phase_ == Phase::kSlowStart ? 2.0 : 1.0);
   // Up to the rate of the cut, the room that it finds may be what a neighbouring flow has just given up.
-  rounds_without_queue_ = queued || rate() < cut_rate_ ? 0 : rounds_without_queue_ + rounds;
+  rounds_without_queue_ = queued || rate() < limit_ ? 0 : rounds_without_queue_ + rounds;
   if (!queued) {
     const double rounds_left = phase_ == Phase::kSlowStart ? 0 : kRoundsToSlowStart - rounds_without_queue_;
     const double more = window_ * (std::pow(1 + std::exp2(-std::max(rounds_left, 0.0)), rounds) - 1);
@@ -173,7 +185,8 @@ void RateControl::grow(const Count& count, bool queued) {
     reno_window_ += more;
   }
   seconds_to_top_ -= busy_seconds;
-  reno_window_ += kRenoGrowth * busy_seconds / to_seconds(round_trip_);
+  // With no queue only high loss shows the limit, which is too dear to meet as often as Reno does.
+  if (cut_for_queue_) reno_window_ += kRenoGrowth * busy_seconds / window_at(1);
   window_ = std::min(std::max(top_ - kCubic * std::pow(seconds_to_top_, 3), reno_window_), window_at(most_));
   if (!queued && window_ >= window_at(most_)) phase_ = Phase::kRented;
 }

@@ -36,10 +36,10 @@ class RateControl {
     Duration sent_over{};
     Duration arrived_over{};
   };
-  /// What a window met. If one far from it meets the same, that is the path's own.
+  /// What a rate met. If one far from it meets the same, that is the path's own.
   template <typename Measure>
   struct Seen {
-    double window = 0;
+    double rate = 0;
     Measure measure{};
   };
 
@@ -48,21 +48,21 @@ class RateControl {
   void learn_own_delay(const Count& count);
   void cut_for_swelling(Instant now);
   void cut_for_high_loss(bool queued, bool can_repair, Instant now);
-  /// `top` is the window that the path holds.
-  void cut(double top, double kept, bool queued, Instant now);
-  void set_window(double top, double kept);
+  /// `limit` is the rate that the path carries.
+  void cut(double limit, double to, bool queued, Instant now);
+  void start_curve(double limit, double rate);
   void grow(const Count& count, bool queued);
   [[nodiscard]] double carried_rate(const Run& run) const;
   [[nodiscard]] double excess_loss(const Count& count) const;
-  [[nodiscard]] double window_at(double rate) const { return rate * to_seconds(round_trip_); }
+  [[nodiscard]] double window_at(double rate) const { return rate * to_seconds(round_trip_ + slack_); }
 
   double most_;
   Phase phase_ = Phase::kRented;
   Duration round_trip_{};
+  Duration slack_{};
   double window_ = 0;
   Instant cut_at_;
-  double cut_top_ = 0;  ///< What the path held then.
-  double cut_rate_ = 0;
+  double limit_ = 0;  ///< The rate that the path carried then.
   bool cut_for_queue_ = false;
 
   // CUBIC's curve, in the time for which the link has been busy since the cut.

@@ -1,0 +1,153 @@
+// What a link takes for congestion, and how it shares a line. bench_paths measures more such paths.
+
+#include <gtest/gtest.h>
+
+#include "links/two_ends.h"
+
+namespace relaymesh::io {
+namespace {
+
+TEST(Congestion, ALinkAndTcpShareANarrowLineWithinAFactorOfTwo) {
+  for (const auto& [queue, flows] : {std::pair(50ms, 1), std::pair(15ms, 1), std::pair(50ms, 4)}) {
+    TwoEnds link(200, 10ms);
+    link.ways[0] = {.latency = 10ms, .mbps = 40, .queue = queue};
+    link.run(1s, 1);
+    link.downloads.resize(flows);
+    link.run(1s);
+    link.run(5s, 1e5);
+    const double mbps = link.carried_mbps(25s);
+    const double each_download = (40 * 1460.0 / 1500 - mbps) / flows;
+    EXPECT_GT(mbps, each_download / 2) << flows << " behind " << to_ms(queue);
+    EXPECT_LT(mbps, each_download * 2) << flows << " behind " << to_ms(queue);
+  }
+}
+
+TEST(Congestion, ALinkThatNeedsLessThanItsShareKeepsItBesideTcp) {
+  TwoEnds link(20, 1ms);
+  link.ways[0].mbps = 50;
+  link.run(1s, 10);
+  link.downloads.resize(1);
+  link.run(3s, 10);
+  EXPECT_GT(link.carried_mbps(15s, 10), 9.5);
+}
+
+TEST(Congestion, ALongerRouteAndJitterAreNoQueueEvenWithRandomLoss) {
+  for (const Way& way : {Way{.latency = 40ms, .loss = 0.01}, Way{.latency = 10ms, .loss = 0.01, .jitter = 30ms}}) {
+    TwoEnds link(50, 10ms);
+    link.run(1s, 1e5);
+    link.ways[0] = way;
+    EXPECT_GT(link.carried_mbps(5s), 45);
+  }
+}
+
+TEST(Congestion, NorOnALineThatIsKnownToBeNarrow) {
+  TwoEnds link(200, 10ms);
+  link.ways[0] = {.latency = 10ms, .mbps = 40, .loss = 0.01};
+  link.run(3s, 1e5);
+  EXPECT_GT(link.carried_mbps(5s), 36);
+  link.ways[0].latency = 80ms;
+  link.run(5s, 1e5);
+  EXPECT_GT(link.carried_mbps(10s), 32);
+}
+
+TEST(Congestion, DatagramsThatTakeASlowerPathAreNotLost) {
+  for (const Duration late : {30ms, 120ms}) {
+    TwoEnds link(50, 10ms);
+    link.ways[0] = {.latency = 10ms, .reordered = 0.5, .late = late};
+    link.run(2s, 30);
+    const uint64_t while_learning = link.measures().repair_ip_bytes;
+    EXPECT_NEAR(link.carried_mbps(12s, 30), 30, 1);
+    EXPECT_EQ(link.measures().repair_ip_bytes, while_learning);
+  }
+}
+
+TEST(Congestion, AHoleIsAskedForAtOnceWhenReorderingHasEnded) {
+  TwoEnds link(50, 10ms);
+  link.ways[0] = {.latency = 10ms, .reordered = 0.5, .late = 120ms};
+  link.run(1s, 5);
+  link.ways[0].reordered = 0;
+  link.run(11s);
+  link.ways[0].tamper = [count = 0](Bytes&) mutable { return ++count != 2; };
+  link.send(10'000);
+  EXPECT_TRUE(link.drain(40ms));
+}
+
+TEST(Congestion, EndsThatWaitForAProcessorNeitherSlowTheLinkNorRepairAnything) {
+  for (const Duration wait : {30ms, 300ms}) {
+    TwoEnds link(200, 1ms);
+    link.waits_for_processor = wait;
+    for (int step = 0; step < 100; ++step) {
+      link.run(100ms, 1e5);
+      ASSERT_NEAR(link.measures().mbps.value_or(0), 200, 1);
+    }
+    EXPECT_TRUE(link.drain());
+    EXPECT_EQ(link.measures().repair_ip_bytes, 0);
+  }
+}
+
+TEST(Congestion, ALinkThatAnOutageSlowedIsAtItsRateWhenItIsNextNeeded) {
+  TwoEnds link(200, 50ms);
+  link.ways[0].tamper = [&](const Bytes& datagram) { return datagram.size() < 200 || link.random.fraction() < 0.5; };
+  link.send(2'000'000);
+  link.run(400ms);
+  ASSERT_LT(link.measures().mbps.value_or(0), 100);
+  link.ways[0].tamper = nullptr;
+  link.run(20s);
+  EXPECT_NEAR(link.measures().mbps.value_or(0), 200, 1);
+}
+
+TEST(Congestion, AWaitThatAFastClockTimedMakesNoQueue) {
+  PathMeter meter;
+  const Instant start(1000s);
+  uint64_t bytes = 0;
+  const auto acknowledge = [&](Duration sent, Duration held) {
+    const auto by_its_clock = [](Duration time) { return time * 11 / 10; };
+    bytes += 50'000;
+    return meter.add({.sent = start + sent,
+                      .arrived = by_its_clock(sent + 1ms),
+                      .round_trip = 2ms + held - by_its_clock(held),
+                      .held = by_its_clock(held),
+                      .sent_bytes = bytes,
+                      .received_bytes = bytes},
+                     1472);
+  };
+  acknowledge(0s, 250ms);
+  RateControl rate(10e6);
+  int counts = 0;
+  for (Duration sent = 1s; sent < 2s; sent += 5ms) {
+    const std::optional<Count> count = acknowledge(sent, 1ms);
+    if (!count) continue;
+    ++counts;
+    EXPECT_LT(count->most_delay, 1ms);
+    rate.on_count(*count, true, start + sent + 3ms);
+  }
+  EXPECT_GT(counts, 60);
+  EXPECT_EQ(rate.rate(), 10e6);
+}
+
+TEST(Congestion, ALinkSoonStopsCrawlingAfterAQueueThoughOneCountWasHigh) {
+  RateControl rate(10e6);
+  Instant now(1000s);
+  const auto count = [&](Duration delay, double sent, double lost) {
+    const Instant began = std::exchange(now, now + 20ms) + 1us;
+    rate.on_count({.began = began,
+                   .sent_over = 20ms,
+                   .arrived_over = 20ms,
+                   .datagram_bytes = 1500,
+                   .sent_bytes = sent,
+                   .lost_bytes = lost,
+                   .paced_bytes = rate.rate() * 0.02,
+                   .round_trip = delay + 2ms,
+                   .least_delay = delay,
+                   .most_delay = delay},
+                  true, now);
+  };
+  for (int i = 0; i < 30; ++i) count(200ms, 40'000, 36'000);
+  ASSERT_LT(rate.rate(), 40e3);
+  count(0ms, 40'000, 8000);
+  for (int round = 0; round < 7; ++round) count(0ms, 1500, 0);
+  EXPECT_GT(rate.rate(), 360e3);
+}
+
+}  // namespace
+}  // namespace relaymesh::io
