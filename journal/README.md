@@ -374,6 +374,7 @@ One file for each bug, and one for each key decision. The README's known issues 
 - [Keeping overload out of the mesh](admission.md)
 - [Link security: a TLS handshake, then only heads are sealed](link-security.md)
 - [Links: paced datagrams in place of TCP](datagram-links.md)
+- [Links: the map's rate first, then CUBIC](link-congestion.md)
 - [Names on disk](names-on-disk.md)
 - [One controller, and one record for each link](controller.md)
 - [One pair of banks at 10 Gbit/s, within 500 MB](gateway-throughput.md)

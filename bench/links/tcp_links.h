@@ -36,7 +36,7 @@ class TcpLinks final : public wire::Links, private io::StreamListener {
     Buffer bytes = Buffer::allocate(128 * 1024);
     const Result<size_t> size = in_->read_into(bytes.writable());
     if (!size) return in_->set_reading(false);
-    cutter_.add(bytes.slice(0, *size));
+    cutter_.add(bytes.slice(0, *size), io::FrameCutter::Sharing::kAllowed);
     while (cutter_.waiting_bytes() > 0) listener_.on_frame({}, cutter_.take());
   }
   void on_writable() override { listener_.on_writable({}); }

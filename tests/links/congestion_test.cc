@@ -96,6 +96,14 @@ TEST(Congestion, ALinkThatAnOutageSlowedIsAtItsRateWhenItIsNextNeeded) {
   EXPECT_NEAR(link.measures().mbps.value_or(0), 200, 1);
 }
 
+TEST(Congestion, ALossyPathIsFilledThoughTheLinkBeforeSpentAllRepairs) {
+  TwoEnds link(50, 5ms);
+  link.ways[0].loss = 0.05;
+  link.spend_all_repairs();
+  link.run(15s, 1e5);
+  EXPECT_GT(link.carried_mbps(3s), 40);
+}
+
 TEST(Congestion, AWaitThatAFastClockTimedMakesNoQueue) {
   PathMeter meter;
   const Instant start(1000s);

@@ -84,6 +84,7 @@ bool Connection::receive_control(PacketHead head, ByteView datagram, Instant arr
     return false;
   }
   if (control->close) ending_ = Ending{.reason = "closed by the other side", .close = control->close};
+  asked_to_move_ = asked_to_move_ || control->move;
   if (control->ping) {
     if (*control->ping > in_.newest()) newest_arrived_.reset();
     in_.expect(*control->ping, arrived);

@@ -41,6 +41,9 @@ constexpr double kRoundsToSlowStart = 14;
 constexpr Duration kOutageMemory = 5s;
 constexpr Duration kLimitMemory = 10min;
 
+/// With its savings spent, a link must earn more repairs than it sends.
+double most_own_loss(bool can_repair) { return can_repair ? kMostOwnLoss : kMostOwnLoss / 2; }
+
 }  // namespace
 
 void RateControl::Run::add(const Count& count) {
@@ -55,7 +58,7 @@ double RateControl::rate() const { return phase_ == Phase::kRented ? most_ : std
 void RateControl::on_count(const Count& count, bool can_repair, Instant now) {
   round_trip_ = std::clamp<Duration>(count.round_trip, 0s, 2s);
   if (now - cut_at_ > (phase_ == Phase::kCubic ? kLimitMemory : kOutageMemory)) phase_ = Phase::kRented;
-  if (!can_repair) own_loss_ = 0;
+  own_loss_ = std::min(own_loss_, most_own_loss(can_repair));
   if (count.began <= cut_at_) return;
 
   learn_own_delay(count);
@@ -139,7 +142,7 @@ void RateControl::cut_for_high_loss(bool queued, bool can_repair, Instant now) {
   const double carried = carried_rate(lossy_);
   const double outage_rate = std::min({kOutageRate, most_ / 10, rate()});
   if (rate() > loss_seen_.rate || loss < loss_seen_.measure / 2) loss_seen_ = {rate(), loss};
-  if (can_repair && loss < kMostOwnLoss && loss_seen_.rate > kFarApart * rate()) {
+  if (loss < most_own_loss(can_repair) && loss_seen_.rate > kFarApart * rate()) {
     own_loss_ = std::min(loss, loss_seen_.measure);
     cut(loss_seen_.rate, loss_seen_.rate, queued, now);
     loss_seen_ = {};
@@ -155,7 +158,7 @@ void RateControl::cut_for_high_loss(bool queued, bool can_repair, Instant now) {
 void RateControl::cut(double limit, double to, bool queued, Instant now) {
   const bool is_new_limit =
       phase_ == Phase::kRented || limit < limit_ / 2 || (phase_ == Phase::kSlowStart && rate() <= limit_);
-  phase_ = is_new_limit && !queued ? Phase::kSlowStart : Phase::kCubic;
+  phase_ = is_new_limit && (!queued || limit < kLeastRate) ? Phase::kSlowStart : Phase::kCubic;
   start_curve(std::max(limit, kLeastRate), std::max(to, kLeastRate));
   limit_ = limit;
   cut_at_ = now;

@@ -16,7 +16,7 @@ class RateControl {
   /// Whether loss, with no queue, holds it under half of what was rented.
   [[nodiscard]] bool policed() const { return !cut_for_queue_ && rate() < most_ / 2; }
 
-  /// A link that is short of repairs takes no loss for the path's own.
+  /// A link that is short of repairs takes less loss for the path's own.
   void on_count(const Count& count, bool can_repair, Instant now);
 
  private:
