@@ -30,7 +30,7 @@ One file for each bug, and one for each key decision. The README's known issues 
 - [Plans far above the optimum on tight maps](bugs/plan-far-above-optimum.md)
 - [Relays that spoil some answers could put off a refusal for ever](bugs/flippers-put-off-the-refusal.md)
 - [Sessions on standby are slowed, and unequally, where all would fit (open)](bugs/standby-sessions-slowed-where-both-fit.md)
-- [Soon after one member's restart, the owner's failure costs a whole copy (open)](bugs/failover-waits-for-whole-copy.md)
+- [Soon after one member's restart, the owner's failure costs a whole copy](bugs/failover-waits-for-whole-copy.md)
 - [The bystander test's bill can pass its limit on an overloaded machine (open)](bugs/bystanders-bill-under-load.md)
 - [The first start on a store of 0.2.0 failed on a full disk](bugs/upgrade-needs-free-disk.md)
 - [With `--settle` on FUSE, a live writer's half file was sent](bugs/settle-on-fuse-takes-live-file.md)
@@ -355,6 +355,7 @@ One file for each bug, and one for each key decision. The README's known issues 
 - [A bank of several machines](groups.md)
 - [A new owner goes on for a peer that is down](briefings.md)
 - [A slow member](slow-members.md)
+- [Mending an old copy](mending-copies.md)
 - [A displaced gateway stays up](displaced-gateway.md)
 - [A gateway's planning, in turns](planning-in-turns.md)
 - [A lab whose verdict can be trusted](lab-verdict.md)

@@ -83,6 +83,21 @@ void get(Reader& in, const Buffer& whole, T& value) {
   }
 }
 
+template <typename T>
+void put_extension(Writer& out, uint64_t tag, const T& value) {
+  PieceWriter fields;
+  put(fields, value);
+  write_extension(out, tag, [&](Writer& bytes) { bytes.raw(flatten(fields.take_pieces()).view()); });
+}
+
+template <typename T>
+void get_extension(Reader& in, T& value) {
+  const Buffer bytes = Buffer::copy_of(in.raw(in.remaining()));
+  Reader fields(bytes.view());
+  get(fields, bytes, value);
+  in.require(fields.ok());
+}
+
 /// A type that has extensions specialises this.
 template <typename T>
 struct Extensions {

@@ -99,6 +99,23 @@ class Copy::Files {
     return mark(position);
   }
 
+  /// Leaves just those files, and a position that both sectors agree on, since the old one may be higher.
+  DiskStatus start_again(std::set<std::string> names, Position position) {
+    open_.clear();
+    RM_ASSIGN(const std::vector<std::string> present, store->list());
+    for (const std::string& name : present) {
+      if (names.erase(name) == 0) RM_TRY(store->remove(name));
+    }
+    for (const std::string& name : names) RM_TRY(store->create(name));
+    RM_TRY(mark(position));
+    return mark(position);
+  }
+
+  store::DiskResult<Difference> compare(const Comparison& comparison) {
+    open_.clear();
+    return clear_what_differs(*store, comparison);
+  }
+
   DiskStatus erase() {
     RM_ASSIGN(const std::vector<std::string> names, all.list());
     for (const std::string& name : names) RM_TRY(all.remove(name));
@@ -258,17 +275,48 @@ void Copy::settle(std::vector<Operation> to_make, bool moves_mark, Task done) {
       });
 }
 
+void Copy::add_job(DiskQueue::Job job, Task done) {
+  waiting_.reset();
+  queue_.add(std::move(job), [this, done = std::move(done)] {
+    waiting_.reset();
+    done();
+  });
+}
+
+Task Copy::begin_mending(Position position, const std::vector<Operation>& creations) {
+  log = Log(position);
+  made_ = settled_ = position;
+  tenure_ = 0;
+  former_.clear();
+  unmarked_.clear();
+  unsynced_.clear();
+  is_live = is_damaged = is_sealed_ = false;
+  is_own_work_ = true;
+  std::set<std::string> names;
+  for (const Operation& creation : creations) names.insert(creation.name);
+  queue_.abandon();
+  queue_.hold();
+  add_job([files = files_, names, position] { return files->start_again(names, position); }, [] {});
+  return [this] { queue_.release(); };
+}
+
+void Copy::compare(Comparison comparison, std::function<void(Difference)> done) {
+  const auto found = std::make_shared<Difference>();
+  add_job(
+      [found, files = files_, comparison = std::move(comparison)]() -> DiskStatus {
+        RM_ASSIGN(*found, files->compare(comparison));
+        return {};
+      },
+      [found, done = std::move(done)] { done(*found); });
+}
+
 void Copy::finish(bool is_open, Task done) {
   is_sealed_ = true;
-  waiting_.reset();
   // A store may rename or remove a file meanwhile, and syncs whatever it shows.
   const std::set<std::string> names = is_open ? std::set<std::string>() : std::exchange(unsynced_, {});
-  queue_.add([files = files_, names = std::vector(names.begin(), names.end()),
-              position = made_] { return files->seal(names, position); },
-             [this, done = std::move(done)] {
-               waiting_.reset();
-               done();
-             });
+  add_job([files = files_, names = std::vector(names.begin(), names.end()),
+           position = made_] { return files->seal(names, position); },
+          std::move(done));
 }
 
 void Copy::erase(std::unique_ptr<Copy> copy) {

@@ -38,7 +38,7 @@ class Copy {
   [[nodiscard]] uint64_t size_bytes() const { return size_bytes_; }
   [[nodiscard]] bool is_idle() const { return queue_.is_idle(); }
 
-  /// This process wrote all of it, so `finish` leaves nothing that a power loss could take.
+  /// This process wrote or compared all of it, so `finish` leaves nothing that a power loss could take.
   [[nodiscard]] bool is_own_work() const { return is_own_work_; }
 
   /// Makes the operations, and then the filling, which is no part of the log. `done` may give way to the next call's.
@@ -46,6 +46,10 @@ class Copy {
   /// Takes the operations of the owner's store, which has made those before `made`. `done` comes if it must sync for
   /// that.
   void note(std::vector<Operation> operations, Position made, Task done);
+  /// Starts again as a new copy at that position would with this first filling, but each file that it has of those
+  /// keeps its bytes until it has been compared. Nothing on disk changes before the task that it returns has run.
+  [[nodiscard]] Task begin_mending(Position position, const std::vector<Operation>& creations);
+  void compare(Comparison comparison, std::function<void(Difference)> done);
   /// `done` comes once the copy is fit to be stamped. Unless a store has it open, all of it is synced by then.
   void finish(bool is_open, Task done);
   /// Only once its stamp on disk is none.
@@ -64,6 +68,8 @@ class Copy {
   struct Step;
   /// Keeps `unsynced_` up with an operation that is made.
   void track(const Operation& operation);
+  /// Later operations come after it.
+  void add_job(DiskQueue::Job job, Task done);
   void settle(std::vector<Operation> to_make, bool moves_mark, Task done);
 
   Context& context_;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <utility>
 
 #include "base/runtime.h"
 #include "store/disk.h"
@@ -26,11 +27,18 @@ class DiskQueue {
     jobs_.resize(1);
     jobs_.front() = {[] { return store::DiskStatus(); }, [] {}};
   }
+  /// No job begins until each `hold` has had its `release`.
+  void hold() { ++holds_; }
+  void release() {
+    if (--holds_ == 0 && std::exchange(is_due_, false)) run_first();
+  }
   [[nodiscard]] bool is_idle() const { return jobs_.empty(); }
 
  private:
   void run_first() {
     constexpr Duration kRetryInterval = 250ms;
+    is_due_ = holds_ > 0;
+    if (is_due_) return;
     auto status = std::make_shared<store::DiskStatus>();
     runtime_.offload(
         Work::kDisk, [status, job = jobs_.front().first] { *status = job(); }, lifetime_.guard([=, this] {
@@ -46,6 +54,8 @@ class DiskQueue {
   Runtime& runtime_;
   std::function<void(const Error&)> on_failure_;
   std::deque<std::pair<Job, Task>> jobs_;
+  size_t holds_ = 0;
+  bool is_due_ = false;
   Timer retry_timer_;
   Lifetime lifetime_;
 };

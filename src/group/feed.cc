@@ -55,12 +55,13 @@ Feed::Feed(Context& context, const Topic& topic, Copy& source, std::shared_ptr<R
     first.from = *from;
   } else {
     ++context.fills;
+    first.may_mend = true;
     first.voids_old_copy = is_serving;
     const Recorder::Contents contents = recorder_->contents();
     first.from.position = contents.position;
     for (const auto& [name, file] : contents.files) {
       first.filling.push_back({Operation::Kind::kCreate, name});
-      unfilled_.push_back(file);
+      fill_.add(file);
     }
   }
   shipped_ = applied_.position = first.from.position;
@@ -98,21 +99,17 @@ uint64_t Feed::unapplied_bytes() const { return std::accumulate(unapplied_.begin
 void Feed::pump(Position end, Position keep_from, Adoption wanted) {
   // A part that is being read will belong at the recorder's present position, or a later one.
   if (!reads_.is_idle()) return;
-  if (awaits_adoption_) end = part_ ? part_->position : source_.log.tip();
+  if (awaits_adoption_) end = reading_ ? reading_->part.position : source_.log.tip();
   while (shipped_ < std::min(end, source_.log.tip()) && unapplied_bytes() < kWindowBytes) {
     ship({.operations = source_.log.take(shipped_, std::min(end, shipped_ + kShipmentBytes)), .keep_from = keep_from});
   }
   if (shipped_ < end) return;
-  if (part_) {
-    const std::shared_ptr<Recorder::Part> part = std::exchange(part_, nullptr);
-    filled_bytes_ = part->is_last ? 0 : filled_bytes_ + part->write.bytes.size();
-    if (part->is_last) unfilled_.pop_front();
-    if (std::vector<Operation> writes = without_holes(*part); !writes.empty()) ship({.filling = std::move(writes)});
-    progressed_ = context_.now();
+  if (reading_) {
+    ship_reading();
     return pump(end, keep_from, wanted);
   }
-  if (!unfilled_.empty()) {
-    if (unapplied_bytes() < kFillingWindowBytes) read_part();
+  if (!fill_.is_done()) {
+    if (const auto next = fill_.next(); next && unapplied_bytes() < kFillingWindowBytes) read(*next);
     return;
   }
   // A part may hold the effect of later operations. Those that have ended must be in the copy before it is used.
@@ -123,17 +120,30 @@ void Feed::pump(Position end, Position keep_from, Adoption wanted) {
   ship({.adoption = wanted, .is_damaged = source_.is_damaged});
 }
 
-void Feed::read_part() {
-  const auto part = std::make_shared<Recorder::Part>();
+void Feed::read(const Fill::Read& next) {
+  const auto reading = std::make_shared<Reading>(Reading{next});
   reads_.add(
-      [part, recorder = recorder_, file = unfilled_.front(), offset = filled_bytes_]() -> store::DiskStatus {
-        RM_ASSIGN(*part, recorder->read_part(file, offset, kShipmentBytes));
+      [reading, next, recorder = recorder_]() -> store::DiskStatus {
+        RM_ASSIGN(reading->part, recorder->read_part(next.file, next.offset, next.most_bytes()));
+        if (next.is_to_compare && !reading->part.write.name.empty())
+          reading->comparison = comparison_of(reading->part.write, reading->part.is_last);
         return {};
       },
-      [this, part] {
-        part_ = part;
+      [this, reading] {
+        reading_ = reading;
         on_part_read_();
       });
+}
+
+void Feed::ship_reading() {
+  const std::shared_ptr<Reading> reading = std::exchange(reading_, nullptr);
+  fill_.on_read(reading->read, reading->part, serial_);
+  if (reading->comparison) {
+    ship({.comparison = std::move(reading->comparison)});
+  } else if (std::vector<Operation> writes = without_holes(reading->part); !writes.empty()) {
+    ship({.filling = std::move(writes)});
+  }
+  progressed_ = context_.now();
 }
 
 void Feed::brief() {
@@ -152,6 +162,7 @@ void Feed::on_applied(const Applied& applied) {
   if (applied.shipments > applied_.shipments) progressed_ = context_.now();
   while (unapplied_.size() > serial_ - applied.shipments) unapplied_.pop_front();
   applied_ = applied;
+  fill_.hear(applied.is_mending, applied.differences);
 }
 
 bool Feed::is_ready() const { return applied_.is_adopted && lag() <= 4 * kWindowBytes; }

@@ -1,12 +1,13 @@
 #pragma once
 
 #include "group/copy.h"
-#include "group/recorder.h"
+#include "group/fill.h"
 
 namespace relaymesh::group {
 
 /// Keeps one other member's copy up with the owner's. A copy that cannot go on from the log is made afresh: the files
-/// are read a part at a time, and each part is shipped at its place among the operations.
+/// are read a part at a time, and each part is shipped at its place among the operations. A member that has
+/// an old copy is first sent each part's digest in the same way, and then only the parts that it lacks.
 class Feed {
  public:
   /// `from` is where that member's copy can go on from. Without it, the log must be level with the recorder.
@@ -40,8 +41,15 @@ class Feed {
   [[nodiscard]] Duration stalled_for() const;
 
  private:
+  struct Reading {
+    Fill::Read read;
+    Recorder::Part part;
+    std::optional<Comparison> comparison;
+  };
+
   void ship(Shipment shipment);
-  void read_part();
+  void read(const Fill::Read& next);
+  void ship_reading();
   void end_fill();
   [[nodiscard]] uint64_t unapplied_bytes() const;
 
@@ -62,9 +70,8 @@ class Feed {
   /// Of the last shipment with operations. A nudge must not put off those that wait.
   Instant last_carried_;
 
-  std::deque<Recorder::IdentityPtr> unfilled_;
-  uint64_t filled_bytes_ = 0;  ///< Of the first of those.
-  std::shared_ptr<Recorder::Part> part_;
+  Fill fill_;
+  std::shared_ptr<Reading> reading_;  ///< Until its place among the operations comes.
   DiskQueue reads_;
   bool awaits_adoption_;
   /// The stamp that the copy was last told to take, which is none for a follower's.

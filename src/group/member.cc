@@ -19,6 +19,7 @@ constexpr Duration kLongestDrain = 3s;
 /// With each tick, a gap counts for this part less. So it halves in about 2 s.
 constexpr int kGapFading = 30;
 constexpr uint64_t kLeastUrgentPromiseBytes = 8 << 20;
+constexpr uint64_t kRoomForPledges = 64 << 10;
 constexpr uint64_t kFirstCopy = 1;
 
 /// A member of 0.3.1 copies the identity of any group that calls it, but keeps the terms of its own.
@@ -522,6 +523,11 @@ Result<std::unique_ptr<Member>> Member::open(Runtime& runtime, store::DiskPtr di
   }
   if (pledges.self != self) {
     return fail("{} is member {}'s, and the settings say {}", disk->path_of(kPledgesName), pledges.self, self);
+  }
+  // A copy that was being mended may have taken the room that the pledges need.
+  const bool has_no_room = disk->free_bytes().value_or(UINT64_MAX) < kRoomForPledges;
+  for (Pledge& pledge : pledges.shards) {
+    if (has_no_room && pledge.stamp == Term{}) pledge.copy = 0;
   }
   RM_TRY(remove_strays(*disk, names, pledges));
   return std::make_unique<MemberCore>(runtime, disk, std::move(pledges), network, shared, host, origin);

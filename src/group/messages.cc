@@ -26,6 +26,8 @@ BOOST_DESCRIBE_STRUCT(Shipment, (),
                       (topic, feed, serial, from, tenure, operations, filling, adoption, keep_from, voids_old_copy,
                        is_damaged))
 BOOST_DESCRIBE_STRUCT(Applied, (), (topic, feed, shipments, position, is_adopted, stamp, free_bytes, size_bytes))
+BOOST_DESCRIBE_STRUCT(Comparison, (), (name, offset, bytes, ends_file, digests))
+BOOST_DESCRIBE_STRUCT(Difference, (), (serial, parts, lacks_whole_file))
 BOOST_DESCRIBE_STRUCT(Broken, (), (topic, feed, holding))
 BOOST_DESCRIBE_STRUCT(Release, (), (topic))
 
@@ -60,13 +62,35 @@ struct Extensions<Heartbeat> {
 template <>
 struct Extensions<Shipment> {
   static constexpr uint64_t kBriefing = 1;
+  static constexpr uint64_t kMayMend = 2;
+  static constexpr uint64_t kComparison = 3;
 
   static void write(Writer& out, const Shipment& shipment) {
     if (shipment.briefing) write_extension(out, kBriefing, [&](Writer& value) { value.raw(*shipment.briefing); });
+    if (shipment.may_mend) put_extension(out, kMayMend, true);
+    if (shipment.comparison) put_extension(out, kComparison, *shipment.comparison);
   }
   static void read(Reader& in, Shipment& shipment) {
     read_extensions(in, [&](uint64_t tag, Reader& value) {
       if (tag == kBriefing) shipment.briefing = to_bytes(value.raw(value.remaining()));
+      if (tag == kMayMend) get_extension(value, shipment.may_mend);
+      if (tag == kComparison) get_extension(value, shipment.comparison.emplace());
+    });
+  }
+};
+
+template <>
+struct Extensions<Applied> {
+  static constexpr uint64_t kDifferences = 1;
+
+  static void write(Writer& out, const Applied& applied) {
+    if (applied.is_mending) put_extension(out, kDifferences, applied.differences);
+  }
+  static void read(Reader& in, Applied& applied) {
+    read_extensions(in, [&](uint64_t tag, Reader& value) {
+      if (tag != kDifferences) return;
+      applied.is_mending = true;
+      get_extension(value, applied.differences);
     });
   }
 };

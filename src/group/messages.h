@@ -3,7 +3,7 @@
 #include <optional>
 #include <variant>
 
-#include "group/log.h"
+#include "group/comparison.h"
 #include "group/ports.h"
 
 // What members say to each other: a `kKind`, then the fields as messages.cc lists them. Other kinds are ignored.
@@ -165,8 +165,11 @@ struct Shipment {
   bool voids_old_copy = false;
   /// With an adoption: the owner's copy has damage, and there was no sound one to be had.
   bool is_damaged = false;
-  /// When it has changed, from none at the feed's start. It is an extension, which a member of 0.3.3 leaves out.
-  std::optional<Bytes> briefing;
+
+  // The rest are extensions, which a member of 0.3.3 leaves out.
+  std::optional<Bytes> briefing;  ///< When it has changed, from none at the feed's start.
+  bool may_mend = false;          ///< In the first shipment of a new copy: the owner can make it from an old one.
+  std::optional<Comparison> comparison;  ///< In place of filling, for a member that does.
 };
 
 /// Cumulative.
@@ -180,6 +183,9 @@ struct Applied {
   Term stamp;  ///< As it is on disk, if the copy is adopted.
   uint64_t free_bytes = 0;
   uint64_t size_bytes = UINT64_MAX;
+  /// These two are an extension, until the copy is adopted.
+  bool is_mending = false;
+  std::vector<Difference> differences;  ///< Of the last kMostComparisons.
 };
 
 /// The member does not have this feed, or has missed a part of it.

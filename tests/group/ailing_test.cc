@@ -3,7 +3,6 @@
 #include <gmock/gmock.h>
 
 #include "group/virtual_group.h"
-#include "support/known_bug.h"
 
 namespace relaymesh::testing {
 namespace {
@@ -227,9 +226,8 @@ TEST_F(Ailing, AnOwnersFailureSoonAfterAnothersRestartWaitsForNoWholeCopy) {
   ASSERT_TRUE(
       group.disk_of_store(record.owner, 0)->create("retained").value()->write(0, std::array{ByteView(retained)}));
   group.run_traffic(2s);
-  // With a feed's window, this stands for a slow network.
-  group.most_delay = 200ms;
   const MemberId follower = 6 - record.owner - record.second;
+  group.port_mbps[follower] = 40;
   group.kill(follower);
   group.start(follower);
   group.run_traffic(2500ms);
@@ -238,8 +236,7 @@ TEST_F(Ailing, AnOwnersFailureSoonAfterAnothersRestartWaitsForNoWholeCopy) {
   const size_t before = group.confirmed(0);
   group.run_traffic(15s);
   ASSERT_GT(group.confirmed(0), before + 10);
-  known_bug("it waited for a whole copy",
-            [&] { EXPECT_LT(to_seconds(group.longest_gap[0]), 3) << "it waited for a whole copy"; });
+  EXPECT_LT(to_seconds(group.longest_gap[0]), 1);
 }
 
 TEST_F(Ailing, AFollowerThatIsNotQuiteFullDoesNotLimitTheOthers) {

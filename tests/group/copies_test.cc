@@ -36,6 +36,7 @@ TEST(WholeCopy, LeavesOutTheHolesBetweenSmallBatches) {
     const group::Record record = group.member(1)->report().shards[0].record;
     const MemberId follower = 6 - record.owner - record.second;
     group.kill(follower);
+    group.disk(follower).restore({});
     group.sent_bytes = {};
     group.start(follower);
     ASSERT_TRUE(group.time.run_until([&] { return group.is_whole({1, 2, 3}); }, 30s));

@@ -1,0 +1,146 @@
+// A member that comes back with an old copy is sent only what it lacks. All times are virtual.
+
+#include <gmock/gmock.h>
+
+#include "group/comparison.h"
+#include "group/pledges.h"
+#include "group/virtual_group.h"
+
+namespace relaymesh::testing {
+namespace {
+
+using group::kPartBytes;
+using group::MemberId;
+
+const group::Members kAll{1, 2, 3};
+
+/// The first shard's store has files of the test's beside its own. Member 1 owns it, and 2 is its second holder.
+struct Mending {
+  explicit Mending(uint64_t seed) : group(3, seed), random(Random::from_seed(seed)) {
+    EXPECT_TRUE(group.run_until_whole(kAll));
+    group.run_traffic(3s);
+    EXPECT_EQ(group.member(1)->report().shards[0].record.second, 2);
+  }
+  ~Mending() { EXPECT_EQ(group.violation, std::nullopt); }
+
+  [[nodiscard]] store::DiskPtr store() const { return group.disk_of_store(1, 0); }
+  void write(const store::FilePtr& file, uint64_t offset, size_t size) {
+    Bytes bytes(size);
+    random.fill(bytes);
+    EXPECT_TRUE(file->write(offset, std::array{ByteView(bytes)}));
+  }
+
+  void change_at_random() {
+    const auto any_name = [&] { return fmt::format("bulk-{}", random.below(5)); };
+    const auto any_size = [&] { return random.below(2) == 0 ? random.below(4) * kPartBytes : random.below(1 << 20); };
+    const std::string name = any_name();
+    const uint64_t offset = any_size() * (1 + 4 * random.below(2));
+    const uint64_t size = any_size();
+    const auto file = store()->open(name);
+    switch (file ? random.below(7) : 0) {
+      case 0:
+        return write(store()->create(name).value(), 0, size);
+      case 1:
+        ASSERT_TRUE(store()->remove(name));
+        return;
+      case 2:
+        if (const std::string other = any_name(); other != name) {
+          ASSERT_TRUE(store()->rename(name, other));
+        }
+        return;
+      case 3:
+        return (*file)->discard(offset, size);
+      case 4:
+        ASSERT_TRUE((*file)->write(offset, std::array{ByteView(Bytes(size + 1))}));
+        return;
+      default:
+        return write(*file, offset, size + 1);
+    }
+  }
+
+  SimulatedDisk::Image copy_on(MemberId id) {
+    SimulatedDisk::Image files;
+    for (auto& [name, bytes] : group.disk(id).snapshot()) {
+      const size_t at = name.find(".store.");
+      if (name.starts_with(group::key_of(0)) && at != std::string::npos) files[name.substr(at)] = std::move(bytes);
+    }
+    return files;
+  }
+
+  bool ends_with_three_equal_copies() {
+    const bool is_whole = group.run_until_whole(kAll);
+    group.time.run_for(2s);
+    return is_whole && copy_on(1) == copy_on(2) && copy_on(1) == copy_on(3);
+  }
+
+  VirtualGroup group;
+  Random random;
+};
+
+class LargeStore : public ::testing::Test, public Mending {
+ protected:
+  LargeStore() : Mending(1) {
+    write(store()->create("retained").value(), 0, 24 << 20);
+    EXPECT_TRUE(store()->open("retained").value()->sync());
+    group.run_traffic(8s);
+  }
+};
+
+TEST_F(LargeStore, AMemberThatWasAwayIsSentLittleMoreThanItMissed) {
+  constexpr size_t kMissedBytes = 2 << 20;
+  for (const MemberId id : {2, 3}) {
+    group.kill(id, true);
+    write(store()->open("retained").value(), (20 + id) << 20, kMissedBytes);
+    group.run_traffic(3s);
+    group.sent_bytes = {};
+    group.start(id);
+    EXPECT_TRUE(ends_with_three_equal_copies());
+    EXPECT_LT(group.sent_bytes[group::channel_of(0)], kMissedBytes + 2 * kPartBytes);
+  }
+}
+
+TEST_F(LargeStore, IsNotCopiedAgainAfterAPowerCut) {
+  for (const MemberId id : kAll) group.kill(id, true);
+  group.sent_bytes = {};
+  for (const MemberId id : kAll) group.start(id);
+  EXPECT_TRUE(ends_with_three_equal_copies());
+  EXPECT_LT(group.sent_bytes[group::channel_of(0)], kPartBytes);
+}
+
+TEST_F(LargeStore, NoCopyIsChangedUnderItsOldStamp) {
+  group.kill(2);
+  const SimulatedDisk::Image old_disk = group.disk(2).snapshot();
+  const uint64_t old_bytes = group.disk(2).used_bytes();
+  ASSERT_TRUE(store()->remove("retained"));
+  group.run_traffic(1s);
+  for (int round = 0; round < 10; ++round) {
+    group.start(2);
+    const Instant deadline = group.time.now() + 10s;
+    while (group.disk(2).used_bytes() > old_bytes / 2 && group.time.now() < deadline) group.time.run_for(50us);
+    ASSERT_LT(group.time.now(), deadline);
+    group.kill(2, true);
+    EXPECT_EQ(group::read_pledges(*group.disk(2).mount()).value().shards[0].stamp, group::Term{});
+    group.disk(2).restore(old_disk);
+  }
+}
+
+TEST(MendedCopy, EqualsTheOwnersWhateverIsWrittenMeanwhileAndWheneverThePowerFails) {
+  for (uint64_t seed = 1; seed <= 4; ++seed) {
+    Mending mending(seed);
+    VirtualGroup& group = mending.group;
+    for (int round = 0; round < 12; ++round) {
+      group.kill(3, mending.random.below(2) == 0);
+      for (uint64_t left = mending.random.below(6); left > 0; --left) mending.change_at_random();
+      group.start(3);
+      for (uint64_t left = mending.random.below(12); left > 0; --left) {
+        group.time.run_for(Duration(mending.random.below(20'000)));
+        mending.change_at_random();
+      }
+      if (round % 2 == 0) continue;
+      ASSERT_TRUE(mending.ends_with_three_equal_copies()) << seed << " " << round;
+    }
+  }
+}
+
+}  // namespace
+}  // namespace relaymesh::testing
