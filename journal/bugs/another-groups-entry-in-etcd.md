@@ -6,5 +6,6 @@
 - **Fix:** An entry ends in an extension with the group's identity. A claimant treats another group's as if etcd had been emptied, which the rules allow at any time.
 - **Test:** `EarlierGroup.ServesAgainThoughALaterOneHasUsedItsRegister`, and both cases on real processes.
 - **Cost:** 35 bytes an entry.
-- **Still open:** Releases before 0.3.3 neither write nor read the identity, so the later group's entries still stop the first if such a member wrote or reads them. With 0.3.2 alone, that took a later group with more terms. `LaterGroup.DoesNotStopTheFirstThroughEntriesThatNameNoGroup` shows it.
+- **Left by that:** Releases before 0.3.3 neither write nor read the identity, so the later group's entries still stop the first if such a member wrote or reads them. With 0.3.2 alone, that took a later group with more terms. `LaterGroup.DoesNotStopTheFirstThroughEntriesThatNameNoGroup` shows it.
+  That ended once no group had to run with such a member: an entry that names no group now counts as none.
 - **Rejected:** The identity in the key, since members of earlier releases would then claim in another place. Passing over every entry that names no group, since a group of mixed releases writes them all the time. Numbering terms from 1 again, which brings back a loss.

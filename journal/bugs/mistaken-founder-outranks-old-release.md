@@ -7,3 +7,4 @@
 - **Test:** `LaterGroup.DoesNotReplaceTheRecordsOfMembersThatCopyItsIdentity`. Real members of 0.3.1 served beside the founder, and after their upgrade.
 - **Cost:** Up to one more heartbeat when two members first meet. A mistaken group that gets as far as a claim still [reaches old members through etcd](another-groups-entry-in-etcd.md). One that has heard a member number goes on showing it its terms, until a stranger's heartbeat comes under that number.
 - **Wrong guess:** Every member withholding its terms. One that had copied the identity then passed for empty, and was shown everything.
+- **Since:** This fix and its test were removed once no group had to run with a member from before 0.3.3. What such a member left on a disk is still told from the group's own.

@@ -140,7 +140,7 @@ class Gathering : public std::enable_shared_from_this<Gathering> {
     const json::value body = json::parse(answer.body_text(), not_json);
     if (answer.status == 200 && body.is_object()) {
       merge(merged_, body.get_object());
-      // An answer that names no shards is about none in particular, or from a member of 0.3.0.
+      // An answer that names no shards is about none in particular.
       covered_ |= parse_seq(answer.headers.find(kShardsHeader).value_or(""), "").value_or(UINT64_MAX);
     }
     if (unanswered_ == 0) return conclude();

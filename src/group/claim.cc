@@ -58,7 +58,7 @@ void Claim::take_number(Register::Value found, uint64_t least) {
   Entry entry = (found ? decode_fields<Entry>(Buffer::copy_of(*found)) : std::nullopt).value_or(Entry{});
   in_register_ = std::move(found);
   // Another group's record names copies that no member here has. An emptied register is safe.
-  if (entry.identity && *entry.identity != context_.book.pledges.directory.identity()) entry = {};
+  if (entry.identity != context_.book.pledges.directory.identity()) entry = {};
   if (entry.record.term > claimant_.pledge().record.term) return claimant_.learn(entry.record);
   entry.latest = {std::max({entry.latest.number, claimant_.pledge().promise.number, least, kLeastTermNumber}) + 1,
                   context_.runtime.random().array<16>()};

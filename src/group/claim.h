@@ -8,7 +8,7 @@ namespace relaymesh::group {
 struct Entry {
   Term latest;
   Record record;
-  /// Of the group that wrote it. Releases before 0.3.3 neither write nor read it.
+  /// Of the group that wrote it. One from before 0.3.3 has none, and may be any group's.
   std::optional<std::string> identity;
 };
 

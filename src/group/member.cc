@@ -22,22 +22,13 @@ constexpr uint64_t kLeastUrgentPromiseBytes = 8 << 20;
 constexpr uint64_t kRoomForPledges = 64 << 10;
 constexpr uint64_t kFirstCopy = 1;
 
-/// A member of 0.3.1 copies the identity of any group that calls it, but keeps the terms of its own.
+/// A disk that 0.3.1 wrote may have the identity of any group that called it, with the terms of its own.
 bool is_older_than_its_identity(const Heartbeat& said, const Directory& own) {
   const uint64_t first_term = std::max(own.first_term(), said.directory.first_term());
   const auto is_older = [&](const Term& term) { return term != Term{} && term.number < first_term; };
   return std::ranges::any_of(said.shards, [&](const Stance& stance) {
     return is_older(stance.record.term) || is_older(stance.holding.stamp);
   });
-}
-
-/// Enough for an empty member to call back. One of 0.3.1 follows any group's terms, so this names none.
-Heartbeat greeting(Heartbeat whole) {
-  whole.directory.listings.front().version = 1;
-  whole.heard.clear();
-  whole.has_caught_up = false;
-  whole.shards = {};
-  return whole;
 }
 
 std::string stranger_problem(MemberId member) {
@@ -360,14 +351,9 @@ class MemberCore final : public Member {
     review();
     news_timer_.cancel();
     told_promised_ = promised_;
-    const Heartbeat heartbeat = this->heartbeat();
-    const Parcel parcel = encode(heartbeat);
-    // Terms that count from the founding would outrank a stranger's own. Lower ones must show, to tell a stranger by.
-    const bool outranks = directory().first_term() > 1 && !is_older_than_its_identity(heartbeat, directory());
+    const Parcel parcel = encode(heartbeat());
     for (const Listing& listing : reachable_) {
-      if (listing.member == context_.self) continue;
-      const bool is_of_this_group = context_.others.contains(listing.member) && !strangers_.contains(listing.member);
-      context_.network.send(listing.member, outranks && !is_of_this_group ? encode(greeting(heartbeat)) : parcel);
+      if (listing.member != context_.self) context_.network.send(listing.member, parcel);
     }
   }
 

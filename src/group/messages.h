@@ -84,11 +84,10 @@ struct Heartbeat {
   Health health;
   uint64_t reach = 0;  ///< How many of the bank's relays answer it.
   uint64_t map_version = 0;
-  /// See `Member::set_promised`. It is an extension, and zero from a member of 0.3.1.
-  uint64_t promised_bytes = 0;
-  /// On its disk. It is an extension too, which a member before 0.3.3 leaves out.
-  uint64_t free_bytes = UINT64_MAX;
-  /// These two are extensions that a member of 0.3.3 leaves out.
+
+  // The rest are extensions. A member of 0.3.3 leaves out the last two.
+  uint64_t promised_bytes = 0;  ///< See `Member::set_promised`.
+  uint64_t free_bytes = 0;
   Duration save_time{};  ///< As `PledgeBook::save_time`.
   Members clogged;       ///< As `SlownessWatch::clogged`.
 };

@@ -85,8 +85,8 @@ struct Directory {
     }
     return all;
   }
-  /// Tells one group of a bank from another. It is the address of a removed member zero, so that a member of 0.3.1
-  /// keeps it too. Empty for a group that such a member founded.
+  /// Tells one group of a bank from another. It is stored as the address of a removed member zero. Empty
+  /// for a group that was founded before 0.3.2.
   [[nodiscard]] std::string_view identity() const {
     return !listings.empty() && listings.front().member == 0 ? listings.front().address : std::string_view();
   }

@@ -3,7 +3,6 @@
 
 #include "group/pledges.h"
 #include "group/virtual_group.h"
-#include "support/known_bug.h"
 
 namespace relaymesh::testing {
 namespace {
@@ -129,26 +128,8 @@ TEST_F(LaterGroup, DoesNotStopTheFirstThroughEntriesThatNameNoGroup) {
   earlier.kill(1);
   earlier.register_values = group.register_values;
   for (const MemberId id : {1, 2, 3}) earlier.start(id);
-  known_bug("it serves no more", [&] { EXPECT_TRUE(earlier.run_until_whole({1, 2, 3})) << "it serves no more"; });
-}
-
-TEST_F(LaterGroup, DoesNotReplaceTheRecordsOfMembersThatCopyItsIdentity) {
-  const auto pledges_of = [&](MemberId id) {
-    SimulatedDisk copy;
-    copy.restore(group.disk(id).snapshot());
-    return group::read_pledges(*copy.mount()).value();
-  };
-  for (const MemberId id : {2, 3}) {
-    give_disk_of_old_release(id);
-    rewrite(group.disk(id), [](Pledges& pledges) { pledges.directory.listings.front().version = 1; });
-    group.start(id);
-  }
-  group.run_traffic(5s);
-  for (const MemberId id : {2, 3}) {
-    EXPECT_EQ(pledges_of(id).directory.first_term(), 1);
-    EXPECT_LT(pledges_of(id).shards.front().record.term.number, group::kLeastTermNumber);
-  }
-  EXPECT_EQ(group.violation, std::nullopt);
+  EXPECT_TRUE(earlier.run_until_whole({1, 2, 3}));
+  EXPECT_EQ(earlier.violation, std::nullopt);
 }
 
 TEST_F(EarlierGroup, DoesNotGiveItsIdentityToAnEmptyMemberThroughTheRegister) {
