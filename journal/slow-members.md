@@ -31,6 +31,7 @@ It is not left out as a hung disk is, since it would then get no new copies.
 - A slow owner handed on only to the first of the order. That was the member that had restarted, whose copy had to come from the slow disk. It now hands on to any sound second holder.
 - If the owner's own port is slow, its second holder's connection clogs first, because the follower is held to that pace. So one innocent member is named for some seconds, until a second connection clogs.
 - Where every port is slow, the shard goes round once or twice before all three count as slow. A move for that cause therefore never cuts an upload, which might otherwise never end.
+- The first rule compared a disk with most of the others. Of six members, the three that keep a very busy shard would then all count as slow, and the shard would wander. It is now compared with the slowest that is still sound, so two disks that fail at one moment hide each other.
 - A whole copy fills any connection, so a sender that is making one keeps its verdicts as they were.
 
 ## Left

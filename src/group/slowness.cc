@@ -42,15 +42,17 @@ Slowness SlownessWatch::judge(Duration oldest_job) {
 /// The members' jobs differ, and a follower's do not sync. So while any disk is in doubt, all time the same work.
 void SlownessWatch::watch_disk(Duration oldest_job) {
   const Duration own = context_.book.save_time();
-  Members others;
   Duration longest = std::max(own, oldest_job);
+  // Of the sound ones. A busy shard loads three disks alike, and idle ones must not make those look slow.
+  std::optional<Duration> slowest_other;
   for (const MemberId member : context_.listed) {
-    if (context_.heard(member) == nullptr) continue;
-    others.insert(member);
-    longest = std::max(longest, context_.heard(member)->save_time);
+    const Heartbeat* said = context_.heard(member);
+    if (said == nullptr) continue;
+    longest = std::max(longest, said->save_time);
+    if (said->health.slowness != Slowness::kDisk && !said->health.is_full)
+      slowest_other = std::max(slowest_other, std::optional(said->save_time));
   }
-  const auto is_far_quicker = [&](MemberId member) { return kSlowerBy * context_.heard(member)->save_time < own; };
-  disk_.note(own > kSlowSave && is_majority(others, is_far_quicker), context_.now());
+  disk_.note(own > kSlowSave && slowest_other && own > kSlowerBy * *slowest_other, context_.now());
 
   if (!context_.book.is_idle()) next_probe_ = context_.now() + kProbePause;
   if (longest <= kSlowSave || context_.now() < next_probe_ || context_.health.is_full) return;

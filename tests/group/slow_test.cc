@@ -11,7 +11,8 @@ namespace {
 using group::MemberId;
 using ::testing::HasSubstr;
 
-class Slow : public ::testing::Test {
+/// The parameter is a place in `roles`.
+class SlowMember : public ::testing::TestWithParam<size_t> {
  protected:
   void SetUp() override {
     ASSERT_TRUE(group.run_until_whole(all));
@@ -55,8 +56,6 @@ class Slow : public ::testing::Test {
   std::array<MemberId, 3> roles{};  ///< The first shard's owner, second holder and follower.
 };
 
-class SlowMember : public Slow, public ::testing::WithParamInterface<size_t> {};
-
 TEST_P(SlowMember, WhoseDiskIsSlowCostsNothingAndIsNamed) {
   const MemberId slow = roles.at(GetParam());
   group.set_disk_delay(slow, 3s);
@@ -88,10 +87,12 @@ TEST_P(SlowMember, StrandsNoShardWhenAnotherRestarts) {
 
 INSTANTIATE_TEST_SUITE_P(InEachRole, SlowMember, ::testing::Values(0, 1, 2));
 
-TEST_F(Slow, DisksThatHangAlikeNameNobody) {
-  for (const MemberId id : all) group.set_disk_hangs(id, true);
+TEST(SixMembers, NameNoneOfThreeWhoseDisksAreLoadedAlike) {
+  VirtualGroup group{6, 1};
+  ASSERT_TRUE(group.run_until_whole({1, 2, 3, 4, 5, 6}));
+  for (const MemberId id : {1, 2, 3}) group.set_disk_hangs(id, true);
   group.run_traffic(4s);
-  expect_only_it_to_be_named(0, "");
+  for (const group::MemberReport& member : group.member(6)->report().members) EXPECT_EQ(member.problem, "");
 }
 
 TEST(Complaint, MustLastAndIsSlowerToEndWithEachRelapse) {
