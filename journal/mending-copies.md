@@ -1,0 +1,48 @@
+# Mending an old copy
+
+## The problem
+
+A member cannot tell that its disk is old, so after a restart its copies were made again from nothing. When all members restarted, each shard waited for that.
+An independent tester (a model) showed that this covers a day's collected batches, at one 2 MiB window for each round trip.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Go on from the position on disk | After a power cut nobody has the log, and writes past the position may have reached the disk in any pattern |
+| Take files of equal name and size for equal | Segments are written over, their numbers come back, and a follower does not sync |
+| A larger window | Still sends and writes everything |
+| **Compare digests, and send what differs** | Chosen. It trusts nothing of the old copy, so no rule changes. It also mends rot, which a rolling restart always has. It reads everything |
+| Keep, for each quiet file, the place of its last write | Reads next to nothing. But that must be withdrawn on disk before every later write, 0.3.3 would not do so after a downgrade, and rule 11's reading of the source would have to shrink to match. Not built |
+| Adopt the copy before its collected batches have been compared | Changes a copy that has a stamp, which rule 8 forbids. Not built |
+
+## The design
+
+A whole copy was already shipped in parts, each at its place among the live writes. A digest now goes where the part would have gone, and the member reads its own part at that place.
+If they agree, that is the same as having written it. If not, the member makes it a hole, as in a new copy, and the owner reads and ships it later, at that later place. So no new case arises from renames, removals or writes under way.
+
+- All comparing comes before any sending, so the copy never needs more room than the larger of the old and the new.
+- The digest is SHA-256, since a peer chooses the bytes.
+- Each file is synced as its comparison ends. Syncing all at the adoption would look like a stall in a large store.
+- A short read goes through the page cache, which after a failed sync shows bytes that the disk lacks. A short part that agrees is therefore written again.
+- The member decides whether to mend, and says so in its first answer. So either side may be 0.3.3. In 13 restarts under load with a random mix of releases, all 1,879 batches got receipts and every store checked sound.
+
+## What went wrong on the way
+
+- A half-mended copy could take the disk's last byte, and giving it up needed a write of the pledges first. A new copy never had that problem, since the pledges do not name it. It is now erased first, and at a start with no room so is any copy with no stamp.
+- The owner at first waited for the member's answer before it compared. That cost every empty shard a round trip, so it now begins at once.
+
+## Figures
+
+Three members 25 ms apart hold 1.5 GB of collected batches, and are all killed and started. The whole mesh ran on two cores of a busy machine.
+
+| | First receipt | Three copies | MB written by each |
+|---|---|---|---|
+| 0.3.3, one run | 21.3 s | 42.1 s | 1, 1,495, 1,495 |
+| Mended, two runs | 4.8 and 6.2 s | 8.1 and 10.7 s | 1, 1, and 1 or 69 |
+| Mended, with nothing retained | 0.85 s | 1.1 s | 1, 1, 1 |
+
+## Left
+
+The wait still grows with what is retained: the owner reads and hashes it twice, once for rule 11, and the follower once. So 10 GB will not be served within 3 s, which needs one of the two designs that were not built.
+A disk cannot cut a file short, so one that is longer than the owner's is sent whole. That is the likely cause of the 69 MB.
