@@ -98,6 +98,24 @@ TEST(HardTimes, OneSuchRelayKeepsNoBatchWaiting) {
   }
 }
 
+TEST(HardTimes, AnIdleSessionsCheckWaitsForNoDropperWhileOtherRoutesAnswer) {
+  std::string drawing = "r6-b r7-b r8-b";
+  for (int own = 1; own <= 5; ++own) drawing += fmt::format(" a-r{0} r{0}-r6 r{0}-r7 r{0}-r8", own);
+  const DrawnNetwork id(drawing, 1000, 10);
+  for (const char* droppers : {"12", "13", "14", "15", "23", "24", "25", "34", "35", "45", "6", "7", "8"}) {
+    StreamMesh mesh(id.network(), id.session());
+    trickle(mesh, 1s);
+    // So that no check in the background finds them first.
+    mesh.sender().node.pause();
+    mesh.mesh.time.run_for(4s);
+    for (const char relay : std::string_view(droppers))
+      mesh.misbehave(id[fmt::format("r{}", relay)], Misbehaviour::kDrop);
+    mesh.sender().node.resume();
+    ASSERT_EQ(mesh.intake(), Intake::kWaiting);
+    EXPECT_TRUE(mesh.mesh.time.run_until([&] { return mesh.intake() == Intake::kOpen; }, 200ms)) << droppers;
+  }
+}
+
 TEST(HardTimes, AnIdleSessionSendsNothingAcrossACutThatBrokeThreeSecondsAgo) {
   const DrawnNetwork id("a-r1 a-r2 a-r3 r1-r4 r2-r5 r3-r6 r4-r7 r5-r8 r6-r9 r7-b r8-b r9-b");
   StreamMesh mesh(id.network(), id.session());

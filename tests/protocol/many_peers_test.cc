@@ -72,6 +72,10 @@ class ManyPeers : public ::testing::Test {
     mesh_.time.schedule(mesh_.time.now() + gap + 1ms, [=, this] { starve(relay, gap); });
   }
   bool first_is_waiting() { return banks_.front()->intake(id_["b"]) == Intake::kWaiting; }
+  bool last_accepts_as_if_its_peer_answered() {
+    return banks_.front()->intake(id_["q"]) == Intake::kOpen &&
+           banks_.front()->state(id_["q"]) != SessionState::kPeerDown;
+  }
   size_t count(SessionState state) {
     return std::ranges::count(banks_.front()->sessions(), state, &protocol::SessionReport::state);
   }
@@ -157,6 +161,13 @@ TEST_F(ManyPeers, NorByACongestedGateway) {
   for (const int relay : {1, 2}) pause(relay, kCutOff);
   run_congested_for(3s);
   EXPECT_EQ(batches_refused(6s), kCutOff);
+}
+
+TEST_F(ManyPeers, NorForABusySessionWhoseRoutesHaveAllFallenSilent) {
+  run_congested_for(10s);
+  for (const int relay : {1, 2, 3}) pause(relay);
+  run_congested_for(3s);
+  EXPECT_FALSE(last_accepts_as_if_its_peer_answered());
 }
 
 TEST_F(ManyPeers, NorDoesOneSendItAcross) {

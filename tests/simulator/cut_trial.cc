@@ -31,6 +31,8 @@ class CutTrial {
     }
     const auto outage = static_cast<Outage>(random.below(kOutageNames.size()));
     for (const NodeId relay : world.relays) fleet_.misbehave(relay, std::nullopt);
+    // Or one that is killed would leave its links stalled, and its neighbours would never hear of its death.
+    mesh_.time.run_for(1ms);
 
     for (const NodeId relay : tier) set_outage(relay, outage, true);
     const Instant broken = log_.now();

@@ -100,4 +100,30 @@ std::vector<planner::Route> spare_routes(Outlook& outlook, const network::Sessio
   return spare;
 }
 
+std::vector<planner::Route> routes_beside(Outlook& outlook, const network::Session& session,
+                                          std::span<const planner::Route> answered,
+                                          std::span<const planner::Route> unanswered) {
+  planner::Conditions taken{outlook.health().conditions().closed_relays, outlook.health().conditions().closed_links};
+  for (const planner::Route& route : answered) taken.closed_relays.insert(route.begin() + 1, route.end() - 1);
+  // One bank may have relays to spare, though the other has none.
+  std::array choices{taken, taken, taken, taken};
+  for (const planner::Route& route : unanswered) {
+    if (route.size() <= 2) continue;
+    choices[0].closed_relays.insert(route.begin() + 1, route.end() - 1);
+    choices[1].closed_relays.insert(route[1]);
+    choices[2].closed_relays.insert(route[route.size() - 2]);
+  }
+  std::vector<planner::Route> most;
+  for (const planner::Conditions& avoiding : choices) {
+    auto routes =
+        control_routes(outlook.brief(), session.policy,
+                       {.from = session.from, .to = session.to, .most = unanswered.size() + 1, .avoiding = &avoiding});
+    // A link between the banks has no relay to keep off.
+    std::erase_if(routes, [&](const planner::Route& route) { return std::ranges::count(answered, route) > 0; });
+    if (routes.size() > most.size()) most = std::move(routes);
+    if (most.size() > unanswered.size()) break;
+  }
+  return most;
+}
+
 }  // namespace relaymesh::protocol

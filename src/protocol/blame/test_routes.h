@@ -22,4 +22,10 @@ planner::Route onward_to_a_peer(Outlook& outlook, NodeId peer, const planner::Ro
 /// and then more that share only the two banks' own relays.
 std::vector<planner::Route> spare_routes(Outlook& outlook, const network::Session& session);
 
+/// As many disjoint routes as there are beside those that have answered. If that costs none, they keep off the relays
+/// of those that have not. Only for a session that counts relays.
+std::vector<planner::Route> routes_beside(Outlook& outlook, const network::Session& session,
+                                          std::span<const planner::Route> answered,
+                                          std::span<const planner::Route> unanswered);
+
 }  // namespace relaymesh::protocol

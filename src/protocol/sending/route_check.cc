@@ -1,5 +1,7 @@
 #include "protocol/sending/route_check.h"
 
+#include "protocol/blame/test_routes.h"
+
 namespace relaymesh::protocol {
 namespace {
 
@@ -7,13 +9,14 @@ namespace {
 constexpr Duration kGoodFor = 3s;
 /// Traffic takes this long to show one. So traffic that begins any nearer to the end of that time needs a check too.
 constexpr Duration kTimeToNotice = 1s;
-constexpr Duration kRoundGap = 150ms;
-/// An attacker who moves can spoil every check, so the wait is for two rounds of traces. If those find more than z
-/// failures, it lasts until tests can hold the batches themselves.
-constexpr Duration kTwoRounds = 700ms;
-constexpr Duration kUntilTested = 1500ms;
-/// It is longer by the time for which no trace could leave, and by this much in a congested mesh.
-constexpr Duration kMostDelay = 4500ms;
+constexpr Duration kGap = 150ms;
+/// A route that is this late may cross an attacker, and is not waited for if others answer.
+constexpr Duration kLate = 40ms;
+/// An attacker who moves can spoil every check, so the wait is for two attempts. If those find more than z failures, it
+/// lasts until tests can hold the batches themselves.
+constexpr Duration kTwoAttempts = 700ms;
+/// However slow those attempts and tests are.
+constexpr Duration kLongestWait = 6s;
 
 }  // namespace
 
@@ -25,37 +28,37 @@ RouteCheck::RouteCheck(Outbound& session, Task review_routes)
       ended_(passed_),
       connected_(passed_),
       timer_(session.context.runtime, [this] { try_again(); }),
+      spares_timer_(session.context.runtime, [this] { try_spares(); }),
       limit_timer_(session.context.runtime, [this] { end_if_overdue(); }) {}
 
 void RouteCheck::before_sending(bool holds_backlog) {
   const Instant now = session_.context.now();
-  const Instant good_until = std::max({passed_, ended_, session_.written}) + kGoodFor;
+  const Instant good_until = std::max(passed_, ended_) + kGoodFor;
   if (now < good_until - kTimeToNotice || session_.check_due || !session_.services.options.replanning) return;
   began_ = now;
-  delay_ = {};
+  failed_attempts_ = 0;
   due_ = std::max(now, good_until);
+  limit_ = due_ + kTwoAttempts;
   session_.check_due = holds_backlog ? std::max(due_, connected_ + kGoodFor) : Instant::max();
   timer_.set_within(0s);
   end_if_overdue();
 }
 
-Instant RouteCheck::limit() const {
-  const Duration wait = session_.standing.exceeded_since
-                            ? kUntilTested
-                            : std::min(kTwoRounds + 2 * session_.routes.round_trip(), kUntilTested);
-  return due_ + wait + delay_;
-}
-
 void RouteCheck::end_if_overdue() {
   if (!session_.check_due) return;
-  if (session_.services.health.is_congested()) delay_ = kMostDelay;
   const Instant now = session_.context.now();
-  now < limit() ? limit_timer_.set(std::min(limit(), now + kRoundGap)) : end();
+  const bool is_undecided = failed_attempts_ < 2 || session_.standing.exceeded_since;
+  // In steps, so that a pause of the gateway adds only one.
+  if (is_undecided && now + kGap >= limit_) limit_ = std::min(limit_ + 2 * kGap, due_ + kLongestWait);
+  now < limit_ ? limit_timer_.set(std::min(limit_, now + kGap)) : end();
 }
 
 void RouteCheck::end() {
-  // Its batches must get through before the next begins, however long it took. A pause of the gateway adds nothing.
-  ended_ = std::max(ended_, std::min(session_.context.now(), limit()));
+  // Its batches must get through before the next begins. One that a pause of the gateway has made old is repeated, but
+  // only once, or a starved gateway would never accept a batch.
+  const Instant now = session_.context.now();
+  is_repeated_ = now > limit_ + kTimeToNotice && !is_repeated_;
+  ended_ = std::max(ended_, is_repeated_ ? limit_ : now);
   session_.check_due.reset();
   on_ended();
 }
@@ -76,31 +79,53 @@ void RouteCheck::trace() {
       routes.push_back(stripe.route);
     needed = std::max(needed, routes.size());
   }
-  const auto round = std::make_shared<Round>(Round{session_.context.now(), routes.size(), needed});
-  round->closed = session_.services.health.conditions().closed_links;
-  const auto listener = lifetime_.guard([this, round](const wire::Route& route, std::span<const Verdict> verdicts) {
-    on_result(*round, route, verdicts);
-  });
-  const bool is_urgent = session_.check_due.has_value();
-  if (session_.services.auditor.trace_routes(session_.peer, routes, is_urgent, listener) || !is_urgent) return;
-  delay_ = std::min(delay_ + kRoundGap, kMostDelay);
-  timer_.set_within(kRoundGap);
+  newest_ = std::make_shared<Attempt>(Attempt{session_.context.now(), needed, {}, std::move(routes)});
+  newest_->closed = session_.services.health.conditions().closed_links;
+  const bool has_left = launch(newest_);
+  if (!session_.check_due) return;
+  has_left ? spares_timer_.set_after(session_.routes.round_trip() + kLate) : timer_.set_within(kGap);
 }
 
-void RouteCheck::on_result(Round& round, const wire::Route& route, std::span<const Verdict> verdicts) {
-  if (!verdicts.empty() && verdicts.back().fault.value_or(LinkFault::kSlow) != LinkFault::kSlow) {
+bool RouteCheck::launch(const std::shared_ptr<Attempt>& attempt) {
+  const auto listener = lifetime_.guard([this, attempt](const wire::Route& route, std::span<const Verdict> verdicts) {
+    on_result(*attempt, route, verdicts);
+  });
+  return session_.services.auditor.trace_routes(session_.peer, std::vector(attempt->unanswered),
+                                                session_.check_due.has_value(), listener);
+}
+
+void RouteCheck::try_spares() {
+  const network::Session& session = session_.book->session();
+  if (!session_.check_due || session.unit != network::FailureUnit::kRelay) return;
+  Attempt spare{newest_->began, newest_->needed, newest_->answered,
+                routes_beside(session_.services.outlook, session, newest_->answered, newest_->unanswered)};
+  if (spare.answered.size() + spare.unanswered.size() >= spare.needed &&
+      !std::ranges::is_permutation(spare.unanswered, newest_->unanswered))
+    launch(std::make_shared<Attempt>(std::move(spare)));
+}
+
+void RouteCheck::on_result(Attempt& attempt, const wire::Route& route, std::span<const Verdict> verdicts) {
+  const bool has_fault = !verdicts.empty() && verdicts.back().fault.value_or(LinkFault::kSlow) != LinkFault::kSlow;
+  if (has_fault) {
     const auto link = session_.context.network().find_link(route[verdicts.size() - 1], route[verdicts.size()]);
-    round.explained += link && round.closed.contains(*link) ? 1 : 0;
-  } else if (verdicts.size() + 1 == route.size()) {
-    ++round.answered;
+    attempt.explained += link && attempt.closed.contains(*link) ? 1 : 0;
   }
-  const bool is_protected = round.answered >= round.needed;
-  if (++round.ended < round.routes && !is_protected) return;
-  const bool is_degraded = round.answered > 0 && round.answered + round.explained == round.routes &&
+  if (!has_fault && verdicts.size() + 1 == route.size()) {
+    attempt.answered.push_back(route);
+    attempt.unanswered.erase(std::ranges::find(attempt.unanswered, route));
+  } else {
+    ++attempt.failed;
+  }
+  const bool is_protected = attempt.answered.size() >= attempt.needed;
+  if (attempt.failed < attempt.unanswered.size() && !is_protected) return;
+  const bool is_degraded = !attempt.answered.empty() && attempt.explained == attempt.failed &&
                            session_.book->falls_short() && !session_.standing.exceeded_since;
-  if (is_protected || is_degraded) passed_ = std::max(passed_, round.began);
+  if (is_protected || is_degraded) passed_ = std::max(passed_, attempt.began);
   if (!session_.check_due) return;
-  is_protected || is_degraded ? end() : timer_.set_within(kRoundGap);
+  if (is_protected || is_degraded) return end();
+  if (&attempt != newest_.get()) return;
+  ++failed_attempts_;
+  timer_.set_within(kGap);
 }
 
 }  // namespace relaymesh::protocol

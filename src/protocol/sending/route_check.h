@@ -14,12 +14,14 @@ class RouteCheck {
   void trace();
   /// It shows only one route. But batches that were accepted have waited for it already, so no check holds them again.
   void on_handshake() { connected_ = session_.context.now(); }
+  /// While traffic is acknowledged, it would show a failure by itself.
+  void on_traffic_acknowledged() { ended_ = session_.context.now(); }
   /// That counts as a check, or a batch could wait for the two in turn for ever.
   void on_wait_for_tests() { ended_ = session_.context.now(); }
   /// Whether a new batch must wait for its answer.
   [[nodiscard]] bool is_awaited() const { return session_.check_due && session_.context.now() >= due_; }
-  /// Something is to be sent, and nothing in flight would show a failure. Unless the session has sent or ended a
-  /// check lately, one begins. New batches wait for it in any case.
+  /// Something is to be sent. Unless traffic has been acknowledged or a check has ended
+  /// lately, one begins. New batches wait for it in any case.
   void before_sending(bool holds_backlog = true);
   /// When that last happened.
   [[nodiscard]] Instant began() const { return began_; }
@@ -27,20 +29,23 @@ class RouteCheck {
   Task on_ended = [] {};
 
  private:
-  struct Round {
+  /// Traces of disjoint routes.
+  struct Attempt {
     Instant began;
-    size_t routes = 0;
     size_t needed = 0;
-    size_t answered = 0;
+    std::vector<wire::Route> answered;
+    std::vector<wire::Route> unanswered;
+    size_t failed = 0;
     size_t explained = 0;  ///< By those below.
-    size_t ended = 0;
     /// When it began. A last link that is only suspect is not among them, since the standing does not count it.
     std::set<LinkId> closed;
   };
 
-  void on_result(Round& round, const wire::Route& route, std::span<const Verdict> verdicts);
+  /// Traces its unanswered routes, unless too many traces are out.
+  bool launch(const std::shared_ptr<Attempt>& attempt);
+  void try_spares();
+  void on_result(Attempt& attempt, const wire::Route& route, std::span<const Verdict> verdicts);
   void try_again();
-  [[nodiscard]] Instant limit() const;
   void end_if_overdue();
   void end();
 
@@ -51,8 +56,12 @@ class RouteCheck {
   Instant ended_;
   Instant connected_;
   Instant due_;  ///< From when new batches wait for the check, while it lasts.
-  Duration delay_{};
+  int failed_attempts_ = 0;
+  bool is_repeated_ = false;
+  Instant limit_;
+  std::shared_ptr<Attempt> newest_;
   Timer timer_;
+  Timer spares_timer_;
   Timer limit_timer_;
   Lifetime lifetime_;
 };

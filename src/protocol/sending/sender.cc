@@ -245,7 +245,7 @@ void Sender::check_if_idle() {
   // Polls for a status show only one route.
   if (!transmitter_->has_traffic()) return route_check_.before_sending();
   // Traffic from before a pause shows nothing. But a hold at each turn would keep a starved gateway from sending.
-  if (now - looked > kLongPause) route_check_.before_sending(looked - std::exchange(resumed_, now) >= kLookEvery);
+  route_check_.before_sending(now - looked > kLongPause && looked - std::exchange(resumed_, now) >= kLookEvery);
 }
 
 bool Sender::refuses() const {
@@ -314,6 +314,8 @@ bool Sender::is_busy() const {
 
 void Sender::on_ack(const wire::Ack& ack) {
   warning_.on_ack(ack, context_.now());
+  // After a pause of the gateway, it may have been waiting in the socket.
+  if (transmitter_->has_traffic() && context_.now() - looked_ <= kLongPause) route_check_.on_traffic_acknowledged();
   transmitter_->on_ack(ack);
   // The receiver's word holds the batches back, but it takes this gateway's own evidence to refuse them.
   if (ack.cut_off && !book().falls_short()) survey();
