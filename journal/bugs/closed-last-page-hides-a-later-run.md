@@ -15,7 +15,7 @@
   and `bill` names a member whose last heard start has no page. `BillTest.AlsoIfTheShortRunWasAMembers` was given the new field, and
   `test_a_bill_lacks_a_members_short_run_that_never_reached_the_coordinator` fails on 0.3.2. That costs 9 bytes for each member. An idle member that crashes within 30 s
   of a start and never returns is named too, though only its probes are missing.
-- **That caused:** [a false alarm for an idle member](idle-members-run-called-missing.md). [One case is open](members-run-forgotten-on-an-empty-disk.md).
+- **That caused:** [a false alarm for an idle member](idle-members-run-called-missing.md). [One case was left](members-run-forgotten-on-an-empty-disk.md).
 - **Limit:** A lone gateway's run that exchanges no batch goes unseen, and costs only its probes.
 - **Considered, and not built:** The peer's own clock reading would need no slack, but pages are dated by a calendar that ignores steps, so a step would fail a sound bill for good.
   Calling every last closed page incomplete would fail each bill that is run while a gateway is stopped.

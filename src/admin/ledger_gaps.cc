@@ -25,6 +25,11 @@ bool is_of_time(const node::PagePlace& page, WallTime time) {
   return page.counted_from <= time && time - unsaved <= page.counted_until;
 }
 
+std::optional<uint64_t> own_boot(const node::PagePlace& page) {
+  const auto found = page.boots.find(page.member);
+  return found != page.boots.end() ? std::optional(found->second) : std::nullopt;
+}
+
 /// The pages of one `data_dir`, by sequence. A restored backup may repeat a number.
 using Series = std::vector<Mark>;
 
@@ -47,6 +52,7 @@ class Audit {
     check_days(days_with_pages);
     check_members();
     check_members_disks();
+    check_earlier_boots();
     check_last_pages();
     return std::move(findings_);
   }
@@ -152,6 +158,36 @@ class Audit {
     }
   }
 
+  /// The pages of a member's run show to be missing by the next one's number, unless that is the first of a new disk.
+  void check_earlier_boots() {
+    // By member, and by when each run ended. That is by the others' clocks if they heard it, since its own may differ.
+    std::map<std::pair<uint32_t, WallTime>, uint64_t> first_sequences;
+    auto without_pages = bank_.boots_heard;
+    for (const auto& [day, place] : bank_.marks) {
+      const std::optional<uint64_t> boot = own_boot(place);
+      if (!boot) continue;
+      without_pages.erase({place.member, *boot});
+      const auto heard = bank_.boots_heard.find({place.member, *boot});
+      const WallTime end = heard != bank_.boots_heard.end() ? heard->second : place.counted_until;
+      uint64_t& first = first_sequences.try_emplace({place.member, end}, place.sequence).first->second;
+      first = std::min(first, place.sequence);
+    }
+    for (const auto& [run, heard] : without_pages) {
+      const auto& [member, boot] = run;
+      const auto next = first_sequences.upper_bound({member, heard});
+      if (boot == 0 || next == first_sequences.end() || next->first.first != member) continue;
+      if (next->second == 1) {
+        findings_.lacks.push_back(
+            fmt::format("member {} ran at {}, on a disk that it has lost", member, time_of(heard)));
+      } else {
+        findings_.notes.push_back(
+            fmt::format("member {} has no page of the run that ended at {}. That run was idle, unless a backup has "
+                        "replaced its disk",
+                        member, time_of(heard)));
+      }
+    }
+  }
+
   /// A closed page says nothing of a later run, so only those that heard that run know of it.
   void check_last_pages() {
     for (const auto& [member, heard] : bank_.last_heard) {
@@ -181,8 +217,7 @@ class Audit {
     const auto boot = bank_.last_boots.find(member);
     if (boot == bank_.last_boots.end() || !last.place.boots.contains(member)) return false;
     const auto is_its_page = [&](const Mark& mark) {
-      const node::Boots& boots = mark.place.boots;
-      return mark.place.member == member && boots.contains(member) && boots.at(member) == boot->second;
+      return mark.place.member == member && own_boot(mark.place) == boot->second;
     };
     return heard < now_ - kStaleAfter && last.place.counted_until < heard + kStaleAfter &&
            std::ranges::none_of(bank_.marks, is_its_page);
@@ -209,7 +244,14 @@ class Audit {
 }  // namespace
 
 void BankPages::note_members(const node::LedgerPage& page) {
+  const auto hear = [&](const node::HeardBoot& heard) {
+    if (heard.member == page.place.member) return;
+    WallTime& until = boots_heard[{heard.member, heard.boot}];
+    until = std::max(until, heard.until);
+  };
+  std::ranges::for_each(page.last_heard.earlier_boots, hear);
   for (const auto& [member, time] : page.last_heard.members) {
+    if (page.place.boots.contains(member)) hear({member, page.place.boots.at(member), time});
     if (time < last_heard[member]) continue;
     last_heard[member] = time;
     last_boots.erase(member);

@@ -45,6 +45,8 @@ struct BankPages {
   WallTime last_run;
   /// What each member answered with when it was last heard, if that page says.
   node::Boots last_boots;
+  /// When another member last heard each start, by member and boot.
+  std::map<std::pair<uint32_t, uint64_t>, WallTime> boots_heard;
 
   void note_members(const node::LedgerPage& page);
   /// By a peer's word.

@@ -24,6 +24,15 @@ std::string file_name(const LedgerPage& page) {
   return fmt::format("{}-{:016x}.{}.page", to_text(page.day), page.id, page.place.sequence);
 }
 
+void note_boot(LedgerPage& page, uint32_t member, uint64_t boot) {
+  uint64_t& last = page.place.boots.try_emplace(member, boot).first->second;
+  if (last == boot) return;
+  std::vector<HeardBoot>& earlier = page.last_heard.earlier_boots;
+  if (std::ranges::count(earlier, member, &HeardBoot::member) == kMostEarlierBootsOfMember)
+    earlier.erase(std::ranges::find(earlier, member, &HeardBoot::member));
+  earlier.push_back({member, std::exchange(last, boot), page.last_heard.members[member]});
+}
+
 }  // namespace
 
 GatewayLedger::GatewayLedger(Runtime& runtime, const Membership& membership, uint32_t member, WallTime started)
@@ -74,7 +83,7 @@ void GatewayLedger::record(const network::Map& map, const std::vector<protocol::
     if (started != WallTime()) page.last_heard.runs[peer] = started;
   }
   for (const auto& [member, boot] : members) {
-    page.place.boots[member] = boot;
+    note_boot(page, member, boot);
     page.place.members.try_emplace(member, now);
     page.last_heard.members[member] = from;
   }

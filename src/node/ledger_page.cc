@@ -26,7 +26,8 @@ enum Tag : uint8_t {
   kTallies = 6,
   kMapRoot = 7,
   kRuns = 8,
-  kBoots = 9
+  kBoots = 9,
+  kEarlierBoots = 10
 };
 
 using Line = std::pair<BilledLink, ByteCounts>;
@@ -155,6 +156,14 @@ Boots read_boots(Reader& in) {
   return boots;
 }
 
+void write_heard_boot(Writer& out, const HeardBoot& heard) {
+  network::write_seconds(out.varint(heard.member).fixed(heard.boot), heard.until);
+}
+
+HeardBoot read_heard_boot(Reader& in) {
+  return {static_cast<uint32_t>(in.varint(group::kMaxMembers)), in.fixed<uint64_t>(), network::read_seconds(in)};
+}
+
 void write_tallies(Writer& out, const LedgerPage& page) {
   write_list(out, page.tallies, [](Writer& to, auto entry) { to.fixed(entry.first).varint(entry.second); });
   write_list(out, page.inherited, [](Writer& to, const auto& entry) {
@@ -211,6 +220,8 @@ Bytes encode(const LedgerPage& page) {
   if (page.map_root) write_extension(out, kMapRoot, [&](Writer& to) { to.raw(*page.map_root); });
   if (page.place.run_started != WallTime()) write_extension(out, kRuns, [&](Writer& to) { write_runs(to, page); });
   if (!page.place.boots.empty()) write_extension(out, kBoots, [&](Writer& to) { write_boots(to, page.place.boots); });
+  if (const std::vector<HeardBoot>& earlier = page.last_heard.earlier_boots; !earlier.empty())
+    write_extension(out, kEarlierBoots, [&](Writer& to) { write_list(to, earlier, write_heard_boot); });
   return out.take();
 }
 
@@ -229,6 +240,8 @@ Result<LedgerPage> decode_ledger_page(ByteView bytes) {
     if (tag == kMapRoot) page.map_root = value.array<sizeof(crypto::Digest)>();
     if (tag == kRuns) read_runs(value, page);
     if (tag == kBoots) page.place.boots = read_boots(value);
+    if (tag == kEarlierBoots)
+      page.last_heard.earlier_boots = read_list(value, kMostEarlierBootsOfMember * group::kMaxMembers, read_heard_boot);
     if (tag != kPayload) return;
     for (size_t left = value.count(network::kMaxNodes); left > 0; --left) {
       const NodeId peer = read_node(value);

@@ -68,6 +68,17 @@ struct PagePlace {
   Boots boots;
 };
 
+/// One start of a member of a group, and when it last answered.
+struct HeardBoot {
+  uint32_t member = 0;
+  uint64_t boot = 0;
+  WallTime until;
+
+  bool operator==(const HeardBoot&) const = default;
+};
+/// On one page. A member that keeps crashing pushes out only its own.
+inline constexpr size_t kMostEarlierBootsOfMember = 256;
+
 /// When others were last found at work, so that a page shows to be missing though none follows it.
 struct LastHeard {
   /// Those that sent or stored batches, by a clock that agreed with this one.
@@ -75,6 +86,8 @@ struct LastHeard {
   std::map<uint32_t, WallTime> members;
   /// The `run_started` of those peers that are lone gateways.
   std::map<NodeId, WallTime> runs;
+  /// Those that later ones have replaced in the page's `boots`.
+  std::vector<HeardBoot> earlier_boots;
 
   bool operator==(const LastHeard&) const = default;
 };

@@ -327,6 +327,30 @@ TEST_F(BillTest, AlsoIfTheShortRunWasAMembers) {
   EXPECT_THAT(lacks(), IsEmpty());
 }
 
+TEST_F(BillTest, AndThoughThatMemberRunsAgainOnAnEmptyDisk) {
+  const auto post_run = [&](uint64_t series, uint64_t sequence, WallTime until, uint64_t boot) {
+    node::LedgerPage counts = page();
+    counts.id = boot;
+    counts.place = {series, sequence, day, 1, node::PageEnd::kClosed, until};
+    counts.place.boots = {{1, boot}};
+    post(kEast, counts);
+  };
+  node::LedgerPage witness = page();
+  witness.place = {2, 1, day, 2, node::PageEnd::kClosed, day + 3h};
+  witness.place.boots = {{1, 15}, {2, 21}};
+  witness.last_heard.members = {{1, day + 3h}, {2, day + 3h}};
+  for (uint64_t boot = 11; boot < 15; ++boot)
+    witness.last_heard.earlier_boots.push_back({1, boot, day + 1h + boot * 1min});
+  post(kEast, witness);
+  // Its clock is two minutes ahead of the witness's.
+  post_run(1, 1, day + 1h + 13min, 11);
+  post_run(1, 2, day + 1h + 15min, 13);
+  post_run(7, 1, day + 3h, 15);
+  EXPECT_THAT(lacks(), ElementsAre("east: member 1 ran at 2027-01-31 01:14:00 UTC, on a disk that it has lost"));
+  EXPECT_THAT(findings.notes,
+              ElementsAre(HasSubstr("east: member 1 has no page of the run that ended at 2027-01-31 01:12")));
+}
+
 TEST_F(BillTest, AndThoseOfASenderThatHasLeftThoughItsMapsAreLost) {
   network::Map without = map(2);
   without.network = network::Network(without.network.nodes(), without.network.links(), {});

@@ -10,7 +10,6 @@ from pathlib import Path
 
 from fixture import PROGRAM, ROOT, eventually, relaymesh, wrong_clock
 from group_site import GroupSite
-from known_bug import known_bug
 from operator_tools import export_bundle, samples
 
 RULES = ROOT / "packaging" / "prometheus" / "alerts.yml"
@@ -161,7 +160,6 @@ class GroupTest(GroupSite):
         self.spawn(PROGRAM, "gateway", self.settings_of(1))
         eventually(lambda: not self.names_a_run_of_the_first(), "the bill had that run")
 
-    @known_bug("the run was forgotten")
     def test_a_bill_still_lacks_that_run_once_the_member_has_an_empty_disk(self) -> None:
         others = self.lose_a_short_run_of_the_first()
         shutil.rmtree(self.lone.with_name("data"))
