@@ -7,7 +7,6 @@ One file for each bug, and one for each key decision. The README's known issues 
 - [A removal was taken though too few members answered, and stopped the shards that still served](bugs/removal-stops-shards.md)
 - [A write to etcd was sent twice, and lost to itself](bugs/etcd-swap-loses-to-itself.md)
 - [A batch that was accepted while the smallest member was away stopped the session](bugs/small-member-returns.md)
-- [A closed last page hid a later run from `bill`](bugs/closed-last-page-hides-a-later-run.md)
 - [A gateway that was paused twice accepted batches for a broken cut](bugs/second-pause-accepts-for-a-broken-cut.md)
 - [A large batch fills room that has yet to come back, and the other members refuse (open)](bugs/large-batch-outruns-returning-room.md)
 - [A machine that came back stopped its replacement](bugs/old-gateway-ousts-replacement.md)
@@ -54,6 +53,7 @@ One file for each bug, and one for each key decision. The README's known issues 
 - [A `chmod -R` after a `cp -a` reordered marked files](bugs/chmod-after-cp-a-reorders.md)
 - [A `chmod -R` beside a busy writer reordered marked files](bugs/chmod-job-reorders-marked-files.md)
 - [A clean-up of old files let a second collector start](bugs/cleanup-unlocks-collector.md)
+- [A closed last page hid a later run from `bill`](bugs/closed-last-page-hides-a-later-run.md)
 - [A collection ahead of a refill counted for other batches](bugs/collection-ahead-of-another-chain.md)
 - [A copy of the outbox renewed a stale marker](bugs/copy-renews-marker.md)
 - [A credit with a quantity of zero hid an overcharge](bugs/credit-with-zero-quantity.md)
@@ -235,6 +235,7 @@ One file for each bug, and one for each key decision. The README's known issues 
 - [Behind a proxy, `send` called a delivered batch refused](bugs/send-says-refused-after-502.md)
 - [`bill` called an idle member's short last run missing](bugs/idle-members-last-run-called-missing.md)
 - [`bill` did not notice that a member's pages were all missing](bugs/bill-misses-a-member.md)
+- [`bill` forgot a member's missing run once it returned with an empty disk](bugs/members-run-forgotten-on-an-empty-disk.md)
 - [Bugs of sessions and links that the work on 0.3.0 had already fixed](bugs/older-session-bugs.md)
 - [`chmod -R` made a stale marker vouch for a half-written file](bugs/chmod-revives-stale-marker.md)
 - [`chown -R` reordered marked files](bugs/chown-reorders-marked-files.md)

@@ -22,6 +22,20 @@ An operator's trial of 0.2.0 then found that the page was often wrong, always in
 One bank could also name any relay. Two are needed now. But on `examples/small` a real forger was accused by one bank only, since no other's busy plan crossed it, and the
 page said "No suspects". So one bank's word is shown, in amber, and raises no alert.
 
+An independent tester (a model) found the same four mistakes again in 0.3.3, in places that the first fixes had not reached.
+
+| It said | Because | Now |
+|---|---|---|
+| "On course, nothing waiting", while a member that could not report held 320 MB | Silence was judged by bank, and the other members reported | It is judged by session |
+| The same of a dead member as of that one, and "up" of a bank with no spare | Members did not say whom they hear | They do, in a field that older coordinators skip |
+| "Up", with every link, for 22 s after neighbours died together | Each one's last report vouched for the other | A word that is older than a node's loss does not count for it |
+| "Survives 1 more" with the gateway down, two prices for one plan, and an old bill beside a new optimum | The session's view had its own sums | One price, the ratio of the time, and no margin without both gateways |
+
+For dead neighbours, three other ways were weighed and not built. Reports every 2 s would cost five times the signatures and calls, on 1,000 relays, and still leave 6 s.
+Believing one neighbour would let a bad relay have an honest one shown as down. Asking for two leaves a line of two dead relays up, since each has one live neighbour.
+So one neighbour's word gives "unknown", which raises no alert, and "down" only once the relay has also missed its own report. A relay whose neighbours all died with it has no accuser,
+and is doubted because it has not reported their loss within 4 s.
+
 It uses no library. The coordinator sums everything and sends bounded lists, the sessions' grid is one character and
 one canvas cell for each session, and a part is patched in place when its data changes, so focus and selection stay. With 1,000 relays, 100 banks
 and 396 sessions, the overview was 115 kB and took 4 ms to serve, and drawing all of it took 64 ms in headless Chromium

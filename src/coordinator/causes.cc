@@ -33,6 +33,10 @@ class Explainer {
       case Standing::kUnknown:
         if (is(view_.from, NodeState::kDown)) return {"sender_down", fmt::format("The gateway of {} is down", from_)};
         if (view_.blocked) return {"no_owner", fmt::format("No member of {} can serve it", from_)};
+        if (const WatchedNode* bank = overview_.board.current(view_.from, overview_.now);
+            bank != nullptr && bank->status.group.member != 0) {
+          return {"unreported", fmt::format("The member of {} that serves it has not reported it", from_)};
+        }
         return {"unreported", fmt::format("The gateway of {} has not reported it", from_)};
       case Standing::kPeerDown:
         return of_clocks().value_or(Cause{"peer_down", fmt::format("{} does not answer", to_)});
@@ -64,8 +68,8 @@ class Explainer {
                                            to_, from_)};
     }
     return {"forked", fmt::format("The banks' chains disagree. {} must run `relaymesh fork list {}`, agree with {} "
-                                  "what to send again, and run `relaymesh fork resolve`",
-                                  from_, to_, to_)};
+                                  "what to send again, and run `relaymesh fork resolve {}`",
+                                  from_, to_, to_, to_)};
   }
 
   /// A gateway may know only that a link has failed, where the other neighbours' reports show that its relay is down.

@@ -15,8 +15,11 @@ namespace json = boost::json;
 json::array rows_of(const admin::Bill& bill, std::string admin::BillKey::*name) {
   json::array rows;
   for (const auto& [key, charge] : bill.rows()) {
-    rows.push_back(
-        {{"name", key.*name}, {"bytes", static_cast<double>(charge.sent.bytes)}, {"dollars", charge.sent.dollars}});
+    rows.push_back({{"name", key.*name},
+                    {"bytes", static_cast<double>(charge.sent.bytes)},
+                    {"dollars", charge.sent.dollars},
+                    {"ip_bytes", static_cast<double>(charge.on_the_wire.bytes)},
+                    {"ip_dollars", charge.on_the_wire.dollars}});
   }
   return rows;
 }

@@ -8,11 +8,18 @@ using protocol::LinkFault;
 constexpr size_t kLeastAccusers = 2;
 /// A node that has just started has not had time to connect.
 constexpr Duration kConnectsWithin = 3s;
+/// Once one node has reported the loss of a neighbour, the others that run do so within this time.
+constexpr Duration kNoticesWithin = 4s;
 
 /// How many of a node's neighbours reach it, and how many do not.
 struct Reach {
   size_t up = 0;
   size_t down = 0;
+  /// Of those, how many have lost it since its own last report.
+  size_t newly_down = 0;
+  /// When it or a neighbour last said that it runs, and when the last neighbour lost it.
+  Instant seen = Instant::min();
+  Instant missed = Instant::min();
 };
 
 class Assessor {
@@ -25,11 +32,12 @@ class Assessor {
       const auto id = static_cast<NodeId>(place);
       const WatchedNode* watched = board_.current(id, now_);
       if (watched == nullptr || map_.enrolment(id).keys.empty()) continue;
-      hear_links(id, watched->status);
+      hear_links(id, *watched);
       hear_blame(id, watched->status.health);
     }
     for (size_t place = 0; place < reach_.size(); ++place)
       health_.states.push_back(state_of(static_cast<NodeId>(place)));
+    spread_doubt();
     const auto is_absent = [&](NodeId id) {
       return health_.state(id) == NodeState::kStarting || map_.enrolment(id).keys.empty();
     };
@@ -50,18 +58,58 @@ class Assessor {
     link.reporters.insert(reporter);
   }
 
-  void hear_links(NodeId self, const node::NodeStatus& status) {
+  void hear_links(NodeId self, const WatchedNode& watched) {
+    const auto see = [&](NodeId id) { reach_[index(id)].seen = std::max(reach_[index(id)].seen, watched.heard); };
+    see(self);
+    const node::NodeStatus& status = watched.status;
     std::set<NodeId> heard;
     for (const node::LinkStatus& link : status.links) {
       if (!map_.network.link_between(self, link.neighbour) || !heard.insert(link.neighbour).second) continue;
       if (link.up) {
-        ++reach_[index(link.neighbour)].up;
+        if (!watched.is_overdue(now_)) ++reach_[index(link.neighbour)].up;
+        see(link.neighbour);
         if (link.differs_from_map) health_.differing_links[{self, link.neighbour}] = &link;
       } else if (status.uptime >= kConnectsWithin) {
         ++reach_[index(link.neighbour)].down;
         note_failing(self, link.neighbour, LinkFault::kDown, self);
+        if (const auto lost = watched.lost.find(link.neighbour); lost != watched.lost.end())
+          note_missed(link.neighbour, lost->second);
       }
     }
+  }
+
+  void note_missed(NodeId id, Instant since) {
+    Reach& reach = reach_[index(id)];
+    reach.missed = std::max(reach.missed, since);
+    if (const WatchedNode* watched = board_.last_heard(id); watched != nullptr && watched->heard < since)
+      ++reach.newly_down;
+  }
+
+  /// Nobody misses a node whose neighbours all died with it. But it would have missed them.
+  void spread_doubt() {
+    std::vector<std::pair<NodeId, Instant>> missed;
+    for (size_t place = 0; place < reach_.size(); ++place) {
+      const Reach& reach = reach_[place];
+      if (reach.seen < reach.missed && reach.missed <= now_ - kNoticesWithin)
+        missed.emplace_back(static_cast<NodeId>(place), reach.missed);
+    }
+    while (!missed.empty()) {
+      const auto [id, since] = missed.back();
+      missed.pop_back();
+      for (const NodeId neighbour : map_.network.neighbours(id)) {
+        if (health_.state(neighbour) != NodeState::kUp || reach_[index(neighbour)].seen >= since ||
+            !says_it_reaches(neighbour, id)) {
+          continue;
+        }
+        health_.states[index(neighbour)] = NodeState::kUnknown;
+        missed.emplace_back(neighbour, since);
+      }
+    }
+  }
+
+  [[nodiscard]] bool says_it_reaches(NodeId self, NodeId neighbour) const {
+    return std::ranges::any_of(board_.last_heard(self)->status.links,
+                               [&](const node::LinkStatus& link) { return link.neighbour == neighbour && link.up; });
   }
 
   void hear_blame(NodeId bank, const protocol::HealthReport& report) {
@@ -91,7 +139,10 @@ class Assessor {
     if (reach.up == 0 && !reports && board_.is_starting(id, now_)) return NodeState::kStarting;
     // One neighbour's word alone does not outweigh the node's own.
     if (reports ? reach.up == 0 && reach.down > 1 : reach.down > reach.up) return NodeState::kDown;
-    if (reports) return NodeState::kUp;
+    if (reports && reach.seen >= reach.missed) return NodeState::kUp;
+    // All that speaks for it is older than its loss, and may come from nodes that died with it.
+    if (reports)
+      return reach.newly_down > 1 || board_.last_heard(id)->is_overdue(now_) ? NodeState::kDown : NodeState::kUnknown;
     return reach.up > 0 ? NodeState::kSilent : NodeState::kUnknown;
   }
 

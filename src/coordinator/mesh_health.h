@@ -11,7 +11,7 @@ namespace relaymesh::coordinator {
 
 enum class NodeState : uint8_t {
   kUp,
-  kUnknown,   ///< Neither it nor a neighbour reports.
+  kUnknown,   ///< Neither it nor a neighbour says that it runs, or has since it was first missed.
   kSilent,    ///< It does not report, but its neighbours reach it.
   kStarting,  ///< It has just joined the map, and no neighbour reaches it yet.
   kDown,      ///< Its neighbours do not reach it.

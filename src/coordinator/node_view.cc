@@ -32,27 +32,28 @@ std::vector<size_t> count_crossings(const Overview& overview) {
   return crossings;
 }
 
-void describe_process(json::object& row, const Overview& overview, const node::NodeStatus& status, Instant heard) {
+void describe_process(json::object& row, const Overview& overview, const node::NodeStatus& status, Instant heard,
+                      bool is_up) {
   row["heard_seconds_ago"] = to_seconds(overview.now - heard);
   row["version"] = status.program_version;
   row["wire_version"] = status.newest_wire_version;
   row["map_version"] = status.map_version;
   row["has_this_map"] = status.map_root == overview.map.root;
+  if (!status.problem.empty()) row["problem"] = status.problem;
+  if (!is_up) return;
   row["uptime_seconds"] = to_seconds(status.uptime);
   row["links"] = status.links.size();
   row["links_up"] = std::ranges::count_if(status.links, &node::LinkStatus::up);
-  if (!status.problem.empty()) row["problem"] = status.problem;
 }
 
 json::array member_rows(const Overview& overview, const WatchedNode& bank) {
-  const std::vector<uint32_t> missing = bank.missing_members(overview.now);
   json::array rows;
   for (const uint32_t member : bank.status.group.listed_members) {
-    const bool reports = std::ranges::count(missing, member) == 0;
-    json::object row{{"member", member}, {"state", reports ? "up" : "silent"}};
+    const MemberState state = bank.state_of(member, overview.now);
+    json::object row{{"member", member}, {"state", kMemberStateNames.at(static_cast<size_t>(state))}};
     if (const auto found = bank.members.find(member); found != bank.members.end()) {
-      describe_process(row, overview, found->second.status, found->second.heard);
-      if (reports) row["sessions"] = found->second.receivers.size();
+      describe_process(row, overview, found->second.status, found->second.heard, state == MemberState::kUp);
+      if (state == MemberState::kUp) row["sessions"] = found->second.receivers.size();
     }
     rows.push_back(std::move(row));
   }
@@ -72,11 +73,10 @@ json::object node_row(const Overview& overview, NodeId id) {
                    {"closing", enrolment.closing}};
   const WatchedNode* watched = overview.board.last_heard(id);
   if (watched == nullptr) return row;
-  describe_process(row, overview, watched->status, watched->heard);
-  if (watched->is_silent(overview.now) || overview.health.state(id) == NodeState::kDown) {
-    for (const char* stale : {"links", "links_up", "uptime_seconds"}) row.erase(stale);
-  }
-  if (watched->status.group.member != 0) row["members"] = member_rows(overview, *watched);
+  describe_process(row, overview, watched->status, watched->heard, overview.health.state(id) == NodeState::kUp);
+  if (watched->status.group.member == 0) return row;
+  row["members"] = member_rows(overview, *watched);
+  if (!watched->is_silent(overview.now)) row["has_spare"] = watched->has_spare(overview.now);
   return row;
 }
 
@@ -153,7 +153,8 @@ json::array relay_rows(const Overview& overview) {
     std::string_view state = in_use ? "in_use" : "idle";
     if (on_failing_links.contains(id) || health.unconfirmed.contains(id)) state = "failing_link";
     if (health.suspects.contains(id)) state = "suspect";
-    if (is_absent) state = state_name(overview, id);
+    if (is_absent || (health.state(id) == NodeState::kUnknown && !health.suspects.contains(id)))
+      state = state_name(overview, id);
     relays.push_back({{"name", network.node(id).name},
                       {"carrier", network.node(id).carrier},
                       {"state", state},
@@ -182,7 +183,8 @@ std::string node_json(const Overview& overview, const Histories& histories, Node
     const node::LinkStatus* measured = nullptr;
     if (watched != nullptr) {
       const auto found = std::ranges::find(watched->status.links, neighbour, &node::LinkStatus::neighbour);
-      if (found != watched->status.links.end()) measured = &*found;
+      if (found != watched->status.links.end() && (!found->up || overview.health.state(node) == NodeState::kUp))
+        measured = &*found;
     }
     links.push_back(link_row(overview, {node, neighbour}, measured));
   }

@@ -45,7 +45,8 @@ SessionView view_session(const Overview& overview, NodeId from, NodeId to) {
   }
   if (const WatchedNode* sender = overview.board.last_heard(from); sender != nullptr && sender->sessions.contains(to)) {
     view.watched = &sender->sessions.at(to);
-    view.is_current = overview.now - view.watched->heard() < StatusBoard::kSilentAfter;
+    view.is_current = overview.now - view.watched->heard() < StatusBoard::kSilentAfter &&
+                      !(overview.health.state(from) == NodeState::kDown && sender->is_overdue(overview.now));
   }
   view.receiver = overview.board.current(to, overview.now);
   if (view.receiver != nullptr) view.inbox = view.receiver->inbox(from);
@@ -120,7 +121,9 @@ Outlook outlook_of(const Overview& overview) {
   if (overview.overdue_sessions > 0) return Outlook::kMissed;
   if (overview.blocked_sessions > 0) return Outlook::kBlocked;
   if (overview.seconds_to_deadline && overview.seconds_to_drain > *overview.seconds_to_deadline) return Outlook::kLate;
-  return overview.silent_banks.empty() && overview.unproven_sessions == 0 ? Outlook::kOnCourse : Outlook::kUnknown;
+  const bool knows_all =
+      overview.silent_banks.empty() && overview.unreported_sessions() + overview.unproven_sessions == 0;
+  return knows_all ? Outlook::kOnCourse : Outlook::kUnknown;
 }
 
 }  // namespace
@@ -143,7 +146,7 @@ Overview survey(const network::Map& map, const Tier* tier, const StatusBoard& bo
     add_node(overview, static_cast<NodeId>(place));
     add_removed_sessions(overview, static_cast<NodeId>(place));
   }
-  if (!overview.silent_banks.empty()) overview.costs_are_partial = true;
+  if (!overview.silent_banks.empty() || overview.unreported_sessions() > 0) overview.costs_are_partial = true;
   overview.outlook = outlook_of(overview);
   return overview;
 }

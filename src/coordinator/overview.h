@@ -84,8 +84,13 @@ struct Overview {
   double seconds_to_drain = 0;  ///< Of the slowest session that is not blocked.
   std::optional<double> seconds_to_deadline;
   Costs costs;
-  /// The costs lack a silent bank's, or those from before the coordinator started.
+  /// The costs lack a silent bank's or member's, or those from before the coordinator started.
   bool costs_are_partial = false;
+
+  /// They may hold any backlog.
+  [[nodiscard]] size_t unreported_sessions() const {
+    return sessions_by_standing[static_cast<size_t>(Standing::kUnknown)];
+  }
 };
 
 /// Of the session between these banks. `tier` may be null.

@@ -15,6 +15,7 @@ using network::Network;
 struct Failures {
   const MeshHealth& health;
   const node::SessionStatus* status;
+  bool of_a_gateway = false;
 
   [[nodiscard]] bool of(NodeId relay) const {
     return health.has_failed(relay) ||
@@ -59,17 +60,23 @@ void describe_plan(json::object& page, const Network& network, network::Session 
   for (const planner::PlanLink& link : plan.links) {
     if (network.is_relay(link.to) && failures.of(link.to)) failed.insert(link.to);
   }
-  page["plan"] = {{"kind", planner::name_of(plan.kind)},
-                  {"survives", std::max<int64_t>(survives, 0)},
-                  {"delivers", survives >= 0},
-                  {"source_symbols", plan.source_symbols},
-                  {"links", plan.links.size()},
-                  {"per_gb", planner::cost_per_gb(network, planned)},
-                  {"failed", names(network, failed)},
-                  {"thinnest_cut", names(network, cut.relays)},
-                  {"symbols_left", cut.symbols_left},
-                  {"drawn_mbps", session.mbps},
-                  {"svg", planner::draw_svg(network, session, plan)}};
+  const double per_gb = planner::cost_per_gb(network, planned);
+  json::object facts{{"kind", planner::name_of(plan.kind)},
+                     {"source_symbols", plan.source_symbols},
+                     {"links", plan.links.size()},
+                     {"per_gb", per_gb},
+                     {"failed", names(network, failed)},
+                     {"thinnest_cut", names(network, cut.relays)},
+                     {"symbols_left", cut.symbols_left},
+                     {"drawn_mbps", session.mbps},
+                     {"svg", planner::draw_svg(network, session, plan, per_gb)}};
+  if (failures.of_a_gateway) survives = -1;
+  // Without its gateway's word, this is only the plan that was advised.
+  if (failures.status != nullptr || failures.of_a_gateway) {
+    facts["survives"] = std::max<int64_t>(survives, 0);
+    facts["delivers"] = survives >= 0;
+  }
+  page["plan"] = std::move(facts);
 }
 
 }  // namespace
@@ -122,9 +129,13 @@ std::string session_json(const Overview& overview, const SessionView& view) {
     page["seconds_to_drain"] = view.seconds_to_drain;
     const Costs costs = view.watched->costs(overview.now, view.prices);
     if (costs.gb >= kLeastPricedGb) page["billed_per_gb"] = costs.billed / costs.gb;
+    // Both are at the prices that the bytes had when they moved.
+    if (costs.gb >= kLeastPricedGb && costs.optimum > 0) page["billed_over_optimum"] = costs.billed / costs.optimum;
     plan = &status->plan;
   }
-  if (plan != nullptr) describe_plan(page, network, drawn, *plan, {overview.health, status});
+  const bool lacks_a_gateway = overview.health.has_failed(view.from) || overview.health.has_failed(view.to) ||
+                               (status != nullptr && status->state == protocol::SessionState::kPeerDown);
+  if (plan != nullptr) describe_plan(page, network, drawn, *plan, {overview.health, status, lacks_a_gateway});
   return json::serialize(page);
 }
 

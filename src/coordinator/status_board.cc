@@ -2,11 +2,29 @@
 
 #include <utility>
 
+#include "node/reporter.h"
+
 namespace relaymesh::coordinator {
 namespace {
 
 /// For gateways to find a new relay's links sound, after they found them down while it was not yet running.
 constexpr Duration kStartingTakes = 2min;
+/// A report may come this late.
+constexpr Duration kReportTakes = 3s;
+
+bool is_fresh(const WatchedProcess& member, Instant now) {
+  return now - member.heard < node::Reporter::kGatewayEvery + kReportTakes;
+}
+
+void note_lost_links(WatchedNode& watched, const std::vector<node::LinkStatus>& links, Instant now) {
+  std::map<NodeId, Instant> since = std::exchange(watched.lost, {});
+  for (const node::LinkStatus& before : watched.status.links) {
+    if (before.up) since[before.neighbour] = now;
+  }
+  for (const node::LinkStatus& link : links) {
+    if (!link.up) watched.lost.insert(since.extract(link.neighbour));
+  }
+}
 
 /// A link is up if it is for any member. Where they differ otherwise, the worst shows.
 void merge(node::NodeStatus& all, const node::NodeStatus& one) {
@@ -47,6 +65,32 @@ node::NodeStatus merged(const std::map<uint32_t, WatchedProcess>& members, uint3
 
 bool WatchedNode::is_silent(Instant now) const {
   return now - heard >= (is_relay ? StatusBoard::kRelaySilentAfter : StatusBoard::kSilentAfter);
+}
+
+bool WatchedNode::is_overdue(Instant now) const {
+  return now - heard >= (is_relay ? node::Reporter::kRelayEvery : node::Reporter::kGatewayEvery) + kReportTakes;
+}
+
+MemberState WatchedNode::state_of(uint32_t member, Instant now) const {
+  MemberState state = MemberState::kUnknown;
+  for (const auto& [witness, process] : members) {
+    if (!is_fresh(process, now)) continue;
+    if (witness == member) return MemberState::kUp;
+    const std::vector<uint32_t>& answering = process.status.group.answering_members;
+    if (answering.empty() || state == MemberState::kSilent) continue;
+    state = std::ranges::count(answering, member) > 0 ? MemberState::kSilent : MemberState::kDown;
+  }
+  return state == MemberState::kDown || std::ranges::count(missing_members(now), member) > 0 ? state : MemberState::kUp;
+}
+
+bool WatchedNode::has_spare(Instant now) const {
+  return std::ranges::any_of(members, [&](const auto& witness) {
+    const node::GroupStatus& group = witness.second.status.group;
+    const size_t listed = group.listed_members.size();
+    const size_t ready = group.answering_members.empty() ? listed - std::min(listed, missing_members(now).size())
+                                                         : group.caught_up_members;
+    return is_fresh(witness.second, heard) && ready > listed / 2 + 1 && group.shards_with_one_copy == 0;
+  });
 }
 
 std::vector<uint32_t> WatchedNode::missing_members(Instant now) const {
@@ -109,7 +153,9 @@ void StatusBoard::take(NodeId node, bool is_relay, node::NodeStatus status, Inst
   std::erase_if(watched.members, [&](const auto& other) { return (other.first == 0) != (member == 0); });
   watched.heard = now;
   watched.is_relay = is_relay;
-  watched.status = merged(watched.members, member, now);
+  node::NodeStatus together = merged(watched.members, member, now);
+  note_lost_links(watched, together.links, now);
+  watched.status = std::move(together);
 }
 
 bool StatusBoard::stores_nothing(NodeId from, NodeId to, Instant now) const {

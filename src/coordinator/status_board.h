@@ -16,6 +16,14 @@ struct WatchedProcess {
   std::map<NodeId, SessionTotals> totals;
 };
 
+enum class MemberState : uint8_t {
+  kUp,
+  kUnknown,  ///< It does not report, and no other member says whether it runs.
+  kSilent,   ///< It does not report, but answers another member.
+  kDown,
+};
+inline constexpr std::array<std::string_view, 4> kMemberStateNames{"up", "unknown", "silent", "down"};
+
 struct WatchedNode {
   Instant heard;
   bool is_relay = false;
@@ -23,9 +31,16 @@ struct WatchedNode {
   /// What the members that report say together, without the sessions.
   node::NodeStatus status;
   std::map<NodeId, WatchedSession> sessions;  ///< By receiver, from whichever member last reported each.
+  /// The neighbours that it reached and now does not, with when it first said so.
+  std::map<NodeId, Instant> lost;
 
   /// An old status says nothing of the present.
   [[nodiscard]] bool is_silent(Instant now) const;
+  /// It has missed a report, which means nothing unless others miss it too.
+  [[nodiscard]] bool is_overdue(Instant now) const;
+  [[nodiscard]] MemberState state_of(uint32_t member, Instant now) const;
+  /// Whether its group would go on without any one more member.
+  [[nodiscard]] bool has_spare(Instant now) const;
   /// The listed members that do not report.
   [[nodiscard]] std::vector<uint32_t> missing_members(Instant now) const;
   [[nodiscard]] const node::Inbox* inbox(NodeId from) const;

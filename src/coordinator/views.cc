@@ -68,6 +68,7 @@ json::object close_part(const Overview& overview) {
                      {"blocked_sessions", overview.blocked_sessions},
                      {"overdue_sessions", overview.overdue_sessions},
                      {"unproven_sessions", overview.unproven_sessions},
+                     {"unreported_sessions", overview.unreported_sessions()},
                      {"pending_batches", overview.pending_batches},
                      {"pending_bytes", overview.pending_bytes},
                      {"uncollected_batches", overview.uncollected_batches},
@@ -138,8 +139,14 @@ json::object nodes_part(const Overview& overview) {
       problems.push_back({{"node", network.node(id).name}, {"problem", problem}});
     };
     if (!watched->status.problem.empty()) add(watched->status.problem);
-    for (const uint32_t member : watched->missing_members(overview.now))
-      add(fmt::format("member {} does not report", member));
+    for (const uint32_t member : watched->status.group.listed_members) {
+      const MemberState state = watched->state_of(member, overview.now);
+      if (state == MemberState::kUnknown) add(fmt::format("member {} does not report", member));
+      if (state == MemberState::kSilent) add(fmt::format("member {} runs, but does not report", member));
+      if (state == MemberState::kDown) add(fmt::format("member {} is down", member));
+    }
+    if (watched->status.group.member != 0 && !watched->has_spare(overview.now))
+      add("no spare, so it cannot afford to lose a member");
   }
   return {{"versions", json::value_from(versions)},
           {"down", names(network, down)},

@@ -250,7 +250,10 @@ std::vector<std::string> group_problems(const group::GroupReport& report) {
 node::GroupStatus group_status(const group::GroupReport& report) {
   node::GroupStatus status{.member = report.self};
   for (const group::MemberReport& member : report.members) {
-    if (!member.address.empty()) status.listed_members.push_back(member.member);
+    if (member.address.empty()) continue;
+    status.listed_members.push_back(member.member);
+    if (member.answers) status.answering_members.push_back(member.member);
+    status.caught_up_members += member.answers && member.has_caught_up ? 1 : 0;
   }
   for (const group::ShardReport& shard : report.shards) {
     status.unserved_shards += shard.is_served ? 0 : 1;

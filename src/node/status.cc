@@ -18,6 +18,7 @@ constexpr uint64_t kMaxSpan = uint64_t{1} << 52;
 constexpr int64_t kMaxClockLead = int64_t{1} << 40;
 
 enum SessionTag : uint8_t { kSpoolIsFull = 1 };
+enum StatusTag : uint8_t { kAnsweringMembers = 1 };
 
 /// Each item goes inside a length, so that it can grow.
 template <typename Item>
@@ -89,10 +90,12 @@ void write_link(Writer& out, const LinkStatus& link) {
   }
 }
 
+void write_member(Writer& out, uint32_t member) { out.varint(member); }
+uint32_t read_member(Reader& in) { return static_cast<uint32_t>(in.varint(group::kMaxMembers)); }
+
 GroupStatus read_group(Reader& in) {
-  const auto member = [](Reader& from) { return static_cast<uint32_t>(from.varint(group::kMaxMembers)); };
   const auto shards = [&] { return static_cast<uint32_t>(in.varint(group::kShards)); };
-  return {member(in), read_list(in, group::kMaxMembers, member), shards(), shards()};
+  return {read_member(in), read_list(in, group::kMaxMembers, read_member), shards(), shards()};
 }
 
 /// Reads the parts of a status, whose nodes must all be in the network. The plans are left to the certifier.
@@ -167,14 +170,18 @@ Bytes encode(const NodeStatus& status) {
   write_records(write_span(out, status.uptime).varint(status.map_version).raw(status.map_root), status.links,
                 write_link);
   write_flag(write_problem(out, status.problem), status.stores_nothing).fixed(status.advice_tag);
-  write_list(out.varint(status.group.member), status.group.listed_members,
-             [](Writer& to, uint32_t member) { to.varint(member); });
+  write_list(out.varint(status.group.member), status.group.listed_members, write_member);
   out.varint(status.group.unserved_shards).varint(status.group.shards_with_one_copy);
   write_records(out, status.sessions, write_session);
   write_records(out, status.inboxes, write_inbox);
   write_list(out, status.health.failing_links, write_evidence);
   write_records(out, status.health.suspects, write_suspect);
   write_list(out, status.accusations, [](Writer& to, const Bytes& accusation) { to.blob(accusation); });
+  if (!status.group.answering_members.empty()) {
+    write_extension(out, kAnsweringMembers, [&](Writer& to) {
+      write_list(to.varint(status.group.caught_up_members), status.group.answering_members, write_member);
+    });
+  }
   return out.take();
 }
 
@@ -196,7 +203,11 @@ Result<NodeStatus> decode_status(ByteView bytes, const network::Network& network
                     .health = {read.evidence(in), read.records(in, &StatusReader::suspect)},
                     .accusations = read_list(in, kMostAccusationsOfRelay * network.nodes().size(),
                                              [](Reader& from) { return to_bytes(from.blob(kMaxAccusationBytes)); })};
-  skip_extensions(in);
+  read_extensions(in, [&](uint64_t tag, Reader& value) {
+    if (tag != kAnsweringMembers) return;
+    status.group.caught_up_members = static_cast<uint32_t>(value.varint(group::kMaxMembers));
+    status.group.answering_members = read_list(value, group::kMaxMembers, read_member);
+  });
   if (!in.ok()) return fail("the status is malformed, or is for a map that the coordinator does not have");
   return status;
 }

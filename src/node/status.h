@@ -74,6 +74,9 @@ struct GroupStatus {
   std::vector<uint32_t> listed_members;
   uint32_t unserved_shards = 0;
   uint32_t shards_with_one_copy = 0;
+  /// The listed members that answer it, itself included. Empty from a member of 0.3.3, which does not say.
+  std::vector<uint32_t> answering_members;
+  uint32_t caught_up_members = 0;  ///< Of those.
 };
 
 struct NodeStatus {

@@ -185,7 +185,8 @@ std::string draw_legend(double y) {
 
 }  // namespace
 
-std::string draw_svg(const network::Network& network, const network::Session& session, const Plan& plan) {
+std::string draw_svg(const network::Network& network, const network::Session& session, const Plan& plan,
+                     std::optional<double> per_gb) {
   const std::vector<PlanNode> nodes = nodes_of(plan);
   const Layout layout(plan, nodes);
   const ThinnestCut cut = thinnest_cut(network, session, plan);
@@ -199,7 +200,8 @@ std::string draw_svg(const network::Network& network, const network::Session& se
   svg += text(16, 24, title, R"(text-anchor="start" font-size="15" font-weight="bold")");
   svg += text(16, 42,
               fmt::format("{}, ${:.5f}/GB. Past the thinnest cut, {} symbols arrive for every {} of payload.",
-                          name_of(plan.kind), cost_per_gb(network, plan), cut.symbols_left, plan.source_symbols),
+                          name_of(plan.kind), per_gb.value_or(cost_per_gb(network, plan)), cut.symbols_left,
+                          plan.source_symbols),
               R"(text-anchor="start")");
   svg += draw_links(network, plan, session.mbps, layout);
   for (const PlanNode& node : nodes) {

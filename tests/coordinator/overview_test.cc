@@ -1,5 +1,7 @@
 #include <gmock/gmock.h>
 
+#include <boost/json.hpp>
+
 #include "coordinator/causes.h"
 #include "coordinator/views.h"
 #include "support/enrolled_network.h"
@@ -9,6 +11,7 @@ namespace {
 
 using protocol::LinkFault;
 using protocol::SessionState;
+using ::testing::ElementsAre;
 using ::testing::HasSubstr;
 using ::testing::IsEmpty;
 using ::testing::Not;
@@ -43,6 +46,40 @@ struct OverviewTest : ::testing::Test, testing::EnrolledNetwork {
     return session_json(overview, overview.sessions.at(0));
   }
 
+  /// These members of east report for 12 s. Only `owner` has the session.
+  void run_members(std::initializer_list<uint32_t> reporting, const std::vector<uint32_t>& answering, uint32_t owner) {
+    for (const Instant end = now + 12s; now < end;) {
+      now += 2s;
+      report(kWest, {});
+      for (const uint32_t member : reporting) {
+        report(kEast, {.group = {member, {1, 2, 3}, 0, 0, answering, static_cast<uint32_t>(answering.size())},
+                       .sessions = member == owner ? std::vector{session} : std::vector<node::SessionStatus>()});
+      }
+    }
+  }
+  /// Joins east, oak, elm, fir and west in a line, of which all report that it works.
+  void make_a_line() {
+    std::vector<network::Link> joined;
+    for (size_t place = 1; place < kLine.size(); ++place)
+      joined.insert(joined.end(), {{kLine[place - 1], kLine[place]}, {kLine[place], kLine[place - 1]}});
+    current.network = network::Network(current.network.nodes(), joined, current.network.sessions());
+    now += 10s;
+    for (size_t place = 0; place < kLine.size(); ++place) report_in_line(place, true, true);
+  }
+  void report_in_line(size_t place, bool reaches_last, bool reaches_next) {
+    node::NodeStatus status;
+    if (place > 0) status.links.push_back({kLine[place - 1], reaches_last});
+    if (place + 1 < kLine.size()) status.links.push_back({kLine[place + 1], reaches_next});
+    report(kLine[place], status);
+  }
+  [[nodiscard]] std::vector<NodeState> relay_states() const {
+    const MeshHealth seen = look().health;
+    return {seen.state(kOak), seen.state(kElm), seen.state(kFir)};
+  }
+
+  static constexpr std::array kLine{kEast, kOak, kElm, kFir, kWest};
+  const planner::Plan three_stripes =
+      planner::plan_of_stripes(2, {{{kEast, kOak, kWest}, 1}, {{kEast, kElm, kWest}, 1}, {{kEast, kFir, kWest}, 1}});
   network::Map current = map(1);
   Tier tier{{{.verdicts = {{planner::Advice{kEast, kWest, 8, 0.03, 3, {planner::Plan()}}}}}, {0.06}},
             true,
@@ -184,6 +221,7 @@ TEST_F(OverviewTest, OldBytesKeepTheirOldOptimum) {
   tier.allocation.verdicts[0].advice->optimum_per_gb = 0.09;
   run(4s);
   EXPECT_NEAR(look().costs.billed / look().costs.optimum, 0.04 / 0.03, 1e-9);
+  EXPECT_NEAR(boost::json::parse(page()).at("billed_over_optimum").as_double(), 0.04 / 0.03, 1e-9);
 }
 
 TEST_F(OverviewTest, MergesAccusationsAndDoesNotCountSlowLinksAsFailing) {
@@ -220,8 +258,7 @@ TEST_F(OverviewTest, ARelayThatHasJustJoinedIsNoSuspectUnlessItForges) {
 }
 
 TEST_F(OverviewTest, ADeadRelayIsDownAndThePlanShowsTheMarginThatIsLeft) {
-  session.plan =
-      planner::plan_of_stripes(2, {{{kEast, kOak, kWest}, 1}, {{kEast, kElm, kWest}, 1}, {{kEast, kFir, kWest}, 1}});
+  session.plan = three_stripes;
   run(4s);
   report(kOak, {.links = {{kEast, true}, {kWest, true}}});
   EXPECT_THAT(page(), HasSubstr(R"("survives":1)"));
@@ -235,6 +272,54 @@ TEST_F(OverviewTest, ADeadRelayIsDownAndThePlanShowsTheMarginThatIsLeft) {
   for (const char* fact : {R"("survives":0)", R"("failed":["oak-1"])", R"("symbols_left":1)", "oak-1: 0 symbols"}) {
     EXPECT_THAT(page(), HasSubstr(fact));
   }
+  const double per_gb = boost::json::parse(page()).at("plan").at("per_gb").as_double();
+  EXPECT_THAT(page(), HasSubstr(fmt::format("${:.5f}/GB", per_gb))) << "the drawing has another price";
+}
+
+TEST_F(OverviewTest, APlanSurvivesNothingWithoutItsGateways) {
+  session.plan = tier.allocation.verdicts[0].advice->plans[0] = three_stripes;
+  session.state = SessionState::kPeerDown;
+  run(4s);
+  EXPECT_THAT(page(), HasSubstr(R"("survives":0,"delivers":false)"));
+  now += StatusBoard::kSilentAfter;
+  EXPECT_THAT(page(), Not(HasSubstr("survives"))) << "nobody knows which plan is in use";
+  for (const NodeId relay : {kOak, kElm}) report(relay, {.links = {{kEast, false}}});
+  EXPECT_THAT(page(), HasSubstr(R"("survives":0,"delivers":false)"));
+}
+
+TEST_F(OverviewTest, NorIsItProtectedOnceItsGatewayIsDownAndHasMissedAReport) {
+  run(4s);
+  now += 5s;
+  for (const NodeId relay : {kOak, kElm}) report(relay, {.links = {{kEast, false}}});
+  EXPECT_EQ(cause().code, "sender_down");
+}
+
+TEST_F(OverviewTest, NeighboursThatDieTogetherDoNotVouchForEachOther) {
+  using enum NodeState;
+  make_a_line();
+  const auto banks_report = [&](Duration later) {
+    now += later;
+    for (const size_t place : {0, 4}) report_in_line(place, false, false);
+  };
+  banks_report(3s);
+  EXPECT_THAT(relay_states(), ElementsAre(kUnknown, kUp, kUnknown));
+  banks_report(4s);
+  EXPECT_THAT(relay_states(), ElementsAre(kUnknown, kUnknown, kUnknown));
+  for (const char* claim : {"links_up", R"("up":true)"})
+    EXPECT_THAT(node_json(look(), {}, kElm), Not(HasSubstr(claim)));
+  banks_report(6s);
+  EXPECT_THAT(relay_states(), ElementsAre(kDown, kUnknown, kDown));
+}
+
+TEST_F(OverviewTest, ButOneNeighbourCannotMakeARelayThatReportsSeemDown) {
+  using enum NodeState;
+  make_a_line();
+  for (int second = 1; second < 60; ++second) {
+    now += 1s;
+    report_in_line(1, true, second < 30 && second % 3 == 0);
+    if (second % 10 == 0) report_in_line(2, true, true);
+    EXPECT_THAT(look().health.state(kElm), ::testing::AnyOf(kUp, second < 30 ? kUnknown : kUp)) << second;
+  }
 }
 
 TEST_F(OverviewTest, AForkAtEitherBankOutranksACut) {
@@ -243,6 +328,7 @@ TEST_F(OverviewTest, AForkAtEitherBankOutranksACut) {
   run(2s);
   EXPECT_EQ(look().sessions[0].standing, Standing::kForked);
   EXPECT_THAT(cause().sentence, HasSubstr("east must run `relaymesh fork list west`"));
+  EXPECT_THAT(cause().sentence, HasSubstr("`relaymesh fork resolve west`"));
 }
 
 TEST_F(OverviewTest, ARevokedBanksSessionsSaySo) {
@@ -294,6 +380,32 @@ TEST_F(OverviewTest, AGroupsMembersAddUpToOneBank) {
   EXPECT_THAT(overview_json(look(), {}), HasSubstr("member 1 does not report"));
   members({2}, 0, 8);
   EXPECT_EQ(cause().code, "no_owner");
+}
+
+TEST_F(OverviewTest, NothingIsKnownOfTheCloseWhileASessionsOwnerCannotReport) {
+  run_members({1, 2, 3}, {1, 2, 3}, 1);
+  EXPECT_EQ(look().outlook, Outlook::kOnCourse);
+  run_members({2, 3}, {1, 2, 3}, 1);
+  EXPECT_EQ(look().outlook, Outlook::kUnknown);
+  EXPECT_TRUE(look().costs_are_partial);
+  EXPECT_EQ(cause().sentence, "The member of east that serves it has not reported it");
+  board = StatusBoard(now);
+  run_members({2, 3}, {1, 2, 3}, 1);
+  EXPECT_EQ(look().outlook, Outlook::kUnknown);
+  run_members({2, 3}, {1, 2, 3}, 2);
+  EXPECT_EQ(look().outlook, Outlook::kOnCourse);
+}
+
+TEST_F(OverviewTest, OnlyADeadMemberLeavesItsBankWithNoSpare) {
+  run_members({1, 2, 3}, {1, 2, 3}, 2);
+  run_members({2, 3}, {1, 2, 3}, 2);
+  EXPECT_THAT(overview_json(look(), {}), HasSubstr("member 1 runs, but does not report"));
+  for (const char* fact : {R"("member":1,"state":"silent")", R"("has_spare":true)"})
+    EXPECT_THAT(nodes_json(look()), HasSubstr(fact));
+  run_members({2, 3}, {2, 3}, 2);
+  for (const char* fact : {"member 1 is down", "no spare"}) EXPECT_THAT(overview_json(look(), {}), HasSubstr(fact));
+  for (const char* fact : {R"("member":1,"state":"down")", R"("has_spare":false)"})
+    EXPECT_THAT(nodes_json(look()), HasSubstr(fact));
 }
 
 TEST_F(OverviewTest, AMemberThatOwnsASessionAgainAddsOnlyWhatIsNew) {

@@ -1,5 +1,6 @@
 """What the dashboard says, in a real browser, when the mesh is not well."""
 
+import csv
 import datetime
 import os
 import shutil
@@ -224,8 +225,8 @@ class TruthTest(MeshTest):
         words = ("--coordinator", lab.gateway("coordinator").url, "--operator-key", lab.dir / "operator.pub")
 
         def agrees() -> bool:
-            rows = relaymesh("bill", *words, "--by", "carrier", "--accept-incomplete").stdout.splitlines()[1:]
-            dollars = [float(row.split(",")[2]) for row in rows]
+            rows = relaymesh("bill", *words, "--by", "carrier", "--accept-incomplete").stdout.splitlines()
+            dollars = [float(row[column]) for row in csv.DictReader(rows) for column in ("dollars", "ip_dollars")]
             return sum(dollars) > 1e-4 and all(f"${amount:.6f}" in browser.text("#bill") for amount in dollars)
 
         eventually(agrees, "the page and the command agreed")

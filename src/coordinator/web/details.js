@@ -14,15 +14,20 @@ const HOLDS = {
 const factList = (facts) =>
   make('dl.facts', facts.filter(([, value]) => value).map(([name, value]) => keyed(name, make('div', make('dt', name), make('dd', value)))));
 
+function margin(plan) {
+  if (!('delivers' in plan)) return 'not known';
+  return plan.delivers ? `${plan.survives} more` : 'nothing: this plan does not deliver';
+}
+
 function sessionFacts(session) {
   const {plan} = session;
   return factList([
     ['State', [stateLabel(session.state), session.closing && ', closing']],
     ['Why', session.why],
     ['Must survive', 'unit' in session && count(session.z, `bad ${session.unit}`)],
-    ['Survives now', plan && (plan.delivers ? `${plan.survives} more` : 'nothing: this plan does not deliver')],
+    ['Survives now', plan && margin(plan)],
     ['Failed', plan?.failed.join(', ')],
-    ['Plan', plan ? `${plan.kind}, ${count(plan.links, 'link')}${session.standing_by ? ', standing by' : ''}` : 'none'],
+    [session.current ? 'Plan' : 'Plan, as advised', plan ? `${plan.kind}, ${count(plan.links, 'link')}${session.standing_by ? ', standing by' : ''}` : 'none'],
     ['Thinnest cut', plan?.thinnest_cut.length > 0 &&
         `without ${plan.thinnest_cut.join(', ')}, ${count(plan.symbols_left, 'symbol')} left of ${plan.source_symbols} needed`],
     ['Reserved', 'reserved_mbps' in session && `${rate(session.reserved_mbps)} of ${rate(session.declared_mbps)}`],
@@ -31,10 +36,11 @@ function sessionFacts(session) {
     [session.current ? 'Waiting' : 'Waiting, as last reported', 'pending_bytes' in session && size(session.pending_bytes)],
     ['Held back by', session.current && HOLDS[session.held_by]],
     ['Generations resent', 'resent_generations' in session && whole(session.resent_generations)],
-    ['Billed', 'billed_per_gb' in session && perGb(session.billed_per_gb)],
-    ['This plan', plan && perGb(plan.per_gb)],
-    ['Optimum', 'optimum_per_gb' in session && perGb(session.optimum_per_gb)],
-    ['Three copies', session.three_copies_per_gb > 0 && perGb(session.three_copies_per_gb)],
+    ['Billed, last ten minutes', 'billed_over_optimum' in session &&
+        `${perGb(session.billed_per_gb)}, ${session.billed_over_optimum.toFixed(2)} × the optimum of that time`],
+    ['This plan in full, now', plan && perGb(plan.per_gb)],
+    ['Optimum now', 'optimum_per_gb' in session && perGb(session.optimum_per_gb)],
+    ['Three copies now', session.three_copies_per_gb > 0 && perGb(session.three_copies_per_gb)],
   ]);
 }
 
@@ -58,6 +64,7 @@ export function showSession(session) {
 
 const mapWords = (node) => ('map_version' in node ? `${node.map_version}${node.has_this_map ? '' : ', not this one'}` : '–');
 const nodeState = (node) => [stateLabel(node.state), node.suspect && make('span.bad', ' suspect'),
+  node.has_spare === false && make('span.warn', ' no spare'), node.problem && make('span.bad', ' has a problem'),
   node.draining && ' draining', node.closing && ' closing'].filter(Boolean);
 
 function memberTable(members) {
@@ -101,7 +108,7 @@ export function showFault(message) {
 
 /** Those in trouble come first. */
 export function showNodes(nodes, search) {
-  const isWell = (node) => node.state === 'up' && node.has_this_map && !node.suspect && !node.problem;
+  const isWell = (node) => node.state === 'up' && node.has_this_map && !node.suspect && !node.problem && node.has_spare !== false;
   const found = nodes.filter((node) => [node.name, node.carrier, node.region].some((text) => text.toLowerCase().includes(search)));
   found.sort((a, b) => isWell(a) - isWell(b));
   show('nodes', found, () => [
@@ -115,14 +122,18 @@ export function showNodes(nodes, search) {
 }
 
 function billTable(title, rows) {
-  const line = ({name, bytes, dollars}) => keyed(name, make('tr', make('td', name || '–'), make('td.number', size(bytes)),
-      make('td.number', `$${dollars.toFixed(dollars < 1 ? 6 : 2)}`)));
-  return table([title, make('th.number', 'Sent'), make('th.number', 'Cost')], rows.sort((a, b) => b.dollars - a.dollars).map(line));
+  const money = (dollars) => make('td.number', `$${dollars.toFixed(dollars < 1 ? 6 : 2)}`);
+  const line = (row) => keyed(row.name, make('tr', make('td', row.name || '–'), make('td.number', size(row.ip_bytes)),
+      money(row.ip_dollars), money(row.dollars)));
+  const columns = ['Sent', 'Cost', 'Without headers'].map((column) => make('th.number', column));
+  return table([title, ...columns], rows.sort((a, b) => b.dollars - a.dollars).map(line));
 }
 
 export function showBill(bill) {
   show('bill', bill, () => (bill.fault ? make('p.bad', bill.fault) : [
     ...bill.missing.map((lack) => make('p.warn', `Missing: ${lack}`)),
+    ...bill.notes.map((note) => make('p.faint', `Note: ${note}`)),
+    make('p.faint', 'As carriers count it, with an estimate of packet headers.'),
     billTable('Carrier', bill.carriers),
     billTable('Bank', bill.banks),
   ]));

@@ -17,7 +17,7 @@ function closeAnswer({close, silent}) {
     missed: ['bad', 'Missed the deadline'],
   }[close.outlook];
   const backlog = `${size(close.pending_bytes)} in ${count(close.pending_batches, 'batch', 'batches')} waiting`;
-  const known = silent.length > 0 ? ', as last reported' : '';
+  const known = silent.length + close.unreported_sessions > 0 ? ', as last reported' : '';
   const clears = close.seconds_to_drain > 0 && close.blocked_sessions === 0 && close.outlook !== 'unknown';
   return [
     make(`p.headline.${tone}`, headline),
@@ -29,6 +29,7 @@ function closeAnswer({close, silent}) {
     'seconds_to_deadline' in close && close.outlook !== 'missed' &&
         make('p.faint', `Deadline in ${duration(close.seconds_to_deadline)}`),
     silent.length > 0 && make('p.warn', `No report from ${some(silent)}`),
+    silent.length === 0 && close.unreported_sessions > 0 && make('p.warn', `No report of ${count(close.unreported_sessions, 'session')}`),
   ];
 }
 
@@ -67,7 +68,7 @@ function protectionAnswer({total, slowed, states, uncollected}) {
 
 function blameAnswer({suspects, accused, failingLinks, relays, nodes}) {
   const inUse = relays.filter((relay) => relay.in_use).length;
-  const down = relays.filter((relay) => relay.state === 'down').map((relay) => relay.name);
+  const [down, unknown] = ['down', 'unknown'].map((state) => relays.filter((relay) => relay.state === state).map(({name}) => name));
   const headline = [suspects.length > 0 && count(suspects.length, 'suspect'), down.length > 0 && `${whole(down.length)} down`];
   return [
     headline.some(Boolean) ? make('p.headline.bad', headline.filter(Boolean).join(', ')) :
@@ -75,6 +76,7 @@ function blameAnswer({suspects, accused, failingLinks, relays, nodes}) {
     suspects.length > 0 && make('p.bad', `Suspect: ${some(suspects)}`),
     accused.length > 0 && make('p.warn', `Accused by one bank: ${some(accused)}`),
     down.length > 0 && make('p.bad', `Down: ${some(down)}`),
+    unknown.length > 0 && make('p.warn', `No word of ${some(unknown)}`),
     make(failingLinks > 0 ? 'p.warn' : 'p', count(failingLinks, 'failing link')),
     make('p.faint', `${whole(inUse)} of ${count(relays.length, 'relay')} in use`),
     nodes.on_older_maps.length > 0 && make('p.warn', `Older map at ${some(nodes.on_older_maps)}`),
@@ -176,7 +178,7 @@ function relayMap(relays) {
     if (!carriers.has(relay.carrier)) carriers.set(relay.carrier, make('div.swatches'));
     carriers.get(relay.carrier).append(mark);
   }
-  const states = ['idle', 'in_use', 'draining', 'starting', 'failing_link', 'suspect', 'down'];
+  const states = ['idle', 'in_use', 'draining', 'starting', 'failing_link', 'suspect', 'unknown', 'down'];
   return [
     make('div.legend.faint', states.map((state) => stateLabel(state))),
     make('div.carriers', [...carriers.keys()].sort().flatMap((name) => [make('span', name || '–'), carriers.get(name)])),
