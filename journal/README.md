@@ -133,6 +133,7 @@ One file for each bug, and one for each key decision. The README's known issues 
 - [A node that held only its second listed key was cut off](bugs/second-listed-key-is-dead.md)
 - [A node that stopped while out of the map never started again, and SIGHUP killed one that was starting](bugs/node-added-back.md)
 - [A node that woke from a pause closed its own links](bugs/paused-node-closes-its-links.md)
+- [A page of names that could not be read gave blank entries](bugs/unreadable-page-gives-blanks.md)
 - [A passing shortage of disk space gave `413`, which is final](bugs/passing-shortage-gives-413.md)
 - [A peer's old backup put files in `failed` that were then delivered](bugs/peers-restore-fails-delivered-files.md)
 - [A plain refusal became `504 in_doubt` while a group was founded](bugs/founding-doubts-a-refusal.md)

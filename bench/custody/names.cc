@@ -24,8 +24,8 @@ Status write_store(store::Disk& disk, Side side, uint64_t names, const Bank& fro
   books->set_owner((side == Side::kOutbox ? from : to).name);
   Book& book = books->book(side, (side == Side::kOutbox ? to : from).name);
   const auto sign = [&](Claim claim) {
-    return Statement{claim, from.name, to.name, book.chain().head(book.last())}.sign(
-        (claim == Claim::kSent ? from : to).key, {}, WallTime());
+    return Statement{claim, from.name, to.name, book.chain().end().head()}.sign((claim == Claim::kSent ? from : to).key,
+                                                                                {}, WallTime());
   };
   const crypto::Digest empty = crypto::sha256({});
   for (uint64_t seq = 1; seq <= names; ++seq) {

@@ -35,26 +35,33 @@ std::vector<Collection> earlier_of(std::vector<Collection> dates, const std::vec
   return earliest;
 }
 
+Read<Checkpoint> checkpoint_of(const auto& chain, uint64_t seq) { return chain.checkpoint(seq); }
+Read<Label> label_of(const Chain& chain, uint64_t seq) { return chain.at(seq).label; }
+Read<Label> label_of(const History& chain, uint64_t seq) { return chain.at(seq).map(&Entry::label); }
+
 /// `chain` is a History or a Chain. `source` has its collections and heads.
 template <typename Names, typename Source>
-NamesAnswer answer_from(const Names& chain, const Source& source, const std::vector<Collection>& senders_dates,
-                        Duration now, const NamesQuestion& question) {
+Read<NamesAnswer> answer_from(const Names& chain, const Source& source, const std::vector<Collection>& senders_dates,
+                              Duration now, const NamesQuestion& question) {
   // With a collection of its own.
   constexpr size_t kLabelBytesBesideNames = 54;
-  const auto head_over = [&](uint64_t seq) {
-    const SignedHead* head = question.wants_heads ? source.head_over(seq) : nullptr;
-    return head != nullptr ? *head : SignedHead{};
+  const auto head_over = [&](uint64_t seq) -> Read<SignedHead> {
+    if (!question.wants_heads) return {};
+    RM_ASSIGN(const auto head, Read<std::optional<SignedHead>>(source.head_over(seq)));
+    return head.value_or(SignedHead{});
   };
   uint64_t seq = std::max(question.after, chain.base().seq);
-  NamesAnswer answer{.start = chain.checkpoint(seq)};
-  SignedHead next = head_over(seq + 1);
+  NamesAnswer answer;
+  RM_ASSIGN(answer.start, checkpoint_of(chain, seq));
+  RM_ASSIGN(SignedHead next, head_over(seq + 1));
   for (size_t bytes = kMaxRecordBytes; seq < std::min(question.through, chain.last());) {
-    const Label& label = chain.at(++seq).label;
+    RM_ASSIGN(Label label, label_of(chain, ++seq));
     bytes += label.id.size() + label.name.size() + kLabelBytesBesideNames;
     if (bytes > protocol::kMaxAnswerBytes) break;
-    answer.labels.push_back(label);
+    answer.labels.push_back(std::move(label));
     if (next.seq != seq) continue;
-    const SignedHead head = std::exchange(next, head_over(seq + 1));
+    const SignedHead head = next;
+    RM_ASSIGN(next, head_over(seq + 1));
     if (!head.sent || (next.sent && stored_in_one_second(head, next))) continue;
     answer.heads.push_back(head);
     bytes += kMostHeadBytes;
@@ -100,10 +107,10 @@ void Answerer::take_recall(const Recall& recall) {
 std::optional<Answerer::Returned> Answerer::take_recalled(uint64_t seq) {
   seq = std::min({seq - 1, recall_.last, durable_});
   if (seq < recall_.first || seq <= book_.collected() || is_overdrawn()) return std::nullopt;
-  const Entry& entry = book_.chain().at(seq);
-  if (!entry.payload) return std::nullopt;
-  charge(entry.label.bytes + kRoughLabelBytes);
-  return Returned{{seq, entry.label.bytes}, entry.payload};
+  const EntryPtr entry = with_bytes(seq);
+  if (!entry) return std::nullopt;
+  charge(entry->label.bytes + kRoughLabelBytes);
+  return Returned{{seq, entry->label.bytes}, entry->payload};
 }
 
 bool Answerer::is_overdrawn() const { return paid_at_ > context_.runtime.now() + kAllowancePeriod; }
@@ -131,28 +138,32 @@ void Answerer::answer_names(NamesQuestion question) {
   const bool is_forgotten = after < book_.chain().base().seq;
   const auto answer = [=, this](const Chain* stretch) {
     const Duration now = context_.clock();
-    NamesAnswer names = stretch != nullptr ? answer_from(*stretch, forgotten_, book_.senders_dates(), now, question)
-                                           : answer_from(book_.chain(), book_, book_.senders_dates(), now, question);
-    names.follows_damage = is_forgotten && forgotten_.met_damage();
+    Read<NamesAnswer> names = stretch != nullptr
+                                  ? answer_from(*stretch, forgotten_, book_.senders_dates(), now, question)
+                                  : answer_from(book_.chain(), book_, book_.senders_dates(), now, question);
+    // A failed store answers no question, since the sender would take any answer for the truth.
+    if (!names) return;
+    names->follows_damage = is_forgotten && forgotten_.met_damage();
     // Any later head would vouch for a batch that is lost.
     const uint64_t lost = book_.first_unreadable().value_or(UINT64_MAX);
-    std::erase_if(names.heads, [lost](const SignedHead& head) { return head.seq >= lost; });
-    finish(encode(names));
+    std::erase_if(names->heads, [lost](const SignedHead& head) { return head.seq >= lost; });
+    finish(encode(*names));
   };
   if (!is_forgotten) return answer(nullptr);
   charge(forgotten_.find(through > after ? after + 1 : after, context_.clock() - question.within, answer));
 }
 
-store::PayloadPtr Answerer::payload_of(uint64_t seq) const {
-  return seq <= durable_ && book_.chain().has(seq) ? book_.chain().at(seq).payload : nullptr;
+EntryPtr Answerer::with_bytes(uint64_t seq) const {
+  const EntryPtr entry = seq <= durable_ && book_.chain().has(seq) ? book_.chain().at(seq).value_or(nullptr) : nullptr;
+  return entry && entry->payload ? entry : nullptr;
 }
 
 void Answerer::answer_piece(const BytesQuestion& question) {
-  const store::PayloadPtr payload = payload_of(question.seq);
+  const EntryPtr entry = with_bytes(question.seq);
   const uint64_t offset = question.piece * kFetchBytes;
-  if (!payload || offset >= book_.chain().at(question.seq).label.bytes) return finish({});
-  being_read_ = {payload};
-  const store::Extent& extent = payload->extents()[offset / store::kChunkBytes];
+  if (!entry || offset >= entry->label.bytes) return finish({});
+  being_read_ = {entry->payload};
+  const store::Extent& extent = entry->payload->extents()[offset / store::kChunkBytes];
   // Questions overtake each other, so the chunks before are kept too.
   std::vector<Chunk> chunks{{extent}};
   for (const Chunk& kept : chunks_) {
@@ -169,7 +180,8 @@ void Answerer::answer_small_batches(const SmallBatchesQuestion& question) {
   std::vector<Chunk> chunks(question.count);
   uint64_t bytes = 0;
   for (size_t i = 0; i < chunks.size(); ++i) {
-    const store::PayloadPtr payload = payload_of(question.first + i);
+    const EntryPtr entry = with_bytes(question.first + i);
+    const store::PayloadPtr payload = entry ? entry->payload : nullptr;
     if (payload && !payload->extents().empty()) chunks[i].extent = payload->extents().front();
     being_read_.push_back(payload);
     bytes += bytes_in_answer(chunks[i].extent.size);

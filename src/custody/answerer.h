@@ -43,7 +43,8 @@ class Answerer {
   void answer_names(NamesQuestion question);
   void answer_piece(const BytesQuestion& question);
   void answer_small_batches(const SmallBatchesQuestion& question);
-  [[nodiscard]] store::PayloadPtr payload_of(uint64_t seq) const;
+  /// Null unless the batch is synced, and its bytes can be found.
+  [[nodiscard]] EntryPtr with_bytes(uint64_t seq) const;
   /// Leaves the chunks in `chunks_`.
   void read(std::vector<Chunk> chunks, Task done);
   void finish(Bytes answer);

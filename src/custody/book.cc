@@ -34,7 +34,8 @@ Duration Book::retained_since() const {
 }
 
 bool Book::lacks_bytes(uint64_t seq) const {
-  return seq > collected() && (unreadable_.contains(seq) || (seq > history_.archived() && !history_.at(seq).payload));
+  return seq > collected() &&
+         (unreadable_.contains(seq) || (seq > history_.archived() && !history_.recent(seq).payload));
 }
 
 std::optional<uint64_t> Book::next_without_bytes(uint64_t seq, uint64_t through) const {
@@ -97,7 +98,7 @@ void Book::announce_dropping(uint64_t after, uint64_t through) const {
 
 void Book::replace(History history) {
   const uint64_t seq = receipted();
-  const bool continues = on_dropping_ && history.has(seq) && history.link(seq) == history_.link(seq);
+  const bool continues = on_dropping_ && history.has(seq) && agree_at(seq, history, history_).value_or(false);
   announce_dropping(history_.base().seq, continues ? history.base().seq : seq);
   drop_part();
   history_.expire(last());
@@ -120,15 +121,16 @@ void Book::append(Label label, store::PayloadPtr payload) {
 }
 
 void Book::attach(uint64_t seq, store::PayloadPtr payload) {
+  if (seq <= history_.archived() && !unarchive(seq)) return;
   unreadable_.erase(seq);
-  if (seq <= history_.archived()) unarchive(seq);
-  const store::PayloadPtr replaced = history_.at(seq).payload;
+  const store::PayloadPtr replaced = history_.recent(seq).payload;
   history_.attach(seq, std::move(payload));
   write_attach(changes_, seq);
-  if (!replaced) return count_held(history_.at(seq));
+  if (!replaced) return count_held(history_.recent(seq));
   history_.drop_drafts();
   if (seq <= collected()) return recount();
-  disk_bytes_ += store::disk_bytes_of(history_.at(seq).payload->extents()) - store::disk_bytes_of(replaced->extents());
+  disk_bytes_ +=
+      store::disk_bytes_of(history_.recent(seq).payload->extents()) - store::disk_bytes_of(replaced->extents());
 }
 
 bool Book::note_losses(const store::Segments& segments) {
@@ -140,7 +142,9 @@ bool Book::note_losses(const store::Segments& segments) {
   };
   if (part_ && is_lost(part_->payload)) drop_part();
   for (uint64_t seq = expired() + 1; seq <= last(); ++seq) {
-    if (is_lost(history_.at(seq).payload) && seq > collected()) note_unreadable(seq);
+    const Read<EntryPtr> entry = history_.at(seq);
+    has_losses = has_losses || !entry;
+    if (entry && is_lost((*entry)->payload) && seq > collected()) note_unreadable(seq);
   }
   return has_losses || std::ranges::any_of(vault_.volumes(), is_lost, &Volume::payload);
 }
@@ -150,15 +154,12 @@ std::optional<uint64_t> Book::first_unreadable() const {
   return first != unreadable_.end() ? std::optional(*first) : std::nullopt;
 }
 
-void Book::unarchive(uint64_t first) {
-  std::vector<Entry> entries;
-  for (uint64_t seq = first; seq <= last(); ++seq) entries.push_back(history_.at(seq));
-  std::vector<SignedHead> heads;
-  for (const SignedHead* head = head_over(first); head != nullptr; head = head_over(heads.back().seq + 1))
-    heads.push_back(*head);
+Read<void> Book::unarchive(uint64_t first) {
+  RM_ASSIGN(std::vector<Entry> entries, history_.entries(first - 1, last()));
+  RM_ASSIGN(std::vector<SignedHead> heads, history_.heads_from(first));
   // The last number may have been signed twice.
   if (!heads.empty()) heads.push_back(*newest_head());
-  const Checkpoint before = history_.checkpoint(first - 1);
+  RM_ASSIGN(const Checkpoint before, history_.checkpoint(first - 1));
   write_cut(changes_, RecordKind::kTruncate, before);
   history_.keep_through(before);
   for (Entry& entry : entries)
@@ -168,6 +169,7 @@ void Book::unarchive(uint64_t first) {
     history_.add_head(head);
   }
   recount();
+  return {};
 }
 
 void Book::truncate(const Checkpoint& last) {
@@ -308,7 +310,7 @@ bool Book::age(Duration bytes_collected_by, Duration names_collected_by) {
   expire(std::min(due, expired() + kMostExpiredAtOnce));
   const uint64_t through = std::min(last_name_due(names_collected_by), expired());
   const uint64_t base = history_.base().seq;
-  if (through > base) forget(history_.checkpoint(std::min(through, base + kMostForgottenAtOnce)));
+  if (through > base && !forget_through(std::min(through, base + kMostForgottenAtOnce))) return false;
   return expired() < due || history_.base().seq < through;
 }
 
@@ -344,8 +346,11 @@ bool Book::forget_oldest(uint64_t count) {
   const uint64_t through = std::min(history_.base().seq + count, last_forgettable());
   if (through <= history_.base().seq) return false;
   expire(through);
-  forget(history_.checkpoint(through));
-  return true;
+  return forget_through(through).has_value();
+}
+
+Read<void> Book::forget_through(uint64_t seq) {
+  return history_.checkpoint(seq).map([this](const Checkpoint& through) { forget(through); });
 }
 
 void Book::expire(uint64_t through) {

@@ -40,9 +40,9 @@ class Book {
   [[nodiscard]] const Firm& firm() const { return firm_; }
   [[nodiscard]] const History& chain() const { return history_; }
   [[nodiscard]] uint64_t last() const { return history_.last(); }
-  [[nodiscard]] std::optional<uint64_t> find(std::string_view id) const { return history_.find(id); }
+  [[nodiscard]] Read<std::optional<uint64_t>> find(std::string_view id) const { return history_.find(id); }
   [[nodiscard]] uint64_t receipted() const;
-  [[nodiscard]] const SignedHead* head_over(uint64_t seq) const { return history_.head_over(seq); }
+  [[nodiscard]] Read<std::optional<SignedHead>> head_over(uint64_t seq) const { return history_.head_over(seq); }
   [[nodiscard]] const SignedHead* newest_head(uint64_t seq = kMaxSeq) const { return history_.newest_head(seq); }
   [[nodiscard]] uint64_t collected() const {
     return collections_.empty() ? history_.base().seq : collections_.back().seq;
@@ -116,7 +116,7 @@ class Book {
   void note_unreadable(uint64_t seq) { unreadable_.insert(seq); }
   /// The first such batch that is not collected.
   [[nodiscard]] std::optional<uint64_t> first_unreadable() const;
-  /// Follows a survey that found segments missing or short. Returns whether they held anything of this book's.
+  /// Follows a survey that found segments missing or short. Returns whether they may have held anything of this book's.
   bool note_losses(const store::Segments& segments);
   void truncate(const Checkpoint& last);
   void add_head(const SignedHead& head);
@@ -188,11 +188,12 @@ class Book {
 
   void recount();
   /// Brings the entries from this one on, which are not collected, back into memory.
-  void unarchive(uint64_t first);
+  Read<void> unarchive(uint64_t first);
   void drop_heads(size_t count);
   void count_held(const Entry& entry);
   void announce_dropping(uint64_t after, uint64_t through) const;
   void forget(const Checkpoint& through);
+  Read<void> forget_through(uint64_t seq);
   void thin_collections(Duration now);
   [[nodiscard]] uint64_t last_forgettable() const;
   [[nodiscard]] uint64_t collected_by(Duration time) const;

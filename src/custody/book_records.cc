@@ -61,7 +61,7 @@ void Book::write_append(Writer& writer, const Entry& entry) const {
 
 void Book::write_attach(Writer& writer, uint64_t seq) const {
   write_own(writer, RecordKind::kAttach,
-            [&](Writer& fields) { write_payload(fields.varint(seq), history_.at(seq).payload); });
+            [&](Writer& fields) { write_payload(fields.varint(seq), history_.recent(seq).payload); });
 }
 
 void Book::write_head(Writer& writer, const SignedHead& head) const {
@@ -122,9 +122,9 @@ void Book::write_history(Writer& writer) const {
   write_own(writer, RecordKind::kRebase, [&](Writer& fields) { write(fields, history_.base()); });
   for (const Slice& slice : history_.slices()) {
     const bool is_last = slice.last == history_.archived();
-    write_slice(writer, slice, 0, is_last ? std::optional(history_.checkpoint(slice.last)) : std::nullopt);
+    write_slice(writer, slice, 0, is_last ? std::optional(history_.archive_end()) : std::nullopt);
   }
-  for (uint64_t seq = history_.archived() + 1; seq <= last(); ++seq) write_append(writer, history_.at(seq));
+  for (uint64_t seq = history_.archived() + 1; seq <= last(); ++seq) write_append(writer, history_.recent(seq));
   for (const SignedHead& head : history_.recent_heads()) write_head(writer, head);
 }
 
@@ -209,7 +209,7 @@ void Book::replay(RecordKind kind, RecordReader& record) {
 }
 
 std::optional<Checkpoint> Book::read_cut(uint64_t seq, RecordReader& record) const {
-  if (seq >= history_.archived()) return history_.checkpoint(seq);
+  if (seq >= history_.archived()) return history_.checkpoint(seq).value();
   const std::optional<Checkpoint> checkpoint = read_checkpoint_extension(record);
   return record.fields.require(checkpoint && checkpoint->seq == seq) ? checkpoint : std::nullopt;
 }
@@ -219,7 +219,7 @@ void Book::replay_at(uint64_t seq, RecordKind kind, RecordReader& record) {
   switch (kind) {
     case RecordKind::kAttach:
       if (!reader.require(seq > std::max(expired(), history_.archived()))) return;
-      return attach(seq, hold(read_payload(reader, history_.at(seq).label.bytes), history_.shelf().segments()));
+      return attach(seq, hold(read_payload(reader, history_.recent(seq).label.bytes), history_.shelf().segments()));
     case RecordKind::kTruncate:
       if (const std::optional<Checkpoint> last = read_cut(seq, record)) truncate(*last);
       return;

@@ -53,14 +53,14 @@ Result<std::unique_ptr<Books>> Books::load_journal(store::Disk& disk, const std:
 Result<std::unique_ptr<Books>> Books::load(store::Disk& disk, const std::shared_ptr<store::Segments>& segments,
                                            std::shared_ptr<BothTotals> totals) {
   RM_ASSIGN(std::unique_ptr<Books> books, load_journal(disk, segments, std::move(totals)));
+  const auto failure = std::make_shared<std::optional<Error>>();
+  books->shelf_.on_failure([failure](const Error& error) { *failure = error; });
   for (Book& book : books->books_) {
     RM_TRY(book.load_slices(disk));
     books->clock_ = std::max(books->clock_, book.last_collected_at());
   }
   books->clock_at_start_ = books->clock_;
-  if (const std::optional<Error>& failure = books->shelf_.failure()) {
-    return fail("{}. {}", failure->message, store::kDamageAdvice);
-  }
+  if (const std::optional<Error>& error = *failure) return fail("{}. {}", error->message, store::kDamageAdvice);
   return books;
 }
 
@@ -72,9 +72,6 @@ Status Books::survey(store::Disk& disk) {
   for (Book& book : books_) {
     if (book.note_losses(segments)) loss_ = segments.loss();
   }
-  if (shelf_.failure()) loss_ = segments.loss();
-  // Nothing was shown or signed from a damaged page. The store fails when one is needed.
-  shelf_.forget_failure();
   return {};
 }
 

@@ -84,11 +84,6 @@ crypto::Digest Chain::fold(uint64_t seq, const Label& label, size_t levels) cons
   return hash;
 }
 
-BatchInfo Chain::info(uint64_t seq) const {
-  const auto& [label, chain, payload] = at(seq);
-  return {.seq = seq, .id = label.id, .bytes = label.bytes, .sha256 = label.sha256, .chain = chain, .name = label.name};
-}
-
 Checkpoint Chain::checkpoint(uint64_t seq) const {
   Checkpoint checkpoint{.seq = seq};
   for (size_t level = 0; level < kChainLevels; ++level) checkpoint.links[level] = at_level(seq, level);
@@ -109,27 +104,26 @@ void Chain::forget_through(uint64_t seq) {
 }
 
 std::vector<ProofStep> Chain::prove(uint64_t seq, uint64_t head) const {
-  return prove(seq, head, [this](uint64_t) -> const Chain& { return *this; });
+  std::vector<ProofStep> proof;
+  for (const Stop& stop : way(seq, head)) add_steps(stop, proof);
+  return proof;
 }
 
-std::vector<ProofStep> Chain::prove(uint64_t seq, uint64_t head,
-                                    const std::function<const Chain&(uint64_t)>& part_with) {
-  std::vector<ProofStep> proof;
-  const auto finish_link = [&](size_t from_level) {
-    for (size_t level = from_level; level < levels_at(seq); ++level) {
-      proof.push_back({.on_left = true, .hash = part_with(seq).at_level(seq - 1, level)});
-    }
-  };
-  finish_link(0);
+std::vector<Chain::Stop> Chain::way(uint64_t seq, uint64_t head) {
+  std::vector<Stop> stops{{seq}};
   while (seq < head) {
     size_t level = levels_at(seq) - 1;
     while (seq + stride(level) > head) --level;
     seq += stride(level);
-    const Chain& part = part_with(seq);
-    proof.push_back({.on_left = false, .hash = part.fold(seq, part.at(seq).label, level)});
-    finish_link(level + 1);
+    stops.push_back({seq, level});
   }
-  return proof;
+  return stops;
+}
+
+void Chain::add_steps(const Stop& stop, std::vector<ProofStep>& proof) const {
+  if (stop.level) proof.push_back({.on_left = false, .hash = fold(stop.seq, at(stop.seq).label, *stop.level)});
+  for (size_t level = stop.level ? *stop.level + 1 : 0; level < levels_at(stop.seq); ++level)
+    proof.push_back({.on_left = true, .hash = at_level(stop.seq - 1, level)});
 }
 
 }  // namespace relaymesh::custody

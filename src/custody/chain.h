@@ -35,6 +35,10 @@ struct Entry {
   crypto::Digest chain{};
   /// Null when this gateway does not have the bytes.
   store::PayloadPtr payload;
+
+  [[nodiscard]] BatchInfo info(uint64_t seq) const {
+    return {seq, label.id, label.bytes, label.sha256, chain, label.name};
+  }
 };
 
 /// All that is needed to carry the chain on after `seq`.
@@ -88,7 +92,6 @@ class Chain {
   [[nodiscard]] bool has(uint64_t seq) const { return seq > base_.seq && seq <= last(); }
   [[nodiscard]] const Entry& at(uint64_t seq) const { return entries_.at(seq - base_.seq - 1); }
   Entry& at(uint64_t seq) { return entries_.at(seq - base_.seq - 1); }
-  [[nodiscard]] BatchInfo info(uint64_t seq) const;
 
   /// These three take the base's number too.
   [[nodiscard]] const crypto::Digest& link(uint64_t seq) const { return at_level(seq, 0); }
@@ -103,9 +106,14 @@ class Chain {
 
   /// The steps from the digest of the batch at `seq` to the link at `head`.
   [[nodiscard]] std::vector<ProofStep> prove(uint64_t seq, uint64_t head) const;
-  /// The same for a chain in parts, where `part_with` gives one that has an entry.
-  static std::vector<ProofStep> prove(uint64_t seq, uint64_t head,
-                                      const std::function<const Chain&(uint64_t)>& part_with);
+  /// For a chain in parts: the links that such a proof passes, and the steps that make each.
+  struct Stop {
+    uint64_t seq = 0;
+    /// By which the proof arrives. Nothing at its start.
+    std::optional<size_t> level;
+  };
+  static std::vector<Stop> way(uint64_t seq, uint64_t head);
+  void add_steps(const Stop& stop, std::vector<ProofStep>& proof) const;
 
  private:
   /// The link at the last multiple of 8^level, up to `seq`.

@@ -125,16 +125,16 @@ class GatewayCustody : public Custody {
   }
 
   void submit(std::unique_ptr<Upload> upload, const Wait& wait, ReceiptReply reply) override {
-    Outbox::submit(std::move(upload), wait.from(context_.runtime.now()), unless_unreadable(std::move(reply)));
+    Outbox::submit(std::move(upload), wait.from(context_.runtime.now()), std::move(reply));
   }
 
   void receipt(NodeId to, std::string id, const Wait& wait, ReceiptReply reply) override {
     if (!outboxes_.contains(to)) return reply(refuse_unknown_peer());
-    outbox(to).receipt(id, wait.from(context_.runtime.now()), unless_unreadable(std::move(reply)));
+    outbox(to).receipt(id, wait.from(context_.runtime.now()), std::move(reply));
   }
 
   [[nodiscard]] Outcome<std::vector<SentBatch>> list_sent(NodeId to, uint64_t after) const override {
-    return outboxes_.contains(to) ? unless_unreadable(outboxes_.at(to).list(after)) : refuse_unknown_peer();
+    return outboxes_.contains(to) ? outboxes_.at(to).list(after) : refuse_unknown_peer();
   }
 
   [[nodiscard]] std::vector<crypto::Digest> dropped(NodeId to, std::string_view id) const override {
@@ -142,39 +142,38 @@ class GatewayCustody : public Custody {
   }
 
   [[nodiscard]] Outcome<SentBatch> find_sent(NodeId to, std::string_view id) const override {
-    return outboxes_.contains(to) ? unless_unreadable(outboxes_.at(to).find(id)) : refuse_unknown_peer();
+    return outboxes_.contains(to) ? outboxes_.at(to).find(id) : refuse_unknown_peer();
   }
 
   void read(NodeId from, uint64_t seq, std::optional<crypto::Digest> previous_chain, const Wait& wait,
             Reply<std::unique_ptr<Download>> reply) override {
     if (!inboxes_.contains(from)) return reply(refuse_unknown_peer());
-    inbox(from).read(seq, previous_chain, wait.from(context_.runtime.now()), unless_unreadable(std::move(reply)));
+    inbox(from).read(seq, previous_chain, wait.from(context_.runtime.now()), std::move(reply));
   }
 
   Outcome<std::vector<BatchInfo>> list(NodeId from, uint64_t after) override {
     if (!inboxes_.contains(from)) return refuse_unknown_peer();
-    return unless_unreadable(inbox(from).list(after));
+    return inbox(from).list(after);
   }
 
   [[nodiscard]] Outcome<std::vector<BatchInfo>> list_received(NodeId from, uint64_t after) const override {
-    return inboxes_.contains(from) ? unless_unreadable(inboxes_.at(from).list(after, Inbox::Kept::kNames))
-                                   : refuse_unknown_peer();
+    return inboxes_.contains(from) ? inboxes_.at(from).list(after, Inbox::Kept::kNames) : refuse_unknown_peer();
   }
 
   [[nodiscard]] Outcome<BatchInfo> find_received(NodeId from, std::string_view id) const override {
-    return inboxes_.contains(from) ? unless_unreadable(inboxes_.at(from).find(id)) : refuse_unknown_peer();
+    return inboxes_.contains(from) ? inboxes_.at(from).find(id) : refuse_unknown_peer();
   }
 
   [[nodiscard]] Outcome<Receipt> proof(NodeId from, uint64_t seq) const override {
-    return inboxes_.contains(from) ? unless_unreadable(inboxes_.at(from).proof(seq)) : refuse_unknown_peer();
+    return inboxes_.contains(from) ? inboxes_.at(from).proof(seq) : refuse_unknown_peer();
   }
 
   [[nodiscard]] Outcome<Cursor> collection(NodeId from) override {
-    return inboxes_.contains(from) ? unless_unreadable(inbox(from).collection()) : refuse_unknown_peer();
+    return inboxes_.contains(from) ? inbox(from).collection() : refuse_unknown_peer();
   }
 
   Outcome<void> check_read(NodeId from, const Cursor& read) override {
-    return inboxes_.contains(from) ? unless_unreadable(inbox(from).check_read(read)) : refuse_unknown_peer();
+    return inboxes_.contains(from) ? inbox(from).check_read(read) : refuse_unknown_peer();
   }
 
   void collect(NodeId from, uint64_t through, Reply<void> reply) override {
@@ -187,7 +186,7 @@ class GatewayCustody : public Custody {
     if (!(sent ? outboxes_.contains(peer) : inboxes_.contains(peer))) return reply(ReceiptPage{});
     vault_keeper(sent ? Side::kOutbox : Side::kInbox, peer)
         .read(after, filter, sent ? outbox(peer).sender().receipted() : inbox(peer).receiver().durable(),
-              unless_unreadable(std::move(reply)));
+              std::move(reply));
   }
 
   [[nodiscard]] std::optional<Fork> fork_page(NodeId to, uint64_t after, size_t most) const override {
@@ -227,17 +226,6 @@ class GatewayCustody : public Custody {
  private:
   static tl::unexpected<Refusal> refuse_unknown_peer() {
     return refuse(Refusal::Code::kUnknownPeer, "the map has no such session with that bank");
-  }
-
-  /// Every answer that comes from a history passes through here.
-  template <typename T>
-  [[nodiscard]] Outcome<T> unless_unreadable(Outcome<T> outcome) const {
-    if (context_.books->shelf().failure()) return context_.refuse_failed();
-    return outcome;
-  }
-  template <typename T>
-  [[nodiscard]] Reply<T> unless_unreadable(Reply<T> reply) const {
-    return [this, reply = std::move(reply)](Outcome<T> outcome) { reply(unless_unreadable(std::move(outcome))); };
   }
 
   [[nodiscard]] NodeId self() const { return context_.credentials.self; }

@@ -33,7 +33,7 @@ Result<Volume> copy_volume(store::Disk& from, Volume volume, Packer& packer) {
 /// Whether the book has only grown and aged since the copy was level with it.
 bool goes_on_from(const Book& book, const Book& copy) {
   return book.chain().base().seq <= copy.last() && copy.last() <= book.last() &&
-         book.chain().link(copy.last()) == copy.chain().link(copy.last()) && book.collected() >= copy.collected() &&
+         book.chain().link(copy.last()) == copy.chain().end().links[0] && book.collected() >= copy.collected() &&
          book.receipted() >= copy.receipted() && book.vault().open_volume().era == copy.vault().open_volume().era;
 }
 
@@ -52,12 +52,13 @@ Status begin_book(store::Disk& from, const Book& book, Book& copy, Packer& packe
 Status revisit_entries(store::Disk& from, const Book& book, Book& copy, Packer& packer) {
   const uint64_t base = book.chain().base().seq;
   for (auto seq = copy.next_without_bytes(base); seq; seq = copy.next_without_bytes(*seq)) {
-    RM_ASSIGN(store::PayloadPtr payload, copy_payload(from, book.chain().at(*seq).payload, packer));
+    RM_ASSIGN(const EntryPtr entry, book.chain().at(*seq));
+    RM_ASSIGN(store::PayloadPtr payload, copy_payload(from, entry->payload, packer));
     if (payload) copy.attach(*seq, std::move(payload));
   }
   for (uint64_t seq = std::max(copy.receipted(), base); seq < copy.last(); seq = copy.receipted()) {
-    const SignedHead* head = book.head_over(seq + 1);
-    if (head == nullptr || head->seq > copy.last()) break;
+    RM_ASSIGN(const std::optional<SignedHead> head, book.head_over(seq + 1));
+    if (!head || head->seq > copy.last()) break;
     copy.add_head(*head);
   }
   return {};
@@ -65,11 +66,11 @@ Status revisit_entries(store::Disk& from, const Book& book, Book& copy, Packer& 
 
 Status extend_book(store::Disk& from, const Book& book, Book& copy, Books& books, Packer& packer) {
   while (copy.last() < book.last()) {
-    const Entry entry = book.chain().at(copy.last() + 1);
-    RM_ASSIGN(store::PayloadPtr payload, copy_payload(from, entry.payload, packer));
-    copy.append(entry.label, std::move(payload));
-    if (const auto* head = book.head_over(copy.last()); head != nullptr && head->seq == copy.last())
-      copy.add_head(*head);
+    RM_ASSIGN(const EntryPtr entry, book.chain().at(copy.last() + 1));
+    RM_ASSIGN(store::PayloadPtr payload, copy_payload(from, entry->payload, packer));
+    copy.append(entry->label, std::move(payload));
+    RM_ASSIGN(const std::optional<SignedHead> head, book.head_over(copy.last()));
+    if (head && head->seq == copy.last()) copy.add_head(*head);
     if (copy.last() <= book.chain().archived() &&
         copy.last() - copy.chain().archived() >= kMostSlicePages * kMostPageEntries) {
       RM_TRY(packer.archive(copy, copy.last()));
@@ -101,9 +102,6 @@ class Export::Target {
       Book& copy = books_->book(book->side(), book->peer());
       RM_TRY(prepare(from, *book, copy, *packer_));
       RM_TRY(extend_book(from, *book, copy, *books_, *packer_));
-    }
-    for (const Books* read : std::array<const Books*, 2>{&source, books_.get()}) {
-      if (const std::optional<Error>& failure = read->shelf().failure()) return tl::unexpected(*failure);
     }
     RM_TRY(packer_->sync());
     is_sound_ = true;

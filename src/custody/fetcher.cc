@@ -38,9 +38,9 @@ void Fetcher::recall() {
   uint64_t bytes = 0;
   while (wanted.first - 1 > floor && book_.lacks_bytes(wanted.first - 1) && bytes < kMostRecallBytes &&
          wanted.last + 1 - wanted.first < kMostRecallBatches) {
-    bytes += book_.chain().at(--wanted.first).label.bytes;
+    bytes += book_.chain().recent(--wanted.first).label.bytes;
   }
-  const bool recalls = bytes >= kLeastRecallBytes && reserve(wanted.last);
+  const bool recalls = bytes >= kLeastRecallBytes && reserve(book_.chain().recent(wanted.last));
   if (!std::exchange(has_recalled_, recalls) && !recalls) return;
   recall_is_open_ = true;
   channel_.ask(encode(recalls ? wanted : Recall{}), 0, lifetime_.guard([this](ByteView) { recall_is_open_ = false; }));
@@ -48,14 +48,13 @@ void Fetcher::recall() {
 
 std::shared_ptr<Reservation> Fetcher::admit(const ReturnedRecord& returned) {
   const uint64_t seq = returned.seq;
-  if (seq > book_.last() || !book_.lacks_bytes(seq) || book_.chain().at(seq).label.bytes != returned.bytes)
-    return nullptr;
-  return reserve(seq);
+  const EntryPtr entry = lacking(seq);
+  return entry && entry->label.bytes == returned.bytes ? reserve(*entry) : nullptr;
 }
 
 void Fetcher::take(uint64_t seq, const std::optional<crypto::Digest>& sha256, store::PayloadPtr payload,
                    std::shared_ptr<Reservation> room) {
-  if (seq > book_.last() || !book_.lacks_bytes(seq) || sha256 != book_.chain().at(seq).label.sha256) return;
+  if (const EntryPtr entry = lacking(seq); !entry || sha256 != entry->label.sha256) return;
   supply_(seq, std::move(payload), std::move(room));
 }
 
@@ -65,8 +64,12 @@ void Fetcher::advance() {
   while (open_questions_ < kMostOpenQuestions && waiting_bytes_ < kMostWaitingBytes && ask_next()) continue;
 }
 
-std::shared_ptr<Reservation> Fetcher::reserve(uint64_t seq) {
-  const uint64_t bytes = book_.chain().at(seq).label.bytes;
+EntryPtr Fetcher::lacking(uint64_t seq) const {
+  return seq <= book_.last() && book_.lacks_bytes(seq) ? book_.chain().at(seq).value_or(nullptr) : nullptr;
+}
+
+std::shared_ptr<Reservation> Fetcher::reserve(const Entry& entry) {
+  const uint64_t bytes = entry.label.bytes;
   if (make_room(context_, book_, bytes) != Lack::kNothing) return nullptr;
   auto room = std::make_shared<Reservation>(book_.bytes());
   room->set(bytes);
@@ -78,18 +81,19 @@ bool Fetcher::ask_next() {
   const std::optional<uint64_t> first = book_.next_without_bytes(cursor_.seq);
   asked_all_ = !first;
   if (!first) return false;
-  const auto bytes_of = [this](uint64_t seq) { return book_.chain().at(seq).label.bytes; };
-  if (bytes_in_answer(bytes_of(*first)) > kFetchBytes) {
-    room_ = reserve(*first);
+  if (const EntryPtr entry = lacking(*first); entry && bytes_in_answer(entry->label.bytes) > kFetchBytes) {
+    room_ = reserve(*entry);
     if (!room_) return false;
     cursor_ = {.seq = *first};
-    pieces_left_ = (bytes_of(*first) + kFetchBytes - 1) / kFetchBytes;
+    pieces_left_ = (entry->label.bytes + kFetchBytes - 1) / kFetchBytes;
     return ask_piece();
   }
   std::vector<Piece*> pieces;
-  for (uint64_t seq = *first, bytes = 0; seq <= book_.last() && pieces.size() < kMaxSmallBatches; ++seq) {
-    bytes += bytes_in_answer(bytes_of(seq));
-    std::shared_ptr<Reservation> room = bytes <= kFetchBytes && book_.lacks_bytes(seq) ? reserve(seq) : nullptr;
+  for (uint64_t seq = *first, bytes = 0; pieces.size() < kMaxSmallBatches; ++seq) {
+    const EntryPtr entry = lacking(seq);
+    if (!entry) break;
+    bytes += bytes_in_answer(entry->label.bytes);
+    std::shared_ptr<Reservation> room = bytes <= kFetchBytes ? reserve(*entry) : nullptr;
     if (!room) break;
     pieces.push_back(&asked_.emplace_back(Piece{.seq = seq, .is_last = true, .room = std::move(room)}));
     cursor_ = {.seq = seq};

@@ -42,7 +42,9 @@ class Fetcher {
   bool ask_next();
   bool ask_piece();
   /// Null if the batch does not fit now.
-  std::shared_ptr<Reservation> reserve(uint64_t seq);
+  std::shared_ptr<Reservation> reserve(const Entry& entry);
+  /// Null unless its bytes are wanted, and its name can be read.
+  [[nodiscard]] EntryPtr lacking(uint64_t seq) const;
   void ask(const Question& question, std::function<void(ByteView)> answered);
   void fill(Piece& piece, ByteView bytes);
   void store_answers();

@@ -17,10 +17,10 @@ class ForgottenNames {
   [[nodiscard]] const std::vector<Collection>& collections() const { return names_.collections; }
   /// Whether that search passed a volume that cannot be read.
   [[nodiscard]] bool met_damage() const { return met_damage_; }
-  /// The first at or after `seq` among those of that stretch's volume, or null.
-  [[nodiscard]] const SignedHead* head_over(uint64_t seq) const {
+  /// The first at or after `seq` among those of that stretch's volume.
+  [[nodiscard]] std::optional<SignedHead> head_over(uint64_t seq) const {
     const auto head = std::ranges::lower_bound(names_.heads, seq, {}, &SignedHead::seq);
-    return head != names_.heads.end() ? &*head : nullptr;
+    return head != names_.heads.end() ? std::optional(*head) : std::nullopt;
   }
   /// Gives back the memory.
   void clear() { names_ = {}; }

@@ -27,18 +27,51 @@ History::Pages::const_iterator History::page_at(uint64_t seq) const {
   return seq > archived() ? pages_.end() : std::ranges::lower_bound(pages_, seq, {}, &PageInfo::last);
 }
 
-const Chain& History::chain_with(uint64_t seq) const {
+Read<std::shared_ptr<const Chain>> History::chain_with(uint64_t seq) const {
   RM_CHECK(has(seq));
-  return seq > archived() ? recent_ : load(*page_at(seq)).chain;
+  if (seq > archived()) return std::shared_ptr<const Chain>(std::shared_ptr<void>(), &recent_);
+  RM_ASSIGN(const std::shared_ptr<Page> page, load(*page_at(seq)));
+  return std::shared_ptr<const Chain>(page, &page->chain);
 }
 
-Checkpoint History::checkpoint(uint64_t seq) const {
+Read<EntryPtr> History::at(uint64_t seq) const {
+  RM_ASSIGN(const auto chain, chain_with(seq));
+  return EntryPtr(chain, &chain->at(seq));
+}
+
+Read<BatchInfo> History::info(uint64_t seq) const {
+  RM_ASSIGN(const EntryPtr entry, at(seq));
+  return entry->info(seq);
+}
+
+Read<std::vector<Entry>> History::entries(uint64_t after, uint64_t through) const {
+  std::vector<Entry> entries;
+  for (uint64_t seq = after + 1; seq <= through; ++seq) {
+    RM_ASSIGN(const EntryPtr entry, at(seq));
+    entries.push_back(*entry);
+  }
+  return entries;
+}
+
+Read<Checkpoint> History::checkpoint(uint64_t seq) const {
   if (seq == base_.seq) return base_;
-  return (seq == archived() ? recent_ : chain_with(seq)).checkpoint(seq);
+  if (seq == archived()) return archive_end();
+  RM_ASSIGN(const auto chain, chain_with(seq));
+  return chain->checkpoint(seq);
 }
 
-std::vector<ProofStep> History::prove(uint64_t seq, uint64_t head) const {
-  return Chain::prove(seq, head, [this](uint64_t wanted) -> const Chain& { return chain_with(wanted); });
+Read<crypto::Digest> History::link(uint64_t seq) const {
+  RM_ASSIGN(const Checkpoint found, checkpoint(seq));
+  return found.links[0];
+}
+
+Read<std::vector<ProofStep>> History::prove(uint64_t seq, uint64_t head) const {
+  std::vector<ProofStep> proof;
+  for (const Chain::Stop& stop : Chain::way(seq, head)) {
+    RM_ASSIGN(const auto chain, chain_with(stop.seq));
+    chain->add_steps(stop, proof);
+  }
+  return proof;
 }
 
 std::vector<const PageInfo*> History::pages_with(std::string_view id) const {
@@ -51,12 +84,12 @@ std::vector<const PageInfo*> History::pages_with(std::string_view id) const {
   return pages;
 }
 
-std::optional<uint64_t> History::find(std::string_view id) const {
+Read<std::optional<uint64_t>> History::find(std::string_view id) const {
   if (const auto found = seq_by_id_.find(id); found != seq_by_id_.end()) return found->second;
   for (const PageInfo* info : pages_with(id)) {
-    const Chain& chain = load(*info).chain;
+    RM_ASSIGN(const std::shared_ptr<Page> page, load(*info));
     for (uint64_t seq = info->last(); seq > std::max(info->after, base_.seq); --seq) {
-      if (chain.at(seq).label.id == id) return seq;
+      if (page->chain.at(seq).label.id == id) return seq;
     }
   }
   unknown_id_ = id;
@@ -76,8 +109,8 @@ Sums History::sums(uint64_t after, uint64_t through) const {
       sums.bytes += page->sums.bytes;
       sums.held_bytes += page->sums.held_bytes;
       sums.disk_bytes += page->sums.disk_bytes;
-    } else {
-      add_sums(sums, load(*page).chain, after, std::min(through, page->last()));
+    } else if (const auto loaded = load(*page)) {
+      add_sums(sums, (*loaded)->chain, after, std::min(through, page->last()));
     }
   }
   add_sums(sums, recent_, after, through);
@@ -98,17 +131,28 @@ void History::locate(uint64_t after, uint64_t through, std::vector<Stretch>& str
   }
 }
 
-const SignedHead* History::head_over(uint64_t seq) const {
+Read<std::optional<SignedHead>> History::head_over(uint64_t seq) const {
   // A head lies in its own entry's page, or in a later one if it came after that was archived.
   const bool is_recent = !heads_.empty() && heads_.front().seq < seq;
   for (auto page = page_at(seq); !is_recent && page != pages_.end(); ++page) {
     if (page->last_head < seq) continue;
-    const std::vector<SignedHead>& heads = load(*page).heads;
+    RM_ASSIGN(const std::shared_ptr<Page> loaded, load(*page));
+    const std::vector<SignedHead>& heads = loaded->heads;
     const auto head = std::ranges::lower_bound(heads, seq, {}, &SignedHead::seq);
-    if (head != heads.end() && head->seq <= page->last()) return &*head;
+    if (head != heads.end() && head->seq <= page->last()) return *head;
   }
   const auto head = std::ranges::lower_bound(heads_, seq, {}, &SignedHead::seq);
-  return head != heads_.end() ? &*head : nullptr;
+  return head != heads_.end() ? std::optional(*head) : std::nullopt;
+}
+
+Read<std::vector<SignedHead>> History::heads_from(uint64_t seq, uint64_t through) const {
+  std::vector<SignedHead> heads;
+  for (; seq <= through; seq = heads.back().seq + 1) {
+    RM_ASSIGN(const std::optional<SignedHead> head, head_over(seq));
+    if (!head || head->seq > through) break;
+    heads.push_back(*head);
+  }
+  return heads;
 }
 
 const SignedHead* History::newest_head(uint64_t seq) const {
@@ -145,7 +189,9 @@ void History::drop_newest_heads(size_t count) {
 
 void History::release(PageInfo& info) {
   if (info.holds && info.sums.held_bytes > 0) {
-    for (const store::Extent& range : load(info).ranges) shelf_->segments()->release(range);
+    if (const auto page = load(info)) {
+      for (const store::Extent& range : (*page)->ranges) shelf_->segments()->release(range);
+    }
   }
   info.holds = false;
   if (const std::shared_ptr<Page> page = info.cached.lock()) drop_bytes(page->chain, 0, kMaxSeq);
@@ -264,6 +310,12 @@ Status History::load_slices(store::Disk& disk) {
   }
   index_pages();
   return {};
+}
+
+Read<bool> agree_at(uint64_t seq, const History& a, const History& b) {
+  RM_ASSIGN(const crypto::Digest in_a, a.link(seq));
+  RM_ASSIGN(const crypto::Digest in_b, b.link(seq));
+  return in_a == in_b;
 }
 
 }  // namespace relaymesh::custody

@@ -7,8 +7,10 @@
 
 namespace relaymesh::custody {
 
-/// A chain with its signed heads, of which only the newer part is in memory. The rest is *archived* in slices. A
-/// reference to an archived entry or head lasts as long as its page does on the shelf.
+/// It keeps an archived entry's page in memory. For any other entry, it lasts until that is archived or removed.
+using EntryPtr = std::shared_ptr<const Entry>;
+
+/// A chain with its signed heads, of which only the newer part is in memory. The rest is *archived* in slices.
 class History {
  public:
   /// How far past an entry its signed head lies, as a rule.
@@ -28,16 +30,22 @@ class History {
   [[nodiscard]] uint64_t size() const { return last() - base_.seq; }
   [[nodiscard]] bool has(uint64_t seq) const { return seq > base_.seq && seq <= last(); }
 
-  [[nodiscard]] const Entry& at(uint64_t seq) const { return chain_with(seq).at(seq); }
-  [[nodiscard]] BatchInfo info(uint64_t seq) const { return chain_with(seq).info(seq); }
+  [[nodiscard]] Read<EntryPtr> at(uint64_t seq) const;
+  /// For an entry that is not archived.
+  [[nodiscard]] const Entry& recent(uint64_t seq) const { return recent_.at(seq); }
+  [[nodiscard]] Read<BatchInfo> info(uint64_t seq) const;
   /// These three take the base's number too.
-  [[nodiscard]] Checkpoint checkpoint(uint64_t seq) const;
-  [[nodiscard]] crypto::Digest link(uint64_t seq) const { return checkpoint(seq).links[0]; }
-  [[nodiscard]] Head head(uint64_t seq) const { return checkpoint(seq).head(); }
-  [[nodiscard]] std::vector<ProofStep> prove(uint64_t seq, uint64_t head) const;
+  [[nodiscard]] Read<Checkpoint> checkpoint(uint64_t seq) const;
+  [[nodiscard]] Read<crypto::Digest> link(uint64_t seq) const;
+  [[nodiscard]] Read<Head> head(uint64_t seq) const { return checkpoint(seq).map(&Checkpoint::head); }
+  /// The checkpoints at `archived` and at `last`.
+  [[nodiscard]] const Checkpoint& archive_end() const { return recent_.base(); }
+  [[nodiscard]] Checkpoint end() const { return recent_.checkpoint(last()); }
+  [[nodiscard]] Read<std::vector<ProofStep>> prove(uint64_t seq, uint64_t head) const;
   /// The newest entry with this id.
-  [[nodiscard]] std::optional<uint64_t> find(std::string_view id) const;
-  /// Of the entries in (after, through]. Their held bytes are right only if none has expired.
+  [[nodiscard]] Read<std::optional<uint64_t>> find(std::string_view id) const;
+  /// Of the entries in (after, through]. Their held bytes are right only if none has expired. They serve only to share
+  /// out room, which a failed store has none of, so a page that cannot be read counts for nothing.
   [[nodiscard]] Sums sums(uint64_t after, uint64_t through) const;
   /// For an entry with no bytes: the same or a later one, with no bytes between them. It reads nothing.
   [[nodiscard]] uint64_t skip_names(uint64_t seq) const;
@@ -46,8 +54,12 @@ class History {
   /// The same for `find`.
   void locate(std::string_view id, std::vector<Stretch>& stretches) const;
 
-  /// The first at or after `seq`, or null.
-  [[nodiscard]] const SignedHead* head_over(uint64_t seq) const;
+  /// The first at or after `seq`.
+  [[nodiscard]] Read<std::optional<SignedHead>> head_over(uint64_t seq) const;
+  /// The first for each number from `seq` on.
+  [[nodiscard]] Read<std::vector<SignedHead>> heads_from(uint64_t seq, uint64_t through = kMaxSeq) const;
+  /// Copies of those in (after, through].
+  [[nodiscard]] Read<std::vector<Entry>> entries(uint64_t after, uint64_t through) const;
   /// The last at or before `seq`, which is not archived. Null if there is none.
   [[nodiscard]] const SignedHead* newest_head(uint64_t seq) const;
 
@@ -88,10 +100,10 @@ class History {
 
   /// The first that ends at or after `seq`.
   [[nodiscard]] Pages::const_iterator page_at(uint64_t seq) const;
-  [[nodiscard]] Page& load(const PageInfo& info) const { return shelf_->page(info, expired_); }
+  [[nodiscard]] Read<std::shared_ptr<Page>> load(const PageInfo& info) const { return shelf_->page(info, expired_); }
   /// Those that may have the id, the latest first.
   [[nodiscard]] std::vector<const PageInfo*> pages_with(std::string_view id) const;
-  [[nodiscard]] const Chain& chain_with(uint64_t seq) const;
+  [[nodiscard]] Read<std::shared_ptr<const Chain>> chain_with(uint64_t seq) const;
   void release(PageInfo& info);
   /// Takes the recent entries in (after, through] out of the index.
   void unlist(uint64_t after, uint64_t through);
@@ -122,5 +134,8 @@ class History {
   std::unordered_map<std::string_view, uint64_t> seq_by_id_;
   Lifetime drafts_;
 };
+
+/// Each has that number, or starts there.
+Read<bool> agree_at(uint64_t seq, const History& a, const History& b);
 
 }  // namespace relaymesh::custody

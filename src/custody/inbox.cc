@@ -135,7 +135,11 @@ Outcome<void> Inbox::check_current() const {
 
 Outcome<void> Inbox::check_previous(uint64_t seq, const crypto::Digest& chain) const {
   const bool is_here = seq <= receiver_.durable();
-  if (is_here && (seq < book_.chain().base().seq || book_.chain().link(seq) == chain)) return {};
+  if (is_here) {
+    if (seq < book_.chain().base().seq) return {};
+    RM_ASSIGN(const crypto::Digest link, book_.chain().link(seq));
+    if (link == chain) return {};
+  }
   if (!is_here && (!check_current() || !receiver_.has_all())) return {};
   auto refusal = refuse(Code::kForked,
                         "the chain from {} {} batch {}. Either the given chain is wrong, or both gateways have "
@@ -155,10 +159,13 @@ void Inbox::read(uint64_t seq, std::optional<crypto::Digest> previous_chain, con
     if (!same) return reply(tl::unexpected(same.error()));
   }
   if (seq <= receiver_.durable()) {
-    if (!book_.chain().has(seq) || !book_.chain().at(seq).payload) {
+    const Read<EntryPtr> read = book_.chain().has(seq) ? book_.chain().at(seq) : nullptr;
+    if (!read) return reply(tl::unexpected(read.error()));
+    const EntryPtr& entry = *read;
+    if (!entry || !entry->payload) {
       return reply(refuse(Code::kExpired, "batch {} from {} was collected, and is past retention", seq, book_.peer()));
     }
-    return reply(std::make_unique<StoredDownload>(context_, book_.chain().info(seq), book_.chain().at(seq).payload));
+    return reply(std::make_unique<StoredDownload>(context_, entry->info(seq), entry->payload));
   }
   const Outcome<void> current = check_current();
   if ((current || current.error().code == Code::kCatchingUp) && readers_.may_wait(deadline)) {
@@ -180,8 +187,9 @@ Outcome<std::vector<BatchInfo>> Inbox::list(uint64_t after, Kept kept) const {
   std::vector<BatchInfo> page;
   for (uint64_t seq = std::max(after, gone); seq < receiver_.durable() && page.size() < kMaxPageBatches;) {
     ++seq;
-    if (kept == Kept::kNames || book_.chain().at(seq).payload) {
-      page.push_back(book_.chain().info(seq));
+    RM_ASSIGN(const EntryPtr entry, book_.chain().at(seq));
+    if (kept == Kept::kNames || entry->payload) {
+      page.push_back(entry->info(seq));
     } else {
       seq = book_.chain().skip_names(seq);
     }
@@ -191,7 +199,7 @@ Outcome<std::vector<BatchInfo>> Inbox::list(uint64_t after, Kept kept) const {
 }
 
 Outcome<BatchInfo> Inbox::find(std::string_view id) const {
-  const std::optional<uint64_t> seq = book_.find(id);
+  RM_ASSIGN(const std::optional<uint64_t> seq, book_.find(id));
   // The name may have been used again since an old disk was written.
   const bool is_newest = receiver_.caught_up() || (receiver_.is_stopped() && !receiver_.lacks_receipted());
   if (seq && *seq <= receiver_.durable() && is_newest) return book_.chain().info(*seq);
@@ -208,7 +216,7 @@ Outcome<Receipt> Inbox::proof(uint64_t seq) const {
   if (!book_.chain().has(seq)) {
     return refuse(Code::kExpired, "batch {} from {} was collected, and its name is forgotten", seq, book_.peer());
   }
-  std::optional<Receipt> receipt = receiver_.notary().receipt(seq, receiver_.durable());
+  RM_ASSIGN(std::optional<Receipt> receipt, receiver_.notary().receipt(seq, receiver_.durable()));
   // A batch from before the upgrade has no proof until its sender has been heard.
   if (!receipt) return context_.refuse_catching_up(book_.peer());
   return std::move(*receipt);
@@ -216,7 +224,11 @@ Outcome<Receipt> Inbox::proof(uint64_t seq) const {
 
 Outcome<Cursor> Inbox::collection() const {
   const std::optional<uint64_t> seq = receiver_.settled_collection();
-  if (seq) return context_.check_in_touch().map([&] { return Cursor{*seq, book_.chain().link(*seq)}; });
+  if (seq) {
+    RM_TRY(context_.check_in_touch());
+    RM_ASSIGN(const crypto::Digest link, book_.chain().link(*seq));
+    return Cursor{*seq, link};
+  }
   if (context_.failed()) return context_.refuse_failed();
   return context_.refuse_catching_up(book_.peer());
 }

@@ -14,9 +14,7 @@ const network::Enrolment& Notary::enrolment(std::string_view bank) const {
   return node ? context_.map->enrolment(*node) : none;
 }
 
-Signed Notary::sign(Claim claim, uint64_t seq) const {
-  const Head head = book_.chain().head(seq);
-  if (book_.chain().shelf().failure()) return {};
+Signed Notary::sign(Claim claim, const Head& head) const {
   return statement(claim, head).sign(key(), epoch(), context_.runtime.wall_time());
 }
 
@@ -35,33 +33,41 @@ bool Notary::is_current(Claim claim, const Head& head, const Signed& signed_by) 
   return statement(claim, head).is_signed_by(public_key(), signed_by);
 }
 
-bool Notary::is_genuine(const SignedHead& signed_head) const {
-  const Head head = book_.chain().head(signed_head.seq);
-  return signed_head.sent && is_genuine(Claim::kSent, head, *signed_head.sent) &&
-         is_genuine(Claim::kStored, head, signed_head.stored);
+bool Notary::is_genuine(const Head& head, const SignedHead& signatures) const {
+  return signatures.sent && is_genuine(Claim::kSent, head, *signatures.sent) &&
+         is_genuine(Claim::kStored, head, signatures.stored);
 }
 
-std::optional<Receipt> Notary::receipt(uint64_t seq, uint64_t through) const {
-  const SignedHead* head = book_.head_over(seq);
-  if (head == nullptr || head->seq > through) return std::nullopt;
+Read<std::optional<Receipt>> Notary::receipt(uint64_t seq, uint64_t through) const {
+  const History& chain = book_.chain();
+  RM_ASSIGN(const std::optional<SignedHead> first, chain.head_over(seq));
+  if (!first || first->seq > through) return std::nullopt;
+  const SignedHead* head = &*first;
+  RM_ASSIGN(Head signed_for, chain.head(head->seq));
   // The first head over a batch has the truest times, but the newest is signed again after a change of keys.
   const bool may_be_revoked =
       !enrolment(book_.peer()).revocations.empty() || !enrolment(context_.books->owner()).revocations.empty();
   std::optional<SigningTime> first_stored_at;
-  const SignedHead* newest = may_be_revoked ? book_.newest_head(through) : nullptr;
-  if (newest != nullptr && !is_genuine(*head) && is_genuine(*newest))
-    first_stored_at = std::exchange(head, newest)->stored.time;
-  const Statement said = statement(Claim::kStored, book_.chain().head(head->seq));
-  const Entry& entry = book_.chain().at(seq);
+  if (const SignedHead* newest = may_be_revoked ? book_.newest_head(through) : nullptr;
+      newest != nullptr && !is_genuine(signed_for, *head)) {
+    RM_ASSIGN(const Head later, chain.head(newest->seq));
+    if (is_genuine(later, *newest)) {
+      first_stored_at = std::exchange(head, newest)->stored.time;
+      signed_for = later;
+    }
+  }
+  const Statement said = statement(Claim::kStored, signed_for);
+  RM_ASSIGN(const EntryPtr entry, chain.at(seq));
+  RM_ASSIGN(std::vector<ProofStep> proof, chain.prove(seq, head->seq));
   return Receipt{.from = std::string(said.from),
                  .to = std::string(said.to),
-                 .id = entry.label.id,
-                 .name = entry.label.name,
+                 .id = entry->label.id,
+                 .name = entry->label.name,
                  .seq = seq,
-                 .bytes = entry.label.bytes,
-                 .sha256 = entry.label.sha256,
-                 .chain = entry.chain,
-                 .proof = book_.chain().prove(seq, head->seq),
+                 .bytes = entry->label.bytes,
+                 .sha256 = entry->label.sha256,
+                 .chain = entry->chain,
+                 .proof = std::move(proof),
                  .head_seq = head->seq,
                  .other_links = said.head.other_links,
                  .stored = head->stored,

@@ -14,18 +14,18 @@ class Notary {
   [[nodiscard]] Epoch epoch() const { return in_mesh(epoch_, context_.map->mesh); }
   [[nodiscard]] const crypto::PublicKey& public_key() const { return key().public_key(); }
 
-  /// The book's chain has `seq`, or starts there. The signature is blank if the chain could not be read.
-  [[nodiscard]] Signed sign(Claim claim, uint64_t seq) const;
+  /// The head is one of the book's chain.
+  [[nodiscard]] Signed sign(Claim claim, const Head& head) const;
   /// Whether the bank that the claim belongs to made it, with a key that is not revoked.
   [[nodiscard]] bool is_genuine(Claim claim, const Head& head, const Signed& signed_by) const;
   /// Whether both banks signed it, though their keys may since have been revoked.
   [[nodiscard]] bool is_known(const Head& head, const SignedHead& signatures) const;
   /// Whether this bank made it with the key that it signs with now.
   [[nodiscard]] bool is_current(Claim claim, const Head& head, const Signed& signed_by) const;
-  [[nodiscard]] bool is_genuine(const SignedHead& head) const;
+  [[nodiscard]] bool is_genuine(const Head& head, const SignedHead& signatures) const;
 
   /// Nothing unless a signed head covers the batch. None past `through` is used.
-  [[nodiscard]] std::optional<Receipt> receipt(uint64_t seq, uint64_t through = kMaxSeq) const;
+  [[nodiscard]] Read<std::optional<Receipt>> receipt(uint64_t seq, uint64_t through = kMaxSeq) const;
 
  private:
   [[nodiscard]] const crypto::Identity& key() const { return context_.credentials.current(*context_.map); }

@@ -113,8 +113,13 @@ Outbox::Outbox(Context& context, Book& book)
       arrival_timer_(context.runtime, [this] { wake_successors(); }),
       sender_(context, book, [this](uint64_t seq) { awaiting_receipt_.wake(0, seq); }) {}
 
-std::optional<uint64_t> Outbox::seq_of(std::string_view id) const {
-  const std::optional<uint64_t> seq = book_.find(id);
+bool Outbox::has_at_least(uint64_t seq, uint64_t bytes) const {
+  const Read<EntryPtr> entry = book_.chain().at(seq);
+  return entry && (*entry)->label.bytes >= bytes;
+}
+
+Read<std::optional<uint64_t>> Outbox::seq_of(std::string_view id) const {
+  RM_ASSIGN(const std::optional<uint64_t> seq, book_.find(id));
   return seq && *seq > sender_.forgotten() ? seq : std::nullopt;
 }
 
@@ -158,7 +163,8 @@ Outcome<void> Outbox::check_size(std::string_view id, uint64_t bytes) const {
                                   largest_share_of_spool(context_, context_.options.spool_bytes), kMaxBatchBytes});
   if (bytes <= most) return {};
   // The limit may have been lowered since it was accepted.
-  if (const std::optional<uint64_t> seq = seq_of(id); seq && bytes <= book_.chain().at(*seq).label.bytes) return {};
+  RM_ASSIGN(const std::optional<uint64_t> seq, seq_of(id));
+  if (seq && has_at_least(*seq, bytes)) return {};
   return refuse(Code::kTooLarge, "a batch may have at most {} bytes. Split this one", most);
 }
 
@@ -168,8 +174,8 @@ bool Outbox::lacks_predecessor(const Submission& submission) const {
 }
 
 bool Outbox::mends_fork(std::string_view id, uint64_t bytes) const {
-  const std::optional<uint64_t> seq = sender_.forked() ? book_.find(id) : std::nullopt;
-  return seq && book_.lacks_bytes(*seq) && bytes <= book_.chain().at(*seq).label.bytes;
+  const std::optional<uint64_t> seq = sender_.forked() ? book_.find(id).value_or(std::nullopt) : std::nullopt;
+  return seq && book_.lacks_bytes(*seq) && has_at_least(*seq, bytes);
 }
 
 Outcome<void> Outbox::reserve(Incoming& incoming, uint64_t bytes) {
@@ -201,7 +207,7 @@ Outcome<std::unique_ptr<Upload>> Outbox::begin_upload(Submission submission) {
   if (context_.failed()) return context_.refuse_failed();
   const uint64_t bytes = submission.bytes.value_or(0);
   RM_TRY(check_size(submission.id, bytes));
-  const std::optional<uint64_t> known = seq_of(submission.id);
+  RM_ASSIGN(const std::optional<uint64_t> known, seq_of(submission.id));
   if (!known) RM_TRY(check_open());
   if (!known && !names_fit(context_, book_, arriving_.size() + 1)) {
     return refuse(Code::kSpoolFull, "the spool has no room for more batches to {} until older names are forgotten",
@@ -252,7 +258,8 @@ bool Outbox::knows_names() const {
 }
 
 Outcome<void> Outbox::check_same(uint64_t seq, const Label& label) const {
-  const Label& known = book_.chain().at(seq).label;
+  RM_ASSIGN(const EntryPtr entry, book_.chain().at(seq));
+  const Label& known = entry->label;
   if (known == label) return {};
   if (!is_cut_off()) RM_TRY(check_current());
   if (known.sha256 != label.sha256) {
@@ -280,7 +287,8 @@ Outcome<Label> Outbox::number(Incoming& incoming) {
     return refuse(Code::kInvalid, "the batch's SHA-256 is {}, not the {} that was declared", to_hex(label.sha256),
                   to_hex(*declared_sha256));
   }
-  if (const std::optional<uint64_t> seq = seq_of(id)) {
+  RM_ASSIGN(const std::optional<uint64_t> seq, seq_of(id));
+  if (seq) {
     RM_TRY(check_same(*seq, label));
     if (intake.payload() && book_.lacks_bytes(*seq)) sender_.supply(*seq, intake.payload());
     return label;
@@ -288,6 +296,7 @@ Outcome<Label> Outbox::number(Incoming& incoming) {
   RM_TRY(check_open());
   if (!intake.payload()) return refuse(Code::kCatchingUp, "the name was forgotten during the upload. Send it again");
   if (after && !knows(*after)) {
+    RM_TRY(context_.check_disk());
     return custody::deny(Code::kPredecessorMissing, "no batch to {} is named {:?}. Send that one first", book_.peer(),
                          *after);
   }
@@ -309,7 +318,9 @@ void Outbox::wake_successors() {
 
 void Outbox::receipt(const std::string& id, const Deadline& deadline, ReceiptReply reply,
                      const std::optional<Put>& put) {
-  const std::optional<uint64_t> seq = seq_of(id);
+  const Read<std::optional<uint64_t>> found = seq_of(id);
+  if (!found) return reply(tl::unexpected(found.error()));
+  const std::optional<uint64_t> seq = *found;
   if (const Outcome<void> same = seq && put ? check_same(*seq, put->label) : Outcome<void>(); !same)
     return reply(tl::unexpected(same.error()));
   // A receipt for the very bytes is true whatever has become of their name.
@@ -332,11 +343,12 @@ bool Outbox::is_cut_off() const {
   return !context_.displaced && (sender_.standing() == Standing::kRemoved || sender_.standing() == Standing::kStranger);
 }
 
-SentBatch Outbox::describe(uint64_t seq) const {
+Read<SentBatch> Outbox::describe(uint64_t seq) const {
   using enum SentBatch::State;
-  return {book_.chain().info(seq), seq > sender_.receipted() ? kPending
-                                   : seq > book_.collected() ? kReceipted
-                                                             : kCollected};
+  RM_ASSIGN(BatchInfo info, book_.chain().info(seq));
+  return SentBatch{std::move(info), seq > sender_.receipted() ? kPending
+                                    : seq > book_.collected() ? kReceipted
+                                                              : kCollected};
 }
 
 Outcome<std::vector<SentBatch>> Outbox::list(uint64_t after) const {
@@ -348,7 +360,7 @@ Outcome<std::vector<SentBatch>> Outbox::list(uint64_t after) const {
       if (page.empty()) RM_TRY(check_current(seq));
       break;
     }
-    page.push_back(describe(seq));
+    RM_ASSIGN(page.emplace_back(), describe(seq));
   }
   if (page.empty()) RM_TRY(check_current());
   if (page.empty()) RM_TRY(context_.check_in_touch());
@@ -357,7 +369,7 @@ Outcome<std::vector<SentBatch>> Outbox::list(uint64_t after) const {
 
 Outcome<SentBatch> Outbox::find(std::string_view id) const {
   if (!sender_.caught_up() && !is_cut_off()) RM_TRY(check_current());
-  const std::optional<uint64_t> seq = seq_of(id);
+  RM_ASSIGN(const std::optional<uint64_t> seq, seq_of(id));
   if (seq && *seq <= sender_.durable() && !sender_.may_have_had_receipt(*seq)) return describe(*seq);
   RM_TRY(check_current(seq.value_or(0)));
   return deny();

@@ -15,7 +15,8 @@ class Outbox {
 
   Sender& sender() { return sender_; }
   [[nodiscard]] const Sender& sender() const { return sender_; }
-  [[nodiscard]] bool knows(std::string_view id) const { return seq_of(id).has_value(); }
+  /// False if the name cannot be read, for which a request is then refused.
+  [[nodiscard]] bool knows(std::string_view id) const { return seq_of(id).value_or(std::nullopt).has_value(); }
   [[nodiscard]] std::vector<crypto::Digest> dropped(std::string_view id) const { return book_.dropped(id); }
 
   Outcome<std::unique_ptr<Upload>> begin_upload(Submission submission);
@@ -39,7 +40,9 @@ class Outbox {
  private:
   class Incoming;
 
-  [[nodiscard]] std::optional<uint64_t> seq_of(std::string_view id) const;
+  [[nodiscard]] Read<std::optional<uint64_t>> seq_of(std::string_view id) const;
+  /// Whether the batch is known to have at least so many bytes.
+  [[nodiscard]] bool has_at_least(uint64_t seq, uint64_t bytes) const;
   /// Why this gateway cannot say that it has no such batch, or no receipt, if it cannot.
   /// With a `seq`, also that this batch's state is known.
   [[nodiscard]] Outcome<void> check_current(uint64_t seq = 0) const;
@@ -61,7 +64,7 @@ class Outbox {
   /// Without its session the gateway never will catch up, and what it holds must stay in sight.
   [[nodiscard]] bool is_cut_off() const;
   [[nodiscard]] tl::unexpected<Refusal> deny() const;
-  [[nodiscard]] SentBatch describe(uint64_t seq) const;
+  [[nodiscard]] Read<SentBatch> describe(uint64_t seq) const;
 
   Context& context_;
   Book& book_;

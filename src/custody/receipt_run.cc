@@ -97,21 +97,24 @@ void read_run(Reader& reader, uint64_t after, const ReceiptFilter& filter, std::
 
 }  // namespace
 
-ReceiptRun make_run(const Book& book, const Notary& notary, uint64_t after, uint64_t through, uint64_t signed_through) {
+Read<ReceiptRun> make_run(const Book& book, const Notary& notary, uint64_t after, uint64_t through,
+                          uint64_t signed_through) {
   ReceiptRun run{.last = after};
   Writer fields;
-  write(fields, book.chain().checkpoint(after));
+  RM_ASSIGN(const Checkpoint start, book.chain().checkpoint(after));
+  write(fields, start);
   Writer first_heads;
-  for (size_t span = 0; run.last < through && book.head_over(run.last + 1) != nullptr; ++span) {
-    const SignedHead head = *book.head_over(run.last + 1);
-    const std::optional<Receipt> receipt = notary.receipt(std::min(head.seq, through), signed_through);
+  for (size_t span = 0; run.last < through; ++span) {
+    RM_ASSIGN(const std::optional<SignedHead> head, book.head_over(run.last + 1));
+    if (!head) break;
+    RM_ASSIGN(const std::optional<Receipt> receipt, notary.receipt(std::min(head->seq, through), signed_through));
     if (!receipt) break;
-    if (receipt->first_stored_at) write_head(first_heads.varint(span), head);
+    if (receipt->first_stored_at) write_head(first_heads.varint(span), *head);
     fields.varint(receipt->seq - run.last);
     while (run.last < receipt->seq) {
-      const Label& label = book.chain().at(++run.last).label;
-      write_without_name(fields, label);
-      fields.text(label.name);
+      RM_ASSIGN(const EntryPtr entry, book.chain().at(++run.last));
+      write_without_name(fields, entry->label);
+      fields.text(entry->label.name);
     }
     write_proof(fields, *receipt);
     run.earliest = std::min(run.earliest, receipt->filed_at());

@@ -20,7 +20,8 @@ struct ReceiptRun {
 };
 
 /// Of the book's entries in (after, through].
-ReceiptRun make_run(const Book& book, const Notary& notary, uint64_t after, uint64_t through, uint64_t signed_through);
+Read<ReceiptRun> make_run(const Book& book, const Notary& notary, uint64_t after, uint64_t through,
+                          uint64_t signed_through);
 
 /// The receipts that these runs have past `after`, with no banks' names, up to kMaxPageBatches. Nothing if the bytes
 /// make no sense.

@@ -155,7 +155,7 @@ void Receiver::settle() {
   stats_.problem.clear();
   for (uint64_t seq = before + 1; seq <= book_.last(); ++seq) {
     ++stats_.received_batches;
-    stats_.received_bytes += book_.chain().at(seq).label.bytes;
+    stats_.received_bytes += book_.chain().recent(seq).label.bytes;
   }
 }
 
@@ -199,7 +199,7 @@ void Receiver::publish(uint64_t seq, uint64_t collected) {
   notice_change();
 }
 
-const Progress& Receiver::progress() {
+Read<Progress> Receiver::progress() {
   Progress next = progress_.value_or(Progress{});
   if (book_.first_unreadable()) {
     // Any head would vouch for that batch too.
@@ -207,16 +207,17 @@ const Progress& Receiver::progress() {
     next.stored = {};
   } else if (!progress_ || next.seq != durable_ || next.withholds_receipts()) {
     next.seq = durable_;
+    RM_ASSIGN(const Head stored, book_.chain().head(durable_));
     const SignedHead* head = book_.newest_head(durable_);
     const bool is_usable = head != nullptr && head->seq == durable_ &&
-                           (durable_ > other_keys_through_ ||
-                            notary_.is_current(Claim::kStored, book_.chain().head(durable_), head->stored));
-    next.stored = is_usable ? head->stored : notary_.sign(Claim::kStored, durable_);
+                           (durable_ > other_keys_through_ || notary_.is_current(Claim::kStored, stored, head->stored));
+    next.stored = is_usable ? head->stored : notary_.sign(Claim::kStored, stored);
     // So that this bank's own proofs outlast the revocation of its old key.
     if (!is_usable && head != nullptr && head->seq == book_.last()) book_.add_head({durable_, next.stored, head->sent});
   }
   if (next.mark.seq != durable_collected_) {
-    next.mark = {durable_collected_, notary_.sign(Claim::kCollected, durable_collected_)};
+    RM_ASSIGN(const Head collected, book_.chain().head(durable_collected_));
+    next.mark = {durable_collected_, notary_.sign(Claim::kCollected, collected)};
     link_->mark_repeats = kMarkRepeats;
   }
   next.largest_batch = largest_batch(context_, Side::kInbox);
@@ -228,10 +229,11 @@ const Progress& Receiver::progress() {
 
 void Receiver::send_status() {
   if (!link_ || link_->aborted || !can_sign()) return;
-  Progress status = progress();
-  if (link_->mark_repeats == 0) status.mark = {};
+  Read<Progress> status = progress();
+  if (!status) return;
+  if (link_->mark_repeats == 0) status->mark = {};
   if (link_->mark_repeats > 0 && status_is_urgent_) --link_->mark_repeats;
-  link_->channel.set_status(encode(status, link_->epoch), std::exchange(status_is_urgent_, false));
+  link_->channel.set_status(encode(*status, link_->epoch), std::exchange(status_is_urgent_, false));
 }
 
 bool Receiver::caught_up() const {
@@ -322,7 +324,9 @@ void Receiver::answer_heads() {
   context_.store->when_durable(link_->lifetime.guard([this, count = link_->head_questions.size()] {
     if (context_.failed() || link_->aborted) return;
     if (can_sign()) {
-      const Bytes answer = encode(head_answer());
+      const Read<HeadAnswer> head = head_answer();
+      if (!head) return;
+      const Bytes answer = encode(*head);
       auto& questions = link_->head_questions;
       for (const auto& give : std::span(questions).first(count)) give(answer);
       questions.erase(questions.begin(), questions.begin() + count);
@@ -331,11 +335,10 @@ void Receiver::answer_heads() {
   }));
 }
 
-HeadAnswer Receiver::head_answer() {
-  HeadAnswer answer{.epoch = link_->epoch,
-                    .progress = progress(),
-                    .head = book_.chain().head(durable_),
-                    .most_run_weight = StreamReader::most_run_weight(context_.options)};
+Read<HeadAnswer> Receiver::head_answer() {
+  HeadAnswer answer{.epoch = link_->epoch, .most_run_weight = StreamReader::most_run_weight(context_.options)};
+  RM_ASSIGN(answer.progress, progress());
+  RM_ASSIGN(answer.head, book_.chain().head(durable_));
   if (const SignedHead* head = book_.newest_head(durable_); head != nullptr && head->seq == durable_) {
     answer.sent = head->sent;
   }

@@ -66,14 +66,14 @@ class Receiver : public protocol::StreamSink {
   void publish(uint64_t seq, uint64_t collected);
   /// False while the book has skipped or forgotten past what is synced. A commit will follow.
   [[nodiscard]] bool can_sign() const { return durable_collected_ >= book_.chain().base().seq; }
-  const Progress& progress();
+  Read<Progress> progress();
   void send_status();
   void send_status_urgently();
   /// For as long as the vault would not.
   void keep_names_for_sender(Duration wanted);
   void take_dates(Dates dates);
   void answer_heads();
-  [[nodiscard]] HeadAnswer head_answer();
+  [[nodiscard]] Read<HeadAnswer> head_answer();
   void take_position(const Position& position);
   void challenge();
   void take_echo(const Echo& echo);

@@ -13,14 +13,17 @@ constexpr int kDatesInRetention = 1024;
 /// A fork lists no more than this of the batches that were collected.
 constexpr uint64_t kMostCollectedInDoubt = 100'000;
 
-std::optional<uint64_t> last_agreement(const History& a, const History& b) {
+Read<std::optional<uint64_t>> last_agreement(const History& a, const History& b) {
   uint64_t agreed = std::max(a.base().seq, b.base().seq);
   uint64_t end = std::min(a.last(), b.last()) + 1;
-  if (agreed >= end || a.link(agreed) != b.link(agreed)) return std::nullopt;
+  if (agreed >= end) return std::nullopt;
+  RM_ASSIGN(const bool start_alike, agree_at(agreed, a, b));
+  if (!start_alike) return std::nullopt;
   // Each link stands for all before it.
   while (end - agreed > 1) {
     const uint64_t middle = agreed + (end - agreed) / 2;
-    (a.link(middle) == b.link(middle) ? agreed : end) = middle;
+    RM_ASSIGN(const bool agree, agree_at(middle, a, b));
+    (agree ? agreed : end) = middle;
   }
   return agreed;
 }
@@ -114,32 +117,44 @@ void NameSurvey::finish(std::optional<History> theirs) {
   done(std::move(theirs));
 }
 
-Reconciliation::Reconciliation(const Book& ours, History& their, uint64_t their_mark, const Kinship& kinship)
-    : ours_(ours), theirs_(their), agreed_(last_agreement(ours.chain(), their)) {
-  diverged_ = agreed_ ? *agreed_ < ours.receipted() : their.base().seq <= ours.receipted() || kinship.differs;
-  uncollects_ = agreed_ && their_mark < *agreed_ && *agreed_ < ours.collected();
+Read<Reconciliation> Reconciliation::of(const Book& ours, History& theirs, uint64_t their_mark,
+                                        const Kinship& kinship) {
+  Reconciliation reconciliation(ours, theirs);
+  RM_TRY(reconciliation.sort(their_mark, kinship));
+  return reconciliation;
+}
+
+Read<void> Reconciliation::sort(uint64_t their_mark, const Kinship& kinship) {
+  RM_ASSIGN(agreed_, last_agreement(ours_.chain(), theirs_));
+  diverged_ = agreed_ ? *agreed_ < ours_.receipted() : theirs_.base().seq <= ours_.receipted() || kinship.differs;
+  uncollects_ = agreed_ && their_mark < *agreed_ && *agreed_ < ours_.collected();
   hides_names_ = replaces() && kinship.hidden_through > 0;
   // A chain that starts past this one vouches for no batch that was not compared.
-  const uint64_t vouched = diverged_ ? ours.chain().base().seq : std::max(ours.collected(), kinship.same_through);
-  unproven_ = !agreed_ && vouched < ours.receipted();
+  const uint64_t vouched = diverged_ ? ours_.chain().base().seq : std::max(ours_.collected(), kinship.same_through);
+  unproven_ = !agreed_ && vouched < ours_.receipted();
   const uint64_t settled =
-      std::max(agreed_.value_or(vouched), ours.collected() - std::min(ours.collected(), kMostCollectedInDoubt));
+      std::max(agreed_.value_or(vouched), ours_.collected() - std::min(ours_.collected(), kMostCollectedInDoubt));
   // Any batch may have named an earlier one in `After`, and must not go on unasked without it.
   bool follows_a_lost_one = false;
-  for (uint64_t seq = settled + 1; seq <= ours.last(); ++seq) {
-    const Entry entry = ours.chain().at(seq);
-    std::optional<uint64_t> named = their.find(entry.label.id);
+  for (uint64_t seq = settled + 1; seq <= ours_.last(); ++seq) {
+    RM_ASSIGN(const EntryPtr own, ours_.chain().at(seq));
+    const Entry& entry = *own;
+    RM_ASSIGN(std::optional<uint64_t> named, theirs_.find(entry.label.id));
     if (named <= agreed_) named.reset();
-    if (named && their.at(*named).label == entry.label) {
+    RM_ASSIGN(const EntryPtr namesake, named ? theirs_.at(*named) : nullptr);
+    if (namesake && namesake->label == entry.label) {
       delivered_[*named] = entry.payload;
       continue;
     }
-    const bool can_resend = entry.payload && !ours.lacks_bytes(seq) && !named;
+    const bool can_resend = entry.payload && !ours_.lacks_bytes(seq) && !named;
     follows_a_lost_one = follows_a_lost_one || (!can_resend && !named);
     // With no agreement, it may be among the batches whose names the receiver has forgotten.
-    leftovers_.push_back(
-        {.seq = seq, .in_doubt = diverged_ || !agreed_ || !can_resend || follows_a_lost_one, .can_resend = can_resend});
+    leftovers_.push_back({.seq = seq,
+                          .entry = entry,
+                          .in_doubt = diverged_ || !agreed_ || !can_resend || follows_a_lost_one,
+                          .can_resend = can_resend});
   }
+  return {};
 }
 
 void Reconciliation::doubt_all() {
@@ -150,7 +165,7 @@ std::optional<Fork> Reconciliation::fork() const {
   Fork fork{.agreed_seq = agreed_.value_or(doubts_receipts() ? 0 : ours_.receipted()), .receiver_seq = theirs_.last()};
   for (const Leftover& leftover : leftovers_) {
     if (!leftover.in_doubt) continue;
-    fork.in_doubt.push_back({.batch = ours_.chain().info(leftover.seq),
+    fork.in_doubt.push_back({.batch = leftover.entry.info(leftover.seq),
                              .had_receipt = leftover.seq <= ours_.receipted(),
                              .can_resend = leftover.can_resend});
   }
@@ -174,33 +189,35 @@ std::optional<Fork> Reconciliation::fork() const {
   return fork;
 }
 
-uint64_t Reconciliation::adopt(Book& ours, const store::Store& store, const std::set<std::string>& resend) const {
+Read<uint64_t> Reconciliation::adopt(Book& ours, const store::Store& store, const std::set<std::string>& resend) const {
+  const uint64_t agreed = agreed_.value_or(0);
+  const uint64_t last = theirs_.last();
+  // All is read before anything changes.
+  const uint64_t kept_after = std::max(theirs_.archived(), ours.chain().base().seq);
+  RM_ASSIGN(const auto entries, replaces() ? ours.chain().entries(kept_after, agreed) : theirs_.entries(agreed, last));
+  RM_ASSIGN(const Checkpoint joint, replaces() ? Checkpoint{} : ours.chain().checkpoint(agreed));
+
   std::vector<Entry> renumbered;
   const uint64_t furthest = std::max(ours.last(), theirs_.last());
   for (const Leftover& leftover : leftovers_) {
-    const Entry& entry = ours.chain().at(leftover.seq);
+    const Entry& entry = leftover.entry;
     if (!leftover.in_doubt || (leftover.can_resend && resend.contains(entry.label.id))) {
       renumbered.push_back(entry);
     } else {
       ours.note_dropped(entry.label.id, entry.label.sha256, furthest);
     }
   }
-  const uint64_t agreed = agreed_.value_or(0);
-  const uint64_t last = theirs_.last();
   const auto bytes_of = [&](uint64_t seq, const Label& label) -> store::PayloadPtr {
     const auto kept = delivered_.find(seq);
     return label.bytes == 0 ? store.new_payload() : kept != delivered_.end() ? kept->second : nullptr;
   };
   if (!replaces()) {
-    ours.truncate(ours.chain().checkpoint(agreed));
-    while (ours.last() < last) {
-      const Label& label = theirs_.at(ours.last() + 1).label;
-      ours.append(label, bytes_of(ours.last() + 1, label));
-    }
+    ours.truncate(joint);
+    for (const Entry& entry : entries) ours.append(entry.label, bytes_of(ours.last() + 1, entry.label));
   } else {
     for (uint64_t seq = theirs_.archived() + 1; seq <= last; ++seq) {
-      const bool is_ours = seq <= agreed && ours.chain().has(seq);
-      theirs_.attach(seq, is_ours ? ours.chain().at(seq).payload : bytes_of(seq, theirs_.at(seq).label));
+      const bool is_ours = seq > kept_after && seq <= agreed;
+      theirs_.attach(seq, is_ours ? entries[seq - kept_after - 1].payload : bytes_of(seq, theirs_.recent(seq).label));
     }
     ours.replace(std::move(theirs_));
   }

@@ -70,7 +70,7 @@ struct Kinship {
 /// Sorts the outbox's batches by what the receiver's chain says of them. Neither may change while this lives.
 class Reconciliation {
  public:
-  Reconciliation(const Book& ours, History& theirs, uint64_t their_mark, const Kinship& kinship);
+  static Read<Reconciliation> of(const Book& ours, History& theirs, uint64_t their_mark, const Kinship& kinship);
 
   /// Whether the receiver's chain leaves out or contradicts a batch that has a receipt, or may leave out an uncollected
   /// one.
@@ -89,15 +89,19 @@ class Reconciliation {
   }
   /// Rewrites the outbox as the receiver's chain, followed by the batches that are not in doubt and those that
   /// `resend` names. It may use up the receiver's history. Returns the last number that kept its meaning.
-  uint64_t adopt(Book& ours, const store::Store& store, const std::set<std::string>& resend) const;
+  Read<uint64_t> adopt(Book& ours, const store::Store& store, const std::set<std::string>& resend) const;
 
  private:
   /// One of our batches that the receiver's chain does not show.
   struct Leftover {
     uint64_t seq = 0;
+    Entry entry;
     bool in_doubt = false;
     bool can_resend = false;
   };
+
+  Reconciliation(const Book& ours, History& theirs) : ours_(ours), theirs_(theirs) {}
+  Read<void> sort(uint64_t their_mark, const Kinship& kinship);
 
   const Book& ours_;
   History& theirs_;

@@ -23,7 +23,7 @@ class Salvager {
     for (const Slice& slice : book_.chain().slices()) {
       if (slice.last > done_) RM_TRY(take_slice(slice));
     }
-    while (done_ < book_.last()) RM_TRY(take_next(book_.chain().at(done_ + 1)));
+    while (done_ < book_.last()) RM_TRY(take_next(book_.chain().recent(done_ + 1)));
     return {};
   }
 
@@ -49,11 +49,9 @@ class Salvager {
 
   Status take_page(const PageInfo& info, uint64_t through) {
     if (through <= done_ || info.after > done_) return {};
-    // A shelf remembers only its first failure.
-    Shelf shelf(book_.chain().shelf().segments());
-    const Chain& chain = shelf.page(info, done_).chain;
-    if (const std::optional<Error>& failure = shelf.failure()) return skip_through(through, *failure);
-    while (done_ < through) RM_TRY(take_next(chain.at(done_ + 1)));
+    const auto page = book_.chain().shelf().page(info, done_);
+    if (!page) return skip_through(through, page.error());
+    while (done_ < through) RM_TRY(take_next((*page)->chain.at(done_ + 1)));
     return {};
   }
 

@@ -169,10 +169,12 @@ void Sender::take_stored(const Progress& progress) {
   const uint64_t seq = progress.seq;
   if (progress.withholds_receipts()) return;
   if (seq < std::max<uint64_t>(book_.receipted(), 1) || seq > std::max(durable_, link_->head.head.seq)) return;
+  const Read<Head> head = book_.chain().head(seq);
+  if (!head) return;
   // A head that is signed again matters only if the one in the book no longer counts.
   const SignedHead* newest = book_.newest_head();
-  if (newest != nullptr && newest->seq == seq && notary_.is_genuine(*newest)) return;
-  if (!notary_.is_genuine(Claim::kStored, book_.chain().head(seq), progress.stored)) {
+  if (newest != nullptr && newest->seq == seq && notary_.is_genuine(*head, *newest)) return;
+  if (!notary_.is_genuine(Claim::kStored, *head, progress.stored)) {
     stats_.problem = fmt::format("no key that the map lists for {} signed its head", book_.peer());
     return;
   }
@@ -183,7 +185,7 @@ void Sender::take_stored(const Progress& progress) {
   auto& sent = link_->sent;
   while (!sent.empty() && sent.front().first < seq) sent.pop_front();
   const bool has_sent = !sent.empty() && sent.front().first == seq;
-  book_.add_head({seq, progress.stored, has_sent ? sent.front().second : notary_.sign(Claim::kSent, seq)});
+  book_.add_head({seq, progress.stored, has_sent ? sent.front().second : notary_.sign(Claim::kSent, *head)});
   if (has_sent) sent.pop_front();
   stats_.problem.clear();
   commit();
@@ -217,7 +219,7 @@ void Sender::take_challenge(uint64_t challenge) {
 
 void Sender::take_mark(const Mark& mark) {
   if (mark.seq < std::max<uint64_t>(book_.collected(), 1)) return;
-  if (!notary_.is_genuine(Claim::kCollected, book_.chain().head(mark.seq), mark.collected)) return;
+  if (!is_genuine(mark)) return;
   // Its record comes before any that lets go of bytes or names, so a disk never lacks both.
   book_.set_mark(mark);
   for (const auto& [seq, at] : std::exchange(link_->their_collections, {})) book_.collect(std::min(seq, mark.seq), at);
@@ -225,9 +227,9 @@ void Sender::take_mark(const Mark& mark) {
   cross_off(0, mark.seq);
 }
 
-Signed Sender::sign(uint64_t seq) {
-  offered_ = std::max(offered_, seq);
-  return link_->sent.emplace_back(seq, notary_.sign(Claim::kSent, seq)).second;
+Signed Sender::sign(const Head& head) {
+  offered_ = std::max(offered_, head.seq);
+  return link_->sent.emplace_back(head.seq, notary_.sign(Claim::kSent, head)).second;
 }
 
 void Sender::start_stream() {
@@ -242,9 +244,9 @@ void Sender::start_stream() {
     learned_through_ = std::max(learned_through_, head.head.seq);
   if (head.sent) link_->sent.emplace_back(head.head.seq, *head.sent);
   const StreamWriter::Start start{head, book_.collected() > link_->progress.mark.seq && has_mark()};
-  StreamWriter& writer = link_->writer.emplace(
-      context_, book_, link_->channel, start, stats_, [this](uint64_t seq) { return sign(seq); },
-      [this](const std::string& cause) { abort(cause); });
+  StreamWriter& writer =
+      link_->writer.emplace(context_, book_, link_->channel, start, stats_, std::bind_front(&Sender::sign, this),
+                            [this](const std::string& cause) { abort(cause); });
   if (head.head.seq > 0 && !(head.sent && notary_.is_current(Claim::kSent, head.head, *head.sent))) writer.sign_again();
   writer.allow(durable_);
   // No echo may go before the position.
@@ -256,6 +258,7 @@ void Sender::start_stream() {
   list_missing();
   tell_dates();
   tell_position();
+  link_->landmarks.clear();
   poll_if_awaited();
   link_->fetcher.emplace(context_, book_, link_->channel, std::bind_front(&Sender::supply, this));
   commit();
@@ -265,11 +268,13 @@ void Sender::start_stream() {
 void Sender::tell_position() {
   const uint64_t receipted = std::max(book_.receipted(), link_->read_through);
   const Cursor& ahead = link_->head.ahead;
+  const Read<crypto::Digest> link = book_.chain().link(std::max(receipted, link_->offered_before));
+  if (!link) return;
   const Position position{.round = ++link_->round,
                           .last = book_.last(),
                           .receipted = receipted,
                           .offered = link_->offered_before,
-                          .link = book_.chain().link(std::max(receipted, link_->offered_before)),
+                          .link = *link,
                           .has_ahead = ahead.seq == 0 || is_on_our_chain(ahead),
                           .forked = fork_.has_value(),
                           .collected = has_mark() ? book_.collected() : 0,

@@ -84,7 +84,7 @@ class Sender : public protocol::StreamSource {
   void take_cursor(const Cursor& cursor);
   void take_challenge(uint64_t challenge);
   void take_mark(const Mark& mark);
-  Signed sign(uint64_t seq);
+  Signed sign(const Head& head);
   void start_stream();
   void tell_position();
   void tell_dates();
@@ -99,6 +99,10 @@ class Sender : public protocol::StreamSource {
   void send();
   void await_status();
 
+  /// Keeps in memory the entries that the next four are asked about as a channel starts. They are false for one that
+  /// cannot be read, which must not pass for a fork.
+  Read<void> pin_landmarks();
+  [[nodiscard]] bool is_genuine(const Mark& mark) const;
   /// Whether the book has the receiver's genuine signature of all that it counts as collected.
   [[nodiscard]] bool has_mark() const;
   [[nodiscard]] bool is_on_our_chain(const Head& head) const;
@@ -119,6 +123,7 @@ class Sender : public protocol::StreamSource {
   void ask_for_old_heads();
   void note_old_heads(const History& theirs);
   void survey(uint64_t after);
+  [[nodiscard]] Read<Reconciliation> compare_with(History& theirs) const;
   void reconcile(History theirs, bool is_whole);
   /// These are about the names that a damaged vault kept from the last survey.
   [[nodiscard]] Duration hidden_collected_by() const;
@@ -127,7 +132,7 @@ class Sender : public protocol::StreamSource {
   void survey_again_if_due();
   void shed_and_reconcile(bool is_whole);
   void stop_at(Fork fork);
-  [[nodiscard]] Fork fork_of_unsigned_head() const;
+  [[nodiscard]] Read<Fork> fork_of_unsigned_head() const;
   void finish_resolution(Reconciliation& reconciliation);
   void adopt(const Reconciliation& reconciliation, const std::set<std::string>& resend);
 
@@ -190,6 +195,7 @@ class Sender : public protocol::StreamSource {
     size_t open_positions = 0;
     uint64_t echoed = 0;
     bool echoing = false;
+    std::vector<EntryPtr> landmarks;
     /// Nothing while it is being learned.
     std::optional<Kinship> kinship;
     std::optional<ForgottenNames> forgotten;

@@ -25,10 +25,22 @@ Outcome<void> check_resend(const Fork& fork, std::set<std::string> resend) {
 
 }  // namespace
 
+Read<void> Sender::pin_landmarks() {
+  for (const uint64_t seq : {link_->head.head.seq, link_->head.ahead.seq, book_.mark().seq, book_.receipted()}) {
+    if (!book_.chain().has(seq) || seq >= book_.chain().archived()) continue;
+    RM_ASSIGN(link_->landmarks.emplace_back(), book_.chain().at(seq));
+  }
+  return {};
+}
+
+bool Sender::is_genuine(const Mark& mark) const {
+  const Read<Head> head = book_.chain().head(mark.seq);
+  return head && notary_.is_genuine(Claim::kCollected, *head, mark.collected);
+}
+
 bool Sender::has_mark() const {
   const Mark& mark = book_.mark();
-  return mark.seq > 0 && mark.seq == book_.collected() &&
-         notary_.is_genuine(Claim::kCollected, book_.chain().head(mark.seq), mark.collected);
+  return mark.seq > 0 && mark.seq == book_.collected() && is_genuine(mark);
 }
 
 bool Sender::is_on_our_chain(const Head& head) const {
@@ -69,6 +81,7 @@ bool Sender::can_stream() const {
 }
 
 void Sender::compare() {
+  if (!pin_landmarks()) return;
   const Head& head = link_->head.head;
   std::optional<Signed>& sent = link_->head.sent;
   if (sent && !notary_.is_genuine(Claim::kSent, head, *sent)) sent.reset();
@@ -96,7 +109,9 @@ void Sender::ask_for_link(uint64_t seq) {
   const auto answered = [this, seq](ByteView bytes) {
     const std::optional<NamesAnswer> answer = decode_names_answer(bytes);
     const bool is_shown = answer && answer->start.seq == seq && seq >= book_.chain().base().seq;
-    const bool is_same = is_shown && answer->start.links[0] == book_.chain().link(seq);
+    const Read<crypto::Digest> link = is_shown ? book_.chain().link(seq) : crypto::Digest{};
+    if (!link) return;
+    const bool is_same = is_shown && answer->start.links[0] == *link;
     // Pending batches may have got other numbers, or none.
     if (!is_same && seq > book_.receipted() && book_.receipted() > 0) return ask_for_link(book_.receipted());
     link_->kinship = {.same_through = is_same ? seq : 0, .differs = is_shown && !is_same && seq <= book_.receipted()};
@@ -111,7 +126,10 @@ void Sender::follow_comparison() {
   caught_up_ = false;
   const Head& head = link_->head.head;
   const bool is_empty = head == Checkpoint::first(context_.books->owner(), book_.peer()).head();
-  if (!link_->head.sent && !is_empty && !is_on_our_chain(head)) return stop_at(fork_of_unsigned_head());
+  if (!link_->head.sent && !is_empty && !is_on_our_chain(head)) {
+    if (const Read<Fork> fork = fork_of_unsigned_head()) stop_at(*fork);
+    return;
+  }
   survey(head.seq > book_.receipted() && head.seq - book_.receipted() <= kMostNamesToCopy ? book_.receipted() : 0);
 }
 
@@ -134,19 +152,19 @@ void Sender::ask_for_old_heads() {
 }
 
 void Sender::note_old_heads(const History& theirs) {
-  if (theirs.head(theirs.last()) != link_->head.head) return;
+  if (theirs.end().head() != link_->head.head) return;
   const uint64_t first = std::max(book_.receipted(), theirs.base().seq) + 1;
-  for (const SignedHead* head = theirs.head_over(first); head != nullptr; head = theirs.head_over(head->seq + 1))
-    link_->old_heads.push_back(*head);
+  if (const auto heads = theirs.heads_from(first)) std::ranges::copy(*heads, std::back_inserter(link_->old_heads));
 }
 
-Fork Sender::fork_of_unsigned_head() const {
+Read<Fork> Sender::fork_of_unsigned_head() const {
   Fork fork{.reason =
                 "the receiver shows batches that this bank never signed, or signed only with a key that is revoked, "
                 "or before release 0.3.0. Resolving makes this bank sign them: check them with your own records first",
             .receiver_seq = link_->head.head.seq};
   for (uint64_t seq = book_.receipted() + 1; seq <= book_.last(); ++seq) {
-    fork.in_doubt.push_back({.batch = book_.chain().info(seq), .can_resend = !book_.lacks_bytes(seq)});
+    RM_ASSIGN(BatchInfo batch, book_.chain().info(seq));
+    fork.in_doubt.push_back({.batch = std::move(batch), .can_resend = !book_.lacks_bytes(seq)});
   }
   return fork;
 }
@@ -169,16 +187,21 @@ void Sender::survey(uint64_t after) {
         link_->their_collections = link_->survey->collections();
         if (link_->kinship) link_->kinship->hidden_through = link_->survey->hidden_through();
         link_->survey.reset();
-        if (!theirs || theirs->head(theirs->last()) != link_->head.head) {
+        if (!theirs || theirs->end().head() != link_->head.head) {
           return abort("the receiver's names do not lead to its head");
         }
         reconcile(std::move(*theirs), is_whole);
       });
 }
 
+Read<Reconciliation> Sender::compare_with(History& theirs) const {
+  return Reconciliation::of(book_, theirs, link_->progress.mark.seq, link_->kinship.value_or(Kinship{}));
+}
+
 void Sender::reconcile(History theirs, bool is_whole) {
-  Reconciliation reconciliation(book_, link_->theirs.emplace(std::move(theirs)), link_->progress.mark.seq,
-                                link_->kinship.value_or(Kinship{}));
+  Read<Reconciliation> compared = compare_with(link_->theirs.emplace(std::move(theirs)));
+  if (!compared) return;
+  Reconciliation& reconciliation = *compared;
   if (link_->resolution) return finish_resolution(reconciliation);
   if (can_stream()) return start_stream();
   if (reconciliation.doubts_receipts() && !is_whole) {
@@ -261,9 +284,9 @@ std::optional<Fork> Sender::fork(uint64_t after, size_t most) const {
   if (link_ && link_->theirs && (fork_is_stale_ || fork_expired_ != book_.expired())) {
     fork_is_stale_ = false;
     fork_expired_ = book_.expired();
-    const Reconciliation reconciliation(book_, *link_->theirs, link_->progress.mark.seq,
-                                        link_->kinship.value_or(Kinship{}));
-    if (std::optional<Fork> now = reconciliation.fork()) fork_->in_doubt = std::move(now->in_doubt);
+    const Read<Reconciliation> reconciliation = compare_with(*link_->theirs);
+    if (std::optional<Fork> now = reconciliation ? reconciliation->fork() : std::nullopt)
+      fork_->in_doubt = std::move(now->in_doubt);
   }
   const std::vector<Doubt>& all = fork_->in_doubt;
   const auto first = std::ranges::upper_bound(all, after, {}, [](const Doubt& doubt) { return doubt.batch.seq; });
@@ -287,10 +310,10 @@ void Sender::resolve(std::set<std::string> resend, Reply<void> reply) {
     link_->resolution = {std::move(resend), std::move(reply)};
     return survey(0);
   }
-  const Reconciliation reconciliation(book_, *link_->theirs, link_->progress.mark.seq,
-                                      link_->kinship.value_or(Kinship{}));
-  if (reconciliation.hides_names()) return reply(refuse_hidden());
-  adopt(reconciliation, resend);
+  const Read<Reconciliation> reconciliation = compare_with(*link_->theirs);
+  if (!reconciliation) return reply(tl::unexpected(reconciliation.error()));
+  if (reconciliation->hides_names()) return reply(refuse_hidden());
+  adopt(*reconciliation, resend);
   context_.reply_when_durable(std::move(reply));
 }
 
@@ -314,7 +337,9 @@ void Sender::finish_resolution(Reconciliation& reconciliation) {
 
 void Sender::adopt(const Reconciliation& reconciliation, const std::set<std::string>& resend) {
   const bool uses_up_theirs = reconciliation.replaces();
-  durable_ = std::min(durable_, reconciliation.adopt(book_, *context_.store, resend));
+  const Read<uint64_t> agreed = reconciliation.adopt(book_, *context_.store, resend);
+  if (!agreed) return;
+  durable_ = std::min(durable_, *agreed);
   if (uses_up_theirs) link_->theirs.reset();
   receipted_ = std::min({receipted_, durable_, book_.receipted()});
   offered_ = learned_through_ = link_->offered_before = link_->head.head.seq;

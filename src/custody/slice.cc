@@ -173,15 +173,15 @@ Result<Bytes> Shelf::read(const Slice& slice, uint32_t offset, uint32_t size, ui
   return fail("the names that start at byte {} of {} are damaged", first.offset, store::segment_name(first.segment));
 }
 
-Page& Shelf::page(const PageInfo& info, uint64_t expired) {
+Read<std::shared_ptr<Page>> Shelf::page(const PageInfo& info, uint64_t expired) {
   std::shared_ptr<Page> page = info.cached.lock();
   if (!page) {
     const Result<Bytes> bytes = read(*info.slice, info.offset, info.size, info.checksum);
     std::optional<Page> parsed = bytes ? parse_page(*bytes, info, expired, segments_) : std::nullopt;
     if (!parsed) {
-      parsed = Page{Chain({.seq = info.after})};
-      while (parsed->chain.size() < info.entries) parsed->chain.append({});
-      if (!failure_) on_failure_(failure_.emplace(bytes ? Error{"a page of names makes no sense"} : bytes.error()));
+      const Unreadable error{bytes ? Error{"a page of names makes no sense"} : bytes.error()};
+      on_failure_(error);
+      return tl::unexpected(error);
     }
     // Not one allocation with its count, which the weak pointer would keep.
     page = std::make_unique<Page>(std::move(*parsed));
@@ -189,7 +189,7 @@ Page& Shelf::page(const PageInfo& info, uint64_t expired) {
   }
   if (cache_.empty() || cache_.back() != page) cache_.push_back(page);
   if (cache_.size() > kCachedPages) cache_.pop_front();
-  return *page;
+  return page;
 }
 
 }  // namespace relaymesh::custody

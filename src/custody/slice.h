@@ -9,6 +9,15 @@
 
 namespace relaymesh::custody {
 
+/// A page could not be read. Its store has failed by the time that anyone sees this, and has said why.
+struct Unreadable : Error {
+  // NOLINTNEXTLINE(google-explicit-constructor)
+  operator Refusal() const { return {Refusal::Code::kDiskFailed, "this gateway's disk has failed: " + message}; }
+};
+/// Whatever may have to come from a page.
+template <typename T>
+using Read = tl::expected<T, Unreadable>;
+
 /// Consecutive entries, with all that is needed to prove them.
 struct Page {
   Chain chain;
@@ -94,28 +103,20 @@ class Shelf {
   explicit Shelf(std::shared_ptr<store::Segments> segments) : segments_(std::move(segments)) {}
 
   [[nodiscard]] const std::shared_ptr<store::Segments>& segments() const { return segments_; }
-  /// Set once a page could not be read. Blank entries stood in for it, so nothing read since may be shown or signed.
-  [[nodiscard]] const std::optional<Error>& failure() const { return failure_; }
+  /// It is told whenever a page cannot be read.
   void on_failure(std::function<void(const Error&)> listener) { on_failure_ = std::move(listener); }
 
   /// Gives the slice its files, with `open` for those that no other slice has.
   store::DiskStatus open_files(Slice& slice, const std::function<store::DiskResult<store::FilePtr>(uint64_t)>& open);
   [[nodiscard]] static Result<Bytes> read(const Slice& slice, uint32_t offset, uint32_t size, uint64_t checksum);
-  /// Entries through `expired` get no bytes. It lasts until some hundreds of other pages have been asked for.
-  Page& page(const PageInfo& info, uint64_t expired);
-  void drop_cache() { cache_.clear(); }
-  /// The blank entries go too.
-  void forget_failure() {
-    drop_cache();
-    failure_.reset();
-  }
+  /// Entries through `expired` get no bytes.
+  Read<std::shared_ptr<Page>> page(const PageInfo& info, uint64_t expired);
 
  private:
   std::shared_ptr<store::Segments> segments_;
   std::map<uint64_t, std::weak_ptr<store::File>> files_;
   /// The latest last. A page may be there several times.
   std::deque<std::shared_ptr<Page>> cache_;
-  std::optional<Error> failure_;
   std::function<void(const Error&)> on_failure_ = [](const Error&) {};
 };
 

@@ -14,16 +14,14 @@ class BatchChecker {
   BatchChecker(store::Disk& disk, size_t readers, const Book& book, StoreReport& report)
       : disk_(disk), readers_(readers), book_(book), report_(report) {}
 
-  void add(uint64_t seq) {
-    // A copy, since its page may leave the cache.
-    const store::PayloadPtr payload = book_.chain().at(seq).payload;
-    for (const store::Extent& extent : payload->extents()) {
+  void add(uint64_t seq, const Entry& entry) {
+    for (const store::Extent& extent : entry.payload->extents()) {
       const bool is_worth_a_thread = readers_ > 1 && extent.size >= kLeastThreadBytes;
       const auto how = is_worth_a_thread ? std::launch::async | std::launch::deferred : std::launch::deferred;
       steps_.emplace_back(std::async(how, [this, extent] { return store::read_chunk(disk_, extent); }));
       catch_up(2 * readers_);
     }
-    steps_.emplace_back(book_.chain().info(seq));
+    steps_.emplace_back(entry.info(seq));
     catch_up(2 * readers_);
   }
 
@@ -58,7 +56,7 @@ class BatchChecker {
   std::string fault_;
 };
 
-void check_book(store::Disk& disk, size_t readers, const Book& book, StoreReport& report) {
+Read<void> check_book(store::Disk& disk, size_t readers, const Book& book, StoreReport& report) {
   const History& chain = book.chain();
   StoreReport::Session session{.side = book.side(),
                                .peer = book.peer(),
@@ -66,12 +64,13 @@ void check_book(store::Disk& disk, size_t readers, const Book& book, StoreReport
                                .receipted_seq = book.receipted(),
                                .collected_seq = book.collected(),
                                .stored_bytes = book.bytes().used(),
-                               .chain = chain.link(book.last())};
+                               .chain = chain.end().links[0]};
   BatchChecker checker(disk, readers, book, report);
   for (uint64_t seq = chain.base().seq + 1; seq <= book.last(); ++seq) {
-    if (!chain.at(seq).payload) continue;
+    RM_ASSIGN(const EntryPtr entry, chain.at(seq));
+    if (!entry->payload) continue;
     ++session.stored_batches;
-    checker.add(seq);
+    checker.add(seq, *entry);
   }
   checker.catch_up(0);
   for (const Volume& volume : book.vault().volumes()) {
@@ -85,13 +84,14 @@ void check_book(store::Disk& disk, size_t readers, const Book& book, StoreReport
     }
   }
   report.sessions.push_back(std::move(session));
+  return {};
 }
 
 Result<StoreReport> check_books(store::Disk& disk, size_t readers, const Books& books) {
   StoreReport report{.owner = books.owner(), .torn = books.was_torn()};
-  for (const Book& book : books.all()) check_book(disk, readers, book, report);
-  if (const std::optional<Error>& failure = books.shelf().failure()) {
-    return fail("{}. {}", failure->message, store::kDamageAdvice);
+  for (const Book& book : books.all()) {
+    if (const Read<void> read = check_book(disk, readers, book, report); !read)
+      return fail("{}. {}", read.error().message, store::kDamageAdvice);
   }
   return report;
 }

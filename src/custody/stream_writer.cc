@@ -51,7 +51,7 @@ void StreamWriter::Load::encode(bool compress) {
 }
 
 StreamWriter::StreamWriter(Context& context, Book& book, protocol::SendChannel& channel, const Start& start,
-                           OutboxStats& stats, std::function<Signed(uint64_t)> sign,
+                           OutboxStats& stats, std::function<Signed(const Head&)> sign,
                            std::function<void(const std::string&)> abort)
     : context_(context),
       book_(book),
@@ -68,7 +68,9 @@ StreamWriter::StreamWriter(Context& context, Book& book, protocol::SendChannel& 
   way_back_.writer = this;
   if (!start.restores_mark) return;
   const Mark& mark = book.mark();
-  mark_to_restore_ = {book.chain().head(mark.seq), mark.collected};
+  const Read<Head> collected = book.chain().head(mark.seq);
+  aborted_ = !collected;
+  if (collected) mark_to_restore_ = {*collected, mark.collected};
   names_through_ = mark.seq;
   if (seq_ < names_through_) part_ = {};
   book_.hold_names(seq_ < names_through_);
@@ -188,14 +190,17 @@ void StreamWriter::give_up(uint64_t seq, const Error& cause) {
   abort_(fmt::format("batch {} cannot be read: {}", seq, cause.message));
 }
 
+Read<void> StreamWriter::write_record(Part& part) {
+  RM_ASSIGN(const std::optional<Record> record, next_record());
+  aborted_ = !record;
+  record ? codec_.write(part.records, *record) : abort_("the receiver collected batches that it did not have");
+  RM_ASSIGN(old_head_, take_old_head());
+  return {};
+}
+
 StreamWriter::Part StreamWriter::next_part() {
   Part part;
-  if (!payload_) {
-    const std::optional<Record> record = next_record();
-    aborted_ = !record;
-    record ? codec_.write(part.records, *record) : abort_("the receiver collected batches that it did not have");
-    old_head_ = take_old_head();
-  }
+  if (!payload_ && !write_record(part)) aborted_ = true;
   if (payload_) {
     const store::Extent& extent = payload_->extents()[next_chunk_];
     part.extent = extent;
@@ -215,7 +220,7 @@ uint64_t StreamWriter::draw_sample_weight() {
   return context_.runtime.random().below(one_in) == 0 ? one_in : 0;
 }
 
-std::optional<Record> StreamWriter::next_record() {
+Read<std::optional<Record>> StreamWriter::next_record() {
   const History& chain = book_.chain();
   if (mark_to_restore_) return std::exchange(mark_to_restore_, std::nullopt);
   if (old_head_) {
@@ -225,19 +230,22 @@ std::optional<Record> StreamWriter::next_record() {
   }
   if (seq_ < names_through_) {
     owes_signature_ = true;
-    if (seq_ >= chain.base().seq) return NameRecord{chain.at(++seq_).label};
+    if (seq_ >= chain.base().seq) {
+      RM_ASSIGN(const EntryPtr entry, chain.at(++seq_));
+      return NameRecord{entry->label};
+    }
     if (bridge_ && bridge_->is_whole) return NameRecord{bridge_->stretch->at(++seq_).label};
     old_heads_after_ = seq_ = chain.base().seq;
     return CheckpointRecord{chain.base()};
   }
   if (seq_ < chain.base().seq) return std::nullopt;
-  const bool run_ends =
-      run_weight_ > 0 &&
-      (seq_ >= allowed_ || run_weight_ + run_weight(chain.at(seq_ + 1).label.bytes) > most_run_weight_);
+  RM_ASSIGN(const EntryPtr next, seq_ < allowed_ ? chain.at(seq_ + 1) : nullptr);
+  const bool run_ends = run_weight_ > 0 && (!next || run_weight_ + run_weight(next->label.bytes) > most_run_weight_);
   if (std::exchange(owes_signature_, false) || run_ends) {
     book_.hold_names(false);
     run_weight_ = 0;
-    return SentRecord{sign_(seq_)};
+    RM_ASSIGN(const Head head, chain.head(seq_));
+    return SentRecord{sign_(head)};
   }
   is_returning_ = recalled_ && run_weight_ == 0 && (!is_returning_ || seq_ >= allowed_);
   if (recalled_ && is_returning_) {
@@ -248,27 +256,28 @@ std::optional<Record> StreamWriter::next_record() {
     look_for_recalled();
     return record;
   }
-  if (!chain.at(seq_ + 1).payload) return std::nullopt;
-  return begin_batch();
+  if (!next || !next->payload) return std::nullopt;
+  return begin_batch(*next);
 }
 
-std::optional<OldHeadRecord> StreamWriter::take_old_head() {
+Read<std::optional<OldHeadRecord>> StreamWriter::take_old_head() {
   if (seq_ <= old_heads_after_ || seq_ > old_heads_through_) return std::nullopt;
   old_heads_after_ = seq_;
-  const auto head_over = [this](uint64_t seq) {
-    return book_.chain().has(seq) || !bridge_ ? book_.head_over(seq) : bridge_->names.head_over(seq);
+  const auto head_over = [this](uint64_t seq) -> Read<std::optional<SignedHead>> {
+    if (bridge_ && !book_.chain().has(seq)) return bridge_->names.head_over(seq);
+    return book_.head_over(seq);
   };
-  const SignedHead* head = head_over(seq_);
-  if (head == nullptr || head->seq != seq_ || !head->sent) return std::nullopt;
-  const SignedHead own = *head;
+  RM_ASSIGN(const std::optional<SignedHead> head, head_over(seq_));
+  if (!head || head->seq != seq_ || !head->sent) return std::nullopt;
   const OldHeadRecord record{head->stored, *head->sent};
-  const SignedHead* next = seq_ < names_through_ ? head_over(seq_ + 1) : nullptr;
-  if (next != nullptr && next->seq <= names_through_ && stored_in_one_second(own, *next)) return std::nullopt;
+  if (seq_ >= names_through_) return record;
+  RM_ASSIGN(const std::optional<SignedHead> next, head_over(seq_ + 1));
+  if (next && next->seq <= names_through_ && stored_in_one_second(*head, *next)) return std::nullopt;
   return record;
 }
 
-Record StreamWriter::begin_batch() {
-  const Entry& entry = book_.chain().at(++seq_);
+Record StreamWriter::begin_batch(const Entry& entry) {
+  ++seq_;
   const HeadAnswer::Part part = std::exchange(part_, {});
   const bool resumes = part.check == check_of(entry.chain) && part.chunks < entry.payload->extents().size();
   next_chunk_ = resumes ? part.chunks : 0;
@@ -309,7 +318,9 @@ uint64_t StreamWriter::bytes_to_come() const {
   }
   const uint64_t first = std::max(seq_, book_.expired()) + 1;
   for (uint64_t seq = first; seq <= allowed_ && seq < first + kLookAheadBatches && bytes < kLookAheadBytes; ++seq) {
-    if (const Entry& entry = book_.chain().at(seq); entry.payload) bytes += entry.label.bytes;
+    const Read<EntryPtr> entry = book_.chain().at(seq);
+    if (!entry) break;
+    if ((*entry)->payload) bytes += (*entry)->label.bytes;
   }
   return bytes;
 }

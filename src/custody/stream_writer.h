@@ -17,9 +17,9 @@ class StreamWriter {
     bool restores_mark = false;
   };
 
-  /// Carries on from where the receiver is. `sign` gives the signature of the batches through a number.
+  /// Carries on from where the receiver is. `sign` gives the signature of the batches through a head.
   StreamWriter(Context& context, Book& book, protocol::SendChannel& channel, const Start& start, OutboxStats& stats,
-               std::function<Signed(uint64_t seq)> sign, std::function<void(const std::string&)> abort);
+               std::function<Signed(const Head&)> sign, std::function<void(const std::string&)> abort);
   StreamWriter(const StreamWriter&) = delete;
   StreamWriter& operator=(const StreamWriter&) = delete;
   ~StreamWriter();
@@ -73,11 +73,12 @@ class StreamWriter {
   void start_slot();
   void give_up(uint64_t seq, const Error& cause);
   Part next_part();
+  Read<void> write_record(Part& part);
   /// Nothing if the book no longer has what must come next.
-  std::optional<Record> next_record();
+  Read<std::optional<Record>> next_record();
   /// For the batch that has just been begun, if the receiver had signed for it.
-  std::optional<OldHeadRecord> take_old_head();
-  Record begin_batch();
+  Read<std::optional<OldHeadRecord>> take_old_head();
+  Record begin_batch(const Entry& entry);
   uint64_t draw_sample_weight();
   void write_slot(const Slot& slot);
   [[nodiscard]] uint64_t bytes_to_come() const;
@@ -86,7 +87,7 @@ class StreamWriter {
   Book& book_;
   protocol::SendChannel& channel_;
   OutboxStats& stats_;
-  std::function<Signed(uint64_t)> sign_;
+  std::function<Signed(const Head&)> sign_;
   std::function<void(const std::string&)> abort_;
   bool aborted_ = false;
 

@@ -9,7 +9,7 @@ Tail::Tail(Context& context, Book& book, Notary& notary, Task on_uncrowded)
     : context_(context),
       book_(book),
       notary_(notary),
-      chain_(book.chain().checkpoint(book.last())),
+      chain_(book.chain().end()),
       names_(book.names()),
       old_heads_after_(book.last()),
       archiver_(context, on_uncrowded),
@@ -64,7 +64,8 @@ Status Tail::take_collected(const CollectedRecord& record) {
   if (head.seq > book_.last()) {
     refill_.emplace(Refill{head, History(context_.books->shelf(), chain_.base())});
   } else if (head.seq > book_.collected()) {
-    if (book_.chain().head(head.seq) != head) return fail("the collection is of another chain");
+    RM_ASSIGN(const Head own, book_.chain().head(head.seq));
+    if (own != head) return fail("the collection is of another chain");
     book_.collect(head.seq, context_.clock());
   }
   return {};
@@ -92,7 +93,7 @@ Status Tail::take_name(Label label) {
 }
 
 Status Tail::take_old_head(const OldHeadRecord& record) {
-  const Head head = refill_ ? refill_->names.head(refill_->names.last()) : chain_.head(chain_.last());
+  const Head head = refill_ ? refill_->names.end().head() : chain_.head(chain_.last());
   if (head.seq <= std::max(old_heads_after_, book_.last())) return {};
   // The refill goes on without them, as it must if this map lacks a key.
   const SignedHead old{head.seq, record.stored, record.sent};
@@ -110,8 +111,7 @@ Status Tail::check_sent(const Head& head, const Signed& sent) const {
 
 Status Tail::finish_refill(Refill& refill, const Signed& sent) {
   const History& names = refill.names;
-  if (names.head(names.last()) != refill.goal)
-    return fail("the names do not lead to what this bank signed as collected");
+  if (names.end().head() != refill.goal) return fail("the names do not lead to what this bank signed as collected");
   RM_TRY(check_sent(refill.goal, sent));
   refill.sent = sent;
   copy_names(refill);
@@ -133,18 +133,8 @@ void Tail::copy_names(Refill& refill) {
     book_.expire(book_.last());
     notary_.renew_epoch();
   }
-  const uint64_t after = book_.last();
-  const bool has_bytes = book_.expired() < after;
-  if (!archiver_.is_behind(book_)) {
-    const uint64_t through = std::min(refill.goal.seq, after + archiver_.slice_entries());
-    while (book_.last() < through) book_.append(refill.names.at(book_.last() + 1).label, nullptr);
-    for (uint64_t seq = after; seq < through;) {
-      const SignedHead* head = refill.names.head_over(seq + 1);
-      if (head == nullptr || head->seq > through) break;
-      seq = head->seq;
-      book_.add_head(SignedHead(*head));
-    }
-  }
+  const bool has_bytes = book_.expired() < book_.last();
+  if (!archiver_.is_behind(book_) && !copy_slice(refill)) return;
   book_.collect(book_.last(), context_.clock());
   // So that nothing looks through them for bytes.
   if (!has_bytes) book_.expire(book_.last());
@@ -152,7 +142,7 @@ void Tail::copy_names(Refill& refill) {
   if (book_.last() < refill.goal.seq) {
     step_timer_.set_after(1ms);
   } else {
-    chain_ = Chain(book_.chain().checkpoint(book_.last()));
+    chain_ = Chain(book_.chain().end());
     sign_stored(refill.sent.value_or(Signed{}));
     refill_.reset();
   }
@@ -160,6 +150,15 @@ void Tail::copy_names(Refill& refill) {
   const uint64_t most = most_names(context_, book_);
   if (book_.chain().size() > most && context_.options.receipt_retention > Duration())
     book_.forget_oldest(book_.chain().size() - most);
+}
+
+Read<void> Tail::copy_slice(const Refill& refill) {
+  const uint64_t through = std::min(refill.goal.seq, book_.last() + archiver_.slice_entries());
+  RM_ASSIGN(std::vector<Entry> entries, refill.names.entries(book_.last(), through));
+  RM_ASSIGN(const std::vector<SignedHead> heads, refill.names.heads_from(book_.last() + 1, through));
+  for (Entry& entry : entries) book_.append(std::move(entry.label), nullptr);
+  for (const SignedHead& head : heads) book_.add_head(head);
+  return {};
 }
 
 Status Tail::settle() {
@@ -180,8 +179,7 @@ Status Tail::settle() {
 }
 
 void Tail::sign_stored(const Signed& sent) {
-  const uint64_t seq = book_.last();
-  book_.add_head({seq, notary_.sign(Claim::kStored, seq), sent});
+  book_.add_head({book_.last(), notary_.sign(Claim::kStored, book_.chain().end().head()), sent});
 }
 
 }  // namespace relaymesh::custody

@@ -33,7 +33,7 @@ class Tail {
   [[nodiscard]] bool lacks_room() const { return refill_ && refill_->lacks_room; }
   /// Whether so many names wait to be archived or copied, or to go, that nothing more may be taken.
   [[nodiscard]] bool crowded() const {
-    return step_timer_.armed() || (refill_ && archiver_.is_behind(refill_->names, kMaxSeq));
+    return step_timer_.armed() || (refill_ && (refill_->sent || archiver_.is_behind(refill_->names, kMaxSeq)));
   }
 
  private:
@@ -54,6 +54,7 @@ class Tail {
   Status finish_refill(Refill& refill, const Signed& sent);
   /// A slice of them in each turn of the loop.
   void copy_names(Refill& refill);
+  Read<void> copy_slice(const Refill& refill);
   void sign_stored(const Signed& sent);
   Status take_batch(BatchRecord batch, Arrival& arrival);
   Status take_sent(const SentRecord& record);

@@ -3,7 +3,7 @@
 #include <deque>
 
 #include "base/time.h"
-#include "custody/records.h"
+#include "custody/slice.h"
 
 namespace relaymesh::custody {
 
@@ -41,6 +41,10 @@ class Vault {
   [[nodiscard]] uint64_t era_after(uint64_t seq) const { return open_.era + (seq < open_.last ? 1 : 0); }
   [[nodiscard]] uint64_t bytes() const { return closed_bytes_ + open_bytes_.size(); }
 
+  /// Fails once names have gone whose receipts could not be read. The disk still has them, since its store failed then.
+  [[nodiscard]] const Read<void>& check_whole() const { return whole_; }
+  void note_gap(const Unreadable& cause) { whole_ = tl::unexpected(cause); }
+
   /// `open` describes the open volume with these bytes added.
   void add(const Volume& open, ByteView bytes);
   /// `volume` takes the place of the open one, and has its payload.
@@ -59,6 +63,7 @@ class Vault {
   Writer& changes_;
   std::deque<Volume> volumes_;
   uint64_t closed_bytes_ = 0;
+  Read<void> whole_;
   Volume open_;
   Bytes open_bytes_;
 };

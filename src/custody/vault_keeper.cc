@@ -49,7 +49,9 @@ void VaultKeeper::keep(uint64_t after, uint64_t through) const {
   if (context_->options.receipt_retention == Duration()) return;
   Vault& vault = book_->vault();
   while (after < through) {
-    const ReceiptRun run = make_run(*book_, *notary_, after, std::min(through, after + kMostRunEntries), kMaxSeq);
+    const auto made = make_run(*book_, *notary_, after, std::min(through, after + kMostRunEntries), kMaxSeq);
+    if (!made) return vault.note_gap(made.error());
+    const ReceiptRun& run = *made;
     if (run.last == after) return;
     const uint64_t era = vault.era_after(after);
     if (era != vault.open_volume().era) close_volume();
@@ -81,6 +83,7 @@ void VaultKeeper::close_volume() const {
 void VaultKeeper::read(ReceiptCursor after, const ReceiptFilter& filter, uint64_t signed_through,
                        Reply<ReceiptPage> reply) const {
   const Vault& vault = book_->vault();
+  if (const Read<void>& whole = vault.check_whole(); !whole) return reply(tl::unexpected(whole.error()));
   const auto is_wanted = [&](const Volume& volume) {
     return end_of(volume) > after && filter.meets(volume.earliest, volume.latest);
   };
@@ -99,9 +102,10 @@ void VaultKeeper::read(ReceiptCursor after, const ReceiptFilter& filter, uint64_
   after = std::max(after, ReceiptCursor{vault.era_after(base), base});
   const uint64_t last = std::min(book_->last(), signed_through);
   if (after.seq >= last) return reply(ReceiptPage{});
-  const ReceiptRun run =
+  const Read<ReceiptRun> run =
       make_run(*book_, *notary_, after.seq, std::min(last, after.seq + kMostRunEntries), signed_through);
-  reply(run.last == after.seq ? ReceiptPage{} : page_of(run.bytes, after, {after.era, run.last}, filter));
+  if (!run) return reply(tl::unexpected(run.error()));
+  reply(run->last == after.seq ? ReceiptPage{} : page_of(run->bytes, after, {after.era, run->last}, filter));
 }
 
 Outcome<ReceiptPage> VaultKeeper::page_of(ByteView runs, ReceiptCursor after, ReceiptCursor end,

@@ -37,6 +37,14 @@ TEST(IdIndex, NeverMissesAnIdAndRarelyNamesAWrongPage) {
   EXPECT_TRUE(index.pages_with(IdIndex::key_of("0")).empty());
 }
 
+SimulatedDisk::Image with_damaged_name(SimulatedDisk::Image image, std::string_view id) {
+  for (auto& [name, bytes] : image) {
+    const size_t at = as_text(bytes).find(id);
+    if (store::segment_number(name) && at != std::string_view::npos) bytes[at] ^= 1;
+  }
+  return image;
+}
+
 class Archive : public ::testing::Test, public TwoBanks {
  protected:
   Archive() {
@@ -201,12 +209,7 @@ TEST_F(Archive, DamagedNamesAreNeverTakenForUnknownOnes) {
   send("name", 500);
   time.run_for(5s);
   kill(alpha);
-  SimulatedDisk::Image image = alpha.disk.snapshot();
-  for (auto& [name, bytes] : image) {
-    const size_t at = as_text(bytes).find("name7");
-    if (store::segment_number(name) && at != std::string_view::npos) bytes[at] ^= 1;
-  }
-  restart(alpha, image);
+  restart(alpha, with_damaged_name(alpha.disk.snapshot(), "name7"));
   connect();
   EXPECT_THAT(put("name7"), IsRefused(Code::kDiskFailed));
   EXPECT_THAT(receipt("name8"), IsRefused(Code::kDiskFailed));
@@ -215,6 +218,30 @@ TEST_F(Archive, DamagedNamesAreNeverTakenForUnknownOnes) {
   EXPECT_EQ(beta->inbox_stats(kAlpha).last_seq, 500);
   kill(alpha);
   EXPECT_THAT(custody::check_store(*alpha.disk.mount()).error().message, HasSubstr("damaged"));
+}
+
+TEST_F(Archive, NorAreTheyComparedOrSentToThePeer) {
+  send("early", 100);
+  time.run_for(5s);
+  const std::array early{alpha.disk.snapshot(), beta.disk.snapshot()};
+  send("late", 400);
+  ASSERT_TRUE(collect(300));
+  time.run_for(15s);
+  const std::array late{alpha.disk.snapshot(), beta.disk.snapshot()};
+  for (const auto& [damaged, restored] : {std::pair(&alpha, &beta), std::pair(&beta, &alpha)}) {
+    for (const char* id : {"early50", "early100", "late100", "late150", "late250"}) {
+      for (const SimulatedDisk::Image& backup : {early.at(index(restored->id)), {}}) {
+        SCOPED_TRACE(fmt::format("{} at {}, and a backup of {} files", id, index(damaged->id), backup.size()));
+        alpha.log = beta.log = {};
+        restart(*damaged, with_damaged_name(late.at(index(damaged->id)), id));
+        restart(*restored, backup);
+        connect(20s);
+        EXPECT_FALSE(alpha->fork(kBeta));
+        EXPECT_THAT(damaged->log, ::testing::Each("disk_failed"));
+        EXPECT_THAT(restored->log, ::testing::IsEmpty());
+      }
+    }
+  }
 }
 
 TEST_F(Archive, OldCollectionsAreThinnedWithoutShorteningRetention) {
