@@ -14,6 +14,7 @@ struct End final : group::Network {
       : runtime(runtime), self(self), tunnels(runtime, *this, std::move(serve)) {}
 
   void set_members(const std::vector<group::Listing>&) override {}
+  [[nodiscard]] Duration wait_to_send(group::MemberId) const override { return {}; }
   void send(group::MemberId, group::Parcel message) override {
     const Buffer bytes = flatten(message.pieces);
     EXPECT_LE(bytes.size(), group::kMaxMessageBytes);

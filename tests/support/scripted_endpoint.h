@@ -24,6 +24,7 @@ struct ScriptedEndpoint : protocol::Endpoint {
     return {};
   }
   [[nodiscard]] protocol::SessionState state(NodeId) const override { return report.state; }
+  protocol::Intake intake(NodeId) override { return protocol::Intake::kOpen; }
   [[nodiscard]] protocol::SessionReport session(NodeId) const override { return report; }
   [[nodiscard]] std::vector<protocol::SessionReport> sessions() const override { return {report}; }
   [[nodiscard]] std::vector<protocol::InboundReport> inbound() const override { return {}; }
