@@ -62,8 +62,8 @@ inline constexpr Duration kPlanIdleTime = 4min;
 inline constexpr Duration kSingleRouteIdleTime = 15s;
 /// How long a node can answer a trace about a generation.
 inline constexpr Duration kGenerationMemory = 6s;
-/// How late symbols may be and still count. A starved machine is slow in all that it does, so bytes bound what waits,
-/// and this only clears away what will never come.
+/// How far behind later ones symbols may be and still count. A starved machine is slow in all that it does, so bytes
+/// bound what waits, and this only clears away what will never come.
 inline constexpr Duration kLongestLateness = 30s;
 /// How long a node holds symbols while it asks for their plan.
 inline constexpr Duration kEarlySymbolsFor = 1s;

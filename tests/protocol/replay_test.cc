@@ -55,6 +55,13 @@ class Replay : public ::testing::Test {
   HandNode honest{mesh, kHonest};
 };
 
+TEST_F(Replay, APlanOfOneRouteIsKeptWhileItsFirstSymbolsQueue) {
+  const std::vector<wire::Frame> frames = record_plan(sender);
+  play({frames.front()});
+  mesh.time.run_for(3 * wire::kSingleRouteIdleTime);
+  EXPECT_THAT(symbols_in(play({frames.back()})), SizeIs(1));
+}
+
 TEST_F(Replay, MessagesFromAnyNumberOfStartsPassOnceEach) {
   std::vector<wire::Frame> recorded;
   for (int start = 0; start < 1500; ++start) {

@@ -116,7 +116,23 @@ TEST_F(TopUp, CarriesTheMarksOfTheQueueThatMadeItLate) {
   EXPECT_NE(marks & wire::kMarkCongested, 0);
 }
 
-TEST_F(TopUp, IsNotSentForWhatIsLongPast) {
+TEST_F(TopUp, IsSentHoweverLongItsInputHasQueued) {
+  mesh.time.run_for(3 * wire::kLongestLateness);
+  deliver_late_input();
+  mixer.pass_to(next);
+  const std::vector<wire::Frame> topped_up = next.take(kReceiver);
+  ASSERT_EQ(symbols_in(topped_up).size(), 1U);
+  for (const wire::Frame& frame : topped_up) receiver.hear(kNext, frame);
+  EXPECT_EQ(receiver.dropped("replayed"), 0U);
+}
+
+TEST_F(TopUp, IsNotSentForWhatWasOvertakenLongAgo) {
+  plan.send(1);
+  sender.pass_to(late);
+  mixer.hear(kLate, held.front());
+  late.pass_to(mixer);
+  mesh.time.run_for(1s);
+  ASSERT_EQ(symbols_in(mixer.take(kNext)).size(), 1U);
   mesh.time.run_for(wire::kLongestLateness + 2s);
   deliver_late_input();
   EXPECT_THAT(symbols_in(mixer.take(kNext)), IsEmpty());

@@ -203,6 +203,7 @@ void PlanTable::on_symbols(NodeId neighbour, const wire::SymbolsFrame& frame, si
   Station* station = hold->second.plan->station_with_input(frame.edge, neighbour);
   if (station == nullptr) return context_.tally.reject(neighbour, bytes, Drop::kMisrouted);
   hold->second.used = context_.now();
+  hold->second.idle_time = hold->second.plan->facts.idle_time;
   station->on_symbols(frame, bytes);
 }
 
@@ -236,7 +237,7 @@ void PlanTable::sweep() {
     erase_if(sponsor.refused, [&](const auto& entry) { return context_.now() - entry.second > kRefusedFor; });
     release_if(sponsor, [&](const Hold& hold) {
       sweep_timer_.set_within(std::min(hold.plan->facts.idle_time, kLongestSweepGap));
-      return context_.now() - hold.used > hold.plan->facts.idle_time;
+      return context_.now() - hold.used > hold.idle_time;
     });
   }
 }

@@ -44,6 +44,8 @@ class PlanTable {
   struct Hold {
     std::shared_ptr<InstalledPlan> plan;
     Instant used;
+    /// A plan passes the queues that its first symbols wait in, so even a probe's is kept long for those.
+    Duration idle_time = wire::kPlanIdleTime;
   };
   struct Early {
     wire::SymbolsFrame frame;

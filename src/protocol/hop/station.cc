@@ -164,6 +164,7 @@ void Station::accept(size_t inlet, Passage& passage, const wire::SymbolsFrame& f
   const bool is_top_up = arrival.state != wire::Input::kMissing;
   arrival.top_ups += is_top_up ? 1 : 0;
   arrival.owes_more = facts_.recoded && arrival.top_ups < facts_.source_symbols && (frame.marks & wire::kMarkMore) != 0;
+  if (!arrival.owes_more) inlets_[inlet].finished = std::max(inlets_[inlet].finished, passage.header.number + 1);
   if (!is_top_up) {
     arrival.state = passage.overdue || has_left ? wire::Input::kLate : wire::Input::kArrived;
     arrival.symbols = frame.symbols.count == 1 ? 1 : coding::rank({&frame.symbols, 1});
@@ -215,6 +216,13 @@ bool Station::expects(const Passage& passage, bool top_ups) const {
     }
   }
   return false;
+}
+
+bool Station::is_owed(const Passage& passage) const {
+  const auto is_behind = [&](const Inlet& inlet) { return inlet.finished <= passage.header.number; };
+  return expects(passage, true) &&
+         (context_.now() < passage.seen + wire::kLongestLateness ||
+          (bank_record_bytes_ < kBankRecordBytes / 4 && std::ranges::any_of(inlets_, is_behind)));
 }
 
 bool Station::is_short(const Passage& passage) const {
@@ -412,8 +420,7 @@ void Station::tidy() {
   while (!passages_.empty()) {
     const Passage& oldest = passages_.begin()->second;
     const Instant due = oldest.seen + wire::kGenerationMemory;
-    const bool is_owed = now < oldest.seen + wire::kLongestLateness && expects(oldest, true);
-    if (oldest.deadline || is_owed || due > now) return tidy_after(std::max(due, now));
+    if (oldest.deadline || is_owed(oldest) || due > now) return tidy_after(std::max(due, now));
     forget_oldest();
   }
 }

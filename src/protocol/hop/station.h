@@ -90,6 +90,7 @@ class Station {
     bool muted = false;        ///< Its last tag was bad.
     bool written_off = false;  ///< That was lately, so nothing waits for it.
     Instant deaf_until;
+    uint64_t finished = 0;  ///< Above every generation whose last frame has come by it.
   };
   struct Outlet {
     uint16_t edge = 0;
@@ -142,6 +143,8 @@ class Station {
   [[nodiscard]] bool expects_more(const Passage& passage) const {
     return expects(passage, outlets_.empty() && !passage.done);
   }
+  /// Whether some of it may still be in a queue. Once it is long past, only if nothing later has come that way.
+  [[nodiscard]] bool is_owed(const Passage& passage) const;
   [[nodiscard]] bool is_short(const Passage& passage) const;
   void advance(Passage& passage);
   uint32_t learn(Passage& passage, const coding::Symbols& symbols);
