@@ -54,6 +54,13 @@ void Hardships::begin(Scenario scenario, const std::set<NodeId>& bad) {
   after(0, 3, [=, this] { churn(honest); });
 }
 
+void Hardships::calm() {
+  is_calm_ = true;
+  after(60, 60, [this] {
+    for (const network::Link& link : crowd_.network.links()) mesh_.set_width(link.from, link.to, 1);
+  });
+}
+
 void Hardships::narrow(LinkId link, double share) {
   const network::Link& ends = crowd_.network.link(link);
   log_.note("{}>{} carries {:.2f} of its {:.1f} Mbit/s", index(ends.from), index(ends.to), share, ends.capacity_mbps);

@@ -14,8 +14,8 @@ class Hardships {
   Hardships(testing::VirtualMesh& mesh, const Crowd& crowd, Nodes& nodes, Log& log);
 
   void begin(Scenario scenario, const std::set<NodeId>& bad);
-  /// Relays behave and stay up from now on. Links and processors stay as slow as they are.
-  void calm() { is_calm_ = true; }
+  /// Relays behave and stay up from now on. Links stay narrow for another minute, so that symbols come very late.
+  void calm();
 
   /// Of every link and each slow node, as they truly are now. But a session need not keep to one of z relays'
   /// links that carries less than was reserved on it.

@@ -31,7 +31,11 @@ void Service::check(Duration tick, const std::set<NodeId>& bad) {
     log_.demand(report.state == protocol::SessionState::kProtected || report.state == protocol::SessionState::kDegraded,
                 Property::kBlame, "{} refuses batches in state {}, though the cut condition holds", name(session),
                 static_cast<int>(report.state));
-    if (hardships_.are_within_z()) check_stall(session, bytes, tick);
+    if (hardships_.are_within_z()) {
+      log_.demand(!report.checking_routes, Property::kBlame, "{} refuses batches while it checks its routes",
+                  name(session));
+      check_stall(session, bytes, tick);
+    }
     // With less, it may all be on its way.
     const bool has_backlog = static_cast<double>(stream.backlog()) > bytes_per_second(advice.reserved_mbps);
     if (hardships_.leave_the_reserves()) check_reserve(session, bytes, has_backlog ? tick : 0s);
