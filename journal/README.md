@@ -28,7 +28,7 @@ One file for each bug, and one for each key decision. The README's known issues 
 - [Partly open: the queue before a slow relay overflowed](bugs/slow-route-found-too-late.md)
 - [Plans far above the optimum on tight maps](bugs/plan-far-above-optimum.md)
 - [Relays that spoil some answers could put off a refusal for ever](bugs/flippers-put-off-the-refusal.md)
-- [Sessions on standby are slowed, and unequally, where all would fit (open)](bugs/standby-sessions-slowed-where-both-fit.md)
+- [Sessions on standby are slowed, and unequally, where all would fit](bugs/standby-sessions-slowed-where-both-fit.md)
 - [Soon after one member's restart, the owner's failure costs a whole copy](bugs/failover-waits-for-whole-copy.md)
 - [The bystander test's bill can pass its limit on an overloaded machine (open)](bugs/bystanders-bill-under-load.md)
 - [The first start on a store of 0.2.0 failed on a full disk](bugs/upgrade-needs-free-disk.md)

@@ -16,10 +16,18 @@ using network::Session;
 
 /// A plan with more symbols has more stripes and more padding, so it must save this share.
 constexpr double kWorthMoreSymbols = 0.001;
-constexpr std::array<uint32_t, 9> kUsualCounts{1, 2, 3, 4, 6, 12, 24, 60, 120};
-constexpr std::array<uint32_t, 3> kNextCounts{5, 7, 8};
+constexpr std::array<uint32_t, 15> kUsualCounts{1, 2, 3, 4, 6, 8, 12, 16, 20, 24, 30, 36, 48, 60, 120};
+constexpr std::array<uint32_t, 2> kNextCounts{5, 7};
 constexpr int64_t kStepsForShares = 8'000'000;
 constexpr int64_t kStepsForLanes = 4'000'000;
+
+/// What coefficients and tags add to a usual generation at this rate. More symbols fit narrow links better, but each
+/// carries k coefficients.
+double overhead(uint32_t k, double mbps) {
+  constexpr double kTagBytes = 12;
+  constexpr double kBytesForEachMbps = 4000;
+  return k * (k + kTagBytes) / std::clamp(kBytesForEachMbps * mbps, 50e3, 250e3);
+}
 
 }  // namespace
 
@@ -83,8 +91,8 @@ void StripeSearch::by_relay(const RouteFlow& equal, Counts counts, FlowLimits li
   const uint32_t equal_k = equal.symbols() - session_.z;
   double share_of_relay = 1.0 / equal_k;
   const auto try_count = [&](uint32_t k) { try_source_symbols(k, limits, share_of_relay); };
-  if (counts == Counts::kEvery) {
-    for (uint32_t k = 1; k <= kMaxSourceSymbols && !best_; ++k) try_count(k);
+  if (counts != Counts::kUsual) {
+    for (uint32_t k = 1; k <= kMaxSourceSymbols && (!best_ || counts == Counts::kBest); ++k) try_count(k);
     return;
   }
   for (const uint32_t k : kUsualCounts) {
@@ -132,7 +140,7 @@ void StripeSearch::try_source_symbols(uint32_t k, FlowLimits limits, double& sha
   double cost = 0;  // Without `hop_cost`, so that all offers compare.
   for (const Stripe& stripe : lowest.stripes)
     cost += static_cast<double>(graph_.cost_of(stripe.route)) * stripe.symbols;
-  offer(k, std::move(lowest.stripes), cost);
+  offer(k, std::move(lowest.stripes), cost * (1 + overhead(k, session_.mbps)));
 }
 
 // Offers the best number of equal lanes, each of `symbols`. A rate of zero ignores how much room a link has. Returns
@@ -181,7 +189,7 @@ tl::expected<void, Refusal> StripeSearch::by_carrier(const RouteFlow& equal, Cou
     // The limit on each relay may happen to spread the symbols well enough.
     if (!best_) by_relay(equal, counts, limits_);
   }
-  if (best_ || counts == Counts::kEvery) return {};
+  if (best_ || counts != Counts::kUsual) return {};
 
   Budget for_cover(kStepsForLanes);
   FlowLimits limits = limits_;

@@ -16,8 +16,9 @@ RouteFlow equal_stripes(const PricedGraph& graph, const network::Session& sessio
 class StripeSearch {
  public:
   enum class Counts : uint8_t {
-    kUsual,  ///< A dozen counts of source symbols, which have many divisors.
+    kUsual,  ///< Some counts of source symbols, which have many divisors.
     kEvery,  ///< A tight fit may need the very count that the capacities divide by.
+    kBest,   ///< The cheapest of them all, where the last symbol takes a very dear route.
   };
 
   /// Of `limits`, only the room and whether to spare draining relays count.

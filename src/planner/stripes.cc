@@ -62,6 +62,10 @@ tl::expected<Plan, Refusal> plan_stripes(const PricedGraph& graph, const Session
   return search(*SessionGraph(graph, session.policy), session, room, Counts::kUsual);
 }
 
+tl::expected<Plan, Refusal> closest_stripes(const PricedGraph& graph, const Session& session, const Room& room) {
+  return search(*SessionGraph(graph, session.policy), session, room, Counts::kBest);
+}
+
 PacedPlan fastest_stripes(const PricedGraph& graph, const Session& session, const Room& room, Plan known) {
   return fastest(*SessionGraph(graph, session.policy), session, room, std::move(known));
 }

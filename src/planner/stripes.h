@@ -29,7 +29,11 @@ tl::expected<Plan, Refusal> plan_stripes(const PricedGraph& graph, const network
 /// that has one. It never slows a session and seeks no proof about capacity, so it refuses with kCut or kNotFound.
 tl::expected<Plan, Refusal> plan_stripes(const PricedGraph& graph, const network::Session& session, const Room& room);
 
-/// For a session that the call above did not fit: searches harder, and then at lower rates. Never slower than `known`.
+/// The same with every count of source symbols, which takes several times as long.
+tl::expected<Plan, Refusal> closest_stripes(const PricedGraph& graph, const network::Session& session,
+                                            const Room& room);
+
+/// For a session that `plan_stripes` did not fit: searches harder, and then at lower rates. Never slower than `known`.
 PacedPlan fastest_stripes(const PricedGraph& graph, const network::Session& session, const Room& room, Plan known);
 
 /// Equal stripes for small generations, with each link priced for its frame too. None if they do not fit, or if z

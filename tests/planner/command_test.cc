@@ -6,7 +6,6 @@
 #include "base/files.h"
 #include "cli/run.h"
 #include "network/letter_case.h"
-#include "support/known_bug.h"
 #include "support/scratch_folder.h"
 
 namespace relaymesh::cli {
@@ -170,10 +169,9 @@ TEST_F(SharedUplinks, ADrainingOneIsUsedRatherThanSlowTheSessions) {
 }
 
 TEST_F(SharedUplinks, SessionsOnStandbyAreNotSlowedWhereBothFit) {
-  const json::array planned = sessions(4, 90, "standby");
-  known_bug("slowed", [&] {
-    for (const json::value& session : planned) EXPECT_EQ(mbps_of(session), 90) << "slowed";
-  });
+  for (const auto& [uplinks, mbps] : {std::pair(4, 90), {4, 70}, {4, 100}, {5, 95}, {3, 60}}) {
+    for (const json::value& session : sessions(uplinks, mbps, "standby")) EXPECT_EQ(mbps_of(session), mbps) << uplinks;
+  }
 }
 
 TEST_F(PlanCommand, LosesEachCarrierInTurn) {

@@ -46,7 +46,11 @@ TEST(NearOptimum, ACountOfSymbolsThatFitsIsFoundThoughItLookedPoor) {
 }
 
 TEST(NearOptimum, ARecodedOptimumThatNoWholePlanFitsIsStillApproached) {
-  const double ratio = on_a_tight_map(2094);
+  for (const uint64_t seed : {2094, 3443, 4186, 7396}) EXPECT_LE(on_a_tight_map(seed), 1.15) << seed;
+}
+
+TEST(NearOptimum, SoIsOneThatFillsItsCut) {
+  const double ratio = on_a_tight_map(22954);
   known_bug("the plan is too dear", [&] { EXPECT_LE(ratio, 1.15) << "the plan is too dear"; });
 }
 

@@ -133,6 +133,22 @@ TEST(Stripes, TakeUnequalSharesWhereOneRouteIsNarrow) {
   EXPECT_NEAR(too_fast.error().most_mbps, 120, 1e-6);
 }
 
+TEST(Stripes, TakeNoMoreSymbolsThanTheirCoefficientsAreWorth) {
+  const auto network = network_of({{"bank1>a", 1, 5},
+                                   {"a>bank2"},
+                                   {"bank1>b", 1, 5},
+                                   {"b>bank2"},
+                                   {"bank1>c", 1, 5},
+                                   {"c>bank2"},
+                                   {"bank1>d", 9, 100},
+                                   {"d>bank2"}});
+  for (const double mbps : {10.3, 11.1, 12.7, 13.9}) {
+    const Plan plan = plan_stripes(network, between_banks(network, mbps, 1)).value();
+    const double least_per_gb = (2 * 15 + 10 * (mbps - 10)) / mbps;
+    EXPECT_LT(Tariff(network, plan).dollars(64'000) / 64e-6, 1.15 * least_per_gb) << mbps;
+  }
+}
+
 TEST(Stripes, ShareCarriersOnlyWhenNothingElseMeetsTheCutCondition) {
   // Any two routes share a carrier, yet no one carrier is on all three.
   const auto network = network_of({{"bank1>oak-1"},
