@@ -26,8 +26,11 @@ using Shape = std::array<Use, 2>;
 constexpr std::array kShapes{Shape{{{1'000'000, kFrameWorthBytes}, {60'000, 2 * kLeastFrameWorthBytes}}},
                              Shape{{{200'000, kFrameWorthBytes}, {15'000, kLeastFrameWorthBytes}}},
                              Shape{{{70'000, kFrameWorthBytes}, {5'000, kLeastFrameWorthBytes}}}};
-/// A mended plan stands in for seconds, so it comes in fewer.
-constexpr size_t kMendedShapes = 2;
+/// A mended plan stands in for seconds. Its time buys more as a short search for detours, if the session is busy, than
+/// as further shapes or an exact LP.
+constexpr size_t kMendedShapes = 1;
+constexpr size_t kMendingRounds = 2;
+constexpr recoding::Accuracy kMendingAccuracy{.thinness = 0.03};
 constexpr size_t kFullSizeBytes = 2 << 20;
 constexpr uint32_t kFewestSourceSymbols = 2;
 constexpr size_t kRoundingsEachSize = 3;
@@ -44,10 +47,14 @@ constexpr double kMostWork = 1.2e9;
 constexpr double kShareOfBusySession = 0.002;
 constexpr recoding::Effort kEffortToEstimate{.rounds = 4, .work = 50'000'000};
 
-recoding::Effort effort_for(const network::Network& network, const network::Session& session) {
+double share_of_traffic(const network::Network& network, const network::Session& session) {
   double all_mbps = 0;
   for (const network::Session& other : network.sessions()) all_mbps += other.mbps;
-  const double share = all_mbps > 0 ? session.mbps / all_mbps : 0;
+  return all_mbps > 0 ? session.mbps / all_mbps : 0;
+}
+
+recoding::Effort effort_for(const network::Network& network, const network::Session& session) {
+  const double share = share_of_traffic(network, session);
   recoding::Effort effort;
   if (share < kShareOfBusySession) effort = {.patience_rounds = 4, .least_saving = 1e-3};
   effort.work = static_cast<uint64_t>(std::clamp(share * kWorkForAll, kLeastWork, kMostWork));
@@ -110,28 +117,34 @@ double per_gb_of(const network::Network& network, const recoding::Shares& shares
   return per_gb;
 }
 
-/// The winners, with the stripes last.
-std::vector<Plan> whole_plans(const recoding::Terrain& terrain, const recoding::Shares& optimum, const Plan& stripes,
-                              std::span<const Shape> shapes) {
-  const network::Network& network = terrain.network();
+/// The stripes, and then a few roundings in each shape.
+std::vector<Plan> roundings(const recoding::Terrain& terrain, const recoding::Shares& optimum, const Plan& stripes,
+                            std::span<const Shape> shapes, recoding::Accuracy accuracy = {}) {
   std::vector<Plan> candidates{stripes};
   recoding::Shares shares = optimum;
   for (const Shape& shape : shapes) {
     const double frame_share = shape.front().frame_worth_bytes / static_cast<double>(shape.front().generation_bytes);
-    shares = on_fewer_links(terrain, shares, frame_share / link_bytes(stripes));
+    shares = on_fewer_links(terrain, shares, frame_share / link_bytes(stripes), accuracy);
     recoding::Rounding rounding(terrain, shares);
     for (uint32_t count : promising_counts(rounding, shares.links.size(), shape)) {
       if (std::optional<Plan> plan = rounding.plan(count)) candidates.push_back(std::move(*plan));
     }
   }
-  std::vector<Plan> plans = winners(network, candidates, shapes);
+  return candidates;
+}
+
+/// The winners, with the stripes last.
+std::vector<Plan> whole_plans(const recoding::Terrain& terrain, const recoding::Shares& optimum, const Plan& stripes) {
+  const network::Network& network = terrain.network();
+  std::vector<Plan> candidates = roundings(terrain, optimum, stripes, kShapes);
+  std::vector<Plan> plans = winners(network, candidates, kShapes);
   if (cost_per_gb(network, plans.front()) <= kMostOverOptimum * per_gb_of(network, optimum)) return plans;
   // Where room is short, whether a count rounds well depends on what fits, which no guess foresees.
   recoding::Rounding rounding(terrain, optimum);
   for (uint32_t count = kFewestSourceSymbols; count <= kMaxRecodedSymbols && !terrain.stopped(); ++count) {
     if (std::optional<Plan> plan = rounding.plan(count)) candidates.push_back(std::move(*plan));
   }
-  return winners(network, candidates, shapes);
+  return winners(network, candidates, kShapes);
 }
 
 /// Sets the trail of `refined`.
@@ -148,7 +161,7 @@ std::optional<recoding::Finding> find(const recoding::Terrain& terrain, const Pl
   }
   const auto optimum = find_optimum(terrain, stripes, effort, {}, earlier != nullptr ? &trail : nullptr);
   if (!optimum || terrain.stopped()) return std::nullopt;
-  recoding::Finding finding{*optimum, whole_plans(terrain, *optimum, stripes, kShapes)};
+  recoding::Finding finding{*optimum, whole_plans(terrain, *optimum, stripes)};
   if (earlier != nullptr) refined.trail = trail.seal(finding);
   return finding;
 }
@@ -224,10 +237,13 @@ std::vector<Plan> mend(const network::Network& network, const network::Session& 
   const auto stripes = plan_stripes(PricedGraph(network, conditions), session, room);
   if (!stripes) return {};
   const recoding::Terrain terrain(network, session, conditions, *stripes, room);
-  const std::optional<recoding::Shares> optimum = find_optimum(
-      terrain, *stripes, {.rounds = 0}, new_hints(terrain, *stripes, recoding::shares_of(network, broken).links));
+  const recoding::Effort effort{.rounds = share_of_traffic(network, session) < kShareOfBusySession ? 0 : kMendingRounds,
+                                .accuracy = kMendingAccuracy};
+  const std::optional<recoding::Shares> optimum =
+      find_optimum(terrain, *stripes, effort, new_hints(terrain, *stripes, recoding::shares_of(network, broken).links));
   if (!optimum) return {};
-  std::vector<Plan> plans = whole_plans(terrain, *optimum, *stripes, std::span(kShapes).first(kMendedShapes));
+  const auto shapes = std::span(kShapes).first(kMendedShapes);
+  std::vector<Plan> plans = winners(network, roundings(terrain, *optimum, *stripes, shapes, kMendingAccuracy), shapes);
   plans.pop_back();
   drop_unsound(network, session, room, plans);
   return plans;

@@ -27,8 +27,8 @@ Refinement refine_within(const network::Network& network, const network::Session
                          const Conditions& conditions, const Room& room, std::stop_token stop = {},
                          const std::vector<Bytes>* earlier = nullptr);
 
-/// Solves the LP on what the conditions leave of a recoded plan, and on the stripes that stand in for it, with no
-/// search for other links. Gives certified recoded plans that beat those stripes, or none.
+/// Solves the LP on what the conditions leave of a recoded plan, and on the stripes that stand in for it, with a
+/// short search for other links. Gives certified recoded plans that beat those stripes, or none.
 std::vector<Plan> mend(const network::Network& network, const network::Session& session, const Plan& broken,
                        const Conditions& conditions, const Room& room);
 

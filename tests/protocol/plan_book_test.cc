@@ -125,6 +125,23 @@ TEST_F(Book, ARepairTakesOnlyItsShareOfTheSpare) {
   EXPECT_LE(planner::load_of(mesh.network(), session, send(1'000'000).plan)[detour], book.assured_mbps(detour));
 }
 
+TEST_F(Book, ADearRepairIsPlannedAgainAsSoonAsItHasCostMoreThanThat) {
+  const auto uplink = [&](size_t stripe) { return planner::PlanLink{session.from, stripes.stripes[stripe].route[1]}; };
+  const auto per_gb = [&] { return planner::cost_per_gb(mesh.network(), book.plainest(1'000'000).plan); };
+  fail(stripes.links[1]);
+  const double usual = per_gb();
+  fail(uplink(1));
+  fail(uplink(2));
+  const double dear = per_gb();
+  ASSERT_GT(dear, usual);
+  recover(uplink(1));
+  recover(uplink(2));
+  EXPECT_EQ(per_gb(), dear);
+  send(1'000'000);
+  review();
+  EXPECT_LT(per_gb(), dear);
+}
+
 TEST_F(Book, AvoidsOneDoubtfulRelayButNotEveryRelayThatAnAttackerHasLeft) {
   const auto uplink = [&](size_t stripe) { return planner::PlanLink{session.from, stripes.stripes[stripe].route[1]}; };
   fail(uplink(0));

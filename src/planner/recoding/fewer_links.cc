@@ -43,7 +43,7 @@ Shares shortcuts(const Terrain& terrain, const Shares& shares) {
 
 /// An LP cannot charge for a link's mere use. So each round spreads the fee over what the link carried in the last,
 /// which drives the load from thin links to thick ones.
-Shares on_fewer_links(const Terrain& terrain, const Shares& shares, double link_fee) {
+Shares on_fewer_links(const Terrain& terrain, const Shares& shares, double link_fee, Accuracy accuracy) {
   const Shares direct = shortcuts(terrain, shares);
   CutLp lp(terrain, shares, direct.links);
   std::vector<double> amounts = shares.amounts;
@@ -53,7 +53,7 @@ Shares on_fewer_links(const Terrain& terrain, const Shares& shares, double link_
     for (uint32_t arc = 0; arc < amounts.size(); ++arc) {
       lp.set_surcharge(arc, link_fee / std::max(amounts[arc], kLeastShare));
     }
-    if (!lp.solve({}, kMostWork)) break;
+    if (!lp.solve(accuracy, kMostWork)) break;
     Shares fewer = lp.used_links();
     if (cost_with_fees(terrain, fewer, link_fee) < cost_with_fees(terrain, best, link_fee) - kNothing) {
       best = std::move(fewer);

@@ -35,8 +35,9 @@ size_t most_units(uint32_t z) {
 }
 
 void grow(const Terrain& terrain, CutLp& lp, const Effort& effort, Trail* trail) {
+  const Accuracy accuracy{std::max(kWhileGrowing.thinness, effort.accuracy.thinness), kWhileGrowing.gap};
   std::vector<double> costs;
-  while (costs.size() < effort.rounds && lp.solve(kWhileGrowing, effort.work)) {
+  while (costs.size() < effort.rounds && lp.solve(accuracy, effort.work)) {
     costs.push_back(lp.cost());
     if (costs.size() > effort.patience_rounds &&
         costs[costs.size() - 1 - effort.patience_rounds] - costs.back() < effort.least_saving) {
@@ -53,13 +54,13 @@ void grow(const Terrain& terrain, CutLp& lp, const Effort& effort, Trail* trail)
 
 /// Closes the link that the plan misses least, or the first that it hardly misses, and solves again. Once the work has
 /// passed `trials_until`, the first that it can do without will do.
-bool break_cycle(CutLp& lp, std::vector<uint32_t> cycle, uint64_t trials_until) {
+bool break_cycle(CutLp& lp, std::vector<uint32_t> cycle, Accuracy accuracy, uint64_t trials_until) {
   std::ranges::stable_sort(cycle, {}, [&](uint32_t arc) { return lp.shares()[arc]; });
   const double with_cycle = lp.cost();
   std::pair<double, uint32_t> best{kInfinite, 0};
   for (uint32_t arc : cycle) {
     lp.set_open(arc, false);
-    if (lp.solve({}, trials_until + kWorkToFinish)) {
+    if (lp.solve(accuracy, trials_until + kWorkToFinish)) {
       if (lp.cost() < with_cycle + kTrifle || (lp.work() > trials_until && lp.cost() < best.first)) return true;
       best = std::min(best, {lp.cost(), arc});
     }
@@ -68,14 +69,14 @@ bool break_cycle(CutLp& lp, std::vector<uint32_t> cycle, uint64_t trials_until) 
   }
   if (best.first == kInfinite) return false;
   lp.set_open(best.second, false);
-  return lp.solve({}, trials_until + kWorkToFinish);
+  return lp.solve(accuracy, trials_until + kWorkToFinish);
 }
 
-bool solve_without_cycles(CutLp& lp) {
+bool solve_without_cycles(CutLp& lp, Accuracy accuracy) {
   const uint64_t trials_until = lp.work() + kWorkForTrials;
-  if (!lp.solve({}, trials_until + kWorkToFinish)) return false;
+  if (!lp.solve(accuracy, trials_until + kWorkToFinish)) return false;
   for (std::vector<uint32_t> cycle; !(cycle = lp.graph().find_cycle(lp.shares())).empty();) {
-    if (!break_cycle(lp, cycle, trials_until)) return false;
+    if (!break_cycle(lp, cycle, accuracy, trials_until)) return false;
   }
   return true;
 }
@@ -113,7 +114,7 @@ std::optional<Shares> find_optimum(const Terrain& terrain, const Plan& stripes, 
     grow(terrain, lp, effort, trail);
     const double grown_cost = lp.cost();
     if (lp.work() >= effort.work) lp.prune(1);
-    if (!solve_without_cycles(lp)) break;
+    if (!solve_without_cycles(lp, effort.accuracy)) break;
     if (lp.cost() < best_cost) {
       best_cost = lp.cost();
       best = lp.used_links();

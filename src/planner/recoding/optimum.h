@@ -14,6 +14,8 @@ struct Effort {
   size_t rounds = SIZE_MAX;
   /// In the steps of `CutLp::work`.
   uint64_t work = 1'000'000'000;
+  /// Of the result. Rounding makes up for what it lacks.
+  Accuracy accuracy;
 };
 
 /// The highest z, up to this one, for which the subgraph's failure sets are few enough to search. Fewer failures only

@@ -10,8 +10,10 @@
 namespace relaymesh::protocol {
 namespace {
 
-/// Stripes that still work are not improved upon more often than this, so a flapping relay causes no storm.
+/// Stripes that still work are improved upon only after this long, or once they have cost this much over the advised
+/// ones, in bytes on an average link. So a flapping relay causes no storm.
 constexpr Duration kLeastRepairGap = 2s;
+constexpr double kRepairWorthBytes = 100'000;
 constexpr size_t kMaxAdvisedPlans = 16;
 constexpr int64_t kStepsForCut = 1'000'000;
 /// How much dearer later maps may make advice, beside stripes.
@@ -151,13 +153,21 @@ const planner::Plan* PlanBook::stand_in() const {
   return stands_in ? &best.plan : nullptr;
 }
 
-bool PlanBook::wants_mending() const {
-  const planner::Plan* plan = advice_ ? stand_in() : nullptr;
-  return plan != nullptr && plan->kind == planner::PlanKind::kStripes;
+std::vector<planner::Place> PlanBook::damage() const {
+  const planner::Conditions& doubts = outlook_.doubts();
+  std::vector<planner::Place> places(doubts.closed_relays.begin(), doubts.closed_relays.end());
+  for (const LinkId id : doubts.closed_links) {
+    const network::Link& link = outlook_.network().link(id);
+    if (!doubts.closed_relays.contains(link.from) && !doubts.closed_relays.contains(link.to)) places.emplace_back(id);
+  }
+  std::erase_if(places, [&](planner::Place place) { return !claim_.held().contains(place); });
+  return places;
 }
 
 double PlanBook::cost_of_standing_in(const Candidate& candidate, size_t bytes) const {
-  if (candidate.plan.kind != planner::PlanKind::kStripes || !wants_mending()) return 0;
+  const planner::Plan* plan = advice_ ? stand_in() : nullptr;
+  // A generation that is too small for one recoded plan would be for another.
+  if (plan == nullptr || plan->kind != candidate.plan.kind) return 0;
   return std::max(0.0, candidate.tariff.dollars(bytes) - preferred_.front()->tariff.dollars(bytes));
 }
 
@@ -193,9 +203,8 @@ double PlanBook::floor_mbps(Candidate& candidate) const {
 
 bool PlanBook::is_stale(Instant now) const {
   if (falls_short() && reviewed_version_ && now < reviewed_ + kLeastShortfallGap) return false;
-  const bool may_improve =
-      repair_ && !falls_short_ && repair_version_ != outlook_.version() && now >= repaired_ + kLeastRepairGap;
-  return map_is_feasible_ && (reviewed_version_ != outlook_.version() || may_improve);
+  return map_is_feasible_ &&
+         (reviewed_version_ != outlook_.version() || (repair_ && !falls_short_ && may_improve_repair(now)));
 }
 
 bool PlanBook::still_works() const {
@@ -295,13 +304,18 @@ tl::expected<planner::Plan, planner::Refusal> PlanBook::working_stripes() {
   return planner::plan_stripes(graph, at_rate(session_, 0));
 }
 
+bool PlanBook::may_improve_repair(Instant now) const {
+  const bool is_dear = repair_dollars_ > link_price_per_gb_ * kRepairWorthBytes / 1e9;
+  return repair_version_ != outlook_.version() && (is_dear || now >= repaired_ + kLeastRepairGap);
+}
+
 void PlanBook::repair(Instant now) {
   const auto exposure = repair_ ? outlook_.exposure(repair_->plan) : std::nullopt;
-  const bool may_improve = repair_version_ != outlook_.version() && now >= repaired_ + kLeastRepairGap;
-  if (!exposure || *exposure > repair_exposure_ || may_improve) {
+  if (!exposure || *exposure > repair_exposure_ || may_improve_repair(now)) {
     auto stripes = working_stripes();
     repair_version_ = outlook_.version();
     repaired_ = now;
+    repair_dollars_ = 0;
     if (!stripes) return;
     repair_ = own_candidate(std::move(*stripes));
     repair_exposure_ = outlook_.exposure(repair_->plan).value_or(0);
@@ -357,7 +371,9 @@ Candidate& PlanBook::pick(const Backlog& backlog) {
 
 void PlanBook::note_sent(const Candidate& candidate, size_t generation_bytes) {
   stand_in_dollars_ += cost_of_standing_in(candidate, generation_bytes);
-  if (candidate.plan.kind == planner::PlanKind::kRecoded) stand_in_dollars_ = 0;
+  if (&candidate == preferred_.front().get()) stand_in_dollars_ = 0;
+  if (&candidate == repair_.get())
+    repair_dollars_ += candidate.tariff.dollars(generation_bytes) - preferred_.back()->tariff.dollars(generation_bytes);
   if (copies_) copies_->note_sent(candidate, plainest(generation_bytes), generation_bytes);
 }
 

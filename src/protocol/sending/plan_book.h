@@ -51,9 +51,9 @@ class PlanBook {
   /// What carries full-size generations while a failure or a doubt keeps the session off its recoded advice, or the
   /// stripes that do for want of any advice. Null otherwise.
   [[nodiscard]] const planner::Plan* stand_in() const;
-  /// Whether stripes stand in for advice.
-  [[nodiscard]] bool wants_mending() const;
-  /// What such stripes have cost over the advice, and would for this backlog, as a multiple of what mending's processor
+  /// The places that the session holds, and that failures have closed.
+  [[nodiscard]] std::vector<planner::Place> damage() const;
+  /// What stand-ins have cost over the advice, and would for this backlog, as a multiple of what mending's processor
   /// time is worth. Zero if there is nothing to mend.
   [[nodiscard]] double stake_in_mending(const Candidate& picked, const Backlog& backlog) const;
   /// For full-size generations. The session has advice.
@@ -126,6 +126,7 @@ class PlanBook {
   [[nodiscard]] double credence() const;
   void add_open(const Candidates& candidates);
   [[nodiscard]] tl::expected<planner::Plan, planner::Refusal> working_stripes();
+  [[nodiscard]] bool may_improve_repair(Instant now) const;
   void repair(Instant now);
   void fall_short();
 
@@ -156,7 +157,8 @@ class PlanBook {
   Instant reviewed_;
   Instant repaired_;
   bool falls_short_ = false;
-  double stand_in_dollars_ = 0;  ///< Over the advice, since the session last recoded or was mended.
+  double stand_in_dollars_ = 0;  ///< Over the advice, since the session last used it or was mended.
+  double repair_dollars_ = 0;    ///< Over the advised stripes, since `repair_` was last planned.
   std::vector<NodeId> map_cut_;
 };
 

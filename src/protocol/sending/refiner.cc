@@ -16,6 +16,7 @@ constexpr uint64_t kLeastStreamBytes = 2 << 20;
 /// Smaller stakes leave the second half of a burst of work to those above this.
 constexpr double kHighStake = 4;
 constexpr Duration kKeptForHighStakes = 400ms;
+constexpr Duration kMendedFor = 10s;
 
 }  // namespace
 
@@ -65,10 +66,17 @@ bool Refiner::mend(NodeId peer, double stake) {
   if (solving_) return mending_ == peer;
   const Instant now = runtime_.now();
   const Instant free_at = duty_.free_at() + (stake < kHighStake ? kKeptForHighStakes : 0ms);
-  if (stake < 1 || now < free_at || records_[peer].mending.is_on(now)) return false;
-  records_[peer].mending.start(now);
-  mending_ = peer;
+  if (stake < 1 || now < free_at) return false;
   const PlanBook& book = senders_.at(peer)->book();
+  std::vector<planner::Place> damage = book.damage();
+  std::vector<Mended>& mended = records_[peer].mended;
+  std::erase_if(mended, [&](const Mended& earlier) {
+    return earlier.map != outlook_.map() || now >= earlier.when + kMendedFor ||
+           (earlier.damage == damage && !outlook_.exposure(earlier.outcome));
+  });
+  if (std::ranges::count(mended, damage, &Mended::damage) > 0) return false;
+  mended.push_back({std::move(damage), book.choose(kMaxGenerationBytes).plan, outlook_.map(), now});
+  mending_ = peer;
   solve(peer, [map = outlook_.map(), session = book.as_reserved(), broken = book.advised_plan(),
                conditions = book.conditions(),
                room = book.fair_room()] { return planner::mend(map->network, session, broken, conditions, room); });
@@ -82,12 +90,11 @@ void Refiner::solve(NodeId peer, std::function<std::vector<planner::Plan>()> lp)
       Work::kBackground, [refined, lp = std::move(lp)] { refined->plans = lp(); },
       lifetime_.guard([this, peer, refined, began = runtime_.now()] {
         solving_ = false;
-        mending_.reset();
+        if (std::exchange(mending_, std::nullopt) && !refined->plans.empty())
+          records_[peer].mended.back().outcome = refined->plans.front();
         duty_.spend(began, runtime_.now());
         const auto sender = senders_.find(peer);
-        if (sender == senders_.end()) return;
-        sender->second->take_refined(*refined);
-        if (!sender->second->book().wants_mending()) records_[peer].mending.reset();
+        if (sender != senders_.end()) sender->second->take_refined(*refined);
       }));
 }
 

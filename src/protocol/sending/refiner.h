@@ -19,13 +19,20 @@ class Refiner {
   bool mend(NodeId peer, double stake);
 
  private:
+  /// The same damage is not mended again while what came of it is open and recent.
+  struct Mended {
+    std::vector<planner::Place> damage;
+    planner::Plan outcome;
+    network::MapPtr map;
+    Instant when;
+  };
   struct Record {
     uint64_t stream_bytes = 0;
     /// What stood in at the last look, and at how many looks in a row it had.
     std::optional<planner::Plan> stand_in;
     uint32_t looks = 0;
     BackOff refining{10s, 10min};  ///< Recoding may not help it at all.
-    BackOff mending{200ms, 10s};   ///< Doubles while mending does not get the session off its stripes.
+    std::vector<Mended> mended;
   };
 
   void on_timer();
