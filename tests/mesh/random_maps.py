@@ -21,6 +21,7 @@ from collections import Counter
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
+from functools import cache
 from itertools import combinations, count
 from pathlib import Path
 
@@ -65,9 +66,13 @@ class Map:
         return len(out) > self.z and not self.meets_cut_condition(out)
 
     def must_refuse(self, out: set[str]) -> bool:
-        """If z of them break the cut by themselves, the session may go on as degraded."""
-        return self.may_refuse(out) and all(self.meets_cut_condition(set(few)) for few in combinations(out, self.z)) \
-            or "b" not in self.reached(out)
+        """The session may go on as degraded if z relays, at either end of failed links, explain the break."""
+        def working_but_at(few: set[str]) -> list[tuple[str, str]]:
+            return [link for link in self.links if not (out & set(link) and few & set(link))]
+
+        return self.may_refuse(out) and ("b" not in self.reached(out) or all(
+            Map(self.z, working_but_at(set(few)), self.relays).meets_cut_condition(set())
+            for few in combinations(self.relays, self.z)))
 
     def workload(self, chance: random.Random) -> Workload:
         network = Workload(nodes=[(bank, "site", "", bank, 1000) for bank in "ab"], sessions=[("a", "b", 1, self.z)])
@@ -94,15 +99,19 @@ class Offer:
 
 
 def judge(network: Map, faults: list[Fault], offers: list[Offer]) -> Iterator[str]:
-    def out_since(moment: float, offer: Offer) -> set[str]:
-        return {f.relay for f in faults if f.action in UNDOING and f.start < moment and f.end > offer.end}
+    @cache
+    def must_refuse(out: frozenset[str]) -> bool:
+        return network.must_refuse(set(out))
+
+    def out_since(moment: float, offer: Offer) -> frozenset[str]:
+        return frozenset(f.relay for f in faults if f.action in UNDOING and f.start < moment and f.end > offer.end)
 
     for offer in offers:
         recent = [fault for fault in faults if fault.start < offer.end and fault.end > offer.start - TO_RECOVER_S]
         if offer.status in (200, 202):
-            is_right = offer.word == "peer_down" or not network.must_refuse(out_since(offer.start - TO_NOTICE_S, offer))
+            is_right = offer.word == "peer_down" or not must_refuse(out_since(offer.start - TO_NOTICE_S, offer))
         elif offer.word == "checking_routes":
-            is_right = network.may_refuse({fault.relay for fault in recent}) and not network.must_refuse(
+            is_right = network.may_refuse({fault.relay for fault in recent}) and not must_refuse(
                 out_since(offer.start - TO_NOTICE_S - LONGEST_STALL_S, offer))
         else:
             grave = [fault for fault in recent if fault.action not in ("pause", "cut")

@@ -368,6 +368,18 @@ TEST(Feasibility, ARelayThatStopsBesideDeadOnesHidesNoBrokenCut) {
   }
 }
 
+/// The forger alone would explain the shortfall, and no test can reach it to show that it has stopped.
+TEST(Feasibility, NorDoesAnOldFailureBehindNewOnes) {
+  DrawnMesh mesh("a-r1 r1-b a-r2 r2-r4 r4-r0 a-r7 r7-r0 r0-r5 r5-b");
+  mesh.misbehave(mesh.id["r0"], adversary::Misbehaviour::kForge);
+  trickle(mesh, 1s);
+  mesh.misbehave(mesh.id["r4"], adversary::Misbehaviour::kDrop);
+  mesh.kill(mesh.id["r7"]);
+  mesh.misbehave(mesh.id["r0"], std::nullopt);
+  trickle(mesh, 3s);
+  EXPECT_TRUE(mesh.turns_batches_away());
+}
+
 /// It is back so soon that no relay reports it.
 TEST(Feasibility, AReportDoesNotOutliveThePeerThatMadeIt) {
   DrawnMesh mesh("a-r1 a-r2 a-r3$ r1-b r2-b r3-b$");

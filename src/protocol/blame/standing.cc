@@ -177,6 +177,26 @@ std::set<LinkId> links_that_break(const network::Network& network, const planner
   return arriving < plan.source_symbols ? links : std::set<LinkId>{};
 }
 
+/// Without those that lie behind others. No test can reach them, so they may have ended long ago.
+planner::Conditions within_reach(const network::Network& network, NodeId sender, const planner::Conditions& failures) {
+  planner::Conditions met;
+  std::vector<bool> is_reached(network.nodes().size());
+  for (std::vector queue{sender}; !queue.empty();) {
+    const NodeId node = queue.back();
+    queue.pop_back();
+    for (const LinkId id : network.links_from(node)) {
+      const NodeId next = network.link(id).to;
+      if (failures.closed_links.contains(id)) {
+        met.closed_links.insert(id);
+      } else if (network.is_relay(next) && !is_reached[index(next)]) {
+        is_reached[index(next)] = true;
+        queue.push_back(next);
+      }
+    }
+  }
+  return met;
+}
+
 /// On each route that tests leave open, the first link that seems to fail. A spare may be known to be dead only by
 /// report, and yet be the one way round a link that was tested.
 std::set<LinkId> untested_failures(const planner::PricedGraph& whole, const network::Session& session,
@@ -212,6 +232,11 @@ Standing assess(const planner::PricedGraph& whole, const Situation& situation, c
     Shortfall shortfall = shortfall_in(serving ? *serving : whole, session, failures);
     // Failures that leave z+1 routes may still break a plan that was made for worse ones.
     if (shortfall.exceeds_surplus || shortfall.failures.closed_links.empty()) return shortfall;
+    const planner::Conditions met = within_reach(network, session.from, failures);
+    if (met.closed_links.size() > session.z && met.closed_links != failures.closed_links) {
+      if (Shortfall nearer = shortfall_in(serving ? *serving : whole, session, met); nearer.exceeds_surplus)
+        return nearer;
+    }
     // Each of several failures may explain the shortfall alone, and together they may still let nothing through.
     std::set<LinkId> breaking = links_that_break(network, situation.plan, failures);
     shortfall.exceeds_surplus = !breaking.empty();
