@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "planner/allocation.h"
+#include "protocol/sending/spill_allowance.h"
 #include "support/stream_mesh.h"
 
 namespace relaymesh::testing {
@@ -69,6 +70,19 @@ TEST(Spilling, CostsNoMoreThanItsShareHoweverDearTheLinks) {
   }
   EXPECT_GT(spilling.mesh.dollars, 1.01 * thrifty.mesh.dollars);
   EXPECT_LT(spilling.mesh.dollars, 1.025 * thrifty.mesh.dollars);
+}
+
+TEST(Spilling, KeepsTheLastOfItsAllowanceForTheLongestWaits) {
+  protocol::SpillAllowance allowance(0.02);
+  EXPECT_FALSE(allowance.pays_for(1h));
+  allowance.earn(50, 1);
+  EXPECT_FALSE(allowance.pays_for(200ms));
+  EXPECT_TRUE(allowance.pays_for(300ms));
+  allowance.spend(0.9);
+  EXPECT_FALSE(allowance.pays_for(2s));
+  EXPECT_TRUE(allowance.pays_for(3s));
+  allowance.spend(0.2);
+  EXPECT_FALSE(allowance.pays_for(1h));
 }
 
 TEST(Spilling, SurvivesABadRelayOnItsOwnStripes) {

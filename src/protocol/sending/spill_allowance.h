@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <cstddef>
 
+#include "base/time.h"
+
 namespace relaymesh::protocol {
 
 /// What a gateway may pay to cut its sessions' waits short: a share of what they bill anyway.
@@ -10,19 +12,25 @@ class SpillAllowance {
  public:
   explicit SpillAllowance(double share) : share_(share) {}
 
-  [[nodiscard]] bool has_some() const { return dollars_ > 0; }
+  /// The less of its savings is left, the longer a wait must be. So the last of them go to the longest waits.
+  [[nodiscard]] bool pays_for(Duration wait) const {
+    return dollars_ > 0 && wait * (dollars_ / earned_dollars_) >= kLongWait;
+  }
   /// A generation of this size would cost this much on its session's own plan.
   void earn(double dollars, size_t bytes) {
     // The oldest savings lapse, or a quiet day would pay for a dear close.
-    dollars_ += share_ * dollars - std::max(dollars_, 0.0) * static_cast<double>(bytes) / kMemoryBytes;
+    for (double* saved : {&dollars_, &earned_dollars_})
+      *saved += share_ * dollars - std::max(*saved, 0.0) * static_cast<double>(bytes) / kMemoryBytes;
   }
   void spend(double dollars) { dollars_ -= std::max(dollars, 0.0); }
 
  private:
   static constexpr double kMemoryBytes = 2e9;
+  static constexpr Duration kLongWait = 250ms;
 
   double share_;
   double dollars_ = 0;
+  double earned_dollars_ = 0;  ///< What it would have if it had spent none.
 };
 
 }  // namespace relaymesh::protocol

@@ -6,12 +6,13 @@
 namespace relaymesh::protocol {
 namespace {
 
-constexpr Duration kLongWait = 250ms;
 /// The stripes are planned for this share of the own plan's bottleneck. Any slower would hardly shorten the wait.
 constexpr double kShareOfBottleneck = 0.5;
 constexpr double kLeastMbps = 120;
 /// The rest is for headers.
 constexpr double kPaceShare = 0.9;
+/// Of their rate. Links with less room are cheap and nearly full, and every session that spills would take them.
+constexpr double kLeastRoom = 0.25;
 constexpr Duration kLeastPlanningGap = 1s;
 
 }  // namespace
@@ -19,9 +20,8 @@ constexpr Duration kLeastPlanningGap = 1s;
 Candidate* Spillway::beside(Duration wait) {
   const PlanBook& book = *session_.book;
   Services& services = session_.services;
-  const bool links_are_full = book.advice() && book.advice()->unreserved;
-  if (wait < kLongWait || !links_are_full || book.falls_short() || !services.options.replanning ||
-      !services.spill.has_some()) {
+  const bool knows_the_spare = book.advice() && book.advice()->unreserved;
+  if (!knows_the_spare || book.falls_short() || !services.options.replanning || !services.spill.pays_for(wait)) {
     return nullptr;
   }
   const auto exposure =
@@ -52,7 +52,10 @@ void Spillway::make() {
   const double wanted_mbps = std::max(kLeastMbps, kShareOfBottleneck * own.bottleneck_mbps);
   for (const double mbps : {wanted_mbps, wanted_mbps / 2, wanted_mbps / 4}) {
     spilling.mbps = mbps;
-    auto plan = planner::plan_stripes(outlook.working(book.usual_cost()), spilling, room);
+    planner::Room wide = room;
+    std::ranges::replace_if(
+        wide.link_mbps, [&](double left) { return left < kLeastRoom * mbps; }, 0);
+    auto plan = planner::plan_stripes(outlook.working(book.usual_cost()), spilling, wide);
     if (!plan) continue;
     RM_CHECK(planner::certify(outlook.network(), spilling, *plan).has_value());
     mbps_ = kPaceShare * mbps;
