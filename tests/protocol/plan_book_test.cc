@@ -142,6 +142,31 @@ TEST_F(Book, ADearRepairIsPlannedAgainAsSoonAsItHasCostMoreThanThat) {
   EXPECT_LT(per_gb(), dear);
 }
 
+TEST_F(Book, KeepsItsAdviceWhileABacklogNeedsARateThatNoRepairHasRoomFor) {
+  planner::Load unreserved;
+  for (const LinkId uplink : mesh.network().links_from(session.from)) unreserved[uplink] = 0;
+  ASSERT_TRUE(book.advise(
+      {session.from, session.to, session.mbps, 0, 0, {stripes}, std::make_shared<planner::Load>(unreserved)}));
+  const auto keeps_it_for = [&](size_t bytes) {
+    send(bytes);
+    mesh.time.run_for(100ms);
+    review();
+    EXPECT_EQ(book.falls_short(), !outlook.exposure(book.plainest(1).plan));
+    return book.falls_short();
+  };
+  fail({session.from, stripes.stripes[0].route[1]});
+  EXPECT_FALSE(keeps_it_for(10'000));
+  EXPECT_TRUE(keeps_it_for(100'000'000));
+  EXPECT_TRUE(keeps_it_for(10'000));
+  mesh.time.run_for(10s);
+  fail({session.from, stripes.stripes[0].route[1]});
+  EXPECT_FALSE(keeps_it_for(10'000));
+
+  EXPECT_TRUE(keeps_it_for(100'000'000));
+  recover({session.from, stripes.stripes[0].route[1]});
+  EXPECT_FALSE(keeps_it_for(100'000'000));
+}
+
 TEST_F(Book, AvoidsOneDoubtfulRelayButNotEveryRelayThatAnAttackerHasLeft) {
   const auto uplink = [&](size_t stripe) { return planner::PlanLink{session.from, stripes.stripes[stripe].route[1]}; };
   fail(uplink(0));

@@ -20,6 +20,9 @@ constexpr int64_t kStepsForCut = 1'000'000;
 constexpr double kMostDrift = 1.02;
 /// A session that falls short is dear to assess, and its plan already has every route there is.
 constexpr Duration kLeastShortfallGap = 100ms;
+/// At the declared rate.
+constexpr Duration kLongBacklog = 500ms;
+constexpr Duration kKeepsReserveFor = 10s;
 /// An attacker on the move comes back, so plans made for earlier failures are kept.
 constexpr size_t kMostRefinedPlans = 12;
 /// What checking a new plan costs a relay, in frames.
@@ -63,6 +66,8 @@ bool PlanBook::carry_over(const network::Network& before) {
   std::erase_if(usable_, is_broken);
   if (std::ranges::any_of(preferred_, is_broken)) preferred_ = usable_;
   if (advice_ && std::ranges::any_of(advice_->plans, breaks)) advice_.reset();
+  keeps_reserve_until_.reset();
+  wants_its_reserve_ = false;
   refined_.clear();
   repair_.reset();
   standby_.reset();
@@ -203,6 +208,7 @@ double PlanBook::floor_mbps(Candidate& candidate) const {
 
 bool PlanBook::is_stale(Instant now) const {
   if (falls_short() && reviewed_version_ && now < reviewed_ + kLeastShortfallGap) return false;
+  if (keeps_reserve_until_ ? now >= *keeps_reserve_until_ : wants_its_reserve_) return true;
   return map_is_feasible_ &&
          (reviewed_version_ != outlook_.version() || (repair_ && !falls_short_ && may_improve_repair(now)));
 }
@@ -266,7 +272,9 @@ bool PlanBook::review(Instant now) {
     repair(now);
   }
 
-  falls_short_ = usable_.empty();
+  if (std::exchange(wants_its_reserve_, false)) keeps_reserve_until_ = now + kKeepsReserveFor;
+  if (keeps_reserve_until_ && (now >= *keeps_reserve_until_ || !only_advice_has_room())) keeps_reserve_until_.reset();
+  falls_short_ = usable_.empty() || keeps_reserve_until_;
   if (falls_short_) fall_short();
   if (copies_) copies_->review(now);
   bool lost_a_plan = false;
@@ -323,7 +331,19 @@ void PlanBook::repair(Instant now) {
   if (std::ranges::count(usable_, repair_) == 0) add_open({repair_});
 }
 
+bool PlanBook::only_advice_has_room() const {
+  if (!advice_ || shares_ || !repair_ || outlook_.exposure(preferred_.back()->plan) ||
+      planner::fits(as_reserved().mbps, floor_mbps(*repair_)))
+    return false;
+  const planner::Plan& advised = preferred_.back()->plan;
+  uint32_t open_symbols = 0;
+  for (const planner::Stripe& stripe : advised.stripes)
+    open_symbols += outlook_.exposure(planner::plan_of_stripes(1, {stripe})) ? stripe.symbols : 0;
+  return open_symbols >= advised.source_symbols && outlook_.map_allows(advised);
+}
+
 void PlanBook::fall_short() {
+  if (keeps_reserve_until_) return void(usable_ = {preferred_.back()});
   auto stripes = planner::plan_stripes(outlook_.hopeful(usual_cost_), session_);
   if (stripes) repair_ = own_candidate(std::move(*stripes));
   usable_ = {stripes ? repair_ : preferred_.front()};
@@ -359,6 +379,8 @@ Candidate* PlanBook::late_stripes(const Candidate& open, const Backlog& backlog)
 }
 
 Candidate& PlanBook::pick(const Backlog& backlog) {
+  const bool is_long = static_cast<double>(backlog.bytes) * 8 > session_.mbps * 1e6 * to_seconds(kLongBacklog);
+  wants_its_reserve_ = wants_its_reserve_ || (is_long && only_advice_has_room());
   Candidate& best = **std::ranges::min_element(usable_, {}, [&](const auto& candidate) {
     return std::pair(!backlog.may_recode && !is_stripes(candidate), price_with_frames(*candidate, backlog));
   });

@@ -87,7 +87,8 @@ class PlanBook {
   [[nodiscard]] bool map_is_feasible() const { return map_is_feasible_; }
   /// If it is not, the relays that limit the session.
   [[nodiscard]] const std::vector<NodeId>& map_cut() const { return map_cut_; }
-  /// The failures leave no plan that meets the cut condition. The one in use leans on them as little as it can.
+  /// The failures leave no plan that meets the cut condition, or none at a reserved rate that a backlog needs. The one
+  /// in use leans on them as little as it can.
   [[nodiscard]] bool falls_short() const { return falls_short_; }
   /// None if the map itself is infeasible.
   [[nodiscard]] const std::vector<std::shared_ptr<Candidate>>& usable() const { return usable_; }
@@ -128,6 +129,8 @@ class PlanBook {
   [[nodiscard]] tl::expected<planner::Plan, planner::Refusal> working_stripes();
   [[nodiscard]] bool may_improve_repair(Instant now) const;
   void repair(Instant now);
+  /// Whether the repair has no room for the reserved rate, while the advised stripes that are open still decode.
+  [[nodiscard]] bool only_advice_has_room() const;
   void fall_short();
 
   Outlook& outlook_;
@@ -157,6 +160,10 @@ class PlanBook {
   Instant reviewed_;
   Instant repaired_;
   bool falls_short_ = false;
+  /// Since the last review, a backlog has needed more than the repair has room for.
+  bool wants_its_reserve_ = false;
+  /// Until then it stays on its advised stripes for that, or z relays could hold it under its reserved rate.
+  std::optional<Instant> keeps_reserve_until_;
   double stand_in_dollars_ = 0;  ///< Over the advice, since the session last used it or was mended.
   double repair_dollars_ = 0;    ///< Over the advised stripes, since `repair_` was last planned.
   std::vector<NodeId> map_cut_;
