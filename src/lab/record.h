@@ -181,7 +181,9 @@ struct Submission {
   uint64_t receipt_seq = 0;
   bool receipt_exact = false;  ///< It names this batch, its size and its SHA-256.
   Soundness soundness = Soundness::kUnchecked;
-  Sha256 receipt_sha256{};  ///< Not in the record's file, since it is checked before that is written.
+  /// These are not in the record's file, since they are checked before that is written.
+  Sha256 receipt_sha256{};
+  std::string unchecked_receipt;
 };
 
 /// An answer of `422 infeasible` or `503 checking_routes`.

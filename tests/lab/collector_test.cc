@@ -2,19 +2,12 @@
 
 #include <gtest/gtest.h>
 
+#include "lab/hand_gateway.h"
 #include "lab/small_world.h"
 #include "support/virtual_time.h"
 
 namespace relaymesh::lab {
 namespace {
-
-/// It answers only when told to.
-struct HandGateway final : io::HttpClient {
-  void call(io::HttpCall call, Callback done) override { calls.emplace_back(call.target, std::move(done)); }
-  void answer(size_t call, int status) { std::exchange(calls.at(call).second, {})(io::HttpResponse{.status = status}); }
-
-  std::vector<std::pair<std::string, Callback>> calls;
-};
 
 /// The run ends while the collector waits for a batch that has a receipt.
 class CollectorTest : public ::testing::Test {

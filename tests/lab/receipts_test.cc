@@ -74,6 +74,15 @@ TEST_F(ReceiptsTest, CatchesAChangeInAnyField) {
   EXPECT_EQ(check_with("/version", 99).soundness, Soundness::kUnchecked);
 }
 
+TEST_F(ReceiptsTest, ChecksThoseThatWereLeftUntilAfterTheRun) {
+  EXPECT_EQ(seq_in(kReceipt), 4);
+  const Workload workload(three_paths(), std::vector<Batch>(4, {0, 0, 0}), {});
+  Submission left{.batch = 3, .unchecked_receipt = std::string(kReceipt)};
+  const std::array strangers{bank("a", ""), bank("b", "")};
+  check_receipts(workload, strangers, {&left, 1});
+  EXPECT_EQ(left.soundness, Soundness::kBadSignature);
+}
+
 TEST_F(ReceiptsTest, CatchesASoundReceiptForOtherBytes) {
   for (const uint64_t bytes : {0, 1}) {
     const Workload workload(three_paths(), std::vector<Batch>(4, {0, 0, bytes}), {});

@@ -13,6 +13,7 @@ namespace relaymesh::lab {
 struct Progress {
   std::atomic<uint64_t> acknowledged = 0;
   std::atomic<uint64_t> read = 0;  ///< Entries, and pieces of them.
+  std::atomic<uint64_t> receipt_bytes = 0;
 };
 
 /// What all the banks are to play.

@@ -17,14 +17,19 @@ constexpr double kRequestBytes = 80e3;
 /// What one thread is given in a second. On a busy machine it waits for a core as long as it runs, and once it is full
 /// a large upload hardly moves, which stalls its whole session.
 constexpr double kThreadBytes = 150e6;
-constexpr size_t kLeastConnections = 16;
-constexpr size_t kMostConnections = 12'000;
+/// Beside one for each session.
+constexpr size_t kLeastConnections = 4;
+constexpr size_t kMostSharedConnections = 12'000;
+/// What an HTTP client holds beside its connections, and what the supervisor does beside a timer for each node.
+constexpr size_t kClientDescriptors = 3;
+constexpr size_t kSupervisorDescriptors = 200;
 
-/// A pending batch holds a connection. This leaves descriptors for the readers and the supervisor.
-size_t connections_to_share() {
+size_t connections_to_share(size_t set_aside) {
   rlimit limit{};
   getrlimit(RLIMIT_NOFILE, &limit);
-  return std::min<size_t>(limit.rlim_cur * 3 / 5, kMostConnections);
+  // A client takes a few more with every 64 connections.
+  const size_t usable = limit.rlim_cur / 16 * 15;
+  return std::min(usable - std::min(usable, set_aside), kMostSharedConnections);
 }
 
 }  // namespace
@@ -37,6 +42,7 @@ struct Banks::Desk {
   uint64_t batches = 0;
   double work_bytes = 0;
 
+  WaitingRoom room;
   io::LoopThread* thread = nullptr;
   std::unique_ptr<Switchboard> gateway;
   std::vector<std::unique_ptr<Submitter>> submitters;
@@ -50,6 +56,7 @@ Result<std::unique_ptr<Banks>> Banks::start(const Script& script, const Layout& 
   std::unique_ptr<Banks> banks(new Banks);
   std::map<std::pair<NodeId, bool>, Desk> desks;
   double work_bytes = 0;
+  uint64_t to_read = 0;
   for (const Batch& batch : workload.batches) {
     const network::Session& session = workload.network.sessions()[batch.session];
     for (const auto& [bank, sending] : {std::pair{session.from, true}, std::pair{session.to, false}}) {
@@ -58,7 +65,7 @@ Result<std::unique_ptr<Banks>> Banks::start(const Script& script, const Layout& 
       if (&batch == &workload.batches[workload.by_session[batch.session].front()])
         desk.sessions.push_back(batch.session);
       ++desk.batches;
-      banks->to_submit_ += sending ? 1 : 0;
+      ++(sending ? banks->to_submit_ : to_read);
       desk.work_bytes += static_cast<double>(batch.bytes) + kRequestBytes;
       work_bytes += static_cast<double>(batch.bytes) + kRequestBytes;
     }
@@ -69,13 +76,18 @@ Result<std::unique_ptr<Banks>> Banks::start(const Script& script, const Layout& 
   const double wanted = 1 + work_bytes / kThreadBytes / std::max(1.0, workload.trace_ms() / 1e3);
   std::vector<double> loads(std::min<size_t>(wanted, std::max(2U, std::thread::hardware_concurrency() / 2)));
   while (banks->threads_.size() < loads.size()) banks->threads_.push_back(std::make_unique<io::LoopThread>());
+  size_t set_aside = kSupervisorDescriptors + layout.berths.size();
+  for (const Desk& desk : banks->desks_) set_aside += kClientDescriptors + kLeastConnections + desk.sessions.size();
+  const size_t shared = connections_to_share(set_aside);
   for (Desk& desk : banks->desks_) {
     const auto lightest = std::ranges::min_element(loads);
     *lightest += desk.work_bytes;
     desk.thread = banks->threads_[lightest - loads.begin()].get();
-    const size_t connections =
-        kLeastConnections +
-        (desk.sending ? connections_to_share() * desk.batches / banks->to_submit_ : desk.sessions.size());
+    // Readers only collect on these, and need an eighth.
+    const size_t share =
+        shared * (desk.sending ? 7 : 1) / 8 * desk.batches / (desk.sending ? banks->to_submit_ : to_read);
+    desk.room.places = share * 3 / 4;
+    const size_t connections = kLeastConnections + desk.sessions.size() + share;
     Status opened;
     desk.thread->call([&] { opened = banks->open(desk, layout, connections, script); });
     RM_TRY(opened);
@@ -98,7 +110,8 @@ Status Banks::open(Desk& desk, const Layout& layout, size_t connections, const S
       const Berth& peer = layout.berth(script.workload.network.sessions()[session].to);
       ReceiptChecker checker({gateway.name, gateway.public_key}, {peer.name, peer.public_key});
       // One stalled session must leave connections for the bank's others.
-      desk.submitters.push_back(std::make_unique<Submitter>(context, session, connections / 2, std::move(checker)));
+      desk.submitters.push_back(
+          std::make_unique<Submitter>(context, session, connections / 2, desk.room, std::move(checker)));
     } else {
       desk.collectors.push_back(std::make_unique<Collector>(context, session));
     }

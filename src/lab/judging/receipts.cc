@@ -3,10 +3,10 @@
 #include <openssl/evp.h>
 #include <sodium.h>
 
-#include <atomic>
 #include <boost/algorithm/hex.hpp>
 #include <boost/json.hpp>
-#include <thread>
+
+#include "planner/parallel.h"
 
 namespace relaymesh::lab {
 namespace {
@@ -122,18 +122,36 @@ void ReceiptChecker::check(std::string_view body, uint64_t batch_bytes, Submissi
   }
 }
 
+uint64_t seq_in(std::string_view receipt) {
+  try {
+    json::monotonic_resource memory(4 * receipt.size());
+    return json::parse(receipt, &memory).at("seq").to_number<uint64_t>();
+  } catch (const std::exception&) {
+    return 0;
+  }
+}
+
+void check_receipts(const Workload& workload, std::span<const ReceiptChecker::Bank> banks,
+                    std::span<Submission> submissions) {
+  std::vector<std::vector<Submission*>> by_session(workload.by_session.size());
+  for (Submission& sent : submissions) {
+    if (!sent.unchecked_receipt.empty()) by_session[workload.batches[sent.batch].session].push_back(&sent);
+  }
+  planner::parallel_for(by_session.size(), 0, [&](size_t at) {
+    const network::Session& session = workload.network.sessions()[at];
+    ReceiptChecker checker(banks[index(session.from)], banks[index(session.to)]);
+    for (Submission* sent : by_session[at])
+      checker.check(std::exchange(sent->unchecked_receipt, {}), workload.batches[sent->batch].bytes, *sent);
+  });
+}
+
 void check_hashes(const Workload& workload, PayloadKind payload, std::span<Submission> submissions) {
-  std::atomic<size_t> next = 0;
-  const auto work = [&] {
-    for (size_t i = next++; i < submissions.size(); i = next++) {
-      Submission& sent = submissions[i];
-      const uint64_t bytes = workload.batches[sent.batch].bytes;
-      sent.receipt_exact =
-          sent.receipt_exact && hash_batch(Payload(payload, sent.batch, bytes), bytes) == sent.receipt_sha256;
-    }
-  };
-  std::vector<std::jthread> threads(std::max(1U, std::thread::hardware_concurrency()));
-  for (std::jthread& thread : threads) thread = std::jthread(work);
+  planner::parallel_for(submissions.size(), 0, [&](size_t at) {
+    Submission& sent = submissions[at];
+    const uint64_t bytes = workload.batches[sent.batch].bytes;
+    sent.receipt_exact =
+        sent.receipt_exact && hash_batch(Payload(payload, sent.batch, bytes), bytes) == sent.receipt_sha256;
+  });
 }
 
 }  // namespace relaymesh::lab

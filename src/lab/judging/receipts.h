@@ -32,6 +32,13 @@ class ReceiptChecker {
   std::map<std::string_view, std::string> last_signed_;
 };
 
+/// Zero if it names none.
+uint64_t seq_in(std::string_view receipt);
+
+/// Checks each `unchecked_receipt`, on every core. `banks` has an entry for each node.
+void check_receipts(const Workload& workload, std::span<const ReceiptChecker::Bank> banks,
+                    std::span<Submission> submissions);
+
 /// Hashes each batch that has a receipt, on every core. It is for after the run, which that would disturb.
 void check_hashes(const Workload& workload, PayloadKind payload, std::span<Submission> submissions);
 

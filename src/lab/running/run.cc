@@ -185,7 +185,10 @@ Result<Record> play(const Workload& workload, MeshOptions mesh_options, const Ru
   RM_ASSIGN(record.optima, make_ready(*mesh));
   io::log_info("mesh_ready", {{"batches", workload.batches.size()}, {"faults", workload.faults.size()}});
   RM_TRY(Replay(*mesh, workload, options, record).run());
+  std::vector<ReceiptChecker::Bank> banks;
+  for (const Berth& berth : mesh->layout().berths) banks.push_back({berth.name, berth.public_key});
   mesh.reset();
+  check_receipts(workload, banks, record.submissions);
   check_hashes(workload, options.payload, record.submissions);
   return record;
 }
