@@ -266,7 +266,7 @@ TEST_F(Evidence, ARelayThatReportsManyLinksDownIsNotItselfClosed) {
 }
 
 TEST_F(Evidence, OneRelayCannotPassForACongestedMeshByAllOfItsLinks) {
-  health.on_landing(small_session(1).to, true);
+  health.decoded_late(1s);
   for (const NodeId other : mesh.network().neighbours(link.from)) {
     health.answered_late({link.from, other}, 1s);
     health.answered_late({other, link.from}, 1s);

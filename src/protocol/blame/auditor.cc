@@ -7,7 +7,7 @@ namespace {
 constexpr Duration kHopSlack = 40ms;
 /// A trace passes a link's queues, but not the bytes that the link has already taken.
 constexpr double kBytesAhead = 256 << 10;
-/// The most that a link gains by answering late, and what every trace gains in a congested mesh.
+/// The most that a link gains by answering late, and that every trace gains when the whole mesh does.
 constexpr Duration kMostPatience = 300ms;
 constexpr Duration kCongestedPatience = 3s;
 constexpr size_t kMostOutstanding = 64;
@@ -106,7 +106,7 @@ void Auditor::launch(Inquiry inquiry, wire::TraceQuery query) {
   query.timeouts_ms.resize(inquiry.links.size());
   // A busy relay may borrow the slack of the hops after it, and keeps that when the trace stops there.
   if (exchange_.context.network().is_relay(inquiry.route.back())) inquiry.timeout = 3 * kHopSlack;
-  if (health_.is_congested()) inquiry.timeout = kCongestedPatience;
+  inquiry.timeout += std::min(2 * health_.lag(), kCongestedPatience);
   for (size_t hop = inquiry.links.size(); hop-- > 0;) {
     const LinkEnds link{inquiry.route[hop], inquiry.route[hop + 1]};
     inquiry.links[hop].allowed = time_across(exchange_, link);

@@ -1,51 +1,66 @@
 #pragma once
 
 #include <algorithm>
-#include <map>
 
-#include "base/ids.h"
 #include "base/time.h"
 
 namespace relaymesh::protocol {
 
-/// Whether answers come later than z relays can make them, as when a machine that several nodes share is starved.
-/// Silence then proves little, and the tests of forty gateways would keep that machine starved.
+/// By how much answers come later than a few bad relays can make them, as when a machine that several nodes share is
+/// starved. Traces allow for that. Once it is large, silence proves little, and the tests of forty gateways would keep
+/// that machine starved.
 class Congestion {
  public:
-  /// `culprits` is how many relays it takes to explain the links that are late just now.
-  void on_late_answer(uint32_t culprits, uint32_t z, Instant now) {
-    // An attacker who moves can leave late links at z more relays, but cannot make a generation queue.
-    if (culprits <= (now < queued_ + kMemory ? z : 2 * z)) return;
-    if (!is_on(now - kLasting)) began_ = now;
-    seen_ = now;
+  /// The lag that is left unexplained if the z latest relays are bad, and if the 2z latest are.
+  struct Lags {
+    Duration beyond_z{};
+    Duration beyond_2z{};
+  };
+
+  void on_late_answer(Lags lags, Instant now) {
+    // An attacker who moves can leave late links at z more relays, but cannot make a generation late.
+    const Duration borne_out =
+        now < generation_seen_ + kLeastMemory + 2 * generation_lag_ ? generation_lag_ : Duration{};
+    if (note(std::max(lags.beyond_2z, std::min(lags.beyond_z, borne_out)), now)) answered_ = now;
   }
 
-  /// A generation to this peer has been acknowledged, or is overdue in a congested mesh.
-  void on_generation(NodeId peer, bool has_queued, Instant now) {
-    if (!has_queued) return void(queued_since_.erase(peer));
-    queued_since_.try_emplace(peer, now);
-    queued_ = now;
+  void on_late_generation(Duration late_by, Instant now) {
+    generation_lag_ = late_by;
+    generation_seen_ = now;
+    on_overdue_generation(late_by, now);
   }
 
-  /// One pause makes many answers late at once, so it stays on for only about as long again as it has lasted. But what
-  /// falls far enough behind is not heard at all, so sessions that it has held up must also see a prompt generation.
-  [[nodiscard]] bool is_on(Instant now) const {
-    const Duration lasted = seen_ - began_;
-    const Instant until = seen_ + std::clamp(lasted, kLasting / 2, kMemory / 4);
-    const auto is_held_up = [&](const auto& entry) { return entry.second < until; };
-    return now < until ||
-           (lasted >= kLasting && now < seen_ + kMemory && std::ranges::any_of(queued_since_, is_held_up));
+  /// Few traces are sent in a congested mesh, and what falls far enough behind is not heard at all. So generations may
+  /// show that a lag lasts, though only for a while, since a broken cut holds them up too.
+  void on_overdue_generation(Duration late_by, Instant now) {
+    if (is_on(now) && now < answered_ + kMostMemory) note(std::min(late_by, lag_), now);
   }
+
+  [[nodiscard]] Duration lag(Instant now) const { return now < until_ ? lag_ : Duration{}; }
+  [[nodiscard]] bool is_on(Instant now) const { return lag(now) > kCongestedLag; }
 
  private:
-  static constexpr Duration kLasting = 1s;
-  /// A starved mesh may acknowledge nothing for this long.
-  static constexpr Duration kMemory = 20s;
+  static constexpr Duration kCongestedLag = 200ms;
+  static constexpr Duration kLeastMemory = 500ms;
+  static constexpr Duration kMostMemory = 20s;
+  static constexpr int kMemoryPerLag = 16;
 
+  /// One pause makes many answers late at once, so a lag is kept for only about as long again as it has lasted.
+  bool note(Duration seen, Instant now) {
+    if (seen <= lag(now) / 2) return false;
+    if (now > until_ + 2 * kLeastMemory + 4 * lag_ || seen > 4 * lag_) began_ = now;
+    lag_ = std::max(seen, (7 * lag(now) + seen) / 8);
+    until_ =
+        std::max(until_, now + std::clamp(std::min(now - began_, kMemoryPerLag * lag_), kLeastMemory, kMostMemory));
+    return true;
+  }
+
+  Duration lag_{};
   Instant began_;
-  Instant seen_;
-  Instant queued_;
-  std::map<NodeId, Instant> queued_since_;  ///< By peer, while no generation to it has been prompt.
+  Instant answered_;
+  Instant until_;
+  Duration generation_lag_{};
+  Instant generation_seen_;
 };
 
 }  // namespace relaymesh::protocol

@@ -133,8 +133,8 @@ void Health::crossed(NodeId relay, Instant sent) {
 }
 
 void Health::slow(LinkEnds link, bool overflows) {
-  // When all is slow, another plan would only be dearer.
-  if (!overflows && is_congested()) return;
+  // When more than z relays are about as slow, another plan would only be dearer.
+  if (!overflows && (is_congested() || unexplained_lags().beyond_z > lag(link) / 3)) return;
   if (LinkRecord* record = record_of(link); record != nullptr && record->on_slowness(overflows, runtime_.now()))
     on_change();
 }
@@ -152,24 +152,28 @@ std::vector<LinkEnds> Health::lagging_links() const {
   return links;
 }
 
-uint32_t Health::lagging_culprits() const {
+Congestion::Lags Health::unexplained_lags() const {
+  std::vector<std::pair<Duration, LinkEnds>> late;
+  for (const LinkEnds link : lagging_links()) late.emplace_back(lag(link), link);
+  std::ranges::sort(late, std::greater());
   // Either end of a link can make it late, so only links that share no relay need a culprit each.
   std::set<NodeId> blamed;
-  uint32_t culprits = 0;
-  for (const LinkEnds link : lagging_links()) {
+  std::vector<Duration> lags;
+  for (const auto& [by, link] : late) {
     if (blamed.contains(link.from) || blamed.contains(link.to)) continue;
-    ++culprits;
+    lags.push_back(by);
     for (const NodeId end : {link.from, link.to}) {
       if (!keyring_.is_site(end)) blamed.insert(end);
     }
   }
-  return culprits;
+  lags.resize(2 * most_bad_ + 1);
+  return {lags[most_bad_], lags.back()};
 }
 
 void Health::answered_late(LinkEnds link, Duration lag) {
   if (LinkRecord* record = record_of(link); record != nullptr && record->on_late_answer(lag, runtime_.now()))
     on_change();
-  congestion_.on_late_answer(lagging_culprits(), most_bad_, runtime_.now());
+  congestion_.on_late_answer(unexplained_lags(), runtime_.now());
 }
 
 void Health::on_report(NodeId reporter, NodeId neighbour, bool is_down) {

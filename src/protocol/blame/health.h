@@ -27,8 +27,10 @@ class Health {
   void slow(LinkEnds link, bool overflows = false);
   /// An answer took this much longer across the link than it was allowed.
   void answered_late(LinkEnds link, Duration lag);
-  /// A generation was acknowledged, and perhaps later than z relays could have made it.
-  void on_landing(NodeId peer, bool has_queued) { congestion_.on_generation(peer, has_queued, runtime_.now()); }
+  /// A generation was decoded this much later than z relays could have made it.
+  void decoded_late(Duration late_by) { congestion_.on_late_generation(late_by, runtime_.now()); }
+  /// The same of one that has not been so far.
+  void overdue(Duration late_by) { congestion_.on_overdue_generation(late_by, runtime_.now()); }
 
   /// What a node says of its connection to a neighbour, or of itself. It steers plans, and refuses nothing.
   void on_report(NodeId reporter, NodeId neighbour, bool is_down);
@@ -73,6 +75,8 @@ class Health {
   [[nodiscard]] bool is_new_outage(LinkEnds link) const;
   [[nodiscard]] Duration lag(LinkEnds link) const;
   [[nodiscard]] std::vector<LinkEnds> lagging_links() const;
+  /// Of the mesh as a whole.
+  [[nodiscard]] Duration lag() const { return congestion_.lag(runtime_.now()); }
   [[nodiscard]] bool is_congested() const { return congestion_.is_on(runtime_.now()); }
   /// What this gateway found before then may be from before a pause of its own.
   [[nodiscard]] Instant awake_since() const { return pulse_.awake_since(); }
@@ -96,7 +100,7 @@ class Health {
   /// Null if it is not in service.
   LinkRecord* record_of(LinkEnds link);
   [[nodiscard]] planner::Conditions closures(const LinkFilter& counts) const;
-  [[nodiscard]] uint32_t lagging_culprits() const;
+  [[nodiscard]] Congestion::Lags unexplained_lags() const;
   void on_change();
   /// The same, if the conditions cannot have changed.
   void on_evidence();

@@ -102,7 +102,7 @@ bool LinkRecord::on_pass(Instant sent, Instant now) {
 }
 
 bool LinkRecord::on_late_answer(Duration lag, Instant now) {
-  lag_ = std::min(lag, kMostLag);
+  lag_ = std::min(lag, 2 * kMostLag);
   answered_late_ = now;
   if (!fails_tests_ || fault_ != LinkFault::kSilent) return false;
   fails_tests_ = false;

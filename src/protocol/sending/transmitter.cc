@@ -133,8 +133,8 @@ void Transmitter::pump() {
   const Flight* oldest = stream_.oldest_unanswered();
   if (oldest != nullptr && context_.now() > oldest->first_expected + kLateAfter) {
     window_.on_late(context_.now());
-    throttle_.on_transit({oldest->first_sent, oldest->first_expected, context_.now(), load_bytes()});
-    if (session_.services.health.is_congested()) session_.services.health.on_landing(session_.peer, true);
+    session_.services.health.overdue(context_.now() - oldest->first_expected);
+    note_transit(oldest->first_sent, oldest->first_expected, {load_bytes(), session_.services.admission.load_bytes()});
   }
   std::optional<Hold> hold;
   while (!hold) hold = send_next();
@@ -144,6 +144,11 @@ void Transmitter::pump() {
   if (!source_waits_ || stream_.unsent_bytes() >= std::min<uint64_t>(kMostAheadBytes, unsent_.most_bytes())) return;
   source_waits_ = false;
   source_.on_room();
+}
+
+void Transmitter::note_transit(Instant sent, Instant expected, Load load) {
+  throttle_.on_transit({sent, expected, context_.now(), load.session_bytes});
+  session_.services.admission.on_transit(session_.peer, {sent, expected, context_.now(), load.gateway_bytes});
 }
 
 Hold Transmitter::wait_until(Instant when, Hold hold) {
@@ -312,11 +317,9 @@ void Transmitter::on_ack(const wire::Ack& ack) {
     arrived_ = now;
     hedge_.on_arrival(now - arrival->expected);
     recovery_.on_arrival(now - arrival->sent, now - arrival->first_expected);
-    throttle_.on_transit({arrival->sent, arrival->expected, now, arrival->load.session_bytes});
-    session_.services.admission.on_transit(session_.peer,
-                                           {arrival->sent, arrival->expected, now, arrival->load.gateway_bytes});
+    note_transit(arrival->sent, arrival->expected, arrival->load);
     if (is_late) window_.on_late(now);
-    session_.services.health.on_landing(session_.peer, is_late);
+    if (is_late) session_.services.health.decoded_late(now - arrival->expected);
   }
   on_landings(ack);
   hedge_.on_needless_resends(ack.needless_resends);

@@ -59,6 +59,7 @@ class Transmitter final : public SendChannel {
   /// An empty generation, whose landing would end a loan that lost symbols keep up.
   void send_marker();
 
+  void note_transit(Instant sent, Instant expected, Load load);
   void on_landings(const wire::Ack& ack);
   void write_off_failures();
   void on_trouble(const wire::Trouble& trouble);
