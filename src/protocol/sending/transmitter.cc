@@ -238,6 +238,10 @@ Window::Opening Transmitter::opening_on(const Candidate& candidate) {
 bool Transmitter::is_throttled() const {
   const Flight* oldest = stream_.oldest_unanswered();
   if (oldest != nullptr && context_.now() > oldest->first_expected + Throttle::kTarget) return true;
+  // A burst would be gone before its first answer could show that the mesh is slow.
+  if (session_.services.health.is_congested() &&
+      stream_.flight_bytes() > allowance_bytes(session_.reserved_mbps()) + kMaxGenerationBytes)
+    return true;
   return static_cast<double>(load_bytes()) > throttle_.bytes(context_.now());
 }
 
@@ -345,7 +349,9 @@ void Transmitter::on_ack(const wire::Ack& ack) {
   // before it are arriving, as they do when a receiver works through a backlog.
   const Flight* probe = stream_.lost_bytes() > 0 || now < arrived_ + kLateAfter ? nullptr : stream_.first_flight();
   lose_if([&](const Flight& flight) {
-    if (!is_given_up(flight) || (&flight != probe && !stream_.is_overtaken(flight))) return false;
+    // In a congested mesh one plan's queues may be seconds longer than another's, so only hedges act on overtaking.
+    const bool is_passed = stream_.is_overtaken(flight) && !session_.services.health.is_congested();
+    if (!is_given_up(flight) || (&flight != probe && !is_passed)) return false;
     if (!stream_.is_overtaken(flight)) recovery_.on_timeout();
     return true;
   });
