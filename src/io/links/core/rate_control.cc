@@ -85,6 +85,9 @@ bool RateControl::queue_swells(const Count& count) {
     swelling_ = {};
     return false;
   }
+  // A window follows a queue that stands already, and other flows' bursts swell that too.
+  const Duration delay_before = count.most_delay - (count.arrived_over - count.sent_over);
+  if (phase_ == Phase::kCubic && swelling_.counts == 0 && delay_before > own_delay_ + kQueue) return false;
   swelling_.add(count);
   return ++swelling_.counts >= kCountsToCut;
 }
