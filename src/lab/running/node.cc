@@ -25,6 +25,7 @@ namespace relaymesh::lab {
 namespace {
 
 constexpr int kRelayNiceness = 6;
+constexpr size_t kLeastNodesToGiveWay = 32;
 /// From these on, relays also leave a quarter of the cores alone.
 constexpr size_t kLeastCoresToShareOut = 16;
 constexpr size_t kCrowdedNodesPerCore = 8;
@@ -53,8 +54,10 @@ std::vector<Descriptor> inherit_timers(const Board& board) {
 }
 
 /// On machines of their own they would not compete. Here a busy gateway's thread would get no more of a crowded
-/// processor than each of hundreds of relays.
+/// processor than each of hundreds of relays. A few relays are no such crowd, and would only starve beside the
+/// machine's other programs.
 void give_way_to_gateways(const Board& board) {
+  if (board.nodes().size() < kLeastNodesToGiveWay) return;
   setpriority(PRIO_PROCESS, 0, getpriority(PRIO_PROCESS, 0) + kRelayNiceness);
   cpu_set_t cores;
   if (!board.header().has_every_node || sched_getaffinity(0, sizeof cores, &cores) != 0) return;
