@@ -36,7 +36,7 @@ enum class Output : uint8_t {
 enum class NextLink : uint8_t {
   kUp,
   kDown,
-  kSilent,   ///< When the trace came, the neighbour had already acknowledged nothing for about a second.
+  kSilent,   ///< When the trace came, the neighbour had acknowledged nothing for about a second, or answered no dial.
   kOverdue,  ///< When the wait for it ended, the neighbour's acknowledgement was overdue too.
 };
 

@@ -206,6 +206,15 @@ class ErrorsTest(TwoBanks):
         self.lab.fault("resume", "relay-1")
         self.assertEqual(self.send("third", b"3")["seq"], 2)
 
+    def test_a_gateway_that_starts_beside_stalled_relays_does_not_take_them_for_dead(self) -> None:
+        self.a.kill()
+        stalled = time.monotonic()
+        for relay in ("relay-1", "relay-2"):
+            self.lab.fault("pause", relay)
+        self.a.start()
+        eventually(lambda: self.a.session()["state"] == "infeasible", "the session was infeasible")
+        self.assertGreater(time.monotonic() - stalled, 10)
+
     def test_a_restarted_gateway_says_nothing_new_until_it_has_met_its_peer(self) -> None:
         self.b.kill()
         self.a.kill()

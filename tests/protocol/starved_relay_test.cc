@@ -48,6 +48,10 @@ class Starvation {
       time.schedule(start + stall, [this, relay] { mesh_.process(id_[relay]).resume(); });
     }
   }
+  void restart(const char* node) {
+    mesh_.kill(id_[node]);
+    mesh_.start(id_[node]);
+  }
   void cut(const char* from, const char* to) { mesh_.mesh.cut(id_[from], id_[to]); }
 
   size_t refusals_in(Duration time) {
@@ -142,6 +146,17 @@ TEST(StarvedRelay, AFirstGapOfTenSecondsRefusesNoBatch) {
     Starvation mesh(drawing, 1);
     for (const char* relay : {"r1", "r2"}) mesh.stall_repeatedly(relay, 1, 10s, 0s);
     EXPECT_EQ(mesh.refusals_in(15s), 0U);
+  }
+}
+
+TEST(StarvedRelay, NorIfItsNeighboursStartMeanwhileAndGetNoConnection) {
+  for (const auto& [drawing, neighbours] :
+       {std::pair(kOneTier, std::vector{"a"}), std::pair(kThreeTiers, std::vector{"r4", "r5", "r6"})}) {
+    Starvation mesh(drawing, 1);
+    mesh.set_paused(true);
+    for (const char* neighbour : neighbours) mesh.restart(neighbour);
+    EXPECT_EQ(mesh.refusals_in(10s), 0U);
+    EXPECT_GT(mesh.refusals_in(4s), 0U);
   }
 }
 

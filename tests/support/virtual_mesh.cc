@@ -200,7 +200,9 @@ void VirtualNode::close(NodeId neighbour, std::string_view /*reason*/) { drop_so
 
 wire::LinkMeasures VirtualNode::measures(NodeId neighbour) const {
   const auto found = neighbours_.find(neighbour);
-  return found != neighbours_.end() && found->second.socket ? found->second.socket->measures() : wire::LinkMeasures{};
+  if (found == neighbours_.end()) return {};
+  const Neighbour& state = found->second;
+  return state.socket ? state.socket->measures() : wire::LinkMeasures{.dials_unanswered = state.dials_unanswered};
 }
 
 void VirtualNode::stall_reading(NodeId neighbour, bool stalled) {
@@ -232,9 +234,10 @@ void VirtualNode::redial(NodeId neighbour) {
       if (peer->running() && peer->listener_ != nullptr && !peer->neighbours_.at(id_).superseded)
         answering.push_back(peer.get());
     }
-    if (!answering.empty() && !mesh_.is_cut(id_, neighbour) && !mesh_.is_cut(neighbour, id_)) {
-      connect(*answering[random().below(answering.size())]);
-    }
+    const bool is_cut = mesh_.is_cut(id_, neighbour) || mesh_.is_cut(neighbour, id_);
+    if (!answering.empty() && !is_cut) connect(*answering[random().below(answering.size())]);
+    const bool has_a_port = std::ranges::any_of(mesh_.processes_[index(neighbour)], &VirtualNode::alive);
+    state.dials_unanswered = !state.socket && (is_cut || has_a_port);
     if (!state.socket) redial(neighbour);
   });
 }
@@ -266,6 +269,7 @@ void VirtualNode::connect(VirtualNode& peer) {
     Neighbour& state = ends[end].first->neighbours_.at(ends[end].second->id());
     state.socket = sockets[end];
     state.failures = 0;
+    state.dials_unanswered = false;
     state.announced_up = true;
   }
   for (const auto& [node, other] : ends) node->listener_->on_link_up(other->id());

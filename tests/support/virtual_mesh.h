@@ -60,6 +60,7 @@ class VirtualNode final : public VirtualProcess, public wire::Links, public adve
     bool writing_stalled = false;
     bool superseded = false;
     bool dialling = false;
+    bool dials_unanswered = false;
     uint32_t failures = 0;
   };
 

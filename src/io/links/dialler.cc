@@ -50,6 +50,7 @@ void Dialler::start_afresh() {
 void Dialler::stop() {
   dialling_ = false;
   attempt_.reset();
+  waiting_since_.reset();
   timer_.cancel();
 }
 
@@ -114,8 +115,11 @@ void Dialler::begin_attempt() {
                               .member = commons_.options.member,
                               .nonce = std::bit_cast<uint64_t>(nonce)},
                      .gives_up = commons_.loop.now() + kStepLimit};
+  if (!waiting_since_) waiting_since_ = commons_.loop.now();
   send();
 }
+
+bool Dialler::is_unanswered() const { return waiting_since_ && commons_.loop.now() > *waiting_since_ + kResendAfter; }
 
 void Dialler::send_hello(const Handshake& hello, const crypto::Ephemeral& ephemeral, Duration delay) {
   if (!attempt_) return;
@@ -147,6 +151,7 @@ void Dialler::check_socket() {
 void Dialler::fail(std::string_view reason) {
   owner_.on_dial_failed(reason);
   attempt_.reset();
+  waiting_since_.reset();
   ++turn_;
   dialling_ = false;
   start_after_backoff();

@@ -47,6 +47,8 @@ class Dialler {
   /// The last link lasted, so the next dial need not wait.
   void note_steady_link() { failures_ = 0; }
 
+  /// Whether a dial has had time for an answer, and none has failed in any other way since.
+  [[nodiscard]] bool is_unanswered() const;
   [[nodiscard]] Attempt* attempt() { return attempt_ ? &*attempt_ : nullptr; }
   /// Goes on with a hello, at once or after `delay`.
   void send_hello(const Handshake& hello, const crypto::Ephemeral& ephemeral, Duration delay);
@@ -73,6 +75,7 @@ class Dialler {
   uint32_t failures_ = 0;
   uint32_t turn_ = 0;  ///< Chooses the address and the secret, and moves on only after a failure.
   Instant resting_until_;
+  std::optional<Instant> waiting_since_;
   Timer timer_;
 };
 

@@ -206,7 +206,9 @@ void LinkKeeper::dismiss(std::string_view reason, const Control::Close& close) {
 
 wire::LinkMeasures LinkKeeper::measures() const {
   if (link_) return link_->connection().measures(commons_.loop.now());
-  return {.sent_ip_bytes = account_.sent_ip_bytes, .repair_ip_bytes = account_.repair_ip_bytes};
+  return {.dials_unanswered = dialler_.is_unanswered(),
+          .sent_ip_bytes = account_.sent_ip_bytes,
+          .repair_ip_bytes = account_.repair_ip_bytes};
 }
 
 uint64_t LinkKeeper::own_drops() { return own_drops_ += link_ ? link_->take_drops() : 0; }

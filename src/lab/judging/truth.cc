@@ -70,13 +70,8 @@ bool Truth::surely_feasible(SessionIndex index, double from_ms, double until_ms,
   const network::Session& session = network_.sessions()[index];
   if (on_map(index) != OnMap::kFeasible) return false;
   const auto is_a_stall = [&](const Spell& spell) {
-    const double end_ms = std::min(spell.until_ms, until_ms);
-    // A process that starts meanwhile gets no connection, and cannot tell that from a dead neighbour.
-    const auto starts = [&](const Spell& other) {
-      return (other.name == "kill" || other.name == "wipe") && other.until_ms <= end_ms;
-    };
-    return (spell.name == "pause" || spell.name == "cut") && end_ms - spell.from_ms < stall_ms &&
-           !spells_.any_during(spell.from_ms - kRecoveryMs, end_ms, starts);
+    return (spell.name == "pause" || spell.name == "cut") &&
+           std::min(spell.until_ms, until_ms) - spell.from_ms < stall_ms;
   };
   // Faults that follow one another are taken as simultaneous, which errs toward doubt.
   Failures failed;

@@ -30,7 +30,8 @@ wire::HopReport Tracer::observe(const wire::Route& route, size_t place, const wi
   wire::HopReport report;
   const bool last = place + 1 == route.size();
   if (!last && silent_.contains(route[place + 1])) report.next = wire::NextLink::kSilent;
-  if (!last && context_.queues.connection(route[place + 1], route.front()) == 0) report.next = wire::NextLink::kDown;
+  if (!last && context_.queues.connection(route[place + 1], route.front()) == 0)
+    report.next = links_.measures(route[place + 1]).dials_unanswered ? wire::NextLink::kSilent : wire::NextLink::kDown;
   InstalledPlan* plan = query.edges.empty() ? nullptr : plans_.find(query.plan);
   if (plan == nullptr || plan->facts.flow.from != route.front()) return report;
   if (place > 0) {
