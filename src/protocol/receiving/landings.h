@@ -22,7 +22,7 @@ class Landings {
     newest_.insert(newest_.begin(), landed);
     newest_.resize(std::min(newest_.size(), wire::kMaxLanded));
     untold_plans_ = std::min(untold_plans_ + 1, newest_.size());
-    untold_bytes_ += std::exchange(is_asked_, false) ? kLeastAllowanceBytes : weight;
+    untold_bytes_ += std::exchange(is_asked_, false) || has_backlog ? kLeastAllowanceBytes : weight;
   }
   /// An empty generation has been decoded. Its landing is awaited, whether that has come or is the next.
   void on_marker() {
@@ -39,6 +39,7 @@ class Landings {
     return std::vector(newest_.begin(), newest_.begin() + static_cast<ptrdiff_t>(std::exchange(untold_plans_, 0)));
   }
 
+  bool has_backlog = false;
  private:
   std::vector<wire::Landed> newest_;  ///< The last to move first.
   size_t untold_plans_ = 0;

@@ -156,7 +156,7 @@ Hold Transmitter::wait_until(Instant when, Hold hold) {
   return hold;
 }
 
-std::optional<Hold> Transmitter::send_next() {
+std::optional<Hold> Transmitter::send_next(bool is_held) {
   const Instant now = context_.now();
   const size_t lost = stream_.lost_bytes();
   if (lost == 0 && stream_.unsent_bytes() == 0) return Hold::kNone;
@@ -168,8 +168,8 @@ std::optional<Hold> Transmitter::send_next() {
   const bool single_route = lost == 0 && session_.stands_by();
   Candidate* spill = nullptr;
   // All that follows a lost part waits for it, so it may take the next slot early.
-  if (rate_.next_sending() > now + (lost > 0 ? kLongestSlot : 0s)) {
-    pump_timer_.set_by(rate_.next_sending());
+  if (is_held || rate_.next_sending() > now + (lost > 0 ? kLongestSlot : 0s)) {
+    if (!is_held) pump_timer_.set_by(rate_.next_sending());
     if (lost == 0 && !single_route) spill = spillway_.beside(rate_.time_for(total));
     if (spill == nullptr) return Hold::kPace;
     if (spillway_.next_sending() > now) return wait_until(spillway_.next_sending(), Hold::kPace);
@@ -182,16 +182,28 @@ std::optional<Hold> Transmitter::send_next() {
   Candidate& candidate = spill != nullptr ? *spill : copies != nullptr ? *copies : usual;
   const size_t most = std::min(candidate.most_bytes, backlog.most_generation_bytes);
   size_t bytes = even_part(total, most);
-  rate_.set_rates({book.floor_mbps(usual), usual.bottleneck_mbps});
+  double floor = book.floor_mbps(usual);
+  const double reserved = std::min(book.as_reserved().mbps, usual.bottleneck_mbps);
+  if (floor == 0 && KNOB(ASSURED, 1)) {
+    floor = reserved;
+    for (const planner::PlanLink& link : usual.plan.links)
+      floor = std::min(floor, book.assured_mbps(planner::link_id(context_.network(), link)) * usual.plan.source_symbols / link.symbols);
+    floor = std::max(floor, reserved * KNOB(LEAST, 0.25));
+  }
+  rate_.set_rates({floor, usual.bottleneck_mbps});
   if (lost == 0) {
     const double stake = single_route || spill != nullptr ? 0 : book.stake_in_mending(candidate, backlog);
     if (stake > 0 && session_.services.mend(session_.peer, stake) && now < stream_.unsent_since() + kMostWaitForMending)
       return wait_until(now + kLookAgain, Hold::kNone);
     if (const Instant ripe = ripe_at(bytes, most); ripe > now) return wait_until(ripe, Hold::kNone);
-    const Window::Opening opening = opening_on(candidate);
+    const Window::Opening opening = opening_on(candidate, spill != nullptr);
     bytes = std::min({bytes, stream_.unsent_bytes(), opening.most_bytes});
     if (is_throttled()) return Hold::kWindow;
     if (const Hold hold = memory_hold(bytes); hold != Hold::kNone) return hold;
+    if (opening.from > now && spill == nullptr && KNOB(SPILLW, 1) && !single_route && !is_held) {
+      pump_timer_.set_by(opening.from);
+      return send_next(true) ? std::optional(Hold::kWindow) : std::nullopt;
+    }
     if (opening.from > now) return wait_until(opening.from, Hold::kWindow);
   }
   if (launcher_.coding_bytes() >= kMostAheadBytes) return wait_until(now + kLookAgain, Hold::kPace);
@@ -229,10 +241,12 @@ Instant Transmitter::ripe_at(size_t generation_bytes, size_t most_bytes) const {
   return stream_.unsent_since() + (awaits_disk ? kMostWaitForDisk : wants_company ? linger_.wait() : 0ms);
 }
 
-Window::Opening Transmitter::opening_on(const Candidate& candidate) {
+Window::Opening Transmitter::opening_on(const Candidate& candidate, bool spills) {
+  const Flight* oldest = stream_.oldest_unanswered();
+  window_.is_late = oldest != nullptr && context_.now() > oldest->first_expected + 2 * kLateAfter;
   window_.set_declared_mbps(session_.book->session().mbps);
   return window_.opening({candidate.live ? std::optional(candidate.live->id()) : std::nullopt, rate_.least_mbps(),
-                          bytes_in(session_.routes.round_trip() + kWindowSlack, candidate.bottleneck_mbps)});
+                          bytes_in(session_.routes.round_trip() + kWindowSlack, candidate.bottleneck_mbps), context_.now() - 2 * session_.routes.least_latency() - from_ms(KNOB(AGE, 500)), spills});
 }
 
 bool Transmitter::is_throttled() const {
@@ -332,7 +346,8 @@ void Transmitter::on_ack(const wire::Ack& ack) {
   credit_bytes_ = ack.credit;
   partials_ = ack.partials;
 
-  const bool queue_stands = std::exchange(congestion_marks_, ack.congestion_marks) < ack.congestion_marks &&
+  if (congestion_marks_ < ack.congestion_marks) marked_ = now;
+  const bool queue_stands = KNOB(MARKS, 1) && std::exchange(congestion_marks_, ack.congestion_marks) < ack.congestion_marks &&
                             rate_.on_marks(recovery_.round_trip(), now);
   // What has been decoded has been sent long enough ago for every hop to speak of it.
   if (const auto& arrived = stream_.newest_arrived(); arrived && (queue_stands || window_.is_overdrawn())) {
@@ -362,6 +377,7 @@ void Transmitter::on_ack(const wire::Ack& ack) {
 }
 
 void Transmitter::hedge() {
+  if (KNOB(HEDGE, 1) == 0 || (KNOB(HEDGE, 1) == 2 && context_.now() < marked_ + 1s)) return;
   lose_if([&](Flight& flight) {
     return context_.now() >= hedge_.suspect_from(flight) &&
            hedge_.gives_up(

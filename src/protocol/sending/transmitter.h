@@ -45,13 +45,13 @@ class Transmitter final : public SendChannel {
  private:
   void pump();
   /// Sends one generation and returns nothing, or says why it must wait.
-  std::optional<Hold> send_next();
+  std::optional<Hold> send_next(bool is_held = false);
   Hold wait_until(Instant when, Hold hold);
   [[nodiscard]] size_t most_generation_bytes() const;
   [[nodiscard]] bool may_recode() const;
   [[nodiscard]] Instant ripe_at(size_t generation_bytes, size_t most_bytes) const;
   /// These three are for bytes that are sent for the first time.
-  Window::Opening opening_on(const Candidate& candidate);
+  Window::Opening opening_on(const Candidate& candidate, bool spills);
   [[nodiscard]] bool is_throttled() const;
   [[nodiscard]] Hold memory_hold(size_t bytes) const;
   /// Sends that much of the stream, or only `fill_in` symbols that complete it. Returns the bytes that it took.
@@ -106,6 +106,7 @@ class Transmitter final : public SendChannel {
   Instant started_afresh_;
   Instant acknowledged_;
   Instant arrived_;
+  Instant marked_;
   Instant troubled_;  ///< When the receiver last said that it had only part of a generation.
 
   Linger linger_;

@@ -16,16 +16,16 @@ uint64_t slot_bytes(double floor_mbps) { return std::max(bytes_in(kOverdraftSlot
 
 }  // namespace
 
-uint64_t Window::bytes() const {
+uint64_t Window::unlanded_bytes(Instant sent_before) const {
   const auto own = terms_.plan ? ledgers_.find(*terms_.plan) : ledgers_.end();
   const uint64_t cleared = own == ledgers_.end() ? 0 : own->second.cleared;
   uint64_t bytes = 0;
   for (const auto& [plan, ledger] : ledgers_) {
-    bytes += ledger.bytes;
-    for (auto entry = ledger.unlanded.begin(); entry != ledger.unlanded.end() && entry->serial < cleared; ++entry)
-      bytes -= entry->weight;
+    if (ledger.has_failed || (terms_.is_apart && plan != terms_.plan && sent_before != Instant::max())) continue;
+    for (auto entry = ledger.unlanded.begin(); entry != ledger.unlanded.end() && entry->sent < sent_before; ++entry)
+      bytes += entry->serial < cleared ? 0 : entry->weight;
   }
-  return std::max(bytes, undecoded_bytes_);
+  return bytes;
 }
 
 void Window::settle_loan() {
@@ -42,7 +42,8 @@ Window::Opening Window::opening(const Terms& terms) {
   terms_ = terms;
   const uint64_t size = std::clamp(terms.useful_bytes, kLeastAllowanceBytes, allowance_bytes_ + loan_.most_bytes());
   const uint64_t used = bytes();
-  if (used < size) {
+  const bool is_overdue = unlanded_bytes(terms.due) >= KNOB(OVERDUE, 64) * 1024 || (KNOB(LATE, 0) && is_late);
+  if (used < size && (!is_overdue || used < bytes_in(from_ms(KNOB(FLOORWIN, 500)), terms.floor_mbps))) {
     shut_at_bytes_.reset();
     return {std::max(size - used, size / 4)};
   }
@@ -54,7 +55,7 @@ void Window::on_sent(wire::PlanId plan, const wire::GenerationHeader& generation
   const size_t bytes = generation.geometry.source_bytes();
   terms_.plan = plan;
   Ledger& ledger = ledgers_[plan];
-  ledger.unlanded.push_back({++serials_, generation.number, weight_of(bytes)});
+  ledger.unlanded.push_back({++serials_, generation.number, weight_of(bytes), now});
   ledger.bytes += weight_of(bytes);
   const double slots = static_cast<double>(bytes) / static_cast<double>(slot_bytes(terms_.floor_mbps));
   next_overdraft_ = std::clamp(next_overdraft_, now - kCatchUp, now) +
@@ -79,7 +80,10 @@ void Window::on_late(Instant now) { late_until_ = now + kLateFor; }
 
 void Window::write_off(const PlanFilter& has_failed) {
   for (auto& [plan, ledger] : ledgers_) {
-    if (ledger.unlanded.empty() || !has_failed(plan)) continue;
+    ledger.has_failed = has_failed(plan);
+    if (ledger.unlanded.empty() || !ledger.has_failed) continue;
+    while (ledger.unlanded.back().sent - ledger.unlanded.front().sent > 10s) on_landed({plan, ledger.unlanded.front().generation});
+    if (KNOB(KEEP, 1)) continue;
     on_landed({plan, UINT64_MAX});
   }
 }

@@ -4,6 +4,7 @@
 #include <functional>
 #include <map>
 
+#include "base/knob.h"
 #include "protocol/hop/room.h"
 #include "protocol/shared_budget.h"
 #include "wire/messages.h"
@@ -25,6 +26,8 @@ class Window {
     std::optional<wire::PlanId> plan;  ///< None if it has yet to be signed.
     double floor_mbps = 0;
     uint64_t useful_bytes = 0;  ///< What keeps its bottleneck busy. More would only queue.
+    Instant due;                ///< What was sent before this should have landed.
+    bool is_apart = false;      ///< Its links are not the other plans', so their queues do not hold it.
   };
   /// The next generation may have this size, and leave from then on.
   struct Opening {
@@ -58,15 +61,18 @@ class Window {
     uint64_t serial = 0;
     uint64_t generation = 0;
     uint64_t weight = 0;
+    Instant sent;
   };
   struct Ledger {
     std::deque<Entry> unlanded;
     uint64_t bytes = 0;
     uint64_t cleared = 0;  ///< The serial of its newest landing.
+    bool has_failed = false;
   };
 
   /// What may still wait on the links of the present plan.
-  [[nodiscard]] uint64_t bytes() const;
+  [[nodiscard]] uint64_t bytes() const { return std::max(unlanded_bytes(Instant::max()), undecoded_bytes_); }
+  [[nodiscard]] uint64_t unlanded_bytes(Instant sent_before) const;
   void settle_loan();
 
   std::map<wire::PlanId, Ledger> ledgers_;
@@ -79,6 +85,8 @@ class Window {
   std::optional<uint64_t> shut_at_bytes_;
   Instant next_overdraft_;
   Instant late_until_;
+ public:
+  bool is_late = false;
 };
 
 }  // namespace relaymesh::protocol
