@@ -13,6 +13,8 @@ namespace relaymesh::protocol {
 /// What every session may have in the mesh, beside `kAllowanceTime` of its declared rate.
 inline constexpr uint64_t kLeastAllowanceBytes = 512 << 10;
 inline constexpr Duration kAllowanceTime = 500ms;
+/// An acknowledgement tells of landings, unless they come to less than this.
+inline constexpr uint64_t kMostUntoldBytes = kLeastAllowanceBytes / 8;
 /// What all of a gateway's sessions together may have beyond their allowances.
 inline constexpr uint64_t kBurstBytes = 32 << 20;
 /// A session whose window a few relays keep shut goes on at its reserved rate. It leaves them once it is this far over.

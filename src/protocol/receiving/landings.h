@@ -22,7 +22,7 @@ class Landings {
     newest_.insert(newest_.begin(), landed);
     newest_.resize(std::min(newest_.size(), wire::kMaxLanded));
     untold_plans_ = std::min(untold_plans_ + 1, newest_.size());
-    untold_bytes_ += std::exchange(is_asked_, false) || has_backlog ? kLeastAllowanceBytes : weight;
+    untold_bytes_ += std::exchange(is_asked_, false) ? kLeastAllowanceBytes : weight;
   }
   /// An empty generation has been decoded. Its landing is awaited, whether that has come or is the next.
   void on_marker() {
@@ -34,12 +34,11 @@ class Landings {
   [[nodiscard]] const std::vector<wire::Landed>& all() const { return newest_; }
   /// Those that have moved since the last call that gave any, if that is worth the bytes.
   std::optional<std::vector<wire::Landed>> take_news() {
-    if (untold_bytes_ < kLeastAllowanceBytes / 8) return std::nullopt;
+    if (untold_bytes_ < kMostUntoldBytes) return std::nullopt;
     untold_bytes_ = 0;
     return std::vector(newest_.begin(), newest_.begin() + static_cast<ptrdiff_t>(std::exchange(untold_plans_, 0)));
   }
 
-  bool has_backlog = false;
  private:
   std::vector<wire::Landed> newest_;  ///< The last to move first.
   size_t untold_plans_ = 0;

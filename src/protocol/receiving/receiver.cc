@@ -196,7 +196,6 @@ void Receiver::on_opened(wire::Trouble trouble, bool resent, const std::optional
   if (!segment) return note_trouble(trouble);
   if (segment->fills_in) return fill_in(*segment, trouble);
   if (segment->bytes.empty()) stream_->landings.on_marker();
-  stream_->landings.has_backlog = segment->backlog > 0;
   ++totals_.generations;
   const uint64_t end = segment->offset + segment->bytes.size();
   stream_->credit.on_backlog(end + segment->backlog);

@@ -206,6 +206,17 @@ double PlanBook::floor_mbps(Candidate& candidate) const {
   return *candidate.has_room ? std::min(reserved.mbps, candidate.bottleneck_mbps) : 0;
 }
 
+double PlanBook::least_mbps(Candidate& candidate) const {
+  if (const double floor = floor_mbps(candidate); floor > 0) return floor;
+  const double most = std::min(as_reserved().mbps, candidate.bottleneck_mbps);
+  double mbps = most;
+  for (const planner::PlanLink& link : candidate.plan.links)
+    mbps = std::min(
+        mbps, assured_mbps(planner::link_id(outlook_.network(), link)) * candidate.plan.source_symbols / link.symbols);
+  // A plan of last resort may have no share at all.
+  return std::max(mbps, most / 4);
+}
+
 bool PlanBook::is_stale(Instant now) const {
   if (falls_short() && reviewed_version_ && now < reviewed_ + kLeastShortfallGap) return false;
   if (keeps_reserve_until_ ? now >= *keeps_reserve_until_ : wants_its_reserve_) return true;

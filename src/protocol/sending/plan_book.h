@@ -74,6 +74,8 @@ class PlanBook {
   /// The rate that marks cannot take the session below on this plan: what is reserved for it, if the plan's links have
   /// room for that beside the other sessions, and otherwise none.
   double floor_mbps(Candidate& candidate) const;
+  /// That, or where there is no room for it, the rate that the session's shares carry.
+  double least_mbps(Candidate& candidate) const;
 
   /// Whether a review could change anything.
   [[nodiscard]] bool is_stale(Instant now) const;

@@ -44,6 +44,8 @@ double RateController::least_mbps() const {
   return std::max(rates_.floor_mbps, kSlowestShare * kFastestShare * rates_.bottleneck_mbps);
 }
 
+bool RateController::is_queueing(Instant now) const { return now < marked_ + 2 * kStandingQueue; }
+
 Duration RateController::time_for(uint64_t bytes) const { return time_to_send(bytes, pace_mbps()); }
 
 double RateController::bytes_in(Duration time) const {
@@ -59,6 +61,7 @@ void RateController::on_sent(size_t bytes, Duration round_trip, Instant now) {
 }
 
 bool RateController::on_marks(Duration round_trip, Instant now) {
+  marked_ = now;
   const Duration step = step_of(round_trip);
   if (now - slowed_ >= step) {
     if (now - slowed_ > step + kStandingQueue) marked_since_ = now;

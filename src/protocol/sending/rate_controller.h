@@ -24,6 +24,8 @@ class RateController {
   [[nodiscard]] double bytes_in(Duration time) const;
   /// What marks cannot take it below.
   [[nodiscard]] double least_mbps() const;
+  /// Whether marks have come lately.
+  [[nodiscard]] bool is_queueing(Instant now) const;
 
   void on_sent(size_t bytes, Duration round_trip, Instant now);
   /// Returns whether the queue stands: it has held the pace well down for a while.
@@ -40,6 +42,7 @@ class RateController {
   Instant next_sending_;
   Instant adjusted_;
   Instant slowed_;
+  Instant marked_;
   Instant marked_since_;
 };
 

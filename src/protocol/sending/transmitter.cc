@@ -156,7 +156,7 @@ Hold Transmitter::wait_until(Instant when, Hold hold) {
   return hold;
 }
 
-std::optional<Hold> Transmitter::send_next(bool is_held) {
+std::optional<Hold> Transmitter::send_next() {
   const Instant now = context_.now();
   const size_t lost = stream_.lost_bytes();
   if (lost == 0 && stream_.unsent_bytes() == 0) return Hold::kNone;
@@ -164,16 +164,22 @@ std::optional<Hold> Transmitter::send_next(bool is_held) {
   if (book.usable().empty()) return Hold::kCut;
   if (session_.holds_batches()) return wait_until(now + kLateAfter / 2, Hold::kCut);
 
+  // All that follows a lost part waits for it, so it may take the next slot early.
+  const bool is_early = rate_.next_sending() > now + (lost > 0 ? kLongestSlot : 0s);
+  const std::optional<Hold> hold = is_early ? wait_until(rate_.next_sending(), Hold::kPace) : send_on(nullptr);
+  if ((hold != Hold::kPace && hold != Hold::kWindow) || lost > 0 || session_.stands_by()) return hold;
+  Candidate* spill = spillway_.beside(rate_.time_for(stream_.unsent_bytes() + stream_.following_bytes()));
+  if (spill == nullptr) return hold;
+  if (spillway_.next_sending() > now) return wait_until(spillway_.next_sending(), *hold);
+  return send_on(spill) ? hold : std::nullopt;
+}
+
+std::optional<Hold> Transmitter::send_on(Candidate* spill) {
+  const Instant now = context_.now();
+  PlanBook& book = *session_.book;
+  const size_t lost = stream_.lost_bytes();
   const uint64_t total = lost > 0 ? lost : stream_.unsent_bytes() + stream_.following_bytes();
   const bool single_route = lost == 0 && session_.stands_by();
-  Candidate* spill = nullptr;
-  // All that follows a lost part waits for it, so it may take the next slot early.
-  if (is_held || rate_.next_sending() > now + (lost > 0 ? kLongestSlot : 0s)) {
-    if (!is_held) pump_timer_.set_by(rate_.next_sending());
-    if (lost == 0 && !single_route) spill = spillway_.beside(rate_.time_for(total));
-    if (spill == nullptr) return Hold::kPace;
-    if (spillway_.next_sending() > now) return wait_until(spillway_.next_sending(), Hold::kPace);
-  }
   const Backlog backlog{total, most_generation_bytes(),
                         1 + static_cast<double>(session_.totals.generations) / kGenerationsPerUse, may_recode(),
                         session_.services.frame_price.worth_bytes()};
@@ -182,15 +188,7 @@ std::optional<Hold> Transmitter::send_next(bool is_held) {
   Candidate& candidate = spill != nullptr ? *spill : copies != nullptr ? *copies : usual;
   const size_t most = std::min(candidate.most_bytes, backlog.most_generation_bytes);
   size_t bytes = even_part(total, most);
-  double floor = book.floor_mbps(usual);
-  const double reserved = std::min(book.as_reserved().mbps, usual.bottleneck_mbps);
-  if (floor == 0 && KNOB(ASSURED, 1)) {
-    floor = reserved;
-    for (const planner::PlanLink& link : usual.plan.links)
-      floor = std::min(floor, book.assured_mbps(planner::link_id(context_.network(), link)) * usual.plan.source_symbols / link.symbols);
-    floor = std::max(floor, reserved * KNOB(LEAST, 0.25));
-  }
-  rate_.set_rates({floor, usual.bottleneck_mbps});
+  rate_.set_rates({book.least_mbps(usual), usual.bottleneck_mbps});
   if (lost == 0) {
     const double stake = single_route || spill != nullptr ? 0 : book.stake_in_mending(candidate, backlog);
     if (stake > 0 && session_.services.mend(session_.peer, stake) && now < stream_.unsent_since() + kMostWaitForMending)
@@ -200,10 +198,6 @@ std::optional<Hold> Transmitter::send_next(bool is_held) {
     bytes = std::min({bytes, stream_.unsent_bytes(), opening.most_bytes});
     if (is_throttled()) return Hold::kWindow;
     if (const Hold hold = memory_hold(bytes); hold != Hold::kNone) return hold;
-    if (opening.from > now && spill == nullptr && KNOB(SPILLW, 1) && !single_route && !is_held) {
-      pump_timer_.set_by(opening.from);
-      return send_next(true) ? std::optional(Hold::kWindow) : std::nullopt;
-    }
     if (opening.from > now) return wait_until(opening.from, Hold::kWindow);
   }
   if (launcher_.coding_bytes() >= kMostAheadBytes) return wait_until(now + kLookAgain, Hold::kPace);
@@ -242,11 +236,9 @@ Instant Transmitter::ripe_at(size_t generation_bytes, size_t most_bytes) const {
 }
 
 Window::Opening Transmitter::opening_on(const Candidate& candidate, bool spills) {
-  const Flight* oldest = stream_.oldest_unanswered();
-  window_.is_late = oldest != nullptr && context_.now() > oldest->first_expected + 2 * kLateAfter;
   window_.set_declared_mbps(session_.book->session().mbps);
   return window_.opening({candidate.live ? std::optional(candidate.live->id()) : std::nullopt, rate_.least_mbps(),
-                          bytes_in(session_.routes.round_trip() + kWindowSlack, candidate.bottleneck_mbps), context_.now() - 2 * session_.routes.least_latency() - from_ms(KNOB(AGE, 500)), spills});
+                          bytes_in(session_.routes.round_trip() + kWindowSlack, candidate.bottleneck_mbps), spills});
 }
 
 bool Transmitter::is_throttled() const {
@@ -319,10 +311,9 @@ void Transmitter::write_off_failures() {
 }
 
 void Transmitter::on_landings(const wire::Ack& ack) {
-  if (ack.landed) {
-    hears_of_landings_ = true;
-    for (const wire::Landed& landed : *ack.landed) window_.on_landed(landed);
-  }
+  hears_of_landings_ = hears_of_landings_ || ack.landed;
+  window_.on_ack(ack.landed ? *ack.landed : std::span<const wire::Landed>(),
+                 context_.now() - 2 * session_.routes.least_latency() - kAllowanceTime);
   write_off_failures();
   window_.forget([&](wire::PlanId plan) { return !plans_.has(plan); });
 }
@@ -346,8 +337,7 @@ void Transmitter::on_ack(const wire::Ack& ack) {
   credit_bytes_ = ack.credit;
   partials_ = ack.partials;
 
-  if (congestion_marks_ < ack.congestion_marks) marked_ = now;
-  const bool queue_stands = KNOB(MARKS, 1) && std::exchange(congestion_marks_, ack.congestion_marks) < ack.congestion_marks &&
+  const bool queue_stands = std::exchange(congestion_marks_, ack.congestion_marks) < ack.congestion_marks &&
                             rate_.on_marks(recovery_.round_trip(), now);
   // What has been decoded has been sent long enough ago for every hop to speak of it.
   if (const auto& arrived = stream_.newest_arrived(); arrived && (queue_stands || window_.is_overdrawn())) {
@@ -377,12 +367,14 @@ void Transmitter::on_ack(const wire::Ack& ack) {
 }
 
 void Transmitter::hedge() {
-  if (KNOB(HEDGE, 1) == 0 || (KNOB(HEDGE, 1) == 2 && context_.now() < marked_ + 1s)) return;
+  // Stripes leave full queues far apart, and copies would only fill them more.
+  if (rate_.is_queueing(context_.now())) return;
   lose_if([&](Flight& flight) {
+    const bool is_explained = flight.sent < started_afresh_ && plans_.has_failed(flight.plan);
     return context_.now() >= hedge_.suspect_from(flight) &&
-           hedge_.gives_up(
-               flight, {acknowledged_, flight.sendings == 1 ? symbols_to_fill_in(flight, partials_, SIZE_MAX) : 0,
-                        stream_.is_overtaken(flight), flight.sent < started_afresh_ && plans_.has_failed(flight.plan)});
+           hedge_.gives_up(flight,
+                           {acknowledged_, flight.sendings == 1 ? symbols_to_fill_in(flight, partials_, SIZE_MAX) : 0,
+                            stream_.is_overtaken(flight), is_explained});
   });
 }
 

@@ -45,7 +45,9 @@ class Transmitter final : public SendChannel {
  private:
   void pump();
   /// Sends one generation and returns nothing, or says why it must wait.
-  std::optional<Hold> send_next(bool is_held = false);
+  std::optional<Hold> send_next();
+  /// The same once its slot has come: on the spillway, or if that is null on the session's own plans.
+  std::optional<Hold> send_on(Candidate* spill);
   Hold wait_until(Instant when, Hold hold);
   [[nodiscard]] size_t most_generation_bytes() const;
   [[nodiscard]] bool may_recode() const;
@@ -106,7 +108,6 @@ class Transmitter final : public SendChannel {
   Instant started_afresh_;
   Instant acknowledged_;
   Instant arrived_;
-  Instant marked_;
   Instant troubled_;  ///< When the receiver last said that it had only part of a generation.
 
   Linger linger_;

@@ -16,16 +16,34 @@ uint64_t slot_bytes(double floor_mbps) { return std::max(bytes_in(kOverdraftSlot
 
 }  // namespace
 
-uint64_t Window::unlanded_bytes(Instant sent_before) const {
+uint64_t Window::own_cleared() const {
   const auto own = terms_.plan ? ledgers_.find(*terms_.plan) : ledgers_.end();
-  const uint64_t cleared = own == ledgers_.end() ? 0 : own->second.cleared;
+  return own == ledgers_.end() ? 0 : own->second.cleared;
+}
+
+bool Window::is_overdue() const {
+  if (!lands_slowly_) return false;
+  const uint64_t cleared = own_cleared();
   uint64_t bytes = 0;
   for (const auto& [plan, ledger] : ledgers_) {
-    if (ledger.has_failed || (terms_.is_apart && plan != terms_.plan && sent_before != Instant::max())) continue;
-    for (auto entry = ledger.unlanded.begin(); entry != ledger.unlanded.end() && entry->sent < sent_before; ++entry)
-      bytes += entry->serial < cleared ? 0 : entry->weight;
+    if (terms_.is_apart && plan != terms_.plan) continue;
+    for (const Entry& entry : ledger.unlanded) {
+      if (entry.sent >= due_ || bytes >= kMostUntoldBytes) break;
+      bytes += entry.serial < cleared ? 0 : entry.weight;
+    }
   }
-  return bytes;
+  return bytes >= kMostUntoldBytes;
+}
+
+uint64_t Window::bytes() const {
+  const uint64_t cleared = own_cleared();
+  uint64_t bytes = 0;
+  for (const auto& [plan, ledger] : ledgers_) {
+    bytes += ledger.bytes;
+    for (auto entry = ledger.unlanded.begin(); entry != ledger.unlanded.end() && entry->serial < cleared; ++entry)
+      bytes -= entry->weight;
+  }
+  return std::max(bytes, undecoded_bytes_);
 }
 
 void Window::settle_loan() {
@@ -42,8 +60,7 @@ Window::Opening Window::opening(const Terms& terms) {
   terms_ = terms;
   const uint64_t size = std::clamp(terms.useful_bytes, kLeastAllowanceBytes, allowance_bytes_ + loan_.most_bytes());
   const uint64_t used = bytes();
-  const bool is_overdue = unlanded_bytes(terms.due) >= KNOB(OVERDUE, 64) * 1024 || (KNOB(LATE, 0) && is_late);
-  if (used < size && (!is_overdue || used < bytes_in(from_ms(KNOB(FLOORWIN, 500)), terms.floor_mbps))) {
+  if (used < size && !is_overdue()) {
     shut_at_bytes_.reset();
     return {std::max(size - used, size / 4)};
   }
@@ -63,12 +80,22 @@ void Window::on_sent(wire::PlanId plan, const wire::GenerationHeader& generation
   settle_loan();
 }
 
-void Window::on_landed(wire::Landed landed) {
-  const auto found = ledgers_.find(landed.plan);
-  if (found == ledgers_.end()) return;
-  Ledger& ledger = found->second;
-  for (; !ledger.unlanded.empty() && ledger.unlanded.front().generation <= landed.generation;
-       ledger.unlanded.pop_front()) {
+void Window::on_ack(std::span<const wire::Landed> landings, Instant due) {
+  due_ = due;
+  // The last to move comes first.
+  for (auto landed = landings.rbegin(); landed != landings.rend(); ++landed) {
+    const auto found = ledgers_.find(landed->plan);
+    if (found == ledgers_.end()) continue;
+    Ledger& ledger = found->second;
+    const auto entry = std::ranges::lower_bound(ledger.unlanded, landed->generation, {}, &Entry::generation);
+    if (entry != ledger.unlanded.end() && entry->generation == landed->generation)
+      lands_slowly_ = entry->sent < due + kAllowanceTime / 2;
+    release(ledger, landed->generation);
+  }
+}
+
+void Window::release(Ledger& ledger, uint64_t generation) {
+  for (; !ledger.unlanded.empty() && ledger.unlanded.front().generation <= generation; ledger.unlanded.pop_front()) {
     ledger.bytes -= ledger.unlanded.front().weight;
     ledger.cleared = ledger.unlanded.front().serial;
   }
@@ -80,11 +107,8 @@ void Window::on_late(Instant now) { late_until_ = now + kLateFor; }
 
 void Window::write_off(const PlanFilter& has_failed) {
   for (auto& [plan, ledger] : ledgers_) {
-    ledger.has_failed = has_failed(plan);
-    if (ledger.unlanded.empty() || !ledger.has_failed) continue;
-    while (ledger.unlanded.back().sent - ledger.unlanded.front().sent > 10s) on_landed({plan, ledger.unlanded.front().generation});
-    if (KNOB(KEEP, 1)) continue;
-    on_landed({plan, UINT64_MAX});
+    if (ledger.unlanded.empty() || !has_failed(plan)) continue;
+    release(ledger, UINT64_MAX);
   }
 }
 

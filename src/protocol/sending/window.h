@@ -4,7 +4,6 @@
 #include <functional>
 #include <map>
 
-#include "base/knob.h"
 #include "protocol/hop/room.h"
 #include "protocol/shared_budget.h"
 #include "wire/messages.h"
@@ -17,6 +16,8 @@ namespace relaymesh::protocol {
 /// Each link keeps a session's frames in order, so one landing proves that nothing sent earlier still waits on that
 /// plan's links. That is how lost symbols are released, with no timer.
 ///
+/// It shuts when it is full, or when landings are overdue: on a shared or narrow link, its bytes may be many seconds.
+///
 /// Any one relay can keep generations from landing. So a shut window stops only bursts, and the reserved rate goes on
 /// as an *overdraft*, unless generations are also decoded late, which takes more than z relays.
 class Window {
@@ -26,8 +27,7 @@ class Window {
     std::optional<wire::PlanId> plan;  ///< None if it has yet to be signed.
     double floor_mbps = 0;
     uint64_t useful_bytes = 0;  ///< What keeps its bottleneck busy. More would only queue.
-    Instant due;                ///< What was sent before this should have landed.
-    bool is_apart = false;      ///< Its links are not the other plans', so their queues do not hold it.
+    bool is_apart = false;      ///< It runs beside the other plans, so it need not wait for what is overdue on them.
   };
   /// The next generation may have this size, and leave from then on.
   struct Opening {
@@ -43,7 +43,8 @@ class Window {
 
   Opening opening(const Terms& terms);
   void on_sent(wire::PlanId plan, const wire::GenerationHeader& generation, Instant now);
-  void on_landed(wire::Landed landed);
+  /// An acknowledgement has come, with these landings. What was sent before `due` should be among them by now.
+  void on_ack(std::span<const wire::Landed> landings, Instant due);
   /// A generation was decoded later than z relays can make it, or still is not.
   void on_late(Instant now);
   using PlanFilter = std::function<bool(wire::PlanId)>;
@@ -67,17 +68,23 @@ class Window {
     std::deque<Entry> unlanded;
     uint64_t bytes = 0;
     uint64_t cleared = 0;  ///< The serial of its newest landing.
-    bool has_failed = false;
   };
 
   /// What may still wait on the links of the present plan.
-  [[nodiscard]] uint64_t bytes() const { return std::max(unlanded_bytes(Instant::max()), undecoded_bytes_); }
-  [[nodiscard]] uint64_t unlanded_bytes(Instant sent_before) const;
+  [[nodiscard]] uint64_t bytes() const;
+  /// Whether more of that is past due than the receiver would leave untold. A route that lands nothing has
+  /// more likely lost it than queued it, so this takes a slow landing too.
+  [[nodiscard]] bool is_overdue() const;
+  /// The serial of the present plan's newest landing.
+  [[nodiscard]] uint64_t own_cleared() const;
+  void release(Ledger& ledger, uint64_t generation);
   void settle_loan();
 
   std::map<wire::PlanId, Ledger> ledgers_;
   uint64_t serials_ = 0;
   uint64_t cleared_ = 0;  ///< The highest of any ledger.
+  Instant due_;
+  bool lands_slowly_ = false;
   Terms terms_;
   uint64_t allowance_bytes_ = kLeastAllowanceBytes;
   uint64_t undecoded_bytes_ = 0;
@@ -85,8 +92,6 @@ class Window {
   std::optional<uint64_t> shut_at_bytes_;
   Instant next_overdraft_;
   Instant late_until_;
- public:
-  bool is_late = false;
 };
 
 }  // namespace relaymesh::protocol
