@@ -9,6 +9,20 @@
 namespace relaymesh::group {
 namespace {
 
+Record latest_record(const Census& census, ShardId shard) {
+  Record latest;
+  for (const auto& [member, said] : census.present) {
+    if (said.shards[shard].record.term > latest.term) latest = said.shards[shard].record;
+  }
+  return latest;
+}
+
+uint64_t batch_bytes(const Census& census, ShardId shard) {
+  uint64_t bytes = census.batch_bytes[shard];
+  for (const auto& [member, said] : census.present) bytes = std::max(bytes, said.shards[shard].batch_bytes);
+  return bytes;
+}
+
 /// Each roster must vote the leaver out, and the members that stay must be able to vote without it.
 Status check_votes(const Census& census, const Members& after, MemberId leaver) {
   Members absent;
@@ -19,7 +33,8 @@ Status check_votes(const Census& census, const Members& after, MemberId leaver) 
   const auto will_vote = [&](MemberId member) {
     return census.present.contains(member) && (census.present.at(member).has_caught_up || absent.empty());
   };
-  for (const Record& record : census.records) {
+  for (ShardId shard = 0; shard < kShards; ++shard) {
+    const Record record = latest_record(census, shard);
     Members rest = record.roster;
     if (rest.size() > kCopies) rest.erase(leaver);
     if (is_majority(record.former, will_vote) && is_majority(record.roster, will_vote) &&
@@ -36,10 +51,10 @@ Status check_votes(const Census& census, const Members& after, MemberId leaver) 
 Status check_holders(const Census& census, MemberId leaver) {
   if (census.present.contains(leaver)) return {};
   for (ShardId shard = 0; shard < kShards; ++shard) {
-    const Record& record = census.records[shard];
+    const Record record = latest_record(census, shard);
     if (!record.is_held_by(leaver)) continue;
     const auto other = census.present.find(record.other_holder(leaver));
-    if (other != census.present.end() && other->second.counted_copies[shard]) continue;
+    if (other != census.present.end() && other->second.shards[shard].holding.counts_for(record)) continue;
     return fail("member {} may have the only copy of shard {}. Start it first{}", leaver, shard,
                 other == census.present.end() && record.second != 0
                     ? fmt::format(", or member {}", record.other_holder(leaver))
@@ -53,20 +68,22 @@ Status check_room(const Census& census, const Members& before, const Members& af
   const Placement then = place_shards(after, census.weights);
   for (const auto& [member, present] : census.present) {
     // A full one takes no copies, and a newcomer may be the remedy.
-    if (present.is_full && before.contains(member) && after.size() > before.size()) continue;
+    if (present.health.is_full && before.contains(member) && after.size() > before.size()) continue;
     const auto is_wanted = [id = member](const std::vector<MemberId>& order) {
       return std::ranges::count(copy_keepers(order), id) > 0;
     };
-    uint64_t gained = 0;
+    bool gains = false;
+    uint64_t lacked = 0;  // With the copies that an earlier change has yet to give it.
     for (ShardId shard = 0; shard < kShards; ++shard) {
-      if (is_wanted(then[shard]) && !is_wanted(now[shard]) && !present.copies[shard])
-        gained += census.batch_bytes[shard];
+      if (!is_wanted(then[shard]) || present.shards[shard].holding.exists) continue;
+      gains = gains || !is_wanted(now[shard]);
+      lacked += batch_bytes(census, shard);
     }
-    if (has_room_for_copies(present.free_bytes, gained)) continue;
+    if (!gains || has_room_for_copies(present.free_bytes, lacked)) continue;
     return fail(
         "member {} would need {} MiB free for its new copies, and has {}. Give it more room, or wait until batches "
         "have been collected and let go of",
-        member, ((gained + kLeastRoomAfterCopies) >> 20) + 1, present.free_bytes >> 20);
+        member, ((lacked + kLeastRoomAfterCopies) >> 20) + 1, present.free_bytes >> 20);
   }
   return {};
 }

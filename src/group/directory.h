@@ -1,11 +1,10 @@
 #pragma once
 
-#include <bitset>
 #include <map>
 #include <optional>
 
 #include "base/result.h"
-#include "group/types.h"
+#include "group/messages.h"
 
 // What may be done to the list of members.
 
@@ -21,16 +20,8 @@ Result<Directory> changed(Directory directory, MemberId member, const std::optio
 
 /// The group as one member sees it.
 struct Census {
-  struct Present {
-    bool has_caught_up = false;
-    bool is_full = false;
-    uint64_t free_bytes = 0;
-    std::bitset<kShards> copies;
-    std::bitset<kShards> counted_copies;  ///< By rule 7.
-  };
-
-  std::map<MemberId, Present> present;
-  std::array<Record, kShards> records;
+  std::map<MemberId, Heartbeat> present;
+  /// As last heard, for a shard that has no owner now.
   std::array<uint64_t, kShards> batch_bytes{};
   std::array<double, kShards> weights{};
 };

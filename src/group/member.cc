@@ -197,25 +197,11 @@ class MemberCore final : public Member {
   }
 
   [[nodiscard]] Census census() const {
-    Census census{.weights = weights_};
-    std::map<MemberId, Heartbeat> present{{context_.self, heartbeat()}};
+    Census census{.present = {{context_.self, heartbeat()}}, .weights = weights_};
     for (const auto& [member, other] : context_.others) {
-      if (context_.heard(member) != nullptr) present.emplace(member, other.said);
+      if (context_.heard(member) != nullptr) census.present.emplace(member, other.said);
     }
-    for (const auto& [member, said] : present)
-      census.present[member] = {said.has_caught_up, said.health.is_full, said.free_bytes};
-    for (ShardId shard = 0; shard < kShards; ++shard) {
-      Record& record = census.records[shard];
-      census.batch_bytes[shard] = shards_[shard]->last_batch_bytes();
-      for (const auto& [member, said] : present) {
-        if (said.shards[shard].record.term > record.term) record = said.shards[shard].record;
-        census.batch_bytes[shard] = std::max(census.batch_bytes[shard], said.shards[shard].batch_bytes);
-      }
-      for (const auto& [member, said] : present) {
-        census.present[member].copies[shard] = said.shards[shard].holding.exists;
-        census.present[member].counted_copies[shard] = said.shards[shard].holding.counts_for(record);
-      }
-    }
+    for (ShardId shard = 0; shard < kShards; ++shard) census.batch_bytes[shard] = shards_[shard]->last_batch_bytes();
     return census;
   }
 

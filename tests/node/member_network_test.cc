@@ -94,9 +94,10 @@ TEST_F(MemberNetworkTest, AShortMessageOvertakesAnotherChannelsBulk) {
   const auto further = io::Acceptor::listen(aside, "127.0.0.1:0").value();
   further->start([&](Descriptor) { dialled = true; });
   one->network->set_members({{2, acceptor->address()}, {3, further->address()}});
-  ASSERT_TRUE(io::run_until(aside, [&] { return dialled; }));
+  ASSERT_TRUE(io::run_until(aside, [&] { return dialled && one->network->wait_to_send(2) > 0s; }));
   ASSERT_TRUE(io::run_until(loop, [&] { return sizes.size() == kBulkMessages + 1; }));
   EXPECT_LT(std::ranges::find(sizes, 1U) - sizes.begin(), kBulkMessages / 2);
+  EXPECT_TRUE(io::run_until(loop, [&] { return one->network->wait_to_send(2) == 0s; }));
 }
 
 TEST_F(MemberNetworkTest, TellsOfAHangUpAndCallsAMemberThatReturns) {
