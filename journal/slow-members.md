@@ -32,7 +32,9 @@ It is not left out as a hung disk is, since it would then get no new copies.
 - If the owner's own port is slow, its second holder's connection clogs first, because the follower is held to that pace. So one innocent member is named for some seconds, until a second connection clogs.
 - Where every port is slow, the shard goes round once or twice before all three count as slow. A move for that cause therefore never cuts an upload, which might otherwise never end.
 - The first rule compared a disk with most of the others. Of six members, the three that keep a very busy shard would then all count as slow, and the shard would wander. It is now compared with the slowest that is still sound, so two disks that fail at one moment hide each other.
-- A whole copy fills any connection, so a sender that is making one keeps its verdicts as they were.
+- A whole copy fills any connection, so a sender that was making one at first kept its verdicts as they were. But a member that is too slow is being refilled nearly all the time, and one whose verdict had lapsed was never named again. Such a sender now only asks for a longer wait, of 4 s.
+- A member whose votes take over 150 ms is wanted as second holder, and passed over in each claim. The owner then changed terms four times a second for good. It now pauses, twice as long each time.
+- A slow holder that became a follower went on syncing until its new stamp was on disk. With syncs of 0.3 s, those left its shard at two copies for over 20 s. It now stops at once, since a later term serves.
 
 ## Left
 

@@ -52,7 +52,7 @@ class Copy {
   void compare(Comparison comparison, std::function<void(Difference)> done);
   /// `done` comes once the copy is fit to be stamped. Unless a store has it open, all of it is synced by then.
   void finish(bool is_open, Task done);
-  /// Only once its stamp on disk is none.
+  /// Only once it can no longer count (rule 7).
   void stop_syncing() { is_sealed_ = false; }
   /// Removes its files, after the job that is running. The others are dropped.
   static void erase(std::unique_ptr<Copy> copy);

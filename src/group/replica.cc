@@ -81,13 +81,15 @@ void Replica::adopt(Adoption adoption, const Term& term, Task done) {
     inflow_->applied.is_adopted = true;
     inflow_->applied.is_mending = false;
     inflow_->applied.stamp = stamp;
-    if (pledge().stamp == Term{} && inflow_->adoptions_under_way == 0) copy_->stop_syncing();
     done();
   });
-  (inflow_->fresh ? inflow_->fresh : copy_)->finish(false, inflow_->lifetime.guard([this, term, stamp, saved] {
+  Copy& target = inflow_->fresh ? *inflow_->fresh : *copy_;
+  target.finish(false, inflow_->lifetime.guard([this, term, stamp, saved] {
     if (term != pledge().promise) return end_feed();
     switch_to(inflow_->fresh ? std::move(inflow_->fresh) : std::move(copy_), stamp, saved);
   }));
+  // A later term serves, so its old stamp counts for nothing. Syncs that queued meanwhile would hold a slow disk up.
+  if (adoption == Adoption::kAsFollower) target.stop_syncing();
 }
 
 void Replica::stamp(const Term& term, bool is_open, Task done) {

@@ -89,6 +89,8 @@ class Shard final : private Claim::Claimant {
   uint64_t highest_refusal_ = 0;
   Instant last_served_;  ///< By anyone, as far as it has heard.
   Instant next_claim_;
+  Instant next_choice_;  ///< Of a second holder, while the present one will do.
+  Duration choice_pause_{};
   std::optional<Instant> due_since_;  ///< A handover, which waits while the host is busy.
   std::optional<Instant> yielded_;
   std::string problem_;

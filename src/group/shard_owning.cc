@@ -18,6 +18,8 @@ constexpr Duration kLongestSuspension = 2s;
 /// A member that is alive and applies nothing for this long is passed over.
 constexpr Duration kLongestStall = 3s;
 constexpr int kSavesPerAdoption = 8;
+constexpr Duration kLeastChoicePause = 1s;
+constexpr Duration kMostChoicePause = 10min;
 constexpr Duration kLongestDeferral = 60s;
 constexpr Duration kLongestLevellingStall = 1s;
 
@@ -183,7 +185,8 @@ void Shard::review_term(bool is_calm) {
                               tenure_->feed_of(second)->stalled_for() < kLongestStall;
   // The term after a change of roster ends the wait for the former one.
   if (next_roster() != pledge().record.roster || pledge().record.former != pledge().record.roster ||
-      (best != second && (is_calm || !second_will_do || context_.is_slow(second)))) {
+      (best != second &&
+       ((is_calm && context_.now() >= next_choice_) || !second_will_do || context_.is_slow(second)))) {
     return tenure_->suspend();
   }
   if (!second_will_do || !tenure_->is_open() || !tenure_->feed_of(second)->is_ready()) return;
@@ -234,6 +237,11 @@ Result<Record> Shard::propose(const Term& term, const std::map<MemberId, Holding
       record.second = member;
   }
   if (record.second == 0 && record.roster.size() > 1) return fail("no other member can hold it");
+  // The best may be passed over at every try, if its votes come late, and each try holds the shard up.
+  const MemberId best = best_ready(record.roster);
+  const bool is_passed_over = best != record.second && context_.is_prompt(best) && !votes.contains(best);
+  choice_pause_ = is_passed_over ? std::clamp(2 * choice_pause_, kLeastChoicePause, kMostChoicePause) : Duration();
+  next_choice_ = context_.now() + choice_pause_;
 
   tenure_->prepare(term, 0);
   for (const MemberId member : record.roster) {

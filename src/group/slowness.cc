@@ -16,6 +16,8 @@ constexpr int kSlowerBy = 4;
 constexpr Duration kProbePause = 500ms;
 /// A feed's whole window takes longer than this at 100 Mbit/s.
 constexpr Duration kLongestWaitToSend = 500ms;
+/// A whole copy fills any connection, though with a smaller window.
+constexpr Duration kLongestWaitBesideCopies = 4s;
 
 }  // namespace
 
@@ -34,8 +36,7 @@ void Complaint::note(bool is_seen, Instant now) {
 
 Slowness SlownessWatch::judge(Duration oldest_job) {
   watch_disk(oldest_job);
-  // A whole copy fills any connection.
-  if (context_.fills == 0) watch_connections();
+  watch_connections();
   return disk_.stands() ? Slowness::kDisk : has_slow_network() ? Slowness::kNetwork : Slowness::kNone;
 }
 
@@ -62,8 +63,11 @@ void SlownessWatch::watch_disk(Duration oldest_job) {
 
 void SlownessWatch::watch_connections() {
   for (const auto& [member, other] : context_.others) {
-    const bool is_clogged = context_.is_in_touch(member) && context_.network.wait_to_send(member) > kLongestWaitToSend;
-    connections_[member].note(is_clogged, context_.now());
+    Complaint& complaint = connections_[member];
+    const bool is_excused = context_.fills > 0 && !complaint.stands();
+    const Duration longest = is_excused ? kLongestWaitBesideCopies : kLongestWaitToSend;
+    complaint.note(context_.heard(member) != nullptr && context_.network.wait_to_send(member) > longest,
+                   context_.now());
   }
 }
 

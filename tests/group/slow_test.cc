@@ -87,6 +87,19 @@ TEST_P(SlowMember, StrandsNoShardWhenAnotherRestarts) {
 
 INSTANTIATE_TEST_SUITE_P(InEachRole, SlowMember, ::testing::Values(0, 1, 2));
 
+/// Its votes come too late for it to be chosen, and it is not slow enough to go last.
+TEST(LateVoter, DoesNotKeepAnOwnerChangingTerms) {
+  VirtualGroup group{3, 1};
+  group.added_delays[2] = 100ms;
+  ASSERT_TRUE(group.run_until_whole({1, 2, 3}));
+  group.kill(2);
+  group.start(2);
+  group.time.run_for(70s);
+  const uint64_t before = group.member(1)->report().shards[0].record.term.number;
+  group.time.run_for(30s);
+  EXPECT_LE(group.member(1)->report().shards[0].record.term.number, before + 1);
+}
+
 TEST(SixMembers, NameNoneOfThreeWhoseDisksAreLoadedAlike) {
   VirtualGroup group{6, 1};
   ASSERT_TRUE(group.run_until_whole({1, 2, 3, 4, 5, 6}));

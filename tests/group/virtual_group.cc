@@ -246,7 +246,8 @@ void VirtualGroup::carry(MemberId from, MemberId to, group::Channel channel, siz
   if (connection.is_cut || isolated_.contains(from) || isolated_.contains(to)) return;
   Instant& last_arrival = connection.last_arrivals[channel];
   const Instant leaves = channel == group::kPromptChannel ? time.now() : enqueue(from, to, bytes);
-  last_arrival = std::max(last_arrival, leaves + 50us + Duration(time.random().below(most_delay.count())));
+  last_arrival = std::max(last_arrival, leaves + added_delays[from] + added_delays[to] + 50us +
+                                            Duration(time.random().below(most_delay.count())));
   // It goes to whichever process runs by then.
   time.schedule(last_arrival, [=, this, &connection, resets = connection.resets] {
     if (connection.resets != resets || member(to) == nullptr) return;

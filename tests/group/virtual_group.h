@@ -87,6 +87,7 @@ class VirtualGroup {
   Duration disk_delay = 2ms;
   /// Of each connection to or from these members. The prompt channel does not wait for it.
   std::map<group::MemberId, double> port_mbps;
+  std::map<group::MemberId, Duration> added_delays;  ///< To all that they send or are sent.
   std::map<group::Channel, uint64_t> sent_bytes;
   /// The first wrong answer.
   std::optional<std::string> violation;
