@@ -1,5 +1,6 @@
 #include <gtest/gtest.h>
 
+#include "planner/refine.h"
 #include "planner/stripes.h"
 #include "protocol/hand_mesh.h"
 #include "protocol/sending/plan_book.h"
@@ -225,6 +226,16 @@ TEST(Mending, AQuietSessionsOneLargeBatchWaitsForItsPlanAndASmallOneDoesNot) {
   ASSERT_TRUE(mesh.drain());
   EXPECT_EQ(mesh.report().recoded_generations - before.recoded_generations,
             mesh.report().generations - before.generations - 1);
+}
+
+TEST(Mending, AlsoHelpsASessionThatIsUsuallyBestOnStripes) {
+  StreamMesh mesh(small_network(), small_session(1));
+  planner::Advice advice = planner::refine(mesh.mesh.network(), mesh.session);
+  advice.plans.insert(advice.plans.begin(), advice.plans.back());
+  ASSERT_TRUE(mesh.sender().endpoint->advise(advice));
+  mesh.kill(mesh.mesh.network().neighbours(mesh.session.to).front());
+  mesh.run_traffic(2s, 60);
+  EXPECT_EQ(mesh.report().plan.kind, planner::PlanKind::kRecoded);
 }
 
 TEST(Mending, NeverRecodesWhereTheOperatorAdvisesStripesAlone) {

@@ -151,7 +151,7 @@ Status PlanBook::take_refined(const planner::Advice& refined) {
 }
 
 const planner::Plan* PlanBook::stand_in() const {
-  if (!recoding_ || !map_is_feasible_ || falls_short_ || (advice_ && is_stripes(preferred_.front()))) return nullptr;
+  if (!recoding_ || !map_is_feasible_ || falls_short_) return nullptr;
   const Candidate& best = choose(kMaxGenerationBytes);
   const bool stands_in = advice_ ? &best != preferred_.front().get() && outlook_.exposure(advised_plan()) != 0.0
                                  : best.plan.kind == planner::PlanKind::kStripes;

@@ -48,7 +48,7 @@ class PlanBook {
   /// These certify what they take, and change nothing if that fails.
   Status advise(const planner::Advice& advice);
   Status take_refined(const planner::Advice& refined);
-  /// What carries full-size generations while a failure or a doubt keeps the session off its recoded advice, or the
+  /// What carries full-size generations while a failure or a doubt keeps the session off its advice, or the
   /// stripes that do for want of any advice. Null otherwise.
   [[nodiscard]] const planner::Plan* stand_in() const;
   /// The places that the session holds, and that failures have closed.

@@ -25,6 +25,14 @@ Refiner::Refiner(Runtime& runtime, const Outlook& outlook, const Senders& sender
 
 void Refiner::wake() { timer_.set_within(kLookEvery); }
 
+bool Refiner::may_recode(const PlanBook& book) const {
+  return !book.advice() || std::ranges::any_of(senders_, [](const auto& sender) {
+    const PlanBook& other = sender.second->book();
+    return other.advice() &&
+           std::ranges::count(other.advice()->plans, planner::PlanKind::kRecoded, &planner::Plan::kind) > 0;
+  });
+}
+
 void Refiner::on_timer() {
   const Instant now = runtime_.now();
   std::optional<std::pair<double, NodeId>> dearest;
@@ -38,7 +46,7 @@ void Refiner::on_timer() {
     const bool is_advised = sender->book().advice().has_value();
     record.looks = stand_in == nullptr ? 0 : is_advised && before != record.stand_in ? 1 : record.looks + 1;
     const bool lasting = record.looks >= (is_advised ? kLooksUntilLasting : kLooksWithoutAdvice);
-    if (!lasting || bytes < kLeastStreamBytes || record.refining.is_on(now)) continue;
+    if (!lasting || bytes < kLeastStreamBytes || record.refining.is_on(now) || !may_recode(sender->book())) continue;
     dearest =
         std::max(dearest, std::optional(std::pair(static_cast<double>(bytes) * sender->book().usual_cost(), peer)));
   }
@@ -68,6 +76,7 @@ bool Refiner::mend(NodeId peer, double stake) {
   const Instant free_at = duty_.free_at() + (stake < kHighStake ? kKeptForHighStakes : 0ms);
   if (stake < 1 || now < free_at) return false;
   const PlanBook& book = senders_.at(peer)->book();
+  if (!may_recode(book)) return false;
   std::vector<planner::Place> damage = book.damage();
   std::vector<Mended>& mended = records_[peer].mended;
   std::erase_if(mended, [&](const Mended& earlier) {

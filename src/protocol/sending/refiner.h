@@ -35,6 +35,8 @@ class Refiner {
     std::vector<Mended> mended;
   };
 
+  /// Advice with no recoded plan for any session may mean that the operator forbids them.
+  [[nodiscard]] bool may_recode(const PlanBook& book) const;
   void on_timer();
   void refine(NodeId peer);
   /// Runs the LP on another thread, and gives its plans to the session.
