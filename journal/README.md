@@ -23,7 +23,7 @@ One file for each bug, and one for each key decision. The README's known issues 
 - [`infeasible` came late, and batches crossed the broken cut](bugs/late-refusals.md)
 - [Open: a group lets go of collected batches though no batch needs the room](bugs/group-retention-ends-early.md)
 - [Open: a sender's old backup forks if its peer keeps no receipts](bugs/old-backup-forks-without-vault.md)
-- [Open: overload can raise the bill](bugs/overload-thins-and-names.md)
+- [Overload could raise the bill](bugs/overload-thins-and-names.md)
 - [Open: the upgrade from 0.2.0 can hold files that were never sent](bugs/folders-hold-unsent-files.md)
 - [Partly open: the queue before a slow relay overflowed](bugs/slow-route-found-too-late.md)
 - [Plans far above the optimum on tight maps](bugs/plan-far-above-optimum.md)

@@ -6,7 +6,6 @@
 #include "protocol/hand_mesh.h"
 #include "protocol/small_mesh.h"
 #include "support/attack_trial.h"
-#include "support/known_bug.h"
 #include "support/virtual_lab.h"
 
 namespace relaymesh::testing {
@@ -325,13 +324,14 @@ TEST(HardTimes, ACongestedGatewayStaysNearTheOptimum) {
   StreamMesh mesh(ocean, session);
   for (const network::Link& link : ocean.links()) mesh.mesh.set_jitter(link.from, link.to, 400ms);
   mesh.run_traffic(10s, 5);
+  ASSERT_TRUE(mesh.drain(1min));
   const double dollars = mesh.dollars;
   const uint64_t delivered_bytes = mesh.delivered_bytes;
   mesh.run_traffic(20s, 5);
+  ASSERT_TRUE(mesh.drain(1min));
   ASSERT_GT(mesh.delivered_bytes, delivered_bytes);
   const double per_gb = (mesh.dollars - dollars) * 1e9 / static_cast<double>(mesh.delivered_bytes - delivered_bytes);
-  known_bug("the bill is too high",
-            [&] { EXPECT_LE(per_gb / mesh.report().optimum_per_gb, 1.15) << "the bill is too high"; });
+  EXPECT_LE(per_gb / mesh.report().optimum_per_gb, 1.15);
 }
 
 TEST(HardTimes, AGatewayThatStallsForFifteenSecondsLosesNoSymbols) {

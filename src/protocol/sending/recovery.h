@@ -27,13 +27,14 @@ class Recovery {
   [[nodiscard]] Instant due(const Flight& flight, bool is_overtaken, bool is_congested = false) const {
     const Duration wait = is_overtaken ? doubled(kSlack, flight.sendings - 1, kLongest) + kSlack / 2
                                        : doubled(kSlack, timeouts_, kLongest) + 2 * kSlack;
-    const Duration usual = lateness_ + 4 * deviation_;
+    const Duration usual = usual_lateness();
     // In a congested mesh the queues grow faster than their samples return, and a needless resend feeds them.
     const Duration late = is_congested ? std::min(2 * usual + kMostUsual, kLongest) : std::min(usual, kMostUsual);
     return flight.expected + late + wait;
   }
   /// The same if nothing had ever been late. A cut is looked for from then on, whatever came before.
   [[nodiscard]] static Instant first_due(const Flight& flight) { return flight.expected + 3 * kSlack / 2; }
+  [[nodiscard]] Duration usual_lateness() const { return lateness_ + 4 * deviation_; }
   /// Smoothed. Zero until something has arrived.
   [[nodiscard]] Duration round_trip() const { return round_trip_; }
 
