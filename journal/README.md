@@ -10,7 +10,6 @@ One file for each bug, and one for each key decision. The README's known issues 
 - [A gateway that was paused twice accepted batches for a broken cut](bugs/second-pause-accepts-for-a-broken-cut.md)
 - [A large batch fills room that has yet to come back, and the other members refuse (open)](bugs/large-batch-outruns-returning-room.md)
 - [A machine that came back stopped its replacement](bugs/old-gateway-ousts-replacement.md)
-- [A node that is down for the end of its rotation stays out while there is no coordinator (open)](bugs/missed-rotation-keeps-a-node-out.md)
 - [After a snapshot is restored, hot folders send a file that `fork resolve` dropped (open)](bugs/snapshot-vouches-for-a-dropped-file.md)
 - [An interrupted `rsync -P` with no `-t` has half a file delivered](bugs/rsync-without-times-sends-half-file.md)
 - [An `rm -r` that failed on a new file collected the unread files](bugs/failed-rm-collects-unread.md)
@@ -132,6 +131,7 @@ One file for each bug, and one for each key decision. The README's known issues 
 - [A node never tried its coordinator's second address](bugs/http-tries-one-address.md)
 - [A node that held only its second listed key was cut off](bugs/second-listed-key-is-dead.md)
 - [A node that stopped while out of the map never started again, and SIGHUP killed one that was starting](bugs/node-added-back.md)
+- [A node that was down for the end of its rotation stayed out while there was no coordinator](bugs/missed-rotation-keeps-a-node-out.md)
 - [A node that woke from a pause closed its own links](bugs/paused-node-closes-its-links.md)
 - [A page of names that could not be read gave blank entries](bugs/unreadable-page-gives-blanks.md)
 - [A passing shortage of disk space gave `413`, which is final](bugs/passing-shortage-gives-413.md)

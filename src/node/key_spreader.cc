@@ -39,6 +39,12 @@ KeySpreader::KeySpreader(Runtime& runtime, Membership& membership, wire::Links& 
       told_version_(membership.keys_version()),
       holding_(!membership.map()->network.is_relay(membership.credentials().self)) {
   membership.on_change(lifetime_.guard([this] { review_timer_.set_within(0s); }));
+  if (membership.credentials().keys.size() > 1) key_timer_.set_after(kKeysTurn);
+}
+
+void KeySpreader::try_next_key() {
+  key_timer_.set_after(kKeysTurn);
+  membership_.try_next_key();
 }
 
 void KeySpreader::on_link_up(NodeId neighbour) {
@@ -63,6 +69,8 @@ void KeySpreader::on_member(NodeId neighbour, wire::Member member, wire::MemberL
 }
 
 void KeySpreader::on_frame(NodeId neighbour, Buffer frame) {
+  // A link can come up at this end alone. Only a frame shows that the neighbour took this node's key.
+  if (key_timer_.armed()) key_timer_.cancel();
   if (std::optional<wire::MapNotice> notice = wire::parse_map_notice(frame)) {
     const auto peer = peers_.find({neighbour, notice->member});
     if (peer != peers_.end()) on_notice(peer->first, peer->second, std::move(*notice));

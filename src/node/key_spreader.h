@@ -20,6 +20,9 @@ class KeySpreader final : public wire::LinkListener {
   /// How long a gateway waits for uplinks that are down, beyond their round trips.
   static constexpr Duration kUplinksTime = 1s;
 
+  /// How long a node that has heard nobody since its start tries each of its keys. It may have missed a rotation's end.
+  static constexpr Duration kKeysTurn = 4s;
+
   /// The arguments outlive it. `member` is this machine's number in its bank, if any.
   KeySpreader(Runtime& runtime, Membership& membership, wire::Links& links, wire::LinkListener& core,
               wire::Member member = 0);
@@ -55,6 +58,7 @@ class KeySpreader final : public wire::LinkListener {
   [[nodiscard]] Duration time_for_uplinks() const;
   void stop_waiting();
   void release();
+  void try_next_key();
 
   Runtime& runtime_;
   Membership& membership_;
@@ -73,6 +77,7 @@ class KeySpreader final : public wire::LinkListener {
   /// A new map may close the link that is being read, so none is taken inside a call from the links.
   Timer review_timer_{runtime_, [this] { review(); }};
   Timer release_timer_{runtime_, [this] { stop_waiting(); }};
+  Timer key_timer_{runtime_, [this] { try_next_key(); }};
   Lifetime lifetime_;
 };
 

@@ -147,6 +147,14 @@ class Member final : public Membership {
     ask_afresh();
   }
 
+  void try_next_key() override {
+    const size_t held = credentials_for(*map_, credentials_.self, keys_).keys.size();
+    if (held == 1) return;
+    keys_passed_over_ = (keys_passed_over_ + 1) % held;
+    announce();
+    io::log_info("trying_other_key", {{"public_key", to_hex(credentials_.current(*map_).public_key())}});
+  }
+
   void take_keys(NodeId neighbour, Buffer signed_keys) override {
     // A coordinator may have brought the same map meanwhile.
     const Result<network::Map> claim = network::inspect_map(signed_keys.view());
@@ -242,9 +250,15 @@ class Member final : public Membership {
   }
 
   void announce() {
+    const uint64_t version_before = keys_version_;
     compose_map();
+    if (keys_version_ != version_before) keys_passed_over_ = 0;
     trim_timer_.set_after(kMapSettlesAfter);
     credentials_ = credentials_for(*map_, credentials_.self, keys_);
+    for (size_t left = keys_passed_over_; left > 0 && credentials_.keys.size() > 1; --left) {
+      const crypto::PublicKey first = credentials_.current(*map_).public_key();
+      std::erase_if(credentials_.keys, [&](const crypto::Identity& key) { return key.public_key() == first; });
+    }
     warn_if_not_enrolled();
     for (const auto& listener : listeners_) listener();
   }
@@ -267,6 +281,7 @@ class Member final : public Membership {
   uint64_t keys_version_ = 0;
   Keys keys_;  ///< All that the key file has.
   network::Credentials credentials_;
+  size_t keys_passed_over_ = 0;
   std::vector<std::function<void()>> listeners_;
   uint64_t refusals_ = 0;
   BackgroundWriter writer_;

@@ -37,6 +37,8 @@ class Membership {
   virtual void take_keys(NodeId neighbour, Buffer signed_keys) = 0;
   /// Takes the `signed_view` of another member of this bank, as it would a coordinator's.
   virtual void take_view(Buffer signed_view) = 0;
+  /// Signs with the next listed key that it holds, until a new map comes. With only one, nothing changes.
+  virtual void try_next_key() = 0;
   /// Reads the key files and `map_file` again, for SIGHUP. The keys are also read with every new map.
   virtual void reload() = 0;
 };

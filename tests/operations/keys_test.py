@@ -1,13 +1,11 @@
 """Commands that change one key file at once, and a rotation that a node misses."""
 
 import subprocess
-import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from pathlib import Path
 
 from fixture import PROGRAM, MeshTest, eventually, is_running, parallel_paths, relaymesh
-from known_bug import known_bug
 from operator_tools import Operator, metric
 
 
@@ -24,7 +22,6 @@ class KeysTest(MeshTest):
             later = "".join(pool.map(lambda words: relaymesh("key", *words).stdout, commands)).split()
         self.assertCountEqual(relaymesh("key", "show", file).stdout.split(), [first[0], *later])
 
-    @known_bug("it stayed out")
     def test_a_gateway_that_missed_the_end_of_its_rotation_needs_no_coordinator(self) -> None:
         lab = self.start(parallel_paths(2))
         operator, node, sender = Operator(lab, self.folder()), lab.nodes()["a"], lab.gateway("a")
@@ -47,8 +44,5 @@ class KeysTest(MeshTest):
                 return sender.put("b", "after", b"2", wait=1).status == 200
             return False
 
-        # Nothing marks the moment at which it has given up.
-        deadline = time.monotonic() + 10
-        eventually(lambda: delivers() or time.monotonic() > deadline, "it delivered, or had tried for long")
+        eventually(delivers, "it delivered")
         self.assertIsNone(gateway.poll())
-        self.assertTrue(delivers(), "it stayed out")
