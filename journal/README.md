@@ -4,34 +4,16 @@ One file for each bug, and one for each key decision. The README's known issues 
 
 ## Bugs that are open, in whole or in part
 
-- [A removal was taken though too few members answered, and stopped the shards that still served](bugs/removal-stops-shards.md)
-- [A write to etcd was sent twice, and lost to itself](bugs/etcd-swap-loses-to-itself.md)
 - [A batch that was accepted while the smallest member was away stopped the session](bugs/small-member-returns.md)
-- [A gateway that was paused twice accepted batches for a broken cut](bugs/second-pause-accepts-for-a-broken-cut.md)
-- [A large batch fills room that has yet to come back, and the other members refuse (open)](bugs/large-batch-outruns-returning-room.md)
+- [A group whose disks all have 0 bytes left cannot collect to make room (open)](bugs/full-group-cannot-collect.md)
 - [A machine that came back stopped its replacement](bugs/old-gateway-ousts-replacement.md)
-- [After a snapshot is restored, hot folders send a file that `fork resolve` dropped (open)](bugs/snapshot-vouches-for-a-dropped-file.md)
-- [An interrupted `rsync -P` with no `-t` has half a file delivered](bugs/rsync-without-times-sends-half-file.md)
-- [An `rm -r` that failed on a new file collected the unread files](bugs/failed-rm-collects-unread.md)
-- [An `rm -rf` of all the hot folders collects the files that were just being held (open)](bugs/rm-rf-collects-held-files.md)
-- [Batches were accepted long after the cut had broken](bugs/accepted-across-a-broken-cut.md)
-- [`chmod` or a hard link changed the order of files](bugs/chmod-reorders-outbox.md)
-- [`cp -a` into the outbox made a moved file overtake](bugs/cp-a-reorders-moved-files.md)
-- [Honest relays that were starved gave wrong `422`s](bugs/starved-relays-refuse-batches.md)
-- [Hot folders send a departed bank's waiting file to another firm that gets its id (open)](bugs/waiting-files-go-to-a-newcomer.md)
+- [A stop left a waiting submission out of the audit log (open for a crash)](bugs/stop-drops-audit-lines.md)
 - [`infeasible` came late, and batches crossed the broken cut](bugs/late-refusals.md)
 - [Open: a group lets go of collected batches though no batch needs the room](bugs/group-retention-ends-early.md)
 - [Open: a sender's old backup forks if its peer keeps no receipts](bugs/old-backup-forks-without-vault.md)
 - [Overload could raise the bill](bugs/overload-thins-and-names.md)
-- [Open: the upgrade from 0.2.0 can hold files that were never sent](bugs/folders-hold-unsent-files.md)
-- [Partly open: the queue before a slow relay overflowed](bugs/slow-route-found-too-late.md)
 - [Plans far above the optimum on tight maps](bugs/plan-far-above-optimum.md)
-- [Relays that spoil some answers could put off a refusal for ever](bugs/flippers-put-off-the-refusal.md)
-- [Sessions on standby are slowed, and unequally, where all would fit](bugs/standby-sessions-slowed-where-both-fit.md)
-- [Soon after one member's restart, the owner's failure costs a whole copy](bugs/failover-waits-for-whole-copy.md)
-- [The bystander test's bill can pass its limit on an overloaded machine (open)](bugs/bystanders-bill-under-load.md)
 - [The first start on a store of 0.2.0 failed on a full disk](bugs/upgrade-needs-free-disk.md)
-- [With `--settle` on FUSE, a live writer's half file was sent](bugs/settle-on-fuse-takes-live-file.md)
 
 ## Fixed bugs
 
@@ -87,8 +69,10 @@ One file for each bug, and one for each key decision. The README's known issues 
 - [A gateway that may have been replaced gave `id_conflict` unasked](bugs/conflict-without-asking.md)
 - [A gateway that may have been replaced gave `session_closing` unasked](bugs/closing-refusal-unconfirmed.md)
 - [A gateway that stalled for over 10 s lost what its links held](bugs/stalled-gateway-loses-symbols.md)
+- [A gateway that was paused twice accepted batches for a broken cut](bugs/second-pause-accepts-for-a-broken-cut.md)
 - [A gateway that was restored from a backup made `bill` fail for that period for ever](bugs/restore-fails-bill-for-good.md)
 - [A group answered `429` for a minute after a member's disk had room again](bugs/group-stale-free-space.md)
+- [A group filled room that had yet to come back](bugs/large-batch-outruns-returning-room.md)
 - [A group whose disks were over half full never came back from a restart](bugs/half-full-group-never-returns.md)
 - [A group's long poll missed a peer that moved during it](bugs/group-poll-misses-batches.md)
 - [A group's owners each promised the same free space](bugs/owners-overfill-the-disks.md)
@@ -152,6 +136,7 @@ One file for each bug, and one for each key decision. The README's known issues 
 - [A relay that spoilt some answers put a refusal off](bugs/spoilt-answers-put-off-refusal.md)
 - [A relay that stopped beside dead neighbours hid a broken cut](bugs/stopped-relay-hides-the-cut.md)
 - [A relay with dead neighbours was closed, and a feasible session got `422`](bugs/refused-on-a-guess.md)
+- [A removal was taken though too few members answered, and stopped the shards that still served](bugs/removal-stops-shards.md)
 - [A repeated file let a later one overtake an earlier one](bugs/repeated-file-breaks-order.md)
 - [A repeated `send` failed at once after its gateway's restart](bugs/send-repeat-fails-after-restart.md)
 - [A replaced machine handed over collected files again](bugs/new-machine-doubles-files.md)
@@ -198,6 +183,7 @@ One file for each bug, and one for each key decision. The README's known issues 
 - [A wiped sender dropped names that had fitted its limit](bugs/wipe-forgets-names-that-fit.md)
 - [A wiped sender learned names that it had forgotten](bugs/wipe-revives-forgotten-names.md)
 - [A withdrawn token was still given batches](bugs/withdrawn-token-keeps-open-requests.md)
+- [A write to etcd was sent twice, and lost to itself](bugs/etcd-swap-loses-to-itself.md)
 - [`accepted_through` counted batches that were not yet synced](bugs/accepted-through-before-sync.md)
 - [After a crash, hot folders held their own files as if a fork had dropped them](bugs/folders-fail-own-files.md)
 - [After a fork was resolved, a session reported two copies and had one](bugs/resolve-leaves-unsigned-collection.md)
@@ -206,6 +192,7 @@ One file for each bug, and one for each key decision. The README's known issues 
 - [After a long outage, `422` outlasted the repair by up to 4 s](bugs/long-outage-keeps-422.md)
 - [After a price change, the ledger's own figures were `price_too_high`](bugs/price-change-disputes-ledgers-figures.md)
 - [After a restore, lost days passed for days on which the gateway was stopped](bugs/restored-gateway-hides-lost-days.md)
+- [After a snapshot is restored, hot folders send a file that `fork resolve` dropped](bugs/snapshot-vouches-for-a-dropped-file.md)
 - [After an outage, a session with uneven routes crawled for 10 s](bugs/uneven-routes-crawl.md)
 - [After both disks rolled back, `collected` took any number](bugs/collected-takes-any-number.md)
 - [After recovery from a stolen key, honest traffic stayed on the thief's ledger page](bugs/recovery-map-on-the-thiefs-page.md)
@@ -214,6 +201,7 @@ One file for each bug, and one for each key decision. The README's known issues 
 - [An identical file under a used name was logged as sent](bugs/identical-file-logged-as-sent.md)
 - [An inbox that was full of names told its bank to collect](bugs/full-of-names-says-collect.md)
 - [An interrupted `rsync -aP` had half a file delivered](bugs/interrupted-rsync-sends-half-file.md)
+- [An interrupted `rsync -P` with no `-t` has half a file delivered](bugs/rsync-without-times-sends-half-file.md)
 - [An invoice at three times the price was `ok`, if the price had since risen](bugs/invoice-passes-at-later-price.md)
 - [An invoice lost charges, and its totals were counted as fees](bugs/invoice-rows-misread.md)
 - [An old backup on a read-only disk answered look-ups by name](bugs/read-only-backup-answers-by-name.md)
@@ -221,6 +209,8 @@ One file for each bug, and one for each key decision. The README's known issues 
 - [An owner that had lost a sender's relays kept its shard for good](bugs/cut-off-owner-waits-for-absent-sender.md)
 - [An owner that had lost its relays kept its shards](bugs/owner-keeps-shard-without-relays.md)
 - [An owner with no route to a peer kept the shard while a long upload lasted](bugs/owner-waits-for-upload.md)
+- [An `rm -r` that failed on a new file collected the unread files](bugs/failed-rm-collects-unread.md)
+- [An `rm -rf` of all the hot folders collected the held files](bugs/rm-rf-collects-held-files.md)
 - [An upgraded receiver forgot names before it had their receipts](bugs/upgraded-inbox-loses-receipts.md)
 - [An upload that fitted the disk got `429`](bugs/streamed-upload-counts-twice.md)
 - [An upload that was cut short was filed as refused for good](bugs/cut-upload-filed-as-failed.md)
@@ -233,14 +223,17 @@ One file for each bug, and one for each key decision. The README's known issues 
 - [At the receiver, `trace` missed a file's name once its bytes had expired](bugs/trace-misses-namesakes.md)
 - [Backlogs that met at one member starved its other peers](bugs/moved-shards-starve-a-peer.md)
 - [Batches waited out a back-off after the cut was repaired](bugs/back-offs-outlast-repair.md)
+- [Batches were accepted long after the cut had broken](bugs/accepted-across-a-broken-cut.md)
 - [Behind a proxy, `send` called a delivered batch refused](bugs/send-says-refused-after-502.md)
 - [`bill` called an idle member's short last run missing](bugs/idle-members-last-run-called-missing.md)
 - [`bill` did not notice that a member's pages were all missing](bugs/bill-misses-a-member.md)
 - [`bill` forgot a member's missing run once it returned with an empty disk](bugs/members-run-forgotten-on-an-empty-disk.md)
 - [Bugs of sessions and links that the work on 0.3.0 had already fixed](bugs/older-session-bugs.md)
 - [`chmod -R` made a stale marker vouch for a half-written file](bugs/chmod-revives-stale-marker.md)
+- [`chmod` or a hard link changed the order of files](bugs/chmod-reorders-outbox.md)
 - [`chown -R` reordered marked files](bugs/chown-reorders-marked-files.md)
 - [Commands exited with 0 when their output was lost](bugs/stdout-write-errors.md)
+- [`cp -a` into the outbox made a moved file overtake](bugs/cp-a-reorders-moved-files.md)
 - [Damage to the journal's last block passed for a torn write](bugs/journal-tail-damage-unseen.md)
 - [Dead relays that were neighbours gave neither delivery nor `422`](bugs/dead-neighbours-hide-the-cut.md)
 - [Draining slowed sessions that the draining relay would have carried](bugs/drain-slows-sessions-that-share.md)
@@ -257,9 +250,11 @@ One file for each bug, and one for each key decision. The README's known issues 
 - [Going back to 0.2.0 stranded files in `sending/`](bugs/way-back-strands-files.md)
 - [Held files that the bank had removed were held again](bugs/held-files-held-again.md)
 - [Honest invoices for a group's quiet links were disputed](bugs/group-keepalives-dispute-invoice.md)
+- [Honest relays that were starved gave wrong `422`s](bugs/starved-relays-refuse-batches.md)
 - [Honest relays' top-ups were in no ledger](bugs/top-ups-missing-from-ledger.md)
 - [Honest subtotals and credits were disputed](bugs/subtotals-and-credits-disputed.md)
 - [Honest totals were billed again, and bare figures were left out](bugs/invoice-totals-billed-again.md)
+- [Hot folders sent a departed bank's waiting file to another firm that got its id](bugs/waiting-files-go-to-a-newcomer.md)
 - [In a fork, `trace` denied every batch](bugs/trace-denies-forked-batches.md)
 - [`incidents` pinned old evidence on the carrier that has the relay's id now](bugs/incidents-blame-the-later-carrier.md)
 - [Just after a start, batches were accepted for an old broken cut](bugs/accepted-just-after-a-start.md)
@@ -288,6 +283,7 @@ One file for each bug, and one for each key decision. The README's known issues 
 - [Read files came again if their emptied folder was tidied away](bugs/tidy-doubles-read-files.md)
 - [`receive --all --follow` said nothing after a rollback](bugs/all-follow-misses-fork.md)
 - [`receive --follow` ended when its gateway restarted](bugs/follow-dies-with-gateway.md)
+- [Relays that spoil some answers could put off a refusal for ever](bugs/flippers-put-off-the-refusal.md)
 - [Relays that were only starved were named](bugs/starved-relays-named.md)
 - [Removing a member made `bill` fail for that day](bugs/removed-member-fails-bill.md)
 - [Resending a name that was twice in doubt marked unread batches as collected](bugs/resend-twin-collects-unread.md)
@@ -304,8 +300,11 @@ One file for each bug, and one for each key decision. The README's known issues 
 - [`send` called a batch in doubt stored if it could not ask about forks](bugs/send-ignores-failed-fork-query.md)
 - [`send` delivered a mix of a file that was being written](bugs/send-mixes-a-changing-file.md)
 - [`send` refused the batch whose bytes would end a fork](bugs/send-refuses-to-mend-fork.md)
+- [Sessions on standby are slowed, and unequally, where all would fit](bugs/standby-sessions-slowed-where-both-fit.md)
+- [Sessions paid for full copies whenever a relay was late](bugs/bystanders-bill-under-load.md)
 - [Slow uploads held up other peers](bugs/slow-uploads.md)
 - [Small batches to a stuck peer took nearly the whole disk](bugs/small-batches-starve-peers.md)
+- [Soon after one member's restart, the owner's failure costs a whole copy](bugs/failover-waits-for-whole-copy.md)
 - [`status` said that compression would have saved 130%](bugs/compression-saves-over-everything.md)
 - [`store check` and `store salvage` did not read a member's folder](bugs/store-check-refuses-member.md)
 - [`store check` listed nothing once a segment was short or missing](bugs/store-check-stops-at-segment.md)
@@ -326,10 +325,12 @@ One file for each bug, and one for each key decision. The README's known issues 
 - [The manual's key rotation cut off an owner that got the second map late](bugs/rotation-cuts-off-late-owner.md)
 - [The manual's rotation of the operator's key made the ledger unverified](bugs/rotation-unverifies-the-ledger.md)
 - [The old map's advice stalled a session, or billed 63 times the optimum](bugs/old-advice-outlives-map.md)
+- [The queue before a slow relay overflowed](bugs/slow-route-found-too-late.md)
 - [The route check began again as it ended, so a batch got no answer](bugs/route-check-begins-again.md)
 - [The space that a gateway holds aside was shown as free](bugs/ballast-counted-as-free.md)
 - [The test of overtaking raced the thread that empties its queue](bugs/overtaking-test-races-its-own-queue.md)
 - [The tests of wrong clocks hung under the sanitizers](bugs/wrong-clock-tests-hang-under-sanitizers.md)
+- [The upgrade from 0.2.0 can hold files that were never sent](bugs/folders-hold-unsent-files.md)
 - [The upgrade guessed which of the keys that 0.2.0 had withdrawn were stolen](bugs/upgrade-misjudges-old-keys.md)
 - [The upgrade held files that 0.2.0 had never sent](bugs/upgrade-holds-unsent-files.md)
 - [Tidying a hot folder away stopped sending](bugs/removed-folder-stops-sending.md)
@@ -345,6 +346,7 @@ One file for each bug, and one for each key decision. The README's known issues 
 - [Two restarts left a shard unserved when the disks were over half full](bugs/two-restarts-wedge-half-full-group.md)
 - [Uploads that waited for one session's tests held up those to other peers](bugs/lobby-holds-up-other-peers.md)
 - [While etcd hung, a planned move left a shard with no owner](bugs/hung-etcd-strands-planned-move.md)
+- [With `--settle` on FUSE, a live writer's half file was sent](bugs/settle-on-fuse-takes-live-file.md)
 - [With `--settle`, a periodic `chmod -R` stopped an outbox](bugs/chmod-job-stops-settling.md)
 - [With 39 busy sessions that count carriers, batches crossed a broken cut](bugs/many-carrier-sessions-refuse-late.md)
 - [With large packets dropped, a session kept accepting batches and delivered none](bugs/large-packets-dropped.md)

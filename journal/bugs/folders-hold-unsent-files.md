@@ -1,4 +1,4 @@
-# Open: the upgrade from 0.2.0 can hold files that were never sent
+# The upgrade from 0.2.0 can hold files that were never sent
 
 - **Found by:** an independent tester (a model), on the bank's tools.
 - **How it showed:** after the upgrade, files that were seconds old went to `failed/` as perhaps sent. Each has its reason, and nothing is lost.
@@ -8,3 +8,5 @@
   a batch twice, which is worse than holding it, so none is made. Emptying `sending/` before the upgrade avoids it.
   No fix is possible: `cp -r` of such a month-old folder, with `sent/` and `receipts/` moved away, gives the very state that the test sets up, and the gateway has forgotten the id either way.
 - **Test:** `SendingFaults.AFreshFileThatAnUpgradeFindsUnsentIsNotHeld`, expected to fail.
+
+The rules and tests above have been replaced by [explicit contracts](../hot-folders.md), which close what was open.

@@ -1,4 +1,4 @@
-# Partly open: the queue before a slow relay overflowed
+# The queue before a slow relay overflowed
 
 - **Found by.** The project's own lab runs, in three of 18 runs of the hostile close at 6 Gbit/s.
 - **How it showed.** On virtual time, a route that carried 60 of its 125 Mbit/s shed 50 frames from 6.7 s on. The session left it at 8.6 s.

@@ -1,4 +1,4 @@
-# After a snapshot is restored, hot folders send a file that `fork resolve` dropped (open)
+# After a snapshot is restored, hot folders send a file that `fork resolve` dropped
 
 - **Found by:** an independent tester (a model), on the clients.
 - **Showed:** a file was accepted, its answer was lost, and the folders stopped. Its pending bytes went bad, and `--drop-all` dropped it. The gateway was then restored
@@ -16,3 +16,5 @@
   tells it of a drop. So whatever holds this file holds those of every crash, which is worse. Only a record of each drop at the peer could tell them apart. That needs a new
   message and a new stored record at both banks, and was not built.
 - **Test:** `AnswerLost.ButNotASnapshotFromBeforeTheTryIfAForkHasDroppedTheFile`, which is expected to fail. Its gateway answers as that of `SoDoesTheNextOnTheSameDisk` does.
+
+The folders were [redesigned](../hot-folders.md) since. What is left of this is a [stated limit](../../docs/limits.md#safety).
