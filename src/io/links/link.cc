@@ -25,7 +25,7 @@ Link::Link(LinkCommons& commons, NodeId neighbour, Path::Listener& listener, std
       connection_(std::move(connection)),
       path_(std::move(path)),
       dialled_(dialled),
-      policed_since_(commons.loop.now()),
+      slowed_since_(commons.loop.now()),
       trial_gap_(kFirstTrialGap),
       moves_(kMovesPerSecond, kMovesPerSecond),
       logged_size_(connection_->mtu().datagram_bytes()) {}
@@ -53,6 +53,7 @@ void Link::move_to(std::unique_ptr<Path> path) {
 void Link::switch_to_spare() {
   std::swap(path_, spare_);
   spare_on_trial_ = false;
+  if (is_slowed()) connection_->forget_path();
   connection_->set_mtu(path_->mtu());
   const Flow& flow = path_->socket().flow();
   log_info("link_moved", {{"neighbour", name()}, {"from", flow.local.text()}, {"to", flow.peer.text()}});
@@ -61,10 +62,10 @@ void Link::switch_to_spare() {
 bool Link::wants_new_path() {
   const Instant now = commons_.loop.now();
   if (connection_->take_request_to_move() && now >= tried_at_ + kFirstTrialGap) return true;
-  if (!connection_->policed()) policed_since_ = now;
+  if (!is_slowed()) slowed_since_ = now;
   if (connection_->share_of_rented_rate() == 1 && now - tried_at_ > kLongestTrialGap) trial_gap_ = kFirstTrialGap;
-  if (now - policed_since_ < trial_gap_) return false;
-  policed_since_ = tried_at_ = now;
+  if (now - slowed_since_ < trial_gap_ || !connection_->policed()) return false;
+  slowed_since_ = tried_at_ = now;
   trial_gap_ = std::min(2 * trial_gap_, kLongestTrialGap);
   if (dialled_) return true;
   // Only the end that dialled is known to get through from a new port.

@@ -36,6 +36,7 @@ class Link {
   void heed_socket(Instant now);
   void log_mtu();
   void log_rate();
+  [[nodiscard]] bool is_slowed() const { return connection_->share_of_rented_rate() < 0.5; }
   [[nodiscard]] const std::string& name() const { return commons_.map().network.node(neighbour_).name; }
 
   LinkCommons& commons_;
@@ -47,7 +48,7 @@ class Link {
   std::unique_ptr<Path> spare_;
   bool spare_on_trial_ = false;
   bool dialled_;
-  Instant policed_since_;
+  Instant slowed_since_;
   Instant tried_at_;
   Instant reads_mtu_at_;
   Duration trial_gap_;
