@@ -31,6 +31,7 @@ from fixture import Lab, Workload, eventually, relaymesh
 TO_NOTICE_S = 3
 TO_RECOVER_S = 2
 LONGEST_STALL_S = 10
+TO_REFUSE_S = 23  # In a congested mesh.
 
 LONGEST_GAP_S = 8
 ATTACKS = ("flip", "forge", "drop", "selective-drop", "delay", "lie", "replay", "rumour")
@@ -112,7 +113,7 @@ def judge(network: Map, faults: list[Fault], offers: list[Offer]) -> Iterator[st
             is_right = offer.word == "peer_down" or not must_refuse(out_since(offer.start - TO_NOTICE_S, offer))
         elif offer.word == "checking_routes":
             is_right = network.may_refuse({fault.relay for fault in recent}) and not must_refuse(
-                out_since(offer.start - TO_NOTICE_S - LONGEST_STALL_S, offer))
+                out_since(offer.start - TO_REFUSE_S, offer))
         else:
             grave = [fault for fault in recent if fault.action not in ("pause", "cut")
                      or min(fault.end, offer.end) - fault.start >= LONGEST_STALL_S]
@@ -139,7 +140,7 @@ class Trial:
             try:
                 self._attack(self._network.relays, self._now() + 5)
                 self._attack_and_starve(threads, self._now() + 2 * LONGEST_GAP_S)
-                self._fail_for(TO_NOTICE_S + LONGEST_STALL_S + 2)
+                self._fail_for(TO_REFUSE_S + 1)
                 time.sleep(TO_RECOVER_S + 1)
             finally:
                 self._is_over.set()

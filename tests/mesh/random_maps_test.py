@@ -21,6 +21,6 @@ class JudgeTest(unittest.TestCase):
         self.assertEqual(lawful_at(6, Fault("flip", "p", 0, 5), Fault("flip", "q", 5)), {202, 503})
 
     def test_a_silence_is_doubted_and_then_refused_until_it_ends(self) -> None:
-        faults = Fault("kill", "p", 0), Fault("pause", "q", 0, 20)
-        self.assertEqual([lawful_at(at, *faults) for at in (2, 4, 11, 14, 23)],
+        faults = Fault("kill", "p", 0), Fault("pause", "q", 0, 30)
+        self.assertEqual([lawful_at(at, *faults) for at in (2, 4, 11, 24, 33)],
                          [{202, 503}, {503}, {503, 422}, {422}, {202}])

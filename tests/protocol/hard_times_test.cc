@@ -86,6 +86,20 @@ TEST(HardTimes, RelaysThatAcknowledgeAndDropGetNoBatchAcceptedAfterThreeSeconds)
   }
 }
 
+/// Its batches still arrive by the third route, and a congested gateway audits none that do.
+TEST(HardTimes, NorInACongestedMesh) {
+  const DrawnNetwork id("a-r1 a-r2 a-r3$ r1-b r2-b r3-b$");
+  for (uint64_t seed = 1; seed <= 5; ++seed) {
+    StreamMesh mesh(id.network(), id.session(), {}, seed);
+    for (const char* relay : {"r1", "r2", "r3"}) mesh.mesh.set_jitter(id[relay], id["a"], 900ms);
+    trickle(mesh, 15s);
+    for (const char* relay : {"r1", "r2", "r3"}) mesh.mesh.set_jitter(id[relay], id["a"], 0ms);
+    for (const char* relay : {"r2", "r3"}) mesh.misbehave(id[relay], Misbehaviour::kDrop);
+    const Instant broken = mesh.mesh.time.now();
+    EXPECT_LE(accept_until_turned_away(mesh) - broken, 3s + 900ms) << seed;
+  }
+}
+
 TEST(HardTimes, OneSuchRelayKeepsNoBatchWaiting) {
   const DrawnNetwork id("a-r1 a-r2 r1-b r2-b");
   StreamMesh mesh(id.network(), id.session());

@@ -28,6 +28,8 @@ class ControlRoutes {
   void on_new_map();
   /// A copy of an acknowledgement came by this route. Returns whether it is one of the usual.
   bool on_copy(const wire::Route& route, uint64_t nonce);
+  /// This many of them, or all, have each brought a copy since then.
+  [[nodiscard]] Instant heard_by(size_t routes) const;
   void on_new_epoch();
 
  private:
@@ -39,6 +41,7 @@ class ControlRoutes {
   std::vector<wire::Route> routes_;
   /// For each route, since when another has brought an acknowledgement and it has brought none.
   std::vector<std::optional<Instant>> behind_since_;
+  std::vector<Instant> heard_;  ///< Its latest copy.
   double usual_cost_ = 1;
   Duration round_trip_{};
   Duration least_latency_{};

@@ -15,6 +15,7 @@ constexpr Duration kLate = 40ms;
 /// An attacker who moves can spoil every check, so the wait is for two attempts. If those find more than z failures, it
 /// lasts until tests can hold the batches themselves.
 constexpr Duration kTwoAttempts = 700ms;
+constexpr Duration kUntilTested = 1500ms;
 /// However slow those attempts and tests are.
 constexpr Duration kLongestWait = 6s;
 
@@ -44,10 +45,15 @@ void RouteCheck::before_sending(bool holds_backlog) {
   end_if_overdue();
 }
 
+bool RouteCheck::awaits_tests() const {
+  const std::optional<Instant>& since = session_.standing.exceeded_since;
+  return since && session_.context.now() < *since + kUntilTested + 4 * session_.services.health.lag();
+}
+
 void RouteCheck::end_if_overdue() {
   if (!session_.check_due) return;
   const Instant now = session_.context.now();
-  const bool is_undecided = failed_attempts_ < 2 || session_.standing.exceeded_since;
+  const bool is_undecided = failed_attempts_ < 2 || awaits_tests();
   // In steps, so that a pause of the gateway adds only one.
   if (is_undecided && now + kGap >= limit_) limit_ = std::min(limit_ + 2 * kGap, due_ + kLongestWait);
   now < limit_ ? limit_timer_.set(std::min(limit_, now + kGap)) : end();
@@ -119,7 +125,7 @@ void RouteCheck::on_result(Attempt& attempt, const wire::Route& route, std::span
   const bool is_protected = attempt.answered.size() >= attempt.needed;
   if (attempt.failed < attempt.unanswered.size() && !is_protected) return;
   const bool is_degraded = !attempt.answered.empty() && attempt.explained == attempt.failed &&
-                           session_.book->falls_short() && !session_.standing.exceeded_since;
+                           session_.book->falls_short() && !awaits_tests();
   if (is_protected || is_degraded) passed_ = std::max(passed_, attempt.began);
   if (!session_.check_due) return;
   if (is_protected || is_degraded) return end();

@@ -14,14 +14,16 @@ class RouteCheck {
   void trace();
   /// It shows only one route. But batches that were accepted have waited for it already, so no check holds them again.
   void on_handshake() { connected_ = session_.context.now(); }
-  /// While traffic is acknowledged, it would show a failure by itself.
-  void on_traffic_acknowledged() { ended_ = session_.context.now(); }
-  /// That counts as a check, or a batch could wait for the two in turn for ever.
-  void on_wait_for_tests() { ended_ = session_.context.now(); }
+  /// Acknowledgements that come by z+1 routes are as good as a check.
+  void on_heard(Instant by_enough_routes) { passed_ = std::max(passed_, by_enough_routes); }
+  /// The failures that have ended may have hidden others, so a check that they spoilt counts for nothing.
+  void on_doubt_ended() {
+    ended_ = passed_;
+    timer_.set_within(0s);
+  }
   /// Whether a new batch must wait for its answer.
   [[nodiscard]] bool is_awaited() const { return session_.check_due && session_.context.now() >= due_; }
-  /// Something is to be sent. Unless traffic has been acknowledged or a check has ended
-  /// lately, one begins. New batches wait for it in any case.
+  /// Something is to be sent. Unless a check has ended lately, one begins. New batches wait for it in any case.
   void before_sending(bool holds_backlog = true);
   /// When that last happened.
   [[nodiscard]] Instant began() const { return began_; }
@@ -46,6 +48,8 @@ class RouteCheck {
   void try_spares();
   void on_result(Attempt& attempt, const wire::Route& route, std::span<const Verdict> verdicts);
   void try_again();
+  /// More than z failures seem to break the cut, and tests may yet bear that out.
+  [[nodiscard]] bool awaits_tests() const;
   void end_if_overdue();
   void end();
 

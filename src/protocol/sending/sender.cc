@@ -29,14 +29,14 @@ Sender::Sender(Services& services, PlanningTurns& turns, const network::Session&
       route_check_(session_, [this] { review_for_check(); }),
       look_timer_(context_.runtime,
                   [this] {
-                    if (transmitter_ && transmitter_->has_traffic()) check_if_idle();
+                    if (transmitter_ && transmitter_->has_traffic()) check_if_stale();
                   }),
       review_timer_(context_.runtime, [this] { review(learned_); }),
       word_timer_(context_.runtime, [this] { turns_.run_or_wait(word_timer_, haste(), [this] { seek_word(); }); }),
       survey_timer_(context_.runtime,
                     [this] { turns_.run_or_wait(survey_timer_, Haste::kIdle, [this] { on_survey_timer(); }); }) {
   session_.written = checked_ = context_.now() - kBusyFor;
-  session_.on_write = [this] { check_if_idle(); };
+  session_.on_write = [this] { check_if_stale(); };
   session_.holds_batches = [this] {
     return session_.standing.holds_batches || session_.awaits_check() || warning_.holds(session_);
   };
@@ -197,7 +197,10 @@ void Sender::review_standing() {
 void Sender::set_standing(Standing standing) {
   const std::optional<Instant> since = session_.standing.in_doubt_since;
   if (!since && standing.in_doubt_since) ++session_.totals.doubts;
-  if (since && !standing.in_doubt_since) session_.totals.time_in_doubt += context_.now() - *since;
+  if (since && !standing.in_doubt_since) {
+    session_.totals.time_in_doubt += context_.now() - *since;
+    route_check_.on_doubt_ended();
+  }
   session_.standing = std::move(standing);
 }
 
@@ -238,14 +241,17 @@ void Sender::review_for_check() {
   if (session_.routes.review(book().session(), book().usual_cost())) caller_.poll();
 }
 
-void Sender::check_if_idle() {
+void Sender::check_if_stale() {
   const Instant now = context_.now();
   const Instant looked = std::exchange(looked_, now);
   look_timer_.set_within(kLookEvery);
-  // Polls for a status show only one route.
-  if (!transmitter_->has_traffic()) return route_check_.before_sending();
+  const bool has_resumed = now - looked > kLongPause;
+  const Instant last_resumed = has_resumed ? std::exchange(resumed_, now) : resumed_;
+  // What is heard just after a pause may have been waiting in the socket.
+  const Instant heard = session_.routes.heard_by(book().session().z + 1);
+  if (heard > resumed_ + kLookEvery) route_check_.on_heard(heard);
   // Traffic from before a pause shows nothing. But a hold at each turn would keep a starved gateway from sending.
-  route_check_.before_sending(now - looked > kLongPause && looked - std::exchange(resumed_, now) >= kLookEvery);
+  route_check_.before_sending(!transmitter_->has_traffic() || (has_resumed && looked - last_resumed >= kLookEvery));
 }
 
 bool Sender::refuses() const {
@@ -259,12 +265,9 @@ bool Sender::is_checking_routes() const {
 
 Intake Sender::intake() {
   if (refuses()) return Intake::kRefusing;
-  if (session_.standing.in_doubt_since) {
-    route_check_.on_wait_for_tests();
-    return is_checking_routes() ? Intake::kChecking : Intake::kWaiting;
-  }
+  if (session_.standing.in_doubt_since) return is_checking_routes() ? Intake::kChecking : Intake::kWaiting;
   if (!transmitter_ || caller_.peer_is_down()) return Intake::kOpen;
-  check_if_idle();
+  check_if_stale();
   return route_check_.is_awaited() ? Intake::kWaiting : Intake::kOpen;
 }
 
@@ -314,8 +317,6 @@ bool Sender::is_busy() const {
 
 void Sender::on_ack(const wire::Ack& ack) {
   warning_.on_ack(ack, context_.now());
-  // After a pause of the gateway, it may have been waiting in the socket.
-  if (transmitter_->has_traffic() && context_.now() - looked_ <= kLongPause) route_check_.on_traffic_acknowledged();
   transmitter_->on_ack(ack);
   // The receiver's word holds the batches back, but it takes this gateway's own evidence to refuse them.
   if (ack.cut_off && !book().falls_short()) survey();

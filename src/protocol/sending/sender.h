@@ -72,7 +72,7 @@ class Sender final : private Caller::Listener {
   void review_routes();
   void review_standing();
   void review_for_check();
-  void check_if_idle();
+  void check_if_stale();
   void on_survey_timer();
   void seek_word();
   void announce_state();
@@ -90,7 +90,7 @@ class Sender final : private Caller::Listener {
   Instant checked_;
   Instant surveyed_;
   Instant looked_;
-  Instant resumed_;  ///< From the last pause that it had traffic in.
+  Instant resumed_;  ///< From the last pause, or idle time.
   /// The ends of the links that must be restored, to which there is no other way.
   std::set<NodeId> lost_relays_;
   bool is_carried_over_ = false;
