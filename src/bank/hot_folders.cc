@@ -182,6 +182,11 @@ class HotFolders {
   void tally_inbox(const std::string& peer, const Inbox::Survey& survey, const std::vector<std::string>& vanished) {
     const Inbox inbox = Inbox::of_hot_folders(root_, peer);
     const bool has_held = !names_in(inbox.held()).empty();
+    note("held from " + peer, has_held ? fail(kHeldBatches, inbox.held().string(), inbox.done.string()) : Status());
+    const char* more = boost::icl::length(survey.absent) > vanished.size() ? " and more" : "";
+    const Status named =
+        fail("{}{}: see `relaymesh files vanished {} {}`", fmt::join(vanished, ", "), more, root_.string(), peer);
+    note("vanished from inbox/" + peer, vanished.empty() ? Status() : named);
     const SeqSet present = survey.in_view + survey.held;
     const std::lock_guard lock(mutex_);
     Tally& tally = tallies_[peer];
@@ -189,12 +194,6 @@ class HotFolders {
     tally.vanished_files = boost::icl::length(survey.absent);
     tally.oldest_unread =
         !vanished.empty() && (present.empty() || survey.absent < present) ? vanished[0] : survey.oldest;
-    faults_["held from " + peer] =
-        has_held ? fmt::format(kHeldBatches, inbox.held().string(), inbox.done.string()) : "";
-    faults_["vanished from inbox/" + peer] =
-        vanished.empty() ? ""
-                         : fmt::format("{}{}: see `relaymesh files vanished {} {}`", fmt::join(vanished, ", "),
-                                       tally.vanished_files > vanished.size() ? " and more" : "", root_.string(), peer);
   }
 
   Status point_out_strays() {

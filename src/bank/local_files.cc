@@ -44,8 +44,12 @@ std::optional<FileStamp> stamp_from(const struct stat& status) {
                    static_cast<uint64_t>(status.st_size)};
 }
 
+Descriptor open_in_place(const fs::path& path) {
+  return Descriptor(::open(path.c_str(), O_RDONLY | O_NOFOLLOW | O_NONBLOCK | O_CLOEXEC));
+}
+
 Status sync_file(const fs::path& path) {
-  const Descriptor file(::open(path.c_str(), O_RDONLY | O_NOFOLLOW | O_NONBLOCK | O_CLOEXEC));
+  const Descriptor file = open_in_place(path);
   if (file.valid() ? ::fsync(file.get()) != 0 : errno != ENOENT) return cannot("sync", path);
   return {};
 }
@@ -83,7 +87,7 @@ Result<std::string> identity_of_folder(const fs::path& folder) {
 bool has_writer(const fs::path& path) {
   // NFS and SMB clients refuse every lease that the server has not delegated, as if there were a writer.
   static constexpr std::array<uint32_t, 3> kRemote{NFS_SUPER_MAGIC, CIFS_SUPER_MAGIC, SMB2_SUPER_MAGIC};
-  const Descriptor file(::open(path.c_str(), O_RDONLY | O_NOFOLLOW | O_NONBLOCK | O_CLOEXEC));
+  const Descriptor file = open_in_place(path);
   struct statfs system {};
   if (::fstatfs(file.get(), &system) != 0 || std::ranges::count(kRemote, static_cast<uint32_t>(system.f_type)) > 0)
     return false;
@@ -208,6 +212,8 @@ Status move_file(const fs::path& from, const fs::path& to) {
 }
 
 Status sync_files(const std::vector<fs::path>& paths) {
+  // Their bytes then reach the disk together, and not only as many files at a time as there are threads.
+  for (const fs::path& path : paths) ::sync_file_range(open_in_place(path).get(), 0, 0, SYNC_FILE_RANGE_WRITE);
   std::atomic<size_t> next = 0;
   const auto sync_some = [&]() -> Status {
     for (size_t i = next++; i < paths.size(); i = next++) RM_TRY(sync_file(paths[i]));

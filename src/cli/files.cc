@@ -5,6 +5,7 @@
 #include "bank/fields.h"
 #include "bank/inbox.h"
 #include "bank/peer_keys.h"
+#include "bank/sending_folder.h"
 #include "cli/gateway_access.h"
 
 // These leave their word on the disk, so they work whether or not the hot folders run, and from any machine.
@@ -79,8 +80,9 @@ Status settle_vanished(const FilesOptions& options, std::string_view request) {
 }
 
 Status release(const FilesOptions& options) {
-  if (bank::is_absent(fs::path(options.root) / "sending" / options.peer))
-    return fail("{} has no hot folders that send to {}", options.root, options.peer);
+  // If this user made that folder, the hot folders might not be able to write there.
+  if (bank::is_absent(fs::path(options.root) / bank::kPrivateFolder / "to" / options.peer))
+    return fail("{} has no hot folders that send to {}: start them first", options.root, options.peer);
   RM_ASSIGN(bank::Client client, options.gateway.client());
   RM_ASSIGN(const boost::json::value peers, client.get("/v1/peers", "/peers"));
   for (const boost::json::value& peer : bank::list_at(peers, "/peers")) {

@@ -240,8 +240,9 @@ class SendingTest(TwoBanks):
         sending.mkdir(parents=True)
         for number, (name, body) in enumerate((("dropped", b"100"), ("resent", b"200"), ("new", b"300")), 1):
             (sending / f"{number:012}-{name}").write_bytes(body)
+        self.serve_folders(self.a)
+        eventually((self.files / "bank-a/.relaymesh/to/bank-b").exists, "the folders had started")
         self.a.command("files", "release", self.files / "bank-a", "bank-b")
-        self.serve_folders(self.a, "--require-checksum", "--collect", "done")
         eventually((self.files / "bank-a/sent/bank-b/new").exists, "the last was sent")
         self.assertEqual(self.delivered(), ["agreed", "other", "resent", "new"])
         self.assertIn("dropped it", (self.files / "bank-a/reasons/bank-b/dropped.txt").read_text())
