@@ -6,6 +6,7 @@ One file for each bug, and one for each key decision. The README's known issues 
 
 - [A batch that was accepted while the smallest member was away stopped the session](bugs/small-member-returns.md)
 - [A group whose disks all have 0 bytes left cannot collect to make room (open)](bugs/full-group-cannot-collect.md)
+- [After a snapshot is restored, hot folders send a file that `fork resolve` dropped (open)](bugs/snapshot-vouches-for-a-dropped-file.md)
 - [A machine that came back stopped its replacement](bugs/old-gateway-ousts-replacement.md)
 - [A stop left a waiting submission out of the audit log (open for a crash)](bugs/stop-drops-audit-lines.md)
 - [`infeasible` came late, and batches crossed the broken cut](bugs/late-refusals.md)
@@ -192,7 +193,6 @@ One file for each bug, and one for each key decision. The README's known issues 
 - [After a long outage, `422` outlasted the repair by up to 4 s](bugs/long-outage-keeps-422.md)
 - [After a price change, the ledger's own figures were `price_too_high`](bugs/price-change-disputes-ledgers-figures.md)
 - [After a restore, lost days passed for days on which the gateway was stopped](bugs/restored-gateway-hides-lost-days.md)
-- [After a snapshot is restored, hot folders send a file that `fork resolve` dropped](bugs/snapshot-vouches-for-a-dropped-file.md)
 - [After an outage, a session with uneven routes crawled for 10 s](bugs/uneven-routes-crawl.md)
 - [After both disks rolled back, `collected` took any number](bugs/collected-takes-any-number.md)
 - [After recovery from a stolen key, honest traffic stayed on the thief's ledger page](bugs/recovery-map-on-the-thiefs-page.md)
@@ -375,6 +375,7 @@ One file for each bug, and one for each key decision. The README's known issues 
 - [Finding the bad link](blame.md)
 - [Fitting every check into 90 minutes on two cores](checks.md)
 - [Goals against results](targets.md)
+- [Hot folders that are told, and do not guess](explicit-hot-folders.md)
 - [Hot folders: where they run, and when a file is complete](hot-folders.md)
 - [Keeping overload out of the mesh](admission.md)
 - [Link security: a TLS handshake, then only heads are sealed](link-security.md)

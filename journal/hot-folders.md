@@ -1,5 +1,7 @@
 # Hot folders: where they run, and when a file is complete
 
+The rules here for completeness and order were [later replaced](explicit-hot-folders.md).
+
 ## A client, not a part of the gateway
 
 The first sketch put them inside the gateway, on the custody of batches. They became `relaymesh folders`, a client of

@@ -13,5 +13,4 @@
 - **Holding lost:** the order is in doubt wherever a file changed after another came, and later than its own last write. That is nearly every file that is moved in during a stop, which is plain use and now goes right.
 - **Tried, and undone:** a move changes the folder too, so a file that changed after the folder's last birth was dated by its last write. A tester moved an old file in
   within a tick of that birth, and it went first instead of last. `AnOldFileThatWasMovedInUnseenStaysLastThoughItsModeChanged` guards against that.
-
-The rules and tests above have been replaced by [explicit contracts](../hot-folders.md), which close what was open.
+- **Closed since:** Order is now by name: see [explicit hot folders](../explicit-hot-folders.md).

@@ -7,5 +7,4 @@
 - **Test:** `DropFolderTest.NotEvenIfACopyThenSetsTheFoldersDateBack`.
 - **Cost:** one more call for each waiting file, while the folder's two times differ.
 - **Open, with no fix possible:** if the copy brings no new file, or with no birth times, the disk is the same as after a `chown -R`, which calls for the other order. That half of the test is expected to fail.
-
-The rules and tests above have been replaced by [explicit contracts](../hot-folders.md), which close what was open.
+- **Closed since:** Order is now by name: see [explicit hot folders](../explicit-hot-folders.md).

@@ -16,3 +16,4 @@
   Then every tie counted as marker last, and a restart sent seven of eight half files that had waited: `NorIfTheFileWasBegunInItsMarkersTick`.
 - **Kept, though it made a stall:** with that last rule, a sorted `tar` and a `chmod` during a stop left 18 of 20 whole files of 100 KiB waiting. Without it half files are sent, which is worse.
   `AndSoForLargerFiles` is expected to fail. Deciding by the inodes alone was not tried.
+- **Closed since:** A file now needs its checksum: see [explicit hot folders](../explicit-hot-folders.md). The test is `tests/api/broken_copies_test.py`.

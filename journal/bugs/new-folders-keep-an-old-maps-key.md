@@ -1,4 +1,4 @@
-# New hot folders keep the key in an old `map_file`, and hold every file for the real peer (open)
+# New hot folders keep the key in an old `map_file`, and hold every file for the real peer
 
 - **Found by:** An independent tester (a model), on the hot folders' latest fixes. It came with [`Peer-Keys`](waiting-files-go-to-a-newcomer.md): 0.3.2 delivers these files.
 - **How it showed:** A peer's key changed, and a later map was signed from scratch. The bank started on a new machine with its old `map_file`, and a file came before the current map did.
@@ -9,3 +9,4 @@
 - **Way out:** Move all files out of `outbox/PEER` and `sending/PEER`, and put them back once `keys` has changed.
 - **Test:** `MapFromScratch.AFileThatCameUnderAnOldMapFileGoesToTheSameFirm`, which is expected to fail, and then checks the way out. It calls `follow_peer_keys` as `follow_peers` does,
   so a fix in `follow_peers` must change those calls too.
+- **Closed since:** The wait is right, since nothing tells the two firms apart. `relaymesh files release` now ends it, and keeps the order.

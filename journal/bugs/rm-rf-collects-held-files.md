@@ -13,5 +13,4 @@
 - **Cost:** Someone who deletes some held files while others are coming, or within five seconds of removing the cursor, must delete them again. One more inotify watch for a peer
   that has had held files, and one more key in the cursor, which older releases ignore. An `rm -r` that is interrupted before it reaches the lock or cursor [still looks like the bank's own](interrupted-rm-collects-held-files.md).
 - **Options that lost:** Counting no deletion that overlaps a refill never ends beside a job that empties `held/`, or on a disk too small for all the files.
-
-The rules and tests above have been replaced by [explicit contracts](../hot-folders.md), which close what was open.
+- **Closed since:** Deleting no longer collects: see [explicit hot folders](../explicit-hot-folders.md). Its tests gave way to `InboxGoes.BitByBitWithAnyOtherFolderAmongArrivalsReadsAndRestarts`.

@@ -11,3 +11,4 @@
   so discarding the oldest file unopened would always put it in `held/`. That is far commoner than the mistake, and a long pause between two deletions would still collect.
 - **Options that lost:** Five looks for any listing would hold a file that is picked out of those that came together. `rm` keeps the folder open while it asks, but inotify merges
   like events, so opens cannot be counted, and a file server may keep the folder open for ever.
+- **Closed since:** Deleting no longer collects: see [explicit hot folders](../explicit-hot-folders.md). Its tests gave way to `InboxGoes.BitByBitWithAnyOtherFolderAmongArrivalsReadsAndRestarts`.

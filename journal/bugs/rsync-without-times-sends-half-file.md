@@ -6,5 +6,4 @@
 - **Open:** under `strace`, an interrupted run and a whole one do the same to the file: make `.NAME.XXXXXX`, set its mode, and rename it. Nothing in the folder tells them apart.
   Distrusting every rename from such a name would stop every plain `rsync`, and each program that uses `mkstemp` as the manual allows, so that was not done. The manual and the changelog now say which options are safe.
 - **Test:** `DropFolderTest.NorOfOneThatKeepsNoTimes`, expected to fail.
-
-The rules and tests above have been replaced by [explicit contracts](../hot-folders.md), which close what was open.
+- **Closed since:** A file now needs its checksum: see [explicit hot folders](../explicit-hot-folders.md). The test is `tests/api/broken_copies_test.py`.

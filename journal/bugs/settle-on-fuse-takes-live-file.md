@@ -6,5 +6,4 @@
 - **Fix:** it is ignored only on file systems that are known to be local.
 - **Test:** `DropFolderTest.AndOneFromTheFarSideOfASharedFileSystem`.
 - **Cost, and open:** on the others a frequent `chmod` stops a settling outbox, as in 0.3.1. Only a file's bytes tell it from such a write there, and reading them at each change was not tried. `WhereAChmodStillHoldsBackNoFile` is expected to fail.
-
-The rules and tests above have been replaced by [explicit contracts](../hot-folders.md), which close what was open.
+- **Closed since:** A file whose change time alone has moved is hashed again, so a `chmod` holds back none. One that grows after its receipt goes to `failed/`.

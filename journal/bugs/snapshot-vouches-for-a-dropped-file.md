@@ -1,4 +1,4 @@
-# After a snapshot is restored, hot folders send a file that `fork resolve` dropped
+# After a snapshot is restored, hot folders send a file that `fork resolve` dropped (open)
 
 - **Found by:** an independent tester (a model), on the clients.
 - **Showed:** a file was accepted, its answer was lost, and the folders stopped. Its pending bytes went bad, and `--drop-all` dropped it. The gateway was then restored
@@ -15,6 +15,6 @@
 - **Why it stays:** the snapshot is the very disk that a crash before the upload leaves, and the folders were stopped throughout. The peer never had the batch, and no message
   tells it of a drop. So whatever holds this file holds those of every crash, which is worse. Only a record of each drop at the peer could tell them apart. That needs a new
   message and a new stored record at both banks, and was not built.
-- **Test:** `AnswerLost.ButNotASnapshotFromBeforeTheTryIfAForkHasDroppedTheFile`, which is expected to fail. Its gateway answers as that of `SoDoesTheNextOnTheSameDisk` does.
-
-The folders were [redesigned](../hot-folders.md) since. What is left of this is a [stated limit](../../docs/limits.md#safety).
+- **Fixed in part:** a previous epoch now vouches only to folders that have run throughout. So the file is held if any other batch has come since, as in every fork between two chains.
+  It is then also held if the gateway and the folders merely restarted under an upload, while another program sends to that peer.
+- **Tests:** `AnswerLost.ButNotASnapshotFromBeforeTheTryIfAForkHasDroppedTheFile` passes. `NorIfNoOtherBatchTookItsPlace` is the case that was found, and is expected to fail.

@@ -8,3 +8,4 @@
 - **Cost:** Two small reads for each peer every two seconds. Deleting `.relaymesh` no longer makes the folders forget the firm while a file waits.
 - **Rejected:** A second file, which the same job would delete. An attribute of `outbox/PEER`, whose change time the order of files depends on.
 - **Still open:** [folders with neither copy](folders-without-keys-trust-a-newcomer.md).
+- **Closed since:** With no record of the firm, files wait for `relaymesh files release`. The extended attribute is gone.

@@ -9,3 +9,4 @@
 - **Cost:** none.
 - **Open, with no fix possible:** if `folders` is stopped, the disk is the same as after an interrupted `rsync -aP` beside an earlier archive's marker, which must not be sent.
   `OrOneThatIsUnpackedUnseen` is expected to fail. It sets up what `OneWithNoDatesMustBringItAfter` holds back.
+- **Closed since:** A file now needs its checksum: see [explicit hot folders](../explicit-hot-folders.md). The test is `tests/api/broken_copies_test.py`.

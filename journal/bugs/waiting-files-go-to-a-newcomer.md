@@ -16,5 +16,4 @@
 - **Wrong guesses:** an empty outbox first kept the keys of any map. A new disk with an old `map_file` then refused its real peer, as an independent tester (a model) showed. And the folders first replaced their keys with the newcomer's. An independent tester (a model) then undid a thief's map, and files for the real peer waited for good.
   Keeping both firms' keys then let [the first get the second's file](second-firms-file-goes-to-the-first.md).
 - **Rejected:** to hold every file that gets `404 unknown_peer` would miss folders that were stopped meanwhile, and would fail files whose session returns.
-
-The rules and tests above have been replaced by [explicit contracts](../hot-folders.md), which close what was open.
+- **Closed since:** With no record of the firm, files wait for `relaymesh files release`. The extended attribute is gone.

@@ -226,6 +226,10 @@ class HotFoldersOrdeal(Ordeal):
             self.drop()
         self.sender.process.send_signal(signal.SIGSTOP)
         self.drop(last_name="the daily file")
+        # Or the deleting of the earlier files' checksums could make room for these files' receipts.
+        for checksum in self.sender.root.glob(".relaymesh/to/bank-b/*#*"):
+            with suppress(FileNotFoundError):
+                self.enterContext(open(checksum))
         with self.sender.full(), self.sender.saying("No space left"):
             self.sender.process.send_signal(signal.SIGCONT)
         self.settle()

@@ -5,6 +5,7 @@
 
 #include "bank/dispatcher_fixture.h"
 #include "bank/peer_keys.h"
+#include "support/known_bug.h"
 
 namespace relaymesh::bank {
 namespace {
@@ -542,6 +543,15 @@ TEST_F(AnswerLost, ButNotASnapshotFromBeforeTheTryIfAForkHasDroppedTheFile) {
   ASSERT_TRUE(step());
   EXPECT_THAT(in("sent"), ElementsAre(Key("a"))) << "the dropped file was sent";
   EXPECT_THAT(in("reasons").at("b.txt"), HasSubstr("may have dropped it"));
+}
+
+/// A loss of power under an upload makes the same calls, and that file must go.
+TEST_F(AnswerLost, NorIfNoOtherBatchTookItsPlace) {
+  gateway_.previous_epoch = std::exchange(gateway_.epoch, "restored");
+  restart();
+  ASSERT_TRUE(step());
+  known_bug("the dropped file was sent",
+            [&] { EXPECT_FALSE(in("sent").contains("b")) << "the dropped file was sent"; });
 }
 
 TEST_F(AnswerLost, SoDoesAChainWithOnlyTheFoldersOwnFiles) {
