@@ -363,6 +363,8 @@ One file for each bug, and one for each key decision. The README's known issues 
 - [A displaced gateway stays up](displaced-gateway.md)
 - [A gateway's planning, in turns](planning-in-turns.md)
 - [A lab whose verdict can be trusted](lab-verdict.md)
+- [Judging the bill under faults](bill-under-faults.md)
+- [A lab that explains itself](lab-explains.md)
 - [A larger field, and no spare symbol](spare-symbol.md)
 - [A ledger that needs no relay's word](ledger.md)
 - [A price for each frame](frames-in-plans.md)

@@ -21,9 +21,8 @@ between them takes only the planner's yes, never its no. Refusals in that gap ar
 **Faults count among the z.** A generation that met f faults must still survive z - f more. On `small-hostile` that judges 540 to 590
 of some 1,440 generations. The rest met more than z.
 
-**Promise 5 is judged over all calm times together.** A batch that overlaps a calm counts in full, which favours the mesh by about
-one receipt's wait at each edge. Sharing a batch out by time would be unbiased, but one large batch could then fail a sound run.
-`close-hostile` has no calm after its first fault, and its report says so.
+**Promise 5 is judged over all calm times together.** A batch that overlapped a calm counted in full, which I took to favour the mesh by about
+one receipt's wait at each edge. With a backlog it did so by far more: see [the bill under faults](bill-under-faults.md).
 
 **Batches are hashed after the run.** For `close` that is 22 GB, which would take cores from the nodes.
 
@@ -38,7 +37,7 @@ one receipt's wait at each edge. Sharing a batch out by time would be unbiased, 
 On `wan` at 0.1% loss, side by side on a busy machine, the lab billed 1.069 of the optimum, and plain nodes behind such a delay line 1.063.
 With no loss and 64 KB datagrams, billed as the packets that they stand for, the lab gave 1.062.
 
-Large datagrams meet 45 times fewer losses for each byte, so a link with loss, jitter or reordering has an MTU of 1,500 by default.
+Large datagrams meet 45 times fewer losses for each byte, so a link with loss, jitter or reordering had an MTU of 1,500 by default. [Every link now has](lab.md#real-packets-by-default).
 
 ## The banks' threads
 

@@ -122,3 +122,29 @@ relays on the failing routes. The tap now forgets by age, which only makes it co
 
 That hunt needed a debug build, so an example of `thin_surplus` now names the cut and the links that fell short. The first
 three, in runs starved of CPU, each showed two relays' last links into the busiest bank carrying nothing.
+
+## Real packets by default
+
+No carrier offers 64 KB datagrams, so links now have 1,500-byte packets. The doorbell was off on such links, since the ringer could not know which packets the receiver would lose. It need not: a loss or
+jitter only delays a datagram, so it rings for when one would arrive on a perfect link.
+
+All figures are the lab's own gain, with the same nodes on both sides, at 0.1% loss. The machine had a load of 80 to 120, so only the counts are steady.
+
+| Change | Workload | Before | After |
+|---|---|---|---|
+| The doorbell: waits of all processes, with the start | `close`, 2 Gbit/s | 864,000 | 634,000 and 731,000 |
+| | `wan`, 300 Mbit/s, in turn | 118,400, 115,900, 118,500 | 104,500, 104,900, 106,700 |
+| Relays' CPU over gateways' | The same runs | 1.20, 1.20, 1.23 | 1.17, 1.16, 1.18 |
+| p99, s | The same runs | 1.03, 1.15, 0.67 | 1.40, 1.54, 1.16 |
+| Receipts checked after the run: the lab's CPU-s/GB | `wan`, in turn | 3.77, 3.95, 3.54 | 3.34, 3.54, 2.54 |
+
+The p99 of such runs follows the load, and cannot be compared.
+
+In a profile of `close`, the banks were 6.3% of all CPU, and a quarter of that seemed to be signatures. The supervisor was 0.8%, and the emulation's own functions under 4%, with none over 0.5%. I left those alone.
+
+## Descriptors
+
+Senders could take three fifths of the descriptors, and readers one for each session on top. `hub` needed more than 20,000. And a session that had used its connections stopped submitting, which closed the loop.
+The budget now counts everything. A submission that finds no room to wait returns once accepted, and its receipt is fetched later. Doing that for every batch would double the requests.
+
+With 182 sessions, three banks paused for 4 s and 1,100 descriptors, 1,650 of 5,460 batches were retried and the median wait was 2.4 s. Now none is, and it is 68 ms.

@@ -28,7 +28,6 @@ def describe(report: Any) -> str:
         f"{report['on_the_wire']['of_three_copies']:.3f} of three copies",
         f"{report['cores']['nodes']:.1f} cores, {cpu_seconds_per_gb:.1f} CPU-s/GB",
     ]
-    # The reports of 0.3.3 have neither of these.
     if "whole_run" in report:
         parts.append(f"{report['whole_run']['dollars_of_optimum']:.3f} of the working relays' optimum")
     if "rush" in report:

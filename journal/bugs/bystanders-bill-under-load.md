@@ -12,3 +12,6 @@
 - **Wrong guess:** That a congested gateway's stripes were the cause. This map has nothing to recode.
 - **What is left:** The first silence of a relay that was prompt still moves the session, and a starved mesh still causes a few needless resends.
   One run of each build had wrong `422`s, when relays stalled for 2 to 3 s. That is [the open bug of starved relays](starved-relays-refuse-batches.md).
+- **A second cause, in the lab:** It ran relays at a lower priority even in a mesh of six processes. Beside other programs they got a quarter of a share of the processor, while the bad bank had a whole one.
+  Only a lab of 32 processes or more does so now. With six labs under the sanitizers on two cores, three of each build, 13 of 21 bills were over 1.05 before, up to 1.41. After, one was, at 1.106.
+  Of the 16 generations that were still given up, 15 were resent on suspicion alone.

@@ -166,6 +166,8 @@ void add_run(CLI::App& lab) {
   run.add_option("--patience", given->run.patience_seconds, "Seconds after the trace that the banks keep trying")
       ->check(seconds)
       ->capture_default_str();
+  run.add_flag("--exact-optimum", given->run.exact_optimum,
+               "Allocate in full for every change in the faults, which can take minutes");
   run.add_option("--idle", given->run.idle_seconds, "Then meter the idle mesh for this many seconds")->check(seconds);
   run.add_option("--start-at", given->run.start_at, "When every host starts the trace, in seconds since 1970")
       ->check(CLI::Range(0.0, 1e11));

@@ -56,7 +56,7 @@ BOOST_DESCRIBE_STRUCT(HostTotals, (),
                        honest_relay_peak_rss_mb, lab_cpu_seconds, idle_ms, idle_links, idle_cpu_seconds, resources,
                        crashes, meter_readings, closed_while_sending))
 BOOST_DESCRIBE_STRUCT(Optimum, (), (feasible, per_gb, link_bytes))
-BOOST_DESCRIBE_STRUCT(Setup, (), (workload_digest, hosts, compressible, copies, surplus, recoding))
+BOOST_DESCRIBE_STRUCT(Setup, (), (workload_digest, hosts, compressible, copies, surplus, recoding, exact_optimum))
 BOOST_DESCRIBE_STRUCT(Record, (), (setup, optima, hosts, spells, submissions, refusals, readings, seen, unread))
 
 namespace {

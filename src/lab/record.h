@@ -294,6 +294,7 @@ struct Setup {
   uint32_t copies = 0;
   std::vector<network::Surplus> surplus;  ///< For each session.
   bool recoding = true;
+  bool exact_optimum = false;
 };
 
 struct Record {

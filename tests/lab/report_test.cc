@@ -386,7 +386,7 @@ TEST_F(ReportTest, UnderChurnEachMomentsOptimumIsWeightedByItsTraffic) {
   kill(1, 4000, 6000);
   bill_each_batch({1.3, 1.3 * 2 * 4 / 3, 1.3});
   EXPECT_THAT(report().failures, IsEmpty());
-  EXPECT_NEAR(report().steady.whole_run.dollars_of_optimum(), 1.3, 1e-6);
+  EXPECT_NEAR(report().steady.whole_run.value_or(Spending()).dollars_of_optimum(), 1.3, 1e-6);
 }
 
 TEST_F(ReportTest, TimesTheBatchesOutsideARushApart) {

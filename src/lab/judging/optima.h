@@ -7,12 +7,9 @@ namespace relaymesh::lab {
 /// For each session.
 using Optima = std::vector<Optimum>;
 
-/// The optimum of the relays and links that each set of failures leaves. A session that cannot meet the cut condition
-/// without them still sends its whole surplus, so it keeps the optimum that it had.
-///
-/// Each set in `exact` costs as much as the run's own allocation. Those in `estimated` are allocated on stripes, which
-/// can be a hundred times quicker, and recoding is taken to save each session the same share as with no fault.
+/// The optimum of the relays and links that each set of failures leaves, which takes an allocation for each. A session
+/// that cannot meet the cut condition without them still sends its whole surplus, so it keeps the optimum that it had.
 std::map<Failures, Optima> optima_without(const network::Network& network, const Record& record,
-                                          const std::set<Failures>& exact, const std::set<Failures>& estimated);
+                                          const std::set<Failures>& sets);
 
 }  // namespace relaymesh::lab

@@ -57,7 +57,7 @@ std::vector<std::string> skipped_in(const Report& report) {
   } else if (judged_bytes == 0) {
     skipped.push_back(fmt::format("promise 5, since only {:.1f} MB of the {} MB that it needs went in a steady state",
                                   most_steady_bytes / 1e6, kLeastSteadyBytes / 1e6));
-  } else if (const double rest = report.steady.whole_run.payload_bytes - judged_bytes; rest > 0) {
+  } else if (const double rest = static_cast<double>(report.bill.payload_bytes) - judged_bytes; rest > 0) {
     skipped.push_back(fmt::format(
         "promise 5 for {:.1f} MB, which went within {:.0f} s of a change in the faults, or in too short a steady state",
         rest / 1e6, kRecoveryMs / 1e3));

@@ -107,7 +107,7 @@ void add_bill(json::object& out, const Report& report) {
   out["between_faults"] = object_of(report.steady.between_faults);
   out["under_lasting_faults"] = object_of(report.steady.under_lasting_faults);
   out["under_lasting_faults"].as_object()["judged"] = report.steady.under_lasting_faults.is_judged;
-  out["whole_run"] = object_of(report.steady.whole_run);
+  if (report.steady.whole_run) out["whole_run"] = object_of(*report.steady.whole_run);
   out["bill_parts"] = {{"bytes", object_of(bill.claimed.bytes)}, {"dollars", object_of(bill.claimed.dollars)}};
   out["kernel"] = {{"bytes", bill.kernel_bytes}, {"meters_over_kernel", bill.meters_over_kernel()}};
   out["compression"] = {{"stream_bytes", bill.claimed.stream_bytes},

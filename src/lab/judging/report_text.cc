@@ -56,8 +56,11 @@ void add_steady_state(std::string& text, const SteadyState& steady) {
   };
   if (steady.between_faults.is_judged) add("Between faults", steady.between_faults, "");
   if (steady.under_lasting_faults.is_judged) add("Lasting faults", steady.under_lasting_faults, "working relays' ");
-  if (steady.whole_run.payload_bytes > steady.between_faults.payload_bytes)
-    add("Whole run", steady.whole_run, "working relays' ");
+  if (!steady.whole_run) {
+    row(text, "Whole run", "give --exact-optimum to compare it with the working relays' optimum");
+  } else if (steady.whole_run->payload_bytes > steady.between_faults.payload_bytes) {
+    add("Whole run", *steady.whole_run, "working relays' ");
+  }
 }
 
 void add_waits(std::string& text, std::string_view label, const Waits& waits) {

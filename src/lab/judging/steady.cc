@@ -12,6 +12,8 @@ namespace {
 
 /// A shorter time is mostly edges: symbols that leave within it and cross their links after it.
 constexpr double kShortestSteadyMs = 2000;
+/// A few CPU-minutes.
+constexpr size_t kMostSessionsPlannedUnasked = 2500;
 
 std::span<const MeterReading> readings_in(const Phase& phase, const HostTotals& host) {
   const auto first = std::ranges::lower_bound(host.meter_readings, phase.from_ms, {}, &MeterReading::at_ms);
@@ -58,7 +60,7 @@ void share_out(const std::vector<Departure>& departures, const std::vector<Phase
   }
 }
 
-/// The spending in some phases. It takes two steps, since only a part that is judged is worth an exact optimum.
+/// The spending in some phases. It takes two steps, since the first says which optima the second needs.
 class Account {
  public:
   Account(const Record& record, const std::vector<Departure>& departures, std::vector<Phase> phases)
@@ -110,9 +112,14 @@ SteadyState measure_steady_state(const Workload& workload, const Record& record)
   const Account calm(record, departures, steady_parts(phases, record, false));
   const Account lasting(record, departures, steady_parts(phases, record, true));
   const Account whole(record, departures, phases);
-  const std::map<Failures, Optima> optima = optima_without(
-      workload.network, record, lasting.is_judged() ? lasting.failures() : std::set<Failures>(), whole.failures());
-  return {calm.against(optima), lasting.against(optima), whole.against(optima)};
+  const size_t allocations = whole.failures().size() - whole.failures().count({});
+  const bool prices_all =
+      record.setup.exact_optimum || allocations * record.optima.size() <= kMostSessionsPlannedUnasked;
+  std::set<Failures> sets = lasting.failures();
+  if (prices_all) sets.insert(whole.failures().begin(), whole.failures().end());
+  const std::map<Failures, Optima> optima = optima_without(workload.network, record, sets);
+  return {calm.against(optima), lasting.against(optima),
+          prices_all ? std::optional(whole.against(optima)) : std::nullopt};
 }
 
 }  // namespace relaymesh::lab

@@ -26,7 +26,8 @@ struct SteadyState {
   /// The times in which the faults had not changed for `kRecoveryMs`.
   Spending between_faults;
   Spending under_lasting_faults;
-  Spending whole_run;
+  /// Only if it takes little work, or the setup asks for it.
+  std::optional<Spending> whole_run;
 };
 
 SteadyState measure_steady_state(const Workload& workload, const Record& record);

@@ -176,7 +176,8 @@ Result<Record> play(const Workload& workload, MeshOptions mesh_options, const Ru
                           .hosts = static_cast<uint32_t>(mesh_options.hosts.size()),
                           .compressible = options.payload == PayloadKind::kXml,
                           .copies = mesh_options.copies,
-                          .recoding = mesh_options.recoding}};
+                          .recoding = mesh_options.recoding,
+                          .exact_optimum = options.exact_optimum}};
   for (const network::Session& session : workload.network.sessions()) record.setup.surplus.push_back(session.surplus);
   if (!mesh_options.retention_seconds) mesh_options.retention_seconds = kRetentionSeconds;
 

@@ -7,6 +7,9 @@
 namespace relaymesh::lab {
 
 struct RunOptions {
+  /// Gives a large mesh under churn its `whole_run` too. It is off since that takes an allocation for every change in
+  /// the faults. Turn it on for a figure to publish. See journal/bill-under-faults.md.
+  bool exact_optimum = false;
   PayloadKind payload = PayloadKind::kRandom;
   /// How long after the trace ends the banks keep trying.
   double patience_seconds = 60;
