@@ -9,7 +9,7 @@ one TCP download on a bank's line left 3 to 5 Mbit/s of 20, and a route that gre
 
 ## Options
 
-Both new controllers take the same *counts* from `PathMeter`, and give a rate. "Try a controller in the manner of BBR" is a small model of BBR, with version 2's bound at 2% loss. It was not
+Both new controllers take the same *counts* from `PathMeter`, and give a rate. Commit a492898 is a small model of BBR, with version 2's bound at 2% loss. It was not
 tuned, and CUBIC was.
 
 Mbit/s over 40 s, after 10 s to settle, with one seed. Beside TCP the line has 100 Mbit/s and a queue of 50 ms unless the row says otherwise, and the second figure is each TCP flow's.
@@ -47,6 +47,41 @@ A path that carries what was rented never runs it at all.
 | Fast growth only past the rate of the last cut | Behind 10 ms, 80 to TCP's 12 became 60 to 36. A policer's bill fell from 1.071 to 1.046 |
 | A slow link counts its window over the time of 24 datagrams | 1 Mbit/s on a short path: a bill of 1.36 became 1.06 |
 | The receiver waits up to 200 ms for late datagrams, and only what it asks for counts as lost | Half 30 ms late: 2 to 19 Mbit/s, and a bill of 1.31 to 1.03 |
+
+## On the kernel's stack
+
+Three links and the kernel's CUBIC, on a `tbf` line of 100 Mbit/s with a queue of 50 ms. Mbit/s in the last 10 s of 40, in single runs.
+
+| | Each link | Each TCP flow |
+|---|---|---|
+| One TCP flow, while a filling queue always cut the rate | 15 | 53 |
+| The same, now that CUBIC heeds one only if no queue stood before | 19 | 41 |
+| Three TCP flows, before and after | 7, 12 | 18, 20 |
+
+Real TCP sends in bursts, which the model does not. They looked like a filling queue, and halved a link's window between losses. A link still gets only about half of a flow's share, and why is not known.
+
+Plain nodes on a delay line at 0.1% loss, on a machine that was busy with other work. The figures are Mbit/s, the p99 in ms, and the bill over the optimum.
+
+| | 0.3.3 | With these links alone | With the new flow control too |
+|---|---|---|---|
+| `uneven` | 162, 102, 1.029 | 164, 55, 1.029; 162, 78, 1.030 | 123 to 140, 626 to 1,097, 1.029 |
+| `wan` | 185, 342, 1.042 | 185, 400, 1.043; 185, 454, 1.051 | 185, 328, 1.042 |
+| `far` | | | 1,461, 838, 1.029 |
+
+The machine's load rose between the runs of `wan`, so they settle nothing. The other four runs of `far` were limited by the machine: 487 and 737 Mbit/s before, and 644 and 697 with these links.
+
+## A receiver with a backlog
+
+Past 8 MiB of waiting frames, or behind a hole, each datagram took an allocation, a node of a tree and a copy. Frames are now cut as far as the window reaches, and datagrams behind a hole share 64 KiB blocks.
+The window alone, in CPU-s/GB over three runs:
+
+| | Before | After |
+|---|---|---|
+| 30 MB wait | 0.33 to 0.47 | 0.11 to 0.13 |
+| One datagram in 1,000 comes 3,000 late | 0.21 to 0.23 | 0.09 to 0.11 |
+
+That is with a heap that keeps its pages, as a node's does. With glibc's defaults the second row gets worse, from 0.16 to 0.28.
+The pacer also waits for a whole train. An overloaded pair of gateways took 11.2 and 11.4 CPU-s/GB with both changes, against 12.1 and 12.2. Its rate was too noisy to compare.
 
 ## Links when processors are short
 
