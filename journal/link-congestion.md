@@ -65,7 +65,7 @@ Plain nodes on a delay line at 0.1% loss, on a machine that was busy with other 
 | | 0.3.3 | With these links alone | With the new flow control too |
 |---|---|---|---|
 | `uneven` | 162, 102, 1.029 | 164, 55, 1.029; 162, 78, 1.030 | 123 to 140, 626 to 1,097, 1.029 |
-| `wan` | 185, 342, 1.042 | 185, 400, 1.043; 185, 454, 1.051 | 185, 328, 1.042 |
+| `wan` | 185, 342, 1.042; 185, 311, 1.042 | 185, 400, 1.043; 185, 454, 1.051 | 185, 328, 1.042 |
 | `far` | | | 1,461, 838, 1.029 |
 
 The machine's load rose between the runs of `wan`, so they settle nothing. The other four runs of `far` were limited by the machine: 487 and 737 Mbit/s before, and 644 and 697 with these links.
