@@ -2,6 +2,8 @@
 
 #include <fmt/core.h>
 
+#include <algorithm>
+
 #include "base/runtime.h"
 
 namespace relaymesh::simulator {
@@ -39,8 +41,8 @@ struct Violation {
 /// What is wanted of a run's log.
 struct Reading {
   bool verbose = false;
-  /// If not empty, the one checker that counts.
-  std::string only;
+  /// If not empty, the only checkers that count.
+  std::vector<std::string> only;
 };
 
 /// The story of one run, and the first thing that went wrong in it.
@@ -61,7 +63,8 @@ class Log {
   template <typename... Args>
   void demand(bool holds, Property property, fmt::format_string<Args...> format, Args&&... args) {
     if (holds || violation_) return;
-    if (!reading_.only.empty() && reading_.only != kPropertyNames[static_cast<size_t>(property)]) return;
+    if (!reading_.only.empty() && std::ranges::count(reading_.only, kPropertyNames[static_cast<size_t>(property)]) == 0)
+      return;
     const std::string what = fmt::format(format, std::forward<Args>(args)...);
     violation_ = {property, fmt::format("at {:.3f} s, {}", to_seconds(now() - start_), what)};
   }

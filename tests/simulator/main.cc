@@ -155,7 +155,8 @@ int main(int argc, char** argv) {
   app.add_flag("--twice", options.twice, "Run each seed twice, and demand the same frames at the same times");
   app.add_option("--scenario", options.scenario, "Skip the seeds of other scenarios")
       ->check(CLI::IsMember(std::vector<std::string>(kScenarioNames.begin(), kScenarioNames.end())));
-  app.add_option("--only", options.reading.only, "Heed no other checker")
+  app.add_option("--only", options.reading.only, "Heed no other checkers")
+      ->delimiter(',')
       ->check(CLI::IsMember(std::vector<std::string>(kPropertyNames.begin(), kPropertyNames.end())));
   app.add_option("--expect", options.expected, "Succeed as soon as this checker fails, and only then");
   app.add_option("--note-stalls", options.noted_stall_s, "Name the seeds that stall for more seconds than this");

@@ -80,6 +80,7 @@ void Hardships::throttle(NodeId relay) {
   const double share = any_of(random_, std::array{0.03, 0.08, 0.2, 0.5});
   const network::Network& network = crowd_.network;
   for (const LinkId link : random_.below(2) == 0 ? network.links_from(relay) : network.links_to(relay)) {
+    throttled_.insert(link);
     const double before = capacities_[link];
     narrow(link, share);
     capacities_[link] = std::max(capacities_[link], std::min(before, reserved_mbps(crowd_, link)));

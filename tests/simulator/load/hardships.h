@@ -24,6 +24,8 @@ class Hardships {
   [[nodiscard]] bool are_within_z() const { return within_z_; }
   /// And all that has been slow.
   [[nodiscard]] bool leave_the_reserves() const { return within_z_ && !others_are_slow_; }
+  /// Whether the link may carry less than was reserved on it.
+  [[nodiscard]] bool may_fall_short(LinkId link) const { return others_are_slow_ || throttled_.contains(link); }
   [[nodiscard]] bool has_stopped(NodeId relay) const { return stopped_.contains(relay); }
 
  private:
@@ -44,6 +46,7 @@ class Hardships {
   planner::Load capacities_;
   std::map<NodeId, testing::VirtualMachine> machines_;
   std::set<NodeId> stopped_;
+  std::set<LinkId> throttled_;
   bool within_z_ = true;
   bool others_are_slow_ = false;
   bool is_calm_ = false;

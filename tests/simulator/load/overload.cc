@@ -15,6 +15,8 @@ constexpr Duration kLongestRecovery = 200s;
 /// What may wait for a link: this long at the map's rate, and so much for each session.
 constexpr Duration kQueueTime = 2s;
 constexpr double kQueueBytesOfASession = 2 << 20;
+/// A session that cannot avoid a narrow link keeps its reserved rate there, until it has used up its bank's room.
+constexpr double kRoomBytesOfASession = 66 << 20;
 /// After this long with no traffic, the heap has grown by at most so much for each node.
 constexpr Duration kTimeToForget = 2 * wire::kPlanIdleTime;
 constexpr size_t kKeptBytesOfANode = 256 << 10;
@@ -116,9 +118,11 @@ class Overload {
       for (const protocol::LinkCounters& link : nodes_.counters(node).links) {
         if (link.queued_bytes == 0) continue;
         log_.note("{} kB are queued for {}>{}", link.queued_bytes / 1000, place, index(link.neighbour));
-        const double mbps = crowd_.network.link(*crowd_.network.find_link(node, link.neighbour)).capacity_mbps;
-        const double most = bytes_per_second(mbps) * to_seconds(kQueueTime) +
-                            kQueueBytesOfASession * static_cast<double>(crowd_.advice.size());
+        const LinkId id = *crowd_.network.find_link(node, link.neighbour);
+        const double mbps = crowd_.network.link(id).capacity_mbps;
+        const double each = hardships_.may_fall_short(id) ? kRoomBytesOfASession : kQueueBytesOfASession;
+        const double most =
+            bytes_per_second(mbps) * to_seconds(kQueueTime) + each * static_cast<double>(crowd_.advice.size());
         log_.demand(static_cast<double>(link.queued_bytes) <= most, Property::kMemory,
                     "{} has {} kB queued for a link of {:.1f} Mbit/s to {}", place, link.queued_bytes / 1000, mbps,
                     index(link.neighbour));
