@@ -70,7 +70,9 @@ TEST_F(WindowTest, TheReservedRateGoesOnWhileItIsShutUnlessDecodingIsLateToo) {
     window.on_sent(kOwn, {numbers[kOwn]++, {1, static_cast<uint32_t>(opening().most_bytes)}}, now);
   }
   EXPECT_EQ(bytes, 1'000'000U);
-  window.on_late(now);
+  window.on_late(10ms, now);
+  EXPECT_LT(opening().from, now + 50ms);
+  window.on_late(1s, now);
   EXPECT_GT(opening().from, now + 500ms);
 }
 

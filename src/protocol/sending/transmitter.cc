@@ -132,7 +132,7 @@ void Transmitter::pump() {
   // An answer that is overdue shows a queue sooner than one that has come, and a swamped receiver sends none.
   const Flight* oldest = stream_.oldest_unanswered();
   if (oldest != nullptr && context_.now() > oldest->first_expected + kLateAfter) {
-    window_.on_late(context_.now());
+    window_.on_late(context_.now() - oldest->first_expected - kLateAfter, context_.now());
     session_.services.health.overdue(context_.now() - oldest->first_expected);
     note_transit(oldest->first_sent, oldest->first_expected, {load_bytes(), session_.services.admission.load_bytes()});
   }
@@ -329,7 +329,7 @@ void Transmitter::on_ack(const wire::Ack& ack) {
     hedge_.on_arrival(now - arrival->expected);
     recovery_.on_arrival(now - arrival->sent, now - arrival->first_expected);
     note_transit(arrival->sent, arrival->expected, arrival->load);
-    if (is_late) window_.on_late(now);
+    if (is_late) window_.on_late(now - arrival->expected - kLateAfter, now);
     if (is_late) session_.services.health.decoded_late(now - arrival->expected);
   }
   on_landings(ack);

@@ -103,7 +103,10 @@ void Window::release(Ledger& ledger, uint64_t generation) {
   settle_loan();
 }
 
-void Window::on_late(Instant now) { late_until_ = now + kLateFor; }
+void Window::on_late(Duration late_by, Instant now) {
+  // Links that are wholly reserved make some a little late, which must cost little.
+  late_until_ = std::max(late_until_, now + std::min(4 * late_by, kLateFor));
+}
 
 void Window::write_off(const PlanFilter& has_failed) {
   for (auto& [plan, ledger] : ledgers_) {

@@ -45,8 +45,8 @@ class Window {
   void on_sent(wire::PlanId plan, const wire::GenerationHeader& generation, Instant now);
   /// An acknowledgement has come, with these landings. What was sent before `due` should be among them by now.
   void on_ack(std::span<const wire::Landed> landings, Instant due);
-  /// A generation was decoded later than z relays can make it, or still is not.
-  void on_late(Instant now);
+  /// A generation was decoded this much later than z relays can make it, or still is not.
+  void on_late(Duration late_by, Instant now);
   using PlanFilter = std::function<bool(wire::PlanId)>;
   /// Stops waiting for the generations of these plans, which have met a failure.
   void write_off(const PlanFilter& has_failed);

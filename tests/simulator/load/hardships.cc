@@ -102,6 +102,9 @@ void Hardships::starve_some_nodes() {
     machine.seconds_per_byte = machine.cores / bytes_per_second(mbps);
     nodes_.process(node).move_to(machine);
     capacities_[node] = mbps * share;
+    // A link sends only while its process runs.
+    for (const LinkId link : crowd_.network.links_from(node))
+      capacities_[link] = std::min(capacities_[link], share * crowd_.network.link(link).capacity_mbps);
     if (share < 1) run_in_gaps(node, gap, share);
   }
 }

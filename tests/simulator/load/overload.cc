@@ -120,7 +120,10 @@ class Overload {
         log_.note("{} kB are queued for {}>{}", link.queued_bytes / 1000, place, index(link.neighbour));
         const LinkId id = *crowd_.network.find_link(node, link.neighbour);
         const double mbps = crowd_.network.link(id).capacity_mbps;
-        const double each = hardships_.may_fall_short(id) ? kRoomBytesOfASession : kQueueBytesOfASession;
+        const double each =
+            hardships_.may_fall_short(id) || bad_.contains(link.neighbour) || hardships_.has_stopped(link.neighbour)
+                ? kRoomBytesOfASession
+                : kQueueBytesOfASession;
         const double most =
             bytes_per_second(mbps) * to_seconds(kQueueTime) + each * static_cast<double>(crowd_.advice.size());
         log_.demand(static_cast<double>(link.queued_bytes) <= most, Property::kMemory,
