@@ -65,7 +65,7 @@ Window::Opening Window::opening(const Terms& terms) {
     return {std::max(size - used, size / 4)};
   }
   shut_at_bytes_ = std::min(used, shut_at_bytes_.value_or(used));
-  return {slot_bytes(terms.floor_mbps), std::max(next_overdraft_, late_until_)};
+  return {slot_bytes(terms.floor_mbps), is_overdrawn() ? std::max(next_overdraft_, late_until_) : next_overdraft_};
 }
 
 void Window::on_sent(wire::PlanId plan, const wire::GenerationHeader& generation, Instant now) {

@@ -19,7 +19,7 @@ namespace relaymesh::protocol {
 /// It shuts when it is full, or when landings are overdue: on a shared or narrow link, its bytes may be many seconds.
 ///
 /// Any one relay can keep generations from landing. So a shut window stops only bursts, and the reserved rate goes on
-/// as an *overdraft*, unless generations are also decoded late, which takes more than z relays.
+/// as an *overdraft*. A large one pauses if generations are also decoded late, which takes more than z relays.
 class Window {
  public:
   /// Of the plan that the next generation takes.
