@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "planner/refine.h"
+#include "support/known_bug.h"
 #include "support/stream_mesh.h"
 
 namespace relaymesh::testing {
@@ -58,6 +59,19 @@ TEST(SlowestRoute, SetsThePaceOfASessionThatAllItsRoutesHoldUnderItsReserve) {
   EXPECT_GT(routes.mbps_for(20s), 0.9 * 120);
   EXPECT_EQ(routes.shed_frames(), 0U);
   EXPECT_LT(routes.mesh.longest_stall, 1s);
+}
+
+/// The session keeps its reserve on a route that it cannot avoid, and then needs what has queued there.
+TEST(SlowestRoute, HoldsUpNoStreamOnceAnotherRouteFails) {
+  const network::Session session{kSender, kReceiver, 16, 1};
+  StreamMesh mesh(network_of(session, {10, 10, 10}), session);
+  mesh.mesh.set_width(kSender, kRelays[0], 0.3);
+  mesh.offer(100'000'000);
+  mesh.mesh.time.run_for(10s);
+  ASSERT_LT(mesh.longest_stall, 1s);
+  mesh.kill(kRelays[1]);
+  mesh.mesh.time.run_for(30s);
+  known_bug("it stalls", [&] { EXPECT_LT(mesh.longest_stall, 2s) << "it stalls"; });
 }
 
 TEST(SlowestRoute, LosesNoSymbolsThoughItAloneIsUnderTheReserve) {

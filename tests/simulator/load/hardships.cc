@@ -5,6 +5,9 @@ namespace {
 
 using adversary::Misbehaviour;
 
+/// The real link cannot slow down for a narrower path, and may lose its connection there.
+constexpr double kLeastPathMbps = 0.3;
+
 std::set<NodeId> draw_relays(size_t count, const Crowd& crowd, Random& random) {
   std::set<NodeId> relays;
   while (relays.size() < count) relays.insert(any_of(random, crowd.relays));
@@ -83,6 +86,7 @@ void Hardships::throttle(NodeId relay) {
     throttled_.insert(link);
     const double before = capacities_[link];
     narrow(link, share);
+    if (mesh_.has_packets() && capacities_[link] < kLeastPathMbps) nodes_.allow_loss(network.link(link));
     capacities_[link] = std::max(capacities_[link], std::min(before, reserved_mbps(crowd_, link)));
   }
 }

@@ -16,6 +16,7 @@ class Nodes {
 
   void start(NodeId node);
   void kill(NodeId relay, bool silently);
+  void allow_loss(const network::Link& link) { carriage_.allow_loss(link.from, link.to); }
   void misbehave(NodeId relay, std::optional<adversary::Misbehaviour> misbehaviour);
 
   [[nodiscard]] testing::VirtualNode& process(NodeId node) const;
