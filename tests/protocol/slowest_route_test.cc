@@ -61,6 +61,18 @@ TEST(SlowestRoute, SetsThePaceOfASessionThatAllItsRoutesHoldUnderItsReserve) {
   EXPECT_LT(routes.mesh.longest_stall, 1s);
 }
 
+TEST(SlowestRoute, ThatIsOnlyLongHoldsNoSessionToItsReserve) {
+  const network::Session session{kSender, kReceiver, 20, 1};
+  const network::Network even = network_of(session, {50, 50, 50});
+  std::vector<network::Link> links = even.links();
+  links[0].latency_ms = links[1].latency_ms = 400;
+  StreamMesh mesh({even.nodes(), links, {}}, session);
+  ASSERT_TRUE(mesh.plan_uses(kRelays[0]));
+  mesh.offer(100'000'000);
+  mesh.mesh.time.run_for(5s);
+  EXPECT_GT(8e-6 * static_cast<double>(mesh.delivered_bytes) / 5, 80);
+}
+
 /// The session keeps its reserve on a route that it cannot avoid, and then needs what has queued there.
 TEST(SlowestRoute, HoldsUpNoStreamOnceAnotherRouteFails) {
   const network::Session session{kSender, kReceiver, 16, 1};

@@ -237,8 +237,12 @@ Instant Transmitter::ripe_at(size_t generation_bytes, size_t most_bytes) const {
 
 Window::Opening Transmitter::opening_on(const Candidate& candidate, bool spills) {
   window_.set_declared_mbps(session_.book->session().mbps);
+  // A plan's slowest route may be far longer than those that acknowledgements take.
+  const Duration round_trip =
+      std::max(session_.routes.round_trip(),
+               candidate.live ? candidate.live->layout.delay + session_.routes.least_latency() : 0s);
   return window_.opening({candidate.live ? std::optional(candidate.live->id()) : std::nullopt, rate_.least_mbps(),
-                          bytes_in(session_.routes.round_trip() + kWindowSlack, candidate.bottleneck_mbps), spills});
+                          bytes_in(round_trip + kWindowSlack, candidate.bottleneck_mbps), spills});
 }
 
 bool Transmitter::is_throttled() const {
@@ -284,7 +288,7 @@ size_t Transmitter::launch(const std::shared_ptr<LivePlan>& plan, size_t stream_
   flight.generation = draft->header.number;
   if (!partial) flight.draft = draft;
 
-  window_.on_sent(plan->id(), draft->header, now);
+  window_.on_sent(plan->id(), draft->header, now, plan->layout.delay);
   caller_.on_generation();
   linger_.on_generation();
   session_.services.frame_price.on_generation(bytes);
@@ -315,7 +319,7 @@ void Transmitter::write_off_failures() {
 void Transmitter::on_landings(const wire::Ack& ack) {
   hears_of_landings_ = hears_of_landings_ || ack.landed;
   window_.on_ack(ack.landed ? *ack.landed : std::span<const wire::Landed>(),
-                 context_.now() - 2 * session_.routes.least_latency() - kAllowanceTime);
+                 context_.now() - session_.routes.least_latency() - kAllowanceTime);
   write_off_failures();
   window_.forget([&](wire::PlanId plan) { return !plans_.has(plan); });
 }

@@ -28,7 +28,7 @@ bool Window::is_overdue() const {
   for (const auto& [plan, ledger] : ledgers_) {
     if (terms_.is_apart && plan != terms_.plan) continue;
     for (const Entry& entry : ledger.unlanded) {
-      if (entry.sent >= due_ || bytes >= kMostUntoldBytes) break;
+      if (entry.soonest_landing >= due_ || bytes >= kMostUntoldBytes) break;
       bytes += entry.serial < cleared ? 0 : entry.weight;
     }
   }
@@ -68,11 +68,11 @@ Window::Opening Window::opening(const Terms& terms) {
   return {slot_bytes(terms.floor_mbps), is_overdrawn() ? std::max(next_overdraft_, late_until_) : next_overdraft_};
 }
 
-void Window::on_sent(wire::PlanId plan, const wire::GenerationHeader& generation, Instant now) {
+void Window::on_sent(wire::PlanId plan, const wire::GenerationHeader& generation, Instant now, Duration delay) {
   const size_t bytes = generation.geometry.source_bytes();
   terms_.plan = plan;
   Ledger& ledger = ledgers_[plan];
-  ledger.unlanded.push_back({++serials_, generation.number, weight_of(bytes), now});
+  ledger.unlanded.push_back({++serials_, generation.number, weight_of(bytes), now + delay});
   ledger.bytes += weight_of(bytes);
   const double slots = static_cast<double>(bytes) / static_cast<double>(slot_bytes(terms_.floor_mbps));
   next_overdraft_ = std::clamp(next_overdraft_, now - kCatchUp, now) +
@@ -89,7 +89,7 @@ void Window::on_ack(std::span<const wire::Landed> landings, Instant due) {
     Ledger& ledger = found->second;
     const auto entry = std::ranges::lower_bound(ledger.unlanded, landed->generation, {}, &Entry::generation);
     if (entry != ledger.unlanded.end() && entry->generation == landed->generation)
-      lands_slowly_ = entry->sent < due + kAllowanceTime / 2;
+      lands_slowly_ = entry->soonest_landing < due + kAllowanceTime / 2;
     release(ledger, landed->generation);
   }
 }

@@ -42,8 +42,9 @@ class Window {
   void set_undecoded(uint64_t bytes);
 
   Opening opening(const Terms& terms);
-  void on_sent(wire::PlanId plan, const wire::GenerationHeader& generation, Instant now);
-  /// An acknowledgement has come, with these landings. What was sent before `due` should be among them by now.
+  /// With no queues, its last stripe would take `delay`.
+  void on_sent(wire::PlanId plan, const wire::GenerationHeader& generation, Instant now, Duration delay = {});
+  /// An acknowledgement has come, with these landings. All that could have landed before `due` should be among them.
   void on_ack(std::span<const wire::Landed> landings, Instant due);
   /// A generation was decoded this much later than z relays can make it, or still is not.
   void on_late(Duration late_by, Instant now);
@@ -62,7 +63,7 @@ class Window {
     uint64_t serial = 0;
     uint64_t generation = 0;
     uint64_t weight = 0;
-    Instant sent;
+    Instant soonest_landing;
   };
   struct Ledger {
     std::deque<Entry> unlanded;
