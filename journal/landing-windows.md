@@ -24,7 +24,7 @@ where the surplus hides it, and becomes a stall when another route fails. The sw
 | No hedge within 1 s of a mark | 500 | 25 to 17 | 2,591 to 1,012 | Yes |
 | But hedges that a failure explains still go | 400 | 12 to 13 | 840 to 1,405 | No |
 | A write-off lapses when the plan's links work again | 500 | 19 to 17 | 1,319 to 1,012 | No: `reserve` failed 13 seeds, against 9 |
-| Marks do not slow the pace | | | | No: see below |
+| Marks do not slow the pace | | | | No: a small gain, on virtual time only |
 
 I expected the overdue window to cure most stalls, and it is the least of these gains. Needless hedges mattered more: on a full link a generation is always partly there.
 At first any overdue bytes shut the window, so a dropper's old losses held the next burst to its floor, 1.2 s against 0.35. It now takes a slow landing too.
@@ -38,7 +38,7 @@ At first any overdue bytes shut the window, so a dropper's old losses held the n
 |---|---|---|---|
 | Real, with the overdue window and no hedges under marks | 0 | 24.9 | 9.4 |
 | Real, with the floor, the throttle and cheaper plans too | 0 | 21.5 | 2.5 |
-| Real, later, and marks do not slow the pace | 0 | 45.2 | 11.2 |
+| Real, and marks do not slow the pace. Its gateways were starved for over a second, so this shows little | 0 | 45.2 | 11.2 |
 | Virtual time, with the floor and the throttle | | 12.5 | 2.0 |
 | The same, and marks are ignored | | 11.3 | 1.8 |
 
