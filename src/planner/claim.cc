@@ -24,6 +24,11 @@ Claim::Claim(const network::Network& network, const network::Session& session, s
   for (const Plan& plan : plans) cover(held_, load_of(network, session, plan));
 }
 
+const Load& Claim::listed() const {
+  static const Load none;
+  return unreserved_ ? *unreserved_ : none;
+}
+
 double Claim::held_at(Place place) const {
   const auto found = held_.find(place);
   return found == held_.end() ? 0 : found->second;
@@ -31,55 +36,64 @@ double Claim::held_at(Place place) const {
 
 double Claim::reserved_at(const network::Network& network, Place place) const {
   const double capacity = capacity_at(network, place);
-  const bool is_listed = unreserved_ && unreserved_->contains(place);
-  return std::max(held_at(place), is_listed ? capacity - unreserved_->at(place) : kListedShare * capacity);
+  const auto found = listed().find(place);
+  return std::max(held_at(place), found != listed().end() ? capacity - found->second : kListedShare * capacity);
 }
 
 void Claim::displace(const network::Network& network, const Conditions& doubts) {
-  std::set<NodeId> failed = doubts.closed_relays;
-  const auto add_ends = [&](LinkId link) { failed.insert({network.link(link).from, network.link(link).to}); };
-  for (const auto& [relay, surcharge] : doubts.relay_surcharges) failed.insert(relay);
+  std::vector<bool> failed(network.nodes().size());
+  const auto add_ends = [&](LinkId link) {
+    failed[index(network.link(link).from)] = failed[index(network.link(link).to)] = true;
+  };
+  for (const NodeId relay : doubts.closed_relays) failed[index(relay)] = true;
+  for (const auto& [relay, surcharge] : doubts.relay_surcharges) failed[index(relay)] = true;
   for (const auto& [link, surcharge] : doubts.link_surcharges) add_ends(link);
   for (const LinkId link : doubts.closed_links) add_ends(link);
   double own = 0;
   double all = 0;
-  for (const NodeId relay : failed) {
-    if (!network.is_relay(relay) || !held_.contains(relay)) continue;
-    own += held_at(relay);
+  for (auto held = held_.lower_bound(NodeId{0}); held != held_.end(); ++held) {
+    const NodeId relay = std::get<NodeId>(held->first);
+    if (!network.has(relay) || !failed[index(relay)] || !network.is_relay(relay)) continue;
+    own += held->second;
     all += reserved_at(network, relay);
   }
   displaced_share_ = own > 0 ? own / all : 0;
 }
 
-double Claim::mbps(const network::Network& network, Place place, double shares) const {
-  const double held = held_at(place);
-  const double reserved = reserved_at(network, place);
-  const double capacity = capacity_at(network, place);
+double Claim::with_spare(double held, double reserved, double capacity, double shares) const {
   const double spare = std::max(0.0, (1 - kHeadroom) * capacity - reserved);
   const double share = std::max(displaced_share_, held > 0 ? held / reserved : 0);
   return std::min(capacity, held + spare * std::min(1.0, shares * share));
 }
 
+double Claim::mbps(const network::Network& network, Place place, double shares) const {
+  return with_spare(held_at(place), reserved_at(network, place), capacity_at(network, place), shares);
+}
+
+// A gateway makes a room for each repair, on its loop. So only the few places that are held are looked up.
 Room Claim::room(const network::Network& network, double shares) const {
   Room room = idle_room(network);
-  const double of_unlisted = (1 - kHeadroom - kListedShare) * std::min(1.0, shares * displaced_share_);
+  const double of_unlisted = with_spare(0, kListedShare, 1, shares);
   for (double& mbps : room.link_mbps) mbps *= of_unlisted;
   for (double& mbps : room.node_mbps) mbps *= of_unlisted;
-  const auto work_out = [&](const Load& places) {
-    for (const auto& [place, amount] : places) {
-      if (is_in(network, place)) room[place] = mbps(network, place, shares);
-    }
-  };
-  work_out(held_);
-  if (unreserved_) work_out(*unreserved_);
+  for (const auto& [place, free] : listed()) {
+    if (!is_in(network, place)) continue;
+    const double capacity = capacity_at(network, place);
+    room[place] = with_spare(0, std::max(0.0, capacity - free), capacity, shares);
+  }
+  for (const auto& [place, held] : held_) {
+    if (is_in(network, place)) room[place] = mbps(network, place, shares);
+  }
   return room;
 }
 
 Room Claim::whole_room(const network::Network& network) const {
   Room room = idle_room(network);
-  if (!unreserved_) return room;
-  for (const auto& [place, mbps] : *unreserved_) {
-    if (is_in(network, place)) room[place] = std::min(room[place], mbps + held_at(place));
+  for (const auto& [place, free] : listed()) {
+    if (is_in(network, place)) room[place] = std::min(room[place], free);
+  }
+  for (const auto& [place, held] : held_) {
+    if (is_in(network, place)) room[place] = std::min(room[place] + held, capacity_at(network, place));
   }
   return room;
 }

@@ -28,6 +28,8 @@ class Claim {
   [[nodiscard]] Room whole_room(const network::Network& network) const;
 
  private:
+  [[nodiscard]] const Load& listed() const;
+  [[nodiscard]] double with_spare(double held, double reserved, double capacity, double shares) const;
   [[nodiscard]] double held_at(Place place) const;
   /// By all sessions. Where the advice does not say, the most that it can be.
   [[nodiscard]] double reserved_at(const network::Network& network, Place place) const;

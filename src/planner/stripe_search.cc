@@ -17,7 +17,9 @@ using network::Session;
 /// A plan with more symbols has more stripes and more padding, so it must save this share.
 constexpr double kWorthMoreSymbols = 0.001;
 constexpr std::array<uint32_t, 15> kUsualCounts{1, 2, 3, 4, 6, 8, 12, 16, 20, 24, 30, 36, 48, 60, 120};
-constexpr std::array<uint32_t, 2> kNextCounts{5, 7};
+constexpr std::array<uint32_t, 9> kHurriedCounts{1, 2, 3, 4, 6, 12, 24, 60, 120};
+constexpr std::array<uint32_t, 3> kNextCounts{5, 7, 8};
+constexpr double kNearEnoughInAHurry = 1.03;
 constexpr int64_t kStepsForShares = 8'000'000;
 constexpr int64_t kStepsForLanes = 4'000'000;
 
@@ -95,8 +97,9 @@ void StripeSearch::by_relay(const RouteFlow& equal, Counts counts, FlowLimits li
     for (uint32_t k = 1; k <= kMaxSourceSymbols && (!best_ || counts == Counts::kBest); ++k) try_count(k);
     return;
   }
-  for (const uint32_t k : kUsualCounts) {
-    if (equal.cost() / equal_k < to_beat_) try_count(k);
+  const double least = equal.cost() / equal_k * (graph_.is_hurried() ? kNearEnoughInAHurry : 1);
+  for (const uint32_t k : graph_.is_hurried() ? std::span<const uint32_t>(kHurriedCounts) : kUsualCounts) {
+    if (least * (1 + overhead(k, session_.mbps)) < to_beat_) try_count(k);
   }
   for (const uint32_t k : kNextCounts) {
     if (!best_) try_count(k);

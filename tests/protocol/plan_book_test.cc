@@ -137,6 +137,8 @@ TEST_F(Book, ADearRepairIsPlannedAgainAsSoonAsItHasCostMoreThanThat) {
   ASSERT_GT(dear, usual);
   recover(uplink(1));
   recover(uplink(2));
+  mesh.time.run_for(300ms);
+  review();
   EXPECT_EQ(per_gb(), dear);
   send(1'000'000);
   review();

@@ -10,9 +10,10 @@
 namespace relaymesh::protocol {
 namespace {
 
-/// Stripes that still work are improved upon only after this long, or once they have cost this much over the advised
-/// ones, in bytes on an average link. So a flapping relay causes no storm.
+/// Stripes that still work are improved upon only after the first of these, so a flapping relay causes no storm. The
+/// second holds once they have cost the third over the advised ones, in bytes on an average link.
 constexpr Duration kLeastRepairGap = 2s;
+constexpr Duration kLeastDearRepairGap = 250ms;
 constexpr double kRepairWorthBytes = 100'000;
 constexpr size_t kMaxAdvisedPlans = 16;
 constexpr int64_t kStepsForCut = 1'000'000;
@@ -325,7 +326,7 @@ tl::expected<planner::Plan, planner::Refusal> PlanBook::working_stripes() {
 
 bool PlanBook::may_improve_repair(Instant now) const {
   const bool is_dear = repair_dollars_ > link_price_per_gb_ * kRepairWorthBytes / 1e9;
-  return repair_version_ != outlook_.version() && (is_dear || now >= repaired_ + kLeastRepairGap);
+  return repair_version_ != outlook_.version() && now >= repaired_ + (is_dear ? kLeastDearRepairGap : kLeastRepairGap);
 }
 
 void PlanBook::repair(Instant now) {
