@@ -19,8 +19,8 @@ void Hedge::on_arrival(Duration late_by) {
 }
 
 void Hedge::on_needless_resends(uint64_t total) {
-  if (std::exchange(needless_resends_, total) < total && std::exchange(has_hedged_, false))
-    policy_.on_needless(session_.context.now());
+  if (std::exchange(needless_resends_, total) < total && hedged_bytes_ > 0)
+    policy_.on_needless(std::exchange(hedged_bytes_, 0), session_.context.now());
 }
 
 Instant Hedge::suspect_from(const Flight& flight) const {
@@ -36,9 +36,10 @@ bool Hedge::gives_up(Flight& flight, const Signs& signs) {
     return false;
   const size_t bytes =
       signs.lacking > 0 ? size_t{signs.lacking} * flight.draft->header.geometry.symbol_bytes : flight.bytes.size();
+  const size_t cost_bytes = signs.is_explained ? bytes : kCopiesCost * bytes;
+  if (!policy_.covers(cost_bytes)) return false;
+  policy_.spend(hedged_bytes_ = cost_bytes);
   flight.wants_copies = !signs.is_explained;
-  policy_.spend(flight.wants_copies ? kCopiesCost * bytes : bytes);
-  has_hedged_ = true;
   return true;
 }
 

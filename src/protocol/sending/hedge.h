@@ -39,8 +39,9 @@ class Hedge {
   Outbound& session_;
   HedgePolicy& policy_;
   uint64_t needless_resends_ = 0;
-  bool has_hedged_ =
-      false;             ///< Since that last rose. Otherwise a bad receiver could slow other sessions' hedges at will.
+  /// Of the last hedge since that rose. Only that is fined, or a bad receiver could stop other sessions' hedges at
+  /// will.
+  size_t hedged_bytes_ = 0;
   Duration lateness_{};  ///< The last that was seen, which holds for what is sent until `late_until_`.
   Instant late_until_;
   std::optional<Candidate> copies_;
