@@ -305,6 +305,8 @@ One file for each bug, and one for each key decision. The README's known issues 
 - [Slow uploads held up other peers](bugs/slow-uploads.md)
 - [Small batches to a stuck peer took nearly the whole disk](bugs/small-batches-starve-peers.md)
 - [Soon after one member's restart, the owner's failure costs a whole copy](bugs/failover-waits-for-whole-copy.md)
+- [Stalls of 2 s gave `422` if they recurred after just over 1 s](bugs/recurring-stalls-refuse.md)
+- [Starved relays in series gave `422`, though no stall lasted 2.5 s](bugs/starved-relays-in-series.md)
 - [`status` said that compression would have saved 130%](bugs/compression-saves-over-everything.md)
 - [`store check` and `store salvage` did not read a member's folder](bugs/store-check-refuses-member.md)
 - [`store check` listed nothing once a segment was short or missing](bugs/store-check-stops-at-segment.md)
@@ -359,6 +361,7 @@ One file for each bug, and one for each key decision. The README's known issues 
 - [A bank of several machines](groups.md)
 - [A new owner goes on for a peer that is down](briefings.md)
 - [A slow member](slow-members.md)
+- [A third answer for a broken cut: not known yet](not-known-yet.md)
 - [Mending an old copy](mending-copies.md)
 - [A displaced gateway stays up](displaced-gateway.md)
 - [A gateway's planning, in turns](planning-in-turns.md)

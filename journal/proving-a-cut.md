@@ -1,5 +1,7 @@
 # Proving that a cut is broken
 
+Its intervals were later replaced by [a third answer](not-known-yet.md).
+
 ## The problem
 
 Promise 4 failed both ways. Of 100,800 simulator seeds, 29 refused a broken cut later than 3 s, and 17 refused with only z bad relays. Real processes on a starved core gave wrong `422`s too.

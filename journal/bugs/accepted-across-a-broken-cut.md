@@ -13,3 +13,5 @@
 - **Later.** [Three more ways](accepted-without-a-check.md) were found.
 - **Cost.** A first `202` takes a round trip longer, and the batch's write to disk no longer overlaps the check. Beyond z, a `PUT` can take about 6 s
   whatever its `wait`. A hold that lasts longer with no proof accepts batches again, as a starved mesh must.
+
+**Closed** by [the third answer](../not-known-yet.md). A doubt no longer ends in acceptance after 6 s.

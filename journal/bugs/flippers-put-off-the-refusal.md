@@ -13,3 +13,5 @@
 - **Still open.** The refusal can take over the 6 s that a dropper alone needs. The proof against it begins only when the bank is heard, and flippers let that happen by chance.
   `RareMap.NorDoTheyPutItOffBeyondSixSeconds` is expected to fail.
 - **Not kept.** Also giving no excuse for an absence that ends at the next poll left 2 of 60. But a bank's own short pause could then count against its links.
+
+**Closed** by [the third answer](../not-known-yet.md). All 60 variants now turn batches away within 3 s, or show the peer as down: `RareMap.RelaysThatPassSomeTestsPutOffNeitherAnswer`.

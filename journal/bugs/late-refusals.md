@@ -28,3 +28,5 @@ the same in both cases. A refusal in 3 s would therefore also refuse a session w
 whether it has a backlog does not help, since that end is the dropper. Allowing 1 s for the backlog in place of 3 passes this test, and gave no wrong refusal in 300 seeds of
 a moving attack. It was not kept: the wrong refusals that the 3 s cured came in 17 of 100,800 seeds, and nothing bounds a backlog.
 Asking the link's far end by another route was weighed too. It would catch a plain dropper, but a bad relay can make holes in its own stream, and the far end then sees a backlog as well.
+
+Since [the third answer](../not-known-yet.md), droppers get `503` within 3 s and `422` after 10. Only the status of an idle session is still late.

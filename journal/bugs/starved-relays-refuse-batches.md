@@ -29,3 +29,5 @@ The last row stays open, and no fix is possible while a paused relay must be ref
 longer gap. That costs time and holds batches, so it was chosen over a wrong refusal: `StarvedRelay.OnesThatThenStopAreRefusedInTime` is expected to fail.
 
 The `far` workload's failures on a busy machine are not this bug. Their reports have no `422`, only receipts that came after the trial's 30 s.
+
+**Closed** by [the third answer](../not-known-yet.md), which gave up the refusal in 3 s. The tracking of starved relays is gone. `StarvedRelay.AFirstGapOfTenSecondsRefusesNoBatch` passes.
