@@ -89,6 +89,7 @@ class Fault:
     relay: str
     start: float
     end: float = math.inf
+    applied: float = 0  # When it was sure to be in force, if that took time.
 
 
 @dataclass
@@ -105,7 +106,8 @@ def judge(network: Map, faults: list[Fault], offers: list[Offer]) -> Iterator[st
         return network.must_refuse(set(out))
 
     def out_since(moment: float, offer: Offer) -> frozenset[str]:
-        return frozenset(f.relay for f in faults if f.action in UNDOING and f.start < moment and f.end > offer.end)
+        return frozenset(f.relay for f in faults
+                         if f.action in UNDOING and max(f.start, f.applied) < moment and f.end > offer.end)
 
     for offer in offers:
         recent = [fault for fault in faults if fault.start < offer.end and fault.end > offer.start - TO_RECOVER_S]
@@ -166,6 +168,7 @@ class Trial:
         fault = Fault(action, relay, self._now())
         self.faults.append(fault)
         self._lab.fault(*(("misbehave", relay, action) if action in ATTACKS else (action, relay)))
+        fault.applied = self._now()
         return fault
 
     def _end(self, fault: Fault) -> None:

@@ -1,5 +1,7 @@
 #include "protocol/sending/route_check.h"
 
+#include <utility>
+
 #include "protocol/blame/test_routes.h"
 
 namespace relaymesh::protocol {
@@ -17,7 +19,9 @@ constexpr Duration kLate = 40ms;
 constexpr Duration kTwoAttempts = 700ms;
 constexpr Duration kUntilTested = 1500ms;
 /// However slow those attempts and tests are.
-constexpr Duration kLongestWait = 6s;
+constexpr Duration kLongestWait = 12s;
+/// For what a stalled relay held to come through, or for waiting batches to.
+constexpr Duration kMoment = 500ms;
 
 }  // namespace
 
@@ -28,6 +32,7 @@ RouteCheck::RouteCheck(Outbound& session, Task review_routes)
       began_(passed_),
       ended_(passed_),
       connected_(passed_),
+      doubted_(passed_),
       timer_(session.context.runtime, [this] { try_again(); }),
       spares_timer_(session.context.runtime, [this] { try_spares(); }),
       limit_timer_(session.context.runtime, [this] { end_if_overdue(); }) {}
@@ -45,17 +50,38 @@ void RouteCheck::before_sending(bool holds_backlog) {
   end_if_overdue();
 }
 
+void RouteCheck::on_heard(Instant by_enough_routes) {
+  if (by_enough_routes <= doubted_ + kMoment) return;
+  // A relay may have failed while they were on their way.
+  passed_ = std::max(passed_, by_enough_routes - session_.routes.round_trip() - kLate);
+}
+
+void RouteCheck::on_doubt_ended() {
+  doubted_ = session_.context.now();
+  passed_ = ended_ = doubted_ - kGoodFor;
+  const bool held_backlog = std::exchange(session_.check_due, std::nullopt).value_or(Instant::max()) != Instant::max();
+  before_sending(held_backlog);
+}
+
+bool RouteCheck::is_failing() const {
+  return session_.check_due && session_.context.now() > due_ + kGoodFor && awaits_tests();
+}
+
 bool RouteCheck::awaits_tests() const {
   const std::optional<Instant>& since = session_.standing.exceeded_since;
-  return since && session_.context.now() < *since + kUntilTested + 4 * session_.services.health.lag();
+  return since &&
+         session_.context.now() < std::max(*since, doubted_) + kUntilTested + 4 * session_.services.health.lag();
 }
 
 void RouteCheck::end_if_overdue() {
   if (!session_.check_due) return;
   const Instant now = session_.context.now();
-  const bool is_undecided = failed_attempts_ < 2 || awaits_tests();
+  // Traces take longer in a mesh that lags, which z relays cannot bring about.
+  const Duration slower = std::min(2 * session_.routes.round_trip(), kTwoAttempts) + 8 * session_.services.health.lag();
+  const bool is_undecided =
+      !has_left_ || awaits_tests() || (failed_attempts_ < 2 && limit_ + kGap < due_ + kTwoAttempts + slower);
   // In steps, so that a pause of the gateway adds only one.
-  if (is_undecided && now + kGap >= limit_) limit_ = std::min(limit_ + 2 * kGap, due_ + kLongestWait);
+  if (is_undecided && now + kGap >= limit_) limit_ = std::min(limit_ + kGap, due_ + kLongestWait);
   now < limit_ ? limit_timer_.set(std::min(limit_, now + kGap)) : end();
 }
 
@@ -87,9 +113,9 @@ void RouteCheck::trace() {
   }
   newest_ = std::make_shared<Attempt>(Attempt{session_.context.now(), needed, {}, std::move(routes)});
   newest_->closed = session_.services.health.conditions().closed_links;
-  const bool has_left = launch(newest_);
+  has_left_ = launch(newest_);
   if (!session_.check_due) return;
-  has_left ? spares_timer_.set_after(session_.routes.round_trip() + kLate) : timer_.set_within(kGap);
+  has_left_ ? spares_timer_.set_after(session_.routes.round_trip() + kLate) : timer_.set_within(kGap);
 }
 
 bool RouteCheck::launch(const std::shared_ptr<Attempt>& attempt) {
@@ -111,6 +137,7 @@ void RouteCheck::try_spares() {
 }
 
 void RouteCheck::on_result(Attempt& attempt, const wire::Route& route, std::span<const Verdict> verdicts) {
+  if (attempt.began < doubted_) return;
   const bool has_fault = !verdicts.empty() && verdicts.back().fault.value_or(LinkFault::kSlow) != LinkFault::kSlow;
   if (has_fault) {
     const auto link = session_.context.network().find_link(route[verdicts.size() - 1], route[verdicts.size()]);
@@ -128,7 +155,12 @@ void RouteCheck::on_result(Attempt& attempt, const wire::Route& route, std::span
                            session_.book->falls_short() && !awaits_tests();
   if (is_protected || is_degraded) passed_ = std::max(passed_, attempt.began);
   if (!session_.check_due) return;
-  if (is_protected || is_degraded) return end();
+  if (is_protected || is_degraded) {
+    end();
+    // Answers that were slow to come say little of the present.
+    ended_ -= kGoodFor - kMoment;
+    return;
+  }
   if (&attempt != newest_.get()) return;
   ++failed_attempts_;
   timer_.set_within(kGap);

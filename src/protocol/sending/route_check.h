@@ -15,12 +15,11 @@ class RouteCheck {
   /// It shows only one route. But batches that were accepted have waited for it already, so no check holds them again.
   void on_handshake() { connected_ = session_.context.now(); }
   /// Acknowledgements that come by z+1 routes are as good as a check.
-  void on_heard(Instant by_enough_routes) { passed_ = std::max(passed_, by_enough_routes); }
-  /// The failures that have ended may have hidden others, so a check that they spoilt counts for nothing.
-  void on_doubt_ended() {
-    ended_ = passed_;
-    timer_.set_within(0s);
-  }
+  void on_heard(Instant by_enough_routes);
+  /// The failures that have ended may have hidden others, so nothing that was known before counts.
+  void on_doubt_ended();
+  /// It has found more than z failures, and has kept batches waiting for too long to be routine.
+  [[nodiscard]] bool is_failing() const;
   /// Whether a new batch must wait for its answer.
   [[nodiscard]] bool is_awaited() const { return session_.check_due && session_.context.now() >= due_; }
   /// Something is to be sent. Unless a check has ended lately, one begins. New batches wait for it in any case.
@@ -59,7 +58,9 @@ class RouteCheck {
   Instant began_;
   Instant ended_;
   Instant connected_;
-  Instant due_;  ///< From when new batches wait for the check, while it lasts.
+  Instant doubted_;        ///< When the last doubt ended.
+  Instant due_;            ///< From when new batches wait for the check, while it lasts.
+  bool has_left_ = false;  ///< Its newest attempt.
   int failed_attempts_ = 0;
   bool is_repeated_ = false;
   Instant limit_;

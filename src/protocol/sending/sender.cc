@@ -38,7 +38,8 @@ Sender::Sender(Services& services, PlanningTurns& turns, const network::Session&
   session_.written = checked_ = context_.now() - kBusyFor;
   session_.on_write = [this] { check_if_stale(); };
   session_.holds_batches = [this] {
-    return session_.standing.holds_batches || session_.awaits_check() || warning_.holds(session_);
+    return session_.standing.holds_batches || session_.awaits_check() || route_check_.is_failing() ||
+           warning_.holds(session_);
   };
   route_check_.on_ended = [this] {
     if (transmitter_) transmitter_->wake();
@@ -260,7 +261,8 @@ bool Sender::refuses() const {
 
 bool Sender::is_checking_routes() const {
   const std::optional<Instant>& since = session_.standing.in_doubt_since;
-  return since && context_.now() >= *since + kPassingDoubt && !refuses();
+  return !refuses() &&
+         (since ? context_.now() >= *since + kPassingDoubt : route_check_.is_failing() && !caller_.peer_is_down());
 }
 
 Intake Sender::intake() {
