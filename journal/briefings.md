@@ -31,3 +31,4 @@ It replaced both rules against moving, the two questions that they put to the ga
 ## What it gives up
 
 A member that was cut off keeps its briefing. If the other two are then both restored to before that, it serves from a stale copy until the next handshake, where it used to wait for that. Two old disks are outside the budget.
+The planted bug that takes over from an old term showed what follows: the stale owner numbered batches again, and the session forked, where the peer used to put it right. That bug now drops its briefing, so that its run can end.
