@@ -28,6 +28,8 @@ class PlanBook {
   [[nodiscard]] const network::Session& session() const { return session_; }
   /// Dollars for each GB on stripes, with nothing failing. Never zero.
   [[nodiscard]] double usual_cost() const { return usual_cost_; }
+  /// Whether that is over a quarter more than the advice.
+  [[nodiscard]] bool has_dear_stripes() const { return advice_ && usual_cost_ > 1.25 * advice_per_gb_; }
   [[nodiscard]] const std::optional<planner::Advice>& advice() const { return advice_; }
 
   /// Advice, and what it was worth on the map that it was made for.

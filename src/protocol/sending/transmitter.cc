@@ -282,7 +282,9 @@ size_t Transmitter::launch(const std::shared_ptr<LivePlan>& plan, size_t stream_
                          : wire::encode_segment_header({offset, offset + bytes},
                                                        stream_.unsent_bytes() + stream_.following_bytes());
   const Health& health = session_.services.health;
-  if (health.lag() > 0s) session_.topped_up.on_lag(recovery_.usual_lateness(), health.is_congested(), now);
+  // One silent relay can use up all that patience, so it is only for sessions that cannot afford stripes.
+  if (health.lag() > 0s && session_.book->has_dear_stripes())
+    session_.topped_up.on_lag(recovery_.usual_lateness(), health.is_congested(), now);
   const uint8_t patience = std::max(patience_of(flight), session_.topped_up.patience(plan->layout, now));
   const auto draft = launcher_.launch(plan, {std::move(prefix), flight.bytes, patience, resent, partial, fill_in});
   flight.generation = draft->header.number;
