@@ -407,6 +407,8 @@ One file for each bug, and one for each key decision. The README's known issues 
 - [The baseline](baseline.md)
 - [The bill under attack](bill-under-attack.md)
 - [The bill, by cause](bill-by-cause.md)
+- [Mending again](mending-again.md)
+- [Dividing spare capacity](dividing-the-spare.md)
 - [The history checker](history-checker.md)
 - [The lab](lab.md)
 - [The links' cipher](link-cipher.md)
