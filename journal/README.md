@@ -6,7 +6,6 @@ One file for each bug, and one for each key decision. The README's known issues 
 
 - [A batch that was accepted while the smallest member was away stopped the session](bugs/small-member-returns.md)
 - [A group whose disks all have 0 bytes left cannot collect to make room (open)](bugs/full-group-cannot-collect.md)
-- [After a snapshot is restored, hot folders send a file that `fork resolve` dropped (open)](bugs/snapshot-vouches-for-a-dropped-file.md)
 - [A machine that came back stopped its replacement](bugs/old-gateway-ousts-replacement.md)
 - [A stop left a waiting submission out of the audit log (open for a crash)](bugs/stop-drops-audit-lines.md)
 - [`infeasible` came late, and batches crossed the broken cut](bugs/late-refusals.md)
@@ -188,6 +187,7 @@ One file for each bug, and one for each key decision. The README's known issues 
 - [`accepted_through` counted batches that were not yet synced](bugs/accepted-through-before-sync.md)
 - [After a crash, hot folders held their own files as if a fork had dropped them](bugs/folders-fail-own-files.md)
 - [After a fork was resolved, a session reported two copies and had one](bugs/resolve-leaves-unsigned-collection.md)
+- [After a snapshot was restored, hot folders sent a file that `fork resolve` dropped](bugs/snapshot-vouches-for-a-dropped-file.md)
 - [After a gateway's restore, `bill` failed with nothing missing, or passed with most of it missing](bugs/two-lost-disks-lower-bill.md)
 - [After a group's owner was paused, the dashboard counted its traffic again](bugs/dashboard-counts-a-members-past-again.md)
 - [After a long outage, `422` outlasted the repair by up to 4 s](bugs/long-outage-keeps-422.md)

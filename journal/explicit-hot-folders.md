@@ -86,7 +86,3 @@ So the aim of 2,000 is met on tmpfs, and missed on that disk. The last change ga
 
 We expected the second hashing to matter. It does not: on disk the limit is a sync for each file and each receipt, and otherwise four HTTP calls for each file.
 One `syncfs` for a group was not tried, since it waits for every other program's writes. A call that looks up many ids, and one that gives many receipts, are next.
-
-## Still open
-
-[A drop that the gateway has forgotten](bugs/snapshot-vouches-for-a-dropped-file.md), if nothing else in the chain shows it.

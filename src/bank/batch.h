@@ -31,6 +31,8 @@ struct Page {
   std::string epoch;
   /// The one that it carries on from, on the same disk. Empty if there is none.
   std::string previous_epoch;
+  /// Of an outbox. It rises with each fork, and outlives either bank's disk.
+  uint64_t forks = 0;
   /// Of a lookup in an outbox: the SHA-256 of each batch of that id that was dropped when a fork was resolved.
   std::set<std::string> dropped;
 };

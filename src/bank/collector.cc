@@ -175,7 +175,7 @@ Status Collector::hold(Cursor from, uint64_t through) {
                  {"last", from.seq},
                  {"folder", folder.string()},
                  {"reason", "they were uncollected in the gateway's old backup, and probably read after it was made"},
-                 {"action", "take any that the bank has not had, and delete the rest"}});
+                 {"action", "import any that the bank has not had, and move them all out of that folder"}});
   return post_collection(from);
 }
 

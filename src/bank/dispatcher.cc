@@ -191,7 +191,7 @@ Status Dispatcher::find_earlier_try(Parcel& parcel, const Page& page) {
   } else if (parcel.file.number <= std::min(position_.accepted, position_.doubted)) {
     return file_as_failed(
         parcel,
-        fmt::format("held, since the gateway may have lost it, and its chain has gone another way: `relaymesh fork "
+        fmt::format("held, since the gateway may have lost it, and the session may have forked: `relaymesh fork "
                     "resolve` may have dropped it. If {} lacks it and should have it, move it into the outbox again",
                     folder_.peer()));
   } else {
@@ -432,12 +432,16 @@ Status Dispatcher::follow_epoch(const Page& page) {
     position.accepted = std::max(position.accepted, position.tried);
   }
   position.epoch = page.epoch;
+  if (std::exchange(position.forks, page.forks) != page.forks)
+    position.doubted = std::max({position.doubted, position.accepted, position.tried});
   return set_position(position);
 }
 
 Status Dispatcher::reset_position(uint64_t last) {
   // Ids are given in order, so if the first file has none, no file has.
-  Position position = queue_.front().file.separator == kNoIdYet ? Position{.epoch = position_.epoch} : position_;
+  Position position = queue_.front().file.separator == kNoIdYet
+                          ? Position{.epoch = position_.epoch, .forks = position_.forks}
+                          : position_;
   RM_ASSIGN(const Page page, last > 0 ? client_.list_sent(folder_.peer(), last - 1) : Page());
   position.after = position.checked = last;
   position.chain = !page.batches.empty() && page.batches.front().seq == last ? page.batches.front().chain : "";

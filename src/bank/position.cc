@@ -20,13 +20,15 @@ std::optional<Position> load_position(const std::filesystem::path& path) {
                   .doubted = count_at(saved, "/doubted"),
                   .tried = count_at(saved, "/tried"),
                   .epoch = text_at(saved, "/epoch"),
+                  .forks = count_at(saved, "/forks"),
                   .inherited = has(saved, "/inherited") ? count_at(saved, "/inherited") : UINT64_MAX};
 }
 
 Status save_position(const std::filesystem::path& path, const Position& position) {
-  const json::value saved{{"after", position.after},       {"checked", position.checked},    {"chain", position.chain},
-                          {"accepted", position.accepted}, {"doubted", position.doubted},    {"tried", position.tried},
-                          {"epoch", position.epoch},       {"inherited", position.inherited}};
+  const json::value saved{
+      {"after", position.after},       {"checked", position.checked},     {"chain", position.chain},
+      {"accepted", position.accepted}, {"doubted", position.doubted},     {"tried", position.tried},
+      {"epoch", position.epoch},       {"inherited", position.inherited}, {"forks", position.forks}};
   return replace_file(path, as_bytes(json::serialize(saved)));
 }
 

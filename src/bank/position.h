@@ -18,11 +18,12 @@ struct Position {
   std::string chain;
   /// The files up to this number were accepted, or may have been in an earlier epoch of the gateway.
   uint64_t accepted = 0;
-  /// And those up to this one may have been in a fork, since the chain has not been theirs alone.
+  /// And those up to this one may have been in a fork: one was counted, or the chain has not been theirs alone.
   uint64_t doubted = 0;
   /// Those up to this one were submitted, and not refused, since the gateway last gave this epoch.
   uint64_t tried = 0;
   std::string epoch;
+  uint64_t forks = 0;
   /// Those up to this one had their ids before any record of their tries was kept.
   uint64_t inherited = 0;
 

@@ -57,7 +57,7 @@ void Book::copy_marks(const Book& other) {
   if (other.mark_.seq > 0) set_mark(other.mark_);
   if (other.epoch_) set_epoch(*other.epoch_, other.tally_);
   for (const auto& [id, sha256] : other.dropped_) note_dropped(id, sha256, other.dropped_until_);
-  set_forked(other.forked_);
+  set_forked(other.forked_, other.forks_);
   keep_names_longer(other.names_longer_);
   set_senders_dates(other.senders_dates_);
   set_collected_ahead(other.collected_ahead_, other.ahead_chain_);
@@ -253,8 +253,11 @@ void Book::note_dropped(std::string id, const crypto::Digest& sha256, uint64_t u
   if (std::ranges::count(dropped(id), sha256) == 0) dropped_.emplace(std::move(id), sha256);
 }
 
-void Book::set_forked(bool forked) {
-  if (std::exchange(forked_, forked) != forked) write_seq(changes_, RecordKind::kForked, forked ? 1 : 0);
+void Book::set_forked(bool forked, uint64_t forks) {
+  if (forked_ == forked && forks_ >= forks) return;
+  forked_ = forked;
+  forks_ = std::clamp(forks, forks_, kMaxSeq);
+  write_forked(changes_);
 }
 
 void Book::keep_names_longer(Duration by) {

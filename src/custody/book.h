@@ -74,6 +74,8 @@ class Book {
 
   /// Retention waits for as long as the session is forked.
   [[nodiscard]] bool forked() const { return forked_; }
+  /// Rises with each fork. Both banks keep it, so that it outlives the disk that knows what was dropped.
+  [[nodiscard]] uint64_t forks() const { return forks_; }
 
   // For an outbox only.
   [[nodiscard]] const Mark& mark() const { return mark_; }
@@ -130,7 +132,8 @@ class Book {
   /// It is remembered until a name after `until` is forgotten. A client that comes later than that cannot tell what
   /// became of any batch of that time.
   void note_dropped(std::string id, const crypto::Digest& sha256, uint64_t until);
-  void set_forked(bool forked);
+  /// The count never falls.
+  void set_forked(bool forked, uint64_t forks);
   /// Than the retention that `age` is given.
   void keep_names_longer(Duration by);
   void set_collected_ahead(uint64_t through, const Cursor& chain = {});
@@ -172,6 +175,7 @@ class Book {
   void write_collection(Writer& writer, const Collection& collection) const;
   void write_mark(Writer& writer) const;
   void write_epoch(Writer& writer) const;
+  void write_forked(Writer& writer) const;
   void write_ahead(Writer& writer) const;
   void write_senders_dates(Writer& writer) const;
   void write_part(Writer& writer, size_t first_chunk) const;
@@ -218,6 +222,7 @@ class Book {
   std::deque<Collection> collections_;
   bool names_held_ = false;
   bool forked_ = false;
+  uint64_t forks_ = 0;
   Vault vault_{number_, changes_};
   std::function<void(uint64_t, uint64_t)> on_dropping_;
 

@@ -10,6 +10,7 @@ constexpr uint64_t kAppendNameTag = 1;
 constexpr uint64_t kCheckpointTag = 1;
 constexpr uint64_t kAheadChainTag = 1;
 constexpr uint64_t kTallyTag = 1;
+constexpr uint64_t kForksTag = 1;
 
 void write_checkpoint_extension(Writer& fields, const Checkpoint& checkpoint) {
   write_extension(fields, kCheckpointTag, [&](Writer& value) { write(value, checkpoint); });
@@ -21,6 +22,14 @@ std::optional<Checkpoint> read_checkpoint_extension(RecordReader& record) {
     if (tag == kCheckpointTag) checkpoint = read_checkpoint(value);
   });
   return checkpoint;
+}
+
+uint64_t read_count_extension(RecordReader& record, uint64_t wanted) {
+  uint64_t count = 0;
+  record.read_extensions([&](uint64_t tag, Reader& value) {
+    if (tag == wanted) count = value.varint();
+  });
+  return count;
 }
 
 }  // namespace
@@ -85,6 +94,12 @@ void Book::write_epoch(Writer& writer) const {
   });
 }
 
+void Book::write_forked(Writer& writer) const {
+  write_own(writer, RecordKind::kForked, [&](Writer& fields) {
+    write_extension(fields.varint(forked_ ? 1 : 0), kForksTag, [&](Writer& value) { value.varint(forks_); });
+  });
+}
+
 void Book::write_ahead(Writer& writer) const {
   write_own(writer, RecordKind::kCollectAhead, [&](Writer& fields) {
     write_extension(fields.varint(collected_ahead_), kAheadChainTag,
@@ -137,7 +152,7 @@ void Book::write_snapshot(Writer& writer) const {
   write_epoch(writer);
   if (names_longer_ > Duration()) write_seq(writer, RecordKind::kNamesLonger, names_longer_.count());
   if (!senders_dates_.empty()) write_senders_dates(writer);
-  if (forked_) write_seq(writer, RecordKind::kForked, 1);
+  if (forked_ || forks_ > 0) write_forked(writer);
   if (collected_ahead_ > 0) write_ahead(writer);
   if (part_) write_part(writer, 0);
   for (const auto& [id, sha256] : dropped_) write_dropped(writer, id, sha256);
@@ -182,14 +197,12 @@ void Book::replay(RecordKind kind, RecordReader& record) {
       return drop_heads(reader.varint(history_.recent_heads().size()));
     case RecordKind::kEpoch: {
       const Epoch epoch = reader.array<sizeof(Epoch)>();
-      uint64_t tally = 0;
-      record.read_extensions([&](uint64_t tag, Reader& value) {
-        if (tag == kTallyTag) tally = value.varint();
-      });
-      return set_epoch(epoch, tally);
+      return set_epoch(epoch, read_count_extension(record, kTallyTag));
     }
-    case RecordKind::kForked:
-      return set_forked(reader.varint(1) == 1);
+    case RecordKind::kForked: {
+      const bool forked = reader.varint(1) == 1;
+      return set_forked(forked, read_count_extension(record, kForksTag));
+    }
     case RecordKind::kPart:
       return replay_part(reader);
     case RecordKind::kSlice:

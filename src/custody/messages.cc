@@ -13,7 +13,8 @@ namespace {
 constexpr uint8_t kVersion = 2;
 
 enum ProgressTag : uint8_t { kMarkTag = 1, kLargestBatchTag = 2, kFullTag = 3, kCursorTag = 4, kChallengeTag = 5 };
-enum HeadAnswerTag : uint8_t { kSentTag = 1, kPartTag = 2, kAheadTag = 3 };
+enum HeadAnswerTag : uint8_t { kSentTag = 1, kPartTag = 2, kAheadTag = 3, kHeardForksTag = 4 };
+enum PositionTag : uint8_t { kForksTag = 1 };
 enum NamesQuestionTag : uint8_t { kWantsHeadsTag = 1 };
 enum NamesAnswerTag : uint8_t { kCollectionsTag = 1, kFollowsDamageTag = 2, kHeadsTag = 3 };
 enum BatchTag : uint8_t { kNameTag = 1, kFirstChunkTag = 2 };
@@ -197,6 +198,8 @@ Bytes encode(const Question& question) {
                           writer.varint(position.offered).raw(position.link).varint(position.has_ahead ? 1 : 0);
                           writer.varint(position.forked ? 1 : 0).varint(position.collected).varint(position.awaited);
                           writer.varint(position.read.seq).raw(position.read.link);
+                          if (position.forks > 0)
+                            write_extension(writer, kForksTag, [&](Writer& value) { value.varint(position.forks); });
                         },
                         [&](const NamesQuestion& names) {
                           writer.varint(names.after).varint(names.through).varint(names.within.count());
@@ -215,7 +218,10 @@ std::optional<Question> decode_question(ByteView bytes) {
   Reader reader(bytes);
   reader.require(reader.fixed<uint8_t>() == kVersion);
   Question question = read_question(reader);
-  read_extensions(reader, [names = std::get_if<NamesQuestion>(&question)](uint64_t tag, Reader&) {
+  read_extensions(reader, [&](uint64_t tag, Reader& value) {
+    auto* position = std::get_if<Position>(&question);
+    if (position != nullptr && tag == kForksTag) position->forks = value.varint(kMaxSeq);
+    auto* names = std::get_if<NamesQuestion>(&question);
     if (names != nullptr && tag == kWantsHeadsTag) names->wants_heads = true;
   });
   return if_finished(reader, question);
@@ -232,6 +238,7 @@ Bytes encode(const HeadAnswer& answer) {
   if (answer.ahead.seq > 0) {
     write_extension(writer, kAheadTag, [&](Writer& value) { value.varint(answer.ahead.seq).raw(answer.ahead.link); });
   }
+  if (answer.forks > 0) write_extension(writer, kHeardForksTag, [&](Writer& value) { value.varint(answer.forks); });
   return writer.take();
 }
 
@@ -247,6 +254,7 @@ std::optional<HeadAnswer> decode_head_answer(ByteView bytes) {
   read_extensions(reader, [&](uint64_t tag, Reader& value) {
     if (tag == kSentTag) answer.sent = read_signed(value);
     if (tag == kPartTag) answer.part = {value.array<sizeof(LinkCheck)>(), value.varint(kMaxChunks)};
+    if (tag == kHeardForksTag) answer.forks = value.varint(kMaxSeq);
     if (tag == kAheadTag) answer.ahead = {value.varint(kMaxSeq), value.array<32>()};
   });
   return if_finished(reader, answer);

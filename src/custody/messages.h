@@ -52,6 +52,8 @@ struct HeadAnswer {
   Part part;
   /// A place in the chain whose batches its bank has collected, or may collect, before they come again.
   Cursor ahead;
+  /// The most that any position has stated.
+  uint64_t forks = 0;
 };
 
 inline constexpr size_t kMostHeadAnswerBytes = 1024;
@@ -75,6 +77,8 @@ struct Position {
   uint64_t awaited = 0;
   /// The cursor of the receiver's status, if it is on this chain. Otherwise zero.
   Cursor read;
+  /// As the sender's book counts them.
+  uint64_t forks = 0;
 
   [[nodiscard]] Cursor furthest() const { return {std::max(receipted, offered), link}; }
 };

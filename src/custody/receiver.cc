@@ -344,6 +344,7 @@ Read<HeadAnswer> Receiver::head_answer() {
   }
   if (const std::optional<Book::Part>& part = book_.part()) answer.part = {part->check, part->chunks};
   answer.ahead = book_.collected_ahead() > 0 ? book_.ahead_chain() : once_released();
+  answer.forks = book_.forks();
   return answer;
 }
 
@@ -356,8 +357,8 @@ void Receiver::take_position(const Position& position) {
   went_back_ |= position.receipted > link_->last_at_open;
   // Another process with this key has stored them meanwhile.
   if (lacks_receipted()) has_all_ = false;
-  if (book_.forked() != position.forked) commit_timer_.set_within(0us);
-  book_.set_forked(position.forked);
+  if (book_.forked() != position.forked || book_.forks() < position.forks) commit_timer_.set_within(0us);
+  book_.set_forked(position.forked, position.forks);
   if (book_.collected_ahead() > 0 && !position.forked) {
     const Cursor furthest = position.furthest();
     book_.set_collected_ahead(position.has_ahead ? std::min(book_.collected_ahead(), furthest.seq) : 0, furthest);

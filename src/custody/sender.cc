@@ -234,7 +234,7 @@ Signed Sender::sign(const Head& head) {
 
 void Sender::start_stream() {
   fork_.reset();
-  book_.set_forked(false);
+  book_.set_forked(false, link_->head.forks);
   stats_.problem.clear();
   if (link_->theirs) note_old_heads(*link_->theirs);
   link_->theirs.reset();
@@ -279,7 +279,8 @@ void Sender::tell_position() {
                           .forked = fork_.has_value(),
                           .collected = has_mark() ? book_.collected() : 0,
                           .awaited = fork_ && awaits_old_batches() ? link_->head.head.seq : 0,
-                          .read = link_->read};
+                          .read = link_->read,
+                          .forks = book_.forks()};
   tell(position);
 }
 
@@ -393,6 +394,7 @@ OutboxStats Sender::stats() const {
   stats.forgotten_seq = forgotten();
   stats.epoch = to_hex(notary_.epoch());
   if (previous_epoch_) stats.previous_epoch = to_hex(*previous_epoch_);
+  stats.forks = book_.forks();
   stats.peer_full = link_ && link_->progress.full && book_.receipted() < book_.last();
   stats.pending_bytes = book_.pending_bytes();
   stats.stored_bytes = book_.bytes().used();

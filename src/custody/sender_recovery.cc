@@ -268,10 +268,10 @@ void Sender::stop_at(Fork fork) {
   if (!fork_ || fork_->reason != fork.reason) {
     context_.on_event({Event::Level::kError, "session_forked", book_.peer(), fork.reason});
   }
+  book_.set_forked(true, std::max(book_.forks(), link_->head.forks) + (fork_ ? 0 : 1));
   fork_ = std::move(fork);
   fork_is_stale_ = false;
   fork_expired_ = book_.expired();
-  book_.set_forked(true);
   commit();
   tell_position();
   on_news_(kMaxSeq);

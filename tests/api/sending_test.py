@@ -14,7 +14,7 @@ from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from pathlib import Path
 from urllib.parse import urlencode
 
-from banks import TwoBanks
+from banks import TwoBanks, drop_file
 from fixture import PATIENCE_S, PROGRAM, eventually
 
 
@@ -246,6 +246,40 @@ class SendingTest(TwoBanks):
         eventually((self.files / "bank-a/sent/bank-b/new").exists, "the last was sent")
         self.assertEqual(self.delivered(), ["agreed", "other", "resent", "new"])
         self.assertIn("dropped it", (self.files / "bank-a/reasons/bank-b/dropped.txt").read_text())
+
+    def test_nor_after_each_bank_in_turn_has_lost_the_disk_that_knew_of_the_fork(self) -> None:
+        root, body = self.files / "bank-a", os.urandom(100_000)
+        self.a.back_up("early-a")
+        self.b.back_up("early-b")
+        folders = self.serve_folders(self.a)
+        eventually((root / "outbox/bank-b").exists, "the folders had started")
+        drop_file(root / "outbox/bank-b/agreed", b"1")
+        eventually((root / "sent/bank-b/agreed").exists, "the first was sent")
+        self.b.kill()
+        drop_file(root / "outbox/bank-b/dropped", body)
+        eventually(lambda: self.a.session()["accepted_through"] == 2, "the second was pending")
+        folders.kill()
+        self.a.kill()
+        for path in self.a.data_dir.rglob("*"):
+            if path.is_file() and body[:64] in (stored := path.read_bytes()):
+                path.write_bytes(stored.replace(body[:64], bytes(64)))
+        self.a.start()
+        self.b.start()
+        self.await_session("forked")
+        self.a.command("fork", "resolve", "bank-b", "--drop-all")
+        for bank, label in ((self.a, "early-a"), (self.b, "early-b"), (self.a, "early-a")):
+            eventually(lambda: self.b.read(1).status == 200, "the receiver had the first")
+            eventually(lambda: self.a.curl("GET", self.a.outbox("unknown")).status == 404, "the gateways had agreed")
+            self.a.kill()
+            self.b.kill()
+            bank.restore(label)
+            self.a.start()
+            self.b.start()
+        self.serve_folders(self.a)
+        drop_file(root / "outbox/bank-b/new", b"3")
+        eventually((root / "sent/bank-b/new").exists, "the last was sent")
+        self.assertEqual(self.delivered(), ["agreed", "new"])
+        self.assertIn("may have dropped it", (root / "reasons/bank-b/dropped.txt").read_text())
 
     def test_a_lookup_reads_a_plus_in_its_query_as_a_space(self) -> None:
         for name in ("EOD 1", "EOD+1"):

@@ -83,6 +83,7 @@ io::HttpResponse FakeGateway::find(std::string_view id) const {
   return answer(200, {{"to", "peer"},
                       {"epoch", epoch},
                       {"previous_epoch", previous_epoch},
+                      {"forks", forks},
                       {"dropped", hashes},
                       {"batches", batches},
                       {"accepted_through", outbox.size()},

@@ -45,6 +45,7 @@ class FakeGateway {
   /// Empty, as from 0.3.0, unless a test sets it.
   std::string epoch;
   std::string previous_epoch;
+  uint64_t forks = 0;
 
   std::vector<Batch> inbox;
   uint64_t collected = 0;
