@@ -187,6 +187,7 @@ One file for each bug, and one for each key decision. The README's known issues 
 - [`accepted_through` counted batches that were not yet synced](bugs/accepted-through-before-sync.md)
 - [After a crash, hot folders held their own files as if a fork had dropped them](bugs/folders-fail-own-files.md)
 - [After a fork was resolved, a session reported two copies and had one](bugs/resolve-leaves-unsigned-collection.md)
+- [Another file in `done` collected an unread batch of the same number](bugs/namesake-in-done-collects.md)
 - [After a snapshot was restored, hot folders sent a file that `fork resolve` dropped](bugs/snapshot-vouches-for-a-dropped-file.md)
 - [After a gateway's restore, `bill` failed with nothing missing, or passed with most of it missing](bugs/two-lost-disks-lower-bill.md)
 - [After a group's owner was paused, the dashboard counted its traffic again](bugs/dashboard-counts-a-members-past-again.md)

@@ -302,6 +302,10 @@ Result<bool> Collector::is_done_already(const Batch& batch) {
 }
 
 Status Collector::commit(Group group) {
+  if (when_ != Collected::kOnceSaved && !group.files.empty()) {
+    RM_ASSIGN(fs::path record, inbox_.record_names(group.batches, group.files));
+    group.files.push_back(std::move(record));
+  }
   RM_TRY(sync_files(group.files));
   RM_TRY(sync_folder(inbox_.own));
   group.next.doubted &= group.next.unread;
@@ -367,6 +371,7 @@ Result<Inbox::Survey> Collector::look(std::time_t now) {
   // Or a loss of power could put a collected file back in view.
   if (!survey.done.empty()) RM_TRY(sync_folder(inbox_.done));
   if (next != cursor_) RM_TRY(commit({std::move(next)}));
+  inbox_.forget_names(cursor_.unread);
   for (const NumberedFile& request : requests) RM_TRY(remove_file(request.path));
   return survey;
 }

@@ -1,15 +1,77 @@
 #include "bank/inbox.h"
 
+#include <sstream>
+
 #include "bank/file_names.h"
 #include "bank/sending_folder.h"
+#include "base/files.h"
 
 namespace relaymesh::bank {
+namespace {
 
 namespace fs = std::filesystem;
 namespace icl = boost::icl;
 
+/// In the private folder. It has a file `FIRST-LAST` for each group of batches, with a name on each line.
+constexpr std::string_view kNamesFolder = "names";
+constexpr size_t kMostNamesBytes = 1024 * 1024;
+
+bool covers_any(const NumberedFile& record, const SeqSet& batches) {
+  const uint64_t last = std::strtoull(record.name.c_str(), nullptr, 10);
+  return icl::intersects(batches, SeqSet::interval_type::closed(record.number, last));
+}
+
+/// Or what `free_path` makes of it.
+bool has_name(std::string_view file, const std::string& name) {
+  return file == name ||
+         (file.starts_with(name + '.') && file.find_first_not_of("0123456789", name.size() + 1) == std::string::npos);
+}
+
+/// Those of the batches that these sorted files match by number alone. Files that 0.3.3 showed have no recorded names.
+Result<SeqSet> misnamed(const fs::path& names, const std::vector<NumberedFile>& files, const SeqSet& batches) {
+  if (batches.empty() || is_absent(names)) return {};
+  SeqSet recorded;
+  SeqSet found;
+  RM_ASSIGN(const auto records, list_numbered(names));
+  for (const NumberedFile& record : records) {
+    if (!covers_any(record, batches)) continue;
+    const Result<Bytes> text = read_file(record.path, kMostNamesBytes);
+    // A command may look just as the folders forget it.
+    if (!text && is_absent(record.path)) continue;
+    RM_TRY(text);
+    std::istringstream lines{std::string(as_text(*text))};
+    for (std::string line; std::getline(lines, line);) {
+      const NumberedFile shown = parse_numbered(line).value_or(NumberedFile());
+      recorded += shown.number;
+      for (const NumberedFile& file : std::ranges::equal_range(files, shown.number, {}, &NumberedFile::number)) {
+        if (file.separator == '-' && has_name(file.name, shown.name)) found += shown.number;
+      }
+    }
+  }
+  return (recorded - found) & batches;
+}
+
+}  // namespace
+
 Inbox Inbox::of_hot_folders(const fs::path& root, const std::string& peer) {
   return {root / "inbox" / peer, root / kPrivateFolder / "from" / peer, root / "done" / peer};
+}
+
+Result<fs::path> Inbox::record_names(const SeqSet& batches, const std::vector<fs::path>& files) const {
+  const std::string span = numbered_name(icl::first(batches), std::to_string(icl::last(batches)));
+  // Files that are fetched again may span the same numbers as a group of which they were only a part.
+  const fs::path record = free_path(own / kNamesFolder, span);
+  std::string text;
+  for (const fs::path& file : files) text += (text.empty() ? "" : "\n") + file.filename().string();
+  RM_TRY(make_folder(record.parent_path()));
+  RM_TRY(write_text(record, text));
+  return record;
+}
+
+void Inbox::forget_names(const SeqSet& unread) const {
+  for (const NumberedFile& record : list_numbered(own / kNamesFolder).value_or(std::vector<NumberedFile>())) {
+    if (!covers_any(record, unread)) std::ignore = remove_file(record.path);
+  }
 }
 
 Result<Inbox::Survey> Inbox::survey(const SeqSet& unread) const {
@@ -26,6 +88,10 @@ Result<Inbox::Survey> Inbox::survey(const SeqSet& unread) const {
       *found += file.number;
       survey.absent -= file.number;
     }
+    if (folder != done) continue;
+    RM_ASSIGN(const SeqSet others, misnamed(own / kNamesFolder, files, survey.done));
+    survey.done -= others;
+    survey.absent += others;
   }
   return survey;
 }

@@ -27,6 +27,10 @@ struct Inbox {
   [[nodiscard]] std::filesystem::path cursor() const { return own / "cursor.json"; }
   /// For batches that the bank may have had, which are neither shown nor dropped.
   [[nodiscard]] std::filesystem::path held() const { return own / "held"; }
+  /// Keeps the names of these batches' files, so that no other file in `done` passes for one. Gives the file to sync.
+  [[nodiscard]] Result<std::filesystem::path> record_names(const SeqSet& batches,
+                                                           const std::vector<std::filesystem::path>& files) const;
+  void forget_names(const SeqSet& unread) const;
   [[nodiscard]] Result<Survey> survey(const SeqSet& unread) const;
   /// Notes that the batches up to `collected` are so now, and deletes from `done` those that were a day ago.
   Status tidy(Cursor& cursor, uint64_t collected, std::time_t now) const;

@@ -291,6 +291,35 @@ TEST_F(InboxGoes, NeverAndTheMarkCoversOnlyAnUnbrokenRunOfDoneFiles) {
   EXPECT_EQ(gateway_.collected, 3);
 }
 
+TEST_F(InboxGoes, NeverAndNoOtherFileInDoneStandsForOneThatVanished) {
+  show(2);
+  write(done_ / numbered_name(1, "pay.log"), "the import failed");
+  write(done_ / numbered_name(2, "rates"), "another peer's");
+  for (const uint64_t seq : {1, 2}) fs::remove(file(seq));
+  restart();
+  EXPECT_EQ(look(), (std::vector<uint64_t>{1, 2}));
+  ASSERT_EQ(gateway_.collected, 0);
+
+  for (const uint64_t seq : {1, 2}) ask(kFetchAgain, seq);
+  look();
+  for (const uint64_t seq : {1, 2}) finish(seq);
+  EXPECT_THAT(look(), IsEmpty());
+  EXPECT_EQ(gateway_.collected, 2);
+  EXPECT_THAT(names_in(private_ / "names"), IsEmpty());
+}
+
+TEST_F(InboxGoes, NeverAndAFileWhoseNameWasTakenIsDoneUnderTheOneThatItGot) {
+  show(1);
+  write(file(2), "from before a rollback");
+  gateway_.inbox.push_back({"second", "2", "pay"});
+  look();
+  finish(1);
+  fs::remove(file(2));
+  fs::rename(inbox_ / numbered_name(2, "pay.2"), done_ / numbered_name(2, "pay.2"));
+  EXPECT_THAT(look(), IsEmpty());
+  EXPECT_EQ(gateway_.collected, 2);
+}
+
 TEST_F(InboxGoes, OrItsFilesDoAndNoneIsCollectedOrComesBackUntilTheBankAsks) {
   show(4);
   fs::remove(file(1));
@@ -333,7 +362,7 @@ TEST_F(InboxGoes, BitByBitWithAnyOtherFolderAmongArrivalsReadsAndRestarts) {
     const fs::path folder = std::array{inbox_, done_, private_}[random() % (restarts ? 2 : 3)];
     const std::set<fs::path> entries{fs::directory_iterator(folder), {}};
     for (const fs::path& path : entries) {
-      if (random() % 3 == 0) fs::remove(path);
+      if (random() % 3 == 0) fs::remove_all(path);
     }
     if (random() % 8 == 0) fs::remove_all(folder);
     if (restarts) restart();
