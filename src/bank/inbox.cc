@@ -43,7 +43,9 @@ Result<SeqSet> misnamed(const fs::path& names, const std::vector<NumberedFile>& 
     for (std::string line; std::getline(lines, line);) {
       const NumberedFile shown = parse_numbered(line).value_or(NumberedFile());
       recorded += shown.number;
-      for (const NumberedFile& file : std::ranges::equal_range(files, shown.number, {}, &NumberedFile::number)) {
+      const auto first = std::ranges::lower_bound(files, shown.number, {}, &NumberedFile::number);
+      for (const NumberedFile& file : std::span(first, files.end())) {
+        if (file.number != shown.number) break;
         if (file.separator == '-' && has_name(file.name, shown.name)) found += shown.number;
       }
     }
