@@ -1,0 +1,45 @@
+# A third answer for a broken cut: not known yet
+
+## The problem
+
+Seven known issues were wrong answers about the cut. Three were a `422` for honest relays that had stalled, and four a late one, or a `202` in its place.
+All came from two promises: to refuse within 3 s, and never for slowness. For 3 s a dead relay and a starved one send the same packets, so
+[each rule that told them apart](proving-a-cut.md) brought a further case.
+
+## Options
+
+| Option | Against it |
+|---|---|
+| Hold batches, answer `202`, and refuse after 10 s | For 10 s a bank is told that batches are accepted which cannot be sent |
+| Keep the request waiting, as before | It ignored `wait`, and had to give up somewhere. After 6 s it accepted |
+| `503`, and `422` once the session has been in doubt for 10 s | Relays that stall by turns keep a cut in doubt for ever, though each stall is short |
+| **`503`, and `422` once each of the links has gone 10 s unanswered** | A relay that answers every 9 s brings no `422`. It cannot be told from a starved one |
+
+Only the last was built. **What was given up:** a silence is refused after 10 to 13 s, not 3, and up to 10 s later still in a congested mesh. A gateway that keeps being paused never refuses.
+Clients must repeat a `503`. In exchange went the spells, the links' tracking of starved neighbours, the count of a paused gateway's turns, and the 20 s for late relays.
+`blame/` is no shorter for that, since the rounds and one new rule took their place.
+
+## Wrong guesses
+
+| Guess | What showed otherwise |
+|---|---|
+| One round at a time will do, begun again after 1 s | Two dead relays took 1.55 s to refuse, where it had been under 1. Only a few links into a closed relay are tested, and not always the round's. Up to four rounds are now open |
+| Naming can go from 20 s to 10 too | Five honest relays were named on a crowded machine. It keeps its 20 s |
+| A bank's return should wipe all proof against the links into it | A peer that is heard only through flippers keeps returning. 45 of 60 such runs were not refused in 13 s |
+| No connection is hard evidence | A gateway that started beside two paused relays refused in 2.0 s. A dial that is neither answered nor refused now counts as silence |
+
+## What random maps of real processes found
+
+`tests/mesh/random_maps.py` judges five answers a second. It never saw a wrong `422`. The rows have different seeds, and the judge's deadline for a `422` grew from 13 s to 23 s in the fourth.
+
+| After | Maps with a wrong or late answer | Causes |
+|---|---|---|
+| The third answer alone | 2 of 24 | After starvation traces waited 3 s more, and a session with traffic was never checked |
+| Unacknowledged traffic is checked too | 7 of 72 | The same, with one route left. An old forgery that no test could reach explained the whole shortfall. One was the judge's error |
+| Failures behind others are set aside, and traces wait by the measured lag | 6 of 45 | One route left, still: a congested gateway audits nothing that arrives |
+| A batch needs word by z+1 routes in the last 3 s | 8 of 100 | Five had a `202` just after a doubt, or when a check gave up. Three still had `503` after 23 s |
+| A fresh check after each doubt, and `503` for a check that fails | 0 of 100 | |
+
+So acceptance has to rest on recent good news, and not on the lack of bad. Of the three late `422`s, one was slow tests, and in one the peer could not be reached and old failures kept up the doubt. The third did not recur in four runs.
+
+Letting a check always finish two attempts was wrong too. On long routes z relays then stalled a session for over 2 s, in 4 of about 6,000 seeds. Only the whole mesh's lag lengthens it now.
