@@ -375,6 +375,7 @@ One file for each bug, and one for each key decision. The README's known issues 
 - [A relay's CPU and memory](relay-cpu.md)
 - [A true lower bound](lower-bound.md)
 - [Both banks sign the chain](signed-chain.md)
+- [Checking the tests that were replaced](changed-tests.md)
 - [Compression](compression.md)
 - [Diagnosis that fed on overload](overload.md)
 - [Field kernels](field-kernels.md)

@@ -15,7 +15,7 @@ void print_row(const network::Network& network, const network::Session& session,
   fmt::print("{:<15}{:>12}{:>8}{:>10}{:>12}{:>10}{:>7.3f}  {}{}{}\n", adversary::name(attack.misbehaviour),
              outcome.generations, outcome.resent, in_ms(outcome.longest_stall), in_ms(outcome.out_of_plan),
              in_ms(outcome.named), outcome.bill_ratio, outcome.delivered ? "" : "UNDELIVERED ",
-             outcome.named_an_honest_relay ? "FRAMED " : "", outcome.was_infeasible ? "INFEASIBLE" : "");
+             outcome.named_an_honest_relay ? "FRAMED " : "", outcome.refused_or_doubted ? "REFUSED" : "");
   std::fflush(stdout);
 }
 

@@ -4,6 +4,8 @@ from itertools import combinations
 
 from record import Fault, Routes
 
+LONGEST_STALL_S = 10
+
 
 def _connected(routes: Routes, without: set[str]) -> bool:
     reached, frontier = set(), {routes.session.sender}
@@ -24,3 +26,10 @@ def explains_refusal(routes: Routes, faults: list[Fault]) -> bool:
     working = relays - failing
     return len(failing) > routes.z and not all(
         _connected(routes, failing | set(lost)) for lost in combinations(working, min(routes.z, len(working))))
+
+
+def only_stalled(routes: Routes, faults: list[Fault], now: float) -> set[str]:
+    """The relays that have only been paused or cut off, and not for long enough to bring a `422`."""
+    proved = {fault.target for fault in faults
+              if fault.action not in ("pause", "cut") or now - fault.start >= LONGEST_STALL_S}
+    return set(routes.links) - proved - {routes.session.sender}

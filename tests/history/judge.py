@@ -6,7 +6,7 @@ from dataclasses import dataclass
 from itertools import count, pairwise, takewhile
 
 import chain
-from cuts import explains_refusal
+from cuts import LONGEST_STALL_S, explains_refusal, only_stalled
 from history import History, Watermark
 from record import NO_ANSWER, Exchange, Label, Record
 from timing import GRACE_S, calm_waits, p99, pauses, resumptions, spared_waits
@@ -226,8 +226,11 @@ def rightly_infeasible(history: History) -> Findings:
                     for name in (bank, *history.bank(bank).members)}
         if put.status == 503 and any(fault.target in gateways for fault in faults):
             continue
+        causes = ", ".join(f"{fault.action} {fault.target}" for fault in faults) or "no fault"
+        if history.routes and put.status == 422:
+            stalled = only_stalled(history.routes, history.faults(put.start - LONGEST_STALL_S, put.end), put.end)
+            faults = [fault for fault in faults if fault.target not in stalled]
         if history.routes and not explains_refusal(history.routes, faults):
-            causes = ", ".join(f"{fault.action} {fault.target}" for fault in faults) or "no fault"
             yield f"{label.id} is refused as {put.error}, after {causes}", put
 
 

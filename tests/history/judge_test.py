@@ -373,7 +373,7 @@ class JudgeTest(unittest.TestCase):
         ):
             with self.subTest(z=z, troubled=troubled):
                 self.record.routes = [Routes(SESSION, z, MESH)]
-                self.record.faults = [Fault("cut", node, 55, 65) for node in troubled]
+                self.record.faults = [Fault("cut", node, 50, 65) for node in troubled]
                 self.expect(*(() if lawful else ("rightly_infeasible",)))
 
     def test_infeasible_comes_only_with_its_faults_or_just_after(self) -> None:
@@ -382,6 +382,14 @@ class JudgeTest(unittest.TestCase):
         self.fault("kill", "q", 55, 60)
         self.fault("drop", "r", 56, 65)
         for at, checks in ((55, ("rightly_infeasible",)), (56, ()), (61.9, ()), (62.1, ("rightly_infeasible",))):
+            self.expect_of(self.add(at, "put", 422, "infeasible", label=FOUR), *checks)
+
+    def test_no_stall_of_under_ten_seconds_explains_infeasible(self) -> None:
+        self.record.routes.append(Routes(SESSION, 1, MESH))
+        self.fault("kill", "q", 50, 70)
+        self.fault("pause", "r", 55, 60)
+        self.fault("cut", "r", 60, 70)
+        for at, checks in ((58, ("rightly_infeasible",)), (63.5, ("rightly_infeasible",)), (65.5, ())):
             self.expect_of(self.add(at, "put", 422, "infeasible", label=FOUR), *checks)
 
     def test_routes_are_in_doubt_only_beyond_z_or_around_a_gateways_fault(self) -> None:

@@ -21,7 +21,7 @@ class AttackOnThinnestCut : public ::testing::TestWithParam<std::tuple<uint32_t,
     EXPECT_TRUE(outcome.delivered);
     EXPECT_LE(outcome.longest_stall, 2s);
     EXPECT_FALSE(outcome.named_an_honest_relay);
-    EXPECT_FALSE(outcome.was_infeasible);
+    EXPECT_FALSE(outcome.refused_or_doubted);
     return outcome;
   }
 };

@@ -117,7 +117,7 @@ TEST_P(ReturningBank, GetsNothingAndIsInDoubtWithinThreeSecondsIfOnlyOneDoes) {
   const uint64_t generations = mesh.report().generations;
   mesh.run_traffic(1s, 20);
   EXPECT_TRUE(mesh.turns_batches_away());
-  mesh.run_traffic(10s, 8, [&] { EXPECT_TRUE(mesh.turns_batches_away()); });
+  mesh.run_traffic(10s, 20, [&] { EXPECT_TRUE(mesh.turns_batches_away()); });
   EXPECT_EQ(mesh.report().generations, generations);
   EXPECT_EQ(mesh.report().state, SessionState::kInfeasible);
 }

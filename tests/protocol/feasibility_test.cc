@@ -47,7 +47,7 @@ struct DrawnMesh : StreamMesh {
     return names;
   }
   void expect_prompt_delivery() {
-    EXPECT_THAT(sender().states, Not(Contains(SessionState::kInfeasible)));
+    EXPECT_FALSE(has_refused_or_doubted());
     EXPECT_TRUE(drain(1s));
     EXPECT_LT(longest_stall, 2s);
   }
@@ -191,8 +191,7 @@ TEST(Feasibility, APeerThatReturnsIsNotRefusedForRelaysThatItCanDoWithout) {
       trickle(mesh, down);
       mesh.start(mesh.session.to);
       trickle(mesh, 3s);
-      EXPECT_THAT(mesh.sender().states, Not(Contains(SessionState::kInfeasible)))
-          << paused[0] << paused[1] << " " << down / 1ms;
+      EXPECT_FALSE(mesh.has_refused_or_doubted()) << paused[0] << paused[1] << " " << down / 1ms;
       EXPECT_TRUE(mesh.drain(1s));
     }
   }

@@ -9,8 +9,6 @@
 namespace relaymesh::testing {
 namespace {
 
-using protocol::SessionState;
-
 /// Takes a relay's place, and pretends to be slow.
 class Feigner final : private wire::Links {
  public:
@@ -77,7 +75,7 @@ TEST(FeignedSlowness, CannotKeepHonestRelaysFromBeingFoundToWorkAgain) {
     for (NodeId relay : honest) mesh.start(relay);
     mesh.offer(1000);
     EXPECT_TRUE(mesh.drain(10s)) << name;
-    EXPECT_NE(mesh.report().state, SessionState::kInfeasible) << name;
+    EXPECT_FALSE(mesh.turns_batches_away()) << name;
   }
 }
 

@@ -59,6 +59,15 @@ TEST(HardTimes, NorIfTheyHaveAnsweredLateBefore) {
   expect_doubt_and_then_refusal(mesh);
 }
 
+TEST(HardTimes, ADeathIsHardEvidenceThoughTheRelayHadStalledItsLinks) {
+  const DrawnNetwork id("a-r1 a-r2 a-r3 r1-b r2-b r3-b");
+  StreamMesh mesh(id.network(), id.session(), {}, 1, PacketFaults{});
+  mesh.misbehave(id["r1"], Misbehaviour::kStall);
+  trickle(mesh, 1s);
+  for (const char* relay : {"r1", "r2"}) mesh.kill(id[relay]);
+  EXPECT_LE(ms_until(mesh, Intake::kRefusing), 3000);
+}
+
 /// Offers batches as a gateway's API would, and returns when the last was accepted.
 Instant accept_until_turned_away(StreamMesh& mesh) {
   const Instant start = mesh.mesh.time.now();
@@ -183,6 +192,27 @@ TEST(HardTimes, NorAfterASecondPause) {
     mesh.mesh.time.run_for(gap);
     pause_sender(mesh);
     EXPECT_TRUE(next_batch_is_refused(mesh)) << gap / 1s;
+  }
+}
+
+TEST(HardTimes, APauseOfTheSenderDoesNotJoinTwoStallsIntoOneProof) {
+  const DrawnNetwork id("a-r1 a-r2 a-r3 r1-r4 r2-r5 r3-r6 r4-b r5-b r6-b");
+  for (const Duration pause : {700ms, 3000ms, 6000ms}) {
+    StreamMesh mesh(id.network(), id.session(), {}, 1, PacketFaults{});
+    const auto set_cut = [&](bool is_cut) {
+      mesh.mesh.cut(id["r1"], id["r4"], is_cut);
+      mesh.mesh.cut(id["r2"], id["r5"], is_cut);
+    };
+    trickle(mesh, 1s);
+    for (int stall = 0; stall < 2; ++stall) {
+      set_cut(true);
+      mesh.sender().node.resume();
+      trickle(mesh, 8s);
+      mesh.sender().node.pause();
+      set_cut(false);
+      mesh.mesh.time.run_for(pause);
+    }
+    EXPECT_EQ(std::ranges::count(mesh.sender().states, protocol::SessionState::kInfeasible), 0) << pause / 1ms;
   }
 }
 

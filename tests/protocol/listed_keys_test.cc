@@ -33,7 +33,7 @@ class ListedKeys : public ::testing::TestWithParam<std::vector<std::string>> {
   void expect_no_trouble() {
     ASSERT_TRUE(mesh.drain(1s));
     EXPECT_EQ(mesh.report().state, SessionState::kProtected);
-    EXPECT_THAT(mesh.sender().states, ::testing::Not(::testing::Contains(SessionState::kInfeasible)));
+    EXPECT_FALSE(mesh.has_refused_or_doubted());
     EXPECT_THAT(mesh.sender().endpoint->health().failing_links, ::testing::IsEmpty());
   }
 

@@ -88,6 +88,7 @@ class Members : public ::testing::Test {
     EXPECT_EQ(second.endpoint->session(kBystander).resent_generations, 0U);
     EXPECT_THAT(bystander.endpoint->health().failing_links, IsEmpty());
     EXPECT_THAT(moved.states, Not(Contains(SessionState::kInfeasible)));
+    EXPECT_EQ(bystander.endpoint->session(kGroup).doubts + moved.endpoint->session(kGroup).doubts, 0U);
   }
 
   static constexpr Duration kTick = 10ms;

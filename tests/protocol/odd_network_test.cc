@@ -65,7 +65,7 @@ TEST_P(OddNetwork, DeliversWithZRelaysDropping) {
     mesh.mesh.time.run_for(2s);
   }
   EXPECT_EQ(mesh.report().resent_generations, 0U);
-  EXPECT_EQ(std::ranges::count(mesh.sender().states, SessionState::kInfeasible), 0);
+  EXPECT_FALSE(mesh.has_refused_or_doubted());
 }
 
 INSTANTIATE_TEST_SUITE_P(, OddNetwork,

@@ -209,6 +209,10 @@ class Trial {
       const bool peer_comes_and_goes = std::ranges::count(mesh.sender().states, SessionState::kPeerDown) > 0;
       EXPECT_TRUE(intake >= (peer_comes_and_goes ? Intake::kChecking : due) || state == SessionState::kPeerDown)
           << "no route, but " << node::name_of(state) << ": " << story_;
+      const auto is_sure = [&] {
+        return mesh.intake() == Intake::kRefusing || mesh.report().state == SessionState::kPeerDown;
+      };
+      EXPECT_TRUE(due != Intake::kRefusing || mesh.mesh.time.run_until(is_sure, 7s)) << "still in doubt: " << story_;
     }
     std::set<Relays> all_faults;
     for (const NodeId relay : dead) all_faults.insert(unit_of(relay));

@@ -6,7 +6,6 @@ namespace relaymesh::testing {
 namespace {
 
 using protocol::SessionState;
-using ::testing::Contains;
 using ::testing::ElementsAre;
 using ::testing::IsEmpty;
 using ::testing::Not;
@@ -129,7 +128,7 @@ TEST_F(Session, APeerThatIsDownBlamesNoRelay) {
     mesh.start(mesh.session.to);
     EXPECT_TRUE(mesh.drain());
   }
-  EXPECT_THAT(mesh.sender().states, Not(Contains(SessionState::kInfeasible)));
+  EXPECT_FALSE(mesh.has_refused_or_doubted());
 }
 
 TEST_F(Session, AnObserverThatWasPausedAccusesNoOne) {
@@ -141,7 +140,7 @@ TEST_F(Session, AnObserverThatWasPausedAccusesNoOne) {
     mesh.run_traffic(1s, 20, [&] { EXPECT_THAT(mesh.sender().endpoint->health().suspects, IsEmpty()); });
   }
   EXPECT_TRUE(mesh.drain());
-  EXPECT_THAT(mesh.sender().states, Not(Contains(SessionState::kInfeasible)));
+  EXPECT_FALSE(mesh.has_refused_or_doubted());
 }
 
 TEST_F(Session, AMeshThatIsSlowEverywhereDeliversAndNamesNoOne) {
@@ -158,7 +157,7 @@ TEST_F(Session, AMeshThatIsSlowEverywhereDeliversAndNamesNoOne) {
   });
   for (NodeId relay : stalled) mesh.process(relay).resume();
   EXPECT_TRUE(mesh.drain());
-  EXPECT_THAT(mesh.sender().states, Not(Contains(SessionState::kInfeasible)));
+  EXPECT_FALSE(mesh.has_refused_or_doubted());
   EXPECT_LT(mesh.report().resent_generations, mesh.report().generations / 5);
 }
 

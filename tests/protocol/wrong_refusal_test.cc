@@ -46,7 +46,7 @@ TEST(WrongRefusal, ARelayWhoseNeighboursAreDeadIsNotTakenForDeadItself) {
     trickle(mesh, 2s);
     for (const char* relay : {"r2", "r3", "r4", "r5", "r6", "r7"}) mesh.process(drawn[relay]).pause();
     trickle(mesh, 8s);
-    EXPECT_THAT(mesh.sender().states, ::testing::Each(::testing::Ne(SessionState::kInfeasible))) << seed;
+    EXPECT_FALSE(mesh.has_refused_or_doubted()) << seed;
     EXPECT_TRUE(mesh.drain(2s)) << seed;
   }
 }
@@ -135,7 +135,7 @@ TEST(RightRefusal, LastsWhileTwoUplinksStaySilent) {
       mesh.process(uplinks[place % uplinks.size()]).pause();
       mesh.run_traffic(900ms, 0);
     }
-    mesh.run_traffic(18s, 0.2);
+    mesh.run_traffic(18s, 0.5);
     const std::vector<SessionState>& states = mesh.sender().states;
     EXPECT_EQ(std::ranges::count(states, SessionState::kInfeasible), 1) << seed;
     EXPECT_EQ(mesh.report().state, SessionState::kInfeasible) << seed;

@@ -46,7 +46,7 @@ AttackOutcome run_attack(const network::Network& network, const network::Session
   outcome.generations = mesh.report().generations;
   outcome.resent = mesh.report().resent_generations;
   outcome.longest_stall = mesh.longest_stall;
-  outcome.was_infeasible = std::ranges::count(mesh.sender().states, protocol::SessionState::kInfeasible) > 0;
+  outcome.refused_or_doubted = mesh.has_refused_or_doubted();
   outcome.bill_ratio = mesh.dollars / (optimum_per_gb * static_cast<double>(mesh.offered_bytes) / 1e9);
   return outcome;
 }

@@ -24,7 +24,7 @@ struct AttackOutcome {
   std::optional<Duration> out_of_plan;
   std::optional<Duration> named;
   bool named_an_honest_relay = false;
-  bool was_infeasible = false;
+  bool refused_or_doubted = false;
   /// Against the optimum of the network without the first attackers.
   double bill_ratio = 0;
 };

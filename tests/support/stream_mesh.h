@@ -91,6 +91,10 @@ class StreamMesh {
     const protocol::SessionReport now = report();
     return now.checking_routes || now.state == protocol::SessionState::kInfeasible;
   }
+  /// Whether it has ever refused batches, or doubted its cut however briefly.
+  [[nodiscard]] bool has_refused_or_doubted() {
+    return report().doubts > 0 || std::ranges::count(sender().states, protocol::SessionState::kInfeasible) > 0;
+  }
   [[nodiscard]] bool plan_uses(NodeId relay);
   /// The z relays whose loss leaves the present plan the least.
   [[nodiscard]] std::vector<NodeId> thinnest_cut();

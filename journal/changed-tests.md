@@ -1,0 +1,64 @@
+# Checking the tests that were replaced
+
+Hot folders, refusals and flow control got new contracts after 0.3.3, and many tests went with the old ones. Whoever changes a rule is the worst judge of whether its new test is as strict.
+So someone who wrote none of those changes compared the tests of 71352cd with those of 2ad22f0.
+
+## What the lab calls thin
+
+The lab has one new excuse: a relay that was killed while the symbols waited there. To see whether that hides real losses, a scratch build made honest nodes silently skip some frames of symbols.
+The workload had 4 banks, 40 relays, a moving attacker and churn, for 30 s at 100 Mbit/s. Each row is one run of the same seed.
+
+| Planted fault | Generations judged | Beyond z, so not judged | Thin | Verdict |
+|---|---|---|---|---|
+| None | 330 | 955 | 0 | Passed |
+| Relays skip 1 frame in 200 | 444 | 798 | 21 | Failed |
+| Relays skip 1 in 3,000 | 402 | 810 | 2 | Failed |
+| Senders skip 1 in 200 | 586 | 784 | 4 | Failed |
+
+The check holds. But on so small a map it judges under half of the generations, so a pass there says little about rare losses.
+
+## What had become weaker, and is strict again
+
+The first guess was that any weakening would be in the diff. The largest was in tests that nobody had touched.
+
+| Test | What was lost | Now |
+|---|---|---|
+| Every attack on the thinnest cut, and tests of odd networks, retired relays, listed keys, moved shards, paused senders and slow meshes | They asserted "never `infeasible`". A silence now takes 10 s to cause that, which is longer than many of them run, and a wrong `503` passed | They allow no doubt, however brief. The product already met that |
+| The history's `rightly_infeasible` | Any pause beyond z explained a `422` | A pause or cut counts only after 10 s, as in the lab. Its two runs in ctest met no `422`, so only its own test shows this |
+| `RandomMap` and `RareMap`, with no route and a peer that comes and goes | `503` could last for ever | `422` or `peer_down` must come by about 23 s, as before |
+| `admission_test.cc` | It was deleted, though `Admission` stayed. `Throttle` had no test | Restored, with the old window's cases put to the throttle |
+| Hedging and the measured lag | They had no tests of their own | `hedge_test.cc`, whose first case fails with hedging off, and `congestion_test.cc` |
+| `Proof.DoesNotOutlastAPauseOfTheGateway` | Its replacement pauses nothing | `HardTimes.APauseOfTheSenderDoesNotJoinTwoStallsIntoOneProof` |
+| The simulator's cut | It waits 1 ms so that no relay dies with its links stalled | `HardTimes.ADeathIsHardEvidenceThoughTheRelayHadStalledItsLinks`, on real links |
+| `RightRefusal.LastsWhileTwoUplinksStaySilent` and `ReturningBank` | They ran for longer, at two fifths of the rate | The old rates |
+
+None of these found a bug in the product.
+
+## Changes that looked weaker, and are not
+
+- **`Ailing.AnOwnersFailureSoonAfterAnothersRestartWaitsForNoWholeCopy`** got another workload as its bug was fixed, and the old form still fails: 3.3 s against 3.
+  But the old form was wrong. Over six seeds its gap is 2.8 to 4.0 s, and with no store to copy and no restart it is 2.6 to 4.0 s. It measured the delay.
+- **`HardTimes.ACongestedGatewayStaysNearTheOptimum`** now drains before each reading. The old form passes too, though only just: 1.148 against 1.15.
+- **A mixer's top-ups** are bounded by one generation of symbols, in place of two frames.
+- **Custody, links and operations** lost only tests of mechanisms that have gone. The two of `RateControl` moved, with the same limits.
+- **The lab's promise 5** counts payload when it leaves, scaled to what was accepted. So neither padding nor a resend can pass for payload.
+
+## What was given up
+
+| Area | 0.3.3 was tested for | Now |
+|---|---|---|
+| Refusals | `422` within 3 s of a pause, a cut or a loss of power, and within 6 s for relays that drop | `503` within 3 s, and `422` at 10 to 13 s. A killed relay still gives `422` within 3 s |
+| | No `422` for starved relays with gaps of up to 12 s | Up to 10 s. Their batches may get `503`, where they were accepted |
+| | `422` from a sender that keeps being paused | `503` until it runs steadily |
+| Queues | Frames were shed by age, and a link held 192 MiB at most | Nothing goes by age. Each bank may hold 64 MiB beyond its sessions' room, so a link's bound grows with the number of banks |
+| Throttle | One pause did not narrow the window | It does, until a generation is in time |
+| Hot folders | Files went in the order of their arrival | In the order of their names |
+| | A name of 255 bytes went to `failed/` | One of over 248 has no room for `.sha256`, and waits |
+| | A marker did not vouch for most cut copies. A file whose writer the kernel would not name waited. A slow `rm -r` collected nothing | So it is with the defaults. `--require-ready`, `--settle` and `--collect removed` each lose one of these, as [the limits](../docs/limits.md) say |
+| | A file that vanished was fetched again by itself, into `held/` | Only when the bank asks |
+| Groups | A running member older than 0.3.3 did not follow a second group | Every member must run 0.3.3 first |
+
+## Seen on the way
+
+Hedging helps little if every copy of a lone small batch is dropped, since no receiver knows to ask. On five routes of 20 ms, with both of the plan's relays dropping, such a batch took 0.70 to 0.89 s, and 0.86 to 0.94 s with hedging off.
+A batch of which one stripe arrived took 0.19 s, against 0.67.
