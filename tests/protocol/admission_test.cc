@@ -33,7 +33,7 @@ TEST(Throttle, KeepsASlowPathFullAndItsQueueShortThenLifts) {
   Instant now{1h};
   const Duration queued = settle(throttle, 5e6, now);
   EXPECT_GT(queued, 0ms);
-  EXPECT_LE(queued, 200ms);
+  EXPECT_LE(queued, Throttle::kTarget);
   settle(throttle, 1e9, now);
   EXPECT_GT(throttle.bytes(now), kLoadBytes);
 }
@@ -59,15 +59,16 @@ TEST(Throttle, OnePauseHoldsItOnlyUntilAGenerationIsInTime) {
 TEST(Throttle, ASmallLoadThatIsInTimeSetsNoLimit) {
   Throttle throttle;
   const Instant now{1h};
-  throttle.on_transit(transit_until(now, 190ms, 1000));
+  throttle.on_transit(transit_until(now, Throttle::kTarget - 10ms, 1000));
   EXPECT_GT(throttle.bytes(now), kLoadBytes);
 }
 
 TEST(Throttle, NarrowsFurtherAsAnUnansweredGenerationAges) {
   Throttle throttle;
   const Instant due{1h};
-  throttle.on_transit(transit_until(due + 210ms, 210ms));
-  EXPECT_NEAR(throttle.bytes(due + 210ms), kLoadBytes, kLoadBytes / 20.0);
+  const Duration just_late = Throttle::kTarget + 10ms;
+  throttle.on_transit(transit_until(due + just_late, just_late));
+  EXPECT_NEAR(throttle.bytes(due + just_late), kLoadBytes, kLoadBytes / 20.0);
   throttle.on_transit(transit_until(due + 2s, 2s));
   EXPECT_LT(throttle.bytes(due + 2s), kLoadBytes / 3);
 }
