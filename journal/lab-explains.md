@@ -20,6 +20,7 @@ A dead process notes nothing, so symbols that had waited over 2 s in a relay cou
 | **Excuse only symbols that were seen waiting within a second of the kill** | Chosen. The lab infers that from outside the core: their link is busy, and nothing later of their session has passed them |
 
 At first only frames of the same plan counted as passing. On `tight` that left symbols "waiting" for 64 s, where no queue keeps one for over 30. Frames of the session's later plans now pass them too.
+The second was too strict on a starved machine: in 2 of 20 runs of the test, the relay had not run for that long when it was killed. A node now notes how every wait ends, so a wait with no end is one that it took with it.
 What is left: a symbol that is shed from a link that stays busy, with nothing later of its session behind it, still seems to wait. It is thin unless the lab then kills a relay at that link.
 
 A route that a session gives up has no rule of its own. Its symbols are missing, so only a fault that the lab put on it excuses them.

@@ -138,7 +138,7 @@ All figures are the lab's own gain, with the same nodes on both sides, at 0.1% l
 | p99, s | The same runs | 1.03, 1.15, 0.67 | 1.40, 1.54, 1.16 |
 | Receipts checked after the run: the lab's CPU-s/GB | `wan`, in turn | 3.77, 3.95, 3.54 | 3.34, 3.54, 2.54 |
 
-The p99 of such runs follows the load, and cannot be compared.
+The p99 of such runs follows the load. Still, it was higher with the doorbell in 10 of 11 loaded pairs, while last stripes were no later. That is unexplained, and needs a quiet machine.
 
 In a profile of `close`, the banks were 6.3% of all CPU, and a quarter of that seemed to be signatures. The supervisor was 0.8%, and the emulation's own functions under 4%, with none over 0.5%. I left those alone.
 

@@ -119,6 +119,7 @@ enum class Whereabouts : uint8_t {
   kDropped,  ///< It no longer has, and never sent them.
   kWritten,  ///< The link takes them now.
   kOnLink,   ///< The next node's core has yet to take them.
+  kPassed,   ///< The link no longer holds them.
 };
 
 /// Where the node at the edge's start saw symbols of a sampled generation that were to cross it.

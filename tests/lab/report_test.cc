@@ -268,8 +268,15 @@ TEST_F(ReportTest, ALaterKillExcusesOnlyTheSymbolsThatWereStillWaitingAtItsRelay
     record.seen.sightings = {{14'800, 7, 5, where}};
     expect_only({});
     EXPECT_EQ(report().verdict.generations_checked, 1);
-    // Lost sight of long before, of another generation, and some that arrived all the same.
-    record.seen.sightings = {{13'900, 7, 5, where}, {14'800, 8, 5, where}, {14'800, 7, 2, where}};
+    // The relay did not run again.
+    record.seen.sightings = {{11'000, 7, 5, where}};
+    expect_only({});
+    record.seen.strandings = {{11'100, 7, 5}};
+    expect_only({.thin_surplus = 1});
+    record.seen.strandings.clear();
+    // Passed on long before, of another generation, and some that arrived all the same.
+    record.seen.sightings = {
+        {13'800, 7, 5, where}, {13'900, 7, 5, Whereabouts::kPassed}, {14'800, 8, 5, where}, {14'800, 7, 2, where}};
     expect_only({.thin_surplus = 1});
   }
   record.seen.sightings = {{14'600, 7, 5, Whereabouts::kQueued}, {14'800, 7, 5, Whereabouts::kDropped}};

@@ -193,6 +193,15 @@ TEST_F(TapTest, SymbolsOfTheSessionsNextPlanPassThemToo) {
   EXPECT_EQ(take_sightings(plan), std::vector{Whereabouts::kDropped});
 }
 
+TEST_F(TapTest, NotesWhenALinkHasPassedSymbolsOn) {
+  board->header().sample_one_in = 1;
+  const wire::PlanId plan = send_new_plan();
+  send_generation(plan, 0, 1);
+  EXPECT_EQ(take_sightings(plan), std::vector{Whereabouts::kWritten});
+  time.run_for(kSightEvery);
+  EXPECT_EQ(take_sightings(plan), std::vector{Whereabouts::kPassed});
+}
+
 TEST_F(TapTest, ASmallGenerationOnOnePathIsDataUnlessItsPlanIsAProbes) {
   for (const auto lifetime : {wire::kPlanLifetime, wire::kProbeLifetime}) {
     const wire::Plan plan{

@@ -12,6 +12,11 @@ struct Leg {
   std::optional<Sighting> last_sighting;
   bool seized = false;
   std::vector<double> stranded_ms;
+
+  [[nodiscard]] bool was_left_waiting() const {
+    return last_sighting && last_sighting->where != Whereabouts::kDropped &&
+           last_sighting->where != Whereabouts::kPassed && stranded_ms.empty();
+  }
 };
 
 /// One sampled generation, as all the nodes saw it. It refers to the network and the record.

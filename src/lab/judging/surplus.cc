@@ -72,6 +72,13 @@ class Sample {
         return false;
       });
     }
+    // A node that runs always notes how a wait ends. If it never did, it was paused or starved until it died.
+    if (leg.was_left_waiting()) {
+      truth_.spells().any_during(launch_.at_ms, kNever, [&](const Spell& spell) {
+        if (spell.is_death() && !spell.on_link && spell.place == index(journey_.from(edge))) met.add(network_, spell);
+        return false;
+      });
+    }
     // A link that closes by itself excuses nothing.
     for (const double at_ms : leg.stranded_ms) {
       truth_.spells().any_during(at_ms - kGraceMs, at_ms, [&](const Spell& spell) {

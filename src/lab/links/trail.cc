@@ -50,6 +50,8 @@ void Trail::on_written(NodeId neighbour, const wire::Frame& frame, const std::op
   }
   if (!symbols) return;
   note(*symbols, Whereabouts::kWritten);
+  if (frame.member != 0) note(*symbols, Whereabouts::kPassed);
+  if (!outlet.written.empty()) timer_.set_within(kSightEvery);
   std::erase_if(outlet.owed, [&](const Owed& owed) {
     return is_on_same_edge(owed.symbols, *symbols) && owed.symbols.generation.number == symbols->generation.number;
   });
@@ -72,6 +74,7 @@ void Trail::on_link_down(NodeId neighbour, std::span<const ByteView> queued_head
       witness_.notes().strandings.push_back({witness_.board().now_ms(), *sample, symbols.edge});
   };
   const Outlet outlet = std::exchange(outlets_.obtain(neighbour), {});
+  for (const Owed& owed : outlet.owed) note(owed.symbols, Whereabouts::kDropped);
   for (const auto& [end, symbols] : outlet.written) strand(symbols);
   for (const ByteView head : queued_heads) {
     if (const auto symbols = wire::summarise(head)) strand(*symbols);
@@ -80,8 +83,9 @@ void Trail::on_link_down(NodeId neighbour, std::span<const ByteView> queued_head
 
 void Trail::forget_delivered(NodeId neighbour, Outlet& outlet) {
   const uint64_t held_bytes = outlet.written.empty() ? 0 : links_.measures(neighbour).held_bytes;
-  while (!outlet.written.empty() && outlet.written.front().first + held_bytes <= outlet.written_bytes)
-    outlet.written.pop_front();
+  for (; !outlet.written.empty() && outlet.written.front().first + held_bytes <= outlet.written_bytes;
+       outlet.written.pop_front())
+    note(outlet.written.front().second, Whereabouts::kPassed);
 }
 
 void Trail::look() {
