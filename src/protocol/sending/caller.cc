@@ -76,7 +76,7 @@ void Caller::account_for(const wire::Envelope& envelope) {
 Duration Caller::interval(uint32_t tries) const {
   const Duration first = routes_.round_trip() * 5 / 4 + kAnswerSlack;
   const Duration longest = listener_.has_work() || !asking_.empty() ? kLongestBusyInterval : kLongestIdleInterval;
-  return doubled(first, tries / 3, longest) * (services_.health.is_congested() ? 4 : 1);
+  return doubled(first, tries / 3, longest) + 2 * services_.health.lag();
 }
 
 void Caller::poll(bool by_every_way) {

@@ -5,6 +5,7 @@
 namespace relaymesh::protocol {
 namespace {
 
+constexpr Duration kExplainedWait = 300ms;
 constexpr Duration kLongestWait = 10s;
 /// Lateness is remembered for this long, and for twice as long again as it was.
 constexpr Duration kLatenessMemory = 1s;
@@ -24,15 +25,24 @@ void Hedge::on_needless_resends(uint64_t total) {
 }
 
 Instant Hedge::suspect_from(const Flight& flight) const {
-  const Duration usual = flight.sent < late_until_ ? lateness_ : Duration{};
-  return flight.expected + 2 * usual + doubled(policy_.grace(flight.sent), flight.sendings - 1, kLongestWait);
+  return flight.expected + 2 * lateness_of(flight) +
+         doubled(policy_.grace(flight.sent), flight.sendings - 1, kLongestWait);
+}
+
+Instant Hedge::missing_at(const Signs& signs) const {
+  // A receiver that holds a part says at once if the rest comes. Otherwise only its word shows that nothing has.
+  return signs.lacking > 0 ? session_.context.now() : signs.last_ack;
+}
+
+bool Hedge::is_lost(const Flight& flight, const Signs& signs) const {
+  const Duration lag = std::max(session_.services.health.lag(), lateness_of(flight));
+  return signs.is_explained && session_.services.options.replanning &&
+         missing_at(signs) >= flight.expected + doubled(kExplainedWait + 3 * lag, flight.sendings - 1, kLongestWait);
 }
 
 bool Hedge::gives_up(Flight& flight, const Signs& signs) {
   if (!is_on()) return false;
-  // A receiver that holds a part says at once if the rest comes. Otherwise only its word shows that nothing has.
-  const Instant missing_at = signs.lacking > 0 ? session_.context.now() : signs.last_ack;
-  if (missing_at < suspect_from(flight) || (signs.lacking == 0 && !signs.is_overtaken && !signs.is_explained))
+  if (missing_at(signs) < suspect_from(flight) || (signs.lacking == 0 && !signs.is_overtaken && !signs.is_explained))
     return false;
   const size_t bytes =
       signs.lacking > 0 ? size_t{signs.lacking} * flight.draft->header.geometry.symbol_bytes : flight.bytes.size();

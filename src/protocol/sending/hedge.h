@@ -26,6 +26,9 @@ class Hedge {
 
   [[nodiscard]] bool is_on() const { return session_.services.options.replanning && policy_.has_savings(); }
   [[nodiscard]] Instant suspect_from(const Flight& flight) const;
+  /// Whether a failure explains it, and it has been missing for longer than any lag of the mesh would. That is no
+  /// guess, so it costs no savings.
+  [[nodiscard]] bool is_lost(const Flight& flight, const Signs& signs) const;
   /// If so, pays for the resend, and says in the flight whether that should take `copies`.
   bool gives_up(Flight& flight, const Signs& signs);
 
@@ -34,6 +37,10 @@ class Hedge {
   Candidate* copies();
 
  private:
+  [[nodiscard]] Instant missing_at(const Signs& signs) const;
+  [[nodiscard]] Duration lateness_of(const Flight& flight) const {
+    return flight.sent < late_until_ ? lateness_ : Duration{};
+  }
   void make_copies();
 
   Outbound& session_;

@@ -22,7 +22,7 @@ struct Transit {
 class Throttle {
  public:
   /// Long enough that a busy node always has work waiting.
-  static constexpr Duration kTarget = 200ms;
+  static constexpr Duration kTarget = 300ms;
 
   /// By how much the load could have grown, or should have shrunk.
   static double headroom(const Transit& transit) {

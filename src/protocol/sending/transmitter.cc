@@ -134,7 +134,10 @@ void Transmitter::pump() {
   if (oldest != nullptr && context_.now() > oldest->first_expected + kLateAfter) {
     window_.on_late(context_.now() - oldest->first_expected - kLateAfter, context_.now());
     session_.services.health.overdue(context_.now() - oldest->first_expected);
-    note_transit(oldest->first_sent, oldest->first_expected, {load_bytes(), session_.services.admission.load_bytes()});
+    // Unless the mesh lags too, it is more likely lost than queued, and says nothing of the load.
+    if (session_.services.health.lag() > Throttle::kTarget)
+      note_transit(oldest->first_sent, oldest->first_expected,
+                   {load_bytes(), session_.services.admission.load_bytes()});
   }
   std::optional<Hold> hold;
   while (!hold) hold = send_next();
@@ -249,7 +252,7 @@ bool Transmitter::is_throttled() const {
   const Flight* oldest = stream_.oldest_unanswered();
   if (oldest != nullptr && context_.now() > oldest->first_expected + Throttle::kTarget) return true;
   // A burst would be gone before its first answer could show that the mesh is slow.
-  if (session_.services.health.is_congested() &&
+  if (session_.services.health.lag() > Throttle::kTarget &&
       stream_.flight_bytes() > allowance_bytes(session_.reserved_mbps()) + kMaxGenerationBytes)
     return true;
   return static_cast<double>(load_bytes()) > throttle_.bytes(context_.now());
@@ -376,13 +379,12 @@ void Transmitter::on_ack(const wire::Ack& ack) {
 
 void Transmitter::hedge() {
   // Stripes leave full queues far apart, and copies would only fill them more.
-  if (rate_.is_queueing(context_.now())) return;
+  const bool may_guess = !rate_.is_queueing(context_.now());
   lose_if([&](Flight& flight) {
-    const bool is_explained = flight.sent < started_afresh_ && plans_.has_failed(flight.plan);
-    return context_.now() >= hedge_.suspect_from(flight) &&
-           hedge_.gives_up(flight,
-                           {acknowledged_, flight.sendings == 1 ? symbols_to_fill_in(flight, partials_, SIZE_MAX) : 0,
-                            stream_.is_overtaken(flight), is_explained});
+    if (context_.now() < flight.expected) return false;
+    const Hedge::Signs signs{acknowledged_, flight.sendings == 1 ? symbols_to_fill_in(flight, partials_, SIZE_MAX) : 0,
+                             stream_.is_overtaken(flight), is_explained(flight)};
+    return hedge_.is_lost(flight, signs) || (may_guess && hedge_.gives_up(flight, signs));
   });
 }
 

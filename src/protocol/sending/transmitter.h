@@ -70,6 +70,10 @@ class Transmitter final : public SendChannel {
   [[nodiscard]] Instant due(const Flight& flight) const {
     return recovery_.due(flight, stream_.is_overtaken(flight), session_.services.health.is_congested());
   }
+  /// Whether a failure has since taken the session off its plan.
+  [[nodiscard]] bool is_explained(const Flight& flight) const {
+    return flight.sent < started_afresh_ && plans_.has_failed(flight.plan);
+  }
   [[nodiscard]] bool is_given_up(const Flight& flight) const;
   /// What is undecoded, with each generation's frames counted as the bytes that cost the mesh as much.
   [[nodiscard]] uint64_t load_bytes() const;
