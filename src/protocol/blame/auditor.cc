@@ -69,7 +69,7 @@ Auditor::Listener Auditor::counted(Listener listener) {
 
 bool Auditor::audit(NodeId peer, const LivePlan& plan, uint64_t generation, const Listener& listener) {
   const auto sent = plan.sent_at(generation, exchange_.context.now());
-  if (!sent || outstanding_ >= (health_.is_congested() ? 1 : kMostOutstanding)) return false;
+  if (!sent || outstanding_ >= (health_.is_swamped() ? 1 : kMostOutstanding)) return false;
   for (std::vector<uint16_t>& path : covering_paths(plan.layout.plan))
     trace_path({.peer = peer, .listener = counted(listener), .sent = *sent}, plan, generation, std::move(path));
   return true;

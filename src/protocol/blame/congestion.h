@@ -38,9 +38,11 @@ class Congestion {
 
   [[nodiscard]] Duration lag(Instant now) const { return now < until_ ? lag_ : Duration{}; }
   [[nodiscard]] bool is_on(Instant now) const { return lag(now) > kCongestedLag; }
+  [[nodiscard]] bool is_swamped(Instant now) const { return lag(now) > kSwampedLag; }
 
  private:
   static constexpr Duration kCongestedLag = 200ms;
+  static constexpr Duration kSwampedLag = 500ms;
   static constexpr Duration kLeastMemory = 500ms;
   static constexpr Duration kMostMemory = 20s;
   static constexpr int kMemoryPerLag = 16;

@@ -77,6 +77,9 @@ class Health {
   [[nodiscard]] std::vector<LinkEnds> lagging_links() const;
   /// Of the mesh as a whole.
   [[nodiscard]] Duration lag() const { return congestion_.lag(runtime_.now()); }
+  /// Sessions then trace and resend little too, though each loss then stalls them for seconds.
+  [[nodiscard]] bool is_swamped() const { return congestion_.is_swamped(runtime_.now()); }
+  /// At a lesser lag. The gateway then tests little, and neither names nor avoids a relay for being slow.
   [[nodiscard]] bool is_congested() const { return congestion_.is_on(runtime_.now()); }
   /// What this gateway found before then may be from before a pause of its own.
   [[nodiscard]] Instant awake_since() const { return pulse_.awake_since(); }

@@ -34,10 +34,13 @@ Instant Hedge::missing_at(const Signs& signs) const {
   return signs.lacking > 0 ? session_.context.now() : signs.last_ack;
 }
 
-bool Hedge::is_lost(const Flight& flight, const Signs& signs) const {
+Instant Hedge::lost_from(const Flight& flight) const {
   const Duration lag = std::max(session_.services.health.lag(), lateness_of(flight));
-  return signs.is_explained && session_.services.options.replanning &&
-         missing_at(signs) >= flight.expected + doubled(kExplainedWait + 3 * lag, flight.sendings - 1, kLongestWait);
+  return flight.expected + doubled(kExplainedWait + 3 * lag, flight.sendings - 1, kLongestWait);
+}
+
+bool Hedge::is_lost(const Flight& flight, const Signs& signs) const {
+  return signs.is_explained && session_.services.options.replanning && missing_at(signs) >= lost_from(flight);
 }
 
 bool Hedge::gives_up(Flight& flight, const Signs& signs) {

@@ -26,6 +26,7 @@ class Hedge {
 
   [[nodiscard]] bool is_on() const { return session_.services.options.replanning && policy_.has_savings(); }
   [[nodiscard]] Instant suspect_from(const Flight& flight) const;
+  [[nodiscard]] Instant lost_from(const Flight& flight) const;
   /// Whether a failure explains it, and it has been missing for longer than any lag of the mesh would. That is no
   /// guess, so it costs no savings.
   [[nodiscard]] bool is_lost(const Flight& flight, const Signs& signs) const;

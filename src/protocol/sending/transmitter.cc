@@ -365,8 +365,8 @@ void Transmitter::on_ack(const wire::Ack& ack) {
   // before it are arriving, as they do when a receiver works through a backlog.
   const Flight* probe = stream_.lost_bytes() > 0 || now < arrived_ + kLateAfter ? nullptr : stream_.first_flight();
   lose_if([&](const Flight& flight) {
-    // In a congested mesh one plan's queues may be seconds longer than another's, so only hedges act on overtaking.
-    const bool is_passed = stream_.is_overtaken(flight) && !session_.services.health.is_congested();
+    // In a swamped mesh one plan's queues may be seconds longer than another's, so only hedges act on overtaking.
+    const bool is_passed = stream_.is_overtaken(flight) && !session_.services.health.is_swamped();
     if (!is_given_up(flight) || (&flight != probe && !is_passed)) return false;
     if (!stream_.is_overtaken(flight)) recovery_.on_timeout();
     return true;
@@ -390,7 +390,7 @@ void Transmitter::hedge() {
 
 void Transmitter::on_trouble(const wire::Trouble& trouble) {
   // While the mesh queues, most generations are late on some route, and tracing them would add to the queues.
-  if (trouble.undecodable || !session_.services.health.is_congested()) plans_.audit(trouble.plan, trouble.generation);
+  if (trouble.undecodable || !session_.services.health.is_swamped()) plans_.audit(trouble.plan, trouble.generation);
   session_.full_surplus.renew(context_.now());
   // A new nonce outlives a sealing that failed, and sets the mixers' clocks afresh.
   plans_.renew(trouble.plan, trouble.undecodable ? kRenewAfterLoss : kRenewAfterTrouble);
@@ -456,7 +456,8 @@ void Transmitter::update() {
 }
 
 Instant Transmitter::probe_at(const Flight& flight) const {
-  const Instant patient = session_.services.health.is_congested() ? due(flight) : Recovery::first_due(flight);
+  const Instant patient = session_.services.health.is_congested() ? std::min(due(flight), hedge_.lost_from(flight))
+                                                                  : Recovery::first_due(flight);
   if (!hedge_.is_on()) return patient;
   return std::min(patient, hedge_.suspect_from(flight) + (partials_.empty() ? kLateAfter / 2 : Duration{}));
 }

@@ -68,7 +68,7 @@ class Transmitter final : public SendChannel {
   void lose_if(const std::function<bool(Flight&)>& is_lost);
   void hedge();
   [[nodiscard]] Instant due(const Flight& flight) const {
-    return recovery_.due(flight, stream_.is_overtaken(flight), session_.services.health.is_congested());
+    return recovery_.due(flight, stream_.is_overtaken(flight), session_.services.health.is_swamped());
   }
   /// Whether a failure has since taken the session off its plan.
   [[nodiscard]] bool is_explained(const Flight& flight) const {
