@@ -19,9 +19,8 @@ void Hedge::on_arrival(Duration late_by) {
   late_until_ = session_.context.now() + kLatenessMemory + 2 * lateness_;
 }
 
-void Hedge::on_needless_resends(uint64_t total) {
-  if (std::exchange(needless_resends_, total) < total && hedged_bytes_ > 0)
-    policy_.on_needless(std::exchange(hedged_bytes_, 0), session_.context.now());
+void Hedge::on_needless_resend() {
+  if (hedged_bytes_ > 0) policy_.on_needless(std::exchange(hedged_bytes_, 0), session_.context.now());
 }
 
 Instant Hedge::suspect_from(const Flight& flight) const {

@@ -19,10 +19,9 @@ class Hedge {
 
   explicit Hedge(Outbound& session) : session_(session), policy_(session.services.hedging) {}
 
-  /// Of a generation that was sent only once.
+  /// Of a generation's first sending.
   void on_arrival(Duration late_by);
-  /// As the receiver counts them.
-  void on_needless_resends(uint64_t total);
+  void on_needless_resend();
 
   [[nodiscard]] bool is_on() const { return session_.services.options.replanning && policy_.has_savings(); }
   [[nodiscard]] Instant suspect_from(const Flight& flight) const;
@@ -46,9 +45,8 @@ class Hedge {
 
   Outbound& session_;
   HedgePolicy& policy_;
-  uint64_t needless_resends_ = 0;
-  /// Of the last hedge since that rose. Only that is fined, or a bad receiver could stop other sessions' hedges at
-  /// will.
+  /// Of the last hedge since a needless resend. Only that is fined, or a bad receiver could stop other sessions' hedges
+  /// at will.
   size_t hedged_bytes_ = 0;
   Duration lateness_{};  ///< The last that was seen, which holds for what is sent until `late_until_`.
   Instant late_until_;

@@ -55,6 +55,8 @@ std::optional<Arrival> SendStream::acknowledge(const wire::Ack& ack, Instant now
         const Instant first_expected = newest ? std::min(newest->first_expected, flight.expected) : flight.expected;
         if (!newest || newest->sent < flight.sent) newest = {flight.sent, flight.expected, flight.load};
         newest->first_expected = first_expected;
+      } else {
+        resent_late_by_ = now - flight.first_expected;
       }
       newest_arrived_ = {flight.plan, flight.generation};
       if (&parts == &flights_) flight_bytes_ -= flight.bytes.size();

@@ -81,6 +81,9 @@ class SendStream {
     return newest_arrived_;
   }
 
+  /// How late the last part that was resent and then arrived would have been, had its first sending brought it.
+  [[nodiscard]] Duration resent_late_by() const { return resent_late_by_; }
+
   /// The one that is first in the stream, or null.
   [[nodiscard]] const Flight* first_flight() const { return flights_.empty() ? nullptr : &flights_.begin()->second; }
   /// The same, unless something that was sent after its first sending has arrived.
@@ -108,6 +111,7 @@ class SendStream {
   std::map<uint64_t, Flight> flights_;  ///< By offset.
   std::map<uint64_t, Flight> lost_;
   Instant newest_arrival_sent_;
+  Duration resent_late_by_{};
   std::optional<std::pair<wire::PlanId, uint64_t>> newest_arrived_;
 };
 

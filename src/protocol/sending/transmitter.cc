@@ -342,7 +342,12 @@ void Transmitter::on_ack(const wire::Ack& ack) {
     if (is_late) session_.services.health.decoded_late(now - arrival->expected);
   }
   on_landings(ack);
-  hedge_.on_needless_resends(ack.needless_resends);
+  if (std::exchange(needless_resends_, ack.needless_resends) < ack.needless_resends) {
+    hedge_.on_needless_resend();
+    // So that was a sample after all. A session that resends everything too soon would otherwise never get one.
+    hedge_.on_arrival(stream_.resent_late_by());
+    recovery_.on_arrival(recovery_.round_trip(), stream_.resent_late_by());
+  }
   session_.totals.delivered_bytes += unconsumed - stream_.window_bytes();
   if (stream_.window_bytes() < unconsumed) fruitless_polls_ = 0;
   credit_bytes_ = ack.credit;
