@@ -3,7 +3,6 @@
 #include <gtest/gtest.h>
 
 #include "planner/refine.h"
-#include "support/known_bug.h"
 #include "support/stream_mesh.h"
 
 namespace relaymesh::testing {
@@ -83,7 +82,7 @@ TEST(SlowestRoute, HoldsUpNoStreamOnceAnotherRouteFails) {
   ASSERT_LT(mesh.longest_stall, 1s);
   mesh.kill(kRelays[1]);
   mesh.mesh.time.run_for(30s);
-  known_bug("it stalls", [&] { EXPECT_LT(mesh.longest_stall, 2s) << "it stalls"; });
+  EXPECT_LT(mesh.longest_stall, 2s);
 }
 
 TEST(SlowestRoute, LosesNoSymbolsThoughItAloneIsUnderTheReserve) {

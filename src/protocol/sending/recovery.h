@@ -34,6 +34,7 @@ class Recovery {
   }
   /// The same if nothing had ever been late. A cut is looked for from then on, whatever came before.
   [[nodiscard]] static Instant first_due(const Flight& flight) { return flight.expected + 3 * kSlack / 2; }
+  [[nodiscard]] bool is_always_late() const { return lateness_ > kMostUsual / 4; }
   [[nodiscard]] Duration usual_lateness() const { return lateness_ + 4 * deviation_; }
   /// Smoothed. Zero until something has arrived.
   [[nodiscard]] Duration round_trip() const { return round_trip_; }

@@ -418,6 +418,13 @@ void Transmitter::lose_if(const std::function<bool(Flight&)>& is_lost) {
   });
 }
 
+Instant Transmitter::due(const Flight& flight) const {
+  const Health& health = session_.services.health;
+  // A lesser lag adds up along a route of many hops.
+  const bool is_slow = health.is_swamped() || (health.is_congested() && recovery_.is_always_late());
+  return recovery_.due(flight, stream_.is_overtaken(flight), is_slow);
+}
+
 bool Transmitter::is_given_up(const Flight& flight) const {
   const Duration overdue = context_.now() - due(flight);
   if (overdue < 0s) return false;

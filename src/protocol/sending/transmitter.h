@@ -67,9 +67,7 @@ class Transmitter final : public SendChannel {
   void on_trouble(const wire::Trouble& trouble);
   void lose_if(const std::function<bool(Flight&)>& is_lost);
   void hedge();
-  [[nodiscard]] Instant due(const Flight& flight) const {
-    return recovery_.due(flight, stream_.is_overtaken(flight), session_.services.health.is_swamped());
-  }
+  [[nodiscard]] Instant due(const Flight& flight) const;
   /// Whether a failure has since taken the session off its plan.
   [[nodiscard]] bool is_explained(const Flight& flight) const {
     return flight.sent < started_afresh_ && plans_.has_failed(flight.plan);
