@@ -43,3 +43,18 @@ Clients must repeat a `503`. In exchange went the spells, the links' tracking of
 So acceptance has to rest on recent good news, and not on the lack of bad. Of the three late `422`s, one was slow tests, and in one the peer could not be reached and old failures kept up the doubt. The third did not recur in four runs.
 
 Letting a check always finish two attempts was wrong too. On long routes z relays then stalled a session for over 2 s, in 4 of about 6,000 seeds. Only the whole mesh's lag lengthens it now.
+With that, 100 new maps had no wrong answer either, and 2,000 new seeds passed.
+
+## Under overload
+
+Single runs with no injected fault, beside much other work.
+
+| Run | Doubts | Their median | `422` | Honest relays named |
+|---|---|---|---|---|
+| `close` at 6 Gbit/s on 14 cores, while traces still waited 3 s more in any congestion | 0 | | None | 0 |
+| `crowded` at 2.5 Gbit/s on 3 cores | 18 | 0.7 s | None | 0 |
+| `close` at 6 Gbit/s on 14 cores, with a load average over 400 | 1,490 | 9 s | At 10 of 40 banks | 2 |
+| The same, when almost nothing got through | 5,894 | 4 s | Yes | 1 |
+
+In the third, gateways' own loops stood for 10 s in all, and the four refusals that I traced were for a bank's own relays that had answered nothing for 10 s.
+Whether those relays got no processor for that long, or were only that far behind, is not known.
