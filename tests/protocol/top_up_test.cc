@@ -117,6 +117,12 @@ TEST_F(TopUp, CarriesTheMarksOfTheQueueThatMadeItLate) {
 }
 
 TEST_F(TopUp, IsSentHoweverLongItsInputHasQueued) {
+  plan.send(1);
+  sender.pass_to(late);
+  mixer.hear(kLate, held.front());
+  late.pass_to(mixer);
+  mesh.time.run_for(1s);
+  mixer.take(kNext);
   mesh.time.run_for(3 * wire::kLongestLateness);
   deliver_late_input();
   mixer.pass_to(next);
@@ -127,7 +133,7 @@ TEST_F(TopUp, IsSentHoweverLongItsInputHasQueued) {
 }
 
 TEST_F(TopUp, IsNotSentForWhatWasOvertakenLongAgo) {
-  plan.send(1);
+  plan.send(100);
   sender.pass_to(late);
   mixer.hear(kLate, held.front());
   late.pass_to(mixer);

@@ -13,6 +13,8 @@ constexpr size_t kMaxWaiting = 2048;
 /// Past this, a bank's stations at one node remember only a few generations each.
 constexpr size_t kBankRecordBytes = 32 << 20;
 constexpr size_t kLeastPassages = 8;
+/// Generations are coded side by side, so a few later ones may leave before one.
+constexpr uint64_t kMostOvertaking = 16;
 /// How long after its deadline a receiver still waits for a generation that it cannot yet decode.
 constexpr Duration kGiveUpAfter = 10s;
 constexpr Duration kGatherTopUpFor = 40ms;
@@ -219,10 +221,14 @@ bool Station::expects(const Passage& passage, bool top_ups) const {
 }
 
 bool Station::is_owed(const Passage& passage) const {
-  const auto is_behind = [&](const Inlet& inlet) { return inlet.finished <= passage.header.number; };
-  return expects(passage, true) &&
-         (context_.now() < passage.seen + wire::kLongestLateness ||
-          (bank_record_bytes_ < kBankRecordBytes / 4 && std::ranges::any_of(inlets_, is_behind)));
+  if (!expects(passage, true)) return false;
+  if (context_.now() < passage.seen + wire::kLongestLateness) return true;
+  for (size_t i = 0; i < inlets_.size() && bank_record_bytes_ < kBankRecordBytes / 4; ++i) {
+    const Arrival& arrival = passage.arrivals[i];
+    const bool is_behind = inlets_[i].finished <= passage.header.number + kMostOvertaking;
+    if (is_behind && (arrival.state == wire::Input::kMissing || arrival.owes_more)) return true;
+  }
+  return false;
 }
 
 bool Station::is_short(const Passage& passage) const {

@@ -143,7 +143,7 @@ class Station {
   [[nodiscard]] bool expects_more(const Passage& passage) const {
     return expects(passage, outlets_.empty() && !passage.done);
   }
-  /// Whether some of it may still be in a queue. Once it is long past, only if nothing later has come that way.
+  /// Whether some of it may still be in a queue. Once it is long past, only if little has overtaken it.
   [[nodiscard]] bool is_owed(const Passage& passage) const;
   [[nodiscard]] bool is_short(const Passage& passage) const;
   void advance(Passage& passage);
