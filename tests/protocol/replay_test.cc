@@ -62,6 +62,19 @@ TEST_F(Replay, APlanOfOneRouteIsKeptWhileItsFirstSymbolsQueue) {
   EXPECT_THAT(symbols_in(play({frames.back()})), SizeIs(1));
 }
 
+TEST_F(Replay, AGenerationIsNoReplayForComingLongAfterTheNext) {
+  HandPlan plan(sender, {.source_symbols = 1,
+                         .vertices = {kSender, kRecorder, kHonest, kReceiver},
+                         .edges = {{0, 1, 1}, {1, 2, 1}, {2, 3, 1}}});
+  plan.send(1);
+  sender.pass_to(recorder);
+  play(recorder.take(kHonest));
+  plan.send(0);
+  sender.pass_to(recorder);
+  mesh.time.run_for(3 * wire::kGenerationMemory / 2);
+  EXPECT_THAT(symbols_in(play(recorder.take(kHonest))), SizeIs(1));
+}
+
 TEST_F(Replay, MessagesFromAnyNumberOfStartsPassOnceEach) {
   std::vector<wire::Frame> recorded;
   for (int start = 0; start < 1500; ++start) {

@@ -221,8 +221,10 @@ bool Station::expects(const Passage& passage, bool top_ups) const {
 }
 
 bool Station::is_owed(const Passage& passage) const {
+  // Forgetting it would also shut out any before it of which nothing has come yet.
+  if (context_.now() < passage.seen + wire::kLongestLateness)
+    return floor_ < passage.header.number || expects(passage, true);
   if (!expects(passage, true)) return false;
-  if (context_.now() < passage.seen + wire::kLongestLateness) return true;
   for (size_t i = 0; i < inlets_.size() && bank_record_bytes_ < kBankRecordBytes / 4; ++i) {
     const Arrival& arrival = passage.arrivals[i];
     const bool is_behind = inlets_[i].finished <= passage.header.number + kMostOvertaking;

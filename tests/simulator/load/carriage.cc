@@ -43,6 +43,11 @@ void Carriage::on_arrival(NodeId node, NodeId neighbour, const Buffer& frame) {
   const auto& arrival = std::get<wire::SymbolsFrame>(*parsed);
   const Spot edge{arrival.plan, arrival.generation.number, arrival.edge};
   if (bad_.contains(neighbour) || !paid_.contains(edge)) return void(unowed_ = {edge, arrival.symbols});
+  // A node need not wait for a link that is down.
+  const auto passage =
+      passages_.find({arrival.plan, arrival.generation.number, plans_.at(arrival.plan).edges[arrival.edge].to});
+  if (passage != passages_.end() && passage->second.began < up_since_.at({node, neighbour}))
+    return void(unowed_ = {edge, arrival.symbols});
   untaken_.emplace(edge, Debt{node, neighbour, log_.now(), arrival.symbols});
 }
 
@@ -54,9 +59,7 @@ void Carriage::on_taken(const wire::SymbolsSummary& frame) {
   Passage& passage =
       passages_.try_emplace({frame.plan, frame.generation.number, vertex}, Passage{log_.now()}).first->second;
   const bool is_new = passage.known.add(debt ? debt.mapped().symbols : unowed_.second) > 0;
-  // A mixer need not wait for a link that is down.
-  if (debt && is_new && up_since_.at({debt.mapped().node, debt.mapped().neighbour}) <= passage.began)
-    owe(frame.plan, frame.generation.number, vertex);
+  if (debt && is_new) owe(frame.plan, frame.generation.number, vertex);
 }
 
 bool Carriage::was_up_for(const Debt& debt, wire::PlanId id, uint64_t generation) const {
