@@ -32,6 +32,9 @@ At first any overdue bytes shut the window, so a dropper's old losses held the n
 - **A floor for every plan.** A repair with no room had none, so marks took it to 1/256 of its bottleneck, where one generation's slot is many seconds. It now gets what its shares carry, and at least a quarter of its reserve.
 - **The overdraft's pause.** Any lateness over 100 ms stopped the overdraft for 800 ms, and wholly reserved links are often that late. So one slow relay held a session under its reserve, in 8 of about 1,550 seeds. A pause
   in proportion to the lateness cured six, and pausing only a large overdraft the other two.
+- **A fresh start's pace.** Each change of state or plan put the pace back to full, so a liar that came and went kept honest links overfull. Keeping the pace while marks come took
+  the `liars` seeds with a stall over 1 s from 31 of 400 to 21, those over 2 s from 3 to 1, and resends from 288 to 177. But a session that left a marking liar then stayed slow, and a test failed.
+  So a lost plan still restores the pace if the next has room, which gives 28, 1 and 200. The gain in stalls is within chance.
 - **Long routes.** The window covered the acknowledgements' round trip, and not the plan's slowest route. With one route of 800 ms, at 160 Mbit/s on virtual time, covering that took the p99 from 1,326 to 21 ms.
 
 | `tight`, seed 11, one run each on a busy machine | Thin | p99, s | Stall, s |
@@ -57,12 +60,16 @@ And a queue is held to a few seconds only on a link that carries its reserve.
 
 ## What still fails
 
-With slow processors or many narrow links, 18 of 400 seeds still fail: 12 `stall`, 5 `throughput` and 1 `blame`.
+Of the same 2,000 seeds, 78 still failed before the change to a fresh start's pace: 70 `stall`, 6 `blame` and 2 `throughput`. So stalls are more common than before, when old frames were shed.
+All but three had churn, slow processors or narrow links. A sweep of 8,000 more, without those three checkers, failed 14: nine `reserve`, one that shed, and four that took a late generation for a replay.
+Of those four, three showed that generations leave out of order, which is fixed. The checker was wrong in the other, since the link had been down.
 
 The stalls that I traced have three causes.
 
 - A session keeps its reserve on a route that carries less, since a liar looks the same, and goes on sending that route's stripes. They queue for as long as that lasts, and when another route fails they are needed:
-  `SlowestRoute.HoldsUpNoStreamOnceAnotherRouteFails` stalls for 16 s. So does the backlog of a relay that has paused, which a wholly reserved link never works off (seed 100021504). After 64 MiB the queue also sheds, which no seed runs long enough to reach. Sending no stripes on a written-off route would bound both.
+  `SlowestRoute.HoldsUpNoStreamOnceAnotherRouteFails` stalls for 16 s. So does the backlog of a relay that has paused, which a wholly reserved link never works off (seed 100021504). After 64 MiB the queue also sheds (seed 100107071). Sending no stripes on a written-off route would bound both.
   It was not built, since it sends less than the certified plan.
 - A failure writes off a whole plan, and so also what waits on its slow, honest routes. Landings for each last link would keep those. That was not built.
 - An idle session's route check holds its first batch while its traces time out behind busy nodes.
+
+A session on a very narrow link also flaps between `protected` and `degraded` about once a second (seed 100000071).

@@ -109,7 +109,8 @@ void Transmitter::await_status(bool waiting) {
 
 void Transmitter::start_afresh() {
   started_afresh_ = context_.now();
-  rate_.start_afresh(context_.now());
+  // A change of state alone leaves it on the same full links.
+  if (!rate_.is_queueing(context_.now())) rate_.start_afresh(context_.now());
   recovery_.start_afresh();
   session_.topped_up.end(context_.now());
   wake();
@@ -118,6 +119,8 @@ void Transmitter::start_afresh() {
 void Transmitter::on_plan_lost() {
   write_off_failures();
   start_afresh();
+  // Marks still hold for a repair that has no room.
+  if (session_.book->floor_mbps(session_.book->choose(kMaxGenerationBytes)) > 0) rate_.start_afresh(context_.now());
   hedge();
   if (const Flight* first = stream_.first_flight(); first != nullptr && probe_at(*first) <= context_.now())
     caller_.poll();
