@@ -67,7 +67,8 @@ Of those four, three showed that generations leave out of order, which is fixed.
 The stalls that I traced have three causes.
 
 - A session keeps its reserve on a route that carries less, since a liar looks the same, and goes on sending that route's stripes. They queue for as long as that lasts, and when another route fails they are needed:
-  `SlowestRoute.HoldsUpNoStreamOnceAnotherRouteFails` stalls for 16 s. So does the backlog of a relay that has paused, which a wholly reserved link never works off (seed 100021504). After 64 MiB the queue also sheds (seed 100107071). Sending no stripes on a written-off route would bound both.
+  `SlowestRoute.HoldsUpNoStreamOnceAnotherRouteFails` stalled for 16 s, and for about 30 s after later changes to resends.
+  That outlasted the test, which measured only stalls that ended, so for a while it passed for a cure. A stall also follows from the backlog of a relay that has paused, which a wholly reserved link never works off (seed 100021504). After 64 MiB the queue also sheds (seed 100107071). Sending no stripes on a written-off route would bound both.
   It was not built, since it sends less than the certified plan.
 - A failure writes off a whole plan, and so also what waits on its slow, honest routes. Landings for each last link would keep those. That was not built.
 - An idle session's route check holds its first batch while its traces time out behind busy nodes.

@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "planner/refine.h"
+#include "support/known_bug.h"
 #include "support/stream_mesh.h"
 
 namespace relaymesh::testing {
@@ -82,7 +83,10 @@ TEST(SlowestRoute, HoldsUpNoStreamOnceAnotherRouteFails) {
   ASSERT_LT(mesh.longest_stall, 1s);
   mesh.kill(kRelays[1]);
   mesh.mesh.time.run_for(30s);
-  EXPECT_LT(mesh.longest_stall, 2s);
+  // A stall is measured only when it ends.
+  const uint64_t delivered_bytes = mesh.delivered_bytes;
+  ASSERT_TRUE(mesh.mesh.time.run_until([&] { return mesh.delivered_bytes > delivered_bytes; }, 10min));
+  known_bug("it stalls", [&] { EXPECT_LT(mesh.longest_stall, 2s) << "it stalls"; });
 }
 
 TEST(SlowestRoute, LosesNoSymbolsThoughItAloneIsUnderTheReserve) {
