@@ -43,3 +43,37 @@ tell a relay that is overdue from one that has failed. So that is z+1 failures, 
 | A healed cut counted for as long as TCP might still hold its bytes | Gone, with TCP. A cut counts for the same 2 s as any fault |
 | Symbols that went ahead of their plan counted if it followed in time | Gone. The lab counts what the next node verified and accepted |
 | A relay that misbehaves as the symbols leave it, or a fault at their link in the 2 s before it closes | Kept. Each is a real fault on the generation's plan, between 2 s before its launch and the loss of its symbols, and counts only if they never arrive. It uses up one of the z, and the rest of the plan must still survive the others |
+
+## The promises, judged from outside, beside 0.3.3
+
+Throwaway clients and a judge, written from the user docs, recorded every request and answer on `examples/ocean` with 0.1% loss, at f5c9a32, fef942a and e73911f.
+Gateways and members were killed, paused, cut off, wiped and rolled back, and etcd was emptied. Relays died, paused and misbehaved, one or two at a time with z = 1.
+**No loss, wrong answer or crash was found.** The judge caught all of eight false answers that were put into a record.
+
+| Mesh | Runs | Requests | Batches | Faults | Lost disks |
+|---|---|---|---|---|---|
+| Lone gateways | 3 | 27,193 | 5,987 | 74 | 8 |
+| Groups of three | 5 | 59,791 | 9,905 | 152 | 17 |
+| One gateway on 0.3.3, with old relays or new, and batches of up to 40 MiB | 3 | 19,454 | 4,315 | 95 | 12 |
+| Groups of mixed members, likewise | 5 | 42,192 | 7,039 | 205 | 22 |
+| Every node upgraded in turn, once lone and twice in groups. The only faults are restarts | 3 | 35,760 | 7,268 | 139 | 0 |
+
+| Promise | How | Result |
+|---|---|---|
+| Exact bytes, order, `After`, no gaps or duplicates | Each read and list against what was sent, and when | Held |
+| A receipt stands, and nothing saved or pending is lost | Each `200` and `202` against the final inbox. Both releases verified 60 receipts of each run | Held |
+| An id names one batch, and a refusal changes nothing | Other bytes, wrong digests, unknown predecessors and cut uploads | Held |
+| An old disk catches up first, and a collection stands | Each "pending", `204`, `404`, `412`, list and cursor against all earlier answers, from any member | Held |
+| Delivered in the end, a group mends itself, and no error lacks a cause | 60 s to finish. Each `422` and `checking_routes` against the faults | Held |
+| A broken cut is told | Two of a bank's three relays fail | Killed: `422` within 1.1 s. Rewriting: 2.2 s. Paused: `503` within 1.5 s, and `422` after 11 s. Accepts within 0.4 s of the repair |
+| A clone is fenced | Six clones in a row, of both releases | Each displaced its original. No false receipt or denial |
+| Receipts resume within 2 s | 11 failures of one member, with small batches | At most 1.1 s. Once 4.5 s in one direction, whose writers waited on the paused member |
+| Hot folders lose, double and cut no file | 1,691 files, other copies cut short, and 77 kills of `folders` beside the other faults | All came once and in order |
+| Within 15% of the optimum, and nothing sent while infeasible | One `lab run`, by the lab's own judge | 1.03 in bytes and at most 1.04 in dollars, with lasting faults too. Nothing was sent |
+| Large batches between releases | 150 MiB each way at once | 6.1 to 8.4 s, against 7.1 to 9.1 s within one release |
+
+Not judged: secrecy, a bad bank, changes of the map or of members, power loss, a refill's cost, other members' pace, and an upgrade of hot folders.
+The load average was 250 to 850 on 32 cores, so the upgrades' longest waits for a receipt, 1.0, 2.6 and 8.2 s, say little.
+
+The judge was wrong once, and was corrected. It expected collected batches to be readable after the receiver had lost its disk. They come back as names alone,
+as `docs/storage.md` says, though the `410` then blames their retention.
