@@ -42,6 +42,8 @@ void apply_fault(Mesh& mesh, const io::HttpExchangePtr& exchange) {
   const Result<Fault> fault =
       parse_fault(mesh.network(), query["action"], query["target"], query["arg"], mesh.options().members);
   if (!fault) return exchange->respond(plain(400, fault.error().message));
+  // Or a node that has only just ended would not be started.
+  mesh.reap();
   const Result<std::vector<NodeId>> slots = mesh.saboteur().apply(*fault);
   if (!slots) return exchange->respond(plain(500, slots.error().message));
   answer_when_serving(mesh, exchange, *slots, fault->action == Action::kStart);

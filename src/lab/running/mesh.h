@@ -37,12 +37,13 @@ class Mesh {
   [[nodiscard]] const Layout& layout() const { return layout_; }
   [[nodiscard]] const Board& board() const { return *board_; }
   [[nodiscard]] const Processes& processes() const { return *processes_; }
+  /// Notes the processes that have ended. That also happens by itself, now and then.
+  void reap();
 
  private:
   Mesh(const network::Network& network, MeshOptions options);
   Status set_up();
   void hear_nodes();
-  void reap();
   void republish();
 
   const network::Network& network_;

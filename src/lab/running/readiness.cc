@@ -68,7 +68,8 @@ std::vector<Optimum> optima_in(const json::value& allocation, const network::Net
 Obstacle unready_session(const json::value& status) {
   // A long link is still shaking hands when its gateway first takes it for down, and plans avoid it until it is tested.
   for (const json::value& link : status.at("failing_links").as_array()) {
-    if (link.at("fault") == "down") return fmt::format("the link to {} is taken for down", serialize(link.at("to")));
+    if (link.at("fault") == "down" || link.at("fault") == "silent")
+      return fmt::format("the link to {} is taken for down", serialize(link.at("to")));
   }
   for (const json::value& session : status.at("sessions").as_array()) {
     const auto name = [&] {
