@@ -106,7 +106,8 @@ void Auditor::launch(Inquiry inquiry, wire::TraceQuery query) {
   query.timeouts_ms.resize(inquiry.links.size());
   // A busy relay may borrow the slack of the hops after it, and keeps that when the trace stops there.
   if (exchange_.context.network().is_relay(inquiry.route.back())) inquiry.timeout = 3 * kHopSlack;
-  inquiry.timeout += std::min(2 * health_.lag(), kCongestedPatience);
+  // The lags of a congested mesh have a long tail, and each false silence costs a round of new plans.
+  inquiry.timeout += std::min((health_.is_congested() ? 5 : 2) * health_.lag(), kCongestedPatience);
   for (size_t hop = inquiry.links.size(); hop-- > 0;) {
     const LinkEnds link{inquiry.route[hop], inquiry.route[hop + 1]};
     inquiry.links[hop].allowed = time_across(exchange_, link);

@@ -35,7 +35,7 @@ Instant Hedge::missing_at(const Signs& signs) const {
 
 Instant Hedge::lost_from(const Flight& flight) const {
   const Duration lag = std::max(session_.services.health.lag(), lateness_of(flight));
-  return flight.expected + doubled(kExplainedWait + 3 * lag, flight.sendings - 1, kLongestWait);
+  return flight.expected + doubled(kExplainedWait + 5 * lag, flight.sendings - 1, kLongestWait);
 }
 
 bool Hedge::is_lost(const Flight& flight, const Signs& signs) const {
