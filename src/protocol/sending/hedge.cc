@@ -48,10 +48,12 @@ bool Hedge::gives_up(Flight& flight, const Signs& signs) {
     return false;
   const size_t bytes =
       signs.lacking > 0 ? size_t{signs.lacking} * flight.draft->header.geometry.symbol_bytes : flight.bytes.size();
-  const size_t cost_bytes = signs.is_explained ? bytes : kCopiesCost * bytes;
+  // An attacker who moves may be on the next plan too.
+  const bool wants_copies = !signs.is_explained || flight.sendings > 1;
+  const size_t cost_bytes = wants_copies ? kCopiesCost * bytes : bytes;
   if (!policy_.covers(cost_bytes)) return false;
   policy_.spend(hedged_bytes_ = cost_bytes);
-  flight.wants_copies = !signs.is_explained;
+  flight.wants_copies = wants_copies;
   return true;
 }
 
