@@ -404,6 +404,7 @@ One file for each bug, and one for each key decision. The README's known issues 
 - [Slow uploads, the HTTP client, and requests between members](uploads-and-clients.md)
 - [Landing windows on full links](landing-windows.md)
 - [Spilling a burst onto dearer links](spilling.md)
+- [Stalls when processors are short: hedges, a throttle and a measured lag](hedges-and-lag.md)
 - [Stripes fast enough for failover](stripes.md)
 - [Tags: the hash, and four bytes in place of eight](tags.md)
 - [The baseline](baseline.md)

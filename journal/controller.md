@@ -1,5 +1,7 @@
 # One controller, and one record for each link
 
+The windows and the congestion flag below have since been [replaced](hedges-and-lag.md).
+
 ## The problem
 
 The sender had 54 mechanisms and 162 constants, many there to undo another. On real links it took a repair for a queue or a silent relay.
