@@ -19,17 +19,13 @@ include(cmake/toolchain.cmake)
 include(cmake/dependencies.cmake)
 include(cmake/layers.cmake)
 
-# Each layer uses only layers before it.
-foreach(layer base field crypto coding network wire planner store protocol custody group io node
-              gateway bank relay admin coordinator cli adversary lab)
-  relaymesh_layer(${layer})
-endforeach()
+add_layers()
 
 add_executable(relaymesh src/main.cc)
 target_link_libraries(relaymesh PRIVATE relaymesh_cli)
 
 # The lab and its attackers stay out of the program that banks run. `relaymesh lab` starts this one, from beside it.
-add_executable(relaymesh-lab src/lab_main.cc)
+add_executable(relaymesh-lab tools/lab_main.cc)
 target_link_libraries(relaymesh-lab PRIVATE relaymesh_lab)
 add_dependencies(relaymesh relaymesh-lab)
 

@@ -1,14 +1,26 @@
-set(RELAYMESH_TOP_LAYER relaymesh_common)
+# A layer is a folder and all below it, but for the folders that are layers of their own.
+# docs/architecture.md says which others each may use.
+set(RELAYMESH_LAYERS
+  src/base src/field src/crypto src/coding src/network src/wire src/planner src/store src/protocol src/custody src/group
+  src/io src/http src/link src/ledger src/node src/ledger/keeping src/group/network src/group/founding
+  src/gateway src/bank src/relay src/admin src/coordinator src/cli tools/adversary tools/lab)
 
-# Builds src/NAME as the library relaymesh_NAME, on top of the layers declared before it.
-function(relaymesh_layer name)
-  set(folder ${PROJECT_SOURCE_DIR}/src/${name})
-  file(GLOB_RECURSE sources CONFIGURE_DEPENDS ${folder}/*.cc)
-  if(NOT sources)
-    return()
-  endif()
-  add_library(relaymesh_${name} STATIC ${sources})
-  target_link_libraries(relaymesh_${name} PUBLIC ${RELAYMESH_TOP_LAYER})
-  include(${folder}/layer.cmake OPTIONAL)
-  set(RELAYMESH_TOP_LAYER relaymesh_${name} PARENT_SCOPE)
+# Builds src/group/network, say, as the library relaymesh_group_network, on top of the layers before it.
+function(add_layers)
+  set(below relaymesh_common)
+  set(above ${RELAYMESH_LAYERS})
+  while(above)
+    list(POP_FRONT above folder)
+    file(GLOB_RECURSE sources CONFIGURE_DEPENDS RELATIVE ${PROJECT_SOURCE_DIR} ${folder}/*.cc)
+    foreach(other ${above})
+      list(FILTER sources EXCLUDE REGEX "^${other}/")
+    endforeach()
+    string(REGEX MATCH "^([a-z]+)/(.*)" _ ${folder})
+    string(REPLACE / _ library relaymesh_${CMAKE_MATCH_2})
+    add_library(${library} STATIC ${sources})
+    target_include_directories(${library} PUBLIC ${PROJECT_SOURCE_DIR}/${CMAKE_MATCH_1})
+    target_link_libraries(${library} PUBLIC ${below})
+    include(${folder}/layer.cmake OPTIONAL)
+    set(below ${library})
+  endwhile()
 endfunction()

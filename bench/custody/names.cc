@@ -4,7 +4,7 @@
 //   bench_names STORE_FOLDER sender|receiver NAMES FROM FROM_KEY_FILE TO TO_KEY_FILE
 
 #include "custody/books.h"
-#include "custody/packer.h"
+#include "custody/recovery/packer.h"
 #include "node/key_file.h"
 
 namespace relaymesh::custody {

@@ -4,7 +4,7 @@
 
 #include <list>
 
-#include "io/links/links.h"
+#include "link/links.h"
 #include "support/child.h"
 #include "support/loopback_map.h"
 #include "tcp_links.h"

@@ -2,8 +2,8 @@
 
 #include "base/codec.h"
 #include "io/acceptor.h"
-#include "io/links/core/frame_cutter.h"
 #include "io/socket_stream.h"
+#include "link/core/frame_cutter.h"
 #include "wire/link.h"
 
 namespace relaymesh::bench {

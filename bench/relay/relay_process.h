@@ -1,6 +1,6 @@
 #pragma once
 
-#include "io/links/links.h"
+#include "link/links.h"
 #include "support/child.h"
 #include "support/loopback_map.h"
 #include "support/scratch_folder.h"

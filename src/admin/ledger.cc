@@ -4,7 +4,7 @@
 
 #include "admin/payload_once.h"
 #include "base/codec.h"
-#include "io/http/http.h"
+#include "http/http.h"
 #include "network/signed_map.h"
 #include "node/messages.h"
 #include "planner/billing.h"

@@ -3,7 +3,7 @@
 #include <set>
 #include <vector>
 
-#include "node/ledger_page.h"
+#include "ledger/page.h"
 
 namespace relaymesh::admin {
 

@@ -1,16 +1,16 @@
-#include "custody/bundle.h"
+#include "custody/receipts/bundle.h"
 
 #include <fmt/format.h>
 #include <unistd.h>
 
 #include <fstream>
 
-#include "bank/fields.h"
+#include "bank/client/fields.h"
 #include "base/base64.h"
 #include "base/files.h"
 #include "cli/gateway_access.h"
+#include "ledger/days.h"
 #include "network/signed_map.h"
-#include "node/days.h"
 #include "node/key_file.h"
 
 namespace relaymesh::cli {

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "cli/commands.h"
-#include "io/http/http_client.h"
+#include "http/http_client.h"
 
 namespace relaymesh::cli {
 

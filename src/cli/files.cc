@@ -2,10 +2,10 @@
 
 #include <charconv>
 
-#include "bank/fields.h"
-#include "bank/inbox.h"
-#include "bank/peer_keys.h"
-#include "bank/sending_folder.h"
+#include "bank/client/fields.h"
+#include "bank/folders/inbox.h"
+#include "bank/folders/peer_keys.h"
+#include "bank/folders/sending_folder.h"
 #include "cli/gateway_access.h"
 
 // These leave their word on the disk, so they work whether or not the hot folders run, and from any machine.

@@ -4,8 +4,8 @@
 
 #include <boost/json/serialize.hpp>
 
-#include "bank/fields.h"
-#include "bank/sending_folder.h"
+#include "bank/client/fields.h"
+#include "bank/folders/sending_folder.h"
 #include "base/files.h"
 
 namespace relaymesh::cli {

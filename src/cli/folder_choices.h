@@ -1,6 +1,6 @@
 #pragma once
 
-#include "bank/hot_folders.h"
+#include "bank/folders/hot_folders.h"
 #include "cli/commands.h"
 
 namespace relaymesh::cli {

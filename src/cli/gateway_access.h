@@ -1,6 +1,6 @@
 #pragma once
 
-#include "bank/client.h"
+#include "bank/client/client.h"
 #include "cli/commands.h"
 
 namespace relaymesh::cli {

@@ -4,8 +4,8 @@
 #include "cli/gateway_access.h"
 #include "cli/group_status.h"
 #include "gateway/settings.h"
+#include "group/founding/founding.h"
 #include "io/address.h"
-#include "node/group_founding.h"
 
 namespace relaymesh::cli {
 namespace {

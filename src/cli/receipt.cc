@@ -1,4 +1,4 @@
-#include "custody/receipt.h"
+#include "custody/receipts/receipt.h"
 
 #include <fstream>
 

@@ -4,9 +4,9 @@
 #include <csignal>
 #include <thread>
 
-#include "bank/collector.h"
-#include "bank/fields.h"
-#include "bank/file_names.h"
+#include "bank/client/fields.h"
+#include "bank/client/file_names.h"
+#include "bank/folders/collector.h"
 #include "cli/gateway_access.h"
 #include "cli/progress.h"
 #include "cli/run.h"

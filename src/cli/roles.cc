@@ -3,7 +3,7 @@
 #include "cli/commands.h"
 #include "coordinator/role.h"
 #include "coordinator/settings.h"
-#include "gateway/api.h"
+#include "gateway/api/api.h"
 #include "gateway/role.h"
 #include "gateway/settings.h"
 #include "node/check.h"

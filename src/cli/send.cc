@@ -1,7 +1,7 @@
 #include <boost/json/serialize.hpp>
 #include <thread>
 
-#include "bank/fields.h"
+#include "bank/client/fields.h"
 #include "cli/gateway_access.h"
 #include "cli/progress.h"
 #include "cli/run.h"

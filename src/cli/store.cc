@@ -4,10 +4,10 @@
 #include "cli/progress.h"
 #include "cli/text_table.h"
 #include "custody/books.h"
-#include "custody/salvage.h"
-#include "custody/store_check.h"
-#include "group/copy.h"
-#include "node/group_settings.h"
+#include "custody/recovery/salvage.h"
+#include "custody/recovery/store_check.h"
+#include "group/network/group_settings.h"
+#include "group/replication/copy.h"
 #include "store/journal.h"
 
 namespace relaymesh::cli {

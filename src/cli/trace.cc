@@ -1,6 +1,6 @@
 #include <boost/json/serialize.hpp>
 
-#include "bank/fields.h"
+#include "bank/client/fields.h"
 #include "cli/gateway_access.h"
 #include "cli/progress.h"
 

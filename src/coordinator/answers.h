@@ -1,7 +1,7 @@
 #pragma once
 
+#include "http/http_server.h"
 #include "io/event_loop.h"
-#include "io/http/http_server.h"
 
 // What the coordinator's handlers share.
 

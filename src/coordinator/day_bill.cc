@@ -4,7 +4,7 @@
 
 #include "admin/bill.h"
 #include "base/files.h"
-#include "io/http/http.h"
+#include "http/http.h"
 #include "network/signed_map.h"
 
 namespace relaymesh::coordinator {

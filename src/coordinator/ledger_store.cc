@@ -2,7 +2,7 @@
 
 #include "base/codec.h"
 #include "base/files.h"
-#include "node/ledger_poster.h"
+#include "ledger/keeping/poster.h"
 
 namespace relaymesh::coordinator {
 namespace {

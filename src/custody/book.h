@@ -5,9 +5,9 @@
 
 #include "base/time.h"
 #include "custody/firm.h"
-#include "custody/history.h"
-#include "custody/quota.h"
-#include "custody/vault.h"
+#include "custody/history/history.h"
+#include "custody/history/vault.h"
+#include "custody/room/quota.h"
 
 namespace relaymesh::custody {
 

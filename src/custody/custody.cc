@@ -1,10 +1,10 @@
 #include "custody/custody.h"
 
-#include "custody/archiver.h"
-#include "custody/inbox.h"
-#include "custody/outbox.h"
-#include "custody/room.h"
-#include "custody/vault_keeper.h"
+#include "custody/history/archiver.h"
+#include "custody/history/vault_keeper.h"
+#include "custody/inbox/inbox.h"
+#include "custody/outbox/outbox.h"
+#include "custody/room/room.h"
 
 namespace relaymesh::custody {
 namespace {

@@ -1,8 +1,8 @@
 #pragma once
 
 #include "base/runtime.h"
-#include "custody/briefing.h"
-#include "custody/receipt_query.h"
+#include "custody/receipts/receipt_query.h"
+#include "custody/recovery/briefing.h"
 #include "custody/types.h"
 #include "custody/wait.h"
 #include "protocol/channel.h"

@@ -2,7 +2,7 @@
 
 #include <variant>
 
-#include "custody/chain.h"
+#include "custody/history/chain.h"
 
 // All that the two sides of a session say to each other, inside the transport's seal. docs/storage.md gives the
 // layouts. Each `decode` gives nothing for bytes that break them.

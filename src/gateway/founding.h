@@ -2,7 +2,7 @@
 
 #include "custody/waiters.h"
 #include "gateway/gateway.h"
-#include "node/group_founding.h"
+#include "group/founding/founding.h"
 
 namespace relaymesh::gateway {
 

@@ -2,12 +2,12 @@
 
 #include "gateway/causes.h"
 #include "gateway/lasting_files.h"
-#include "gateway/ledger_members.h"
+#include "gateway/reporting/holdings.h"
+#include "gateway/reporting/ledger_members.h"
+#include "group/network/group_proof_file.h"
 #include "io/log.h"
+#include "ledger/keeping/last_pages.h"
 #include "node/api.h"
-#include "node/group_proof_file.h"
-#include "node/holdings.h"
-#include "node/last_pages.h"
 #include "node/report_names.h"
 #include "node/reporter.h"
 

@@ -3,8 +3,8 @@
 #include <deque>
 
 #include "gateway/group.h"
-#include "node/coordinator_link.h"
-#include "node/group_founding.h"
+#include "gateway/reporting/coordinator_link.h"
+#include "group/founding/founding.h"
 #include "node/key_spreader.h"
 
 namespace relaymesh::gateway {

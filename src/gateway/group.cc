@@ -1,6 +1,6 @@
 #include "gateway/group.h"
 
-#include "custody/store_check.h"
+#include "custody/recovery/store_check.h"
 #include "io/log.h"
 
 namespace relaymesh::gateway {

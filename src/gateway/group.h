@@ -6,8 +6,8 @@
 #include "gateway/settings.h"
 #include "gateway/stores.h"
 #include "group/member.h"
-#include "node/etcd_register.h"
-#include "node/member_network.h"
+#include "group/network/etcd_register.h"
+#include "group/network/member_network.h"
 #include "node/status.h"
 #include "protocol/reports.h"
 

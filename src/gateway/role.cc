@@ -2,8 +2,8 @@
 
 #include <csignal>
 
-#include "gateway/api.h"
-#include "gateway/metrics.h"
+#include "gateway/api/api.h"
+#include "gateway/api/metrics.h"
 #include "io/log.h"
 #include "io/warm_heap.h"
 #include "node/api.h"

@@ -4,7 +4,7 @@
 
 #include "base/result.h"
 #include "group/ports.h"
-#include "io/links/links.h"
+#include "link/links.h"
 #include "protocol/endpoint.h"
 
 namespace relaymesh::gateway {

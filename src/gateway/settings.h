@@ -1,7 +1,7 @@
 #pragma once
 
 #include "custody/types.h"
-#include "node/group_settings.h"
+#include "group/network/group_settings.h"
 #include "node/settings.h"
 #include "protocol/endpoint.h"
 

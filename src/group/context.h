@@ -2,8 +2,8 @@
 
 #include <map>
 
+#include "group/election/pledges.h"
 #include "group/messages.h"
-#include "group/pledges.h"
 #include "group/ports.h"
 #include "group/recent_peak.h"
 

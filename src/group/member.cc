@@ -3,12 +3,12 @@
 #include <list>
 #include <utility>
 
-#include "group/catch_up.h"
-#include "group/change.h"
-#include "group/health.h"
-#include "group/placement.h"
+#include "group/election/catch_up.h"
+#include "group/election/change.h"
+#include "group/election/health.h"
+#include "group/election/placement.h"
+#include "group/election/slowness.h"
 #include "group/shard.h"
-#include "group/slowness.h"
 
 namespace relaymesh::group {
 namespace {

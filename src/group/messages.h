@@ -3,8 +3,8 @@
 #include <optional>
 #include <variant>
 
-#include "group/comparison.h"
 #include "group/ports.h"
+#include "group/replication/comparison.h"
 
 // What members say to each other: a `kKind`, then the fields as messages.cc lists them. Other kinds are ignored.
 

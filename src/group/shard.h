@@ -1,9 +1,9 @@
 #pragma once
 
-#include "group/claim.h"
+#include "group/election/claim.h"
 #include "group/member.h"
-#include "group/replica.h"
-#include "group/tenure.h"
+#include "group/replication/replica.h"
+#include "group/replication/tenure.h"
 
 namespace relaymesh::group {
 

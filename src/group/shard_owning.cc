@@ -1,7 +1,7 @@
 // When a member claims a shard, whom it feeds, and when it hands the shard on.
 #include <utility>
 
-#include "group/placement.h"
+#include "group/election/placement.h"
 #include "group/shard.h"
 
 namespace relaymesh::group {

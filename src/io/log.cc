@@ -13,7 +13,7 @@
 #include <map>
 #include <mutex>
 
-#include "protocol/hop/token_bucket.h"
+#include "base/token_bucket.h"
 
 namespace relaymesh::io {
 namespace {
@@ -85,7 +85,7 @@ class Log {
 
  private:
   struct Event {
-    protocol::TokenBucket limit{1, kBurstLines};
+    TokenBucket limit{1, kBurstLines};
     uint64_t left_out = 0;
   };
 

@@ -1,9 +1,9 @@
 #pragma once
 
-#include "io/http/http_server.h"
+#include "base/token_bucket.h"
+#include "http/http_server.h"
 #include "node/audit_log.h"
 #include "node/tokens.h"
-#include "protocol/hop/token_bucket.h"
 
 namespace relaymesh::node {
 
@@ -55,7 +55,7 @@ class Access {
   std::vector<Token> former_tokens_;
   AuditLog audit_;
   /// So that callers with no token cannot push the record out of the files that are kept.
-  protocol::TokenBucket strangers_lines_{1, 100};
+  TokenBucket strangers_lines_{1, 100};
   uint64_t strangers_left_out_ = 0;
   Lifetime lifetime_;
 };

@@ -1,8 +1,8 @@
 #pragma once
 
-#include "io/http/http_server.h"
-#include "io/links/links.h"
+#include "http/http_server.h"
 #include "io/metrics.h"
+#include "link/links.h"
 #include "node/access.h"
 #include "protocol/relay.h"
 

@@ -1,8 +1,8 @@
 #include "node/check.h"
 
 #include "io/tls.h"
+#include "ledger/days.h"
 #include "node/access.h"
-#include "node/days.h"
 #include "node/key_file.h"
 #include "node/map_files.h"
 

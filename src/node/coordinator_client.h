@@ -1,7 +1,7 @@
 #pragma once
 
 #include "crypto/identity.h"
-#include "io/http/http_client.h"
+#include "http/http_client.h"
 #include "node/settings.h"
 
 namespace relaymesh::node {

@@ -2,8 +2,8 @@
 
 #include <map>
 
+#include "base/token_bucket.h"
 #include "node/membership.h"
-#include "protocol/hop/token_bucket.h"
 #include "wire/map_notice.h"
 
 namespace relaymesh::node {
@@ -67,7 +67,7 @@ class KeySpreader final : public wire::LinkListener {
   wire::Member member_;
   std::map<Connection, Peer> peers_;
   /// For roots that are sent. They outlast links, or a neighbour could dial again for more.
-  std::map<NodeId, protocol::TokenBucket> allowances_;
+  std::map<NodeId, TokenBucket> allowances_;
   uint64_t told_version_;
   Connection last_asked_;
   Instant asked_at_ = runtime_.now() - kCoordinatorsTime;

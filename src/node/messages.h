@@ -1,8 +1,8 @@
 #pragma once
 
 #include "base/result.h"
+#include "ledger/page.h"
 #include "network/map.h"
-#include "node/ledger_page.h"
 #include "node/status.h"
 
 // What gateways and the coordinator send each other. docs/coordinator.md gives the formats.

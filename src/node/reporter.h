@@ -1,6 +1,6 @@
 #pragma once
 
-#include "io/links/links.h"
+#include "link/links.h"
 #include "node/membership.h"
 #include "node/status.h"
 

@@ -3,10 +3,10 @@
 #include <csignal>
 #include <utility>
 
+#include "group/network/group_proof_file.h"
 #include "io/log.h"
 #include "io/warm_heap.h"
 #include "node/api.h"
-#include "node/group_proof_file.h"
 #include "node/key_spreader.h"
 #include "node/reporter.h"
 #include "relay/settings.h"

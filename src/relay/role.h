@@ -3,7 +3,7 @@
 #include <filesystem>
 
 #include "base/result.h"
-#include "io/links/links.h"
+#include "link/links.h"
 #include "protocol/relay.h"
 
 namespace relaymesh::relay {

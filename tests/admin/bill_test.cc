@@ -2,7 +2,7 @@
 
 #include "admin/commit_forecast.h"
 #include "admin/served_ledger.h"
-#include "gateway/ledger_members.h"
+#include "gateway/reporting/ledger_members.h"
 #include "network/session_entry.h"
 #include "network/signed_map.h"
 #include "support/known_bug.h"

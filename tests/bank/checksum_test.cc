@@ -1,4 +1,4 @@
-#include "bank/checksum.h"
+#include "bank/folders/checksum.h"
 
 #include <gmock/gmock.h>
 

@@ -7,10 +7,10 @@
 #include <random>
 #include <thread>
 
-#include "bank/collector.h"
+#include "bank/client/file_names.h"
 #include "bank/fake_gateway.h"
-#include "bank/file_names.h"
 #include "bank/folder_contents.h"
+#include "bank/folders/collector.h"
 #include "bank/poor_file_system.h"
 #include "support/scratch_folder.h"
 

@@ -1,9 +1,9 @@
-#include "bank/collector.h"
+#include "bank/folders/collector.h"
 
 #include <gmock/gmock.h>
 
+#include "bank/client/file_names.h"
 #include "bank/fake_gateway.h"
-#include "bank/file_names.h"
 #include "bank/folder_contents.h"
 #include "support/scratch_folder.h"
 

@@ -1,4 +1,4 @@
-#include "bank/cursor.h"
+#include "bank/client/cursor.h"
 
 #include <gtest/gtest.h>
 

@@ -4,10 +4,10 @@
 
 #include <fstream>
 
-#include "bank/dispatcher.h"
 #include "bank/fake_gateway.h"
 #include "bank/folder_contents.h"
-#include "bank/peer_keys.h"
+#include "bank/folders/dispatcher.h"
+#include "bank/folders/peer_keys.h"
 #include "support/scratch_folder.h"
 
 namespace relaymesh::bank {

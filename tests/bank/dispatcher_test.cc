@@ -1,12 +1,12 @@
-#include "bank/dispatcher.h"
+#include "bank/folders/dispatcher.h"
 
 #include <gmock/gmock.h>
 
 #include <fstream>
 
+#include "bank/client/file_names.h"
 #include "bank/dispatcher_fixture.h"
-#include "bank/file_names.h"
-#include "custody/receipt.h"
+#include "custody/receipts/receipt.h"
 
 namespace relaymesh::bank {
 namespace {

@@ -1,4 +1,4 @@
-#include "bank/drop_folder.h"
+#include "bank/folders/drop_folder.h"
 
 #include <gmock/gmock.h>
 

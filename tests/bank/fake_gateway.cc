@@ -3,8 +3,8 @@
 #include <boost/json/parse.hpp>
 #include <boost/json/serialize.hpp>
 
-#include "bank/fields.h"
-#include "custody/receipt.h"
+#include "bank/client/fields.h"
+#include "custody/receipts/receipt.h"
 
 namespace relaymesh::bank {
 namespace {

@@ -3,8 +3,8 @@
 #include <map>
 #include <set>
 
-#include "bank/client.h"
-#include "io/http/http_server.h"
+#include "bank/client/client.h"
+#include "http/http_server.h"
 
 namespace relaymesh::bank {
 

@@ -3,7 +3,7 @@
 #include <fstream>
 #include <map>
 
-#include "bank/local_files.h"
+#include "bank/client/local_files.h"
 #include "base/files.h"
 
 namespace relaymesh::bank {

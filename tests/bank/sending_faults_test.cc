@@ -4,7 +4,7 @@
 #include <unistd.h>
 
 #include "bank/dispatcher_fixture.h"
-#include "bank/peer_keys.h"
+#include "bank/folders/peer_keys.h"
 
 namespace relaymesh::bank {
 namespace {

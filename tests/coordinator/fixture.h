@@ -4,10 +4,10 @@
 
 #include "base/files.h"
 #include "coordinator/service.h"
+#include "gateway/reporting/coordinator_link.h"
 #include "io/run_until.h"
 #include "network/signed_map.h"
 #include "node/api.h"
-#include "node/coordinator_link.h"
 #include "node/key_file.h"
 #include "node/key_proof.h"
 #include "support/enrolled_network.h"

@@ -1,8 +1,8 @@
 #include <future>
 
 #include "coordinator/fixture.h"
-#include "node/gateway_ledger.h"
-#include "node/last_pages.h"
+#include "ledger/keeping/gateway_ledger.h"
+#include "ledger/keeping/last_pages.h"
 
 namespace relaymesh::coordinator {
 namespace {

@@ -1,5 +1,5 @@
-#include "custody/id_index.h"
-#include "custody/store_check.h"
+#include "custody/history/id_index.h"
+#include "custody/recovery/store_check.h"
 #include "custody/two_banks.h"
 #include "store/segments.h"
 

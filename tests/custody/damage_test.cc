@@ -3,8 +3,8 @@
 #include <ctime>
 
 #include "custody/books.h"
-#include "custody/salvage.h"
-#include "custody/store_check.h"
+#include "custody/recovery/salvage.h"
+#include "custody/recovery/store_check.h"
 #include "custody/two_banks.h"
 #include "store/journal.h"
 #include "store/segments.h"

@@ -1,4 +1,4 @@
-#include "custody/store_check.h"
+#include "custody/recovery/store_check.h"
 #include "custody/two_banks.h"
 #include "store/segments.h"
 

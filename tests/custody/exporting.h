@@ -2,7 +2,7 @@
 
 #include <gtest/gtest.h>
 
-#include "custody/export.h"
+#include "custody/recovery/export.h"
 #include "support/simulated_disk.h"
 
 namespace relaymesh::testing {

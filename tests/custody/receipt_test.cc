@@ -1,5 +1,5 @@
-#include "custody/chain.h"
 #include "custody/compression.h"
+#include "custody/history/chain.h"
 #include "custody/two_banks.h"
 
 namespace relaymesh::testing {

@@ -1,4 +1,4 @@
-#include "custody/quota.h"
+#include "custody/room/quota.h"
 #include "custody/two_banks.h"
 
 namespace relaymesh::testing {

@@ -1,5 +1,5 @@
 #include "base/files.h"
-#include "custody/store_check.h"
+#include "custody/recovery/store_check.h"
 #include "custody/two_banks.h"
 #include "support/known_bug.h"
 

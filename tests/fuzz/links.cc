@@ -1,8 +1,8 @@
 // What a link's port takes: handshakes from anyone, and data and acknowledgements from a neighbour that has the keys.
 
 #include "fuzz/target.h"
-#include "io/links/core/connection.h"
-#include "io/links/core/handshake.h"
+#include "link/core/connection.h"
+#include "link/core/handshake.h"
 
 namespace relaymesh::fuzz {
 namespace {

@@ -1,8 +1,8 @@
 // What a connection carries: HTTP from a client.
 
 #include "fuzz/target.h"
+#include "http/http_wire.h"
 #include "io/address.h"
-#include "io/http/http_wire.h"
 
 namespace relaymesh::fuzz {
 namespace {

@@ -2,8 +2,8 @@
 
 #include <gmock/gmock.h>
 
-#include "gateway/api.h"
-#include "io/http/relayed_exchange.h"
+#include "gateway/api/api.h"
+#include "http/relayed_exchange.h"
 #include "io/run_until.h"
 #include "node/key_file.h"
 #include "protocol/relay.h"

@@ -1,4 +1,4 @@
-#include "gateway/tunnels.h"
+#include "gateway/forwarding/tunnels.h"
 
 #include <gtest/gtest.h>
 

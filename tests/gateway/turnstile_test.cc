@@ -1,10 +1,10 @@
-#include "gateway/turnstile.h"
+#include "gateway/api/turnstile.h"
 
 #include <gmock/gmock.h>
 
 #include <map>
 
-#include "gateway/remainder.h"
+#include "gateway/api/remainder.h"
 #include "support/scratch_folder.h"
 #include "support/virtual_time.h"
 

@@ -2,7 +2,7 @@
 
 #include <gmock/gmock.h>
 
-#include "group/placement.h"
+#include "group/election/placement.h"
 #include "group/virtual_group.h"
 
 namespace relaymesh::testing {

@@ -1,7 +1,7 @@
 // What a bank's earlier group has left behind, on disks or in the register.
 #include <gmock/gmock.h>
 
-#include "group/pledges.h"
+#include "group/election/pledges.h"
 #include "group/virtual_group.h"
 
 namespace relaymesh::testing {

@@ -2,8 +2,8 @@
 
 #include <gmock/gmock.h>
 
-#include "group/comparison.h"
-#include "group/pledges.h"
+#include "group/election/pledges.h"
+#include "group/replication/comparison.h"
 #include "group/virtual_group.h"
 
 namespace relaymesh::testing {

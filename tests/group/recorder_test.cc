@@ -1,4 +1,4 @@
-#include "group/recorder.h"
+#include "group/replication/recorder.h"
 
 #include <gmock/gmock.h>
 

@@ -2,7 +2,7 @@
 
 #include <gmock/gmock.h>
 
-#include "group/slowness.h"
+#include "group/election/slowness.h"
 #include "group/virtual_group.h"
 
 namespace relaymesh::testing {

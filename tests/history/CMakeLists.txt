@@ -24,7 +24,7 @@ file(GLOB bugs CONFIGURE_DEPENDS bugs/*.cmake)
 foreach(bug ${bugs})
   add_planted_bug(${bug} relaymesh_lab)
   set(folder ${CMAKE_CURRENT_BINARY_DIR}/${name})
-  target_sources(planted_${name} PRIVATE ${PROJECT_SOURCE_DIR}/src/lab_main.cc)
+  target_sources(planted_${name} PRIVATE ${PROJECT_SOURCE_DIR}/tools/lab_main.cc)
   set_target_properties(planted_${name} PROPERTIES OUTPUT_NAME relaymesh-lab RUNTIME_OUTPUT_DIRECTORY ${folder})
   add_custom_target(${name} ALL ${CMAKE_COMMAND} -E copy_if_different $<TARGET_FILE:relaymesh> ${folder}
                     DEPENDS relaymesh planted_${name})

@@ -4,9 +4,9 @@
 #include <deque>
 #include <fstream>
 
+#include "http/http_client.h"
+#include "http/http_server.h"
 #include "http/raw_client.h"
-#include "io/http/http_client.h"
-#include "io/http/http_server.h"
 #include "io/run_until.h"
 #include "support/certificate_file.h"
 #include "support/scratch_folder.h"

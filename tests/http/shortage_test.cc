@@ -1,7 +1,7 @@
 #include <gtest/gtest.h>
 
+#include "http/http_server.h"
 #include "http/raw_client.h"
-#include "io/http/http_server.h"
 #include "io/run_until.h"
 #include "support/thread_shortage.h"
 

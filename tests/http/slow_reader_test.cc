@@ -2,8 +2,8 @@
 #include <sys/socket.h>
 
 #include "base/descriptor.h"
+#include "http/http_server.h"
 #include "io/address.h"
-#include "io/http/http_server.h"
 #include "io/run_until.h"
 
 namespace relaymesh::io {

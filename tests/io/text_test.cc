@@ -1,7 +1,7 @@
 #include <gmock/gmock.h>
 
+#include "http/http.h"
 #include "io/address.h"
-#include "io/http/http.h"
 #include "io/log.h"
 #include "io/metrics.h"
 

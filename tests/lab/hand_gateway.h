@@ -1,6 +1,6 @@
 #pragma once
 
-#include "io/http/http_client.h"
+#include "http/http_client.h"
 
 namespace relaymesh::lab {
 

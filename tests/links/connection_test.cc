@@ -3,7 +3,7 @@
 #include <fmt/core.h>
 #include <gtest/gtest.h>
 
-#include "io/links/core/handshake.h"
+#include "link/core/handshake.h"
 #include "links/two_ends.h"
 
 namespace relaymesh::io {

@@ -1,4 +1,4 @@
-#include "io/links/dialler.h"
+#include "link/dialler.h"
 
 #include <gtest/gtest.h>
 

@@ -3,8 +3,8 @@
 #include <map>
 
 #include "io/address.h"
-#include "io/links/links.h"
 #include "io/run_until.h"
+#include "link/links.h"
 #include "support/loopback_map.h"
 
 namespace relaymesh::io {

@@ -2,9 +2,9 @@
 
 #include <gmock/gmock.h>
 
-#include "io/links/core/connection.h"
-#include "io/links/core/handshake.h"
-#include "io/links/udp_socket.h"
+#include "link/core/connection.h"
+#include "link/core/handshake.h"
+#include "link/udp_socket.h"
 #include "links/link_mesh.h"
 #include "protocol/hop/keyring.h"
 

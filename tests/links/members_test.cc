@@ -2,7 +2,7 @@
 
 #include <gmock/gmock.h>
 
-#include "io/links/core/handshake.h"
+#include "link/core/handshake.h"
 #include "links/link_mesh.h"
 #include "protocol/hop/keyring.h"
 

@@ -4,11 +4,11 @@
 #include <gtest/gtest.h>
 #include <netdb.h>
 
+#include "http/http_client.h"
+#include "http/http_server.h"
 #include "io/acceptor.h"
-#include "io/http/http_client.h"
-#include "io/http/http_server.h"
-#include "io/links/udp_socket.h"
 #include "io/socket_stream.h"
+#include "link/udp_socket.h"
 #include "links/link_mesh.h"
 
 namespace {

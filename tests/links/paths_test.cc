@@ -5,9 +5,9 @@
 #include <future>
 #include <list>
 
-#include "io/links/core/connection.h"
-#include "io/links/outlet.h"
-#include "io/links/udp_socket.h"
+#include "link/core/connection.h"
+#include "link/outlet.h"
+#include "link/udp_socket.h"
 #include "links/link_mesh.h"
 
 namespace relaymesh::io {

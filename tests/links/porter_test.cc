@@ -1,4 +1,4 @@
-#include "io/links/porter.h"
+#include "link/porter.h"
 
 #include <gtest/gtest.h>
 

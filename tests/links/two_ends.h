@@ -4,7 +4,7 @@
 #include <map>
 
 #include "base/random.h"
-#include "io/links/core/connection.h"
+#include "link/core/connection.h"
 #include "links/tcp_flow.h"
 
 namespace relaymesh::io {

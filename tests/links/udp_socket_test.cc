@@ -1,4 +1,4 @@
-#include "io/links/udp_socket.h"
+#include "link/udp_socket.h"
 
 #include <fcntl.h>
 #include <gtest/gtest.h>

@@ -1,4 +1,4 @@
-#include "node/etcd_register.h"
+#include "group/network/etcd_register.h"
 
 #include <fcntl.h>
 #include <gmock/gmock.h>

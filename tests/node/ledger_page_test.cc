@@ -1,9 +1,9 @@
-#include "node/ledger_page.h"
+#include "ledger/page.h"
 
 #include <gtest/gtest.h>
 
 #include "base/codec.h"
-#include "node/steady_calendar.h"
+#include "ledger/steady_calendar.h"
 
 namespace relaymesh::node {
 namespace {

@@ -1,11 +1,11 @@
-#include "node/member_network.h"
+#include "group/network/member_network.h"
 
 #include <gmock/gmock.h>
 
+#include "group/network/member_connection.h"
 #include "io/acceptor.h"
 #include "io/run_until.h"
 #include "io/socket_stream.h"
-#include "node/member_connection.h"
 #include "support/enrolled_network.h"
 #include "support/loopback_map.h"
 #include "support/thread_shortage.h"

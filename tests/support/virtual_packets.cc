@@ -1,6 +1,6 @@
 // The real link's core, over virtual packets that are lost, delayed, duplicated and reordered.
 
-#include "io/links/core/connection.h"
+#include "link/core/connection.h"
 #include "support/virtual_socket.h"
 
 namespace relaymesh::testing {

@@ -1,7 +1,7 @@
 #pragma once
 
+#include "base/token_bucket.h"
 #include "protocol/hop/context.h"
-#include "protocol/hop/token_bucket.h"
 
 namespace relaymesh::protocol {
 

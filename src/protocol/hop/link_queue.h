@@ -3,9 +3,9 @@
 #include <deque>
 #include <map>
 
+#include "base/token_bucket.h"
 #include "protocol/hop/room.h"
 #include "protocol/hop/tally.h"
-#include "protocol/hop/token_bucket.h"
 #include "wire/trace.h"
 
 namespace relaymesh::protocol {

@@ -4,8 +4,8 @@
 #include <list>
 #include <unordered_map>
 
+#include "base/token_bucket.h"
 #include "protocol/hop/station.h"
-#include "protocol/hop/token_bucket.h"
 
 namespace relaymesh::protocol {
 

@@ -1,8 +1,8 @@
 #pragma once
 
+#include "base/token_bucket.h"
 #include "protocol/epoch.h"
 #include "protocol/hop/context.h"
-#include "protocol/hop/token_bucket.h"
 
 namespace relaymesh::protocol {
 

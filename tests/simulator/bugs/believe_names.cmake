@@ -2,6 +2,6 @@
 set(checker bystander)
 set(scenario bad-bank)
 set(first_seed 2000000)
-set(source src/custody/tail.cc)
+set(source src/custody/inbox/tail.cc)
 set(right [[if (!refill_ || refill_->names.last() >= refill_->goal.seq)]])
 set(wrong [[if (!refill_) return chain_.append(label), rooms_.emplace_back(), Status(); else if (false)]])

@@ -2,6 +2,6 @@
 set(checker bystander)
 set(scenario bad-bank)
 set(first_seed 2000000)
-set(source src/custody/sender_recovery.cc)
+set(source src/custody/recovery/sender_recovery.cc)
 set(right [[if (sent && !notary_.is_genuine(Claim::kSent, head, *sent)) sent.reset();]])
 set(wrong [[]])

@@ -1,0 +1,80 @@
+#include "bank/client/cursor.h"
+
+#include <boost/json/serialize.hpp>
+#include <boost/json/value_from.hpp>
+
+#include "bank/client/fields.h"
+#include "base/files.h"
+
+namespace relaymesh::bank {
+namespace {
+
+namespace icl = boost::icl;
+namespace json = boost::json;
+
+constexpr uint64_t kVersion = 1;
+constexpr size_t kMaxCursorBytes = 256 * 1024 * 1024;
+
+json::array to_ranges(const SeqSet& set) {
+  json::array ranges;
+  for (const auto& range : set) ranges.emplace_back(json::array{icl::first(range), icl::last(range)});
+  return ranges;
+}
+
+SeqSet from_ranges(const json::array& ranges) {
+  SeqSet set;
+  for (const json::value& range : ranges)
+    set += SeqSet::interval_type::closed(count_at(range, "/0"), count_at(range, "/1"));
+  return set;
+}
+
+}  // namespace
+
+uint64_t Cursor::done_through() const {
+  uint64_t through = seq;
+  for (const SeqSet* set : {&unread, &missing}) {
+    if (!set->empty()) through = std::min(through, icl::first(*set) - 1);
+  }
+  return through;
+}
+
+Result<std::optional<Cursor>> load_cursor(const std::filesystem::path& path) {
+  if (std::error_code unreadable; !std::filesystem::exists(path, unreadable) && !unreadable) return std::nullopt;
+  RM_ASSIGN(const Bytes text, read_file(path, kMaxCursorBytes));
+  const json::value saved = parse_json(as_text(text));
+  if (count_at(saved, "/version") != kVersion) {
+    return fail(
+        "{} is not a cursor of version {}: remove it to go on from the last batch that the gateway has as "
+        "collected",
+        path.string(), kVersion);
+  }
+  Cursor cursor{.seq = count_at(saved, "/seq"),
+                .chain = text_at(saved, "/chain"),
+                .unread = from_ranges(list_at(saved, "/unread")),
+                .folder = text_at(saved, "/folder"),
+                .missing = from_ranges(list_at(saved, "/missing")),
+                .doubted = from_ranges(list_at(saved, "/doubted"))};
+  // Up to 0.3.3, doubted files were fetched again unasked, and a sweep was the suspicion of an `rm -r`.
+  cursor.unread += cursor.missing & cursor.doubted;
+  cursor.missing -= cursor.doubted;
+  if (count_at(saved, "/sweep/sign") != 0) cursor.doubted = cursor.unread;
+  cursor.tidied = has(saved, "/tidied") ? count_at(saved, "/tidied") : cursor.done_through();
+  for (const json::value& mark : list_at(saved, "/marks_by_hour"))
+    cursor.marks_by_hour[count_at(mark, "/0")] = count_at(mark, "/1");
+  return cursor;
+}
+
+Status save_cursor(const std::filesystem::path& path, const Cursor& cursor) {
+  const json::value saved{{"version", kVersion},
+                          {"seq", cursor.seq},
+                          {"chain", cursor.chain},
+                          {"unread", to_ranges(cursor.unread)},
+                          {"folder", cursor.folder},
+                          {"missing", to_ranges(cursor.missing)},
+                          {"doubted", to_ranges(cursor.doubted)},
+                          {"tidied", cursor.tidied},
+                          {"marks_by_hour", json::value_from(cursor.marks_by_hour)}};
+  return replace_file(path, as_bytes(json::serialize(saved)));
+}
+
+}  // namespace relaymesh::bank

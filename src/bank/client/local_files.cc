@@ -1,0 +1,232 @@
+#include "bank/client/local_files.h"
+
+#include <fcntl.h>
+#include <linux/magic.h>
+#include <sys/stat.h>
+#include <sys/statvfs.h>
+#include <sys/vfs.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <array>
+#include <atomic>
+#include <charconv>
+#include <csignal>
+#include <future>
+
+namespace relaymesh::bank {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr size_t kHashedBlockBytes = 256 * 1024;
+constexpr size_t kMostSyncThreads = 32;
+constexpr size_t kFilesForAThread = 4;
+
+template <typename Time>
+int64_t nanoseconds(const Time& time) {
+  return time.tv_sec * 1'000'000'000 + time.tv_nsec;
+}
+
+/// It has the inode's generation. Empty if the file system gives none.
+std::string handle_of(const fs::path& path) {
+  alignas(file_handle) std::array<uint8_t, sizeof(file_handle) + MAX_HANDLE_SZ> room{};
+  auto* handle = reinterpret_cast<file_handle*>(room.data());
+  handle->handle_bytes = MAX_HANDLE_SZ;
+  int mount = 0;
+  if (::name_to_handle_at(AT_FDCWD, path.c_str(), handle, &mount, AT_SYMLINK_FOLLOW) != 0) return "";
+  return to_hex(ByteView(room).subspan(sizeof(file_handle), handle->handle_bytes));
+}
+
+std::optional<FileStamp> stamp_from(const struct stat& status) {
+  if (!S_ISREG(status.st_mode)) return std::nullopt;
+  return FileStamp{nanoseconds(status.st_ctim), nanoseconds(status.st_mtim), status.st_ino,
+                   static_cast<uint64_t>(status.st_size)};
+}
+
+Descriptor open_in_place(const fs::path& path) {
+  return Descriptor(::open(path.c_str(), O_RDONLY | O_NOFOLLOW | O_NONBLOCK | O_CLOEXEC));
+}
+
+Status sync_file(const fs::path& path) {
+  const Descriptor file = open_in_place(path);
+  if (file.valid() ? ::fsync(file.get()) != 0 : errno != ENOENT) return cannot("sync", path);
+  return {};
+}
+
+}  // namespace
+
+std::optional<FileStamp> stamp_of(const fs::path& path) {
+  struct stat status {};
+  return ::lstat(path.c_str(), &status) == 0 ? stamp_from(status) : std::nullopt;
+}
+
+std::optional<FileStamp> stamp_of(const Descriptor& file) {
+  struct stat status {};
+  return ::fstat(file.get(), &status) == 0 ? stamp_from(status) : std::nullopt;
+}
+
+Result<std::optional<FileStamp>> look_at(const fs::path& path) {
+  struct stat status {};
+  if (::lstat(path.c_str(), &status) == 0) return stamp_from(status);
+  if (errno != ENOENT) return cannot("read", path);
+  return std::nullopt;
+}
+
+bool is_absent(const fs::path& path) { return ::access(path.c_str(), F_OK) != 0 && errno == ENOENT; }
+
+Result<std::string> identity_of_folder(const fs::path& folder) {
+  struct statx status {};
+  if (::statx(AT_FDCWD, folder.c_str(), 0, STATX_INO | STATX_BTIME, &status) != 0) return cannot("read", folder);
+  // A new folder is likely to get the inode of the one that was just removed.
+  const int64_t born_ns = (status.stx_mask & STATX_BTIME) != 0 ? nanoseconds(status.stx_btime) : 0;
+  const std::string handle = born_ns == 0 ? handle_of(folder) : "";
+  return fmt::format("{}-{}{}{}", status.stx_ino, born_ns, handle.empty() ? "" : "-", handle);
+}
+
+bool has_writer(const fs::path& path) {
+  // NFS and SMB clients refuse every lease that the server has not delegated, as if there were a writer.
+  static constexpr std::array<uint32_t, 3> kRemote{NFS_SUPER_MAGIC, CIFS_SUPER_MAGIC, SMB2_SUPER_MAGIC};
+  const Descriptor file = open_in_place(path);
+  struct statfs system {};
+  if (::fstatfs(file.get(), &system) != 0 || std::ranges::count(kRemote, static_cast<uint32_t>(system.f_type)) > 0)
+    return false;
+  // A writer that came during the lease would raise SIGIO, and end the process. SIGURG is ignored.
+  return ::fcntl(file.get(), F_SETSIG, SIGURG) == 0 && ::fcntl(file.get(), F_SETLEASE, F_RDLCK) != 0 && errno == EAGAIN;
+}
+
+bool may_read(const fs::path& path) { return ::faccessat(AT_FDCWD, path.c_str(), R_OK, AT_EACCESS) == 0; }
+
+Result<OpenFile> open_to_read(const fs::path& path) {
+  Descriptor file(::open(path.c_str(), O_RDONLY | O_NONBLOCK | O_CLOEXEC));
+  if (!file.valid()) return cannot("read", path);
+  const std::optional<FileStamp> stamp = stamp_of(file);
+  if (!stamp) return fail("{} is not a regular file", path.string());
+  return OpenFile{std::move(file), *stamp};
+}
+
+Result<Descriptor> open_to_write(const fs::path& path) {
+  Descriptor file(::open(path.c_str(), O_WRONLY | O_CREAT | O_TRUNC | O_NOFOLLOW | O_CLOEXEC, 0666));
+  if (!file.valid()) return cannot("write", path);
+  return file;
+}
+
+Status write_text(const fs::path& path, const std::string& text) {
+  RM_ASSIGN(const Descriptor file, open_to_write(path));
+  return write_all(file, as_bytes(text + "\n")) ? Status() : cannot("write", path);
+}
+
+Status remove_file(const fs::path& path) {
+  return ::unlink(path.c_str()) == 0 || errno == ENOENT ? Status() : cannot("remove", path);
+}
+
+bool lacks_room(const Descriptor& file, uint64_t bytes) {
+  struct statvfs system {};
+  if (::fstatvfs(file.get(), &system) != 0 || system.f_blocks == 0) return false;
+  return (::geteuid() == 0 ? system.f_bfree : system.f_bavail) * system.f_frsize < bytes;
+}
+
+Result<Content> hash_file(const fs::path& path) {
+  RM_ASSIGN(const OpenFile file, open_to_read(path));
+  // A write sets the file's times as it begins, so the stamp cannot show one that is under way. This seek waits for it,
+  // where a read does not. It fails for an empty file.
+  ::lseek(file.descriptor.get(), 0, SEEK_HOLE);
+  if (::lseek(file.descriptor.get(), 0, SEEK_SET) != 0) return cannot("read", path);
+  Bytes block(std::min<uint64_t>(kHashedBlockBytes, file.stamp.bytes + 1));
+  crypto::Sha256 sha256;
+  uint64_t bytes = 0;
+  while (const ssize_t got = ::read(file.descriptor.get(), block.data(), block.size())) {
+    if (got < 0) return cannot("read", path);
+    sha256.update(ByteView(block).first(got));
+    bytes += got;
+  }
+  if (bytes != file.stamp.bytes || stamp_of(file.descriptor) != file.stamp) {
+    return fail("{} changed while it was being read, or is not as long as it says", path.string());
+  }
+  return Content{file.stamp, sha256.finish()};
+}
+
+std::string numbered_name(uint64_t number, std::string_view name, char separator) {
+  return fmt::format("{:012}{}{}", number, separator, name);
+}
+
+Result<std::vector<std::string>> list_names(const fs::path& folder) {
+  std::vector<std::string> names;
+  std::error_code error;
+  for (fs::directory_iterator entry(folder, error); !error && entry != fs::directory_iterator();
+       entry.increment(error)) {
+    names.push_back(entry->path().filename());
+  }
+  if (error) return fail("cannot list {}: {}", folder.string(), error.message());
+  return names;
+}
+
+std::vector<std::string> names_in(const fs::path& folder) {
+  return list_names(folder).value_or(std::vector<std::string>());
+}
+
+std::optional<NumberedFile> parse_numbered(const std::string& name) {
+  uint64_t number = 0;
+  const auto [rest, error] = std::from_chars(name.data(), name.data() + name.size(), number);
+  if (error != std::errc() || *rest == '\0' || name != numbered_name(number, rest + 1, *rest)) return std::nullopt;
+  return NumberedFile{number, *rest, rest + 1};
+}
+
+Result<std::vector<NumberedFile>> list_numbered(const fs::path& folder) {
+  RM_ASSIGN(const auto names, list_names(folder));
+  std::vector<NumberedFile> files;
+  for (const std::string& name : names) {
+    if (std::optional<NumberedFile> file = parse_numbered(name))
+      files.emplace_back(std::move(*file)).path = folder / name;
+  }
+  std::ranges::sort(files, {}, &NumberedFile::number);
+  return files;
+}
+
+fs::path free_path(const fs::path& folder, const std::string& name,
+                   const std::function<bool(const std::string&)>& is_reserved) {
+  const auto path_of = [&](uint64_t copy) { return folder / (copy == 1 ? name : fmt::format("{}.{}", name, copy)); };
+  const auto is_taken = [&](uint64_t copy) {
+    struct stat status {};
+    return ::lstat(path_of(copy).c_str(), &status) == 0 || (is_reserved && is_reserved(path_of(copy).filename()));
+  };
+  // By halving, since a name that is used every minute has many copies.
+  uint64_t taken = 0;
+  uint64_t free = 1;
+  for (; is_taken(free); free *= 2) taken = free;
+  while (free - taken > 1) {
+    const uint64_t middle = taken + (free - taken) / 2;
+    (is_taken(middle) ? taken : free) = middle;
+  }
+  return path_of(free);
+}
+
+Status move_file(const fs::path& from, const fs::path& to) {
+  if (::renameat2(AT_FDCWD, from.c_str(), AT_FDCWD, to.c_str(), RENAME_NOREPLACE) == 0) return {};
+  // NFS and some FUSE file systems lack the flag. The kernel has then just found that the name is free.
+  if (errno == EINVAL && ::rename(from.c_str(), to.c_str()) == 0) return {};
+  const int code = errno;
+  auto failure = fail("cannot move {} to {}: {}", from.string(), to.string(), std::generic_category().message(code));
+  errno = code;
+  return failure;
+}
+
+Status sync_files(const std::vector<fs::path>& paths) {
+  // Their bytes then reach the disk together, and not only as many files at a time as there are threads.
+  for (const fs::path& path : paths) ::sync_file_range(open_in_place(path).get(), 0, 0, SYNC_FILE_RANGE_WRITE);
+  std::atomic<size_t> next = 0;
+  const auto sync_some = [&]() -> Status {
+    for (size_t i = next++; i < paths.size(); i = next++) RM_TRY(sync_file(paths[i]));
+    return {};
+  };
+  std::vector<std::future<Status>> helpers;
+  while (helpers.size() < std::min(kMostSyncThreads, paths.size() / kFilesForAThread)) {
+    // Deferred only if no thread can be had.
+    helpers.push_back(std::async(std::launch::async | std::launch::deferred, sync_some));
+  }
+  RM_TRY(sync_some());
+  for (std::future<Status>& helper : helpers) RM_TRY(helper.get());
+  return {};
+}
+
+}  // namespace relaymesh::bank

@@ -1,0 +1,403 @@
+#include "bank/folders/collector.h"
+
+#include "bank/client/fields.h"
+#include "bank/client/file_names.h"
+#include "io/log.h"
+
+namespace relaymesh::bank {
+namespace {
+
+namespace fs = std::filesystem;
+namespace icl = boost::icl;
+
+/// A group shares its syncs, and none of it is shown until all of it has come.
+constexpr size_t kFilesInGroup = 512;
+constexpr uint64_t kBytesInGroup = 64 * 1024 * 1024;
+/// Their sizes are not known beforehand.
+constexpr size_t kFilesInRefill = 32;
+
+/// The bank's other programs, and the cursor, need some of the disk too.
+uint64_t room_for_group(const fs::path& folder) {
+  std::error_code unknown;
+  return std::min<uint64_t>(kBytesInGroup, fs::space(folder, unknown).available / 2);
+}
+
+}  // namespace
+
+Result<Collector> Collector::open(Client& client, std::string peer, Inbox inbox, Collected when, Announce announce) {
+  RM_ASSIGN(FolderLock lock, FolderLock::take(inbox.own));
+  return Collector(client, std::move(peer), std::move(inbox), when, std::move(announce), std::move(lock));
+}
+
+Collector::Collector(Client& client, std::string peer, Inbox inbox, Collected when, Announce announce, FolderLock lock)
+    : client_(client),
+      peer_(std::move(peer)),
+      inbox_(std::move(inbox)),
+      when_(when),
+      staging_(inbox_, std::move(announce)),
+      lock_(std::move(lock)) {}
+
+Result<std::vector<fs::path>> Collector::collect(Duration wait, const Progress& progress) {
+  std::vector<fs::path> shown;
+  bool has_reported = false;
+  for (size_t most_files = kFilesInGroup;; wait = 0s) {
+    RM_TRY(prepare(shown));
+    if (!shown.empty()) return shown;
+
+    // The gateway may have come back from a backup with these folders, and know no better than they do.
+    if (when_ != Collected::kOnceSaved && !heard_mark_) RM_TRY(gateways_mark());
+    Group group{.next = cursor_};
+    const Result<Answer> answer =
+        cursor_.missing.empty() ? fetch_new(wait, progress, most_files, group) : refill(most_files, group);
+    RM_ASSIGN(const bool is_other_folder, keep_lock());
+    if (is_other_folder) continue;
+    // A download that filled the disk has left no room for the cursor.
+    RM_TRY(staging_.discard(group.next));
+    if (group.next != cursor_) {
+      const size_t files = group.files.size();
+      if (const Status committed = commit(std::move(group)); !committed) {
+        // It gives back the room of the files, unless the cursor has passed them after all.
+        RM_TRY(prepare(shown));
+        if (!shown.empty()) return shown;
+        if (files <= 1) return tl::unexpected(committed.error());
+        most_files = 1;
+        continue;
+      }
+      RM_TRY(show_staged(shown));
+      if (shown.empty()) continue;
+    }
+    // The way out of a fork is to remove the cursor.
+    const std::string refusal = answer ? answer->code() : "";
+    if (refusal == "forked") knows_cursor_ = false;
+    // A gateway whose disk went back may not get on until it hears what is collected.
+    if (shown.empty() && (refusal == "catching_up" || refusal == "forked") && !std::exchange(has_reported, true)) {
+      (void)report_collected();
+      reported_seq_ = 0;
+      RM_TRY(gateways_mark());
+      continue;
+    }
+    // A fault that follows new files comes up again in the next call.
+    const Status concluded = conclude(answer);
+    if (shown.empty()) RM_TRY(concluded);
+    return shown;
+  }
+}
+
+Status Collector::prepare(std::vector<fs::path>& shown) {
+  RM_TRY(keep_lock());
+  const fs::path path = inbox_.cursor();
+  if (has_failed_to_save_) {
+    RM_ASSIGN(const std::optional<FileStamp> saved, look_at(path));
+    if (saved) knows_cursor_ = false;
+    has_failed_to_save_ = false;
+  }
+  if (!knows_cursor_) {
+    RM_ASSIGN(cursor_, starting_cursor());
+    RM_ASSIGN(done_ahead_, is_absent(inbox_.done) ? std::vector<NumberedFile>() : list_numbered(inbox_.done));
+    std::erase_if(done_ahead_, [this](const NumberedFile& file) { return !cursor_.wants(file.number); });
+    knows_cursor_ = true;
+  }
+  RM_TRY(staging_.discard(cursor_));
+  if (!stamp_of(path)) RM_TRY(save_cursor(path, cursor_));
+  return show_staged(shown);
+}
+
+Result<bool> Collector::keep_lock() {
+  RM_ASSIGN(const bool is_other_folder, lock_.keep());
+  // A volume that is mounted late brings the cursor that belongs with its files.
+  if (is_other_folder && stamp_of(inbox_.cursor())) {
+    knows_cursor_ = false;
+    unshown_.clear();
+  }
+  return is_other_folder;
+}
+
+Result<Cursor> Collector::starting_cursor() {
+  const fs::path path = inbox_.cursor();
+  RM_ASSIGN(std::optional<Cursor> saved, load_cursor(path));
+  if (!saved) RM_TRY(make_folder(inbox_.view));
+  if (saved && (saved->seq == 0 || !saved->chain.empty())) return *saved;
+  RM_ASSIGN(Cursor mark, gateways_mark());
+  if (!saved) {
+    // Files staged under an earlier cursor, which someone has removed, are fetched again.
+    RM_TRY(staging_.discard(Cursor()));
+    mark.tidied = mark.seq;
+    return mark;
+  }
+  if (mark.seq < saved->seq) {
+    return fail(
+        "{} began after batch {}, but the gateway has only {} as collected, so both gateways have gone back: compare "
+        "receipts with the sending bank, then remove that file",
+        path.string(), saved->seq, mark.seq);
+  }
+  if (mark.seq == saved->seq) {
+    saved->chain = mark.chain;
+    RM_TRY(save_cursor(path, *saved));
+  }
+  return *saved;
+}
+
+Result<Cursor> Collector::gateways_mark() {
+  while (true) {
+    RM_ASSIGN(const boost::json::value answer, client_.get(peer_path("inbox", peer_) + "/collected", "/chain"));
+    Cursor mark{.seq = count_at(answer, "/through"), .chain = text_at(answer, "/chain")};
+    const uint64_t awaited = count_at(answer, "/awaited_through");
+    if (awaited <= mark.seq) heard_mark_ = mark.seq;
+    if (awaited <= mark.seq) return mark;
+    RM_TRY(hold(std::move(mark), awaited));
+  }
+}
+
+Status Collector::hold(Cursor from, uint64_t through) {
+  const fs::path folder = inbox_.held();
+  RM_TRY(make_folder(folder));
+  const uint64_t first = from.seq + 1;
+  std::vector<fs::path> files;
+  // In groups, so that a run that is cut short has not been for nothing.
+  while (from.seq < through && files.size() < kFilesInGroup) {
+    const Download download = download_of(from.seq + 1, from.chain);
+    const Result<Downloaded> done = client_.download({&download, 1}).front();
+    if (!done || done->answer.status != 200) {
+      std::error_code never_made;
+      fs::remove(download.file, never_made);
+      RM_TRY(done);
+      return done->answer.refusal();
+    }
+    RM_ASSIGN(files.emplace_back(), staging_.hold(download.file, download.seq, done->batch.name));
+    from = {.seq = download.seq, .chain = done->batch.chain};
+  }
+  RM_TRY(sync_files(files));
+  RM_TRY(sync_folder(folder));
+  RM_TRY(sync_folder(inbox_.own));
+  io::log_error("batches_held",
+                {{"peer", peer_},
+                 {"first", first},
+                 {"last", from.seq},
+                 {"folder", folder.string()},
+                 {"reason", "they were uncollected in the gateway's old backup, and probably read after it was made"},
+                 {"action", "import any that the bank has not had, and move them all out of that folder"}});
+  return post_collection(from);
+}
+
+Result<Answer> Collector::refill(size_t most_files, Group& group) {
+  // These are asked for by number alone, so the chain is checked first.
+  if (!report_collected()) {
+    RM_TRY(gateways_mark());
+    RM_TRY(report_collected());
+  }
+  SeqSet& missing = group.next.missing;
+  RM_ASSIGN(const Page page, client_.list_received(peer_, icl::first(missing) - 1));
+  if (when_ != Collected::kOnceSaved && page.collected_through >= icl::first(missing)) {
+    RM_TRY(pass_collected(group.next));
+    if (group.next != cursor_) return Answer{204};
+  }
+
+  // The first goes alone, so that the others cannot take its room.
+  for (const size_t count : {size_t{1}, std::min(most_files, kFilesInRefill) - 1}) {
+    std::vector<Download> downloads;
+    for (auto seq = icl::elements_begin(missing); seq != icl::elements_end(missing) && downloads.size() < count;
+         ++seq) {
+      downloads.push_back(download_of(*seq, ""));
+    }
+    const auto outcomes = client_.download(downloads);
+    for (size_t i = 0; i < outcomes.size(); ++i) {
+      RM_ASSIGN(const Downloaded done, Result<Downloaded>(outcomes[i]));
+      if (done.answer.status == 200) {
+        RM_TRY(stage(downloads[i], done.batch, group));
+      } else if (done.answer.code() == "expired") {
+        io::log_error("file_not_refilled", {{"peer", peer_}, {"reason", done.answer.refusal().value().message}});
+      } else {
+        if (done.answer.succeeded()) return fail("the gateway no longer has batch {}", downloads[i].seq);
+        return done.answer;
+      }
+      missing -= downloads[i].seq;
+    }
+  }
+  return Answer{200};
+}
+
+Result<Answer> Collector::fetch_new(Duration wait, const Progress& progress, size_t most_files, Group& group) {
+  Cursor& next = group.next;
+  Download first = download_of(next.seq + 1, next.chain);
+  first.wait = wait;
+  first.progress = progress;
+  RM_ASSIGN(const Downloaded done, std::move(client_.download({&first, 1}).front()));
+  const bool is_gone = done.answer.code() == "expired";
+  if (done.answer.status != 200 && !is_gone) return done.answer;
+  RM_ASSIGN(const Page page, client_.list_received(peer_, next.seq));
+  // The bank has removed such a file once already, and these folders have come back from a backup.
+  if (is_gone || (when_ != Collected::kOnceSaved && page.collected_through > next.seq)) {
+    RM_TRY(pass_collected(next));
+    if (is_gone || next != cursor_) return done.answer;
+  }
+  RM_TRY(stage(first, done.batch, group));
+
+  // A later fault ends the group early, and comes up again at the start of the next.
+  std::vector<Download> downloads;
+  uint64_t bytes = done.batch.bytes;
+  const uint64_t most_bytes = room_for_group(inbox_.own);
+  std::string chain = next.chain;
+  for (const Batch& batch : page.batches) {
+    if (batch.seq == first.seq) continue;
+    bytes += batch.bytes;
+    if (bytes > most_bytes || downloads.size() + 1 == most_files || batch.seq != next.seq + downloads.size() + 1) break;
+    downloads.push_back(download_of(batch.seq, std::exchange(chain, batch.chain)));
+  }
+  const auto outcomes = client_.download(downloads);
+  for (size_t i = 0; i < outcomes.size(); ++i) {
+    const bool follows = outcomes[i] && outcomes[i]->answer.status == 200 && downloads[i].previous_chain == next.chain;
+    if (!follows || !stage(downloads[i], outcomes[i]->batch, group)) break;
+  }
+  return done.answer;
+}
+
+Status Collector::pass_collected(Cursor& next) {
+  RM_ASSIGN(Cursor mark, gateways_mark());
+  if (when_ == Collected::kOnceSaved) {
+    // Nothing says that anyone has read those that are still kept, so they are saved again.
+    RM_ASSIGN(const Page kept, client_.list_received(peer_, next.seq));
+    if (!kept.batches.empty() && kept.batches.front().seq <= mark.seq) mark = {.seq = kept.batches.front().seq - 1};
+  }
+  const uint64_t first = next.missing.empty() ? next.seq + 1 : icl::first(next.missing);
+  if (mark.seq < first) return {};
+  io::log_warning("collected_batches_passed",
+                  {{"peer", peer_},
+                   {"first", first},
+                   {"last", mark.seq},
+                   {"reason", "they were collected by another collector, or after this folder's backup was made"}});
+  next.missing -= SeqSet::interval_type::closed(0, mark.seq);
+  if (mark.seq > next.seq) std::tie(next.seq, next.chain) = std::pair(mark.seq, mark.chain);
+  return {};
+}
+
+Download Collector::download_of(uint64_t seq, std::string previous_chain) const {
+  return {peer_, seq, std::move(previous_chain), staging_.new_draft(seq)};
+}
+
+Status Collector::stage(const Download& download, const Batch& batch, Group& group) {
+  Cursor& next = group.next;
+  RM_ASSIGN(const bool is_done, is_done_already(batch));
+  if (!is_done) {
+    RM_ASSIGN(fs::path file, staging_.stage(download.file, batch.seq, batch.name));
+    group.files.push_back(std::move(file));
+    group.batches += batch.seq;
+    if (when_ != Collected::kOnceSaved) next.unread += batch.seq;
+  }
+  if (batch.seq > next.seq) std::tie(next.seq, next.chain) = std::pair(batch.seq, batch.chain);
+  return {};
+}
+
+Result<bool> Collector::is_done_already(const Batch& batch) {
+  const auto first = std::ranges::lower_bound(done_ahead_, batch.seq, {}, &NumberedFile::number);
+  for (const NumberedFile& file : std::span(first, done_ahead_.end())) {
+    if (file.number != batch.seq) break;
+    if (!stamp_of(file.path)) continue;
+    RM_ASSIGN(const Content content, hash_file(file.path));
+    const bool has_name =
+        file.name.starts_with(file_name_for(batch.name)) || file.name == plain_file_name_for(batch.name);
+    if (has_name && to_hex(content.sha256) == batch.sha256) return true;
+    RM_TRY(move_file(file.path, free_path(inbox_.done, numbered_name(file.number, file.name, '~'))));
+  }
+  return false;
+}
+
+Status Collector::commit(Group group) {
+  if (when_ != Collected::kOnceSaved && !group.files.empty()) {
+    RM_ASSIGN(fs::path record, inbox_.record_names(group.batches, group.files));
+    group.files.push_back(std::move(record));
+  }
+  RM_TRY(sync_files(group.files));
+  RM_TRY(sync_folder(inbox_.own));
+  group.next.doubted &= group.next.unread;
+  has_failed_to_save_ = true;
+  RM_TRY(save_cursor(inbox_.cursor(), group.next));
+  has_failed_to_save_ = false;
+  cursor_ = std::move(group.next);
+  knows_cursor_ = true;
+  unshown_ += group.batches;
+  return {};
+}
+
+Status Collector::show_staged(std::vector<fs::path>& shown) {
+  RM_TRY(follow_folder());
+  RM_TRY(staging_.show(shown, unshown_));
+  if (unshown_.empty()) return {};
+  // The private folder was tidied away with them in it.
+  Cursor next = cursor_;
+  next.missing += unshown_;
+  next.unread -= unshown_;
+  RM_TRY(commit({std::move(next)}));
+  unshown_.clear();
+  return {};
+}
+
+Status Collector::follow_folder() {
+  const std::string identity = identity_of_folder(inbox_.view).value_or("");
+  if (!identity.empty() && identity == cursor_.folder) return {};
+  Cursor next = cursor_;
+  // The cursor of 0.3.0 lacks the handle at the end of an identity.
+  if (!identity.starts_with(cursor_.folder + '-')) next.doubted += next.unread - unshown_;
+  // This is saved first, since some file systems give a new folder the old one's identity.
+  if (next != cursor_) RM_TRY(commit({next}));
+  RM_TRY(make_folder(inbox_.view));
+  RM_ASSIGN(next.folder, identity_of_folder(inbox_.view));
+  return commit({std::move(next)});
+}
+
+Result<Inbox::Survey> Collector::look(std::time_t now) {
+  std::vector<fs::path> shown;
+  RM_TRY(prepare(shown));
+  RM_TRY(make_folder(inbox_.done));
+  RM_ASSIGN(auto requests, list_numbered(inbox_.own));
+  std::erase_if(requests, [](const NumberedFile& file) { return file.separator != kRequest; });
+  RM_ASSIGN(Inbox::Survey survey, inbox_.survey(cursor_.unread));
+  RM_TRY(follow_folder());
+
+  Cursor next = cursor_;
+  next.doubted = next.doubted + survey.held - survey.in_view;
+  next.unread -= survey.done;
+  if (when_ == Collected::kOnceRemoved) next.unread -= survey.absent - next.doubted;
+  // This cursor is from a backup, and they were collected since.
+  next.unread -= survey.absent & SeqSet::interval_type::closed(0, heard_mark_.value_or(0));
+  for (const NumberedFile& request : requests) {
+    if (!icl::contains(survey.absent, request.number) || !icl::contains(next.unread, request.number)) continue;
+    io::log_info("vanished_file_settled", {{"peer", peer_}, {"seq", request.number}, {"asked", request.name}});
+    next.unread -= request.number;
+    if (request.name != kMarkDone) next.missing += request.number;
+  }
+  survey.absent &= next.unread;
+  if (when_ == Collected::kOnceDone) RM_TRY(inbox_.tidy(next, reported_seq_, now));
+  if (when_ == Collected::kOnceRemoved) next.tidied = next.done_through();
+  // Or a loss of power could put a collected file back in view.
+  if (!survey.done.empty()) RM_TRY(sync_folder(inbox_.done));
+  if (next != cursor_) RM_TRY(commit({std::move(next)}));
+  inbox_.forget_names(cursor_.unread);
+  for (const NumberedFile& request : requests) RM_TRY(remove_file(request.path));
+  return survey;
+}
+
+Status Collector::conclude(const Result<Answer>& answer) {
+  if (answer && answer->succeeded()) return cursor_.done_through() > reported_seq_ ? report_collected() : Status();
+  // The gateway may come back with an older mark.
+  reported_seq_ = 0;
+  RM_TRY(answer);
+  return answer->refusal();
+}
+
+Status Collector::report_collected() {
+  if (cursor_.chain.empty()) return {};
+  RM_TRY(post_collection(cursor_));
+  reported_seq_ = cursor_.done_through();
+  return {};
+}
+
+Status Collector::post_collection(const Cursor& cursor) {
+  const boost::json::value body{
+      {"through", cursor.done_through()}, {"chain", cursor.chain}, {"read_through", cursor.seq}};
+  RM_ASSIGN(const Answer answer, client_.offer(peer_path("inbox", peer_) + "/collected", body));
+  // The way out of a fork is to remove the cursor.
+  if (answer.code() == "forked") knows_cursor_ = false;
+  return answer.succeeded() ? Status() : answer.refusal();
+}
+
+}  // namespace relaymesh::bank

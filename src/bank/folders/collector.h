@@ -1,0 +1,94 @@
+#pragma once
+
+#include "bank/client/folder_lock.h"
+#include "bank/folders/staging.h"
+
+namespace relaymesh::bank {
+
+/// When the gateway is told that it need not keep a batch. `kOnceRemoved` suits readers that cannot be changed. It is
+/// off by default, since a mistaken `rm` then collects unread files. See journal/explicit-hot-folders.md.
+enum class Collected { kOnceSaved, kOnceDone, kOnceRemoved };
+
+/// Turns one peer's batches into files named `SEQ-NAME`. Each appears whole, in order and exactly once, whatever
+/// crashes and whenever its reader removes it. It is announced before it is collected.
+///
+/// Batches are synced in a private folder, then the cursor moves past them, and only then are they renamed into
+/// view. So after a crash, a staged file that the cursor no longer wants has not been shown, and any other is fetched
+/// again.
+///
+/// A file that is gone without being collected has vanished. The bank may have had it, so it comes again only if asked.
+class Collector {
+ public:
+  static Result<Collector> open(Client& client, std::string peer, Inbox inbox, Collected when = Collected::kOnceSaved,
+                                Announce announce = {});
+
+  /// Fetches some of what has arrived, or waits for one batch, and tells the gateway what is collected. Gives the new
+  /// files, so call it until it gives none.
+  Result<std::vector<std::filesystem::path>> collect(Duration wait, const Progress& progress = {});
+
+  /// Notes the files that the bank is done with, and what it has asked for. The vanished ones are left as `absent`.
+  Result<Inbox::Survey> look(std::time_t now);
+
+  /// The last batch that was fetched.
+  [[nodiscard]] uint64_t seq() const { return cursor_.seq; }
+
+ private:
+  /// What one round has fetched, and the cursor that has passed it.
+  struct Group {
+    Cursor next;
+    std::vector<std::filesystem::path> files;
+    SeqSet batches;
+  };
+
+  Collector(Client& client, std::string peer, Inbox inbox, Collected when, Announce announce, FolderLock lock);
+
+  /// Restores whatever has been tidied away, and shows what a crash left staged.
+  Status prepare(std::vector<std::filesystem::path>& shown);
+  /// Says whether the private folder is another than before.
+  Result<bool> keep_lock();
+  Result<Cursor> starting_cursor();
+  /// A cursor at the last batch that is collected, from a gateway that is sure of it.
+  Result<Cursor> gateways_mark();
+  /// Saves and collects the batches of a disk that is too old for anyone to check its chain.
+  Status hold(Cursor from, uint64_t through);
+
+  // These give the answer about the group's first batch.
+  Result<Answer> refill(size_t most_files, Group& group);
+  Result<Answer> fetch_new(Duration wait, const Progress& progress, size_t most_files, Group& group);
+
+  /// Moves past the batches that are collected, and are gone or not to be handed over again.
+  Status pass_collected(Cursor& next);
+  [[nodiscard]] Download download_of(uint64_t seq, std::string previous_chain) const;
+  Status stage(const Download& download, const Batch& batch, Group& group);
+  /// Whether `done` has the batch from under an earlier cursor. Another file of its number is put out of the way.
+  Result<bool> is_done_already(const Batch& batch);
+  Status commit(Group group);
+  Status show_staged(std::vector<std::filesystem::path>& shown);
+  /// Makes it if need be. If it is a new one, the unread files are doubted.
+  Status follow_folder();
+  /// After a good answer it reports what is collected. Any other is an error.
+  Status conclude(const Result<Answer>& answer);
+  /// The gateway takes it only if its chain is the cursor's.
+  Status report_collected();
+  Status post_collection(const Cursor& cursor);
+
+  Client& client_;
+  std::string peer_;
+  Inbox inbox_;
+  Collected when_;
+  Staging staging_;
+  FolderLock lock_;
+  Cursor cursor_;
+  /// False while the file, or its absence, counts for more than `cursor_`.
+  bool knows_cursor_ = false;
+  /// The file may then hold a later cursor. Its absence says nothing.
+  bool has_failed_to_save_ = false;
+  std::optional<uint64_t> heard_mark_;
+  uint64_t reported_seq_ = 0;
+  /// Staged by this process, and yet to be shown.
+  SeqSet unshown_;
+  /// What `done` had past the cursor, when that was loaded or made.
+  std::vector<NumberedFile> done_ahead_;
+};
+
+}  // namespace relaymesh::bank

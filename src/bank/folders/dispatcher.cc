@@ -1,0 +1,460 @@
+#include "bank/folders/dispatcher.h"
+
+#include <future>
+#include <set>
+
+#include "bank/client/fields.h"
+#include "bank/client/file_names.h"
+#include "bank/folders/peer_keys.h"
+#include "base/files.h"
+#include "io/log.h"
+
+namespace relaymesh::bank {
+namespace {
+
+namespace fs = std::filesystem;
+namespace json = boost::json;
+
+constexpr size_t kFilesInGroup = 512;
+/// A file waits at the gateway for only a second for the one before it, so a group ends with any large file.
+constexpr uint64_t kBytesInGroup = 4 * 1024 * 1024;
+constexpr size_t kFilesSoughtInStep = 32;
+constexpr std::string_view kPositionFile = "position.json";
+
+bool has_same_bytes(const Page& page, const Content& content) {
+  return !page.batches.empty() && page.batches.front().sha256 == to_hex(content.sha256);
+}
+
+}  // namespace
+
+std::string Dispatcher::Parcel::id() const {
+  return file.separator == kNameIsReused && content ? id_for_reused_name(file.name, content->sha256) : file.name;
+}
+
+void Dispatcher::Parcel::find_content() {
+  if (!content) std::ignore = hash_file(file.path).map([this](const Content& found) { content = found; });
+}
+
+Status Dispatcher::step(Duration wait) {
+  if (queue_.empty()) folder_.await_taken(wait);
+  RM_TRY(update_queue());
+  Status sent;
+  Status gathered;
+  if (!queue_.empty()) {
+    RM_TRY(folder_.make_folders());
+    if (!knows_position_) RM_TRY(find_position());
+    const Task send_once = [&, done = false]() mutable {
+      if (std::exchange(done, true)) return;
+      sent = send_group();
+      files_to_offer_ = sent ? std::min(kFilesInGroup, 8 * files_to_offer_) : 1;
+    };
+    // If an earlier group may have its receipts, this one goes while those are filed.
+    if (accepted_ == 0) send_once();
+    gathered = fetch_receipts(accepted_ == queue_.size() ? wait : 0s).and_then([&](const auto& receipts) {
+      return file_as_sent(receipts, send_once);
+    });
+    send_once();
+    // The gateway's refusals say which, but not those of a lookup.
+    if (!sent || !gathered) std::ignore = set_aside_doubts();
+  }
+
+  Notices::Reasons reasons;
+  if (accepted_ > 0 && !problem_.empty()) reasons[queue_.front().file.name] = problem_;
+  const Status& outcome = sent ? gathered : sent;
+  if (!outcome && accepted_ < queue_.size()) reasons[queue_[accepted_].file.name] = outcome.error().message;
+  folder_.notices().post(Notices::Stage::kSending, std::move(reasons));
+  return outcome;
+}
+
+Status Dispatcher::update_queue() {
+  // An accepted file that is withdrawn would otherwise be missed only once its receipt has come.
+  for (size_t i = 0; i < std::min(queue_.size(), kFilesSoughtInStep); ++i)
+    misses_file_ |= is_absent(queue_[next_to_seek_++ % queue_.size()].file.path);
+  RM_ASSIGN(SendingFolder::Taken taken, folder_.fetch_taken(queue_.empty() || misses_file_));
+  if (taken.are_all) {
+    // From here on it is as after a restart.
+    queue_.clear();
+    accepted_ = 0;
+    knows_position_ = false;
+    misses_file_ = false;
+  }
+  for (NumberedFile& file : taken.files) {
+    const State state = file.separator == kNoIdYet ? State::kHasNoId : State::kPerhapsSent;
+    queue_.push_back({std::move(file), state});
+  }
+  return {};
+}
+
+Status Dispatcher::send_group() {
+  const size_t end = std::min(queue_.size(), accepted_ + files_to_offer_);
+  const auto send = [this]() -> Status {
+    RM_ASSIGN(const Group group, next_group());
+    RM_TRY(identify(group));
+    return submit(group);
+  };
+  Status sent = send();
+  tidy_queue(end);
+  Position position = position_;
+  if (accepted_ > 0) position.accepted = std::max(position.accepted, queue_[accepted_ - 1].file.number);
+  position.tried = std::min(position.tried, last_perhaps_sent());
+  RM_TRY(set_position(position));
+  return sent;
+}
+
+uint64_t Dispatcher::last_perhaps_sent() const {
+  uint64_t last = 0;
+  for (const Parcel& parcel : queue_) {
+    if (parcel.file.separator == kNoIdYet) break;
+    if (parcel.state == State::kPerhapsSent || parcel.state == State::kAccepted) last = parcel.file.number;
+  }
+  return last;
+}
+
+Result<Dispatcher::Group> Dispatcher::next_group() {
+  Group group;
+  std::set<std::string_view> names;
+  uint64_t bytes = 0;
+  for (size_t i = accepted_; i < std::min(queue_.size(), accepted_ + files_to_offer_) && bytes < kBytesInGroup; ++i) {
+    Parcel& parcel = queue_[i];
+    // The second file of a name can be given its id only once the gateway knows the first.
+    if (!names.insert(parcel.file.name).second) break;
+    RM_ASSIGN(const bool is_read, read(parcel));
+    if (!is_read) break;
+    bytes += parcel.content.value_or(Content()).stamp.bytes;
+    group.push_back(&parcel);
+  }
+  return group;
+}
+
+Result<bool> Dispatcher::read(Parcel& parcel) {
+  if (parcel.state == State::kAccepted) return true;
+  RM_ASSIGN(const std::optional<FileStamp> stamp, look_at(parcel.file.path));
+  if (!stamp) {
+    misses_file_ = true;
+    return false;
+  }
+  if (!may_read(parcel.file.path) && errno == EACCES) {
+    RM_TRY(give_up(parcel, "this user may no longer read it"));
+    return false;
+  }
+  if (parcel.content && stamp->has_same_writes(parcel.content->stamp)) return true;
+  RM_ASSIGN(parcel.content, hash_file(parcel.file.path));
+  if (parcel.state == State::kUnsent) parcel.state = State::kPerhapsSent;
+  return true;
+}
+
+Status Dispatcher::identify(const Group& group) {
+  Group unknown;
+  std::vector<std::string> ids;
+  for (Parcel* parcel : group) {
+    // An unsent one too: `After` would let its successor pass if another program has taken its id meanwhile.
+    if (parcel->state == State::kAccepted || parcel->state == State::kGone) continue;
+    unknown.push_back(parcel);
+    ids.push_back(parcel->file.name);
+    ids.push_back(id_for_reused_name(parcel->file.name, parcel->content.value_or(Content()).sha256));
+  }
+  if (unknown.empty()) return {};
+  RM_ASSIGN(const std::vector<Page> pages, client_.find_sent(folder_.peer(), ids));
+  const auto was_tried = [](const Parcel* parcel) { return parcel->state == State::kPerhapsSent; };
+  // After a rollback, the files that are sent again get lower numbers. Only the old position shows the rollback.
+  const uint64_t last = pages.front().accepted_through;
+  if (std::ranges::any_of(unknown, was_tried) || last < position_.checked) RM_TRY(check_chain(0, UINT64_MAX));
+  if (queue_.front().file.separator == kNoIdYet || last < position_.checked) RM_TRY(reset_position(last));
+  for (const Page& page : pages) RM_TRY(follow_epoch(page));
+  for (size_t i = 0; i < unknown.size(); ++i) {
+    Parcel& parcel = *unknown[i];
+    const Page& own = pages[2 * i + (parcel.file.separator == kNameIsReused ? 1 : 0)];
+    if (parcel.state == State::kUnsent && !own.batches.empty()) parcel.state = State::kPerhapsSent;
+    if (parcel.state == State::kPerhapsSent) RM_TRY(find_earlier_try(parcel, own));
+    const bool is_to_send = parcel.state == State::kHasNoId || parcel.state == State::kUnsent;
+    if (is_to_send && folder_.was_written_since_taken(parcel.file, parcel.content.value_or(Content()))) {
+      RM_TRY(give_up(parcel, "it was written to after it was taken, so it may be half written"));
+    }
+    if (parcel.state == State::kHasNoId) RM_TRY(give_id(parcel, pages[2 * i], pages[2 * i + 1]));
+  }
+  return {};
+}
+
+Status Dispatcher::find_earlier_try(Parcel& parcel, const Page& page) {
+  if (has_same_bytes(page, parcel.content.value_or(Content()))) {
+    parcel.state = State::kAccepted;
+  } else if (page.dropped.contains(to_hex(parcel.content.value_or(Content()).sha256)) &&
+             parcel.file.number <= std::max(position_.accepted, position_.inherited)) {
+    return file_as_failed(parcel,
+                          "it was in doubt after a fork, and `relaymesh fork resolve` dropped it. To send it all the "
+                          "same, move it into the outbox again");
+  } else if (page.forgotten_through > position_.after) {
+    return file_as_failed(
+        parcel, fmt::format("held, since it may have been sent already: it was on its way for longer than the gateway "
+                            "remembers ids. Ask {} whether it has the file. If not, move it into the outbox again",
+                            folder_.peer()));
+  } else if (parcel.file.number <= std::min(position_.accepted, position_.doubted)) {
+    return file_as_failed(
+        parcel,
+        fmt::format("held, since the gateway may have lost it, and the session may have forked: `relaymesh fork "
+                    "resolve` may have dropped it. If {} lacks it and should have it, move it into the outbox again",
+                    folder_.peer()));
+  } else {
+    // Another program of this bank may have taken the id.
+    parcel.state = page.batches.empty() ? State::kUnsent : State::kHasNoId;
+  }
+  return {};
+}
+
+Status Dispatcher::give_id(Parcel& parcel, const Page& by_name, const Page& by_content) {
+  for (const Page* page : {&by_name, &by_content}) {
+    if (!has_same_bytes(*page, parcel.content.value_or(Content()))) continue;
+    return file_as_failed(parcel, fmt::format("a duplicate, so it was not sent: batch {} to {} has this name and these "
+                                              "very bytes. To send it all the same, give it another name",
+                                              page->batches.front().seq, folder_.peer()));
+  }
+  const char separator = by_name.batches.empty() ? kNameIsId : kNameIsReused;
+  const fs::path path = folder_.folder("sending") / numbered_name(parcel.file.number, parcel.file.name, separator);
+  if (path != parcel.file.path) RM_TRY(move_file(parcel.file.path, path));
+  parcel.file.separator = separator;
+  parcel.file.path = path;
+  parcel.state = State::kUnsent;
+  return {};
+}
+
+Submission Dispatcher::submission_of(const Parcel& parcel) const {
+  return {.peer = folder_.peer(),
+          .id = parcel.id(),
+          .file = parcel.file.path,
+          .content = parcel.content.value_or(Content()),
+          .name = parcel.file.separator == kNameIsReused ? parcel.file.name : ""};
+}
+
+Status Dispatcher::submit(const Group& group) {
+  Group unsent;
+  std::vector<Submission> submissions;
+  std::string previous = accepted_ > 0 ? queue_[accepted_ - 1].id() : "";
+  for (Parcel* parcel : group) {
+    if (parcel->state == State::kGone) continue;
+    // Its number may be older than the files before it, and would not keep the next one behind those.
+    if (parcel->state == State::kAccepted && !unsent.empty()) continue;
+    const std::string after = std::exchange(previous, parcel->id());
+    if (parcel->state == State::kAccepted) continue;
+    unsent.push_back(parcel);
+    submissions.emplace_back(submission_of(*parcel)).after = after;
+  }
+  if (unsent.empty()) return {};
+  RM_ASSIGN(const std::string peer_keys, load_peer_keys(folder_.root(), folder_.peer()));
+  if (peer_keys.empty()) {
+    return fail(
+        "nothing records which firm had the id {0} when these files came. If they are for the one that has it "
+        "now, run `relaymesh files release {1} {0}`",
+        folder_.peer(), folder_.root().string());
+  }
+  for (Submission& submission : submissions) submission.peer_keys = peer_keys;
+  RM_TRY(sync_folder(folder_.folder("sending")));
+  Position position = position_;
+  position.tried = std::max(position.tried, unsent.back()->file.number);
+  RM_TRY(set_position(position));
+
+  const std::vector<Result<Answer>> answers = client_.submit(submissions);
+  for (size_t i = 0; i < answers.size(); ++i) {
+    const bool is_refused = answers[i] && answers[i]->had_no_effect();
+    const bool is_accepted = answers[i] && answers[i]->succeeded();
+    unsent[i]->state = is_accepted ? State::kAccepted : is_refused ? State::kUnsent : State::kPerhapsSent;
+  }
+  const auto first =
+      std::ranges::find_if(unsent, [](const Parcel* parcel) { return parcel->state != State::kAccepted; });
+  if (first == unsent.end()) return {};
+  RM_ASSIGN(const Answer answer, Result<Answer>(answers[first - unsent.begin()]));
+  const std::string code = answer.code();
+  // That is also the answer to an upload that was cut short or spoiled on its way.
+  if (code == "bad_request" && !std::exchange((*first)->had_bad_request, true)) return {};
+  if (code == "bad_request" || code == "too_large") return file_as_failed(**first, answer.refusal().value().message);
+  if (code == "id_conflict") (*first)->state = State::kPerhapsSent;
+  if (code == "predecessor_missing") {
+    // It only came too soon, or else the gateway has lost its disk.
+    if (first != unsent.begin()) return {};
+    doubt_accepted();
+  }
+  return answer.refusal();
+}
+
+void Dispatcher::tidy_queue(size_t end) {
+  const auto first = queue_.begin() + static_cast<ptrdiff_t>(accepted_);
+  const auto last = queue_.begin() + static_cast<ptrdiff_t>(end);
+  queue_.erase(std::remove_if(first, last, [](const Parcel& parcel) { return parcel.state == State::kGone; }), last);
+  while (accepted_ < queue_.size() && queue_[accepted_].state == State::kAccepted) ++accepted_;
+}
+
+void Dispatcher::doubt_accepted() {
+  for (Parcel& parcel : queue_) {
+    if (parcel.state == State::kAccepted) parcel.state = State::kPerhapsSent;
+  }
+  accepted_ = 0;
+}
+
+Status Dispatcher::set_aside_doubts() {
+  RM_ASSIGN(const auto in_doubt, client_.in_doubt(folder_.peer()));
+  if (!in_doubt) return {};
+  doubt_accepted();
+  const std::string why = fmt::format(
+      "in doubt after a fork: `relaymesh fork list {}` shows it, and `relaymesh fork resolve` decides whether it is "
+      "sent. It stays here even if it is, or if the fork is mended: `relaymesh trace` then tells",
+      folder_.peer());
+  Status filed;
+  for (Parcel& parcel : queue_) {
+    if (parcel.state == State::kHasNoId) continue;
+    parcel.find_content();
+    if (filed && in_doubt->contains(parcel.id())) filed = file_as_failed(parcel, why);
+  }
+  tidy_queue(queue_.size());
+  return filed;
+}
+
+Status Dispatcher::file_as_failed(Parcel& parcel, std::string_view why) {
+  RM_TRY(folder_.file_as_failed(parcel.file, why));
+  parcel.state = State::kGone;
+  return {};
+}
+
+Status Dispatcher::give_up(Parcel& parcel, std::string_view why) {
+  if (parcel.file.separator == kNoIdYet) return file_as_failed(parcel, fmt::format("not sent, since {}", why));
+  return file_as_failed(
+      parcel, fmt::format("held, since {}. It may have been sent before that: `relaymesh trace {} {}` tells", why,
+                          folder_.peer(), parcel.file.name));
+}
+
+Result<std::vector<json::value>> Dispatcher::fetch_receipts(Duration wait) {
+  problem_.clear();
+  if (accepted_ == 0) return {};
+  std::vector<Submission> submissions;
+  for (size_t i = 0; i < std::min(accepted_, receipts_to_ask_); ++i) submissions.push_back(submission_of(queue_[i]));
+  std::vector<Result<Answer>> answers = client_.receipts(std::span(submissions).first(1), wait);
+  if (answers.front() && answers.front()->status == 200) {
+    std::ranges::move(client_.receipts(std::span(submissions).subspan(1), 0s), std::back_inserter(answers));
+  }
+  std::vector<json::value> receipts;
+  for (Result<Answer>& answer : answers) {
+    if (!answer || answer->status != 200) break;
+    receipts.push_back(std::move(answer->body));
+  }
+  receipts_to_ask_ = std::clamp<size_t>(std::max(4 * receipts.size(), receipts_to_ask_ / 2), 8, 2 * kFilesInGroup);
+  if (!receipts.empty()) return receipts;
+
+  const Result<Answer>& answer = answers.front();
+  if (answer && answer->succeeded() && text_at(answer->body, "/state") != "forked") {
+    problem_ = text_at(answer->body, "/problem");
+    return {};
+  }
+  doubt_accepted();
+  RM_TRY(answer);
+  return answer->succeeded() ? fail("the session is forked") : answer->refusal();
+}
+
+Status Dispatcher::file_as_sent(const std::vector<json::value>& receipts, const Task& meanwhile) {
+  if (receipts.empty()) return {};
+  const uint64_t last = count_at(receipts.back(), "/seq");
+  RM_TRY(check_chain(receipts.size(), last));
+  // A file that has been moved is no longer known as ours.
+  Position position = position_;
+  position.checked = last;
+  position.chain = text_at(receipts.back(), "/chain");
+  RM_TRY(set_position(position));
+  const std::vector<Parcel> parcels(queue_.begin(), queue_.begin() + static_cast<ptrdiff_t>(receipts.size()));
+  size_t moved = 0;
+  // Deferred only if no thread can be had.
+  auto writing =
+      std::async(std::launch::async | std::launch::deferred, [&] { return write_as_sent(receipts, parcels, moved); });
+  meanwhile();
+  const Status written = writing.get();
+  queue_.erase(queue_.begin(), queue_.begin() + static_cast<ptrdiff_t>(moved));
+  accepted_ -= std::min(accepted_, moved);
+  RM_TRY(written);
+  if (moved < receipts.size()) {
+    misses_file_ = true;
+    return {};
+  }
+  // The sending has moved the rest of it meanwhile.
+  Position filed = position_;
+  filed.after = filed.checked = last;
+  filed.chain = position.chain;
+  return set_position(filed);
+}
+
+Status Dispatcher::write_as_sent(const std::vector<json::value>& receipts, const std::vector<Parcel>& parcels,
+                                 size_t& moved) const {
+  std::vector<NumberedFile> files;
+  files.reserve(parcels.size());
+  for (const Parcel& parcel : parcels) files.push_back(parcel.file);
+  RM_TRY(folder_.file_receipts(receipts, files));
+  for (; moved < parcels.size() && !is_absent(files[moved].path); ++moved) {
+    const Content sent = parcels[moved].content.value_or(Content());
+    RM_TRY(folder_.file_as_sent(files[moved], sent, count_at(receipts[moved], "/seq")));
+  }
+  return {};
+}
+
+Status Dispatcher::find_position() {
+  std::optional<Position> position = load_position(private_folder_ / kPositionFile);
+  if (!position) {
+    // Files are filed in order, so those still here come after the last receipt, unless it is the first one's own.
+    RM_ASSIGN(const auto receipts, list_numbered(folder_.folder("receipts")));
+    const bool is_own = !receipts.empty() && receipts.back().name == queue_.front().file.name + ".json";
+    const uint64_t after = receipts.empty() ? 0 : receipts.back().number - (is_own ? 1 : 0);
+    position = {.after = after, .checked = after, .inherited = last_perhaps_sent()};
+    RM_TRY(save_position(private_folder_ / kPositionFile, *position));
+  }
+  position_ = std::move(*position);
+  position_.inherited = std::min(position_.inherited, last_perhaps_sent());
+  knows_position_ = true;
+  return {};
+}
+
+Status Dispatcher::check_chain(size_t first, uint64_t through) {
+  Position position = position_;
+  position.doubted = std::max(position.accepted, position.tried);
+  if (first >= queue_.size() || queue_[first].file.number > position.doubted) return {};
+  if (position_.doubted >= position.doubted) return {};
+  std::set<std::string> ids;
+  for (Parcel& parcel : queue_) {
+    if (parcel.file.separator == kNoIdYet) break;
+    if (parcel.file.separator == kNameIsReused) parcel.find_content();
+    ids.insert(parcel.id());
+  }
+  RM_ASSIGN(const bool is_ours, has_only(client_, folder_.peer(), position_, through, ids));
+  if (is_ours) return {};
+  return set_position(position);
+}
+
+Status Dispatcher::follow_epoch(const Page& page) {
+  // Only the epoch that had a try, or one that carries it on, can say that it came to nothing. A snapshot from before
+  // the try says that it carries on too, so that counts only if this process has run throughout, and seen no fork.
+  Position position = position_;
+  const bool carries_on =
+      std::exchange(heard_epoch_, page.epoch) == position.epoch && position.epoch == page.previous_epoch;
+  if (position.epoch.empty() || (position.epoch != page.epoch && !carries_on)) {
+    position.accepted = std::max(position.accepted, position.tried);
+  }
+  position.epoch = page.epoch;
+  if (std::exchange(position.forks, page.forks) != page.forks)
+    position.doubted = std::max({position.doubted, position.accepted, position.tried});
+  return set_position(position);
+}
+
+Status Dispatcher::reset_position(uint64_t last) {
+  // Ids are given in order, so if the first file has none, no file has.
+  Position position = queue_.front().file.separator == kNoIdYet
+                          ? Position{.epoch = position_.epoch, .forks = position_.forks}
+                          : position_;
+  RM_ASSIGN(const Page page, last > 0 ? client_.list_sent(folder_.peer(), last - 1) : Page());
+  position.after = position.checked = last;
+  position.chain = !page.batches.empty() && page.batches.front().seq == last ? page.batches.front().chain : "";
+  return set_position(position);
+}
+
+Status Dispatcher::set_position(const Position& position) {
+  if (position_ == position) return {};
+  // No file that the position has passed may come back after a loss of power.
+  RM_TRY(sync_folder(folder_.folder("sending")));
+  RM_TRY(save_position(private_folder_ / kPositionFile, position));
+  position_ = position;
+  return {};
+}
+
+}  // namespace relaymesh::bank

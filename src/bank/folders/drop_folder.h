@@ -1,0 +1,72 @@
+#pragma once
+
+#include "bank/client/local_files.h"
+#include "bank/folders/notices.h"
+#include "base/time.h"
+
+namespace relaymesh::bank {
+
+/// What shows that a file is complete. A wrong checksum holds it back under any rule.
+struct SendRule {
+  /// The last two suit writers that cannot be changed. They are off by default, since a copy that fails can then have
+  /// half its file sent. See journal/explicit-hot-folders.md.
+  enum class Kind : uint8_t { kChecksum, kMarker, kSettle };
+
+  Kind kind = Kind::kChecksum;
+  Duration settle{};
+};
+
+struct DropRules {
+  std::function<SendRule(const std::string& name)> rule_for = [](const std::string&) { return SendRule(); };
+  /// Files that came before this Unix time go first, in the order of their coming, as earlier releases promised.
+  int64_t upgraded_ns = 0;
+};
+
+/// A folder that other programs write files into. It finds those that are ready, and their order.
+class DropFolder {
+ public:
+  DropFolder(std::filesystem::path folder, DropRules rules) : folder_(std::move(folder)), rules_(std::move(rules)) {}
+
+  /// In the order of their names. It leaves out no file that was ready before one with a higher name that it gives.
+  Result<std::vector<std::string>> ready(Instant now);
+  /// Moves one of them away, and before that its checksum, which it writes if there is none. Sync the file first.
+  /// False if it has a fault of its own. After an error no later file may be taken.
+  Result<bool> take(const std::string& name, const std::filesystem::path& to, const std::filesystem::path& checksum_to);
+
+  /// Why the files that have lain unchanged for a while are still here.
+  [[nodiscard]] Notices::Reasons waiting() const;
+  /// It may end early, if a name has come since this thread last asked which files are ready.
+  static void await_change(Duration most);
+  [[nodiscard]] const std::filesystem::path& path() const { return folder_; }
+  [[nodiscard]] const DropRules& rules() const { return rules_; }
+
+ private:
+  struct Sighting {
+    std::optional<FileStamp> stamp;
+    /// Its bytes are not known to have changed since.
+    Instant since;
+    std::optional<Content> content;
+    Instant hash_again_at;
+    Instant move_again_at;
+    /// The name of its checksum, if it has one.
+    std::string checksum;
+    /// The look since which it has been ready, or zero.
+    uint64_t ready_since = 0;
+    std::string why_it_waits;
+  };
+
+  Status look();
+  /// Whether it is ready. If not, it may have set the reason.
+  Result<bool> judge(const std::string& name, Sighting& file) const;
+  /// False if the file is being written.
+  Result<bool> hash(const std::string& name, Sighting& file) const;
+
+  std::filesystem::path folder_;
+  DropRules rules_;
+  Descriptor watch_;
+  std::map<std::string, Sighting> seen_;
+  uint64_t looks_ = 0;
+  Instant now_;
+};
+
+}  // namespace relaymesh::bank

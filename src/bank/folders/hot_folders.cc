@@ -1,0 +1,291 @@
+#include "bank/folders/hot_folders.h"
+
+#include <fmt/format.h>
+#include <sys/resource.h>
+
+#include <set>
+
+#include "bank/client/fields.h"
+#include "bank/client/file_names.h"
+#include "bank/folders/dispatcher.h"
+#include "bank/folders/peer_keys.h"
+#include "base/threads.h"
+#include "io/log.h"
+
+namespace relaymesh::bank {
+namespace {
+
+namespace fs = std::filesystem;
+namespace json = boost::json;
+using Clock = std::chrono::steady_clock;
+
+constexpr Duration kScanInterval = 250ms;
+constexpr Duration kRetryInterval = 1s;
+constexpr Duration kLookInterval = 1s;
+/// So that a large `done` takes little of the time.
+constexpr int kLooksBetweenLooks = 10;
+constexpr Duration kPeersInterval = 2s;
+constexpr size_t kMostReportedFiles = 20;
+constexpr size_t kMostNamedFiles = 5;
+constexpr std::string_view kHeldBatches =
+    "{} has batches that the bank may have had, as from the gateway's old backup: import any that it has not, and move "
+    "them all to {}";
+
+/// Repeats the step for ever, more slowly while it fails. A lasting fault is logged once for each reason.
+[[noreturn]] void repeat(std::string_view job, const std::function<Status()>& step) {
+  std::string last_fault;
+  while (true) {
+    const Status status = step();
+    const std::string fault = status ? "" : status.error().message;
+    if (fault != last_fault && status) io::log_info("folders_resumed", {{"job", job}});
+    if (fault != last_fault && !status) io::log_warning("folders_waiting", {{"job", job}, {"reason", fault}});
+    last_fault = fault;
+    if (!status) std::this_thread::sleep_for(kRetryInterval);
+  }
+}
+
+/// Threads for each peer and direction, so that a large file or a stalled session delays no other.
+class HotFolders {
+ public:
+  HotFolders(io::HttpClientOptions gateway, fs::path root, FolderRules rules, FolderLock lock)
+      : gateway_(std::move(gateway)), root_(std::move(root)), rules_(std::move(rules)), lock_(std::move(lock)) {}
+
+  /// No job takes a step without it, so none works beside another process, or on the mount point of an absent volume.
+  Status keep_lock() {
+    const std::lock_guard turn(lock_mutex_);
+    return lock_.keep().map([this](bool /*is_other_folder*/) { rules_.keep_root(); });
+  }
+
+  /// Files that are dropped for the peers of an earlier run are taken even while the gateway is away.
+  void resume() {
+    for (const std::string& name : names_in(root_ / "sending")) {
+      if (std::error_code error; fs::is_directory(root_ / "sending" / name, error)) try_sending(name);
+    }
+  }
+
+  Status follow_peers(Client& client) {
+    RM_ASSIGN(const json::value peers, client.get("/v1/peers", "/peers"));
+    for (const json::value& peer : list_at(peers, "/peers")) {
+      const std::string name = text_at(peer, "/name");
+      if (name.empty() || name.starts_with('.') || name.find('/') != std::string::npos) {
+        if (refused_.insert(name).second) io::log_error("peer_name_is_no_folder_name", {{"peer", name}});
+        continue;
+      }
+      if (flag_at(peer, "/outbound")) {
+        std::vector<std::string> keys;
+        for (const json::value& key : list_at(peer, "/keys")) keys.push_back(text_at(key, ""));
+        // The gateway will send nothing to that firm, and the operator may undo the map that named it.
+        if (flag_at(peer, "/another_firm")) keys.clear();
+        const auto follow = [&] { return follow_peer_keys(root_, name, keys, peer_keys_[name]); };
+        note("keeping the keys of " + name, keep_lock().and_then(follow));
+        try_sending(name);
+      }
+      if (!flag_at(peer, "/inbound")) continue;
+      note("starting to receive from " + name,
+           start("receiving from " + name, [this, name] { return receiving(name); }));
+    }
+    RM_TRY(point_out_strays());
+    return client.post("/v1/folders", report());
+  }
+
+ private:
+  using Step = std::function<Status()>;
+
+  struct Tally {
+    uint64_t sending_files = 0;
+    uint64_t unread_files = 0;
+    uint64_t vanished_files = 0;
+    std::string oldest_unread;
+  };
+
+  /// One peer's fault stops no other, and is tried again with each list of peers.
+  void note(const std::string& job, const Status& started) {
+    const std::string fault = started ? "" : started.error().message;
+    const std::lock_guard lock(mutex_);
+    if (std::exchange(faults_[job], fault) != fault && !started) {
+      io::log_warning("folders_waiting", {{"job", job}, {"reason", fault}});
+    }
+  }
+
+  void try_sending(const std::string& peer) { note("starting to send to " + peer, start_sending(peer)); }
+
+  /// Does nothing if the job runs already.
+  Status start(const std::string& job, const std::function<Result<Step>()>& prepare) {
+    if (jobs_.contains(job)) return {};
+    RM_ASSIGN(const Step step, prepare());
+    const auto noted = [this, job, step] {
+      Status status = keep_lock().and_then(step);
+      const std::lock_guard lock(mutex_);
+      faults_[job] = status ? "" : status.error().message;
+      return status;
+    };
+    RM_ASSIGN(jobs_[job], start_thread(job, [job, noted] { repeat(job, noted); }));
+    return {};
+  }
+
+  Status start_sending(const std::string& peer) {
+    if (!senders_.contains(peer)) {
+      RM_ASSIGN(auto opened, SendingFolder::open(root_, peer, rules_.sending(peer)));
+      senders_[peer] = std::move(opened);
+    }
+    SendingFolder& folder = *senders_[peer];
+    RM_TRY(start("taking files for " + peer, [&folder]() -> Step {
+      return [&folder]() -> Status {
+        RM_TRY(folder.take_files(std::chrono::time_point_cast<Duration>(Clock::now())));
+        DropFolder::await_change(kScanInterval);
+        return {};
+      };
+    }));
+    return start("sending to " + peer, [&] { return sending(folder); });
+  }
+
+  [[nodiscard]] Result<std::shared_ptr<Client>> new_client() const {
+    RM_ASSIGN(Client client, Client::create(gateway_));
+    client.accept_stale_answers();
+    return std::make_shared<Client>(std::move(client));
+  }
+
+  Result<Step> sending(SendingFolder& folder) {
+    RM_ASSIGN(const auto client, new_client());
+    const auto dispatcher =
+        std::make_shared<Dispatcher>(*client, folder, root_ / kPrivateFolder / "to" / folder.peer());
+    return [this, client, dispatcher, &folder] {
+      folder.check_sent(std::chrono::time_point_cast<Duration>(Clock::now()));
+      Status stepped = dispatcher->step(kScanInterval);
+      const std::lock_guard lock(mutex_);
+      tallies_[folder.peer()].sending_files = dispatcher->files_on_their_way();
+      return stepped;
+    };
+  }
+
+  Result<Step> receiving(const std::string& peer) {
+    RM_ASSIGN(const auto client, new_client());
+    const auto announce = [peer](const fs::path& file, const std::function<Status()>& record) {
+      io::log_info("file_received", {{"peer", peer}, {"file", file.string()}});
+      return record();
+    };
+    RM_ASSIGN(Collector opened,
+              Collector::open(*client, peer, Inbox::of_hot_folders(root_, peer), rules_.collecting(peer), announce));
+    const auto collector = std::make_shared<Collector>(std::move(opened));
+    return [this, client, collector, peer, next_look = std::make_shared<Clock::time_point>()]() -> Status {
+      if (const Clock::time_point began = Clock::now(); began >= *next_look) {
+        RM_ASSIGN(const Inbox::Survey survey, collector->look(std::time(nullptr)));
+        *next_look =
+            Clock::now() + std::max<Clock::duration>(kLookInterval, kLooksBetweenLooks * (Clock::now() - began));
+        tally_inbox(peer, survey, name_files(*client, peer, survey.absent, kMostNamedFiles));
+      }
+      RM_TRY(collector->collect(kLookInterval));
+      return {};
+    };
+  }
+
+  void tally_inbox(const std::string& peer, const Inbox::Survey& survey, const std::vector<std::string>& vanished) {
+    const Inbox inbox = Inbox::of_hot_folders(root_, peer);
+    const bool has_held = !names_in(inbox.held()).empty();
+    note("held from " + peer, has_held ? fail(kHeldBatches, inbox.held().string(), inbox.done.string()) : Status());
+    const char* more = boost::icl::length(survey.absent) > vanished.size() ? " and more" : "";
+    const Status named =
+        fail("{}{}: see `relaymesh files vanished {} {}`", fmt::join(vanished, ", "), more, root_.string(), peer);
+    note("vanished from inbox/" + peer, vanished.empty() ? Status() : named);
+    const SeqSet present = survey.in_view + survey.held;
+    const std::lock_guard lock(mutex_);
+    Tally& tally = tallies_[peer];
+    tally.unread_files = boost::icl::length(present);
+    tally.vanished_files = boost::icl::length(survey.absent);
+    tally.oldest_unread =
+        !vanished.empty() && (present.empty() || survey.absent < present) ? vanished[0] : survey.oldest;
+  }
+
+  Status point_out_strays() {
+    RM_TRY(make_folder(root_ / "outbox"));
+    RM_ASSIGN(const auto names, list_names(root_ / "outbox"));
+    Notices::Reasons reasons;
+    for (const std::string& name : names) {
+      if (name.starts_with('.') || senders_.contains(name)) continue;
+      reasons[name] = "files go in outbox/PEER, and no peer has this name";
+    }
+    strays_.post(Notices::Stage::kOutbox, std::move(reasons));
+    return {};
+  }
+
+  /// For the gateway's status and metrics, where the bank's monitoring looks.
+  json::value report() {
+    std::unique_lock lock(mutex_);
+    const auto tallies = tallies_;
+    json::array problems;
+    for (const auto& [job, fault] : faults_) {
+      if (!fault.empty()) problems.emplace_back(as_utf8(fmt::format("{}: {}", job, fault)));
+    }
+    lock.unlock();
+
+    const auto describe = [&](const fs::path& folder, const Notices::Reasons& waiting) {
+      for (const auto& [name, reason] : waiting) {
+        if (problems.size() >= kMostReportedFiles) break;
+        problems.emplace_back(as_utf8(fmt::format("{} waits: {}", (folder / file_name_for(name)).string(), reason)));
+      }
+      return waiting.size();
+    };
+    describe("outbox", strays_.all());
+    json::array peers;
+    for (const auto& [peer, tally] : tallies) {
+      const auto sender = senders_.find(peer);
+      for (const std::string& name : names_in(root_ / "reasons" / peer)) {
+        if (!name.ends_with(kWithdrawnSuffix) || problems.size() >= kMostReportedFiles) continue;
+        problems.emplace_back(as_utf8(
+            fmt::format("a withdrawn file may still be delivered: read reasons/{}/{}, and delete that", peer, name)));
+      }
+      peers.push_back(
+          {{"peer", peer},
+           {"waiting_files", sender != senders_.end() ? describe(peer, sender->second->notices().all()) : 0},
+           {"sending_files", tally.sending_files},
+           {"failed_files", names_in(root_ / "failed" / peer).size()},
+           {"unread_files", tally.unread_files},
+           {"vanished_files", tally.vanished_files},
+           {"oldest_unread", as_utf8(tally.oldest_unread)}});
+    }
+    return {{"peers", std::move(peers)}, {"problems", std::move(problems)}};
+  }
+
+  io::HttpClientOptions gateway_;
+  fs::path root_;
+  FolderRules rules_;
+  Notices strays_{root_ / "reasons"};
+  std::map<std::string, std::string> peer_keys_;
+  std::map<std::string, std::unique_ptr<SendingFolder>> senders_;
+  std::map<std::string, std::jthread> jobs_;
+  std::set<std::string> refused_;
+
+  std::mutex lock_mutex_;
+  FolderLock lock_;
+
+  std::mutex mutex_;
+  std::map<std::string, Tally> tallies_;
+  std::map<std::string, std::string> faults_;
+};
+
+}  // namespace
+
+Status serve_hot_folders(const io::HttpClientOptions& gateway, const fs::path& root, FolderRules rules) {
+  // Each busy peer has dozens of connections.
+  if (rlimit limit{}; ::getrlimit(RLIMIT_NOFILE, &limit) == 0) {
+    limit.rlim_cur = limit.rlim_max;
+    ::setrlimit(RLIMIT_NOFILE, &limit);
+  }
+  RM_ASSIGN(Client client, Client::create(gateway));
+  RM_ASSIGN(FolderLock lock, FolderLock::take(root / kPrivateFolder));
+  rules.keep_root();
+  RM_TRY(make_folder(root / "outbox"));
+
+  HotFolders folders(gateway, root, std::move(rules), std::move(lock));
+  folders.resume();
+  io::log_info("folders_started", {{"root", root.string()}, {"gateway", gateway.url}});
+  repeat("listing peers", [&]() -> Status {
+    RM_TRY(folders.keep_lock());
+    folders.resume();
+    RM_TRY(folders.follow_peers(client));
+    std::this_thread::sleep_for(kPeersInterval);
+    return {};
+  });
+}
+
+}  // namespace relaymesh::bank

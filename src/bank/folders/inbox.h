@@ -1,0 +1,48 @@
+#pragma once
+
+#include "bank/client/client.h"
+#include "bank/client/cursor.h"
+
+namespace relaymesh::bank {
+
+/// What the bank may ask for a file that has vanished. It leaves an empty `SEQ+WORD` in the private folder.
+inline constexpr char kRequest = '+';
+inline constexpr std::string_view kFetchAgain = "fetch";
+inline constexpr std::string_view kMarkDone = "done";
+
+/// The places of one peer's incoming files, on one file system.
+struct Inbox {
+  /// Where the files of a cursor that are not yet collected lie.
+  struct Survey {
+    SeqSet in_view;
+    SeqSet held;
+    SeqSet done;
+    SeqSet absent;
+    /// The first that is in view or held.
+    std::string oldest;
+  };
+
+  static Inbox of_hot_folders(const std::filesystem::path& root, const std::string& peer);
+
+  [[nodiscard]] std::filesystem::path cursor() const { return own / "cursor.json"; }
+  /// For batches that the bank may have had, which are neither shown nor dropped.
+  [[nodiscard]] std::filesystem::path held() const { return own / "held"; }
+  /// Keeps the names of these batches' files, so that no other file in `done` passes for one. Gives the file to sync.
+  [[nodiscard]] Result<std::filesystem::path> record_names(const SeqSet& batches,
+                                                           const std::vector<std::filesystem::path>& files) const;
+  void forget_names(const SeqSet& unread) const;
+  [[nodiscard]] Result<Survey> survey(const SeqSet& unread) const;
+  /// Notes that the batches up to `collected` are so now, and deletes from `done` those that were a day ago.
+  Status tidy(Cursor& cursor, uint64_t collected, std::time_t now) const;
+
+  std::filesystem::path view;
+  /// The private folder, for the cursor and the staged files.
+  std::filesystem::path own;
+  /// Empty for `receive`.
+  std::filesystem::path done;
+};
+
+/// The names of the first of these batches' files. One that the gateway does not list has only its number.
+std::vector<std::string> name_files(Client& client, const std::string& peer, const SeqSet& batches, size_t most);
+
+}  // namespace relaymesh::bank

@@ -1,0 +1,261 @@
+#include "bank/folders/sending_folder.h"
+
+#include <unistd.h>
+
+#include <boost/json/serialize.hpp>
+
+#include "bank/client/fields.h"
+#include "bank/client/file_names.h"
+#include "bank/folders/checksum.h"
+#include "base/files.h"
+#include "io/log.h"
+
+namespace relaymesh::bank {
+namespace {
+
+namespace fs = std::filesystem;
+namespace json = boost::json;
+
+constexpr size_t kFilesInGroup = 512;
+/// Between the number and the name of a taken file's checksum.
+constexpr char kChecksum = '#';
+constexpr size_t kMostSmallFileBytes = 1024 * 1024;
+
+/// Empty if it cannot be read.
+std::string text_of(const fs::path& path) {
+  return std::string(as_text(read_file(path, kMostSmallFileBytes).value_or(Bytes())));
+}
+
+bool is_same_batch(const fs::path& filed, const json::value& receipt) {
+  const json::value other = parse_json(text_of(filed));
+  return text_at(other, "/chain") == text_at(receipt, "/chain") &&
+         text_at(other, "/sha256") == text_at(receipt, "/sha256");
+}
+
+/// A checksum is not synced, so one that cannot be read says nothing.
+bool contradicts(const fs::path& checksum, std::string_view name, const Content& content) {
+  return read_checksum(checksum, name).value_or(to_hex(content.sha256)) != to_hex(content.sha256);
+}
+
+}  // namespace
+
+Result<std::unique_ptr<SendingFolder>> SendingFolder::open(fs::path root, std::string peer, DropRules rules) {
+  std::unique_ptr<SendingFolder> opened(new SendingFolder(std::move(root), std::move(peer), std::move(rules)));
+  RM_TRY(opened->make_folders());
+  RM_TRY(opened->list_sending());
+  return opened;
+}
+
+SendingFolder::SendingFolder(fs::path root, std::string peer, DropRules rules)
+    : root_(std::move(root)),
+      peer_(std::move(peer)),
+      outbox_(folder("outbox"), std::move(rules)),
+      notices_(folder("reasons")) {}
+
+Status SendingFolder::make_folders() const {
+  for (const char* stage : {"sending", "outbox", "sent", "receipts", "failed"}) RM_TRY(make_folder(folder(stage)));
+  return make_folder(private_folder());
+}
+
+Status SendingFolder::take_files(Instant now) {
+  RM_ASSIGN(const auto names, outbox_.ready(now));
+  Status taken;
+  for (size_t first = 0; taken && first < names.size(); first += kFilesInGroup) {
+    taken = take_group(std::span(names).subspan(first, std::min(kFilesInGroup, names.size() - first)));
+  }
+  notices_.post(Notices::Stage::kOutbox, outbox_.waiting());
+  return taken;
+}
+
+Status SendingFolder::take_group(std::span<const std::string> names) {
+  RM_TRY(make_folders());
+  // Or a loss of power could leave half a file where only whole ones are.
+  std::vector<fs::path> paths;
+  for (const std::string& name : names) {
+    if (may_read(outbox_.path() / name)) paths.push_back(outbox_.path() / name);
+  }
+  RM_TRY(sync_files(paths));
+
+  std::unique_lock lock(mutex_);
+  // Its files keep their places before the new ones.
+  if (is_other_folder()) {
+    is_in_doubt_ = true;
+    RM_TRY(list_sending());
+  }
+  const size_t before = taken_.size();
+  Status taken;
+  for (size_t i = 0; taken && i < names.size(); ++i) taken = take(names[i]);
+  // On NFS, a move that fails may have had its effect.
+  if (!taken) is_in_doubt_ = true;
+  if (taken_.size() == before) return taken;
+  taken_changed_.notify_one();
+  lock.unlock();
+  RM_TRY(sync_folder(folder("sending")));
+  return taken;
+}
+
+Status SendingFolder::take(const std::string& name) {
+  const uint64_t number = ++last_number_;
+  NumberedFile file{number, kNoIdYet, name, folder("sending") / numbered_name(number, name, kNoIdYet)};
+  std::string why_it_fails;
+  if (name.size() > kMaxNameBytes) {
+    why_it_fails = fmt::format("its name had {} bytes, and the limit is {}", name.size(), kMaxNameBytes);
+    file.name = file_name_for(name, kMaxNameBytes);
+    RM_ASSIGN(file.path, write_reason(file.name, why_it_fails));
+  }
+  RM_ASSIGN(const bool moved, outbox_.take(name, file.path, checksum_of(file)));
+  if (moved && !why_it_fails.empty()) {
+    io::log_error("file_failed", {{"peer", peer_}, {"file", file.name}, {"reason", why_it_fails}});
+    return remove_file(checksum_of(file));
+  }
+  if (moved) taken_.push_back(std::move(file));
+  return {};
+}
+
+bool SendingFolder::is_other_folder() const {
+  return identity_of_folder(folder("sending")).value_or("none") != identity_;
+}
+
+Result<std::vector<NumberedFile>> SendingFolder::list_sending() {
+  RM_TRY(make_folder(folder("sending")));
+  RM_ASSIGN(const std::string identity, identity_of_folder(folder("sending")));
+  RM_ASSIGN(auto listed, list_numbered(folder("sending")));
+  std::vector<NumberedFile> files;
+  for (NumberedFile& file : listed) {
+    last_number_ = std::max(last_number_, file.number);
+    RM_ASSIGN(const std::optional<FileStamp> stamp, look_at(file.path));
+    if (stamp) files.push_back(std::move(file));
+  }
+  identity_ = identity;
+  if (is_other_folder()) return fail("{} went away while it was being read", folder("sending").string());
+  RM_TRY(clear_checksums(files));
+  return files;
+}
+
+Status SendingFolder::clear_checksums(const std::vector<NumberedFile>& files) const {
+  for (const NumberedFile& checksum : list_numbered(private_folder()).value_or(std::vector<NumberedFile>())) {
+    if (std::ranges::binary_search(files, checksum.number, {}, &NumberedFile::number)) continue;
+    const fs::path untaken = outbox_.path() / checksum.name;
+    const auto is_its_file = [&](const Content& content) {
+      return !contradicts(checksum.path, checksum.name, content);
+    };
+    if (checksum.separator != kChecksum) {
+      // An earlier release's note.
+    } else if (hash_file(untaken).map(is_its_file).value_or(false)) {
+      // A run ended between the moves of the two.
+      std::ignore = move_file(checksum.path, untaken.string().append(kChecksumSuffix));
+    } else {
+      const std::string why = fmt::format(
+          "{0} was removed from sending/{1} before its receipt came. If the gateway had it, it is delivered all the "
+          "same: `relaymesh trace` tells",
+          checksum.name, peer_);
+      io::log_warning("file_withdrawn", {{"peer", peer_}, {"file", checksum.name}, {"reason", why}});
+      RM_TRY(replace_file(folder("reasons") / (checksum.name + std::string(kWithdrawnSuffix)), as_bytes(why + "\n")));
+    }
+    RM_TRY(remove_file(checksum.path));
+  }
+  return {};
+}
+
+Result<SendingFolder::Taken> SendingFolder::fetch_taken(bool all) {
+  const std::lock_guard lock(mutex_);
+  is_in_doubt_ = is_in_doubt_ || all || is_other_folder();
+  Taken taken{is_in_doubt_, std::exchange(taken_, {})};
+  if (is_in_doubt_) {
+    RM_ASSIGN(taken.files, list_sending());
+  }
+  is_in_doubt_ = false;
+  return taken;
+}
+
+void SendingFolder::await_taken(Duration most) {
+  std::unique_lock lock(mutex_);
+  taken_changed_.wait_for(lock, most, [this] { return !taken_.empty(); });
+}
+
+fs::path SendingFolder::checksum_of(const NumberedFile& file) const {
+  return private_folder() / numbered_name(file.number, file.name, kChecksum);
+}
+
+bool SendingFolder::was_written_since_taken(const NumberedFile& file, const Content& now) const {
+  return contradicts(checksum_of(file), file.name, now);
+}
+
+void SendingFolder::check_sent(Instant now) {
+  if (now < next_check_of_sent_) return;
+  const auto names = names_in(private_folder() / "sent");
+  next_check_of_sent_ = now + 1s + std::ssize(names) * 10ms;
+  for (const std::string& name : names) {
+    const fs::path note = private_folder() / "sent" / name;
+    const NumberedFile file{.name = name, .path = folder("sent") / name};
+    const json::value sent = parse_json(text_of(note));
+    const std::optional<FileStamp> stamp = stamp_of(file.path);
+    const bool has_grown = stamp && has(sent, "/bytes") && stamp->bytes > count_at(sent, "/bytes");
+    if (has_grown && !file_as_outgrown(file, count_at(sent, "/bytes"), count_at(sent, "/seq"))) continue;
+    if (has_grown || !stamp || count_at(sent, "/until") < static_cast<uint64_t>(std::time(nullptr)))
+      ::unlink(note.c_str());
+  }
+}
+
+Status SendingFolder::file_receipts(std::span<const json::value> receipts, std::span<const NumberedFile> files) const {
+  std::vector<fs::path> drafts;
+  std::vector<std::string> names;
+  for (size_t i = 0; i < receipts.size(); ++i) {
+    std::string name = numbered_name(count_at(receipts[i], "/seq"), files[i].name + ".json");
+    if (is_same_batch(folder("receipts") / name, receipts[i])) continue;
+    names.push_back(std::move(name));
+    const fs::path& path = drafts.emplace_back(private_folder() / fmt::format("receipt-{}", drafts.size()));
+    RM_TRY(write_text(path, json::serialize(receipts[i])));
+  }
+  RM_TRY(sync_files(drafts));
+  for (size_t i = 0; i < drafts.size(); ++i) RM_TRY(move_file(drafts[i], free_path(folder("receipts"), names[i])));
+  return sync_folder(folder("receipts"));
+}
+
+Status SendingFolder::file_as_sent(const NumberedFile& file, const Content& content, uint64_t seq) const {
+  const auto has_sent_bytes = [&](const Content& now) { return now.sha256 == content.sha256; };
+  if (!content.stamp.has_same_writes(stamp_of(file.path).value_or(FileStamp())) &&
+      !hash_file(file.path).map(has_sent_bytes).value_or(false)) {
+    return file_as_outgrown(file, content.stamp.bytes, seq);
+  }
+  const fs::path kept = free_path(folder("sent"), file.name);
+  const fs::path note = private_folder() / "sent" / kept.filename();
+  RM_TRY(remove_file(note));
+  if (outbox_.rules().rule_for(file.name).kind == SendRule::Kind::kSettle) {
+    RM_TRY(make_folder(note.parent_path()));
+    const json::value sent{{"bytes", content.stamp.bytes}, {"seq", seq}, {"until", std::time(nullptr) + 24h / 1s}};
+    RM_TRY(write_text(note, json::serialize(sent)));
+  }
+  RM_TRY(remove_file(checksum_of(file)));
+  RM_TRY(move_file(file.path, kept));
+  io::log_info("file_sent", {{"peer", peer_}, {"file", file.name}, {"seq", seq}});
+  return {};
+}
+
+Status SendingFolder::file_as_outgrown(const NumberedFile& file, uint64_t sent_bytes, uint64_t seq) const {
+  return file_as_failed(file, fmt::format("it was written to after it was sent. {} has the {} bytes that it had "
+                                          "before, as batch {}, whose receipt is filed",
+                                          peer_, sent_bytes, seq));
+}
+
+Status SendingFolder::file_as_failed(const NumberedFile& file, std::string_view why) const {
+  RM_ASSIGN(const fs::path kept, write_reason(file.name, why));
+  RM_TRY(move_file(file.path, kept));
+  io::log_error("file_failed", {{"peer", peer_}, {"file", file.name}, {"reason", why}});
+  return remove_file(checksum_of(file));
+}
+
+fs::path SendingFolder::reason_of(const std::string& name) const { return folder("reasons") / (name + ".txt"); }
+
+Result<fs::path> SendingFolder::write_reason(const std::string& name, std::string_view why) const {
+  const std::string text = fmt::format("{}\n", why);
+  // An earlier file's reason outlives its place in `failed`, and `NAME.waiting.txt` is a notice.
+  fs::path kept = free_path(folder("failed"), name, [&](const std::string& copy) {
+    return copy.ends_with(".waiting") || (stamp_of(reason_of(copy)) && text_of(reason_of(copy)) != text);
+  });
+  const fs::path reason = reason_of(kept.filename());
+  if (text_of(reason) != text) RM_TRY(replace_file(reason, as_bytes(text)));
+  return kept;
+}
+
+}  // namespace relaymesh::bank

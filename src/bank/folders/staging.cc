@@ -1,0 +1,150 @@
+#include "bank/folders/staging.h"
+
+#include <fcntl.h>
+#include <sys/file.h>
+#include <unistd.h>
+
+#include <random>
+
+#include "bank/client/file_names.h"
+#include "io/log.h"
+
+namespace relaymesh::bank {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr char kDraft = '_';
+constexpr char kWhole = '-';
+constexpr char kStandIn = '=';
+
+bool have_same_bytes(const fs::path& a, const fs::path& b) {
+  const Result<Content> first = hash_file(a);
+  return first &&
+         hash_file(b).map([&](const Content& second) { return second.sha256 == first->sha256; }).value_or(false);
+}
+
+/// Moves a batch's draft to the path that `place` gives for its file's name.
+Result<fs::path> name_draft(const fs::path& draft, uint64_t seq, std::string_view name,
+                            const std::function<fs::path(const std::string&)>& place) {
+  fs::path path = place(numbered_name(seq, file_name_for(name), kWhole));
+  if (move_file(draft, path)) return path;
+  // These are how SMB, FAT and others refuse a character.
+  if (errno == ENOENT || errno == EINVAL || errno == EILSEQ)
+    path = place(numbered_name(seq, plain_file_name_for(name), kWhole));
+  RM_TRY(move_file(draft, path));
+  return path;
+}
+
+/// NFS cannot rename without replacing, so the collectors of one folder take turns to choose a name.
+Result<Descriptor> await_turn(const fs::path& folder) {
+  const fs::path path = folder / ".relaymesh-turn";
+  Descriptor turn(::open(path.c_str(), O_RDWR | O_CREAT | O_NOFOLLOW | O_CLOEXEC, 0666));
+  // It may be another user's.
+  if (!turn.valid()) turn = Descriptor(::open(path.c_str(), O_RDONLY | O_NOFOLLOW | O_CLOEXEC));
+  if (!turn.valid() || ::flock(turn.get(), LOCK_EX) != 0) return cannot("lock", path);
+  return turn;
+}
+
+}  // namespace
+
+fs::path Staging::new_draft(uint64_t seq) const {
+  thread_local std::mt19937_64 random(std::random_device{}());
+  return inbox_.own / numbered_name(seq, fmt::format("{:016x}", random()), kDraft);
+}
+
+Result<fs::path> Staging::stage(const fs::path& draft, uint64_t seq, std::string_view name) const {
+  return name_draft(draft, seq, name, [&](const std::string& file) { return inbox_.own / file; });
+}
+
+Result<fs::path> Staging::hold(const fs::path& draft, uint64_t seq, std::string_view name) const {
+  return name_draft(draft, seq, name, [&](const std::string& file) {
+    // An earlier try may have left the same batch.
+    if (std::error_code absent; have_same_bytes(inbox_.held() / file, draft)) fs::remove(inbox_.held() / file, absent);
+    return free_path(inbox_.held(), file);
+  });
+}
+
+Status Staging::discard(const Cursor& cursor) const {
+  RM_ASSIGN(const auto files, list_numbered(inbox_.own));
+  for (const NumberedFile& file : files) {
+    if (file.separator == kDraft || (file.separator == kWhole && cursor.wants(file.number)))
+      RM_TRY(remove_file(file.path));
+  }
+  return {};
+}
+
+Status Staging::show(std::vector<fs::path>& shown, SeqSet& unshown) const {
+  RM_ASSIGN(const auto files, list_numbered(inbox_.own));
+  if (files.empty()) return {};
+  for (const NumberedFile& stand_in : files) {
+    if (stand_in.separator != kStandIn) continue;
+    const auto is_unmoved = [&](const NumberedFile& file) {
+      return file.number == stand_in.number && file.separator == kWhole;
+    };
+    const fs::path path = inbox_.view / numbered_name(stand_in.number, stand_in.name);
+    RM_ASSIGN(const auto in_view, look_at(path));
+    if (!in_view || std::ranges::any_of(files, is_unmoved)) {
+      RM_TRY(remove_file(stand_in.path));
+      continue;
+    }
+    io::log_warning("file_announced_late",
+                    {{"file", path.string()}, {"reason", "a run ended as it told of this file, and may have done so"}});
+    RM_TRY(announce(stand_in, shown));
+  }
+
+  const bool shared = is_shared();
+  for (const NumberedFile& file : files) {
+    if (file.separator != kWhole) continue;
+    // It is there already if the cursor was lost and the folder was not. But another peer's twin is another batch.
+    const auto has_twin_in = [&](const fs::path& folder) {
+      const fs::path twin = folder / file.path.filename();
+      return stamp_of(twin) && have_same_bytes(file.path, twin);
+    };
+    if ((!shared && has_twin_in(inbox_.view)) || has_twin_in(inbox_.held())) {
+      RM_TRY(remove_file(file.path));
+      unshown -= file.number;
+      continue;
+    }
+    RM_ASSIGN(const NumberedFile stand_in, move_into_view(file, shared));
+    unshown -= file.number;
+    RM_TRY(announce(stand_in, shown));
+  }
+  RM_TRY(sync_folder(inbox_.view));
+  return sync_folder(inbox_.own);
+}
+
+bool Staging::is_shared() const {
+  const std::string own = inbox_.own.filename();
+  if (!own.starts_with(kCollectorPrefix)) return false;
+  return list_names(inbox_.view)
+      .map([&](const std::vector<std::string>& names) {
+        return std::ranges::any_of(names,
+                                   [&](const auto& name) { return name.starts_with(kCollectorPrefix) && name != own; });
+      })
+      .value_or(true);
+}
+
+Result<NumberedFile> Staging::move_into_view(const NumberedFile& file, bool shared) const {
+  RM_ASSIGN(const Descriptor turn, shared ? await_turn(inbox_.view) : Descriptor());
+  const size_t number_bytes = numbered_name(file.number, "").size();
+  while (true) {
+    const fs::path free = free_path(inbox_.view, file.path.filename());
+    NumberedFile stand_in{file.number, kStandIn, free.filename().string().substr(number_bytes)};
+    stand_in.path = inbox_.own / numbered_name(file.number, stand_in.name, kStandIn);
+    RM_TRY(open_to_write(stand_in.path));
+    const Status moved = move_file(file.path, free);
+    if (moved) return stand_in;
+    const bool was_taken = errno == EEXIST;
+    RM_TRY(remove_file(stand_in.path));
+    if (!was_taken) return tl::unexpected(moved.error());
+  }
+}
+
+Status Staging::announce(const NumberedFile& stand_in, std::vector<fs::path>& shown) const {
+  const fs::path& path = shown.emplace_back(inbox_.view / numbered_name(stand_in.number, stand_in.name));
+  const auto record = [&] { return remove_file(stand_in.path); };
+  return announce_ ? announce_(path, record) : record();
+}
+
+}  // namespace relaymesh::bank

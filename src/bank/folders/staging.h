@@ -1,0 +1,40 @@
+#pragma once
+
+#include "bank/folders/inbox.h"
+
+namespace relaymesh::bank {
+
+/// With the peer, it names a private folder inside the folder itself, which other peers may share.
+inline constexpr std::string_view kCollectorPrefix = ".relaymesh-from-";
+
+/// Tells of a file that has come into view, and then calls `record`. Until that call, the next run tells of it too.
+using Announce = std::function<Status(const std::filesystem::path& file, const std::function<Status()>& record)>;
+
+/// A collector's files on their way from its private folder into view. Each is first a draft, `SEQ_RANDOM`, and once
+/// it is whole, `SEQ-NAME`. An empty `SEQ=NAME` stands for it from just before its move until it is announced.
+class Staging {
+ public:
+  Staging(Inbox inbox, Announce announce) : inbox_(std::move(inbox)), announce_(std::move(announce)) {}
+
+  /// No other draft has had this name, so one that an earlier run left half written cannot be taken for it.
+  [[nodiscard]] std::filesystem::path new_draft(uint64_t seq) const;
+  Result<std::filesystem::path> stage(const std::filesystem::path& draft, uint64_t seq, std::string_view name) const;
+  /// Straight to the held folder.
+  Result<std::filesystem::path> hold(const std::filesystem::path& draft, uint64_t seq, std::string_view name) const;
+  /// Removes the drafts, and the files that the cursor has yet to pass.
+  Status discard(const Cursor& cursor) const;
+  /// Shows and announces every staged file, in order. Adds the new files to `shown`, and takes from `unshown`.
+  Status show(std::vector<std::filesystem::path>& shown, SeqSet& unshown) const;
+
+ private:
+  /// Whether another peer's batches come into the same folder.
+  [[nodiscard]] bool is_shared() const;
+  /// Gives the file's stand-in.
+  [[nodiscard]] Result<NumberedFile> move_into_view(const NumberedFile& file, bool shared) const;
+  Status announce(const NumberedFile& stand_in, std::vector<std::filesystem::path>& shown) const;
+
+  Inbox inbox_;
+  Announce announce_;
+};
+
+}  // namespace relaymesh::bank

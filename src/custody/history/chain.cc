@@ -1,0 +1,129 @@
+#include "custody/history/chain.h"
+
+namespace relaymesh::custody {
+namespace {
+
+/// Keeps the kinds of hashed input apart.
+enum class Hashed : uint8_t { kSession, kBatch, kJoin, kNamedBatch };
+
+constexpr uint64_t stride(size_t level) { return uint64_t{1} << (3 * level); }
+
+/// How many earlier links the link at `seq` takes in.
+size_t levels_at(uint64_t seq) {
+  size_t levels = 1;
+  while (levels < kChainLevels && seq % stride(levels) == 0) ++levels;
+  return levels;
+}
+
+}  // namespace
+
+Checkpoint Checkpoint::first(std::string_view from, std::string_view to) {
+  Writer input;
+  input.fixed(static_cast<uint8_t>(Hashed::kSession)).text(from).text(to);
+  Checkpoint checkpoint;
+  checkpoint.links.fill(crypto::sha256(input.view()));
+  return checkpoint;
+}
+
+Head Checkpoint::head() const {
+  std::array<uint8_t, (kChainLevels - 1) * sizeof(crypto::Digest)> others{};
+  auto* out = others.data();
+  for (const crypto::Digest& link : std::span(links).subspan(1)) out = std::ranges::copy(link, out).out;
+  return {.seq = seq, .link = links[0], .other_links = crypto::sha256(others)};
+}
+
+void write_without_name(Writer& writer, const Label& label) {
+  writer.text(label.id).varint(label.bytes).raw(label.sha256);
+}
+
+void write(Writer& writer, const Checkpoint& checkpoint) {
+  writer.varint(checkpoint.seq);
+  for (const crypto::Digest& link : checkpoint.links) writer.raw(link);
+}
+
+Label read_without_name(Reader& reader) {
+  return {.id = std::string(reader.text(kMaxIdBytes)),
+          .bytes = reader.varint(kMaxBatchBytes),
+          .sha256 = reader.array<32>()};
+}
+
+Duration read_clock(Reader& reader) {
+  const Duration time(static_cast<int64_t>(reader.varint()));
+  return reader.require(time >= -Duration(kMaxSeq) && time <= Duration(kMaxSeq)) ? time : Duration();
+}
+
+Checkpoint read_checkpoint(Reader& reader) {
+  Checkpoint checkpoint{.seq = reader.varint(kMaxSeq)};
+  for (crypto::Digest& link : checkpoint.links) link = reader.array<32>();
+  return checkpoint;
+}
+
+crypto::Digest batch_digest(uint64_t seq, const Label& label) {
+  Writer input;
+  input.fixed(static_cast<uint8_t>(label.name.empty() ? Hashed::kBatch : Hashed::kNamedBatch)).varint(seq);
+  write_without_name(input, label);
+  if (!label.name.empty()) input.text(label.name);
+  return crypto::sha256(input.view());
+}
+
+crypto::Digest join(const crypto::Digest& left, const crypto::Digest& right) {
+  std::array<uint8_t, 65> input{static_cast<uint8_t>(Hashed::kJoin)};
+  std::ranges::copy(right, std::ranges::copy(left, input.begin() + 1).out);
+  return crypto::sha256(input);
+}
+
+const crypto::Digest& Chain::at_level(uint64_t seq, size_t level) const {
+  RM_CHECK(seq >= base_.seq);
+  const uint64_t multiple = seq - seq % stride(level);
+  return multiple > base_.seq ? at(multiple).chain : base_.links[level];
+}
+
+crypto::Digest Chain::fold(uint64_t seq, const Label& label, size_t levels) const {
+  crypto::Digest hash = batch_digest(seq, label);
+  for (size_t level = 0; level < levels; ++level) hash = join(at_level(seq - 1, level), hash);
+  return hash;
+}
+
+Checkpoint Chain::checkpoint(uint64_t seq) const {
+  Checkpoint checkpoint{.seq = seq};
+  for (size_t level = 0; level < kChainLevels; ++level) checkpoint.links[level] = at_level(seq, level);
+  return checkpoint;
+}
+
+crypto::Digest Chain::next_link(const Label& label) const { return fold(last() + 1, label, levels_at(last() + 1)); }
+
+Entry& Chain::append(Label label) {
+  const crypto::Digest chain = next_link(label);
+  return entries_.emplace_back(Entry{.label = std::move(label), .chain = chain});
+}
+
+void Chain::forget_through(uint64_t seq) {
+  const Checkpoint base = checkpoint(seq);
+  entries_.erase(entries_.begin(), entries_.begin() + (seq - base_.seq));
+  base_ = base;
+}
+
+std::vector<ProofStep> Chain::prove(uint64_t seq, uint64_t head) const {
+  std::vector<ProofStep> proof;
+  for (const Stop& stop : way(seq, head)) add_steps(stop, proof);
+  return proof;
+}
+
+std::vector<Chain::Stop> Chain::way(uint64_t seq, uint64_t head) {
+  std::vector<Stop> stops{{seq}};
+  while (seq < head) {
+    size_t level = levels_at(seq) - 1;
+    while (seq + stride(level) > head) --level;
+    seq += stride(level);
+    stops.push_back({seq, level});
+  }
+  return stops;
+}
+
+void Chain::add_steps(const Stop& stop, std::vector<ProofStep>& proof) const {
+  if (stop.level) proof.push_back({.on_left = false, .hash = fold(stop.seq, at(stop.seq).label, *stop.level)});
+  for (size_t level = stop.level ? *stop.level + 1 : 0; level < levels_at(stop.seq); ++level)
+    proof.push_back({.on_left = true, .hash = at_level(stop.seq - 1, level)});
+}
+
+}  // namespace relaymesh::custody

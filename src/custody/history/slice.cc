@@ -1,0 +1,195 @@
+#include "custody/history/slice.h"
+
+#include "base/codec_parts.h"
+#include "store/checksum.h"
+
+namespace relaymesh::custody {
+namespace {
+
+/// A page's bytes are let go of together, so it stands for few. A larger batch has a page to itself.
+constexpr uint64_t kMostPageHeldBytes = 4 * 1024 * 1024;
+/// Large batches have many extents.
+constexpr size_t kEnoughSliceBytes = 1024 * 1024;
+constexpr size_t kCachedPages = 256;
+
+void add_ranges(Extents& ranges, std::span<const store::Extent> extents) {
+  for (const store::Extent& extent : extents) {
+    store::Extent* last = ranges.empty() ? nullptr : &ranges.back();
+    if (last != nullptr && last->segment == extent.segment && last->offset + last->size == extent.offset) {
+      last->size += extent.size;
+    } else {
+      ranges.push_back(extent);
+    }
+  }
+}
+
+void write_summary(Writer& writer, const PageSummary& page) {
+  const PageInfo& info = page.info;
+  writer.varint(info.after).varint(info.last_head).varint(info.sums.bytes).varint(info.sums.held_bytes);
+  writer.fixed(info.checksum).varint(info.offset).varint(info.size);
+  write_list(writer, page.keys, [](Writer& out, uint64_t key) { out.fixed<uint32_t>(key).fixed<uint8_t>(key >> 32); });
+  write_list(writer, page.ranges, [](Writer& out, const store::Extent& range) {
+    out.varint(range.segment).varint(range.offset).varint(range.size);
+  });
+}
+
+PageSummary read_summary(Reader& reader) {
+  PageSummary page{.info = {.after = reader.varint(kMaxSeq),
+                            .last_head = reader.varint(kMaxSeq),
+                            .sums = {reader.varint(), reader.varint()},
+                            .checksum = reader.fixed<uint64_t>(),
+                            .offset = static_cast<uint32_t>(reader.varint(UINT32_MAX)),
+                            .size = static_cast<uint32_t>(reader.varint(UINT32_MAX))}};
+  page.keys.resize(reader.count(kMostPageEntries));
+  for (uint64_t& key : page.keys) {
+    key = reader.fixed<uint32_t>();
+    key |= uint64_t{reader.fixed<uint8_t>()} << 32;
+  }
+  page.info.entries = page.info.kept = page.keys.size();
+  page.ranges = read_list(reader, reader.remaining(), [](Reader& in) {
+    store::Extent range{.segment = in.varint(), .offset = static_cast<uint32_t>(in.varint(store::kMaxSegmentBytes))};
+    range.size = in.varint(store::kMaxSegmentBytes - range.offset);
+    return range;
+  });
+  page.info.sums.disk_bytes = store::disk_bytes_of(page.ranges);
+  return page;
+}
+
+std::optional<Page> parse_page(ByteView bytes, const PageInfo& info, uint64_t expired,
+                               const std::shared_ptr<store::Segments>& segments) {
+  Reader reader(bytes);
+  Page page{Chain(read_checkpoint(reader))};
+  for (size_t i = 0; i < info.entries && reader.ok(); ++i) {
+    Label label = read_without_name(reader);
+    label.name = reader.text(kMaxIdBytes);
+    const std::optional<Extents> extents = read_payload(reader, label.bytes);
+    if (extents) add_ranges(page.ranges, *extents);
+    Entry& entry = page.chain.append(std::move(label));
+    if (info.holds && page.chain.last() > expired) entry.payload = hold(extents, segments);
+  }
+  page.heads = read_list(reader, reader.remaining(), [](Reader& in) {
+    const uint64_t seq = in.varint(kMaxSeq);
+    return read_signatures(in, seq, in.varint(1) == 1);
+  });
+  skip_extensions(reader);
+  if (!reader.ok() || page.chain.base().seq != info.after) return std::nullopt;
+  return page;
+}
+
+}  // namespace
+
+Draft draft_slice(const Chain& chain, const std::deque<SignedHead>& heads, uint64_t through, size_t page_entries) {
+  Draft draft;
+  Writer pages;
+  Writer summary;
+  uint64_t seq = chain.base().seq;
+  for (size_t count = 0; count < kMostSlicePages && seq < through && pages.view().size() < kEnoughSliceBytes; ++count) {
+    PageSummary page{.info = {.after = seq, .offset = static_cast<uint32_t>(pages.view().size())}};
+    Sums& sums = page.info.sums;
+    write(pages, chain.checkpoint(seq));
+    for (; seq < through && page.keys.size() < page_entries; ++seq) {
+      const auto& [label, link, payload] = chain.at(seq + 1);
+      if (payload && sums.held_bytes > 0 && sums.held_bytes + label.bytes > kMostPageHeldBytes) break;
+      write_without_name(pages, label);
+      write_payload(pages.text(label.name), payload);
+      page.keys.push_back(IdIndex::key_of(label.id));
+      sums.bytes += label.bytes;
+      if (!payload) continue;
+      sums.held_bytes += label.bytes;
+      add_ranges(page.ranges, payload->extents());
+      draft.payloads.push_back(payload);
+    }
+    std::vector<SignedHead> own;
+    // The newest head at or before any entry that stays in memory stays there too.
+    const auto stays = [&](size_t i) {
+      return i + 1 == heads.size() || heads[i].seq > seq || heads[i + 1].seq > through;
+    };
+    for (; draft.heads < heads.size() && !stays(draft.heads); ++draft.heads) own.push_back(heads[draft.heads]);
+    write_list(pages, own, [](Writer& out, const SignedHead& head) {
+      write_signatures(out.varint(head.seq).varint(head.sent ? 0 : 1), head);
+    });
+    page.info.last_head = own.empty() ? 0 : own.back().seq;
+    page.info.size = pages.view().size() - page.info.offset;
+    page.info.checksum = store::checksum(pages.view().subspan(page.info.offset));
+    Writer fields;
+    write_summary(fields, page);
+    summary.blob(fields.view());
+  }
+  draft.bytes = Buffer::copy_of(pages.raw(summary.view()).view());
+  draft.slice = {.last = seq,
+                 .bytes = static_cast<uint32_t>(draft.bytes.size()),
+                 .summary_bytes = static_cast<uint32_t>(summary.view().size()),
+                 .summary_checksum = store::checksum(summary.view())};
+  return draft;
+}
+
+std::optional<std::vector<PageSummary>> parse_summary(ByteView summary) {
+  std::vector<PageSummary> pages;
+  Reader reader(summary);
+  while (reader.remaining() > 0) {
+    Reader fields(reader.blob(reader.remaining()));
+    pages.push_back(read_summary(fields));
+    skip_extensions(fields);
+    reader.require(fields.ok());
+  }
+  if (!reader.ok()) return std::nullopt;
+  return pages;
+}
+
+store::DiskStatus Shelf::open_files(Slice& slice,
+                                    const std::function<store::DiskResult<store::FilePtr>(uint64_t)>& open) {
+  for (const store::Extent& extent : slice.payload->extents()) {
+    store::FilePtr file = files_[extent.segment].lock();
+    if (!file) {
+      RM_ASSIGN(file, open(extent.segment));
+      std::erase_if(files_, [](const auto& item) { return item.second.expired(); });
+      files_[extent.segment] = file;
+    }
+    slice.files.push_back(std::move(file));
+  }
+  return {};
+}
+
+std::vector<Stretch> stretches_of(const Slice& slice, uint32_t offset, uint32_t size) {
+  std::vector<Stretch> stretches;
+  const uint64_t end = uint64_t{offset} + size;
+  for (uint64_t at = offset; at < end && end <= slice.bytes; at += stretches.back().size) {
+    const store::Extent& extent = slice.payload->extents()[at / store::kChunkBytes];
+    const uint64_t skipped = at % store::kChunkBytes;
+    stretches.push_back(
+        {slice.files[at / store::kChunkBytes], extent.offset + skipped, std::min(end - at, extent.size - skipped)});
+  }
+  return stretches;
+}
+
+Result<Bytes> Shelf::read(const Slice& slice, uint32_t offset, uint32_t size, uint64_t checksum) {
+  Bytes bytes;
+  for (const Stretch& stretch : stretches_of(slice, offset, size)) {
+    bytes.resize(bytes.size() + stretch.size);
+    RM_TRY(stretch.file->read(stretch.offset, MutableBytes(bytes).last(stretch.size)));
+  }
+  if (bytes.size() == size && store::checksum(bytes) == checksum) return bytes;
+  const store::Extent& first = slice.payload->extents().front();
+  return fail("the names that start at byte {} of {} are damaged", first.offset, store::segment_name(first.segment));
+}
+
+Read<std::shared_ptr<Page>> Shelf::page(const PageInfo& info, uint64_t expired) {
+  std::shared_ptr<Page> page = info.cached.lock();
+  if (!page) {
+    const Result<Bytes> bytes = read(*info.slice, info.offset, info.size, info.checksum);
+    std::optional<Page> parsed = bytes ? parse_page(*bytes, info, expired, segments_) : std::nullopt;
+    if (!parsed) {
+      const Unreadable error{bytes ? Error{"a page of names makes no sense"} : bytes.error()};
+      on_failure_(error);
+      return tl::unexpected(error);
+    }
+    // Not one allocation with its count, which the weak pointer would keep.
+    page = std::make_unique<Page>(std::move(*parsed));
+    info.cached = page;
+  }
+  if (cache_.empty() || cache_.back() != page) cache_.push_back(page);
+  if (cache_.size() > kCachedPages) cache_.pop_front();
+  return page;
+}
+
+}  // namespace relaymesh::custody

@@ -1,0 +1,124 @@
+#include "custody/history/vault_keeper.h"
+
+#include "custody/receipts/receipt_run.h"
+
+namespace relaymesh::custody {
+namespace {
+
+/// Each snapshot of the journal repeats the open volume, and each closed one takes memory. So they grow with the vault.
+uint64_t enough_volume_bytes(const Vault& vault) {
+  return std::clamp<uint64_t>(vault.bytes() / 32, 16 * 1024, store::kChunkBytes);
+}
+
+ReceiptCursor end_of(const Volume& volume) { return {volume.era, volume.last}; }
+
+}  // namespace
+
+store::DiskResult<Bytes> read_chunks(store::Disk& disk, const Extents& extents) {
+  Bytes bytes;
+  for (const store::Extent& extent : extents) {
+    RM_ASSIGN(const Buffer chunk, store::read_chunk(disk, extent));
+    bytes.insert(bytes.end(), chunk.view().begin(), chunk.view().end());
+  }
+  return bytes;
+}
+
+void read_volume(Context& context, const Volume& volume, const Reply<Bytes>& reply) {
+  const auto runs = std::make_shared<store::DiskResult<Bytes>>();
+  // No batch depends on a volume. Only a member's store fails, since another member's copy of it then takes over.
+  const auto job = [runs, disk = context.store->disk(), extents = volume.payload->extents(),
+                    is_members = context.options.commons != nullptr]() -> store::DiskStatus {
+    *runs = read_chunks(*disk, extents);
+    if (!*runs && (is_members || runs->error().is_shortage)) return tl::unexpected(runs->error());
+    if (*runs && std::ranges::equal(**runs, kLostVolume))
+      *runs = tl::unexpected<store::DiskError>(Error{"they were damaged before the group was made"});
+    return {};
+  };
+  const auto done = [&context, runs, last = volume.last, reply](bool) {
+    if (*runs) return reply(std::move(**runs));
+    const std::string reason =
+        fmt::format("the old receipts that end with batch {} cannot be read: {}", last, runs->error().message);
+    context.on_event({.level = Event::Level::kError, .name = "store_damaged", .reason = reason});
+    reply(refuse(Refusal::Code::kDiskFailed, "{}", reason));
+  };
+  context.store->when_durable(
+      [&context, payload = volume.payload, job, done] { context.store->run_read(job, done, payload); });
+}
+
+void VaultKeeper::keep(uint64_t after, uint64_t through) const {
+  if (context_->options.receipt_retention == Duration()) return;
+  Vault& vault = book_->vault();
+  while (after < through) {
+    const auto made = make_run(*book_, *notary_, after, std::min(through, after + kMostRunEntries), kMaxSeq);
+    if (!made) return vault.note_gap(made.error());
+    const ReceiptRun& run = *made;
+    if (run.last == after) return;
+    const uint64_t era = vault.era_after(after);
+    if (era != vault.open_volume().era) close_volume();
+    const Volume& open = vault.open_volume();
+    Volume longer{era, run.last, std::min(open.earliest, run.earliest), std::max(open.latest, run.latest),
+                  std::max(open.added_at, context_->clock())};
+    const std::vector<Collection> last = collections_within(book_->collections(), run.last - 1, run.last);
+    if (book_->side() == Side::kInbox && !last.empty()) {
+      longer.collected_at = last.front().at;
+      const Duration due = last.front().at + context_->options.names_kept_for() + book_->names_longer();
+      longer.added_at = std::max(longer.added_at, due);
+    }
+    vault.add(longer, run.bytes);
+    // On a full disk the journal has room set aside, and the segments have none.
+    if (vault.open_bytes().size() >= enough_volume_bytes(vault) && !context_->store->is_full()) close_volume();
+    after = run.last;
+  }
+}
+
+void VaultKeeper::close_volume() const {
+  Vault& vault = book_->vault();
+  if (vault.open_bytes().empty()) return;
+  Volume volume = vault.open_volume();
+  volume.bytes = vault.open_bytes().size();
+  volume.payload = context_->store->put_lasting(Buffer::copy_of(vault.open_bytes()));
+  vault.close(std::move(volume));
+}
+
+void VaultKeeper::read(ReceiptCursor after, const ReceiptFilter& filter, uint64_t signed_through,
+                       Reply<ReceiptPage> reply) const {
+  const Vault& vault = book_->vault();
+  if (const Read<void>& whole = vault.check_whole(); !whole) return reply(tl::unexpected(whole.error()));
+  const auto is_wanted = [&](const Volume& volume) {
+    return end_of(volume) > after && filter.meets(volume.earliest, volume.latest);
+  };
+  const auto volume =
+      std::find_if(std::ranges::upper_bound(vault.volumes(), after, {}, end_of), vault.volumes().end(), is_wanted);
+  if (volume != vault.volumes().end()) {
+    const auto parse = [*this, after, end = end_of(*volume), filter, reply](const Outcome<Bytes>& bytes) {
+      reply(bytes.and_then([&](const Bytes& runs) { return page_of(runs, after, end, filter); }));
+    };
+    return read_volume(*context_, *volume, parse);
+  }
+  if (!vault.open_bytes().empty() && is_wanted(vault.open_volume()))
+    return reply(page_of(vault.open_bytes(), after, end_of(vault.open_volume()), filter));
+
+  const uint64_t base = book_->chain().base().seq;
+  after = std::max(after, ReceiptCursor{vault.era_after(base), base});
+  const uint64_t last = std::min(book_->last(), signed_through);
+  if (after.seq >= last) return reply(ReceiptPage{});
+  const Read<ReceiptRun> run =
+      make_run(*book_, *notary_, after.seq, std::min(last, after.seq + kMostRunEntries), signed_through);
+  if (!run) return reply(tl::unexpected(run.error()));
+  reply(run->last == after.seq ? ReceiptPage{} : page_of(run->bytes, after, {after.era, run->last}, filter));
+}
+
+Outcome<ReceiptPage> VaultKeeper::page_of(ByteView runs, ReceiptCursor after, ReceiptCursor end,
+                                          const ReceiptFilter& filter) const {
+  std::optional<std::vector<Receipt>> receipts = read_runs(runs, after.era == end.era ? after.seq : 0, filter);
+  if (!receipts) return refuse(Refusal::Code::kDiskFailed, "the receipts through batch {} make no sense", end.seq);
+  for (Receipt& receipt : *receipts) {
+    receipt.from = context_->books->owner();
+    receipt.to = book_->peer();
+    if (book_->side() == Side::kInbox) std::swap(receipt.from, receipt.to);
+  }
+  if (receipts->size() == kMaxPageBatches) end.seq = receipts->back().seq;
+  return ReceiptPage{std::move(*receipts), end};
+}
+
+}  // namespace relaymesh::custody

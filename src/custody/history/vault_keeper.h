@@ -1,0 +1,35 @@
+#pragma once
+
+#include "custody/receipts/notary.h"
+#include "custody/receipts/receipt_query.h"
+
+namespace relaymesh::custody {
+
+/// Blocks.
+store::DiskResult<Bytes> read_chunks(store::Disk& disk, const Extents& extents);
+/// For one that is closed, though perhaps not yet synced.
+void read_volume(Context& context, const Volume& volume, const Reply<Bytes>& reply);
+
+/// Fills one book's vault, and reads its receipts from there and from the names that are still kept. Copies are cheap.
+class VaultKeeper {
+ public:
+  VaultKeeper(Context& context, Book& book, const Notary& notary)
+      : context_(&context), book_(&book), notary_(&notary) {}
+
+  /// For the entries in (after, through], which are about to go. It shares their commit, so a crash loses no receipt.
+  void keep(uint64_t after, uint64_t through) const;
+  /// No head past `signed_through` is used.
+  void read(ReceiptCursor after, const ReceiptFilter& filter, uint64_t signed_through, Reply<ReceiptPage> reply) const;
+
+ private:
+  void close_volume() const;
+  /// `end` is the place of the last receipt in `runs`.
+  [[nodiscard]] Outcome<ReceiptPage> page_of(ByteView runs, ReceiptCursor after, ReceiptCursor end,
+                                             const ReceiptFilter& filter) const;
+
+  Context* context_;
+  Book* book_;
+  const Notary* notary_;
+};
+
+}  // namespace relaymesh::custody

@@ -1,0 +1,270 @@
+#include "custody/inbox/inbox.h"
+
+namespace relaymesh::custody {
+namespace {
+
+using Code = Refusal::Code;
+
+/// With one at a time, a large batch would wait on the disk and two wake-ups for every chunk.
+constexpr size_t kChunksAhead = 6;
+/// Past this many in the whole gateway, a download has only its next chunk.
+constexpr size_t kChunksAheadOfAll = 64;
+/// No receipt waits for a collection, so it may wait to share a commit. It does so for only this part of the time since
+/// the session's last, so that a bank that collects after every batch is hardly slowed.
+constexpr int kPartOfGapToWait = 16;
+constexpr Duration kMostCollectionPatience = 100ms;
+
+class StoredDownload : public Download {
+ public:
+  StoredDownload(Context& context, BatchInfo info, store::PayloadPtr payload)
+      : context_(context), info_(std::move(info)), payload_(std::move(payload)) {}
+  ~StoredDownload() override { context_.commons->chunks_ahead -= chunks_.size(); }
+
+  [[nodiscard]] const BatchInfo& info() const override { return info_; }
+
+  void seek(uint64_t offset) override {
+    next_chunk_ = offset < info_.bytes ? offset / store::kChunkBytes : payload_->extents().size();
+    bytes_to_skip_ = offset % store::kChunkBytes;
+  }
+
+  void next(Reply<Buffer> reply) override {
+    reply_ = std::move(reply);
+    serve();
+  }
+
+ private:
+  struct Chunk {
+    bool ready = false;
+    /// None if it could not be read.
+    store::Pieces pieces;
+  };
+
+  void serve() {
+    read_ahead();
+    if (!reply_ || (!chunks_.empty() && !chunks_.front().ready)) return;
+    const Reply<Buffer> reply = std::exchange(reply_, nullptr);
+    if (chunks_.empty()) return reply(Buffer());
+    store::Pieces& pieces = chunks_.front().pieces;
+    if (pieces.empty()) return reply(context_.refuse_failed());
+    if (bytes_to_skip_ > 0) pieces = {flatten(pieces).slice(std::exchange(bytes_to_skip_, 0))};
+    Buffer piece = std::move(pieces[next_piece_++]);
+    if (next_piece_ == pieces.size()) {
+      chunks_.pop_front();
+      --context_.commons->chunks_ahead;
+      next_piece_ = 0;
+    }
+    reply(std::move(piece));
+  }
+
+  void read_ahead() {
+    for (; chunks_.size() < (context_.commons->chunks_ahead < kChunksAheadOfAll ? kChunksAhead : 1); ++next_chunk_) {
+      if (next_chunk_ == payload_->extents().size()) return;
+      ++context_.commons->chunks_ahead;
+      Chunk& chunk =
+          chunks_.emplace_back(Chunk{.pieces = context_.store->take_recent(payload_->extents()[next_chunk_])});
+      chunk.ready = !chunk.pieces.empty();
+      if (chunk.ready) continue;
+      context_.store->read(payload_, next_chunk_, lifetime_.guard([this, &chunk](store::Pieces pieces) {
+        chunk = {.ready = true, .pieces = std::move(pieces)};
+        serve();
+      }));
+    }
+  }
+
+  Context& context_;
+  BatchInfo info_;
+  store::PayloadPtr payload_;
+  size_t next_chunk_ = 0;
+  std::deque<Chunk> chunks_;
+  size_t next_piece_ = 0;
+  size_t bytes_to_skip_ = 0;
+  Reply<Buffer> reply_;
+  Lifetime lifetime_;
+};
+
+}  // namespace
+
+Inbox::Inbox(Context& context, Book& book, Task on_stored)
+    : context_(context),
+      book_(book),
+      readers_(context.runtime),
+      receiver_(context, book, [this] { on_change(); }),
+      collected_at_(context.runtime.now()),
+      on_stored_(std::move(on_stored)),
+      announced_seq_(receiver_.durable()) {}
+
+void Inbox::on_change() {
+  wake();
+  announce();
+}
+
+void Inbox::tick() {
+  receiver_.tick();
+  announce();
+}
+
+void Inbox::announce() {
+  const bool has_batches = std::exchange(announced_seq_, receiver_.durable()) < receiver_.durable();
+  const bool knows_collection = receiver_.settled_collection() && !context_.is_isolated();
+  if (std::exchange(knew_collection_, knows_collection) != knows_collection || has_batches) on_stored_();
+}
+
+Outcome<void> Inbox::check_current() const {
+  if (context_.failed()) return context_.refuse_failed();
+  if (receiver_.forked()) {
+    if (const uint64_t awaited = receiver_.stats().awaited_seq; awaited > 0) {
+      return refuse(Code::kForked,
+                    "this disk is from a backup too old for {} to compare. The session goes on by itself once the "
+                    "batches through {} are collected, as they probably were after that backup",
+                    book_.peer(), awaited);
+    }
+    return refuse(Code::kForked,
+                  "{} has stopped this session, because the two chains disagree. Its operator must "
+                  "resolve the fork",
+                  book_.peer());
+  }
+  if (!receiver_.caught_up()) {
+    if (!receiver_.has_left_the_map() || context_.displaced) return context_.refuse_catching_up(book_.peer());
+    return refuse(Code::kCatchingUp,
+                  "the session from {} has left the map, so this gateway cannot learn whether its disk has all that "
+                  "was sent. Compare receipts with that bank, or ask the operator to bring the session back",
+                  book_.peer());
+  }
+  return context_.check_in_touch();
+}
+
+Outcome<void> Inbox::check_previous(uint64_t seq, const crypto::Digest& chain) const {
+  const bool is_here = seq <= receiver_.durable();
+  if (is_here) {
+    if (seq < book_.chain().base().seq) return {};
+    RM_ASSIGN(const crypto::Digest link, book_.chain().link(seq));
+    if (link == chain) return {};
+  }
+  if (!is_here && (!check_current() || !receiver_.has_all())) return {};
+  auto refusal = refuse(Code::kForked,
+                        "the chain from {} {} batch {}. Either the given chain is wrong, or both gateways have "
+                        "lost batches that were read before: compare receipts with the sending bank",
+                        book_.peer(), is_here ? "differs from the given one at" : "ends before", seq);
+  refusal.value().denies = !is_here;
+  return refusal;
+}
+
+void Inbox::read(uint64_t seq, std::optional<crypto::Digest> previous_chain, const Deadline& deadline,
+                 Reply<std::unique_ptr<Download>> reply) {
+  if (seq == 0) return reply(refuse(Code::kInvalid, "sequence numbers start at 1"));
+  if (previous_chain && seq > 1) {
+    if (seq - 1 > receiver_.durable()) receiver_.note_cursor({seq - 1, *previous_chain});
+    const Outcome<void> same = check_previous(seq - 1, *previous_chain);
+    reader_forked_at_ = same ? std::nullopt : std::optional(receiver_.stats().collected_seq);
+    if (!same) return reply(tl::unexpected(same.error()));
+  }
+  if (seq <= receiver_.durable()) {
+    const Read<EntryPtr> read = book_.chain().has(seq) ? book_.chain().at(seq) : nullptr;
+    if (!read) return reply(tl::unexpected(read.error()));
+    const EntryPtr& entry = *read;
+    if (!entry || !entry->payload) {
+      return reply(refuse(Code::kExpired, "batch {} from {} was collected, and is past retention", seq, book_.peer()));
+    }
+    return reply(std::make_unique<StoredDownload>(context_, entry->info(seq), entry->payload));
+  }
+  const Outcome<void> current = check_current();
+  if ((current || current.error().code == Code::kCatchingUp) && readers_.may_wait(deadline)) {
+    return readers_.add(seq, deadline,
+                        [=, this, reply = std::move(reply)] { read(seq, previous_chain, deadline, reply); });
+  }
+  if (!current) return reply(tl::unexpected(current.error()));
+  reply(nullptr);
+}
+
+InboxStats Inbox::stats() const {
+  InboxStats stats = receiver_.stats();
+  stats.reader_forked = reader_forked_at_ == stats.collected_seq;
+  return stats;
+}
+
+Outcome<std::vector<BatchInfo>> Inbox::list(uint64_t after, Kept kept) const {
+  const uint64_t gone = kept == Kept::kNames ? book_.chain().base().seq : book_.expired();
+  std::vector<BatchInfo> page;
+  for (uint64_t seq = std::max(after, gone); seq < receiver_.durable() && page.size() < kMaxPageBatches;) {
+    ++seq;
+    RM_ASSIGN(const EntryPtr entry, book_.chain().at(seq));
+    if (kept == Kept::kNames || entry->payload) {
+      page.push_back(entry->info(seq));
+    } else {
+      seq = book_.chain().skip_names(seq);
+    }
+  }
+  if (page.empty()) RM_TRY(check_current());
+  return page;
+}
+
+Outcome<BatchInfo> Inbox::find(std::string_view id) const {
+  RM_ASSIGN(const std::optional<uint64_t> seq, book_.find(id));
+  // The name may have been used again since an old disk was written.
+  const bool is_newest = receiver_.caught_up() || (receiver_.is_stopped() && !receiver_.lacks_receipted());
+  if (seq && *seq <= receiver_.durable() && is_newest) return book_.chain().info(*seq);
+  RM_TRY(check_current());
+  return deny(Code::kUnknownBatch, "no batch from {} that is still remembered has this name", book_.peer());
+}
+
+Outcome<Receipt> Inbox::proof(uint64_t seq) const {
+  if (seq == 0) return refuse(Code::kInvalid, "sequence numbers start at 1");
+  if (seq > receiver_.durable()) {
+    RM_TRY(check_current());
+    return deny(Code::kUnknownBatch, "the last batch from {} is {}", book_.peer(), receiver_.durable());
+  }
+  if (!book_.chain().has(seq)) {
+    return refuse(Code::kExpired, "batch {} from {} was collected, and its name is forgotten", seq, book_.peer());
+  }
+  RM_ASSIGN(std::optional<Receipt> receipt, receiver_.notary().receipt(seq, receiver_.durable()));
+  // A batch from before the upgrade has no proof until its sender has been heard.
+  if (!receipt) return context_.refuse_catching_up(book_.peer());
+  return std::move(*receipt);
+}
+
+Outcome<Cursor> Inbox::collection() const {
+  const std::optional<uint64_t> seq = receiver_.settled_collection();
+  if (seq) {
+    RM_TRY(context_.check_in_touch());
+    RM_ASSIGN(const crypto::Digest link, book_.chain().link(*seq));
+    return Cursor{*seq, link};
+  }
+  if (context_.failed()) return context_.refuse_failed();
+  return context_.refuse_catching_up(book_.peer());
+}
+
+Outcome<void> Inbox::check_read(const Cursor& read) {
+  RM_TRY(check_previous(read.seq, read.link));
+  if (read.seq <= receiver_.durable()) return {};
+  receiver_.note_cursor(read);
+  // A refill that has run out of room cannot reach that batch until the bank has collected.
+  if (receiver_.stats().full && receiver_.was_released(read)) return {};
+  RM_TRY(check_current());
+  return refuse(
+      Code::kCatchingUp,
+      "the inbox is full before batch {} from {}, so only the sender can check that chain. If this lasts, both "
+      "gateways have lost batches that were read before: compare receipts with the sending bank",
+      read.seq, book_.peer());
+}
+
+void Inbox::collect(uint64_t through, Reply<void> reply) {
+  if (context_.displaced) return reply(context_.refuse_catching_up(book_.peer()));
+  if (const Outcome<void> writable = context_.check_disk(); !writable) return reply(writable);
+  if (through > std::max(receiver_.durable(), receiver_.once_released().seq)) {
+    if (const Outcome<void> current = check_current(); !current) return reply(current);
+    return reply(refuse(Code::kInvalid, "the last batch from {} is {}, so {} cannot have been collected", book_.peer(),
+                        receiver_.durable(), through));
+  }
+  // The bank may have read further before this disk went back, and the refill may need the room of what is here.
+  if (through > book_.last())
+    book_.set_collected_ahead(std::max(through, book_.collected_ahead()), receiver_.once_released());
+  book_.collect(std::min(through, book_.last()), context_.clock());
+  const Instant now = context_.runtime.now();
+  const Duration gap = now - std::exchange(collected_at_, now);
+  const Duration patience = std::min(gap / kPartOfGapToWait, kMostCollectionPatience);
+  receiver_.commit(patience);
+  receiver_.retry_if_full();
+  context_.reply_when_durable(std::move(reply), patience);
+}
+
+}  // namespace relaymesh::custody

@@ -1,0 +1,400 @@
+#include "custody/inbox/receiver.h"
+
+#include "base/overloaded.h"
+#include "custody/room/room.h"
+
+namespace relaymesh::custody {
+namespace {
+
+/// Bounds the work on signatures that one sender can cause. The store commits far less often than this.
+constexpr Duration kLeastSettleInterval = 2ms;
+constexpr size_t kMostHeadQuestions = 16;
+constexpr size_t kMostCheckedCursors = 16;
+constexpr Duration kLongestKeptForSender = 366 * 24h;
+constexpr int kMarkRepeats = 2;
+/// A part whose sender has gone should not hold its room for ever.
+constexpr Duration kPartLife = 24h;
+
+}  // namespace
+
+Receiver::Link::Link(Receiver& receiver, protocol::ReceiveChannel& channel)
+    : channel(channel),
+      epoch(receiver.notary_.epoch()),
+      last_at_open(receiver.book_.last()),
+      tail(receiver.context_, receiver.book_, receiver.notary_,
+           [this, &receiver] {
+             receiver.on_taken({});
+             reader.advance();
+           }),
+      reader(receiver.context_, receiver.book_, tail, channel,
+             [&receiver](const Status& taken) { receiver.on_taken(taken); }) {}
+
+Receiver::Receiver(Context& context, Book& book, Task on_change)
+    : context_(context),
+      book_(book),
+      on_change_(std::move(on_change)),
+      notary_(context, book),
+      durable_(book.last()),
+      durable_collected_(book.collected()),
+      durable_collected_ahead_(book.collected_ahead()),
+      answerer_(context, book, durable_),
+      last_data_at_(context.runtime.now()),
+      awaiting_echo_(context.runtime),
+      signing_key_(notary_.public_key()),
+      other_keys_through_(book.last()),
+      commit_timer_(context.runtime, [this] { commit(); }),
+      status_timer_(context.runtime, [this] { send_status(); }) {}
+
+void Receiver::on_open(protocol::ReceiveChannel& channel) {
+  link_ = std::make_unique<Link>(*this, channel);
+  // If a refill was cut short, this channel may give its numbers to other batches.
+  book_.set_senders_dates(collections_within(book_.senders_dates(), 0, book_.collected()));
+  if (standing_ == Standing::kStranger) abort(stranger_cause(book_.peer()));
+}
+
+void Receiver::on_close() {
+  if (!link_) return;
+  link_->aborted = true;
+  settle();
+  link_->reader.stop();
+  link_.reset();
+  answerer_.clear();
+  commit();
+}
+
+void Receiver::on_data(Buffer bytes) {
+  last_data_at_ = context_.runtime.now();
+  if (link_) link_->reader.add(std::move(bytes));
+}
+
+void Receiver::set_standing(Standing standing) {
+  standing_ = standing;
+  if (standing == Standing::kStranger) abort(stranger_cause(book_.peer()));
+  if (signing_key_ != notary_.public_key()) {
+    signing_key_ = notary_.public_key();
+    // The sender must hold a collection under the new key before the old one is revoked.
+    other_keys_through_ = book_.last();
+    progress_.reset();
+    status_timer_.set_within(0us);
+  }
+  on_change_();
+}
+
+void Receiver::note_cursor(const Cursor& cursor) {
+  if (!full() || has_all_ || was_released(cursor)) return;
+  cursor_ = cursor;
+  send_status_urgently();
+}
+
+void Receiver::confirm(Reply<void> reply) {
+  // No process can add to a session that is stopped.
+  if (is_stopped()) return reply({});
+  awaiting_echo_.add(challenges_ + 1, context_.runtime.now() + kConfirmationPatience,
+                     [this, challenge = challenges_ + 1, held = durable_, reply = std::move(reply)] {
+                       if (echoed_ < challenge || !position_) return reply(context_.refuse_unconfirmed(book_.peer()));
+                       // Another process can have only what the sender signed on an earlier channel.
+                       const bool stands = held >= (full() ? position_->receipted : position_->furthest().seq);
+                       reply(stands && caught_up() ? Outcome<void>() : context_.refuse_catching_up(book_.peer()));
+                     });
+  challenge();
+}
+
+void Receiver::challenge() {
+  if (awaiting_echo_.empty() || echoed_ < challenges_) return;
+  ++challenges_;
+  send_status_urgently();
+}
+
+void Receiver::take_echo(const Echo& echo) {
+  if (echo.challenge != challenges_ || link_->position_round == 0) return;
+  echoed_ = challenges_;
+  awaiting_echo_.wake(0, echoed_);
+  challenge();
+}
+
+void Receiver::send_status_urgently() {
+  status_is_urgent_ = true;
+  status_timer_.set_within(0us);
+}
+
+void Receiver::retry_if_full() {
+  if (full()) link_->reader.advance();
+}
+
+void Receiver::tick() {
+  if (book_.part() && !link_ && context_.runtime.now() > last_data_at_ + kPartLife) book_.drop_part();
+  retry_if_full();
+  // A status may be lost.
+  if (!awaiting_echo_.empty()) send_status_urgently();
+  if (was_full_ != full()) {
+    was_full_ = full();
+    using enum Event::Level;
+    context_.on_event({was_full_ ? kWarning : kInfo, was_full_ ? "inbox_full" : "inbox_has_room", book_.peer(),
+                       was_full_ ? stats().problem : ""});
+    status_timer_.set_within(0us);
+    on_change_();
+  }
+  // The sender refuses what could never fit here, so it must learn when much less does.
+  if (progress_ && largest_batch(context_, Side::kInbox).now < progress_->largest_batch.now / 16 * 15) {
+    status_timer_.set_within(0us);
+  }
+}
+
+void Receiver::on_taken(const Status& taken) {
+  if (!taken) return abort(taken.error().message);
+  // A record that leaves the tail empty has changed the book.
+  if (!link_->tail.has_signature() && !link_->tail.empty()) return;
+  commit_timer_.set_by(std::max(context_.runtime.now(), settled_at_ + kLeastSettleInterval));
+}
+
+void Receiver::settle() {
+  if (!link_ || !link_->tail.has_signature()) return;
+  settled_at_ = context_.runtime.now();
+  const uint64_t before = book_.last();
+  if (const Status settled = link_->tail.settle(); !settled) return abort(settled.error().message);
+  stats_.problem.clear();
+  for (uint64_t seq = before + 1; seq <= book_.last(); ++seq) {
+    ++stats_.received_batches;
+    stats_.received_bytes += book_.chain().recent(seq).label.bytes;
+  }
+}
+
+void Receiver::apply_collected_ahead() {
+  if (!link_ || link_->position_round == 0 || forked()) return;
+  book_.collect(std::min(book_.collected_ahead(), book_.last()), context_.clock());
+  if (book_.collected_ahead() <= book_.last()) book_.set_collected_ahead(0);
+}
+
+void Receiver::abort(const std::string& cause) {
+  if (!link_ || std::exchange(link_->aborted, true)) return;
+  ++stats_.refused_streams;
+  stats_.problem = cause;
+  context_.on_event({Event::Level::kError, "stream_refused", book_.peer(), cause});
+  link_->reader.stop();
+  link_->head_questions.clear();
+  answerer_.clear();
+  link_->channel.abort(cause);
+}
+
+void Receiver::commit(Duration patience) {
+  if (commit_timer_.armed()) patience = {};
+  settle();
+  apply_collected_ahead();
+  commit_timer_.cancel();
+  context_.store->when_durable(
+      [this, seq = book_.last(), collected = book_.collected(), ahead = book_.collected_ahead()] {
+        if (context_.failed()) return;
+        durable_collected_ahead_ = ahead;
+        publish(seq, collected);
+      },
+      patience);
+}
+
+void Receiver::publish(uint64_t seq, uint64_t collected) {
+  if (seq <= durable_ && collected <= durable_collected_) return;
+  status_is_urgent_ |= seq > durable_ || (progress_ && progress_->withholds_receipts());
+  durable_ = seq;
+  durable_collected_ = collected;
+  status_timer_.set_within(0us);
+  notice_change();
+}
+
+Read<Progress> Receiver::progress() {
+  Progress next = progress_.value_or(Progress{});
+  if (book_.first_unreadable()) {
+    // Any head would vouch for that batch too.
+    next.seq = durable_;
+    next.stored = {};
+  } else if (!progress_ || next.seq != durable_ || next.withholds_receipts()) {
+    next.seq = durable_;
+    RM_ASSIGN(const Head stored, book_.chain().head(durable_));
+    const SignedHead* head = book_.newest_head(durable_);
+    const bool is_usable = head != nullptr && head->seq == durable_ &&
+                           (durable_ > other_keys_through_ || notary_.is_current(Claim::kStored, stored, head->stored));
+    next.stored = is_usable ? head->stored : notary_.sign(Claim::kStored, stored);
+    // So that this bank's own proofs outlast the revocation of its old key.
+    if (!is_usable && head != nullptr && head->seq == book_.last()) book_.add_head({durable_, next.stored, head->sent});
+  }
+  if (next.mark.seq != durable_collected_) {
+    RM_ASSIGN(const Head collected, book_.chain().head(durable_collected_));
+    next.mark = {durable_collected_, notary_.sign(Claim::kCollected, collected)};
+    link_->mark_repeats = kMarkRepeats;
+  }
+  next.largest_batch = largest_batch(context_, Side::kInbox);
+  next.full = full();
+  next.challenge = echoed_ < challenges_ ? challenges_ : 0;
+  next.cursor = cursor_.seq > durable_ ? cursor_ : Cursor{};
+  return progress_.emplace(next);
+}
+
+void Receiver::send_status() {
+  if (!link_ || link_->aborted || !can_sign()) return;
+  Read<Progress> status = progress();
+  if (!status) return;
+  if (link_->mark_repeats == 0) status->mark = {};
+  if (link_->mark_repeats > 0 && status_is_urgent_) --link_->mark_repeats;
+  link_->channel.set_status(encode(*status, link_->epoch), std::exchange(status_is_urgent_, false));
+}
+
+bool Receiver::caught_up() const {
+  if (context_.displaced) return false;
+  // A full inbox cannot catch up until its bank collects, and a bank may collect only once it has read to the end.
+  const bool has_all_it_can = full() && position_ && !forked() && durable_ >= position_->receipted;
+  return has_all_ || has_all_it_can;
+}
+
+bool Receiver::knows_collection() const {
+  // With no position, only a briefing can have told it that it has all.
+  if (!position_) return has_all_ && durable_collected_ >= durable_collected_ahead_;
+  return durable_collected_ >= std::max(position_->collected, durable_collected_ahead_);
+}
+
+std::optional<uint64_t> Receiver::settled_collection() const {
+  if (context_.displaced || !can_sign()) return std::nullopt;
+  const bool will_go_on = awaited() > 0 && awaited() <= durable_collected_;
+  return (is_stopped() && !will_go_on) || knows_collection() ? std::optional(durable_collected_) : std::nullopt;
+}
+
+Cursor Receiver::once_released() const {
+  return went_back_ && position_ && !forked() ? position_->furthest() : Cursor{};
+}
+
+bool Receiver::was_released(const Cursor& cursor) const {
+  const Cursor last = once_released();
+  return cursor == last || (cursor.seq < last.seq && std::ranges::count(checked_cursors_, cursor) > 0);
+}
+
+bool Receiver::is_stopped() const {
+  return forked() || standing_ == Standing::kRemoved || standing_ == Standing::kStranger;
+}
+
+void Receiver::notice_change() {
+  has_all_ |= position_ && !position_->forked && durable_ >= position_->last;
+  on_change_();
+}
+
+void Receiver::on_question(ByteView bytes, std::function<void(Bytes)> answer) {
+  if (!link_ || link_->aborted) return;
+  const std::optional<Question> question = decode_question(bytes);
+  if (!question) return abort("a question came that this release cannot read");
+  std::visit(Overloaded{[&](const HeadQuestion& head) {
+                          keep_names_for_sender(head.names_kept_for);
+                          if (link_->head_questions.size() >= kMostHeadQuestions) return;
+                          link_->head_questions.push_back(std::move(answer));
+                          if (!link_->answering_heads) answer_heads();
+                        },
+                        [&](const Position& position) {
+                          answer({});
+                          take_position(position);
+                        },
+                        [&](const Recall& recall) {
+                          answer({});
+                          answerer_.take_recall(recall);
+                        },
+                        [&](const Echo& echo) {
+                          answer({});
+                          take_echo(echo);
+                        },
+                        [&](const Dates& dates) {
+                          answer({});
+                          take_dates(dates);
+                        },
+                        [&](const auto& wanted) { answerer_.ask(wanted, std::move(answer)); }},
+             *question);
+}
+
+void Receiver::keep_names_for_sender(Duration wanted) {
+  const Duration covered = context_.options.names_kept_for() + context_.options.receipt_retention;
+  book_.keep_names_longer(std::max(std::min(wanted, kLongestKeptForSender) - covered, Duration()));
+}
+
+void Receiver::take_dates(Dates dates) {
+  // Once is all that a sender needs, and bounds what it can have written here.
+  if (std::exchange(link_->has_dates, true)) return;
+  for (Collection& collection : dates.collections) collection.at += context_.clock();
+  book_.set_senders_dates(std::move(dates.collections));
+  commit_timer_.set_within(0us);
+}
+
+void Receiver::answer_heads() {
+  link_->answering_heads = !link_->head_questions.empty();
+  if (!link_->answering_heads) return;
+  // What an earlier channel left is synced first, so that the head is final until this channel's stream begins.
+  commit();
+  context_.store->when_durable(link_->lifetime.guard([this, count = link_->head_questions.size()] {
+    if (context_.failed() || link_->aborted) return;
+    if (can_sign()) {
+      const Read<HeadAnswer> head = head_answer();
+      if (!head) return;
+      const Bytes answer = encode(*head);
+      auto& questions = link_->head_questions;
+      for (const auto& give : std::span(questions).first(count)) give(answer);
+      questions.erase(questions.begin(), questions.begin() + count);
+    }
+    answer_heads();
+  }));
+}
+
+Read<HeadAnswer> Receiver::head_answer() {
+  HeadAnswer answer{.epoch = link_->epoch, .most_run_weight = StreamReader::most_run_weight(context_.options)};
+  RM_ASSIGN(answer.progress, progress());
+  RM_ASSIGN(answer.head, book_.chain().head(durable_));
+  if (const SignedHead* head = book_.newest_head(durable_); head != nullptr && head->seq == durable_) {
+    answer.sent = head->sent;
+  }
+  if (const std::optional<Book::Part>& part = book_.part()) answer.part = {part->check, part->chunks};
+  answer.ahead = book_.collected_ahead() > 0 ? book_.ahead_chain() : once_released();
+  answer.forks = book_.forks();
+  return answer;
+}
+
+void Receiver::take_position(const Position& position) {
+  if (position.round <= link_->position_round) return;
+  if (std::exchange(link_->position_round, position.round) == 0) checked_cursors_.clear();
+  if (position.read.seq > 0) checked_cursors_.push_back(position.read);
+  if (checked_cursors_.size() > kMostCheckedCursors) checked_cursors_.pop_front();
+  position_ = position;
+  went_back_ |= position.receipted > link_->last_at_open;
+  // Another process with this key has stored them meanwhile.
+  if (lacks_receipted()) has_all_ = false;
+  if (book_.forked() != position.forked || book_.forks() < position.forks) commit_timer_.set_within(0us);
+  book_.set_forked(position.forked, position.forks);
+  if (book_.collected_ahead() > 0 && !position.forked) {
+    const Cursor furthest = position.furthest();
+    book_.set_collected_ahead(position.has_ahead ? std::min(book_.collected_ahead(), furthest.seq) : 0, furthest);
+    commit_timer_.set_within(0us);
+  }
+  notice_change();
+}
+
+InboxStats Receiver::stats() const {
+  InboxStats stats = stats_;
+  stats.catching_up = !caught_up();
+  stats.isolated = context_.is_isolated();
+  stats.forked = forked();
+  stats.full = full();
+  stats.last_seq = durable_;
+  stats.collected_seq = std::max(durable_collected_, durable_collected_ahead_);
+  stats.awaited_seq = awaited();
+  stats.stored_bytes = book_.bytes().used();
+  if (standing_ == Standing::kStranger) stats.problem = stranger_cause(book_.peer());
+  if (standing_ == Standing::kRemoved && stats.catching_up) {
+    stats.problem = "the session has left the map, so this gateway cannot learn whether its disk has all that was sent";
+  }
+  if (const std::optional<uint64_t> lost = book_.first_unreadable()) {
+    stats.problem = fmt::format(
+        "this disk has lost the bytes of batch {}, so no receipt is given. Move the store aside for the sender to "
+        "refill, or collect that batch if it was read before",
+        *lost);
+  }
+  if (stats.full) stats.problem = "the inbox has no room for the next batch. Collect batches, or give it more space";
+  stats.full_of_kept_names = link_ && link_->reader.full_of_names() && context_.options.receipt_retention == Duration();
+  if (stats.full_of_kept_names) {
+    stats.problem =
+        "the inbox is full of names, which it must keep for their sender. Raise batches.max_names, or set "
+        "batches.receipt_retention_seconds above 0";
+  }
+  return stats;
+}
+
+}  // namespace relaymesh::custody

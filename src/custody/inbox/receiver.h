@@ -1,0 +1,140 @@
+#pragma once
+
+#include "custody/inbox/stream_reader.h"
+#include "custody/recovery/answerer.h"
+#include "custody/waiters.h"
+
+namespace relaymesh::custody {
+
+/// The receiving side of one session, towards its sender: adds what arrives signed to the book, signs for what is
+/// synced, and answers questions.
+class Receiver : public protocol::StreamSink {
+ public:
+  /// `on_change` follows every change that a reader may be waiting for.
+  Receiver(Context& context, Book& book, Task on_change);
+
+  void on_open(protocol::ReceiveChannel& channel) override;
+  void on_close() override;
+  void on_data(Buffer bytes) override;
+  void on_question(ByteView question, std::function<void(Bytes)> answer) override;
+
+  /// Follows every new map or key.
+  void set_standing(Standing standing);
+
+  /// Batches through this one are synced, and may be released.
+  [[nodiscard]] uint64_t durable() const { return durable_; }
+  /// Whether all that the sender had when this gateway first heard from it is here.
+  [[nodiscard]] bool has_all() const { return has_all_ && !context_.displaced; }
+  /// Whether it may say that there is nothing newer: it has all, or all with a receipt and can take no more.
+  [[nodiscard]] bool caught_up() const;
+  /// It has all, and knows how far its bank has collected.
+  [[nodiscard]] bool is_settled() const { return has_all() && !forked() && knows_collection(); }
+  void take_as_settled() { has_all_ = !book_.forked(); }
+  [[nodiscard]] bool forked() const { return position_ && position_->forked; }
+  /// Whether the sender has receipts for batches past those that are here.
+  [[nodiscard]] bool lacks_receipted() const { return position_ && position_->receipted > durable_; }
+  /// The last batch that is collected. Nothing while the sender may yet show that the bank had collected more, or less.
+  [[nodiscard]] std::optional<uint64_t> settled_collection() const;
+  /// If this disk is known to have lost batches, the last that the bank can have read before. Otherwise zero.
+  [[nodiscard]] Cursor once_released() const;
+  /// Whether the cursor is among those batches, by the sender's word.
+  [[nodiscard]] bool was_released(const Cursor& cursor) const;
+  /// Whether waiting would teach it nothing, so that the bank must be given what is here.
+  [[nodiscard]] bool is_stopped() const;
+  [[nodiscard]] bool has_left_the_map() const { return standing_ == Standing::kRemoved; }
+  [[nodiscard]] const Notary& notary() const { return notary_; }
+  [[nodiscard]] InboxStats stats() const;
+
+  /// Syncs the book's changes, and tells the sender. `patience` is the store's.
+  void commit(Duration patience = {});
+  /// Has the sender check it, which may show that this disk went back.
+  void note_cursor(const Cursor& cursor);
+  /// As `Custody::confirm`.
+  void confirm(Reply<void> reply);
+  void retry_if_full();
+  void tick();
+
+ private:
+  [[nodiscard]] bool full() const { return link_ && (link_->reader.full() || link_->tail.lacks_room()); }
+  [[nodiscard]] uint64_t awaited() const { return position_ && forked() ? position_->awaited : 0; }
+  [[nodiscard]] bool knows_collection() const;
+  void on_taken(const Status& taken);
+  void settle();
+  /// Marks the batches that the bank collected before they came again, once the sender has said that they are those.
+  void apply_collected_ahead();
+  void abort(const std::string& cause);
+  void publish(uint64_t seq, uint64_t collected);
+  /// False while the book has skipped or forgotten past what is synced. A commit will follow.
+  [[nodiscard]] bool can_sign() const { return durable_collected_ >= book_.chain().base().seq; }
+  Read<Progress> progress();
+  void send_status();
+  void send_status_urgently();
+  /// For as long as the vault would not.
+  void keep_names_for_sender(Duration wanted);
+  void take_dates(Dates dates);
+  void answer_heads();
+  [[nodiscard]] Read<HeadAnswer> head_answer();
+  void take_position(const Position& position);
+  void challenge();
+  void take_echo(const Echo& echo);
+  void notice_change();
+
+  Context& context_;
+  Book& book_;
+  Task on_change_;
+  Notary notary_;
+  InboxStats stats_;
+  Standing standing_ = Standing::kOpen;
+
+  uint64_t durable_;
+  uint64_t durable_collected_;
+  uint64_t durable_collected_ahead_;
+  bool has_all_ = false;
+  bool went_back_ = false;
+  bool was_full_ = false;
+  std::optional<Position> position_;
+  Cursor cursor_;
+  /// The last few that the sender of `position_` found on its chain, since a bank may have several readers.
+  std::deque<Cursor> checked_cursors_;
+  Answerer answerer_;
+  Instant last_data_at_;
+
+  /// By the number of the challenge that they wait for. One is open at a time.
+  Waiters awaiting_echo_;
+  uint64_t challenges_ = 0;
+  uint64_t echoed_ = 0;
+
+  /// As last signed, with `signing_key_`.
+  std::optional<Progress> progress_;
+  crypto::PublicKey signing_key_;
+  /// The book's heads through this one may be signed with another key.
+  uint64_t other_keys_through_;
+
+  /// All that lasts only as long as one channel.
+  struct Link {
+    Link(Receiver& receiver, protocol::ReceiveChannel& channel);
+
+    protocol::ReceiveChannel& channel;
+    Epoch epoch;
+    uint64_t last_at_open;
+    Tail tail;
+    StreamReader reader;
+    uint64_t position_round = 0;
+    std::vector<std::function<void(Bytes)>> head_questions;
+    /// How many more urgent statuses should carry the mark, since any one may be skipped.
+    int mark_repeats = 0;
+    bool answering_heads = false;
+    bool has_dates = false;
+    bool aborted = false;
+    Lifetime lifetime;
+  };
+  std::unique_ptr<Link> link_;
+
+  // Each gathers what happens in a moment, so that it costs one signature.
+  Timer commit_timer_;
+  Instant settled_at_;
+  Timer status_timer_;
+  bool status_is_urgent_ = false;
+};
+
+}  // namespace relaymesh::custody

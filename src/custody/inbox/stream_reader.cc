@@ -1,0 +1,231 @@
+#include "custody/inbox/stream_reader.h"
+
+#include "custody/recovery/fetcher.h"
+#include "custody/room/room.h"
+
+namespace relaymesh::custody {
+namespace {
+
+constexpr size_t kMostPendingRecords = 4096;
+constexpr size_t kMaxChunkHeaderBytes = 3;
+/// With the commit that is under way, this is what a crash can cost of a large batch.
+constexpr size_t kChunksBetweenSaves = 8 * 1024 * 1024 / store::kChunkBytes;
+/// A run may overshoot the inbox's limits by this part of them.
+constexpr uint64_t kRunsInInbox = 16;
+
+}  // namespace
+
+StreamReader::StreamReader(Context& context, Book& book, Tail& tail, protocol::ReceiveChannel& channel,
+                           std::function<void(const Status&)> on_taken)
+    : context_(context), book_(book), tail_(tail), channel_(channel), on_taken_(std::move(on_taken)) {}
+
+uint64_t StreamReader::most_run_weight(const Options& options) {
+  return std::min(kMaxRunWeight, std::min(options.inbox_bytes, options.max_names * run_weight(0)) / kRunsInInbox);
+}
+
+void StreamReader::add(Buffer bytes) {
+  if (stopped_ || bytes.empty()) return;
+  unread_.push_back(std::move(bytes));
+  advance();
+}
+
+void StreamReader::advance() {
+  full_ = false;
+  do {
+    deliver_whole();
+  } while (may_read() && (chunk_bytes_left_ > 0   ? read_chunk()
+                          : batch_bytes_left_ > 0 ? read_chunk_header()
+                                                  : read_record()));
+  save_part(kChunksBetweenSaves);
+  if (consumed_bytes_ > 0) channel_.consumed(std::exchange(consumed_bytes_, 0));
+}
+
+void StreamReader::stop() {
+  save_part(1);
+  stopped_ = true;
+  full_ = false;
+  unread_.clear();
+  pending_.clear();
+}
+
+bool StreamReader::may_read() {
+  if (stopped_ || unread_.empty() || context_.failed() || pending_.size() >= kMostPendingRecords) return false;
+  if (tail_.crowded() || (!pending_.empty() && pending_.front().intake->crowded())) return false;
+  if (must_wait_for_store(context_, batch_bytes_left_)) {
+    if (std::exchange(awaits_store_, true)) return false;
+    context_.store->when_uncrowded(lifetime_.guard([this] {
+      awaits_store_ = false;
+      advance();
+    }));
+    return false;
+  }
+  full_ = batch_bytes_left_ > 0 && !make_headroom(context_, batch_bytes_left_);
+  return !full_;
+}
+
+bool StreamReader::read_record() {
+  Pending pending;
+  Record& record = pending.arrival.record;
+  const size_t size = peek(kMaxRecordBytes, [&](Reader& reader) { record = codec_.read(reader); });
+  if (size == 0) return false;
+  if (const auto* batch = std::get_if<BatchRecord>(&record); batch != nullptr && !begin_batch(*batch, pending)) {
+    return false;
+  }
+  if (const auto* returned = std::get_if<ReturnedRecord>(&record)) begin_returned(*returned, pending);
+  if (std::holds_alternative<SentRecord>(record)) run_weight_ = 0;
+  drop(size);
+  codec_.note(record);
+  pending_.push_back(std::move(pending));
+  return true;
+}
+
+bool StreamReader::begin_batch(const BatchRecord& batch, Pending& pending) {
+  const std::optional<Book::Part>& part = book_.part();
+  const bool resumes = batch.first_chunk > 0;
+  if (resumes && (has_read_a_batch_ || !part || part->bytes != batch.bytes || part->check != batch.check ||
+                  part->chunks != batch.first_chunk)) {
+    return refuse_stream(fail("a batch resumes from chunks that are not here"));
+  }
+  if (!resumes && !has_read_a_batch_) book_.drop_part();
+  const uint64_t kept_bytes = batch.first_chunk * store::kChunkBytes;
+  if (run_weight_ == 0) {
+    lacks_names_ = !make_room_for_inbox_names(context_, book_, pending_.size() + 1);
+    full_ = lacks_names_ || make_room(context_, book_, batch.bytes, kept_bytes) != Lack::kNothing;
+    if (full_) return false;
+  } else if (run_weight_ + run_weight(batch.bytes) > most_run_weight(context_.options)) {
+    return refuse_stream(fail("too many batches came without the sender's signature"));
+  }
+  has_read_a_batch_ = true;
+  run_weight_ += run_weight(batch.bytes);
+  batch_bytes_left_ = batch.bytes - kept_bytes;
+  pending.arrival.room = std::make_unique<Reservation>(book_.bytes());
+  pending.arrival.room->set(batch_bytes_left_);
+  pending.intake = std::make_unique<Intake>(context_, true, [this] { advance(); });
+  if (resumes && part) pending.intake->resume(*part);
+  pending.intake->expect(batch.bytes);
+  if (batch.bytes == 0) pending.intake->end();
+  return true;
+}
+
+void StreamReader::begin_returned(const ReturnedRecord& returned, Pending& pending) {
+  if (Fetcher* fetcher = context_.ways_back[book_.peer()].fetcher) pending.spool_room = fetcher->admit(returned);
+  batch_bytes_left_ = returned.bytes;
+  pending.intake = std::make_unique<Intake>(context_, pending.spool_room != nullptr, [this] { advance(); });
+  if (pending.spool_room) pending.intake->expect(returned.bytes);
+  if (returned.bytes == 0) pending.intake->end();
+}
+
+bool StreamReader::read_chunk_header() {
+  chunk_bytes_ = std::min<uint64_t>(batch_bytes_left_, store::kChunkBytes);
+  size_t frame_bytes = 0;
+  const size_t size = peek(kMaxChunkHeaderBytes, [&](Reader& reader) { frame_bytes = reader.varint(chunk_bytes_); });
+  if (size == 0) return false;
+  drop(size);
+  chunk_bytes_left_ = frame_bytes > 0 ? frame_bytes : chunk_bytes_;
+  if (frame_bytes > 0) frame_.emplace();
+  return true;
+}
+
+bool StreamReader::read_chunk() {
+  Intake& intake = *pending_.back().intake;
+  Buffer bytes = take(chunk_bytes_left_);
+  chunk_bytes_left_ -= bytes.size();
+  if (frame_) {
+    frame_->push_back(std::move(bytes));
+  } else {
+    intake.add(std::move(bytes));
+  }
+  if (chunk_bytes_left_ > 0) return true;
+  if (frame_) intake.add_packed(std::move(*frame_), chunk_bytes_);
+  frame_.reset();
+  batch_bytes_left_ -= chunk_bytes_;
+  if (batch_bytes_left_ == 0) intake.end();
+  return true;
+}
+
+size_t StreamReader::peek(size_t most_bytes, const std::function<void(Reader&)>& parse) {
+  Bytes joined;
+  ByteView front = unread_.front().view();
+  if (front.size() < most_bytes && unread_.size() > 1) {
+    for (auto piece = unread_.begin(); piece != unread_.end() && joined.size() < most_bytes; ++piece) {
+      joined.insert(joined.end(), piece->data(), piece->data() + std::min(piece->size(), most_bytes));
+    }
+    front = joined;
+  }
+  front = front.first(std::min(front.size(), most_bytes));
+  Reader reader(front);
+  parse(reader);
+  if (reader.ok()) return front.size() - reader.remaining();
+  if (front.size() == most_bytes) {
+    refuse_stream(fail("the stream holds a record that this release cannot read"));
+  } else {
+    consumed_bytes_ += front.size() - std::min(front.size(), consumed_ahead_bytes_);
+    consumed_ahead_bytes_ = std::max(consumed_ahead_bytes_, front.size());
+  }
+  return 0;
+}
+
+Buffer StreamReader::take(size_t most_bytes) {
+  Buffer& front = unread_.front();
+  Buffer bytes = front.slice(0, std::min(front.size(), most_bytes));
+  front = front.slice(bytes.size());
+  if (front.empty()) unread_.pop_front();
+  const size_t counted = std::min(bytes.size(), consumed_ahead_bytes_);
+  consumed_ahead_bytes_ -= counted;
+  consumed_bytes_ += bytes.size() - counted;
+  return bytes;
+}
+
+void StreamReader::drop(size_t bytes) {
+  while (bytes > 0) bytes -= take(bytes).size();
+}
+
+void StreamReader::deliver_whole() {
+  while (!pending_.empty() && !tail_.crowded() && (!pending_.front().intake || pending_.front().intake->done())) {
+    Pending whole = std::move(pending_.front());
+    pending_.pop_front();
+    if (whole.intake) {
+      const std::optional<crypto::Digest> sha256 = whole.intake->take_sha256();
+      if (!sha256) {
+        refuse_stream(fail("a compressed chunk does not expand to its size"));
+        return;
+      }
+      whole.arrival.sha256 = *sha256;
+      whole.arrival.payload = whole.intake->payload();
+    }
+    if (const auto* returned = std::get_if<ReturnedRecord>(&whole.arrival.record)) {
+      Fetcher* fetcher = whole.spool_room ? context_.ways_back[book_.peer()].fetcher : nullptr;
+      if (fetcher != nullptr)
+        fetcher->take(returned->seq, whole.arrival.sha256, whole.arrival.payload, whole.spool_room);
+      continue;
+    }
+    const Status taken = tail_.take(std::move(whole.arrival));
+    taken ? on_taken_(taken) : void(refuse_stream(taken));
+  }
+}
+
+void StreamReader::save_part(size_t least_new_chunks) {
+  if (pending_.empty() || !std::holds_alternative<BatchRecord>(pending_.front().arrival.record) || !tail_.empty())
+    return;
+  Pending& next = pending_.front();
+  const auto& batch = std::get<BatchRecord>(next.arrival.record);
+  Book::Part part = next.intake->part();
+  const uint64_t bytes = part.chunks * store::kChunkBytes;
+  if (bytes < book_.part_bytes() + least_new_chunks * store::kChunkBytes || bytes >= batch.bytes) return;
+  part.bytes = batch.bytes;
+  part.check = batch.check;
+  book_.save_part(std::move(part));
+  next.arrival.room->set(batch.bytes - bytes);
+  context_.store->when_durable([] {});
+}
+
+bool StreamReader::refuse_stream(const Status& fault) {
+  // The fault may lie in the chunks that were kept.
+  pending_.clear();
+  book_.drop_part();
+  stop();
+  on_taken_(fault);
+  return false;
+}
+
+}  // namespace relaymesh::custody

@@ -1,0 +1,88 @@
+#pragma once
+
+#include "custody/history/archiver.h"
+#include "custody/messages.h"
+#include "custody/receipts/notary.h"
+
+namespace relaymesh::custody {
+
+/// One whole record of a stream.
+struct Arrival {
+  Record record;
+  // For a BatchRecord.
+  crypto::Digest sha256{};
+  store::PayloadPtr payload;
+  std::unique_ptr<Reservation> room;
+};
+
+/// What one channel has brought that no checked signature covers yet. It is the only way into an inbox's book, so
+/// the book holds only batches that the sender signed, and names and collections that this bank itself once signed.
+class Tail {
+ public:
+  /// `on_uncrowded` follows the end of `crowded`.
+  Tail(Context& context, Book& book, Notary& notary, Task on_uncrowded);
+
+  /// After a failure, only `settle` may be called.
+  Status take(Arrival arrival);
+  /// Checks the newest signature, which stands for those before it, and moves what it covers into the book.
+  Status settle();
+
+  [[nodiscard]] bool empty() const { return chain_.last() == book_.last() && !refill_; }
+  [[nodiscard]] bool has_signature() const { return sent_.has_value(); }
+  /// Whether the names of a refill wait for room on the disk.
+  [[nodiscard]] bool lacks_room() const { return refill_ && refill_->lacks_room; }
+  /// Whether so many names wait to be archived or copied, or to go, that nothing more may be taken.
+  [[nodiscard]] bool crowded() const {
+    return step_timer_.armed() || (refill_ && (refill_->sent || archiver_.is_behind(refill_->names, kMaxSeq)));
+  }
+
+ private:
+  struct Sent {
+    uint64_t seq = 0;
+    Signed signed_by;
+  };
+  /// Names without bytes, which count once they have led to the goal.
+  struct Refill {
+    Head goal;
+    History names;
+    /// Once they have, and are being copied into the book.
+    std::optional<Signed> sent;
+    bool lacks_room = false;
+  };
+
+  Status check_sent(const Head& head, const Signed& sent) const;
+  Status finish_refill(Refill& refill, const Signed& sent);
+  /// A slice of them in each turn of the loop.
+  void copy_names(Refill& refill);
+  Read<void> copy_slice(const Refill& refill);
+  void sign_stored(const Signed& sent);
+  Status take_batch(BatchRecord batch, Arrival& arrival);
+  Status take_sent(const SentRecord& record);
+  Status take_collected(const CollectedRecord& record);
+  Status take_checkpoint(const Checkpoint& checkpoint);
+  Status take_name(Label label);
+  Status take_old_head(const OldHeadRecord& record);
+  /// For a refill that will replace the book's history.
+  void shed_history();
+
+  Context& context_;
+  Book& book_;
+  Notary& notary_;
+
+  /// Starts at the book's last.
+  Chain chain_;
+  Reservation names_;
+  /// For each batch in the chain.
+  std::deque<std::unique_ptr<Reservation>> rooms_;
+  std::optional<Sent> sent_;
+  /// Of batches in the chain.
+  std::deque<SignedHead> old_heads_;
+  /// No old head through this number is looked at, which bounds the checks that a sender can cause.
+  uint64_t old_heads_after_;
+  std::optional<Refill> refill_;
+  Archiver archiver_;
+  Timer step_timer_;
+  bool has_begun_ = false;
+};
+
+}  // namespace relaymesh::custody

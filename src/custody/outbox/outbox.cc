@@ -1,0 +1,383 @@
+#include "custody/outbox/outbox.h"
+
+#include "custody/room/room.h"
+
+namespace relaymesh::custody {
+namespace {
+
+using Code = Refusal::Code;
+
+/// Enough to keep one thread hashing.
+constexpr uint64_t kMostUnhashedUploadBytes = 2 * 1024 * 1024;
+
+/// A predecessor that was sent first, on another connection, may come a little later.
+constexpr Duration kLeastPredecessorWait = 1s;
+
+/// A disk that could never take more than this is at fault, and not the batch.
+constexpr uint64_t kLeastUsefulRoomBytes = 16 * 1024 * 1024;
+
+tl::unexpected<Refusal> refuse_disk_full() {
+  return refuse(Code::kSpoolFull, "the spool's disk is nearly full. Try again once older batches are collected");
+}
+
+tl::unexpected<Refusal> refuse_spool_full(std::string_view peer) {
+  return refuse(Code::kSpoolFull, "the spool has no room for more bytes to {} until older batches are collected", peer);
+}
+
+Outcome<void> check_fits_disk(uint64_t bytes, const LargestBatch& largest, std::string_view whose) {
+  if (bytes <= largest.fits()) return {};
+  if (bytes <= largest.ever || largest.ever < kLeastUsefulRoomBytes) {
+    return refuse(Code::kSpoolFull,
+                  "the disk of {} is too full for a batch of over {} bytes. Try again once it has more space", whose,
+                  largest.now);
+  }
+  return refuse(Code::kTooLarge, "the disk of {} can take a batch of at most {} bytes. Split this one", whose,
+                largest.ever);
+}
+
+uint64_t key_of(std::string_view id) { return std::hash<std::string_view>()(id); }
+
+}  // namespace
+
+class Outbox::Incoming : public Upload {
+ public:
+  /// Unless `keep`, the outbox has a batch of this name already, and the bytes are only compared.
+  Incoming(Outbox& outbox, Submission submission, bool keep)
+      : outbox(outbox),
+        submission(std::move(submission)),
+        room(outbox.book_.bytes()),
+        intake(outbox.context_, keep, [this] { advance(); }) {
+    outbox.arriving_.insert(this->submission.id);
+  }
+  ~Incoming() override {
+    outbox.arriving_.erase(outbox.arriving_.find(submission.id));
+    outbox.note_arrival(submission.id);
+  }
+
+  void write(Buffer bytes, Reply<void> ready) override {
+    const Outcome<void> fits = make_room(std::max(intake.bytes() + bytes.size(), submission.bytes.value_or(0)));
+    if (!fits && may_ask_peer()) {
+      has_asked_peer_ = true;
+      return outbox.sender_.refresh(lifetime_.guard([this, bytes, ready] { write(bytes, ready); }));
+    }
+    if (!fits) return ready(fits);
+    intake.add(std::move(bytes));
+    ready_ = std::move(ready);
+    advance();
+  }
+
+  /// News of a collection, or of more space, may be on its way. So the peer is asked once before a refusal.
+  [[nodiscard]] bool may_ask_peer() const { return !has_asked_peer_ && outbox.sender_.may_have_news(); }
+
+  void advance() {
+    if (intake.done()) return outbox.place(*this);
+    if (!ready_ || intake.crowded() || intake.unhashed_bytes() > kMostUnhashedUploadBytes) return;
+    if (!must_wait_for_store(outbox.context_, intake.promised_bytes())) return std::exchange(ready_, nullptr)({});
+    if (std::exchange(awaits_store_, true)) return;
+    outbox.context_.store->when_uncrowded(lifetime_.guard([this] {
+      awaits_store_ = false;
+      if (ready_) advance();
+    }));
+  }
+
+  Outbox& outbox;
+  Submission submission;
+  Reservation room;
+  Intake intake;
+  // Once it is submitted.
+  Instant submitted_at;
+  Deadline deadline;
+  ReceiptReply reply;
+
+ private:
+  Outcome<void> make_room(uint64_t bytes) {
+    if (outbox.context_.failed()) return outbox.context_.refuse_failed();
+    RM_TRY(outbox.check_size(submission.id, bytes));
+    if (!intake.payload()) return {};
+    if (bytes > room.amount()) return outbox.reserve(*this, bytes);
+    if (!make_headroom(outbox.context_, intake.promised_bytes())) return refuse_disk_full();
+    return {};
+  }
+
+  Reply<void> ready_;
+  bool has_asked_peer_ = false;
+  bool awaits_store_ = false;
+  Lifetime lifetime_;
+};
+
+Outbox::Outbox(Context& context, Book& book)
+    : context_(context),
+      book_(book),
+      awaiting_receipt_(context.runtime),
+      awaiting_predecessor_(context.runtime),
+      arrival_timer_(context.runtime, [this] { wake_successors(); }),
+      sender_(context, book, [this](uint64_t seq) { awaiting_receipt_.wake(0, seq); }) {}
+
+bool Outbox::has_at_least(uint64_t seq, uint64_t bytes) const {
+  const Read<EntryPtr> entry = book_.chain().at(seq);
+  return entry && (*entry)->label.bytes >= bytes;
+}
+
+Read<std::optional<uint64_t>> Outbox::seq_of(std::string_view id) const {
+  RM_ASSIGN(const std::optional<uint64_t> seq, book_.find(id));
+  return seq && *seq > sender_.forgotten() ? seq : std::nullopt;
+}
+
+Outcome<void> Outbox::check_current(uint64_t seq) const {
+  if (context_.failed()) return context_.refuse_failed();
+  if (sender_.forked()) {
+    return refuse(Code::kForked,
+                  "the session to {} is stopped, with batches in doubt. An operator must run `relaymesh fork`",
+                  book_.peer());
+  }
+  if (!sender_.caught_up() || sender_.may_have_had_receipt(seq)) return context_.refuse_catching_up(book_.peer());
+  return {};
+}
+
+Outcome<void> Outbox::check_open() const {
+  RM_TRY(context_.check_disk());
+  switch (sender_.standing()) {
+    case Standing::kClosing:
+      // The peer may have a batch that this disk does not know.
+      RM_TRY(check_current());
+      RM_TRY(context_.check_in_touch());
+      return custody::deny(Code::kClosing, "the session to {} is closing, and takes no new batch", book_.peer());
+    case Standing::kRemoved:
+      return custody::deny(Code::kUnknownPeer, "the map no longer has a session to {}: ask the operator for one",
+                           book_.peer());
+    case Standing::kStranger:
+      return refuse(Code::kClosing, "{}", stranger_cause(book_.peer()));
+    case Standing::kOpen:
+      break;
+  }
+  return check_current();
+}
+
+Outcome<void> Outbox::check_disks(uint64_t bytes, bool is_new) const {
+  RM_TRY(check_fits_disk(bytes, largest_batch(context_, Side::kOutbox), "this gateway"));
+  return is_new ? check_fits_disk(bytes, sender_.largest_batch(), book_.peer()) : Outcome<void>();
+}
+
+Outcome<void> Outbox::check_size(std::string_view id, uint64_t bytes) const {
+  const uint64_t most = std::min({context_.options.max_batch_bytes,
+                                  largest_share_of_spool(context_, context_.options.spool_bytes), kMaxBatchBytes});
+  if (bytes <= most) return {};
+  // The limit may have been lowered since it was accepted.
+  RM_ASSIGN(const std::optional<uint64_t> seq, seq_of(id));
+  if (seq && has_at_least(*seq, bytes)) return {};
+  return refuse(Code::kTooLarge, "a batch may have at most {} bytes. Split this one", most);
+}
+
+bool Outbox::lacks_predecessor(const Submission& submission) const {
+  const std::optional<std::string>& after = submission.after;
+  return after && !knows(submission.id) && !knows(*after) && *after != submission.id;
+}
+
+bool Outbox::mends_fork(std::string_view id, uint64_t bytes) const {
+  const std::optional<uint64_t> seq = sender_.forked() ? book_.find(id).value_or(std::nullopt) : std::nullopt;
+  return seq && book_.lacks_bytes(*seq) && has_at_least(*seq, bytes);
+}
+
+Outcome<void> Outbox::reserve(Incoming& incoming, uint64_t bytes) {
+  RM_TRY(check_disks(bytes, !knows(incoming.submission.id)));
+  Lack lack = Lack::kNothing;
+  if (!mends_fork(incoming.submission.id, bytes)) {
+    lack = make_room(context_, book_, bytes, incoming.room.amount());
+  } else if (!make_headroom(context_)) {
+    return refuse_disk_full();
+  }
+  if (lack != Lack::kNothing && !lacks_predecessor(incoming.submission)) {
+    // Batches that wait for this one could otherwise hold its room for ever, by being repeated.
+    turning_away_ = true;
+    awaiting_predecessor_.wake();
+    turning_away_ = false;
+    lack = make_room(context_, book_, bytes, incoming.room.amount());
+  }
+  if (lack != Lack::kNothing) return lack == Lack::kDisk ? refuse_disk_full() : refuse_spool_full(book_.peer());
+  incoming.room.set(bytes);
+  incoming.intake.expect(bytes);
+  return {};
+}
+
+Outcome<std::unique_ptr<Upload>> Outbox::begin_upload(Submission submission) {
+  if (!is_valid_id(submission.id) || (!submission.name.empty() && !is_valid_id(submission.name))) {
+    return refuse(Code::kInvalid, "a batch's name must be 1 to {} bytes of UTF-8, with no control characters",
+                  kMaxIdBytes);
+  }
+  if (context_.failed()) return context_.refuse_failed();
+  const uint64_t bytes = submission.bytes.value_or(0);
+  RM_TRY(check_size(submission.id, bytes));
+  RM_ASSIGN(const std::optional<uint64_t> known, seq_of(submission.id));
+  if (!known) RM_TRY(check_open());
+  if (!known && !names_fit(context_, book_, arriving_.size() + 1)) {
+    return refuse(Code::kSpoolFull, "the spool has no room for more batches to {} until older names are forgotten",
+                  book_.peer());
+  }
+  const bool keep = !known || book_.lacks_bytes(*known);
+  auto incoming = std::make_unique<Incoming>(*this, std::move(submission), keep);
+  const Outcome<void> reserved = keep ? reserve(*incoming, bytes) : Outcome<void>();
+  // Otherwise the first write tries again.
+  if (bytes == 0 || !incoming->may_ask_peer()) RM_TRY(reserved);
+  return incoming;
+}
+
+void Outbox::submit(std::unique_ptr<Upload> upload, const Deadline& deadline, ReceiptReply reply) {
+  auto& incoming = static_cast<Incoming&>(*upload);
+  incoming.outbox.submitted_.emplace(&incoming, std::move(upload));
+  incoming.submitted_at = incoming.outbox.context_.runtime.now();
+  incoming.deadline = deadline;
+  incoming.reply = std::move(reply);
+  incoming.intake.end();
+  incoming.advance();
+}
+
+void Outbox::place(Incoming& incoming) {
+  const auto& [id, after, bytes, name, sha256] = incoming.submission;
+  const bool waits = lacks_predecessor(incoming.submission);
+  if (waits && after && !turning_away_) {
+    Instant patience = incoming.submitted_at + kLeastPredecessorWait;
+    if (arriving_.contains(*after)) patience = std::max(patience, incoming.deadline.at);
+    if (awaiting_predecessor_.may_wait(patience)) {
+      return awaiting_predecessor_.add(key_of(*after), patience, [this, &incoming] { place(incoming); });
+    }
+  }
+  const auto owned = submitted_.extract(&incoming);
+  if (waits && turning_away_) return incoming.reply(refuse_spool_full(book_.peer()));
+  const bool is_new = !knows(id);
+  Outcome<Label> label = number(incoming);
+  if (!label) return incoming.reply(tl::unexpected(label.error()));
+  Task answer = [this, id = id, deadline = incoming.deadline, reply = std::move(incoming.reply),
+                 put = Put{std::move(*label), is_new}] { receipt(id, deadline, reply, put); };
+  // Bytes that were lacking count once they are synced, and may then end a fork.
+  !is_new&& incoming.intake.payload() ? context_.store->when_durable(std::move(answer)) : answer();
+}
+
+bool Outbox::knows_names() const {
+  return sender_.caught_up() || (sender_.forked() && !sender_.forked_behind()) || is_cut_off() ||
+         (context_.failed() && sender_.has_compared());
+}
+
+Outcome<void> Outbox::check_same(uint64_t seq, const Label& label) const {
+  RM_ASSIGN(const EntryPtr entry, book_.chain().at(seq));
+  const Label& known = entry->label;
+  if (known == label) return {};
+  if (!is_cut_off()) RM_TRY(check_current());
+  if (known.sha256 != label.sha256) {
+    return custody::deny(Code::kIdConflict, "batch {} to {} has this name and other bytes. Give this one a new name",
+                         seq, book_.peer());
+  }
+  return custody::deny(
+      Code::kIdConflict,
+      "batch {} to {} has this name, these bytes and another file name. If this is that batch, repeat it with {}. "
+      "A new name would deliver the bytes again",
+      seq, book_.peer(), known.name.empty() ? "no file name" : fmt::format("the file name {:?}", known.name));
+}
+
+Outcome<Label> Outbox::number(Incoming& incoming) {
+  if (context_.failed()) return context_.refuse_failed();
+  const auto& [id, after, declared_bytes, name, declared_sha256] = incoming.submission;
+  Intake& intake = incoming.intake;
+  if (declared_bytes.value_or(intake.bytes()) != intake.bytes()) {
+    return refuse(Code::kInvalid, "the batch has {} bytes, not the {} that were declared", intake.bytes(),
+                  declared_bytes.value_or(0));
+  }
+  Label label{
+      .id = id, .bytes = intake.bytes(), .sha256 = intake.take_sha256().value_or(crypto::Digest{}), .name = name};
+  if (declared_sha256 && *declared_sha256 != label.sha256) {
+    return refuse(Code::kInvalid, "the batch's SHA-256 is {}, not the {} that was declared", to_hex(label.sha256),
+                  to_hex(*declared_sha256));
+  }
+  RM_ASSIGN(const std::optional<uint64_t> seq, seq_of(id));
+  if (seq) {
+    RM_TRY(check_same(*seq, label));
+    if (intake.payload() && book_.lacks_bytes(*seq)) sender_.supply(*seq, intake.payload());
+    return label;
+  }
+  RM_TRY(check_open());
+  if (!intake.payload()) return refuse(Code::kCatchingUp, "the name was forgotten during the upload. Send it again");
+  if (after && !knows(*after)) {
+    RM_TRY(context_.check_disk());
+    return custody::deny(Code::kPredecessorMissing, "no batch to {} is named {:?}. Send that one first", book_.peer(),
+                         *after);
+  }
+  sender_.append(label, intake.payload());
+  return label;
+}
+
+void Outbox::note_arrival(std::string_view id) {
+  if (awaiting_predecessor_.empty()) return;
+  arrived_keys_.push_back(key_of(id));
+  arrival_timer_.set_within(0us);
+}
+
+void Outbox::wake_successors() {
+  while (!arrived_keys_.empty()) {
+    for (const uint64_t key : std::exchange(arrived_keys_, {})) awaiting_predecessor_.wake(key, key);
+  }
+}
+
+void Outbox::receipt(const std::string& id, const Deadline& deadline, ReceiptReply reply,
+                     const std::optional<Put>& put) {
+  const Read<std::optional<uint64_t>> found = seq_of(id);
+  if (!found) return reply(tl::unexpected(found.error()));
+  const std::optional<uint64_t> seq = *found;
+  if (const Outcome<void> same = seq && put ? check_same(*seq, put->label) : Outcome<void>(); !same)
+    return reply(tl::unexpected(same.error()));
+  // A receipt for the very bytes is true whatever has become of their name.
+  if (seq && *seq <= sender_.receipted() && (put || knows_names())) return reply(sender_.notary().receipt(*seq));
+  const Outcome<void> open = check_current(seq.value_or(0));
+  if (!seq && open) return reply(deny());
+  const bool may_come = seq && (open || (open.error().code == Code::kCatchingUp && !context_.displaced));
+  const bool waits = may_come && awaiting_receipt_.may_wait(deadline);
+  // Until it has caught up, the disk may lack a receipt that was already given.
+  const bool is_pending = open || (seq && put && put->gave_number && !context_.failed()) || (may_come && is_cut_off());
+  if (!waits && !is_pending) return reply(tl::unexpected(open.error()));
+  const bool awaits_sync = *seq > sender_.durable() || *seq <= book_.receipted();
+  if (!waits && !awaits_sync) return reply(std::nullopt);
+  Task again = [=, this, reply = std::move(reply)] { receipt(id, deadline, reply, put); };
+  if (waits) return awaiting_receipt_.add(*seq, deadline, std::move(again));
+  context_.store->when_durable(std::move(again));
+}
+
+bool Outbox::is_cut_off() const {
+  return !context_.displaced && (sender_.standing() == Standing::kRemoved || sender_.standing() == Standing::kStranger);
+}
+
+Read<SentBatch> Outbox::describe(uint64_t seq) const {
+  using enum SentBatch::State;
+  RM_ASSIGN(BatchInfo info, book_.chain().info(seq));
+  return SentBatch{std::move(info), seq > sender_.receipted() ? kPending
+                                    : seq > book_.collected() ? kReceipted
+                                                              : kCollected};
+}
+
+Outcome<std::vector<SentBatch>> Outbox::list(uint64_t after) const {
+  if (!sender_.caught_up() && !is_cut_off()) RM_TRY(check_current());
+  std::vector<SentBatch> page;
+  const uint64_t last = sender_.durable();
+  for (uint64_t seq = std::max(after, sender_.forgotten()); seq < last && page.size() < kMaxPageBatches;) {
+    if (sender_.may_have_had_receipt(++seq)) {
+      if (page.empty()) RM_TRY(check_current(seq));
+      break;
+    }
+    RM_ASSIGN(page.emplace_back(), describe(seq));
+  }
+  if (page.empty()) RM_TRY(check_current());
+  if (page.empty()) RM_TRY(context_.check_in_touch());
+  return page;
+}
+
+Outcome<SentBatch> Outbox::find(std::string_view id) const {
+  if (!sender_.caught_up() && !is_cut_off()) RM_TRY(check_current());
+  RM_ASSIGN(const std::optional<uint64_t> seq, seq_of(id));
+  if (seq && *seq <= sender_.durable() && !sender_.may_have_had_receipt(*seq)) return describe(*seq);
+  RM_TRY(check_current(seq.value_or(0)));
+  return deny();
+}
+
+tl::unexpected<Refusal> Outbox::deny() const {
+  RM_TRY(context_.check_in_touch());
+  return custody::deny(Code::kUnknownBatch, "no batch to {} has this name", book_.peer());
+}
+
+}  // namespace relaymesh::custody

@@ -1,0 +1,85 @@
+#pragma once
+
+#include <unordered_set>
+
+#include "custody/custody.h"
+#include "custody/outbox/sender.h"
+#include "custody/waiters.h"
+
+namespace relaymesh::custody {
+
+/// The sending side of one session, towards the bank: names, order, limits and receipts.
+class Outbox {
+ public:
+  Outbox(Context& context, Book& book);
+
+  Sender& sender() { return sender_; }
+  [[nodiscard]] const Sender& sender() const { return sender_; }
+  /// False if the name cannot be read, for which a request is then refused.
+  [[nodiscard]] bool knows(std::string_view id) const { return seq_of(id).value_or(std::nullopt).has_value(); }
+  [[nodiscard]] std::vector<crypto::Digest> dropped(std::string_view id) const { return book_.dropped(id); }
+
+  Outcome<std::unique_ptr<Upload>> begin_upload(Submission submission);
+  /// The upload is one that some outbox began.
+  static void submit(std::unique_ptr<Upload> upload, const Deadline& deadline, ReceiptReply reply);
+  /// A request that brought a batch's bytes.
+  struct Put {
+    Label label;
+    /// It is then refused only if the disk fails, since the batch may yet arrive.
+    bool gave_number = false;
+  };
+  void receipt(const std::string& id, const Deadline& deadline, ReceiptReply reply, const std::optional<Put>& put = {});
+
+  [[nodiscard]] Outcome<std::vector<SentBatch>> list(uint64_t after) const;
+  [[nodiscard]] Outcome<SentBatch> find(std::string_view id) const;
+
+  /// Makes every waiting request look again.
+  void wake() { awaiting_receipt_.wake(); }
+  [[nodiscard]] const Book& book() const { return book_; }
+
+ private:
+  class Incoming;
+
+  [[nodiscard]] Read<std::optional<uint64_t>> seq_of(std::string_view id) const;
+  /// Whether the batch is known to have at least so many bytes.
+  [[nodiscard]] bool has_at_least(uint64_t seq, uint64_t bytes) const;
+  /// Why this gateway cannot say that it has no such batch, or no receipt, if it cannot.
+  /// With a `seq`, also that this batch's state is known.
+  [[nodiscard]] Outcome<void> check_current(uint64_t seq = 0) const;
+  /// Why no batch can be numbered now, if none can.
+  [[nodiscard]] Outcome<void> check_open() const;
+  [[nodiscard]] Outcome<void> check_disks(uint64_t bytes, bool is_new) const;
+  [[nodiscard]] Outcome<void> check_size(std::string_view id, uint64_t bytes) const;
+  [[nodiscard]] bool lacks_predecessor(const Submission& submission) const;
+  /// A forked spool cannot empty, so the bytes that it waits for need no share of it.
+  [[nodiscard]] bool mends_fork(std::string_view id, uint64_t bytes) const;
+  [[nodiscard]] Outcome<void> reserve(Incoming& incoming, uint64_t bytes);
+  void note_arrival(std::string_view id);
+  void wake_successors();
+  void place(Incoming& incoming);
+  Outcome<Label> number(Incoming& incoming);
+  /// Whether no name can have been used again since this disk was written, or waiting would not tell.
+  [[nodiscard]] bool knows_names() const;
+  [[nodiscard]] Outcome<void> check_same(uint64_t seq, const Label& label) const;
+  /// Without its session the gateway never will catch up, and what it holds must stay in sight.
+  [[nodiscard]] bool is_cut_off() const;
+  [[nodiscard]] tl::unexpected<Refusal> deny() const;
+  [[nodiscard]] Read<SentBatch> describe(uint64_t seq) const;
+
+  Context& context_;
+  Book& book_;
+  /// By sequence number.
+  Waiters awaiting_receipt_;
+  /// By the hash of the predecessor's name.
+  Waiters awaiting_predecessor_;
+  bool turning_away_ = false;
+  /// Successors are woken from a timer, so that a long line of them does not recurse.
+  std::vector<uint64_t> arrived_keys_;
+  Timer arrival_timer_;
+  /// The names of the uploads under way, submitted or not.
+  std::unordered_multiset<std::string> arriving_;
+  std::unordered_map<const Incoming*, std::unique_ptr<Upload>> submitted_;
+  Sender sender_;
+};
+
+}  // namespace relaymesh::custody

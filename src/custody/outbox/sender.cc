@@ -1,0 +1,412 @@
+#include "custody/outbox/sender.h"
+
+namespace relaymesh::custody {
+namespace {
+
+/// News of a collection may be lost, and a quiet session would then never start its retention.
+constexpr Duration kFirstPollInterval = 10s;
+constexpr Duration kLongestPollInterval = 1h;
+constexpr Duration kLongestRefresh = 2s;
+
+}  // namespace
+
+Sender::Sender(Context& context, Book& book, std::function<void(uint64_t)> on_news)
+    : context_(context),
+      book_(book),
+      on_news_(std::move(on_news)),
+      notary_(context, book),
+      signing_key_(notary_.public_key()),
+      durable_(book.last()),
+      receipted_(book.receipted()),
+      offered_(book.last()),
+      send_timer_(context.runtime, [this] { send(); }),
+      awaiting_poll_(context.runtime) {}
+
+void Sender::on_open(protocol::SendChannel& channel) {
+  link_.reset(new Link{.channel = channel, .offered_before = offered_, .poll_interval = kFirstPollInterval});
+  if (standing_ == Standing::kStranger) return abort(stranger_cause(book_.peer()));
+  ask_head([this](const HeadAnswer& head) {
+    link_->head = head;
+    link_->has_head = true;
+    offer(head.progress);
+    if (!link_->early_status.empty()) on_status(std::exchange(link_->early_status, {}));
+    if (!link_->aborted) compare();
+  });
+}
+
+void Sender::on_close() {
+  const std::optional<Resolution> unfinished = link_ ? std::move(link_->resolution) : std::nullopt;
+  link_.reset();
+  if (unfinished) unfinished->reply(context_.refuse_catching_up(book_.peer()));
+}
+
+void Sender::abort(const std::string& cause) {
+  if (!link_ || std::exchange(link_->aborted, true)) return;
+  stats_.problem = cause;
+  context_.on_event({Event::Level::kError, "stream_aborted", book_.peer(), cause});
+  link_->channel.abort(cause);
+  if (const std::optional<Resolution> unfinished = std::exchange(link_->resolution, std::nullopt)) {
+    unfinished->reply(refuse(Refusal::Code::kCatchingUp, "the fork cannot be resolved: {}", cause));
+  }
+}
+
+void Sender::on_room() {
+  if (is_streaming()) link_->writer->pump();
+}
+
+void Sender::on_status(ByteView status) {
+  if (!link_ || link_->aborted) return;
+  if (!link_->has_head) {
+    link_->early_status = to_bytes(status);
+    return;
+  }
+  const std::optional<Progress> progress = decode_progress(status, link_->head.epoch);
+  progress ? offer(*progress) : abort("the receiver sent a status that this release cannot read");
+}
+
+void Sender::set_standing(Standing standing) {
+  standing_ = standing;
+  if (standing == Standing::kStranger) {
+    abort(stranger_cause(book_.peer()));
+    if (link_) link_->writer.reset();
+  }
+  const bool has_new_key = signing_key_ != notary_.public_key();
+  signing_key_ = notary_.public_key();
+  if (is_streaming() && has_new_key && book_.last() > 0) {
+    // The receiver must hold a head under the new key before the old one is revoked.
+    link_->writer->sign_again();
+    send_timer_.set_within(0us);
+  }
+  if (link_) link_->checked = {};
+  take_progress();
+  on_news_(kMaxSeq);
+}
+
+void Sender::take_as_settled(const LargestBatch& largest) {
+  caught_up_ = !book_.forked();
+  context_.commons->largest_batches[book_.peer()] = largest_batch_ = largest;
+}
+
+void Sender::ask_head(std::function<void(const HeadAnswer&)> answered) {
+  link_->channel.ask(encode(HeadQuestion{context_.options.names_kept_for()}), kMostHeadAnswerBytes,
+                     [this, answered = std::move(answered)](ByteView answer) {
+                       if (link_->aborted) return;
+                       const std::optional<HeadAnswer> head = decode_head_answer(answer);
+                       head ? answered(*head) : abort("the receiver gave a head that this release cannot read");
+                     });
+}
+
+bool Sender::may_have_news() const {
+  return is_streaming() && (book_.collected() < book_.last() || largest_batch_.fits() < kMaxBatchBytes);
+}
+
+void Sender::refresh(Task task) {
+  // A question that is already on its way may have been answered before the news.
+  awaiting_poll_.add(polls_ + 1, context_.runtime.now() + kLongestRefresh, std::move(task));
+  poll_if_awaited();
+}
+
+void Sender::confirm(Reply<void> reply) {
+  // No process can add to a session that is stopped.
+  if (forked() || standing_ == Standing::kRemoved || standing_ == Standing::kStranger) return reply({});
+  awaiting_poll_.add(polls_ + 1, context_.runtime.now() + kConfirmationPatience,
+                     [this, poll = polls_ + 1, adoptions = adoptions_, reply = std::move(reply)] {
+                       if (answered_poll_ < poll) return reply(context_.refuse_unconfirmed(book_.peer()));
+                       const bool stands = is_streaming() && caught_up() && adoptions_ == adoptions;
+                       reply(stands ? Outcome<void>() : context_.refuse_catching_up(book_.peer()));
+                     });
+  poll_if_awaited();
+}
+
+void Sender::poll_if_awaited() {
+  if (is_streaming() && !link_->polling && !awaiting_poll_.empty()) poll();
+}
+
+void Sender::poll() {
+  link_->polling = true;
+  ask_head([this, number = ++polls_](const HeadAnswer& head) {
+    link_->polling = false;
+    link_->next_poll = context_.runtime.now() + link_->poll_interval;
+    offer(head.progress);
+    answered_poll_ = number;
+    awaiting_poll_.wake(0, number);
+    poll_if_awaited();
+  });
+}
+
+void Sender::offer(const Progress& progress) {
+  Progress& newest = link_->progress;
+  if (progress.seq > newest.seq || progress.mark.seq > newest.mark.seq || !link_->writer) {
+    link_->poll_interval = kFirstPollInterval;
+    link_->next_poll = context_.runtime.now() + kFirstPollInterval;
+  }
+  if (progress.mark.seq >= std::max<uint64_t>(newest.mark.seq, 1)) newest.mark = progress.mark;
+  newest.challenge = std::max(newest.challenge, progress.challenge);
+  if (progress.seq >= newest.seq) {
+    newest.seq = progress.seq;
+    newest.stored = progress.stored;
+    newest.full = progress.full;
+    newest.cursor = progress.cursor;
+    context_.commons->largest_batches[book_.peer()] = largest_batch_ = progress.largest_batch;
+  }
+  if (fork_ && link_->round > 0 && !link_->survey && can_stream()) return start_stream();
+  take_progress();
+}
+
+void Sender::take_progress() {
+  if (!is_streaming()) return;
+  const Progress& progress = link_->progress;
+  if (std::exchange(link_->checked.stored, progress.stored) != progress.stored) take_stored(progress);
+  if (progress.mark.seq <= book_.receipted() && std::exchange(link_->checked.mark, progress.mark) != progress.mark) {
+    take_mark(progress.mark);
+  }
+  take_cursor(progress.cursor);
+  take_challenge(progress.challenge);
+  await_status();
+}
+
+void Sender::take_stored(const Progress& progress) {
+  const uint64_t seq = progress.seq;
+  if (progress.withholds_receipts()) return;
+  if (seq < std::max<uint64_t>(book_.receipted(), 1) || seq > std::max(durable_, link_->head.head.seq)) return;
+  const Read<Head> head = book_.chain().head(seq);
+  if (!head) return;
+  // A head that is signed again matters only if the one in the book no longer counts.
+  const SignedHead* newest = book_.newest_head();
+  if (newest != nullptr && newest->seq == seq && notary_.is_genuine(*head, *newest)) return;
+  if (!notary_.is_genuine(Claim::kStored, *head, progress.stored)) {
+    stats_.problem = fmt::format("no key that the map lists for {} signed its head", book_.peer());
+    return;
+  }
+  count(book_.chain().sums(std::max(book_.receipted(), learned_through_), seq).bytes);
+  for (const SignedHead& old : std::exchange(link_->old_heads, {})) {
+    if (old.seq > book_.receipted()) book_.add_head(old);
+  }
+  auto& sent = link_->sent;
+  while (!sent.empty() && sent.front().first < seq) sent.pop_front();
+  const bool has_sent = !sent.empty() && sent.front().first == seq;
+  book_.add_head({seq, progress.stored, has_sent ? sent.front().second : notary_.sign(Claim::kSent, *head)});
+  if (has_sent) sent.pop_front();
+  stats_.problem.clear();
+  commit();
+}
+
+void Sender::count(uint64_t bytes) {
+  if (bytes == 0) return;
+  stats_.receipted_bytes += bytes;
+  const Epoch epoch = book_.epoch().value_or(notary_.epoch());
+  Tally& tally = epoch == notary_.epoch() ? stats_.tally : stats_.inherited;
+  tally = {Reader(ByteView(epoch).last(sizeof(uint64_t))).fixed<uint64_t>(), book_.tally(), book_.tally() + bytes};
+  book_.set_epoch(epoch, tally.to);
+}
+
+void Sender::take_cursor(const Cursor& cursor) {
+  if (cursor == link_->read || link_->open_positions > 0 || !is_on_our_chain(cursor)) return;
+  link_->read = cursor;
+  link_->read_through = std::max(link_->read_through, cursor.seq);
+  tell_position();
+}
+
+void Sender::take_challenge(uint64_t challenge) {
+  if (challenge <= link_->echoed || link_->echoing || link_->open_positions > 0) return;
+  link_->echoed = challenge;
+  link_->echoing = true;
+  link_->channel.ask(encode(Echo{challenge}), 0, [this](ByteView) {
+    link_->echoing = false;
+    take_progress();
+  });
+}
+
+void Sender::take_mark(const Mark& mark) {
+  if (mark.seq < std::max<uint64_t>(book_.collected(), 1)) return;
+  if (!is_genuine(mark)) return;
+  // Its record comes before any that lets go of bytes or names, so a disk never lacks both.
+  book_.set_mark(mark);
+  for (const auto& [seq, at] : std::exchange(link_->their_collections, {})) book_.collect(std::min(seq, mark.seq), at);
+  book_.collect(mark.seq, context_.clock());
+  cross_off(0, mark.seq);
+}
+
+Signed Sender::sign(const Head& head) {
+  offered_ = std::max(offered_, head.seq);
+  return link_->sent.emplace_back(head.seq, notary_.sign(Claim::kSent, head)).second;
+}
+
+void Sender::start_stream() {
+  fork_.reset();
+  book_.set_forked(false, link_->head.forks);
+  stats_.problem.clear();
+  if (link_->theirs) note_old_heads(*link_->theirs);
+  link_->theirs.reset();
+  const HeadAnswer& head = link_->head;
+  // A run that this disk never saw delivered them.
+  if (head.sent && head.sent->epoch != book_.epoch().value_or(head.sent->epoch))
+    learned_through_ = std::max(learned_through_, head.head.seq);
+  if (head.sent) link_->sent.emplace_back(head.head.seq, *head.sent);
+  const StreamWriter::Start start{head, book_.collected() > link_->progress.mark.seq && has_mark()};
+  StreamWriter& writer =
+      link_->writer.emplace(context_, book_, link_->channel, start, stats_, std::bind_front(&Sender::sign, this),
+                            [this](const std::string& cause) { abort(cause); });
+  if (head.head.seq > 0 && !(head.sent && notary_.is_current(Claim::kSent, head.head, *head.sent))) writer.sign_again();
+  writer.allow(durable_);
+  // No echo may go before the position.
+  ++link_->open_positions;
+  take_progress();
+  --link_->open_positions;
+  // Only now, since what the receiver already has belongs to the earlier epoch's tally.
+  if (book_.epoch() != notary_.epoch()) book_.set_epoch(notary_.epoch(), 0);
+  list_missing();
+  tell_dates();
+  tell_position();
+  link_->landmarks.clear();
+  poll_if_awaited();
+  link_->fetcher.emplace(context_, book_, link_->channel, std::bind_front(&Sender::supply, this));
+  commit();
+  on_news_(kMaxSeq);
+}
+
+void Sender::tell_position() {
+  const uint64_t receipted = std::max(book_.receipted(), link_->read_through);
+  const Cursor& ahead = link_->head.ahead;
+  const Read<crypto::Digest> link = book_.chain().link(std::max(receipted, link_->offered_before));
+  if (!link) return;
+  const Position position{.round = ++link_->round,
+                          .last = book_.last(),
+                          .receipted = receipted,
+                          .offered = link_->offered_before,
+                          .link = *link,
+                          .has_ahead = ahead.seq == 0 || is_on_our_chain(ahead),
+                          .forked = fork_.has_value(),
+                          .collected = has_mark() ? book_.collected() : 0,
+                          .awaited = fork_ && awaits_old_batches() ? link_->head.head.seq : 0,
+                          .read = link_->read,
+                          .forks = book_.forks()};
+  tell(position);
+}
+
+void Sender::tell(const Question& news) {
+  ++link_->open_positions;
+  link_->channel.ask(encode(news), 0, [this](ByteView) {
+    --link_->open_positions;
+    take_progress();
+  });
+}
+
+void Sender::tell_dates() {
+  if (book_.collected() == 0) return;
+  Dates dates{{{book_.chain().base().seq, -context_.options.names_kept_for()}}};
+  for (const auto& [seq, at] : book_.collections()) {
+    if (dates.collections.size() < kMostDates) dates.collections.push_back({seq, at - context_.clock()});
+  }
+  tell(dates);
+}
+
+void Sender::append(Label label, store::PayloadPtr payload) {
+  ++stats_.accepted_batches;
+  stats_.accepted_bytes += label.bytes;
+  book_.append(std::move(label), std::move(payload));
+  commit();
+}
+
+void Sender::supply(uint64_t seq, store::PayloadPtr payload, std::shared_ptr<Reservation> room) {
+  context_.store->when_durable(numbering_.guard([this, seq, payload = std::move(payload), room = std::move(room)] {
+    if (context_.failed() || !book_.lacks_bytes(seq)) return;
+    book_.attach(seq, payload);
+    fork_is_stale_ = true;
+    cross_off(seq, seq);
+    if (link_ && !link_->aborted && link_->theirs && can_stream()) start_stream();
+  }));
+}
+
+void Sender::list_missing() {
+  missing_.clear();
+  for (auto seq = book_.next_without_bytes(0); seq; seq = book_.next_without_bytes(*seq)) missing_.insert(*seq);
+  report_missing();
+}
+
+void Sender::cross_off(uint64_t first, uint64_t last) {
+  const size_t before = missing_.size();
+  missing_.erase(missing_.lower_bound(first), missing_.upper_bound(last));
+  if (missing_.size() < before) report_missing();
+}
+
+void Sender::report_missing() {
+  if (missing_.size() >= stats_.batches_to_fetch) {
+    stats_.batches_to_fetch = missing_.size();
+    return;
+  }
+  context_.store->when_durable([this, count = missing_.size()] {
+    if (!context_.failed()) stats_.batches_to_fetch = std::max(count, missing_.size());
+  });
+}
+
+void Sender::commit() {
+  context_.store->when_durable(numbering_.guard([this, seq = book_.last(), receipted = book_.receipted()] {
+    if (context_.failed()) return;
+    if (std::exchange(durable_, seq) != seq) send_timer_.set_within(0us);
+    const bool has_receipts = std::exchange(receipted_, receipted) < receipted;
+    // An old disk has as pending what may have had its receipt since, until it holds the receiver's head.
+    if (!caught_up_ && is_streaming() &&
+        (receipted >= link_->head.head.seq ||
+         (seq >= link_->head.head.seq && link_->progress.seq > 0 && link_->progress.withholds_receipts()))) {
+      caught_up_ = true;
+      withheld_through_ = receipted < link_->head.head.seq ? link_->head.head.seq : 0;
+      return on_news_(kMaxSeq);
+    }
+    if (has_receipts) on_news_(receipted);
+  }));
+}
+
+void Sender::send() {
+  if (!is_streaming()) return;
+  link_->writer->allow(durable_);
+  await_status();
+}
+
+void Sender::await_status() { link_->channel.await_status(link_->progress.seq < durable_); }
+
+void Sender::tick() {
+  if (!link_ || link_->aborted || !link_->has_head) return;
+  survey_again_if_due();
+  if (link_->fetcher) {
+    link_->fetcher->advance();
+    link_->fetcher->recall();
+  }
+  const bool awaits_collection =
+      link_->writer ? book_.collected() < book_.receipted() || link_->progress.withholds_receipts() : forked();
+  if (!awaits_collection || link_->polling || context_.runtime.now() < link_->next_poll) return;
+  link_->poll_interval = std::min(2 * link_->poll_interval, kLongestPollInterval);
+  poll();
+}
+
+uint64_t Sender::forgotten() const {
+  const uint64_t due = book_.last_name_due(context_.clock() - context_.options.names_kept_for());
+  return std::max(book_.chain().base().seq, std::min(due, learned_through_));
+}
+
+OutboxStats Sender::stats() const {
+  OutboxStats stats = stats_;
+  stats.catching_up = !caught_up() && !fork_;
+  stats.forked = fork_.has_value();
+  stats.last_seq = durable_;
+  stats.receipted_seq = receipted_;
+  stats.collected_seq = std::min(book_.collected(), receipted_);
+  stats.forgotten_seq = forgotten();
+  stats.epoch = to_hex(notary_.epoch());
+  if (previous_epoch_) stats.previous_epoch = to_hex(*previous_epoch_);
+  stats.forks = book_.forks();
+  stats.peer_full = link_ && link_->progress.full && book_.receipted() < book_.last();
+  stats.pending_bytes = book_.pending_bytes();
+  stats.stored_bytes = book_.bytes().used();
+  if (link_ && link_->progress.seq > book_.receipted() && link_->progress.withholds_receipts())
+    stats.problem =
+        fmt::format("the store of {} has lost a batch, and gives no receipts until that is mended", book_.peer());
+  stats.peer_is_stranger = standing_ == Standing::kStranger;
+  if (stats.peer_is_stranger) stats.problem = stranger_cause(book_.peer());
+  if (standing_ == Standing::kRemoved && stats.last_seq > stats.receipted_seq) {
+    stats.problem = "the session has left the map. Its pending batches are delivered if it returns";
+  }
+  return stats;
+}
+
+}  // namespace relaymesh::custody

@@ -1,0 +1,225 @@
+#pragma once
+
+#include "custody/history/forgotten_names.h"
+#include "custody/outbox/stream_writer.h"
+#include "custody/recovery/fetcher.h"
+#include "custody/recovery/reconciliation.h"
+#include "custody/waiters.h"
+
+namespace relaymesh::custody {
+
+/// The sending side of one session, towards its receiver. On each channel it first brings the book into agreement
+/// with the receiver's chain (sender_recovery.cc), then streams what is synced and records the signed heads.
+class Sender : public protocol::StreamSource {
+ public:
+  /// `on_news(seq)` follows a change for the batches through `seq`: a receipt, a new number, or a fork.
+  Sender(Context& context, Book& book, std::function<void(uint64_t seq)> on_news);
+
+  void on_open(protocol::SendChannel& channel) override;
+  void on_close() override;
+  void on_room() override;
+  void on_status(ByteView status) override;
+
+  /// Follows every new map or key.
+  void set_standing(Standing standing);
+  [[nodiscard]] Standing standing() const { return standing_; }
+
+  /// Whether the book is known to be as new as the receiver's, so that a batch may be numbered.
+  [[nodiscard]] bool caught_up() const { return caught_up_ && !context_.displaced; }
+  /// It has caught up, and the book holds all else that the comparison showed, but for `largest_batch`.
+  [[nodiscard]] bool is_settled() const { return caught_up() && !forked() && withheld_through_ <= receipted_; }
+  void take_as_settled(const LargestBatch& largest);
+  /// As `caught_up`, though a failed disk may never hold what that showed.
+  [[nodiscard]] bool has_compared() const { return is_streaming(); }
+  [[nodiscard]] bool forked() const { return fork_.has_value(); }
+  /// The receiver has later batches that this book lacks, which may have used its ids again.
+  [[nodiscard]] bool forked_behind() const {
+    return fork_ && fork_->receiver_seq > std::max(fork_->agreed_seq, book_.receipted());
+  }
+  /// The receiver had it at the start and withholds its receipt, which an earlier run may have shown.
+  [[nodiscard]] bool may_have_had_receipt(uint64_t seq) const { return seq > receipted_ && seq <= withheld_through_; }
+  /// With up to `most` of the batches in doubt that follow `after`.
+  [[nodiscard]] std::optional<Fork> fork(uint64_t after = 0, size_t most = SIZE_MAX) const;
+  [[nodiscard]] uint64_t durable() const { return durable_; }
+  /// The signed heads through this batch are synced. No later receipt is shown, since a crash could take it back.
+  [[nodiscard]] uint64_t receipted() const { return receipted_; }
+  /// Names through this one mean nothing any more. Those that were learned too late may have yet to leave the book.
+  [[nodiscard]] uint64_t forgotten() const;
+  /// That the receiver last said its disk could take.
+  [[nodiscard]] const LargestBatch& largest_batch() const { return largest_batch_; }
+  [[nodiscard]] const Notary& notary() const { return notary_; }
+  [[nodiscard]] OutboxStats stats() const;
+
+  /// Numbers the batch, and sends it once it is synced.
+  void append(Label label, store::PayloadPtr payload);
+  /// Gives back the bytes of an entry that lacks them, which may end a fork. `room` is kept until they count.
+  void supply(uint64_t seq, store::PayloadPtr payload, std::shared_ptr<Reservation> room = nullptr);
+  void resolve(std::set<std::string> resend, Reply<void> reply);
+
+  /// Whether the receiver could have collected more, or have more space, than it has said.
+  [[nodiscard]] bool may_have_news() const;
+  /// Asks it, and runs the task on its answer or after a short wait.
+  void refresh(Task task);
+  /// As `Custody::confirm`.
+  void confirm(Reply<void> reply);
+  void tick();
+
+ private:
+  struct Resolution {
+    std::set<std::string> resend;
+    Reply<void> reply;
+  };
+
+  [[nodiscard]] bool is_streaming() const { return link_ && link_->writer && !link_->aborted; }
+  void abort(const std::string& cause);
+  void ask_head(std::function<void(const HeadAnswer&)> answered);
+  void poll();
+  void poll_if_awaited();
+  void offer(const Progress& progress);
+  /// Records the newest head and collection, if the map has a key for them.
+  void take_progress();
+  void take_stored(const Progress& progress);
+  /// Of batches that have just got their receipts.
+  void count(uint64_t bytes);
+  void take_cursor(const Cursor& cursor);
+  void take_challenge(uint64_t challenge);
+  void take_mark(const Mark& mark);
+  Signed sign(const Head& head);
+  void start_stream();
+  void tell_position();
+  void tell_dates();
+  /// Echoes and cursors wait for its answer, which also keeps the open questions few.
+  void tell(const Question& news);
+  void list_missing();
+  void cross_off(uint64_t first, uint64_t last);
+  /// A count of zero tells the operator that two copies exist again, so it falls only once its cause is synced.
+  void report_missing();
+  /// Syncs the book, and then lets its new batches go and its new receipts show.
+  void commit();
+  void send();
+  void await_status();
+
+  /// Keeps in memory the entries that the next four are asked about as a channel starts. They are false for one that
+  /// cannot be read, which must not pass for a fork.
+  Read<void> pin_landmarks();
+  [[nodiscard]] bool is_genuine(const Mark& mark) const;
+  /// Whether the book has the receiver's genuine signature of all that it counts as collected.
+  [[nodiscard]] bool has_mark() const;
+  [[nodiscard]] bool is_on_our_chain(const Head& head) const;
+  [[nodiscard]] bool is_on_our_chain(const Cursor& cursor) const;
+  /// Whether a refill would skip batches that the receiver holds uncollected, and no name here can vouch for.
+  [[nodiscard]] bool awaits_old_batches() const;
+  /// Why the receiver cannot be given the batches that it has lost and were collected, if it cannot.
+  [[nodiscard]] std::optional<std::string> obstacle_to_refill() const;
+  /// Whether the receiver's head is on this chain, and all that it lacks can be sent.
+  [[nodiscard]] bool can_stream() const;
+  void compare();
+  /// Each learns the kinship, and then calls `follow_comparison`.
+  void look_in_own_vault();
+  void ask_for_link(uint64_t seq);
+  void follow_comparison();
+  /// Whether an earlier run may have given receipts for batches that are pending here, which must keep their times.
+  [[nodiscard]] bool lacks_old_heads() const;
+  void ask_for_old_heads();
+  void note_old_heads(const History& theirs);
+  void survey(uint64_t after);
+  [[nodiscard]] Read<Reconciliation> compare_with(History& theirs) const;
+  void reconcile(History theirs, bool is_whole);
+  /// These are about the names that a damaged vault kept from the last survey.
+  [[nodiscard]] Duration hidden_collected_by() const;
+  [[nodiscard]] std::string hidden_cause() const;
+  [[nodiscard]] tl::unexpected<Refusal> refuse_hidden() const;
+  void survey_again_if_due();
+  void shed_and_reconcile(bool is_whole);
+  void stop_at(Fork fork);
+  [[nodiscard]] Read<Fork> fork_of_unsigned_head() const;
+  void finish_resolution(Reconciliation& reconciliation);
+  void adopt(const Reconciliation& reconciliation, const std::set<std::string>& resend);
+
+  Context& context_;
+  Book& book_;
+  std::function<void(uint64_t)> on_news_;
+  Notary notary_;
+  std::optional<Epoch> previous_epoch_ = book_.epoch();
+  crypto::PublicKey signing_key_;
+  OutboxStats stats_;
+  Standing standing_ = Standing::kOpen;
+
+  bool caught_up_ = false;
+  uint64_t withheld_through_ = 0;
+  /// The uncollected batches that only the receiver holds.
+  std::set<uint64_t> missing_;
+  mutable std::optional<Fork> fork_;
+  /// The bank has supplied bytes since it was listed.
+  mutable bool fork_is_stale_ = false;
+  /// The book's `expired` as it was listed. Collected copies may give way to other sessions' batches.
+  mutable uint64_t fork_expired_ = 0;
+  uint64_t durable_;
+  uint64_t receipted_;
+  /// The last batch that may ever have been signed.
+  uint64_t offered_;
+  /// Batches through this one got their receipts on another disk, which counted their bytes.
+  uint64_t learned_through_ = 0;
+  LargestBatch largest_batch_;
+  /// Renewed when batches are renumbered.
+  Lifetime numbering_;
+  /// Gathers all that one sync made durable.
+  Timer send_timer_;
+  /// By the number of the poll that they wait for.
+  Waiters awaiting_poll_;
+  uint64_t polls_ = 0;
+  uint64_t answered_poll_ = 0;
+  /// How often the book has taken on the receiver's chain.
+  uint64_t adoptions_ = 0;
+
+  /// All that lasts only as long as one channel.
+  struct Link {
+    protocol::SendChannel& channel;
+    bool aborted = false;
+    bool has_head = false;
+    /// Where the stream begins.
+    HeadAnswer head;
+    /// The newest, until the head has come and it can be read.
+    Bytes early_status;
+    Progress progress;
+    /// The signatures that have been looked at under this map.
+    Progress checked;
+    /// This bank's signatures that the receiver has not yet answered with its own, by rising number.
+    std::deque<std::pair<uint64_t, Signed>> sent;
+    uint64_t round = 0;
+    uint64_t offered_before = 0;
+    /// As far as the receiving bank has shown that it read.
+    uint64_t read_through = 0;
+    /// The last that it showed.
+    Cursor read;
+    size_t open_positions = 0;
+    uint64_t echoed = 0;
+    bool echoing = false;
+    std::vector<EntryPtr> landmarks;
+    /// Nothing while it is being learned.
+    std::optional<Kinship> kinship;
+    std::optional<ForgottenNames> forgotten;
+    std::optional<NameSurvey> survey;
+    /// By the books' clock. The next is due once the names that this one could not learn are past their retention.
+    Duration surveyed_at{};
+    Duration survey_again_at = Duration::max();
+    /// Kept while there is a fork, unless this bank never signed it.
+    std::optional<History> theirs;
+    /// Of `theirs`, until the book has adopted that and holds its mark.
+    std::vector<Collection> their_collections;
+    bool asked_for_old_heads = false;
+    /// Those that the book lacks, up to where the stream begins. They go in just before the receiver's newest.
+    std::vector<SignedHead> old_heads;
+    /// Waits for the survey of a chain that this bank never signed.
+    std::optional<Resolution> resolution;
+    std::optional<StreamWriter> writer;
+    std::optional<Fetcher> fetcher;
+    bool polling = false;
+    Instant next_poll;
+    Duration poll_interval{};
+    Lifetime lifetime;
+  };
+  std::unique_ptr<Link> link_;
+};
+
+}  // namespace relaymesh::custody

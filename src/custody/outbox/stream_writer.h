@@ -1,0 +1,140 @@
+#pragma once
+
+#include "custody/receipts/notary.h"
+#include "custody/recovery/answerer.h"
+#include "protocol/channel.h"
+
+namespace relaymesh::custody {
+
+/// Writes an outbox's batches to one channel, as fast as it has room. Reading and compressing run ahead, side by
+/// side, off the runtime's thread.
+class StreamWriter {
+ public:
+  struct Start {
+    /// It is on the book's chain, or before it.
+    const HeadAnswer& receiver;
+    /// Whether to give the receiver the book's mark, which is then its own genuine one.
+    bool restores_mark = false;
+  };
+
+  /// Carries on from where the receiver is. `sign` gives the signature of the batches through a head.
+  StreamWriter(Context& context, Book& book, protocol::SendChannel& channel, const Start& start, OutboxStats& stats,
+               std::function<Signed(const Head&)> sign, std::function<void(const std::string&)> abort);
+  StreamWriter(const StreamWriter&) = delete;
+  StreamWriter& operator=(const StreamWriter&) = delete;
+  ~StreamWriter();
+
+  /// Signs at the next chance, even if no batch has gone since it last did.
+  void sign_again() { owes_signature_ = true; }
+  /// Batches through `seq` are synced, and may be sent.
+  void allow(uint64_t seq);
+  void pump();
+
+ private:
+  /// Records, and perhaps one chunk after them.
+  struct Part {
+    Writer records;
+    std::optional<store::Extent> extent;
+    /// Empty until it is read from the disk.
+    store::Pieces chunk;
+    /// Zero for a returned batch, which is the peer's and so is never compressed.
+    uint64_t seq = 0;
+    /// Of the batch, through this chunk.
+    uint64_t end = 0;
+    /// How many chunks it stands for, if it is compressed only to see what that would save.
+    uint64_t sample_weight = 0;
+    uint64_t saved_bytes = 0;
+  };
+  /// What is prepared in one go. It belongs to its job while there is one.
+  struct Load {
+    std::vector<Part> parts;
+    store::Pieces stream;
+
+    /// The first of the book's batches that could not be read, and why.
+    std::optional<std::pair<uint64_t, Error>> unreadable;
+
+    /// Blocks. It may be run again. Unless `any_damage_fails`, damage to the book's own batches is only noted.
+    store::DiskStatus read(store::Disk& disk, bool any_damage_fails);
+    void encode(bool compress);
+  };
+  struct Slot {
+    std::shared_ptr<Load> load = std::make_shared<Load>();
+    /// Keeps the chunks on the disk until they are read.
+    std::vector<store::PayloadPtr> payloads;
+    uint64_t bytes = 0;
+    bool ready = false;
+  };
+
+  [[nodiscard]] bool has_more() const;
+  void look_for_recalled();
+  /// Whether the next name is to come from a part of the vault that is not in hand.
+  [[nodiscard]] bool awaits_vault() const;
+  void look_in_vault();
+  void start_slot();
+  void give_up(uint64_t seq, const Error& cause);
+  Part next_part();
+  Read<void> write_record(Part& part);
+  /// Nothing if the book no longer has what must come next.
+  Read<std::optional<Record>> next_record();
+  /// For the batch that has just been begun, if the receiver had signed for it.
+  Read<std::optional<OldHeadRecord>> take_old_head();
+  Record begin_batch(const Entry& entry);
+  uint64_t draw_sample_weight();
+  void write_slot(const Slot& slot);
+  [[nodiscard]] uint64_t bytes_to_come() const;
+
+  Context& context_;
+  Book& book_;
+  protocol::SendChannel& channel_;
+  OutboxStats& stats_;
+  std::function<Signed(const Head&)> sign_;
+  std::function<void(const std::string&)> abort_;
+  bool aborted_ = false;
+
+  uint64_t allowed_ = 0;
+  /// The last batch that has been begun.
+  uint64_t seq_;
+  /// The receiver has lost the heads in (after, through].
+  uint64_t old_heads_after_;
+  uint64_t old_heads_through_;
+  /// The next record, if there is one.
+  std::optional<OldHeadRecord> old_head_;
+  std::optional<CollectedRecord> mark_to_restore_;
+  /// Batches through this one are collected, and go as names alone.
+  uint64_t names_through_ = 0;
+  /// The forgotten names between an old receiver's head and the book's. A checkpoint could skip them, but the receiver
+  /// must then drop its collected batches, since nothing shows that they are of this chain.
+  struct Bridge {
+    ForgottenNames names;
+    /// The receiver's.
+    Head start;
+    /// Of the stretch in hand. Zero if the vault has a gap.
+    Head end = start;
+    /// Null during a first pass, which sends nothing and finds whether the vault has them all. A receiver takes a
+    /// checkpoint only before the first name.
+    const Chain* stretch = nullptr;
+    bool is_whole = false;
+    bool is_looking = false;
+  };
+  std::unique_ptr<Bridge> bridge_;
+  HeadAnswer::Part part_;
+  uint64_t most_run_weight_;
+  uint64_t run_weight_ = 0;
+  bool owes_signature_ = false;
+  RecordCodec codec_;
+  WayBack& way_back_;
+  /// The next to send back. Returned batches take turns with runs.
+  std::optional<Answerer::Returned> recalled_;
+  /// The last that was taken.
+  uint64_t recalled_seq_ = kMaxSeq + 1;
+  bool is_returning_ = false;
+  /// Null between batches.
+  store::PayloadPtr payload_;
+  size_t next_chunk_ = 0;
+
+  std::deque<Slot> slots_;
+  uint64_t slot_bytes_ = 0;
+  Lifetime lifetime_;
+};
+
+}  // namespace relaymesh::custody

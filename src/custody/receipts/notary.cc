@@ -1,0 +1,78 @@
+#include "custody/receipts/notary.h"
+
+namespace relaymesh::custody {
+
+Statement Notary::statement(Claim claim, const Head& head) const {
+  const std::string& self = context_.books->owner();
+  return book_.side() == Side::kOutbox ? Statement{claim, self, book_.peer(), head}
+                                       : Statement{claim, book_.peer(), self, head};
+}
+
+const network::Enrolment& Notary::enrolment(std::string_view bank) const {
+  static const network::Enrolment none;
+  const std::optional<NodeId> node = context_.map->network.find_node(bank);
+  return node ? context_.map->enrolment(*node) : none;
+}
+
+Signed Notary::sign(Claim claim, const Head& head) const {
+  return statement(claim, head).sign(key(), epoch(), context_.runtime.wall_time());
+}
+
+bool Notary::is_genuine(Claim claim, const Head& head, const Signed& signed_by) const {
+  const Statement said = statement(claim, head);
+  const std::optional<crypto::PublicKey> signer = said.signer(*context_.map, signed_by);
+  return signer && enrolment(said.bank()).standing(*signer) != network::KeyStanding::kRevoked;
+}
+
+bool Notary::is_known(const Head& head, const SignedHead& signatures) const {
+  return signatures.sent && statement(Claim::kStored, head).signer(*context_.map, signatures.stored) &&
+         statement(Claim::kSent, head).signer(*context_.map, *signatures.sent);
+}
+
+bool Notary::is_current(Claim claim, const Head& head, const Signed& signed_by) const {
+  return statement(claim, head).is_signed_by(public_key(), signed_by);
+}
+
+bool Notary::is_genuine(const Head& head, const SignedHead& signatures) const {
+  return signatures.sent && is_genuine(Claim::kSent, head, *signatures.sent) &&
+         is_genuine(Claim::kStored, head, signatures.stored);
+}
+
+Read<std::optional<Receipt>> Notary::receipt(uint64_t seq, uint64_t through) const {
+  const History& chain = book_.chain();
+  RM_ASSIGN(const std::optional<SignedHead> first, chain.head_over(seq));
+  if (!first || first->seq > through) return std::nullopt;
+  const SignedHead* head = &*first;
+  RM_ASSIGN(Head signed_for, chain.head(head->seq));
+  // The first head over a batch has the truest times, but the newest is signed again after a change of keys.
+  const bool may_be_revoked =
+      !enrolment(book_.peer()).revocations.empty() || !enrolment(context_.books->owner()).revocations.empty();
+  std::optional<SigningTime> first_stored_at;
+  if (const SignedHead* newest = may_be_revoked ? book_.newest_head(through) : nullptr;
+      newest != nullptr && !is_genuine(signed_for, *head)) {
+    RM_ASSIGN(const Head later, chain.head(newest->seq));
+    if (is_genuine(later, *newest)) {
+      first_stored_at = std::exchange(head, newest)->stored.time;
+      signed_for = later;
+    }
+  }
+  const Statement said = statement(Claim::kStored, signed_for);
+  RM_ASSIGN(const EntryPtr entry, chain.at(seq));
+  RM_ASSIGN(std::vector<ProofStep> proof, chain.prove(seq, head->seq));
+  return Receipt{.from = std::string(said.from),
+                 .to = std::string(said.to),
+                 .id = entry->label.id,
+                 .name = entry->label.name,
+                 .seq = seq,
+                 .bytes = entry->label.bytes,
+                 .sha256 = entry->label.sha256,
+                 .chain = entry->chain,
+                 .proof = std::move(proof),
+                 .head_seq = head->seq,
+                 .other_links = said.head.other_links,
+                 .stored = head->stored,
+                 .sent = head->sent,
+                 .first_stored_at = first_stored_at};
+}
+
+}  // namespace relaymesh::custody

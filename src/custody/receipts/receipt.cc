@@ -1,0 +1,178 @@
+#include "custody/receipts/receipt.h"
+
+#include <fmt/chrono.h>
+#include <fmt/format.h>
+
+#include <boost/json.hpp>
+
+#include "custody/history/chain.h"
+
+namespace relaymesh::custody {
+namespace {
+
+namespace json = boost::json;
+
+constexpr uint64_t kOldVersion = 1;
+constexpr uint64_t kVersion = 2;
+
+Result<std::string> text_in(const json::object& object, std::string_view key) {
+  const json::value* value = object.if_contains(key);
+  if (value == nullptr || !value->is_string()) return fail("the receipt has no text \"{}\"", key);
+  return std::string(value->get_string());
+}
+
+Result<uint64_t> number_in(const json::object& object, std::string_view key) {
+  const json::value* value = object.if_contains(key);
+  if (value == nullptr || !value->is_int64() || value->get_int64() < 0) {
+    return fail("the receipt has no whole number \"{}\"", key);
+  }
+  return value->get_int64();
+}
+
+template <size_t N>
+Result<std::array<uint8_t, N>> hex_in(const json::object& object, std::string_view key) {
+  RM_ASSIGN(const std::string text, text_in(object, key));
+  const std::optional<Bytes> bytes = from_hex(text);
+  if (!bytes || bytes->size() != N) return fail("the receipt's \"{}\" is not {} hex digits", key, 2 * N);
+  return Reader(*bytes).array<N>();
+}
+
+Result<std::vector<ProofStep>> proof_in(const json::object& object) {
+  const json::value* steps = object.if_contains("proof");
+  if (steps == nullptr || !steps->is_array()) return fail("the receipt has no list \"proof\"");
+  std::vector<ProofStep> proof;
+  for (const json::value& step : steps->get_array()) {
+    if (!step.is_object()) return fail("a step of the receipt's \"proof\" is not an object");
+    const bool on_left = step.get_object().contains("left");
+    RM_ASSIGN(const crypto::Digest hash, hex_in<32>(step.get_object(), on_left ? "left" : "right"));
+    proof.push_back({on_left, hash});
+  }
+  return proof;
+}
+
+Result<SigningTime> time_in(const json::object& object, std::string_view key) {
+  RM_ASSIGN(const std::string text, text_in(object, key));
+  std::tm parts{};
+  const char* fraction = ::strptime(text.c_str(), "%Y-%m-%dT%H:%M:%S.", &parts);
+  const auto milliseconds = fraction != nullptr ? std::clamp(std::strtol(fraction, nullptr, 10), 0L, 999L) : 0;
+  const SigningTime time(std::chrono::seconds(::timegm(&parts)) + std::chrono::milliseconds(milliseconds));
+  if (time < SigningTime() || to_text(time) != text) {
+    return fail("the receipt's \"{}\" is not a time such as {}", key, to_text({}));
+  }
+  return time;
+}
+
+Result<Signed> signed_in(const json::object& object, const std::string& claim, std::string_view signature_key) {
+  Signed signed_by;
+  RM_ASSIGN(signed_by.epoch, hex_in<sizeof(Epoch)>(object, claim + "_epoch"));
+  RM_ASSIGN(signed_by.time, time_in(object, claim + "_at"));
+  RM_ASSIGN(signed_by.signature, hex_in<64>(object, signature_key));
+  return signed_by;
+}
+
+Status check_signer(const network::Map& map, std::string_view bank, const std::optional<crypto::PublicKey>& key) {
+  const std::optional<NodeId> node = map.network.find_node(bank);
+  if (!node) return fail("the map does not list the bank {:?}", bank);
+  if (!key) return fail("no key that the map lists for {} signed this receipt", bank);
+  const network::Revocation* revocation = map.enrolment(*node).revocation(*key);
+  if (revocation == nullptr) return {};
+  const auto time = std::chrono::floor<std::chrono::milliseconds>(revocation->time);
+  return fail(
+      "{} signed this receipt with a key that is revoked since version {} of the map{}. Whoever has that key could "
+      "have made it, with any time in it. It counts only if you held it before then. Either bank's gateway gives a "
+      "new one for as long as it keeps the batch's name",
+      bank, revocation->map_version, time == SigningTime() ? "" : ", of " + to_text(time));
+}
+
+}  // namespace
+
+std::string to_text(SigningTime time) {
+  const auto milliseconds = time.time_since_epoch().count();
+  const std::tm parts = fmt::gmtime(static_cast<std::time_t>(milliseconds / 1000));
+  return fmt::format("{:04}-{:02}-{:02}T{:02}:{:02}:{:02}.{:03}Z", parts.tm_year + 1900, parts.tm_mon + 1,
+                     parts.tm_mday, parts.tm_hour, parts.tm_min, parts.tm_sec, milliseconds % 1000);
+}
+
+std::string to_json(const Receipt& receipt) {
+  // Building a json::object first was a twentieth of the loop's work at a gateway with many small batches.
+  const auto quoted = [](std::string_view text) { return json::serialize(json::string_view(text)); };
+  fmt::basic_memory_buffer<char, 2048> text;
+  fmt::format_to(fmt::appender(text),
+                 R"({{"from":{},"to":{},"id":{},"seq":{},"bytes":{},"sha256":"{}","chain":"{}","head_seq":{},)"
+                 R"("signature":"{}","version":{},)",
+                 quoted(receipt.from), quoted(receipt.to), quoted(receipt.id), receipt.seq, receipt.bytes,
+                 to_hex(receipt.sha256), to_hex(receipt.chain), receipt.head_seq, to_hex(receipt.stored.signature),
+                 receipt.sent ? kVersion : kOldVersion);
+  if (!receipt.name.empty()) fmt::format_to(fmt::appender(text), R"("name":{},)", quoted(receipt.name));
+  if (receipt.sent) {
+    fmt::format_to(fmt::appender(text),
+                   R"("other_links":"{}","stored_at":"{}","stored_epoch":"{}","sent_at":"{}","sent_epoch":"{}",)"
+                   R"("sent_signature":"{}",)",
+                   to_hex(receipt.other_links), to_text(receipt.stored.time), to_hex(receipt.stored.epoch),
+                   to_text(receipt.sent->time), to_hex(receipt.sent->epoch), to_hex(receipt.sent->signature));
+  }
+  if (receipt.first_stored_at && *receipt.first_stored_at > SigningTime())
+    fmt::format_to(fmt::appender(text), R"("first_stored_at":"{}",)", to_text(*receipt.first_stored_at));
+  text.append(std::string_view(R"("proof":[)"));
+  for (const ProofStep& step : receipt.proof) {
+    fmt::format_to(fmt::appender(text), R"({}{{"{}":"{}"}})", &step == receipt.proof.data() ? "" : ",",
+                   step.on_left ? "left" : "right", to_hex(step.hash));
+  }
+  text.append(std::string_view("]}"));
+  return fmt::to_string(text);
+}
+
+Result<Receipt> parse_receipt(std::string_view text) {
+  if (text.starts_with("\xef\xbb\xbf")) text.remove_prefix(3);
+  json::error_code error;
+  const json::value value = json::parse(text, error);
+  if (error) return fail("the receipt is not JSON: {}", error.message());
+  if (!value.is_object()) return fail("the receipt is not a JSON object");
+  const json::object& object = value.get_object();
+  Receipt receipt;
+  RM_ASSIGN(receipt.stored.signature, hex_in<64>(object, "signature"));
+  RM_ASSIGN(const uint64_t version, number_in(object, "version"));
+  if (version != kOldVersion && version != kVersion) {
+    return fail("the receipt has version {}, and this program reads {} and {}", version, kOldVersion, kVersion);
+  }
+  if (version == kVersion) {
+    RM_ASSIGN(receipt.other_links, hex_in<32>(object, "other_links"));
+    RM_ASSIGN(receipt.stored, signed_in(object, "stored", "signature"));
+    RM_ASSIGN(receipt.sent, signed_in(object, "sent", "sent_signature"));
+  }
+  if (object.contains("first_stored_at")) {
+    RM_ASSIGN(receipt.first_stored_at, time_in(object, "first_stored_at"));
+  }
+  if (object.contains("name")) {
+    RM_ASSIGN(receipt.name, text_in(object, "name"));
+  }
+  RM_ASSIGN(receipt.from, text_in(object, "from"));
+  RM_ASSIGN(receipt.to, text_in(object, "to"));
+  RM_ASSIGN(receipt.id, text_in(object, "id"));
+  RM_ASSIGN(receipt.seq, number_in(object, "seq"));
+  RM_ASSIGN(receipt.bytes, number_in(object, "bytes"));
+  RM_ASSIGN(receipt.sha256, hex_in<32>(object, "sha256"));
+  RM_ASSIGN(receipt.chain, hex_in<32>(object, "chain"));
+  RM_ASSIGN(receipt.head_seq, number_in(object, "head_seq"));
+  RM_ASSIGN(receipt.proof, proof_in(object));
+  return receipt;
+}
+
+Status verify(const Receipt& receipt, const network::Map& map) {
+  crypto::Digest hash = batch_digest(receipt.seq, {receipt.id, receipt.bytes, receipt.sha256, receipt.name});
+  // The batch's own link is made of the steps before the first hash on the right.
+  auto step = receipt.proof.begin();
+  for (; step != receipt.proof.end() && step->on_left; ++step) hash = join(step->hash, hash);
+  if (hash != receipt.chain) return fail("the batch's name, number, size or SHA-256 does not match its chain");
+  for (; step != receipt.proof.end(); ++step) hash = step->on_left ? join(step->hash, hash) : join(hash, step->hash);
+  const Head head{.seq = receipt.head_seq, .link = hash, .other_links = receipt.other_links};
+  const Statement stored{Claim::kStored, receipt.from, receipt.to, head};
+  if (!receipt.sent) return check_signer(map, receipt.to, stored.old_signer(map, receipt.stored.signature));
+  const std::optional<crypto::PublicKey> sender =
+      Statement{Claim::kSent, receipt.from, receipt.to, head}.signer(map, *receipt.sent);
+  // A signature that nobody made is the graver fault, so it is named before a revoked key.
+  if (sender) RM_TRY(check_signer(map, receipt.to, stored.signer(map, receipt.stored)));
+  return check_signer(map, receipt.from, sender);
+}
+
+}  // namespace relaymesh::custody

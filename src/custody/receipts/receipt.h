@@ -1,0 +1,49 @@
+#pragma once
+
+#include "base/result.h"
+#include "custody/receipts/signed_head.h"
+
+namespace relaymesh::custody {
+
+/// One step from a batch towards a signed head: the hash so far is joined with another.
+struct ProofStep {
+  bool on_left = false;  ///< Where `hash` goes.
+  crypto::Digest hash{};
+};
+
+/// The sending bank's signed word that it sent a batch, and the receiving bank's that it stored it.
+struct Receipt {
+  std::string from;
+  std::string to;
+  std::string id;
+  /// Of its file, if it has one.
+  std::string name;
+  uint64_t seq = 0;
+  uint64_t bytes = 0;
+  crypto::Digest sha256{};
+  /// The chain after this batch, as the receiver's `Chain` header gives it.
+  crypto::Digest chain{};
+  std::vector<ProofStep> proof;
+  uint64_t head_seq = 0;
+  crypto::Digest other_links{};
+  Signed stored;
+  /// Nothing in version 1, which has no `other_links` either, and only the signature of `stored`.
+  std::optional<Signed> sent;
+  /// If it was signed again after a revocation, the time in the first one. No signature covers that.
+  std::optional<SigningTime> first_stored_at;
+
+  /// Which period it belongs to.
+  [[nodiscard]] SigningTime filed_at() const { return first_stored_at.value_or(stored.time); }
+};
+
+/// One JSON object, as the API serves it.
+std::string to_json(const Receipt& receipt);
+Result<Receipt> parse_receipt(std::string_view json);
+
+/// As in `2027-01-06T09:30:00.250Z`.
+std::string to_text(SigningTime time);
+
+/// Needs no gateway. Accepts keys that were retired since. If a revoked key signed it, it fails and says so.
+Status verify(const Receipt& receipt, const network::Map& map);
+
+}  // namespace relaymesh::custody

@@ -1,0 +1,164 @@
+#include "custody/receipts/receipt_run.h"
+
+#include "base/codec_parts.h"
+
+namespace relaymesh::custody {
+namespace {
+
+constexpr uint64_t kCollectionsTag = 1;
+constexpr uint64_t kFirstHeadsTag = 2;
+
+/// The batches that came under one signed head.
+struct Span {
+  uint64_t last = 0;
+  /// That head. The proof leads to a later one if a key was revoked.
+  SignedHead first_head;
+  Receipt proof;
+};
+
+void write_head(Writer& writer, const SignedHead& head) {
+  write_signatures(writer.varint(head.seq).varint(head.sent ? 0 : 1), head);
+}
+
+SignedHead read_head(Reader& reader) {
+  const uint64_t seq = reader.varint(kMaxSeq);
+  return read_signatures(reader, seq, reader.varint(1) == 1);
+}
+
+void write_proof(Writer& writer, const Receipt& receipt) {
+  write_head(writer, {receipt.head_seq, receipt.stored, receipt.sent});
+  // The steps that make the batch's own link follow from the chain.
+  const auto onward = std::ranges::find(receipt.proof, false, &ProofStep::on_left);
+  write_list(writer.raw(receipt.other_links), std::span(onward, receipt.proof.end()),
+             [](Writer& out, const ProofStep& step) { out.varint(step.on_left ? 1 : 0).raw(step.hash); });
+}
+
+/// Its proof starts at the link of the batch that it was written for.
+Receipt read_proof(Reader& reader) {
+  const SignedHead head = read_head(reader);
+  Receipt receipt{.head_seq = head.seq, .other_links = reader.array<32>(), .stored = head.stored, .sent = head.sent};
+  receipt.proof = read_list(reader, reader.remaining(), [](Reader& in) {
+    return ProofStep{in.varint(1) == 1, in.array<32>()};
+  });
+  return receipt;
+}
+
+Receipt receipt_of(const Chain& chain, uint64_t seq, const Span& span) {
+  Receipt receipt = span.proof;
+  const Entry& entry = chain.at(seq);
+  receipt.id = entry.label.id;
+  receipt.name = entry.label.name;
+  receipt.seq = seq;
+  receipt.bytes = entry.label.bytes;
+  receipt.sha256 = entry.label.sha256;
+  receipt.chain = entry.chain;
+  const std::vector<ProofStep> first_steps = chain.prove(seq, span.last);
+  receipt.proof.insert(receipt.proof.begin(), first_steps.begin(), first_steps.end());
+  return receipt;
+}
+
+/// Reads all that follows a run's checkpoint, which is where the chain ends, and adds its batches to the chain.
+std::vector<Span> read_spans(Reader& reader, Chain& chain, std::vector<Collection>& collections) {
+  const uint64_t start = chain.last();
+  std::vector<Span> spans;
+  while (const size_t count = reader.count(kMostRunEntries)) {
+    for (size_t i = 0; i < count; ++i) {
+      Label label = read_without_name(reader);
+      label.name = reader.text(kMaxIdBytes);
+      chain.append(std::move(label));
+    }
+    const Receipt proof = read_proof(reader);
+    spans.push_back({chain.last(), {proof.head_seq, proof.stored, proof.sent}, proof});
+  }
+  read_extensions(reader, [&](uint64_t tag, Reader& value) {
+    while (tag == kCollectionsTag && value.ok() && value.remaining() > 0)
+      collections.push_back({start + value.varint(kMostRunEntries), read_clock(value)});
+    while (tag == kFirstHeadsTag && value.remaining() > 0 && value.require(value.ok() && !spans.empty())) {
+      Span& span = spans[value.varint(spans.size() - 1)];
+      span.first_head = read_head(value);
+      span.proof.first_stored_at = span.first_head.stored.time;
+    }
+  });
+  return spans;
+}
+
+void read_run(Reader& reader, uint64_t after, const ReceiptFilter& filter, std::vector<Receipt>& receipts) {
+  Chain chain(read_checkpoint(reader));
+  std::vector<Collection> collections;
+  uint64_t before = chain.last();
+  for (const Span& span : read_spans(reader, chain, collections)) {
+    const uint64_t first = std::max(std::exchange(before, span.last), after) + 1;
+    if (!filter.meets(span.proof.filed_at(), span.proof.filed_at())) continue;
+    for (uint64_t seq = first; seq <= span.last && receipts.size() < kMaxPageBatches; ++seq) {
+      if (filter.id.empty() || chain.at(seq).label.id == filter.id) receipts.push_back(receipt_of(chain, seq, span));
+    }
+  }
+}
+
+}  // namespace
+
+Read<ReceiptRun> make_run(const Book& book, const Notary& notary, uint64_t after, uint64_t through,
+                          uint64_t signed_through) {
+  ReceiptRun run{.last = after};
+  Writer fields;
+  RM_ASSIGN(const Checkpoint start, book.chain().checkpoint(after));
+  write(fields, start);
+  Writer first_heads;
+  for (size_t span = 0; run.last < through; ++span) {
+    RM_ASSIGN(const std::optional<SignedHead> head, book.head_over(run.last + 1));
+    if (!head) break;
+    RM_ASSIGN(const std::optional<Receipt> receipt, notary.receipt(std::min(head->seq, through), signed_through));
+    if (!receipt) break;
+    if (receipt->first_stored_at) write_head(first_heads.varint(span), *head);
+    fields.varint(receipt->seq - run.last);
+    while (run.last < receipt->seq) {
+      RM_ASSIGN(const EntryPtr entry, book.chain().at(++run.last));
+      write_without_name(fields, entry->label);
+      fields.text(entry->label.name);
+    }
+    write_proof(fields, *receipt);
+    run.earliest = std::min(run.earliest, receipt->filed_at());
+    run.latest = std::max(run.latest, receipt->filed_at());
+  }
+  fields.varint(0);
+  // Only a receiver is ever asked for them.
+  if (book.side() == Side::kInbox) {
+    write_extension(fields, kCollectionsTag, [&](Writer& value) {
+      for (const auto& [seq, at] : collections_within(book.collections(), after, run.last))
+        value.varint(seq - after).varint(at.count());
+    });
+  }
+  if (!first_heads.view().empty())
+    write_extension(fields, kFirstHeadsTag, [&](Writer& value) { value.raw(first_heads.view()); });
+  run.bytes = Writer().blob(fields.view()).take();
+  return run;
+}
+
+std::optional<std::vector<Receipt>> read_runs(ByteView runs, uint64_t after, const ReceiptFilter& filter) {
+  std::vector<Receipt> receipts;
+  Reader reader(runs);
+  while (reader.remaining() > 0 && receipts.size() < kMaxPageBatches) {
+    Reader fields(reader.blob(reader.remaining()));
+    read_run(fields, after, filter, receipts);
+    reader.require(fields.ok());
+  }
+  if (!reader.ok()) return std::nullopt;
+  return receipts;
+}
+
+RunNames read_names(ByteView runs) {
+  RunNames names;
+  std::vector<Chain>& chains = names.stretches;
+  for (Reader reader(runs); reader.remaining() > 0;) {
+    Reader fields(reader.blob(reader.remaining()));
+    const Checkpoint start = read_checkpoint(fields);
+    if (chains.empty() || chains.back().head(chains.back().last()) != start.head()) chains.emplace_back(start);
+    for (const Span& span : read_spans(fields, chains.back(), names.collections)) {
+      if (span.first_head.seq == span.last) names.heads.push_back(span.first_head);
+    }
+    if (!reader.ok() || !fields.ok()) return {};
+  }
+  return names;
+}
+
+}  // namespace relaymesh::custody

@@ -1,0 +1,175 @@
+#include "custody/recovery/export.h"
+
+#include "custody/books.h"
+#include "custody/history/vault_keeper.h"
+#include "custody/recovery/packer.h"
+
+namespace relaymesh::custody {
+namespace {
+
+Result<store::PayloadPtr> copy_payload(store::Disk& from, const store::PayloadPtr& payload, Packer& packer) {
+  if (!payload) return nullptr;
+  auto copy = std::make_shared<store::Payload>(packer.segments());
+  for (const store::Extent& extent : payload->extents()) {
+    RM_ASSIGN(const Buffer chunk, store::read_chunk(from, extent));
+    RM_TRY(packer.put(0, *copy, chunk.view()));
+  }
+  return copy;
+}
+
+/// No batch depends on a volume, so a damaged one does not stop the copy. Its readers must still learn that it is lost.
+Result<Volume> copy_volume(store::Disk& from, Volume volume, Packer& packer) {
+  const store::DiskResult<Bytes> runs = read_chunks(from, volume.payload->extents());
+  if (!runs && runs.error().is_shortage) return tl::unexpected(runs.error());
+  const ByteView bytes = runs ? ByteView(*runs) : ByteView(kLostVolume);
+  const auto copy = std::make_shared<store::Payload>(packer.segments());
+  for (size_t offset = 0; offset < bytes.size(); offset += store::kChunkBytes)
+    RM_TRY(packer.put(0, *copy, bytes.subspan(offset, std::min(store::kChunkBytes, bytes.size() - offset))));
+  volume.bytes = bytes.size();
+  volume.payload = copy;
+  return volume;
+}
+
+/// Whether the book has only grown and aged since the copy was level with it.
+bool goes_on_from(const Book& book, const Book& copy) {
+  return book.chain().base().seq <= copy.last() && copy.last() <= book.last() &&
+         book.chain().link(copy.last()) == copy.chain().end().links[0] && book.collected() >= copy.collected() &&
+         book.receipted() >= copy.receipted() && book.vault().open_volume().era == copy.vault().open_volume().era;
+}
+
+/// The vault is copied only here. Names that the book forgets later stay in the copy, which will forget them itself.
+Status begin_book(store::Disk& from, const Book& book, Book& copy, Packer& packer) {
+  copy.rebase(book.chain().base());
+  for (const Volume& volume : book.vault().volumes()) {
+    RM_ASSIGN(Volume copied, copy_volume(from, volume, packer));
+    copy.vault().close(std::move(copied));
+  }
+  copy.vault().add(book.vault().open_volume(), book.vault().open_bytes());
+  return {};
+}
+
+/// Gives the entries that the copy already has the bytes and the heads that they have gained.
+Status revisit_entries(store::Disk& from, const Book& book, Book& copy, Packer& packer) {
+  const uint64_t base = book.chain().base().seq;
+  for (auto seq = copy.next_without_bytes(base); seq; seq = copy.next_without_bytes(*seq)) {
+    RM_ASSIGN(const EntryPtr entry, book.chain().at(*seq));
+    RM_ASSIGN(store::PayloadPtr payload, copy_payload(from, entry->payload, packer));
+    if (payload) copy.attach(*seq, std::move(payload));
+  }
+  for (uint64_t seq = std::max(copy.receipted(), base); seq < copy.last(); seq = copy.receipted()) {
+    RM_ASSIGN(const std::optional<SignedHead> head, book.head_over(seq + 1));
+    if (!head || head->seq > copy.last()) break;
+    copy.add_head(*head);
+  }
+  return {};
+}
+
+Status extend_book(store::Disk& from, const Book& book, Book& copy, Books& books, Packer& packer) {
+  while (copy.last() < book.last()) {
+    RM_ASSIGN(const EntryPtr entry, book.chain().at(copy.last() + 1));
+    RM_ASSIGN(store::PayloadPtr payload, copy_payload(from, entry->payload, packer));
+    copy.append(entry->label, std::move(payload));
+    RM_ASSIGN(const std::optional<SignedHead> head, book.head_over(copy.last()));
+    if (head && head->seq == copy.last()) copy.add_head(*head);
+    if (copy.last() <= book.chain().archived() &&
+        copy.last() - copy.chain().archived() >= kMostSlicePages * kMostPageEntries) {
+      RM_TRY(packer.archive(copy, copy.last()));
+    }
+    books.take_changes();
+  }
+  copy.collect(book.chain().base().seq, copy.last_collected_at());
+  copy.copy_marks(book);
+  books.take_changes();
+  return {};
+}
+
+}  // namespace
+
+class Export::Target {
+ public:
+  Target(store::DiskPtr disk, Watcher watcher) : disk_(std::move(disk)), watcher_(std::move(watcher)) {}
+
+  Status pass(store::Disk& from, const Books& source, const std::vector<const Book*>& books) {
+    const auto goes_on = [&](const Book* book) {
+      const Book* copy = find(*book);
+      return copy == nullptr || goes_on_from(*book, *copy);
+    };
+    if (!std::exchange(is_sound_, false) || !std::ranges::all_of(books, goes_on)) RM_TRY(start_afresh());
+    books_->set_owner(source.owner());
+    books_->set_clock(source.clock());
+    for (const Book* book : books) {
+      const auto prepare = find(*book) == nullptr ? begin_book : revisit_entries;
+      Book& copy = books_->book(book->side(), book->peer());
+      RM_TRY(prepare(from, *book, copy, *packer_));
+      RM_TRY(extend_book(from, *book, copy, *books_, *packer_));
+    }
+    RM_TRY(packer_->sync());
+    is_sound_ = true;
+    return {};
+  }
+
+  Status finish() {
+    if (!books_ || books_->all().empty()) return {};
+    RM_CHECK(is_sound_);
+    RM_TRY(store::Journal::create(*disk_, books_->snapshot()));
+    return {};
+  }
+
+ private:
+  [[nodiscard]] const Book* find(const Book& original) const {
+    for (const Book& copy : books_->all()) {
+      if (copy.side() == original.side() && copy.peer() == original.peer()) return &copy;
+    }
+    return nullptr;
+  }
+
+  Status start_afresh() {
+    books_.reset();
+    RM_ASSIGN(const std::vector<std::string> names, disk_->list());
+    for (const std::string& name : names) RM_TRY(disk_->remove(name));
+    packer_.emplace(*disk_, watcher_);
+    RM_ASSIGN(books_, Books::load(*disk_, packer_->segments()));
+    return {};
+  }
+
+  store::DiskPtr disk_;
+  Watcher watcher_;
+  std::optional<Packer> packer_;
+  std::unique_ptr<Books> books_;
+  bool is_sound_ = false;  ///< The last pass ended well.
+};
+
+Export::Export() = default;
+Export::Export(Export&&) noexcept = default;
+Export& Export::operator=(Export&&) noexcept = default;
+Export::~Export() = default;
+
+Result<Export> Export::begin(std::vector<store::DiskPtr> to, Watcher watcher) {
+  Export made;
+  for (store::DiskPtr& disk : to) {
+    RM_ASSIGN(const std::vector<std::string> names, disk->list());
+    if (!names.empty()) return fail("{} is in the way of a new store", disk->path_of(names.front()));
+    made.targets_.push_back(std::make_unique<Target>(std::move(disk), watcher));
+  }
+  return made;
+}
+
+Status Export::pass(store::Disk& from, const Route& route) {
+  RM_ASSIGN(const std::unique_ptr<Books> source, Books::load(from, std::make_shared<store::Segments>()));
+  std::vector<std::vector<const Book*>> books(targets_.size());
+  for (const Book& book : source->all()) {
+    RM_ASSIGN(const std::optional<size_t> place, route(book.peer()));
+    if (place) books.at(*place).push_back(&book);
+  }
+  for (size_t place = 0; place < targets_.size(); ++place) {
+    if (!books[place].empty()) RM_TRY(targets_[place]->pass(from, *source, books[place]));
+  }
+  return {};
+}
+
+Status Export::finish() {
+  for (const auto& target : targets_) RM_TRY(target->finish());
+  return {};
+}
+
+}  // namespace relaymesh::custody

@@ -1,0 +1,106 @@
+#include "custody/recovery/salvage.h"
+
+#include "custody/books.h"
+
+namespace relaymesh::custody {
+namespace {
+
+constexpr const char* kDraftName = ".unfinished";
+
+std::string for_file_name(std::string_view peer) {
+  std::string name;
+  for (const char c : peer) name += c == '/' ? "%2F" : c == '%' ? "%25" : std::string(1, c);
+  return name;
+}
+
+/// For one book. Its calls fail only if the folder does.
+class Salvager {
+ public:
+  Salvager(store::Disk& from, store::Disk& folder, const Book& book, const std::function<void(const Salvaged&)>& report)
+      : from_(from), folder_(folder), book_(book), report_(report), done_(book.collected()) {}
+
+  Status run() {
+    for (const Slice& slice : book_.chain().slices()) {
+      if (slice.last > done_) RM_TRY(take_slice(slice));
+    }
+    while (done_ < book_.last()) RM_TRY(take_next(book_.chain().recent(done_ + 1)));
+    return {};
+  }
+
+ private:
+  Result<std::vector<PageSummary>> open_slice(Slice& slice) {
+    RM_TRY(book_.chain().shelf().open_files(
+        slice, [&](uint64_t segment) { return from_.open_to_read(store::segment_name(segment)); }));
+    RM_ASSIGN(const Bytes summary,
+              Shelf::read(slice, slice.bytes - slice.summary_bytes, slice.summary_bytes, slice.summary_checksum));
+    return parse_summary(summary).value_or(std::vector<PageSummary>());
+  }
+
+  Status take_slice(Slice slice) {
+    Result<std::vector<PageSummary>> pages = open_slice(slice);
+    if (!pages) return skip_through(slice.last, pages.error());
+    for (PageSummary& page : *pages) {
+      page.info.slice = &slice;
+      page.info.holds = true;
+      RM_TRY(take_page(page.info, std::min(page.info.after + page.info.entries, slice.last)));
+    }
+    return skip_through(slice.last, {"their names make no sense"});
+  }
+
+  Status take_page(const PageInfo& info, uint64_t through) {
+    if (through <= done_ || info.after > done_) return {};
+    const auto page = book_.chain().shelf().page(info, done_);
+    if (!page) return skip_through(through, page.error());
+    while (done_ < through) RM_TRY(take_next((*page)->chain.at(done_ + 1)));
+    return {};
+  }
+
+  Status skip_through(uint64_t seq, const Error& cause) {
+    if (seq > done_) report_({book_.side(), book_.peer(), done_ + 1, seq, {}, tl::unexpected(cause)});
+    done_ = std::max(done_, seq);
+    return {};
+  }
+
+  Status take_next(const Entry& entry) {
+    const uint64_t seq = ++done_;
+    const auto end = [&](Result<std::string> file) {
+      report_({book_.side(), book_.peer(), seq, seq, entry.label, std::move(file)});
+      return Status();
+    };
+    if (!entry.payload) return end(fail("only the receiver had its bytes"));
+    RM_ASSIGN(const store::FilePtr draft, folder_.create(kDraftName));
+    uint64_t offset = 0;
+    for (const store::Extent& extent : entry.payload->extents()) {
+      const store::DiskResult<Buffer> chunk = store::read_chunk(from_, extent);
+      if (!chunk) {
+        RM_TRY(folder_.remove(kDraftName));
+        return end(tl::unexpected<Error>(chunk.error()));
+      }
+      RM_TRY(draft->write(offset, std::array{chunk->view()}));
+      offset += extent.size;
+    }
+    RM_TRY(draft->sync());
+    const std::string name =
+        fmt::format("{}-{}-{:012}", book_.side() == Side::kOutbox ? "to" : "from", for_file_name(book_.peer()), seq);
+    RM_TRY(folder_.rename(kDraftName, name));
+    return end(name);
+  }
+
+  store::Disk& from_;
+  store::Disk& folder_;
+  const Book& book_;
+  const std::function<void(const Salvaged&)>& report_;
+  uint64_t done_;
+};
+
+}  // namespace
+
+Status salvage(store::Disk& from, store::Disk& folder, const std::function<void(const Salvaged&)>& report) {
+  RM_ASSIGN(const std::unique_ptr<Books> books, Books::load_journal(from, std::make_shared<store::Segments>()));
+  if (books->owner().empty()) return fail("there is no {}. Name a gateway's data directory", from.path_of("journal"));
+  for (const Book& book : books->all()) RM_TRY(Salvager(from, folder, book, report).run());
+  RM_TRY(folder.sync_names());
+  return {};
+}
+
+}  // namespace relaymesh::custody

@@ -1,0 +1,363 @@
+// How a sender comes to agree with its receiver at the start of a channel. It takes over no history but what its own
+// signature covers, unless its operator says so.
+
+#include "custody/outbox/sender.h"
+#include "custody/receipts/receipt.h"
+#include "custody/room/room.h"
+
+namespace relaymesh::custody {
+namespace {
+
+using Code = Refusal::Code;
+
+/// Until their bytes are fetched back they are in memory whole.
+constexpr uint64_t kMostUncollectedNames = 16'000'000;
+/// The receiver's clock may run a little slower than this one.
+constexpr Duration kLeastSurveyInterval = 10s;
+
+Outcome<void> check_resend(const Fork& fork, std::set<std::string> resend) {
+  for (const Doubt& doubt : fork.in_doubt) {
+    if (doubt.can_resend) resend.erase(doubt.batch.id);
+  }
+  if (resend.empty()) return {};
+  return refuse(Code::kInvalid, "{:?} is not a batch in doubt that can be sent again", *resend.begin());
+}
+
+}  // namespace
+
+Read<void> Sender::pin_landmarks() {
+  for (const uint64_t seq : {link_->head.head.seq, link_->head.ahead.seq, book_.mark().seq, book_.receipted()}) {
+    if (!book_.chain().has(seq) || seq >= book_.chain().archived()) continue;
+    RM_ASSIGN(link_->landmarks.emplace_back(), book_.chain().at(seq));
+  }
+  return {};
+}
+
+bool Sender::is_genuine(const Mark& mark) const {
+  const Read<Head> head = book_.chain().head(mark.seq);
+  return head && notary_.is_genuine(Claim::kCollected, *head, mark.collected);
+}
+
+bool Sender::has_mark() const {
+  const Mark& mark = book_.mark();
+  return mark.seq > 0 && mark.seq == book_.collected() && is_genuine(mark);
+}
+
+bool Sender::is_on_our_chain(const Head& head) const {
+  return head.seq >= book_.chain().base().seq && head.seq <= book_.last() && book_.chain().head(head.seq) == head;
+}
+
+bool Sender::is_on_our_chain(const Cursor& cursor) const {
+  return book_.chain().has(cursor.seq) && book_.chain().link(cursor.seq) == cursor.link;
+}
+
+bool Sender::awaits_old_batches() const {
+  const uint64_t seq = link_->head.head.seq;
+  return seq < book_.chain().base().seq && !link_->kinship.value_or(Kinship{}).differs &&
+         link_->progress.mark.seq < seq && has_mark();
+}
+
+std::optional<std::string> Sender::obstacle_to_refill() const {
+  const Head& head = link_->head.head;
+  const bool skips = head.seq < book_.chain().base().seq && !link_->kinship.value_or(Kinship{}).differs;
+  if (head.seq >= book_.collected() || (!skips && !is_on_our_chain(head))) return std::nullopt;
+  if (!has_mark()) {
+    return "the receiver has lost batches that were collected, and its signature of that is missing or under a "
+           "revoked key";
+  }
+  if (awaits_old_batches()) {
+    return fmt::format(
+        "the receiver's disk is older than the names kept here, and holds uncollected batches. The session goes on by "
+        "itself once the receiving bank has collected through {}",
+        head.seq);
+  }
+  return std::nullopt;
+}
+
+bool Sender::can_stream() const {
+  const Head& head = link_->head.head;
+  return link_->kinship && !link_->kinship->differs && (head.seq < book_.chain().base().seq || is_on_our_chain(head)) &&
+         !obstacle_to_refill() && !book_.next_without_bytes(head.seq);
+}
+
+void Sender::compare() {
+  if (!pin_landmarks()) return;
+  const Head& head = link_->head.head;
+  std::optional<Signed>& sent = link_->head.sent;
+  if (sent && !notary_.is_genuine(Claim::kSent, head, *sent)) sent.reset();
+  if (head.seq > 0 && head.seq < book_.chain().base().seq) return look_in_own_vault();
+  if (sent && head.seq > book_.receipted() && book_.last() > 0 && !is_on_our_chain(head)) {
+    caught_up_ = false;
+    // An epoch has one chain, so the run that wrote this disk went on to that head.
+    if (sent->epoch != book_.epoch() || head.seq < book_.last()) return ask_for_link(book_.last());
+    link_->kinship = {.same_through = book_.last()};
+    return follow_comparison();
+  }
+  link_->kinship.emplace();
+  follow_comparison();
+}
+
+void Sender::look_in_own_vault() {
+  link_->forgotten.emplace(context_, book_).find(link_->head.head.seq, Duration(), [this](const Chain* stretch) {
+    const Head& head = link_->head.head;
+    link_->kinship = {.differs = stretch != nullptr && stretch->has(head.seq) && stretch->head(head.seq) != head};
+    follow_comparison();
+  });
+}
+
+void Sender::ask_for_link(uint64_t seq) {
+  const auto answered = [this, seq](ByteView bytes) {
+    const std::optional<NamesAnswer> answer = decode_names_answer(bytes);
+    const bool is_shown = answer && answer->start.seq == seq && seq >= book_.chain().base().seq;
+    const Read<crypto::Digest> link = is_shown ? book_.chain().link(seq) : crypto::Digest{};
+    if (!link) return;
+    const bool is_same = is_shown && answer->start.links[0] == *link;
+    // Pending batches may have got other numbers, or none.
+    if (!is_same && seq > book_.receipted() && book_.receipted() > 0) return ask_for_link(book_.receipted());
+    link_->kinship = {.same_through = is_same ? seq : 0, .differs = is_shown && !is_same && seq <= book_.receipted()};
+    follow_comparison();
+  };
+  link_->channel.ask(encode(NamesQuestion{seq, seq, kWithinAnyTime}), kMaxRecordBytes, answered);
+}
+
+void Sender::follow_comparison() {
+  if (link_->aborted) return;
+  if (can_stream()) return lacks_old_heads() ? ask_for_old_heads() : start_stream();
+  caught_up_ = false;
+  const Head& head = link_->head.head;
+  const bool is_empty = head == Checkpoint::first(context_.books->owner(), book_.peer()).head();
+  if (!link_->head.sent && !is_empty && !is_on_our_chain(head)) {
+    if (const Read<Fork> fork = fork_of_unsigned_head()) stop_at(*fork);
+    return;
+  }
+  survey(head.seq > book_.receipted() && head.seq - book_.receipted() <= kMostNamesToCopy ? book_.receipted() : 0);
+}
+
+bool Sender::lacks_old_heads() const {
+  const HeadAnswer& head = link_->head;
+  return !link_->asked_for_old_heads && head.head.seq > book_.receipted() && head.sent &&
+         head.sent->epoch != notary_.epoch();
+}
+
+void Sender::ask_for_old_heads() {
+  link_->asked_for_old_heads = true;
+  const Head& head = link_->head.head;
+  link_->survey.emplace(context_, notary_, link_->channel,
+                        NameSurvey::Range{book_.receipted(), head.seq, head.seq, kWithinAnyTime},
+                        [this](const std::optional<History>& theirs) {
+                          link_->survey.reset();
+                          if (theirs) note_old_heads(*theirs);
+                          follow_comparison();
+                        });
+}
+
+void Sender::note_old_heads(const History& theirs) {
+  if (theirs.end().head() != link_->head.head) return;
+  const uint64_t first = std::max(book_.receipted(), theirs.base().seq) + 1;
+  if (const auto heads = theirs.heads_from(first)) std::ranges::copy(*heads, std::back_inserter(link_->old_heads));
+}
+
+Read<Fork> Sender::fork_of_unsigned_head() const {
+  Fork fork{.reason =
+                "the receiver shows batches that this bank never signed, or signed only with a key that is revoked, "
+                "or before release 0.3.0. Resolving makes this bank sign them: check them with your own records first",
+            .receiver_seq = link_->head.head.seq};
+  for (uint64_t seq = book_.receipted() + 1; seq <= book_.last(); ++seq) {
+    RM_ASSIGN(BatchInfo batch, book_.chain().info(seq));
+    fork.in_doubt.push_back({.batch = std::move(batch), .can_resend = !book_.lacks_bytes(seq)});
+  }
+  return fork;
+}
+
+void Sender::survey(uint64_t after) {
+  const uint64_t through = link_->head.head.seq;
+  const uint64_t earliest = through - std::min(through, most_names(context_, book_));
+  const uint64_t collected = std::min(through, link_->progress.mark.seq);
+  if (std::max(earliest, through - std::min(through, kMostUncollectedNames)) > std::max(after, collected)) {
+    return abort(
+        "the receiver has more uncollected batches than batches.max_names has room for at the sender, or than 16 "
+        "million");
+  }
+  link_->survey_again_at = Duration::max();
+  link_->surveyed_at = context_.clock();
+  link_->survey.emplace(
+      context_, notary_, link_->channel,
+      NameSurvey::Range{std::max(after, earliest), collected, through, context_.options.names_kept_for()},
+      [this, is_whole = after <= earliest](std::optional<History> theirs) {
+        link_->their_collections = link_->survey->collections();
+        if (link_->kinship) link_->kinship->hidden_through = link_->survey->hidden_through();
+        link_->survey.reset();
+        if (!theirs || theirs->end().head() != link_->head.head) {
+          return abort("the receiver's names do not lead to its head");
+        }
+        reconcile(std::move(*theirs), is_whole);
+      });
+}
+
+Read<Reconciliation> Sender::compare_with(History& theirs) const {
+  return Reconciliation::of(book_, theirs, link_->progress.mark.seq, link_->kinship.value_or(Kinship{}));
+}
+
+void Sender::reconcile(History theirs, bool is_whole) {
+  Read<Reconciliation> compared = compare_with(link_->theirs.emplace(std::move(theirs)));
+  if (!compared) return;
+  Reconciliation& reconciliation = *compared;
+  if (link_->resolution) return finish_resolution(reconciliation);
+  if (can_stream()) return start_stream();
+  if (reconciliation.doubts_receipts() && !is_whole) {
+    link_->theirs.reset();
+    return survey(0);
+  }
+  if (std::optional<Fork> fork = reconciliation.fork()) {
+    if (!reconciliation.hides_names()) return stop_at(*fork);
+    const Duration due = hidden_collected_by() + context_.options.names_kept_for();
+    link_->survey_again_at = std::max(due, context_.clock() + kLeastSurveyInterval);
+    fork->reason += (fork->reason.empty() ? "" : ". Also, ") + hidden_cause();
+    return stop_at(*fork);
+  }
+  if (reconciliation.replaces() && book_.shed(link_->theirs->base().seq)) return shed_and_reconcile(is_whole);
+  if (!make_room_for_learned_names(context_, link_->theirs->size())) {
+    stats_.problem =
+        fmt::format("the disk is too full for the names that this gateway must learn from {}", book_.peer());
+    context_.runtime.schedule(context_.runtime.now() + kRoomRetryInterval, link_->lifetime.guard([this, is_whole] {
+      if (!link_->aborted && link_->theirs) reconcile(std::move(*link_->theirs), is_whole);
+    }));
+    return;
+  }
+  adopt(reconciliation, {});
+}
+
+Duration Sender::hidden_collected_by() const {
+  const std::vector<Collection>& dates = link_->their_collections;
+  const auto next =
+      std::ranges::lower_bound(dates, link_->kinship.value_or(Kinship{}).hidden_through, {}, &Collection::seq);
+  return next != dates.end() ? next->at : link_->surveyed_at;
+}
+
+std::string Sender::hidden_cause() const {
+  const WallTime collected_by = context_.runtime.wall_time() - (context_.clock() - hidden_collected_by());
+  return fmt::format(
+      "the receiver's vault is damaged, so the ids of the batches through {} cannot be learned, and a repeat of one "
+      "could not be told from a new batch. They were collected by {}, and the session waits until they are past "
+      "batches.name_retention_seconds here",
+      link_->kinship.value_or(Kinship{}).hidden_through,
+      to_text(std::chrono::ceil<std::chrono::seconds>(collected_by)));
+}
+
+tl::unexpected<Refusal> Sender::refuse_hidden() const {
+  return refuse(Code::kForked, "the fork cannot be resolved yet: {}", hidden_cause());
+}
+
+void Sender::survey_again_if_due() {
+  if (context_.clock() < link_->survey_again_at || link_->survey || link_->writer) return;
+  link_->theirs.reset();
+  survey(0);
+}
+
+void Sender::shed_and_reconcile(bool is_whole) {
+  context_.runtime.schedule(context_.runtime.now() + 1ms, link_->lifetime.guard([this, is_whole] {
+    if (link_->aborted || !link_->theirs) return;
+    if (book_.shed(link_->theirs->base().seq)) return shed_and_reconcile(is_whole);
+    reconcile(std::move(*link_->theirs), is_whole);
+  }));
+}
+
+void Sender::stop_at(Fork fork) {
+  fork.reason = obstacle_to_refill().value_or(fork.reason);
+  fork.ends_by_itself |= awaits_old_batches();
+  if (!fork_ || fork_->reason != fork.reason) {
+    context_.on_event({Event::Level::kError, "session_forked", book_.peer(), fork.reason});
+  }
+  book_.set_forked(true, std::max(book_.forks(), link_->head.forks) + (fork_ ? 0 : 1));
+  fork_ = std::move(fork);
+  fork_is_stale_ = false;
+  fork_expired_ = book_.expired();
+  commit();
+  tell_position();
+  on_news_(kMaxSeq);
+}
+
+std::optional<Fork> Sender::fork(uint64_t after, size_t most) const {
+  if (!fork_) return std::nullopt;
+  if (link_ && link_->kinship && awaits_old_batches())
+    return Fork{.reason = fork_->reason, .receiver_seq = fork_->receiver_seq, .ends_by_itself = true};
+  if (link_ && link_->theirs && (fork_is_stale_ || fork_expired_ != book_.expired())) {
+    fork_is_stale_ = false;
+    fork_expired_ = book_.expired();
+    const Read<Reconciliation> reconciliation = compare_with(*link_->theirs);
+    if (std::optional<Fork> now = reconciliation ? reconciliation->fork() : std::nullopt)
+      fork_->in_doubt = std::move(now->in_doubt);
+  }
+  const std::vector<Doubt>& all = fork_->in_doubt;
+  const auto first = std::ranges::upper_bound(all, after, {}, [](const Doubt& doubt) { return doubt.batch.seq; });
+  return Fork{fork_->reason,         fork_->agreed_seq,
+              fork_->receiver_seq,   {first, first + std::min<size_t>(most, all.end() - first)},
+              fork_->ends_by_itself, fork_->ends_if_sent_again};
+}
+
+void Sender::resolve(std::set<std::string> resend, Reply<void> reply) {
+  const std::optional<Fork> listed = fork();
+  if (!listed && !caught_up()) return reply(context_.refuse_catching_up(book_.peer()));
+  if (!listed) return reply(refuse(Code::kInvalid, "the session to {} has no fork to resolve", book_.peer()));
+  if (!link_ || link_->aborted || !link_->kinship || link_->survey || context_.displaced) {
+    return reply(context_.refuse_catching_up(book_.peer()));
+  }
+  // The receiver's own signature shows that its chain went further than it now says.
+  if (awaits_old_batches()) return reply(refuse(Code::kForked, "there is nothing to resolve: {}", listed->reason));
+  if (const Outcome<void> writable = context_.check_disk(); !writable) return reply(writable);
+  if (const Outcome<void> valid = check_resend(*listed, resend); !valid) return reply(valid);
+  if (!link_->theirs) {
+    link_->resolution = {std::move(resend), std::move(reply)};
+    return survey(0);
+  }
+  const Read<Reconciliation> reconciliation = compare_with(*link_->theirs);
+  if (!reconciliation) return reply(tl::unexpected(reconciliation.error()));
+  if (reconciliation->hides_names()) return reply(refuse_hidden());
+  adopt(*reconciliation, resend);
+  context_.reply_when_durable(std::move(reply));
+}
+
+void Sender::finish_resolution(Reconciliation& reconciliation) {
+  Resolution resolution = std::exchange(link_->resolution, std::nullopt).value_or(Resolution{});
+  if (reconciliation.hides_names()) {
+    link_->theirs.reset();
+    return resolution.reply(refuse_hidden());
+  }
+  if (reconciliation.doubts_receipts()) {
+    stop_at(reconciliation.fork().value_or(Fork{}));
+    return resolution.reply(refuse(Code::kForked,
+                                   "the chain of {} also contradicts receipts, so more batches are in doubt. List the "
+                                   "fork again",
+                                   book_.peer()));
+  }
+  reconciliation.doubt_all();
+  adopt(reconciliation, resolution.resend);
+  context_.reply_when_durable(std::move(resolution.reply));
+}
+
+void Sender::adopt(const Reconciliation& reconciliation, const std::set<std::string>& resend) {
+  const bool uses_up_theirs = reconciliation.replaces();
+  const Read<uint64_t> agreed = reconciliation.adopt(book_, *context_.store, resend);
+  if (!agreed) return;
+  durable_ = std::min(durable_, *agreed);
+  if (uses_up_theirs) link_->theirs.reset();
+  receipted_ = std::min({receipted_, durable_, book_.receipted()});
+  offered_ = learned_through_ = link_->offered_before = link_->head.head.seq;
+  if (const std::optional<Signed>& sent = link_->head.sent) {
+    stats_.lost_disk_ran_at =
+        std::min(sent->time, std::chrono::floor<SigningTime::duration>(context_.runtime.wall_time()));
+  }
+  link_->kinship.emplace();
+  numbering_.renew();
+  ++adoptions_;
+  notary_.renew_epoch();
+  previous_epoch_.reset();
+  start_stream();
+  // So that nothing looks through names alone for bytes to let go of.
+  if (book_.retained_bytes().used() == 0) book_.expire(std::min(book_.collected(), book_.chain().archived()));
+  const uint64_t most = most_names(context_, book_) + (book_.last() - link_->head.head.seq);
+  if (book_.names().used() > most) book_.forget_oldest(book_.names().used() - most);
+  commit();
+}
+
+}  // namespace relaymesh::custody

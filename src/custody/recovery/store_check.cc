@@ -1,0 +1,118 @@
+#include "custody/recovery/store_check.h"
+
+#include <future>
+#include <variant>
+
+#include "custody/books.h"
+
+namespace relaymesh::custody {
+namespace {
+
+/// Checks one book's batches in turn, while later chunks are being read.
+class BatchChecker {
+ public:
+  BatchChecker(store::Disk& disk, size_t readers, const Book& book, StoreReport& report)
+      : disk_(disk), readers_(readers), book_(book), report_(report) {}
+
+  void add(uint64_t seq, const Entry& entry) {
+    for (const store::Extent& extent : entry.payload->extents()) {
+      const bool is_worth_a_thread = readers_ > 1 && extent.size >= kLeastThreadBytes;
+      const auto how = is_worth_a_thread ? std::launch::async | std::launch::deferred : std::launch::deferred;
+      steps_.emplace_back(std::async(how, [this, extent] { return store::read_chunk(disk_, extent); }));
+      catch_up(2 * readers_);
+    }
+    steps_.emplace_back(entry.info(seq));
+    catch_up(2 * readers_);
+  }
+
+  void catch_up(size_t steps_left) {
+    for (; steps_.size() > steps_left; steps_.pop_front())
+      std::visit([this](auto& step) { take(step); }, steps_.front());
+  }
+
+ private:
+  using Reading = std::future<store::DiskResult<Buffer>>;
+  static constexpr size_t kLeastThreadBytes = 64 * 1024;
+
+  void take(Reading& reading) {
+    const store::DiskResult<Buffer> chunk = reading.get();
+    if (chunk) sha256_.update(chunk->view());
+    if (!chunk && fault_.empty()) fault_ = chunk.error().message;
+  }
+
+  void take(const BatchInfo& whole) {
+    if (std::exchange(sha256_, {}).finish() != whole.sha256 && fault_.empty())
+      fault_ = "its bytes do not have its SHA-256";
+    if (!fault_.empty()) report_.damage.push_back({book_.side(), book_.peer(), whole, std::exchange(fault_, {})});
+  }
+
+  store::Disk& disk_;
+  size_t readers_;
+  const Book& book_;
+  StoreReport& report_;
+  /// Each batch follows its chunks.
+  std::deque<std::variant<Reading, BatchInfo>> steps_;
+  crypto::Sha256 sha256_;
+  std::string fault_;
+};
+
+Read<void> check_book(store::Disk& disk, size_t readers, const Book& book, StoreReport& report) {
+  const History& chain = book.chain();
+  StoreReport::Session session{.side = book.side(),
+                               .peer = book.peer(),
+                               .last_seq = book.last(),
+                               .receipted_seq = book.receipted(),
+                               .collected_seq = book.collected(),
+                               .stored_bytes = book.bytes().used(),
+                               .chain = chain.end().links[0]};
+  BatchChecker checker(disk, readers, book, report);
+  for (uint64_t seq = chain.base().seq + 1; seq <= book.last(); ++seq) {
+    RM_ASSIGN(const EntryPtr entry, chain.at(seq));
+    if (!entry->payload) continue;
+    ++session.stored_batches;
+    checker.add(seq, *entry);
+  }
+  checker.catch_up(0);
+  for (const Volume& volume : book.vault().volumes()) {
+    for (const store::Extent& extent : volume.payload->extents()) {
+      if (const auto chunk = store::read_chunk(disk, extent); !chunk) {
+        report.damage.push_back({book.side(),
+                                 book.peer(),
+                                 {.seq = volume.last},
+                                 "the old receipts that end with it: " + chunk.error().message});
+      }
+    }
+  }
+  report.sessions.push_back(std::move(session));
+  return {};
+}
+
+Result<StoreReport> check_books(store::Disk& disk, size_t readers, const Books& books) {
+  StoreReport report{.owner = books.owner(), .torn = books.was_torn()};
+  for (const Book& book : books.all()) {
+    if (const Read<void> read = check_book(disk, readers, book, report); !read)
+      return fail("{}. {}", read.error().message, store::kDamageAdvice);
+  }
+  return report;
+}
+
+}  // namespace
+
+Status verify_store(store::Disk& disk) {
+  RM_ASSIGN(const std::unique_ptr<Books> books, Books::load(disk, std::make_shared<store::Segments>()));
+  RM_ASSIGN(const StoreReport report, check_books(disk, 1, *books));
+  if (report.damage.empty()) return {};
+  return fail("{}", report.damage.front().cause);
+}
+
+Result<StoreReport> check_store(store::Disk& disk, size_t readers) {
+  RM_ASSIGN(const std::unique_ptr<Books> books, Books::load(disk, std::make_shared<store::Segments>()));
+  if (books->owner().empty()) return fail("there is no {}. Name a gateway's data directory", disk.path_of("journal"));
+  RM_ASSIGN(StoreReport report, check_books(disk, readers, *books));
+  report.journal_damage = books->journal_damage();
+  const Status surveyed = books->survey(disk);
+  report.fault = surveyed ? books->loss() : surveyed.error();
+  return report;
+}
+
+}  // namespace relaymesh::custody

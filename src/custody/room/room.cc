@@ -1,0 +1,265 @@
+#include "custody/room/room.h"
+
+#include <bit>
+
+namespace relaymesh::custody {
+namespace {
+
+/// About what a batch's name and signatures take of the disk.
+constexpr uint64_t kRecordBytes = 256;
+/// Of the disk, for the gateway's files that are not measured, or not yet, and for the file system's own.
+constexpr uint64_t kPartForOtherFiles = 64;
+
+uint64_t less(uint64_t amount, uint64_t part) { return amount - std::min(amount, part); }
+
+uint64_t on_both_sides(const Context& context, uint64_t Totals::*amount) {
+  return context.books->totals(Side::kOutbox).*amount + context.books->totals(Side::kInbox).*amount;
+}
+
+/// Over the books of every store, on one side or on both.
+template <typename Amount>
+uint64_t sum_over_books(const Context& context, std::optional<Side> side, Amount amount) {
+  uint64_t sum = 0;
+  for (const Context* store : context.commons->stores) {
+    for (const Book& book : store->books->all())
+      sum += book.side() == side.value_or(book.side()) ? std::invoke(amount, book) : 0;
+  }
+  return sum;
+}
+
+/// Whoever it is promised to.
+uint64_t unfilled_room(const Context& context) {
+  uint64_t bytes = context.store->room_bytes();
+  for (const Context* other : context.commons->stores) bytes += other != &context ? other->store->returning_bytes() : 0;
+  return bytes;
+}
+
+/// The bytes of the disk that batches hold or may still take.
+uint64_t capacity(const Context& context) {
+  const uint64_t held = on_both_sides(context, &Totals::bytes) + sum_over_books(context, {}, &Book::padding);
+  return less(held + unfilled_room(context), context.commons->promised_bytes);
+}
+
+/// Their promises may count twice, or be of room that they are about to give back. The reserve can take a few small
+/// batches.
+bool minds_sharers(const Context& context, uint64_t bytes) {
+  constexpr uint64_t kMostUnmindfulBytes = 2 * kSmallBatchBytes;
+  return context.commons->sharers &&
+         (bytes > kSmallBatchBytes || context.commons->small_batch_bytes > kMostUnmindfulBytes);
+}
+
+bool fits_beside_sharers(const Context& context, uint64_t bytes_left) {
+  // The first may go into the reserve, by as much as the others wrote before they heard of it.
+  constexpr uint64_t kOverlapBytes = 64 << 20;
+  if (!context.commons->sharers || bytes_left <= kSmallBatchBytes) return true;
+  const uint64_t ahead = context.commons->sharers->promised_by_seniors();
+  return unfilled_room(context) + (ahead == 0 ? kOverlapBytes : 0) >= ahead + bytes_left;
+}
+
+/// What `capacity` would be if no other program used the disk.
+uint64_t most_capacity(const Context& context, uint64_t capacity) {
+  const uint64_t room = context.store->most_room_bytes();
+  uint64_t own = room / kPartForOtherFiles + context.commons->lasting_file_bytes;
+  for (const Context* store : context.commons->stores) own += store->lasting_bytes + store->store->journal_room_bytes();
+  return std::clamp(capacity, less(room, own), room);
+}
+
+/// A little less, and the same while the journal grows a little.
+uint64_t steady(uint64_t bytes) {
+  const uint64_t step = std::bit_floor(bytes / 256 + 1);
+  return less(bytes / step, 1) * step;
+}
+
+/// A spool empties only into its peers' inboxes, so banks that send to each other could each wait for the other's to
+/// empty. But the one of them with the largest disk keeps half of it free, and no other's batch is larger than that.
+uint64_t spool_capacity(const Context& context, uint64_t capacity, uint64_t LargestBatch::*when = &LargestBatch::now) {
+  if (!context.receives) return capacity;
+  uint64_t least = kMaxBatchBytes;
+  for (const auto& [peer, largest] : context.commons->largest_batches) least = std::min(least, largest.*when);
+  // A peer's largest batch is three quarters of its disk.
+  return std::clamp(least / 3 * 2, capacity / 2, capacity);
+}
+
+uint64_t sessions_on(const Context& context, Side side) {
+  return sum_over_books(context, side, [](const Book&) { return 1; });
+}
+
+/// Otherwise there is no other session to leave room for.
+bool spool_is_shared(const Context& context) { return sessions_on(context, Side::kOutbox) > 1; }
+
+/// An inbox takes one batch of any size from each session, which a bad peer need only announce. So a large one of those
+/// does not count against the other sessions.
+uint64_t large_first_batches(const Context& context, const Book& beside) {
+  uint64_t bytes = 0;
+  for (const Context* store : context.commons->stores) {
+    for (const Book& book : store->books->all()) {
+      const uint64_t uncollected = book.bytes().used() - book.retained_bytes().used();
+      if (&book == &beside || book.side() != Side::kInbox || uncollected <= context.options.inbox_bytes / 16) continue;
+      const uint64_t seq = book.collected();
+      const uint64_t first = seq < book.last() ? book.chain().sums(seq, seq + 1).held_bytes : uncollected;
+      if (first > context.options.inbox_bytes / 16) bytes += first;
+    }
+  }
+  return bytes;
+}
+
+/// Each member of a group hands out the whole of a limit, so shards that move to one may bring more than all of it.
+/// Every session therefore keeps a part that no other can take.
+bool is_within_own_part(const Context& context, Side side, uint64_t amount, uint64_t limit) {
+  return context.commons->sharers && amount <= limit / 5 / std::max<uint64_t>(sessions_on(context, side), 1);
+}
+
+Lack find_lack(const Context& context, const Book& book, uint64_t bytes, uint64_t counted, bool without_retained) {
+  const auto held = [&](uint64_t all, uint64_t retained) { return all - counted - (without_retained ? retained : 0); };
+  const auto padding = [&](const Book& one) { return one.padding() - (without_retained ? one.retained_padding() : 0); };
+  const uint64_t used = held(book.bytes().used(), book.retained_bytes().used());
+  const uint64_t total = held(book.bytes().total(), book.retained_bytes().total());
+  const uint64_t disk = capacity(context);
+  const uint64_t free =
+      less(disk, held(on_both_sides(context, &Totals::bytes), on_both_sides(context, &Totals::retained_bytes)) +
+                     sum_over_books(context, {}, padding));
+  if (bytes + (minds_sharers(context, bytes) ? context.commons->sharers->lately_promised() : 0) >= free)
+    return Lack::kDisk;
+  const bool is_inbox = book.side() == Side::kInbox;
+  // An empty inbox takes a batch whatever its limit, or a large one would stop its session for good.
+  if (is_inbox && used == 0) return bytes <= disk / 5 * 4 ? Lack::kNothing : Lack::kShare;
+
+  const bool may_take_all = used == 0 && !spool_is_shared(context);
+  const auto fits = [&](uint64_t own, uint64_t all, uint64_t limit) {
+    return may_take_all ? all + bytes <= limit : Share::leaves_a_fifth(own, all, bytes, limit);
+  };
+  const uint64_t on_disk = used + padding(book);
+  const uint64_t limit = is_inbox ? context.options.inbox_bytes : context.options.spool_bytes;
+  if (!fits(used, total, limit) && !(is_inbox && fits(used, total - large_first_batches(context, book), limit)) &&
+      !is_within_own_part(context, book.side(), used + bytes, limit))
+    return Lack::kShare;
+  if (!is_inbox &&
+      !fits(on_disk, total + sum_over_books(context, Side::kOutbox, padding), spool_capacity(context, disk)))
+    return Lack::kShare;
+  const uint64_t with_records = on_disk + kRecordBytes * (book.last() - book.collected());
+  return fits(with_records, 0, free) ? Lack::kNothing : Lack::kDisk;
+}
+
+/// On one side, or on either. Returns whether there was one.
+bool expire_oldest_copy(std::span<Context* const> stores, std::optional<Side> side = std::nullopt) {
+  Book* oldest = nullptr;
+  Duration oldest_age{};
+  for (Context* store : stores) {
+    for (Book& book : store->books->all()) {
+      if (book.retained_bytes().used() == 0 || book.side() != side.value_or(book.side())) continue;
+      const Duration age = store->clock() - book.retained_since();
+      if (oldest == nullptr || age > oldest_age) std::tie(oldest, oldest_age) = std::pair(&book, age);
+    }
+  }
+  if (oldest != nullptr) oldest->expire_oldest();
+  return oldest != nullptr;
+}
+
+}  // namespace
+
+Lack make_room(Context& context, Book& book, uint64_t bytes, uint64_t counted) {
+  Commons& commons = *context.commons;
+  if (commons.sharers && unfilled_room(context) > commons.promised_bytes + commons.sharers->lately_promised())
+    commons.small_batch_bytes = 0;
+  if (const Lack lack = find_lack(context, book, bytes, counted, true); lack != Lack::kNothing) return lack;
+  for (;;) {
+    const Lack lack = find_lack(context, book, bytes, counted, false);
+    if (lack == Lack::kNothing) return lack;
+    if (book.side() == Side::kInbox && book.bytes().used() == counted + book.retained_bytes().used() &&
+        book.retained_bytes().used() > 0 && bytes > context.options.inbox_bytes) {
+      // Only its own emptiness lets this one in, so the others' copies would go for nothing.
+      book.expire_oldest();
+    } else if (!expire_oldest_copy(context.commons->stores,
+                                   lack == Lack::kShare ? std::optional(book.side()) : std::nullopt)) {
+      return lack;
+    }
+  }
+}
+
+bool make_headroom(Context& context, uint64_t bytes_left) {
+  while (context.store->is_full()) {
+    if (!expire_oldest_copy(std::array{&context})) return false;
+  }
+  while (!fits_beside_sharers(context, bytes_left)) {
+    if (!expire_oldest_copy(context.commons->stores)) return false;
+  }
+  return true;
+}
+
+bool must_wait_for_store(const Context& context, uint64_t bytes_left) {
+  constexpr uint64_t kMiB = 1 << 20;
+  const store::Store& store = *context.store;
+  if (store.crowded()) return true;
+  if (!context.commons->sharers || bytes_left == 0 || context.failed()) return false;
+  // The margin is for chunks that are on their way to the disk, here and at other machines.
+  const uint64_t margin = bytes_left > store::kChunkBytes ? 64 * kMiB : 0;
+  const uint64_t promised = margin > 0 ? context.commons->sharers->lately_promised() : 0;
+  if (store.returning_bytes() >= 4 * kMiB && store.is_near_reserve(margin + promised)) return true;
+  // Half of it, so that another store which keeps giving space back stops first, and cannot keep this one waiting.
+  return bytes_left > kSmallBatchBytes && store.is_near_reserve(margin / 2) &&
+         std::ranges::any_of(context.commons->stores, [&](const Context* other) {
+           return !other->failed() && other->store->returning_bytes() >= margin / 2;
+         });
+}
+
+bool make_room_for_learned_names(Context& context, uint64_t names) {
+  constexpr uint64_t kMostOnFullDisk = 512;
+  return names <= kMostOnFullDisk || make_headroom(context);
+}
+
+void leave_room_for_other_stores(Context& context) {
+  // Then a seventh of the disk stays free even if 24 stores retain all that they may.
+  constexpr uint64_t kFreeBytesPerRetained = 4;
+  const auto retained = [&] {
+    uint64_t bytes = 0;
+    // A forked session's copies may be the only ones.
+    for (const Book& book : context.books->all()) bytes += book.forked() ? 0 : book.retained_bytes().used();
+    return bytes;
+  };
+  while (retained() > context.store->room_bytes() / kFreeBytesPerRetained) expire_oldest_copy(std::array{&context});
+}
+
+bool names_fit(const Context& context, const Book& book, uint64_t names) {
+  return book.names().fits(names, context.options.max_names) ||
+         is_within_own_part(context, book.side(), book.names().used() + names, context.options.max_names);
+}
+
+bool make_room_for_inbox_names(Context& context, Book& book, uint64_t names) {
+  while (!names_fit(context, book, names)) {
+    // A sender that loses its disk needs the names, so they go early only into a vault.
+    const auto forgets = [&](Book& other) {
+      return other.side() == Side::kInbox && context.options.receipt_retention > Duration() && other.forget_oldest(1);
+    };
+    const auto any_forgets = [&](Context* store) { return std::ranges::any_of(store->books->all(), forgets); };
+    if (!forgets(book) && std::ranges::none_of(context.commons->stores, any_forgets)) {
+      // A book always keeps its last name, which must not keep out the next.
+      return book.names().used() <= 1 && names == 1 && book.collected() == book.last();
+    }
+  }
+  return true;
+}
+
+uint64_t most_names(const Context& context, const Book& book) {
+  // A spool's names fitted when they were accepted, whatever the other sessions have taken or learned since.
+  const uint64_t others = book.side() == Side::kInbox ? book.names().total() - book.names().used() : 0;
+  const uint64_t left = less(context.options.max_names, others);
+  return left - left / 5;
+}
+
+LargestBatch largest_batch(const Context& context, Side side) {
+  const auto largest = [&](uint64_t disk, uint64_t LargestBatch::*when) {
+    // A little under what an inbox admits, since the journal takes more as it grows.
+    const uint64_t bytes =
+        side == Side::kInbox ? disk / 4 * 3 : largest_share_of_spool(context, spool_capacity(context, disk, when));
+    // A refusal names the second, and a batch of that size must then be taken.
+    return std::min(when == &LargestBatch::ever ? steady(bytes) : bytes, kMaxBatchBytes);
+  };
+  const uint64_t disk = capacity(context);
+  return {largest(disk, &LargestBatch::now), largest(most_capacity(context, disk), &LargestBatch::ever)};
+}
+
+uint64_t largest_share_of_spool(const Context& context, uint64_t limit) {
+  return spool_is_shared(context) ? limit / 5 * 4 : limit;
+}
+
+}  // namespace relaymesh::custody

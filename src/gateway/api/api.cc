@@ -1,0 +1,236 @@
+#include "gateway/api/api.h"
+
+#include "gateway/api/handlers.h"
+#include "gateway/api/meaning.h"
+#include "gateway/api/views.h"
+#include "gateway/forwarding/gathering.h"
+
+namespace relaymesh::gateway {
+namespace {
+
+enum class Direction { kOutbound, kInbound, kEither, kEitherOrNone };
+
+void deny_peer(const Call& call, std::string_view message) {
+  if (call.gateway().knows_all_sessions()) return call.refuse(404, "unknown_peer", message);
+  call.gateway().group() != nullptr ? call.exchange().respond(no_owner()) : call.refuse(old_map_refusal());
+}
+
+/// Refuses the request if the map has no such session.
+std::optional<NodeId> find_peer(const Call& call, std::string_view name, Direction direction) {
+  const Gateway& gateway = call.gateway();
+  const std::string& self = gateway.name_of(gateway.self());
+  const std::optional<NodeId> peer = gateway.map().network.find_node(name);
+  if (!peer) {
+    deny_peer(call, fmt::format("the map has no such bank, and letter case counts: `relaymesh status` or GET /v1/peers "
+                                "lists the peers of {}",
+                                self));
+    return std::nullopt;
+  }
+  if (direction == Direction::kEitherOrNone) return peer;
+  // A session that has left the map stays in sight.
+  const auto has = [&](const std::vector<NodeId>& peers) { return std::ranges::binary_search(peers, *peer); };
+  if (direction != Direction::kInbound && (gateway.sends_to(*peer) || has(gateway.stores().outbox_peers())))
+    return peer;
+  if (direction != Direction::kOutbound && (gateway.receives_from(*peer) || has(gateway.stores().inbox_peers())))
+    return peer;
+  const auto [from, to] = direction == Direction::kInbound ? std::pair<std::string_view, std::string_view>(name, self)
+                                                           : std::pair<std::string_view, std::string_view>(self, name);
+  deny_peer(call, fmt::format("the map has no session from {} to {}: ask the operator for one", from, to));
+  return std::nullopt;
+}
+
+void get_sessions(const Call& call) {
+  const std::optional<std::string_view> name = call.request().parameter("peer");
+  if (!name) return call.answer(200, sessions_view(call.api(), std::nullopt));
+  if (const auto peer = find_peer(call, *name, Direction::kEither)) call.answer(200, sessions_view(call.api(), peer));
+}
+
+void take_folder_report(const Call& request) {
+  request.read_object([](const Call& call, const boost::json::object& body) {
+    Result<FolderReport> report = FolderReport::parse(body, call.gateway().runtime().now());
+    if (!report) return call.refuse_as_invalid(report.error().message);
+    call.api().folders = std::move(*report);
+    call.answer_no_content();
+  });
+}
+
+void get_peers(const Call& call) { call.answer_for(call.gateway().stores().served(), peers_view(call.gateway())); }
+
+/// A guess will do, since the handler checks the request and reads whatever this leaves out.
+custody::Lookup lookup_of(const io::HttpRequest& request, Direction direction) {
+  custody::Lookup lookup{.sent = direction != Direction::kInbound, .received = direction != Direction::kOutbound};
+  if (const auto id = request.parameter("id")) {
+    lookup.ids.emplace_back(*id);
+  } else if (request.path.size() == 3) {
+    lookup.after = parse_seq(request.parameter("after").value_or("0"), "").value_or(0);
+    lookup.count = custody::kMaxPageBatches;
+  } else if (direction == Direction::kInbound) {
+    const uint64_t seq = parse_seq(request.path[3], "").value_or(0);
+    // The batch before it has the chain that a reader shows.
+    lookup.after = seq - std::min<uint64_t>(seq, 2);
+    lookup.count = seq - lookup.after;
+  } else {
+    if (const auto after = request.headers.find("After")) lookup.ids.push_back(io::percent_decode(*after).value_or(""));
+    lookup.ids.push_back(request.path[3]);
+  }
+  return lookup;
+}
+
+/// Adapts a handler of `/v1/COLLECTION/PEER`, or of `/v1/COLLECTION/PEER/ITEM`.
+template <Direction direction, auto handler>
+void with_peer(const Call& call) {
+  const std::optional<NodeId> peer = find_peer(call, call.request().path[2], direction);
+  if (!peer) return;
+  call.gateway().custody(*peer).prefetch(*peer, lookup_of(call.request(), direction), [call, peer = *peer] {
+    if (call.gateway().transport() == nullptr) return call.refuse_as_displaced();
+    if constexpr (std::is_invocable_v<decltype(handler), const Call&, NodeId>) {
+      handler(call, peer);
+    } else {
+      handler(call, peer, call.request().path[3]);
+    }
+  });
+}
+
+struct Route {
+  std::string_view method;
+  /// `*` stands for any one segment.
+  std::vector<std::string_view> path;
+  void (*handler)(const Call&);
+  node::Permission permission;
+  Honoured honoured;
+
+  [[nodiscard]] bool matches(const std::vector<std::string>& given) const {
+    return std::ranges::equal(path, given, [](auto own, const auto& other) { return own == "*" || own == other; });
+  }
+};
+
+const std::vector<Route>& routes() {
+  using enum Direction;
+  static const Honoured archive{{"bundle", "id", "first_day", "last_day", "after"}};
+  static const std::vector<Route> all{
+      {"PUT",
+       {"v1", "outbox", "*", "*"},
+       with_peer<kOutbound, put_batch>,
+       {{kSend}, "submit"},
+       {{"wait"}, {"After", "Batch-Name", "Peer-Keys"}, true}},
+      {"GET", {"v1", "outbox", "*", "*"}, with_peer<kOutbound, get_receipt>, {{kSend}}, {{"wait"}}},
+      {"GET", {"v1", "inbox", "*", "collected"}, with_peer<kInbound, get_collected>, {{kRead}}},
+      {"GET",
+       {"v1", "inbox", "*", "*"},
+       with_peer<kInbound, get_batch>,
+       {{kRead}, "read"},
+       {{"wait"}, {"Previous-Chain", "Range", "If-Range", "If-Match", "If-None-Match"}}},
+      {"GET", {"v1", "inbox", "*"}, with_peer<kInbound, list_batches>, {{kRead}}, {{"after", "id"}}},
+      {"GET", {"v1", "inbox", "*", "*", "receipt"}, with_peer<kInbound, get_proof>, {{kRead}}},
+      {"GET", {"v1", "inbox"}, list_all_batches, {{kRead}}, {{"after", "wait"}}},
+      {"GET", {"v1", "outbox", "*"}, with_peer<kOutbound, list_sent>, {{kSend}}, {{"after", "id"}}},
+      {"GET", {"v1", "archive"}, get_archive, {{kSend, kRead}}},
+      {"GET", {"v1", "archive", "*", "sent"}, with_peer<kEitherOrNone, get_archive_page>, {{kSend}}, archive},
+      {"GET", {"v1", "archive", "*", "received"}, with_peer<kEitherOrNone, get_archive_page>, {{kRead}}, archive},
+      {"GET", {"v1", "trace", "*", "*"}, with_peer<kEither, trace_batch>, {{kStatus}}},
+      {"POST", {"v1", "folders"}, take_folder_report, {{kSend}}},
+      {"POST", {"v1", "inbox", "*", "collected"}, with_peer<kInbound, mark_collected>, {{kCollect}, "collect"}},
+      {"GET", {"v1", "forks", "*"}, with_peer<kOutbound, get_fork>, {{kSend, kResolve}}, {{"after"}}},
+      {"POST", {"v1", "forks", "*", "resolve"}, with_peer<kOutbound, resolve_fork>, {{kResolve}, "resolve"}},
+      {"GET", {"v1", "sessions"}, get_sessions, {{kStatus}}, {{"peer"}}},
+      {"GET", {"v1", "group"}, get_group, {{kStatus, kGroup}}},
+      {"PUT", {"v1", "group"}, put_group, {{kGroup}, "create_group"}, {{"wait"}}},
+      {"PUT", {"v1", "group", "members", "*"}, put_member, {{kGroup}, "add_member"}},
+      {"DELETE", {"v1", "group", "members", "*"}, delete_member, {{kGroup}, "remove_member"}},
+      {"GET", {"v1", "peers"}, get_peers, {{kSend, kRead, kStatus}}},
+  };
+  return all;
+}
+
+const Route* find_route(const io::HttpRequest& request) {
+  const std::string_view method = request.method == "HEAD" ? "GET" : std::string_view(request.method);
+  const auto found = std::ranges::find_if(
+      routes(), [&](const Route& route) { return route.method == method && route.matches(request.path); });
+  return found != routes().end() ? &*found : nullptr;
+}
+
+/// The name of the peer that a routed request is about, if it is about one.
+std::optional<std::string_view> peer_named(const io::HttpRequest& request) {
+  if (request.path.size() < 2 || request.path[1] == "group") return std::nullopt;
+  return request.path.size() > 2 ? request.path[2] : request.parameter("peer");
+}
+
+std::optional<NodeId> peer_of(const Gateway& gateway, const io::HttpRequest& request) {
+  const std::optional<std::string_view> name = peer_named(request);
+  return name ? gateway.map().network.find_node(*name) : std::nullopt;
+}
+
+void refuse_unrouted(const Call& call) {
+  std::string allowed;
+  for (const Route& route : routes()) {
+    if (!route.matches(call.request().path) || allowed.ends_with(route.method)) continue;
+    allowed.append(allowed.empty() ? "" : ", ").append(route.method);
+  }
+  if (allowed.empty()) {
+    return call.refuse(404, "not_found",
+                       "no such path: docs/openapi.json lists them. Write a / in a batch's id as %2F");
+  }
+  io::HttpResponse response = io::HttpResponse::error(405, "method_not_allowed", "this path takes " + allowed);
+  response.headers.add("Allow", allowed);
+  call.exchange().respond(std::move(response));
+}
+
+}  // namespace
+
+Api::Api(Gateway& gateway, const node::ApiSettings& settings)
+    : access_(gateway.runtime(), settings, {kScopes.begin(), kScopes.end()}),
+      founding_(gateway, requests()),
+      state_{gateway, founding_} {
+  gateway.on_stored = lifetime_.guard([this] { state_.inbox_polls.wake(); });
+  if (gateway.group() == nullptr) return;
+  start_router();
+  router_->join(*gateway.group());
+}
+
+void Api::start_router() {
+  if (router_) return;
+  const auto end_transfers = [this](group::ShardId shard) {
+    state_.transfers.end_those_with([shard](NodeId peer) { return group::shard_of(peer) == shard; });
+  };
+  router_ = std::make_unique<Router>(state_.gateway, Router::Api{std::bind_front(peer_of, std::cref(state_.gateway)),
+                                                                 std::bind_front(&Api::serve, this), end_transfers});
+}
+
+Founding::Requests Api::requests() {
+  return {.keep = [this] { start_router(); },
+          .can_all_be_repeated = [this] { return unrouted_.use_count() == 1 && router_->can_repeat_all(); },
+          .has_downloads = [this] { return state_.transfers.leases() > 0; },
+          .withdraw = [this] { router_->withdraw(); },
+          .join = [this] { router_->join(*state_.gateway.group()); }};
+}
+
+void Api::handle(io::HttpExchangePtr exchange) {
+  static const node::Permission any_token;
+  const io::HttpRequest& request = exchange->request();
+  const Route* route = find_route(request);
+  auto admission = access_.admit(*exchange, route != nullptr ? route->permission : any_token);
+  if (!admission) {
+    ++state_.refusals[access_.allows(request, any_token) ? "forbidden" : "unauthorized"];
+    return;
+  }
+  const Call call(state_, exchange, admission);
+  if (state_.gateway.transport() == nullptr) return call.refuse_as_displaced();
+  if (route == nullptr) return refuse_unrouted(call);
+  if (const Status meant = check_meaning(request, route->honoured); !meant) {
+    return call.refuse_as_invalid(meant.error().message);
+  }
+  if (request.path[1] == "group") return route->handler(call);
+  if (!router_) return route->handler({state_, exchange, holding(admission, unrouted_)});
+  if (!peer_named(request)) return gather(state_.gateway, *router_, lifetime_, {exchange, admission});
+  const std::optional<NodeId> peer = peer_of(state_.gateway, request);
+  peer ? router_->send_to_owner({exchange, admission}, *peer) : route->handler(call);
+}
+
+void Api::serve(Admitted request) {
+  const Route* route = find_route(request.exchange->request());
+  const Call call(state_, std::move(request.exchange), std::move(request.admission));
+  if (state_.gateway.transport() == nullptr) return call.refuse_as_displaced();
+  route != nullptr ? route->handler(call) : refuse_unrouted(call);
+}
+
+}  // namespace relaymesh::gateway

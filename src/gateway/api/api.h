@@ -1,0 +1,45 @@
+#pragma once
+
+#include "gateway/api/call.h"
+#include "gateway/forwarding/router.h"
+#include "gateway/founding.h"
+
+namespace relaymesh::gateway {
+
+inline constexpr std::string_view kSend = "send";
+inline constexpr std::string_view kRead = "read";
+inline constexpr std::string_view kCollect = "collect";
+inline constexpr std::string_view kResolve = "resolve";
+inline constexpr std::string_view kStatus = "status";
+inline constexpr std::string_view kGroup = "group";
+/// Those of its tokens, besides `metrics`.
+inline constexpr std::array kScopes{kSend, kRead, kCollect, kResolve, kStatus, kGroup};
+
+/// Admits and routes the requests under `/v1`, as docs/openapi.json describes them. Destroy the server first.
+class Api {
+ public:
+  Api(Gateway& gateway, const node::ApiSettings& settings);
+
+  void handle(io::HttpExchangePtr exchange);
+  node::Access& access() { return access_; }
+  [[nodiscard]] const ApiState& state() const { return state_; }
+  /// Whether stopping now would cut off no request that changes anything.
+  [[nodiscard]] bool is_quiet() const { return !router_ || router_->is_quiet(); }
+  void on_stopping() { founding_.abandon(); }
+
+ private:
+  void serve(Admitted request);
+  void start_router();
+  Founding::Requests requests();
+
+  node::Access access_;
+  Founding founding_;
+  ApiState state_;
+  /// A lone gateway has none until it begins to found a group.
+  std::unique_ptr<Router> router_;
+  /// Shared by each request that is being served with no router.
+  std::shared_ptr<char> unrouted_ = std::make_shared<char>();
+  Lifetime lifetime_;
+};
+
+}  // namespace relaymesh::gateway

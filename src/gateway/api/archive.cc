@@ -1,0 +1,80 @@
+#include "base/base64.h"
+#include "custody/receipts/bundle.h"
+#include "gateway/api/handlers.h"
+#include "ledger/days.h"
+
+namespace relaymesh::gateway {
+namespace {
+
+using Code = custody::Refusal::Code;
+
+std::string parameter(const Call& call, std::string_view name) {
+  return std::string(call.request().parameter(name).value_or(""));
+}
+
+/// From `ERA.SEQ`.
+custody::Outcome<custody::ReceiptCursor> parse_cursor(std::string_view text) {
+  if (text.empty()) return {};
+  const size_t dot = text.find('.');
+  const auto era = parse_seq(text.substr(0, dot), "");
+  const auto seq = parse_seq(text.substr(dot + 1), "");
+  if (dot == std::string_view::npos || !era || !seq)
+    return custody::refuse(Code::kInvalid, "after must be the `next` of the page before");
+  return custody::ReceiptCursor{*era, *seq};
+}
+
+custody::Outcome<custody::ReceiptFilter> filter_of(const custody::BundleScope& scope) {
+  custody::ReceiptFilter filter{.id = scope.id};
+  const std::optional<node::Day> first = node::parse_day(scope.first_day);
+  const std::optional<node::Day> last = node::parse_day(scope.last_day);
+  if ((!first && !scope.first_day.empty()) || (!last && !scope.last_day.empty()))
+    return custody::refuse(Code::kInvalid, "write a day as YYYY-MM-DD");
+  if (first && last && *first > *last) return custody::refuse(Code::kInvalid, "the period starts after it ends");
+  if (first) filter.from = *first;
+  if (last) filter.until = *last + std::chrono::days(1);
+  return filter;
+}
+
+bool is_catching_up(const Gateway& gateway, NodeId peer, bool sent) {
+  const custody::Custody& custody = gateway.custody(peer);
+  return sent ? gateway.sends_to(peer) && custody.outbox_stats(peer).catching_up
+              : gateway.receives_from(peer) && custody.inbox_stats(peer).catching_up;
+}
+
+}  // namespace
+
+void get_archive(const Call& call) {
+  const Gateway& gateway = call.gateway();
+  if (!gateway.map().salted_planning_digest) {
+    return call.refuse_as_invalid("this map cannot be shown without its prices: ask the operator for the next version");
+  }
+  call.answer(
+      200, {{"bank", gateway.name_of(gateway.self())}, {"map", to_base64(gateway.membership().signed_keys().view())}});
+}
+
+void get_archive_page(const Call& call, NodeId peer, const std::string& direction) {
+  custody::Seal seal{.scope = {parameter(call, "id"), parameter(call, "first_day"), parameter(call, "last_day")},
+                     .peer = call.gateway().name_of(peer),
+                     .sent = direction == "sent",
+                     .after = parameter(call, "after")};
+  const Bytes bundle = from_hex(parameter(call, "bundle")).value_or(Bytes());
+  if (bundle.size() != seal.bundle.size()) return call.refuse_as_invalid("bundle must be the SHA-256 of its header");
+  std::ranges::copy(bundle, seal.bundle.begin());
+  const auto after = parse_cursor(seal.after);
+  if (!after) return call.refuse(after.error());
+  const auto filter = filter_of(seal.scope);
+  if (!filter) return call.refuse(filter.error());
+  seal.catching_up = is_catching_up(call.gateway(), peer, seal.sent);
+
+  const auto answer = [call, seal](const custody::Outcome<custody::ReceiptPage>& page) mutable {
+    if (!page) return call.refuse(page.error());
+    if (page->next) seal.next = fmt::format("{}.{}", page->next->era, page->next->seq);
+    const crypto::Identity& key = call.gateway().membership().credentials().current(call.gateway().map());
+    call.answer(200, {{"lines", custody::bundle_page(page->receipts, seal, key)},
+                      {"receipts", page->receipts.size()},
+                      {"next", seal.next}});
+  };
+  call.gateway().custody(peer).all_receipts(peer, seal.sent, *after, *filter, answer);
+}
+
+}  // namespace relaymesh::gateway

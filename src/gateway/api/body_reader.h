@@ -1,0 +1,44 @@
+#pragma once
+
+#include "gateway/api/call.h"
+#include "gateway/api/digests.h"
+#include "gateway/api/remainder.h"
+
+namespace relaymesh::gateway {
+
+/// Moves one request's body into an upload, within the turnstile's budget.
+///
+/// No turn is spent waiting for a client. A turn reads what has come, and hands over the whole chunks. If that was
+/// less than it asked for, the upload leaves the turnstile, and joins the line again once its client has sent more.
+class BodyReader {
+ public:
+  /// `done` runs once, never inside the constructor, and may destroy the reader. The upload outlives it.
+  BodyReader(Call call, NodeId to, custody::Upload& upload, StatedDigests digests, custody::Reply<void> done);
+
+ private:
+  void read(io::BodyWant want);
+  void on_part(size_t wanted_bytes, Result<io::BodyPart> part);
+  void join_line(Duration linger);
+  void hand_over();
+  void write(std::vector<Buffer> pieces);
+  void write_next();
+  void go_on();
+  void finish(const custody::Outcome<void>& outcome);
+  void fail_for_room(const Error& error);
+
+  Call call_;
+  NodeId to_;
+  custody::Upload& upload_;
+  StatedDigests digests_;
+  custody::Reply<void> done_;
+  uint64_t number_;
+  Remainder remainder_;
+  std::optional<Turnstile::Ticket> ticket_;
+  std::vector<Buffer> unwritten_;  ///< Last first.
+  uint64_t read_bytes_ = 0;
+  bool client_keeps_up_ = false;  ///< The last read got all that it asked for.
+  bool ended_ = false;
+  Lifetime lifetime_;
+};
+
+}  // namespace relaymesh::gateway

@@ -1,0 +1,174 @@
+#include "gateway/api/call.h"
+
+#include <boost/json/parse.hpp>
+#include <boost/json/serialize.hpp>
+#include <charconv>
+
+#include "base/codec.h"
+
+namespace relaymesh::gateway {
+namespace {
+
+namespace json = boost::json;
+using Code = custody::Refusal::Code;
+
+constexpr double kMaxWaitSeconds = 3600;
+constexpr size_t kMaxJsonBodyBytes = 16 * 1024 * 1024;
+
+template <typename Number>
+std::optional<Number> parse_number(std::string_view text) {
+  Number number{};
+  const char* end = text.data() + text.size();
+  const auto [rest, error] = std::from_chars(text.data(), end, number);
+  return error == std::errc() && rest == end ? std::optional(number) : std::nullopt;
+}
+
+std::pair<int, std::string_view> status_and_name(Code code) {
+  switch (code) {
+    case Code::kInvalid:
+      return {400, "bad_request"};
+    case Code::kUnknownPeer:
+      return {404, "unknown_peer"};
+    case Code::kUnknownBatch:
+      return {404, "unknown_batch"};
+    case Code::kIdConflict:
+      return {409, "id_conflict"};
+    case Code::kForked:
+      return {409, "forked"};
+    case Code::kClosing:
+      return {409, "session_closing"};
+    case Code::kExpired:
+      return {410, "expired"};
+    case Code::kPredecessorMissing:
+      return {412, "predecessor_missing"};
+    case Code::kTooLarge:
+      return {413, "too_large"};
+    case Code::kSpoolFull:
+      return {429, "spool_full"};
+    case Code::kCatchingUp:
+      return {503, "catching_up"};
+    case Code::kDiskFailed:
+      break;
+  }
+  return {507, "disk_failed"};
+}
+
+}  // namespace
+
+custody::Refusal old_map_refusal() {
+  return {
+      Code::kCatchingUp,
+      "this gateway's map may lack sessions: its relays have a later one, or have yet to answer. If this lasts, let "
+      "it reach a coordinator, or give it the newest map"};
+}
+
+custody::Outcome<uint64_t> parse_seq(std::string_view text, std::string_view what) {
+  if (const auto seq = parse_number<uint64_t>(text)) return *seq;
+  return custody::refuse(Code::kInvalid, "{} must be a whole number", what);
+}
+
+custody::Outcome<crypto::Digest> parse_chain(std::string_view text, std::string_view what) {
+  const Bytes bytes = from_hex(text).value_or(Bytes());
+  Reader reader(bytes);
+  const crypto::Digest chain = reader.array<sizeof(crypto::Digest)>();
+  if (reader.finished()) return chain;
+  return custody::refuse(Code::kInvalid, "{} must be the 64 hexadecimal digits of a Chain header", what);
+}
+
+custody::Outcome<Duration> parse_wait(const io::HttpRequest& request, Duration fallback) {
+  const std::optional<std::string_view> given = request.parameter("wait");
+  if (!given) return fallback;
+  const std::optional<double> seconds = parse_number<double>(*given);
+  if (seconds && *seconds >= 0) return from_seconds(std::min(*seconds, kMaxWaitSeconds));
+  return custody::refuse(Code::kInvalid, "wait must be a number of seconds, 0 or more");
+}
+
+custody::Wait Call::while_here(Duration most) const {
+  custody::Wait wait(most);
+  if (most == 0s) return wait;
+  wait.caller = std::make_shared<custody::Caller>();
+  exchange_->on_gone([caller = wait.caller] { caller->leave(); });
+  return wait;
+}
+
+void Call::read_object(std::function<void(const Call&, const json::object&)> then) const {
+  exchange_->read_whole_body(kMaxJsonBodyBytes, [call = *this, then = std::move(then)](const Buffer& body) {
+    json::error_code error;
+    const json::value value = json::parse(as_text(body.view()), error);
+    if (!value.is_object()) return call.refuse_as_invalid("the body must be one JSON object");
+    then(call, value.get_object());
+  });
+}
+
+void Call::answer(int status, const json::value& body) const {
+  exchange_->respond(io::HttpResponse::json(status, json::serialize(body) + "\n"));
+}
+
+void Call::answer_for(Shards shards, const json::value& body) const {
+  io::HttpResponse response = io::HttpResponse::json(200, json::serialize(body) + "\n");
+  if (gateway().group() != nullptr) response.headers.add(std::string(kShardsHeader), std::to_string(shards.to_ulong()));
+  exchange_->respond(std::move(response));
+}
+
+void Call::answer_with(const custody::Receipt& receipt) const {
+  exchange_->respond(io::HttpResponse::json(200, custody::to_json(receipt) + "\n"));
+}
+
+void Call::refuse(int status, std::string_view code, std::string_view message, json::object details,
+                  const io::HttpHeaders& headers) const {
+  ++api_->refusals[code];
+  note(std::string(code));
+  json::object body{{"error", code}, {"message", message}};
+  body.insert(details.begin(), details.end());
+  io::HttpResponse response = io::HttpResponse::json(status, json::serialize(body) + "\n");
+  for (const auto& [name, value] : headers.fields) response.headers.add(name, value);
+  if (status == 429 || status == 503) response.headers.add("Retry-After", "1");
+  exchange_->respond(std::move(response));
+}
+
+void Call::refuse(const custody::Refusal& refusal) const {
+  const auto [status, name] = status_and_name(refusal.code);
+  refuse(status, name, refusal.message);
+}
+
+void Call::refuse(const Session& session, const custody::Refusal& refusal) const {
+  refusal.denies ? once_confirmed({session}, [call = *this, refusal] { call.refuse(refusal); }) : refuse(refusal);
+}
+
+void Call::confirm(const std::vector<Session>& sessions, custody::Reply<void> reply) const {
+  if (sessions.empty() || request().headers.find("Cache-Control") == "max-stale") return reply({});
+  for (const auto& [peer, side] : sessions) {
+    if (gateway().may_have_returned(peer, side)) return reply(tl::unexpected(old_map_refusal()));
+  }
+  const auto open = std::make_shared<size_t>(sessions.size());
+  for (const auto& [peer, side] : sessions) {
+    gateway().custody(peer).confirm(peer, side, [open, reply](const custody::Outcome<void>& confirmed) {
+      if (*open == 0) return;
+      *open = confirmed ? *open - 1 : 0;
+      if (*open == 0) reply(confirmed);
+    });
+  }
+}
+
+void Call::once_confirmed(const std::vector<Session>& sessions, Task answer) const {
+  confirm(sessions, [call = *this, answer = std::move(answer)](const custody::Outcome<void>& confirmed) {
+    confirmed ? answer() : call.refuse(confirmed.error());
+  });
+}
+
+void Call::answer_with_page(const Session& session, json::object page, std::string_view last) const {
+  confirm({session}, [call = *this, page = std::move(page), last](const custody::Outcome<void>& confirmed) mutable {
+    if (!confirmed && page.at("batches").as_array().empty()) return call.refuse(confirmed.error());
+    if (!confirmed) page.erase(last);
+    call.answer(200, std::move(page));
+  });
+}
+
+void Call::refuse_as_invalid(std::string message) const { refuse({Code::kInvalid, std::move(message)}); }
+
+void Call::refuse_as_displaced() const {
+  refuse(503, "displaced",
+         "a newer process or a group has taken this gateway's place: use that one, and stop this one");
+}
+
+}  // namespace relaymesh::gateway

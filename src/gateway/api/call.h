@@ -1,0 +1,112 @@
+#pragma once
+
+#include <boost/json/value.hpp>
+
+#include "custody/waiters.h"
+#include "gateway/api/folder_reports.h"
+#include "gateway/api/lobby.h"
+#include "gateway/api/transfers.h"
+#include "gateway/api/turnstile.h"
+#include "gateway/gateway.h"
+#include "node/access.h"
+
+namespace relaymesh::gateway {
+
+/// How often each error code was answered.
+using RefusalCounts = std::map<std::string_view, uint64_t>;
+
+class Founding;
+
+/// What all the calls to one API share.
+struct ApiState {
+  Gateway& gateway;
+  Founding& founding;
+  RefusalCounts refusals;
+  Turnstile turnstile{gateway.runtime()};
+  uint64_t uploads = 0;
+  Transfers transfers;
+  Lobby lobby{gateway.runtime(), [this](NodeId to) { return gateway.intake(to); }};
+  custody::Waiters inbox_polls{gateway.runtime()};
+  /// Between the pages that they search.
+  custody::Waiters traces{gateway.runtime()};
+  /// What stood in each session's way a moment ago. Finding out costs more than a small batch does.
+  std::map<NodeId, std::pair<Instant, std::string>> recent_problems;
+  std::optional<FolderReport> folders;
+};
+
+/// For whatever would deny a session, unless the gateway `knows_all_sessions`.
+custody::Refusal old_map_refusal();
+/// `what` names the number in a refusal.
+custody::Outcome<uint64_t> parse_seq(std::string_view text, std::string_view what);
+/// The same for the value of a `Chain` header.
+custody::Outcome<crypto::Digest> parse_chain(std::string_view text, std::string_view what);
+inline constexpr Duration kDefaultPutWait = 60s;
+/// The `wait` parameter. A longer one than the limit is shortened.
+custody::Outcome<Duration> parse_wait(const io::HttpRequest& request, Duration fallback);
+
+struct Session {
+  NodeId peer;
+  custody::Side side;
+};
+inline Session session_to(NodeId peer) { return {peer, custody::Side::kOutbox}; }
+inline Session session_from(NodeId peer) { return {peer, custody::Side::kInbox}; }
+
+/// An admitted request. Copies are cheap.
+class Call {
+ public:
+  Call(ApiState& api, io::HttpExchangePtr exchange, std::shared_ptr<node::Admission> admission)
+      : api_(&api), exchange_(std::move(exchange)), admission_(std::move(admission)) {}
+
+  [[nodiscard]] ApiState& api() const { return *api_; }
+  [[nodiscard]] Gateway& gateway() const { return api_->gateway; }
+  [[nodiscard]] io::HttpExchange& exchange() const { return *exchange_; }
+  [[nodiscard]] const io::HttpRequest& request() const { return exchange_->request(); }
+
+  [[nodiscard]] custody::Outcome<Duration> wait(Duration fallback) const { return parse_wait(request(), fallback); }
+  /// A wait that ends early if the client goes. A call has only one.
+  [[nodiscard]] custody::Wait while_here(Duration most) const;
+  /// The page that the parameter `after` asks for, or else the one batch or none that `id` does.
+  template <typename Item, typename List, typename Find>
+  [[nodiscard]] custody::Outcome<std::vector<Item>> page(List list, Find find) const {
+    const std::optional<std::string_view> id = request().parameter("id");
+    const std::optional<std::string_view> after = request().parameter("after");
+    if (!id) return parse_seq(after.value_or("0"), "after").and_then(list);
+    if (after) return custody::refuse(custody::Refusal::Code::kInvalid, "give either id or after");
+    const custody::Outcome<Item> found = find(*id);
+    if (!found && found.error().code == custody::Refusal::Code::kUnknownBatch) return std::vector<Item>();
+    return found.map([](const Item& item) { return std::vector{item}; });
+  }
+  /// Reads the body as a JSON object, or refuses the request.
+  void read_object(std::function<void(const Call&, const boost::json::object&)> then) const;
+
+  /// For the audit log, before the answer.
+  void note(std::string detail) const { admission_->detail = std::move(detail); }
+  void answer(int status, const boost::json::value& body) const;
+  /// About all peers. A member says which shards that covers.
+  void answer_for(Shards shards, const boost::json::value& body) const;
+  void answer_with(const custody::Receipt& receipt) const;
+  void answer_no_content() const { exchange_->respond({.status = 204}); }
+  /// `code` is a literal. `details` join the error's members.
+  void refuse(int status, std::string_view code, std::string_view message, boost::json::object details = {},
+              const io::HttpHeaders& headers = {}) const;
+  void refuse(const custody::Refusal& refusal) const;
+  /// The same for one that may deny a batch of this session.
+  void refuse(const Session& session, const custody::Refusal& refusal) const;
+  /// Comes before an answer that these sessions have no such batch, or nothing newer: see `Custody::confirm`. A
+  /// client that only polls spares its peers the question, with `Cache-Control: max-stale`.
+  void confirm(const std::vector<Session>& sessions, custody::Reply<void> reply) const;
+  /// The same, and gives the answer or refuses.
+  void once_confirmed(const std::vector<Session>& sessions, Task answer) const;
+  /// Answers 200 with a page of the session's batches. Its member `last`, a literal, which says that there is nothing
+  /// newer, stays only if it is confirmed, and an empty page must be.
+  void answer_with_page(const Session& session, boost::json::object page, std::string_view last) const;
+  void refuse_as_invalid(std::string message) const;
+  void refuse_as_displaced() const;
+
+ private:
+  ApiState* api_;
+  io::HttpExchangePtr exchange_;
+  std::shared_ptr<node::Admission> admission_;
+};
+
+}  // namespace relaymesh::gateway

@@ -1,0 +1,41 @@
+#pragma once
+
+#include "gateway/api/call.h"
+
+// One function for each operation.
+
+namespace relaymesh::gateway {
+
+// outbox.cc
+void put_batch(const Call& call, NodeId to, const std::string& id);
+void get_receipt(const Call& call, NodeId to, const std::string& id);
+void list_sent(const Call& call, NodeId to);
+
+// download.cc
+void get_batch(const Call& call, NodeId from, const std::string& seq);
+
+// inbox.cc
+void list_batches(const Call& call, NodeId from);
+void list_all_batches(const Call& call);
+void get_proof(const Call& call, NodeId from, const std::string& seq);
+void get_collected(const Call& call, NodeId from);
+void mark_collected(const Call& call, NodeId from);
+
+// archive.cc
+void get_archive(const Call& call);
+void get_archive_page(const Call& call, NodeId peer, const std::string& direction);
+
+// members.cc
+void get_group(const Call& call);
+void put_group(const Call& call);
+void put_member(const Call& call);
+void delete_member(const Call& call);
+
+// trace.cc
+void trace_batch(const Call& call, NodeId peer, const std::string& id);
+
+// forks.cc
+void get_fork(const Call& call, NodeId to);
+void resolve_fork(const Call& call, NodeId to);
+
+}  // namespace relaymesh::gateway

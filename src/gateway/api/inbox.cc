@@ -1,0 +1,169 @@
+#include <sstream>
+
+#include "gateway/api/handlers.h"
+#include "gateway/api/views.h"
+
+namespace relaymesh::gateway {
+namespace {
+
+namespace json = boost::json;
+using Code = custody::Refusal::Code;
+using Positions = std::map<NodeId, uint64_t>;
+
+/// From `PEER:SEQ,PEER:SEQ`.
+custody::Outcome<Positions> parse_positions(const Call& call) {
+  Positions positions;
+  std::istringstream items{std::string(call.request().parameter("after").value_or(""))};
+  for (std::string item; std::getline(items, item, ',');) {
+    const size_t colon = item.rfind(':');
+    const auto peer = call.gateway().map().network.find_node(io::percent_decode(item.substr(0, colon)).value_or(""));
+    if (colon == std::string::npos || !peer) {
+      return custody::refuse(Code::kInvalid, "after must be PEER:SEQ,PEER:SEQ and so on, with banks that the map has");
+    }
+    RM_ASSIGN(positions[*peer], parse_seq(item.substr(colon + 1), "each SEQ in after"));
+  }
+  return positions;
+}
+
+/// It is refused if there are none, and an inbox cannot be sure of that.
+custody::Outcome<json::array> new_batches(const Gateway& gateway, const Positions& positions) {
+  json::array batches;
+  std::optional<custody::Refusal> doubt;
+  // A group's answer is gathered from its members, and judged there.
+  if (gateway.group() == nullptr && !gateway.knows_all_sessions()) doubt = old_map_refusal();
+  const std::vector<NodeId> peers = gateway.stores().inbox_peers();
+  for (const NodeId from : peers) {
+    custody::Custody& custody = gateway.custody(from);
+    const custody::InboxStats inbox = custody.inbox_stats(from);
+    const uint64_t after = positions.contains(from) ? positions.at(from) : inbox.collected_seq;
+    // No batch can have such a number.
+    if (after >= custody::kMaxSeq) continue;
+    // The doubt about a session that has left the map never ends, so it refuses only those who ask about that bank.
+    if (inbox.last_seq <= after && !gateway.receives_from(from) && !positions.contains(from)) continue;
+    // An old disk, or a machine that has been replaced, has batches as uncollected that the bank has dealt with.
+    const auto list = [&](const custody::Cursor&) { return custody.list(from, after); };
+    auto listed = positions.contains(from) ? list({}) : custody.collection(from).and_then(list);
+    if (!listed) {
+      doubt = listed.error();
+      continue;
+    }
+    // Each peer has its share of the page, so that a busy one hides no other.
+    std::vector<custody::BatchInfo>& page = *listed;
+    page.resize(std::min(page.size(), 1 + (custody::kMaxPageBatches - 1) / peers.size()));
+    for (const custody::BatchInfo& batch : page) {
+      batches.emplace_back(batch_view(batch)).get_object()["from"] = gateway.name_of(from);
+    }
+  }
+  if (batches.empty() && doubt) return tl::unexpected(*doubt);
+  return batches;
+}
+
+void poll_all(const Call& call, const Positions& positions, const custody::Deadline& deadline) {
+  if (call.gateway().transport() == nullptr) return call.refuse_as_displaced();
+  custody::Outcome<json::array> batches = new_batches(call.gateway(), positions);
+  custody::Waiters& waiters = call.api().inbox_polls;
+  if ((!batches || batches->empty()) && waiters.may_wait(deadline)) {
+    return waiters.add(0, deadline, [=] { poll_all(call, positions, deadline); });
+  }
+  if (!batches) return call.refuse(batches.error());
+  json::array peers;
+  json::array unconfirmed;
+  std::vector<Session> denied;
+  for (const NodeId from : call.gateway().stores().inbox_peers()) {
+    // Its disk may be an old one, and there is nobody left to ask.
+    if (!call.gateway().receives_from(from) && call.gateway().custody(from).inbox_stats(from).catching_up) {
+      unconfirmed.emplace_back(call.gateway().name_of(from));
+      continue;
+    }
+    peers.emplace_back(call.gateway().name_of(from));
+    const bool is_left_out = positions.contains(from) && positions.at(from) >= custody::kMaxSeq;
+    if (batches->empty() && !is_left_out) denied.push_back(session_from(from));
+  }
+  json::object answer{{"batches", std::move(*batches)}, {"peers", std::move(peers)}};
+  if (!unconfirmed.empty()) answer["unconfirmed"] = std::move(unconfirmed);
+  call.once_confirmed(denied,
+                      [call, answer, shards = call.gateway().stores().served()] { call.answer_for(shards, answer); });
+}
+
+struct Collection {
+  uint64_t through = 0;
+  custody::Cursor read;
+};
+
+custody::Outcome<Collection> parse_collection(const json::object& body) {
+  const auto seq_at = [&](std::string_view name) -> std::optional<uint64_t> {
+    json::error_code error;
+    const uint64_t seq = body.contains(name) ? body.at(name).to_number<uint64_t>(error) : 0;
+    return body.contains(name) && !error ? std::optional(seq) : std::nullopt;
+  };
+  const std::optional<uint64_t> through = seq_at("through");
+  const json::value* chain = body.if_contains("chain");
+  const std::optional<uint64_t> read = body.size() == 2 ? through : seq_at("read_through");
+  if (!through || !read || *read < *through || chain == nullptr || !chain->is_string() || body.size() > 3) {
+    return custody::refuse(Code::kInvalid, "{}",
+                           R"(the body must be {"through": SEQ, "chain": CHAIN}, where CHAIN is the Chain header )"
+                           R"(of the last batch that you read. Add "read_through": SEQ if that is a later batch)");
+  }
+  RM_ASSIGN(const crypto::Digest link, parse_chain(chain->get_string(), "chain"));
+  return Collection{*through, custody::Cursor{*read, link}};
+}
+
+}  // namespace
+
+void list_all_batches(const Call& call) {
+  const auto wait = call.wait(0s);
+  if (!wait) return call.refuse(wait.error());
+  const auto positions = parse_positions(call);
+  if (!positions) return call.refuse(positions.error());
+  poll_all(call, *positions, call.while_here(*wait).from(call.gateway().runtime().now()));
+}
+
+void list_batches(const Call& call, NodeId from) {
+  custody::Custody& custody = call.gateway().custody(from);
+  const auto page = call.page<custody::BatchInfo>([&](uint64_t after) { return custody.list(from, after); },
+                                                  [&](std::string_view id) { return custody.find_received(from, id); });
+  if (!page) return call.refuse(page.error());
+
+  json::array batches;
+  for (const custody::BatchInfo& batch : *page) batches.push_back(batch_view(batch));
+  const custody::InboxStats inbox = custody.inbox_stats(from);
+  json::object answer{{"batches", std::move(batches)}, {"collected_through", inbox.collected_seq}};
+  // It says "nothing newer", which an old disk cannot know. The page is still served, so that a full inbox can drain.
+  if (inbox.catching_up) return call.answer(200, std::move(answer));
+  if (!inbox.isolated) answer["stored_through"] = inbox.last_seq;
+  call.answer_with_page(session_from(from), std::move(answer), "stored_through");
+}
+
+void get_proof(const Call& call, NodeId from, const std::string& seq_text) {
+  const auto receipt = parse_seq(seq_text, "the sequence number in the path").and_then([&](uint64_t seq) {
+    return call.gateway().custody(from).proof(from, seq);
+  });
+  receipt ? call.answer_with(*receipt) : call.refuse(session_from(from), receipt.error());
+}
+
+void get_collected(const Call& call, NodeId from) {
+  if (call.gateway().may_have_returned(from, custody::Side::kInbox)) return call.refuse(old_map_refusal());
+  custody::Custody& custody = call.gateway().custody(from);
+  const custody::Outcome<custody::Cursor> last = custody.collection(from);
+  if (!last) return call.refuse(last.error());
+  json::object answer{{"through", last->seq}, {"chain", to_hex(last->link)}};
+  if (const uint64_t awaited = custody.inbox_stats(from).awaited_seq; awaited > last->seq)
+    answer["awaited_through"] = awaited;
+  call.answer(200, std::move(answer));
+}
+
+void mark_collected(const Call& request, NodeId from) {
+  request.read_object([from](const Call& call, const json::object& body) {
+    const custody::Outcome<Collection> asked = parse_collection(body);
+    if (!asked) return call.refuse(asked.error());
+    const auto& [through, read] = *asked;
+    const custody::Outcome<void> same = call.gateway().custody(from).check_read(from, read);
+    if (!same) return call.refuse(session_from(from), same.error());
+    call.note(fmt::format("through {}", through));
+    call.gateway().custody(from).collect(from, through, [call](const custody::Outcome<void>& done) {
+      done ? call.answer_no_content() : call.refuse(done.error());
+    });
+  });
+}
+
+}  // namespace relaymesh::gateway

@@ -1,0 +1,85 @@
+#include "gateway/api/meaning.h"
+
+#include <fmt/format.h>
+
+#include <boost/beast/core/string.hpp>
+
+namespace relaymesh::gateway {
+namespace {
+
+using boost::beast::iequals;
+
+struct Rule {
+  std::string_view header;
+  /// A value that changes nothing.
+  std::string_view harmless;
+  std::string_view advice;
+};
+
+constexpr std::string_view kWhole = "a batch is sent whole, in one request, so send it again from its start";
+constexpr std::string_view kPlain = "a receipt is for the bytes as they come, so send the file itself";
+constexpr std::string_view kNotHere = "this operation does not take it";
+
+constexpr auto kRules = std::to_array<Rule>({
+    {"Content-Range", "", kWhole},
+    {"X-Update-Range", "", kWhole},
+    {"Upload-Offset", "", kWhole},
+    {"Upload-Length", "", kWhole},
+    {"Upload-Complete", "?1", kWhole},
+    {"Upload-Incomplete", "?0", kWhole},
+    {"Content-Encoding", "identity", kPlain},
+    {"Content-Transfer-Encoding", "binary", kPlain},
+    {"X-Amz-Decoded-Content-Length", "", kPlain},
+    {"Trailer", "", "trailers are not read, so send it as a header"},
+    {"Expect", "100-continue", "the only expectation is 100-continue"},
+    {"X-HTTP-Method-Override", "", "use the method itself"},
+    {"X-HTTP-Method", "", "use the method itself"},
+    {"X-Method-Override", "", "use the method itself"},
+    {"Range", "", kNotHere},
+    {"If-Range", "", kNotHere},
+    {"If-Match", "", kNotHere},
+    {"If-None-Match", "", kNotHere},
+    {"If-Unmodified-Since", "", kNotHere},
+    {"After", "", kNotHere},
+    {"Previous-Chain", "", kNotHere},
+    {"Batch-Id", "", "the id is in the path"},
+    {"Batch-Name", "", kNotHere},
+    {"Peer-Keys", "", kNotHere},
+});
+
+bool has_body(const io::HttpRequest& request) { return request.method == "PUT" || request.method == "POST"; }
+
+Status check_header(const io::HttpRequest& request, const Honoured& honoured, std::string_view name,
+                    std::string_view value) {
+  const auto is_named = [name](std::string_view other) { return iequals(name, other); };
+  if (std::ranges::any_of(honoured.headers, is_named)) {
+    if (request.headers.count(name) > 1) return fail("the header {} is given twice", name);
+    return {};
+  }
+  const auto* rule = std::ranges::find_if(kRules, is_named, &Rule::header);
+  if (rule != kRules.end() && (rule->harmless.empty() || !iequals(value, rule->harmless))) {
+    return fail("the header {} is refused: {}", name, rule->advice);
+  }
+  if (has_body(request) && !honoured.digests && io::names_digest(name)) {
+    return fail("the header {} is refused: {}", name, kNotHere);
+  }
+  constexpr std::string_view kForm = "multipart/form-data";
+  if (has_body(request) && is_named("Content-Type") && iequals(value.substr(0, kForm.size()), kForm)) {
+    return fail("a form is refused: {}, as `curl -T FILE` does", kPlain);
+  }
+  return {};
+}
+
+}  // namespace
+
+Status check_meaning(const io::HttpRequest& request, const Honoured& honoured) {
+  for (const auto& [name, value] : request.query) {
+    if (std::ranges::count(honoured.parameters, name) > 0) continue;
+    return fail("there is no parameter {} here. This operation takes {}", io::percent_encode(name),
+                honoured.parameters.empty() ? "none" : fmt::to_string(fmt::join(honoured.parameters, " and ")));
+  }
+  for (const auto& [name, value] : request.headers.fields) RM_TRY(check_header(request, honoured, name, value));
+  return {};
+}
+
+}  // namespace relaymesh::gateway

@@ -1,0 +1,122 @@
+#include "gateway/api/handlers.h"
+#include "gateway/founding.h"
+#include "io/address.h"
+
+namespace relaymesh::gateway {
+namespace {
+
+namespace json = boost::json;
+
+Group* find_group(const Call& call) {
+  Group* group = call.gateway().group();
+  if (group == nullptr) call.refuse(404, "no_group", "this bank has one gateway, and no group");
+  return group;
+}
+
+bool is_address(const json::value* given) {
+  return given != nullptr && given->is_string() && io::parse_host_port(given->get_string());
+}
+
+void change_member(const Call& call, std::optional<std::string> address) {
+  Group* group = find_group(call);
+  if (group == nullptr) return;
+  const uint64_t member = parse_seq(call.request().path.back(), "").value_or(0);
+  if (member == 0 || member > group::kMaxMembers) {
+    return call.refuse_as_invalid(fmt::format("a member's number is from 1 to {}", int{group::kMaxMembers}));
+  }
+  call.note(address.value_or(""));
+  if (!group->member().knows_its_group())
+    return call.refuse(503, "catching_up", "this member has not yet heard from its group. Ask another member");
+  group->member().change_member(static_cast<group::MemberId>(member), std::move(address), [call](const Status& done) {
+    done ? call.answer_no_content() : call.refuse(409, "group_unchanged", done.error().message);
+  });
+}
+
+json::value shard_view(const Gateway& gateway, group::ShardId shard, const group::ShardReport& report) {
+  json::array peers;
+  for (const NodeId peer : gateway.group()->peers_in(shard)) peers.emplace_back(gateway.name_of(peer));
+  const group::Record& record = report.record;
+  return {{"shard", shard},
+          {"peers", std::move(peers)},
+          {"term", record.term.number},
+          {"owner", record.owner},
+          {"second", record.second},
+          {"roster", json::array(record.roster.begin(), record.roster.end())},
+          {"served", report.is_served},
+          {"copies", report.copies},
+          {"problem", report.problem}};
+}
+
+std::optional<std::vector<group::Listing>> parse_listings(const json::object& body) {
+  const json::value* members = body.if_contains("members");
+  if (members == nullptr || body.size() != 1 || !members->is_array()) return std::nullopt;
+  std::vector<group::Listing> listings;
+  for (const json::value& item : members->get_array()) {
+    json::error_code missing;
+    const json::value* member = item.find_pointer("/member", missing);
+    const json::value* address = item.find_pointer("/address", missing);
+    if (member == nullptr || !member->is_int64() || member->get_int64() < 1 ||
+        member->get_int64() > group::kMaxMembers || !is_address(address) || item.get_object().size() != 2) {
+      return std::nullopt;
+    }
+    listings.push_back({static_cast<group::MemberId>(member->get_int64()), std::string(address->get_string())});
+  }
+  return listings;
+}
+
+}  // namespace
+
+void put_group(const Call& request) {
+  const auto wait = request.wait(30s);
+  if (!wait) return request.refuse(wait.error());
+  request.read_object([wait = *wait](const Call& call, const json::object& body) {
+    const auto listings = parse_listings(body);
+    if (!listings) {
+      return call.refuse_as_invalid(
+          fmt::format(R"(the body must be {{"members": [{{"member": 1 to {}, "address": "HOST:PORT"}}, ...]}})",
+                      group::kMaxMembers));
+    }
+    call.api().founding.ask(*listings, wait, [call](const Result<std::optional<uint64_t>>& copied_bytes) {
+      if (!copied_bytes) return call.refuse(409, "group_unchanged", copied_bytes.error().message);
+      *copied_bytes ? call.answer(202, {{"copied_bytes", **copied_bytes}}) : call.answer_no_content();
+    });
+  });
+}
+
+void get_group(const Call& call) {
+  const Group* group = find_group(call);
+  if (group == nullptr) return;
+  const group::GroupReport report = group->report();
+  json::array members;
+  for (const group::MemberReport& member : report.members) {
+    members.push_back({{"member", member.member},
+                       {"address", member.address},
+                       {"answers", member.answers},
+                       {"has_caught_up", member.has_caught_up},
+                       {"problem", member.problem}});
+  }
+  json::array shards;
+  for (group::ShardId shard = 0; shard < group::kShards; ++shard) {
+    shards.push_back(shard_view(call.gateway(), shard, report.shards[shard]));
+  }
+  call.answer(200, {{"member", report.self},
+                    {"waits_for", report.waits_for},
+                    {"register_problem", report.register_problem},
+                    {"terms_begun", report.terms_begun},
+                    {"members", std::move(members)},
+                    {"shards", std::move(shards)}});
+}
+
+void put_member(const Call& request) {
+  request.read_object([](const Call& call, const json::object& body) {
+    const json::value* address = body.if_contains("address");
+    if (!is_address(address) || body.size() != 1) {
+      return call.refuse_as_invalid(R"(the body must be {"address": "HOST:PORT"})");
+    }
+    change_member(call, std::string(address->get_string()));
+  });
+}
+
+void delete_member(const Call& call) { change_member(call, std::nullopt); }
+
+}  // namespace relaymesh::gateway

@@ -1,0 +1,225 @@
+#include "gateway/api/views.h"
+
+#include "gateway/causes.h"
+#include "node/report_names.h"
+#include "planner/plan_json.h"
+
+namespace relaymesh::gateway {
+namespace {
+
+namespace json = boost::json;
+
+json::value cause_view(const std::optional<Cause>& cause) {
+  if (!cause) return nullptr;
+  return {{"cause", cause->code}, {"explanation", cause->what}, {"next_step", cause->next_step}};
+}
+
+json::object bill_view(const protocol::BillParts& parts) {
+  json::object view;
+  for (const auto& [name, part] : node::kBillParts) view[name] = parts.*part;
+  view["total"] = parts.total();
+  return view;
+}
+
+json::array replan_times_view(const Replans& replans) {
+  json::array times;
+  for (Duration took : replans.recent) times.push_back(to_ms(took));
+  return times;
+}
+
+json::value outbound_view(const ApiState& api, const protocol::SessionReport& report) {
+  const Gateway& gateway = api.gateway;
+  const network::Network& network = gateway.map().network;
+  const custody::OutboxStats outbox = gateway.custody(report.to).outbox_stats(report.to);
+  const node::Backlog backlog = gateway.backlog(report.to);
+  const network::Session* session = network.find_session(gateway.self(), report.to);
+  const std::string_view refusal = refusal_of_new(api, report);
+  json::object view{{"from", gateway.name_of(gateway.self())},
+                    {"to", gateway.name_of(report.to)},
+                    {"z", session != nullptr ? session->z : 0},
+                    {"state", gateway.state_name(report.to)},
+                    {"connected", report.connected},
+                    {"catching_up", outbox.catching_up},
+                    {"advised", report.advised},
+                    {"standing_by", report.standing_by},
+                    {"closing", gateway.is_closing(report.to)},
+                    {"refusing", refusal.empty() ? json::value() : json::value(refusal)},
+                    {"problem", cause_view(outbound_cause(gateway, report))},
+                    {"held_by", protocol::name(report.held_by)},
+                    {"peer_clock_ahead_seconds", report.peer_clock_ahead.count()},
+                    {"aborted_streams", report.aborts.count},
+                    {"plan", planner::plan_json(network, report.plan)},
+                    {"plan_changes", report.plan_changes},
+                    {"replans", gateway.replans(report.to).count},
+                    {"replan_ms", replan_times_view(gateway.replans(report.to))},
+                    {"mbps", report.reserved_mbps},
+                    {"optimum_per_gb", report.optimum_per_gb},
+                    {"round_trip_ms", to_ms(report.round_trip)},
+                    {"accepted_through", outbox.last_seq},
+                    {"receipted_through", outbox.receipted_seq},
+                    {"collected_through", outbox.collected_seq},
+                    {"backlog", {{"batches", backlog.pending_batches}, {"bytes", backlog.pending_bytes}}},
+                    {"batches_to_fetch", outbox.batches_to_fetch},
+                    {"spool_bytes", outbox.stored_bytes},
+                    {"receipted_bytes", outbox.receipted_bytes},
+                    {"compression_saved_bytes", outbox.compression_saved_bytes},
+                    {"compression_would_save_bytes", outbox.compression_would_save_bytes},
+                    {"streamed_batch_bytes", outbox.streamed_bytes},
+                    {"stream_bytes", report.stream_bytes},
+                    {"in_flight_bytes", report.in_flight_bytes},
+                    {"generations", report.generations},
+                    {"recoded_generations", report.recoded_generations},
+                    {"resent_generations", report.resent_generations},
+                    {"bytes", bill_view(report.bytes)},
+                    {"dollars", bill_view(report.dollars)}};
+  const json::object cut = cut_view(gateway, report);
+  view.insert(cut.begin(), cut.end());
+  return view;
+}
+
+json::value inbound_view(const Gateway& gateway, const protocol::InboundReport& report) {
+  const custody::InboxStats inbox = gateway.custody(report.from).inbox_stats(report.from);
+  return {{"from", gateway.name_of(report.from)},
+          {"connected", report.connected},
+          {"catching_up", inbox.catching_up},
+          {"removed", !gateway.receives_from(report.from)},
+          {"problem", cause_view(inbound_cause(gateway, report))},
+          {"peer_clock_ahead_seconds", report.peer_clock_ahead.count()},
+          {"forked", inbox.forked || inbox.reader_forked},
+          {"full", inbox.full},
+          {"stored_through", inbox.last_seq},
+          {"collected_through", inbox.collected_seq},
+          {"inbox_bytes", inbox.stored_bytes},
+          {"generations", report.generations},
+          {"undecodable", report.undecodable},
+          {"refused_streams", inbox.refused_streams}};
+}
+
+json::array evidence_view(const Gateway& gateway, std::span<const protocol::LinkEvidence> links) {
+  json::array view;
+  for (const protocol::LinkEvidence& link : links) {
+    view.push_back({{"from", gateway.name_of(link.from)},
+                    {"to", gateway.name_of(link.to)},
+                    {"fault", node::name_of(link.fault)},
+                    {"age_ms", to_ms(link.age)}});
+  }
+  return view;
+}
+
+/// The current ones and then the latest former ones, few enough for a header.
+json::array keys_view(const network::Enrolment& enrolment) {
+  constexpr size_t kMostKeys = 16;
+  std::vector<crypto::PublicKey> keys = enrolment.keys;
+  keys.insert(keys.end(), enrolment.former_keys.rbegin(), enrolment.former_keys.rend());
+  json::array view;
+  for (size_t i = 0; i < std::min(keys.size(), kMostKeys); ++i) view.emplace_back(to_hex(keys[i]));
+  return view;
+}
+
+}  // namespace
+
+json::value sessions_view(const ApiState& api, std::optional<NodeId> peer) {
+  const Gateway& gateway = api.gateway;
+  json::array sessions;
+  for (const NodeId to : peer ? gateway.stores().outbox_peers() : gateway.outbound_peers()) {
+    if (!peer || to == peer) sessions.push_back(outbound_view(api, gateway.session(to)));
+  }
+  json::array inbound;
+  for (const protocol::InboundReport& report : gateway.inbound()) {
+    if (!peer || report.from == peer) inbound.push_back(inbound_view(gateway, report));
+  }
+  const protocol::HealthReport health = gateway.transport()->endpoint->health();
+  json::array suspects;
+  for (const protocol::Suspect& suspect : health.suspects) {
+    suspects.push_back(
+        {{"relay", gateway.name_of(suspect.relay)}, {"evidence", evidence_view(gateway, suspect.evidence)}});
+  }
+  const custody::DiskStats disk = gateway.stores().disk_stats();
+  const std::vector<std::string> problems = gateway_problems(gateway);
+  return {{"gateway", gateway.name_of(gateway.self())},
+          {"map_version", gateway.map().version},
+          {"disk_failure", disk.failure ? json::value(*disk.failure) : json::value()},
+          {"durable", disk.durable},
+          {"problems", json::array(problems.begin(), problems.end())},
+          {"hot_folders", api.folders ? json::value(api.folders->view(gateway.runtime().now())) : json::value()},
+          {"sessions", std::move(sessions)},
+          {"inbound", std::move(inbound)},
+          {"failing_links", evidence_view(gateway, health.failing_links)},
+          {"suspects", std::move(suspects)}};
+}
+
+json::value peers_view(const Gateway& gateway) {
+  json::array peers;
+  const std::vector<NodeId> uncollected = gateway.inbound_peers();
+  for (size_t i = 0; i < gateway.map().network.nodes().size(); ++i) {
+    const auto peer = static_cast<NodeId>(i);
+    const bool outbound = gateway.sends_to(peer);
+    const bool inbound = gateway.receives_from(peer) || std::ranges::count(uncollected, peer) > 0;
+    if (!outbound && !inbound) continue;
+    peers.push_back({{"name", gateway.name_of(peer)},
+                     {"outbound", outbound},
+                     {"inbound", inbound},
+                     {"keys", keys_view(gateway.map().enrolment(peer))}});
+    if (gateway.stores().serves(peer) && gateway.custody(peer).outbox_stats(peer).peer_is_stranger)
+      peers.back().as_object()["another_firm"] = true;
+  }
+  return {{"gateway", gateway.name_of(gateway.self())}, {"peers", std::move(peers)}};
+}
+
+json::value fork_view(std::string_view to, const std::optional<custody::Fork>& fork) {
+  if (!fork) return {{"to", to}, {"forked", false}};
+  json::array in_doubt;
+  for (const custody::Doubt& doubt : fork->in_doubt) {
+    json::object batch = batch_view(doubt.batch);
+    batch["had_receipt"] = doubt.had_receipt;
+    batch["can_resend"] = doubt.can_resend;
+    in_doubt.push_back(std::move(batch));
+  }
+  return {{"to", to},
+          {"forked", true},
+          {"reason", fork->reason},
+          {"ends_by_itself", fork->ends_by_itself},
+          {"ends_if_sent_again", fork->ends_if_sent_again},
+          {"agreed_through", fork->agreed_seq},
+          {"receiver_through", fork->receiver_seq},
+          {"in_doubt", std::move(in_doubt)}};
+}
+
+json::object batch_view(const custody::BatchInfo& batch) {
+  json::object view{{"seq", batch.seq},
+                    {"id", batch.id},
+                    {"bytes", batch.bytes},
+                    {"sha256", to_hex(batch.sha256)},
+                    {"chain", to_hex(batch.chain)}};
+  if (!batch.name.empty()) view["name"] = batch.name;
+  return view;
+}
+
+json::object sent_view(const custody::SentBatch& sent) {
+  constexpr std::array<std::string_view, 3> kStates{"pending", "receipted", "collected"};
+  json::object view = batch_view(sent.batch);
+  view["state"] = kStates.at(static_cast<size_t>(sent.state));
+  return view;
+}
+
+uint64_t sent_bytes(const custody::OutboxStats& outbox, const custody::SentBatch& sent) {
+  if (sent.state != custody::SentBatch::State::kPending || sent.batch.seq < outbox.sending_seq) return sent.batch.bytes;
+  return sent.batch.seq == outbox.sending_seq ? outbox.sending_bytes : 0;
+}
+
+json::object cut_view(const Gateway& gateway, const protocol::SessionReport& report) {
+  json::array relays;
+  for (const NodeId relay : report.cut) relays.emplace_back(gateway.name_of(relay));
+  json::array links;
+  for (const auto& [from, to] : report.cut_links) {
+    links.push_back({{"from", gateway.name_of(from)}, {"to", gateway.name_of(to)}});
+  }
+  return {{"cut", std::move(relays)}, {"cut_links", std::move(links)}, {"cut_has_failed", report.cut_has_failed}};
+}
+
+std::string_view refusal_of_new(const ApiState& api, const protocol::SessionReport& report) {
+  if (const std::string_view code = standing_refusal(api.gateway, report); !code.empty()) return code;
+  return api.gateway.spool_is_full(report.to) ? "spool_full" : "";
+}
+
+}  // namespace relaymesh::gateway

@@ -1,0 +1,23 @@
+#pragma once
+
+#include <boost/json/value.hpp>
+
+#include "gateway/api/call.h"
+
+// The JSON that the API serves. docs/openapi.json gives its schemas.
+
+namespace relaymesh::gateway {
+
+/// About one peer, or all. The gateway has a transport.
+boost::json::value sessions_view(const ApiState& api, std::optional<NodeId> peer);
+boost::json::value peers_view(const Gateway& gateway);
+boost::json::value fork_view(std::string_view to, const std::optional<custody::Fork>& fork);
+boost::json::object batch_view(const custody::BatchInfo& batch);
+boost::json::object sent_view(const custody::SentBatch& sent);
+/// How much of it has been given to the transport.
+uint64_t sent_bytes(const custody::OutboxStats& outbox, const custody::SentBatch& sent);
+boost::json::object cut_view(const Gateway& gateway, const protocol::SessionReport& report);
+/// The error code that a new batch would get. Empty if it would be taken.
+std::string_view refusal_of_new(const ApiState& api, const protocol::SessionReport& report);
+
+}  // namespace relaymesh::gateway

@@ -1,0 +1,262 @@
+#include "gateway/forwarding/gathering.h"
+
+#include <boost/json/parse.hpp>
+#include <boost/json/serialize.hpp>
+
+#include "gateway/api/call.h"
+
+namespace relaymesh::gateway {
+namespace {
+
+namespace json = boost::json;
+
+constexpr size_t kMostBodyBytes = 4 * 1024 * 1024;
+constexpr Duration kRetryInterval = 100ms;
+/// A poll first asks every member for what it has now, and waits this long for one that may have failed.
+constexpr Duration kFirstRound = 300ms;
+/// Once one member has had news during a long poll, the others have this long to add theirs.
+constexpr Duration kPollGrace = 5ms;
+/// A long poll asks the members afresh this often, since a peer may have moved to one that was away.
+constexpr Duration kPollRound = 1s;
+
+/// What makes two items of a list the same, since a peer that is moving may be reported by two members.
+std::string identity_of(std::string_view list, const json::value& item) {
+  const json::object* object = item.if_object();
+  if (object == nullptr) return json::serialize(item);
+  std::string identity;
+  for (const char* key : {"name", "relay", "from", "to", "seq"}) {
+    const bool counts = list != "batches" || std::string_view(key) != "name";
+    if (const json::value* part = object->if_contains(key); part != nullptr && counts)
+      identity += json::serialize(*part);
+  }
+  return identity;
+}
+
+void merge(json::object& into, const json::object& other) {
+  for (const auto& [name, value] : other) {
+    json::value& own = into[name];
+    if (own.is_null() || (name == "durable" && value == false)) own = value;
+    if (!own.is_array() || !value.is_array()) continue;
+    std::map<std::string, size_t> places;
+    for (const json::value& item : own.get_array()) places.emplace(identity_of(name, item), places.size());
+    for (const json::value& item : value.get_array()) {
+      const auto found = places.find(identity_of(name, item));
+      if (found == places.end()) {
+        own.get_array().push_back(item);
+      } else if (name == "peers" && item.is_object() && item.at("inbound") == true) {
+        // Only its owner knows that a peer whose session has left the map still has batches here.
+        own.get_array().at(found->second).at("inbound") = true;
+      }
+    }
+  }
+}
+
+class Gathering : public std::enable_shared_from_this<Gathering> {
+ public:
+  Gathering(Gateway& gateway, Router& router, const Lifetime& lifetime, Admitted request, Buffer body)
+      : gateway_(gateway),
+        router_(router),
+        lifetime_(lifetime),
+        request_(std::move(request)),
+        body_(std::move(body)),
+        deadline_(gateway.runtime().now() + Router::kPatience) {
+    const io::HttpRequest& asked = request_.exchange->request();
+    const custody::Outcome<Duration> wait = parse_wait(asked, 0s);
+    if (asked.path.at(1) != "inbox" || !wait) return;
+    poll_ends_ = gateway.runtime().now() + *wait;
+    deadline_ += *wait;
+  }
+
+  void begin() {
+    request_.exchange->on_gone([weak = weak_from_this()] {
+      if (const auto self = weak.lock()) self->finish(no_owner());
+    });
+    ask_all();
+    if (is_first_round()) after(kFirstRound, &Gathering::end_first_round);
+  }
+
+ private:
+  [[nodiscard]] bool is_first_round() const { return poll_ends_ && round_ == 1 && !was_lone_; }
+
+  void end_first_round() {
+    if (round_ > 1 || unanswered_ == 0) return;
+    is_patient_ = false;
+    if (has_news() || gateway_.runtime().now() < poll_ends_) conclude();
+  }
+
+  void ask_all() {
+    if (finished_) return;
+    ++round_;
+    leave_members();
+    if (gateway_.transport() == nullptr) return finish(no_owner());
+    merged_ = {};
+    covered_.reset();
+    refusal_.reset();
+    was_lone_ = gateway_.is_lone();
+    const group::GroupReport report = was_lone_ ? group::GroupReport() : gateway_.group()->report();
+    std::vector<group::MemberId> members{report.self};
+    for (const group::MemberReport& other : report.members) {
+      if (other.answers && other.member != members.front()) members.push_back(other.member);
+    }
+    unanswered_ = members.size();
+    for (const group::MemberId member : members) {
+      if (!finished_) ask(member);
+    }
+  }
+
+  /// The lone gateway has become a member under it.
+  void ask_again() {
+    deadline_ = gateway_.runtime().now() + Router::kPatience;
+    ask_all();
+  }
+
+  void ask(group::MemberId member) {
+    const auto read = [&runtime = gateway_.runtime(), body = body_](io::BodyWant, const io::PartCallback& callback) {
+      runtime.schedule(runtime.now(), [=] { callback(io::BodyPart{body, true}); });
+    };
+    const auto take = [self = shared_from_this(), round = round_](const io::HttpResponse& answer, const auto&) {
+      if (round == self->round_) self->take(answer);
+    };
+    io::HttpRequest request = request_.exchange->request();
+    if (poll_ends_) {
+      const Duration left = std::max<Duration>(*poll_ends_ - gateway_.runtime().now(), 0s);
+      const Duration most = was_lone_ ? left : is_first_round() ? 0s : kPollRound;
+      request.query["wait"] = fmt::format("{}", to_seconds(std::min(left, most)));
+    }
+    const auto exchange = std::make_shared<io::RelayedExchange>(
+        gateway_.runtime(), std::move(request), io::RelayedExchange::Client{read, lifetime_.guard(take)});
+    asked_.push_back(exchange);
+    router_.send_to(member, {exchange, std::make_shared<node::Admission>()});
+  }
+
+  void take(const io::HttpResponse& answer) {
+    if (finished_) return;
+    if (was_lone_) return is_no_owner(answer) ? after(kRetryInterval, &Gathering::ask_again) : finish(answer);
+    --unanswered_;
+    // A fork is one member's, and the others may still have news.
+    if (answer.status / 100 == 4 && answer.status != 409) return finish(answer);
+    if (answer.status != 200 && !is_no_owner(answer)) refusal_ = answer;
+    json::error_code not_json;
+    const json::value body = json::parse(answer.body_text(), not_json);
+    if (answer.status == 200 && body.is_object()) {
+      merge(merged_, body.get_object());
+      // An answer that names no shards is about none in particular.
+      covered_ |= parse_seq(answer.headers.find(kShardsHeader).value_or(""), "").value_or(UINT64_MAX);
+    }
+    if (unanswered_ == 0) return conclude();
+    if (has_news() && !(is_first_round() && is_patient_)) after(kPollGrace, &Gathering::conclude);
+  }
+
+  [[nodiscard]] bool has_news() const {
+    const json::value* news = merged_.if_contains("batches");
+    return news != nullptr && !news->as_array().empty();
+  }
+
+  /// A bank may have batches here whether or not the map still has its session.
+  [[nodiscard]] bool covers_every_bank() const {
+    const network::Network& network = gateway_.map().network;
+    for (size_t place = 0; place < network.nodes().size(); ++place) {
+      const auto node = static_cast<NodeId>(place);
+      if (node != gateway_.self() && !network.is_relay(node) && !covered_[group::shard_of(node)]) return false;
+    }
+    return true;
+  }
+
+  /// Only the owners of all the peers together can say that there is nothing new.
+  void conclude_empty_poll(Instant poll_ends) {
+    const Instant now = gateway_.runtime().now();
+    const json::array& heard = merged_.contains("peers") ? merged_.at("peers").as_array() : json::array();
+    const bool has_all = std::ranges::all_of(gateway_.map().network.sessions(), [&](const network::Session& session) {
+      return session.to != gateway_.self() ||
+             std::ranges::count(heard, json::value(gateway_.name_of(session.from))) > 0;
+    });
+    const bool is_sure = has_all && !merged_.empty() && covers_every_bank() && gateway_.knows_all_sessions();
+    if (now < poll_ends) return after(is_sure || is_first_round() ? kPollGrace : kRetryInterval, &Gathering::ask_all);
+    if (is_sure) return finish(io::HttpResponse::json(200, json::serialize(merged_) + "\n"));
+    if (refusal_) return finish(*refusal_);
+    now < deadline_ ? after(kRetryInterval, &Gathering::ask_all) : finish(no_owner());
+  }
+
+  void conclude() {
+    if (finished_) return;
+    if (request_.exchange->request().method == "POST") return finish({.status = 204});
+    if (poll_ends_ && !has_news()) return conclude_empty_poll(*poll_ends_);
+    const bool is_whole =
+        merged_.contains("sessions") ? has_every_session() : poll_ends_ || merged_.empty() || covers_every_bank();
+    if (!is_whole && gateway_.runtime().now() < deadline_) return after(kRetryInterval, &Gathering::ask_all);
+    if (merged_.contains("sessions")) {
+      sort_by("sessions", "to");
+      sort_by("inbound", "from");
+    }
+    finish(merged_.empty() ? no_owner() : io::HttpResponse::json(200, json::serialize(merged_) + "\n"));
+  }
+
+  [[nodiscard]] bool has_every_session() const {
+    const auto has = [this](const char* list, const char* end, NodeId peer) {
+      return std::ranges::any_of(merged_.at(list).as_array(), [&](const json::value& item) {
+        return item.at(end).as_string() == gateway_.name_of(peer);
+      });
+    };
+    return std::ranges::all_of(gateway_.map().network.sessions(), [&](const network::Session& session) {
+      return (session.from != gateway_.self() || has("sessions", "to", session.to)) &&
+             (session.to != gateway_.self() || has("inbound", "from", session.from));
+    });
+  }
+
+  void sort_by(const char* list, const char* key) {
+    json::array& items = merged_.at(list).as_array();
+    std::sort(items.begin(), items.end(), [key](const json::value& a, const json::value& b) {
+      return a.at(key).as_string() < b.at(key).as_string();
+    });
+  }
+
+  void after(Duration delay, void (Gathering::*step)()) {
+    Runtime& runtime = gateway_.runtime();
+    runtime.schedule(runtime.now() + delay, lifetime_.guard(std::bind_front(step, shared_from_this())));
+  }
+
+  void finish(io::HttpResponse answer) {
+    finished_ = true;
+    request_.exchange->respond(std::move(answer));
+    leave_members();
+  }
+
+  void leave_members() {
+    for (const auto& asked : std::exchange(asked_, {})) {
+      const auto exchange = asked.lock();
+      if (!exchange) continue;
+      exchange->leave();
+      exchange->respond(no_owner());
+    }
+  }
+
+  Gateway& gateway_;
+  Router& router_;
+  const Lifetime& lifetime_;
+  Admitted request_;
+  Buffer body_;
+  Instant deadline_;
+  /// For `GET /v1/inbox` only.
+  std::optional<Instant> poll_ends_;
+  std::vector<std::weak_ptr<io::RelayedExchange>> asked_;
+  uint64_t round_ = 0;
+  bool is_patient_ = true;
+  size_t unanswered_ = 0;
+  json::object merged_;
+  Shards covered_;
+  std::optional<io::HttpResponse> refusal_;
+  bool was_lone_ = false;
+  bool finished_ = false;
+};
+
+}  // namespace
+
+void gather(Gateway& gateway, Router& router, const Lifetime& lifetime, Admitted request) {
+  const auto begin = [&gateway, &router, &lifetime, request](Buffer body) {
+    std::make_shared<Gathering>(gateway, router, lifetime, request, std::move(body))->begin();
+  };
+  if (request.exchange->request().method != "POST") return begin({});
+  request.exchange->read_whole_body(kMostBodyBytes, lifetime.guard(begin));
+}
+
+}  // namespace relaymesh::gateway

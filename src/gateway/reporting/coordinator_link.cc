@@ -1,0 +1,210 @@
+#include "gateway/reporting/coordinator_link.h"
+
+#include "gateway/reporting/advice_keeper.h"
+#include "gateway/reporting/backlog_ages.h"
+#include "ledger/keeping/gateway_ledger.h"
+#include "node/long_poll.h"
+#include "node/reporter.h"
+
+namespace relaymesh::node {
+namespace {
+
+/// What a crash can lose of the ledger.
+constexpr Duration kCountEvery = 1s;
+constexpr Duration kAccusationLasts = 1min;
+constexpr size_t kMostAccusedLinks = 64;
+
+void describe_transport(SessionStatus& status, protocol::SessionReport session) {
+  status.state = session.state;
+  status.held_by = session.held_by;
+  status.standing_by = session.standing_by;
+  status.cut = std::move(session.cut);
+  status.cut_links = std::move(session.cut_links);
+  status.cut_has_failed = session.cut_has_failed;
+  status.peer_clock_ahead = session.peer_clock_ahead;
+  status.last_abort = std::move(session.aborts.last_cause);
+  status.plan = std::move(session.plan);
+  status.delivered_bytes = session.delivered_bytes;
+  status.resent_generations = session.resent_generations;
+  status.dollars = session.dollars.total();
+}
+
+class Link final : public CoordinatorLink {
+ public:
+  Link(io::EventLoop& loop, Membership& membership, protocol::Endpoint& endpoint, Facts facts)
+      : runtime_(loop),
+        membership_(membership),
+        endpoint_(endpoint),
+        facts_(std::move(facts)),
+        billing_map_(membership.map()),
+        advice_(loop, membership, endpoint, [this] { reporter_.hurry(); }),
+        ledger_(loop, membership, facts_.member, facts_.started),
+        reporter_(loop, membership,
+                  {Reporter::kGatewayEvery, std::bind_front(&Link::describe, this),
+                   std::bind_front(&GatewayLedger::post, &ledger_)}),
+        count_timer_(loop, [this] {
+          count();
+          accuse();
+        }) {
+    membership.on_change(lifetime_.guard([this] {
+      count();
+      note_new_carriers(billing_map_->network, membership_.map()->network);
+      billing_map_ = membership_.map();
+      advice_.on_map_changed();
+    }));
+    count_timer_.set_after(kCountEvery);
+    if (membership.coordinators().empty()) return;
+    const std::string path = "/v1/advice/" + io::percent_encode(membership.settings().name);
+    poll_.emplace(
+        loop, membership.coordinators(),
+        LongPoll::Subject{.name = "advice",
+                          .target = [this, path] { return fmt::format("{}?after={}", path, advice_.offered_tag()); },
+                          .take = [this](Buffer bytes) { return advice_.offer(std::move(bytes)); }});
+  }
+
+  ~Link() override { count(); }
+
+  void write_metrics(io::Metrics& metrics) const override {
+    metrics.counter("refused_advice_total", "Advice from the coordinator that was malformed or failed certification.",
+                    advice_.refusals() + (poll_ ? poll_->refusals() : 0));
+    metrics.gauge("unposted_ledger_pages", "Ledger pages that the coordinator has yet to store.",
+                  ledger_.unposted_pages());
+  }
+
+ private:
+  struct SignedAccusation {
+    Instant made;
+    std::set<protocol::LinkFault> faults;
+    Bytes bytes;
+  };
+
+  void count() override {
+    // The endpoint hears of a new map first, and may already have used a link that only that one prices.
+    std::vector<protocol::LinkUsage> usage;
+    std::vector<protocol::LinkUsage> on_new_links;
+    for (const protocol::LinkUsage& used : endpoint_.take_usage()) {
+      (billing_map_->network.link_between(used.from, used.to) ? usage : on_new_links).push_back(used);
+    }
+    std::map<NodeId, GatewayLedger::Payload> payload;
+    std::map<NodeId, uint64_t> acknowledged;
+    for (const Backlog& backlog : facts_.backlogs()) {
+      ages_.look(backlog, runtime_.now());
+      ledger_.note_lost_disk(backlog.lost_disk_ran_at);
+      const uint64_t before = acknowledged_[backlog.to];
+      acknowledged[backlog.to] = backlog.acknowledged_bytes;
+      // A store that is opened again counts from zero.
+      const uint64_t added = backlog.acknowledged_bytes - (backlog.acknowledged_bytes >= before ? before : 0);
+      const bool is_first = added == backlog.acknowledged_bytes;
+      if (added > 0) payload[backlog.to] = {added, is_first ? backlog.inherited : custody::Tally(), backlog.tally};
+    }
+    acknowledged_ = std::move(acknowledged);
+    ledger_.record(*billing_map_, usage, payload, peers_at_work(), facts_.members());
+    if (!on_new_links.empty()) ledger_.record(*membership_.map(), on_new_links, {}, {}, {});
+    count_timer_.set_after(kCountEvery);
+  }
+
+  /// Those that have stored or sent more since the last call, and when each started. A time by this clock says nothing
+  /// of one that is out.
+  std::map<NodeId, WallTime> peers_at_work() {
+    std::map<NodeId, uint64_t> progress;
+    std::map<NodeId, WallTime> peers;
+    std::set<NodeId> out_of_time;
+    const auto add = [&](NodeId peer, uint64_t done, const auto& session) {
+      progress[peer] += done;
+      peers[peer] = std::max(peers[peer], session.peer_started);
+      if (session.peer_clock_ahead != 0s) out_of_time.insert(peer);
+    };
+    for (const auto& session : endpoint_.sessions()) add(session.to, session.delivered_bytes, session);
+    for (const auto& session : endpoint_.inbound()) add(session.from, session.generations, session);
+    for (const auto& [peer, done] : progress) {
+      if (done <= progress_[peer] || out_of_time.contains(peer)) peers.erase(peer);
+    }
+    progress_ = std::move(progress);
+    return peers;
+  }
+
+  void note_new_carriers(const network::Network& before, const network::Network& after) {
+    for (size_t place = 0; place < std::min(before.nodes().size(), after.nodes().size()); ++place) {
+      if (before.nodes()[place].carrier != after.nodes()[place].carrier)
+        changed_hands_[static_cast<NodeId>(place)] = runtime_.now();
+    }
+  }
+
+  [[nodiscard]] bool has_accused(NodeId relay, protocol::LinkFault fault) const {
+    const auto [first, end] = accusations_.equal_range(relay);
+    return std::any_of(first, end, [&](const auto& entry) { return entry.second.faults.contains(fault); });
+  }
+
+  /// Signs the evidence against each suspect each minute, and at once if it shows a new kind of fault.
+  void accuse() {
+    if (membership_.coordinators().empty()) return;
+    const Instant now = runtime_.now();
+    std::erase_if(accusations_, [&](const auto& entry) { return now - entry.second.made >= kAccusationLasts; });
+    const network::Map& map = *membership_.map();
+    const network::Credentials& own = membership_.credentials();
+    for (protocol::Suspect& suspect : endpoint_.health().suspects) {
+      // An accusation counts against the carrier of its map, which did not cause a failure that began before its time.
+      if (const auto since = changed_hands_.find(suspect.relay); since != changed_hands_.end())
+        std::erase_if(suspect.evidence, [&](const auto& link) { return now - link.age < since->second; });
+      const auto is_new = [&](const protocol::LinkEvidence& link) { return !has_accused(suspect.relay, link.fault); };
+      // What is new comes first, and a proof of forgery first of all, in case some must be left out.
+      std::ranges::stable_sort(suspect.evidence, std::greater(), [&](const protocol::LinkEvidence& link) {
+        return std::pair(is_new(link), link.fault == protocol::LinkFault::kCorrupt);
+      });
+      if (suspect.evidence.empty() || !is_new(suspect.evidence.front())) continue;
+      suspect.evidence.resize(std::min(suspect.evidence.size(), kMostAccusedLinks));
+      const Bytes body = encode(Accusation{runtime_.wall_time(), map.version, suspect});
+      SignedAccusation made{now, {}, sign_report(ReportKind::kAccusation, body, own.self, own.current(map))};
+      for (const protocol::LinkEvidence& link : suspect.evidence) made.faults.insert(link.fault);
+      accusations_.emplace(suspect.relay, std::move(made));
+    }
+  }
+
+  void describe(NodeStatus& status) {
+    std::map<NodeId, SessionStatus> sessions;
+    for (Backlog& backlog : facts_.backlogs()) {
+      ages_.look(backlog, runtime_.now());
+      const NodeId to = backlog.to;
+      sessions[to] = {std::move(backlog), ages_.oldest(to, runtime_.now())};
+    }
+    for (protocol::SessionReport& session : endpoint_.sessions()) {
+      SessionStatus& entry = sessions.try_emplace(session.to, SessionStatus{{session.to}}).first->second;
+      describe_transport(entry, std::move(session));
+    }
+    for (auto& [to, session] : sessions) status.sessions.push_back(std::move(session));
+    status.advice_tag = advice_.gone_through_tag();
+    status.health = endpoint_.health();
+    for (const auto& [relay, accusation] : accusations_) status.accusations.push_back(accusation.bytes);
+    if (facts_.describe) facts_.describe(status);
+    status.group.member = facts_.member;
+  }
+
+  Runtime& runtime_;
+  Membership& membership_;
+  protocol::Endpoint& endpoint_;
+  Facts facts_;
+  /// The map that the uncounted bytes were sent under.
+  network::MapPtr billing_map_;
+  /// These two are by peer, at the last count.
+  std::map<NodeId, uint64_t> acknowledged_;
+  std::map<NodeId, uint64_t> progress_;
+  BacklogAges ages_;
+  std::multimap<NodeId, SignedAccusation> accusations_;
+  /// When each relay passed to another carrier.
+  std::map<NodeId, Instant> changed_hands_;
+  AdviceKeeper advice_;
+  GatewayLedger ledger_;
+  Reporter reporter_;
+  std::optional<LongPoll> poll_;
+  Timer count_timer_;
+  Lifetime lifetime_;
+};
+
+}  // namespace
+
+std::unique_ptr<CoordinatorLink> CoordinatorLink::create(io::EventLoop& loop, Membership& membership,
+                                                         protocol::Endpoint& endpoint, Facts facts) {
+  return std::make_unique<Link>(loop, membership, endpoint, std::move(facts));
+}
+
+}  // namespace relaymesh::node

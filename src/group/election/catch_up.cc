@@ -1,0 +1,52 @@
+#include "group/election/catch_up.h"
+
+#include <fmt/ranges.h>
+
+namespace relaymesh::group {
+
+Status catch_up(Context& context, uint64_t boot) {
+  Pledges merged = context.book.pledges;
+  Members told;
+  Members empty;
+  if (merged.is_empty()) empty.insert(context.self);
+  for (const auto& [member, other] : context.others) {
+    if (std::ranges::count(other.said.heard, Life{context.self, boot}) == 0) continue;
+    told.insert(member);
+    if (other.said.shards.front().record.term == Term{}) empty.insert(member);
+    for (ShardId shard = 0; shard < kShards; ++shard) {
+      Pledge& own = merged.shards[shard];
+      const Stance& theirs = other.said.shards[shard];
+      own.promise = std::max(own.promise, theirs.promise);
+      if (theirs.record.term > own.record.term) own.record = theirs.record;
+    }
+  }
+  if (merged.is_empty())
+    return fail("a member that has the group's records. `relaymesh group create` makes a new group");
+
+  Members voters;
+  for (const Pledge& pledge : merged.shards) {
+    for (const Members& roster : {pledge.record.roster, pledge.record.former})
+      voters.insert(roster.begin(), roster.end());
+  }
+  Members awaited = context.listed;
+  awaited.insert(voters.begin(), voters.end());
+  awaited.erase(context.self);
+  for (const MemberId member : told) awaited.erase(member);
+  for (const MemberId member : Members(awaited)) {
+    if (!context.is_gone(member)) continue;
+    empty.insert(member);
+    awaited.erase(member);
+  }
+  if (!awaited.empty()) return fail("word from member {}", fmt::join(awaited, " and "));
+  // One that is still joining has promised nothing that counts.
+  for (const MemberId member : Members(empty)) {
+    if (!voters.contains(member)) empty.erase(member);
+  }
+  if (empty.size() > 1)
+    return fail("the disk of one of members {}, which are all empty or gone", fmt::join(empty, ", "));
+
+  context.book.pledges.shards = merged.shards;
+  return {};
+}
+
+}  // namespace relaymesh::group

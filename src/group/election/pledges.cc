@@ -1,0 +1,59 @@
+#include "group/election/pledges.h"
+
+#include <utility>
+
+#include "crypto/hash.h"
+#include "group/codec.h"
+
+namespace relaymesh::group {
+
+BOOST_DESCRIBE_STRUCT(Pledge, (), (promise, record, stamp, copy))
+BOOST_DESCRIBE_STRUCT(Pledges, (), (self, directory, shards))
+
+namespace {
+
+constexpr std::string_view kMagic = "relaymesh group 1\n";
+
+}  // namespace
+
+Result<Pledges> read_pledges(store::Disk& disk) {
+  RM_ASSIGN(const store::FilePtr file, disk.open_to_read(kPledgesName));
+  RM_ASSIGN(const uint64_t size, file->size());
+  RM_ASSIGN(const Buffer bytes, disk.read_once(kPledgesName, 0, size));
+  Reader in(bytes.view());
+  const bool has_magic = as_text(in.raw(kMagic.size())) == kMagic;
+  const crypto::Digest digest = in.array<32>();
+  const Buffer fields = bytes.slice(size - in.remaining());
+  auto pledges = has_magic && digest == crypto::sha256(fields.view()) ? decode_fields<Pledges>(fields) : std::nullopt;
+  if (pledges) return std::move(*pledges);
+  return fail("{} is damaged, or of a later release. Empty its folder, and the member will catch up from the others",
+              disk.path_of(kPledgesName));
+}
+
+store::DiskStatus write_pledges(store::Disk& disk, const Pledges& pledges) {
+  const std::string draft = kPledgesName + ".new";
+  const Bytes fields = encode_fields(pledges);
+  const crypto::Digest digest = crypto::sha256(fields);
+  RM_ASSIGN(const store::FilePtr file, disk.create(draft));
+  RM_TRY(file->write(0, std::array{as_bytes(kMagic), ByteView(digest), ByteView(fields)}));
+  RM_TRY(file->sync());
+  RM_TRY(disk.rename(draft, kPledgesName));
+  return disk.sync_names();
+}
+
+void PledgeBook::save(Task done) {
+  waiting_.push_back(std::move(done));
+  if (queue_.is_idle()) write();
+}
+
+void PledgeBook::write() {
+  began_ = runtime_.now();
+  queue_.add([disk = disk_, saved = pledges] { return write_pledges(*disk, saved); },
+             [this, served = std::exchange(waiting_, {})] {
+               took_ = runtime_.now() - began_;
+               if (!waiting_.empty()) write();
+               for (const Task& done : served) done();
+             });
+}
+
+}  // namespace relaymesh::group

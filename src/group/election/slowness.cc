@@ -1,0 +1,90 @@
+#include "group/election/slowness.h"
+
+#include <utility>
+
+namespace relaymesh::group {
+namespace {
+
+constexpr Duration kComplaintAfter = 2s;
+constexpr Duration kLeastProbation = 2s;
+constexpr Duration kMostProbation = 10min;
+constexpr int kProbationGrowth = 8;
+constexpr Duration kForgivenAfter = 1h;
+
+constexpr Duration kSlowSave = 250ms;
+constexpr int kSlowerBy = 4;
+constexpr Duration kProbePause = 500ms;
+/// A feed's whole window takes longer than this at 100 Mbit/s.
+constexpr Duration kLongestWaitToSend = 500ms;
+/// A whole copy fills any connection, though with a smaller window.
+constexpr Duration kLongestWaitBesideCopies = 4s;
+
+}  // namespace
+
+void Complaint::note(bool is_seen, Instant now) {
+  seen_since_ = is_seen ? std::optional(seen_since_.value_or(now)) : std::nullopt;
+  if (!seen_since_ || (!stands_ && now - *seen_since_ < kComplaintAfter)) {
+    stands_ = stands_ && now - last_upheld_ < probation_;
+    return;
+  }
+  if (!std::exchange(stands_, true)) {
+    const Duration earned = now - last_upheld_ < kForgivenAfter ? kProbationGrowth * probation_ : Duration();
+    probation_ = std::clamp(earned, kLeastProbation, kMostProbation);
+  }
+  last_upheld_ = now;
+}
+
+Slowness SlownessWatch::judge(Duration oldest_job) {
+  watch_disk(oldest_job);
+  watch_connections();
+  return disk_.stands() ? Slowness::kDisk : has_slow_network() ? Slowness::kNetwork : Slowness::kNone;
+}
+
+/// The members' jobs differ, and a follower's do not sync. So while any disk is in doubt, all time the same work.
+void SlownessWatch::watch_disk(Duration oldest_job) {
+  const Duration own = context_.book.save_time();
+  Duration longest = std::max(own, oldest_job);
+  // Of the sound ones. A busy shard loads three disks alike, and idle ones must not make those look slow.
+  std::optional<Duration> slowest_other;
+  for (const MemberId member : context_.listed) {
+    const Heartbeat* said = context_.heard(member);
+    if (said == nullptr) continue;
+    longest = std::max(longest, said->save_time);
+    if (said->health.slowness != Slowness::kDisk && !said->health.is_full)
+      slowest_other = std::max(slowest_other, std::optional(said->save_time));
+  }
+  disk_.note(own > kSlowSave && slowest_other && own > kSlowerBy * *slowest_other, context_.now());
+
+  if (!context_.book.is_idle()) next_probe_ = context_.now() + kProbePause;
+  if (longest <= kSlowSave || context_.now() < next_probe_ || context_.health.is_full) return;
+  next_probe_ = context_.now() + kProbePause;
+  context_.book.save();
+}
+
+void SlownessWatch::watch_connections() {
+  for (const auto& [member, other] : context_.others) {
+    Complaint& complaint = connections_[member];
+    const bool is_excused = context_.fills > 0 && !complaint.stands();
+    const Duration longest = is_excused ? kLongestWaitBesideCopies : kLongestWaitToSend;
+    complaint.note(context_.heard(member) != nullptr && context_.network.wait_to_send(member) > longest,
+                   context_.now());
+  }
+}
+
+Members SlownessWatch::clogged() const {
+  Members members;
+  for (const auto& [member, complaint] : connections_) {
+    if (complaint.stands()) members.insert(member);
+  }
+  return members;
+}
+
+/// One clogged connection among several is the fault of its far end, and more are the sender's.
+bool SlownessWatch::has_slow_network() const {
+  return clogged().size() > 1 || std::ranges::any_of(context_.listed, [&](MemberId member) {
+           const Heartbeat* said = context_.heard(member);
+           return said != nullptr && said->heard.size() > 1 && said->clogged == Members{context_.self};
+         });
+}
+
+}  // namespace relaymesh::group

@@ -1,0 +1,335 @@
+#include "group/replication/copy.h"
+
+#include <utility>
+
+#include "base/codec.h"
+#include "group/replication/folder.h"
+
+namespace relaymesh::group {
+namespace {
+
+using store::DiskStatus;
+
+const std::string kMarkName = "position";
+/// The position and its complement, in one of two sectors by turns, so that a write that fails leaves the one before.
+constexpr size_t kMarkBytes = 16;
+constexpr size_t kMarkSpacing = 4096;
+constexpr size_t kMostOpenFiles = 8;
+/// A follower syncs its files once there are more than these, so that it can become a holder quickly.
+constexpr size_t kMostUnsyncedFiles = 6;
+
+std::array<std::optional<Position>, 2> read_marks(store::Disk& disk, const std::string& prefix) {
+  std::array<std::optional<Position>, 2> marks;
+  for (size_t slot = 0; slot < marks.size(); ++slot) {
+    const auto bytes = disk.read_once(prefix + kMarkName, slot * kMarkSpacing, kMarkBytes);
+    Reader in(bytes ? bytes->view() : ByteView());
+    if (const auto position = in.fixed<Position>(); in.fixed<Position>() == ~position) marks[slot] = position;
+  }
+  return marks;
+}
+
+}  // namespace
+
+class Copy::Files {
+ public:
+  Files(const store::DiskPtr& disk, ShardId shard, uint64_t id)
+      : all(disk, prefix(shard, id)), store(Copy::folder(disk, shard, id)) {}
+
+  /// For any but a write.
+  DiskStatus make(const Operation& operation) {
+    using enum Operation::Kind;
+    if (operation.kind == kMark) return {};
+    if (operation.kind == kSyncNames) return store->sync_names();
+    if (operation.kind == kCreate || operation.kind == kRename || operation.kind == kRemove) {
+      std::erase_if(open_, [&](const auto& entry) {
+        return entry.first.first == operation.name || entry.first.first == operation.new_name;
+      });
+      if (operation.kind == kRename) return store->rename(operation.name, operation.new_name);
+      if (operation.kind == kRemove) return store->remove(operation.name);
+      RM_TRY(store->create(operation.name));
+      return {};
+    }
+    RM_ASSIGN(const store::FilePtr file, open(operation));
+    if (operation.kind == kSync) return file->sync();
+    file->discard(operation.offset, operation.discarded_bytes);
+    return {};
+  }
+
+  /// Makes the first, and with it the writes that follow on from it. Returns how many that is.
+  store::DiskResult<size_t> make_some(std::span<const Operation> operations) {
+    const Operation& first = operations.front();
+    if (first.kind != Operation::Kind::kWrite) return make(first).map([] { return size_t{1}; });
+    std::vector<ByteView> parts;
+    uint64_t end = first.offset;
+    for (const Operation& next : operations) {
+      if (std::tie(next.kind, next.name, next.is_uncached, next.offset) !=
+          std::tie(first.kind, first.name, first.is_uncached, end))
+        break;
+      parts.push_back(next.bytes.view());
+      end += next.bytes.size();
+    }
+    RM_ASSIGN(const store::FilePtr file, open(first));
+    RM_TRY(file->write(first.offset, parts));
+    return parts.size();
+  }
+
+  DiskStatus mark(Position position) {
+    if (!mark_) {
+      RM_ASSIGN(mark_, all.open(kMarkName));
+    }
+    // So that no power loss leaves a position with no files, which would pass for a store that was removed.
+    if (!has_synced_a_name_) RM_TRY(all.sync_names());
+    has_synced_a_name_ = position > 0;
+    RM_TRY(mark_->write(next_mark * kMarkSpacing, std::array{Writer().fixed(position).fixed(~position).view()}));
+    RM_TRY(mark_->sync());
+    next_mark = 1 - next_mark;
+    return {};
+  }
+
+  /// Syncs those files and all names, and then the position.
+  DiskStatus seal(const std::vector<std::string>& names, Position position) {
+    for (const std::string& name : names) RM_TRY(make({Operation::Kind::kSync, name}));
+    // A store may be next to use the files, and give their names to others.
+    open_.clear();
+    if (!has_mark) {
+      RM_ASSIGN(mark_, all.create(kMarkName));
+    }
+    has_mark = true;
+    has_synced_a_name_ = false;
+    return mark(position);
+  }
+
+  /// Leaves just those files, and a position that both sectors agree on, since the old one may be higher.
+  DiskStatus start_again(std::set<std::string> names, Position position) {
+    open_.clear();
+    RM_ASSIGN(const std::vector<std::string> present, store->list());
+    for (const std::string& name : present) {
+      if (names.erase(name) == 0) RM_TRY(store->remove(name));
+    }
+    for (const std::string& name : names) RM_TRY(store->create(name));
+    RM_TRY(mark(position));
+    return mark(position);
+  }
+
+  store::DiskResult<Difference> compare(const Comparison& comparison) {
+    open_.clear();
+    return clear_what_differs(*store, comparison);
+  }
+
+  DiskStatus erase() {
+    RM_ASSIGN(const std::vector<std::string> names, all.list());
+    for (const std::string& name : names) RM_TRY(all.remove(name));
+    return {};
+  }
+
+  Folder all;
+  const store::DiskPtr store;
+  bool has_mark = false;
+  size_t next_mark = 0;
+
+ private:
+  store::DiskResult<store::FilePtr> open(const Operation& operation) {
+    const std::string& name = operation.name;
+    for (const bool is_uncached : {operation.is_uncached, false}) {
+      if (const auto found = open_.find({name, is_uncached}); found != open_.end()) return found->second;
+    }
+    if (open_.size() == kMostOpenFiles) open_.clear();
+    // Only a file's first write may open it uncached. A copy that joins later goes through the cache.
+    const bool is_uncached =
+        operation.is_uncached && operation.kind == Operation::Kind::kWrite && operation.offset == 0;
+    RM_ASSIGN(const store::FilePtr file, is_uncached ? store->open_uncached(name) : store->open(name));
+    return open_[{name, is_uncached}] = file;
+  }
+
+  std::map<std::pair<std::string, bool>, store::FilePtr> open_;
+  store::FilePtr mark_;
+  bool has_synced_a_name_ = false;
+};
+
+std::string Copy::prefix(ShardId shard, uint64_t id) { return fmt::format("shard-{:02}-{:016x}.", shard, id); }
+
+store::DiskPtr Copy::folder(const store::DiskPtr& disk, ShardId shard, uint64_t id) {
+  return std::make_shared<Folder>(disk, prefix(shard, id) + "store.");
+}
+
+store::DiskPtr Copy::folder() const { return files_->store; }
+
+DiskStatus Copy::seal(const store::DiskPtr& disk, ShardId shard, uint64_t id, Position position) {
+  Files files(disk, shard, id);
+  RM_ASSIGN(const std::vector<std::string> names, files.store->list());
+  return files.seal(names, position);
+}
+
+Copy::Copy(Context& context, ShardId shard, uint64_t id, Position position)
+    : log(position),
+      context_(context),
+      id_(id),
+      files_(std::make_shared<Files>(context.disk, shard, id)),
+      queue_(context.runtime, context.on_failure),
+      made_(position),
+      settled_(position) {}
+
+Copy::Copy(Context& context, ShardId shard, Position position)
+    : Copy(context, shard, context.runtime.random().next() | 1, position) {}
+
+bool Copy::has_lost_its_store(const store::DiskPtr& disk, ShardId shard, uint64_t id) {
+  const auto names = folder(disk, shard, id)->list();
+  return names && names->empty() && std::ranges::max(read_marks(*disk, prefix(shard, id))) > Position{0};
+}
+
+std::unique_ptr<Copy> Copy::find(Context& context, ShardId shard, uint64_t id) {
+  const auto marks = read_marks(*context.disk, prefix(shard, id));
+  const std::optional<Position> latest = std::ranges::max(marks);
+  if (!latest || has_lost_its_store(context.disk, shard, id)) return nullptr;
+  std::unique_ptr<Copy> copy(new Copy(context, shard, id, *latest));
+  copy->files_->next_mark = latest == marks[0] ? 1 : 0;
+  copy->files_->has_mark = true;
+  copy->is_own_work_ = context.has_just_founded;
+  copy->is_sealed_ = true;
+  return copy;
+}
+
+void Copy::begin_tenure(uint64_t tenure) {
+  constexpr size_t kMostFormer = 8;
+  if (tenure_ != 0 && tenure_ != tenure) former_.push_back(place());
+  if (former_.size() > kMostFormer) former_.pop_front();
+  tenure_ = tenure;
+}
+
+bool Copy::leads_on_from(const Place& other) const {
+  const auto follows = [&](const Place& own) { return own.tenure == other.tenure && own.position >= other.position; };
+  return other.position >= log.start() && (follows(place()) || std::ranges::any_of(former_, follows));
+}
+
+void Copy::track(const Operation& operation) {
+  using enum Operation::Kind;
+  if (operation.kind == kCreate || operation.kind == kWrite) unsynced_.insert(operation.name);
+  if (operation.kind == kSync || operation.kind == kRemove) unsynced_.erase(operation.name);
+  if (operation.kind != kRename) return;
+  unsynced_.erase(operation.new_name);
+  if (unsynced_.erase(operation.name) > 0) unsynced_.insert(operation.new_name);
+}
+
+void Copy::apply(std::vector<Operation> operations, std::vector<Operation> filling, Task done) {
+  const bool marks = is_sealed_ && std::ranges::any_of(operations, &Operation::marks);
+  for (const Operation& operation : operations) log.append(operation);
+  made_ = log.tip();
+  std::ranges::move(filling, std::back_inserter(operations));
+  if (!is_sealed_) std::erase_if(operations, [](const Operation& operation) { return operation.syncs(); });
+  for (const Operation& operation : operations) track(operation);
+  if (!is_sealed_ && unsynced_.size() > kMostUnsyncedFiles) {
+    for (const std::string& name : std::exchange(unsynced_, {})) operations.push_back({Operation::Kind::kSync, name});
+  }
+  settle(std::move(operations), marks, std::move(done));
+}
+
+void Copy::note(std::vector<Operation> operations, Position made, Task done) {
+  for (Operation& operation : operations) {
+    track(operation);
+    if (operation.marks()) unmarked_.push_back(log.tip() + operation.length());
+    log.append(std::move(operation));
+  }
+  made_ = made;
+  const bool marks = std::erase_if(unmarked_, [&](Position position) { return position <= made; }) > 0;
+  if (marks || (!operations.empty() && !queue_.is_idle())) return settle({}, marks, std::move(done));
+  if (queue_.is_idle()) settled_ = made;
+}
+
+struct Copy::Step {
+  std::vector<Operation> operations;
+  bool moves_mark = false;
+  Position position = 0;
+  Task done;
+  size_t made = 0;  ///< So that a job that is run again goes on from there.
+  uint64_t free_bytes = 0;
+  uint64_t size_bytes = 0;
+};
+
+void Copy::settle(std::vector<Operation> to_make, bool moves_mark, Task done) {
+  // A step that marks is awaited, so nothing more may delay it.
+  const bool joins = waiting_ && !waiting_->moves_mark;
+  const std::shared_ptr<Step> step = joins ? waiting_ : std::make_shared<Step>();
+  std::ranges::move(to_make, std::back_inserter(step->operations));
+  step->moves_mark = moves_mark;
+  step->position = made_;
+  step->done = std::move(done);
+  if (joins) return;
+  waiting_ = queue_.is_idle() ? nullptr : step;
+  queue_.add(
+      [step, files = files_]() -> DiskStatus {
+        while (step->made < step->operations.size()) {
+          RM_ASSIGN(const size_t count, files->make_some(std::span(step->operations).subspan(step->made)));
+          step->made += count;
+        }
+        if (step->moves_mark) RM_TRY(files->mark(step->position));
+        RM_ASSIGN(step->free_bytes, files->all.free_bytes());
+        step->size_bytes = files->all.size_bytes();
+        return {};
+      },
+      [this, step] {
+        waiting_.reset();
+        settled_ = step->position;
+        free_bytes_ = step->free_bytes;
+        size_bytes_ = step->size_bytes;
+        std::exchange(step->done, nullptr)();
+      });
+}
+
+void Copy::add_job(DiskQueue::Job job, Task done) {
+  waiting_.reset();
+  queue_.add(std::move(job), [this, done = std::move(done)] {
+    waiting_.reset();
+    done();
+  });
+}
+
+Task Copy::begin_mending(Position position, const std::vector<Operation>& creations) {
+  log = Log(position);
+  made_ = settled_ = position;
+  tenure_ = 0;
+  former_.clear();
+  unmarked_.clear();
+  unsynced_.clear();
+  is_live = is_damaged = is_sealed_ = false;
+  is_own_work_ = true;
+  std::set<std::string> names;
+  for (const Operation& creation : creations) names.insert(creation.name);
+  queue_.abandon();
+  queue_.hold();
+  add_job([files = files_, names, position] { return files->start_again(names, position); }, [] {});
+  return [this] { queue_.release(); };
+}
+
+void Copy::compare(Comparison comparison, std::function<void(Difference)> done) {
+  const auto found = std::make_shared<Difference>();
+  add_job(
+      [found, files = files_, comparison = std::move(comparison)]() -> DiskStatus {
+        RM_ASSIGN(*found, files->compare(comparison));
+        return {};
+      },
+      [found, done = std::move(done)] { done(*found); });
+}
+
+void Copy::finish(bool is_open, Task done) {
+  is_sealed_ = true;
+  // A store may rename or remove a file meanwhile, and syncs whatever it shows.
+  const std::set<std::string> names = is_open ? std::set<std::string>() : std::exchange(unsynced_, {});
+  add_job([files = files_, names = std::vector(names.begin(), names.end()),
+           position = made_] { return files->seal(names, position); },
+          std::move(done));
+}
+
+void Copy::erase(std::unique_ptr<Copy> copy) {
+  if (!copy) return;
+  Copy& doomed = *copy;
+  Context& context = doomed.context_;
+  context.doomed.push_back(std::move(copy));
+  // A write may be waiting for the very room that this frees.
+  doomed.queue_.abandon();
+  doomed.queue_.add([files = doomed.files_] { return files->erase(); },
+                    [&context, &doomed] {
+                      std::erase_if(context.doomed, [&](const auto& entry) { return entry.get() == &doomed; });
+                    });
+}
+
+}  // namespace relaymesh::group

@@ -1,0 +1,81 @@
+#pragma once
+
+#include "group/replication/copy.h"
+#include "group/replication/fill.h"
+
+namespace relaymesh::group {
+
+/// Keeps one other member's copy up with the owner's. A copy that cannot go on from the log is made afresh: the files
+/// are read a part at a time, and each part is shipped at its place among the operations. A member that has
+/// an old copy is first sent each part's digest in the same way, and then only the parts that it lacks.
+class Feed {
+ public:
+  /// `from` is where that member's copy can go on from. Without it, the log must be level with the recorder.
+  Feed(Context& context, const Topic& topic, Copy& source, std::shared_ptr<Recorder> recorder, MemberId to,
+       std::optional<Place> from, bool is_serving, Task on_part_read);
+  Feed(const Feed&) = delete;
+  Feed& operator=(const Feed&) = delete;
+  ~Feed() { end_fill(); }
+
+  /// Ships what the window allows of the operations before `end`. A copy that is being filled may get later ones.
+  void pump(Position end, Position keep_from, Adoption wanted);
+  /// Whether the operations before `end` can wait to share a shipment with later ones.
+  [[nodiscard]] bool can_wait(Position end, Adoption wanted) const;
+  /// Ships the briefing if it has changed.
+  void brief();
+  /// Shows the member whether it has missed anything, or asks again what it has applied and has room for.
+  void nudge();
+  void on_applied(const Applied& applied);
+
+  [[nodiscard]] uint64_t id() const { return id_; }
+  [[nodiscard]] Position shipped() const { return shipped_; }
+  [[nodiscard]] const Applied& applied() const { return applied_; }
+  [[nodiscard]] bool awaits_adoption() const { return awaits_adoption_; }
+  /// The copy is whole, and no further behind than its window.
+  [[nodiscard]] bool is_ready() const;
+  /// The length of the operations that the member has yet to apply.
+  [[nodiscard]] uint64_t lag() const;
+  /// Of the member's disk, once it has applied them.
+  [[nodiscard]] uint64_t free_bytes() const;
+  /// For how long shipments have waited with no progress.
+  [[nodiscard]] Duration stalled_for() const;
+
+ private:
+  struct Reading {
+    Fill::Read read;
+    Recorder::Part part;
+    std::optional<Comparison> comparison;
+  };
+
+  void ship(Shipment shipment);
+  void read(const Fill::Read& next);
+  void ship_reading();
+  void end_fill();
+  [[nodiscard]] uint64_t unapplied_bytes() const;
+
+  Context& context_;
+  const Topic& topic_;
+  Copy& source_;
+  std::shared_ptr<Recorder> recorder_;
+  MemberId to_;
+  Task on_part_read_;
+  uint64_t id_;
+  Position shipped_;
+  uint64_t serial_ = 0;
+  std::deque<uint64_t> unapplied_;  ///< The bytes of each shipment that waits.
+  Applied applied_;
+  Bytes briefing_;  ///< As last shipped.
+  Instant progressed_;
+  Instant last_shipped_;
+  /// Of the last shipment with operations. A nudge must not put off those that wait.
+  Instant last_carried_;
+
+  Fill fill_;
+  std::shared_ptr<Reading> reading_;  ///< Until its place among the operations comes.
+  DiskQueue reads_;
+  bool awaits_adoption_;
+  /// The stamp that the copy was last told to take, which is none for a follower's.
+  std::optional<Term> stamp_;
+};
+
+}  // namespace relaymesh::group

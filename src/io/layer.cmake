@@ -1,2 +1,0 @@
-find_package(CURL 7.87 REQUIRED)
-target_link_libraries(relaymesh_io PRIVATE CURL::libcurl)

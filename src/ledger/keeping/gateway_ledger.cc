@@ -1,0 +1,189 @@
+#include "ledger/keeping/gateway_ledger.h"
+
+#include "base/files.h"
+#include "io/log.h"
+
+namespace relaymesh::node {
+namespace {
+
+using Path = std::filesystem::path;
+
+/// An idle gateway's probes are a trickle, and not worth a sync each second.
+constexpr uint64_t kTrickleBytes = 64 * 1024;
+constexpr Duration kSaveTrickleWithin = 30s;
+/// `bill` calls a run missing if others heard it five minutes after the last page. The rest is for clocks that differ.
+constexpr Duration kRunNeedsAPageAfter = 3min;
+
+BilledLink billed_link(const network::Network& network, const protocol::LinkUsage& usage) {
+  const std::optional<LinkId> id = network.link_between(usage.from, usage.to);
+  const network::Link link = id ? network.link(*id) : network::Link{usage.from, usage.to};
+  return {link.from, link.to, link.price_per_gb, carrier_of(network, link), usage.peer};
+}
+
+std::string file_name(const LedgerPage& page) {
+  return fmt::format("{}-{:016x}.{}.page", to_text(page.day), page.id, page.place.sequence);
+}
+
+void note_boot(LedgerPage& page, uint32_t member, uint64_t boot) {
+  uint64_t& last = page.place.boots.try_emplace(member, boot).first->second;
+  if (last == boot) return;
+  std::vector<HeardBoot>& earlier = page.last_heard.earlier_boots;
+  if (std::ranges::count(earlier, member, &HeardBoot::member) == kMostEarlierBootsOfMember)
+    earlier.erase(std::ranges::find(earlier, member, &HeardBoot::member));
+  earlier.push_back({member, std::exchange(last, boot), page.last_heard.members[member]});
+}
+
+}  // namespace
+
+GatewayLedger::GatewayLedger(Runtime& runtime, const Membership& membership, uint32_t member, WallTime started)
+    : runtime_(runtime),
+      membership_(membership),
+      member_(member),
+      started_(started),
+      folder_(membership.settings().data_dir / kLedgerFolder),
+      now_(calendar_.read(runtime.now(), runtime.wall_time(), std::nullopt)),
+      writer_(runtime),
+      save_timer_(runtime, [this] { save(); }) {
+  for (const auto& coordinator : membership.coordinators()) {
+    posters_.emplace_back(runtime, membership, *coordinator, folder_, std::bind_front(&GatewayLedger::on_answer, this));
+  }
+  continue_series();
+}
+
+GatewayLedger::~GatewayLedger() { close_page(); }
+
+void GatewayLedger::continue_series() {
+  last_place_ = {.series = runtime_.random().next()};
+  const auto paths = list_files(folder_, ".page").value_or(std::vector<Path>());
+  const auto newest = std::ranges::max_element(paths, {}, sequence_in);
+  if (newest == paths.end() || sequence_in(*newest) == 0) return;
+  Result<LedgerPage> page = read_page_body(*newest).and_then(decode_ledger_page);
+  if (!page)
+    return io::log_error("ledger_page_unusable", {{"file", newest->string()}, {"reason", page.error().message}});
+  std::tie(last_place_, last_day_, last_path_) = std::tie(page->place, page->day, *newest);
+  if (page->place.end != PageEnd::kOpen) return;
+  page->place.end = PageEnd::kInterrupted;
+  store(*newest, *page);
+}
+
+void GatewayLedger::record(const network::Map& map, const std::vector<protocol::LinkUsage>& usage,
+                           const std::map<NodeId, Payload>& payload, const std::map<NodeId, WallTime>& peers,
+                           const Boots& members) {
+  std::optional<WallTime> witness;
+  for (const auto& coordinator : membership_.coordinators()) witness = witness ? witness : coordinator->time();
+  const WallTime now = calendar_.read(runtime_.now(), runtime_.wall_time(), witness);
+  const bool is_new_day = day_of(now) != day_of(now_);
+  if (day_of(now) == day_of(now_) + std::chrono::days(1)) now_ = day_of(now);
+  if (is_new_day || (page_ && (page_->map_version != map.version || page_->map_root != map.root))) close_page();
+  const WallTime from = std::min(std::exchange(now_, now), now);
+  LedgerPage& page = page_ ? *page_ : page_.emplace(next_page(map, from));
+  // What is heard after a pause may have been said at its start.
+  for (const auto& [peer, started] : peers) {
+    page.last_heard.peers[peer] = from;
+    if (started != WallTime()) page.last_heard.runs[peer] = started;
+  }
+  for (const auto& [member, boot] : members) {
+    note_boot(page, member, boot);
+    page.place.members.try_emplace(member, now);
+    page.last_heard.members[member] = from;
+  }
+
+  // Each insertion moves the lines behind it, so the new ones go in together.
+  std::map<BilledLink, ByteCounts> new_lines;
+  for (const protocol::LinkUsage& used : usage) {
+    BilledLink link = billed_link(map.network, used);
+    const auto line = page.lines.find(link);
+    ByteCounts& counts = line != page.lines.end() ? line->second : new_lines[std::move(link)];
+    counts.bytes += used.bytes;
+    counts.rejected_bytes += used.rejected_bytes;
+    counts.ip_bytes += used.ip_bytes;
+    unsaved_bytes_ += used.bytes;
+  }
+  page.lines.insert(boost::container::ordered_unique_range, new_lines.begin(), new_lines.end());
+  for (const auto& [peer, added] : payload) {
+    page.payload_bytes[peer] += added.bytes;
+    unsaved_bytes_ += added.bytes;
+    if (added.inherited.to > 0) page.inherited.emplace_back(peer, added.inherited);
+    if (added.own.to > 0) page.tallies[added.own.epoch] = added.own.to;
+  }
+  const bool is_overdue = last_day_ != page.day || now - kRunNeedsAPageAfter > last_place_.counted_until;
+  if (unsaved_bytes_ >= kTrickleBytes || is_overdue) return save();
+  // Even with nothing new, so that `bill` can tell an idle gateway from one that is cut off.
+  save_timer_.set_within(kSaveTrickleWithin);
+}
+
+void GatewayLedger::note_lost_disk(WallTime ran_at) {
+  if (ran_at <= lost_disk_ran_at_) return;
+  lost_disk_ran_at_ = ran_at;
+  save();
+}
+
+LedgerPage GatewayLedger::next_page(const network::Map& map, WallTime from) {
+  return {.day = day_of(now_),
+          .id = runtime_.random().next(),
+          .place = {.series = last_place_.series,
+                    .sequence = last_place_.sequence + 1,
+                    .previous_day = last_day_.value_or(day_of(now_)),
+                    .member = member_,
+                    .previous_until = last_place_.counted_until,
+                    .counted_from = from,
+                    .run_started = started_},
+          .map_version = map.version,
+          .map_root = map.root};
+}
+
+void GatewayLedger::close_page() {
+  if (!page_) return;
+  page_->place.end = PageEnd::kClosed;
+  // An empty page that was never saved takes no number, so restarts alone do not fill the day. But `bill` looks for
+  // one of a member's, which the others hear though it is idle.
+  const bool is_empty = page_->lines.empty() && page_->payload_bytes.empty();
+  if (!is_empty || member_ != 0 || page_->place.sequence == last_place_.sequence) save();
+  page_.reset();
+}
+
+void GatewayLedger::save() {
+  save_timer_.cancel();
+  if (!page_) return;
+  unsaved_bytes_ = 0;
+  page_->place.counted_until = now_;
+  page_->place.lost_disk_ran_at = lost_disk_ran_at_;
+  last_place_ = page_->place;
+  last_day_ = page_->day;
+  last_path_ = folder_ / file_name(*page_);
+  store(last_path_, *page_);
+}
+
+void GatewayLedger::store(const Path& path, const LedgerPage& page) {
+  const Buffer body = Buffer::copy_of(encode(page));
+  writer_.write(path, sign_page(*membership_.map(), membership_.credentials(), body.view()));
+  for (LedgerPoster& poster : posters_) poster.add(path, body);
+}
+
+void GatewayLedger::post(size_t coordinator, const crypto::Digest& run) {
+  std::next(posters_.begin(), static_cast<std::ptrdiff_t>(coordinator))->post(run);
+}
+
+size_t GatewayLedger::unposted_pages() const {
+  const auto best = std::ranges::min_element(posters_, {}, &LedgerPoster::unposted_pages);
+  return best == posters_.end() ? 0 : best->unposted_pages();
+}
+
+void GatewayLedger::on_answer(const Path& path, const Buffer& body, bool stored) {
+  const Day today = day_of(now_);
+  if (stored && (path == last_path_ || path.filename().string() >= to_text(today - kKeptFor))) return;
+  Result<LedgerPage> page = decode_ledger_page(body.view());
+  if (!page) return;
+  if (stored && page->day < today - kKeptFor) {
+    std::error_code error;
+    std::filesystem::remove(path, error);
+  } else if (!stored && !is_plausible(page->day, today)) {
+    // The clock that dated it has since been put right, and no coordinator will ever take that day.
+    io::log_warning("ledger_page_redated", {{"from", to_text(page->day)}, {"to", to_text(today)}});
+    page->day = page->place.previous_day = today;
+    page->place.counted_until = now_;
+    store(path, *page);
+  }
+}
+
+}  // namespace relaymesh::node

@@ -1,0 +1,206 @@
+#pragma once
+
+#include <string>
+
+#include "link/core/allowance.h"
+#include "link/core/liveness.h"
+#include "link/core/path_mtu.h"
+#include "link/core/rate_control.h"
+#include "link/core/receive_window.h"
+#include "link/core/send_window.h"
+
+namespace relaymesh::io {
+
+/// What one end knows of a link before it has measured anything.
+struct LinkTerms {
+  double mbps = 1000;  ///< What is rented in the sending direction.
+  double incoming_mbps = 1000;
+  Duration round_trip{};  ///< A first guess.
+  size_t mtu = 1500;
+  size_t ip_udp_bytes = kIpv4UdpBytes;
+  /// How far past a hole this end keeps bytes, and the other.
+  uint64_t own_window_bytes = 8 << 20;
+  uint64_t peer_window_bytes = 8 << 20;
+  /// What the sockets between the two ends hold.
+  size_t buffer_bytes = 8 << 20;
+  /// True at one end, whose keepalives then serve both.
+  bool leads = false;
+  /// The same for all of a process's links, so that their acknowledgements leave on one wake-up.
+  Duration phase{};
+  /// This end must know within a second or two that an idle link has gone.
+  bool is_watchful = false;
+  bool peer_is_behind_nat = false;
+
+  /// Enough to go on sending at this rate while a datagram is lost three times.
+  static uint64_t window_for(double mbps, Duration round_trip);
+};
+
+/// What outlasts a link's connections, so that a neighbour gains nothing by making a new one.
+struct LinkAccount {
+  explicit LinkAccount(const LinkTerms& terms);
+
+  Allowance repairs;
+  Allowance controls;
+  uint64_t sent_ip_bytes = 0;
+  uint64_t repair_ip_bytes = 0;
+  uint64_t false_datagrams = 0;  ///< Those received whose tag was wrong.
+};
+
+/// One end of a link, from its handshake to its end: frames in order over paced, sealed datagrams. It has no socket and
+/// no clock. After any call that is not const, call `poll` until it gives nothing, and again at `wake_at()`.
+/// docs/links.md has the model.
+class Connection {
+ public:
+  struct Ending {
+    std::string reason;
+    bool malformed = false;
+    /// What the other end said, if it was the one to close.
+    std::optional<Control::Close> close;
+  };
+
+  /// The keys are used for this connection only. The account outlives it.
+  Connection(const LinkTerms& terms, const crypto::Key& sending, const crypto::Key& receiving, LinkAccount& account,
+             Instant now);
+
+  /// Whether a frame sent now would leave soon.
+  [[nodiscard]] bool writable() const;
+  /// The frame is not empty. Sending far past `writable()` ends the connection.
+  void send(wire::Frame frame);
+  /// Takes one datagram of any bytes. Returns whether it was authentic and
+  /// newer than all before it, which no replay is.
+  bool receive(ByteView datagram, Instant arrived);
+  /// The next frame, or empty. Those that are left waiting hold the sender back, so a busy node can go on reading.
+  Buffer take_frame();
+  [[nodiscard]] bool has_frames() const { return in_.backlog_bytes() > 0 && !in_.malformed(); }
+  /// Whether the datagram is sealed for this connection. It is not taken.
+  [[nodiscard]] bool recognises(ByteView datagram);
+
+  /// The next datagrams to send, if it is time for any.
+  std::optional<Datagrams> poll(Instant now);
+  [[nodiscard]] Instant wake_at() const;
+  /// Datagrams that come before this may be left unread until then. Part of a frame is of no use, and at the rented
+  /// rate the rest comes no sooner. It may be in the past.
+  [[nodiscard]] Instant needs_input_at() const;
+  /// How long datagrams can wait in the socket, with neither a drop nor a pause in the sender.
+  [[nodiscard]] Duration longest_unread() const;
+
+  /// A datagram that asks for an answer, for trying a path.
+  Datagrams ping(Instant now) { return make_control(now, {.ping = out_.next()}); }
+  Datagrams ask_to_move(Instant now) { return make_control(now, {.move = true}); }
+  bool take_request_to_move() { return std::exchange(asked_to_move_, false); }
+  /// The last datagram to send.
+  Datagrams close(Instant now, const Control::Close& close = {}) { return make_control(now, {.close = close}); }
+  /// Finds out soon whether the other end still hears this one.
+  void doubt(Instant now) { liveness_.expect(now); }
+  /// ICMP says that the other end's port is closed.
+  void on_refused(Instant now);
+  /// What came after this is still in the socket, so no silence is judged past it. `Instant::max()` if nothing is.
+  void set_read_until(Instant time) { liveness_.set_read_until(time); }
+  void set_mtu(size_t mtu) { mtu_.set_interface_mtu(mtu); }
+  /// What it has learnt of the rate no longer holds.
+  void forget_path();
+  void set_mbps(double mbps, double incoming_mbps);
+
+  /// Once there is one, the connection does nothing more.
+  [[nodiscard]] const std::optional<Ending>& ending() const { return ending_; }
+  [[nodiscard]] wire::LinkMeasures measures(Instant now) const;
+  [[nodiscard]] bool silent(Instant now) const { return liveness_.silent(now); }
+  [[nodiscard]] double share_of_rented_rate() const { return rate_.share(); }
+  [[nodiscard]] bool policed() const { return rate_.policed(); }
+  [[nodiscard]] const PathMtu& mtu() const { return mtu_; }
+
+ private:
+  /// With less than this share of its allowance of repairs, a link takes care to lose nothing.
+  static constexpr double kShortOfRepairs = 0.5;
+
+  bool open(PacketHead head, ByteView datagram, MutableBytes out);
+  bool receive_data(PacketHead head, ByteView datagram, Instant arrived);
+  bool receive_control(PacketHead head, ByteView datagram, Instant arrived);
+  void on_acknowledgement(const Control& control, Instant arrived);
+  void on_answer(const Control::Answer& answer, Instant arrived);
+  void on_sample(const PathMeter::Sample& sample, Instant arrived);
+  void on_timing(const Control& control, const SendWindow::Train& train, Instant arrived);
+
+  void check_progress(Instant now);
+  [[nodiscard]] Control with_acknowledgement(Control control) const;
+  void seal_control(ByteView text, MutableBytes datagram);
+  Datagrams make_control(Instant now, Control control);
+  Datagrams make_probe(PathMtu::Probe probe, Instant now);
+  Datagrams make_repair(const SendWindow::Repair& repair, Instant now);
+  Datagrams make_fresh(Instant now);
+  /// Seals as much of the range as may leave together, and shortens it to that. A cautious train is one small
+  /// datagram, in case it was their size that lost others, or their leaving together.
+  Datagrams make_train(Range& range, uint8_t kind, bool cautious, Instant now);
+  size_t count_sent(const Datagrams& datagrams, Instant now);
+  void end(std::string reason, bool malformed = false);
+
+  [[nodiscard]] Instant control_at() const;
+  [[nodiscard]] Instant path_clears_at() const;
+  [[nodiscard]] Duration patience() const;
+  [[nodiscard]] Duration longest_ack_delay(Instant now) const;
+  /// How far the other node has worked through the stream.
+  [[nodiscard]] uint64_t taken() const { return out_.whole() - peer_backlog_bytes_; }
+  [[nodiscard]] uint64_t flight_bytes() const;
+  [[nodiscard]] uint64_t sendable_bytes() const;
+  [[nodiscard]] double burst_bytes() const;
+  /// What the pacer must hold before any of so much leaves.
+  [[nodiscard]] double burst_for(uint64_t waiting_bytes) const;
+  [[nodiscard]] size_t datagram_bytes() const;
+  [[nodiscard]] std::optional<Instant> answer_overdue_at(Instant now) const;
+
+  LinkTerms terms_;
+  LinkAccount& account_;
+  PacketCipher sealer_;
+  PacketCipher opener_;
+  SendWindow out_;
+  ReceiveWindow in_;
+  RoundTrip round_trip_;
+  PathMeter meter_;
+  RateControl rate_;
+  Allowance pacer_;
+  PathMtu mtu_;
+  Liveness liveness_;
+  std::optional<Ending> ending_;
+
+  // What this end has sent.
+  uint64_t controls_sent_ = 0;
+  uint64_t sent_bytes_ = 0;
+  Instant control_sent_;
+  struct Ping {
+    uint64_t number;
+    Instant time;
+    uint64_t ip_bytes;  ///< All that had been sent before it, or at the other end received.
+  };
+  std::deque<Ping> pings_;  ///< Unanswered.
+  size_t repair_bytes_since_ping_ = 0;
+  Instant progressed_;
+  Instant checked_;
+  std::optional<Instant> starved_since_;
+  double recent_fresh_bytes_ = 0;
+  double recent_repair_bytes_ = 0;
+  std::vector<ByteView> views_;
+
+  // What the other end has reported.
+  uint64_t next_control_ = 0;
+  Instant expects_brisk_until_;
+  uint64_t clean_from_ = 0;  ///< It has asked for no repair since this much of the stream was sent.
+  uint64_t peer_received_bytes_ = 0;
+  uint64_t peer_backlog_bytes_ = 0;
+  std::optional<Duration> peer_clock_;
+  bool asked_to_move_ = false;
+  Allowance controls_heard_;
+
+  // What this end has to report.
+  uint32_t received_bytes_ = 0;
+  uint32_t acknowledged_bytes_ = 0;
+  uint64_t reported_backlog_bytes_ = 0;
+  size_t largest_received_ = 0;
+  size_t largest_reported_ = 0;
+  std::optional<Instant> newest_arrived_;
+  Instant data_arrived_;
+  std::optional<Ping> owed_answer_;
+  Instant ack_at_ = Instant::max();
+  Instant acks_brisk_until_;
+};
+
+}  // namespace relaymesh::io

@@ -1,0 +1,160 @@
+#include "link/dialler.h"
+
+#include <bit>
+#include <cstring>
+
+namespace relaymesh::io {
+namespace {
+
+constexpr Duration kResendAfter = 200ms;
+constexpr Duration kStepLimit = 2s;
+constexpr Duration kFirstBackoff = 25ms;
+/// However long the neighbour has been gone: it may be unable to dial, and a session may be refused for want of it.
+constexpr Duration kLongestBackoff = 800ms;
+/// After these, every other round of attempts lets the kernel choose the source address.
+constexpr uint32_t kFailuresFromHome = 8;
+
+}  // namespace
+
+Duration dial_backoff(uint32_t failures) {
+  return std::min(kFirstBackoff * (1 << std::min(failures, 10U)), kLongestBackoff);
+}
+
+Dialler::Dialler(LinkCommons& commons, NodeId neighbour, Owner& owner)
+    : commons_(commons), neighbour_(neighbour), owner_(owner), timer_(commons.loop, [this] { on_timer(); }) {}
+
+void Dialler::set_enabled(bool enabled) {
+  enabled_ = enabled;
+  enabled ? start() : stop();
+}
+
+void Dialler::start() {
+  if (enabled_ && !std::exchange(dialling_, true)) timer_.set(std::max(commons_.loop.now(), resting_until_));
+}
+
+void Dialler::start_after_backoff() {
+  if (!enabled_ || std::exchange(dialling_, true)) return;
+  const Duration wait = dial_backoff(failures_++);
+  timer_.set(std::max(commons_.loop.now() + wait / 2 + Duration(commons_.loop.random().below(wait.count() / 2)),
+                      resting_until_));
+}
+
+void Dialler::start_afresh() {
+  stop();
+  lookup_.reset();
+  addresses_.clear();
+  failures_ = turn_ = 0;
+  start_after_backoff();
+}
+
+void Dialler::stop() {
+  dialling_ = false;
+  attempt_.reset();
+  waiting_since_.reset();
+  timer_.cancel();
+}
+
+void Dialler::rest_until(Instant when) {
+  resting_until_ = when;
+  if (!dialling_) return;
+  stop();
+  start();
+}
+
+void Dialler::on_timer() {
+  if (!attempt_) {
+    // A name may have moved, and a slow answer holds up no attempt on the addresses that it had.
+    if (addresses_.empty() || turn_ % addresses_.size() == 0) look_up();
+    if (!addresses_.empty()) begin_attempt();
+  } else if (commons_.loop.now() < attempt_->gives_up) {
+    send();
+  } else {
+    owner_.on_dial_failed(
+        attempt_->ephemeral
+            ? "it answers, but takes no link"
+            : fmt::format("no answer on UDP port {}: check the firewalls, and that both nodes have the same map",
+                          attempt_->path->socket().flow().peer.port()));
+    attempt_.reset();
+    ++turn_;
+    ++failures_;
+    timer_.set_after(0s);
+  }
+}
+
+void Dialler::look_up() {
+  if (lookup_ || !enabled_) return;
+  lookup_.emplace(commons_.loop, commons_.map().enrolment(neighbour_).address, [this](auto found) {
+    lookup_.reset();
+    const bool was_waiting = dialling_ && !attempt_ && !timer_.armed();
+    if (found) addresses_ = std::move(*found);
+    if (was_waiting) found ? begin_attempt() : fail(found.error().message);
+  });
+}
+
+Result<std::shared_ptr<UdpSocket>> Dialler::open_socket() const {
+  if (addresses_.empty()) return relaymesh::fail("its address is not known");
+  const SocketAddress& peer = addresses_[turn_ % addresses_.size()];
+  // A neighbour's firewall may take only the address that the map has for this node.
+  if (commons_.home && (failures_ < kFailuresFromHome || turn_ / addresses_.size() % 3 != 0)) {
+    if (auto socket = UdpSocket::dial(peer, commons_.home, commons_.options.offload)) return socket;
+  }
+  return UdpSocket::dial(peer, std::nullopt, commons_.options.offload);
+}
+
+void Dialler::begin_attempt() {
+  const std::vector<crypto::Key>& secrets = commons_.keyring.secrets(neighbour_);
+  if (secrets.empty()) return fail("its key in the map is not valid");
+  auto socket = open_socket();
+  if (!socket) return fail(socket.error().message);
+  std::array<uint8_t, 8> nonce{};
+  commons_.loop.random().fill_afresh(nonce);
+  attempt_ = Attempt{.path = std::make_unique<Path>(commons_, neighbour_, std::move(*socket), owner_),
+                     .secret = secrets[turn_ / addresses_.size() % secrets.size()],
+                     .said = {.from = commons_.self(),
+                              .to = neighbour_,
+                              .member = commons_.options.member,
+                              .nonce = std::bit_cast<uint64_t>(nonce)},
+                     .gives_up = commons_.loop.now() + kStepLimit};
+  if (!waiting_since_) waiting_since_ = commons_.loop.now();
+  send();
+}
+
+bool Dialler::is_unanswered() const { return waiting_since_ && commons_.loop.now() > *waiting_since_ + kResendAfter; }
+
+void Dialler::send_hello(const Handshake& hello, const crypto::Ephemeral& ephemeral, Duration delay) {
+  if (!attempt_) return;
+  attempt_->said = hello;
+  attempt_->ephemeral = ephemeral;
+  attempt_->gives_up = commons_.loop.now() + delay + kStepLimit;
+  timer_.set_after(delay);
+}
+
+void Dialler::send() {
+  if (!attempt_) return;
+  const Datagrams datagram = attempt_->said.encode(attempt_->secret);
+  owner_.on_dial_sent(datagram.bytes.size() + attempt_->path->socket().ip_udp_bytes());
+  attempt_->path->send(datagram);
+  timer_.set_after(kResendAfter);
+  check_socket();
+}
+
+void Dialler::check_socket() {
+  const int error = attempt_ ? attempt_->path->socket().take_trouble().error : 0;
+  if (error == ECONNREFUSED) {
+    commons_.heard = commons_.loop.now();
+    fail("nothing listens on its UDP port");
+  } else if (error != 0) {
+    fail(error == EPERM ? "this host's firewall blocks UDP to it" : std::strerror(error));
+  }
+}
+
+void Dialler::fail(std::string_view reason) {
+  owner_.on_dial_failed(reason);
+  attempt_.reset();
+  waiting_since_.reset();
+  ++turn_;
+  dialling_ = false;
+  start_after_backoff();
+}
+
+}  // namespace relaymesh::io
