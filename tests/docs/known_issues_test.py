@@ -1,4 +1,4 @@
-"""The README's known issues name exactly the tests that are marked as expected to fail."""
+"""The known issues name exactly the tests that are marked as expected to fail."""
 
 import re
 import unittest
@@ -20,7 +20,7 @@ def marked_tests() -> set[str]:
 
 class KnownIssuesTest(unittest.TestCase):
     def test_they_name_each_marked_test_and_no_other(self) -> None:
-        section = (ROOT / "README.md").read_text().partition("\n## Known issues\n")[2].partition("\n## ")[0]
+        section = (ROOT / "docs/known-issues.md").read_text()
         self.assertEqual(set(re.findall(r"`(test_\w+|[A-Z]\w+\.[A-Z]\w+)`", section)), marked_tests())
 
 

@@ -1,4 +1,4 @@
-"""Marks the test of a bug that is still open. The README's known issues name each marked test."""
+"""Marks the test of a bug that is still open. The known issues name each marked test."""
 
 import functools
 import re

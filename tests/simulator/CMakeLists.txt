@@ -4,7 +4,7 @@ target_link_libraries(simulator_objects PUBLIC test_support)
 
 add_executable(simulator)
 target_link_libraries(simulator PRIVATE simulator_objects)
-# With slow processors or many narrow links, some seeds fail the other checkers: see the README's known issues.
+# With slow processors or many narrow links, some seeds fail the other checkers: see docs/known-issues.md.
 set(overload_checkers exactness,progress,carriage,memory,reserve)
 if(RELAYMESH_SANITIZE)
   add_test(NAME simulator_overload COMMAND simulator 100002000 10 --only ${overload_checkers})

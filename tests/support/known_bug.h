@@ -11,7 +11,7 @@ namespace relaymesh {
 enum class KnownBug { kAlways, kByChance };
 
 /// Marks the checks of a bug that is still open. They must fail, each with `reason` in its message. Any other failure
-/// counts, and so does a pass, unless the bug shows by chance. The README's known issues name each marked test.
+/// counts, and so does a pass, unless the bug shows by chance. The known issues name each marked test.
 inline void known_bug(std::string_view reason, const std::function<void()>& checks,
                       KnownBug shows = KnownBug::kAlways) {
   ::testing::TestPartResultArray results;
