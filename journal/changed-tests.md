@@ -62,3 +62,7 @@ None of these found a bug in the product.
 
 Hedging helps little if every copy of a lone small batch is dropped, since no receiver knows to ask. On five routes of 20 ms, with both of the plan's relays dropping, such a batch took 0.70 to 0.89 s, and 0.86 to 0.94 s with hedging off.
 A batch of which one stripe arrived took 0.19 s, against 0.67.
+
+## A member's lost run
+
+`BillTest.AndThoughThatMemberRunsAgainOnAnEmptyDisk` expected only a note for the run that a backup had replaced. It now expects that run to be missing, which is stricter.

@@ -158,33 +158,27 @@ class Audit {
     }
   }
 
-  /// The pages of a member's run show to be missing by the next one's number, unless that is the first of a new disk.
+  /// A member saves a page as it starts, so every run that another has heard has pages up to its end. The numbers show
+  /// no gap if an empty disk or a backup went on in place of the disk that had them.
   void check_earlier_boots() {
-    // By member, and by when each run ended. That is by the others' clocks if they heard it, since its own may differ.
-    std::map<std::pair<uint32_t, WallTime>, uint64_t> first_sequences;
-    auto without_pages = bank_.boots_heard;
+    std::map<std::pair<uint32_t, uint64_t>, WallTime> counted;
     for (const auto& [day, place] : bank_.marks) {
       const std::optional<uint64_t> boot = own_boot(place);
       if (!boot) continue;
-      without_pages.erase({place.member, *boot});
-      const auto heard = bank_.boots_heard.find({place.member, *boot});
-      const WallTime end = heard != bank_.boots_heard.end() ? heard->second : place.counted_until;
-      uint64_t& first = first_sequences.try_emplace({place.member, end}, place.sequence).first->second;
-      first = std::min(first, place.sequence);
+      WallTime& until = counted[{place.member, *boot}];
+      until = std::max(until, place.counted_until);
     }
-    for (const auto& [run, heard] : without_pages) {
+    // By the others' clocks if they heard it, since the member's own may differ.
+    std::map<uint32_t, WallTime> last_ends;
+    for (const auto& [run, until] : counted) {
+      const auto heard = bank_.boots_heard.find(run);
+      WallTime& end = last_ends[run.first];
+      end = std::max(end, heard != bank_.boots_heard.end() ? heard->second : until);
+    }
+    for (const auto& [run, heard] : bank_.boots_heard) {
       const auto& [member, boot] = run;
-      const auto next = first_sequences.upper_bound({member, heard});
-      if (boot == 0 || next == first_sequences.end() || next->first.first != member) continue;
-      if (next->second == 1) {
-        findings_.lacks.push_back(
-            fmt::format("member {} ran at {}, on a disk that it has lost", member, time_of(heard)));
-      } else {
-        findings_.notes.push_back(
-            fmt::format("member {} has no page of the run that ended at {}. That run was idle, unless a backup has "
-                        "replaced its disk",
-                        member, time_of(heard)));
-      }
+      if (boot == 0 || heard >= last_ends[member] || counted[run] >= heard - kStaleAfter) continue;
+      findings_.lacks.push_back(fmt::format("member {} ran at {}, on a disk that it has lost", member, time_of(heard)));
     }
   }
 

@@ -346,9 +346,30 @@ TEST_F(BillTest, AndThoughThatMemberRunsAgainOnAnEmptyDisk) {
   post_run(1, 1, day + 1h + 13min, 11);
   post_run(1, 2, day + 1h + 15min, 13);
   post_run(7, 1, day + 3h, 15);
-  EXPECT_THAT(lacks(), ElementsAre("east: member 1 ran at 2027-01-31 01:14:00 UTC, on a disk that it has lost"));
-  EXPECT_THAT(findings.notes,
-              ElementsAre(HasSubstr("east: member 1 has no page of the run that ended at 2027-01-31 01:12")));
+  // The first of these went when a backup with page 1 replaced the disk.
+  EXPECT_THAT(lacks(), ElementsAre("east: member 1 ran at 2027-01-31 01:12:00 UTC, on a disk that it has lost",
+                                   "east: member 1 ran at 2027-01-31 01:14:00 UTC, on a disk that it has lost"));
+  EXPECT_THAT(findings.notes, IsEmpty());
+}
+
+TEST_F(BillTest, AndTheRestOfAMembersRunFromWhichItsBackupWasTaken) {
+  const auto post_run = [&](uint64_t sequence, node::PageEnd end, WallTime until, uint64_t boot) {
+    node::LedgerPage counts = page();
+    counts.id = boot;
+    counts.place = {1, sequence, day, 1, end, until};
+    counts.place.boots = {{1, boot}};
+    post(kEast, counts);
+  };
+  node::LedgerPage witness = page();
+  witness.place = {2, 1, day, 2, node::PageEnd::kClosed, day + 4h};
+  witness.place.boots = {{1, 13}, {2, 21}};
+  witness.last_heard.members = {{1, day + 4h}, {2, day + 4h}};
+  witness.last_heard.earlier_boots = {{1, 11, day + 1h + 30s}, {1, 12, day + 3h}};
+  post(kEast, witness);
+  post_run(1, node::PageEnd::kInterrupted, day + 1h, 11);
+  post_run(2, node::PageEnd::kInterrupted, day + 2h, 12);
+  post_run(3, node::PageEnd::kClosed, day + 4h, 13);
+  EXPECT_THAT(lacks(), ElementsAre("east: member 1 ran at 2027-01-31 03:00:00 UTC, on a disk that it has lost"));
 }
 
 TEST_F(BillTest, AndThoseOfASenderThatHasLeftThoughItsMapsAreLost) {

@@ -195,6 +195,16 @@ TEST_F(CoordinatorTest, AndSoHasAMembersSoonAfterItSinceTheOthersMayHaveHeardIt)
   EXPECT_EQ(pages_on_disk(east)[1].place.boots.at(2), 2);
 }
 
+TEST_F(CoordinatorTest, AMemberSavesThatPageAsItStartsSoThatACrashLeavesIt) {
+  const auto membership = node::Membership::open(loop, east, network::NodeKind::kSite).value();
+  node::GatewayLedger(loop, *membership, 2).record(*membership->map(), {}, {}, {}, {{2, 1}});
+  node::GatewayLedger ledger(loop, *membership, 2);
+  ledger.record(*membership->map(), {}, {}, {}, {{2, 2}});
+  EXPECT_EQ(ledger.unposted_pages(), 1);
+  ASSERT_TRUE(until([&] { return pages_on_disk(east).size() == 2; }));
+  EXPECT_EQ(pages_on_disk(east)[1].place.boots.at(2), 2);
+}
+
 TEST_F(CoordinatorTest, AReceiptForALargeBatchIsNoTrickle) {
   const auto membership = node::Membership::open(loop, east, network::NodeKind::kSite).value();
   node::GatewayLedger ledger(loop, *membership, 0);

@@ -131,7 +131,7 @@ class GroupTest(GroupSite):
         return "Missing: a: member 1 ran at " in done.stderr
 
     def lose_a_short_run_of_the_first(self) -> "list[subprocess.Popen[bytes]]":
-        """Leaves it stopped, and returns the others."""
+        """Leaves it stopped, with a backup from before that run, and returns the others."""
         self.lab.fault("kill", "a")
         relaymesh("group", "create", self.settings_of(1), *self.first_members)
         running = {number: self.spawn(PROGRAM, "gateway", self.settings_of(number)) for number in (1, 2, 3)}
@@ -144,6 +144,7 @@ class GroupTest(GroupSite):
         self.apis[1].send("b", "before", b"1")
         stop(1)
         self.assertTrue(self.has_posted_every_page(1))
+        shutil.copytree(self.lone.with_name("data"), self.home / "backup")
         self.lab.fault("kill", "coordinator")
         running[1] = self.spawn(PROGRAM, "gateway", self.settings_of(1))
         self.await_members(1, 2, 3)
@@ -160,12 +161,21 @@ class GroupTest(GroupSite):
         self.spawn(PROGRAM, "gateway", self.settings_of(1))
         eventually(lambda: not self.names_a_run_of_the_first(), "the bill had that run")
 
-    def test_a_bill_still_lacks_that_run_once_the_member_has_an_empty_disk(self) -> None:
-        others = self.lose_a_short_run_of_the_first()
-        shutil.rmtree(self.lone.with_name("data"))
+    def check_that_the_next_run_hides_nothing(self, others: "list[subprocess.Popen[bytes]]") -> None:
         member = self.spawn(PROGRAM, "gateway", self.settings_of(1))
         self.await_members(1, 2, 3)
         for process in (member, *others):
             process.terminate()
             process.wait()
         self.assertTrue(self.names_a_run_of_the_first(), "the run was forgotten")
+
+    def test_a_bill_still_lacks_that_run_once_the_member_has_an_empty_disk(self) -> None:
+        others = self.lose_a_short_run_of_the_first()
+        shutil.rmtree(self.lone.with_name("data"))
+        self.check_that_the_next_run_hides_nothing(others)
+
+    def test_and_once_it_is_restored_from_a_backup(self) -> None:
+        others = self.lose_a_short_run_of_the_first()
+        shutil.rmtree(self.lone.with_name("data"))
+        shutil.copytree(self.home / "backup", self.lone.with_name("data"))
+        self.check_that_the_next_run_hides_nothing(others)

@@ -52,7 +52,7 @@ class Link final : public CoordinatorLink {
       billing_map_ = membership_.map();
       advice_.on_map_changed();
     }));
-    count_timer_.set_after(kCountEvery);
+    count_timer_.set_after(facts_.member != 0 ? 0s : kCountEvery);
     if (membership.coordinators().empty()) return;
     const std::string path = "/v1/advice/" + io::percent_encode(membership.settings().name);
     poll_.emplace(

@@ -107,7 +107,9 @@ void GatewayLedger::record(const network::Map& map, const std::vector<protocol::
     if (added.own.to > 0) page.tallies[added.own.epoch] = added.own.to;
   }
   const bool is_overdue = last_day_ != page.day || now - kRunNeedsAPageAfter > last_place_.counted_until;
-  if (unsaved_bytes_ >= kTrickleBytes || is_overdue) return save();
+  // `bill` takes a run that the others heard, and that has no page, for one whose disk was lost.
+  const bool is_new_boot = members.contains(member_) && last_place_.boots[member_] != members.at(member_);
+  if (unsaved_bytes_ >= kTrickleBytes || is_overdue || is_new_boot) return save();
   // Even with nothing new, so that `bill` can tell an idle gateway from one that is cut off.
   save_timer_.set_within(kSaveTrickleWithin);
 }
