@@ -66,3 +66,9 @@ A batch of which one stripe arrived took 0.19 s, against 0.67.
 ## A member's lost run
 
 `BillTest.AndThoughThatMemberRunsAgainOnAnEmptyDisk` expected only a note for the run that a backup had replaced. It now expects that run to be missing, which is stricter.
+## A restored receiver's remnants
+
+| Test | Was | Is |
+|---|---|---|
+| `Vault.ASendersVolumesJoinAnOldInboxToItsChainUnlessOneIsDamaged` | Expected the loss: `410` for a batch within its retention | Expects the skip, and that the batch is still read |
+| `Vault.AnOldDiskMovesItsReceiptsThereAFewInEachTurn` | Waited for the store to have under 10 names | The remnant's names count too, so for a receiver it waits for the refill, and expects under 10 in the chain. The limit for each turn is the same |

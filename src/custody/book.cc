@@ -13,10 +13,9 @@ constexpr int kPartOfAgeToThin = 32;
 
 }  // namespace
 
-Book::Book(uint64_t number, Side side, std::string peer, History history, Writer& changes, Totals& totals)
+Book::Book(uint64_t number, BookKey key, History history, Writer& changes, Totals& totals)
     : number_(number),
-      side_(side),
-      peer_(std::move(peer)),
+      key_(std::move(key)),
       changes_(changes),
       bytes_(totals.bytes),
       retained_bytes_(totals.retained_bytes),
@@ -83,7 +82,7 @@ void Book::recount() {
   retained_.set(retained.held_bytes);
   retained_disk_bytes_ = retained.disk_bytes;
   listed_.set(history_.size());
-  pending_bytes_ = side_ == Side::kOutbox ? history_.sums(receipted(), last()).bytes : 0;
+  pending_bytes_ = side() == Side::kOutbox ? history_.sums(receipted(), last()).bytes : 0;
 }
 
 void Book::count_held(const Entry& entry) {
@@ -117,7 +116,7 @@ void Book::append(Label label, store::PayloadPtr payload) {
   write_append(changes_, entry);
   count_held(entry);
   listed_.set(history_.size());
-  if (side_ == Side::kOutbox) pending_bytes_ += entry.label.bytes;
+  if (side() == Side::kOutbox) pending_bytes_ += entry.label.bytes;
 }
 
 void Book::attach(uint64_t seq, store::PayloadPtr payload) {
@@ -188,7 +187,7 @@ void Book::truncate(const Checkpoint& last) {
 
 void Book::add_head(const SignedHead& head) {
   write_head(changes_, head);
-  if (side_ == Side::kOutbox) pending_bytes_ -= history_.sums(receipted(), head.seq).bytes;
+  if (side() == Side::kOutbox) pending_bytes_ -= history_.sums(receipted(), head.seq).bytes;
   history_.add_head(head);
 }
 
@@ -299,13 +298,14 @@ uint64_t Book::collected_by(Duration time) const {
 
 uint64_t Book::last_forgettable() const {
   if (names_held_ || history_.size() == 0) return 0;
+  if (is_remnant()) return collected();
   // The last name stays, so that the next batch can always be put after it.
   // So does one with no receipt yet for the vault, as in an inbox of version 1.
   return std::min({collected(), last() - 1, receipted()});
 }
 
 uint64_t Book::last_name_due(Duration time) const {
-  return std::min(collected_by(time - names_longer_), last_forgettable());
+  return std::min(is_remnant() ? expired() : collected_by(time - names_longer_), last_forgettable());
 }
 
 bool Book::age(Duration bytes_collected_by, Duration names_collected_by) {

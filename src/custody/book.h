@@ -20,6 +20,16 @@ struct Totals {
 /// By side.
 using BothTotals = std::array<Totals, 2>;
 
+/// Tells one store's books apart.
+struct BookKey {
+  Side side = Side::kOutbox;
+  std::string peer;
+  /// From 1 for an inbox's *remnants*: collected batches that its chain has skipped past, kept for their retention.
+  uint64_t remnant = 0;
+
+  auto operator<=>(const BookKey&) const = default;
+};
+
 /// All that one side of one session keeps across restarts. Every change also writes its record to `changes`.
 class Book {
  public:
@@ -33,10 +43,12 @@ class Book {
     std::shared_ptr<store::Payload> payload;
   };
 
-  Book(uint64_t number, Side side, std::string peer, History history, Writer& changes, Totals& totals);
+  Book(uint64_t number, BookKey key, History history, Writer& changes, Totals& totals);
 
-  [[nodiscard]] Side side() const { return side_; }
-  [[nodiscard]] const std::string& peer() const { return peer_; }
+  [[nodiscard]] const BookKey& key() const { return key_; }
+  [[nodiscard]] Side side() const { return key_.side; }
+  [[nodiscard]] const std::string& peer() const { return key_.peer; }
+  [[nodiscard]] bool is_remnant() const { return key_.remnant > 0; }
   [[nodiscard]] const Firm& firm() const { return firm_; }
   [[nodiscard]] const History& chain() const { return history_; }
   [[nodiscard]] uint64_t last() const { return history_.last(); }
@@ -203,8 +215,7 @@ class Book {
   [[nodiscard]] uint64_t collected_by(Duration time) const;
 
   uint64_t number_;
-  Side side_;
-  std::string peer_;
+  BookKey key_;
   Firm firm_;
   Writer& changes_;
   Share bytes_;

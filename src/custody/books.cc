@@ -11,6 +11,10 @@ constexpr int kPartOfRunAtRisk = 4;
 constexpr uint64_t kRoughEntryBytes = 192;
 
 void write_open(Writer& writer, const Book& book) {
+  if (book.is_remnant()) {
+    return write_record(writer, RecordKind::kOpenRemnant,
+                        [&](Writer& fields) { fields.text(book.peer()).varint(book.key().remnant); });
+  }
   write_record(writer, RecordKind::kOpen,
                [&](Writer& fields) { fields.varint(static_cast<uint8_t>(book.side())).text(book.peer()); });
 }
@@ -93,18 +97,25 @@ void Books::replay(RecordKind kind, RecordReader record) {
   } else if (kind == RecordKind::kOpen) {
     const auto side = static_cast<Side>(reader.varint(1));
     book(side, std::string(reader.text(kMaxBankNameBytes)));
+  } else if (kind == RecordKind::kOpenRemnant) {
+    book({Side::kInbox, std::string(reader.text(kMaxBankNameBytes)), reader.varint()});
   } else if (const uint64_t number = reader.varint(); reader.require(number < books_.size())) {
     books_[number].replay(kind, record);
   }
 }
 
-Book& Books::book(Side side, const std::string& peer) {
-  for (Book& book : books_) {
-    if (book.side() == side && book.peer() == peer) return book;
-  }
-  const Checkpoint first = side == Side::kOutbox ? Checkpoint::first(owner_, peer) : Checkpoint::first(peer, owner_);
-  Book& book = books_.emplace_back(books_.size(), side, peer, History(shelf_, first), changes_,
-                                   totals_->at(static_cast<size_t>(side)));
+const Book* Books::find(const BookKey& key) const {
+  const auto found = by_key_.find(key);
+  return found != by_key_.end() ? found->second : nullptr;
+}
+
+Book& Books::book(const BookKey& key) {
+  if (const auto found = by_key_.find(key); found != by_key_.end()) return *found->second;
+  const Checkpoint first =
+      key.side == Side::kOutbox ? Checkpoint::first(owner_, key.peer) : Checkpoint::first(key.peer, owner_);
+  Book& book = books_.emplace_back(books_.size(), key, History(shelf_, first), changes_,
+                                   totals_->at(static_cast<size_t>(key.side)));
+  by_key_.emplace(key, &book);
   write_open(changes_, book);
   return book;
 }

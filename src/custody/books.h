@@ -36,7 +36,10 @@ class Books : public store::Journaled {
   [[nodiscard]] uint64_t lasting_bytes() const;
 
   /// Opens it if it is new. The reference lasts.
-  Book& book(Side side, const std::string& peer);
+  Book& book(const BookKey& key);
+  Book& book(Side side, const std::string& peer) { return book({side, peer}); }
+  /// Null if it was never opened.
+  [[nodiscard]] const Book* find(const BookKey& key) const;
   [[nodiscard]] const std::deque<Book>& all() const { return books_; }
   std::deque<Book>& all() { return books_; }
   [[nodiscard]] const Totals& totals(Side side) const { return totals_->at(static_cast<size_t>(side)); }
@@ -65,6 +68,7 @@ class Books : public store::Journaled {
   Writer changes_;
   std::shared_ptr<BothTotals> totals_;
   std::deque<Book> books_;
+  std::map<BookKey, Book*> by_key_;
 };
 
 }  // namespace relaymesh::custody

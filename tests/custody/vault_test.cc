@@ -217,7 +217,8 @@ TEST_F(Vault, ASendersVolumesJoinAnOldInboxToItsChainUnlessOneIsDamaged) {
     restart(beta, receiver);
     connect(20s);
     EXPECT_THAT(put("next"), HasReceipt(1202)) << volume.last;
-    EXPECT_THAT(get(1), IsRefused(custody::Refusal::Code::kExpired)) << "nothing shows that it is of this chain";
+    EXPECT_THAT(beta->proof(kAlpha, 1), IsRefused(custody::Refusal::Code::kExpired)) << "the chain skipped ahead";
+    EXPECT_THAT(inbox(), ElementsAre("kept", "next"));
   }
 }
 
@@ -386,9 +387,10 @@ TEST_F(Vault, AnOldDiskMovesItsReceiptsThereAFewInEachTurn) {
         [&] {
           EXPECT_LE(before, names() + 600);
           before = names();
-          return before < 10;
+          return sends ? before < 10 : beta->inbox_stats(kAlpha).last_seq == last;
         },
         1min));
+    EXPECT_TRUE(sends || beta->list_received(kAlpha, 0).value().size() < 10);
     time.run_for(5s);
     EXPECT_THAT(put(ids.back() + "next"), HasReceipt(last + 1));
     EXPECT_THAT(ids_at(*bank, {.id = ids[1234]}), ElementsAre(ids[1234]));

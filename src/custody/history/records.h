@@ -37,6 +37,8 @@ enum class RecordKind : uint8_t {
   kEpoch = 26,
   kSendersDates = 27,
   kDropped = 30,
+  /// Like kOpen, it has no number of a book.
+  kOpenRemnant = 31,
 };
 
 template <typename WriteFields>

@@ -1,5 +1,7 @@
 #include "custody/inbox/inbox.h"
 
+#include "custody/inbox/remnants.h"
+
 namespace relaymesh::custody {
 namespace {
 
@@ -82,6 +84,22 @@ class StoredDownload : public Download {
   Lifetime lifetime_;
 };
 
+/// Adds the book's batches in (after, through], for as long as the page has room.
+Read<void> fill_page(const Book& book, uint64_t after, uint64_t through, Inbox::Kept kept,
+                     std::vector<BatchInfo>& page) {
+  const uint64_t gone = kept == Inbox::Kept::kNames ? book.chain().base().seq : book.expired();
+  for (uint64_t seq = std::max(after, gone); seq < through && page.size() < kMaxPageBatches;) {
+    ++seq;
+    RM_ASSIGN(const EntryPtr entry, book.chain().at(seq));
+    if (kept == Inbox::Kept::kNames || entry->payload) {
+      page.push_back(entry->info(seq));
+    } else {
+      seq = book.chain().skip_names(seq);
+    }
+  }
+  return {};
+}
+
 }  // namespace
 
 Inbox::Inbox(Context& context, Book& book, Task on_stored)
@@ -149,6 +167,16 @@ Outcome<void> Inbox::check_previous(uint64_t seq, const crypto::Digest& chain) c
   return refusal;
 }
 
+Read<EntryPtr> Inbox::from_remnant(uint64_t seq, const std::optional<crypto::Digest>& previous_chain) const {
+  for (const Book* remnant : Remnants(*context_.books, book_).all()) {
+    if (!remnant->chain().has(seq)) continue;
+    RM_ASSIGN(const crypto::Digest link, remnant->chain().link(seq - 1));
+    // Nothing joins a remnant to the present chain, so it cannot show that a reader is on a fork.
+    if (seq == 1 || previous_chain.value_or(link) == link) return remnant->chain().at(seq);
+  }
+  return nullptr;
+}
+
 void Inbox::read(uint64_t seq, std::optional<crypto::Digest> previous_chain, const Deadline& deadline,
                  Reply<std::unique_ptr<Download>> reply) {
   if (seq == 0) return reply(refuse(Code::kInvalid, "sequence numbers start at 1"));
@@ -159,11 +187,14 @@ void Inbox::read(uint64_t seq, std::optional<crypto::Digest> previous_chain, con
     if (!same) return reply(tl::unexpected(same.error()));
   }
   if (seq <= receiver_.durable()) {
-    const Read<EntryPtr> read = book_.chain().has(seq) ? book_.chain().at(seq) : nullptr;
+    const Read<EntryPtr> read = seq > book_.expired() ? book_.chain().at(seq) : from_remnant(seq, previous_chain);
     if (!read) return reply(tl::unexpected(read.error()));
     const EntryPtr& entry = *read;
     if (!entry || !entry->payload) {
-      return reply(refuse(Code::kExpired, "batch {} from {} was collected, and is past retention", seq, book_.peer()));
+      return reply(refuse(Code::kExpired,
+                          "batch {} from {} was collected, and this gateway no longer has its bytes. They go at the "
+                          "end of their retention, to make room, or with a lost disk",
+                          seq, book_.peer()));
     }
     return reply(std::make_unique<StoredDownload>(context_, entry->info(seq), entry->payload));
   }
@@ -183,17 +214,12 @@ InboxStats Inbox::stats() const {
 }
 
 Outcome<std::vector<BatchInfo>> Inbox::list(uint64_t after, Kept kept) const {
-  const uint64_t gone = kept == Kept::kNames ? book_.chain().base().seq : book_.expired();
   std::vector<BatchInfo> page;
-  for (uint64_t seq = std::max(after, gone); seq < receiver_.durable() && page.size() < kMaxPageBatches;) {
-    ++seq;
-    RM_ASSIGN(const EntryPtr entry, book_.chain().at(seq));
-    if (kept == Kept::kNames || entry->payload) {
-      page.push_back(entry->info(seq));
-    } else {
-      seq = book_.chain().skip_names(seq);
-    }
+  if (kept == Kept::kBytes && after < book_.expired()) {
+    for (const Book* remnant : Remnants(*context_.books, book_).all())
+      RM_TRY(fill_page(*remnant, after, remnant->last(), kept, page));
   }
+  RM_TRY(fill_page(book_, after, receiver_.durable(), kept, page));
   if (page.empty()) RM_TRY(check_current());
   return page;
 }

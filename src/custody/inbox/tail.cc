@@ -1,6 +1,7 @@
 #include "custody/inbox/tail.h"
 
 #include "base/overloaded.h"
+#include "custody/inbox/remnants.h"
 #include "custody/room/room.h"
 
 namespace relaymesh::custody {
@@ -19,7 +20,14 @@ Tail::Tail(Context& context, Book& book, Notary& notary, Task on_uncrowded)
       }) {}
 
 void Tail::shed_history() {
-  if (book_.shed(kMaxSeq)) step_timer_.set_after(1ms);
+  if (context_.failed()) return;
+  if (book_.expired() < book_.collected()) {
+    const Remnants remnants(*context_.books, book_);
+    const auto is_behind = [this](const Book* remnant) { return archiver_.is_behind(*remnant); };
+    if (std::ranges::any_of(remnants.all(), is_behind) || remnants.take_oldest()) step_timer_.set_after(1ms);
+  } else if (book_.shed(kMaxSeq)) {
+    step_timer_.set_after(1ms);
+  }
 }
 
 Status Tail::take(Arrival arrival) {

@@ -91,15 +91,15 @@ class Export::Target {
 
   Status pass(store::Disk& from, const Books& source, const std::vector<const Book*>& books) {
     const auto goes_on = [&](const Book* book) {
-      const Book* copy = find(*book);
+      const Book* copy = books_->find(book->key());
       return copy == nullptr || goes_on_from(*book, *copy);
     };
     if (!std::exchange(is_sound_, false) || !std::ranges::all_of(books, goes_on)) RM_TRY(start_afresh());
     books_->set_owner(source.owner());
     books_->set_clock(source.clock());
     for (const Book* book : books) {
-      const auto prepare = find(*book) == nullptr ? begin_book : revisit_entries;
-      Book& copy = books_->book(book->side(), book->peer());
+      const auto prepare = books_->find(book->key()) == nullptr ? begin_book : revisit_entries;
+      Book& copy = books_->book(book->key());
       RM_TRY(prepare(from, *book, copy, *packer_));
       RM_TRY(extend_book(from, *book, copy, *books_, *packer_));
     }
@@ -116,13 +116,6 @@ class Export::Target {
   }
 
  private:
-  [[nodiscard]] const Book* find(const Book& original) const {
-    for (const Book& copy : books_->all()) {
-      if (copy.side() == original.side() && copy.peer() == original.peer()) return &copy;
-    }
-    return nullptr;
-  }
-
   Status start_afresh() {
     books_.reset();
     RM_ASSIGN(const std::vector<std::string> names, disk_->list());

@@ -83,7 +83,7 @@ Read<void> check_book(store::Disk& disk, size_t readers, const Book& book, Store
       }
     }
   }
-  report.sessions.push_back(std::move(session));
+  if (!book.is_remnant()) report.sessions.push_back(std::move(session));
   return {};
 }
 
