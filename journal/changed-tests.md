@@ -72,3 +72,11 @@ A batch of which one stripe arrived took 0.19 s, against 0.67.
 |---|---|---|
 | `Vault.ASendersVolumesJoinAnOldInboxToItsChainUnlessOneIsDamaged` | Expected the loss: `410` for a batch within its retention | Expects the skip, and that the batch is still read |
 | `Vault.AnOldDiskMovesItsReceiptsThereAFewInEachTurn` | Waited for the store to have under 10 names | The remnant's names count too, so for a receiver it waits for the refill, and expects under 10 in the chain. The limit for each turn is the same |
+## [Who vouches for a lost file](who-vouches-for-a-lost-file.md)
+
+| Test | Change |
+|---|---|
+| `SendingFaults`, `DiskLostAfterAFork`, `AnswerLost` | The fake gateway ends both epochs at a fork, as a real one does. Their verdicts are the same |
+| `AnswerLost.SoDoesAChainWithOnlyTheFoldersOwnFiles` | It demanded the guess that could double a payment. `NorOneOfWhoseForkNeitherDiskHasAnySign` and `APeerThatCountsNoForksVouchesForNothing` demand the opposite |
+| `ordeal_test.py` | It waits for the gateway to accept the four files, and no longer for the folders to hear of it, which is stricter |
+| `NeverAndNoOtherFileInDone...` | It no longer checks that recorded names are cleared, since none are kept |

@@ -86,3 +86,9 @@ So the aim of 2,000 is met on tmpfs, and missed on that disk. The last change ga
 
 We expected the second hashing to matter. It does not: on disk the limit is a sync for each file and each receipt, and otherwise four HTTP calls for each file.
 One `syncfs` for a group was not tried, since it waits for every other program's writes. A call that looks up many ids, and one that gives many receipts, are next.
+
+## A file in `done` is checked against its batch
+
+Names were recorded when files were shown, so one that 0.3.3 had shown was matched by its number alone. Another peer's daily file, with the same number and name, passed for any.
+Now the gateway's list says what the file is called and what it holds, and the folders keep no names. That costs a second hashing of each file, and a list for each look.
+`InboxGoes.NeverAndNorDoesOne...` both failed before.

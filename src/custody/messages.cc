@@ -238,7 +238,7 @@ Bytes encode(const HeadAnswer& answer) {
   if (answer.ahead.seq > 0) {
     write_extension(writer, kAheadTag, [&](Writer& value) { value.varint(answer.ahead.seq).raw(answer.ahead.link); });
   }
-  if (answer.forks > 0) write_extension(writer, kHeardForksTag, [&](Writer& value) { value.varint(answer.forks); });
+  if (answer.forks) write_extension(writer, kHeardForksTag, [&](Writer& value) { value.varint(*answer.forks); });
   return writer.take();
 }
 

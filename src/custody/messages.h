@@ -52,8 +52,8 @@ struct HeadAnswer {
   Part part;
   /// A place in the chain whose batches its bank has collected, or may collect, before they come again.
   Cursor ahead;
-  /// The most that any position has stated.
-  uint64_t forks = 0;
+  /// The most that any position has stated. Up to 0.3.3, a receiver keeps no count.
+  std::optional<uint64_t> forks;
 };
 
 inline constexpr size_t kMostHeadAnswerBytes = 1024;

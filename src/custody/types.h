@@ -178,8 +178,8 @@ struct OutboxStats {
   std::string epoch;
   /// The one that this disk ran before the start, unless the gateway has had to take the peer's chain since.
   std::string previous_epoch;
-  /// Rises with each fork, and outlives either bank's disk.
-  uint64_t forks = 0;
+  /// The same as `epoch` for batches that are dropped, but it outlives this disk. Empty if the peer gives none.
+  std::string peer_epoch;
   /// Whether the receiver says that it has no room for the next batch.
   bool peer_full = false;
   /// The map gives the id of the firm that this outbox was for to another.

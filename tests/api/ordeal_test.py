@@ -293,12 +293,9 @@ class HotFoldersOrdeal(Ordeal):
         other = self.new_file("by-command")
         (self.files / other[0]).write_bytes(other[1])
         self.lab.fault("pause", self.b.name)
+        before = self.a.session()["accepted_through"]
         resent, *dropped = self.drop(4)
-        last = self.written[dropped[-1]]
-        position = self.sender.root / ".relaymesh/to/bank-b/position.json"
-        # The README's known issues have the case in which the folders never hear that a file was accepted.
-        eventually(lambda: any(self.at("sending").glob(f"{json.loads(position.read_text())['accepted']:012}-{last}")),
-                   "the folders knew that all were accepted")
+        eventually(lambda: self.a.session()["accepted_through"] == before + 4, "all were accepted")
         with self.sender.stopped():
             self.b.kill()
             self.a.back_up("late")

@@ -247,7 +247,7 @@ class SendingTest(TwoBanks):
         self.assertEqual(self.delivered(), ["agreed", "other", "resent", "new"])
         self.assertIn("dropped it", (self.files / "bank-a/reasons/bank-b/dropped.txt").read_text())
 
-    def test_nor_after_each_bank_in_turn_has_lost_the_disk_that_knew_of_the_fork(self) -> None:
+    def drop_a_file_behind_the_folders_back(self) -> None:
         root, body = self.files / "bank-a", os.urandom(100_000)
         self.a.back_up("early-a")
         self.b.back_up("early-b")
@@ -255,6 +255,9 @@ class SendingTest(TwoBanks):
         eventually((root / "outbox/bank-b").exists, "the folders had started")
         drop_file(root / "outbox/bank-b/agreed", b"1")
         eventually((root / "sent/bank-b/agreed").exists, "the first was sent")
+        self.a.back_up("agreed-a")
+        self.b.back_up("agreed-b")
+        self.await_agreement()
         self.b.kill()
         drop_file(root / "outbox/bank-b/dropped", body)
         eventually(lambda: self.a.session()["accepted_through"] == 2, "the second was pending")
@@ -267,19 +270,60 @@ class SendingTest(TwoBanks):
         self.b.start()
         self.await_session("forked")
         self.a.command("fork", "resolve", "bank-b", "--drop-all")
-        for bank, label in ((self.a, "early-a"), (self.b, "early-b"), (self.a, "early-a")):
-            eventually(lambda: self.b.read(1).status == 200, "the receiver had the first")
-            eventually(lambda: self.a.curl("GET", self.a.outbox("unknown")).status == 404, "the gateways had agreed")
-            self.a.kill()
-            self.b.kill()
-            bank.restore(label)
-            self.a.start()
-            self.b.start()
+
+    def await_agreement(self) -> None:
+        eventually(lambda: self.b.read(1).status == 200, "the receiver had the first")
+        eventually(lambda: self.a.curl("GET", self.a.outbox("unknown")).status == 404, "the gateways had agreed")
+
+    def check_that_the_dropped_file_is_held(self) -> None:
+        root = self.files / "bank-a"
         self.serve_folders(self.a)
         drop_file(root / "outbox/bank-b/new", b"3")
         eventually((root / "sent/bank-b/new").exists, "the last was sent")
         self.assertEqual(self.delivered(), ["agreed", "new"])
         self.assertIn("may have dropped it", (root / "reasons/bank-b/dropped.txt").read_text())
+
+    def test_nor_after_each_bank_in_turn_has_lost_the_disk_that_knew_of_the_fork(self) -> None:
+        self.drop_a_file_behind_the_folders_back()
+        for bank, label in ((self.a, "early-a"), (self.b, "early-b"), (self.a, "early-a")):
+            self.await_agreement()
+            self.a.kill()
+            self.b.kill()
+            bank.restore(label)
+            self.a.start()
+            self.b.start()
+        self.check_that_the_dropped_file_is_held()
+
+    def test_nor_after_both_have_lost_it_at_once(self) -> None:
+        """It is the same if the peer counts no forks, as in 0.3.3, or died before it had stored this one."""
+        self.drop_a_file_behind_the_folders_back()
+        for bank, label in ((self.a, "agreed-a"), (self.b, "agreed-b")):
+            bank.kill()
+            bank.restore(label)
+        self.a.start()
+        self.b.start()
+        self.check_that_the_dropped_file_is_held()
+
+    def test_but_a_peer_that_has_run_throughout_vouches_for_a_file_that_a_disk_lost(self) -> None:
+        root = self.files / "bank-a"
+        self.send("agreed", b"1")
+        self.a.back_up("agreed-a")
+        self.await_agreement()
+        folders = self.serve_folders(self.a)
+        eventually((root / "outbox/bank-b").exists, "the folders had started")
+        self.lab.fault("pause", self.b.name)
+        # More than can be on its way to a paused peer.
+        drop_file(root / "outbox/bank-b/lost", os.urandom(40_000_000))
+        eventually(lambda: self.a.session()["accepted_through"] == 2, "it was pending")
+        folders.kill()
+        self.a.kill()
+        self.a.restore("agreed-a")
+        self.lab.fault("resume", self.b.name)
+        self.a.start()
+        self.await_agreement()
+        self.assertEqual(self.delivered(), ["agreed"])
+        self.serve_folders(self.a)
+        eventually((root / "sent/bank-b/lost").exists, "it was sent again")
 
     def test_a_lookup_reads_a_plus_in_its_query_as_a_space(self) -> None:
         for name in ("EOD 1", "EOD+1"):

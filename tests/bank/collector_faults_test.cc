@@ -305,7 +305,36 @@ TEST_F(InboxGoes, NeverAndNoOtherFileInDoneStandsForOneThatVanished) {
   for (const uint64_t seq : {1, 2}) finish(seq);
   EXPECT_THAT(look(), IsEmpty());
   EXPECT_EQ(gateway_.collected, 2);
-  EXPECT_THAT(names_in(private_ / "names"), IsEmpty());
+}
+
+TEST_F(InboxGoes, NeverAndNorDoesOneWithItsNameAndOtherBytes) {
+  show(1);
+  write(done_ / file(1).filename(), "250");
+  fs::remove(file(1));
+  EXPECT_THAT(look(), ElementsAre(1));
+  EXPECT_EQ(gateway_.collected, 0);
+}
+
+TEST_F(InboxGoes, NeverAndNorDoesOneForAFileThatTheLastReleaseShowed) {
+  gateway_.inbox.assign(2, {"pay", "100"});
+  write(private_ / "cursor.json", R"({"version":1,"seq":2,"chain":"first2","unread":[[1,2]]})");
+  write(done_ / file(1).filename(), "100");
+  write(done_ / numbered_name(2, "rates"), "100");
+  restart();
+  EXPECT_THAT(look(), ElementsAre(2));
+  EXPECT_EQ(gateway_.collected, 1);
+}
+
+TEST_F(InboxGoes, NeverAndADoneFileIsNotJudgedByAnotherChain) {
+  show(1);
+  finish(1);
+  gateway_.history = "second";
+  gateway_.inbox = {{"other", "250"}};
+  std::ignore = collector_->look(now_);
+  gateway_.history = "first";
+  gateway_.inbox = {{"pay", "100"}};
+  EXPECT_THAT(look(), IsEmpty());
+  EXPECT_EQ(gateway_.collected, 1);
 }
 
 TEST_F(InboxGoes, NeverAndAFileWhoseNameWasTakenIsDoneUnderTheOneThatItGot) {

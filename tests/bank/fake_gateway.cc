@@ -19,6 +19,7 @@ io::HttpResponse refuse(int status, std::string_view code) { return io::HttpResp
 json::object view_of(const FakeGateway::Batch& batch, uint64_t seq) {
   return {{"seq", seq},
           {"id", batch.id},
+          {"name", batch.name},
           {"bytes", batch.bytes.size()},
           {"sha256", to_hex(crypto::sha256(as_bytes(batch.bytes)))}};
 }
@@ -82,8 +83,7 @@ io::HttpResponse FakeGateway::find(std::string_view id) const {
   }
   return answer(200, {{"to", "peer"},
                       {"epoch", epoch},
-                      {"previous_epoch", previous_epoch},
-                      {"forks", forks},
+                      {"peer_epoch", peer_epoch},
                       {"dropped", hashes},
                       {"batches", batches},
                       {"accepted_through", outbox.size()},

@@ -42,10 +42,8 @@ class FakeGateway {
   std::set<std::string> in_doubt;
   /// When a fork was resolved.
   std::vector<Batch> dropped;
-  /// Empty, as from 0.3.0, unless a test sets it.
-  std::string epoch;
-  std::string previous_epoch;
-  uint64_t forks = 0;
+  std::string epoch = "first";
+  std::string peer_epoch = "first";
 
   std::vector<Batch> inbox;
   uint64_t collected = 0;

@@ -42,6 +42,12 @@ class SendingFaults : public DispatcherTest {
     ::setfsuid(kNobody);
   }
 
+  /// As after a fork, or a restart of both gateways.
+  void end_both_epochs() {
+    gateway_.epoch += '+';
+    gateway_.peer_epoch += '+';
+  }
+
   [[nodiscard]] fs::path at(std::string_view path) const { return root_.path() / path; }
 
   ScratchFolder elsewhere_;
@@ -141,13 +147,12 @@ TEST_F(SendingFaults, ASettledFileThatGrowsAfterItsReceiptDoesNotStayInSent) {
 }
 
 TEST_F(SendingFaults, FilesThatWereRefusedWhileRoutesWereCheckedGoInOrderAndAreInNoDoubt) {
-  gateway_.epoch = "first";
   gateway_.refusals["a"] = {503, "checking_routes"};
   for (const char* name : {"a", "b"}) drop(name, name);
   ASSERT_FALSE(step());
   EXPECT_THAT(in("reasons").at("a.waiting.txt"), HasSubstr("checking_routes"));
   gateway_.refusals.clear();
-  gateway_.epoch = "second";
+  end_both_epochs();
   gateway_.outbox = {{"other", ""}};
   ASSERT_TRUE(step());
   EXPECT_EQ(gateway_.outbox, (Batches{{"other", ""}, {"a", "a"}, {"b", "b"}}));
@@ -255,6 +260,7 @@ TEST_F(SendingFaults, ABatchThatWasDroppedInAForkThatWentUnseenIsNotSentAgain) {
   drop("a", "one");
   ASSERT_TRUE(step());
   gateway_.dropped = std::exchange(gateway_.outbox, {});
+  end_both_epochs();
   std::ignore = step();
   ASSERT_TRUE(step());
   EXPECT_THAT(gateway_.outbox, IsEmpty());
@@ -275,6 +281,7 @@ class DiskLostAfterAFork : public SendingFaults {
       EXPECT_TRUE(folder_->take_files({}));
     }
     EXPECT_TRUE(step());
+    end_both_epochs();
   }
 
   void expect_held(const Batches& chain, const Contents& held) {
@@ -312,7 +319,12 @@ TEST_F(DiskLostAfterAFork, NorOneWhoseLossANewFileIsTheFirstToMeet) {
 
 TEST_F(DiskLostAfterAFork, NorOneBehindAFileThatWasResent) { expect_held({{"other", ""}, {"a", "a"}}, {{"b", "b"}}); }
 
+TEST_F(DiskLostAfterAFork, NorOneOfWhoseForkNeitherDiskHasAnySign) {
+  expect_held({{"filed", "filed"}, {"a", "a"}}, {{"b", "b"}});
+}
+
 TEST_F(DiskLostAfterAFork, ButWithNoForkTheyAreSentAgain) {
+  gateway_.peer_epoch = "first";
   const Batches all = gateway_.outbox;
   gateway_.outbox.resize(2);
   restart();
@@ -370,7 +382,6 @@ TEST_F(SendingFaults, ADroppedFileThatTheBankSubmitsAgainIsNotHeldAfterARestart)
 }
 
 TEST_F(SendingFaults, ButOneIsWhoseTriesThePreviousReleaseDidNotRecord) {
-  gateway_.epoch = "first";
   gateway_.dropped = {{"b", "b"}};
   fs::create_directory(at("private"));
   std::ofstream(at("private/position.json")) << R"({"after":0,"checked":0,"chain":"","accepted":0,"doubted":0})";
@@ -498,6 +509,7 @@ TEST_F(SendingFaults, AFileWhoseAnswerWasLostIsNotSentAfterAForkAndALostDisk) {
   ASSERT_FALSE(step());
   gateway_.tamper = nullptr;
   gateway_.outbox = {{"other", ""}};
+  end_both_epochs();
   restart();
   ASSERT_TRUE(step());
   EXPECT_EQ(gateway_.outbox.size(), 1) << "the dropped file was sent";
@@ -508,8 +520,6 @@ TEST_F(SendingFaults, AFileWhoseAnswerWasLostIsNotSentAfterAForkAndALostDisk) {
 class AnswerLost : public SendingFaults {
  protected:
   AnswerLost() {
-    gateway_.forks = 3;
-    gateway_.epoch = "first";
     gateway_.receipted = 0;
     drop("a", "a");
     EXPECT_TRUE(step());
@@ -522,22 +532,23 @@ class AnswerLost : public SendingFaults {
 };
 
 TEST_F(AnswerLost, TheSameEpochVouchesForTheFileThoughAnotherProgramSends) {
+  gateway_.peer_epoch = "second";
   gateway_.outbox.push_back({"other", ""});
   restart();
   ASSERT_TRUE(step());
   EXPECT_THAT(in("sent"), ElementsAre(Key("a"), Key("b")));
 }
 
-TEST_F(AnswerLost, SoDoesTheNextOnTheSameDisk) {
-  gateway_.previous_epoch = std::exchange(gateway_.epoch, "second");
+TEST_F(AnswerLost, SoDoesThePeers) {
+  gateway_.epoch = "second";
   gateway_.outbox.push_back({"other", ""});
   ASSERT_TRUE(step());
   EXPECT_THAT(in("sent"), ElementsAre(Key("a"), Key("b")));
 }
 
 TEST_F(AnswerLost, ButNotASnapshotFromBeforeTheTryIfAForkHasDroppedTheFile) {
-  // The try was accepted and then dropped. The snapshot has neither, and names the epoch that it was taken in.
-  gateway_.previous_epoch = std::exchange(gateway_.epoch, "restored");
+  // The try was accepted and then dropped. The snapshot has neither.
+  end_both_epochs();
   gateway_.outbox.push_back({"other", ""});
   restart();
   ASSERT_TRUE(step());
@@ -546,8 +557,7 @@ TEST_F(AnswerLost, ButNotASnapshotFromBeforeTheTryIfAForkHasDroppedTheFile) {
 }
 
 TEST_F(AnswerLost, NorIfNoOtherBatchTookItsPlace) {
-  ++gateway_.forks;
-  gateway_.previous_epoch = std::exchange(gateway_.epoch, "restored");
+  end_both_epochs();
   restart();
   ASSERT_TRUE(step());
   EXPECT_THAT(in("sent"), ElementsAre(Key("a"))) << "the dropped file was sent";
@@ -555,21 +565,25 @@ TEST_F(AnswerLost, NorIfNoOtherBatchTookItsPlace) {
 }
 
 TEST_F(AnswerLost, ALossOfPowerUnderTheUploadHoldsNothing) {
-  gateway_.previous_epoch = std::exchange(gateway_.epoch, "second");
+  gateway_.epoch = "second";
   restart();
   ASSERT_TRUE(step());
   EXPECT_THAT(in("sent"), ElementsAre(Key("a"), Key("b")));
 }
 
-TEST_F(AnswerLost, SoDoesAChainWithOnlyTheFoldersOwnFiles) {
+TEST_F(AnswerLost, APeerThatCountsNoForksVouchesForNothing) {
+  gateway_.peer_epoch.clear();
+  gateway_.refusals["b"] = {504, "in_doubt"};
+  ASSERT_FALSE(step());
+  gateway_.refusals.clear();
   gateway_.epoch = "second";
-  restart();
   ASSERT_TRUE(step());
-  EXPECT_THAT(in("sent"), ElementsAre(Key("a"), Key("b")));
+  EXPECT_THAT(in("sent"), ElementsAre(Key("a")));
+  EXPECT_THAT(in("reasons").at("b.txt"), HasSubstr("may have dropped it"));
 }
 
 TEST_F(AnswerLost, WithNeitherItIsHeldThoughAnEarlierFileIsFiledFirst) {
-  gateway_.epoch = "second";
+  end_both_epochs();
   gateway_.outbox = {{"other", ""}, {"a", "a"}};
   drop("c", "c");
   ASSERT_TRUE(step());
@@ -581,7 +595,7 @@ TEST_F(AnswerLost, ButNotOnceItsOwnEpochHasRefusedIt) {
   gateway_.refusals["b"] = {422, "infeasible"};
   ASSERT_FALSE(step());
   gateway_.refusals.clear();
-  gateway_.epoch = "second";
+  end_both_epochs();
   gateway_.outbox.push_back({"other", ""});
   restart();
   ASSERT_TRUE(step());

@@ -279,6 +279,36 @@ TEST_F(Recovery, ResolvingAForkResendsWhatTheOperatorNames) {
   EXPECT_THAT(resolve({}), IsRefused(Code::kInvalid));
 }
 
+TEST_F(Recovery, ThePeersEpochOutlivesTheSendersDiskButNotARestartOfThePeer) {
+  put_all({"a"});
+  const std::string epoch = alpha->outbox_stats(kBeta).peer_epoch;
+  restart(alpha, {});
+  connect();
+  EXPECT_EQ(alpha->outbox_stats(kBeta).peer_epoch, epoch);
+  restart(beta);
+  connect();
+  EXPECT_NE(alpha->outbox_stats(kBeta).peer_epoch, epoch);
+}
+
+TEST_F(Recovery, NoForkIsResolvedBeforeThePeerHasHeardOfIt) {
+  make_fork();
+  for (const bool peer_vanishes : {true, false}) {
+    const std::string epoch = alpha->outbox_stats(kBeta).peer_epoch;
+    restart(alpha);
+    connect(0s);
+    ASSERT_TRUE(time.run_until([&] { return alpha->fork(kBeta).has_value(); }, 5s));
+    const auto resolved = await<void>([&](auto reply) {
+      alpha->resolve(kBeta, {}, reply);
+      if (peer_vanishes) channel.reset();
+    });
+    ASSERT_EQ(resolved.has_value(), !peer_vanishes);
+    if (peer_vanishes) continue;
+    restart(alpha, {});
+    connect();
+    EXPECT_NE(alpha->outbox_stats(kBeta).peer_epoch, epoch);
+  }
+}
+
 TEST_F(Recovery, WhenBothCopiesAreLostTheSessionStopsUntilTheBankSendsThemAgain) {
   put_all({"a", "b"});
   restart(alpha, {});

@@ -22,8 +22,7 @@ Result<Page> parse_page(const boost::json::value& page) {
               .forgotten_through = count_at(page, "/forgotten_through"),
               .collected_through = count_at(page, "/collected_through"),
               .epoch = text_at(page, "/epoch"),
-              .previous_epoch = text_at(page, "/previous_epoch"),
-              .forks = count_at(page, "/forks")};
+              .peer_epoch = text_at(page, "/peer_epoch")};
   for (const boost::json::value& sha256 : list_at(page, "/dropped")) parsed.dropped.insert(text_at(sha256, ""));
   for (const boost::json::value& batch : list_at(page, "/batches")) {
     RM_ASSIGN(parsed.batches.emplace_back(), parse_batch(batch));

@@ -29,10 +29,8 @@ struct Page {
   uint64_t collected_through = 0;
   /// Of an outbox. While it stays the same, nothing accepted was lost or dropped. A gateway of 0.3.0 gives none.
   std::string epoch;
-  /// The one that it carries on from, on the same disk. Empty if there is none.
-  std::string previous_epoch;
-  /// Of an outbox. It rises with each fork, and outlives either bank's disk.
-  uint64_t forks = 0;
+  /// The same for what is dropped, by the peer's word, so that it outlives the disk. A peer of 0.3.3 gives none.
+  std::string peer_epoch;
   /// Of a lookup in an outbox: the SHA-256 of each batch of that id that was dropped when a fork was resolved.
   std::set<std::string> dropped;
 };

@@ -1,7 +1,6 @@
 #include "bank/folders/collector.h"
 
 #include "bank/client/fields.h"
-#include "bank/client/file_names.h"
 #include "io/log.h"
 
 namespace relaymesh::bank {
@@ -20,6 +19,23 @@ constexpr size_t kFilesInRefill = 32;
 uint64_t room_for_group(const fs::path& folder) {
   std::error_code unknown;
   return std::min<uint64_t>(kBytesInGroup, fs::space(folder, unknown).available / 2);
+}
+
+auto files_of(uint64_t seq, const std::vector<NumberedFile>& files) {
+  return std::ranges::equal_range(files, seq, {}, &NumberedFile::number);
+}
+
+bool has_file_of(const Batch& batch, const std::vector<NumberedFile>& files) {
+  return std::ranges::any_of(files_of(batch.seq, files), std::bind_front(is_file_of, std::cref(batch)));
+}
+
+/// As `SEQ~NAME`, so that they no longer stand for the batch of their number.
+Status set_aside(uint64_t seq, const std::vector<NumberedFile>& files) {
+  for (const NumberedFile& file : files_of(seq, files)) {
+    if (file.separator != '-' || is_absent(file.path)) continue;
+    RM_TRY(move_file(file.path, free_path(file.path.parent_path(), numbered_name(seq, file.name, '~'))));
+  }
+  return {};
 }
 
 }  // namespace
@@ -276,8 +292,8 @@ Download Collector::download_of(uint64_t seq, std::string previous_chain) const 
 
 Status Collector::stage(const Download& download, const Batch& batch, Group& group) {
   Cursor& next = group.next;
-  RM_ASSIGN(const bool is_done, is_done_already(batch));
-  if (!is_done) {
+  if (!has_file_of(batch, done_ahead_)) {
+    RM_TRY(set_aside(batch.seq, done_ahead_));
     RM_ASSIGN(fs::path file, staging_.stage(download.file, batch.seq, batch.name));
     group.files.push_back(std::move(file));
     group.batches += batch.seq;
@@ -287,25 +303,7 @@ Status Collector::stage(const Download& download, const Batch& batch, Group& gro
   return {};
 }
 
-Result<bool> Collector::is_done_already(const Batch& batch) {
-  const auto first = std::ranges::lower_bound(done_ahead_, batch.seq, {}, &NumberedFile::number);
-  for (const NumberedFile& file : std::span(first, done_ahead_.end())) {
-    if (file.number != batch.seq) break;
-    if (!stamp_of(file.path)) continue;
-    RM_ASSIGN(const Content content, hash_file(file.path));
-    const bool has_name =
-        file.name.starts_with(file_name_for(batch.name)) || file.name == plain_file_name_for(batch.name);
-    if (has_name && to_hex(content.sha256) == batch.sha256) return true;
-    RM_TRY(move_file(file.path, free_path(inbox_.done, numbered_name(file.number, file.name, '~'))));
-  }
-  return false;
-}
-
 Status Collector::commit(Group group) {
-  if (when_ != Collected::kOnceSaved && !group.files.empty()) {
-    RM_ASSIGN(fs::path record, inbox_.record_names(group.batches, group.files));
-    group.files.push_back(std::move(record));
-  }
   RM_TRY(sync_files(group.files));
   RM_TRY(sync_folder(inbox_.own));
   group.next.doubted &= group.next.unread;
@@ -355,7 +353,8 @@ Result<Inbox::Survey> Collector::look(std::time_t now) {
 
   Cursor next = cursor_;
   next.doubted = next.doubted + survey.held - survey.in_view;
-  next.unread -= survey.done;
+  // Those that the gateway cannot be asked about wait for the next look.
+  std::ignore = check_done(survey, next.unread);
   if (when_ == Collected::kOnceRemoved) next.unread -= survey.absent - next.doubted;
   // This cursor is from a backup, and they were collected since.
   next.unread -= survey.absent & SeqSet::interval_type::closed(0, heard_mark_.value_or(0));
@@ -371,9 +370,29 @@ Result<Inbox::Survey> Collector::look(std::time_t now) {
   // Or a loss of power could put a collected file back in view.
   if (!survey.done.empty()) RM_TRY(sync_folder(inbox_.done));
   if (next != cursor_) RM_TRY(commit({std::move(next)}));
-  inbox_.forget_names(cursor_.unread);
   for (const NumberedFile& request : requests) RM_TRY(remove_file(request.path));
   return survey;
+}
+
+Status Collector::check_done(Inbox::Survey& survey, SeqSet& unread) {
+  for (SeqSet rest = survey.done; !rest.empty();) {
+    RM_ASSIGN(const Page page, client_.list_received(peer_, icl::first(rest) - 1));
+    // Or the list may be of another chain.
+    RM_TRY(report_collected());
+    unread -= rest & SeqSet::interval_type::closed(0, page.collected_through);
+    for (const Batch& batch : page.batches) {
+      if (!icl::contains(rest, batch.seq)) continue;
+      if (has_file_of(batch, survey.done_files)) {
+        unread -= batch.seq;
+      } else {
+        survey.absent += batch.seq;
+        RM_TRY(set_aside(batch.seq, survey.done_files));
+      }
+    }
+    if (page.batches.empty() || page.batches.back().seq < icl::first(rest)) break;
+    rest -= SeqSet::interval_type::closed(0, page.batches.back().seq);
+  }
+  return {};
 }
 
 Status Collector::conclude(const Result<Answer>& answer) {

@@ -60,12 +60,12 @@ class Collector {
   Status pass_collected(Cursor& next);
   [[nodiscard]] Download download_of(uint64_t seq, std::string previous_chain) const;
   Status stage(const Download& download, const Batch& batch, Group& group);
-  /// Whether `done` has the batch from under an earlier cursor. Another file of its number is put out of the way.
-  Result<bool> is_done_already(const Batch& batch);
   Status commit(Group group);
   Status show_staged(std::vector<std::filesystem::path>& shown);
   /// Makes it if need be. If it is a new one, the unread files are doubted.
   Status follow_folder();
+  /// Takes from `unread` the batches whose own files are in `done`. The others that seemed to be there are absent.
+  Status check_done(Inbox::Survey& survey, SeqSet& unread);
   /// After a good answer it reports what is collected. Any other is an error.
   Status conclude(const Result<Answer>& answer);
   /// The gateway takes it only if its chain is the cursor's.

@@ -95,7 +95,6 @@ Status Dispatcher::send_group() {
   Status sent = send();
   tidy_queue(end);
   Position position = position_;
-  if (accepted_ > 0) position.accepted = std::max(position.accepted, queue_[accepted_ - 1].file.number);
   position.tried = std::min(position.tried, last_perhaps_sent());
   RM_TRY(set_position(position));
   return sent;
@@ -155,12 +154,7 @@ Status Dispatcher::identify(const Group& group) {
   }
   if (unknown.empty()) return {};
   RM_ASSIGN(const std::vector<Page> pages, client_.find_sent(folder_.peer(), ids));
-  const auto was_tried = [](const Parcel* parcel) { return parcel->state == State::kPerhapsSent; };
-  // After a rollback, the files that are sent again get lower numbers. Only the old position shows the rollback.
-  const uint64_t last = pages.front().accepted_through;
-  if (std::ranges::any_of(unknown, was_tried) || last < position_.checked) RM_TRY(check_chain(0, UINT64_MAX));
-  if (queue_.front().file.separator == kNoIdYet || last < position_.checked) RM_TRY(reset_position(last));
-  for (const Page& page : pages) RM_TRY(follow_epoch(page));
+  RM_TRY(follow(pages));
   for (size_t i = 0; i < unknown.size(); ++i) {
     Parcel& parcel = *unknown[i];
     const Page& own = pages[2 * i + (parcel.file.separator == kNameIsReused ? 1 : 0)];
@@ -179,7 +173,7 @@ Status Dispatcher::find_earlier_try(Parcel& parcel, const Page& page) {
   if (has_same_bytes(page, parcel.content.value_or(Content()))) {
     parcel.state = State::kAccepted;
   } else if (page.dropped.contains(to_hex(parcel.content.value_or(Content()).sha256)) &&
-             parcel.file.number <= std::max(position_.accepted, position_.inherited)) {
+             parcel.file.number <= std::max(position_.doubted, position_.inherited)) {
     return file_as_failed(parcel,
                           "it was in doubt after a fork, and `relaymesh fork resolve` dropped it. To send it all the "
                           "same, move it into the outbox again");
@@ -188,12 +182,11 @@ Status Dispatcher::find_earlier_try(Parcel& parcel, const Page& page) {
         parcel, fmt::format("held, since it may have been sent already: it was on its way for longer than the gateway "
                             "remembers ids. Ask {} whether it has the file. If not, move it into the outbox again",
                             folder_.peer()));
-  } else if (parcel.file.number <= std::min(position_.accepted, position_.doubted)) {
-    return file_as_failed(
-        parcel,
-        fmt::format("held, since the gateway may have lost it, and the session may have forked: `relaymesh fork "
-                    "resolve` may have dropped it. If {} lacks it and should have it, move it into the outbox again",
-                    folder_.peer()));
+  } else if (parcel.file.number <= position_.doubted) {
+    return file_as_failed(parcel, fmt::format("held, since the gateway may have lost it, and no gateway that has run "
+                                              "since can rule out a fork: `relaymesh fork resolve` may have dropped "
+                                              "it. If {} lacks it and should have it, move it into the outbox again",
+                                              folder_.peer()));
   } else {
     // Another program of this bank may have taken the id.
     parcel.state = page.batches.empty() ? State::kUnsent : State::kHasNoId;
@@ -349,13 +342,6 @@ Result<std::vector<json::value>> Dispatcher::fetch_receipts(Duration wait) {
 
 Status Dispatcher::file_as_sent(const std::vector<json::value>& receipts, const Task& meanwhile) {
   if (receipts.empty()) return {};
-  const uint64_t last = count_at(receipts.back(), "/seq");
-  RM_TRY(check_chain(receipts.size(), last));
-  // A file that has been moved is no longer known as ours.
-  Position position = position_;
-  position.checked = last;
-  position.chain = text_at(receipts.back(), "/chain");
-  RM_TRY(set_position(position));
   const std::vector<Parcel> parcels(queue_.begin(), queue_.begin() + static_cast<ptrdiff_t>(receipts.size()));
   size_t moved = 0;
   // Deferred only if no thread can be had.
@@ -372,8 +358,7 @@ Status Dispatcher::file_as_sent(const std::vector<json::value>& receipts, const 
   }
   // The sending has moved the rest of it meanwhile.
   Position filed = position_;
-  filed.after = filed.checked = last;
-  filed.chain = position.chain;
+  filed.after = count_at(receipts.back(), "/seq");
   return set_position(filed);
 }
 
@@ -397,7 +382,7 @@ Status Dispatcher::find_position() {
     RM_ASSIGN(const auto receipts, list_numbered(folder_.folder("receipts")));
     const bool is_own = !receipts.empty() && receipts.back().name == queue_.front().file.name + ".json";
     const uint64_t after = receipts.empty() ? 0 : receipts.back().number - (is_own ? 1 : 0);
-    position = {.after = after, .checked = after, .inherited = last_perhaps_sent()};
+    position = {.after = after, .inherited = last_perhaps_sent()};
     RM_TRY(save_position(private_folder_ / kPositionFile, *position));
   }
   position_ = std::move(*position);
@@ -406,45 +391,16 @@ Status Dispatcher::find_position() {
   return {};
 }
 
-Status Dispatcher::check_chain(size_t first, uint64_t through) {
-  Position position = position_;
-  position.doubted = std::max(position.accepted, position.tried);
-  if (first >= queue_.size() || queue_[first].file.number > position.doubted) return {};
-  if (position_.doubted >= position.doubted) return {};
-  std::set<std::string> ids;
-  for (Parcel& parcel : queue_) {
-    if (parcel.file.separator == kNoIdYet) break;
-    if (parcel.file.separator == kNameIsReused) parcel.find_content();
-    ids.insert(parcel.id());
-  }
-  RM_ASSIGN(const bool is_ours, has_only(client_, folder_.peer(), position_, through, ids));
-  if (is_ours) return {};
-  return set_position(position);
-}
-
-Status Dispatcher::follow_epoch(const Page& page) {
-  // Only the epoch that had a try, or one that carries it on, can say that it came to nothing. A snapshot from before
-  // the try says that it carries on too, so that counts only if this process has run throughout, and seen no fork.
-  Position position = position_;
-  const bool carries_on =
-      std::exchange(heard_epoch_, page.epoch) == position.epoch && position.epoch == page.previous_epoch;
-  if (position.epoch.empty() || (position.epoch != page.epoch && !carries_on)) {
-    position.accepted = std::max(position.accepted, position.tried);
-  }
-  position.epoch = page.epoch;
-  if (std::exchange(position.forks, page.forks) != page.forks)
-    position.doubted = std::max({position.doubted, position.accepted, position.tried});
-  return set_position(position);
-}
-
-Status Dispatcher::reset_position(uint64_t last) {
+Status Dispatcher::follow(const std::vector<Page>& pages) {
+  const uint64_t last = pages.front().accepted_through;
   // Ids are given in order, so if the first file has none, no file has.
-  Position position = queue_.front().file.separator == kNoIdYet
-                          ? Position{.epoch = position_.epoch, .forks = position_.forks}
-                          : position_;
-  RM_ASSIGN(const Page page, last > 0 ? client_.list_sent(folder_.peer(), last - 1) : Page());
-  position.after = position.checked = last;
-  position.chain = !page.batches.empty() && page.batches.front().seq == last ? page.batches.front().chain : "";
+  Position position = queue_.front().file.separator == kNoIdYet ? Position{.after = last} : position_;
+  // After a rollback, the files that are sent again get lower numbers.
+  position.after = std::min(position.after, last);
+  for (const Page& page : pages) {
+    // One that still catches up says only what it has.
+    if (page.batches.empty()) position.follow(page);
+  }
   return set_position(position);
 }
 

@@ -70,11 +70,7 @@ class Dispatcher {
   void tidy_queue(size_t end);
 
   Status find_position();
-  /// Doubts the files that were tried, from this place in the queue on, unless the chain up to `through` has only ours.
-  Status check_chain(size_t first, uint64_t through);
-  Status follow_epoch(const Page& page);
-  /// To the gateway's last batch.
-  Status reset_position(uint64_t last);
+  Status follow(const std::vector<Page>& pages);
   Status set_position(const Position& position);
 
   Client& client_;
@@ -87,8 +83,6 @@ class Dispatcher {
   bool misses_file_ = false;
   size_t next_to_seek_ = 0;
   Position position_;
-  /// The last epoch that this process has heard of.
-  std::string heard_epoch_;
   bool knows_position_ = false;
   /// One after a refusal, so that a gateway that takes nothing is not offered hundreds of files each second.
   size_t files_to_offer_ = 1;

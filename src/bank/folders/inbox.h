@@ -16,7 +16,9 @@ struct Inbox {
   struct Survey {
     SeqSet in_view;
     SeqSet held;
+    /// By their numbers alone, among these files.
     SeqSet done;
+    std::vector<NumberedFile> done_files;
     SeqSet absent;
     /// The first that is in view or held.
     std::string oldest;
@@ -27,10 +29,6 @@ struct Inbox {
   [[nodiscard]] std::filesystem::path cursor() const { return own / "cursor.json"; }
   /// For batches that the bank may have had, which are neither shown nor dropped.
   [[nodiscard]] std::filesystem::path held() const { return own / "held"; }
-  /// Keeps the names of these batches' files, so that no other file in `done` passes for one. Gives the file to sync.
-  [[nodiscard]] Result<std::filesystem::path> record_names(const SeqSet& batches,
-                                                           const std::vector<std::filesystem::path>& files) const;
-  void forget_names(const SeqSet& unread) const;
   [[nodiscard]] Result<Survey> survey(const SeqSet& unread) const;
   /// Notes that the batches up to `collected` are so now, and deletes from `done` those that were a day ago.
   Status tidy(Cursor& cursor, uint64_t collected, std::time_t now) const;
@@ -41,6 +39,9 @@ struct Inbox {
   /// Empty for `receive`.
   std::filesystem::path done;
 };
+
+/// Whether it has the batch's name, and can be read to have its bytes.
+bool is_file_of(const Batch& batch, const NumberedFile& file);
 
 /// The names of the first of these batches' files. One that the gateway does not list has only its number.
 std::vector<std::string> name_files(Client& client, const std::string& peer, const SeqSet& batches, size_t most);

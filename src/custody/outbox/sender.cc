@@ -28,6 +28,7 @@ void Sender::on_open(protocol::SendChannel& channel) {
   ask_head([this](const HeadAnswer& head) {
     link_->head = head;
     link_->has_head = true;
+    note_heard_forks(head.forks.value_or(0));
     offer(head.progress);
     if (!link_->early_status.empty()) on_status(std::exchange(link_->early_status, {}));
     if (!link_->aborted) compare();
@@ -234,7 +235,7 @@ Signed Sender::sign(const Head& head) {
 
 void Sender::start_stream() {
   fork_.reset();
-  book_.set_forked(false, link_->head.forks);
+  book_.set_forked(false, link_->heard_forks);
   stats_.problem.clear();
   if (link_->theirs) note_old_heads(*link_->theirs);
   link_->theirs.reset();
@@ -281,15 +282,24 @@ void Sender::tell_position() {
                           .awaited = fork_ && awaits_old_batches() ? link_->head.head.seq : 0,
                           .read = link_->read,
                           .forks = book_.forks()};
-  tell(position);
+  tell(position, position.forks);
 }
 
-void Sender::tell(const Question& news) {
+void Sender::tell(const Question& news, uint64_t forks) {
   ++link_->open_positions;
-  link_->channel.ask(encode(news), 0, [this](ByteView) {
+  link_->channel.ask(encode(news), 0, [this, forks](ByteView) {
     --link_->open_positions;
+    if (forks > link_->heard_forks) note_heard_forks(forks);
     take_progress();
   });
+}
+
+void Sender::note_heard_forks(uint64_t forks) {
+  link_->heard_forks = forks;
+  stats_.peer_epoch = link_->head.forks ? fmt::format("{}-{}", to_hex(link_->head.epoch), forks) : "";
+  if (link_->survey) return;
+  if (auto waiting = std::exchange(link_->resolution, std::nullopt))
+    resolve(std::move(waiting->resend), std::move(waiting->reply));
 }
 
 void Sender::tell_dates() {
@@ -394,7 +404,6 @@ OutboxStats Sender::stats() const {
   stats.forgotten_seq = forgotten();
   stats.epoch = to_hex(notary_.epoch());
   if (previous_epoch_) stats.previous_epoch = to_hex(*previous_epoch_);
-  stats.forks = book_.forks();
   stats.peer_full = link_ && link_->progress.full && book_.receipted() < book_.last();
   stats.pending_bytes = book_.pending_bytes();
   stats.stored_bytes = book_.bytes().used();

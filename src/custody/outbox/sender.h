@@ -89,7 +89,9 @@ class Sender : public protocol::StreamSource {
   void tell_position();
   void tell_dates();
   /// Echoes and cursors wait for its answer, which also keeps the open questions few.
-  void tell(const Question& news);
+  void tell(const Question& news, uint64_t forks = 0);
+  /// No fork is resolved before the receiver has heard of it, so that it can vouch for there having been none.
+  void note_heard_forks(uint64_t forks);
   void list_missing();
   void cross_off(uint64_t first, uint64_t last);
   /// A count of zero tells the operator that two copies exist again, so it falls only once its cause is synced.
@@ -187,6 +189,7 @@ class Sender : public protocol::StreamSource {
     /// This bank's signatures that the receiver has not yet answered with its own, by rising number.
     std::deque<std::pair<uint64_t, Signed>> sent;
     uint64_t round = 0;
+    uint64_t heard_forks = 0;
     uint64_t offered_before = 0;
     /// As far as the receiving bank has shown that it read.
     uint64_t read_through = 0;

@@ -202,7 +202,7 @@ void Sender::reconcile(History theirs, bool is_whole) {
   Read<Reconciliation> compared = compare_with(link_->theirs.emplace(std::move(theirs)));
   if (!compared) return;
   Reconciliation& reconciliation = *compared;
-  if (link_->resolution) return finish_resolution(reconciliation);
+  if (link_->resolution && link_->heard_forks >= book_.forks()) return finish_resolution(reconciliation);
   if (can_stream()) return start_stream();
   if (reconciliation.doubts_receipts() && !is_whole) {
     link_->theirs.reset();
@@ -268,7 +268,7 @@ void Sender::stop_at(Fork fork) {
   if (!fork_ || fork_->reason != fork.reason) {
     context_.on_event({Event::Level::kError, "session_forked", book_.peer(), fork.reason});
   }
-  book_.set_forked(true, std::max(book_.forks(), link_->head.forks) + (fork_ ? 0 : 1));
+  book_.set_forked(true, std::max(book_.forks(), link_->heard_forks) + (fork_ ? 0 : 1));
   fork_ = std::move(fork);
   fork_is_stale_ = false;
   fork_expired_ = book_.expired();
@@ -299,16 +299,18 @@ void Sender::resolve(std::set<std::string> resend, Reply<void> reply) {
   const std::optional<Fork> listed = fork();
   if (!listed && !caught_up()) return reply(context_.refuse_catching_up(book_.peer()));
   if (!listed) return reply(refuse(Code::kInvalid, "the session to {} has no fork to resolve", book_.peer()));
-  if (!link_ || link_->aborted || !link_->kinship || link_->survey || context_.displaced) {
+  if (!link_ || link_->aborted || !link_->kinship || link_->survey || link_->resolution || context_.displaced) {
     return reply(context_.refuse_catching_up(book_.peer()));
   }
   // The receiver's own signature shows that its chain went further than it now says.
   if (awaits_old_batches()) return reply(refuse(Code::kForked, "there is nothing to resolve: {}", listed->reason));
   if (const Outcome<void> writable = context_.check_disk(); !writable) return reply(writable);
   if (const Outcome<void> valid = check_resend(*listed, resend); !valid) return reply(valid);
-  if (!link_->theirs) {
+  const bool is_heard = link_->heard_forks >= book_.forks();
+  if (!is_heard || !link_->theirs) {
     link_->resolution = {std::move(resend), std::move(reply)};
-    return survey(0);
+    if (is_heard) survey(0);
+    return;
   }
   const Read<Reconciliation> reconciliation = compare_with(*link_->theirs);
   if (!reconciliation) return reply(tl::unexpected(reconciliation.error()));

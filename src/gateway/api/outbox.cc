@@ -188,7 +188,7 @@ void list_sent(const Call& call, NodeId to) {
                       {"batches", std::move(batches)},
                       {"epoch", outbox.epoch},
                       {"previous_epoch", outbox.previous_epoch},
-                      {"forks", outbox.forks},
+                      {"peer_epoch", outbox.peer_epoch},
                       {"dropped", std::move(dropped)},
                       {"accepted_through", outbox.last_seq},
                       {"collected_through", outbox.collected_seq},
