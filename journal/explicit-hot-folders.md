@@ -92,3 +92,8 @@ One `syncfs` for a group was not tried, since it waits for every other program's
 Names were recorded when files were shown, so one that 0.3.3 had shown was matched by its number alone. Another peer's daily file, with the same number and name, passed for any.
 Now the gateway's list says what the file is called and what it holds, and the folders keep no names. That costs a second hashing of each file, and a list for each look.
 `InboxGoes.NeverAndNorDoesOne...` both failed before.
+
+## A volume that goes between a checksum and its file
+
+`ordeal_test.py` once delivered a file 15 places late. Its volume had gone between the two moves, and the checksum was put back only after the next look at the outbox.
+It is now put back first. `SendingFaults.OrThoughItsVolumeWentJustThen` failed before.

@@ -118,6 +118,17 @@ TEST_F(SendingFaults, AFileKeepsItsPlaceThoughAKillCameJustAfterItsChecksumWasTa
   EXPECT_THAT(in("reasons"), IsEmpty());
 }
 
+TEST_F(SendingFaults, OrThoughItsVolumeWentJustThen) {
+  for (const char* name : {"a", "b"}) drop(name, name);
+  fs::rename(at("outbox/peer/a.sha256"), at(".relaymesh/to/peer/000000000001#a"));
+  fs::rename(root_.path(), elsewhere_.path() / "volume");
+  std::ignore = step();
+  fs::remove_all(root_.path());
+  fs::rename(elsewhere_.path() / "volume", root_.path());
+  for (int look = 0; look < 2; ++look) ASSERT_TRUE(step());
+  EXPECT_EQ(gateway_.outbox, (Batches{{"a", "a"}, {"b", "b"}}));
+}
+
 TEST_F(SendingFaults, AFileThatIsWithdrawnTooLateLeavesAWarningWhetherOrNotTheFoldersRan) {
   gateway_.receipted = 0;
   for (const char* name : {"a", "b", "c"}) drop(name, name);

@@ -58,6 +58,11 @@ Status SendingFolder::make_folders() const {
 }
 
 Status SendingFolder::take_files(Instant now) {
+  // Its files keep their places before the new ones, and so does one whose checksum alone was taken.
+  if (const std::lock_guard lock(mutex_); is_in_doubt_ || is_other_folder()) {
+    is_in_doubt_ = true;
+    RM_TRY(list_sending());
+  }
   RM_ASSIGN(const auto names, outbox_.ready(now));
   Status taken;
   for (size_t first = 0; taken && first < names.size(); first += kFilesInGroup) {
@@ -77,11 +82,6 @@ Status SendingFolder::take_group(std::span<const std::string> names) {
   RM_TRY(sync_files(paths));
 
   std::unique_lock lock(mutex_);
-  // Its files keep their places before the new ones.
-  if (is_other_folder()) {
-    is_in_doubt_ = true;
-    RM_TRY(list_sending());
-  }
   const size_t before = taken_.size();
   Status taken;
   for (size_t i = 0; taken && i < names.size(); ++i) taken = take(names[i]);
