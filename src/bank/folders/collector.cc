@@ -21,8 +21,9 @@ uint64_t room_for_group(const fs::path& folder) {
   return std::min<uint64_t>(kBytesInGroup, fs::space(folder, unknown).available / 2);
 }
 
-auto files_of(uint64_t seq, const std::vector<NumberedFile>& files) {
-  return std::ranges::equal_range(files, seq, {}, &NumberedFile::number);
+std::span<const NumberedFile> files_of(uint64_t seq, const std::vector<NumberedFile>& files) {
+  return {std::ranges::lower_bound(files, seq, {}, &NumberedFile::number),
+          std::ranges::upper_bound(files, seq, {}, &NumberedFile::number)};
 }
 
 bool has_file_of(const Batch& batch, const std::vector<NumberedFile>& files) {
