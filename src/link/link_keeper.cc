@@ -1,6 +1,7 @@
 #include "link/link_keeper.h"
 
 #include "io/log.h"
+#include "link/core/timing.h"
 
 namespace relaymesh::io {
 namespace {
@@ -87,7 +88,9 @@ bool LinkKeeper::writable() {
 void LinkKeeper::send(wire::Frame frame) {
   RM_CHECK(frame.size() <= wire::kMaxFrameBytes);
   if (!link_ || frame.size() == 0) return;
-  link_->connection().send(std::move(frame));
+  const Instant due =
+      frame.may_wait > 0s ? last_tick_within(commons_.loop.now(), frame.may_wait, commons_.phase()) : Instant();
+  link_->connection().send(std::move(frame), due);
   flush_soon();
 }
 

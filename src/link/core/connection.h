@@ -64,8 +64,8 @@ class Connection {
 
   /// Whether a frame sent now would leave soon.
   [[nodiscard]] bool writable() const;
-  /// The frame is not empty. Sending far past `writable()` ends the connection.
-  void send(wire::Frame frame);
+  /// The frame is not empty. Sending far past `writable()` ends the connection. It may wait for others until `due`.
+  void send(wire::Frame frame, Instant due = {});
   /// Takes one datagram of any bytes. Returns whether it was authentic and
   /// newer than all before it, which no replay is.
   bool receive(ByteView datagram, Instant arrived);
@@ -166,6 +166,7 @@ class Connection {
   uint64_t controls_sent_ = 0;
   uint64_t sent_bytes_ = 0;
   Instant control_sent_;
+  Instant unsent_due_;
   struct Ping {
     uint64_t number;
     Instant time;
