@@ -57,4 +57,13 @@ Single runs with no injected fault, beside much other work.
 | The same, when almost nothing got through | 5,894 | 4 s | Yes | 1 |
 
 In the third, gateways' own loops stood for 10 s in all, and the four refusals that I traced were for a bank's own relays that had answered nothing for 10 s.
-Whether those relays got no processor for that long, or were only that far behind, is not known.
+
+### Answers that came too late to count
+
+A hop forgot a trace 5 s after giving up on it, and dropped its answer as unasked. So a relay that was 6 s behind, and answered every test, seemed to answer none.
+On virtual time, with one tier of relays on a thousandth of a core, seven of eight runs refused or named wrongly. Hops now keep an unanswered trace for a minute, and none does (`FarBehind`).
+
+A relay whose backlog grows by over 10 s at once still answers nothing for that long, and gets the `422` that the contract gives. Its first answer ends it.
+
+I had expected busy loops to show this. They did not: seven runs of `small` and `small-hostile` at 1.5 Gbit/s on one core, beside 8 to 500 loops, refused nothing and named no honest relay.
+They starve the gateways too, whose pauses void the rounds. It takes a gateway that is awake, beside relays that are not.

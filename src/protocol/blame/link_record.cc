@@ -17,7 +17,7 @@ constexpr Duration kProofOfLife = 300ms;
 constexpr Duration kReturnTime = 900ms;
 /// A process may get no processor for this long, so a shorter silence proves nothing.
 constexpr Duration kLongestStall = 10s;
-/// Between tests that are further apart it may have worked unseen, since hops pass on late answers only for so long.
+/// Between tests that are further apart it may have worked unseen.
 constexpr Duration kMostTestGap = 4s;
 /// How long a link may go on failing after the cause has gone: one that is down must dial, and one that still
 /// acknowledges may have a backlog to repair.

@@ -8,8 +8,9 @@ namespace {
 constexpr size_t kMaxPendingPerOrigin = 4096;
 /// Several pings have gone unanswered by then, which no chance loss explains.
 constexpr Duration kLongOverdue = 300ms;
-/// How long after a short answer a hop still passes on a fuller one.
-constexpr Duration kLateReplyTime = 5s;
+/// How long after a short answer a hop still passes on a fuller one: for as long as the next would accept the trace.
+/// A relay that is far behind has no other way to show that it works.
+constexpr Duration kLateReplyTime = wire::kStampLifetime;
 
 /// Whether the layers reach the end of a route that has this many nodes left.
 bool is_whole(Bytes layers, size_t nodes) {
@@ -48,6 +49,7 @@ wire::HopReport Tracer::observe(const wire::Route& route, size_t place, const wi
 wire::Envelope Tracer::start(wire::Route route, const wire::TraceQuery& query, Callback callback) {
   Pending pending{route, 0, observe(route, 0, query), context_.now(), {}, std::move(callback)};
   wire::Envelope envelope = courier_.send(std::move(route), wire::encode(query), wire::Cargo::kTrace, context_.member);
+  make_room_for(context_.self());
   await({context_.self(), envelope.stamp}, std::move(pending), query);
   return envelope;
 }
@@ -60,9 +62,18 @@ void Tracer::on_trace(wire::Envelope envelope) {
   Pending pending{envelope.route, place, observe(envelope.route, place, *query), context_.now()};
   pending.member = wire::member_of(envelope);
   if (place + 1 == envelope.route.size()) return answer(key, pending, {});
-  if (pending_by_origin_[key.first] >= kMaxPendingPerOrigin) return context_.tally.drop(Drop::kOverBudget);
+  if (!make_room_for(key.first)) return context_.tally.drop(Drop::kOverBudget);
   courier_.forward(std::move(envelope));
   await(key, std::move(pending), *query);
+}
+
+bool Tracer::make_room_for(NodeId origin) {
+  if (pending_by_origin_[origin] < kMaxPendingPerOrigin) return true;
+  const auto oldest = pending_.lower_bound({origin, {}});
+  if (oldest == pending_.end() || oldest->first.first != origin || !oldest->second.answered) return false;
+  pending_.erase(oldest);
+  --pending_by_origin_[origin];
+  return true;
 }
 
 void Tracer::await(const Key& key, Pending pending, const wire::TraceQuery& query) {

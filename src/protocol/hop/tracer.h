@@ -52,6 +52,8 @@ class Tracer {
   };
 
   [[nodiscard]] wire::HopReport observe(const wire::Route& route, size_t place, const wire::TraceQuery& query) const;
+  /// If the origin has too many, gives up its oldest trace, unless that has yet to be answered at all.
+  bool make_room_for(NodeId origin);
   void await(const Key& key, Pending pending, const wire::TraceQuery& query);
   [[nodiscard]] Duration overdue_for(const Pending& pending) const;
   void on_timeout(const Key& key);

@@ -1,0 +1,51 @@
+// Honest relays that never stop, but fall many seconds behind with their work. All times are virtual.
+
+#include <gtest/gtest.h>
+
+#include "protocol/drawn_network.h"
+
+namespace relaymesh::testing {
+namespace {
+
+constexpr const char* kThreeTiers = "a-r1 a-r2 a-r3 r1-r4 r2-r5 r3-r6 r4-r7 r5-r8 r6-r9 r7-b r8-b r9-b";
+
+/// The tier shares a slow machine. Counts the refusals and names that come though two of its relays still answer.
+size_t wrong_answers(const std::array<const char*, 3>& tier, double cores) {
+  const DrawnNetwork id(kThreeTiers);
+  VirtualMachine machine{cores};
+  StreamMesh mesh(id.network(), id.session());
+  VirtualTime& time = mesh.mesh.time;
+  trickle(mesh, 1s);
+  std::map<NodeId, Instant> answered;
+  for (const char* relay : tier) {
+    mesh.process(id[relay]).move_to(machine);
+    answered[id[relay]] = time.now();
+  }
+  mesh.mesh.on_arrival = [&](NodeId from, const Buffer& frame) {
+    if (answered.contains(from) && std::holds_alternative<wire::TraceReply>(wire::parse_frame(frame).value()))
+      time.schedule(time.now() + 100ms, [&, from, when = time.now()] { answered[from] = when; });
+  };
+  const auto is_quiet = [&](const auto& entry) { return time.now() >= entry.second + 10s; };
+  mesh.offer(20'000'000);
+  size_t wrong = 0;
+  for (Duration done{}; done < 1min; done += 200ms) {
+    time.run_for(200ms);
+    wrong += mesh.intake() == protocol::Intake::kRefusing && std::ranges::count_if(answered, is_quiet) < 2 ? 1 : 0;
+    for (const protocol::Suspect& suspect : mesh.sender().endpoint->health().suspects)
+      wrong += answered.contains(suspect.relay) && is_quiet(*answered.find(suspect.relay)) ? 0 : 1;
+  }
+  EXPECT_GT(mesh.report().doubts, 0U);
+  machine.cores = 3;
+  EXPECT_TRUE(mesh.drain(1min));
+  return wrong;
+}
+
+TEST(FarBehind, RelaysAreNeitherRefusedNorNamedHoweverLateTheirAnswersAre) {
+  for (const double cores : {0.0015, 0.001, 0.0007, 0.0005}) {
+    EXPECT_EQ(wrong_answers({"r1", "r2", "r3"}, cores), 0U) << cores;
+    EXPECT_EQ(wrong_answers({"r7", "r8", "r9"}, cores), 0U) << cores;
+  }
+}
+
+}  // namespace
+}  // namespace relaymesh::testing
