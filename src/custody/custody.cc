@@ -128,6 +128,15 @@ class GatewayCustody : public Custody {
     Outbox::submit(std::move(upload), wait.from(context_.runtime.now()), std::move(reply));
   }
 
+  void submit_all(std::vector<std::unique_ptr<Upload>> uploads, const Wait& wait, VerdictsReply reply) override {
+    Outbox::submit_all(std::move(uploads), wait.from(context_.runtime.now()), std::move(reply));
+  }
+
+  void receipts(NodeId to, uint64_t after, const Wait& wait, Reply<std::vector<Receipt>> reply) override {
+    if (!outboxes_.contains(to)) return reply(refuse_unknown_peer());
+    outbox(to).receipts(after, wait.from(context_.runtime.now()), std::move(reply));
+  }
+
   void receipt(NodeId to, std::string id, const Wait& wait, ReceiptReply reply) override {
     if (!outboxes_.contains(to)) return reply(refuse_unknown_peer());
     outbox(to).receipt(id, wait.from(context_.runtime.now()), std::move(reply));

@@ -19,6 +19,8 @@ class Upload {
   /// or so) for a large batch, and no small slice of a large allocation. A first write of no bytes tells whether
   /// the declared size has room, which the peer may have to be asked about.
   virtual void write(Buffer bytes, Reply<void> ready) = 0;
+  /// Optional, after the last `ready`. The last bytes then go to the store now, and do not wait in memory.
+  virtual void end() = 0;
 };
 
 /// A stored batch on its way out. It stays readable even if it expires meanwhile.
@@ -26,7 +28,12 @@ class Download {
  public:
   virtual ~Download() = default;
 
-  [[nodiscard]] virtual const BatchInfo& info() const = 0;
+  /// One, unless it was extended. Their bytes come end to end, and no piece has bytes of two.
+  [[nodiscard]] virtual const std::vector<BatchInfo>& batches() const = 0;
+  [[nodiscard]] const BatchInfo& info() const { return batches().front(); }
+  /// Takes on the batches that follow, while all together are within these limits. Only in the turn that gave the
+  /// download, and instead of `seek`.
+  virtual void extend(size_t most_batches, uint64_t most_bytes) = 0;
   /// Skips so many bytes, or all. Comes before the first `next`.
   virtual void seek(uint64_t offset) = 0;
   /// The next bytes, checked against their checksum, or an empty buffer at the end. One call at a time.
@@ -45,7 +52,9 @@ struct Lookup {
 };
 
 /// Nothing stands for a batch that is synced here and has no receipt yet.
-using ReceiptReply = Reply<std::optional<Receipt>>;
+using Verdict = Outcome<std::optional<Receipt>>;
+using ReceiptReply = std::function<void(Verdict)>;
+using VerdictsReply = std::function<void(std::vector<Verdict>)>;
 
 /// All the batches of one gateway, in both directions. Everything runs on the runtime's thread. A reply comes
 /// once, perhaps before the call returns, and never after the custody is destroyed. Uploads, downloads and the
@@ -97,7 +106,12 @@ class Custody {
   /// Numbers and syncs the batch, then waits up to `wait` for its receipt. It waits a second for the batch
   /// named by `after`, and up to `wait` while that one is being uploaded.
   virtual void submit(std::unique_ptr<Upload> upload, const Wait& wait, ReceiptReply reply) = 0;
+  /// The same for one peer's uploads, in order. The first that is refused a number has the last verdict, and ends the
+  /// wait. The rest leave no trace.
+  virtual void submit_all(std::vector<std::unique_ptr<Upload>> uploads, const Wait& wait, VerdictsReply reply) = 0;
   virtual void receipt(NodeId to, std::string id, const Wait& wait, ReceiptReply reply) = 0;
+  /// Up to kMaxPageBatches of those whose names are kept. It waits for the first, and none means not yet.
+  virtual void receipts(NodeId to, uint64_t after, const Wait& wait, Reply<std::vector<Receipt>> reply) = 0;
   /// Up to kMaxPageBatches of the synced batches whose names are kept. Both are refused until the gateway has caught
   /// up, unless the session has left the map.
   [[nodiscard]] virtual Outcome<std::vector<SentBatch>> list_sent(NodeId to, uint64_t after) const = 0;

@@ -45,12 +45,28 @@ std::optional<uint64_t> segment_number(std::string_view name) {
 }
 
 DiskResult<Buffer> read_chunk(Disk& disk, const Extent& extent) {
-  const std::string name = segment_name(extent.segment);
-  RM_ASSIGN(Buffer bytes, disk.read_once(name, extent.offset, extent.size));
-  if (checksum(bytes.view()) != extent.checksum) {
-    return fail("{} is damaged in the {} bytes from byte {}", disk.path_of(name), extent.size, extent.offset);
+  RM_ASSIGN(Pieces chunks, read_each_chunk(disk, {&extent, 1}));
+  return std::move(chunks.front());
+}
+
+DiskResult<Pieces> read_each_chunk(Disk& disk, std::span<const Extent> extents) {
+  const auto are_apart = [](const Extent& one, const Extent& next) {
+    return next.segment != one.segment || next.offset - (one.offset + one.size) > kPageBytes;
+  };
+  Pieces chunks;
+  while (!extents.empty()) {
+    const size_t last = std::ranges::adjacent_find(extents, are_apart) - extents.begin();
+    const std::span<const Extent> run = extents.first(std::min(last + 1, extents.size()));
+    extents = extents.subspan(run.size());
+    const std::string name = segment_name(run.front().segment);
+    const uint32_t start = run.front().offset;
+    RM_ASSIGN(const Buffer bytes, disk.read_once(name, start, run.back().offset + run.back().size - start));
+    for (const Extent& extent : run) {
+      if (checksum(chunks.emplace_back(bytes.slice(extent.offset - start, extent.size)).view()) != extent.checksum)
+        return fail("{} is damaged in the {} bytes from byte {}", disk.path_of(name), extent.size, extent.offset);
+    }
   }
-  return bytes;
+  return chunks;
 }
 
 DiskStatus Garbage::remove_from(Disk& disk) {

@@ -40,6 +40,8 @@ std::optional<uint64_t> segment_number(std::string_view name);
 
 /// Blocks. Refuses bytes that fail their checksum.
 DiskResult<Buffer> read_chunk(Disk& disk, const Extent& extent);
+/// The same for several. Neighbours are read together.
+DiskResult<Pieces> read_each_chunk(Disk& disk, std::span<const Extent> extents);
 
 /// Space that nothing refers to any more.
 struct Garbage {

@@ -165,16 +165,14 @@ uint64_t Store::journal_room_bytes() const {
 
 uint64_t Store::most_room_bytes() const { return std::max(disk_->size_bytes(), kReserveBytes) - kReserveBytes; }
 
-void Store::read(PayloadPtr payload, size_t index, std::function<void(Pieces)> done) {
-  const Extent extent = payload->extents().at(index);
-  auto chunk = std::make_shared<Buffer>();
+void Store::read(PayloadPtr payload, std::vector<Extent> extents, std::function<void(Pieces)> done) {
+  auto chunks = std::make_shared<Pieces>();
   run_read(
-      [chunk, extent, disk = disk_]() -> DiskStatus {
-        RM_ASSIGN(*chunk, read_chunk(*disk, extent));
+      [chunks, extents = std::move(extents), disk = disk_]() -> DiskStatus {
+        RM_ASSIGN(*chunks, read_each_chunk(*disk, extents));
         return {};
       },
-      [chunk, done = std::move(done)](bool succeeded) { done(succeeded ? Pieces{*chunk} : Pieces{}); },
-      std::move(payload));
+      [chunks, done = std::move(done)](bool) { done(std::move(*chunks)); }, std::move(payload));
 }
 
 void Store::run_read(std::function<DiskStatus()> job, std::function<void(bool)> done, PayloadPtr payload) {

@@ -62,8 +62,9 @@ class Store {
   /// reads the chunk from `disk()`.
   Pieces take_recent(const Extent& extent) { return recent_.take(extent); }
   [[nodiscard]] const DiskPtr& disk() const { return disk_; }
-  /// Reads a synced chunk from the disk. If it cannot, the store fails, and there are no pieces.
-  void read(PayloadPtr payload, size_t index, std::function<void(Pieces)> done);
+  /// Reads some of its synced chunks from the disk, a piece for each. If it cannot, the store fails, and there are no
+  /// pieces.
+  void read(PayloadPtr payload, std::vector<Extent> extents, std::function<void(Pieces)> done);
 
   /// Offloads a job that reads from `disk()`, and that may be run again. `done` is told whether it succeeded.
   /// `payload` stays on the disk until then.

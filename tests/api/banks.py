@@ -33,6 +33,12 @@ def mark_done(path: Path) -> None:
     path.rename(done / path.name)
 
 
+def multipart(parts: list[tuple[str, bytes]]) -> bytes:
+    """Of header lines with their bytes, for `Bank.post`."""
+    pieces = [f"--frontier\r\n{head}\r\n\r\n".encode() + content + b"\r\n" for head, content in parts]
+    return b"".join(pieces) + b"--frontier--\r\n"
+
+
 @dataclass
 class Transfer:
     status: int
@@ -79,6 +85,10 @@ class Bank:
         with tempfile.NamedTemporaryFile() as file:
             Path(file.name).write_bytes(body)
             return self.curl("PUT", f"{self.outbox(batch_id)}?wait={wait}", "--upload-file", file.name, *options)
+
+    def post(self, body: bytes, *options: str) -> Transfer:
+        return self.curl("POST", f"/v1/outbox/{self.peer}", "--data-binary", "@-", *options,
+                         "--header", "Content-Type: multipart/mixed; boundary=frontier", stdin=body)
 
     def pipe(self, batch_id: str, body: bytes) -> Transfer:
         """With no length given."""

@@ -12,7 +12,7 @@ import unittest
 from urllib.parse import urlsplit
 
 import contract
-from banks import TwoBanks
+from banks import TwoBanks, multipart
 from fixture import PATIENCE_S, PROGRAM, eventually
 from operator_tools import Operator
 
@@ -107,6 +107,12 @@ class ErrorsTest(TwoBanks):
                          [{"name": "bank-b", "outbound": True, "inbound": True, "keys": [key]}])
         self.assertEqual(self.a.put("z", b"3", "--header", f"Peer-Keys: {'0' * 64}").outcome, "409 session_closing")
         self.assertEqual(self.send("z", b"3", "--header", f"Peer-Keys: {'0' * 64},{key}")["seq"], 3)
+
+    def test_requests_for_many_batches_check_their_parameters(self) -> None:
+        self.assertEqual(self.a.post(multipart([("Batch-Id: one", b"1")])).status, 200)
+        for bank, target in ((self.a, "/v1/receipts/bank-b?after="), (self.b, "/v1/inbox/bank-a/1/onward?limit=")):
+            self.assertEqual([bank.curl("GET", target + value).outcome for value in ("1", str(2**64 - 1), "-1")],
+                             ["200", "200", "400 bad_request"])
 
     def test_lists_lookups_and_parts_of_a_batch(self) -> None:
         body = random.Random(1).randbytes(700_000)

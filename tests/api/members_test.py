@@ -12,7 +12,7 @@ import unittest
 from concurrent.futures import ThreadPoolExecutor
 from typing import Any
 
-from banks import Bank, contents_of
+from banks import Bank, contents_of, multipart
 from fixture import PROGRAM, MeshTest, eventually, is_running, parallel_paths, relaymesh
 from operator_tools import Operator, metric
 
@@ -69,6 +69,24 @@ class MembersTest(MeshTest):
         self.assertEqual(self.b[1].collect(12).status, 204)
         audit = self.b[1].data_dir / "audit.log"
         eventually(lambda: "through 12" in audit.read_text(), "the member that was asked recorded it")
+
+    def test_many_batches_go_through_any_member_and_outlive_their_owner(self) -> None:
+        owner, (asked, _) = self.owner_and_others(self.a)
+        contents = [random.Random(number).randbytes(3000) for number in range(1000)]
+        bodies = [multipart([(f"Batch-Id: {name}-{i}", content) for i, content in enumerate(contents)])
+                  for name in "wxyz"]
+        answers = [sender.post(body) for sender, body in zip(self.a, bodies)]
+        for receiver in self.b:
+            read = receiver.curl("GET", "/v1/inbox/a/1001/onward")
+            parts = read.body.split(b"\r\n--" + read.headers["content-type"].split("=")[1].encode())[1:-1]
+            self.assertTrue([part.split(b"\r\n\r\n", 1)[1] for part in parts] == contents)
+        with ThreadPoolExecutor() as pool:
+            last = pool.submit(asked.post, bodies[3])
+            owner.kill()
+            answers.append(last.result())
+        self.assertEqual([verdict["receipt"]["seq"] for answer in answers for verdict in answer.json["batches"]],
+                         list(range(1, 4001)))
+        self.assertEqual(len(asked.curl("GET", "/v1/receipts/b?after=3500").json["receipts"]), 500)
 
     def test_no_request_fails_while_the_owner_is_stopped_killed_or_paused(self) -> None:
         sent = 0

@@ -1,88 +1,17 @@
 #include "custody/inbox/inbox.h"
 
 #include "custody/inbox/remnants.h"
+#include "custody/inbox/stored_download.h"
 
 namespace relaymesh::custody {
 namespace {
 
 using Code = Refusal::Code;
 
-/// With one at a time, a large batch would wait on the disk and two wake-ups for every chunk.
-constexpr size_t kChunksAhead = 6;
-/// Past this many in the whole gateway, a download has only its next chunk.
-constexpr size_t kChunksAheadOfAll = 64;
 /// No receipt waits for a collection, so it may wait to share a commit. It does so for only this part of the time since
 /// the session's last, so that a bank that collects after every batch is hardly slowed.
 constexpr int kPartOfGapToWait = 16;
 constexpr Duration kMostCollectionPatience = 100ms;
-
-class StoredDownload : public Download {
- public:
-  StoredDownload(Context& context, BatchInfo info, store::PayloadPtr payload)
-      : context_(context), info_(std::move(info)), payload_(std::move(payload)) {}
-  ~StoredDownload() override { context_.commons->chunks_ahead -= chunks_.size(); }
-
-  [[nodiscard]] const BatchInfo& info() const override { return info_; }
-
-  void seek(uint64_t offset) override {
-    next_chunk_ = offset < info_.bytes ? offset / store::kChunkBytes : payload_->extents().size();
-    bytes_to_skip_ = offset % store::kChunkBytes;
-  }
-
-  void next(Reply<Buffer> reply) override {
-    reply_ = std::move(reply);
-    serve();
-  }
-
- private:
-  struct Chunk {
-    bool ready = false;
-    /// None if it could not be read.
-    store::Pieces pieces;
-  };
-
-  void serve() {
-    read_ahead();
-    if (!reply_ || (!chunks_.empty() && !chunks_.front().ready)) return;
-    const Reply<Buffer> reply = std::exchange(reply_, nullptr);
-    if (chunks_.empty()) return reply(Buffer());
-    store::Pieces& pieces = chunks_.front().pieces;
-    if (pieces.empty()) return reply(context_.refuse_failed());
-    if (bytes_to_skip_ > 0) pieces = {flatten(pieces).slice(std::exchange(bytes_to_skip_, 0))};
-    Buffer piece = std::move(pieces[next_piece_++]);
-    if (next_piece_ == pieces.size()) {
-      chunks_.pop_front();
-      --context_.commons->chunks_ahead;
-      next_piece_ = 0;
-    }
-    reply(std::move(piece));
-  }
-
-  void read_ahead() {
-    for (; chunks_.size() < (context_.commons->chunks_ahead < kChunksAheadOfAll ? kChunksAhead : 1); ++next_chunk_) {
-      if (next_chunk_ == payload_->extents().size()) return;
-      ++context_.commons->chunks_ahead;
-      Chunk& chunk =
-          chunks_.emplace_back(Chunk{.pieces = context_.store->take_recent(payload_->extents()[next_chunk_])});
-      chunk.ready = !chunk.pieces.empty();
-      if (chunk.ready) continue;
-      context_.store->read(payload_, next_chunk_, lifetime_.guard([this, &chunk](store::Pieces pieces) {
-        chunk = {.ready = true, .pieces = std::move(pieces)};
-        serve();
-      }));
-    }
-  }
-
-  Context& context_;
-  BatchInfo info_;
-  store::PayloadPtr payload_;
-  size_t next_chunk_ = 0;
-  std::deque<Chunk> chunks_;
-  size_t next_piece_ = 0;
-  size_t bytes_to_skip_ = 0;
-  Reply<Buffer> reply_;
-  Lifetime lifetime_;
-};
 
 /// Adds the book's batches in (after, through], for as long as the page has room.
 Read<void> fill_page(const Book& book, uint64_t after, uint64_t through, Inbox::Kept kept,
@@ -196,7 +125,8 @@ void Inbox::read(uint64_t seq, std::optional<crypto::Digest> previous_chain, con
                           "end of their retention, to make room, or with a lost disk",
                           seq, book_.peer()));
     }
-    return reply(std::make_unique<StoredDownload>(context_, entry->info(seq), entry->payload));
+    return reply(std::make_unique<StoredDownload>(context_, book_, *entry, seq,
+                                                  seq > book_.expired() ? receiver_.durable() : seq));
   }
   const Outcome<void> current = check_current();
   if ((current || current.error().code == Code::kCatchingUp) && readers_.may_wait(deadline)) {

@@ -1,5 +1,6 @@
 #include "custody/outbox/outbox.h"
 
+#include "custody/in_turn.h"
 #include "custody/room/room.h"
 
 namespace relaymesh::custody {
@@ -66,11 +67,22 @@ class Outbox::Incoming : public Upload {
     advance();
   }
 
+  void end() override { intake.end(); }
+
+  /// `placed` is told once the batch has its number, or is refused one.
+  void submit(Instant wait_ends, Reply<Put> placed) {
+    submitted_at = outbox.context_.runtime.now();
+    deadline = wait_ends;
+    reply = std::move(placed);
+    intake.end();
+    advance();
+  }
+
   /// News of a collection, or of more space, may be on its way. So the peer is asked once before a refusal.
   [[nodiscard]] bool may_ask_peer() const { return !has_asked_peer_ && outbox.sender_.may_have_news(); }
 
   void advance() {
-    if (intake.done()) return outbox.place(*this);
+    if (reply && intake.done()) return outbox.place(*this);
     if (!ready_ || intake.crowded() || intake.unhashed_bytes() > kMostUnhashedUploadBytes) return;
     if (!must_wait_for_store(outbox.context_, intake.promised_bytes())) return std::exchange(ready_, nullptr)({});
     if (std::exchange(awaits_store_, true)) return;
@@ -86,8 +98,8 @@ class Outbox::Incoming : public Upload {
   Intake intake;
   // Once it is submitted.
   Instant submitted_at;
-  Deadline deadline;
-  ReceiptReply reply;
+  Instant deadline;
+  Reply<Put> reply;
 
  private:
   Outcome<void> make_room(uint64_t bytes) {
@@ -221,14 +233,56 @@ Outcome<std::unique_ptr<Upload>> Outbox::begin_upload(Submission submission) {
   return incoming;
 }
 
-void Outbox::submit(std::unique_ptr<Upload> upload, const Deadline& deadline, ReceiptReply reply) {
+Outbox::Incoming& Outbox::take_over(std::unique_ptr<Upload> upload) {
   auto& incoming = static_cast<Incoming&>(*upload);
   incoming.outbox.submitted_.emplace(&incoming, std::move(upload));
-  incoming.submitted_at = incoming.outbox.context_.runtime.now();
-  incoming.deadline = deadline;
-  incoming.reply = std::move(reply);
-  incoming.intake.end();
-  incoming.advance();
+  return incoming;
+}
+
+void Outbox::submit(std::unique_ptr<Upload> upload, const Deadline& deadline, ReceiptReply reply) {
+  Incoming& incoming = take_over(std::move(upload));
+  incoming.submit(
+      deadline.at, [&outbox = incoming.outbox, deadline, reply = std::move(reply)](Outcome<Put> put) mutable {
+        put ? outbox.receipt(put->label.id, deadline, std::move(reply), *put) : reply(tl::unexpected(put.error()));
+      });
+}
+
+void Outbox::submit_all(std::vector<std::unique_ptr<Upload>> uploads, const Deadline& deadline, VerdictsReply reply) {
+  if (uploads.empty()) return reply({});
+  struct Line {
+    std::vector<Incoming*> incoming;
+    std::vector<Put> puts;
+    std::optional<Refusal> refusal;
+    std::vector<Verdict> verdicts;
+  };
+  const auto line = std::make_shared<Line>();
+  for (std::unique_ptr<Upload>& upload : uploads) line->incoming.push_back(&take_over(std::move(upload)));
+  line->verdicts.reserve(uploads.size());
+  Outbox& outbox = line->incoming.front()->outbox;
+
+  const auto place = [&outbox, line, deadline](size_t index, const InTurn::Done& done) {
+    line->incoming[index]->submit(deadline.at, [&outbox, line, index, done](Outcome<Put> put) {
+      if (put) {
+        line->puts.push_back(std::move(*put));
+        return done(true);
+      }
+      line->refusal = put.error();
+      for (const Incoming* later : std::span(line->incoming).subspan(index + 1)) outbox.submitted_.erase(later);
+      done(false);
+    });
+  };
+  const auto await = [&outbox, line, deadline](size_t index, const InTurn::Done& done) {
+    const auto note = [line, done](Verdict verdict) {
+      line->verdicts.push_back(std::move(verdict));
+      done(true);
+    };
+    outbox.receipt(line->puts[index].label.id, line->refusal ? Deadline() : deadline, note, line->puts[index]);
+  };
+  const auto finish = [line, reply = std::move(reply)] {
+    if (line->refusal) line->verdicts.emplace_back(tl::unexpected(*line->refusal));
+    reply(std::move(line->verdicts));
+  };
+  InTurn::run(uploads.size(), place, [line, await, finish] { InTurn::run(line->puts.size(), await, finish); });
 }
 
 void Outbox::place(Incoming& incoming) {
@@ -236,7 +290,7 @@ void Outbox::place(Incoming& incoming) {
   const bool waits = lacks_predecessor(incoming.submission);
   if (waits && after && !turning_away_) {
     Instant patience = incoming.submitted_at + kLeastPredecessorWait;
-    if (arriving_.contains(*after)) patience = std::max(patience, incoming.deadline.at);
+    if (arriving_.contains(*after)) patience = std::max(patience, incoming.deadline);
     if (awaiting_predecessor_.may_wait(patience)) {
       return awaiting_predecessor_.add(key_of(*after), patience, [this, &incoming] { place(incoming); });
     }
@@ -246,10 +300,10 @@ void Outbox::place(Incoming& incoming) {
   const bool is_new = !knows(id);
   Outcome<Label> label = number(incoming);
   if (!label) return incoming.reply(tl::unexpected(label.error()));
-  Task answer = [this, id = id, deadline = incoming.deadline, reply = std::move(incoming.reply),
-                 put = Put{std::move(*label), is_new}] { receipt(id, deadline, reply, put); };
+  Put put{std::move(*label), is_new};
+  if (is_new || !incoming.intake.payload()) return incoming.reply(std::move(put));
   // Bytes that were lacking count once they are synced, and may then end a fork.
-  !is_new&& incoming.intake.payload() ? context_.store->when_durable(std::move(answer)) : answer();
+  context_.store->when_durable([reply = std::move(incoming.reply), put = std::move(put)] { reply(put); });
 }
 
 bool Outbox::knows_names() const {
@@ -337,6 +391,22 @@ void Outbox::receipt(const std::string& id, const Deadline& deadline, ReceiptRep
   Task again = [=, this, reply = std::move(reply)] { receipt(id, deadline, reply, put); };
   if (waits) return awaiting_receipt_.add(*seq, deadline, std::move(again));
   context_.store->when_durable(std::move(again));
+}
+
+void Outbox::receipts(uint64_t after, const Deadline& deadline, Reply<std::vector<Receipt>> reply) {
+  std::vector<Receipt> page;
+  after = std::clamp(after, sender_.forgotten(), kMaxSeq);
+  const uint64_t through = knows_names() ? std::min(sender_.receipted(), after + kMaxPageBatches) : 0;
+  for (uint64_t seq = after + 1; seq <= through; ++seq) {
+    Read<std::optional<Receipt>> read = sender_.notary().receipt(seq);
+    if (!read) return reply(tl::unexpected(read.error()));
+    if (std::optional<Receipt>& receipt = *read) page.push_back(std::move(*receipt));
+  }
+  if (!page.empty()) return reply(std::move(page));
+  const Outcome<void> open = check_current(after + 1);
+  if ((open || (open.error().code == Code::kCatchingUp && !context_.displaced)) && awaiting_receipt_.may_wait(deadline))
+    return awaiting_receipt_.add(after + 1, deadline, [=, this] { receipts(after, deadline, reply); });
+  reply(open.map([] { return std::vector<Receipt>(); }));
 }
 
 bool Outbox::is_cut_off() const {

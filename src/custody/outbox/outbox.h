@@ -22,6 +22,7 @@ class Outbox {
   Outcome<std::unique_ptr<Upload>> begin_upload(Submission submission);
   /// The upload is one that some outbox began.
   static void submit(std::unique_ptr<Upload> upload, const Deadline& deadline, ReceiptReply reply);
+  static void submit_all(std::vector<std::unique_ptr<Upload>> uploads, const Deadline& deadline, VerdictsReply reply);
   /// A request that brought a batch's bytes.
   struct Put {
     Label label;
@@ -29,6 +30,7 @@ class Outbox {
     bool gave_number = false;
   };
   void receipt(const std::string& id, const Deadline& deadline, ReceiptReply reply, const std::optional<Put>& put = {});
+  void receipts(uint64_t after, const Deadline& deadline, Reply<std::vector<Receipt>> reply);
 
   [[nodiscard]] Outcome<std::vector<SentBatch>> list(uint64_t after) const;
   [[nodiscard]] Outcome<SentBatch> find(std::string_view id) const;
@@ -56,6 +58,8 @@ class Outbox {
   [[nodiscard]] Outcome<void> reserve(Incoming& incoming, uint64_t bytes);
   void note_arrival(std::string_view id);
   void wake_successors();
+  /// The outbox owns it from here until it is placed.
+  static Incoming& take_over(std::unique_ptr<Upload> upload);
   void place(Incoming& incoming);
   Outcome<Label> number(Incoming& incoming);
   /// Whether no name can have been used again since this disk was written, or waiting would not tell.

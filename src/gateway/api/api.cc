@@ -61,17 +61,17 @@ custody::Lookup lookup_of(const io::HttpRequest& request, Direction direction) {
   custody::Lookup lookup{.sent = direction != Direction::kInbound, .received = direction != Direction::kOutbound};
   if (const auto id = request.parameter("id")) {
     lookup.ids.emplace_back(*id);
-  } else if (request.path.size() == 3) {
+  } else if (request.path.size() == 3 && request.method != "POST") {
     lookup.after = parse_seq(request.parameter("after").value_or("0"), "").value_or(0);
     lookup.count = custody::kMaxPageBatches;
   } else if (direction == Direction::kInbound) {
     const uint64_t seq = parse_seq(request.path[3], "").value_or(0);
     // The batch before it has the chain that a reader shows.
     lookup.after = seq - std::min<uint64_t>(seq, 2);
-    lookup.count = seq - lookup.after;
+    lookup.count = request.path.back() == "onward" ? custody::kMaxPageBatches + 1 : seq - lookup.after;
   } else {
     if (const auto after = request.headers.find("After")) lookup.ids.push_back(io::percent_decode(*after).value_or(""));
-    lookup.ids.push_back(request.path[3]);
+    if (request.path.size() > 3) lookup.ids.push_back(request.path[3]);
   }
   return lookup;
 }
@@ -113,6 +113,17 @@ const std::vector<Route>& routes() {
        with_peer<kOutbound, put_batch>,
        {{kSend}, "submit"},
        {{"wait"}, {"After", "Batch-Name", "Peer-Keys"}, true}},
+      {"POST",
+       {"v1", "outbox", "*"},
+       with_peer<kOutbound, post_batches>,
+       {{kSend}, "submit"},
+       {.parameters = {"wait"}, .headers = {"After", "Peer-Keys", "Content-Type"}, .forms = true}},
+      {"GET", {"v1", "receipts", "*"}, with_peer<kOutbound, get_receipts>, {{kSend}}, {{"after", "wait"}}},
+      {"GET",
+       {"v1", "inbox", "*", "*", "onward"},
+       with_peer<kInbound, get_batches>,
+       {{kRead}, "read"},
+       {{"wait", "limit"}, {"Previous-Chain"}}},
       {"GET", {"v1", "outbox", "*", "*"}, with_peer<kOutbound, get_receipt>, {{kSend}}, {{"wait"}}},
       {"GET", {"v1", "inbox", "*", "collected"}, with_peer<kInbound, get_collected>, {{kRead}}},
       {"GET",

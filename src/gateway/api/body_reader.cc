@@ -19,11 +19,23 @@ constexpr uint64_t kLapBytes = 64 * 1024 * 1024;
 BodyReader::BodyReader(Call call, NodeId to, custody::Upload& upload, StatedDigests digests, custody::Reply<void> done)
     : call_(std::move(call)),
       to_(to),
-      upload_(upload),
+      upload_(&upload),
+      turn_bytes_(kPieceBytes),
       digests_(std::move(digests)),
-      done_(std::move(done)),
-      number_(++call_.api().uploads),
-      remainder_(call_.gateway().runtime(), call_.api().turnstile, call_.gateway().membership().settings().data_dir) {
+      done_(std::move(done)) {
+  start();
+}
+
+BodyReader::BodyReader(Call call, NodeId to, size_t most_bytes, TakeWhole take, custody::Reply<void> done)
+    : call_(std::move(call)),
+      to_(to),
+      take_whole_(std::move(take)),
+      turn_bytes_(most_bytes + 1),
+      done_(std::move(done)) {
+  start();
+}
+
+void BodyReader::start() {
   constexpr size_t kSmall = io::HttpServer::kMostEarlyBodyBytes;
   if (call_.request().content_length.value_or(kSmall + 1) <= kSmall) {
     read({kSmall, kSmall});
@@ -47,14 +59,16 @@ void BodyReader::on_part(size_t wanted_bytes, Result<io::BodyPart> part) {
   client_keeps_up_ = part->bytes.size() == wanted_bytes;
   read_bytes_ += part->bytes.size();
   remainder_.add(std::move(part->bytes));
-  const bool has_chunk = ended_ || remainder_.size() >= store::kChunkBytes;
+  if (take_whole_ && read_bytes_ >= turn_bytes_)
+    return finish(custody::refuse(Code::kTooLarge, "the body may have at most {} bytes", turn_bytes_ - 1));
+  const bool has_chunk = ended_ || (!take_whole_ && remainder_.size() >= store::kChunkBytes);
   if (!has_chunk) return go_on();
   ticket_ || is_whole ? hand_over() : join_line(client_keeps_up_ ? kLinger : 0s);
 }
 
 void BodyReader::join_line(Duration linger) {
   const std::optional<uint64_t> length = call_.request().content_length;
-  const size_t wanted = std::min(kPieceBytes - remainder_.size(), length ? *length - read_bytes_ : kPieceBytes);
+  const size_t wanted = std::min(turn_bytes_ - remainder_.size(), length ? *length - read_bytes_ : turn_bytes_);
   ticket_.emplace(call_.api().turnstile, to_, Turnstile::Rank(read_bytes_ / kLapBytes, number_),
                   remainder_.size() + wanted, [=, this] {
                     ended_ ? hand_over() : read({wanted, wanted, linger});
@@ -65,6 +79,8 @@ void BodyReader::hand_over() {
   const size_t bytes = remainder_.size() - (ended_ ? 0 : remainder_.size() % store::kChunkBytes);
   remainder_.take(bytes, [this](Result<std::vector<Buffer>> pieces) {
     if (!pieces) return fail_for_room(pieces.error());
+    if (take_whole_)
+      return take_whole_(std::move(*pieces), lifetime_.guard(std::bind_front(&BodyReader::finish, this)));
     if (!digests_.has_others()) return write(std::move(*pieces));
     call_.gateway().runtime().offload(
         Work::kCompute,
@@ -85,7 +101,7 @@ void BodyReader::write_next() {
   if (unwritten_.empty()) return ended_ ? finish(digests_.check()) : go_on();
   Buffer piece = std::move(unwritten_.back());
   unwritten_.pop_back();
-  upload_.write(std::move(piece), lifetime_.guard([this](const custody::Outcome<void>& written) {
+  upload_->write(std::move(piece), lifetime_.guard([this](const custody::Outcome<void>& written) {
     written ? write_next() : finish(written);
   }));
 }

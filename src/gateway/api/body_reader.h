@@ -14,8 +14,12 @@ class BodyReader {
  public:
   /// `done` runs once, never inside the constructor, and may destroy the reader. The upload outlives it.
   BodyReader(Call call, NodeId to, custody::Upload& upload, StatedDigests digests, custody::Reply<void> done);
+  /// Keeps the body until it is whole, and keeps its turn until `take` has answered.
+  using TakeWhole = std::function<void(std::vector<Buffer> body, custody::Reply<void> taken)>;
+  BodyReader(Call call, NodeId to, size_t most_bytes, TakeWhole take, custody::Reply<void> done);
 
  private:
+  void start();
   void read(io::BodyWant want);
   void on_part(size_t wanted_bytes, Result<io::BodyPart> part);
   void join_line(Duration linger);
@@ -28,11 +32,16 @@ class BodyReader {
 
   Call call_;
   NodeId to_;
-  custody::Upload& upload_;
+  /// It has one of these two.
+  custody::Upload* upload_ = nullptr;
+  TakeWhole take_whole_;
+  /// The most that a turn holds.
+  size_t turn_bytes_;
   StatedDigests digests_;
   custody::Reply<void> done_;
-  uint64_t number_;
-  Remainder remainder_;
+  uint64_t number_ = ++call_.api().uploads;
+  Remainder remainder_{call_.gateway().runtime(), call_.api().turnstile,
+                       call_.gateway().membership().settings().data_dir};
   std::optional<Turnstile::Ticket> ticket_;
   std::vector<Buffer> unwritten_;  ///< Last first.
   uint64_t read_bytes_ = 0;

@@ -13,6 +13,8 @@ namespace json = boost::json;
 using Code = custody::Refusal::Code;
 
 constexpr double kMaxWaitSeconds = 3600;
+/// Writing about so few costs less than handing them to another thread.
+constexpr size_t kMostBatchesInline = 16;
 constexpr size_t kMaxJsonBodyBytes = 16 * 1024 * 1024;
 
 template <typename Number>
@@ -54,6 +56,16 @@ std::pair<int, std::string_view> status_and_name(Code code) {
 }
 
 }  // namespace
+
+Rejection Rejection::of(const custody::Refusal& refusal) {
+  const auto [status, name] = status_and_name(refusal.code);
+  return {status, name, refusal.message};
+}
+
+Rejection Rejection::displaced() {
+  return {503, "displaced",
+          "a newer process or a group has taken this gateway's place: use that one, and stop this one"};
+}
 
 custody::Refusal old_map_refusal() {
   return {
@@ -114,6 +126,17 @@ void Call::answer_with(const custody::Receipt& receipt) const {
   exchange_->respond(io::HttpResponse::json(200, custody::to_json(receipt) + "\n"));
 }
 
+void Call::answer_with_text(int status, size_t batches, std::function<std::string()> write) const {
+  if (batches <= kMostBatchesInline) return exchange_->respond(io::HttpResponse::json(status, write()));
+  const auto response = std::make_shared<io::HttpResponse>();
+  gateway().runtime().offload(
+      Work::kCompute,
+      [status, response, write = std::move(write)]() mutable {
+        *response = io::HttpResponse::json(status, std::exchange(write, nullptr)());
+      },
+      [call = *this, response] { call.exchange().respond(std::move(*response)); });
+}
+
 void Call::refuse(int status, std::string_view code, std::string_view message, json::object details,
                   const io::HttpHeaders& headers) const {
   ++api_->refusals[code];
@@ -124,11 +147,6 @@ void Call::refuse(int status, std::string_view code, std::string_view message, j
   for (const auto& [name, value] : headers.fields) response.headers.add(name, value);
   if (status == 429 || status == 503) response.headers.add("Retry-After", "1");
   exchange_->respond(std::move(response));
-}
-
-void Call::refuse(const custody::Refusal& refusal) const {
-  const auto [status, name] = status_and_name(refusal.code);
-  refuse(status, name, refusal.message);
 }
 
 void Call::refuse(const Session& session, const custody::Refusal& refusal) const {
@@ -164,11 +182,8 @@ void Call::answer_with_page(const Session& session, json::object page, std::stri
   });
 }
 
-void Call::refuse_as_invalid(std::string message) const { refuse({Code::kInvalid, std::move(message)}); }
-
-void Call::refuse_as_displaced() const {
-  refuse(503, "displaced",
-         "a newer process or a group has taken this gateway's place: use that one, and stop this one");
+void Call::refuse_as_invalid(std::string message) const {
+  refuse(custody::Refusal{Code::kInvalid, std::move(message)});
 }
 
 }  // namespace relaymesh::gateway

@@ -44,6 +44,19 @@ inline constexpr Duration kDefaultPutWait = 60s;
 /// The `wait` parameter. A longer one than the limit is shortened.
 custody::Outcome<Duration> parse_wait(const io::HttpRequest& request, Duration fallback);
 
+/// A refusal, as the client is told it.
+struct Rejection {
+  static Rejection of(const custody::Refusal& refusal);
+  static Rejection displaced();
+
+  int status = 0;
+  /// A literal.
+  std::string_view code;
+  std::string message;
+  /// They join the error's members.
+  boost::json::object details;
+};
+
 struct Session {
   NodeId peer;
   custody::Side side;
@@ -85,11 +98,16 @@ class Call {
   /// About all peers. A member says which shards that covers.
   void answer_for(Shards shards, const boost::json::value& body) const;
   void answer_with(const custody::Receipt& receipt) const;
+  /// For JSON about so many batches. If they are many, `write` runs on another thread.
+  void answer_with_text(int status, size_t batches, std::function<std::string()> write) const;
   void answer_no_content() const { exchange_->respond({.status = 204}); }
   /// `code` is a literal. `details` join the error's members.
   void refuse(int status, std::string_view code, std::string_view message, boost::json::object details = {},
               const io::HttpHeaders& headers = {}) const;
-  void refuse(const custody::Refusal& refusal) const;
+  void refuse(const Rejection& rejection) const {
+    refuse(rejection.status, rejection.code, rejection.message, rejection.details);
+  }
+  void refuse(const custody::Refusal& refusal) const { refuse(Rejection::of(refusal)); }
   /// The same for one that may deny a batch of this session.
   void refuse(const Session& session, const custody::Refusal& refusal) const;
   /// Comes before an answer that these sessions have no such batch, or nothing newer: see `Custody::confirm`. A
@@ -101,7 +119,7 @@ class Call {
   /// newer, stays only if it is confirmed, and an empty page must be.
   void answer_with_page(const Session& session, boost::json::object page, std::string_view last) const;
   void refuse_as_invalid(std::string message) const;
-  void refuse_as_displaced() const;
+  void refuse_as_displaced() const { refuse(Rejection::displaced()); }
 
  private:
   ApiState* api_;

@@ -1,18 +1,9 @@
+#include "gateway/api/batch_parts.h"
 #include "gateway/api/handlers.h"
 #include "io/log.h"
 
 namespace relaymesh::gateway {
 namespace {
-
-/// Leaves visible ASCII as it is, so that an ordinary id reads the same in a header as in JSON.
-std::string as_header(std::string_view id) {
-  std::string text;
-  for (const char& c : id) {
-    const bool plain = c > ' ' && c <= '~' && c != '%';
-    text += plain ? std::string(1, c) : io::percent_encode({&c, 1});
-  }
-  return text;
-}
 
 custody::Outcome<std::optional<crypto::Digest>> previous_chain(const io::HttpRequest& request) {
   const std::optional<std::string_view> text = request.headers.find("Previous-Chain");
@@ -42,13 +33,14 @@ std::optional<Span> parse_range(std::string_view text, uint64_t size) {
   return Span{*first, std::min(*last, size - 1) - *first + 1};
 }
 
-/// A batch's bytes on their way to the client.
+/// Batches' bytes on their way to the client.
 struct Reading : Transfer {
   ~Reading() override {
     if (give) give(fail("the store has closed"));
   }
 
   std::unique_ptr<custody::Download> download;
+  std::optional<MultipartBody> multipart;
   uint64_t unread_bytes = 0;
   /// Set while the client waits for the store.
   io::PieceCallback give;
@@ -59,9 +51,13 @@ struct Reading : Transfer {
     return piece.slice(0, bytes);
   }
 
+  void read(custody::Reply<Buffer> reply) {
+    multipart ? multipart->next(std::move(reply)) : download->next(std::move(reply));
+  }
+
   void next(io::PieceCallback callback) {
     give = std::move(callback);
-    download->next([this](const custody::Outcome<Buffer>& piece) {
+    read([this](const custody::Outcome<Buffer>& piece) {
       if (!piece) io::log_error("batch_unreadable", {{"reason", piece.error().message}});
       std::exchange(give, nullptr)(piece ? Result<Buffer>(cut(*piece)) : fail("{}", piece.error().message));
     });
@@ -69,14 +65,11 @@ struct Reading : Transfer {
 };
 
 /// Reads the first piece before it answers, so that damage there is still an error and not a broken connection.
-void stream(const Call& call, NodeId from, io::HttpResponse head, std::unique_ptr<custody::Download> download,
-            Span span) {
-  const auto reading = std::make_shared<Reading>();
-  reading->download = std::move(download);
-  reading->unread_bytes = span.bytes;
-  reading->download->seek(span.first);
+void stream(const Call& call, NodeId from, io::HttpResponse head, const std::shared_ptr<Reading>& reading,
+            uint64_t bytes) {
+  reading->unread_bytes = bytes;
   call.api().transfers.add(from, reading);
-  reading->download->next([=, weak = std::weak_ptr(reading)](const custody::Outcome<Buffer>& piece) mutable {
+  reading->read([=, weak = std::weak_ptr(reading)](const custody::Outcome<Buffer>& piece) mutable {
     const std::shared_ptr<Reading> self = weak.lock();
     const std::shared_ptr<void> lease = call.api().transfers.lease(*self);
     if (!piece) return call.refuse(piece.error());
@@ -87,7 +80,7 @@ void stream(const Call& call, NodeId from, io::HttpResponse head, std::unique_pt
       const std::shared_ptr<Reading> still = weak.lock();
       still ? still->next(std::move(give)) : give(fail("the store has closed"));
     };
-    call.exchange().respond(std::move(head), {span.bytes, std::move(next)});
+    call.exchange().respond(std::move(head), {bytes, std::move(next)});
   });
 }
 
@@ -103,13 +96,8 @@ void send_batch(const Call& call, NodeId from, std::unique_ptr<custody::Download
   head.headers.add("Content-Type", "application/octet-stream")
       .add("X-Content-Type-Options", "nosniff")
       .add("Accept-Ranges", "bytes")
-      .add("ETag", tag)
-      .add("Batch-From", as_header(call.gateway().name_of(from)))
-      .add("Batch-Seq", std::to_string(batch.seq))
-      .add("Batch-Id", as_header(batch.id))
-      .add("Batch-Sha256", to_hex(batch.sha256))
-      .add("Chain", to_hex(batch.chain));
-  if (!batch.name.empty()) head.headers.add("Batch-Name", as_header(batch.name));
+      .add("ETag", tag);
+  add_batch_headers(call.gateway().name_of(from), batch, head.headers);
   if (matches(asked.find("If-None-Match").value_or(""))) {
     head.status = 304;
     return call.exchange().respond(std::move(head));
@@ -129,12 +117,27 @@ void send_batch(const Call& call, NodeId from, std::unique_ptr<custody::Download
                      fmt::format("bytes {}-{}/{}", span.first, span.first + span.bytes - 1, batch.bytes));
     call.note(std::string(*range));
   }
-  stream(call, from, std::move(head), std::move(download), span);
+  const auto reading = std::make_shared<Reading>();
+  reading->download = std::move(download);
+  reading->download->seek(span.first);
+  stream(call, from, std::move(head), reading, span.bytes);
 }
 
-}  // namespace
+void send_batches(size_t most, const Call& call, NodeId from, std::unique_ptr<custody::Download> download) {
+  const auto reading = std::make_shared<Reading>();
+  reading->download = std::move(download);
+  reading->download->extend(most, kMaxManyBytes);
+  const io::MultipartWriter writer(call.gateway().runtime().random());
+  const uint64_t bytes = reading->multipart.emplace(*reading->download, writer).bytes();
+  io::HttpResponse head;
+  head.headers.add("Content-Type", writer.content_type()).add("X-Content-Type-Options", "nosniff");
+  call.note(fmt::format("through {}", reading->download->batches().back().seq));
+  stream(call, from, std::move(head), reading, bytes);
+}
 
-void get_batch(const Call& call, NodeId from, const std::string& seq_text) {
+/// Answers the request itself, unless the batch is there to `send`.
+template <typename Send>
+void find_batch(const Call& call, NodeId from, const std::string& seq_text, Send send) {
   const auto seq = parse_seq(seq_text, "the sequence number in the path");
   if (!seq) return call.refuse(seq.error());
   const auto wait = call.wait(0s);
@@ -142,11 +145,21 @@ void get_batch(const Call& call, NodeId from, const std::string& seq_text) {
   const auto chain = previous_chain(call.request());
   if (!chain) return call.refuse(chain.error());
 
-  call.gateway().custody(from).read(from, *seq, *chain, call.while_here(*wait), [call, from](auto download) {
+  call.gateway().custody(from).read(from, *seq, *chain, call.while_here(*wait), [call, from, send](auto download) {
     if (!download) return call.refuse(session_from(from), download.error());
-    if (*download) return send_batch(call, from, std::move(*download));
+    if (*download) return send(call, from, std::move(*download));
     call.once_confirmed({session_from(from)}, [call] { call.answer_no_content(); });
   });
+}
+
+}  // namespace
+
+void get_batch(const Call& call, NodeId from, const std::string& seq) { find_batch(call, from, seq, send_batch); }
+
+void get_batches(const Call& call, NodeId from, const std::string& seq) {
+  const uint64_t limit = parse_seq(call.request().parameter("limit").value_or("1000"), "limit").value_or(0);
+  if (limit == 0) return call.refuse_as_invalid("limit must be a whole number, 1 or more");
+  find_batch(call, from, seq, std::bind_front(send_batches, std::min(limit, custody::kMaxPageBatches)));
 }
 
 }  // namespace relaymesh::gateway

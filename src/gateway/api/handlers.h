@@ -9,10 +9,15 @@ namespace relaymesh::gateway {
 // outbox.cc
 void put_batch(const Call& call, NodeId to, const std::string& id);
 void get_receipt(const Call& call, NodeId to, const std::string& id);
+void get_receipts(const Call& call, NodeId to);
 void list_sent(const Call& call, NodeId to);
+
+// submit_many.cc
+void post_batches(const Call& call, NodeId to);
 
 // download.cc
 void get_batch(const Call& call, NodeId from, const std::string& seq);
+void get_batches(const Call& call, NodeId from, const std::string& seq);
 
 // inbox.cc
 void list_batches(const Call& call, NodeId from);

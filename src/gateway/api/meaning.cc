@@ -64,7 +64,8 @@ Status check_header(const io::HttpRequest& request, const Honoured& honoured, st
     return fail("the header {} is refused: {}", name, kNotHere);
   }
   constexpr std::string_view kForm = "multipart/form-data";
-  if (has_body(request) && is_named("Content-Type") && iequals(value.substr(0, kForm.size()), kForm)) {
+  if (has_body(request) && !honoured.forms && is_named("Content-Type") &&
+      iequals(value.substr(0, kForm.size()), kForm)) {
     return fail("a form is refused: {}, as `curl -T FILE` does", kPlain);
   }
   return {};

@@ -9,6 +9,7 @@ struct Honoured {
   std::vector<std::string_view> parameters;
   std::vector<std::string_view> headers;
   bool digests = false;
+  bool forms = false;
 };
 
 /// Names the first parameter or header that changes the request's meaning, and that the operation would ignore.

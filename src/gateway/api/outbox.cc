@@ -1,68 +1,22 @@
 #include "gateway/api/body_reader.h"
 #include "gateway/api/handlers.h"
+#include "gateway/api/submitting.h"
 #include "gateway/api/views.h"
-#include "gateway/causes.h"
 
 namespace relaymesh::gateway {
 namespace {
 
 namespace json = boost::json;
-using Code = custody::Refusal::Code;
 using protocol::Intake;
 
-constexpr Duration kProblemLife = 100ms;
-
-/// By the header `Peer-Keys`.
-bool is_for_another_firm(const Call& call, NodeId to) {
-  const std::optional<std::string_view> stated = call.request().headers.find("Peer-Keys");
-  if (!stated) return false;
-  const network::Enrolment& peer = call.gateway().map().enrolment(to);
-  const auto is_stated = [&](const crypto::PublicKey& key) { return stated->find(to_hex(key)) != std::string::npos; };
-  return std::ranges::none_of(peer.keys, is_stated) && std::ranges::none_of(peer.former_keys, is_stated) &&
-         std::ranges::none_of(peer.revocations, is_stated, &network::Revocation::key);
-}
-
-/// Refuses any batch once the gateway is displaced or if it is for another firm, and a new one while its session is
-/// infeasible or in doubt. One that was accepted before is then held, and may be repeated.
 bool refuse_if_unsendable(const Call& call, NodeId to, std::string_view id, Intake intake) {
-  const Gateway& gateway = call.gateway();
-  if (gateway.transport() == nullptr) {
-    call.refuse_as_displaced();
-    return true;
-  }
-  if (is_for_another_firm(call, to)) {
-    call.refuse(409, "session_closing",
-                fmt::format("the map knows none of the keys that {} had when this batch was made, so another firm may "
-                            "have that id now: ask the operator. `relaymesh files release` sends the "
-                            "hot folders' files to that firm",
-                            gateway.name_of(to)));
-    return true;
-  }
-  const bool is_infeasible = intake == Intake::kRefusing;
-  if ((!is_infeasible && intake != Intake::kChecking) || gateway.custody(to).knows(to, id)) return false;
-  const protocol::SessionReport report = gateway.session(to);
-  const Cause cause = outbound_cause(gateway, report).value_or(cut_cause(gateway, report));
-  call.refuse(is_infeasible ? 422 : 503, is_infeasible ? "infeasible" : "checking_routes",
-              fmt::format("{}. Nothing was sent: try again later, or {}", cause.what, cause.next_step),
-              cut_view(gateway, report));
-  return true;
+  const std::optional<Rejection> obstacle = find_obstacle(call, to, id, intake);
+  if (obstacle) call.refuse(*obstacle);
+  return obstacle.has_value();
 }
 
 void refuse_batch(const Call& call, NodeId to, std::string_view id, const custody::Refusal& refusal) {
-  if (refusal.code == Code::kSpoolFull) call.gateway().note_spool(to, true);
-  const bool passing = refusal.code == Code::kSpoolFull || refusal.code == Code::kCatchingUp;
-  if (!passing || !refuse_if_unsendable(call, to, id, call.gateway().intake(to))) call.refuse(session_to(to), refusal);
-}
-
-const std::string& recent_problem(const Call& call, NodeId to) {
-  const Gateway& gateway = call.gateway();
-  auto& [found_at, problem] = call.api().recent_problems[to];
-  if (gateway.runtime().now() >= found_at + kProblemLife) {
-    found_at = gateway.runtime().now();
-    const std::optional<Cause> cause = outbound_cause(gateway, gateway.session(to));
-    problem = cause ? cause->text() : "";
-  }
-  return problem;
+  explain_refusal(call, to, id, refusal, [call](const Rejection& rejection) { call.refuse(rejection); });
 }
 
 void answer_with_receipt(const Call& call, NodeId to, const std::string& id,
@@ -81,13 +35,7 @@ void answer_with_receipt(const Call& call, NodeId to, const std::string& id,
     if (const auto& sha256 = stated->sha256()) body["sha256"] = to_hex(*sha256);
     if (const auto& bytes = call.request().content_length) body["bytes"] = *bytes;
   }
-  body["to"] = gateway.name_of(to);
-  body["state"] = "displaced";
-  if (gateway.transport() != nullptr) {
-    // A session that has left the map holds its batches as an infeasible one does.
-    body["state"] = gateway.sends_to(to) ? gateway.state_name(to) : "infeasible";
-    if (const std::string& problem = recent_problem(call, to); !problem.empty()) body["problem"] = problem;
-  }
+  describe_session(call, to, body);
   call.answer(202, std::move(body));
 }
 
@@ -106,21 +54,15 @@ void submit(const Call& call, NodeId to, const std::string& id, std::unique_ptr<
   });
 }
 
-/// A new batch is neither accepted nor refused on a state that tests may be about to change. The time that this takes
-/// comes out of its `wait`.
 void submit_once_sure(const Call& call, NodeId to, const std::string& id, const std::weak_ptr<Arrival>& arrival,
                       Duration wait) {
-  Runtime& runtime = call.gateway().runtime();
-  const auto until = std::make_shared<Instant>(runtime.now() + wait);
-  const auto go_on = [=, &runtime](Intake intake) {
+  const auto go_on = [=](Intake intake, Duration wait_left) {
     const std::shared_ptr<Arrival> whole = arrival.lock();
     if (whole == nullptr) return;
     call.api().transfers.remove(*whole);
-    submit(call, to, id, std::move(whole->upload), intake, std::max<Duration>(*until - runtime.now(), 0s));
+    submit(call, to, id, std::move(whole->upload), intake, wait_left);
   };
-  if (call.gateway().custody(to).knows(to, id)) return go_on(Intake::kOpen);
-  call.exchange().on_gone([until] { *until = {}; });
-  call.api().lobby.enter(to, {[until, &runtime] { return runtime.now() >= *until; }, go_on});
+  call.gateway().custody(to).knows(to, id) ? go_on(Intake::kOpen, wait) : once_sure_of_session(call, to, wait, go_on);
 }
 
 }  // namespace
@@ -130,17 +72,12 @@ void put_batch(const Call& call, NodeId to, const std::string& id) {
   if (!wait) return call.refuse(wait.error());
   auto digests = StatedDigests::parse(call.request().headers);
   if (!digests) return call.refuse(digests.error());
-  custody::Submission submission{.id = id, .bytes = call.request().content_length, .sha256 = digests->sha256()};
-  if (const auto after = call.request().headers.find("After")) {
-    submission.after = io::percent_decode(*after);
-    if (!submission.after) return call.refuse_as_invalid("After must be an id as a path has it: write a % as %25");
-  }
-  if (const auto header = call.request().headers.find("Batch-Name")) {
-    submission.name = io::percent_decode(*header).value_or("");
-    if (submission.name.empty()) return call.refuse_as_invalid("Batch-Name must be percent-encoded, and not empty");
-  }
+  auto submission = parse_submission(call.request().headers, *digests);
+  if (!submission) return call.refuse(submission.error());
+  submission->id = id;
+  submission->bytes = call.request().content_length;
 
-  auto upload = call.gateway().custody(to).begin_upload(to, std::move(submission));
+  auto upload = call.gateway().custody(to).begin_upload(to, std::move(*submission));
   if (!upload) return refuse_batch(call, to, id, upload.error());
   const Intake intake = call.gateway().intake(to);
   if (refuse_if_unsendable(call, to, id, intake == Intake::kChecking && *wait > 0s ? Intake::kWaiting : intake)) return;
@@ -169,6 +106,23 @@ void get_receipt(const Call& call, NodeId to, const std::string& id) {
   if (!wait) return call.refuse(wait.error());
   call.gateway().custody(to).receipt(to, id, call.while_here(*wait), [call, to, id](const auto& receipt) {
     receipt ? answer_with_receipt(call, to, id, *receipt) : call.refuse(session_to(to), receipt.error());
+  });
+}
+
+void get_receipts(const Call& call, NodeId to) {
+  const custody::Outcome<Duration> wait = call.wait(0s);
+  if (!wait) return call.refuse(wait.error());
+  const custody::Outcome<uint64_t> after = parse_seq(call.request().parameter("after").value_or("0"), "after");
+  if (!after) return call.refuse(after.error());
+  call.gateway().custody(to).receipts(to, *after, call.while_here(*wait), [call](auto page) {
+    if (!page) return call.refuse(page.error());
+    const size_t count = page->size();
+    call.answer_with_text(200, count, [receipts = std::move(*page)] {
+      std::string text = R"({"receipts":[)";
+      for (const custody::Receipt& receipt : receipts)
+        text.append(&receipt == receipts.data() ? "" : ",").append(custody::to_json(receipt));
+      return text.append("]}\n");
+    });
   });
 }
 

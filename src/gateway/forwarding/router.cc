@@ -12,6 +12,13 @@ constexpr Duration kMajorityInterval = 100ms;
 /// A new owner compares chains first. That takes a few round trips, which no client should be refused for.
 constexpr Duration kCatchingUpTime = 2500ms;
 
+bool submits(const io::HttpRequest& request) {
+  return request.path.at(1) == "outbox" && (request.method == "PUT" || request.method == "POST");
+}
+
+/// A 207 refuses some of its batches.
+bool refuses(const io::HttpResponse& head) { return head.status >= 400 || head.status == 207; }
+
 /// These refusals are given only for a batch that the store does not have.
 bool shows_batch_is_not_held(const io::HttpResponse& head) {
   return head.status == 412 || head.status == 422 ||
@@ -36,7 +43,7 @@ struct Router::Trip {
   /// With what is left of its `wait`, which for an upload begins at the end of its body.
   [[nodiscard]] io::HttpRequest as_of(Instant now) const {
     io::HttpRequest asked = request.exchange->request();
-    const bool is_upload = asked.method == "PUT";
+    const bool is_upload = submits(asked);
     const Duration waited = now - (is_upload ? body.first_gave_end_at().value_or(now) : began);
     const Duration wait = parse_wait(asked, is_upload ? kDefaultPutWait : 0s).value_or(0s);
     if (wait > 0s && waited >= kRetryInterval)
@@ -161,7 +168,7 @@ void Router::on_answer(const TripPtr& trip, io::HttpResponse head, std::optional
 
 void Router::finish(const TripPtr& trip, io::HttpResponse head, std::optional<io::StreamedBody> body) {
   // A refusal promises that nothing has changed, which a later try cannot know of an earlier one.
-  if (trip->is_in_doubt && head.status >= 400 && (trip->may_yet_land || !shows_batch_is_not_held(head))) {
+  if (trip->is_in_doubt && refuses(head) && (trip->may_yet_land || !shows_batch_is_not_held(head))) {
     trip->request.admission->detail = "in_doubt";
     head = io::HttpResponse::error(504, "in_doubt",
                                    "the peer's owner was lost under this request, which may have had its effect: "
@@ -201,9 +208,9 @@ void Router::serve(Admitted request) {
   visitors.add(request.exchange);
   if (group_ == nullptr) return api_.serve(std::move(request));
   const io::HttpRequest& asked = request.exchange->request();
-  if (asked.method == "PUT" && asked.content_length.value_or(UINT64_MAX) > Replay::kMostBytes)
+  if (submits(asked) && asked.content_length.value_or(UINT64_MAX) > Replay::kMostBytes)
     request.admission = holding(request.admission, visitors.huge);
-  if (asked.method == "PUT" && group_->member().serves_in_touch(group::shard_of(*peer)))
+  if (submits(asked) && group_->member().serves_in_touch(group::shard_of(*peer)))
     return serve_once_caught_up(answered_once_confirmed(request, group::shard_of(*peer)), *peer, visitors.is_open);
   group_->member().confirm_owner(
       group::shard_of(*peer), lifetime_.guard([this, request, peer = *peer, is_open = visitors.is_open](bool is_owner) {

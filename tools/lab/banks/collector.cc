@@ -26,7 +26,7 @@ void Collector::finish(uint64_t through_seq, Task done) {
   through_seq_ = through_seq;
   on_finished_ = std::move(done);
   // A long poll would not say in time that its batch is missing.
-  if (!expected_) read_next();
+  if (!parts_) read_next();
 }
 
 void Collector::write_to(Record& record) const {
@@ -45,14 +45,12 @@ void Collector::read_next() {
   } else if (!on_finished_) {
     return;
   }
-  reading_ = {session_, next_seq_};
-  read_bytes_ = 0;
   const bool is_finishing = static_cast<bool>(on_finished_);
-  io::HttpCall request{.target = fmt::format("{}/{}?wait={}", inbox_, next_seq_, is_finishing ? 0 : kWaitSeconds)};
+  io::HttpCall request{.target =
+                           fmt::format("{}/{}/onward?wait={}", inbox_, next_seq_, is_finishing ? 0 : kWaitSeconds)};
   if (!chain_.empty()) request.headers.add("Previous-Chain", chain_);
   request.on_body = [this, question](const io::HttpResponse& head, ByteView piece) {
-    if (question == questions_) compare(head, piece);
-    return Status();
+    return question == questions_ ? take_piece(head, piece) : Status();
   };
   context_.gateway.call(std::move(request), [this, question, is_finishing](const Result<io::HttpResponse>& answer) {
     if (question != questions_) return;
@@ -61,38 +59,59 @@ void Collector::read_next() {
   });
 }
 
-void Collector::compare(const io::HttpResponse& head, ByteView piece) {
-  if (!expected_) {
-    const std::vector<Batch>& batches = context_.workload.batches;
-    const auto batch = parse_batch_id(head.headers.find("Batch-Id").value_or(""));
-    if (!batch || *batch >= batches.size() || batches[*batch].session != session_) return;
-    expected_.emplace(context_.payload, *batch, batches[*batch].bytes);
-    reading_.batch = *batch;
-    reading_.exact = true;
+Status Collector::take_piece(const io::HttpResponse& head, ByteView piece) {
+  if (!parts_) {
+    const io::MultipartReader::Listener listener{std::bind_front(&Collector::begin_batch, this),
+                                                 std::bind_front(&Collector::compare, this),
+                                                 std::bind_front(&Collector::end_batch, this)};
+    RM_ASSIGN(parts_, io::MultipartReader::create(head.headers.find("Content-Type").value_or(""), listener));
   }
-  reading_.exact = reading_.exact && expected_->matches(read_bytes_, piece);
+  return parts_->add(piece);
+}
+
+Status Collector::begin_batch(const io::HttpHeaders& headers) {
+  reading_ = {session_, next_seq_};
+  read_bytes_ = 0;
+  expected_.reset();
+  batch_chain_ = headers.find("Chain").value_or("");
+  const std::vector<Batch>& batches = context_.workload.batches;
+  const auto batch = parse_batch_id(headers.find("Batch-Id").value_or(""));
+  if (!batch || *batch >= batches.size() || batches[*batch].session != session_) return {};
+  expected_.emplace(context_.payload, *batch, batches[*batch].bytes);
+  reading_.batch = *batch;
+  reading_.exact = headers.find("Batch-Seq") == std::to_string(next_seq_);
+  return {};
+}
+
+Status Collector::compare(ByteView piece) {
+  reading_.exact = reading_.exact && expected_ && expected_->matches(read_bytes_, piece);
   read_bytes_ += piece.size();
   ++context_.progress.read;
+  return {};
+}
+
+Status Collector::end_batch() {
+  reading_.exact = reading_.exact && read_bytes_ == context_.workload.batches[reading_.batch].bytes;
+  readings_.push_back(reading_);
+  chain_ = batch_chain_;
+  read_ = {next_seq_++, chain_};
+  collect_timer_.set_within(kCollectWithin);
+  ++context_.progress.read;
+  return {};
 }
 
 void Collector::on_answer(const Result<io::HttpResponse>& answer) {
   const int status = answer ? answer->status : 0;
+  parts_.reset();
   if (status != 200 && status != 410) {
-    expected_.reset();
-    if (at_end_of_trace()) return std::exchange(on_finished_, {})();
+    if (at_end_of_trace() && on_finished_) return std::exchange(on_finished_, {})();
     return read_timer_.set_after(kRetryAfter);
   }
-  if (status == 200) {
-    compare(*answer, {});
-    reading_.exact = reading_.exact && read_bytes_ == context_.workload.batches[reading_.batch].bytes;
-    readings_.push_back(reading_);
-    read_ = {next_seq_, std::string(answer->headers.find("Chain").value_or(""))};
-    collect_timer_.set_within(kCollectWithin);
+  if (status == 410) {
+    chain_.clear();
+    ++next_seq_;
+    ++context_.progress.read;
   }
-  expected_.reset();
-  chain_ = answer->headers.find("Chain").value_or("");
-  ++next_seq_;
-  ++context_.progress.read;
   read_next();
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "http/multipart.h"
 #include "lab/banks/bank_context.h"
 
 namespace relaymesh::lab {
@@ -17,7 +18,10 @@ class Collector {
  private:
   [[nodiscard]] bool at_end_of_trace() const { return next_seq_ > context_.workload.by_session[session_].size(); }
   void read_next();
-  void compare(const io::HttpResponse& head, ByteView piece);
+  Status take_piece(const io::HttpResponse& head, ByteView piece);
+  Status begin_batch(const io::HttpHeaders& headers);
+  Status compare(ByteView piece);
+  Status end_batch();
   void on_answer(const Result<io::HttpResponse>& answer);
   void collect();
 
@@ -36,7 +40,9 @@ class Collector {
   /// The gateway has said that it lacks the next entry, though asked after the last receipt.
   bool denied_ = false;
 
-  /// Of the answer that is coming in.
+  /// Of the answer that is coming in, and its present batch.
+  std::optional<io::MultipartReader> parts_;
+  std::string batch_chain_;
   Reading reading_;
   std::optional<Payload> expected_;
   uint64_t read_bytes_ = 0;

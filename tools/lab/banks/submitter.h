@@ -1,5 +1,7 @@
 #pragma once
 
+#include <boost/json/fwd.hpp>
+#include <map>
 #include <set>
 
 #include "lab/banks/bank_context.h"
@@ -17,8 +19,8 @@ struct WaitingRoom {
 /// predecessor in `After`, so the order of submission is the trace's. After a failure it retries the oldest
 /// batch alone, and sends the rest once that is accepted.
 ///
-/// A submission waits for its receipt if there is room. Otherwise it returns once accepted, and the receipt is fetched
-/// later.
+/// A batch that is due alone waits for its receipt on its own connection, if there is room. Otherwise all that are due
+/// go in one request, which returns once they are accepted, and one more request waits for the session's receipts.
 class Submitter {
  public:
   Submitter(const BankContext& context, SessionIndex session, size_t most_calls, WaitingRoom& room,
@@ -28,16 +30,27 @@ class Submitter {
   void write_to(Record& record) const;
 
  private:
+  using Places = std::vector<size_t>;
+
   void pump();
-  void put(size_t place, Duration wait);
+  /// The first that is due, and those behind it that fit in its request.
+  Places take_due();
+  void put(const Places& places, Duration wait);
+  [[nodiscard]] io::HttpCall request_for(size_t place) const;
+  [[nodiscard]] io::HttpCall request_for(const Places& places) const;
+  [[nodiscard]] uint64_t bytes_at(size_t place) const {
+    return context_.workload.batches[submissions_[place].batch].bytes;
+  }
   [[nodiscard]] bool may_wait() const;
-  void call(size_t place, Duration wait, io::HttpCall call);
-  void on_answer(size_t place, double asked_ms, const Result<io::HttpResponse>& answer);
+  void on_answer(const Places& places, double asked_ms, const Result<io::HttpResponse>& answer);
+  void on_verdict(size_t place, int status, double asked_ms, const boost::json::value& verdict);
   void on_receipt(size_t place, std::string_view body);
+  void await_receipts();
+  void on_receipts(const Result<io::HttpResponse>& answer);
 
   BankContext context_;
   SessionIndex session_;
-  std::string outbox_;
+  std::string peer_;
   size_t most_calls_;
   WaitingRoom& room_;
   ReceiptChecker checker_;
@@ -45,7 +58,9 @@ class Submitter {
   std::vector<Refusal> refusals_;
   size_t due_ = 0;
   std::set<size_t> to_put_;
-  std::set<size_t> to_await_;
+  /// The places of those that were accepted, by their numbers.
+  std::multimap<uint64_t, size_t> to_await_;
+  bool awaits_receipts_ = false;
   size_t calls_ = 0;
   size_t waiting_calls_ = 0;
   bool failing_ = false;

@@ -1,0 +1,221 @@
+// `POST /v1/outbox/PEER`. No batch is accepted before the whole body has come and made sense, so a request that is
+// cut short has no effect, as a group's router assumes of every request.
+
+#include <boost/json/serialize.hpp>
+
+#include "custody/in_turn.h"
+#include "gateway/api/batch_parts.h"
+#include "gateway/api/body_reader.h"
+#include "gateway/api/handlers.h"
+#include "gateway/api/submitting.h"
+#include "gateway/api/views.h"
+
+namespace relaymesh::gateway {
+namespace {
+
+namespace json = boost::json;
+using Code = custody::Refusal::Code;
+
+/// Parsing so few costs less than handing them to another thread.
+constexpr size_t kMostInlineBytes = 32 * 1024;
+
+/// What became of one request's batches. Those after the last verdict were not tried, but for a `rejected` one.
+struct Report {
+  std::vector<std::string> ids;
+  std::vector<custody::Verdict> verdicts;
+  /// Of those that have no receipt yet, by their place, if their numbers are known.
+  std::map<size_t, custody::BatchInfo> pending;
+  std::optional<Rejection> rejected;
+  json::object session;
+
+  [[nodiscard]] int status() const {
+    if (rejected || !std::ranges::all_of(verdicts, &custody::Verdict::has_value)) return 207;
+    return std::ranges::all_of(verdicts, [](const custody::Verdict& one) { return one->has_value(); }) ? 200 : 202;
+  }
+
+  [[nodiscard]] std::string text_of(size_t place) const {
+    const auto refusal = [&](const Rejection& why) {
+      json::object view{{"id", ids[place]}, {"status", why.status}, {"error", why.code}, {"message", why.message}};
+      view.insert(why.details.begin(), why.details.end());
+      return json::serialize(view);
+    };
+    if (place == verdicts.size() && rejected) return refusal(*rejected);
+    if (place >= verdicts.size()) return refusal({424, "not_tried", "a batch before it was refused"});
+    const custody::Verdict& verdict = verdicts[place];
+    if (!verdict) return refusal(Rejection::of(verdict.error()));
+    if (const std::optional<custody::Receipt>& receipt = *verdict) {
+      return fmt::format(R"({{"id":{},"status":200,"receipt":{}}})", json::serialize(json::string_view(ids[place])),
+                         custody::to_json(*receipt));
+    }
+    json::object view = pending.contains(place) ? batch_view(pending.at(place)) : json::object{{"id", ids[place]}};
+    view["status"] = 202;
+    return json::serialize(view);
+  }
+
+  [[nodiscard]] std::string text() const {
+    std::string text = json::serialize(session);
+    text.back() = ',';
+    text += R"("batches":[)";
+    for (size_t place = 0; place < ids.size(); ++place) text.append(place > 0 ? "," : "").append(text_of(place));
+    return text.append("]}\n");
+  }
+};
+
+void answer(const Call& call, NodeId to, const std::shared_ptr<Report>& report) {
+  if (report->verdicts.empty() && report->rejected) return call.refuse(*report->rejected);
+  if (report->rejected) ++call.api().refusals[report->rejected->code];
+  describe_session(call, to, report->session);
+  call.note(fmt::format("{} of {} batches, from {} to {}", report->verdicts.size(), report->ids.size(),
+                        report->ids.front(), report->ids[report->verdicts.size() - 1]));
+  call.answer_with_text(report->status(), report->ids.size(), [report] { return report->text(); });
+}
+
+/// Stands in for a denial that is too old to be confirmed.
+custody::Refusal chain_was_taken() {
+  return {Code::kCatchingUp, "this gateway took its peer's chain during the request. Repeat it"};
+}
+
+/// `refusal` is of the batch after the verdicts. `epoch` is the outbox's from before it was refused.
+void explain_and_answer(const Call& call, NodeId to, const std::shared_ptr<Report>& report,
+                        std::optional<custody::Refusal> refusal, const std::string& epoch) {
+  const custody::Custody& custody = call.gateway().custody(to);
+  for (size_t place = 0; place < report->verdicts.size(); ++place) {
+    custody::Verdict& verdict = report->verdicts[place];
+    if (!verdict && verdict.error().denies) verdict = tl::unexpected(chain_was_taken());
+    if (!verdict || verdict->has_value()) continue;
+    if (auto sent = custody.find_sent(to, report->ids[place])) report->pending[place] = std::move(sent->batch);
+  }
+  if (!refusal) return answer(call, to, report);
+  if (refusal->denies && custody.outbox_stats(to).epoch != epoch) refusal = chain_was_taken();
+  explain_refusal(call, to, report->ids[report->verdicts.size()], *refusal, [=](const Rejection& rejection) {
+    report->rejected = rejection;
+    answer(call, to, report);
+  });
+}
+
+/// A request that is being read, or waits in the lobby. The API owns it until it is submitted.
+class Arrivals : public Transfer, public std::enable_shared_from_this<Arrivals> {
+ public:
+  Arrivals(const Call& call, NodeId to, Duration wait, std::optional<std::string> after)
+      : call_(call),
+        to_(to),
+        wait_(wait),
+        after_(std::move(after)),
+        reader_(call, to, kMaxManyBytes, std::bind_front(&Arrivals::parse, this),
+                std::bind_front(&Arrivals::on_read, this)) {}
+
+ private:
+  [[nodiscard]] custody::Custody& custody() const { return call_.gateway().custody(to_); }
+
+  void parse(std::vector<Buffer> body, const custody::Reply<void>& taken) {
+    const auto parsed = std::make_shared<custody::Outcome<std::vector<BatchPart>>>();
+    const bool is_short = size_of(body) <= kMostInlineBytes;
+    const Task job = [parsed, body = std::move(body),
+                      type = std::string(call_.request().headers.find("Content-Type").value_or(""))] {
+      *parsed = parse_batch_parts(type, body);
+    };
+    const Task go_on = lifetime_.guard([this, parsed, taken] {
+      if (!*parsed) return taken(tl::unexpected(parsed->error()));
+      parts_ = std::move(**parsed);
+      parts_.front().submission.after = after_;
+      for (const BatchPart& part : parts_) report_->ids.push_back(part.submission.id);
+      custody().prefetch(to_, {.sent = true, .ids = report_->ids}, lifetime_.guard([this, taken] { store(taken); }));
+    });
+    if (!is_short) return call_.gateway().runtime().offload(Work::kCompute, job, go_on);
+    job();
+    go_on();
+  }
+
+  /// Up to the first that is refused.
+  void store(const custody::Reply<void>& taken) {
+    epoch_ = custody().outbox_stats(to_).epoch;
+    const auto step = [this](size_t place, const custody::InTurn::Done& done) {
+      auto upload = custody().begin_upload(to_, std::move(parts_[place].submission));
+      if (!upload) {
+        refusal_ = upload.error();
+        return done(false);
+      }
+      const auto on_written = [this, done](const custody::Outcome<void>& written) {
+        written ? uploads_[whole_uploads_++]->end() : void(refusal_ = written.error());
+        done(written.has_value());
+      };
+      uploads_.emplace_back(std::move(*upload))->write(std::move(parts_[place].bytes), on_written);
+    };
+    custody::InTurn::run(parts_.size(), step, [taken] { taken({}); });
+  }
+
+  void on_read(const custody::Outcome<void>& read) {
+    const std::shared_ptr<Arrivals> self = shared_from_this();
+    if (!read) {
+      call_.api().transfers.remove(*this);
+      return call_.refuse(read.error());
+    }
+    const auto is_known = [this](const std::string& id) { return custody().knows(to_, id); };
+    if (std::ranges::all_of(std::span(report_->ids).first(whole_uploads_), is_known))
+      return submit(protocol::Intake::kOpen, wait_);
+    once_sure_of_session(call_, to_, wait_, lifetime_.guard(std::bind_front(&Arrivals::submit, this)));
+  }
+
+  void submit(protocol::Intake intake, Duration wait) {
+    const std::shared_ptr<Arrivals> self = shared_from_this();
+    call_.api().transfers.remove(*this);
+    for (size_t place = 0; place < whole_uploads_; ++place) {
+      report_->rejected = find_obstacle(call_, to_, report_->ids[place], intake);
+      if (report_->rejected) {
+        whole_uploads_ = place;
+        refusal_.reset();
+      }
+      // Whatever could then stop a later batch would have stopped the first.
+      if (intake == protocol::Intake::kOpen) break;
+    }
+    uploads_.resize(whole_uploads_);
+    const bool takes_all = whole_uploads_ == report_->ids.size();
+    if (takes_all && !custody().knows(to_, report_->ids.back())) call_.gateway().note_spool(to_, false);
+    const auto on_verdicts = [call = call_, to = to_, report = report_, refusal = refusal_,
+                              epoch = epoch_](std::vector<custody::Verdict> verdicts) {
+      std::optional<custody::Refusal> first_refusal = refusal;
+      if (!verdicts.empty() && !verdicts.back()) {
+        first_refusal = verdicts.back().error();
+        verdicts.pop_back();
+      }
+      report->verdicts = std::move(verdicts);
+      explain_and_answer(call, to, report, first_refusal, epoch);
+    };
+    custody().submit_all(std::move(uploads_), call_.while_here(takes_all ? wait : 0s), on_verdicts);
+  }
+
+  Call call_;
+  NodeId to_;
+  Duration wait_;
+  std::optional<std::string> after_;
+  std::shared_ptr<Report> report_ = std::make_shared<Report>();
+  std::vector<BatchPart> parts_;
+  std::string epoch_;
+  std::vector<std::unique_ptr<custody::Upload>> uploads_;
+  size_t whole_uploads_ = 0;
+  /// Of the batch after those.
+  std::optional<custody::Refusal> refusal_;
+  BodyReader reader_;
+  Lifetime lifetime_;
+};
+
+}  // namespace
+
+void post_batches(const Call& call, NodeId to) {
+  const io::HttpRequest& request = call.request();
+  const custody::Outcome<Duration> wait = call.wait(kDefaultPutWait);
+  if (!wait) return call.refuse(wait.error());
+  const custody::Outcome<custody::Submission> first = parse_submission(request.headers, {});
+  if (!first) return call.refuse(first.error());
+  if (const auto reader = io::MultipartReader::create(request.headers.find("Content-Type").value_or(""), {}); !reader)
+    return call.refuse_as_invalid(reader.error().message);
+  if (request.content_length > kMaxManyBytes) {
+    return call.refuse(413, "too_large",
+                       fmt::format("the body may have at most {} bytes: send fewer batches at once, and a large one "
+                                   "alone with PUT",
+                                   kMaxManyBytes));
+  }
+  call.api().transfers.add(to, std::make_shared<Arrivals>(call, to, *wait, first->after));
+}
+
+}  // namespace relaymesh::gateway

@@ -1,0 +1,154 @@
+"""Requests that submit and read many batches at once."""
+
+import email
+import email.policy
+import hashlib
+import random
+import socket
+import sys
+import unittest
+from email.message import EmailMessage
+from typing import Any
+from urllib.parse import unquote, urlsplit
+
+from banks import Transfer, TwoBanks, multipart
+from fixture import PATIENCE_S, ROOT
+
+sys.path.insert(0, str(ROOT / "packaging" / "examples"))
+from many import Gateway  # noqa: E402
+
+MIB = 1024 * 1024
+
+
+def statuses(answer: Transfer) -> list[int]:
+    return [answer.status, *(verdict["status"] for verdict in answer.json["batches"])]
+
+
+class ManyTest(TwoBanks):
+    def sent_ids(self) -> list[str]:
+        return [batch["id"] for batch in self.a.curl("GET", "/v1/outbox/bank-b").json["batches"]]
+
+    def test_curl_submits_files_and_the_module_email_reads_them(self) -> None:
+        sizes = (0, 1, 3000, 16385, 262144, 700_000)
+        files = {f"pay {size};é.xml": random.Random(size).randbytes(size) for size in sizes} | {"ends": b"\r\n--\r\n"}
+        options = []
+        for name, body in files.items():
+            (self.files / name).write_bytes(body)
+            options += ["--form", f'batch=@"{self.files / name}"']
+        answer = self.a.curl("POST", "/v1/outbox/bank-b", *options)
+        self.assertEqual(answer.status, 200)
+        receipts = [verdict["receipt"] for verdict in answer.json["batches"]]
+        self.assertEqual([(receipt["seq"], receipt["id"], receipt["sha256"]) for receipt in receipts],
+                         [(seq, name, hashlib.sha256(files[name]).hexdigest()) for seq, name in enumerate(files, 1)])
+        self.assertEqual(self.a.curl("POST", "/v1/outbox/bank-b", *options).json["batches"], answer.json["batches"])
+        self.assertEqual(self.a.curl("GET", "/v1/receipts/bank-b?after=2").json["receipts"], receipts[2:])
+        self.assertEqual(self.a.curl("GET", "/v1/receipts/bank-b?after=7").json["receipts"], [])
+
+        # The second time, they come from the disk.
+        for _ in range(2):
+            read = self.b.curl("GET", "/v1/inbox/bank-a/1/onward")
+            head = f"Content-Type: {read.headers['content-type']}\r\n\r\n".encode()
+            parts: Any = email.message_from_bytes(head + read.body).get_payload()
+            self.assertTrue({unquote(part["Batch-Id"]): part.get_payload(decode=True) for part in parts} == files)
+            self.assertEqual([part["Chain"] for part in parts], [receipt["chain"] for receipt in receipts])
+        self.assertEqual(self.b.curl("GET", "/v1/inbox/bank-a/2/onward?limit=2").body.count(b"Batch-Seq"), 2)
+        self.assertEqual(self.b.curl("GET", "/v1/inbox/bank-a/8/onward").status, 204)
+        self.assertEqual(self.b.curl("GET", "/v1/inbox/bank-a/2/onward", "-H", "Previous-Chain: " + "0" * 64).outcome,
+                         "409 forked")
+
+    def test_the_example_carries_thousands_in_order_within_the_limits(self) -> None:
+        sender, reader = Gateway(self.a.api, self.a.token, "bank-b"), Gateway(self.b.api, self.b.token, "bank-a")
+        self.addCleanup(sender.close)
+        self.addCleanup(reader.close)
+        draw = random.Random(1)
+        batches = [(f"n/{i}", draw.randbytes(draw.randrange(1500 if i < 1500 else 12_000))) for i in range(2500)]
+        for first in range(0, len(batches), 500):
+            verdicts = sender.submit(batches[first:first + 500], wait=0)
+            self.assertEqual([verdict.get("receipt", verdict)["seq"] for verdict in verdicts],
+                             list(range(first + 1, first + 501)))
+        batches.append(("large", draw.randbytes(5 * MIB)))
+        self.send(*batches[-1])
+        self.assertEqual([receipt["seq"] for receipt in sender.receipts(1)], list(range(2, 1002)))
+        read: list[tuple[str, bytes]] = []
+        chain = ""
+        while parts := reader.read(len(read) + 1, chain, wait=0):
+            self.assertLessEqual(len(parts), 1000)
+            self.assertTrue(len(parts) == 1 or sum(len(body) for _, body in parts) <= 4 * MIB)
+            read += [(headers["Batch-Id"], body) for headers, body in parts]
+            chain = parts[-1][0]["Chain"]
+        self.assertTrue(read == batches)
+        reader.collect(len(read), chain)
+
+    def test_a_refusal_stops_the_batches_behind_it(self) -> None:
+        self.send("taken", b"first")
+        bad_digest = "Batch-Id: digest\r\nBatch-Sha256: " + "0" * 64
+        for number, (head, status) in enumerate([("Batch-Id: taken", 409), (bad_digest, 400), ("Batch-Id: %00", 400)]):
+            parts = [(f"Batch-Id: before-{number}", b"1"), (head, b"2"), ("Batch-Id: behind", bytes(100_000))]
+            self.assertIn(statuses(self.a.post(multipart(parts))), ([207, 200, status, 424], [207, 202, status, 424]))
+            self.assertEqual(self.a.post(multipart(parts[1:])).status, status)
+        body = multipart([("Batch-Id: twice", b"1"), ("Batch-Id: twice", b"1")])
+        self.assertEqual(self.a.post(body, "-H", "After: behind").outcome, "412 predecessor_missing")
+        self.assertEqual(self.a.post(body, "-H", "Peer-Keys: 00").outcome, "409 session_closing")
+        self.assertEqual(statuses(self.a.post(body, "-H", "After: taken")), [200, 200, 200])
+        self.assertEqual(self.sent_ids(), ["taken", "before-0", "before-1", "before-2", "twice"])
+
+    def test_a_full_spool_takes_a_prefix_and_a_repeat_takes_the_rest(self) -> None:
+        self.a.restart_with(max_spool_bytes=2 * MIB, max_batch_bytes=MIB)
+        self.await_session()
+        body = multipart([(f"Batch-Id: {number}", bytes(700_000)) for number in range(4)])
+        self.assertEqual(statuses(self.a.post(body))[3:], [429, 424])
+        self.b.read(2)
+        self.b.collect(2)
+        self.assertEqual(statuses(self.a.post(body)), [200] * 5)
+        self.assertEqual(self.sent_ids(), ["0", "1", "2", "3"])
+
+    def test_a_cut_or_malformed_or_oversized_body_has_no_effect(self) -> None:
+        good = ("Batch-Id: good", b"1")
+        whole = multipart([good, ("Batch-Id: last", b"2")])
+        encoded = EmailMessage(email.policy.SMTP)
+        encoded.add_attachment(b"\xff", "application", "octet-stream", filename="base64")
+        encoded.set_boundary("frontier")
+        for body in (whole[:-6], whole + b"more", whole.replace(b"\r\n", b"\n"), multipart([]), bytes(encoded),
+                     multipart([good, ("Content-Type: text/plain", b"no id")]),
+                     multipart([good, ('Content-Disposition: form-data; filename="a%22b"', b"")]),
+                     multipart([good, ("Batch-Id: long\r\nContent-Length: 1", b"22")]),
+                     multipart([good, ("Batch-Id: a\r\nBatch-Id: b", b"")]),
+                     multipart([good, ("Batch-Id: a\r\nAfter: good", b"")]),
+                     multipart([good, ("Batch-Id: a\r\nContent-MD5: AAAAAAAAAAAAAAAAAAAAAA==", b"")])):
+            self.assertEqual(self.a.post(body).outcome, "400 bad_request", body)
+        self.assertEqual(self.a.curl("POST", "/v1/outbox/bank-b", "--data", "plain").outcome, "400 bad_request")
+        large = multipart([good, ("Batch-Id: large", bytes(4 * MIB))])
+        self.assertEqual(self.a.post(large).outcome, "413 too_large")
+        self.assertEqual(self.a.post(large, "-H", "Transfer-Encoding: chunked").outcome, "413 too_large")
+        self.assertEqual(self.a.post(multipart([(f"Batch-Id: {i}", b"") for i in range(1001)])).outcome,
+                         "413 too_large")
+        with self.begin_post(len(whole)) as connection:
+            connection.sendall(whole[:-1])
+            connection.shutdown(socket.SHUT_WR)
+            connection.recv(1)
+        self.assertEqual(self.a.post(whole, "-H", "Transfer-Encoding: chunked").status, 200)
+        self.assertEqual(self.sent_ids(), ["good", "last"])
+
+    def begin_post(self, length: int) -> socket.socket:
+        address = urlsplit(self.a.api)
+        connection = socket.create_connection((address.hostname, address.port), timeout=PATIENCE_S)
+        connection.sendall(f"POST /v1/outbox/bank-b HTTP/1.1\r\nAuthorization: Bearer {self.a.token}\r\n"
+                           f"Content-Type: multipart/mixed; boundary=frontier\r\n"
+                           f"Content-Length: {length}\r\n\r\n".encode())
+        return connection
+
+    def test_silent_clients_hold_up_no_other_and_lose_nothing(self) -> None:
+        contents = [random.Random(number).randbytes(3 * MIB) for number in range(10)]
+        bodies = [multipart([(f"Batch-Id: slow-{number}", content)]) for number, content in enumerate(contents)]
+        connections = [self.enterContext(self.begin_post(len(body))) for body in bodies]
+        for connection, body in zip(connections, bodies):
+            connection.sendall(body[:-1])
+        self.assertEqual(self.a.post(multipart([("Batch-Id: quick", bytes(3 * MIB))])).status, 200)
+        for seq, (connection, body, content) in enumerate(zip(connections, bodies, contents), 2):
+            connection.sendall(body[-1:])
+            self.assertEqual(connection.recv(12), b"HTTP/1.1 200")
+            self.assertTrue(self.b.read(seq).body == content)
+
+
+if __name__ == "__main__":
+    unittest.main()
