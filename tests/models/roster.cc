@@ -14,7 +14,7 @@ OPTION(members, 4);  // at most 5
 OPTION(first, 3);    // the size of the first roster
 OPTION(terms, 3);    // tries after the first; at most 4
 OPTION(crashes, 0);  // restarts that keep the disk
-OPTION(losses, 0);   // restarts with an old or empty disk, of which there is at most one
+OPTION(losses, 0);   // restarts with an old or empty disk; if there are several, all are empty
 OPTION(gossip, 0);   // 1: any member may take any later record at any time
 
 // Rules. `no-NAME` removes one.
@@ -25,6 +25,7 @@ OPTION(keep_former, 1);   // 10: a record names the last roster that is known to
 OPTION(ask_roster, 1);    // 5: a member catches up from all of the latest roster that it hears of
 OPTION(ask_founders, 1);  // 5: and, while that has under three members, from all
 OPTION(ask_former, 1);    // 5: and of that record's former roster
+OPTION(few_empty, 1);     // 5: of which the empty ones are no majority
 
 int count(u8 mask) { return std::popcount(mask); }
 bool is_majority(u8 heard, u8 roster) { return 2 * count(heard & roster) > count(roster); }
@@ -161,8 +162,9 @@ struct State {
     const u8 missing = roster & ~me.asked & ~(1 << m), empty = me.empties | (me.record ? 0 : 1 << m);
     // A roster of under three is a new group's. The member then asks all who were named when that was made.
     const bool is_alone = ask_founders && count(claim[record].former) < 3 && count(me.asked) < members - 1;
-    if (me.warm || !record || is_alone || count(missing) > (ask_roster ? 0 : 1) || count(empty & roster) > 1)
-      return false;
+    const bool has_forgotten = few_empty && count(empty & roster) > 1 &&
+                               (is_majority(empty, claim[record].roster) || is_majority(empty, claim[record].former));
+    if (me.warm || !record || is_alone || count(missing) > (ask_roster ? 0 : 1) || has_forgotten) return false;
     SAY("%c has caught up, to record %d", 'A' + m, record);
     me = {.promise = std::max(me.promise, me.heard_promise), .record = record, .warm = true};
     return true;
@@ -198,7 +200,7 @@ struct State {
         step(s.deliver(t, m));
         if (gossip) step(s.learn(m, t));
         for (int from = 1; from < t; ++from) step(s.start(m, t, from));
-        if (lost < losses && is_recorded(t) && t <= member[m].record && has_two_copies())
+        if (lost < losses && losses == 1 && is_recorded(t) && t <= member[m].record && has_two_copies())
           step(s.restart(m, t, t, true));
       }
       for (int roster = 1; roster < 1 << members && claim[t].phase == kVote; ++roster) {
